@@ -1,0 +1,32 @@
+# Building and testing need only Go and make.
+
+GO        ?= go
+TESTFLAGS ?=
+DEMO      ?= .demo
+PORT      ?= 7400
+
+.PHONY: build run test lint clean
+
+## build: put tallyline, tallyline-node and tallyline-lab in bin/
+build:
+	CGO_ENABLED=0 $(GO) build -o bin/ ./cmd/...
+
+## run: start a seven-node committee with demo accounts; Ctrl-C stops it
+run: build
+	bin/tallyline-node up --dir $(DEMO) --port $(PORT)
+
+## test: run every test; add the race detector with TESTFLAGS=-race
+# Several packages start whole committees, so only two are tested at a time.
+test:
+	$(GO) test -p 2 -timeout 30m $(TESTFLAGS) ./...
+
+## lint: check formatting, then run vet and staticcheck
+lint:
+	@unformatted=$$("$$($(GO) env GOROOT)/bin/gofmt" -l .) && test -z "$$unformatted" || \
+		{ echo "run gofmt -w on: $$unformatted"; exit 1; }
+	$(GO) vet ./...
+	$(GO) run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
+
+## clean: remove what was built, and the demo committee's data
+clean:
+	rm -rf bin dist .demo

@@ -1,0 +1,151 @@
+// Package cli holds what scripts rely on in all three commands: with --json
+// exactly one object is printed, and the exit status says how it went.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// The exit statuses.
+const (
+	ExitDone   = 0
+	ExitFailed = 1
+	ExitUsage  = 2
+)
+
+// A Result is what a command has to say. With --json it is marshalled;
+// otherwise Text writes it for a person.
+type Result interface {
+	Text(w io.Writer)
+}
+
+// An Action is the body of a command. Its context, cmd.Context(), ends on
+// SIGINT or SIGTERM. It may return a Result together with an error, such as a
+// report of what was found broken: the Result is then the one object printed,
+// and the exit status is still ExitFailed.
+type Action func(cmd *cobra.Command, args []string) (Result, error)
+
+// Run makes a cobra RunE of an Action.
+func Run(action Action) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		result, err := action(cmd, args)
+		if result != nil {
+			err = errors.Join(err, Print(cmd, result))
+		}
+		if err != nil {
+			return &actionError{err: err, printed: result != nil}
+		}
+		return nil
+	}
+}
+
+// actionError marks an error as an Action's. All others come from parsing the
+// command line, and so are bad usage.
+type actionError struct {
+	err     error
+	printed bool
+}
+
+func (e *actionError) Error() string { return e.err.Error() }
+
+// JSON reports whether --json was given.
+func JSON(cmd *cobra.Command) bool {
+	asJSON, _ := cmd.Flags().GetBool("json")
+	return asJSON
+}
+
+// Print writes a result now, for a command that goes on running afterwards.
+func Print(cmd *cobra.Command, result Result) error {
+	if JSON(cmd) {
+		return writeJSON(cmd.OutOrStdout(), result)
+	}
+	result.Text(cmd.OutOrStdout())
+	return nil
+}
+
+func writeJSON(w io.Writer, v any) error {
+	encoder := json.NewEncoder(w)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(v)
+}
+
+// Group makes a command that only holds others.
+func Group(name, short string, commands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{Use: name, Short: short, SuggestionsMinimumDistance: 2}
+	group.AddCommand(commands...)
+	group.Args = func(cmd *cobra.Command, args []string) error {
+		if len(args) == 0 {
+			return nil
+		}
+		if like := cmd.SuggestionsFor(args[0]); len(like) > 0 {
+			return fmt.Errorf("unknown command %q; did you mean %q?", args[0], like[0])
+		}
+		return fmt.Errorf("unknown command %q", args[0])
+	}
+	group.RunE = func(cmd *cobra.Command, _ []string) error {
+		if !JSON(cmd) {
+			cmd.SetOut(cmd.ErrOrStderr())
+			cmd.HelpFunc()(cmd, nil)
+		}
+		return errors.New("name one of the commands")
+	}
+	return group
+}
+
+// Require marks flags as required.
+func Require(cmd *cobra.Command, flags ...string) {
+	for _, flag := range flags {
+		cobra.CheckErr(cmd.MarkFlagRequired(flag))
+	}
+}
+
+// Main runs root with the process's arguments, and exits.
+func Main(root *cobra.Command) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // so that a second signal kills at once
+	os.Exit(Execute(ctx, root, os.Args[1:], os.Stdout, os.Stderr))
+}
+
+// Execute runs root with args, and returns the exit status.
+func Execute(ctx context.Context, root *cobra.Command, args []string, stdout, stderr io.Writer) int {
+	root.PersistentFlags().Bool("json", false, "print one JSON object instead of text")
+	root.SilenceErrors, root.SilenceUsage = true, true
+	root.SetArgs(args)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return ExitDone
+	}
+
+	failed, ran := errors.AsType[*actionError](err)
+	failure := &Error{Code: codeUsage, Message: err.Error()}
+	if ran {
+		failure = name(failed.err)
+	}
+	status := ExitFailed
+	if failure.Code == codeUsage {
+		status = ExitUsage
+		failure.Message += fmt.Sprintf(" (see `%s --help`)", cmd.CommandPath())
+	}
+	failure.Message = strings.ReplaceAll(failure.Message, "\n", "; ")
+
+	// Parsing stops at a bad flag, which may come before --json.
+	asJSON := JSON(cmd) || slices.Contains(args, "--json")
+	if asJSON && !(ran && failed.printed) && writeJSON(stdout, failure) == nil {
+		return status
+	}
+	fmt.Fprintf(stderr, "%s: %s [%s]\n", root.Name(), failure.Message, failure.Code)
+	return status
+}

@@ -1,0 +1,85 @@
+// Package keyfile keeps secret keys in files that only their user can read.
+package keyfile
+
+import (
+	"crypto/ed25519"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"ferrowmere.coop/tallyline/internal/cli"
+)
+
+// A Kind says what a key is for, so that one is never used as another.
+type Kind string
+
+// The kinds of key file.
+const (
+	Steward Kind = "STEWARD"
+	Node    Kind = "NODE"
+)
+
+func (k Kind) blockType() string { return "TALLYLINE " + string(k) + " KEY" }
+
+// Write saves a signing key in a new file.
+func Write(path string, kind Kind, key ed25519.PrivateKey) error {
+	return Create(path, pem.EncodeToMemory(&pem.Block{Type: kind.blockType(), Bytes: key.Seed()}))
+}
+
+// Read loads a signing key of the given kind.
+func Read(path string, kind Kind) (ed25519.PrivateKey, error) {
+	data, err := Load(path)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(data)
+	if block == nil || block.Type != kind.blockType() || len(block.Bytes) != ed25519.SeedSize {
+		return nil, cli.Errorf("bad_key_file", "%s does not hold a %s; check the path", path, kind.blockType())
+	}
+	return ed25519.NewKeyFromSeed(block.Bytes), nil
+}
+
+// Create durably writes a secret to a new file. It never replaces one, since
+// an overwritten key cannot be had again; and a crash leaves all or nothing.
+func Create(path string, secret []byte) error {
+	dir := filepath.Dir(path)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	temp, err := os.CreateTemp(dir, ".key-*") // mode 0600
+	if err != nil {
+		return err
+	}
+	defer os.Remove(temp.Name())
+	_, err = temp.Write(secret)
+	if err := errors.Join(err, temp.Sync(), temp.Close()); err != nil {
+		return err
+	}
+	if err := os.Link(temp.Name(), path); errors.Is(err, fs.ErrExist) {
+		return cli.Errorf("file_exists", "%s exists, and a key is never overwritten; choose another path", path)
+	} else if err != nil {
+		return err
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// Load reads a secret, with a warning if other users can read it too.
+func Load(path string) ([]byte, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading a key: %w", err)
+	}
+	if info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
+		slog.Warn("other users can read this key; chmod 600 it", "file", path)
+	}
+	return os.ReadFile(path)
+}
