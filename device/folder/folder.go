@@ -1,0 +1,166 @@
+// Package folder keeps a device's records in a folder on a real disk.
+//
+// The records are in one file, after a mark that says where they end. An
+// append writes and syncs the record, and only then moves and syncs the mark.
+// The second sync is what tells a torn write from damage: whatever lies beyond
+// the mark was never acknowledged and is ignored, and whatever is wrong before
+// it is an error. Checksums alone cannot tell the two apart in the last record,
+// and a device that forgot its last spend would sign another with its number.
+//
+// A mark can itself be torn, but only when every record is already whole, so a
+// bad mark is rebuilt if the records check out to the end of the file.
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"ferrowmere.coop/tallyline/device"
+)
+
+const (
+	logName  = "log"
+	nextName = "log.next"
+	lockName = "lock"
+)
+
+// Storage is a device.Storage in a folder. Any number of processes may use the
+// same folder; the lock dies with the process that holds it.
+type Storage struct {
+	disk disk
+	lock locker
+	seen mark // as this handle left it; zero if unknown
+}
+
+type locker interface {
+	Lock() error
+	Unlock() error
+}
+
+// Open returns the storage in dir, which must exist by the time it is used.
+func Open(dir string) *Storage {
+	return &Storage{disk: osDisk(dir), lock: flock.New(filepath.Join(dir, lockName))}
+}
+
+// Lock implements device.Storage.
+func (s *Storage) Lock() ([][]byte, bool, error) {
+	if err := s.lock.Lock(); err != nil {
+		return nil, false, fmt.Errorf("locking the device's folder: %w", err)
+	}
+	records, changed, err := s.load()
+	if err != nil {
+		s.seen = mark{}
+		s.Unlock()
+	}
+	return records, changed, err
+}
+
+// Unlock implements device.Storage.
+func (s *Storage) Unlock() {
+	_ = s.lock.Unlock() // fails only on a bad descriptor, which holds no lock
+}
+
+func (s *Storage) load() ([][]byte, bool, error) {
+	f, err := s.disk.Open(logName)
+	if errors.Is(err, fs.ErrNotExist) {
+		s.seen = mark{}
+		return nil, true, nil
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	defer f.Close()
+
+	header := make([]byte, headerSize)
+	if _, err := io.ReadFull(f, header); err == io.EOF || err == io.ErrUnexpectedEOF {
+		return nil, false, fmt.Errorf("%w: its header is cut short", device.ErrCorrupt)
+	} else if err != nil {
+		return nil, false, err
+	}
+	if m, ok := decodeMark(header); ok && m == s.seen {
+		return nil, false, nil
+	}
+	body, err := io.ReadAll(f)
+	if err != nil {
+		return nil, false, err
+	}
+	records, m, err := decodeLog(header, body)
+	if err != nil {
+		return nil, false, err
+	}
+	// The last writer may have died before its syncs, leaving a mark or a file
+	// name that we can see and a power cut would still take away.
+	if err := writeSynced(f, m.encode(), 0); err != nil {
+		return nil, false, err
+	}
+	if err := s.disk.Sync(); err != nil {
+		return nil, false, err
+	}
+	s.seen = m
+	return records, true, nil
+}
+
+// Append implements device.Storage.
+func (s *Storage) Append(record []byte) error {
+	if s.seen == (mark{}) {
+		return s.Replace(record)
+	}
+	end, framed := s.seen.length, frame(record)
+	next := newMark(end + int64(len(framed)))
+	s.seen = mark{}
+
+	f, err := s.disk.Open(logName)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	// Rebuilding a torn mark relies on there being nothing after the last record.
+	if err := f.Truncate(headerSize + end); err != nil {
+		return err
+	}
+	if err := writeSynced(f, framed, headerSize+end); err != nil {
+		return err
+	}
+	if err := writeSynced(f, next.encode(), 0); err != nil {
+		return err
+	}
+	s.seen = next
+	return nil
+}
+
+// Replace implements device.Storage.
+func (s *Storage) Replace(record []byte) error {
+	framed := frame(record)
+	next := newMark(int64(len(framed)))
+	header := make([]byte, headerSize)
+	copy(header, next.encode())
+	s.seen = mark{}
+
+	f, err := s.disk.Create(nextName)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(writeSynced(f, append(header, framed...), 0), f.Close()); err != nil {
+		return err
+	}
+	if err := s.disk.Rename(nextName, logName); err != nil {
+		return err
+	}
+	if err := s.disk.Sync(); err != nil {
+		return err
+	}
+	s.seen = next
+	return nil
+}
+
+func writeSynced(f file, data []byte, offset int64) error {
+	if _, err := f.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return f.Sync()
+}

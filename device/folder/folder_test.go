@@ -1,0 +1,156 @@
+package folder
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"ferrowmere.coop/tallyline/device"
+)
+
+// script is a series of writes: "+x" appends x, and "=x" replaces all with x.
+var script = []string{"=first", "+a", "+a much longer record than the rest", "+b", "=second", "+c", "=third", "=fourth", "+d"}
+
+// play runs the script until a write fails. It returns the list as last
+// acknowledged, and as it would be had the failed write gone through.
+func play(s *Storage, script []string) (acknowledged, attempted []string, err error) {
+	for _, step := range script {
+		records, changed, err := s.Lock()
+		if err != nil {
+			return acknowledged, acknowledged, err
+		}
+		if changed {
+			acknowledged = texts(records)
+		}
+		write := s.Append
+		attempted = append(slices.Clone(acknowledged), step[1:])
+		if step[0] == '=' {
+			write, attempted = s.Replace, []string{step[1:]}
+		}
+		err = write([]byte(step[1:]))
+		s.Unlock()
+		if err != nil {
+			return acknowledged, attempted, err
+		}
+		acknowledged = attempted
+	}
+	return acknowledged, attempted, nil
+}
+
+func texts(records [][]byte) (list []string) {
+	for _, r := range records {
+		list = append(list, string(r))
+	}
+	return list
+}
+
+func read(s *Storage) ([]string, error) {
+	records, _, err := s.Lock()
+	if err == nil {
+		s.Unlock()
+	}
+	return texts(records), err
+}
+
+func expectOneOf(t *testing.T, s *Storage, lists ...[]string) []string {
+	t.Helper()
+	got, err := read(s)
+	if err != nil || !slices.ContainsFunc(lists, func(l []string) bool { return slices.Equal(l, got) }) {
+		t.Fatalf("read %q, %v; want one of %q", got, err, lists)
+	}
+	return got
+}
+
+// atEveryWrite kills the script at each change to the disk in turn, and calls
+// check many times for each, so as to meet many ways of tearing.
+func atEveryWrite(check func(d *fakeDisk, rng *rand.Rand, acknowledged, attempted []string)) {
+	for changes, finished := 0, false; !finished; changes++ {
+		for seed := range uint64(40) {
+			d := newFakeDisk()
+			d.changesLeft = changes
+			acknowledged, attempted, err := play(d.open(), script)
+			finished, d.changesLeft = err == nil, -1
+			check(d, rand.New(rand.NewPCG(seed, uint64(changes))), acknowledged, attempted)
+		}
+	}
+}
+
+func TestAPowerCutAtAnyWriteKeepsWhatWasAcknowledged(t *testing.T) {
+	atEveryWrite(func(d *fakeDisk, rng *rand.Rand, acknowledged, attempted []string) {
+		d.cutPower(rng)
+		before := expectOneOf(t, d.open(), acknowledged, attempted)
+
+		// A second cut, while writing over what the first left behind.
+		d.changesLeft = 3 + rng.IntN(6)
+		_, attempted, _ = play(d.open(), []string{"+z"})
+		d.cutPower(rng)
+		expectOneOf(t, d.open(), before, attempted)
+	})
+}
+
+func TestWhatWasReadAfterAKillSurvivesAPowerCut(t *testing.T) {
+	atEveryWrite(func(d *fakeDisk, rng *rand.Rand, acknowledged, attempted []string) {
+		seen := expectOneOf(t, d.open(), acknowledged, attempted)
+		d.cutPower(rng)
+		expectOneOf(t, d.open(), seen)
+	})
+}
+
+func TestDamageIsAnErrorAndNeverAShorterLog(t *testing.T) {
+	d := newFakeDisk()
+	want, _, _ := play(d.open(), script[:4])
+	whole := bytes.Clone(d.names[logName].data)
+	for i := range whole {
+		flipped := bytes.Clone(whole)
+		flipped[i] ^= 1 << (i % 8)
+		d.names[logName].data = flipped
+		if i < headerSize {
+			expectOneOf(t, d.open(), want)
+		} else if got, err := read(d.open()); !errors.Is(err, device.ErrCorrupt) {
+			t.Fatalf("bit flipped in byte %d: read %q, %v", i, got, err)
+		}
+
+		d.names[logName].data = bytes.Clone(whole[:i])
+		if got, err := read(d.open()); !errors.Is(err, device.ErrCorrupt) {
+			t.Fatalf("cut to %d bytes: read %q, %v", i, got, err)
+		}
+	}
+}
+
+func TestAHandleSeesAnothersWritesAndOnlyThose(t *testing.T) {
+	dir := t.TempDir()
+	mine, theirs := Open(dir), Open(dir)
+	for _, steps := range [][]string{{"=a"}, {"+b"}, {"=c", "+d"}} {
+		if _, _, err := play(theirs, steps); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := read(mine); err != nil || !strings.HasSuffix(steps[len(steps)-1], got[len(got)-1]) {
+			t.Fatalf("after %q: read %q, %v", steps, got, err)
+		}
+		expectOneOf(t, mine, nil)
+	}
+}
+
+func FuzzDecodeLog(f *testing.F) {
+	body := append(frame([]byte("one")), frame(nil)...)
+	f.Add(newMark(int64(len(body))).encode(), body)
+	f.Add([]byte{}, body)
+	f.Fuzz(func(t *testing.T, markBytes, body []byte) {
+		header := make([]byte, headerSize)
+		copy(header, markBytes)
+		records, m, err := decodeLog(header, body)
+		if err != nil {
+			return
+		}
+		var again []byte
+		for _, r := range records {
+			again = append(again, frame(r)...)
+		}
+		if !bytes.Equal(again, body[:m.length]) {
+			t.Fatalf("decoded %q from %x", records, body)
+		}
+	})
+}

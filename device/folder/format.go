@@ -1,0 +1,82 @@
+package folder
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+
+	"ferrowmere.coop/tallyline/device"
+)
+
+// The log file is a header and then records, with big-endian integers:
+//
+//	header  magic(8) length(8) stamp(8) checksum(4), then zeros
+//	record  checksum(4) size(4) bytes(size)
+const (
+	magic    = "tallyd01"
+	markSize = 28
+	// headerSize gives the mark, which is rewritten in place, a page to itself.
+	headerSize = 4096
+	frameSize  = 8
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// A mark says how many bytes of records are acknowledged.
+type mark struct {
+	length int64
+	stamp  uint64 // new with every write, so that other handles notice it
+}
+
+func newMark(length int64) mark { return mark{length, rand.Uint64() | 1} }
+
+func (m mark) encode() []byte {
+	b := binary.BigEndian.AppendUint64([]byte(magic), uint64(m.length))
+	b = binary.BigEndian.AppendUint64(b, m.stamp)
+	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
+}
+
+func decodeMark(header []byte) (mark, bool) {
+	m := mark{int64(binary.BigEndian.Uint64(header[8:])), binary.BigEndian.Uint64(header[16:])}
+	return m, m.length > 0 && string(m.encode()) == string(header[:markSize])
+}
+
+func frame(record []byte) []byte {
+	b := make([]byte, frameSize, frameSize+len(record))
+	binary.BigEndian.PutUint32(b[4:], uint32(len(record)))
+	b = append(b, record...)
+	binary.BigEndian.PutUint32(b, crc32.Checksum(b[4:], castagnoli))
+	return b
+}
+
+// decodeLog returns the acknowledged records and the mark that covers them.
+func decodeLog(header, body []byte) ([][]byte, mark, error) {
+	m, ok := decodeMark(header)
+	if !ok {
+		m = newMark(int64(len(body)))
+	}
+	if m.length == 0 || m.length > int64(len(body)) {
+		return nil, mark{}, fmt.Errorf("%w: its end is missing", device.ErrCorrupt)
+	}
+	var records [][]byte
+	for rest := body[:m.length]; len(rest) > 0; {
+		record, ok := unframe(rest)
+		if !ok {
+			return nil, mark{}, fmt.Errorf("%w: record %d fails its checksum", device.ErrCorrupt, len(records)+1)
+		}
+		records, rest = append(records, record), rest[frameSize+len(record):]
+	}
+	return records, m, nil
+}
+
+func unframe(b []byte) ([]byte, bool) {
+	if len(b) < frameSize {
+		return nil, false
+	}
+	end := frameSize + int64(binary.BigEndian.Uint32(b[4:]))
+	if end > int64(len(b)) || crc32.Checksum(b[4:end], castagnoli) != binary.BigEndian.Uint32(b) {
+		return nil, false
+	}
+	return b[frameSize:end:end], true
+}
