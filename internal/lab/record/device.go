@@ -1,0 +1,95 @@
+package record
+
+import (
+	"slices"
+	"sync"
+)
+
+// Device records one device. It is safe for concurrent use.
+type Device struct {
+	recorder *Recorder
+
+	mu    sync.Mutex
+	trace Trace
+	run   *Event // the latest Saved or Refused event, while it can still grow
+}
+
+// Spend calls pay, which tries one spend on the device and returns its
+// sequence number, and records whether it was saved. It returns pay's error.
+//
+// The call is made here so that nothing else is recorded between the device's
+// decision and its record: a refusal must not seem to follow a grant that in
+// fact came just after it.
+func (d *Device) Spend(payee uint64, amount int64, pay func() (seq uint64, err error)) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	before := d.recorder.now()
+	seq, err := pay()
+	if err != nil {
+		d.extend(Event{Kind: Refused, At: d.recorder.now(), Amount: amount})
+		return err
+	}
+	d.extend(Event{Kind: Saved, At: before, Seq: seq, Count: 1, Amount: amount, Digest: Digest(seq, payee, amount)})
+	return nil
+}
+
+// Syncing is called just before the device starts, or starts over, a sync.
+func (d *Device) Syncing() { d.add(Event{Kind: Syncing}) }
+
+// Surrendering is called just before the device starts a surrender.
+func (d *Device) Surrendering() { d.add(Event{Kind: Surrendering}) }
+
+// Done is called when a sync or surrender has succeeded, with the last
+// sequence number that the device now takes as confirmed.
+func (d *Device) Done(confirmed uint64) { d.add(Event{Kind: Done, Seq: confirmed}) }
+
+// Crashed is called when the device has been killed and its unsynced writes dropped.
+func (d *Device) Crashed() { d.add(Event{Kind: Crashed}) }
+
+// Restored is called just before the device's storage is put back to an older copy.
+func (d *Device) Restored() { d.add(Event{Kind: Restored}) }
+
+// Lost is called when the device will never act again.
+func (d *Device) Lost() { d.add(Event{Kind: Lost}) }
+
+func (d *Device) add(e Event) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	e.At = d.recorder.now()
+	d.closeRun()
+	d.trace.Append(e)
+}
+
+// extend folds a spend into the open run, which is what keeps 500 spends to
+// some twenty bytes.
+func (d *Device) extend(e Event) {
+	switch run := d.run; {
+	case run != nil && run.Kind == Saved && e.Kind == Saved && e.Seq == run.Seq+1:
+		run.At, run.Seq = e.At, e.Seq
+		run.Count++
+		run.Amount += e.Amount
+		run.Digest += e.Digest
+	case run != nil && run.Kind == Refused && e.Kind == Refused && e.Amount >= run.Amount:
+		// If the earlier refusal was right, so is a later one of no less.
+	default:
+		d.closeRun()
+		d.run = new(Event)
+		*d.run = e
+	}
+}
+
+func (d *Device) closeRun() {
+	if d.run != nil {
+		d.trace.Append(*d.run)
+		d.run = nil
+	}
+}
+
+func (d *Device) snapshot() Trace {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.closeRun()
+	t := d.trace
+	t.Packed = slices.Clip(t.Packed)
+	return t
+}

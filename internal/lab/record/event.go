@@ -1,0 +1,116 @@
+package record
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+)
+
+// Kind says what happened to a device.
+type Kind uint8
+
+// The kinds of event, with the fields of Event that each one fills besides At.
+const (
+	// Saved is a run of Count spends that ends at Seq, adds up to Amount and
+	// has Digest. At is just before the last of them.
+	Saved Kind = iota + 1
+	// Refused is a spend of Amount that the device would not make.
+	Refused
+	// Syncing and Surrendering start a network action.
+	Syncing
+	Surrendering
+	// Asked is the first sending of the request numbered Request.
+	Asked
+	// GaveBack is the first sending of a give-back of Amount, at Seq.
+	GaveBack
+	// Surrendered is the first sending of a surrender, at Seq.
+	Surrendered
+	// Answered is a standing that 2f+1 nodes certified at Height: the log is
+	// confirmed up to Seq, the request numbered Request won Amount from the
+	// next entry on, and the device is advised to give Advice back.
+	Answered
+	// Done ends a network action; the device takes all up to Seq as confirmed.
+	Done
+	// Crashed, Restored and Lost are the workload's actions of those names.
+	Crashed
+	Restored
+	Lost
+)
+
+// Event is one step of a device's trace.
+type Event struct {
+	Kind    Kind
+	At      time.Duration // since the shard began; kept to the millisecond
+	Seq     uint64
+	Amount  int64
+	Request uint64
+	Height  uint64
+	Count   uint64
+	Digest  uint64
+	Advice  int64
+}
+
+// Digest fingerprints one spend. Fingerprints are added up, so a run of spends
+// has the same digest however it is cut into segments. It guards against
+// faults, not against an adversary who searches for collisions.
+func Digest(seq, payee uint64, amount int64) uint64 {
+	return Mix(Mix(Mix(seq)+payee) + uint64(amount))
+}
+
+// Mix scrambles x, one to one.
+func Mix(x uint64) uint64 {
+	const golden = 0x9e3779b97f4a7c15 // 2^64 over the golden ratio: odd, and with no pattern
+	x = (x + 1) * golden
+	x = (x ^ x>>32) * golden
+	return x ^ x>>29
+}
+
+// An event is packed as its kind, a byte whose bits say which fields are not
+// zero, and those fields as varints.
+const fieldCount = 8
+
+// Append adds an event to the trace.
+func (t *Trace) Append(e Event) {
+	fields := [fieldCount]uint64{
+		uint64(e.At.Milliseconds()), e.Seq, uint64(e.Amount), e.Request,
+		e.Height, e.Count, e.Digest, uint64(e.Advice),
+	}
+	t.Packed = append(t.Packed, byte(e.Kind), 0)
+	present := len(t.Packed) - 1
+	for i, f := range fields {
+		if f != 0 {
+			t.Packed[present] |= 1 << i
+			t.Packed = binary.AppendUvarint(t.Packed, f)
+		}
+	}
+}
+
+var errCutShort = errors.New("a trace ends in the middle of an event")
+
+// Events unpacks the trace.
+func (t *Trace) Events() ([]Event, error) {
+	var events []Event
+	for rest := t.Packed; len(rest) > 0; {
+		if len(rest) < 2 {
+			return nil, errCutShort
+		}
+		kind, present := Kind(rest[0]), rest[1]
+		rest = rest[2:]
+		var f [fieldCount]uint64
+		for i := range f {
+			if present&(1<<i) == 0 {
+				continue
+			}
+			value, n := binary.Uvarint(rest)
+			if n <= 0 {
+				return nil, errCutShort
+			}
+			f[i], rest = value, rest[n:]
+		}
+		events = append(events, Event{
+			Kind: kind, At: time.Duration(f[0]) * time.Millisecond, Seq: f[1], Amount: int64(f[2]),
+			Request: f[3], Height: f[4], Count: f[5], Digest: f[6], Advice: int64(f[7]),
+		})
+	}
+	return events, nil
+}

@@ -1,0 +1,98 @@
+// Package record keeps what devices sent and got back during a run, in a form
+// that is cheap to write, small to keep and mergeable across machines.
+//
+// A Recorder is fed while the run goes on, and yields a Record. The record
+// judges nothing: package check does that afterwards.
+package record
+
+import (
+	"sync"
+	"time"
+)
+
+// Terms are the rules that the committee under test was set up with.
+type Terms struct {
+	GrantLifetime time.Duration
+	ReserveLimit  int64
+}
+
+// Account is an account as the stewards opened it.
+type Account struct {
+	ID    uint64
+	Limit int64
+}
+
+// Trace is all that one device did, in order.
+type Trace struct {
+	Device  uint64
+	Account uint64
+	Packed  []byte // see Events
+}
+
+// Sighting says that some device was shown a certified outcome.
+type Sighting struct {
+	Height  uint64
+	Outcome uint64 // the first eight bytes of the outcome's hash
+}
+
+// Record is what the devices of a run, or of one shard of it, saw.
+type Record struct {
+	Terms     Terms
+	Accounts  []Account
+	Traces    []Trace
+	Sightings []Sighting
+}
+
+// Recorder builds a Record. It is safe for concurrent use.
+type Recorder struct {
+	terms Terms
+	start time.Time
+
+	mu        sync.Mutex
+	accounts  []Account
+	devices   []*Device
+	sightings map[Sighting]struct{}
+}
+
+// New starts a record. Its times are taken from this process's monotonic
+// clock, and are only ever compared within one device's trace.
+func New(terms Terms) *Recorder {
+	return &Recorder{terms: terms, start: time.Now(), sightings: map[Sighting]struct{}{}}
+}
+
+// Account notes an account. Every account of the ledger but the reserve must
+// be noted by at least one shard.
+func (r *Recorder) Account(id uint64, limit int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.accounts = append(r.accounts, Account{ID: id, Limit: limit})
+}
+
+// Device starts a device's trace. Each device belongs to exactly one shard.
+func (r *Recorder) Device(id, account uint64) *Device {
+	d := &Device{recorder: r, trace: Trace{Device: id, Account: account}}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.devices = append(r.devices, d)
+	return d
+}
+
+// Record returns all that has been recorded so far.
+func (r *Recorder) Record() *Record {
+	r.mu.Lock()
+	rec := &Record{Terms: r.terms, Accounts: r.accounts[:len(r.accounts):len(r.accounts)]}
+	for s := range r.sightings {
+		rec.Sightings = append(rec.Sightings, s)
+	}
+	devices := r.devices
+	r.mu.Unlock()
+
+	rec.Traces = make([]Trace, len(devices))
+	for i, d := range devices {
+		rec.Traces[i] = d.snapshot()
+	}
+	rec.sort()
+	return rec
+}
+
+func (r *Recorder) now() time.Duration { return time.Since(r.start) }
