@@ -1,0 +1,62 @@
+// Package link makes real TCP connections behave like slow, distant or broken
+// ones: a device's radio, and the wires between nodes.
+package link
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// packetSize is the most that crosses a capped link at once, so that a message
+// arrives bit by bit and can be cut in the middle.
+const packetSize = 1400
+
+// A Shape is what a link does to traffic.
+type Shape struct {
+	RTT   time.Duration
+	Kbits float64 // each way; 0 for no cap
+}
+
+// A lane is one direction of a link, shared by all connections over it.
+type lane struct {
+	Shape
+	mu        sync.Mutex
+	busyUntil time.Time
+}
+
+// arrival books a packet's turn on the lane and says when it comes out at the far end.
+func (l *lane) arrival(p packet) time.Time {
+	sent := p.entered
+	if l.Kbits > 0 {
+		l.mu.Lock()
+		if l.busyUntil.After(sent) {
+			sent = l.busyUntil
+		}
+		sent = sent.Add(time.Duration(float64(len(p.data)) * 8 / l.Kbits * float64(time.Millisecond)))
+		l.busyUntil = sent
+		l.mu.Unlock()
+	}
+	return sent.Add(l.RTT / 2)
+}
+
+// A packet is bytes on their way, or the error that ended them.
+type packet struct {
+	data    []byte
+	err     error
+	entered time.Time
+}
+
+// sleepUntil waits for a time, or less if lifted is closed, and reports whether ctx is still live.
+func sleepUntil(ctx context.Context, t time.Time, lifted <-chan struct{}) bool {
+	if d := time.Until(t); d > 0 {
+		timer := time.NewTimer(d)
+		defer timer.Stop()
+		select {
+		case <-timer.C:
+		case <-lifted:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,208 @@
+package workload
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"time"
+)
+
+// A Plan is a workload with its population drawn. Accounts and devices are
+// numbered from 0, in the file's order of groups.
+type Plan struct {
+	*Workload
+	Nodes    int
+	Accounts []Account
+	Devices  int
+
+	groups []span   // the accounts of each group
+	payees [][]span // the accounts that each event pays
+}
+
+// An Account is one member of the population. Its devices have consecutive numbers.
+type Account struct {
+	Group       int
+	Limit       int64
+	FirstDevice int
+	Devices     int
+}
+
+// A Device names a device by its account and its slot there.
+type Device struct{ Account, Slot int }
+
+// Traits are what a device's group gives it.
+type Traits struct {
+	ClockOffset time.Duration
+	RTT         time.Duration
+	Kbits       float64 // 0 for no cap
+}
+
+// A Payment is one spend to try.
+type Payment struct {
+	Payee  int
+	Amount int64
+}
+
+// A Step names one action in one round of one device.
+type Step struct {
+	Device
+	Event, Round, Action int
+}
+
+type span struct{ first, count int }
+
+// NewPlan checks a workload against a committee of so many nodes, and draws its population.
+func NewPlan(w *Workload, nodes int) (*Plan, error) {
+	if err := w.validate(nodes); err != nil {
+		return nil, err
+	}
+	p := &Plan{Workload: w, Nodes: nodes}
+	for i := range w.Groups {
+		p.populate(i)
+	}
+	for _, e := range w.Events {
+		payees := p.groups
+		if e.To != nil {
+			payees = nil
+			for _, name := range e.To {
+				payees = append(payees, p.groups[w.groupIndex(name)])
+			}
+		}
+		p.payees = append(p.payees, payees)
+	}
+	return p, nil
+}
+
+func (p *Plan) populate(group int) {
+	g := &p.Groups[group]
+	accounts := span{len(p.Accounts), p.size(g)}
+	p.groups = append(p.groups, accounts)
+	for i := range accounts.count {
+		s := p.stream(forAccount, accounts.first+i)
+		a := Account{Group: group, FirstDevice: p.Devices}
+		a.Devices = int(g.Devices.whole(s.uniform()))
+		a.Limit = g.CreditLimit.whole(s.uniform())
+		p.Accounts = append(p.Accounts, a)
+		p.Devices += a.Devices
+	}
+}
+
+// Number is a device's number in the population.
+func (p *Plan) Number(d Device) int { return p.Accounts[d.Account].FirstDevice + d.Slot }
+
+// TotalLimit is the sum of all credit limits, or the largest int64 if that is less.
+func (p *Plan) TotalLimit() (sum int64) {
+	for _, a := range p.Accounts {
+		sum += min(a.Limit, math.MaxInt64-sum)
+	}
+	return sum
+}
+
+// Traits draws a device's clock and link.
+func (p *Plan) Traits(d Device) Traits {
+	g := &p.Groups[p.Accounts[d.Account].Group]
+	s := p.stream(forDevice, d.Account, d.Slot)
+	t := Traits{
+		ClockOffset: p.scaled(g.ClockOffset.real(s.uniform())),
+		RTT:         seconds(g.RTT.real(s.uniform()) / 1000),
+	}
+	if g.Kbits != nil {
+		t.Kbits = g.Kbits.real(s.uniform())
+	}
+	return t
+}
+
+// Acts reports whether a device takes part in an event.
+func (p *Plan) Acts(event int, d Device) bool {
+	e := &p.Events[event]
+	return !e.OnNodes() && e.Times > 0 &&
+		(e.Who == nil || slices.Contains(e.Who, p.Groups[p.Accounts[d.Account].Group].Name)) &&
+		(e.Slots == nil || slices.Contains(e.Slots, d.Slot))
+}
+
+// EverDoes reports whether any event has the device do the action.
+func (p *Plan) EverDoes(d Device, a Action) bool {
+	for i := range p.Events {
+		if slices.Contains(p.Events[i].Do, a) && p.Acts(i, d) {
+			return true
+		}
+	}
+	return false
+}
+
+// Shard yields the devices of every count-th account, starting at index. An
+// account's devices stay together, and each shard gets its share of every group.
+func (p *Plan) Shard(index, count int) iter.Seq[Device] {
+	return func(yield func(Device) bool) {
+		for a := index; a < len(p.Accounts); a += count {
+			for slot := range p.Accounts[a].Devices {
+				if !yield(Device{a, slot}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Payments draws the spends that a spend action tries.
+func (p *Plan) Payments(at Step) []Payment {
+	e, s := &p.Events[at.Event], p.stepStream(at)
+	count, amount, skew := or(e.Spends, Constant(1)), or(e.Amount, Constant(1)), or(e.Skew, 1)
+	payees, n := p.payees[at.Event], 0
+	for _, group := range payees {
+		n += group.count
+	}
+	payments := make([]Payment, count.whole(s.uniform()))
+	for i := range payments {
+		pick := min(int(float64(n)*math.Pow(s.uniform(), skew)), n-1)
+		payee := nth(payees, pick)
+		if payee == at.Account {
+			payee = nth(payees, (pick+1)%n)
+		}
+		payments[i] = Payment{payee, amount.whole(s.uniform())}
+	}
+	return payments
+}
+
+// SignalFor draws how long a network action keeps its signal, if there is a limit.
+func (p *Plan) SignalFor(at Step) (d time.Duration, limited bool) {
+	e, s := &p.Events[at.Event], p.stepStream(at)
+	if e.For == nil {
+		return 0, false
+	}
+	return seconds(e.For.real(s.uniform())), true
+}
+
+// Shuffle draws the order in which a replay action sends n commands.
+func (p *Plan) Shuffle(at Step, n int) []int {
+	s := p.stepStream(at)
+	s.next() // SignalFor has the first draw
+	order := make([]int, n)
+	for i := range order {
+		j := int(s.uniform() * float64(i+1))
+		order[i] = order[j]
+		order[j] = i
+	}
+	return order
+}
+
+func (p *Plan) stepStream(at Step) stream {
+	return p.stream(forAction, at.Event, at.Account, at.Slot, at.Round, at.Action)
+}
+
+func nth(groups []span, i int) int {
+	for _, group := range groups {
+		if i < group.count {
+			return group.first + i
+		}
+		i -= group.count
+	}
+	panic("workload: payee out of range")
+}
+
+func or[T any](given *T, otherwise T) T {
+	if given != nil {
+		return *given
+	}
+	return otherwise
+}

@@ -1,0 +1,109 @@
+// Package workload reads a workload file and turns it into a population and a
+// schedule that depend on nothing but the file and its seed.
+package workload
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// MaxDevices is how many devices an account may have.
+const MaxDevices = 5
+
+// A Workload says who exists and what happens to them. Its JSON form is the
+// workload file; docs/lab.md describes every key.
+type Workload struct {
+	Seed          int64   `json:"seed"`
+	Scale         float64 `json:"scale"`
+	TimeScale     float64 `json:"time_scale"`
+	GrantLifetime float64 `json:"grant_lifetime"`
+	Groups        Groups  `json:"groups"`
+	Events        []Event `json:"events"`
+}
+
+// Groups keeps the file's order, in which payees are numbered.
+type Groups []Group
+
+// A Group is a set of accounts whose traits come from the same draws.
+type Group struct {
+	Name        string  `json:"-"`
+	Accounts    float64 `json:"accounts"`
+	Devices     Draw    `json:"devices"`
+	CreditLimit Draw    `json:"credit_limit"`
+	ClockOffset Draw    `json:"clock_offset"`
+	RTT         Draw    `json:"rtt_ms"`
+	Kbits       *Draw   `json:"kbit_s,omitempty"`
+}
+
+// An Event is a list of actions, for devices or for nodes, and when they fall due.
+type Event struct {
+	Do       []Action `json:"do"`
+	At       *Draw    `json:"at,omitempty"`
+	Times    int      `json:"times"`
+	Every    Draw     `json:"every"`
+	Together bool     `json:"together,omitempty"`
+	Who      []string `json:"who,omitzero"`
+	Slots    []int    `json:"slots,omitzero"`
+	Spends   *Draw    `json:"spends,omitempty"`
+	Amount   *Draw    `json:"amount,omitempty"`
+	To       []string `json:"to,omitzero"`
+	Skew     *float64 `json:"skew,omitempty"`
+	Nodes    []int    `json:"nodes,omitzero"`
+	For      *Draw    `json:"for,omitempty"`
+}
+
+// An Action is one thing that a device does, or that is done to a node.
+type Action string
+
+// What devices do.
+const (
+	Spend     Action = "spend"
+	Sync      Action = "sync"
+	Surrender Action = "surrender"
+	Replay    Action = "replay"
+	Crash     Action = "crash"
+	Restore   Action = "restore"
+	Lose      Action = "lose"
+)
+
+// What is done to nodes.
+const (
+	Kill      Action = "kill"
+	Wipe      Action = "wipe"
+	Pause     Action = "pause"
+	Partition Action = "partition"
+	LieYes    Action = "lie-yes"
+	LieSplit  Action = "lie-split"
+	LieJunk   Action = "lie-junk"
+	LieSlow   Action = "lie-slow"
+)
+
+var (
+	deviceActions = []Action{Spend, Sync, Surrender, Replay, Crash, Restore, Lose}
+	lies          = []Action{LieYes, LieSplit, LieJunk, LieSlow}
+	nodeActions   = append([]Action{Kill, Wipe, Pause, Partition}, lies...)
+)
+
+// UsesNetwork reports whether a device needs signal for the action.
+func (a Action) UsesNetwork() bool { return a == Sync || a == Surrender || a == Replay }
+
+// IsLie reports whether the action makes a node lie.
+func (a Action) IsLie() bool { return slices.Contains(lies, a) }
+
+// OnNodes reports whether the event is a fault of nodes, not a round of devices.
+func (e *Event) OnNodes() bool { return slices.Contains(nodeActions, e.Do[0]) }
+
+// IsSetUp reports whether the event runs before time 0.
+func (e *Event) IsSetUp() bool { return e.At == nil }
+
+// Lifetime is a grant's lifetime under the time scale.
+func (w *Workload) Lifetime() time.Duration { return w.scaled(w.GrantLifetime) }
+
+func (w *Workload) scaled(s float64) time.Duration { return seconds(s * w.TimeScale) }
+
+func seconds(s float64) time.Duration { return time.Duration(math.Round(s * float64(time.Second))) }
+
+// size is a group's number of accounts under the scale. The small discount
+// keeps a product such as 20000 × 0.07 = 1400.0000000000002 from rounding up.
+func (w *Workload) size(g *Group) int { return int(math.Ceil(g.Accounts * w.Scale * (1 - 1e-12))) }
