@@ -1,0 +1,253 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"ferrowmere.coop/tallyline/internal/disk"
+)
+
+const folder = "/node/archive"
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func blockAt(height uint64) Record {
+	return Record{Height: height, Data: bytes.Repeat(fmt.Append(nil, height, ";"), int(height%7))}
+}
+
+func fromPeers(_ context.Context, height uint64) ([]byte, error) { return blockAt(height).Data, nil }
+
+// open uses tiny volumes, so that a few blocks fill several.
+func open(t *testing.T, fsys disk.FS) *Archive {
+	t.Helper()
+	a, err := Open(fsys, folder, 100, slog.New(slog.DiscardHandler))
+	must(t, err)
+	return a
+}
+
+// grow appends blocks up to a height, syncing every other one.
+func grow(t *testing.T, a *Archive, to uint64, synced func(uint64)) {
+	t.Helper()
+	for height := a.Height() + 1; height <= to; height++ {
+		must(t, a.Append(blockAt(height)))
+		if height%2 == 0 || height == to {
+			durable, err := a.Sync()
+			must(t, err)
+			synced(durable)
+		}
+	}
+}
+
+func ignore(uint64) {}
+
+// readAll fails the test at a wrong block, and returns the error that ended the reading, if any.
+func readAll(t *testing.T, a *Archive) error {
+	t.Helper()
+	next := uint64(1)
+	for block, err := range a.Blocks(1) {
+		if err != nil {
+			return err
+		}
+		if block.Height != next || !bytes.Equal(block.Data, blockAt(next).Data) {
+			t.Fatalf("read %v as block %d", block, next)
+		}
+		next++
+	}
+	if next != a.Height()+1 {
+		t.Fatalf("read %d blocks of %d", next-1, a.Height())
+	}
+	return nil
+}
+
+func TestSyncedBlocksSurviveAPowerCutAtEveryStep(t *testing.T) {
+	mem, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+	var promised uint64
+	cut := func(errorfs.Op) error {
+		for _, kept := range []int{0, 50, 100} {
+			a := open(t, mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: rng}))
+			if a.Height() < promised {
+				t.Fatalf("%d blocks were durable, but %d came back", promised, a.Height())
+			}
+			grow(t, a, 30, ignore)
+			must(t, readAll(t, a))
+		}
+		return nil
+	}
+	for _, to := range []uint64{11, 24} {
+		a := open(t, errorfs.Wrap(mem, errorfs.InjectorFunc(cut)))
+		grow(t, a, to, func(height uint64) { promised = height })
+		must(t, a.AddCertificate(blockAt(to)))
+		must(t, a.Mend(t.Context(), to, fromPeers))
+		must(t, a.Close())
+	}
+}
+
+func TestAFlippedBitAnywhereIsNeverReadAndIsMended(t *testing.T) {
+	const top = 13
+	good := vfs.NewCrashableMem()
+	a := open(t, good)
+	grow(t, a, top, ignore)
+	for _, first := range a.firsts {
+		contents, err := disk.Read(good, a.volumes.Path(first))
+		must(t, err)
+		for bit := range 8 * len(contents) {
+			mem := good.CrashClone(vfs.CrashCloneCfg{})
+			running := open(t, mem)
+			raw, err := mem.UnsafeGetFileDataBuffer(a.volumes.Path(first))
+			must(t, err)
+			raw[bit/8] ^= 1 << (bit % 8)
+			mendWithOneFetch(t, running)
+			grow(t, running, top+1, ignore)
+			must(t, readAll(t, running))
+		}
+	}
+}
+
+func mendWithOneFetch(t *testing.T, a *Archive) {
+	t.Helper()
+	if err := readAll(t, a); !errors.Is(err, disk.ErrDamaged) {
+		t.Fatalf("reading a damaged archive: %v", err)
+	}
+	fetches := 0
+	must(t, a.Mend(t.Context(), <-a.Damage(), func(ctx context.Context, height uint64) ([]byte, error) {
+		if fetches++; fetches > 1 {
+			t.Errorf("fetched block %d, which is intact", height)
+		}
+		return fromPeers(ctx, height)
+	}))
+}
+
+func TestAMissingVolumeIsMendedAndTheLaterOnesKept(t *testing.T) {
+	for missing := range 3 {
+		mem := vfs.NewMem()
+		a := open(t, mem)
+		grow(t, a, 30, ignore)
+		must(t, a.Close())
+		must(t, mem.Remove(a.volumes.Path(a.firsts[missing])))
+
+		a = open(t, mem)
+		var damage *DamageError
+		if err := readAll(t, a); !errors.As(err, &damage) || a.Height() != 30 {
+			t.Fatalf("without volume %d: height %d, %v", missing, a.Height(), err)
+		}
+		must(t, a.Mend(t.Context(), damage.Height, fromPeers))
+		must(t, readAll(t, a))
+	}
+}
+
+func TestATornTailIsCutAtEveryLength(t *testing.T) {
+	mem := vfs.NewMem()
+	a := open(t, mem)
+	grow(t, a, 3, ignore)
+	whole, err := disk.Read(mem, a.volumes.Path(1))
+	must(t, err)
+	for length := len(whole) - int(blockAt(3).size()); length < len(whole); length++ {
+		must(t, disk.Replace(mem, a.volumes.Path(1), writeAll(whole[:length])))
+		a := open(t, mem)
+		if a.Height() != 2 {
+			t.Fatalf("cut to %d bytes: height %d", length, a.Height())
+		}
+		grow(t, a, 3, ignore)
+		must(t, readAll(t, a))
+	}
+}
+
+func TestAFailedWriteOrFsyncIsNeverForgotten(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{errorfs.OpFileWriteAt, errorfs.OpFileSyncData} {
+		var failing atomic.Bool
+		a := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == kind && failing.Swap(false) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		grow(t, a, 1, ignore)
+		failing.Store(true)
+		must(t, a.Append(blockAt(2)))
+		for range 2 {
+			if height, err := a.Sync(); height != 1 || !errors.Is(err, syscall.ENOSPC) {
+				t.Fatalf("Sync after a failure: height %d, %v", height, err)
+			}
+		}
+	}
+}
+
+func TestAGapAndANewerFormatAreRefused(t *testing.T) {
+	mem := vfs.NewMem()
+	a := open(t, mem)
+	if a.Append(blockAt(2)) == nil {
+		t.Error("block 2 was taken before block 1")
+	}
+	newer := disk.Format{Magic: volumeFormat.Magic, Version: volumeFormat.Version + 1}
+	must(t, newer.WriteFile(mem, a.volumes.Path(1), nil))
+	if _, err := Open(mem, folder, 100, a.log); !errors.Is(err, disk.ErrTooNew) {
+		t.Errorf("opening a newer archive: %v", err)
+	}
+}
+
+func TestAnyBlockIsFoundWhileOthersAreAppended(t *testing.T) {
+	a, err := Open(disk.OS, t.TempDir(), 200<<10, slog.New(slog.DiscardHandler))
+	must(t, err)
+	defer a.Close()
+	appended := make(chan error)
+	go func() {
+		var err error
+		for height := uint64(1); height <= 20_000 && err == nil; height++ {
+			if err = a.Append(blockAt(height)); err == nil && height%500 == 0 {
+				_, err = a.Sync()
+			}
+		}
+		appended <- err
+	}()
+	_, err = a.Sync()
+	must(t, err)
+	for {
+		select {
+		case err := <-appended:
+			must(t, errors.Join(err, readAll(t, a)))
+			return
+		default:
+		}
+		if top := a.Height(); top > 0 {
+			want := blockAt(1 + rand.Uint64N(top))
+			if got, err := a.Block(want.Height); err != nil || !bytes.Equal(got.Data, want.Data) {
+				t.Fatalf("block %d: %v, %v", want.Height, got, err)
+			}
+		}
+	}
+}
+
+func TestADamagedCertificateCostsOnlyItself(t *testing.T) {
+	mem := vfs.NewMem()
+	a := open(t, mem)
+	grow(t, a, 20, ignore)
+	for _, height := range []uint64{3, 1, 2, 2} {
+		must(t, a.AddCertificate(blockAt(height)))
+	}
+	raw, err := mem.UnsafeGetFileDataBuffer(a.certificates.Path(1))
+	must(t, err)
+	raw[disk.HeaderSize+blockAt(1).size()+5] ^= 1
+	left, _, err := a.Certificates(1)
+	must(t, err)
+	last, err := a.LastCertificate()
+	must(t, err)
+	if !slices.EqualFunc(left, []uint64{1, 3}, func(c Record, h uint64) bool { return c.Height == h }) || last.Height != 3 {
+		t.Fatalf("left %v, last %v", left, last)
+	}
+}

@@ -1,0 +1,208 @@
+package archive
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+	"slices"
+	"sort"
+	"sync"
+
+	"ferrowmere.coop/tallyline/internal/disk"
+)
+
+const (
+	markSpacing      = 64 << 10
+	maxMarkedVolumes = 256
+)
+
+// A Reader reads an archive's durable blocks and certificates, and changes nothing.
+type Reader struct {
+	volumes      disk.Series
+	certificates disk.Series
+	damage       chan uint64
+
+	mu     sync.Mutex
+	height uint64
+	firsts []uint64          // each volume's first height
+	marks  map[uint64][]mark // by volume; learnt while reading
+}
+
+// A mark remembers where in its volume a block begins.
+type mark struct {
+	height uint64
+	offset int64
+}
+
+// A DamageError names the first block of a volume that cannot be read.
+type DamageError struct {
+	Path   string
+	Height uint64
+}
+
+func (e *DamageError) Error() string {
+	return fmt.Sprintf("block %d in %s is damaged", e.Height, e.Path)
+}
+
+func (e *DamageError) Unwrap() error { return disk.ErrDamaged }
+
+// OpenReader reads the archive in a folder as it is now, even if a node is appending to it.
+// It also returns how many bytes at the very end are not a whole block.
+func OpenReader(fsys disk.FS, folder string) (r *Reader, torn int, err error) {
+	r = new(Reader)
+	_, tail, err := r.load(fsys, folder)
+	return r, len(tail), err
+}
+
+// load lists the volumes, and splits the last into its intact records and whatever follows them.
+func (r *Reader) load(fsys disk.FS, folder string) (intact, torn []byte, err error) {
+	r.volumes = disk.Series{FS: fsys, Folder: folder, Suffix: ".blocks"}
+	r.certificates = disk.Series{FS: fsys, Folder: folder, Suffix: ".certificates"}
+	r.marks, r.damage = map[uint64][]mark{}, make(chan uint64, 1)
+	if r.firsts, err = r.volumes.Heights(); err != nil {
+		return nil, nil, err
+	}
+	if !slices.Contains(r.firsts, 1) {
+		r.firsts = slices.Insert(r.firsts, 0, 1)
+	}
+	first := r.firsts[len(r.firsts)-1]
+	records, err := r.readVolume(first)
+	if err != nil {
+		return nil, nil, err
+	}
+	rest, size := bytes.NewReader(records), int64(0)
+	for r.height = first - 1; ; r.height++ {
+		block, err := readBlock(rest, int64(rest.Len()), r.height+1)
+		if err != nil {
+			return records[:size], records[size:], nil
+		}
+		size += block.size()
+	}
+}
+
+// readVolume returns what follows a volume's header. A missing file or a damaged header is no
+// obstacle, because each record vouches for itself.
+func (r *Reader) readVolume(first uint64) ([]byte, error) {
+	path := r.volumes.Path(first)
+	data, err := disk.Read(r.volumes.FS, path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err := volumeFormat.ReadHeader(bytes.NewReader(data)); errors.Is(err, disk.ErrTooNew) {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return data[min(len(data), disk.HeaderSize):], nil
+}
+
+// Height is the height of the last durable block.
+func (r *Reader) Height() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.height
+}
+
+// volumeOf returns the heights that belong in the same volume as the given one.
+func (r *Reader) volumeOf(height uint64) (first, last uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	next := sort.Search(len(r.firsts), func(i int) bool { return r.firsts[i] > max(height, 1) })
+	if next == len(r.firsts) {
+		return r.firsts[next-1], r.height
+	}
+	return r.firsts[next-1], r.firsts[next] - 1
+}
+
+// Blocks yields the durable blocks from a height on. It ends with a *DamageError if it meets damage.
+func (r *Reader) Blocks(from uint64) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		for next, more := max(from, 1), true; more && next <= r.Height(); {
+			err := r.scan(next, func(block Record) bool {
+				next, more = block.Height+1, yield(block, nil)
+				return more
+			})
+			if err != nil {
+				yield(Record{}, err)
+				return
+			}
+		}
+	}
+}
+
+// Block returns one durable block.
+func (r *Reader) Block(height uint64) (Record, error) {
+	for block, err := range r.Blocks(height) {
+		return block, err
+	}
+	return Record{}, fmt.Errorf("block %d is not in the archive yet", height)
+}
+
+// scan visits the blocks from a height to the end of its volume, until visit returns false.
+func (r *Reader) scan(from uint64, visit func(Record) bool) error {
+	first, last := r.volumeOf(from)
+	at := r.nearestMark(first, from)
+	file, err := r.volumes.FS.Open(r.volumes.Path(first))
+	if err != nil {
+		return r.explain(err, first, from)
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err == nil {
+		err = volumeFormat.ReadHeader(file)
+	}
+	if err != nil {
+		return r.explain(err, first, from)
+	}
+	rest := bufio.NewReaderSize(io.NewSectionReader(file, at.offset, info.Size()-at.offset), markSpacing)
+	for ; at.height <= last; at.height++ {
+		block, err := readBlock(rest, info.Size()-at.offset, at.height)
+		if err != nil {
+			return r.explain(err, first, at.height)
+		}
+		r.remember(first, at)
+		if at.offset += block.size(); block.Height >= from && !visit(block) {
+			break
+		}
+	}
+	return nil
+}
+
+// explain says where a read failed, and tells whoever mends damage.
+func (r *Reader) explain(err error, first, height uint64) error {
+	path := r.volumes.Path(first)
+	if !errors.Is(err, disk.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	select {
+	case r.damage <- height:
+	default:
+	}
+	return &DamageError{Path: path, Height: height}
+}
+
+func (r *Reader) nearestMark(first, height uint64) mark {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, m := range slices.Backward(r.marks[first]) {
+		if m.height <= height {
+			return m
+		}
+	}
+	return mark{height: first, offset: disk.HeaderSize}
+}
+
+func (r *Reader) remember(first uint64, m mark) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	marks := r.marks[first]
+	if len(marks) > 0 && m.offset < marks[len(marks)-1].offset+markSpacing {
+		return
+	}
+	if len(r.marks) >= maxMarkedVolumes {
+		clear(r.marks)
+	}
+	r.marks[first] = append(marks, m)
+}
