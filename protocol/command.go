@@ -1,0 +1,176 @@
+package protocol
+
+// A Command is what the committee orders and the ledger applies. Exactly one
+// field is set. A decoded Command is not yet believed: see Verified.
+type Command struct {
+	Sync       *Sync
+	HandIn     *Payment
+	Order      *Order
+	Accusation *Accusation
+}
+
+// An Accusation shows that a device forked its log: two encoded syncs or
+// hand-ins that it signed, which cannot both be true. Anyone may make one.
+type Accusation struct {
+	A, B []byte
+}
+
+func (a *Accusation) walk(c *codec) {
+	c.bytes(&a.A, MaxCommandBytes)
+	c.bytes(&a.B, MaxCommandBytes)
+}
+
+// Encode returns the command's bytes.
+func (m Command) Encode(ledger Hash) []byte {
+	return encode(func(c *codec) { m.walk(c, ledger) })
+}
+
+// DecodeCommand reads a command without verifying it.
+func DecodeCommand(ledger Hash, raw []byte) (m Command, err error) {
+	if len(raw) > MaxCommandBytes {
+		return m, Errorf(TooLarge, "a command is at most %d bytes", MaxCommandBytes)
+	}
+	err = decode(raw, func(c *codec) { m.walk(c, ledger) })
+	return m, err
+}
+
+func (m *Command) walk(c *codec, ledger Hash) {
+	c.header(ledger)
+	var kind uint8
+	for i, set := range []bool{m.Sync != nil, m.HandIn != nil, m.Order != nil, m.Accusation != nil} {
+		if set {
+			kind = uint8(i + 1)
+		}
+	}
+	switch number(c, &kind); kind {
+	case 1:
+		ensure(&m.Sync).walk(c)
+	case 2:
+		ensure(&m.HandIn).walk(c)
+	case 3:
+		ensure(&m.Order).walk(c)
+	case 4:
+		ensure(&m.Accusation).walk(c)
+	default:
+		c.require(false, Malformed, "unknown kind of command")
+	}
+}
+
+func ensure[T any](p **T) *T {
+	if *p == nil {
+		*p = new(T)
+	}
+	return *p
+}
+
+// header starts a message with the version and the front of the ledger's id.
+// The signature is what binds it to the ledger; this only makes the refusal plain.
+func (c *codec) header(ledger Hash) {
+	c.version()
+	hint := [4]byte(ledger[:])
+	c.fixed(hint[:])
+	c.require(hint == [4]byte(ledger[:]), WrongLedger, "it is for another ledger; check the charter")
+}
+
+// CommandID is how a Result names the command that it answers.
+func CommandID(raw []byte) Mark { return HashOf(raw).Mark() }
+
+// Verified is a command whose form, hash chain and signatures are good. Whether
+// the keys that signed it count for anything is for the ledger to say.
+type Verified struct {
+	Command
+	Raw  []byte
+	Hash Hash // of Raw
+
+	// For all but an order: the device that signed, and its key.
+	Device DeviceID
+	Key    PublicKey
+
+	// For a sync or a hand-in: the entries, and the head after them. Segment
+	// is nil if a hand-in's tail is rubbish.
+	Segment *Segment
+	Head    Hash
+}
+
+// ID is CommandID(v.Raw).
+func (v *Verified) ID() Mark { return v.Hash.Mark() }
+
+// A Verifier checks commands. It needs no state, so it is safe for concurrent
+// use, and every node gets the same answer whenever it asks.
+type Verifier struct {
+	Ledger Hash
+	Seal   BoxSecret // opens the tails of receipts
+}
+
+// Verify decodes and checks one command. The result points into raw.
+func (vr Verifier) Verify(raw []byte) (*Verified, error) {
+	m, err := DecodeCommand(vr.Ledger, raw)
+	if err != nil {
+		return nil, err
+	}
+	v := &Verified{Command: m, Raw: raw, Hash: HashOf(raw)}
+	switch {
+	case m.Sync != nil:
+		err = vr.verifySync(v)
+	case m.HandIn != nil:
+		err = vr.verifyHandIn(v)
+	case m.Order != nil:
+		err = m.Order.verify(vr.Ledger)
+	default:
+		err = vr.verifyAccusation(v)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return v, nil
+}
+
+var errForged = Errorf(BadSignature, "the device's signature is not valid")
+
+func (vr Verifier) verifySync(v *Verified) (err error) {
+	s := v.Sync
+	v.Device, v.Key, v.Segment = s.Segment.Device, s.Key, &s.Segment
+	if v.Head, err = s.Segment.head(); err != nil {
+		return err
+	}
+	if !s.Key.signed(s.message(vr.Ledger, v.Head), s.Signature) {
+		return errForged
+	}
+	return nil
+}
+
+func (vr Verifier) verifyHandIn(v *Verified) error {
+	p := v.HandIn
+	if !p.Key.signed(p.message(vr.Ledger), p.Signature) {
+		return errForged
+	}
+	v.Device, v.Key = p.Device, p.Key
+	if segment, head, ok := p.unseal(vr.Ledger, vr.Seal); ok {
+		v.Segment, v.Head = segment, head
+	}
+	return nil
+}
+
+func (vr Verifier) verifyAccusation(v *Verified) error {
+	var sides [2]*Verified
+	for i, raw := range [][]byte{v.Accusation.A, v.Accusation.B} {
+		m, err := DecodeCommand(vr.Ledger, raw)
+		if err != nil || m.Sync == nil && m.HandIn == nil {
+			return Errorf(BadProof, "an accusation must hold two syncs or hand-ins")
+		}
+		if sides[i], err = vr.Verify(raw); err != nil {
+			return err
+		}
+	}
+	if !sides[0].Conflicts(sides[1]) {
+		return Errorf(BadProof, "the two commands do not show a fork")
+	}
+	v.Device, v.Key = sides[0].Device, sides[0].Key
+	return nil
+}
+
+// Conflicts reports whether v and w prove that one device forked its log.
+func (v *Verified) Conflicts(w *Verified) bool {
+	return v.Segment != nil && w.Segment != nil && v.Device == w.Device && v.Key == w.Key &&
+		v.Segment.conflicts(w.Segment)
+}

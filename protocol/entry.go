@@ -1,0 +1,150 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+)
+
+// An EntryKind says what an entry of a device's log does.
+type EntryKind uint8
+
+const (
+	Spend     EntryKind = 0 // pays Amount to To
+	GiveBack  EntryKind = 1 // returns Amount of the grant
+	Surrender EntryKind = 2 // returns all that was granted before this entry
+	// notedSpend is how a Spend with a Ref or a Refund is marked on the wire.
+	notedSpend EntryKind = 3
+)
+
+// maxEntryTime is far beyond any clock, and far from overflow.
+const maxEntryTime = 1 << 40
+
+// An Entry is one link of a device's log.
+type Entry struct {
+	Kind   EntryKind `json:"kind"`
+	To     AccountID `json:"to"`
+	Amount Amount    `json:"amount"`
+	// Time is seconds since 1970 on the device's clock. Nobody can prove it,
+	// so the ledger keeps it and does not judge it.
+	Time   int64   `json:"time"`
+	Ref    string  `json:"ref,omitempty"`
+	Refund SpendID `json:"refund,omitzero"` // the spend that this one pays back
+}
+
+// Check refuses an entry that no node would read. A device must call it before
+// saving one, or the entry would wedge its log.
+func (e *Entry) Check() error {
+	switch {
+	case e.Kind > Surrender:
+		return Errorf(Malformed, "unknown kind of entry")
+	case e.Kind == Surrender && e.Amount != 0:
+		return Errorf(BadAmount, "a surrender names no amount")
+	case e.Kind != Surrender && (e.Amount <= 0 || e.Amount > MaxAmount):
+		return Errorf(BadAmount, "an amount must be from 0.01 to %s", MaxAmount)
+	case e.Time < 0 || e.Time > maxEntryTime:
+		return Errorf(Malformed, "the entry's time is out of range")
+	case e.Kind != Spend && (e.To != 0 || e.noted()):
+		return Errorf(Malformed, "only a spend has a payee or a reference")
+	case len(e.Ref) > MaxRefBytes:
+		return Errorf(TooLarge, "a reference is at most %d bytes; shorten it", MaxRefBytes)
+	case e.Ref != "" && !printable(e.Ref):
+		return Errorf(Malformed, "a reference must be plain text")
+	case e.Refund.Seq > maxNumber || (e.Refund.Device == 0) != (e.Refund.Seq == 0):
+		return Errorf(Malformed, "a refund must name a device and a sequence number")
+	}
+	return nil
+}
+
+func (e *Entry) noted() bool { return e.Ref != "" || e.Refund != SpendID{} }
+
+func (e *Entry) walkNote(c *codec) {
+	c.text(&e.Ref, MaxRefBytes)
+	e.Refund.walk(c)
+}
+
+func (id *SpendID) walk(c *codec) {
+	number(c, &id.Device)
+	number(c, &id.Seq)
+}
+
+// AppendEntry encodes e, giving its time as a step from the previous entry's,
+// or from 0. It and ReadEntry run for every spend, so they bypass the codec.
+func AppendEntry(b []byte, e *Entry, previous int64) []byte {
+	kind := e.Kind
+	if e.noted() {
+		kind = notedSpend
+	}
+	b = binary.AppendUvarint(b, uint64(e.Amount)<<2|uint64(kind))
+	b = binary.AppendVarint(b, e.Time-previous)
+	if e.Kind == Spend {
+		b = binary.AppendUvarint(b, uint64(e.To))
+	}
+	if kind == notedSpend {
+		b = append(b, encodeNote(*e)...)
+	}
+	return b
+}
+
+// encodeNote and readNote work on copies, so that only an entry with a note
+// escapes to the heap.
+func encodeNote(e Entry) []byte { return encode(e.walkNote) }
+
+func readNote(b []byte) (ref string, refund SpendID, rest []byte, err error) {
+	var e Entry
+	c := codec{buf: b, reading: true}
+	e.walkNote(&c)
+	c.require(e.noted(), Malformed, "a spend's note is empty")
+	return e.Ref, e.Refund, c.buf, c.err
+}
+
+// ReadEntry decodes and checks the entry at the front of b, into e. On the way
+// in, e.Time must be the previous entry's time, or 0.
+func ReadEntry(b []byte, e *Entry) (rest []byte, err error) {
+	head, n := uvarint(b)
+	step, m := uvarint(b[n:])
+	if m == 0 || n == 0 || step > 2*maxEntryTime {
+		return nil, errBadEntry
+	}
+	b = b[n+m:]
+	kind := EntryKind(head & 3)
+	*e = Entry{Kind: kind, Amount: Amount(head >> 2), Time: e.Time + (int64(step>>1) ^ -int64(step&1))}
+	if kind == Spend || kind == notedSpend {
+		to, n := uvarint(b)
+		if n == 0 || to > math.MaxUint32 {
+			return nil, errBadEntry
+		}
+		e.Kind, e.To, b = Spend, AccountID(to), b[n:]
+	}
+	if kind == notedSpend {
+		if e.Ref, e.Refund, b, err = readNote(b); err != nil {
+			return nil, err
+		}
+	}
+	return b, e.Check()
+}
+
+var errBadEntry = Errorf(Malformed, "cannot read the message: an entry is cut short or garbled")
+
+func (e *Entry) walk(c *codec) {
+	if !c.reading {
+		c.buf = AppendEntry(c.buf, e, 0)
+	} else if c.err == nil {
+		c.buf, c.err = ReadEntry(c.buf, e)
+	}
+}
+
+// Chain returns the head of a log whose head was head before e was added.
+//
+// The head before the first entry is any value that the device likes. It should
+// be secret: then nobody can learn entries by guessing them against a HeadMark.
+func Chain(head Hash, e *Entry) Hash {
+	var buf [128]byte
+	return sha256.Sum256(AppendEntry(append(buf[:0], head[:]...), e, 0))
+}
+
+// HeadMark lets a device recognise its own head in a Standing, which payees
+// see too, without giving the head away.
+func HeadMark(head Hash) Mark {
+	return HashOf(purpose("head").tagged(head, func(*codec) {})).Mark()
+}

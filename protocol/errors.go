@@ -1,0 +1,124 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// A Code names a refusal. Scripts may rely on codes, never on messages.
+type Code string
+
+// Refusals of input that is wrong whatever the ledger's state.
+const (
+	Malformed        Code = "malformed"
+	TooLarge         Code = "too_large"
+	NewerVersion     Code = "newer_version"
+	WrongLedger      Code = "wrong_ledger"
+	BadSignature     Code = "bad_signature"
+	BadAmount        Code = "bad_amount"
+	BadAccountNumber Code = "bad_account_number"
+	BadCharter       Code = "bad_charter"
+	BadProof         Code = "bad_proof"
+	BadReceipt       Code = "bad_receipt"
+	UnknownCommittee Code = "unknown_committee"
+)
+
+// Refusals by a node that a later try may not meet.
+const (
+	Busy        Code = "busy"         // overloaded; see Error.RetryAfter
+	Unavailable Code = "unavailable"  // catching up, or no quorum in reach
+	StaleHeight Code = "stale_height" // a query names a height too far back
+)
+
+// Verdicts of the ledger. These can appear in a Result.
+const (
+	OK               Code = ""
+	Gap              Code = "gap"
+	Forked           Code = "forked"
+	OverGrant        Code = "over_grant"
+	BadTail          Code = "bad_tail"
+	AlreadyConfirmed Code = "already_confirmed"
+	StaleRequest     Code = "stale_request"
+	Held             Code = "held"
+	NoCredit         Code = "no_credit"
+	Barred           Code = "barred"
+	Lost             Code = "lost"
+	Paused           Code = "paused"
+	Suspended        Code = "suspended"
+	NotAllowed       Code = "not_allowed"
+	UnknownAccount   Code = "unknown_account"
+	UnknownDevice    Code = "unknown_device"
+	TooManyDevices   Code = "too_many_devices"
+	AlreadyEnrolled  Code = "already_enrolled"
+	OrderExpired     Code = "order_expired"
+	LedgerFull       Code = "ledger_full"
+	BadCommittee     Code = "bad_committee"
+)
+
+// verdicts numbers the ledger's codes on the wire, so it may only be added to.
+var verdicts = []struct {
+	code    Code
+	message string
+}{
+	{OK, ""},
+	{Gap, "earlier entries of the device's log are still missing; it must sync first"},
+	{Forked, "the device signed two different entries with one number, and is barred; ask the stewards"},
+	{OverGrant, "the device spent beyond its grant, and is barred; ask the stewards"},
+	{BadTail, "the device sealed rubbish into the receipt, and is barred; ask the stewards"},
+	{AlreadyConfirmed, "the device's log is already confirmed past that entry; see the statement"},
+	{StaleRequest, "the device has made a newer request; sync again"},
+	{Held, "the device's grant has expired; sync again to surrender it and get a new one"},
+	{NoCredit, "the account has no free credit; sync or surrender its other devices, or ask for a higher limit"},
+	{Barred, "the device is barred for cheating and gets no refill; replace it"},
+	{Lost, "the device was reported lost and gets no refill; add it again as a new device"},
+	{Paused, "the account's refills are paused; lift the pause with the recovery key"},
+	{Suspended, "the stewards have suspended the account; ask them"},
+	{NotAllowed, "that key may not do this, or too few stewards have signed"},
+	{UnknownAccount, "there is no such account; check the number"},
+	{UnknownDevice, "there is no such device; check its number, or add it again"},
+	{TooManyDevices, "the account has no place for another device; retire one or report it lost"},
+	{AlreadyEnrolled, "that device is already on the account"},
+	{OrderExpired, "the order has expired, or expires more than 30 days ahead; check the clock and draft it again"},
+	{LedgerFull, "the ledger cannot hold more accounts, devices or credit"},
+	{BadCommittee, "the new committee does not directly follow the present one; draft the order again"},
+}
+
+// Err explains one of the ledger's verdicts. It is nil for OK.
+func (c Code) Err() error {
+	if c == OK {
+		return nil
+	}
+	for _, v := range verdicts {
+		if v.code == c {
+			return &Error{Code: c, Message: v.message}
+		}
+	}
+	return &Error{Code: c, Message: string(c)}
+}
+
+// An Error is a refusal: a name, and a line that says why and what to do.
+type Error struct {
+	Code       Code          `json:"error"`
+	Message    string        `json:"message"`
+	RetryAfter time.Duration `json:"-"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Errorf returns an *Error.
+func Errorf(code Code, format string, args ...any) error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// CodeOf returns the code of the *Error in err's chain: OK for nil, and
+// "failed" for an error that has no name.
+func CodeOf(err error) Code {
+	if err == nil {
+		return OK
+	}
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Code
+	}
+	return "failed"
+}

@@ -1,0 +1,188 @@
+package protocol
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"slices"
+	"time"
+)
+
+// An ActionKind says what an order does.
+type ActionKind string
+
+// The actions, each with the fields of Action that it uses.
+const (
+	OpenAccounts    ActionKind = "open_accounts"    // Openings
+	AddDevice       ActionKind = "add_device"       // Account, Key, Name
+	CapDevice       ActionKind = "cap_device"       // Account, Device, Amount (MaxAmount lifts the cap)
+	ReportLost      ActionKind = "report_lost"      // Account, Device
+	Pause           ActionKind = "pause"            // Account
+	Resume          ActionKind = "resume"           // Account
+	ReplaceRecovery ActionKind = "replace_recovery" // Account, Key
+	Suspend         ActionKind = "suspend"          // Account
+	Reinstate       ActionKind = "reinstate"        // Account
+	SetLimit        ActionKind = "set_limit"        // Account, Amount; on Reserve, this funds it
+	SetAdvanceCap   ActionKind = "set_advance_cap"  // Account, Amount
+	ChangeCommittee ActionKind = "change_committee" // Committee
+)
+
+// An Action is what an order asks for.
+type Action struct {
+	Kind      ActionKind `json:"kind"`
+	Account   AccountID  `json:"account"`
+	Device    DeviceID   `json:"device,omitzero"`
+	Amount    Amount     `json:"amount,omitzero"`
+	Key       PublicKey  `json:"key,omitzero"`
+	Name      string     `json:"name,omitzero"`
+	Openings  []Opening  `json:"openings,omitzero"`
+	Committee *Committee `json:"committee,omitzero"`
+}
+
+// An Opening describes a new account. The accounts of one order get
+// consecutive ids, and so do their devices.
+type Opening struct {
+	Name     string      `json:"name"`
+	Limit    Amount      `json:"limit"`
+	Recovery PublicKey   `json:"recovery"`
+	Devices  []Enrolment `json:"devices,omitzero"`
+}
+
+// An Enrolment describes a device of a new account.
+type Enrolment struct {
+	Key  PublicKey `json:"key"`
+	Name string    `json:"name,omitzero"`
+}
+
+func (a *Action) walk(c *codec) {
+	c.text((*string)(&a.Kind), MaxNameBytes)
+	switch a.Kind {
+	case OpenAccounts:
+		list(c, &a.Openings, MaxOpenings, (*Opening).walk)
+		c.require(len(a.Openings) > 0, Malformed, "the order opens no account")
+	case AddDevice:
+		number(c, &a.Account)
+		c.fixed(a.Key[:])
+		c.text(&a.Name, MaxNameBytes)
+	case CapDevice:
+		number(c, &a.Account)
+		number(c, &a.Device)
+		c.amount(&a.Amount)
+	case ReportLost:
+		number(c, &a.Account)
+		number(c, &a.Device)
+	case Pause, Resume, Suspend, Reinstate:
+		number(c, &a.Account)
+	case ReplaceRecovery:
+		number(c, &a.Account)
+		c.fixed(a.Key[:])
+	case SetLimit, SetAdvanceCap:
+		number(c, &a.Account)
+		c.amount(&a.Amount)
+	case ChangeCommittee:
+		optional(c, &a.Committee, (*Committee).walk)
+		c.require(a.Committee != nil, Malformed, "the order names no committee")
+	default:
+		c.require(false, Malformed, "unknown action")
+	}
+}
+
+func (o *Opening) walk(c *codec) {
+	c.text(&o.Name, MaxNameBytes)
+	c.amount(&o.Limit)
+	c.fixed(o.Recovery[:])
+	list(c, &o.Devices, MaxDevices, func(e *Enrolment, c *codec) {
+		c.fixed(e.Key[:])
+		c.text(&e.Name, MaxNameBytes)
+	})
+}
+
+// MaxOrderLife is how far ahead an order may expire. The ledger remembers an
+// order for that long, which is how each takes effect once.
+const MaxOrderLife = Period(30 * 24 * time.Hour / time.Millisecond)
+
+// An Order is an action with the signatures that allow it: of k stewards, of
+// an account's recovery key, or of one of its devices. As JSON it is the file
+// that stewards pass around to sign.
+type Order struct {
+	Nonce      Mark          `json:"nonce"`
+	Expires    Time          `json:"expires"`
+	Action     Action        `json:"action"`
+	Signatures []Endorsement `json:"signatures"`
+}
+
+// An Endorsement is a signature with the key that made it.
+type Endorsement struct {
+	Key       PublicKey `json:"key"`
+	Signature Signature `json:"signature"`
+}
+
+func (e *Endorsement) walk(c *codec) {
+	c.fixed(e.Key[:])
+	c.fixed(e.Signature[:])
+}
+
+// endorse adds key's signature of message to list, in place of any earlier one.
+func endorse(list []Endorsement, key ed25519.PrivateKey, message []byte) []Endorsement {
+	public := PublicKeyOf(key)
+	list = slices.DeleteFunc(slices.Clone(list), func(e Endorsement) bool { return e.Key == public })
+	return append(list, Endorsement{public, sign(key, message)})
+}
+
+// verifyEndorsements checks that each is good, and by a different key.
+func verifyEndorsements(list []Endorsement, message []byte) error {
+	for i, e := range list {
+		if slices.ContainsFunc(list[:i], func(f Endorsement) bool { return f.Key == e.Key }) {
+			return Errorf(BadSignature, "key %s has signed twice", e.Key)
+		}
+		if !e.Key.signed(message, e.Signature) {
+			return Errorf(BadSignature, "the signature of key %s is not valid; was the text changed after signing?", e.Key)
+		}
+	}
+	return nil
+}
+
+// NewOrder drafts an order, with a random nonce and no signature.
+func NewOrder(action Action, expires Time) *Order {
+	o := &Order{Expires: expires, Action: action}
+	rand.Read(o.Nonce[:])
+	return o
+}
+
+// ID identifies the order, whoever has signed it.
+func (o *Order) ID(ledger Hash) Hash { return HashOf(o.message(ledger)) }
+
+// Sign adds key's signature.
+func (o *Order) Sign(ledger Hash, key ed25519.PrivateKey) {
+	o.Signatures = endorse(o.Signatures, key, o.message(ledger))
+}
+
+// Check refuses an order that no node would read, or that has a bad signature.
+// It does not ask for any signature, nor judge who has signed.
+func (o *Order) Check(ledger Hash) error {
+	if _, err := DecodeCommand(ledger, Command{Order: o}.Encode(ledger)); err != nil {
+		return err
+	}
+	return o.verify(ledger)
+}
+
+func (o *Order) verify(ledger Hash) error {
+	if o.Action.Kind == ChangeCommittee {
+		if err := o.Action.Committee.Check(); err != nil {
+			return err
+		}
+	}
+	return verifyEndorsements(o.Signatures, o.message(ledger))
+}
+
+func (o *Order) message(ledger Hash) []byte { return purpose("order").tagged(ledger, o.walkSigned) }
+
+func (o *Order) walkSigned(c *codec) {
+	c.fixed(o.Nonce[:])
+	number(c, &o.Expires)
+	o.Action.walk(c)
+}
+
+func (o *Order) walk(c *codec) {
+	o.walkSigned(c)
+	list(c, &o.Signatures, MaxStewards, (*Endorsement).walk)
+}

@@ -1,0 +1,95 @@
+package protocol
+
+import "crypto/ed25519"
+
+// An Outcome is what a node signs, once for each block.
+type Outcome struct {
+	Epoch   uint32 // which committee signs it; the charter's is 0
+	Height  uint64 // the first block's is 1
+	Time    Time
+	Results Hash // the Merkle root of the block's results
+	Link    Hash // binds the previous outcome and the block's commands
+}
+
+func (o *Outcome) walk(c *codec) {
+	number(c, &o.Epoch)
+	number(c, &o.Height)
+	number(c, &o.Time)
+	c.fixed(o.Results[:])
+	c.fixed(o.Link[:])
+}
+
+// Link returns an outcome's Link from the previous outcome's hash (the ledger's
+// id, for the first), the block's Idle, and the hashes of its commands. Through
+// it, a certificate vouches for every earlier block as well.
+func Link(ledger, previous, idle Hash, commands []Hash) Hash {
+	return HashOf(purpose("link").tagged(ledger, func(c *codec) {
+		c.fixed(previous[:])
+		c.fixed(idle[:])
+		for i := range commands {
+			c.fixed(commands[i][:])
+		}
+	}))
+}
+
+func (o *Outcome) message(ledger Hash) []byte { return purpose("outcome").tagged(ledger, o.walk) }
+
+// Hash identifies the outcome.
+func (o *Outcome) Hash(ledger Hash) Hash { return HashOf(o.message(ledger)) }
+
+// Sign returns a node's signature of the outcome.
+func (o *Outcome) Sign(ledger Hash, key ed25519.PrivateKey) Signature {
+	return sign(key, o.message(ledger))
+}
+
+// SignedBy reports whether sig is key's signature of the outcome.
+func (o *Outcome) SignedBy(ledger Hash, key PublicKey, sig Signature) bool {
+	return key.signed(o.message(ledger), sig)
+}
+
+// A Vote is one node's signature of an outcome.
+type Vote struct {
+	Node      int // its place in the committee of the outcome's epoch
+	Signature Signature
+}
+
+// A Certificate is an outcome with votes, in rising order of node. It is only
+// to be believed once Roster.VerifyCertificate has found 2f+1 good ones.
+type Certificate struct {
+	Outcome Outcome
+	Votes   []Vote
+}
+
+func (t *Certificate) walk(c *codec) {
+	c.version()
+	t.Outcome.walk(c)
+	list(c, &t.Votes, MaxNodes, func(v *Vote, c *codec) {
+		number(c, &v.Node)
+		c.fixed(v.Signature[:])
+	})
+}
+
+// Encode returns the certificate's bytes.
+func (t *Certificate) Encode() []byte { return encode(t.walk) }
+
+// DecodeCertificate reads a certificate without verifying it.
+func DecodeCertificate(b []byte) (*Certificate, error) { return decodeAs(b, (*Certificate).walk) }
+
+// A Confirmation is one result with the proof that 2f+1 nodes signed it.
+type Confirmation struct {
+	Certificate
+	Result Result
+	Path   Path
+}
+
+func (f *Confirmation) walk(c *codec) {
+	f.Certificate.walk(c)
+	f.Result.walk(c)
+	f.Path.walk(c)
+}
+
+// Encode returns the confirmation's bytes.
+func (f *Confirmation) Encode() []byte { return encode(f.walk) }
+
+// DecodeConfirmation reads a confirmation without verifying it.
+func DecodeConfirmation(b []byte) (*Confirmation, error) { return decodeAs(b, (*Confirmation).walk) }

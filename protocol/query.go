@@ -1,0 +1,158 @@
+package protocol
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+)
+
+// A QueryKind says what a query reads.
+type QueryKind string
+
+// The queries, each with the fields of Query that it uses. The first three are
+// open to the account's keys and to any steward, the others to stewards alone.
+const (
+	QueryAccount   QueryKind = "account"   // Account
+	QueryStatement QueryKind = "statement" // Account, Cursor, Limit, Newest
+	QuerySpends    QueryKind = "spends"    // Account, Spends
+	QueryAccounts  QueryKind = "accounts"  // Account (the first to look at), Limit, Search, Only
+	QueryOverview  QueryKind = "overview"
+	QueryProof     QueryKind = "proof" // Device
+)
+
+// A Filter narrows QueryAccounts to accounts that may need a steward's eye.
+type Filter string
+
+const (
+	OnlyHeld   Filter = "held"   // with a hold or an advance
+	OnlyBarred Filter = "barred" // with a barred device
+)
+
+// Bounds on a query and its answer.
+const (
+	MaxPage        = 2000 // entries, accounts or spends
+	MaxAnswerBytes = 8 << 20
+)
+
+// A Query reads the ledger as of one certified height, so that all honest nodes
+// give the same answer however far they have moved on.
+type Query struct {
+	Kind    QueryKind
+	Height  uint64
+	Account AccountID
+	Device  DeviceID
+	Cursor  []byte // the previous page's Next
+	Limit   int    // 0 means MaxPage
+	Newest  bool   // newest first
+	Search  string // part of a name, in any case
+	Only    Filter
+	Spends  []SpendID
+
+	Key       PublicKey
+	Signature Signature
+}
+
+// PageSize is how many items the answer may have.
+func (q *Query) PageSize() int {
+	if q.Limit == 0 {
+		return MaxPage
+	}
+	return q.Limit
+}
+
+func (q *Query) walkSigned(c *codec) {
+	c.text((*string)(&q.Kind), MaxNameBytes)
+	number(c, &q.Height)
+	number(c, &q.Account)
+	number(c, &q.Device)
+	c.bytes(&q.Cursor, 64)
+	number(c, &q.Limit)
+	c.require(q.Limit <= MaxPage, TooLarge, "the page is too long")
+	c.flag(&q.Newest)
+	c.text(&q.Search, MaxNameBytes)
+	c.text((*string)(&q.Only), MaxNameBytes)
+	list(c, &q.Spends, MaxPage, (*SpendID).walk)
+	c.fixed(q.Key[:])
+}
+
+func (q *Query) walk(c *codec, ledger Hash) {
+	c.header(ledger)
+	q.walkSigned(c)
+	c.fixed(q.Signature[:])
+}
+
+func (q *Query) message(ledger Hash) []byte { return purpose("query").tagged(ledger, q.walkSigned) }
+
+// SignQuery returns the encoded query.
+func SignQuery(ledger Hash, key ed25519.PrivateKey, q Query) []byte {
+	q.Key = PublicKeyOf(key)
+	q.Signature = sign(key, q.message(ledger))
+	return encode(func(c *codec) { q.walk(c, ledger) })
+}
+
+// VerifyQuery decodes a query and checks that its Key signed it.
+func VerifyQuery(ledger Hash, raw []byte) (*Query, error) {
+	q, err := decodeAs(raw, func(q *Query, c *codec) { q.walk(c, ledger) })
+	if err != nil {
+		return nil, err
+	}
+	if !q.Key.signed(q.message(ledger), q.Signature) {
+		return nil, Errorf(BadSignature, "the query's signature is not valid")
+	}
+	return q, nil
+}
+
+// An Answer is one node's signed word on a query. A client believes a Body
+// that f+1 nodes have signed.
+type Answer struct {
+	Body      []byte // a View, as JSON
+	Signature Signature
+}
+
+func (a *Answer) walk(c *codec) {
+	c.version()
+	c.bytes(&a.Body, MaxAnswerBytes)
+	c.fixed(a.Signature[:])
+}
+
+func (a *Answer) message(ledger Hash, query []byte) []byte {
+	asked, answered := HashOf(query), HashOf(a.Body)
+	return purpose("answer").tagged(ledger, func(c *codec) {
+		c.fixed(asked[:])
+		c.fixed(answered[:])
+	})
+}
+
+// SignAnswer returns a node's encoded answer to an encoded query.
+func SignAnswer(ledger Hash, key ed25519.PrivateKey, query []byte, view *View) ([]byte, error) {
+	body, err := json.Marshal(view)
+	if err != nil {
+		return nil, err
+	}
+	a := &Answer{Body: body}
+	a.Signature = sign(key, a.message(ledger, query))
+	return encode(a.walk), nil
+}
+
+// VerifyAnswer decodes an answer and checks that node signed it for this query.
+func VerifyAnswer(ledger Hash, node PublicKey, query, raw []byte) (*Answer, error) {
+	a, err := decodeAs(raw, (*Answer).walk)
+	if err != nil {
+		return nil, err
+	}
+	if !node.signed(a.message(ledger, query), a.Signature) {
+		return nil, Errorf(BadSignature, "the node's signature on its answer is not valid")
+	}
+	return a, nil
+}
+
+// View decodes the answer's body. A refusal in it becomes the error.
+func (a *Answer) View() (*View, error) {
+	v := new(View)
+	if err := json.Unmarshal(a.Body, v); err != nil {
+		return nil, Errorf(Malformed, "cannot read the answer: %v", err)
+	}
+	if v.Refusal != nil {
+		return nil, v.Refusal
+	}
+	return v, nil
+}

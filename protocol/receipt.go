@@ -1,0 +1,157 @@
+package protocol
+
+import (
+	"crypto/ed25519"
+	"slices"
+)
+
+// A Payment is the part of a receipt that the payer's device signs. By itself
+// it is the hand-in command.
+//
+// The signature covers the sealed tail, so whatever the tail opens to, or fails
+// to, is the device's own doing: a payee cannot frame it.
+type Payment struct {
+	Key    PublicKey
+	Device DeviceID
+	Since  uint64 // the Tip of the Standing that the spend draws on
+	Seq    uint64
+	Entry  Entry
+	Total  Amount // spent and given back in entries Since+1 to Seq
+	// Sealed is the segment of unconfirmed entries that ends at Seq-1. Only
+	// nodes can open it.
+	Sealed    []byte
+	Signature Signature
+}
+
+// ID returns the spend's identity.
+func (p *Payment) ID() SpendID { return SpendID{p.Device, p.Seq} }
+
+// SignPayment signs for the spend e that follows tail in the device's log.
+func SignPayment(r *Roster, key ed25519.PrivateKey, tail Segment, e Entry, since uint64, total Amount) (*Payment, error) {
+	p := &Payment{Key: PublicKeyOf(key), Device: tail.Device, Since: since, Seq: tail.Last() + 1, Entry: e, Total: total}
+	var err error
+	if p.Sealed, err = seal(r.Charter.SealKey, p.sealInfo(r.Ledger), encode(tail.walk)); err != nil {
+		return nil, err
+	}
+	p.Sign(r.Ledger, key)
+	return p, nil
+}
+
+// Sign signs p as it stands.
+func (p *Payment) Sign(ledger Hash, key ed25519.PrivateKey) {
+	p.Signature = sign(key, p.message(ledger))
+}
+
+func (p *Payment) sealInfo(ledger Hash) []byte {
+	id := p.ID()
+	return purpose("tail").tagged(ledger, id.walk)
+}
+
+func (p *Payment) message(ledger Hash) []byte {
+	return purpose("payment").tagged(ledger, func(c *codec) {
+		number(c, &p.Device)
+		number(c, &p.Since)
+		p.walkSpend(c)
+	})
+}
+
+// maxSealedBytes is room for a full tail of the longest entries.
+const maxSealedBytes = 40 << 10
+
+func (p *Payment) walkSpend(c *codec) {
+	number(c, &p.Seq)
+	p.Entry.walk(c)
+	c.amount(&p.Total)
+	c.bytes(&p.Sealed, maxSealedBytes)
+	c.require(p.Seq > 0 && p.Entry.Kind == Spend, Malformed, "a payment must be for a spend")
+}
+
+func (p *Payment) walk(c *codec) {
+	c.fixed(p.Key[:])
+	number(c, &p.Device)
+	number(c, &p.Since)
+	p.walkSpend(c)
+	c.fixed(p.Signature[:])
+}
+
+// unseal returns the tail with the spend added; ok is false if it is rubbish.
+func (p *Payment) unseal(ledger Hash, secret BoxSecret) (s *Segment, head Hash, ok bool) {
+	plain, err := secret.open(p.sealInfo(ledger), p.Sealed)
+	if err != nil {
+		return nil, head, false
+	}
+	s, err = decodeAs(plain, (*Segment).walk)
+	if err != nil || s.Device != p.Device || s.Count > MaxTailEntries || s.Last()+1 != p.Seq {
+		return nil, head, false
+	}
+	if head, err = s.head(); err != nil {
+		return nil, head, false
+	}
+	var previous int64
+	for _, e := range s.All() {
+		previous = e.Time
+	}
+	s.Data = AppendEntry(slices.Clip(s.Data), &p.Entry, previous)
+	s.Count++
+	return s, Chain(head, &p.Entry), true
+}
+
+// A Receipt is what a payer shows a payee, who can check it with no network.
+type Receipt struct {
+	Grant   Confirmation // its result is the payer's Standing
+	Payment Payment
+	// Handovers let a payee who has not heard of a new committee check the grant.
+	Handovers []Confirmation
+}
+
+// MaxReceiptHandovers bounds Receipt.Handovers.
+const MaxReceiptHandovers = 8
+
+// walk leaves out the fields of the payment that the grant already has.
+func (r *Receipt) walk(c *codec) {
+	r.Grant.walk(c)
+	r.Payment.walkSpend(c)
+	c.fixed(r.Payment.Signature[:])
+	list(c, &r.Handovers, MaxReceiptHandovers, (*Confirmation).walk)
+
+	s := r.Grant.Result.Standing
+	c.require(s != nil, BadReceipt, "the receipt carries no grant")
+	if c.reading && s != nil {
+		r.Payment.Key, r.Payment.Device, r.Payment.Since = s.Key, s.Device, s.Tip
+	}
+}
+
+// Encode returns the receipt's bytes.
+func (r *Receipt) Encode() []byte { return encode(r.walk) }
+
+// DecodeReceipt reads a receipt without verifying it.
+func DecodeReceipt(b []byte) (*Receipt, error) { return decodeAs(b, (*Receipt).walk) }
+
+// VerifyReceipt checks all that does not depend on the payee: the grant's
+// confirmation, the device's signature, and the running total. It returns the
+// payer's account and when the grant expires. The payee must still check that
+// the receipt is addressed to it, has not expired and was not seen before.
+func (r *Roster) VerifyReceipt(receipt *Receipt) (from AccountID, expires Time, err error) {
+	if r, err = r.Follow(receipt.Handovers...); err != nil {
+		return 0, 0, err
+	}
+	if err := r.Verify(&receipt.Grant); err != nil {
+		return 0, 0, err
+	}
+	s, p := receipt.Grant.Result.Standing, &receipt.Payment
+	switch {
+	case s == nil || s.Key != p.Key || s.Device != p.Device || s.Tip != p.Since || p.Seq <= s.Tip:
+		return 0, 0, Errorf(BadReceipt, "the receipt's grant does not cover its spend; do not accept it")
+	case !p.Key.signed(p.message(r.Ledger), p.Signature):
+		return 0, 0, Errorf(BadSignature, "the receipt was altered or forged; do not accept it")
+	case p.Total < p.Entry.Amount || p.Total > s.Allowance:
+		return 0, 0, Errorf(OverGrant, "the payer's device has spent beyond its grant; do not accept the receipt")
+	}
+	expires = s.Expires
+	// A retired committee's keys could sign any expiry, but it made no grant
+	// after its handover.
+	if epoch := receipt.Grant.Outcome.Epoch; epoch < r.Epoch() {
+		expires = min(expires, r.handovers[epoch].Outcome.Time.Add(r.Charter.GrantLifetime))
+	}
+	return s.Account, expires, nil
+}

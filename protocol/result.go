@@ -1,0 +1,81 @@
+package protocol
+
+// A Result is the ledger's answer to one command.
+type Result struct {
+	Command Mark // the CommandID; zero for a handover
+	Code    Code
+
+	// Standing answers a sync, whatever the code: the segment may have been
+	// confirmed although the refill was refused.
+	Standing *Standing
+
+	// For an order that opened accounts or added a device: the first of each.
+	Account AccountID
+	Device  DeviceID
+
+	// Committee makes the result a handover: the nodes that sign from the next
+	// height on.
+	Committee *Committee
+}
+
+// A Standing is where a device stands with the ledger, and so its grant: from
+// entry Tip+1 on, it may use up to Allowance. It states facts, not changes, so
+// one that is lost, late or repeated does no harm.
+type Standing struct {
+	Device  DeviceID
+	Account AccountID
+	Key     PublicKey
+
+	Tip     uint64 // its log is confirmed up to this entry
+	TipMark Mark   // HeadMark of the head there; meaningless while Tip is 0
+
+	Allowance Amount
+	// Granted is the number of the request that last won or renewed the grant.
+	// The device counts the lifetime from when it made that request.
+	Granted uint64
+	// Expires is for payees. The ledger itself keeps the grant a little longer
+	// when the block's time was stale.
+	Expires Time
+
+	Request uint64 // the highest request number that the ledger has seen
+
+	// Keep is advice: at its next sync the device should give back what it has
+	// above this. Short means that a sibling lacks credit, so do it now.
+	Keep  Amount
+	Short bool
+}
+
+func (s *Standing) walk(c *codec) {
+	number(c, &s.Device)
+	number(c, &s.Account)
+	c.fixed(s.Key[:])
+	number(c, &s.Tip)
+	c.fixed(s.TipMark[:])
+	c.amount(&s.Allowance)
+	number(c, &s.Granted)
+	number(c, &s.Expires)
+	number(c, &s.Request)
+	c.amount(&s.Keep)
+	c.flag(&s.Short)
+}
+
+func (r *Result) walk(c *codec) {
+	c.fixed(r.Command[:])
+	r.Code.walk(c)
+	optional(c, &r.Standing, (*Standing).walk)
+	number(c, &r.Account)
+	number(c, &r.Device)
+	optional(c, &r.Committee, (*Committee).walk)
+}
+
+func (code *Code) walk(c *codec) {
+	n := 0
+	for n < len(verdicts) && verdicts[n].code != *code {
+		n++
+	}
+	number(c, &n)
+	c.require(n < len(verdicts), Malformed, "unknown verdict")
+	if c.reading && c.err == nil {
+		*code = verdicts[n].code
+	}
+}

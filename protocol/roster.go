@@ -1,0 +1,99 @@
+package protocol
+
+import "slices"
+
+// A Roster is all that a party needs to verify what the committee signs: the
+// charter, and the handovers from each committee to the next. It never
+// changes, so it can be shared; Follow returns a new one.
+type Roster struct {
+	Charter *Charter
+	Ledger  Hash // the ledger's id
+
+	first     Committee
+	handovers []Confirmation // handovers[e] ends epoch e
+}
+
+// NewRoster checks a charter and starts a roster from it.
+func NewRoster(h *Charter) (*Roster, error) {
+	if err := h.Check(); err != nil {
+		return nil, err
+	}
+	return &Roster{Charter: h, Ledger: h.ID(), first: Committee{Nodes: h.Nodes}}, nil
+}
+
+// Epoch is the newest epoch that the roster knows.
+func (r *Roster) Epoch() uint32 { return uint32(len(r.handovers)) }
+
+// Committee returns the newest committee.
+func (r *Roster) Committee() *Committee { return r.CommitteeOf(r.Epoch()) }
+
+// CommitteeOf returns an epoch's committee, or nil if it is not known.
+func (r *Roster) CommitteeOf(epoch uint32) *Committee {
+	switch {
+	case epoch == 0:
+		return &r.first
+	case epoch > r.Epoch():
+		return nil
+	}
+	return r.handovers[epoch-1].Result.Committee
+}
+
+// HandoversSince returns the handovers that a party lacks if its newest epoch
+// is epoch. The caller must not change them.
+func (r *Roster) HandoversSince(epoch uint32) []Confirmation {
+	return slices.Clip(r.handovers[min(epoch, r.Epoch()):])
+}
+
+// Follow verifies handovers, in order, and returns the roster that they lead
+// to. It passes over those that r already has.
+func (r *Roster) Follow(handovers ...Confirmation) (*Roster, error) {
+	for _, h := range handovers {
+		if h.Outcome.Epoch < r.Epoch() {
+			continue
+		}
+		if err := r.Verify(&h); err != nil {
+			return nil, err
+		}
+		if next := h.Result.Committee; next == nil || next.Epoch != r.Epoch()+1 || next.Check() != nil {
+			return nil, Errorf(BadProof, "the confirmation is not a handover to the next committee")
+		}
+		longer := *r
+		longer.handovers = append(slices.Clip(r.handovers), h)
+		r = &longer
+	}
+	return r, nil
+}
+
+// Verify checks that 2f+1 nodes signed the confirmation's result.
+func (r *Roster) Verify(f *Confirmation) error {
+	if f.Path.Root(f.Result.Leaf()) != f.Outcome.Results {
+		return Errorf(BadProof, "the result is not one that the committee signed")
+	}
+	return r.VerifyCertificate(&f.Certificate)
+}
+
+// VerifyCertificate checks that 2f+1 nodes signed the outcome, in their own epoch.
+func (r *Roster) VerifyCertificate(t *Certificate) error {
+	o := &t.Outcome
+	committee := r.CommitteeOf(o.Epoch)
+	switch {
+	case committee == nil:
+		return Errorf(UnknownCommittee, "this is signed by a committee that is not known here yet; sync, then try again")
+	case o.Epoch < r.Epoch() && o.Height > r.handovers[o.Epoch].Outcome.Height,
+		o.Epoch > 0 && o.Height <= r.handovers[o.Epoch-1].Outcome.Height:
+		return Errorf(BadProof, "the committee that signed was not in office at height %d", o.Height)
+	case len(t.Votes) < committee.Quorum():
+		return Errorf(BadProof, "%d nodes have signed, and it takes %d", len(t.Votes), committee.Quorum())
+	}
+	message, previous := o.message(r.Ledger), -1
+	for _, v := range t.Votes {
+		if v.Node <= previous || v.Node >= len(committee.Nodes) {
+			return Errorf(BadProof, "the votes are not from different nodes of the committee")
+		}
+		if !committee.Nodes[v.Node].Key.signed(message, v.Signature) {
+			return Errorf(BadSignature, "a node's signature is not valid: this is forged, or from another ledger")
+		}
+		previous = v.Node
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+package protocol
+
+import "iter"
+
+// A Segment is a run of entries from one device's log, perhaps none. The
+// entries stay encoded: a node moves millions of them a second.
+type Segment struct {
+	Device DeviceID
+	First  uint64 // the first entry's sequence number; a log starts at 1
+	Prev   Hash   // the head before it
+	Count  int
+	Data   []byte // the entries, each written by AppendEntry
+}
+
+// NewSegment encodes entries as a segment.
+func NewSegment(device DeviceID, first uint64, prev Hash, entries []Entry) Segment {
+	s := Segment{Device: device, First: first, Prev: prev, Count: len(entries)}
+	var previous int64
+	for i := range entries {
+		s.Data = AppendEntry(s.Data, &entries[i], previous)
+		previous = entries[i].Time
+	}
+	return s
+}
+
+// Last is the last entry's sequence number: First-1 if there is none.
+func (s *Segment) Last() uint64 { return s.First + uint64(s.Count) - 1 }
+
+// All yields each entry with its sequence number. It stops at one that cannot
+// be read, which a verified segment does not have.
+func (s *Segment) All() iter.Seq2[uint64, Entry] {
+	return func(yield func(uint64, Entry) bool) {
+		var e Entry
+		var err error
+		for seq, b := s.First, s.Data; len(b) > 0; seq++ {
+			if b, err = ReadEntry(b, &e); err != nil || !yield(seq, e) {
+				return
+			}
+		}
+	}
+}
+
+// HeadAt returns the head after entry seq, from First-1 to Last.
+func (s *Segment) HeadAt(seq uint64) Hash {
+	head := s.Prev
+	for n, e := range s.All() {
+		if n > seq {
+			break
+		}
+		head = Chain(head, &e)
+	}
+	return head
+}
+
+// head checks every entry, and returns the head after the last.
+func (s *Segment) head() (head Hash, err error) {
+	var e Entry
+	head, b := s.Prev, s.Data
+	for range s.Count {
+		if b, err = ReadEntry(b, &e); err != nil {
+			return head, err
+		}
+		head = Chain(head, &e)
+	}
+	if len(b) > 0 {
+		return head, Errorf(Malformed, "the segment holds more entries than it says")
+	}
+	return head, nil
+}
+
+func (s *Segment) walkPlace(c *codec) {
+	number(c, &s.Device)
+	number(c, &s.First)
+	c.fixed(s.Prev[:])
+	number(c, &s.Count)
+	c.require(s.First > 0, Malformed, "a log starts at entry 1")
+	c.require(s.Count <= MaxSegmentEntries, TooLarge, "the segment has too many entries")
+}
+
+func (s *Segment) walk(c *codec) {
+	s.walkPlace(c)
+	c.bytes(&s.Data, MaxCommandBytes)
+}
+
+// conflicts reports whether s and t cannot both be part of one log.
+func (s *Segment) conflicts(t *Segment) bool {
+	seq := min(s.Last(), t.Last())
+	return seq+1 >= max(s.First, t.First) && s.HeadAt(seq) != t.HeadAt(seq)
+}

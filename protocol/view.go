@@ -1,0 +1,136 @@
+package protocol
+
+// A View is the body of an answer. The field for the query's kind is set, or
+// else Refusal.
+type View struct {
+	Refusal   *Error        `json:"refusal,omitzero"`
+	Account   *AccountView  `json:"account,omitzero"`
+	Statement *Statement    `json:"statement,omitzero"`
+	Spends    []SpendView   `json:"spends,omitempty"`
+	Accounts  *AccountsPage `json:"accounts,omitzero"`
+	Overview  *Overview     `json:"overview,omitzero"`
+	Proof     *Proof        `json:"proof,omitzero"`
+}
+
+// An AccountView is an account at one height. Free = Balance + Limit - Escrow.
+type AccountView struct {
+	Account AccountID `json:"account"`
+	Name    string    `json:"name"`
+	Height  uint64    `json:"height"`
+	Time    Time      `json:"time"`
+
+	Balance Amount `json:"balance"`
+	Limit   Amount `json:"limit"`
+	// SetLimit is the limit that the stewards set. Limit stays above a lowered
+	// one for as long as escrow or debt needs it.
+	SetLimit Amount `json:"set_limit"`
+	Escrow   Amount `json:"escrow"` // what the devices carry, holds included
+	Free     Amount `json:"free"`
+	Held     Amount `json:"held"` // the part of Escrow whose grants have expired
+
+	Advanced   Amount `json:"advanced"` // owed to the reserve, and part of Balance
+	AdvanceCap Amount `json:"advance_cap"`
+
+	Paused    bool         `json:"paused"`
+	Suspended bool         `json:"suspended"`
+	Recovery  PublicKey    `json:"recovery"`
+	Devices   []DeviceView `json:"devices"`
+}
+
+// A DeviceView is a device at one height.
+type DeviceView struct {
+	Device DeviceID  `json:"device"`
+	Name   string    `json:"name"`
+	Key    PublicKey `json:"key"`
+	Tip    uint64    `json:"tip"`
+
+	Escrow  Amount `json:"escrow"`
+	Cap     Amount `json:"cap"` // MaxAmount if there is none
+	Expires Time   `json:"expires"`
+	Held    bool   `json:"held"`
+	// Claimable is when the reserve may advance Escrow, if the device stays away.
+	Claimable Time `json:"claimable"`
+
+	Lost     bool   `json:"lost"`
+	Barred   Code   `json:"barred,omitzero"`    // Forked, OverGrant or BadTail
+	BarredAt uint64 `json:"barred_at,omitzero"` // the height of the block with the proof
+}
+
+// A Movement says why money moved.
+type Movement string
+
+const (
+	MovedBySpend     Movement = "spend"
+	MovedByBounce    Movement = "bounce"    // a spend to no account comes back
+	MovedByAdvance   Movement = "advance"   // from the reserve
+	MovedByRepayment Movement = "repayment" // to the reserve
+)
+
+// A Line is one entry of a statement.
+type Line struct {
+	Kind   Movement  `json:"kind"`
+	From   AccountID `json:"from"`
+	To     AccountID `json:"to"`
+	Amount Amount    `json:"amount"`
+	Device DeviceID  `json:"device"` // with Seq, the spend; 0 for advances and repayments
+	Seq    uint64    `json:"seq"`
+	Time   int64     `json:"time"` // seconds: the device's word for a spend, else the block's
+	Ref    string    `json:"ref,omitzero"`
+	Refund SpendID   `json:"refund,omitzero"`
+	Height uint64    `json:"height"`
+}
+
+// A Statement is one page of an account's history, in the ledger's order.
+type Statement struct {
+	Entries []Line `json:"entries"`
+	Next    []byte `json:"next,omitempty"` // the next page's Cursor; empty on the last
+}
+
+// A SpendView tells a payee what became of a spend that it has a receipt for.
+type SpendView struct {
+	SpendID
+	// Confirmed says that the device's log is confirmed that far.
+	Confirmed bool `json:"confirmed"`
+	// Line is the entry that was confirmed there, if it is in this account's
+	// statement. The payee is paid only if it is the very spend of its receipt.
+	Line *Line `json:"line,omitzero"`
+	// Barred says why the device was barred, if it was.
+	Barred Code `json:"barred,omitzero"`
+}
+
+// An AccountsPage is one page of accounts, in order of id. It may be short, or
+// empty, and yet not be the last.
+type AccountsPage struct {
+	Accounts []AccountView `json:"accounts"`
+	Next     AccountID     `json:"next,omitzero"` // where to go on; 0 on the last page
+}
+
+// An Overview is the whole ledger at one height.
+type Overview struct {
+	Height   uint64 `json:"height"`
+	Time     Time   `json:"time"`
+	Accounts int    `json:"accounts"` // the reserve is not counted
+	Devices  int    `json:"devices"`
+	Spends   uint64 `json:"spends"`
+
+	Sum      Amount `json:"sum"`    // of all balances: always 0
+	Credit   Amount `json:"credit"` // the sum of the balances above 0
+	Limits   Amount `json:"limits"` // the members' limits
+	Escrow   Amount `json:"escrow"`
+	Held     Amount `json:"held"`
+	Holds    int    `json:"holds"`
+	Advanced Amount `json:"advanced"`
+	Barred   int    `json:"barred"`
+
+	ReserveLimit Amount `json:"reserve_limit"`
+	ReserveFree  Amount `json:"reserve_free"`
+}
+
+// A Proof is why a device was barred, in its own signatures.
+type Proof struct {
+	Device   DeviceID  `json:"device"`
+	Account  AccountID `json:"account"`
+	Reason   Code      `json:"reason"`
+	Height   uint64    `json:"height"`
+	Commands [][]byte  `json:"commands"`
+}
