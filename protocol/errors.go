@@ -21,6 +21,7 @@ const (
 	BadCharter       Code = "bad_charter"
 	BadProof         Code = "bad_proof"
 	BadReceipt       Code = "bad_receipt"
+	BadRecoveryKey   Code = "bad_recovery_key"
 	UnknownCommittee Code = "unknown_committee"
 )
 

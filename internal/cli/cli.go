@@ -15,6 +15,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 // The exit statuses.
@@ -130,7 +132,7 @@ func Execute(ctx context.Context, root *cobra.Command, args []string, stdout, st
 	}
 
 	failed, ran := errors.AsType[*actionError](err)
-	failure := &Error{Code: codeUsage, Message: err.Error()}
+	failure := &protocol.Error{Code: codeUsage, Message: err.Error()}
 	if ran {
 		failure = name(failed.err)
 	}

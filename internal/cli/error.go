@@ -3,24 +3,17 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
+
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 const codeUsage = "usage"
 
-// An Error is a failure as the user sees it: a name for scripts, and one line
+// Errorf makes a failure as the user sees it: a name for scripts, and one line
 // that says why and what to do.
-type Error struct {
-	Code    string `json:"error"`
-	Message string `json:"message"`
-}
-
-func (e *Error) Error() string { return e.Message }
-
-// Errorf makes a named error.
-func Errorf(code, format string, args ...any) error {
-	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+func Errorf(code protocol.Code, format string, args ...any) error {
+	return protocol.Errorf(code, format, args...)
 }
 
 // Usagef makes an error that exits with ExitUsage.
@@ -29,12 +22,12 @@ func Usagef(format string, args ...any) error {
 }
 
 // name gives every error a code, and keeps the context it was wrapped in.
-func name(err error) *Error {
-	return &Error{Code: codeOf(err), Message: err.Error()}
+func name(err error) *protocol.Error {
+	return &protocol.Error{Code: codeOf(err), Message: err.Error()}
 }
 
-func codeOf(err error) string {
-	if named, ok := errors.AsType[*Error](err); ok {
+func codeOf(err error) protocol.Code {
+	if named, ok := errors.AsType[*protocol.Error](err); ok {
 		return named.Code
 	}
 	switch {

@@ -12,7 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 
-	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 // A Kind says what a key is for, so that one is never used as another.
@@ -39,14 +39,17 @@ func Read(path string, kind Kind) (ed25519.PrivateKey, error) {
 	}
 	block, _ := pem.Decode(data)
 	if block == nil || block.Type != kind.blockType() || len(block.Bytes) != ed25519.SeedSize {
-		return nil, cli.Errorf("bad_key_file", "%s does not hold a %s; check the path", path, kind.blockType())
+		return nil, protocol.Errorf("bad_key_file", "%s does not hold a %s; check the path", path, kind.blockType())
 	}
 	return ed25519.NewKeyFromSeed(block.Bytes), nil
 }
 
 // Create durably writes a secret to a new file. It never replaces one, since
 // an overwritten key cannot be had again; and a crash leaves all or nothing.
-func Create(path string, secret []byte) error {
+func Create(path string, secret []byte) error { return publish(path, secret, os.Link) }
+
+// publish writes secret beside path, and has move give it its name.
+func publish(path string, secret []byte, move func(from, to string) error) error {
 	dir := filepath.Dir(path)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
@@ -60,8 +63,8 @@ func Create(path string, secret []byte) error {
 	if err := errors.Join(err, temp.Sync(), temp.Close()); err != nil {
 		return err
 	}
-	if err := os.Link(temp.Name(), path); errors.Is(err, fs.ErrExist) {
-		return cli.Errorf("file_exists", "%s exists, and a key is never overwritten; choose another path", path)
+	if err := move(temp.Name(), path); errors.Is(err, fs.ErrExist) {
+		return protocol.Errorf("file_exists", "%s exists, and a key is never overwritten; choose another path", path)
 	} else if err != nil {
 		return err
 	}
