@@ -1,0 +1,83 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// The first byte of a reply says what the rest is.
+const (
+	replyAnswer byte = iota
+	replyError
+)
+
+// Call sends a request to the peer's server of topic, and waits for the reply. A peer may lie, or
+// keep silent on purpose, so ctx should have a deadline.
+func (m *Mesh) Call(ctx context.Context, to ID, topic Topic, request []byte) ([]byte, error) {
+	link := m.borrow(route{to, topic})
+	reply, err := exchange(ctx, link, request)
+	if err != nil {
+		link.Close()
+		return nil, fmt.Errorf("calling peer %s about %s: %w", to, topic, err)
+	}
+	m.giveBack(link)
+	if reply[0] != replyAnswer {
+		return nil, fmt.Errorf("peer %s declined %s: %.200q", to, topic, reply[1:])
+	}
+	return reply[1:], nil
+}
+
+func exchange(ctx context.Context, link *Link, request []byte) ([]byte, error) {
+	if !link.Send(request) {
+		return nil, errors.New("the request could not be sent")
+	}
+	reply, err := link.Receive(ctx)
+	if err == nil && len(reply) == 0 {
+		return nil, errors.New("the reply is empty")
+	}
+	return reply, err
+}
+
+// Serve answers calls on topic, several at a time. An error reaches the caller as text.
+// A reply must be smaller than MaxMessage. The context ends when the caller has gone.
+func (m *Mesh) Serve(topic Topic, answer func(ctx context.Context, from ID, request []byte) ([]byte, error)) {
+	m.Accept(topic, func(link *Link) {
+		for {
+			request, err := link.Receive(m.ctx)
+			if err != nil {
+				return
+			}
+			kind := replyAnswer
+			reply, err := answer(link.ctx, link.Peer, request)
+			if err != nil {
+				kind, reply = replyError, []byte(err.Error())
+			}
+			if !link.Send(append([]byte{kind}, reply...)) {
+				return
+			}
+		}
+	})
+}
+
+// borrow returns a link that no other call is using.
+func (m *Mesh) borrow(to route) *Link {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	link := m.idle[to]
+	delete(m.idle, to)
+	if link == nil || link.Err() != nil {
+		link = m.dial(to, 0)
+	}
+	return link
+}
+
+func (m *Mesh) giveBack(link *Link) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	to := route{link.Peer, link.topic}
+	if other := m.idle[to]; other != nil {
+		other.Close()
+	}
+	m.idle[to] = link
+}

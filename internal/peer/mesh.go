@@ -1,0 +1,277 @@
+// Package peer connects the nodes of a committee to each other, over TLS in which both ends prove their keys.
+//
+// Everything travels on links, and each link carries one topic between two nodes. A topic that is
+// flooded or slow therefore holds up nothing else. On top of links there are messages (Send, Handle),
+// which may be lost, and calls (Call, Serve), which are answered or fail.
+package peer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/pin"
+)
+
+const (
+	maxHandshakes   = 256 // connections that have not yet proved who they are
+	maxLinksPerPeer = 24  // that the peer opened; one more closes its oldest
+)
+
+// An ID is a node's public key.
+type ID [ed25519.PublicKeySize]byte
+
+func (id ID) String() string { return hex.EncodeToString(id[:4]) }
+
+// A Topic names a conversation. Each package that talks to peers chooses its own.
+type Topic string
+
+// Config is what a Mesh needs.
+type Config struct {
+	Key    ed25519.PrivateKey
+	Listen string // host:port
+
+	// Intercept, if set, sees each message on its way out, requests and replies included. It returns
+	// what to send instead (nil for nothing) and how long to hold it. It must not change the original.
+	Intercept func(to ID, topic Topic, message []byte) ([]byte, time.Duration)
+}
+
+// A Mesh is one node's links to all of its peers.
+type Mesh struct {
+	config   Config
+	tls      *tls.Config
+	listener net.Listener
+	ctx      context.Context
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+
+	mu        sync.Mutex
+	addresses map[ID]string
+	acceptors map[Topic]func(*Link)
+	links     []*Link // all that are open, oldest first
+	senders   map[route]*Link
+	idle      map[route]*Link // kept from an earlier call
+}
+
+type route struct {
+	peer  ID
+	topic Topic
+}
+
+// Listen opens the node's port. The mesh talks to nobody until SetPeers names them.
+func Listen(config Config) (*Mesh, error) {
+	secure, err := pin.Server(config.Key)
+	if err != nil {
+		return nil, err
+	}
+	secure.ClientAuth = tls.RequireAnyClientCert // The handshake proves the key; admit judges it.
+	secure.DynamicRecordSizingDisabled = true
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("listening for peers: %w", err)
+	}
+	m := &Mesh{
+		config: config, tls: secure, listener: listener,
+		acceptors: map[Topic]func(*Link){}, senders: map[route]*Link{}, idle: map[route]*Link{},
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.running.Go(m.listen)
+	return m, nil
+}
+
+// Close ends every link, and waits for the handlers to return.
+func (m *Mesh) Close() {
+	m.cancel()
+	m.listener.Close()
+	m.running.Wait()
+}
+
+// Self is this node's ID.
+func (m *Mesh) Self() ID { return ID(m.config.Key.Public().(ed25519.PublicKey)) }
+
+// Address is where the mesh listens.
+func (m *Mesh) Address() string { return m.listener.Addr().String() }
+
+// SetPeers says who may connect, and where to dial each. The node itself may be among them.
+// Links to anyone else are closed.
+func (m *Mesh) SetPeers(addresses map[ID]string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.addresses = make(map[ID]string, len(addresses))
+	for id, address := range addresses {
+		if id != m.Self() {
+			m.addresses[id] = address
+		}
+	}
+	for _, link := range m.links {
+		if _, ok := m.addresses[link.Peer]; !ok {
+			link.Close()
+		}
+	}
+}
+
+// Peers lists the other nodes, in no particular order.
+func (m *Mesh) Peers() []ID {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	ids := make([]ID, 0, len(m.addresses))
+	for id := range m.addresses {
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// Accept has serve run for each link that a peer opens on topic; the link ends when serve returns.
+// It ends the links that an earlier function was serving. With nil, the topic is refused.
+func (m *Mesh) Accept(topic Topic, serve func(*Link)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.acceptors[topic] = serve
+	for _, link := range m.links {
+		if link.inbound && link.topic == topic {
+			link.Close()
+		}
+	}
+}
+
+func (m *Mesh) listen() {
+	handshakes := make(chan struct{}, maxHandshakes)
+	for m.ctx.Err() == nil {
+		conn, err := m.listener.Accept()
+		if err != nil {
+			sleep(m.ctx, 50*time.Millisecond) // Out of file descriptors, or closing.
+			continue
+		}
+		select {
+		case handshakes <- struct{}{}:
+		default:
+			conn.Close()
+			continue
+		}
+		m.running.Go(func() {
+			defer conn.Close()
+			secure := tls.Server(conn, m.tls)
+			from, err := m.greet(secure)
+			<-handshakes
+			if err == nil {
+				m.admit(secure, from)
+			}
+		})
+	}
+}
+
+// greet learns who is calling, and about what.
+func (m *Mesh) greet(conn *tls.Conn) (route, error) {
+	ctx, cancel := context.WithTimeout(m.ctx, maxSilence)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { conn.NetConn().Close() })()
+	if err := conn.Handshake(); err != nil {
+		return route{}, err
+	}
+	key := pin.PeerKey(conn.ConnectionState())
+	if key == nil {
+		return route{}, pin.ErrWrongKey
+	}
+	topic, err := readGreeting(conn)
+	return route{ID(key), topic}, err
+}
+
+// admit serves a link until it ends, if its peer and topic are welcome.
+func (m *Mesh) admit(conn *tls.Conn, from route) {
+	m.mu.Lock()
+	_, known := m.addresses[from.peer]
+	serve := m.acceptors[from.topic]
+	if !known || serve == nil {
+		m.mu.Unlock()
+		return
+	}
+	others := slices.DeleteFunc(slices.Clone(m.links), func(l *Link) bool {
+		return !l.inbound || l.Peer != from.peer || l.Err() != nil
+	})
+	if len(others) >= maxLinksPerPeer {
+		others[0].Close()
+	}
+	link := m.newLink(from, true)
+	m.mu.Unlock()
+
+	m.running.Go(func() {
+		defer link.Close()
+		serve(link)
+	})
+	link.carry(conn)
+	m.forget(link)
+}
+
+// Dial opens a link. It returns at once: messages wait for the connection, and the link ends if there is none.
+func (m *Mesh) Dial(to ID, topic Topic) *Link {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.dial(route{to, topic}, 0)
+}
+
+// dial is Dial after a pause, with the lock held.
+func (m *Mesh) dial(to route, pause time.Duration) *Link {
+	link, address := m.newLink(to, false), m.addresses[to.peer]
+	go func() {
+		defer m.forget(link)
+		sleep(link.ctx, pause)
+		conn, err := m.connect(link.ctx, to, address)
+		if err != nil {
+			link.end(err)
+			return
+		}
+		link.carry(conn)
+	}()
+	return link
+}
+
+func (m *Mesh) connect(ctx context.Context, to route, address string) (*tls.Conn, error) {
+	if address == "" {
+		return nil, errors.New("not a peer")
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxSilence)
+	defer cancel()
+	config := pin.Client(to.peer[:])
+	config.Certificates = m.tls.Certificates
+	config.DynamicRecordSizingDisabled = true
+	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if err := writeGreeting(conn, to.topic); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn.(*tls.Conn), nil
+}
+
+// newLink needs the lock held.
+func (m *Mesh) newLink(to route, inbound bool) *Link {
+	link := &Link{
+		Peer: to.peer, topic: to.topic, inbound: inbound, opened: time.Now(), intercept: m.config.Intercept,
+		outgoing: make(chan parcel, maxQueuedMessages), incoming: make(chan []byte),
+	}
+	link.ctx, link.end = context.WithCancelCause(m.ctx)
+	m.links = append(m.links, link)
+	return link
+}
+
+func (m *Mesh) forget(link *Link) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.links = slices.DeleteFunc(m.links, func(l *Link) bool { return l == link })
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

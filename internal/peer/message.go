@@ -1,0 +1,47 @@
+package peer
+
+import "time"
+
+// redialAfter is the least time between two attempts to reach a peer on one topic.
+const redialAfter = 200 * time.Millisecond
+
+// Send queues a message for the peer's handler of topic, and never waits. Messages arrive in order,
+// but are lost if the peer is away or far behind: whatever matters must be sent again.
+func (m *Mesh) Send(to ID, topic Topic, message []byte) {
+	m.sender(route{to, topic}).Send(message)
+}
+
+// Broadcast sends a message to every peer.
+func (m *Mesh) Broadcast(topic Topic, message []byte) {
+	for _, id := range m.Peers() {
+		m.Send(id, topic, message)
+	}
+}
+
+// Handle passes each message on topic to handle, which may keep it. Different peers' messages are
+// handled at the same time; a slow handler holds up only that peer on that topic.
+func (m *Mesh) Handle(topic Topic, handle func(from ID, message []byte)) {
+	m.Accept(topic, func(link *Link) {
+		for {
+			message, err := link.Receive(m.ctx)
+			if err != nil {
+				return
+			}
+			handle(link.Peer, message)
+		}
+	})
+}
+
+func (m *Mesh) sender(to route) *Link {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch last := m.senders[to]; {
+	case last == nil:
+		m.senders[to] = m.dial(to, 0)
+	case last.Err() != nil && time.Since(last.opened) < 2*redialAfter:
+		m.senders[to] = m.dial(to, redialAfter)
+	case last.Err() != nil:
+		m.senders[to] = m.dial(to, 0)
+	}
+	return m.senders[to]
+}
