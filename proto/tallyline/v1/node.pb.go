@@ -363,7 +363,9 @@ type StatusResponse struct {
 	// The handovers that lead on from known_epoch, oldest first.
 	Handovers [][]byte `protobuf:"bytes,2,rep,name=handovers,proto3" json:"handovers,omitempty"`
 	// What the node says of its own health, as a JSON object. Nothing proves it.
-	Health        string `protobuf:"bytes,3,opt,name=health,proto3" json:"health,omitempty"`
+	Health string `protobuf:"bytes,3,opt,name=health,proto3" json:"health,omitempty"`
+	// If set, the node is not serving, and there is no certificate.
+	Refusal       *Refusal `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +421,13 @@ func (x *StatusResponse) GetHealth() string {
 	return ""
 }
 
+func (x *StatusResponse) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
 var File_tallyline_v1_node_proto protoreflect.FileDescriptor
 
 const file_tallyline_v1_node_proto_rawDesc = "" +
@@ -443,11 +452,12 @@ const file_tallyline_v1_node_proto_rawDesc = "" +
 	"\x06answer\x18\x02 \x01(\fR\x06answer\"0\n" +
 	"\rStatusRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
-	"knownEpoch\"h\n" +
+	"knownEpoch\"\x99\x01\n" +
 	"\x0eStatusResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1c\n" +
 	"\thandovers\x18\x02 \x03(\fR\thandovers\x12\x16\n" +
-	"\x06health\x18\x03 \x01(\tR\x06health2\xd6\x01\n" +
+	"\x06health\x18\x03 \x01(\tR\x06health\x12/\n" +
+	"\arefusal\x18\x04 \x01(\v2\x15.tallyline.v1.RefusalR\arefusal2\xd6\x01\n" +
 	"\vNodeService\x12C\n" +
 	"\x06Submit\x12\x1b.tallyline.v1.SubmitRequest\x1a\x1c.tallyline.v1.SubmitResponse\x12=\n" +
 	"\x04Read\x12\x19.tallyline.v1.ReadRequest\x1a\x1a.tallyline.v1.ReadResponse\x12C\n" +
@@ -478,17 +488,18 @@ var file_tallyline_v1_node_proto_goTypes = []any{
 var file_tallyline_v1_node_proto_depIdxs = []int32{
 	0, // 0: tallyline.v1.SubmitResponse.refusal:type_name -> tallyline.v1.Refusal
 	0, // 1: tallyline.v1.ReadResponse.refusal:type_name -> tallyline.v1.Refusal
-	1, // 2: tallyline.v1.NodeService.Submit:input_type -> tallyline.v1.SubmitRequest
-	3, // 3: tallyline.v1.NodeService.Read:input_type -> tallyline.v1.ReadRequest
-	5, // 4: tallyline.v1.NodeService.Status:input_type -> tallyline.v1.StatusRequest
-	2, // 5: tallyline.v1.NodeService.Submit:output_type -> tallyline.v1.SubmitResponse
-	4, // 6: tallyline.v1.NodeService.Read:output_type -> tallyline.v1.ReadResponse
-	6, // 7: tallyline.v1.NodeService.Status:output_type -> tallyline.v1.StatusResponse
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // 2: tallyline.v1.StatusResponse.refusal:type_name -> tallyline.v1.Refusal
+	1, // 3: tallyline.v1.NodeService.Submit:input_type -> tallyline.v1.SubmitRequest
+	3, // 4: tallyline.v1.NodeService.Read:input_type -> tallyline.v1.ReadRequest
+	5, // 5: tallyline.v1.NodeService.Status:input_type -> tallyline.v1.StatusRequest
+	2, // 6: tallyline.v1.NodeService.Submit:output_type -> tallyline.v1.SubmitResponse
+	4, // 7: tallyline.v1.NodeService.Read:output_type -> tallyline.v1.ReadResponse
+	6, // 8: tallyline.v1.NodeService.Status:output_type -> tallyline.v1.StatusResponse
+	6, // [6:9] is the sub-list for method output_type
+	3, // [3:6] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_tallyline_v1_node_proto_init() }

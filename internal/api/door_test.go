@@ -1,0 +1,68 @@
+package api
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+)
+
+// knock connects to a door and returns the door's end of the connection.
+func knock(t *testing.T, d *door) *conn {
+	t.Helper()
+	caller, err := net.Dial("tcp", d.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { caller.Close() })
+	accepted, err := d.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { accepted.Close() })
+	return accepted.(*conn)
+}
+
+func openDoor(t *testing.T, limit int, grace time.Duration) *door {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	return newDoor(listener, limit, grace)
+}
+
+func requestArrives(c *conn) { protect(context.WithValue(context.Background(), connKey{}, c)) }
+
+func TestASilentCallerLosesItsPlaceAndOneBeingServedDoesNot(t *testing.T) {
+	d := openDoor(t, 3, 0)
+	beingServed, silent, younger := knock(t, d), knock(t, d), knock(t, d)
+	requestArrives(beingServed)
+	knock(t, d)
+	if beingServed.gone || !silent.gone || younger.gone {
+		t.Errorf("closed: being served %v, silent %v, younger %v", beingServed.gone, silent.gone, younger.gone)
+	}
+}
+
+func TestACallerKeepsItsPlaceThroughoutItsGrace(t *testing.T) {
+	const grace = 200 * time.Millisecond
+	d := openDoor(t, 1, grace)
+	start := time.Now()
+	knock(t, d)
+	knock(t, d)
+	if waited := time.Since(start); waited < grace {
+		t.Errorf("the first caller was closed after %v", waited)
+	}
+}
+
+func TestACallerThatHasHadItsTurnGoesFirst(t *testing.T) {
+	d := openDoor(t, 2, time.Hour)
+	waiting, answered := knock(t, d), knock(t, d)
+	requestArrives(answered)
+	answered.served()
+	knock(t, d)
+	if waiting.gone || !answered.gone {
+		t.Errorf("closed: waiting %v, answered %v", waiting.gone, answered.gone)
+	}
+}

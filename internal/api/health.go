@@ -1,0 +1,31 @@
+package api
+
+// A State is how far a node is from serving.
+type State string
+
+// The states of a running node.
+const (
+	// CatchingUp: it answers its peers, but neither votes nor answers clients.
+	CatchingUp State = "catching_up"
+	// Ready: it votes and answers.
+	Ready State = "ready"
+	// Retired: a handover left it out of the committee. It only passes on
+	// handovers, so that devices find their way to the new committee.
+	Retired State = "retired"
+)
+
+// Health is what a node says of itself. Nothing proves it.
+type Health struct {
+	State State `json:"state"`
+	// Epoch is the committee's epoch, as far as this node has followed it.
+	Epoch uint64 `json:"epoch"`
+	// Applied and Certified are heights.
+	Applied   uint64 `json:"applied"`
+	Certified uint64 `json:"certified"`
+	// Waiting is the number of commands admitted here and not yet confirmed.
+	Waiting int `json:"waiting"`
+	// Syncs and Spends count what the committee has confirmed since this node
+	// started, through any node.
+	Syncs  uint64 `json:"syncs"`
+	Spends uint64 `json:"spends"`
+}

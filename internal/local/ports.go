@@ -1,0 +1,63 @@
+package local
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net"
+	"strconv"
+
+	"ferrowmere.coop/tallyline/internal/home"
+)
+
+// A committee has a block of ports. The first is the wallet's, each node takes
+// the next five, and the last marks a block that was picked as taken.
+const (
+	portBlock    = 100
+	portsPerNode = 5
+	// MaxNodes is how many nodes fit in a block.
+	MaxNodes = (portBlock - 2) / portsPerNode
+)
+
+// Blocks are picked below the ports that the kernel gives to outgoing connections.
+const lowestPicked, highestPicked = 10000, 32000
+
+func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+
+func listenAddresses(port, index int) home.Listen {
+	first := port + 1 + index*portsPerNode
+	return home.Listen{
+		Web:    loopback(first),
+		API:    loopback(first + 1),
+		Peer:   loopback(first + 2),
+		Engine: loopback(first + 3),
+		Admin:  loopback(first + 4),
+	}
+}
+
+// ReservePorts picks a free block of 100 ports, and keeps other callers, in any
+// process, from picking it until release is called.
+func ReservePorts() (first int, release func(), err error) {
+	for _, block := range rand.Perm((highestPicked - lowestPicked) / portBlock) {
+		first = lowestPicked + block*portBlock
+		marker, err := net.Listen("tcp", loopback(first+portBlock-1))
+		if err != nil {
+			continue
+		}
+		if allFree(first, portBlock-1) {
+			return first, func() { marker.Close() }, nil
+		}
+		marker.Close()
+	}
+	return 0, nil, errors.New("no block of 100 ports is free on this machine")
+}
+
+func allFree(first, count int) bool {
+	for port := first; port < first+count; port++ {
+		listener, err := net.Listen("tcp", loopback(port))
+		if err != nil {
+			return false
+		}
+		listener.Close()
+	}
+	return true
+}
