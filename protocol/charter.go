@@ -52,10 +52,9 @@ type Node struct {
 	BoxKey     PublicKey `json:"box_key"`     // receives SealSecret
 	SealSecret []byte    `json:"seal_secret"` // the secret of the charter's SealKey; see BoxSecret.Wrap
 
-	Engine string `json:"engine"`       // host:port, for other nodes' engines
-	Peer   string `json:"peer"`         // host:port, for other nodes
-	API    string `json:"api"`          // host:port, for clients that pin Key
-	Web    string `json:"web,omitzero"` // a URL of the same API that browsers accept
+	Peer string `json:"peer"`         // host:port, for other nodes
+	API  string `json:"api"`          // host:port, for clients that pin Key
+	Web  string `json:"web,omitzero"` // a URL of the same API that browsers accept
 }
 
 func (n *Node) walk(c *codec) {
@@ -64,7 +63,7 @@ func (n *Node) walk(c *codec) {
 	c.fixed(n.EngineKey[:])
 	c.fixed(n.BoxKey[:])
 	c.bytes(&n.SealSecret, 128)
-	for _, address := range []*string{&n.Engine, &n.Peer, &n.API, &n.Web} {
+	for _, address := range []*string{&n.Peer, &n.API, &n.Web} {
 		c.text(address, 300)
 	}
 }

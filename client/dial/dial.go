@@ -77,7 +77,7 @@ func (t *Transport) Close() {
 }
 
 // Submit hands a command to one node.
-func (t *Transport) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint64) (client.Reply, error) {
+func (t *Transport) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (client.Reply, error) {
 	response, err := t.reach(node).Submit(ctx, &v1.SubmitRequest{Command: command, KnownEpoch: epoch})
 	reply := client.Reply{Confirmation: response.GetConfirmation(), Handovers: response.GetHandovers()}
 	return reply, failure(response.GetRefusal(), err)
@@ -90,9 +90,9 @@ func (t *Transport) Read(ctx context.Context, node protocol.Node, query []byte) 
 }
 
 // Status asks one node how far it has got.
-func (t *Transport) Status(ctx context.Context, node protocol.Node, epoch uint64) (client.Status, error) {
+func (t *Transport) Status(ctx context.Context, node protocol.Node, epoch uint32) (client.Status, error) {
 	response, err := t.reach(node).Status(ctx, &v1.StatusRequest{KnownEpoch: epoch})
-	status := client.Status{Certificate: response.GetCertificate(), Handovers: response.GetHandovers(), Health: []byte(response.GetHealth())}
+	status := client.Status{Certificate: response.GetCertificate(), Handovers: response.GetHandovers(), Health: response.GetHealth()}
 	return status, failure(response.GetRefusal(), err)
 }
 

@@ -26,7 +26,7 @@ type Service interface {
 	// Certificate returns the highest certificate, or nil before the first.
 	Certificate() ([]byte, error)
 	// Handovers returns the handovers that lead on from an epoch.
-	Handovers(epoch uint64) [][]byte
+	Handovers(epoch uint32) [][]byte
 	// Health returns what the node says of itself.
 	Health() Health
 }

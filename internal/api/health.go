@@ -18,7 +18,7 @@ const (
 type Health struct {
 	State State `json:"state"`
 	// Epoch is the committee's epoch, as far as this node has followed it.
-	Epoch uint64 `json:"epoch"`
+	Epoch uint32 `json:"epoch"`
 	// Applied and Certified are heights.
 	Applied   uint64 `json:"applied"`
 	Certified uint64 `json:"certified"`

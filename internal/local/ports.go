@@ -10,10 +10,10 @@ import (
 )
 
 // A committee has a block of ports. The first is the wallet's, each node takes
-// the next five, and the last marks a block that was picked as taken.
+// the next four, and the last marks a block that was picked as taken.
 const (
 	portBlock    = 100
-	portsPerNode = 5
+	portsPerNode = 4
 	// MaxNodes is how many nodes fit in a block.
 	MaxNodes = (portBlock - 2) / portsPerNode
 )
@@ -26,11 +26,10 @@ func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.It
 func listenAddresses(port, index int) home.Listen {
 	first := port + 1 + index*portsPerNode
 	return home.Listen{
-		Web:    loopback(first),
-		API:    loopback(first + 1),
-		Peer:   loopback(first + 2),
-		Engine: loopback(first + 3),
-		Admin:  loopback(first + 4),
+		Web:   loopback(first),
+		API:   loopback(first + 1),
+		Peer:  loopback(first + 2),
+		Admin: loopback(first + 3),
 	}
 }
 

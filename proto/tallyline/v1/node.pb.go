@@ -100,7 +100,7 @@ type SubmitRequest struct {
 	// A sync, a hand-in, an order or an accusation.
 	Command []byte `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
 	// The newest committee that the caller knows.
-	KnownEpoch    uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	KnownEpoch    uint32 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,7 +142,7 @@ func (x *SubmitRequest) GetCommand() []byte {
 	return nil
 }
 
-func (x *SubmitRequest) GetKnownEpoch() uint64 {
+func (x *SubmitRequest) GetKnownEpoch() uint32 {
 	if x != nil {
 		return x.KnownEpoch
 	}
@@ -314,7 +314,7 @@ func (x *ReadResponse) GetAnswer() []byte {
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest committee that the caller knows.
-	KnownEpoch    uint64 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	KnownEpoch    uint32 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,7 +349,7 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 	return file_tallyline_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *StatusRequest) GetKnownEpoch() uint64 {
+func (x *StatusRequest) GetKnownEpoch() uint32 {
 	if x != nil {
 		return x.KnownEpoch
 	}
@@ -439,7 +439,7 @@ const file_tallyline_v1_node_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\"J\n" +
 	"\rSubmitRequest\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1f\n" +
-	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
+	"\vknown_epoch\x18\x02 \x01(\rR\n" +
 	"knownEpoch\"\x83\x01\n" +
 	"\x0eSubmitResponse\x12/\n" +
 	"\arefusal\x18\x01 \x01(\v2\x15.tallyline.v1.RefusalR\arefusal\x12\"\n" +
@@ -451,7 +451,7 @@ const file_tallyline_v1_node_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\v2\x15.tallyline.v1.RefusalR\arefusal\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\fR\x06answer\"0\n" +
 	"\rStatusRequest\x12\x1f\n" +
-	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
+	"\vknown_epoch\x18\x01 \x01(\rR\n" +
 	"knownEpoch\"\x99\x01\n" +
 	"\x0eStatusResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1c\n" +
