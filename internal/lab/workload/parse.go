@@ -27,7 +27,30 @@ func Load(path string) (*Workload, error) {
 	if err := json.Unmarshal(data, w); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	for i, e := range w.Events {
+		for _, a := range e.Do {
+			if slices.Contains(extraFaults, a) {
+				return nil, fmt.Errorf("%s: event %d: %q is not an action of the workload format; give it with --fault", path, i, a)
+			}
+		}
+	}
 	return w, nil
+}
+
+// AddFault appends a node event, given as JSON, which may name the faults that a file cannot.
+func (w *Workload) AddFault(text string) error {
+	var e Event
+	if err := json.Unmarshal([]byte(text), &e); err != nil {
+		return err
+	}
+	if err := validateActions(e.Do); err != nil {
+		return err
+	}
+	if !e.OnNodes() {
+		return fmt.Errorf("%q is not a fault of nodes", e.Do[0])
+	}
+	w.Events = append(w.Events, e)
+	return nil
 }
 
 // UnmarshalJSON fills in defaults and refuses unknown keys.

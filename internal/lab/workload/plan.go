@@ -7,28 +7,26 @@ import (
 	"time"
 )
 
-// A Plan is a workload with its population drawn. Accounts and devices are
-// numbered from 0, in the file's order of groups.
+// A Plan makes a workload's draws. It holds no population, so it costs a
+// process with one device no more than one with a million. Accounts and
+// devices are numbered from 0, in the file's order of groups.
 type Plan struct {
 	*Workload
 	Nodes    int
-	Accounts []Account
-	Devices  int
+	Accounts int
 
 	groups []span   // the accounts of each group
 	payees [][]span // the accounts that each event pays
 }
 
-// An Account is one member of the population. Its devices have consecutive numbers.
+// An Account is one member of the population.
 type Account struct {
-	Group       int
-	Limit       int64
-	FirstDevice int
-	Devices     int
+	Limit   int64
+	Devices int
 }
 
-// A Device names a device by its account and its slot there.
-type Device struct{ Account, Slot int }
+// A Device has a number in the population, and a slot in its account.
+type Device struct{ Number, Account, Slot int }
 
 // Traits are what a device's group gives it.
 type Traits struct {
@@ -51,14 +49,15 @@ type Step struct {
 
 type span struct{ first, count int }
 
-// NewPlan checks a workload against a committee of so many nodes, and draws its population.
+// NewPlan checks a workload against a committee of so many nodes.
 func NewPlan(w *Workload, nodes int) (*Plan, error) {
 	if err := w.validate(nodes); err != nil {
 		return nil, err
 	}
 	p := &Plan{Workload: w, Nodes: nodes}
 	for i := range w.Groups {
-		p.populate(i)
+		p.groups = append(p.groups, span{p.Accounts, w.size(&w.Groups[i])})
+		p.Accounts += p.groups[i].count
 	}
 	for _, e := range w.Events {
 		payees := p.groups
@@ -73,34 +72,27 @@ func NewPlan(w *Workload, nodes int) (*Plan, error) {
 	return p, nil
 }
 
-func (p *Plan) populate(group int) {
-	g := &p.Groups[group]
-	accounts := span{len(p.Accounts), p.size(g)}
-	p.groups = append(p.groups, accounts)
-	for i := range accounts.count {
-		s := p.stream(forAccount, accounts.first+i)
-		a := Account{Group: group, FirstDevice: p.Devices}
-		a.Devices = int(g.Devices.whole(s.uniform()))
-		a.Limit = g.CreditLimit.whole(s.uniform())
-		p.Accounts = append(p.Accounts, a)
-		p.Devices += a.Devices
-	}
+// Account draws an account.
+func (p *Plan) Account(number int) Account {
+	g, s := p.groupOf(number), p.stream(forAccount, number)
+	return Account{Devices: int(g.Devices.whole(s.uniform())), Limit: g.CreditLimit.whole(s.uniform())}
 }
 
-// Number is a device's number in the population.
-func (p *Plan) Number(d Device) int { return p.Accounts[d.Account].FirstDevice + d.Slot }
+func (p *Plan) groupOf(account int) *Group {
+	return &p.Groups[slices.IndexFunc(p.groups, func(g span) bool { return account < g.first+g.count })]
+}
 
 // TotalLimit is the sum of all credit limits, or the largest int64 if that is less.
 func (p *Plan) TotalLimit() (sum int64) {
-	for _, a := range p.Accounts {
-		sum += min(a.Limit, math.MaxInt64-sum)
+	for a := range p.Accounts {
+		sum += min(p.Account(a).Limit, math.MaxInt64-sum)
 	}
 	return sum
 }
 
 // Traits draws a device's clock and link.
 func (p *Plan) Traits(d Device) Traits {
-	g := &p.Groups[p.Accounts[d.Account].Group]
+	g := p.groupOf(d.Account)
 	s := p.stream(forDevice, d.Account, d.Slot)
 	t := Traits{
 		ClockOffset: p.scaled(g.ClockOffset.real(s.uniform())),
@@ -116,7 +108,7 @@ func (p *Plan) Traits(d Device) Traits {
 func (p *Plan) Acts(event int, d Device) bool {
 	e := &p.Events[event]
 	return !e.OnNodes() && e.Times > 0 &&
-		(e.Who == nil || slices.Contains(e.Who, p.Groups[p.Accounts[d.Account].Group].Name)) &&
+		(e.Who == nil || slices.Contains(e.Who, p.groupOf(d.Account).Name)) &&
 		(e.Slots == nil || slices.Contains(e.Slots, d.Slot))
 }
 
@@ -134,11 +126,13 @@ func (p *Plan) EverDoes(d Device, a Action) bool {
 // account's devices stay together, and each shard gets its share of every group.
 func (p *Plan) Shard(index, count int) iter.Seq[Device] {
 	return func(yield func(Device) bool) {
-		for a := index; a < len(p.Accounts); a += count {
-			for slot := range p.Accounts[a].Devices {
-				if !yield(Device{a, slot}) {
+		number := 0
+		for a := range p.Accounts {
+			for slot := range p.Account(a).Devices {
+				if a%count == index && !yield(Device{number, a, slot}) {
 					return
 				}
+				number++
 			}
 		}
 	}

@@ -79,10 +79,20 @@ const (
 	LieSlow   Action = "lie-slow"
 )
 
+// Faults that a workload file cannot name. They are added at launch.
+const (
+	OldDisk    Action = "old-disk"
+	TornTail   Action = "torn-tail"
+	FlippedBit Action = "flipped-bit"
+	Restart    Action = "restart"
+	Replace    Action = "replace"
+)
+
 var (
 	deviceActions = []Action{Spend, Sync, Surrender, Replay, Crash, Restore, Lose}
 	lies          = []Action{LieYes, LieSplit, LieJunk, LieSlow}
-	nodeActions   = append([]Action{Kill, Wipe, Pause, Partition}, lies...)
+	extraFaults   = []Action{OldDisk, TornTail, FlippedBit, Restart, Replace}
+	nodeActions   = slices.Concat([]Action{Kill, Wipe, Pause, Partition}, lies, extraFaults)
 )
 
 // UsesNetwork reports whether a device needs signal for the action.

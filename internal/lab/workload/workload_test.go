@@ -74,8 +74,8 @@ func TestMistakesAreNamed(t *testing.T) {
 
 func TestScaleRoundsUpButNotForFloatingPointDust(t *testing.T) {
 	p := mustParse(t, `{"scale": 0.07, "groups": {"a": {"accounts": 20000}, "b": {}}, "events": []}`)
-	if len(p.Accounts) != 1401 {
-		t.Errorf("%d accounts, want 1400 and 1", len(p.Accounts))
+	if p.Accounts != 1401 {
+		t.Errorf("%d accounts, want 1400 and 1", p.Accounts)
 	}
 }
 

@@ -1,0 +1,32 @@
+package report
+
+import "time"
+
+// Cost is a node's mean cost in the timed part, over the syncs and spends confirmed in it.
+type Cost struct {
+	CPUPerSync   float64 `json:"cpu_us_per_sync"`
+	CPUPerSpend  float64 `json:"cpu_ns_per_spend"`
+	Floor        float64 `json:"floor_ns_per_spend"`
+	TimesFloor   float64 `json:"times_floor"`
+	DiskPerSpend float64 `json:"disk_bytes_per_spend"`
+}
+
+// SetNodes adds what the nodes used, and sets it against floor, the least CPU that a spend could take.
+func (r *Report) SetNodes(nodes []Node, floor time.Duration) {
+	r.Nodes = nodes
+	var spends, cpu, disk float64
+	for _, w := range r.waits {
+		spends += float64(w.Spends)
+	}
+	if spends == 0 {
+		return
+	}
+	for _, n := range nodes {
+		cpu += n.CPU / float64(len(nodes))
+		disk += float64(n.Disk-n.DiskAtStart) / float64(len(nodes))
+	}
+	r.Cost = &Cost{
+		CPUPerSync: cpu * 1e6 / float64(len(r.waits)), CPUPerSpend: cpu * 1e9 / spends,
+		Floor: float64(floor), TimesFloor: cpu * 1e9 / spends / float64(floor), DiskPerSpend: disk / spends,
+	}
+}

@@ -1,0 +1,192 @@
+// Package report works out a run's figures, and writes them as JSON, as text
+// and as a page.
+package report
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/lab/tally"
+	"ferrowmere.coop/tallyline/internal/lab/workload"
+)
+
+// Infinite stands for the wait of an unfinished action, JSON having no infinity.
+const Infinite = 1e308
+
+// A Report is the result of one run; docs/lab.md explains each key.
+type Report struct {
+	Workload  string  `json:"workload"`
+	Seed      int64   `json:"seed"`
+	Scale     float64 `json:"scale"`
+	TimeScale float64 `json:"time_scale"`
+	Accounts  int     `json:"accounts"`
+	Devices   int     `json:"devices"`
+	Figures
+	Events         []Event        `json:"events"`
+	ClosingSyncs   Syncs          `json:"closing_syncs"`
+	Nodes          []Node         `json:"nodes"`
+	Faults         []Fault        `json:"faults"`
+	LoadLate       float64        `json:"load_late_ms"`
+	Load           Load           `json:"load"`
+	Seconds        Phases         `json:"seconds"`
+	Cost           *Cost          `json:"cost,omitempty"`
+	BrokenPromises []string       `json:"broken_promises"`
+	Troubles       map[string]int `json:"troubles,omitempty"`
+	Notes          []string       `json:"notes"`
+	// Kept is the folder with the run's record and the nodes' files, if it was not deleted.
+	Kept string `json:"kept,omitempty"`
+
+	waits []tally.Wait
+}
+
+// Figures are given for each event, and for all together.
+type Figures struct {
+	Spends Spends `json:"spends"`
+	Syncs  Syncs  `json:"syncs"`
+	Wait   Wait   `json:"wait_ms"`
+}
+
+// An Event is the figures of one of the workload's events.
+type Event struct {
+	Do    []workload.Action `json:"do"`
+	SetUp bool              `json:"set_up,omitempty"`
+	Figures
+}
+
+// Spends counts spends by their fate.
+type Spends struct {
+	Saved             int `json:"saved"`
+	Refused           int `json:"refused"`
+	RefusedAffordable int `json:"refused_affordable"`
+	Confirmed         int `json:"confirmed"`
+}
+
+// Syncs counts network actions. Bytes are the mean over the devices that had signal.
+type Syncs struct {
+	Done       int   `json:"done"`
+	Cut        int   `json:"cut"`
+	Unfinished int   `json:"unfinished"`
+	Devices    int   `json:"devices"`
+	BytesUp    int64 `json:"bytes_up"`
+	BytesDown  int64 `json:"bytes_down"`
+}
+
+// A Wait is percentiles in milliseconds, all 0 if nothing was timed.
+type Wait struct {
+	P50 float64 `json:"p50"`
+	P99 float64 `json:"p99"`
+	Max float64 `json:"max"`
+}
+
+// A Node is what one node used in the timed part.
+type Node struct {
+	CPU     float64 `json:"cpu_s"`
+	PeakRSS int64   `json:"peak_rss_bytes"`
+	// Disk is the size of its folder at the end, and DiskAtStart at time 0.
+	Disk        int64 `json:"disk_bytes"`
+	DiskAtStart int64 `json:"disk_bytes_at_start"`
+}
+
+// A Fault is one round of a node event, with evidence that it took effect.
+type Fault struct {
+	Event    int               `json:"event"`
+	Do       []workload.Action `json:"do"`
+	Nodes    []int             `json:"nodes"`
+	From     float64           `json:"from_s"`
+	To       float64           `json:"to_s"`
+	Evidence map[string]int64  `json:"evidence"`
+}
+
+// Load is what the devices' processes used, all told, set-up included.
+type Load struct {
+	Processes    int     `json:"processes"`
+	CPU          float64 `json:"cpu_s"`
+	PeakRSS      int64   `json:"peak_rss_bytes"`
+	PrivateBytes int64   `json:"private_bytes"`
+}
+
+// Phases is how many seconds each part of the run took.
+type Phases struct {
+	SetUp float64 `json:"set_up"`
+	Timed float64 `json:"timed"`
+	Check float64 `json:"check"`
+}
+
+// New works out the figures that the devices measured. tip gives the last
+// sequence number of a device's log that the committee holds as confirmed.
+func New(name string, plan *workload.Plan, t *tally.Tally, tip func(workload.Device) uint64) *Report {
+	r := &Report{
+		Workload: name, Seed: plan.Seed, Scale: plan.Scale, TimeScale: plan.TimeScale,
+		Accounts: plan.Accounts, Devices: t.Devices,
+		Events: []Event{}, Nodes: []Node{}, Faults: []Fault{}, BrokenPromises: []string{},
+		ClosingSyncs: syncsOf(t.Events[len(plan.Events)]),
+		LoadLate:     lateness(t.Late),
+		Load:         Load{t.Processes, t.CPU.Seconds(), t.PeakRSS, t.PrivateBytes},
+		Troubles:     t.Troubles,
+		waits:        t.Waits,
+	}
+	spends, waits := countSpends(plan, t.Tries, tip), make([][]int32, len(plan.Events))
+	for _, w := range t.Waits {
+		waits[w.Event] = append(waits[w.Event], w.Ticks)
+	}
+	for i, e := range plan.Events {
+		r.Events = append(r.Events, Event{e.Do, e.IsSetUp(), Figures{spends[i], syncsOf(t.Events[i]), waitOf(waits[i])}})
+		r.Spends.add(spends[i])
+	}
+	r.Syncs = syncsOf(totalTraffic(plan, t))
+	r.Wait = waitOf(slices.Concat(waits...))
+	return r
+}
+
+// totalTraffic counts every event's actions, but only the timed events' bytes:
+// set-up reuses its connections, so its bytes are no device's.
+func totalTraffic(plan *workload.Plan, t *tally.Tally) (total tally.Traffic) {
+	for i := range plan.Events {
+		traffic := t.Events[i]
+		if plan.Events[i].IsSetUp() {
+			traffic = tally.Traffic{Outcomes: traffic.Outcomes}
+		}
+		total.Add(traffic)
+	}
+	total.Devices = t.TimedDevices
+	return total
+}
+
+func syncsOf(t tally.Traffic) Syncs {
+	devices := int64(max(t.Devices, 1))
+	return Syncs{
+		Done: t.Outcomes[tally.Done], Cut: t.Outcomes[tally.Cut], Unfinished: t.Outcomes[tally.Unfinished],
+		Devices: t.Devices, BytesUp: t.BytesUp / devices, BytesDown: t.BytesDown / devices,
+	}
+}
+
+func waitOf(ticks []int32) Wait {
+	if len(ticks) == 0 {
+		return Wait{}
+	}
+	slices.Sort(ticks)
+	at := func(percent int) float64 { return milliseconds(int(ticks[rank(len(ticks), percent)-1])) }
+	return Wait{at(50), at(99), at(100)}
+}
+
+// rank is the position, from 1, of the least of n values that so many percent do not exceed.
+func rank(n, percent int) int { return (n*percent + 99) / 100 }
+
+func lateness(counts map[int]int) float64 {
+	var all []int32
+	for ticks, n := range counts {
+		all = append(all, slices.Repeat([]int32{int32(ticks)}, n)...)
+	}
+	return waitOf(all).P99
+}
+
+func milliseconds(ticks int) float64 {
+	if ticks == tally.Forever {
+		return Infinite
+	}
+	return float64(ticks) / float64(time.Millisecond/tally.Tick)
+}
+
+// Round gives a duration in seconds, to the millisecond.
+func Round(d time.Duration) float64 { return math.Round(d.Seconds()*1000) / 1000 }
