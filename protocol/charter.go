@@ -47,8 +47,7 @@ type Steward struct {
 // A Node is one of the committee's machines.
 type Node struct {
 	Name       string    `json:"name"`
-	Key        PublicKey `json:"key"`         // signs outcomes and answers, and is its TLS identity
-	EngineKey  PublicKey `json:"engine_key"`  // signs the ordering engine's messages
+	Key        PublicKey `json:"key"`         // signs all that the node says, and is its TLS identity
 	BoxKey     PublicKey `json:"box_key"`     // receives SealSecret
 	SealSecret []byte    `json:"seal_secret"` // the secret of the charter's SealKey; see BoxSecret.Wrap
 
@@ -60,7 +59,6 @@ type Node struct {
 func (n *Node) walk(c *codec) {
 	c.text(&n.Name, MaxNameBytes)
 	c.fixed(n.Key[:])
-	c.fixed(n.EngineKey[:])
 	c.fixed(n.BoxKey[:])
 	c.bytes(&n.SealSecret, 128)
 	for _, address := range []*string{&n.Peer, &n.API, &n.Web} {
@@ -97,12 +95,10 @@ func (m *Committee) Check() error {
 	}
 	seen := map[PublicKey]bool{{}: true}
 	for _, n := range m.Nodes {
-		for _, key := range []PublicKey{n.Key, n.EngineKey} {
-			if seen[key] {
-				return Errorf(BadCharter, "node %q lacks a key, or has one that is used twice", n.Name)
-			}
-			seen[key] = true
+		if seen[n.Key] {
+			return Errorf(BadCharter, "node %q lacks a key, or has another node's", n.Name)
 		}
+		seen[n.Key] = true
 	}
 	return nil
 }

@@ -12,8 +12,10 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -31,6 +33,10 @@ type Config struct {
 	// Dial maps a peer's address in the charter to the one to use instead,
 	// such as a private network's or a tunnel's.
 	Dial map[string]string `json:"dial,omitempty"`
+	// Seeds are present members to ask for the handovers, by key and peer
+	// address. A node that starts empty needs them once the charter's own
+	// nodes have all left or moved.
+	Seeds map[protocol.PublicKey]string `json:"seeds,omitempty"`
 }
 
 // Listen is where a node listens, each as host:port.
@@ -63,7 +69,22 @@ func Init(dir string, config Config) (*Home, error) {
 	if err := keyfile.Write(h.keyFile(), keyfile.Node, key); err != nil {
 		return nil, err
 	}
-	return h, h.SaveConfig()
+	if err := disk.MakeFolder(disk.OS, h.DataDir()); err != nil {
+		return nil, err
+	}
+	return h, errors.Join(WriteJSON(h.newMark(), "this node has never voted"), h.SaveConfig())
+}
+
+// IfNew calls first unless the node has run before. An empty data folder is not
+// a new node: its former self may have voted.
+func (h *Home) IfNew(first func() error) error {
+	if _, err := os.Stat(h.newMark()); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := first(); err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(h.newMark()), disk.SyncFolder(disk.OS, h.DataDir()))
 }
 
 // Open reads a folder's key and configuration.
@@ -88,6 +109,7 @@ func Open(dir string) (*Home, error) {
 	return h, nil
 }
 
+func (h *Home) newMark() string    { return filepath.Join(h.DataDir(), "new") }
 func (h *Home) keyFile() string    { return filepath.Join(h.Dir, "node.key") }
 func (h *Home) configFile() string { return filepath.Join(h.Dir, "config.json") }
 
@@ -102,6 +124,9 @@ func (h *Home) StoreDir() string { return filepath.Join(h.DataDir(), "store") }
 
 // EngineDir holds the ordering engine's recent blocks and its last vote.
 func (h *Home) EngineDir() string { return filepath.Join(h.DataDir(), "engine") }
+
+// HandoversFile holds the handovers that the node has learnt of.
+func (h *Home) HandoversFile() string { return filepath.Join(h.DataDir(), "handovers") }
 
 // SaveConfig writes Config.
 func (h *Home) SaveConfig() error { return WriteJSON(h.configFile(), h.Config) }
@@ -118,28 +143,15 @@ func (h *Home) Roster() (*protocol.Roster, error) {
 // PublicKey is the node's name in a committee.
 func (h *Home) PublicKey() protocol.PublicKey { return protocol.PublicKeyOf(h.Key) }
 
-// EngineKey signs the ordering engine's messages.
-func (h *Home) EngineKey() ed25519.PrivateKey {
-	seed := h.derive("engine")
-	return ed25519.NewKeyFromSeed(seed[:])
-}
-
 // BoxSecret opens what the charter seals to this node.
-func (h *Home) BoxSecret() protocol.BoxSecret { return h.derive("box") }
-
-func (h *Home) derive(purpose string) [32]byte {
-	return sha256.Sum256(append([]byte("tallyline node key/"+purpose+"/"), h.Key.Seed()...))
+func (h *Home) BoxSecret() protocol.BoxSecret {
+	return sha256.Sum256(append([]byte("tallyline box key/"), h.Key.Seed()...))
 }
 
 // Card returns the public keys by which a committee names this node. The
 // caller adds the addresses at which others reach it.
 func (h *Home) Card(name string) protocol.Node {
-	return protocol.Node{
-		Name:      name,
-		Key:       h.PublicKey(),
-		EngineKey: protocol.PublicKeyOf(h.EngineKey()),
-		BoxKey:    h.BoxSecret().Public(),
-	}
+	return protocol.Node{Name: name, Key: h.PublicKey(), BoxKey: h.BoxSecret().Public()}
 }
 
 // Verifier returns the verifier of commands, given a roster with a committee,
