@@ -1,8 +1,9 @@
 package record
 
 import (
+	"bytes"
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"time"
 )
 
@@ -27,7 +28,7 @@ const (
 	Surrendered
 	// Answered is a standing that 2f+1 nodes certified at Height: the log is
 	// confirmed up to Seq, the request numbered Request won Amount from the
-	// next entry on, and the device is advised to give Advice back.
+	// next entry on, until Expires, and the device is advised to give Advice back.
 	Answered
 	// Done ends a network action; the device takes all up to Seq as confirmed.
 	Done
@@ -48,6 +49,7 @@ type Event struct {
 	Count   uint64
 	Digest  uint64
 	Advice  int64
+	Expires time.Duration // on the same scale as At
 }
 
 // Digest fingerprints one spend. Fingerprints are added up, so a run of spends
@@ -65,52 +67,58 @@ func Mix(x uint64) uint64 {
 	return x ^ x>>29
 }
 
-// An event is packed as its kind, a byte whose bits say which fields are not
-// zero, and those fields as varints.
-const fieldCount = 8
+// An event is packed as varints: its kind, a mask of the fields that are not
+// zero, and those fields.
+const fieldCount = 9
 
 // Append adds an event to the trace.
 func (t *Trace) Append(e Event) {
 	fields := [fieldCount]uint64{
-		uint64(e.At.Milliseconds()), e.Seq, uint64(e.Amount), e.Request,
-		e.Height, e.Count, e.Digest, uint64(e.Advice),
+		uint64(e.At.Milliseconds()), e.Seq, uint64(e.Amount), e.Request, e.Height,
+		uint64(e.Expires.Milliseconds()), uint64(e.Advice), e.Count, e.Digest,
 	}
-	t.Packed = append(t.Packed, byte(e.Kind), 0)
-	present := len(t.Packed) - 1
+	var mask uint64
 	for i, f := range fields {
 		if f != 0 {
-			t.Packed[present] |= 1 << i
+			mask |= 1 << i
+		}
+	}
+	t.Packed = binary.AppendUvarint(append(t.Packed, byte(e.Kind)), mask)
+	for _, f := range fields {
+		if f != 0 {
 			t.Packed = binary.AppendUvarint(t.Packed, f)
 		}
 	}
 }
 
-var errCutShort = errors.New("a trace ends in the middle of an event")
-
 // Events unpacks the trace.
 func (t *Trace) Events() ([]Event, error) {
 	var events []Event
-	for rest := t.Packed; len(rest) > 0; {
-		if len(rest) < 2 {
-			return nil, errCutShort
+	for r := bytes.NewReader(t.Packed); r.Len() > 0; {
+		e, err := readEvent(r)
+		if err != nil {
+			return nil, fmt.Errorf("the trace of device %d is damaged: %w", t.Device, err)
 		}
-		kind, present := Kind(rest[0]), rest[1]
-		rest = rest[2:]
-		var f [fieldCount]uint64
-		for i := range f {
-			if present&(1<<i) == 0 {
-				continue
-			}
-			value, n := binary.Uvarint(rest)
-			if n <= 0 {
-				return nil, errCutShort
-			}
-			f[i], rest = value, rest[n:]
-		}
-		events = append(events, Event{
-			Kind: kind, At: time.Duration(f[0]) * time.Millisecond, Seq: f[1], Amount: int64(f[2]),
-			Request: f[3], Height: f[4], Count: f[5], Digest: f[6], Advice: int64(f[7]),
-		})
+		events = append(events, e)
 	}
 	return events, nil
+}
+
+func readEvent(r *bytes.Reader) (Event, error) {
+	kind, err := r.ReadByte()
+	if err != nil {
+		return Event{}, err
+	}
+	mask, err := binary.ReadUvarint(r)
+	var f [fieldCount]uint64
+	for i := 0; i < fieldCount && err == nil; i++ {
+		if mask&(1<<i) != 0 {
+			f[i], err = binary.ReadUvarint(r)
+		}
+	}
+	return Event{
+		Kind: Kind(kind), At: time.Duration(f[0]) * time.Millisecond, Seq: f[1], Amount: int64(f[2]),
+		Request: f[3], Height: f[4], Expires: time.Duration(f[5]) * time.Millisecond,
+		Advice: int64(f[6]), Count: f[7], Digest: f[8],
+	}, err
 }

@@ -26,6 +26,7 @@ type Account struct {
 type Trace struct {
 	Device  uint64
 	Account uint64
+	Began   int64  // when its events' times count from, in Unix milliseconds
 	Packed  []byte // see Events
 }
 
@@ -55,7 +56,7 @@ type Recorder struct {
 }
 
 // New starts a record. Its times are taken from this process's monotonic
-// clock, and are only ever compared within one device's trace.
+// clock, whatever the simulated devices' own clocks say.
 func New(terms Terms) *Recorder {
 	return &Recorder{terms: terms, start: time.Now(), sightings: map[Sighting]struct{}{}}
 }
@@ -70,7 +71,7 @@ func (r *Recorder) Account(id uint64, limit int64) {
 
 // Device starts a device's trace. Each device belongs to exactly one shard.
 func (r *Recorder) Device(id, account uint64) *Device {
-	d := &Device{recorder: r, trace: Trace{Device: id, Account: account}}
+	d := &Device{recorder: r, trace: Trace{Device: id, Account: account, Began: r.start.UnixMilli()}}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.devices = append(r.devices, d)

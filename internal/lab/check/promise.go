@@ -1,0 +1,87 @@
+package check
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+)
+
+// Promise names one thing that Tallyline promises. docs/promises.md explains each.
+type Promise string
+
+// The promises.
+const (
+	// WithinLimit: at every height, all that an account's devices have spent
+	// or could still spend fits in its balance plus its limit.
+	WithinLimit Promise = "within_limit"
+	// WithinGrant: a device accepts, and the committee confirms, no spend
+	// beyond a grant that 2f+1 nodes certified.
+	WithinGrant Promise = "within_grant"
+	// SavedIsDurable: a crash takes back no spend that was reported saved.
+	SavedIsDurable Promise = "saved_is_durable"
+	// ExactlyOnce: the history holds each saved spend once, unaltered, and no other.
+	ExactlyOnce Promise = "exactly_once"
+	// EventuallyConfirmed: once faults end, all that honest devices saved is confirmed.
+	EventuallyConfirmed Promise = "eventually_confirmed"
+	// NoGaps: each device's entries are in the history in sequence, with none missing.
+	NoGaps Promise = "no_gaps"
+	// Certified: a device takes nothing as confirmed without 2f+1 votes.
+	Certified Promise = "certified"
+	// NeverReversed: confirmations agree with each other and with the final history.
+	NeverReversed Promise = "never_reversed"
+	// SameHistory: honest nodes report the same history, in every form they offer.
+	SameHistory Promise = "same_history"
+	// RightBalances: balances are what the history adds up to, and sum to zero.
+	RightBalances Promise = "right_balances"
+	// NeverBlocked: a device refuses no spend that a live grant covers.
+	NeverBlocked Promise = "never_blocked"
+	// NoEarlyReclaim: a grant is taken back only if surrendered or expired,
+	// and even then stays in escrow until the device has reported.
+	NoEarlyReclaim Promise = "no_early_reclaim"
+	// RefusesExpired: a device accepts no spend once its grant has expired.
+	RefusesExpired Promise = "refuses_expired"
+)
+
+// examplesKept bounds the report: one bug can break a promise a million times.
+const examplesKept = 3
+
+// Breach is a promise that was broken.
+type Breach struct {
+	Promise  Promise  `json:"promise"`
+	Times    int      `json:"times"`
+	Examples []string `json:"examples"`
+}
+
+func (b Breach) String() string {
+	return fmt.Sprintf("%s, broken %d times: %s", b.Promise, b.Times, b.Examples[0])
+}
+
+// findings collects breaches. It is safe for concurrent use.
+type findings struct {
+	mu       sync.Mutex
+	breaches map[Promise]Breach
+}
+
+func (f *findings) broke(p Promise, format string, args ...any) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.breaches == nil {
+		f.breaches = map[Promise]Breach{}
+	}
+	b := f.breaches[p]
+	b.Promise = p
+	b.Times++
+	if len(b.Examples) < examplesKept {
+		b.Examples = append(b.Examples, fmt.Sprintf(format, args...))
+	}
+	f.breaches[p] = b
+}
+
+func (f *findings) list() []Breach {
+	list := []Breach{}
+	for _, p := range slices.Sorted(maps.Keys(f.breaches)) {
+		list = append(list, f.breaches[p])
+	}
+	return list
+}
