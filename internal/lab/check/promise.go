@@ -41,6 +41,8 @@ const (
 	NoEarlyReclaim Promise = "no_early_reclaim"
 	// RefusesExpired: a device accepts no spend once its grant has expired.
 	RefusesExpired Promise = "refuses_expired"
+	// NeverFramed: no honest device is barred.
+	NeverFramed Promise = "never_framed"
 )
 
 // examplesKept bounds the report: one bug can break a promise a million times.

@@ -12,6 +12,8 @@ type Device struct {
 	mu    sync.Mutex
 	trace Trace
 	run   *Event // the latest Saved or Refused event, while it can still grow
+	asked uint64 // the highest request number sent
+	sent  uint64 // the highest sequence number sent
 }
 
 // Spend calls pay, which tries one spend on the device and returns its
@@ -55,6 +57,10 @@ func (d *Device) Lost() { d.add(Event{Kind: Lost}) }
 func (d *Device) add(e Event) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.addLocked(e)
+}
+
+func (d *Device) addLocked(e Event) {
 	e.At = d.recorder.now()
 	d.closeRun()
 	d.trace.Append(e)

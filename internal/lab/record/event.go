@@ -27,8 +27,9 @@ const (
 	// Surrendered is the first sending of a surrender, at Seq.
 	Surrendered
 	// Answered is a standing that 2f+1 nodes certified at Height: the log is
-	// confirmed up to Seq, the request numbered Request won Amount from the
-	// next entry on, until Expires, and the device is advised to give Advice back.
+	// confirmed up to Seq, and the request numbered Request won Amount from the
+	// next entry on. The device is advised to give Advice back, at once if
+	// Urgent. The block's time was Ahead of this machine's clock.
 	Answered
 	// Done ends a network action; the device takes all up to Seq as confirmed.
 	Done
@@ -49,7 +50,8 @@ type Event struct {
 	Count   uint64
 	Digest  uint64
 	Advice  int64
-	Expires time.Duration // on the same scale as At
+	Urgent  bool
+	Ahead   time.Duration
 }
 
 // Digest fingerprints one spend. Fingerprints are added up, so a run of spends
@@ -69,13 +71,17 @@ func Mix(x uint64) uint64 {
 
 // An event is packed as varints: its kind, a mask of the fields that are not
 // zero, and those fields.
-const fieldCount = 9
+const fieldCount = 10
 
 // Append adds an event to the trace.
 func (t *Trace) Append(e Event) {
+	var urgent uint64
+	if e.Urgent {
+		urgent = 1
+	}
 	fields := [fieldCount]uint64{
 		uint64(e.At.Milliseconds()), e.Seq, uint64(e.Amount), e.Request, e.Height,
-		uint64(e.Expires.Milliseconds()), uint64(e.Advice), e.Count, e.Digest,
+		uint64(e.Advice), e.Count, e.Digest, urgent, uint64(e.Ahead.Milliseconds()),
 	}
 	var mask uint64
 	for i, f := range fields {
@@ -118,7 +124,7 @@ func readEvent(r *bytes.Reader) (Event, error) {
 	}
 	return Event{
 		Kind: Kind(kind), At: time.Duration(f[0]) * time.Millisecond, Seq: f[1], Amount: int64(f[2]),
-		Request: f[3], Height: f[4], Expires: time.Duration(f[5]) * time.Millisecond,
-		Advice: int64(f[6]), Count: f[7], Digest: f[8],
+		Request: f[3], Height: f[4], Advice: int64(f[5]), Count: f[6], Digest: f[7],
+		Urgent: f[8] != 0, Ahead: time.Duration(f[9]) * time.Millisecond,
 	}, err
 }

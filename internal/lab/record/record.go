@@ -8,12 +8,16 @@ package record
 import (
 	"sync"
 	"time"
+
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 // Terms are the rules that the committee under test was set up with.
 type Terms struct {
 	GrantLifetime time.Duration
 	ReserveLimit  int64
+	// ClockSkew is how far apart the machines' clocks were set, if at all.
+	ClockSkew time.Duration
 }
 
 // Account is an account as the stewards opened it.
@@ -53,6 +57,7 @@ type Recorder struct {
 	accounts  []Account
 	devices   []*Device
 	sightings map[Sighting]struct{}
+	roster    *protocol.Roster // the newest that any tap has seen
 }
 
 // New starts a record. Its times are taken from this process's monotonic

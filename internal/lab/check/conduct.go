@@ -1,0 +1,158 @@
+package check
+
+import (
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/lab/record"
+)
+
+// conduct judges what one device accepted and refused, event by event.
+//
+// A record cannot show the instant at which a device took in a reply, so there
+// are two bounds. The ceiling is the most that any reply had allowed by then:
+// nothing beyond it may be accepted. The floor is the least that the last
+// finished sync left: nothing within it may be refused.
+type conduct struct {
+	device  uint64
+	log     *deviceLog
+	history *replay
+	found   *findings
+
+	asked requests
+	spent int64
+	// ceilings has one for each stretch of the log between surrenders.
+	ceilings map[int]bound
+	floor    bound
+	keep     int64 // the floor that the next sync may leave, on advice
+
+	answers      []record.Event // to the action under way
+	surrendering bool
+}
+
+// A bound is an amount, and the time until which it holds. For a ceiling it is
+// all that the device may spend or give back from the start of its log; for
+// the floor it is what is left.
+type bound struct {
+	amount int64
+	until  time.Duration
+}
+
+func checkConduct(rec *record.Record, history *replay, found *findings) error {
+	for i := range rec.Traces {
+		trace := &rec.Traces[i]
+		events, err := trace.Events()
+		if err != nil {
+			return err
+		}
+		c := conduct{device: trace.Device, log: history.expected.logs[trace.Device], history: history, found: found, ceilings: map[int]bound{}}
+		for _, e := range events {
+			if !c.judge(e) {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// judge reports whether the rest of the trace can be judged too.
+func (c *conduct) judge(e record.Event) bool {
+	c.asked.note(e)
+	switch e.Kind {
+	case record.Saved:
+		c.saved(e)
+	case record.Refused:
+		if e.Amount > 0 && e.Amount <= c.floor.amount && e.At+clockSlack < c.floor.until {
+			c.found.broke(NeverBlocked, "at %v, device %d refused %d, with %d left of a grant that was live until %v", e.At, c.device, e.Amount, c.floor.amount, c.floor.until)
+		}
+	case record.Syncing, record.Surrendering:
+		c.answers, c.surrendering = c.answers[:0], e.Kind == record.Surrendering
+		c.floor.amount = min(c.floor.amount, c.keep)
+		if c.surrendering {
+			c.floor = bound{}
+		}
+	case record.Answered:
+		return c.answered(e)
+	case record.Done:
+		c.done(e)
+	case record.Restored:
+		return false
+	}
+	return true
+}
+
+func (c *conduct) saved(e record.Event) {
+	c.spent += e.Amount
+	c.floor.amount -= e.Amount
+	givenBack, surrenders := c.returnedBefore(e.Seq)
+	switch ceiling := c.ceilings[surrenders]; {
+	case c.spent+givenBack > ceiling.amount:
+		c.found.broke(WithinGrant, "by entry %d, device %d had spent %d more than it was granted", e.Seq, c.device, c.spent+givenBack-ceiling.amount)
+	case e.At > ceiling.until+clockSlack:
+		c.found.broke(RefusesExpired, "device %d accepted entry %d at %v, though its grant expired by %v", c.device, e.Seq, e.At, ceiling.until)
+	}
+}
+
+func (c *conduct) returnedBefore(seq uint64) (givenBack int64, surrenders int) {
+	for _, e := range c.log.returns {
+		if e.Seq < seq && e.Kind == record.Surrendered {
+			surrenders++
+		} else if e.Seq < seq {
+			givenBack += e.Amount
+		}
+	}
+	return givenBack, surrenders
+}
+
+func (c *conduct) answered(e record.Event) bool {
+	terms := c.history.expected.terms
+	if e.Ahead > terms.ClockSkew+clockSlack {
+		c.found.broke(NoEarlyReclaim, "the committee's time at height %d was %v ahead, which expires grants early", e.Height, e.Ahead)
+	}
+	at := c.logAt(e)
+	if at == nil {
+		return false // the history lacks this standing, which has been reported
+	}
+	old := c.ceilings[at.surrenders]
+	c.ceilings[at.surrenders] = bound{
+		amount: max(old.amount, at.spent+at.givenBack+e.Amount),
+		until:  max(old.until, c.asked.made[e.Request].latest+terms.GrantLifetime),
+	}
+	c.answers = append(c.answers, e)
+	if e.Advice > 0 {
+		// The action may yet be cut, with the advice taken in.
+		c.keep = min(c.keep, e.Amount-e.Advice)
+		c.floor.amount = min(c.floor.amount, c.keep)
+	}
+	return true
+}
+
+// logAt returns the device's log as of an answer's tip.
+func (c *conduct) logAt(answer record.Event) *progress {
+	return c.history.atStanding[c.log.standingAt(answer.Height, answer.Seq).index]
+}
+
+// done sets the floor by the meanest answer that could have ended the action.
+func (c *conduct) done(e record.Event) {
+	certified := false
+	for _, a := range c.answers {
+		if a.Seq < e.Seq {
+			continue
+		}
+		keep := a.Amount - a.Advice
+		left := bound{a.Amount, c.asked.made[a.Request].earliest + c.history.expected.terms.GrantLifetime}
+		if a.Urgent {
+			left.amount = keep
+		}
+		left.amount -= c.spent - c.logAt(a).spent
+		if certified {
+			left, keep = bound{min(left.amount, c.floor.amount), min(left.until, c.floor.until)}, min(keep, c.keep)
+		}
+		c.floor, c.keep, certified = left, keep, true
+	}
+	if !certified {
+		c.found.broke(Certified, "at %v, device %d took its log as confirmed up to entry %d, with no 2f+1 votes for that", e.At, c.device, e.Seq)
+	}
+	if c.surrendering {
+		c.floor = bound{}
+	}
+}

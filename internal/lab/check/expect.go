@@ -1,0 +1,173 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/lab/record"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// clockSlack covers the rounding of times, and the drift between machines whose
+// clocks were not skewed on purpose.
+const clockSlack = time.Second
+
+// expectation is what the record says that the history must hold.
+type expectation struct {
+	terms    record.Terms
+	limits   map[uint64]int64
+	accounts int          // one more than the highest id
+	logs     []*deviceLog // by device id; nil if there is no such device
+	// standings are all that devices were shown, in order of height.
+	standings []*standing
+}
+
+// deviceLog is a device's log as far as its trace shows it.
+type deviceLog struct {
+	account   uint64
+	marks     []mark
+	returns   map[uint64]record.Event // give-backs and surrenders, by sequence number
+	standings []*standing             // in order of height, tip and allowance
+	lost      bool
+	// forked says that the device was restored from an old copy, or lost what
+	// it had saved. Its marks then end with the last that was confirmed before.
+	forked bool
+	// unheard says that a request may have won a grant that no reply showed.
+	unheard bool
+}
+
+// A mark sums up all of a device's spends as far as seq.
+type mark struct {
+	seq uint64
+	tally
+}
+
+type tally struct {
+	spends, digest uint64
+	spent          int64
+}
+
+// A standing is a certified grant that a device was shown.
+type standing struct {
+	index               int // in expectation.standings
+	device, height, tip uint64
+	allowance           int64
+	shown               protocol.Time
+	liveUntil           protocol.Time // at least
+}
+
+func expect(rec *record.Record, found *findings) (*expectation, error) {
+	x := &expectation{terms: rec.Terms, limits: map[uint64]int64{0: rec.Terms.ReserveLimit}, accounts: 1}
+	for _, a := range rec.Accounts {
+		x.limits[a.ID] = a.Limit
+		x.accounts = max(x.accounts, int(a.ID)+1)
+	}
+	for i := range rec.Traces {
+		trace := &rec.Traces[i]
+		events, err := trace.Events()
+		if err != nil {
+			return nil, err
+		}
+		log := &deviceLog{account: trace.Account}
+		log.readEntries(trace.Device, events, found)
+		log.readStandings(trace, events, rec.Terms.GrantLifetime)
+		if missing := int(trace.Device) + 1 - len(x.logs); missing > 0 {
+			x.logs = append(x.logs, make([]*deviceLog, missing)...)
+		}
+		x.logs[trace.Device] = log
+		x.accounts = max(x.accounts, int(trace.Account)+1)
+		x.standings = append(x.standings, log.standings...)
+	}
+	slices.SortStableFunc(x.standings, compareStandings)
+	for i, s := range x.standings {
+		s.index = i
+	}
+	return x, nil
+}
+
+func (l *deviceLog) readEntries(device uint64, events []record.Event, found *findings) {
+	var last mark
+	var confirmed uint64
+	for _, e := range events {
+		switch e.Kind {
+		case record.Saved:
+			if first := e.Seq - e.Count + 1; first <= last.seq {
+				found.broke(SavedIsDurable, "device %d saved a spend as entry %d, though it had saved up to entry %d before", device, first, last.seq)
+				l.forkAfter(confirmed)
+				return
+			}
+			last = mark{e.Seq, tally{last.spends + e.Count, last.digest + e.Digest, last.spent + e.Amount}}
+			l.marks = append(l.marks, last)
+		case record.GaveBack, record.Surrendered:
+			if l.returns == nil {
+				l.returns = map[uint64]record.Event{}
+			}
+			l.returns[e.Seq] = e
+		case record.Answered:
+			confirmed = max(confirmed, e.Seq)
+		case record.Lost:
+			l.lost = true
+		case record.Restored:
+			l.forkAfter(confirmed)
+			return
+		}
+	}
+}
+
+func (l *deviceLog) forkAfter(seq uint64) {
+	l.forked = true
+	l.marks = slices.DeleteFunc(l.marks, func(m mark) bool { return m.seq > seq })
+}
+
+func (l *deviceLog) readStandings(trace *record.Trace, events []record.Event, lifetime time.Duration) {
+	wall := func(at time.Duration) protocol.Time { return protocol.Time(trace.Began + at.Milliseconds()) }
+	var asked requests
+	for _, e := range events {
+		asked.note(e)
+		switch e.Kind {
+		case record.Asked:
+			l.unheard = true
+		case record.Answered:
+			l.unheard = l.unheard && e.Request < asked.last
+			l.standings = append(l.standings, &standing{
+				device: trace.Device, height: e.Height, tip: e.Seq, allowance: e.Amount,
+				shown: wall(e.At), liveUntil: wall(asked.made[e.Request].earliest + lifetime),
+			})
+		}
+	}
+	slices.SortStableFunc(l.standings, compareStandings)
+}
+
+func compareStandings(a, b *standing) int {
+	return cmp.Or(cmp.Compare(a.height, b.height), cmp.Compare(a.tip, b.tip), cmp.Compare(a.allowance, b.allowance))
+}
+
+// standingAt finds a standing that the device was shown.
+func (l *deviceLog) standingAt(height, tip uint64) *standing {
+	i, _ := slices.BinarySearchFunc(l.standings, &standing{height: height, tip: tip}, compareStandings)
+	return l.standings[i]
+}
+
+// requests tracks when a device made each request, which is when the grant that
+// it wins starts to age: after the action began, and before it was first sent.
+type requests struct {
+	began time.Duration
+	last  uint64
+	made  map[uint64]span
+}
+
+type span struct{ earliest, latest time.Duration }
+
+func (r *requests) note(e record.Event) {
+	switch e.Kind {
+	case record.Syncing, record.Surrendering:
+		r.began = e.At
+	case record.Asked:
+		if r.made == nil {
+			r.made = map[uint64]span{}
+		}
+		r.last = e.Request
+		r.made[e.Request] = span{r.began, e.At}
+	}
+}

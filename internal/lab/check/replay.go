@@ -1,0 +1,329 @@
+package check
+
+import (
+	"context"
+
+	"ferrowmere.coop/tallyline/internal/lab/record"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A replay adds up one node's history from the start.
+//
+// The limit is checked at every height with no clock, and no order between
+// devices, by weaving the standings that devices were shown into the history.
+// A device's standing says what it could still spend; only its own confirmed
+// entries lower that. So at each height the sum over an account's devices must
+// fit in the balance and the limit, whether or not they went on to spend it.
+type replay struct {
+	node     Node
+	expected *expectation
+	found    *findings
+
+	height   uint64
+	accounts []account
+	devices  []device
+	touched  []uint64 // accounts whose room may have shrunk at this height
+	next     int      // the first of expected.standings that is above height
+	// atStanding is, for each standing, the device's log as of its tip.
+	atStanding []*progress
+	complete   bool
+}
+
+type account struct {
+	opened         bool
+	balance, limit int64
+	carried        int64 // what its devices could still spend
+	advanced       int64
+	devices        []uint64
+	history        uint64 // a running digest of its postings
+	lines          lineSum
+}
+
+// progress is a device's log up to some entry.
+type progress struct {
+	tally
+	givenBack  int64
+	surrenders int
+}
+
+type device struct {
+	progress
+	tip          uint64
+	carries      int64
+	liveUntil    protocol.Time
+	nextMark     int
+	nextStanding int
+}
+
+func newReplay(node Node, x *expectation, found *findings) *replay {
+	r := &replay{
+		node: node, expected: x, found: found,
+		accounts: make([]account, x.accounts), devices: make([]device, len(x.logs)),
+		atStanding: make([]*progress, len(x.standings)),
+	}
+	for id, limit := range x.limits {
+		r.accounts[id].opened, r.accounts[id].limit = true, limit
+	}
+	for id, log := range x.logs {
+		if log != nil {
+			r.accounts[log.account].devices = append(r.accounts[log.account].devices, uint64(id))
+		}
+	}
+	return r
+}
+
+// run reads the books first: a node answers for them only at recent heights.
+func (r *replay) run(ctx context.Context) {
+	books, err := readBooks(ctx, r.node)
+	if err == nil {
+		err = r.node.History(ctx, r.post)
+	}
+	if err == nil {
+		r.reach(^uint64(0))
+		r.checkLogs()
+		r.checkBooks(books)
+		err = r.checkStatements(ctx)
+	}
+	if r.complete = err == nil; !r.complete {
+		r.broke(SameHistory, "its history cannot be read: %v", err)
+	}
+}
+
+func (r *replay) broke(p Promise, format string, args ...any) {
+	r.found.broke(p, "%s: "+format, append([]any{r.node.Name()}, args...)...)
+}
+
+func (r *replay) post(p *Posting) {
+	if p.Height < r.height {
+		r.broke(SameHistory, "its history goes back from height %d to %d", r.height, p.Height)
+	} else if p.Height > r.height {
+		r.reach(p.Height)
+	}
+	switch {
+	case !r.opened(p.From):
+		r.broke(ExactlyOnce, "at height %d, money leaves account %d, which nobody opened", p.Height, p.From)
+	case p.Kind == Advance || p.Kind == Repayment:
+		r.postLoan(p)
+	case p.Device >= uint64(len(r.devices)) || r.expected.logs[p.Device] == nil || r.expected.logs[p.Device].account != p.From:
+		r.broke(ExactlyOnce, "at height %d, account %d is charged by device %d, which is not its own", p.Height, p.From, p.Device)
+	default:
+		r.postEntry(p)
+	}
+}
+
+func (r *replay) opened(id uint64) bool { return id < uint64(len(r.accounts)) && r.accounts[id].opened }
+
+// reach closes the current height, and those up to the given one, at which
+// grants may have been made although nothing was posted.
+func (r *replay) reach(height uint64) {
+	all := r.expected.standings
+	for {
+		for ; r.next < len(all) && all[r.next].height <= r.height; r.next++ {
+			r.takeStandings(all[r.next].device, true)
+		}
+		r.checkLimits()
+		if r.next == len(all) || all[r.next].height >= height {
+			r.height = height
+			return
+		}
+		r.height = all[r.next].height
+	}
+}
+
+func (r *replay) checkLimits() {
+	for _, id := range r.touched {
+		if a := &r.accounts[id]; a.carried > a.balance+a.limit {
+			r.broke(WithinLimit, "at height %d, account %d has a balance of %d and a limit of %d, and its devices could spend %d more",
+				r.height, id, a.balance, a.limit, a.carried)
+		}
+	}
+	r.touched = r.touched[:0]
+}
+
+func (r *replay) touch(id uint64) {
+	if n := len(r.touched); n == 0 || r.touched[n-1] != id {
+		r.touched = append(r.touched, id)
+	}
+}
+
+// takeStandings takes in the device's standings that are due. One block can
+// hold several syncs of a device, so a standing is taken just as the log
+// reaches its tip; if that has not happened when the block closes, the history
+// has dropped something that was confirmed.
+func (r *replay) takeStandings(id uint64, closing bool) {
+	d, log := &r.devices[id], r.expected.logs[id]
+	for ; d.nextStanding < len(log.standings); d.nextStanding++ {
+		switch s := log.standings[d.nextStanding]; {
+		case s.height > r.height, s.tip > d.tip && !closing:
+			return
+		case s.tip != d.tip:
+			r.broke(NeverReversed, "device %d was confirmed up to entry %d at height %d, where the history has %d", id, s.tip, s.height, d.tip)
+		default:
+			r.takeGrant(s, d, log)
+		}
+	}
+}
+
+func (r *replay) takeGrant(s *standing, d *device, log *deviceLog) {
+	if s.allowance < d.carries && s.shown < d.liveUntil && !log.forked {
+		r.broke(NoEarlyReclaim, "at height %d, the live grant of device %d shrank from %d to %d", s.height, s.device, d.carries, s.allowance)
+	}
+	r.carry(d, log, max(d.carries, s.allowance))
+	d.liveUntil = max(d.liveUntil, s.liveUntil)
+	r.atStanding[s.index] = new(d.progress)
+	r.touch(log.account)
+}
+
+func (r *replay) carry(d *device, log *deviceLog, amount int64) {
+	r.accounts[log.account].carried += amount - d.carries
+	d.carries = amount
+}
+
+func (r *replay) postEntry(p *Posting) {
+	d, log := &r.devices[p.Device], r.expected.logs[p.Device]
+	r.takeStandings(p.Device, false)
+	if p.Seq <= d.tip {
+		r.broke(ExactlyOnce, "at height %d, entry %d of device %d is confirmed again", p.Height, p.Seq, p.Device)
+	} else if p.Seq > d.tip+1 {
+		r.broke(NoGaps, "at height %d, entry %d of device %d follows entry %d", p.Height, p.Seq, p.Device, d.tip)
+	}
+	d.tip = max(d.tip, p.Seq)
+	if p.Kind == Spend {
+		r.postSpend(p, d, log)
+	} else {
+		r.postReturn(p, d, log)
+	}
+	for ; d.nextMark < len(log.marks) && log.marks[d.nextMark].seq <= d.tip; d.nextMark++ {
+		if m := log.marks[d.nextMark]; m.tally != d.tally {
+			r.broke(ExactlyOnce, "up to entry %d, device %d saved %d spends of %d in all (digest %x); the history has %d of %d (digest %x)",
+				m.seq, p.Device, m.spends, m.spent, m.digest, d.spends, d.spent, d.digest)
+		}
+	}
+}
+
+func (r *replay) postSpend(p *Posting, d *device, log *deviceLog) {
+	if p.Amount > d.carries && !(log.forked && log.unheard) {
+		r.broke(WithinGrant, "at height %d, entry %d of device %d spends %d, with %d left of its grant", p.Height, p.Seq, p.Device, p.Amount, d.carries)
+	}
+	r.carry(d, log, max(0, d.carries-p.Amount))
+	digest := record.Digest(p.Seq, p.To, p.Amount)
+	d.spends++
+	d.spent += p.Amount
+	d.digest += digest
+	payee := p.To
+	if !r.opened(payee) {
+		payee = p.From // a spend to no account bounces
+	}
+	r.move(p, payee, digest)
+}
+
+func (r *replay) postReturn(p *Posting, d *device, log *deviceLog) {
+	want, amount := record.Surrendered, d.carries
+	if p.Kind == GiveBack {
+		want, amount = record.GaveBack, p.Amount
+		d.givenBack += amount
+	} else {
+		d.surrenders++
+		d.liveUntil = 0
+	}
+	if sent := log.returns[p.Seq]; !log.forked && (sent.Kind != want || p.Kind == GiveBack && sent.Amount != amount) {
+		r.broke(NoEarlyReclaim, "at height %d, entry %d of device %d returns %d of its grant, which the device never sent", p.Height, p.Seq, p.Device, amount)
+	}
+	r.carry(d, log, max(0, d.carries-amount))
+}
+
+func (r *replay) postLoan(p *Posting) {
+	reserve, member, change := p.From, p.To, p.Amount
+	if p.Kind == Repayment {
+		reserve, member, change = p.To, p.From, -p.Amount
+	}
+	if reserve != uint64(protocol.Reserve) || !r.opened(member) || p.Amount <= 0 {
+		r.broke(RightBalances, "at height %d, a loan moves %d from account %d to account %d", p.Height, p.Amount, p.From, p.To)
+		return
+	}
+	a := &r.accounts[member]
+	a.advanced += change
+	if held, known := r.held(a, p.Time); p.Kind == Advance && known && a.advanced > held {
+		r.broke(NoEarlyReclaim, "at height %d, account %d has been advanced %d, but its expired grants hold %d", p.Height, member, a.advanced, held)
+	}
+	if a.advanced < 0 {
+		r.broke(RightBalances, "at height %d, account %d repays %d more than it was advanced", p.Height, member, -a.advanced)
+	}
+	r.move(p, p.To, record.Digest(0, p.To, p.Amount))
+}
+
+// held adds up the account's grants that may have expired by now.
+func (r *replay) held(a *account, now protocol.Time) (sum int64, known bool) {
+	for _, id := range a.devices {
+		if log := r.expected.logs[id]; log.unheard || log.forked {
+			return 0, false
+		}
+		if d := &r.devices[id]; r.mayBeExpired(d, now) {
+			sum += d.carries
+		}
+	}
+	return sum, true
+}
+
+func (r *replay) mayBeExpired(d *device, now protocol.Time) bool {
+	return now.Add(protocol.PeriodOf(r.expected.terms.ClockSkew+clockSlack)) >= d.liveUntil
+}
+
+func (r *replay) move(p *Posting, payee, digest uint64) {
+	line := lineDigest(digest, p.From, p.Device, p.Height)
+	from, to := &r.accounts[p.From], &r.accounts[payee]
+	from.balance -= p.Amount
+	to.balance += p.Amount
+	from.note(line)
+	if to != from {
+		to.note(line)
+	}
+	r.touch(p.From)
+}
+
+func (a *account) note(line uint64) {
+	a.history = record.Mix(a.history + line)
+	a.lines.add(line)
+}
+
+// checkLogs looks at where each device's log ends.
+func (r *replay) checkLogs() {
+	for id, log := range r.expected.logs {
+		if log == nil || log.forked {
+			continue // what a forked device had confirmed, its standings hold
+		}
+		d := &r.devices[id]
+		var saved mark
+		if len(log.marks) > 0 {
+			saved = log.marks[min(d.nextMark, len(log.marks)-1)]
+		}
+		if d.spends > saved.spends || d.spent > saved.spent {
+			r.broke(ExactlyOnce, "device %d saved %d spends of %d in all; the history has %d of %d", id, saved.spends, saved.spent, d.spends, d.spent)
+		}
+		if d.nextMark < len(log.marks) && !log.lost {
+			r.broke(EventuallyConfirmed, "device %d saved up to entry %d, and is confirmed up to %d", id, log.marks[len(log.marks)-1].seq, d.tip)
+		}
+	}
+}
+
+func (r *replay) compare(other *replay) {
+	for id := range r.accounts {
+		if r.accounts[id].history != other.accounts[id].history {
+			r.broke(SameHistory, "the history of account %d differs from that of %s", id, other.node.Name())
+		}
+	}
+	for id := range r.devices {
+		if a, b := &r.devices[id], &other.devices[id]; a.tip != b.tip || a.progress != b.progress {
+			r.broke(SameHistory, "the log of device %d differs from that of %s", id, other.node.Name())
+		}
+	}
+}
+
+func (r *replay) totals() (tips []uint64, spends uint64) {
+	tips = make([]uint64, len(r.devices))
+	for id := range r.devices {
+		tips[id] = r.devices[id].tip
+		spends += r.devices[id].spends
+	}
+	return tips, spends
+}
