@@ -1,0 +1,172 @@
+package ledger
+
+import "ferrowmere.coop/tallyline/protocol"
+
+// refill answers a request that was made when the device's log ended at last.
+// fresh is false if the ledger has seen that request, or a later one.
+func (l *Ledger) refill(id protocol.DeviceID, request protocol.Request, last uint64) (code protocol.Code, fresh bool) {
+	d := l.devices.at(id)
+	// A request from before a surrender would leave the device with a grant
+	// that it ignores.
+	fresh = request.Number > d.request && last >= d.surrendered
+	if fresh {
+		d = l.editDevice(id)
+		d.request = request.Number
+	}
+	if code := l.refusal(d); code != protocol.OK {
+		return code, fresh
+	}
+	if fresh {
+		l.grant(id, request)
+	} else if request.Number != d.granted || last < d.surrendered {
+		return protocol.StaleRequest, false
+	}
+	if d.escrow == 0 {
+		return protocol.NoCredit, fresh
+	}
+	return protocol.OK, fresh
+}
+
+// refusal says why a device gets neither a refill nor a renewal.
+func (l *Ledger) refusal(d *device) protocol.Code {
+	switch a := l.accounts.at(d.account); {
+	case d.barredAt > 0:
+		return protocol.Barred
+	case d.lost:
+		return protocol.Lost
+	case a.suspended:
+		return protocol.Suspended
+	case a.paused:
+		return protocol.Paused
+	case l.held(d):
+		return protocol.Held
+	}
+	return protocol.OK
+}
+
+// grant renews a device's grant, and adds to it what the policy gives.
+func (l *Ledger) grant(id protocol.DeviceID, request protocol.Request) {
+	d := l.editDevice(id)
+	d.demand, d.spent = follow(d.demand, d.spent, request.Shortfall), 0
+
+	l.settle(d.account)
+	if h := l.household(id, request.Want); h.asks() > d.escrow+h.free {
+		l.advance(d.account)
+	}
+	more := l.household(id, request.Want).refill()
+
+	d.escrow += more
+	d.since, d.granted, d.resting = l.now, request.Number, false
+	l.editAccount(d.account).escrow += more
+	l.undated = append(l.undated, id)
+}
+
+// dateGrants starts the lifetime of the grants made since time last moved. A
+// block's own time can be days old after an outage; the next block's is later
+// than every request in it. So no device goes on paying from what the ledger
+// already takes for a hold.
+func (l *Ledger) dateGrants() {
+	for _, id := range l.undated {
+		l.editDevice(id).since = l.now
+	}
+	l.undated = l.undated[:0]
+}
+
+// holds returns an account's holds, and the part past its claim window.
+func (l *Ledger) holds(id protocol.AccountID) (held, claimable protocol.Amount) {
+	for _, d := range l.devicesOf(id) {
+		if l.held(d) {
+			held += d.escrow
+			if l.now >= l.claimable(d) {
+				claimable += d.escrow
+			}
+		}
+	}
+	return held, claimable
+}
+
+// due is the part of an account's advances that no hold covers any more.
+func (l *Ledger) due(id protocol.AccountID) protocol.Amount {
+	advanced := l.accounts.at(id).advanced
+	if advanced == 0 {
+		return 0
+	}
+	held, _ := l.holds(id)
+	return max(0, advanced-held)
+}
+
+// settle puts free credit to its first uses, ahead of any grant: a lowered
+// limit takes hold, and what is due to the reserve is repaid.
+func (l *Ledger) settle(id protocol.AccountID) {
+	l.drainLimit(id)
+	if amount := min(l.due(id), l.free(id)); amount > 0 {
+		l.lend(id, -amount)
+		l.post(Posting{Kind: protocol.MovedByRepayment, Account: id, Amount: amount})
+	}
+}
+
+func (l *Ledger) drainLimit(id protocol.AccountID) {
+	a := l.accounts.at(id)
+	if limit := a.drainedLimit(*l.balances.at(id)); limit != a.limit {
+		l.limits += limit - a.limit
+		l.editAccount(id).limit = limit
+	}
+}
+
+// advance lends an account what its long-absent devices hold, as far as its cap
+// and the reserve allow. The holds stay as they are: a device may yet return
+// with all of its hold spent.
+func (l *Ledger) advance(id protocol.AccountID) {
+	a := l.accounts.at(id)
+	_, claimable := l.holds(id)
+	amount := min(claimable, l.advanceCap(a)) - a.advanced
+	if amount <= 0 {
+		return
+	}
+	l.drainLimit(protocol.Reserve)
+	if amount = min(amount, l.free(protocol.Reserve)); amount > 0 {
+		l.lend(id, amount)
+		l.post(Posting{Kind: protocol.MovedByAdvance, Account: id, Amount: amount})
+		l.drainLimit(id)
+	}
+}
+
+func (l *Ledger) lend(id protocol.AccountID, amount protocol.Amount) {
+	l.credit(protocol.Reserve, -amount)
+	l.credit(id, amount)
+	l.editAccount(id).advanced += amount
+	l.assert(protocol.Reserve)
+}
+
+// household gathers what the policy needs to know of a device's account.
+func (l *Ledger) household(id protocol.DeviceID, want protocol.Amount) *household {
+	self := l.devices.at(id)
+	a := l.accounts.at(self.account)
+	free := *l.balances.at(self.account) + a.setLimit - a.escrow - l.due(self.account)
+	h := &household{free: max(-mostFree, min(free, mostFree)), want: want, size: 1}
+	h.members[0] = member{self.escrow, self.demand, self.cap}
+	for n, d := range l.devicesOf(self.account) {
+		// A sibling that surrendered has stepped aside, unless this device
+		// did too: then all are starting afresh.
+		if n != id && l.refusal(d) == protocol.OK && (!d.resting || self.resting) {
+			h.members[h.size] = member{d.escrow, d.demand, d.cap}
+			h.size++
+		}
+	}
+	return h
+}
+
+// standing tells a device where it stands. It changes nothing.
+func (l *Ledger) standing(id protocol.DeviceID, request protocol.Request) *protocol.Standing {
+	d := l.devices.at(id)
+	s := &protocol.Standing{
+		Device: id, Account: d.account, Key: d.key,
+		Tip: d.tip, TipMark: protocol.HeadMark(d.head),
+		Allowance: d.escrow, Granted: d.granted, Expires: l.expires(d),
+		Request: d.request, Keep: d.escrow,
+	}
+	if request.Number > 0 && l.refusal(d) == protocol.OK {
+		s.Keep, s.Short = l.household(id, request.Want).keep()
+	}
+	return s
+}

@@ -1,0 +1,261 @@
+// Package ledger is the state machine that holds the rules of money.
+//
+// It does no I/O, reads no clock and draws nothing at random: the same blocks
+// give the same outcomes on every node. For every account, after every command,
+//
+//	free = balance + limit - escrow >= 0
+//
+// and all balances sum to zero. Escrow is all that the account's devices were
+// granted, less what their confirmed logs have spent or returned. Only an entry
+// that the device signed lowers it; no clock, steward or node does. Confirming a
+// spend lowers balance and escrow alike, so it cannot fail for lack of funds,
+// and crediting its payee is a bare addition.
+//
+// sync.go confirms segments, grant.go refills grants and makes advances,
+// policy.go sizes grants, and order.go carries out orders.
+//
+// A Ledger has one writer. Admit and the methods that answer queries only read.
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A Ledger is the state after some height, and a short memory of the heights
+// before it.
+type Ledger struct {
+	state
+	orderIndex map[protocol.Hash]int // into state.orders
+	past       past
+
+	block *Applied // the block being applied
+}
+
+// New returns the ledger before its first block: no account but the reserve.
+func New(charter *protocol.Charter) *Ledger {
+	id := charter.ID()
+	s := state{charter: charter, id: id, outcome: id}
+	s.addAccount(account{}, "Reserve")
+	s.addDevice(device{}, "") // device 0 stands for none
+	return s.open()
+}
+
+func (s state) open() *Ledger {
+	l := &Ledger{state: s}
+	l.indexOrders()
+	return l
+}
+
+// Height is the last height applied.
+func (s *state) Height() uint64 { return s.height }
+
+// Time is the last block's time.
+func (s *state) Time() protocol.Time { return s.now }
+
+// Epoch is the epoch of the next block.
+func (s *state) Epoch() uint32 { return s.epoch }
+
+// OutcomeHash is the hash of the last outcome, or the ledger's id before the first.
+func (s *state) OutcomeHash() protocol.Hash { return s.outcome }
+
+// Applied is all that one block gave rise to.
+type Applied struct {
+	Outcome  protocol.Outcome // to be signed
+	Block    protocol.Block   // to be archived
+	Postings []Posting        // to be indexed
+	// Results are those of the commands that changed the ledger, then the
+	// handover if there is one, then those of the commands that did not.
+	Results []protocol.Result
+	// Committee is the next epoch's, if the block ends this one.
+	Committee *protocol.Committee
+
+	hashes        []protocol.Hash // of Block.Commands
+	changed, idle protocol.Tree
+}
+
+// A Posting is money that moved: a run of one device's entries, an advance or
+// a repayment.
+type Posting struct {
+	Kind    protocol.Movement  // MovedBySpend for a run
+	Account protocol.AccountID // the device's account, or the one advanced or repaying
+	Command int                // which of the Block's commands caused it
+
+	Amount protocol.Amount // of an advance or a repayment
+
+	// Run holds the entries newly confirmed, give-backs and surrenders too. A
+	// spend whose payee is not below Accounts found no account, and bounced.
+	Run      protocol.Segment
+	Accounts protocol.AccountID
+}
+
+// Confirmation joins Results[i] to the certificate of the block's outcome.
+func (a *Applied) Confirmation(i int, certificate protocol.Certificate) *protocol.Confirmation {
+	f := &protocol.Confirmation{Certificate: certificate, Result: a.Results[i]}
+	if changed := len(a.changed[0]); i < changed {
+		f.Path = a.changed.Path(i).Up(a.idle.Root(), false)
+	} else {
+		f.Path = a.idle.Path(i-changed).Up(a.changed.Root(), true)
+	}
+	return f
+}
+
+// Handover returns the confirmation of a.Committee, which must not be nil.
+func (a *Applied) Handover(certificate protocol.Certificate) *protocol.Confirmation {
+	return a.Confirmation(len(a.Block.Commands), certificate)
+}
+
+// Admit refuses a command that is not signed by keys that count, so that a node
+// need not order it. Apply does not rely on it.
+func (l *Ledger) Admit(v *protocol.Verified) error {
+	if v.Order == nil {
+		return l.AdmitDevice(v.Device, v.Key)
+	}
+	if _, done := l.orderIndex[v.Order.ID(l.id)]; done {
+		return nil
+	}
+	return l.authorise(v.Order).Err()
+}
+
+// AdmitDevice refuses a key that is not the device's. It needs no signature
+// checked, so it can turn a stranger away first.
+func (l *Ledger) AdmitDevice(id protocol.DeviceID, key protocol.PublicKey) error {
+	if !l.hasDevice(id) || l.devices.at(id).key != key {
+		return protocol.UnknownDevice.Err()
+	}
+	return nil
+}
+
+// Apply applies the next block. A command that failed verification is passed as
+// nil, or left out; like any after the first MaxBlockCommands, it has no effect.
+func (l *Ledger) Apply(height uint64, time protocol.Time, commands []*protocol.Verified) *Applied {
+	if height != l.height+1 {
+		panic(fmt.Sprintf("ledger: block %d does not follow block %d", height, l.height))
+	}
+	idle := l.run(time, commands)
+	l.block.idle = treeOf(idle)
+	a := l.finish(l.block.idle.Root())
+	a.Results = append(a.Results, idle...)
+	return a
+}
+
+// Replay applies an archived block again, given its commands verified. If it
+// fails, the ledger is spoiled and must be thrown away.
+func (l *Ledger) Replay(b *protocol.Block, commands []*protocol.Verified) (*Applied, error) {
+	if b.Height != l.height+1 {
+		return nil, fmt.Errorf("block %d does not follow block %d", b.Height, l.height)
+	}
+	l.run(b.Time, commands)
+	l.block.idle = protocol.Tree{{b.Idle}}
+	a := l.finish(b.Idle)
+	if got := &a.Block; got.Epoch != b.Epoch || got.Time != b.Time || got.Results != b.Results || len(got.Commands) != len(b.Commands) {
+		return nil, fmt.Errorf("block %d does not give the results that it records", b.Height)
+	}
+	return a, nil
+}
+
+// run executes a block's commands, and returns the results of those that
+// changed nothing. Such a command must really leave no trace, for the archive
+// drops it.
+func (l *Ledger) run(time protocol.Time, commands []*protocol.Verified) (idle []protocol.Result) {
+	l.past.begin(&l.state)
+	l.height++
+	l.block = new(Applied)
+	if time > l.now {
+		l.now = time
+		l.dateGrants()
+		l.forgetOrders()
+	}
+	a := l.block
+	for _, v := range commands[:min(len(commands), protocol.MaxBlockCommands)] {
+		if v == nil {
+			continue
+		}
+		result, changed := l.execute(v)
+		result.Command = v.ID()
+		if !changed {
+			idle = append(idle, result)
+			continue
+		}
+		a.Results = append(a.Results, result)
+		a.Block.Commands = append(a.Block.Commands, v.Raw)
+		a.hashes = append(a.hashes, v.Hash)
+	}
+	return idle
+}
+
+func (l *Ledger) execute(v *protocol.Verified) (result protocol.Result, changed bool) {
+	if v.Order != nil {
+		return l.order(v.Order)
+	}
+	if l.AdmitDevice(v.Device, v.Key) != nil {
+		return protocol.Result{Code: protocol.UnknownDevice}, false
+	}
+	switch {
+	case v.Sync != nil:
+		result, changed = l.sync(v)
+	case v.HandIn != nil:
+		result.Code, changed = l.handIn(v)
+	default:
+		result.Code, changed = l.bar(v.Device, protocol.Forked)
+	}
+	l.assert(l.devices.at(v.Device).account)
+	return result, changed
+}
+
+func (l *Ledger) finish(idle protocol.Hash) *Applied {
+	a := l.block
+	if a.Committee != nil {
+		a.Results = append(a.Results, protocol.Result{Committee: a.Committee})
+	}
+	a.changed = treeOf(a.Results)
+	b := &a.Block
+	b.Epoch, b.Height, b.Time, b.Idle = l.epoch, l.height, l.now, idle
+	b.Results = protocol.JoinRoots(a.changed.Root(), idle)
+	a.Outcome = protocol.Outcome{
+		Epoch: b.Epoch, Height: b.Height, Time: b.Time, Results: b.Results,
+		Link: protocol.Link(l.id, l.outcome, idle, a.hashes),
+	}
+	l.outcome = a.Outcome.Hash(l.id)
+	if a.Committee != nil {
+		l.epoch++
+	}
+	l.block = nil
+	l.past.end()
+	return a
+}
+
+func treeOf(results []protocol.Result) protocol.Tree {
+	leaves := make([]protocol.Hash, len(results))
+	for i := range results {
+		leaves[i] = results[i].Leaf()
+	}
+	return protocol.NewTree(leaves)
+}
+
+func (l *Ledger) post(p Posting) {
+	p.Command = len(l.block.Block.Commands)
+	l.block.Postings = append(l.block.Postings, p)
+}
+
+// A Snapshot is the state at one height. It does not change as the ledger moves
+// on, so it can be written out in the background.
+type Snapshot struct{ state }
+
+// Snapshot takes microseconds: the two share memory until either changes it.
+// It counts as a write.
+func (l *Ledger) Snapshot() *Snapshot { return &Snapshot{l.state.fork()} }
+
+// Clone returns a ledger that goes its own way from here. It counts as a write.
+func (l *Ledger) Clone() *Ledger { return l.state.fork().open() }
+
+func (s *state) fork() state {
+	f := *s
+	f.accounts, f.balances, f.devices = s.accounts.fork(), s.balances.fork(), s.devices.fork()
+	f.accountNames, f.deviceNames = s.accountNames.fork(), s.deviceNames.fork()
+	f.undated = slices.Clone(s.undated)
+	f.orders = slices.Clip(s.orders) // only ever appended to or replaced
+	return f
+}

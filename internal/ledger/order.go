@@ -1,0 +1,228 @@
+package ledger
+
+import (
+	"slices"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+const (
+	// maxLimits bounds the sum of all limits, and so every balance: a balance
+	// plus a limit then fits an int64.
+	maxLimits protocol.Amount = 4e18
+	maxRows                   = 1 << 31 // accounts, or devices
+	// maxEnrolments bounds the devices, lost ones included, that a recovery key
+	// can add. The stewards can add more.
+	maxEnrolments = 64
+	sweepEvery    = protocol.Period(60 * 60 * 1000)
+)
+
+// A doneOrder is remembered until it expires, so that it takes effect once and
+// a copy of it gets the same answer.
+type doneOrder struct {
+	id      protocol.Hash
+	expires protocol.Time
+	code    protocol.Code
+	account protocol.AccountID
+	device  protocol.DeviceID
+}
+
+func (l *Ledger) order(o *protocol.Order) (result protocol.Result, changed bool) {
+	id := o.ID(l.id)
+	if i, ok := l.orderIndex[id]; ok {
+		done := l.orders[i]
+		return protocol.Result{Code: done.code, Account: done.account, Device: done.device}, false
+	}
+	if code := l.authorise(o); code != protocol.OK {
+		return protocol.Result{Code: code}, false
+	}
+	if o.Expires < l.now {
+		return protocol.Result{Code: protocol.OrderExpired}, false
+	}
+	// From here on a refusal is remembered too, or a node could bring the order
+	// back when it would succeed, long after its signers were told that it failed.
+	if o.Expires > l.now.Add(protocol.MaxOrderLife) {
+		result.Code = protocol.OrderExpired
+	} else {
+		result = l.act(&o.Action, l.byStewards(o))
+	}
+	l.orderIndex[id] = len(l.orders)
+	l.orders = append(l.orders, doneOrder{id, o.Expires, result.Code, result.Account, result.Device})
+	return result, true
+}
+
+func (l *Ledger) forgetOrders() {
+	if l.now < l.sweepAt {
+		return
+	}
+	l.sweepAt = l.now.Add(sweepEvery)
+	l.orders = slices.DeleteFunc(slices.Clone(l.orders), func(o doneOrder) bool { return o.expires < l.now })
+	l.indexOrders()
+}
+
+func (l *Ledger) indexOrders() {
+	l.orderIndex = make(map[protocol.Hash]int, len(l.orders))
+	for i, o := range l.orders {
+		l.orderIndex[o.id] = i
+	}
+}
+
+func (l *Ledger) byStewards(o *protocol.Order) bool {
+	return l.charter.StewardsAmong(o.Signatures) >= l.charter.Threshold
+}
+
+// authorise is the table of who may do what.
+func (l *Ledger) authorise(o *protocol.Order) protocol.Code {
+	if l.byStewards(o) {
+		return protocol.OK
+	}
+	a := &o.Action
+	for _, e := range o.Signatures {
+		recovery, device := l.keyOf(a.Account, e.Key)
+		var allowed bool
+		switch a.Kind {
+		case protocol.AddDevice, protocol.CapDevice, protocol.Resume, protocol.ReplaceRecovery:
+			allowed = recovery
+		case protocol.Pause:
+			allowed = recovery || device != 0
+		case protocol.ReportLost: // which is also how a device retires itself
+			allowed = recovery || device != 0 && device == a.Device
+		}
+		if allowed {
+			return protocol.OK
+		}
+	}
+	return protocol.NotAllowed
+}
+
+// keyOf says what key is to an account: its recovery key, a device in use, or
+// nothing. The zero key stands for none, and anyone can sign with it.
+func (l *Ledger) keyOf(id protocol.AccountID, key protocol.PublicKey) (recovery bool, device protocol.DeviceID) {
+	if id >= l.accounts.len || key == (protocol.PublicKey{}) {
+		return false, 0
+	}
+	for n, d := range l.devicesOf(id) {
+		if d.key == key && !d.lost {
+			device = n
+		}
+	}
+	return l.accounts.at(id).recovery == key, device
+}
+
+// act carries out an action, wholly or not at all.
+func (l *Ledger) act(a *protocol.Action, byStewards bool) (result protocol.Result) {
+	switch {
+	case a.Kind == protocol.OpenAccounts:
+		return l.openAccounts(a.Openings)
+	case a.Kind == protocol.ChangeCommittee:
+		result.Code = l.changeCommittee(a.Committee)
+	case a.Account >= l.accounts.len:
+		result.Code = protocol.UnknownAccount
+	case a.Kind == protocol.SetLimit:
+		result.Code = l.setLimit(a.Account, a.Amount)
+	case a.Account == protocol.Reserve: // it has a limit, and nothing else to set
+		result.Code = protocol.NotAllowed
+	case a.Kind == protocol.AddDevice:
+		if result.Code = l.roomFor(a.Account, a.Key, byStewards); result.Code == protocol.OK {
+			result.Account, result.Device = a.Account, l.enrol(a.Account, a.Key, a.Name)
+		}
+	case a.Kind == protocol.CapDevice || a.Kind == protocol.ReportLost:
+		result.Code = l.markDevice(a)
+	default:
+		l.markAccount(a)
+	}
+	return result
+}
+
+func (l *Ledger) openAccounts(openings []protocol.Opening) protocol.Result {
+	limits := l.limits
+	for _, o := range openings {
+		limits += o.Limit
+		for i, e := range o.Devices {
+			if slices.ContainsFunc(o.Devices[:i], func(f protocol.Enrolment) bool { return f.Key == e.Key }) {
+				return protocol.Result{Code: protocol.AlreadyEnrolled}
+			}
+		}
+	}
+	if limits > maxLimits || l.accounts.len > maxRows || l.devices.len > maxRows {
+		return protocol.Result{Code: protocol.LedgerFull}
+	}
+	l.limits = limits
+	result := protocol.Result{Account: l.accounts.len, Device: l.devices.len}
+	for _, o := range openings {
+		id := l.addAccount(account{limit: o.Limit, setLimit: o.Limit, recovery: o.Recovery}, o.Name)
+		for _, e := range o.Devices {
+			l.enrol(id, e.Key, e.Name)
+		}
+	}
+	return result
+}
+
+func (l *Ledger) roomFor(id protocol.AccountID, key protocol.PublicKey, byStewards bool) protocol.Code {
+	ever, inUse := 0, 0
+	for _, d := range l.devicesOf(id) {
+		if d.key == key {
+			return protocol.AlreadyEnrolled
+		}
+		if ever++; !d.lost {
+			inUse++
+		}
+	}
+	switch {
+	case inUse >= protocol.MaxDevices, ever >= maxEnrolments && !byStewards:
+		return protocol.TooManyDevices
+	case l.devices.len > maxRows:
+		return protocol.LedgerFull
+	}
+	return protocol.OK
+}
+
+func (l *Ledger) enrol(id protocol.AccountID, key protocol.PublicKey, name string) protocol.DeviceID {
+	a := l.editAccount(id)
+	a.newest = l.addDevice(device{key: key, account: id, older: a.newest, cap: protocol.MaxAmount}, name)
+	return a.newest
+}
+
+func (l *Ledger) setLimit(id protocol.AccountID, limit protocol.Amount) protocol.Code {
+	if l.limits+limit-l.accounts.at(id).limit > maxLimits {
+		return protocol.LedgerFull
+	}
+	l.editAccount(id).setLimit = limit
+	l.drainLimit(id)
+	l.assert(id)
+	return protocol.OK
+}
+
+// markDevice never touches the device's escrow: it may have spent all of it.
+func (l *Ledger) markDevice(a *protocol.Action) protocol.Code {
+	if !l.hasDevice(a.Device) || l.devices.at(a.Device).account != a.Account {
+		return protocol.UnknownDevice
+	}
+	if d := l.editDevice(a.Device); a.Kind == protocol.ReportLost {
+		d.lost = true
+	} else {
+		d.cap = a.Amount
+	}
+	return protocol.OK
+}
+
+func (l *Ledger) markAccount(a *protocol.Action) {
+	switch account := l.editAccount(a.Account); a.Kind {
+	case protocol.Pause, protocol.Resume:
+		account.paused = a.Kind == protocol.Pause
+	case protocol.Suspend, protocol.Reinstate:
+		account.suspended = a.Kind == protocol.Suspend
+	case protocol.ReplaceRecovery:
+		account.recovery = a.Key
+	case protocol.SetAdvanceCap:
+		account.advanceCap, account.capSet = a.Amount, true
+	}
+}
+
+func (l *Ledger) changeCommittee(next *protocol.Committee) protocol.Code {
+	if next.Epoch != l.epoch+1 || l.block.Committee != nil {
+		return protocol.BadCommittee
+	}
+	l.block.Committee = next
+	return protocol.OK
+}

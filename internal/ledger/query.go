@@ -1,0 +1,183 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// The methods in this file answer as of a recent height. They fail with
+// Unavailable or StaleHeight if the ledger is not there yet or long past it;
+// any other error is the same on every node.
+
+// MayRead refuses a verified query unless its key may ask it. It goes by the
+// present keys, so that a lost device cannot go on reading at an old height.
+func (l *Ledger) MayRead(q *protocol.Query) error {
+	if l.charter.IsSteward(q.Key) {
+		return nil
+	}
+	switch q.Kind {
+	case protocol.QueryAccount, protocol.QueryStatement, protocol.QuerySpends:
+		if recovery, device := l.keyOf(q.Account, q.Key); recovery || device != 0 {
+			return nil
+		}
+	}
+	return protocol.Errorf(protocol.NotAllowed, "only an account's own keys and the stewards may read it; a device that was reported lost may not")
+}
+
+// Account returns one account.
+func (l *Ledger) Account(height uint64, id protocol.AccountID) (*protocol.AccountView, error) {
+	b, err := l.lookBack(height, id, 1)
+	if err != nil {
+		return nil, err
+	}
+	if id >= b.accounts.len {
+		return nil, protocol.UnknownAccount.Err()
+	}
+	v := b.view(id, nil)
+	return &v, nil
+}
+
+// maxScan bounds the accounts that one search looks at.
+const maxScan = 100_000
+
+// Accounts answers a QueryAccounts.
+func (l *Ledger) Accounts(q *protocol.Query) (*protocol.AccountsPage, error) {
+	scan := q.PageSize()
+	if q.Search != "" || q.Only != "" {
+		scan = maxScan
+	}
+	b, err := l.lookBack(q.Height, q.Account, scan)
+	if err != nil {
+		return nil, err
+	}
+	page := &protocol.AccountsPage{Accounts: []protocol.AccountView{}}
+	search := strings.ToLower(q.Search)
+	for id := q.Account; id < b.accounts.len; id++ {
+		if int(id-q.Account) == scan || len(page.Accounts) == q.PageSize() {
+			page.Next = id
+			break
+		}
+		if search != "" && !strings.Contains(strings.ToLower(*b.accountNames.at(id)), search) {
+			continue
+		}
+		if v := b.view(id, nil); passes(&v, q.Only) {
+			page.Accounts = append(page.Accounts, v)
+		}
+	}
+	return page, nil
+}
+
+func passes(v *protocol.AccountView, only protocol.Filter) bool {
+	switch only {
+	case protocol.OnlyHeld:
+		return v.Held > 0 || v.Advanced > 0
+	case protocol.OnlyBarred:
+		return slices.ContainsFunc(v.Devices, func(d protocol.DeviceView) bool { return d.BarredAt > 0 })
+	}
+	return true
+}
+
+// Overview adds up the whole ledger, account by account.
+func (l *Ledger) Overview(height uint64) (*protocol.Overview, error) {
+	b, err := l.lookBack(height, 0, int(l.accounts.len))
+	if err != nil {
+		return nil, err
+	}
+	v := b.view(protocol.Reserve, nil)
+	o := &protocol.Overview{
+		Height: b.height, Time: b.now, Spends: b.spends,
+		Accounts: int(b.accounts.len) - 1, Devices: int(b.devices.len) - 1,
+		Limits: -v.Limit, ReserveLimit: v.Limit, ReserveFree: v.Free,
+	}
+	for id := range b.accounts.len {
+		v = b.view(id, v.Devices[:0])
+		o.Sum += v.Balance
+		o.Credit += max(v.Balance, 0)
+		o.Limits += v.Limit
+		o.Escrow += v.Escrow
+		o.Held += v.Held
+		o.Advanced += v.Advanced
+		for _, d := range v.Devices {
+			if d.Held {
+				o.Holds++
+			}
+			if d.BarredAt > 0 {
+				o.Barred++
+			}
+		}
+	}
+	return o, nil
+}
+
+// Reserve returns the reserve's present limit, and how much of it is free.
+func (l *Ledger) Reserve() (limit, free protocol.Amount) {
+	a, balance := l.accounts.at(protocol.Reserve), *l.balances.at(protocol.Reserve)
+	limit = a.drainedLimit(balance)
+	return limit, balance + limit
+}
+
+// Spends says how far the logs of some spends' devices are confirmed. The
+// caller fills in each Line from the history.
+func (l *Ledger) Spends(height uint64, ids []protocol.SpendID) ([]protocol.SpendView, error) {
+	b, err := l.lookBack(height, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	views := make([]protocol.SpendView, len(ids))
+	for i, id := range ids {
+		views[i].SpendID = id
+		if b.hasDevice(id.Device) {
+			d := b.device(id.Device)
+			views[i].Confirmed, views[i].Barred = id.Seq <= d.tip, offences[d.offence]
+		}
+	}
+	return views, nil
+}
+
+// Proof says why and where a device was barred. The caller fills in Commands
+// from the archive.
+func (l *Ledger) Proof(height uint64, id protocol.DeviceID) (*protocol.Proof, error) {
+	b, err := l.lookBack(height, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	if !b.hasDevice(id) || b.device(id).barredAt == 0 {
+		return nil, protocol.Errorf(protocol.UnknownDevice, "there is no barred device with the number %d", id)
+	}
+	d := b.device(id)
+	return &protocol.Proof{Device: id, Account: d.account, Reason: offences[d.offence], Height: d.barredAt}, nil
+}
+
+// view describes an account, appending its devices, oldest first, to devices.
+func (b *lookBack) view(id protocol.AccountID, devices []protocol.DeviceView) protocol.AccountView {
+	a, balance := b.account(id)
+	limit := a.drainedLimit(balance)
+	v := protocol.AccountView{
+		Account: id, Name: *b.accountNames.at(id), Height: b.height, Time: b.now,
+		Balance: balance, Limit: limit, SetLimit: a.setLimit, Escrow: a.escrow, Free: balance + limit - a.escrow,
+		Advanced: a.advanced, AdvanceCap: b.advanceCap(a),
+		Paused: a.paused, Suspended: a.suspended, Recovery: a.recovery, Devices: devices,
+	}
+	if devices == nil {
+		v.Devices = []protocol.DeviceView{}
+	}
+	for n := a.newest; n != 0; {
+		d := b.device(n)
+		dv := protocol.DeviceView{
+			Device: n, Name: *b.deviceNames.at(n), Key: d.key, Tip: d.tip,
+			Escrow: d.escrow, Cap: d.cap, Held: b.held(d),
+			Lost: d.lost, Barred: offences[d.offence], BarredAt: d.barredAt,
+		}
+		if d.escrow > 0 {
+			dv.Expires, dv.Claimable = b.expires(d), b.claimable(d)
+		}
+		if dv.Held {
+			v.Held += d.escrow
+		}
+		v.Devices, n = append(v.Devices, dv), d.older
+	}
+	slices.Reverse(v.Devices)
+	return v
+}

@@ -1,0 +1,171 @@
+package ledger
+
+import (
+	"fmt"
+	"iter"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// state is all that a checkpoint holds. Accounts and devices have no pointers,
+// so the garbage collector never walks the million of them.
+type state struct {
+	charter *protocol.Charter
+	id      protocol.Hash
+
+	totals
+	epoch   uint32
+	outcome protocol.Hash
+	limits  protocol.Amount // the sum of all limits; it bounds every other sum
+
+	accounts     table[protocol.AccountID, account]
+	balances     table[protocol.AccountID, protocol.Amount] // apart, so that credits stay in cache
+	accountNames table[protocol.AccountID, string]
+	devices      table[protocol.DeviceID, device]
+	deviceNames  table[protocol.DeviceID, string]
+
+	undated []protocol.DeviceID // see dateGrants
+	orders  []doneOrder
+	sweepAt protocol.Time // when to next forget expired orders
+}
+
+// totals are the figures that a query about a past height needs.
+type totals struct {
+	height uint64
+	now    protocol.Time
+	spends uint64
+}
+
+type account struct {
+	// limit is setLimit, or more while a lowered limit waits for escrow to drain.
+	limit, setLimit protocol.Amount
+	escrow          protocol.Amount
+	advanced        protocol.Amount
+	advanceCap      protocol.Amount // counts only if capSet
+	recovery        protocol.PublicKey
+	newest          protocol.DeviceID // the head of the list of its devices
+
+	capSet, paused, suspended bool
+}
+
+type device struct {
+	key     protocol.PublicKey
+	account protocol.AccountID
+	older   protocol.DeviceID // the account's next device
+
+	tip         uint64
+	head        protocol.Hash
+	surrendered uint64 // its last confirmed surrender
+
+	escrow  protocol.Amount
+	since   protocol.Time // when the grant's lifetime began
+	request uint64        // the highest number seen
+	granted uint64        // the number that last won
+
+	cap    protocol.Amount
+	spent  protocol.Amount // since it last won
+	demand protocol.Amount // see follow
+
+	barredAt uint64
+	offence  uint8 // into offences
+	lost     bool
+	resting  bool // it has surrendered, and has not asked again
+}
+
+// offences are the reasons to bar a device.
+var offences = []protocol.Code{protocol.OK, protocol.Forked, protocol.OverGrant, protocol.BadTail}
+
+func (s *state) addAccount(a account, name string) protocol.AccountID {
+	s.balances.add(0)
+	s.accountNames.add(name)
+	return s.accounts.add(a)
+}
+
+func (s *state) addDevice(d device, name string) protocol.DeviceID {
+	s.deviceNames.add(name)
+	return s.devices.add(d)
+}
+
+func (s *state) hasDevice(id protocol.DeviceID) bool { return id > 0 && id < s.devices.len }
+
+// devicesOf yields an account's devices, newest first, lost ones too.
+func (s *state) devicesOf(id protocol.AccountID) iter.Seq2[protocol.DeviceID, *device] {
+	return func(yield func(protocol.DeviceID, *device) bool) {
+		for n := s.accounts.at(id).newest; n != 0; n = s.devices.at(n).older {
+			if !yield(n, s.devices.at(n)) {
+				return
+			}
+		}
+	}
+}
+
+func (s *state) free(id protocol.AccountID) protocol.Amount {
+	a := s.accounts.at(id)
+	return *s.balances.at(id) + a.limit - a.escrow
+}
+
+// drainedLimit is the account's limit, brought as near to the one that the
+// stewards set as escrow and debt allow.
+func (a *account) drainedLimit(balance protocol.Amount) protocol.Amount {
+	return max(a.setLimit, min(a.limit, a.escrow-balance))
+}
+
+func (s *state) expires(d *device) protocol.Time { return d.since.Add(s.charter.GrantLifetime) }
+
+func (s *state) claimable(d *device) protocol.Time { return s.expires(d).Add(s.charter.ClaimWindow) }
+
+// held reports whether d's escrow has become a hold. Nothing runs on a timer: a
+// hold is only the name of escrow whose time is up.
+func (s *state) held(d *device) bool { return d.escrow > 0 && s.now >= s.expires(d) }
+
+func (s *state) advanceCap(a *account) protocol.Amount {
+	if a.capSet {
+		return a.advanceCap
+	}
+	return a.setLimit * protocol.Amount(s.charter.AdvancePercent) / 100
+}
+
+// assert stops the node if an account breaks the invariant. No input can bring
+// that about, only a bug, and stopping is better than signing it.
+func (s *state) assert(id protocol.AccountID) {
+	if err := s.checkAccount(id); err != nil {
+		panic("ledger: " + err.Error())
+	}
+}
+
+func (s *state) checkAccount(id protocol.AccountID) error {
+	var escrow protocol.Amount
+	for n, d := range s.devicesOf(id) {
+		if d.escrow < 0 {
+			return fmt.Errorf("device %d has used more than it was granted", n)
+		}
+		escrow += d.escrow
+	}
+	switch a := s.accounts.at(id); {
+	case a.escrow != escrow:
+		return fmt.Errorf("account %s has %s in escrow, but its devices have %s", id, a.escrow, escrow)
+	case s.free(id) < 0:
+		return fmt.Errorf("account %s is %s beyond its balance and limit", id, -s.free(id))
+	case a.advanced < 0:
+		return fmt.Errorf("account %s has repaid more than it was advanced", id)
+	}
+	return nil
+}
+
+// Check tests the invariant over the whole ledger.
+func (s *state) Check() error {
+	var sum protocol.Amount
+	for id := range s.accounts.len {
+		if err := s.checkAccount(id); err != nil {
+			return err
+		}
+		sum += *s.balances.at(id)
+	}
+	if sum != 0 {
+		return fmt.Errorf("the balances sum to %s", sum)
+	}
+	return nil
+}
+
+// SpendCount is how many spends have been confirmed.
+func (s *state) SpendCount() uint64 { return s.spends }
