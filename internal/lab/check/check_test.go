@@ -1,0 +1,148 @@
+package check
+
+import (
+	"errors"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"ferrowmere.coop/tallyline/internal/lab/record"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func (s *story) check(t *testing.T) *Report {
+	t.Helper()
+	report, err := Run(t.Context(), s.record(), []Node{s.nodes[0], s.nodes[1]})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+func TestAnHonestRunBreaksNoPromise(t *testing.T) {
+	report := honestStory().check(t)
+	if len(report.Broken) > 0 || report.Spends != 3 || !slices.Equal(report.Tips, []uint64{0, 3, 2}) {
+		t.Fatalf("got %+v", report)
+	}
+}
+
+var unsynced = record.Event{Kind: record.Saved, At: sec(251), Seq: 4, Count: 1, Amount: 7, Digest: record.Digest(4, shop, 7)}
+
+func TestOnlyHonestDevicesThatAreNotLostMustBeConfirmed(t *testing.T) {
+	for _, excuse := range []record.Kind{record.Lost, record.Restored} {
+		s := honestStory()
+		s.phone = append(s.phone, unsynced, record.Event{Kind: excuse})
+		if broken := s.check(t).Broken; len(broken) > 0 {
+			t.Errorf("after event %d: %v", excuse, broken)
+		}
+	}
+}
+
+func TestADeviceMayRefuseWhatItWasToldToGiveBack(t *testing.T) {
+	s := honestStory()
+	answer := nth(s.phone, record.Answered, 2)
+	answer.Advice, answer.Urgent = 50, true
+	s.phone = append(s.phone, record.Event{Kind: record.Refused, At: sec(251), Amount: 21})
+	if broken := s.check(t).Broken; len(broken) > 0 {
+		t.Fatal(broken)
+	}
+}
+
+var doctorings = []struct {
+	name   string
+	breaks Promise
+	doctor func(s *story, node *reported)
+}{
+	{"grants overlap for a moment, though nobody spends them", WithinLimit, func(s *story, _ *reported) {
+		nth(s.tablet, record.Answered, 0).Amount = 41
+	}},
+	{"an expired grant is freed, not advanced", WithinLimit, func(_ *story, n *reported) {
+		n.history = slices.Delete(n.history, 3, 4)
+	}},
+	{"an advance is repaid out of escrow", WithinLimit, func(_ *story, n *reported) { n.history[6].Amount = 36 }},
+	{"the reserve lends beyond its limit", WithinLimit, func(s *story, n *reported) { n.history[3].Amount = 51 }},
+	{"a device spends past its grant", WithinGrant, func(s *story, _ *reported) {
+		big := unsynced
+		big.Amount = 71
+		s.phone = append(s.phone, big, record.Event{Kind: record.Lost})
+	}},
+	{"a device spends a grant that it surrendered", WithinGrant, func(s *story, _ *reported) {
+		late := unsynced
+		late.Seq = 5
+		s.phone = append(s.phone, record.Event{Kind: record.Surrendered, Seq: 4}, late, record.Event{Kind: record.Lost})
+	}},
+	{"a cheat is confirmed past its grant", WithinGrant, func(s *story, n *reported) {
+		s.tablet = append(s.tablet[:4], record.Event{Kind: record.Restored})
+		n.history[4].Amount = 41
+	}},
+	{"a crash takes back a saved spend", SavedIsDurable, func(s *story, _ *reported) {
+		s.phone = append(s.phone, unsynced, record.Event{Kind: record.Crashed}, unsynced)
+	}},
+	{"a spend is confirmed twice", ExactlyOnce, func(_ *story, n *reported) {
+		n.history = slices.Insert(n.history, 1, n.history[0])
+	}},
+	{"a spend goes to another payee", ExactlyOnce, func(_ *story, n *reported) { n.history[0].To = 0 }},
+	{"two spends swap amounts", ExactlyOnce, func(_ *story, n *reported) { n.history[0].Amount, n.history[1].Amount = 20, 10 }},
+	{"a spend is invented", ExactlyOnce, func(_ *story, n *reported) {
+		n.history = append(n.history, Posting{Height: 6, From: payer, To: shop, Device: 1, Seq: 4, Amount: 1})
+	}},
+	{"another account's device is charged", ExactlyOnce, func(_ *story, n *reported) { n.history[4].From = shop }},
+	{"a saved spend is never confirmed", EventuallyConfirmed, func(s *story, _ *reported) { s.phone = append(s.phone, unsynced) }},
+	{"a spend is skipped", NoGaps, func(_ *story, n *reported) { n.history = n.history[1:] }},
+	{"a statement is out of order", NoGaps, func(_ *story, n *reported) {
+		n.statements[0], n.statements[1] = n.statements[1], n.statements[0]
+	}},
+	{"a device believes more than was certified", Certified, func(s *story, _ *reported) { nth(s.phone, record.Done, 1).Seq = 3 }},
+	{"two outcomes are certified at one height", NeverReversed, func(s *story, _ *reported) {
+		s.sightings = append(s.sightings, record.Sighting{Height: 2, Outcome: 23})
+	}},
+	{"a confirmed block is forgotten", NeverReversed, func(_ *story, n *reported) { n.history = n.history[:4] }},
+	{"a confirmed spend moves to a later block", NeverReversed, func(_ *story, n *reported) { n.history[1].Height = 4 }},
+	{"nodes order an account's history differently", SameHistory, func(_ *story, n *reported) {
+		n.history[4], n.history[5], n.history[6] = n.history[6], n.history[4], n.history[5]
+	}},
+	{"a statement lacks a line", SameHistory, func(_ *story, n *reported) { n.statements = n.statements[1:] }},
+	{"a node does not answer", SameHistory, func(_ *story, n *reported) { n.err = errors.New("unreachable") }},
+	{"a payee is not credited", RightBalances, func(_ *story, n *reported) { n.accounts[shop].Balance, n.accounts[shop].Free = 30, 30 }},
+	{"an account is missing", RightBalances, func(_ *story, n *reported) { n.accounts = n.accounts[:2] }},
+	{"a surrender frees nothing", RightBalances, func(_ *story, n *reported) {
+		n.accounts[payer].Devices[1].Escrow = 35
+	}},
+	{"a device refuses what its grant covers", NeverBlocked, func(s *story, _ *reported) { nth(s.phone, record.Refused, 0).Amount = 30 }},
+	{"a device expires its grant early", NeverBlocked, func(s *story, _ *reported) { nth(s.phone, record.Refused, 1).At = sec(100) }},
+	{"a live grant shrinks", NoEarlyReclaim, func(s *story, _ *reported) { nth(s.phone, record.Answered, 1).Amount = 29 }},
+	{"a live grant is advanced", NoEarlyReclaim, func(_ *story, n *reported) { n.history[3].Time = 90e3 }},
+	{"a live grant is held", NoEarlyReclaim, func(_ *story, n *reported) { n.accounts[payer].Devices[0].Held = true }},
+	{"a surrender is forged", NoEarlyReclaim, func(s *story, _ *reported) { nth(s.tablet, record.Surrendered, 0).Seq = 9 }},
+	{"escrow evaporates", NoEarlyReclaim, func(_ *story, n *reported) { n.accounts[payer].Escrow = 0 }},
+	{"the committee's time runs ahead", NoEarlyReclaim, func(s *story, _ *reported) { nth(s.phone, record.Answered, 0).Ahead = sec(5) }},
+	{"a device spends an expired grant", RefusesExpired, func(s *story, _ *reported) { nth(s.tablet, record.Saved, 0).At = sec(104) }},
+	{"an honest device is barred", NeverFramed, func(_ *story, n *reported) { n.accounts[payer].Devices[0].Barred = protocol.Forked }},
+}
+
+// Only the second node is doctored, so these also show that no node is taken on trust.
+func TestEachDoctoredRecordIsCaught(t *testing.T) {
+	for _, d := range doctorings {
+		t.Run(d.name, func(t *testing.T) {
+			s := honestStory()
+			d.doctor(s, s.nodes[1])
+			broken := s.check(t).Broken
+			if !slices.ContainsFunc(broken, func(b Breach) bool { return b.Promise == d.breaks }) {
+				t.Fatalf("want %s broken, got %v", d.breaks, broken)
+			}
+		})
+	}
+}
+
+func TestTheCheckerDoesItsOwnArithmetic(t *testing.T) {
+	deps, err := exec.Command("go", "list", "-deps", ".").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for dep := range strings.FieldsSeq(string(deps)) {
+		if _, pkg, ours := strings.Cut(dep, "tallyline/internal/"); ours && !strings.HasPrefix(pkg, "lab/") {
+			t.Errorf("the checker depends on %s", dep)
+		}
+	}
+}
