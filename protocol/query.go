@@ -16,7 +16,8 @@ const (
 	QuerySpends    QueryKind = "spends"    // Account, Spends
 	QueryAccounts  QueryKind = "accounts"  // Account (the first to look at), Limit, Search, Only
 	QueryOverview  QueryKind = "overview"
-	QueryProof     QueryKind = "proof" // Device
+	QueryProof     QueryKind = "proof"   // Device
+	QueryJournal   QueryKind = "journal" // Cursor
 )
 
 // A Filter narrows QueryAccounts to accounts that may need a steward's eye.

@@ -10,6 +10,7 @@ type View struct {
 	Accounts  *AccountsPage `json:"accounts,omitzero"`
 	Overview  *Overview     `json:"overview,omitzero"`
 	Proof     *Proof        `json:"proof,omitzero"`
+	Journal   *Journal      `json:"journal,omitzero"`
 }
 
 // An AccountView is an account at one height. Free = Balance + Limit - Escrow.

@@ -1,0 +1,145 @@
+package store
+
+import (
+	"sync"
+
+	"ferrowmere.coop/tallyline/internal/store/archive"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A certificate is as large as an everyday block, and vouches for all the blocks before it. So only
+// enough are kept that a peer who is catching up never has to take much on trust before the next.
+const (
+	heightsPerCertificate = 256
+	bytesPerCertificate   = 1 << 20
+)
+
+// A keeper chooses the certificates that go into the archive.
+type keeper struct {
+	due chan *protocol.Certificate
+
+	mu         sync.Mutex
+	latest     *protocol.Certificate
+	keptHeight uint64
+	bytesSince int
+}
+
+func (k *keeper) open(a *archive.Archive) error {
+	k.due = make(chan *protocol.Certificate, 16)
+	record, err := a.LastCertificate()
+	if err == nil && record.Height > 0 {
+		k.keptHeight = record.Height
+		k.latest, err = protocol.DecodeCertificate(record.Data)
+	}
+	return err
+}
+
+func (k *keeper) appended(bytes int) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.bytesSince += bytes
+}
+
+func (k *keeper) consider(certificate *protocol.Certificate) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	height := certificate.Outcome.Height
+	if k.latest != nil && height <= k.latest.Outcome.Height {
+		return
+	}
+	k.latest = certificate
+	if height < k.keptHeight+heightsPerCertificate && k.bytesSince < bytesPerCertificate {
+		return
+	}
+	select {
+	case k.due <- certificate:
+		k.keptHeight, k.bytesSince = height, 0
+	default: // The disk is busy; the next one will do as well.
+	}
+}
+
+// Certify notes the verified certificate of a block that has been appended. Most are not written
+// to disk, and none is waited for, unless it must be kept, as a handover's must.
+func (s *Store) Certify(certificate *protocol.Certificate, mustKeep bool) error {
+	s.keeper.consider(certificate)
+	if mustKeep {
+		return s.keep(certificate)
+	}
+	return nil
+}
+
+func (s *Store) keep(certificate *protocol.Certificate) error {
+	height := certificate.Outcome.Height
+	if height > s.Height() {
+		if _, err := s.Sync(); err != nil {
+			return err
+		}
+	}
+	return s.check(s.archive.AddCertificate(archive.Record{Height: height, Data: certificate.Encode()}))
+}
+
+// LatestCertificate returns the highest certificate, or nil if there is none.
+func (s *Store) LatestCertificate() *protocol.Certificate {
+	s.keeper.mu.Lock()
+	defer s.keeper.mu.Unlock()
+	return s.keeper.latest
+}
+
+// A Span is consecutive encoded blocks, and the certificate of the last.
+type Span struct {
+	Blocks      [][]byte
+	Certificate *protocol.Certificate
+}
+
+// Span returns, for a peer that is catching up, the longest certified run of blocks from a height
+// that fits in maxBytes and ends no later than a handover. It is empty if there is none.
+func (s *Store) Span(from uint64, maxBytes int) (Span, error) {
+	var span Span
+	var blocks [][]byte
+	latest, kept := s.LatestCertificate(), certificates{archive: &s.archive.Reader}
+	for record, err := range s.archive.Blocks(from) {
+		var certificate *protocol.Certificate
+		if err == nil {
+			certificate, err = kept.at(record.Height)
+		}
+		if err != nil && span.Certificate == nil {
+			return span, err
+		}
+		if maxBytes -= len(record.Data); err != nil || maxBytes < 0 {
+			break
+		}
+		if latest != nil && latest.Outcome.Height == record.Height {
+			certificate = latest
+		}
+		if blocks = append(blocks, record.Data); certificate == nil {
+			continue
+		}
+		if span.Certificate != nil && certificate.Outcome.Epoch != span.Certificate.Outcome.Epoch {
+			break
+		}
+		span = Span{blocks, certificate}
+	}
+	return span, nil
+}
+
+// certificates finds the archive's certificates for one who goes through its blocks in order.
+type certificates struct {
+	archive *archive.Reader
+	ahead   []archive.Record
+	unread  uint64 // the first height that ahead does not cover
+}
+
+// at returns the certificate kept for a height, or nil.
+func (c *certificates) at(height uint64) (certificate *protocol.Certificate, err error) {
+	if height >= c.unread {
+		if c.ahead, c.unread, err = c.archive.Certificates(height); err != nil {
+			return nil, err
+		}
+	}
+	if len(c.ahead) == 0 || c.ahead[0].Height != height {
+		return nil, nil
+	}
+	record := c.ahead[0]
+	c.ahead = c.ahead[1:]
+	return protocol.DecodeCertificate(record.Data)
+}

@@ -1,0 +1,68 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"ferrowmere.coop/tallyline/internal/disk"
+)
+
+var checkpointFormat = disk.Format{Magic: "TLYstate", Version: 1}
+
+// keptCheckpoints leaves one to fall back on if the newest is damaged.
+const keptCheckpoints = 2
+
+func checkpointsIn(fsys disk.FS, folder string) disk.Series {
+	return disk.Series{FS: fsys, Folder: fsys.PathJoin(folder, checkpointFolder), Suffix: ".state"}
+}
+
+// SaveCheckpoint saves the ledger's state after a block that has been appended. It takes a while,
+// and blocks may be appended meanwhile. One may run at a time.
+func (s *Store) SaveCheckpoint(height uint64, write func(io.Writer) error) error {
+	if _, err := s.Sync(); err != nil {
+		return err
+	}
+	if err := s.History.Flush(height); err != nil {
+		return s.check(err)
+	}
+	if err := checkpointFormat.Save(s.checkpoints.FS, s.checkpoints.Path(height), write); err != nil {
+		return s.check(err)
+	}
+	return s.check(s.pruneCheckpoints(height))
+}
+
+// pruneCheckpoints also removes any above the one just saved: they date from before a loss.
+func (s *Store) pruneCheckpoints(saved uint64) error {
+	heights, err := s.checkpoints.Heights()
+	newest := slices.Index(heights, saved)
+	for i, height := range heights {
+		if i > newest || i <= newest-keptCheckpoints {
+			err = errors.Join(err, s.checkpoints.FS.Remove(s.checkpoints.Path(height)))
+		}
+	}
+	return err
+}
+
+// LoadCheckpoint shows read the newest checkpoint that counts and is intact, and returns its
+// height. If there is none, it returns 0 without calling read. Call it before the first Append.
+func (s *Store) LoadCheckpoint(read func(io.Reader) error) (uint64, error) {
+	heights, err := s.checkpoints.Heights()
+	if err != nil {
+		return 0, err
+	}
+	for _, height := range slices.Backward(heights) {
+		if height > min(s.Height(), s.History.Height()) {
+			continue
+		}
+		path := s.checkpoints.Path(height)
+		if err := checkpointFormat.Load(s.checkpoints.FS, path, read); !errors.Is(err, disk.ErrDamaged) {
+			return height, err
+		}
+		s.log.Warn("removing a damaged checkpoint", "file", path)
+		if err := s.checkpoints.FS.Remove(path); err != nil {
+			return 0, err
+		}
+	}
+	return 0, nil
+}

@@ -1,0 +1,154 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"ferrowmere.coop/tallyline/internal/disk"
+)
+
+// ErrDamaged means that the index cannot be trusted. It opens empty next time, to be built again.
+var ErrDamaged = errors.New("the history index is damaged")
+
+// The seal is a file that gives the index's version. Without it the folder's contents count for nothing.
+var sealFormat = disk.Format{Magic: "TLYindex", Version: 1}
+
+// A database is Pebble, made to report a bad disk instead of ending the process or retrying for ever.
+type database struct {
+	*pebble.DB
+	fs     disk.FS
+	folder string
+	log    *slog.Logger
+
+	// alive ends, with its cause, at the first failure.
+	alive context.Context
+	stop  context.CancelCauseFunc
+	// stuck ends when Pebble can write no more, so that calls into it may never return.
+	stuck    context.Context
+	setStuck context.CancelFunc
+}
+
+// openDatabase opens what is in a folder, or starts afresh if that is damaged.
+func openDatabase(fsys disk.FS, folder string, log *slog.Logger) (*database, error) {
+	d := newDatabase(fsys, folder, log)
+	_, err := sealFormat.ReadFile(fsys, d.sealPath())
+	if err == nil {
+		err = d.open()
+	}
+	if err == nil || errors.Is(err, disk.ErrTooNew) || isDiskFailure(err) {
+		return d, err
+	}
+	if _, absent := fsys.Stat(folder); absent == nil {
+		log.Warn("building the history index again from the archive", "reason", err)
+	}
+	d = newDatabase(fsys, folder, log)
+	return d, d.create()
+}
+
+func newDatabase(fsys disk.FS, folder string, log *slog.Logger) *database {
+	d := &database{fs: fsys, folder: folder, log: log}
+	d.alive, d.stop = context.WithCancelCause(context.Background())
+	d.stuck, d.setStuck = context.WithCancel(context.Background())
+	return d
+}
+
+// isDiskFailure tells a disk that refuses to work from one that holds the wrong bytes.
+func isDiskFailure(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, &errno) && !errors.Is(err, fs.ErrNotExist)
+}
+
+func (d *database) sealPath() string { return d.fs.PathJoin(d.folder, "SEAL") }
+
+func (d *database) create() error {
+	if err := d.unseal(); err != nil {
+		return err
+	}
+	if err := d.fs.RemoveAll(d.folder); err != nil {
+		return err
+	}
+	if err := disk.MakeFolder(d.fs, d.folder); err != nil {
+		return err
+	}
+	if err := d.open(); err != nil {
+		return err
+	}
+	return sealFormat.WriteFile(d.fs, d.sealPath(), nil)
+}
+
+func (d *database) unseal() error {
+	err := d.fs.Remove(d.sealPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return errors.Join(err, disk.SyncFolder(d.fs, d.folder))
+}
+
+func (d *database) open() error {
+	options := &pebble.Options{
+		FS:                 d.fs,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		// The archive is the index's write-ahead log.
+		DisableWAL:                  true,
+		MemTableSize:                32 << 20,
+		MemTableStopWritesThreshold: 3,
+		CacheSize:                   128 << 20, // The memtables are counted against this.
+		LBaseMaxBytes:               256 << 20,
+		L0StopWritesThreshold:       1000,
+		Logger:                      d,
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { d.fail(err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(info.Details) },
+		},
+	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	return d.unlessStuck(func() (err error) {
+		d.DB, err = pebble.Open(d.folder, options)
+		return err
+	})
+}
+
+// unlessStuck runs a call into Pebble, but leaves it behind if the disk fails under it.
+func (d *database) unlessStuck(call func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- call() }()
+	select {
+	case err := <-done:
+		return err
+	case <-d.stuck.Done():
+		return context.Cause(d.alive)
+	}
+}
+
+// fail ends the database's useful life, and returns the error to give to callers from now on.
+func (d *database) fail(err error) error {
+	if isDiskFailure(err) {
+		d.stop(fmt.Errorf("the history index: %w", err))
+		d.setStuck()
+	} else if d.alive.Err() == nil {
+		d.stop(errors.Join(fmt.Errorf("%w: %v", ErrDamaged, err), d.unseal()))
+	}
+	return context.Cause(d.alive)
+}
+
+// Infof, Errorf and Fatalf make a database its own pebble.Logger.
+func (d *database) Infof(format string, args ...any) {
+	d.log.Debug("history index: " + fmt.Sprintf(format, args...))
+}
+
+func (d *database) Errorf(format string, args ...any) {
+	d.log.Warn("history index: " + fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return, and a panic in one of Pebble's goroutines would end the process.
+func (d *database) Fatalf(format string, args ...any) {
+	d.stop(fmt.Errorf("the history index: "+format, args...))
+	d.setStuck()
+	select {}
+}

@@ -1,0 +1,36 @@
+package history
+
+import (
+	"encoding/binary"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+const (
+	listRows    = 'a'
+	runRows     = 'd'
+	postingRows = 'p'
+)
+
+var progressKey = []byte{'z'}
+
+func listKey(account protocol.AccountID, start uint64) []byte {
+	return pairKey(listRows, uint32(account), start)
+}
+
+func runKey(device protocol.DeviceID, last uint64) []byte {
+	return pairKey(runRows, uint32(device), last)
+}
+
+func pairKey(rows byte, id uint32, n uint64) []byte {
+	key := append(make([]byte, 0, 13), rows)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(key, id), n)
+}
+
+func splitPairKey(key []byte) (id uint32, n uint64) {
+	return binary.BigEndian.Uint32(key[1:]), binary.BigEndian.Uint64(key[5:])
+}
+
+func postingKey(number uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), postingRows), number)
+}

@@ -1,0 +1,52 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/store/archive"
+)
+
+// scrubPause, between volumes, has a year's archive read about twice a day.
+const scrubPause = 10 * time.Second
+
+// Fetch gets the encoded block at a height that f+1 peers agree on.
+type Fetch = archive.Fetch
+
+// Scrub reads the archive round and round until ctx ends, and mends the damage that it or any
+// other reader meets. Left unread, damage could gather on every node before anyone needed the block.
+func (s *Store) Scrub(ctx context.Context, fetch Fetch) {
+	ticker := time.NewTicker(scrubPause)
+	defer ticker.Stop()
+	for next := uint64(1); ; {
+		var err error
+		select {
+		case <-ctx.Done():
+			return
+		case height := <-s.archive.Damage():
+			_, err = s.archive.Check(height)
+		case <-ticker.C:
+			if next, err = s.archive.Check(next); next > s.Height() {
+				next = 1
+			}
+		}
+		if err := s.Mend(ctx, err, fetch); err != nil && ctx.Err() == nil {
+			s.log.Error("cannot mend the archive yet", "error", err)
+		}
+	}
+}
+
+// Mend repairs the damage that an error from reading the archive tells of. It hands any other error back.
+func (s *Store) Mend(ctx context.Context, err error, fetch Fetch) error {
+	damage, ok := errors.AsType[*archive.DamageError](err)
+	if !ok {
+		return err
+	}
+	s.log.Warn("mending the archive from peers", "file", damage.Path, "height", damage.Height)
+	select {
+	case <-s.archive.Damage(): // Our own reading's report would have us try again without a pause.
+	default:
+	}
+	return s.archive.Mend(ctx, damage.Height, fetch)
+}

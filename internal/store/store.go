@@ -1,0 +1,192 @@
+// Package store is a node's memory on disk: the archive, which is the truth, and the checkpoints
+// and history index, which can be made from it again.
+//
+// One rule ties the three together: a checkpoint counts only if both the archive and the index
+// reach its height. Replaying the archive from there then brings back the ledger and the index
+// alike, whatever was lost; with no checkpoint that counts, the replay starts at the first block.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"log/slog"
+	"sync"
+
+	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/store/archive"
+	"ferrowmere.coop/tallyline/internal/store/history"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// ErrIndexDamaged is a failure that needs no operator: close the store, open it again, and replay.
+var ErrIndexDamaged = history.ErrDamaged
+
+var errClosed = errors.New("the store is closed")
+
+// The folders within a store's own.
+const (
+	archiveFolder    = "archive"
+	checkpointFolder = "checkpoints"
+	indexFolder      = "history"
+)
+
+// Options are a store's surroundings. All but Log are for tests, and have defaults.
+type Options struct {
+	Log        *slog.Logger
+	FS         disk.FS
+	VolumeSize int64
+	Generation int
+}
+
+// A Store is safe for one goroutine that appends beside any number that do anything else.
+type Store struct {
+	History *history.Index
+
+	archive     *archive.Archive
+	checkpoints disk.Series
+	keeper      keeper
+	lock        io.Closer
+	log         *slog.Logger
+
+	alive      context.Context // ends, with its cause, at the first failure
+	stop       context.CancelCauseFunc
+	background sync.WaitGroup
+}
+
+// Open opens or creates the store in a folder, which no other process may have open.
+func Open(folder string, o Options) (*Store, error) {
+	fsys := cmp.Or(o.FS, disk.OS)
+	s := &Store{log: cmp.Or(o.Log, slog.Default()), checkpoints: checkpointsIn(fsys, folder)}
+	err := disk.Prepare(fsys, s.checkpoints.Folder)
+	if err == nil {
+		s.lock, err = lock(fsys, folder)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.archive, err = archive.Open(fsys, fsys.PathJoin(folder, archiveFolder), cmp.Or(o.VolumeSize, archive.DefaultVolumeSize), s.log)
+	if err != nil {
+		return nil, errors.Join(err, s.lock.Close())
+	}
+	if err = s.keeper.open(s.archive); err == nil {
+		s.History, err = history.Open(fsys, fsys.PathJoin(folder, indexFolder), cmp.Or(o.Generation, history.DefaultGeneration), s.log)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.archive.Close(), s.lock.Close())
+	}
+	s.alive, s.stop = context.WithCancelCause(context.Background())
+	s.background.Go(s.work)
+	return s, nil
+}
+
+func lock(fsys disk.FS, folder string) (io.Closer, error) {
+	lock, err := fsys.Lock(fsys.PathJoin(folder, "LOCK"))
+	if err != nil {
+		return nil, protocol.Errorf("in_use", "cannot lock %s (%v); if a node is running there, stop it first", folder, err)
+	}
+	return lock, nil
+}
+
+func (s *Store) work() {
+	for {
+		select {
+		case <-s.alive.Done():
+			return
+		case <-s.History.Failed():
+			s.stop(s.History.Err())
+		case certificate := <-s.keeper.due:
+			_ = s.keep(certificate) // A failure has ended the store.
+		}
+	}
+}
+
+// check ends the store if a write has failed: nobody knows then what the disk holds.
+func (s *Store) check(err error) error {
+	if err != nil {
+		s.stop(err)
+	}
+	return err
+}
+
+// Failed is closed when the store can no longer be used. Err then says why.
+func (s *Store) Failed() <-chan struct{} { return s.alive.Done() }
+
+// Err is nil while the store can be used.
+func (s *Store) Err() error { return context.Cause(s.alive) }
+
+// Append adds the next block and its postings, without waiting for the disk. There is no way back,
+// so the block must be one that the committee decided. A height that the store has is ignored.
+func (s *Store) Append(block *protocol.Block, postings []protocol.Posting) error {
+	if block.Height > s.archive.Height() {
+		record := archive.Record{Height: block.Height, Data: block.Encode()}
+		if err := s.archive.Append(record); err != nil {
+			return s.check(err)
+		}
+		s.keeper.appended(len(record.Data))
+	}
+	return s.check(s.History.Add(block.Height, postings))
+}
+
+// Sync makes every block appended so far durable with one fsync, and returns the durable height.
+func (s *Store) Sync() (uint64, error) {
+	height, err := s.archive.Sync()
+	return height, s.check(err)
+}
+
+// Height is the height of the last durable block.
+func (s *Store) Height() uint64 { return s.archive.Height() }
+
+// Blocks yields the durable blocks from a height on.
+func (s *Store) Blocks(from uint64) iter.Seq2[*protocol.Block, error] {
+	return decodeBlocks(&s.archive.Reader, from)
+}
+
+func decodeBlocks(r *archive.Reader, from uint64) iter.Seq2[*protocol.Block, error] {
+	return func(yield func(*protocol.Block, error) bool) {
+		for record, err := range r.Blocks(from) {
+			var block *protocol.Block
+			if err == nil {
+				block, err = protocol.DecodeBlock(record.Data)
+			}
+			if !yield(block, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// Block returns one durable block, encoded. It is the same bytes on every honest node.
+func (s *Store) Block(height uint64) ([]byte, error) {
+	record, err := s.archive.Block(height)
+	return record.Data, err
+}
+
+// Command returns the archived command that brought a run, which History.Run finds.
+func (s *Store) Command(run *protocol.Posting) ([]byte, error) {
+	raw, err := s.Block(run.Height)
+	if err != nil {
+		return nil, err
+	}
+	block, err := protocol.DecodeBlock(raw)
+	if err != nil {
+		return nil, err
+	}
+	return block.Commands[run.Command], nil
+}
+
+// Close saves what it still can, and lets go of the folder.
+func (s *Store) Close() error {
+	var err error
+	if latest := s.LatestCertificate(); s.Err() == nil && latest != nil {
+		err = s.keep(latest)
+	}
+	if s.Err() == nil {
+		err = s.History.Flush(0)
+	}
+	s.stop(errClosed)
+	s.background.Wait()
+	return errors.Join(err, s.archive.Close(), s.History.Close(), s.lock.Close())
+}

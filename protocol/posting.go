@@ -1,0 +1,128 @@
+package protocol
+
+import (
+	"iter"
+	"math"
+)
+
+// A Posting is one step of the ledger's history: a run of entries that were
+// confirmed together, an advance, or a repayment.
+type Posting struct {
+	Height  uint64
+	Time    Time      // the block's
+	Account AccountID // whose device, advance or repayment it is
+
+	// For a run, the entries of every kind, so that a device's runs leave no gap.
+	// Run.Device is 0 for anything else, and Run.Prev is not kept.
+	Run      Segment
+	Command  int       // the place in the archived Block of the command that brought the run
+	Accounts AccountID // how many accounts there were: a spend to this id or a higher one bounced
+
+	// Advance is what the reserve paid to Account or, if negative, was repaid.
+	Advance Amount
+}
+
+func (p *Posting) walk(c *codec) {
+	number(c, &p.Height)
+	number(c, &p.Time)
+	number(c, &p.Account)
+	if number(c, &p.Run.Device); p.Run.Device == 0 {
+		repaid, amount := p.Advance < 0, max(p.Advance, -p.Advance)
+		c.flag(&repaid)
+		number(c, &amount)
+		c.require(amount > 0, BadAmount, "an advance of nothing")
+		if c.reading && repaid {
+			p.Advance = -amount
+		} else if c.reading {
+			p.Advance = amount
+		}
+		return
+	}
+	number(c, &p.Run.First)
+	number(c, &p.Run.Count)
+	number(c, &p.Command)
+	number(c, &p.Accounts)
+	c.bytes(&p.Run.Data, math.MaxInt32)
+}
+
+// Append adds the posting's bytes to b.
+func (p *Posting) Append(b []byte) []byte {
+	c := codec{buf: b}
+	p.walk(&c)
+	return c.buf
+}
+
+// ReadPosting decodes the posting at the front of b. Its run points into b.
+func ReadPosting(b []byte) (p Posting, rest []byte, err error) {
+	c := codec{buf: b, reading: true}
+	p.walk(&c)
+	return p, c.buf, c.err
+}
+
+// Bounces reports whether a spend of this run came back for want of a payee.
+func (p *Posting) Bounces(e *Entry) bool { return e.To >= p.Accounts }
+
+// Lines yields the movements of money in the posting, as statements show them.
+func (p *Posting) Lines() iter.Seq[Line] {
+	return func(yield func(Line) bool) {
+		if p.Run.Device == 0 {
+			yield(p.advanceLine())
+			return
+		}
+		for seq, e := range p.Run.All() {
+			if e.Kind != Spend {
+				continue
+			}
+			line := Line{
+				Kind: MovedBySpend, From: p.Account, To: e.To, Amount: e.Amount, Height: p.Height,
+				Device: p.Run.Device, Seq: seq, Time: e.Time, Ref: e.Ref, Refund: e.Refund,
+			}
+			if !yield(line) {
+				return
+			}
+			if p.Bounces(&e) {
+				line.Kind, line.From, line.To = MovedByBounce, line.To, line.From
+				if !yield(line) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (p *Posting) advanceLine() Line {
+	line := Line{Kind: MovedByAdvance, From: Reserve, To: p.Account, Amount: p.Advance, Time: p.Time.Std().Unix(), Height: p.Height}
+	if p.Advance < 0 {
+		line.Kind, line.From, line.To, line.Amount = MovedByRepayment, p.Account, Reserve, -p.Advance
+	}
+	return line
+}
+
+// Shows reports whether one of the posting's lines belongs in an account's
+// statement. An account opened later does not see what once bounced off its id.
+func (p *Posting) Shows(line *Line, account AccountID) bool {
+	if p.Run.Device == 0 {
+		return account == p.Account || account == Reserve
+	}
+	return account == p.Account || account == line.To && account < p.Accounts
+}
+
+// A Journal is one page of all the postings, in the ledger's order. They stay
+// encoded, so that a hundred million spends can be read in a minute.
+type Journal struct {
+	Postings []byte `json:"postings"`
+	Next     []byte `json:"next,omitempty"` // the next page's Cursor; empty on the last
+}
+
+// All yields the page's postings, or an error at the first that cannot be read.
+func (j *Journal) All() iter.Seq2[Posting, error] {
+	return func(yield func(Posting, error) bool) {
+		for b := j.Postings; len(b) > 0; {
+			p, rest, err := ReadPosting(b)
+			if !yield(p, err) || err != nil {
+				return
+			}
+			b = rest
+		}
+	}
+}
