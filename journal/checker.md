@@ -1,0 +1,32 @@
+# Checking the promises from outside
+
+## The problem
+
+A check that shares code with the ledger shares its mistakes. So the checker was written from the
+promises and the public formats alone, by someone who had not read the ledger, the node, the store,
+the device or the client. It also has to hold the limit *at every instant*, for 900,000 devices on up
+to 1,000 machines whose clocks disagree, from a record small enough to carry home.
+
+## Options
+
+These were weighed on paper; only the last was built.
+
+| Option | Why not |
+|---|---|
+| Record every spend and merge by wall clock | 100 million spends are some 700 MB, and the order of two machines' events is only as good as their clocks. |
+| Compare only the final balances | Blind to an overdraft that later income covers, and to grants that overlap but are not spent. |
+| Put an account's devices on one machine, and order by its clock | A give-back is confirmed, and granted to a sibling, before its own reply arrives; a slow reply would look like an overdraft. |
+| Read the archive's commands, and work out what they did | That is a second ledger, and it would check the archive, not what nodes tell people. |
+| **Weave what devices were shown into each node's history, by height** | Built. |
+
+Every reply is certified at a height, so heights order everything and no clock is needed. The limit
+splits in two. The committee's half: at each height, the grants shown, less the entries confirmed,
+fit in balance plus limit. The device's half: it accepts nothing beyond a grant that it was shown.
+Together they give the promise for every interleaving, not only the one that happened.
+
+Spends are folded into runs with a digest that adds up, so it does not matter where segments were
+cut. A thousandth of the burst, made up with realistic entropy, takes 46.6 kB: 47 MB from 1,000 machines.
+
+The record cannot see the instant at which a device takes a reply in. So a device is judged by two
+bounds: it may accept no more than the best reply seen so far, and refuse nothing within the
+meanest reply that could have ended its last sync.
