@@ -1,0 +1,175 @@
+package order
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/peer"
+)
+
+// patience is how long a test waits for something that must happen. It is no measure of speed.
+const patience = 60 * time.Second
+
+// A committee is real engines on real sockets and disks, in one process. It checks every block that
+// any of them delivers against what the others delivered.
+type committee struct {
+	t     *testing.T
+	chain Chain
+	nodes []*node
+
+	mu      sync.Mutex
+	blocks  map[uint64]Block
+	ordered map[string]uint64 // the height of each command
+}
+
+// A node stands in for the rest of a tallyline-node: its archive is only a height.
+type node struct {
+	*committee
+	config    Config
+	intercept func(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration)
+
+	archived uint64 // under committee.mu
+	engine   *Engine
+	stop     func()
+	done     chan error
+}
+
+func newCommittee(t *testing.T, size int) *committee {
+	t.Parallel()
+	c := &committee{t: t, blocks: map[uint64]Block{}, ordered: map[string]uint64{}}
+	c.chain = Chain{Ledger: [32]byte{1}, First: 1, Start: time.Now()}
+	for range size {
+		c.chain.Members = append(c.chain.Members, c.addNode().id())
+	}
+	return c
+}
+
+func (c *committee) addNode() *node {
+	_, key, _ := ed25519.GenerateKey(nil)
+	n := &node{committee: c, config: Config{Dir: c.t.TempDir(), Key: key, Heartbeat: 10 * time.Second}, stop: func() {}}
+	mesh, err := peer.Listen(peer.Config{Key: key, Listen: "127.0.0.1:0", Intercept: n.send})
+	if err := errors.Join(err, Init(n.config.Dir)); err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(func() { n.stop(); mesh.Close() })
+	n.config.Mesh, c.nodes = mesh, append(c.nodes, n)
+	addresses := map[peer.ID]string{}
+	for _, other := range c.nodes {
+		addresses[other.id()] = other.config.Mesh.Address()
+	}
+	for _, other := range c.nodes {
+		other.config.Mesh.SetPeers(addresses)
+	}
+	return n
+}
+
+func (n *node) id() peer.ID { return n.config.Mesh.Self() }
+
+func (n *node) send(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
+	n.mu.Lock()
+	intercept := n.intercept
+	n.mu.Unlock()
+	if intercept == nil {
+		return message, 0
+	}
+	return intercept(to, topic, message)
+}
+
+func start(nodes ...*node) {
+	for _, n := range nodes {
+		n.config.Chain = n.chain
+		engine, done, finished := New(n.config), make(chan error, 1), make(chan struct{})
+		ctx, cancel := context.WithCancel(context.Background())
+		n.engine, n.done, n.stop = engine, done, func() { cancel(); <-finished }
+		go func() {
+			defer close(finished)
+			done <- engine.Run(ctx, n.height(), func(block Block) error {
+				n.record(block)
+				engine.Release(block.Height)
+				return nil
+			})
+		}()
+	}
+}
+
+func stop(nodes ...*node) {
+	for _, n := range nodes {
+		n.stop()
+	}
+}
+
+func (n *node) record(block Block) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if block.Height != n.archived+1 {
+		n.t.Errorf("block %d was delivered after block %d", block.Height, n.archived)
+	}
+	if other, ok := n.blocks[block.Height]; ok && !reflect.DeepEqual(block, other) {
+		n.t.Errorf("two different blocks were delivered at height %d", block.Height)
+	}
+	n.archived, n.blocks[block.Height] = block.Height, block
+	for _, command := range block.Commands {
+		if _, ok := n.ordered[string(command)]; !ok {
+			n.ordered[string(command)] = block.Height
+		}
+	}
+}
+
+func (n *node) height() uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.archived
+}
+
+// setArchive stands in for a lost archive, or one fetched from peers.
+func (n *node) setArchive(height uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.archived = height
+}
+
+func (c *committee) await(what string, done func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			for i, n := range c.nodes {
+				if n.engine != nil {
+					c.t.Logf("node %d: archive at %d, %+v, stopped: %t", i, n.height(), n.engine.Status(), len(n.done) > 0)
+				}
+			}
+			c.t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// order submits one command at the first node, waits until all have delivered it, and returns its block.
+func order(nodes ...*node) Block {
+	c := nodes[0].committee
+	c.t.Helper()
+	command := fmt.Appendf(nil, "command at %d", time.Now().UnixNano())
+	c.await("a command is taken", func() bool { return nodes[0].engine.Submit(command) == nil })
+	var block Block
+	c.await("a command is delivered everywhere", func() bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		height, ok := c.ordered[string(command)]
+		block = c.blocks[height]
+		return ok && !slices.ContainsFunc(nodes, func(n *node) bool { return n.archived < height })
+	})
+	return block
+}
+
+// orderMany makes at least count blocks.
+func orderMany(count int, nodes ...*node) {
+	nodes[0].t.Helper()
+	for range count {
+		order(nodes...)
+	}
+}

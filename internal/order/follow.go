@@ -1,0 +1,54 @@
+package order
+
+import (
+	"context"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/state"
+
+	"ferrowmere.coop/tallyline/internal/peer"
+)
+
+// checkEvery is how often a peer is asked for a report even if it does not seem to be ahead.
+const checkEvery = 2 * time.Second
+
+// follow fetches the blocks that one peer has decided and this node has not. CometBFT's own gossip
+// does that a block at a time, which is no faster than a busy committee makes them. Each peer is
+// followed separately, so a liar can waste only its own turn.
+func (r *run) follow(ctx context.Context, id peer.ID, ahead signal) {
+	for ahead.waitAtMost(ctx, checkEvery) {
+		reply := r.ask(ctx, id, r.decided()+1)
+		if reply == nil || len(reply.Blocks) == 0 || r.ingest(ctx, reply.Blocks) != nil {
+			sleep(ctx, askAgainAfter)
+		} else if len(reply.Blocks) > 1 {
+			ahead.raise()
+		}
+	}
+}
+
+// ingest hands CometBFT each block that comes next and was really decided.
+func (r *run) ingest(ctx context.Context, blocks [][]byte) error {
+	r.ingesting.Lock()
+	defer r.ingesting.Unlock()
+	for _, data := range blocks[:min(len(blocks), maxReportBlocks)] {
+		d, err := decodeDecision(data)
+		if err != nil || ctx.Err() != nil {
+			return err
+		}
+		if d.block.Height != r.decided()+1 {
+			continue
+		}
+		candidate, err := consensus.NewIngestCandidate(d.block, d.parts, d.commit, nil, state.State.ValidateBlock)
+		if err != nil {
+			return err
+		}
+		if err := candidate.Verify(r.consensus.GetState()); err != nil {
+			return err
+		}
+		if err := r.consensus.IngestVerifiedBlock(candidate); err != nil {
+			return err
+		}
+	}
+	return nil
+}

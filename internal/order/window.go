@@ -1,0 +1,55 @@
+package order
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	dbm "github.com/cometbft/cometbft-db"
+	"github.com/cometbft/cometbft/store"
+	"github.com/cometbft/cometbft/types"
+	"github.com/syndtr/goleveldb/leveldb/opt"
+)
+
+// The window is the engine's recent blocks, in CometBFT's own store.
+type window struct {
+	*store.BlockStore
+	dir string
+}
+
+func openWindow(dir string) (*window, error) {
+	w := &window{dir: dir}
+	return w, w.open()
+}
+
+func (w *window) open() error {
+	db, err := dbm.NewGoLevelDBWithOpts("blocks", w.dir, &opt.Options{WriteBuffer: 128 << 20})
+	if err == nil {
+		w.BlockStore = store.NewBlockStore(db)
+	}
+	return err
+}
+
+// restartFrom drops everything, and keeps one block from which to go on.
+func (w *window) restartFrom(d *decision) error {
+	if w.Height() > 0 {
+		if err := errors.Join(w.Close(), os.RemoveAll(filepath.Join(w.dir, "blocks.db")), w.open()); err != nil {
+			return err
+		}
+	}
+	w.SaveBlock(d.block, d.parts, d.commit)
+	return nil
+}
+
+// encoded returns the decision at a height, or nil.
+func (w *window) encoded(height int64) []byte {
+	meta, commit := w.LoadBlockMeta(height), w.LoadSeenCommit(height)
+	if meta == nil || commit == nil {
+		return nil
+	}
+	parts := types.NewPartSetFromHeader(meta.BlockID.PartSetHeader)
+	for i := range int(parts.Total()) {
+		parts.AddPart(w.LoadBlockPart(height, i))
+	}
+	return encodeDecision(parts, commit)
+}
