@@ -100,6 +100,44 @@ func (r *remote) Statement(ctx context.Context, account uint64, yield func(*prot
 	}
 }
 
+func (r *remote) History(ctx context.Context, yield func(*Posting)) error {
+	for q := (protocol.Query{Kind: protocol.QueryJournal}); ; {
+		view, err := r.read(ctx, q, func(v *protocol.View) bool { return v.Journal != nil })
+		if err != nil {
+			return err
+		}
+		for posting, err := range view.Journal.All() {
+			if err != nil {
+				return err
+			}
+			unfold(&posting, yield)
+		}
+		if q.Cursor = view.Journal.Next; len(q.Cursor) == 0 {
+			return nil
+		}
+	}
+}
+
+var entryKinds = [...]PostingKind{protocol.Spend: Spend, protocol.GiveBack: GiveBack, protocol.Surrender: Surrender}
+
+// unfold takes a run of the journal apart, entry by entry.
+func unfold(from *protocol.Posting, yield func(*Posting)) {
+	p := &Posting{Height: from.Height, Time: from.Time, From: uint64(from.Account), Device: uint64(from.Run.Device)}
+	switch {
+	case from.Advance > 0:
+		p.Kind, p.From, p.To, p.Amount = Advance, uint64(protocol.Reserve), uint64(from.Account), int64(from.Advance)
+		yield(p)
+	case from.Advance < 0:
+		p.Kind, p.To, p.Amount = Repayment, uint64(protocol.Reserve), -int64(from.Advance)
+		yield(p)
+	default:
+		for seq, e := range from.Run.All() {
+			p.Kind, p.Seq, p.To, p.Amount = entryKinds[e.Kind], seq, uint64(e.To), int64(e.Amount)
+			yield(p)
+		}
+	}
+}
+
 // read asks until the node answers, or has had its time to catch up.
 func (r *remote) read(ctx context.Context, q protocol.Query, answers func(*protocol.View) bool) (*protocol.View, error) {
 	q.Height = r.height
@@ -136,8 +174,4 @@ func (r *remote) ask(ctx context.Context, query []byte) (*protocol.View, error) 
 		return nil, err
 	}
 	return answer.View()
-}
-
-func (r *remote) History(context.Context, func(*Posting)) error {
-	return errors.New("nodes do not serve their journal yet")
 }
