@@ -101,7 +101,7 @@ func (l *Ledger) settle(id protocol.AccountID) {
 	l.drainLimit(id)
 	if amount := min(l.due(id), l.free(id)); amount > 0 {
 		l.lend(id, -amount)
-		l.post(Posting{Kind: protocol.MovedByRepayment, Account: id, Amount: amount})
+		l.post(protocol.Posting{Account: id, Advance: -amount})
 	}
 }
 
@@ -126,7 +126,7 @@ func (l *Ledger) advance(id protocol.AccountID) {
 	l.drainLimit(protocol.Reserve)
 	if amount = min(amount, l.free(protocol.Reserve)); amount > 0 {
 		l.lend(id, amount)
-		l.post(Posting{Kind: protocol.MovedByAdvance, Account: id, Amount: amount})
+		l.post(protocol.Posting{Account: id, Advance: amount})
 		l.drainLimit(id)
 	}
 }

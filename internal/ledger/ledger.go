@@ -63,9 +63,9 @@ func (s *state) OutcomeHash() protocol.Hash { return s.outcome }
 
 // Applied is all that one block gave rise to.
 type Applied struct {
-	Outcome  protocol.Outcome // to be signed
-	Block    protocol.Block   // to be archived
-	Postings []Posting        // to be indexed
+	Outcome  protocol.Outcome   // to be signed
+	Block    protocol.Block     // to be archived
+	Postings []protocol.Posting // to be indexed
 	// Results are those of the commands that changed the ledger, then the
 	// handover if there is one, then those of the commands that did not.
 	Results []protocol.Result
@@ -74,21 +74,6 @@ type Applied struct {
 
 	hashes        []protocol.Hash // of Block.Commands
 	changed, idle protocol.Tree
-}
-
-// A Posting is money that moved: a run of one device's entries, an advance or
-// a repayment.
-type Posting struct {
-	Kind    protocol.Movement  // MovedBySpend for a run
-	Account protocol.AccountID // the device's account, or the one advanced or repaying
-	Command int                // which of the Block's commands caused it
-
-	Amount protocol.Amount // of an advance or a repayment
-
-	// Run holds the entries newly confirmed, give-backs and surrenders too. A
-	// spend whose payee is not below Accounts found no account, and bounced.
-	Run      protocol.Segment
-	Accounts protocol.AccountID
 }
 
 // Confirmation joins Results[i] to the certificate of the block's outcome.
@@ -235,8 +220,8 @@ func treeOf(results []protocol.Result) protocol.Tree {
 	return protocol.NewTree(leaves)
 }
 
-func (l *Ledger) post(p Posting) {
-	p.Command = len(l.block.Block.Commands)
+func (l *Ledger) post(p protocol.Posting) {
+	p.Height, p.Time, p.Command = l.height, l.now, len(l.block.Block.Commands)
 	l.block.Postings = append(l.block.Postings, p)
 }
 

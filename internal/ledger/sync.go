@@ -99,7 +99,7 @@ func (l *Ledger) enter(id protocol.DeviceID, run *protocol.Segment, head protoco
 	d.spent = min(d.spent+paid, protocol.MaxAmount)
 	l.credit(d.account, -paid)
 	l.editAccount(d.account).escrow -= before - d.escrow
-	l.post(Posting{Kind: protocol.MovedBySpend, Account: d.account, Run: *run, Accounts: l.accounts.len})
+	l.post(protocol.Posting{Account: d.account, Run: *run, Accounts: l.accounts.len})
 }
 
 // bar ends a device's refills. The command that proves its offence stays in the

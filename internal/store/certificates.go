@@ -78,6 +78,15 @@ func (s *Store) keep(certificate *protocol.Certificate) error {
 	return s.check(s.archive.AddCertificate(archive.Record{Height: height, Data: certificate.Encode()}))
 }
 
+// saveTip makes the last block and the latest certificate durable.
+func (s *Store) saveTip() error {
+	_, err := s.Sync()
+	if latest := s.LatestCertificate(); err == nil && latest != nil {
+		return s.keep(latest)
+	}
+	return err
+}
+
 // LatestCertificate returns the highest certificate, or nil if there is none.
 func (s *Store) LatestCertificate() *protocol.Certificate {
 	s.keeper.mu.Lock()

@@ -180,11 +180,8 @@ func (s *Store) Command(run *protocol.Posting) ([]byte, error) {
 // Close saves what it still can, and lets go of the folder.
 func (s *Store) Close() error {
 	var err error
-	if latest := s.LatestCertificate(); s.Err() == nil && latest != nil {
-		err = s.keep(latest)
-	}
 	if s.Err() == nil {
-		err = s.History.Flush(0)
+		err = errors.Join(s.saveTip(), s.History.Flush(0))
 	}
 	s.stop(errClosed)
 	s.background.Wait()

@@ -1,0 +1,144 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A Recovery is what Recover needs.
+type Recovery struct {
+	Charter  *protocol.Charter
+	Verifier protocol.Verifier
+	// Fetch mends the archive, should a block that must be replayed be damaged.
+	Fetch Fetch
+	// Replayed, if set, is shown each block that is replayed.
+	Replayed func(*ledger.Applied)
+}
+
+// Recover returns the ledger as of the archive's last block, and brings the index up to it.
+// Call it before the first Append.
+func (s *Store) Recover(ctx context.Context, r Recovery) (*ledger.Ledger, error) {
+	l := ledger.New(r.Charter)
+	restored, err := s.LoadCheckpoint(func(state io.Reader) (err error) {
+		l, err = ledger.Restore(r.Charter, state)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.log.Info("replaying the archive", "checkpoint", restored, "height", s.Height())
+	for l.Height() < s.Height() {
+		err := Replay(ctx, l, r.Verifier, s.Blocks(l.Height()+1), func(applied *ledger.Applied) error {
+			if r.Replayed != nil {
+				r.Replayed(applied)
+			}
+			return s.Append(&applied.Block, applied.Postings)
+		})
+		if errors.Is(err, disk.ErrDamaged) {
+			err = s.Mend(ctx, err, r.Fetch)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return l, nil
+}
+
+// Replay applies blocks to a ledger, and shows each result to visit. Signatures are checked ahead
+// of the ledger, on every core. If blocks ends with an error, all before it have been applied.
+func Replay(ctx context.Context, l *ledger.Ledger, verifier protocol.Verifier, blocks iter.Seq2[*protocol.Block, error], visit func(*ledger.Applied) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	ahead := make(chan *batch, runtime.GOMAXPROCS(0))
+	var reader errgroup.Group
+	reader.Go(func() error {
+		defer close(ahead)
+		return readAhead(ctx, verifier, blocks, ahead)
+	})
+	var err error
+	for b := range ahead {
+		if err == nil {
+			err = b.replay(l, visit)
+		}
+		if err != nil {
+			cancel()
+		}
+	}
+	cancel()
+	if readErr := reader.Wait(); err == nil {
+		return readErr
+	}
+	return err
+}
+
+// A batch is enough blocks to be worth a goroutine, however small each is.
+type batch struct {
+	blocks   []*protocol.Block
+	size     int
+	commands [][]*protocol.Verified
+	checking errgroup.Group
+}
+
+const batchBytes = 64 << 10
+
+func readAhead(ctx context.Context, verifier protocol.Verifier, blocks iter.Seq2[*protocol.Block, error], ahead chan<- *batch) error {
+	b := new(batch)
+	dispatch := func() {
+		full := b
+		full.checking.Go(func() error { return full.verify(verifier) })
+		ahead <- full
+		b = new(batch)
+	}
+	defer dispatch()
+	for block, err := range blocks {
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		b.blocks, b.size = append(b.blocks, block), b.size+len(block.Results)
+		for _, raw := range block.Commands {
+			b.size += len(raw)
+		}
+		if b.size >= batchBytes {
+			dispatch()
+		}
+	}
+	return nil
+}
+
+func (b *batch) verify(verifier protocol.Verifier) (err error) {
+	for _, block := range b.blocks {
+		commands := make([]*protocol.Verified, len(block.Commands))
+		for i, raw := range block.Commands {
+			if commands[i], err = verifier.Verify(raw); err != nil {
+				return fmt.Errorf("block %d, command %d: %w", block.Height, i, err)
+			}
+		}
+		b.commands = append(b.commands, commands)
+	}
+	return nil
+}
+
+func (b *batch) replay(l *ledger.Ledger, visit func(*ledger.Applied) error) error {
+	if err := b.checking.Wait(); err != nil {
+		return err
+	}
+	for i, block := range b.blocks {
+		applied, err := l.Replay(block, b.commands[i])
+		if err == nil {
+			err = visit(applied)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
