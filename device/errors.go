@@ -1,6 +1,32 @@
 package device
 
-import "errors"
+import "ferrowmere.coop/tallyline/protocol"
+
+// Refusals that a device makes by itself. It also uses protocol.OverGrant for
+// a payment that its grant does not cover.
+const (
+	GrantExpired    protocol.Code = "grant_expired"
+	RestoredCopy    protocol.Code = "restored_copy"
+	NotEnrolled     protocol.Code = "not_enrolled"
+	NoDevice        protocol.Code = "no_device"
+	DeviceExists    protocol.Code = "device_exists"
+	CorruptLog      protocol.Code = "corrupt_log"
+	NoReceipt       protocol.Code = "no_receipt"
+	BadInvoice      protocol.Code = "bad_invoice"
+	WrongPayee      protocol.Code = "wrong_payee"
+	WrongTill       protocol.Code = "wrong_till"
+	ReceiptExpired  protocol.Code = "receipt_expired"
+	AlreadyReceived protocol.Code = "already_received"
+)
 
 // ErrCorrupt is what a Storage wraps when it has lost or mangled a record.
-var ErrCorrupt = errors.New("the device's log is damaged")
+var ErrCorrupt = protocol.Errorf(CorruptLog,
+	"the device's log is damaged; keep it, do not restore a backup, report the device lost and add a new one")
+
+var (
+	errRestoredCopy = protocol.Errorf(RestoredCopy,
+		"the committee has entries that this device does not, so it is a copy or a restored backup and must not pay; report it lost and add a new device")
+	errNotEnrolled = protocol.Errorf(NotEnrolled, "this device is not on an account yet; add it with the account's recovery key")
+	errExpired     = protocol.Errorf(GrantExpired, "this device's grant has expired; sync to get a new one")
+	errNoGrant     = protocol.Errorf(protocol.OverGrant, "this device has no grant; sync to get one")
+)

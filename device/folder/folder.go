@@ -78,7 +78,7 @@ func (s *Storage) load() ([][]byte, bool, error) {
 
 	header := make([]byte, headerSize)
 	if _, err := io.ReadFull(f, header); err == io.EOF || err == io.ErrUnexpectedEOF {
-		return nil, false, fmt.Errorf("%w: its header is cut short", device.ErrCorrupt)
+		return nil, false, fmt.Errorf("%w (its header is cut short)", device.ErrCorrupt)
 	} else if err != nil {
 		return nil, false, err
 	}

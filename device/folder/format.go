@@ -57,13 +57,13 @@ func decodeLog(header, body []byte) ([][]byte, mark, error) {
 		m = newMark(int64(len(body)))
 	}
 	if m.length == 0 || m.length > int64(len(body)) {
-		return nil, mark{}, fmt.Errorf("%w: its end is missing", device.ErrCorrupt)
+		return nil, mark{}, fmt.Errorf("%w (its end is missing)", device.ErrCorrupt)
 	}
 	var records [][]byte
 	for rest := body[:m.length]; len(rest) > 0; {
 		record, ok := unframe(rest)
 		if !ok {
-			return nil, mark{}, fmt.Errorf("%w: record %d fails its checksum", device.ErrCorrupt, len(records)+1)
+			return nil, mark{}, fmt.Errorf("%w (record %d fails its checksum)", device.ErrCorrupt, len(records)+1)
 		}
 		records, rest = append(records, record), rest[frameSize+len(record):]
 	}

@@ -1,0 +1,143 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// Options tune a Client. The zero value is right for most.
+type Options struct {
+	// Patience is how long to wait for a node, beyond the time that the upload
+	// may take, before asking another too. 0 means DefaultPatience.
+	Patience time.Duration
+	// Random returns a number from 0 to n-1. It picks nodes and spreads retries,
+	// and must be safe for concurrent use. Nil means math/rand's.
+	Random func(n int64) int64
+	// Confirmed, if set, is told of each confirmation that the client accepts.
+	Confirmed func(command []byte, f *protocol.Confirmation)
+}
+
+// DefaultPatience is several times what a healthy committee takes.
+const DefaultPatience = 500 * time.Millisecond
+
+// A Client talks to one ledger's committee. It is cheap to make, and safe for
+// concurrent use. Its calls keep trying until their context ends, and then
+// fail with protocol.Unavailable.
+type Client struct {
+	transport Transport
+	options   Options
+
+	mu      sync.Mutex
+	roster  *protocol.Roster
+	newest  protocol.Outcome                 // the highest that it has verified
+	shunned map[protocol.PublicKey]time.Time // nodes to ask last, and until when
+}
+
+// New returns a client that starts from what roster knows.
+func New(roster *protocol.Roster, transport Transport, options Options) *Client {
+	if options.Patience == 0 {
+		options.Patience = DefaultPatience
+	}
+	if options.Random == nil {
+		options.Random = rand.Int64N
+	}
+	return &Client{transport: transport, options: options, roster: roster}
+}
+
+// Roster returns the newest roster that the client knows.
+func (c *Client) Roster() *protocol.Roster {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.roster
+}
+
+// learn follows handovers. One that does not verify is a lie, and is ignored.
+func (c *Client) learn(handovers ...protocol.Confirmation) {
+	roster, err := c.Roster().Follow(handovers...)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err == nil && roster.Epoch() > c.roster.Epoch() {
+		c.roster = roster
+	}
+}
+
+func (c *Client) learnEncoded(handovers [][]byte) {
+	for _, raw := range handovers {
+		epoch := c.Roster().Epoch()
+		h, err := protocol.DecodeConfirmation(raw)
+		if err != nil {
+			return
+		}
+		if c.learn(*h); h.Outcome.Epoch >= epoch && c.Roster().Epoch() == epoch {
+			return // a liar gets one handover checked, not a message full
+		}
+	}
+}
+
+// witness remembers a verified outcome, and returns the highest so far.
+func (c *Client) witness(o protocol.Outcome) protocol.Outcome {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if o.Height > c.newest.Height {
+		c.newest = o
+	}
+	return c.newest
+}
+
+// Submit has the committee order an encoded command, and returns its verified
+// confirmation, whatever the verdict in it. A refusal with no confirmation is
+// returned only if more than f nodes make it.
+func (c *Client) Submit(ctx context.Context, command []byte) (*protocol.Confirmation, error) {
+	id := protocol.CommandID(command)
+	f, err := ask(ctx, c, question[*protocol.Confirmation]{
+		size:   len(command),
+		proven: true,
+		call: func(ctx context.Context, node protocol.Node) (*protocol.Confirmation, string, error) {
+			reply, err := c.transport.Submit(ctx, node, command, c.Roster().Epoch())
+			if c.learnEncoded(reply.Handovers); err != nil {
+				return nil, "", err
+			}
+			f, err := protocol.DecodeConfirmation(reply.Confirmation)
+			if err != nil || f.Result.Command != id || c.Roster().Verify(f) != nil {
+				return nil, "", errLie
+			}
+			return f, "", nil
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.witness(f.Outcome)
+	if c.options.Confirmed != nil {
+		c.options.Confirmed(command, f)
+	}
+	return f, nil
+}
+
+// Recent returns a certified outcome that is no older than an honest node's
+// newest, nor than any that this client has seen.
+func (c *Client) Recent(ctx context.Context) (protocol.Outcome, error) {
+	_, err := ask(ctx, c, question[struct{}]{
+		thorough: true,
+		call: func(ctx context.Context, node protocol.Node) (struct{}, string, error) {
+			status, err := c.transport.Status(ctx, node, c.Roster().Epoch())
+			if c.learnEncoded(status.Handovers); err != nil {
+				return struct{}{}, "", err
+			}
+			if len(status.Certificate) == 0 {
+				return struct{}{}, "", protocol.Errorf(protocol.Unavailable, "the node has no certificate yet")
+			}
+			t, err := protocol.DecodeCertificate(status.Certificate)
+			if err != nil || c.Roster().VerifyCertificate(t) != nil {
+				return struct{}{}, "", errLie
+			}
+			c.witness(t.Outcome)
+			return struct{}{}, "", nil
+		},
+	})
+	return c.witness(protocol.Outcome{}), err
+}

@@ -1,0 +1,221 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// Hedging. A question goes to as few nodes as could settle it, picked at
+// random: one, if the answer proves itself. A node that fails is replaced at
+// once. One that is only silent keeps its chance, and another is asked beside
+// it. After f such hedges an honest node has the question, so the trouble is the
+// link or the committee, and more copies would add to it: the wait then doubles.
+// When all have been tried, or more than f are busy, the client backs off.
+
+const (
+	// slowLink is the upload rate, in bytes a second, that patience allows for.
+	slowLink     = 100_000 / 8
+	maxUploading = 2 * time.Second
+	maxPatience  = 8 * time.Second
+
+	firstBackoff = 100 * time.Millisecond
+	maxBackoff   = 2 * time.Second
+	// maxRetryAfter bounds how long nodes can tell a client to stay away.
+	maxRetryAfter = 10 * time.Second
+
+	// callTimeout ends a call to a node that will never answer, so that it can be
+	// asked afresh. It doubles with each lap, so that no link is too slow.
+	callTimeout = 30 * time.Second
+	shunFor     = 30 * time.Second
+)
+
+var (
+	errLie          = errors.New("the node's answer does not verify")
+	errNewCommittee = errors.New("the committee has changed")
+)
+
+// A question is something to ask of the committee.
+type question[T any] struct {
+	// call asks one node, and verifies what it can of the answer. Answers
+	// agree if they have the same digest.
+	call func(context.Context, protocol.Node) (answer T, digest string, err error)
+	size int // bytes to upload
+	// proven answers need no second. Others need f+1 that agree.
+	proven bool
+	// thorough waits a little for 2f+1 answers, before making do with f+1.
+	thorough bool
+}
+
+// ask puts a question to the committee until it is settled or ctx ends.
+func ask[T any](ctx context.Context, c *Client, q question[T]) (T, error) {
+	for {
+		committee := c.Roster().Committee()
+		n := len(committee.Nodes)
+		h := &hedge[T]{
+			client: c, question: q, committee: committee,
+			poll:     newPoll[T](committee, q.proven, q.thorough),
+			calling:  make([]time.Time, n),
+			replies:  make(chan reply[T], n),
+			patience: c.options.Patience + min(time.Duration(q.size)*time.Second/slowLink, maxUploading),
+			backoff:  firstBackoff,
+		}
+		if answer, err := h.run(ctx); err != errNewCommittee {
+			return answer, err
+		}
+	}
+}
+
+// A hedge is one question on its way round one committee.
+type hedge[T any] struct {
+	client    *Client
+	question  question[T]
+	committee *protocol.Committee
+	poll      poll[T]
+
+	queue   []int       // nodes not yet tried in this lap
+	calling []time.Time // when each node's open call began; zero if it has none
+	open    int
+	replies chan reply[T]
+	owed    int // calls to make in place of failed or silent ones
+
+	timer    *time.Timer
+	resting  bool // the timer ends a back-off, not a wait for answers
+	patience time.Duration
+	backoff  time.Duration
+	hedges   int
+	laps     int
+	busy     []time.Duration // what busy nodes have asked for since the last rest
+}
+
+func (h *hedge[T]) run(parent context.Context) (answer T, err error) {
+	ctx, cancel := context.WithCancel(parent)
+	defer cancel()
+	h.timer = time.NewTimer(h.patience)
+	defer h.timer.Stop()
+	h.queue = h.client.order(h.committee)
+	for ctx.Err() == nil {
+		h.launch(ctx)
+		impatient := false
+		select {
+		case <-ctx.Done():
+		case <-h.timer.C:
+			impatient = true
+			h.wake()
+		case r := <-h.replies:
+			h.hear(r)
+		}
+		everyoneTried := h.open == 0 && len(h.queue) == 0
+		if r, ok := h.poll.verdict(impatient || everyoneTried); ok && (r.err == nil && h.question.proven || h.current()) {
+			h.shunSilent()
+			return r.answer, r.err
+		}
+		if !h.current() {
+			return answer, errNewCommittee
+		}
+	}
+	return answer, h.poll.unsettled(ctx.Err())
+}
+
+func (h *hedge[T]) current() bool { return h.client.Roster().Epoch() == h.committee.Epoch }
+
+// launch makes the calls that are due, or starts a rest if there is nobody to call.
+func (h *hedge[T]) launch(ctx context.Context) {
+	for !h.resting && (h.owed > 0 || h.open < h.poll.missing()) {
+		if len(h.queue) == 0 || len(h.busy) > h.committee.F() {
+			h.rest()
+			return
+		}
+		i := h.queue[0]
+		h.queue, h.owed = h.queue[1:], max(0, h.owed-1)
+		h.calling[i] = time.Now()
+		h.open++
+		h.timer.Reset(h.patience)
+		go h.call(ctx, i, callTimeout<<min(h.laps, 4))
+	}
+}
+
+func (h *hedge[T]) call(ctx context.Context, i int, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	answer, digest, err := h.question.call(ctx, h.committee.Nodes[i])
+	h.replies <- reply[T]{node: i, answer: answer, digest: digest, err: err}
+}
+
+func (h *hedge[T]) hear(r reply[T]) {
+	h.calling[r.node] = time.Time{}
+	h.open--
+	h.poll.add(r)
+	if r.err == nil {
+		return
+	}
+	h.owed = min(h.owed+1, h.poll.missing())
+	if refusal := r.refusal(); refusal == nil {
+		h.client.shun(h.committee.Nodes[r.node])
+	} else if refusal.Code == protocol.Busy {
+		h.busy = append(h.busy, refusal.RetryAfter)
+	}
+}
+
+// rest backs off for a random time, so that a crowd does not return as one.
+func (h *hedge[T]) rest() {
+	wait := h.backoff
+	if len(h.busy) > h.committee.F() {
+		// The least is no more than an honest node asked for.
+		wait = max(wait, min(slices.Min(h.busy), maxRetryAfter))
+	}
+	h.resting, h.busy, h.backoff = true, nil, min(2*h.backoff, maxBackoff)
+	h.timer.Reset(wait + time.Duration(h.client.options.Random(int64(wait))))
+}
+
+func (h *hedge[T]) wake() {
+	if !h.resting {
+		h.owed = h.poll.missing()
+		if h.hedges++; h.hedges >= h.committee.F() {
+			h.patience = max(h.patience, min(2*h.patience, maxPatience))
+		}
+		return
+	}
+	h.resting = false
+	h.timer.Reset(h.patience)
+	if len(h.queue) == 0 {
+		h.laps++
+		h.queue = slices.DeleteFunc(h.client.order(h.committee), func(i int) bool { return !h.calling[i].IsZero() })
+	}
+}
+
+func (h *hedge[T]) shunSilent() {
+	for i, since := range h.calling {
+		if !since.IsZero() && time.Since(since) >= h.client.options.Patience {
+			h.client.shun(h.committee.Nodes[i])
+		}
+	}
+}
+
+// shun has the client ask a node last, for a while.
+func (c *Client) shun(node protocol.Node) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.shunned == nil {
+		c.shunned = map[protocol.PublicKey]time.Time{}
+	}
+	c.shunned[node.Key] = time.Now().Add(shunFor)
+}
+
+// order shuffles a committee's nodes, and puts the shunned ones last.
+func (c *Client) order(committee *protocol.Committee) []int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var first, last []int
+	for i, node := range committee.Nodes {
+		list := &first
+		if time.Now().Before(c.shunned[node.Key]) {
+			list = &last
+		}
+		*list = slices.Insert(*list, int(c.options.Random(int64(len(*list)+1))), i)
+	}
+	return append(first, last...)
+}

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"time"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// orderLife is how long a node that sits on an order could still use it.
+const orderLife = protocol.Period(24 * time.Hour / time.Millisecond)
+
+// SubmitOrder submits an order that has its signatures. If the ledger refuses
+// it, the verdict is the error. Submitting it again restates the first result.
+func (c *Client) SubmitOrder(ctx context.Context, order *protocol.Order) (*protocol.Confirmation, error) {
+	ledger := c.Roster().Ledger
+	if err := order.Check(ledger); err != nil {
+		return nil, err
+	}
+	f, err := c.Submit(ctx, protocol.Command{Order: order}.Encode(ledger))
+	if err != nil {
+		return nil, err
+	}
+	return f, f.Result.Code.Err()
+}
+
+// Order drafts an order, signs it with keys and submits it. It is dated by the
+// committee's time, so this machine's clock does not matter.
+func (c *Client) Order(ctx context.Context, action protocol.Action, keys ...ed25519.PrivateKey) (protocol.Result, error) {
+	if seen := c.witness(protocol.Outcome{}); seen.Height > 0 {
+		// That time may be long past. But an order that has expired can never
+		// take effect, so drafting it again does not do it twice.
+		if result, err := c.orderAt(ctx, seen.Time, action, keys); protocol.CodeOf(err) != protocol.OrderExpired {
+			return result, err
+		}
+	}
+	now, err := c.Recent(ctx)
+	if err != nil {
+		return protocol.Result{}, err
+	}
+	return c.orderAt(ctx, now.Time, action, keys)
+}
+
+func (c *Client) orderAt(ctx context.Context, now protocol.Time, action protocol.Action, keys []ed25519.PrivateKey) (protocol.Result, error) {
+	order := protocol.NewOrder(action, now.Add(orderLife))
+	for _, key := range keys {
+		order.Sign(c.Roster().Ledger, key)
+	}
+	f, err := c.SubmitOrder(ctx, order)
+	if f == nil {
+		return protocol.Result{}, err
+	}
+	return f.Result, err
+}
+
+// Enrol adds a new device to an account, on the authority of keys: the
+// account's recovery key, or enough stewards'. It can be repeated if it is cut off.
+func (c *Client) Enrol(ctx context.Context, d *device.Device, account protocol.AccountID, name string, keys ...ed25519.PrivateKey) error {
+	key := protocol.PublicKeyOf(d.Identity().Key)
+	result, err := c.Order(ctx, protocol.Action{Kind: protocol.AddDevice, Account: account, Key: key, Name: name}, keys...)
+	switch {
+	case protocol.CodeOf(err) == protocol.AlreadyEnrolled:
+		return c.Join(ctx, d, account)
+	case err != nil:
+		return err
+	}
+	return d.Enrolled(account, result.Device)
+}
+
+// Join tells a new device its number, once its key has been added to an account.
+func (c *Client) Join(ctx context.Context, d *device.Device, account protocol.AccountID) error {
+	key := d.Identity().Key
+	view, err := c.Reader(key).Account(ctx, account)
+	if err != nil {
+		return err
+	}
+	for _, enrolled := range view.Devices {
+		if enrolled.Key == protocol.PublicKeyOf(key) {
+			return d.Enrolled(account, enrolled.Device)
+		}
+	}
+	return protocol.UnknownDevice.Err()
+}

@@ -1,0 +1,136 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A reply is what came of one call to one node.
+type reply[T any] struct {
+	node   int
+	answer T
+	digest string
+	err    error
+}
+
+// refusal returns the node's refusal, or nil if it answered or was not reached.
+func (r *reply[T]) refusal() *protocol.Error {
+	refusal, _ := errors.AsType[*protocol.Error](r.err)
+	return refusal
+}
+
+// counts reports whether the reply is the node's word on the question, and not
+// only a sign that it cannot answer now.
+func (r *reply[T]) counts() bool {
+	refusal := r.refusal()
+	return r.err == nil || refusal != nil && refusal.Code != protocol.Busy && refusal.Code != protocol.Unavailable
+}
+
+func (r *reply[T]) agrees(other *reply[T]) bool {
+	return other != nil && other.counts() && r.digest == other.digest &&
+		(r.err == nil) == (other.err == nil) && protocol.CodeOf(r.err) == protocol.CodeOf(other.err)
+}
+
+// A poll holds each node's last reply, and says when they are to be believed.
+//
+// An answer without a proof is believed from f+1 nodes, since one of them is
+// honest. So is a refusal, but the honest one may only be a block behind, so
+// the poll holds out for 2f+1 until its caller is out of patience.
+type poll[T any] struct {
+	committee *protocol.Committee
+	replies   []*reply[T]
+	enough    int // agreeing answers that are believed
+	plenty    int // agreeing answers that are believed at once
+}
+
+func newPoll[T any](committee *protocol.Committee, proven, thorough bool) poll[T] {
+	p := poll[T]{committee: committee, replies: make([]*reply[T], len(committee.Nodes)), enough: committee.F() + 1}
+	if proven {
+		p.enough = 1
+	}
+	if p.plenty = p.enough; thorough {
+		p.plenty = committee.Quorum()
+	}
+	return p
+}
+
+func (p *poll[T]) add(r reply[T]) { p.replies[r.node] = &r }
+
+// support counts the nodes that agree with r, and those that also use its words.
+func (p *poll[T]) support(r *reply[T]) (agree, verbatim int) {
+	if r == nil || !r.counts() {
+		return 0, 0
+	}
+	for _, other := range p.replies {
+		if r.agrees(other) {
+			agree++
+			if r.err == nil || r.err.Error() == other.err.Error() {
+				verbatim++
+			}
+		}
+	}
+	return agree, verbatim
+}
+
+// missing returns how many more answers it would take to be sure: at least one.
+func (p *poll[T]) missing() int {
+	most := 0
+	for _, r := range p.replies {
+		if r != nil && r.err == nil {
+			agree, _ := p.support(r)
+			most = max(most, agree)
+		}
+	}
+	return max(1, p.plenty-most)
+}
+
+// verdict returns the reply to believe, if there is one yet.
+func (p *poll[T]) verdict(impatient bool) (best reply[T], ok bool) {
+	mostVerbatim := 0
+	for _, r := range p.replies {
+		agree, verbatim := p.support(r)
+		switch {
+		case agree == 0:
+		case r.err == nil && (agree >= p.plenty || impatient && agree >= p.enough):
+			return *r, true
+		case r.err != nil && (agree >= p.committee.Quorum() || impatient && agree > p.committee.F()) && verbatim > mostVerbatim:
+			best, mostVerbatim = *r, verbatim
+		}
+	}
+	if mostVerbatim > 0 && mostVerbatim <= p.committee.F() {
+		best.err = protocol.CodeOf(best.err).Err() // the words could be a liar's
+	}
+	return best, mostVerbatim > 0
+}
+
+// unsettled explains why time ran out.
+func (p *poll[T]) unsettled(cause error) error {
+	down, busy := 0, 0
+	for _, r := range p.replies {
+		switch {
+		case r == nil || r.err == nil || errors.Is(r.err, cause):
+		case r.refusal() == nil:
+			down++
+		case r.refusal().Code == protocol.Busy:
+			busy++
+		}
+	}
+	n, why := len(p.replies), "the committee did not answer in time"
+	switch {
+	case down == n:
+		why = "no node of the committee can be reached"
+	case down > p.committee.F():
+		why = fmt.Sprintf("%d of the committee's %d nodes cannot be reached, and it needs %d to confirm anything", down, n, p.committee.Quorum())
+	case busy > p.committee.F():
+		why = "the committee is too busy"
+	}
+	return unsettledError{protocol.Errorf(protocol.Unavailable, "%s; nothing is lost, so try again later", why), cause}
+}
+
+// An unsettledError reads as its refusal, and is also its context's error.
+type unsettledError struct{ refusal, cause error }
+
+func (e unsettledError) Error() string   { return e.refusal.Error() }
+func (e unsettledError) Unwrap() []error { return []error{e.refusal, e.cause} }

@@ -1,0 +1,178 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"iter"
+	"time"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A Reader reads the ledger with one key: a device's, a recovery key or a
+// steward's. It believes what f+1 nodes sign alike, as of a recent height.
+type Reader struct {
+	client *Client
+	key    ed25519.PrivateKey
+	node   *int // if set, this node's word alone is taken
+}
+
+// Reader returns a reader that signs its queries with key.
+func (c *Client) Reader(key ed25519.PrivateKey) Reader { return Reader{client: c, key: key} }
+
+// From returns a reader that takes one node's word, to compare it with others'.
+func (r Reader) From(node int) Reader {
+	r.node = &node
+	return r
+}
+
+// Read answers any query. If it names no height, Read picks a recent one.
+func (r Reader) Read(ctx context.Context, q protocol.Query) (*protocol.View, error) {
+	if q.Height != 0 {
+		return r.readAt(ctx, q)
+	}
+	return r.readOn(ctx, &q)
+}
+
+// readOn reads at q's height for as long as nodes can answer there, and
+// otherwise moves q to a recent one.
+func (r Reader) readOn(ctx context.Context, q *protocol.Query) (*protocol.View, error) {
+	for stale := q.Height == 0; ; stale = true {
+		before := q.Height
+		if stale {
+			recent, err := r.client.Recent(ctx)
+			if err != nil {
+				return nil, err
+			}
+			q.Height = recent.Height
+		}
+		view, err := r.readAt(ctx, *q)
+		if protocol.CodeOf(err) != protocol.StaleHeight || stale && q.Height == before {
+			return view, err
+		}
+	}
+}
+
+func (r Reader) readAt(ctx context.Context, q protocol.Query) (*protocol.View, error) {
+	c, ledger := r.client, r.client.Roster().Ledger
+	query := protocol.SignQuery(ledger, r.key, q)
+	call := func(ctx context.Context, node protocol.Node) (*protocol.Answer, string, error) {
+		raw, err := c.transport.Read(ctx, node, query)
+		if err != nil {
+			return nil, "", err
+		}
+		answer, err := protocol.VerifyAnswer(ledger, node.Key, query, raw)
+		if err != nil {
+			return nil, "", errLie
+		}
+		return answer, protocol.HashOf(answer.Body).String(), nil
+	}
+	asker := ask[*protocol.Answer]
+	if r.node != nil {
+		asker = r.askOne
+	}
+	answer, err := asker(ctx, c, question[*protocol.Answer]{call: call, size: len(query)})
+	if err != nil {
+		return nil, err
+	}
+	return answer.View()
+}
+
+// askOne asks the reader's node, and waits for it while it is busy or behind.
+func (r Reader) askOne(ctx context.Context, c *Client, q question[*protocol.Answer]) (*protocol.Answer, error) {
+	nodes := c.Roster().Committee().Nodes
+	if *r.node < 0 || *r.node >= len(nodes) {
+		return nil, protocol.Errorf(protocol.Malformed, "there is no node %d; the committee has nodes 0 to %d", *r.node, len(nodes)-1)
+	}
+	for wait := firstBackoff; ; wait = min(2*wait, maxBackoff) {
+		answer, _, err := q.call(ctx, nodes[*r.node])
+		if (&reply[*protocol.Answer]{err: err}).counts() {
+			return answer, err
+		}
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+			refusal := protocol.Errorf(protocol.Unavailable, "node %d did not answer (%v); try again later, or ask another", *r.node, err)
+			return nil, unsettledError{refusal, ctx.Err()}
+		}
+	}
+}
+
+// field reads, and picks out the part of the view that answers the query.
+func field[T any](ctx context.Context, r Reader, q *protocol.Query, pick func(*protocol.View) *T) (*T, error) {
+	view, err := r.readOn(ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	if part := pick(view); part != nil {
+		return part, nil
+	}
+	return nil, protocol.Errorf(protocol.Malformed, "the answer does not fit the query")
+}
+
+// Account returns an account's balance, escrow and devices.
+func (r Reader) Account(ctx context.Context, account protocol.AccountID) (*protocol.AccountView, error) {
+	q := protocol.Query{Kind: protocol.QueryAccount, Account: account}
+	return field(ctx, r, &q, func(v *protocol.View) *protocol.AccountView { return v.Account })
+}
+
+// Overview returns the whole ledger's totals. It is for stewards.
+func (r Reader) Overview(ctx context.Context) (*protocol.Overview, error) {
+	q := protocol.Query{Kind: protocol.QueryOverview}
+	return field(ctx, r, &q, func(v *protocol.View) *protocol.Overview { return v.Overview })
+}
+
+// Proof returns why a device was barred. It is for stewards.
+func (r Reader) Proof(ctx context.Context, device protocol.DeviceID) (*protocol.Proof, error) {
+	q := protocol.Query{Kind: protocol.QueryProof, Device: device}
+	return field(ctx, r, &q, func(v *protocol.View) *protocol.Proof { return v.Proof })
+}
+
+// Statement yields an account's history, fetching pages as they are needed. Of
+// q it uses Account, and if they are set Newest, Limit (a page's size) and Cursor.
+func (r Reader) Statement(ctx context.Context, q protocol.Query) iter.Seq2[protocol.Line, error] {
+	return paged(q, func(q *protocol.Query) ([]protocol.Line, bool, error) {
+		q.Kind = protocol.QueryStatement
+		page, err := field(ctx, r, q, func(v *protocol.View) *protocol.Statement { return v.Statement })
+		if err != nil {
+			return nil, false, err
+		}
+		q.Cursor = page.Next
+		return page.Entries, len(page.Next) > 0, nil
+	})
+}
+
+// Accounts yields accounts in order, for a steward. Of q it uses, if they are
+// set, Account (the first), Search, Only and Limit (a page's size).
+func (r Reader) Accounts(ctx context.Context, q protocol.Query) iter.Seq2[protocol.AccountView, error] {
+	return paged(q, func(q *protocol.Query) ([]protocol.AccountView, bool, error) {
+		q.Kind = protocol.QueryAccounts
+		page, err := field(ctx, r, q, func(v *protocol.View) *protocol.AccountsPage { return v.Accounts })
+		if err != nil {
+			return nil, false, err
+		}
+		q.Account = page.Next
+		return page.Accounts, page.Next != 0, nil
+	})
+}
+
+// paged yields the items of each page. fetch moves the query on to the next.
+func paged[T any](first protocol.Query, fetch func(*protocol.Query) (items []T, more bool, err error)) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for q := first; ; {
+			items, more, err := fetch(&q)
+			if err != nil {
+				yield(*new(T), err)
+				return
+			}
+			for _, item := range items {
+				if !yield(item, nil) {
+					return
+				}
+			}
+			if !more {
+				return
+			}
+		}
+	}
+}

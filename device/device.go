@@ -1,0 +1,214 @@
+// Package device is one member's device: its log, its grant and the receipts
+// that it has been given, with no network.
+//
+// Two rules keep a device honest. Every operation runs under the storage's
+// lock, on state that is up to date with the storage, so that two processes
+// cannot give one number to two entries. And every operation makes its changes
+// durable, as one record, before it returns anything signed.
+package device
+
+import (
+	"crypto/ed25519"
+	"sync"
+	"time"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// Config is what a device is given each time that it is opened.
+type Config struct {
+	// Roster need be no more than the charter's: the device keeps the
+	// handovers that it learns. Many devices may share one.
+	Roster *protocol.Roster
+	// Now is the device's clock, which may be wrong. Nil means time.Now.
+	Now func() time.Time
+	// Recent is how many entries to keep after they are confirmed, for Payments.
+	Recent int
+}
+
+// An Identity says who a device is. Account and Device are 0 until it is enrolled.
+type Identity struct {
+	Key     ed25519.PrivateKey
+	Account protocol.AccountID
+	Device  protocol.DeviceID
+}
+
+// A Device pays from an account. It is safe for concurrent use.
+type Device struct {
+	config  Config
+	storage Storage
+
+	mu         sync.Mutex
+	unreadable error // why the storage's records could not be loaded
+	state
+}
+
+// Create makes a new device in an empty storage.
+func Create(storage Storage, config Config, id Identity) (*Device, error) {
+	d := newDevice(storage, config)
+	records, _, err := storage.Lock()
+	if err != nil {
+		return nil, err
+	}
+	defer storage.Unlock()
+	if len(records) > 0 {
+		return nil, protocol.Errorf(DeviceExists, "there is a device here already; use it, or choose another place")
+	}
+	// The first head is secret, so that entries cannot be guessed from a Standing.
+	start := position{Head: protocol.HashOf(append([]byte("tallyline/1/first-head"), id.Key...))}
+	d.log = log{base: start, end: start}
+	d.core = core{Ledger: config.Roster.Ledger, Key: [ed25519.PrivateKeySize]byte(id.Key), Account: id.Account, Device: id.Device}
+	d.Clock.Wall = protocol.TimeOf(d.config.Now())
+	if err := d.compact(); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+// Open opens the device that storage holds.
+func Open(storage Storage, config Config) (*Device, error) {
+	d := newDevice(storage, config)
+	if err := d.do(func() error { return nil }); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+func newDevice(storage Storage, config Config) *Device {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	return &Device{config: config, storage: storage, state: state{roster: config.Roster}}
+}
+
+// do runs one operation, and saves what it changed whether or not it fails: a
+// refusal is worth remembering too. If saving fails, the storage reports itself
+// as changed, and the next operation starts again from what is durable.
+func (d *Device) do(operation func() error) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	records, changed, err := d.storage.Lock()
+	if err != nil {
+		return err
+	}
+	defer d.storage.Unlock()
+	if changed {
+		d.reload(records)
+	}
+	if d.unreadable != nil {
+		return d.unreadable
+	}
+	d.tick(protocol.TimeOf(d.config.Now()))
+	refusal := operation()
+	if err := d.save(); err != nil {
+		return err
+	}
+	return refusal
+}
+
+func (d *Device) reload(records [][]byte) {
+	var s state
+	if s, d.unreadable = load(d.config.Roster, records); d.unreadable == nil {
+		d.state = s
+	}
+}
+
+// get is do for an operation with a result, which is withheld unless all is saved.
+func get[T any](d *Device, operation func() (T, error)) (result T, err error) {
+	err = d.do(func() (err error) {
+		result, err = operation()
+		return err
+	})
+	if err != nil {
+		return *new(T), err
+	}
+	return result, nil
+}
+
+// usable refuses a device that must sign nothing.
+func (d *Device) usable() error {
+	switch {
+	case d.Device == 0:
+		return errNotEnrolled
+	case d.Copy:
+		return errRestoredCopy
+	}
+	return nil
+}
+
+// Identity returns who the device is.
+func (d *Device) Identity() Identity {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	key := d.Key
+	return Identity{Key: key[:], Account: d.Account, Device: d.Device}
+}
+
+// Enrolled records the numbers that the committee gave to a new device.
+func (d *Device) Enrolled(account protocol.AccountID, id protocol.DeviceID) error {
+	return d.do(func() error {
+		if d.Device != 0 && (d.Account != account || d.Device != id) {
+			return protocol.Errorf(protocol.AlreadyEnrolled, "this is already device %d of account %s", d.Device, d.Account)
+		}
+		d.Account, d.Device = account, id
+		d.noteCore()
+		return nil
+	})
+}
+
+// Roster returns the newest roster that the device knows.
+func (d *Device) Roster() *protocol.Roster {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.roster
+}
+
+// Learn keeps the handovers that roster has and the device lacks.
+func (d *Device) Learn(roster *protocol.Roster) error {
+	return d.do(func() error { return d.follow(roster.HandoversSince(d.roster.Epoch())) })
+}
+
+func (d *Device) follow(handovers []protocol.Confirmation) error {
+	roster, err := d.roster.Follow(handovers...)
+	if err != nil {
+		return err
+	}
+	d.unsaved = appendHandovers(d.unsaved, roster.HandoversSince(d.roster.Epoch()))
+	d.roster = roster
+	return nil
+}
+
+// A Status is where a device stands, as far as it knows.
+type Status struct {
+	Account   protocol.AccountID
+	Device    protocol.DeviceID
+	Saved     uint64 // the last entry of its log
+	Confirmed uint64 // the last entry that it knows to be confirmed
+
+	Remaining protocol.Amount // what it can pay now: 0 once the grant has expired
+	Expires   time.Time       // on its own clock; zero if it has no grant
+	Expired   bool
+
+	Synced  time.Time // on its own clock; zero if it never has
+	Waiting int       // receipts that it keeps, and that have not settled
+	Copy    bool      // it is a copy or a restored backup, and has stopped
+}
+
+// Status returns where the device stands.
+func (d *Device) Status() (Status, error) {
+	return get(d, func() (Status, error) { return d.status(), nil })
+}
+
+func (d *Device) status() Status {
+	s := Status{
+		Account: d.Account, Device: d.Device, Saved: d.log.end.Seq, Confirmed: d.Confirmed,
+		Remaining: d.remaining(), Expired: d.expired(), Waiting: d.inbox.waiting, Copy: d.Copy,
+	}
+	if d.Grant.Request != 0 {
+		s.Expires = d.Clock.date(d.Grant.Deadline)
+	}
+	if d.Heard.Time != 0 {
+		s.Synced = d.Clock.date(d.Heard.At)
+	}
+	return s
+}

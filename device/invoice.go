@@ -1,0 +1,83 @@
+package device
+
+import (
+	"crypto/rand"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// InvoicePrefix starts every invoice: a payto URI (RFC 8905) that asks for a payment.
+const InvoicePrefix = "payto://tallyline/"
+
+// currency names the ledger's unit in an invoice's amount.
+const currency = "TALLY:"
+
+// Invoice asks for a payment of amount, or of whatever the payer likes if it
+// is 0. Its reference names this device as the till: the account's other
+// devices, which cannot know what this one has seen, will refuse the receipt.
+func (d *Device) Invoice(amount protocol.Amount) (string, error) {
+	return get(d, func() (string, error) {
+		if d.Device == 0 {
+			return "", errNotEnrolled
+		}
+		if amount < 0 || amount > protocol.MaxAmount {
+			return "", protocol.Errorf(protocol.BadAmount, "an amount must be from 0.01 to %s", protocol.MaxAmount)
+		}
+		uri := fmt.Sprintf("%s%s?instruction=till-%d-%s&ledger=%s&committees=%d",
+			InvoicePrefix, d.Account, d.Device, rand.Text()[:6], ledgerHint(d.Ledger), d.roster.Epoch()+1)
+		if amount > 0 {
+			uri += "&amount=" + currency + amount.String()
+		}
+		return uri, nil
+	})
+}
+
+func ledgerHint(ledger protocol.Hash) string { return ledger.String()[:8] }
+
+// tillOf returns the device that a spend's reference names, or 0.
+func tillOf(ref string) protocol.DeviceID {
+	if fields := strings.Split(ref, "-"); len(fields) == 3 && fields[0] == "till" {
+		if id, err := strconv.ParseUint(fields[1], 10, 32); err == nil {
+			return protocol.DeviceID(id)
+		}
+	}
+	return 0
+}
+
+// ParseInvoice reads an invoice that is meant for a ledger. The bill's Amount
+// is 0 if the invoice leaves it to the payer.
+func ParseInvoice(ledger protocol.Hash, uri string) (bill Bill, err error) {
+	u, err := url.Parse(strings.TrimSpace(uri))
+	if err != nil || u.Scheme != "payto" || !strings.EqualFold(u.Host, "tallyline") {
+		return Bill{}, protocol.Errorf(BadInvoice, "this is not a request for payment; one starts with %q", InvoicePrefix)
+	}
+	options, err := url.ParseQuery(u.RawQuery)
+	if err != nil {
+		return Bill{}, protocol.Errorf(BadInvoice, "the request for payment is garbled; have it shown or sent again")
+	}
+	if hint := options.Get("ledger"); hint != "" && hint != ledgerHint(ledger) {
+		return Bill{}, protocol.Errorf(protocol.WrongLedger, "the request for payment is from another ledger, so this device cannot pay it")
+	}
+	if bill.To, err = protocol.ParseAccount(strings.TrimPrefix(u.Path, "/")); err != nil {
+		return Bill{}, err
+	}
+	if options.Has("amount") {
+		if bill.Amount, err = protocol.ParseAmount(strings.TrimPrefix(options.Get("amount"), currency)); err != nil {
+			return Bill{}, err
+		}
+	}
+	// The count only saves space in the receipt, so a bad one is as good as none.
+	if n, err := strconv.ParseUint(options.Get("committees"), 10, 32); err == nil {
+		bill.Committees = uint32(n)
+	}
+	bill.Ref = options.Get("instruction")
+	// The reference is shown to the payer before any entry is made of it.
+	if err := (&protocol.Entry{Amount: 1, Ref: bill.Ref}).Check(); err != nil {
+		return Bill{}, err
+	}
+	return bill, nil
+}

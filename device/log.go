@@ -1,0 +1,98 @@
+package device
+
+import (
+	"bytes"
+	"iter"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A position is the state of a log after one of its entries.
+type position struct {
+	Seq  uint64
+	Head protocol.Hash
+	Time int64 // the entry's, from which the next one's is encoded
+	// Used is all that was ever spent or given back. Only differences between
+	// nearby positions are taken, so it may wrap around.
+	Used protocol.Amount
+}
+
+func (p position) after(e *protocol.Entry) position {
+	return position{Seq: p.Seq + 1, Head: protocol.Chain(p.Head, e), Time: e.Time, Used: p.Used + e.Amount}
+}
+
+// A log is the part of a device's hash chain that it still keeps: the entries
+// after base, encoded.
+type log struct {
+	base, end position
+	data      []byte
+}
+
+// add appends e, and returns its encoding.
+func (l *log) add(e *protocol.Entry) []byte {
+	n := len(l.data)
+	l.data = protocol.AppendEntry(l.data, e, l.end.Time)
+	l.end = l.end.after(e)
+	return l.data[n:]
+}
+
+// all yields each entry with its sequence number.
+func (l *log) all() iter.Seq2[uint64, protocol.Entry] {
+	return func(yield func(uint64, protocol.Entry) bool) {
+		e := protocol.Entry{Time: l.base.Time}
+		for seq, rest := l.base.Seq+1, l.data; len(rest) > 0; seq++ {
+			rest = readEntry(rest, &e)
+			if !yield(seq, e) {
+				return
+			}
+		}
+	}
+}
+
+// readEntry decodes what add encoded, which was checked on its way in.
+func readEntry(b []byte, e *protocol.Entry) []byte {
+	rest, err := protocol.ReadEntry(b, e)
+	if err != nil {
+		panic("device: an unchecked entry is in the log: " + err.Error())
+	}
+	return rest
+}
+
+// from returns the part of the log after entry seq, which is from base to end.
+// It shares the log's bytes.
+func (l *log) from(seq uint64) log {
+	if seq == l.end.Seq {
+		return log{base: l.end, end: l.end}
+	}
+	rest := *l
+	for e := (protocol.Entry{Time: l.base.Time}); rest.base.Seq < seq; {
+		rest.data = readEntry(rest.data, &e)
+		rest.base = rest.base.after(&e)
+	}
+	return rest
+}
+
+// at returns the position after entry seq.
+func (l *log) at(seq uint64) position { return l.from(seq).base }
+
+// dropThrough forgets the entries up to seq, and frees their memory.
+func (l *log) dropThrough(seq uint64) {
+	if seq > l.base.Seq {
+		*l = l.from(seq)
+		l.data = bytes.Clone(l.data)
+	}
+}
+
+// segment returns entries after+1 to last.
+func (l *log) segment(device protocol.DeviceID, after, last uint64) protocol.Segment {
+	rest := l.from(after)
+	s := protocol.Segment{Device: device, First: after + 1, Prev: rest.base.Head, Count: int(last - after)}
+	var previous int64
+	for seq, e := range rest.all() {
+		if seq > last {
+			break
+		}
+		s.Data, previous = protocol.AppendEntry(s.Data, &e, previous), e.Time
+	}
+	return s
+}

@@ -1,0 +1,122 @@
+package device
+
+import (
+	"encoding/binary"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A Bill says what to pay.
+type Bill struct {
+	To     protocol.AccountID
+	Amount protocol.Amount
+	Ref    string           // optional; the payee sees it in its statement
+	Refund protocol.SpendID // the spend that this pays back, if any
+	// Committees is how many committees the payee knows of, or 0 if it has not
+	// said. It decides which handovers the receipt carries.
+	Committees uint32
+}
+
+// Paid tells of a spend that is saved.
+type Paid struct {
+	Seq       uint64
+	Remaining protocol.Amount
+	Receipt   string // empty from Spend
+}
+
+// Pay saves a spend, and returns its receipt. It refuses with
+// protocol.OverGrant or GrantExpired, and never waits for the network.
+func (d *Device) Pay(bill Bill) (Paid, error) {
+	return get(d, func() (Paid, error) {
+		e, err := d.approve(bill)
+		if err != nil {
+			return Paid{}, err
+		}
+		// The receipt is made first, so that no spend is saved without one. It
+		// is withheld until the spend is durable.
+		receipt, err := d.receipt(d.log.end.Seq, e, bill.Committees)
+		if err != nil {
+			return Paid{}, err
+		}
+		paid := d.spend(e)
+		paid.Receipt = receipt
+		return paid, nil
+	})
+}
+
+// Spend is Pay with no receipt, and so with no signature.
+func (d *Device) Spend(bill Bill) (Paid, error) {
+	return get(d, func() (Paid, error) {
+		e, err := d.approve(bill)
+		if err != nil {
+			return Paid{}, err
+		}
+		return d.spend(e), nil
+	})
+}
+
+// approve returns the entry that would pay a bill, or says why there is none.
+func (d *Device) approve(bill Bill) (protocol.Entry, error) {
+	e := protocol.Entry{Kind: protocol.Spend, To: bill.To, Amount: bill.Amount, Time: d.Clock.entryTime(), Ref: bill.Ref, Refund: bill.Refund}
+	if err := d.usable(); err != nil {
+		return e, err
+	}
+	if err := e.Check(); err != nil || e.Amount <= d.remaining() {
+		return e, err
+	}
+	d.Shortfall = min(d.Shortfall+e.Amount, protocol.MaxAmount)
+	d.unsaved = binary.AppendVarint(append(d.unsaved, partRefused), int64(d.Shortfall))
+	switch {
+	case d.expired():
+		return e, errExpired
+	case d.Grant.Request == 0:
+		return e, errNoGrant
+	}
+	return e, protocol.Errorf(protocol.OverGrant,
+		"this device has %s left of its grant, which does not cover %s; sync for a refill", d.remaining(), e.Amount)
+}
+
+func (d *Device) spend(e protocol.Entry) Paid {
+	d.write(e)
+	return Paid{Seq: d.log.end.Seq, Remaining: d.remaining()}
+}
+
+// A Progress says how far a payment has got.
+type Progress uint8
+
+const (
+	Saved     Progress = iota // it is on this device, and not known to be confirmed
+	Confirmed                 // the committee has it
+	Refused                   // the committee will not have it from this device
+)
+
+func (p Progress) String() string { return [...]string{"saved", "confirmed", "refused"}[p] }
+
+// MarshalText gives a Progress its name in JSON.
+func (p Progress) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
+// A Payment is a spend that this device made.
+type Payment struct {
+	Seq uint64 `json:"seq"`
+	protocol.Entry
+	Progress Progress `json:"progress"`
+}
+
+// Payments lists the spends that are not confirmed yet, and those among the
+// last Config.Recent entries that are, oldest first.
+func (d *Device) Payments() ([]Payment, error) {
+	return get(d, func() (list []Payment, _ error) {
+		for seq, e := range d.log.all() {
+			p := Payment{Seq: seq, Entry: e}
+			if seq <= d.Confirmed {
+				p.Progress = Confirmed
+			} else if d.Copy {
+				p.Progress = Refused
+			}
+			if e.Kind == protocol.Spend {
+				list = append(list, p)
+			}
+		}
+		return list, nil
+	})
+}

@@ -1,0 +1,93 @@
+package device
+
+import (
+	"encoding/base64"
+	"slices"
+	"strings"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// ReceiptPrefix starts the text of every receipt.
+const ReceiptPrefix = "tally1:"
+
+// maxReceiptText is well above a receipt with a full tail and every handover.
+const maxReceiptText = 256 << 10
+
+var receiptEncoding = base64.RawURLEncoding.Strict()
+
+// FormatReceipt returns a receipt as text, to be pasted or shown as a QR code.
+func FormatReceipt(r *protocol.Receipt) string {
+	return ReceiptPrefix + receiptEncoding.EncodeToString(r.Encode())
+}
+
+// ParseReceipt reads a receipt's text without verifying it. It ignores the
+// white space that messages and terminals add.
+func ParseReceipt(text string) (*protocol.Receipt, error) {
+	if len(text) > maxReceiptText {
+		return nil, protocol.Errorf(protocol.TooLarge, "this is too long to be a receipt")
+	}
+	body, ok := strings.CutPrefix(strings.Join(strings.Fields(text), ""), ReceiptPrefix)
+	if !ok {
+		return nil, protocol.Errorf(protocol.BadReceipt, "this is not a receipt; one starts with %q", ReceiptPrefix)
+	}
+	raw, err := receiptEncoding.DecodeString(body)
+	if err == nil {
+		var r *protocol.Receipt
+		if r, err = protocol.DecodeReceipt(raw); err == nil || protocol.CodeOf(err) == protocol.NewerVersion {
+			return r, err
+		}
+	}
+	return nil, protocol.Errorf(protocol.BadReceipt, "the receipt is cut short or garbled; have it shown or sent again")
+}
+
+// Receipt makes the receipt of an unconfirmed spend again.
+func (d *Device) Receipt(seq uint64) (string, error) {
+	return get(d, func() (string, error) {
+		if err := d.usable(); err != nil {
+			return "", err
+		}
+		switch {
+		case seq > 0 && seq <= d.Confirmed:
+			return "", protocol.Errorf(protocol.AlreadyConfirmed, "entry %d is confirmed, and needs no receipt; the payee has it in its statement", seq)
+		case seq <= d.SurrenderSeq && seq > 0:
+			return "", protocol.Errorf(NoReceipt, "the grant of entry %d is surrendered; sync, and the payee will have it in its statement", seq)
+		}
+		for n, e := range d.log.all() {
+			if n == seq && e.Kind == protocol.Spend {
+				return d.receipt(seq-1, e, 0)
+			}
+		}
+		return "", protocol.Errorf(NoReceipt, "this device has made no payment numbered %d", seq)
+	})
+}
+
+// receipt signs for the spend e that follows entry previous.
+func (d *Device) receipt(previous uint64, e protocol.Entry, committees uint32) (string, error) {
+	proof, err := protocol.DecodeConfirmation(d.proof)
+	if err != nil {
+		return "", ErrCorrupt
+	}
+	after := max(d.Confirmed, previous-min(previous, protocol.MaxTailEntries))
+	total := d.log.at(previous).Used - d.Grant.UsedAtTip + e.Amount
+	key := d.Key
+	payment, err := protocol.SignPayment(d.roster, key[:], d.log.segment(d.Device, after, previous), e, d.Grant.Tip, total)
+	if err != nil {
+		return "", err
+	}
+	return FormatReceipt(&protocol.Receipt{Grant: *proof, Payment: *payment, Handovers: d.handoversFor(proof, committees)}), nil
+}
+
+// handoversFor picks the handovers that a payee may lack to check a grant. Each
+// is larger than the rest of the receipt, so a payee that has not said what it
+// knows is taken to have synced within a grant's lifetime.
+func (d *Device) handoversFor(proof *protocol.Confirmation, committees uint32) []protocol.Confirmation {
+	needed := slices.DeleteFunc(slices.Clone(d.roster.HandoversSince(0)), func(h protocol.Confirmation) bool {
+		known := h.Outcome.Epoch+1 < committees
+		if committees == 0 {
+			known = h.Outcome.Time.Add(d.roster.Charter.GrantLifetime) < d.ledgerTime()
+		}
+		return known || h.Outcome.Epoch >= proof.Outcome.Epoch
+	})
+	return needed[max(0, len(needed)-protocol.MaxReceiptHandovers):]
+}

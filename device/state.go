@@ -1,0 +1,87 @@
+package device
+
+import (
+	"crypto/ed25519"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// state is all that a device knows. An operation changes it, and notes each
+// change in unsaved; record.go has the format.
+type state struct {
+	core
+	log    log
+	proof  []byte // the encoded confirmation of Grant, which receipts show
+	inbox  inbox
+	roster *protocol.Roster
+
+	unsaved    []byte // the record that the operation under way will write
+	savedClock clock
+	stored     int // bytes in the storage
+}
+
+// core is the part of the state that has a fixed size. It is stored as
+// encoding/binary lays it out, so to change it is to change the format.
+type core struct {
+	Ledger  protocol.Hash
+	Key     [ed25519.PrivateKeySize]byte
+	Account protocol.AccountID
+	Device  protocol.DeviceID
+	Copy    bool
+
+	Clock clock
+	Heard hearing
+
+	Confirmed uint64
+	Grant     grant
+	Shortfall protocol.Amount // refused since the last answered request
+
+	LastRequest uint64
+	// Requests are those that may yet win a grant: the newest few that are
+	// unanswered and follow the last surrender, each at its number's remainder.
+	Requests [4]request
+
+	SurrenderSeq     uint64 // the entry of the last surrender
+	SurrenderRequest uint64 // LastRequest at that time
+}
+
+// A grant is the Standing that the device pays from. The zero grant is none.
+type grant struct {
+	Request   uint64 // the one that won it
+	Deadline  age
+	Tip       uint64
+	UsedAtTip protocol.Amount
+	Allowance protocol.Amount
+	Keep      protocol.Amount
+}
+
+// A request is what the device remembers of having asked for a refill.
+type request struct {
+	Number    uint64
+	At        age
+	Shortfall protocol.Amount
+}
+
+func (c *core) request(number uint64) *request { return &c.Requests[number%uint64(len(c.Requests))] }
+
+// left returns what the grant still allows after a position, expired or not.
+func (g *grant) left(p position) protocol.Amount {
+	if g.Request == 0 {
+		return 0
+	}
+	return g.Allowance - (p.Used - g.UsedAtTip)
+}
+
+func (c *core) expired() bool { return c.Grant.Request != 0 && c.Clock.Age >= c.Grant.Deadline }
+
+func (s *state) remaining() protocol.Amount {
+	if s.expired() || s.Copy {
+		return 0
+	}
+	return s.Grant.left(s.log.end)
+}
+
+// write adds an entry, which must have passed its Check, to the log.
+func (s *state) write(e protocol.Entry) {
+	s.unsaved = append(append(s.unsaved, partEntry), s.log.add(&e)...)
+}
