@@ -1,0 +1,219 @@
+package order
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	comet "github.com/cometbft/cometbft/crypto/ed25519"
+
+	"ferrowmere.coop/tallyline/internal/local"
+	"ferrowmere.coop/tallyline/internal/peer"
+)
+
+// A trial is seven engine processes under open-loop load, with nothing but a stopwatch behind them.
+type trial struct {
+	Name      string
+	PerSecond float64       // commands, over all nodes that are up and honest
+	MeanSize  int           // bytes
+	OneWay    time.Duration // added between any two nodes
+	Dead      int           // neighbouring proposers that never start
+	SlowBy    time.Duration // the last node holds every message this much longer
+}
+
+var trials = []trial{
+	{Name: "quiet", PerSecond: 5, MeanSize: 300},
+	{Name: "1MBps", PerSecond: 333, MeanSize: 3600},
+	{Name: "12MBps", PerSecond: 3333, MeanSize: 3600},
+	{Name: "24MBps", PerSecond: 6666, MeanSize: 3600},
+	{Name: "96MBps", PerSecond: 26666, MeanSize: 3600},
+	{Name: "crowd", PerSecond: 15000, MeanSize: 300},
+	{Name: "12MBps-rtt40", PerSecond: 3333, MeanSize: 3600, OneWay: 20 * time.Millisecond},
+	{Name: "12MBps-rtt80", PerSecond: 3333, MeanSize: 3600, OneWay: 40 * time.Millisecond},
+	{Name: "12MBps-dead2", PerSecond: 3333, MeanSize: 3600, Dead: 2},
+	{Name: "12MBps-rtt40-dead2", PerSecond: 3333, MeanSize: 3600, OneWay: 20 * time.Millisecond, Dead: 2},
+	{Name: "12MBps-slow", PerSecond: 3333, MeanSize: 3600, SlowBy: 250 * time.Millisecond},
+}
+
+const (
+	trialNodes  = 7
+	trialWarmUp = 2 * time.Second
+	trialLength = 15 * time.Second
+	trialDrain  = 3 * time.Second
+	trialEnv    = "TALLYLINE_ORDER_TRIAL"
+)
+
+// A trialNode is one process's part in a trial.
+type trialNode struct {
+	trial
+	Index     int
+	Dir       string
+	FirstPort int
+	Start     time.Time
+}
+
+type trialResult struct {
+	Waits  []float64 // ms, from when a command fell due until its own node delivered it
+	Blocks int
+}
+
+func TestMain(m *testing.M) {
+	var n trialNode
+	if json.Unmarshal([]byte(os.Getenv(trialEnv)), &n) != nil {
+		os.Exit(m.Run())
+	}
+	if err := n.run(); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+// BenchmarkOrdering takes 20 s for each trial: go test ./internal/order -run '^$' -bench Ordering
+func BenchmarkOrdering(b *testing.B) {
+	for _, t := range trials {
+		b.Run(t.Name, t.measure)
+	}
+}
+
+func (t trial) measure(b *testing.B) {
+	port, release, err := local.ReservePorts()
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer release()
+	var processes []*exec.Cmd
+	for i, start := t.Dead, time.Now(); i < trialNodes; i++ {
+		spec, _ := json.Marshal(trialNode{t, i, b.TempDir(), port, start})
+		cmd := exec.CommandContext(b.Context(), os.Args[0])
+		cmd.Env = append(os.Environ(), trialEnv+"="+string(spec), "GOMAXPROCS=4")
+		cmd.Stdout, cmd.Stderr = new(bytes.Buffer), os.Stderr
+		if err := cmd.Start(); err != nil {
+			b.Fatal(err)
+		}
+		processes = append(processes, cmd)
+	}
+	var waits []float64
+	var blocks, cores, written float64
+	for _, cmd := range processes {
+		var result trialResult
+		if err := errors.Join(cmd.Wait(), json.Unmarshal(cmd.Stdout.(*bytes.Buffer).Bytes(), &result)); err != nil {
+			b.Fatal(err)
+		}
+		waits, blocks = append(waits, result.Waits...), max(blocks, float64(result.Blocks))
+		cores += (cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()).Seconds() / trialLength.Seconds()
+		written += float64(cmd.ProcessState.SysUsage().(*syscall.Rusage).Oublock) * 512
+	}
+	slices.Sort(waits)
+	nodes := float64(len(processes))
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(waits[len(waits)/2], "p50-ms")
+	b.ReportMetric(waits[len(waits)*99/100], "p99-ms")
+	b.ReportMetric(waits[len(waits)-1], "max-ms")
+	b.ReportMetric(blocks/trialLength.Seconds(), "blocks/s")
+	b.ReportMetric(cores/nodes, "cores/node")
+	b.ReportMetric(written/nodes/(t.PerSecond*float64(t.MeanSize)*trialLength.Seconds()), "written/byte")
+}
+
+// trialKeys are in the order in which their nodes propose.
+func trialKeys() []ed25519.PrivateKey {
+	keys := make([]ed25519.PrivateKey, trialNodes)
+	for i := range keys {
+		keys[i] = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(i)}, ed25519.SeedSize))
+	}
+	slices.SortFunc(keys, func(a, b ed25519.PrivateKey) int {
+		return bytes.Compare(cometAddress(a), cometAddress(b))
+	})
+	return keys
+}
+
+func (n trialNode) config() (Config, error) {
+	config := Config{Dir: n.Dir, Key: trialKeys()[n.Index], Heartbeat: 10 * time.Second, Chain: Chain{First: 1, Start: n.Start}}
+	addresses := map[peer.ID]string{}
+	for i, key := range trialKeys() {
+		id := peer.ID(key.Public().(ed25519.PublicKey))
+		config.Chain.Members, addresses[id] = append(config.Chain.Members, id), fmt.Sprint("127.0.0.1:", n.FirstPort+i)
+	}
+	links := peer.Config{Key: config.Key, Listen: addresses[config.Chain.Members[n.Index]]}
+	hold := n.OneWay
+	if n.Index == trialNodes-1 {
+		hold += n.SlowBy
+	}
+	if hold > 0 {
+		links.Intercept = func(_ peer.ID, _ peer.Topic, message []byte) ([]byte, time.Duration) { return message, hold }
+	}
+	mesh, err := peer.Listen(links)
+	if err != nil {
+		return config, err
+	}
+	mesh.SetPeers(addresses)
+	config.Mesh = mesh
+	return config, Init(n.Dir)
+}
+
+func (n trialNode) run() error {
+	config, err := n.config()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), n.Start.Add(trialWarmUp+trialLength+trialDrain))
+	defer cancel()
+	engine, due := New(config), n.schedule()
+	result := trialResult{Waits: slices.Repeat([]float64{math.MaxFloat32}, len(due))}
+	go n.submit(ctx, engine, due)
+	err = engine.Run(ctx, 0, func(block Block) error {
+		for _, command := range block.Commands {
+			if i := binary.BigEndian.Uint32(command[1:]); int(command[0]) == n.Index {
+				result.Waits[i] = min(result.Waits[i], time.Since(due[i]).Seconds()*1000)
+			}
+		}
+		result.Blocks++
+		engine.Release(block.Height)
+		return nil
+	})
+	if !errors.Is(err, context.DeadlineExceeded) {
+		fmt.Fprintf(os.Stderr, "node %d stopped early: %v\n", n.Index, err)
+	}
+	return json.NewEncoder(os.Stdout).Encode(result)
+}
+
+// schedule draws when each of this node's commands falls due. Nobody submits through the slow node.
+func (n trialNode) schedule() (due []time.Time) {
+	sources := trialNodes - n.Dead
+	if n.SlowBy > 0 {
+		if sources--; n.Index == trialNodes-1 {
+			return nil
+		}
+	}
+	meanGap := float64(time.Second) * float64(sources) / n.PerSecond
+	for at := time.Duration(0); at < trialLength; at += time.Duration(rand.ExpFloat64() * meanGap) {
+		due = append(due, n.Start.Add(trialWarmUp+at))
+	}
+	return due
+}
+
+func (n trialNode) submit(ctx context.Context, engine *Engine, due []time.Time) {
+	noise := rand.NewChaCha8([32]byte{byte(n.Index)})
+	for i, at := range due {
+		command := make([]byte, 200+rand.N(2*(n.MeanSize-200)))
+		noise.Read(command)
+		command[0] = byte(n.Index)
+		binary.BigEndian.PutUint32(command[1:], uint32(i))
+		time.Sleep(time.Until(at))
+		for engine.Submit(command) != nil && sleep(ctx, time.Millisecond) {
+		}
+	}
+}
+
+func cometAddress(key ed25519.PrivateKey) []byte { return comet.PrivKey(key).PubKey().Address() }
