@@ -1,0 +1,134 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"ferrowmere.coop/tallyline/internal/fixture"
+	p "ferrowmere.coop/tallyline/protocol"
+)
+
+func (w *world) fund(limit p.Amount) {
+	equal(w, w.order(p.Action{Kind: p.SetLimit, Account: p.Reserve, Amount: limit}).Code, p.OK)
+}
+
+func TestAnExpiredGrantStaysInEscrowAndBacksItsSpendsForEver(t *testing.T) {
+	w, ada, d, shop := market(t)
+	d.pay(shop, 900)
+	w.wait(26 * fixture.Lifetime)
+	equal(t, ada.phones[1].sync(1000), p.NoCredit)
+	equal(t, w.view(ada.id).Held, 1000)
+
+	equal(t, d.sync(0), p.Held)
+	equal(t, w.view(shop.id).Balance, 900)
+	d.surrender()
+	equal(t, d.sync(100), p.OK)
+	equal(t, d.grant.Allowance, 100)
+	equal(t, w.view(ada.id).Held, 0)
+}
+
+func TestAGrantMadeInAStaleBlockLastsAWholeLifetime(t *testing.T) {
+	w, ada, _, _ := market(t)
+	w.apply()
+	w.now = w.now.Add(3 * fixture.Lifetime) // the outage that the block's time did not show
+	w.apply()
+	w.wait(fixture.Lifetime - 2)
+	equal(t, w.view(ada.id).Held, 0)
+	w.wait(1)
+	equal(t, w.view(ada.id).Held, 1000)
+}
+
+func TestAnAdvanceWaitsForTheClaimWindowTheReserveAndANeed(t *testing.T) {
+	w, ada, _, _ := market(t)
+	sibling := ada.phones[1]
+	w.fund(300)
+	w.wait(fixture.Lifetime + 10)
+	equal(t, sibling.sync(1000), p.NoCredit)
+
+	w.wait(fixture.Lifetime)
+	equal(t, sibling.sync(1000), p.OK)
+	equal(t, sibling.grant.Allowance, 300) // all that the reserve has
+	w.fund(10_000)
+	sibling.sync(0)
+	equal(t, w.view(ada.id).Advanced, 300) // it did not ask for more
+	sibling.sync(1000)
+	equal(t, w.view(ada.id).Advanced, 500) // half of the limit
+	w.order(p.Action{Kind: p.SetAdvanceCap, Account: ada.id, Amount: 5000})
+	sibling.sync(5000)
+	equal(t, w.view(ada.id).Advanced, 1000) // the hold
+	equal(t, w.view(ada.id).Held, 1000)
+	equal(t, w.view(p.Reserve).Balance, -1000)
+}
+
+func TestAnAdvanceIsRepaidBeforeAnyNewGrant(t *testing.T) {
+	w, ada, d, shop := market(t)
+	sibling := ada.phones[1]
+	d.pay(shop, 800)
+	w.fund(10_000)
+	w.wait(2*fixture.Lifetime + 10)
+	sibling.sync(500)
+	sibling.pay(shop, 500)
+	sibling.sync(0)
+
+	d.surrender()
+	equal(t, d.sync(1000), p.NoCredit)
+	equal(t, w.view(shop.id).Balance, 1300)
+	equal(t, w.view(ada.id).Advanced, 300)
+
+	till := shop.phones[0]
+	till.sync(0)
+	till.pay(ada, 350)
+	till.sync(0)
+	equal(t, d.sync(1000), p.OK)
+	equal(t, d.grant.Allowance, 50)
+	equal(t, w.view(p.Reserve).Balance, 0)
+}
+
+func TestALoweredLimitTakesHoldAsEscrowDrains(t *testing.T) {
+	w, ada, d, shop := market(t)
+	w.order(p.Action{Kind: p.SetLimit, Account: ada.id, Amount: 100})
+	equal(t, w.view(ada.id).Limit, 1000)
+	d.pay(shop, 400)
+	d.surrender()
+	equal(t, d.sync(1000), p.NoCredit)
+	equal(t, w.view(ada.id).Limit, 400)
+
+	till := shop.phones[0]
+	till.sync(0)
+	till.pay(ada, 350)
+	till.sync(0)
+	equal(t, w.view(ada.id).Limit, 100)
+	d.sync(1000)
+	equal(t, d.grant.Allowance, 50)
+}
+
+func TestEverySiblingGetsSomethingEvenOfAFewUnits(t *testing.T) {
+	for _, limit := range []p.Amount{5, 6, 9, 23, 1000, p.MaxAmount} {
+		w := newWorld(t)
+		for _, d := range w.open(limit, 5).phones {
+			equal(t, d.sync(0), p.OK)
+			equal(t, d.grant.Keep, d.grant.Allowance)
+		}
+	}
+}
+
+func TestADeviceThatHoldsTooMuchIsAskedToGiveSomeBack(t *testing.T) {
+	_, ada, d, _ := market(t)
+	sibling := ada.phones[1]
+	equal(t, sibling.sync(0), p.NoCredit)
+	d.sync(0)
+	equal(t, d.grant.Short, true)
+	equal(t, d.grant.Allowance, 1000) // the giver lowers first
+	d.Add(p.Entry{Kind: p.GiveBack, Amount: 1000 - d.grant.Keep})
+	d.sync(0)
+	if sibling.sync(0); sibling.grant.Allowance < 400 {
+		t.Errorf("the sibling got %s", sibling.grant.Allowance)
+	}
+}
+
+func TestADeviceWhoseSiblingsHaveSurrenderedGetsEverything(t *testing.T) {
+	_, ada, d, _ := market(t)
+	d.surrender()
+	d.send(d.Sync(1, 1, p.Request{}))
+	ada.phones[1].sync(0)
+	equal(t, ada.phones[1].grant.Allowance, 1000)
+}

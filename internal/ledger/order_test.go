@@ -1,0 +1,132 @@
+package ledger_test
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"testing"
+
+	"ferrowmere.coop/tallyline/internal/fixture"
+	p "ferrowmere.coop/tallyline/protocol"
+)
+
+func TestWhoMayDoWhat(t *testing.T) {
+	const device, recovery, stewards = 1, 2, 3
+	for kind, least := range map[p.ActionKind]int{
+		p.Pause:     device,
+		p.AddDevice: recovery, p.CapDevice: recovery, p.ReportLost: recovery, p.Resume: recovery, p.ReplaceRecovery: recovery,
+		p.OpenAccounts: stewards, p.Suspend: stewards, p.Reinstate: stewards, p.SetLimit: stewards,
+		p.SetAdvanceCap: stewards, p.ChangeCommittee: stewards,
+	} {
+		for rank := range 4 {
+			w, ada, d, shop := market(t)
+			keys := [][]ed25519.PrivateKey{
+				{coop.Stewards[0], shop.recovery, shop.phones[0].Key}, {d.Key}, {ada.recovery}, coop.Stewards[1:],
+			}[rank]
+			action := p.Action{
+				Kind: kind, Account: ada.id, Device: ada.phones[1].Device, Amount: 5, Key: fixture.Public("new"),
+				Openings: []p.Opening{{Name: "Bo"}}, Committee: fixture.Committee(1, 4),
+			}
+			want := p.OK
+			if rank < least {
+				want = p.NotAllowed
+			}
+			raw := coop.Order(action, w.now, keys...)
+			admitted := p.CodeOf(w.Admit(verify(t, [][]byte{raw})[0]))
+			if got := w.apply(raw).Code; got != want || admitted != want {
+				t.Errorf("%s by rank %d: admitted %q, applied %q, want %q", kind, rank, admitted, got, want)
+			}
+		}
+	}
+}
+
+func TestAnOrderTakesEffectOnceAndARefusedOneNever(t *testing.T) {
+	w := newWorld(t)
+	ada := w.open(1000, 5)
+	later := w.now.Add(fixture.Lifetime)
+	pause := coop.Order(p.Action{Kind: p.Pause, Account: ada.id}, later, ada.phones[0].Key)
+	sixth := coop.Order(p.Action{Kind: p.AddDevice, Account: ada.id, Key: fixture.Public("sixth")}, later, ada.recovery)
+	open := coop.Order(p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "Bo"}}}, later)
+	equal(t, w.apply(pause).Code, p.OK)
+	equal(t, w.apply(sixth).Code, p.TooManyDevices)
+	opened := w.apply(open)
+
+	w.order(p.Action{Kind: p.Resume, Account: ada.id}, ada.recovery)
+	w.order(p.Action{Kind: p.ReportLost, Account: ada.id, Device: ada.phones[4].Device}, ada.recovery)
+	w.wait(fixture.Lifetime / 2)
+	equal(t, w.apply(open), opened)
+	for range 2 {
+		w.apply(pause, sixth, open)
+		equal(t, len(w.last.Block.Commands), 0)
+		w.wait(fixture.Lifetime)
+	}
+	equal(t, w.apply(open).Code, p.OrderExpired)
+	equal(t, w.order(p.Action{Kind: p.AddDevice, Account: ada.id, Key: fixture.Public("sixth")}, ada.recovery).Code, p.OK)
+}
+
+func TestAStoppedDeviceKeepsItsGrantAndGetsNoRefillOrRenewal(t *testing.T) {
+	for kind, want := range map[p.ActionKind]p.Code{p.Pause: p.Paused, p.Suspend: p.Suspended, p.ReportLost: p.Lost} {
+		w := newWorld(t)
+		ada, shop := w.open(1000, 2), w.open(0, 0)
+		d := ada.phones[0]
+		d.sync(0)
+		w.wait(1000)
+		before := w.view(ada.id).Devices[0]
+		w.order(p.Action{Kind: kind, Account: ada.id, Device: d.Device})
+		d.pay(shop, 10)
+		equal(t, d.sync(1000), want)
+		equal(t, d.grant.Allowance, before.Escrow-10)
+		equal(t, d.grant.Expires, before.Expires)
+		equal(t, w.view(shop.id).Balance, 10)
+	}
+}
+
+func TestACapBoundsWhatADeviceIsGranted(t *testing.T) {
+	w := newWorld(t)
+	ada := w.open(1000, 1)
+	d := ada.phones[0]
+	w.order(p.Action{Kind: p.CapDevice, Account: ada.id, Device: d.Device, Amount: 40}, ada.recovery)
+	d.sync(1000)
+	equal(t, d.grant.Allowance, 40)
+}
+
+func TestARecoveryKeyCannotReachAnotherAccountsDevice(t *testing.T) {
+	w, _, d, shop := market(t)
+	equal(t, w.order(p.Action{Kind: p.ReportLost, Account: shop.id, Device: d.Device}, shop.recovery).Code, p.UnknownDevice)
+}
+
+func TestOnlyAnAccountsKeysAndTheStewardsMayReadIt(t *testing.T) {
+	w, ada, d, shop := market(t)
+	lost := ada.phones[1]
+	w.order(p.Action{Kind: p.ReportLost, Account: ada.id, Device: lost.Device}, lost.Key)
+	mayRead := func(kind p.QueryKind, key ed25519.PrivateKey) bool {
+		return w.MayRead(&p.Query{Kind: kind, Account: ada.id, Key: p.PublicKeyOf(key)}) == nil
+	}
+	for i, key := range []ed25519.PrivateKey{coop.Stewards[2], ada.recovery, d.Key, lost.Key, shop.recovery} {
+		equal(t, mayRead(p.QueryStatement, key), i < 3)
+		equal(t, mayRead(p.QueryAccounts, key), i < 1)
+	}
+	equal(t, p.CodeOf(w.MayRead(&p.Query{Kind: p.QueryAccount, Account: p.Reserve})), p.NotAllowed) // the zero key
+}
+
+func TestLimitsCannotAddUpToAnOverflow(t *testing.T) {
+	w := newWorld(t)
+	huge := p.Action{Kind: p.OpenAccounts, Openings: slices.Repeat([]p.Opening{{Limit: p.MaxAmount}}, p.MaxOpenings)}
+	for range 10 {
+		equal(t, w.order(huge).Code, p.OK)
+	}
+	equal(t, w.order(huge).Code, p.LedgerFull)
+	equal(t, w.order(p.Action{Kind: p.SetLimit, Account: p.Reserve, Amount: 1}).Code, p.LedgerFull)
+}
+
+func TestTheOldCommitteeSignsOneHandover(t *testing.T) {
+	w := newWorld(t)
+	change := func(epoch uint32, n int) []byte {
+		return coop.Order(p.Action{Kind: p.ChangeCommittee, Committee: fixture.Committee(epoch, n)}, w.now)
+	}
+	w.apply(change(2, 4), change(1, 7), change(1, 10))
+	roster, err := coop.Follow(*w.last.Handover(coop.Certify(w.last.Outcome, 3)))
+	equal(t, err, nil)
+	equal(t, len(roster.Committee().Nodes), 7)
+	w.apply()
+	equal(t, w.last.Outcome.Epoch, 1)
+}

@@ -1,0 +1,149 @@
+package ledger_test
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"testing"
+
+	"ferrowmere.coop/tallyline/internal/fixture"
+	"ferrowmere.coop/tallyline/internal/ledger"
+	p "ferrowmere.coop/tallyline/protocol"
+)
+
+var coop = fixture.New("Test Exchange", 4)
+
+// A world is a ledger with a clock. It applies real signed commands, and holds
+// every block to the rules that do not depend on what was in it.
+type world struct {
+	testing.TB
+	*ledger.Ledger
+	now     p.Time
+	replica *ledger.Ledger // sees only what the archive keeps
+	last    *ledger.Applied
+}
+
+func newWorld(t testing.TB) *world {
+	return &world{TB: t, Ledger: ledger.New(coop.Charter), replica: ledger.New(coop.Charter), now: fixture.Founded}
+}
+
+func verify(t testing.TB, commands [][]byte) (verified []*p.Verified) {
+	t.Helper()
+	for _, raw := range commands {
+		v, err := coop.Verifier.Verify(raw)
+		if err != nil {
+			t.Fatal(err)
+		}
+		verified = append(verified, v)
+	}
+	return verified
+}
+
+// apply makes a block of the commands, and returns the first result.
+func (w *world) apply(commands ...[]byte) (first p.Result) {
+	w.Helper()
+	verified := verify(w, commands)
+	w.last = w.Apply(w.Height()+1, w.now, verified)
+	for i, result := range w.last.Results {
+		if w.last.Confirmation(i, p.Certificate{}).Path.Root(result.Leaf()) != w.last.Outcome.Results {
+			w.Fatalf("result %d has no path to the root", i)
+		}
+	}
+	previous := w.replica.OutcomeHash()
+	again, err := w.replica.Replay(&w.last.Block, verify(w, w.last.Block.Commands))
+	if err != nil || again.Outcome != w.last.Outcome || w.last.Block.Outcome(coop.Ledger, previous) != w.last.Outcome {
+		w.Fatalf("the archived block gives another outcome (%v)", err)
+	}
+	if err := w.Check(); err != nil {
+		w.Fatal(err)
+	}
+	if len(commands) > 0 {
+		first = w.last.Results[0]
+	}
+	return first
+}
+
+// wait lets time pass, with a heartbeat at each end.
+func (w *world) wait(period p.Period) {
+	w.now++
+	w.apply()
+	w.now = w.now.Add(period)
+	w.apply()
+}
+
+func (w *world) order(action p.Action, keys ...ed25519.PrivateKey) p.Result {
+	w.Helper()
+	return w.apply(coop.Order(action, w.now+1000, keys...))
+}
+
+func (w *world) view(id p.AccountID) *p.AccountView {
+	w.Helper()
+	v, err := w.Account(w.Height(), id)
+	if err != nil {
+		w.Fatal(err)
+	}
+	return v
+}
+
+type household struct {
+	id       p.AccountID
+	recovery ed25519.PrivateKey
+	phones   []*phone
+}
+
+func (w *world) open(limit p.Amount, devices int) *household {
+	w.Helper()
+	name := fmt.Sprint("member ", w.Height())
+	h := &household{recovery: fixture.Key(name)}
+	opening := p.Opening{Name: name, Limit: limit, Recovery: fixture.Public(name)}
+	for i := range devices {
+		key := fixture.Key(fmt.Sprint(name, "'s phone ", i))
+		h.phones = append(h.phones, &phone{Log: &fixture.Log{Coop: coop, Key: key}, w: w})
+		opening.Devices = append(opening.Devices, p.Enrolment{Key: p.PublicKeyOf(key)})
+	}
+	result := w.order(p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{opening}})
+	equal(w, result.Code, p.OK)
+	h.id = result.Account
+	for i, d := range h.phones {
+		d.Device = result.Device + p.DeviceID(i)
+	}
+	return h
+}
+
+// A phone keeps a log, and does with it whatever a test says.
+type phone struct {
+	*fixture.Log
+	grant    p.Standing // the last that it was told
+	w        *world
+	requests uint64
+}
+
+func (d *phone) pay(to *household, amount p.Amount) { d.Add(fixture.Spend(to.id, amount)) }
+
+func (d *phone) surrender() { d.Add(p.Entry{Kind: p.Surrender}) }
+
+func (d *phone) request(want p.Amount) []byte {
+	d.requests++
+	return d.Sync(d.grant.Tip+1, d.Last(), p.Request{Number: d.requests, Want: want})
+}
+
+func (d *phone) send(raw []byte) p.Code {
+	d.w.Helper()
+	result := d.w.apply(raw)
+	d.grant = *result.Standing
+	return result.Code
+}
+
+func (d *phone) sync(want p.Amount) p.Code { return d.send(d.request(want)) }
+
+func (d *phone) backup() *phone {
+	twin := *d
+	twin.Log = d.Backup()
+	return &twin
+}
+
+func equal[T comparable](t testing.TB, got, want T) {
+	t.Helper()
+	if got != want {
+		t.Fatalf("got %v, want %v", got, want)
+	}
+}

@@ -1,0 +1,140 @@
+package protocol_test
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"flag"
+	"os"
+	"testing"
+
+	"ferrowmere.coop/tallyline/internal/fixture"
+	. "ferrowmere.coop/tallyline/protocol"
+)
+
+var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
+
+const vectorsFile = "testdata/vectors.json"
+
+var coop = fixture.New("Test Exchange", 7)
+
+func sampleLog() *fixture.Log {
+	log := &fixture.Log{Coop: coop, Device: 7, Key: fixture.Key("phone")}
+	log.Add(
+		Entry{Kind: Spend, To: 300, Amount: 1250, Time: 1_800_000_000},
+		Entry{Kind: GiveBack, Amount: 5, Time: 1_800_000_060},
+		Entry{Kind: Surrender, Time: 1_800_000_001},
+		Entry{Kind: Spend, To: 2, Amount: 1, Time: 1_800_000_002, Ref: "eggs", Refund: SpendID{9, 4}},
+	)
+	return log
+}
+
+// confirm puts a result last in a block of n, which five nodes then sign.
+func confirm(result Result, outcome Outcome, n int) *Confirmation {
+	leaves := make([]Hash, n)
+	for i := range leaves {
+		leaves[i] = (&Result{Device: DeviceID(i)}).Leaf()
+	}
+	leaves[n-1] = result.Leaf()
+	tree := NewTree(leaves)
+	outcome.Results = tree.Root()
+	return &Confirmation{Certificate: coop.Certify(outcome, 5), Result: result, Path: tree.Path(n - 1)}
+}
+
+func grantOf(log *fixture.Log, tip uint64, allowance Amount) Result {
+	return Result{Command: Mark{1}, Standing: &Standing{
+		Device: log.Device, Account: 12, Key: PublicKeyOf(log.Key), Tip: tip, TipMark: HeadMark(log.Head(tip)),
+		Allowance: allowance, Granted: 3, Expires: fixture.Founded.Add(fixture.Lifetime), Request: 3, Keep: allowance,
+	}}
+}
+
+var firstOutcome = Outcome{Height: 9, Time: fixture.Founded, Link: Hash{2}}
+
+func sampleOrder() *Order {
+	o := &Order{Nonce: Mark{3}, Expires: fixture.Founded, Action: Action{Kind: OpenAccounts, Openings: []Opening{
+		{Name: "Ada", Limit: 10000, Recovery: fixture.Public("paper"), Devices: []Enrolment{{fixture.Public("phone"), "phone"}}},
+	}}}
+	o.Sign(coop.Ledger, coop.Stewards[0])
+	return o
+}
+
+// vectors returns one of everything that comes out the same each time.
+func vectors(t testing.TB) map[string][]byte {
+	log := sampleLog()
+	sync := log.Sync(1, 4, Request{Number: 3, Want: 500, Shortfall: 20})
+	twin := log.Backup()
+	twin.Entries[3].Amount++
+	query := SignQuery(coop.Ledger, log.Key, Query{Kind: QuerySpends, Height: 9, Account: 12, Spends: []SpendID{{7, 1}}})
+	answer, err := SignAnswer(coop.Ledger, fixture.NodeKey(0, 0), query, &View{Spends: []SpendView{{SpendID: SpendID{7, 1}}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	grant := confirm(grantOf(log, 3, 500), firstOutcome, 6)
+	block := &Block{Height: 1, Time: fixture.Founded, Results: Hash{4}, Commands: [][]byte{sync}}
+	outcome, head := block.Outcome(coop.Ledger, coop.Ledger), log.Head(4)
+	outcomeHash := outcome.Hash(coop.Ledger)
+	return map[string][]byte{
+		"ledger_id": coop.Ledger[:], "head": head[:], "sync": sync,
+		"order":        Command{Order: sampleOrder()}.Encode(coop.Ledger),
+		"accusation":   Command{Accusation: &Accusation{sync, twin.Sync(4, 4, Request{})}}.Encode(coop.Ledger),
+		"certificate":  grant.Certificate.Encode(),
+		"confirmation": grant.Encode(),
+		"block":        block.Encode(), "outcome_hash": outcomeHash[:],
+		"query": query, "answer": answer,
+	}
+}
+
+type golden struct {
+	Charter *Charter          `json:"charter"`
+	Hex     map[string]string `json:"hex"`
+}
+
+// Old devices hold old bytes, so these may never change within a version.
+func TestFormatsMatchTheGoldenVectors(t *testing.T) {
+	now := golden{coop.Charter, map[string]string{}}
+	for name, b := range vectors(t) {
+		now.Hex[name] = hex.EncodeToString(b)
+	}
+	if *update {
+		log := sampleLog()
+		receipt := Receipt{Grant: *confirm(grantOf(log, 3, 500), firstOutcome, 6), Payment: *log.Payment(3, 4)}
+		now.Hex["receipt"], now.Hex["hand_in"] = hex.EncodeToString(receipt.Encode()), hex.EncodeToString(log.HandIn(0, 4))
+		text, _ := json.MarshalIndent(now, "", "  ")
+		if err := os.WriteFile(vectorsFile, append(text, '\n'), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	want := goldenVectors(t)
+	for name, got := range now.Hex {
+		if got != hex.EncodeToString(want[name]) {
+			t.Errorf("%s is now %s", name, got)
+		}
+	}
+
+	// Sealing is random, so these two can only be read back.
+	if v, err := coop.Verifier.Verify(want["hand_in"]); err != nil || v.Head != sampleLog().Head(4) {
+		t.Errorf("the hand-in no longer opens: %v", err)
+	}
+	receipt, err := DecodeReceipt(want["receipt"])
+	if err == nil {
+		_, _, err = coop.VerifyReceipt(receipt)
+	}
+	if err != nil {
+		t.Errorf("the receipt is no longer good: %v", err)
+	}
+}
+
+func goldenVectors(t testing.TB) map[string][]byte {
+	var g golden
+	text, err := os.ReadFile(vectorsFile)
+	if err == nil {
+		err = json.Unmarshal(text, &g)
+	}
+	if err != nil || g.Charter.ID() != coop.Ledger {
+		t.Fatalf("cannot read the charter in %s: %v", vectorsFile, err)
+	}
+	vectors := map[string][]byte{}
+	for name, text := range g.Hex {
+		vectors[name], _ = hex.DecodeString(text)
+	}
+	return vectors
+}

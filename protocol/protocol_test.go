@@ -1,0 +1,218 @@
+package protocol_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"ferrowmere.coop/tallyline/internal/fixture"
+	. "ferrowmere.coop/tallyline/protocol"
+)
+
+func wantCode(t *testing.T, err error, want Code) {
+	t.Helper()
+	if got := CodeOf(err); got != want {
+		t.Errorf("got %q (%v), want %q", got, err, want)
+	}
+}
+
+func TestNoBitOfASignedMessageCanChange(t *testing.T) {
+	vectors := goldenVectors(t)
+	command := func(b []byte) error { _, err := coop.Verifier.Verify(b); return err }
+	for name, verify := range map[string]func([]byte) error{
+		"sync": command, "hand_in": command, "order": command, "accusation": command,
+		"query": func(b []byte) error { _, err := VerifyQuery(coop.Ledger, b); return err },
+		"answer": func(b []byte) error {
+			_, err := VerifyAnswer(coop.Ledger, coop.Charter.Nodes[0].Key, vectors["query"], b)
+			return err
+		},
+		"receipt": func(b []byte) error {
+			r, err := DecodeReceipt(b)
+			if err == nil {
+				_, _, err = coop.VerifyReceipt(r)
+			}
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			good := vectors[name]
+			wantCode(t, verify(good), OK)
+			wantCode(t, verify(append(slices.Clone(good), 0)), Malformed)
+			for i := range good {
+				bad := slices.Clone(good)
+				bad[i] ^= 1 << (i % 8)
+				if verify(bad) == nil || verify(good[:i]) == nil {
+					t.Errorf("accepted with byte %d changed, or cut there", i)
+				}
+			}
+		})
+	}
+}
+
+func TestBadCommandsAreRefusedByName(t *testing.T) {
+	sync := func(entries ...Entry) []byte {
+		return (&fixture.Log{Coop: coop, Device: 1, Key: fixture.Key("a"), Entries: entries}).Sync(1, uint64(len(entries)), Request{})
+	}
+	other := sampleLog()
+	other.Coop = fixture.New("Another Exchange", 7)
+	foreign := other.Sync(1, 4, Request{})
+	relabelled := slices.Concat(sync()[:5], foreign[5:])
+	honest := sampleLog()
+	twice := sampleOrder()
+	twice.Signatures = append(twice.Signatures, twice.Signatures[0])
+
+	for name, c := range map[string]struct {
+		raw  []byte
+		want Code
+	}{
+		"empty":                    {nil, Malformed},
+		"oversized":                {make([]byte, MaxCommandBytes+1), TooLarge},
+		"from the future":          {append([]byte{Version + 1}, sync()[1:]...), NewerVersion},
+		"for another ledger":       {foreign, WrongLedger},
+		"relabelled for this one":  {relabelled, BadSignature},
+		"zero amount":              {sync(fixture.Spend(1, 0)), BadAmount},
+		"overflowing amount":       {sync(fixture.Spend(1, MaxAmount+1)), BadAmount},
+		"too many entries":         {sync(slices.Repeat([]Entry{fixture.Spend(1, 1)}, MaxSegmentEntries+1)...), TooLarge},
+		"escape in a reference":    {sync(Entry{To: 1, Amount: 1, Ref: "\x1b[2J"}), Malformed},
+		"long reference":           {sync(Entry{To: 1, Amount: 1, Ref: strings.Repeat("x", MaxRefBytes+1)}), TooLarge},
+		"one steward twice":        {Command{Order: twice}.Encode(coop.Ledger), BadSignature},
+		"committee of five":        {coop.Order(Action{Kind: ChangeCommittee, Committee: fixture.Committee(1, 5)}, 1), BadCharter},
+		"accusing an honest log":   {Command{Accusation: &Accusation{honest.Sync(1, 4, Request{}), honest.HandIn(0, 1)}}.Encode(coop.Ledger), BadProof},
+		"accusing across a gap":    {Command{Accusation: &Accusation{honest.Sync(1, 1, Request{}), honest.Sync(4, 4, Request{})}}.Encode(coop.Ledger), BadProof},
+		"accusation in accusation": {Command{Accusation: &Accusation{vectors(t)["accusation"], sync()}}.Encode(coop.Ledger), BadProof},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, err := coop.Verifier.Verify(c.raw)
+			wantCode(t, err, c.want)
+		})
+	}
+}
+
+func TestAConfirmationTakesAQuorumOfDifferentNodes(t *testing.T) {
+	f := confirm(Result{Code: Paused}, firstOutcome, 3)
+	wantCode(t, coop.Verify(f), OK)
+	f.Votes = f.Votes[:4]
+	wantCode(t, coop.Verify(f), BadProof)
+	f.Votes = append(f.Votes, f.Votes[3])
+	wantCode(t, coop.Verify(f), BadProof)
+	f.Votes[4].Node = 7
+	wantCode(t, coop.Verify(f), BadProof)
+	f.Votes[4].Node = 6
+	wantCode(t, coop.Verify(f), BadSignature)
+}
+
+func TestEveryLeafHasAPathToTheRoot(t *testing.T) {
+	var leaves []Hash
+	for n := range 40 {
+		leaves = append(leaves, Hash{1, byte(n)})
+		tree := NewTree(leaves)
+		for i, leaf := range leaves {
+			if path := tree.Path(i); path.Root(leaf) != tree.Root() || path.Root(Hash{2}) == tree.Root() {
+				t.Fatalf("leaf %d of %d", i, n+1)
+			}
+		}
+	}
+}
+
+func TestACommitteeSignsOnlyWhileInOffice(t *testing.T) {
+	handover := *confirm(Result{Committee: fixture.Committee(1, 7)}, firstOutcome, 2)
+	at := func(epoch uint32, height uint64) *Confirmation {
+		return confirm(Result{}, Outcome{Epoch: epoch, Height: height}, 1)
+	}
+	wantCode(t, coop.Verify(at(1, 10)), UnknownCommittee)
+	next, err := coop.Follow(handover, handover)
+	wantCode(t, err, OK)
+	wantCode(t, next.Verify(at(0, 9)), OK)
+	wantCode(t, next.Verify(at(1, 10)), OK)
+	wantCode(t, next.Verify(at(0, 10)), BadProof)
+	wantCode(t, next.Verify(at(1, 9)), BadProof)
+	_, err = next.Follow(*at(1, 10))
+	wantCode(t, err, BadProof)
+
+	// The retired keys can still forge an old grant, but not one that lasts.
+	log := sampleLog()
+	forged := grantOf(log, 3, 500)
+	forged.Standing.Expires += 1e9
+	_, expires, err := next.VerifyReceipt(&Receipt{Grant: *confirm(forged, firstOutcome, 1), Payment: *log.Payment(3, 4)})
+	if err != nil || expires != firstOutcome.Time.Add(fixture.Lifetime) {
+		t.Errorf("a retired committee's grant lasts until %d (%v)", expires, err)
+	}
+}
+
+func TestAReceiptBeyondItsGrantIsRefused(t *testing.T) {
+	log := sampleLog()
+	log.Add(fixture.Spend(2, 500))
+	_, _, err := coop.VerifyReceipt(&Receipt{Grant: *confirm(grantOf(log, 3, 500), firstOutcome, 1), Payment: *log.Payment(3, 5)})
+	wantCode(t, err, OverGrant)
+}
+
+func TestAReceiptWithTenEarlierEntriesFits1200Bytes(t *testing.T) {
+	log := &fixture.Log{Coop: coop, Device: 899_999, Key: fixture.Key("phone")}
+	for i := range int64(5011) {
+		log.Add(Entry{To: 299_999, Amount: 45_000, Time: 1_800_000_000 + i*40_000})
+	}
+	log.Entries[5010].Ref = "invoice 2027-001"
+	outcome := Outcome{Height: 200_000_000, Time: fixture.Founded}
+	r := Receipt{Grant: *confirm(grantOf(log, 5000, 10_000_000), outcome, MaxBlockCommands), Payment: *log.Payment(5000, 5011)}
+	if n := len(r.Encode()); n > 1200 {
+		t.Errorf("with a grant from a full block it takes %d bytes", n)
+	} else {
+		t.Logf("%d bytes", n)
+	}
+}
+
+func TestAMistypedAccountNumberIsCaught(t *testing.T) {
+	for _, id := range []AccountID{Reserve, 1, 299_999, 1<<32 - 1} {
+		good := id.String()
+		if got, err := ParseAccount(good[:4] + " " + good[4:]); got != id || err != nil {
+			t.Errorf("%s is read as %d (%v)", good, got, err)
+		}
+		for i := range good {
+			typos := []string{good[:i] + string('0'+(good[i]-'0'+3)%10) + good[i+1:]}
+			if i > 0 && good[i] != good[i-1] {
+				typos = append(typos, good[:i-1]+good[i:i+1]+good[i-1:i]+good[i+1:])
+			}
+			for _, typo := range typos {
+				_, err := ParseAccount(typo)
+				wantCode(t, err, BadAccountNumber)
+			}
+		}
+	}
+}
+
+func TestAmountsAreReadAsPeopleTypeThem(t *testing.T) {
+	for text, want := range map[string]Amount{"12": 1200, "12.5": 1250, "0.07": 7, "10000000000000": MaxAmount} {
+		if got, err := ParseAmount(text); got != want || err != nil {
+			t.Errorf("%s is read as %d (%v)", text, got, err)
+		}
+	}
+	for _, text := range []string{"", "-1", "1.234", "1.", "1e3", "1,50", "10000000000000.01", "99999999999999999999"} {
+		_, err := ParseAmount(text)
+		wantCode(t, err, BadAmount)
+	}
+}
+
+func TestACharterNeedsItsStewardsSignatures(t *testing.T) {
+	charter := *coop.Charter
+	charter.Signatures = charter.Signatures[:1]
+	wantCode(t, charter.CheckDraft(), OK)
+	wantCode(t, charter.Check(), BadCharter)
+	charter = *coop.Charter
+	charter.GrantLifetime++
+	wantCode(t, charter.Check(), BadSignature)
+}
+
+func BenchmarkVerifySyncOf500(b *testing.B) {
+	log := &fixture.Log{Coop: coop, Device: 1, Key: fixture.Key("a")}
+	for i := range 500 {
+		log.Add(fixture.Spend(AccountID(i*599), Amount(1+i%400)))
+	}
+	raw := log.Sync(1, 500, Request{Number: 1})
+	for b.Loop() {
+		if _, err := coop.Verifier.Verify(raw); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(len(raw))/500, "bytes/spend")
+}
