@@ -75,7 +75,7 @@ func (s *Store) keep(certificate *protocol.Certificate) error {
 			return err
 		}
 	}
-	return s.check(s.archive.AddCertificate(archive.Record{Height: height, Data: certificate.Encode()}))
+	return s.check(s.archive.AddCertificates(archive.Record{Height: height, Data: certificate.Encode()}))
 }
 
 // saveTip makes the last block and the latest certificate durable.

@@ -60,12 +60,15 @@ type Store struct {
 func Open(folder string, o Options) (*Store, error) {
 	fsys := cmp.Or(o.FS, disk.OS)
 	s := &Store{log: cmp.Or(o.Log, slog.Default()), checkpoints: checkpointsIn(fsys, folder)}
-	err := disk.Prepare(fsys, s.checkpoints.Folder)
+	err := disk.MakeFolder(fsys, folder)
 	if err == nil {
 		s.lock, err = lock(fsys, folder)
 	}
 	if err != nil {
 		return nil, err
+	}
+	if err := disk.Prepare(fsys, s.checkpoints.Folder); err != nil {
+		return nil, errors.Join(err, s.lock.Close())
 	}
 	s.archive, err = archive.Open(fsys, fsys.PathJoin(folder, archiveFolder), cmp.Or(o.VolumeSize, archive.DefaultVolumeSize), s.log)
 	if err != nil {

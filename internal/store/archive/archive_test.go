@@ -92,7 +92,7 @@ func TestSyncedBlocksSurviveAPowerCutAtEveryStep(t *testing.T) {
 	for _, to := range []uint64{11, 24} {
 		a := open(t, errorfs.Wrap(mem, errorfs.InjectorFunc(cut)))
 		grow(t, a, to, func(height uint64) { promised = height })
-		must(t, a.AddCertificate(blockAt(to)))
+		must(t, a.AddCertificates(blockAt(to)))
 		must(t, a.Mend(t.Context(), to, fromPeers))
 		must(t, a.Close())
 	}
@@ -238,7 +238,7 @@ func TestADamagedCertificateCostsOnlyItself(t *testing.T) {
 	a := open(t, mem)
 	grow(t, a, 20, ignore)
 	for _, height := range []uint64{3, 1, 2, 2} {
-		must(t, a.AddCertificate(blockAt(height)))
+		must(t, a.AddCertificates(blockAt(height)))
 	}
 	raw, err := mem.UnsafeGetFileDataBuffer(a.certificates.Path(1))
 	must(t, err)

@@ -16,24 +16,43 @@ import (
 // damaged is simply passed over.
 var certificatesFormat = disk.Format{Magic: "TLYcerts", Version: 1}
 
-// AddCertificate durably keeps the certificate of a block that is already durable.
-func (a *Archive) AddCertificate(certificate Record) error {
+// AddCertificates durably keeps certificates, lowest first, of blocks that are already durable.
+func (a *Archive) AddCertificates(certificates ...Record) error {
+	for len(certificates) > 0 {
+		first, last := a.volumeOf(certificates[0].Height)
+		n, _ := slices.BinarySearchFunc(certificates, Record{Height: last + 1}, byHeight)
+		if n == 0 {
+			return fmt.Errorf("a certificate for block %d, which is not in the archive yet", certificates[0].Height)
+		}
+		if err := a.rewriteCertificates(first, certificates[:n]); err != nil {
+			return err
+		}
+		certificates = certificates[n:]
+	}
+	return nil
+}
+
+func byHeight(a, b Record) int { return cmp.Compare(a.Height, b.Height) }
+
+// rewriteCertificates adds to a volume's certificates, and drops those that are damaged.
+func (a *Archive) rewriteCertificates(first uint64, more []Record) error {
 	a.certifying.Lock()
 	defer a.certifying.Unlock()
-	first, last := a.volumeOf(certificate.Height)
-	if certificate.Height > last {
-		return fmt.Errorf("a certificate for block %d, which is not in the archive yet", certificate.Height)
-	}
-	all, err := a.readCertificates(first)
+	all, whole, err := a.readCertificates(first)
 	if err != nil {
 		return err
 	}
-	at, known := slices.BinarySearchFunc(all, certificate, func(a, b Record) int { return cmp.Compare(a.Height, b.Height) })
-	if known {
+	had := len(all)
+	for _, c := range more {
+		if at, known := slices.BinarySearchFunc(all, c, byHeight); !known {
+			all = slices.Insert(all, at, c)
+		}
+	}
+	if whole && len(all) == had {
 		return nil
 	}
 	contents := certificatesFormat.Header()
-	for _, c := range slices.Insert(all, at, certificate) {
+	for _, c := range all {
 		contents = c.appendTo(contents)
 	}
 	return disk.Replace(a.volumes.FS, a.certificates.Path(first), writeAll(contents))
@@ -43,7 +62,7 @@ func (a *Archive) AddCertificate(certificate Record) error {
 // first, and the first height after that volume.
 func (r *Reader) Certificates(from uint64) (certificates []Record, next uint64, err error) {
 	first, last := r.volumeOf(from)
-	all, err := r.readCertificates(first)
+	all, _, err := r.readCertificates(first)
 	return slices.DeleteFunc(all, func(c Record) bool { return c.Height < from || c.Height > last }), last + 1, err
 }
 
@@ -63,23 +82,25 @@ func (r *Reader) LastCertificate() (Record, error) {
 	return Record{}, nil
 }
 
-func (r *Reader) readCertificates(first uint64) ([]Record, error) {
+// readCertificates returns a volume's intact certificates, and whether that is all of them.
+func (r *Reader) readCertificates(first uint64) (all []Record, whole bool, err error) {
 	path := r.certificates.Path(first)
 	data, err := disk.Read(r.certificates.FS, path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, true, nil
+	} else if err != nil {
+		return nil, false, err
 	}
-	if err := certificatesFormat.ReadHeader(bytes.NewReader(data)); errors.Is(err, disk.ErrTooNew) {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if err = certificatesFormat.ReadHeader(bytes.NewReader(data)); errors.Is(err, disk.ErrTooNew) {
+		return nil, false, fmt.Errorf("%s: %w", path, err)
 	}
-	var all []Record
+	whole = err == nil
 	for offset := int64(disk.HeaderSize); offset < int64(len(data)); {
-		c, err := readRecord(bytes.NewReader(data[offset:]), int64(len(data))-offset)
-		if err != nil {
-			offset++ // Look for the next intact one.
-			continue
+		if c, err := readRecord(bytes.NewReader(data[offset:]), int64(len(data))-offset); err == nil {
+			all, offset = append(all, c), offset+c.size()
+		} else {
+			whole, offset = false, offset+1 // Look for the next intact one.
 		}
-		all, offset = append(all, c), offset+c.size()
 	}
-	return all, nil
+	return all, whole, nil
 }

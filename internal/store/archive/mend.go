@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -16,10 +17,11 @@ type Fetch func(ctx context.Context, height uint64) ([]byte, error)
 // Damage delivers a height at which a read has met damage.
 func (r *Reader) Damage() <-chan uint64 { return r.damage }
 
-// Check reads all of the volume that holds a height, and returns the first height after it.
-func (r *Reader) Check(height uint64) (next uint64, err error) {
-	first, last := r.volumeOf(height)
-	return last + 1, r.scan(first, func(Record) bool { return true })
+// Check reads all of the volume that holds a height, clears away its damaged certificates, and
+// returns the first height after it.
+func (a *Archive) Check(height uint64) (next uint64, err error) {
+	first, last := a.volumeOf(height)
+	return last + 1, errors.Join(a.scan(first, func(Record) bool { return true }), a.rewriteCertificates(first, nil))
 }
 
 // Mend writes the volume that holds a height afresh, fetching only the blocks that it lacks.

@@ -51,11 +51,10 @@ func (e *DamageError) Error() string {
 func (e *DamageError) Unwrap() error { return disk.ErrDamaged }
 
 // OpenReader reads the archive in a folder as it is now, even if a node is appending to it.
-// It also returns how many bytes at the very end are not a whole block.
-func OpenReader(fsys disk.FS, folder string) (r *Reader, torn int, err error) {
-	r = new(Reader)
-	_, tail, err := r.load(fsys, folder)
-	return r, len(tail), err
+func OpenReader(fsys disk.FS, folder string) (*Reader, error) {
+	r := new(Reader)
+	_, _, err := r.load(fsys, folder)
+	return r, err
 }
 
 // load lists the volumes, and splits the last into its intact records and whatever follows them.

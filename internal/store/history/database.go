@@ -25,6 +25,8 @@ type database struct {
 	fs     disk.FS
 	folder string
 	log    *slog.Logger
+	// readOnly is for an audit, which leaves even a damaged index as it is.
+	readOnly bool
 
 	// alive ends, with its cause, at the first failure.
 	alive context.Context
@@ -83,6 +85,9 @@ func (d *database) create() error {
 }
 
 func (d *database) unseal() error {
+	if d.readOnly {
+		return nil
+	}
 	err := d.fs.Remove(d.sealPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -93,6 +98,7 @@ func (d *database) unseal() error {
 func (d *database) open() error {
 	options := &pebble.Options{
 		FS:                 d.fs,
+		ReadOnly:           d.readOnly,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// The archive is the index's write-ahead log.
 		DisableWAL:                  true,

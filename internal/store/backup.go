@@ -1,0 +1,33 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/store/archive"
+)
+
+// Copy brings the store in one folder up to the store in another, which may be in use, and returns
+// the copy's height. Only the archive is copied, and only what is new: the rest is made from it.
+func Copy(ctx context.Context, fsys disk.FS, from, to string) (height uint64, err error) {
+	source, err := archive.OpenReader(fsys, fsys.PathJoin(from, archiveFolder))
+	if err != nil {
+		return 0, err
+	}
+	if err := disk.MakeFolder(fsys, to); err != nil {
+		return 0, err
+	}
+	lock, err := lock(fsys, to)
+	if err != nil {
+		return 0, err
+	}
+	defer lock.Close()
+	target, err := archive.Open(fsys, fsys.PathJoin(to, archiveFolder), archive.DefaultVolumeSize, slog.Default())
+	if err != nil {
+		return 0, err
+	}
+	err = errors.Join(target.CopyFrom(ctx, source), target.Close())
+	return target.Height(), err
+}
