@@ -125,12 +125,7 @@ func (r *trial) deliver(n int) {
 		}
 	}
 	for _, posting := range r.last.Postings {
-		switch posting.Kind {
-		case p.MovedByAdvance:
-			r.advanced[posting.Account] += posting.Amount
-		case p.MovedByRepayment:
-			r.advanced[posting.Account] -= posting.Amount
-		}
+		r.advanced[posting.Account] += posting.Advance
 	}
 	r.compare()
 }
