@@ -1,0 +1,26 @@
+package ledger
+
+import (
+	"strings"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// Fingerprint is the state without the path that led to it.
+func (l *Ledger) Fingerprint() string {
+	s := l.Snapshot()
+	s.height, s.outcome, s.undated = 0, protocol.Hash{}, nil
+	var b strings.Builder
+	_, _ = s.WriteTo(&b)
+	return b.String()
+}
+
+// FreeExpiredGrants is the tempting rule that the ledger does not have.
+func (l *Ledger) FreeExpiredGrants() {
+	for id := range l.devices.len {
+		if d := l.devices.edit(id); l.held(d) {
+			l.accounts.edit(d.account).escrow -= d.escrow
+			d.escrow = 0
+		}
+	}
+}
