@@ -8,10 +8,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log"
 	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"runtime/pprof"
 	"slices"
 	"syscall"
 	"testing"
@@ -53,6 +55,7 @@ const (
 	trialLength = 15 * time.Second
 	trialDrain  = 3 * time.Second
 	trialEnv    = "TALLYLINE_ORDER_TRIAL"
+	profileEnv  = "TALLYLINE_ORDER_PROFILE" // where one node writes its CPU profile
 )
 
 // A trialNode is one process's part in a trial.
@@ -74,9 +77,13 @@ func TestMain(m *testing.M) {
 	if json.Unmarshal([]byte(os.Getenv(trialEnv)), &n) != nil {
 		os.Exit(m.Run())
 	}
+	if profile := os.Getenv(profileEnv); profile != "" && n.Index == trialNodes-2 {
+		file, _ := os.Create(profile)
+		pprof.StartCPUProfile(file)
+		defer pprof.StopCPUProfile()
+	}
 	if err := n.run(); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
+		log.Fatal(err)
 	}
 }
 

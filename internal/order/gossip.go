@@ -27,10 +27,16 @@ type switchboard struct {
 	topic    peer.Topic
 	log      log.Logger
 	reactors []p2p.Reactor
+	channels map[byte]channel
 	observe  func(from peer.ID, message proto.Message) // sees each message before its reactor does
 
 	mu       sync.Mutex
 	sessions map[peer.ID]*session
+}
+
+type channel struct {
+	p2p.ChannelDescriptor
+	reactor p2p.Reactor
 }
 
 // A session is one link to a peer. CometBFT tracks what it has sent on it and sends nothing twice,
@@ -129,25 +135,21 @@ func (b *switchboard) dispatch(from *session, data []byte) (err error) {
 			err = fmt.Errorf("a message made the engine panic: %v", cause)
 		}
 	}()
-	for _, reactor := range b.reactors {
-		for _, channel := range reactor.GetChannels() {
-			if len(data) == 0 || channel.ID != data[0] || len(data) > channel.RecvMessageCapacity {
-				continue
-			}
-			wrapped := proto.Clone(channel.MessageType).(p2p.Unwrapper)
-			if err := proto.Unmarshal(data[1:], wrapped); err != nil {
-				return err
-			}
-			message, err := wrapped.Unwrap()
-			if err != nil {
-				return err
-			}
-			b.observe(from.link.Peer, message)
-			reactor.Receive(p2p.Envelope{Src: from, ChannelID: channel.ID, Message: message})
-			return nil
-		}
+	if len(data) == 0 || len(data) > b.channels[data[0]].RecvMessageCapacity {
+		return errors.New("a message fits no channel")
 	}
-	return errors.New("a message fits no channel")
+	channel := b.channels[data[0]]
+	wrapped := proto.Clone(channel.MessageType).(p2p.Unwrapper)
+	if err := proto.Unmarshal(data[1:], wrapped); err != nil {
+		return err
+	}
+	message, err := wrapped.Unwrap()
+	if err != nil {
+		return err
+	}
+	b.observe(from.link.Peer, message)
+	channel.reactor.Receive(p2p.Envelope{Src: from, ChannelID: channel.ID, Message: message})
+	return nil
 }
 
 func encodeEnvelope(e p2p.Envelope) []byte {

@@ -84,7 +84,7 @@ func (r *run) vote(ctx context.Context, record lastVote) error {
 	}
 	r.switchboard = &switchboard{
 		mesh: r.Mesh, topic: peer.Topic("order/" + current.ChainID), log: logger,
-		reactors: []p2p.Reactor{reactor, poolReactor}, sessions: map[peer.ID]*session{},
+		reactors: []p2p.Reactor{reactor, poolReactor}, channels: map[byte]channel{}, sessions: map[peer.ID]*session{},
 		observe: func(from peer.ID, message proto.Message) {
 			switch m := message.(type) {
 			case *cmtcons.Vote:
@@ -97,6 +97,9 @@ func (r *run) vote(ctx context.Context, record lastVote) error {
 		},
 	}
 	for _, reactor := range r.switchboard.reactors {
+		for _, c := range reactor.GetChannels() {
+			r.switchboard.channels[c.ID] = channel{*c, reactor}
+		}
 		reactor.SetSwitch(r.switchboard)
 		reactor.SetLogger(logger)
 		if err := reactor.Start(); err != nil {
