@@ -124,6 +124,7 @@ func New(name string, plan *workload.Plan, t *tally.Tally, tip func(workload.Dev
 		LoadLate:     lateness(t.Late),
 		Load:         Load{t.Processes, t.CPU.Seconds(), t.PeakRSS, t.PrivateBytes},
 		Troubles:     t.Troubles,
+		Notes:        notes(t),
 		waits:        t.Waits,
 	}
 	spends, waits := countSpends(plan, t.Tries, tip), make([][]int32, len(plan.Events))
@@ -137,6 +138,16 @@ func New(name string, plan *workload.Plan, t *tally.Tally, tip func(workload.Dev
 	r.Syncs = syncsOf(totalTraffic(plan, t))
 	r.Wait = waitOf(slices.Concat(waits...))
 	return r
+}
+
+// notes says where the lab's devices fall short of real ones.
+func notes(t *tally.Tally) []string {
+	storage := "Each device was a process with files of its own, and fsynced every spend."
+	if t.InMemory {
+		storage = "Devices shared processes, and kept their storage in memory."
+	}
+	return []string{storage + " They signed every sync and verified every confirmation, but made no receipts. " +
+		"Each timed action opened fresh TLS connections; set-up and closing syncs reused theirs."}
 }
 
 // totalTraffic counts every event's actions, but only the timed events' bytes:

@@ -32,6 +32,8 @@ type Tally struct {
 	Troubles map[string]int
 	// Devices is how many devices there were; TimedDevices, how many had signal in the timed part.
 	Devices, TimedDevices int
+	// InMemory says that some devices kept their storage in memory.
+	InMemory bool
 	// Processes is how many processes ran them; CPU and the memory figures are sums over those.
 	Processes             int
 	CPU                   time.Duration
@@ -84,6 +86,7 @@ func (t *Tally) Add(other *Tally) {
 	t.Tries = append(t.Tries, other.Tries...)
 	addCounts(t.Late, other.Late)
 	addCounts(t.Troubles, other.Troubles)
+	t.InMemory = t.InMemory || other.InMemory
 	t.Stuck += other.Stuck
 	t.Devices += other.Devices
 	t.TimedDevices += other.TimedDevices

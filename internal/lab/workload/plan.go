@@ -82,6 +82,14 @@ func (p *Plan) groupOf(account int) *Group {
 	return &p.Groups[slices.IndexFunc(p.groups, func(g span) bool { return account < g.first+g.count })]
 }
 
+// Devices counts the population's devices.
+func (p *Plan) Devices() (n int) {
+	for a := range p.Accounts {
+		n += p.Account(a).Devices
+	}
+	return n
+}
+
 // TotalLimit is the sum of all credit limits, or the largest int64 if that is less.
 func (p *Plan) TotalLimit() (sum int64) {
 	for a := range p.Accounts {

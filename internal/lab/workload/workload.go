@@ -101,6 +101,11 @@ func (a Action) UsesNetwork() bool { return a == Sync || a == Surrender || a == 
 // IsLie reports whether the action makes a node lie.
 func (a Action) IsLie() bool { return slices.Contains(lies, a) }
 
+// HarmsDisk reports whether the action takes from a node something that it had saved.
+func (a Action) HarmsDisk() bool {
+	return a == Wipe || a == OldDisk || a == TornTail || a == FlippedBit
+}
+
 // OnNodes reports whether the event is a fault of nodes, not a round of devices.
 func (e *Event) OnNodes() bool { return slices.Contains(nodeActions, e.Do[0]) }
 

@@ -1,0 +1,119 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/home"
+	"ferrowmere.coop/tallyline/internal/lab"
+	"ferrowmere.coop/tallyline/internal/lab/report"
+	"ferrowmere.coop/tallyline/internal/lab/workload"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// workloadFlags override what a workload file says, and add what it cannot.
+type workloadFlags struct {
+	scale, timeScale float64
+	seed             int64
+	reserve          protocol.Amount
+	faults           []string
+}
+
+func (f *workloadFlags) addTo(cmd *cobra.Command) {
+	cmd.Flags().Float64Var(&f.scale, "scale", 0, "multiply the number of accounts (default: the workload's)")
+	cmd.Flags().Float64Var(&f.timeScale, "time-scale", 0, "multiply times (default: the workload's)")
+	cmd.Flags().Int64Var(&f.seed, "seed", 0, "seed every draw (default: the workload's)")
+	cmd.Flags().Var((*cli.Amount)(&f.reserve), "reserve", "the reserve's limit (if not given: a tenth of all credit limits)")
+}
+
+// load reads a workload, and returns its plan and the reserve's limit.
+func (f *workloadFlags) load(cmd *cobra.Command, path string, nodes int) (*workload.Plan, protocol.Amount, error) {
+	w, err := workload.Load(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, 0, err
+	} else if err != nil {
+		return nil, 0, cli.Errorf("bad_workload", "%v", err)
+	}
+	override(cmd, "scale", &w.Scale, f.scale)
+	override(cmd, "time-scale", &w.TimeScale, f.timeScale)
+	override(cmd, "seed", &w.Seed, f.seed)
+	for _, fault := range f.faults {
+		if err := w.AddFault(fault); err != nil {
+			return nil, 0, cli.Usagef("--fault %s: %v", fault, err)
+		}
+	}
+	plan, err := workload.NewPlan(w, nodes)
+	if err != nil {
+		return nil, 0, cli.Errorf("bad_workload", "%s: %v", path, err)
+	}
+	reserve := lab.DefaultReserve(plan)
+	override(cmd, "reserve", &reserve, f.reserve)
+	return plan, reserve, nil
+}
+
+func override[T any](cmd *cobra.Command, flag string, value *T, given T) {
+	if cmd.Flags().Changed(flag) {
+		*value = given
+	}
+}
+
+// machineFlags say how a committee is run on this machine.
+type machineFlags struct {
+	options lab.Options
+	nodes   int
+}
+
+func (f *machineFlags) addTo(cmd *cobra.Command) {
+	flags, o := cmd.Flags(), &f.options
+	flags.IntVar(&f.nodes, "nodes", 7, "the size of the committee: 3f+1")
+	flags.DurationVar(&o.NodeRTT, "node-rtt", 0, "add this much to each round trip between nodes")
+	flags.StringVar(&o.NodeBinary, "node-binary", "", "the tallyline-node to test (default: the one beside this program, or on the PATH)")
+	flags.StringVar(&o.Dir, "dir", "", "where to make the run's folder (default: the temporary folder)")
+	flags.BoolVar(&o.Keep, "keep", false, "keep the run's folder even if all went well")
+}
+
+// resolve finds the programs.
+func (f *machineFlags) resolve() (o lab.Options, err error) {
+	o = f.options
+	if o.Self, err = os.Executable(); err != nil {
+		return o, err
+	}
+	beside, _ := exec.LookPath(filepath.Join(filepath.Dir(o.Self), "tallyline-node"))
+	if o.NodeBinary, err = exec.LookPath(cmp.Or(o.NodeBinary, beside, "tallyline-node")); err != nil {
+		return o, cli.Errorf("file_not_found", "%v; run `make build`, or give --node-binary", err)
+	}
+	if o.Dir != "" {
+		err = os.MkdirAll(o.Dir, 0o755)
+	}
+	return o, err
+}
+
+// reportFlags say where a report goes, besides the standard output.
+type reportFlags struct{ json, page string }
+
+func (f *reportFlags) addTo(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.json, "report", "", "write the report to this `file`, as JSON")
+	cmd.Flags().StringVar(&f.page, "page", "", "draw the run in this HTML `file`")
+}
+
+// deliver writes the files, and fails if a promise was broken.
+func (f *reportFlags) deliver(r *report.Report) (cli.Result, error) {
+	var errs []error
+	if f.json != "" {
+		errs = append(errs, home.WriteJSON(f.json, r))
+	}
+	if f.page != "" {
+		errs = append(errs, disk.Replace(disk.OS, f.page, r.WritePage))
+	}
+	if len(r.BrokenPromises) > 0 {
+		errs = append(errs, cli.Errorf("broken_promise", "a promise was broken: %s", r.BrokenPromises[0]))
+	}
+	return r, errors.Join(errs...)
+}

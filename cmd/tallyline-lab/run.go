@@ -1,0 +1,52 @@
+package main
+
+import (
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/internal/lab"
+)
+
+func runCommand() *cobra.Command {
+	var (
+		work    workloadFlags
+		machine machineFlags
+		output  reportFlags
+	)
+	cmd := &cobra.Command{
+		Use:   "run WORKLOAD",
+		Short: "Start a committee, run a workload on it, and check the record",
+		Long: `Start a committee on this machine, run a workload on it, and check the record
+against every promise. The exit status is 1 if one was broken, and the run's
+folder is then kept. docs/lab.md describes workloads and the report.`,
+		Example: `  tallyline-lab run workloads/burst.json --scale 0.1 --time-scale 0.1 --page burst.html
+  tallyline-lab run workloads/hot-vendor.json --fault '{"do": ["old-disk"], "at": 60, "nodes": [2], "for": 5}'`,
+		Args: cobra.ExactArgs(1),
+		RunE: cli.Run(func(cmd *cobra.Command, args []string) (cli.Result, error) {
+			plan, reserve, err := work.load(cmd, args[0], machine.nodes)
+			if err != nil {
+				return nil, err
+			}
+			o, err := machine.resolve()
+			if err != nil {
+				return nil, err
+			}
+			o.Name, o.Plan, o.Reserve, o.Log = filepath.Base(args[0]), plan, reserve, progress(cmd)
+			r, err := lab.Run(cmd.Context(), o)
+			if err != nil {
+				return nil, err
+			}
+			return output.deliver(r)
+		}),
+	}
+	work.addTo(cmd)
+	machine.addTo(cmd)
+	output.addTo(cmd)
+	cmd.Flags().StringArrayVar(&work.faults, "fault", nil,
+		"add a node event, as `JSON`; it may also do old-disk, torn-tail, flipped-bit, restart or replace")
+	cmd.Flags().IntVar(&machine.options.Workers, "workers", 0, "how many processes share the devices (default: by their number)")
+	cmd.Flags().BoolVar(&machine.options.Processes, "processes", false, "give each device a process and files of its own")
+	return cmd
+}

@@ -1,0 +1,239 @@
+// Package fleet plays a workload's devices against a committee, with the real
+// device and client code, and keeps a record and a tally of what they saw.
+//
+// The load is open-loop. Every round starts when it falls due, whatever is
+// still under way, and a wait counts from then, so a slow committee cannot
+// slow the load down and hide its own queue.
+package fleet
+
+import (
+	"container/heap"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ferrowmere.coop/tallyline/client/dial"
+	"ferrowmere.coop/tallyline/internal/lab/record"
+	"ferrowmere.coop/tallyline/internal/lab/workload"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+const (
+	// Patience is how long the committee has, after the last round falls due,
+	// to confirm everything. It also bounds each round of the set-up.
+	Patience = 120 * time.Second
+	// grace is how long the last rounds keep their link limits. Without it a
+	// crowd that falls due all at once would be measured over perfect links.
+	grace = 5 * time.Second
+)
+
+// A fleet is the devices of one process.
+type fleet struct {
+	roster   *protocol.Roster
+	pool     *dial.Transport // for untimed actions
+	plan     *workload.Plan
+	ids      IDs
+	end      time.Duration
+	lanes    int
+	actors   []*actor
+	recorder *record.Recorder
+	meter    *meter
+
+	zero time.Time // time 0
+	// limits ends when link limits do.
+	limits context.Context
+	lift   func()
+	// broken holds the first error that no workload explains, such as a device that cannot be opened again.
+	broken atomic.Pointer[error]
+}
+
+func newFleet(job *Job) (*fleet, error) {
+	plan, roster, err := job.Enrolment.Open()
+	if err != nil {
+		return nil, err
+	}
+	f := &fleet{
+		roster: roster, plan: plan, ids: job.Enrolment.IDs, end: job.End, lanes: job.Lanes,
+		recorder: record.New(job.Enrolment.Terms), meter: newMeter(plan),
+	}
+	f.pool = dial.New(dial.Options{Dial: f.noting(new(net.Dialer).DialContext)})
+	f.limits, f.lift = context.WithCancel(context.Background())
+	for _, d := range job.Devices {
+		if d.Slot == 0 {
+			f.recorder.Account(uint64(f.ids.Account(d.Account)), plan.Account(d.Account).Limit)
+		}
+		a, err := f.newActor(d, job.Folder)
+		if err != nil {
+			return nil, err
+		}
+		f.actors = append(f.actors, a)
+	}
+	return f, nil
+}
+
+// setUp runs an event that has no time, as fast as the committee takes it.
+func (f *fleet) setUp(ctx context.Context, event int) error {
+	return f.inLanes(ctx, func(ctx context.Context, a *actor) error {
+		if !f.plan.Acts(event, a.Device) {
+			return nil
+		}
+		ctx, giveUp := context.WithCancel(ctx)
+		defer giveUp()
+		patience := time.AfterFunc(Patience, giveUp)
+		defer patience.Stop()
+		for round := range f.plan.Events[event].Times {
+			patience.Reset(Patience)
+			if a.play(ctx, workload.Round{Device: a.Device, Event: event, Index: round}); ctx.Err() != nil {
+				return fmt.Errorf("set-up event %d: the committee did not serve device %d in %v (%s)", event, a.Number, Patience, f.meter.worstTrouble())
+			}
+		}
+		return nil
+	})
+}
+
+// inLanes does something for every device, only so many at a time.
+func (f *fleet) inLanes(ctx context.Context, do func(context.Context, *actor) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	next := make(chan *actor)
+	for range min(f.lanes, len(f.actors)) {
+		group.Go(func() error {
+			for a := range next {
+				if err := do(ctx, a); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	for _, a := range f.actors {
+		select {
+		case next <- a:
+		case <-ctx.Done():
+		}
+	}
+	close(next)
+	return group.Wait()
+}
+
+// run plays the timed events from zero on, and then the closing syncs.
+func (f *fleet) run(ctx context.Context, zero time.Time) {
+	f.pool.Close()
+	// From here on only the monotonic clock counts, so the machine's date may be changed.
+	f.zero = time.Now().Add(time.Until(zero))
+	end := f.zero.Add(f.end)
+	ctx, cancel := context.WithDeadline(ctx, end.Add(Patience))
+	defer cancel()
+	defer time.AfterFunc(time.Until(end.Add(grace)), f.lift).Stop()
+
+	var rounds sync.WaitGroup
+	for due := f.firstRounds(); due.Len() > 0; {
+		next := due.take(f.plan)
+		if !sleep(ctx, time.Until(f.zero.Add(next.Due))) {
+			break
+		}
+		next.actor.playing.Add(1)
+		rounds.Go(func() {
+			defer next.actor.playing.Add(-1)
+			f.meter.began(time.Since(f.zero) - next.Due)
+			next.actor.play(ctx, next.Round)
+		})
+	}
+	sleep(ctx, time.Until(end))
+	f.closingSyncs(ctx)
+	rounds.Wait()
+	f.closingSyncs(ctx) // for the devices that were still in a round
+}
+
+func (f *fleet) closingSyncs(ctx context.Context) {
+	_ = f.inLanes(context.WithoutCancel(ctx), func(_ context.Context, a *actor) error {
+		if a.playing.Load() == 0 && a.owesSpends() {
+			a.network(ctx, workload.Sync, workload.Step{Device: a.Device, Event: len(f.plan.Events)}, 0)
+		}
+		return nil
+	})
+}
+
+// timed reports whether an event is one of the timed part. The closing syncs are not.
+func (f *fleet) timed(event int) bool {
+	return event < len(f.plan.Events) && !f.plan.Events[event].IsSetUp()
+}
+
+func (f *fleet) fail(err error) { f.broken.CompareAndSwap(nil, &err) }
+
+type dialer = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// noting reports the lab's own shortages, which the client would take for nodes that are down.
+func (f *fleet) noting(dial dialer) dialer {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+			f.meter.trouble(fmt.Errorf("the lab ran short, and needs more --workers or machines: %w", err))
+		}
+		return conn, err
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// An agenda is a heap of each device's next round of each event.
+type agenda []appointment
+
+type appointment struct {
+	workload.Round
+	actor *actor
+}
+
+func (f *fleet) firstRounds() *agenda {
+	due := new(agenda)
+	for event := range f.plan.Events {
+		for _, a := range f.actors {
+			if f.timed(event) && f.plan.Acts(event, a.Device) {
+				*due = append(*due, appointment{f.plan.FirstRound(event, a.Device), a})
+			}
+		}
+	}
+	heap.Init(due)
+	return due
+}
+
+// take removes the earliest round, and puts its successor in.
+func (g *agenda) take(plan *workload.Plan) appointment {
+	first := (*g)[0]
+	if next, ok := plan.NextRound(first.Round); ok {
+		(*g)[0].Round = next
+		heap.Fix(g, 0)
+	} else {
+		heap.Pop(g)
+	}
+	return first
+}
+
+func (g agenda) Len() int      { return len(g) }
+func (g agenda) Swap(i, j int) { g[i], g[j] = g[j], g[i] }
+func (g *agenda) Push(x any)   { *g = append(*g, x.(appointment)) }
+
+func (g agenda) Less(i, j int) bool {
+	return g[i].Due < g[j].Due || g[i].Due == g[j].Due && g[i].Event < g[j].Event
+}
+
+func (g *agenda) Pop() any {
+	last := (*g)[len(*g)-1]
+	*g = slices.Delete(*g, len(*g)-1, len(*g))
+	return last
+}

@@ -1,0 +1,85 @@
+package fleet
+
+import (
+	"context"
+	"io"
+	"net/rpc"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/lab/usage"
+)
+
+// pipes joins a process's standard input and output into one connection.
+type pipes struct {
+	io.Reader
+	io.WriteCloser
+}
+
+// Serve makes this process a worker of the crew that started it. It returns
+// when the crew's process has gone.
+func Serve(ctx context.Context) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	server := rpc.NewServer()
+	if err := server.RegisterName("Worker", &worker{ctx: ctx}); err != nil {
+		return err
+	}
+	// The server would let a call finish first, which may take as long as the run.
+	go server.ServeConn(pipes{watchedReader{os.Stdin, stop}, os.Stdout})
+	<-ctx.Done()
+	return nil
+}
+
+type watchedReader struct {
+	io.Reader
+	ended func()
+}
+
+func (r watchedReader) Read(into []byte) (int, error) {
+	n, err := r.Reader.Read(into)
+	if err != nil {
+		r.ended()
+	}
+	return n, err
+}
+
+// A worker answers its crew's calls, which come one at a time and in this order.
+type worker struct {
+	ctx      context.Context
+	fleet    *fleet
+	inMemory bool
+}
+
+func (w *worker) Open(job *Job, _ *bool) (err error) {
+	if w.inMemory = job.Folder == ""; w.inMemory {
+		// Most of the heap is idle devices, which each collection would go through again.
+		debug.SetGCPercent(200)
+	}
+	w.fleet, err = newFleet(job)
+	return err
+}
+
+func (w *worker) SetUp(event int, _ *bool) error {
+	defer runtime.GC() // now, and not in the timed part
+	return w.fleet.setUp(w.ctx, event)
+}
+
+func (w *worker) Run(zero time.Time, _ *bool) error {
+	w.fleet.run(w.ctx, zero)
+	return w.ctx.Err()
+}
+
+func (w *worker) Result(_ bool, result *Result) error {
+	if err := w.fleet.broken.Load(); err != nil {
+		return *err
+	}
+	used, t := usage.Of(os.Getpid()), w.fleet.meter.tally
+	t.Devices, t.Processes = len(w.fleet.actors), 1
+	t.InMemory = w.inMemory
+	t.CPU, t.PeakRSS, t.PrivateBytes = used.CPU, used.PeakRSS, used.Private
+	*result = Result{w.fleet.roster.Ledger, w.fleet.recorder.Record(), t}
+	return nil
+}

@@ -1,0 +1,178 @@
+// Package lab runs a workload from start to verdict: it starts a committee,
+// enrols the population, plays the devices while faults are done to the nodes,
+// and has the record checked.
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ferrowmere.coop/tallyline/internal/home"
+	"ferrowmere.coop/tallyline/internal/lab/fleet"
+	"ferrowmere.coop/tallyline/internal/lab/report"
+	"ferrowmere.coop/tallyline/internal/lab/rig"
+	"ferrowmere.coop/tallyline/internal/lab/workload"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// lead is the time from the word to start until time 0, for every worker to get ready.
+const lead = 500 * time.Millisecond
+
+// Options say how to run a plan on this machine.
+type Options struct {
+	Name string
+	Plan *workload.Plan
+	// Reserve is the reserve's limit.
+	Reserve protocol.Amount
+	// Self is the path of tallyline-lab, and NodeBinary of tallyline-node.
+	Self, NodeBinary string
+	NodeRTT          time.Duration
+	// Workers is how many processes share the devices; 0 chooses. With
+	// Processes, each device has a process and files of its own.
+	Workers   int
+	Processes bool
+	// Dir is where the run's folder is made; "" is the system's temporary
+	// folder. It is deleted after a run that went well, unless Keep is set.
+	Dir  string
+	Keep bool
+	Log  *slog.Logger
+}
+
+// DefaultReserve is a tenth of all credit limits.
+func DefaultReserve(plan *workload.Plan) protocol.Amount {
+	return min(protocol.Amount(plan.TotalLimit()/10), protocol.MaxAmount)
+}
+
+// Run runs a plan on a new committee. A broken promise is not an error: it is in the report.
+func Run(ctx context.Context, o Options) (*report.Report, error) {
+	dir, err := os.MkdirTemp(o.Dir, "tallyline-lab-")
+	if err != nil {
+		return nil, err
+	}
+	t := &trial{Options: o, dir: dir}
+	r, err := t.run(ctx)
+	switch {
+	case err != nil && ctx.Err() == nil:
+		return nil, fmt.Errorf("%w (the nodes' logs are in %s)", err, dir)
+	case err == nil && (o.Keep || len(r.BrokenPromises) > 0):
+		r.Kept = dir
+		return r, t.keep()
+	}
+	return r, errors.Join(err, os.RemoveAll(dir))
+}
+
+// A trial is one run under way.
+type trial struct {
+	Options
+	dir       string
+	rig       *rig.Rig
+	office    *Office
+	enrolment *fleet.Enrolment
+	crew      *fleet.Crew
+	result    *fleet.Result
+}
+
+func (t *trial) run(ctx context.Context) (r *report.Report, err error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	began := time.Now()
+	t.Log.Info("starting the committee", "nodes", t.Plan.Nodes, "dir", t.dir)
+	t.rig, err = rig.Start(ctx, rig.Spec{
+		Dir: t.dir, Plan: t.Plan, NodeBinary: t.NodeBinary, LiarCommand: []string{t.Self, "liar"}, NodeRTT: t.NodeRTT,
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer t.rig.Close()
+	t.office = NewOffice(t.rig.Roster, t.rig.Steward)
+	defer t.office.Close()
+
+	if err := t.hire(ctx); err != nil {
+		return nil, t.explain(err)
+	}
+	defer t.crew.Dismiss()
+	if err := errors.Join(t.crew.SetUp(ctx, t.Log), t.rig.Prepare()); err != nil {
+		return nil, t.explain(err)
+	}
+	zero := time.Now().Add(lead)
+	evidence, err := t.play(ctx, zero)
+	if err != nil {
+		return nil, t.explain(err)
+	}
+	played, nodes := time.Now(), t.rig.Usage()
+
+	if r, err = t.judge(ctx, zero); err != nil {
+		return nil, t.explain(err)
+	}
+	r.SetNodes(nodes, measureFloor())
+	r.Faults = evidence()
+	r.Seconds = report.Phases{SetUp: report.Round(zero.Sub(began)), Timed: report.Round(played.Sub(zero)), Check: report.Round(time.Since(played))}
+	return r, nil
+}
+
+func (t *trial) hire(ctx context.Context) (err error) {
+	t.Log.Info("opening accounts", "accounts", t.Plan.Accounts)
+	if t.enrolment, err = fleet.Enrol(ctx, t.Name, t.Plan, t.rig.Roster.Charter, t.Reserve, t.office.Order); err != nil {
+		return err
+	}
+	options := fleet.Options{Enrolment: t.enrolment, Shards: 1, Command: []string{t.Self, "worker"}, Workers: t.Workers}
+	if t.Processes {
+		options.Folder = filepath.Join(t.dir, "devices")
+	}
+	t.Log.Info("making devices")
+	t.crew, err = fleet.Hire(ctx, options)
+	return err
+}
+
+// play is the timed part: the devices' rounds beside the nodes' faults.
+func (t *trial) play(ctx context.Context, zero time.Time) (evidence func() []report.Fault, err error) {
+	t.Log.Info("time 0", "last_round_at", t.Plan.End().Round(time.Millisecond))
+	group, playing := errgroup.WithContext(ctx)
+	group.Go(func() error { return t.crew.Run(playing, zero) })
+	group.Go(func() (err error) {
+		evidence, err = t.rig.Inflict(ctx, zero, t.office.Order)
+		return err
+	})
+	err = group.Wait()
+	return evidence, err
+}
+
+func (t *trial) judge(ctx context.Context, zero time.Time) (r *report.Report, err error) {
+	t.Log.Info("checking the record")
+	if t.result, err = t.crew.Result(ctx); err != nil {
+		return nil, err
+	}
+	t.crew.Dismiss()
+	late := t.office.Settle(ctx, t.rig.Honest(), t.result, zero.Add(t.Plan.End()+fleet.Patience))
+	if r, err = t.office.Judge(ctx, t.enrolment, t.result, t.rig.Honest()); err != nil {
+		return nil, err
+	}
+	r.BrokenPromises = append(append(r.BrokenPromises, late...), t.rig.Deaths()...)
+	if spoilt, f := t.rig.Spoilt(), t.rig.Roster.Committee().F(); spoilt > f {
+		r.Notes = append(r.Notes, fmt.Sprintf("%d nodes lied or lost what they had saved, and the promises allow for only %d.", spoilt, f))
+	}
+	return r, nil
+}
+
+// explain adds the likeliest cause of a failure: a node that died.
+func (t *trial) explain(err error) error {
+	if deaths := t.rig.Deaths(); len(deaths) > 0 {
+		return fmt.Errorf("%w; %s", err, deaths[0])
+	}
+	return err
+}
+
+// keep leaves what `tallyline-lab check` needs beside the nodes' folders.
+func (t *trial) keep() error {
+	return errors.Join(
+		home.WriteJSON(filepath.Join(t.dir, "enrolment.json"), t.enrolment),
+		t.result.Save(filepath.Join(t.dir, "devices.record")),
+	)
+}
