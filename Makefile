@@ -5,10 +5,14 @@ TESTFLAGS ?=
 DEMO      ?= .demo
 PORT      ?= 7400
 
-.PHONY: build run test lint clean
+.PHONY: wasm build run test lint clean
+
+# The wallet is embedded in tallyline-node, so it is compiled first.
+wasm:
+	$(GO) generate ./web
 
 ## build: put tallyline, tallyline-node and tallyline-lab in bin/
-build:
+build: wasm
 	CGO_ENABLED=0 $(GO) build -o bin/ ./cmd/...
 
 ## run: start a seven-node committee with demo accounts; Ctrl-C stops it
@@ -17,7 +21,7 @@ run: build
 
 ## test: run every test; add the race detector with TESTFLAGS=-race
 # Several packages start whole committees, so only two are tested at a time.
-test:
+test: wasm
 	$(GO) test -p 2 -timeout 30m $(TESTFLAGS) ./...
 
 ## lint: check formatting, then run vet and staticcheck
@@ -25,8 +29,9 @@ lint:
 	@unformatted=$$("$$($(GO) env GOROOT)/bin/gofmt" -l .) && test -z "$$unformatted" || \
 		{ echo "run gofmt -w on: $$unformatted"; exit 1; }
 	$(GO) vet ./...
+	GOOS=js GOARCH=wasm $(GO) vet ./web/cmd/... ./web/internal/bridge
 	$(GO) run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
 
 ## clean: remove what was built, and the demo committee's data
 clean:
-	rm -rf bin dist .demo
+	rm -rf bin dist .demo web/built/*.wasm web/built/*.js

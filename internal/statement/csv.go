@@ -1,0 +1,53 @@
+// Package statement writes an account's history as CSV, alike for the command line and the wallet.
+package statement
+
+import (
+	"encoding/csv"
+	"fmt"
+	"io"
+	"iter"
+	"strings"
+	"time"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// WriteCSV writes a header and a row for each line. An amount is negative if it left the account.
+func WriteCSV(w io.Writer, account protocol.AccountID, lines iter.Seq2[protocol.Line, error]) error {
+	out := csv.NewWriter(w) // it keeps its first error for the end
+	out.Write([]string{"time", "kind", "from", "to", "amount", "reference", "device", "seq", "refund_of", "height"})
+	for line, err := range lines {
+		if err != nil {
+			return err
+		}
+		out.Write(row(account, line))
+	}
+	out.Flush()
+	return out.Error()
+}
+
+func row(account protocol.AccountID, line protocol.Line) []string {
+	var change protocol.Amount
+	if line.To == account {
+		change += line.Amount
+	}
+	if line.From == account {
+		change -= line.Amount
+	}
+	var refund string
+	if line.Refund.Seq != 0 {
+		refund = fmt.Sprintf("%d:%d", line.Refund.Device, line.Refund.Seq)
+	}
+	return []string{
+		time.Unix(line.Time, 0).UTC().Format(time.RFC3339), string(line.Kind), line.From.String(), line.To.String(),
+		change.String(), inert(line.Ref), fmt.Sprint(line.Device), fmt.Sprint(line.Seq), refund, fmt.Sprint(line.Height),
+	}
+}
+
+// inert stops a spreadsheet from running a payer's reference as a formula.
+func inert(text string) string {
+	if trimmed := strings.TrimSpace(text); trimmed != "" && strings.ContainsAny(trimmed[:1], "=+-@") {
+		return "'" + text
+	}
+	return text
+}

@@ -1,0 +1,37 @@
+package bridge
+
+import (
+	"context"
+	"encoding/json"
+	"image"
+
+	"ferrowmere.coop/tallyline/internal/qr"
+)
+
+// codeMethods serve web/static/common/qr.js and camera.js.
+func codeMethods() map[string]Method {
+	var collector qr.Collector
+	findCode := func(args, grey []byte) (any, error) {
+		var size struct{ Width int }
+		if err := json.Unmarshal(args, &size); err != nil {
+			return nil, err
+		}
+		picture := &image.Gray{Pix: grey, Stride: size.Width, Rect: image.Rect(0, 0, size.Width, len(grey)/size.Width)}
+		if frame, found := qr.Find(picture); found {
+			return collector.Add(frame), nil
+		}
+		return qr.Progress{}, nil
+	}
+	return map[string]Method{"drawCode": Func(drawCode), "findCode": findCode}
+}
+
+func drawCode(_ context.Context, args struct{ Text string }) (symbols []qr.Symbol, err error) {
+	for _, frame := range qr.Split(args.Text) {
+		symbol, err := qr.Draw(frame)
+		if err != nil {
+			return nil, err
+		}
+		symbols = append(symbols, symbol)
+	}
+	return symbols, nil
+}

@@ -1,0 +1,75 @@
+package bridge
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"syscall/js"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// host is what worker.js offers to the program.
+func host() js.Value { return js.Global().Get("host") }
+
+// Roster checks the charter that was published with the app, and returns its roster.
+func Roster() (*protocol.Roster, error) {
+	return protocol.ParseCharter([]byte(host().Get("charter").String()))
+}
+
+// A Method answers one kind of call from the page: JSON, and perhaps a picture's bytes.
+type Method func(args, bytes []byte) (any, error)
+
+// Func makes a Method of a function, whose argument and result travel as JSON.
+func Func[A, R any](f func(context.Context, A) (R, error)) Method {
+	return func(args, _ []byte) (any, error) {
+		var a A
+		if err := json.Unmarshal(args, &a); err != nil {
+			return nil, err
+		}
+		return f(context.Background(), a)
+	}
+}
+
+// Fail tells the page why the program cannot start.
+func Fail(err error) { host().Call("fail", string(protocol.CodeOf(err)), err.Error()) }
+
+// Serve answers the page's calls for ever, each in a goroutine of its own, so
+// that a payment never waits for a sync. It adds the methods for QR codes.
+func Serve(methods map[string]Method) {
+	all := codeMethods()
+	maps.Copy(all, methods)
+	host().Call("serve", js.FuncOf(func(_ js.Value, call []js.Value) any {
+		name, args, answer := call[0].String(), []byte(call[1].String()), call[3]
+		var bytes []byte
+		if call[2].Truthy() {
+			bytes = toBytes(call[2])
+		}
+		go func() { answer.Invoke(encode(invoke(all[name], args, bytes))) }()
+		return nil
+	}))
+	select {}
+}
+
+// invoke survives a panic: one odd picture must not stop a member from paying.
+func invoke(method Method, args, bytes []byte) (result []byte, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v", cause)
+		}
+	}()
+	value, err := method(args, bytes)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(value)
+}
+
+func encode(result []byte, err error) string {
+	if err == nil {
+		return `{"result":` + string(result) + `}`
+	}
+	refusal, _ := json.Marshal(protocol.Error{Code: protocol.CodeOf(err), Message: err.Error()}) // strings always marshal
+	return `{"refusal":` + string(refusal) + `}`
+}

@@ -1,0 +1,68 @@
+package bridge
+
+import (
+	"fmt"
+	"syscall/js"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// NotSaved is the refusal when the browser cannot write, as when its disk is full.
+const NotSaved protocol.Code = "not_saved"
+
+// A Database is an IndexedDB database of named lists of records.
+type Database struct{ handle js.Value }
+
+// OpenDatabase opens the database with this name, creating it if need be.
+func OpenDatabase(name string) (Database, error) {
+	handle, err := await(host(), "openDatabase", name)
+	return Database{handle}, err
+}
+
+// List returns a handle on one list, which every tab of this origin shares.
+func (d Database) List(name string) device.Storage {
+	return list{d.handle.Call("list", name)}
+}
+
+// Erase deletes the database. Every tab's handles on it fail from then on.
+func (d Database) Erase() error {
+	_, err := await(d.handle, "erase")
+	return err
+}
+
+// list is implemented in web/static/common/database.js.
+type list struct{ handle js.Value }
+
+func (l list) Lock() (records [][]byte, changed bool, err error) {
+	found, err := await(l.handle, "lock")
+	if err != nil || found.IsNull() {
+		return nil, false, err
+	}
+	array := found.Get("records")
+	if have, want := array.Length(), found.Get("expected").Int(); have != want {
+		l.Unlock()
+		return nil, false, fmt.Errorf("%w: the browser holds %d of its %d records", device.ErrCorrupt, have, want)
+	}
+	for i := range array.Length() {
+		records = append(records, toBytes(array.Index(i)))
+	}
+	return records, true, nil
+}
+
+func (l list) Append(record []byte) error {
+	return l.write("append", record)
+}
+
+func (l list) Replace(record []byte) error {
+	return l.write("replace", record)
+}
+
+func (l list) write(method string, record []byte) error {
+	if _, err := await(l.handle, method, fromBytes(record)); err != nil {
+		return protocol.Errorf(NotSaved, "the browser could not save: %v", err)
+	}
+	return nil
+}
+
+func (l list) Unlock() { l.handle.Call("unlock") }

@@ -1,0 +1,106 @@
+package browsertest
+
+import (
+	"bytes"
+	"fmt"
+	"image"
+	"image/color"
+	"image/png"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/go-rod/rod/lib/proto"
+)
+
+// Photograph takes screenshots until it has each frame of the QR code on the page, and returns their files.
+func (p *Page) Photograph() (files []string) {
+	p.t.Helper()
+	p.Until("a QR code", `() => document.querySelector(".qr canvas")`)
+	frames, err := strconv.Atoi(p.Eval(`() => document.querySelector(".qr canvas").dataset.frames`))
+	check(p.t, err)
+	dir := p.t.TempDir()
+	var seen []string
+	for deadline := time.Now().Add(patience); len(files) < frames; {
+		if time.Now().After(deadline) {
+			p.t.Fatalf("saw %d of the code's %d frames", len(files), frames)
+		}
+		if picture := p.photographCode(); picture != nil && !slices.Contains(seen, string(picture)) {
+			seen = append(seen, string(picture))
+			files = append(files, filepath.Join(dir, fmt.Sprint(len(files), ".png")))
+			check(p.t, os.WriteFile(files[len(files)-1], picture, 0o644))
+		}
+	}
+	return files
+}
+
+// photographCode returns nil if the page was drawn again meanwhile.
+func (p *Page) photographCode() []byte {
+	p.t.Helper()
+	code, err := p.tab.Timeout(patience).Element(".qr canvas")
+	check(p.t, err)
+	shape, err := code.Shape()
+	if err != nil || shape.Box() == nil {
+		return nil
+	}
+	box := shape.Box()
+	scrolled, err := strconv.ParseFloat(p.Eval(`() => scrollY`), 64)
+	check(p.t, err)
+	const inset = 6 // leaves out the rounded corners
+	clip := &proto.PageViewport{X: box.X + inset, Y: scrolled + box.Y + inset, Width: box.Width - 2*inset, Height: box.Height - 2*inset, Scale: 1}
+	picture, err := p.tab.Screenshot(false, &proto.PageCaptureScreenshot{Clip: clip})
+	check(p.t, err)
+	if still, err := code.Eval(`() => this.isConnected`); err != nil || !still.Value.Bool() {
+		return nil
+	}
+	return picture
+}
+
+// film is the video that the browser plays, in a loop, as its camera. Without it there is no camera.
+func (b *Browser) film() string { return filepath.Join(b.dir, "camera.y4m") }
+
+// PointCameraAt makes the camera show these photographs, from when a page next opens it.
+// With none, it shows a blank wall.
+func (b *Browser) PointCameraAt(photographs ...string) {
+	b.t.Helper()
+	wall := func() *image.Gray {
+		return &image.Gray{Pix: bytes.Repeat([]byte{150}, 1280*960), Stride: 1280, Rect: image.Rect(0, 0, 1280, 960)}
+	}
+	var frames []*image.Gray
+	for _, name := range photographs {
+		content, err := os.ReadFile(name)
+		check(b.t, err)
+		picture, err := png.Decode(bytes.NewReader(content))
+		check(b.t, err)
+		frames = append(frames, holdUp(picture, wall()))
+	}
+	if frames == nil {
+		frames = append(frames, wall())
+	}
+	film := []byte("YUV4MPEG2 W1280 H960 F3:1 Ip A1:1 C420jpeg\n")
+	for _, frame := range frames {
+		noColour := bytes.Repeat([]byte{128}, len(frame.Pix)/2)
+		film = slices.Concat(film, []byte("FRAME\n"), frame.Pix, noColour)
+	}
+	check(b.t, os.WriteFile(b.film()+".new", film, 0o644))
+	check(b.t, os.Rename(b.film()+".new", b.film()))
+}
+
+// holdUp puts a picture in the middle of the view as a hand would: a little askew, and with less contrast.
+func holdUp(picture image.Image, view *image.Gray) *image.Gray {
+	const skew = 0.08
+	shift := view.Rect.Size().Sub(picture.Bounds().Size()).Div(2)
+	for y := range view.Rect.Dy() {
+		for x := range view.Rect.Dx() {
+			dx, dy := skew*float64(y-view.Rect.Dy()/2), -skew*float64(x-view.Rect.Dx()/2)
+			from := image.Pt(int(float64(x)+dx), int(float64(y)+dy)).Sub(shift)
+			if from.In(picture.Bounds()) {
+				grey := color.GrayModel.Convert(picture.At(from.X, from.Y)).(color.Gray)
+				view.SetGray(x, y, color.Gray{Y: 50 + grey.Y/3*2})
+			}
+		}
+	}
+	return view
+}

@@ -1,0 +1,202 @@
+package browsertest
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/go-rod/rod"
+	"github.com/go-rod/rod/lib/input"
+	"github.com/go-rod/rod/lib/proto"
+)
+
+var screenshots = flag.String("screenshots", "", "a folder in which to save a picture of each screen that the tests name")
+
+// A Page is one tab. It is worked by keyboard alone, so every test shows that this is possible.
+type Page struct {
+	t       testing.TB
+	browser *Browser
+	tab     *rod.Page
+
+	mu       sync.Mutex
+	problems []string
+}
+
+// Open opens a phone-sized tab. The test fails if a script on it throws, or breaks the security policy.
+func (b *Browser) Open(url string) *Page {
+	b.t.Helper()
+	tab, err := b.remote.Page(proto.TargetCreateTarget{})
+	check(b.t, err)
+	p := &Page{t: b.t, browser: b, tab: tab}
+	b.pages = append(b.pages, p)
+	p.watchForProblems()
+	p.Resize(390, 844)
+	check(b.t, proto.EmulationSetFocusEmulationEnabled{Enabled: true}.Call(tab))
+	check(b.t, proto.NetworkEnable{}.Call(tab))
+	p.tellOnline()
+	check(b.t, tab.Timeout(patience).Navigate(url))
+	return p
+}
+
+func (p *Page) watchForProblems() {
+	note := func(problem string) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.problems = append(p.problems, problem)
+	}
+	go p.tab.EachEvent(func(e *proto.RuntimeExceptionThrown) {
+		note(e.ExceptionDetails.Text + " " + e.ExceptionDetails.Exception.Description)
+	}, func(e *proto.LogEntryAdded) {
+		if e.Entry.Source == proto.LogLogEntrySourceSecurity {
+			note(e.Entry.Text)
+		}
+	})()
+	p.t.Cleanup(func() {
+		for _, problem := range p.Problems() {
+			p.t.Errorf("in the page: %s", problem)
+		}
+	})
+}
+
+// Problems returns, and forgives, the exceptions and breaches of policy so far.
+func (p *Page) Problems() (problems []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	problems, p.problems = p.problems, nil
+	return problems
+}
+
+func (p *Page) tellOnline() {
+	p.t.Helper()
+	conditions := proto.NetworkEmulateNetworkConditions{Offline: p.browser.Network.cut.Load(), DownloadThroughput: -1, UploadThroughput: -1}
+	check(p.t, conditions.Call(p.tab))
+}
+
+// Resize sets the size of the screen.
+func (p *Page) Resize(width, height int) {
+	p.t.Helper()
+	check(p.t, p.tab.SetViewport(&proto.EmulationSetDeviceMetricsOverride{Width: width, Height: height, DeviceScaleFactor: 2}))
+}
+
+// Reload loads the page again.
+func (p *Page) Reload() {
+	p.t.Helper()
+	check(p.t, p.tab.Timeout(patience).Reload())
+}
+
+// Eval calls a JavaScript function in the page, and returns its awaited result as text.
+func (p *Page) Eval(function string, args ...any) string {
+	p.t.Helper()
+	result, err := p.tab.Timeout(patience).Eval(function, args...)
+	check(p.t, err)
+	return result.Value.String()
+}
+
+// Until waits for a JavaScript function to return something truthy.
+func (p *Page) Until(what, function string, args ...any) {
+	p.t.Helper()
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		// An error may only mean that the page is between two documents.
+		result, err := p.tab.Timeout(patience).Eval(`async (...args) => Boolean(await (`+function+`)(...args))`, args...)
+		if err == nil && result.Value.Bool() {
+			return
+		}
+	}
+	p.t.Fatalf("waited in vain for %s; the screen says:\n%s", what, p.Text())
+}
+
+// Text is all that the page says.
+func (p *Page) Text() string {
+	p.t.Helper()
+	return p.Eval(`() => document.body.innerText`)
+}
+
+// See waits until the page says all of these at once.
+func (p *Page) See(texts ...string) {
+	p.t.Helper()
+	p.Until(strings.Join(texts, ", "), `(texts) => texts.every((text) => document.body.innerText.includes(text))`, texts)
+}
+
+// focus puts the keyboard on the control whose label is label or, failing that, starts with it.
+func (p *Page) focus(selector, label string) {
+	p.t.Helper()
+	p.Until("the control "+label, `(selector, label) => {
+		const name = (e) => (e.labels?.[0] ?? e.querySelector("strong") ?? e).innerText.trim() || e.ariaLabel || "";
+		const all = [...document.querySelectorAll(selector)].filter((e) => e.checkVisibility() && e.ariaDisabled !== "true");
+		const control = all.find((e) => name(e) === label) ?? all.find((e) => name(e).startsWith(label));
+		control?.focus();
+		return control && document.activeElement === control;
+	}`, selector, label)
+}
+
+// Press works buttons and links, one after another.
+func (p *Page) Press(labels ...string) {
+	p.t.Helper()
+	for _, label := range labels {
+		p.focus("a, button", label)
+		before := p.Eval(`() => location.hash`)
+		address := p.Eval(`() => document.activeElement.getAttribute("href") ?? ""`)
+		p.Eval(`() => { window.arrived = false; addEventListener("hashchange", () => (window.arrived = true)); }`)
+		check(p.t, p.tab.Keyboard.Type(input.Enter))
+		if strings.HasPrefix(address, "#") && address != before {
+			p.Until("the next screen", `() => window.arrived`)
+		}
+	}
+}
+
+// Tick ticks a box.
+func (p *Page) Tick(label string) {
+	p.t.Helper()
+	p.focus("input[type=checkbox]", label)
+	check(p.t, p.tab.Keyboard.Type(input.Space))
+}
+
+// Type replaces the text of a field.
+func (p *Page) Type(label, text string) {
+	p.t.Helper()
+	p.focus("input, textarea", label)
+	p.Eval(`() => document.activeElement.select()`)
+	check(p.t, p.tab.InsertText(text))
+}
+
+// Choose gives files to the page's file input.
+func (p *Page) Choose(files ...string) {
+	p.t.Helper()
+	chooser, err := p.tab.Timeout(patience).Element("input[type=file]")
+	check(p.t, err)
+	check(p.t, chooser.SetFiles(files))
+}
+
+var jargon = regexp.MustCompile(`(?i:escrow|quorum)|undefined|\bnull\b|NaN|\[object`)
+
+// Inspect holds the screen to what every screen promises: plain words, nothing wider than the
+// screen, and a name on all that a screen reader can reach. With -screenshots it saves a picture.
+func (p *Page) Inspect(name string) {
+	p.t.Helper()
+	if word := jargon.FindString(p.Text()); word != "" {
+		p.t.Errorf("%s says %q:\n%s", name, word, p.Text())
+	}
+	if p.Eval(`() => document.documentElement.scrollWidth > innerWidth`) == "true" {
+		p.t.Errorf("%s is wider than the screen", name)
+	}
+	tree, err := proto.AccessibilityGetFullAXTree{}.Call(p.tab)
+	check(p.t, err)
+	for _, node := range tree.Nodes {
+		if !node.Ignored && needsName[node.Role.Value.Str()] && (node.Name == nil || node.Name.Value.Str() == "") {
+			p.t.Errorf("%s has a %s with no name", name, node.Role.Value.Str())
+		}
+	}
+	if *screenshots != "" {
+		p.Eval(`() => { document.activeElement.blur(); scrollTo(0, 0); }`)
+		picture, err := p.tab.Screenshot(false, nil)
+		check(p.t, err)
+		check(p.t, os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o644))
+	}
+}
+
+var needsName = map[string]bool{"button": true, "link": true, "textbox": true, "checkbox": true, "image": true, "heading": true}

@@ -1,0 +1,72 @@
+// Command build compiles each program in web/cmd to WebAssembly, into web/built. `go generate ./web` runs it.
+package main
+
+import (
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+)
+
+func main() {
+	if err := build(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+// build works in a hidden folder, which embedding passes over, and then renames:
+// a compiler that is reading web/built at the same moment never sees half a file.
+func build() error {
+	fresh, err := os.MkdirTemp("built", ".fresh")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(fresh)
+	programs, err := os.ReadDir("cmd")
+	if err != nil {
+		return err
+	}
+	names := []string{"wasm_exec.js"}
+	if err := copyLoader(filepath.Join(fresh, names[0])); err != nil {
+		return err
+	}
+	for _, program := range programs {
+		name := program.Name() + ".wasm"
+		if err := compile("./cmd/"+program.Name(), filepath.Join(fresh, name)); err != nil {
+			return err
+		}
+		names = append(names, name)
+	}
+	for _, name := range names {
+		if err := os.Rename(filepath.Join(fresh, name), filepath.Join("built", name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compile leaves out paths and the commit, so that anyone can rebuild the same bytes,
+// and phones fetch a new release only when the code has changed.
+func compile(pkg, to string) error {
+	cmd := exec.Command("go", "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", to, pkg)
+	cmd.Env = append(os.Environ(), "GOOS=js", "GOARCH=wasm")
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("compiling %s: %w\n%s", pkg, err, output)
+	}
+	return nil
+}
+
+// copyLoader takes the script that starts a Go program in a browser. It must come from the compiler's own release.
+func copyLoader(to string) error {
+	root, err := exec.Command("go", "env", "GOROOT").Output()
+	if err != nil {
+		return fmt.Errorf("finding Go's own folder: %w", err)
+	}
+	loader, err := os.ReadFile(filepath.Join(strings.TrimSpace(string(root)), "lib", "wasm", "wasm_exec.js"))
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(to, loader, 0o644)
+}

@@ -1,0 +1,138 @@
+package wallet
+
+import (
+	"context"
+	"strings"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// invitationMark comes before the key in an invitation, which is a link to the wallet.
+const invitationMark = "#invited/"
+
+// A Key is a recovery key as it was scanned: by itself, or in a link.
+type Key struct {
+	Key string `json:"key"`
+	// Invited says that a steward has seen the key, so the wallet must replace it.
+	Invited bool `json:"invited"`
+}
+
+func (k Key) parse() (protocol.RecoveryKey, error) {
+	key, err := protocol.ParseRecoveryKey(k.Key[strings.LastIndex(k.Key, "/")+1:])
+	if err != nil || key.Account == protocol.Reserve {
+		return key, protocol.Errorf(protocol.BadRecoveryKey, "this is not an account's recovery key")
+	}
+	return key, nil
+}
+
+// ReadKey checks what was scanned, before the member is asked anything more.
+func (w *Wallet) ReadKey(_ context.Context, k Key) (Key, error) {
+	key, err := k.parse()
+	return Key{Key: key.Text(), Invited: k.Invited || strings.Contains(k.Key, invitationMark)}, err
+}
+
+// joining is saved before any of it is sent, so that a crash at any step loses no key.
+type joining struct {
+	Key         Key    `json:"key"`
+	Replacement Key    `json:"replacement,omitzero"`
+	DeviceName  string `json:"device_name"`
+	// Refused is set while the committee's last word was no. Only then can nothing be lost by starting over.
+	Refused bool `json:"refused,omitzero"`
+}
+
+// A Joining names the new device.
+type Joining struct {
+	Key
+	Name string
+}
+
+// Join sets out to make this device one of an account's. Sync does the rest.
+func (w *Wallet) Join(_ context.Context, j Joining) (None, error) {
+	key, err := j.parse()
+	if err != nil {
+		return None{}, err
+	}
+	plan := &joining{Key: j.Key, DeviceName: tidy(j.Name)}
+	if j.Invited {
+		plan.Replacement.Key = protocol.NewRecoveryKey(key.Account).Text()
+	}
+	return None{}, w.notebook.edit(func(b *notebook) error {
+		status, err := w.device.Status()
+		if b.Joining != nil || status.Device != 0 {
+			return protocol.Errorf(device.DeviceExists, "this wallet has already joined an account")
+		}
+		b.Joining = plan
+		return err
+	})
+}
+
+// finishJoining can be cut off anywhere and run again, in several tabs at once.
+func (w *Wallet) finishJoining(ctx context.Context, c *client.Client, plan joining) error {
+	err := w.enrol(ctx, c, plan)
+	code := protocol.CodeOf(err)
+	refused := code == protocol.NotAllowed || code == protocol.UnknownAccount || code == protocol.TooManyDevices
+	if saveErr := w.notebook.set(func(b *notebook) {
+		switch {
+		case b.Joining == nil: // another tab has finished
+		case err == nil:
+			b.Joining, b.Sheet = nil, plan.Replacement.Key
+		default:
+			b.Joining.Refused = refused
+		}
+	}); saveErr != nil {
+		return saveErr
+	}
+	return err
+}
+
+// enrol adds the device before it replaces the key: if there is no room for it, the invitation still works.
+func (w *Wallet) enrol(ctx context.Context, c *client.Client, plan joining) error {
+	key, err := plan.Key.parse()
+	if err != nil {
+		return err
+	}
+	status, err := w.device.Status()
+	if err == nil && status.Device == 0 {
+		err = c.Enrol(ctx, w.device, key.Account, plan.DeviceName, key.Private())
+	}
+	if err != nil || !plan.Key.Invited {
+		return err
+	}
+	replacement, err := plan.Replacement.parse()
+	if err != nil {
+		return err
+	}
+	return w.replaceKey(ctx, c, key, replacement)
+}
+
+func (w *Wallet) replaceKey(ctx context.Context, c *client.Client, old, replacement protocol.RecoveryKey) error {
+	action := protocol.Action{Kind: protocol.ReplaceRecovery, Account: old.Account, Key: replacement.Public()}
+	_, refusal := c.Order(ctx, action, old.Private())
+	if protocol.CodeOf(refusal) != protocol.NotAllowed {
+		return refusal
+	}
+	// An earlier try may have worked, and only its answer been lost.
+	account, err := w.reader(c).Account(ctx, old.Account)
+	switch {
+	case err != nil:
+		return err
+	case account.Recovery == replacement.Public():
+		return nil
+	case account.Recovery == old.Public():
+		return protocol.Errorf(protocol.Unavailable, "the committee has not yet confirmed whose key is in use")
+	}
+	return refusal
+}
+
+// RecoveryKey returns the key for the recovery sheet, while the wallet still has it.
+func (w *Wallet) RecoveryKey(context.Context, None) (string, error) {
+	book, err := w.notebook.read()
+	return book.Sheet, err
+}
+
+// ForgetRecoveryKey leaves the paper as the only copy, so that a thief with the phone cannot take the account.
+func (w *Wallet) ForgetRecoveryKey(context.Context, None) (None, error) {
+	return None{}, w.notebook.set(func(b *notebook) { b.Sheet = "" })
+}

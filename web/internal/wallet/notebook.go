@@ -1,0 +1,71 @@
+package wallet
+
+import (
+	"context"
+	"strings"
+	"unicode"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A notebook is what the wallet knows beside its device.
+type notebook struct {
+	Joining *joining `json:"joining,omitzero"`
+	// Sheet is the account's new recovery key, until the member has it on paper.
+	Sheet   string `json:"sheet,omitzero"`
+	Pin     *pin   `json:"pin,omitzero"`
+	Retired bool   `json:"retired,omitzero"`
+
+	// As of the last sync.
+	Account *protocol.AccountView `json:"account,omitzero"`
+	Stopped protocol.Code         `json:"stopped,omitzero"` // why the device gets no refills
+
+	Names map[protocol.AccountID]string `json:"names,omitzero"`
+	Notes []note                        `json:"notes,omitzero"`
+}
+
+// A note says what a request was for. The ledger has only the request's reference.
+type note struct {
+	Ref  string `json:"ref"`
+	Text string `json:"text"`
+}
+
+func (b *notebook) addNote(ref, text string) {
+	if ref != "" && text != "" {
+		b.Notes = last(append(b.Notes, note{ref, text}), recent)
+	}
+}
+
+func (b *notebook) setName(account protocol.AccountID, name string) {
+	if b.Names == nil {
+		b.Names = map[protocol.AccountID]string{}
+	}
+	if b.Names[account] = tidy(name); b.Names[account] == "" {
+		delete(b.Names, account)
+	}
+}
+
+func last[T any](list []T, n int) []T { return list[max(0, len(list)-n):] }
+
+// tidy makes a name or a note fit to keep and show. It may be a stranger's, so it
+// loses the invisible characters with which text can pass for other text.
+func tidy(text string) string {
+	text = strings.Map(func(r rune) rune {
+		if !unicode.IsPrint(r) {
+			return -1
+		}
+		return r
+	}, strings.TrimSpace(text))
+	return strings.ToValidUTF8(text[:min(len(text), protocol.MaxNameBytes)], "")
+}
+
+// A Naming gives a name to another member's account. An empty one removes it.
+type Naming struct {
+	Account protocol.AccountID
+	Name    string
+}
+
+// Rename notes what this member calls another.
+func (w *Wallet) Rename(_ context.Context, n Naming) (None, error) {
+	return None{}, w.notebook.set(func(b *notebook) { b.setName(n.Account, n.Name) })
+}

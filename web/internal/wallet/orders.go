@@ -1,0 +1,91 @@
+package wallet
+
+import (
+	"context"
+	"crypto/ed25519"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// Pause stops refills for all of the account's devices.
+func (w *Wallet) Pause(ctx context.Context, _ None) (None, error) {
+	return None{}, w.order(ctx, protocol.Action{Kind: protocol.Pause}, w.device.Identity().Key)
+}
+
+// Resume lifts a pause, with the recovery key.
+func (w *Wallet) Resume(ctx context.Context, k Key) (None, error) {
+	return None{}, w.orderWithSheet(ctx, protocol.Action{Kind: protocol.Resume}, k)
+}
+
+// A Loss names a device, with the recovery key that may report it.
+type Loss struct {
+	Key
+	Device protocol.DeviceID
+}
+
+// ReportLost stops another device's refills for good, and frees its place.
+func (w *Wallet) ReportLost(ctx context.Context, l Loss) (None, error) {
+	return None{}, w.orderWithSheet(ctx, protocol.Action{Kind: protocol.ReportLost, Device: l.Device}, l.Key)
+}
+
+func (w *Wallet) orderWithSheet(ctx context.Context, action protocol.Action, k Key) error {
+	key, err := k.parse()
+	if err != nil {
+		return err
+	}
+	return w.order(ctx, action, key.Private())
+}
+
+func (w *Wallet) order(ctx context.Context, action protocol.Action, key ed25519.PrivateKey) error {
+	action.Account = w.account()
+	return w.online(ctx, patience, func(ctx context.Context, c *client.Client) error {
+		_, err := c.Order(ctx, action, key)
+		return err
+	})
+}
+
+// Retire settles all that the device has, gives its grant back and frees its place.
+// If it is cut off it can be run again.
+func (w *Wallet) Retire(ctx context.Context, _ None) (None, error) {
+	return None{}, w.online(ctx, patience, func(ctx context.Context, c *client.Client) error {
+		settled, err := c.Settle(ctx, w.device, true)
+		if err != nil {
+			return err
+		}
+		if settled.Waiting > 0 {
+			return errStillUnconfirmed
+		}
+		// The place goes before the grant, or another tab's sync could win a new one in between.
+		// A device that has already lost its place is not allowed to give it up again.
+		me := w.device.Identity()
+		_, err = c.Order(ctx, protocol.Action{Kind: protocol.ReportLost, Account: me.Account, Device: me.Device}, me.Key)
+		if err != nil && protocol.CodeOf(err) != protocol.NotAllowed {
+			return err
+		}
+		if _, err := c.Surrender(ctx, w.device); err != nil {
+			return err
+		}
+		return w.notebook.set(func(b *notebook) { b.Retired = true })
+	})
+}
+
+var errStillUnconfirmed = protocol.Errorf(StillUnconfirmed, "the wallet holds something that the committee has not confirmed")
+
+// erasable reports whether the wallet holds nothing that cannot be had again.
+func erasable(book notebook, status device.Status) bool {
+	return (book.Retired || book.Joining != nil && book.Joining.Refused) && unconfirmed(status) == 0
+}
+
+// StartOver erases a wallet that is retired, or that the committee would not let join.
+func (w *Wallet) StartOver(ctx context.Context, _ None) (None, error) {
+	view, err := w.View(ctx, None{})
+	if err != nil {
+		return None{}, err
+	}
+	if !view.MayStartOver {
+		return None{}, errStillUnconfirmed
+	}
+	return None{}, w.config.Erase()
+}

@@ -1,0 +1,181 @@
+package wallet
+
+import (
+	"context"
+	"net/url"
+	"slices"
+	"strings"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A Draft is a payment that the member has yet to confirm.
+type Draft struct {
+	Account    protocol.AccountID `json:"account"`
+	Amount     protocol.Amount    `json:"amount"`
+	Reference  string             `json:"reference,omitzero"` // the request's, if there was one
+	Note       string             `json:"note,omitzero"`
+	Name       string             `json:"name,omitzero"` // what the payee calls itself; nothing proves it
+	Refund     protocol.SpendID   `json:"refund,omitzero"`
+	Committees uint32             `json:"committees,omitzero"`
+	PaidBefore bool               `json:"paidBefore,omitzero"`
+}
+
+func (d Draft) bill() device.Bill {
+	bill := device.Bill{To: d.Account, Amount: d.Amount, Ref: d.Reference, Refund: d.Refund, Committees: d.Committees}
+	if bill.Ref == "" {
+		bill.Ref = d.Note
+	}
+	return bill
+}
+
+// Scanned is the text of a QR code.
+type Scanned struct{ Text string }
+
+// The options that RFC 8905 gives every payto URI for a name and a note.
+const nameOption, noteOption = "receiver-name", "message"
+
+// ReadRequest drafts the payment that a request, or a bare account number, asks for.
+func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
+	if account, err := protocol.ParseAccount(s.Text); err == nil {
+		return Draft{Account: account}, w.checkPayee(account)
+	}
+	bill, err := device.ParseInvoice(w.config.Roster.Ledger, s.Text)
+	if err != nil {
+		return Draft{}, err
+	}
+	_, query, _ := strings.Cut(s.Text, "?")
+	options, _ := url.ParseQuery(query) // ParseInvoice has checked it
+	draft := Draft{
+		Account: bill.To, Amount: bill.Amount, Reference: bill.Ref, Committees: bill.Committees,
+		Name: tidy(options.Get(nameOption)), Note: tidy(options.Get(noteOption)),
+	}
+	payments, err := w.payments(notebook{})
+	if err != nil {
+		return Draft{}, err
+	}
+	draft.PaidBefore = bill.Ref != "" && slices.ContainsFunc(payments, func(p *Payment) bool {
+		return p.line.To == bill.To && p.line.Ref == bill.Ref
+	})
+	return draft, w.checkPayee(bill.To)
+}
+
+func (w *Wallet) checkPayee(account protocol.AccountID) error {
+	if account == w.account() {
+		return protocol.Errorf(OwnAccount, "that is this wallet's own account")
+	}
+	return nil
+}
+
+// Typed is what the member adds to a draft.
+type Typed struct {
+	Draft                 Draft
+	Account, Amount, Note string
+}
+
+// Draft checks what was typed, so that the member confirms only what can be saved.
+func (w *Wallet) Draft(_ context.Context, typed Typed) (d Draft, err error) {
+	d = typed.Draft
+	if d.Account, err = protocol.ParseAccount(typed.Account); err != nil {
+		return d, err
+	}
+	if d.Amount, err = parseAmount(typed.Amount); err != nil {
+		return d, err
+	}
+	if typed.Note != "" {
+		d.Note = tidy(typed.Note)
+	}
+	if err := (&protocol.Entry{To: d.Account, Amount: d.Amount, Ref: d.bill().Ref}).Check(); err != nil {
+		return d, err
+	}
+	return d, w.checkPayee(d.Account)
+}
+
+// A Refunding names a payment that was received, and how much of it to pay back.
+type Refunding struct{ ID, Amount string }
+
+// DraftRefund drafts a payment that names the original.
+func (w *Wallet) DraftRefund(ctx context.Context, r Refunding) (Draft, error) {
+	original, err := w.find(r.ID)
+	if err != nil {
+		return Draft{}, err
+	}
+	d, err := w.Draft(ctx, Typed{Draft: Draft{Refund: original.spend()}, Account: original.Other.String(), Amount: r.Amount})
+	if err == nil && d.Amount > original.Refundable {
+		return d, protocol.Errorf(OverRefund, "only %s is left to refund", original.Refundable)
+	}
+	return d, err
+}
+
+func (w *Wallet) find(id string) (*Payment, error) {
+	payments, err := w.payments(notebook{})
+	if err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(payments, func(p *Payment) bool { return p.ID == id }); i >= 0 {
+		return payments[i], nil
+	}
+	return nil, protocol.Errorf(device.NoReceipt, "the wallet knows of no payment %s", id)
+}
+
+// Pay saves a payment, and returns its id. It needs no network.
+func (w *Wallet) Pay(_ context.Context, d Draft) (string, error) {
+	// The name and the note go first: an error after the spend would invite paying twice.
+	if d.Name != "" || d.Note != "" && d.Reference != "" {
+		if err := w.notebook.set(func(b *notebook) {
+			if b.addNote(d.Reference, d.Note); b.Names[d.Account] == "" {
+				b.setName(d.Account, d.Name)
+			}
+		}); err != nil {
+			return "", err
+		}
+	}
+	paid, err := w.device.Pay(d.bill())
+	if err != nil {
+		return "", err
+	}
+	w.keepReceipt(paid.Seq, paid.Receipt)
+	return spendName(protocol.SpendID{Device: w.device.Identity().Device, Seq: paid.Seq}), nil
+}
+
+// receipts are the last few that the wallet has shown. A device cannot make the receipt of a
+// confirmed spend, but a payer with signal may be standing before a payee with none.
+type receipts struct {
+	List []receipt `json:"list"`
+}
+
+type receipt struct {
+	Seq  uint64 `json:"seq"`
+	Text string `json:"text"`
+}
+
+const keptReceipts = 5
+
+func (r receipts) find(seq uint64) string {
+	if i := slices.IndexFunc(r.List, func(r receipt) bool { return r.Seq == seq }); i >= 0 {
+		return r.List[i].Text
+	}
+	return ""
+}
+
+// keepReceipt may fail unnoticed: the spend is saved, and Receipt can make its receipt again.
+func (w *Wallet) keepReceipt(seq uint64, text string) {
+	_ = w.receipts.set(func(r *receipts) { r.List = last(append(r.List, receipt{seq, text}), keptReceipts) })
+}
+
+// A Made names a spend of this device by its sequence number.
+type Made struct{ Seq uint64 }
+
+// Receipt returns the text that the payee scans.
+func (w *Wallet) Receipt(_ context.Context, m Made) (string, error) {
+	kept, err := w.receipts.read()
+	if text := kept.find(m.Seq); text != "" || err != nil {
+		return text, err
+	}
+	text, err := w.device.Receipt(m.Seq)
+	if err == nil {
+		w.keepReceipt(m.Seq, text)
+	}
+	return text, err
+}

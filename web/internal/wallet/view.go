@@ -1,0 +1,102 @@
+package wallet
+
+import (
+	"context"
+	"slices"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A Phase is how far the wallet is from being able to pay.
+type Phase string
+
+const (
+	PhaseNew       Phase = "new"
+	PhaseEnrolling Phase = "enrolling"
+	PhaseSheet     Phase = "sheet" // the recovery sheet is still to be printed
+	PhaseLocked    Phase = "locked"
+	PhaseReady     Phase = "ready"
+	PhaseRetired   Phase = "retired"
+)
+
+// A View is all that the screens show. While the wallet is locked it has only the first group of fields.
+type View struct {
+	Phase        Phase  `json:"phase"`
+	Cooperative  string `json:"cooperative"`
+	MayStartOver bool   `json:"mayStartOver"`
+	Unconfirmed  int    `json:"unconfirmed"`
+
+	Account   protocol.AccountID `json:"account"`
+	Device    protocol.DeviceID  `json:"device"`
+	Name      string             `json:"name"`
+	HasPin    bool               `json:"hasPin"`
+	Remaining protocol.Amount    `json:"remaining"`
+	Expires   protocol.Time      `json:"expires"` // on the device's clock; 0 with no grant
+	Expired   bool               `json:"expired"`
+	Stopped   protocol.Code      `json:"stopped"`
+
+	Funds    *protocol.AccountView         `json:"funds"`
+	Names    map[protocol.AccountID]string `json:"names"`
+	Payments []*Payment                    `json:"payments"`
+}
+
+// View needs no network.
+func (w *Wallet) View(context.Context, None) (View, error) {
+	book, err := w.notebook.read()
+	if err != nil {
+		return View{}, err
+	}
+	status, err := w.device.Status()
+	if err != nil {
+		return View{}, err
+	}
+	v := View{
+		Phase: w.phase(book, status), Cooperative: w.config.Roster.Charter.Name,
+		MayStartOver: erasable(book, status), Unconfirmed: unconfirmed(status),
+	}
+	if v.Phase == PhaseLocked {
+		return v, nil
+	}
+	v.Account, v.Device, v.Remaining, v.Expired = status.Account, status.Device, status.Remaining, status.Expired
+	v.HasPin, v.Stopped, v.Funds, v.Names = book.Pin != nil, book.Stopped, book.Account, book.Names
+	if book.Account != nil {
+		v.Name = book.Account.Name
+	}
+	if !status.Expires.IsZero() {
+		v.Expires = protocol.TimeOf(status.Expires)
+	}
+	if status.Copy {
+		v.Stopped = device.RestoredCopy
+	}
+	payments, err := w.payments(book)
+	v.Payments = worthShowing(payments)
+	return v, err
+}
+
+func (w *Wallet) phase(book notebook, status device.Status) Phase {
+	switch {
+	case book.Joining != nil:
+		return PhaseEnrolling
+	case status.Device == 0:
+		return PhaseNew
+	case w.isLocked(book):
+		return PhaseLocked
+	case book.Sheet != "":
+		return PhaseSheet
+	case book.Retired:
+		return PhaseRetired
+	}
+	return PhaseReady
+}
+
+func unconfirmed(status device.Status) int {
+	return int(status.Saved-status.Confirmed) + status.Waiting
+}
+
+// worthShowing keeps the newest payments, and older ones that are not confirmed.
+func worthShowing(payments []*Payment) []*Payment {
+	newest := min(len(payments), recent)
+	older := slices.DeleteFunc(payments[newest:], func(p *Payment) bool { return p.Status == device.Confirmed })
+	return append([]*Payment{}, payments[:newest+len(older)]...)
+}

@@ -1,0 +1,86 @@
+// Package wallet is what a member's wallet does, apart from drawing it: a device, a client, and a notebook of what it has heard.
+//
+// The device's log alone is the truth about money. The notebook holds what is only for show or can
+// be fetched again, and the recovery key until the member has it on paper. Each tab has a Wallet of
+// its own over the same storage, so nothing here is remembered between calls except the lock.
+package wallet
+
+import (
+	"crypto/ed25519"
+	"sync/atomic"
+	"time"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// Refusals that the wallet adds to those of the device and the committee.
+const (
+	NotAReceipt      protocol.Code = "not_a_receipt"
+	ReceiptOverGrant protocol.Code = "receipt_over_grant" // protocol.OverGrant, but of the payer's device
+	OwnAccount       protocol.Code = "own_account"
+	OverRefund       protocol.Code = "over_refund"
+	StillUnconfirmed protocol.Code = "still_unconfirmed"
+	Locked           protocol.Code = "locked"
+	WrongPin         protocol.Code = "wrong_pin"
+	PinWait          protocol.Code = "pin_wait"
+	BadPin           protocol.Code = "bad_pin"
+	PinsDiffer       protocol.Code = "pins_differ"
+)
+
+// recent is how many confirmed payments the wallet keeps for showing offline.
+const recent = 200
+
+// Config is what a wallet needs from the browser.
+type Config struct {
+	Roster    *protocol.Roster
+	Transport client.Transport
+	// Storage returns a handle on the durable list with this name.
+	Storage func(name string) device.Storage
+	// Erase deletes all of the lists.
+	Erase func() error
+	Now   func() time.Time
+}
+
+// A Wallet is one tab's view of one device. It is safe for concurrent use.
+//
+// Its methods all take a context and one argument, because the page calls them by name.
+type Wallet struct {
+	config   Config
+	device   *device.Device
+	notebook *shelf[notebook]
+	history  *shelf[history]
+	receipts *shelf[receipts]
+	unlocked atomic.Bool
+}
+
+// None is the argument of a method that needs none.
+type None struct{}
+
+// Open opens the wallet in a storage, first making a device there if it has none.
+func Open(config Config) (*Wallet, error) {
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	settings := device.Config{Roster: config.Roster, Now: config.Now, Recent: recent}
+	d, err := device.Create(config.Storage("device"), settings, device.Identity{Key: key})
+	if protocol.CodeOf(err) == device.DeviceExists {
+		d, err = device.Open(config.Storage("device"), settings)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Wallet{
+		config:   config,
+		device:   d,
+		notebook: &shelf[notebook]{storage: config.Storage("notebook")},
+		history:  &shelf[history]{storage: config.Storage("history")},
+		receipts: &shelf[receipts]{storage: config.Storage("receipts")},
+	}, nil
+}
+
+func (w *Wallet) account() protocol.AccountID { return w.device.Identity().Account }
+
+func (w *Wallet) reader(c *client.Client) client.Reader { return c.Reader(w.device.Identity().Key) }

@@ -1,0 +1,55 @@
+// The page's line to its Go program, which runs in a worker so that checking signatures and
+// reading camera frames never freeze the screen.
+
+/** A named refusal from the Go program. */
+class Refusal extends Error {
+  constructor({ error, message }) {
+    super(message);
+    this.code = error;
+  }
+}
+
+/** The only script addresses that the security policy lets a page start are made here. */
+export const ownScripts = globalThis.trustedTypes?.createPolicy("own-scripts", {
+  createScriptURL: (path) => {
+    const url = new URL(path, import.meta.url);
+    if (url.origin !== location.origin) throw new TypeError(`${url} is not one of our scripts`);
+    return url.href;
+  },
+}) ?? { createScriptURL: (path) => new URL(path, import.meta.url).href };
+
+const waiting = new Map();
+let worker;
+let lastCall = 0;
+let stopped;
+
+/** Starts NAME.wasm with command-line arguments. A page runs one program. */
+export function start(program, ...args) {
+  worker = new Worker(ownScripts.createScriptURL("worker.js"), { type: "module" });
+  worker.onerror = (event) => stop({ error: "stopped", message: event.message });
+  worker.onmessage = ({ data }) => ("stopped" in data ? stop(data.stopped) : answer(data));
+  worker.postMessage({ program, args });
+}
+
+/** Calls one of the program's methods. `bytes` travels beside the JSON, for pictures. */
+export function call(method, args = {}, bytes = undefined) {
+  if (stopped) return Promise.reject(stopped);
+  return new Promise((resolve, reject) => {
+    waiting.set(++lastCall, { resolve, reject });
+    worker.postMessage({ id: lastCall, method, args: JSON.stringify(args), bytes });
+  });
+}
+
+function answer({ id, reply }) {
+  const { result, refusal } = JSON.parse(reply);
+  const { resolve, reject } = waiting.get(id);
+  waiting.delete(id);
+  if (refusal) reject(new Refusal(refusal));
+  else resolve(result);
+}
+
+function stop(reason) {
+  stopped ??= new Refusal(reason);
+  for (const { reject } of waiting.values()) reject(stopped);
+  waiting.clear();
+}

@@ -1,0 +1,34 @@
+// Keeps a whole release of the app on the device, so that it opens with no network.
+//
+// An update never strands a device: a release is fetched into a cache of its own, each file
+// checked against its hash, and is used only if all of it arrived. The old release serves until
+// then, and until its last tab closes or the member asks for the new one.
+
+const release = { id: "", files: {} }; // filled in by web.New
+
+const cachePrefix = `tallyline ${registration.scope} `;
+const cacheName = cachePrefix + release.id;
+
+async function install() {
+  const requests = Object.entries(release.files).map(
+    ([path, integrity]) => new Request(path, { integrity, cache: "no-cache" }),
+  );
+  await (await caches.open(cacheName)).addAll(requests); // all or nothing
+}
+
+async function activate() {
+  const old = (await caches.keys()).filter((name) => name.startsWith(cachePrefix) && name !== cacheName);
+  await Promise.all(old.map((name) => caches.delete(name)));
+  await clients.claim();
+}
+
+addEventListener("install", (event) => event.waitUntil(install()));
+addEventListener("activate", (event) => event.waitUntil(activate()));
+addEventListener("message", () => skipWaiting());
+
+addEventListener("fetch", (event) => {
+  const { request } = event;
+  if (request.method !== "GET") return;
+  const kept = caches.match(request, { cacheName, ignoreSearch: true, ignoreVary: true });
+  event.respondWith(kept.then((response) => response ?? fetch(request)));
+});

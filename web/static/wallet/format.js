@@ -1,0 +1,22 @@
+// Amounts, dates and refusals as the member reads them.
+
+import { language, t } from "./strings.js";
+
+const locale = navigator.languages.find((tag) => tag.startsWith(language)) ?? language;
+const twoPlaces = new Intl.NumberFormat(locale, { minimumFractionDigits: 2 });
+const dates = (options) => new Intl.DateTimeFormat(locale, options).format;
+
+export const dayMs = 24 * 60 * 60 * 1000;
+
+/** Formats minor units from their digits, so that no amount is ever rounded. */
+export const money = (minor) => twoPlaces.format(`${minor}e-2`).replace("-", "−");
+
+export const day = dates({ weekday: "short", day: "numeric", month: "long" });
+export const time = dates({ hour: "numeric", minute: "2-digit" });
+export const moment = dates({ day: "numeric", month: "short", hour: "numeric", minute: "2-digit" });
+
+/** A deadline, with its time of day once it is near. */
+export const deadline = (ms) => (Math.abs(ms - Date.now()) < 2 * dayMs ? moment(ms) : day(ms));
+
+/** The Go program's own messages are for operators; members get ours, by the refusal's code. */
+export const explain = (code) => t.refusals[code] ?? t.unknownRefusal(code);

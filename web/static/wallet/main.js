@@ -1,0 +1,56 @@
+// Starts the wallet, and decides which screen an address shows.
+
+import { start } from "../common/core.js";
+import { keepOffline } from "./offline.js";
+import { carry, funds } from "./screens/funds.js";
+import { history, payment, rename } from "./screens/history.js";
+import { home } from "./screens/home.js";
+import { enrolling, invited, recoverySheet, restore, welcome } from "./screens/join.js";
+import { pay, payTo, refund } from "./screens/pay.js";
+import { changePin, forgotPin, locked, lockWhenLeft } from "./screens/pin.js";
+import { getPaid, scanReceipt } from "./screens/receive.js";
+import { addDevice, pause, reportLost, retire, retired } from "./screens/safety.js";
+import { broken, settings } from "./screens/settings.js";
+import { present, redrawIfChanged } from "./shell.js";
+import { onChange, profile, refresh, state } from "./state.js";
+import { language } from "./strings.js";
+import { syncByItself } from "./sync.js";
+
+const routes = {
+  addDevice, carry, changePin, funds, getPaid, history, pause, pay, payment, payTo,
+  refund, rename, reportLost, retire, scanReceipt, settings,
+};
+
+const pick = (screens, name) => (Object.hasOwn(screens, name) ? screens[name] : undefined);
+
+/** Until the wallet is ready, its phase decides the screen, whatever the address says. */
+const phases = {
+  new: (name) => pick({ invited, restore }, name) ?? welcome,
+  enrolling: () => enrolling,
+  sheet: () => recoverySheet,
+  locked: (name) => pick({ forgotPin }, name) ?? locked,
+  retired: () => retired,
+  ready: (name) => pick(routes, name) ?? home,
+};
+
+let shownPhase;
+
+function route() {
+  const [name, ...rest] = location.hash.slice(1).split("/");
+  shownPhase = state.phase;
+  present(phases[state.phase](name), rest.join("/"));
+}
+
+document.documentElement.lang = language;
+start("wallet", profile);
+try {
+  await refresh();
+  route();
+  addEventListener("hashchange", route);
+  onChange(() => (state.phase === shownPhase ? redrawIfChanged() : route()));
+  syncByItself();
+  lockWhenLeft();
+} catch (error) {
+  present(broken, error);
+}
+keepOffline(); // even when broken: a new release may be the cure

@@ -1,0 +1,33 @@
+// Asks the browser to keep the app and its data, and tells the screens what it answered.
+
+import { ownScripts } from "../common/core.js";
+import { update } from "./state.js";
+
+let registration;
+
+export async function keepOffline() {
+  askToKeepData();
+  addEventListener("appinstalled", askToKeepData); // browsers are more willing once it is installed
+  if (!navigator.serviceWorker) return;
+  navigator.serviceWorker.ready.then(() => update({ worksOffline: true }));
+  try {
+    registration = await navigator.serviceWorker.register(ownScripts.createScriptURL("../sw.js"));
+  } catch {
+    return addEventListener("online", keepOffline, { once: true });
+  }
+  const look = () => update({ updateReady: Boolean(registration.waiting && registration.active) });
+  const watch = () => registration.installing?.addEventListener("statechange", look);
+  registration.addEventListener("updatefound", watch);
+  watch();
+  look();
+}
+
+export async function askToKeepData() {
+  update({ storageAtRisk: !(await navigator.storage?.persist?.()) });
+}
+
+export function useUpdate() {
+  if (!registration.waiting) return location.reload(); // another tab has already switched
+  navigator.serviceWorker.addEventListener("controllerchange", () => location.reload());
+  registration.waiting.postMessage("take over");
+}

@@ -1,0 +1,69 @@
+// Parts that several of the wallet's screens share.
+
+import { fill, h } from "../common/dom.js";
+import { icon } from "../common/icons.js";
+import { qrCode } from "../common/qr.js";
+import * as widgets from "../common/widgets.js";
+import { explain, moment, money } from "./format.js";
+import { announce } from "./shell.js";
+import { state } from "./state.js";
+import { t } from "./strings.js";
+
+const statusLooks = { saved: ["warn", "clock"], confirmed: ["good", "check"], refused: ["bad", "cross"] };
+
+export const form = (options) => widgets.form({ explain, ...options });
+
+export const amountField = (label, props) =>
+  widgets.field("amount", label, { tag: "input.amount", inputmode: "decimal", placeholder: money(0), ...props });
+
+export const statusChip = (status) => widgets.chip(...statusLooks[status], t.status[status]);
+
+export const knownName = (account) => state.names?.[account];
+
+export const nameOf = (account) => knownName(account) ?? account;
+
+export const brand = (title, detail) =>
+  h("div.brand", {},
+    h("img", { src: "icon.svg", alt: "" }),
+    h("div", {}, h("h1", { tabindex: -1 }, title), detail && h("p.small.soft", {}, detail)),
+  );
+
+/** The large mark, heading and figure that say how something came out. */
+export const verdict = (tone, picture, title, ...rest) =>
+  h(`div.verdict.${tone}`, {}, h("span.badge", {}, icon(picture)), h("h2", {}, title), rest);
+
+export const paymentTitle = ({ kind, other }) => t.kinds[kind] ?? nameOf(other);
+
+export const signedAmount = ({ incoming, amount }) => (incoming ? `+${money(amount)}` : money(-amount));
+
+export function paymentRow(payment, when = moment) {
+  const look = payment.status === "refused" ? ".struck" : payment.incoming ? ".incoming" : "";
+  return widgets.row({
+    address: `payment/${payment.id}`,
+    badge: icon(payment.incoming ? "in" : "out"),
+    title: paymentTitle(payment),
+    detail: [payment.refund ? t.payment.isRefund : payment.note, when(payment.time)].filter(Boolean).join(" · "),
+    end: [h(`span.figure${look}`, {}, signedAmount(payment)), statusChip(payment.status)],
+  });
+}
+
+/** A QR code of `text`, which may be a promise. */
+export function code(text, label, signal) {
+  const place = h("div");
+  Promise.resolve(text)
+    .then((ready) => qrCode(ready, { label, signal, caption: t.code.part }))
+    .then((picture) => fill(place, picture))
+    .catch((error) => fill(place, widgets.notice("bad", explain(error.code))));
+  return place;
+}
+
+/** A code, and a button that copies its text for when the other camera fails. */
+export function codeCard(text, label, signal) {
+  const copy = async () => {
+    await navigator.clipboard.writeText(await text);
+    fill(button, icon("check"), t.code.copied);
+    announce(t.code.copied);
+  };
+  const button = h("button.button.plain", { onclick: copy }, icon("copy"), t.code.copy);
+  return h("div.card.qr-card.stack.tight", {}, code(text, label, signal), button);
+}

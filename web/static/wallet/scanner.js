@@ -1,0 +1,66 @@
+// Takes in a code by camera, from a picture file or as pasted text.
+
+import { readPicture, watchCamera } from "../common/camera.js";
+import { fill, h } from "../common/dom.js";
+import { icon } from "../common/icons.js";
+import { field, notice } from "../common/widgets.js";
+import { explain } from "./format.js";
+import { form } from "./parts.js";
+import { t } from "./strings.js";
+
+/** `use(text)` acts on the code. If it rejects, the reason is shown and scanning goes on. */
+export function scanner({ prompt, use, signal }) {
+  const video = h("video", { playsinline: true, "aria-hidden": "true" });
+  const caption = h("p", { role: "status" }, prompt);
+  const viewfinder = h("div.viewfinder", {}, video, icon("scan"), caption);
+  const problem = h("div", { role: "alert" });
+  const complain = (code) => fill(problem, notice("bad", explain(code)));
+
+  async function onProgress({ have, of, text }) {
+    caption.textContent = text ? prompt : t.scan.parts(have, of);
+    if (text) await use(text).catch((error) => complain(error.code));
+  }
+
+  // The camera sees one code many times a second; the same refusal need not be won again.
+  let lastSeen;
+  async function onCamera(progress) {
+    if (progress.text && progress.text === lastSeen) return;
+    lastSeen = progress.text ?? lastSeen;
+    await onProgress(progress);
+  }
+
+  async function onchange({ target }) {
+    fill(problem);
+    for (const file of target.files) {
+      const progress = await readPicture(file).catch(() => ({ of: 0 }));
+      if (signal.aborted) return;
+      if (progress.of) await onProgress(progress);
+      else complain("no_code");
+    }
+    target.value = "";
+  }
+
+  watchCamera(video, onCamera, signal).catch(() => {
+    viewfinder.classList.add("off");
+    caption.textContent = t.scan.noCamera;
+  });
+
+  const picture = h("input.unseen", { type: "file", accept: "image/*", multiple: true, onchange });
+  const [pasteButton, pasteForm] = paste(use);
+  const fallbacks = h("div.pair", {}, pasteButton, h("label.button", {}, picture, icon("image"), t.scan.picture));
+  return [viewfinder, problem, fallbacks, pasteForm];
+}
+
+function paste(use) {
+  const box = form({
+    fields: field("text", t.scan.pasteLabel, { tag: "textarea.code", rows: 3, required: true, spellcheck: "false", autocapitalize: "off" }),
+    label: t.next,
+    submit: ({ text }) => use(text.trim()),
+  });
+  box.hidden = true;
+  const open = () => {
+    box.hidden = false;
+    box.elements.text.focus();
+  };
+  return [h("button.button", { onclick: open }, icon("copy"), t.scan.paste), box];
+}

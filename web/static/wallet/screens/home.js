@@ -1,0 +1,59 @@
+// The first screen: what can I spend on this device, and until when?
+
+import { h } from "../../common/dom.js";
+import { icon } from "../../common/icons.js";
+import { chip, link, list, notice, section } from "../../common/widgets.js";
+import { dayMs, deadline, explain, money } from "../format.js";
+import { useUpdate } from "../offline.js";
+import { brand, paymentRow } from "../parts.js";
+import { state } from "../state.js";
+import { t } from "../strings.js";
+import { sync } from "../sync.js";
+
+const warnBeforeMs = 4 * dayMs;
+const linkLooks = { idle: ["good", "check"], syncing: ["info", "sync"], offline: ["info", "offline"], failed: ["warn", "alert"] };
+
+export function home() {
+  const recent = state.payments.slice(0, 4).map((payment) => paymentRow(payment));
+  return {
+    title: state.name || t.appName,
+    header: [brand(state.name || t.appName, state.account), syncButton()],
+    tab: "home",
+    watch: () => state,
+    body: [
+      purse(),
+      h("div.pair.actions", {}, link("pay", ".primary", icon("out"), t.home.pay), link("getPaid", "", icon("in"), t.home.getPaid)),
+      warnings(),
+      section(t.home.recent, recent.length ? list(recent) : h("p.card.soft", {}, t.history.empty)),
+    ],
+  };
+}
+
+function syncButton() {
+  const label = t.link[state.link];
+  const props = { id: "sync", "aria-label": t.home.syncNow(label), onclick: () => sync({ handIn: true }) };
+  return h("button.button.plain.sync", props, chip(...linkLooks[state.link], label));
+}
+
+function purse() {
+  const until = state.expired ? t.home.expired : state.expires ? t.home.until(deadline(state.expires)) : t.home.nothingYet;
+  return h("section.purse", {},
+    h("h2", {}, t.home.canSpend),
+    h("p.figure", {}, h("span", { id: "remaining" }, money(state.remaining)), h("small", {}, t.unit)),
+    h("p.until", {}, until),
+    h("a.spread", { href: "#funds" }, t.home.seeAll, icon("next")),
+  );
+}
+
+function warnings() {
+  const leftMs = state.expires - Date.now();
+  const expiring = !state.expired && state.remaining > 0 && leftMs < warnBeforeMs;
+  return [
+    state.expired && notice("bad", t.warnings.expired),
+    expiring && notice("warn", t.warnings.expiring(Math.floor(leftMs / dayMs))),
+    state.stopped && notice("warn", t.warnings.stopped[state.stopped]),
+    state.link === "failed" && notice("warn", explain(state.syncError)),
+    state.storageAtRisk && notice("warn", t.warnings.storage, " ", h("a", { href: "#settings" }, t.warnings.storageLink)),
+    state.updateReady && notice("info", t.warnings.update, " ", h("button", { onclick: useUpdate }, t.warnings.updateNow)),
+  ];
+}

@@ -1,0 +1,75 @@
+// Adding, pausing, losing and retiring devices.
+
+import { h } from "../../common/dom.js";
+import { notice } from "../../common/widgets.js";
+import { money } from "../format.js";
+import { brand, codeCard, form, verdict } from "../parts.js";
+import { scanner } from "../scanner.js";
+import { go, present } from "../shell.js";
+import { change, startOver, state } from "../state.js";
+import { t } from "../strings.js";
+import { syncSoon } from "../sync.js";
+import { settings } from "./settings.js";
+
+const paragraphs = (texts) => texts.map((text) => h("p", {}, text));
+
+/** Gives an order, and goes back to the settings, which then show its effect. */
+async function order(method, args) {
+  await change(method, args);
+  go("settings");
+  syncSoon();
+}
+
+/** Asks for the recovery sheet. The key is used for this one order, and not kept. */
+function withSheet({ title, method, args }, signal) {
+  const use = (key) => order(method, { ...args, key });
+  return { title, back: "settings", body: scanner({ prompt: t.join.restore.prompt, use, signal }) };
+}
+
+export function addDevice(_, signal) {
+  const address = new URL("./#restore", location).href;
+  return {
+    title: t.addDevice.title,
+    back: "settings",
+    body: [h("ol.steps", {}, t.addDevice.steps.map((step) => h("li", {}, step))), codeCard(address, t.addDevice.codeLabel, signal)],
+  };
+}
+
+export function pause(_, signal) {
+  if (state.funds?.paused) return withSheet({ title: t.pause.lift, method: "resume" }, signal);
+  return {
+    title: t.pause.title,
+    back: "settings",
+    body: [paragraphs(t.pause.what), notice("warn", t.pause.needsSheet), form({ label: t.pause.now, style: ".danger", submit: () => order("pause") })],
+  };
+}
+
+export function reportLost(id) {
+  const device = state.funds?.devices.find((d) => String(d.device) === id);
+  if (!device) return settings();
+  const next = () => present(withSheet, { title: t.lost.title, method: "reportLost", args: { device: device.device } });
+  return {
+    title: t.lost.title,
+    back: "settings",
+    body: [paragraphs(t.lost.what(device.name, money(device.escrow))), h("button.button.danger", { onclick: next }, t.lost.next)],
+  };
+}
+
+export function retire() {
+  return {
+    title: t.retire.title,
+    back: "settings",
+    body: [paragraphs(t.retire.what), notice("warn", t.retire.needsSheet), form({ label: t.retire.title, style: ".danger", submit: () => change("retire") })],
+  };
+}
+
+export function retired() {
+  return {
+    title: t.retire.done,
+    header: brand(t.appName, state.cooperative),
+    body: [
+      h("div.card", {}, verdict("good", "check", t.retire.done, h("p.soft", {}, t.retire.doneDetail))),
+      form({ label: t.retire.erase, submit: startOver }),
+    ],
+  };
+}

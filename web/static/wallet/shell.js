@@ -1,0 +1,66 @@
+// The frame around every screen: its heading, the way back, the tabs, and keyboard focus.
+//
+// A screen is a function (argument, signal) that returns a page; the signal aborts when the
+// page goes. A page is {title, body} and optionally:
+//   back    the address that its back arrow leads to
+//   tab     which tab it belongs to, if it shows the tabs
+//   header  something to show instead of the plain heading
+//   watch   returns the facts that it shows; the page is drawn again when they change
+
+import { fill, h } from "../common/dom.js";
+import { icon } from "../common/icons.js";
+import { t } from "./strings.js";
+
+const app = document.getElementById("app");
+const announcer = document.body.appendChild(h("p.unseen", { role: "status" }));
+const focusable = () => [...app.querySelectorAll("h1, a, button, input, textarea")];
+
+let shown;
+
+/** Shows a screen, and starts a keyboard or screen reader at its top. */
+export function present(screen, argument) {
+  draw(screen, argument);
+  scrollTo(0, 0);
+  (app.querySelector("[autofocus]") ?? app.querySelector("h1")).focus({ preventScroll: true });
+}
+
+export function redrawIfChanged() {
+  if (!shown.watch || JSON.stringify(shown.watch()) === shown.facts) return;
+  const before = document.activeElement;
+  draw(shown.screen, shown.argument);
+  const twin = (element) => element.tagName === before.tagName && identity(element) === identity(before);
+  focusable().find(twin)?.focus({ preventScroll: true });
+}
+
+/** Goes to an address. The one it leaves is forgotten, so that "back" cannot repeat a payment. */
+export function go(address) {
+  history.replaceState(null, "", `#${address}`);
+  dispatchEvent(new HashChangeEvent("hashchange"));
+}
+
+/** Tells a screen reader something that happened away from its focus. */
+export function announce(text) {
+  announcer.textContent = text;
+}
+
+const identity = (element) => element.id || element.getAttribute("href") || element.textContent;
+
+function draw(screen, argument) {
+  shown?.leaving.abort();
+  const leaving = new AbortController();
+  const page = screen(argument, leaving.signal);
+  shown = { screen, argument, leaving, watch: page.watch, facts: JSON.stringify(page.watch?.()) };
+  document.title = t.windowTitle(page.title);
+  fill(app, h("header", {}, page.header ?? heading(page)), h("main.stack", {}, page.body), page.tab && tabs(page.tab));
+}
+
+function heading({ title, back }) {
+  const arrow = back && h("a.button.plain", { href: `#${back}`, "aria-label": t.back }, icon("back"));
+  return [arrow, h("h1", { tabindex: -1 }, title)];
+}
+
+function tabs(current) {
+  const tab = (name, picture) =>
+    h("a", { href: `#${name}`, "aria-current": name === current && "page" }, icon(picture), t.tabs[name]);
+  return h("nav.tabs", { "aria-label": t.tabs.label }, tab("home", "home"), tab("history", "list"), tab("settings", "settings"));
+}

@@ -1,0 +1,51 @@
+// What the screens draw. The Go program owns everything about money; this is its latest word
+// (wallet.View), beside what only the page knows.
+
+import { call } from "../common/core.js";
+
+/** One browser can hold several wallets, as the demo does: /?wallet=NAME. */
+export const profile = new URLSearchParams(location.search).get("wallet") ?? "main";
+
+export const state = {
+  link: "idle", // idle, syncing, offline or failed
+  syncError: undefined,
+  storageAtRisk: false,
+  worksOffline: false,
+  updateReady: false,
+};
+
+const listeners = [];
+const otherTabs = new BroadcastChannel(`tallyline/${profile}`);
+otherTabs.onmessage = ({ data }) => (data === "erased" ? restart() : refresh());
+
+const restart = () => location.replace(location.pathname + location.search);
+
+export function onChange(listener) {
+  listeners.push(listener);
+}
+
+export function update(changes) {
+  Object.assign(state, changes);
+  listeners.forEach((listener) => listener());
+}
+
+export async function refresh() {
+  update(await call("view"));
+}
+
+/** Calls a method that may change the wallet, and then brings every tab up to date. */
+export async function change(method, args) {
+  try {
+    return await call(method, args);
+  } finally {
+    otherTabs.postMessage("changed");
+    // A payment that was saved must never be reported as failed because drawing it failed.
+    await refresh().catch(reportError);
+  }
+}
+
+export async function startOver() {
+  await call("startOver");
+  otherTabs.postMessage("erased");
+  restart();
+}

@@ -1,0 +1,59 @@
+// Syncs whenever it may help. Browsers often do not know that signal has gone or come back,
+// so their word is only a hint, and a failed sync is always tried again.
+
+import { change, state, update } from "./state.js";
+
+const second = 1000;
+const restMs = { waiting: 15 * second, idle: 15 * 60 * second, firstRetry: 2 * second, longestRetry: 120 * second };
+
+let timer;
+let failures = 0;
+let queue = Promise.resolve();
+let queued = false;
+
+/** Syncs after any sync in flight. Rejects if this one fails. */
+export function sync(args = {}) {
+  const done = queue.then(() => attempt(args));
+  queue = done.catch(() => {}); // the failure is in state.syncError
+  return done;
+}
+
+/** Syncs in the background, unless a sync is already waiting its turn. */
+export function syncSoon() {
+  if (queued) return;
+  queued = true;
+  queue.then(() => (queued = false));
+  sync();
+}
+
+export function syncByItself() {
+  addEventListener("online", syncSoon);
+  addEventListener("offline", () => update({ link: "offline" }));
+  document.addEventListener("visibilitychange", () => document.hidden || syncSoon());
+  syncSoon();
+}
+
+async function attempt(args) {
+  if (["new", "retired"].includes(state.phase)) return;
+  clearTimeout(timer);
+  try {
+    update({ link: "syncing" });
+    const outcome = await change("sync", args);
+    failures = 0;
+    update({ link: "idle", syncError: undefined });
+    return outcome;
+  } catch (error) {
+    failures++;
+    update({ link: error.code === "unavailable" ? "offline" : "failed", syncError: error.code });
+    throw error;
+  } finally {
+    timer = setTimeout(syncSoon, rest());
+  }
+}
+
+/** Jittered, so that a region's phones do not all come back in the same second. */
+function rest() {
+  const usual = state.unconfirmed > 0 ? restMs.waiting : restMs.idle;
+  const backedOff = Math.min(restMs.firstRetry * 2 ** (failures - 1), restMs.longestRetry);
+  return (failures ? backedOff : usual) * (0.5 + Math.random());
+}
