@@ -24,8 +24,12 @@ type Health struct {
 	Certified uint64 `json:"certified"`
 	// Waiting is the number of commands admitted here and not yet confirmed.
 	Waiting int `json:"waiting"`
-	// Syncs and Spends count what the committee has confirmed since this node
-	// started, through any node.
-	Syncs  uint64 `json:"syncs"`
+	// Peers is the number of other members in reach.
+	Peers int `json:"peers"`
+	// Voting is false while the node sits out heights that its former self may have voted at.
+	Voting bool `json:"voting"`
+	// Syncs counts those applied since this node started, through any node.
+	Syncs uint64 `json:"syncs"`
+	// Spends counts all that the ledger has confirmed.
 	Spends uint64 `json:"spends"`
 }

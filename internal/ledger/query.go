@@ -181,3 +181,29 @@ func (b *lookBack) view(id protocol.AccountID, devices []protocol.DeviceView) pr
 	slices.Reverse(v.Devices)
 	return v
 }
+
+// Repeats reports whether a command is a replay, which can change nothing.
+func (l *Ledger) Repeats(v *protocol.Verified) bool {
+	if v.Order != nil {
+		_, done := l.orderIndex[v.Order.ID(l.id)]
+		return done || v.Order.Expires < l.now
+	}
+	if !l.hasDevice(v.Device) {
+		return false
+	}
+	d := l.devices.at(v.Device)
+	if v.Segment == nil {
+		return d.barredAt > 0
+	}
+	return v.Segment.Last() <= d.tip && (v.Sync == nil || v.Sync.Request.Number <= d.request)
+}
+
+// Outran reports whether the log of a device in good standing is confirmed past
+// the end of a segment. Only the archive can then tell if the segment is a fork.
+func (l *Ledger) Outran(s *protocol.Segment) bool {
+	if !l.hasDevice(s.Device) {
+		return false
+	}
+	d := l.devices.at(s.Device)
+	return d.barredAt == 0 && 0 < s.Last() && s.Last() < d.tip
+}

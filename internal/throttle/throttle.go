@@ -41,6 +41,13 @@ func (l *Limiter[K]) Take(key K, cost time.Duration, now time.Time) time.Duratio
 	return 0
 }
 
+// Charge charges a key for work whose cost was known only afterwards.
+func (l *Limiter[K]) Charge(key K, cost time.Duration, now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.paidTo[key] = later(l.paidTo[key], now).Add(cost)
+}
+
 // Bounds on an appointment. The upper one keeps a flood that never comes back
 // from pushing honest callers far into the future.
 const (

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/folder"
+	"ferrowmere.coop/tallyline/internal/home"
+	"ferrowmere.coop/tallyline/internal/keyfile"
+	"ferrowmere.coop/tallyline/internal/local"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+var demoNames = []string{"Alice", "Bob", "Carol"}
+
+const demoLimit protocol.Amount = 500_00
+
+// A demoAccount is open, and has one device with a grant.
+type demoAccount struct {
+	Name     string             `json:"name"`
+	Account  protocol.AccountID `json:"account"`
+	Device   string             `json:"device"`
+	Recovery string             `json:"recovery"`
+}
+
+// demo returns the demo accounts, opening them the first time. Their list is
+// written last, so a set-up that was cut off is begun again.
+func demo(ctx context.Context, committee *local.Committee, c *client.Client) (accounts []demoAccount, err error) {
+	dir := filepath.Join(committee.Dir, "demo")
+	list := filepath.Join(dir, "accounts.json")
+	if text, err := os.ReadFile(list); err == nil {
+		return accounts, json.Unmarshal(text, &accounts)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err := os.RemoveAll(dir); err != nil {
+		return nil, err
+	}
+	for _, name := range demoNames {
+		account, err := openDemoAccount(ctx, committee, c, dir, name)
+		if err != nil {
+			return nil, fmt.Errorf("opening %s's demo account: %w", name, err)
+		}
+		accounts = append(accounts, account)
+	}
+	return accounts, home.WriteJSON(list, accounts)
+}
+
+func openDemoAccount(ctx context.Context, committee *local.Committee, c *client.Client, dir, name string) (demoAccount, error) {
+	path := filepath.Join(dir, strings.ToLower(name))
+	account := demoAccount{Name: name, Device: path, Recovery: path + ".key"}
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return account, err
+	}
+	recovery := protocol.NewRecoveryKey(protocol.Reserve)
+	opened, err := c.Order(ctx, protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{
+		Name: name, Limit: demoLimit, Recovery: recovery.Public(),
+		Devices: []protocol.Enrolment{{Key: protocol.PublicKeyOf(key), Name: "command line"}},
+	}}}, committee.Steward)
+	if err != nil {
+		return account, err
+	}
+	account.Account, recovery.Account = opened.Account, opened.Account
+	if err := keyfile.WriteRecovery(account.Recovery, recovery); err != nil {
+		return account, err
+	}
+	d, err := device.Create(folder.Open(account.Device), device.Config{Roster: committee.Roster},
+		device.Identity{Key: key, Account: opened.Account, Device: opened.Device})
+	if err != nil {
+		return account, err
+	}
+	_, err = c.Sync(ctx, d, 0)
+	return account, err
+}

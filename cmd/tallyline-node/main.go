@@ -1,0 +1,13 @@
+// Command tallyline-node is one member of a Tallyline committee, and the tools
+// that its operator needs.
+package main
+
+import "ferrowmere.coop/tallyline/internal/cli"
+
+func main() {
+	cli.Main(cli.Group("tallyline-node", "Run a node of a Tallyline committee",
+		upCommand(),
+		initCommand(),
+		runCommand(),
+	))
+}

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/internal/home"
+	"ferrowmere.coop/tallyline/internal/node"
+)
+
+func runCommand() *cobra.Command {
+	var dir, levelName string
+	cmd := &cobra.Command{
+		Use:   "run --dir DIR",
+		Short: "Run the node in a folder",
+		Long: `Run the node in a folder until SIGTERM or Ctrl-C.
+
+Whatever state its data is in (current, old, torn or gone), the node first catches
+up from its peers, and only then votes and answers. It exits with status 1 only
+if it cannot safely go on, as when its disk is full. With --json, logs are JSON.`,
+		Args: cobra.NoArgs,
+		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) {
+			var level slog.Level
+			if err := level.UnmarshalText([]byte(levelName)); err != nil {
+				return nil, cli.Usagef("--log-level is debug, info, warn or error, not %q", levelName)
+			}
+			folder, err := home.Open(dir)
+			if err != nil {
+				return nil, err
+			}
+			return nil, node.Run(cmd.Context(), node.Config{Home: folder, Log: newLogger(cmd, level)})
+		}),
+	}
+	cmd.Flags().StringVar(&dir, "dir", "", "the node's folder, as init made it, with the charter copied in")
+	cmd.Flags().StringVar(&levelName, "log-level", "info", "debug, info, warn or error")
+	cli.Require(cmd, "dir")
+	return cmd
+}
+
+func newLogger(cmd *cobra.Command, level slog.Level) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if cli.JSON(cmd) {
+		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
+	}
+	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
+}

@@ -1,0 +1,161 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/dial"
+	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/internal/local"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// setUpTimeout bounds the orders that `up` itself submits.
+const setUpTimeout = time.Minute
+
+type upOptions struct {
+	spec    local.Spec
+	reserve protocol.Amount
+	noDemo  bool
+}
+
+func upCommand() *cobra.Command {
+	var o upOptions
+	cmd := &cobra.Command{
+		Use:   "up --dir DIR",
+		Short: "Start a whole committee on this machine",
+		Long: `Start a whole committee on this machine, one process a node, and print a line
+that starts with "ready". SIGTERM or Ctrl-C stops them all.
+
+A new folder gets charter.json, steward.key, a folder for each node under nodes/,
+and demo accounts under demo/. An existing one is resumed as it was founded.
+A node that you kill stays down until you start it with "run".`,
+		Args: cobra.NoArgs,
+		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) { return nil, up(cmd, o) }),
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&o.spec.Dir, "dir", "", "the committee's folder, to create or resume")
+	flags.IntVar(&o.spec.Port, "port", 7400, "the wallet's port; the nodes use the next 99 (0 picks free ones)")
+	flags.IntVar(&o.spec.Nodes, "nodes", 7, "how many nodes: 3f+1, to tolerate f")
+	flags.DurationVar(&o.spec.GrantLifetime, "grant-lifetime", protocol.DefaultGrantLifetime, "how long a device may stay offline and still pay")
+	flags.Var((*cli.Amount)(&o.reserve), "reserve", "set the reserve's limit, from which lost devices' holds are advanced")
+	flags.BoolVar(&o.noDemo, "no-demo", false, "open no demo accounts")
+	cli.Require(cmd, "dir")
+	return cmd
+}
+
+func up(cmd *cobra.Command, o upOptions) error {
+	ctx := cmd.Context()
+	committee, err := openOrCreate(cmd, o.spec)
+	if err != nil {
+		return err
+	}
+	defer committee.Close()
+	defer committee.Stop()
+	report, err := start(ctx, committee, o, cmd.Flags().Changed("reserve"))
+	if ctx.Err() != nil {
+		return nil // stopped on request, before it was ready
+	} else if err != nil {
+		return err
+	}
+	if err := cli.Print(cmd, report); err != nil {
+		return err
+	}
+	for i, node := range committee.Nodes {
+		go func() {
+			if <-node.Exited(); ctx.Err() == nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "node %d has stopped; see %s\n", i, node.LogFile())
+			}
+		}()
+	}
+	<-ctx.Done()
+	return nil
+}
+
+func openOrCreate(cmd *cobra.Command, spec local.Spec) (committee *local.Committee, err error) {
+	switch {
+	case spec.Port < 0 || spec.Port > 65535-99:
+		return nil, cli.Usagef("--port needs room for 100 ports below 65536")
+	case spec.Nodes%3 != 1:
+		return nil, cli.Usagef("--nodes is 3f+1 (4, 7, 10, ...), not %d", spec.Nodes)
+	case spec.GrantLifetime < time.Second:
+		return nil, cli.Usagef("--grant-lifetime is at least 1s")
+	}
+	if spec.Binary, err = os.Executable(); err != nil {
+		return nil, err
+	}
+	committee, err = local.Open(spec.Dir, spec.Binary)
+	if errors.Is(err, local.ErrNoCommittee) {
+		return local.Create(spec)
+	} else if err != nil {
+		return nil, err
+	}
+	charter := committee.Roster.Charter
+	for flag, differs := range map[string]bool{
+		"port":           spec.Port != 0 && spec.Port != committee.Port,
+		"nodes":          spec.Nodes != len(charter.Nodes),
+		"grant-lifetime": protocol.PeriodOf(spec.GrantLifetime) != charter.GrantLifetime,
+	} {
+		if differs && cmd.Flags().Changed(flag) {
+			return nil, cli.Errorf("charter_differs", "the charter in %s fixes another --%s; leave the flag out, or use a new folder", spec.Dir, flag)
+		}
+	}
+	return committee, nil
+}
+
+// start starts the nodes, and has the steward do what the options ask for.
+func start(ctx context.Context, committee *local.Committee, o upOptions, setReserve bool) (*ready, error) {
+	if err := committee.Start(ctx); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, setUpTimeout)
+	defer cancel()
+	transport := dial.New(dial.Options{})
+	defer transport.Close()
+	c := client.New(committee.Roster, transport, client.Options{})
+	if setReserve {
+		fund := protocol.Action{Kind: protocol.SetLimit, Account: protocol.Reserve, Amount: o.reserve}
+		if _, err := c.Order(ctx, fund, committee.Steward); err != nil {
+			return nil, fmt.Errorf("funding the reserve: %w", err)
+		}
+	}
+	report := newReady(committee)
+	if o.noDemo {
+		return report, nil
+	}
+	var err error
+	report.Demo, err = demo(ctx, committee, c)
+	return report, err
+}
+
+// ready is what `up` prints.
+type ready struct {
+	Ready   bool          `json:"ready"`
+	Charter string        `json:"charter"`
+	Steward string        `json:"steward"`
+	Port    int           `json:"port"`
+	PIDs    []int         `json:"pids"`
+	Demo    []demoAccount `json:"demo,omitempty"`
+}
+
+func newReady(committee *local.Committee) *ready {
+	r := &ready{Ready: true, Charter: committee.CharterFile(), Steward: committee.StewardFile(), Port: committee.Port}
+	for _, node := range committee.Nodes {
+		r.PIDs = append(r.PIDs, node.PID())
+	}
+	return r
+}
+
+func (r *ready) Text(w io.Writer) {
+	fmt.Fprintf(w, "ready: %d nodes, charter %s, steward's key %s\n", len(r.PIDs), r.Charter, r.Steward)
+	for _, account := range r.Demo {
+		fmt.Fprintf(w, "  %-6s account %s, device %s, recovery key %s\n", account.Name, account.Account, account.Device, account.Recovery)
+	}
+}

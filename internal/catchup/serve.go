@@ -1,0 +1,104 @@
+// Package catchup lets a node learn from its peers, of whom f may lie, how far
+// the committee has got, and fetch the blocks that it lacks.
+//
+// No peer is believed. Handovers and certificates carry 2f+1 signatures, and a
+// run of blocks counts only if it chains from the node's own last outcome to a
+// certificate, which is checked before any of it is applied.
+package catchup
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+
+	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/store"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// The request of each call is one number, and the reply a list of byte strings.
+const (
+	// TopicNews: an epoch; the highest certificate, then the handovers since that epoch.
+	TopicNews peer.Topic = "news"
+	// TopicSpan: a height; a certificate, then the blocks from that height up to it.
+	TopicSpan peer.Topic = "span"
+	// TopicBlock: a height; that block.
+	TopicBlock peer.Topic = "block"
+)
+
+// spanBytes leaves room for the largest block after a certificate's worth of others.
+const spanBytes = peer.MaxMessage - 1<<20
+
+// Serve answers peers from a store. A node does this in every state, or nodes
+// that all start at once would wait for each other for ever.
+func Serve(mesh *peer.Mesh, s *store.Store, roster func() *protocol.Roster) {
+	serve(mesh, TopicNews, func(epoch uint64) ([][]byte, error) {
+		reply := [][]byte{nil}
+		if certificate := s.LatestCertificate(); certificate != nil {
+			reply[0] = certificate.Encode()
+		}
+		for _, handover := range roster().HandoversSince(uint32(epoch)) {
+			reply = append(reply, handover.Encode())
+		}
+		return reply, nil
+	})
+	serve(mesh, TopicSpan, func(from uint64) ([][]byte, error) {
+		span, err := s.Span(max(from, 1), spanBytes)
+		if err != nil || span.Certificate == nil {
+			return nil, err
+		}
+		return append([][]byte{span.Certificate.Encode()}, span.Blocks...), nil
+	})
+	serve(mesh, TopicBlock, func(height uint64) ([][]byte, error) {
+		block, err := s.Block(height)
+		return [][]byte{block}, err
+	})
+}
+
+func serve(mesh *peer.Mesh, topic peer.Topic, answer func(uint64) ([][]byte, error)) {
+	mesh.Serve(topic, func(_ context.Context, _ peer.ID, request []byte) ([]byte, error) {
+		if len(request) != 8 {
+			return nil, errMalformed
+		}
+		reply, err := answer(binary.BigEndian.Uint64(request))
+		return Pack(reply), err
+	})
+}
+
+func call(ctx context.Context, mesh *peer.Mesh, to peer.ID, topic peer.Topic, number uint64) ([][]byte, error) {
+	reply, err := mesh.Call(ctx, to, topic, binary.BigEndian.AppendUint64(nil, number))
+	if err != nil {
+		return nil, err
+	}
+	return Unpack(reply)
+}
+
+var errMalformed = errors.New("the message is malformed")
+
+// maxParts keeps a reply of empty strings from taking many times its size in memory.
+const maxParts = 1 << 18
+
+// Pack encodes a list of byte strings, each after its length.
+func Pack(parts [][]byte) []byte {
+	size := 0
+	for _, part := range parts {
+		size += binary.MaxVarintLen32 + len(part)
+	}
+	packed := make([]byte, 0, size)
+	for _, part := range parts {
+		packed = append(binary.AppendUvarint(packed, uint64(len(part))), part...)
+	}
+	return packed
+}
+
+// Unpack undoes Pack. The parts point into packed.
+func Unpack(packed []byte) (parts [][]byte, err error) {
+	for len(packed) > 0 {
+		size, n := binary.Uvarint(packed)
+		if n <= 0 || size > uint64(len(packed)-n) || len(parts) == maxParts {
+			return nil, errMalformed
+		}
+		parts, packed = append(parts, packed[n:n+int(size)]), packed[n+int(size):]
+	}
+	return parts, nil
+}

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+
+	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// The ledger keeps only the tip of each log, so it catches a fork that reaches
+// the tip and passes over one that ends below it. The node that was handed such
+// a segment compares it with its archive, and if the two differ, submits both as
+// an accusation. The proof is the device's own two signatures, which every node
+// checks again: a node cannot frame a device.
+
+// maxSuspects bounds the segments that wait to be compared. Nearly all are plain
+// replays; a fork that is dropped here can be handed in again.
+const maxSuspects = 256
+
+// suspect queues a command that the ledger could not judge.
+func (n *Node) suspect(command *protocol.Verified) {
+	if command.Segment == nil {
+		return
+	}
+	var outran bool
+	n.books.look(func(l *ledger.Ledger) { outran = l.Outran(command.Segment) })
+	if outran {
+		select {
+		case n.suspects <- command:
+		default:
+		}
+	}
+}
+
+// prosecute accuses the suspects whose logs differ from the archive's.
+func (t *term) prosecute(ctx context.Context) error {
+	for suspect := range receive(ctx, t.suspects) {
+		confirmed, err := t.archived(ctx, protocol.SpendID{Device: suspect.Device, Seq: suspect.Segment.Last()})
+		if err == nil && confirmed != nil && confirmed.Conflicts(suspect) {
+			t.log.Warn("accusing a device of forking its log", "device", suspect.Device)
+			accusation := protocol.Command{Accusation: &protocol.Accusation{A: confirmed.Raw, B: suspect.Raw}}
+			err = t.engine.Submit(accusation.Encode(t.roster.Ledger))
+		}
+		if err != nil && ctx.Err() == nil {
+			t.log.Warn("cannot look into a possible fork", "device", suspect.Device, "error", err)
+		}
+	}
+	return ctx.Err()
+}
+
+// archived returns the command that brought an entry, or nil if none has.
+func (n *Node) archived(ctx context.Context, entry protocol.SpendID) (*protocol.Verified, error) {
+	run, err := n.store.History.Run(ctx, n.books.certified(), entry)
+	if err != nil || run == nil {
+		return nil, err
+	}
+	raw, err := n.store.Command(run)
+	if err != nil {
+		return nil, err
+	}
+	return n.verifier.Verify(raw)
+}
+
+// evidence returns a barred device's commands in the block that barred it. For
+// a fork at the tip, the other branch is in the account's history.
+func (n *Node) evidence(proof *protocol.Proof) (commands [][]byte, err error) {
+	raw, err := n.store.Block(proof.Height)
+	if err != nil {
+		return nil, err
+	}
+	block, err := protocol.DecodeBlock(raw)
+	if err != nil {
+		return nil, err
+	}
+	for _, raw := range block.Commands {
+		if command, err := n.verifier.Verify(raw); err == nil && command.Device == proof.Device {
+			commands = append(commands, raw)
+		}
+	}
+	return commands, nil
+}

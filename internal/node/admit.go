@@ -1,0 +1,131 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/throttle"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+const (
+	// maxBacklog is how many commands may be under way through this node. More
+	// would finish no sooner, and would only make all of them late.
+	maxBacklog = 2048
+	// maxRepeatBacklog is the backlog up to which commands that can change
+	// nothing are still taken. Anyone who has seen a command can replay it.
+	maxRepeatBacklog = maxBacklog / 8
+
+	// A device may send 20 commands or 160 KiB a second, and get 5 s ahead of that.
+	commandCost  = 50 * time.Millisecond
+	bytesPerCost = 8 << 10
+	runAhead     = 5 * time.Second
+)
+
+// A sender is whom a command is charged to. Repeats and hand-ins have accounts
+// of their own, so that nobody can use up a device's allowance in its name.
+type sender struct {
+	device  protocol.DeviceID
+	account protocol.AccountID
+	handIn  bool
+	repeat  bool
+}
+
+// A gate holds what admission needs to remember.
+type gate struct {
+	senders *throttle.Limiter[sender]
+	readers *throttle.Limiter[protocol.PublicKey]
+	diary   throttle.Diary
+	// Strangers can make a node check signatures, so those checks get only part
+	// of the machine, and the dear ones cannot hold up the syncs.
+	syncChecks, otherChecks, reads lane
+}
+
+func newGate() *gate {
+	cores := runtime.GOMAXPROCS(0)
+	return &gate{
+		senders:     throttle.NewLimiter[sender](runAhead),
+		readers:     throttle.NewLimiter[protocol.PublicKey](runAhead),
+		syncChecks:  newLane(cores / 2),
+		otherChecks: newLane(cores / 4),
+		reads:       newLane(max(cores, 8)),
+	}
+}
+
+// admit refuses a command that is not worth ordering, the cheapest reason first,
+// or returns its ticket and whether the ticket is new.
+func (n *Node) admit(ctx context.Context, t *term, raw []byte) (k *ticket, isNew bool, err error) {
+	arrived := time.Now()
+	if k := t.desk.find(protocol.HashOf(raw)); k != nil {
+		return k, false, nil
+	}
+	if t.desk.backlog() >= maxBacklog {
+		return nil, false, n.busy()
+	}
+	command, err := t.check(ctx, raw)
+	if err != nil {
+		return nil, false, err
+	}
+	var repeat bool
+	t.books.look(func(l *ledger.Ledger) { repeat, err = l.Repeats(command), l.Admit(command) })
+	if err != nil {
+		return nil, false, err
+	}
+	if repeat && t.desk.backlog() >= maxRepeatBacklog {
+		return nil, false, n.busy()
+	}
+	if err := n.charge(command, repeat); err != nil {
+		return nil, false, err
+	}
+	return t.desk.issue(command, arrived)
+}
+
+// check verifies a command from outside.
+func (t *term) check(ctx context.Context, raw []byte) (*protocol.Verified, error) {
+	decoded, err := protocol.DecodeCommand(t.verifier.Ledger, raw)
+	if err != nil {
+		return nil, err
+	}
+	lane := t.gate.otherChecks
+	if decoded.Sync != nil {
+		lane = t.gate.syncChecks
+	}
+	if err := lane.enter(ctx); err != nil {
+		return nil, err
+	}
+	defer lane.leave()
+	return t.verifier.Verify(raw)
+}
+
+// charge refuses a command whose sender has had its share. The stewards' new
+// orders are free: they enrol whole regions at a time.
+func (n *Node) charge(command *protocol.Verified, repeat bool) error {
+	from := sender{device: command.Device, handIn: command.HandIn != nil, repeat: repeat}
+	if order := command.Order; order != nil {
+		charter := n.Roster().Charter
+		if !repeat && charter.StewardsAmong(order.Signatures) >= charter.Threshold {
+			return nil
+		}
+		from.account = order.Action.Account
+	}
+	cost := commandCost + commandCost*time.Duration(len(command.Raw))/bytesPerCost
+	return tooOften(n.gate.senders.Take(from, cost, time.Now()))
+}
+
+// A lane lets a few goroutines work at a time, first come first served.
+type lane chan struct{}
+
+func newLane(width int) lane { return make(lane, max(width, 1)) }
+
+func (l lane) enter(ctx context.Context) error {
+	select {
+	case l <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (l lane) leave() { <-l }

@@ -1,0 +1,193 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/catchup"
+	"ferrowmere.coop/tallyline/internal/confirm"
+	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/store"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// maxUncertified bounds the outcomes that are remembered for want of a
+// certificate. Any later certificate vouches for those that are forgotten.
+const maxUncertified = 256
+
+// The books keep the ledger and the store in step. One goroutine at a time adds
+// blocks; any may read.
+type books struct {
+	store       *store.Store
+	checkpoints checkpointer
+
+	mu          sync.RWMutex
+	ledger      *ledger.Ledger
+	last        *ledger.Applied    // nil just after a checkpoint is loaded
+	outcomes    []protocol.Outcome // the latest of those above the highest certificate
+	nextApplied chan struct{}      // closed and replaced at each block
+}
+
+func newBooks(charter *protocol.Charter, s *store.Store, log *slog.Logger) *books {
+	return &books{
+		store: s, checkpoints: checkpointer{store: s, log: log},
+		ledger: ledger.New(charter), nextApplied: make(chan struct{}),
+	}
+}
+
+// recover brings the books to the end of the node's own archive.
+func (b *books) recover(ctx context.Context, r store.Recovery) error {
+	overdue := false
+	r.Replayed = func(applied *ledger.Applied) {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.note(applied)
+		overdue = b.checkpoints.due(applied) || overdue
+	}
+	recovered, err := b.store.Recover(ctx, r)
+	if err != nil {
+		return err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.ledger = recovered; overdue {
+		b.checkpoints.hold(b.ledger.Snapshot())
+	}
+	return nil
+}
+
+// apply adds a block that the engine has decided.
+func (b *books) apply(height uint64, time protocol.Time, commands []*protocol.Verified) (*ledger.Applied, error) {
+	b.mu.Lock()
+	applied := b.ledger.Apply(height, time, commands)
+	b.moved(applied)
+	b.mu.Unlock()
+	return applied, b.store.Append(&applied.Block, applied.Postings)
+}
+
+// replay adds certified blocks from a peer's archive.
+func (b *books) replay(ctx context.Context, verifier protocol.Verifier, span *catchup.Span) error {
+	b.mu.Lock()
+	err := store.Replay(ctx, b.ledger, verifier, span.All, func(applied *ledger.Applied) error {
+		b.moved(applied)
+		return b.store.Append(&applied.Block, applied.Postings)
+	})
+	b.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return b.certify(span.Certificate)
+}
+
+// moved follows up a block that the ledger has just applied. The lock is held.
+func (b *books) moved(applied *ledger.Applied) {
+	b.note(applied)
+	if b.checkpoints.due(applied) {
+		b.checkpoints.hold(b.ledger.Snapshot())
+	}
+	close(b.nextApplied)
+	b.nextApplied = make(chan struct{})
+}
+
+func (b *books) note(applied *ledger.Applied) {
+	b.last = applied
+	if applied.Outcome.Height > b.certified() {
+		b.outcomes = append(b.outcomes[max(len(b.outcomes)+1-maxUncertified, 0):], applied.Outcome)
+	}
+}
+
+// certify takes a verified certificate. One for a height that the books have
+// not reached, or have long had a higher one for, is of no use and is ignored.
+func (b *books) certify(certificate *protocol.Certificate) error {
+	b.mu.Lock()
+	i := slices.IndexFunc(b.outcomes, func(o protocol.Outcome) bool { return o.Height == certificate.Outcome.Height })
+	if i < 0 {
+		b.mu.Unlock()
+		return nil
+	}
+	own, isHandover := b.outcomes[i], certificate.Outcome.Epoch < b.ledger.Epoch()
+	b.outcomes = b.outcomes[i+1:]
+	b.mu.Unlock()
+	if own != certificate.Outcome {
+		return &confirm.DivergedError{Height: own.Height}
+	}
+	if err := b.store.Certify(certificate, isHandover); err != nil {
+		return err
+	}
+	b.checkpoints.certified(own.Height)
+	return nil
+}
+
+// certified is the height of the highest certificate.
+func (b *books) certified() uint64 {
+	if certificate := b.store.LatestCertificate(); certificate != nil {
+		return certificate.Outcome.Height
+	}
+	return 0
+}
+
+// uncertified returns the outcomes that still need this node's vote.
+func (b *books) uncertified() []protocol.Outcome {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return slices.Clone(b.outcomes)
+}
+
+// handover returns the handover that a certificate completes, or nil. A handover
+// is always the last block until it is certified.
+func (b *books) handover(certificate *protocol.Certificate) *protocol.Confirmation {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	if b.last == nil || b.last.Committee == nil || b.last.Outcome != certificate.Outcome {
+		return nil
+	}
+	return b.last.Handover(*certificate)
+}
+
+// A tip is where the books end.
+type tip struct {
+	height  uint64
+	outcome protocol.Hash
+	epoch   uint32 // of the next block
+	// lastEpoch is that of the last block. It is less than epoch after a handover.
+	lastEpoch uint32
+}
+
+func (b *books) tip() tip {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	t := tip{b.ledger.Height(), b.ledger.OutcomeHash(), b.ledger.Epoch(), b.ledger.Epoch()}
+	if b.last != nil {
+		t.lastEpoch = b.last.Outcome.Epoch
+	}
+	return t
+}
+
+// look shows the ledger to read, which must neither change nor keep it.
+func (b *books) look(read func(*ledger.Ledger)) {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	read(b.ledger)
+}
+
+// await waits a while for the books to reach a height, and reports whether they have.
+func (b *books) await(ctx context.Context, height uint64, patience time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		b.mu.RLock()
+		reached, next := b.ledger.Height() >= height, b.nextApplied
+		b.mu.RUnlock()
+		if reached {
+			return true
+		}
+		select {
+		case <-next:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package node
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"ferrowmere.coop/tallyline/internal/api"
+	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// metrics are what a node tells Prometheus.
+type metrics struct {
+	registry *prometheus.Registry
+
+	admit, order, verify, apply, save, confirm, total stage
+
+	requests, lies *prometheus.CounterVec
+	syncs          atomic.Uint64
+}
+
+// A stage records how long one step of a sync takes.
+type stage struct{ prometheus.Observer }
+
+func (s stage) observe(took time.Duration) { s.Observe(took.Seconds()) }
+func (s stage) since(start time.Time)      { s.observe(time.Since(start)) }
+
+func newMetrics(n *Node) *metrics {
+	m := &metrics{registry: prometheus.NewRegistry()}
+	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("tallyline_", m.registry))
+
+	stages := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "stage_seconds", Buckets: prometheus.ExponentialBuckets(0.00025, 2, 17),
+		Help: "Time in each stage: admit, order (since arrival) and total for a command; verify, apply, save and confirm for a block.",
+	}, []string{"stage"})
+	for name, s := range map[string]*stage{
+		"admit": &m.admit, "order": &m.order, "verify": &m.verify, "apply": &m.apply,
+		"save": &m.save, "confirm": &m.confirm, "total": &m.total,
+	} {
+		s.Observer = stages.WithLabelValues(name)
+	}
+	m.requests = factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "requests_total", Help: "Clients' calls, by how they ended: ok, or the refusal's name.",
+	}, []string{"call", "code"})
+	m.lies = factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "lies_total", Help: "Things from peers that were found false: a vote, a command in a block, or a catch_up reply.",
+	}, []string{"kind"})
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "syncs_total", Help: "Syncs applied, through any node."},
+		func() float64 { return float64(m.syncs.Load()) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "spends_total", Help: "Spends in the ledger."},
+		func() float64 { return float64(n.Health().Spends) })
+	addGauges(factory, n)
+	return m
+}
+
+func addGauges(factory promauto.Factory, n *Node) {
+	gauge := func(name, help string, value func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
+	}
+	reserve := func() (limit, free protocol.Amount) {
+		n.books.look(func(l *ledger.Ledger) { limit, free = l.Reserve() })
+		return limit, free
+	}
+	gauge("ready", "1 if the node has caught up and answers clients.", func() float64 { return oneIf(n.Health().State == api.Ready) })
+	gauge("voting", "1 if the node votes on the order of blocks.", func() float64 { return oneIf(n.Health().Voting) })
+	gauge("epoch", "The newest committee's epoch.", func() float64 { return float64(n.Roster().Epoch()) })
+	gauge("quorum", "How many nodes it takes to confirm.", func() float64 { return float64(n.Roster().Committee().Quorum()) })
+	gauge("peers", "Other members in reach.", func() float64 { return float64(n.Health().Peers) })
+	gauge("applied_height", "The last block applied.", func() float64 { return float64(n.Health().Applied) })
+	gauge("certified_height", "The highest certificate held.", func() float64 { return float64(n.Health().Certified) })
+	gauge("backlog", "Commands admitted here and not yet confirmed.", func() float64 { return float64(n.Health().Waiting) })
+	gauge("reserve_limit", "The reserve's limit, in minor units.", func() float64 { limit, _ := reserve(); return float64(limit) })
+	gauge("reserve_free", "What the reserve can still advance, in minor units.", func() float64 { _, free := reserve(); return float64(free) })
+}
+
+func oneIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (m *metrics) countRequest(call string, err error) {
+	m.requests.WithLabelValues(call, string(cmp.Or(protocol.CodeOf(err), "ok"))).Inc()
+}
+
+func (m *metrics) countLie(kind string) { m.lies.WithLabelValues(kind).Inc() }
+
+func (m *metrics) countBlock(applied *ledger.Applied) {
+	var syncs uint64
+	for _, result := range applied.Results[:len(applied.Block.Commands)] {
+		if result.Standing != nil {
+			syncs++
+		}
+	}
+	m.syncs.Add(syncs)
+}

@@ -1,0 +1,171 @@
+// Package node is one member of the committee: it wires the stages into a line.
+//
+// sync.go is that line, from a device's request to its confirmation, and is the
+// place to start. comeback.go is how a node gets ready to be part of it.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"ferrowmere.coop/tallyline/internal/api"
+	"ferrowmere.coop/tallyline/internal/catchup"
+	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/home"
+	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/order"
+	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/store"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// Config is what a node needs.
+type Config struct {
+	Home  *home.Home
+	Log   *slog.Logger
+	Parts Parts
+}
+
+// Parts replaces pieces of a node, for tests that need one to misbehave or its
+// disk to fail. tallyline-node leaves it empty.
+type Parts struct {
+	// Service wraps what the API serves.
+	Service func(*Node) api.Service
+	// Intercept sees each message to a peer; see peer.Config.
+	Intercept func(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration)
+	// Engine replaces pieces of the ordering engine.
+	Engine order.Parts
+	// Disk is the store's file system.
+	Disk disk.FS
+}
+
+// A Node is a running member of the committee. It is an api.Service.
+type Node struct {
+	home    *home.Home
+	key     protocol.PublicKey
+	parts   Parts
+	log     *slog.Logger
+	waiting rate.Sometimes // keeps a long wait from filling the log
+	metrics *metrics
+
+	mesh     *peer.Mesh
+	peers    *catchup.Peers
+	store    *store.Store
+	books    *books
+	gate     *gate
+	suspects chan *protocol.Verified
+
+	roster   atomic.Pointer[protocol.Roster]
+	verifier protocol.Verifier    // set before the first term
+	term     atomic.Pointer[term] // nil between terms
+}
+
+// Run runs a node until ctx ends, and then returns nil. An error means that the
+// node cannot safely go on: its disk has failed, or it has diverged.
+func Run(ctx context.Context, config Config) error {
+	for {
+		err := newNode(config).run(ctx)
+		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+			return nil
+		}
+		if !errors.Is(err, store.ErrIndexDamaged) {
+			return err
+		}
+		config.Log.Warn("starting over, to rebuild the history index from the archive", "error", err)
+	}
+}
+
+func newNode(config Config) *Node {
+	n := &Node{
+		home: config.Home, key: config.Home.PublicKey(), parts: config.Parts,
+		log: config.Log, waiting: rate.Sometimes{Interval: 10 * time.Second},
+		gate: newGate(), suspects: make(chan *protocol.Verified, maxSuspects),
+	}
+	n.metrics = newMetrics(n)
+	return n
+}
+
+func (n *Node) run(ctx context.Context) (err error) {
+	if err := n.loadRoster(); err != nil {
+		return err
+	}
+	// The store comes first: its lock keeps a second process out of the folder.
+	if n.store, err = store.Open(n.home.StoreDir(), store.Options{Log: n.log, FS: n.parts.Disk}); err != nil {
+		return err
+	}
+	n.books = newBooks(n.Roster().Charter, n.store, n.log)
+	defer func() {
+		n.books.checkpoints.stop()
+		if closeErr := n.store.Close(); closeErr != nil && errors.Is(err, context.Canceled) {
+			err = closeErr
+		}
+	}()
+	if err := n.home.IfNew(func() error { return order.Init(n.home.EngineDir()) }); err != nil {
+		return err
+	}
+	n.mesh, err = peer.Listen(peer.Config{Key: n.home.Key, Listen: n.home.Config.Listen.Peer, Intercept: n.parts.Intercept})
+	if err != nil {
+		return listenError(err)
+	}
+	defer n.mesh.Close()
+	n.peers = catchup.NewPeers(n.mesh, func() { n.metrics.countLie("catch_up") })
+	catchup.Serve(n.mesh, n.store, n.Roster)
+	n.linkPeers()
+	return n.work(ctx)
+}
+
+// work runs the node's parts side by side, until the first of them ends.
+func (n *Node) work(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.serveClients(ctx) })
+	group.Go(func() error { return n.serveAdmin(ctx) })
+	group.Go(func() error { return n.takePart(ctx) })
+	group.Go(func() error {
+		n.store.Scrub(ctx, n.fetchBlock)
+		return ctx.Err()
+	})
+	group.Go(func() error {
+		select {
+		case <-n.store.Failed():
+			return fmt.Errorf("the node's disk has failed: %w", n.store.Err())
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+	return group.Wait()
+}
+
+// serving returns the present term if the node may answer clients, or else why not.
+func (n *Node) serving() (*term, error) {
+	if t := n.term.Load(); t != nil && n.books.certified() >= t.floor {
+		return t, nil
+	}
+	if n.retired() {
+		return nil, errRetired
+	}
+	return nil, errCatchingUp
+}
+
+// Health returns what the node says of itself.
+func (n *Node) Health() api.Health {
+	health := api.Health{
+		State: api.CatchingUp, Epoch: n.Roster().Epoch(),
+		Applied: n.books.tip().height, Certified: n.books.certified(),
+		Syncs: n.metrics.syncs.Load(),
+	}
+	n.books.look(func(l *ledger.Ledger) { health.Spends = l.SpendCount() })
+	if t, err := n.serving(); err == nil {
+		status := t.engine.Status()
+		health.State, health.Waiting, health.Peers, health.Voting = api.Ready, t.desk.backlog(), status.Peers, status.Voting
+	} else if n.retired() {
+		health.State = api.Retired
+	}
+	return health
+}

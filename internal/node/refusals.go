@@ -1,0 +1,35 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// The refusals that are about this node rather than about the request. After
+// any of them it is safe to send the same request again, here or elsewhere.
+var (
+	errCatchingUp   = unavailable("this node is catching up with the committee; try another")
+	errRetired      = unavailable("this node has left the committee; follow the handovers to the present one")
+	errNotConfirmed = unavailable("the committee has not confirmed this yet; try again")
+)
+
+func unavailable(format string, args ...any) error {
+	return &protocol.Error{Code: protocol.Unavailable, Message: fmt.Sprintf(format, args...), RetryAfter: 100 * time.Millisecond}
+}
+
+// busy turns a caller away until a time of its own.
+func (n *Node) busy() error {
+	wait := n.gate.diary.Appoint(time.Now())
+	return &protocol.Error{Code: protocol.Busy, Message: "the committee is busy; try again after " + wait.Round(time.Millisecond).String(), RetryAfter: wait}
+}
+
+// tooOften refuses a sender that must wait, and is nil for one that need not.
+func tooOften(wait time.Duration) error {
+	if wait == 0 {
+		return nil
+	}
+	wait = wait.Truncate(commandCost) + commandCost
+	return &protocol.Error{Code: protocol.Busy, Message: "too many requests with this key; try again after " + wait.String(), RetryAfter: wait}
+}

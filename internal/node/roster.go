@@ -1,0 +1,94 @@
+package node
+
+import (
+	"errors"
+	"io/fs"
+
+	"ferrowmere.coop/tallyline/internal/catchup"
+	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+var handoversFormat = disk.Format{Magic: "TLYhands", Version: 1}
+
+// Roster returns the charter with all the handovers that the node has learnt of.
+func (n *Node) Roster() *protocol.Roster { return n.roster.Load() }
+
+// Handovers returns the encoded handovers that lead on from an epoch.
+func (n *Node) Handovers(epoch uint32) [][]byte { return encodeHandovers(n.Roster(), epoch) }
+
+func encodeHandovers(roster *protocol.Roster, epoch uint32) (encoded [][]byte) {
+	for _, handover := range roster.HandoversSince(epoch) {
+		encoded = append(encoded, handover.Encode())
+	}
+	return encoded
+}
+
+// loadRoster reads the charter and the saved handovers. If those are lost or
+// damaged, the peers will supply them again.
+func (n *Node) loadRoster() error {
+	roster, err := n.home.Roster()
+	if err != nil {
+		return err
+	}
+	packed, err := handoversFormat.ReadFile(disk.OS, n.home.HandoversFile())
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged) {
+		packed = nil
+	} else if err != nil {
+		return err
+	}
+	handovers, err := catchup.Unpack(packed)
+	if err == nil {
+		roster, err = catchup.Follow(roster, handovers)
+	}
+	n.roster.Store(roster)
+	return err
+}
+
+// follow takes in handovers, durably, and links the node to its new peers.
+func (n *Node) follow(handovers ...protocol.Confirmation) error {
+	known := n.Roster()
+	roster, err := known.Follow(handovers...)
+	if err != nil || roster.Epoch() == known.Epoch() {
+		return err
+	}
+	if err := handoversFormat.WriteFile(disk.OS, n.home.HandoversFile(), catchup.Pack(encodeHandovers(roster, 0))); err != nil {
+		return err
+	}
+	n.roster.Store(roster)
+	n.linkPeers()
+	n.log.Info("a new committee", "epoch", roster.Epoch(), "nodes", len(roster.Committee().Nodes))
+	return nil
+}
+
+// linkPeers links the node to the newest committee, and to the one before: its
+// members may hold the only copies of its last blocks, or not know that it ended.
+func (n *Node) linkPeers() {
+	roster, config := n.Roster(), n.home.Config
+	addresses := map[peer.ID]string{}
+	for epoch := max(roster.Epoch(), 1) - 1; epoch <= roster.Epoch(); epoch++ {
+		for _, member := range roster.CommitteeOf(epoch).Nodes {
+			addresses[peer.ID(member.Key)] = member.Peer
+			if instead, ok := config.Dial[member.Peer]; ok {
+				addresses[peer.ID(member.Key)] = instead
+			}
+		}
+	}
+	for key, address := range config.Seeds {
+		addresses[peer.ID(key)] = address
+	}
+	n.mesh.SetPeers(addresses)
+}
+
+// retired reports whether the node was in an earlier committee and is not in the newest.
+func (n *Node) retired() bool {
+	roster := n.Roster()
+	seated := func(epoch uint32) bool { return roster.CommitteeOf(epoch).Index(n.key) >= 0 }
+	for epoch := range roster.Epoch() {
+		if seated(epoch) {
+			return !seated(roster.Epoch())
+		}
+	}
+	return false
+}

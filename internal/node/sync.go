@@ -1,0 +1,149 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/order"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// This file is the life of a sync, or of any other command, from top to bottom:
+//
+//	admit -> order -> verify -> apply -> save -> confirm -> answer
+//
+// Submit runs on the caller's goroutine. Each later stage has a goroutine of its
+// own and a bounded queue before it, so one block is verified while the last is
+// applied and the one before is fsynced and voted on. A stage that falls behind
+// fills its queue, which in the end slows the node's voting in the engine.
+
+// submitTimeout is how long a caller waits before it is told to try elsewhere.
+const submitTimeout = 15 * time.Second
+
+// Submit has a command ordered and applied, and returns the confirmation of its result.
+func (n *Node) Submit(ctx context.Context, raw []byte) (confirmation []byte, err error) {
+	defer func() { n.metrics.countRequest("submit", err) }()
+	t, err := n.serving()
+	if err != nil {
+		return nil, err
+	}
+	if err := t.quorumInReach(); err != nil {
+		return nil, err
+	}
+	ticket, isNew, err := n.admit(ctx, t, raw)
+	if err != nil {
+		return nil, err
+	}
+	if isNew {
+		t.order(ticket)
+	}
+	select {
+	case <-ticket.done:
+		n.suspect(ticket.command)
+		return ticket.confirmation, ticket.err
+	case <-time.After(submitTimeout):
+		return nil, errNotConfirmed
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// order hands an admitted command to the engine.
+func (t *term) order(ticket *ticket) {
+	t.metrics.admit.since(ticket.arrived)
+	if err := t.engine.Submit(ticket.command.Raw); errors.Is(err, order.ErrBusy) {
+		t.desk.refuse(ticket, t.busy())
+	} else if err != nil {
+		t.desk.refuse(ticket, err)
+	}
+}
+
+// A verifiedBlock is a block whose signatures and hash chains have been checked.
+type verifiedBlock struct {
+	height   uint64
+	time     protocol.Time
+	commands []*protocol.Verified // nil where a lying node put in rubbish
+	ordered  time.Time
+}
+
+// verify checks a block's commands, all at once. Those admitted here were
+// checked then, so no node checks a command twice.
+func (t *term) verify(block order.Block) verifiedBlock {
+	ordered := time.Now()
+	commands := inParallel(block.Commands, func(raw []byte) *protocol.Verified {
+		if known := t.desk.verified(protocol.HashOf(raw)); known != nil {
+			return known
+		}
+		command, err := t.verifier.Verify(raw)
+		if err != nil {
+			t.metrics.countLie("command")
+		}
+		return command
+	})
+	t.metrics.verify.since(ordered)
+	return verifiedBlock{block.Height, protocol.TimeOf(block.Time), commands, ordered}
+}
+
+// apply runs blocks through the ledger. After a handover it drops the rest: the
+// old committee's engine goes on only so that slower nodes get that far.
+func (t *term) apply(ctx context.Context, blocks <-chan verifiedBlock, unsaved chan<- protocol.Outcome) error {
+	for block := range receive(ctx, blocks) {
+		if t.books.tip().epoch > t.roster.Epoch() {
+			continue
+		}
+		start := time.Now()
+		applied, err := t.books.apply(block.height, block.time, block.commands)
+		if err != nil {
+			return err
+		}
+		t.desk.match(applied, block.ordered)
+		t.metrics.apply.since(start)
+		t.metrics.countBlock(applied)
+		send(ctx, unsaved, applied.Outcome)
+	}
+	return ctx.Err()
+}
+
+// save passes outcomes on to be signed once their blocks are durable, so that a
+// certificate means 2f+1 disks. One fsync covers all the blocks that are waiting.
+func (t *term) save(ctx context.Context, unsaved <-chan protocol.Outcome, toSign chan<- protocol.Outcome) (err error) {
+	var durable uint64
+	for outcome := range receive(ctx, unsaved) {
+		if outcome.Height > durable {
+			start := time.Now()
+			if durable, err = t.store.Sync(); err != nil {
+				return err
+			}
+			t.metrics.save.since(start)
+		}
+		send(ctx, toSign, outcome)
+	}
+	return ctx.Err()
+}
+
+// confirmed takes a certificate from the voter, and answers those who waited for it.
+func (t *term) confirmed(certificate *protocol.Certificate) error {
+	if handover := t.books.handover(certificate); handover != nil {
+		// Before the answers, so that they lead their callers to the new committee.
+		if err := t.follow(*handover); err != nil {
+			return err
+		}
+	}
+	if err := t.books.certify(certificate); err != nil {
+		return err
+	}
+	t.desk.answer(certificate)
+	t.engine.Release(certificate.Outcome.Height)
+	if t.Roster().Epoch() > t.roster.Epoch() {
+		return errTermOver
+	}
+	return nil
+}
+
+// answer completes a ticket whose command gave result i of a certified block.
+func (k *ticket) answer(applied *ledger.Applied, i int, certificate *protocol.Certificate) {
+	k.confirmation = applied.Confirmation(i, *certificate).Encode()
+	close(k.done)
+}

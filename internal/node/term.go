@@ -1,0 +1,129 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"ferrowmere.coop/tallyline/internal/confirm"
+	"ferrowmere.coop/tallyline/internal/order"
+	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// How many blocks may wait before each stage.
+const (
+	applyQueue = 2
+	saveQueue  = 64
+)
+
+// errTermOver means that the node must catch up again before it goes on.
+var errTermOver = errors.New("the term is over")
+
+// A term is one stretch of taking part in one committee: from having caught up
+// until a handover, or until the node has fallen behind again.
+type term struct {
+	*Node
+	roster *protocol.Roster // its newest committee is this term's
+	engine *order.Engine
+	desk   *desk
+	// floor is the highest height that a client may already have had confirmed.
+	// Until the node holds a certificate that high, it does not answer clients.
+	floor uint64
+}
+
+// runTerm takes part in the committee until the term is over or something fails.
+func (n *Node) runTerm(ctx context.Context, roster *protocol.Roster, floor uint64) error {
+	t := &term{Node: n, roster: roster, floor: floor, desk: newDesk(n.metrics, &n.gate.diary)}
+	t.engine = order.New(t.engineConfig())
+	height := n.books.tip().height
+	blocks := make(chan verifiedBlock, applyQueue)
+	unsaved := make(chan protocol.Outcome, saveQueue)
+	toSign := make(chan protocol.Outcome, saveQueue)
+	unconfirmed := n.books.uncertified()
+	voter := confirm.NewVoter(confirm.Config{
+		Roster: roster, Key: n.home.Key, Mesh: n.mesh, Height: height,
+		Lies: func() { n.metrics.countLie("vote") },
+	})
+
+	n.log.Info("taking part", "epoch", roster.Epoch(), "height", height)
+	n.term.Store(t)
+	defer t.desk.close()
+	defer n.term.Store(nil)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return t.engine.Run(ctx, height, func(block order.Block) error {
+			send(ctx, blocks, t.verify(block))
+			return ctx.Err()
+		})
+	})
+	group.Go(func() error {
+		for _, outcome := range unconfirmed {
+			send(ctx, unsaved, outcome)
+		}
+		return t.apply(ctx, blocks, unsaved)
+	})
+	group.Go(func() error { return t.save(ctx, unsaved, toSign) })
+	group.Go(func() error { return voter.Run(ctx, toSign, t.confirmed) })
+	group.Go(func() error { return t.watch(ctx) })
+	group.Go(func() error { return t.prosecute(ctx) })
+	if err := group.Wait(); !errors.Is(err, errTermOver) && !errors.Is(err, order.ErrBehind) {
+		return err
+	}
+	return nil
+}
+
+func (t *term) engineConfig() order.Config {
+	charter := t.roster.Charter
+	chain := order.Chain{Ledger: t.roster.Ledger, Epoch: uint64(t.roster.Epoch()), First: 1, Start: charter.Founded.Std()}
+	if handovers := t.roster.HandoversSince(0); len(handovers) > 0 {
+		last := handovers[len(handovers)-1].Outcome
+		chain.First, chain.Start = last.Height+1, last.Time.Std()
+	}
+	for _, member := range t.roster.Committee().Nodes {
+		chain.Members = append(chain.Members, peer.ID(member.Key))
+	}
+	return order.Config{
+		Dir: t.home.EngineDir(), Key: t.home.Key, Chain: chain, Mesh: t.mesh, Log: t.log, Parts: t.parts.Engine,
+		Heartbeat: min(10*time.Second, charter.GrantLifetime.Std()/20),
+	}
+}
+
+// quorumInReach refuses at once what could only wait in vain.
+func (t *term) quorumInReach() error {
+	committee := t.roster.Committee()
+	if reached := t.engine.Status().Peers + 1; reached < committee.Quorum() {
+		return unavailable("only %d of the committee's %d nodes are in reach of each other, and it takes %d; try again later",
+			reached, len(committee.Nodes), committee.Quorum())
+	}
+	return nil
+}
+
+const (
+	watchEvery = 500 * time.Millisecond
+	// maxLag is how many blocks a node may be short of where its peers were at
+	// the last look. Archives are a quicker way to cover more than that.
+	maxLag = 32
+)
+
+// watch ends the term if the committee has moved on without this node, as it
+// does while a node is paused or cut off.
+func (t *term) watch(ctx context.Context) error {
+	var seen uint64
+	for range every(ctx, watchEvery) {
+		t.desk.expire(time.Now().Add(-submitTimeout), errNotConfirmed)
+		if height := t.books.tip().height; height+maxLag < seen {
+			t.log.Warn("fallen behind", "height", height, "committee", seen)
+			return errTermOver
+		}
+		news := t.peers.Survey(ctx, t.roster, t.books.certified()+maxLag)
+		if news.Roster.Epoch() > t.roster.Epoch() {
+			return errTermOver
+		}
+		seen = news.Height()
+	}
+	return ctx.Err()
+}
