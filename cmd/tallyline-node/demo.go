@@ -74,6 +74,12 @@ func openDemoAccount(ctx context.Context, committee *local.Committee, c *client.
 	if err := keyfile.WriteRecovery(account.Recovery, recovery); err != nil {
 		return account, err
 	}
+	if err := os.Mkdir(account.Device, 0o700); err != nil {
+		return account, err
+	}
+	if err := home.WriteJSON(filepath.Join(account.Device, "charter.json"), committee.Roster.Charter); err != nil {
+		return account, err
+	}
 	d, err := device.Create(folder.Open(account.Device), device.Config{Roster: committee.Roster},
 		device.Identity{Key: key, Account: opened.Account, Device: opened.Device})
 	if err != nil {
