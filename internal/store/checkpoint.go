@@ -23,7 +23,7 @@ func (s *Store) SaveCheckpoint(height uint64, write func(io.Writer) error) error
 	if err := s.saveTip(); err != nil {
 		return err
 	}
-	if err := s.History.Flush(height); err != nil {
+	if err := s.History.Flush(); err != nil {
 		return s.check(err)
 	}
 	if err := checkpointFormat.Save(s.checkpoints.FS, s.checkpoints.Path(height), write); err != nil {

@@ -33,7 +33,7 @@ type database struct {
 	stop  context.CancelCauseFunc
 	// stuck ends when Pebble can write no more, so that calls into it may never return.
 	stuck    context.Context
-	setStuck context.CancelFunc
+	setStuck context.CancelCauseFunc
 }
 
 // openDatabase opens what is in a folder, or starts afresh if that is damaged.
@@ -56,7 +56,7 @@ func openDatabase(fsys disk.FS, folder string, log *slog.Logger) (*database, err
 func newDatabase(fsys disk.FS, folder string, log *slog.Logger) *database {
 	d := &database{fs: fsys, folder: folder, log: log}
 	d.alive, d.stop = context.WithCancelCause(context.Background())
-	d.stuck, d.setStuck = context.WithCancel(context.Background())
+	d.stuck, d.setStuck = context.WithCancelCause(context.Background())
 	return d
 }
 
@@ -89,10 +89,13 @@ func (d *database) unseal() error {
 		return nil
 	}
 	err := d.fs.Remove(d.sealPath())
+	if err == nil {
+		err = disk.SyncFolder(d.fs, d.folder)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	return errors.Join(err, disk.SyncFolder(d.fs, d.folder))
+	return err
 }
 
 func (d *database) open() error {
@@ -123,24 +126,40 @@ func (d *database) open() error {
 // unlessStuck runs a call into Pebble, but leaves it behind if the disk fails under it.
 func (d *database) unlessStuck(call func() error) error {
 	done := make(chan error, 1)
-	go func() { done <- call() }()
+	go func() {
+		defer func() {
+			// Pebble panics if it cannot sync its folder.
+			cause := recover()
+			if err, ok := cause.(error); ok && isDiskFailure(err) {
+				d.fail(err)
+			} else if cause != nil {
+				panic(cause)
+			}
+		}()
+		done <- call()
+	}()
 	select {
 	case err := <-done:
 		return err
 	case <-d.stuck.Done():
-		return context.Cause(d.alive)
+		return context.Cause(d.stuck)
 	}
 }
 
 // fail ends the database's useful life, and returns the error to give to callers from now on.
 func (d *database) fail(err error) error {
 	if isDiskFailure(err) {
-		d.stop(fmt.Errorf("the history index: %w", err))
-		d.setStuck()
+		d.giveUp(err)
 	} else if d.alive.Err() == nil {
 		d.stop(errors.Join(fmt.Errorf("%w: %v", ErrDamaged, err), d.unseal()))
 	}
 	return context.Cause(d.alive)
+}
+
+func (d *database) giveUp(err error) {
+	err = fmt.Errorf("the history index: %w", err)
+	d.stop(err)
+	d.setStuck(err)
 }
 
 // Infof, Errorf and Fatalf make a database its own pebble.Logger.
@@ -154,7 +173,6 @@ func (d *database) Errorf(format string, args ...any) {
 
 // Fatalf must not return, and a panic in one of Pebble's goroutines would end the process.
 func (d *database) Fatalf(format string, args ...any) {
-	d.stop(fmt.Errorf("the history index: "+format, args...))
-	d.setStuck()
+	d.giveUp(fmt.Errorf(format, args...))
 	select {}
 }

@@ -22,6 +22,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -39,6 +40,7 @@ type Index struct {
 	db         *database
 	generation int
 	backlog    chan block
+	added      atomic.Uint64
 	inUse      sync.RWMutex // held for reading by all that use db, so that Close can wait for them
 
 	mu       sync.Mutex
@@ -109,6 +111,7 @@ func (x *Index) resume() error {
 func (x *Index) Add(height uint64, postings []protocol.Posting) error {
 	select {
 	case x.backlog <- block{height, postings}:
+		x.added.Store(height)
 	case <-x.db.alive.Done():
 	}
 	return x.Err()
@@ -207,9 +210,9 @@ func (x *Index) at(ctx context.Context, height uint64, use func(progress) error)
 	return x.Err()
 }
 
-// Flush returns once the index is durable up to a height that has been added.
-func (x *Index) Flush(height uint64) error {
-	return x.at(context.Background(), height, func(progress) error { return x.db.unlessStuck(x.db.Flush) })
+// Flush returns once all that has been added is durable.
+func (x *Index) Flush() error {
+	return x.at(context.Background(), x.added.Load(), func(progress) error { return x.db.unlessStuck(x.db.Flush) })
 }
 
 // Failed is closed when the index can no longer be used. Err then says why.

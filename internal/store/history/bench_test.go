@@ -1,0 +1,138 @@
+package history
+
+import (
+	"flag"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+var (
+	benchSpends = flag.Int("spends", 20_000_000, "how many spends each benchmark indexes")
+	benchSeed   = flag.Uint64("seed", 1, "seeds the benchmarks' traffic")
+)
+
+const vendor protocol.AccountID = 1
+
+// traffic makes runs like those of workloads/burst.json: a few payees get much, and most get little.
+type traffic struct {
+	rng         *rand.Rand
+	accounts    int
+	runLength   int
+	vendorShare float64
+	tips        map[protocol.DeviceID]uint64
+}
+
+func newTraffic(seed uint64, accounts, runLength int) *traffic {
+	return &traffic{rng: rand.New(rand.NewPCG(seed, 0)), accounts: accounts, runLength: runLength, tips: map[protocol.DeviceID]uint64{}}
+}
+
+func (t *traffic) block(height uint64, runs int) []protocol.Posting {
+	postings := make([]protocol.Posting, runs)
+	entries := make([]protocol.Entry, t.runLength)
+	for i := range postings {
+		for j := range entries {
+			to := 1 + protocol.AccountID(float64(t.accounts)*math.Pow(t.rng.Float64(), 3))
+			if t.rng.Float64() < t.vendorShare {
+				to = vendor
+			}
+			entries[j] = protocol.Entry{To: to, Amount: protocol.Amount(1 + 400*math.Pow(t.rng.Float64(), 2)), Time: 1_800_000_000}
+		}
+		device := protocol.DeviceID(3 + t.rng.IntN(3*t.accounts))
+		postings[i] = protocol.Posting{
+			Height: height, Time: 1_800_000_000_000, Account: protocol.AccountID(device / 3), Command: i,
+			Accounts: protocol.AccountID(t.accounts + 1), Run: protocol.NewSegment(device, t.tips[device]+1, protocol.Hash{}, entries),
+		}
+		t.tips[device] += uint64(t.runLength)
+	}
+	return postings
+}
+
+// BenchmarkIndex measures the index alone, on a real disk. Run it with -benchtime 1x.
+func BenchmarkIndex(b *testing.B) {
+	for _, shape := range []struct {
+		name                    string
+		runLength, runsPerBlock int
+		vendorShare, scale      float64
+	}{
+		{"burst", 500, 100, 0, 1},
+		{"vendor", 500, 100, 0.5, 1},
+		{"everyday", 2, 1, 0, 0.1},
+	} {
+		b.Run(shape.name, func(b *testing.B) {
+			t := newTraffic(*benchSeed, 300_000, shape.runLength)
+			t.vendorShare = shape.vendorShare
+			blocks := make([][]protocol.Posting, int(float64(*benchSpends)*shape.scale)/shape.runLength/shape.runsPerBlock)
+			for i := range blocks {
+				blocks[i] = t.block(uint64(i+1), shape.runsPerBlock)
+			}
+			measureIndex(b, blocks, float64(len(blocks)*shape.runsPerBlock*shape.runLength))
+		})
+	}
+}
+
+func measureIndex(b *testing.B, blocks [][]protocol.Posting, spends float64) {
+	dir, top := b.TempDir(), uint64(len(blocks))
+	x, err := Open(disk.OS, dir, DefaultGeneration, slog.New(slog.DiscardHandler))
+	must(b, err)
+	start, startCPU := time.Now(), cpuTime(b)
+	for i, postings := range blocks {
+		must(b, x.Add(uint64(i+1), postings))
+	}
+	must(b, x.Flush())
+	b.ReportMetric(spends/time.Since(start).Seconds(), "spends/s")
+	for x.db.Metrics().Compact.NumInProgress > 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	b.ReportMetric(float64(cpuTime(b)-startCPU)/spends, "cpu-ns/spend")
+	written := x.db.Metrics().Total()
+	b.ReportMetric(float64(written.TableBytesFlushed+written.TableBytesCompacted+written.BlobBytesFlushed+written.BlobBytesCompacted)/spends, "written-B/spend")
+	must(b, x.Close())
+	b.ReportMetric(float64(folderSize(b, dir))/spends, "disk-B/spend")
+
+	start = time.Now()
+	x, err = Open(disk.OS, dir, DefaultGeneration, slog.New(slog.DiscardHandler))
+	must(b, err)
+	defer x.Close()
+	b.ReportMetric(time.Since(start).Seconds()*1000, "open-ms")
+	b.ReportMetric(firstPageMillis(b, x, top, vendor), "vendor-page-ms")
+	b.ReportMetric(firstPageMillis(b, x, top, 20_000), "member-page-ms")
+	b.ReportMetric(0, "ns/op")
+}
+
+// firstPageMillis times a full first page, oldest first and newest first, and reports the slower.
+func firstPageMillis(b *testing.B, x *Index, height uint64, account protocol.AccountID) float64 {
+	var took []float64
+	for _, newest := range []bool{true, false} {
+		start := time.Now()
+		_, err := x.Statement(b.Context(), &protocol.Query{Height: height - 1, Account: account, Newest: newest})
+		must(b, err)
+		took = append(took, time.Since(start).Seconds()*1000)
+	}
+	return slices.Max(took)
+}
+
+func cpuTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func folderSize(b *testing.B, dir string) (size int64) {
+	files, err := os.ReadDir(dir)
+	must(b, err)
+	for _, file := range files {
+		info, err := file.Info()
+		must(b, err)
+		size += info.Size()
+	}
+	return size
+}

@@ -1,0 +1,144 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func TestARestartReplaysOnlyWhatFollowsTheNewestCheckpoint(t *testing.T) {
+	s, mem := theStory(), vfs.NewMem()
+	must(t, s.run(mem, top, ignore))
+	store, err := Open(folder, Options{FS: mem})
+	must(t, err)
+	defer store.Close()
+	var replayed []uint64
+	_, err = store.Recover(t.Context(), Recovery{Charter: s.Charter, Verifier: s.Verifier, Replayed: func(a *ledger.Applied) {
+		replayed = append(replayed, a.Outcome.Height)
+	}})
+	must(t, err)
+	kept, err := store.checkpoints.Heights()
+	must(t, err)
+	if !slices.Equal(replayed, []uint64{22, 23, 24}) || !slices.Equal(kept, []uint64{14, 21}) || store.LatestCertificate().Outcome.Height != top {
+		t.Errorf("replayed %v with checkpoints %v and certificate %v", replayed, kept, store.LatestCertificate())
+	}
+	if _, err := Open(folder, Options{FS: mem}); protocol.CodeOf(err) != "in_use" {
+		t.Errorf("opening a store twice: %v", err)
+	}
+}
+
+func TestSpansEndAtACertificateAndNeverCrossAHandover(t *testing.T) {
+	s := theStory()
+	store, err := s.start(vfs.NewMem())
+	must(t, err)
+	defer store.Close()
+	must(t, s.tell(store, top, ignore))
+	for _, c := range []struct {
+		from     uint64
+		maxBytes int
+		last     uint64 // certificates are kept at checkpoints, at the handover, and at the tip
+	}{{1, 1 << 20, handover}, {handover + 1, 1 << 20, top}, {handover + 1, 1500, 14}, {15, 100, 14}, {top + 1, 1 << 20, top}} {
+		span, err := store.Span(c.from, c.maxBytes)
+		must(t, err)
+		if last := c.from + uint64(len(span.Blocks)) - 1; last != c.last || last >= c.from && span.Certificate.Outcome != s.chapters[last-1].Outcome {
+			t.Errorf("%+v: the span ends at %d, with %v", c, last, span.Certificate)
+		}
+	}
+}
+
+func TestTheScrubberMendsWhatAReaderStumblesOn(t *testing.T) {
+	s, mem := theStory(), vfs.NewMem()
+	store, err := s.start(mem)
+	must(t, err)
+	defer store.Close()
+	must(t, s.tell(store, top, ignore))
+	flip(mem, folder+"/archive/000000000001.blocks", 50)
+	if _, err := store.Span(1, 1<<20); !errors.Is(err, disk.ErrDamaged) {
+		t.Fatalf("serving a damaged block: %v", err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	store.Scrub(ctx, func(ctx context.Context, height uint64) ([]byte, error) {
+		defer cancel()
+		return s.fetch(ctx, height)
+	})
+	_, err = store.Span(1, 1<<20)
+	must(t, err)
+}
+
+func TestNewerFilesAreRefusedAndLeftAlone(t *testing.T) {
+	for path, magic := range map[string]string{
+		"/checkpoints/000000000021.state": "TLYstate", "/history/SEAL": "TLYindex",
+	} {
+		mem, newer := vfs.NewMem(), disk.Format{Magic: magic, Version: 99}
+		must(t, theStory().run(mem, top, ignore))
+		must(t, newer.WriteFile(mem, folder+path, nil))
+		if _, err := theStory().start(mem); !errors.Is(err, disk.ErrTooNew) {
+			t.Errorf("%s: %v", path, err)
+		}
+		_, err := newer.ReadFile(mem, folder+path)
+		must(t, err)
+	}
+}
+
+func TestAuditPassesAGoodStoreAcrossAHandover(t *testing.T) {
+	s, mem := theStory(), vfs.NewMem()
+	must(t, s.run(mem, top, ignore))
+	found, err := s.audit(mem, folder)
+	must(t, err)
+	if found.Height != top || found.Certified != top || found.Indexed != top || found.Spends != s.spends {
+		t.Errorf("found %+v, want %d spends", found, s.spends)
+	}
+}
+
+// These have good checksums, as an operator who rewrote the files would give them.
+func TestAuditCatchesForgeries(t *testing.T) {
+	const at = 21
+	for name, forge := range map[string]func(c *chapter){
+		"a changed command": func(c *chapter) {
+			raw := slices.Clone(c.Block.Commands[0])
+			raw[len(raw)/2]++
+			c.Block.Commands = [][]byte{raw}
+		},
+		"a dropped command": func(c *chapter) { c.Block.Commands = nil },
+		"too few votes":     func(c *chapter) { c.certificate.Votes = c.certificate.Votes[1:] },
+		"another outcome": func(c *chapter) {
+			c.certificate.Outcome.Time++
+			c.certificate = theStory().Certify(c.certificate.Outcome, 3)
+		},
+		"a dropped posting": func(c *chapter) { c.Postings = nil },
+		"a stale state":     func(c *chapter) { c.state = theStory().chapters[at-2].state },
+	} {
+		forged, mem := *theStory(), vfs.NewMem()
+		forged.chapters = slices.Clone(forged.chapters)
+		forged.chapters[at-1].Applied = new(*forged.chapters[at-1].Applied)
+		forge(&forged.chapters[at-1])
+		must(t, forged.run(mem, top, ignore))
+		if _, err := forged.audit(mem, folder); err == nil {
+			t.Errorf("the audit passed %s", name)
+		}
+	}
+}
+
+func TestCopiesOfARunningStorePassTheAudit(t *testing.T) {
+	s, mem := theStory(), vfs.NewMem()
+	store, err := s.start(mem)
+	must(t, err)
+	defer store.Close()
+	must(t, s.tell(store, top, func(height uint64) {
+		copied, err := Copy(t.Context(), mem, folder, "/backup")
+		must(t, err)
+		if found, err := s.audit(mem, "/backup"); err != nil || copied != height || found.Height != height {
+			t.Fatalf("at height %d: copied %d, found %+v, %v", height, copied, found, err)
+		}
+	}))
+	if found, _ := s.audit(mem, "/backup"); found.Certified != 21 {
+		t.Errorf("the copy is certified up to %d", found.Certified)
+	}
+}
