@@ -36,8 +36,9 @@ func (r *reply[T]) agrees(other *reply[T]) bool {
 // A poll holds each node's last reply, and says when they are to be believed.
 //
 // An answer without a proof is believed from f+1 nodes, since one of them is
-// honest. So is a refusal, but the honest one may only be a block behind, so
-// the poll holds out for 2f+1 until its caller is out of patience.
+// honest. So is a refusal of what is wrong in itself. Any other refusal takes
+// 2f+1: up to f honest nodes may not have reached the enrolment or order that
+// makes it untrue, and f liars would gladly agree with them.
 type poll[T any] struct {
 	committee *protocol.Committee
 	replies   []*reply[T]
@@ -95,7 +96,7 @@ func (p *poll[T]) verdict(impatient bool) (best reply[T], ok bool) {
 		case agree == 0:
 		case r.err == nil && (agree >= p.plenty || impatient && agree >= p.enough):
 			return *r, true
-		case r.err != nil && (agree >= p.committee.Quorum() || impatient && agree > p.committee.F()) && verbatim > mostVerbatim:
+		case r.err != nil && agree >= p.refusers(r.refusal().Code) && verbatim > mostVerbatim:
 			best, mostVerbatim = *r, verbatim
 		}
 	}
@@ -103,6 +104,16 @@ func (p *poll[T]) verdict(impatient bool) (best reply[T], ok bool) {
 		best.err = protocol.CodeOf(best.err).Err() // the words could be a liar's
 	}
 	return best, mostVerbatim > 0
+}
+
+// refusers returns how many nodes it takes to make a refusal true.
+func (p *poll[T]) refusers(code protocol.Code) int {
+	switch code {
+	case protocol.Malformed, protocol.TooLarge, protocol.NewerVersion, protocol.WrongLedger,
+		protocol.BadSignature, protocol.BadAmount, protocol.BadProof, protocol.StaleHeight:
+		return p.committee.F() + 1
+	}
+	return p.committee.Quorum()
 }
 
 // unsettled explains why time ran out.

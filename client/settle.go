@@ -99,7 +99,11 @@ func (s *settling) review(ctx context.Context, claims []*claim) (open []*claim, 
 		q.Spends = append(q.Spends, m.SpendID)
 	}
 	view, err := s.client.Reader(id.Key).Read(ctx, q)
-	if err != nil {
+	if protocol.CodeOf(err) == protocol.NotAllowed {
+		// A device that was reported lost may not read. Its receipts are still
+		// the account's money, and the verdicts on them will have to do.
+		view = new(protocol.View)
+	} else if err != nil {
 		return nil, err
 	}
 	views := map[protocol.SpendID]protocol.SpendView{}
@@ -125,11 +129,12 @@ func (s *settling) review(ctx context.Context, claims []*claim) (open []*claim, 
 	return open, nil
 }
 
-// fate judges a claim. A payee is paid only if its statement has that very
-// spend, and gives up only after the committee has seen the receipt.
+// fate judges a claim. A payee is paid only if that very spend is in its
+// statement, or the ledger has just accepted it. It gives up only after the
+// committee has seen the receipt.
 func (m *claim) fate() (device.Progress, protocol.Code) {
 	switch {
-	case m.Is(m.view.Line):
+	case m.Is(m.view.Line), m.handedIn && m.verdict == protocol.OK:
 		return device.Confirmed, protocol.OK
 	case !m.handedIn:
 		return device.Saved, protocol.OK

@@ -20,9 +20,11 @@ type clock struct {
 // date returns what the wall clock shows at an age, unless it is set meanwhile.
 func (c clock) date(a age) time.Time { return c.Wall.Add(a - c.Age).Std() }
 
+const latestEntryTime = 1 << 39 // seconds
+
 // entryTime dates an entry. A wild date must not stop a payment, so it is
 // brought into the range that an entry can hold.
-func (c clock) entryTime() int64 { return min(max(0, int64(c.Wall)/1000), 1<<39) }
+func (c clock) entryTime() int64 { return min(max(0, int64(c.Wall)/1000), latestEntryTime) }
 
 // maxUnsavedTime is the most that setting the clock back can gain from a
 // device that was only looked at, and so had nothing else to write.

@@ -68,7 +68,7 @@ func (d *Device) save() error {
 	// Rewriting only when most of the storage is dead keeps the cost linear.
 	const coreSize, handoverSize = 600, 2000
 	live := coreSize + len(d.proof) + len(d.log.data) + d.inbox.size + handoverSize*int(d.roster.Epoch())
-	if d.stored += len(d.unsaved); d.stored > 3*live {
+	if d.stored += len(d.unsaved); d.stored > 2*live {
 		return d.compact()
 	}
 	err := d.storage.Append(d.unsaved)
@@ -135,7 +135,7 @@ func (s *state) readStart(r *reader) {
 	}
 	r.fixed(&s.log.base)
 	s.log.end = s.log.base
-	if s.log.base.Seq >= 1<<62 {
+	if base := s.log.base; base.Seq >= 1<<62 || base.Time < 0 || base.Time > latestEntryTime {
 		r.fail(errGarbled)
 	}
 }

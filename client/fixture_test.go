@@ -1,0 +1,204 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A manner is how one node behaves. The zero manner is honest.
+type manner struct {
+	delay   time.Duration
+	err     error                        // what it says to everything
+	confirm func(*protocol.Confirmation) // alters what it confirms
+	view    func(*protocol.View)         // alters what it then signs
+	status  *protocol.Certificate        // what it shows as its newest
+}
+
+var (
+	dead   = manner{err: errors.New("connection refused")}
+	silent = manner{delay: 1000 * time.Hour}
+)
+
+func refusing(code protocol.Code) manner {
+	return manner{err: &protocol.Error{Code: code, Message: "so I say"}}
+}
+
+// A network is a Transport to nodes that share one real ledger.
+type network struct {
+	*ledgertest.Committee
+	t *testing.T
+
+	mu      sync.Mutex
+	manners map[int]manner // by place in the committee
+	rng     *rand.Rand
+	calls   int
+	submits int
+}
+
+func newNetwork(t *testing.T) *network {
+	return &network{Committee: ledgertest.New(t), t: t, manners: map[int]manner{}, rng: rand.New(rand.NewPCG(1, 2))}
+}
+
+func (n *network) set(m manner, nodes ...int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, i := range nodes {
+		n.manners[i] = m
+	}
+}
+
+// count returns the calls and submits since it was last called.
+func (n *network) count() (calls, submits int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	calls, submits, n.calls, n.submits = n.calls, n.submits, 0, 0
+	return calls, submits
+}
+
+// client returns a fresh client, as a device that has just found signal has.
+func (n *network) client() *Client {
+	return New(n.Founding, n, Options{Random: func(below int64) int64 {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return n.rng.Int64N(below)
+	}})
+}
+
+func (n *network) reach(ctx context.Context, node protocol.Node, submits int) (manner, error) {
+	place := n.Roster().Committee().Index(node.Key)
+	n.mu.Lock()
+	m := n.manners[place]
+	n.calls, n.submits = n.calls+1, n.submits+submits
+	n.mu.Unlock()
+	if place < 0 {
+		return m, protocol.Errorf(protocol.Unavailable, "this node has retired")
+	}
+	select {
+	case <-time.After(m.delay):
+		return m, m.err
+	case <-ctx.Done():
+		return m, ctx.Err()
+	}
+}
+
+func (n *network) handovers(epoch uint32) (list [][]byte) {
+	for _, h := range n.Roster().HandoversSince(epoch) {
+		list = append(list, h.Encode())
+	}
+	return list
+}
+
+func (n *network) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (Reply, error) {
+	m, err := n.reach(ctx, node, 1)
+	if err != nil {
+		return Reply{Handovers: n.handovers(epoch)}, err
+	}
+	f, err := n.Committee.Submit(command)
+	if err != nil {
+		return Reply{}, err
+	}
+	if f = must(protocol.DecodeConfirmation(f.Encode())); m.confirm != nil {
+		m.confirm(f)
+	}
+	return Reply{Confirmation: f.Encode(), Handovers: n.handovers(epoch)}, nil
+}
+
+func (n *network) Read(ctx context.Context, node protocol.Node, query []byte) ([]byte, error) {
+	m, err := n.reach(ctx, node, 0)
+	if err != nil {
+		return nil, err
+	}
+	view, err := n.View(must(protocol.VerifyQuery(n.Founding.Ledger, query)))
+	if err != nil {
+		return nil, err
+	}
+	if m.view != nil {
+		m.view(view)
+	}
+	return protocol.SignAnswer(n.Founding.Ledger, n.Key(node), query, view)
+}
+
+func (n *network) Status(ctx context.Context, node protocol.Node, epoch uint32) (Status, error) {
+	m, err := n.reach(ctx, node, 0)
+	if m.status == nil {
+		m.status = new(n.Latest())
+	}
+	return Status{Certificate: m.status.Encode(), Handovers: n.handovers(epoch)}, err
+}
+
+// A member is a device under test, with its storage.
+type member struct {
+	*device.Device
+	memory *device.Memory
+	n      *network
+}
+
+func (n *network) config() device.Config { return device.Config{Roster: n.Founding, Now: n.Now} }
+
+func (n *network) newDevice(id device.Identity) member {
+	m := member{memory: new(device.Memory), n: n}
+	m.Device = must(device.Create(m.memory, n.config(), id))
+	return m
+}
+
+// newMember opens an account with one device, and syncs it.
+func (n *network) newMember(limit protocol.Amount) member {
+	key := ledgertest.NewKey()
+	account, id := n.Open(limit, key)
+	m := n.newDevice(device.Identity{Key: key, Account: account, Device: id})
+	m.sync()
+	n.count()
+	return m
+}
+
+func (m member) account() protocol.AccountID { return m.Identity().Account }
+
+func (m member) backup() member {
+	m.memory = m.memory.Clone()
+	m.Device = must(device.Open(m.memory, m.n.config()))
+	return m
+}
+
+func (m member) sync() Synced { return must(m.n.client().Sync(m.n.soon(), m.Device, 0)) }
+
+func (m member) pay(to member, amount protocol.Amount) string {
+	return must(m.Pay(device.Bill{To: to.account(), Amount: amount})).Receipt
+}
+
+func (m member) settle(now bool) Settled { return must(m.n.client().Settle(m.n.soon(), m.Device, now)) }
+
+func (m member) expectBalance(want protocol.Amount) {
+	m.n.t.Helper()
+	if got := m.n.Account(m.account()).Balance; got != want {
+		m.n.t.Fatalf("the balance is %d; want %d", got, want)
+	}
+}
+
+// soon is a context that ends in a minute.
+func (n *network) soon() context.Context {
+	ctx, cancel := context.WithTimeout(n.t.Context(), time.Minute)
+	n.t.Cleanup(cancel)
+	return ctx
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func expectCode(t *testing.T, err error, want protocol.Code) {
+	t.Helper()
+	if protocol.CodeOf(err) != want {
+		t.Fatalf("got %q (%v); want %q", protocol.CodeOf(err), err, want)
+	}
+}

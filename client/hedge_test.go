@@ -1,0 +1,184 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// simulate runs a test on a clock that jumps whenever everything waits, so that
+// the waits that it asserts are exact and take no time.
+func simulate(t *testing.T, test func(t *testing.T, n *network)) {
+	synctest.Test(t, func(t *testing.T) { test(t, newNetwork(t)) })
+}
+
+var all = []int{0, 1, 2, 3, 4, 5, 6}
+
+func TestAHealthySyncIsOneRequestToOneNode(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer := n.newMember(1000)
+		n.set(manner{delay: 300 * time.Millisecond}, all...)
+		payer.pay(payer, 1)
+		payer.sync()
+		if calls, _ := n.count(); calls != 1 {
+			t.Fatalf("%d calls", calls)
+		}
+	})
+}
+
+func TestTwoBadNodesCostLittleTimeAndNeverAWrongAnswer(t *testing.T) {
+	var earlier protocol.Confirmation
+	for name, c := range map[string]struct {
+		manner
+		longest time.Duration
+	}{
+		"dead":            {dead, 0},
+		"silent":          {silent, 1100 * time.Millisecond},
+		"falsely busy":    {manner{err: &protocol.Error{Code: protocol.Busy, RetryAfter: time.Hour}}, 0},
+		"falsely refusal": {refusing(protocol.BadSignature), 0},
+		"larger grant":    {manner{confirm: func(f *protocol.Confirmation) { f.Result.Standing.Allowance *= 2 }}, 0},
+		"too few votes":   {manner{confirm: func(f *protocol.Confirmation) { f.Votes = f.Votes[1:] }}, 0},
+		"an old answer":   {manner{confirm: func(f *protocol.Confirmation) { *f = earlier }}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, n *network) {
+				payer, shop := n.newMember(1000), n.newMember(0)
+				earlier = *n.Confirm(must(payer.Ask(0)).Command)
+				n.set(c.manner, 2, 5)
+				most := 0
+				for i := range 60 {
+					payer.pay(shop, 1)
+					start, synced := time.Now(), payer.sync()
+					if took := time.Since(start); took > c.longest || synced.Confirmed != uint64(i+1) || synced.Remaining != protocol.Amount(999-i) {
+						t.Fatalf("%+v after %v", synced, took)
+					}
+					calls, _ := n.count()
+					most = max(most, calls)
+				}
+				if most != 3 {
+					t.Fatalf("the unluckiest sync made %d calls; want one for each bad node, and one more", most)
+				}
+			})
+		})
+	}
+}
+
+func TestALongLivedClientStopsAskingASilentNodeFirst(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer, c, start := n.newMember(1000), n.client(), time.Now()
+		n.set(silent, 0, 1)
+		for range 50 {
+			must(c.Sync(n.soon(), payer.Device, 0))
+		}
+		if took := time.Since(start); took > 1100*time.Millisecond {
+			t.Fatalf("waited %v in all", took)
+		}
+	})
+}
+
+func TestALongUploadIsGivenTimeBeforeItIsSentAgain(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer := n.newMember(1e9)
+		for range protocol.MaxSegmentEntries {
+			must(payer.Spend(device.Bill{To: 200_000, Amount: 5000}))
+		}
+		n.set(manner{delay: 1200 * time.Millisecond}, all...) // 10 KB at 100 kbit/s, and three round trips
+		payer.sync()
+		if calls, _ := n.count(); calls != 1 {
+			t.Fatalf("%d uploads", calls)
+		}
+	})
+}
+
+func TestOneNodeInReachIsEnough(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer := n.newMember(1000)
+		n.set(dead, all[1:]...)
+		n.set(manner{delay: 45 * time.Second}, 0)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		must(n.client().Sync(ctx, payer.Device, 0))
+	})
+}
+
+func TestABusyCommitteeIsLeftAloneForAsLongAsItAsks(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer := n.newMember(1000)
+		waits := map[time.Duration]bool{}
+		for range 10 {
+			n.set(manner{err: &protocol.Error{Code: protocol.Busy, RetryAfter: 3 * time.Second}}, all...)
+			time.AfterFunc(time.Second, func() { n.set(manner{}, all...) })
+			start := time.Now()
+			payer.sync()
+			if calls, _ := n.count(); calls != 4 || time.Since(start) < 3*time.Second {
+				t.Fatalf("%d calls in %v", calls, time.Since(start))
+			}
+			waits[time.Since(start)] = true
+		}
+		if len(waits) < 10 {
+			t.Fatalf("the crowd came back together: %v", waits)
+		}
+	})
+}
+
+func TestWithNoQuorumASyncFailsClearlyAndPayingGoesOn(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer, shop := n.newMember(1000), n.newMember(0)
+		n.set(silent, all...)
+		n.set(dead, 0, 1, 2)
+		payer.pay(shop, 1)
+		time.AfterFunc(time.Second, func() { payer.pay(shop, 2) })
+		_, err := n.client().Sync(n.soon(), payer.Device, 0)
+		expectCode(t, err, protocol.Unavailable)
+		if calls, _ := n.count(); !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "3 of the committee's 7") || calls > 100 {
+			t.Fatalf("after %d calls: %v", calls, err)
+		}
+		n.set(manner{}, all...)
+		payer.sync()
+		shop.expectBalance(3)
+	})
+}
+
+func TestARefusalIsBelievedOnlyWhenItMustBeTrue(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer := n.newMember(1000)
+		// Two liars, and two honest nodes that have not seen the enrolment yet.
+		n.set(refusing(protocol.UnknownDevice), 0, 1, 2, 3)
+		n.set(manner{delay: 5 * time.Second}, 4, 5, 6)
+		payer.sync()
+
+		n.set(manner{}, all...)
+		n.set(refusing(protocol.UnknownDevice), 0, 1)
+		stranger := n.newDevice(device.Identity{Key: ledgertest.NewKey(), Account: 1, Device: 1})
+		for range 10 {
+			if _, err := n.client().Sync(n.soon(), stranger.Device, 0); err == nil || err.Error() != protocol.UnknownDevice.Err().Error() {
+				t.Fatalf("a stranger was told: %v", err)
+			}
+		}
+		n.set(dead, 0, 1, 2, 3)
+		_, err := n.client().Submit(n.soon(), []byte("rubbish"))
+		expectCode(t, err, protocol.NewerVersion)
+	})
+}
+
+func TestADeviceFollowsHandoversAndRemembersThem(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer := n.newMember(1000)
+		n.HandOver()
+		n.HandOver()
+		must(n.client().Reader(n.Stewards[0]).Account(n.soon(), payer.account()))
+		payer.sync()
+		n.count()
+		payer.backup().sync()
+		if calls, _ := n.count(); calls != 1 {
+			t.Fatalf("%d calls after a restart", calls)
+		}
+	})
+}

@@ -1,0 +1,113 @@
+package client
+
+import (
+	"testing"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func TestAPayeeHandsInOnlyWhatIsStillMissingAfterAWhile(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		prompt, drowned, shop := n.newMember(1000), n.newMember(1000), n.newMember(0)
+		if shop.settle(true); n.calls > 0 {
+			t.Fatal("used the network with nothing to settle")
+		}
+		must(shop.Receive(prompt.pay(shop, 1)))
+		must(shop.Receive(drowned.pay(shop, 20)))
+		prompt.sync()
+		if s := shop.settle(false); len(s.Paid) != 1 || s.Waiting != 1 || s.HandedIn != 0 {
+			t.Fatalf("at first: %+v", s)
+		}
+		n.Pass(payersTurn)
+		if s := shop.backup().settle(false); len(s.Paid) != 1 || s.Waiting != 0 || s.HandedIn != 1 {
+			t.Fatalf("after a while: %+v", s)
+		}
+		drowned.sync()
+		shop.expectBalance(21)
+	})
+}
+
+func TestAReceiptBeyondItsTailWaitsForTheGapToBeFilled(t *testing.T) {
+	n := newNetwork(t)
+	payer, shop := n.newMember(1000), n.newMember(0)
+	early := payer.pay(shop, 1)
+	for range protocol.MaxTailEntries {
+		must(payer.Spend(device.Bill{To: payer.account(), Amount: 1}))
+	}
+	must(shop.Receive(payer.pay(shop, 20)))
+	if s := shop.settle(true); s.Waiting != 1 {
+		t.Fatalf("with a gap: %+v", s)
+	}
+	must(shop.Receive(early))
+	if s := shop.settle(true); len(s.Paid) != 2 {
+		t.Fatalf("with the gap filled: %+v", s)
+	}
+}
+
+func TestACheatedPayeeIsToldWhy(t *testing.T) {
+	// resign alters a receipt as a tampered device could.
+	resign := func(payer member, text string, alter func(*protocol.Payment)) string {
+		r := must(device.ParseReceipt(text))
+		alter(&r.Payment)
+		r.Payment.Sign(payer.Roster().Ledger, payer.Identity().Key)
+		return device.FormatReceipt(r)
+	}
+	for why, cheat := range map[protocol.Code]func(payer, shop member) string{
+		protocol.Forked: func(payer, shop member) string {
+			twin := payer.backup()
+			twin.pay(shop, 1) // the same payee and number, but not the same spend
+			twin.sync()
+			return payer.pay(shop, 500)
+		},
+		protocol.OverGrant: func(payer, shop member) string {
+			payer.pay(payer, 900)
+			return resign(payer, payer.pay(shop, 1), func(p *protocol.Payment) { p.Entry.Amount, p.Total = 500, 500 })
+		},
+		protocol.BadTail: func(payer, shop member) string {
+			return resign(payer, payer.pay(shop, 500), func(p *protocol.Payment) { p.Sealed[40] ^= 1 })
+		},
+	} {
+		n := newNetwork(t)
+		payer, honest, shop := n.newMember(1000), n.newMember(1000), n.newMember(0)
+		must(shop.Receive(cheat(payer, shop)))
+		must(shop.Receive(honest.pay(shop, 5)))
+		if s := shop.settle(true); len(s.Refused) != 1 || len(s.Paid) != 1 {
+			t.Fatalf("%s: %+v", why, s)
+		}
+		for _, r := range must(shop.backup().Receipts()) {
+			if r.Amount == 500 {
+				expectCode(t, r.Problem(), why)
+			}
+		}
+		if barred := n.Account(payer.account()).Devices[0].Barred; barred != why {
+			t.Fatalf("barred for %q; want %q", barred, why)
+		}
+	}
+}
+
+func TestTwoLiarsCannotTellAPayeeThatItIsPaidOrCheated(t *testing.T) {
+	n := newNetwork(t)
+	payer, shop := n.newMember(1000), n.newMember(0)
+	r := must(shop.Receive(payer.pay(shop, 5)))
+	n.set(manner{view: func(v *protocol.View) {
+		v.Spends[0].Confirmed = true
+		v.Spends[0].Line = &protocol.Line{Kind: protocol.MovedBySpend, From: r.From, To: r.To, Amount: 5, Device: r.Device, Seq: r.Seq, Time: r.Time}
+	}}, 0, 1)
+	for range 20 {
+		if s := shop.settle(false); s.Waiting != 1 {
+			t.Fatalf("%+v", s)
+		}
+	}
+}
+
+func TestReceiptsOnADeviceThatWasReportedLostStillSettle(t *testing.T) {
+	n := newNetwork(t)
+	payer, shop := n.newMember(1000), n.newMember(0)
+	must(shop.Receive(payer.pay(shop, 5)))
+	n.Order(protocol.Action{Kind: protocol.ReportLost, Account: shop.account(), Device: shop.Identity().Device})
+	if s := shop.settle(true); len(s.Paid) != 1 {
+		t.Fatalf("%+v", s)
+	}
+	shop.expectBalance(5)
+}

@@ -1,0 +1,115 @@
+package device
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+const (
+	day      = 24 * time.Hour
+	lifetime = ledgertest.Lifetime
+)
+
+// A phone is a device under test, with a clock that runs with the committee's
+// but can be set. Its helpers fail the test on any error that they do not expect.
+type phone struct {
+	*Device
+	t         testing.TB
+	committee *ledgertest.Committee
+	memory    *Memory
+	offset    time.Duration
+	recent    int
+}
+
+// newAccount opens an account, and returns its devices, which have not synced.
+func newAccount(t testing.TB, c *ledgertest.Committee, limit protocol.Amount, devices int) (phones []*phone) {
+	keys := make([]ed25519.PrivateKey, devices)
+	for i := range keys {
+		keys[i] = ledgertest.NewKey()
+	}
+	account, first := c.Open(limit, keys...)
+	for i, key := range keys {
+		p := &phone{t: t, committee: c, memory: new(Memory)}
+		p.Device = must(Create(p.memory, p.config(), Identity{key, account, first + protocol.DeviceID(i)}))
+		phones = append(phones, p)
+	}
+	return phones
+}
+
+// newPair returns a payer with a grant of 1000, and the device of a shop.
+func newPair(t testing.TB) (c *ledgertest.Committee, payer, shop *phone) {
+	c = ledgertest.New(t)
+	payer, shop = newAccount(t, c, 1000, 1)[0], newAccount(t, c, 0, 1)[0]
+	payer.sync()
+	shop.sync()
+	return c, payer, shop
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (p *phone) config() Config {
+	return Config{Roster: p.committee.Founding, Recent: p.recent, Now: func() time.Time { return p.committee.Now().Add(p.offset) }}
+}
+
+// restart forgets all that the device has not written.
+func (p *phone) restart() {
+	p.memory = p.memory.Clone()
+	p.Device = must(Open(p.memory, p.config()))
+}
+
+func (p *phone) backup() *phone {
+	twin := *p
+	twin.restart()
+	return &twin
+}
+
+// ask has a request confirmed, and does not yet show the device the answer.
+func (p *phone) ask() *protocol.Confirmation { return p.committee.Confirm(must(p.Ask(0)).Command) }
+
+func (p *phone) sync() Status { return must(p.Adopt(p.ask())) }
+
+func (p *phone) pay(to *phone, amount protocol.Amount) Paid {
+	return must(p.Pay(Bill{To: to.Account, Amount: amount}))
+}
+
+func (p *phone) expectRemaining(want protocol.Amount) {
+	p.t.Helper()
+	if got := must(p.Status()).Remaining; got != want {
+		p.t.Fatalf("%d remains; want %d", got, want)
+	}
+}
+
+func (p *phone) expectRefusal(amount protocol.Amount, want protocol.Code) {
+	p.t.Helper()
+	_, err := p.Pay(Bill{To: 1, Amount: amount})
+	expectCode(p.t, err, want)
+}
+
+func (p *phone) expectReceive(receipt string, want protocol.Code) {
+	p.t.Helper()
+	_, err := p.Receive(receipt)
+	expectCode(p.t, err, want)
+}
+
+func (p *phone) expectBalance(want protocol.Amount) {
+	p.t.Helper()
+	if got := p.committee.Account(p.Account).Balance; got != want {
+		p.t.Fatalf("the balance is %d; want %d", got, want)
+	}
+}
+
+func expectCode(t testing.TB, err error, want protocol.Code) {
+	t.Helper()
+	if protocol.CodeOf(err) != want {
+		t.Fatalf("got %q (%v); want %q", protocol.CodeOf(err), err, want)
+	}
+}

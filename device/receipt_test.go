@@ -1,0 +1,181 @@
+package device
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func TestAReceiptSettlesWithNoGapThoughThePayerIsNeverSeenAgain(t *testing.T) {
+	c, payer, shop := newPair(t)
+	other := newAccount(t, c, 0, 1)[0]
+	payer.pay(other, 7)
+	r := must(shop.Receive(payer.pay(shop, 30).Receipt))
+	if r.From != payer.Account || r.Amount != 30 {
+		t.Fatalf("received %+v", r)
+	}
+	shop.restart()
+	c.Confirm(must(shop.Claims())[0].HandIn)
+	shop.expectBalance(30)
+	other.expectBalance(7)
+
+	if s := payer.sync(); s.Remaining != 963 {
+		t.Fatalf("the payer came back to %+v", s)
+	}
+	shop.expectBalance(30)
+}
+
+func TestAReceiptWithTenEarlierEntriesFitsIn1200Bytes(t *testing.T) {
+	_, payer, shop := newPair(t)
+	for range 10 {
+		payer.pay(shop, 50)
+	}
+	text := must(payer.Pay(must(ParseInvoice(payer.Ledger, must(shop.Invoice(250)))))).Receipt
+	// The test's blocks hold one command. The fullest block has a longer path.
+	longestPath := 12 * len(protocol.Hash{})
+	if size := len(must(ParseReceipt(text)).Encode()); size+longestPath > 1200 || len(text) > 1200 {
+		t.Fatalf("%d bytes, and %d as text", size, len(text))
+	}
+}
+
+func TestAReceiptIsAcceptedOnceAndOnlyByItsPayee(t *testing.T) {
+	c, payer, shop := newPair(t)
+	paid := payer.pay(shop, 30)
+	newAccount(t, c, 0, 1)[0].expectReceive(paid.Receipt, WrongPayee)
+	shop.expectReceive(" "+paid.Receipt[:80]+"\r\n"+paid.Receipt[80:]+"\n", protocol.OK)
+	shop.restart()
+	shop.expectReceive(paid.Receipt, AlreadyReceived)
+	shop.expectReceive(must(payer.Receipt(paid.Seq)), AlreadyReceived)
+}
+
+func TestASettledReceiptIsRememberedUntilItCanNoLongerBeShown(t *testing.T) {
+	c, payer, shop := newPair(t)
+	receipt := payer.pay(shop, 30).Receipt
+	r := must(shop.Receive(receipt))
+	r.Progress = Confirmed
+	expectCode(t, shop.Settle(protocol.TimeOf(c.Now()), []Received{r}), protocol.OK)
+	c.Pass(lifetime - time.Minute)
+	shop.sync()
+	shop.expectReceive(receipt, AlreadyReceived)
+	c.Pass(time.Minute)
+	shop.sync()
+	shop.restart()
+	shop.expectReceive(receipt, ReceiptExpired)
+	if list := must(shop.Receipts()); len(list) != 0 {
+		t.Fatalf("still keeps %+v", list)
+	}
+}
+
+func TestNoAlteredReceiptIsAccepted(t *testing.T) {
+	_, payer, shop := newPair(t)
+	raw := must(ParseReceipt(payer.pay(shop, 30).Receipt)).Encode()
+	for i := range raw {
+		raw[i] ^= 1
+		for _, altered := range [][]byte{raw, raw[:i]} {
+			if r, err := shop.Receive(ReceiptPrefix + receiptEncoding.EncodeToString(altered)); protocol.CodeOf(err) == "failed" || err == nil {
+				t.Fatalf("altered at byte %d: received %+v, %v", i, r, err)
+			}
+		}
+		raw[i] ^= 1
+	}
+}
+
+func TestAPayeeSeesAForkThatItIsShownBothSidesOf(t *testing.T) {
+	_, payer, shop := newPair(t)
+	twin := payer.backup()
+	shop.expectReceive(payer.pay(shop, 30).Receipt, protocol.OK)
+	shop.expectReceive(twin.pay(shop, 31).Receipt, protocol.Forked)
+}
+
+func TestAPayeeJudgesExpiryByTheLedgersTimeAndNotByItsDate(t *testing.T) {
+	for _, offset := range []time.Duration{3000 * day, -3000 * day} {
+		c, payer, shop := newPair(t)
+		shop.offset = offset
+		shop.sync()
+		first, second := payer.pay(shop, 1).Receipt, payer.pay(shop, 2).Receipt
+		c.Pass(lifetime - time.Second)
+		shop.expectReceive(first, protocol.OK)
+		c.Pass(time.Second)
+		shop.expectReceive(second, ReceiptExpired)
+	}
+}
+
+func TestAnInvoiceIsPaidAtOneTillOnly(t *testing.T) {
+	c, payer, _ := newPair(t)
+	tills := newAccount(t, c, 0, 2)
+	bill := must(ParseInvoice(payer.Ledger, must(tills[0].Invoice(125))))
+	receipt := must(payer.Pay(bill)).Receipt
+	tills[1].expectReceive(receipt, WrongTill)
+	if r := must(tills[0].Receive(receipt)); r.Amount != 125 || r.Ref != bill.Ref {
+		t.Fatalf("received %+v", r)
+	}
+}
+
+func TestABadInvoiceGetsANamedError(t *testing.T) {
+	_, _, shop := newPair(t)
+	good := must(shop.Invoice(125))
+	for uri, code := range map[string]protocol.Code{
+		"payto://iban/DE75512108001245126199":              BadInvoice,
+		InvoicePrefix + "10000191":                         protocol.BadAccountNumber,
+		good + "0":                                         protocol.BadAmount,
+		strings.Replace(good, "TALLY", "EUR", 1):           protocol.BadAmount,
+		strings.Replace(good, "ledger=", "ledger=0", 1):    protocol.WrongLedger,
+		strings.Replace(good, "till-", "till%1b%5b2J-", 1): protocol.Malformed,
+	} {
+		_, err := ParseInvoice(shop.Ledger, uri)
+		expectCode(t, err, code)
+	}
+}
+
+func TestARefundNamesTheOriginal(t *testing.T) {
+	_, payer, shop := newPair(t)
+	original := must(shop.Receive(payer.pay(shop, 30).Receipt))
+	payer.sync()
+	shop.sync()
+	if r := must(payer.Receive(must(shop.Pay(original.Refunding())).Receipt)); r.Refund != original.SpendID || r.Amount != 30 {
+		t.Fatalf("received %+v", r)
+	}
+}
+
+func TestAReceiptCarriesTheHandoversThatItsPayeeLacks(t *testing.T) {
+	c, payer, shop := newPair(t)
+	c.HandOver()
+	expectCode(t, payer.Learn(c.Roster()), protocol.OK)
+	payer.sync()
+	payer.restart()
+	shop.backup().expectReceive(payer.pay(shop, 1).Receipt, protocol.OK)
+
+	c.Pass(2 * lifetime)
+	payer.sync()
+	shop.expectReceive(payer.pay(shop, 1).Receipt, protocol.UnknownCommittee)
+	for _, want := range []int{1, 0} {
+		receipt := must(payer.Pay(must(ParseInvoice(payer.Ledger, must(shop.Invoice(1)))))).Receipt
+		if got := len(must(ParseReceipt(receipt)).Handovers); got != want {
+			t.Fatalf("%d handovers; want %d", got, want)
+		}
+		shop.expectReceive(receipt, protocol.OK)
+		shop.restart()
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	_, payer, shop := newPair(f)
+	f.Add(payer.pay(shop, 30).Receipt)
+	f.Fuzz(func(t *testing.T, text string) {
+		if r, err := shop.backup().Receive(text); err == nil && r.Amount != 30 || protocol.CodeOf(err) == "failed" {
+			t.Fatalf("received %+v, %v", r, err)
+		}
+	})
+}
+
+func FuzzParseInvoice(f *testing.F) {
+	_, _, shop := newPair(f)
+	f.Add(must(shop.Invoice(125)))
+	f.Fuzz(func(t *testing.T, uri string) {
+		if bill, err := ParseInvoice(shop.Ledger, uri); bill.Amount < 0 || protocol.CodeOf(err) == "failed" {
+			t.Fatalf("read %+v, %v", bill, err)
+		}
+	})
+}

@@ -1,0 +1,196 @@
+package device
+
+import (
+	"testing"
+
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func TestADeviceSpendsAllOfItsGrantAndNoMore(t *testing.T) {
+	c := ledgertest.New(t)
+	payer, shop := newAccount(t, c, 1000, 1)[0], newAccount(t, c, 0, 1)[0]
+	payer.expectRefusal(1, protocol.OverGrant)
+	payer.sync()
+	payer.pay(shop, 999)
+	payer.restart()
+	payer.expectRefusal(2, protocol.OverGrant)
+	if paid := payer.pay(shop, 1); paid.Seq != 2 || paid.Remaining != 0 {
+		t.Fatalf("paid %+v", paid)
+	}
+	payer.sync()
+	shop.expectBalance(1000)
+}
+
+func TestABadBillIsRefusedAndLeavesTheLogAlone(t *testing.T) {
+	_, payer, shop := newPair(t)
+	for code, bill := range map[protocol.Code]Bill{
+		protocol.BadAmount: {To: shop.Account, Amount: -1},
+		protocol.TooLarge:  {To: shop.Account, Amount: 1, Ref: string(make([]byte, 33))},
+		protocol.Malformed: {To: shop.Account, Amount: 1, Ref: "\x1b[2J"},
+	} {
+		_, err := payer.Pay(bill)
+		expectCode(t, err, code)
+	}
+	if s := payer.sync(); s.Saved != 0 {
+		t.Fatalf("the log ends at %d", s.Saved)
+	}
+}
+
+func TestPaymentsMadeWhileASyncIsInFlightCountAgainstItsGrant(t *testing.T) {
+	_, payer, shop := newPair(t)
+	payer.pay(shop, 100)
+	answer := payer.ask()
+	payer.pay(shop, 50)
+	if s := must(payer.Adopt(answer)); s.Confirmed != 1 || s.Saved != 2 || s.Remaining != 850 {
+		t.Fatalf("status %+v", s)
+	}
+}
+
+func TestLateAndRepeatedAnswersChangeNothing(t *testing.T) {
+	c, payer, shop := newPair(t)
+	first := payer.ask()
+	c.Order(protocol.Action{Kind: protocol.SetLimit, Account: payer.Account, Amount: 2000})
+	c.Pass(day)
+	sameTip := payer.ask()
+	must(payer.Adopt(sameTip))
+	payer.pay(shop, 100)
+	for _, answers := range [][]*protocol.Confirmation{{first, sameTip, first}, {payer.ask(), first, sameTip}} {
+		must(payer.Adopt(answers[0]))
+		want := must(payer.Status())
+		for _, f := range answers {
+			if got := must(payer.Adopt(f)); got != want || got.Remaining != 1900 {
+				t.Fatalf("status went from %+v to %+v", want, got)
+			}
+		}
+	}
+}
+
+func TestAGrantFromBeforeASurrenderIsIgnored(t *testing.T) {
+	_, payer, _ := newPair(t)
+	late := payer.ask()
+	expectCode(t, payer.Surrender(), protocol.OK)
+	payer.restart()
+	must(payer.Adopt(late))
+	payer.expectRemaining(0)
+	payer.sync()
+	payer.expectRemaining(1000)
+}
+
+func TestAGrantThatTheDeviceCannotDateIsIgnored(t *testing.T) {
+	c := ledgertest.New(t)
+	p := newAccount(t, c, 1000, 1)[0]
+	forgotten := p.ask()
+	for range len(p.Requests) {
+		must(p.Ask(0))
+	}
+	must(p.Adopt(forgotten))
+	p.expectRemaining(0)
+}
+
+func TestAnotherDevicesGrantIsRefused(t *testing.T) {
+	_, payer, shop := newPair(t)
+	_, err := shop.Adopt(payer.ask())
+	expectCode(t, err, protocol.BadProof)
+}
+
+func TestALogOfAnyLengthSyncsAndIsThenCompactedAway(t *testing.T) {
+	c, payer, shop := newPair(t)
+	const spends = 2*protocol.MaxSegmentEntries + 7
+	c.Order(protocol.Action{Kind: protocol.SetLimit, Account: payer.Account, Amount: spends})
+	payer.sync()
+	for range spends {
+		must(payer.Spend(Bill{To: shop.Account, Amount: 1}))
+	}
+	offers := 0
+	for more := true; more; offers++ {
+		payer.restart()
+		offer := must(payer.Ask(0))
+		must(payer.Adopt(c.Confirm(offer.Command)))
+		more = offer.More
+	}
+	shop.expectBalance(spends)
+	if size := len(payer.memory.list); offers != 3 || size > spends {
+		t.Fatalf("%d offers left %d bytes", offers, size)
+	}
+}
+
+func TestADeviceReportsWhatItRefusedUntilTheLedgerHasHeard(t *testing.T) {
+	c, payer, _ := newPair(t)
+	reported := func() protocol.Amount {
+		return must(protocol.DecodeCommand(c.Founding.Ledger, must(payer.Ask(0)).Command)).Sync.Request.Shortfall
+	}
+	payer.expectRefusal(1200, protocol.OverGrant)
+	payer.restart()
+	first, second := payer.ask(), payer.ask()
+	payer.expectRefusal(1100, protocol.OverGrant)
+	if got := reported(); got != 2300 {
+		t.Fatalf("reported %d before any answer", got)
+	}
+	must(payer.Adopt(first))
+	must(payer.Adopt(second))
+	if got := reported(); got != 1100 {
+		t.Fatalf("reported %d after two answers", got)
+	}
+}
+
+func TestADeviceGivesBackWhatItWasAdvisedToUnlessItIsWanted(t *testing.T) {
+	c, payer, _ := newPair(t)
+	c.Order(protocol.Action{Kind: protocol.CapDevice, Account: payer.Account, Device: payer.Identity().Device, Amount: 300})
+	payer.sync()
+	payer.expectRemaining(1000)
+	must(payer.Ask(600))
+	payer.expectRemaining(600)
+	payer.sync()
+	payer.expectRemaining(300)
+	if free := c.Account(payer.Account).Free; free != 700 {
+		t.Fatalf("%d is free", free)
+	}
+}
+
+func TestARestoredCopyStopsPaying(t *testing.T) {
+	for name, diverge := range map[string]bool{"behind": false, "different": true} {
+		t.Run(name, func(t *testing.T) {
+			_, payer, shop := newPair(t)
+			restored := payer.backup()
+			payer.pay(shop, 10)
+			payer.sync()
+			if diverge {
+				restored.pay(shop, 20)
+			}
+			_, err := restored.Adopt(restored.ask())
+			expectCode(t, err, RestoredCopy)
+			restored.restart()
+			restored.expectRefusal(1, RestoredCopy)
+			if list := must(restored.Payments()); diverge && list[0].Progress != Refused {
+				t.Fatalf("payments: %+v", list)
+			}
+		})
+	}
+}
+
+func TestRecentPaymentsShowHowFarTheyHaveGot(t *testing.T) {
+	_, payer, shop := newPair(t)
+	payer.recent = 2
+	payer.restart()
+	for amount := range protocol.Amount(3) {
+		payer.pay(shop, amount+1)
+	}
+	payer.sync()
+	payer.pay(shop, 4)
+	payer.restart()
+	list := must(payer.Payments())
+	if len(list) != 3 || list[0].Amount != 2 || list[1].Progress != Confirmed || list[2].Progress != Saved {
+		t.Fatalf("payments: %+v", list)
+	}
+}
+
+func BenchmarkSpend(b *testing.B) {
+	c, payer, shop := newPair(b)
+	c.Order(protocol.Action{Kind: protocol.SetLimit, Account: payer.Account, Amount: 1e14})
+	payer.sync()
+	for b.Loop() {
+		must(payer.Spend(Bill{To: shop.Account, Amount: 123}))
+	}
+	b.ReportMetric(float64(len(payer.memory.list))/float64(b.N), "stored-B/op")
+}
