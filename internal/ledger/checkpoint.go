@@ -64,7 +64,7 @@ func (s *state) walk(st *stream) {
 }
 
 func (a *account) walk(st *stream) {
-	number(st, &a.limit, &a.setLimit, &a.escrow, &a.advanced, &a.advanceCap)
+	number(st, &a.limit, &a.setLimit, &a.escrow, &a.advanced, &a.advanceCap, &a.turnover)
 	st.fixed(a.recovery[:])
 	number(st, &a.newest)
 	st.flags(&a.capSet, &a.paused, &a.suspended)
@@ -76,7 +76,7 @@ func (d *device) walk(st *stream) {
 	number(st, &d.account)
 	number(st, &d.older)
 	number(st, &d.tip, &d.surrendered, &d.request, &d.granted, &d.barredAt)
-	number(st, &d.escrow, &d.cap, &d.spent, &d.demand)
+	number(st, &d.escrow, &d.cap, &d.spent, &d.demand, &d.drain, &d.seen)
 	number(st, &d.since)
 	number(st, &d.offence)
 	st.flags(&d.lost, &d.resting)

@@ -47,7 +47,11 @@ func (l *Ledger) refusal(d *device) protocol.Code {
 // grant renews a device's grant, and adds to it what the policy gives.
 func (l *Ledger) grant(id protocol.DeviceID, request protocol.Request) {
 	d := l.editDevice(id)
-	d.demand, d.spent = follow(d.demand, d.spent, request.Shortfall), 0
+	turnover := l.accounts.at(d.account).turnover
+	if d.granted > 0 {
+		d.drain = follow(d.drain, turnover-d.seen-d.spent)
+	}
+	d.demand, d.spent, d.seen = follow(d.demand, d.spent+request.Shortfall), 0, turnover
 
 	l.settle(d.account)
 	if h := l.household(id, request.Want); h.asks() > d.escrow+h.free {
@@ -143,7 +147,7 @@ func (l *Ledger) household(id protocol.DeviceID, want protocol.Amount) *househol
 	self := l.devices.at(id)
 	a := l.accounts.at(self.account)
 	free := *l.balances.at(self.account) + a.setLimit - a.escrow - l.due(self.account)
-	h := &household{free: max(-mostFree, min(free, mostFree)), want: want, size: 1}
+	h := &household{free: max(-mostFree, min(free, mostFree)), want: want, drain: self.drain, size: 1}
 	h.members[0] = member{self.escrow, self.demand, self.cap}
 	for n, d := range l.devicesOf(self.account) {
 		// A sibling that surrendered has stepped aside, unless this device

@@ -15,8 +15,10 @@ import (
 // is the one that is syncing.
 type household struct {
 	// free is below zero while a lowered limit or a repayment waits on escrow.
-	free    protocol.Amount
-	want    protocol.Amount
+	free protocol.Amount
+	want protocol.Amount
+	// drain is what the others spend between two syncs of the first.
+	drain   protocol.Amount
 	members [protocol.MaxDevices]member
 	size    int
 }
@@ -24,19 +26,25 @@ type household struct {
 type member struct{ escrow, demand, cap protocol.Amount }
 
 const (
+	// evenSplit gives every device the same share, for comparison.
+	evenSplit = false
+
 	// mostFree is as much as a household can use, and keeps its sums in range.
 	mostFree = protocol.MaxDevices * protocol.MaxAmount
 	// headroom is how many times its demand a device needs, to be sure.
-	headroom = 2
+	headroom = 3
+	// A device learns at one sync what to give back at the next, so it must look
+	// this many of its siblings' drains ahead.
+	foresight = 2
 	// One part in slack of the credit that no device needs is left free, for
 	// whichever turns out to need it.
 	slack = 8
 )
 
-// follow updates a device's demand, which is what it uses between two syncs. It
+// follow updates an estimate of what is spent between a device's syncs. It
 // rises at once and falls slowly, since a refusal costs more than idle credit.
-func follow(demand, spent, shortfall protocol.Amount) protocol.Amount {
-	return min(max(spent+shortfall, demand-(demand+3)/4), protocol.MaxAmount)
+func follow(estimate, latest protocol.Amount) protocol.Amount {
+	return min(max(latest, estimate-(estimate+3)/4), protocol.MaxAmount)
 }
 
 // asks is what the syncing device must have to get by.
@@ -45,7 +53,8 @@ func (h *household) asks() protocol.Amount {
 	return min(max(h.want, headroom*self.demand, 1), self.cap)
 }
 
-// shares divides the account's credit: first by need, and what is over, evenly.
+// shares divides the account's credit: first by need, and then evenly what will
+// be over once the siblings have spent for a while.
 func (h *household) shares() (shares [protocol.MaxDevices]protocol.Amount) {
 	members, n := h.members[:h.size], protocol.Amount(h.size)
 	pool := h.free
@@ -54,13 +63,19 @@ func (h *household) shares() (shares [protocol.MaxDevices]protocol.Amount) {
 	}
 	pool = max(pool, 0)
 
+	if evenSplit {
+		for i, m := range members {
+			shares[i] = min(max((pool+n-1)/n, h.want), m.cap)
+		}
+		return shares
+	}
 	var needs protocol.Amount
 	for i, m := range members {
 		// Even an idle device needs something.
 		shares[i] = min(max(min(headroom*m.demand, pool), pool/(4*n), 1), m.cap)
 		needs += shares[i]
 	}
-	spare := pool - needs
+	spare := max(0, pool-needs-foresight*h.drain)
 	if n > 1 {
 		spare -= spare / slack
 	}
@@ -88,11 +103,14 @@ func (h *household) refill() protocol.Amount {
 }
 
 // keep is what the syncing device should keep of its grant: all of it, unless
-// free credit cannot bring its siblings up to their shares. short says that one
+// free credit cannot keep its siblings at their shares. short says that one
 // of them is likely to refuse payments for it.
 func (h *household) keep() (keep protocol.Amount, short bool) {
 	self, shares := h.members[0], h.shares()
-	lack := -h.free
+	if evenSplit {
+		return min(self.escrow, self.cap), false
+	}
+	lack := foresight*h.drain - h.free
 	for i, m := range h.members[1:h.size] {
 		share := shares[i+1]
 		lack += max(0, share-m.escrow)

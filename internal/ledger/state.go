@@ -42,6 +42,7 @@ type account struct {
 	escrow          protocol.Amount
 	advanced        protocol.Amount
 	advanceCap      protocol.Amount // counts only if capSet
+	turnover        protocol.Amount // all that it has spent; it may wrap round
 	recovery        protocol.PublicKey
 	newest          protocol.DeviceID // the head of the list of its devices
 
@@ -64,7 +65,9 @@ type device struct {
 
 	cap    protocol.Amount
 	spent  protocol.Amount // since it last won
-	demand protocol.Amount // see follow
+	demand protocol.Amount // what it spends between two of its syncs; see follow
+	drain  protocol.Amount // what its siblings do
+	seen   protocol.Amount // its account's turnover when it last won
 
 	barredAt uint64
 	offence  uint8 // into offences

@@ -98,7 +98,9 @@ func (l *Ledger) enter(id protocol.DeviceID, run *protocol.Segment, head protoco
 	d.tip, d.head = run.Last(), head
 	d.spent = min(d.spent+paid, protocol.MaxAmount)
 	l.credit(d.account, -paid)
-	l.editAccount(d.account).escrow -= before - d.escrow
+	a := l.editAccount(d.account)
+	a.escrow -= before - d.escrow
+	a.turnover += paid
 	l.post(protocol.Posting{Account: d.account, Run: *run, Accounts: l.accounts.len})
 }
 
