@@ -26,9 +26,6 @@ type household struct {
 type member struct{ escrow, demand, cap protocol.Amount }
 
 const (
-	// evenSplit gives every device the same share, for comparison.
-	evenSplit = false
-
 	// mostFree is as much as a household can use, and keeps its sums in range.
 	mostFree = protocol.MaxDevices * protocol.MaxAmount
 	// headroom is how many times its demand a device needs, to be sure.
@@ -63,12 +60,6 @@ func (h *household) shares() (shares [protocol.MaxDevices]protocol.Amount) {
 	}
 	pool = max(pool, 0)
 
-	if evenSplit {
-		for i, m := range members {
-			shares[i] = min(max((pool+n-1)/n, h.want), m.cap)
-		}
-		return shares
-	}
 	var needs protocol.Amount
 	for i, m := range members {
 		// Even an idle device needs something.
@@ -107,9 +98,6 @@ func (h *household) refill() protocol.Amount {
 // of them is likely to refuse payments for it.
 func (h *household) keep() (keep protocol.Amount, short bool) {
 	self, shares := h.members[0], h.shares()
-	if evenSplit {
-		return min(self.escrow, self.cap), false
-	}
 	lack := foresight*h.drain - h.free
 	for i, m := range h.members[1:h.size] {
 		share := shares[i+1]
