@@ -48,6 +48,9 @@ func Read(path string, kind Kind) (ed25519.PrivateKey, error) {
 // an overwritten key cannot be had again; and a crash leaves all or nothing.
 func Create(path string, secret []byte) error { return publish(path, secret, os.Link) }
 
+// Replace durably puts private text at path. A crash leaves all of it, or what was there.
+func Replace(path string, text []byte) error { return publish(path, text, os.Rename) }
+
 // publish writes secret beside path, and has move give it its name.
 func publish(path string, secret []byte, move func(from, to string) error) error {
 	dir := filepath.Dir(path)
@@ -64,7 +67,7 @@ func publish(path string, secret []byte, move func(from, to string) error) error
 		return err
 	}
 	if err := move(temp.Name(), path); errors.Is(err, fs.ErrExist) {
-		return protocol.Errorf("file_exists", "%s exists, and a key is never overwritten; choose another path", path)
+		return protocol.Errorf("file_exists", "%s exists, and is never overwritten; choose another path", path)
 	} else if err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package keyfile
 
 import (
 	"fmt"
-	"os"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -20,7 +19,7 @@ func NumberRecovery(path string, account protocol.AccountID) error {
 		return err
 	}
 	key.Account = account
-	return publish(path, []byte(key.Text()+"\n"), os.Rename)
+	return Replace(path, []byte(key.Text()+"\n"))
 }
 
 // ReadRecovery loads a recovery key.

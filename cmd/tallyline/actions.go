@@ -1,0 +1,145 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// An argument fills in one field of an action from the command line.
+type argument func(a *protocol.Action, text string) error
+
+func amountArgument(a *protocol.Action, text string) (err error) {
+	a.Amount, err = protocol.ParseAmount(text)
+	return err
+}
+
+func capArgument(a *protocol.Action, text string) error {
+	if text == "none" {
+		a.Amount = protocol.MaxAmount
+		return nil
+	}
+	return amountArgument(a, text)
+}
+
+func deviceArgument(a *protocol.Action, text string) (err error) {
+	a.Device, err = parseDevice(text)
+	return err
+}
+
+// actionCommand makes a command that orders one kind of action.
+func actionCommand(kind protocol.ActionKind, who access, use, short, more string, arguments ...argument) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Long: short + ".\n\n" + more, Args: cobra.ExactArgs(len(arguments))}
+	return online(draftable(cmd), who, func(s *session, args []string) (cli.Result, error) {
+		action := protocol.Action{Kind: kind, Account: s.account}
+		for i, fill := range arguments {
+			if err := fill(&action, args[i]); err != nil {
+				return nil, err
+			}
+		}
+		return s.order(action)
+	})
+}
+
+func pauseCommand() *cobra.Command {
+	return actionCommand(protocol.Pause, byMember|byStewards|onAccount, "pause --device DIR",
+		"Stop all of an account's refills and advances, say after a theft",
+		"Any of its devices may do this. Each can still pay what it already carries.")
+}
+
+func resumeCommand() *cobra.Command {
+	return actionCommand(protocol.Resume, byRecovery|byStewards|onAccount, "resume --charter FILE --recovery FILE",
+		"Lift a pause", "A device may not do this, since it may be in a thief's hands.")
+}
+
+func capCommand() *cobra.Command {
+	return actionCommand(protocol.CapDevice, byRecovery|byStewards|onAccount, "cap --charter FILE --recovery FILE DEVICE (AMOUNT | none)",
+		"Cap what one device may carry", "What it has already is not taken back.", deviceArgument, capArgument)
+}
+
+func lostCommand() *cobra.Command {
+	return actionCommand(protocol.ReportLost, byRecovery|byStewards|onAccount, "lost --charter FILE --recovery FILE DEVICE",
+		"Report a device lost, which stops its refills and frees its place",
+		"Its grant is not taken back, because it may have been spent: it is held once it\n"+
+			"expires. If the device turns up, \"tallyline surrender\" on it frees the rest.", deviceArgument)
+}
+
+func limitCommand() *cobra.Command {
+	return actionCommand(protocol.SetLimit, byStewards|onAccount, "limit --charter FILE --key FILE --account NUMBER AMOUNT",
+		"Set an account's credit limit (stewards)", "A lower limit takes hold as the account's grants and debt drain.", amountArgument)
+}
+
+func advanceCapCommand() *cobra.Command {
+	return actionCommand(protocol.SetAdvanceCap, byStewards|onAccount, "advance-cap --charter FILE --key FILE --account NUMBER AMOUNT",
+		"Set the most that the reserve may advance to an account (stewards)",
+		"Until this is set, it is the share of the credit limit that the charter names.", amountArgument)
+}
+
+func suspendCommand() *cobra.Command {
+	return actionCommand(protocol.Suspend, byStewards|onAccount, "suspend --charter FILE --key FILE --account NUMBER",
+		"Stop an account's refills until it is reinstated (stewards)",
+		"Its devices can still pay what they carry, and those payments are confirmed.")
+}
+
+func reinstateCommand() *cobra.Command {
+	return actionCommand(protocol.Reinstate, byStewards|onAccount, "reinstate --charter FILE --key FILE --account NUMBER",
+		"End an account's suspension (stewards)", "Its devices are refilled at their next sync.")
+}
+
+func fundCommand() *cobra.Command {
+	return actionCommand(protocol.SetLimit, byStewards, "fund --charter FILE --key FILE AMOUNT",
+		"Set the reserve's limit: the most that all advances together may come to",
+		"An advance is a real loan. A cheat can take one too, and a device that is lost for\n"+
+			"good ties one up for good. At 0, holds simply wait.", amountArgument)
+}
+
+// describe says all that an action does, for a steward to read before signing.
+func describe(a protocol.Action) string {
+	account := "account " + a.Account.String()
+	device := fmt.Sprintf("device %d of %s", a.Device, account)
+	switch a.Kind {
+	case protocol.OpenAccounts:
+		return describeOpenings(a.Openings)
+	case protocol.AddDevice:
+		return fmt.Sprintf("add the device with key %s to %s", a.Key, account)
+	case protocol.CapDevice:
+		if a.Amount == protocol.MaxAmount {
+			return "lift the cap on " + device
+		}
+		return fmt.Sprintf("cap %s at %s", device, a.Amount)
+	case protocol.ReportLost:
+		return "take " + device + " out of use"
+	case protocol.Pause:
+		return "pause the refills of " + account
+	case protocol.Resume:
+		return "lift the pause on " + account
+	case protocol.ReplaceRecovery:
+		return fmt.Sprintf("replace the recovery key of %s with the one whose public key is %s", account, a.Key)
+	case protocol.SetLimit:
+		if a.Account == protocol.Reserve {
+			account = "the reserve"
+		}
+		return fmt.Sprintf("set the limit of %s to %s", account, a.Amount)
+	case protocol.SetAdvanceCap:
+		return fmt.Sprintf("cap the advances to %s at %s", account, a.Amount)
+	case protocol.ChangeCommittee:
+		return fmt.Sprintf("hand over to a committee of %d nodes, as epoch %d", len(a.Committee.Nodes), a.Committee.Epoch)
+	}
+	return fmt.Sprintf("%s %s", a.Kind, account)
+}
+
+func describeOpenings(openings []protocol.Opening) string {
+	if len(openings) == 1 {
+		o := openings[0]
+		return fmt.Sprintf("open an account for %q, with a limit of %s and %s", o.Name, o.Limit, counted(len(o.Devices), "device"))
+	}
+	var sum, highest protocol.Amount
+	for _, o := range openings {
+		sum, highest = sum+o.Limit, max(highest, o.Limit)
+	}
+	return fmt.Sprintf("open %d accounts, from %q to %q, with limits of up to %s and %s in all",
+		len(openings), openings[0].Name, openings[len(openings)-1].Name, highest, sum)
+}

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+type committee struct{ *protocol.Committee }
+
+func showCommitteeCommand() *cobra.Command {
+	return online(&cobra.Command{
+		Use:   "show --charter FILE",
+		Short: "List the nodes that are in office now",
+		Args:  cobra.NoArgs,
+	}, 0, func(s *session, _ []string) (cli.Result, error) {
+		present, err := s.presentCommittee()
+		if err != nil {
+			return nil, err
+		}
+		return committee{present}, nil
+	})
+}
+
+func (s *session) presentCommittee() (*protocol.Committee, error) {
+	_, err := s.Recent(s.ctx) // its answers bring any handovers
+	return s.Roster().Committee(), err
+}
+
+func (c committee) Text(w io.Writer) {
+	fmt.Fprintf(w, "Epoch %d: any %d of these %d nodes confirm, and %d may fail or lie.\n", c.Epoch, c.Quorum(), len(c.Nodes), c.F())
+	printNodes(w, c.Nodes)
+}
+
+func printNodes(w io.Writer, nodes []protocol.Node) {
+	table(w, func(row row) {
+		for i, n := range nodes {
+			row(fmt.Sprintf("%4d", i), n.Name, n.Key, n.API, n.Peer, n.Web)
+		}
+	})
+}
+
+func changeCommitteeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "change --charter FILE --key FILE [--remove NAME]... [--add CARD]...",
+		Short: "Replace, move, add or remove nodes",
+		Long: `Replace, move, add or remove nodes. The committee must still have 3f+1: 4, 7, 10, ...
+
+A CARD is a JSON file with a node's name, keys and addresses, and the sealing
+secret that a present node has wrapped for it. A card with the name of a present
+node takes its place, which is how a node's key or address is changed.
+
+Have the new nodes running first. The present committee signs the handover, and
+devices follow it by themselves.`,
+		Example: `  tallyline committee change --charter charter.json --key ada.key --remove mill --add quay.json --draft change.json`,
+		Args:    cobra.NoArgs,
+	}
+	remove := cmd.Flags().StringArray("remove", nil, "the `NAME` of a node that leaves")
+	add := cmd.Flags().StringArray("add", nil, "the `CARD` of a node that joins or changes")
+	cmd.MarkFlagsOneRequired("remove", "add")
+	return online(draftable(cmd), byStewards, func(s *session, _ []string) (cli.Result, error) {
+		present, err := s.presentCommittee()
+		if err != nil {
+			return nil, err
+		}
+		next, err := nextCommittee(present, *remove, *add)
+		if err != nil {
+			return nil, err
+		}
+		return s.order(protocol.Action{Kind: protocol.ChangeCommittee, Committee: next})
+	})
+}
+
+func nextCommittee(present *protocol.Committee, remove, cards []string) (*protocol.Committee, error) {
+	nodes := slices.Clone(present.Nodes)
+	place := func(name string) int {
+		return slices.IndexFunc(nodes, func(n protocol.Node) bool { return n.Name == name })
+	}
+	for _, name := range remove {
+		i := place(name)
+		if i < 0 {
+			return nil, cli.Errorf(protocol.BadCommittee, "no node is named %q; `tallyline committee show` lists them", name)
+		}
+		nodes = slices.Delete(nodes, i, i+1)
+	}
+	for _, path := range cards {
+		node, err := readCard(path)
+		if err != nil {
+			return nil, err
+		}
+		if i := place(node.Name); i >= 0 {
+			nodes[i] = node
+		} else {
+			nodes = append(nodes, node)
+		}
+	}
+	next := &protocol.Committee{Epoch: present.Epoch + 1, Nodes: nodes}
+	return next, next.Check()
+}
+
+func readCard(path string) (node protocol.Node, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return node, err
+	}
+	if err := json.Unmarshal(text, &node); err != nil || node.Name == "" || node.API == "" || node.Peer == "" {
+		return node, cli.Errorf(protocol.BadCommittee, "%s is not a node's card, with its name, keys and addresses; ask its operator for one", path)
+	}
+	if len(node.SealSecret) == 0 {
+		return node, cli.Errorf(protocol.BadCommittee, "%s lacks the sealing secret, without which the node cannot run; have a present node's operator add it", path)
+	}
+	return node, nil
+}

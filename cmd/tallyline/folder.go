@@ -1,0 +1,134 @@
+package main
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/folder"
+	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/internal/keyfile"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+const (
+	// charterName is the copy of the charter that a device's folder keeps beside its log.
+	charterName = "charter.json"
+	// recentPayments is how many confirmed entries a device keeps for `payments`.
+	recentPayments = 100
+
+	deviceHelp  = "the device's folder, `DIR`"
+	charterHelp = "the ledger's charter `FILE`"
+)
+
+// offline makes a command that works on a device's folder, and has no means of
+// reaching the network.
+func offline(cmd *cobra.Command, run func(d *device.Device, args []string) (cli.Result, error)) *cobra.Command {
+	dir := cmd.Flags().String("device", "", deviceHelp)
+	cli.Require(cmd, "device")
+	cmd.RunE = cli.Run(func(_ *cobra.Command, args []string) (cli.Result, error) {
+		d, err := openDevice(*dir)
+		if err != nil {
+			return nil, err
+		}
+		return run(d, args)
+	})
+	return cmd
+}
+
+func openDevice(dir string) (*device.Device, error) {
+	roster, err := readCharter(filepath.Join(dir, charterName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, cli.Errorf(device.NoDevice, "there is no device in %s; check the path, or make one with `tallyline device add`", dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return device.Open(folder.Open(dir), device.Config{Roster: roster, Recent: recentPayments})
+}
+
+// newDevice makes a device that is not enrolled yet. If an earlier try left one
+// in dir, it returns that one, whose key the committee may already have.
+func newDevice(dir string, roster *protocol.Roster) (*device.Device, error) {
+	d, err := openDevice(dir)
+	switch {
+	case protocol.CodeOf(err) == device.NoDevice:
+		return createDevice(dir, roster)
+	case err != nil:
+		return nil, err
+	case d.Identity().Device != 0 || d.Roster().Ledger != roster.Ledger:
+		return nil, cli.Errorf(device.DeviceExists, "%s already holds a device; choose another folder", dir)
+	}
+	return d, nil
+}
+
+func createDevice(dir string, roster *protocol.Roster) (*device.Device, error) {
+	charter, err := json.MarshalIndent(roster.Charter, "", "  ")
+	if err != nil {
+		return nil, err
+	}
+	if err := keyfile.Replace(filepath.Join(dir, charterName), charter); err != nil {
+		return nil, err
+	}
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	d, err := device.Create(folder.Open(dir), device.Config{Roster: roster}, device.Identity{Key: key})
+	if err != nil {
+		return nil, err
+	}
+	return d, d.Learn(roster)
+}
+
+// readCharter reads a charter, and any handovers that were kept beside it.
+func readCharter(path string) (*protocol.Roster, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading the charter: %w", err)
+	}
+	roster, err := protocol.ParseCharter(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	// The handovers prove themselves, and nodes tell them again: a bad file is as good as none.
+	var handovers [][]byte
+	if text, err := os.ReadFile(handoversPath(path)); err != nil || json.Unmarshal(text, &handovers) != nil {
+		return roster, nil
+	}
+	for _, raw := range handovers {
+		handover, err := protocol.DecodeConfirmation(raw)
+		if err != nil {
+			break
+		}
+		if later, err := roster.Follow(*handover); err == nil {
+			roster = later
+		}
+	}
+	return roster, nil
+}
+
+// keepHandovers lets a charter lead to the committee after its own nodes have gone.
+func keepHandovers(charter string, roster *protocol.Roster) {
+	var handovers [][]byte
+	for _, handover := range roster.HandoversSince(0) {
+		handovers = append(handovers, handover.Encode())
+	}
+	text, err := json.Marshal(handovers)
+	if err == nil {
+		err = keyfile.Replace(handoversPath(charter), text)
+	}
+	if err != nil {
+		slog.Warn("the committee has changed, but that could not be noted beside the charter", "error", err)
+	}
+}
+
+func handoversPath(charter string) string { return charter + ".handovers" }

@@ -1,0 +1,46 @@
+// Command tallyline is the members' and stewards' command line.
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/internal/cli"
+)
+
+func main() {
+	cobra.EnableCommandSorting = false
+	root := cli.Group("tallyline", "Pay and be paid in mutual credit, with or without signal")
+	root.Long = root.Short + `.
+
+A device pays from its grant: a share of the account's credit that the committee
+has set aside for it. Paying needs no network. Syncing has the payments confirmed
+and refills the grant.
+
+Exit status: 0 done, 1 refused or failed, 2 bad usage.`
+
+	section(root, "With no signal:", payCommand(), requestCommand(), receiveCommand(), refundCommand(),
+		receiptCommand(), paymentsCommand(), statusCommand())
+	section(root, "With signal:", syncCommand(), surrenderCommand(), balanceCommand(), statementCommand())
+	section(root, "Accounts and devices:",
+		cli.Group("account", "Open, find, limit, pause and suspend accounts",
+			openCommand(), importCommand(), listCommand(), pauseCommand(), resumeCommand(), replaceRecoveryCommand(),
+			limitCommand(), advanceCapCommand(), suspendCommand(), reinstateCommand()),
+		cli.Group("device", "Add, cap and retire devices, and report them lost",
+			addCommand(), newCommand(), joinCommand(), capCommand(), lostCommand(), retireCommand()))
+	section(root, "For stewards:", overviewCommand(),
+		cli.Group("reserve", "Fund the reserve, which advances what lost devices hold", fundCommand()),
+		proofCommand(),
+		cli.Group("order", "Read, sign and submit orders that need several stewards",
+			showOrderCommand(), signOrderCommand(), submitOrderCommand()),
+		cli.Group("committee", "See and change the committee's nodes", showCommitteeCommand(), changeCommitteeCommand()))
+	cli.Main(root)
+}
+
+// section lists commands under one title in the help.
+func section(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, cmd := range commands {
+		cmd.GroupID = title
+		root.AddCommand(cmd)
+	}
+}

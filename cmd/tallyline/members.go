@@ -1,0 +1,77 @@
+package main
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// parseMembers reads a CSV of members. An opening's Recovery is zero where the
+// member has brought no key.
+func parseMembers(text []byte) ([]protocol.Opening, error) {
+	rows := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff")))) // spreadsheets' byte order mark
+	header, err := rows.Read()
+	for i := range header {
+		header[i] = strings.ToLower(strings.TrimSpace(header[i]))
+	}
+	if err != nil || !slices.Contains(header, "name") || !slices.Contains(header, "limit") {
+		return nil, cli.Errorf("bad_csv", "the first line must name the columns: name, limit, and if you like recovery and devices")
+	}
+	var members []protocol.Opening
+	for {
+		cells, err := rows.Read()
+		switch {
+		case errors.Is(err, io.EOF) && len(members) > 0:
+			return members, nil
+		case errors.Is(err, io.EOF):
+			return nil, cli.Errorf("bad_csv", "it lists no members")
+		case err != nil:
+			return nil, cli.Errorf("bad_csv", "%v", err)
+		}
+		member, err := parseMember(func(column string) string {
+			if i := slices.Index(header, column); i >= 0 {
+				return strings.TrimSpace(cells[i])
+			}
+			return ""
+		})
+		if err != nil {
+			line, _ := rows.FieldPos(0)
+			return nil, cli.Errorf("bad_csv", "line %d: %v", line, err)
+		}
+		members = append(members, member)
+	}
+}
+
+func parseMember(cell func(column string) string) (member protocol.Opening, err error) {
+	if member.Name = cell("name"); member.Name == "" {
+		return member, errors.New("the name is empty")
+	}
+	if member.Limit, err = protocol.ParseAmount(cell("limit")); err != nil {
+		return member, err
+	}
+	if key := cell("recovery"); key != "" {
+		if err := member.Recovery.UnmarshalText([]byte(key)); err != nil {
+			return member, fmt.Errorf("the recovery key's public key: %w", err)
+		}
+	}
+	for key := range strings.FieldsSeq(cell("devices")) {
+		var device protocol.Enrolment
+		if err := device.Key.UnmarshalText([]byte(key)); err != nil {
+			return member, fmt.Errorf("a device's public key: %w", err)
+		}
+		if slices.Contains(member.Devices, device) || len(member.Devices) == protocol.MaxDevices {
+			return member, fmt.Errorf("an account has up to %d devices, each with a key of its own", protocol.MaxDevices)
+		}
+		member.Devices = append(member.Devices, device)
+	}
+	// Whatever else a node would refuse is found now, while the line is known.
+	alone := protocol.Order{Action: protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{member}}}
+	return member, alone.Check(protocol.Hash{})
+}

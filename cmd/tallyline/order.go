@@ -1,0 +1,173 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// draftLife is how long the stewards have to pass an order around.
+const draftLife = 14 * 24 * time.Hour
+
+// draftable lets a command write its order to a file, for stewards to sign in turn.
+func draftable(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().String("draft", "", "write the order to this new `FILE` for stewards to sign, and do not submit it")
+	return cmd
+}
+
+// order has an action carried out, or with --draft writes its order to a file.
+func (s *session) order(action protocol.Action) (cli.Result, error) {
+	if s.flags.draft != "" {
+		return s.draft(action)
+	}
+	if err := s.checkSigners(); err != nil {
+		return nil, err
+	}
+	result, err := s.Order(s.ctx, action, s.keys...)
+	if err != nil {
+		return nil, err
+	}
+	return doneWith(action, result), nil
+}
+
+// draft uses this machine's clock, so that it works with no network.
+func (s *session) draft(action protocol.Action) (cli.Result, error) {
+	order, err := s.signed(action, protocol.TimeOf(time.Now()))
+	if err != nil {
+		return nil, err
+	}
+	file := &orderFile{s.flags.draft, s.Roster(), []*protocol.Order{order}}
+	if err := file.create(); err != nil {
+		return nil, err
+	}
+	return file.summary(), nil
+}
+
+// signed returns an order for action, with the signatures of the session's keys.
+func (s *session) signed(action protocol.Action, now protocol.Time) (*protocol.Order, error) {
+	order := protocol.NewOrder(action, now.Add(protocol.PeriodOf(draftLife)))
+	for _, key := range s.keys {
+		order.Sign(s.Roster().Ledger, key)
+	}
+	return order, order.Check(s.Roster().Ledger)
+}
+
+// checkSigners tells stewards who are too few how to get the others' signatures.
+func (s *session) checkSigners() error {
+	if given, needed := len(s.flags.stewards), s.Roster().Charter.Threshold; given > 0 && given < needed {
+		return cli.Errorf(protocol.NotAllowed, "this takes %d stewards; add --draft FILE, then have the others run `tallyline order sign` on it", needed)
+	}
+	return nil
+}
+
+// done is an order that the committee has carried out.
+type done struct {
+	Action  protocol.ActionKind `json:"done"`
+	Account protocol.AccountID  `json:"account,omitzero"`
+	Device  protocol.DeviceID   `json:"device,omitzero"`
+	text    string
+}
+
+func doneWith(action protocol.Action, result protocol.Result) done {
+	d := done{action.Kind, action.Account, action.Device, "Done: " + describe(action) + "."}
+	switch action.Kind {
+	case protocol.OpenAccounts:
+		d.Account = result.Account
+		if len(action.Openings) == 1 {
+			o := action.Openings[0]
+			d.text = fmt.Sprintf("Opened account %s for %s, with a credit limit of %s.", d.Account, o.Name, o.Limit)
+		}
+	case protocol.AddDevice:
+		d.Device = result.Device
+		d.text = fmt.Sprintf("Added device %d. On it, run `tallyline device join --account %s`.", d.Device, d.Account)
+	}
+	return d
+}
+
+func (d done) Text(w io.Writer) { fmt.Fprintln(w, d.text) }
+
+func showOrderCommand() *cobra.Command {
+	return orderFileCommand(&cobra.Command{
+		Use:   "show --charter FILE ORDER",
+		Short: "Say what a drafted order would do, and who has signed it",
+	}, func(*orderFile) error { return nil })
+}
+
+func signOrderCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "sign --charter FILE --key FILE ORDER",
+		Short: "Add a steward's signature to a drafted order",
+		Long: `Add a steward's signature to a drafted order. It never uses the network.
+
+Read the order first, with "tallyline order show". Then pass the file on to the
+next steward; once enough have signed, anybody can submit it.`,
+	}
+	keyFiles := cmd.Flags().StringArray("key", nil, "the steward's key `FILE`")
+	cli.Require(cmd, "key")
+	return orderFileCommand(cmd, func(file *orderFile) error {
+		keys, err := readStewardKeys(file.roster, *keyFiles)
+		if err != nil {
+			return err
+		}
+		file.sign(keys)
+		return file.save()
+	})
+}
+
+// orderFileCommand makes a command that works on an order's file, with no network.
+func orderFileCommand(cmd *cobra.Command, work func(*orderFile) error) *cobra.Command {
+	charter := cmd.Flags().String("charter", "", charterHelp)
+	cli.Require(cmd, "charter")
+	cmd.Args = cobra.ExactArgs(1)
+	cmd.RunE = cli.Run(func(_ *cobra.Command, args []string) (cli.Result, error) {
+		roster, err := readCharter(*charter)
+		if err != nil {
+			return nil, err
+		}
+		file, err := readOrderFile(args[0], roster)
+		if err != nil {
+			return nil, err
+		}
+		if err := work(file); err != nil {
+			return nil, err
+		}
+		return file.summary(), nil
+	})
+	return cmd
+}
+
+func submitOrderCommand() *cobra.Command {
+	return online(&cobra.Command{
+		Use:   "submit --charter FILE ORDER",
+		Short: "Have the committee carry out an order that enough stewards have signed",
+		Long: `Have the committee carry out an order that enough stewards have signed.
+
+An order takes effect once: submitting it again only repeats the answer.`,
+		Args: cobra.ExactArgs(1),
+	}, 0, func(s *session, args []string) (cli.Result, error) {
+		file, err := readOrderFile(args[0], s.Roster())
+		if err != nil {
+			return nil, err
+		}
+		if len(file.orders) > 1 {
+			return nil, cli.Usagef("%s holds the orders of an import; run that `tallyline account import` again to submit them", args[0])
+		}
+		if missing := file.summary().Missing; missing > 0 {
+			return nil, cli.Errorf(protocol.NotAllowed, "the order lacks %s; pass it on for `tallyline order sign`", counted(missing, "signature"))
+		}
+		return s.submit(file.orders[0])
+	})
+}
+
+func (s *session) submit(order *protocol.Order) (cli.Result, error) {
+	confirmation, err := s.SubmitOrder(s.ctx, order)
+	if err != nil {
+		return nil, err
+	}
+	return doneWith(order.Action, confirmation.Result), nil
+}

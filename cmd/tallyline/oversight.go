@@ -1,0 +1,190 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+type overview protocol.Overview
+
+func overviewCommand() *cobra.Command {
+	return online(&cobra.Command{
+		Use:   "overview --charter FILE --key FILE",
+		Short: "Show the whole ledger's totals: balances, holds, advances and the reserve",
+		Args:  cobra.NoArgs,
+	}, byStewards, func(s *session, _ []string) (cli.Result, error) {
+		totals, err := s.reader().Overview(s.ctx)
+		if err != nil {
+			return nil, err
+		}
+		return overview(*totals), nil
+	})
+}
+
+func (o overview) Text(w io.Writer) {
+	fmt.Fprintf(w, "At height %d, %s: %s, %s (%d barred), %s.\n\n", o.Height, when(o.Time.Std()),
+		counted(o.Accounts, "account"), counted(o.Devices, "device"), o.Barred, counted(o.Spends, "payment"))
+	table(w, func(row row) {
+		line := func(name string, amount protocol.Amount, remark string) {
+			row(name, fmt.Sprintf("%16s", amount), remark)
+		}
+		line("Sum of all balances", o.Sum, "")
+		line("Balances above zero", o.Credit, "")
+		line("Credit limits", o.Limits, "")
+		line("On devices", o.Escrow, "")
+		line("  of which held", o.Held, "in "+counted(o.Holds, "hold"))
+		line("Reserve's limit", o.ReserveLimit, "")
+		line("  advanced", o.Advanced, "")
+		line("  free", o.ReserveFree, "")
+	})
+}
+
+type accountList struct {
+	Accounts []protocol.AccountView `json:"accounts"`
+	// Next is the --from that lists the rest.
+	Next protocol.AccountID `json:"next,omitzero"`
+}
+
+func listCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "list --charter FILE --key FILE [NAME]",
+		Short: "Find accounts by part of a name, or by holds or barred devices (stewards)",
+		Args:  cobra.MaximumNArgs(1),
+	}
+	held := cmd.Flags().Bool("held", false, "only accounts with a hold or an advance")
+	barred := cmd.Flags().Bool("barred", false, "only accounts with a barred device")
+	cmd.MarkFlagsMutuallyExclusive("held", "barred")
+	limit := cmd.Flags().Uint("limit", 100, "stop after `N` accounts; 0 lists all")
+	query := protocol.Query{Account: protocol.Reserve + 1}
+	cmd.Flags().Func("from", "start at this account `NUMBER`", func(text string) error { return query.Account.UnmarshalText([]byte(text)) })
+	return online(cmd, byStewards, func(s *session, args []string) (cli.Result, error) {
+		query.Search = strings.Join(args, "")
+		if *held {
+			query.Only = protocol.OnlyHeld
+		} else if *barred {
+			query.Only = protocol.OnlyBarred
+		}
+		if *limit > 0 {
+			query.Limit = int(min(*limit+1, protocol.MaxPage))
+		}
+		list := accountList{Accounts: []protocol.AccountView{}}
+		for account, err := range s.reader().Accounts(s.ctx, query) {
+			if err != nil {
+				return nil, err
+			}
+			if s.progressed(); *limit > 0 && uint(len(list.Accounts)) == *limit {
+				list.Next = account.Account
+				break
+			}
+			list.Accounts = append(list.Accounts, account)
+		}
+		return list, nil
+	})
+}
+
+func (l accountList) Text(w io.Writer) {
+	if len(l.Accounts) == 0 {
+		fmt.Fprintln(w, "No account matches.")
+		return
+	}
+	table(w, func(row row) {
+		row("ACCOUNT", "NAME", "   BALANCE", "     LIMIT", "      HELD", "  ADVANCED")
+		for _, a := range l.Accounts {
+			row(a.Account, a.Name, money(a.Balance), money(a.Limit), money(a.Held), money(a.Advanced), marksOf(a))
+		}
+	})
+	if l.Next != protocol.Reserve {
+		fmt.Fprintf(w, "There are more: add --from %s.\n", l.Next)
+	}
+}
+
+func marksOf(a protocol.AccountView) string {
+	var marks []string
+	if a.Suspended {
+		marks = append(marks, "suspended")
+	}
+	if a.Paused {
+		marks = append(marks, "paused")
+	}
+	for _, d := range a.Devices {
+		if d.Barred != protocol.OK {
+			marks = append(marks, fmt.Sprintf("device %d barred", d.Device))
+		}
+	}
+	return strings.Join(marks, ", ")
+}
+
+type proof struct {
+	*protocol.Proof
+	// Signed is what the commands say, each checked here against the device's key.
+	Signed []protocol.Exhibit `json:"signed"`
+}
+
+func proofCommand() *cobra.Command {
+	return online(&cobra.Command{
+		Use:   "proof --charter FILE --key FILE DEVICE",
+		Short: "Show why a device was barred, in its own signatures",
+		Long: `Show why a device was barred, in its own signatures, which are checked here.
+
+"tallyline account list --barred" finds such devices. With --json the signed
+bytes are included, to keep or to show to the member.`,
+		Args: cobra.ExactArgs(1),
+	}, byStewards, func(s *session, args []string) (cli.Result, error) {
+		id, err := parseDevice(args[0])
+		if err != nil {
+			return nil, err
+		}
+		found, err := s.reader().Proof(s.ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		account, err := s.reader().Account(s.ctx, found.Account)
+		if err != nil {
+			return nil, err
+		}
+		exhibits, err := found.Exhibits(s.Roster().Ledger, account)
+		if err != nil {
+			return nil, err
+		}
+		return proof{found, exhibits}, nil
+	})
+}
+
+// exhibitedEntries is how many entries of a long segment a person is shown.
+const exhibitedEntries = 20
+
+func (p proof) Text(w io.Writer) {
+	fmt.Fprintf(w, "Device %d of account %s, at height %d: %v.\n", p.Device, p.Account, p.Height, p.Reason.Err())
+	for _, exhibit := range p.Signed {
+		kind := "sync"
+		if exhibit.Receipt {
+			kind = "receipt"
+		}
+		fmt.Fprintf(w, "\nA %s with the device's own signature:\n", kind)
+		skipped := max(0, len(exhibit.Entries)-exhibitedEntries)
+		table(w, func(row row) {
+			if skipped > 0 {
+				row(fmt.Sprintf("  (%d earlier)", skipped))
+			}
+			for i, e := range exhibit.Entries[skipped:] {
+				row(fmt.Sprint("  entry ", exhibit.First+uint64(skipped+i)), describeEntry(e))
+			}
+		})
+	}
+}
+
+func describeEntry(e protocol.Entry) string {
+	switch e.Kind {
+	case protocol.GiveBack:
+		return "gives back " + e.Amount.String()
+	case protocol.Surrender:
+		return "surrenders its grant"
+	}
+	return fmt.Sprintf("pays %s to %s %s", e.Amount, accountName(e.To), note(e.Ref, e.Refund))
+}

@@ -1,0 +1,187 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func payCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "pay --device DIR (ACCOUNT AMOUNT | REQUEST [AMOUNT])",
+		Short: "Pay from this device's grant, and show the receipt",
+		Long: `Pay from this device's grant, and show the receipt. It never uses the network.
+
+The payment is saved on the disk before the receipt is shown. The committee
+confirms it when this device syncs, or when the payee hands the receipt in.
+
+REQUEST is the payto:// line from the payee's "tallyline request", or an image
+of its QR code.`,
+		Example: `  tallyline pay --device phone 10000287 12.50 --ref "two dozen eggs"
+  tallyline pay --device phone request.png --qr`,
+		Args: cobra.RangeArgs(1, 2),
+	}
+	ref := cmd.Flags().String("ref", "", fmt.Sprintf("a `TEXT` of up to %d bytes for both statements", protocol.MaxRefBytes))
+	refund := cmd.Flags().String("refund", "", "the payment that this one pays back, as `DEVICE:SEQ`")
+	show := qrFlags(cmd)
+	return offline(cmd, func(d *device.Device, args []string) (cli.Result, error) {
+		bill, err := readBill(d.Roster().Ledger, args)
+		if err != nil {
+			return nil, err
+		}
+		if *ref != "" {
+			if bill.Ref != "" {
+				return nil, cli.Usagef("the request has a reference of its own; leave out --ref")
+			}
+			bill.Ref = *ref
+		}
+		if *refund != "" {
+			if bill.Refund, err = parseSpend(*refund); err != nil {
+				return nil, err
+			}
+		}
+		return pay(d, bill, show)
+	})
+}
+
+// readBill reads whom to pay and how much.
+func readBill(ledger protocol.Hash, args []string) (bill device.Bill, err error) {
+	payee := args[0]
+	if isImageName(payee) {
+		if payee, err = scan(payee); err != nil {
+			return bill, err
+		}
+	}
+	if strings.Contains(payee, ":") {
+		bill, err = device.ParseInvoice(ledger, payee)
+	} else {
+		bill.To, err = protocol.ParseAccount(payee)
+	}
+	switch {
+	case err != nil, len(args) == 1 && bill.Amount != 0:
+		return bill, err
+	case len(args) == 1:
+		return bill, cli.Usagef("say how much to pay, like 12.50")
+	}
+	asked := bill.Amount
+	if bill.Amount, err = protocol.ParseAmount(args[1]); err == nil && asked != 0 && asked != bill.Amount {
+		err = cli.Errorf(protocol.BadAmount, "the request is for %s, not %s; ask the payee for a new one", asked, bill.Amount)
+	}
+	return bill, err
+}
+
+type paid struct {
+	Seq       uint64             `json:"seq"`
+	To        protocol.AccountID `json:"to"`
+	Amount    protocol.Amount    `json:"amount"`
+	Remaining protocol.Amount    `json:"remaining"`
+	Receipt   string             `json:"receipt"`
+	shown
+}
+
+func pay(d *device.Device, bill device.Bill, show *qrOptions) (cli.Result, error) {
+	saved, err := d.Pay(bill)
+	if err != nil {
+		return nil, err
+	}
+	return paid{saved.Seq, bill.To, bill.Amount, saved.Remaining, saved.Receipt, show.tryDraw(saved.Receipt)}, nil
+}
+
+func (p paid) Text(w io.Writer) {
+	fmt.Fprintf(w, "Paid %s to %s, as entry %d. This device can pay %s more.\n", p.Amount, accountName(p.To), p.Seq, p.Remaining)
+	p.shown.Text(w)
+}
+
+func refundCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "refund --device DIR DEVICE:SEQ [AMOUNT]",
+		Short: "Pay back a payment whose receipt this device has",
+		Long: `Pay back a payment whose receipt this device has, in full or in part.
+
+A refund is a payment of its own that names the original. For one whose receipt
+is not here, use "tallyline pay --refund DEVICE:SEQ".`,
+		Args: cobra.RangeArgs(1, 2),
+	}
+	show := qrFlags(cmd)
+	return offline(cmd, func(d *device.Device, args []string) (cli.Result, error) {
+		original, err := parseSpend(args[0])
+		if err != nil {
+			return nil, err
+		}
+		bill, err := refundable(d, original)
+		if err != nil {
+			return nil, err
+		}
+		most := bill.Amount
+		if len(args) == 2 {
+			if bill.Amount, err = protocol.ParseAmount(args[1]); err != nil {
+				return nil, err
+			}
+		}
+		if most == 0 || bill.Amount > most {
+			return nil, cli.Errorf("over_refund", "%s of payment %s is left to refund; pay any more with `tallyline pay`", most, args[0])
+		}
+		return pay(d, bill, show)
+	})
+}
+
+// refundable returns the bill for what the device has not yet paid back of a payment.
+func refundable(d *device.Device, original protocol.SpendID) (device.Bill, error) {
+	received, err := d.Receipts()
+	if err != nil {
+		return device.Bill{}, err
+	}
+	i := slices.IndexFunc(received, func(r device.Received) bool { return r.SpendID == original })
+	if i < 0 {
+		return device.Bill{}, cli.Errorf(device.NoReceipt,
+			"this device has no receipt for %s; find it in the statement, and use `tallyline pay --refund`", spendName(original))
+	}
+	if err := received[i].Problem(); err != nil {
+		return device.Bill{}, fmt.Errorf("there is nothing to refund: %w", err)
+	}
+	bill := received[i].Refunding()
+	made, err := d.Payments()
+	for _, p := range made {
+		if p.Refund == original {
+			bill.Amount = max(0, bill.Amount-p.Amount)
+		}
+	}
+	return bill, err
+}
+
+type receipt struct {
+	Receipt string `json:"receipt"`
+	shown
+}
+
+func receiptCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "receipt --device DIR SEQ",
+		Short: "Show the receipt of an unconfirmed payment again",
+		Args:  cobra.ExactArgs(1),
+	}
+	show := qrFlags(cmd)
+	return offline(cmd, func(d *device.Device, args []string) (cli.Result, error) {
+		seq, err := strconv.ParseUint(args[0], 10, 64)
+		if err != nil {
+			return nil, cli.Usagef("%q is not an entry's number; `tallyline payments` lists them", args[0])
+		}
+		text, err := d.Receipt(seq)
+		if err != nil {
+			return nil, err
+		}
+		drawn, err := show.draw(text)
+		if err != nil {
+			return nil, err
+		}
+		return receipt{text, drawn}, nil
+	})
+}

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+type request struct {
+	Request string `json:"request"`
+	shown
+}
+
+func requestCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "request --device DIR [AMOUNT]",
+		Short: "Ask for a payment, with a payto:// line or its QR code",
+		Long: `Ask for a payment, with a payto:// line or its QR code.
+
+The request names this device, so the account's other devices will refuse the
+receipt: one payment cannot buy goods at two of your tills.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	show := qrFlags(cmd)
+	return offline(cmd, func(d *device.Device, args []string) (_ cli.Result, err error) {
+		var amount protocol.Amount
+		if len(args) == 1 {
+			if amount, err = protocol.ParseAmount(args[0]); err != nil {
+				return nil, err
+			}
+		}
+		uri, err := d.Invoice(amount)
+		if err != nil {
+			return nil, err
+		}
+		drawn, err := show.draw(uri)
+		if err != nil {
+			return nil, err
+		}
+		return request{uri, drawn}, nil
+	})
+}
+
+func receiveCommand() *cobra.Command {
+	return offline(&cobra.Command{
+		Use:   "receive --device DIR RECEIPT",
+		Short: "Check a receipt, and keep it until the payment is confirmed",
+		Long: `Check a receipt, and keep it until the payment is confirmed. It never uses the network.
+
+RECEIPT is the text that "tallyline pay" printed, a file with that text, "-" for
+standard input, or the images of its QR codes.
+
+If the payer never syncs, this device's own sync hands the receipt in.`,
+		Args: cobra.MinimumNArgs(1),
+	}, func(d *device.Device, args []string) (cli.Result, error) {
+		text, err := readReceipt(args)
+		if err != nil {
+			return nil, err
+		}
+		r, err := d.Receive(text)
+		if err != nil {
+			return nil, err
+		}
+		return accepted(r), nil
+	})
+}
+
+// maxReceiptFile is far more than any receipt, and stops an endless input.
+const maxReceiptFile = 1 << 20
+
+func readReceipt(args []string) (string, error) {
+	source := os.Stdin
+	if args[0] != "-" {
+		if isImageName(args[0]) {
+			return scan(args...)
+		}
+		file, err := os.Open(args[0])
+		if err != nil {
+			return strings.Join(args, ""), nil // not a file, so the text itself
+		}
+		defer file.Close()
+		source = file
+	}
+	text, err := io.ReadAll(io.LimitReader(source, maxReceiptFile))
+	// What `pay` printed may be passed on whole.
+	return string(text[max(0, strings.Index(string(text), device.ReceiptPrefix)):]), err
+}
+
+type accepted device.Received
+
+func (a accepted) Text(w io.Writer) {
+	fmt.Fprintf(w, "Good receipt: %s from %s, payment %s.\n", a.Amount, a.From, spendName(a.SpendID))
+	if text := note(a.Ref, a.Refund); text != "" {
+		fmt.Fprintln(w, "Reference:", text)
+	}
+}

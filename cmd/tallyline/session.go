@@ -1,0 +1,198 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/dial"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/internal/keyfile"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// An access says whose keys a command takes, and so which flags it has.
+type access uint8
+
+const (
+	byDevice    access = 1 << iota // --device
+	byRecovery                     // --charter --recovery
+	byStewards                     // --charter --key
+	onAccount                      // --account, unless the key says which
+	notEnrolled                    // the device need not be on an account yet
+
+	byMember = byDevice | byRecovery
+)
+
+const defaultTimeout = 30 * time.Second
+
+// A session is one command's talk with the committee.
+type session struct {
+	*client.Client
+	// ctx ends when the committee has left one step unanswered for the timeout.
+	ctx      context.Context
+	watchdog *time.Timer
+	flags    *accessFlags
+
+	keys    []ed25519.PrivateKey
+	account protocol.AccountID
+	device  *device.Device // nil without --device
+}
+
+type accessFlags struct {
+	access
+	device, charter, recovery, account string
+	stewards                           []string
+	draft                              string // see draftable
+	timeout                            cli.Duration
+}
+
+type sessionAction func(s *session, args []string) (cli.Result, error)
+
+// online makes a command that talks to the committee.
+func online(cmd *cobra.Command, who access, run sessionAction) *cobra.Command {
+	flags := &accessFlags{access: who, timeout: cli.Duration(defaultTimeout)}
+	flags.register(cmd)
+	cmd.RunE = cli.Run(func(cmd *cobra.Command, args []string) (cli.Result, error) {
+		flags.draft, _ = cmd.Flags().GetString("draft") // empty if the command has none
+		s := &session{flags: flags}
+		roster, err := s.load()
+		if err != nil {
+			return nil, err
+		}
+		transport := dial.New(dial.Options{})
+		defer transport.Close()
+		s.Client = client.New(roster, transport, client.Options{})
+
+		ctx, cancel := context.WithCancel(cmd.Context())
+		defer cancel()
+		s.ctx, s.watchdog = ctx, time.AfterFunc(time.Duration(flags.timeout), cancel)
+		result, err := run(s, args)
+		if flags.charter != "" && s.Roster().Epoch() > roster.Epoch() {
+			keepHandovers(flags.charter, s.Roster())
+		}
+		return result, err
+	})
+	return cmd
+}
+
+func (f *accessFlags) register(cmd *cobra.Command) {
+	set := cmd.Flags()
+	set.SortFlags = false
+	if f.access&byDevice != 0 {
+		set.StringVar(&f.device, "device", "", deviceHelp)
+	}
+	if f.access&byDevice == 0 || f.access&(byRecovery|byStewards) != 0 {
+		set.StringVar(&f.charter, "charter", "", charterHelp)
+	}
+	if f.access&byRecovery != 0 {
+		set.StringVar(&f.recovery, "recovery", "", "the `FILE` with the account's recovery key")
+	}
+	if f.access&byStewards != 0 {
+		set.StringArrayVar(&f.stewards, "key", nil, "a steward's key `FILE`; repeat it for several")
+	}
+	if f.access&onAccount != 0 {
+		set.StringVar(&f.account, "account", "", "the account's `NUMBER`, unless the key says which")
+	}
+	set.Var(&f.timeout, "timeout", "how long to wait for each answer of the committee")
+}
+
+// load reads the keys that the flags name, and returns the roster to start from.
+func (s *session) load() (roster *protocol.Roster, err error) {
+	f := s.flags
+	if err := f.check(); err != nil {
+		return nil, err
+	}
+	if f.device != "" {
+		if s.device, err = openDevice(f.device); err != nil {
+			return nil, err
+		}
+		id := s.device.Identity()
+		if id.Device == 0 && f.access&notEnrolled == 0 {
+			return nil, cli.Errorf(device.NotEnrolled, "the device in %s is on no account yet; run `tallyline device add` again, or `tallyline device join`", f.device)
+		}
+		roster, s.keys, s.account = s.device.Roster(), []ed25519.PrivateKey{id.Key}, id.Account
+	} else {
+		if roster, err = readCharter(f.charter); err != nil {
+			return nil, err
+		}
+		if s.keys, err = readStewardKeys(roster, f.stewards); err != nil {
+			return nil, err
+		}
+	}
+	if f.recovery != "" {
+		key, err := keyfile.ReadRecovery(f.recovery)
+		if err != nil {
+			return nil, err
+		}
+		s.keys, s.account = append(s.keys, key.Private()), key.Account
+	}
+	if f.account != "" {
+		s.account, err = protocol.ParseAccount(f.account)
+	} else if f.access&onAccount != 0 && s.account == protocol.Reserve {
+		err = cli.Usagef("the key does not say which account is meant; give --account")
+	}
+	return roster, err
+}
+
+// check refuses flags that name no key, or keys of more than one kind.
+func (f *accessFlags) check() error {
+	var choices []string
+	given := 0
+	for _, kind := range []struct {
+		access access
+		flags  string
+		given  bool
+	}{
+		{byDevice, "--device DIR", f.device != ""},
+		{byRecovery, "--charter FILE --recovery FILE", f.recovery != ""},
+		{byStewards, "--charter FILE --key FILE", len(f.stewards) > 0},
+	} {
+		if f.access&kind.access != 0 {
+			choices = append(choices, kind.flags)
+		}
+		if kind.given {
+			given++
+		}
+	}
+	needsKey := len(choices) > 0 && f.draft == ""
+	if len(choices) == 0 {
+		choices = []string{"--charter FILE"}
+	}
+	if given > 1 || given == 0 && needsKey || (f.device == "") == (f.charter == "") {
+		return cli.Usagef("give %s", strings.Join(choices, ", or "))
+	}
+	return nil
+}
+
+func readStewardKeys(roster *protocol.Roster, paths []string) (keys []ed25519.PrivateKey, err error) {
+	for _, path := range paths {
+		key, err := keyfile.Read(path, keyfile.Steward)
+		if err != nil {
+			return nil, err
+		}
+		if !roster.Charter.IsSteward(protocol.PublicKeyOf(key)) {
+			return nil, cli.Errorf(protocol.NotAllowed, "%s is not the key of a steward of %s; check the key and the charter", path, roster.Charter.Name)
+		}
+		keys = append(keys, key)
+	}
+	return keys, nil
+}
+
+// reader reads with the session's key.
+func (s *session) reader() client.Reader { return s.Reader(s.keys[0]) }
+
+// progressed gives the next step of a long job the whole timeout.
+func (s *session) progressed() { s.watchdog.Reset(time.Duration(s.flags.timeout)) }
+
+// offTheClock runs work that waits on something other than the committee.
+func (s *session) offTheClock(work func() error) error {
+	s.watchdog.Stop()
+	defer s.progressed()
+	return work()
+}

@@ -1,0 +1,136 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// status is where a device stands, as far as it knows.
+type status struct {
+	Account   protocol.AccountID `json:"account"`
+	Device    protocol.DeviceID  `json:"device"`
+	Saved     uint64             `json:"saved"`
+	Confirmed uint64             `json:"confirmed"`
+	Remaining protocol.Amount    `json:"remaining"`
+	Expires   *time.Time         `json:"expires"` // null without a grant
+	Expired   bool               `json:"expired"`
+	Waiting   int                `json:"receipts_waiting"`
+	Copy      bool               `json:"restored_copy,omitzero"`
+}
+
+func statusOf(s device.Status) status {
+	view := status{
+		Account: s.Account, Device: s.Device, Saved: s.Saved, Confirmed: s.Confirmed,
+		Remaining: s.Remaining, Expired: s.Expired, Waiting: s.Waiting, Copy: s.Copy,
+	}
+	if !s.Expires.IsZero() {
+		view.Expires = new(s.Expires.UTC().Truncate(time.Second))
+	}
+	return view
+}
+
+func (s status) grant() string {
+	switch {
+	case s.Copy:
+		return "This is a copy or a restored backup, and has stopped. Report the device lost, and add a new one."
+	case s.Expires == nil:
+		return "This device has no grant; a sync asks for one."
+	case s.Expired:
+		return "This device's grant has expired; sync to get a new one."
+	}
+	return fmt.Sprintf("This device can pay %s, until %s.", s.Remaining, when(*s.Expires))
+}
+
+func (s status) Text(w io.Writer) {
+	if s.Device == 0 {
+		fmt.Fprintln(w, "This device is on no account yet.")
+		return
+	}
+	fmt.Fprintf(w, "Device %d of account %s.\n%s\n", s.Device, s.Account, s.grant())
+	if s.Saved > s.Confirmed {
+		fmt.Fprintf(w, "Its log is saved up to entry %d, and confirmed up to entry %d.\n", s.Saved, s.Confirmed)
+	}
+	if s.Waiting > 0 {
+		fmt.Fprintf(w, "Waiting to be confirmed: %s that it was given.\n", counted(s.Waiting, "receipt"))
+	}
+}
+
+func statusCommand() *cobra.Command {
+	return offline(&cobra.Command{
+		Use:   "status --device DIR",
+		Short: "Show what this device can pay, and until when",
+		Args:  cobra.NoArgs,
+	}, func(d *device.Device, _ []string) (cli.Result, error) {
+		s, err := d.Status()
+		if err != nil {
+			return nil, err
+		}
+		return statusOf(s), nil
+	})
+}
+
+type payments struct {
+	Made     []device.Payment  `json:"made"`
+	Received []device.Received `json:"received"`
+	device   protocol.DeviceID
+}
+
+func paymentsCommand() *cobra.Command {
+	return offline(&cobra.Command{
+		Use:   "payments --device DIR",
+		Short: "List this device's recent payments and receipts: saved, confirmed or refused",
+		Args:  cobra.NoArgs,
+	}, func(d *device.Device, _ []string) (cli.Result, error) {
+		made, err := d.Payments()
+		if err != nil {
+			return nil, err
+		}
+		received, err := d.Receipts()
+		if err != nil {
+			return nil, err
+		}
+		return payments{orEmpty(made), orEmpty(received), d.Identity().Device}, nil
+	})
+}
+
+// orEmpty makes a list [] in JSON, rather than null.
+func orEmpty[T any](list []T) []T {
+	if list == nil {
+		return []T{}
+	}
+	return list
+}
+
+func (p payments) Text(w io.Writer) {
+	if len(p.Made)+len(p.Received) == 0 {
+		fmt.Fprintln(w, "This device has made and received no payments lately.")
+		return
+	}
+	table(w, func(row row) {
+		row("PAYMENT", "TIME", "    AMOUNT", "WITH", "STATE", "REFERENCE")
+		for _, m := range p.Made {
+			id := protocol.SpendID{Device: p.device, Seq: m.Seq}
+			row(spendName(id), when(time.Unix(m.Time, 0)), money(-m.Amount), accountName(m.To), m.Progress, note(m.Ref, m.Refund))
+		}
+		for _, r := range p.Received {
+			row(spendName(r.SpendID), when(time.Unix(r.Time, 0)), money(r.Amount), r.From, r.Progress, note(r.Ref, r.Refund))
+		}
+	})
+	printProblems(w, p.Received)
+}
+
+// printProblems tells a payee why each refused payment will never arrive.
+func printProblems(w io.Writer, received []device.Received) {
+	for _, r := range received {
+		if problem := r.Problem(); problem != nil {
+			fmt.Fprintf(w, "NOT PAID: %s from %s, payment %s: %v\n", r.Amount, r.From, spendName(r.SpendID), problem)
+		}
+	}
+}

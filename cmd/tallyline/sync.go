@@ -1,0 +1,99 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func syncCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "sync --device DIR",
+		Short: "Have this device's payments confirmed, and refill its grant",
+		Long: `Have this device's payments confirmed, and refill its grant.
+
+It also learns what became of the receipts that the device keeps, and hands in
+those whose payers have not synced for a while.
+
+A sync can be cut off or repeated at any moment, and the device can pay all the
+while. If the payments are confirmed but the refill is refused, the sync still
+succeeds, and says why.`,
+		Args: cobra.NoArgs,
+	}
+	var want protocol.Amount
+	cmd.Flags().Var((*cli.Amount)(&want), "want", "how much this device should be able to pay")
+	handIn := cmd.Flags().Bool("hand-in", false, "hand in the kept receipts now, without waiting for their payers")
+	return online(cmd, byDevice, func(s *session, _ []string) (cli.Result, error) {
+		// Receipts go first, so that the refill can draw on what they bring in.
+		// They must not hold up the device's own log, though.
+		settled, settleErr := s.Settle(s.ctx, s.device, *handIn)
+		synced, err := s.Sync(s.ctx, s.device, want)
+		if err != nil {
+			return nil, err
+		}
+		if settleErr != nil && *handIn {
+			return nil, fmt.Errorf("the device synced, but its receipts were not handed in: %w", settleErr)
+		}
+		return syncResult{
+			status: statusOf(synced.Status), Refusal: synced.Refusal,
+			Paid: settled.Paid, Refused: settled.Refused, HandedIn: settled.HandedIn,
+		}, nil
+	})
+}
+
+func surrenderCommand() *cobra.Command {
+	return online(&cobra.Command{
+		Use:   "surrender --device DIR",
+		Short: "Sync, and give the grant back for the account's other devices to use",
+		Args:  cobra.NoArgs,
+	}, byDevice, func(s *session, _ []string) (cli.Result, error) {
+		synced, err := s.surrender()
+		if err != nil {
+			return nil, err
+		}
+		return syncResult{status: statusOf(synced.Status)}, nil
+	})
+}
+
+func (s *session) surrender() (client.Synced, error) {
+	synced, err := s.Surrender(s.ctx, s.device)
+	if protocol.CodeOf(err) == protocol.Unavailable {
+		err = fmt.Errorf("this device has stopped paying, but the account gets the credit back only at its next sync: %w", err)
+	}
+	return synced, err
+}
+
+type syncResult struct {
+	status
+	Refusal  protocol.Code     `json:"refill_refused,omitzero"`
+	Paid     []device.Received `json:"receipts_paid,omitempty"`
+	Refused  []device.Received `json:"receipts_refused,omitempty"`
+	HandedIn int               `json:"handed_in,omitzero"`
+}
+
+func (r syncResult) Text(w io.Writer) {
+	if r.Confirmed > 0 {
+		fmt.Fprintf(w, "Confirmed up to entry %d. ", r.Confirmed)
+	}
+	fmt.Fprintln(w, r.grant())
+	if r.Refusal != protocol.OK {
+		fmt.Fprintf(w, "No refill: %v.\n", r.Refusal.Err())
+	}
+	if len(r.Paid) > 0 {
+		var sum protocol.Amount
+		for _, p := range r.Paid {
+			sum += p.Amount
+		}
+		fmt.Fprintf(w, "Confirmed %s, for %s.\n", counted(len(r.Paid), "receipt"), sum)
+	}
+	if r.Waiting > 0 {
+		fmt.Fprintf(w, "Still waiting for %s.\n", counted(r.Waiting, "receipt"))
+	}
+	printProblems(w, r.Refused)
+}
