@@ -21,6 +21,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/cli"
 	"ferrowmere.coop/tallyline/internal/keyfile"
+	"ferrowmere.coop/tallyline/internal/statement"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -67,7 +68,8 @@ and goes on when it is run again.`,
 		if job.dir == "" {
 			job.dir = strings.TrimSuffix(args[0], filepath.Ext(args[0])) + ".import"
 		}
-		if err := s.offTheClock(func() error { return job.prepare(args[0], now.Time) }); err != nil {
+		s.watchdog.Stop() // making the keys takes a while, and is not the committee's doing
+		if err := job.prepare(args[0], now.Time); err != nil {
 			return nil, err
 		}
 		if summary := job.file.summary(); summary.Missing > 0 {
@@ -77,6 +79,7 @@ and goes on when it is run again.`,
 			return nil, cli.Errorf(protocol.NotAllowed, "the import lacks %s; have %s signed with `tallyline order sign`, then run this again",
 				counted(summary.Missing, "signature"), summary.File)
 		}
+		s.progressed()
 		return job.submit()
 	})
 }
@@ -191,7 +194,6 @@ func (j *importJob) submit() (cli.Result, error) {
 		if err != nil {
 			return nil, fmt.Errorf("stopped after %d of %d accounts; run the same command again to go on: %w", result.Accounts, len(j.members), err)
 		}
-		j.progressed()
 		for i, opening := range order.Action.Openings {
 			rows = append(rows, j.row(result.Accounts, confirmation.Result.Account+protocol.AccountID(i)))
 			result.Accounts++
@@ -217,7 +219,7 @@ func (j *importJob) row(i int, account protocol.AccountID) []string {
 		key.Account = account
 		secret = key.Text()
 	}
-	return []string{inertCell(member.Name), account.String(), member.Limit.String(), secret}
+	return []string{statement.Inert(member.Name), account.String(), member.Limit.String(), secret}
 }
 
 type imported struct {

@@ -67,7 +67,9 @@ func online(cmd *cobra.Command, who access, run sessionAction) *cobra.Command {
 		}
 		transport := dial.New(dial.Options{})
 		defer transport.Close()
-		s.Client = client.New(roster, transport, client.Options{})
+		s.Client = client.New(roster, transport, client.Options{
+			Confirmed: func([]byte, *protocol.Confirmation) { s.progressed() },
+		})
 
 		ctx, cancel := context.WithCancel(cmd.Context())
 		defer cancel()
@@ -189,10 +191,3 @@ func (s *session) reader() client.Reader { return s.Reader(s.keys[0]) }
 
 // progressed gives the next step of a long job the whole timeout.
 func (s *session) progressed() { s.watchdog.Reset(time.Duration(s.flags.timeout)) }
-
-// offTheClock runs work that waits on something other than the committee.
-func (s *session) offTheClock(work func() error) error {
-	s.watchdog.Stop()
-	defer s.progressed()
-	return work()
-}

@@ -1,16 +1,16 @@
 package main
 
 import (
-	"encoding/csv"
 	"fmt"
 	"io"
+	"iter"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/internal/statement"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -36,57 +36,54 @@ or a steward's can read it too.`,
 			reader = reader.From(*node)
 		}
 		query := protocol.Query{Account: s.account, Newest: *newest, Limit: int(min(*limit, protocol.MaxPage))}
-		each := func(visit func(protocol.Line) error) error { return s.eachLine(reader, query, *limit, visit) }
+		history := s.firstLines(reader.Statement(s.ctx, query), *limit)
 		switch {
 		case cli.JSON(cmd):
-			return collectStatement(s.account, each)
+			return nil, printStatementJSON(cmd.OutOrStdout(), s.account, history)
 		case *asCSV:
-			return nil, writeStatementCSV(cmd.OutOrStdout(), each)
+			return nil, statement.WriteCSV(cmd.OutOrStdout(), s.account, history)
 		}
-		return nil, printStatement(cmd.OutOrStdout(), s.account, each)
+		return nil, printStatement(cmd.OutOrStdout(), s.account, history)
 	})
 }
 
-// lines visits a history as its pages arrive, so that a long one is never held whole.
-type lines func(visit func(protocol.Line) error) error
+// lines is a history whose pages arrive as they are needed.
+type lines = iter.Seq2[protocol.Line, error]
 
-func (s *session) eachLine(reader client.Reader, query protocol.Query, limit uint, visit func(protocol.Line) error) error {
-	var seen uint
-	for line, err := range reader.Statement(s.ctx, query) {
-		if err == nil {
-			err = s.offTheClock(func() error { return visit(line) }) // a pager may keep us waiting
+// firstLines stops after limit lines, unless that is 0. It runs the timeout only
+// while it waits for the committee, and not while it waits for a pager.
+func (s *session) firstLines(history lines, limit uint) lines {
+	return func(yield func(protocol.Line, error) bool) {
+		var seen uint
+		for line, err := range history {
+			s.watchdog.Stop()
+			if seen++; !yield(line, err) || seen == limit {
+				return
+			}
+			s.progressed()
 		}
-		if seen++; err != nil || seen == limit {
+	}
+}
+
+// printStatementJSON prints nothing until it has it all: a failure is one object too.
+func printStatementJSON(w io.Writer, account protocol.AccountID, history lines) error {
+	entries := []protocol.Line{}
+	for line, err := range history {
+		if err != nil {
 			return err
 		}
+		entries = append(entries, line)
 	}
-	return nil
+	return cli.WriteJSON(w, map[string]any{"account": account, "entries": entries})
 }
 
-type statement struct {
-	Account protocol.AccountID `json:"account"`
-	Entries []protocol.Line    `json:"entries"`
-}
-
-// Text is never called: people get printStatement, page by page.
-func (statement) Text(io.Writer) {}
-
-func collectStatement(account protocol.AccountID, each lines) (cli.Result, error) {
-	whole := statement{account, []protocol.Line{}}
-	err := each(func(line protocol.Line) error {
-		whole.Entries = append(whole.Entries, line)
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return whole, nil
-}
-
-func printStatement(w io.Writer, account protocol.AccountID, each lines) error {
+func printStatement(w io.Writer, account protocol.AccountID, history lines) error {
 	const format = "%-16s  %-9s  %10s  %-11s  %-12s  %s"
 	empty := true
-	err := each(func(line protocol.Line) error {
+	for line, err := range history {
+		if err != nil {
+			return err
+		}
 		if empty {
 			fmt.Fprintf(w, format+"\n", "TIME", "KIND", "AMOUNT", "WITH", "PAYMENT", "REFERENCE")
 			empty = false
@@ -99,38 +96,10 @@ func printStatement(w io.Writer, account protocol.AccountID, each lines) error {
 		}
 		text := fmt.Sprintf(format, when(time.Unix(line.Time, 0)), line.Kind, change, accountName(other),
 			spendName(protocol.SpendID{Device: line.Device, Seq: line.Seq}), note(line.Ref, line.Refund))
-		_, err := fmt.Fprintln(w, strings.TrimRight(text, " "))
-		return err
-	})
-	if err == nil && empty {
+		fmt.Fprintln(w, strings.TrimRight(text, " "))
+	}
+	if empty {
 		fmt.Fprintln(w, "Nothing has been confirmed on this account yet.")
 	}
-	return err
-}
-
-func writeStatementCSV(w io.Writer, each lines) error {
-	out := csv.NewWriter(w)
-	if err := out.Write([]string{"time", "kind", "from", "to", "amount", "device", "seq", "ref", "refund", "height"}); err != nil {
-		return err
-	}
-	err := each(func(line protocol.Line) error {
-		return out.Write([]string{
-			time.Unix(line.Time, 0).UTC().Format(time.RFC3339), string(line.Kind), line.From.String(), line.To.String(),
-			line.Amount.String(), fmt.Sprint(line.Device), fmt.Sprint(line.Seq), inertCell(line.Ref), spendName(line.Refund),
-			fmt.Sprint(line.Height),
-		})
-	})
-	if err != nil {
-		return err
-	}
-	out.Flush()
-	return out.Error()
-}
-
-// inertCell keeps a spreadsheet from running a stranger's text as a formula.
-func inertCell(text string) string {
-	if strings.IndexAny(strings.TrimSpace(text), "=+-@") == 0 {
-		return "'" + text
-	}
-	return text
+	return nil
 }

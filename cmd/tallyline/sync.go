@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,8 +33,7 @@ succeeds, and says why.`,
 	handIn := cmd.Flags().Bool("hand-in", false, "hand in the kept receipts now, without waiting for their payers")
 	return online(cmd, byDevice, func(s *session, _ []string) (cli.Result, error) {
 		// Receipts go first, so that the refill can draw on what they bring in.
-		// They must not hold up the device's own log, though.
-		settled, settleErr := s.Settle(s.ctx, s.device, *handIn)
+		settled, settleErr := s.settle(*handIn)
 		synced, err := s.Sync(s.ctx, s.device, want)
 		if err != nil {
 			return nil, err
@@ -45,6 +46,17 @@ succeeds, and says why.`,
 			Paid: settled.Paid, Refused: settled.Refused, HandedIn: settled.HandedIn,
 		}, nil
 	})
+}
+
+// settle leaves half of the timeout for the device's own log, unless the member
+// asked for the receipts to be handed in.
+func (s *session) settle(now bool) (client.Settled, error) {
+	if now {
+		return s.Settle(s.ctx, s.device, true)
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, time.Duration(s.flags.timeout)/2)
+	defer cancel()
+	return s.Settle(ctx, s.device, false)
 }
 
 func surrenderCommand() *cobra.Command {

@@ -70,13 +70,14 @@ func JSON(cmd *cobra.Command) bool {
 // Print writes a result now, for a command that goes on running afterwards.
 func Print(cmd *cobra.Command, result Result) error {
 	if JSON(cmd) {
-		return writeJSON(cmd.OutOrStdout(), result)
+		return WriteJSON(cmd.OutOrStdout(), result)
 	}
 	result.Text(cmd.OutOrStdout())
 	return nil
 }
 
-func writeJSON(w io.Writer, v any) error {
+// WriteJSON prints the one object of a command whose text is not a Result.
+func WriteJSON(w io.Writer, v any) error {
 	encoder := json.NewEncoder(w)
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(v)
@@ -145,7 +146,7 @@ func Execute(ctx context.Context, root *cobra.Command, args []string, stdout, st
 
 	// Parsing stops at a bad flag, which may come before --json.
 	asJSON := JSON(cmd) || slices.Contains(args, "--json")
-	if asJSON && !(ran && failed.printed) && writeJSON(stdout, failure) == nil {
+	if asJSON && !(ran && failed.printed) && WriteJSON(stdout, failure) == nil {
 		return status
 	}
 	fmt.Fprintf(stderr, "%s: %s [%s]\n", root.Name(), failure.Message, failure.Code)

@@ -40,12 +40,12 @@ func row(account protocol.AccountID, line protocol.Line) []string {
 	}
 	return []string{
 		time.Unix(line.Time, 0).UTC().Format(time.RFC3339), string(line.Kind), line.From.String(), line.To.String(),
-		change.String(), inert(line.Ref), fmt.Sprint(line.Device), fmt.Sprint(line.Seq), refund, fmt.Sprint(line.Height),
+		change.String(), Inert(line.Ref), fmt.Sprint(line.Device), fmt.Sprint(line.Seq), refund, fmt.Sprint(line.Height),
 	}
 }
 
-// inert stops a spreadsheet from running a payer's reference as a formula.
-func inert(text string) string {
+// Inert stops a spreadsheet from running a stranger's text as a formula.
+func Inert(text string) string {
 	if trimmed := strings.TrimSpace(text); trimmed != "" && strings.ContainsAny(trimmed[:1], "=+-@") {
 		return "'" + text
 	}
