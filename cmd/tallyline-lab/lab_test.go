@@ -1,0 +1,142 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/lab/report"
+	"ferrowmere.coop/tallyline/internal/local"
+)
+
+var bin string
+
+func TestMain(m *testing.M) {
+	var err error
+	if bin, err = os.MkdirTemp("", "tallyline-lab-bin-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(bin)
+	if out, err := exec.Command("go", "build", "-o", bin, ".", "../tallyline-node").CombinedOutput(); err != nil {
+		panic(string(out))
+	}
+	m.Run()
+}
+
+// call runs the program with --json, reads what it prints into result, and checks its exit status.
+func call(t *testing.T, status int, result any, args ...string) {
+	t.Helper()
+	cmd := exec.CommandContext(t.Context(), filepath.Join(bin, "tallyline-lab"), append(args, "--json")...)
+	var stderr bytes.Buffer
+	cmd.Stderr = &stderr
+	out, _ := cmd.Output()
+	if err := json.Unmarshal(out, result); err != nil || cmd.ProcessState.ExitCode() != status {
+		t.Errorf("%s: %v, want %d\n%s%s", args, cmd.ProcessState, status, out, &stderr)
+	}
+}
+
+func expect[T comparable](t *testing.T, what string, got, want T) {
+	t.Helper()
+	if got != want {
+		t.Errorf("%s: %+v, want %+v", what, got, want)
+	}
+}
+
+func outcomes(s report.Syncs) [3]int { return [3]int{s.Done, s.Cut, s.Unfinished} }
+
+func TestEachDeviceActionIsCountedAsItsWorkloadSays(t *testing.T) {
+	for _, mode := range []string{"--workers=2", "--processes"} {
+		t.Run(mode, func(t *testing.T) {
+			var r report.Report
+			call(t, 0, &r, "run", "testdata/actions.json", "--nodes", "4", mode)
+			if t.Failed() {
+				return
+			}
+			e := r.Events
+			expect(t, "before any grant", e[0].Spends, report.Spends{Refused: 6, RefusedAffordable: 6})
+			expect(t, "set-up's syncs", outcomes(e[1].Syncs), [3]int{10, 0, 0})
+			expect(t, "crashed and replayed", e[2].Spends, report.Spends{Saved: 24, Confirmed: 24})
+			expect(t, "their syncs and replays", outcomes(e[2].Syncs), [3]int{16, 0, 0})
+			expect(t, "signal too short to connect", outcomes(e[3].Syncs), [3]int{0, 2, 0})
+			expect(t, "left to the closing syncs", e[3].Spends, report.Spends{Saved: 2, Confirmed: 2})
+			expect(t, "closing syncs", r.ClosingSyncs.Done, 2)
+			expect(t, "lost", e[4].Spends, report.Spends{Saved: 1})
+			expect(t, "a lost device's syncs", e[4].Syncs, report.Syncs{})
+			expect(t, "restored", e[5].Spends, report.Spends{Saved: 2, Confirmed: 1})
+			expect(t, "beyond the limit", e[6].Spends, report.Spends{Refused: 1})
+			expect(t, "after a surrender", e[7].Spends, report.Spends{Refused: 1, RefusedAffordable: 1})
+			if wait := e[2].Wait.P50; wait < 300 {
+				t.Errorf("a sync on a fresh connection, 100 ms away, took %v ms", wait)
+			}
+			if len(r.Nodes) != 4 || r.Nodes[0].Disk == 0 || r.Syncs.BytesUp == 0 {
+				t.Errorf("nodes %+v, syncs %+v", r.Nodes, r.Syncs)
+			}
+		})
+	}
+}
+
+func TestTheReportShowsThatEachFaultHappened(t *testing.T) {
+	var r report.Report
+	call(t, 0, &r, "run", "testdata/faults.json")
+	for i, key := range []string{"sends_blocked", "nodes_not_answering", "bytes_wiped", "killed"} {
+		if i >= len(r.Faults) || r.Faults[i].Evidence[key] == 0 {
+			t.Fatalf("fault %d has no %s: %+v", i, key, r.Faults)
+		}
+	}
+	// Three nodes were cut off for two seconds, and four are no quorum.
+	if r.Wait.Max < 1000 {
+		t.Errorf("no sync waited for the partition to end: %+v", r.Wait)
+	}
+	expect(t, "confirmed", r.Spends.Confirmed, r.Spends.Saved)
+}
+
+func TestASoakKeepsEveryPromise(t *testing.T) {
+	call(t, 0, new(soakResult), "soak", "--seed", "1")
+}
+
+func TestShardsAreCheckedTogetherAndOnlyIfNoneIsMissing(t *testing.T) {
+	dir := t.TempDir()
+	committee, err := local.Create(local.Spec{Dir: dir, Binary: filepath.Join(bin, "tallyline-node"), Nodes: 4, GrantLifetime: 24 * time.Hour})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer committee.Close()
+	if err := committee.Start(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	enrolment, key := filepath.Join(dir, "enrolment.json"), "--key="+committee.StewardFile()
+	call(t, 0, new(written), "enrol", "testdata/shards.json", "--charter", committee.CharterFile(), key, "--out", enrolment)
+
+	start, records := fmt.Sprint(time.Now().Unix()+2), make([]string, 3)
+	var shards sync.WaitGroup
+	for i := range records {
+		records[i] = filepath.Join(dir, fmt.Sprint(i, ".record"))
+		shards.Go(func() {
+			call(t, 0, new(written), "shard", enrolment, "--index", strconv.Itoa(i), "--of", "3", "--start", start, "--out", records[i])
+		})
+	}
+	shards.Wait()
+
+	var r report.Report
+	call(t, 0, &r, append([]string{"check", key, enrolment}, records...)...)
+	expect(t, "spends", r.Spends, report.Spends{Saved: 1350, Confirmed: 1350})
+	var failure struct{ Message string }
+	call(t, 1, &failure, "check", key, enrolment, records[0], records[1])
+	if !strings.Contains(failure.Message, "300 of the workload's 450 devices") {
+		t.Errorf("with a shard missing: %s", failure.Message)
+	}
+}
+
+func TestABadWorkloadIsNamedBeforeAnythingStarts(t *testing.T) {
+	var failure struct{ Error string }
+	call(t, 1, &failure, "run", "testdata/faults.json", "--nodes", "4")
+	expect(t, "a fault of node 6", failure.Error, "bad_workload")
+}
