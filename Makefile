@@ -24,6 +24,10 @@ run: build
 test: wasm
 	$(GO) test -p 2 -timeout 30m $(TESTFLAGS) ./...
 
+## bench: reproduce the one-machine figures in dist/bench; BENCH='burst-60s crowd' picks some
+bench: build
+	bench/run.sh $(BENCH)
+
 ## lint: check formatting, then run vet and staticcheck
 lint:
 	@unformatted=$$("$$($(GO) env GOROOT)/bin/gofmt" -l .) && test -z "$$unformatted" || \

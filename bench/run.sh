@@ -1,0 +1,40 @@
+#!/bin/sh
+# Runs the one-machine benchmarks, each with the checker, and leaves a report
+# and a page for each in dist/bench. Name some to run only those.
+#
+#   bench/run.sh                              all of them: over an hour, on 32 cores
+#   bench/run.sh burst-60s crowd-60s
+#   LABFLAGS='--scale 0.1 --seed 2' bench/run.sh
+set -eu
+cd "$(dirname "$0")/.."
+out=${RESULTS:-dist/bench}
+wanted=" $* "
+status=0
+
+bench() {
+	name=$1 workload=$2
+	shift 2
+	case $wanted in "  " | *" $name "*) ;; *) return ;; esac
+	# shellcheck disable=SC2086 # LABFLAGS is a list of words
+	bin/tallyline-lab run "workloads/$workload.json" "$@" ${LABFLAGS:-} \
+		--report "$out/$name.json" --page "$out/$name.html" >"$out/$name.txt" 2>"$out/$name.log" || status=1
+	printf '%-14s %s\n' "$name" "$(grep -h -e '^p99' -e '^tallyline-lab:' "$out/$name.txt" "$out/$name.log")"
+}
+
+mkdir -p "$out"
+bench burst burst
+bench burst-60s burst --time-scale 0.1
+bench burst-30s burst --time-scale 0.05
+bench faults burst-with-faults
+bench slow-liar burst-slow-liar
+bench two-killed burst-two-killed
+bench quorum-away burst-quorum-away
+bench at-once burst-at-once
+bench slow-links burst-slow-links --scale 0.1 --time-scale 0.1
+bench crowd crowd
+bench crowd-60s crowd --time-scale 0.2
+bench hot-vendor hot-vendor --time-scale 0.1
+bench one-vendor burst-one-vendor --time-scale 0.1
+bench uneven uneven-devices
+bench stranded stranded
+exit $status
