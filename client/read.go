@@ -156,6 +156,25 @@ func (r Reader) Accounts(ctx context.Context, q protocol.Query) iter.Seq2[protoc
 	})
 }
 
+// Journal yields every posting up to a height, in the ledger's order. It is for stewards.
+func (r Reader) Journal(ctx context.Context, height uint64) iter.Seq2[protocol.Posting, error] {
+	first := protocol.Query{Kind: protocol.QueryJournal, Height: height}
+	return paged(first, func(q *protocol.Query) (postings []protocol.Posting, more bool, err error) {
+		page, err := field(ctx, r, q, func(v *protocol.View) *protocol.Journal { return v.Journal })
+		if err != nil {
+			return nil, false, err
+		}
+		for posting, err := range page.All() {
+			if err != nil {
+				return nil, false, err
+			}
+			postings = append(postings, posting)
+		}
+		q.Cursor = page.Next
+		return postings, len(page.Next) > 0, nil
+	})
+}
+
 // paged yields the items of each page. fetch moves the query on to the next.
 func paged[T any](first protocol.Query, fetch func(*protocol.Query) (items []T, more bool, err error)) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {

@@ -11,6 +11,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/cli"
 	"ferrowmere.coop/tallyline/internal/home"
+	"ferrowmere.coop/tallyline/internal/webcert"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -26,9 +27,15 @@ func (r initialised) Text(w io.Writer) {
 	fmt.Fprintf(w, "When they return the charter, copy it into the folder and run `tallyline-node run --dir %s`.\n", r.Dir)
 }
 
+type initFlags struct {
+	dir, name, host string
+	port, webPort   uint16
+	certificate     webcert.Config
+	acme            bool
+}
+
 func initCommand() *cobra.Command {
-	var dir, name, host string
-	var port uint16
+	var f initFlags
 	cmd := &cobra.Command{
 		Use:   "init --dir DIR --name NAME --host HOST",
 		Short: "Make a new node's folder and key, on its own machine",
@@ -36,26 +43,59 @@ func initCommand() *cobra.Command {
 public keys and addresses for the stewards.
 
 The node takes three ports, from --port on: devices, other nodes, and (on
-loopback only) health and metrics. Edit config.json to change where it listens.`,
+loopback only) health and metrics. Browsers need a fourth, with a certificate that
+they accept: give --acme, or --cert and --cert-key. Edit config.json to change
+where it listens.`,
 		Args: cobra.NoArgs,
-		RunE: cli.Run(func(*cobra.Command, []string) (cli.Result, error) { return initNode(dir, name, host, int(port)) }),
+		RunE: cli.Run(func(*cobra.Command, []string) (cli.Result, error) { return initNode(f) }),
 	}
-	cmd.Flags().StringVar(&dir, "dir", "", "the folder to make")
-	cmd.Flags().StringVar(&name, "name", "", "what the stewards call this node")
-	cmd.Flags().StringVar(&host, "host", "", "the name or address at which others reach this machine")
-	cmd.Flags().Uint16Var(&port, "port", 7401, "the first of its ports")
+	cmd.Flags().StringVar(&f.dir, "dir", "", "the folder to make")
+	cmd.Flags().StringVar(&f.name, "name", "", "what the stewards call this node")
+	cmd.Flags().StringVar(&f.host, "host", "", "the name or address at which others reach this machine")
+	cmd.Flags().Uint16Var(&f.port, "port", 7401, "the first of its ports")
+	cmd.Flags().Uint16Var(&f.webPort, "web-port", 443, "the port for browsers")
+	cmd.Flags().BoolVar(&f.acme, "acme", false, "get the web certificate from Let's Encrypt, accepting its terms")
+	cmd.Flags().StringVar(&f.certificate.CertFile, "cert", "", "the web certificate's `FILE`, in PEM")
+	cmd.Flags().StringVar(&f.certificate.KeyFile, "cert-key", "", "the `FILE` with that certificate's key")
 	cli.Require(cmd, "dir", "name", "host")
+	cmd.MarkFlagsRequiredTogether("cert", "cert-key")
+	cmd.MarkFlagsMutuallyExclusive("cert", "acme")
 	return cmd
 }
 
-func initNode(dir, name, host string, port int) (cli.Result, error) {
-	address := func(host string, offset int) string { return net.JoinHostPort(host, strconv.Itoa(port+offset)) }
-	folder, err := home.Init(dir, home.Config{Listen: home.Listen{API: address("", 0), Peer: address("", 1), Admin: address("127.0.0.1", 2)}})
+func address(host string, port uint16) string { return net.JoinHostPort(host, strconv.Itoa(int(port))) }
+
+func (f initFlags) config() (config home.Config, err error) {
+	config.Listen = home.Listen{API: address("", f.port), Peer: address("", f.port+1), Admin: address("127.0.0.1", f.port+2)}
+	switch web := &config.WebCertificate; {
+	case f.acme:
+		web.ACMEHost = f.host
+	case f.certificate.CertFile != "":
+		// The node will not be started from this working directory.
+		if web.CertFile, err = filepath.Abs(f.certificate.CertFile); err == nil {
+			web.KeyFile, err = filepath.Abs(f.certificate.KeyFile)
+		}
+	default:
+		return config, nil
+	}
+	config.Listen.Web = address("", f.webPort)
+	return config, err
+}
+
+func initNode(f initFlags) (cli.Result, error) {
+	config, err := f.config()
 	if err != nil {
 		return nil, err
 	}
-	made := initialised{Dir: dir, CardFile: filepath.Join(dir, "card.json"), Card: folder.Card(name)}
-	made.Card.API, made.Card.Peer = address(host, 0), address(host, 1)
+	folder, err := home.Init(f.dir, config)
+	if err != nil {
+		return nil, err
+	}
+	made := initialised{Dir: f.dir, CardFile: filepath.Join(f.dir, "card.json"), Card: folder.Card(f.name)}
+	made.Card.API, made.Card.Peer = address(f.host, f.port), address(f.host, f.port+1)
+	if config.Listen.Web != "" {
+		made.Card.Web = "https://" + address(f.host, f.webPort)
+	}
 	if err := home.WriteJSON(made.CardFile, made.Card); err != nil {
 		return nil, err
 	}

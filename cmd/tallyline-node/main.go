@@ -9,5 +9,10 @@ func main() {
 		upCommand(),
 		initCommand(),
 		runCommand(),
+		statusCommand(),
+		auditCommand(),
+		backupCommand(),
+		restoreCommand(),
+		vouchCommand(),
 	))
 }

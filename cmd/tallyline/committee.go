@@ -95,6 +95,9 @@ func nextCommittee(present *protocol.Committee, remove, cards []string) (*protoc
 		if err != nil {
 			return nil, err
 		}
+		if len(node.SealSecret) == 0 {
+			return nil, cli.Errorf(protocol.BadCommittee, "%s lacks the sealing secret, without which the node cannot run; a present operator adds it with `tallyline-node vouch`", path)
+		}
 		if i := place(node.Name); i >= 0 {
 			nodes[i] = node
 		} else {
@@ -112,9 +115,6 @@ func readCard(path string) (node protocol.Node, err error) {
 	}
 	if err := json.Unmarshal(text, &node); err != nil || node.Name == "" || node.API == "" || node.Peer == "" {
 		return node, cli.Errorf(protocol.BadCommittee, "%s is not a node's card, with its name, keys and addresses; ask its operator for one", path)
-	}
-	if len(node.SealSecret) == 0 {
-		return node, cli.Errorf(protocol.BadCommittee, "%s lacks the sealing secret, without which the node cannot run; have a present node's operator add it", path)
 	}
 	return node, nil
 }

@@ -29,7 +29,9 @@ Exit status: 0 done, 1 refused or failed, 2 bad usage.`
 			addCommand(), newCommand(), joinCommand(), capCommand(), lostCommand(), retireCommand()))
 	section(root, "For stewards:", overviewCommand(),
 		cli.Group("reserve", "Fund the reserve, which advances what lost devices hold", fundCommand()),
-		proofCommand(),
+		proofCommand(), exportCommand(),
+		cli.Group("charter", "Found a ledger: make stewards' keys, and draft and sign its charter",
+			keygenCommand(), draftCharterCommand(), showCharterCommand(), signCharterCommand()),
 		cli.Group("order", "Read, sign and submit orders that need several stewards",
 			showOrderCommand(), signOrderCommand(), submitOrderCommand()),
 		cli.Group("committee", "See and change the committee's nodes", showCommitteeCommand(), changeCommitteeCommand()))

@@ -110,7 +110,7 @@ next steward; once enough have signed, anybody can submit it.`,
 	keyFiles := cmd.Flags().StringArray("key", nil, "the steward's key `FILE`")
 	cli.Require(cmd, "key")
 	return orderFileCommand(cmd, func(file *orderFile) error {
-		keys, err := readStewardKeys(file.roster, *keyFiles)
+		keys, err := readStewardKeys(file.roster.Charter, *keyFiles)
 		if err != nil {
 			return err
 		}

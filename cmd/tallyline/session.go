@@ -123,7 +123,7 @@ func (s *session) load() (roster *protocol.Roster, err error) {
 		if roster, err = readCharter(f.charter); err != nil {
 			return nil, err
 		}
-		if s.keys, err = readStewardKeys(roster, f.stewards); err != nil {
+		if s.keys, err = readStewardKeys(roster.Charter, f.stewards); err != nil {
 			return nil, err
 		}
 	}
@@ -172,14 +172,14 @@ func (f *accessFlags) check() error {
 	return nil
 }
 
-func readStewardKeys(roster *protocol.Roster, paths []string) (keys []ed25519.PrivateKey, err error) {
+func readStewardKeys(charter *protocol.Charter, paths []string) (keys []ed25519.PrivateKey, err error) {
 	for _, path := range paths {
 		key, err := keyfile.Read(path, keyfile.Steward)
 		if err != nil {
 			return nil, err
 		}
-		if !roster.Charter.IsSteward(protocol.PublicKeyOf(key)) {
-			return nil, cli.Errorf(protocol.NotAllowed, "%s is not the key of a steward of %s; check the key and the charter", path, roster.Charter.Name)
+		if !charter.IsSteward(protocol.PublicKeyOf(key)) {
+			return nil, cli.Errorf(protocol.NotAllowed, "%s is not the key of a steward of %s; check the key and the charter", path, charter.Name)
 		}
 		keys = append(keys, key)
 	}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -67,6 +68,15 @@ func Read(fsys FS, path string) ([]byte, error) {
 	data := make([]byte, info.Size())
 	_, err = io.ReadFull(file, data)
 	return data, err
+}
+
+// Space returns the bytes in all, and those free, on the disk that holds a folder; or NaNs.
+func Space(folder string) (size, free float64) {
+	usage, err := OS.GetDiskUsage(folder)
+	if err != nil {
+		return math.NaN(), math.NaN()
+	}
+	return float64(usage.TotalBytes), float64(usage.AvailBytes)
 }
 
 // SyncFolder makes the names in a folder durable.

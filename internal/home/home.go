@@ -21,6 +21,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/disk"
 	"ferrowmere.coop/tallyline/internal/keyfile"
+	"ferrowmere.coop/tallyline/internal/webcert"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -30,6 +31,8 @@ const KeyHeader = "Tallyline-Node"
 // Config is what an operator may set. The rest is in the charter.
 type Config struct {
 	Listen Listen `json:"listen"`
+	// WebCertificate is for Listen.Web.
+	WebCertificate webcert.Config `json:"web_certificate,omitzero"`
 	// Dial maps a peer's address in the charter to the one to use instead,
 	// such as a private network's or a tunnel's.
 	Dial map[string]string `json:"dial,omitempty"`
@@ -97,16 +100,7 @@ func Open(dir string) (*Home, error) {
 	if h.Key, err = keyfile.Read(h.keyFile(), keyfile.Node); err != nil {
 		return nil, fmt.Errorf("%s is not a node's folder (`tallyline-node init` makes one): %w", dir, err)
 	}
-	text, err := os.ReadFile(h.configFile())
-	if err != nil {
-		return nil, err
-	}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&h.Config); err != nil {
-		return nil, protocol.Errorf("bad_config", "%s: %v", h.configFile(), err)
-	}
-	return h, nil
+	return h, ReadJSON(h.configFile(), &h.Config)
 }
 
 func (h *Home) newMark() string    { return filepath.Join(h.DataDir(), "new") }
@@ -115,6 +109,10 @@ func (h *Home) configFile() string { return filepath.Join(h.Dir, "config.json") 
 
 // CharterFile is where the charter belongs.
 func (h *Home) CharterFile() string { return filepath.Join(h.Dir, "charter.json") }
+
+// ACMEDir holds the web certificates that an authority has issued. It rations
+// them, so they are not kept with the data, which may be wiped.
+func (h *Home) ACMEDir() string { return filepath.Join(h.Dir, "acme") }
 
 // DataDir holds all that the node writes while it runs.
 func (h *Home) DataDir() string { return filepath.Join(h.Dir, "data") }
@@ -165,6 +163,20 @@ func (h *Home) Verifier(roster *protocol.Roster) (protocol.Verifier, error) {
 		}
 	}
 	return protocol.Verifier{}, protocol.Errorf(protocol.NotAllowed, "no committee names the node in %s; the stewards must add it", h.Dir)
+}
+
+// ReadJSON reads a file that people may have edited, so a mistyped key is an error.
+func ReadJSON(path string, v any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(v); err != nil {
+		return protocol.Errorf("bad_config", "%s: %v", path, err)
+	}
+	return nil
 }
 
 // WriteJSON durably replaces a public file with v, indented for people to read.

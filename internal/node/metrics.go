@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"ferrowmere.coop/tallyline/internal/api"
+	"ferrowmere.coop/tallyline/internal/disk"
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -55,6 +56,8 @@ func newMetrics(n *Node) *metrics {
 		func() float64 { return float64(m.syncs.Load()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "spends_total", Help: "Spends in the ledger."},
 		func() float64 { return float64(n.Health().Spends) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "archive_damage_total", Help: "Times that a damaged block was met in the archive."},
+		func() float64 { return float64(n.store.DamageMet()) })
 	addGauges(factory, n)
 	return m
 }
@@ -74,6 +77,10 @@ func addGauges(factory promauto.Factory, n *Node) {
 	gauge("peers", "Other members in reach.", func() float64 { return float64(n.Health().Peers) })
 	gauge("applied_height", "The last block applied.", func() float64 { return float64(n.Health().Applied) })
 	gauge("certified_height", "The highest certificate held.", func() float64 { return float64(n.Health().Certified) })
+	gauge("saved_height", "The last block that is durable in the archive.", func() float64 { return float64(n.store.Height()) })
+	gauge("indexed_height", "The last block in the history index.", func() float64 { return float64(n.store.History.Height()) })
+	gauge("disk_size_bytes", "The size of the data folder's disk.", func() float64 { size, _ := disk.Space(n.home.DataDir()); return size })
+	gauge("disk_free_bytes", "The room left on that disk.", func() float64 { _, free := disk.Space(n.home.DataDir()); return free })
 	gauge("backlog", "Commands admitted here and not yet confirmed.", func() float64 { return float64(n.Health().Waiting) })
 	gauge("reserve_limit", "The reserve's limit, in minor units.", func() float64 { limit, _ := reserve(); return float64(limit) })
 	gauge("reserve_free", "What the reserve can still advance, in minor units.", func() float64 { _, free := reserve(); return float64(free) })

@@ -93,9 +93,11 @@ func newNode(config Config) *Node {
 }
 
 func (n *Node) run(ctx context.Context) (err error) {
-	if err := n.loadRoster(); err != nil {
+	roster, err := LoadRoster(n.home)
+	if err != nil {
 		return err
 	}
+	n.roster.Store(roster)
 	// The store comes first: its lock keeps a second process out of the folder.
 	if n.store, err = store.Open(n.home.StoreDir(), store.Options{Log: n.log, FS: n.parts.Disk}); err != nil {
 		return err

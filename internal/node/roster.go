@@ -6,6 +6,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/catchup"
 	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/home"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -25,25 +26,24 @@ func encodeHandovers(roster *protocol.Roster, epoch uint32) (encoded [][]byte) {
 	return encoded
 }
 
-// loadRoster reads the charter and the saved handovers. If those are lost or
+// LoadRoster reads a folder's charter and saved handovers. If those are lost or
 // damaged, the peers will supply them again.
-func (n *Node) loadRoster() error {
-	roster, err := n.home.Roster()
+func LoadRoster(folder *home.Home) (*protocol.Roster, error) {
+	roster, err := folder.Roster()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	packed, err := handoversFormat.ReadFile(disk.OS, n.home.HandoversFile())
+	packed, err := handoversFormat.ReadFile(disk.OS, folder.HandoversFile())
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged) {
-		packed = nil
+		return roster, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	handovers, err := catchup.Unpack(packed)
-	if err == nil {
-		roster, err = catchup.Follow(roster, handovers)
+	if err != nil {
+		return nil, err
 	}
-	n.roster.Store(roster)
-	return err
+	return catchup.Follow(roster, handovers)
 }
 
 // follow takes in handovers, durably, and links the node to its new peers.

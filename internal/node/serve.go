@@ -28,6 +28,10 @@ func (n *Node) serveClients(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	forBrowsers, err := n.home.Config.WebCertificate.TLS(n.home.ACMEDir(), n.log)
+	if err != nil {
+		return err
+	}
 	server, listen := api.NewServer(service, n.log), n.home.Config.Listen
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
@@ -35,7 +39,7 @@ func (n *Node) serveClients(ctx context.Context) error {
 	})
 	if listen.Web != "" {
 		group.Go(func() error {
-			return serveOn(ctx, listen.Web, func(l net.Listener) error { return server.Serve(l, nil) })
+			return serveOn(ctx, listen.Web, func(l net.Listener) error { return server.Serve(l, forBrowsers) })
 		})
 	}
 	return errors.Join(group.Wait(), server.Close())

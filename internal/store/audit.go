@@ -33,6 +33,9 @@ type Findings struct {
 // signature, certificate and checksum, and the invariant; and that the checkpoints and the index
 // are what the archive gives. It stops at the first fault, and changes nothing.
 func Audit(ctx context.Context, fsys disk.FS, folder string, roster *protocol.Roster, verifier protocol.Verifier) (Findings, error) {
+	if _, err := fsys.Stat(folder); err != nil {
+		return Findings{}, fmt.Errorf("there is no archive yet: %w", err)
+	}
 	lock, err := lock(fsys, folder)
 	if err != nil {
 		return Findings{}, err

@@ -43,6 +43,7 @@ func (s *Store) Mend(ctx context.Context, err error, fetch Fetch) error {
 	if !ok {
 		return err
 	}
+	s.damageMet.Add(1)
 	s.log.Warn("mending the archive from peers", "file", damage.Path, "height", damage.Height)
 	select {
 	case <-s.archive.Damage(): // Our own reading's report would have us try again without a pause.
@@ -50,3 +51,6 @@ func (s *Store) Mend(ctx context.Context, err error, fetch Fetch) error {
 	}
 	return s.archive.Mend(ctx, damage.Height, fetch)
 }
+
+// DamageMet counts the times that Mend has been needed. A disk that needs it often is dying.
+func (s *Store) DamageMet() uint64 { return s.damageMet.Load() }

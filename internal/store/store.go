@@ -14,6 +14,7 @@ import (
 	"iter"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"ferrowmere.coop/tallyline/internal/disk"
 	"ferrowmere.coop/tallyline/internal/store/archive"
@@ -23,6 +24,9 @@ import (
 
 // ErrIndexDamaged is a failure that needs no operator: close the store, open it again, and replay.
 var ErrIndexDamaged = history.ErrDamaged
+
+// InUse names the refusal of a folder that another process has open.
+const InUse protocol.Code = "in_use"
 
 var errClosed = errors.New("the store is closed")
 
@@ -48,6 +52,7 @@ type Store struct {
 	archive     *archive.Archive
 	checkpoints disk.Series
 	keeper      keeper
+	damageMet   atomic.Uint64
 	lock        io.Closer
 	log         *slog.Logger
 
@@ -88,7 +93,7 @@ func Open(folder string, o Options) (*Store, error) {
 func lock(fsys disk.FS, folder string) (io.Closer, error) {
 	lock, err := fsys.Lock(fsys.PathJoin(folder, "LOCK"))
 	if err != nil {
-		return nil, protocol.Errorf("in_use", "cannot lock %s (%v); if a node is running there, stop it first", folder, err)
+		return nil, protocol.Errorf(InUse, "cannot lock %s (%v); if a node is running there, stop it first", folder, err)
 	}
 	return lock, nil
 }

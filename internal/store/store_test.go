@@ -29,7 +29,7 @@ func TestARestartReplaysOnlyWhatFollowsTheNewestCheckpoint(t *testing.T) {
 	if !slices.Equal(replayed, []uint64{22, 23, 24}) || !slices.Equal(kept, []uint64{14, 21}) || store.LatestCertificate().Outcome.Height != top {
 		t.Errorf("replayed %v with checkpoints %v and certificate %v", replayed, kept, store.LatestCertificate())
 	}
-	if _, err := Open(folder, Options{FS: mem}); protocol.CodeOf(err) != "in_use" {
+	if _, err := Open(folder, Options{FS: mem}); protocol.CodeOf(err) != InUse {
 		t.Errorf("opening a store twice: %v", err)
 	}
 }

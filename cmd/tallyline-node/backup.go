@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/home"
+	"ferrowmere.coop/tallyline/internal/store"
+)
+
+type copied struct {
+	Dir    string `json:"dir"`
+	Height uint64 `json:"height"`
+}
+
+func (r copied) Text(w io.Writer) {
+	fmt.Fprintf(w, "%s has the archive up to block %d, and the node's secret key. Check it with `tallyline-node audit --dir %[1]s`.\n", r.Dir, r.Height)
+}
+
+func backupCommand() *cobra.Command {
+	var from, to string
+	cmd := &cobra.Command{
+		Use:   "backup --dir DIR --to BACKUP",
+		Short: "Copy a node's key, configuration and archive, while it runs",
+		Long: `Copy all of a node that cannot be made again: its key, its configuration, the
+charter and the archive. The node may be running.
+
+Backing up to the same folder again adds only the new blocks. Every block is
+checked on the way, so damage is never copied over a good backup.`,
+		Args: cobra.NoArgs,
+		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) { return copyNode(cmd.Context(), from, to) }),
+	}
+	cmd.Flags().StringVar(&from, "dir", "", "the node's folder")
+	cmd.Flags().StringVar(&to, "to", "", "the backup's folder: a new one, or this node's last backup")
+	cli.Require(cmd, "dir", "to")
+	return cmd
+}
+
+func restoreCommand() *cobra.Command {
+	var from, to string
+	cmd := &cobra.Command{
+		Use:   "restore --from BACKUP --dir DIR",
+		Short: "Make a node's folder from a backup",
+		Long: `Make a node's folder from a backup, however old. When the node starts, it replays
+the archive and fetches the rest from its peers before it votes or answers.
+
+Make sure that the old machine is off: two nodes with one key count as a liar.`,
+		Args: cobra.NoArgs,
+		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) { return copyNode(cmd.Context(), from, to) }),
+	}
+	cmd.Flags().StringVar(&from, "from", "", "the backup's folder")
+	cmd.Flags().StringVar(&to, "dir", "", "the node's new folder")
+	cli.Require(cmd, "from", "dir")
+	return cmd
+}
+
+// copyNode serves both ways, because a backup is itself a node's folder. The record of the node's
+// last vote is left out on purpose: an old one would let it sign against its former self.
+func copyNode(ctx context.Context, from, to string) (cli.Result, error) {
+	source, err := home.Open(from)
+	if err != nil {
+		return nil, err
+	}
+	target, err := source.CopyTo(to)
+	if err != nil {
+		return nil, err
+	}
+	height, err := store.Copy(ctx, disk.OS, source.StoreDir(), target.StoreDir())
+	if err != nil {
+		return nil, err
+	}
+	return copied{Dir: to, Height: height}, nil
+}

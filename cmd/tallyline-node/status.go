@@ -1,0 +1,174 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/dial"
+	"ferrowmere.coop/tallyline/internal/api"
+	"ferrowmere.coop/tallyline/internal/catchup"
+	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/internal/home"
+	"ferrowmere.coop/tallyline/internal/node"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// States that a node does not report of itself.
+const (
+	unreachable api.State = "unreachable"
+	untrue      api.State = "bad_answer"
+)
+
+type committeeStatus struct {
+	Ledger protocol.Hash `json:"ledger"`
+	Epoch  uint32        `json:"epoch"`
+	Quorum int           `json:"quorum"`
+	// Voting counts the nodes that are ready and vote; Spare is how many of them may yet stop.
+	Voting int          `json:"voting"`
+	Spare  int          `json:"spare"`
+	Nodes  []nodeStatus `json:"nodes"`
+}
+
+type nodeStatus struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	// Health is the node's own word, but for Certified and Time, which its certificate proves.
+	api.Health
+	Time    protocol.Time `json:"time"`
+	Millis  int64         `json:"answer_ms"`
+	Problem string        `json:"problem,omitempty"`
+
+	roster *protocol.Roster
+}
+
+func statusCommand() *cobra.Command {
+	var dir, charter string
+	var timeout time.Duration
+	cmd := &cobra.Command{
+		Use:   "status (--dir DIR | --charter FILE)",
+		Short: "Show the whole committee at a glance",
+		Long: `Ask every node how it is, and say how many more could stop before syncs do.
+
+Heights are proved by certificates; the rest is each node's own word. The exit
+status is 1 if fewer than a quorum are voting.`,
+		Args: cobra.NoArgs,
+		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) {
+			roster, err := knownRoster(dir, charter)
+			if err != nil {
+				return nil, err
+			}
+			status := survey(cmd.Context(), roster, timeout)
+			if status.Spare < 0 {
+				err = cli.Errorf(protocol.Unavailable, "only %d nodes are voting, and it takes %d; start more, or mend the network", status.Voting, status.Quorum)
+			}
+			return status, err
+		}),
+	}
+	cmd.Flags().StringVar(&dir, "dir", "", "a node's folder")
+	cmd.Flags().StringVar(&charter, "charter", "", "the charter, on a machine with no node")
+	cmd.Flags().DurationVar(&timeout, "timeout", 3*time.Second, "how long to wait for each node")
+	cmd.MarkFlagsOneRequired("dir", "charter")
+	cmd.MarkFlagsMutuallyExclusive("dir", "charter")
+	return cmd
+}
+
+func knownRoster(dir, charter string) (*protocol.Roster, error) {
+	if dir != "" {
+		folder, err := home.Open(dir)
+		if err != nil {
+			return nil, err
+		}
+		return node.LoadRoster(folder)
+	}
+	text, err := os.ReadFile(charter)
+	if err != nil {
+		return nil, err
+	}
+	return protocol.ParseCharter(text)
+}
+
+// survey asks the newest committee that the roster, or any node's handovers, lead to.
+func survey(ctx context.Context, roster *protocol.Roster, timeout time.Duration) committeeStatus {
+	transport, committee := dial.New(dial.Options{}), roster.Committee()
+	defer transport.Close()
+	status := committeeStatus{Ledger: roster.Ledger, Epoch: roster.Epoch(), Quorum: committee.Quorum(), Nodes: make([]nodeStatus, len(committee.Nodes))}
+	var asking sync.WaitGroup
+	for i, member := range committee.Nodes {
+		asking.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			status.Nodes[i] = askNode(ctx, transport, roster, member)
+		})
+	}
+	asking.Wait()
+	for _, n := range status.Nodes {
+		if n.roster != nil && n.roster.Epoch() > roster.Epoch() {
+			return survey(ctx, n.roster, timeout)
+		}
+		if n.State == api.Ready && n.Voting {
+			status.Voting++
+		}
+	}
+	status.Spare = status.Voting - status.Quorum
+	return status
+}
+
+func askNode(ctx context.Context, transport client.Transport, roster *protocol.Roster, member protocol.Node) nodeStatus {
+	start := time.Now()
+	reply, err := transport.Status(ctx, member, roster.Epoch())
+	status := nodeStatus{Name: member.Name, Address: member.API, Millis: time.Since(start).Milliseconds()}
+	if reply.Health == "" && err != nil {
+		status.State, status.Problem = unreachable, err.Error()
+	} else if err := status.read(reply, roster); err != nil {
+		status.Health, status.Problem = api.Health{State: untrue}, err.Error()
+	}
+	return status
+}
+
+func (s *nodeStatus) read(reply client.Status, roster *protocol.Roster) (err error) {
+	if s.roster, err = catchup.Follow(roster, reply.Handovers); err != nil {
+		return err
+	}
+	if err := json.Unmarshal([]byte(reply.Health), &s.Health); err != nil {
+		return err
+	}
+	if s.State != api.Ready && s.State != api.CatchingUp && s.State != api.Retired {
+		return fmt.Errorf("unknown state %q", s.State)
+	}
+	if s.Certified = 0; len(reply.Certificate) == 0 {
+		return nil
+	}
+	certificate, err := protocol.DecodeCertificate(reply.Certificate)
+	if err != nil {
+		return err
+	}
+	s.Certified, s.Time = certificate.Outcome.Height, certificate.Outcome.Time
+	return s.roster.VerifyCertificate(certificate)
+}
+
+func (s committeeStatus) Text(w io.Writer) {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NODE\tADDRESS\tSTATE\tVOTING\tAPPLIED\tCERTIFIED\tPEERS\tWAITING\tANSWER")
+	for _, n := range s.Nodes {
+		if n.Problem != "" {
+			fmt.Fprintf(table, "%s\t%s\t%s\t\t\t\t\t\t%q\n", n.Name, n.Address, n.State, n.Problem)
+			continue
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%d\t%d\t%d\t%d\t%d ms\n", n.Name, n.Address, n.State, n.Voting, n.Applied, n.Certified, n.Peers, n.Waiting, n.Millis)
+	}
+	table.Flush()
+	fmt.Fprintf(w, "\nLedger %s, epoch %d: %d of %d nodes are voting, and it takes %d.", s.Ledger.Mark(), s.Epoch, s.Voting, len(s.Nodes), s.Quorum)
+	if s.Spare >= 0 {
+		fmt.Fprintf(w, " %d to spare.", s.Spare)
+	}
+	fmt.Fprintln(w)
+}

@@ -1,0 +1,229 @@
+package main
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/internal/keyfile"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+type stewardKey struct {
+	protocol.Steward
+	KeyFile  string `json:"key_file"`
+	CardFile string `json:"card_file"`
+}
+
+func (k stewardKey) Text(w io.Writer) {
+	fmt.Fprintf(w, "Made the key %s for %s. Keep %s secret, and keep a copy of it safe.\n", k.Key, k.Name, k.KeyFile)
+	fmt.Fprintf(w, "Send %s to whoever drafts the charter; it holds no secret.\n", k.CardFile)
+}
+
+func keygenCommand() *cobra.Command {
+	var made stewardKey
+	cmd := &cobra.Command{
+		Use:   "keygen --name NAME --key FILE --card FILE",
+		Short: "Make a steward's key, on the steward's own machine",
+		Args:  cobra.NoArgs,
+		RunE: cli.Run(func(*cobra.Command, []string) (cli.Result, error) {
+			_, key, err := ed25519.GenerateKey(nil)
+			if err == nil {
+				err = keyfile.Write(made.KeyFile, keyfile.Steward, key)
+			}
+			if err != nil {
+				return nil, err
+			}
+			made.Key = protocol.PublicKeyOf(key)
+			if err := putJSON(keyfile.Create, made.CardFile, made.Steward); err != nil {
+				return nil, err
+			}
+			return made, nil
+		}),
+	}
+	cmd.Flags().StringVar(&made.Name, "name", "", "the steward's name")
+	cmd.Flags().StringVar(&made.KeyFile, "key", "", "the `FILE` to write the secret key to")
+	cmd.Flags().StringVar(&made.CardFile, "card", "", "the `FILE` to write the name and public key to")
+	cli.Require(cmd, "name", "key", "card")
+	return cmd
+}
+
+func draftCharterCommand() *cobra.Command {
+	charter := &protocol.Charter{Version: protocol.Version}
+	var stewards, nodes []string
+	lifetime, window := cli.Duration(protocol.DefaultGrantLifetime), cli.Duration(0)
+	cmd := &cobra.Command{
+		Use:   "draft --name NAME --threshold K --steward CARD... --node CARD... CHARTER",
+		Short: "Assemble a charter from the stewards' and the nodes' cards",
+		Long: `Assemble a charter from the stewards' and the nodes' cards, for the stewards to sign.
+
+Whoever drafts it sees nobody's signing key. The draft does make the secret that
+opens receipts: it is sealed to each node and then forgotten.`,
+		Args: cobra.ExactArgs(1),
+		RunE: cli.Run(func(_ *cobra.Command, args []string) (cli.Result, error) {
+			charter.Founded = protocol.TimeOf(time.Now())
+			charter.GrantLifetime = protocol.PeriodOf(time.Duration(lifetime))
+			charter.ClaimWindow = protocol.PeriodOf(time.Duration(cmp.Or(window, lifetime)))
+			if err := assemble(charter, stewards, nodes); err != nil {
+				return nil, err
+			}
+			return saveCharter(keyfile.Create, args[0], charter)
+		}),
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&charter.Name, "name", "", "the cooperative's name")
+	flags.IntVar(&charter.Threshold, "threshold", 0, "how many stewards must sign the charter, and each order")
+	flags.StringArrayVar(&stewards, "steward", nil, "a steward's `CARD`; repeat it for each")
+	flags.StringArrayVar(&nodes, "node", nil, "a node's `CARD`; repeat it for each of the 3f+1")
+	flags.Var(&lifetime, "grant-lifetime", "how long a device may pay without syncing")
+	flags.Var(&window, "claim-window", "how long after expiry the reserve may advance a hold; one lifetime unless given")
+	flags.IntVar(&charter.AdvancePercent, "advance-percent", protocol.DefaultAdvancePercent, "the cap on an account's advances, as a share of its limit")
+	cli.Require(cmd, "name", "threshold", "steward", "node")
+	return cmd
+}
+
+func assemble(charter *protocol.Charter, stewardCards, nodeCards []string) error {
+	for _, path := range stewardCards {
+		var steward protocol.Steward
+		if err := getJSON(path, &steward); err != nil {
+			return err
+		}
+		if steward.Name == "" || steward.Key == (protocol.PublicKey{}) {
+			return cli.Errorf(protocol.BadCharter, "%s is not a steward's card; `tallyline charter keygen` makes one", path)
+		}
+		charter.Stewards = append(charter.Stewards, steward)
+	}
+	seal := protocol.NewBoxSecret()
+	charter.SealKey = seal.Public()
+	for _, path := range nodeCards {
+		node, err := readCard(path)
+		if err != nil {
+			return err
+		}
+		if node.SealSecret, err = seal.Wrap(node.BoxKey); err != nil {
+			return cli.Errorf(protocol.BadCharter, "%s has no usable box_key (%v); ask its operator for another card", path, err)
+		}
+		charter.Nodes = append(charter.Nodes, node)
+	}
+	return charter.CheckDraft()
+}
+
+func showCharterCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "show CHARTER",
+		Short: "Read a charter, and see who has signed it",
+		Args:  cobra.ExactArgs(1),
+		RunE: cli.Run(func(_ *cobra.Command, args []string) (cli.Result, error) {
+			charter, err := readDraft(args[0])
+			if err != nil {
+				return nil, err
+			}
+			return summarise(charter), nil
+		}),
+	}
+}
+
+func signCharterCommand() *cobra.Command {
+	var keyFile string
+	cmd := &cobra.Command{
+		Use:   "sign --key FILE CHARTER",
+		Short: "Add one steward's signature to a charter",
+		Long: `Add one steward's signature to a charter, and pass the file on to the next.
+
+Read it first with "tallyline charter show", and check each key with its owner by
+some other way than the one the file came by. A charter can never be changed.`,
+		Args: cobra.ExactArgs(1),
+		RunE: cli.Run(func(_ *cobra.Command, args []string) (cli.Result, error) {
+			charter, err := readDraft(args[0])
+			if err != nil {
+				return nil, err
+			}
+			keys, err := readStewardKeys(charter, []string{keyFile})
+			if err != nil {
+				return nil, err
+			}
+			charter.Sign(keys[0])
+			return saveCharter(keyfile.Replace, args[0], charter)
+		}),
+	}
+	cmd.Flags().StringVar(&keyFile, "key", "", "the steward's key `FILE`")
+	cli.Require(cmd, "key")
+	return cmd
+}
+
+func readDraft(path string) (*protocol.Charter, error) {
+	charter := new(protocol.Charter)
+	if err := getJSON(path, charter); err != nil {
+		return nil, err
+	}
+	return charter, charter.CheckDraft()
+}
+
+func saveCharter(put func(string, []byte) error, path string, charter *protocol.Charter) (cli.Result, error) {
+	if err := putJSON(put, path, charter); err != nil {
+		return nil, err
+	}
+	return summarise(charter), os.Chmod(path, 0o644) // It is public, unlike most of what keyfile writes.
+}
+
+func getJSON(path string, v any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, v); err != nil {
+		return cli.Errorf(protocol.Malformed, "cannot read %s: %v", path, err)
+	}
+	return nil
+}
+
+func putJSON(put func(path string, text []byte) error, path string, v any) error {
+	text, err := json.MarshalIndent(v, "", "  ")
+	if err != nil {
+		return err
+	}
+	return put(path, append(text, '\n'))
+}
+
+type charterSummary struct {
+	Ledger protocol.Hash `json:"ledger"`
+	// Missing is how many more stewards must sign.
+	Missing int               `json:"missing"`
+	Charter *protocol.Charter `json:"charter"`
+}
+
+func summarise(charter *protocol.Charter) charterSummary {
+	return charterSummary{charter.ID(), max(0, charter.Threshold-charter.StewardsAmong(charter.Signatures)), charter}
+}
+
+func (s charterSummary) Text(w io.Writer) {
+	c := s.Charter
+	fmt.Fprintf(w, "%s, founded %s\nLedger id: %s\n", c.Name, when(c.Founded.Std()), s.Ledger)
+	fmt.Fprintf(w, "Grants last %s. Holds may be advanced %s after expiry, up to %d%% of a credit limit.\n",
+		c.GrantLifetime.Std(), c.ClaimWindow.Std(), c.AdvancePercent)
+	fmt.Fprintf(w, "\nStewards, of whom %d must agree:\n", c.Threshold)
+	table(w, func(row row) {
+		for _, steward := range c.Stewards {
+			state := "has not signed"
+			if slices.ContainsFunc(c.Signatures, func(e protocol.Endorsement) bool { return e.Key == steward.Key }) {
+				state = "signed"
+			}
+			row("    ", steward.Name, steward.Key, state)
+		}
+	})
+	fmt.Fprintln(w, "\nNodes:")
+	printNodes(w, c.Nodes)
+	if s.Missing > 0 {
+		fmt.Fprintf(w, "\nIt needs %s more.\n", counted(s.Missing, "signature"))
+	} else {
+		fmt.Fprintln(w, "\nIt is in force. Copy it into each node's folder as charter.json.")
+	}
+}

@@ -1,0 +1,99 @@
+// Package webcert gives a node's web port a certificate that browsers accept.
+package webcert
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/crypto/acme"
+	"golang.org/x/crypto/acme/autocert"
+	"golang.org/x/time/rate"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// Config says where the certificate comes from: two files, or an ACME authority.
+// With neither, the port speaks plain HTTP, for loopback or for use behind a proxy.
+type Config struct {
+	// CertFile and KeyFile are PEM. They are read again when CertFile changes.
+	CertFile string `json:"cert_file,omitempty"`
+	KeyFile  string `json:"key_file,omitempty"`
+
+	// ACMEHost is the name to get a certificate for, which accepts the authority's terms.
+	// The authority checks it on port 443, so that must lead to the web port.
+	ACMEHost string `json:"acme_host,omitempty"`
+	// ACMEDirectory is the authority's URL, if it is not Let's Encrypt.
+	ACMEDirectory string `json:"acme_directory,omitempty"`
+}
+
+// TLS returns the web port's configuration, or nil for plain HTTP. What ACME obtains is kept in cache.
+func (c Config) TLS(cache string, log *slog.Logger) (*tls.Config, error) {
+	switch {
+	case c == Config{}:
+		return nil, nil
+	case c.ACMEHost != "" && c.CertFile == "" && c.KeyFile == "":
+		return c.fromAuthority(cache, log), nil
+	case c.ACMEHost == "" && c.CertFile != "" && c.KeyFile != "":
+		files := &files{Config: c, log: log}
+		if err := files.reload(); err != nil {
+			return nil, protocol.Errorf("bad_config", "the web certificate: %v", err)
+		}
+		return &tls.Config{GetCertificate: files.certificate}, nil
+	}
+	return nil, protocol.Errorf("bad_config", "web_certificate takes either cert_file and key_file, or acme_host")
+}
+
+func (c Config) fromAuthority(cache string, log *slog.Logger) *tls.Config {
+	manager := &autocert.Manager{
+		Prompt: autocert.AcceptTOS, HostPolicy: autocert.HostWhitelist(c.ACMEHost),
+		Cache: autocert.DirCache(cache), Client: &acme.Client{DirectoryURL: c.ACMEDirectory},
+	}
+	complaints := rate.Sometimes{Interval: time.Minute}
+	return &tls.Config{
+		NextProtos: []string{acme.ALPNProto},
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			certificate, err := manager.GetCertificate(hello)
+			if err != nil && hello.ServerName == c.ACMEHost {
+				complaints.Do(func() { log.Warn("no web certificate from the ACME authority", "error", err) })
+			}
+			return certificate, err
+		},
+	}
+}
+
+// files serves the last good pair, so that a renewal needs no restart and a bad one does no harm.
+type files struct {
+	Config
+	log *slog.Logger
+
+	mu      sync.Mutex
+	current *tls.Certificate
+	changed time.Time
+	failing bool
+}
+
+func (f *files) reload() error {
+	info, err := os.Stat(f.CertFile)
+	if err != nil || info.ModTime().Equal(f.changed) {
+		return err
+	}
+	pair, err := tls.LoadX509KeyPair(f.CertFile, f.KeyFile)
+	if err == nil {
+		f.current, f.changed = &pair, info.ModTime()
+	}
+	return err
+}
+
+func (f *files) certificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	err := f.reload()
+	if err != nil && !f.failing {
+		f.log.Warn("keeping the old web certificate", "error", err)
+	}
+	f.failing = err != nil
+	return f.current, nil
+}
