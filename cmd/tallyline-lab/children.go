@@ -5,6 +5,8 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/cli"
 	"ferrowmere.coop/tallyline/internal/lab/fleet"
+	"ferrowmere.coop/tallyline/internal/lab/liar"
+	"ferrowmere.coop/tallyline/internal/lab/rig"
 )
 
 // The lab starts itself with these commands. They are of no use by hand.
@@ -14,4 +16,22 @@ func workerCommand() *cobra.Command {
 		Use: "worker", Hidden: true, Args: cobra.NoArgs,
 		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) { return nil, fleet.Serve(cmd.Context()) }),
 	}
+}
+
+func liarCommand() *cobra.Command {
+	var dir string
+	var accomplices []string
+	cmd := &cobra.Command{
+		Use: "liar", Hidden: true, Args: cobra.NoArgs,
+		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) {
+			l, err := liar.New(dir, accomplices, progress(cmd))
+			if err != nil {
+				return nil, err
+			}
+			return nil, rig.ServeLiar(cmd.Context(), dir, l)
+		}),
+	}
+	cmd.Flags().StringVar(&dir, "dir", "", "the node's folder")
+	cmd.Flags().StringArrayVar(&accomplices, "accomplice", nil, "the folder of another liar")
+	return cmd
 }

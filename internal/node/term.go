@@ -77,19 +77,24 @@ func (n *Node) runTerm(ctx context.Context, roster *protocol.Roster, floor uint6
 }
 
 func (t *term) engineConfig() order.Config {
-	charter := t.roster.Charter
-	chain := order.Chain{Ledger: t.roster.Ledger, Epoch: uint64(t.roster.Epoch()), First: 1, Start: charter.Founded.Std()}
-	if handovers := t.roster.HandoversSince(0); len(handovers) > 0 {
+	return order.Config{
+		Dir: t.home.EngineDir(), Key: t.home.Key, Chain: ChainOf(t.roster), Mesh: t.mesh, Log: t.log, Parts: t.parts.Engine,
+		Heartbeat:   min(10*time.Second, t.roster.Charter.GrantLifetime.Std()/20),
+		Equivocated: func() { t.metrics.countLie("equivocation") },
+	}
+}
+
+// ChainOf describes a roster's newest committee to the engine.
+func ChainOf(roster *protocol.Roster) order.Chain {
+	chain := order.Chain{Ledger: roster.Ledger, Epoch: uint64(roster.Epoch()), First: 1, Start: roster.Charter.Founded.Std()}
+	if handovers := roster.HandoversSince(0); len(handovers) > 0 {
 		last := handovers[len(handovers)-1].Outcome
 		chain.First, chain.Start = last.Height+1, last.Time.Std()
 	}
-	for _, member := range t.roster.Committee().Nodes {
+	for _, member := range roster.Committee().Nodes {
 		chain.Members = append(chain.Members, peer.ID(member.Key))
 	}
-	return order.Config{
-		Dir: t.home.EngineDir(), Key: t.home.Key, Chain: chain, Mesh: t.mesh, Log: t.log, Parts: t.parts.Engine,
-		Heartbeat: min(10*time.Second, charter.GrantLifetime.Std()/20),
-	}
+	return chain
 }
 
 // quorumInReach refuses at once what could only wait in vain.

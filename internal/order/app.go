@@ -37,7 +37,9 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 		}
 	}
 	if a.Parts.Propose != nil {
-		bundles = bundleAll(a.Parts.Propose(commandsIn(bundles)))
+		if instead, replace := a.Parts.Propose(commandsIn(bundles)); replace {
+			bundles = bundleAll(instead)
+		}
 	}
 	var proposal abci.ResponsePrepareProposal
 	var total load

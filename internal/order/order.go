@@ -39,15 +39,19 @@ type Config struct {
 	Heartbeat time.Duration // an idle committee makes an empty block this often
 	Mesh      *peer.Mesh    // must know all of Chain.Members
 	Log       *slog.Logger
+	// Equivocated, if set, is told whenever a member is seen to have signed two votes that conflict.
+	Equivocated func()
 	Parts     Parts
 }
 
 // Parts replaces pieces of an engine, for tests that need one to misbehave. A node leaves it empty.
 type Parts struct {
-	// Guard decides whether each vote or proposal is signed, in place of the record of the last one.
-	Guard func() bool
-	// Propose rewrites the commands of each block that this node proposes.
-	Propose func(commands [][]byte) [][]byte
+	// Reckless, while it returns true, has any vote or proposal signed, whatever was signed before.
+	Reckless func() bool
+	// Propose may give other commands for a block that this node proposes.
+	Propose func(commands [][]byte) (instead [][]byte, replace bool)
+	// Flood is asked every few ms for commands to pass to the peers, however many are waiting already.
+	Flood func() [][]byte
 	// VoteTime rewrites the time in each of this node's votes, from which blocks get theirs.
 	VoteTime func(time.Time) time.Time
 }

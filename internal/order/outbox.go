@@ -71,3 +71,12 @@ func (o *outbox) waitingBytes() int {
 	defer o.mu.Unlock()
 	return o.waiting.bytes
 }
+
+// flood is run for a node that misbehaves, and passes by the outbox's bound.
+func (p Parts) flood(ctx context.Context, send func(*bundle)) {
+	for p.Flood != nil && sleep(ctx, bundleEvery) {
+		for _, b := range bundleAll(p.Flood()) {
+			send(b)
+		}
+	}
+}

@@ -80,9 +80,9 @@ func (s *signer) SignVote(chain string, vote *cmtproto.Vote) (err error) {
 func (s *signer) permit(b ballot) error {
 	lock := s.record.Lock.At
 	switch {
-	case s.parts.Guard != nil && s.parts.Guard():
+	case s.parts.Reckless != nil && s.parts.Reckless():
 		return nil
-	case s.parts.Guard != nil, b.At.compare(s.record.Last.At) <= 0:
+	case b.At.compare(s.record.Last.At) <= 0:
 		return errAlreadySigned
 	case b.At.Height <= s.record.SitOut:
 		return errSittingOut

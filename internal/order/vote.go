@@ -64,7 +64,7 @@ func (r *run) vote(ctx context.Context, record lastVote) error {
 
 	executor := state.NewBlockExecutor(noStateStore{validators: r.genesis.Validators}, logger,
 		proxy.NewAppConnConsensus(client, proxy.NopMetrics()), pool, state.EmptyEvidencePool{}, r.window)
-	r.consensus = consensus.NewState(r.timing(), current, executor, r.window, pool, state.EmptyEvidencePool{})
+	r.consensus = consensus.NewState(r.timing(), current, executor, r.window, pool, conflicts(r.Equivocated))
 	r.consensus.SetLogger(logger)
 	r.consensus.SetPrivValidator(signer)
 	if vote := signer.repeatLast(current.ChainID, current.Validators, r.decided()+1); vote != nil {
@@ -121,10 +121,12 @@ func (r *run) vote(ctx context.Context, record lastVote) error {
 		go r.switchboard.connect(ctx, id)
 		followers.Go(func() { r.follow(ctx, id, ahead[id]) })
 	}
-	r.outbox.run(ctx, func(b *bundle) {
+	share := func(b *bundle) {
 		for pool.CheckTx(b.data, nil, mempool.TxInfo{}) != nil && sleep(ctx, bundleEvery) {
 		}
-	})
+	}
+	go r.Parts.flood(ctx, share)
+	r.outbox.run(ctx, share)
 	// CometBFT must not stop under a follower that is handing it a block, unless it has crashed.
 	stopped := newSignal()
 	go func() { followers.Wait(); stopped.raise() }()

@@ -72,3 +72,12 @@ func (w *witness) latestVote(id peer.ID) *cmtproto.Vote {
 	defer w.mu.Unlock()
 	return w.latest[id]
 }
+
+// conflicts stands in for CometBFT's evidence pool. Nodes stake nothing, so a lie is only counted.
+type conflicts func()
+
+func (count conflicts) ReportConflictingVotes(_, _ *types.Vote) {
+	if count != nil {
+		count()
+	}
+}

@@ -86,13 +86,17 @@ const (
 	FlippedBit Action = "flipped-bit"
 	Restart    Action = "restart"
 	Replace    Action = "replace"
+
+	LieFlood   Action = "lie-flood"
+	LieRubbish Action = "lie-rubbish"
+	LieEmpty   Action = "lie-empty"
 )
 
 var (
 	deviceActions = []Action{Spend, Sync, Surrender, Replay, Crash, Restore, Lose}
-	lies          = []Action{LieYes, LieSplit, LieJunk, LieSlow}
-	extraFaults   = []Action{OldDisk, TornTail, FlippedBit, Restart, Replace}
-	nodeActions   = slices.Concat([]Action{Kill, Wipe, Pause, Partition}, lies, extraFaults)
+	lies          = []Action{LieYes, LieSplit, LieJunk, LieSlow, LieFlood, LieRubbish, LieEmpty}
+	extraFaults   = []Action{OldDisk, TornTail, FlippedBit, Restart, Replace, LieFlood, LieRubbish, LieEmpty}
+	nodeActions   = slices.Concat([]Action{Kill, Wipe, Pause, Partition, LieYes, LieSplit, LieJunk, LieSlow}, extraFaults)
 )
 
 // UsesNetwork reports whether a device needs signal for the action.
