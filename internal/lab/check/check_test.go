@@ -114,6 +114,9 @@ var doctorings = []struct {
 	{"a live grant shrinks", NoEarlyReclaim, func(s *story, _ *reported) { nth(s.phone, record.Answered, 1).Amount = 29 }},
 	{"a live grant is advanced", NoEarlyReclaim, func(_ *story, n *reported) { n.history[3].Time = 90e3 }},
 	{"a live grant is held", NoEarlyReclaim, func(_ *story, n *reported) { n.accounts[payer].Devices[0].Held = true }},
+	{"a device is told that its live grant is held", NoEarlyReclaim, func(s *story, _ *reported) {
+		s.phone = append(s.phone, record.Event{Kind: record.Held, At: sec(300), Request: 3})
+	}},
 	{"a surrender is forged", NoEarlyReclaim, func(s *story, _ *reported) { nth(s.tablet, record.Surrendered, 0).Seq = 9 }},
 	{"escrow evaporates", NoEarlyReclaim, func(_ *story, n *reported) { n.accounts[payer].Escrow = 0 }},
 	{"the committee's time runs ahead", NoEarlyReclaim, func(s *story, _ *reported) { nth(s.phone, record.Answered, 0).Ahead = sec(5) }},

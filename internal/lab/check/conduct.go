@@ -72,6 +72,11 @@ func (c *conduct) judge(e record.Event) bool {
 		}
 	case record.Answered:
 		return c.answered(e)
+	case record.Held:
+		terms := c.history.expected.terms
+		if until := c.asked.made[e.Request].earliest + terms.GrantLifetime; e.At+terms.ClockSkew+clockSlack < until {
+			c.found.broke(NoEarlyReclaim, "at %v, device %d was told that its grant had expired, though it was live until %v", e.At, c.device, until)
+		}
 	case record.Done:
 		c.done(e)
 	case record.Restored:

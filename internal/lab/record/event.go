@@ -31,6 +31,8 @@ const (
 	// next entry on. The device is advised to give Advice back, at once if
 	// Urgent. The block's time was Ahead of this machine's clock.
 	Answered
+	// Held follows an Answered that called expired the grant that Request won.
+	Held
 	// Done ends a network action; the device takes all up to Seq as confirmed.
 	Done
 	// Crashed, Restored and Lost are the workload's actions of those names.

@@ -1,10 +1,11 @@
 package record
 
 import (
+	"bytes"
+	"compress/gzip"
+	"encoding/gob"
 	"errors"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"reflect"
 	"testing"
 	"time"
@@ -57,28 +58,23 @@ func TestEveryFieldOfAnEventIsKept(t *testing.T) {
 	}
 }
 
-func saveShard(t *testing.T, terms Terms, device uint64) string {
-	t.Helper()
+func shard(terms Terms, device uint64) *Record {
 	r := New(terms)
 	r.Account(1, 100)
 	r.Device(device, 1).Lost()
-	path := filepath.Join(t.TempDir(), "shard")
-	if err := r.Record().Save(path); err != nil {
-		t.Fatal(err)
-	}
-	return path
+	return r.Record()
 }
 
 func TestShardsOfOneRunMerge(t *testing.T) {
-	first, second := saveShard(t, Terms{}, 2), saveShard(t, Terms{}, 1)
-	rec, err := Load(first, second)
+	first := shard(Terms{}, 2)
+	rec, err := Merge(first, shard(Terms{}, 1))
 	if err != nil || len(rec.Accounts) != 1 || len(rec.Traces) != 2 || rec.Traces[0].Device != 1 {
 		t.Fatalf("got %+v, %v", rec, err)
 	}
-	if _, err := Load(first, first); err == nil {
+	if _, err := Merge(first, first); err == nil {
 		t.Error("one shard was merged with itself")
 	}
-	if _, err := Load(first, saveShard(t, Terms{ReserveLimit: 1}, 3)); err == nil {
+	if _, err := Merge(first, shard(Terms{ReserveLimit: 1}, 3)); err == nil {
 		t.Error("shards of different runs were merged")
 	}
 }
@@ -105,13 +101,10 @@ func TestTheFullBurstFitsIn64MiB(t *testing.T) {
 		rec.Traces = append(rec.Traces, trace)
 		rec.Accounts = append(rec.Accounts[:i/3], Account{trace.Account, 1e6})
 	}
-	path := filepath.Join(t.TempDir(), "shard")
-	if err := rec.Save(path); err != nil {
-		t.Fatal(err)
+	var file bytes.Buffer
+	zipped := gzip.NewWriter(&file)
+	if err := errors.Join(gob.NewEncoder(zipped).Encode(rec), zipped.Close()); err != nil || file.Len()*1000 > 64<<20 {
+		t.Fatalf("a shard takes %d bytes, %v", file.Len(), err)
 	}
-	info, err := os.Stat(path)
-	if err != nil || info.Size()*1000 > 64<<20 {
-		t.Fatalf("a shard takes %d bytes, %v", info.Size(), err)
-	}
-	t.Logf("a shard takes %d bytes", info.Size())
+	t.Logf("a shard takes %d bytes", file.Len())
 }

@@ -66,6 +66,9 @@ func (d *Device) answered(f *protocol.Confirmation) {
 		Kind: Answered, Height: f.Outcome.Height, Seq: s.Tip, Request: s.Granted, Amount: int64(s.Allowance),
 		Advice: advice, Urgent: s.Short && advice > 0, Ahead: max(0, time.Until(f.Outcome.Time.Std())),
 	})
+	if f.Result.Code == protocol.Held {
+		d.add(Event{Kind: Held, Request: s.Granted})
+	}
 }
 
 // certified counts a confirmation's votes without the help of the code under

@@ -2,49 +2,10 @@ package record
 
 import (
 	"cmp"
-	"compress/gzip"
-	"encoding/gob"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 )
-
-// Save writes the record to a file.
-func (r *Record) Save(path string) error {
-	f, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	zipped := gzip.NewWriter(f)
-	return errors.Join(gob.NewEncoder(zipped).Encode(r), zipped.Close(), f.Close())
-}
-
-// Load reads the records of one run's shards, and merges them.
-func Load(paths ...string) (*Record, error) {
-	shards := make([]*Record, len(paths))
-	for i, path := range paths {
-		var err error
-		if shards[i], err = loadShard(path); err != nil {
-			return nil, fmt.Errorf("reading the record %s: %w", path, err)
-		}
-	}
-	return Merge(shards...)
-}
-
-func loadShard(path string) (*Record, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	unzipped, err := gzip.NewReader(f)
-	if err != nil {
-		return nil, err
-	}
-	var r Record
-	return &r, gob.NewDecoder(unzipped).Decode(&r)
-}
 
 // Merge joins the records of one run's shards.
 func Merge(shards ...*Record) (*Record, error) {
