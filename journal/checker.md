@@ -30,3 +30,18 @@ cut. A thousandth of the burst, made up with realistic entropy, takes 46.6 kB: 4
 The record cannot see the instant at which a device takes a reply in. So a device is judged by two
 bounds: it may accept no more than the best reply seen so far, and refuse nothing within the
 meanest reply that could have ended its last sync.
+
+## Showing that it can fail
+
+Hand-written records with one thing doctored test each rule. Then bugs were planted in the real
+system. That needs a look at the code, so it was done only after the checker was finished and
+published; until then its author had read nothing but the public formats.
+
+`internal/lab/planted/run.sh` plants fifteen, one at a time, and demands that the checker names the
+very promise that each breaks. All fifteen were caught at the first try, and the run with no bug was
+clean. Where the ledger's own assertion would have stopped the nodes first, the patch switches it off.
+
+Choosing the bugs did show one hole. A ledger that called a grant expired too early was only noticed
+if the hold was still there at the end, or was advanced: the device surrenders a held grant at once,
+and the history then looks lawful. The record now notes each such answer, and the checker holds it
+against the time of the request. That is the one rule that was added with the code in view.
