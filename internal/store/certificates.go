@@ -2,16 +2,19 @@ package store
 
 import (
 	"sync"
+	"time"
 
 	"ferrowmere.coop/tallyline/internal/store/archive"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
 // A certificate is as large as an everyday block, and vouches for all the blocks before it. So only
-// enough are kept that a peer who is catching up never has to take much on trust before the next.
+// enough are kept that a peer who is catching up never has to take much on trust before the next,
+// and that a backup is proved almost to its end.
 const (
 	heightsPerCertificate = 256
 	bytesPerCertificate   = 1 << 20
+	timePerCertificate    = protocol.Period(time.Minute / time.Millisecond)
 )
 
 // A keeper chooses the certificates that go into the archive.
@@ -20,16 +23,18 @@ type keeper struct {
 
 	mu         sync.Mutex
 	latest     *protocol.Certificate
-	keptHeight uint64
+	kept       protocol.Outcome
 	bytesSince int
 }
 
 func (k *keeper) open(a *archive.Archive) error {
 	k.due = make(chan *protocol.Certificate, 16)
 	record, err := a.LastCertificate()
-	if err == nil && record.Height > 0 {
-		k.keptHeight = record.Height
-		k.latest, err = protocol.DecodeCertificate(record.Data)
+	if err != nil || record.Height == 0 {
+		return err
+	}
+	if k.latest, err = protocol.DecodeCertificate(record.Data); err == nil {
+		k.kept = k.latest.Outcome
 	}
 	return err
 }
@@ -43,17 +48,17 @@ func (k *keeper) appended(bytes int) {
 func (k *keeper) consider(certificate *protocol.Certificate) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	height := certificate.Outcome.Height
-	if k.latest != nil && height <= k.latest.Outcome.Height {
+	o := certificate.Outcome
+	if k.latest != nil && o.Height <= k.latest.Outcome.Height {
 		return
 	}
 	k.latest = certificate
-	if height < k.keptHeight+heightsPerCertificate && k.bytesSince < bytesPerCertificate {
+	if o.Height < k.kept.Height+heightsPerCertificate && o.Time < k.kept.Time.Add(timePerCertificate) && k.bytesSince < bytesPerCertificate {
 		return
 	}
 	select {
 	case k.due <- certificate:
-		k.keptHeight, k.bytesSince = height, 0
+		k.kept, k.bytesSince = o, 0
 	default: // The disk is busy; the next one will do as well.
 	}
 }

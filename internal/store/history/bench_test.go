@@ -16,8 +16,9 @@ import (
 )
 
 var (
-	benchSpends = flag.Int("spends", 20_000_000, "how many spends each benchmark indexes")
-	benchSeed   = flag.Uint64("seed", 1, "seeds the benchmarks' traffic")
+	benchSpends     = flag.Int("spends", 20_000_000, "how many spends each benchmark indexes")
+	benchGeneration = flag.Int("generation", DefaultGeneration, "list items in a generation; 1 writes the lists with every block")
+	benchSeed       = flag.Uint64("seed", 1, "seeds the benchmarks' traffic")
 )
 
 const vendor protocol.AccountID = 1
@@ -81,7 +82,7 @@ func BenchmarkIndex(b *testing.B) {
 
 func measureIndex(b *testing.B, blocks [][]protocol.Posting, spends float64) {
 	dir, top := b.TempDir(), uint64(len(blocks))
-	x, err := Open(disk.OS, dir, DefaultGeneration, slog.New(slog.DiscardHandler))
+	x, err := Open(disk.OS, dir, *benchGeneration, slog.New(slog.DiscardHandler))
 	must(b, err)
 	start, startCPU := time.Now(), cpuTime(b)
 	for i, postings := range blocks {
@@ -99,7 +100,7 @@ func measureIndex(b *testing.B, blocks [][]protocol.Posting, spends float64) {
 	b.ReportMetric(float64(folderSize(b, dir))/spends, "disk-B/spend")
 
 	start = time.Now()
-	x, err = Open(disk.OS, dir, DefaultGeneration, slog.New(slog.DiscardHandler))
+	x, err = Open(disk.OS, dir, *benchGeneration, slog.New(slog.DiscardHandler))
 	must(b, err)
 	defer x.Close()
 	b.ReportMetric(time.Since(start).Seconds()*1000, "open-ms")
