@@ -14,8 +14,13 @@ import (
 	"ferrowmere.coop/tallyline/internal/lab/workload"
 )
 
-// retryAfter is how long a member waits to try again when a sync ends in an error.
-const retryAfter = time.Second
+const (
+	// retryAfter is how long a member waits to try again when a sync ends in an error.
+	retryAfter = time.Second
+	// untimedPatience keeps untimed syncs from hedging. They saturate the
+	// committee on purpose, so they are slow, and copies would only add to it.
+	untimedPatience = 10 * time.Second
+)
 
 var (
 	errNoSignal    = errors.New("the device lost signal")
@@ -134,9 +139,9 @@ func (a *actor) try(ctx context.Context, e *errand) error {
 
 // talk is the action itself, done by the real client.
 func (a *actor) talk(ctx context.Context, e *errand, d *device.Device) (err error) {
-	transport, hangUp := a.connect(ctx, e)
+	transport, options, hangUp := a.connect(ctx, e)
 	defer hangUp()
-	c := client.New(d.Roster(), a.sent.keeping(a.record.Tap(d.Roster(), transport)), client.Options{})
+	c := client.New(d.Roster(), a.sent.keeping(a.record.Tap(d.Roster(), transport)), options)
 	var synced client.Synced
 	switch e.action {
 	case workload.Replay:
@@ -156,10 +161,10 @@ func (a *actor) talk(ctx context.Context, e *errand, d *device.Device) (err erro
 
 // connect gives a timed action its own signal, with no connection open yet. The
 // others share a pool of connections, and have no limits.
-func (a *actor) connect(ctx context.Context, e *errand) (_ client.Transport, hangUp func()) {
+func (a *actor) connect(ctx context.Context, e *errand) (_ client.Transport, _ client.Options, hangUp func()) {
 	f := a.fleet
 	if !f.timed(e.step.Event) {
-		return f.pool, func() {}
+		return f.pool, client.Options{Patience: untimedPatience}, func() {}
 	}
 	traits := f.plan.Traits(a.Device)
 	limits := link.Limits{Shape: link.Shape{RTT: traits.RTT, Kbits: traits.Kbits}, Lifted: f.limits.Done()}
@@ -171,7 +176,7 @@ func (a *actor) connect(ctx context.Context, e *errand) (_ client.Transport, han
 	ctx, endSignal := context.WithCancel(ctx)
 	signal := link.NewSignal(ctx, a.Number, limits)
 	transport := dial.New(dial.Options{Dial: f.noting(signal.DialContext)})
-	return transport, func() {
+	return transport, client.Options{}, func() {
 		up, down := signal.Bytes()
 		f.meter.carried(e.step.Event, up, down)
 		endSignal()

@@ -5,6 +5,8 @@ package rig
 import (
 	"context"
 	"errors"
+	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +18,9 @@ import (
 	"ferrowmere.coop/tallyline/internal/local"
 	"ferrowmere.coop/tallyline/protocol"
 )
+
+// maxCores is the most that a node is meant to need, however large this machine is.
+const maxCores = 8
 
 // A Spec describes a rig.
 type Spec struct {
@@ -63,6 +68,7 @@ func Start(ctx context.Context, spec Spec) (*Rig, error) {
 
 func (r *Rig) start(ctx context.Context) error {
 	for i, node := range r.Nodes {
+		node.Env = []string{fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), maxCores))}
 		r.seats = append(r.seats, &seat{number: i, node: node, card: r.Roster.Charter.Nodes[i]})
 	}
 	r.castLiars()
