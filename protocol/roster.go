@@ -11,6 +11,7 @@ type Roster struct {
 
 	first     Committee
 	handovers []Confirmation // handovers[e] ends epoch e
+	memory    *voteMemory    // nil unless Remembering
 }
 
 // NewRoster checks a charter and starts a roster from it.
@@ -90,7 +91,7 @@ func (r *Roster) VerifyCertificate(t *Certificate) error {
 		if v.Node <= previous || v.Node >= len(committee.Nodes) {
 			return Errorf(BadProof, "the votes are not from different nodes of the committee")
 		}
-		if !committee.Nodes[v.Node].Key.signed(message, v.Signature) {
+		if !r.memory.signed(committee.Nodes[v.Node].Key, message, v.Signature) {
 			return Errorf(BadSignature, "a node's signature is not valid: this is forged, or from another ledger")
 		}
 		previous = v.Node

@@ -61,7 +61,7 @@ func newFleet(job *Job) (*fleet, error) {
 		return nil, err
 	}
 	f := &fleet{
-		roster: roster, plan: plan, ids: job.Enrolment.IDs, end: job.End, lanes: job.Lanes,
+		roster: roster.Remembering(), plan: plan, ids: job.Enrolment.IDs, end: job.End, lanes: job.Lanes,
 		recorder: record.New(job.Enrolment.Terms), meter: newMeter(plan),
 	}
 	f.pool = dial.New(dial.Options{Dial: f.noting(new(net.Dialer).DialContext)})

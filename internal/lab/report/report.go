@@ -146,7 +146,7 @@ func notes(t *tally.Tally) []string {
 	if t.InMemory {
 		storage = "Devices shared processes, and kept their storage in memory."
 	}
-	return []string{storage + " They signed every sync and verified every confirmation, but made no receipts. " +
+	return []string{storage + " They signed every sync and verified every confirmation, but made no receipts, and a process checked each vote only once. " +
 		"Each timed action opened fresh TLS connections; set-up and closing syncs reused theirs."}
 }
 
