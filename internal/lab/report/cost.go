@@ -3,6 +3,7 @@ package report
 import "time"
 
 // Cost is a node's mean cost in the timed part, over the syncs and spends confirmed in it.
+// Its disk is all that it holds at the end, accounts and engine included, over all spends.
 type Cost struct {
 	CPUPerSync   float64 `json:"cpu_us_per_sync"`
 	CPUPerSpend  float64 `json:"cpu_ns_per_spend"`
@@ -23,10 +24,10 @@ func (r *Report) SetNodes(nodes []Node, floor time.Duration) {
 	}
 	for _, n := range nodes {
 		cpu += n.CPU / float64(len(nodes))
-		disk += float64(n.Disk-n.DiskAtStart) / float64(len(nodes))
+		disk += float64(n.Disk) / float64(len(nodes))
 	}
 	r.Cost = &Cost{
 		CPUPerSync: cpu * 1e6 / float64(len(r.waits)), CPUPerSpend: cpu * 1e9 / spends,
-		Floor: float64(floor), TimesFloor: cpu * 1e9 / spends / float64(floor), DiskPerSpend: disk / spends,
+		Floor: float64(floor), TimesFloor: cpu * 1e9 / spends / float64(floor), DiskPerSpend: disk / float64(max(r.Spends.Confirmed, 1)),
 	}
 }
