@@ -24,6 +24,9 @@ const (
 	maxPoints             = 300
 )
 
+// noValue stands in a series for a time at which nothing fell due.
+const noValue = -1
+
 type chart struct {
 	Title  string
 	Lines  []line
@@ -77,8 +80,10 @@ func (r *Report) charts() []chart {
 	}
 	p50, p99 := make([]float64, n), make([]float64, n)
 	for i := range waits {
-		wait := waitOf(waits[i])
-		p50[i], p99[i] = wait.P50, wait.P99
+		if p50[i], p99[i] = noValue, noValue; len(waits[i]) > 0 {
+			wait := waitOf(waits[i])
+			p50[i], p99[i] = wait.P50, wait.P99
+		}
 	}
 	return []chart{
 		r.chart("Wait in ms, by when the sync fell due", step, series{"p99", p99}, series{"p50", p50}),
@@ -109,7 +114,9 @@ func (r *Report) chart(title string, step float64, all ...series) chart {
 	for _, s := range all {
 		var points strings.Builder
 		for i, v := range s.values {
-			fmt.Fprintf(&points, "%g,%g ", x((float64(i)+0.5)*step), y(v))
+			if v != noValue {
+				fmt.Fprintf(&points, "%g,%g ", x((float64(i)+0.5)*step), y(v))
+			}
 		}
 		c.Lines = append(c.Lines, line{s.name, points.String()})
 	}
