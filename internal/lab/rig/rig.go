@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"runtime"
 	"slices"
 	"sync"
@@ -32,6 +33,7 @@ type Spec struct {
 	LiarCommand []string
 	// NodeRTT is added to each round trip between nodes.
 	NodeRTT time.Duration
+	Log     *slog.Logger
 }
 
 // A Rig is a running committee. Its nodes keep their numbers, even when replaced.
@@ -69,7 +71,7 @@ func Start(ctx context.Context, spec Spec) (*Rig, error) {
 func (r *Rig) start(ctx context.Context) error {
 	for i, node := range r.Nodes {
 		node.Env = []string{fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), maxCores))}
-		r.seats = append(r.seats, &seat{number: i, node: node, card: r.Roster.Charter.Nodes[i]})
+		r.seats = append(r.seats, &seat{number: i, log: r.spec.Log, node: node, card: r.Roster.Charter.Nodes[i]})
 	}
 	r.castLiars()
 	if r.spec.NodeRTT > 0 || len(r.subjectTo(is(workload.Partition))) > 0 {

@@ -3,6 +3,7 @@ package rig
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"os"
 	"sync"
 	"time"
@@ -16,6 +17,7 @@ import (
 // A seat is one place in the committee, and the node that holds it.
 type seat struct {
 	number int
+	log    *slog.Logger
 	lies   []string // what it was last told to tell; guarded by the rig's lock
 
 	mu     sync.Mutex
@@ -60,6 +62,7 @@ func (s *seat) watch(l *life, node *local.Node, exited <-chan struct{}) {
 	defer s.mu.Unlock()
 	if s.life == l {
 		s.deaths = append(s.deaths, fmt.Sprintf("node %d stopped by itself: %s", s.number, lastWords(node.LogFile())))
+		s.log.Error(s.deaths[len(s.deaths)-1])
 	}
 }
 
