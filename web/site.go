@@ -107,9 +107,10 @@ func (s *Site) headers() map[string]string {
 // of them thus changes the worker, which is how a browser learns of an update. The console is left
 // out: it is of no use offline, and members should not pay to download it.
 func (s *Site) fillInRelease() error {
+	// Many hosts redirect index.html to its folder, and a page cannot be opened from a kept redirect.
 	files := map[string]string{"./": integrity(s.files["index.html"])}
 	for name, content := range s.files {
-		if name != "sw.js" && !strings.HasPrefix(name, "console") {
+		if name != "sw.js" && name != "index.html" && !strings.HasPrefix(name, "console") {
 			files[name] = integrity(content)
 		}
 	}

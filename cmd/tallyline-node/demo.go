@@ -22,7 +22,11 @@ import (
 
 var demoNames = []string{"Alice", "Bob", "Carol"}
 
-const demoLimit protocol.Amount = 500_00
+const (
+	demoLimit protocol.Amount = 500_00
+	// demoCap leaves credit for a wallet: an account's only device would be granted all of it.
+	demoCap protocol.Amount = 200_00
+)
 
 // A demoAccount is open, and has one device with a grant.
 type demoAccount struct {
@@ -83,6 +87,10 @@ func openDemoAccount(ctx context.Context, committee *local.Committee, c *client.
 	d, err := device.Create(folder.Open(account.Device), device.Config{Roster: committee.Roster},
 		device.Identity{Key: key, Account: opened.Account, Device: opened.Device})
 	if err != nil {
+		return account, err
+	}
+	capped := protocol.Action{Kind: protocol.CapDevice, Account: opened.Account, Device: opened.Device, Amount: demoCap}
+	if _, err := c.Order(ctx, capped, committee.Steward); err != nil {
 		return account, err
 	}
 	_, err = c.Sync(ctx, d, 0)

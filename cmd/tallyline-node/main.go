@@ -14,5 +14,6 @@ func main() {
 		backupCommand(),
 		restoreCommand(),
 		vouchCommand(),
+		siteCommand(),
 	))
 }

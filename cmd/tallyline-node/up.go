@@ -15,6 +15,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/cli"
 	"ferrowmere.coop/tallyline/internal/local"
 	"ferrowmere.coop/tallyline/protocol"
+	"ferrowmere.coop/tallyline/web"
 )
 
 // setUpTimeout bounds the orders that `up` itself submits.
@@ -62,6 +63,11 @@ func up(cmd *cobra.Command, o upOptions) error {
 	report, err := start(ctx, committee, o, cmd.Flags().Changed("reserve"))
 	if ctx.Err() != nil {
 		return nil // stopped on request, before it was ready
+	} else if err != nil {
+		return err
+	}
+	if report.Wallet, err = serveSite(committee, report.Demo); protocol.CodeOf(err) == web.NotBuilt {
+		fmt.Fprintln(cmd.ErrOrStderr(), err)
 	} else if err != nil {
 		return err
 	}
@@ -143,6 +149,7 @@ type ready struct {
 	Port    int           `json:"port"`
 	PIDs    []int         `json:"pids"`
 	Demo    []demoAccount `json:"demo,omitempty"`
+	Wallet  string        `json:"wallet,omitempty"`
 }
 
 func newReady(committee *local.Committee) *ready {
@@ -157,5 +164,8 @@ func (r *ready) Text(w io.Writer) {
 	fmt.Fprintf(w, "ready: %d nodes, charter %s, steward's key %s\n", len(r.PIDs), r.Charter, r.Steward)
 	for _, account := range r.Demo {
 		fmt.Fprintf(w, "  %-6s account %s, device %s, recovery key %s\n", account.Name, account.Account, account.Device, account.Recovery)
+	}
+	if r.Wallet != "" {
+		fmt.Fprintf(w, "Open the wallet: %s\n", r.Wallet)
 	}
 }

@@ -100,10 +100,10 @@ func (b *Browser) SetOnline(online bool) {
 	}
 }
 
-// Grant gives a permission to every page.
-func (b *Browser) Grant(permission proto.BrowserPermissionType) {
+// Grant gives permissions to every page.
+func (b *Browser) Grant(permissions ...proto.BrowserPermissionType) {
 	b.t.Helper()
-	check(b.t, proto.BrowserGrantPermissions{Permissions: []proto.BrowserPermissionType{permission}}.Call(b.remote))
+	check(b.t, proto.BrowserGrantPermissions{Permissions: permissions}.Call(b.remote))
 }
 
 // Download returns the file that act makes the browser save.

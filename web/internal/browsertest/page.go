@@ -1,10 +1,6 @@
 package browsertest
 
 import (
-	"flag"
-	"os"
-	"path/filepath"
-	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -15,8 +11,6 @@ import (
 	"github.com/go-rod/rod/lib/proto"
 )
 
-var screenshots = flag.String("screenshots", "", "a folder in which to save a picture of each screen that the tests name")
-
 // A Page is one tab. It is worked by keyboard alone, so every test shows that this is possible.
 type Page struct {
 	t       testing.TB
@@ -25,6 +19,7 @@ type Page struct {
 
 	mu       sync.Mutex
 	problems []string
+	attacked bool
 }
 
 // Open opens a phone-sized tab. The test fails if a script on it throws, or breaks the security policy.
@@ -57,18 +52,27 @@ func (p *Page) watchForProblems() {
 		}
 	})()
 	p.t.Cleanup(func() {
-		for _, problem := range p.Problems() {
-			p.t.Errorf("in the page: %s", problem)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if len(p.problems) > 0 && !p.attacked {
+			p.t.Errorf("the page's exceptions and breaches of policy: %q", p.problems)
 		}
 	})
 }
 
-// Problems returns, and forgives, the exceptions and breaches of policy so far.
-func (p *Page) Problems() (problems []string) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	problems, p.problems = p.problems, nil
-	return problems
+// Attack runs a JavaScript function in the page. It must throw, and the browser must report that the security policy stopped it.
+func (p *Page) Attack(function string, args ...any) {
+	p.t.Helper()
+	p.attacked = true
+	outcome := p.Eval(`async (...args) => {
+		window.reported = false;
+		addEventListener("securitypolicyviolation", () => (window.reported = true), { once: true });
+		try { await (`+function+`)(...args); return "ran" } catch { return "threw" }
+	}`, args...)
+	if outcome != "threw" {
+		p.t.Fatalf("the page allowed %s", function)
+	}
+	p.Until("the policy to stop "+function, `() => window.reported`)
 }
 
 func (p *Page) tellOnline() {
@@ -172,31 +176,10 @@ func (p *Page) Choose(files ...string) {
 	check(p.t, chooser.SetFiles(files))
 }
 
-var jargon = regexp.MustCompile(`(?i:escrow|quorum)|undefined|\bnull\b|NaN|\[object`)
-
-// Inspect holds the screen to what every screen promises: plain words, nothing wider than the
-// screen, and a name on all that a screen reader can reach. With -screenshots it saves a picture.
-func (p *Page) Inspect(name string) {
+// FillDisk leaves an origin no room to write, until restore is called.
+func (p *Page) FillDisk(origin string) (restore func()) {
 	p.t.Helper()
-	if word := jargon.FindString(p.Text()); word != "" {
-		p.t.Errorf("%s says %q:\n%s", name, word, p.Text())
-	}
-	if p.Eval(`() => document.documentElement.scrollWidth > innerWidth`) == "true" {
-		p.t.Errorf("%s is wider than the screen", name)
-	}
-	tree, err := proto.AccessibilityGetFullAXTree{}.Call(p.tab)
-	check(p.t, err)
-	for _, node := range tree.Nodes {
-		if !node.Ignored && needsName[node.Role.Value.Str()] && (node.Name == nil || node.Name.Value.Str() == "") {
-			p.t.Errorf("%s has a %s with no name", name, node.Role.Value.Str())
-		}
-	}
-	if *screenshots != "" {
-		p.Eval(`() => { document.activeElement.blur(); scrollTo(0, 0); }`)
-		picture, err := p.tab.Screenshot(false, nil)
-		check(p.t, err)
-		check(p.t, os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o644))
-	}
+	quota := 1.0
+	check(p.t, proto.StorageOverrideQuotaForOrigin{Origin: origin, QuotaSize: &quota}.Call(p.tab))
+	return func() { check(p.t, proto.StorageOverrideQuotaForOrigin{Origin: origin}.Call(p.tab)) }
 }
-
-var needsName = map[string]bool{"button": true, "link": true, "textbox": true, "checkbox": true, "image": true, "heading": true}

@@ -15,6 +15,11 @@ export const day = dates({ weekday: "short", day: "numeric", month: "long" });
 export const time = dates({ hour: "numeric", minute: "2-digit" });
 export const moment = dates({ day: "numeric", month: "short", hour: "numeric", minute: "2-digit" });
 
+const date = dates({ day: "numeric", month: "short" });
+
+/** The time of day for today, and otherwise the date. */
+export const briefly = (ms) => (date(ms) === date(Date.now()) ? time(ms) : date(ms));
+
 /** A deadline, with its time of day once it is near. */
 export const deadline = (ms) => (Math.abs(ms - Date.now()) < 2 * dayMs ? moment(ms) : day(ms));
 

@@ -4,7 +4,7 @@ import { fill, h } from "../common/dom.js";
 import { icon } from "../common/icons.js";
 import { qrCode } from "../common/qr.js";
 import * as widgets from "../common/widgets.js";
-import { explain, moment, money } from "./format.js";
+import { briefly, explain, money } from "./format.js";
 import { announce } from "./shell.js";
 import { state } from "./state.js";
 import { t } from "./strings.js";
@@ -36,7 +36,7 @@ export const paymentTitle = ({ kind, other }) => t.kinds[kind] ?? nameOf(other);
 
 export const signedAmount = ({ incoming, amount }) => (incoming ? `+${money(amount)}` : money(-amount));
 
-export function paymentRow(payment, when = moment) {
+export function paymentRow(payment, when = briefly) {
   const look = payment.status === "refused" ? ".struck" : payment.incoming ? ".incoming" : "";
   return widgets.row({
     address: `payment/${payment.id}`,
@@ -49,7 +49,7 @@ export function paymentRow(payment, when = moment) {
 
 /** A QR code of `text`, which may be a promise. */
 export function code(text, label, signal) {
-  const place = h("div");
+  const place = h("div.qr-place");
   Promise.resolve(text)
     .then((ready) => qrCode(ready, { label, signal, caption: t.code.part }))
     .then((picture) => fill(place, picture))

@@ -14,7 +14,9 @@ export const state = {
   updateReady: false,
 };
 
+const hourMs = 60 * 60 * 1000;
 const listeners = [];
+let expiry;
 const otherTabs = new BroadcastChannel(`tallyline/${profile}`);
 otherTabs.onmessage = ({ data }) => (data === "erased" ? restart() : refresh());
 
@@ -31,6 +33,9 @@ export function update(changes) {
 
 export async function refresh() {
   update(await call("view"));
+  // The figure on the screen must not outlive its grant. A timer cannot wait for weeks.
+  clearTimeout(expiry);
+  if (state.remaining > 0) expiry = setTimeout(refresh, Math.min(state.expires - Date.now() + 50, hourMs));
 }
 
 /** Calls a method that may change the wallet, and then brings every tab up to date. */

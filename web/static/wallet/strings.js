@@ -48,6 +48,7 @@ export const t = {
     deviceNameHint: "It helps you tell your devices apart, for example if one is lost.",
     start: "Start",
     working: "Setting up your wallet",
+    stuck: "Your wallet is not set up yet",
     needsSignal: "This needs signal, just this once.",
     startOver: "Start again",
   },
@@ -67,7 +68,10 @@ export const t = {
     canSpend: "You can spend on this device",
     until: (date) => `until ${date}, even with no signal`,
     expired: "Expired: find signal to renew it",
-    nothingYet: "It fills up when there is signal",
+    stopped: "It gets no top-ups",
+    notSynced: "It is topped up when there is signal",
+    onOthers: "Your other devices will share theirs when they next have signal",
+    noCredit: "Your account has no credit free",
     seeAll: "See all your credit",
     pay: "Pay",
     getPaid: "Get paid",
@@ -99,7 +103,7 @@ export const t = {
     picture: "Picture",
   },
 
-  code: { part: (part, of) => `Part ${part} of ${of}`, copy: "Copy as text", copied: "Copied" },
+  code: { part: (part, of) => `Hold it in view: part ${part} of ${of}`, copy: "Copy as text", copied: "Copied" },
 
   pay: {
     title: "Pay",
@@ -169,7 +173,7 @@ export const t = {
     unknown: `This device has not heard from the cooperative yet. ${syncAdvice}`,
     shares: { here: "On this device", others: "On your other devices", held: "Held", free: "Not on any device" },
     carryMore: "Carry more on this device",
-    carriedUntil: (date) => `Can spend until ${date}`,
+    carriedUntil: (date) => `Until ${date}`,
     lost: "Reported lost.",
     away: (date) => `Expired ${date}.`,
     claimable: (date) => `The reserve may lend you this from ${date}.`,
@@ -228,7 +232,7 @@ export const t = {
 
   pause: {
     title: "Pause top-ups",
-    when: "If a device may be in the wrong hands",
+    when: "If a device has gone missing",
     on: "Top-ups are paused",
     what: ["None of your devices will get more credit, this one included.", "Each can still spend what it already carries, and you can still get paid."],
     needsSheet: "You will need your recovery sheet, or the stewards, to end the pause.",
@@ -288,6 +292,7 @@ export const t = {
     wrong_till: "It answers a request from another of your devices. Scan it with that one.",
     already_received: "You have already had this receipt. It is not a new payment.",
     receipt_expired: "The paying device has been without signal for too long. If its date or yours is wrong, syncing will mend that.",
+    already_confirmed: "This payment is confirmed. They will see it when they next have signal.",
     no_receipt: "This receipt cannot be shown again. The payment reaches them when this device has synced.",
     forked: cheated,
     bad_tail: cheated,

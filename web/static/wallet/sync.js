@@ -4,7 +4,7 @@
 import { change, state, update } from "./state.js";
 
 const second = 1000;
-const restMs = { waiting: 15 * second, idle: 15 * 60 * second, firstRetry: 2 * second, longestRetry: 120 * second };
+const restMs = { waiting: 15 * second, inView: 60 * second, hidden: 900 * second, firstRetry: 2 * second, longestRetry: 120 * second };
 
 let timer;
 let failures = 0;
@@ -28,6 +28,7 @@ export function syncSoon() {
 
 export function syncByItself() {
   addEventListener("online", syncSoon);
+  addEventListener("focus", syncSoon);
   addEventListener("offline", () => update({ link: "offline" }));
   document.addEventListener("visibilitychange", () => document.hidden || syncSoon());
   syncSoon();
@@ -37,7 +38,8 @@ async function attempt(args) {
   if (["new", "retired"].includes(state.phase)) return;
   clearTimeout(timer);
   try {
-    update({ link: "syncing" });
+    // A retry that will probably fail again should not make the screen flicker, unless the member asked.
+    if (!failures || args.handIn) update({ link: "syncing" });
     const outcome = await change("sync", args);
     failures = 0;
     update({ link: "idle", syncError: undefined });
@@ -53,7 +55,7 @@ async function attempt(args) {
 
 /** Jittered, so that a region's phones do not all come back in the same second. */
 function rest() {
-  const usual = state.unconfirmed > 0 ? restMs.waiting : restMs.idle;
+  const usual = document.hidden ? restMs.hidden : state.unconfirmed > 0 ? restMs.waiting : restMs.inView;
   const backedOff = Math.min(restMs.firstRetry * 2 ** (failures - 1), restMs.longestRetry);
   return (failures ? backedOff : usual) * (0.5 + Math.random());
 }

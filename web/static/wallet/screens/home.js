@@ -36,13 +36,20 @@ function syncButton() {
 }
 
 function purse() {
-  const until = state.expired ? t.home.expired : state.expires ? t.home.until(deadline(state.expires)) : t.home.nothingYet;
   return h("section.purse", {},
     h("h2", {}, t.home.canSpend),
     h("p.figure", {}, h("span", { id: "remaining" }, money(state.remaining)), h("small", {}, t.unit)),
-    h("p.until", {}, until),
+    h("p.until", {}, state.remaining > 0 ? t.home.until(deadline(state.expires)) : whyEmpty()),
     h("a.spread", { href: "#funds" }, t.home.seeAll, icon("next")),
   );
+}
+
+function whyEmpty() {
+  if (state.expired) return t.home.expired;
+  if (state.stopped) return t.home.stopped;
+  if (!state.funds || state.funds.free > 0 || state.unconfirmed > 0) return t.home.notSynced;
+  const shareable = state.funds.devices.some((d) => d.device !== state.device && d.escrow > 0 && !d.held && !d.lost);
+  return shareable ? t.home.onOthers : t.home.noCredit;
 }
 
 function warnings() {

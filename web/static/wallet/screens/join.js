@@ -3,7 +3,7 @@
 import { call } from "../../common/core.js";
 import { h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
-import { field, link, notice } from "../../common/widgets.js";
+import { field, link } from "../../common/widgets.js";
 import { explain } from "../format.js";
 import { askToKeepData } from "../offline.js";
 import { brand, code, form, verdict } from "../parts.js";
@@ -46,7 +46,7 @@ export const restore = joinScreen(false);
 function nameDevice({ key, invited }) {
   const submit = async ({ name }) => {
     await change("join", { key, invited, name });
-    go("home"); // and the key leaves the address bar
+    go("home");
     askToKeepData();
     syncSoon();
   };
@@ -56,13 +56,15 @@ function nameDevice({ key, invited }) {
 
 export function enrolling() {
   const stuck = Boolean(state.syncError);
+  const progress = stuck
+    ? verdict("warn", "alert", t.join.stuck, h("p", {}, state.syncError === "unavailable" ? t.join.needsSignal : explain(state.syncError)))
+    : verdict("good", "sync", t.join.working, h("p.soft", {}, t.join.needsSignal));
   return {
     title: t.join.working,
     header: brand(t.appName, state.cooperative),
     watch: () => [state.syncError, state.mayStartOver],
     body: [
-      h("div.card", { role: "status" }, verdict(stuck ? "warn" : "good", stuck ? "alert" : "sync", t.join.working, h("p.soft", {}, t.join.needsSignal))),
-      stuck && notice("warn", explain(state.syncError)),
+      h("div.card", { role: "status" }, progress),
       stuck && h("button.button.primary", { onclick: () => sync() }, t.tryAgain),
       stuck && state.mayStartOver && form({ label: t.join.startOver, style: "", submit: startOver }),
     ],

@@ -1,0 +1,96 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/internal/keyfile"
+	"ferrowmere.coop/tallyline/internal/local"
+	"ferrowmere.coop/tallyline/protocol"
+	"ferrowmere.coop/tallyline/web"
+)
+
+func siteCommand() *cobra.Command {
+	var charter, out string
+	cmd := &cobra.Command{
+		Use:   "site --charter FILE --out DIR",
+		Short: "Write the wallet and the console as static files",
+		Long: `Write the wallet and the console, for one charter, as static files.
+
+Publish them over HTTPS at an origin that the cooperative controls, and never on
+a node: whoever serves them can spend from every wallet. The file _headers lists
+the headers to send. Keep the origin for good, because browsers keep each
+member's wallet under it.`,
+		Args: cobra.NoArgs,
+		RunE: cli.Run(func(*cobra.Command, []string) (cli.Result, error) { return writeSite(charter, out) }),
+	}
+	cmd.Flags().StringVar(&charter, "charter", "", "the ledger's charter")
+	cmd.Flags().StringVar(&out, "out", "", "the folder to write")
+	cli.Require(cmd, "charter", "out")
+	return cmd
+}
+
+type siteWritten struct {
+	Dir string `json:"dir"`
+}
+
+func (s siteWritten) Text(w io.Writer) { fmt.Fprintf(w, "wrote the site to %s\n", s.Dir) }
+
+func writeSite(charterFile, out string) (cli.Result, error) {
+	text, err := os.ReadFile(charterFile)
+	if err != nil {
+		return nil, err
+	}
+	roster, err := protocol.ParseCharter(text)
+	if err != nil {
+		return nil, err
+	}
+	site, err := web.New(roster.Charter)
+	if err != nil {
+		return nil, err
+	}
+	if err := site.Write(out); err != nil {
+		return nil, err
+	}
+	return siteWritten{out}, nil
+}
+
+// serveSite serves the apps on a local committee's first port until the program
+// ends, and returns the link with which a newcomer should start.
+func serveSite(committee *local.Committee, demo []demoAccount) (link string, err error) {
+	site, err := web.New(committee.Roster.Charter)
+	if err != nil {
+		return "", err
+	}
+	path := "/"
+	if len(demo) > 0 {
+		if path = web.DemoPath; addDemo(site, committee.Roster.Ledger, demo) != nil {
+			path = "/" // the demo's keys were moved or deleted; the wallet itself still works
+		}
+	}
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", committee.Port))
+	if err != nil {
+		return "", fmt.Errorf("serving the wallet: %w", err)
+	}
+	go (&http.Server{Handler: site.Handler(), ReadHeaderTimeout: 10 * time.Second}).Serve(listener)
+	return fmt.Sprintf("http://%s%s", listener.Addr(), path), nil
+}
+
+func addDemo(site *web.Site, ledger protocol.Hash, demo []demoAccount) error {
+	var members []web.DemoMember
+	for _, account := range demo {
+		key, err := keyfile.ReadRecovery(account.Recovery)
+		if err != nil {
+			return err
+		}
+		members = append(members, web.DemoMember{Name: account.Name, Recovery: key})
+	}
+	return site.AddDemo(ledger, members)
+}

@@ -1,0 +1,207 @@
+package web_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/protocol"
+	"ferrowmere.coop/tallyline/web/internal/browsertest"
+)
+
+func TestJoiningReplacesTheInvitationsKeyThoughTheAnswerIsLost(t *testing.T) {
+	c := up(t)
+	ada := newMember(t, c, "Ada Thorne", 400_00)
+	invitation := c.Origin + "/#invited/" + ada.key.Text()
+	ada.See("Join with an invitation")
+	ada.Inspect("welcome")
+
+	// The key is replaced, and the phone dies before it hears so.
+	replaced := make(chan bool, 100)
+	ada.phone.Network.Tamper(func(r *http.Request, sent, body []byte) []byte {
+		if order := submitted(c, sent).Order; order != nil && order.Action.Kind == protocol.ReplaceRecovery {
+			replaced <- true
+			return nil
+		}
+		return body
+	})
+	ada.phone.PointCameraAt()
+	ada.Press("Join with an invitation")
+	ada.paste(invitation)
+	ada.See("Name this device")
+	ada.Inspect("name-device")
+	ada.Press("Start")
+	<-replaced
+	ada.phone.Crash()
+	ada.phone.Network.Tamper(nil)
+
+	ada.reopen()
+	ada.See("Keep your recovery sheet", "TLKEY:", "Ada Thorne")
+	sheet := ada.Photograph()
+	ada.Inspect("recovery-sheet")
+	key, err := protocol.ParseRecoveryKey(ada.Eval(`() => document.getElementById("recovery-key").innerText`))
+	if account := c.Account(ada.key.Account); err != nil || key == ada.key || account.Recovery != key.Public() || len(account.Devices) != 1 {
+		t.Fatalf("the sheet's key is not the account's new one, or the device was added twice: %v, %+v", err, account)
+	}
+	ada.Tick("I have printed it")
+	ada.Press("Open my wallet")
+	ada.See("You can spend on this device")
+	if kept := ada.call("recoveryKey", nil); kept != "" {
+		t.Errorf("the wallet still has the recovery key %q", kept)
+	}
+
+	// On a second phone the invitation is worthless, and the sheet works.
+	phone := browsertest.NewBrowser(t)
+	second := phone.Open(invitation)
+	second.Press("Start")
+	second.See("has been used or replaced")
+	second.Inspect("invitation-used")
+	phone.PointCameraAt(sheet...)
+	second.Press("Start again", "I have a recovery sheet", "Start")
+	second.See("Ada Thorne", "Up to date")
+}
+
+func TestAMemberPausesReportsALossAndRetiresTheDevice(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada Thorne", 400_00, "Stall tablet")
+	ada.Press("Settings")
+	ada.See("Stall tablet")
+	ada.Inspect("settings")
+	ada.Press("Add a device")
+	ada.Photograph()
+	ada.Inspect("add-device")
+
+	ada.Press("Back", "Pause top-ups")
+	ada.Inspect("pause")
+	ada.Press("Pause now", "End the pause")
+	if !c.Account(ada.key.Account).Paused {
+		t.Error("the account is not paused")
+	}
+	ada.paste(protocol.NewRecoveryKey(ada.key.Account).Text())
+	ada.See("is for another account")
+	ada.paste(ada.key.Text())
+	ada.See("If a device has gone missing")
+
+	ada.Press("Stall tablet")
+	ada.Inspect("report-lost")
+	ada.Press("Scan my recovery sheet")
+	ada.paste(ada.key.Text())
+
+	ada.Press("Retire this device")
+	ada.Inspect("retire")
+	ada.Press("Retire this device")
+	ada.See("This device is retired")
+	ada.Inspect("retired")
+	account := c.Account(ada.key.Account)
+	for _, d := range account.Devices {
+		if account.Paused || !d.Lost || d.Name == "My phone" && d.Escrow != 0 {
+			t.Errorf("paused is %v, and a device is %+v", account.Paused, d)
+		}
+	}
+	ada.Press("Erase the wallet")
+	ada.See("Join with an invitation")
+}
+
+func TestHistoryHasReferencesRefundsAndASpreadsheet(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada Thorne", 400_00, "Stall tablet")
+	ferry, orchard, tom := c.OpenAccount("", 0).Account, c.OpenAccount("", 0).Account, c.OpenAccount("", 300_00).Account
+	tomsPhone := c.AddDevice(tom, "", 100_00)
+	if _, err := tomsPhone.Spend(device.Bill{To: ada.key.Account, Amount: 45_00, Ref: "Fence mending"}); err != nil {
+		t.Fatal(err)
+	}
+	c.Sync(tomsPhone)
+
+	ada.Press("See all your credit", "Carry more")
+	ada.Type("How much", "300")
+	ada.Inspect("carry")
+	ada.Press("Ask for it")
+	ada.See("This device now carries")
+	ada.Press("Done")
+	if got := ada.remaining(); got < 300_00 {
+		t.Errorf("it asked to carry 300.00, and has %s", got)
+	}
+
+	ada.Press(tom.String(), "Name this member")
+	ada.Type("Name for", "Tom Reed")
+	ada.Press("Save", "Refund")
+	ada.Type("Amount", "46")
+	ada.Press("Continue")
+	ada.See("more than is left to refund")
+	ada.Type("Amount", "5")
+	ada.Press("Continue", "Pay 5.00", "Done")
+	ada.call("rename", map[string]any{"account": ferry, "name": "Osier Ferry"})
+	ada.call("rename", map[string]any{"account": orchard, "name": "Highfield Orchard"})
+	ada.pay(orchard, "18.40", "Apples")
+	ada.Press("Done")
+	ada.allConfirmed()
+	if lines := c.Statement(tom); len(lines) != 2 || lines[1].Refund != (protocol.SpendID{Device: lines[0].Device, Seq: lines[0].Seq}) {
+		t.Errorf("the refund does not name the original: %+v", lines)
+	}
+
+	ada.Press("History")
+	csv := ada.phone.Download(func() { ada.Press("Download as a spreadsheet") })
+	if !strings.Contains(csv, ",45.00,Fence mending,") || !strings.Contains(csv, ",-18.40,Apples,") || strings.Count(csv, "\n") != 4 {
+		t.Errorf("the spreadsheet is\n%s", csv)
+	}
+
+	ada.phone.SetOnline(false)
+	ada.phone.PointCameraAt()
+	ada.Press("Wallet")
+	ada.pay(ferry, "3.20", "Crossing")
+	ada.Press("Done")
+	ada.See("No signal", "Saved", "Confirmed")
+	ada.Inspect("home")
+	ada.Press("See all your credit")
+	ada.See("Stall tablet", "Not confirmed yet", "Credit limit")
+	ada.Inspect("funds")
+	ada.Press("Back", "History")
+	ada.Inspect("history")
+	ada.Press("Tom Reed")
+	ada.Inspect("payment")
+	ada.Press("Back", "Pay")
+	ada.See("Osier Ferry")
+	ada.Inspect("pay")
+	ada.Press("Back")
+	ada.Resize(320, 568)
+	ada.Inspect("home-small")
+}
+
+func TestAPinLocksTheWalletAndTheSheetOpensIt(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada Thorne", 400_00)
+	ada.phone.SetOnline(false)
+	ada.Press("Settings", "PIN")
+	ada.Type("New PIN", "2468")
+	ada.Type("New PIN again", "2468")
+	ada.Inspect("set-pin")
+	ada.Press("Save")
+	ada.See("Your devices")
+
+	ada.reopen()
+	ada.See("Your wallet is locked")
+	ada.Inspect("locked")
+	if got := ada.call("pay", map[string]any{"account": protocol.Reserve, "amount": 1}); got != "locked" {
+		t.Errorf("a locked wallet answered a payment with %q", got)
+	}
+	ada.Type("Your PIN", "2468")
+	ada.Press("Unlock")
+	ada.See("You can spend on this device")
+
+	ada.reopen()
+	for range 5 {
+		ada.Type("Your PIN", "1111")
+		ada.Press("Unlock")
+		ada.See("That PIN is wrong")
+	}
+	ada.reopen()
+	ada.Type("Your PIN", "2468")
+	ada.Press("Unlock")
+	ada.See("Too many wrong PINs")
+	ada.Press("Forgot your PIN")
+	ada.paste(protocol.NewRecoveryKey(ada.key.Account).Text())
+	ada.See("is for another account")
+	ada.paste(ada.key.Text())
+	ada.See("You can spend on this device")
+}

@@ -1,0 +1,157 @@
+package browsertest
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/dial"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/local"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+var (
+	binDir string
+	// turns keeps a large machine from running a committee and its browsers for every test at once.
+	turns = make(chan struct{}, 4)
+)
+
+// Main is the TestMain of a package that calls Up.
+func Main(m *testing.M) {
+	var err error
+	if binDir, err = os.MkdirTemp("", "browsertest"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binDir)
+	m.Run()
+}
+
+// buildNode builds tallyline-node as `make` does, so that the apps in it are never stale.
+var buildNode = sync.OnceValues(func() (string, error) {
+	const module = "ferrowmere.coop/tallyline"
+	binary := filepath.Join(binDir, "tallyline-node")
+	for _, args := range [][]string{{"generate", module + "/web"}, {"build", "-o", binary, module + "/cmd/tallyline-node"}} {
+		if output, err := exec.Command("go", args...).CombinedOutput(); err != nil {
+			return "", fmt.Errorf("go %s: %w\n%s", args[0], err, output)
+		}
+	}
+	return binary, nil
+})
+
+// A Committee is a running `tallyline-node up`, with its steward.
+type Committee struct {
+	*local.Committee
+	Client *client.Client
+	// Link is the one that `up` printed for a newcomer, and Origin is where it serves the apps.
+	Link, Origin string
+	// Binary is the path of tallyline-node.
+	Binary string
+
+	t testing.TB
+}
+
+// Up starts seven nodes for one test, which it skips if there is no browser.
+func Up(t testing.TB, flags ...string) *Committee {
+	t.Helper()
+	chromium(t)
+	turns <- struct{}{}
+	t.Cleanup(func() { <-turns })
+	binary, err := buildNode()
+	check(t, err)
+	dir := filepath.Join(t.TempDir(), "committee")
+	up := exec.Command(binary, append([]string{"up", "--dir", dir, "--port", "0"}, flags...)...)
+	output, err := up.StdoutPipe()
+	check(t, err)
+	up.Stderr = up.Stdout
+	check(t, up.Start())
+	t.Cleanup(func() {
+		up.Process.Signal(syscall.SIGTERM)
+		up.Wait()
+	})
+	c := &Committee{t: t, Binary: binary, Link: lineAfter(t, output, "Open the wallet: ")}
+	c.Origin = strings.Join(strings.Split(c.Link, "/")[:3], "/")
+	c.Committee, err = local.Open(dir, binary)
+	check(t, err)
+	transport := dial.New(dial.Options{})
+	t.Cleanup(transport.Close)
+	c.Client = client.New(c.Roster, transport, client.Options{})
+	return c
+}
+
+func (c *Committee) context() context.Context {
+	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	c.t.Cleanup(cancel)
+	return ctx
+}
+
+// Order has the steward give an order.
+func (c *Committee) Order(action protocol.Action) protocol.Result {
+	c.t.Helper()
+	result, err := c.Client.Order(c.context(), action, c.Steward)
+	check(c.t, err)
+	return result
+}
+
+// OpenAccount opens an account with no devices.
+func (c *Committee) OpenAccount(name string, limit protocol.Amount) protocol.RecoveryKey {
+	c.t.Helper()
+	key := protocol.NewRecoveryKey(protocol.Reserve)
+	opening := protocol.Opening{Name: name, Limit: limit, Recovery: key.Public()}
+	key.Account = c.Order(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{opening}}).Account
+	return key
+}
+
+// AddDevice enrols a device outside the browser, with a grant of as much as it may carry.
+func (c *Committee) AddDevice(account protocol.AccountID, name string, carry protocol.Amount) *device.Device {
+	c.t.Helper()
+	_, key, err := ed25519.GenerateKey(nil)
+	check(c.t, err)
+	d, err := device.Create(new(device.Memory), device.Config{Roster: c.Roster}, device.Identity{Key: key})
+	check(c.t, err)
+	check(c.t, c.Client.Enrol(c.context(), d, account, name, c.Steward))
+	c.Order(protocol.Action{Kind: protocol.CapDevice, Account: account, Device: d.Identity().Device, Amount: carry})
+	c.Sync(d)
+	return d
+}
+
+// Sync syncs a device outside the browser.
+func (c *Committee) Sync(d *device.Device) {
+	c.t.Helper()
+	_, err := c.Client.Sync(c.context(), d, 0)
+	check(c.t, err)
+}
+
+// Account reads an account as the steward.
+func (c *Committee) Account(account protocol.AccountID) *protocol.AccountView {
+	c.t.Helper()
+	view, err := c.Client.Reader(c.Steward).Account(c.context(), account)
+	check(c.t, err)
+	return view
+}
+
+// Statement returns an account's history, on which every node must agree.
+func (c *Committee) Statement(account protocol.AccountID) (agreed []protocol.Line) {
+	c.t.Helper()
+	for node := range c.Nodes {
+		var lines []protocol.Line
+		for line, err := range c.Client.Reader(c.Steward).From(node).Statement(c.context(), protocol.Query{Account: account}) {
+			check(c.t, err)
+			lines = append(lines, line)
+		}
+		if node > 0 && !slices.Equal(lines, agreed) {
+			c.t.Fatalf("node %d has %v, and the others %v", node, lines, agreed)
+		}
+		agreed = lines
+	}
+	return agreed
+}

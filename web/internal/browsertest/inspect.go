@@ -1,0 +1,52 @@
+package browsertest
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"regexp"
+
+	"github.com/go-rod/rod/lib/proto"
+)
+
+var screenshots = flag.String("screenshots", "", "a folder in which to save a picture of each screen that the tests name")
+
+var jargon = regexp.MustCompile(`(?i:escrow|quorum)|undefined|\bnull\b|NaN|\[object`)
+
+// Inspect holds the screen to what every screen promises: plain words, nothing wider than the
+// screen, and a name on all that a screen reader can reach. With -screenshots it saves a picture.
+func (p *Page) Inspect(name string) {
+	p.t.Helper()
+	if word := jargon.FindString(p.Text()); word != "" {
+		p.t.Errorf("%s says %q:\n%s", name, word, p.Text())
+	}
+	if p.Eval(`() => document.documentElement.scrollWidth > innerWidth`) == "true" {
+		p.t.Errorf("%s is wider than the screen", name)
+	}
+	tree, err := proto.AccessibilityGetFullAXTree{}.Call(p.tab)
+	check(p.t, err)
+	for _, node := range tree.Nodes {
+		if !node.Ignored && needsName[node.Role.Value.Str()] && (node.Name == nil || node.Name.Value.Str() == "") {
+			p.t.Errorf("%s has a %s with no name", name, node.Role.Value.Str())
+		}
+	}
+	if *screenshots != "" {
+		p.Eval(`() => { document.activeElement.blur(); scrollTo(0, 0); }`)
+		picture, err := p.tab.Screenshot(false, nil)
+		check(p.t, err)
+		check(p.t, os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o644))
+	}
+}
+
+var needsName = map[string]bool{"button": true, "link": true, "textbox": true, "checkbox": true, "image": true, "heading": true}
+
+// WhyNotInstallable lists the browser's reasons not to offer the page as an app.
+func (p *Page) WhyNotInstallable() (reasons []string) {
+	p.t.Helper()
+	found, err := proto.PageGetInstallabilityErrors{}.Call(p.tab)
+	check(p.t, err)
+	for _, e := range found.InstallabilityErrors {
+		reasons = append(reasons, e.ErrorID)
+	}
+	return reasons
+}

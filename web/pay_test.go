@@ -1,0 +1,276 @@
+package web_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/protocol"
+	"ferrowmere.coop/tallyline/web/internal/browsertest"
+)
+
+func TestAnOfflinePaymentByQRCodeSurvivesACrashAndIsConfirmedOnce(t *testing.T) {
+	c := up(t)
+	ada, stall := readyMember(t, c, "Ada Thorne", 400_00), readyMember(t, c, "Millbrook Bakery", 200_00)
+	before := ada.remaining()
+	for _, m := range []*member{ada, stall} {
+		m.phone.SetOnline(false)
+		m.Reload()
+		m.See("No signal")
+	}
+
+	stall.Press("Get paid")
+	stall.Type("Amount", "12,50")
+	stall.Type("What is it for", "Two rye loaves")
+	stall.Inspect("get-paid")
+	stall.Press("Show my request")
+	ada.phone.PointCameraAt(stall.Photograph()...)
+	stall.Inspect("request")
+
+	ada.Press("Pay")
+	ada.See("Millbrook Bakery", "12.50", "Two rye loaves")
+	ada.Inspect("confirm")
+	ada.Press("Pay 12.50")
+	frames := ada.Photograph()
+	if len(frames) < 2 {
+		t.Errorf("the receipt took %d frame, so the animation went untested", len(frames))
+	}
+	ada.Inspect("receipt")
+	ada.phone.Crash()
+
+	stall.phone.PointCameraAt(frames...)
+	stall.Press("Next: scan their receipt")
+	stall.See("This payment is good", "+12.50")
+	stall.Inspect("receipt-good")
+	stall.phone.Crash()
+
+	for _, m := range []*member{ada, stall} {
+		m.reopen()
+		m.See("No signal", "12.50", "Two rye loaves", "Saved")
+	}
+	if got := ada.remaining(); got != before-12_50 {
+		t.Errorf("after the crash the device has %s of %s", got, before)
+	}
+	ada.wantSpends()
+
+	for _, m := range []*member{ada, stall} {
+		m.phone.SetOnline(true)
+		m.allConfirmed()
+		m.Reload()
+		m.allConfirmed()
+		m.wantSpends(12_50)
+		if n := strings.Count(m.Text(), "Two rye loaves"); n != 1 {
+			t.Errorf("the payment is listed %d times", n)
+		}
+	}
+}
+
+func TestAReceiptFromPicturesSettlesThoughThePayerNeverReturns(t *testing.T) {
+	c := up(t)
+	ada, stall := readyMember(t, c, "Ada Thorne", 400_00), readyMember(t, c, "Millbrook Bakery", 200_00)
+	ada.phone.SetOnline(false)
+	ada.pay(c.OpenAccount("Ferry", 0).Account, "3.00", "")
+	ada.Press("Done")
+	ada.pay(stall.key.Account, "7.25", "Buns")
+
+	stall.Press("Get paid", "Just scan a receipt")
+	stall.See("The camera is not available")
+	stall.Inspect("no-camera")
+	stall.Choose(ada.Photograph()...)
+	stall.See("This payment is good")
+	stall.Press("Done", "Up to date")
+	stall.allConfirmed()
+	ada.wantSpends(3_00, 7_25)
+}
+
+func TestTwoTabsPayingAtOnceNeitherForkTheLogNorPassTheGrant(t *testing.T) {
+	c := up(t)
+	first, payee := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
+	second := *first
+	second.reopen()
+	second.See("Up to date")
+	first.phone.SetOnline(false)
+
+	// Each tab tries to spend the whole grant, in small payments, from the same instant.
+	const tries = 40
+	amount := first.remaining() / tries
+	affordable := int(first.remaining() / amount)
+	for _, tab := range []*member{first, &second} {
+		tab.Eval(`async (draft, tries) => {
+			const { change } = await import("/wallet/state.js");
+			const start = new Promise((go) => (new BroadcastChannel("start").onmessage = go));
+			window.paying = start.then(async () => {
+				const outcomes = [];
+				while (outcomes.length < tries) outcomes.push(await change("pay", draft).catch((refusal) => refusal.code));
+				return outcomes.join(" ");
+			});
+		}`, map[string]any{"account": payee, "amount": amount}, tries)
+	}
+	first.Eval(`() => new BroadcastChannel("start").postMessage("now")`)
+	saved := map[string]bool{}
+	for _, tab := range []*member{first, &second} {
+		before := len(saved)
+		for id := range strings.FieldsSeq(tab.Eval(`() => window.paying`)) {
+			if saved[id] {
+				t.Errorf("two payments have the number %s", id)
+			} else if id != string(protocol.OverGrant) {
+				saved[id] = true
+			}
+		}
+		if len(saved) == before {
+			t.Error("one tab made no payment, so the two did not race")
+		}
+	}
+	if len(saved) != affordable {
+		t.Fatalf("%d payments were saved, and the grant covers %d", len(saved), affordable)
+	}
+
+	first.phone.SetOnline(true)
+	first.allConfirmed()
+	second.allConfirmed()
+	for _, line := range c.Statement(payee) {
+		id := fmt.Sprintf("%d-%d", line.Device, line.Seq)
+		if !saved[id] {
+			t.Errorf("%s is confirmed, but was not saved or is there twice", id)
+		}
+		delete(saved, id)
+	}
+	if len(saved) > 0 {
+		t.Errorf("saved, but not confirmed: %v", saved)
+	}
+}
+
+func TestAnExpiredGrantIsRefusedAndThenRenewedWithNothingLost(t *testing.T) {
+	c := up(t, "--grant-lifetime", "20s")
+	ada, payee := readyMember(t, c, "Ada Thorne", 400_00, "Old tablet"), c.OpenAccount("Ferry", 0).Account
+	ada.phone.SetOnline(false)
+	ada.pay(payee, "3.00", "")
+	ada.Press("Done")
+	ada.See("Find signal today")
+	ada.Inspect("expiring")
+
+	ada.See("Expired: find signal")
+	ada.Inspect("expired")
+	ada.draft(payee, "1.00", "")
+	ada.Press("Pay 1.00")
+	ada.See("without signal for too long")
+	ada.Press("Cancel")
+
+	ada.phone.SetOnline(true)
+	ada.allConfirmed()
+	ada.pay(payee, "2.00", "")
+	ada.Press("Done")
+	ada.allConfirmed()
+	ada.wantSpends(3_00, 2_00)
+	ada.Until("the tablet's grant to be held", `async () => {
+		await (await import("/wallet/sync.js")).sync();
+		return (await import("/wallet/state.js")).state.funds.held > 0;
+	}`)
+	ada.Press("See all your credit")
+	ada.See("Held", "Old tablet", "nobody has heard of yet")
+	ada.Inspect("held")
+}
+
+func TestABadReceiptIsRefusedOfflineAndAGoodOneCountsOnce(t *testing.T) {
+	c := up(t)
+	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
+	payer := c.AddDevice(c.OpenAccount("Mallory", 100_00).Account, "", 50_00)
+	stall.phone.SetOnline(false)
+	receipt := func(to protocol.AccountID, tamper func(*protocol.Receipt)) string {
+		paid, err := payer.Pay(device.Bill{To: to, Amount: 1_00})
+		if err != nil {
+			t.Fatal(err)
+		}
+		r, _ := device.ParseReceipt(paid.Receipt)
+		tamper(r)
+		return device.FormatReceipt(r)
+	}
+	untouched := func(*protocol.Receipt) {}
+	good := receipt(stall.key.Account, untouched)
+
+	stall.Press("Get paid")
+	stall.Type("Amount", "9")
+	stall.Press("Show my request", "Next: scan their receipt")
+	stall.paste(good)
+	stall.See("Not what you asked for", "+1.00")
+	stall.Inspect("receipt-unasked")
+	stall.Press("Done", "Get paid", "Just scan a receipt")
+	for _, bad := range []struct{ text, why string }{
+		{good, "already had this receipt"},
+		{receipt(protocol.Reserve, untouched), "pays another account"},
+		{good[:len(good)/2], "changed or forged"},
+		{receipt(stall.key.Account, func(r *protocol.Receipt) { r.Grant.Result.Standing.Allowance *= 2 }), "changed or forged"},
+		{receipt(stall.key.Account, func(r *protocol.Receipt) { r.Payment.Entry.Amount = 2_00 }), "changed or forged"},
+	} {
+		stall.paste(bad.text)
+		stall.See("Do not accept this", bad.why)
+		stall.Inspect("receipt-bad")
+		stall.Press("Scan again")
+	}
+	stall.Press("Back")
+	if n := strings.Count(stall.Text(), "Saved"); n != 1 {
+		t.Errorf("the wallet kept %d receipts:\n%s", n, stall.Text())
+	}
+}
+
+func TestAPayeeCheatedByAClonedDeviceSeesThePaymentRefused(t *testing.T) {
+	c := up(t)
+	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
+	original := c.AddDevice(c.OpenAccount("Mallory", 100_00).Account, "", 50_00)
+	clone, err := device.Create(new(device.Memory), device.Config{Roster: c.Roster}, original.Identity())
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Sync(clone)
+	c.Sync(clone) // its first request repeats the original's number, and wins nothing
+	paid, err := clone.Pay(device.Bill{To: stall.key.Account, Amount: 9_00})
+	if _, other := original.Spend(device.Bill{To: protocol.Reserve, Amount: 9_00}); err != nil || other != nil {
+		t.Fatal(err, other)
+	}
+	c.Sync(original)
+
+	stall.Press("Get paid", "Just scan a receipt")
+	stall.paste(paid.Receipt)
+	stall.Press("Done")
+	stall.See("Refused")
+	stall.Press(original.Identity().Account.String())
+	stall.See("broke the rules")
+	stall.Inspect("payment-refused")
+	stall.wantSpends()
+}
+
+func TestANewcomerPaysFromOneDemoWindowToAnother(t *testing.T) {
+	t.Parallel()
+	c, browser := browsertest.Up(t), browsertest.NewBrowser(t)
+	browser.Grant("clipboardReadWrite", "clipboardSanitizedWrite")
+	demo := browser.Open(c.Link)
+	demo.Resize(900, 720)
+	demo.See("Alice", "Bob")
+	demo.Inspect("demo")
+	open := func(name string) *member {
+		m := &member{t: t, Page: browser.Open(demo.Eval(`(name) => document.querySelector("a[aria-label$=" + name + "]").href`, name))}
+		m.Press("Start")
+		m.See(name, "Up to date", "This browser may erase the wallet")
+		return m
+	}
+	copied := func(m *member) string {
+		m.Press("Copy as text")
+		m.See("Copied")
+		return m.Eval(`() => navigator.clipboard.readText()`)
+	}
+	alice, bob := open("Alice"), open("Bob")
+	alice.Inspect("storage-warning")
+
+	bob.Press("Get paid", "Show my request")
+	alice.Press("Pay")
+	alice.paste(copied(bob))
+	alice.Type("Amount", "5")
+	alice.Press("Continue", "Pay 5.00")
+	alice.See("Confirmed") // and the receipt stays, for a payee who has no signal
+	bob.Press("Next: scan their receipt")
+	bob.paste(copied(alice))
+	bob.See("This payment is good", "+5.00")
+	bob.Press("Done")
+	bob.allConfirmed()
+}

@@ -1,0 +1,91 @@
+package web_test
+
+import (
+	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"testing"
+
+	"ferrowmere.coop/tallyline/web/internal/browsertest"
+)
+
+func TestABrokenUpdateStrandsNobodyAndAWholeOneKeepsTheLog(t *testing.T) {
+	c := up(t)
+	ada, payee := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
+	publish := func(wasm func([]byte) []byte) string {
+		ada.phone.Network.Tamper(func(r *http.Request, _, body []byte) []byte {
+			switch r.URL.Path {
+			case "/sw.js":
+				return bytes.Replace(body, []byte(`id: "`), []byte(`id: "next-`), 1)
+			case "/wallet.wasm":
+				return wasm(body)
+			}
+			return body
+		})
+		return ada.Eval(`async () => {
+			const { installing } = await (await navigator.serviceWorker.ready).update();
+			while (installing.state === "installing") await new Promise((changed) => (installing.onstatechange = changed));
+			return installing.state;
+		}`)
+	}
+
+	if state := publish(func(wasm []byte) []byte { return wasm[:len(wasm)/2] }); state != "redundant" {
+		t.Errorf("a release with half a program is %s", state)
+	}
+	ada.phone.SetOnline(false)
+	ada.phone.Crash()
+	ada.reopen()
+	ada.pay(payee, "3.00", "")
+	ada.Press("Done")
+
+	ada.phone.SetOnline(true)
+	publish(func(wasm []byte) []byte { return wasm })
+	ada.phone.SetOnline(false)
+	ada.See("A new version is ready")
+	ada.Eval(`() => (window.oldRelease = true)`)
+	ada.Press("Use it now")
+	ada.Until("the new release alone", `async () => !window.oldRelease && (await caches.keys()).every((name) => name.includes("next-"))`)
+	ada.pay(payee, "2.00", "")
+	ada.Press("Done")
+	ada.phone.SetOnline(true)
+	ada.allConfirmed()
+	ada.wantSpends(3_00, 2_00)
+}
+
+func TestTheFirstLoadIsAtMostTwoAndAHalfMegabytesAndInstalls(t *testing.T) {
+	c := up(t)
+	ada := newMember(t, c, "Ada Thorne", 400_00)
+	ada.See("Join with an invitation")
+	ada.Until("the app to be kept", `() => navigator.serviceWorker.controller`)
+	received := ada.phone.Network.Received()
+	if t.Logf("the first load, offline copy included, is %d bytes", received); received > 2_500_000 {
+		t.Error("that is too much")
+	}
+	if reasons := ada.WhyNotInstallable(); len(reasons) > 0 {
+		t.Errorf("the browser would not install the wallet: %v", reasons)
+	}
+}
+
+func TestTheWrittenSiteWorksOfflineFromAPlainHostAndHasNoDemo(t *testing.T) {
+	c, dir := up(t), t.TempDir()
+	if output, err := exec.Command(c.Binary, "site", "--charter", c.CharterFile(), "--out", dir+"/wallet").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	host := httptest.NewServer(http.FileServer(http.Dir(dir)))
+	defer host.Close()
+	if demo, err := http.Get(host.URL + "/wallet/demo/"); err != nil || demo.Body.Close() != nil || demo.StatusCode != http.StatusNotFound {
+		t.Errorf("the site has a demo page: %v", err)
+	}
+	phone := browsertest.NewBrowser(t)
+	page := phone.Open(host.URL + "/wallet/#restore/" + c.OpenAccount("Ada Thorne", 400_00).Text())
+	page.Press("Start")
+	page.See("400.00")
+	page.Until("the app to be kept", `() => navigator.serviceWorker.controller`)
+	phone.SetOnline(false)
+	phone.Crash()
+
+	page = phone.Open(host.URL + "/wallet/")
+	page.See("400.00", "No signal")
+	page.Attack(`() => (document.body.innerHTML = "")`) // the page has its policy with no headers from its host
+}

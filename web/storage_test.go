@@ -1,0 +1,59 @@
+package web_test
+
+import "testing"
+
+func TestAPaymentThatTheBrowserCannotSaveShowsNoReceipt(t *testing.T) {
+	c := up(t)
+	ada, payee := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
+	ada.phone.SetOnline(false)
+	ada.phone.Crash() // a running browser remembers for a while that there was room
+	restore := ada.phone.Open("about:blank").FillDisk(c.Origin)
+	ada.reopen()
+	ada.draft(payee, "3.00", "")
+	ada.Press("Pay 3.00")
+	ada.See("could not save")
+	restore()
+	ada.Press("Pay 3.00", "Done")
+	ada.phone.SetOnline(true)
+	ada.allConfirmed()
+	ada.wantSpends(3_00)
+}
+
+// Killing the browser cannot show this: only a power cut loses what the system has not yet flushed.
+func TestAWriteIsReportedOnlyAfterAStrictCommit(t *testing.T) {
+	ada := newMember(t, up(t), "Ada Thorne", 400_00)
+	ada.See("Join with an invitation")
+	got := ada.Eval(`async () => {
+		const events = [];
+		const { transaction } = IDBDatabase.prototype;
+		IDBDatabase.prototype.transaction = function (...args) {
+			const t = transaction.apply(this, args);
+			if (t.mode === "readwrite") t.addEventListener("complete", () => events.push(t.durability));
+			return t;
+		};
+		const list = (await (await import("/common/database.js")).openDatabase("test")).list("log");
+		await list.lock();
+		for (const write of ["append", "replace"]) await list[write](new Uint8Array(1)).then(() => events.push(write));
+		return events.join();
+	}`)
+	if got != "strict,append,strict,replace" {
+		t.Errorf("the order of events was %s", got)
+	}
+}
+
+func TestALogThatHasLostItsLastRecordIsNeverUsed(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada Thorne", 400_00)
+	ada.phone.SetOnline(false)
+	ada.pay(c.OpenAccount("Ferry", 0).Account, "3.00", "")
+	ada.Eval(`async () => {
+		const done = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
+		const database = await done(indexedDB.open((await indexedDB.databases())[0].name));
+		const records = database.transaction("records", "readwrite").objectStore("records");
+		const keys = await done(records.getAllKeys());
+		await done(records.delete(keys.findLast(([list]) => list === "device")));
+	}`)
+	ada.reopen()
+	ada.See("The wallet cannot open", "records are damaged", "Do not clear")
+	ada.Inspect("damaged")
+}

@@ -1,0 +1,120 @@
+package web_test
+
+import (
+	"encoding/json"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"ferrowmere.coop/tallyline/protocol"
+	"ferrowmere.coop/tallyline/web/internal/browsertest"
+)
+
+// message has the fields of the nodes' requests and responses that these tests meddle with.
+type message struct {
+	Command      []byte `json:"command,omitzero"`
+	Query        []byte `json:"query,omitzero"`
+	Confirmation []byte `json:"confirmation,omitzero"`
+	Answer       []byte `json:"answer,omitzero"`
+}
+
+func parse(body []byte) (m message) {
+	json.Unmarshal(body, &m) // anything else is an empty message
+	return m
+}
+
+// submitted returns the command in a request, or an empty one.
+func submitted(c *browsertest.Committee, sent []byte) protocol.Command {
+	command, _ := protocol.DecodeCommand(c.Roster.Ledger, parse(sent).Command)
+	return command
+}
+
+// lie is what node 0 says in place of body, with its real key: that the member is rich.
+func lie(c *browsertest.Committee, sent, body []byte) (kind string, forged message) {
+	const riches = 999_999_00
+	liar, honest := c.Nodes[0].Key, parse(body)
+	if f, err := protocol.DecodeConfirmation(honest.Confirmation); err == nil && f.Result.Standing != nil {
+		f.Result.Standing.Allowance = riches
+		return "grant", message{Confirmation: f.Encode()}
+	}
+	query := parse(sent).Query
+	answer, err := protocol.VerifyAnswer(c.Roster.Ledger, protocol.PublicKeyOf(liar), query, honest.Answer)
+	if err != nil {
+		return "", message{}
+	}
+	view, err := answer.View()
+	switch {
+	case err != nil:
+		return "", message{}
+	case view.Account != nil:
+		kind, view.Account.Balance = "balance", riches
+	case view.Statement != nil:
+		kind, view.Statement.Entries = "statement", []protocol.Line{{Kind: protocol.MovedBySpend, To: 1, Amount: riches, Height: 1 << 40}}
+	}
+	forged.Answer, _ = protocol.SignAnswer(c.Roster.Ledger, liar, query, view)
+	return kind, forged
+}
+
+func TestALyingNodeCannotChangeWhatTheWalletBelieves(t *testing.T) {
+	c := up(t)
+	ada, payee := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
+	var mu sync.Mutex
+	told := map[string]bool{}
+	ada.phone.Network.Tamper(func(r *http.Request, sent, body []byte) []byte {
+		if !strings.HasSuffix(c.Roster.Charter.Nodes[0].Web, r.Host) {
+			return body
+		}
+		kind, forged := lie(c, sent, body)
+		if kind == "" {
+			return body
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		told[kind] = true
+		body, _ = json.Marshal(forged)
+		return body
+	})
+	ada.pay(payee, "3.00", "")
+	ada.Press("Done")
+
+	// The wallet picks nodes at random, so it syncs until it has heard each lie.
+	for syncs, heard := 0, 0; heard < 3; syncs++ {
+		if syncs == 200 {
+			t.Fatal("the wallet never asked the lying node")
+		}
+		view := ada.Eval(`async () => {
+			await (await import("/wallet/sync.js")).sync();
+			const { remaining, funds, payments } = (await import("/wallet/state.js")).state;
+			return [remaining <= 400_00, funds.balance, payments.map((p) => p.amount + " " + p.status)].join();
+		}`)
+		if view != "true,-300,300 confirmed" {
+			t.Fatalf("the wallet believes %q", view)
+		}
+		mu.Lock()
+		heard = len(told)
+		mu.Unlock()
+	}
+	ada.wantSpends(3_00)
+}
+
+func TestThePolicyStopsForeignCodeEvenFromANode(t *testing.T) {
+	c := up(t)
+	ada := newMember(t, c, "Ada Thorne", 400_00)
+	ada.See("Join with an invitation")
+	node := c.Roster.Charter.Nodes[0].Web
+	ada.phone.Network.Tamper(func(r *http.Request, _, body []byte) []byte {
+		if strings.HasSuffix(node, r.Host) {
+			t.Errorf("the page fetched %s", r.URL)
+		}
+		return body
+	})
+	ada.Attack(`(node) => import(node + "/poison.js")`, node)
+	ada.Attack(`(node) => (document.createElement("script").src = node + "/poison.js")`, node)
+	ada.Attack(`() => (document.body.innerHTML = "<img src=x onerror=alert(1)>")`)
+	ada.Attack(`() => trustedTypes.createPolicy("mine", {})`)
+	const throughOurPolicy = `(node) => import("/common/core.js").then((core) => core.ownScripts.createScriptURL(node)).then(String, String)`
+	if got := ada.Eval(throughOurPolicy, node); !strings.Contains(got, "not one of our scripts") {
+		t.Errorf("our own policy made the script address %s", got)
+	}
+}
