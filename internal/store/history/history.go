@@ -1,11 +1,11 @@
 // Package history indexes the ledger's postings, so that statements and spends can be looked up.
 //
 // Postings are numbered from 1 in the ledger's order, which is the same on every node, and each is
-// stored whole. A spend gets no row of its own: every account has a list of the postings that
-// concern it, and a statement filters those. The lists grow in memory, and go to disk a generation
-// at a time, as one row an account. The rows:
+// stored whole. A spend gets no row of its own: lists say which postings concern which account,
+// and a statement filters those postings. The lists grow in memory, and go to disk a generation at
+// a time, as one row for each group of accounts. The rows:
 //
-//	a account, generation's start  -> the steps from one posting's number to the next
+//	a group, generation's start    -> its list
 //	d device, a run's last seq     -> the run's number
 //	p number                       -> the posting
 //	z                              -> the index's progress
@@ -141,7 +141,7 @@ func (x *Index) index(b block) error {
 	// Without an index, a batch fails only when it is committed.
 	batch := x.db.NewBatch()
 	defer batch.Close()
-	if x.recent.items >= x.generation || next.Postings-next.Listed >= maxGenerationPostings {
+	if x.recent.count >= x.generation || next.Postings-next.Listed >= maxGenerationPostings {
 		x.recent.writeTo(batch)
 		next.Listed = next.Postings
 	}

@@ -19,6 +19,8 @@ import (
 const (
 	folder   = "/history"
 	accounts = 8
+	// apart spreads the model's accounts, so that some share a group and some do not.
+	apart = 21
 )
 
 func must(t testing.TB, err error) {
@@ -49,11 +51,11 @@ func newModel(rng *rand.Rand, heights uint64) *model {
 		opened := protocol.AccountID(3 + (accounts-3)*height/heights)
 		var postings []protocol.Posting
 		for range rng.IntN(4) {
-			p := protocol.Posting{Height: height, Time: protocol.Time(height * 1000), Account: 1 + protocol.AccountID(rng.Uint32N(uint32(opened-1)))}
+			p := protocol.Posting{Height: height, Time: protocol.Time(height * 1000), Account: apart * (1 + protocol.AccountID(rng.Uint32N(uint32(opened-1))))}
 			if rng.IntN(6) == 0 {
 				m.lend(&p, protocol.Amount(rng.IntN(2)*10-5))
 			} else {
-				p.Accounts = opened
+				p.Accounts = apart * opened
 				m.spend(&p, rng)
 			}
 			postings = append(postings, p)
@@ -88,7 +90,7 @@ func (m *model) spend(p *protocol.Posting, rng *rand.Rand) {
 			entries[i] = protocol.Entry{Kind: protocol.GiveBack, Amount: 1}
 			continue
 		}
-		e := protocol.Entry{To: protocol.AccountID(rng.IntN(accounts + 1)), Amount: protocol.Amount(1 + rng.IntN(999)), Time: rng.Int64N(99), Ref: "eggs"[:rng.IntN(2)*4]}
+		e := protocol.Entry{To: apart * protocol.AccountID(rng.IntN(accounts+1)), Amount: protocol.Amount(1 + rng.IntN(999)), Time: rng.Int64N(99), Ref: "eggs"[:rng.IntN(2)*4]}
 		line := protocol.Line{Kind: protocol.MovedBySpend, From: p.Account, To: e.To, Amount: e.Amount, Device: device, Seq: m.tips[device], Time: e.Time, Ref: e.Ref, Height: p.Height}
 		if entries[i] = e; e.To < p.Accounts {
 			m.show(line, p.Account, e.To)
@@ -147,7 +149,7 @@ func TestStatementsAreRightAtAnyHeightAndCursorsWorkOnEveryNode(t *testing.T) {
 		indexes = append(indexes, x)
 	}
 	for i := range uint64(1000) {
-		q := protocol.Query{Height: min(i, rng.Uint64N(heights+1)), Account: protocol.AccountID(rng.IntN(accounts + 1)), Limit: rng.IntN(30), Newest: i%2 == 0}
+		q := protocol.Query{Height: min(i, rng.Uint64N(heights+1)), Account: apart * protocol.AccountID(rng.IntN(accounts+1)), Limit: rng.IntN(30), Newest: i%2 == 0}
 		got, err := readStatement(q, indexes...)
 		must(t, err)
 		if want := m.statement(q); !slices.Equal(got, want) {
@@ -164,7 +166,7 @@ func TestASpendIsShownOnlyToItsPayerAndPayeeAndOnlyFromItsHeight(t *testing.T) {
 	for device, tip := range m.tips {
 		for account := range protocol.AccountID(accounts) {
 			for _, height := range []uint64{25, 40} {
-				q := protocol.Query{Height: height, Account: account}
+				q := protocol.Query{Height: height, Account: apart * account}
 				for seq := range tip + 2 {
 					q.Spends = append(q.Spends, protocol.SpendID{Device: device, Seq: seq})
 				}
@@ -245,7 +247,7 @@ func TestInspectFindsAMissingListRow(t *testing.T) {
 		t.Fatalf("a good index: height %d, %v", height, err)
 	}
 	x = openIndex(t, mem, 40)
-	must(t, errors.Join(x.db.Delete(listKey(1, 0), pebble.NoSync), x.Flush(), x.Close()))
+	must(t, errors.Join(x.db.Delete(listKey(0, 0), pebble.NoSync), x.Flush(), x.Close()))
 	if _, _, err := Inspect(mem, folder, 99); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("got %v, want ErrDamaged", err)
 	}

@@ -8,7 +8,6 @@ import (
 	"hash"
 	"io/fs"
 	"log/slog"
-	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -102,10 +101,9 @@ func fingerprintRow(key, value []byte) (sum uint64) {
 		number, _ := binary.Uvarint(value)
 		return fingerprint(runRows, id, n, number)
 	}
-	row{n, value}.walk(span{high: math.MaxUint64}, func(number uint64) bool {
-		sum += fingerprint(listRows, id, 0, number)
-		return true
-	})
+	for account, number := range (row{group(id), n, value}).all {
+		sum += fingerprint(listRows, uint32(account), 0, number)
+	}
 	return sum
 }
 

@@ -14,8 +14,8 @@ const (
 
 var progressKey = []byte{'z'}
 
-func listKey(account protocol.AccountID, start uint64) []byte {
-	return pairKey(listRows, uint32(account), start)
+func listKey(g group, start uint64) []byte {
+	return pairKey(listRows, uint32(g), start)
 }
 
 func runKey(device protocol.DeviceID, last uint64) []byte {

@@ -44,20 +44,21 @@ func (x *Index) Statement(ctx context.Context, q *protocol.Query) (*protocol.Sta
 	page := &protocol.Statement{Entries: []protocol.Line{}}
 	err = x.at(ctx, q.Height, func(now progress) error {
 		return x.browse(func(s *shelf) error {
-			within := span{low: 1, high: s.countAt(q.Height, now), backward: q.Newest}
+			within := walk{account: q.Account, low: 1, high: s.countAt(q.Height, now), backward: q.Newest}
 			if from.Posting > 0 && q.Newest {
 				within.high = min(within.high, from.Posting)
 			} else if from.Posting > 0 {
 				within.low = from.Posting
 			}
-			return x.walkList(q.Account, within, func(number uint64) bool {
+			within.visit = func(number uint64) bool {
 				p, ok := s.get(number)
 				at := cursor{Posting: number}
 				if number == from.Posting {
 					at = from
 				}
 				return ok && fill(page, q, &p, at)
-			})
+			}
+			return x.take(within)
 		})
 	})
 	if err != nil {
