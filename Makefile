@@ -5,7 +5,7 @@ TESTFLAGS ?=
 DEMO      ?= .demo
 PORT      ?= 7400
 
-.PHONY: wasm build run test lint clean
+.PHONY: wasm build dist run test lint clean
 
 # The wallet is embedded in tallyline-node, so it is compiled first.
 wasm:
@@ -14,6 +14,13 @@ wasm:
 ## build: put tallyline, tallyline-node and tallyline-lab in bin/
 build: wasm
 	CGO_ENABLED=0 $(GO) build -o bin/ ./cmd/...
+
+## dist: static Linux binaries for amd64 and arm64, with their checksums, in dist/
+dist: wasm
+	for arch in amd64 arm64; do \
+		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch $(GO) build -trimpath -o dist/linux-$$arch/ ./cmd/tallyline ./cmd/tallyline-node || exit; \
+	done
+	cd dist && sha256sum linux-*/* > SHA256SUMS
 
 ## run: start a seven-node committee with demo accounts; Ctrl-C stops it
 run: build

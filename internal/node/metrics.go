@@ -52,6 +52,7 @@ func newMetrics(n *Node) *metrics {
 	m.lies = factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "lies_total", Help: "Things from peers that were found false: a vote, an equivocation in the engine, a command in a block, or a catch_up reply.",
 	}, []string{"kind"})
+	m.lies.WithLabelValues("vote") // An alert sees the first only as a rise from zero.
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "syncs_total", Help: "Syncs applied, through any node."},
 		func() float64 { return float64(m.syncs.Load()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "spends_total", Help: "Spends in the ledger."},
