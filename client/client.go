@@ -19,6 +19,8 @@ type Options struct {
 	Random func(n int64) int64
 	// Confirmed, if set, is told of each confirmation that the client accepts.
 	Confirmed func(command []byte, f *protocol.Confirmation)
+	// Lied, if set, is told of each answer that does not verify.
+	Lied func(protocol.Node)
 }
 
 // DefaultPatience is several times what a healthy committee takes.

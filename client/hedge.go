@@ -152,6 +152,9 @@ func (h *hedge[T]) hear(r reply[T]) {
 	if r.err == nil {
 		return
 	}
+	if lied := h.client.options.Lied; lied != nil && r.err == errLie {
+		lied(h.committee.Nodes[r.node])
+	}
 	h.owed = min(h.owed+1, h.poll.missing())
 	if refusal := r.refusal(); refusal == nil {
 		h.client.shun(h.committee.Nodes[r.node])

@@ -80,8 +80,6 @@ type trial struct {
 }
 
 func (t *trial) run(ctx context.Context) (r *report.Report, err error) {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
 	began := time.Now()
 	t.Log.Info("starting the committee", "nodes", t.Plan.Nodes, "dir", t.dir)
 	t.rig, err = rig.Start(ctx, rig.Spec{
@@ -137,7 +135,7 @@ func (t *trial) play(ctx context.Context, zero time.Time) (evidence func() []rep
 	group, playing := errgroup.WithContext(ctx)
 	group.Go(func() error { return t.crew.Run(playing, zero) })
 	group.Go(func() (err error) {
-		evidence, err = t.rig.Inflict(ctx, zero, t.office.Order)
+		evidence, err = t.rig.Inflict(playing, zero, t.office.Order)
 		return err
 	})
 	err = group.Wait()

@@ -7,6 +7,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/lab/tally"
 	"ferrowmere.coop/tallyline/internal/lab/workload"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 // maxTroubles bounds how many different errors a tally names.
@@ -40,6 +41,8 @@ func (m *meter) tried(try tally.Try) {
 func (m *meter) waited(w tally.Wait) {
 	m.update(func(t *tally.Tally) { t.Waits = append(t.Waits, w) })
 }
+
+func (m *meter) liedTo(protocol.Node) { m.update(func(t *tally.Tally) { t.LiesCaught++ }) }
 
 func (m *meter) carried(event int, up, down int64) {
 	m.update(func(t *tally.Tally) { t.Events[event].Add(tally.Traffic{BytesUp: up, BytesDown: down}) })

@@ -176,7 +176,7 @@ func (a *actor) connect(ctx context.Context, e *errand) (_ client.Transport, _ c
 	ctx, endSignal := context.WithCancel(ctx)
 	signal := link.NewSignal(ctx, a.Number, limits)
 	transport := dial.New(dial.Options{Dial: f.noting(signal.DialContext)})
-	return transport, client.Options{}, func() {
+	return transport, client.Options{Lied: f.meter.liedTo}, func() {
 		up, down := signal.Bytes()
 		f.meter.carried(e.step.Event, up, down)
 		endSignal()

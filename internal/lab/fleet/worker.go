@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/lab/tally"
 	"ferrowmere.coop/tallyline/internal/lab/usage"
 )
 
@@ -68,7 +69,9 @@ func (w *worker) SetUp(event int, _ *bool) error {
 }
 
 func (w *worker) Run(zero time.Time, _ *bool) error {
+	before := usage.Of(os.Getpid()).CPU
 	w.fleet.run(w.ctx, zero)
+	w.fleet.meter.update(func(t *tally.Tally) { t.CPU = usage.Of(os.Getpid()).CPU - before })
 	return w.ctx.Err()
 }
 
@@ -79,7 +82,7 @@ func (w *worker) Result(_ bool, result *Result) error {
 	used, t := usage.Of(os.Getpid()), w.fleet.meter.tally
 	t.Devices, t.Processes = len(w.fleet.actors), 1
 	t.InMemory = w.inMemory
-	t.CPU, t.PeakRSS, t.PrivateBytes = used.CPU, used.PeakRSS, used.Private
+	t.PeakRSS, t.PrivateBytes = used.PeakRSS, used.Private
 	*result = Result{w.fleet.roster.Ledger, w.fleet.recorder.Record(), t}
 	return nil
 }

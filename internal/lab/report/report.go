@@ -27,6 +27,7 @@ type Report struct {
 	ClosingSyncs   Syncs          `json:"closing_syncs"`
 	Nodes          []Node         `json:"nodes"`
 	Faults         []Fault        `json:"faults"`
+	LiesCaught     int            `json:"lies_rejected_by_devices"`
 	LoadLate       float64        `json:"load_late_ms"`
 	Load           Load           `json:"load"`
 	Seconds        Phases         `json:"seconds"`
@@ -98,7 +99,7 @@ type Fault struct {
 	Evidence map[string]int64  `json:"evidence"`
 }
 
-// Load is what the devices' processes used, all told, set-up included.
+// Load is what the devices' processes used together. CPU is for the timed part.
 type Load struct {
 	Processes    int     `json:"processes"`
 	CPU          float64 `json:"cpu_s"`
@@ -121,6 +122,7 @@ func New(name string, plan *workload.Plan, t *tally.Tally, tip func(workload.Dev
 		Accounts: plan.Accounts, Devices: t.Devices,
 		Events: []Event{}, Nodes: []Node{}, Faults: []Fault{}, BrokenPromises: []string{},
 		ClosingSyncs: syncsOf(t.Events[len(plan.Events)]),
+		LiesCaught:   t.LiesCaught,
 		LoadLate:     lateness(t.Late),
 		Load:         Load{t.Processes, t.CPU.Seconds(), t.PeakRSS, t.PrivateBytes},
 		Troubles:     t.Troubles,

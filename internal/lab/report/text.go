@@ -86,6 +86,9 @@ func (r *Report) faultLines() (lines []string) {
 		}
 		lines = append(lines, fmt.Sprintf("Fault %s on nodes %v, %.1f s to %.1f s: %s", f.Do, f.Nodes, f.From, f.To, strings.Join(evidence, ", ")))
 	}
+	if r.LiesCaught > 0 {
+		lines = append(lines, fmt.Sprintf("Devices rejected %d answers that did not verify", r.LiesCaught))
+	}
 	return lines
 }
 

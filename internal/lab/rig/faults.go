@@ -24,7 +24,7 @@ func keepsDown(a workload.Action) bool { return a == workload.Restart || kills(a
 
 // Inflict does the plan's faults, with time 0 at zero, and returns once the
 // last has ended. Evidence that takes longer, such as how soon a node was back,
-// comes in until ctx ends; the function returned gives what there is so far.
+// goes on coming in until the rig is closed; the function returned gives what there is so far.
 func (r *Rig) Inflict(ctx context.Context, zero time.Time, order fleet.Steward) (evidence func() []report.Fault, err error) {
 	witnesses := make([]*witness, len(r.faults))
 	var group errgroup.Group
@@ -48,26 +48,24 @@ func (r *Rig) Inflict(ctx context.Context, zero time.Time, order fleet.Steward) 
 }
 
 func (r *Rig) inflict(ctx context.Context, w *witness, order fleet.Steward, random *rand.Rand) error {
-	if err := sleepUntil(ctx, w.zero.Add(w.fault.From)); err != nil {
+	if err := justBefore(ctx, w.zero.Add(w.fault.From), w.beginning); err != nil {
 		return err
 	}
 	if err := r.begin(w, random); err != nil {
 		return err
 	}
-	w.began(ctx)
 	if slices.Contains(w.fault.Do, workload.Replace) {
 		if err := r.replace(ctx, w, order); err != nil {
 			return err
 		}
 	}
-	if err := sleepUntil(ctx, w.zero.Add(w.fault.To)); err != nil {
+	if err := justBefore(ctx, w.zero.Add(w.fault.To), w.ending); err != nil {
 		return err
 	}
-	w.ending(ctx)
 	if err := r.end(w.fault); err != nil {
 		return err
 	}
-	go w.awaitRecovery(ctx)
+	go w.ended(r.open)
 	return nil
 }
 
@@ -142,6 +140,18 @@ func (r *Rig) lies(node int) (lies []string) {
 	}
 	slices.Sort(lies)
 	return slices.Compact(lies)
+}
+
+// justBefore waits until t, and spends the last moments on a look at the
+// committee, so that gathering evidence never makes a fault late or long.
+func justBefore(ctx context.Context, t time.Time, look func(context.Context)) error {
+	if err := sleepUntil(ctx, t.Add(-probeTimeout)); err != nil {
+		return err
+	}
+	looking, stop := context.WithDeadline(ctx, t)
+	defer stop()
+	look(looking)
+	return sleepUntil(ctx, t)
 }
 
 func sleepUntil(ctx context.Context, t time.Time) error {

@@ -44,6 +44,8 @@ type Rig struct {
 	seats     []*seat
 	wires     map[[2]int]*link.Wire // by the nodes that they lead from and to
 	transport *dial.Transport
+	open      context.Context // ends at Close
+	shut      func()
 
 	mu     sync.Mutex
 	active []*workload.Fault
@@ -61,6 +63,7 @@ func Start(ctx context.Context, spec Spec) (*Rig, error) {
 		return nil, err
 	}
 	r := &Rig{Committee: committee, spec: spec, faults: spec.Plan.Faults(), transport: dial.New(dial.Options{})}
+	r.open, r.shut = context.WithCancel(context.Background())
 	if err := r.start(ctx); err != nil {
 		r.Close()
 		return nil, err
@@ -110,6 +113,8 @@ func (r *Rig) layWires() error {
 
 // Close ends the nodes and the proxies. The folder stays.
 func (r *Rig) Close() {
+	r.shut()
+	_ = r.each(r.seats, func(s *seat) error { s.stop((*local.Node).Kill); return nil })
 	r.Committee.Close()
 	r.transport.Close()
 	for _, wire := range r.wires {

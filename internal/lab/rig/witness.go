@@ -43,18 +43,13 @@ func (w *witness) note(key string, n int64) {
 	w.evidence[key] += n
 }
 
-func (w *witness) began(ctx context.Context) { w.before = w.counters(ctx) }
+func (w *witness) beginning(ctx context.Context) { w.before = w.counters(ctx) }
 
-// ending looks at the committee while the fault is still in force.
+// ending looks at the committee while the fault is still in force. In a very
+// short one even a healthy node might not answer, so that would show nothing.
 func (w *witness) ending(ctx context.Context) {
-	for key, n := range w.counters(ctx) {
-		if n < w.before[key] {
-			w.note(key, n) // a restart began the count afresh
-		} else if n > w.before[key] {
-			w.note(key, n-w.before[key])
-		}
-	}
-	if !slices.ContainsFunc(w.fault.Do, func(a workload.Action) bool { return !a.IsLie() && a != workload.Replace }) {
+	silences := func(a workload.Action) bool { return keepsDown(a) || a == workload.Pause || a == workload.Partition }
+	if w.fault.To-w.fault.From < probeTimeout || !slices.ContainsFunc(w.fault.Do, silences) {
 		return
 	}
 	heights := w.rig.heights(ctx)
@@ -100,9 +95,16 @@ func (w *witness) counters(ctx context.Context) map[string]int64 {
 	return counts
 }
 
-// awaitRecovery notes how long the nodes of an ended fault took to serve again.
-func (w *witness) awaitRecovery(ctx context.Context) {
+// ended notes what was counted during the fault, and how long its nodes take to serve again.
+func (w *witness) ended(ctx context.Context) {
 	ended := time.Now()
+	for key, n := range w.counters(ctx) {
+		if n < w.before[key] {
+			w.note(key, n) // a restart began the count afresh
+		} else if n > w.before[key] {
+			w.note(key, n-w.before[key])
+		}
+	}
 	if slices.ContainsFunc(w.fault.Do, keepsDown) && w.rig.each(w.seats(), func(s *seat) error {
 		node, _ := s.holder()
 		return node.WaitReady(ctx)
@@ -123,8 +125,6 @@ func (w *witness) testify() report.Fault {
 
 // heights asks every node for its highest certified height: -1 if it does not say.
 func (r *Rig) heights(ctx context.Context) []int64 {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
 	heights := slices.Repeat([]int64{-1}, len(r.seats))
 	_ = r.each(r.seats, func(s *seat) error {
 		_, card := s.holder()

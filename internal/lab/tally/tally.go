@@ -28,13 +28,15 @@ type Tally struct {
 	Late map[int]int
 	// Stuck counts the network actions of honest devices that never succeeded.
 	Stuck int
+	// LiesCaught counts the answers that devices found not to verify.
+	LiesCaught int
 	// Troubles counts errors that the fleet met, by their text.
 	Troubles map[string]int
 	// Devices is how many devices there were; TimedDevices, how many had signal in the timed part.
 	Devices, TimedDevices int
 	// InMemory says that some devices kept their storage in memory.
 	InMemory bool
-	// Processes is how many processes ran them; CPU and the memory figures are sums over those.
+	// Processes is how many processes ran them; CPU, in the timed part, and the memory figures are sums over those.
 	Processes             int
 	CPU                   time.Duration
 	PeakRSS, PrivateBytes int64
@@ -87,6 +89,7 @@ func (t *Tally) Add(other *Tally) {
 	addCounts(t.Late, other.Late)
 	addCounts(t.Troubles, other.Troubles)
 	t.InMemory = t.InMemory || other.InMemory
+	t.LiesCaught += other.LiesCaught
 	t.Stuck += other.Stuck
 	t.Devices += other.Devices
 	t.TimedDevices += other.TimedDevices
