@@ -27,9 +27,10 @@ run: build
 	bin/tallyline-node up --dir $(DEMO) --port $(PORT)
 
 ## test: run every test; add the race detector with TESTFLAGS=-race
-# Several packages start whole committees, so only two are tested at a time.
+# Several packages build the commands and start whole committees. So only two are
+# tested at a time, and Go's cache, which cannot see those commands, is not used.
 test: wasm
-	$(GO) test -p 2 -timeout 30m $(TESTFLAGS) ./...
+	$(GO) test -p 2 -count=1 -timeout 30m $(TESTFLAGS) ./...
 
 ## bench: reproduce the one-machine figures in dist/bench; BENCH='burst-60s crowd' picks some
 bench: build

@@ -130,7 +130,7 @@ func (p payments) Text(w io.Writer) {
 func printProblems(w io.Writer, received []device.Received) {
 	for _, r := range received {
 		if problem := r.Problem(); problem != nil {
-			fmt.Fprintf(w, "NOT PAID: %s from %s, payment %s: %v\n", r.Amount, r.From, spendName(r.SpendID), problem)
+			fmt.Fprintf(w, "Refused: %v.\n", problem)
 		}
 	}
 }

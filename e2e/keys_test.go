@@ -1,0 +1,100 @@
+package e2e
+
+import "testing"
+
+func TestStoppedDeviceGetsNoRefillButKeepsItsGrantAndHasItsSpendsConfirmed(t *testing.T) {
+	all := sharedWorld(t)
+	for why, orders := range map[string]struct{ stop, lift string }{
+		"paused":    {"account pause --device tablet", "account resume CHARTER --recovery farm.key"},
+		"suspended": {"account suspend STEWARD", "account reinstate STEWARD"},
+	} {
+		all.sub(why, func(w *world) {
+			farm := w.member("farm", "100.00", "phone", "tablet")
+			shop := w.member("shop", "0")
+			w.do("surrender --device tablet")
+			w.do("%s --account %s", orders.stop, farm)
+
+			left := w.do("pay --device phone %s 10.00", shop).Remaining
+			synced := w.do("sync --device phone --want 90.00")
+			w.equal("the sync", []any{synced.Confirmed, synced.Remaining, synced.NoRefill}, []any{1, left, why})
+			w.says(w.text("balance --device phone"), why)
+
+			w.refused("usage", "account resume --device phone")
+			w.do("%s --account %s", orders.lift, farm)
+			w.equal("the refill afterwards", w.do("sync --device phone --want 90.00").Remaining, 90_00)
+		})
+	}
+}
+
+func TestLostDeviceFreesItsPlaceButNotItsGrant(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("farm", "100.00", "phone", "b", "c", "d", "e")
+	shop := w.member("shop", "0")
+	w.do("pay --device phone %s 1.00", shop)
+	escrow := w.balance("farm").Escrow
+	w.refused("too_many_devices", "device add CHARTER --recovery farm.key --device new")
+
+	w.do("device lost CHARTER --recovery farm.key %d", w.do("status --device phone").Device)
+	w.do("device add CHARTER --recovery farm.key --device new")
+	w.equal("the escrow", w.balance("farm").Escrow, escrow)
+	w.refused("not_allowed", "account pause --device phone")
+	synced := w.do("sync --device phone")
+	w.equal("the lost device's sync", []any{synced.Confirmed, synced.NoRefill}, []any{1, "lost"})
+}
+
+func TestRetiredDeviceLeavesNothingBehind(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("farm", "100.00", "phone")
+	shop := w.member("shop", "50.00", "till")
+	w.do("receive --device till %s", w.do("pay --device phone %s 5.00", shop).Receipt)
+
+	w.do("device retire --device till")
+	b := w.balance("shop")
+	w.equal("balance and escrow", []int{b.Balance, b.Escrow}, []int{5_00, 0})
+	w.equal("its next sync", w.do("sync --device till").NoRefill, "lost")
+}
+
+func TestCappedDeviceCarriesNoMore(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("farm", "100.00")
+	child := w.do("device add CHARTER --recovery farm.key --device child").Device
+	w.do("device cap CHARTER --recovery farm.key %d 15.00", child)
+	w.equal("the capped grant", w.do("sync --device child --want 100.00").Remaining, 15_00)
+	w.says(w.text("balance --device child"), "capped at 15.00")
+
+	w.do("device cap CHARTER --recovery farm.key %d none", child)
+	w.equal("the grant without a cap", w.do("sync --device child --want 100.00").Remaining, 100_00)
+}
+
+func TestLoweredLimitTakesHoldAsEscrowDrains(t *testing.T) {
+	w := sharedWorld(t)
+	farm := w.member("farm", "100.00", "phone")
+	w.do("account limit STEWARD --account %s 30.00", farm)
+	w.equal("the limit while a grant needs it", w.balance("farm").Limit, 100_00)
+	w.says(w.text("balance --device phone"), "lowered the limit to 30.00")
+
+	w.do("surrender --device phone")
+	w.equal("the next grant", w.do("sync --device phone --want 100.00").Remaining, 30_00)
+}
+
+func TestReplacedRecoveryKeyIsVoid(t *testing.T) {
+	w := sharedWorld(t)
+	farm := w.member("farm", "100.00")
+	w.do("account replace-recovery STEWARD --account %s --new second.key", farm)
+	w.refused("not_allowed", "device add CHARTER --recovery farm.key --device thief")
+
+	w.do("account replace-recovery CHARTER --recovery second.key --new third.key")
+	w.refused("not_allowed", "balance CHARTER --recovery second.key")
+	w.do("device add CHARTER --recovery third.key --device phone")
+}
+
+func TestDeviceJoinsWithoutEverSeeingTheRecoveryKey(t *testing.T) {
+	w := sharedWorld(t)
+	farm := w.member("farm", "100.00")
+	key := w.do("device new CHARTER --device phone").PublicKey
+	w.refused("not_enrolled", "device join --device phone --account %s", farm)
+
+	added := w.do("device add CHARTER --recovery farm.key --public-key %s", key).Device
+	w.equal("its number", w.do("device join --device phone --account %s", farm).Device, added)
+	w.equal("its grant", w.do("sync --device phone").Remaining, 100_00)
+}

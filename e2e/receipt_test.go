@@ -1,0 +1,103 @@
+package e2e
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+func TestPaymentSettlesAlthoughThePayersDeviceIsDestroyed(t *testing.T) {
+	w := sharedWorld(t)
+	farm := w.member("farm", "100.00", "phone")
+	ferry := w.member("ferry", "0")
+	shop := w.member("shop", "0", "till")
+	w.do("pay --device phone %s 3.00", ferry)
+	receipt := w.do("pay --device phone %s 12.50", shop).Receipt
+	w.check(os.RemoveAll(w.path("phone")))
+
+	got := w.do("receive --device till %s", receipt)
+	w.equal("the receipt", []any{got.From, got.Amount}, []any{farm, 12_50})
+	w.equal("waiting, while it is still the payer's turn", w.do("sync --device till").Waiting, 1)
+	synced := w.do("sync --device till --hand-in")
+	w.equal("waiting, after handing in", synced.Waiting, 0)
+	w.equal("what the payee can spend", synced.Remaining, 12_50)
+	w.equal("the balance of the payee before it", w.balance("ferry").Balance, 3_00)
+	w.equal("the payer's balance", w.balance("farm").Balance, -15_50)
+}
+
+func TestPaymentCountsOnceIfBothSidesSync(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("farm", "100.00", "phone")
+	shop := w.member("shop", "0", "till")
+	w.write("receipt.txt", w.text("pay --device phone %s 5.00", shop))
+	w.do("receive --device till receipt.txt")
+	w.do("sync --device till --hand-in")
+	w.equal("the payer's tip", w.do("sync --device phone").Confirmed, 1)
+
+	w.refused("already_received", "receive --device till receipt.txt")
+	w.equal("the payee's balance", w.balance("shop").Balance, 5_00)
+	w.says(w.text("payments --device till"), "5.00", "confirmed")
+}
+
+func TestBadReceiptsAreRefused(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("farm", "100.00", "phone")
+	shop := w.member("shop", "0", "till")
+	receipt := w.do("pay --device phone %s 5.00", shop).Receipt
+
+	w.refused("wrong_payee", "receive --device phone %s", receipt)
+	w.refused("bad_receipt", "receive --device till %s", receipt[:len(receipt)-10])
+	raised := w.rewrite(receipt, "till", func(p *payment) { p.Entry.Amount, p.Total = 50_00, 50_00 })
+	w.refused("bad_signature", "receive --device till %s", raised)
+	w.do("receive --device till %s", w.do("receipt --device phone 1").Receipt)
+}
+
+func TestRequestAndReceiptTravelAsQRCodesAndOnlyTheTillThatAskedAccepts(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("farm", "100.00", "phone")
+	w.member("shop", "0", "till", "second")
+	w.says(w.do("request --device till 4.20 --qr-file request.png").Request, "payto://", "4.20")
+
+	w.refused("bad_amount", "pay --device phone request.png 4.00")
+	w.do("pay --device phone request.png --qr-file receipt.png")
+	w.refused("wrong_till", "receive --device second receipt.png")
+	w.equal("the amount", w.do("receive --device till receipt.png").Amount, 4_20)
+	w.says(w.text("receipt --device phone 1 --qr"), "█")
+}
+
+func TestLongReceiptTravelsAsSeveralQRCodes(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("farm", "100.00", "phone")
+	shop := w.member("shop", "0", "till")
+	for range 45 {
+		w.do("pay --device phone %s 0.01 --ref %s", shop, strings.Repeat("x", 32))
+	}
+	files := w.do("pay --device phone %s 1.00 --qr-file receipt.png", shop).QRFiles
+	if len(files) < 2 {
+		t.Fatalf("the receipt is in %v", files)
+	}
+	w.refused("bad_image", "receive --device till %s", files[0])
+	w.equal("the amount", w.do("receive --device till %s", strings.Join(files, " ")).Amount, 1_00)
+}
+
+func TestSavedPaymentIsNeverReportedAsFailed(t *testing.T) {
+	w := sharedWorld(t)
+	farm := w.member("farm", "100.00", "phone")
+	w.equal("the payment's number", w.do("pay --device phone %s 1.00 --qr-file no/such/folder.png", farm).Seq, 1)
+}
+
+func TestRefundNamesTheOriginalAndStopsAtItsAmount(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("farm", "100.00", "phone")
+	shop := w.member("shop", "50.00", "till")
+	original := w.do("receive --device till %s", w.do("pay --device phone %s 10.00", shop).Receipt)
+
+	w.do("refund --device till %d:%d 4.00", original.Device, original.Seq)
+	w.refused("over_refund", "refund --device till %d:%d 6.01", original.Device, original.Seq)
+	w.equal("the rest", w.do("refund --device till %d:%d", original.Device, original.Seq).Amount, 6_00)
+	w.do("sync --device phone")
+	w.do("sync --device till")
+
+	w.equal("the payer's balance", w.balance("farm").Balance, 0)
+	w.equal("what the refund names", w.do("statement --device phone").Entries[1].Refund, struct{ Device, Seq int }{original.Device, original.Seq})
+}

@@ -1,0 +1,103 @@
+package e2e
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"ferrowmere.coop/tallyline/internal/keyfile"
+	"ferrowmere.coop/tallyline/internal/local"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// twoOfThree has two more stewards beside the founder, whose keys are ada.key
+// and ben.key. Any two must sign.
+func twoOfThree(t *testing.T) *world {
+	keys := map[string]ed25519.PrivateKey{}
+	w := ownWorld(t, local.Spec{Nodes: 4, Amend: func(charter *protocol.Charter) {
+		for _, name := range []string{"ada", "ben"} {
+			_, keys[name], _ = ed25519.GenerateKey(nil)
+			charter.Stewards = append(charter.Stewards, protocol.Steward{Name: name, Key: protocol.PublicKeyOf(keys[name])})
+		}
+		charter.Threshold = 2
+		charter.Sign(keys["ada"])
+	}})
+	for name, key := range keys {
+		w.check(keyfile.Write(w.path(name+".key"), keyfile.Steward, key))
+	}
+	return w
+}
+
+func TestOrdersAreSignedOneStewardAtATimeAndTakeEffectOnce(t *testing.T) {
+	w := twoOfThree(t)
+	w.refused("not_allowed", "account open STEWARD --name farm --limit 100 --recovery farm.key")
+	w.Stop() // drafting and signing need no network
+	w.equal("missing from a bare draft", w.do("account open CHARTER --name farm --limit 100 --recovery farm.key --draft open.json").Missing, 2)
+	w.says(w.text("order show CHARTER open.json"), `open an account for "farm", with a limit of 100.00`)
+	w.do("order sign CHARTER --key ada.key open.json")
+	w.equal("missing after one steward signed twice", w.do("order sign CHARTER --key ada.key open.json").Missing, 1)
+	w.refused("not_allowed", "order submit CHARTER open.json")
+
+	w.write("raised.json", strings.Replace(w.read("open.json"), `"limit": 10000`, `"limit": 90000`, 1))
+	w.refused("bad_signature", "order sign CHARTER --key ben.key raised.json")
+	w.do("order sign CHARTER --key ben.key open.json")
+	w.restart()
+	farm := w.do("order submit CHARTER open.json").Account
+	w.equal("the account, submitted again", w.do("order submit CHARTER open.json").Account, farm)
+	w.do("device add CHARTER --recovery farm.key --account %s --device phone", farm)
+
+	w.do("account limit STEWARD --key ada.key --account %s 500 --draft raise.json", farm)
+	w.do("order submit CHARTER raise.json")
+	w.do("account limit STEWARD --key ben.key --account %s 200", farm)
+	w.do("order submit CHARTER raise.json")
+	w.equal("the limit after a replayed order", w.do("balance --device phone").Limit, 200_00)
+
+	w.write("members.csv", membersCSV(500))
+	w.refused("not_allowed", "account import STEWARD members.csv")
+	w.do("order sign CHARTER --key ben.key members.import/orders.json")
+	w.do("account import STEWARD members.csv")
+	w.equal("all accounts", w.do("overview STEWARD").Accounts, 501)
+}
+
+func TestDeviceThatWasAwayFollowsAChangeOfCommittee(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4})
+	w.member("farm", "100.00", "phone")
+	shop := w.member("shop", "0", "till")
+	leaver := w.Roster.Charter.Nodes[0].Name
+	card, err := w.AddNode()
+	w.check(err)
+	text, err := json.Marshal(card)
+	w.check(err)
+	w.write("card.json", string(text))
+	joiner := w.Nodes[4]
+	w.check(joiner.Start())
+
+	w.refused("bad_charter", "committee change STEWARD --add card.json")
+	w.says(w.text("committee change CHARTER --remove %s --add card.json --draft change.json", leaver), card.Key.String())
+	w.do("order sign STEWARD change.json")
+	w.do("order submit CHARTER change.json")
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	w.check(joiner.WaitReady(ctx))
+	w.equal("the epoch", w.do("committee show CHARTER").Epoch, 1)
+
+	// Nothing is confirmed from here on without the new node's vote.
+	w.Nodes[0].Kill()
+	w.Nodes[1].Kill()
+	w.do("sync --device till")
+	w.do("receive --device till %s", w.do("pay --device phone %s 5.00", shop).Receipt)
+	w.equal("confirmed", w.do("sync --device phone").Confirmed, 1)
+	w.equal("the payee's balance", w.balance("shop").Balance, 5_00)
+}
+
+func membersCSV(n int) string {
+	var text strings.Builder
+	text.WriteString("\ufeffName,Limit,Village\n")
+	for i := range n {
+		fmt.Fprintf(&text, "\"Member, no. %d\",%d.50,Ferrowmere\n", i, i)
+	}
+	return text.String()
+}
