@@ -70,27 +70,33 @@ type keyAction func(protocol.PublicKey) protocol.Action
 // beside it until it is confirmed, so that a second try submits the same one.
 func (s *session) orderNewKey(path string, action keyAction) (cli.Result, error) {
 	if s.flags.draft != "" {
-		key := protocol.NewRecoveryKey(s.account)
-		if err := keyfile.WriteRecovery(path, key); err != nil {
+		draft, err := s.writeKeyAndOrder(path, s.flags.draft, action)
+		if err != nil {
 			return nil, err
 		}
-		summary, err := s.draft(action(key.Public()))
-		if err != nil {
-			err = errors.Join(err, os.Remove(path)) // nobody has heard of the key
-		}
-		return summary, err
+		return draft.summary(), nil
 	}
-
-	pending, err := s.pendingOrder(path, action)
+	if err := s.checkSigners(); err != nil {
+		return nil, err
+	}
+	pending, err := s.unfinishedOrder(path, action)
+	fresh := errors.Is(err, fs.ErrNotExist)
+	if fresh {
+		pending, err = s.writeKeyAndOrder(path, path+pendingSuffix, action)
+	}
 	if err != nil {
 		return nil, err
 	}
+
 	order := pending.orders[0]
 	confirmation, err := s.SubmitOrder(s.ctx, order)
-	if protocol.CodeOf(err) == protocol.Unavailable {
+	switch {
+	case protocol.CodeOf(err) == protocol.Unavailable:
 		return nil, fmt.Errorf("keep %s and run the same command again, which will not do it twice: %w", path, err)
-	} else if err != nil {
-		return nil, err
+	case err != nil && fresh: // refused on its only try, so the key is of no use
+		return nil, errors.Join(err, os.Remove(pending.path), os.Remove(path))
+	case err != nil:
+		return nil, fmt.Errorf("keep %s, since an earlier try may have taken effect: %w", path, err)
 	}
 	result := doneWith(order.Action, confirmation.Result)
 	if err := keyfile.NumberRecovery(path, result.Account); err != nil {
@@ -100,37 +106,33 @@ func (s *session) orderNewKey(path string, action keyAction) (cli.Result, error)
 	return result, os.Remove(pending.path)
 }
 
-// pendingOrder returns the order that an earlier try left beside the key at
-// path, or else writes both.
-func (s *session) pendingOrder(path string, action keyAction) (*orderFile, error) {
-	if err := s.checkSigners(); err != nil {
-		return nil, err
-	}
-	pendingPath := path + ".pending"
-	pending, err := readOrderFile(pendingPath, s.Roster())
-	if err == nil {
-		key, err := keyfile.ReadRecovery(path)
-		if err != nil || !reflect.DeepEqual(pending.orders[0].Action, action(key.Public())) {
-			return nil, cli.Errorf("file_exists", "%s is left from an unfinished order to %s; repeat that command, or choose another path",
-				pendingPath, describe(pending.orders[0].Action))
-		}
-		return pending, nil
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
+const pendingSuffix = ".pending"
 
-	now, err := s.Recent(s.ctx)
+// unfinishedOrder returns the order that an earlier try left beside the key at path.
+func (s *session) unfinishedOrder(path string, action keyAction) (*orderFile, error) {
+	pending, err := readOrderFile(path+pendingSuffix, s.Roster())
 	if err != nil {
 		return nil, err
 	}
+	key, err := keyfile.ReadRecovery(path)
+	if left := pending.orders[0].Action; err != nil || !reflect.DeepEqual(left, action(key.Public())) {
+		return nil, cli.Errorf("file_exists", "%s is left from an unfinished order to %s; repeat that command, or choose another path",
+			pending.path, describe(left))
+	}
+	return pending, nil
+}
+
+func (s *session) writeKeyAndOrder(keyPath, orderPath string, action keyAction) (*orderFile, error) {
 	key := protocol.NewRecoveryKey(s.account)
-	order, err := s.signed(action(key.Public()), now.Time)
+	file, err := s.draft(orderPath, action(key.Public()))
 	if err != nil {
 		return nil, err
 	}
-	if err := keyfile.WriteRecovery(path, key); err != nil {
+	if err := keyfile.WriteRecovery(keyPath, key); err != nil {
 		return nil, err
 	}
-	pending = &orderFile{pendingPath, s.Roster(), []*protocol.Order{order}}
-	return pending, pending.create()
+	if err := file.create(); err != nil {
+		return nil, errors.Join(err, os.Remove(keyPath)) // nobody has heard of the key
+	}
+	return file, nil
 }

@@ -23,7 +23,14 @@ func draftable(cmd *cobra.Command) *cobra.Command {
 // order has an action carried out, or with --draft writes its order to a file.
 func (s *session) order(action protocol.Action) (cli.Result, error) {
 	if s.flags.draft != "" {
-		return s.draft(action)
+		file, err := s.draft(s.flags.draft, action)
+		if err == nil {
+			err = file.create()
+		}
+		if err != nil {
+			return nil, err
+		}
+		return file.summary(), nil
 	}
 	if err := s.checkSigners(); err != nil {
 		return nil, err
@@ -35,26 +42,13 @@ func (s *session) order(action protocol.Action) (cli.Result, error) {
 	return doneWith(action, result), nil
 }
 
-// draft uses this machine's clock, so that it works with no network.
-func (s *session) draft(action protocol.Action) (cli.Result, error) {
-	order, err := s.signed(action, protocol.TimeOf(time.Now()))
-	if err != nil {
-		return nil, err
-	}
-	file := &orderFile{s.flags.draft, s.Roster(), []*protocol.Order{order}}
-	if err := file.create(); err != nil {
-		return nil, err
-	}
-	return file.summary(), nil
-}
-
-// signed returns an order for action, with the signatures of the session's keys.
-func (s *session) signed(action protocol.Action, now protocol.Time) (*protocol.Order, error) {
-	order := protocol.NewOrder(action, now.Add(protocol.PeriodOf(draftLife)))
-	for _, key := range s.keys {
-		order.Sign(s.Roster().Ledger, key)
-	}
-	return order, order.Check(s.Roster().Ledger)
+// draft makes an order, with the signatures of the session's keys, that is yet
+// to be written to path. It goes by this machine's clock, and needs no network.
+func (s *session) draft(path string, action protocol.Action) (*orderFile, error) {
+	order := protocol.NewOrder(action, protocol.TimeOf(time.Now().Add(draftLife)))
+	file := &orderFile{path, s.Roster(), []*protocol.Order{order}}
+	file.sign(s.keys)
+	return file, order.Check(s.Roster().Ledger)
 }
 
 // checkSigners tells stewards who are too few how to get the others' signatures.
@@ -160,14 +154,10 @@ An order takes effect once: submitting it again only repeats the answer.`,
 		if missing := file.summary().Missing; missing > 0 {
 			return nil, cli.Errorf(protocol.NotAllowed, "the order lacks %s; pass it on for `tallyline order sign`", counted(missing, "signature"))
 		}
-		return s.submit(file.orders[0])
+		confirmation, err := s.SubmitOrder(s.ctx, file.orders[0])
+		if err != nil {
+			return nil, err
+		}
+		return doneWith(file.orders[0].Action, confirmation.Result), nil
 	})
-}
-
-func (s *session) submit(order *protocol.Order) (cli.Result, error) {
-	confirmation, err := s.SubmitOrder(s.ctx, order)
-	if err != nil {
-		return nil, err
-	}
-	return doneWith(order.Action, confirmation.Result), nil
 }

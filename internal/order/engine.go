@@ -93,7 +93,7 @@ func (e *Engine) Run(ctx context.Context, after uint64, deliver func(Block) erro
 	if err != nil {
 		return err
 	}
-	defer func() { r.window.Close() }()
+	defer r.window.close()
 
 	r.Mesh.Serve(reportTopic, r.answer)
 	defer r.Mesh.Accept(reportTopic, nil)

@@ -3,6 +3,7 @@ package order
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"sync"
 	"time"
 
@@ -36,6 +37,11 @@ func (r *run) answer(_ context.Context, from peer.ID, request []byte) ([]byte, e
 	var q question
 	if err := json.Unmarshal(request, &q); err != nil {
 		return nil, err
+	}
+	r.window.answering.RLock()
+	defer r.window.answering.RUnlock()
+	if r.window.closed {
+		return nil, errors.New("the engine has stopped")
 	}
 	reply := report{Epoch: r.Chain.Epoch, Oldest: r.window.Base()}
 	if commit := r.window.LoadSeenCommit(r.window.Height()); commit != nil {

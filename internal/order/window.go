@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/store"
@@ -15,6 +16,18 @@ import (
 type window struct {
 	*store.BlockStore
 	dir string
+
+	// Peers ask at any time, and CometBFT panics on a closed store. So an answer
+	// holds this to read, and whatever closes the store holds it to write.
+	answering sync.RWMutex
+	closed    bool
+}
+
+func (w *window) close() error {
+	w.answering.Lock()
+	defer w.answering.Unlock()
+	w.closed = true
+	return w.Close()
 }
 
 func openWindow(dir string) (*window, error) {
@@ -32,8 +45,11 @@ func (w *window) open() error {
 
 // restartFrom drops everything, and keeps one block from which to go on.
 func (w *window) restartFrom(d *decision) error {
+	w.answering.Lock()
+	defer w.answering.Unlock()
 	if w.Height() > 0 {
 		if err := errors.Join(w.Close(), os.RemoveAll(filepath.Join(w.dir, "blocks.db")), w.open()); err != nil {
+			w.closed = true
 			return err
 		}
 	}
