@@ -35,3 +35,10 @@ func liarCommand() *cobra.Command {
 	cmd.Flags().StringArrayVar(&accomplices, "accomplice", nil, "the folder of another liar")
 	return cmd
 }
+
+func abuserCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "abuser", Hidden: true, Args: cobra.NoArgs,
+		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) { return nil, rig.ServeAbuser(cmd.Context()) }),
+	}
+}

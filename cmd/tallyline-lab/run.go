@@ -45,7 +45,7 @@ folder is then kept. docs/lab.md describes workloads and the report.`,
 	machine.addTo(cmd)
 	output.addTo(cmd)
 	cmd.Flags().StringArrayVar(&work.faults, "fault", nil,
-		"add a node event, as `JSON`; it may also do old-disk, torn-tail, flipped-bit, restart or replace")
+		"add a node event, as `JSON`; it may also do what a workload cannot, such as old-disk, replace or forged-syncs (see docs/lab.md)")
 	cmd.Flags().IntVar(&machine.options.Workers, "workers", 0, "how many processes share the devices (default: by their number)")
 	cmd.Flags().BoolVar(&machine.options.Processes, "processes", false, "give each device a process and files of its own")
 	return cmd

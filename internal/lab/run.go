@@ -83,7 +83,8 @@ func (t *trial) run(ctx context.Context) (r *report.Report, err error) {
 	began := time.Now()
 	t.Log.Info("starting the committee", "nodes", t.Plan.Nodes, "dir", t.dir)
 	t.rig, err = rig.Start(ctx, rig.Spec{
-		Dir: t.dir, Plan: t.Plan, NodeBinary: t.NodeBinary, LiarCommand: []string{t.Self, "liar"}, NodeRTT: t.NodeRTT, Log: t.Log,
+		Dir: t.dir, Plan: t.Plan, NodeBinary: t.NodeBinary, NodeRTT: t.NodeRTT, Log: t.Log,
+		LiarCommand: []string{t.Self, "liar"}, AbuserCommand: []string{t.Self, "abuser"},
 	})
 	if err != nil {
 		return nil, err

@@ -59,6 +59,9 @@ func (r *Rig) inflict(ctx context.Context, w *witness, order fleet.Steward, rand
 			return err
 		}
 	}
+	if err := r.abuse(ctx, w, order); err != nil {
+		return err
+	}
 	if err := justBefore(ctx, w.zero.Add(w.fault.To), w.ending); err != nil {
 		return err
 	}

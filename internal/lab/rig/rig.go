@@ -31,6 +31,8 @@ type Spec struct {
 	// place, a node that will lie at some time; see ServeLiar.
 	NodeBinary  string
 	LiarCommand []string
+	// AbuserCommand starts a process that calls ServeAbuser.
+	AbuserCommand []string
 	// NodeRTT is added to each round trip between nodes.
 	NodeRTT time.Duration
 	Log     *slog.Logger

@@ -90,12 +90,18 @@ const (
 	LieFlood   Action = "lie-flood"
 	LieRubbish Action = "lie-rubbish"
 	LieEmpty   Action = "lie-empty"
+
+	ForgedSyncs     Action = "forged-syncs"
+	LoopingDevice   Action = "looping-device"
+	EndlessReplays  Action = "endless-replays"
+	SlowConnections Action = "slow-connections"
 )
 
 var (
 	deviceActions = []Action{Spend, Sync, Surrender, Replay, Crash, Restore, Lose}
 	lies          = []Action{LieYes, LieSplit, LieJunk, LieSlow, LieFlood, LieRubbish, LieEmpty}
-	extraFaults   = []Action{OldDisk, TornTail, FlippedBit, Restart, Replace, LieFlood, LieRubbish, LieEmpty}
+	abuses        = []Action{ForgedSyncs, LoopingDevice, EndlessReplays, SlowConnections}
+	extraFaults   = append([]Action{OldDisk, TornTail, FlippedBit, Restart, Replace, LieFlood, LieRubbish, LieEmpty}, abuses...)
 	nodeActions   = slices.Concat([]Action{Kill, Wipe, Pause, Partition, LieYes, LieSplit, LieJunk, LieSlow}, extraFaults)
 )
 
@@ -104,6 +110,9 @@ func (a Action) UsesNetwork() bool { return a == Sync || a == Surrender || a == 
 
 // IsLie reports whether the action makes a node lie.
 func (a Action) IsLie() bool { return slices.Contains(lies, a) }
+
+// IsAbuse reports whether the action attacks a node from outside.
+func (a Action) IsAbuse() bool { return slices.Contains(abuses, a) }
 
 // HarmsDisk reports whether the action takes from a node something that it had saved.
 func (a Action) HarmsDisk() bool {
