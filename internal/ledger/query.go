@@ -182,6 +182,9 @@ func (b *lookBack) view(id protocol.AccountID, devices []protocol.DeviceView) pr
 	return v
 }
 
+// DeviceCount is how many devices have ever been enrolled.
+func (l *Ledger) DeviceCount() int { return int(l.devices.len) - 1 }
+
 // Repeats reports whether a command is a replay, which can change nothing.
 func (l *Ledger) Repeats(v *protocol.Verified) bool {
 	if v.Order != nil {

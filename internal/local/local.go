@@ -125,7 +125,7 @@ func (c *Committee) addFolder(seal protocol.BoxSecret) (card protocol.Node, err 
 	if index == MaxNodes {
 		return card, fmt.Errorf("a block of ports has room for only %d nodes", MaxNodes)
 	}
-	listen := listenAddresses(c.Port, index)
+	listen := ListenAddresses(c.Port, index)
 	folder, err := home.Init(c.nodeDir(index), home.Config{Listen: listen})
 	if err != nil {
 		return card, err

@@ -23,7 +23,8 @@ const lowestPicked, highestPicked = 10000, 32000
 
 func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
 
-func listenAddresses(port, index int) home.Listen {
+// ListenAddresses returns the addresses of the node at an index, in the block that starts at port.
+func ListenAddresses(port, index int) home.Listen {
 	first := port + 1 + index*portsPerNode
 	return home.Listen{
 		Web:   loopback(first),

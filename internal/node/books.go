@@ -1,8 +1,8 @@
 package node
 
 import (
+	"cmp"
 	"context"
-	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -31,21 +31,19 @@ type books struct {
 	nextApplied chan struct{}      // closed and replaced at each block
 }
 
-func newBooks(charter *protocol.Charter, s *store.Store, log *slog.Logger) *books {
+func newBooks(charter *protocol.Charter, s *store.Store, config Config) *books {
 	return &books{
-		store: s, checkpoints: checkpointer{store: s, log: log},
+		store: s, checkpoints: checkpointer{store: s, log: config.Log, minWork: cmp.Or(config.CheckpointWork, defaultCheckpointWork)},
 		ledger: ledger.New(charter), nextApplied: make(chan struct{}),
 	}
 }
 
 // recover brings the books to the end of the node's own archive.
 func (b *books) recover(ctx context.Context, r store.Recovery) error {
-	overdue := false
-	r.Replayed = func(applied *ledger.Applied) {
+	r.Replayed = func(l *ledger.Ledger, applied *ledger.Applied) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		b.note(applied)
-		overdue = b.checkpoints.due(applied) || overdue
+		b.moved(l, applied)
 	}
 	recovered, err := b.store.Recover(ctx, r)
 	if err != nil {
@@ -53,9 +51,7 @@ func (b *books) recover(ctx context.Context, r store.Recovery) error {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.ledger = recovered; overdue {
-		b.checkpoints.hold(b.ledger.Snapshot())
-	}
+	b.ledger = recovered
 	return nil
 }
 
@@ -63,7 +59,7 @@ func (b *books) recover(ctx context.Context, r store.Recovery) error {
 func (b *books) apply(height uint64, time protocol.Time, commands []*protocol.Verified) (*ledger.Applied, error) {
 	b.mu.Lock()
 	applied := b.ledger.Apply(height, time, commands)
-	b.moved(applied)
+	b.moved(b.ledger, applied)
 	b.mu.Unlock()
 	return applied, b.store.Append(&applied.Block, applied.Postings)
 }
@@ -72,7 +68,7 @@ func (b *books) apply(height uint64, time protocol.Time, commands []*protocol.Ve
 func (b *books) replay(ctx context.Context, verifier protocol.Verifier, span *catchup.Span) error {
 	b.mu.Lock()
 	err := store.Replay(ctx, b.ledger, verifier, span.All, func(applied *ledger.Applied) error {
-		b.moved(applied)
+		b.moved(b.ledger, applied)
 		return b.store.Append(&applied.Block, applied.Postings)
 	})
 	b.mu.Unlock()
@@ -82,21 +78,15 @@ func (b *books) replay(ctx context.Context, verifier protocol.Verifier, span *ca
 	return b.certify(span.Certificate)
 }
 
-// moved follows up a block that the ledger has just applied. The lock is held.
-func (b *books) moved(applied *ledger.Applied) {
-	b.note(applied)
-	if b.checkpoints.due(applied) {
-		b.checkpoints.hold(b.ledger.Snapshot())
-	}
-	close(b.nextApplied)
-	b.nextApplied = make(chan struct{})
-}
-
-func (b *books) note(applied *ledger.Applied) {
+// moved follows up a block that l has just applied. The lock is held.
+func (b *books) moved(l *ledger.Ledger, applied *ledger.Applied) {
 	b.last = applied
 	if applied.Outcome.Height > b.certified() {
 		b.outcomes = append(b.outcomes[max(len(b.outcomes)+1-maxUncertified, 0):], applied.Outcome)
 	}
+	b.checkpoints.consider(l, &applied.Block)
+	close(b.nextApplied)
+	b.nextApplied = make(chan struct{})
 }
 
 // certify takes a verified certificate. One for a height that the books have

@@ -12,44 +12,41 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A checkpoint is due once replaying the blocks since the last would take about
-// a second, unless the last is very recent. The unit of work is one small
-// command. The rule looks only at blocks, so all nodes choose the same heights.
+// Work is measured in small commands. A checkpoint costs in proportion to the
+// number of devices, so it is due after work in the same proportion: its cost
+// per sync is then the same for a ledger of any size, and replay stays short.
+// The rule looks only at blocks, so all nodes choose the same heights.
 const (
-	checkpointWork = 50_000
-	bytesPerWork   = 2 << 10
-	checkpointGap  = 30 * time.Second
+	defaultCheckpointWork = 20_000
+	devicesPerWork        = 4
+	bytesPerWork          = 2 << 10
 )
 
 // A checkpointer saves checkpoints in the background.
 type checkpointer struct {
-	store *store.Store
-	log   *slog.Logger
+	store   *store.Store
+	log     *slog.Logger
+	minWork int
 
 	work    int
-	last    protocol.Time
 	held    atomic.Pointer[ledger.Snapshot]
 	writing sync.Mutex
 }
 
-// due counts a block's work, and reports whether a checkpoint belongs after it.
-func (c *checkpointer) due(applied *ledger.Applied) bool {
+// consider counts the work of the block that l has just applied. If a checkpoint
+// belongs after it, the state is held until that height is certified: before
+// then, a restart must replay the block, to vote for it again.
+func (c *checkpointer) consider(l *ledger.Ledger, block *protocol.Block) {
 	bytes := 0
-	for _, command := range applied.Block.Commands {
+	for _, command := range block.Commands {
 		bytes += len(command)
 	}
-	c.work += 1 + len(applied.Block.Commands) + bytes/bytesPerWork
-	now := applied.Block.Time
-	if c.work < checkpointWork || now < c.last.Add(protocol.PeriodOf(checkpointGap)) {
-		return false
+	c.work += 1 + len(block.Commands) + bytes/bytesPerWork
+	if c.work >= max(c.minWork, l.DeviceCount()/devicesPerWork) {
+		c.work = 0
+		c.held.Store(l.Snapshot())
 	}
-	c.work, c.last = 0, now
-	return true
 }
-
-// hold keeps a snapshot until its height is certified. Before that, a restart
-// must replay the block, to vote for it again.
-func (c *checkpointer) hold(snapshot *ledger.Snapshot) { c.held.Store(snapshot) }
 
 // certified saves the snapshot that waited for a height, unless the last is
 // still being written. A failure ends the store, and with it the node.

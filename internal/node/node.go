@@ -28,9 +28,12 @@ import (
 
 // Config is what a node needs.
 type Config struct {
-	Home  *home.Home
-	Log   *slog.Logger
-	Parts Parts
+	Home *home.Home
+	Log  *slog.Logger
+	// CheckpointWork is the least number of commands between checkpoints; 0 means
+	// the default. Nodes that differ in it cannot vouch for each other's checkpoints.
+	CheckpointWork int
+	Parts          Parts
 }
 
 // Parts replaces pieces of a node, for tests that need one to misbehave or its
@@ -71,7 +74,7 @@ type Node struct {
 // node cannot safely go on: its disk has failed, or it has diverged.
 func Run(ctx context.Context, config Config) error {
 	for {
-		err := newNode(config).run(ctx)
+		err := newNode(config).run(ctx, config)
 		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 			return nil
 		}
@@ -92,7 +95,7 @@ func newNode(config Config) *Node {
 	return n
 }
 
-func (n *Node) run(ctx context.Context) (err error) {
+func (n *Node) run(ctx context.Context, config Config) (err error) {
 	roster, err := LoadRoster(n.home)
 	if err != nil {
 		return err
@@ -102,7 +105,7 @@ func (n *Node) run(ctx context.Context) (err error) {
 	if n.store, err = store.Open(n.home.StoreDir(), store.Options{Log: n.log, FS: n.parts.Disk}); err != nil {
 		return err
 	}
-	n.books = newBooks(n.Roster().Charter, n.store, n.log)
+	n.books = newBooks(n.Roster().Charter, n.store, config)
 	defer func() {
 		n.books.checkpoints.stop()
 		if closeErr := n.store.Close(); closeErr != nil && errors.Is(err, context.Canceled) {

@@ -21,8 +21,8 @@ type Recovery struct {
 	Verifier protocol.Verifier
 	// Fetch mends the archive, should a block that must be replayed be damaged.
 	Fetch Fetch
-	// Replayed, if set, is shown each block that is replayed.
-	Replayed func(*ledger.Applied)
+	// Replayed, if set, is shown the ledger just after each block that is replayed.
+	Replayed func(*ledger.Ledger, *ledger.Applied)
 }
 
 // Recover returns the ledger as of the archive's last block, and brings the index up to it.
@@ -40,7 +40,7 @@ func (s *Store) Recover(ctx context.Context, r Recovery) (*ledger.Ledger, error)
 	for l.Height() < s.Height() {
 		err := Replay(ctx, l, r.Verifier, s.Blocks(l.Height()+1), func(applied *ledger.Applied) error {
 			if r.Replayed != nil {
-				r.Replayed(applied)
+				r.Replayed(l, applied)
 			}
 			return s.Append(&applied.Block, applied.Postings)
 		})

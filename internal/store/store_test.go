@@ -20,7 +20,7 @@ func TestARestartReplaysOnlyWhatFollowsTheNewestCheckpoint(t *testing.T) {
 	must(t, err)
 	defer store.Close()
 	var replayed []uint64
-	_, err = store.Recover(t.Context(), Recovery{Charter: s.Charter, Verifier: s.Verifier, Replayed: func(a *ledger.Applied) {
+	_, err = store.Recover(t.Context(), Recovery{Charter: s.Charter, Verifier: s.Verifier, Replayed: func(_ *ledger.Ledger, a *ledger.Applied) {
 		replayed = append(replayed, a.Outcome.Height)
 	}})
 	must(t, err)

@@ -1,0 +1,184 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"ferrowmere.coop/tallyline/internal/api"
+	"ferrowmere.coop/tallyline/internal/local"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// files lists a node's files of one kind that hold something.
+func files(t *testing.T, n *local.Node, pattern string) (paths []string) {
+	all, err := filepath.Glob(filepath.Join(n.StoreDir(), pattern))
+	must(t, err)
+	for _, path := range all {
+		if info, err := os.Stat(path); err == nil && info.Size() > 100 {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// spoil rewrites each of a node's files of one kind.
+func spoil(t *testing.T, n *local.Node, pattern string, change func([]byte) []byte) {
+	t.Helper()
+	paths := files(t, n, pattern)
+	if len(paths) == 0 {
+		t.Fatalf("the node has no %s to spoil", pattern)
+	}
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		must(t, err)
+		must(t, os.WriteFile(path, change(data), 0o600))
+	}
+}
+
+func flipABit(data []byte) []byte {
+	data[len(data)/3] ^= 0x10
+	return data
+}
+
+func (c *committee) awaitCheckpoint(i int) {
+	c.t.Helper()
+	c.await("a checkpoint", func() bool { return len(files(c.t, c.Nodes[i], "checkpoints/*.state")) > 0 })
+}
+
+func TestABadDiskHealsUnderLoadWhileTwoPeersServeFalseHistory(t *testing.T) {
+	c := startCommittee(t, 7, map[int]string{5: "false history", 6: "false history"})
+	c.trade()
+	victim, old := c.Nodes[0], filepath.Join(t.TempDir(), "old")
+	victim.Kill()
+	must(t, os.CopyFS(old, os.DirFS(victim.DataDir())))
+	c.revive(0)
+
+	for _, fault := range []struct {
+		name   string
+		damage func()
+	}{
+		{"torn archive", func() { spoil(t, victim, "archive/*.blocks", func(b []byte) []byte { return b[:len(b)/2] }) }},
+		{"flipped bit in the checkpoints", func() { spoil(t, victim, "checkpoints/*.state", flipABit) }},
+		{"flipped bit in the index", func() { spoil(t, victim, "history/*.sst", flipABit) }},
+		{"flipped bit in the archive, and no checkpoint", func() {
+			spoil(t, victim, "archive/*.blocks", flipABit)
+			must(t, os.RemoveAll(filepath.Join(victim.StoreDir(), "checkpoints")))
+		}},
+		{"old copy", func() {
+			must(t, victim.Wipe())
+			must(t, os.CopyFS(victim.DataDir(), os.DirFS(old)))
+		}},
+		{"empty disk", func() { must(t, victim.Wipe()) }},
+	} {
+		t.Log(fault.name)
+		c.awaitCheckpoint(0)
+		victim.Kill()
+		fault.damage()
+		c.awaitSyncs(50)
+		confirmed := c.health(1).Certified
+		c.revive(0)
+		if got := c.health(0).Certified; got < confirmed {
+			t.Fatalf("%s: it answers at height %d, though %d was confirmed before it started", fault.name, got, confirmed)
+		}
+	}
+	if !strings.Contains(string(c.admin(0, "/metrics")), `tallyline_lies_total{kind="catch_up"}`) {
+		t.Error("the liars' lies never reached the node")
+	}
+	c.dependOn(5, 6)
+	c.judge()
+}
+
+func TestAllSevenKilledAtOnceComeBackWithEveryConfirmation(t *testing.T) {
+	c := startCommittee(t, 7, nil)
+	c.trade()
+	for range 3 {
+		c.Kill()
+		must(t, c.Start(c.ctx))
+		c.awaitSyncs(50)
+	}
+	c.judge()
+}
+
+func TestANodeThatCannotHearFromItsPeersAnswersNoClient(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m := c.enrol()
+	c.Kill()
+	must(t, c.Nodes[0].Start())
+	must(t, c.Nodes[1].Start())
+	c.await("the node to give up on its first try", func() bool {
+		return strings.Contains(c.log(0)[strings.LastIndex(c.log(0), "replayed the archive"):], "waiting to hear") &&
+			c.health(0).State != "" && c.health(1).State != ""
+	})
+	node := c.Roster.Charter.Nodes[0]
+	_, submitErr := c.submit(0, c.signSync(m.Key, m.Device, 1))
+	_, statusErr := c.transport.Status(c.ctx, node, 0)
+	_, readErr := c.transport.Read(c.ctx, node, protocol.SignQuery(c.Roster.Ledger, m.Key, protocol.Query{Kind: protocol.QueryAccount, Account: m.Account, Height: 1}))
+	for _, err := range []error{submitErr, statusErr, readErr} {
+		if protocol.CodeOf(err) != protocol.Unavailable {
+			t.Errorf("with one of three peers up, it said: %v", err)
+		}
+	}
+	must(t, c.Nodes[2].Start())
+	c.judge()
+}
+
+func TestAPausedNodeFindsThatItHasFallenBehind(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	c.trade()
+	c.Nodes[0].Pause()
+	from := c.health(1).Certified
+	c.await("the others to move on", func() bool { return c.health(1).Certified > from+150 })
+	c.Nodes[0].Resume()
+	c.dependOn(1)
+	c.judge()
+}
+
+func TestAFailingDiskStopsTheNodeAndLosesNothing(t *testing.T) {
+	for quirk, why := range map[string]string{"disk fills": "no space left", "fsync fails": "input/output error"} {
+		t.Run(quirk, func(t *testing.T) {
+			c := startCommittee(t, 4, map[int]string{0: quirk})
+			c.trade()
+			c.await("the node to stop", func() bool { return c.Nodes[0].PID() == 0 })
+			if _, last, _ := strings.Cut(c.log(0), "stopped:"); !strings.Contains(last, why) {
+				t.Errorf("it stopped with %q", last)
+			}
+			c.Nodes[0].Env = nil
+			c.revive(0)
+			c.dependOn(1)
+			c.judge()
+		})
+	}
+}
+
+func TestANodeWhoseHistoryIsNotTheCommitteesStops(t *testing.T) {
+	// The same four nodes, from the same first day, live two different lives.
+	c := startCommittee(t, 4, nil)
+	c.Stop()
+	firstDay := t.TempDir()
+	must(t, os.CopyFS(firstDay, os.DirFS(filepath.Join(c.Dir, "nodes"))))
+	must(t, c.Start(c.ctx))
+	c.enrol()
+	c.await("node 0 to hold that block", func() bool {
+		return c.health(0).Certified == c.health(1).Certified && c.health(0).Certified >= c.health(2).Certified
+	})
+	c.Stop()
+	for _, n := range c.Nodes[1:] {
+		must(t, n.Wipe())
+		must(t, os.CopyFS(n.DataDir(), os.DirFS(filepath.Join(firstDay, filepath.Base(n.Dir), "data"))))
+		must(t, n.Start())
+	}
+	c.trade()
+
+	must(t, c.Nodes[0].Start())
+	c.await("the node to stop", func() bool {
+		if c.health(0).State == api.Ready {
+			t.Fatal("it answers clients")
+		}
+		return c.Nodes[0].PID() == 0
+	})
+	if !strings.Contains(c.log(0), "certified another outcome") {
+		t.Error("it stopped for another reason")
+	}
+}

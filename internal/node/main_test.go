@@ -1,0 +1,93 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"ferrowmere.coop/tallyline/internal/catchup"
+	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/home"
+	"ferrowmere.coop/tallyline/internal/node"
+	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// These tests run each node as a process of its own: the test binary, started
+// again as "run --dir DIR". quirkVariable gives such a node a flaw.
+const quirkVariable = "TALLYLINE_TEST_QUIRK"
+
+// checkpointWork is small, so that short tests meet checkpoints.
+const checkpointWork = 200
+
+func TestMain(m *testing.M) {
+	if len(os.Args) != 4 || os.Args[1] != "run" {
+		os.Exit(m.Run())
+	}
+	if err := runNode(os.Args[3], os.Getenv(quirkVariable)); err != nil {
+		fmt.Fprintln(os.Stderr, "stopped:", err)
+		os.Exit(1)
+	}
+}
+
+func runNode(dir, quirk string) error {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	folder, err := home.Open(dir)
+	if err != nil {
+		return err
+	}
+	config := node.Config{Home: folder, Log: slog.Default(), CheckpointWork: checkpointWork}
+	switch quirk {
+	case "false history":
+		config.Parts.Intercept = falsifyHistory
+	case "disk fills":
+		config.Parts.Disk = failAfter(100, errorfs.OpFileWrite, syscall.ENOSPC)
+	case "fsync fails":
+		config.Parts.Disk = failAfter(100, errorfs.OpFileSyncData, syscall.EIO)
+	}
+	return node.Run(ctx, config)
+}
+
+// falsifyHistory serves well-formed blocks with their commands left out, under
+// true certificates, and shows certificates for heights that do not exist.
+func falsifyHistory(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
+	const replyHeader = 1 // a reply's status
+	if topic != catchup.TopicSpan && topic != catchup.TopicNews && topic != catchup.TopicBlock || len(message) < 100 {
+		return message, 0
+	}
+	parts, err := catchup.Unpack(message[replyHeader:])
+	if err != nil {
+		panic(err)
+	}
+	for i, part := range parts {
+		if block, err := protocol.DecodeBlock(part); err == nil {
+			block.Commands, block.Time = nil, block.Time+1
+			parts[i] = block.Encode()
+		} else if certificate, err := protocol.DecodeCertificate(part); err == nil && topic == catchup.TopicNews {
+			certificate.Outcome.Height += 1_000_000
+			parts[i] = certificate.Encode()
+		}
+	}
+	return append(message[:replyHeader:replyHeader], catchup.Pack(parts)...), 0
+}
+
+// failAfter returns a disk on which one kind of operation on the archive works only so many times.
+func failAfter(times int64, kind errorfs.OpKind, failure error) disk.FS {
+	var count atomic.Int64
+	return errorfs.Wrap(disk.OS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == kind && strings.Contains(op.Path, "archive") && count.Add(1) > times {
+			return failure
+		}
+		return nil
+	}))
+}

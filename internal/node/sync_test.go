@@ -1,0 +1,148 @@
+package node_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"ferrowmere.coop/tallyline/internal/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func TestBadCommandsAreRefusedByNameAndNeverOrdered(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m := c.enrol()
+	c.await("node 0 to know the device", func() bool {
+		_, err := c.client.Reader(m.Key).From(0).Account(c.ctx, m.Account)
+		return err == nil
+	})
+	good := c.signSync(m.Key, m.Device, 1)
+	forged, foreign := slices.Clone(good), slices.Clone(good)
+	forged[len(forged)-40] ^= 1
+	foreign[1] ^= 1
+	order := protocol.NewOrder(protocol.Action{Kind: protocol.SetLimit, Account: m.Account, Amount: 1}, c.Roster.Charter.Founded+1e9)
+	order.Sign(c.Roster.Ledger, m.Key)
+
+	for want, command := range map[protocol.Code][]byte{
+		protocol.BadSignature:  forged,
+		protocol.WrongLedger:   foreign,
+		protocol.Malformed:     good[:len(good)-1],
+		protocol.TooLarge:      make([]byte, protocol.MaxCommandBytes+1),
+		protocol.UnknownDevice: c.signSync(fixture.Key("stranger"), m.Device, 1),
+		protocol.NotAllowed:    protocol.Command{Order: order}.Encode(c.Roster.Ledger),
+	} {
+		if _, err := c.submit(0, command); protocol.CodeOf(err) != want {
+			t.Errorf("want %s, got %s: %v", want, protocol.CodeOf(err), err)
+		}
+	}
+	c.judge()
+}
+
+func TestOnlyAnAccountsOwnKeysAndTheStewardsReadIt(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	owner, neighbour := c.enrol(), c.enrol()
+	for _, kind := range []protocol.QueryKind{protocol.QueryAccount, protocol.QueryStatement, protocol.QuerySpends, protocol.QueryAccounts, protocol.QueryOverview, protocol.QueryJournal} {
+		q := protocol.Query{Kind: kind, Account: owner.Account}
+		if _, err := c.client.Reader(neighbour.Key).Read(c.ctx, q); protocol.CodeOf(err) != protocol.NotAllowed {
+			t.Errorf("a neighbour's %s query: %v", kind, err)
+		}
+		if _, err := c.client.Reader(c.Steward).Read(c.ctx, q); err != nil {
+			t.Errorf("the steward's %s query: %v", kind, err)
+		}
+	}
+	_, err := c.client.Reader(owner.Key).Account(c.ctx, owner.Account)
+	must(t, err)
+}
+
+func TestWithoutAQuorumANodeSaysSoAtOnce(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m := c.enrol()
+	c.Nodes[2].Kill()
+	c.Nodes[3].Kill()
+	c.await("node 0 to miss its peers", func() bool { return c.health(0).Peers == 1 })
+	if _, err := c.submit(0, c.signSync(m.Key, m.Device, 1)); protocol.CodeOf(err) != protocol.Unavailable || !strings.Contains(err.Error(), "only 2 of") {
+		t.Errorf("it said: %v", err)
+	}
+}
+
+// flood submits commands to node 0 from many callers until one is told that the node is busy.
+func (c *committee) flood(command func(i uint64) []byte) {
+	c.t.Helper()
+	const callers = 50
+	errs := make(chan error, callers)
+	for i, busy := uint64(0), false; !busy; {
+		for range callers {
+			i++
+			go func(raw []byte) {
+				_, err := c.submit(0, raw)
+				errs <- err
+			}(command(i))
+		}
+		for range callers {
+			if refusal, ok := (<-errs).(*protocol.Error); ok && refusal.Code == protocol.Busy {
+				busy = refusal.RetryAfter > 0
+			}
+		}
+		must(c.t, c.ctx.Err())
+	}
+}
+
+func TestADeviceInALoopIsToldToWaitAndOthersAreNot(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	looping, other := c.enrol(), c.enrol()
+	c.flood(func(i uint64) []byte { return c.signSync(looping.Key, looping.Device, i) })
+	_, err := c.submit(0, c.signSync(other.Key, other.Device, 1))
+	must(t, err)
+}
+
+func TestReplayingADevicesSyncsDoesNotUseUpItsShare(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m := c.enrol()
+	_, err := c.client.Submit(c.ctx, c.signSync(m.Key, m.Device, 1000))
+	must(t, err)
+	c.flood(func(i uint64) []byte { return c.signSync(m.Key, m.Device, i%1000) })
+	_, err = c.submit(0, c.signSync(m.Key, m.Device, 1001))
+	must(t, err)
+}
+
+func TestAForkBelowTheTipIsAccusedAndAReplayIsNot(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	honest, cheat := c.enrol(), c.enrol()
+	one, two := fixture.Spend(protocol.Reserve, 1), fixture.Spend(protocol.Reserve, 2)
+	for _, step := range []struct {
+		by      *member
+		request uint64
+		entries []protocol.Entry
+	}{
+		{honest, 1, nil}, {honest, 2, []protocol.Entry{one, one, one}}, {honest, 0, []protocol.Entry{one, one}},
+		{cheat, 1, nil}, {cheat, 2, []protocol.Entry{one, one, one}}, {cheat, 0, []protocol.Entry{one, two}},
+	} {
+		// All through one node, which looks into its suspects in order.
+		c.await("a confirmation", func() bool {
+			_, err := c.submit(0, c.signSync(step.by.Key, step.by.Device, step.request, step.entries...))
+			return err == nil
+		})
+	}
+	var proof *protocol.Proof
+	c.await("the cheat to be barred", func() bool {
+		proof, _ = c.client.Reader(c.Steward).Proof(c.ctx, cheat.Device)
+		return proof != nil
+	})
+	if proof.Reason != protocol.Forked || len(proof.Commands) == 0 {
+		t.Errorf("the proof is %+v", proof)
+	}
+	if proof, _ := c.client.Reader(c.Steward).Proof(c.ctx, honest.Device); proof != nil {
+		t.Error("a replay got an honest device barred")
+	}
+}
+
+func TestAnImpostorAtANodesAddressIsNotTalkedTo(t *testing.T) {
+	c := startCommittee(t, 1, nil)
+	node := c.Roster.Charter.Nodes[0]
+	_, err := c.transport.Status(c.ctx, node, 0)
+	must(t, err)
+	node.Key = fixture.Public("the real node")
+	if _, err := c.transport.Status(c.ctx, node, 0); err == nil || !strings.Contains(err.Error(), "does not hold the key") {
+		t.Errorf("got %v", err)
+	}
+}
