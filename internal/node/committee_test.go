@@ -93,7 +93,7 @@ func (c *committee) reviewLogs() {
 		}
 	}
 	for i := range c.Nodes {
-		if log := c.log(i); c.t.Failed() || testing.Verbose() {
+		if log := c.log(i); c.t.Failed() {
 			c.t.Logf("node %d:\n%s", i, log[max(len(log)-4000, 0):])
 		}
 	}

@@ -51,7 +51,7 @@ func runNode(dir, quirk string) error {
 	case "false history":
 		config.Parts.Intercept = falsifyHistory
 	case "disk fills":
-		config.Parts.Disk = failAfter(100, errorfs.OpFileWrite, syscall.ENOSPC)
+		config.Parts.Disk = failAfter(100, errorfs.OpFileWriteAt, syscall.ENOSPC)
 	case "fsync fails":
 		config.Parts.Disk = failAfter(100, errorfs.OpFileSyncData, syscall.EIO)
 	}
