@@ -20,8 +20,8 @@ import (
 
 const (
 	// A process may open about 20,000 files, and a crowd of devices that all
-	// sync at once needs one or two each.
-	devicesPerWorker = 10_000
+	// sync at once may need one each for every node.
+	devicesPerWorker = 2500
 	maxWorkers       = 16
 	// lanesInAll is how many untimed actions are under way at once, over all shards.
 	lanesInAll = 4096
@@ -46,6 +46,7 @@ type Job struct {
 	End       time.Duration
 	Devices   []workload.Device
 	Lanes     int
+	Workers   int // how many share this machine
 	Folder    string
 }
 
@@ -79,7 +80,7 @@ func Hire(ctx context.Context, o Options) (*Crew, error) {
 		}
 		c.workers = append(c.workers, h)
 	}
-	common := Job{Enrolment: o.Enrolment, End: plan.End(), Lanes: max(c.lanes/workers, 1), Folder: o.Folder}
+	common := Job{Enrolment: o.Enrolment, End: plan.End(), Lanes: max(c.lanes/workers, 1), Workers: workers, Folder: o.Folder}
 	err = c.each(ctx, workers, func(ctx context.Context, i int) error {
 		job := common
 		for d := i; d < len(devices); d += workers {
@@ -127,7 +128,7 @@ func (h *hand) call(ctx context.Context, method string, args, reply any) error {
 	select {
 	case call := <-h.Go("Worker."+method, args, reply, nil).Done:
 		if errors.Is(call.Error, io.ErrUnexpectedEOF) {
-			return errors.New("a process of devices died; did the machine run out of memory?")
+			return errors.New("a process of devices died; if it left no message, the machine may have run out of memory")
 		}
 		return call.Error
 	case <-ctx.Done():

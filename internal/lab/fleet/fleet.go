@@ -42,6 +42,7 @@ type fleet struct {
 	plan     *workload.Plan
 	ids      IDs
 	end      time.Duration
+	room     room
 	lanes    int
 	actors   []*actor
 	recorder *record.Recorder
@@ -65,6 +66,9 @@ func newFleet(job *Job) (*fleet, error) {
 		recorder: record.New(job.Enrolment.Terms), meter: newMeter(plan),
 	}
 	f.pool = dial.New(dial.Options{Dial: f.noting(new(net.Dialer).DialContext)})
+	if f.room = make(room, 1); job.Folder == "" {
+		f.room = newRoom(job.Workers, plan.Nodes)
+	}
 	f.limits, f.lift = context.WithCancel(context.Background())
 	for _, d := range job.Devices {
 		if d.Slot == 0 {

@@ -59,6 +59,9 @@ func (a *actor) network(ctx context.Context, action workload.Action, step worklo
 
 // run keeps at an errand until it is done, loses signal or is hopeless.
 func (a *actor) run(ctx context.Context, e *errand) tally.Outcome {
+	if a.fleet.timed(e.step.Event) {
+		defer a.fleet.enter(ctx)()
+	}
 	if e.limited {
 		var loseSignal context.CancelCauseFunc
 		ctx, loseSignal = context.WithCancelCause(ctx)

@@ -6,7 +6,6 @@ import (
 	"net/rpc"
 	"os"
 	"runtime"
-	"runtime/debug"
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/lab/tally"
@@ -55,10 +54,7 @@ type worker struct {
 }
 
 func (w *worker) Open(job *Job, _ *bool) (err error) {
-	if w.inMemory = job.Folder == ""; w.inMemory {
-		// Most of the heap is idle devices, which each collection would go through again.
-		debug.SetGCPercent(200)
-	}
+	w.inMemory = job.Folder == ""
 	w.fleet, err = newFleet(job)
 	return err
 }

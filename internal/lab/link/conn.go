@@ -7,8 +7,12 @@ import (
 	"time"
 )
 
-// window is how many packets may be on their way in one direction of one connection.
-const window = 64
+// How many packets may be on their way in one direction of one connection.
+// Devices are many and say little; nodes are few and say much.
+const (
+	deviceWindow = 16
+	nodeWindow   = 4096
+)
 
 // A shapedConn passes what is written through one lane and what is read
 // through another. Closing it drops whatever is still on its way, as losing
@@ -24,7 +28,7 @@ type shapedConn struct {
 	arrived  packet // the unread rest of the last packet
 }
 
-func shape(conn net.Conn, out, in *lane, lifted <-chan struct{}) *shapedConn {
+func shape(conn net.Conn, out, in *lane, window int, lifted <-chan struct{}) *shapedConn {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &shapedConn{
 		Conn: conn, ctx: ctx, cancel: cancel, out: out, in: in, lifted: lifted,

@@ -56,7 +56,7 @@ func (s *Signal) DialContext(ctx context.Context, network, address string) (net.
 	}
 	conn = &countedConn{conn, s}
 	if s.limits.Shape != (Shape{}) {
-		conn = shape(conn, &s.out, &s.in, s.limits.Lifted)
+		conn = shape(conn, &s.out, &s.in, deviceWindow, s.limits.Lifted)
 	}
 	context.AfterFunc(s.ctx, func() { conn.Close() })
 	return conn, nil

@@ -95,7 +95,7 @@ func (w *Wire) join(near net.Conn) {
 		return
 	}
 	if w.out.RTT > 0 {
-		far = shape(far, &w.out, &w.in, nil)
+		far = shape(far, &w.out, &w.in, nodeWindow, nil)
 	}
 	defer far.Close()
 	ctx, hangUp := context.WithCancel(w.ctx)

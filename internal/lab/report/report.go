@@ -3,6 +3,7 @@
 package report
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -105,6 +106,7 @@ type Load struct {
 	CPU          float64 `json:"cpu_s"`
 	PeakRSS      int64   `json:"peak_rss_bytes"`
 	PrivateBytes int64   `json:"private_bytes"`
+	HeldBack     int     `json:"held_back"`
 }
 
 // Phases is how many seconds each part of the run took.
@@ -124,7 +126,7 @@ func New(name string, plan *workload.Plan, t *tally.Tally, tip func(workload.Dev
 		ClosingSyncs: syncsOf(t.Events[len(plan.Events)]),
 		LiesCaught:   t.LiesCaught,
 		LoadLate:     lateness(t.Late),
-		Load:         Load{t.Processes, t.CPU.Seconds(), t.PeakRSS, t.PrivateBytes},
+		Load:         Load{t.Processes, t.CPU.Seconds(), t.PeakRSS, t.PrivateBytes, t.HeldBack},
 		Troubles:     t.Troubles,
 		Notes:        notes(t),
 		waits:        t.Waits,
@@ -148,8 +150,13 @@ func notes(t *tally.Tally) []string {
 	if t.InMemory {
 		storage = "Devices shared processes, and kept their storage in memory."
 	}
-	return []string{storage + " They signed every sync and verified every confirmation, but made no receipts, and a process checked each vote only once. " +
+	notes := []string{storage + " They signed every sync and verified every confirmation, but made no receipts, and a process checked each vote only once. " +
 		"Each timed action opened fresh TLS connections; set-up and closing syncs reused theirs."}
+	if t.HeldBack > 0 {
+		notes = append(notes, fmt.Sprintf("%d network actions found the lab full, and began late. The delay is in their waits, "+
+			"but the committee met a smaller crowd than the workload asks for.", t.HeldBack))
+	}
+	return notes
 }
 
 // totalTraffic counts every event's actions, but only the timed events' bytes:

@@ -28,6 +28,8 @@ type Tally struct {
 	Late map[int]int
 	// Stuck counts the network actions of honest devices that never succeeded.
 	Stuck int
+	// HeldBack counts the network actions that had to wait for room in the lab.
+	HeldBack int
 	// LiesCaught counts the answers that devices found not to verify.
 	LiesCaught int
 	// Troubles counts errors that the fleet met, by their text.
@@ -90,6 +92,7 @@ func (t *Tally) Add(other *Tally) {
 	addCounts(t.Troubles, other.Troubles)
 	t.InMemory = t.InMemory || other.InMemory
 	t.LiesCaught += other.LiesCaught
+	t.HeldBack += other.HeldBack
 	t.Stuck += other.Stuck
 	t.Devices += other.Devices
 	t.TimedDevices += other.TimedDevices

@@ -34,6 +34,16 @@ func Of(pid int) (p Process) {
 	return p
 }
 
+// Memory is the machine's memory in bytes, or a modest guess.
+func Memory() int64 {
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		if info, err := proc.Meminfo(); err == nil && info.MemTotalBytes != nil {
+			return int64(*info.MemTotalBytes)
+		}
+	}
+	return 16 << 30
+}
+
 // ResetPeak makes a process's PeakRSS count from now. If that is not allowed
 // it goes on counting from the start, which errs on the high side.
 func ResetPeak(pid int) {
