@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 )
@@ -16,38 +17,66 @@ import (
 // finishing a request. A connection within its grace is never closed: in an
 // honest crowd that would throw away handshakes just before they paid off.
 // The rest of a crowd waits in the kernel's queue, where it costs nothing.
+//
+// But one attacker could then fill the queue too, and make everybody wait behind
+// it. So each source address has a share of the places. It may take more while
+// there is room; once the door is full, its surplus makes way for others at once,
+// and its own further connections are closed as they come.
 type door struct {
 	net.Listener
 	limit int
+	share int
 	grace time.Duration
 
-	mu     sync.Mutex
-	open   int
-	spare  list.List     // of *conn that may be closed, the first to go in front
-	room   chan struct{} // signalled when open or spare changes for the better
-	closed chan struct{}
-	once   sync.Once
+	mu      sync.Mutex
+	open    int
+	sources map[netip.Prefix]int // how many connections each has open
+	spare   list.List            // of *conn that may be closed, the first to go in front
+	surplus list.List            // likewise, of those beyond their source's share
+	room    chan struct{}        // signalled when open or spare changes for the better
+	closed  chan struct{}
+	once    sync.Once
 }
 
-func newDoor(listener net.Listener, limit int, grace time.Duration) *door {
-	return &door{Listener: listener, limit: limit, grace: grace, room: make(chan struct{}, 1), closed: make(chan struct{})}
+func newDoor(listener net.Listener, limit, share int, grace time.Duration) *door {
+	return &door{
+		Listener: listener, limit: limit, share: share, grace: grace,
+		sources: map[netip.Prefix]int{}, room: make(chan struct{}, 1), closed: make(chan struct{}),
+	}
 }
 
 func (d *door) Accept() (net.Conn, error) {
-	raw, err := d.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	if !d.makeRoom() {
+	for {
+		raw, err := d.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if source := sourceOf(raw); d.makeRoom(source) {
+			return d.letIn(raw, source), nil
+		}
 		raw.Close()
-		return nil, net.ErrClosed
 	}
-	c := &conn{Conn: raw, door: d, safeUntil: time.Now().Add(d.grace)}
+}
+
+// sourceOf is a caller's address or, since one subscriber has a whole IPv6 network, that network.
+func sourceOf(c net.Conn) netip.Prefix {
+	from, _ := c.RemoteAddr().(*net.TCPAddr)
+	address := from.AddrPort().Addr().Unmap()
+	source, _ := address.Prefix(min(64, address.BitLen()))
+	return source
+}
+
+func (d *door) letIn(raw net.Conn, source netip.Prefix) *conn {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	c := &conn{Conn: raw, door: d, source: source, listed: &d.spare, safeUntil: time.Now().Add(d.grace)}
+	if d.sources[source] >= d.share {
+		c.listed = &d.surplus
+	}
 	d.open++
-	c.place = d.spare.PushBack(c)
-	return c, nil
+	d.sources[source]++
+	c.place = c.listed.PushBack(c)
+	return c
 }
 
 func (d *door) Close() error {
@@ -55,16 +84,19 @@ func (d *door) Close() error {
 	return d.Listener.Close()
 }
 
-// makeRoom waits for a free place, and reports false if the door shuts first.
-func (d *door) makeRoom() bool {
+// makeRoom waits for a free place. It reports false if the door shuts first, or
+// if the source has its share and there is no place at once.
+func (d *door) makeRoom(source netip.Prefix) bool {
 	for {
-		full, next, wait := d.nextToGo()
+		full, greedy, next, wait := d.nextToGo(source)
 		switch {
 		case !full:
 			return true
 		case wait <= 0:
 			next.Close()
 			continue
+		case greedy:
+			return false
 		}
 		select {
 		case <-d.room:
@@ -75,18 +107,21 @@ func (d *door) makeRoom() bool {
 	}
 }
 
-// nextToGo says, if the door is full, which connection goes next and when.
-func (d *door) nextToGo() (full bool, next *conn, wait time.Duration) {
+// nextToGo says, if the door is full, which connection makes way for one from source, and when.
+func (d *door) nextToGo(source netip.Prefix) (full, greedy bool, next *conn, wait time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.open < d.limit {
-		return false, nil, 0
+	full, greedy, wait = d.open >= d.limit, d.sources[source] >= d.share, d.grace+time.Millisecond
+	if first := d.spare.Front(); first != nil {
+		next = first.Value.(*conn)
+		wait = time.Until(next.safeUntil)
 	}
-	if d.spare.Len() == 0 {
-		return true, nil, d.grace
+	if first := d.surplus.Front(); first != nil && wait > 0 {
+		if c := first.Value.(*conn); !greedy || !time.Now().Before(c.safeUntil) {
+			next, wait = c, 0
+		}
 	}
-	next = d.spare.Front().Value.(*conn)
-	return true, next, time.Until(next.safeUntil)
+	return full, greedy, next, wait
 }
 
 func (d *door) signalRoom() {
@@ -100,7 +135,9 @@ func (d *door) signalRoom() {
 type conn struct {
 	net.Conn
 	door      *door
-	place     *list.Element // in door.spare; nil while protected
+	source    netip.Prefix
+	listed    *list.List    // door.spare or door.surplus
+	place     *list.Element // in listed; nil while protected
 	safeUntil time.Time
 	gone      bool
 }
@@ -122,7 +159,7 @@ func (c *conn) served() {
 	defer c.door.mu.Unlock()
 	if c.place == nil && !c.gone {
 		c.safeUntil = time.Time{}
-		c.place = c.door.spare.PushFront(c)
+		c.listed, c.place = &c.door.spare, c.door.spare.PushFront(c)
 		c.door.signalRoom()
 	}
 }
@@ -133,6 +170,9 @@ func (c *conn) Close() error {
 		c.gone = true
 		c.unlist()
 		c.door.open--
+		if c.door.sources[c.source]--; c.door.sources[c.source] == 0 {
+			delete(c.door.sources, c.source)
+		}
 		c.door.signalRoom()
 	}
 	c.door.mu.Unlock()
@@ -141,7 +181,7 @@ func (c *conn) Close() error {
 
 func (c *conn) unlist() {
 	if c.place != nil {
-		c.door.spare.Remove(c.place)
+		c.listed.Remove(c.place)
 		c.place = nil
 	}
 }

@@ -30,7 +30,7 @@ func openDoor(t *testing.T, limit int, grace time.Duration) *door {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { listener.Close() })
-	return newDoor(listener, limit, grace)
+	return newDoor(listener, limit, limit+1, grace)
 }
 
 func requestArrives(c *conn) { protect(context.WithValue(context.Background(), connKey{}, c)) }
@@ -64,5 +64,38 @@ func TestACallerThatHasHadItsTurnGoesFirst(t *testing.T) {
 	knock(t, d)
 	if waiting.gone || !answered.gone {
 		t.Errorf("closed: waiting %v, answered %v", waiting.gone, answered.gone)
+	}
+}
+
+// from is a connection that claims to come from another address.
+type from struct {
+	net.Conn
+	address string
+}
+
+func (f from) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(f.address)} }
+
+// queue is a listener with callers waiting at it.
+type queue struct {
+	net.Listener
+	addresses []string
+}
+
+func (q *queue) Accept() (net.Conn, error) {
+	caller, _ := net.Pipe()
+	next := from{caller, q.addresses[0]}
+	q.addresses = q.addresses[1:]
+	return next, nil
+}
+
+func TestOneSourceCannotMakeOthersWaitBehindIt(t *testing.T) {
+	d := newDoor(&queue{addresses: []string{"2001:db8::1", "2001:db8::2", "2001:db8::3", "2001:db8::4", "192.0.2.1"}}, 2, 1, time.Hour)
+	var in []*conn
+	for range 3 {
+		c, _ := d.Accept()
+		in = append(in, c.(*conn))
+	}
+	if in[0].gone || !in[1].gone || in[2].source.String() != "192.0.2.1/32" {
+		t.Errorf("closed: within its share %v, surplus %v; then let in %v", in[0].gone, in[1].gone, in[2].source)
 	}
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// maxConnections is for each listener.
 	maxConnections = 6144
+	// sourceShare is how many of them one address can count on.
+	sourceShare = 32
 	// connectionGrace is how long a caller has to send its request when the
 	// node is full: enough for a 500-spend sync at 300 ms and 100 kbit/s.
 	connectionGrace = 2 * time.Second
@@ -63,7 +65,7 @@ func NewServer(service Service, log *slog.Logger) *Server {
 // Serve answers callers on listener until Close. With no TLS configuration it
 // speaks plain HTTP, which is for loopback or for use behind a proxy.
 func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
-	listener = newDoor(listener, maxConnections, connectionGrace)
+	listener = newDoor(listener, maxConnections, sourceShare, connectionGrace)
 	if config != nil {
 		config = config.Clone()
 		config.NextProtos = append([]string{"h2", "http/1.1"}, config.NextProtos...)
