@@ -35,7 +35,7 @@ func TestMain(m *testing.M) {
 		log.Fatal(err)
 	}
 	defer os.RemoveAll(scratch)
-	if out, err := exec.Command("go", "build", "-o", scratch, "../cmd/tallyline", "../cmd/tallyline-node").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-o", scratch, "../cmd/...").CombinedOutput(); err != nil {
 		log.Panicf("building the commands: %v\n%s", err, out)
 	}
 	m.Run()
