@@ -100,6 +100,16 @@ func (v *Verified) ID() Mark { return v.Hash.Mark() }
 type Verifier struct {
 	Ledger Hash
 	Seal   BoxSecret // opens the tails of receipts
+
+	archived bool
+}
+
+// ForArchive returns a verifier for commands that are known to have passed one
+// before: those in a node's own archive, or in a certified block. It decodes
+// them and follows their hash chains, but does not check signatures again.
+func (vr Verifier) ForArchive() Verifier {
+	vr.archived = true
+	return vr
 }
 
 // Verify decodes and checks one command. The result points into raw.
@@ -115,7 +125,9 @@ func (vr Verifier) Verify(raw []byte) (*Verified, error) {
 	case m.HandIn != nil:
 		err = vr.verifyHandIn(v)
 	case m.Order != nil:
-		err = m.Order.verify(vr.Ledger)
+		if !vr.archived {
+			err = m.Order.verify(vr.Ledger)
+		}
 	default:
 		err = vr.verifyAccusation(v)
 	}
@@ -133,7 +145,7 @@ func (vr Verifier) verifySync(v *Verified) (err error) {
 	if v.Head, err = s.Segment.head(); err != nil {
 		return err
 	}
-	if !s.Key.signed(s.message(vr.Ledger, v.Head), s.Signature) {
+	if !vr.archived && !s.Key.signed(s.message(vr.Ledger, v.Head), s.Signature) {
 		return errForged
 	}
 	return nil
@@ -141,7 +153,7 @@ func (vr Verifier) verifySync(v *Verified) (err error) {
 
 func (vr Verifier) verifyHandIn(v *Verified) error {
 	p := v.HandIn
-	if !p.Key.signed(p.message(vr.Ledger), p.Signature) {
+	if !vr.archived && !p.Key.signed(p.message(vr.Ledger), p.Signature) {
 		return errForged
 	}
 	v.Device, v.Key = p.Device, p.Key

@@ -16,7 +16,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// The request of each call is one number, and the reply a list of byte strings.
+// The request of each call is a few numbers, and the reply a list of byte strings.
 const (
 	// TopicNews: an epoch; the highest certificate, then the handovers since that epoch.
 	TopicNews peer.Topic = "news"
@@ -32,41 +32,46 @@ const spanBytes = peer.MaxMessage - 1<<20
 // Serve answers peers from a store. A node does this in every state, or nodes
 // that all start at once would wait for each other for ever.
 func Serve(mesh *peer.Mesh, s *store.Store, roster func() *protocol.Roster) {
-	serve(mesh, TopicNews, func(epoch uint64) ([][]byte, error) {
+	serve(mesh, TopicNews, 1, func(args []uint64) ([][]byte, error) {
 		reply := [][]byte{nil}
 		if certificate := s.LatestCertificate(); certificate != nil {
 			reply[0] = certificate.Encode()
 		}
-		for _, handover := range roster().HandoversSince(uint32(epoch)) {
+		for _, handover := range roster().HandoversSince(uint32(args[0])) {
 			reply = append(reply, handover.Encode())
 		}
 		return reply, nil
 	})
-	serve(mesh, TopicSpan, func(from uint64) ([][]byte, error) {
-		span, err := s.Span(max(from, 1), spanBytes)
+	serve(mesh, TopicSpan, 1, func(args []uint64) ([][]byte, error) {
+		span, err := s.Span(max(args[0], 1), spanBytes)
 		if err != nil || span.Certificate == nil {
 			return nil, err
 		}
 		return append([][]byte{span.Certificate.Encode()}, span.Blocks...), nil
 	})
-	serve(mesh, TopicBlock, func(height uint64) ([][]byte, error) {
-		block, err := s.Block(height)
+	serve(mesh, TopicBlock, 1, func(args []uint64) ([][]byte, error) {
+		block, err := s.Block(args[0])
 		return [][]byte{block}, err
 	})
 }
 
-func serve(mesh *peer.Mesh, topic peer.Topic, answer func(uint64) ([][]byte, error)) {
+func serve(mesh *peer.Mesh, topic peer.Topic, argCount int, answer func(args []uint64) ([][]byte, error)) {
 	mesh.Serve(topic, func(_ context.Context, _ peer.ID, request []byte) ([]byte, error) {
-		if len(request) != 8 {
+		args := make([]uint64, argCount)
+		if _, err := binary.Decode(request, binary.BigEndian, args); err != nil {
 			return nil, errMalformed
 		}
-		reply, err := answer(binary.BigEndian.Uint64(request))
+		reply, err := answer(args)
 		return Pack(reply), err
 	})
 }
 
-func call(ctx context.Context, mesh *peer.Mesh, to peer.ID, topic peer.Topic, number uint64) ([][]byte, error) {
-	reply, err := mesh.Call(ctx, to, topic, binary.BigEndian.AppendUint64(nil, number))
+func call(ctx context.Context, mesh *peer.Mesh, to peer.ID, topic peer.Topic, args []uint64) ([][]byte, error) {
+	var request []byte
+	for _, arg := range args {
+		request = binary.BigEndian.AppendUint64(request, arg)
+	}
+	reply, err := mesh.Call(ctx, to, topic, request)
 	if err != nil {
 		return nil, err
 	}

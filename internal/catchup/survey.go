@@ -113,14 +113,14 @@ func (p *Peers) Block(ctx context.Context, committee *protocol.Committee, height
 }
 
 // askAll calls every peer at once, and yields the replies as they come.
-func (p *Peers) askAll(ctx context.Context, topic peer.Topic, number uint64) func(func(peer.ID, [][]byte) bool) {
+func (p *Peers) askAll(ctx context.Context, topic peer.Topic, args ...uint64) func(func(peer.ID, [][]byte) bool) {
 	return func(yield func(peer.ID, [][]byte) bool) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		peers := p.mesh.Peers()
 		replies := make(chan reply, len(peers))
 		for _, id := range peers {
-			go func() { replies <- p.ask(ctx, id, topic, number) }()
+			go func() { replies <- p.ask(ctx, id, topic, args...) }()
 		}
 		for range peers {
 			if r := <-replies; r.err == nil && !yield(r.from, r.parts) {
@@ -136,8 +136,8 @@ type reply struct {
 	err   error
 }
 
-func (p *Peers) ask(ctx context.Context, id peer.ID, topic peer.Topic, number uint64) reply {
-	parts, err := call(ctx, p.mesh, id, topic, number)
+func (p *Peers) ask(ctx context.Context, id peer.ID, topic peer.Topic, args ...uint64) reply {
+	parts, err := call(ctx, p.mesh, id, topic, args)
 	if errors.Is(err, errMalformed) {
 		p.lies()
 	}

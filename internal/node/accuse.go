@@ -18,15 +18,15 @@ import (
 const maxSuspects = 256
 
 // suspect queues a command that the ledger could not judge.
-func (n *Node) suspect(command *protocol.Verified) {
+func (t *term) suspect(command *protocol.Verified) {
 	if command.Segment == nil {
 		return
 	}
 	var outran bool
-	n.books.look(func(l *ledger.Ledger) { outran = l.Outran(command.Segment) })
+	t.books.look(func(l *ledger.Ledger) { outran = l.Outran(command.Segment) })
 	if outran {
 		select {
-		case n.suspects <- command:
+		case t.suspects <- command:
 		default:
 		}
 	}
@@ -50,7 +50,7 @@ func (t *term) prosecute(ctx context.Context) error {
 
 // archived returns the command that brought an entry, or nil if none has.
 func (n *Node) archived(ctx context.Context, entry protocol.SpendID) (*protocol.Verified, error) {
-	run, err := n.store.History.Run(ctx, n.books.certified(), entry)
+	run, err := n.store.History.Run(ctx, n.ownBooks.certified(), entry)
 	if err != nil || run == nil {
 		return nil, err
 	}

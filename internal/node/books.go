@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -18,11 +17,20 @@ import (
 // certificate. Any later certificate vouches for those that are forgotten.
 const maxUncertified = 256
 
-// The books keep the ledger and the store in step. One goroutine at a time adds
+// A shelf is where books keep their blocks and certificates: the node's store,
+// except during a head start.
+type shelf interface {
+	Append(*protocol.Block, []protocol.Posting) error
+	Sync() (durable uint64, err error)
+	Certify(certificate *protocol.Certificate, mustKeep bool) error
+	LatestCertificate() *protocol.Certificate
+}
+
+// The books keep a ledger and its shelf in step. One goroutine at a time adds
 // blocks; any may read.
 type books struct {
-	store       *store.Store
-	checkpoints checkpointer
+	shelf       shelf
+	checkpoints *checkpointer // nil during a head start
 
 	mu          sync.RWMutex
 	ledger      *ledger.Ledger
@@ -31,21 +39,18 @@ type books struct {
 	nextApplied chan struct{}      // closed and replaced at each block
 }
 
-func newBooks(charter *protocol.Charter, s *store.Store, config Config) *books {
-	return &books{
-		store: s, checkpoints: checkpointer{store: s, log: config.Log, minWork: cmp.Or(config.CheckpointWork, defaultCheckpointWork)},
-		ledger: ledger.New(charter), nextApplied: make(chan struct{}),
-	}
+func newBooks(l *ledger.Ledger, shelf shelf, checkpoints *checkpointer) *books {
+	return &books{shelf: shelf, checkpoints: checkpoints, ledger: l, nextApplied: make(chan struct{})}
 }
 
 // recover brings the books to the end of the node's own archive.
-func (b *books) recover(ctx context.Context, r store.Recovery) error {
+func (b *books) recover(ctx context.Context, s *store.Store, r store.Recovery) error {
 	r.Replayed = func(l *ledger.Ledger, applied *ledger.Applied) {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		b.moved(l, applied)
 	}
-	recovered, err := b.store.Recover(ctx, r)
+	recovered, err := s.Recover(ctx, r)
 	if err != nil {
 		return err
 	}
@@ -61,7 +66,7 @@ func (b *books) apply(height uint64, time protocol.Time, commands []*protocol.Ve
 	applied := b.ledger.Apply(height, time, commands)
 	b.moved(b.ledger, applied)
 	b.mu.Unlock()
-	return applied, b.store.Append(&applied.Block, applied.Postings)
+	return applied, b.shelf.Append(&applied.Block, applied.Postings)
 }
 
 // replay adds certified blocks from a peer's archive.
@@ -69,7 +74,7 @@ func (b *books) replay(ctx context.Context, verifier protocol.Verifier, span *ca
 	b.mu.Lock()
 	err := store.Replay(ctx, b.ledger, verifier, span.All, func(applied *ledger.Applied) error {
 		b.moved(b.ledger, applied)
-		return b.store.Append(&applied.Block, applied.Postings)
+		return b.shelf.Append(&applied.Block, applied.Postings)
 	})
 	b.mu.Unlock()
 	if err != nil {
@@ -84,7 +89,9 @@ func (b *books) moved(l *ledger.Ledger, applied *ledger.Applied) {
 	if applied.Outcome.Height > b.certified() {
 		b.outcomes = append(b.outcomes[max(len(b.outcomes)+1-maxUncertified, 0):], applied.Outcome)
 	}
-	b.checkpoints.consider(l, &applied.Block)
+	if b.checkpoints != nil {
+		b.checkpoints.consider(l, &applied.Block)
+	}
 	close(b.nextApplied)
 	b.nextApplied = make(chan struct{})
 }
@@ -104,16 +111,18 @@ func (b *books) certify(certificate *protocol.Certificate) error {
 	if own != certificate.Outcome {
 		return &confirm.DivergedError{Height: own.Height}
 	}
-	if err := b.store.Certify(certificate, isHandover); err != nil {
+	if err := b.shelf.Certify(certificate, isHandover); err != nil {
 		return err
 	}
-	b.checkpoints.certified(own.Height)
+	if b.checkpoints != nil {
+		b.checkpoints.certified(own.Height)
+	}
 	return nil
 }
 
 // certified is the height of the highest certificate.
 func (b *books) certified() uint64 {
-	if certificate := b.store.LatestCertificate(); certificate != nil {
+	if certificate := b.shelf.LatestCertificate(); certificate != nil {
 		return certificate.Outcome.Height
 	}
 	return 0

@@ -192,6 +192,13 @@ func (c *committee) health(i int) (health api.Health) {
 	return health
 }
 
+func (c *committee) metric(i int, name string) (value int) {
+	if _, rest, found := strings.Cut(string(c.admin(i, "/metrics")), "\n"+name+" "); found {
+		fmt.Sscan(rest, &value)
+	}
+	return value
+}
+
 // revive starts a node, and waits until it votes and answers.
 func (c *committee) revive(i int) {
 	c.t.Helper()

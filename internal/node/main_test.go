@@ -2,10 +2,12 @@ package node_test
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -50,6 +52,8 @@ func runNode(dir, quirk string) error {
 	switch quirk {
 	case "false history":
 		config.Parts.Intercept = falsifyHistory
+	case "early blocks never come":
+		config.Parts.Intercept = withholdFirstSpan
 	case "disk fills":
 		config.Parts.Disk = failAfter(100, errorfs.OpFileWriteAt, syscall.ENOSPC)
 	case "fsync fails":
@@ -59,10 +63,12 @@ func runNode(dir, quirk string) error {
 }
 
 // falsifyHistory serves well-formed blocks with their commands left out, under
-// true certificates, and shows certificates for heights that do not exist.
+// true certificates, and shows certificates and checkpoints for heights that do
+// not exist, and spoilt chunks of real ones.
 func falsifyHistory(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
 	const replyHeader = 1 // a reply's status
-	if topic != catchup.TopicSpan && topic != catchup.TopicNews && topic != catchup.TopicBlock || len(message) < 100 {
+	lied := []peer.Topic{catchup.TopicNews, catchup.TopicSpan, catchup.TopicBlock, catchup.TopicCheckpoints, catchup.TopicChunk}
+	if !slices.Contains(lied, topic) || len(message) < 100 {
 		return message, 0
 	}
 	parts, err := catchup.Unpack(message[replyHeader:])
@@ -70,7 +76,12 @@ func falsifyHistory(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.D
 		panic(err)
 	}
 	for i, part := range parts {
-		if block, err := protocol.DecodeBlock(part); err == nil {
+		if topic == catchup.TopicChunk {
+			parts[i] = flipABit(slices.Clone(part))
+		} else if checkpoint, err := protocol.DecodeCheckpoint(part); err == nil {
+			checkpoint.Height += 1_000_000
+			parts[i] = checkpoint.Encode()
+		} else if block, err := protocol.DecodeBlock(part); err == nil {
 			block.Commands, block.Time = nil, block.Time+1
 			parts[i] = block.Encode()
 		} else if certificate, err := protocol.DecodeCertificate(part); err == nil && topic == catchup.TopicNews {
@@ -79,6 +90,14 @@ func falsifyHistory(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.D
 		}
 	}
 	return append(message[:replyHeader:replyHeader], catchup.Pack(parts)...), 0
+}
+
+// withholdFirstSpan drops this node's requests for the start of the archive.
+func withholdFirstSpan(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
+	if topic == catchup.TopicSpan && len(message) == 8 && binary.BigEndian.Uint64(message) == 1 {
+		return nil, 0
+	}
+	return message, 0
 }
 
 // failAfter returns a disk on which one kind of operation on the archive works only so many times.

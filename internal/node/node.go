@@ -5,6 +5,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,20 +52,23 @@ type Parts struct {
 
 // A Node is a running member of the committee. It is an api.Service.
 type Node struct {
-	home    *home.Home
-	key     protocol.PublicKey
-	parts   Parts
-	log     *slog.Logger
-	waiting rate.Sometimes // keeps a long wait from filling the log
-	metrics *metrics
+	home           *home.Home
+	key            protocol.PublicKey
+	parts          Parts
+	checkpointWork int
+	log            *slog.Logger
+	waiting        rate.Sometimes // keeps a long wait from filling the log
+	metrics        *metrics
 
 	mesh     *peer.Mesh
 	peers    *catchup.Peers
+	notary   *catchup.Notary
 	store    *store.Store
-	books    *books
+	ownBooks *books // those on the store
 	gate     *gate
 	suspects chan *protocol.Verified
 
+	inUse    atomic.Pointer[books] // ownBooks, except during a head start
 	roster   atomic.Pointer[protocol.Roster]
 	verifier protocol.Verifier    // set before the first term
 	term     atomic.Pointer[term] // nil between terms
@@ -74,7 +78,7 @@ type Node struct {
 // node cannot safely go on: its disk has failed, or it has diverged.
 func Run(ctx context.Context, config Config) error {
 	for {
-		err := newNode(config).run(ctx, config)
+		err := newNode(config).run(ctx)
 		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 			return nil
 		}
@@ -89,13 +93,14 @@ func newNode(config Config) *Node {
 	n := &Node{
 		home: config.Home, key: config.Home.PublicKey(), parts: config.Parts,
 		log: config.Log, waiting: rate.Sometimes{Interval: 10 * time.Second},
-		gate: newGate(), suspects: make(chan *protocol.Verified, maxSuspects),
+		checkpointWork: cmp.Or(config.CheckpointWork, defaultCheckpointWork),
+		gate:           newGate(), suspects: make(chan *protocol.Verified, maxSuspects),
 	}
 	n.metrics = newMetrics(n)
 	return n
 }
 
-func (n *Node) run(ctx context.Context, config Config) (err error) {
+func (n *Node) run(ctx context.Context) (err error) {
 	roster, err := LoadRoster(n.home)
 	if err != nil {
 		return err
@@ -105,9 +110,11 @@ func (n *Node) run(ctx context.Context, config Config) (err error) {
 	if n.store, err = store.Open(n.home.StoreDir(), store.Options{Log: n.log, FS: n.parts.Disk}); err != nil {
 		return err
 	}
-	n.books = newBooks(n.Roster().Charter, n.store, config)
+	checkpoints := &checkpointer{store: n.store, log: n.log, minWork: n.checkpointWork}
+	n.ownBooks = newBooks(ledger.New(roster.Charter), n.store, checkpoints)
+	n.inUse.Store(n.ownBooks)
 	defer func() {
-		n.books.checkpoints.stop()
+		checkpoints.stop()
 		if closeErr := n.store.Close(); closeErr != nil && errors.Is(err, context.Canceled) {
 			err = closeErr
 		}
@@ -122,6 +129,7 @@ func (n *Node) run(ctx context.Context, config Config) (err error) {
 	defer n.mesh.Close()
 	n.peers = catchup.NewPeers(n.mesh, func() { n.metrics.countLie("catch_up") })
 	catchup.Serve(n.mesh, n.store, n.Roster)
+	n.notary = catchup.NewNotary(n.peers, n.store, n.home.Key)
 	n.linkPeers()
 	return n.work(ctx)
 }
@@ -132,6 +140,7 @@ func (n *Node) work(ctx context.Context) error {
 	group.Go(func() error { return n.serveClients(ctx) })
 	group.Go(func() error { return n.serveAdmin(ctx) })
 	group.Go(func() error { return n.takePart(ctx) })
+	group.Go(func() error { return n.notarise(ctx) })
 	group.Go(func() error {
 		n.store.Scrub(ctx, n.fetchBlock)
 		return ctx.Err()
@@ -149,7 +158,7 @@ func (n *Node) work(ctx context.Context) error {
 
 // serving returns the present term if the node may answer clients, or else why not.
 func (n *Node) serving() (*term, error) {
-	if t := n.term.Load(); t != nil && n.books.certified() >= t.floor {
+	if t := n.term.Load(); t != nil && t.books.certified() >= t.floor {
 		return t, nil
 	}
 	if n.retired() {
@@ -160,12 +169,13 @@ func (n *Node) serving() (*term, error) {
 
 // Health returns what the node says of itself.
 func (n *Node) Health() api.Health {
+	books := n.inUse.Load()
 	health := api.Health{
 		State: api.CatchingUp, Epoch: n.Roster().Epoch(),
-		Applied: n.books.tip().height, Certified: n.books.certified(),
+		Applied: books.tip().height, Certified: books.certified(),
 		Syncs: n.metrics.syncs.Load(),
 	}
-	n.books.look(func(l *ledger.Ledger) { health.Spends = l.SpendCount() })
+	books.look(func(l *ledger.Ledger) { health.Spends = l.SpendCount() })
 	if t, err := n.serving(); err == nil {
 		status := t.engine.Status()
 		health.State, health.Waiting, health.Peers, health.Voting = api.Ready, t.desk.backlog(), status.Peers, status.Voting

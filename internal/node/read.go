@@ -22,17 +22,18 @@ const (
 // node would give is signed too, so that f+1 of them prove it.
 func (n *Node) Read(ctx context.Context, raw []byte) (answer []byte, err error) {
 	defer func() { n.metrics.countRequest("read", err) }()
-	if _, err := n.serving(); err != nil {
+	t, err := n.serving()
+	if err != nil {
 		return nil, err
 	}
 	q, err := n.checkQuery(ctx, raw)
 	if err != nil {
 		return nil, err
 	}
-	if !n.books.await(ctx, q.Height, readPatience) {
+	if !t.books.await(ctx, q.Height, readPatience) {
 		return nil, unavailable("this node has not reached height %d yet; try another", q.Height)
 	}
-	view, err := n.view(ctx, q)
+	view, err := t.view(ctx, q)
 	switch code := protocol.CodeOf(err); code {
 	case protocol.OK:
 	case protocol.NotAllowed, protocol.UnknownAccount, protocol.UnknownDevice, protocol.Malformed:
@@ -52,31 +53,31 @@ func (n *Node) checkQuery(ctx context.Context, raw []byte) (*protocol.Query, err
 }
 
 // view authorises a query, and answers it at its key's expense.
-func (n *Node) view(ctx context.Context, q *protocol.Query) (view *protocol.View, err error) {
-	if n.books.look(func(l *ledger.Ledger) { err = l.MayRead(q) }); err != nil {
+func (t *term) view(ctx context.Context, q *protocol.Query) (view *protocol.View, err error) {
+	if t.books.look(func(l *ledger.Ledger) { err = l.MayRead(q) }); err != nil {
 		return nil, err
 	}
-	member := !n.Roster().Charter.IsSteward(q.Key)
+	member := !t.Roster().Charter.IsSteward(q.Key)
 	if member {
-		if err := tooOften(n.gate.readers.Take(q.Key, readCost, time.Now())); err != nil {
+		if err := tooOften(t.gate.readers.Take(q.Key, readCost, time.Now())); err != nil {
 			return nil, err
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	if err := n.gate.reads.enter(ctx); err != nil {
+	if err := t.gate.reads.enter(ctx); err != nil {
 		return nil, err
 	}
-	defer n.gate.reads.leave()
+	defer t.gate.reads.leave()
 	if member {
 		start := time.Now()
-		defer func() { n.gate.readers.Charge(q.Key, readTimeShare*time.Since(start), time.Now()) }()
+		defer func() { t.gate.readers.Charge(q.Key, readTimeShare*time.Since(start), time.Now()) }()
 	}
 	view = new(protocol.View)
-	if n.books.look(func(l *ledger.Ledger) { err = viewLedger(l, q, view) }); err != nil {
+	if t.books.look(func(l *ledger.Ledger) { err = viewLedger(l, q, view) }); err != nil {
 		return nil, err
 	}
-	return view, n.viewHistory(ctx, q, view)
+	return view, t.viewHistory(ctx, q, view)
 }
 
 // viewLedger fills in what the ledger knows.
@@ -102,6 +103,13 @@ func viewLedger(l *ledger.Ledger, q *protocol.Query, view *protocol.View) (err e
 // viewHistory fills in what only the store knows.
 func (n *Node) viewHistory(ctx context.Context, q *protocol.Query, view *protocol.View) (err error) {
 	switch q.Kind {
+	case protocol.QueryAccount, protocol.QueryAccounts, protocol.QueryOverview:
+		return nil
+	}
+	if n.inUse.Load() != n.ownBooks {
+		return unavailable("this node is still fetching the archive; try another")
+	}
+	switch q.Kind {
 	case protocol.QueryStatement:
 		view.Statement, err = n.store.History.Statement(ctx, q)
 	case protocol.QueryJournal:
@@ -120,10 +128,11 @@ func (n *Node) viewHistory(ctx context.Context, q *protocol.Query, view *protoco
 
 // Certificate returns the node's highest certificate, encoded.
 func (n *Node) Certificate() ([]byte, error) {
-	if _, err := n.serving(); err != nil {
+	t, err := n.serving()
+	if err != nil {
 		return nil, err
 	}
-	if certificate := n.store.LatestCertificate(); certificate != nil {
+	if certificate := t.books.shelf.LatestCertificate(); certificate != nil {
 		return certificate.Encode(), nil
 	}
 	return nil, nil

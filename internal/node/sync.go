@@ -41,7 +41,7 @@ func (n *Node) Submit(ctx context.Context, raw []byte) (confirmation []byte, err
 	}
 	select {
 	case <-ticket.done:
-		n.suspect(ticket.command)
+		t.suspect(ticket.command)
 		return ticket.confirmation, ticket.err
 	case <-time.After(submitTimeout):
 		return nil, errNotConfirmed
@@ -113,7 +113,7 @@ func (t *term) save(ctx context.Context, unsaved <-chan protocol.Outcome, toSign
 	for outcome := range receive(ctx, unsaved) {
 		if outcome.Height > durable {
 			start := time.Now()
-			if durable, err = t.store.Sync(); err != nil {
+			if durable, err = t.books.shelf.Sync(); err != nil {
 				return err
 			}
 			t.metrics.save.since(start)
@@ -135,7 +135,7 @@ func (t *term) confirmed(certificate *protocol.Certificate) error {
 		return err
 	}
 	t.desk.answer(certificate)
-	t.engine.Release(certificate.Outcome.Height)
+	t.engine.Release(min(certificate.Outcome.Height, t.store.Height()))
 	if t.Roster().Epoch() > t.roster.Epoch() {
 		return errTermOver
 	}

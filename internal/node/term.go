@@ -27,6 +27,7 @@ var errTermOver = errors.New("the term is over")
 type term struct {
 	*Node
 	roster *protocol.Roster // its newest committee is this term's
+	books  *books
 	engine *order.Engine
 	desk   *desk
 	// floor is the highest height that a client may already have had confirmed.
@@ -35,14 +36,15 @@ type term struct {
 }
 
 // runTerm takes part in the committee until the term is over or something fails.
-func (n *Node) runTerm(ctx context.Context, roster *protocol.Roster, floor uint64) error {
-	t := &term{Node: n, roster: roster, floor: floor, desk: newDesk(n.metrics, &n.gate.diary)}
+func (n *Node) runTerm(ctx context.Context, b *books, floor uint64) error {
+	roster := n.Roster()
+	t := &term{Node: n, roster: roster, books: b, floor: floor, desk: newDesk(n.metrics, &n.gate.diary)}
 	t.engine = order.New(t.engineConfig())
-	height := n.books.tip().height
+	height := b.tip().height
 	blocks := make(chan verifiedBlock, applyQueue)
 	unsaved := make(chan protocol.Outcome, saveQueue)
 	toSign := make(chan protocol.Outcome, saveQueue)
-	unconfirmed := n.books.uncertified()
+	unconfirmed := b.uncertified()
 	voter := confirm.NewVoter(confirm.Config{
 		Roster: roster, Key: n.home.Key, Mesh: n.mesh, Height: height,
 		Lies: func() { n.metrics.countLie("vote") },
