@@ -4,6 +4,7 @@ package webcert
 import (
 	"crypto/tls"
 	"log/slog"
+	"net/http"
 	"os"
 	"sync"
 	"time"
@@ -49,7 +50,8 @@ func (c Config) TLS(cache string, log *slog.Logger) (*tls.Config, error) {
 func (c Config) fromAuthority(cache string, log *slog.Logger) *tls.Config {
 	manager := &autocert.Manager{
 		Prompt: autocert.AcceptTOS, HostPolicy: autocert.HostWhitelist(c.ACMEHost),
-		Cache: autocert.DirCache(cache), Client: &acme.Client{DirectoryURL: c.ACMEDirectory},
+		Cache:  autocert.DirCache(cache),
+		Client: &acme.Client{DirectoryURL: c.ACMEDirectory, HTTPClient: &http.Client{Transport: new(orderFinder)}},
 	}
 	complaints := rate.Sometimes{Interval: time.Minute}
 	return &tls.Config{
