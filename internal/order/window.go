@@ -6,10 +6,8 @@ import (
 	"path/filepath"
 	"sync"
 
-	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
-	"github.com/syndtr/goleveldb/leveldb/opt"
 )
 
 // The window is the engine's recent blocks, in CometBFT's own store.
@@ -36,7 +34,7 @@ func openWindow(dir string) (*window, error) {
 }
 
 func (w *window) open() error {
-	db, err := dbm.NewGoLevelDBWithOpts("blocks", w.dir, &opt.Options{WriteBuffer: 128 << 20})
+	db, err := openPebble(filepath.Join(w.dir, "blocks.db"))
 	if err == nil {
 		w.BlockStore = store.NewBlockStore(db)
 	}
