@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -18,8 +17,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	comet "github.com/cometbft/cometbft/crypto/ed25519"
 
 	"ferrowmere.coop/tallyline/internal/local"
 	"ferrowmere.coop/tallyline/internal/peer"
@@ -54,6 +51,7 @@ const (
 	trialWarmUp = 2 * time.Second
 	trialLength = 15 * time.Second
 	trialDrain  = 3 * time.Second
+	unfinished  = 99999 // ms; the wait of a command that was never delivered
 	trialEnv    = "TALLYLINE_ORDER_TRIAL"
 	profileEnv  = "TALLYLINE_ORDER_PROFILE" // where one node writes its CPU profile
 )
@@ -177,7 +175,7 @@ func (n trialNode) run() error {
 	ctx, cancel := context.WithDeadline(context.Background(), n.Start.Add(trialWarmUp+trialLength+trialDrain))
 	defer cancel()
 	engine, due := New(config), n.schedule()
-	result := trialResult{Waits: slices.Repeat([]float64{math.MaxFloat32}, len(due))}
+	result := trialResult{Waits: slices.Repeat([]float64{unfinished}, len(due))}
 	go n.submit(ctx, engine, due)
 	err = engine.Run(ctx, 0, func(block Block) error {
 		for _, command := range block.Commands {
@@ -222,5 +220,3 @@ func (n trialNode) submit(ctx context.Context, engine *Engine, due []time.Time) 
 		}
 	}
 }
-
-func cometAddress(key ed25519.PrivateKey) []byte { return comet.PrivKey(key).PubKey().Address() }

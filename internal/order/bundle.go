@@ -4,40 +4,31 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
-
-	"ferrowmere.coop/tallyline/protocol"
 )
-
-// A load is an amount of work: some commands are many and small, others few and large.
-type load struct{ commands, bytes int }
-
-var (
-	maxBundle  = load{commands: 256, bytes: 2 * protocol.MaxCommandBytes}
-	maxBlock   = load{commands: protocol.MaxBlockCommands, bytes: 4 << 20}
-	maxWaiting = maxBlock // at the node where they were submitted; more would only wait longer
-)
-
-const maxEngineBlockBytes = 5 << 20
-
-func (l load) plus(other load) load  { return load{l.commands + other.commands, l.bytes + other.bytes} }
-func (l load) minus(other load) load { return load{l.commands - other.commands, l.bytes - other.bytes} }
-func (l load) within(limit load) bool {
-	return l.commands <= limit.commands && l.bytes <= limit.bytes
-}
-
-func loadOf(commands ...[]byte) load {
-	total := load{commands: len(commands)}
-	for _, command := range commands {
-		total.bytes += len(command)
-	}
-	return total
-}
 
 // A digest names a bundle.
 type digest [sha256.Size]byte
 
-// A bundle is the commands that one node received within a moment. The engine's costs are per
-// transaction, so it is given bundles and not commands.
+func encodeDigests(names []digest) [][]byte {
+	items := make([][]byte, len(names))
+	for i := range names {
+		items[i] = names[i][:]
+	}
+	return items
+}
+
+func decodeDigests[T ~[]byte](items []T) (names []digest, ok bool) {
+	for _, item := range items {
+		if len(item) != len(digest{}) {
+			return nil, false
+		}
+		names = append(names, digest(item))
+	}
+	return names, true
+}
+
+// A bundle is the commands that one node received within a moment. It goes straight to every other
+// node, and only its digest goes through the consensus.
 type bundle struct {
 	digest   digest
 	data     []byte
@@ -54,14 +45,22 @@ func newBundle(commands [][]byte) (*bundle, bool) {
 }
 
 func decodeBundle(data []byte) (*bundle, bool) {
-	items, ok := decodeList(data, 1+maxBundle.commands)
-	if !ok || len(items) < 2 || len(items[0]) != saltSize || !loadOf(items[1:]...).within(maxBundle) {
+	commands, ok := bundleCommands(data)
+	if !ok {
 		return nil, false
 	}
-	return &bundle{digest: sha256.Sum256(data), data: data, commands: items[1:]}, true
+	return &bundle{digest: sha256.Sum256(data), data: data, commands: commands}, true
 }
 
-func (b *bundle) load() load { return loadOf(b.commands...) }
+func bundleCommands(data []byte) ([][]byte, bool) {
+	items, ok := decodeList(data, 1+maxBundle.commands)
+	if !ok || len(items) == 0 || len(items[0]) != saltSize || !loadOf(items[1:]...).within(maxBundle) {
+		return nil, false
+	}
+	return items[1:], true
+}
+
+func (b *bundle) load() load { return loadOf(b.commands...).plus(load{bundles: 1}) }
 
 // bundleAll packs commands into as few bundles as will hold them.
 func bundleAll(commands [][]byte) (bundles []*bundle) {

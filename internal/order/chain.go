@@ -43,7 +43,7 @@ func (c Chain) genesis() (state.State, error) {
 		GenesisTime:     c.Start.UTC(),
 		ConsensusParams: types.DefaultConsensusParams(),
 	}
-	doc.ConsensusParams.Block.MaxBytes = maxEngineBlockBytes
+	doc.ConsensusParams.Block.MaxBytes = 9 << 20
 	doc.ConsensusParams.Evidence.MaxBytes = 0 // Nodes stake nothing, so there is nothing to take from a liar.
 	for _, id := range c.Members {
 		doc.Validators = append(doc.Validators, types.GenesisValidator{PubKey: ed25519.PubKey(id[:]), Power: votingPower})
@@ -75,6 +75,14 @@ func validatorsAt(genesis state.State, height int64) *types.ValidatorSet {
 	return set
 }
 
+// proposerRing lists the members in the order of their turns, from the chain's first height.
+func proposerRing(genesis state.State) (ring []peer.ID) {
+	for i := range int64(genesis.Validators.Size()) {
+		ring = append(ring, peer.ID(validatorsAt(genesis, genesis.InitialHeight+i).GetProposer().PubKey.Bytes()))
+	}
+	return ring
+}
+
 // noResults is what the engine is told of a block's transactions. The ledger applies them later.
 func noResults(count int) []*abci.ExecTxResult {
 	results := make([]*abci.ExecTxResult, count)
@@ -83,15 +91,3 @@ func noResults(count int) []*abci.ExecTxResult {
 	}
 	return results
 }
-
-// noStateStore stands where CometBFT would save what stateAfter derives.
-type noStateStore struct {
-	state.Store // the rest serves RPC and evidence, which do not run
-	validators  *types.ValidatorSet
-}
-
-func (noStateStore) Save(state.State) error { return nil }
-
-func (noStateStore) SaveFinalizeBlockResponse(int64, *abci.ResponseFinalizeBlock) error { return nil }
-
-func (s noStateStore) LoadValidators(int64) (*types.ValidatorSet, error) { return s.validators, nil }

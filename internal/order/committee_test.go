@@ -1,6 +1,7 @@
 package order
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -11,6 +12,11 @@ import (
 	"testing"
 	"time"
 
+	comet "github.com/cometbft/cometbft/crypto/ed25519"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"ferrowmere.coop/tallyline/internal/disk"
 	"ferrowmere.coop/tallyline/internal/peer"
 )
 
@@ -18,7 +24,7 @@ import (
 const patience = 60 * time.Second
 
 // A committee is real engines on real sockets and disks, in one process. It checks every block that
-// any of them delivers against what the others delivered.
+// any of them delivers against what the others delivered, and every vote against its signer's others.
 type committee struct {
 	t     *testing.T
 	chain Chain
@@ -27,23 +33,27 @@ type committee struct {
 	mu      sync.Mutex
 	blocks  map[uint64]Block
 	ordered map[string]uint64 // the height of each command
+	votes   map[voteKey]ballot
 }
 
 // A node stands in for the rest of a tallyline-node: its archive is only a height.
 type node struct {
 	*committee
 	config    Config
+	limits    windowLimits
+	fs        disk.FS
+	lies      bool
 	intercept func(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration)
 
-	archived uint64 // under committee.mu
-	engine   *Engine
-	stop     func()
-	done     chan error
+	archived, epoch uint64 // under committee.mu
+	engine          *Engine
+	stop            func()
+	done            chan error
 }
 
 func newCommittee(t *testing.T, size int) *committee {
 	t.Parallel()
-	c := &committee{t: t, blocks: map[uint64]Block{}, ordered: map[string]uint64{}}
+	c := &committee{t: t, blocks: map[uint64]Block{}, ordered: map[string]uint64{}, votes: map[voteKey]ballot{}}
 	c.chain = Chain{Ledger: [32]byte{1}, First: 1, Start: time.Now()}
 	for range size {
 		c.chain.Members = append(c.chain.Members, c.addNode().id())
@@ -53,21 +63,30 @@ func newCommittee(t *testing.T, size int) *committee {
 
 func (c *committee) addNode() *node {
 	_, key, _ := ed25519.GenerateKey(nil)
+	return c.addNodeWithKey(key)
+}
+
+func (c *committee) addNodeWithKey(key ed25519.PrivateKey) *node {
 	n := &node{committee: c, config: Config{Dir: c.t.TempDir(), Key: key, Heartbeat: 10 * time.Second}, stop: func() {}}
+	n.limits, n.fs = defaultWindow, disk.OS
 	mesh, err := peer.Listen(peer.Config{Key: key, Listen: "127.0.0.1:0", Intercept: n.send})
 	if err := errors.Join(err, Init(n.config.Dir)); err != nil {
 		c.t.Fatal(err)
 	}
 	c.t.Cleanup(func() { n.stop(); mesh.Close() })
 	n.config.Mesh, c.nodes = mesh, append(c.nodes, n)
-	addresses := map[peer.ID]string{}
 	for _, other := range c.nodes {
-		addresses[other.id()] = other.config.Mesh.Address()
-	}
-	for _, other := range c.nodes {
-		other.config.Mesh.SetPeers(addresses)
+		other.config.Mesh.SetPeers(addressesOf(c.nodes...))
 	}
 	return n
+}
+
+func addressesOf(nodes ...*node) map[peer.ID]string {
+	addresses := map[peer.ID]string{}
+	for _, n := range nodes {
+		addresses[n.id()] = n.config.Mesh.Address()
+	}
+	return addresses
 }
 
 func (n *node) id() peer.ID { return n.config.Mesh.Self() }
@@ -75,6 +94,11 @@ func (n *node) id() peer.ID { return n.config.Mesh.Self() }
 func (n *node) send(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
 	n.mu.Lock()
 	intercept := n.intercept
+	if !n.lies {
+		for _, vote := range votesIn(topic, message) {
+			n.checkVote(vote)
+		}
+	}
 	n.mu.Unlock()
 	if intercept == nil {
 		return message, 0
@@ -82,10 +106,62 @@ func (n *node) send(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.
 	return intercept(to, topic, message)
 }
 
+func (n *node) setIntercept(intercept func(peer.ID, peer.Topic, []byte) ([]byte, time.Duration)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.intercept = intercept
+}
+
+type voteKey struct {
+	node *node
+	at   position
+}
+
+func isGossip(topic peer.Topic) bool {
+	return topic != reportTopic && topic != fetchTopic && topic != bundleTopic
+}
+
+func votesIn(topic peer.Topic, message []byte) (votes []*cmtproto.Vote) {
+	envelopes, _ := decodeList(message, maxEnvelopes)
+	for _, envelope := range envelopes {
+		var m cmtcons.Message
+		if isGossip(topic) && len(envelope) > 0 && m.Unmarshal(envelope[1:]) == nil && m.GetVote() != nil {
+			votes = append(votes, m.GetVote().Vote)
+		}
+	}
+	return votes
+}
+
+func (n *node) checkVote(vote *cmtproto.Vote) {
+	if !bytes.Equal(vote.ValidatorAddress, cometAddress(n.config.Key)) {
+		return
+	}
+	b := ballotOf(n.epoch, vote)
+	if other, ok := n.votes[voteKey{n, b.At}]; ok && other != b {
+		n.t.Errorf("a node signed two different votes at %+v", b.At)
+	}
+	n.votes[voteKey{n, b.At}] = b
+}
+
+// votedAt reports whether the node has sent a vote at a height.
+func (n *node) votedAt(height uint64) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for key := range n.votes {
+		if key.node == n && key.at.Height == int64(height) {
+			return true
+		}
+	}
+	return false
+}
+
 func start(nodes ...*node) {
 	for _, n := range nodes {
-		n.config.Chain = n.chain
+		n.mu.Lock()
+		n.config.Chain, n.epoch = n.chain, n.chain.Epoch
+		n.mu.Unlock()
 		engine, done, finished := New(n.config), make(chan error, 1), make(chan struct{})
+		engine.limits, engine.fs = n.limits, n.fs
 		ctx, cancel := context.WithCancel(context.Background())
 		n.engine, n.done, n.stop = engine, done, func() { cancel(); <-finished }
 		go func() {
@@ -165,6 +241,15 @@ func order(nodes ...*node) Block {
 	})
 	return block
 }
+
+// stopped waits for the node's engine to stop by itself.
+func (n *node) stopped() error {
+	n.t.Helper()
+	n.await("an engine stops", func() bool { return len(n.done) > 0 })
+	return <-n.done
+}
+
+func cometAddress(key ed25519.PrivateKey) []byte { return comet.PrivKey(key).PubKey().Address() }
 
 // orderMany makes at least count blocks.
 func orderMany(count int, nodes ...*node) {

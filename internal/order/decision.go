@@ -1,8 +1,10 @@
 package order
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"sync"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/state"
@@ -14,15 +16,28 @@ type decision struct {
 	block  *types.Block
 	parts  *types.PartSet
 	commit *types.Commit
+
+	hashed sync.Once
+	names  []digest
 }
 
-// encodeDecision keeps the proposer's own bytes, since the votes sign those and not what they decode to.
-func encodeDecision(parts *types.PartSet, commit *types.Commit) []byte {
+// digests names the block's bundles.
+func (d *decision) digests() []digest {
+	d.hashed.Do(func() {
+		for _, tx := range d.block.Txs {
+			d.names = append(d.names, sha256.Sum256(tx))
+		}
+	})
+	return d.names
+}
+
+// encode keeps the proposer's own bytes, since the votes sign those and not what they decode to.
+func (d *decision) encode() []byte {
 	var block []byte
-	for i := range int(parts.Total()) {
-		block = append(block, parts.GetPart(i).Bytes...)
+	for i := range int(d.parts.Total()) {
+		block = append(block, d.parts.GetPart(i).Bytes...)
 	}
-	return encodeList(block, encodeCommit(commit))
+	return encodeList(block, encodeCommit(d.commit))
 }
 
 func decodeDecision(data []byte) (*decision, error) {
@@ -42,7 +57,7 @@ func decodeDecision(data []byte) (*decision, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &decision{block, types.NewPartSetFromData(fields[0], types.BlockPartSizeBytes), commit}, nil
+	return &decision{block: block, parts: types.NewPartSetFromData(fields[0], types.BlockPartSizeBytes), commit: commit}, nil
 }
 
 // verify checks that the chain decided this very block.

@@ -3,7 +3,6 @@ package order
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -11,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/state"
 
 	"ferrowmere.coop/tallyline/internal/disk"
@@ -24,7 +22,9 @@ type Engine struct {
 	config   Config
 	outbox   *outbox
 	released atomic.Int64
-	voting   atomic.Pointer[run] // set once the node has joined
+	voter    atomic.Pointer[voter] // set once the node has joined
+	limits   windowLimits
+	fs       disk.FS // for the window and the last vote
 }
 
 // New makes an engine, without touching the disk or the network.
@@ -32,7 +32,7 @@ func New(config Config) *Engine {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	return &Engine{config: config, outbox: newOutbox()}
+	return &Engine{config: config, outbox: newOutbox(), limits: defaultWindow, fs: disk.OS}
 }
 
 // Submit offers a command, which must not be changed afterwards. It is ordered unless this engine stops first.
@@ -50,10 +50,10 @@ func (e *Engine) Release(height uint64) { e.released.Store(int64(height)) }
 // Status may be called at any time.
 func (e *Engine) Status() Status {
 	status := Status{Waiting: e.outbox.waitingBytes()}
-	if r := e.voting.Load(); r != nil {
-		status.Height = uint64(r.decided())
-		status.Voting = r.decided() >= r.sitOut
-		status.Peers = r.switchboard.connected()
+	if v := e.voter.Load(); v != nil {
+		status.Height = uint64(v.decided())
+		status.Voting = v.decided() >= v.sitOut
+		status.Peers = v.switchboard.connected()
 	}
 	return status
 }
@@ -65,20 +65,17 @@ type run struct {
 	fail    context.CancelCauseFunc
 	workers sync.WaitGroup
 
-	genesis state.State
-	window  *window
-	wal     wal
-	witness *witness
-	movedOn tally
+	genesis  state.State
+	window   *window
+	pool     *pool
+	exchange *exchange
+	wal      wal
+	witness  *witness
+	movedOn  tally
 
 	delivered      atomic.Int64
 	blockDecided   signal
 	blockDelivered signal
-
-	sitOut      int64
-	consensus   *consensus.State
-	switchboard *switchboard
-	ingesting   sync.Mutex
 }
 
 // Run takes part in the chain, and passes each block above the height after to deliver, in order.
@@ -94,9 +91,7 @@ func (e *Engine) Run(ctx context.Context, after uint64, deliver func(Block) erro
 		return err
 	}
 	defer r.window.close()
-
-	r.Mesh.Serve(reportTopic, r.answer)
-	defer r.Mesh.Accept(reportTopic, nil)
+	defer r.listen(ctx)()
 	r.workers.Go(func() { fail(r.deliverAll(ctx, deliver)) })
 
 	record, err := r.join(ctx, int64(after), remembered)
@@ -108,6 +103,21 @@ func (e *Engine) Run(ctx context.Context, after uint64, deliver func(Block) erro
 	return context.Cause(ctx)
 }
 
+// listen answers peers from the moment that the disk is read: after a restart of all nodes, each
+// waits for the others' reports.
+func (r *run) listen(ctx context.Context) (stop func()) {
+	r.pool = newPool(r.window, r.Chain.Members)
+	r.exchange = newExchange(r.Mesh, r.pool, r.peers(), r.fail)
+	r.Mesh.Serve(reportTopic, r.answer)
+	r.Mesh.Serve(fetchTopic, r.exchange.serve)
+	r.Mesh.Handle(bundleTopic, func(from peer.ID, data []byte) { r.exchange.receive(ctx, from, data) })
+	return func() {
+		for _, topic := range []peer.Topic{reportTopic, fetchTopic, bundleTopic} {
+			r.Mesh.Accept(topic, nil)
+		}
+	}
+}
+
 // open reads the disk, and returns the node's last vote if it has one.
 func (r *run) open() (remembered *lastVote, err error) {
 	if r.genesis, err = r.Chain.genesis(); err != nil {
@@ -116,7 +126,7 @@ func (r *run) open() (remembered *lastVote, err error) {
 	if !slices.Contains(r.Chain.Members, r.Mesh.Self()) || r.delivered.Load()+1 < r.genesis.InitialHeight {
 		return nil, errors.New("this node is not in the chain's committee, or has not reached its first height")
 	}
-	if remembered, err = readLastVote(disk.OS, r.Dir); err != nil {
+	if remembered, err = readLastVote(r.fs, r.Dir); err != nil {
 		return nil, err
 	}
 	if remembered != nil && remembered.Last.At.Epoch > r.Chain.Epoch {
@@ -126,15 +136,15 @@ func (r *run) open() (remembered *lastVote, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.window, err = openWindow(dir); err != nil {
+	if r.window, err = openWindow(r.fs, dir, r.limits); err != nil {
 		return nil, err
 	}
 	r.wal, r.witness = wal(filepath.Join(dir, "wal")), newWitness(r.genesis)
-	if commit := r.window.LoadSeenCommit(r.window.Height()); commit != nil {
-		r.witness.foundCommit(commit)
+	if last := r.window.latest(); last != nil {
+		r.witness.foundCommit(last.commit)
 	}
 	if err := r.restartWAL(); err != nil {
-		return nil, errors.Join(err, r.window.Close())
+		return nil, errors.Join(err, r.window.close())
 	}
 	return remembered, nil
 }
@@ -155,50 +165,18 @@ func (r *run) chainFolder() (string, error) {
 	return dir, err
 }
 
-func (r *run) restartWAL() error { return r.wal.restart(r.window.Height(), r.witness.found) }
+func (r *run) restartWAL() error {
+	_, top := r.window.span()
+	return r.wal.restart(top, r.witness.found)
+}
 
 // decided is the height of the last block that this node knows to be decided.
-func (r *run) decided() int64 { return max(r.window.Height(), r.genesis.InitialHeight-1) }
+func (r *run) decided() int64 {
+	_, top := r.window.span()
+	return max(top, r.genesis.InitialHeight-1)
+}
 
 func (r *run) peers() []peer.ID {
 	self := r.Mesh.Self()
 	return slices.DeleteFunc(slices.Clone(r.Chain.Members), func(id peer.ID) bool { return id == self })
-}
-
-// deliverAll passes blocks from the window to the node.
-func (r *run) deliverAll(ctx context.Context, deliver func(Block) error) error {
-	for ctx.Err() == nil {
-		height := r.delivered.Load() + 1
-		if height > r.decided() {
-			r.blockDecided.wait(ctx)
-			continue
-		}
-		if height < r.window.Base() {
-			return ErrBehind // The archive is older than it was when these blocks were released.
-		}
-		block, err := r.assemble(height)
-		if err != nil {
-			return err
-		}
-		if err := deliver(block); err != nil {
-			return err
-		}
-		r.delivered.Store(height)
-		r.blockDelivered.raise()
-	}
-	return nil
-}
-
-func (r *run) assemble(height int64) (Block, error) {
-	stored := r.window.LoadBlock(height)
-	if stored == nil {
-		return Block{}, fmt.Errorf("block %d is missing from the engine's store", height)
-	}
-	block := Block{Height: uint64(height), Time: stored.Time}
-	for _, tx := range stored.Txs {
-		if b, ok := decodeBundle(tx); ok {
-			block.Commands = append(block.Commands, b.commands...)
-		}
-	}
-	return block, nil
 }

@@ -16,10 +16,10 @@ const checkEvery = 2 * time.Second
 // follow fetches the blocks that one peer has decided and this node has not. CometBFT's own gossip
 // does that a block at a time, which is no faster than a busy committee makes them. Each peer is
 // followed separately, so a liar can waste only its own turn.
-func (r *run) follow(ctx context.Context, id peer.ID, ahead signal) {
+func (v *voter) follow(ctx context.Context, id peer.ID, ahead signal) {
 	for ahead.waitAtMost(ctx, checkEvery) {
-		reply := r.ask(ctx, id, r.decided()+1)
-		if reply == nil || len(reply.Blocks) == 0 || r.ingest(ctx, reply.Blocks) != nil {
+		reply := v.ask(ctx, id, v.decided()+1)
+		if reply == nil || len(reply.Blocks) == 0 || v.ingest(ctx, reply.Blocks) != nil {
 			sleep(ctx, askAgainAfter)
 		} else if len(reply.Blocks) > 1 {
 			ahead.raise()
@@ -28,25 +28,28 @@ func (r *run) follow(ctx context.Context, id peer.ID, ahead signal) {
 }
 
 // ingest hands CometBFT each block that comes next and was really decided.
-func (r *run) ingest(ctx context.Context, blocks [][]byte) error {
-	r.ingesting.Lock()
-	defer r.ingesting.Unlock()
+func (v *voter) ingest(ctx context.Context, blocks [][]byte) error {
+	v.ingesting.Lock()
+	defer v.ingesting.Unlock()
 	for _, data := range blocks[:min(len(blocks), maxReportBlocks)] {
 		d, err := decodeDecision(data)
 		if err != nil || ctx.Err() != nil {
 			return err
 		}
-		if d.block.Height != r.decided()+1 {
+		if d.block.Height != v.decided()+1 {
 			continue
+		}
+		if err := d.verify(v.genesis); err != nil {
+			return err
 		}
 		candidate, err := consensus.NewIngestCandidate(d.block, d.parts, d.commit, nil, state.State.ValidateBlock)
 		if err != nil {
 			return err
 		}
-		if err := candidate.Verify(r.consensus.GetState()); err != nil {
+		if err := candidate.Verify(v.consensus.GetState()); err != nil {
 			return err
 		}
-		if err := r.consensus.IngestVerifiedBlock(candidate); err != nil {
+		if err := v.consensus.IngestVerifiedBlock(candidate); err != nil {
 			return err
 		}
 	}

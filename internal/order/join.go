@@ -27,7 +27,7 @@ type showing struct {
 // record that the signer starts from.
 func (r *run) join(ctx context.Context, after int64, remembered *lastVote) (lastVote, error) {
 	var wanted int64
-	if after >= r.genesis.InitialHeight && after > r.window.Height() {
+	if after > r.decided() {
 		wanted = after
 	}
 	shown, err := r.canvass(ctx, wanted)
@@ -35,9 +35,10 @@ func (r *run) join(ctx context.Context, after int64, remembered *lastVote) (last
 		return lastVote{}, err
 	}
 	if shown.anchor != nil {
-		if err := r.window.restartFrom(shown.anchor); err != nil {
-			return lastVote{}, err
+		if err := r.window.save(shown.anchor); err != nil {
+			return lastVote{}, diskFailed(err)
 		}
+		r.pool.clear() // Blocks that this node will never see may have ordered these.
 		if err := r.restartWAL(); err != nil {
 			return lastVote{}, err
 		}
@@ -78,7 +79,11 @@ func (r *run) canvass(ctx context.Context, wanted int64) (shown showing, err err
 			}
 		})
 	}
-	for heard := map[int]bool{}; len(heard) < 2*r.Chain.faults() || wanted > 0 && shown.anchor == nil; {
+	needed := 2 * r.Chain.faults()
+	if r.Parts.reckless() {
+		needed = 0 // It would sign whatever they showed.
+	}
+	for heard := map[int]bool{}; len(heard) < needed || wanted > 0 && shown.anchor == nil; {
 		select {
 		case a := <-answers:
 			heard[a.from] = true

@@ -32,7 +32,7 @@ func (l cometLogger) Error(message string, pairs ...any) {
 		}
 	}
 	if err, ok := cause.(error); ok && isDiskError(err) {
-		l.fail(fmt.Errorf("the engine's disk failed: %w", err))
+		l.fail(diskFailed(err))
 	} else if message == "CONSENSUS FAILURE!!!" {
 		l.fail(fmt.Errorf("the engine stopped: %v", cause))
 	}
@@ -40,6 +40,8 @@ func (l cometLogger) Error(message string, pairs ...any) {
 		l.log.Debug("engine: "+message, pairs...)
 	}
 }
+
+func diskFailed(err error) error { return fmt.Errorf("the engine's disk failed: %w", err) }
 
 func isDiskError(err error) bool {
 	_, onFile := errors.AsType[*fs.PathError](err)

@@ -1,9 +1,15 @@
 // Package order puts commands in one order that all honest nodes agree on.
 //
 // The agreement is CometBFT's: its consensus state machine, write-ahead log and vote gossip run
-// unchanged. This package supplies what surrounds them. Commands are gathered into bundles
-// (outbox.go), blocks are proposed and judged (app.go), votes are guarded (signer.go), recent blocks
-// are kept (window.go), and a node that was away finds its place again (join.go, follow.go).
+// unchanged, and this package supplies what surrounds them. A command's way through:
+//
+//	outbox.go    Submit gathers commands into bundles
+//	exchange.go  each bundle goes straight to every node, into its pool and its window
+//	app.go       a proposer lists digests from its pool; a node votes once it holds those bundles
+//	signer.go    each vote is on disk before it is signed
+//	deliver.go   a decided block is put together from the window, and handed to the node
+//
+// A starting node first finds its place (join.go), and one that falls behind follows its peers (follow.go).
 package order
 
 import (
@@ -39,9 +45,10 @@ type Config struct {
 	Heartbeat time.Duration // an idle committee makes an empty block this often
 	Mesh      *peer.Mesh    // must know all of Chain.Members
 	Log       *slog.Logger
+	Parts     Parts
+
 	// Equivocated, if set, is told whenever a member is seen to have signed two votes that conflict.
 	Equivocated func()
-	Parts     Parts
 }
 
 // Parts replaces pieces of an engine, for tests that need one to misbehave. A node leaves it empty.
@@ -55,6 +62,8 @@ type Parts struct {
 	// VoteTime rewrites the time in each of this node's votes, from which blocks get theirs.
 	VoteTime func(time.Time) time.Time
 }
+
+func (p Parts) reckless() bool { return p.Reckless != nil && p.Reckless() }
 
 // Status is how an engine is doing.
 type Status struct {

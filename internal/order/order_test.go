@@ -1,11 +1,14 @@
 package order
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -108,15 +111,54 @@ func TestAFullOutboxSaysBusy(t *testing.T) {
 	}
 }
 
-func TestAWipedNodeStartsAtItsArchivesHeightAndVotesAgain(t *testing.T) {
+func TestEachEpochHasItsOwnChain(t *testing.T) {
 	c := newCommittee(t, 4)
 	start(c.nodes...)
-	orderMany(6, c.nodes...)
-	wiped := c.nodes[3]
-	stop(wiped)
-	wiped.config.Dir = t.TempDir()
-	start(wiped)
-	orderMany(6, c.nodes...)
-	stop(c.nodes[0])
-	orderMany(4, c.nodes[1:]...)
+	orderMany(3, c.nodes...)
+	stop(c.nodes...)
+
+	// Blocks after the handover were decided and signed for, and are dropped.
+	handover := c.blocks[c.nodes[0].height()-2]
+	for height := range c.blocks {
+		if height > handover.Height {
+			delete(c.blocks, height)
+		}
+	}
+	straggler, next := c.nodes[3], []*node{c.nodes[1], c.nodes[2], c.addNode()}
+	straggler.setArchive(straggler.engine.Status().Height + 100) // It stays in the old epoch, waiting.
+	start(straggler)
+	c.chain = Chain{Ledger: c.chain.Ledger, Epoch: 1, First: handover.Height + 1, Start: handover.Time}
+	c.chain.Members = []peer.ID{straggler.id(), next[0].id(), next[1].id(), next[2].id()}
+	for _, n := range next {
+		n.setArchive(handover.Height)
+	}
+	start(next...)
+	orderMany(5, next...)
+
+	if first := c.blocks[handover.Height+1]; !first.Time.Equal(handover.Time) {
+		t.Errorf("the new chain starts at %v, not %v", first.Time, handover.Time)
+	}
+	if chains, _ := filepath.Glob(filepath.Join(next[0].config.Dir, "*.chain")); len(chains) != 1 {
+		t.Errorf("the node keeps %v", chains)
+	}
+	if err := straggler.stopped(); !errors.Is(err, ErrBehind) {
+		t.Errorf("a node left in the old epoch got %v", err)
+	}
+}
+
+func TestTheDerivedStateIsCometsOwn(t *testing.T) {
+	c := newCommittee(t, 4)
+	start(c.nodes...)
+	for range 6 {
+		order(c.nodes...)
+		v := c.nodes[0].engine.voter.Load()
+		live := v.consensus.GetState()
+		derived := stateAfter(v.genesis, v.window.at(live.LastBlockHeight))
+		if !bytes.Equal(live.Bytes(), derived.Bytes()) {
+			t.Fatalf("after block %d, CometBFT has\n%+v\nnot\n%+v", live.LastBlockHeight, live, derived)
+		}
+		if proposer := v.pacer.proposer(live.LastBlockHeight+1, 0); !bytes.Equal(proposer[:], live.Validators.GetProposer().PubKey.Bytes()) {
+			t.Fatalf("the pacer expects the wrong proposer after block %d", live.LastBlockHeight)
+		}
+	}
 }

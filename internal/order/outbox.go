@@ -6,8 +6,12 @@ import (
 	"time"
 )
 
-// bundleEvery is the least time between two bundles. A command at a quiet node leaves at once.
-const bundleEvery = 4 * time.Millisecond
+const (
+	// bundleEvery is the least time between two bundles. A command at a quiet node leaves at once.
+	bundleEvery = 8 * time.Millisecond
+	// resendAfter is for peers that were away or full. Under load it must stay well above the usual wait.
+	resendAfter = time.Second
+)
 
 // The outbox holds the commands submitted at this node until they are ordered.
 type outbox struct {
@@ -15,12 +19,17 @@ type outbox struct {
 
 	mu      sync.Mutex
 	loose   [][]byte // not yet in a bundle
-	bundled map[digest]*bundle
-	waiting load // of both
+	bundled map[digest]*posted
+	waiting load // the commands in both
+}
+
+type posted struct {
+	*bundle
+	due time.Time // to be sent, or sent again
 }
 
 func newOutbox() *outbox {
-	return &outbox{arrived: newSignal(), bundled: map[digest]*bundle{}}
+	return &outbox{arrived: newSignal(), bundled: map[digest]*posted{}}
 }
 
 func (o *outbox) add(command []byte) error {
@@ -35,34 +44,56 @@ func (o *outbox) add(command []byte) error {
 	return nil
 }
 
-// run bundles commands as they come, and hands the bundles to send.
+// prod calls for a block, with an empty bundle if nothing else is waiting.
+func (o *outbox) prod() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if b, ok := newBundle(nil); ok && len(o.bundled) == 0 {
+		o.bundled[b.digest] = &posted{bundle: b}
+		o.arrived.raise()
+	}
+}
+
+// run bundles commands as they come, and sends each bundle until it is ordered.
 func (o *outbox) run(ctx context.Context, send func(*bundle)) {
-	for o.arrived.wait(ctx) {
-		for _, b := range o.seal() {
+	for o.arrived.waitAtMost(ctx, resendAfter/4) {
+		for _, b := range o.due() {
 			send(b)
 		}
 		sleep(ctx, bundleEvery)
 	}
 }
 
-func (o *outbox) seal() []*bundle {
+func (o *outbox) due() (bundles []*bundle) {
+	o.mu.Lock()
+	loose := o.loose
+	o.loose = nil
+	o.mu.Unlock()
+	fresh := bundleAll(loose) // Hashing holds up no Submit.
+
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	bundles := bundleAll(o.loose)
-	o.loose = nil
-	for _, b := range bundles {
-		o.bundled[b.digest] = b
+	now := time.Now()
+	for _, p := range o.bundled {
+		if p.due.Before(now) {
+			bundles, p.due = append(bundles, p.bundle), now.Add(resendAfter)
+		}
 	}
-	return bundles
+	for _, b := range fresh {
+		o.bundled[b.digest] = &posted{b, now.Add(resendAfter)}
+	}
+	return append(bundles, fresh...)
 }
 
-// ordered forgets a bundle, if it is one of this node's.
-func (o *outbox) ordered(d digest) {
+// ordered forgets those of a block's bundles that are this node's.
+func (o *outbox) ordered(names []digest) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if b := o.bundled[d]; b != nil {
-		delete(o.bundled, d)
-		o.waiting = o.waiting.minus(b.load())
+	for _, name := range names {
+		if p := o.bundled[name]; p != nil {
+			delete(o.bundled, name)
+			o.waiting = o.waiting.minus(loadOf(p.commands...))
+		}
 	}
 }
 
@@ -70,13 +101,4 @@ func (o *outbox) waitingBytes() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.waiting.bytes
-}
-
-// flood is run for a node that misbehaves, and passes by the outbox's bound.
-func (p Parts) flood(ctx context.Context, send func(*bundle)) {
-	for p.Flood != nil && sleep(ctx, bundleEvery) {
-		for _, b := range bundleAll(p.Flood()) {
-			send(b)
-		}
-	}
 }

@@ -15,12 +15,11 @@ const (
 
 	askTimeout      = 3 * time.Second
 	maxReportBlocks = 64
-	maxReportBytes  = 1 << 20 // of blocks, beyond the first
 )
 
 // A question asks a peer where its engine stands.
 type question struct {
-	From int64 // the first block wanted
+	From int64 // the first block wanted; 0 for none
 }
 
 // A report answers a question. The asker believes only what is signed, or what f+1 peers say.
@@ -32,36 +31,32 @@ type report struct {
 	Blocks   [][]byte // decisions, from the height wanted
 }
 
-// answer runs from the moment that the disk is read: after a restart of all nodes, each waits for the others' reports.
-func (r *run) answer(_ context.Context, from peer.ID, request []byte) ([]byte, error) {
+func (r *run) answer(ctx context.Context, from peer.ID, request []byte) ([]byte, error) {
 	var q question
 	if err := json.Unmarshal(request, &q); err != nil {
 		return nil, err
 	}
-	r.window.answering.RLock()
-	defer r.window.answering.RUnlock()
-	if r.window.closed {
-		return nil, errors.New("the engine has stopped")
-	}
-	reply := report{Epoch: r.Chain.Epoch, Oldest: r.window.Base()}
-	if commit := r.window.LoadSeenCommit(r.window.Height()); commit != nil {
-		reply.Latest = encodeCommit(commit)
+	reply := report{Epoch: r.Chain.Epoch}
+	reply.Oldest, _ = r.window.span()
+	if last := r.window.latest(); last != nil {
+		reply.Latest = encodeCommit(last.commit)
 	}
 	if vote := r.witness.latestVote(from); vote != nil {
 		reply.YourVote, _ = vote.Marshal()
 	}
-	for size := 0; size < maxReportBytes && len(reply.Blocks) < maxReportBlocks; {
-		block := r.window.encoded(q.From + int64(len(reply.Blocks)))
-		if block == nil {
+	for height := q.From; len(reply.Blocks) < maxReportBlocks; height++ {
+		d := r.window.at(height)
+		if d == nil {
 			break
 		}
-		reply.Blocks, size = append(reply.Blocks, block), size+len(block)
+		reply.Blocks = append(reply.Blocks, d.encode())
 	}
-	return json.Marshal(reply)
+	data, err := json.Marshal(reply)
+	return data, errors.Join(err, r.exchange.charge(ctx, from, len(request)+len(data)))
 }
 
 // ask returns a report about this chain, or nil. It ends the run if f+1 peers, and so an honest
-// one, have moved on beyond the height wanted.
+// one, have moved on beyond what this node needs next.
 func (r *run) ask(ctx context.Context, id peer.ID, from int64) *report {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
@@ -71,7 +66,7 @@ func (r *run) ask(ctx context.Context, id peer.ID, from int64) *report {
 	if err != nil || json.Unmarshal(data, &reply) != nil || reply.Epoch < r.Chain.Epoch {
 		return nil
 	}
-	gone := reply.Epoch > r.Chain.Epoch || reply.Oldest > from && from > 0
+	gone := reply.Epoch > r.Chain.Epoch || reply.Oldest > r.delivered.Load()+1
 	if r.movedOn.count(id, gone) > r.Chain.faults() {
 		r.fail(ErrBehind)
 	}

@@ -17,6 +17,13 @@ func (s signal) raise() {
 	}
 }
 
+func (s signal) lower() {
+	select {
+	case <-s:
+	default:
+	}
+}
+
 // wait reports false if ctx ends first.
 func (s signal) wait(ctx context.Context) bool {
 	select {

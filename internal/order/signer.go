@@ -27,6 +27,7 @@ type signer struct {
 	parts  Parts
 	file   vfs.File
 	record lastVote
+	signed func(ballot, *cmtproto.Vote) // hears each vote
 
 	// A node that precommitted a block must not vote for a rival at that height without good reason.
 	// CometBFT remembers this lock by replaying its write-ahead log, and carries on regardless if the
@@ -72,7 +73,9 @@ func (s *signer) SignVote(chain string, vote *cmtproto.Vote) (err error) {
 	} else if err := s.permit(b); err != nil {
 		return err
 	}
-	vote.Signature, err = s.key.Sign(types.VoteSignBytes(chain, vote))
+	if vote.Signature, err = s.key.Sign(types.VoteSignBytes(chain, vote)); err == nil {
+		s.signed(b, vote)
+	}
 	return err
 }
 
@@ -80,7 +83,7 @@ func (s *signer) SignVote(chain string, vote *cmtproto.Vote) (err error) {
 func (s *signer) permit(b ballot) error {
 	lock := s.record.Lock.At
 	switch {
-	case s.parts.Reckless != nil && s.parts.Reckless():
+	case s.parts.reckless():
 		return nil
 	case b.At.compare(s.record.Last.At) <= 0:
 		return errAlreadySigned

@@ -22,8 +22,8 @@ func newWitness(genesis state.State) *witness {
 	return &witness{genesis: genesis, latest: map[peer.ID]*cmtproto.Vote{}}
 }
 
-// voter is the member whose name a vote bears.
-func voter(genesis state.State, vote *cmtproto.Vote) (peer.ID, bool) {
+// nameOn is the member whose name a vote bears.
+func nameOn(genesis state.State, vote *cmtproto.Vote) (peer.ID, bool) {
 	members := genesis.Validators.Validators
 	if vote == nil || vote.ValidatorIndex < 0 || int(vote.ValidatorIndex) >= len(members) {
 		return peer.ID{}, false
@@ -33,7 +33,7 @@ func voter(genesis state.State, vote *cmtproto.Vote) (peer.ID, bool) {
 
 // signerOf is the member that really signed a vote.
 func signerOf(genesis state.State, encoded *cmtproto.Vote) (peer.ID, bool) {
-	id, ok := voter(genesis, encoded)
+	id, ok := nameOn(genesis, encoded)
 	if !ok {
 		return id, false
 	}
@@ -42,11 +42,8 @@ func signerOf(genesis state.State, encoded *cmtproto.Vote) (peer.ID, bool) {
 		vote.Verify(genesis.ChainID, genesis.Validators.Validators[vote.ValidatorIndex].PubKey) == nil
 }
 
-// heard notes a vote that came from the voter itself, who gains nothing by forging it.
-func (w *witness) heard(from peer.ID, vote *cmtproto.Vote) {
-	if id, ok := voter(w.genesis, vote); !ok || id != from {
-		return
-	}
+// note takes a vote that is verified, or came from the voter itself, who gains nothing by forging it.
+func (w *witness) note(from peer.ID, vote *cmtproto.Vote) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if last := w.latest[from]; last == nil || positionOf(0, vote).compare(positionOf(0, last)) > 0 {
@@ -57,7 +54,7 @@ func (w *witness) heard(from peer.ID, vote *cmtproto.Vote) {
 // found notes a vote from the disk.
 func (w *witness) found(vote *cmtproto.Vote) {
 	if id, ok := signerOf(w.genesis, vote); ok {
-		w.heard(id, vote)
+		w.note(id, vote)
 	}
 }
 
@@ -71,13 +68,4 @@ func (w *witness) latestVote(id peer.ID) *cmtproto.Vote {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.latest[id]
-}
-
-// conflicts stands in for CometBFT's evidence pool. Nodes stake nothing, so a lie is only counted.
-type conflicts func()
-
-func (count conflicts) ReportConflictingVotes(_, _ *types.Vote) {
-	if count != nil {
-		count()
-	}
 }

@@ -1,0 +1,137 @@
+package order
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/config"
+
+	"ferrowmere.coop/tallyline/internal/peer"
+)
+
+const (
+	// These suit nodes up to 80 ms apart. Each further round of a height waits longer, so a slower
+	// network costs rounds and not progress.
+	proposalPatience = 300 * time.Millisecond
+	bundlePatience   = 400 * time.Millisecond
+	votePatience     = 50 * time.Millisecond
+	morePerRound     = 50 * time.Millisecond
+
+	// A block costs every node some 30 signature checks and 8 flushes however little is in it.
+	minBlockInterval = 25 * time.Millisecond
+
+	lateAfter  = 150 * time.Millisecond // a vote that comes this long after its height was decided
+	benchedFor = 5 * time.Second        // after a turn in which a member proposed nothing usable
+)
+
+// The pacer sets CometBFT's timeouts, round by round.
+//
+// Members take turns to propose, and with fixed timeouts each dead or slow one stalls every lap. So a
+// node does not wait for a member whose votes are missing or late, or that has just wasted a turn.
+// Timeouts have no bearing on safety. Nor can this stop progress or shut out a member's commands: at
+// most f are passed over, only in a height's first lap, and anyone proposes everyone's bundles.
+type pacer struct {
+	timing *config.ConsensusConfig // written only on the consensus goroutine, which alone reads the timeouts
+	ring   []peer.ID               // in the order of their turns, from the chain's first height
+	first  int64
+	self   peer.ID
+
+	began  time.Time // the current height
+	passed bool      // the current round's proposer is being passed over
+
+	mu      sync.Mutex
+	recent  []decidedAt // too recently for a vote to be late
+	overdue int64       // the highest height at which a vote would now be late
+	prompt  map[peer.ID]int64
+	benched map[peer.ID]time.Time
+}
+
+type decidedAt struct {
+	height int64
+	time   time.Time
+}
+
+func newPacer(ring []peer.ID, first int64, self peer.ID, heartbeat time.Duration) *pacer {
+	c := config.DefaultConsensusConfig()
+	c.TimeoutPropose, c.TimeoutProposeDelta = proposalPatience, 0
+	c.TimeoutPrevote, c.TimeoutPrevoteDelta = votePatience, morePerRound
+	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = votePatience, 0
+	c.TimeoutCommit = 0
+	c.CreateEmptyBlocks, c.CreateEmptyBlocksInterval = false, heartbeat
+	// Votes and proposals are pushed as they are signed; CometBFT's polling only mends what that misses.
+	c.PeerGossipSleepDuration, c.PeerQueryMaj23SleepDuration = 40*time.Millisecond, 200*time.Millisecond
+	return &pacer{timing: c, ring: ring, first: first, self: self, prompt: map[peer.ID]int64{}, benched: map[peer.ID]time.Time{}}
+}
+
+func (p *pacer) proposer(height int64, round int32) peer.ID {
+	return p.ring[(height-p.first+int64(round))%int64(len(p.ring))]
+}
+
+// heard notes that a member voted at a height.
+func (p *pacer) heard(from peer.ID, height int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.age(); height > p.overdue {
+		p.prompt[from] = height
+	}
+}
+
+func (p *pacer) age() {
+	for len(p.recent) > 0 && time.Since(p.recent[0].time) > lateAfter {
+		p.overdue, p.recent = p.recent[0].height, p.recent[1:]
+	}
+}
+
+// decided sets the pause before the next height, and the wait for its first proposal.
+func (p *pacer) decided(height int64) {
+	now := time.Now()
+	p.timing.TimeoutCommit = min(max(minBlockInterval-now.Sub(p.began), 0), minBlockInterval)
+	p.began = now.Add(p.timing.TimeoutCommit)
+	p.mu.Lock()
+	p.recent = append(p.recent, decidedAt{height, now})
+	p.mu.Unlock()
+	p.expect(height+1, 0)
+}
+
+// voted follows this node's votes through a height.
+func (p *pacer) voted(b ballot) {
+	height, round := b.At.Height, b.At.Round
+	switch {
+	case b.At.Step == precommit:
+		p.timing.TimeoutPrecommit = p.patience(votePatience, round)
+		p.expect(height, round+1)
+	case b.Block == (choice{}) && !p.passed:
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.benched[p.proposer(height, round)] = time.Now().Add(benchedFor)
+	}
+}
+
+func (p *pacer) expect(height int64, round int32) {
+	p.passed = int(round) < len(p.ring) && slices.Contains(p.laggards(), p.proposer(height, round))
+	p.timing.TimeoutPropose = p.patience(proposalPatience, round)
+}
+
+// patience is how long to wait for something in the current round.
+func (p *pacer) patience(usual time.Duration, round int32) time.Duration {
+	if p.passed {
+		return 0
+	}
+	return usual + time.Duration(round)*morePerRound
+}
+
+// laggards is at most f members, those that have been silent longest first.
+func (p *pacer) laggards() []peer.ID {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.age()
+	laggards := slices.DeleteFunc(slices.Clone(p.ring), func(id peer.ID) bool {
+		return id == p.self || p.prompt[id] >= p.overdue && time.Now().After(p.benched[id])
+	})
+	slices.SortStableFunc(laggards, func(a, b peer.ID) int {
+		return cmp.Compare(min(p.prompt[a], p.overdue), min(p.prompt[b], p.overdue))
+	})
+	return laggards[:min(len(laggards), (len(p.ring)-1)/3)]
+}

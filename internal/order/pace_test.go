@@ -1,0 +1,42 @@
+package order
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/peer"
+)
+
+func TestOnlySilentProposersArePassedOverAndNeverMoreThanF(t *testing.T) {
+	ring := []peer.ID{{0}, {1}, {2}, {3}, {4}, {5}, {6}}
+	passed := func(p *pacer, rounds ...int32) (ids []byte) {
+		for _, round := range rounds {
+			if p.expect(8, round); p.timing.TimeoutPropose == 0 {
+				ids = append(ids, p.proposer(8, round)[0])
+			}
+		}
+		return ids
+	}
+	firstLap := []int32{0, 1, 2, 3, 4, 5, 6}
+
+	p := newPacer(ring, 1, ring[0], time.Second)
+	for _, id := range ring[1:6] {
+		p.heard(id, 6)
+	}
+	p.decided(6)
+	time.Sleep(2 * lateAfter)
+	p.heard(ring[6], 6)
+	if got := passed(p, firstLap...); !slices.Equal(got, []byte{6}) {
+		t.Errorf("with one member late, %v are passed over", got)
+	}
+
+	p.decided(7)
+	time.Sleep(2 * lateAfter)
+	if got := passed(p, firstLap...); len(got) != 2 || !slices.Contains(got, 6) {
+		t.Errorf("with all silent, %v are passed over", got)
+	}
+	if got := passed(p, 7, 8, 9, 10, 11, 12, 13); got != nil {
+		t.Errorf("in the second lap, %v are passed over", got)
+	}
+}

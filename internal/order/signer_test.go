@@ -1,0 +1,102 @@
+package order
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+)
+
+// A signerRig is a signer on a disk that can lose power.
+type signerRig struct {
+	*testing.T
+	*signer
+	fs *vfs.MemFS
+}
+
+func newSignerRig(t *testing.T, record lastVote) *signerRig {
+	r := &signerRig{T: t, fs: vfs.NewCrashableMem()}
+	r.open(record)
+	return r
+}
+
+func (r *signerRig) open(record lastVote) {
+	var err error
+	if r.signer, err = openSigner(r.fs, Config{Dir: "/engine", Key: ed25519.NewKeyFromSeed(make([]byte, 32))}, record); err != nil {
+		r.Fatal(err)
+	}
+	r.signed = func(ballot, *cmtproto.Vote) {}
+}
+
+func (r *signerRig) cutPower() {
+	r.fs = r.fs.CrashClone(vfs.CrashCloneCfg{})
+	record, err := readLastVote(r.fs, "/engine")
+	if record == nil {
+		r.Fatalf("the last vote is lost: %v", err)
+	}
+	r.open(*record)
+}
+
+// sign asks for a vote for a block (0 for none), and expects the given error.
+func (r *signerRig) sign(height int64, round int32, s step, block byte, want error) *cmtproto.Vote {
+	r.Helper()
+	b := ballot{At: position{Height: height, Round: round, Step: s}}
+	if block != 0 {
+		b.Block = choice{Hash: [32]byte{block}, PartsHash: [32]byte{block}, Parts: 1}
+	}
+	vote := b.vote()
+	vote.Timestamp = time.Now().UTC()
+	if err := r.SignVote("chain", vote); !errors.Is(err, want) {
+		r.Errorf("at %+v got %v, want %v", b.At, err, want)
+	}
+	return vote
+}
+
+func TestAPowerCutNeverLetsAVoteBeContradicted(t *testing.T) {
+	r := newSignerRig(t, lastVote{})
+	first := r.sign(5, 1, prevote, 'A', nil)
+	r.cutPower()
+	r.sign(5, 1, prevote, 'B', errAlreadySigned)
+	r.sign(5, 0, precommit, 'B', errAlreadySigned)
+	r.sign(4, 9, prevote, 'B', errAlreadySigned)
+	if again := r.sign(5, 1, prevote, 'A', nil); !bytes.Equal(again.Signature, first.Signature) {
+		t.Error("the same vote was signed differently")
+	}
+	proposal := &cmtproto.Proposal{Height: 5, Round: 2}
+	if err := r.SignProposal("chain", proposal); err != nil {
+		t.Fatal(err)
+	}
+	r.cutPower()
+	if err := r.SignProposal("chain", proposal); !errors.Is(err, errAlreadySigned) {
+		t.Errorf("a second proposal got %v", err)
+	}
+}
+
+func TestANodeThatForgotItsLockSignsNothingMoreAtThatHeight(t *testing.T) {
+	r := newSignerRig(t, lastVote{})
+	r.sign(5, 0, precommit, 'A', nil)
+	r.sign(5, 1, prevote, 'A', nil)
+	r.cutPower()
+	r.sign(5, 2, prevote, 'B', errLockForgotten)
+	r.sign(5, 0, precommit, 'A', errAlreadySigned) // A replay has found the lock.
+	r.sign(5, 2, prevote, 'A', nil)
+	r.cutPower()
+	r.sign(6, 0, prevote, 'C', nil)
+}
+
+func TestARestartDoesNotEndASittingOut(t *testing.T) {
+	r := newSignerRig(t, lastVote{SitOut: 7})
+	r.cutPower()
+	r.sign(7, 3, prevote, 'A', errSittingOut)
+	r.sign(8, 0, prevote, 'A', nil)
+}
+
+func TestInitNeverErasesALastVote(t *testing.T) {
+	if dir := t.TempDir(); Init(dir) != nil || Init(dir) == nil {
+		t.Error("want the first Init to work, and the second to fail")
+	}
+}

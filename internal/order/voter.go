@@ -1,0 +1,141 @@
+package order
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	abcicli "github.com/cometbft/cometbft/abci/client"
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/mempool"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/proxy"
+	"github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+	"github.com/cosmos/gogoproto/proto"
+
+	"ferrowmere.coop/tallyline/internal/peer"
+)
+
+// A voter is CometBFT at work, in a run that has joined its committee.
+type voter struct {
+	*run
+	sitOut      int64
+	consensus   *consensus.State
+	reactor     *consensus.Reactor
+	switchboard *switchboard
+	pacer       *pacer
+
+	ahead     map[peer.ID]signal // raised when a peer says that it is
+	ingesting sync.Mutex
+}
+
+// vote runs CometBFT from the window's last block until ctx ends.
+func (r *run) vote(ctx context.Context, record lastVote) error {
+	signer, err := openSigner(r.fs, r.Config, record)
+	if err != nil {
+		return err
+	}
+	defer signer.file.Close()
+	events := types.NewEventBus() // Nothing listens, but CometBFT needs one.
+	if err := events.Start(); err != nil {
+		return err
+	}
+	defer events.Stop()
+
+	v := newVoter(ctx, r, signer)
+	v.reactor.SetEventBus(events)
+	if err := v.reactor.Start(); err != nil {
+		return fmt.Errorf("starting the engine: %w", err)
+	}
+	defer v.reactor.Stop()
+	r.voter.Store(v)
+	defer r.voter.Store(nil)
+	v.work(ctx)
+	return nil
+}
+
+// newVoter puts CometBFT's parts together. Its mempool, databases, evidence and RPC are left out.
+func newVoter(ctx context.Context, r *run, signer *signer) *voter {
+	v := &voter{run: r, sitOut: signer.record.SitOut, ahead: map[peer.ID]signal{}}
+	for _, id := range r.peers() {
+		v.ahead[id] = newSignal()
+	}
+	v.pacer = newPacer(proposerRing(r.genesis), r.genesis.InitialHeight, r.Mesh.Self(), r.Heartbeat)
+	v.pacer.timing.SetWalFile(string(r.wal))
+	signer.signed = v.signed
+
+	current := r.genesis.Copy()
+	if last := r.window.latest(); last != nil {
+		current = stateAfter(r.genesis, last)
+	}
+	logger, blocks, noEvidence := cometLogger{r.Log, r.fail}, blockStore{window: r.window}, state.EmptyEvidencePool{}
+	app := proxy.NewAppConnConsensus(abcicli.NewLocalClient(nil, &app{voter: v, ctx: ctx}), proxy.NopMetrics())
+	executor := state.NewBlockExecutor(noStateStore{validators: r.genesis.Validators}, logger, app, &mempool.NopMempool{}, noEvidence, blocks)
+
+	v.consensus = consensus.NewState(v.pacer.timing, current, executor, blocks, r.pool, conflicts(r.Equivocated))
+	v.consensus.SetLogger(logger)
+	v.consensus.SetPrivValidator(signer)
+	if vote := signer.repeatLast(current.ChainID, current.Validators, r.decided()+1); vote != nil {
+		v.consensus.AddVote(vote, "")
+	}
+	v.reactor = consensus.NewReactor(v.consensus, false)
+	v.reactor.SetLogger(logger)
+	v.switchboard = newSwitchboard(r.Mesh, peer.Topic("order/"+current.ChainID), r.peers(), v.reactor, v.observe)
+	return v
+}
+
+// work talks to peers until ctx ends.
+func (v *voter) work(ctx context.Context) {
+	v.workers.Go(func() { v.switchboard.run(ctx) })
+	v.workers.Go(func() { v.outbox.run(ctx, v.exchange.publish) })
+	v.workers.Go(func() { v.hurry(ctx) })
+	v.workers.Go(func() { v.flood(ctx) })
+	var followers sync.WaitGroup
+	for id, ahead := range v.ahead {
+		followers.Go(func() { v.follow(ctx, id, ahead) })
+	}
+	<-ctx.Done()
+	// CometBFT must not stop under a follower that is handing it a block, unless it has crashed.
+	stopped := newSignal()
+	go func() { followers.Wait(); stopped.raise() }()
+	go func() { v.consensus.Wait(); stopped.raise() }()
+	<-stopped
+}
+
+// hurry has an idle committee decide the heights that this node sits out, sooner than heartbeats would.
+func (v *voter) hurry(ctx context.Context) {
+	for v.decided() < v.sitOut && sleep(ctx, askAgainAfter) {
+		v.outbox.prod()
+	}
+}
+
+func (v *voter) flood(ctx context.Context) {
+	for v.Parts.Flood != nil && sleep(ctx, bundleEvery) {
+		for _, b := range bundleAll(v.Parts.Flood()) {
+			v.exchange.publish(b)
+		}
+	}
+}
+
+// signed hears each of this node's votes, once it is safe to let it out.
+func (v *voter) signed(b ballot, vote *cmtproto.Vote) {
+	v.switchboard.pushVote(vote)
+	v.pacer.voted(b)
+}
+
+// observe sees each message from a peer before CometBFT does.
+func (v *voter) observe(from peer.ID, message proto.Message) {
+	switch m := message.(type) {
+	case *cmtcons.Vote:
+		if id, ok := nameOn(v.genesis, m.Vote); ok && id == from {
+			v.witness.note(from, m.Vote)
+			v.pacer.heard(from, m.Vote.Height)
+		}
+	case *cmtcons.NewRoundStep:
+		if m.Height > v.decided()+2 {
+			v.ahead[from].raise()
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package order
+
+// store keeps a bundle, though not yet safely.
+func (w *window) store(b *bundle) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if _, ok := w.bundles[b.digest]; ok {
+		return nil
+	}
+	at, err := w.append(bundleRecord, b.data)
+	if err != nil {
+		return err
+	}
+	w.bundles[b.digest] = held{at, b.load()}
+	close(w.stored)
+	w.stored = make(chan struct{})
+	return nil
+}
+
+// bundle returns a bundle's bytes, or nil. One that cannot be read back is forgotten, and so fetched again.
+func (w *window) bundle(name digest) []byte {
+	w.mu.Lock()
+	h, ok := w.bundles[name]
+	w.mu.Unlock()
+	if !ok {
+		return nil
+	}
+	data, err := h.read()
+	if err != nil {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if w.bundles[name] == h {
+			delete(w.bundles, name)
+		}
+	}
+	return data
+}
+
+// missing lists the bundles that are not held, with a channel that closes when another is stored.
+func (w *window) missing(names []digest) (missing []digest, stored <-chan struct{}) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, name := range names {
+		if _, ok := w.bundles[name]; !ok {
+			missing = append(missing, name)
+		}
+	}
+	return missing, w.stored
+}
+
+// proposable reports whether a bundle is held, and named by no block in the window.
+func (w *window) proposable(name digest) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	_, held := w.bundles[name]
+	_, ordered := w.ordered[name]
+	return held && !ordered
+}
+
+// secure makes a proposed block's bundles safe on disk. It reports false if any is missing, or if
+// they are too much for one block.
+func (w *window) secure(names []digest) (bool, error) {
+	if !w.loadOf(names).within(maxBlock) {
+		return false, nil
+	}
+	if all, err := w.renew(names); !all || err != nil {
+		return false, err
+	}
+	return true, w.sync()
+}
+
+func (w *window) loadOf(names []digest) (total load) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, name := range names {
+		total = total.plus(w.bundles[name].load)
+	}
+	return total
+}
+
+// renew copies bundles from older files into the newest, and reports whether it holds them all.
+func (w *window) renew(names []digest) (all bool, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	all = true
+	for _, name := range names {
+		h, ok := w.bundles[name]
+		if ok && h.file != w.newest() {
+			delete(w.bundles, name)
+			data, unreadable := h.read()
+			if ok = unreadable == nil; ok {
+				if h.place, err = w.append(bundleRecord, data); err != nil {
+					return false, err
+				}
+				w.bundles[name] = h
+			}
+		}
+		all = all && ok
+	}
+	return all, nil
+}
