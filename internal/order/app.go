@@ -10,7 +10,7 @@ import (
 // trimEvery is how many heights pass between looks at the write-ahead log's old files.
 const trimEvery = 16
 
-// The app is what CometBFT asks about blocks. A block's transactions are bundles.
+// The app is what CometBFT asks about blocks. A block's transactions are the digests of bundles.
 // It is called on the consensus goroutine, and so may read the round's state.
 type app struct {
 	abci.BaseApplication
@@ -28,11 +28,7 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 	if a.Parts.Propose != nil {
 		names = a.rewrite(names)
 	}
-	var txs [][]byte
-	for _, name := range names {
-		txs = append(txs, a.window.bundle(name))
-	}
-	return &abci.ResponsePrepareProposal{Txs: txs}, nil
+	return &abci.ResponsePrepareProposal{Txs: encodeDigests(names)}, nil
 }
 
 func (a *app) rewrite(chosen []digest) (names []digest) {
@@ -48,7 +44,7 @@ func (a *app) rewrite(chosen []digest) (names []digest) {
 	return names[:min(len(names), maxBlock.bundles)]
 }
 
-// ProcessProposal judges only a block's shape. Whether its
+// ProcessProposal accepts a block once its bundles are safe on this node's disk. Whether their
 // commands are any good is the ledger's business.
 func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
 	round := a.consensus.Round
@@ -56,11 +52,14 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 	if proposer == a.Mesh.Self() && a.consensus.Proposal != nil {
 		a.switchboard.pushProposal(a.consensus.Proposal, a.consensus.ProposalBlockParts)
 	}
-	ok, total := true, load{}
-	for _, tx := range req.Txs {
-		commands, isBundle := bundleCommands(tx)
-		total = total.plus(loadOf(commands...)).plus(load{bundles: 1})
-		ok = ok && isBundle && total.within(maxBlock)
+	names, ok := decodeDigests(req.Txs)
+	ok = ok && len(names) <= maxBlock.bundles &&
+		a.exchange.gather(a.ctx, names, proposer, a.pacer.patience(bundlePatience, round))
+	if ok {
+		var err error
+		ok, err = a.window.secure(names)
+		a.exchange.check(err)
+		ok = ok && err == nil
 	}
 	if !ok {
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
@@ -71,7 +70,8 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 // FinalizeBlock is called once the block is in the window, from which it is delivered.
 func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	a.blockDecided.raise()
-	a.outbox.ordered(a.window.at(req.Height).digests())
+	names, _ := decodeDigests(req.Txs)
+	a.outbox.ordered(names)
 	a.pool.update()
 	a.pacer.decided(req.Height)
 	if req.Height%trimEvery == 0 {

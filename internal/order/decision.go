@@ -1,10 +1,8 @@
 package order
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"sync"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/state"
@@ -16,19 +14,12 @@ type decision struct {
 	block  *types.Block
 	parts  *types.PartSet
 	commit *types.Commit
-
-	hashed sync.Once
-	names  []digest
 }
 
-// digests names the block's bundles.
+// digests names the block's bundles. 2f+1 nodes have checked that its transactions are digests.
 func (d *decision) digests() []digest {
-	d.hashed.Do(func() {
-		for _, tx := range d.block.Txs {
-			d.names = append(d.names, sha256.Sum256(tx))
-		}
-	})
-	return d.names
+	names, _ := decodeDigests(d.block.Txs)
+	return names
 }
 
 // encode keeps the proposer's own bytes, since the votes sign those and not what they decode to.
@@ -57,7 +48,7 @@ func decodeDecision(data []byte) (*decision, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &decision{block: block, parts: types.NewPartSetFromData(fields[0], types.BlockPartSizeBytes), commit: commit}, nil
+	return &decision{block, types.NewPartSetFromData(fields[0], types.BlockPartSizeBytes), commit}, nil
 }
 
 // verify checks that the chain decided this very block.

@@ -39,12 +39,8 @@ func (r *run) deliverAll(ctx context.Context, deliver func(Block) error) error {
 
 // assemble reports false if a bundle is missing.
 func (r *run) assemble(d *decision) (Block, bool) {
-	var commands [][]byte
-	for _, tx := range d.block.Txs {
-		inside, _ := bundleCommands(tx)
-		commands = append(commands, inside...)
-	}
-	return Block{Height: uint64(d.block.Height), Time: d.block.Time, Commands: commands}, true
+	commands, ok := r.commandsOf(d.digests())
+	return Block{Height: uint64(d.block.Height), Time: d.block.Time, Commands: commands}, ok
 }
 
 func (r *run) commandsOf(names []digest) (commands [][]byte, ok bool) {

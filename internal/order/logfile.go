@@ -17,7 +17,7 @@ var logFileFormat = disk.Format{Magic: "ordering", Version: 1}
 // A record is its checksum (4 bytes), its kind (1), its length (4) and its contents.
 const (
 	recordHeaderSize = 9
-	maxRecordSize    = 16 << 20
+	maxRecordSize    = 8 << 20
 )
 
 type recordKind byte

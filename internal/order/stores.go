@@ -24,7 +24,7 @@ func (s blockStore) Height() int64 {
 
 // SaveBlock has no other way to fail than to panic. CometBFT recovers, stops voting and logs it, which ends the run.
 func (s blockStore) SaveBlock(block *types.Block, parts *types.PartSet, commit *types.Commit) {
-	if err := s.window.save(&decision{block: block, parts: parts, commit: commit}); err != nil {
+	if err := s.window.save(&decision{block, parts, commit}); err != nil {
 		panic(err)
 	}
 }

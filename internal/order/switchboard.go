@@ -28,7 +28,7 @@ const (
 
 	// Every vote and block part passes through CometBFT's one goroutine and its write-ahead log, so a
 	// peer is held to about ten times what an honest one sends. The unit is a byte.
-	gossipPerSecond = 1 << 30
+	gossipPerSecond = 2 << 20
 	gossipCharge    = 1 << 10 // for checking a signature
 
 	maxEnvelopeBytes = 2 * int(types.BlockPartSizeBytes)

@@ -17,13 +17,13 @@ import (
 func decisionOf(height int64, bundles ...*bundle) *decision {
 	var txs []types.Tx
 	for _, b := range bundles {
-		txs = append(txs, b.data)
+		txs = append(txs, b.digest[:])
 	}
 	block := types.MakeBlock(height, txs, &types.Commit{}, nil)
 	block.ProposerAddress, block.ValidatorsHash = make([]byte, 20), make([]byte, 32)
 	parts, _ := block.MakePartSet(types.BlockPartSizeBytes)
 	id := types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
-	return &decision{block: block, parts: parts, commit: &types.Commit{Height: height, BlockID: id, Signatures: []types.CommitSig{types.NewCommitSigAbsent()}}}
+	return &decision{block, parts, &types.Commit{Height: height, BlockID: id, Signatures: []types.CommitSig{types.NewCommitSigAbsent()}}}
 }
 
 func must(t *testing.T, errs ...error) {
