@@ -7,15 +7,18 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 )
 
-// trimEvery is how many heights pass between looks at the write-ahead log's old files.
-const trimEvery = 16
+const (
+	trimEvery = 16 // heights, between looks at the write-ahead log's old files
+	leastRoom = 1.0 / 16
+)
 
 // The app is what CometBFT asks about blocks. A block's transactions are the digests of bundles.
 // It is called on the consensus goroutine, and so may read the round's state.
 type app struct {
 	abci.BaseApplication
 	*voter
-	ctx context.Context
+	ctx  context.Context
+	room float64 // the part of a block that this node would fill
 }
 
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
@@ -23,7 +26,7 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 	// A block's time is that of the previous block's votes. After an outage it is stale, and an
 	// empty block must bring the clock up to date before any command is judged by it.
 	if time.Since(req.Time) <= 2*a.Heartbeat {
-		names = a.pool.choose()
+		names = a.pool.choose(a.room)
 	}
 	if a.Parts.Propose != nil {
 		names = a.rewrite(names)
@@ -74,10 +77,21 @@ func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (
 	a.outbox.ordered(names)
 	a.pool.update()
 	a.pacer.decided(req.Height)
+	a.adjustRoom(req.Height - a.delivered.Load())
 	if req.Height%trimEvery == 0 {
 		a.exchange.check(a.wal.trim())
 	}
 	for req.Height-a.delivered.Load() > maxUndelivered && a.blockDelivered.wait(a.ctx) {
 	}
 	return &abci.ResponseFinalizeBlock{TxResults: noResults(len(req.Txs))}, nil
+}
+
+// adjustRoom keeps blocks as small as it takes for the node to keep up with them. Then whatever is
+// too much waits in its sender's queue, and not in decided blocks, where everyone would wait behind it.
+func (a *app) adjustRoom(undelivered int64) {
+	if undelivered > 2 {
+		a.room = max(a.room*0.7, leastRoom)
+	} else if undelivered <= 1 {
+		a.room = min(a.room+leastRoom, 1)
+	}
 }

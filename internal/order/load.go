@@ -1,10 +1,6 @@
 package order
 
-import (
-	"cmp"
-
-	"ferrowmere.coop/tallyline/protocol"
-)
+import "ferrowmere.coop/tallyline/protocol"
 
 // A load is an amount of work: some commands are many and small, others few and large.
 type load struct{ bundles, commands, bytes int }
@@ -36,9 +32,7 @@ func (l load) within(limit load) bool {
 	return l.bundles <= limit.bundles && l.commands <= limit.commands && l.bytes <= limit.bytes
 }
 
-// compare goes by how much of a block each would fill.
-func (l load) compare(m load) int { return cmp.Compare(l.share(), m.share()) }
-
+// share is how much of a block it would fill.
 func (l load) share() float64 {
 	return max(float64(l.bundles)/float64(maxBlock.bundles), float64(l.commands)/float64(maxBlock.commands),
 		float64(l.bytes)/float64(maxBlock.bytes))

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -62,8 +63,9 @@ func (p *pool) offer(from peer.ID, b *bundle) error {
 	return nil
 }
 
-// choose fills a block, always taking next from the sender that has had least of it.
-func (p *pool) choose() (names []digest) {
+// choose fills a part of a block, always taking next from the sender that has had least of it.
+// However small the part, every sender gets a bundle in.
+func (p *pool) choose(part float64) (names []digest) {
 	type share struct {
 		left []entry
 		used load
@@ -77,12 +79,15 @@ func (p *pool) choose() (names []digest) {
 	var total load
 	for chosen := map[digest]bool{}; ; {
 		shares = slices.DeleteFunc(shares, func(s *share) bool {
-			return len(s.left) == 0 || !total.plus(s.left[0].load).within(maxBlock)
+			return len(s.left) == 0 || !total.plus(s.left[0].load).within(maxBlock) ||
+				s.used.bundles > 0 && total.share() >= part
 		})
 		if len(shares) == 0 {
 			return names
 		}
-		s := slices.MinFunc(shares, func(a, b *share) int { return a.used.compare(b.used) })
+		s := slices.MinFunc(shares, func(a, b *share) int {
+			return cmp.Compare(a.used.plus(a.left[0].load).share(), b.used.plus(b.left[0].load).share())
+		})
 		if next := s.left[0]; !chosen[next.name] && p.window.proposable(next.name) {
 			names, chosen[next.name] = append(names, next.name), true
 			s.used, total = s.used.plus(next.load), total.plus(next.load)

@@ -53,7 +53,7 @@ func TestAFloodFillsOnlyItsOwnQueueAndCrowdsNobodyOut(t *testing.T) {
 				p.offer(honest, b)
 				wanted = append(wanted, b.digest)
 			}
-			chosen := p.choose()
+			chosen := p.choose(1)
 			if left := slices.DeleteFunc(wanted, func(d digest) bool { return slices.Contains(chosen, d) }); len(left) > 0 {
 				t.Errorf("%d honest bundles were left out", len(left))
 			}

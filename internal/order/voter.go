@@ -71,7 +71,7 @@ func newVoter(ctx context.Context, r *run, signer *signer) *voter {
 		current = stateAfter(r.genesis, last)
 	}
 	logger, blocks, noEvidence := cometLogger{r.Log, r.fail}, blockStore{window: r.window}, state.EmptyEvidencePool{}
-	app := proxy.NewAppConnConsensus(abcicli.NewLocalClient(nil, &app{voter: v, ctx: ctx}), proxy.NopMetrics())
+	app := proxy.NewAppConnConsensus(abcicli.NewLocalClient(nil, &app{voter: v, ctx: ctx, room: 1}), proxy.NopMetrics())
 	executor := state.NewBlockExecutor(noStateStore{validators: r.genesis.Validators}, logger, app, &mempool.NopMempool{}, noEvidence, blocks)
 
 	v.consensus = consensus.NewState(v.pacer.timing, current, executor, blocks, r.pool, conflicts(r.Equivocated))
