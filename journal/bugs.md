@@ -4,3 +4,12 @@
 Found by the end-to-end test that kills three nodes and starts them together: 5 runs of 8 failed. A node that had
 caught up from the archive closed and emptied the engine's block store while it was answering another returning node
 from it, and CometBFT panics on a closed store. Answers now hold a lock that closing and emptying wait for.
+
+## Two menders of one archive volume spoiled each other
+Found by reading how the node uses the store, then shown by a test. At start-up the replay and the scrubber can meet the
+same damage, and both wrote the same draft file: one could put the other's half-written volume in place, or remove its
+draft and so stop the node. Mending now takes a lock.
+
+## A failed fsync of the index's folder ended the process with a panic
+Found by the test that fails each fsync in turn. Pebble panics there, calls `Fatalf` if its manifest cannot be written,
+and retries a flush on a full disk for ever. All three now fail the store, which stops the node with the disk's error.

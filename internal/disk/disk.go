@@ -54,7 +54,7 @@ func writeAndSync(fsys FS, path string, write func(io.Writer) error) error {
 	return errors.Join(err, file.Close())
 }
 
-// Read returns all of a file.
+// Read returns all of a file or, with an error, as much as it could read.
 func Read(fsys FS, path string) ([]byte, error) {
 	file, err := fsys.Open(path)
 	if err != nil {
@@ -66,8 +66,8 @@ func Read(fsys FS, path string) ([]byte, error) {
 		return nil, err
 	}
 	data := make([]byte, info.Size())
-	_, err = io.ReadFull(file, data)
-	return data, err
+	n, err := io.ReadFull(file, data)
+	return data[:n], err
 }
 
 // Space returns the bytes in all, and those free, on the disk that holds a folder; or NaNs.

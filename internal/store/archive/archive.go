@@ -51,7 +51,7 @@ type Archive struct {
 	last     vfs.File
 	lastSize int64
 
-	certifying sync.Mutex
+	certifying, mending sync.Mutex
 }
 
 // Open opens or creates the archive in a folder, and cuts off a torn tail.

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -250,4 +251,49 @@ func TestADamagedCertificateCostsOnlyItself(t *testing.T) {
 	if !slices.EqualFunc(left, []uint64{1, 3}, func(c Record, h uint64) bool { return c.Height == h }) || last.Height != 3 {
 		t.Fatalf("left %v, last %v", left, last)
 	}
+}
+
+// At start-up, the replay and the scrubber can meet the same damage.
+func TestAFailedMendDoesNotSpoilAnotherOfTheSameVolume(t *testing.T) {
+	mem := vfs.NewMem()
+	a := open(t, mem)
+	grow(t, a, 20, ignore)
+	must(t, mem.Remove(a.volumes.Path(1)))
+	second, entered := make(chan error), make(chan struct{})
+	first := a.Mend(t.Context(), 1, func(ctx context.Context, height uint64) ([]byte, error) {
+		if height == 1 {
+			go func() {
+				second <- a.Mend(ctx, 1, func(context.Context, uint64) ([]byte, error) {
+					close(entered)
+					return nil, errors.New("no peers")
+				})
+			}()
+			select { // Give it every chance to overtake us.
+			case <-entered:
+			case <-time.After(100 * time.Millisecond):
+			}
+		}
+		return fromPeers(ctx, height)
+	})
+	must(t, errors.Join(first, <-second, readAll(t, a)))
+}
+
+func TestAnUnreadableSectorIsMendedLikeAnyDamage(t *testing.T) {
+	var bad atomic.Bool
+	a := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRename {
+			bad.Store(false) // The new file lies elsewhere.
+		}
+		if (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && bad.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	grow(t, a, 20, ignore)
+	bad.Store(true)
+	if err := readAll(t, a); !errors.Is(err, disk.ErrDamaged) {
+		t.Fatalf("reading a bad sector: %v", err)
+	}
+	must(t, a.Mend(t.Context(), <-a.Damage(), fromPeers))
+	must(t, readAll(t, a))
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"syscall"
 
 	"ferrowmere.coop/tallyline/internal/disk"
 )
@@ -25,8 +26,10 @@ func (a *Archive) Check(height uint64) (next uint64, err error) {
 }
 
 // Mend writes the volume that holds a height afresh, fetching only the blocks that it lacks.
-// Appends go on meanwhile. If it fails, the volume is as it was. One Mend may run at a time.
+// Appends go on meanwhile. If it fails, the volume is as it was.
 func (a *Archive) Mend(ctx context.Context, height uint64, fetch Fetch) error {
+	a.mending.Lock()
+	defer a.mending.Unlock()
 	err := a.write(func() error {
 		growing, last := a.volumeOf(a.Height() + 1)
 		if height < growing {
@@ -39,7 +42,7 @@ func (a *Archive) Mend(ctx context.Context, height uint64, fetch Fetch) error {
 		return err
 	}
 	old, err := a.readVolume(first)
-	if err != nil {
+	if err != nil && !errors.Is(err, syscall.EIO) { // All after a bad sector is fetched.
 		return err
 	}
 	return disk.Replace(a.volumes.FS, a.volumes.Path(first), func(w io.Writer) error {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"syscall"
 
 	"ferrowmere.coop/tallyline/internal/disk"
 )
@@ -83,18 +84,18 @@ func (r *Reader) load(fsys disk.FS, folder string) (intact, torn []byte, err err
 	}
 }
 
-// readVolume returns what follows a volume's header. A missing file or a damaged header is no
-// obstacle, because each record vouches for itself.
+// readVolume returns what follows a volume's header, as far as it can be read. A missing file or a
+// damaged header is no obstacle, because each record vouches for itself.
 func (r *Reader) readVolume(first uint64) ([]byte, error) {
 	path := r.volumes.Path(first)
 	data, err := disk.Read(r.volumes.FS, path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
 	}
 	if err := volumeFormat.ReadHeader(bytes.NewReader(data)); errors.Is(err, disk.ErrTooNew) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return data[min(len(data), disk.HeaderSize):], nil
+	return data[min(len(data), disk.HeaderSize):], err
 }
 
 // Height is the height of the last durable block.
@@ -172,7 +173,7 @@ func (r *Reader) scan(from uint64, visit func(Record) bool) error {
 // explain says where a read failed, and tells whoever mends damage.
 func (r *Reader) explain(err error, first, height uint64) error {
 	path := r.volumes.Path(first)
-	if !errors.Is(err, disk.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
+	if !errors.Is(err, disk.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	select {
