@@ -45,3 +45,12 @@ Choosing the bugs did show one hole. A ledger that called a grant expired too ea
 if the hold was still there at the end, or was advanced: the device surrenders a held grant at once,
 and the history then looks lawful. The record now notes each such answer, and the checker holds it
 against the time of the request. That is the one rule that was added with the code in view.
+
+## A false alarm
+
+Two soak seeds reported an advance larger than the account's holds. The records showed why: a device
+lost signal after its request had won a grant of 244, so the ledger held 244 and the checker knew of
+none. The checker did allow for lost replies, but only for a device's *last* request, and this
+device was answered again later. It now asks, at the height of each advance, whether any device has
+an unanswered request old enough to have become a hold. That is stricter than before where the lost
+reply is recent, and a test holds both sides.

@@ -92,10 +92,10 @@ func (r *replay) checkDeviceBook(b deviceBook, now protocol.Time) {
 	if b.tip != d.tip {
 		r.broke(SameHistory, "device %d is confirmed up to entry %d, but the history has %d", b.device, b.tip, d.tip)
 	}
-	if b.held && !r.mayBeExpired(d, now) {
+	if b.held && !r.mayBePast(d.liveUntil, now) {
 		r.broke(NoEarlyReclaim, "the grant of device %d is held, %v before it expires", b.device, protocol.Period(d.liveUntil-now).Std())
 	}
-	if b.escrow > d.carries && !log.unheard && !log.forked {
+	if _, unheard := log.unheard(d.granted); b.escrow > d.carries && !unheard && !log.forked {
 		r.broke(RightBalances, "device %d has %d in escrow, but only %d is left of its grants", b.device, b.escrow, d.carries)
 	}
 	if b.barred && !log.forked {

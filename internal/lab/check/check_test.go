@@ -49,6 +49,19 @@ func TestADeviceMayRefuseWhatItWasToldToGiveBack(t *testing.T) {
 	}
 }
 
+func TestAGrantWhoseReplyWasLostMayBeAdvanced(t *testing.T) {
+	s := honestStory()
+	nth(s.tablet, record.Answered, 0).Amount = 10
+	nth(s.tablet, record.Asked, 1).Request, nth(s.tablet, record.Answered, 1).Request = 3, 3
+	if broken := s.check(t).Broken; len(broken) != 1 || broken[0].Promise != NoEarlyReclaim {
+		t.Fatalf("an advance of 40 against a hold of 10: %v", broken)
+	}
+	s.tablet = slices.Insert(s.tablet, 5, record.Event{Kind: record.Syncing, At: sec(4)}, record.Event{Kind: record.Asked, At: sec(4), Request: 2})
+	if broken := s.check(t).Broken; len(broken) > 0 {
+		t.Fatal(broken)
+	}
+}
+
 var doctorings = []struct {
 	name   string
 	breaks Promise

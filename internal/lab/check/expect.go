@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/lab/record"
@@ -33,8 +34,23 @@ type deviceLog struct {
 	// forked says that the device was restored from an old copy, or lost what
 	// it had saved. Its marks then end with the last that was confirmed before.
 	forked bool
-	// unheard says that a request may have won a grant that no reply showed.
-	unheard bool
+	// requests are those that it sent, in order.
+	requests []request
+}
+
+type request struct {
+	number    uint64
+	liveUntil protocol.Time // at least, for any grant that it won
+}
+
+// unheard returns the first request after the one that is known to have won the
+// device's grant. It may have won a larger one, whose reply was lost.
+func (l *deviceLog) unheard(granted uint64) (r request, found bool) {
+	i := sort.Search(len(l.requests), func(i int) bool { return l.requests[i].number > granted })
+	if i == len(l.requests) {
+		return r, false
+	}
+	return l.requests[i], true
 }
 
 // A mark sums up all of a device's spends as far as seq.
@@ -52,6 +68,7 @@ type tally struct {
 type standing struct {
 	index               int // in expectation.standings
 	device, height, tip uint64
+	granted             uint64 // the request that won it
 	allowance           int64
 	shown               protocol.Time
 	liveUntil           protocol.Time // at least
@@ -127,11 +144,10 @@ func (l *deviceLog) readStandings(trace *record.Trace, events []record.Event, li
 		asked.note(e)
 		switch e.Kind {
 		case record.Asked:
-			l.unheard = true
+			l.requests = append(l.requests, request{e.Request, wall(asked.began + lifetime)})
 		case record.Answered:
-			l.unheard = l.unheard && e.Request < asked.last
 			l.standings = append(l.standings, &standing{
-				device: trace.Device, height: e.Height, tip: e.Seq, allowance: e.Amount,
+				device: trace.Device, height: e.Height, tip: e.Seq, granted: e.Request, allowance: e.Amount,
 				shown: wall(e.At), liveUntil: wall(asked.made[e.Request].earliest + lifetime),
 			})
 		}
@@ -153,7 +169,6 @@ func (l *deviceLog) standingAt(height, tip uint64) *standing {
 // it wins starts to age: after the action began, and before it was first sent.
 type requests struct {
 	began time.Duration
-	last  uint64
 	made  map[uint64]span
 }
 
@@ -167,7 +182,6 @@ func (r *requests) note(e record.Event) {
 		if r.made == nil {
 			r.made = map[uint64]span{}
 		}
-		r.last = e.Request
 		r.made[e.Request] = span{r.began, e.At}
 	}
 }

@@ -49,6 +49,7 @@ type progress struct {
 type device struct {
 	progress
 	tip          uint64
+	granted      uint64 // the last request that is known to have won a grant
 	carries      int64
 	liveUntil    protocol.Time
 	nextMark     int
@@ -169,7 +170,7 @@ func (r *replay) takeGrant(s *standing, d *device, log *deviceLog) {
 		r.broke(NoEarlyReclaim, "at height %d, the live grant of device %d shrank from %d to %d", s.height, s.device, d.carries, s.allowance)
 	}
 	r.carry(d, log, max(d.carries, s.allowance))
-	d.liveUntil = max(d.liveUntil, s.liveUntil)
+	d.granted, d.liveUntil = max(d.granted, s.granted), max(d.liveUntil, s.liveUntil)
 	r.atStanding[s.index] = new(d.progress)
 	r.touch(log.account)
 }
@@ -202,7 +203,7 @@ func (r *replay) postEntry(p *Posting) {
 }
 
 func (r *replay) postSpend(p *Posting, d *device, log *deviceLog) {
-	if p.Amount > d.carries && !(log.forked && log.unheard) {
+	if p.Amount > d.carries {
 		r.broke(WithinGrant, "at height %d, entry %d of device %d spends %d, with %d left of its grant", p.Height, p.Seq, p.Device, p.Amount, d.carries)
 	}
 	r.carry(d, log, max(0, d.carries-p.Amount))
@@ -252,21 +253,23 @@ func (r *replay) postLoan(p *Posting) {
 	r.move(p, p.To, record.Digest(0, p.To, p.Amount))
 }
 
-// held adds up the account's grants that may have expired by now.
+// held adds up the account's grants that may have expired by now. The sum is not
+// known if one of them may be a grant that no reply has shown yet.
 func (r *replay) held(a *account, now protocol.Time) (sum int64, known bool) {
 	for _, id := range a.devices {
-		if log := r.expected.logs[id]; log.unheard || log.forked {
+		d, log := &r.devices[id], r.expected.logs[id]
+		if unheard, found := log.unheard(d.granted); log.forked || found && r.mayBePast(unheard.liveUntil, now) {
 			return 0, false
 		}
-		if d := &r.devices[id]; r.mayBeExpired(d, now) {
+		if r.mayBePast(d.liveUntil, now) {
 			sum += d.carries
 		}
 	}
 	return sum, true
 }
 
-func (r *replay) mayBeExpired(d *device, now protocol.Time) bool {
-	return now.Add(protocol.PeriodOf(r.expected.terms.ClockSkew+clockSlack)) >= d.liveUntil
+func (r *replay) mayBePast(deadline, now protocol.Time) bool {
+	return now.Add(protocol.PeriodOf(r.expected.terms.ClockSkew+clockSlack)) >= deadline
 }
 
 func (r *replay) move(p *Posting, payee, digest uint64) {
