@@ -102,8 +102,8 @@ func (r *Rig) end(f *workload.Fault) error {
 
 // settle makes the wires and the nodes what the faults in force call for.
 func (r *Rig) settle() error {
-	for ends, wire := range r.wires {
-		wire.SetCut(r.parted(ends[0], ends[1]))
+	for _, wire := range r.wires {
+		wire.SetCut(r.parted(wire.from, wire.to))
 	}
 	return r.each(r.seats, func(s *seat) error {
 		if err := s.setLies(r.lies(s.number)); err != nil || r.under(s.number, keepsDown) {

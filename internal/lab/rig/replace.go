@@ -5,9 +5,29 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/lab/fleet"
+	"ferrowmere.coop/tallyline/internal/lab/workload"
 	"ferrowmere.coop/tallyline/internal/local"
 	"ferrowmere.coop/tallyline/protocol"
 )
+
+// makeNewcomers makes the folders of the nodes that will join later. They are
+// made now so that the others can be given wires to them.
+func (r *Rig) makeNewcomers() (all []member, err error) {
+	r.newcomers = map[*workload.Fault][]member{}
+	for i := range r.faults {
+		for _, s := range r.seats {
+			if f := &r.faults[i]; hits(f, s.number, is(workload.Replace)) {
+				card, err := r.AddNode()
+				if err != nil {
+					return nil, err
+				}
+				m := member{s.number, r.Nodes[len(r.Nodes)-1], card}
+				all, r.newcomers[f] = append(all, m), append(r.newcomers[f], m)
+			}
+		}
+	}
+	return all, nil
+}
 
 // replace changes the committee: each of the fault's seats goes to a new node
 // with new keys and an empty disk. The old nodes run on, retired, as they
@@ -20,14 +40,9 @@ func (r *Rig) replace(ctx context.Context, w *witness, order fleet.Steward) erro
 		_, card := s.holder()
 		next.Nodes = append(next.Nodes, card)
 	}
-	newcomers := map[*seat]*local.Node{}
-	for _, s := range w.seats() {
-		card, err := r.AddNode()
-		if err != nil {
-			return err
-		}
-		next.Nodes[s.number], newcomers[s] = card, r.Nodes[len(r.Nodes)-1]
-		if err := newcomers[s].Start(); err != nil {
+	for _, m := range r.newcomers[w.fault] {
+		next.Nodes[m.seat] = m.card
+		if err := m.node.Start(); err != nil {
 			return err
 		}
 	}
@@ -41,8 +56,8 @@ func (r *Rig) replace(ctx context.Context, w *witness, order fleet.Steward) erro
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for s, node := range newcomers {
-		s.handTo(node, next.Nodes[s.number])
+	for _, m := range r.newcomers[w.fault] {
+		r.seats[m.seat].handTo(m.node, m.card)
 	}
 	return r.settle()
 }

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/internal/lab/link"
 	"ferrowmere.coop/tallyline/internal/lab/report"
@@ -44,7 +46,8 @@ type Rig struct {
 	spec      Spec
 	faults    []workload.Fault
 	seats     []*seat
-	wires     map[[2]int]*link.Wire // by the nodes that they lead from and to
+	wires     []wire
+	newcomers map[*workload.Fault][]member
 	transport *dial.Transport
 	open      context.Context // ends at Close
 	shut      func()
@@ -73,38 +76,62 @@ func Start(ctx context.Context, spec Spec) (*Rig, error) {
 	return r, nil
 }
 
+// A member is a node that holds a seat, now or after a change of committee.
+type member struct {
+	seat int
+	node *local.Node
+	card protocol.Node
+}
+
+// A wire leads from a holder of one seat to a holder of another.
+type wire struct {
+	*link.Wire
+	from, to int
+}
+
 func (r *Rig) start(ctx context.Context) error {
-	for i, node := range r.Nodes {
+	var members []member
+	for i, card := range r.Roster.Charter.Nodes {
+		r.seats = append(r.seats, &seat{number: i, log: r.spec.Log, node: r.Nodes[i], card: card})
+		members = append(members, member{i, r.Nodes[i], card})
+	}
+	newcomers, err := r.makeNewcomers()
+	if err != nil {
+		return err
+	}
+	for _, node := range r.Nodes {
 		node.Env = []string{fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), maxCores))}
-		r.seats = append(r.seats, &seat{number: i, log: r.spec.Log, node: node, card: r.Roster.Charter.Nodes[i]})
 	}
 	r.castLiars()
 	if r.spec.NodeRTT > 0 || len(r.subjectTo(is(workload.Partition))) > 0 {
-		if err := r.layWires(); err != nil {
+		if err := r.layWires(append(members, newcomers...)); err != nil {
 			return err
 		}
 	}
 	if err := r.each(r.seats, (*seat).start); err != nil {
 		return err
 	}
-	return r.Committee.Start(ctx)
+	group, ctx := errgroup.WithContext(ctx)
+	for _, s := range r.seats {
+		group.Go(func() error { return s.node.WaitReady(ctx) })
+	}
+	return group.Wait()
 }
 
 // layWires puts a proxy on the way from each node to each other.
-func (r *Rig) layWires() error {
-	r.wires = map[[2]int]*link.Wire{}
-	for _, from := range r.seats {
+func (r *Rig) layWires(members []member) error {
+	for _, from := range members {
 		from.node.Config.Dial = map[string]string{}
-		for _, to := range r.seats {
-			if from == to {
+		for _, to := range members {
+			if from.node == to.node {
 				continue
 			}
-			wire, err := link.NewWire(to.card.Peer, r.spec.NodeRTT)
+			proxy, err := link.NewWire(to.card.Peer, r.spec.NodeRTT)
 			if err != nil {
 				return err
 			}
-			r.wires[[2]int{from.number, to.number}] = wire
-			from.node.Config.Dial[to.card.Peer] = wire.Address()
+			r.wires = append(r.wires, wire{proxy, from.seat, to.seat})
+			from.node.Config.Dial[to.card.Peer] = proxy.Address()
 		}
 		if err := from.node.SaveConfig(); err != nil {
 			return err

@@ -69,8 +69,8 @@ func (w *witness) ending(ctx context.Context) {
 // counters reads the running counts that bear on this fault.
 func (w *witness) counters(ctx context.Context) map[string]int64 {
 	counts := map[string]int64{}
-	for ends, wire := range w.rig.wires {
-		if hits(w.fault, ends[0], is(workload.Partition)) != hits(w.fault, ends[1], is(workload.Partition)) {
+	for _, wire := range w.rig.wires {
+		if hits(w.fault, wire.from, is(workload.Partition)) != hits(w.fault, wire.to, is(workload.Partition)) {
 			counts["sends_blocked"] += wire.Stalls()
 		}
 	}
