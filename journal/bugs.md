@@ -13,3 +13,7 @@ draft and so stop the node. Mending now takes a lock.
 ## A failed fsync of the index's folder ended the process with a panic
 Found by the test that fails each fsync in turn. Pebble panics there, calls `Fatalf` if its manifest cannot be written,
 and retries a flush on a full disk for ever. All three now fail the store, which stops the node with the disk's error.
+
+## No web certificate came from an ACME authority
+Found by pointing a node at Let's Encrypt's test server, Pebble (by hand; it is not in `make test`). Go's client looks for
+the order's URL in a reply where the standard does not require it. `internal/webcert` now remembers the URL.
