@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -47,6 +48,10 @@ func newDoor(listener net.Listener, limit, share int, grace time.Duration) *door
 
 func (d *door) Accept() (net.Conn, error) {
 	for {
+		// A node with no core to spare takes one caller for each turn that all its
+		// other work has had. Otherwise a crowd puts thousands of handshakes in the
+		// scheduler's queue, each vote waits behind them all, and no block is made.
+		runtime.Gosched()
 		raw, err := d.Listener.Accept()
 		if err != nil {
 			return nil, err
