@@ -8,11 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/internal/steward"
 	"ferrowmere.coop/tallyline/protocol"
 )
-
-// draftLife is how long the stewards have to pass an order around.
-const draftLife = 14 * 24 * time.Hour
 
 // draftable lets a command write its order to a file, for stewards to sign in turn.
 func draftable(cmd *cobra.Command) *cobra.Command {
@@ -45,10 +43,9 @@ func (s *session) order(action protocol.Action) (cli.Result, error) {
 // draft makes an order, with the signatures of the session's keys, that is yet
 // to be written to path. It goes by this machine's clock, and needs no network.
 func (s *session) draft(path string, action protocol.Action) (*orderFile, error) {
-	order := protocol.NewOrder(action, protocol.TimeOf(time.Now().Add(draftLife)))
-	file := &orderFile{path, s.Roster(), []*protocol.Order{order}}
-	file.sign(s.keys)
-	return file, order.Check(s.Roster().Ledger)
+	orders := steward.Draft(action, time.Now())
+	orders.Sign(s.Roster().Ledger, s.keys...)
+	return &orderFile{path, s.Roster(), orders}, orders.Check(s.Roster().Ledger)
 }
 
 // checkSigners tells stewards who are too few how to get the others' signatures.
@@ -108,7 +105,7 @@ next steward; once enough have signed, anybody can submit it.`,
 		if err != nil {
 			return err
 		}
-		file.sign(keys)
+		file.orders.Sign(file.roster.Ledger, keys...)
 		return file.save()
 	})
 }

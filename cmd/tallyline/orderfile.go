@@ -1,54 +1,33 @@
 package main
 
 import (
-	"bytes"
-	"crypto/ed25519"
-	"encoding/json"
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 
-	"ferrowmere.coop/tallyline/internal/cli"
 	"ferrowmere.coop/tallyline/internal/keyfile"
+	"ferrowmere.coop/tallyline/internal/steward"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// An orderFile is what stewards pass around to sign: an order as JSON or, for
-// an import, one on each line.
+// An orderFile is what stewards pass around to sign.
 type orderFile struct {
 	path   string
 	roster *protocol.Roster
-	orders []*protocol.Order
+	orders steward.Orders
 }
 
-// readOrderFile refuses a file in which any signature does not fit its order.
 func readOrderFile(path string, roster *protocol.Roster) (*orderFile, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("reading the order: %w", err)
 	}
-	file := &orderFile{path: path, roster: roster}
-	for decoder := json.NewDecoder(bytes.NewReader(text)); decoder.More() || len(file.orders) == 0; {
-		order := new(protocol.Order)
-		if err := decoder.Decode(order); err != nil {
-			return nil, cli.Errorf(protocol.Malformed, "%s is not an order (%v); have it sent again", path, err)
-		}
-		if err := order.Check(roster.Ledger); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		file.orders = append(file.orders, order)
+	orders, err := steward.ParseOrders(roster.Ledger, text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return file, nil
-}
-
-func (f *orderFile) sign(keys []ed25519.PrivateKey) {
-	for _, order := range f.orders {
-		for _, key := range keys {
-			order.Sign(f.roster.Ledger, key)
-		}
-	}
+	return &orderFile{path, roster, orders}, nil
 }
 
 func (f *orderFile) create() error { return f.write(keyfile.Create) }
@@ -56,56 +35,35 @@ func (f *orderFile) create() error { return f.write(keyfile.Create) }
 func (f *orderFile) save() error { return f.write(keyfile.Replace) }
 
 func (f *orderFile) write(put func(path string, text []byte) error) error {
-	var text bytes.Buffer
-	encoder := json.NewEncoder(&text)
-	if len(f.orders) == 1 {
-		encoder.SetIndent("", "  ")
+	text, err := f.orders.Encode()
+	if err != nil {
+		return err
 	}
-	for _, order := range f.orders {
-		if err := encoder.Encode(order); err != nil {
-			return err
-		}
-	}
-	return put(f.path, text.Bytes())
+	return put(f.path, text)
 }
 
 // An orderSummary is all that a steward needs to know before signing.
 type orderSummary struct {
 	File     string        `json:"order"`
 	Actions  []string      `json:"actions"`
-	Expires  protocol.Time `json:"expires"` // of the last to do so
+	Expires  protocol.Time `json:"expires"`
 	SignedBy []string      `json:"signed_by"`
 	Missing  int           `json:"signatures_missing"`
-	file     *orderFile
+	orders   steward.Orders
 }
 
 func (f *orderFile) summary() orderSummary {
-	s := orderSummary{File: f.path, SignedBy: []string{}, file: f}
+	s := orderSummary{File: f.path, Expires: f.orders.Expires(), orders: f.orders}
+	s.SignedBy, s.Missing = f.orders.Signers(f.roster.Charter)
 	for _, order := range f.orders {
 		s.Actions = append(s.Actions, describe(order.Action))
-		s.Expires = max(s.Expires, order.Expires)
 	}
-	for _, steward := range f.roster.Charter.Stewards {
-		if f.allSignedBy(steward.Key) {
-			s.SignedBy = append(s.SignedBy, steward.Name)
-		}
-	}
-	s.Missing = max(0, f.roster.Charter.Threshold-len(s.SignedBy))
 	return s
-}
-
-func (f *orderFile) allSignedBy(key protocol.PublicKey) bool {
-	for _, order := range f.orders {
-		if !slices.ContainsFunc(order.Signatures, func(e protocol.Endorsement) bool { return e.Key == key }) {
-			return false
-		}
-	}
-	return true
 }
 
 func (s orderSummary) Text(w io.Writer) {
 	fmt.Fprintf(w, "Until %s, the order in %s can:\n", when(s.Expires.Std()), s.File)
-	for i, order := range s.file.orders {
+	for i, order := range s.orders {
 		fmt.Fprintf(w, "  %s\n", s.Actions[i])
 		if order.Action.Kind == protocol.ChangeCommittee {
 			printNodes(w, order.Action.Committee.Nodes)

@@ -37,6 +37,11 @@ func Read(path string, kind Kind) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
+	return Parse(path, data, kind)
+}
+
+// Parse is Read for a file that the caller has loaded.
+func Parse(path string, data []byte, kind Kind) (ed25519.PrivateKey, error) {
 	block, _ := pem.Decode(data)
 	if block == nil || block.Type != kind.blockType() || len(block.Bytes) != ed25519.SeedSize {
 		return nil, protocol.Errorf("bad_key_file", "%s does not hold a %s; check the path", path, kind.blockType())

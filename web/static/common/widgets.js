@@ -51,7 +51,7 @@ export function form({ fields, label, style = ".primary", submit, explain }) {
     try {
       await submit(Object.fromEntries(new FormData(event.target)));
     } catch (error) {
-      fill(problem, notice("bad", explain(error.code ?? error.name)));
+      fill(problem, notice("bad", explain(error.code ?? error.name, error.message)));
     } finally {
       button.ariaDisabled = "false";
     }

@@ -1,15 +1,12 @@
 // Amounts, dates and refusals as the member reads them.
 
+import { formats } from "../common/locale.js";
 import { language, t } from "./strings.js";
 
-const locale = navigator.languages.find((tag) => tag.startsWith(language)) ?? language;
-const twoPlaces = new Intl.NumberFormat(locale, { minimumFractionDigits: 2 });
-const dates = (options) => new Intl.DateTimeFormat(locale, options).format;
+const { money, dates } = formats(language);
+export { money };
 
 export const dayMs = 24 * 60 * 60 * 1000;
-
-/** Formats minor units from their digits, so that no amount is ever rounded. */
-export const money = (minor) => twoPlaces.format(`${minor}e-2`).replace("-", "−");
 
 export const day = dates({ weekday: "short", day: "numeric", month: "long" });
 export const time = dates({ hour: "numeric", minute: "2-digit" });

@@ -1,4 +1,4 @@
-package main
+package steward
 
 import (
 	"bytes"
@@ -9,20 +9,22 @@ import (
 	"slices"
 	"strings"
 
-	"ferrowmere.coop/tallyline/internal/cli"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// parseMembers reads a CSV of members. An opening's Recovery is zero where the
+// BadCSV is the refusal of a list of members. Its message names the line.
+const BadCSV protocol.Code = "bad_csv"
+
+// ParseMembers reads a CSV of members. An opening's Recovery is zero where the
 // member has brought no key.
-func parseMembers(text []byte) ([]protocol.Opening, error) {
+func ParseMembers(text []byte) ([]protocol.Opening, error) {
 	rows := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff")))) // spreadsheets' byte order mark
 	header, err := rows.Read()
 	for i := range header {
 		header[i] = strings.ToLower(strings.TrimSpace(header[i]))
 	}
 	if err != nil || !slices.Contains(header, "name") || !slices.Contains(header, "limit") {
-		return nil, cli.Errorf("bad_csv", "the first line must name the columns: name, limit, and if you like recovery and devices")
+		return nil, protocol.Errorf(BadCSV, "the first line must name the columns: name, limit, and if you like recovery and devices")
 	}
 	var members []protocol.Opening
 	for {
@@ -31,9 +33,9 @@ func parseMembers(text []byte) ([]protocol.Opening, error) {
 		case errors.Is(err, io.EOF) && len(members) > 0:
 			return members, nil
 		case errors.Is(err, io.EOF):
-			return nil, cli.Errorf("bad_csv", "it lists no members")
+			return nil, protocol.Errorf(BadCSV, "it lists no members")
 		case err != nil:
-			return nil, cli.Errorf("bad_csv", "%v", err)
+			return nil, protocol.Errorf(BadCSV, "%v", err)
 		}
 		member, err := parseMember(func(column string) string {
 			if i := slices.Index(header, column); i >= 0 {
@@ -43,7 +45,7 @@ func parseMembers(text []byte) ([]protocol.Opening, error) {
 		})
 		if err != nil {
 			line, _ := rows.FieldPos(0)
-			return nil, cli.Errorf("bad_csv", "line %d: %v", line, err)
+			return nil, protocol.Errorf(BadCSV, "line %d: %v", line, err)
 		}
 		members = append(members, member)
 	}

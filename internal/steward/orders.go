@@ -1,0 +1,118 @@
+// Package steward is the stewards' paperwork, alike for the command line and
+// the console: orders that are passed around to sign, and imports of members.
+package steward
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// DraftLife is how long the stewards have to pass an order around.
+const DraftLife = 14 * 24 * time.Hour
+
+// Orders are signed together: usually one, or all those of an import.
+type Orders []*protocol.Order
+
+// Draft makes an order that nobody has signed yet.
+func Draft(action protocol.Action, now time.Time) Orders {
+	return Orders{protocol.NewOrder(action, protocol.TimeOf(now.Add(DraftLife)))}
+}
+
+// ParseOrders reads what Encode wrote. It refuses a text in which any signature
+// does not fit its order.
+func ParseOrders(ledger protocol.Hash, text []byte) (orders Orders, err error) {
+	for decoder := json.NewDecoder(bytes.NewReader(text)); decoder.More() || len(orders) == 0; {
+		order := new(protocol.Order)
+		if err := decoder.Decode(order); err != nil {
+			return nil, protocol.Errorf(protocol.Malformed, "this is not an order (%v); have it sent again", err)
+		}
+		orders = append(orders, order)
+	}
+	if err := orders.Check(ledger); err != nil {
+		return nil, err
+	}
+	return orders, nil
+}
+
+// Encode writes one order as indented JSON, or several with one on each line.
+func (orders Orders) Encode() ([]byte, error) {
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	if len(orders) == 1 {
+		encoder.SetIndent("", "  ")
+	}
+	for _, order := range orders {
+		if err := encoder.Encode(order); err != nil {
+			return nil, err
+		}
+	}
+	return text.Bytes(), nil
+}
+
+// Check refuses orders that no node would read, or that have a bad signature.
+func (orders Orders) Check(ledger protocol.Hash) error {
+	for _, order := range orders {
+		if err := order.Check(ledger); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Sign adds the signatures of keys to every order.
+func (orders Orders) Sign(ledger protocol.Hash, keys ...ed25519.PrivateKey) {
+	for _, order := range orders {
+		for _, key := range keys {
+			order.Sign(ledger, key)
+		}
+	}
+}
+
+// Merge takes over the signatures that only other has, so that stewards can
+// sign copies side by side. If other is not a copy, it does nothing and returns false.
+func (orders Orders) Merge(ledger protocol.Hash, other Orders) bool {
+	if !slices.EqualFunc(orders, other, func(a, b *protocol.Order) bool { return a.ID(ledger) == b.ID(ledger) }) {
+		return false
+	}
+	for i, order := range orders {
+		for _, signature := range other[i].Signatures {
+			if !hasSigned(order, signature.Key) {
+				order.Signatures = append(order.Signatures, signature)
+			}
+		}
+	}
+	return true
+}
+
+// SignedBy reports whether key has signed every order.
+func (orders Orders) SignedBy(key protocol.PublicKey) bool {
+	return !slices.ContainsFunc(orders, func(o *protocol.Order) bool { return !hasSigned(o, key) })
+}
+
+func hasSigned(order *protocol.Order, key protocol.PublicKey) bool {
+	return slices.ContainsFunc(order.Signatures, func(e protocol.Endorsement) bool { return e.Key == key })
+}
+
+// Signers names the stewards who have signed, and counts those who still must.
+func (orders Orders) Signers(charter *protocol.Charter) (names []string, missing int) {
+	names = []string{}
+	for _, steward := range charter.Stewards {
+		if orders.SignedBy(steward.Key) {
+			names = append(names, steward.Name)
+		}
+	}
+	return names, max(0, charter.Threshold-len(names))
+}
+
+// Expires is when the last of the orders does.
+func (orders Orders) Expires() (last protocol.Time) {
+	for _, order := range orders {
+		last = max(last, order.Expires)
+	}
+	return last
+}
