@@ -20,7 +20,7 @@ type history struct {
 // fetchHistory reads back to the newest line that the wallet has. Pages are short
 // after the first sync, because the usual news is a line or two, on a poor link.
 func (w *Wallet) fetchHistory(ctx context.Context, c *client.Client) error {
-	known, err := w.history.read()
+	known, err := w.history.Read()
 	if err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (w *Wallet) fetchHistory(ctx context.Context, c *client.Client) error {
 	if len(news) == 0 {
 		return nil
 	}
-	return w.history.set(func(h *history) {
+	return w.history.Set(func(h *history) {
 		if newestHeight(h.Lines) < newestHeight(news) {
 			h.Lines = append(news, known.Lines[:min(len(known.Lines), recent-len(news))]...)
 		}
@@ -119,8 +119,8 @@ func (m *merger) add(line protocol.Line, status device.Progress, reason protocol
 
 // payments lists what the wallet knows of, newest first.
 func (w *Wallet) payments(book notebook) ([]*Payment, error) {
-	known, historyErr := w.history.read()
-	kept, receiptsErr := w.receipts.read()
+	known, historyErr := w.history.Read()
+	kept, receiptsErr := w.receipts.Read()
 	made, madeErr := w.device.Payments()
 	received, receivedErr := w.device.Receipts()
 	if err := cmp.Or(historyErr, receiptsErr, madeErr, receivedErr); err != nil {

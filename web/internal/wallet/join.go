@@ -58,7 +58,7 @@ func (w *Wallet) Join(_ context.Context, j Joining) (None, error) {
 	if j.Invited {
 		plan.Replacement.Key = protocol.NewRecoveryKey(key.Account).Text()
 	}
-	return None{}, w.notebook.edit(func(b *notebook) error {
+	return None{}, w.notebook.Edit(func(b *notebook) error {
 		status, err := w.device.Status()
 		if b.Joining != nil || status.Device != 0 {
 			return protocol.Errorf(device.DeviceExists, "this wallet has already joined an account")
@@ -73,7 +73,7 @@ func (w *Wallet) finishJoining(ctx context.Context, c *client.Client, plan joini
 	err := w.enrol(ctx, c, plan)
 	code := protocol.CodeOf(err)
 	refused := code == protocol.NotAllowed || code == protocol.UnknownAccount || code == protocol.TooManyDevices
-	if saveErr := w.notebook.set(func(b *notebook) {
+	if saveErr := w.notebook.Set(func(b *notebook) {
 		switch {
 		case b.Joining == nil: // another tab has finished
 		case err == nil:
@@ -128,11 +128,11 @@ func (w *Wallet) replaceKey(ctx context.Context, c *client.Client, old, replacem
 
 // RecoveryKey returns the key for the recovery sheet, while the wallet still has it.
 func (w *Wallet) RecoveryKey(context.Context, None) (string, error) {
-	book, err := w.notebook.read()
+	book, err := w.notebook.Read()
 	return book.Sheet, err
 }
 
 // ForgetRecoveryKey leaves the paper as the only copy, so that a thief with the phone cannot take the account.
 func (w *Wallet) ForgetRecoveryKey(context.Context, None) (None, error) {
-	return None{}, w.notebook.set(func(b *notebook) { b.Sheet = "" })
+	return None{}, w.notebook.Set(func(b *notebook) { b.Sheet = "" })
 }

@@ -67,5 +67,5 @@ type Naming struct {
 
 // Rename notes what this member calls another.
 func (w *Wallet) Rename(_ context.Context, n Naming) (None, error) {
-	return None{}, w.notebook.set(func(b *notebook) { b.setName(n.Account, n.Name) })
+	return None{}, w.notebook.Set(func(b *notebook) { b.setName(n.Account, n.Name) })
 }

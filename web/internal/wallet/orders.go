@@ -67,7 +67,7 @@ func (w *Wallet) Retire(ctx context.Context, _ None) (None, error) {
 		if _, err := c.Surrender(ctx, w.device); err != nil {
 			return err
 		}
-		return w.notebook.set(func(b *notebook) { b.Retired = true })
+		return w.notebook.Set(func(b *notebook) { b.Retired = true })
 	})
 }
 

@@ -123,7 +123,7 @@ func (w *Wallet) find(id string) (*Payment, error) {
 func (w *Wallet) Pay(_ context.Context, d Draft) (string, error) {
 	// The name and the note go first: an error after the spend would invite paying twice.
 	if d.Name != "" || d.Note != "" && d.Reference != "" {
-		if err := w.notebook.set(func(b *notebook) {
+		if err := w.notebook.Set(func(b *notebook) {
 			if b.addNote(d.Reference, d.Note); b.Names[d.Account] == "" {
 				b.setName(d.Account, d.Name)
 			}
@@ -161,7 +161,7 @@ func (r receipts) find(seq uint64) string {
 
 // keepReceipt may fail unnoticed: the spend is saved, and Receipt can make its receipt again.
 func (w *Wallet) keepReceipt(seq uint64, text string) {
-	_ = w.receipts.set(func(r *receipts) { r.List = last(append(r.List, receipt{seq, text}), keptReceipts) })
+	_ = w.receipts.Set(func(r *receipts) { r.List = last(append(r.List, receipt{seq, text}), keptReceipts) })
 }
 
 // A Made names a spend of this device by its sequence number.
@@ -169,7 +169,7 @@ type Made struct{ Seq uint64 }
 
 // Receipt returns the text that the payee scans.
 func (w *Wallet) Receipt(_ context.Context, m Made) (string, error) {
-	kept, err := w.receipts.read()
+	kept, err := w.receipts.Read()
 	if text := kept.find(m.Seq); text != "" || err != nil {
 		return text, err
 	}

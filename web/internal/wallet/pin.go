@@ -50,7 +50,7 @@ func (w *Wallet) isLocked(book notebook) bool { return book.Pin != nil && !w.unl
 // Guard makes a method refuse while the wallet is locked.
 func Guard[A, R any](w *Wallet, method func(context.Context, A) (R, error)) func(context.Context, A) (R, error) {
 	return func(ctx context.Context, a A) (r R, err error) {
-		book, err := w.notebook.read()
+		book, err := w.notebook.Read()
 		if err != nil {
 			return r, err
 		}
@@ -73,7 +73,7 @@ type Pin struct{ Pin string }
 // Unlock unlocks this tab. A wrong PIN is counted durably before it is reported.
 func (w *Wallet) Unlock(_ context.Context, typed Pin) (None, error) {
 	var refusal error
-	if err := w.notebook.set(func(b *notebook) {
+	if err := w.notebook.Set(func(b *notebook) {
 		if b.Pin != nil {
 			refusal = b.Pin.try(typed.Pin, w.config.Now())
 		}
@@ -100,7 +100,7 @@ func (w *Wallet) SetPin(ctx context.Context, c PinChange) (None, error) {
 	if _, err := w.Unlock(ctx, Pin{c.Old}); err != nil {
 		return None{}, err
 	}
-	return None{}, w.notebook.set(func(b *notebook) {
+	return None{}, w.notebook.Set(func(b *notebook) {
 		if b.Pin = nil; c.New != "" {
 			salt := rand.Text()
 			b.Pin = &pin{Salt: salt, Hash: hashPin(c.New, salt)}
@@ -114,7 +114,7 @@ func (w *Wallet) ResetPin(_ context.Context, k Key) (None, error) {
 	if err != nil {
 		return None{}, err
 	}
-	return None{}, w.notebook.edit(func(b *notebook) error {
+	return None{}, w.notebook.Edit(func(b *notebook) error {
 		if b.Account == nil || b.Account.Recovery != key.Public() {
 			return protocol.NotAllowed.Err()
 		}

@@ -34,7 +34,7 @@ func (w *Wallet) Request(_ context.Context, a Asking) (r Request, err error) {
 		return r, err
 	}
 	r.Reference = bill.Ref
-	err = w.notebook.set(func(b *notebook) {
+	err = w.notebook.Set(func(b *notebook) {
 		if b.Account != nil {
 			r.Text += "&" + nameOption + "=" + url.QueryEscape(b.Account.Name)
 		}

@@ -26,7 +26,7 @@ var stops = []protocol.Code{protocol.Paused, protocol.Suspended, protocol.Lost, 
 // Sync does all that needs signal: it finishes joining, hands over the log, gets a refill, settles
 // receipts and reads the account. It runs while the wallet is locked too, but only as a routine sync.
 func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err error) {
-	book, err := w.notebook.read()
+	book, err := w.notebook.Read()
 	if err != nil || book.Retired {
 		return result, err
 	}
@@ -60,7 +60,7 @@ func (w *Wallet) refill(ctx context.Context, c *client.Client, want protocol.Amo
 	if err != nil {
 		return synced, err
 	}
-	return synced, w.notebook.set(func(b *notebook) {
+	return synced, w.notebook.Set(func(b *notebook) {
 		if b.Stopped = protocol.OK; slices.Contains(stops, synced.Refusal) {
 			b.Stopped = synced.Refusal
 		}
@@ -86,7 +86,7 @@ func (w *Wallet) fetchAccount(ctx context.Context, c *client.Client) error {
 	if err != nil {
 		return err
 	}
-	return w.notebook.set(func(b *notebook) {
+	return w.notebook.Set(func(b *notebook) {
 		if b.Account == nil || b.Account.Height <= account.Height { // another tab may have been quicker
 			b.Account = account
 		}

@@ -43,7 +43,7 @@ type View struct {
 
 // View needs no network.
 func (w *Wallet) View(context.Context, None) (View, error) {
-	book, err := w.notebook.read()
+	book, err := w.notebook.Read()
 	if err != nil {
 		return View{}, err
 	}

@@ -13,6 +13,7 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
+	"ferrowmere.coop/tallyline/web/internal/shelf"
 )
 
 // Refusals that the wallet adds to those of the device and the committee.
@@ -49,9 +50,9 @@ type Config struct {
 type Wallet struct {
 	config   Config
 	device   *device.Device
-	notebook *shelf[notebook]
-	history  *shelf[history]
-	receipts *shelf[receipts]
+	notebook *shelf.Shelf[notebook]
+	history  *shelf.Shelf[history]
+	receipts *shelf.Shelf[receipts]
 	unlocked atomic.Bool
 }
 
@@ -75,9 +76,9 @@ func Open(config Config) (*Wallet, error) {
 	return &Wallet{
 		config:   config,
 		device:   d,
-		notebook: &shelf[notebook]{storage: config.Storage("notebook")},
-		history:  &shelf[history]{storage: config.Storage("history")},
-		receipts: &shelf[receipts]{storage: config.Storage("receipts")},
+		notebook: shelf.New[notebook](config.Storage("notebook")),
+		history:  shelf.New[history](config.Storage("history")),
+		receipts: shelf.New[receipts](config.Storage("receipts")),
 	}, nil
 }
 

@@ -1,4 +1,5 @@
-package wallet
+// Package shelf keeps an app's small values in the browser, durably and for all its tabs.
+package shelf
 
 import (
 	"encoding/json"
@@ -8,11 +9,11 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// shelfVersion is the first byte of what a shelf holds. Adding a field needs no new version.
-const shelfVersion = 1
+// version is the first byte of what a shelf holds. Adding a field needs no new version.
+const version = 1
 
-// A shelf keeps one value, as JSON, in a storage that other tabs share.
-type shelf[T any] struct {
+// A Shelf keeps one value, as JSON, in a storage that other tabs share.
+type Shelf[T any] struct {
 	storage device.Storage
 
 	mu     sync.Mutex
@@ -20,8 +21,11 @@ type shelf[T any] struct {
 	value  *T     // record, decoded; nil if that is still to do
 }
 
-// read returns the value, whose maps and slices the caller must not change.
-func (s *shelf[T]) read() (value T, err error) {
+// New returns the shelf that storage holds.
+func New[T any](storage device.Storage) *Shelf[T] { return &Shelf[T]{storage: storage} }
+
+// Read returns the value, whose maps and slices the caller must not change.
+func (s *Shelf[T]) Read() (value T, err error) {
 	err = s.locked(func() (err error) {
 		if s.value == nil {
 			if s.value, err = s.decode(); err != nil {
@@ -34,8 +38,8 @@ func (s *shelf[T]) read() (value T, err error) {
 	return value, err
 }
 
-// edit changes a fresh copy of the value, and saves it unless change fails.
-func (s *shelf[T]) edit(change func(*T) error) error {
+// Edit changes a fresh copy of the value, and saves it unless change fails.
+func (s *Shelf[T]) Edit(change func(*T) error) error {
 	return s.locked(func() error {
 		value, err := s.decode()
 		if err != nil {
@@ -48,7 +52,7 @@ func (s *shelf[T]) edit(change func(*T) error) error {
 		if err != nil {
 			return err
 		}
-		record := append([]byte{shelfVersion}, text...)
+		record := append([]byte{version}, text...)
 		if err := s.storage.Replace(record); err != nil {
 			return err
 		}
@@ -57,15 +61,15 @@ func (s *shelf[T]) edit(change func(*T) error) error {
 	})
 }
 
-// set is edit for a change that cannot fail.
-func (s *shelf[T]) set(change func(*T)) error {
-	return s.edit(func(value *T) error {
+// Set is Edit for a change that cannot fail.
+func (s *Shelf[T]) Set(change func(*T)) error {
+	return s.Edit(func(value *T) error {
 		change(value)
 		return nil
 	})
 }
 
-func (s *shelf[T]) locked(f func() error) error {
+func (s *Shelf[T]) locked(f func() error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	records, changed, err := s.storage.Lock()
@@ -81,12 +85,12 @@ func (s *shelf[T]) locked(f func() error) error {
 	return f()
 }
 
-func (s *shelf[T]) decode() (*T, error) {
+func (s *Shelf[T]) decode() (*T, error) {
 	value := new(T)
 	switch {
 	case len(s.record) == 0:
-	case s.record[0] > shelfVersion:
-		return nil, protocol.Errorf(protocol.NewerVersion, "a newer wallet has written here; reload the page")
+	case s.record[0] > version:
+		return nil, protocol.Errorf(protocol.NewerVersion, "a newer release has written here; reload the page")
 	case json.Unmarshal(s.record[1:], value) != nil:
 		return nil, device.ErrCorrupt
 	}
