@@ -11,25 +11,26 @@ import (
 
 // Hedging. A question goes to as few nodes as could settle it, picked at
 // random: one, if the answer proves itself. A node that fails is replaced at
-// once. One that is only silent keeps its chance, and another is asked beside
-// it. After f such hedges an honest node has the question, so the trouble is the
-// link or the committee, and more copies would add to it: the wait then doubles.
-// When all have been tried, or more than f are busy, the client backs off.
+// once. One that is only silent keeps its chance, and another is asked beside it.
+//
+// All that is for getting past f bad nodes. Once more than f are silent or say
+// that they cannot answer now, the trouble is the link or the committee, and
+// more copies would add to it. So at most f calls are open beyond those needed,
+// and after f+1 such refusals the client backs off before every further call.
 
 const (
 	// slowLink is the upload rate, in bytes a second, that patience allows for.
 	slowLink     = 100_000 / 8
 	maxUploading = 2 * time.Second
-	maxPatience  = 8 * time.Second
 
-	firstBackoff = 100 * time.Millisecond
+	firstBackoff = 250 * time.Millisecond
 	maxBackoff   = 2 * time.Second
 	// maxRetryAfter bounds how long nodes can tell a client to stay away.
 	maxRetryAfter = 10 * time.Second
 
 	// callTimeout ends a call to a node that will never answer, so that it can be
 	// asked afresh. It doubles with each lap, so that no link is too slow.
-	callTimeout = 30 * time.Second
+	callTimeout = 16 * time.Second
 	shunFor     = 30 * time.Second
 )
 
@@ -86,9 +87,9 @@ type hedge[T any] struct {
 	resting  bool // the timer ends a back-off, not a wait for answers
 	patience time.Duration
 	backoff  time.Duration
-	hedges   int
 	laps     int
-	busy     []time.Duration // what busy nodes have asked for since the last rest
+	putOff   []time.Duration // the waits asked for by the last f+1 nodes that could not answer
+	mustRest bool
 }
 
 func (h *hedge[T]) run(parent context.Context) (answer T, err error) {
@@ -124,8 +125,8 @@ func (h *hedge[T]) current() bool { return h.client.Roster().Epoch() == h.commit
 
 // launch makes the calls that are due, or starts a rest if there is nobody to call.
 func (h *hedge[T]) launch(ctx context.Context) {
-	for !h.resting && (h.owed > 0 || h.open < h.poll.missing()) {
-		if len(h.queue) == 0 || len(h.busy) > h.committee.F() {
+	for !h.resting && (h.owed > 0 || h.open < h.poll.missing()) && h.open < h.poll.plenty+h.committee.F() {
+		if len(h.queue) == 0 || h.mustRest {
 			h.rest()
 			return
 		}
@@ -158,28 +159,27 @@ func (h *hedge[T]) hear(r reply[T]) {
 	h.owed = min(h.owed+1, h.poll.missing())
 	if refusal := r.refusal(); refusal == nil {
 		h.client.shun(h.committee.Nodes[r.node])
-	} else if refusal.Code == protocol.Busy {
-		h.busy = append(h.busy, refusal.RetryAfter)
+	} else if !r.counts() {
+		h.putOff = append(h.putOff[max(0, len(h.putOff)-h.committee.F()):], refusal.RetryAfter)
+		h.mustRest = len(h.putOff) > h.committee.F()
 	}
 }
 
 // rest backs off for a random time, so that a crowd does not return as one.
 func (h *hedge[T]) rest() {
 	wait := h.backoff
-	if len(h.busy) > h.committee.F() {
+	if h.mustRest {
 		// The least is no more than an honest node asked for.
-		wait = max(wait, min(slices.Min(h.busy), maxRetryAfter))
+		wait = max(wait, min(slices.Min(h.putOff), maxRetryAfter))
 	}
-	h.resting, h.busy, h.backoff = true, nil, min(2*h.backoff, maxBackoff)
+	h.resting, h.mustRest, h.backoff = true, false, min(2*h.backoff, maxBackoff)
 	h.timer.Reset(wait + time.Duration(h.client.options.Random(int64(wait))))
 }
 
 func (h *hedge[T]) wake() {
 	if !h.resting {
 		h.owed = h.poll.missing()
-		if h.hedges++; h.hedges >= h.committee.F() {
-			h.patience = max(h.patience, min(2*h.patience, maxPatience))
-		}
+		h.timer.Reset(h.patience)
 		return
 	}
 	h.resting = false

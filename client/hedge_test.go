@@ -182,3 +182,18 @@ func TestADeviceFollowsHandoversAndRemembersThem(t *testing.T) {
 		}
 	})
 }
+
+func TestAStalledCommitteeIsNotBuriedInCopies(t *testing.T) {
+	for _, stalled := range []manner{silent, refusing(protocol.Unavailable), refusing(protocol.Busy)} {
+		simulate(t, func(t *testing.T, n *network) {
+			payer := n.newMember(1000)
+			n.set(stalled, all...)
+			ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+			defer cancel()
+			_, err := n.client().Sync(ctx, payer.Device, 0)
+			if _, uploads := n.count(); err == nil || uploads > 12 || stalled.err == nil && uploads != 3 {
+				t.Fatalf("%d uploads, and then: %v", uploads, err)
+			}
+		})
+	}
+}
