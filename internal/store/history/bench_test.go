@@ -105,7 +105,7 @@ func measureIndex(b *testing.B, blocks [][]protocol.Posting, spends float64) {
 	defer x.Close()
 	b.ReportMetric(time.Since(start).Seconds()*1000, "open-ms")
 	b.ReportMetric(firstPageMillis(b, x, top, vendor), "vendor-page-ms")
-	b.ReportMetric(firstPageMillis(b, x, top, 20_000), "member-page-ms")
+	b.ReportMetric(firstPageMillis(b, x, top, 2_000), "member-page-ms")
 	b.ReportMetric(0, "ns/op")
 }
 
