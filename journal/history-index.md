@@ -44,9 +44,11 @@ The first page of 2,000 lines, on the chosen design, with Pebble's cache cold an
 |---|---|
 | a vendor with 50 million entries (seed 4) | 1.5 |
 | the top payee of the plain burst, 1.5 million entries (seeds 1, 2, 3, 5) | 6, 26, 10, 8 |
-| a member with about 2,700 entries, each in another run (the same seeds) | 49, 41, 27, 24 |
+| a member with about 700 entries, so not a full page (the same seeds) | 49, 41, 27, 24 |
+| a member with about 3,000 entries, each in another run (seeds 6 and 7, twice) | 105, 80, 67, 98 |
 
-So the *quiet* account is the slow one: it decodes 500 entries for each line.
+So the *quiet* account is the slow one: it decodes 500 entries for each line. Building lines only for the entries that it
+wants was tried, and changed nothing (75 and 85 ms).
 
 ## Tried and left out
 
