@@ -16,15 +16,23 @@ import (
 
 const (
 	reportTopic peer.Topic = "order/report"
+	bundleTopic peer.Topic = "order/bundle"
+	fetchTopic  peer.Topic = "order/fetch"
 
-	// The engine passes over a proposer that is 300 ms late. Nothing else that a
-	// node sends is given up on within longHold.
-	engineHold = 250 * time.Millisecond
-	longHold   = 2 * time.Second
+	// The engine passes over a node whose proposal is 300 ms late, or whose votes
+	// are 150 ms late. Nothing else that a node sends is given up on within longHold.
+	proposalHold = 250 * time.Millisecond
+	voteHold     = 120 * time.Millisecond
+	longHold     = 2 * time.Second
+
+	proposalChannel = 0x21 // the first byte of gossip that carries a proposal or its block
 )
 
+func isBulk(topic peer.Topic) bool { return topic == bundleTopic || topic == fetchTopic }
+
+// isGossip reports whether a topic carries the engine's proposals and votes.
 func isGossip(topic peer.Topic) bool {
-	return strings.HasPrefix(string(topic), "order/") && topic != reportTopic
+	return strings.HasPrefix(string(topic), "order/") && topic != reportTopic && !isBulk(topic)
 }
 
 func isVote(topic peer.Topic) bool {
@@ -34,9 +42,7 @@ func isVote(topic peer.Topic) bool {
 func (l *Liar) intercept(to peer.ID, topic peer.Topic, message []byte) (_ []byte, hold time.Duration) {
 	if l.tells(workload.LieSlow) {
 		l.count("held_messages", 1)
-		if hold = longHold; isGossip(topic) {
-			hold = engineHold
-		}
+		hold = longestHold(topic, message)
 	}
 	if l.tells(workload.LieSplit) && l.deceived(protocol.PublicKey(to)) {
 		if isGossip(topic) {
@@ -50,6 +56,16 @@ func (l *Liar) intercept(to peer.ID, topic peer.Topic, message []byte) (_ []byte
 		message = l.junk(topic, message)
 	}
 	return message, hold
+}
+
+func longestHold(topic peer.Topic, message []byte) time.Duration {
+	switch {
+	case !isGossip(topic) && !isBulk(topic):
+		return longHold
+	case isGossip(topic) && len(message) > 0 && message[0] == proposalChannel:
+		return proposalHold
+	}
+	return voteHold
 }
 
 // rivalVote turns a vote or a certificate into the gang's, for another outcome at that height.
@@ -69,7 +85,7 @@ func (l *Liar) rivalVote(message []byte) []byte {
 }
 
 func (l *Liar) junk(topic peer.Topic, message []byte) []byte {
-	// A call's request is a number or a line of JSON. A reply starts with a zero.
+	// A call's request is a number or a line of JSON. A reply starts with a zero, as does a fetch.
 	isReply := len(message) > 8 && message[0] == 0
 	switch {
 	case isVote(topic):
@@ -77,6 +93,9 @@ func (l *Liar) junk(topic peer.Topic, message []byte) []byte {
 		return garble(message)
 	case isGossip(topic) && l.turn(50) == 0: // more often, and its peers would never listen at all
 		l.count("garbled_gossip", 1)
+		return garble(message)
+	case isReply && topic == fetchTopic:
+		l.count("false_bundles", 1)
 		return garble(message)
 	case isReply && topic == reportTopic:
 		l.count("false_reports", 1)

@@ -24,6 +24,8 @@ const (
 	twinFolder  = "twin"
 	addressFile = "address" // where the twin listens, for the accomplices' twins
 	lookEvery   = 50 * time.Millisecond
+	// No bundles are sent to a twin, so it must not wait for any. This has it propose about when the node does.
+	twinHeartbeat = 5 * time.Millisecond
 )
 
 // keepTwin runs a twin whenever the liar is to split the committee.
@@ -68,8 +70,9 @@ func (l *Liar) runTwin(ctx context.Context, n *node.Node, dir string) error {
 		}
 	}()
 	engine := order.New(order.Config{
-		Dir: dir, Key: l.home.Key, Chain: chain, Mesh: mesh, Heartbeat: time.Hour,
-		Parts: order.Parts{Reckless: func() bool { return true }, Propose: l.proposeRival, VoteTime: l.voteTime},
+		Dir: dir, Key: l.home.Key, Chain: chain, Mesh: mesh,
+		Heartbeat: twinHeartbeat,
+		Parts:     order.Parts{Reckless: func() bool { return true }, Propose: l.proposeRival, VoteTime: l.voteTime},
 	})
 	return engine.Run(ctx, max(n.Health().Applied, chain.First-1), func(block order.Block) error {
 		engine.Release(block.Height)
@@ -101,12 +104,11 @@ func (l *Liar) interceptTwin(to peer.ID, topic peer.Topic, message []byte) ([]by
 	return message, 0
 }
 
-// proposeRival makes sure that the twin's block is not the node's, and would give another ledger.
-func (l *Liar) proposeRival(commands [][]byte) ([][]byte, bool) {
+// proposeRival leaves out all the commands that the node's own block has. A block
+// with other bundles would be harder to vote for: peers would look for them at the node.
+func (l *Liar) proposeRival([][]byte) ([][]byte, bool) {
 	l.count("rival_blocks", 1)
-	rival := append(slices.Clone(commands[len(commands)/2:]), l.rubbish(1, 0)...)
-	slices.Reverse(rival)
-	return rival, true
+	return nil, true
 }
 
 func pause(ctx context.Context, d time.Duration) error {
