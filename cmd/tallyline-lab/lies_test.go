@@ -1,0 +1,34 @@
+package main
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"ferrowmere.coop/tallyline/internal/lab/report"
+)
+
+// Each run must keep every promise, and show that its lies or its abuse really happened.
+func TestLiesAndAbuseCostTimeButNoPromise(t *testing.T) {
+	for do, evidence := range map[string][]string{
+		"lie-yes":            {"lies_sent_oversized_grants", "lies_sent_false_times", "lies_rejected_command"},
+		"lie-split":          {"lies_sent_rival_confirmations", "lies_rejected_equivocation", "lies_rejected_vote"},
+		"lie-junk":           {"lies_sent_false_refusals", "lies_sent_false_history", "lies_rejected_vote"},
+		"lie-slow,lie-empty": {"lies_sent_held_answers", "lies_sent_held_messages", "lies_sent_empty_blocks"},
+		"lie-flood":          {"lies_sent_flooded_commands", "lies_rejected_command"},
+
+		"forged-syncs,looping-device,endless-replays": {"abuse_bad_signature", "abuse_busy", "abuse_confirmed"},
+	} {
+		t.Run(do, func(t *testing.T) {
+			fault, _ := json.Marshal(map[string]any{"do": strings.Split(do, ","), "at": 0, "nodes": []int{5, 6}})
+			var r report.Report
+			call(t, 0, &r, "run", "testdata/trade.json", "--fault", string(fault))
+			for _, key := range evidence {
+				if len(r.Faults) != 1 || r.Faults[0].Evidence[key] == 0 {
+					t.Errorf("no %s in %+v", key, r.Faults)
+				}
+			}
+			expect(t, "confirmed", r.Spends.Confirmed, r.Spends.Saved)
+		})
+	}
+}
