@@ -137,7 +137,9 @@ func TestAPausedNodeFindsThatItHasFallenBehind(t *testing.T) {
 }
 
 func TestAFailingDiskStopsTheNodeAndLosesNothing(t *testing.T) {
-	for quirk, why := range map[string]string{"disk fills": "no space left", "fsync fails": "input/output error"} {
+	for quirk, why := range map[string]string{
+		"disk fills": "no space left", "fsync fails": "input/output error", "a vote cannot be saved": "input/output error",
+	} {
 		t.Run(quirk, func(t *testing.T) {
 			c := startCommittee(t, 4, map[int]string{0: quirk})
 			c.trade()

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,9 @@ import (
 const patience = 2 * time.Minute
 
 const creditLimit = 1_000_000_00
+
+// machine lets one committee run for every eight cores.
+var machine = make(chan struct{}, max(runtime.GOMAXPROCS(0)/8, 1))
 
 // A committee is real node processes, and the devices that trade through them.
 type committee struct {
@@ -54,6 +58,9 @@ type member struct {
 // startCommittee starts nodes, each with the quirk at its index, if any.
 func startCommittee(t *testing.T, nodes int, quirks map[int]string) *committee {
 	t.Helper()
+	t.Parallel()
+	machine <- struct{}{}
+	t.Cleanup(func() { <-machine })
 	folders, err := local.Create(local.Spec{Dir: t.TempDir(), Binary: os.Args[0], Nodes: nodes})
 	must(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)

@@ -25,6 +25,12 @@ import (
 // they take over. An interruption loses only the second set, which is cheap to
 // make again.
 
+// A head start is worth its download if it skips more blocks than the node has,
+// or more than farBlocks: about two days of everyday trade.
+const farBlocks = 1_000_000
+
+const checkpointTries = 3
+
 // notariseEvery is how often a node looks for checkpoints that need signatures.
 const notariseEvery = time.Second
 
@@ -60,21 +66,25 @@ func (n *Node) headStart(ctx context.Context) error {
 // fetchCheckpoint returns the ledger at a recent checkpoint, or nil.
 func (n *Node) fetchCheckpoint(ctx context.Context) (*ledger.Ledger, error) {
 	news, err := n.hearFromEnough(ctx)
-	far := n.ownBooks.tip().height + uint64(n.checkpointWork)/4
+	own := n.ownBooks.tip().height
+	far := own + min(own, farBlocks)
 	if err != nil || news.Height() <= far || n.retired() {
 		return nil, err
 	}
 	roster, path := n.Roster(), n.home.HeadStartFile()
-	checkpoint := n.peers.FindCheckpoint(ctx, roster, far)
-	if checkpoint == nil {
-		return nil, nil
+	// Under load, the peers may drop a checkpoint for a newer while it is being fetched.
+	for range checkpointTries {
+		checkpoint := n.peers.FindCheckpoint(ctx, roster, far)
+		if checkpoint == nil {
+			break
+		}
+		if err := n.peers.Download(ctx, roster.Committee(), checkpoint, path); err == nil {
+			return store.RestoreCheckpoint(roster.Charter, path)
+		} else if !errors.Is(err, catchup.ErrNoneHas) {
+			return nil, err
+		}
 	}
-	if err := n.peers.Download(ctx, roster.Committee(), checkpoint, path); errors.Is(err, catchup.ErrNoneHas) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	return store.RestoreCheckpoint(roster.Charter, path)
+	return nil, nil
 }
 
 func (n *Node) runAhead(ctx context.Context, ahead *books) error {

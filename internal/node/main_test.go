@@ -55,9 +55,11 @@ func runNode(dir, quirk string) error {
 	case "early blocks never come":
 		config.Parts.Intercept = withholdFirstSpan
 	case "disk fills":
-		config.Parts.Disk = failAfter(100, errorfs.OpFileWriteAt, syscall.ENOSPC)
+		config.Parts.Disk = failAfter(100, "archive", errorfs.OpFileWriteAt, syscall.ENOSPC)
 	case "fsync fails":
-		config.Parts.Disk = failAfter(100, errorfs.OpFileSyncData, syscall.EIO)
+		config.Parts.Disk = failAfter(100, "archive", errorfs.OpFileSyncData, syscall.EIO)
+	case "a vote cannot be saved":
+		config.Parts.Engine.Disk = failAfter(100, "last-vote", errorfs.OpFileSyncData, syscall.EIO)
 	}
 	return node.Run(ctx, config)
 }
@@ -66,9 +68,9 @@ func runNode(dir, quirk string) error {
 // true certificates, and shows certificates and checkpoints for heights that do
 // not exist, and spoilt chunks of real ones.
 func falsifyHistory(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
-	const replyHeader = 1 // a reply's status
+	const replyHeader = 1 // 0 for an answer; an error's text follows anything else
 	lied := []peer.Topic{catchup.TopicNews, catchup.TopicSpan, catchup.TopicBlock, catchup.TopicCheckpoints, catchup.TopicChunk}
-	if !slices.Contains(lied, topic) || len(message) < 100 {
+	if !slices.Contains(lied, topic) || len(message) < 100 || message[0] != 0 {
 		return message, 0
 	}
 	parts, err := catchup.Unpack(message[replyHeader:])
@@ -100,11 +102,11 @@ func withholdFirstSpan(_ peer.ID, topic peer.Topic, message []byte) ([]byte, tim
 	return message, 0
 }
 
-// failAfter returns a disk on which one kind of operation on the archive works only so many times.
-func failAfter(times int64, kind errorfs.OpKind, failure error) disk.FS {
+// failAfter returns a disk on which one kind of operation on some files works only so many times.
+func failAfter(times int64, files string, kind errorfs.OpKind, failure error) disk.FS {
 	var count atomic.Int64
 	return errorfs.Wrap(disk.OS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == kind && strings.Contains(op.Path, "archive") && count.Add(1) > times {
+		if op.Kind == kind && strings.Contains(op.Path, files) && count.Add(1) > times {
 			return failure
 		}
 		return nil

@@ -1,11 +1,17 @@
 package node_test
 
 import (
+	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"ferrowmere.coop/tallyline/internal/fixture"
+	v1 "ferrowmere.coop/tallyline/proto/tallyline/v1"
+	"ferrowmere.coop/tallyline/proto/tallyline/v1/tallylinev1connect"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -144,5 +150,33 @@ func TestAnImpostorAtANodesAddressIsNotTalkedTo(t *testing.T) {
 	node.Key = fixture.Public("the real node")
 	if _, err := c.transport.Status(c.ctx, node, 0); err == nil || !strings.Contains(err.Error(), "does not hold the key") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestBrowsersCurlAndGRPCAreAllServed(t *testing.T) {
+	c := startCommittee(t, 1, nil)
+	web := c.Roster.Charter.Nodes[0].Web
+	post := func(body string) (*http.Response, string) {
+		request, err := http.NewRequest(http.MethodPost, web+tallylinev1connect.NodeServiceSubmitProcedure, strings.NewReader(body))
+		must(t, err)
+		request.Header = http.Header{"Content-Type": {"application/json"}, "Origin": {"https://wallet.example"}}
+		response, err := http.DefaultClient.Do(request)
+		must(t, err)
+		defer response.Body.Close()
+		reply, _ := io.ReadAll(response.Body)
+		return response, string(reply)
+	}
+	if response, reply := post(`{"command": "AQ=="}`); response.Header.Get("Access-Control-Allow-Origin") != "*" || !strings.Contains(reply, `"refusal"`) {
+		t.Errorf("JSON got %v %s", response.Header, reply)
+	}
+	if _, reply := post(`{"command": "` + strings.Repeat("A", 400<<10) + `"}`); !strings.Contains(reply, "resource_exhausted") {
+		t.Errorf("an oversized body got %s", reply)
+	}
+
+	var http2 http.Protocols
+	http2.SetUnencryptedHTTP2(true)
+	grpc := tallylinev1connect.NewNodeServiceClient(&http.Client{Transport: &http.Transport{Protocols: &http2}}, web, connect.WithGRPC())
+	if status, err := grpc.Status(c.ctx, new(v1.StatusRequest)); err != nil || !strings.Contains(status.Health, "ready") {
+		t.Errorf("gRPC got %v, %v", status, err)
 	}
 }

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -32,7 +33,7 @@ func New(config Config) *Engine {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	return &Engine{config: config, outbox: newOutbox(), limits: defaultWindow, fs: disk.OS}
+	return &Engine{config: config, outbox: newOutbox(), limits: defaultWindow, fs: cmp.Or(config.Parts.Disk, disk.OS)}
 }
 
 // Submit offers a command, which must not be changed afterwards. It is ordered unless this engine stops first.

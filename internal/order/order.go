@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/disk"
 	"ferrowmere.coop/tallyline/internal/peer"
 )
 
@@ -61,6 +62,8 @@ type Parts struct {
 	Flood func() [][]byte
 	// VoteTime rewrites the time in each of this node's votes, from which blocks get theirs.
 	VoteTime func(time.Time) time.Time
+	// Disk is the file system of the window and the last vote.
+	Disk disk.FS
 }
 
 func (p Parts) reckless() bool { return p.Reckless != nil && p.Reckless() }
