@@ -108,10 +108,19 @@ func eachDamage(t *testing.T, check func(t *testing.T, mem *vfs.MemFS, path stri
 	}
 }
 
-func flip(mem *vfs.MemFS, path string, offset int) {
+func flip(t *testing.T, mem *vfs.MemFS, path string, offset int) {
 	// The file is gone if opening the store has replaced it.
-	if raw, err := mem.UnsafeGetFileDataBuffer(path); err == nil && offset < len(raw) {
-		raw[offset] ^= 1 << (offset % 8)
+	if info, err := mem.Stat(path); err != nil || info.Size() <= int64(offset) {
+		return
+	}
+	file, err := mem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	must(t, err)
+	defer file.Close()
+	b := make([]byte, 1)
+	if _, err := file.ReadAt(b, int64(offset)); err == nil {
+		b[0] ^= 1 << (offset % 8)
+		_, err = file.WriteAt(b, int64(offset))
+		must(t, err)
 	}
 }
 
@@ -140,7 +149,7 @@ func (s *story) heal(t *testing.T, mem *vfs.MemFS, store *Store, err error) {
 
 func TestAFlippedBitInAStoppedStoreIsHealedAndNeverBelieved(t *testing.T) {
 	eachDamage(t, func(t *testing.T, mem *vfs.MemFS, path string, offset int) {
-		flip(mem, path, offset)
+		flip(t, mem, path, offset)
 		if _, err := theStory().audit(mem, folder); err == nil && !strings.Contains(path, indexFolder) {
 			t.Error("the audit missed it")
 		}
@@ -153,7 +162,7 @@ func TestAFlippedBitInARunningStoreIsHealedAndNeverBelieved(t *testing.T) {
 	eachDamage(t, func(t *testing.T, mem *vfs.MemFS, path string, offset int) {
 		store, err := theStory().start(mem)
 		must(t, err)
-		flip(mem, path, offset)
+		flip(t, mem, path, offset)
 		theStory().heal(t, mem, store, nil)
 	})
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"testing"
 
@@ -16,7 +17,7 @@ import (
 func TestARestartReplaysOnlyWhatFollowsTheNewestCheckpoint(t *testing.T) {
 	s, mem := theStory(), vfs.NewMem()
 	must(t, s.run(mem, top, ignore))
-	store, err := Open(folder, Options{FS: mem})
+	store, err := Open(folder, Options{FS: mem, Log: slog.New(slog.DiscardHandler)})
 	must(t, err)
 	defer store.Close()
 	var replayed []uint64
@@ -59,7 +60,7 @@ func TestTheScrubberMendsWhatAReaderStumblesOn(t *testing.T) {
 	must(t, err)
 	defer store.Close()
 	must(t, s.tell(store, top, ignore))
-	flip(mem, folder+"/archive/000000000001.blocks", 50)
+	flip(t, mem, folder+"/archive/000000000001.blocks", 50)
 	if _, err := store.Span(1, 1<<20); !errors.Is(err, disk.ErrDamaged) {
 		t.Fatalf("serving a damaged block: %v", err)
 	}
