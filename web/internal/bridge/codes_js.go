@@ -25,13 +25,19 @@ func codeMethods() map[string]Method {
 	return map[string]Method{"drawCode": Func(drawCode), "findCode": findCode}
 }
 
-func drawCode(_ context.Context, args struct{ Text string }) (symbols []qr.Symbol, err error) {
-	for _, frame := range qr.Split(args.Text) {
-		symbol, err := qr.Draw(frame)
-		if err != nil {
-			return nil, err
-		}
-		symbols = append(symbols, symbol)
-	}
-	return symbols, nil
+type frameOf struct {
+	Text  string
+	Frame int
+}
+
+type drawnFrame struct {
+	qr.Symbol
+	Frames int `json:"frames"`
+}
+
+// drawCode draws one frame at a time, so that a long receipt starts to show at once.
+func drawCode(_ context.Context, wanted frameOf) (drawnFrame, error) {
+	frames := qr.Split(wanted.Text)
+	symbol, err := qr.Draw(frames[wanted.Frame])
+	return drawnFrame{symbol, len(frames)}, err
 }

@@ -8,20 +8,20 @@ const margin = 4; // squares of white that scanners need around a code
 
 /** `caption(frame, of)` words the counter under a code of several frames. */
 export async function qrCode(text, { label, caption, signal }) {
-  const symbols = await call("drawCode", { text });
-  const canvas = h("canvas", { role: "img", "aria-label": label, "data-frames": symbols.length });
-  const counter = symbols.length > 1 && h("p.small.soft", { "aria-hidden": "true" });
-  let next = 0;
-  const show = () => {
-    paint(canvas, symbols[next]);
-    if (counter) counter.textContent = caption(next + 1, symbols.length);
-    next = (next + 1) % symbols.length;
-  };
-  show();
-  if (counter && !signal.aborted) {
-    const timer = setInterval(show, frameMs);
-    signal.addEventListener("abort", () => clearInterval(timer));
+  const symbols = [];
+  const symbol = (frame) => (symbols[frame] ??= call("drawCode", { text, frame }));
+  const { frames } = await symbol(0);
+  const canvas = h("canvas", { role: "img", "aria-label": label, "data-frames": frames });
+  const counter = frames > 1 && h("p.small.soft", { "aria-hidden": "true" });
+  async function show(frame) {
+    paint(canvas, await symbol(frame));
+    if (frames === 1 || signal.aborted) return;
+    counter.textContent = caption(frame + 1, frames);
+    const next = (frame + 1) % frames;
+    symbol(next);
+    setTimeout(show, frameMs, next);
   }
+  await show(0);
   return h("div.qr", {}, canvas, counter);
 }
 
