@@ -31,6 +31,7 @@ run: build
 # tested at a time, and Go's cache, which cannot see those commands, is not used.
 test: wasm
 	$(GO) test -p 2 -count=1 -timeout 30m $(TESTFLAGS) ./...
+	@{ command -v chromium || command -v chromium-browser || command -v google-chrome; } >/dev/null || echo "Chromium is not installed, so the browser tests were skipped."
 
 ## bench: reproduce the one-machine figures in dist/bench; BENCH='burst-60s crowd' picks some
 bench: build

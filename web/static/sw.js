@@ -22,13 +22,17 @@ async function activate() {
   await clients.claim();
 }
 
+async function answer({ request, clientId }) {
+  // The console is never kept, so it must not be given an older release's share of the common files.
+  const asker = (await clients.get(clientId))?.url.slice(registration.scope.length) ?? "";
+  const forConsole = asker.startsWith("console/") || asker === "common/worker.js?console";
+  const kept = !forConsole && (await caches.match(request, { cacheName, ignoreSearch: true, ignoreVary: true }));
+  return kept || fetch(request);
+}
+
 addEventListener("install", (event) => event.waitUntil(install()));
 addEventListener("activate", (event) => event.waitUntil(activate()));
 addEventListener("message", () => skipWaiting());
-
 addEventListener("fetch", (event) => {
-  const { request } = event;
-  if (request.method !== "GET") return;
-  const kept = caches.match(request, { cacheName, ignoreSearch: true, ignoreVary: true });
-  event.respondWith(kept.then((response) => response ?? fetch(request)));
+  if (event.request.method === "GET") event.respondWith(answer(event));
 });

@@ -25,7 +25,7 @@ let stopped;
 
 /** Starts NAME.wasm with command-line arguments. A page runs one program. */
 export function start(program, ...args) {
-  worker = new Worker(ownScripts.createScriptURL("worker.js"), { type: "module" });
+  worker = new Worker(ownScripts.createScriptURL(`worker.js?${program}`), { type: "module" });
   worker.onerror = (event) => stop({ error: "stopped", message: event.message });
   worker.onmessage = ({ data }) => ("stopped" in data ? stop(data.stopped) : answer(data));
   worker.postMessage({ program, args });

@@ -17,6 +17,8 @@ export const state = {
 const hourMs = 60 * 60 * 1000;
 const listeners = [];
 let expiry;
+let viewsAsked = 0;
+let viewShown = 0;
 const otherTabs = new BroadcastChannel(`tallyline/${profile}`);
 otherTabs.onmessage = ({ data }) => (data === "erased" ? restart() : refresh());
 
@@ -32,7 +34,11 @@ export function update(changes) {
 }
 
 export async function refresh() {
-  update(await call("view"));
+  const number = ++viewsAsked;
+  const view = await call("view");
+  if (number < viewShown) return; // overtaken by a newer one
+  viewShown = number;
+  update(view);
   // The figure on the screen must not outlive its grant. A timer cannot wait for weeks.
   clearTimeout(expiry);
   if (state.remaining > 0) expiry = setTimeout(refresh, Math.min(state.expires - Date.now() + 50, hourMs));

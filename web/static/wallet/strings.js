@@ -300,7 +300,7 @@ export const t = {
     // Keys and devices
     bad_recovery_key: "That is not an invitation or a recovery sheet, or it is mistyped.",
     not_allowed: `That invitation or sheet has been used or replaced, or is for another account. ${askSteward}`,
-    too_many_devices: "Your account already has five devices. Retire one, or report one lost.",
+    too_many_devices: "Your account already has five devices. Retire one, or report one lost from another. A steward can do that too.",
     order_expired: "This device's date is wrong. Set it, and try again.",
     suspended: `The stewards have suspended this account. ${askSteward}`,
     still_unconfirmed: "Some payments to you are not confirmed yet. Try again in a while.",

@@ -10,8 +10,10 @@ import { state } from "../state.js";
 import { t } from "../strings.js";
 import { sync } from "../sync.js";
 
-const warnBeforeMs = 4 * dayMs;
+const warnDaysBefore = 4;
 const linkLooks = { idle: ["good", "check"], syncing: ["info", "sync"], offline: ["info", "offline"], failed: ["warn", "alert"] };
+
+const daysLeft = () => Math.floor((state.expires - Date.now()) / dayMs);
 
 export function home() {
   const recent = state.payments.slice(0, 4).map((payment) => paymentRow(payment));
@@ -19,7 +21,7 @@ export function home() {
     title: state.name || t.appName,
     header: [brand(state.name || t.appName, state.account), syncButton()],
     tab: "home",
-    watch: () => state,
+    watch: () => [state, daysLeft()],
     body: [
       purse(),
       h("div.pair.actions", {}, link("pay", ".primary", icon("out"), t.home.pay), link("getPaid", "", icon("in"), t.home.getPaid)),
@@ -53,11 +55,10 @@ function whyEmpty() {
 }
 
 function warnings() {
-  const leftMs = state.expires - Date.now();
-  const expiring = !state.expired && state.remaining > 0 && leftMs < warnBeforeMs;
+  const expiring = state.remaining > 0 && daysLeft() < warnDaysBefore;
   return [
     state.expired && notice("bad", t.warnings.expired),
-    expiring && notice("warn", t.warnings.expiring(Math.floor(leftMs / dayMs))),
+    expiring && notice("warn", t.warnings.expiring(daysLeft())),
     state.stopped && notice("warn", t.warnings.stopped[state.stopped]),
     state.link === "failed" && notice("warn", explain(state.syncError)),
     state.storageAtRisk && notice("warn", t.warnings.storage, " ", h("a", { href: "#settings" }, t.warnings.storageLink)),
