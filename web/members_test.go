@@ -51,8 +51,6 @@ func readyMember(t testing.TB, c *browsertest.Committee, name string, limit prot
 	return m
 }
 
-func (m *member) account() string { return m.key.Account.String() }
-
 func (m *member) paste(text string) {
 	m.t.Helper()
 	m.Press("Paste")

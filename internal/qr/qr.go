@@ -50,8 +50,8 @@ func Find(picture *image.Gray) (frame string, found bool) {
 	if result, err := qrcode.NewQRCodeReader().Decode(bitmap, hints); err == nil {
 		return result.GetText(), true
 	}
-	// In about one symbol in forty, some data looks like a corner mark and misleads the
-	// plain reader every time. This one tries each likely set of three marks.
+	// In about one symbol in forty, the plain reader picks the wrong corner marks,
+	// every time. This one tries each likely set of three.
 	if results, _ := manycodes.NewQRCodeMultiReader().DecodeMultiple(bitmap, hints); len(results) > 0 {
 		return results[0].GetText(), true
 	}

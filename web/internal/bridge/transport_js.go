@@ -15,7 +15,7 @@ import (
 const maxReplyBytes = 2 * protocol.MaxAnswerBytes
 
 // Transport reaches nodes with the browser's fetch. It speaks Connect's JSON by
-// hand, because net/http and protobuf would more than double the download.
+// hand, because net/http and protobuf would double the download.
 type Transport struct{}
 
 // request and reply have the fields of all of NodeService's messages.

@@ -62,6 +62,7 @@ function payee({ account, name }) {
 }
 
 function confirm(draft) {
+  const firstTime = !knownName(draft.account) && !state.payments.some((p) => p.other === draft.account && !p.incoming);
   const short = draft.amount > state.remaining;
   const submit = async () => {
     go(`payment/${await change("pay", draft)}`);
@@ -74,7 +75,7 @@ function confirm(draft) {
       h("div.verdict", {}, h("h2", {}, draft.refund ? t.pay.youRefund : t.pay.youPay), h("p.figure", {}, money(draft.amount)), h("p.soft", {}, t.unit)),
       payee(draft),
       (draft.note || !short) && facts(draft.note && [t.reference, draft.note], !short && [t.pay.left, money(state.remaining - draft.amount)]),
-      draft.name && !knownName(draft.account) && notice("info", t.pay.firstTime),
+      draft.name && firstTime && notice("info", t.pay.firstTime),
       draft.paidBefore && notice("warn", t.pay.paidBefore),
       form({ label: t.pay.confirm(money(draft.amount)), submit }),
       short && !state.expired && link("carry", "", t.funds.carryMore),
