@@ -118,3 +118,17 @@ func TestThePolicyStopsForeignCodeEvenFromANode(t *testing.T) {
 		t.Errorf("our own policy made the script address %s", got)
 	}
 }
+
+func TestAWalletThatSleptThroughAChangeOfCommitteeFollowsIt(t *testing.T) {
+	c := up(t)
+	ada, payee := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
+	ada.phone.SetOnline(false)
+	c.Order(protocol.Action{Kind: protocol.ChangeCommittee, Committee: &protocol.Committee{Epoch: 1, Nodes: c.Roster.Charter.Nodes[3:]}})
+	ada.pay(payee, "3.00", "")
+	ada.Press("Done")
+	ada.phone.SetOnline(true)
+	ada.allConfirmed()
+	if balance := c.Account(payee).Balance; balance != 3_00 {
+		t.Errorf("the payee has %s", balance)
+	}
+}
