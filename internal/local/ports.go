@@ -18,8 +18,9 @@ const (
 	MaxNodes = (portBlock - 2) / portsPerNode
 )
 
-// Blocks are picked below the ports that the kernel gives to outgoing connections.
-const lowestPicked, highestPicked = 10000, 32000
+// Blocks are picked below the ports that the kernel gives to outgoing connections,
+// which on some machines start as low as 16384.
+const lowestPicked, highestPicked = 8100, 16300
 
 func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
 
