@@ -63,12 +63,23 @@ type Committee struct {
 // Up starts seven nodes for one test, which it skips if there is no browser.
 func Up(t testing.TB, flags ...string) *Committee {
 	t.Helper()
+	return UpAmended(t, nil, flags...)
+}
+
+// UpAmended is Up with a charter that amend has changed, unless it is nil.
+func UpAmended(t testing.TB, amend func(*protocol.Charter), flags ...string) *Committee {
+	t.Helper()
 	chromium(t)
 	turns <- struct{}{}
 	t.Cleanup(func() { <-turns })
 	binary, err := buildNode()
 	check(t, err)
 	dir := filepath.Join(t.TempDir(), "committee")
+	if amend != nil {
+		founded, err := local.Create(local.Spec{Dir: dir, Amend: amend})
+		check(t, err)
+		t.Cleanup(founded.Close)
+	}
 	up := exec.Command(binary, append([]string{"up", "--dir", dir, "--port", "0"}, flags...)...)
 	output, err := up.StdoutPipe()
 	check(t, err)

@@ -1,0 +1,55 @@
+//go:build js
+
+// Command console is the WebAssembly program of the stewards' console.
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"ferrowmere.coop/tallyline/web/internal/bridge"
+	"ferrowmere.coop/tallyline/web/internal/console"
+)
+
+func main() {
+	c, err := open()
+	if err != nil {
+		bridge.Fail(err)
+		return
+	}
+	bridge.Serve(map[string]bridge.Method{
+		"signIn": bridge.Func(c.SignIn),
+		"health": bridge.Func(c.Health),
+
+		"overview":    signedIn(c, console.Steward.Overview),
+		"find":        signedIn(c, console.Steward.Find),
+		"member":      signedIn(c, console.Steward.Member),
+		"evidence":    signedIn(c, console.Steward.Evidence),
+		"draft":       signedIn(c, console.Steward.Draft),
+		"import":      signedIn(c, console.Steward.Import),
+		"take":        signedIn(c, console.Steward.Take),
+		"papers":      signedIn(c, console.Steward.Papers),
+		"sign":        signedIn(c, console.Steward.Sign),
+		"submit":      signedIn(c, console.Steward.Submit),
+		"export":      signedIn(c, console.Steward.Export),
+		"invitations": signedIn(c, console.Steward.Invitations),
+		"discard":     signedIn(c, console.Steward.Discard),
+	})
+}
+
+func signedIn[A, R any](c *console.Console, method func(console.Steward, context.Context, A) (R, error)) bridge.Method {
+	return bridge.Func(console.SignedIn(c, method))
+}
+
+func open() (*console.Console, error) {
+	roster, err := bridge.Roster()
+	if err != nil {
+		return nil, err
+	}
+	database, err := bridge.OpenDatabase(fmt.Sprintf("tallyline-console/%s", roster.Ledger))
+	if err != nil {
+		return nil, err
+	}
+	return console.Open(roster, bridge.Transport{}, database.List("desk"), time.Now), nil
+}

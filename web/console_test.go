@@ -1,0 +1,300 @@
+package web_test
+
+import (
+	"crypto/ed25519"
+	"encoding/csv"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/keyfile"
+	"ferrowmere.coop/tallyline/internal/steward"
+	"ferrowmere.coop/tallyline/protocol"
+	"ferrowmere.coop/tallyline/web/internal/browsertest"
+)
+
+// A desk is a steward's computer, with the console open.
+type desk struct {
+	*browsertest.Page
+	computer *browsertest.Browser
+	t        *testing.T
+}
+
+func newDesk(t *testing.T, c *browsertest.Committee) *desk {
+	t.Helper()
+	d := &desk{t: t, computer: browsertest.NewBrowser(t)}
+	d.Page = d.computer.Open(c.Origin + "/console/")
+	d.Resize(1280, 860)
+	return d
+}
+
+func (d *desk) signIn(keyFile string) *desk {
+	d.t.Helper()
+	d.See("Choose your key file")
+	d.Choose(keyFile)
+	d.See("Signed in as")
+	return d
+}
+
+// give chooses a file that holds text.
+func (d *desk) give(text string) {
+	d.t.Helper()
+	path := filepath.Join(d.t.TempDir(), "given")
+	must(d.t, os.WriteFile(path, []byte(text), 0o600))
+	d.Choose(path)
+}
+
+func (d *desk) save(button string) string {
+	d.t.Helper()
+	return d.computer.Download(func() { d.Press(button) })
+}
+
+// carryOut signs and submits the order on the screen, which must say what.
+func (d *desk) carryOut(what string) {
+	d.t.Helper()
+	d.See(what, "Needs your signature")
+	d.Press("Sign and submit")
+	d.See("Carried out")
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func stewardKeyFile(t *testing.T) (string, ed25519.PrivateKey) {
+	_, key, _ := ed25519.GenerateKey(nil)
+	path := filepath.Join(t.TempDir(), "steward.key")
+	must(t, keyfile.Write(path, keyfile.Steward, key))
+	return path, key
+}
+
+func TestAStewardInvitesAMemberWhoJoinsAndThenChangesTheAccount(t *testing.T) {
+	c := up(t)
+	d := newDesk(t, c)
+	stranger, _ := stewardKeyFile(t)
+	d.Choose(stranger)
+	d.See("not one of this ledger's stewards")
+	d.Inspect("console-door")
+	d.signIn(c.StewardFile())
+
+	d.Press("Members", "Invite a member")
+	d.Type("Member's name", "Ada Thorne")
+	d.Type("Credit limit", "four hundred")
+	d.Press("Review the order")
+	d.See("Write the amount like")
+	d.Inspect("console-invite")
+	d.Type("Credit limit", "400")
+	d.Press("Review the order")
+	d.carryOut("Open an account for Ada Thorne, with a credit limit of 400.00")
+	d.See("hand it over privately")
+	d.Inspect("console-invitation")
+
+	link := d.Eval(`() => document.getElementById("invitation").innerText`)
+	wallet := browsertest.NewBrowser(t).Open(link)
+	wallet.Press("Start")
+	wallet.See("recovery sheet")
+	if devices := c.Account(1).Devices; len(devices) != 1 {
+		t.Errorf("the invited member has the devices %v", devices)
+	}
+
+	d.Press("See the account")
+	d.Type("New credit limit", "650.50")
+	d.Press("Set the limit")
+	d.carryOut("Set the limit of Ada Thorne (10000119) to 650.50")
+	d.Press("See the account", "Suspend")
+	d.carryOut("Suspend Ada Thorne")
+	d.Press("See the account", "Report lost")
+	d.carryOut("Report device 1 of Ada Thorne")
+	d.Press("See the account", "Replace the recovery key")
+	d.carryOut("Replace the recovery key of Ada Thorne")
+	key, err := protocol.ParseRecoveryKey(d.Eval(`() => document.getElementById("invitation").innerText.split("/").at(-1)`))
+	must(t, err)
+	if a := c.Account(key.Account); a.Limit != 650_50 || !a.Suspended || !a.Devices[0].Lost || a.Recovery != key.Public() {
+		t.Errorf("the account is %+v", a)
+	}
+}
+
+func TestTwoOfThreeStewardsImportMembersOnce(t *testing.T) {
+	t.Parallel()
+	benFile, ben := stewardKeyFile(t)
+	c := browsertest.UpAmended(t, func(charter *protocol.Charter) {
+		charter.Name, charter.Stewards[0].Name, charter.Threshold = "Ferrowmere Exchange", "Ada", 2
+		charter.Stewards = append(charter.Stewards, protocol.Steward{Name: "Ben", Key: protocol.PublicKeyOf(ben)}, protocol.Steward{Name: "Cy", Key: protocol.PublicKey{1}})
+		charter.Sign(ben)
+	}, "--no-demo")
+	members := "name,limit\n"
+	for i := range 450 {
+		members += fmt.Sprintf("Member %d,%d\n", i, 100+i)
+	}
+
+	first := newDesk(t, c).signIn(c.StewardFile())
+	first.Press("Members", "Import members")
+	first.give(members + "Mill,lots\n")
+	first.See("line 452")
+	first.Inspect("console-import")
+	first.give(members)
+	first.See("Open 450 accounts, with credit limits of 146,025.00 in all")
+	first.Press("Sign")
+	first.See("It lacks 1 signature")
+	first.Inspect("console-order")
+	file := first.save("Save the order file")
+
+	second := newDesk(t, c).signIn(benFile)
+	second.Press("Orders")
+	second.See("There are no orders")
+	second.give(strings.Replace(file, `"limit":10000`, `"limit":90000`, 1))
+	second.See("was changed after it was signed")
+	second.give(file)
+	second.carryOut("Open 450 accounts")
+	if text := second.Text(); strings.Contains(text, "invitations") {
+		t.Errorf("a steward who only signed is offered the members' keys:\n%s", text)
+	}
+	file = second.save("Save the order file")
+
+	first.Reload() // the order must outlive the page, and the key must not
+	first.signIn(c.StewardFile())
+	first.See("It lacks 1 signature")
+	first.give(file)
+	first.Press("Submit")
+	rows, err := csv.NewReader(strings.NewReader(first.save("Save the invitations"))).ReadAll()
+	must(t, err)
+	key, err := protocol.ParseRecoveryKey(strings.TrimPrefix(rows[450][3], c.Origin+"/#invited/"))
+	must(t, err)
+	if a := c.Account(key.Account); a.Name != "Member 449" || a.Recovery != key.Public() {
+		t.Errorf("the last invitation is to %+v", a)
+	}
+
+	first.Press("Members", "Import members")
+	first.give(members)
+	first.See("Carried out")
+	first.Press("Overview")
+	first.See("Members\n450\n")
+	first.Press("Members", "Show more")
+	first.See("Member 99\t")
+	first.Type("Name or account number", "member 44")
+	first.Press("Find")
+	first.See("Member 44\t", "Member 449\t")
+	first.Type("Name or account number", rows[300][1])
+	first.Press("Find")
+	first.See("Member 299\t")
+}
+
+func TestTheConsoleShowsEveryOrderInAFile(t *testing.T) {
+	c := up(t)
+	open := protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: "Mill", Limit: 1_00}}}
+	slipped := protocol.Action{Kind: protocol.ChangeCommittee, Committee: &protocol.Committee{Epoch: 1, Nodes: c.Roster.Charter.Nodes[:4]}}
+	file, err := append(steward.Draft(open, time.Now()), steward.Draft(slipped, time.Now())...).Encode()
+	must(t, err)
+	d := newDesk(t, c).signIn(c.StewardFile())
+	d.Press("Orders")
+	d.See("There are no orders")
+	d.give(string(file))
+	d.See("Open an account for Mill", "Hand over to a new committee of 4 nodes", c.Roster.Charter.Nodes[3].Key.String())
+	d.Inspect("console-committee")
+	d.Press("Orders")
+	d.See("Needs your signature")
+	d.Inspect("console-orders")
+	d.Press("Open an account", "Remove from this browser")
+	d.See("There are no orders")
+}
+
+func TestTheConsoleShowsHoldsAdvancesAndProofsOfCheating(t *testing.T) {
+	c := up(t, "--grant-lifetime", "6s")
+	ada, mill := c.OpenAccount("Ada Thorne", 400_00).Account, c.OpenAccount("Ferrowmere Mill", 0).Account
+	c.AddDevice(ada, "Old phone", 400_00)
+	fork(t, c, c.OpenAccount("Jory Quill", 100_00).Account, ada, mill)
+
+	d := newDesk(t, c).signIn(c.StewardFile())
+	d.Press("Holds and reserve")
+	d.Type("New limit", "1000")
+	d.Press("Review the order")
+	d.carryOut("Set the limit of the reserve to 1,000.00")
+	for a := c.Account(ada); !a.Devices[0].Held || a.Devices[0].Claimable >= a.Time; a = c.Account(ada) {
+		time.Sleep(200 * time.Millisecond)
+	}
+	phone := c.AddDevice(ada, "New phone", 400_00)
+	_, err := c.Client.Sync(t.Context(), phone, 400_00)
+	must(t, err)
+
+	d.Press("Holds and reserve")
+	d.See("Advanced\n200.00", "20% of the reserve", "Ada Thorne")
+	d.Inspect("console-reserve")
+	d.Press("Ada Thorne")
+	d.See("Old phone", "Held since", "Advance\t")
+	d.Inspect("console-member")
+	d.Press("Members")
+	d.See("Barred device")
+	d.Inspect("console-members")
+	d.Press("Overview")
+	d.See("All balances sum to 0.00", "1 device barred", "7 of 7 nodes")
+	d.Inspect("console-overview")
+	d.Press("1 device barred")
+	d.See("Jory Quill", "Signed two different entries with one number")
+	d.Inspect("console-cheating")
+	d.Press("See the proof")
+	d.See("Pay "+ada.String()+" Differs", "Pay "+mill.String()+" Differs")
+	d.Inspect("console-proof")
+	d.Resize(390, 844)
+	d.Press("Members", "Ada Thorne")
+	d.See("Old phone")
+	d.Inspect("console-narrow")
+}
+
+// fork has a device of account, and its clone, pay two payees with one number.
+func fork(t *testing.T, c *browsertest.Committee, account protocol.AccountID, payees ...protocol.AccountID) {
+	_, key, _ := ed25519.GenerateKey(nil)
+	storage, config := new(device.Memory), device.Config{Roster: c.Roster}
+	original, err := device.Create(storage, config, device.Identity{Key: key})
+	must(t, err)
+	must(t, c.Client.Enrol(t.Context(), original, account, "Tablet", c.Steward))
+	c.Sync(original)
+	var offers []device.Offer
+	for _, payee := range payees {
+		clone, err := device.Open(storage.Clone(), config)
+		must(t, err)
+		_, err = clone.Pay(device.Bill{To: payee, Amount: 35_00})
+		must(t, err)
+		offer, err := clone.Report()
+		must(t, err)
+		offers = append(offers, offer)
+	}
+	for _, offer := range offers {
+		_, err := c.Client.Submit(t.Context(), offer.Command)
+		must(t, err)
+	}
+}
+
+func TestTheConsoleChartsSyncsAndTellsOfNodesThatLieOrVanish(t *testing.T) {
+	c := up(t)
+	phone := c.AddDevice(c.OpenAccount("Ada Thorne", 400_00).Account, "Phone", 100_00)
+	d := newDesk(t, c).signIn(c.StewardFile())
+	d.Press("Nodes")
+	d.See("7 of 7 nodes are working", "Now 0, at most 0")
+	for range 10 {
+		c.Sync(phone)
+	}
+	d.Until("a bar", `() => [...document.querySelectorAll(".bars > *")].some((bar) => bar.offsetHeight > 30)`)
+
+	nodes := c.Roster.Charter.Nodes
+	d.computer.Network.Tamper(func(r *http.Request, _, body []byte) []byte {
+		switch "http://" + r.Host {
+		case nodes[2].Web:
+			return []byte(`{"certificate": "AAAA", "health": "{\"state\": \"ready\", \"voting\": true}"}`)
+		case nodes[5].Web:
+			return nil
+		}
+		return body
+	})
+	d.See("5 of 7 nodes are working", "If one more stops", "False answer", "No answer")
+	d.Inspect("console-nodes")
+	d.Press("Overview")
+	d.See("All balances sum to 0.00", "Members\n1\n")
+}

@@ -1,0 +1,103 @@
+// Package console is what the stewards' console does, apart from how it looks.
+//
+// Its methods take and return what travels as JSON. The steward's key is kept
+// in memory only, and so is gone when the page is closed.
+package console
+
+import (
+	"context"
+	"crypto/ed25519"
+	"slices"
+	"sync"
+	"time"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/keyfile"
+	"ferrowmere.coop/tallyline/protocol"
+	"ferrowmere.coop/tallyline/web/internal/shelf"
+)
+
+// patience is how long a steward is kept waiting for the committee.
+const patience = 20 * time.Second
+
+// None is the argument or result of a method that has none.
+type None struct{}
+
+// A Console is one page's. It is safe for concurrent use.
+type Console struct {
+	client    *client.Client
+	transport client.Transport
+	now       func() time.Time
+	desk      *shelf.Shelf[desk]
+
+	mu  sync.Mutex
+	key ed25519.PrivateKey // nil until a steward signs in
+
+	pulse pulse
+}
+
+// Open makes a console that keeps unfinished orders in storage.
+func Open(roster *protocol.Roster, transport client.Transport, storage device.Storage, now func() time.Time) *Console {
+	return &Console{
+		client:    client.New(roster, transport, client.Options{}),
+		transport: transport, now: now, desk: shelf.New[desk](storage),
+	}
+}
+
+// A File is one that the steward has chosen.
+type File struct {
+	Text string `json:"text"`
+}
+
+// A Session says who has signed in, and to what.
+type Session struct {
+	Ledger    string   `json:"ledger"`
+	Steward   string   `json:"steward"`
+	Stewards  []string `json:"stewards"`
+	Threshold int      `json:"threshold"`
+}
+
+// SignIn takes a steward's key file.
+func (c *Console) SignIn(_ context.Context, file File) (Session, error) {
+	key, err := keyfile.Parse("the file", []byte(file.Text), keyfile.Steward)
+	if err != nil {
+		return Session{}, err
+	}
+	charter := c.client.Roster().Charter
+	i := slices.IndexFunc(charter.Stewards, func(s protocol.Steward) bool { return s.Key == protocol.PublicKeyOf(key) })
+	if i < 0 {
+		return Session{}, protocol.Errorf("not_a_steward", "the charter does not name this key")
+	}
+	session := Session{Ledger: charter.Name, Steward: charter.Stewards[i].Name, Threshold: charter.Threshold}
+	for _, steward := range charter.Stewards {
+		session.Stewards = append(session.Stewards, steward.Name)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.key = key
+	return session, nil
+}
+
+// A Steward is the console in the hands of one who has signed in.
+type Steward struct {
+	*Console
+	key ed25519.PrivateKey
+}
+
+// SignedIn turns one of Steward's methods into a function that is refused until a steward signs in.
+func SignedIn[A, R any](c *Console, method func(Steward, context.Context, A) (R, error)) func(context.Context, A) (R, error) {
+	return func(ctx context.Context, args A) (result R, err error) {
+		c.mu.Lock()
+		key := c.key
+		c.mu.Unlock()
+		if key == nil {
+			return result, protocol.Errorf(protocol.NotAllowed, "no steward has signed in")
+		}
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		return method(Steward{c, key}, ctx, args)
+	}
+}
+
+func (c *Console) ledger() protocol.Hash { return c.client.Roster().Ledger }

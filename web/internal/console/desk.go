@@ -1,0 +1,183 @@
+package console
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"strings"
+
+	"ferrowmere.coop/tallyline/internal/steward"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// maxImport is as many members as a page handles briskly. The command line takes any number.
+const maxImport = 2000
+
+// The desk holds the orders that this browser has drafted or been given, newest
+// first. Each is saved before it is sent anywhere, so closing the page loses none.
+type desk struct {
+	Papers []*paper
+}
+
+// A paper is orders that are signed and submitted together.
+type paper struct {
+	ID     protocol.Mark
+	Orders steward.Orders
+
+	// The recovery keys that the orders bring in derive from Salt and the
+	// drafter's own key, so the browser's disk alone gives none of them away.
+	Drafter protocol.PublicKey
+	Salt    protocol.Hash
+	Members []protocol.Opening // as they were given, if the orders open accounts
+	Source  protocol.Hash      // of an import's file
+
+	Done   bool
+	Opened []protocol.AccountID
+}
+
+func (d *desk) find(id protocol.Mark) (*paper, error) {
+	i := slices.IndexFunc(d.Papers, func(p *paper) bool { return p.ID == id })
+	if i < 0 {
+		return nil, protocol.Errorf("no_order", "this browser has no such order")
+	}
+	return d.Papers[i], nil
+}
+
+// A Ref names a paper.
+type Ref struct {
+	ID protocol.Mark `json:"id"`
+}
+
+func (s Steward) newPaper() *paper {
+	p := &paper{Drafter: protocol.PublicKeyOf(s.key)}
+	rand.Read(p.Salt[:])
+	return p
+}
+
+func (s Steward) secretOf(p *paper) steward.Secret {
+	return steward.Secret(protocol.HashOf(slices.Concat([]byte("tallyline/1/console"), s.key.Seed(), p.Salt[:])))
+}
+
+// file puts a paper on the desk, unless it has one for the same orders or the same import.
+func (s Steward) file(p *paper) (ref Ref, err error) {
+	if err := p.Orders.Check(s.ledger()); err != nil {
+		return ref, err
+	}
+	var ids []byte
+	for _, order := range p.Orders {
+		id := order.ID(s.ledger())
+		ids = append(ids, id[:]...)
+	}
+	p.ID = protocol.HashOf(ids).Mark()
+	err = s.desk.Set(func(d *desk) {
+		for _, kept := range d.Papers {
+			if kept.Orders.Merge(s.ledger(), p.Orders) || p.Source != (protocol.Hash{}) && kept.Source == p.Source {
+				ref.ID = kept.ID
+				return
+			}
+		}
+		d.Papers, ref.ID = slices.Insert(d.Papers, 0, p), p.ID
+	})
+	return ref, err
+}
+
+// A Wish is what a steward has filled in.
+type Wish struct {
+	Target
+	Kind   protocol.ActionKind `json:"kind"`
+	Amount string              `json:"amount"`
+	Name   string              `json:"name"`
+}
+
+// Draft makes an order that nobody has signed yet.
+func (s Steward) Draft(_ context.Context, wish Wish) (ref Ref, err error) {
+	p, action := s.newPaper(), protocol.Action{Kind: wish.Kind, Account: wish.Account, Device: wish.Device}
+	switch wish.Kind {
+	case protocol.OpenAccounts, protocol.SetLimit, protocol.SetAdvanceCap:
+		if action.Amount, err = protocol.ParseAmount(wish.Amount); err != nil {
+			return ref, err
+		}
+	case protocol.ReplaceRecovery:
+		action.Key = s.secretOf(p).RecoveryKey(0, wish.Account).Public()
+	}
+	if wish.Kind == protocol.OpenAccounts {
+		return s.open(p, []protocol.Opening{{Name: strings.TrimSpace(wish.Name), Limit: action.Amount}})
+	}
+	p.Orders = steward.Draft(action, s.now())
+	return s.file(p)
+}
+
+// Import drafts the orders that open the accounts in a CSV file.
+func (s Steward) Import(_ context.Context, file File) (Ref, error) {
+	members, err := steward.ParseMembers([]byte(file.Text))
+	if err != nil {
+		return Ref{}, err
+	}
+	if len(members) > maxImport {
+		return Ref{}, protocol.Errorf("long_import", "the console imports up to %d members at a time", maxImport)
+	}
+	p := s.newPaper()
+	p.Source = protocol.HashOf([]byte(file.Text))
+	return s.open(p, members)
+}
+
+func (s Steward) open(p *paper, members []protocol.Opening) (Ref, error) {
+	p.Members = members
+	p.Orders = steward.Import{Members: members, Secret: s.secretOf(p), Expires: protocol.TimeOf(s.now().Add(steward.DraftLife))}.Orders()
+	return s.file(p)
+}
+
+// Take reads orders from another steward, or that steward's signatures for ours.
+func (s Steward) Take(_ context.Context, file File) (Ref, error) {
+	orders, err := steward.ParseOrders(s.ledger(), []byte(file.Text))
+	if err != nil {
+		return Ref{}, err
+	}
+	if len(orders) > maxImport/protocol.MaxOpenings {
+		return Ref{}, protocol.Errorf("long_import", "the console takes the orders for up to %d members at a time", maxImport)
+	}
+	return s.file(&paper{Orders: orders})
+}
+
+func (s Steward) change(ref Ref, change func(*paper)) error {
+	return s.desk.Edit(func(d *desk) error {
+		p, err := d.find(ref.ID)
+		if err == nil {
+			change(p)
+		}
+		return err
+	})
+}
+
+func (s Steward) paper(ref Ref) (*paper, error) {
+	d, err := s.desk.Read()
+	if err != nil {
+		return nil, err
+	}
+	return d.find(ref.ID)
+}
+
+// Sign adds the steward's signature.
+func (s Steward) Sign(_ context.Context, ref Ref) (None, error) {
+	return None{}, s.change(ref, func(p *paper) { p.Orders.Sign(s.ledger(), s.key) })
+}
+
+// Submit has a paper's orders carried out. It can be repeated if it is cut off.
+func (s Steward) Submit(ctx context.Context, ref Ref) (None, error) {
+	p, err := s.paper(ref)
+	if err != nil {
+		return None{}, err
+	}
+	opened, err := p.Orders.Submit(ctx, s.client, func(int) {})
+	if err != nil {
+		return None{}, err
+	}
+	return None{}, s.change(ref, func(p *paper) { p.Done, p.Opened = true, opened })
+}
+
+// Discard takes a paper off the desk, and with it the means to make its invitations.
+func (s Steward) Discard(_ context.Context, ref Ref) (None, error) {
+	return None{}, s.desk.Set(func(d *desk) {
+		d.Papers = slices.DeleteFunc(d.Papers, func(p *paper) bool { return p.ID == ref.ID })
+	})
+}

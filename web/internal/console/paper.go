@@ -1,0 +1,86 @@
+package console
+
+import (
+	"context"
+	"strings"
+
+	"ferrowmere.coop/tallyline/internal/steward"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A Paper is orders as a steward reads them before signing.
+type Paper struct {
+	Ref
+	Actions []protocol.Action `json:"actions"`
+	Expires protocol.Time     `json:"expires"`
+
+	SignedBy   []string `json:"signedBy"`
+	SignedByMe bool     `json:"signedByMe"`
+	Missing    int      `json:"missing"`
+
+	Done   bool                 `json:"done"`
+	Opened []protocol.AccountID `json:"opened,omitempty"`
+	// Invites says that the orders bring in recovery keys which this steward can hand out.
+	Invites bool `json:"invites"`
+	// Key is the one such key, once the order is done. An import has Invitations instead.
+	Key string `json:"key,omitempty"`
+}
+
+// Papers lists what is on the desk, newest first.
+func (s Steward) Papers(context.Context, None) ([]Paper, error) {
+	d, err := s.desk.Read()
+	papers := []Paper{}
+	for _, p := range d.Papers {
+		papers = append(papers, s.view(p))
+	}
+	return papers, err
+}
+
+func (s Steward) view(p *paper) Paper {
+	me := protocol.PublicKeyOf(s.key)
+	view := Paper{Ref: Ref{p.ID}, Expires: p.Orders.Expires(), SignedByMe: p.Orders.SignedBy(me), Done: p.Done, Opened: p.Opened}
+	view.SignedBy, view.Missing = p.Orders.Signers(s.client.Roster().Charter)
+	for _, order := range p.Orders {
+		view.Actions = append(view.Actions, order.Action)
+	}
+	first := view.Actions[0]
+	view.Invites = p.Drafter == me && (first.Kind == protocol.OpenAccounts || first.Kind == protocol.ReplaceRecovery)
+	switch {
+	case !view.Invites || !p.Done || p.Source != protocol.Hash{}:
+	case first.Kind == protocol.ReplaceRecovery:
+		view.Key = s.secretOf(p).RecoveryKey(0, first.Account).Text()
+	default:
+		view.Key = s.secretOf(p).RecoveryKey(0, p.Opened[0]).Text()
+	}
+	return view
+}
+
+// Export returns a paper's orders as the file that stewards pass around. It holds no secret.
+func (s Steward) Export(_ context.Context, ref Ref) (string, error) {
+	p, err := s.paper(ref)
+	if err != nil {
+		return "", err
+	}
+	text, err := p.Orders.Encode()
+	return string(text), err
+}
+
+// A Mailing names an import, and what goes before a key to make it a link to the wallet.
+type Mailing struct {
+	Ref
+	Link string `json:"link"`
+}
+
+// Invitations returns the accounts that an import opened, each with its link, as CSV.
+func (s Steward) Invitations(_ context.Context, mailing Mailing) (string, error) {
+	p, err := s.paper(mailing.Ref)
+	if err != nil {
+		return "", err
+	}
+	if !s.view(p).Invites {
+		return "", protocol.Errorf(protocol.NotAllowed, "only the steward who drafted an import can make its invitations")
+	}
+	var text strings.Builder
+	err = steward.Import{Members: p.Members, Secret: s.secretOf(p)}.WriteCSV(&text, p.Opened, "invitation", mailing.Link)
+	return text.String(), err
+}

@@ -1,0 +1,15 @@
+// Amounts, dates and refusals as a steward reads them.
+
+import { formats } from "../common/locale.js";
+import { language, t } from "./strings.js";
+
+const { money, count, dates } = formats(language);
+export { count, money };
+
+export const moment = dates({ day: "numeric", month: "short", hour: "numeric", minute: "2-digit" });
+export const time = dates({ timeStyle: "medium" });
+
+export const reserveNumber = "10000022";
+export const accountName = (number) => (number === reserveNumber ? t.theReserve : number);
+
+export const explain = (code, why) => t.refusals[code]?.(why) ?? t.unknownRefusal(code);

@@ -1,0 +1,27 @@
+// Starts the console, and decides which screen an address shows.
+
+import { start } from "../common/core.js";
+import { watchNodes } from "./health.js";
+import { cheating, proof } from "./screens/cheating.js";
+import { member } from "./screens/member.js";
+import { importMembers, invite, members } from "./screens/members.js";
+import { nodes } from "./screens/nodes.js";
+import { order, orders } from "./screens/orders.js";
+import { overview } from "./screens/overview.js";
+import { reserve } from "./screens/reserve.js";
+import { present, signIn } from "./shell.js";
+import { language } from "./strings.js";
+
+const routes = { cheating, import: importMembers, invite, member, members, nodes, order, orders, proof, reserve };
+
+function route() {
+  const [name, argument] = location.hash.slice(1).split("/");
+  present(Object.hasOwn(routes, name) ? routes[name] : overview, argument);
+}
+
+document.documentElement.lang = language;
+start("console");
+watchNodes();
+await signIn();
+route();
+addEventListener("hashchange", route);

@@ -1,0 +1,93 @@
+// Parts that several of the console's screens use.
+
+import { call } from "../common/core.js";
+import { fill, h } from "../common/dom.js";
+import { icon } from "../common/icons.js";
+import { chip, field, form, notice } from "../common/widgets.js";
+import { accountName, explain, money } from "./format.js";
+import { t } from "./strings.js";
+
+/** Goes to an address, or draws it again if it is the present one. */
+export function go(address) {
+  history.pushState(null, "", `#${address}`);
+  dispatchEvent(new HashChangeEvent("hashchange"));
+}
+
+/** Large figures: each of `items` is [label, figure, remark]. */
+export const tiles = (...items) =>
+  h("dl.tiles", {}, items.map(([label, figure, remark]) =>
+    h("div.card.tile", {}, h("dt", {}, label), h("dd.figure", {}, figure), remark && h("dd.small.soft", {}, remark))));
+
+/** A column is [heading, cell(item), style]. */
+export function table(columns, items, rowStyle = () => "") {
+  const heading = ([text, , style = ""]) => (text ? h(`th${style}`, { scope: "col" }, text) : h("td"));
+  const row = (item) => h(`tr${rowStyle(item)}`, {}, columns.map(([, cell, style = ""]) => h(`td${style}`, {}, cell(item))));
+  return h("div.card.sheet", {}, h("table", {}, h("thead", {}, h("tr", {}, columns.map(heading))), h("tbody", {}, items.map(row))));
+}
+
+export const empty = (text) => h("p.card.soft", {}, text);
+
+export const accountLink = (number, text = accountName(number)) => h("a", { href: `#member/${number}` }, text);
+
+/** A button that does one thing, and says why if it cannot. */
+export const action = (label, submit, style = "") => form({ fields: [], label, style, submit, explain });
+
+/** Drafts an order, and shows it for signing. */
+export const draft = async (wish) => go(`order/${(await call("draft", wish)).id}`);
+
+/** A form that drafts an order about one amount. */
+export const amountForm = (wish, label, button, present) =>
+  form({
+    fields: field("amount", label, { required: true, inputmode: "decimal", placeholder: money(present) }),
+    label: button, style: "", explain,
+    submit: ({ amount }) => draft({ ...wish, amount }),
+  });
+
+/** A button that hands the text of a chosen file to `take`. */
+export function fileButton(label, picture, take, style = "") {
+  const problem = h("div", { role: "alert" });
+  async function onchange({ target }) {
+    const [file] = target.files;
+    if (!file) return;
+    fill(problem);
+    try {
+      await take(await file.text());
+    } catch (error) {
+      fill(problem, notice("bad", explain(error.code ?? error.name, error.message)));
+    }
+    target.value = ""; // so that the same file can be chosen again, once it is mended
+  }
+  return h("div.stack.tight", {}, h(`label.button${style}`, {}, icon(picture), label, h("input.unseen", { type: "file", onchange })), problem);
+}
+
+/** Lists what a search finds with `show(accounts)`, a page at a time. */
+export async function results(search, show, nothing) {
+  const place = h("div.stack");
+  const found = [];
+  async function load(from) {
+    const { accounts, next } = await call("find", { ...search, from });
+    found.push(...accounts);
+    fill(place, found.length > 0 ? show(found) : empty(nothing), next && h("div.buttons", {}, action(t.members.more, () => load(next))));
+  }
+  await load();
+  return place;
+}
+
+const unlessZero = (amount) => (amount === 0 ? h("span.soft", {}, t.none) : money(amount));
+
+const marks = ({ suspended, paused, devices }) =>
+  h("span.chips", {},
+    suspended && chip("bad", "lock", t.members.marks.suspended),
+    paused && chip("warn", "pause", t.members.marks.paused),
+    devices.some((device) => device.barred) && chip("bad", "alert", t.members.marks.barred),
+  );
+
+export const accountsTable = (accounts) =>
+  table([
+    [t.name, (a) => [accountLink(a.account, a.name || a.account), " ", marks(a)]],
+    [t.account, (a) => a.account, ".number"],
+    [t.balance, (a) => money(a.balance), ".number"],
+    [t.limit, (a) => money(a.limit), ".number"],
+    [t.held, (a) => unlessZero(a.held), ".number"],
+    [t.advanced, (a) => unlessZero(a.advanced), ".number"],
+  ], accounts);

@@ -1,0 +1,74 @@
+// One account: where its credit is, its devices and history, and the orders that change it.
+
+import { call } from "../../common/core.js";
+import { h } from "../../common/dom.js";
+import { chip, notice, section } from "../../common/widgets.js";
+import { moment, money, reserveNumber } from "../format.js";
+import { accountLink, action, amountForm, draft, empty, table, tiles } from "../parts.js";
+import { t } from "../strings.js";
+import { reserve } from "./reserve.js";
+
+const words = t.member;
+
+export const member = (account) =>
+  account === reserveNumber ? reserve() : { title: `${t.account} ${account}`, tab: "members", body: call("member", { account }).then(body) };
+
+const body = (m) => [
+  h("h2.member-name", {}, m.name),
+  m.suspended && notice("bad", words.suspended),
+  m.paused && notice("warn", words.paused),
+  m.set_limit < m.limit && notice("info", words.lowered(money(m.set_limit))),
+  tiles(
+    [t.balance, money(m.balance), m.advanced > 0 && `${t.advanced} ${money(m.advanced)}`],
+    [t.limit, money(m.limit)],
+    [t.onDevices, money(m.escrow), m.held > 0 && `${t.held} ${money(m.held)}`],
+    [t.free, money(m.free)],
+  ),
+  h("div.columns", {},
+    h("div.stack", {}, section(words.devices, devices(m)), section(words.history, history(m))),
+    section(words.change, changes(m)),
+  ),
+];
+
+function grant(device, now) {
+  if (device.escrow === 0) return words.noGrant;
+  if (!device.held) return words.live(moment(device.expires));
+  if (device.claimable > now) return words.heldUntil(moment(device.expires), moment(device.claimable));
+  return words.heldClaimable(moment(device.expires));
+}
+
+function devices({ account, devices, time }) {
+  if (devices.length === 0) return empty(words.noDevices);
+  const name = (d) => [h("strong", {}, d.name || t.device(d.device)), d.name && h("p.small.soft", {}, t.device(d.device))];
+  const state = (d) => [
+    h("p", {}, grant(d, time)),
+    h("span.chips", {},
+      d.lost && chip("info", "cross", words.lost),
+      d.barred && [chip("bad", "alert", words.barred), h("a.small", { href: `#proof/${d.device}` }, words.seeProof)],
+    ),
+  ];
+  const reportLost = ({ device, lost }) => !lost && action(words.reportLost, () => draft({ kind: "report_lost", account, device }), ".plain");
+  return table([[words.deviceColumn, name], [words.carries, (d) => money(d.escrow), ".number"], [t.state, state], ["", reportLost]], devices);
+}
+
+function history({ account, lines }) {
+  if (lines.length === 0) return empty(words.noHistory);
+  const change = ({ from, to, amount }) => (to === account ? amount : 0) - (from === account ? amount : 0);
+  return table([
+    [words.when, (line) => moment(line.time * 1000)],
+    [words.what, (line) => [words.kinds[line.kind], line.ref && h("p.small.soft", {}, line.ref)]],
+    [words.with, (line) => accountLink(line.from === account ? line.to : line.from)],
+    [t.amount, (line) => money(change(line)), ".number"],
+  ], lines);
+}
+
+function changes(m) {
+  const order = (label, kind) => action(label, () => draft({ kind, account: m.account }));
+  return [
+    h("div.card", {}, amountForm({ kind: "set_limit", account: m.account }, words.newLimit, words.setLimit, m.set_limit)),
+    h("div.card", {}, amountForm({ kind: "set_advance_cap", account: m.account }, words.newCap, words.setCap, m.advance_cap)),
+    m.suspended ? order(words.reinstate, "reinstate") : order(words.suspend, "suspend"),
+    m.paused && order(words.resume, "resume"),
+    order(words.replaceKey, "replace_recovery"),
+  ];
+}

@@ -1,0 +1,51 @@
+// Finding members, and bringing new ones in.
+
+import { call } from "../../common/core.js";
+import { h } from "../../common/dom.js";
+import { icon } from "../../common/icons.js";
+import { field, form, link } from "../../common/widgets.js";
+import { explain } from "../format.js";
+import { accountsTable, draft, fileButton, go, results } from "../parts.js";
+import { t } from "../strings.js";
+
+export function members(search = "") {
+  const text = new URLSearchParams(search).get("find") ?? "";
+  function onsubmit(event) {
+    event.preventDefault();
+    go(`members/${new URLSearchParams({ find: event.target.elements.find.value.trim() })}`);
+  }
+  const searchForm = h("form.search", { role: "search", onsubmit },
+    field("find", t.members.search, { type: "search", value: text }),
+    h("button.button", {}, t.members.find),
+  );
+  return {
+    title: t.menu.members, tab: "members",
+    tools: [link("import", "", icon("list"), t.members.import), link("invite", ".primary", icon("plus"), t.members.invite)],
+    body: results({ text }, accountsTable, t.members.noMatch).then((found) => [searchForm, found]),
+  };
+}
+
+export const invite = () => ({
+  title: t.members.invite, tab: "members",
+  body: h("div.card.stack.narrow", {},
+    h("p", {}, t.invite.about),
+    form({
+      fields: [
+        field("name", t.invite.name, { required: true, pattern: ".*\\S.*" }),
+        field("amount", t.limit, { required: true, inputmode: "decimal", hint: t.invite.limitHint }),
+      ],
+      label: t.review, explain,
+      submit: (fields) => draft({ kind: "open_accounts", ...fields }),
+    }),
+  ),
+});
+
+export const importMembers = () => ({
+  title: t.members.import, tab: "members",
+  body: h("div.card.stack.narrow", {},
+    h("p", {}, t.import.about),
+    h("pre.notice.info.code", {}, t.import.example),
+    fileButton(t.import.choose, "list", async (text) => go(`order/${(await call("import", { text })).id}`), ".primary"),
+    h("p.small.soft", {}, t.import.large),
+  ),
+});

@@ -1,0 +1,45 @@
+// The first screen: whether the ledger is sound, and what needs a steward.
+
+import { call } from "../../common/core.js";
+import { h } from "../../common/dom.js";
+import { icon } from "../../common/icons.js";
+import { list, notice, row, section } from "../../common/widgets.js";
+import { count, moment, money } from "../format.js";
+import { live, syncChart, verdict } from "../health.js";
+import { empty, tiles } from "../parts.js";
+import { t } from "../strings.js";
+
+export const overview = (_, signal) => ({ title: t.menu.overview, tab: "overview", body: body(signal) });
+
+async function body(signal) {
+  const [totals, papers] = await Promise.all([call("overview"), call("papers")]);
+  const words = t.overview;
+  return [
+    totals.sum === 0
+      ? notice("good", words.balanced(money(totals.sum), money(totals.credit)))
+      : notice("bad", words.unbalanced(money(totals.sum))),
+    tiles(
+      [words.members, count(totals.accounts), words.devices(count(totals.devices))],
+      [words.payments, count(totals.spends), words.confirmed],
+      [t.onDevices, money(totals.escrow), words.ofLimits(money(totals.limits))],
+      [t.held, money(totals.held), words.holds(count(totals.holds))],
+      [t.advanced, money(totals.advanced), words.ofReserve(money(totals.reserve_limit))],
+    ),
+    h("div.columns", {},
+      live(signal, (health) => [syncChart(health), verdict(health)]),
+      section(words.attention, attention(totals, papers)),
+    ),
+    h("p.small.soft", {}, words.asOf(moment(totals.time), count(totals.height))),
+  ];
+}
+
+function attention(totals, papers) {
+  const waiting = papers.filter((paper) => !paper.done).length;
+  const item = (address, picture, title) => row({ address, badge: icon(picture), title });
+  const items = [
+    waiting > 0 && item("orders", "pen", t.overview.ordersWaiting(count(waiting))),
+    totals.barred > 0 && item("cheating", "shield", t.overview.barred(count(totals.barred))),
+    totals.held - totals.advanced > totals.reserve_free && item("reserve", "clock", t.overview.reserveLow),
+  ];
+  return items.some(Boolean) ? list(items) : empty(t.overview.allWell);
+}

@@ -1,0 +1,39 @@
+// What lost devices hold, what the reserve has advanced for them, and its limit.
+
+import { call } from "../../common/core.js";
+import { h } from "../../common/dom.js";
+import { section } from "../../common/widgets.js";
+import { count, money, reserveNumber } from "../format.js";
+import { accountsTable, amountForm, results, tiles } from "../parts.js";
+import { t } from "../strings.js";
+
+const words = t.reserve;
+
+export const reserve = () => ({ title: t.menu.reserve, tab: "reserve", body: body() });
+
+async function body() {
+  const [totals, accounts] = await Promise.all([call("overview"), results({ only: "held" }, accountsTable, words.noAccounts)]);
+  return [
+    h("p", {}, words.about),
+    tiles(
+      [t.held, money(totals.held), t.overview.holds(count(totals.holds))],
+      [t.advanced, money(totals.advanced)],
+      [words.limit, money(totals.reserve_limit)],
+      [t.free, money(totals.reserve_free)],
+    ),
+    totals.reserve_limit > 0 && meter(totals.advanced / totals.reserve_limit),
+    h("div.columns", {},
+      section(words.accounts, accounts),
+      section(words.fund, h("div.card.stack", {},
+        h("p.small.soft", {}, words.risk),
+        amountForm({ kind: "set_limit", account: reserveNumber }, words.newLimit, t.review, totals.reserve_limit),
+      )),
+    ),
+  ];
+}
+
+function meter(share) {
+  const filled = h("div");
+  filled.style.width = `${100 * share}%`;
+  return h("div.stack.tight", {}, h("div.meter", {}, filled), h("p.small.soft", {}, words.used(count(100 * share))));
+}
