@@ -166,6 +166,7 @@ func (r *ready) Text(w io.Writer) {
 		fmt.Fprintf(w, "  %-6s account %s, device %s, recovery key %s\n", account.Name, account.Account, account.Device, account.Recovery)
 	}
 	if r.Wallet != "" {
+		fmt.Fprintf(w, "The stewards' console: http://127.0.0.1:%d/console/\n", r.Port)
 		fmt.Fprintf(w, "Open the wallet: %s\n", r.Wallet)
 	}
 }

@@ -84,7 +84,7 @@ const marks = ({ suspended, paused, devices }) =>
 
 export const accountsTable = (accounts) =>
   table([
-    [t.name, (a) => [accountLink(a.account, a.name || a.account), " ", marks(a)]],
+    [t.name, (a) => [accountLink(a.account, a.name || a.account), marks(a)]],
     [t.account, (a) => a.account, ".number"],
     [t.balance, (a) => money(a.balance), ".number"],
     [t.limit, (a) => money(a.limit), ".number"],
