@@ -61,6 +61,9 @@ func TestCheatIsBarredItsPayeeIsToldAndItsSiblingGoesOn(t *testing.T) {
 
 			w.eventually("the proof", func() bool { return w.try("proof STEWARD %d", offline.Device).status == 0 })
 			w.says(w.text("proof STEWARD %d", offline.Device), account, "barred", fmt.Sprintf("pays %s to %s", protocol.Amount(offline.Amount), victim))
+			if why == "forked" {
+				w.says(w.text("proof STEWARD %d", offline.Device), "pays 20.00 to "+honest)
+			}
 			w.says(w.text("account list STEWARD --barred"), fmt.Sprintf("device %d barred", offline.Device))
 			w.says(w.text("balance --device tablet"), "barred ("+why+")")
 

@@ -35,8 +35,10 @@ func TestMain(m *testing.M) {
 		log.Fatal(err)
 	}
 	defer os.RemoveAll(scratch)
-	if out, err := exec.Command("go", "build", "-o", scratch, "../cmd/...").CombinedOutput(); err != nil {
-		log.Panicf("building the commands: %v\n%s", err, out)
+	for _, args := range [][]string{{"generate", "../web"}, {"build", "-o", scratch, "../cmd/..."}} {
+		if out, err := exec.Command("go", args...).CombinedOutput(); err != nil {
+			log.Panicf("go %s: %v\n%s", args[0], err, out)
+		}
 	}
 	m.Run()
 	if shared.committee != nil {

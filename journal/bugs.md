@@ -21,3 +21,8 @@ the order's URL in a reply where the standard does not require it. `internal/web
 ## One sharp QR code in forty could not be read
 Found by the test that draws random texts and reads them back. The decoder's plain reader fails on some symbols every time,
 so a receipt with such a frame never arrived from a picture. A second reader now tries each likely set of corner marks.
+
+## The proof of a fork showed only one branch
+Found by the console's browser test, which wanted both payments on the screen. When a fork met the ledger at the device's
+tip, the proof held only the later command, which proves nothing by itself. A node now adds the archived command that
+it contradicts.

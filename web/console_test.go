@@ -240,7 +240,7 @@ func TestTheConsoleShowsHoldsAdvancesAndProofsOfCheating(t *testing.T) {
 	d.See("Jory Quill", "Signed two different entries with one number")
 	d.Inspect("console-cheating")
 	d.Press("See the proof")
-	d.See("Pay "+ada.String()+" Differs", "Pay "+mill.String()+" Differs")
+	d.See("Pay "+ada.String()+" \nDiffers", "Pay "+mill.String()+" \nDiffers")
 	d.Inspect("console-proof")
 	d.Resize(390, 844)
 	d.Press("Members", "Ada Thorne")

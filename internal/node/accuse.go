@@ -35,7 +35,7 @@ func (t *term) suspect(command *protocol.Verified) {
 // prosecute accuses the suspects whose logs differ from the archive's.
 func (t *term) prosecute(ctx context.Context) error {
 	for suspect := range receive(ctx, t.suspects) {
-		confirmed, err := t.archived(ctx, protocol.SpendID{Device: suspect.Device, Seq: suspect.Segment.Last()})
+		confirmed, err := t.archived(ctx, t.ownBooks.certified(), protocol.SpendID{Device: suspect.Device, Seq: suspect.Segment.Last()})
 		if err == nil && confirmed != nil && confirmed.Conflicts(suspect) {
 			t.log.Warn("accusing a device of forking its log", "device", suspect.Device)
 			accusation := protocol.Command{Accusation: &protocol.Accusation{A: confirmed.Raw, B: suspect.Raw}}
@@ -48,9 +48,9 @@ func (t *term) prosecute(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// archived returns the command that brought an entry, or nil if none has.
-func (n *Node) archived(ctx context.Context, entry protocol.SpendID) (*protocol.Verified, error) {
-	run, err := n.store.History.Run(ctx, n.ownBooks.certified(), entry)
+// archived returns the command that brought an entry by a height, or nil if none had.
+func (n *Node) archived(ctx context.Context, height uint64, entry protocol.SpendID) (*protocol.Verified, error) {
+	run, err := n.store.History.Run(ctx, height, entry)
 	if err != nil || run == nil {
 		return nil, err
 	}
@@ -61,9 +61,9 @@ func (n *Node) archived(ctx context.Context, entry protocol.SpendID) (*protocol.
 	return n.verifier.Verify(raw)
 }
 
-// evidence returns a barred device's commands in the block that barred it. For
-// a fork at the tip, the other branch is in the account's history.
-func (n *Node) evidence(proof *protocol.Proof) (commands [][]byte, err error) {
+// evidence returns a barred device's commands in the block that barred it, each
+// after any earlier command that it contradicts.
+func (n *Node) evidence(ctx context.Context, proof *protocol.Proof) (commands [][]byte, err error) {
 	raw, err := n.store.Block(proof.Height)
 	if err != nil {
 		return nil, err
@@ -73,9 +73,42 @@ func (n *Node) evidence(proof *protocol.Proof) (commands [][]byte, err error) {
 		return nil, err
 	}
 	for _, raw := range block.Commands {
-		if command, err := n.verifier.Verify(raw); err == nil && command.Device == proof.Device {
-			commands = append(commands, raw)
+		command, err := n.verifier.Verify(raw)
+		if err != nil || command.Device != proof.Device {
+			continue
 		}
+		other, err := n.otherBranch(ctx, proof.Height-1, command)
+		if err != nil {
+			return nil, err
+		}
+		if other != nil {
+			commands = append(commands, other.Raw)
+		}
+		commands = append(commands, raw)
 	}
 	return commands, nil
+}
+
+// otherBranch returns the command that had brought the device's tip by a height,
+// if command forks from it.
+func (n *Node) otherBranch(ctx context.Context, height uint64, command *protocol.Verified) (tip *protocol.Verified, err error) {
+	if command.Segment == nil {
+		return nil, nil
+	}
+	// The ledger keeps no old tips, so bisect the entries that the segment could fork at.
+	for low, high := max(1, command.Segment.First-1), command.Segment.Last(); low <= high; {
+		middle := low + (high-low)/2
+		brought, err := n.archived(ctx, height, protocol.SpendID{Device: command.Device, Seq: middle})
+		if err != nil {
+			return nil, err
+		} else if brought != nil {
+			tip, low = brought, middle+1
+		} else {
+			high = middle - 1
+		}
+	}
+	if tip == nil || !tip.Conflicts(command) {
+		return nil, nil
+	}
+	return tip, nil
 }

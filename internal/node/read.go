@@ -115,7 +115,7 @@ func (n *Node) viewHistory(ctx context.Context, q *protocol.Query, view *protoco
 	case protocol.QueryJournal:
 		view.Journal, err = n.store.History.Journal(ctx, q)
 	case protocol.QueryProof:
-		view.Proof.Commands, err = n.evidence(view.Proof)
+		view.Proof.Commands, err = n.evidence(ctx, view.Proof)
 	case protocol.QuerySpends:
 		var found []protocol.SpendView
 		found, err = n.store.History.Spends(ctx, q)

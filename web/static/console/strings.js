@@ -45,7 +45,7 @@ export const t = {
   },
 
   overview: {
-    balanced: (sum, credit) => `All balances sum to ${sum}: members owe exactly the ${credit} that others are owed.`,
+    balanced: (sum, credit) => `All balances sum to ${sum}: ${credit} above zero, and exactly as much below.`,
     unbalanced: (sum) => `The balances sum to ${sum}, and must sum to zero. Have the node operators run an audit at once.`,
     asOf: (moment, height) => `As of ${moment}, block ${height}`,
     members: "Members",
@@ -54,7 +54,7 @@ export const t = {
     confirmed: "confirmed so far",
     ofLimits: (limits) => `limits are ${limits}`,
     holds: (count) => `in ${plural(count, "hold")}`,
-    ofReserve: (limit) => `of a reserve of ${limit}`,
+    ofReserve: (limit) => `reserve is ${limit}`,
     attention: "Needs attention",
     allWell: "Nothing needs your attention.",
     ordersWaiting: (count) => `${plural(count, "order")} not yet carried out`,
@@ -153,7 +153,7 @@ export const t = {
   },
 
   orders: {
-    about: (needed, all) => `An order is carried out once ${needed} of the ${plural(all, "steward")} ${needed === 1 ? "has" : "have"} signed it. Orders are kept in this browser, and passed between stewards as files.`,
+    about: (needed) => `An order is carried out once it has ${plural(needed, "signature")}. Orders are kept in this browser, and passed between stewards as files.`,
     open: "Open an order file",
     empty: "There are no orders in this browser.",
     title: "Order",
@@ -193,7 +193,7 @@ export const t = {
     report_lost: ({ who, device }) => `Report device ${device} of ${who} lost`,
     pause: ({ who }) => `Pause the refills of ${who}`,
     resume: ({ who }) => `Lift the pause on ${who}`,
-    replace_recovery: ({ who }) => `Replace the recovery key of ${who}`,
+    replace_recovery: ({ who, key }) => `Replace the recovery key of ${who} with the one marked ${key.slice(0, 16)}`,
     suspend: ({ who }) => `Suspend ${who}`,
     reinstate: ({ who }) => `Reinstate ${who}`,
     set_limit: ({ who, amount }) => `Set the limit of ${who} to ${amount}`,

@@ -18,7 +18,7 @@ const openFile = () => fileButton(words.open, "plus", async (text) => go(`order/
 export const orders = () => ({
   title: t.menu.orders, tab: "orders",
   body: call("papers").then((papers) => [
-    h("p", {}, words.about(session.threshold, session.stewards.length)),
+    h("p", {}, words.about(session.threshold)),
     h("div.buttons", {}, openFile()),
     papers.length > 0 ? list(papers.map(paperRow)) : empty(words.empty),
   ]),
