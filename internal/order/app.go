@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	trimEvery = 16 // heights, between looks at the write-ahead log's old files
+	trimEvery = time.Second // between looks at the write-ahead log's old files
 	leastRoom = 1.0 / 16
 )
 
@@ -17,8 +17,9 @@ const (
 type app struct {
 	abci.BaseApplication
 	*voter
-	ctx  context.Context
-	room float64 // the part of a block that this node would fill
+	ctx     context.Context
+	room    float64 // the part of a block that this node would fill
+	trimmed time.Time
 }
 
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
@@ -78,7 +79,8 @@ func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (
 	a.pool.update()
 	a.pacer.decided(req.Height)
 	a.adjustRoom(req.Height - a.delivered.Load())
-	if req.Height%trimEvery == 0 {
+	if time.Since(a.trimmed) > trimEvery {
+		a.trimmed = time.Now()
 		a.exchange.check(a.wal.trim())
 	}
 	for req.Height-a.delivered.Load() > maxUndelivered && a.blockDelivered.wait(a.ctx) {

@@ -173,6 +173,23 @@ func TestANodeBeyondItsPeersWindowsIsToldToUseTheArchive(t *testing.T) {
 	orderMany(3, late, others[1], others[2])
 }
 
+func TestANodeIsNotLeftWaitingForABlockThatItsPeersHaveJustPruned(t *testing.T) {
+	c := newCommittee(t, 4)
+	late, others := c.nodes[0], c.nodes[1:]
+	for _, n := range others {
+		n.limits = smallWindow
+	}
+	start(others...)
+	orderMany(5*smallWindow.blocks, others...)
+	time.Sleep(time.Second) // for the last pruning
+	oldest, _ := others[0].engine.voter.Load().window.span()
+	late.setArchive(uint64(oldest) - 1)
+	start(late)
+	if err := late.stopped(); !errors.Is(err, ErrBehind) {
+		t.Errorf("got %v, want %v", err, ErrBehind)
+	}
+}
+
 func TestAnArchiveOlderThanTheWindowIsToldToCatchUp(t *testing.T) {
 	c := newCommittee(t, 1)
 	n := c.nodes[0]

@@ -66,7 +66,7 @@ func (r *run) ask(ctx context.Context, id peer.ID, from int64) *report {
 	if err != nil || json.Unmarshal(data, &reply) != nil || reply.Epoch < r.Chain.Epoch {
 		return nil
 	}
-	gone := reply.Epoch > r.Chain.Epoch || reply.Oldest > r.delivered.Load()+1
+	gone := reply.Epoch > r.Chain.Epoch || reply.Oldest > r.oldestNeeded()
 	if r.movedOn.count(id, gone) > r.Chain.faults() {
 		r.fail(ErrBehind)
 	}
@@ -74,6 +74,15 @@ func (r *run) ask(ctx context.Context, id peer.ID, from int64) *report {
 		return nil
 	}
 	return &reply
+}
+
+// oldestNeeded is the next block to deliver, or the one before if the engine has yet to start from it.
+func (r *run) oldestNeeded() int64 {
+	delivered := r.delivered.Load()
+	if delivered > r.decided() {
+		return delivered
+	}
+	return delivered + 1
 }
 
 // A tally counts the peers whose latest word was yes.

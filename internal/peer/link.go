@@ -14,8 +14,18 @@ import (
 	"time"
 )
 
-// MaxMessage is the size of the largest message, request or reply.
-const MaxMessage = 16 << 20
+// The end that dials a link may send only small messages, since a liar can open many links unasked.
+const (
+	MaxRequest = 1 << 20  // from the end that dialled: a request, or a message
+	MaxMessage = 16 << 20 // from the other end: a reply
+)
+
+func sizeLimit(fromDialler bool) int64 {
+	if fromDialler {
+		return MaxRequest
+	}
+	return MaxMessage
+}
 
 const (
 	wireVersion = 1
@@ -63,7 +73,7 @@ func (l *Link) Send(message []byte) bool {
 		p.due = time.Now().Add(hold)
 	}
 	size := int64(len(p.message))
-	if l.queued.Add(size) <= maxQueuedBytes && size <= MaxMessage && l.Err() == nil {
+	if l.queued.Add(size) <= maxQueuedBytes && size <= sizeLimit(!l.inbound) && l.Err() == nil {
 		select {
 		case l.outgoing <- p:
 			return true
@@ -110,7 +120,7 @@ func (l *Link) read(r io.Reader) error {
 		if size == ping {
 			continue
 		}
-		if size > MaxMessage {
+		if int64(size) > sizeLimit(l.inbound) {
 			return fmt.Errorf("a message of %d bytes is too large", size)
 		}
 		message := make([]byte, size)

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	maxHandshakes   = 256 // connections that have not yet proved who they are
+	maxHandshakes   = 256 // that have not yet proved who they are; one more closes the oldest
 	maxLinksPerPeer = 24  // that the peer opened; one more closes its oldest
 )
 
@@ -142,25 +142,23 @@ func (m *Mesh) Accept(topic Topic, serve func(*Link)) {
 }
 
 func (m *Mesh) listen() {
-	handshakes := make(chan struct{}, maxHandshakes)
-	for m.ctx.Err() == nil {
+	var handshakes [maxHandshakes]context.CancelFunc
+	for next := 0; m.ctx.Err() == nil; next = (next + 1) % maxHandshakes {
 		conn, err := m.listener.Accept()
 		if err != nil {
 			sleep(m.ctx, 50*time.Millisecond) // Out of file descriptors, or closing.
 			continue
 		}
-		select {
-		case handshakes <- struct{}{}:
-		default:
-			conn.Close()
-			continue
+		// Refusing the newest instead would let a few idle strangers keep every peer out.
+		if oldest := handshakes[next]; oldest != nil {
+			oldest()
 		}
+		ctx, cancel := context.WithTimeout(m.ctx, maxSilence)
+		handshakes[next] = cancel
 		m.running.Go(func() {
 			defer conn.Close()
 			secure := tls.Server(conn, m.tls)
-			from, err := m.greet(secure)
-			<-handshakes
-			if err == nil {
+			if from, err := greet(ctx, secure); err == nil {
 				m.admit(secure, from)
 			}
 		})
@@ -168,9 +166,7 @@ func (m *Mesh) listen() {
 }
 
 // greet learns who is calling, and about what.
-func (m *Mesh) greet(conn *tls.Conn) (route, error) {
-	ctx, cancel := context.WithTimeout(m.ctx, maxSilence)
-	defer cancel()
+func greet(ctx context.Context, conn *tls.Conn) (route, error) {
 	defer context.AfterFunc(ctx, func() { conn.NetConn().Close() })()
 	if err := conn.Handshake(); err != nil {
 		return route{}, err

@@ -79,13 +79,13 @@ func TestMessagesArriveInOrderAndNameTheirSender(t *testing.T) {
 
 func TestACallGetsItsReplyOrAnError(t *testing.T) {
 	a, b := pair(t)
-	if err := echo(t, a, b, make([]byte, MaxMessage-1)); err != nil {
+	if err := echo(t, a, b, make([]byte, MaxRequest)); err != nil {
 		t.Error(err)
 	}
 	if err := echo(t, a, b, nil); err == nil || !strings.Contains(err.Error(), "nothing to echo") {
 		t.Errorf("got %v, want the server's error", err)
 	}
-	if err := echo(t, a, b, make([]byte, MaxMessage+1)); err == nil {
+	if err := echo(t, a, b, make([]byte, MaxRequest+1)); err == nil {
 		t.Error("an oversized request was answered")
 	}
 	if _, err := a.Call(t.Context(), b.Self(), "unheard of", []byte{1}); err == nil {
@@ -106,6 +106,20 @@ func TestStrangersAndFormerPeersAreRefused(t *testing.T) {
 	b.SetPeers(nil)
 	if echo(t, a, b, []byte{1}) == nil {
 		t.Error("a former peer was answered")
+	}
+}
+
+func TestIdleStrangersCannotKeepAPeerOut(t *testing.T) {
+	a, b := pair(t)
+	for range maxHandshakes + 10 {
+		conn, err := net.Dial("tcp", b.Address())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+	}
+	if err := echo(t, a, b, []byte{1}); err != nil {
+		t.Error(err)
 	}
 }
 
