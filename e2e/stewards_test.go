@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -67,21 +68,13 @@ func TestDeviceThatWasAwayFollowsAChangeOfCommittee(t *testing.T) {
 	w.member("farm", "100.00", "phone")
 	shop := w.member("shop", "0", "till")
 	leaver := w.Roster.Charter.Nodes[0].Name
-	card, err := w.AddNode()
-	w.check(err)
-	text, err := json.Marshal(card)
-	w.check(err)
-	w.write("card.json", string(text))
-	joiner := w.Nodes[4]
-	w.check(joiner.Start())
+	card := w.newNode("card.json")
 
 	w.refused("bad_charter", "committee change STEWARD --add card.json")
 	w.says(w.text("committee change CHARTER --remove %s --add card.json --draft change.json", leaver), card.Key.String())
 	w.do("order sign STEWARD change.json")
 	w.do("order submit CHARTER change.json")
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	w.check(joiner.WaitReady(ctx))
+	w.waitReady(w.Nodes[4:])
 	w.equal("the epoch", w.do("committee show CHARTER").Epoch, 1)
 
 	// Nothing is confirmed from here on without the new node's vote.
@@ -91,6 +84,49 @@ func TestDeviceThatWasAwayFollowsAChangeOfCommittee(t *testing.T) {
 	w.do("receive --device till %s", w.do("pay --device phone %s 5.00", shop).Receipt)
 	w.equal("confirmed", w.do("sync --device phone").Confirmed, 1)
 	w.equal("the payee's balance", w.balance("shop").Balance, 5_00)
+}
+
+func TestHandoversKeptBesideTheCharterLeadToACommitteeThatIsAllNew(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4})
+	w.member("farm", "100.00", "phone")
+	w.do("pay --device phone %s 5.00", w.member("shop", "0"))
+	var change string
+	for _, old := range w.Roster.Charter.Nodes {
+		w.newNode(old.Name)
+		change += fmt.Sprintf(" --remove %s --add %[1]s", old.Name)
+	}
+	w.do("committee change STEWARD%s", change)
+	w.waitReady(w.Nodes[4:])
+	w.do("committee show CHARTER")
+	for _, old := range w.Nodes[:4] {
+		old.Kill()
+	}
+
+	w.refused("unavailable", "sync --device phone --timeout 1s")
+	handovers, err := os.ReadFile(w.CharterFile() + ".handovers")
+	w.check(err)
+	w.write("phone/charter.json.handovers", string(handovers))
+	w.equal("confirmed", w.do("sync --device phone").Confirmed, 1)
+	w.equal("the payee's balance", w.balance("shop").Balance, 5_00)
+}
+
+// newNode starts a node that is in no committee yet, and writes its card.
+func (w *world) newNode(cardFile string) protocol.Node {
+	card, err := w.AddNode()
+	w.check(err)
+	text, err := json.Marshal(card)
+	w.check(err)
+	w.write(cardFile, string(text))
+	w.check(w.Nodes[len(w.Nodes)-1].Start())
+	return card
+}
+
+func (w *world) waitReady(nodes []*local.Node) {
+	ctx, cancel := context.WithTimeout(w.Context(), patience)
+	defer cancel()
+	for _, node := range nodes {
+		w.check(node.WaitReady(ctx))
+	}
 }
 
 func membersCSV(n int) string {

@@ -137,7 +137,7 @@ export const t = {
       over_grant: "Spent beyond its grant",
       bad_tail: "Sealed rubbish into a receipt",
     },
-    innocent: "Restoring a device from a backup does this too, so ask before you judge.",
+    innocent: "A device that was restored from a backup signs twice in just this way, so ask before you judge.",
     title: (device) => `Proof against device ${device}`,
     member: "Member",
     reason: "What it did",
