@@ -76,6 +76,7 @@ func answerReportsLate(_ peer.ID, topic peer.Topic, message []byte) ([]byte, tim
 
 func TestANodeComesBackFromAnyDiskWhileTwoPeersLie(t *testing.T) {
 	for name, harm := range map[string]func(n *node, old string){
+		"archive ahead":     func(*node, string) {},
 		"intact":            func(*node, string) {},
 		"empty":             func(n *node, _ string) { n.config.Dir = n.t.TempDir() },
 		"old":               func(n *node, old string) { n.config.Dir = old },
@@ -100,6 +101,9 @@ func TestANodeComesBackFromAnyDiskWhileTwoPeersLie(t *testing.T) {
 			stop(back)
 			harm(back, old)
 			orderMany(6, others...)
+			if name == "archive ahead" {
+				back.setArchive(others[0].height())
+			}
 
 			start(back)
 			c.await("it votes", func() bool { return back.engine.Status().Voting })

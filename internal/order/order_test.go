@@ -8,6 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -90,12 +95,33 @@ func TestAnIdleCommitteeMakesHeartbeatBlocks(t *testing.T) {
 	}
 }
 
-func TestNoCommandIsDatedFromBeforeAnOutage(t *testing.T) {
-	c := newCommittee(t, 4)
-	c.chain.Start = time.Now().Add(-time.Hour)
-	start(c.nodes...)
-	if block := order(c.nodes...); time.Since(block.Time) > 30*time.Minute {
-		t.Errorf("a command is dated %v", block.Time)
+func TestNoCommandIsProposedInABlockDatedBeforeAnOutage(t *testing.T) {
+	r := &run{Config: Config{Heartbeat: time.Minute}, pool: newPool(memoryWindow(t, vfs.NewMem()), []peer.ID{{}})}
+	must(t, r.pool.offer(peer.ID{}, bundleOf(1, 1)))
+	a := app{voter: &voter{run: r}}
+	for age, want := range map[time.Duration]int{time.Minute: 1, 3 * time.Minute: 0} {
+		proposal, _ := a.PrepareProposal(t.Context(), &abci.RequestPrepareProposal{Time: time.Now().Add(-age)})
+		if len(proposal.Txs) != want {
+			t.Errorf("a block %v old has %d bundles, want %d", age, len(proposal.Txs), want)
+		}
+	}
+}
+
+func TestFLiarsAmongAQuorumCannotChooseABlocksTime(t *testing.T) {
+	now := time.Now()
+	genesis, _ := Chain{First: 1, Start: now, Members: []peer.ID{{1}, {2}, {3}, {4}, {5}, {6}, {7}}}.genesis()
+	for _, lie := range []time.Time{now.Add(-time.Hour), now.Add(time.Hour)} {
+		var commit types.Commit
+		for i, said := range []time.Time{lie, lie, now, now, now} {
+			commit.Signatures = append(commit.Signatures, types.CommitSig{
+				BlockIDFlag: types.BlockIDFlagCommit, ValidatorAddress: genesis.Validators.Validators[i].Address, Timestamp: said,
+			})
+		}
+		median, _ := state.MedianTime(&commit, genesis.Validators)
+		older, _ := state.MedianTimeLegacy(&commit, genesis.Validators)
+		if !median.Equal(now) || !older.Equal(now) {
+			t.Errorf("CometBFT accepts %v or %v at %v", median, older, now)
+		}
 	}
 }
 

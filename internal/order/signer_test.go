@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 )
 
 // A signerRig is a signer on a disk that can lose power.
@@ -65,6 +66,10 @@ func TestAPowerCutNeverLetsAVoteBeContradicted(t *testing.T) {
 	r.sign(4, 9, prevote, 'B', errAlreadySigned)
 	if again := r.sign(5, 1, prevote, 'A', nil); !bytes.Equal(again.Signature, first.Signature) {
 		t.Error("the same vote was signed differently")
+	}
+	members := types.NewValidatorSet([]*types.Validator{types.NewValidator(r.key.PubKey(), votingPower)})
+	if again := r.repeatLast("chain", members, 5); again == nil || !bytes.Equal(again.Signature, first.Signature) {
+		t.Errorf("the last vote was repeated as %v", again)
 	}
 	proposal := &cmtproto.Proposal{Height: 5, Round: 2}
 	if err := r.SignProposal("chain", proposal); err != nil {
