@@ -72,8 +72,10 @@ func TestADeviceWithASlowClockSurrendersWhenToldThatItsGrantIsHeld(t *testing.T)
 	expectCode(t, held.Result.Code.Err(), protocol.Held)
 	must(payer.Adopt(held))
 	payer.expectRemaining(0)
-	payer.sync()
-	must(payer.Adopt(held))
+	// The same news again must not undo the new request, before or after it is answered.
+	for _, f := range []*protocol.Confirmation{held, payer.ask(), held} {
+		must(payer.Adopt(f))
+	}
 	payer.expectRemaining(1000)
 }
 

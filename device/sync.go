@@ -144,10 +144,13 @@ func (d *Device) adopt(f *protocol.Confirmation) error {
 	return nil
 }
 
-// takeGrant adopts a Standing's grant, if the device can date it and it is no
-// worse than the one in hand.
+// takeGrant adopts a Standing's grant, if the device can date it. It cannot date
+// one older than the grant in hand, whose request is closed.
 func (d *Device) takeGrant(f *protocol.Confirmation, tip position) {
 	s := f.Result.Standing
+	if s.Granted == 0 {
+		return
+	}
 	g := grant{Request: s.Granted, Deadline: d.Grant.Deadline, Tip: s.Tip, UsedAtTip: tip.Used, Allowance: s.Allowance, Keep: s.Keep}
 	if s.Granted != d.Grant.Request {
 		asked := d.request(s.Granted)
@@ -155,9 +158,6 @@ func (d *Device) takeGrant(f *protocol.Confirmation, tip position) {
 			return
 		}
 		g.Deadline = asked.At + d.roster.Charter.GrantLifetime
-	}
-	if g.Request == 0 || g.Request < d.Grant.Request || g.left(d.log.end) < d.Grant.left(d.log.end) {
-		return
 	}
 	d.Grant, d.proof = g, f.Encode()
 	d.noteProof()
