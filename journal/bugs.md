@@ -26,3 +26,15 @@ so a receipt with such a frame never arrived from a picture. A second reader now
 Found by the console's browser test, which wanted both payments on the screen. When a fork met the ledger at the device's
 tip, the proof held only the later command, which proves nothing by itself. A node now adds the archived command that
 it contradicts.
+
+## A device's log with a wild starting time panicked the next sync
+Found by fuzzing the device's records. An entry's time is stored as a step from the one before, and the first one's starting
+point was not checked, so the device wrote an entry that it could not read back. The checksums would have to be right as well
+for this to happen on a disk. It is now `corrupt_log`.
+
+## Receipts on a device that was reported lost never settled
+Found while building the wallet. Settling began by reading the account, which a lost device may not do, so it never got as far
+as handing anything in. It now hands in regardless, and goes by the verdicts.
+
+## Clients buried a stalled committee, and two liars could flood it to a stop
+Both found by the lab: see [hedging.md](hedging.md) and [liars.md](liars.md).
