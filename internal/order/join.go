@@ -107,7 +107,7 @@ func (r *run) weigh(reply *report, wanted int64, shown *showing) {
 			shown.lastVote = at
 		}
 	}
-	if wanted > 0 && len(reply.Blocks) > 0 {
+	if wanted > 0 && shown.anchor == nil && len(reply.Blocks) > 0 {
 		if d, err := decodeDecision(reply.Blocks[0]); err == nil && d.block.Height == wanted && d.verify(r.genesis) == nil {
 			shown.anchor = d
 		}
