@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -108,6 +109,9 @@ func TestHandoversKeptBesideTheCharterLeadToACommitteeThatIsAllNew(t *testing.T)
 	w.write("phone/charter.json.handovers", string(handovers))
 	w.equal("confirmed", w.do("sync --device phone").Confirmed, 1)
 	w.equal("the payee's balance", w.balance("shop").Balance, 5_00)
+
+	w.check(exec.Command(binary("tallyline-node"), "site", "--charter", w.CharterFile(), "--out", w.path("site")).Run())
+	w.equal("the handovers that the wallet is published with", w.read("site/handovers.txt"), string(handovers))
 }
 
 // newNode starts a node that is in no committee yet, and writes its card.

@@ -1,6 +1,10 @@
 package protocol
 
-import "slices"
+import (
+	"bytes"
+	"encoding/base64"
+	"slices"
+)
 
 // A Roster is all that a party needs to verify what the committee signs: the
 // charter, and the handovers from each committee to the next. It never
@@ -63,6 +67,30 @@ func (r *Roster) Follow(handovers ...Confirmation) (*Roster, error) {
 		r = &longer
 	}
 	return r, nil
+}
+
+// HandoversText returns all the handovers, in base64, one on each line.
+func (r *Roster) HandoversText() (text []byte) {
+	for _, h := range r.handovers {
+		text = append(base64.StdEncoding.AppendEncode(text, h.Encode()), '\n')
+	}
+	return text
+}
+
+// FollowText follows what HandoversText wrote, for as far as it verifies.
+// Handovers prove themselves and nodes tell them again, so bad ones are as good as none.
+func (r *Roster) FollowText(text []byte) *Roster {
+	for line := range bytes.FieldsSeq(text) {
+		raw, _ := base64.StdEncoding.AppendDecode(nil, line) // what is cut short does not decode
+		handover, err := DecodeConfirmation(raw)
+		if err != nil {
+			break
+		}
+		if later, err := r.Follow(*handover); err == nil {
+			r = later
+		}
+	}
+	return r
 }
 
 // Verify checks that 2f+1 nodes signed the confirmation's result.

@@ -36,9 +36,9 @@ type Site struct {
 	policy string
 }
 
-// New makes the site for a ledger.
-func New(charter *protocol.Charter) (*Site, error) {
-	s := &Site{files: map[string][]byte{}, policy: policyFor(charter.Nodes)}
+// New makes the site for a ledger. It carries the handovers, since the charter's own nodes may all have gone.
+func New(roster *protocol.Roster) (*Site, error) {
+	s := &Site{files: map[string][]byte{"handovers.txt": roster.HandoversText()}, policy: policyFor(roster.Committee().Nodes)}
 	for _, folder := range []string{"static", "built"} {
 		if err := s.addFolder(folder, ""); err != nil {
 			return nil, err
@@ -48,7 +48,7 @@ func New(charter *protocol.Charter) (*Site, error) {
 		return nil, protocol.Errorf(NotBuilt, "this program was built without the wallet; build it with `make build`")
 	}
 	var err error
-	if s.files["charter.json"], err = json.Marshal(charter); err != nil {
+	if s.files["charter.json"], err = json.Marshal(roster.Charter); err != nil {
 		return nil, err
 	}
 	return s, s.fillInRelease()

@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -44,15 +43,11 @@ type siteWritten struct {
 func (s siteWritten) Text(w io.Writer) { fmt.Fprintf(w, "wrote the site to %s\n", s.Dir) }
 
 func writeSite(charterFile, out string) (cli.Result, error) {
-	text, err := os.ReadFile(charterFile)
+	roster, err := cli.ReadCharter(charterFile)
 	if err != nil {
 		return nil, err
 	}
-	roster, err := protocol.ParseCharter(text)
-	if err != nil {
-		return nil, err
-	}
-	site, err := web.New(roster.Charter)
+	site, err := web.New(roster)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +60,7 @@ func writeSite(charterFile, out string) (cli.Result, error) {
 // serveSite serves the apps on a local committee's first port until the program
 // ends, and returns the link with which a newcomer should start.
 func serveSite(committee *local.Committee, demo []demoAccount) (link string, err error) {
-	site, err := web.New(committee.Roster.Charter)
+	site, err := web.New(committee.Roster)
 	if err != nil {
 		return "", err
 	}

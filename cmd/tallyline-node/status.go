@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
 	"sync"
 	"text/tabwriter"
 	"time"
@@ -89,11 +88,7 @@ func knownRoster(dir, charter string) (*protocol.Roster, error) {
 		}
 		return node.LoadRoster(folder)
 	}
-	text, err := os.ReadFile(charter)
-	if err != nil {
-		return nil, err
-	}
-	return protocol.ParseCharter(text)
+	return cli.ReadCharter(charter)
 }
 
 // survey asks the newest committee that the roster, or any node's handovers, lead to.

@@ -92,7 +92,7 @@ func newCommand() *cobra.Command {
 	dir := cmd.Flags().String("device", "", deviceHelp)
 	cli.Require(cmd, "charter", "device")
 	cmd.RunE = cli.Run(func(*cobra.Command, []string) (cli.Result, error) {
-		roster, err := readCharter(*charter)
+		roster, err := cli.ReadCharter(*charter)
 		if err != nil {
 			return nil, err
 		}

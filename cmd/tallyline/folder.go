@@ -4,10 +4,8 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -45,7 +43,7 @@ func offline(cmd *cobra.Command, run func(d *device.Device, args []string) (cli.
 }
 
 func openDevice(dir string) (*device.Device, error) {
-	roster, err := readCharter(filepath.Join(dir, charterName))
+	roster, err := cli.ReadCharter(filepath.Join(dir, charterName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, cli.Errorf(device.NoDevice, "there is no device in %s; check the path, or make one with `tallyline device add`", dir)
 	}
@@ -89,46 +87,9 @@ func createDevice(dir string, roster *protocol.Roster) (*device.Device, error) {
 	return d, d.Learn(roster)
 }
 
-// readCharter reads a charter, and any handovers that were kept beside it.
-func readCharter(path string) (*protocol.Roster, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("reading the charter: %w", err)
-	}
-	roster, err := protocol.ParseCharter(text)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	// The handovers prove themselves, and nodes tell them again: a bad file is as good as none.
-	var handovers [][]byte
-	if text, err := os.ReadFile(handoversPath(path)); err != nil || json.Unmarshal(text, &handovers) != nil {
-		return roster, nil
-	}
-	for _, raw := range handovers {
-		handover, err := protocol.DecodeConfirmation(raw)
-		if err != nil {
-			break
-		}
-		if later, err := roster.Follow(*handover); err == nil {
-			roster = later
-		}
-	}
-	return roster, nil
-}
-
-// keepHandovers lets a charter lead to the committee after its own nodes have gone.
+// keepHandovers notes a change of committee beside the charter.
 func keepHandovers(charter string, roster *protocol.Roster) {
-	var handovers [][]byte
-	for _, handover := range roster.HandoversSince(0) {
-		handovers = append(handovers, handover.Encode())
-	}
-	text, err := json.Marshal(handovers)
-	if err == nil {
-		err = keyfile.Replace(handoversPath(charter), text)
-	}
-	if err != nil {
+	if err := keyfile.Replace(charter+cli.HandoversSuffix, roster.HandoversText()); err != nil {
 		slog.Warn("the committee has changed, but that could not be noted beside the charter", "error", err)
 	}
 }
-
-func handoversPath(charter string) string { return charter + ".handovers" }

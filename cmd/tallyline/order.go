@@ -116,7 +116,7 @@ func orderFileCommand(cmd *cobra.Command, work func(*orderFile) error) *cobra.Co
 	cli.Require(cmd, "charter")
 	cmd.Args = cobra.ExactArgs(1)
 	cmd.RunE = cli.Run(func(_ *cobra.Command, args []string) (cli.Result, error) {
-		roster, err := readCharter(*charter)
+		roster, err := cli.ReadCharter(*charter)
 		if err != nil {
 			return nil, err
 		}

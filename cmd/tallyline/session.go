@@ -120,7 +120,7 @@ func (s *session) load() (roster *protocol.Roster, err error) {
 		}
 		roster, s.keys, s.account = s.device.Roster(), []ed25519.PrivateKey{id.Key}, id.Account
 	} else {
-		if roster, err = readCharter(f.charter); err != nil {
+		if roster, err = cli.ReadCharter(f.charter); err != nil {
 			return nil, err
 		}
 		if s.keys, err = readStewardKeys(roster.Charter, f.stewards); err != nil {

@@ -13,9 +13,13 @@ import (
 // host is what worker.js offers to the program.
 func host() js.Value { return js.Global().Get("host") }
 
-// Roster checks the charter that was published with the app, and returns its roster.
+// Roster checks the charter and the handovers that were published with the app.
 func Roster() (*protocol.Roster, error) {
-	return protocol.ParseCharter([]byte(host().Get("charter").String()))
+	roster, err := protocol.ParseCharter([]byte(host().Get("charter").String()))
+	if err != nil {
+		return nil, err
+	}
+	return roster.FollowText([]byte(host().Get("handovers").String())), nil
 }
 
 // A Method answers one kind of call from the page: JSON, and perhaps a picture's bytes.

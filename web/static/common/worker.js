@@ -16,11 +16,11 @@ async function download(path) {
 async function run({ program, args }) {
   const go = new Go();
   go.argv = [program, ...args];
-  const [{ instance }, charter] = await Promise.all([
+  const [{ instance }, charter, handovers] = await Promise.all([
     WebAssembly.instantiateStreaming(download(`../${program}.wasm`), go.importObject),
-    download("../charter.json").then((response) => response.text()),
+    ...["../charter.json", "../handovers.txt"].map(async (path) => (await download(path)).text()),
   ]);
-  globalThis.host = { charter, openDatabase, post, serve, fail };
+  globalThis.host = { charter, handovers, openDatabase, post, serve, fail };
   await go.run(instance);
   throw new Error(`${program} has stopped`);
 }

@@ -1,0 +1,26 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// HandoversSuffix names the file, beside a charter, by which it leads to the
+// present committee even after its own nodes have all gone.
+const HandoversSuffix = ".handovers"
+
+// ReadCharter reads a charter, and any handovers that were kept beside it.
+func ReadCharter(path string) (*protocol.Roster, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading the charter: %w", err)
+	}
+	roster, err := protocol.ParseCharter(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	handovers, _ := os.ReadFile(path + HandoversSuffix) // there need be none
+	return roster.FollowText(handovers), nil
+}
