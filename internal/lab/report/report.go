@@ -144,7 +144,7 @@ func New(name string, plan *workload.Plan, t *tally.Tally, tip func(workload.Dev
 	return r
 }
 
-// notes says where the lab's devices fall short of real ones.
+// notes says where the lab's devices fall short of real ones, and what could mislead in the figures.
 func notes(t *tally.Tally) []string {
 	storage := "Each device was a process with files of its own, and fsynced every spend."
 	if t.InMemory {
@@ -155,6 +155,13 @@ func notes(t *tally.Tally) []string {
 	if t.HeldBack > 0 {
 		notes = append(notes, fmt.Sprintf("%d network actions found the lab full, and began late. The delay is in their waits, "+
 			"but the committee met a smaller crowd than the workload asks for.", t.HeldBack))
+	}
+	failed := -t.Stuck
+	for _, traffic := range t.Events {
+		failed += traffic.Outcomes[tally.Unfinished]
+	}
+	if failed > 0 {
+		notes = append(notes, fmt.Sprintf("%d of the unfinished actions were those of restored devices, to which nothing is promised.", failed))
 	}
 	return notes
 }
