@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -81,12 +82,13 @@ func (n *network) reach(ctx context.Context, node protocol.Node, submits int) (m
 	if place < 0 {
 		return m, protocol.Errorf(protocol.Unavailable, "this node has retired")
 	}
-	select {
-	case <-time.After(m.delay):
-		return m, m.err
-	case <-ctx.Done():
-		return m, ctx.Err()
-	}
+	// Not time.After: under synctest, timer channels that are due in several
+	// goroutines at once can crash the race detector itself (Go issue 78156
+	// has the same symptom).
+	delay, cancel := context.WithTimeout(ctx, m.delay)
+	defer cancel()
+	<-delay.Done()
+	return m, cmp.Or(ctx.Err(), m.err)
 }
 
 func (n *network) handovers(epoch uint32) (list [][]byte) {

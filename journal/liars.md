@@ -38,7 +38,7 @@ attackers and other work (load averages of 40 to 105). Figures are the worst hon
 | `endless-replays` | 197,000, all answered | 47 | 98 | 25 | 108 | 41 |
 | `slow-connections` | 9,000 a node at a time, 1.2 million in all | 369 | 995 | 15 | 846 | 9 |
 
-Another seed gave `lie-split` a p99 of 229 ms; we have not found what stalled this one. The disk under rubbish and floods is
+Three other seeds gave `lie-split` a p99 of 151 to 379 ms; we have not found what stalled this one. The disk under rubbish and floods is
 the engine's window, which is pruned.
 
 ## What they broke
