@@ -29,7 +29,7 @@ func copyOf(t *testing.T, dir string) string {
 }
 
 // flipBits damages the middle of each file that matches.
-func flipBits(t *testing.T, dir, pattern string) {
+func flipBits(t testing.TB, dir, pattern string) {
 	t.Helper()
 	paths, _ := filepath.Glob(filepath.Join(dir, pattern))
 	if len(paths) == 0 {

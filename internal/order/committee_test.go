@@ -26,7 +26,7 @@ const patience = 60 * time.Second
 // A committee is real engines on real sockets and disks, in one process. It checks every block that
 // any of them delivers against what the others delivered, and every vote against its signer's others.
 type committee struct {
-	t     *testing.T
+	t     testing.TB
 	chain Chain
 	nodes []*node
 
@@ -53,6 +53,10 @@ type node struct {
 
 func newCommittee(t *testing.T, size int) *committee {
 	t.Parallel()
+	return foundCommittee(t, size)
+}
+
+func foundCommittee(t testing.TB, size int) *committee {
 	c := &committee{t: t, blocks: map[uint64]Block{}, ordered: map[string]uint64{}, votes: map[voteKey]ballot{}}
 	c.chain = Chain{Ledger: [32]byte{1}, First: 1, Start: time.Now()}
 	for range size {

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -36,11 +37,7 @@ func decodeDecision(data []byte) (*decision, error) {
 	if !ok || len(fields) != 2 {
 		return nil, errors.New("not a block and its votes")
 	}
-	var encoded cmtproto.Block
-	if err := encoded.Unmarshal(fields[0]); err != nil {
-		return nil, err
-	}
-	block, err := types.BlockFromProto(&encoded)
+	block, err := decodeBlock(fields[0])
 	if err != nil {
 		return nil, err
 	}
@@ -49,6 +46,29 @@ func decodeDecision(data []byte) (*decision, error) {
 		return nil, err
 	}
 	return &decision{block, types.NewPartSetFromData(fields[0], types.BlockPartSizeBytes), commit}, nil
+}
+
+// decodeBlock refuses any encoding but CometBFT's own, and evidence, which this chain never has.
+func decodeBlock(data []byte) (*types.Block, error) {
+	var encoded cmtproto.Block
+	if err := encoded.Unmarshal(data); err != nil {
+		return nil, err
+	}
+	if len(encoded.Evidence.Evidence) > 0 {
+		return nil, errors.New("a block carries evidence")
+	}
+	block, err := types.BlockFromProto(&encoded)
+	if err != nil {
+		return nil, err
+	}
+	again, err := block.ToProto()
+	if err != nil {
+		return nil, err
+	}
+	if canonical, err := again.Marshal(); err != nil || !bytes.Equal(canonical, data) {
+		return nil, errors.New("a block is not in its one encoding")
+	}
+	return block, nil
 }
 
 // verify checks that the chain decided this very block.

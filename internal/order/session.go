@@ -4,9 +4,11 @@ import (
 	"encoding/hex"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cosmos/gogoproto/proto"
+	"golang.org/x/time/rate"
 
 	"ferrowmere.coop/tallyline/internal/peer"
 )
@@ -16,8 +18,9 @@ import (
 type session struct {
 	p2p.Peer // the rest describes CometBFT's own connections
 
-	link   *peer.Link
-	values sync.Map
+	link      *peer.Link
+	allowance *rate.Limiter // for what CometBFT sends
+	values    sync.Map
 
 	mu     sync.Mutex
 	queued [][]byte
@@ -46,8 +49,12 @@ func (s *session) flush() {
 	s.queued = s.queued[:0]
 }
 
+// Send is called by the goroutines that CometBFT keeps for this peer. They would spin if it never
+// waited: a liar can describe itself so that it always seems to lack a vote.
 func (s *session) Send(e p2p.Envelope) bool {
-	s.queue(encodeEnvelope(e.ChannelID, e.Message))
+	envelope := encodeEnvelope(e.ChannelID, e.Message)
+	time.Sleep(s.allowance.ReserveN(time.Now(), len(envelope)+gossipCharge).Delay())
+	s.queue(envelope)
 	s.flush()
 	return s.IsRunning()
 }

@@ -43,6 +43,7 @@ type switchboard struct {
 	mesh       *peer.Mesh
 	topic      peer.Topic
 	reactor    *consensus.Reactor
+	screen     *screen
 	observe    func(from peer.ID, message proto.Message)
 	allowances map[peer.ID]*rate.Limiter
 	chatter    signal
@@ -51,17 +52,19 @@ type switchboard struct {
 	sessions map[peer.ID]*session
 }
 
-func newSwitchboard(mesh *peer.Mesh, topic peer.Topic, peers []peer.ID, reactor *consensus.Reactor, observe func(peer.ID, proto.Message)) *switchboard {
+func newSwitchboard(mesh *peer.Mesh, topic peer.Topic, peers []peer.ID, reactor *consensus.Reactor, screen *screen, observe func(peer.ID, proto.Message)) *switchboard {
 	b := &switchboard{
-		mesh: mesh, topic: topic, reactor: reactor, observe: observe,
+		mesh: mesh, topic: topic, reactor: reactor, screen: screen, observe: observe,
 		allowances: map[peer.ID]*rate.Limiter{}, chatter: newSignal(), sessions: map[peer.ID]*session{},
 	}
 	for _, id := range peers {
-		b.allowances[id] = rate.NewLimiter(gossipPerSecond, gossipPerSecond/4)
+		b.allowances[id] = newGossipAllowance()
 	}
 	reactor.SetSwitch(b)
 	return b
 }
+
+func newGossipAllowance() *rate.Limiter { return rate.NewLimiter(gossipPerSecond, gossipPerSecond/4) }
 
 // run keeps a session with each peer until ctx ends.
 func (b *switchboard) run(ctx context.Context) {
@@ -105,7 +108,7 @@ func (b *switchboard) serve(ctx context.Context, link *peer.Link) {
 	if _, err := link.Receive(ctx); err != nil {
 		return
 	}
-	s := &session{link: link}
+	s := &session{link: link, allowance: newGossipAllowance()}
 	b.add(s)
 	defer b.remove(s)
 	for {
@@ -115,7 +118,7 @@ func (b *switchboard) serve(ctx context.Context, link *peer.Link) {
 			return
 		}
 		for _, envelope := range envelopes {
-			if b.dispatch(ctx, s, envelope) != nil {
+			if link.Err() != nil || b.dispatch(ctx, s, envelope) != nil {
 				return
 			}
 		}
@@ -183,6 +186,9 @@ func (b *switchboard) dispatch(ctx context.Context, from *session, envelope []by
 	}
 	message, err := wrapped.Unwrap()
 	if err != nil {
+		return err
+	}
+	if err := b.screen.check(message); err != nil {
 		return err
 	}
 	b.observe(from.link.Peer, message)

@@ -82,7 +82,7 @@ func newVoter(ctx context.Context, r *run, signer *signer) *voter {
 	}
 	v.reactor = consensus.NewReactor(v.consensus, false)
 	v.reactor.SetLogger(logger)
-	v.switchboard = newSwitchboard(r.Mesh, peer.Topic("order/"+current.ChainID), r.peers(), v.reactor, v.observe)
+	v.switchboard = newSwitchboard(r.Mesh, peer.Topic("order/"+current.ChainID), r.peers(), v.reactor, &screen{genesis: r.genesis}, v.observe)
 	return v
 }
 

@@ -26,7 +26,7 @@ func decisionOf(height int64, bundles ...*bundle) *decision {
 	return &decision{block, parts, &types.Commit{Height: height, BlockID: id, Signatures: []types.CommitSig{types.NewCommitSigAbsent()}}}
 }
 
-func must(t *testing.T, errs ...error) {
+func must(t testing.TB, errs ...error) {
 	t.Helper()
 	if err := errors.Join(errs...); err != nil {
 		t.Fatal(err)
