@@ -47,9 +47,10 @@ def enrol(devices, notes, charter, steward):
         for d in range(DEVICES_EACH):
             name = f"{a}-{d}"
             added = must("device", "add", "--charter", charter, "--recovery", recovery, "--device", devices / name)
-            must("sync", "--device", devices / name)
             enrolled.append({"name": name, "id": added["device"], "account": opened["account"]})
     (notes / "enrolled.json").write_text(json.dumps(enrolled))
+    # Only now: a device that syncs before it has siblings is granted all of the credit.
+    each_device(notes, lambda device, _: must("sync", "--device", devices / device["name"]))
 
 
 def pay(devices, notes):
@@ -85,7 +86,7 @@ def verify(devices, notes):
 
     saved, unnoted, broken = zip(*each_device(notes, check))
     broken = sum(broken, [])
-    print(json.dumps({"saved": sum(saved), "saved_as_power_failed": sum(unnoted), "broken_promises": broken[:20]}))
+    print(json.dumps({"saved": sum(saved), "saved_as_power_failed": sum(unnoted), "broken_promises": broken[:5]}))
     sys.exit(1 if broken else 0)
 
 
