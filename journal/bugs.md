@@ -38,3 +38,6 @@ as handing anything in. It now hands in regardless, and goes by the verdicts.
 
 ## Clients buried a stalled committee, and two liars could flood it to a stop
 Both found by the lab: see [hedging.md](hedging.md) and [liars.md](liars.md).
+
+## A crowd of handshakes stopped the committee from making blocks
+Found by the lab's burst at once: no block for 12 s, though every queue was within its bound. See [overload.md](overload.md).

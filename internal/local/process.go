@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -51,7 +52,7 @@ func (n *Node) Start() error {
 	}
 	defer log.Close()
 	cmd := exec.Command(n.Command[0], slices.Concat(n.Command[1:], []string{"--dir", n.Dir})...)
-	cmd.Env = append(os.Environ(), n.Env...)
+	cmd.Env = slices.Concat([]string{fmt.Sprint("GOMAXPROCS=", coresEach())}, os.Environ(), n.Env)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = childAttributes()
 	if err := cmd.Start(); err != nil {
@@ -61,6 +62,10 @@ func (n *Node) Start() error {
 	go n.reap(cmd, n.exited)
 	return nil
 }
+
+// coresEach is about a seventh of the machine. A node turns callers away when its
+// own cores are all busy, which never happens if it counts its neighbours' too.
+func coresEach() int { return max((runtime.GOMAXPROCS(0)+6)/7, 2) }
 
 func (n *Node) reap(cmd *exec.Cmd, exited chan struct{}) {
 	_ = cmd.Wait() // why it ended is in its log

@@ -125,7 +125,7 @@ func TestANodeThatCannotHearFromItsPeersAnswersNoClient(t *testing.T) {
 	c.judge()
 }
 
-func TestAPausedNodeFindsThatItHasFallenBehind(t *testing.T) {
+func TestAPausedNodeCatchesUpAndIsCountedOnAgain(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	c.trade()
 	c.Nodes[0].Pause()
