@@ -1,10 +1,15 @@
 package catchup
 
 import (
+	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"ferrowmere.coop/tallyline/internal/fixture"
+	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -60,4 +65,44 @@ func FuzzAPeersReplyCannotCrashANode(f *testing.F) {
 			_ = (&News{Roster: coop.Roster}).learn(parts, 0)
 		}
 	})
+}
+
+func TestAPeerIsServedOneReplyAtATimeAndOnlySoFast(t *testing.T) {
+	var meshes [2]*peer.Mesh
+	addresses := map[peer.ID]string{}
+	for i := range meshes {
+		mesh, err := peer.Listen(peer.Config{Key: fixture.NodeKey(0, i), Listen: "127.0.0.1:0"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer mesh.Close()
+		meshes[i], addresses[mesh.Self()] = mesh, mesh.Address()
+	}
+	meshes[0].SetPeers(addresses)
+	meshes[1].SetPeers(addresses)
+	var atWork, served atomic.Int32
+	serve(meshes[0], TopicSpan, 0, func([]uint64) ([][]byte, error) {
+		defer atWork.Add(-1)
+		if atWork.Add(1) > 1 {
+			t.Error("two replies are being made for one peer")
+		}
+		served.Add(1)
+		time.Sleep(time.Millisecond)
+		return [][]byte{make([]byte, spanBytes)}, nil
+	})
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	var callers sync.WaitGroup
+	for range 4 {
+		callers.Go(func() {
+			for ctx.Err() == nil {
+				call(ctx, meshes[1], meshes[0].Self(), TopicSpan, nil)
+			}
+		})
+	}
+	callers.Wait()
+	if most := 2 + time.Since(began).Seconds()*(128<<20)/spanBytes; float64(served.Load()) > most {
+		t.Errorf("%d spans were served in %v", served.Load(), time.Since(began))
+	}
 }

@@ -10,6 +10,8 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"sync"
+	"time"
 
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/store"
@@ -56,14 +58,44 @@ func Serve(mesh *peer.Mesh, s *store.Store, roster func() *protocol.Roster) {
 }
 
 func serve(mesh *peer.Mesh, topic peer.Topic, argCount int, answer func(args []uint64) ([][]byte, error)) {
-	mesh.Serve(topic, func(_ context.Context, _ peer.ID, request []byte) ([]byte, error) {
+	var turns sync.Map // of *turn, by peer
+	mesh.Serve(topic, func(ctx context.Context, from peer.ID, request []byte) ([]byte, error) {
 		args := make([]uint64, argCount)
 		if _, err := binary.Decode(request, binary.BigEndian, args); err != nil {
 			return nil, errMalformed
 		}
-		reply, err := answer(args)
-		return Pack(reply), err
+		t, _ := turns.LoadOrStore(from, new(turn))
+		return t.(*turn).take(ctx, func() ([]byte, error) {
+			reply, err := answer(args)
+			return Pack(reply), err
+		})
 	})
+}
+
+// A few bytes ask for megabytes from the disk, so one peer gets this much a second on one topic.
+const (
+	bytesPerSecond = 128 << 20
+	leastReply     = 128 << 10
+)
+
+// A turn serves one peer's calls one at a time, with a pause after each that pays for its reply.
+type turn struct {
+	mu   sync.Mutex
+	next time.Time
+}
+
+func (t *turn) take(ctx context.Context, answer func() ([]byte, error)) ([]byte, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	select {
+	case <-time.After(time.Until(t.next)):
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	began := time.Now()
+	reply, err := answer()
+	t.next = began.Add(time.Duration(max(len(reply), leastReply)) * time.Second / bytesPerSecond)
+	return reply, err
 }
 
 func call(ctx context.Context, mesh *peer.Mesh, to peer.ID, topic peer.Topic, args []uint64) ([][]byte, error) {

@@ -23,6 +23,8 @@ import (
 const (
 	maxHandshakes   = 256 // that have not yet proved who they are; one more closes the oldest
 	maxLinksPerPeer = 24  // that the peer opened; one more closes its oldest
+	// maxServing counts closed links too, for as long as their handlers still hold a message.
+	maxServing = 2 * maxLinksPerPeer
 )
 
 // An ID is a node's public key.
@@ -56,6 +58,7 @@ type Mesh struct {
 	addresses map[ID]string
 	acceptors map[Topic]func(*Link)
 	links     []*Link // all that are open, oldest first
+	serving   map[ID]int
 	senders   map[route]*Link
 	idle      map[route]*Link // kept from an earlier call
 }
@@ -79,7 +82,7 @@ func Listen(config Config) (*Mesh, error) {
 	}
 	m := &Mesh{
 		config: config, tls: secure, listener: listener,
-		acceptors: map[Topic]func(*Link){}, senders: map[route]*Link{}, idle: map[route]*Link{},
+		acceptors: map[Topic]func(*Link){}, serving: map[ID]int{}, senders: map[route]*Link{}, idle: map[route]*Link{},
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.running.Go(m.listen)
@@ -184,7 +187,7 @@ func (m *Mesh) admit(conn *tls.Conn, from route) {
 	m.mu.Lock()
 	_, known := m.addresses[from.peer]
 	serve := m.acceptors[from.topic]
-	if !known || serve == nil {
+	if !known || serve == nil || m.serving[from.peer] >= maxServing {
 		m.mu.Unlock()
 		return
 	}
@@ -195,11 +198,15 @@ func (m *Mesh) admit(conn *tls.Conn, from route) {
 		others[0].Close()
 	}
 	link := m.newLink(from, true)
+	m.serving[from.peer]++
 	m.mu.Unlock()
 
 	m.running.Go(func() {
-		defer link.Close()
 		serve(link)
+		link.Close()
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.serving[from.peer]--
 	})
 	link.carry(conn)
 	m.forget(link)

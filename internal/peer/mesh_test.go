@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -204,4 +205,38 @@ func TestInterceptRewritesAndHoldsMessages(t *testing.T) {
 	if took := time.Since(start); err != nil || string(reply) != "PSST" || took < hold {
 		t.Errorf("got %q, %v after %v", reply, err, took)
 	}
+}
+
+func TestAPeerThatKeepsReconnectingCannotPileUpWork(t *testing.T) {
+	a, b := pair(t)
+	var held atomic.Int32
+	b.Accept("slow", func(link *Link) {
+		held.Add(1)
+		link.Send([]byte{})
+		<-b.ctx.Done()
+	})
+	for range 5 * maxLinksPerPeer {
+		link := a.Dial(b.Self(), "slow")
+		link.Receive(t.Context())
+		link.Close()
+	}
+	if held.Load() > 2*maxLinksPerPeer {
+		t.Errorf("%d handlers are at work for one peer", held.Load())
+	}
+}
+
+func FuzzWhatArrivesOnALinkIsBounded(f *testing.F) {
+	f.Add([]byte("\x01\x04echo\xff\xff\xff\xff\x00\x00\x00\x02hi"))
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		r := bytes.NewReader(stream)
+		link := &Link{inbound: true, ctx: t.Context(), incoming: make(chan []byte, len(stream))}
+		if _, err := readGreeting(r); err == nil && link.read(r) == nil {
+			t.Error("the stream ended with no error")
+		}
+		for range len(link.incoming) {
+			if message := <-link.incoming; len(message) > MaxRequest {
+				t.Errorf("a message of %d bytes was taken", len(message))
+			}
+		}
+	})
 }
