@@ -76,7 +76,7 @@ func (d *door) letIn(raw net.Conn, source netip.Prefix) *conn {
 	defer d.mu.Unlock()
 	c := &conn{Conn: raw, door: d, source: source, listed: &d.spare, safeUntil: time.Now().Add(d.grace)}
 	if d.sources[source] >= d.share {
-		c.listed = &d.surplus
+		c.isSurplus, c.listed = true, &d.surplus
 	}
 	d.open++
 	d.sources[source]++
@@ -144,17 +144,25 @@ type conn struct {
 	listed    *list.List    // door.spare or door.surplus
 	place     *list.Element // in listed; nil while protected
 	safeUntil time.Time
+	isSurplus bool
+	busy      bool // with a complete request
 	gone      bool
 }
 
 type connKey struct{}
 
 // protect keeps the connection of a complete request open until it is answered.
+// A surplus one is safe only from sources that have their share too: over HTTP/2,
+// a caller can see to it that a connection always has a request under way.
 func protect(ctx context.Context) {
 	if c, ok := ctx.Value(connKey{}).(*conn); ok {
 		c.door.mu.Lock()
 		defer c.door.mu.Unlock()
-		c.unlist()
+		if c.unlist(); c.isSurplus && !c.gone {
+			c.safeUntil = time.Now().Add(requestTimeout)
+			c.listed, c.place = &c.door.surplus, c.door.surplus.PushBack(c)
+		}
+		c.busy = true
 	}
 }
 
@@ -162,8 +170,9 @@ func protect(ctx context.Context) {
 func (c *conn) served() {
 	c.door.mu.Lock()
 	defer c.door.mu.Unlock()
-	if c.place == nil && !c.gone {
-		c.safeUntil = time.Time{}
+	if c.busy && !c.gone {
+		c.unlist()
+		c.busy, c.safeUntil = false, time.Time{}
 		c.listed, c.place = &c.door.spare, c.door.spare.PushFront(c)
 		c.door.signalRoom()
 	}

@@ -99,3 +99,24 @@ func TestOneSourceCannotMakeOthersWaitBehindIt(t *testing.T) {
 		t.Errorf("closed: within its share %v, surplus %v; then let in %v", in[0].gone, in[1].gone, in[2].source)
 	}
 }
+
+func TestOneSourceCannotHoldEveryPlaceWithRequestsThatNeverEnd(t *testing.T) {
+	d := newDoor(&queue{addresses: []string{"192.0.2.66", "192.0.2.66", "192.0.2.66", "192.0.2.1"}}, 2, 1, 0)
+	for range 2 {
+		c, _ := d.Accept()
+		requestArrives(c.(*conn))
+	}
+	entered := make(chan net.Conn)
+	go func() {
+		c, _ := d.Accept()
+		entered <- c
+	}()
+	select {
+	case c := <-entered:
+		if source := c.(*conn).source.String(); source != "192.0.2.1/32" {
+			t.Errorf("%s displaced a request of its own", source)
+		}
+	case <-time.After(10 * time.Second):
+		t.Error("nobody else got in")
+	}
+}
