@@ -8,6 +8,7 @@ import (
 	"iter"
 	"strings"
 	"time"
+	"unicode"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -44,10 +45,15 @@ func row(account protocol.AccountID, line protocol.Line) []string {
 	}
 }
 
-// Inert stops a spreadsheet from running a stranger's text as a formula.
+// Inert stops a spreadsheet from running a stranger's text as a formula. Where
+// numbers have a decimal comma, a spreadsheet starts a new cell at a semicolon.
 func Inert(text string) string {
-	if trimmed := strings.TrimSpace(text); trimmed != "" && strings.ContainsAny(trimmed[:1], "=+-@") {
-		return "'" + text
+	cells := strings.Split(text, ";")
+	for i, cell := range cells {
+		start := strings.TrimLeftFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || r == '"' })
+		if strings.IndexAny(start, "=+-@") == 0 {
+			cells[i] = "'" + cell
+		}
 	}
-	return text
+	return strings.Join(cells, ";")
 }

@@ -24,3 +24,11 @@ func TestAmountsAreSignedAndAReferenceIsNeverAFormula(t *testing.T) {
 		t.Errorf("got\n%swant\n%s", &got, want)
 	}
 }
+
+func TestAFormulaCannotHideBehindASemicolon(t *testing.T) {
+	for text, want := range map[string]string{"eggs;=1+1": "eggs;'=1+1", `a; "@b`: `a;' "@b`, "eggs; milk": "eggs; milk", "a-b": "a-b"} {
+		if got := Inert(text); got != want {
+			t.Errorf("%s became %s, want %s", text, got, want)
+		}
+	}
+}
