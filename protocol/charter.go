@@ -159,7 +159,7 @@ func (h *Charter) CheckDraft() error {
 		return Errorf(BadCharter, "the grant lifetime and the claim window must be from a millisecond to a century")
 	case h.AdvancePercent > 100:
 		return Errorf(BadCharter, "advances are capped at 0 to 100 percent of a credit limit")
-	case h.Threshold < 1 || h.Threshold > len(h.Stewards) || len(keys) < len(h.Stewards):
+	case h.Threshold < 1 || h.Threshold > len(h.Stewards) || len(keys) < len(h.Stewards) || keys[PublicKey{}]:
 		return Errorf(BadCharter, "the stewards need a key each, and a threshold from 1 to their number")
 	case h.SealKey == PublicKey{}:
 		return Errorf(BadCharter, "the charter has no sealing key")

@@ -55,6 +55,7 @@ const (
 	OrderExpired     Code = "order_expired"
 	LedgerFull       Code = "ledger_full"
 	BadCommittee     Code = "bad_committee"
+	TooManyOrders    Code = "too_many_orders"
 )
 
 // verdicts numbers the ledger's codes on the wire, so it may only be added to.
@@ -83,6 +84,7 @@ var verdicts = []struct {
 	{OrderExpired, "the order has expired, or expires more than 30 days ahead; check the clock and draft it again"},
 	{LedgerFull, "the ledger cannot hold more accounts, devices or credit"},
 	{BadCommittee, "the new committee does not directly follow the present one; draft the order again"},
+	{TooManyOrders, "this key has given too many orders lately, and this one may yet take effect before it expires; wait a day, or ask the stewards"},
 }
 
 // Err explains one of the ledger's verdicts. It is nil for OK.

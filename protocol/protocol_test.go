@@ -216,3 +216,9 @@ func BenchmarkVerifySyncOf500(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(raw))/500, "bytes/spend")
 }
+
+func TestACharterCannotHaveAStewardWithNoKey(t *testing.T) {
+	charter := *coop.Charter
+	charter.Stewards, charter.Signatures = append([]Steward{{Name: "Anybody"}}, charter.Stewards...), nil
+	wantCode(t, charter.CheckDraft(), BadCharter)
+}

@@ -86,8 +86,8 @@ func (o *doneOrder) walk(st *stream) {
 	st.fixed(o.id[:])
 	number(st, &o.expires)
 	walkText((*string)(&o.code), st)
-	number(st, &o.account)
-	number(st, &o.device)
+	number(st, &o.account, &o.by.Account)
+	number(st, &o.device, &o.by.Device)
 }
 
 // checkLinks makes sure that every index in a restored state can be followed.

@@ -29,6 +29,7 @@ import (
 type Ledger struct {
 	state
 	orderIndex map[protocol.Hash]int // into state.orders
+	ordersBy   map[Signer]int        // how many of them each has
 	past       past
 
 	block *Applied // the block being applied
@@ -101,7 +102,10 @@ func (l *Ledger) Admit(v *protocol.Verified) error {
 	if _, done := l.orderIndex[v.Order.ID(l.id)]; done {
 		return nil
 	}
-	return l.authorise(v.Order).Err()
+	if _, allowed := l.SignerOf(v.Order); !allowed {
+		return protocol.NotAllowed.Err()
+	}
+	return nil
 }
 
 // AdmitDevice refuses a key that is not the device's. It needs no signature

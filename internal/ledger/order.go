@@ -14,7 +14,9 @@ const (
 	// maxEnrolments bounds the devices, lost ones included, that a recovery key
 	// can add. The stewards can add more.
 	maxEnrolments = 64
-	sweepEvery    = protocol.Period(60 * 60 * 1000)
+	// maxOrders bounds the unexpired orders that are remembered for one of a member's keys.
+	maxOrders  = 256
+	sweepEvery = protocol.Period(60 * 60 * 1000)
 )
 
 // A doneOrder is remembered until it expires, so that it takes effect once and
@@ -25,6 +27,14 @@ type doneOrder struct {
 	code    protocol.Code
 	account protocol.AccountID
 	device  protocol.DeviceID
+	by      Signer
+}
+
+// A Signer is on whose authority an order is given: a device, or an account's
+// recovery key if Device is 0. The zero Signer is the stewards.
+type Signer struct {
+	Account protocol.AccountID
+	Device  protocol.DeviceID
 }
 
 func (l *Ledger) order(o *protocol.Order) (result protocol.Result, changed bool) {
@@ -33,22 +43,37 @@ func (l *Ledger) order(o *protocol.Order) (result protocol.Result, changed bool)
 		done := l.orders[i]
 		return protocol.Result{Code: done.code, Account: done.account, Device: done.device}, false
 	}
-	if code := l.authorise(o); code != protocol.OK {
-		return protocol.Result{Code: code}, false
-	}
-	if o.Expires < l.now {
+	by, allowed := l.SignerOf(o)
+	tooFarAhead := o.Expires > l.now.Add(protocol.MaxOrderLife)
+	switch {
+	case !allowed:
+		return protocol.Result{Code: protocol.NotAllowed}, false
+	case o.Expires < l.now:
 		return protocol.Result{Code: protocol.OrderExpired}, false
+	case !l.canRemember(by, tooFarAhead):
+		return protocol.Result{Code: protocol.TooManyOrders}, false
 	}
 	// From here on a refusal is remembered too, or a node could bring the order
 	// back when it would succeed, long after its signers were told that it failed.
-	if o.Expires > l.now.Add(protocol.MaxOrderLife) {
+	if tooFarAhead {
 		result.Code = protocol.OrderExpired
 	} else {
-		result = l.act(&o.Action, l.byStewards(o))
+		result = l.act(&o.Action, by == Signer{})
 	}
 	l.orderIndex[id] = len(l.orders)
-	l.orders = append(l.orders, doneOrder{id, o.Expires, result.Code, result.Account, result.Device})
+	l.orders = append(l.orders, doneOrder{id, o.Expires, result.Code, result.Account, result.Device, by})
+	l.ordersBy[by]++
 	return result, true
+}
+
+// canRemember keeps a member from filling every node's memory. An order that
+// expires too far ahead may stay for ever, so those get only half of the room.
+func (l *Ledger) canRemember(by Signer, tooFarAhead bool) bool {
+	room := maxOrders
+	if tooFarAhead {
+		room /= 2
+	}
+	return by == Signer{} || l.ordersBy[by] < room
 }
 
 func (l *Ledger) forgetOrders() {
@@ -62,37 +87,35 @@ func (l *Ledger) forgetOrders() {
 
 func (l *Ledger) indexOrders() {
 	l.orderIndex = make(map[protocol.Hash]int, len(l.orders))
+	l.ordersBy = map[Signer]int{}
 	for i, o := range l.orders {
 		l.orderIndex[o.id] = i
+		l.ordersBy[o.by]++
 	}
 }
 
-func (l *Ledger) byStewards(o *protocol.Order) bool {
-	return l.charter.StewardsAmong(o.Signatures) >= l.charter.Threshold
-}
-
-// authorise is the table of who may do what.
-func (l *Ledger) authorise(o *protocol.Order) protocol.Code {
-	if l.byStewards(o) {
-		return protocol.OK
+// SignerOf is the table of who may do what. It returns the highest authority
+// that allows an order.
+func (l *Ledger) SignerOf(o *protocol.Order) (by Signer, allowed bool) {
+	if l.charter.StewardsAmong(o.Signatures) >= l.charter.Threshold {
+		return Signer{}, true
 	}
 	a := &o.Action
 	for _, e := range o.Signatures {
 		recovery, device := l.keyOf(a.Account, e.Key)
-		var allowed bool
 		switch a.Kind {
+		case protocol.Pause, protocol.ReportLost: // A device retires by reporting itself lost.
+			if device != 0 && (a.Kind == protocol.Pause || device == a.Device) {
+				by, allowed = Signer{a.Account, device}, true
+			}
+			fallthrough
 		case protocol.AddDevice, protocol.CapDevice, protocol.Resume, protocol.ReplaceRecovery:
-			allowed = recovery
-		case protocol.Pause:
-			allowed = recovery || device != 0
-		case protocol.ReportLost: // which is also how a device retires itself
-			allowed = recovery || device != 0 && device == a.Device
-		}
-		if allowed {
-			return protocol.OK
+			if recovery {
+				return Signer{Account: a.Account}, true
+			}
 		}
 	}
-	return protocol.NotAllowed
+	return by, allowed
 }
 
 // keyOf says what key is to an account: its recovery key, a device in use, or

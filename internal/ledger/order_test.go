@@ -130,3 +130,25 @@ func TestTheOldCommitteeSignsOneHandover(t *testing.T) {
 	w.apply()
 	equal(t, w.last.Outcome.Epoch, 1)
 }
+
+func TestOneKeysOrdersCannotFillTheLedgersMemoryOrShutOutAnother(t *testing.T) {
+	for _, life := range []p.Period{p.MaxOrderLife, 1000 * p.MaxOrderLife} {
+		w := newWorld(t)
+		ada := w.open(1000, 1)
+		stolen := ada.phones[0]
+		var flood [][]byte
+		for range 1000 {
+			flood = append(flood, coop.Order(p.Action{Kind: p.Pause, Account: ada.id}, w.now.Add(life), stolen.Key))
+		}
+		w.apply(flood...)
+		if kept := len(w.last.Block.Commands); kept > 256 {
+			t.Fatalf("the ledger remembers %d orders of one device", kept)
+		}
+		equal(t, w.apply(flood[999]).Code, "too_many_orders")
+		w.restart()
+		equal(t, w.apply(flood[999]).Code, "too_many_orders")
+		equal(t, w.order(p.Action{Kind: p.Resume, Account: ada.id}, ada.recovery).Code, p.OK)
+		w.wait(p.MaxOrderLife)
+		equal(t, w.order(p.Action{Kind: p.Pause, Account: ada.id}, stolen.Key).Code, p.OK)
+	}
+}

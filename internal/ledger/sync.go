@@ -31,7 +31,13 @@ func (l *Ledger) handIn(v *protocol.Verified) (code protocol.Code, changed bool)
 	if v.Segment.Last() < l.devices.at(v.Device).tip {
 		return protocol.AlreadyConfirmed, false
 	}
-	return l.confirm(v.Device, v.Segment, v.Head)
+	code, changed = l.confirm(v.Device, v.Segment, v.Head)
+	// An honest tail reaches back to what is confirmed unless it is full. A cheat
+	// could otherwise pay with receipts that never settle, and never be found out.
+	if code == protocol.Gap && v.Segment.Count <= protocol.MaxTailEntries {
+		return l.bar(v.Device, protocol.BadTail)
+	}
+	return code, changed
 }
 
 // confirm takes in the entries of s that are past the device's tip.

@@ -148,3 +148,11 @@ func TestAHandInSettlesWithNoGapAndRenewsNothing(t *testing.T) {
 	equal(t, w.view(shop.id).Balance, 10)
 	equal(t, w.view(ada.id).Devices[0].Expires, expires)
 }
+
+func TestAReceiptMadeSoThatItCanNeverSettleBarsItsDevice(t *testing.T) {
+	w, ada, d, shop := market(t)
+	d.pay(shop, 1)
+	d.pay(shop, 10)
+	equal(t, w.apply(d.HandIn(1, 2)).Code, p.BadTail) // It leaves out entry 1, which it need never hand over.
+	equal(t, w.view(ada.id).Devices[0].Barred, p.BadTail)
+}

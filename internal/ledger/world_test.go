@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"fmt"
 	"testing"
@@ -68,6 +69,16 @@ func (w *world) wait(period p.Period) {
 	w.apply()
 	w.now = w.now.Add(period)
 	w.apply()
+}
+
+// restart goes on from a checkpoint.
+func (w *world) restart() {
+	w.Helper()
+	var checkpoint bytes.Buffer
+	_, err := w.Snapshot().WriteTo(&checkpoint)
+	equal(w, err, nil)
+	w.Ledger, err = ledger.Restore(coop.Charter, &checkpoint)
+	equal(w, err, nil)
 }
 
 func (w *world) order(action p.Action, keys ...ed25519.PrivateKey) p.Result {

@@ -25,12 +25,13 @@ const (
 )
 
 // A sender is whom a command is charged to. Repeats and hand-ins have accounts
-// of their own, so that nobody can use up a device's allowance in its name.
+// of their own, so that nobody can use up a device's allowance in its name. So has
+// each key that gives orders: a thief's must not hold up the one that reports the theft.
 type sender struct {
-	device  protocol.DeviceID
-	account protocol.AccountID
-	handIn  bool
-	repeat  bool
+	device protocol.DeviceID
+	signer ledger.Signer // of an order
+	handIn bool
+	repeat bool
 }
 
 // A gate holds what admission needs to remember.
@@ -68,15 +69,15 @@ func (n *Node) admit(ctx context.Context, t *term, raw []byte) (k *ticket, isNew
 	if err != nil {
 		return nil, false, err
 	}
-	var repeat bool
-	t.books.look(func(l *ledger.Ledger) { repeat, err = l.Repeats(command), l.Admit(command) })
+	var from sender
+	t.books.look(func(l *ledger.Ledger) { from, err = senderOf(l, command), l.Admit(command) })
 	if err != nil {
 		return nil, false, err
 	}
-	if repeat && t.desk.backlog() >= maxRepeatBacklog {
+	if from.repeat && t.desk.backlog() >= maxRepeatBacklog {
 		return nil, false, n.busy()
 	}
-	if err := n.charge(command, repeat); err != nil {
+	if err := n.charge(command, from); err != nil {
 		return nil, false, err
 	}
 	return t.desk.issue(command, arrived)
@@ -99,16 +100,21 @@ func (t *term) check(ctx context.Context, raw []byte) (*protocol.Verified, error
 	return t.verifier.Verify(raw)
 }
 
+func senderOf(l *ledger.Ledger, command *protocol.Verified) sender {
+	from := sender{device: command.Device, handIn: command.HandIn != nil, repeat: l.Repeats(command)}
+	if order := command.Order; order != nil && from.repeat {
+		from.signer.Account = order.Action.Account
+	} else if order != nil {
+		from.signer, _ = l.SignerOf(order)
+	}
+	return from
+}
+
 // charge refuses a command whose sender has had its share. The stewards' new
 // orders are free: they enrol whole regions at a time.
-func (n *Node) charge(command *protocol.Verified, repeat bool) error {
-	from := sender{device: command.Device, handIn: command.HandIn != nil, repeat: repeat}
-	if order := command.Order; order != nil {
-		charter := n.Roster().Charter
-		if !repeat && charter.StewardsAmong(order.Signatures) >= charter.Threshold {
-			return nil
-		}
-		from.account = order.Action.Account
+func (n *Node) charge(command *protocol.Verified, from sender) error {
+	if from == (sender{}) {
+		return nil
 	}
 	cost := commandCost + commandCost*time.Duration(len(command.Raw))/bytesPerCost
 	return tooOften(n.gate.senders.Take(from, cost, time.Now()))

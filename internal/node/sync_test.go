@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"crypto/ed25519"
 	"io"
 	"net/http"
 	"slices"
@@ -178,5 +179,27 @@ func TestBrowsersCurlAndGRPCAreAllServed(t *testing.T) {
 	grpc := tallylinev1connect.NewNodeServiceClient(&http.Client{Transport: &http.Transport{Protocols: &http2}}, web, connect.WithGRPC())
 	if status, err := grpc.Status(c.ctx, new(v1.StatusRequest)); err != nil || !strings.Contains(status.Health, "ready") {
 		t.Errorf("gRPC got %v, %v", status, err)
+	}
+}
+
+func TestAStolenDevicesOrdersDoNotUseUpTheRecoveryKeysShare(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m := c.enrol()
+	recovery := fixture.Key("recovery")
+	_, err := c.client.Order(c.ctx, protocol.Action{Kind: protocol.ReplaceRecovery, Account: m.Account, Key: protocol.PublicKeyOf(recovery)}, c.Steward)
+	must(t, err)
+	c.await("node 0 to know the key", func() bool {
+		_, err := c.client.Reader(recovery).From(0).Account(c.ctx, m.Account)
+		return err == nil
+	})
+	pauseBy := func(key ed25519.PrivateKey) []byte {
+		order := protocol.NewOrder(protocol.Action{Kind: protocol.Pause, Account: m.Account}, c.Roster.Charter.Founded+1e9)
+		order.Sign(c.Roster.Ledger, key)
+		return protocol.Command{Order: order}.Encode(c.Roster.Ledger)
+	}
+	for range 10 {
+		c.flood(func(uint64) []byte { return pauseBy(m.Key) })
+		_, err := c.submit(0, pauseBy(recovery))
+		must(t, err)
 	}
 }
