@@ -27,6 +27,18 @@ func TestAReceiptSettlesWithNoGapThoughThePayerIsNeverSeenAgain(t *testing.T) {
 	shop.expectBalance(30)
 }
 
+func TestAPayeeIsWarnedOfAReceiptThatCannotSettleByItself(t *testing.T) {
+	_, payer, shop := newPair(t)
+	for range protocol.MaxTailEntries {
+		must(payer.Spend(Bill{To: payer.Account, Amount: 1}))
+	}
+	for _, want := range []bool{false, true} {
+		if r := must(shop.Receive(payer.pay(shop, 1).Receipt)); r.NeedsPayer != want {
+			t.Errorf("entry %d: warned %t", r.Seq, r.NeedsPayer)
+		}
+	}
+}
+
 func TestAReceiptWithTenEarlierEntriesFitsIn1200Bytes(t *testing.T) {
 	_, payer, shop := newPair(t)
 	for range 10 {

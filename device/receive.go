@@ -14,6 +14,10 @@ type Received struct {
 	Progress Progress `json:"progress"`
 	// Why is the committee's reason, if the payment is Refused.
 	Why protocol.Code `json:"why,omitzero"`
+	// NeedsPayer is a warning from Receive, and is not kept. The receipt has no room
+	// for all of the payer's unconfirmed entries, so handing it in may not settle it.
+	// A cheat can make such a receipt, never sync, and leave no proof of cheating.
+	NeedsPayer bool `json:"needs_payer,omitzero"`
 }
 
 // Problem tells a payee why a payment was refused. It is nil for any other.
@@ -65,6 +69,7 @@ func (d *Device) Receive(text string) (Received, error) {
 			return Received{}, err
 		}
 		d.keep(&kept{Received: r, at: d.Clock.Age, handIn: protocol.Command{HandIn: &receipt.Payment}.Encode(d.Ledger)})
+		r.NeedsPayer = r.Seq-1-receipt.Payment.Since > protocol.MaxTailEntries
 		return r, nil
 	})
 }

@@ -62,6 +62,16 @@ func TestJoiningReplacesTheInvitationsKeyThoughTheAnswerIsLost(t *testing.T) {
 	second.See("Ada Thorne", "Up to date")
 }
 
+func TestANewMemberIsShownADeviceThatWasAddedWithTheInvitation(t *testing.T) {
+	c := up(t)
+	ada := newMember(t, c, "Ada Thorne", 400_00)
+	c.AddDevice(ada.key.Account, "A steward's own", 60_00)
+	ada.Press("Join with an invitation")
+	ada.paste(c.Origin + "/#invited/" + ada.key.Text())
+	ada.Press("Start")
+	ada.See("Keep your recovery sheet", "can also spend from your account", "A steward's own")
+}
+
 func TestAMemberPausesReportsALossAndRetiresTheDevice(t *testing.T) {
 	c := up(t)
 	ada := readyMember(t, c, "Ada Thorne", 400_00, "Stall tablet")

@@ -59,6 +59,8 @@ type Received struct {
 	Time   int64              `json:"time"` // milliseconds, on the payer's clock
 	// Unasked warns that it answers another request, or is for another amount.
 	Unasked bool `json:"unasked"`
+	// NeedsPayer warns that it may not settle until the payer has signal.
+	NeedsPayer bool `json:"needsPayer"`
 }
 
 // Receive checks a receipt and keeps it. It needs no network.
@@ -72,5 +74,5 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 	}
 	asked := in.Request
 	unasked := asked != nil && (r.Ref != asked.Reference || asked.Amount != 0 && r.Amount != asked.Amount)
-	return Received{Amount: r.Amount, From: r.From, Time: r.Time * 1000, Unasked: unasked}, nil
+	return Received{Amount: r.Amount, From: r.From, Time: r.Time * 1000, Unasked: unasked, NeedsPayer: r.NeedsPayer}, nil
 }

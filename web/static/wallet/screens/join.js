@@ -3,7 +3,7 @@
 import { call } from "../../common/core.js";
 import { h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
-import { field, link } from "../../common/widgets.js";
+import { field, link, notice } from "../../common/widgets.js";
 import { explain } from "../format.js";
 import { askToKeepData } from "../offline.js";
 import { brand, code, form, verdict } from "../parts.js";
@@ -76,9 +76,13 @@ export function recoverySheet(_, signal) {
   const text = call("recoveryKey");
   text.then((secret) => (key.textContent = secret));
   const kept = h("label.check", {}, h("input", { type: "checkbox", required: true }), t.sheet.kept);
+  // Whoever saw the invitation could have added a device, which outlives the invitation's key.
+  const others = () => (state.funds?.devices ?? []).filter((d) => !d.lost && d.device !== state.device).map((d) => `“${d.name}”`);
   return {
     title: t.sheet.title,
+    watch: others,
     body: [
+      others().length > 0 && notice("warn", t.sheet.others(others().join(", "))),
       h("p", {}, t.sheet.why),
       h("section.card.sheet.stack.tight", {},
         h("h2.centred", {}, t.sheet.heading(state.cooperative)),

@@ -47,7 +47,7 @@ export function scanReceipt(request, signal) {
   return { title: t.receive.scanTitle, back: "home", body: scanner({ prompt: t.receive.prompt, use, signal }) };
 }
 
-function good({ amount, from, time, unasked }) {
+function good({ amount, from, time, unasked, needsPayer }) {
   const look = unasked ? ["warn", "alert", t.receive.unasked] : ["good", "check", t.receive.goodDetail];
   const detail = `${t.receive.from(nameOf(from))} · ${moment(time)}`;
   return {
@@ -55,7 +55,7 @@ function good({ amount, from, time, unasked }) {
     body: [
       h("div.card", { role: "alert" }, verdict(...look, h("p.figure.incoming", {}, `+${money(amount)}`), h("p.soft", {}, detail))),
       unasked && notice("warn", t.receive.unaskedDetail),
-      notice("info", t.receive.whatNext),
+      needsPayer ? notice("warn", t.receive.needsPayer) : notice("info", t.receive.whatNext),
       link("home", ".primary", t.done),
     ],
   };
