@@ -5,7 +5,7 @@ TESTFLAGS ?=
 DEMO      ?= .demo
 PORT      ?= 7400
 
-.PHONY: wasm build dist run test lint clean
+.PHONY: wasm build dist run test fuzz lint clean
 
 # The wallet is embedded in tallyline-node, so it is compiled first.
 wasm:
@@ -36,6 +36,15 @@ test: wasm
 ## bench: reproduce the one-machine figures in dist/bench; BENCH='burst-60s crowd' picks some
 bench: build
 	bench/run.sh $(BENCH)
+
+## fuzz: run every fuzzer for FUZZTIME, FUZZJOBS at a time; FUZZ=Receipt picks some by name
+FUZZTIME ?= 5m
+FUZZJOBS ?= 4
+fuzz:
+	@grep -rEo --include='*_test.go' '^func Fuzz\w*' . | sed -E 's|/[^/]*:func | |' | grep -E '$(FUZZ)' | \
+		xargs -P $(FUZZJOBS) -L 1 sh -c \
+		'out=$$($(GO) test $$0 -run "^$$" -fuzz "^$$1$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 20x -parallel 1 2>&1) || { echo "$$out"; exit 1; }; \
+		echo "ok $$0 $$1: $$(echo "$$out" | grep execs | tail -1)"'
 
 ## lint: check formatting, then run vet and staticcheck
 lint:

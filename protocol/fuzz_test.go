@@ -130,3 +130,20 @@ func FuzzTyped(f *testing.F) {
 		}
 	})
 }
+
+// FuzzSealedTail is for what a cheating device can put inside the seal, which FuzzCommand never opens.
+func FuzzSealedTail(f *testing.F) {
+	log := sampleLog()
+	tail := log.Segment(1, log.Last())
+	f.Add(tail.First, tail.Count, tail.Data)
+	f.Fuzz(func(t *testing.T, first uint64, count int, data []byte) {
+		payment, err := SignPayment(coop.Roster, log.Key, Segment{Device: 1, First: first, Count: count, Data: data}, fixture.Spend(1, 1), 0, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		v, err := coop.Verifier.Verify(Command{HandIn: payment}.Encode(coop.Ledger))
+		if err == nil && v.Segment != nil && (v.Segment.Last() != payment.Seq || v.Segment.HeadAt(payment.Seq) != v.Head) {
+			t.Fatalf("the tail opens to %+v", v.Segment)
+		}
+	})
+}

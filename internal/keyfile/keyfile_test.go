@@ -2,6 +2,7 @@ package keyfile_test
 
 import (
 	"crypto/ed25519"
+	"encoding/pem"
 	"os"
 	"path/filepath"
 	"testing"
@@ -42,4 +43,13 @@ func TestKeyOfAnotherKindIsRefused(t *testing.T) {
 	if _, err := keyfile.Read(path, keyfile.Node); err == nil {
 		t.Error("a steward's key was read as a node's")
 	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(pem.EncodeToMemory(&pem.Block{Type: "TALLYLINE STEWARD KEY", Bytes: make([]byte, ed25519.SeedSize)}))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if key, err := keyfile.Parse("the file", text, keyfile.Steward); err == nil && len(key) != ed25519.PrivateKeySize {
+			t.Errorf("a key of %d bytes", len(key))
+		}
+	})
 }

@@ -202,3 +202,40 @@ func (n *node) adopt(envelope []byte, v *voter, height int64) []byte {
 	}
 	return encodeEnvelope(envelope[0], message)
 }
+
+func FuzzAHeaderHasOneBlock(f *testing.F) {
+	c := foundCommittee(f, 4)
+	start(c.nodes...)
+	orderMany(2, c.nodes...)
+	v := c.nodes[0].engine.voter.Load()
+	real := map[string][]byte{}
+	for _, d := range []*decision{v.window.at(1), v.window.at(2)} {
+		real[string(d.block.Hash())] = d.parts.GetPart(0).Bytes
+		f.Add([]byte(d.parts.GetPart(0).Bytes))
+	}
+	stop(c.nodes...)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if (&screen{genesis: v.genesis}).checkBlock(data) != nil {
+			return
+		}
+		block, _ := decodeBlock(data)
+		if other, ok := real[string(block.Hash())]; ok && !slices.Equal(other, data) {
+			t.Error("a second block with one header passed the screen")
+		}
+	})
+}
+
+func FuzzAReportProvesNothingUnsigned(f *testing.F) {
+	genesis, _ := Chain{First: 1, Start: time.Unix(1, 0), Members: []peer.ID{{1, 2, 3}}}.genesis()
+	d := decisionOf(2)
+	vote, _ := (&cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 2, ValidatorAddress: make([]byte, 20), Signature: make([]byte, 64)}).Marshal()
+	f.Add(encodeCommit(d.commit), vote, d.encode())
+	self := foundCommittee(f, 1).nodes[0]
+	f.Fuzz(func(t *testing.T, latest, yourVote, block []byte) {
+		var shown showing
+		(&run{Config: self.config, genesis: genesis}).weigh(&report{Latest: latest, YourVote: yourVote, Blocks: [][]byte{block}}, 2, &shown)
+		if shown != (showing{}) {
+			t.Errorf("it showed %+v", shown)
+		}
+	})
+}

@@ -25,14 +25,17 @@ func Draw(frame string) (Symbol, error) {
 	if err != nil {
 		return Symbol{}, err
 	}
-	matrix := code.GetMatrix()
+	return symbolOf(code.GetMatrix()), nil
+}
+
+func symbolOf(matrix *encoder.ByteMatrix) Symbol {
 	symbol := Symbol{Size: matrix.GetWidth()}
 	for _, row := range matrix.GetArray() {
 		for _, square := range row {
 			symbol.Dark = append(symbol.Dark, byte(square))
 		}
 	}
-	return symbol, nil
+	return symbol
 }
 
 // Find returns the frame that a picture shows, if it shows one.

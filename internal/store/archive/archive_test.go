@@ -297,3 +297,12 @@ func TestAnUnreadableSectorIsMendedLikeAnyDamage(t *testing.T) {
 	must(t, a.Mend(t.Context(), <-a.Damage(), fromPeers))
 	must(t, readAll(t, a))
 }
+
+func FuzzARecordIsReadWholeOrNotAtAll(f *testing.F) {
+	f.Add(blockAt(3).appendTo(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if r, err := readRecord(bytes.NewReader(data), int64(len(data))); err == nil && !bytes.HasPrefix(data, r.appendTo(nil)) {
+			t.Errorf("read %+v", r)
+		}
+	})
+}

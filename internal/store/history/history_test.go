@@ -252,3 +252,22 @@ func TestInspectFindsAMissingListRow(t *testing.T) {
 		t.Fatalf("got %v, want ErrDamaged", err)
 	}
 }
+
+func FuzzNoQueryDamagesTheIndex(f *testing.F) {
+	x := openIndex(f, vfs.NewMem(), 10)
+	f.Cleanup(func() { x.Close() })
+	must(f, newModel(rand.New(rand.NewPCG(7, 8)), 20).addTo(x, 20))
+	f.Add(cursor{3, 1}.encode(), uint32(apart), uint64(2), uint8(20), true)
+	f.Fuzz(func(t *testing.T, from []byte, id uint32, seq uint64, height uint8, newest bool) {
+		q := &protocol.Query{
+			Height: uint64(height % 21), Account: protocol.AccountID(id), Cursor: from, Newest: newest, Limit: 5,
+			Spends: []protocol.SpendID{{Device: protocol.DeviceID(id), Seq: seq}},
+		}
+		_, statementErr := x.Statement(t.Context(), q)
+		_, journalErr := x.Journal(t.Context(), q)
+		_, spendsErr := x.Spends(t.Context(), q)
+		if err := errors.Join(spendsErr, statementErr, journalErr); err != nil && protocol.CodeOf(err) != protocol.Malformed || x.Err() != nil {
+			t.Error(err, x.Err())
+		}
+	})
+}
