@@ -59,6 +59,9 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 	names, ok := decodeDigests(req.Txs)
 	ok = ok && len(names) <= maxBlock.bundles &&
 		a.exchange.gather(a.ctx, names, proposer, a.pacer.patience(bundlePatience, round))
+	if round == 0 {
+		a.pacer.proposed(req.Height, a.pool.waitingSince())
+	}
 	if ok {
 		var err error
 		ok, err = a.window.secure(names)

@@ -44,6 +44,7 @@ var trials = []trial{
 	{Name: "12MBps-dead2", PerSecond: 3333, MeanSize: 3600, Dead: 2},
 	{Name: "12MBps-rtt40-dead2", PerSecond: 3333, MeanSize: 3600, OneWay: 20 * time.Millisecond, Dead: 2},
 	{Name: "12MBps-slow", PerSecond: 3333, MeanSize: 3600, SlowBy: 250 * time.Millisecond},
+	{Name: "12MBps-dawdler", PerSecond: 3333, MeanSize: 3600, SlowBy: 120 * time.Millisecond},
 }
 
 const (

@@ -22,14 +22,16 @@ const (
 	// A block costs every node some 30 signature checks and 8 flushes however little is in it.
 	minBlockInterval = 25 * time.Millisecond
 
-	lateAfter  = 150 * time.Millisecond // a vote that comes this long after its height was decided
-	benchedFor = 5 * time.Second        // after a turn in which a member proposed nothing usable
+	lateAfter    = 150 * time.Millisecond // a vote that comes this long after its height was decided
+	dawdleMargin = 50 * time.Millisecond  // beyond twice what a proposal usually takes
+	benchedFor   = 10 * time.Second       // after a turn that a member wasted
 )
 
 // The pacer sets CometBFT's timeouts, round by round.
 //
 // Members take turns to propose, and with fixed timeouts each dead or slow one stalls every lap. So a
-// node does not wait for a member whose votes are missing or late, or that has just wasted a turn.
+// node does not wait for a member whose votes are missing or late, or that has just wasted a turn,
+// by proposing nothing usable or by dawdling.
 // Timeouts have no bearing on safety. Nor can this stop progress or shut out a member's commands: at
 // most f are passed over, only in a height's first lap, and anyone proposes everyone's bundles.
 type pacer struct {
@@ -38,8 +40,9 @@ type pacer struct {
 	first  int64
 	self   peer.ID
 
-	began  time.Time // the current height
-	passed bool      // the current round's proposer is being passed over
+	began  time.Time                    // the current height
+	passed bool                         // the current round's proposer is being passed over
+	turns  map[peer.ID][3]time.Duration // how long each member's latest proposals took
 
 	mu      sync.Mutex
 	recent  []decidedAt // too recently for a vote to be late
@@ -62,7 +65,10 @@ func newPacer(ring []peer.ID, first int64, self peer.ID, heartbeat time.Duration
 	c.CreateEmptyBlocks, c.CreateEmptyBlocksInterval = false, heartbeat
 	// Votes and proposals are pushed as they are signed; CometBFT's polling only mends what that misses.
 	c.PeerGossipSleepDuration, c.PeerQueryMaj23SleepDuration = 40*time.Millisecond, 200*time.Millisecond
-	return &pacer{timing: c, ring: ring, first: first, self: self, prompt: map[peer.ID]int64{}, benched: map[peer.ID]time.Time{}}
+	return &pacer{
+		timing: c, ring: ring, first: first, self: self,
+		turns: map[peer.ID][3]time.Duration{}, prompt: map[peer.ID]int64{}, benched: map[peer.ID]time.Time{},
+	}
 }
 
 func (p *pacer) proposer(height int64, round int32) peer.ID {
@@ -103,10 +109,30 @@ func (p *pacer) voted(b ballot) {
 		p.timing.TimeoutPrecommit = p.patience(votePatience, round)
 		p.expect(height, round+1)
 	case b.Block == (choice{}) && !p.passed:
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.benched[p.proposer(height, round)] = time.Now().Add(benchedFor)
+		p.bench(p.proposer(height, round))
 	}
+}
+
+// proposed times a height's first proposal, from when there was something to propose. It catches a
+// liar that stays just inside the timeout, by comparing it with the others on the same network.
+func (p *pacer) proposed(height int64, workSince time.Time) {
+	id := p.proposer(height, 0)
+	took, earlier := min(time.Since(p.began), time.Since(workSince)), p.turns[id]
+	p.turns[id] = [3]time.Duration{took, earlier[0], earlier[1]}
+	var usual []time.Duration
+	for _, member := range p.ring {
+		usual = append(usual, p.turns[member][0])
+	}
+	slices.Sort(usual)
+	if tooLong := 2*usual[len(usual)*2/3] + dawdleMargin; took > tooLong && max(earlier[0], earlier[1]) > tooLong {
+		p.bench(id)
+	}
+}
+
+func (p *pacer) bench(id peer.ID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.benched[id] = time.Now().Add(benchedFor)
 }
 
 func (p *pacer) expect(height int64, round int32) {

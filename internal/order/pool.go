@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"ferrowmere.coop/tallyline/internal/peer"
 )
@@ -29,8 +30,9 @@ type queue struct {
 }
 
 type entry struct {
-	name digest
-	load load
+	name   digest
+	load   load
+	queued time.Time
 }
 
 func newPool(window *window, members []peer.ID) *pool {
@@ -56,7 +58,7 @@ func (p *pool) offer(from peer.ID, b *bundle) error {
 		return err
 	}
 	if !q.names[b.digest] && p.window.proposable(b.digest) {
-		q.entries, q.total = append(q.entries, entry{b.digest, b.load()}), q.total.plus(b.load())
+		q.entries, q.total = append(q.entries, entry{b.digest, b.load(), time.Now()}), q.total.plus(b.load())
 		q.names[b.digest] = true
 		p.ready.raise()
 	}
@@ -94,6 +96,19 @@ func (p *pool) choose(part float64) (names []digest) {
 		}
 		s.left = s.left[1:]
 	}
+}
+
+// waitingSince is when the oldest bundle came, or now if there is none.
+func (p *pool) waitingSince() time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	since := time.Now()
+	for _, q := range p.queues {
+		if len(q.entries) > 0 && q.entries[0].queued.Before(since) {
+			since = q.entries[0].queued
+		}
+	}
+	return since
 }
 
 // update drops what has been ordered or pruned, as a height ends.
