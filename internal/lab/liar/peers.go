@@ -1,6 +1,7 @@
 package liar
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"strings"
 	"time"
@@ -25,7 +26,7 @@ const (
 	voteHold     = 120 * time.Millisecond
 	longHold     = 2 * time.Second
 
-	proposalChannel = 0x21 // the first byte of gossip that carries a proposal or its block
+	proposalChannel = 0x21 // the first byte of an envelope that carries a proposal or its block
 )
 
 func isBulk(topic peer.Topic) bool { return topic == bundleTopic || topic == fetchTopic }
@@ -37,6 +38,14 @@ func isGossip(topic peer.Topic) bool {
 
 func isVote(topic peer.Topic) bool {
 	return topic == confirm.TopicVote || topic == confirm.TopicReminder
+}
+
+// carriesProposal looks through gossip, which is envelopes, each after its length.
+func carriesProposal(gossip []byte) bool {
+	for len(gossip) > 4 && gossip[4] != proposalChannel {
+		gossip = gossip[min(len(gossip), 4+int(binary.BigEndian.Uint32(gossip))):]
+	}
+	return len(gossip) > 4
 }
 
 func (l *Liar) intercept(to peer.ID, topic peer.Topic, message []byte) (_ []byte, hold time.Duration) {
@@ -62,7 +71,7 @@ func longestHold(topic peer.Topic, message []byte) time.Duration {
 	switch {
 	case !isGossip(topic) && !isBulk(topic):
 		return longHold
-	case isGossip(topic) && len(message) > 0 && message[0] == proposalChannel:
+	case isGossip(topic) && carriesProposal(message):
 		return proposalHold
 	}
 	return voteHold
