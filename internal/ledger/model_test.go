@@ -1,3 +1,7 @@
+// The model runs on one goroutine, so the race detector would only slow it tenfold.
+
+//go:build !race
+
 package ledger_test
 
 import (
@@ -151,7 +155,7 @@ func (m *model) actions(s scene, i int) {
 	before := s.phones[i].status.Remaining
 	for _, a := range actions {
 		next := s
-		if !spend(a.cost(&next.left)) || a.pays && before == 0 {
+		if !spend(a.cost(&next.left)) || a.pays && before <= 0 {
 			continue
 		}
 		next.phones[i] = m.use(s.phones[i], a, func(h *handset, d *device.Device) error { return a.do(m, h, d) })
