@@ -1,6 +1,6 @@
 # The lab: 900,000 real devices on one machine
 
-All figures are from one 32-core machine that was busy with other work (load averages of 75 to
+Unless it says otherwise, figures are from one 32-core machine that was busy with other work (load averages of 75 to
 200), in single runs. They are for comparing, not for quoting.
 
 ## The problem
@@ -55,9 +55,28 @@ over a 14 s stall, a device with a 3 KB log uploaded 62 KB.
 **Evidence lengthened the fault.** Asking a frozen node for its height takes the whole timeout, so a
 pause lasted 0.3 s too long. The question is now put just before the end.
 
-## What is left
+## The soak
 
-A timed sync costs the lab about 1.3 ms of CPU on the busy machine, with a flat profile: a quarter is the
-TLS handshake, an eighth system calls, and nothing else is large. At 15,000 syncs/s that is over half of
-32 cores, so such rates are better measured with shards on other machines. `load_late_ms` shows when
-the lab is the limit.
+Its very first seed killed two honest nodes: the engine answered a peer out of a block store that it
+had just closed. At 5999868, 200 of seeds 1 to 204 passed. The other four never started, because the
+ports that we picked were among those that those machines give to outgoing connections; they passed at
+21c7475, with lower ports. Two earlier failures were a false alarm ([checker.md](checker.md)).
+
+## A miss: 15,000 syncs/s on one machine
+
+The aim was to run `crowd.json` in 60 s with everything on one machine. On a quiet one, with 32 cores, at
+239ba6d and its parent, `--scale 0.2`, three runs each, nothing refused and no promise broken:
+
+| Offered | p99 wait | `load_late_ms` | The lab's CPU a sync | Seven nodes' CPU a sync |
+|---|---|---|---|---|
+| 7,500/s | 399 ms, 480 ms, 14.7 s | 15, 17, 2,009 | 1.5, 1.4, 2.4 ms | 1.9, 1.9, 2.5 ms |
+| 15,000/s | 19, 23, 36 s | 2,581 and more | 2.3 to 3.9 ms | 2.3 to 3.2 ms |
+
+At 3.3 ms in all, the machine is full at about 9,500 a second, and the nodes alone would need 28 cores
+at 15,000. The third run at 7,500/s, in which the machine's own CPUs were kept waiting most, shows how
+little slack there is: once syncs are late they are sent twice, and cost more.
+
+The lab's profile is flat: a quarter is the TLS handshake, an eighth system calls, and nothing else is
+large. We guessed that link shaping and idle threads were a fair part of it. With no shaping at all a
+sync cost 1.13 ms, and with one to five threads a worker 1.03 to 1.25 ms, which is within the noise. So
+such rates need shards on other machines, and `load_late_ms` shows when the lab is the limit.

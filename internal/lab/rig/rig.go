@@ -5,9 +5,7 @@ package rig
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -21,9 +19,6 @@ import (
 	"ferrowmere.coop/tallyline/internal/local"
 	"ferrowmere.coop/tallyline/protocol"
 )
-
-// maxCores is the most that a node is meant to need, however large this machine is.
-const maxCores = 8
 
 // A Spec describes a rig.
 type Spec struct {
@@ -98,9 +93,6 @@ func (r *Rig) start(ctx context.Context) error {
 	newcomers, err := r.makeNewcomers()
 	if err != nil {
 		return err
-	}
-	for _, node := range r.Nodes {
-		node.Env = []string{fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), maxCores))}
 	}
 	r.castLiars()
 	if r.spec.NodeRTT > 0 || len(r.subjectTo(is(workload.Partition))) > 0 {
