@@ -44,10 +44,8 @@ func (f *workloadFlags) load(cmd *cobra.Command, path string, nodes int) (*workl
 	override(cmd, "scale", &w.Scale, f.scale)
 	override(cmd, "time-scale", &w.TimeScale, f.timeScale)
 	override(cmd, "seed", &w.Seed, f.seed)
-	for _, fault := range f.faults {
-		if err := w.AddFault(fault); err != nil {
-			return nil, 0, cli.Usagef("--fault %s: %v", fault, err)
-		}
+	if err := addFaults(w, f.faults); err != nil {
+		return nil, 0, err
 	}
 	plan, err := workload.NewPlan(w, nodes)
 	if err != nil {
@@ -56,6 +54,15 @@ func (f *workloadFlags) load(cmd *cobra.Command, path string, nodes int) (*workl
 	reserve := lab.DefaultReserve(plan)
 	override(cmd, "reserve", &reserve, f.reserve)
 	return plan, reserve, nil
+}
+
+func addFaults(w *workload.Workload, faults []string) error {
+	for _, fault := range faults {
+		if err := w.AddFault(fault); err != nil {
+			return cli.Usagef("--fault %s: %v", fault, err)
+		}
+	}
+	return nil
 }
 
 func override[T any](cmd *cobra.Command, flag string, value *T, given T) {

@@ -164,11 +164,11 @@ func checkCommand() *cobra.Command {
 				return nil, err
 			}
 			defer office.Close()
-			honest, err := honestNodes(cmd, office, liars)
+			present, err := office.Roster(cmd.Context())
 			if err != nil {
 				return nil, err
 			}
-			r, err := office.Judge(cmd.Context(), enrolment, result, honest)
+			r, err := office.Judge(cmd.Context(), enrolment, result, allBut(liars, present))
 			if err != nil {
 				return nil, err
 			}
@@ -182,15 +182,11 @@ func checkCommand() *cobra.Command {
 	return cmd
 }
 
-func honestNodes(cmd *cobra.Command, office *lab.Office, liars []int) (honest []protocol.Node, err error) {
-	roster, err := office.Roster(cmd.Context())
-	if err != nil {
-		return nil, err
-	}
+func allBut(liars []int, roster *protocol.Roster) (honest []protocol.Node) {
 	for i, node := range roster.Committee().Nodes {
 		if !slices.Contains(liars, i) {
 			honest = append(honest, node)
 		}
 	}
-	return honest, nil
+	return honest
 }

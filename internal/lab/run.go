@@ -79,19 +79,30 @@ type trial struct {
 	result    *fleet.Result
 }
 
-func (t *trial) run(ctx context.Context) (r *report.Report, err error) {
-	began := time.Now()
+// start brings the committee up. The caller must stop it.
+func (t *trial) start(ctx context.Context) (err error) {
 	t.Log.Info("starting the committee", "nodes", t.Plan.Nodes, "dir", t.dir)
 	t.rig, err = rig.Start(ctx, rig.Spec{
 		Dir: t.dir, Plan: t.Plan, NodeBinary: t.NodeBinary, NodeRTT: t.NodeRTT, Log: t.Log,
 		LiarCommand: []string{t.Self, "liar"}, AbuserCommand: []string{t.Self, "abuser"},
 	})
-	if err != nil {
+	if err == nil {
+		t.office = NewOffice(t.rig.Roster, t.rig.Steward)
+	}
+	return err
+}
+
+func (t *trial) stop() {
+	t.office.Close()
+	t.rig.Close()
+}
+
+func (t *trial) run(ctx context.Context) (r *report.Report, err error) {
+	began := time.Now()
+	if err := t.start(ctx); err != nil {
 		return nil, err
 	}
-	defer t.rig.Close()
-	t.office = NewOffice(t.rig.Roster, t.rig.Steward)
-	defer t.office.Close()
+	defer t.stop()
 
 	if err := t.hire(ctx); err != nil {
 		return nil, t.explain(err)
@@ -101,7 +112,7 @@ func (t *trial) run(ctx context.Context) (r *report.Report, err error) {
 		return nil, t.explain(err)
 	}
 	zero := time.Now().Add(lead)
-	evidence, err := t.play(ctx, zero)
+	evidence, err := t.play(ctx, zero, t.crew.Run)
 	if err != nil {
 		return nil, t.explain(err)
 	}
@@ -131,10 +142,10 @@ func (t *trial) hire(ctx context.Context) (err error) {
 }
 
 // play is the timed part: the devices' rounds beside the nodes' faults.
-func (t *trial) play(ctx context.Context, zero time.Time) (evidence func() []report.Fault, err error) {
+func (t *trial) play(ctx context.Context, zero time.Time, devices func(context.Context, time.Time) error) (evidence func() []report.Fault, err error) {
 	t.Log.Info("time 0", "last_round_at", t.Plan.End().Round(time.Millisecond))
 	group, playing := errgroup.WithContext(ctx)
-	group.Go(func() error { return t.crew.Run(playing, zero) })
+	group.Go(func() error { return devices(playing, zero) })
 	group.Go(func() (err error) {
 		evidence, err = t.rig.Inflict(playing, zero, t.office.Order)
 		return err

@@ -69,7 +69,7 @@ func Run(ctx context.Context, rec *record.Record, nodes []Node) (*Report, error)
 	if len(nodes) == 0 {
 		return nil, errors.New("there is no honest node to check the record against")
 	}
-	found := new(findings)
+	found := new(Findings)
 	checkSightings(rec.Sightings, found)
 	expected, err := expect(rec, found)
 	if err != nil {
@@ -97,15 +97,15 @@ func Run(ctx context.Context, rec *record.Record, nodes []Node) (*Report, error)
 		}
 		report.Tips, report.Spends = replays[0].totals()
 	}
-	report.Broken = found.list()
+	report.Broken = found.List()
 	return report, nil
 }
 
 // checkSightings relies on a record's sightings being sorted and distinct.
-func checkSightings(sightings []record.Sighting, found *findings) {
+func checkSightings(sightings []record.Sighting, found *Findings) {
 	for i := 1; i < len(sightings); i++ {
 		if a, b := sightings[i-1], sightings[i]; a.Height == b.Height {
-			found.broke(NeverReversed, "two outcomes were certified at height %d: %016x and %016x", a.Height, a.Outcome, b.Outcome)
+			found.Broke(NeverReversed, "two outcomes were certified at height %d: %016x and %016x", a.Height, a.Outcome, b.Outcome)
 		}
 	}
 }

@@ -16,7 +16,7 @@ type conduct struct {
 	device  uint64
 	log     *deviceLog
 	history *replay
-	found   *findings
+	found   *Findings
 
 	asked requests
 	spent int64
@@ -37,7 +37,7 @@ type bound struct {
 	until  time.Duration
 }
 
-func checkConduct(rec *record.Record, history *replay, found *findings) error {
+func checkConduct(rec *record.Record, history *replay, found *Findings) error {
 	for i := range rec.Traces {
 		trace := &rec.Traces[i]
 		events, err := trace.Events()
@@ -62,7 +62,7 @@ func (c *conduct) judge(e record.Event) bool {
 		c.saved(e)
 	case record.Refused:
 		if e.Amount > 0 && e.Amount <= c.floor.amount && e.At+clockSlack < c.floor.until {
-			c.found.broke(NeverBlocked, "at %v, device %d refused %d, with %d left of a grant that was live until %v", e.At, c.device, e.Amount, c.floor.amount, c.floor.until)
+			c.found.Broke(NeverBlocked, "at %v, device %d refused %d, with %d left of a grant that was live until %v", e.At, c.device, e.Amount, c.floor.amount, c.floor.until)
 		}
 	case record.Syncing, record.Surrendering:
 		c.answers, c.surrendering = c.answers[:0], e.Kind == record.Surrendering
@@ -75,7 +75,7 @@ func (c *conduct) judge(e record.Event) bool {
 	case record.Held:
 		terms := c.history.expected.terms
 		if until := c.asked.made[e.Request].earliest + terms.GrantLifetime; e.At+terms.ClockSkew+clockSlack < until {
-			c.found.broke(NoEarlyReclaim, "at %v, device %d was told that its grant had expired, though it was live until %v", e.At, c.device, until)
+			c.found.Broke(NoEarlyReclaim, "at %v, device %d was told that its grant had expired, though it was live until %v", e.At, c.device, until)
 		}
 	case record.Done:
 		c.done(e)
@@ -91,9 +91,9 @@ func (c *conduct) saved(e record.Event) {
 	givenBack, surrenders := c.returnedBefore(e.Seq)
 	switch ceiling := c.ceilings[surrenders]; {
 	case c.spent+givenBack > ceiling.amount:
-		c.found.broke(WithinGrant, "by entry %d, device %d had spent %d more than it was granted", e.Seq, c.device, c.spent+givenBack-ceiling.amount)
+		c.found.Broke(WithinGrant, "by entry %d, device %d had spent %d more than it was granted", e.Seq, c.device, c.spent+givenBack-ceiling.amount)
 	case e.At > ceiling.until+clockSlack:
-		c.found.broke(RefusesExpired, "device %d accepted entry %d at %v, though its grant expired by %v", c.device, e.Seq, e.At, ceiling.until)
+		c.found.Broke(RefusesExpired, "device %d accepted entry %d at %v, though its grant expired by %v", c.device, e.Seq, e.At, ceiling.until)
 	}
 }
 
@@ -111,7 +111,7 @@ func (c *conduct) returnedBefore(seq uint64) (givenBack int64, surrenders int) {
 func (c *conduct) answered(e record.Event) bool {
 	terms := c.history.expected.terms
 	if e.Ahead > terms.ClockSkew+clockSlack {
-		c.found.broke(NoEarlyReclaim, "the committee's time at height %d was %v ahead, which expires grants early", e.Height, e.Ahead)
+		c.found.Broke(NoEarlyReclaim, "the committee's time at height %d was %v ahead, which expires grants early", e.Height, e.Ahead)
 	}
 	at := c.logAt(e)
 	if at == nil {
@@ -155,7 +155,7 @@ func (c *conduct) done(e record.Event) {
 		c.floor, c.keep, certified = left, keep, true
 	}
 	if !certified {
-		c.found.broke(Certified, "at %v, device %d took its log as confirmed up to entry %d, with no 2f+1 votes for that", e.At, c.device, e.Seq)
+		c.found.Broke(Certified, "at %v, device %d took its log as confirmed up to entry %d, with no 2f+1 votes for that", e.At, c.device, e.Seq)
 	}
 	if c.surrendering {
 		c.floor = bound{}

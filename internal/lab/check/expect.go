@@ -74,7 +74,7 @@ type standing struct {
 	liveUntil           protocol.Time // at least
 }
 
-func expect(rec *record.Record, found *findings) (*expectation, error) {
+func expect(rec *record.Record, found *Findings) (*expectation, error) {
 	x := &expectation{terms: rec.Terms, limits: map[uint64]int64{0: rec.Terms.ReserveLimit}, accounts: 1}
 	for _, a := range rec.Accounts {
 		x.limits[a.ID] = a.Limit
@@ -103,14 +103,14 @@ func expect(rec *record.Record, found *findings) (*expectation, error) {
 	return x, nil
 }
 
-func (l *deviceLog) readEntries(device uint64, events []record.Event, found *findings) {
+func (l *deviceLog) readEntries(device uint64, events []record.Event, found *Findings) {
 	var last mark
 	var confirmed uint64
 	for _, e := range events {
 		switch e.Kind {
 		case record.Saved:
 			if first := e.Seq - e.Count + 1; first <= last.seq {
-				found.broke(SavedIsDurable, "device %d saved a spend as entry %d, though it had saved up to entry %d before", device, first, last.seq)
+				found.Broke(SavedIsDurable, "device %d saved a spend as entry %d, though it had saved up to entry %d before", device, first, last.seq)
 				l.forkAfter(confirmed)
 				return
 			}

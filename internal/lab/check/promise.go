@@ -59,13 +59,14 @@ func (b Breach) String() string {
 	return fmt.Sprintf("%s, broken %d times: %s", b.Promise, b.Times, b.Examples[0])
 }
 
-// findings collects breaches. It is safe for concurrent use.
-type findings struct {
+// Findings collects breaches. It is safe for concurrent use.
+type Findings struct {
 	mu       sync.Mutex
 	breaches map[Promise]Breach
 }
 
-func (f *findings) broke(p Promise, format string, args ...any) {
+// Broke notes that a promise was broken, and how.
+func (f *Findings) Broke(p Promise, format string, args ...any) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.breaches == nil {
@@ -80,7 +81,8 @@ func (f *findings) broke(p Promise, format string, args ...any) {
 	f.breaches[p] = b
 }
 
-func (f *findings) list() []Breach {
+// List returns the breaches so far, by promise.
+func (f *Findings) List() []Breach {
 	list := []Breach{}
 	for _, p := range slices.Sorted(maps.Keys(f.breaches)) {
 		list = append(list, f.breaches[p])

@@ -17,7 +17,7 @@ import (
 type replay struct {
 	node     Node
 	expected *expectation
-	found    *findings
+	found    *Findings
 
 	height   uint64
 	accounts []account
@@ -56,7 +56,7 @@ type device struct {
 	nextStanding int
 }
 
-func newReplay(node Node, x *expectation, found *findings) *replay {
+func newReplay(node Node, x *expectation, found *Findings) *replay {
 	r := &replay{
 		node: node, expected: x, found: found,
 		accounts: make([]account, x.accounts), devices: make([]device, len(x.logs)),
@@ -91,7 +91,7 @@ func (r *replay) run(ctx context.Context) {
 }
 
 func (r *replay) broke(p Promise, format string, args ...any) {
-	r.found.broke(p, "%s: "+format, append([]any{r.node.Name()}, args...)...)
+	r.found.Broke(p, "%s: "+format, append([]any{r.node.Name()}, args...)...)
 }
 
 func (r *replay) post(p *Posting) {

@@ -1,0 +1,155 @@
+package market
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// expirySlack is how wrong a payee's idea of the ledger's time may be.
+const expirySlack = time.Second
+
+// pay makes a spend with Device.Pay or Device.Spend, and records it if it is saved.
+func (t *trader) pay(with func(device.Bill) (device.Paid, error), bill device.Bill) (spend, string, bool) {
+	paid, err := with(bill)
+	if code := protocol.CodeOf(err); code == protocol.OverGrant || code == device.GrantExpired {
+		t.count("spends_refused")
+	} else {
+		t.insist(err)
+	}
+	s := spend{protocol.SpendID{Device: t.id, Seq: paid.Seq}, t.member.account, bill.To, bill.Amount, bill.Ref, bill.Refund}
+	if err == nil {
+		t.note("spends_saved", func() { t.saved[s] = t })
+	}
+	return s, paid.Receipt, err == nil
+}
+
+// spendMany is the background load. It sometimes outruns what a receipt can
+// carry, and now and then pays an account that does not exist.
+func (t *trader) spendMany() {
+	for range t.dice.IntN(1 + t.dice.IntN(2*protocol.MaxTailEntries)) {
+		bill := device.Bill{To: protocol.AccountID(1 + t.dice.IntN(t.Accounts+1)), Amount: protocol.Amount(1 + t.dice.IntN(3))}
+		if _, _, saved := t.pay(t.device.Spend, bill); !saved {
+			return
+		}
+	}
+}
+
+// buy pays a stranger from d, half the time against an invoice.
+func (t *trader) buy(d *device.Device) {
+	till := t.stranger()
+	bill := device.Bill{To: till.member.account, Amount: protocol.Amount(1 + t.dice.IntN(400)), Ref: fmt.Sprint("goods ", t.dice.Uint32())}
+	invoiced := t.dice.IntN(2) == 0
+	if invoiced {
+		till.hand.Lock()
+		invoice, err := till.device.Invoice(bill.Amount)
+		till.hand.Unlock()
+		t.insist(err)
+		bill, err = device.ParseInvoice(t.Roster.Ledger, invoice)
+		t.insist(err)
+	}
+	text, accepted := t.payAndShow(d, till, bill)
+	if !accepted {
+		return
+	}
+	t.expect(ReceiptsJudged, device.AlreadyReceived, till.receive(text), "a receipt was shown twice")
+	if other := t.stranger(); other.member != till.member {
+		t.refuses(other, text, device.WrongPayee)
+	}
+	if first := t.tills[till.member.index*devicesEach]; invoiced && first != till {
+		t.refuses(first, text, device.WrongTill)
+	}
+}
+
+// refuses shows a receipt to a device that it is not for.
+func (t *trader) refuses(other *trader, text string, code protocol.Code) {
+	if err := other.receive(text); protocol.CodeOf(err) != protocol.UnknownCommittee || other.epoch() >= t.epoch() {
+		t.expect(ReceiptsJudged, code, err, "device %d was shown another's receipt", other.id)
+	}
+}
+
+func (t *trader) payAndShow(d *device.Device, till *trader, bill device.Bill) (text string, accepted bool) {
+	s, text, saved := t.pay(d.Pay, bill)
+	if !saved {
+		return "", false
+	}
+	parsed, err := device.ParseReceipt(text)
+	if t.insist(err); err != nil {
+		return "", false
+	}
+	// It is noted first, since the till may settle it at once.
+	r := &receipt{payer: t, till: till, whole: s.Seq-parsed.Payment.Since-1 <= protocol.MaxTailEntries}
+	t.note("receipts_shown", func() { t.receipts[s] = r })
+	if err = till.receive(text); err == nil {
+		return text, true
+	}
+	code := protocol.CodeOf(err)
+	t.note("receipts_"+string(code), func() { delete(t.receipts, s) })
+	switch {
+	case code == device.ReceiptExpired && time.Until(parsed.Grant.Result.Standing.Expires.Std()) < expirySlack:
+	case code == protocol.UnknownCommittee && bill.Committees == 0 && parsed.Grant.Outcome.Epoch > 0:
+	case code == protocol.Forked && t.fate == cheats:
+	default:
+		t.Broke(ReceiptsJudged, "device %d refused the good receipt of %v: %v", till.id, s.SpendID, err)
+	}
+	return "", false
+}
+
+func (t *trader) receive(text string) error {
+	t.hand.Lock()
+	defer t.hand.Unlock()
+	_, err := t.device.Receive(text)
+	return err
+}
+
+func (t *trader) epoch() uint32 {
+	t.hand.Lock()
+	defer t.hand.Unlock()
+	return t.device.Roster().Epoch()
+}
+
+func (t *trader) refund() {
+	received, err := t.device.Receipts()
+	if t.insist(err); len(received) > 0 {
+		r := received[t.dice.IntN(len(received))]
+		if _, accepted := t.payAndShow(t.device, t.tills[int(r.From-1)*devicesEach], r.Refunding()); accepted {
+			t.count("refunds")
+		}
+	}
+}
+
+// payTwice shows the same credit to two sets of stalls.
+func (t *trader) payTwice() {
+	t.hand.Lock()
+	twin, err := device.Open(t.storage.Clone(), t.config())
+	t.hand.Unlock()
+	if t.insist(err); err == nil {
+		for range 3 {
+			t.buy(twin)
+			t.buy(t.device)
+		}
+	}
+}
+
+// settle follows up the device's receipts, and records what it now believes of each.
+func (t *trader) settle(ctx context.Context, now bool) error {
+	settled, err := t.client.Settle(ctx, t.device, now)
+	kept, keptErr := t.device.Receipts()
+	t.insist(keptErr)
+	t.note("settlings", func() {
+		t.counts["hand_ins"] += settled.HandedIn
+		for _, list := range [][]device.Received{kept, settled.Paid, settled.Refused} {
+			for _, got := range list {
+				if r := t.receipts[spendOf(got)]; r == nil || r.progress != device.Saved && r.progress != got.Progress {
+					t.Broke(ReceiptsSettle, "device %d now has %+v as %v", t.id, spendOf(got), got.Progress)
+				} else {
+					r.progress = got.Progress
+				}
+			}
+		}
+	})
+	return err
+}
