@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/lab"
 	"ferrowmere.coop/tallyline/internal/lab/report"
 	"ferrowmere.coop/tallyline/internal/local"
 )
@@ -100,6 +101,20 @@ func TestTheReportShowsThatEachFaultHappened(t *testing.T) {
 
 func TestASoakKeepsEveryPromise(t *testing.T) {
 	call(t, 0, new(soakResult), "soak", "--seed", "1")
+}
+
+func TestReceiptsOrdersAndReadsHoldWhileNodesFailAndLie(t *testing.T) {
+	var r lab.MarketReport
+	call(t, 0, &r, "market", "--accounts", "30",
+		"--fault", `{"do": ["lie-junk", "lie-split"], "at": 0, "nodes": [0]}`,
+		"--fault", `{"do": ["wipe"], "at": 4, "for": 1, "nodes": [1]}`,
+		"--fault", `{"do": ["pause"], "at": 9, "for": 2, "nodes": [2, 3]}`,
+		"--fault", `{"do": ["kill"], "at": 14, "for": 1}`)
+	for _, what := range []string{"receipts_confirmed_from_the_drowned", "refunds", "requests_forbidden", "statements_read", "lies_rejected"} {
+		if !t.Failed() && r.Counts[what] == 0 {
+			t.Errorf("the market had no %s: %v", what, r.Counts)
+		}
+	}
 }
 
 func TestShardsAreCheckedTogetherAndOnlyIfNoneIsMissing(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/lab/check"
@@ -21,7 +22,9 @@ type Verdict struct {
 func (m *Market) Judge(ctx context.Context, honest []protocol.Node) (*Verdict, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	began := time.Now()
 	m.close(ctx)
+	m.counts["closing_ms"] = int(time.Since(began).Milliseconds())
 	final, err := m.hearAll(ctx, honest)
 	if err != nil {
 		return nil, err
@@ -148,12 +151,13 @@ func (m *member) judgeChange(old, v *protocol.AccountView) {
 	if t != nil && (v.Limit > old.Limit || (t.paused || t.suspended) && v.Advanced > old.Advanced) {
 		m.Broke(OrdersHold, "under %+v, %+v became %+v", *t, *old, *v)
 	}
-	if v.Limit > v.SetLimit {
+	draining := v.Limit > v.SetLimit
+	if draining {
 		m.count("balances_read_above_a_lowered_limit")
 	}
 	for slot, was := range old.Devices[:min(len(old.Devices), len(v.Devices), len(m.traders))] {
 		d, trader := v.Devices[slot], m.traders[slot]
-		if t != nil && d.Escrow > was.Escrow && (t.forbid(d.Device) || d.Escrow > d.Cap) {
+		if t != nil && d.Escrow > was.Escrow && (t.forbid(d.Device) || d.Escrow > d.Cap || draining) {
 			m.Broke(OrdersHold, "under %+v, %+v became %+v", *t, was, d)
 		}
 		usedUp := d.Escrow == 0 && d.Expires == 0

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Shows that the checker can fail. Each patch here plants one bug in a copy of
 # the real system, and names the promise that it breaks. The copy is built and
-# run under workload.json, and the checker must report that very promise.
+# run under workload.json (or in a market, if the patch's name says so), and the
+# checker must report that very promise.
 #
 #   internal/lab/planted/run.sh                        # no bug, then every bug
 #   internal/lab/planted/run.sh expiry-frees-escrow    # only those named
@@ -24,7 +25,11 @@ trial() {
 		git apply "$patch" || { echo "STALE   $name: the code has changed; plant it afresh"; return 1; }
 	fi
 	go build -trimpath -o bin/ ./cmd/tallyline-node ./cmd/tallyline-lab
-	bin/tallyline-lab run "$here/workload.json" --dir "$work" --report report.json >log 2>&1 || true
+	if [[ $name == market-* ]]; then
+		bin/tallyline-lab market --dir "$work" --json >report.json 2>log || true
+	else
+		bin/tallyline-lab run "$here/workload.json" --dir "$work" --report report.json >log 2>&1 || true
+	fi
 	[[ -s report.json ]] || { echo "FAILED  $name: $(tail -n 1 log)"; return 1; }
 
 	broken=$(grep -oE '"[a-z_]+, broken' report.json | tr -d '",' | cut -d ' ' -f 1 | xargs || true)
