@@ -202,9 +202,9 @@ func (d *Device) Status() (Status, error) {
 func (d *Device) status() Status {
 	s := Status{
 		Account: d.Account, Device: d.Device, Saved: d.log.end.Seq, Confirmed: d.Confirmed,
-		Remaining: d.remaining(), Expired: d.expired(), Waiting: d.inbox.waiting, Copy: d.Copy,
+		Remaining: d.remaining(), Expired: d.lapsed(), Waiting: d.inbox.waiting, Copy: d.Copy,
 	}
-	if d.Grant.Request != 0 {
+	if d.Grant.Request != 0 || s.Expired {
 		s.Expires = d.Clock.date(d.Grant.Deadline)
 	}
 	if d.Heard.Time != 0 {

@@ -67,7 +67,7 @@ func (d *Device) approve(bill Bill) (protocol.Entry, error) {
 	d.Shortfall = min(d.Shortfall+e.Amount, protocol.MaxAmount)
 	d.unsaved = binary.AppendVarint(append(d.unsaved, partRefused), int64(d.Shortfall))
 	switch {
-	case d.expired():
+	case d.lapsed():
 		return e, errExpired
 	case d.Grant.Request == 0:
 		return e, errNoGrant

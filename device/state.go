@@ -45,7 +45,8 @@ type core struct {
 	SurrenderRequest uint64 // LastRequest at that time
 }
 
-// A grant is the Standing that the device pays from. The zero grant is none.
+// A grant is the Standing that the device pays from. With no Request it is
+// none, and a Deadline is that of the expired grant which was last surrendered.
 type grant struct {
 	Request   uint64 // the one that won it
 	Deadline  age
@@ -73,6 +74,12 @@ func (g *grant) left(p position) protocol.Amount {
 }
 
 func (c *core) expired() bool { return c.Grant.Request != 0 && c.Clock.Age >= c.Grant.Deadline }
+
+// lapsed is expired as the member sees it. It stays true after a sync has
+// surrendered the grant, until the committee has answered.
+func (c *core) lapsed() bool {
+	return c.expired() || c.Grant.Request == 0 && c.Grant.Deadline != 0 && c.Confirmed < c.SurrenderSeq
+}
 
 func (s *state) remaining() protocol.Amount {
 	if s.expired() || s.Copy {

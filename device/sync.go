@@ -23,8 +23,10 @@ func (d *Device) Ask(want protocol.Amount) (Offer, error) {
 		if want < 0 || want > protocol.MaxAmount {
 			return Offer{}, protocol.Errorf(protocol.BadAmount, "a device can ask for at most %s", protocol.MaxAmount)
 		}
-		if d.expired() {
+		if deadline := d.Grant.Deadline; d.expired() {
 			d.surrender()
+			d.Grant.Deadline = deadline
+			d.noteCore()
 		}
 		d.giveBackSpare(want)
 		if d.log.end.Seq-d.Confirmed > protocol.MaxSegmentEntries {

@@ -44,3 +44,16 @@ func TestLostDevicesHoldIsAdvancedAndRepaidAndItsSpendsAreStillConfirmed(t *test
 	}
 	w.equal("the statement", moved, map[string]int{"spend": 80_00, "advance": 60_00, "repayment": 60_00})
 }
+
+func TestExpiredGrantIsStillCalledExpiredAfterASyncThatFails(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4, GrantLifetime: 5 * time.Second})
+	farm := w.member("farm", "100.00", "phone")
+	w.Kill()
+	w.eventually("the grant to expire", func() bool { return w.do("status --device phone").Remaining == 0 })
+	w.refused("unavailable", "sync --device phone --timeout 1s")
+	w.refused("grant_expired", "pay --device phone %s 1.00", farm)
+	w.says(w.text("status --device phone"), "has expired")
+
+	w.restart()
+	w.equal("the new grant", w.do("sync --device phone").Remaining, 100_00)
+}

@@ -41,3 +41,8 @@ Both found by the lab: see [hedging.md](hedging.md) and [liars.md](liars.md).
 
 ## A crowd of handshakes stopped the committee from making blocks
 Found by the lab's burst at once: no block for 12 s, though every queue was within its bound. See [overload.md](overload.md).
+
+## After a failed sync, an expired device gave the wrong reason
+Found by the wallet's expiry test on a busy machine, when a background sync fell between the expiry and the payment.
+Preparing a sync surrenders an expired grant, so with no signal the device then said `over_grant` and "no grant". It now
+keeps the old deadline, and says `grant_expired` until the committee has answered.
