@@ -46,3 +46,11 @@ Found by the lab's burst at once: no block for 12 s, though every queue was with
 Found by the wallet's expiry test on a busy machine, when a background sync fell between the expiry and the payment.
 Preparing a sync surrenders an expired grant, so with no signal the device then said `over_grant` and "no grant". It now
 keeps the old deadline, and says `grant_expired` until the committee has answered.
+
+## The lab picked ports that the kernel also gave out
+Found by four soak seeds in 204, on machines whose outgoing connections take ports from 16384 up: a node could not
+listen, and one run waited two minutes for it. Local committees now pick their ports below 16384.
+
+## The checker took a lawful advance for an early reclaim
+Found by two soak seeds. The hold was a grant whose reply had been cut off; [checker.md](checker.md) has the story. The
+same kept records passed once the checker was mended.
