@@ -201,6 +201,17 @@ func (l *Ledger) Repeats(v *protocol.Verified) bool {
 	return v.Segment.Last() <= d.tip && (v.Sync == nil || v.Sync.Request.Number <= d.request)
 }
 
+// Futile reports whether a command is a sync that can move no money, from a
+// device that is lost, barred or suspended. It may still take room in the archive.
+func (l *Ledger) Futile(v *protocol.Verified) bool {
+	if v.Sync == nil || !l.hasDevice(v.Device) {
+		return false
+	}
+	d := l.devices.at(v.Device)
+	stopped := d.lost || d.barredAt > 0 || l.accounts.at(d.account).suspended
+	return stopped && (d.escrow == 0 || v.Segment.Last() <= d.tip)
+}
+
 // Outran reports whether the log of a device in good standing is confirmed past
 // the end of a segment. Only the archive can then tell if the segment is a fork.
 func (l *Ledger) Outran(s *protocol.Segment) bool {

@@ -22,6 +22,8 @@ const (
 	commandCost  = 50 * time.Millisecond
 	bytesPerCost = 8 << 10
 	runAhead     = 5 * time.Second
+	// Futile syncs get 100 bytes a second, so that the stewards can stop a member who pads the archive.
+	futileByteCost = 10 * time.Millisecond
 )
 
 // A sender is whom a command is charged to. Repeats and hand-ins have accounts
@@ -32,6 +34,7 @@ type sender struct {
 	signer ledger.Signer // of an order
 	handIn bool
 	repeat bool
+	futile bool
 }
 
 // A gate holds what admission needs to remember.
@@ -102,6 +105,7 @@ func (t *term) check(ctx context.Context, raw []byte) (*protocol.Verified, error
 
 func senderOf(l *ledger.Ledger, command *protocol.Verified) sender {
 	from := sender{device: command.Device, handIn: command.HandIn != nil, repeat: l.Repeats(command)}
+	from.futile = !from.repeat && l.Futile(command)
 	if order := command.Order; order != nil && from.repeat {
 		from.signer.Account = order.Action.Account
 	} else if order != nil {
@@ -117,6 +121,9 @@ func (n *Node) charge(command *protocol.Verified, from sender) error {
 		return nil
 	}
 	cost := commandCost + commandCost*time.Duration(len(command.Raw))/bytesPerCost
+	if from.futile {
+		cost = futileByteCost * time.Duration(len(command.Raw))
+	}
 	return tooOften(n.gate.senders.Take(from, cost, time.Now()))
 }
 

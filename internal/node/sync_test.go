@@ -203,3 +203,20 @@ func TestAStolenDevicesOrdersDoNotUseUpTheRecoveryKeysShare(t *testing.T) {
 		must(t, err)
 	}
 }
+
+func TestSuspendingAnAccountStopsItFillingTheArchive(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m := c.enrol()
+	_, err := c.client.Order(c.ctx, protocol.Action{Kind: protocol.Suspend, Account: m.Account}, c.Steward)
+	must(t, err)
+	c.await("node 0 to know of it", func() bool {
+		view, err := c.client.Reader(m.Key).From(0).Account(c.ctx, m.Account)
+		return err == nil && view.Suspended
+	})
+	padding := slices.Repeat([]protocol.Entry{{Kind: protocol.Surrender}}, protocol.MaxSegmentEntries)
+	for i, want := range []protocol.Code{protocol.OK, protocol.Busy} {
+		if _, err := c.submit(0, c.signSync(m.Key, m.Device, uint64(i+1), padding...)); protocol.CodeOf(err) != want {
+			t.Fatalf("sync %d: got %v, want %q", i+1, err, want)
+		}
+	}
+}
