@@ -54,3 +54,40 @@ listen, and one run waited two minutes for it. Local committees now pick their p
 ## The checker took a lawful advance for an early reclaim
 Found by two soak seeds. The hold was a grant whose reply had been cut off; [checker.md](checker.md) has the story. The
 same kept records passed once the checker was mended.
+
+## One lying proposer could crash any honest node
+Found by the security review, as were the next nine; each has a test that failed first. CometBFT panics if it holds a block with the
+header that the others voted for but other bytes, or if a block is dated so late that no vote can follow it. Blocks from peers are now
+screened ([more](security-review.md)).
+
+## A cheat could pay with receipts that never settle, and never be barred
+It had only to leave a gap before them. A tail that is not full and leaves a gap now bars the device, and a payee is warned of a receipt
+so far past its grant that a full tail may not reach.
+
+## Any member could fill every node's memory with orders
+Each was remembered until a date of the member's choosing. The ledger now keeps 256 for a key, and refuses more.
+
+## Nobody could stop a member from filling the archives
+A device may sign any number of surrenders, and they were taken at the full rate even when it was lost, barred or suspended. Such a
+device's syncs that can move no money are now taken at 100 bytes a second. They are not refused, since an honest device makes a few.
+
+## A thief could hold up the report of the theft
+A node charged all of an account's orders to one allowance, which the stolen phone could use up with pauses. Each key now has its own.
+
+## One address could take all of a node's connections
+A connection with a request under way was never closed to make room, and over HTTP/2 a caller can always have one. Those beyond an
+address's share now make way for other addresses.
+
+## A lying node could exhaust a peer by reconnecting, or by asking for its archive
+Links were counted only while open, though their handlers lived on, each with a message: 120 after 120 reconnections. Spans of 15 MiB were
+read for any number of calls at once. Handlers are now counted, and a peer is served one reply at a time, at 128 MiB/s.
+
+## A lying node could have votes sent to it in a tight loop
+It describes itself with a list too short to note them in: 53,000 messages a second. What CometBFT sends to a peer is now paced.
+
+## A device added with an invitation went unnoticed
+Replacing the invitation's key does not remove it. The wallet now names the account's other devices beside the new recovery sheet.
+
+## Two smaller ones
+A reference such as `eggs;=1+1` became a formula in spreadsheets that split at semicolons. And a charter could list a steward with no key,
+which is the zero key, for which anyone can sign.
