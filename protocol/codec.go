@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"crypto/ed25519"
 	"encoding/binary"
 	"strings"
 	"unicode"
@@ -182,12 +181,4 @@ func (p purpose) tagged(ledger Hash, walk func(*codec)) []byte {
 	c.fixed(ledger[:])
 	walk(&c)
 	return c.buf
-}
-
-func sign(key ed25519.PrivateKey, message []byte) Signature {
-	return Signature(ed25519.Sign(key, message))
-}
-
-func (k PublicKey) signed(message []byte, sig Signature) bool {
-	return ed25519.Verify(k[:], message, sig[:])
 }

@@ -118,6 +118,33 @@ func (vr Verifier) Verify(raw []byte) (*Verified, error) {
 	if err != nil {
 		return nil, err
 	}
+	return vr.verify(m, raw)
+}
+
+// VerifyAll gives Verify's verdict on each command, with nil for one that it
+// refuses. It checks the syncs' signatures together, for half the work.
+func (vr Verifier) VerifyAll(commands [][]byte) []*Verified {
+	verified := make([]*Verified, len(commands))
+	signatures := newBatch(len(commands))
+	for i, raw := range commands {
+		m, err := DecodeCommand(vr.Ledger, raw)
+		if err != nil {
+			continue
+		}
+		if m.Sync == nil || vr.archived {
+			verified[i], _ = vr.verify(m, raw)
+		} else if v, err := vr.ForArchive().verify(m, raw); err == nil {
+			verified[i] = v
+			signatures.add(i, v.Key, v.Sync.message(vr.Ledger, v.Head), &v.Sync.Signature)
+		}
+	}
+	for _, i := range signatures.forged() {
+		verified[i] = nil
+	}
+	return verified
+}
+
+func (vr Verifier) verify(m Command, raw []byte) (_ *Verified, err error) {
 	v := &Verified{Command: m, Raw: raw, Hash: HashOf(raw)}
 	switch {
 	case m.Sync != nil:

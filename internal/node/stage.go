@@ -49,18 +49,25 @@ func sleep(ctx context.Context, pause time.Duration) {
 	}
 }
 
-// inParallel applies f to each input, on as many cores as are worth waking.
-func inParallel[In, Out any](inputs []In, f func(In) Out) []Out {
-	const perWorker = 4
+// inBatches maps inputs to outputs a batch at a time, on as many cores as are
+// worth waking. Signatures are cheaper by the dozen, and little cheaper beyond 256.
+func inBatches[In, Out any](inputs []In, f func([]In) []Out) []Out {
+	const smallest, largest = 16, 256
+	cores := runtime.GOMAXPROCS(0)
+	size := min(max(len(inputs)/cores+1, smallest), largest)
 	outputs := make([]Out, len(inputs))
-	var next atomic.Int64
+	var taken atomic.Int64
 	work := func() {
-		for i := int(next.Add(1)) - 1; i < len(inputs); i = int(next.Add(1)) - 1 {
-			outputs[i] = f(inputs[i])
+		for {
+			from := int(taken.Add(int64(size))) - size
+			if from >= len(inputs) {
+				return
+			}
+			copy(outputs[from:], f(inputs[from:min(from+size, len(inputs))]))
 		}
 	}
 	var helpers sync.WaitGroup
-	for range min(len(inputs)/perWorker, runtime.GOMAXPROCS(0)) - 1 {
+	for range min((len(inputs)+size-1)/size, cores) - 1 {
 		helpers.Go(work)
 	}
 	work()

@@ -72,16 +72,22 @@ type verifiedBlock struct {
 // checked then, so no node checks a command twice.
 func (t *term) verify(block order.Block) verifiedBlock {
 	ordered := time.Now()
-	commands := inParallel(block.Commands, func(raw []byte) *protocol.Verified {
-		if known := t.desk.verified(protocol.HashOf(raw)); known != nil {
-			return known
+	commands := make([]*protocol.Verified, len(block.Commands))
+	var unchecked [][]byte
+	for i, raw := range block.Commands {
+		if commands[i] = t.desk.verified(protocol.HashOf(raw)); commands[i] == nil {
+			unchecked = append(unchecked, raw)
 		}
-		command, err := t.verifier.Verify(raw)
-		if err != nil {
+	}
+	checked := inBatches(unchecked, t.verifier.VerifyAll)
+	for i := range commands {
+		if commands[i] == nil {
+			commands[i], checked = checked[0], checked[1:]
+		}
+		if commands[i] == nil {
 			t.metrics.countLie("command")
 		}
-		return command
-	})
+	}
 	t.metrics.verify.since(ordered)
 	return verifiedBlock{block.Height, protocol.TimeOf(block.Time), commands, ordered}
 }
