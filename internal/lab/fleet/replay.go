@@ -3,13 +3,22 @@ package fleet
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/lab/workload"
 	"ferrowmere.coop/tallyline/protocol"
+)
+
+// Each command takes a block, so one by one a history of thousands would outlast the run.
+const (
+	commandsALane = 100
+	maxLanes      = 8
 )
 
 // A history is the commands that a device has sent. Someone on the network kept
@@ -51,12 +60,20 @@ func (e eavesdropper) Submit(ctx context.Context, node protocol.Node, command []
 // it may be; what it makes of them is for the checker to judge.
 func (a *actor) replay(ctx context.Context, c *client.Client, d *device.Device, step workload.Step) error {
 	commands := a.sent.all()
+	var sending errgroup.Group
+	sending.SetLimit(min(1+len(commands)/commandsALane, maxLanes))
 	for _, i := range a.fleet.plan.Shuffle(step, len(commands)) {
-		if f, err := c.Submit(ctx, commands[i]); err == nil {
-			_, _ = d.Adopt(f)
-		} else if ctx.Err() != nil {
-			return err
+		if ctx.Err() != nil {
+			return errors.Join(sending.Wait(), ctx.Err())
 		}
+		sending.Go(func() error {
+			if f, err := c.Submit(ctx, commands[i]); err == nil {
+				_, _ = d.Adopt(f)
+			} else if ctx.Err() != nil {
+				return err
+			}
+			return nil
+		})
 	}
-	return nil
+	return sending.Wait()
 }
