@@ -91,3 +91,10 @@ Replacing the invitation's key does not remove it. The wallet now names the acco
 ## Two smaller ones
 A reference such as `eggs;=1+1` became a formula in spreadsheets that split at semicolons. And a charter could list a steward with no key,
 which is the zero key, for which anyone can sign.
+
+## A returning node could wait for ever for a block that had just been pruned
+To start, a node needs the engine's block at its archive's height, but it gave up only if its peers had also pruned the block after. Found by
+reading, then shown by a test. It now goes back to the archives in that case too.
+
+## The slow liar was not as slow as it meant to be
+It looked for proposals in the wrong byte, so it held them 120 ms and not 250. Found while explaining a median that was too high. It now finds them.
