@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/fixture"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -107,7 +108,7 @@ func (n *network) Submit(ctx context.Context, node protocol.Node, command []byte
 	if err != nil {
 		return Reply{}, err
 	}
-	if f = must(protocol.DecodeConfirmation(f.Encode())); m.confirm != nil {
+	if f = fixture.Must(protocol.DecodeConfirmation(f.Encode())); m.confirm != nil {
 		m.confirm(f)
 	}
 	return Reply{Confirmation: f.Encode(), Handovers: n.handovers(epoch)}, nil
@@ -118,7 +119,7 @@ func (n *network) Read(ctx context.Context, node protocol.Node, query []byte) ([
 	if err != nil {
 		return nil, err
 	}
-	view, err := n.View(must(protocol.VerifyQuery(n.Founding.Ledger, query)))
+	view, err := n.View(fixture.Must(protocol.VerifyQuery(n.Founding.Ledger, query)))
 	if err != nil {
 		return nil, err
 	}
@@ -147,7 +148,7 @@ func (n *network) config() device.Config { return device.Config{Roster: n.Foundi
 
 func (n *network) newDevice(id device.Identity) member {
 	m := member{memory: new(device.Memory), n: n}
-	m.Device = must(device.Create(m.memory, n.config(), id))
+	m.Device = fixture.Must(device.Create(m.memory, n.config(), id))
 	return m
 }
 
@@ -165,17 +166,19 @@ func (m member) account() protocol.AccountID { return m.Identity().Account }
 
 func (m member) backup() member {
 	m.memory = m.memory.Clone()
-	m.Device = must(device.Open(m.memory, m.n.config()))
+	m.Device = fixture.Must(device.Open(m.memory, m.n.config()))
 	return m
 }
 
-func (m member) sync() Synced { return must(m.n.client().Sync(m.n.soon(), m.Device, 0)) }
+func (m member) sync() Synced { return fixture.Must(m.n.client().Sync(m.n.soon(), m.Device, 0)) }
 
 func (m member) pay(to member, amount protocol.Amount) string {
-	return must(m.Pay(device.Bill{To: to.account(), Amount: amount})).Receipt
+	return fixture.Must(m.Pay(device.Bill{To: to.account(), Amount: amount})).Receipt
 }
 
-func (m member) settle(now bool) Settled { return must(m.n.client().Settle(m.n.soon(), m.Device, now)) }
+func (m member) settle(now bool) Settled {
+	return fixture.Must(m.n.client().Settle(m.n.soon(), m.Device, now))
+}
 
 func (m member) expectBalance(want protocol.Amount) {
 	m.n.t.Helper()
@@ -189,18 +192,4 @@ func (n *network) soon() context.Context {
 	ctx, cancel := context.WithTimeout(n.t.Context(), time.Minute)
 	n.t.Cleanup(cancel)
 	return ctx
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
-func expectCode(t *testing.T, err error, want protocol.Code) {
-	t.Helper()
-	if protocol.CodeOf(err) != want {
-		t.Fatalf("got %q (%v); want %q", protocol.CodeOf(err), err, want)
-	}
 }

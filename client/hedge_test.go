@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/fixture"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -50,7 +51,7 @@ func TestTwoBadNodesCostLittleTimeAndNeverAWrongAnswer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, n *network) {
 				payer, shop := n.newMember(1000), n.newMember(0)
-				earlier = *n.Confirm(must(payer.Ask(0)).Command)
+				earlier = *n.Confirm(fixture.Must(payer.Ask(0)).Command)
 				n.set(c.manner, 2, 5)
 				most := 0
 				for i := range 60 {
@@ -75,7 +76,7 @@ func TestALongLivedClientStopsAskingASilentNodeFirst(t *testing.T) {
 		payer, c, start := n.newMember(1000), n.client(), time.Now()
 		n.set(silent, 0, 1)
 		for range 50 {
-			must(c.Sync(n.soon(), payer.Device, 0))
+			fixture.Must(c.Sync(n.soon(), payer.Device, 0))
 		}
 		if took := time.Since(start); took > 1100*time.Millisecond {
 			t.Fatalf("waited %v in all", took)
@@ -87,7 +88,7 @@ func TestALongUploadIsGivenTimeBeforeItIsSentAgain(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		payer := n.newMember(1e9)
 		for range protocol.MaxSegmentEntries {
-			must(payer.Spend(device.Bill{To: 200_000, Amount: 5000}))
+			fixture.Must(payer.Spend(device.Bill{To: 200_000, Amount: 5000}))
 		}
 		n.set(manner{delay: 1200 * time.Millisecond}, all...) // 10 KB at 100 kbit/s, and three round trips
 		payer.sync()
@@ -104,7 +105,7 @@ func TestOneNodeInReachIsEnough(t *testing.T) {
 		n.set(manner{delay: 45 * time.Second}, 0)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
-		must(n.client().Sync(ctx, payer.Device, 0))
+		fixture.Must(n.client().Sync(ctx, payer.Device, 0))
 	})
 }
 
@@ -136,7 +137,7 @@ func TestWithNoQuorumASyncFailsClearlyAndPayingGoesOn(t *testing.T) {
 		payer.pay(shop, 1)
 		time.AfterFunc(time.Second, func() { payer.pay(shop, 2) })
 		_, err := n.client().Sync(n.soon(), payer.Device, 0)
-		expectCode(t, err, protocol.Unavailable)
+		fixture.WantCode(t, err, protocol.Unavailable)
 		if calls, _ := n.count(); !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "3 of the committee's 7") || calls > 100 {
 			t.Fatalf("after %d calls: %v", calls, err)
 		}
@@ -164,7 +165,7 @@ func TestARefusalIsBelievedOnlyWhenItMustBeTrue(t *testing.T) {
 		}
 		n.set(dead, 0, 1, 2, 3)
 		_, err := n.client().Submit(n.soon(), []byte("rubbish"))
-		expectCode(t, err, protocol.NewerVersion)
+		fixture.WantCode(t, err, protocol.NewerVersion)
 	})
 }
 
@@ -173,7 +174,7 @@ func TestADeviceFollowsHandoversAndRemembersThem(t *testing.T) {
 		payer := n.newMember(1000)
 		n.HandOver()
 		n.HandOver()
-		must(n.client().Reader(n.Stewards[0]).Account(n.soon(), payer.account()))
+		fixture.Must(n.client().Reader(n.Stewards[0]).Account(n.soon(), payer.account()))
 		payer.sync()
 		n.count()
 		payer.backup().sync()

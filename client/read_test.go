@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -17,17 +18,17 @@ func TestTwoLiarsCannotMakeABalanceWrongOrOld(t *testing.T) {
 		n.set(manner{status: &old, view: func(v *protocol.View) { v.Account.Balance = 99 }}, 0, 1)
 		reader := func() Reader { return n.client().Reader(shop.Identity().Key) }
 		for range 20 {
-			if got := must(reader().Account(n.soon(), shop.account())).Balance; got != 10 {
+			if got := fixture.Must(reader().Account(n.soon(), shop.account())).Balance; got != 10 {
 				t.Fatalf("the balance is %d", got)
 			}
 		}
-		if got := must(reader().From(1).Account(n.soon(), shop.account())).Balance; got != 99 {
+		if got := fixture.Must(reader().From(1).Account(n.soon(), shop.account())).Balance; got != 99 {
 			t.Fatalf("the liar's own word is %d", got)
 		}
 
 		n.set(dead, all[2:]...)
 		_, err := reader().Account(n.soon(), shop.account())
-		expectCode(t, err, protocol.Unavailable)
+		fixture.WantCode(t, err, protocol.Unavailable)
 	})
 }
 
@@ -37,7 +38,7 @@ func TestReadingNeedsOnlyFPlusOneNodes(t *testing.T) {
 		n.set(dead, 0, 1)
 		n.set(silent, 2, 3)
 		for range 20 {
-			must(n.client().Reader(n.Stewards[0]).Account(n.soon(), shop.account()))
+			fixture.Must(n.client().Reader(n.Stewards[0]).Account(n.soon(), shop.account()))
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -13,8 +14,8 @@ func TestAPayeeHandsInOnlyWhatIsStillMissingAfterAWhile(t *testing.T) {
 		if shop.settle(true); n.calls > 0 {
 			t.Fatal("used the network with nothing to settle")
 		}
-		must(shop.Receive(prompt.pay(shop, 1)))
-		must(shop.Receive(drowned.pay(shop, 20)))
+		fixture.Must(shop.Receive(prompt.pay(shop, 1)))
+		fixture.Must(shop.Receive(drowned.pay(shop, 20)))
 		prompt.sync()
 		if s := shop.settle(false); len(s.Paid) != 1 || s.Waiting != 1 || s.HandedIn != 0 {
 			t.Fatalf("at first: %+v", s)
@@ -33,13 +34,13 @@ func TestAReceiptBeyondItsTailWaitsForTheGapToBeFilled(t *testing.T) {
 	payer, shop := n.newMember(1000), n.newMember(0)
 	early := payer.pay(shop, 1)
 	for range protocol.MaxTailEntries {
-		must(payer.Spend(device.Bill{To: payer.account(), Amount: 1}))
+		fixture.Must(payer.Spend(device.Bill{To: payer.account(), Amount: 1}))
 	}
-	must(shop.Receive(payer.pay(shop, 20)))
+	fixture.Must(shop.Receive(payer.pay(shop, 20)))
 	if s := shop.settle(true); s.Waiting != 1 {
 		t.Fatalf("with a gap: %+v", s)
 	}
-	must(shop.Receive(early))
+	fixture.Must(shop.Receive(early))
 	if s := shop.settle(true); len(s.Paid) != 2 {
 		t.Fatalf("with the gap filled: %+v", s)
 	}
@@ -48,7 +49,7 @@ func TestAReceiptBeyondItsTailWaitsForTheGapToBeFilled(t *testing.T) {
 func TestACheatedPayeeIsToldWhy(t *testing.T) {
 	// resign alters a receipt as a tampered device could.
 	resign := func(payer member, text string, alter func(*protocol.Payment)) string {
-		r := must(device.ParseReceipt(text))
+		r := fixture.Must(device.ParseReceipt(text))
 		alter(&r.Payment)
 		r.Payment.Sign(payer.Roster().Ledger, payer.Identity().Key)
 		return device.FormatReceipt(r)
@@ -70,14 +71,14 @@ func TestACheatedPayeeIsToldWhy(t *testing.T) {
 	} {
 		n := newNetwork(t)
 		payer, honest, shop := n.newMember(1000), n.newMember(1000), n.newMember(0)
-		must(shop.Receive(cheat(payer, shop)))
-		must(shop.Receive(honest.pay(shop, 5)))
+		fixture.Must(shop.Receive(cheat(payer, shop)))
+		fixture.Must(shop.Receive(honest.pay(shop, 5)))
 		if s := shop.settle(true); len(s.Refused) != 1 || len(s.Paid) != 1 {
 			t.Fatalf("%s: %+v", why, s)
 		}
-		for _, r := range must(shop.backup().Receipts()) {
+		for _, r := range fixture.Must(shop.backup().Receipts()) {
 			if r.Amount == 500 {
-				expectCode(t, r.Problem(), why)
+				fixture.WantCode(t, r.Problem(), why)
 			}
 		}
 		if barred := n.Account(payer.account()).Devices[0].Barred; barred != why {
@@ -89,7 +90,7 @@ func TestACheatedPayeeIsToldWhy(t *testing.T) {
 func TestTwoLiarsCannotTellAPayeeThatItIsPaidOrCheated(t *testing.T) {
 	n := newNetwork(t)
 	payer, shop := n.newMember(1000), n.newMember(0)
-	r := must(shop.Receive(payer.pay(shop, 5)))
+	r := fixture.Must(shop.Receive(payer.pay(shop, 5)))
 	n.set(manner{view: func(v *protocol.View) {
 		v.Spends[0].Confirmed = true
 		v.Spends[0].Line = &protocol.Line{Kind: protocol.MovedBySpend, From: r.From, To: r.To, Amount: 5, Device: r.Device, Seq: r.Seq, Time: r.Time}
@@ -104,7 +105,7 @@ func TestTwoLiarsCannotTellAPayeeThatItIsPaidOrCheated(t *testing.T) {
 func TestReceiptsOnADeviceThatWasReportedLostStillSettle(t *testing.T) {
 	n := newNetwork(t)
 	payer, shop := n.newMember(1000), n.newMember(0)
-	must(shop.Receive(payer.pay(shop, 5)))
+	fixture.Must(shop.Receive(payer.pay(shop, 5)))
 	n.Order(protocol.Action{Kind: protocol.ReportLost, Account: shop.account(), Device: shop.Identity().Device})
 	if s := shop.settle(true); len(s.Paid) != 1 {
 		t.Fatalf("%+v", s)

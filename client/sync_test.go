@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/fixture"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -14,7 +15,7 @@ func TestOneSyncHandsOverALogOfAnyLength(t *testing.T) {
 	n := newNetwork(t)
 	payer, shop := n.newMember(5000), n.newMember(0)
 	for range 4000 {
-		must(payer.Spend(device.Bill{To: shop.account(), Amount: 1}))
+		fixture.Must(payer.Spend(device.Bill{To: shop.account(), Amount: 1}))
 	}
 	if synced := payer.sync(); synced.Confirmed != 4000 || synced.Remaining != 1000 {
 		t.Fatalf("%+v", synced)
@@ -25,7 +26,7 @@ func TestOneSyncHandsOverALogOfAnyLength(t *testing.T) {
 func TestOneSyncReplacesAGrantThatTheLedgerHolds(t *testing.T) {
 	n := newNetwork(t)
 	payer, stopped := n.newMember(1000), n.Now()
-	payer.Device = must(device.Open(payer.memory.Clone(), device.Config{Roster: n.Founding, Now: func() time.Time { return stopped }}))
+	payer.Device = fixture.Must(device.Open(payer.memory.Clone(), device.Config{Roster: n.Founding, Now: func() time.Time { return stopped }}))
 	n.Pass(2 * ledgertest.Lifetime)
 	if synced := payer.sync(); synced.Refusal != protocol.OK || synced.Remaining != 1000 || n.Account(payer.account()).Held != 0 {
 		t.Fatalf("%+v", synced)
@@ -49,7 +50,7 @@ func TestARefusedRefillStillConfirmsTheLog(t *testing.T) {
 	n := newNetwork(t)
 	payer, shop := n.newMember(1000), n.newMember(0)
 	payer.pay(shop, 10)
-	must(n.client().Order(n.soon(), protocol.Action{Kind: protocol.Pause, Account: payer.account()}, payer.Identity().Key))
+	fixture.Must(n.client().Order(n.soon(), protocol.Action{Kind: protocol.Pause, Account: payer.account()}, payer.Identity().Key))
 	if synced := payer.sync(); synced.Refusal != protocol.Paused || synced.Confirmed != 1 || synced.Remaining != 990 {
 		t.Fatalf("%+v", synced)
 	}
@@ -60,7 +61,7 @@ func TestASurrenderFreesAllOfTheGrant(t *testing.T) {
 	payer, shop := n.newMember(1000), n.newMember(0)
 	payer.pay(shop, 10)
 	for range 2 {
-		if synced := must(n.client().Surrender(n.soon(), payer.Device)); synced.Confirmed != 2 || synced.Remaining != 0 {
+		if synced := fixture.Must(n.client().Surrender(n.soon(), payer.Device)); synced.Confirmed != 2 || synced.Remaining != 0 {
 			t.Fatalf("%+v", synced)
 		}
 	}
@@ -73,7 +74,7 @@ func TestANewSiblingGetsCreditAfterOneSyncOfTheDeviceThatHasItAll(t *testing.T) 
 	n := newNetwork(t)
 	first := n.newMember(1000)
 	second := n.newDevice(device.Identity{Key: ledgertest.NewKey()})
-	expectCode(t, n.client().Enrol(n.soon(), second.Device, first.account(), "Tablet", n.Stewards...), protocol.OK)
+	fixture.WantCode(t, n.client().Enrol(n.soon(), second.Device, first.account(), "Tablet", n.Stewards...), protocol.OK)
 	if synced := second.sync(); synced.Refusal != protocol.NoCredit {
 		t.Fatalf("%+v", synced)
 	}
@@ -88,10 +89,10 @@ func TestAnEnrolmentThatWasCutOffCanBeRepeated(t *testing.T) {
 		phone, c := n.newDevice(device.Identity{Key: ledgertest.NewKey()}), n.client()
 		ctx, cut := context.WithCancel(t.Context())
 		n.set(manner{confirm: func(f *protocol.Confirmation) { f.Votes = nil; cut() }}, all...)
-		expectCode(t, c.Enrol(ctx, phone.Device, account, "Phone", n.Stewards...), protocol.Unavailable)
+		fixture.WantCode(t, c.Enrol(ctx, phone.Device, account, "Phone", n.Stewards...), protocol.Unavailable)
 		n.set(manner{}, all...)
 		n.Pass(ledgertest.Lifetime) // so that the time which the client last saw is useless
-		expectCode(t, c.Enrol(n.soon(), phone.Device, account, "Phone", n.Stewards...), protocol.OK)
+		fixture.WantCode(t, c.Enrol(n.soon(), phone.Device, account, "Phone", n.Stewards...), protocol.OK)
 		if phone.sync().Remaining != 1000 || len(n.Account(account).Devices) != 1 {
 			t.Fatalf("%+v", n.Account(account))
 		}
@@ -105,7 +106,7 @@ func TestARestoredCopyIsToldWhatToDo(t *testing.T) {
 	payer.pay(payer, 1)
 	payer.sync()
 	_, err := n.client().Sync(n.soon(), restored.Device, 0)
-	expectCode(t, err, device.RestoredCopy)
+	fixture.WantCode(t, err, device.RestoredCopy)
 }
 
 func TestABackupThatMissedOnlyRequestsCarriesOn(t *testing.T) {

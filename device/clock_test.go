@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/fixture"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -13,9 +14,9 @@ func TestAGrantLastsOneLifetimeFromItsRequestWhateverTheDate(t *testing.T) {
 		c := ledgertest.New(t)
 		p := newAccount(t, c, 1000, 1)[0]
 		p.offset = offset
-		offer := must(p.Ask(0))
+		offer := fixture.Must(p.Ask(0))
 		c.Pass(day)
-		must(p.Adopt(c.Confirm(offer.Command)))
+		fixture.Must(p.Adopt(c.Confirm(offer.Command)))
 		c.Pass(lifetime - day - time.Second)
 		p.pay(p, 1)
 		c.Pass(time.Second)
@@ -69,12 +70,12 @@ func TestADeviceWithASlowClockSurrendersWhenToldThatItsGrantIsHeld(t *testing.T)
 	c.Pass(2 * lifetime)
 	payer.offset = -2 * lifetime
 	held := payer.ask()
-	expectCode(t, held.Result.Code.Err(), protocol.Held)
-	must(payer.Adopt(held))
+	fixture.WantCode(t, held.Result.Code.Err(), protocol.Held)
+	fixture.Must(payer.Adopt(held))
 	payer.expectRemaining(0)
 	// The same news again must not undo the new request, before or after it is answered.
 	for _, f := range []*protocol.Confirmation{held, payer.ask(), held} {
-		must(payer.Adopt(f))
+		fixture.Must(payer.Adopt(f))
 	}
 	payer.expectRemaining(1000)
 }

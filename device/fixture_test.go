@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/fixture"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -34,7 +35,7 @@ func newAccount(t testing.TB, c *ledgertest.Committee, limit protocol.Amount, de
 	account, first := c.Open(limit, keys...)
 	for i, key := range keys {
 		p := &phone{t: t, committee: c, memory: new(Memory)}
-		p.Device = must(Create(p.memory, p.config(), Identity{key, account, first + protocol.DeviceID(i)}))
+		p.Device = fixture.Must(Create(p.memory, p.config(), Identity{key, account, first + protocol.DeviceID(i)}))
 		phones = append(phones, p)
 	}
 	return phones
@@ -49,13 +50,6 @@ func newPair(t testing.TB) (c *ledgertest.Committee, payer, shop *phone) {
 	return c, payer, shop
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func (p *phone) config() Config {
 	return Config{Roster: p.committee.Founding, Recent: p.recent, Now: func() time.Time { return p.committee.Now().Add(p.offset) }}
 }
@@ -63,7 +57,7 @@ func (p *phone) config() Config {
 // restart forgets all that the device has not written.
 func (p *phone) restart() {
 	p.memory = p.memory.Clone()
-	p.Device = must(Open(p.memory, p.config()))
+	p.Device = fixture.Must(Open(p.memory, p.config()))
 }
 
 func (p *phone) backup() *phone {
@@ -73,17 +67,19 @@ func (p *phone) backup() *phone {
 }
 
 // ask has a request confirmed, and does not yet show the device the answer.
-func (p *phone) ask() *protocol.Confirmation { return p.committee.Confirm(must(p.Ask(0)).Command) }
+func (p *phone) ask() *protocol.Confirmation {
+	return p.committee.Confirm(fixture.Must(p.Ask(0)).Command)
+}
 
-func (p *phone) sync() Status { return must(p.Adopt(p.ask())) }
+func (p *phone) sync() Status { return fixture.Must(p.Adopt(p.ask())) }
 
 func (p *phone) pay(to *phone, amount protocol.Amount) Paid {
-	return must(p.Pay(Bill{To: to.Account, Amount: amount}))
+	return fixture.Must(p.Pay(Bill{To: to.Account, Amount: amount}))
 }
 
 func (p *phone) expectRemaining(want protocol.Amount) {
 	p.t.Helper()
-	if got := must(p.Status()).Remaining; got != want {
+	if got := fixture.Must(p.Status()).Remaining; got != want {
 		p.t.Fatalf("%d remains; want %d", got, want)
 	}
 }
@@ -91,25 +87,18 @@ func (p *phone) expectRemaining(want protocol.Amount) {
 func (p *phone) expectRefusal(amount protocol.Amount, want protocol.Code) {
 	p.t.Helper()
 	_, err := p.Pay(Bill{To: 1, Amount: amount})
-	expectCode(p.t, err, want)
+	fixture.WantCode(p.t, err, want)
 }
 
 func (p *phone) expectReceive(receipt string, want protocol.Code) {
 	p.t.Helper()
 	_, err := p.Receive(receipt)
-	expectCode(p.t, err, want)
+	fixture.WantCode(p.t, err, want)
 }
 
 func (p *phone) expectBalance(want protocol.Amount) {
 	p.t.Helper()
 	if got := p.committee.Account(p.Account).Balance; got != want {
 		p.t.Fatalf("the balance is %d; want %d", got, want)
-	}
-}
-
-func expectCode(t testing.TB, err error, want protocol.Code) {
-	t.Helper()
-	if protocol.CodeOf(err) != want {
-		t.Fatalf("got %q (%v); want %q", protocol.CodeOf(err), err, want)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -12,12 +13,12 @@ func TestAReceiptSettlesWithNoGapThoughThePayerIsNeverSeenAgain(t *testing.T) {
 	c, payer, shop := newPair(t)
 	other := newAccount(t, c, 0, 1)[0]
 	payer.pay(other, 7)
-	r := must(shop.Receive(payer.pay(shop, 30).Receipt))
+	r := fixture.Must(shop.Receive(payer.pay(shop, 30).Receipt))
 	if r.From != payer.Account || r.Amount != 30 {
 		t.Fatalf("received %+v", r)
 	}
 	shop.restart()
-	c.Confirm(must(shop.Claims())[0].HandIn)
+	c.Confirm(fixture.Must(shop.Claims())[0].HandIn)
 	shop.expectBalance(30)
 	other.expectBalance(7)
 
@@ -30,10 +31,10 @@ func TestAReceiptSettlesWithNoGapThoughThePayerIsNeverSeenAgain(t *testing.T) {
 func TestAPayeeIsWarnedOfAReceiptThatCannotSettleByItself(t *testing.T) {
 	_, payer, shop := newPair(t)
 	for range protocol.MaxTailEntries {
-		must(payer.Spend(Bill{To: payer.Account, Amount: 1}))
+		fixture.Must(payer.Spend(Bill{To: payer.Account, Amount: 1}))
 	}
 	for _, want := range []bool{false, true} {
-		if r := must(shop.Receive(payer.pay(shop, 1).Receipt)); r.NeedsPayer != want {
+		if r := fixture.Must(shop.Receive(payer.pay(shop, 1).Receipt)); r.NeedsPayer != want {
 			t.Errorf("entry %d: warned %t", r.Seq, r.NeedsPayer)
 		}
 	}
@@ -44,10 +45,10 @@ func TestAReceiptWithTenEarlierEntriesFitsIn1200Bytes(t *testing.T) {
 	for range 10 {
 		payer.pay(shop, 50)
 	}
-	text := must(payer.Pay(must(ParseInvoice(payer.Ledger, must(shop.Invoice(250)))))).Receipt
+	text := fixture.Must(payer.Pay(fixture.Must(ParseInvoice(payer.Ledger, fixture.Must(shop.Invoice(250)))))).Receipt
 	// The test's blocks hold one command. The fullest block has a longer path.
 	longestPath := 12 * len(protocol.Hash{})
-	if size := len(must(ParseReceipt(text)).Encode()); size+longestPath > 1200 || len(text) > 1200 {
+	if size := len(fixture.Must(ParseReceipt(text)).Encode()); size+longestPath > 1200 || len(text) > 1200 {
 		t.Fatalf("%d bytes, and %d as text", size, len(text))
 	}
 }
@@ -59,15 +60,15 @@ func TestAReceiptIsAcceptedOnceAndOnlyByItsPayee(t *testing.T) {
 	shop.expectReceive(" "+paid.Receipt[:80]+"\r\n"+paid.Receipt[80:]+"\n", protocol.OK)
 	shop.restart()
 	shop.expectReceive(paid.Receipt, AlreadyReceived)
-	shop.expectReceive(must(payer.Receipt(paid.Seq)), AlreadyReceived)
+	shop.expectReceive(fixture.Must(payer.Receipt(paid.Seq)), AlreadyReceived)
 }
 
 func TestASettledReceiptIsRememberedUntilItCanNoLongerBeShown(t *testing.T) {
 	c, payer, shop := newPair(t)
 	receipt := payer.pay(shop, 30).Receipt
-	r := must(shop.Receive(receipt))
+	r := fixture.Must(shop.Receive(receipt))
 	r.Progress = Confirmed
-	expectCode(t, shop.Settle(protocol.TimeOf(c.Now()), []Received{r}), protocol.OK)
+	fixture.WantCode(t, shop.Settle(protocol.TimeOf(c.Now()), []Received{r}), protocol.OK)
 	c.Pass(lifetime - time.Minute)
 	shop.sync()
 	shop.expectReceive(receipt, AlreadyReceived)
@@ -75,14 +76,14 @@ func TestASettledReceiptIsRememberedUntilItCanNoLongerBeShown(t *testing.T) {
 	shop.sync()
 	shop.restart()
 	shop.expectReceive(receipt, ReceiptExpired)
-	if list := must(shop.Receipts()); len(list) != 0 {
+	if list := fixture.Must(shop.Receipts()); len(list) != 0 {
 		t.Fatalf("still keeps %+v", list)
 	}
 }
 
 func TestNoAlteredReceiptIsAccepted(t *testing.T) {
 	_, payer, shop := newPair(t)
-	raw := must(ParseReceipt(payer.pay(shop, 30).Receipt)).Encode()
+	raw := fixture.Must(ParseReceipt(payer.pay(shop, 30).Receipt)).Encode()
 	for i := range raw {
 		raw[i] ^= 1
 		for _, altered := range [][]byte{raw, raw[:i]} {
@@ -117,17 +118,17 @@ func TestAPayeeJudgesExpiryByTheLedgersTimeAndNotByItsDate(t *testing.T) {
 func TestAnInvoiceIsPaidAtOneTillOnly(t *testing.T) {
 	c, payer, _ := newPair(t)
 	tills := newAccount(t, c, 0, 2)
-	bill := must(ParseInvoice(payer.Ledger, must(tills[0].Invoice(125))))
-	receipt := must(payer.Pay(bill)).Receipt
+	bill := fixture.Must(ParseInvoice(payer.Ledger, fixture.Must(tills[0].Invoice(125))))
+	receipt := fixture.Must(payer.Pay(bill)).Receipt
 	tills[1].expectReceive(receipt, WrongTill)
-	if r := must(tills[0].Receive(receipt)); r.Amount != 125 || r.Ref != bill.Ref {
+	if r := fixture.Must(tills[0].Receive(receipt)); r.Amount != 125 || r.Ref != bill.Ref {
 		t.Fatalf("received %+v", r)
 	}
 }
 
 func TestABadInvoiceGetsANamedError(t *testing.T) {
 	_, _, shop := newPair(t)
-	good := must(shop.Invoice(125))
+	good := fixture.Must(shop.Invoice(125))
 	for uri, code := range map[string]protocol.Code{
 		"payto://iban/DE75512108001245126199":              BadInvoice,
 		InvoicePrefix + "10000191":                         protocol.BadAccountNumber,
@@ -137,16 +138,16 @@ func TestABadInvoiceGetsANamedError(t *testing.T) {
 		strings.Replace(good, "till-", "till%1b%5b2J-", 1): protocol.Malformed,
 	} {
 		_, err := ParseInvoice(shop.Ledger, uri)
-		expectCode(t, err, code)
+		fixture.WantCode(t, err, code)
 	}
 }
 
 func TestARefundNamesTheOriginal(t *testing.T) {
 	_, payer, shop := newPair(t)
-	original := must(shop.Receive(payer.pay(shop, 30).Receipt))
+	original := fixture.Must(shop.Receive(payer.pay(shop, 30).Receipt))
 	payer.sync()
 	shop.sync()
-	if r := must(payer.Receive(must(shop.Pay(original.Refunding())).Receipt)); r.Refund != original.SpendID || r.Amount != 30 {
+	if r := fixture.Must(payer.Receive(fixture.Must(shop.Pay(original.Refunding())).Receipt)); r.Refund != original.SpendID || r.Amount != 30 {
 		t.Fatalf("received %+v", r)
 	}
 }
@@ -154,7 +155,7 @@ func TestARefundNamesTheOriginal(t *testing.T) {
 func TestAReceiptCarriesTheHandoversThatItsPayeeLacks(t *testing.T) {
 	c, payer, shop := newPair(t)
 	c.HandOver()
-	expectCode(t, payer.Learn(c.Roster()), protocol.OK)
+	fixture.WantCode(t, payer.Learn(c.Roster()), protocol.OK)
 	payer.sync()
 	payer.restart()
 	shop.backup().expectReceive(payer.pay(shop, 1).Receipt, protocol.OK)
@@ -163,8 +164,8 @@ func TestAReceiptCarriesTheHandoversThatItsPayeeLacks(t *testing.T) {
 	payer.sync()
 	shop.expectReceive(payer.pay(shop, 1).Receipt, protocol.UnknownCommittee)
 	for _, want := range []int{1, 0} {
-		receipt := must(payer.Pay(must(ParseInvoice(payer.Ledger, must(shop.Invoice(1)))))).Receipt
-		if got := len(must(ParseReceipt(receipt)).Handovers); got != want {
+		receipt := fixture.Must(payer.Pay(fixture.Must(ParseInvoice(payer.Ledger, fixture.Must(shop.Invoice(1)))))).Receipt
+		if got := len(fixture.Must(ParseReceipt(receipt)).Handovers); got != want {
 			t.Fatalf("%d handovers; want %d", got, want)
 		}
 		shop.expectReceive(receipt, protocol.OK)
@@ -184,7 +185,7 @@ func FuzzReceive(f *testing.F) {
 
 func FuzzParseInvoice(f *testing.F) {
 	_, _, shop := newPair(f)
-	f.Add(must(shop.Invoice(125)))
+	f.Add(fixture.Must(shop.Invoice(125)))
 	f.Fuzz(func(t *testing.T, uri string) {
 		if bill, err := ParseInvoice(shop.Ledger, uri); bill.Amount < 0 || protocol.CodeOf(err) == "failed" {
 			t.Fatalf("read %+v, %v", bill, err)

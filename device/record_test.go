@@ -20,7 +20,7 @@ func live(rng *rand.Rand, p, other *phone) {
 	case 1:
 		p.ask() // and the answer is lost
 	case 2:
-		expectCode(p.t, p.Surrender(), protocol.OK)
+		fixture.WantCode(p.t, p.Surrender(), protocol.OK)
 	case 3:
 		p.committee.Pass(time.Duration(rng.Int64N(int64(8 * day))))
 	case 4:
@@ -29,9 +29,9 @@ func live(rng *rand.Rand, p, other *phone) {
 		other.sync()
 		_, _ = p.Receive(other.pay(p, 1).Receipt) // it may have expired
 	case 6:
-		for _, claim := range must(p.Claims()) {
+		for _, claim := range fixture.Must(p.Claims()) {
 			claim.Progress, claim.Why = Progress(rng.IntN(3)), protocol.Forked
-			expectCode(p.t, p.Settle(protocol.TimeOf(p.committee.Now()), []Received{claim.Received}), protocol.OK)
+			fixture.WantCode(p.t, p.Settle(protocol.TimeOf(p.committee.Now()), []Received{claim.Received}), protocol.OK)
 		}
 	default:
 		_, _ = p.Spend(Bill{To: other.Account, Amount: protocol.Amount(1 + rng.IntN(300)), Ref: "x"[:rng.IntN(2)]})
@@ -47,10 +47,10 @@ func TestARestartLosesNothingAndFindsNothingNew(t *testing.T) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		for step := range 300 {
 			live(rng, p, other)
-			must(p.Status())
+			fixture.Must(p.Status())
 			q := p.backup()
 			if p.core != q.core || p.log.base != q.log.base || p.log.end != q.log.end || !bytes.Equal(p.log.data, q.log.data) ||
-				!bytes.Equal(p.proof, q.proof) || !reflect.DeepEqual(must(p.Receipts()), must(q.Receipts())) {
+				!bytes.Equal(p.proof, q.proof) || !reflect.DeepEqual(fixture.Must(p.Receipts()), fixture.Must(q.Receipts())) {
 				t.Fatalf("seed %d, step %d: had\n%+v\nand loaded\n%+v", seed, step, p.state, q.state)
 			}
 		}
@@ -83,7 +83,7 @@ func TestNothingSignedLeavesUnlessItIsSaved(t *testing.T) {
 	for takesEffect, balance := range map[bool]protocol.Amount{false: 1, true: 101} {
 		_, payer, shop := newPair(t)
 		storage := &failing{Memory: payer.memory.Clone(), takesEffect: takesEffect}
-		payer.Device = must(Open(storage, payer.config()))
+		payer.Device = fixture.Must(Open(storage, payer.config()))
 
 		storage.armed = true
 		if paid, err := payer.Pay(Bill{To: shop.Account, Amount: 100}); err != errDisk || paid != (Paid{}) {
@@ -102,30 +102,30 @@ func TestNothingSignedLeavesUnlessItIsSaved(t *testing.T) {
 func TestOnlyTheRightStorageOpens(t *testing.T) {
 	_, payer, _ := newPair(t)
 	_, err := Open(new(Memory), payer.config())
-	expectCode(t, err, NoDevice)
+	fixture.WantCode(t, err, NoDevice)
 	_, err = Create(payer.memory.Clone(), payer.config(), payer.Identity())
-	expectCode(t, err, DeviceExists)
+	fixture.WantCode(t, err, DeviceExists)
 	_, err = Open(payer.memory.Clone(), Config{Roster: fixture.New("Another", 4).Roster})
-	expectCode(t, err, protocol.WrongLedger)
+	fixture.WantCode(t, err, protocol.WrongLedger)
 
 	for code, record := range map[protocol.Code][]byte{protocol.NewerVersion: {partStart, formatVersion + 1}, CorruptLog: {partStart, formatVersion}} {
 		_, err = load(payer.roster, [][]byte{record})
-		expectCode(t, err, code)
+		fixture.WantCode(t, err, code)
 	}
 }
 
 func FuzzLoad(f *testing.F) {
 	c, payer, shop := newPair(f)
-	must(shop.Receive(payer.pay(shop, 30).Receipt))
+	fixture.Must(shop.Receive(payer.pay(shop, 30).Receipt))
 	c.HandOver()
 	for _, p := range []*phone{payer, shop} {
-		expectCode(f, p.Learn(c.Roster()), protocol.OK)
+		fixture.WantCode(f, p.Learn(c.Roster()), protocol.OK)
 		records, _, _ := p.memory.Clone().Lock()
 		f.Add(bytes.Join(records, nil))
 	}
 	f.Fuzz(func(t *testing.T, record []byte) {
 		storage := new(Memory)
-		expectCode(t, storage.Append(record), protocol.OK)
+		fixture.WantCode(t, storage.Append(record), protocol.OK)
 		d, err := Open(storage, payer.config())
 		if protocol.CodeOf(err) == "failed" {
 			t.Fatalf("an error with no name: %v", err)

@@ -3,6 +3,7 @@ package device
 import (
 	"testing"
 
+	"ferrowmere.coop/tallyline/internal/fixture"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -30,7 +31,7 @@ func TestABadBillIsRefusedAndLeavesTheLogAlone(t *testing.T) {
 		protocol.Malformed: {To: shop.Account, Amount: 1, Ref: "\x1b[2J"},
 	} {
 		_, err := payer.Pay(bill)
-		expectCode(t, err, code)
+		fixture.WantCode(t, err, code)
 	}
 	if s := payer.sync(); s.Saved != 0 {
 		t.Fatalf("the log ends at %d", s.Saved)
@@ -42,7 +43,7 @@ func TestPaymentsMadeWhileASyncIsInFlightCountAgainstItsGrant(t *testing.T) {
 	payer.pay(shop, 100)
 	answer := payer.ask()
 	payer.pay(shop, 50)
-	if s := must(payer.Adopt(answer)); s.Confirmed != 1 || s.Saved != 2 || s.Remaining != 850 {
+	if s := fixture.Must(payer.Adopt(answer)); s.Confirmed != 1 || s.Saved != 2 || s.Remaining != 850 {
 		t.Fatalf("status %+v", s)
 	}
 }
@@ -53,13 +54,13 @@ func TestLateAndRepeatedAnswersChangeNothing(t *testing.T) {
 	c.Order(protocol.Action{Kind: protocol.SetLimit, Account: payer.Account, Amount: 2000})
 	c.Pass(day)
 	sameTip := payer.ask()
-	must(payer.Adopt(sameTip))
+	fixture.Must(payer.Adopt(sameTip))
 	payer.pay(shop, 100)
 	for _, answers := range [][]*protocol.Confirmation{{first, sameTip, first}, {payer.ask(), first, sameTip}} {
-		must(payer.Adopt(answers[0]))
-		want := must(payer.Status())
+		fixture.Must(payer.Adopt(answers[0]))
+		want := fixture.Must(payer.Status())
 		for _, f := range answers {
-			if got := must(payer.Adopt(f)); got != want || got.Remaining != 1900 {
+			if got := fixture.Must(payer.Adopt(f)); got != want || got.Remaining != 1900 {
 				t.Fatalf("status went from %+v to %+v", want, got)
 			}
 		}
@@ -69,9 +70,9 @@ func TestLateAndRepeatedAnswersChangeNothing(t *testing.T) {
 func TestAGrantFromBeforeASurrenderIsIgnored(t *testing.T) {
 	_, payer, _ := newPair(t)
 	late := payer.ask()
-	expectCode(t, payer.Surrender(), protocol.OK)
+	fixture.WantCode(t, payer.Surrender(), protocol.OK)
 	payer.restart()
-	must(payer.Adopt(late))
+	fixture.Must(payer.Adopt(late))
 	payer.expectRemaining(0)
 	payer.sync()
 	payer.expectRemaining(1000)
@@ -82,16 +83,16 @@ func TestAGrantThatTheDeviceCannotDateIsIgnored(t *testing.T) {
 	p := newAccount(t, c, 1000, 1)[0]
 	forgotten := p.ask()
 	for range len(p.Requests) {
-		must(p.Ask(0))
+		fixture.Must(p.Ask(0))
 	}
-	must(p.Adopt(forgotten))
+	fixture.Must(p.Adopt(forgotten))
 	p.expectRemaining(0)
 }
 
 func TestAnotherDevicesGrantIsRefused(t *testing.T) {
 	_, payer, shop := newPair(t)
 	_, err := shop.Adopt(payer.ask())
-	expectCode(t, err, protocol.BadProof)
+	fixture.WantCode(t, err, protocol.BadProof)
 }
 
 func TestALogOfAnyLengthSyncsAndIsThenCompactedAway(t *testing.T) {
@@ -100,13 +101,13 @@ func TestALogOfAnyLengthSyncsAndIsThenCompactedAway(t *testing.T) {
 	c.Order(protocol.Action{Kind: protocol.SetLimit, Account: payer.Account, Amount: spends})
 	payer.sync()
 	for range spends {
-		must(payer.Spend(Bill{To: shop.Account, Amount: 1}))
+		fixture.Must(payer.Spend(Bill{To: shop.Account, Amount: 1}))
 	}
 	offers := 0
 	for more := true; more; offers++ {
 		payer.restart()
-		offer := must(payer.Ask(0))
-		must(payer.Adopt(c.Confirm(offer.Command)))
+		offer := fixture.Must(payer.Ask(0))
+		fixture.Must(payer.Adopt(c.Confirm(offer.Command)))
 		more = offer.More
 	}
 	shop.expectBalance(spends)
@@ -118,7 +119,7 @@ func TestALogOfAnyLengthSyncsAndIsThenCompactedAway(t *testing.T) {
 func TestADeviceReportsWhatItRefusedUntilTheLedgerHasHeard(t *testing.T) {
 	c, payer, _ := newPair(t)
 	reported := func() protocol.Amount {
-		return must(protocol.DecodeCommand(c.Founding.Ledger, must(payer.Ask(0)).Command)).Sync.Request.Shortfall
+		return fixture.Must(protocol.DecodeCommand(c.Founding.Ledger, fixture.Must(payer.Ask(0)).Command)).Sync.Request.Shortfall
 	}
 	payer.expectRefusal(1200, protocol.OverGrant)
 	payer.restart()
@@ -127,8 +128,8 @@ func TestADeviceReportsWhatItRefusedUntilTheLedgerHasHeard(t *testing.T) {
 	if got := reported(); got != 2300 {
 		t.Fatalf("reported %d before any answer", got)
 	}
-	must(payer.Adopt(first))
-	must(payer.Adopt(second))
+	fixture.Must(payer.Adopt(first))
+	fixture.Must(payer.Adopt(second))
 	if got := reported(); got != 1100 {
 		t.Fatalf("reported %d after two answers", got)
 	}
@@ -139,7 +140,7 @@ func TestADeviceGivesBackWhatItWasAdvisedToUnlessItIsWanted(t *testing.T) {
 	c.Order(protocol.Action{Kind: protocol.CapDevice, Account: payer.Account, Device: payer.Identity().Device, Amount: 300})
 	payer.sync()
 	payer.expectRemaining(1000)
-	must(payer.Ask(600))
+	fixture.Must(payer.Ask(600))
 	payer.expectRemaining(600)
 	payer.sync()
 	payer.expectRemaining(300)
@@ -159,10 +160,10 @@ func TestARestoredCopyStopsPaying(t *testing.T) {
 				restored.pay(shop, 20)
 			}
 			_, err := restored.Adopt(restored.ask())
-			expectCode(t, err, RestoredCopy)
+			fixture.WantCode(t, err, RestoredCopy)
 			restored.restart()
 			restored.expectRefusal(1, RestoredCopy)
-			if list := must(restored.Payments()); diverge && list[0].Progress != Refused {
+			if list := fixture.Must(restored.Payments()); diverge && list[0].Progress != Refused {
 				t.Fatalf("payments: %+v", list)
 			}
 		})
@@ -179,7 +180,7 @@ func TestRecentPaymentsShowHowFarTheyHaveGot(t *testing.T) {
 	payer.sync()
 	payer.pay(shop, 4)
 	payer.restart()
-	list := must(payer.Payments())
+	list := fixture.Must(payer.Payments())
 	if len(list) != 3 || list[0].Amount != 2 || list[1].Progress != Confirmed || list[2].Progress != Saved {
 		t.Fatalf("payments: %+v", list)
 	}
@@ -190,7 +191,7 @@ func BenchmarkSpend(b *testing.B) {
 	c.Order(protocol.Action{Kind: protocol.SetLimit, Account: payer.Account, Amount: 1e14})
 	payer.sync()
 	for b.Loop() {
-		must(payer.Spend(Bill{To: shop.Account, Amount: 123}))
+		fixture.Must(payer.Spend(Bill{To: shop.Account, Amount: 123}))
 	}
 	b.ReportMetric(float64(len(payer.memory.list))/float64(b.N), "stored-B/op")
 }

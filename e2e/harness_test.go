@@ -15,38 +15,31 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/local"
+	"ferrowmere.coop/tallyline/internal/testbin"
 )
 
 // patience bounds what should take a moment. It is long, for busy machines.
 const patience = 2 * time.Minute
 
-var (
-	scratch string // holds the built commands, and the shared committee
-	shared  struct {
-		sync.Once
-		committee *local.Committee
-		err       error
-	}
-)
+// shared is the committee of the tests that do not disturb one.
+var shared struct {
+	sync.Once
+	dir       string
+	committee *local.Committee
+	err       error
+}
 
 func TestMain(m *testing.M) {
 	var err error
-	if scratch, err = os.MkdirTemp("", "tallyline-e2e-"); err != nil {
+	if shared.dir, err = os.MkdirTemp("", "tallyline-e2e-"); err != nil {
 		log.Fatal(err)
 	}
-	defer os.RemoveAll(scratch)
-	for _, args := range [][]string{{"generate", "../web"}, {"build", "-o", scratch, "../cmd/..."}} {
-		if out, err := exec.Command("go", args...).CombinedOutput(); err != nil {
-			log.Panicf("go %s: %v\n%s", args[0], err, out)
-		}
-	}
-	m.Run()
+	defer os.RemoveAll(shared.dir)
+	testbin.Main(m)
 	if shared.committee != nil {
 		shared.committee.Close()
 	}
 }
-
-func binary(name string) string { return filepath.Join(scratch, name) }
 
 // A world is one test's view of a committee, and a folder to work in.
 type world struct {
@@ -58,7 +51,8 @@ type world struct {
 // sharedWorld is for tests that only add accounts of their own.
 func sharedWorld(t *testing.T) *world {
 	t.Parallel()
-	shared.Do(func() { shared.committee, shared.err = start(local.Spec{Dir: filepath.Join(scratch, "committee")}) })
+	spec := local.Spec{Dir: shared.dir, Binary: testbin.Path(t, "tallyline-node")}
+	shared.Do(func() { shared.committee, shared.err = start(spec) })
 	if shared.err != nil {
 		t.Fatal(shared.err)
 	}
@@ -68,7 +62,7 @@ func sharedWorld(t *testing.T) *world {
 // ownWorld is for tests that stop nodes, or need another charter.
 func ownWorld(t *testing.T, spec local.Spec) *world {
 	t.Parallel()
-	spec.Dir = t.TempDir()
+	spec.Dir, spec.Binary = t.TempDir(), testbin.Path(t, "tallyline-node")
 	committee, err := start(spec)
 	if err != nil {
 		t.Fatal(err)
@@ -91,7 +85,6 @@ func logNodes(t *testing.T, committee *local.Committee) {
 }
 
 func start(spec local.Spec) (*local.Committee, error) {
-	spec.Binary = binary("tallyline-node")
 	committee, err := local.Create(spec)
 	if err != nil {
 		return nil, err
@@ -147,7 +140,7 @@ func (w *world) read(name string) string {
 func (w *world) command(line string) *exec.Cmd {
 	line = strings.ReplaceAll(line, "STEWARD", "CHARTER --key "+w.StewardFile())
 	line = strings.ReplaceAll(line, "CHARTER", "--charter "+w.CharterFile())
-	cmd := exec.CommandContext(w.Context(), binary("tallyline"), strings.Fields(line)...)
+	cmd := exec.CommandContext(w.Context(), testbin.Path(w, "tallyline"), strings.Fields(line)...)
 	cmd.Dir = w.work
 	return cmd
 }

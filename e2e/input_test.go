@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/local"
+	"ferrowmere.coop/tallyline/internal/testbin"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -89,7 +90,7 @@ func TestKeysArePrivateToTheirUser(t *testing.T) {
 }
 
 func TestMembersCommandLinksNoEngine(t *testing.T) {
-	out, err := exec.Command("go", "version", "-m", binary("tallyline")).Output()
+	out, err := exec.Command("go", "version", "-m", testbin.Path(t, "tallyline")).Output()
 	if modules := string(out); err != nil || !strings.Contains(modules, "cobra") || strings.Contains(modules, "cometbft") || strings.Contains(modules, "pebble") {
 		t.Errorf("%v:\n%s", err, out)
 	}

@@ -19,12 +19,13 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/local"
+	"ferrowmere.coop/tallyline/internal/testbin"
 )
 
 // program prepares a command line of any built command, to be run in the world's folder.
 func (w *world) program(format string, args ...any) *exec.Cmd {
 	words := strings.Fields(fmt.Sprintf(format, args...))
-	cmd := exec.CommandContext(w.Context(), binary(words[0]), append(words[1:], "--json")...)
+	cmd := exec.CommandContext(w.Context(), testbin.Path(w, words[0]), append(words[1:], "--json")...)
 	cmd.Dir = w.work
 	return cmd
 }
@@ -76,7 +77,7 @@ func foundedWorld(t *testing.T) *world {
 	for i := range 4 {
 		w.write(fmt.Sprintf("nodes/%d/charter.json", i), w.read("charter.json"))
 	}
-	w.Committee, err = local.Open(w.work, binary("tallyline-node"))
+	w.Committee, err = local.Open(w.work, testbin.Path(w, "tallyline-node"))
 	w.check(err)
 	t.Cleanup(func() {
 		if w.Close(); t.Failed() {

@@ -12,6 +12,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/keyfile"
 	"ferrowmere.coop/tallyline/internal/local"
+	"ferrowmere.coop/tallyline/internal/testbin"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -110,7 +111,7 @@ func TestHandoversKeptBesideTheCharterLeadToACommitteeThatIsAllNew(t *testing.T)
 	w.equal("confirmed", w.do("sync --device phone").Confirmed, 1)
 	w.equal("the payee's balance", w.balance("shop").Balance, 5_00)
 
-	w.check(exec.Command(binary("tallyline-node"), "site", "--charter", w.CharterFile(), "--out", w.path("site")).Run())
+	w.check(exec.Command(testbin.Path(w, "tallyline-node"), "site", "--charter", w.CharterFile(), "--out", w.path("site")).Run())
 	w.equal("the handovers that the wallet is published with", w.read("site/handovers.txt"), string(handovers))
 }
 

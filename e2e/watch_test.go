@@ -13,21 +13,12 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/local"
+	"ferrowmere.coop/tallyline/internal/testbin"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// need skips a test that drives a program which is not installed. In CI that is a failure.
-func need(t *testing.T, program string) {
-	t.Helper()
-	if _, err := exec.LookPath(program); err != nil && os.Getenv("CI") != "" {
-		t.Fatal(err)
-	} else if err != nil {
-		t.Skipf("%s is not installed", program)
-	}
-}
-
 func TestEachAlertFiresWhenItShouldAndOnlyThen(t *testing.T) {
-	need(t, "promtool")
+	testbin.Need(t, "promtool")
 	for _, args := range []string{"check config ../deploy/prometheus.yml", "test rules ../deploy/alerts_test.yml"} {
 		if out, err := exec.Command("promtool", strings.Fields(args)...).CombinedOutput(); err != nil {
 			t.Errorf("promtool %s: %v\n%s", args, err, out)
@@ -66,7 +57,7 @@ func (p prometheus) finds(query string) bool {
 }
 
 func TestPrometheusFillsTheDashboardAndSeesAQuorumAtRisk(t *testing.T) {
-	need(t, "prometheus")
+	testbin.Need(t, "prometheus")
 	w := ownWorld(t, local.Spec{Nodes: 4})
 	p := w.startPrometheus()
 	w.member("farm", "10.00", "phone")
@@ -94,7 +85,7 @@ func TestPrometheusFillsTheDashboardAndSeesAQuorumAtRisk(t *testing.T) {
 }
 
 func TestHledgerAgreesWithTheCommitteesBalances(t *testing.T) {
-	need(t, "hledger")
+	testbin.Need(t, "hledger")
 	w := ownWorld(t, local.Spec{Nodes: 4, GrantLifetime: 8 * time.Second})
 	w.do("reserve fund STEWARD 1000.00")
 	shop := w.member("shop;a:b", "0")

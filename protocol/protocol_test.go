@@ -9,13 +9,6 @@ import (
 	. "ferrowmere.coop/tallyline/protocol"
 )
 
-func wantCode(t *testing.T, err error, want Code) {
-	t.Helper()
-	if got := CodeOf(err); got != want {
-		t.Errorf("got %q (%v), want %q", got, err, want)
-	}
-}
-
 func TestNoBitOfASignedMessageCanChange(t *testing.T) {
 	vectors := goldenVectors(t)
 	command := func(b []byte) error { _, err := coop.Verifier.Verify(b); return err }
@@ -37,8 +30,8 @@ func TestNoBitOfASignedMessageCanChange(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			good := vectors[name]
-			wantCode(t, verify(good), OK)
-			wantCode(t, verify(append(slices.Clone(good), 0)), Malformed)
+			fixture.WantCode(t, verify(good), OK)
+			fixture.WantCode(t, verify(append(slices.Clone(good), 0)), Malformed)
 			for i := range good {
 				bad := slices.Clone(good)
 				bad[i] ^= 1 << (i % 8)
@@ -84,22 +77,22 @@ func TestBadCommandsAreRefusedByName(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, err := coop.Verifier.Verify(c.raw)
-			wantCode(t, err, c.want)
+			fixture.WantCode(t, err, c.want)
 		})
 	}
 }
 
 func TestAConfirmationTakesAQuorumOfDifferentNodes(t *testing.T) {
 	f := confirm(Result{Code: Paused}, firstOutcome, 3)
-	wantCode(t, coop.Verify(f), OK)
+	fixture.WantCode(t, coop.Verify(f), OK)
 	f.Votes = f.Votes[:4]
-	wantCode(t, coop.Verify(f), BadProof)
+	fixture.WantCode(t, coop.Verify(f), BadProof)
 	f.Votes = append(f.Votes, f.Votes[3])
-	wantCode(t, coop.Verify(f), BadProof)
+	fixture.WantCode(t, coop.Verify(f), BadProof)
 	f.Votes[4].Node = 7
-	wantCode(t, coop.Verify(f), BadProof)
+	fixture.WantCode(t, coop.Verify(f), BadProof)
 	f.Votes[4].Node = 6
-	wantCode(t, coop.Verify(f), BadSignature)
+	fixture.WantCode(t, coop.Verify(f), BadSignature)
 }
 
 func TestEveryLeafHasAPathToTheRoot(t *testing.T) {
@@ -120,15 +113,15 @@ func TestACommitteeSignsOnlyWhileInOffice(t *testing.T) {
 	at := func(epoch uint32, height uint64) *Confirmation {
 		return confirm(Result{}, Outcome{Epoch: epoch, Height: height}, 1)
 	}
-	wantCode(t, coop.Verify(at(1, 10)), UnknownCommittee)
+	fixture.WantCode(t, coop.Verify(at(1, 10)), UnknownCommittee)
 	next, err := coop.Follow(handover, handover)
-	wantCode(t, err, OK)
-	wantCode(t, next.Verify(at(0, 9)), OK)
-	wantCode(t, next.Verify(at(1, 10)), OK)
-	wantCode(t, next.Verify(at(0, 10)), BadProof)
-	wantCode(t, next.Verify(at(1, 9)), BadProof)
+	fixture.WantCode(t, err, OK)
+	fixture.WantCode(t, next.Verify(at(0, 9)), OK)
+	fixture.WantCode(t, next.Verify(at(1, 10)), OK)
+	fixture.WantCode(t, next.Verify(at(0, 10)), BadProof)
+	fixture.WantCode(t, next.Verify(at(1, 9)), BadProof)
 	_, err = next.Follow(*at(1, 10))
-	wantCode(t, err, BadProof)
+	fixture.WantCode(t, err, BadProof)
 
 	// The retired keys can still forge an old grant, but not one that lasts.
 	log := sampleLog()
@@ -144,7 +137,7 @@ func TestAReceiptBeyondItsGrantIsRefused(t *testing.T) {
 	log := sampleLog()
 	log.Add(fixture.Spend(2, 500))
 	_, _, err := coop.VerifyReceipt(&Receipt{Grant: *confirm(grantOf(log, 3, 500), firstOutcome, 1), Payment: *log.Payment(3, 5)})
-	wantCode(t, err, OverGrant)
+	fixture.WantCode(t, err, OverGrant)
 }
 
 func TestAReceiptWithTenEarlierEntriesFits1200Bytes(t *testing.T) {
@@ -175,7 +168,7 @@ func TestAMistypedAccountNumberIsCaught(t *testing.T) {
 			}
 			for _, typo := range typos {
 				_, err := ParseAccount(typo)
-				wantCode(t, err, BadAccountNumber)
+				fixture.WantCode(t, err, BadAccountNumber)
 			}
 		}
 	}
@@ -189,18 +182,18 @@ func TestAmountsAreReadAsPeopleTypeThem(t *testing.T) {
 	}
 	for _, text := range []string{"", "-1", "1.234", "1.", "1e3", "1,50", "10000000000000.01", "99999999999999999999"} {
 		_, err := ParseAmount(text)
-		wantCode(t, err, BadAmount)
+		fixture.WantCode(t, err, BadAmount)
 	}
 }
 
 func TestACharterNeedsItsStewardsSignatures(t *testing.T) {
 	charter := *coop.Charter
 	charter.Signatures = charter.Signatures[:1]
-	wantCode(t, charter.CheckDraft(), OK)
-	wantCode(t, charter.Check(), BadCharter)
+	fixture.WantCode(t, charter.CheckDraft(), OK)
+	fixture.WantCode(t, charter.Check(), BadCharter)
 	charter = *coop.Charter
 	charter.GrantLifetime++
-	wantCode(t, charter.Check(), BadSignature)
+	fixture.WantCode(t, charter.Check(), BadSignature)
 }
 
 func BenchmarkVerifySyncOf500(b *testing.B) {
@@ -220,5 +213,5 @@ func BenchmarkVerifySyncOf500(b *testing.B) {
 func TestACharterCannotHaveAStewardWithNoKey(t *testing.T) {
 	charter := *coop.Charter
 	charter.Stewards, charter.Signatures = append([]Steward{{Name: "Anybody"}}, charter.Stewards...), nil
-	wantCode(t, charter.CheckDraft(), BadCharter)
+	fixture.WantCode(t, charter.CheckDraft(), BadCharter)
 }

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/keyfile"
 	"ferrowmere.coop/tallyline/internal/steward"
@@ -45,7 +47,7 @@ func (d *desk) signIn(keyFile string) *desk {
 func (d *desk) give(text string) {
 	d.t.Helper()
 	path := filepath.Join(d.t.TempDir(), "given")
-	must(d.t, os.WriteFile(path, []byte(text), 0o600))
+	require.NoError(d.t, os.WriteFile(path, []byte(text), 0o600))
 	d.Choose(path)
 }
 
@@ -62,17 +64,10 @@ func (d *desk) carryOut(what string) {
 	d.See("Carried out")
 }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func stewardKeyFile(t *testing.T) (string, ed25519.PrivateKey) {
 	_, key, _ := ed25519.GenerateKey(nil)
 	path := filepath.Join(t.TempDir(), "steward.key")
-	must(t, keyfile.Write(path, keyfile.Steward, key))
+	require.NoError(t, keyfile.Write(path, keyfile.Steward, key))
 	return path, key
 }
 
@@ -116,7 +111,7 @@ func TestAStewardInvitesAMemberWhoJoinsAndThenChangesTheAccount(t *testing.T) {
 	d.Press("See the account", "Replace the recovery key")
 	d.carryOut("Replace the recovery key of Ada Thorne")
 	key, err := protocol.ParseRecoveryKey(d.Eval(`() => document.getElementById("invitation").innerText.split("/").at(-1)`))
-	must(t, err)
+	require.NoError(t, err)
 	if a := c.Account(key.Account); a.Limit != 650_50 || !a.Suspended || !a.Devices[0].Lost || a.Recovery != key.Public() {
 		t.Errorf("the account is %+v", a)
 	}
@@ -165,9 +160,9 @@ func TestTwoOfThreeStewardsImportMembersOnce(t *testing.T) {
 	first.give(file)
 	first.Press("Submit")
 	rows, err := csv.NewReader(strings.NewReader(first.save("Save the invitations"))).ReadAll()
-	must(t, err)
+	require.NoError(t, err)
 	key, err := protocol.ParseRecoveryKey(strings.TrimPrefix(rows[450][3], c.Origin+"/#invited/"))
-	must(t, err)
+	require.NoError(t, err)
 	if a := c.Account(key.Account); a.Name != "Member 449" || a.Recovery != key.Public() {
 		t.Errorf("the last invitation is to %+v", a)
 	}
@@ -192,7 +187,7 @@ func TestTheConsoleShowsEveryOrderInAFile(t *testing.T) {
 	open := protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: "Mill", Limit: 1_00}}}
 	slipped := protocol.Action{Kind: protocol.ChangeCommittee, Committee: &protocol.Committee{Epoch: 1, Nodes: c.Roster.Charter.Nodes[:4]}}
 	file, err := append(steward.Draft(open, time.Now()), steward.Draft(slipped, time.Now())...).Encode()
-	must(t, err)
+	require.NoError(t, err)
 	d := newDesk(t, c).signIn(c.StewardFile())
 	d.Press("Orders")
 	d.See("There are no orders")
@@ -222,7 +217,7 @@ func TestTheConsoleShowsHoldsAdvancesAndProofsOfCheating(t *testing.T) {
 	}
 	phone := c.AddDevice(ada, "New phone", 400_00)
 	_, err := c.Client.Sync(t.Context(), phone, 400_00)
-	must(t, err)
+	require.NoError(t, err)
 
 	d.Press("Holds and reserve")
 	d.See("Advanced\n200.00", "20% of the reserve", "Ada Thorne")
@@ -253,22 +248,22 @@ func fork(t *testing.T, c *browsertest.Committee, account protocol.AccountID, pa
 	_, key, _ := ed25519.GenerateKey(nil)
 	storage, config := new(device.Memory), device.Config{Roster: c.Roster}
 	original, err := device.Create(storage, config, device.Identity{Key: key})
-	must(t, err)
-	must(t, c.Client.Enrol(t.Context(), original, account, "Tablet", c.Steward))
+	require.NoError(t, err)
+	require.NoError(t, c.Client.Enrol(t.Context(), original, account, "Tablet", c.Steward))
 	c.Sync(original)
 	var offers []device.Offer
 	for _, payee := range payees {
 		clone, err := device.Open(storage.Clone(), config)
-		must(t, err)
+		require.NoError(t, err)
 		_, err = clone.Pay(device.Bill{To: payee, Amount: 35_00})
-		must(t, err)
+		require.NoError(t, err)
 		offer, err := clone.Report()
-		must(t, err)
+		require.NoError(t, err)
 		offers = append(offers, offer)
 	}
 	for _, offer := range offers {
 		_, err := c.Client.Submit(t.Context(), offer.Command)
-		must(t, err)
+		require.NoError(t, err)
 	}
 }
 

@@ -4,11 +4,12 @@ import (
 	"strings"
 	"testing"
 
+	"ferrowmere.coop/tallyline/internal/testbin"
 	"ferrowmere.coop/tallyline/protocol"
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
 
-func TestMain(m *testing.M) { browsertest.Main(m) }
+func TestMain(m *testing.M) { testbin.Main(m) }
 
 func up(t *testing.T, flags ...string) *browsertest.Committee {
 	t.Helper()

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"testing"
 
+	"ferrowmere.coop/tallyline/internal/testbin"
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
 
@@ -69,7 +70,7 @@ func TestTheFirstLoadIsAtMostTwoAndAHalfMegabytesAndInstalls(t *testing.T) {
 
 func TestTheWrittenSiteWorksOfflineFromAPlainHostAndHasNoDemo(t *testing.T) {
 	c, dir := up(t), t.TempDir()
-	if output, err := exec.Command(c.Binary, "site", "--charter", c.CharterFile(), "--out", dir+"/wallet").CombinedOutput(); err != nil {
+	if output, err := exec.Command(testbin.Path(t, "tallyline-node"), "site", "--charter", c.CharterFile(), "--out", dir+"/wallet").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
 	host := httptest.NewServer(http.FileServer(http.Dir(dir)))

@@ -28,20 +28,13 @@ func main() {
 	flag.Parse()
 	fmt.Printf("%-22s %9s %19s %14s %9s\n", "workload", "spends", "refused, affordable", "requests/sync", "stranded")
 	for _, path := range flag.Args() {
-		w := must(workload.Load(path))
+		w := fixture.Must(workload.Load(path))
 		w.Scale, w.Seed = *scale, *seed
-		r := newRun(must(workload.NewPlan(w, 7)))
+		r := newRun(fixture.Must(workload.NewPlan(w, 7)))
 		r.play()
 		fmt.Printf("%-22s %9d %18.2f%% %14.3f %8.1f%%\n", filepath.Base(path), r.tried,
 			100*float64(r.refused)/float64(r.tried), float64(r.requests)/float64(r.syncs), 100*r.stranded/r.exposed)
 	}
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		log.Fatal(err)
-	}
-	return v
 }
 
 type run struct {
@@ -74,13 +67,13 @@ func newRun(plan *workload.Plan) *run {
 	for d := range plan.Shard(0, 1) {
 		id := device.Identity{Key: fixture.Key(fmt.Sprint(d)), Account: protocol.AccountID(d.Account + 1)}
 		id.Device = order(protocol.Action{Kind: protocol.AddDevice, Account: id.Account, Key: protocol.PublicKeyOf(id.Key)}).Device
-		r.devices[d] = must(device.Create(new(device.Memory), config, id))
+		r.devices[d] = fixture.Must(device.Create(new(device.Memory), config, id))
 	}
 	return r
 }
 
 func (r *run) apply(command []byte) *protocol.Confirmation {
-	v := must(r.coop.Verifier.Verify(command))
+	v := fixture.Must(r.coop.Verifier.Verify(command))
 	a := r.ledger.Apply(r.ledger.Height()+1, protocol.TimeOf(r.now), []*protocol.Verified{v})
 	for _, p := range a.Postings {
 		for line := range p.Lines() {
@@ -143,15 +136,15 @@ func (r *run) sync(who workload.Device) {
 	send := func(offer device.Offer) *protocol.Standing {
 		r.requests++
 		f := r.apply(offer.Command)
-		must(d.Adopt(f))
+		fixture.Must(d.Adopt(f))
 		return f.Result.Standing
 	}
 	r.syncs++
-	if send(must(d.Ask(0))).Short && must(d.GiveBackSpare(0)) > 0 {
-		send(must(d.Report()))
+	if send(fixture.Must(d.Ask(0))).Short && fixture.Must(d.GiveBackSpare(0)) > 0 {
+		send(fixture.Must(d.Report()))
 	}
 	if credit := r.spendable[who.Account]; credit > 0 && r.plan.Account(who.Account).Devices > 1 {
-		r.stranded += float64(must(d.Status()).Remaining) / float64(credit)
+		r.stranded += float64(fixture.Must(d.Status()).Remaining) / float64(credit)
 		r.exposed++
 	}
 }

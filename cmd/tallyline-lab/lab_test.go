@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
@@ -16,26 +15,15 @@ import (
 	"ferrowmere.coop/tallyline/internal/lab"
 	"ferrowmere.coop/tallyline/internal/lab/report"
 	"ferrowmere.coop/tallyline/internal/local"
+	"ferrowmere.coop/tallyline/internal/testbin"
 )
 
-var bin string
-
-func TestMain(m *testing.M) {
-	var err error
-	if bin, err = os.MkdirTemp("", "tallyline-lab-bin-"); err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(bin)
-	if out, err := exec.Command("go", "build", "-o", bin, ".", "../tallyline-node").CombinedOutput(); err != nil {
-		panic(string(out))
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { testbin.Main(m) }
 
 // call runs the program with --json, reads what it prints into result, and checks its exit status.
 func call(t *testing.T, status int, result any, args ...string) {
 	t.Helper()
-	cmd := exec.CommandContext(t.Context(), filepath.Join(bin, "tallyline-lab"), append(args, "--json")...)
+	cmd := exec.CommandContext(t.Context(), testbin.Path(t, "tallyline-lab"), append(args, "--json")...)
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
 	out, _ := cmd.Output()
@@ -119,7 +107,7 @@ func TestReceiptsOrdersAndReadsHoldWhileNodesFailAndLie(t *testing.T) {
 
 func TestShardsAreCheckedTogetherAndOnlyIfNoneIsMissing(t *testing.T) {
 	dir := t.TempDir()
-	committee, err := local.Create(local.Spec{Dir: dir, Binary: filepath.Join(bin, "tallyline-node"), Nodes: 4, GrantLifetime: 24 * time.Hour})
+	committee, err := local.Create(local.Spec{Dir: dir, Binary: testbin.Path(t, "tallyline-node"), Nodes: 4, GrantLifetime: 24 * time.Hour})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -12,16 +12,10 @@ import (
 	"testing"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/fixture"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/protocol"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // A market is a payer, whose storage is under test, and a shop that it pays.
 type market struct {
@@ -37,8 +31,8 @@ func newMarket(t *testing.T, storage device.Storage) (*market, *device.Device) {
 	account, id := m.Open(1e6, key)
 	m.account = account
 	m.shop, _ = m.Open(0)
-	d := must(device.Create(storage, m.config, device.Identity{Key: key, Account: account, Device: id}))
-	must(0, m.sync(d))
+	d := fixture.Must(device.Create(storage, m.config, device.Identity{Key: key, Account: account, Device: id}))
+	fixture.Must(0, m.sync(d))
 	return m, d
 }
 
@@ -65,7 +59,7 @@ func (m *market) trade(d *device.Device) (saved protocol.Amount, err error) {
 			var paid device.Paid
 			if paid, err = d.Pay(device.Bill{To: m.shop, Amount: 1}); err == nil {
 				saved++
-				m.Confirm(protocol.Command{HandIn: &must(device.ParseReceipt(paid.Receipt)).Payment}.Encode(m.Founding.Ledger))
+				m.Confirm(protocol.Command{HandIn: &fixture.Must(device.ParseReceipt(paid.Receipt)).Payment}.Encode(m.Founding.Ledger))
 			}
 		}
 		if err != nil {
@@ -85,10 +79,10 @@ func TestAPowerCutAtAnyWriteNeverForksTheLogOrLosesASavedSpend(t *testing.T) {
 			finished = err == nil
 			disk.cutPower(rand.New(rand.NewPCG(seed, uint64(changes))))
 
-			d = must(device.Open(disk.open(), m.config))
-			must(0, m.sync(d))
-			must(d.Spend(device.Bill{To: m.shop, Amount: 1000}))
-			must(0, m.sync(d))
+			d = fixture.Must(device.Open(disk.open(), m.config))
+			fixture.Must(0, m.sync(d))
+			fixture.Must(d.Spend(device.Bill{To: m.shop, Amount: 1000}))
+			fixture.Must(0, m.sync(d))
 			// The payment that was cut off may have been saved or not.
 			got, barred := m.Account(m.shop).Balance-1000, m.Account(m.account).Devices[0].Barred
 			if got != saved && got != saved+1 || barred != protocol.OK {
@@ -107,10 +101,10 @@ func TestMain(m *testing.M) {
 	if dir == "" {
 		os.Exit(m.Run())
 	}
-	roster := must(protocol.ParseCharter(must(os.ReadFile(filepath.Join(dir, "charter.json")))))
-	d := must(device.Open(Open(dir), device.Config{Roster: roster}))
+	roster := fixture.Must(protocol.ParseCharter(fixture.Must(os.ReadFile(filepath.Join(dir, "charter.json")))))
+	d := fixture.Must(device.Open(Open(dir), device.Config{Roster: roster}))
 	for {
-		fmt.Println(must(d.Spend(device.Bill{To: 2, Amount: 1})).Seq)
+		fmt.Println(fixture.Must(d.Spend(device.Bill{To: 2, Amount: 1})).Seq)
 	}
 }
 
@@ -119,11 +113,11 @@ func TestMain(m *testing.M) {
 func payInAnotherProcess(dir string, n int) (seqs []string) {
 	cmd := exec.Command(os.Args[0])
 	cmd.Env, cmd.Stderr = append(os.Environ(), payerEnv+"="+dir), os.Stderr
-	lines := bufio.NewScanner(must(cmd.StdoutPipe()))
-	must(0, cmd.Start())
+	lines := bufio.NewScanner(fixture.Must(cmd.StdoutPipe()))
+	fixture.Must(0, cmd.Start())
 	for lines.Scan() {
 		if seqs = append(seqs, lines.Text()); len(seqs) == n {
-			must(0, cmd.Process.Kill())
+			fixture.Must(0, cmd.Process.Kill())
 		}
 	}
 	_ = cmd.Wait() // it was killed
@@ -134,7 +128,7 @@ func TestProcessesThatShareAFolderAndAreKilledNeverForkTheLog(t *testing.T) {
 	const processes, each = 4, 50
 	dir := t.TempDir()
 	m, d := newMarket(t, Open(dir))
-	must(0, os.WriteFile(filepath.Join(dir, "charter.json"), must(json.Marshal(m.Founding.Charter)), 0o600))
+	fixture.Must(0, os.WriteFile(filepath.Join(dir, "charter.json"), fixture.Must(json.Marshal(m.Founding.Charter)), 0o600))
 
 	printed := make([][]string, processes)
 	var payers sync.WaitGroup
@@ -149,7 +143,7 @@ func TestProcessesThatShareAFolderAndAreKilledNeverForkTheLog(t *testing.T) {
 			running = false
 		default:
 		}
-		must(0, m.sync(d)) // which also compacts, under the others' feet
+		fixture.Must(0, m.sync(d)) // which also compacts, under the others' feet
 	}
 
 	seen := map[string]bool{}

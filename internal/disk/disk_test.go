@@ -8,24 +8,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 )
 
 var note = Format{Magic: "note", Version: 1}
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestAPowerCutLeavesTheOldFileOrTheNew(t *testing.T) {
 	mem := vfs.NewCrashableMem()
-	must(t, MakeFolder(mem, "/a/b"))
-	must(t, note.WriteFile(mem, "/a/b/note", []byte("old")))
+	require.NoError(t, MakeFolder(mem, "/a/b"))
+	require.NoError(t, note.WriteFile(mem, "/a/b/note", []byte("old")))
 	afterCut := func() string {
 		data, err := note.ReadFile(mem.CrashClone(vfs.CrashCloneCfg{}), "/a/b/note")
-		must(t, err)
+		require.NoError(t, err)
 		return string(data)
 	}
 	cutBeforeEachStep := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -34,7 +28,7 @@ func TestAPowerCutLeavesTheOldFileOrTheNew(t *testing.T) {
 		}
 		return nil
 	}))
-	must(t, note.WriteFile(cutBeforeEachStep, "/a/b/note", []byte("new")))
+	require.NoError(t, note.WriteFile(cutBeforeEachStep, "/a/b/note", []byte("new")))
 	if got := afterCut(); got != "new" {
 		t.Errorf("a cut after WriteFile returned left %q", got)
 	}
@@ -42,14 +36,14 @@ func TestAPowerCutLeavesTheOldFileOrTheNew(t *testing.T) {
 
 func TestEveryFlippedBitAndEveryTruncationIsDamage(t *testing.T) {
 	mem := vfs.NewMem()
-	must(t, note.WriteFile(mem, "note", []byte("contents")))
+	require.NoError(t, note.WriteFile(mem, "note", []byte("contents")))
 	good, err := Read(mem, "note")
-	must(t, err)
+	require.NoError(t, err)
 	for bit := range 8 * len(good) {
 		flipped := slices.Clone(good)
 		flipped[bit/8] ^= 1 << (bit % 8)
 		for _, bad := range [][]byte{flipped, good[:bit/8]} {
-			must(t, Replace(mem, "note", func(w io.Writer) error { _, err := w.Write(bad); return err }))
+			require.NoError(t, Replace(mem, "note", func(w io.Writer) error { _, err := w.Write(bad); return err }))
 			if _, err := note.ReadFile(mem, "note"); !errors.Is(err, ErrDamaged) {
 				t.Fatalf("reading %x: %v, want damage", bad, err)
 			}
@@ -59,7 +53,7 @@ func TestEveryFlippedBitAndEveryTruncationIsDamage(t *testing.T) {
 
 func TestANewerFormatIsRefused(t *testing.T) {
 	mem := vfs.NewMem()
-	must(t, Format{Magic: "note", Version: 2}.WriteFile(mem, "note", nil))
+	require.NoError(t, Format{Magic: "note", Version: 2}.WriteFile(mem, "note", nil))
 	if _, err := note.ReadFile(mem, "note"); !errors.Is(err, ErrTooNew) {
 		t.Fatalf("got %v, want ErrTooNew", err)
 	}

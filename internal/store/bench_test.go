@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ferrowmere.coop/tallyline/internal/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -25,26 +27,26 @@ func BenchmarkEveryday(b *testing.B) {
 	dir, rng := b.TempDir(), rand.New(rand.NewPCG(1, 1))
 	options := Options{Log: slog.New(slog.DiscardHandler)}
 	store, err := Open(dir, options)
-	must(b, err)
+	require.NoError(b, err)
 	tips := make([]uint64, 900_001)
 	for height := uint64(1); height <= *benchBlocks; height++ {
 		block, postings := everydayBlock(height, rng, tips)
-		must(b, store.Append(block, postings))
-		must(b, store.Certify(&protocol.Certificate{Outcome: protocol.Outcome{Height: height}, Votes: make([]protocol.Vote, 5)}, false))
+		require.NoError(b, store.Append(block, postings))
+		require.NoError(b, store.Certify(&protocol.Certificate{Outcome: protocol.Outcome{Height: height}, Votes: make([]protocol.Vote, 5)}, false))
 		if height%25_000 == 0 {
-			must(b, store.SaveCheckpoint(height, func(io.Writer) error { return nil }))
+			require.NoError(b, store.SaveCheckpoint(height, func(io.Writer) error { return nil }))
 		}
 		if height%(*benchBlocks/8) == 0 {
 			b.Logf("%9d blocks: archive %.0f and index %.0f bytes a block, %d MiB of live memory", height,
 				sizeOf(b, dir, archiveFolder)/float64(height), sizeOf(b, dir, indexFolder)/float64(height), liveMemory()>>20)
 		}
 	}
-	must(b, store.Close())
+	require.NoError(b, store.Close())
 	start := time.Now()
 	store, err = Open(dir, options)
-	must(b, err)
+	require.NoError(b, err)
 	b.ReportMetric(time.Since(start).Seconds()*1000, "open-ms")
-	must(b, store.Close())
+	require.NoError(b, store.Close())
 }
 
 func everydayBlock(height uint64, rng *rand.Rand, tips []uint64) (*protocol.Block, []protocol.Posting) {
@@ -64,7 +66,7 @@ func everydayBlock(height uint64, rng *rand.Rand, tips []uint64) (*protocol.Bloc
 }
 
 func sizeOf(b *testing.B, dir, part string) (size float64) {
-	must(b, filepath.Walk(filepath.Join(dir, part), func(_ string, info fs.FileInfo, err error) error {
+	require.NoError(b, filepath.Walk(filepath.Join(dir, part), func(_ string, info fs.FileInfo, err error) error {
 		if err == nil { // A compaction may have removed the file.
 			size += float64(info.Size())
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/disk"
 )
@@ -44,8 +45,8 @@ func TestAPowerCutAtEveryWriteLosesNothingThatWasSynced(t *testing.T) {
 		return nil
 	}))
 	// The second run's cuts fall in a recovery too.
-	must(t, s.run(watched, 16, promised.Store))
-	must(t, s.run(watched, top, promised.Store))
+	require.NoError(t, s.run(watched, 16, promised.Store))
+	require.NoError(t, s.run(watched, top, promised.Store))
 	t.Logf("%d power cuts", len(cuts))
 	for i, c := range cuts {
 		t.Run(fmt.Sprint(i, c.before), func(t *testing.T) {
@@ -90,14 +91,14 @@ func (s *story) failAt(t *testing.T, at int64, fault syscall.Errno) (reached boo
 // eachDamage calls check with ways to damage each file of a finished store.
 func eachDamage(t *testing.T, check func(t *testing.T, mem *vfs.MemFS, path string, offset int)) {
 	good, rng := vfs.NewCrashableMem(), rand.New(rand.NewPCG(3, 3))
-	must(t, theStory().run(good, top, ignore))
+	require.NoError(t, theStory().run(good, top, ignore))
 	for _, part := range []string{archiveFolder, checkpointFolder, indexFolder} {
 		names, err := good.List(good.PathJoin(folder, part))
-		must(t, err)
+		require.NoError(t, err)
 		for _, name := range names {
 			path := good.PathJoin(folder, part, name)
 			contents, err := disk.Read(good, path)
-			must(t, err)
+			require.NoError(t, err)
 			for offset := 0; offset < len(contents); offset += 1 + rng.IntN(80) {
 				t.Run(fmt.Sprint(part, "/", name, "@", offset), func(t *testing.T) {
 					t.Parallel()
@@ -114,13 +115,13 @@ func flip(t *testing.T, mem *vfs.MemFS, path string, offset int) {
 		return
 	}
 	file, err := mem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	must(t, err)
+	require.NoError(t, err)
 	defer file.Close()
 	b := make([]byte, 1)
 	if _, err := file.ReadAt(b, int64(offset)); err == nil {
 		b[0] ^= 1 << (offset % 8)
 		_, err = file.WriteAt(b, int64(offset))
-		must(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -132,7 +133,7 @@ func (s *story) heal(t *testing.T, mem *vfs.MemFS, store *Store, err error) {
 				err = s.read(t, store)
 			}
 			if errors.Is(err, disk.ErrDamaged) {
-				must(t, store.Mend(t.Context(), err, s.fetch))
+				require.NoError(t, store.Mend(t.Context(), err, s.fetch))
 				err = s.read(t, store)
 			}
 			if err = errors.Join(err, store.Close()); err == nil {
@@ -161,7 +162,7 @@ func TestAFlippedBitInAStoppedStoreIsHealedAndNeverBelieved(t *testing.T) {
 func TestAFlippedBitInARunningStoreIsHealedAndNeverBelieved(t *testing.T) {
 	eachDamage(t, func(t *testing.T, mem *vfs.MemFS, path string, offset int) {
 		store, err := theStory().start(mem)
-		must(t, err)
+		require.NoError(t, err)
 		flip(t, mem, path, offset)
 		theStory().heal(t, mem, store, nil)
 	})
@@ -170,12 +171,12 @@ func TestAFlippedBitInARunningStoreIsHealedAndNeverBelieved(t *testing.T) {
 func TestATruncatedOrMissingFileIsHealed(t *testing.T) {
 	eachDamage(t, func(t *testing.T, mem *vfs.MemFS, path string, offset int) {
 		contents, err := disk.Read(mem, path)
-		must(t, errors.Join(err, mem.Remove(path)))
+		require.NoError(t, errors.Join(err, mem.Remove(path)))
 		if offset > 0 {
 			file, err := mem.Create(path, vfs.WriteCategoryUnspecified)
-			must(t, err)
+			require.NoError(t, err)
 			_, err = file.Write(contents[:offset])
-			must(t, errors.Join(err, file.Close()))
+			require.NoError(t, errors.Join(err, file.Close()))
 		}
 		store, err := theStory().start(mem)
 		theStory().heal(t, mem, store, err)

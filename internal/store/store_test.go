@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/disk"
 	"ferrowmere.coop/tallyline/internal/ledger"
@@ -16,17 +17,17 @@ import (
 
 func TestARestartReplaysOnlyWhatFollowsTheNewestCheckpoint(t *testing.T) {
 	s, mem := theStory(), vfs.NewMem()
-	must(t, s.run(mem, top, ignore))
+	require.NoError(t, s.run(mem, top, ignore))
 	store, err := Open(folder, Options{FS: mem, Log: slog.New(slog.DiscardHandler)})
-	must(t, err)
+	require.NoError(t, err)
 	defer store.Close()
 	var replayed []uint64
 	_, err = store.Recover(t.Context(), Recovery{Charter: s.Charter, Verifier: s.Verifier, Replayed: func(_ *ledger.Ledger, a *ledger.Applied) {
 		replayed = append(replayed, a.Outcome.Height)
 	}})
-	must(t, err)
+	require.NoError(t, err)
 	kept, err := store.checkpoints.Heights()
-	must(t, err)
+	require.NoError(t, err)
 	if !slices.Equal(replayed, []uint64{22, 23, 24}) || !slices.Equal(kept, []uint64{14, 21}) || store.LatestCertificate().Outcome.Height != top {
 		t.Errorf("replayed %v with checkpoints %v and certificate %v", replayed, kept, store.LatestCertificate())
 	}
@@ -38,16 +39,16 @@ func TestARestartReplaysOnlyWhatFollowsTheNewestCheckpoint(t *testing.T) {
 func TestSpansEndAtACertificateAndNeverCrossAHandover(t *testing.T) {
 	s := theStory()
 	store, err := s.start(vfs.NewMem())
-	must(t, err)
+	require.NoError(t, err)
 	defer store.Close()
-	must(t, s.tell(store, top, ignore))
+	require.NoError(t, s.tell(store, top, ignore))
 	for _, c := range []struct {
 		from     uint64
 		maxBytes int
 		last     uint64 // certificates are kept at checkpoints, at the handover, and at the tip
 	}{{1, 1 << 20, handover}, {handover + 1, 1 << 20, top}, {handover + 1, 1500, 14}, {15, 100, 14}, {top + 1, 1 << 20, top}} {
 		span, err := store.Span(c.from, c.maxBytes)
-		must(t, err)
+		require.NoError(t, err)
 		if last := c.from + uint64(len(span.Blocks)) - 1; last != c.last || last >= c.from && span.Certificate.Outcome != s.chapters[last-1].Outcome {
 			t.Errorf("%+v: the span ends at %d, with %v", c, last, span.Certificate)
 		}
@@ -57,9 +58,9 @@ func TestSpansEndAtACertificateAndNeverCrossAHandover(t *testing.T) {
 func TestTheScrubberMendsWhatAReaderStumblesOn(t *testing.T) {
 	s, mem := theStory(), vfs.NewMem()
 	store, err := s.start(mem)
-	must(t, err)
+	require.NoError(t, err)
 	defer store.Close()
-	must(t, s.tell(store, top, ignore))
+	require.NoError(t, s.tell(store, top, ignore))
 	flip(t, mem, folder+"/archive/000000000001.blocks", 50)
 	if _, err := store.Span(1, 1<<20); !errors.Is(err, disk.ErrDamaged) {
 		t.Fatalf("serving a damaged block: %v", err)
@@ -70,7 +71,7 @@ func TestTheScrubberMendsWhatAReaderStumblesOn(t *testing.T) {
 		return s.fetch(ctx, height)
 	})
 	_, err = store.Span(1, 1<<20)
-	must(t, err)
+	require.NoError(t, err)
 }
 
 func TestNewerFilesAreRefusedAndLeftAlone(t *testing.T) {
@@ -78,21 +79,21 @@ func TestNewerFilesAreRefusedAndLeftAlone(t *testing.T) {
 		"/checkpoints/000000000021.state": "TLYstate", "/history/SEAL": "TLYindex",
 	} {
 		mem, newer := vfs.NewMem(), disk.Format{Magic: magic, Version: 99}
-		must(t, theStory().run(mem, top, ignore))
-		must(t, newer.WriteFile(mem, folder+path, nil))
+		require.NoError(t, theStory().run(mem, top, ignore))
+		require.NoError(t, newer.WriteFile(mem, folder+path, nil))
 		if _, err := theStory().start(mem); !errors.Is(err, disk.ErrTooNew) {
 			t.Errorf("%s: %v", path, err)
 		}
 		_, err := newer.ReadFile(mem, folder+path)
-		must(t, err)
+		require.NoError(t, err)
 	}
 }
 
 func TestAuditPassesAGoodStoreAcrossAHandover(t *testing.T) {
 	s, mem := theStory(), vfs.NewMem()
-	must(t, s.run(mem, top, ignore))
+	require.NoError(t, s.run(mem, top, ignore))
 	found, err := s.audit(mem, folder)
-	must(t, err)
+	require.NoError(t, err)
 	if found.Height != top || found.Certified != top || found.Indexed != top || found.Spends != s.spends {
 		t.Errorf("found %+v, want %d spends", found, s.spends)
 	}
@@ -120,7 +121,7 @@ func TestAuditCatchesForgeries(t *testing.T) {
 		forged.chapters = slices.Clone(forged.chapters)
 		forged.chapters[at-1].Applied = new(*forged.chapters[at-1].Applied)
 		forge(&forged.chapters[at-1])
-		must(t, forged.run(mem, top, ignore))
+		require.NoError(t, forged.run(mem, top, ignore))
 		if _, err := forged.audit(mem, folder); err == nil {
 			t.Errorf("the audit passed %s", name)
 		}
@@ -130,11 +131,11 @@ func TestAuditCatchesForgeries(t *testing.T) {
 func TestCopiesOfARunningStorePassTheAudit(t *testing.T) {
 	s, mem := theStory(), vfs.NewMem()
 	store, err := s.start(mem)
-	must(t, err)
+	require.NoError(t, err)
 	defer store.Close()
-	must(t, s.tell(store, top, func(height uint64) {
+	require.NoError(t, s.tell(store, top, func(height uint64) {
 		copied, err := Copy(t.Context(), mem, folder, "/backup")
-		must(t, err)
+		require.NoError(t, err)
 		if found, err := s.audit(mem, "/backup"); err != nil || copied != height || found.Height != height {
 			t.Fatalf("at height %d: copied %d, found %+v, %v", height, copied, found, err)
 		}

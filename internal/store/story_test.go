@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ferrowmere.coop/tallyline/internal/disk"
 	"ferrowmere.coop/tallyline/internal/fixture"
 	"ferrowmere.coop/tallyline/internal/ledger"
@@ -23,13 +25,6 @@ const (
 	top      = 24
 	handover = 10
 )
-
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // A story is what a real ledger made of some trade and a change of committee.
 type story struct {
@@ -188,13 +183,13 @@ func (s *story) statement(account protocol.AccountID) (lines []protocol.Line) {
 func (s *story) comeBack(t *testing.T, fsys disk.FS, promised uint64) {
 	t.Helper()
 	store, err := s.start(fsys)
-	must(t, err)
+	require.NoError(t, err)
 	defer store.Close()
 	if store.Height() < promised {
 		t.Fatalf("%d blocks were durable, but %d came back", promised, store.Height())
 	}
-	must(t, s.tell(store, top, ignore))
-	must(t, s.read(t, store))
+	require.NoError(t, s.tell(store, top, ignore))
+	require.NoError(t, s.read(t, store))
 }
 
 func (s *story) audit(fsys disk.FS, folder string) (Findings, error) {

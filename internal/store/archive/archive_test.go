@@ -15,18 +15,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/disk"
 )
 
 const folder = "/node/archive"
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func blockAt(height uint64) Record {
 	return Record{Height: height, Data: bytes.Repeat(fmt.Append(nil, height, ";"), int(height%7))}
@@ -38,7 +32,7 @@ func fromPeers(_ context.Context, height uint64) ([]byte, error) { return blockA
 func open(t *testing.T, fsys disk.FS) *Archive {
 	t.Helper()
 	a, err := Open(fsys, folder, 100, slog.New(slog.DiscardHandler))
-	must(t, err)
+	require.NoError(t, err)
 	return a
 }
 
@@ -46,10 +40,10 @@ func open(t *testing.T, fsys disk.FS) *Archive {
 func grow(t *testing.T, a *Archive, to uint64, synced func(uint64)) {
 	t.Helper()
 	for height := a.Height() + 1; height <= to; height++ {
-		must(t, a.Append(blockAt(height)))
+		require.NoError(t, a.Append(blockAt(height)))
 		if height%2 == 0 || height == to {
 			durable, err := a.Sync()
-			must(t, err)
+			require.NoError(t, err)
 			synced(durable)
 		}
 	}
@@ -86,16 +80,16 @@ func TestSyncedBlocksSurviveAPowerCutAtEveryStep(t *testing.T) {
 				t.Fatalf("%d blocks were durable, but %d came back", promised, a.Height())
 			}
 			grow(t, a, 30, ignore)
-			must(t, readAll(t, a))
+			require.NoError(t, readAll(t, a))
 		}
 		return nil
 	}
 	for _, to := range []uint64{11, 24} {
 		a := open(t, errorfs.Wrap(mem, errorfs.InjectorFunc(cut)))
 		grow(t, a, to, func(height uint64) { promised = height })
-		must(t, a.AddCertificates(blockAt(to)))
-		must(t, a.Mend(t.Context(), to, fromPeers))
-		must(t, a.Close())
+		require.NoError(t, a.AddCertificates(blockAt(to)))
+		require.NoError(t, a.Mend(t.Context(), to, fromPeers))
+		require.NoError(t, a.Close())
 	}
 }
 
@@ -106,16 +100,16 @@ func TestAFlippedBitAnywhereIsNeverReadAndIsMended(t *testing.T) {
 	grow(t, a, top, ignore)
 	for _, first := range a.firsts {
 		contents, err := disk.Read(good, a.volumes.Path(first))
-		must(t, err)
+		require.NoError(t, err)
 		for bit := range 8 * len(contents) {
 			mem := good.CrashClone(vfs.CrashCloneCfg{})
 			running := open(t, mem)
 			raw, err := mem.UnsafeGetFileDataBuffer(a.volumes.Path(first))
-			must(t, err)
+			require.NoError(t, err)
 			raw[bit/8] ^= 1 << (bit % 8)
 			mendWithOneFetch(t, running)
 			grow(t, running, top+1, ignore)
-			must(t, readAll(t, running))
+			require.NoError(t, readAll(t, running))
 		}
 	}
 }
@@ -126,7 +120,7 @@ func mendWithOneFetch(t *testing.T, a *Archive) {
 		t.Fatalf("reading a damaged archive: %v", err)
 	}
 	fetches := 0
-	must(t, a.Mend(t.Context(), <-a.Damage(), func(ctx context.Context, height uint64) ([]byte, error) {
+	require.NoError(t, a.Mend(t.Context(), <-a.Damage(), func(ctx context.Context, height uint64) ([]byte, error) {
 		if fetches++; fetches > 1 {
 			t.Errorf("fetched block %d, which is intact", height)
 		}
@@ -139,16 +133,16 @@ func TestAMissingVolumeIsMendedAndTheLaterOnesKept(t *testing.T) {
 		mem := vfs.NewMem()
 		a := open(t, mem)
 		grow(t, a, 30, ignore)
-		must(t, a.Close())
-		must(t, mem.Remove(a.volumes.Path(a.firsts[missing])))
+		require.NoError(t, a.Close())
+		require.NoError(t, mem.Remove(a.volumes.Path(a.firsts[missing])))
 
 		a = open(t, mem)
 		var damage *DamageError
 		if err := readAll(t, a); !errors.As(err, &damage) || a.Height() != 30 {
 			t.Fatalf("without volume %d: height %d, %v", missing, a.Height(), err)
 		}
-		must(t, a.Mend(t.Context(), damage.Height, fromPeers))
-		must(t, readAll(t, a))
+		require.NoError(t, a.Mend(t.Context(), damage.Height, fromPeers))
+		require.NoError(t, readAll(t, a))
 	}
 }
 
@@ -157,15 +151,15 @@ func TestATornTailIsCutAtEveryLength(t *testing.T) {
 	a := open(t, mem)
 	grow(t, a, 3, ignore)
 	whole, err := disk.Read(mem, a.volumes.Path(1))
-	must(t, err)
+	require.NoError(t, err)
 	for length := len(whole) - int(blockAt(3).size()); length < len(whole); length++ {
-		must(t, disk.Replace(mem, a.volumes.Path(1), writeAll(whole[:length])))
+		require.NoError(t, disk.Replace(mem, a.volumes.Path(1), writeAll(whole[:length])))
 		a := open(t, mem)
 		if a.Height() != 2 {
 			t.Fatalf("cut to %d bytes: height %d", length, a.Height())
 		}
 		grow(t, a, 3, ignore)
-		must(t, readAll(t, a))
+		require.NoError(t, readAll(t, a))
 	}
 }
 
@@ -180,7 +174,7 @@ func TestAFailedWriteOrFsyncIsNeverForgotten(t *testing.T) {
 		})))
 		grow(t, a, 1, ignore)
 		failing.Store(true)
-		must(t, a.Append(blockAt(2)))
+		require.NoError(t, a.Append(blockAt(2)))
 		for range 2 {
 			if height, err := a.Sync(); height != 1 || !errors.Is(err, syscall.ENOSPC) {
 				t.Fatalf("Sync after a failure: height %d, %v", height, err)
@@ -196,7 +190,7 @@ func TestAGapAndANewerFormatAreRefused(t *testing.T) {
 		t.Error("block 2 was taken before block 1")
 	}
 	newer := disk.Format{Magic: volumeFormat.Magic, Version: volumeFormat.Version + 1}
-	must(t, newer.WriteFile(mem, a.volumes.Path(1), nil))
+	require.NoError(t, newer.WriteFile(mem, a.volumes.Path(1), nil))
 	if _, err := Open(mem, folder, 100, a.log); !errors.Is(err, disk.ErrTooNew) {
 		t.Errorf("opening a newer archive: %v", err)
 	}
@@ -204,7 +198,7 @@ func TestAGapAndANewerFormatAreRefused(t *testing.T) {
 
 func TestAnyBlockIsFoundWhileOthersAreAppended(t *testing.T) {
 	a, err := Open(disk.OS, t.TempDir(), 200<<10, slog.New(slog.DiscardHandler))
-	must(t, err)
+	require.NoError(t, err)
 	defer a.Close()
 	appended := make(chan error)
 	go func() {
@@ -217,11 +211,11 @@ func TestAnyBlockIsFoundWhileOthersAreAppended(t *testing.T) {
 		appended <- err
 	}()
 	_, err = a.Sync()
-	must(t, err)
+	require.NoError(t, err)
 	for {
 		select {
 		case err := <-appended:
-			must(t, errors.Join(err, readAll(t, a)))
+			require.NoError(t, errors.Join(err, readAll(t, a)))
 			return
 		default:
 		}
@@ -239,15 +233,15 @@ func TestADamagedCertificateCostsOnlyItself(t *testing.T) {
 	a := open(t, mem)
 	grow(t, a, 20, ignore)
 	for _, height := range []uint64{3, 1, 2, 2} {
-		must(t, a.AddCertificates(blockAt(height)))
+		require.NoError(t, a.AddCertificates(blockAt(height)))
 	}
 	raw, err := mem.UnsafeGetFileDataBuffer(a.certificates.Path(1))
-	must(t, err)
+	require.NoError(t, err)
 	raw[disk.HeaderSize+blockAt(1).size()+5] ^= 1
 	left, _, err := a.Certificates(1)
-	must(t, err)
+	require.NoError(t, err)
 	last, err := a.LastCertificate()
-	must(t, err)
+	require.NoError(t, err)
 	if !slices.EqualFunc(left, []uint64{1, 3}, func(c Record, h uint64) bool { return c.Height == h }) || last.Height != 3 {
 		t.Fatalf("left %v, last %v", left, last)
 	}
@@ -258,7 +252,7 @@ func TestAFailedMendDoesNotSpoilAnotherOfTheSameVolume(t *testing.T) {
 	mem := vfs.NewMem()
 	a := open(t, mem)
 	grow(t, a, 20, ignore)
-	must(t, mem.Remove(a.volumes.Path(1)))
+	require.NoError(t, mem.Remove(a.volumes.Path(1)))
 	second, entered := make(chan error), make(chan struct{})
 	first := a.Mend(t.Context(), 1, func(ctx context.Context, height uint64) ([]byte, error) {
 		if height == 1 {
@@ -275,7 +269,7 @@ func TestAFailedMendDoesNotSpoilAnotherOfTheSameVolume(t *testing.T) {
 		}
 		return fromPeers(ctx, height)
 	})
-	must(t, errors.Join(first, <-second, readAll(t, a)))
+	require.NoError(t, errors.Join(first, <-second, readAll(t, a)))
 }
 
 func TestAnUnreadableSectorIsMendedLikeAnyDamage(t *testing.T) {
@@ -294,8 +288,8 @@ func TestAnUnreadableSectorIsMendedLikeAnyDamage(t *testing.T) {
 	if err := readAll(t, a); !errors.Is(err, disk.ErrDamaged) {
 		t.Fatalf("reading a bad sector: %v", err)
 	}
-	must(t, a.Mend(t.Context(), <-a.Damage(), fromPeers))
-	must(t, readAll(t, a))
+	require.NoError(t, a.Mend(t.Context(), <-a.Damage(), fromPeers))
+	require.NoError(t, readAll(t, a))
 }
 
 func FuzzARecordIsReadWholeOrNotAtAll(f *testing.F) {

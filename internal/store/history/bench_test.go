@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ferrowmere.coop/tallyline/internal/disk"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -83,12 +85,12 @@ func BenchmarkIndex(b *testing.B) {
 func measureIndex(b *testing.B, blocks [][]protocol.Posting, spends float64) {
 	dir, top := b.TempDir(), uint64(len(blocks))
 	x, err := Open(disk.OS, dir, *benchGeneration, slog.New(slog.DiscardHandler))
-	must(b, err)
+	require.NoError(b, err)
 	start, startCPU := time.Now(), cpuTime(b)
 	for i, postings := range blocks {
-		must(b, x.Add(uint64(i+1), postings))
+		require.NoError(b, x.Add(uint64(i+1), postings))
 	}
-	must(b, x.Flush())
+	require.NoError(b, x.Flush())
 	b.ReportMetric(spends/time.Since(start).Seconds(), "spends/s")
 	for x.db.Metrics().Compact.NumInProgress > 0 {
 		time.Sleep(10 * time.Millisecond)
@@ -96,12 +98,12 @@ func measureIndex(b *testing.B, blocks [][]protocol.Posting, spends float64) {
 	b.ReportMetric(float64(cpuTime(b)-startCPU)/spends, "cpu-ns/spend")
 	written := x.db.Metrics().Total()
 	b.ReportMetric(float64(written.TableBytesFlushed+written.TableBytesCompacted+written.BlobBytesFlushed+written.BlobBytesCompacted)/spends, "written-B/spend")
-	must(b, x.Close())
+	require.NoError(b, x.Close())
 	b.ReportMetric(float64(folderSize(b, dir))/spends, "disk-B/spend")
 
 	start = time.Now()
 	x, err = Open(disk.OS, dir, *benchGeneration, slog.New(slog.DiscardHandler))
-	must(b, err)
+	require.NoError(b, err)
 	defer x.Close()
 	b.ReportMetric(time.Since(start).Seconds()*1000, "open-ms")
 	b.ReportMetric(firstPageMillis(b, x, top, vendor), "vendor-page-ms")
@@ -115,7 +117,7 @@ func firstPageMillis(b *testing.B, x *Index, height uint64, account protocol.Acc
 	for _, newest := range []bool{true, false} {
 		start := time.Now()
 		_, err := x.Statement(b.Context(), &protocol.Query{Height: height - 1, Account: account, Newest: newest})
-		must(b, err)
+		require.NoError(b, err)
 		took = append(took, time.Since(start).Seconds()*1000)
 	}
 	return slices.Max(took)
@@ -123,16 +125,16 @@ func firstPageMillis(b *testing.B, x *Index, height uint64, account protocol.Acc
 
 func cpuTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func folderSize(b *testing.B, dir string) (size int64) {
 	files, err := os.ReadDir(dir)
-	must(b, err)
+	require.NoError(b, err)
 	for _, file := range files {
 		info, err := file.Info()
-		must(b, err)
+		require.NoError(b, err)
 		size += info.Size()
 	}
 	return size

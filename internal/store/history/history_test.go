@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/disk"
 	"ferrowmere.coop/tallyline/protocol"
@@ -23,17 +24,10 @@ const (
 	apart = 21
 )
 
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openIndex(t testing.TB, fsys disk.FS, generation int) *Index {
 	t.Helper()
 	x, err := Open(fsys, folder, generation, slog.New(slog.DiscardHandler))
-	must(t, err)
+	require.NoError(t, err)
 	return x
 }
 
@@ -151,7 +145,7 @@ func TestStatementsAreRightAtAnyHeightAndCursorsWorkOnEveryNode(t *testing.T) {
 	for i := range uint64(1000) {
 		q := protocol.Query{Height: min(i, rng.Uint64N(heights+1)), Account: apart * protocol.AccountID(rng.IntN(accounts+1)), Limit: rng.IntN(30), Newest: i%2 == 0}
 		got, err := readStatement(q, indexes...)
-		must(t, err)
+		require.NoError(t, err)
 		if want := m.statement(q); !slices.Equal(got, want) {
 			t.Fatalf("%+v:\ngot  %v\nwant %v", q, got, want)
 		}
@@ -162,7 +156,7 @@ func TestASpendIsShownOnlyToItsPayerAndPayeeAndOnlyFromItsHeight(t *testing.T) {
 	m := newModel(rand.New(rand.NewPCG(5, 6)), 40)
 	x := openIndex(t, vfs.NewMem(), 40)
 	defer x.Close()
-	must(t, m.addTo(x, 40))
+	require.NoError(t, m.addTo(x, 40))
 	for device, tip := range m.tips {
 		for account := range protocol.AccountID(accounts) {
 			for _, height := range []uint64{25, 40} {
@@ -171,7 +165,7 @@ func TestASpendIsShownOnlyToItsPayerAndPayeeAndOnlyFromItsHeight(t *testing.T) {
 					q.Spends = append(q.Spends, protocol.SpendID{Device: device, Seq: seq})
 				}
 				views, err := x.Spends(t.Context(), &q)
-				must(t, err)
+				require.NoError(t, err)
 				checkSpends(t, views, m.statement(q))
 				if height == 40 && (views[0].Confirmed || !views[tip].Confirmed || views[tip+1].Confirmed) {
 					t.Fatalf("device %d, whose tip is %d: %+v", device, tip, views)
@@ -201,7 +195,7 @@ func TestTheJournalHasEveryPostingOnceOverSeveralPages(t *testing.T) {
 	var want []protocol.Posting
 	for height := uint64(1); height <= 21; height++ {
 		postings := traffic.block(height, 100)
-		must(t, x.Add(height, postings))
+		require.NoError(t, x.Add(height, postings))
 		if height <= 20 {
 			want = append(want, postings...)
 		}
@@ -210,9 +204,9 @@ func TestTheJournalHasEveryPostingOnceOverSeveralPages(t *testing.T) {
 	pages := 0
 	for q := (protocol.Query{Height: 20}); pages == 0 || q.Cursor != nil; pages++ {
 		page, err := x.Journal(t.Context(), &q)
-		must(t, err)
+		require.NoError(t, err)
 		for p, err := range page.All() {
-			must(t, err)
+			require.NoError(t, err)
 			got = append(got, p)
 		}
 		q.Cursor = page.Next
@@ -225,7 +219,7 @@ func TestTheJournalHasEveryPostingOnceOverSeveralPages(t *testing.T) {
 func TestAForgedCursorIsRefusedOrHarmless(t *testing.T) {
 	x := openIndex(t, vfs.NewMem(), 10)
 	defer x.Close()
-	must(t, newModel(rand.New(rand.NewPCG(7, 8)), 20).addTo(x, 20))
+	require.NoError(t, newModel(rand.New(rand.NewPCG(7, 8)), 20).addTo(x, 20))
 	for _, forged := range [][]byte{{1}, cursor{}.encode(), cursor{1<<64 - 1, 0}.encode(), cursor{1 << 62, 1}.encode(), cursor{1, 1<<32 - 1}.encode()} {
 		for _, newest := range []bool{false, true} {
 			q := &protocol.Query{Height: 20, Account: 1<<32 - 1, Cursor: forged, Newest: newest}
@@ -241,13 +235,13 @@ func TestAForgedCursorIsRefusedOrHarmless(t *testing.T) {
 func TestInspectFindsAMissingListRow(t *testing.T) {
 	mem := vfs.NewMem()
 	x := openIndex(t, mem, 40)
-	must(t, newModel(rand.New(rand.NewPCG(9, 10)), 60).addTo(x, 60))
-	must(t, errors.Join(x.Flush(), x.Close()))
+	require.NoError(t, newModel(rand.New(rand.NewPCG(9, 10)), 60).addTo(x, 60))
+	require.NoError(t, errors.Join(x.Flush(), x.Close()))
 	if height, _, err := Inspect(mem, folder, 99); height != 60 || err != nil {
 		t.Fatalf("a good index: height %d, %v", height, err)
 	}
 	x = openIndex(t, mem, 40)
-	must(t, errors.Join(x.db.Delete(listKey(0, 0), pebble.NoSync), x.Flush(), x.Close()))
+	require.NoError(t, errors.Join(x.db.Delete(listKey(0, 0), pebble.NoSync), x.Flush(), x.Close()))
 	if _, _, err := Inspect(mem, folder, 99); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("got %v, want ErrDamaged", err)
 	}
@@ -256,7 +250,7 @@ func TestInspectFindsAMissingListRow(t *testing.T) {
 func FuzzNoQueryDamagesTheIndex(f *testing.F) {
 	x := openIndex(f, vfs.NewMem(), 10)
 	f.Cleanup(func() { x.Close() })
-	must(f, newModel(rand.New(rand.NewPCG(7, 8)), 20).addTo(x, 20))
+	require.NoError(f, newModel(rand.New(rand.NewPCG(7, 8)), 20).addTo(x, 20))
 	f.Add(cursor{3, 1}.encode(), uint32(apart), uint64(2), uint8(20), true)
 	f.Fuzz(func(t *testing.T, from []byte, id uint32, seq uint64, height uint8, newest bool) {
 		q := &protocol.Query{

@@ -16,24 +16,17 @@ import (
 
 	"github.com/go-rod/rod"
 	"github.com/go-rod/rod/lib/proto"
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/testbin"
 )
 
 // patience bounds every wait. It is generous: these tests judge outcomes, not speed.
 const patience = 90 * time.Second
 
-// chromium finds the browser. Without it a test is skipped, except in CI.
 func chromium(t testing.TB) string {
 	t.Helper()
-	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
-		if path, err := exec.LookPath(name); err == nil {
-			return path
-		}
-	}
-	if os.Getenv("CI") != "" {
-		t.Fatal("Chromium is not installed, and CI may not skip the browser tests")
-	}
-	t.Skip("Chromium is not installed, so the browser tests are skipped")
-	return ""
+	return testbin.Need(t, "chromium", "chromium-browser", "google-chrome")
 }
 
 // A Browser is one phone: a Chromium process with its own disk, camera and network.
@@ -68,11 +61,11 @@ func (b *Browser) start() {
 	b.process.Env = append(os.Environ(), "XDG_CONFIG_HOME="+b.dir, "XDG_CACHE_HOME="+b.dir)
 	b.process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	log, err := b.process.StderrPipe()
-	check(b.t, err)
-	check(b.t, b.process.Start())
+	require.NoError(b.t, err)
+	require.NoError(b.t, b.process.Start())
 	address := lineAfter(b.t, log, "DevTools listening on ")
 	b.remote = rod.New().ControlURL(address).NoDefaultDevice()
-	check(b.t, b.remote.Connect())
+	require.NoError(b.t, b.remote.Connect())
 }
 
 // kill gives the browser no chance to write anything out.
@@ -103,7 +96,7 @@ func (b *Browser) SetOnline(online bool) {
 // Grant gives permissions to every page.
 func (b *Browser) Grant(permissions ...proto.BrowserPermissionType) {
 	b.t.Helper()
-	check(b.t, proto.BrowserGrantPermissions{Permissions: permissions}.Call(b.remote))
+	require.NoError(b.t, proto.BrowserGrantPermissions{Permissions: permissions}.Call(b.remote))
 }
 
 // Download returns the file that act makes the browser save.
@@ -116,7 +109,7 @@ func (b *Browser) Download(act func()) string {
 		b.t.Fatal("nothing was downloaded")
 	}
 	content, err := os.ReadFile(filepath.Join(b.dir, file.GUID))
-	check(b.t, err)
+	require.NoError(b.t, err)
 	return string(content)
 }
 
@@ -133,11 +126,4 @@ func lineAfter(t testing.TB, output io.Reader, prefix string) string {
 	}
 	t.Fatalf("the program ended without printing %q:\n%s", prefix, &before)
 	return ""
-}
-
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/go-rod/rod/lib/proto"
+	"github.com/stretchr/testify/require"
 )
 
 // Photograph takes screenshots until it has each frame of the QR code on the page, and returns their files.
@@ -20,7 +21,7 @@ func (p *Page) Photograph() (files []string) {
 	p.t.Helper()
 	p.Until("a QR code", `() => document.querySelector(".qr canvas")`)
 	frames, err := strconv.Atoi(p.Eval(`() => document.querySelector(".qr canvas").dataset.frames`))
-	check(p.t, err)
+	require.NoError(p.t, err)
 	dir := p.t.TempDir()
 	var seen []string
 	for deadline := time.Now().Add(patience); len(files) < frames; {
@@ -30,7 +31,7 @@ func (p *Page) Photograph() (files []string) {
 		if picture := p.photographCode(); picture != nil && !slices.Contains(seen, string(picture)) {
 			seen = append(seen, string(picture))
 			files = append(files, filepath.Join(dir, fmt.Sprint(len(files), ".png")))
-			check(p.t, os.WriteFile(files[len(files)-1], picture, 0o644))
+			require.NoError(p.t, os.WriteFile(files[len(files)-1], picture, 0o644))
 		}
 	}
 	return files
@@ -40,18 +41,18 @@ func (p *Page) Photograph() (files []string) {
 func (p *Page) photographCode() []byte {
 	p.t.Helper()
 	code, err := p.tab.Timeout(patience).Element(".qr canvas")
-	check(p.t, err)
+	require.NoError(p.t, err)
 	shape, err := code.Shape()
 	if err != nil || shape.Box() == nil {
 		return nil
 	}
 	box := shape.Box()
 	scrolled, err := strconv.ParseFloat(p.Eval(`() => scrollY`), 64)
-	check(p.t, err)
+	require.NoError(p.t, err)
 	const inset = 6 // leaves out the rounded corners
 	clip := &proto.PageViewport{X: box.X + inset, Y: scrolled + box.Y + inset, Width: box.Width - 2*inset, Height: box.Height - 2*inset, Scale: 1}
 	picture, err := p.tab.Screenshot(false, &proto.PageCaptureScreenshot{Clip: clip})
-	check(p.t, err)
+	require.NoError(p.t, err)
 	if still, err := code.Eval(`() => this.isConnected`); err != nil || !still.Value.Bool() {
 		return nil
 	}
@@ -71,9 +72,9 @@ func (b *Browser) PointCameraAt(photographs ...string) {
 	var frames []*image.Gray
 	for _, name := range photographs {
 		content, err := os.ReadFile(name)
-		check(b.t, err)
+		require.NoError(b.t, err)
 		picture, err := png.Decode(bytes.NewReader(content))
-		check(b.t, err)
+		require.NoError(b.t, err)
 		frames = append(frames, holdUp(picture, wall()))
 	}
 	if frames == nil {
@@ -84,8 +85,8 @@ func (b *Browser) PointCameraAt(photographs ...string) {
 		noColour := bytes.Repeat([]byte{128}, len(frame.Pix)/2)
 		film = slices.Concat(film, []byte("FRAME\n"), frame.Pix, noColour)
 	}
-	check(b.t, os.WriteFile(b.film()+".new", film, 0o644))
-	check(b.t, os.Rename(b.film()+".new", b.film()))
+	require.NoError(b.t, os.WriteFile(b.film()+".new", film, 0o644))
+	require.NoError(b.t, os.Rename(b.film()+".new", b.film()))
 }
 
 // holdUp puts a picture in the middle of the view as a hand would: a little askew, and with less contrast.

@@ -3,50 +3,25 @@ package browsertest
 import (
 	"context"
 	"crypto/ed25519"
-	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/local"
+	"ferrowmere.coop/tallyline/internal/testbin"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-var (
-	binDir string
-	// turns keeps a large machine from running a committee and its browsers for every test at once.
-	turns = make(chan struct{}, 4)
-)
-
-// Main is the TestMain of a package that calls Up.
-func Main(m *testing.M) {
-	var err error
-	if binDir, err = os.MkdirTemp("", "browsertest"); err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(binDir)
-	m.Run()
-}
-
-// buildNode builds tallyline-node as `make` does, so that the apps in it are never stale.
-var buildNode = sync.OnceValues(func() (string, error) {
-	const module = "ferrowmere.coop/tallyline"
-	binary := filepath.Join(binDir, "tallyline-node")
-	for _, args := range [][]string{{"generate", module + "/web"}, {"build", "-o", binary, module + "/cmd/tallyline-node"}} {
-		if output, err := exec.Command("go", args...).CombinedOutput(); err != nil {
-			return "", fmt.Errorf("go %s: %w\n%s", args[0], err, output)
-		}
-	}
-	return binary, nil
-})
+// turns keeps a large machine from running a committee and its browsers for every test at once.
+var turns = make(chan struct{}, 4)
 
 // A Committee is a running `tallyline-node up`, with its steward.
 type Committee struct {
@@ -54,13 +29,12 @@ type Committee struct {
 	Client *client.Client
 	// Link is the one that `up` printed for a newcomer, and Origin is where it serves the apps.
 	Link, Origin string
-	// Binary is the path of tallyline-node.
-	Binary string
 
 	t testing.TB
 }
 
 // Up starts seven nodes for one test, which it skips if there is no browser.
+// The package's TestMain must call testbin.Main.
 func Up(t testing.TB, flags ...string) *Committee {
 	t.Helper()
 	return UpAmended(t, nil, flags...)
@@ -72,27 +46,26 @@ func UpAmended(t testing.TB, amend func(*protocol.Charter), flags ...string) *Co
 	chromium(t)
 	turns <- struct{}{}
 	t.Cleanup(func() { <-turns })
-	binary, err := buildNode()
-	check(t, err)
+	binary := testbin.Path(t, "tallyline-node")
 	dir := filepath.Join(t.TempDir(), "committee")
 	if amend != nil {
 		founded, err := local.Create(local.Spec{Dir: dir, Amend: amend})
-		check(t, err)
+		require.NoError(t, err)
 		t.Cleanup(founded.Close)
 	}
 	up := exec.Command(binary, append([]string{"up", "--dir", dir, "--port", "0"}, flags...)...)
 	output, err := up.StdoutPipe()
-	check(t, err)
+	require.NoError(t, err)
 	up.Stderr = up.Stdout
-	check(t, up.Start())
+	require.NoError(t, up.Start())
 	t.Cleanup(func() {
 		up.Process.Signal(syscall.SIGTERM)
 		up.Wait()
 	})
-	c := &Committee{t: t, Binary: binary, Link: lineAfter(t, output, "Open the wallet: ")}
+	c := &Committee{t: t, Link: lineAfter(t, output, "Open the wallet: ")}
 	c.Origin = strings.Join(strings.Split(c.Link, "/")[:3], "/")
 	c.Committee, err = local.Open(dir, binary)
-	check(t, err)
+	require.NoError(t, err)
 	transport := dial.New(dial.Options{})
 	t.Cleanup(transport.Close)
 	c.Client = client.New(c.Roster, transport, client.Options{})
@@ -109,7 +82,7 @@ func (c *Committee) context() context.Context {
 func (c *Committee) Order(action protocol.Action) protocol.Result {
 	c.t.Helper()
 	result, err := c.Client.Order(c.context(), action, c.Steward)
-	check(c.t, err)
+	require.NoError(c.t, err)
 	return result
 }
 
@@ -126,10 +99,10 @@ func (c *Committee) OpenAccount(name string, limit protocol.Amount) protocol.Rec
 func (c *Committee) AddDevice(account protocol.AccountID, name string, carry protocol.Amount) *device.Device {
 	c.t.Helper()
 	_, key, err := ed25519.GenerateKey(nil)
-	check(c.t, err)
+	require.NoError(c.t, err)
 	d, err := device.Create(new(device.Memory), device.Config{Roster: c.Roster}, device.Identity{Key: key})
-	check(c.t, err)
-	check(c.t, c.Client.Enrol(c.context(), d, account, name, c.Steward))
+	require.NoError(c.t, err)
+	require.NoError(c.t, c.Client.Enrol(c.context(), d, account, name, c.Steward))
 	c.Order(protocol.Action{Kind: protocol.CapDevice, Account: account, Device: d.Identity().Device, Amount: carry})
 	c.Sync(d)
 	return d
@@ -139,14 +112,14 @@ func (c *Committee) AddDevice(account protocol.AccountID, name string, carry pro
 func (c *Committee) Sync(d *device.Device) {
 	c.t.Helper()
 	_, err := c.Client.Sync(c.context(), d, 0)
-	check(c.t, err)
+	require.NoError(c.t, err)
 }
 
 // Account reads an account as the steward.
 func (c *Committee) Account(account protocol.AccountID) *protocol.AccountView {
 	c.t.Helper()
 	view, err := c.Client.Reader(c.Steward).Account(c.context(), account)
-	check(c.t, err)
+	require.NoError(c.t, err)
 	return view
 }
 
@@ -156,7 +129,7 @@ func (c *Committee) Statement(account protocol.AccountID) (agreed []protocol.Lin
 	for node := range c.Nodes {
 		var lines []protocol.Line
 		for line, err := range c.Client.Reader(c.Steward).From(node).Statement(c.context(), protocol.Query{Account: account}) {
-			check(c.t, err)
+			require.NoError(c.t, err)
 			lines = append(lines, line)
 		}
 		if node > 0 && !slices.Equal(lines, agreed) {

@@ -7,6 +7,7 @@ import (
 	"regexp"
 
 	"github.com/go-rod/rod/lib/proto"
+	"github.com/stretchr/testify/require"
 )
 
 var screenshots = flag.String("screenshots", "", "a folder in which to save a picture of each screen that the tests name")
@@ -24,7 +25,7 @@ func (p *Page) Inspect(name string) {
 		p.t.Errorf("%s is wider than the screen", name)
 	}
 	tree, err := proto.AccessibilityGetFullAXTree{}.Call(p.tab)
-	check(p.t, err)
+	require.NoError(p.t, err)
 	for _, node := range tree.Nodes {
 		if !node.Ignored && needsName[node.Role.Value.Str()] && (node.Name == nil || node.Name.Value.Str() == "") {
 			p.t.Errorf("%s has a %s with no name", name, node.Role.Value.Str())
@@ -33,8 +34,8 @@ func (p *Page) Inspect(name string) {
 	if *screenshots != "" {
 		p.Eval(`() => { document.activeElement.blur(); scrollTo(0, 0); }`)
 		picture, err := p.tab.Screenshot(false, nil)
-		check(p.t, err)
-		check(p.t, os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o644))
+		require.NoError(p.t, err)
+		require.NoError(p.t, os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o644))
 	}
 }
 
@@ -44,7 +45,7 @@ var needsName = map[string]bool{"button": true, "link": true, "textbox": true, "
 func (p *Page) WhyNotInstallable() (reasons []string) {
 	p.t.Helper()
 	found, err := proto.PageGetInstallabilityErrors{}.Call(p.tab)
-	check(p.t, err)
+	require.NoError(p.t, err)
 	for _, e := range found.InstallabilityErrors {
 		reasons = append(reasons, e.ErrorID)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/go-rod/rod"
 	"github.com/go-rod/rod/lib/input"
 	"github.com/go-rod/rod/lib/proto"
+	"github.com/stretchr/testify/require"
 )
 
 // A Page is one tab. It is worked by keyboard alone, so every test shows that this is possible.
@@ -26,15 +27,15 @@ type Page struct {
 func (b *Browser) Open(url string) *Page {
 	b.t.Helper()
 	tab, err := b.remote.Page(proto.TargetCreateTarget{})
-	check(b.t, err)
+	require.NoError(b.t, err)
 	p := &Page{t: b.t, browser: b, tab: tab}
 	b.pages = append(b.pages, p)
 	p.watchForProblems()
 	p.Resize(390, 844)
-	check(b.t, proto.EmulationSetFocusEmulationEnabled{Enabled: true}.Call(tab))
-	check(b.t, proto.NetworkEnable{}.Call(tab))
+	require.NoError(b.t, proto.EmulationSetFocusEmulationEnabled{Enabled: true}.Call(tab))
+	require.NoError(b.t, proto.NetworkEnable{}.Call(tab))
 	p.tellOnline()
-	check(b.t, tab.Timeout(patience).Navigate(url))
+	require.NoError(b.t, tab.Timeout(patience).Navigate(url))
 	return p
 }
 
@@ -78,26 +79,26 @@ func (p *Page) Attack(function string, args ...any) {
 func (p *Page) tellOnline() {
 	p.t.Helper()
 	conditions := proto.NetworkEmulateNetworkConditions{Offline: p.browser.Network.cut.Load(), DownloadThroughput: -1, UploadThroughput: -1}
-	check(p.t, conditions.Call(p.tab))
+	require.NoError(p.t, conditions.Call(p.tab))
 }
 
 // Resize sets the size of the screen.
 func (p *Page) Resize(width, height int) {
 	p.t.Helper()
-	check(p.t, p.tab.SetViewport(&proto.EmulationSetDeviceMetricsOverride{Width: width, Height: height, DeviceScaleFactor: 2}))
+	require.NoError(p.t, p.tab.SetViewport(&proto.EmulationSetDeviceMetricsOverride{Width: width, Height: height, DeviceScaleFactor: 2}))
 }
 
 // Reload loads the page again.
 func (p *Page) Reload() {
 	p.t.Helper()
-	check(p.t, p.tab.Timeout(patience).Reload())
+	require.NoError(p.t, p.tab.Timeout(patience).Reload())
 }
 
 // Eval calls a JavaScript function in the page, and returns its awaited result as text.
 func (p *Page) Eval(function string, args ...any) string {
 	p.t.Helper()
 	result, err := p.tab.Timeout(patience).Eval(function, args...)
-	check(p.t, err)
+	require.NoError(p.t, err)
 	return result.Value.String()
 }
 
@@ -146,7 +147,7 @@ func (p *Page) Press(labels ...string) {
 		before := p.Eval(`() => location.hash`)
 		address := p.Eval(`() => document.activeElement.getAttribute("href") ?? ""`)
 		p.Eval(`() => { window.arrived = false; addEventListener("hashchange", () => (window.arrived = true)); }`)
-		check(p.t, p.tab.Keyboard.Type(input.Enter))
+		require.NoError(p.t, p.tab.Keyboard.Type(input.Enter))
 		if strings.HasPrefix(address, "#") && address != before {
 			p.Until("the next screen", `() => window.arrived`)
 		}
@@ -157,7 +158,7 @@ func (p *Page) Press(labels ...string) {
 func (p *Page) Tick(label string) {
 	p.t.Helper()
 	p.focus("input[type=checkbox]", label)
-	check(p.t, p.tab.Keyboard.Type(input.Space))
+	require.NoError(p.t, p.tab.Keyboard.Type(input.Space))
 }
 
 // Type replaces the text of a field.
@@ -165,21 +166,21 @@ func (p *Page) Type(label, text string) {
 	p.t.Helper()
 	p.focus("input, textarea", label)
 	p.Eval(`() => document.activeElement.select()`)
-	check(p.t, p.tab.InsertText(text))
+	require.NoError(p.t, p.tab.InsertText(text))
 }
 
 // Choose gives files to the page's file input.
 func (p *Page) Choose(files ...string) {
 	p.t.Helper()
 	chooser, err := p.tab.Timeout(patience).Element("input[type=file]")
-	check(p.t, err)
-	check(p.t, chooser.SetFiles(files))
+	require.NoError(p.t, err)
+	require.NoError(p.t, chooser.SetFiles(files))
 }
 
 // FillDisk leaves an origin no room to write, until restore is called.
 func (p *Page) FillDisk(origin string) (restore func()) {
 	p.t.Helper()
 	quota := 1.0
-	check(p.t, proto.StorageOverrideQuotaForOrigin{Origin: origin, QuotaSize: &quota}.Call(p.tab))
-	return func() { check(p.t, proto.StorageOverrideQuotaForOrigin{Origin: origin}.Call(p.tab)) }
+	require.NoError(p.t, proto.StorageOverrideQuotaForOrigin{Origin: origin, QuotaSize: &quota}.Call(p.tab))
+	return func() { require.NoError(p.t, proto.StorageOverrideQuotaForOrigin{Origin: origin}.Call(p.tab)) }
 }
