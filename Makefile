@@ -2,7 +2,7 @@
 
 GO        ?= go
 TESTFLAGS ?=
-DEMO      ?= .demo
+DIR       ?= playground
 PORT      ?= 7400
 
 .PHONY: wasm build dist run test fuzz lint clean
@@ -24,7 +24,7 @@ dist: wasm
 
 ## run: start a seven-node committee with demo accounts; Ctrl-C stops it
 run: build
-	bin/tallyline-node up --dir $(DEMO) --port $(PORT)
+	bin/tallyline-node up --dir $(DIR) --port $(PORT)
 
 ## test: run every test; add the race detector with TESTFLAGS=-race
 # Several packages build the commands and start whole committees. So only two are
@@ -56,4 +56,4 @@ lint:
 
 ## clean: remove what was built, and the demo committee's data
 clean:
-	rm -rf bin dist .demo web/built/*.wasm web/built/*.js
+	rm -rf bin dist playground web/built/*.wasm web/built/*.js

@@ -76,6 +76,16 @@ func ownWorld(t *testing.T, spec local.Spec) *world {
 	return &world{t, committee, t.TempDir()}
 }
 
+// emptyWorld has no committee yet, only a block of ports for one.
+func emptyWorld(t *testing.T) (w *world, port int) {
+	t.Parallel()
+	w = &world{T: t, work: t.TempDir()}
+	port, release, err := local.ReservePorts()
+	w.check(err)
+	t.Cleanup(release)
+	return w, port
+}
+
 // logNodes shows how each node's log ends, since its folder is about to go.
 func logNodes(t *testing.T, committee *local.Committee) {
 	for i, node := range committee.Nodes {

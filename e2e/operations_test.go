@@ -54,11 +54,7 @@ func (w *world) operate(status int, format string, args ...any) (r operatorReply
 
 // foundedWorld follows docs/operations.md: four operators and three stewards each make their own keys.
 func foundedWorld(t *testing.T) *world {
-	t.Parallel()
-	w := &world{T: t, work: t.TempDir()}
-	port, release, err := local.ReservePorts()
-	w.check(err)
-	t.Cleanup(release)
+	w, port := emptyWorld(t)
 	w.issueCertificate()
 	cards := ""
 	for i := range 4 {
@@ -77,8 +73,9 @@ func foundedWorld(t *testing.T) *world {
 	for i := range 4 {
 		w.write(fmt.Sprintf("nodes/%d/charter.json", i), w.read("charter.json"))
 	}
-	w.Committee, err = local.Open(w.work, testbin.Path(w, "tallyline-node"))
+	committee, err := local.Open(w.work, testbin.Path(w, "tallyline-node"))
 	w.check(err)
+	w.Committee = committee
 	t.Cleanup(func() {
 		if w.Close(); t.Failed() {
 			logNodes(t, w.Committee)

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+	"slices"
 )
 
 // An EntryKind says what an entry of a device's log does.
@@ -16,6 +17,24 @@ const (
 	// notedSpend is how a Spend with a Ref or a Refund is marked on the wire.
 	notedSpend EntryKind = 3
 )
+
+var entryKindNames = []string{Spend: "spend", GiveBack: "give_back", Surrender: "surrender"}
+
+func (k EntryKind) MarshalText() ([]byte, error) {
+	if int(k) >= len(entryKindNames) {
+		return nil, Errorf(Malformed, "there is no kind of entry %d", k)
+	}
+	return []byte(entryKindNames[k]), nil
+}
+
+func (k *EntryKind) UnmarshalText(text []byte) error {
+	i := slices.Index(entryKindNames, string(text))
+	if i < 0 {
+		return Errorf(Malformed, "there is no kind of entry %q", text)
+	}
+	*k = EntryKind(i)
+	return nil
+}
 
 // maxEntryTime is far beyond any clock, and far from overflow.
 const maxEntryTime = 1 << 40

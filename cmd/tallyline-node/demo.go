@@ -36,10 +36,12 @@ type demoAccount struct {
 	Recovery string             `json:"recovery"`
 }
 
+func demoDir(committee *local.Committee) string { return filepath.Join(committee.Dir, "demo") }
+
 // demo returns the demo accounts, opening them the first time. Their list is
 // written last, so a set-up that was cut off is begun again.
 func demo(ctx context.Context, committee *local.Committee, c *client.Client) (accounts []demoAccount, err error) {
-	dir := filepath.Join(committee.Dir, "demo")
+	dir := demoDir(committee)
 	list := filepath.Join(dir, "accounts.json")
 	if text, err := os.ReadFile(list); err == nil {
 		return accounts, json.Unmarshal(text, &accounts)

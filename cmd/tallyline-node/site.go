@@ -11,7 +11,6 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/cli"
 	"ferrowmere.coop/tallyline/internal/keyfile"
-	"ferrowmere.coop/tallyline/internal/local"
 	"ferrowmere.coop/tallyline/protocol"
 	"ferrowmere.coop/tallyline/web"
 )
@@ -57,22 +56,18 @@ func writeSite(charterFile, out string) (cli.Result, error) {
 	return siteWritten{out}, nil
 }
 
-// serveSite serves the apps on a local committee's first port until the program
-// ends, and returns the link with which a newcomer should start.
-func serveSite(committee *local.Committee, demo []demoAccount) (link string, err error) {
-	site, err := web.New(committee.Roster)
+// serveSite serves the apps until the listener is closed, and returns the link
+// with which a newcomer should start.
+func serveSite(listener net.Listener, roster *protocol.Roster, demo []demoAccount) (link string, err error) {
+	site, err := web.New(roster)
 	if err != nil {
 		return "", err
 	}
 	path := "/"
 	if len(demo) > 0 {
-		if path = web.DemoPath; addDemo(site, committee.Roster.Ledger, demo) != nil {
+		if path = web.DemoPath; addDemo(site, roster.Ledger, demo) != nil {
 			path = "/" // the demo's keys were moved or deleted; the wallet itself still works
 		}
-	}
-	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", committee.Port))
-	if err != nil {
-		return "", fmt.Errorf("serving the wallet: %w", err)
 	}
 	go (&http.Server{Handler: site.Handler(), ReadHeaderTimeout: 10 * time.Second}).Serve(listener)
 	return fmt.Sprintf("http://%s%s", listener.Addr(), path), nil

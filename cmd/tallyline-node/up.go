@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"net"
 	"os"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/internal/home"
 	"ferrowmere.coop/tallyline/internal/local"
 	"ferrowmere.coop/tallyline/protocol"
 	"ferrowmere.coop/tallyline/web"
@@ -54,11 +57,17 @@ A node that you kill stays down until you start it with "run".`,
 
 func up(cmd *cobra.Command, o upOptions) error {
 	ctx := cmd.Context()
-	committee, err := openOrCreate(cmd, o.spec)
+	committee, err := openOrCreate(cmd, o)
 	if err != nil {
 		return err
 	}
 	defer committee.Close()
+	// Taking the wallet's port first keeps a second `up` from disturbing the first.
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", committee.Port))
+	if err != nil {
+		return cli.Errorf(home.CannotListen, "%v; this committee may be running already, or else stop what holds the port", err)
+	}
+	defer listener.Close()
 	defer committee.Stop()
 	report, err := start(ctx, committee, o, cmd.Flags().Changed("reserve"))
 	if ctx.Err() != nil {
@@ -66,7 +75,8 @@ func up(cmd *cobra.Command, o upOptions) error {
 	} else if err != nil {
 		return err
 	}
-	if report.Wallet, err = serveSite(committee, report.Demo); protocol.CodeOf(err) == web.NotBuilt {
+	if report.Wallet, err = serveSite(listener, committee.Roster, report.Demo); protocol.CodeOf(err) == web.NotBuilt {
+		listener.Close()
 		fmt.Fprintln(cmd.ErrOrStderr(), err)
 	} else if err != nil {
 		return err
@@ -85,7 +95,8 @@ func up(cmd *cobra.Command, o upOptions) error {
 	return nil
 }
 
-func openOrCreate(cmd *cobra.Command, spec local.Spec) (committee *local.Committee, err error) {
+func openOrCreate(cmd *cobra.Command, o upOptions) (committee *local.Committee, err error) {
+	spec := o.spec
 	switch {
 	case spec.Port < 0 || spec.Port > 65535-99:
 		return nil, cli.Usagef("--port needs room for 100 ports below 65536")
@@ -99,7 +110,7 @@ func openOrCreate(cmd *cobra.Command, spec local.Spec) (committee *local.Committ
 	}
 	committee, err = local.Open(spec.Dir, spec.Binary)
 	if errors.Is(err, local.ErrNoCommittee) {
-		return local.Create(spec)
+		return create(spec, !o.noDemo)
 	} else if err != nil {
 		return nil, err
 	}
@@ -114,6 +125,16 @@ func openOrCreate(cmd *cobra.Command, spec local.Spec) (committee *local.Committ
 		}
 	}
 	return committee, nil
+}
+
+// create founds a committee. Only one that has a demo folder from its founding
+// ever gets demo accounts, so a forgotten --no-demo gives no credit away.
+func create(spec local.Spec, withDemo bool) (*local.Committee, error) {
+	committee, err := local.Create(spec)
+	if err != nil || !withDemo {
+		return committee, err
+	}
+	return committee, os.MkdirAll(demoDir(committee), 0o700)
 }
 
 // start starts the nodes, and has the steward do what the options ask for.
@@ -133,10 +154,10 @@ func start(ctx context.Context, committee *local.Committee, o upOptions, setRese
 		}
 	}
 	report := newReady(committee)
-	if o.noDemo {
+	_, err := os.Stat(demoDir(committee))
+	if o.noDemo || errors.Is(err, fs.ErrNotExist) {
 		return report, nil
 	}
-	var err error
 	report.Demo, err = demo(ctx, committee, c)
 	return report, err
 }

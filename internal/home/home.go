@@ -50,6 +50,9 @@ type Listen struct {
 	Admin string `json:"admin"`         // health, metrics and profiles; keep it private
 }
 
+// CannotListen is the error of an address that is taken, or not this machine's.
+const CannotListen protocol.Code = "cannot_listen"
+
 // A Home is an opened folder.
 type Home struct {
 	Dir    string

@@ -62,9 +62,12 @@ func Create(spec Spec) (c *Committee, err error) {
 	}
 	c = &Committee{Dir: spec.Dir, Port: spec.Port, binary: spec.Binary, releasePorts: func() {}}
 	if c.Port == 0 {
-		if c.Port, c.releasePorts, err = ReservePorts(); err != nil {
-			return nil, err
-		}
+		c.Port, c.releasePorts, err = ReservePorts()
+	} else {
+		err = checkFree(c.Port, 1+size*portsPerNode) // now, because the charter fixes them for good
+	}
+	if err != nil {
+		return nil, err
 	}
 	if err := c.found(spec, size); err != nil {
 		c.releasePorts()

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"ferrowmere.coop/tallyline/internal/home"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 // A committee has a block of ports. The first is the wallet's, each node takes
@@ -44,7 +45,7 @@ func ReservePorts() (first int, release func(), err error) {
 		if err != nil {
 			continue
 		}
-		if allFree(first, portBlock-1) {
+		if checkFree(first, portBlock-1) == nil {
 			return first, func() { marker.Close() }, nil
 		}
 		marker.Close()
@@ -52,13 +53,14 @@ func ReservePorts() (first int, release func(), err error) {
 	return 0, nil, errors.New("no block of 100 ports is free on this machine")
 }
 
-func allFree(first, count int) bool {
+// checkFree fails if any of count ports is taken.
+func checkFree(first, count int) error {
 	for port := first; port < first+count; port++ {
 		listener, err := net.Listen("tcp", loopback(port))
 		if err != nil {
-			return false
+			return protocol.Errorf(home.CannotListen, "%v; stop what holds the port, or choose other ports", err)
 		}
 		listener.Close()
 	}
-	return true
+	return nil
 }

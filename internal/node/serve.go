@@ -89,5 +89,5 @@ func serveOn(ctx context.Context, address string, serve func(net.Listener) error
 }
 
 func listenError(err error) error {
-	return protocol.Errorf("cannot_listen", "%v; stop what holds the port, or change config.json", err)
+	return protocol.Errorf(home.CannotListen, "%v; stop what holds the port, or change config.json", err)
 }

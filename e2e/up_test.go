@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"syscall"
+	"testing"
+)
+
+// up runs a small committee in the folder coop until stop is called, and counts its demo accounts.
+func (w *world) up(flags string) (demo int, stop func()) {
+	w.Helper()
+	cmd := w.program("tallyline-node up --dir coop --nodes 4 %s", flags)
+	output, err := cmd.StdoutPipe()
+	w.check(err)
+	w.check(cmd.Start())
+	var said struct {
+		Ready   bool
+		Message string
+		Demo    []any
+	}
+	if w.check(json.NewDecoder(output).Decode(&said)); !said.Ready {
+		w.Fatalf("%s: %s", cmd, said.Message)
+	}
+	return len(said.Demo), func() {
+		w.check(cmd.Process.Signal(syscall.SIGTERM))
+		w.check(cmd.Wait())
+	}
+}
+
+func TestUpFoundsNothingOnATakenPortAndDoesNotRunTwice(t *testing.T) {
+	w, port := emptyWorld(t)
+	taken, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port+5))
+	w.check(err)
+	defer taken.Close()
+	w.equal("on a taken port", w.operate(1, "tallyline-node up --dir coop --port %d", port).Error, "cannot_listen")
+
+	demo, stop := w.up(fmt.Sprint("--port ", port+50))
+	defer stop()
+	w.equal("demo accounts", demo, 3)
+	w.equal("a second time", w.operate(1, "tallyline-node up --dir coop").Error, "cannot_listen")
+	w.do("sync --device coop/demo/alice")
+}
+
+func TestCommitteeFoundedWithoutADemoNeverGetsOne(t *testing.T) {
+	w, port := emptyWorld(t)
+	for _, flags := range []string{fmt.Sprint("--no-demo --port ", port), ""} {
+		demo, stop := w.up(flags)
+		stop()
+		w.equal("demo accounts", demo, 0)
+	}
+}
