@@ -1,4 +1,4 @@
-// Package client talks to the committee, and trusts no single node.
+// Package client sends commands and queries, and believes only what enough nodes have signed.
 package client
 
 import (

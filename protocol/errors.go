@@ -100,7 +100,7 @@ func (c Code) Err() error {
 	return &Error{Code: c, Message: string(c)}
 }
 
-// An Error is a refusal: a name, and a line that says why and what to do.
+// An Error is a refusal: a name for programs, and a sentence for people.
 type Error struct {
 	Code       Code          `json:"error"`
 	Message    string        `json:"message"`

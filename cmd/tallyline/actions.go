@@ -92,8 +92,8 @@ func reinstateCommand() *cobra.Command {
 func fundCommand() *cobra.Command {
 	return actionCommand(protocol.SetLimit, byStewards, "fund --charter FILE --key FILE AMOUNT",
 		"Set the reserve's limit: the most that all advances together may come to",
-		"An advance is a real loan. A cheat can take one too, and a device that is lost for\n"+
-			"good ties one up for good. At 0, holds simply wait.", amountArgument)
+		"The cooperative may never get an advance back: the member may be lying, or the device\n"+
+			"may never turn up. At 0 it lends nothing, and held credit stays held.", amountArgument)
 }
 
 // describe says all that an action does, for a steward to read before signing.

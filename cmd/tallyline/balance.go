@@ -15,8 +15,8 @@ func balanceCommand() *cobra.Command {
 	return online(&cobra.Command{
 		Use:   "balance --device DIR",
 		Short: "Show the account, and where all its money that is not free is",
-		Long: `Show the account as the committee has it, and where all its money that is not
-free is: which device has it, why, and until when.
+		Long: `Show the account as the committee has it, and for each device the
+credit that is set aside for it, with the reason and the dates.
 
 Payments that no device has synced yet are not in it. The recovery key or a
 steward's can read it too.`,

@@ -16,7 +16,7 @@ A device pays from its grant: a share of the account's credit that the committee
 has set aside for it. Paying needs no network. Syncing has the payments confirmed
 and refills the grant.
 
-Exit status: 0 done, 1 refused or failed, 2 bad usage.`
+A refusal or a failure exits with status 1, and a mistake in the command line with 2.`
 
 	section(root, "With no signal:", payCommand(), requestCommand(), receiveCommand(), refundCommand(),
 		receiptCommand(), paymentsCommand(), statusCommand())

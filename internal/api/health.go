@@ -5,7 +5,7 @@ type State string
 
 // The states of a running node.
 const (
-	// CatchingUp: it answers its peers, but neither votes nor answers clients.
+	// CatchingUp: only other nodes are served, and nothing is signed yet.
 	CatchingUp State = "catching_up"
 	// Ready: it votes and answers.
 	Ready State = "ready"

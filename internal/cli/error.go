@@ -10,8 +10,8 @@ import (
 
 const codeUsage = "usage"
 
-// Errorf makes a failure as the user sees it: a name for scripts, and one line
-// that says why and what to do.
+// Errorf makes a failure as the user sees it: a name for scripts, and a
+// sentence for people that gives the cause and the cure.
 func Errorf(code protocol.Code, format string, args ...any) error {
 	return protocol.Errorf(code, format, args...)
 }

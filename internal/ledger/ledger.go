@@ -5,11 +5,11 @@
 //
 //	free = balance + limit - escrow >= 0
 //
-// and all balances sum to zero. Escrow is all that the account's devices were
-// granted, less what their confirmed logs have spent or returned. Only an entry
-// that the device signed lowers it; no clock, steward or node does. Confirming a
-// spend lowers balance and escrow alike, so it cannot fail for lack of funds,
-// and crediting its payee is a bare addition.
+// and the balances add up to nothing. Escrow is credit that has gone out to
+// devices and has not been accounted for in their logs. It falls only on a
+// device's own signature, since no one else can know what the device has paid.
+// A spend moves credit from the payer's escrow to the payee's balance and leaves
+// the payer's free credit as it was, so there is never a reason to refuse it.
 //
 // sync.go confirms segments, grant.go refills grants and makes advances,
 // policy.go sizes grants, and order.go carries out orders.

@@ -23,7 +23,7 @@ func (l *Ledger) MayRead(q *protocol.Query) error {
 			return nil
 		}
 	}
-	return protocol.Errorf(protocol.NotAllowed, "only an account's own keys and the stewards may read it; a device that was reported lost may not")
+	return protocol.Errorf(protocol.NotAllowed, "this key may not read that account: it is not the member's or a steward's, or its device was reported lost")
 }
 
 // Account returns one account.

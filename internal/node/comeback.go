@@ -13,7 +13,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A node that starts cannot know that its disk is current: it may be empty, an
+// Nothing on a disk says that it is the latest: it may be empty, an
 // old copy, or short of a torn tail. So it treats all starts alike, and a fall
 // behind as well. It replays what it has, asks 2f peers how far the committee has
 // got, fetches the rest from their archives, and only then takes part.

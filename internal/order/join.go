@@ -22,8 +22,8 @@ type showing struct {
 	anchor   *decision // the block asked for, if any
 }
 
-// join learns where the node stands before it signs anything, since it cannot know that its disk is
-// current. It leaves the window holding the block at height after or a later one, and returns the
+// join learns where the node stands before it signs anything, since its disk may be an old
+// copy. It leaves the window holding the block at height after or a later one, and returns the
 // record that the signer starts from.
 func (r *run) join(ctx context.Context, after int64, remembered *lastVote) (lastVote, error) {
 	var wanted int64

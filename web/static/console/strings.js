@@ -124,7 +124,7 @@ export const t = {
     used: (percent) => `${percent}% of the reserve is advanced`,
     fund: "Fund the reserve",
     newLimit: "New limit",
-    risk: "An advance is a real loan. A cheat can take one, and a device lost for good ties one up for good. At zero, holds simply wait.",
+    risk: "The cooperative may never get an advance back: the member may be lying, or the device may never turn up. At zero it lends nothing, and held credit stays held.",
     accounts: "Accounts with holds or advances",
     noAccounts: "No account has a hold or an advance.",
   },

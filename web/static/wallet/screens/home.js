@@ -1,4 +1,4 @@
-// The first screen: what can I spend on this device, and until when?
+// The first screen: what is left of the grant, and its expiry.
 
 import { h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";

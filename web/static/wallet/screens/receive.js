@@ -1,4 +1,4 @@
-// Getting paid: show a request, scan the receipt, and see at once whether it is good.
+// Getting paid: the request goes out as a QR code, and the receipt that comes back is checked offline.
 
 import { h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
