@@ -40,7 +40,7 @@ func TestUpFoundsNothingOnATakenPortAndDoesNotRunTwice(t *testing.T) {
 	defer stop()
 	w.equal("demo accounts", demo, 3)
 	w.equal("a second time", w.operate(1, "tallyline-node up --dir coop").Error, "cannot_listen")
-	w.do("sync --device coop/demo/alice")
+	w.operate(0, "tallyline sync --device coop/demo/alice")
 }
 
 func TestCommitteeFoundedWithoutADemoNeverGetsOne(t *testing.T) {
