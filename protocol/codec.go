@@ -66,6 +66,17 @@ func (c *codec) fixed(b []byte) {
 
 // uvarint reads a number in its shortest form; n is 0 if there is none.
 func uvarint(b []byte) (v uint64, n int) {
+	// Most numbers are short, and each spend has three.
+	if len(b) >= 3 {
+		switch x, y, z := uint64(b[0]), uint64(b[1]), uint64(b[2]); {
+		case x < 0x80:
+			return x, 1
+		case 0 < y && y < 0x80:
+			return x&0x7f | y<<7, 2
+		case y >= 0x80 && 0 < z && z < 0x80:
+			return x&0x7f | y&0x7f<<7 | z<<14, 3
+		}
+	}
 	v, n = binary.Uvarint(b)
 	if n <= 0 || n > 1 && b[n-1] == 0 {
 		return 0, 0

@@ -127,7 +127,8 @@ func ReadEntry(b []byte, e *Entry) (rest []byte, err error) {
 	}
 	b = b[n+m:]
 	kind := EntryKind(head & 3)
-	*e = Entry{Kind: kind, Amount: Amount(head >> 2), Time: e.Time + (int64(step>>1) ^ -int64(step&1))}
+	e.Kind, e.To, e.Amount, e.Ref, e.Refund = kind, 0, Amount(head>>2), "", SpendID{}
+	e.Time += int64(step>>1) ^ -int64(step&1)
 	if kind == Spend || kind == notedSpend {
 		to, n := uvarint(b)
 		if n == 0 || to > math.MaxUint32 {

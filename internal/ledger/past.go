@@ -18,6 +18,7 @@ const (
 type past struct {
 	blocks []*undo // oldest first
 	bytes  int
+	spare  undo // with empty lists
 }
 
 // An undo leads from the state after a block back to the state before it.
@@ -43,14 +44,23 @@ func (u *undo) size() int {
 
 func bytesOf[T any](s []T) int { return cap(s) * int(unsafe.Sizeof(s[0])) }
 
+// begin borrows the lists that the last block was noted in, so that they need not grow again.
 func (p *past) begin(s *state) {
-	p.blocks = append(p.blocks, &undo{totals: s.totals, accountCount: s.accounts.len, deviceCount: s.devices.len})
+	u := p.spare
+	u.totals, u.accountCount, u.deviceCount = s.totals, s.accounts.len, s.devices.len
+	p.blocks = append(p.blocks, &u)
 }
+
+// exactly is slices.Clone, except that an empty result does not hold on to s.
+func exactly[T any](s []T) []T { return append([]T(nil), s...) }
 
 func (p *past) current() *undo { return p.blocks[len(p.blocks)-1] }
 
 func (p *past) end() {
-	p.bytes += p.current().size()
+	u := p.current()
+	p.spare = undo{accounts: u.accounts[:0], devices: u.devices[:0], payees: u.payees[:0], amounts: u.amounts[:0]}
+	u.accounts, u.devices, u.payees, u.amounts = exactly(u.accounts), exactly(u.devices), exactly(u.payees), exactly(u.amounts)
+	p.bytes += u.size()
 	for p.bytes > pastBytes && len(p.blocks) > minPastBlocks {
 		p.bytes -= p.blocks[0].size()
 		p.blocks[0], p.blocks = nil, p.blocks[1:]
