@@ -90,6 +90,9 @@ type Verified struct {
 	// is nil if a hand-in's tail is rubbish.
 	Segment *Segment
 	Head    Hash
+	// Moves has one for each entry. Commands are verified in parallel and applied
+	// one by one, so the decoding is done here.
+	Moves []Move
 }
 
 // ID is CommandID(v.Raw).
@@ -169,7 +172,7 @@ var errForged = Errorf(BadSignature, "the device's signature is not valid")
 func (vr Verifier) verifySync(v *Verified) (err error) {
 	s := v.Sync
 	v.Device, v.Key, v.Segment = s.Segment.Device, s.Key, &s.Segment
-	if v.Head, err = s.Segment.head(); err != nil {
+	if v.Moves, v.Head, err = s.Segment.follow(); err != nil {
 		return err
 	}
 	if !vr.archived && !s.Key.signed(s.message(vr.Ledger, v.Head), s.Signature) {
@@ -184,8 +187,10 @@ func (vr Verifier) verifyHandIn(v *Verified) error {
 		return errForged
 	}
 	v.Device, v.Key = p.Device, p.Key
-	if segment, head, ok := p.unseal(vr.Ledger, vr.Seal); ok {
-		v.Segment, v.Head = segment, head
+	if s := p.unseal(vr.Ledger, vr.Seal); s != nil {
+		if moves, head, err := s.follow(); err == nil {
+			v.Segment, v.Moves, v.Head = s, moves, head
+		}
 	}
 	return nil
 }

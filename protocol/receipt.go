@@ -74,26 +74,28 @@ func (p *Payment) walk(c *codec) {
 	c.fixed(p.Signature[:])
 }
 
-// unseal returns the tail with the spend added; ok is false if it is rubbish.
-func (p *Payment) unseal(ledger Hash, secret BoxSecret) (s *Segment, head Hash, ok bool) {
+// unseal returns the tail with the spend added, or nil if it is rubbish.
+func (p *Payment) unseal(ledger Hash, secret BoxSecret) *Segment {
 	plain, err := secret.open(p.sealInfo(ledger), p.Sealed)
 	if err != nil {
-		return nil, head, false
+		return nil
 	}
-	s, err = decodeAs(plain, (*Segment).walk)
+	s, err := decodeAs(plain, (*Segment).walk)
 	if err != nil || s.Device != p.Device || s.Count > MaxTailEntries || s.Last()+1 != p.Seq {
-		return nil, head, false
+		return nil
 	}
-	if head, err = s.head(); err != nil {
-		return nil, head, false
+	// The tail must be whole by itself, or its last bytes could swallow the spend's.
+	var e Entry
+	b := s.Data
+	for n := 0; n < s.Count && err == nil; n++ {
+		b, err = ReadEntry(b, &e)
 	}
-	var previous int64
-	for _, e := range s.All() {
-		previous = e.Time
+	if err != nil || len(b) > 0 {
+		return nil
 	}
-	s.Data = AppendEntry(slices.Clip(s.Data), &p.Entry, previous)
+	s.Data = AppendEntry(slices.Clip(s.Data), &p.Entry, e.Time)
 	s.Count++
-	return s, Chain(head, &p.Entry), true
+	return s
 }
 
 // A Receipt is what a payer shows a payee, who can check it with no network.

@@ -52,20 +52,28 @@ func (s *Segment) HeadAt(seq uint64) Hash {
 	return head
 }
 
-// head checks every entry, and returns the head after the last.
-func (s *Segment) head() (head Hash, err error) {
+// A Move is the part of an entry that bears on money.
+type Move struct {
+	Kind   EntryKind
+	To     AccountID
+	Amount Amount
+}
+
+// follow checks every entry, and returns their moves and the head after the last.
+func (s *Segment) follow() (moves []Move, head Hash, err error) {
 	var e Entry
 	head, b := s.Prev, s.Data
+	moves = make([]Move, 0, min(s.Count, len(b)))
 	for range s.Count {
 		if b, err = ReadEntry(b, &e); err != nil {
-			return head, err
+			return nil, head, err
 		}
-		head = Chain(head, &e)
+		moves, head = append(moves, Move{e.Kind, e.To, e.Amount}), Chain(head, &e)
 	}
 	if len(b) > 0 {
-		return head, Errorf(Malformed, "the segment holds more entries than it says")
+		return nil, head, Errorf(Malformed, "the segment holds more entries than it says")
 	}
-	return head, nil
+	return moves, head, nil
 }
 
 func (s *Segment) walkPlace(c *codec) {

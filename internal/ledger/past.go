@@ -11,7 +11,7 @@ import (
 // nodes are ever at the same height under load. So the ledger remembers how to
 // undo its latest blocks: seconds of them in a burst, hours on a quiet day.
 const (
-	pastBytes     = 48 << 20
+	pastBytes     = 64 << 20
 	minPastBlocks = 4
 )
 
@@ -29,8 +29,9 @@ type undo struct {
 
 	accounts []was[protocol.AccountID, account]
 	devices  []was[protocol.DeviceID, device]
-	payees   []protocol.AccountID
-	amounts  []protocol.Amount
+	credits  []protocol.Move   // single ones
+	runs     [][]protocol.Move // shared with their commands
+	moves    int               // in runs
 }
 
 type was[I, T any] struct {
@@ -39,7 +40,8 @@ type was[I, T any] struct {
 }
 
 func (u *undo) size() int {
-	return int(unsafe.Sizeof(*u)) + bytesOf(u.accounts) + bytesOf(u.devices) + bytesOf(u.payees) + bytesOf(u.amounts)
+	return int(unsafe.Sizeof(*u)) + bytesOf(u.accounts) + bytesOf(u.devices) + bytesOf(u.credits) + bytesOf(u.runs) +
+		u.moves*int(unsafe.Sizeof(protocol.Move{}))
 }
 
 func bytesOf[T any](s []T) int { return cap(s) * int(unsafe.Sizeof(s[0])) }
@@ -58,8 +60,8 @@ func (p *past) current() *undo { return p.blocks[len(p.blocks)-1] }
 
 func (p *past) end() {
 	u := p.current()
-	p.spare = undo{accounts: u.accounts[:0], devices: u.devices[:0], payees: u.payees[:0], amounts: u.amounts[:0]}
-	u.accounts, u.devices, u.payees, u.amounts = exactly(u.accounts), exactly(u.devices), exactly(u.payees), exactly(u.amounts)
+	p.spare = undo{accounts: u.accounts[:0], devices: u.devices[:0], credits: u.credits[:0]}
+	u.accounts, u.devices, u.credits = exactly(u.accounts), exactly(u.devices), exactly(u.credits)
 	p.bytes += u.size()
 	for p.bytes > pastBytes && len(p.blocks) > minPastBlocks {
 		p.bytes -= p.blocks[0].size()
@@ -75,7 +77,7 @@ func remember[I comparable, T any](rows []was[I, T], id I, row *T) []was[I, T] {
 	return append(rows, was[I, T]{id, *row})
 }
 
-// editAccount, editDevice and credit are the only ways to change a row.
+// editAccount, editDevice, credit and creditPayees are the only ways to change a row.
 
 func (l *Ledger) editAccount(id protocol.AccountID) *account {
 	u, a := l.past.current(), l.accounts.edit(id)
@@ -91,8 +93,22 @@ func (l *Ledger) editDevice(id protocol.DeviceID) *device {
 
 func (l *Ledger) credit(id protocol.AccountID, amount protocol.Amount) {
 	u := l.past.current()
-	u.payees, u.amounts = append(u.payees, id), append(u.amounts, amount)
+	u.credits = append(u.credits, protocol.Move{To: id, Amount: amount})
 	*l.balances.edit(id) += amount
+}
+
+// creditPayees pays the spends among moves, and returns their sum. A spend to no
+// account bounces, since refusing it would wedge its log.
+func (l *Ledger) creditPayees(moves []protocol.Move) (paid protocol.Amount) {
+	u := l.past.current()
+	u.runs, u.moves = append(u.runs, moves), u.moves+cap(moves)
+	for _, m := range moves {
+		if m.Kind == protocol.Spend && m.To < l.balances.len {
+			*l.balances.edit(m.To) += m.Amount
+			paid += m.Amount
+		}
+	}
+	return paid
 }
 
 // A lookBack shows a range of accounts, and any device, at an earlier height.
@@ -126,9 +142,12 @@ func (l *Ledger) lookBack(height uint64, from protocol.AccountID, n int) (*lookB
 func (b *lookBack) undo(u *undo) {
 	b.totals, b.accounts.len, b.devices.len = u.totals, u.accountCount, u.deviceCount
 	within := func(id protocol.AccountID) bool { return int(id-b.from) < len(b.credited) }
-	for i, id := range u.payees {
-		if within(id) {
-			b.credited[id-b.from] += u.amounts[i]
+	// A spend that bounced is counted too, but against an account that did not exist yet.
+	for _, moves := range append(slices.Clip(u.runs), u.credits) {
+		for _, m := range moves {
+			if m.Kind == protocol.Spend && within(m.To) {
+				b.credited[m.To-b.from] += m.Amount
+			}
 		}
 	}
 	for i := len(u.accounts) - 1; i >= 0; i-- {

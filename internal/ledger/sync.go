@@ -9,7 +9,7 @@ import (
 // sync confirms a segment, then answers the request that came with it.
 func (l *Ledger) sync(v *protocol.Verified) (result protocol.Result, changed bool) {
 	id, request := v.Device, v.Sync.Request
-	code, changed := l.confirm(id, v.Segment, v.Head)
+	code, changed := l.confirm(v)
 	if changed {
 		l.settle(l.devices.at(id).account)
 	}
@@ -31,7 +31,7 @@ func (l *Ledger) handIn(v *protocol.Verified) (code protocol.Code, changed bool)
 	if v.Segment.Last() < l.devices.at(v.Device).tip {
 		return protocol.AlreadyConfirmed, false
 	}
-	code, changed = l.confirm(v.Device, v.Segment, v.Head)
+	code, changed = l.confirm(v)
 	// An honest tail reaches back to what is confirmed unless it is full. A cheat
 	// could otherwise pay with receipts that never settle, and never be found out.
 	if code == protocol.Gap && v.Segment.Count <= protocol.MaxTailEntries {
@@ -40,8 +40,9 @@ func (l *Ledger) handIn(v *protocol.Verified) (code protocol.Code, changed bool)
 	return code, changed
 }
 
-// confirm takes in the entries of s that are past the device's tip.
-func (l *Ledger) confirm(id protocol.DeviceID, s *protocol.Segment, head protocol.Hash) (code protocol.Code, changed bool) {
+// confirm takes in the entries of a segment that are past the device's tip.
+func (l *Ledger) confirm(v *protocol.Verified) (code protocol.Code, changed bool) {
+	id, s, head := v.Device, v.Segment, v.Head
 	d := l.devices.at(id)
 	switch {
 	case s.Last() < d.tip:
@@ -54,10 +55,11 @@ func (l *Ledger) confirm(id protocol.DeviceID, s *protocol.Segment, head protoco
 		return protocol.OK, false
 	}
 
-	first, last := d.tip+1, l.withinGrant(d, s)
+	moves := withinGrant(v.Moves[d.tip+1-s.First:], d.escrow)
+	first, last := d.tip+1, d.tip+uint64(len(moves))
 	if last >= first {
 		run := slice(s, first, last)
-		l.enter(id, &run, headAt(s, last, head))
+		l.enter(id, &run, moves, headAt(s, last, head))
 	}
 	if last < s.Last() {
 		code, changed = l.bar(id, protocol.OverGrant)
@@ -65,42 +67,32 @@ func (l *Ledger) confirm(id protocol.DeviceID, s *protocol.Segment, head protoco
 	return code, changed || last >= first
 }
 
-// withinGrant returns the last entry of s that the device's escrow covers.
-func (l *Ledger) withinGrant(d *device, s *protocol.Segment) uint64 {
-	left := d.escrow
-	for seq, e := range s.All() {
-		switch {
-		case seq <= d.tip:
-		case e.Kind == protocol.Surrender:
-			left = 0
-		case e.Amount > left:
-			return seq - 1
-		default:
-			left -= e.Amount
+// withinGrant returns as many of the moves as the escrow covers.
+func withinGrant(moves []protocol.Move, escrow protocol.Amount) []protocol.Move {
+	for i, m := range moves {
+		if escrow -= m.Amount; escrow < 0 {
+			return moves[:i]
+		} else if m.Kind == protocol.Surrender {
+			escrow = 0
 		}
 	}
-	return s.Last()
+	return moves
 }
 
 // enter carries out a run of entries that follows the tip and is within the grant.
-func (l *Ledger) enter(id protocol.DeviceID, run *protocol.Segment, head protocol.Hash) {
+func (l *Ledger) enter(id protocol.DeviceID, run *protocol.Segment, moves []protocol.Move, head protocol.Hash) {
 	d := l.editDevice(id)
 	before := d.escrow
-	var paid protocol.Amount
-	for seq, e := range run.All() {
-		d.escrow -= e.Amount
-		switch e.Kind {
+	for i, m := range moves {
+		d.escrow -= m.Amount
+		switch m.Kind {
 		case protocol.Surrender:
-			d.escrow, d.surrendered, d.resting = 0, seq, true
+			d.escrow, d.surrendered, d.resting = 0, run.First+uint64(i), true
 		case protocol.Spend:
 			l.spends++
-			// A spend to no account bounces. Refusing it would wedge the log.
-			if e.To < l.accounts.len {
-				l.credit(e.To, e.Amount)
-				paid += e.Amount
-			}
 		}
 	}
+	paid := l.creditPayees(moves)
 	d.tip, d.head = run.Last(), head
 	d.spent = min(d.spent+paid, protocol.MaxAmount)
 	l.credit(d.account, -paid)
