@@ -37,7 +37,7 @@ advance is an ordinary transfer, so `balance + limit - escrow >= 0` has no excep
 
 ## How we know
 
-The model explores every order of events within four budgets, 4.7 million scenes in all, on the real `ledger` and `device`
+The model explores every order of events within four budgets, 7.1 million scenes in all, on the real `ledger` and `device`
 code: two or three devices, commands and replies that are lost, late or repeated, receipts handed in, clocks that jump
 either way. In each scene it checks the limit, and that handing over every log would confirm each spend once and bar
 nobody. It is bounded (at most three requests, two payments and two lifetimes), so it is evidence, not a proof. It has found

@@ -14,10 +14,10 @@ These were weighed on paper; only the last was built.
 - **A Merkle tree over all accounts,** so that one node can prove an answer. About 18 hashes for each account that a block
   touches, where the whole spend otherwise costs two.
 - **A snapshot for each block.** Credits land all over the table, so each block would copy nearly all of it.
-- **Remember how to undo recent blocks.** Chosen: 12 bytes appended for each credit, and the old row of each account and
+- **Remember how to undo recent blocks.** Chosen: 16 bytes for each credit, and the old row of each account and
   device that changed. A read walks back from the present to the height that it names.
 
-The memory is capped at 48 MiB: about two seconds of a burst at ten times its real rate, and hours of a quiet day. A read
+The memory is capped at 64 MiB: about two seconds of a burst at ten times its real rate, and hours of a quiet day. A read
 that is too late gets `stale_height`, and the client asks again.
 
 Who may read is judged by the present keys, not those at the named height, so that a stolen phone stops reading as soon as
