@@ -2,8 +2,8 @@
 
 ## The problem
 
-The first full burst in 30 s, on seven 8-core machines, had a p99 of 41 s with half of each machine idle. The nodes' own
-metrics said why: applying blocks, the one stage that runs on a single core, had taken 39 s on the slower machines and 17 s
+The first full burst in 30 s, on seven 8-core machines, had a p99 of 41 s with cores to spare. The nodes' own
+metrics gave one reason: applying blocks, the one stage that runs on a single core, had taken 39 s on the slower machines and 17 s
 on the fastest. A committee goes at the pace of its fifth-fastest node.
 
 The ledger decoded each segment twice, once to see how much of it the grant covered and once to pay it, and between the
