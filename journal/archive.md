@@ -39,3 +39,10 @@ over good data. Going block by block is incremental and checks every byte, and t
 
 A power cut at each of about 270 writes, twice each, found nothing in the store's own files. Failing each write and fsync
 found three ways in which Pebble does not return a disk's error (see [bugs.md](bugs.md)).
+
+## In a real run
+
+burst.json at a tenth of the scale (10 million spends; seed 11, at 5e7a836), after which node 0 had 7.0 bytes a spend of
+archive, enrolment included, 5.8 of index, which was short of its last unflushed blocks, and 2.2 of checkpoints. With the
+index's 7.1 when flushed, the store comes to about 16. The engine's window, 88 MB, comes on top and does not grow with
+the number of spends. A first backup took 0.5 s.
