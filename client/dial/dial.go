@@ -6,7 +6,6 @@ package dial
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"sync"
@@ -15,17 +14,9 @@ import (
 	"connectrpc.com/connect"
 
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/internal/pin"
 	v1 "ferrowmere.coop/tallyline/proto/tallyline/v1"
 	"ferrowmere.coop/tallyline/proto/tallyline/v1/tallylinev1connect"
 	"ferrowmere.coop/tallyline/protocol"
-)
-
-const (
-	// maxReply bounds what a lying node can make a device read.
-	maxReply = 16 << 20
-	// handshakeTimeout ends a handshake that outlives its request.
-	handshakeTimeout = 30 * time.Second
 )
 
 // Options configure a Transport. The zero value is ready to use.
@@ -39,7 +30,7 @@ type Transport struct {
 	options Options
 
 	mu    sync.Mutex
-	links map[endpoint]link
+	links map[endpoint]*link
 }
 
 var _ client.Transport = (*Transport)(nil)
@@ -51,47 +42,42 @@ type endpoint struct {
 	key     protocol.PublicKey
 }
 
-type link struct {
-	http *http.Transport
-	rpc  tallylinev1connect.NodeServiceClient
-}
-
 // New makes a Transport.
 func New(options Options) *Transport {
 	if options.Dial == nil {
 		options.Dial = new(net.Dialer).DialContext
 	}
-	return &Transport{options: options, links: map[endpoint]link{}}
+	return &Transport{options: options, links: map[endpoint]*link{}}
 }
 
-// Close drops the connections that no call is using, and abandons those still
-// being opened. The Transport can be used again, and then connects afresh.
+// Close drops the connections that no call is using, and the others as their
+// calls end. The Transport can be used again, and then connects afresh.
 func (t *Transport) Close() {
 	t.mu.Lock()
 	links := t.links
-	t.links = map[endpoint]link{}
+	t.links = map[endpoint]*link{}
 	t.mu.Unlock()
 	for _, link := range links {
-		link.http.CloseIdleConnections()
+		link.close()
 	}
 }
 
 // Submit hands a command to one node.
 func (t *Transport) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (client.Reply, error) {
-	response, err := t.reach(node).Submit(ctx, &v1.SubmitRequest{Command: command, KnownEpoch: epoch})
+	response, err := rpc.Submit(t.towards(ctx, node), &v1.SubmitRequest{Command: command, KnownEpoch: epoch})
 	reply := client.Reply{Confirmation: response.GetConfirmation(), Handovers: response.GetHandovers()}
 	return reply, failure(response.GetRefusal(), err)
 }
 
 // Read puts a query to one node.
 func (t *Transport) Read(ctx context.Context, node protocol.Node, query []byte) ([]byte, error) {
-	response, err := t.reach(node).Read(ctx, &v1.ReadRequest{Query: query})
+	response, err := rpc.Read(t.towards(ctx, node), &v1.ReadRequest{Query: query})
 	return response.GetAnswer(), failure(response.GetRefusal(), err)
 }
 
 // Status asks one node how far it has got.
 func (t *Transport) Status(ctx context.Context, node protocol.Node, epoch uint32) (client.Status, error) {
-	response, err := t.reach(node).Status(ctx, &v1.StatusRequest{KnownEpoch: epoch})
+	response, err := rpc.Status(t.towards(ctx, node), &v1.StatusRequest{KnownEpoch: epoch})
 	status := client.Status{Certificate: response.GetCertificate(), Handovers: response.GetHandovers(), Health: response.GetHealth()}
 	return status, failure(response.GetRefusal(), err)
 }
@@ -107,34 +93,27 @@ func failure(refusal *v1.Refusal, err error) error {
 	}
 }
 
-func (t *Transport) reach(node protocol.Node) tallylinev1connect.NodeServiceClient {
+// rpc serves every node, so that reaching one builds nothing. Each
+// call's context names its link.
+var rpc = tallylinev1connect.NewNodeServiceClient(router{}, "https://node",
+	connect.WithReadMaxBytes(maxReply),
+	connect.WithAcceptCompression("gzip", nil, nil))
+
+// A router sends each request over the link in its context.
+type router struct{}
+
+func (r router) Do(request *http.Request) (*http.Response, error) {
+	link := request.Context().Value(r).(*link)
+	request.Host = link.to.address
+	return link.Do(request)
+}
+
+func (t *Transport) towards(ctx context.Context, node protocol.Node) context.Context {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	to := endpoint{node.API, node.Key}
-	if _, ok := t.links[to]; !ok {
-		t.links[to] = t.newLink(to)
+	if t.links[to] == nil {
+		t.links[to] = &link{to: to, dial: t.options.Dial}
 	}
-	return t.links[to].rpc
-}
-
-// newLink speaks HTTP/1.1: for a single request, HTTP/2 only adds bytes and
-// work at both ends.
-func (t *Transport) newLink(to endpoint) link {
-	transport := &http.Transport{
-		DialContext:            t.options.Dial,
-		TLSClientConfig:        pin.Client(to.key[:]),
-		TLSHandshakeTimeout:    handshakeTimeout,
-		TLSNextProto:           map[string]func(string, *tls.Conn) http.RoundTripper{},
-		DisableCompression:     true,
-		MaxIdleConnsPerHost:    64,
-		IdleConnTimeout:        15 * time.Second,
-		MaxResponseHeaderBytes: 8 << 10,
-	}
-	caller := &http.Client{
-		Transport:     transport,
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
-	return link{transport, tallylinev1connect.NewNodeServiceClient(caller, "https://"+to.address,
-		connect.WithReadMaxBytes(maxReply),
-		connect.WithAcceptCompression("gzip", nil, nil))}
+	return context.WithValue(ctx, router{}, t.links[to])
 }
