@@ -56,7 +56,8 @@ func (d *door) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if source := sourceOf(raw); d.makeRoom(source) {
+		// In a crowd, most who have waited in the queue were served by another node meanwhile.
+		if source := sourceOf(raw); !gone(raw) && d.makeRoom(source) {
 			return d.letIn(raw, source), nil
 		}
 		raw.Close()

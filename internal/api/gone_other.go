@@ -1,0 +1,7 @@
+//go:build !linux
+
+package api
+
+import "net"
+
+func gone(net.Conn) bool { return false }
