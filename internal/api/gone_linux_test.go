@@ -1,0 +1,33 @@
+package api
+
+import (
+	"net"
+	"testing"
+	"time"
+)
+
+func TestACallerThatHungUpInTheQueueIsNotLetIn(t *testing.T) {
+	d := openDoor(t, 8, time.Hour)
+	call := func() net.Conn {
+		caller, err := net.Dial("tcp", d.Addr().String())
+		if err == nil {
+			_, err = caller.Write([]byte("hello"))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return caller
+	}
+	call().Close()
+	waiting := call()
+	defer waiting.Close()
+
+	first, err := d.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer first.Close()
+	if first.RemoteAddr().String() != waiting.LocalAddr().String() {
+		t.Fatal("the caller that had gone was let in")
+	}
+}
