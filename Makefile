@@ -5,7 +5,13 @@ TESTFLAGS ?=
 DIR       ?= playground
 PORT      ?= 7400
 
-.PHONY: wasm build dist run test fuzz lint clean
+.PHONY: help wasm build dist run test bench fuzz lint clean
+
+.DEFAULT_GOAL := build
+
+## help: list these targets
+help:
+	@sed -n 's/^## //p' Makefile
 
 # The wallet is embedded in tallyline-node, so it is compiled first.
 wasm:
@@ -46,10 +52,11 @@ fuzz:
 		'out=$$($(GO) test $$0 -run "^$$" -fuzz "^$$1$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 20x -parallel 1 2>&1) || { echo "$$out"; exit 1; }; \
 		echo "ok $$0 $$1: $$(echo "$$out" | grep execs | tail -1)"'
 
-## lint: check formatting, then run vet and staticcheck
+## lint: check formatting and go.mod, then run vet and staticcheck
 lint:
 	@unformatted=$$("$$($(GO) env GOROOT)/bin/gofmt" -l .) && test -z "$$unformatted" || \
 		{ echo "run gofmt -w on: $$unformatted"; exit 1; }
+	$(GO) mod tidy -diff
 	$(GO) vet ./...
 	GOOS=js GOARCH=wasm $(GO) vet ./web/cmd/... ./web/internal/bridge
 	$(GO) run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...

@@ -43,7 +43,7 @@ func (k *Checkpoint) Sign(ledger Hash, key ed25519.PrivateKey) {
 }
 
 // Gather adds those of some signatures that are good for this checkpoint, and
-// drops any that are not by a member of the roster's newest committee. It
+// drops any that are not by a node of the roster's newest committee. It
 // reports whether 2f+1 have now signed.
 func (k *Checkpoint) Gather(r *Roster, signatures []Endorsement) bool {
 	committee, message := r.Committee(), k.message(r.Ledger)

@@ -1,4 +1,4 @@
-// Command tallyline-node is one member of a Tallyline committee, and the tools
+// Command tallyline-node runs one node of a Tallyline committee, and the tools
 // that its operator needs.
 package main
 

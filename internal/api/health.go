@@ -24,7 +24,7 @@ type Health struct {
 	Certified uint64 `json:"certified"`
 	// Waiting is the number of commands admitted here and not yet confirmed.
 	Waiting int `json:"waiting"`
-	// Peers is the number of other members in reach.
+	// Peers is the number of other nodes in reach.
 	Peers int `json:"peers"`
 	// Voting is false while the node sits out heights that its former self may have voted at.
 	Voting bool `json:"voting"`

@@ -27,7 +27,7 @@ type News struct {
 	Roster *protocol.Roster
 	// Certificate is the highest shown, or nil if none is above the height asked about.
 	Certificate *protocol.Certificate
-	// Enough says that 2f other members of the committee asked about have answered.
+	// Enough says that 2f other nodes of the committee asked about have answered.
 	Enough bool
 }
 
@@ -96,7 +96,7 @@ func Follow(roster *protocol.Roster, handovers [][]byte) (*protocol.Roster, erro
 	return roster, nil
 }
 
-// Block fetches one encoded block that f+1 members of a committee agree on. It
+// Block fetches one encoded block that f+1 nodes of a committee agree on. It
 // is for mending a hole in the archive, where there is no outcome to chain from.
 func (p *Peers) Block(ctx context.Context, committee *protocol.Committee, height uint64) ([]byte, error) {
 	copies := map[protocol.Hash]int{}

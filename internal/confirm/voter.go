@@ -95,7 +95,7 @@ func (v *Voter) Run(ctx context.Context, outcomes <-chan protocol.Outcome, certi
 	}
 }
 
-// postbox returns a handler that queues a member's messages. A peer that floods
+// postbox returns a handler that queues a node's messages. A peer that floods
 // waits its turn with the others.
 func (v *Voter) postbox(ctx context.Context, wantReply bool) func(peer.ID, []byte) {
 	return func(from peer.ID, raw []byte) {

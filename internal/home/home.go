@@ -36,7 +36,7 @@ type Config struct {
 	// Dial maps a peer's address in the charter to the one to use instead,
 	// such as a private network's or a tunnel's.
 	Dial map[string]string `json:"dial,omitempty"`
-	// Seeds are present members to ask for the handovers, by key and peer
+	// Seeds are present nodes to ask for the handovers, by key and peer
 	// address. A node that starts empty needs them once the charter's own
 	// nodes have all left or moved.
 	Seeds map[protocol.PublicKey]string `json:"seeds,omitempty"`

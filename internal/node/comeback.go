@@ -9,6 +9,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/catchup"
 	"ferrowmere.coop/tallyline/internal/confirm"
+	"ferrowmere.coop/tallyline/internal/sleep"
 	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -104,7 +105,7 @@ func (n *Node) survey(ctx context.Context) (catchup.News, error) {
 	return news, n.follow(news.Roster.HandoversSince(known.Epoch())...)
 }
 
-// hearFromEnough surveys until 2f other members of the newest committee have answered.
+// hearFromEnough surveys until 2f other nodes of the newest committee have answered.
 func (n *Node) hearFromEnough(ctx context.Context) (news catchup.News, err error) {
 	for range every(ctx, retryEvery) {
 		if news, err = n.survey(ctx); err != nil || news.Enough || n.retired() {
@@ -128,7 +129,7 @@ func (n *Node) catchUp(ctx context.Context, b *books) (floor uint64, err error) 
 		}
 		if n.retired() {
 			n.waiting.Do(func() { n.log.Info("this node has left the committee, and only passes on handovers") })
-			sleep(ctx, retiredEvery)
+			sleep.For(ctx, retiredEvery)
 			continue
 		}
 		if err := n.fetchUpTo(ctx, b, news.Height()); err != nil {

@@ -75,7 +75,7 @@ func addGauges(factory promauto.Factory, n *Node) {
 	gauge("voting", "1 if the node votes on the order of blocks.", func() float64 { return oneIf(n.Health().Voting) })
 	gauge("epoch", "The newest committee's epoch.", func() float64 { return float64(n.Roster().Epoch()) })
 	gauge("quorum", "How many nodes it takes to confirm.", func() float64 { return float64(n.Roster().Committee().Quorum()) })
-	gauge("peers", "Other members in reach.", func() float64 { return float64(n.Health().Peers) })
+	gauge("peers", "Other nodes in reach.", func() float64 { return float64(n.Health().Peers) })
 	gauge("applied_height", "The last block applied.", func() float64 { return float64(n.Health().Applied) })
 	gauge("certified_height", "The highest certificate held.", func() float64 { return float64(n.Health().Certified) })
 	gauge("saved_height", "The last block that is durable in the archive.", func() float64 { return float64(n.store.Height()) })

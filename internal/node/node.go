@@ -1,4 +1,4 @@
-// Package node is one member of the committee: it wires the stages into a line.
+// Package node is one of the committee's machines: it wires the stages into a line.
 //
 // sync.go is that line, from a device's request to its confirmation, and is the
 // place to start. comeback.go is how a node gets ready to be part of it.
@@ -50,7 +50,7 @@ type Parts struct {
 	Disk disk.FS
 }
 
-// A Node is a running member of the committee. It is an api.Service.
+// A Node is one of the committee's machines, running. It is an api.Service.
 type Node struct {
 	home           *home.Home
 	key            protocol.PublicKey

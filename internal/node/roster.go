@@ -63,15 +63,15 @@ func (n *Node) follow(handovers ...protocol.Confirmation) error {
 }
 
 // linkPeers links the node to the newest committee, and to the one before: its
-// members may hold the only copies of its last blocks, or not know that it ended.
+// nodes may hold the only copies of its last blocks, or not know that it ended.
 func (n *Node) linkPeers() {
 	roster, config := n.Roster(), n.home.Config
 	addresses := map[peer.ID]string{}
 	for epoch := max(roster.Epoch(), 1) - 1; epoch <= roster.Epoch(); epoch++ {
-		for _, member := range roster.CommitteeOf(epoch).Nodes {
-			addresses[peer.ID(member.Key)] = member.Peer
-			if instead, ok := config.Dial[member.Peer]; ok {
-				addresses[peer.ID(member.Key)] = instead
+		for _, node := range roster.CommitteeOf(epoch).Nodes {
+			addresses[peer.ID(node.Key)] = node.Peer
+			if instead, ok := config.Dial[node.Peer]; ok {
+				addresses[peer.ID(node.Key)] = instead
 			}
 		}
 	}

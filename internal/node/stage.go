@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"ferrowmere.coop/tallyline/internal/sleep"
 )
 
 // receive yields what comes from the stage before, until ctx ends.
@@ -37,15 +39,8 @@ func send[T any](ctx context.Context, to chan<- T, item T) {
 func every(ctx context.Context, pause time.Duration) func(func() bool) {
 	return func(yield func() bool) {
 		for ctx.Err() == nil && yield() {
-			sleep(ctx, pause)
+			sleep.For(ctx, pause)
 		}
-	}
-}
-
-func sleep(ctx context.Context, pause time.Duration) {
-	select {
-	case <-time.After(pause):
-	case <-ctx.Done():
 	}
 }
 

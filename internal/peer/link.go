@@ -12,6 +12,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"ferrowmere.coop/tallyline/internal/sleep"
 )
 
 // The end that dials a link may send only small messages, since a liar can open many links unasked.
@@ -163,7 +165,7 @@ func (l *Link) write(w *bufio.Writer) error {
 func (l *Link) holdUntil(due time.Time, w *bufio.Writer) {
 	for !due.IsZero() && time.Now().Before(due) && l.Err() == nil {
 		w.Flush()
-		sleep(l.ctx, min(time.Until(due), pingEvery))
+		sleep.For(l.ctx, min(time.Until(due), pingEvery))
 		writeLength(w, ping)
 	}
 }

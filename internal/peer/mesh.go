@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/pin"
+	"ferrowmere.coop/tallyline/internal/sleep"
 )
 
 const (
@@ -149,7 +150,7 @@ func (m *Mesh) listen() {
 	for next := 0; m.ctx.Err() == nil; next = (next + 1) % maxHandshakes {
 		conn, err := m.listener.Accept()
 		if err != nil {
-			sleep(m.ctx, 50*time.Millisecond) // Out of file descriptors, or closing.
+			sleep.For(m.ctx, 50*time.Millisecond) // Out of file descriptors, or closing.
 			continue
 		}
 		// Refusing the newest instead would let a few idle strangers keep every peer out.
@@ -224,7 +225,7 @@ func (m *Mesh) dial(to route, pause time.Duration) *Link {
 	link, address := m.newLink(to, false), m.addresses[to.peer]
 	go func() {
 		defer m.forget(link)
-		sleep(link.ctx, pause)
+		sleep.For(link.ctx, pause)
 		conn, err := m.connect(link.ctx, to, address)
 		if err != nil {
 			link.end(err)
@@ -270,11 +271,4 @@ func (m *Mesh) forget(link *Link) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.links = slices.DeleteFunc(m.links, func(l *Link) bool { return l == link })
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

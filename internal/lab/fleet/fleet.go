@@ -23,6 +23,7 @@ import (
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/internal/lab/record"
 	"ferrowmere.coop/tallyline/internal/lab/workload"
+	"ferrowmere.coop/tallyline/internal/sleep"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -140,7 +141,7 @@ func (f *fleet) run(ctx context.Context, zero time.Time) {
 	var rounds sync.WaitGroup
 	for due := f.firstRounds(); due.Len() > 0; {
 		next := due.take(f.plan)
-		if !sleep(ctx, time.Until(f.zero.Add(next.Due))) {
+		if sleep.Until(ctx, f.zero.Add(next.Due)) != nil {
 			break
 		}
 		next.actor.playing.Add(1)
@@ -150,7 +151,7 @@ func (f *fleet) run(ctx context.Context, zero time.Time) {
 			next.actor.play(ctx, next.Round)
 		})
 	}
-	sleep(ctx, time.Until(end))
+	sleep.Until(ctx, end)
 	f.closingSyncs(ctx)
 	rounds.Wait()
 	f.closingSyncs(ctx) // for the devices that were still in a round
@@ -183,16 +184,6 @@ func (f *fleet) noting(dial dialer) dialer {
 		}
 		return conn, err
 	}
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }
 
 // An agenda is a heap of each device's next round of each event.

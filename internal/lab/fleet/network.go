@@ -12,6 +12,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/lab/link"
 	"ferrowmere.coop/tallyline/internal/lab/tally"
 	"ferrowmere.coop/tallyline/internal/lab/workload"
+	"ferrowmere.coop/tallyline/internal/sleep"
 )
 
 const (
@@ -88,7 +89,7 @@ func (a *actor) run(ctx context.Context, e *errand) tally.Outcome {
 		if a.fleet.meter.trouble(err); ctx.Err() != nil {
 			return tally.Unfinished
 		}
-		sleep(ctx, retryAfter)
+		sleep.For(ctx, retryAfter)
 	}
 }
 

@@ -73,8 +73,8 @@ func (l *Liar) forgeSyncs(raw []byte, s *protocol.Sync) [][]byte {
 // forgeOrder has the gang sign as if they were stewards.
 func (l *Liar) forgeOrder(action protocol.Action) []byte {
 	order := protocol.NewOrder(action, protocol.TimeOf(time.Now().Add(time.Hour)))
-	for _, member := range l.gang() {
-		order.Sign(l.founding.Ledger, member.Key)
+	for _, accomplice := range l.gang() {
+		order.Sign(l.founding.Ledger, accomplice.Key)
 	}
 	return protocol.Command{Order: order}.Encode(l.founding.Ledger)
 }
@@ -96,9 +96,9 @@ func (l *Liar) rubbish(n, entries int) [][]byte {
 // certify has the whole gang vote for an outcome.
 func (l *Liar) certify(outcome protocol.Outcome) protocol.Certificate {
 	roster, certificate := l.roster(), protocol.Certificate{Outcome: outcome}
-	for _, member := range l.gang() {
-		place := max(0, roster.Committee().Index(member.PublicKey()))
-		certificate.Votes = append(certificate.Votes, protocol.Vote{Node: place, Signature: outcome.Sign(roster.Ledger, member.Key)})
+	for _, accomplice := range l.gang() {
+		place := max(0, roster.Committee().Index(accomplice.PublicKey()))
+		certificate.Votes = append(certificate.Votes, protocol.Vote{Node: place, Signature: outcome.Sign(roster.Ledger, accomplice.Key)})
 	}
 	slices.SortFunc(certificate.Votes, func(a, b protocol.Vote) int { return cmp.Compare(a.Node, b.Node) })
 	return certificate

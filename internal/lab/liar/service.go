@@ -8,6 +8,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/lab/workload"
 	"ferrowmere.coop/tallyline/internal/node"
+	"ferrowmere.coop/tallyline/internal/sleep"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -22,7 +23,7 @@ type service struct {
 func (s *service) dawdle(ctx context.Context) {
 	if s.liar.tells(workload.LieSlow) {
 		s.liar.count("held_answers", 1)
-		_ = pause(ctx, longHold) // a caller that has gone hears nothing either way
+		_ = sleep.For(ctx, longHold) // a caller that has gone hears nothing either way
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node"
 	"ferrowmere.coop/tallyline/internal/order"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/sleep"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -31,7 +32,7 @@ const (
 // keepTwin runs a twin whenever the liar is to split the committee.
 func (l *Liar) keepTwin(ctx context.Context) error {
 	dir := filepath.Join(l.home.Dir, twinFolder)
-	for pause(ctx, lookEvery) == nil {
+	for sleep.For(ctx, lookEvery) == nil {
 		if err := os.RemoveAll(dir); err != nil {
 			return err
 		}
@@ -65,7 +66,7 @@ func (l *Liar) runTwin(ctx context.Context, n *node.Node, dir string) error {
 	defer stop()
 	go func() {
 		defer stop()
-		for l.tells(workload.LieSplit) && n.Roster() == roster && pause(ctx, lookEvery) == nil {
+		for l.tells(workload.LieSplit) && n.Roster() == roster && sleep.For(ctx, lookEvery) == nil {
 			mesh.SetPeers(l.twinPeers(roster))
 		}
 	}()
@@ -83,8 +84,8 @@ func (l *Liar) runTwin(ctx context.Context, n *node.Node, dir string) error {
 // twinPeers is where the honest nodes and the accomplices' twins are.
 func (l *Liar) twinPeers(roster *protocol.Roster) map[peer.ID]string {
 	addresses := map[peer.ID]string{}
-	for _, member := range roster.Committee().Nodes {
-		addresses[peer.ID(member.Key)] = member.Peer
+	for _, card := range roster.Committee().Nodes {
+		addresses[peer.ID(card.Key)] = card.Peer
 	}
 	for _, accomplice := range l.accomplices {
 		id := peer.ID(accomplice.PublicKey())
@@ -109,12 +110,4 @@ func (l *Liar) interceptTwin(to peer.ID, topic peer.Topic, message []byte) ([]by
 func (l *Liar) proposeRival([][]byte) ([][]byte, bool) {
 	l.count("rival_blocks", 1)
 	return nil, true
-}
-
-func pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }

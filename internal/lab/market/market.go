@@ -16,6 +16,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/sleep"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -147,9 +148,5 @@ func each[T any](list []T, do func(T)) {
 
 // rest waits for up to longest, and reports whether it is still before end.
 func rest(ctx context.Context, random *rand.Rand, longest time.Duration, end time.Time) bool {
-	select {
-	case <-time.After(time.Duration(random.Int64N(int64(longest)))):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil && time.Now().Before(end)
+	return sleep.For(ctx, time.Duration(random.Int64N(int64(longest)))) == nil && time.Now().Before(end)
 }

@@ -13,6 +13,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/lab/abuse"
 	"ferrowmere.coop/tallyline/internal/lab/fleet"
 	"ferrowmere.coop/tallyline/internal/lab/workload"
+	"ferrowmere.coop/tallyline/internal/sleep"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -63,7 +64,7 @@ func (r *Rig) runAbuser(ctx context.Context, w *witness, job abuse.Job) error {
 	}
 	var counts map[string]int64
 	err = errors.Join(
-		json.NewEncoder(orders).Encode(job), sleepUntil(ctx, w.zero.Add(w.fault.To)), orders.Close(), cmd.Wait(),
+		json.NewEncoder(orders).Encode(job), sleep.Until(ctx, w.zero.Add(w.fault.To)), orders.Close(), cmd.Wait(),
 		json.NewDecoder(&printed).Decode(&counts))
 	for key, n := range counts {
 		w.note(key, n)

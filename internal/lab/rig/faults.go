@@ -13,6 +13,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/lab/report"
 	"ferrowmere.coop/tallyline/internal/lab/workload"
 	"ferrowmere.coop/tallyline/internal/local"
+	"ferrowmere.coop/tallyline/internal/sleep"
 )
 
 // Faults may overlap, so none is simply undone when it ends. The rig keeps the
@@ -148,19 +149,11 @@ func (r *Rig) lies(node int) (lies []string) {
 // justBefore waits until t, and spends the last moments on a look at the
 // committee, so that gathering evidence never makes a fault late or long.
 func justBefore(ctx context.Context, t time.Time, look func(context.Context)) error {
-	if err := sleepUntil(ctx, t.Add(-probeTimeout)); err != nil {
+	if err := sleep.Until(ctx, t.Add(-probeTimeout)); err != nil {
 		return err
 	}
 	looking, stop := context.WithDeadline(ctx, t)
 	defer stop()
 	look(looking)
-	return sleepUntil(ctx, t)
-}
-
-func sleepUntil(ctx context.Context, t time.Time) error {
-	select {
-	case <-time.After(time.Until(t)):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
+	return sleep.Until(ctx, t)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/lab/workload"
+	"ferrowmere.coop/tallyline/internal/sleep"
 )
 
 // The rig and a lying node talk through two files in the node's folder, so a
@@ -31,7 +32,7 @@ func ServeLiar(ctx context.Context, dir string, liar Liar) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
-		for telling := []string(nil); sleepUntil(ctx, time.Now().Add(pollEvery)) == nil; {
+		for telling := []string(nil); sleep.For(ctx, pollEvery) == nil; {
 			var lies []string
 			if readJSON(filepath.Join(dir, ordersFile), &lies) == nil && !slices.Equal(lies, telling) {
 				telling = lies

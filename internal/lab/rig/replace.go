@@ -12,8 +12,8 @@ import (
 
 // makeNewcomers makes the folders of the nodes that will join later. They are
 // made now so that the others can be given wires to them.
-func (r *Rig) makeNewcomers() (all []member, err error) {
-	r.newcomers = map[*workload.Fault][]member{}
+func (r *Rig) makeNewcomers() (all []occupant, err error) {
+	r.newcomers = map[*workload.Fault][]occupant{}
 	for i := range r.faults {
 		for _, s := range r.seats {
 			if f := &r.faults[i]; hits(f, s.number, is(workload.Replace)) {
@@ -21,7 +21,7 @@ func (r *Rig) makeNewcomers() (all []member, err error) {
 				if err != nil {
 					return nil, err
 				}
-				m := member{s.number, r.Nodes[len(r.Nodes)-1], card}
+				m := occupant{s.number, r.Nodes[len(r.Nodes)-1], card}
 				all, r.newcomers[f] = append(all, m), append(r.newcomers[f], m)
 			}
 		}

@@ -42,7 +42,7 @@ type Rig struct {
 	faults    []workload.Fault
 	seats     []*seat
 	wires     []wire
-	newcomers map[*workload.Fault][]member
+	newcomers map[*workload.Fault][]occupant
 	transport *dial.Transport
 	open      context.Context // ends at Close
 	shut      func()
@@ -71,8 +71,8 @@ func Start(ctx context.Context, spec Spec) (*Rig, error) {
 	return r, nil
 }
 
-// A member is a node that holds a seat, now or after a change of committee.
-type member struct {
+// An occupant is a node that holds a seat, now or after a change of committee.
+type occupant struct {
 	seat int
 	node *local.Node
 	card protocol.Node
@@ -85,10 +85,10 @@ type wire struct {
 }
 
 func (r *Rig) start(ctx context.Context) error {
-	var members []member
+	var occupants []occupant
 	for i, card := range r.Roster.Charter.Nodes {
 		r.seats = append(r.seats, &seat{number: i, log: r.spec.Log, node: r.Nodes[i], card: card})
-		members = append(members, member{i, r.Nodes[i], card})
+		occupants = append(occupants, occupant{i, r.Nodes[i], card})
 	}
 	newcomers, err := r.makeNewcomers()
 	if err != nil {
@@ -96,7 +96,7 @@ func (r *Rig) start(ctx context.Context) error {
 	}
 	r.castLiars()
 	if r.spec.NodeRTT > 0 || len(r.subjectTo(is(workload.Partition))) > 0 {
-		if err := r.layWires(append(members, newcomers...)); err != nil {
+		if err := r.layWires(append(occupants, newcomers...)); err != nil {
 			return err
 		}
 	}
@@ -111,10 +111,10 @@ func (r *Rig) start(ctx context.Context) error {
 }
 
 // layWires puts a proxy on the way from each node to each other.
-func (r *Rig) layWires(members []member) error {
-	for _, from := range members {
+func (r *Rig) layWires(occupants []occupant) error {
+	for _, from := range occupants {
 		from.node.Config.Dial = map[string]string{}
-		for _, to := range members {
+		for _, to := range occupants {
 			if from.node == to.node {
 				continue
 			}
@@ -132,7 +132,7 @@ func (r *Rig) layWires(members []member) error {
 	return nil
 }
 
-// Close ends the nodes and the proxies. The folder stays.
+// Close ends the nodes and the proxies. The folder stays, and `tallyline-node up` can start it again.
 func (r *Rig) Close() {
 	r.shut()
 	_ = r.each(r.seats, func(s *seat) error { s.stop((*local.Node).Kill); return nil })
@@ -140,6 +140,12 @@ func (r *Rig) Close() {
 	r.transport.Close()
 	for _, wire := range r.wires {
 		wire.Close()
+	}
+	for _, node := range r.Nodes {
+		if node.Config.Dial != nil {
+			node.Config.Dial = nil
+			_ = node.SaveConfig() // the run's verdict does not depend on it
+		}
 	}
 }
 

@@ -1,0 +1,53 @@
+# The journal
+
+Why Tallyline is built as it is. Each page has a problem, the options with their numbers, the choice, and what we got
+wrong on the way. Its figures belong to the commit and the machine that it names, so use them to compare options.
+[The documents](../README.md#read-on) describe the system as it is now.
+
+## Money
+
+| Page | The choice |
+|---|---|
+| [Lost devices](lost-devices.md) | An expired grant is held for ever, and the reserve lends against it. Freeing it overdraws. |
+| [Sizing grants](grant-sizing.md) | Follow a device's own demand, and leave room for what its siblings spend meanwhile. |
+| [Receipts](receipts.md) | A receipt carries the payer's earlier entries, sealed, so that either side can settle it. |
+
+## Devices
+
+| Page | The choice |
+|---|---|
+| [One signature for a log](one-signature-log.md) | Sign the head of a hash chain, and not each spend. |
+| [The device's clock](device-clock.md) | Expiry adds up the clock's forward steps, and ignores the date. |
+| [Hedging](hedging.md) | Ask one node, and another after a wait that allows for a slow link. |
+| [The wallet](wallet.md) | Run the same Go code in the browser, within 2.5 MB. |
+| [The command line and the console](command-line.md) | An import can be repeated; orders travel between stewards as files. |
+
+## The committee
+
+| Page | The choice |
+|---|---|
+| [The engine](engine.md) | CometBFT's consensus without the rest of its node, though a rival was faster. |
+| [Ordering digests](ordering-digests.md) | Blocks name bundles of commands, which travel once, beside the consensus. |
+| [Outcome votes](outcome-votes.md) | A node signs once a block, and a Merkle path does the rest. |
+| [The serial path](serial-path.md) | Decode spends while verifying, on all cores, so that applying them is only sums. |
+| [Reading at a height](reading-at-a-height.md) | Remember how to undo recent blocks, so that nodes can give equal answers. |
+| [Coming back](coming-back.md) | One path for every start, whatever is on the disk. |
+| [Overload](overload.md) | Pace new connections, because handshakes starved the consensus. |
+
+## Disks
+
+| Page | The choice |
+|---|---|
+| [What a block keeps](what-a-block-keeps.md) | Only the commands that changed something, so replays cost no disk. |
+| [The archive](archive.md) | Plain files, no table of offsets, and few certificates. |
+| [The history index](history-index.md) | Index which runs of spends concern an account, and not each spend. |
+
+## Finding out
+
+| Page | The choice |
+|---|---|
+| [The lab](lab.md) | Real devices and fresh connections, on a schedule that never waits for the committee. |
+| [The checker](checker.md) | Judge a small record of what devices saw, with none of the ledger's code. |
+| [Liars and abuse](liars.md) | A liar is the real node with parts swapped, and a twin that shares its key. |
+| [The security review](security-review.md) | Every suspicion became a failing test before it was mended. |
+| [Bugs](bugs.md) | What the tests found, how, and the fix. |
