@@ -22,6 +22,10 @@ bench() {
 }
 
 mkdir -p "$out"
+# A tenth of the devices in a tenth of the time: the same rates, in a minute each.
+bench burst-tenth burst --scale 0.1 --time-scale 0.1
+bench crowd-tenth crowd --scale 0.1 --time-scale 0.1
+bench faults-tenth burst-with-faults --scale 0.1 --time-scale 0.1
 bench burst burst
 bench burst-60s burst --time-scale 0.1
 bench burst-30s burst --time-scale 0.05
@@ -37,4 +41,5 @@ bench hot-vendor hot-vendor --time-scale 0.1
 bench one-vendor burst-one-vendor --time-scale 0.1
 bench uneven uneven-devices
 bench stranded stranded
+bench no-reserve stranded --reserve 0
 exit $status
