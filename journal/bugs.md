@@ -98,3 +98,7 @@ reading, then shown by a test. It now goes back to the archives in that case too
 
 ## The slow liar was not as slow as it meant to be
 It looked for proposals in the wrong byte, so it held them 120 ms and not 250. Found while explaining a median that was too high. It now finds them.
+
+## A sync that overlapped the tip kept memory that was not counted
+Found by the security review, on reading the change that made applying faster. The ledger's memory of recent heights shared the new
+entries' slice with the whole segment, and counted only the new ones: 24 KB held for a sync with one. They are now copied.

@@ -38,8 +38,12 @@ func roundTrip[T interface{ Encode() []byte }](decode func([]byte) (T, error), u
 }
 
 func FuzzCommand(f *testing.F) {
+	honest := goldenVectors(f)["sync"]
 	fuzz(f, func(b []byte) []byte {
-		_, _ = coop.Verifier.Verify(b)
+		alone, _ := coop.Verifier.Verify(b)
+		if batch := coop.Verifier.VerifyAll([][]byte{honest, b}); batch[0] == nil || (batch[1] == nil) != (alone == nil) {
+			panic("a command gets another verdict in a batch")
+		}
 		m, err := DecodeCommand(coop.Ledger, b)
 		if err != nil {
 			return nil

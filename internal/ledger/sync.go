@@ -56,6 +56,9 @@ func (l *Ledger) confirm(v *protocol.Verified) (code protocol.Code, changed bool
 	}
 
 	moves := withinGrant(v.Moves[d.tip+1-s.First:], d.escrow)
+	if s.First <= d.tip {
+		moves = slices.Clone(moves) // or the ledger's past would hold on to those before them, uncounted
+	}
 	first, last := d.tip+1, d.tip+uint64(len(moves))
 	if last >= first {
 		run := slice(s, first, last)

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"runtime"
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/fixture"
@@ -155,4 +156,28 @@ func TestAReceiptMadeSoThatItCanNeverSettleBarsItsDevice(t *testing.T) {
 	d.pay(shop, 10)
 	equal(t, w.apply(d.HandIn(1, 2)).Code, p.BadTail) // It leaves out entry 1, which it need never hand over.
 	equal(t, w.view(ada.id).Devices[0].Barred, p.BadTail)
+}
+
+func TestOverlappingSegmentsCannotPinMemoryThatIsNotCounted(t *testing.T) {
+	w, _, d, _ := market(t)
+	for range p.MaxSegmentEntries {
+		d.surrender()
+	}
+	w.apply(d.Sync(1, d.Last(), p.Request{}))
+	inUse := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	const syncs = 300
+	before := inUse()
+	for range syncs {
+		d.surrender()
+		w.apply(d.Sync(d.Last()+1-p.MaxSegmentEntries, d.Last(), p.Request{}))
+	}
+	if each := (inUse() - before) / syncs; each > 8<<10 {
+		t.Errorf("a sync with one new entry keeps %d bytes in use", each)
+	}
+	runtime.KeepAlive(w)
 }
