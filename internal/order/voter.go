@@ -27,7 +27,7 @@ type voter struct {
 	switchboard *switchboard
 	pacer       *pacer
 
-	leads     map[peer.ID]*lead
+	ahead     map[peer.ID]signal // raised when a peer says that it is
 	ingesting sync.Mutex
 }
 
@@ -58,9 +58,9 @@ func (r *run) vote(ctx context.Context, record lastVote) error {
 
 // newVoter puts CometBFT's parts together. Its mempool, databases, evidence and RPC are left out.
 func newVoter(ctx context.Context, r *run, signer *signer) *voter {
-	v := &voter{run: r, sitOut: signer.record.SitOut, leads: map[peer.ID]*lead{}}
+	v := &voter{run: r, sitOut: signer.record.SitOut, ahead: map[peer.ID]signal{}}
 	for _, id := range r.peers() {
-		v.leads[id] = &lead{ahead: newSignal()}
+		v.ahead[id] = newSignal()
 	}
 	v.pacer = newPacer(proposerRing(r.genesis), r.genesis.InitialHeight, r.Mesh.Self(), r.Heartbeat)
 	v.pacer.timing.SetWalFile(string(r.wal))
@@ -93,8 +93,8 @@ func (v *voter) work(ctx context.Context) {
 	v.workers.Go(func() { v.hurry(ctx) })
 	v.workers.Go(func() { v.flood(ctx) })
 	var followers sync.WaitGroup
-	for id, lead := range v.leads {
-		followers.Go(func() { v.follow(ctx, id, lead) })
+	for id, ahead := range v.ahead {
+		followers.Go(func() { v.follow(ctx, id, ahead) })
 	}
 	<-ctx.Done()
 	// CometBFT must not stop under a follower that is handing it a block, unless it has crashed.
@@ -134,6 +134,8 @@ func (v *voter) observe(from peer.ID, message proto.Message) {
 			v.pacer.heard(from, m.Vote.Height)
 		}
 	case *cmtcons.NewRoundStep:
-		v.leads[from].hear(m.Height-1, v.decided())
+		if m.Height > v.decided()+2 {
+			v.ahead[from].raise()
+		}
 	}
 }
