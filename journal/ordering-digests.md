@@ -74,3 +74,6 @@ while their own node lags. The same run then gave 1.5 and 1.9 s, on a machine th
   the mempool allocates a megabyte to answer. A's figures are from after that fix.
 - Limiting mempool gossip to three peers saved a fifth of the CPU. We took it out of A again: four nodes can then gossip only among themselves, too few to move a height on.
 - We took low latency to need fast polling: at five commands a second, A spent 0.17 of a core with gossip loops that woke every 4 ms. Pushing our own votes and proposals lets them sleep 40 ms; that is 0.11 of a core, and the wait did not grow (single runs).
+- One lab run with equivocating liars had a p99 of 1.8 s. We guessed that nodes were stuck one block behind, and had them fetch it after 100 ms (`04439a3`). Over
+  eight pairs of runs on a busy machine, p99 was 172-749 ms without that and 238-615 with it, and the median wait was longer with it in every pair. We took it out. The long
+  stall did not recur in either, and is unexplained.
