@@ -14,7 +14,7 @@ import (
 func balanceCommand() *cobra.Command {
 	return online(&cobra.Command{
 		Use:   "balance --device DIR",
-		Short: "Show the account, and where all its money that is not free is",
+		Short: "Show the account, and how much of its credit each device has",
 		Long: `Show the account as the committee has it, and for each device the
 credit that is set aside for it, with the reason and the dates.
 

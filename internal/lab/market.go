@@ -3,8 +3,6 @@ package lab
 import (
 	"context"
 	"errors"
-	"fmt"
-	"os"
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/lab/market"
@@ -21,20 +19,16 @@ type MarketReport struct {
 // RunMarket holds a market of so many accounts on a new committee. Of the plan
 // it takes the seed, the grant lifetime, the length and the nodes' faults.
 func RunMarket(ctx context.Context, o Options, accounts int) (*MarketReport, error) {
-	dir, err := os.MkdirTemp(o.Dir, "tallyline-lab-")
+	t, err := newTrial(o)
 	if err != nil {
 		return nil, err
 	}
-	t := &trial{Options: o, dir: dir}
 	r, err := t.market(ctx, accounts)
-	switch {
-	case err != nil && ctx.Err() == nil:
-		return nil, fmt.Errorf("%w (the nodes' logs are in %s)", err, dir)
-	case err == nil && (o.Keep || len(r.Broken) > 0):
-		r.Kept = dir
+	if err == nil && (o.Keep || len(r.Broken) > 0) {
+		r.Kept = t.dir
 		return r, nil
 	}
-	return r, errors.Join(err, os.RemoveAll(dir))
+	return r, t.tidy(ctx, err)
 }
 
 func (t *trial) market(ctx context.Context, accounts int) (*MarketReport, error) {

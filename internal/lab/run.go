@@ -22,8 +22,8 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// lead is the time from the word to start until time 0, for every worker to get ready.
-const lead = 500 * time.Millisecond
+// startDelay is the time from the word to start until time 0, for every worker to get ready.
+const startDelay = 500 * time.Millisecond
 
 // Options say how to run a plan on this machine.
 type Options struct {
@@ -52,20 +52,16 @@ func DefaultReserve(plan *workload.Plan) protocol.Amount {
 
 // Run runs a plan on a new committee. A broken promise is not an error: it is in the report.
 func Run(ctx context.Context, o Options) (*report.Report, error) {
-	dir, err := os.MkdirTemp(o.Dir, "tallyline-lab-")
+	t, err := newTrial(o)
 	if err != nil {
 		return nil, err
 	}
-	t := &trial{Options: o, dir: dir}
 	r, err := t.run(ctx)
-	switch {
-	case err != nil && ctx.Err() == nil:
-		return nil, fmt.Errorf("%w (the nodes' logs are in %s)", err, dir)
-	case err == nil && (o.Keep || len(r.BrokenPromises) > 0):
-		r.Kept = dir
+	if err == nil && (o.Keep || len(r.BrokenPromises) > 0) {
+		r.Kept = t.dir
 		return r, t.keep()
 	}
-	return r, errors.Join(err, os.RemoveAll(dir))
+	return r, t.tidy(ctx, err)
 }
 
 // A trial is one run under way.
@@ -77,6 +73,19 @@ type trial struct {
 	enrolment *fleet.Enrolment
 	crew      *fleet.Crew
 	result    *fleet.Result
+}
+
+func newTrial(o Options) (*trial, error) {
+	dir, err := os.MkdirTemp(o.Dir, "tallyline-lab-")
+	return &trial{Options: o, dir: dir}, err
+}
+
+// tidy removes the trial's folder, unless it may explain the error that the trial ended with.
+func (t *trial) tidy(ctx context.Context, err error) error {
+	if err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%w (the nodes' logs are in %s)", err, t.dir)
+	}
+	return errors.Join(err, os.RemoveAll(t.dir))
 }
 
 // start brings the committee up. The caller must stop it.
@@ -111,7 +120,7 @@ func (t *trial) run(ctx context.Context) (r *report.Report, err error) {
 	if err := errors.Join(t.crew.SetUp(ctx, t.Log), t.rig.Prepare()); err != nil {
 		return nil, t.explain(err)
 	}
-	zero := time.Now().Add(lead)
+	zero := time.Now().Add(startDelay)
 	evidence, err := t.play(ctx, zero, t.crew.Run)
 	if err != nil {
 		return nil, t.explain(err)

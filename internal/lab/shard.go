@@ -21,7 +21,7 @@ func PlayShard(ctx context.Context, o fleet.Options, zero time.Time, log *slog.L
 		return nil, err
 	}
 	if zero.Unix() == 0 {
-		zero = time.Now().Add(lead)
+		zero = time.Now().Add(startDelay)
 	}
 	// A late shard still runs, and its lateness counts in its waits: the others' records are no use without it.
 	early := time.Until(zero).Round(time.Millisecond)
