@@ -7,7 +7,7 @@ back from far. And two of the six peers may lie about anything.
 
 ## One way back
 
-We could have had a path for each case: a clean restart, a torn tail, an empty disk, a new member, a handover. There is one,
+We could have had a path for each case: a clean restart, a torn tail, an empty disk, a new node, a handover. There is one,
 because a node cannot tell most of them apart, and because the path that every restart takes is the one that gets tested.
 A handover is a catch-up with nothing to fetch. The price is a round trip to 2f peers at each start.
 
@@ -75,4 +75,4 @@ first and 5.4 to 7.1 s for the second.
 - A node that is already running does not take one either, however far behind it finds itself.
 - Just after most of a committee is replaced at once, no checkpoint has 2f+1 signatures of the new one, so newcomers replay.
 - A node that starts empty follows the handovers from the charter. If five keys of a retired committee were stolen, and
-  it reached only the thieves, they could show it a rival handover. Its `seeds` should name present members.
+  it reached only the thieves, they could show it a rival handover. Its `seeds` should name present nodes.

@@ -35,7 +35,7 @@ We run CometBFT's consensus state machine, write-ahead log and vote gossip, unch
 
 | Left out | Because | In its place |
 |---|---|---|
-| The state database | With fixed members, rules and application hash, the state follows from the last block | One short function, tested against the live state. A node can start at any height from one block and its votes, with no light client. |
+| The state database | With fixed nodes, rules and application hash, the state follows from the last block | One short function, tested against the live state. A node can start at any height from one block and its votes, with no light client. |
 | The network stack | A second port and handshake for operators, and redialling that backs off for seconds | The node's own TLS links |
 | Block sync and state sync | The archive already does that, with the ledger's own certificates | A short fetch of recent blocks |
 | `FilePV`, its signer | It does not sync the folder after replacing its file, and a wiped one has forgotten every vote | A signer that overwrites in place, and asks its peers what it has signed |

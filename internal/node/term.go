@@ -93,8 +93,8 @@ func ChainOf(roster *protocol.Roster) order.Chain {
 		last := handovers[len(handovers)-1].Outcome
 		chain.First, chain.Start = last.Height+1, last.Time.Std()
 	}
-	for _, member := range roster.Committee().Nodes {
-		chain.Members = append(chain.Members, peer.ID(member.Key))
+	for _, node := range roster.Committee().Nodes {
+		chain.Nodes = append(chain.Nodes, peer.ID(node.Key))
 	}
 	return chain
 }

@@ -149,9 +149,9 @@ func (n trialNode) config() (Config, error) {
 	addresses := map[peer.ID]string{}
 	for i, key := range trialKeys() {
 		id := peer.ID(key.Public().(ed25519.PublicKey))
-		config.Chain.Members, addresses[id] = append(config.Chain.Members, id), fmt.Sprint("127.0.0.1:", n.FirstPort+i)
+		config.Chain.Nodes, addresses[id] = append(config.Chain.Nodes, id), fmt.Sprint("127.0.0.1:", n.FirstPort+i)
 	}
-	links := peer.Config{Key: config.Key, Listen: addresses[config.Chain.Members[n.Index]]}
+	links := peer.Config{Key: config.Key, Listen: addresses[config.Chain.Nodes[n.Index]]}
 	hold := n.OneWay
 	if n.Index == trialNodes-1 {
 		hold += n.SlowBy

@@ -19,23 +19,23 @@ const votingPower = 10
 
 // A Chain is the blocks of one committee. All of its nodes must describe it alike.
 type Chain struct {
-	Ledger  [32]byte
-	Epoch   uint64
-	First   uint64    // the height of its first block: 1, or one more than the handover's
-	Start   time.Time // the charter's time, or that of the handover's block
-	Members []peer.ID
+	Ledger [32]byte
+	Epoch  uint64
+	First  uint64    // the height of its first block: 1, or one more than the handover's
+	Start  time.Time // the charter's time, or that of the handover's block
+	Nodes  []peer.ID
 }
 
-// faults is how many members may lie.
-func (c Chain) faults() int { return (len(c.Members) - 1) / 3 }
+// faults is how many nodes may lie.
+func (c Chain) faults() int { return (len(c.Nodes) - 1) / 3 }
 
 // name is in everything that the engine signs. CometBFT allows it 50 characters.
 func (c Chain) name() string { return fmt.Sprintf("%x-%d", c.Ledger[:16], c.Epoch) }
 
 // genesis is CometBFT's state before the chain's first block.
 func (c Chain) genesis() (state.State, error) {
-	if c.First == 0 || c.Start.IsZero() || len(c.Members) == 0 {
-		return state.State{}, errors.New("a chain needs a first height, a start time and members")
+	if c.First == 0 || c.Start.IsZero() || len(c.Nodes) == 0 {
+		return state.State{}, errors.New("a chain needs a first height, a start time and nodes")
 	}
 	doc := &types.GenesisDoc{
 		ChainID:         c.name(),
@@ -45,13 +45,13 @@ func (c Chain) genesis() (state.State, error) {
 	}
 	doc.ConsensusParams.Block.MaxBytes = int64(types.BlockPartSizeBytes) // It holds only digests and votes.
 	doc.ConsensusParams.Evidence.MaxBytes = 0                            // Nodes stake nothing, so there is nothing to take from a liar.
-	for _, id := range c.Members {
+	for _, id := range c.Nodes {
 		doc.Validators = append(doc.Validators, types.GenesisValidator{PubKey: ed25519.PubKey(id[:]), Power: votingPower})
 	}
 	return state.MakeGenesisState(doc)
 }
 
-// stateAfter is CometBFT's state once a block is decided. Within a chain the members, the rules and
+// stateAfter is CometBFT's state once a block is decided. Within a chain the nodes, the rules and
 // the application's hash never change, so it follows from that block alone: nothing else is stored,
 // and a node can start at any height.
 func stateAfter(genesis state.State, last *decision) state.State {
@@ -75,7 +75,7 @@ func validatorsAt(genesis state.State, height int64) *types.ValidatorSet {
 	return set
 }
 
-// proposerRing lists the members in the order of their turns, from the chain's first height.
+// proposerRing lists the nodes in the order of their turns, from the chain's first height.
 func proposerRing(genesis state.State) (ring []peer.ID) {
 	for i := range int64(genesis.Validators.Size()) {
 		ring = append(ring, peer.ID(validatorsAt(genesis, genesis.InitialHeight+i).GetProposer().PubKey.Bytes()))

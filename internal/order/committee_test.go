@@ -60,7 +60,7 @@ func foundCommittee(t testing.TB, size int) *committee {
 	c := &committee{t: t, blocks: map[uint64]Block{}, ordered: map[string]uint64{}, votes: map[voteKey]ballot{}}
 	c.chain = Chain{Ledger: [32]byte{1}, First: 1, Start: time.Now()}
 	for range size {
-		c.chain.Members = append(c.chain.Members, c.addNode().id())
+		c.chain.Nodes = append(c.chain.Nodes, c.addNode().id())
 	}
 	return c
 }

@@ -86,8 +86,8 @@ func verifyCommit(genesis state.State, commit *types.Commit) error {
 	}
 	// CometBFT rebuilds the votes from a commit, and panics if one is under the wrong name.
 	for i, signature := range commit.Signatures {
-		member := genesis.Validators.Validators[i].Address
-		if signature.BlockIDFlag != types.BlockIDFlagAbsent && string(signature.ValidatorAddress) != string(member) {
+		node := genesis.Validators.Validators[i].Address
+		if signature.BlockIDFlag != types.BlockIDFlagAbsent && string(signature.ValidatorAddress) != string(node) {
 			return errors.New("a vote is under the wrong name")
 		}
 	}

@@ -107,7 +107,7 @@ func (e *Engine) Run(ctx context.Context, after uint64, deliver func(Block) erro
 // listen answers peers from the moment that the disk is read: after a restart of all nodes, each
 // waits for the others' reports.
 func (r *run) listen(ctx context.Context) (stop func()) {
-	r.pool = newPool(r.window, r.Chain.Members)
+	r.pool = newPool(r.window, r.Chain.Nodes)
 	r.exchange = newExchange(r.Mesh, r.pool, r.peers(), r.fail)
 	r.Mesh.Serve(reportTopic, r.answer)
 	r.Mesh.Serve(fetchTopic, r.exchange.serve)
@@ -124,7 +124,7 @@ func (r *run) open() (remembered *lastVote, err error) {
 	if r.genesis, err = r.Chain.genesis(); err != nil {
 		return nil, err
 	}
-	if !slices.Contains(r.Chain.Members, r.Mesh.Self()) || r.delivered.Load()+1 < r.genesis.InitialHeight {
+	if !slices.Contains(r.Chain.Nodes, r.Mesh.Self()) || r.delivered.Load()+1 < r.genesis.InitialHeight {
 		return nil, errors.New("this node is not in the chain's committee, or has not reached its first height")
 	}
 	if remembered, err = readLastVote(r.fs, r.Dir); err != nil {
@@ -179,5 +179,5 @@ func (r *run) decided() int64 {
 
 func (r *run) peers() []peer.ID {
 	self := r.Mesh.Self()
-	return slices.DeleteFunc(slices.Clone(r.Chain.Members), func(id peer.ID) bool { return id == self })
+	return slices.DeleteFunc(slices.Clone(r.Chain.Nodes), func(id peer.ID) bool { return id == self })
 }

@@ -91,7 +91,7 @@ func TestABlockShownDifferentlyToOneNodeDoesNotStopIt(t *testing.T) {
 	}
 }
 
-// openSession has a member that runs no engine speak to another's, and throws away what it hears.
+// openSession has a node that runs no engine speak to another's, and throws away what it hears.
 func (n *node) openSession(to *node, heard func()) *peer.Link {
 	link := n.config.Mesh.Dial(to.id(), peer.Topic("order/"+n.chain.name()))
 	link.Send([]byte{})
@@ -129,9 +129,9 @@ func TestALiarCannotHaveVotesSentToItWithoutEnd(t *testing.T) {
 	}
 }
 
-// FuzzAMembersGossipStopsNoNode sends a running node whatever a member likes, at the height that
-// is being decided and under the member's own signature.
-func FuzzAMembersGossipStopsNoNode(f *testing.F) {
+// FuzzAPeersGossipStopsNoNode sends a running node whatever a peer likes, at the height that
+// is being decided and under the peer's own signature.
+func FuzzAPeersGossipStopsNoNode(f *testing.F) {
 	c := foundCommittee(f, 4)
 	victim, liar := c.nodes[0], c.nodes[3]
 	liar.lies = true
@@ -226,7 +226,7 @@ func FuzzAHeaderHasOneBlock(f *testing.F) {
 }
 
 func FuzzAReportProvesNothingUnsigned(f *testing.F) {
-	genesis, _ := Chain{First: 1, Start: time.Unix(1, 0), Members: []peer.ID{{1, 2, 3}}}.genesis()
+	genesis, _ := Chain{First: 1, Start: time.Unix(1, 0), Nodes: []peer.ID{{1, 2, 3}}}.genesis()
 	d := decisionOf(2)
 	vote, _ := (&cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 2, ValidatorAddress: make([]byte, 20), Signature: make([]byte, 64)}).Marshal()
 	f.Add(encodeCommit(d.commit), vote, d.encode())

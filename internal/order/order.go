@@ -44,11 +44,11 @@ type Config struct {
 	Key       ed25519.PrivateKey
 	Chain     Chain
 	Heartbeat time.Duration // an idle committee makes an empty block this often
-	Mesh      *peer.Mesh    // must know all of Chain.Members
+	Mesh      *peer.Mesh    // must know all of Chain.Nodes
 	Log       *slog.Logger
 	Parts     Parts
 
-	// Equivocated, if set, is told whenever a member is seen to have signed two votes that conflict.
+	// Equivocated, if set, is told whenever a node is seen to have signed two votes that conflict.
 	Equivocated func()
 }
 

@@ -109,7 +109,7 @@ func TestNoCommandIsProposedInABlockDatedBeforeAnOutage(t *testing.T) {
 
 func TestFLiarsAmongAQuorumCannotChooseABlocksTime(t *testing.T) {
 	now := time.Now()
-	genesis, _ := Chain{First: 1, Start: now, Members: []peer.ID{{1}, {2}, {3}, {4}, {5}, {6}, {7}}}.genesis()
+	genesis, _ := Chain{First: 1, Start: now, Nodes: []peer.ID{{1}, {2}, {3}, {4}, {5}, {6}, {7}}}.genesis()
 	for _, lie := range []time.Time{now.Add(-time.Hour), now.Add(time.Hour)} {
 		var commit types.Commit
 		for i, said := range []time.Time{lie, lie, now, now, now} {
@@ -154,7 +154,7 @@ func TestEachEpochHasItsOwnChain(t *testing.T) {
 	straggler.setArchive(straggler.engine.Status().Height + 100) // It stays in the old epoch, waiting.
 	start(straggler)
 	c.chain = Chain{Ledger: c.chain.Ledger, Epoch: 1, First: handover.Height + 1, Start: handover.Time}
-	c.chain.Members = []peer.ID{straggler.id(), next[0].id(), next[1].id(), next[2].id()}
+	c.chain.Nodes = []peer.ID{straggler.id(), next[0].id(), next[1].id(), next[2].id()}
 	for _, n := range next {
 		n.setArchive(handover.Height)
 	}

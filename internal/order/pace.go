@@ -24,15 +24,15 @@ const (
 
 	lateAfter    = 150 * time.Millisecond // a vote that comes this long after its height was decided
 	dawdleMargin = 50 * time.Millisecond  // beyond twice what a proposal usually takes
-	benchedFor   = 10 * time.Second       // after a turn that a member wasted
+	benchedFor   = 10 * time.Second       // after a turn that a node wasted
 )
 
 // The pacer sets CometBFT's timeouts, round by round.
 //
-// Members take turns to propose, and with fixed timeouts each dead or slow one stalls every lap. So a
-// node does not wait for a member whose votes are missing or late, or that has just wasted a turn,
+// Nodes take turns to propose, and with fixed timeouts each dead or slow one stalls every lap. So a
+// node does not wait for a peer whose votes are missing or late, or that has just wasted a turn,
 // by proposing nothing usable or by dawdling.
-// Timeouts have no bearing on safety. Nor can this stop progress or shut out a member's commands: at
+// Timeouts have no bearing on safety. Nor can this stop progress or shut out a node's commands: at
 // most f are passed over, only in a height's first lap, and anyone proposes everyone's bundles.
 type pacer struct {
 	timing *config.ConsensusConfig // written only on the consensus goroutine, which alone reads the timeouts
@@ -42,7 +42,7 @@ type pacer struct {
 
 	began  time.Time                    // the current height
 	passed bool                         // the current round's proposer is being passed over
-	turns  map[peer.ID][3]time.Duration // how long each member's latest proposals took
+	turns  map[peer.ID][3]time.Duration // how long each node's latest proposals took
 
 	mu      sync.Mutex
 	recent  []decidedAt // too recently for a vote to be late
@@ -75,7 +75,7 @@ func (p *pacer) proposer(height int64, round int32) peer.ID {
 	return p.ring[(height-p.first+int64(round))%int64(len(p.ring))]
 }
 
-// heard notes that a member voted at a height.
+// heard notes that a node voted at a height.
 func (p *pacer) heard(from peer.ID, height int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -120,8 +120,8 @@ func (p *pacer) proposed(height int64, workSince time.Time) {
 	took, earlier := min(time.Since(p.began), time.Since(workSince)), p.turns[id]
 	p.turns[id] = [3]time.Duration{took, earlier[0], earlier[1]}
 	var usual []time.Duration
-	for _, member := range p.ring {
-		usual = append(usual, p.turns[member][0])
+	for _, node := range p.ring {
+		usual = append(usual, p.turns[node][0])
 	}
 	slices.Sort(usual)
 	if tooLong := 2*usual[len(usual)*2/3] + dawdleMargin; took > tooLong && max(earlier[0], earlier[1]) > tooLong {
@@ -148,7 +148,7 @@ func (p *pacer) patience(usual time.Duration, round int32) time.Duration {
 	return usual + time.Duration(round)*morePerRound
 }
 
-// laggards is at most f members, those that have been silent longest first.
+// laggards is at most f nodes, those that have been silent longest first.
 func (p *pacer) laggards() []peer.ID {
 	p.mu.Lock()
 	defer p.mu.Unlock()

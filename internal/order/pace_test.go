@@ -28,7 +28,7 @@ func TestOnlySilentProposersArePassedOverAndNeverMoreThanF(t *testing.T) {
 	time.Sleep(2 * lateAfter)
 	p.heard(ring[6], 6)
 	if got := passed(p, firstLap...); !slices.Equal(got, []byte{6}) {
-		t.Errorf("with one member late, %v are passed over", got)
+		t.Errorf("with one node late, %v are passed over", got)
 	}
 
 	p.decided(7)

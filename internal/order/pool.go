@@ -35,9 +35,9 @@ type entry struct {
 	queued time.Time
 }
 
-func newPool(window *window, members []peer.ID) *pool {
+func newPool(window *window, nodes []peer.ID) *pool {
 	p := &pool{window: window, ready: newSignal(), queues: map[peer.ID]*queue{}}
-	for _, id := range members {
+	for _, id := range nodes {
 		p.queues[id] = &queue{names: map[digest]bool{}}
 	}
 	return p

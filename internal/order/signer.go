@@ -106,14 +106,14 @@ func (s *signer) permit(b ballot) error {
 
 // repeatLast signs the last vote again, if it was at this height. A crash can fall between signing a
 // vote and logging it, and the others may be waiting for it.
-func (s *signer) repeatLast(chain string, members *types.ValidatorSet, height int64) *types.Vote {
+func (s *signer) repeatLast(chain string, nodes *types.ValidatorSet, height int64) *types.Vote {
 	last := s.record.Last
 	if last.At.Epoch != s.epoch || last.At.Height != height || last.At.Step == propose {
 		return nil
 	}
 	vote := last.vote()
 	vote.ValidatorAddress = s.key.PubKey().Address()
-	vote.ValidatorIndex, _ = members.GetByAddress(vote.ValidatorAddress)
+	vote.ValidatorIndex, _ = nodes.GetByAddress(vote.ValidatorAddress)
 	vote.Signature, _ = s.key.Sign(types.VoteSignBytes(chain, vote))
 	repeated, _ := types.VoteFromProto(vote)
 	return repeated

@@ -67,8 +67,8 @@ func TestAPowerCutNeverLetsAVoteBeContradicted(t *testing.T) {
 	if again := r.sign(5, 1, prevote, 'A', nil); !bytes.Equal(again.Signature, first.Signature) {
 		t.Error("the same vote was signed differently")
 	}
-	members := types.NewValidatorSet([]*types.Validator{types.NewValidator(r.key.PubKey(), votingPower)})
-	if again := r.repeatLast("chain", members, 5); again == nil || !bytes.Equal(again.Signature, first.Signature) {
+	nodes := types.NewValidatorSet([]*types.Validator{types.NewValidator(r.key.PubKey(), votingPower)})
+	if again := r.repeatLast("chain", nodes, 5); again == nil || !bytes.Equal(again.Signature, first.Signature) {
 		t.Errorf("the last vote was repeated as %v", again)
 	}
 	proposal := &cmtproto.Proposal{Height: 5, Round: 2}

@@ -90,7 +90,7 @@ func FuzzWhatPeersSendNeverPanics(f *testing.F) {
 	b := bundleOf(2, 10)
 	f.Add(b.data)
 	f.Add(decisionOf(2, b).encode())
-	genesis, _ := Chain{First: 1, Start: time.Unix(1, 0), Members: []peer.ID{{1}}}.genesis()
+	genesis, _ := Chain{First: 1, Start: time.Unix(1, 0), Nodes: []peer.ID{{1}}}.genesis()
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if b, ok := decodeBundle(data); ok && !b.load().within(maxBundle) {
 			t.Errorf("a bundle holds %+v", b.load())

@@ -10,7 +10,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/peer"
 )
 
-// The witness remembers each member's latest vote, to show to a member that may have forgotten it.
+// The witness remembers each node's latest vote, to show to one that may have forgotten it.
 type witness struct {
 	genesis state.State
 
@@ -22,16 +22,16 @@ func newWitness(genesis state.State) *witness {
 	return &witness{genesis: genesis, latest: map[peer.ID]*cmtproto.Vote{}}
 }
 
-// nameOn is the member whose name a vote bears.
+// nameOn is the node whose name a vote bears.
 func nameOn(genesis state.State, vote *cmtproto.Vote) (peer.ID, bool) {
-	members := genesis.Validators.Validators
-	if vote == nil || vote.ValidatorIndex < 0 || int(vote.ValidatorIndex) >= len(members) {
+	nodes := genesis.Validators.Validators
+	if vote == nil || vote.ValidatorIndex < 0 || int(vote.ValidatorIndex) >= len(nodes) {
 		return peer.ID{}, false
 	}
-	return peer.ID(members[vote.ValidatorIndex].PubKey.Bytes()), true
+	return peer.ID(nodes[vote.ValidatorIndex].PubKey.Bytes()), true
 }
 
-// signerOf is the member that really signed a vote.
+// signerOf is the node that really signed a vote.
 func signerOf(genesis state.State, encoded *cmtproto.Vote) (peer.ID, bool) {
 	id, ok := nameOn(genesis, encoded)
 	if !ok {

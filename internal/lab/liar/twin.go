@@ -59,7 +59,7 @@ func (l *Liar) runTwin(ctx context.Context, n *node.Node, dir string) error {
 	}
 	roster := n.Roster()
 	chain := node.ChainOf(roster)
-	if !slices.Contains(chain.Members, mesh.Self()) {
+	if !slices.Contains(chain.Nodes, mesh.Self()) {
 		return context.Canceled
 	}
 	ctx, stop := context.WithCancel(ctx)
