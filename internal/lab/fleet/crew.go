@@ -105,10 +105,18 @@ func (o Options) workers(devices int) int {
 	return min(devices/devicesPerWorker+1, maxWorkers)
 }
 
+// threadsEach is a worker's share of the cores. With more, its threads spin and wait
+// for each other. But it gets two if workers are few, so that one can collect garbage.
+func threadsEach(cores, workers int) int {
+	if workers > 2*cores {
+		return 1
+	}
+	return max(cores/workers, 2)
+}
+
 func startHand(command []string, workers int) (*hand, error) {
 	process := exec.Command(command[0], command[1:]...)
-	// Left alone, each worker would keep a thread spinning for every core.
-	process.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", min(2*runtime.NumCPU()/workers+1, runtime.NumCPU())))
+	process.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", threadsEach(runtime.NumCPU(), workers)))
 	process.Stderr = os.Stderr
 	in, err := process.StdinPipe()
 	if err != nil {
