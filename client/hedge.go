@@ -165,15 +165,16 @@ func (h *hedge[T]) hear(r reply[T]) {
 	}
 }
 
-// rest backs off for a random time, so that a crowd does not return as one.
+// rest backs off for a random time, so that a crowd does not return as one. A wait
+// that nodes ask for is not stretched: they give each caller a time of its own.
 func (h *hedge[T]) rest() {
 	wait := h.backoff
 	if h.mustRest {
 		// The least is no more than an honest node asked for.
 		wait = max(wait, min(slices.Min(h.putOff), maxRetryAfter))
 	}
+	h.timer.Reset(wait + time.Duration(h.client.options.Random(int64(h.backoff))))
 	h.resting, h.mustRest, h.backoff = true, false, min(2*h.backoff, maxBackoff)
-	h.timer.Reset(wait + time.Duration(h.client.options.Random(int64(wait))))
 }
 
 func (h *hedge[T]) wake() {

@@ -31,16 +31,17 @@ const (
 
 // A Server serves one Service on any number of listeners.
 type Server struct {
-	http *http.Server
+	http    *http.Server
+	backlog func() int
 }
 
-// NewServer makes a server for service.
-func NewServer(service Service, log *slog.Logger) *Server {
+// NewServer makes a server for service, whose backlog is the commands under way.
+func NewServer(service Service, backlog func() int, log *slog.Logger) *Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	return &Server{&http.Server{
+	return &Server{backlog: backlog, http: &http.Server{
 		Handler:           boundBodies(newHandler(service)),
 		Protocols:         &protocols,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 8, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 64 << 10},
@@ -65,7 +66,7 @@ func NewServer(service Service, log *slog.Logger) *Server {
 // Serve answers callers on listener until Close. With no TLS configuration it
 // speaks plain HTTP, which is for loopback or for use behind a proxy.
 func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
-	listener = newDoor(listener, maxConnections, sourceShare, connectionGrace)
+	listener = &pacedListener{Listener: newDoor(listener, maxConnections, sourceShare, connectionGrace), backlog: s.backlog}
 	if config != nil {
 		config = config.Clone()
 		config.NextProtos = append([]string{"h2", "http/1.1"}, config.NextProtos...)

@@ -32,7 +32,7 @@ func (n *Node) serveClients(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	server, listen := api.NewServer(service, n.log), n.home.Config.Listen
+	server, listen := api.NewServer(service, n.backlog, n.log), n.home.Config.Listen
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		return serveOn(ctx, listen.API, func(l net.Listener) error { return server.Serve(l, pinned) })
@@ -43,6 +43,16 @@ func (n *Node) serveClients(ctx context.Context) error {
 		})
 	}
 	return errors.Join(group.Wait(), server.Close())
+}
+
+// backlog is the work that new callers would wait behind. A node that cannot
+// serve has none: it should tell them so at once.
+func (n *Node) backlog() int {
+	t, err := n.serving()
+	if err != nil || t.quorumInReach() != nil {
+		return 0
+	}
+	return t.desk.backlog()
 }
 
 // serveAdmin serves the operator's port until ctx ends.

@@ -1,0 +1,39 @@
+package api
+
+import (
+	"net"
+	"time"
+)
+
+const (
+	// With fullBacklog commands under way, callers are let in fullGap apart:
+	// 4,000 a second. Twice the backlog lets in an eighth as many.
+	fullBacklog = 512
+	fullGap     = 250 * time.Microsecond
+	// maxGap keeps a node that is stalled within reach of those who ask how it is.
+	maxGap = 16 * time.Millisecond
+	// paceSlack is how far a late wake-up is made up for.
+	paceSlack = 2 * time.Millisecond
+)
+
+// A pacedListener lets callers in more slowly as the node's backlog grows.
+//
+// Turning a caller away costs its handshake and its upload, and it then tries the
+// next node. Leaving it in the kernel's queue costs nothing. The pace changes
+// smoothly, since a caller joins the backlog only a round trip after it is let
+// in: a door that was either open or shut would admit a whole queue meanwhile.
+type pacedListener struct {
+	net.Listener
+	backlog func() int
+	last    time.Time // when the last caller was due
+}
+
+func (p *pacedListener) Accept() (net.Conn, error) {
+	load := float64(p.backlog()) / fullBacklog
+	due := p.last.Add(min(time.Duration(load*load*load*float64(fullGap)), maxGap))
+	if p.last = time.Now().Add(-paceSlack); due.After(p.last) {
+		p.last = due
+		time.Sleep(time.Until(due))
+	}
+	return p.Listener.Accept()
+}
