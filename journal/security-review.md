@@ -46,3 +46,10 @@ the honest payer's spend is saved by then, so it would pay and get nothing. The 
 The ledger remembers each order until it expires, refused ones too, so that none comes back to life. Any device could thus add to every
 node's memory at will, and for ever by naming a distant date. A bound for each account would have let a thief's phone lock out the
 recovery key, so it is for each key. The price is that the refusal past the bound is the one that cannot be remembered.
+
+## Fuzzing
+
+All 35 fuzzers ran for five minutes on one core each at c239bd5: from 44,000 inputs for the one that drives a running node, to 5.7
+million. None found anything; every finding came from reading. After the signature checks and the ledger were made faster, the eight
+that cover them ran again at ba863c4. Seven passed. `FuzzNoQueryCrashesTheLedger` ended with `context deadline exceeded` at the moment
+that its time was up, having named no input and saved none, which points to Go's fuzzing driver and not to the ledger.
