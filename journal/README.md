@@ -33,6 +33,7 @@ wrong on the way. Its figures belong to the commit and the machine that it names
 | [Reading at a height](reading-at-a-height.md) | Remember how to undo recent blocks, so that nodes can give equal answers. |
 | [Coming back](coming-back.md) | One path for every start, whatever is on the disk. |
 | [Overload](overload.md) | Pace new connections, because handshakes starved the consensus. |
+| [The cost of a sync](cost-of-a-sync.md) | Check signatures in batches, and leave a crowd in the queue instead of refusing it. |
 
 ## Disks
 

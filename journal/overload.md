@@ -28,7 +28,8 @@ machine. Three runs of each, alternately, with the same client; no spend was ref
 | a node's peak memory | 965 to 1,019 MiB | 511 to 545 MiB |
 
 We also thought of a semaphore around the handshake's arithmetic, and of a rate of accepts that follows the backlog. Neither was
-built: the first leaves thousands of connections open and timing out, and the second would slow the recovery from a stall.
+built: the first leaves thousands of connections open and timing out, and the second would slow the recovery from a stall. (We
+[built the second](cost-of-a-sync.md#past-saturation) later, with a floor under the rate, for nodes that are behind with cores to spare.)
 
 ## Where it does not work
 
@@ -58,9 +59,8 @@ From single profiles of one node on a busy machine, so take the shares and not t
 | the history index | 5% | under 3% |
 
 The rest of the first column is mostly the engine, which [ordering.md](../docs/ordering.md) has since changed. Small syncs are bound
-by two curve operations that cannot be shared: every node checks the device's signature, and one node shakes hands with it. Batch
-verification could about halve the first, but nodes would have to agree on odd signatures with a rule that the standard library does
-not have. It was not tried.
+by two curve operations that cannot be shared: every node checks the device's signature, and one node shakes hands with it. Both
+have since been made cheaper: see [the cost of a sync](cost-of-a-sync.md).
 
 A fresh sync is three round trips: TCP, TLS 1.3 and the request. Over a 50 ms link the median wait at ease is 196 ms. The handshake
 offers X25519 alone. The post-quantum hybrid would add over a kilobyte each way to a sync of three, so recorded traffic has no
