@@ -102,3 +102,11 @@ It looked for proposals in the wrong byte, so it held them 120 ms and not 250. F
 ## A sync that overlapped the tip kept memory that was not counted
 Found by the security review, on reading the change that made applying faster. The ledger's memory of recent heights shared the new
 entries' slice with the whole segment, and counted only the new ones: 24 KB held for a sync with one. They are now copied.
+
+## A node said that it was ready before devices could reach it
+Found by the test of browsers' requests, once, with the race detector on four busy cores. Its ports were opened side by side, so
+`/readyz` could answer first. The operator's port now opens last, and a test holds the others back to show it.
+
+## `up` could give credit away, or leave a folder that never starts
+Found by trying each of its flags in turn. A committee founded with `--no-demo` got three demo accounts when it was resumed without
+that flag. And on a port that was taken, it wrote a charter that fixed that port for good before it failed.

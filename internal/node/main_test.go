@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/catchup"
 	"ferrowmere.coop/tallyline/internal/disk"
 	"ferrowmere.coop/tallyline/internal/home"
@@ -54,6 +55,11 @@ func runNode(dir, quirk string) error {
 		config.Parts.Intercept = falsifyHistory
 	case "early blocks never come":
 		config.Parts.Intercept = withholdFirstSpan
+	case "slow to open its ports":
+		config.Parts.Service = func(n *node.Node) api.Service {
+			time.Sleep(time.Second)
+			return n
+		}
 	case "disk fills":
 		config.Parts.Disk = failAfter(100, "archive", errorfs.OpFileWriteAt, syscall.ENOSPC)
 	case "fsync fails":

@@ -137,8 +137,7 @@ func (n *Node) run(ctx context.Context) (err error) {
 // work runs the node's parts side by side, until the first of them ends.
 func (n *Node) work(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return n.serveClients(ctx) })
-	group.Go(func() error { return n.serveAdmin(ctx) })
+	group.Go(func() error { return n.serve(ctx) })
 	group.Go(func() error { return n.takePart(ctx) })
 	group.Go(func() error { return n.notarise(ctx) })
 	group.Go(func() error {

@@ -18,8 +18,8 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// serveClients serves the API to devices and to browsers until ctx ends.
-func (n *Node) serveClients(ctx context.Context) error {
+// serve serves devices, browsers and the operator until ctx ends.
+func (n *Node) serve(ctx context.Context) error {
 	var service api.Service = n
 	if n.parts.Service != nil {
 		service = n.parts.Service(n)
@@ -32,17 +32,13 @@ func (n *Node) serveClients(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	server, listen := api.NewServer(service, n.backlog, n.log), n.home.Config.Listen
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		return serveOn(ctx, listen.API, func(l net.Listener) error { return server.Serve(l, pinned) })
-	})
-	if listen.Web != "" {
-		group.Go(func() error {
-			return serveOn(ctx, listen.Web, func(l net.Listener) error { return server.Serve(l, forBrowsers) })
-		})
-	}
-	return errors.Join(group.Wait(), server.Close())
+	server, admin, listen := api.NewServer(service, n.backlog, n.log), n.adminServer(), n.home.Config.Listen
+	// The operator's port is last, so that a node never says it is ready before devices can reach it.
+	err = servePorts(ctx,
+		port{listen.API, func(l net.Listener) error { return server.Serve(l, pinned) }},
+		port{listen.Web, func(l net.Listener) error { return server.Serve(l, forBrowsers) }},
+		port{listen.Admin, admin.Serve})
+	return errors.Join(err, server.Close(), admin.Close())
 }
 
 // backlog is the work that new callers would wait behind. A node that cannot
@@ -55,8 +51,8 @@ func (n *Node) backlog() int {
 	return t.desk.backlog()
 }
 
-// serveAdmin serves the operator's port until ctx ends.
-func (n *Node) serveAdmin(ctx context.Context) error {
+// adminServer shows the operator the node's health, metrics and profiles.
+func (n *Node) adminServer() *http.Server {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { n.report(w, nil) })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
@@ -70,9 +66,7 @@ func (n *Node) serveAdmin(ctx context.Context) error {
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-	defer server.Close()
-	return serveOn(ctx, n.home.Config.Listen.Admin, server.Serve)
+	return &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 }
 
 func (n *Node) report(w http.ResponseWriter, problem error) {
@@ -84,15 +78,33 @@ func (n *Node) report(w http.ResponseWriter, problem error) {
 	_ = json.NewEncoder(w).Encode(n.Health()) // fails only if the caller has gone
 }
 
-// serveOn runs serve on a new listener, and closes it when ctx ends.
-func serveOn(ctx context.Context, address string, serve func(net.Listener) error) error {
-	// Connections are brief, so probing them would be wasted system calls.
-	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", address)
-	if err != nil {
-		return listenError(err)
+// A port is an address, which is empty if it is not wanted, and what to serve there.
+type port struct {
+	address string
+	serve   func(net.Listener) error
+}
+
+// servePorts opens ports in order, and serves them until ctx ends or one fails.
+func servePorts(ctx context.Context, ports ...port) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, p := range ports {
+		if p.address == "" {
+			continue
+		}
+		// Connections are brief, so probing them would be wasted system calls.
+		listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", p.address)
+		if err != nil {
+			group.Go(func() error { return listenError(err) }) // which closes the others
+			break
+		}
+		group.Go(func() error { return p.serveOn(ctx, listener) })
 	}
+	return group.Wait()
+}
+
+func (p port) serveOn(ctx context.Context, listener net.Listener) error {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	if err := serve(listener); ctx.Err() == nil {
+	if err := p.serve(listener); ctx.Err() == nil {
 		return err
 	}
 	return ctx.Err()

@@ -3,6 +3,7 @@ package node_test
 import (
 	"crypto/ed25519"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -151,6 +152,15 @@ func TestAnImpostorAtANodesAddressIsNotTalkedTo(t *testing.T) {
 	node.Key = fixture.Public("the real node")
 	if _, err := c.transport.Status(c.ctx, node, 0); err == nil || !strings.Contains(err.Error(), "does not hold the key") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestANodeThatSaysItIsReadyCanBeReached(t *testing.T) {
+	listen := startCommittee(t, 1, map[int]string{0: "slow to open its ports"}).Nodes[0].Config.Listen
+	for _, address := range []string{listen.API, listen.Web} {
+		conn, err := net.Dial("tcp", address)
+		must(t, err)
+		conn.Close()
 	}
 }
 
