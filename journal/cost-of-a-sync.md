@@ -43,6 +43,7 @@ The rate is all syncs over the timed part, its tail included. No promise was bro
 | nodes of 4 threads, at a lower priority than the lab | 9,393 | 6,506 | 1,213 | 1,772 |
 | nodes of 4 threads, **workers of 2** | 14,463 | 537 | 1,035 | 867 |
 
+The last row changes the lab and not Tallyline: only the first two compare like with like.
 Our guess had been that the nodes' threads or priority would decide it. Neither did.
 
 ## Past saturation
@@ -69,6 +70,9 @@ The curve was measured only on a very busy machine, with `burst-at-once.json --s
 | bytes up (3,110 at ease) | 5,553 and 8,783 | 4,409 and 4,435 |
 | a node's CPU for a spend, in floors | 3.9 and 5.5 | 3.5 and 3.3 |
 | a node's peak memory, MiB | 775 and 922 | 616 and 618 |
+
+On seven 8-core machines at full scale, the 30-second burst went from a p99 of 41 s (30c163a) to 445 ms (2f67b23). That is the
+batches, the connections and [the serial path](serial-path.md) together, and it came **before** the curve: it shows no gain from that.
 
 **What is left.** On one machine the crowd's throughput past saturation was at best 72% of the highest rate seen, and we wanted 80%.
 When the lab is short of cores every device finds its node slow and asks two more, and each of those calls costs the lab a handshake.
