@@ -110,3 +110,7 @@ Found by the test of browsers' requests, once, with the race detector on four bu
 ## `up` could give credit away, or leave a folder that never starts
 Found by trying each of its flags in turn. A committee founded with `--no-demo` got three demo accounts when it was resumed without
 that flag. And on a port that was taken, it wrote a charter that fixed that port for good before it failed.
+
+## The test of a damaged wallet raced with the wallet
+It failed once on four busy cores. It deleted a record while the first tab still ran, and that tab's next sync compacted the log from its
+memory, which made it whole again, with the payment. One forced sync showed this every time. The test now kills the browser first.

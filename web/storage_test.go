@@ -46,7 +46,11 @@ func TestALogThatHasLostItsLastRecordIsNeverUsed(t *testing.T) {
 	ada := readyMember(t, c, "Ada Thorne", 400_00)
 	ada.phone.SetOnline(false)
 	ada.pay(c.OpenAccount("Ferry", 0).Account, "3.00", "")
-	ada.Eval(`async () => {
+	// No wallet may be running: one that still has the log in memory would write it out whole again.
+	ada.phone.Crash()
+	bystander := ada.phone.Open(c.Origin + "/icon.svg")
+	bystander.Until("a page of the wallet's origin", `() => location.pathname === "/icon.svg"`)
+	bystander.Eval(`async () => {
 		const done = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
 		const database = await done(indexedDB.open((await indexedDB.databases())[0].name));
 		const records = database.transaction("records", "readwrite").objectStore("records");
