@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/local"
 	"ferrowmere.coop/tallyline/protocol"
@@ -15,7 +17,7 @@ import (
 // files lists a node's files of one kind that hold something.
 func files(t *testing.T, n *local.Node, pattern string) (paths []string) {
 	all, err := filepath.Glob(filepath.Join(n.StoreDir(), pattern))
-	must(t, err)
+	require.NoError(t, err)
 	for _, path := range all {
 		if info, err := os.Stat(path); err == nil && info.Size() > 100 {
 			paths = append(paths, path)
@@ -33,8 +35,8 @@ func spoil(t *testing.T, n *local.Node, pattern string, change func([]byte) []by
 	}
 	for _, path := range paths {
 		data, err := os.ReadFile(path)
-		must(t, err)
-		must(t, os.WriteFile(path, change(data), 0o600))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, change(data), 0o600))
 	}
 }
 
@@ -53,7 +55,7 @@ func TestABadDiskHealsUnderLoadWhileTwoPeersServeFalseHistory(t *testing.T) {
 	c.trade()
 	victim, old := c.Nodes[0], filepath.Join(t.TempDir(), "old")
 	victim.Kill()
-	must(t, os.CopyFS(old, os.DirFS(victim.DataDir())))
+	require.NoError(t, os.CopyFS(old, os.DirFS(victim.DataDir())))
 	c.revive(0)
 
 	for _, fault := range []struct {
@@ -65,13 +67,13 @@ func TestABadDiskHealsUnderLoadWhileTwoPeersServeFalseHistory(t *testing.T) {
 		{"flipped bit in the index", func() { spoil(t, victim, "history/*.sst", flipABit) }},
 		{"flipped bit in the archive, and no checkpoint", func() {
 			spoil(t, victim, "archive/*.blocks", flipABit)
-			must(t, os.RemoveAll(filepath.Join(victim.StoreDir(), "checkpoints")))
+			require.NoError(t, os.RemoveAll(filepath.Join(victim.StoreDir(), "checkpoints")))
 		}},
 		{"old copy", func() {
-			must(t, victim.Wipe())
-			must(t, os.CopyFS(victim.DataDir(), os.DirFS(old)))
+			require.NoError(t, victim.Wipe())
+			require.NoError(t, os.CopyFS(victim.DataDir(), os.DirFS(old)))
 		}},
-		{"empty disk", func() { must(t, victim.Wipe()) }},
+		{"empty disk", func() { require.NoError(t, victim.Wipe()) }},
 	} {
 		t.Log(fault.name)
 		c.awaitCheckpoint(0)
@@ -96,7 +98,7 @@ func TestAllSevenKilledAtOnceComeBackWithEveryConfirmation(t *testing.T) {
 	c.trade()
 	for range 3 {
 		c.Kill()
-		must(t, c.Start(c.ctx))
+		require.NoError(t, c.Start(c.ctx))
 		c.awaitSyncs(50)
 	}
 	c.judge()
@@ -106,8 +108,8 @@ func TestANodeThatCannotHearFromItsPeersAnswersNoClient(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	m := c.enrol()
 	c.Kill()
-	must(t, c.Nodes[0].Start())
-	must(t, c.Nodes[1].Start())
+	require.NoError(t, c.Nodes[0].Start())
+	require.NoError(t, c.Nodes[1].Start())
 	c.await("the node to give up on its first try", func() bool {
 		return strings.Contains(c.log(0)[strings.LastIndex(c.log(0), "replayed the archive"):], "waiting to hear") &&
 			c.health(0).State != "" && c.health(1).State != ""
@@ -121,7 +123,7 @@ func TestANodeThatCannotHearFromItsPeersAnswersNoClient(t *testing.T) {
 			t.Errorf("with one of three peers up, it said: %v", err)
 		}
 	}
-	must(t, c.Nodes[2].Start())
+	require.NoError(t, c.Nodes[2].Start())
 	c.judge()
 }
 
@@ -160,21 +162,21 @@ func TestANodeWhoseHistoryIsNotTheCommitteesStops(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	c.Stop()
 	firstDay := t.TempDir()
-	must(t, os.CopyFS(firstDay, os.DirFS(filepath.Join(c.Dir, "nodes"))))
-	must(t, c.Start(c.ctx))
+	require.NoError(t, os.CopyFS(firstDay, os.DirFS(filepath.Join(c.Dir, "nodes"))))
+	require.NoError(t, c.Start(c.ctx))
 	c.enrol()
 	c.await("node 0 to hold that block", func() bool {
 		return c.health(0).Certified == c.health(1).Certified && c.health(0).Certified >= c.health(2).Certified
 	})
 	c.Stop()
 	for _, n := range c.Nodes[1:] {
-		must(t, n.Wipe())
-		must(t, os.CopyFS(n.DataDir(), os.DirFS(filepath.Join(firstDay, filepath.Base(n.Dir), "data"))))
-		must(t, n.Start())
+		require.NoError(t, n.Wipe())
+		require.NoError(t, os.CopyFS(n.DataDir(), os.DirFS(filepath.Join(firstDay, filepath.Base(n.Dir), "data"))))
+		require.NoError(t, n.Start())
 	}
 	c.trade()
 
-	must(t, c.Nodes[0].Start())
+	require.NoError(t, c.Nodes[0].Start())
 	c.await("the node to stop", func() bool {
 		if c.health(0).State == api.Ready {
 			t.Fatal("it answers clients")
@@ -197,10 +199,10 @@ func TestAnEmptyNodeVotesFromACheckpointBeforeItHasTheArchive(t *testing.T) {
 		return strings.Contains(saved[len(saved)-1], fmt.Sprintf("0%d.state", c.metric(1, "tallyline_checkpoint_height")))
 	})
 	joiner := c.Nodes[0]
-	must(t, joiner.Wipe())
+	require.NoError(t, joiner.Wipe())
 	joiner.Env = []string{quirkVariable + "=early blocks never come"}
-	must(t, joiner.Start())
-	must(t, joiner.WaitReady(c.ctx))
+	require.NoError(t, joiner.Start())
+	require.NoError(t, joiner.WaitReady(c.ctx))
 	c.trade()
 	c.await("it to vote", func() bool { return c.health(0).Voting })
 	c.dependOn(5, 6)

@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/device"
@@ -62,7 +64,7 @@ func startCommittee(t *testing.T, nodes int, quirks map[int]string) *committee {
 	machine <- struct{}{}
 	t.Cleanup(func() { <-machine })
 	folders, err := local.Create(local.Spec{Dir: t.TempDir(), Binary: os.Args[0], Nodes: nodes})
-	must(t, err)
+	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	c := &committee{Committee: folders, t: t, ctx: ctx, transport: dial.New(dial.Options{}), stopTrade: func() {}}
 	c.client = client.New(c.Roster, c.transport, client.Options{})
@@ -77,15 +79,8 @@ func startCommittee(t *testing.T, nodes int, quirks map[int]string) *committee {
 	for i, quirk := range quirks {
 		c.Nodes[i].Env = []string{quirkVariable + "=" + quirk}
 	}
-	must(t, c.Start(ctx))
+	require.NoError(t, c.Start(ctx))
 	return c
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func (c *committee) log(i int) string {
@@ -115,10 +110,10 @@ func (c *committee) enrol() *member {
 		Name: name, Limit: creditLimit, Recovery: fixture.Public(name + "'s paper"),
 		Devices: []protocol.Enrolment{{Key: protocol.PublicKeyOf(key)}},
 	}}}, c.Steward)
-	must(c.t, err)
+	require.NoError(c.t, err)
 	m := &member{Identity: device.Identity{Key: key, Account: opened.Account, Device: opened.Device}}
 	m.device, err = device.Create(new(device.Memory), device.Config{Roster: c.Roster}, m.Identity)
-	must(c.t, err)
+	require.NoError(c.t, err)
 	c.recorder.Account(uint64(m.Account), creditLimit)
 	m.trace = c.recorder.Device(uint64(m.Device), uint64(m.Account))
 	m.client = client.New(c.Roster, m.trace.Tap(c.Roster, c.transport), client.Options{})
@@ -209,8 +204,8 @@ func (c *committee) metric(i int, name string) (value int) {
 // revive starts a node, and waits until it votes and answers.
 func (c *committee) revive(i int) {
 	c.t.Helper()
-	must(c.t, c.Nodes[i].Start())
-	must(c.t, c.Nodes[i].WaitReady(c.ctx))
+	require.NoError(c.t, c.Nodes[i].Start())
+	require.NoError(c.t, c.Nodes[i].WaitReady(c.ctx))
 	c.await("a node to vote", func() bool { return c.health(i).Voting })
 }
 
@@ -229,10 +224,10 @@ func (c *committee) judge() {
 	c.t.Helper()
 	c.stopTrade()
 	for _, m := range c.members {
-		must(c.t, m.sync(c.ctx))
+		require.NoError(c.t, m.sync(c.ctx))
 	}
 	_, err := c.client.Recent(c.ctx)
-	must(c.t, err)
+	require.NoError(c.t, err)
 	roster := c.client.Roster()
 	judged := check.Committee{Roster: roster, Transport: c.transport, Steward: c.Steward}
 	for _, n := range c.Nodes {
@@ -241,7 +236,7 @@ func (c *committee) judge() {
 		}
 	}
 	report, err := judged.Check(c.ctx, c.recorder.Record())
-	must(c.t, err)
+	require.NoError(c.t, err)
 	for _, breach := range report.Broken {
 		c.t.Error(breach)
 	}

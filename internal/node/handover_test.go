@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/local"
 	"ferrowmere.coop/tallyline/protocol"
@@ -14,7 +16,7 @@ func (c *committee) handOver(nodes []protocol.Node) {
 	c.t.Helper()
 	next := &protocol.Committee{Epoch: c.client.Roster().Epoch() + 1, Nodes: nodes}
 	_, err := c.client.Order(c.ctx, protocol.Action{Kind: protocol.ChangeCommittee, Committee: next}, c.Steward)
-	must(c.t, err)
+	require.NoError(c.t, err)
 	c.awaitSyncs(50)
 }
 
@@ -22,8 +24,8 @@ func (c *committee) handOver(nodes []protocol.Node) {
 func (c *committee) newcomer() protocol.Node {
 	c.t.Helper()
 	card, err := c.AddNode()
-	must(c.t, err)
-	must(c.t, c.Nodes[len(c.Nodes)-1].Start())
+	require.NoError(c.t, err)
+	require.NoError(c.t, c.Nodes[len(c.Nodes)-1].Start())
 	return card
 }
 
@@ -38,7 +40,7 @@ func TestTheCommitteeGrowsFromSevenToTenUnderLoad(t *testing.T) {
 func TestEveryNodeIsReplacedWhileADeviceIsOffline(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	offline := c.enrol()
-	must(t, offline.sync(c.ctx))
+	require.NoError(t, offline.sync(c.ctx))
 	c.trade()
 
 	nodes := slices.Clone(c.Roster.Charter.Nodes)
@@ -48,12 +50,12 @@ func TestEveryNodeIsReplacedWhileADeviceIsOffline(t *testing.T) {
 	for i := range 4 {
 		c.await("an old node to retire", func() bool { return c.health(i).State == api.Retired })
 	}
-	must(t, offline.pay(c.members[1], 5))
+	require.NoError(t, offline.pay(c.members[1], 5))
 
 	// A restart of everything leaves the handovers to be found on disk.
 	c.Kill()
 	for _, n := range c.Nodes {
-		must(t, n.Start())
+		require.NoError(t, n.Start())
 	}
 	c.dependOn(4)
 	c.judge()
@@ -63,7 +65,7 @@ func TestANodeMovesToANewAddressAndOneThatMissedItFollows(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	c.trade()
 	port, release, err := local.ReservePorts()
-	must(t, err)
+	require.NoError(t, err)
 	defer release()
 	moved, listen := c.Nodes[1], local.ListenAddresses(port, 0)
 	nodes := slices.Clone(c.Roster.Charter.Nodes)
@@ -72,11 +74,11 @@ func TestANodeMovesToANewAddressAndOneThatMissedItFollows(t *testing.T) {
 	c.Nodes[0].Kill()
 	next := &protocol.Committee{Epoch: 1, Nodes: nodes}
 	_, err = c.client.Order(c.ctx, protocol.Action{Kind: protocol.ChangeCommittee, Committee: next}, c.Steward)
-	must(t, err)
+	require.NoError(t, err)
 	moved.Stop()
 	moved.Config.Listen = listen
-	must(t, moved.SaveConfig())
-	must(t, c.Start(c.ctx))
+	require.NoError(t, moved.SaveConfig())
+	require.NoError(t, c.Start(c.ctx))
 	c.dependOn(2)
 	c.judge()
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/fixture"
 	v1 "ferrowmere.coop/tallyline/proto/tallyline/v1"
@@ -59,7 +60,7 @@ func TestOnlyAnAccountsOwnKeysAndTheStewardsReadIt(t *testing.T) {
 		}
 	}
 	_, err := c.client.Reader(owner.Key).Account(c.ctx, owner.Account)
-	must(t, err)
+	require.NoError(t, err)
 }
 
 func TestWithoutAQuorumANodeSaysSoAtOnce(t *testing.T) {
@@ -91,7 +92,7 @@ func (c *committee) flood(command func(i uint64) []byte) {
 				busy = refusal.RetryAfter > 0
 			}
 		}
-		must(c.t, c.ctx.Err())
+		require.NoError(c.t, c.ctx.Err())
 	}
 }
 
@@ -100,17 +101,17 @@ func TestADeviceInALoopIsToldToWaitAndOthersAreNot(t *testing.T) {
 	looping, other := c.enrol(), c.enrol()
 	c.flood(func(i uint64) []byte { return c.signSync(looping.Key, looping.Device, i) })
 	_, err := c.submit(0, c.signSync(other.Key, other.Device, 1))
-	must(t, err)
+	require.NoError(t, err)
 }
 
 func TestReplayingADevicesSyncsDoesNotUseUpItsShare(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	m := c.enrol()
 	_, err := c.client.Submit(c.ctx, c.signSync(m.Key, m.Device, 1000))
-	must(t, err)
+	require.NoError(t, err)
 	c.flood(func(i uint64) []byte { return c.signSync(m.Key, m.Device, i%1000) })
 	_, err = c.submit(0, c.signSync(m.Key, m.Device, 1001))
-	must(t, err)
+	require.NoError(t, err)
 }
 
 func TestAForkBelowTheTipIsAccusedAndAReplayIsNot(t *testing.T) {
@@ -148,7 +149,7 @@ func TestAnImpostorAtANodesAddressIsNotTalkedTo(t *testing.T) {
 	c := startCommittee(t, 1, nil)
 	node := c.Roster.Charter.Nodes[0]
 	_, err := c.transport.Status(c.ctx, node, 0)
-	must(t, err)
+	require.NoError(t, err)
 	node.Key = fixture.Public("the real node")
 	if _, err := c.transport.Status(c.ctx, node, 0); err == nil || !strings.Contains(err.Error(), "does not hold the key") {
 		t.Errorf("got %v", err)
@@ -159,7 +160,7 @@ func TestANodeThatSaysItIsReadyCanBeReached(t *testing.T) {
 	listen := startCommittee(t, 1, map[int]string{0: "slow to open its ports"}).Nodes[0].Config.Listen
 	for _, address := range []string{listen.API, listen.Web} {
 		conn, err := net.Dial("tcp", address)
-		must(t, err)
+		require.NoError(t, err)
 		conn.Close()
 	}
 }
@@ -169,10 +170,10 @@ func TestBrowsersCurlAndGRPCAreAllServed(t *testing.T) {
 	web := c.Roster.Charter.Nodes[0].Web
 	post := func(body string) (*http.Response, string) {
 		request, err := http.NewRequest(http.MethodPost, web+tallylinev1connect.NodeServiceSubmitProcedure, strings.NewReader(body))
-		must(t, err)
+		require.NoError(t, err)
 		request.Header = http.Header{"Content-Type": {"application/json"}, "Origin": {"https://wallet.example"}}
 		response, err := http.DefaultClient.Do(request)
-		must(t, err)
+		require.NoError(t, err)
 		defer response.Body.Close()
 		reply, _ := io.ReadAll(response.Body)
 		return response, string(reply)
@@ -197,7 +198,7 @@ func TestAStolenDevicesOrdersDoNotUseUpTheRecoveryKeysShare(t *testing.T) {
 	m := c.enrol()
 	recovery := fixture.Key("recovery")
 	_, err := c.client.Order(c.ctx, protocol.Action{Kind: protocol.ReplaceRecovery, Account: m.Account, Key: protocol.PublicKeyOf(recovery)}, c.Steward)
-	must(t, err)
+	require.NoError(t, err)
 	c.await("node 0 to know the key", func() bool {
 		_, err := c.client.Reader(recovery).From(0).Account(c.ctx, m.Account)
 		return err == nil
@@ -210,7 +211,7 @@ func TestAStolenDevicesOrdersDoNotUseUpTheRecoveryKeysShare(t *testing.T) {
 	for range 10 {
 		c.flood(func(uint64) []byte { return pauseBy(m.Key) })
 		_, err := c.submit(0, pauseBy(recovery))
-		must(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -218,7 +219,7 @@ func TestSuspendingAnAccountStopsItFillingTheArchive(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	m := c.enrol()
 	_, err := c.client.Order(c.ctx, protocol.Action{Kind: protocol.Suspend, Account: m.Account}, c.Steward)
-	must(t, err)
+	require.NoError(t, err)
 	c.await("node 0 to know of it", func() bool {
 		view, err := c.client.Reader(m.Key).From(0).Account(c.ctx, m.Account)
 		return err == nil && view.Suspended
