@@ -28,7 +28,7 @@ wrong on the way. Its figures belong to the commit and the machine that it names
 |---|---|
 | [The engine](engine.md) | CometBFT's consensus without the rest of its node, though a rival was faster. |
 | [Ordering digests](ordering-digests.md) | Blocks name bundles of commands, which travel once, beside the consensus. |
-| [Outcome votes](outcome-votes.md) | A node signs once a block, and a Merkle path does the rest. |
+| [Outcome votes](outcome-votes.md) | One vote from each node covers a whole block, and a Merkle path leads to each result. |
 | [The serial path](serial-path.md) | Decode spends while verifying, on all cores, so that applying them is only sums. |
 | [Reading at a height](reading-at-a-height.md) | Remember how to undo recent blocks, so that nodes can give equal answers. |
 | [Coming back](coming-back.md) | One path for every start, whatever is on the disk. |
@@ -42,6 +42,7 @@ wrong on the way. Its figures belong to the commit and the machine that it names
 | [What a block keeps](what-a-block-keeps.md) | Only the commands that changed something, so replays cost no disk. |
 | [The archive](archive.md) | Plain files, no table of offsets, and few certificates. |
 | [The history index](history-index.md) | Index which runs of spends concern an account, and not each spend. |
+| [Growth](growth.md) | Nothing more is pruned: a year of everyday trade projects to 50 GB. |
 
 ## Finding out
 
