@@ -25,9 +25,10 @@ func TestABrokenUpdateStrandsNobodyAndAWholeOneKeepsTheLog(t *testing.T) {
 			return body
 		})
 		return ada.Eval(`async () => {
-			const { installing } = await (await navigator.serviceWorker.ready).update();
-			while (installing.state === "installing") await new Promise((changed) => (installing.onstatechange = changed));
-			return installing.state;
+			const { installing, waiting } = await (await navigator.serviceWorker.ready).update();
+			const release = installing ?? waiting; // the browser also looks by itself, and may have been first
+			while (release.state === "installing") await new Promise((changed) => (release.onstatechange = changed));
+			return release.state;
 		}`)
 	}
 
