@@ -55,7 +55,7 @@ func TestOpeningThatTimesOutIsFinishedByRepeatingIt(t *testing.T) {
 }
 
 func TestImportChecksEveryLineFirstAndEnrolsDevices(t *testing.T) {
-	w := sharedWorld(t)
+	w := ownWorld(t, local.Spec{}) // it finds its members by name
 	key := w.do("device new CHARTER --device phone").PublicKey
 	good := fmt.Sprintf("name,limit,devices\nImported Quay,80.00,%s\n", key)
 	for _, line := range []string{"Mill,lots,", ",5,", "Mill,5,abc", "Mill,5," + key + " " + key, "Mill,5", strings.Repeat("x", 65) + ",5,"} {
