@@ -54,3 +54,18 @@ none. The checker did allow for lost replies, but only for a device's *last* req
 device was answered again later. It now asks, at the height of each advance, whether any device has
 an unanswered request old enough to have become a hold. That is stricter than before where the lost
 reply is recent, and a test holds both sides.
+
+## What workloads could not reach
+
+A second, fresh reading of the promises found that workloads only spend and sync: no receipt, hand-in, order or read had ever met
+a fault under load. Teaching the big checker about them would have meant limits that change and records that keep every spend, so
+the [market](../docs/promises.md#the-market) is a separate, small trial that keeps everything and shares the soak's faults. It found no
+bug in the system. It had two of its own:
+
+- It took a hand-in that used a grant up for a renewal, because the expiry of an empty grant reads as 0.
+- It missed a planted bug, a lowered limit that refills go on drawing on. That plant turned out to change nothing, since the ledger
+  drains the limit just before it grants. But the hunt showed that nothing forbade escrow to grow while a limit drains. That is
+  now checked, and catches the bug where it does have an effect.
+
+We guessed that a new client, which has seen no confirmation, would be given old balances by nodes that were cut off. In two
+markets with partitions, one with two liars too, none of some 3,000 such reads was older than the device's last sync.
