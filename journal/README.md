@@ -48,6 +48,7 @@ wrong on the way. Its figures belong to the commit and the machine that it names
 
 | Page | The choice |
 |---|---|
+| [The baseline](baseline.md) | The first commit that did the whole job, and what has been gained since. |
 | [The lab](lab.md) | Real devices and fresh connections, on a schedule that never waits for the committee. |
 | [The checker](checker.md) | Judge a small record of what devices saw, with none of the ledger's code. |
 | [Liars and abuse](liars.md) | A liar is the real node with parts swapped, and a twin that shares its key. |
