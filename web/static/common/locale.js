@@ -10,3 +10,9 @@ export function formats(language) {
     dates: (options) => new Intl.DateTimeFormat(locale, options).format,
   };
 }
+
+/** Makes `plural(count, forms)`. A form is keyed by an exact count, or by one of the language's categories; # stands for the count. */
+export function plurals(language) {
+  const rules = new Intl.PluralRules(language);
+  return (count, forms) => (forms[count] ?? forms[rules.select(count)] ?? forms.other).replace("#", formats(language).count(count));
+}

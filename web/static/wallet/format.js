@@ -1,7 +1,7 @@
 // Amounts, dates and refusals as the member reads them.
 
 import { formats } from "../common/locale.js";
-import { language, t } from "./strings.js";
+import { language, t } from "./language.js";
 
 const { money, dates } = formats(language);
 export { money };

@@ -13,7 +13,6 @@ import { addDevice, pause, reportLost, retire, retired } from "./screens/safety.
 import { broken, device, settings, signal } from "./screens/settings.js";
 import { present, redrawIfChanged } from "./shell.js";
 import { onChange, profile, refresh, state } from "./state.js";
-import { language } from "./strings.js";
 import { connectEarly, syncByItself } from "./sync.js";
 
 const routes = {
@@ -43,7 +42,6 @@ function route() {
   present(phases[state.phase](name), rest.join("/"));
 }
 
-document.documentElement.lang = language;
 start("wallet", profile, connectEarly());
 try {
   await refresh();

@@ -7,7 +7,7 @@ import * as widgets from "../common/widgets.js";
 import { briefly, explain, money } from "./format.js";
 import { announce } from "./shell.js";
 import { state } from "./state.js";
-import { t } from "./strings.js";
+import { t } from "./language.js";
 
 const statusLooks = { saved: ["warn", "clock"], pending: ["warn", "alert"], confirmed: ["good", "check"], refused: ["bad", "cross"] };
 

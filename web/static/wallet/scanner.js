@@ -6,7 +6,7 @@ import { icon } from "../common/icons.js";
 import { field, notice } from "../common/widgets.js";
 import { explain } from "./format.js";
 import { form } from "./parts.js";
-import { t } from "./strings.js";
+import { t } from "./language.js";
 
 /** `use(text)` acts on the code. If it rejects, the reason is shown and scanning goes on. */
 export function scanner({ prompt, use, signal }) {

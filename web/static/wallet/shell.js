@@ -9,7 +9,7 @@
 
 import { fill, h } from "../common/dom.js";
 import { icon } from "../common/icons.js";
-import { t } from "./strings.js";
+import { t } from "./language.js";
 
 const app = document.getElementById("app");
 const announcer = document.body.appendChild(h("p.unseen", { role: "status" }));

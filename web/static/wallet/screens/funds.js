@@ -7,7 +7,7 @@ import { deadline, moment, money } from "../format.js";
 import { amountField, deviceRow, form, paymentRow, verdict } from "../parts.js";
 import { present } from "../shell.js";
 import { state } from "../state.js";
-import { t } from "../strings.js";
+import { t } from "../language.js";
 import { sync } from "../sync.js";
 
 const total = (devices) => devices.reduce((sum, device) => sum + device.escrow, 0);

@@ -8,7 +8,7 @@ import { day, explain, moment, time } from "../format.js";
 import { codeCard, form, knownName, paymentRow, paymentTitle, signedAmount, statusChip } from "../parts.js";
 import { go } from "../shell.js";
 import { change, state } from "../state.js";
-import { t } from "../strings.js";
+import { t } from "../language.js";
 
 const find = (id) => state.payments.find((p) => p.id === id);
 

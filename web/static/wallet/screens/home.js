@@ -7,7 +7,7 @@ import { dayMs, deadline, explain, money } from "../format.js";
 import { useUpdate } from "../offline.js";
 import { brand, form, paymentRow } from "../parts.js";
 import { change, state } from "../state.js";
-import { t } from "../strings.js";
+import { t } from "../language.js";
 import { sync } from "../sync.js";
 import { makeMain } from "./settings.js";
 

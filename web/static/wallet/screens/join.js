@@ -10,7 +10,7 @@ import { brand, code, deviceName, form, signalChoice, verdict } from "../parts.j
 import { scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
 import { change, startOver, state } from "../state.js";
-import { t } from "../strings.js";
+import { t } from "../language.js";
 import { sync, syncSoon } from "../sync.js";
 
 export function welcome() {

@@ -9,7 +9,7 @@ import { amountField, deviceRow, form, knownName, nameOf } from "../parts.js";
 import { scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
 import { change, state } from "../state.js";
-import { t } from "../strings.js";
+import { t } from "../language.js";
 import { syncSoon } from "../sync.js";
 
 export function pay(_, signal) {

@@ -6,7 +6,7 @@ import { brand, form, verdict } from "../parts.js";
 import { scanner } from "../scanner.js";
 import { go } from "../shell.js";
 import { change, state } from "../state.js";
-import { t } from "../strings.js";
+import { t } from "../language.js";
 
 const lockAfterMs = 2 * 60 * 1000;
 

@@ -8,7 +8,7 @@ import { amountField, codeCard, form, nameOf, verdict } from "../parts.js";
 import { scanner } from "../scanner.js";
 import { present } from "../shell.js";
 import { change } from "../state.js";
-import { t } from "../strings.js";
+import { t } from "../language.js";
 import { sync, syncSoon } from "../sync.js";
 
 // Only these show that a receipt is no payment. After any other failure, the payer may well have been charged.

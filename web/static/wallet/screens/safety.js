@@ -7,7 +7,7 @@ import { brand, codeCard, deviceName, form, verdict } from "../parts.js";
 import { scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
 import { change, startOver, state } from "../state.js";
-import { t } from "../strings.js";
+import { t } from "../language.js";
 import { syncSoon } from "../sync.js";
 import { settings } from "./settings.js";
 

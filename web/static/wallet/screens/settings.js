@@ -8,7 +8,7 @@ import { askToKeepData } from "../offline.js";
 import { brand, deviceName, form, signalChoice } from "../parts.js";
 import { go } from "../shell.js";
 import { change, state } from "../state.js";
-import { t } from "../strings.js";
+import { t } from "../language.js";
 import { sync, syncSoon } from "../sync.js";
 import { carryRow } from "./funds.js";
 

@@ -1,7 +1,9 @@
-// Every word that the wallet shows. To translate it, translate this file and set `language`.
-// Amounts, dates and names arrive already formatted.
+// Every word that the wallet shows, in English. docs/wallet.md says how to translate it.
+// Amounts, dates and names arrive already formatted; counts arrive as numbers, for `plural`.
 
-export const language = "en";
+import { plurals } from "../../common/locale.js";
+
+const plural = plurals("en");
 
 const syncAdvice = "Find signal, and the wallet will sort it out by itself.";
 const askSteward = "Please talk to a steward.";
@@ -10,7 +12,8 @@ const copied = `This wallet is a copy or an old backup, so it has stopped paying
 const stranded = `The cooperative lost some of this device's confirmed payments, so it has stopped paying. You did nothing wrong. Keep it as it is. ${askSteward}`;
 const cheated = `The paying device broke the rules, so this is not paid. ${askSteward}`;
 
-export const t = {
+export default {
+  direction: "ltr",
   appName: "Tallyline",
   windowTitle: (screen) => (screen === "Tallyline" ? screen : `${screen} · Tallyline`),
   unit: "credits",
@@ -92,7 +95,7 @@ export const t = {
     expired: "This device has been without signal for too long to pay. Nothing is lost: it works again as soon as it has synced.",
     mayHaveExpired: "This device's date was wrong when it last had signal, so it may have been away for too long. Your payments still count, but others may not be able to check them until you find signal.",
     clockSlow: "This device's date or time is behind the cooperative's. Put it right, so that it can tell you when it needs signal.",
-    expiring: (days) => `Find signal ${days < 1 ? "today" : days === 1 ? "within a day" : `within ${days} days`}, or this device will stop paying until you do.`,
+    expiring: (days) => `Find signal ${plural(days, { 0: "today", one: "within a day", other: "within # days" })}, or this device will stop paying until you do.`,
     stopped: {
       paused: "Top-ups are paused. You can still spend what this device carries.",
       suspended: `The stewards have suspended your account, so this device gets no top-ups. ${askSteward}`,
@@ -206,7 +209,7 @@ export const t = {
       title: "Part paid",
       due: "Still to pay",
       full: "Paid in full",
-      sum: (amount, paid, asked, parts) => `This receipt is for ${amount}. You have ${paid} of ${asked}, in ${parts === 1 ? "one part" : `${parts} parts`}.`,
+      sum: (amount, paid, asked, parts) => `This receipt is for ${amount}. You have ${paid} of ${asked}, in ${plural(parts, { one: "one part", other: "# parts" })}.`,
       tooMuch: (amount) => `That is ${amount} more than you asked for. You can refund it from your history.`,
       pending: (amount) => `${amount} of it is not checked yet.`,
       askRest: "Ask for the rest",
