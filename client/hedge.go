@@ -175,7 +175,7 @@ func (h *hedge[T]) launch(ctx context.Context) {
 
 // start calls the next node in the queue.
 func (h *hedge[T]) start(ctx context.Context, spare bool) {
-	c := &Call{node: h.queue[0], began: time.Now(), spare: spare, wasSpare: spare, steps: h.steps, over: h.over}
+	c := &Call{node: h.queue[0], began: time.Now(), spare: spare, steps: h.steps, over: h.over}
 	c.ctx, c.cancel = context.WithCancel(context.WithValue(ctx, callKey{}, c))
 	h.queue, h.calls[c.node] = h.queue[1:], c
 	h.open++

@@ -17,13 +17,12 @@ import (
 const handshakeBytes = 2400
 
 // A Call is how a Transport tells the client of a call's progress. It need tell nothing.
-// Its methods are for the goroutine that makes the call, and do nothing on a nil Call.
+// Its methods do nothing on a nil Call.
 type Call struct {
-	wasSpare bool
-	steps    chan<- step
-	over     <-chan struct{} // the hedge has stopped listening
-	ctx      context.Context
-	cancel   context.CancelFunc
+	steps  chan<- step
+	over   <-chan struct{} // the hedge has stopped listening
+	ctx    context.Context
+	cancel context.CancelFunc
 
 	// The rest is the hedge's own.
 	node                      int
@@ -47,9 +46,6 @@ func CallOf(ctx context.Context) *Call {
 	c, _ := ctx.Value(callKey{}).(*Call)
 	return c
 }
-
-// Spare reports whether the request must be held back until Connected allows it.
-func (c *Call) Spare() bool { return c != nil && c.wasSpare }
 
 // Slow says that connecting is taking longer than it does on this link.
 func (c *Call) Slow() { c.tell(func(c *Call) { c.slow = !c.isConnected }) }

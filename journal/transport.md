@@ -1,5 +1,33 @@
 # How a sync travels
 
+**By HTTPS over TCP, through `net/http`, and in no other way.** For a while a sync went in the first packet of a QUIC connection. The last commit
+that has QUIC is 84d5379. This page first says why it went, and then keeps the account of why it came.
+
+## Why QUIC went
+
+- **A caller with no key killed a node in 29 s**, with 207 MiB of one-byte frames behind a gap. The library holds up to 15 MiB of those for each connection,
+  where none of our budgets could see it. Its newest version does the same. TCP leaves reassembly to the kernel, which bounds it.
+- **It fed the collapse in a crowd.** A request in the first packet is on the line before it can be refused, there is no kernel's queue to wait in,
+  and a connection costs twice the CPU. An overloaded committee refused 50 handshakes for each device's visit.
+- **Members gained nothing.** They use the wallet, and a browser never sends a POST in its first packet.
+- One recorded first packet let an eavesdropper repeat a query, and watch the size of the answer.
+
+| Single runs, at 84d5379 or just before | QUIC | TCP |
+|---|---|---|
+| The Go client, 50 ms links, 320 syncs a second on one machine: p50, p99 | 80, 98 ms | 181, 198 ms |
+| The same over 300 ms links that lose 3% each way | 359, 1,153 ms | 938, 1,922 ms |
+| Small logs over links of 200 to 500 ms and 40 to 1,500 kbit/s: p50, p99, bytes up | 0.5 s, 1.1 s, 10 KB | 1.3 s, 5.6 s, 19 KB |
+| The wallet in Chromium, from cold, on a 300 ms link: refilled | 1,348 ms | 1,338 ms |
+| A node's CPU for a connection, at 3,300 a second | 732 µs | 343 µs |
+
+The Go client pays two more round trips, so the headline doubles. It is now a figure that a member's wallet can get. The third row is the fault of
+[our hedging](hedging.md), and not of TCP: the first version took 1.8 s and 0.9 KB there.
+
+We could have kept QUIC behind a patched copy of the library. That would have left two transports, two doors and two sets of bounds, for a client that members
+do not use. Tickets, doubled packets and the hand-written HTTP client went with it. CometBFT still links the library, but nothing of ours listens on UDP.
+
+The rest of this page was written when QUIC came.
+
 ## The problem
 
 A sync over TCP and TLS is three round trips. Over real links of 300 ms that lose 3% each way it took 1,014 ms, and 2,000 at p99,

@@ -11,62 +11,36 @@ import (
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
 
-func TestAWalletThatHasSyncedOnceCanSyncOverHTTP3Alone(t *testing.T) {
-	t.Parallel()
-	c, distance := browsertest.UpFarAway(t, "--no-demo")
-	ada, payee := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
-	ada.meetEveryNode()
-	ada.phone.Restart()
-	distance.NoTCP.Store(true)
-	ada.reopen()
-	ada.pay(payee, "3.00", "")
-	ada.Press("Done")
-	ada.allConfirmed()
-}
-
-// meetEveryNode has the browser call each node, as it will have after some days of use.
-func (m *member) meetEveryNode() {
-	for _, node := range m.committee.Roster.Charter.Nodes {
-		m.Eval(`async (node) => (await (await import("/common/network.js")).greet(node))`, node.Web)
-	}
-}
-
 // BenchmarkColdReconnect starts a browser 300 ms from the nodes, opens a wallet that has 50 receipts whose payer
 // has synced, and times from opening it: until it begins to sync, has verified its refill, and is done.
 //
 //	go test ./web -run '^$' -bench ColdReconnect -benchtime 9x
 func BenchmarkColdReconnect(b *testing.B) {
-	for _, noUDP := range []bool{false, true} {
-		b.Run(fmt.Sprintf("no_udp=%v", noUDP), func(b *testing.B) {
-			c, distance := browsertest.UpFarAway(b, "--no-demo")
-			ada := readyMember(b, c, "Ada Thorne", 400_00)
-			payer := c.AddDevice(c.OpenAccount("Ben", 4000_00).Account, "Ben's phone", 4000_00)
-			ada.meetEveryNode()
-			times := map[string][]float64{}
-			for b.Loop() {
-				ada.Eval(`async () => (await import("/wallet/sync.js")).sync()`)
-				for range 50 {
-					ada.call("receive", map[string]any{"text": fixture.Must(payer.Pay(device.Bill{To: ada.key.Account, Amount: 10})).Receipt})
-				}
-				c.Sync(payer)
-				ada.call("pay", map[string]any{"account": payer.Identity().Account, "amount": 1_00})
-				ada.phone.Restart()
-				distance.RTT.Store(int64(300 * time.Millisecond))
-				distance.NoUDP.Store(noUDP)
-				ada.reopen()
-				var started, refilled, informed float64
-				fmt.Sscan(ada.Eval(timeReconnect), &started, &refilled, &informed)
-				for name, took := range map[string]float64{"started": started, "refilled": refilled, "informed": informed} {
-					times[name] = append(times[name], took)
-				}
-			}
-			b.ReportMetric(0, "ns/op")
-			for name, times := range times {
-				slices.Sort(times)
-				b.ReportMetric(times[len(times)/2], name+"-median-ms")
-				b.ReportMetric(times[len(times)-1], name+"-max-ms")
-			}
-		})
+	c, distance := browsertest.UpFarAway(b, "--no-demo")
+	ada := readyMember(b, c, "Ada Thorne", 400_00)
+	payer := c.AddDevice(c.OpenAccount("Ben", 4000_00).Account, "Ben's phone", 4000_00)
+	times := map[string][]float64{}
+	for b.Loop() {
+		ada.Eval(`async () => (await import("/wallet/sync.js")).sync()`)
+		for range 50 {
+			ada.call("receive", map[string]any{"text": fixture.Must(payer.Pay(device.Bill{To: ada.key.Account, Amount: 10})).Receipt})
+		}
+		c.Sync(payer)
+		ada.call("pay", map[string]any{"account": payer.Identity().Account, "amount": 1_00})
+		ada.phone.Restart()
+		distance.RTT.Store(int64(300 * time.Millisecond))
+		ada.reopen()
+		var started, refilled, informed float64
+		fmt.Sscan(ada.Eval(timeReconnect), &started, &refilled, &informed)
+		for name, took := range map[string]float64{"started": started, "refilled": refilled, "informed": informed} {
+			times[name] = append(times[name], took)
+		}
+	}
+	b.ReportMetric(0, "ns/op")
+	for name, times := range times {
+		slices.Sort(times)
+		b.ReportMetric(times[len(times)/2], name+"-median-ms")
+		b.ReportMetric(times[len(times)-1], name+"-max-ms")
 	}
 }
 

@@ -41,7 +41,7 @@ func emptyReply(w http.ResponseWriter, _ *http.Request) {
 // counting returns a transport, and how many connections it has opened.
 func counting(t *testing.T) (*dial.Transport, *atomic.Int32) {
 	dials := new(atomic.Int32)
-	transport := dial.New(dial.Options{NoUDP: true, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+	transport := dial.New(dial.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 		dials.Add(1)
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}})

@@ -1,4 +1,4 @@
-// Package wire is the format of a call to a node and of its reply, whatever carries them.
+// Package wire is the format of a call to a node and of its reply.
 package wire
 
 import (
@@ -14,8 +14,6 @@ import (
 const (
 	// Path is where a call is posted over HTTP.
 	Path = "/v1/call"
-	// ALPN names calls over QUIC, where each is one stream.
-	ALPN = "tallyline/1"
 	// MaxRequestBytes is room for the largest command, and some to spare.
 	MaxRequestBytes = protocol.MaxCommandBytes + 1<<10
 	// MaxReplyBytes bounds what a lying node can make a device read.

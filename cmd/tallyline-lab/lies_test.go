@@ -45,13 +45,3 @@ func TestStalledUploadsKeepNoSyncOut(t *testing.T) {
 	}
 	expect(t, "confirmed", r.Spends.Confirmed, r.Spends.Saved)
 }
-
-func TestAFloodOfForgedDatagramsKeepsNoSyncOut(t *testing.T) {
-	takeTurn(t)
-	var r report.Report
-	call(t, 0, &r, "run", "testdata/trade.json", "--fault", `{"do": ["udp-flood"], "at": 0, "nodes": [6]}`)
-	if evidence := r.Faults[0].Evidence; evidence["abuse_handshakes"] == 0 || evidence["beside_confirmed"] == 0 || evidence["beside_kept_out"] > 0 {
-		t.Errorf("the largest syncs, beside the attack: %v", evidence)
-	}
-	expect(t, "confirmed", r.Spends.Confirmed, r.Spends.Saved)
-}

@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
-	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -74,12 +72,9 @@ func online(cmd *cobra.Command, who access, run sessionAction) *cobra.Command {
 
 // talk connects the session to the committee for one job.
 func (s *session) talk(ctx context.Context, roster *protocol.Roster, job func() (cli.Result, error)) (cli.Result, error) {
-	memory, remember := recall(s.flags.device)
-	defer remember()
-	transport := dial.New(dial.Options{Memory: memory})
+	transport := dial.New(dial.Options{})
 	defer transport.Close()
 	s.Client = client.New(roster, transport, client.Options{
-		Prefer:    transport.Near,
 		Confirmed: func([]byte, *protocol.Confirmation) { s.progressed() },
 	})
 
@@ -91,18 +86,6 @@ func (s *session) talk(ctx context.Context, roster *protocol.Roster, job func() 
 		keepHandovers(s.flags.charter, s.Roster())
 	}
 	return result, err
-}
-
-// recall returns the tickets in a device's folder, and a function that puts them back.
-// Losing them costs only a round trip, so neither can fail.
-func recall(dir string) (memory *dial.Memory, remember func()) {
-	if dir == "" {
-		return nil, func() {}
-	}
-	path := filepath.Join(dir, "tickets.json")
-	saved, _ := os.ReadFile(path)
-	memory = dial.Recall(saved)
-	return memory, func() { _ = os.WriteFile(path, memory.Encode(), 0o600) }
 }
 
 func (f *accessFlags) register(cmd *cobra.Command) {

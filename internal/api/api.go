@@ -1,4 +1,4 @@
-// Package api serves a node to devices over QUIC and HTTP, and keeps what strangers
+// Package api serves a node to devices over HTTPS, and keeps what strangers
 // can make it spend on connections, memory and handshakes within bounds.
 package api
 
@@ -10,6 +10,7 @@ import (
 	"io"
 
 	"ferrowmere.coop/tallyline/client/wire"
+	"ferrowmere.coop/tallyline/internal/door"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -31,22 +32,14 @@ type Service interface {
 // bodyPiece is how far memory is allocated ahead of what has arrived.
 const bodyPiece = 4 << 10
 
-// A place is a caller's connection, as whatever bounds the connections sees it.
-type place interface {
-	Hold(bytes int)
-	Excuse()
-	Earn(bytes int)
-	Serving() (done func())
-	Names() []any
-}
-
+// placeKey leads from a request's context to its connection.
 type placeKey struct{}
 
-func placeOf(ctx context.Context) place { return ctx.Value(placeKey{}).(place) }
+func placeOf(ctx context.Context) *door.Conn { return ctx.Value(placeKey{}).(*door.Conn) }
 
 // Caller names whom a request came from, for taking turns. It is empty for a call from within the node.
 func Caller(ctx context.Context) []any {
-	if p, ok := ctx.Value(placeKey{}).(place); ok {
+	if p, ok := ctx.Value(placeKey{}).(*door.Conn); ok {
 		return p.Names()
 	}
 	return nil

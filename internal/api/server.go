@@ -1,14 +1,12 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
 	"net/http"
-	"net/url"
 	"time"
 
 	"ferrowmere.coop/tallyline/client/wire"
@@ -22,7 +20,6 @@ const requestTimeout = 5 * time.Minute
 type Server struct {
 	service Service
 	http    *http.Server
-	udp     *udpDoor
 	door    *door.Door
 	backlog func() int
 }
@@ -33,7 +30,7 @@ func NewServer(service Service, backlog func() int, log *slog.Logger) *Server {
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	return &Server{service: service, udp: newUDPDoor(backlog), door: door.ForDevices(), backlog: backlog, http: &http.Server{
+	return &Server{service: service, door: door.ForDevices(), backlog: backlog, http: &http.Server{
 		Handler:           newHandler(service),
 		Protocols:         &protocols,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 8, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 64 << 10},
@@ -88,10 +85,6 @@ func newHandler(service Service) http.Handler {
 		w.Header().Set("Content-Type", "application/octet-stream")
 		if r.Header.Get("Origin") != "" {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
-			if r.TLS != nil { // a browser remembers this for 90 days, and then begins with HTTP/3
-				port := cmp.Or((&url.URL{Host: r.Host}).Port(), "443")
-				w.Header().Set("Alt-Svc", `h3=":`+port+`"; ma=7776000`)
-			}
 		}
 		// A write fails only if the caller has gone, which ends the request's context.
 		_, _ = w.Write(serve(r.Context(), service, r.Body, func(part []byte) {

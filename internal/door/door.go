@@ -126,8 +126,8 @@ func AddressOf(c net.Conn) netip.Addr {
 	return remote.AddrPort().Addr().Unmap()
 }
 
-// NetworksOf returns the networks that a caller is counted in, the smallest first.
-func NetworksOf(address netip.Addr) (networks [len(networkSizes)]netip.Prefix) {
+// networksOf returns the networks that a caller is counted in, the smallest first.
+func networksOf(address netip.Addr) (networks [len(networkSizes)]netip.Prefix) {
 	for i, size := range networkSizes {
 		bits := size.bits6
 		if address.Is4() {
@@ -144,7 +144,7 @@ func (d *Door) enter(raw net.Conn) (c, closing *Conn) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	c = &Conn{Conn: raw, door: d, index: len(d.conns), earned: handshakeBytes, paidUntil: now.Add(d.grace)}
-	for i, prefix := range NetworksOf(address) {
+	for i, prefix := range networksOf(address) {
 		if d.networks[prefix] == nil {
 			d.networks[prefix] = &network{prefix: prefix, share: networkSizes[i].shares * d.share}
 		}

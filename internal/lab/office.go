@@ -25,7 +25,7 @@ type Office struct {
 
 // NewOffice returns an office that signs with the given stewards' keys. The caller must Close it.
 func NewOffice(roster *protocol.Roster, keys ...ed25519.PrivateKey) *Office {
-	transport := dial.New(dial.Options{NoUDP: true})
+	transport := dial.New(dial.Options{})
 	return &Office{transport, client.New(roster, transport, client.Options{}), keys}
 }
 

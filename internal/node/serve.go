@@ -33,14 +33,8 @@ func (n *Node) serve(ctx context.Context) error {
 		return err
 	}
 	server, admin, listen := api.NewServer(service, n.backlog, n.log), n.adminServer(), n.home.Config.Listen
-	devices := port{
-		address: listen.API, serve: func(l net.Listener) error { return server.Serve(l, pinned) },
-		serveUDP: func(ctx context.Context, c net.PacketConn) error { return server.ServeQUIC(ctx, c, pinned, n.home.Key) },
-	}
+	devices := port{address: listen.API, serve: func(l net.Listener) error { return server.Serve(l, pinned) }}
 	browsers := port{address: listen.Web, serve: func(l net.Listener) error { return server.Serve(l, forBrowsers) }}
-	if forBrowsers != nil {
-		browsers.serveUDP = func(ctx context.Context, c net.PacketConn) error { return server.ServeHTTP3(ctx, c, forBrowsers) }
-	}
 	// The operator's port is last, so that a node never says it is ready before devices can reach it.
 	err = servePorts(ctx, devices, browsers, port{address: listen.Admin, serve: admin.Serve})
 	return errors.Join(err, server.Close(), admin.Close())
@@ -70,9 +64,8 @@ func (n *Node) report(w http.ResponseWriter, mustBeReady bool) {
 
 // A port is an address, which is empty if it is not wanted, and what to serve there.
 type port struct {
-	address  string
-	serve    func(net.Listener) error
-	serveUDP func(context.Context, net.PacketConn) error // nil if it is for TCP alone
+	address string
+	serve   func(net.Listener) error
 }
 
 // servePorts opens ports in order, and serves them until ctx ends or one fails.
@@ -89,18 +82,6 @@ func servePorts(ctx context.Context, ports ...port) error {
 			break
 		}
 		group.Go(func() error { return p.serveOn(ctx, listener) })
-		if p.serveUDP == nil {
-			continue
-		}
-		socket, err := net.ListenPacket("udp", listener.Addr().String())
-		if err != nil {
-			group.Go(func() error { return listenError(err) })
-			break
-		}
-		group.Go(func() error {
-			defer socket.Close()
-			return p.serveUDP(ctx, socket)
-		})
 	}
 	return group.Wait()
 }

@@ -48,18 +48,6 @@ func Client(key ed25519.PublicKey) *tls.Config {
 	return config
 }
 
-// Resumable returns a configuration for QUIC, where a ticket lets a request leave with the first packet.
-//
-// Its clock stands still, so that a ticket outlasts any time offline, and a device's wrong clock.
-// TLS would end one after a week, in case a certificate had been revoked; here a ticket is kept
-// under the node's key, which only a handover revokes.
-func Resumable(config *tls.Config, alpn string) *tls.Config {
-	config = config.Clone()
-	config.NextProtos, config.SessionTicketsDisabled = []string{alpn}, false
-	config.Time = func() time.Time { return time.Unix(1<<30, 0) }
-	return config
-}
-
 // PeerKey returns the key that the other end holds, or nil.
 func PeerKey(state tls.ConnectionState) ed25519.PublicKey {
 	if len(state.PeerCertificates) == 0 {
@@ -70,7 +58,7 @@ func PeerKey(state tls.ConnectionState) ed25519.PublicKey {
 }
 
 // base allows one curve, so the first guess is always right and a handshake is
-// one round trip. Over TCP, resuming saves no round trip, so tickets would be wasted bytes.
+// one round trip. Resuming saves no round trip, so tickets would be wasted bytes.
 func base() *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,

@@ -74,8 +74,6 @@ func Run(ctx context.Context, job Job) map[string]int64 {
 			a.flood(ctx, &running, a.replays())
 		case workload.StalledUploads:
 			running.Go(func() { a.hog(ctx) })
-		case workload.UDPFlood:
-			running.Go(func() { a.floodUDP(ctx) })
 		case workload.SlowConnections:
 			for i := range slowConnections {
 				running.Go(func() { a.linger(ctx, i) })
@@ -91,7 +89,7 @@ func Run(ctx context.Context, job Job) map[string]int64 {
 func (a *attack) flood(ctx context.Context, running *sync.WaitGroup, command func(n int) []byte) {
 	for caller := range callers {
 		running.Go(func() {
-			transport := dial.New(dial.Options{NoUDP: true})
+			transport := dial.New(dial.Options{})
 			defer transport.Close()
 			for n := caller; ctx.Err() == nil; n += callers {
 				_, err := transport.Submit(ctx, a.Node, command(n), 0)

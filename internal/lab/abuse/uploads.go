@@ -32,7 +32,7 @@ func (a *attack) hog(ctx context.Context) {
 	}
 	begun.Wait()
 	for n := 0; n == 0 || ctx.Err() == nil; n++ {
-		a.count(a.syncBeside(attacking, n, true))
+		a.count(a.syncBeside(attacking, n))
 	}
 	stop()
 	running.Wait()
@@ -58,15 +58,12 @@ func (a *attack) upload(ctx context.Context, i int, sent func()) {
 }
 
 // syncBeside tries the nth honest sync, once, and says whether the node took it in.
-func (a *attack) syncBeside(ctx context.Context, n int, noUDP bool) string {
+func (a *attack) syncBeside(ctx context.Context, n int) string {
 	entry := protocol.Entry{To: 1, Amount: protocol.MaxAmount, Ref: strings.Repeat("x", protocol.MaxRefBytes)}
 	segment := protocol.NewSegment(a.First+protocol.DeviceID(n%devices), 2, protocol.Hash{}, slices.Repeat([]protocol.Entry{entry}, protocol.MaxSegmentEntries))
 	command := protocol.SignSync(a.Ledger, key(n%devices), segment, segment.HeadAt(segment.Last()), protocol.Request{Number: uint64(n + 1)})
-	transport := dial.New(dial.Options{NoUDP: noUDP, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+	transport := dial.New(dial.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, network, address)
-		if network == "udp" {
-			return conn, err
-		}
 		return slowLink{conn}, err
 	}})
 	defer transport.Close()

@@ -41,7 +41,6 @@ const (
 type fleet struct {
 	roster   *protocol.Roster
 	pool     *dial.Transport // for untimed actions
-	tickets  dial.Memory
 	plan     *workload.Plan
 	ids      IDs
 	end      time.Duration
@@ -77,7 +76,7 @@ func newFleet(job *Job) (*fleet, error) {
 		roster: roster.Remembering(), plan: plan, ids: job.Enrolment.IDs, end: job.End, lanes: job.Lanes,
 		recorder: record.New(job.Enrolment.Terms), meter: newMeter(plan),
 	}
-	f.pool = dial.New(dial.Options{NoUDP: true, Dial: f.noting(new(net.Dialer).DialContext)})
+	f.pool = dial.New(dial.Options{Dial: f.noting(new(net.Dialer).DialContext)})
 	if f.room = make(room, 1); job.Folder == "" {
 		f.room = newRoom(job.Workers, plan.Nodes)
 	}

@@ -232,7 +232,7 @@ func (a *actor) connect(ctx context.Context, e *errand) (_ client.Transport, _ c
 		return f.pool, client.Options{Patience: untimedPatience}, func() {}
 	}
 	traits := f.plan.Traits(a.Device)
-	limits := link.Limits{Shape: link.Shape{RTT: traits.RTT, Kbits: traits.Kbits, Loss: traits.Loss}, NoUDP: traits.NoUDP, Lifted: f.limits.Done()}
+	limits := link.Limits{Shape: link.Shape{RTT: traits.RTT, Kbits: traits.Kbits, Loss: traits.Loss}, Lifted: f.limits.Done()}
 	for i, node := range f.roster.Charter.Nodes {
 		if !slices.Contains(e.reach, i) {
 			limits.OutOfReach = append(limits.OutOfReach, node.API)
@@ -243,8 +243,8 @@ func (a *actor) connect(ctx context.Context, e *errand) (_ client.Transport, _ c
 	}
 	ctx, endSignal := context.WithCancel(ctx)
 	signal := link.NewSignal(ctx, a.Number, limits)
-	transport := dial.New(dial.Options{Dial: f.noting(signal.DialContext), Memory: f.memoryOf(a.Number, traits)})
-	return transport, client.Options{Lied: f.meter.liedTo, Prefer: transport.Near}, func() {
+	transport := dial.New(dial.Options{Dial: f.noting(signal.DialContext)})
+	return transport, client.Options{Lied: f.meter.liedTo}, func() {
 		transport.Close()
 		up, down := signal.Bytes()
 		f.meter.add(e.step.Event, tally.Traffic{BytesUp: up, BytesDown: down, Connections: signal.Connections()})

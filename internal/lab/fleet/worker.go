@@ -57,9 +57,7 @@ type worker struct {
 
 func (w *worker) Open(job *Job, _ *bool) (err error) {
 	w.inMemory = job.Folder == ""
-	if w.fleet, err = newFleet(job); err == nil {
-		w.fleet.fetchTickets(w.ctx)
-	}
+	w.fleet, err = newFleet(job)
 	return err
 }
 

@@ -1,4 +1,4 @@
-// Package link makes real TCP connections and UDP sockets behave like slow, distant or broken
+// Package link makes real TCP connections behave like slow, distant or broken
 // ones: a device's radio, and the wires between nodes.
 package link
 

@@ -17,7 +17,6 @@ type Limits struct {
 	Shape
 	OutOfReach []string        // addresses that cannot be dialled
 	Lifted     <-chan struct{} // once closed, no limit applies
-	NoUDP      bool            // datagrams vanish
 }
 
 // A Signal is a device's link to the committee, for one network action.
@@ -36,25 +35,23 @@ func NewSignal(ctx context.Context, device int, limits Limits) *Signal {
 	return &Signal{ctx: ctx, limits: limits, device: device, out: lane{Shape: limits.Shape}, in: lane{Shape: limits.Shape}}
 }
 
-// Bytes says how much has been sent and received so far, TLS and QUIC included.
+// Bytes says how much has been sent and received so far, TLS included.
 func (s *Signal) Bytes() (up, down int64) { return s.up.Load(), s.down.Load() }
 
 // Connections says how many have been dialled so far, whether or not they were made.
 func (s *Signal) Connections() int { return int(s.dials.Load()) }
 
-// DialContext connects as net.Dialer does. TCP takes one round trip about it.
+// DialContext connects as net.Dialer does. That takes one round trip.
 func (s *Signal) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	s.dials.Add(1)
 	outOfReach := slices.Contains(s.limits.OutOfReach, address)
-	if network == "tcp" {
-		if !sleepUntil(s.ctx, time.Now().Add(s.limits.RTT+s.out.resending(synTimeout)+s.in.resending(synTimeout)), s.limits.Lifted) {
-			return nil, s.ctx.Err()
-		}
+	if !sleepUntil(s.ctx, time.Now().Add(s.limits.RTT+s.out.resending(synTimeout)+s.in.resending(synTimeout)), s.limits.Lifted) {
+		return nil, s.ctx.Err()
 	}
 	if outOfReach && !closed(s.limits.Lifted) {
 		return nil, errOutOfReach
 	}
-	dialer := s.dialer(network, address)
+	dialer := s.dialer(address)
 	conn, err := dialer.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
@@ -63,9 +60,7 @@ func (s *Signal) DialContext(ctx context.Context, network, address string) (net.
 		// A reset leaves no socket in TIME_WAIT; at thousands of connections a second those use up the ports.
 		_ = tcp.SetLinger(0)
 	}
-	if network == "udp" {
-		conn = s.shapeSocket(conn)
-	} else if conn = (&countedConn{conn, s}); s.limits.Shape != (Shape{}) {
+	if conn = (&countedConn{conn, s}); s.limits.Shape != (Shape{}) {
 		conn = shape(conn, &s.out, &s.in, deviceWindow, s.limits.Lifted)
 	}
 	context.AfterFunc(s.ctx, func() { conn.Close() })
@@ -74,11 +69,11 @@ func (s *Signal) DialContext(ctx context.Context, network, address string) (net.
 
 // dialer gives each device a loopback address of its own, where the system
 // has them, so that a node sees a crowd and not one very busy caller.
-func (s *Signal) dialer(network, address string) *net.Dialer {
+func (s *Signal) dialer(address string) *net.Dialer {
 	dialer := &net.Dialer{KeepAlive: -1}
 	if to, err := netip.ParseAddrPort(address); err == nil && to.Addr().Is4() && to.Addr().IsLoopback() {
 		n := 1<<16 + s.device%(250<<16)
-		bindSource(dialer, network, net.IPv4(127, byte(n>>16), byte(n>>8), byte(n)))
+		bindSource(dialer, net.IPv4(127, byte(n>>16), byte(n>>8), byte(n)))
 	}
 	return dialer
 }

@@ -9,11 +9,7 @@ import (
 
 // bindSource dials from the given address. The port is left for connect to
 // choose, which needs it to be free only for this pair of addresses.
-func bindSource(dialer *net.Dialer, network string, source net.IP) {
-	if network == "udp" {
-		dialer.LocalAddr = &net.UDPAddr{IP: source}
-		return
-	}
+func bindSource(dialer *net.Dialer, source net.IP) {
 	dialer.LocalAddr = &net.TCPAddr{IP: source}
 	dialer.Control = func(_, _ string, raw syscall.RawConn) error {
 		return raw.Control(func(fd uintptr) {

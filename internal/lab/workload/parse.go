@@ -12,7 +12,7 @@ import (
 
 var (
 	topKeys       = strings.Fields("seed scale time_scale grant_lifetime groups events")
-	groupKeys     = strings.Fields("accounts devices credit_limit clock_offset rtt_ms kbit_s loss_percent no_udp no_ticket")
+	groupKeys     = strings.Fields("accounts devices credit_limit clock_offset rtt_ms kbit_s loss_percent")
 	nodeEventKeys = strings.Fields("do at times every nodes for")
 	eventKeys     = append(strings.Fields("together who slots spends amount to skew unopened by"), nodeEventKeys...)
 )

@@ -33,11 +33,10 @@ type Device struct{ Number, Account, Slot int }
 
 // Traits are what a device's group gives it.
 type Traits struct {
-	ClockOffset     time.Duration
-	RTT             time.Duration
-	Kbits           float64 // 0 for no cap
-	Loss            float64 // the share of packets, each way
-	NoUDP, NoTicket bool
+	ClockOffset time.Duration
+	RTT         time.Duration
+	Kbits       float64 // 0 for no cap
+	Loss        float64 // the share of packets, each way
 }
 
 // A Step names one action in one round of one device.
@@ -98,7 +97,7 @@ func (p *Plan) Traits(d Device) Traits {
 	t := Traits{
 		ClockOffset: p.scaled(g.ClockOffset.real(s.uniform())),
 		RTT:         seconds(g.RTT.real(s.uniform()) / 1000),
-		Loss:        g.LossPercent / 100, NoUDP: g.NoUDP, NoTicket: g.NoTicket,
+		Loss:        g.LossPercent / 100,
 	}
 	if g.Kbits != nil {
 		t.Kbits = g.Kbits.real(s.uniform())

@@ -35,8 +35,6 @@ type Group struct {
 	RTT         Draw    `json:"rtt_ms"`
 	Kbits       *Draw   `json:"kbit_s,omitempty"`
 	LossPercent float64 `json:"loss_percent,omitempty"`
-	NoUDP       bool    `json:"no_udp,omitempty"`
-	NoTicket    bool    `json:"no_ticket,omitempty"`
 }
 
 // An Event is a list of actions, for devices or for nodes, and when they fall due.
@@ -109,13 +107,12 @@ const (
 	EndlessReplays  Action = "endless-replays"
 	SlowConnections Action = "slow-connections"
 	StalledUploads  Action = "stalled-uploads"
-	UDPFlood        Action = "udp-flood"
 )
 
 var (
 	deviceActions = []Action{Spend, Pay, Sync, Surrender, Replay, Crash, Restore, Lose, WrongClock, RightClock}
 	lies          = []Action{LieYes, LieSplit, LieJunk, LieSlow, LieHoard, LieFlood, LieRubbish, LieEmpty, LieGreedy, LieWithhold}
-	abuses        = []Action{ForgedSyncs, LoopingDevice, EndlessReplays, SlowConnections, StalledUploads, UDPFlood}
+	abuses        = []Action{ForgedSyncs, LoopingDevice, EndlessReplays, SlowConnections, StalledUploads}
 	extraFaults   = append([]Action{OldDisk, TornTail, FlippedBit, Restart, Replace, LieFlood, LieRubbish, LieEmpty, LieGreedy, LieWithhold}, abuses...)
 	nodeActions   = slices.Concat([]Action{Kill, Wipe, Pause, Partition, Recover, LieYes, LieSplit, LieJunk, LieSlow, LieHoard}, extraFaults)
 )

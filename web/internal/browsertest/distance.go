@@ -1,7 +1,6 @@
 package browsertest
 
 import (
-	"context"
 	"crypto/sha256"
 	"crypto/x509"
 	"encoding/base64"
@@ -25,10 +24,9 @@ import (
 )
 
 // A Distance is the link between browsers and a committee's web ports, which speak HTTPS.
-// It passes packets, so a browser makes its own handshakes, and may use HTTP/3.
+// It passes bytes, so a browser makes its own handshakes.
 type Distance struct {
-	RTT          atomic.Int64 // a time.Duration, for new connections
-	NoTCP, NoUDP atomic.Bool
+	RTT atomic.Int64 // a time.Duration, for new connections
 
 	t     testing.TB
 	flags []string // for the browser
@@ -57,58 +55,27 @@ func (d *Distance) certify() webcert.Config {
 	require.NoError(d.t, os.WriteFile(files.CertFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Certificate[0]}), 0o600))
 	require.NoError(d.t, os.WriteFile(files.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
 	pin := sha256.Sum256(server.Certificate().RawSubjectPublicKeyInfo)
-	// Chromium allows QUIC with a private certificate only on a host for which it is forced. Nothing uses that port.
-	d.flags = []string{"--ignore-certificate-errors-spki-list=" + base64.StdEncoding.EncodeToString(pin[:]), "--origin-to-force-quic-on=127.0.0.1:1"}
+	d.flags = []string{"--ignore-certificate-errors-spki-list=" + base64.StdEncoding.EncodeToString(pin[:])}
 	return files
 }
 
 // relay returns an address that leads to target.
 func (d *Distance) relay(target string) string {
-	for {
-		listener := fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
-		d.t.Cleanup(func() { listener.Close() })
-		if socket, err := net.ListenPacket("udp", listener.Addr().String()); err == nil {
-			d.t.Cleanup(func() { socket.Close() })
-			go d.relayTCP(listener, target)
-			go d.relayUDP(socket, target)
-			return listener.Addr().String()
+	listener := fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
+	d.t.Cleanup(func() { listener.Close() })
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			go d.pass(near, target)
 		}
-	}
+	}()
+	return listener.Addr().String()
 }
 
-func (d *Distance) dial(ctx context.Context, network, target string) (net.Conn, error) {
-	limits := link.Limits{Shape: link.Shape{RTT: time.Duration(d.RTT.Load())}, NoUDP: d.NoUDP.Load()}
-	return link.NewSignal(ctx, 0, limits).DialContext(ctx, network, target)
-}
-
-func (d *Distance) relayTCP(listener net.Listener, target string) {
-	for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-		go func() {
-			defer near.Close()
-			if far, err := d.dial(d.t.Context(), "tcp", target); err == nil && !d.NoTCP.Load() {
-				go func() { _, _ = io.Copy(far, near); far.Close() }()
-				_, _ = io.Copy(near, far)
-			}
-		}()
-	}
-}
-
-func (d *Distance) relayUDP(socket net.PacketConn, target string) {
-	callers, buf := map[string]net.Conn{}, make([]byte, 1500)
-	for n, from, err := socket.ReadFrom(buf); err == nil; n, from, err = socket.ReadFrom(buf) {
-		far := callers[from.String()]
-		if far == nil {
-			if far, err = d.dial(d.t.Context(), "udp", target); err != nil {
-				return
-			}
-			callers[from.String()] = far
-			go func() {
-				buf := make([]byte, 1500)
-				for n, err := far.Read(buf); err == nil; n, err = far.Read(buf) {
-					_, _ = socket.WriteTo(buf[:n], from)
-				}
-			}()
-		}
-		_, _ = far.Write(buf[:n]) // a relay may lose a datagram
+func (d *Distance) pass(near net.Conn, target string) {
+	defer near.Close()
+	ctx, limits := d.t.Context(), link.Limits{Shape: link.Shape{RTT: time.Duration(d.RTT.Load())}}
+	if far, err := link.NewSignal(ctx, 0, limits).DialContext(ctx, "tcp", target); err == nil {
+		go func() { _, _ = io.Copy(far, near); far.Close() }()
+		_, _ = io.Copy(near, far)
 	}
 }
