@@ -55,6 +55,7 @@ type Wallet struct {
 	notebook  *shelf.Shelf[notebook]
 	history   *shelf.Shelf[history]
 	receipts  *shelf.Shelf[receipts]
+	names     *shelf.Map // attested names, by account number
 	unlocked  atomic.Bool
 	near      atomic.Value // the web address of the last node that answered a command
 	connected atomic.Bool
@@ -83,6 +84,7 @@ func Open(config Config) (*Wallet, error) {
 		notebook: shelf.New[notebook](config.Storage("notebook")),
 		history:  shelf.New[history](config.Storage("history")),
 		receipts: shelf.New[receipts](config.Storage("receipts")),
+		names:    shelf.NewMap(config.Storage("names")),
 	}
 	w.near.Store(config.Near)
 	return w, nil
