@@ -18,6 +18,8 @@ type Received struct {
 	// for all of the payer's unconfirmed entries, so handing it in may not settle it.
 	// A cheat can make such a receipt, never sync, and leave no proof of cheating.
 	NeedsPayer bool `json:"needs_payer,omitzero"`
+	// Name is the payer's, if the committee's signatures prove it. It too comes from Receive, and is not kept.
+	Name string `json:"name,omitzero"`
 
 	signer protocol.Mark // of the key that signed it
 }
@@ -103,7 +105,9 @@ func (d *Device) Receive(text string) (Received, error) {
 			k.unchecked = receipt.Encode()
 		}
 		d.keep(k)
-		r.NeedsPayer = p.Cut()
+		if r.NeedsPayer = p.Cut(); !r.Unproven() {
+			r.Name = receipt.Grant.Result.Standing.Name
+		}
 		return r, nil
 	})
 }

@@ -27,6 +27,7 @@ type Standing struct {
 	Device  DeviceID
 	Account AccountID
 	Key     PublicKey
+	Name    string // the account's, so that the proof of a grant also shows a payee who pays
 
 	Tip     uint64 // its log is confirmed up to this entry
 	TipMark Mark   // HeadMark of the head there; meaningless while Tip is 0
@@ -57,6 +58,7 @@ func (s *Standing) walk(c *codec) {
 	number(c, &s.Device)
 	number(c, &s.Account)
 	c.fixed(s.Key[:])
+	c.text(&s.Name, MaxNameBytes)
 	number(c, &s.Tip)
 	c.fixed(s.TipMark[:])
 	number(c, &s.Meter)

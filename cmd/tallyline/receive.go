@@ -130,10 +130,11 @@ type accepted struct {
 }
 
 func (a accepted) Text(w io.Writer) {
+	payer := named(a.Name, a.From)
 	if doubt := a.Doubt(); doubt != nil {
-		fmt.Fprintf(w, "Pending: %s from %s, payment %s.\nWarning: %v.\n", a.Amount, a.From, spendName(a.SpendID), doubt)
+		fmt.Fprintf(w, "Pending: %s from %s, payment %s.\nWarning: %v.\n", a.Amount, payer, spendName(a.SpendID), doubt)
 	} else {
-		fmt.Fprintf(w, "Good receipt: %s from %s, payment %s.\n", a.Amount, a.From, spendName(a.SpendID))
+		fmt.Fprintf(w, "Good receipt: %s from %s, payment %s.\n", a.Amount, payer, spendName(a.SpendID))
 	}
 	if text := note(a.Ref, a.Refund); text != "" {
 		fmt.Fprintln(w, "Reference:", text)

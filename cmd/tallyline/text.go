@@ -83,3 +83,11 @@ func parseDevice(text string) (protocol.DeviceID, error) {
 	}
 	return protocol.DeviceID(id), nil
 }
+
+// named gives an account's number, and its name if the committee has attested one.
+func named(name string, account protocol.AccountID) string {
+	if name == "" {
+		return account.String()
+	}
+	return fmt.Sprintf("%s (%s)", account, name)
+}

@@ -197,7 +197,7 @@ func (a *account) mainAmong(lookUp func(protocol.DeviceID) *device) (main protoc
 func (l *Ledger) standing(id protocol.DeviceID, request protocol.Request) *protocol.Standing {
 	d := l.devices.at(id)
 	s := &protocol.Standing{
-		Device: id, Account: d.account, Key: d.key,
+		Device: id, Account: d.account, Key: d.key, Name: *l.accountNames.at(d.account),
 		Tip: d.tip, TipMark: protocol.HeadMark(d.head), Meter: d.used ^ d.mask(d.tip),
 		Allowance: d.escrow, Granted: d.granted, Expires: l.expires(d),
 		Request: d.request, Keep: d.escrow, Accounts: l.accounts.len, Lost: d.lost,

@@ -1,0 +1,23 @@
+package device
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func TestAReceiptNamesItsPayerOnlyAsTheCommitteeDid(t *testing.T) {
+	_, payer, shop := newPair(t)
+	renamed := func(epoch uint32) string {
+		receipt := fixture.Must(ParseReceipt(payer.pay(shop, 10).Receipt))
+		receipt.Grant.Result.Standing.Name, receipt.Grant.Outcome.Epoch = "The Bakery", epoch
+		receipt.Grant.Outcome.Results = receipt.Grant.Path.Root(receipt.Grant.Result.Leaf())
+		return FormatReceipt(receipt)
+	}
+	require.Equal(t, "Member", fixture.Must(shop.Receive(payer.pay(shop, 10).Receipt)).Name)
+	shop.expectReceive(renamed(0), protocol.BadSignature)
+	require.Empty(t, fixture.Must(shop.Receive(renamed(1))).Name, "a committee that the shop does not know proves nothing")
+}
