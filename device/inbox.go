@@ -115,6 +115,7 @@ type receivedHeader struct {
 func (k *kept) appendPart(b []byte) []byte {
 	b = appendFixed(append(b, partReceived), &receivedHeader{k.SpendID, k.signer, k.From, k.Progress, k.at, k.until})
 	b = appendBlob(b, protocol.AppendEntry(nil, &k.Entry, 0))
+	b = appendBlob(b, []byte(k.Name))
 	return appendBlob(appendBlob(appendBlob(appendBlob(b, []byte(k.Why)), k.handIn), k.unchecked), k.rival)
 }
 
@@ -126,6 +127,7 @@ func readReceived(r *reader) *kept {
 	k := &kept{Received: Received{SpendID: h.ID, From: h.From, Progress: h.Progress, signer: h.Signer}, at: h.At, until: h.Until}
 	_, err := protocol.ReadEntry(r.blob(), &k.Entry)
 	r.fail(err)
+	k.Name = string(r.blob())
 	k.Why, k.handIn, k.unchecked, k.rival = protocol.Code(r.blob()), r.blob(), r.blob(), r.blob()
 	return k
 }

@@ -18,7 +18,7 @@ type Received struct {
 	// for all of the payer's unconfirmed entries, so handing it in may not settle it.
 	// A cheat can make such a receipt, never sync, and leave no proof of cheating.
 	NeedsPayer bool `json:"needs_payer,omitzero"`
-	// Name is the payer's, if the committee's signatures prove it. It too comes from Receive, and is not kept.
+	// Name is the payer's, if the committee's signatures prove it.
 	Name string `json:"name,omitzero"`
 
 	signer protocol.Mark // of the key that signed it
@@ -96,6 +96,9 @@ func (d *Device) Receive(text string) (Received, error) {
 		} else if r.Why != protocol.OK {
 			r.Progress = Pending
 		}
+		if !r.Unproven() {
+			r.Name = receipt.Grant.Result.Standing.Name
+		}
 		k := &kept{Received: r, at: d.Clock.Age, handIn: protocol.Command{HandIn: p}.Encode(d.Ledger)}
 		if err := d.acceptable(r); err != nil {
 			d.keepRival(k, protocol.CodeOf(err))
@@ -105,9 +108,7 @@ func (d *Device) Receive(text string) (Received, error) {
 			k.unchecked = receipt.Encode()
 		}
 		d.keep(k)
-		if r.NeedsPayer = p.Cut(); !r.Unproven() {
-			r.Name = receipt.Grant.Result.Standing.Name
-		}
+		r.NeedsPayer = p.Cut()
 		return r, nil
 	})
 }

@@ -20,7 +20,7 @@ const (
 	partRefused              // the new Shortfall
 	partProof                // a blob: the grant's confirmation
 	partHandover             // a blob: a handover
-	partReceived             // a receivedHeader, then blobs: the entry, Why, the hand-in
+	partReceived             // a receivedHeader, then blobs: the entry, Name, Why, the hand-in
 	partForgotten            // the SpendID of the last forgotten receipt from one payer
 	partStray                // a stray
 )
