@@ -91,3 +91,14 @@ func TestTheWrittenSiteWorksOfflineFromAPlainHostAndHasNoDemo(t *testing.T) {
 	page.See("306.00", "No signal")
 	page.Attack(`() => (document.body.innerHTML = "")`) // the page has its policy with no headers from its host
 }
+
+func TestTheConsoleIsNeverGivenTheFilesThatAWalletKeeps(t *testing.T) {
+	c := up(t)
+	ada := newMember(t, c, "Ada Thorne", 400_00)
+	ada.Until("the app to be kept", `() => navigator.serviceWorker.controller`)
+	ada.Eval(`async () => {
+		const kept = await caches.open((await caches.keys())[0]);
+		for (const file of await kept.keys()) await kept.put(file, new Response("of an older release"));
+	}`)
+	ada.phone.Open(c.Origin+"/console/").Until("the console's program to answer", `async () => (await import("/common/core.js")).call("health")`)
+}

@@ -24,7 +24,8 @@ async function activate() {
 
 async function answer({ request, clientId }) {
   // The console is never kept, so it must not be given an older release's share of the common files.
-  const asker = (await clients.get(clientId))?.url.slice(registration.scope.length) ?? "";
+  // Firefox never answers clients.get() about a worker that is still loading, so the asker is picked from the list.
+  const asker = (await clients.matchAll({ type: "all" })).find(({ id }) => id === clientId)?.url.slice(registration.scope.length) ?? "";
   const forConsole = asker.startsWith("console/") || asker === "common/worker.js?console";
   const kept = !forConsole && (await caches.match(request, { cacheName, ignoreSearch: true, ignoreVary: true }));
   return kept || fetch(request);

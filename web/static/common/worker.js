@@ -1,9 +1,5 @@
 // Runs a Go program and passes the page's calls to it. The other half is web/internal/bridge.
 
-import "../wasm_exec.js";
-import { openDatabase } from "./database.js";
-import { post } from "./network.js";
-
 let dispatch;
 const early = []; // calls made before the program was ready
 
@@ -14,6 +10,8 @@ async function download(path) {
 }
 
 async function run({ program, args }) {
+  // Imported only now, when the service worker can tell whose worker is asking.
+  const [{ openDatabase }, { post }] = await Promise.all([import("./database.js"), import("./network.js"), import("../wasm_exec.js")]);
   const go = new Go();
   go.argv = [program, ...args];
   const [{ instance }, charter, handovers] = await Promise.all([
