@@ -51,7 +51,7 @@ func newBrowser(t testing.TB, route []string) *Browser {
 	t.Helper()
 	b := &Browser{t: t, dir: t.TempDir(), Network: newNetwork(t), route: route}
 	if route == nil {
-		b.route = []string{"--proxy-server=" + b.Network.server.URL, "--proxy-bypass-list=<-loopback>"}
+		b.route = b.Network.chromiumFlags()
 	}
 	t.Cleanup(b.kill)
 	b.start()

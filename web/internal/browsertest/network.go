@@ -33,6 +33,10 @@ func newNetwork(t testing.TB) *Network {
 	return n
 }
 
+func (n *Network) chromiumFlags() []string {
+	return []string{"--proxy-server=" + n.server.URL, "--proxy-bypass-list=<-loopback>"}
+}
+
 // Tamper sets, or with nil removes, what meddles with responses.
 func (n *Network) Tamper(tamper Tamper) { n.tamper.Store(&tamper) }
 
