@@ -12,22 +12,25 @@ import (
 
 // Options tune a Client. The zero value is right for most.
 type Options struct {
-	// Patience is how long to wait for a node, beyond the time that the upload
-	// may take, before asking another too. 0 means DefaultPatience.
+	// Patience is how long to wait for a handshake, or for an answer beyond the time that
+	// the link needs, before calling other nodes too. 0 means DefaultPatience.
 	Patience time.Duration
 	// Random returns a number from 0 to n-1. It picks nodes and spreads retries,
 	// and must be safe for concurrent use. Nil means math/rand's.
 	Random func(n int64) int64
-	// Prefer, if set, picks the nodes to ask first: those that the transport can reach soonest.
-	Prefer func(protocol.Node) bool
+	// First, if set, is the node to ask first, such as one to which the transport is already connecting.
+	First protocol.Node
 	// Confirmed, if set, is told of each confirmation that the client accepts.
 	Confirmed func(command []byte, f *protocol.Confirmation)
 	// Lied, if set, is told of each answer that does not verify.
 	Lied func(protocol.Node)
+	// Waiting, if set, is told again and again why a call is taking long: once it has
+	// taken two seconds, or as soon as no node can be reached. The call goes on.
+	Waiting func(Trouble)
 }
 
-// DefaultPatience is several times what a healthy committee takes.
-const DefaultPatience = 500 * time.Millisecond
+// DefaultPatience is a little more than a healthy committee takes.
+const DefaultPatience = 200 * time.Millisecond
 
 // A Client talks to one ledger's committee. It is cheap to make, and safe for
 // concurrent use. Its calls keep trying until their context ends, and then
@@ -39,7 +42,7 @@ type Client struct {
 	mu      sync.Mutex
 	roster  *protocol.Roster
 	newest  protocol.Outcome                 // the highest that it has verified
-	served  protocol.PublicKey               // the last node to give an answer that proved itself
+	served  protocol.Node                    // the last node to give an answer that proved itself
 	shunned map[protocol.PublicKey]time.Time // nodes to ask last, and until when
 }
 
@@ -51,7 +54,13 @@ func New(roster *protocol.Roster, transport Transport, options Options) *Client 
 	if options.Random == nil {
 		options.Random = rand.Int64N
 	}
-	return &Client{transport: transport, options: options, roster: roster}
+	if options.Lied == nil {
+		options.Lied = func(protocol.Node) {}
+	}
+	if options.Waiting == nil {
+		options.Waiting = func(Trouble) {}
+	}
+	return &Client{transport: transport, options: options, roster: roster, served: options.First, shunned: map[protocol.PublicKey]time.Time{}}
 }
 
 // Roster returns the newest roster that the client knows.

@@ -109,6 +109,10 @@ func (n *network) reach(ctx context.Context, node protocol.Node, submits int) cl
 	return clienttest.Nodes{Committee: n.Committee, Fault: fault, Faulty: accomplice}
 }
 
+func (n *network) Connect(ctx context.Context, node protocol.Node) (time.Duration, error) {
+	return clienttest.Nodes{}.Connect(ctx, node)
+}
+
 func (n *network) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (Reply, error) {
 	return n.reach(ctx, node, 1).Submit(ctx, node, command, epoch)
 }

@@ -9,29 +9,37 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// Hedging. A question goes to as few nodes as could settle it, picked at
-// random: one, if the answer proves itself. A node that fails is replaced at
-// once. One that is only silent keeps its chance, and another is asked beside it.
+// Hedging. A question goes to as few nodes as could settle it, picked at random: one, if the
+// answer proves itself. A node that fails is replaced at once. For slowness there are two rules:
 //
-// All that is for getting past f bad nodes. Once more than f are silent or say
-// that they cannot answer now, the trouble is the link or the committee, and
-// more copies would add to it. So at most f calls are open beyond those needed,
-// and after f+1 such refusals the client backs off before every further call.
+//  1. If connecting is slow, the client connects to f more nodes, sends the question to the
+//     first that shakes hands, and hangs up on the rest.
+//  2. If the answer is slow, it sends the question to f more nodes, each once it has shaken hands.
+//
+// A node shakes hands only when it has room, so a crowded committee is not sent copies.
+// Both rules are for getting past f bad nodes. If more than f are slow, the trouble is the link
+// or the committee, and the client waits. After f+1 say that they cannot answer now, it backs off.
 
 const (
-	// slowLink is the upload rate, in bytes a second, that patience allows for.
-	slowLink     = 100_000 / 8
-	maxUploading = 2 * time.Second
+	// handshakeBytes is how much can be uploaded, at worst, in the time that a handshake takes.
+	handshakeBytes = 2400
+	// readAllowance is how much longer a query is given than a command, since nodes serve commands first.
+	readAllowance = 800 * time.Millisecond
+	// widenAfter is how long a client waits in the queues of f+1 nodes before it joins one more.
+	// It leaves none of them, because it would lose its place.
+	widenAfter = 20 * time.Second
+	// troubleAfter is how long a question may take before the caller is told why.
+	troubleAfter = 2 * time.Second
 
 	firstBackoff = 250 * time.Millisecond
 	maxBackoff   = 2 * time.Second
 	// maxRetryAfter bounds how long nodes can tell a client to stay away.
 	maxRetryAfter = 10 * time.Second
 
-	// callTimeout ends a call to a node that will never answer, so that it can be
-	// asked afresh. It doubles with each lap, so that no link is too slow.
-	callTimeout = 16 * time.Second
-	shunFor     = 30 * time.Second
+	// connectTimeout and callTimeout end a call to a node that will never answer, so that it
+	// can be asked afresh. The second doubles with each lap, so that no link is too slow.
+	connectTimeout = 2 * time.Minute
+	callTimeout    = 16 * time.Second
 )
 
 var (
@@ -44,7 +52,8 @@ type question[T any] struct {
 	// call asks one node, and verifies what it can of the answer. Answers
 	// agree if they have the same digest.
 	call func(context.Context, protocol.Node) (answer T, digest string, err error)
-	size int // bytes to upload
+	size int           // bytes to upload
+	work time.Duration // how much longer than a command it may take a node
 	// proven answers need no second. Others need f+1 that agree.
 	proven bool
 	// thorough waits a little for 2f+1 answers, before making do with f+1.
@@ -55,18 +64,8 @@ type question[T any] struct {
 func ask[T any](ctx context.Context, c *Client, q question[T]) (T, error) {
 	for {
 		committee := c.Roster().Committee()
-		n := len(committee.Nodes)
-		h := &hedge[T]{
-			client: c, question: q, committee: committee,
-			poll:      newPoll[T](committee, q.proven, q.thorough),
-			calls:     make([]*Call, n),
-			steps:     make(chan step),
-			replies:   make(chan reply[T], n),
-			uploading: min(time.Duration(q.size)*time.Second/slowLink, maxUploading),
-			backoff:   firstBackoff,
-			over:      make(chan struct{}),
-		}
-		if answer, err := h.run(ctx); err != errNewCommittee {
+		answer, err := askAmong(ctx, c, q, committee, func() bool { return c.Roster().Committee() == committee })
+		if err != errNewCommittee {
 			return answer, err
 		}
 	}
@@ -79,135 +78,173 @@ type hedge[T any] struct {
 	committee *protocol.Committee
 	poll      poll[T]
 
-	queue   []int   // nodes not yet tried in this lap
-	calls   []*Call // each node's open call, if it has one
-	steps   chan step
-	over    chan struct{}
-	open    int
-	replies chan reply[T]
-	owed    int // calls to make in place of failed or silent ones
+	queue     []int   // nodes not yet tried in this lap
+	calls     []*call // those that are open
+	connected chan *call
+	replies   chan reply[T]
 
-	timer     *time.Timer
-	resting   bool          // the timer ends a back-off, not a wait for answers
-	due       time.Time     // when a wait for answers ends
-	uploading time.Duration // how long the upload may take on a slow link
-	backoff   time.Duration
-	laps      int
-	putOff    []time.Duration // the waits asked for by the last f+1 nodes that could not answer
-	mustRest  bool
-	raced     bool
+	spares    int  // how many nodes to connect to, beyond those needed
+	impatient bool // the answer is overdue
+
+	// Each of these is nil unless it is running.
+	slowToConnect, slowToAnswer, rested <-chan time.Time
+
+	laps    int
+	backoff time.Duration
+	putOff  []time.Duration // the waits asked for by the last f+1 nodes that could not answer
+	// mustRest says that f+1 nodes have put the client off, one of them since its last rest.
+	mustRest bool
 }
 
-func (h *hedge[T]) run(ctx context.Context) (answer T, err error) {
-	h.timer = time.NewTimer(h.patience())
-	defer h.end()
-	h.queue = h.client.order(h.committee)
-	for ctx.Err() == nil {
-		h.launch(ctx)
-		impatient := false
-		select {
-		case <-ctx.Done():
-		case <-h.timer.C:
-			impatient = true
-			h.wake()
-		case s := <-h.steps:
-			h.progress(ctx, s)
-		case r := <-h.replies:
-			h.hear(r)
-		}
-		everyoneTried := h.open == 0 && len(h.queue) == 0
-		if r, ok := h.poll.verdict(impatient || everyoneTried); ok && (r.err == nil && h.question.proven || h.current()) {
-			h.shunSilent()
-			if r.err == nil && h.question.proven {
-				h.client.keepTo(h.committee.Nodes[r.node])
+// A call is one attempt at one node. It first connects, and is then sent or hung up on.
+type call struct {
+	node   int
+	began  time.Time
+	ctx    context.Context
+	hangUp context.CancelFunc
+	sent   bool
+
+	handshake time.Duration
+	err       error // of connecting
+}
+
+// askAmong asks some nodes for as long as they are current, and then fails with errNewCommittee.
+func askAmong[T any](ctx context.Context, c *Client, q question[T], nodes *protocol.Committee, current func() bool) (answer T, err error) {
+	calls, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	h := &hedge[T]{
+		client: c, question: q, committee: nodes, poll: newPoll[T](nodes, q.proven, q.thorough), queue: c.order(nodes),
+		connected: make(chan *call), replies: make(chan reply[T]), backoff: firstBackoff,
+	}
+	for began, troubled := time.Now(), time.After(troubleAfter); ctx.Err() == nil; {
+		h.launch(calls)
+		h.step(ctx, troubled)
+		everyoneTried := len(h.calls) == 0 && len(h.queue) == 0
+		if r, ok := h.poll.verdict(h.impatient || everyoneTried); ok && (r.err == nil && q.proven || current()) {
+			h.drop(func(*call) bool { return true })
+			if r.err == nil && q.proven {
+				c.keepTo(nodes.Nodes[r.node])
 			}
 			return r.answer, r.err
 		}
-		if !h.current() {
+		if !current() {
 			return answer, errNewCommittee
+		}
+		if trouble := h.trouble(); trouble == Unreachable || trouble != "" && time.Since(began) >= troubleAfter {
+			c.options.Waiting(trouble)
 		}
 	}
 	return answer, h.poll.unsettled(ctx.Err())
 }
 
-func (h *hedge[T]) current() bool { return h.client.Roster().Committee() == h.committee }
-
-func (h *hedge[T]) patience() time.Duration { return h.client.options.Patience + h.uploading }
-
-func (h *hedge[T]) hasRoom() bool { return h.open < h.poll.plenty+h.committee.F() }
-
-// await sets how long to wait for the open calls before making another.
-func (h *hedge[T]) await(patience time.Duration) {
-	if !h.resting {
-		h.due = time.Now().Add(patience)
-		h.timer.Reset(patience)
+// step waits for one thing to happen, and acts on it.
+func (h *hedge[T]) step(ctx context.Context, troubled <-chan time.Time) {
+	select {
+	case <-ctx.Done():
+	case <-troubled:
+	case c := <-h.connected:
+		h.send(c)
+	case r := <-h.replies:
+		h.hear(r)
+	case <-h.slowToConnect:
+		h.spares, h.slowToConnect = max(h.spares+1, h.committee.F()), time.After(widenAfter)
+	case <-h.slowToAnswer:
+		h.impatient, h.slowToAnswer = true, nil
+	case <-h.rested:
+		h.wake()
 	}
 }
 
-// end hangs up on the calls that are still open.
-func (h *hedge[T]) end() {
-	h.timer.Stop()
-	close(h.over)
+// sent counts the open calls that carry the question.
+func (h *hedge[T]) sent() (n int) {
 	for _, c := range h.calls {
-		if c != nil {
-			c.cancel()
+		if c.sent {
+			n++
 		}
 	}
+	return n
 }
 
-// launch makes the calls that are due, or starts a rest if there is nobody to call.
+// wanted is how many nodes should have the question at once.
+func (h *hedge[T]) wanted() int {
+	if h.impatient {
+		return h.poll.missing() + h.committee.F()
+	}
+	return h.poll.missing()
+}
+
+// launch connects to as many nodes as are due, or starts a rest if there is nobody to call.
 func (h *hedge[T]) launch(ctx context.Context) {
-	for !h.resting && (h.owed > 0 || h.open < h.poll.missing()) {
-		if spare := h.find(func(c *Call) bool { return c.spare }); spare != nil && h.owed > 0 {
-			spare.spare = false
-		} else if !h.hasRoom() {
-			return
-		} else if len(h.queue) == 0 || h.mustRest {
+	if h.sent() >= h.wanted() {
+		h.drop(func(c *call) bool { return !c.sent })
+		h.spares, h.slowToConnect = 0, nil
+	}
+	for h.rested == nil && len(h.calls) < max(h.wanted(), h.poll.missing()+h.spares) {
+		if len(h.queue) == 0 || h.mustRest {
 			h.rest()
 			return
-		} else {
-			h.start(ctx, false)
 		}
-		h.owed = max(0, h.owed-1)
-		h.await(h.patience())
+		h.connect(ctx)
 	}
 }
 
-// start calls the next node in the queue.
-func (h *hedge[T]) start(ctx context.Context, spare bool) {
-	c := &Call{node: h.queue[0], began: time.Now(), spare: spare, steps: h.steps, over: h.over}
-	c.ctx, c.cancel = context.WithCancel(context.WithValue(ctx, callKey{}, c))
-	h.queue, h.calls[c.node] = h.queue[1:], c
-	h.open++
+// connect calls the next node in the queue.
+func (h *hedge[T]) connect(ctx context.Context) {
+	c := &call{node: h.queue[0], began: time.Now()}
+	c.ctx, c.hangUp = context.WithCancel(ctx)
+	h.queue, h.calls = h.queue[1:], append(h.calls, c)
+	if h.slowToConnect == nil {
+		h.slowToConnect = time.After(h.client.options.Patience)
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(c.ctx, connectTimeout)
+		defer cancel()
+		c.handshake, c.err = h.client.transport.Connect(ctx, h.committee.Nodes[c.node])
+		select {
+		case h.connected <- c:
+		case <-c.ctx.Done():
+		}
+	}()
+}
+
+// send puts the question to a node that has shaken hands.
+func (h *hedge[T]) send(c *call) {
+	if c.ctx.Err() != nil {
+		return
+	} else if c.err != nil {
+		h.hear(reply[T]{node: c.node, err: c.err})
+		return
+	}
+	c.sent = true
+	h.slowToAnswer = time.After(h.patience(c.handshake))
 	timeout := callTimeout << min(h.laps, 4)
 	go func() {
 		ctx, cancel := context.WithTimeout(c.ctx, timeout)
 		defer cancel()
 		answer, digest, err := h.question.call(ctx, h.committee.Nodes[c.node])
-		h.replies <- reply[T]{node: c.node, answer: answer, digest: digest, err: err}
+		select {
+		case h.replies <- reply[T]{node: c.node, answer: answer, digest: digest, err: err}:
+		case <-c.ctx.Done():
+		}
 	}()
 }
 
+// patience is how long an answer may take. A handshake is two round trips and any wait for the
+// node to have room, so a slow link and a crowded committee both make the client more patient.
+func (h *hedge[T]) patience(handshake time.Duration) time.Duration {
+	upload := handshake * time.Duration(h.question.size) / handshakeBytes
+	return h.client.options.Patience + h.question.work + handshake/2 + upload
+}
+
 func (h *hedge[T]) hear(r reply[T]) {
-	c := h.calls[r.node]
-	h.calls[r.node] = nil
-	h.open--
-	c.cancel()
-	if c.dropped {
-		if c.spare {
-			h.queue = slices.Insert(h.queue, 0, r.node) // it has not been tried
-		}
+	i := slices.IndexFunc(h.calls, func(c *call) bool { return c.node == r.node })
+	h.calls[i].hangUp()
+	h.calls = slices.Delete(h.calls, i, i+1)
+	if h.poll.add(r); r.err == nil {
 		return
 	}
-	h.poll.add(r)
-	if r.err == nil {
-		return
-	}
-	if lied := h.client.options.Lied; lied != nil && r.err == errLie {
-		lied(h.committee.Nodes[r.node])
-	}
-	if !c.spare {
-		h.owed = min(h.owed+1, h.poll.missing())
+	if r.err == errLie {
+		h.client.options.Lied(h.committee.Nodes[r.node])
 	}
 	if refusal := r.refusal(); refusal == nil {
 		h.client.shun(h.committee.Nodes[r.node])
@@ -217,72 +254,65 @@ func (h *hedge[T]) hear(r reply[T]) {
 	}
 }
 
-// rest backs off for a random time, so that a crowd does not return as one. A wait
-// that nodes ask for is not stretched: they give each caller a time of its own.
+// drop hangs up on the calls that match, and shuns those of their nodes that were slow.
+func (h *hedge[T]) drop(match func(*call) bool) {
+	h.calls = slices.DeleteFunc(h.calls, func(c *call) bool {
+		if !match(c) {
+			return false
+		}
+		c.hangUp()
+		if h.queue = append(h.queue, c.node); time.Since(c.began) >= h.client.options.Patience {
+			h.client.shun(h.committee.Nodes[c.node])
+		}
+		return true
+	})
+}
+
+// rest backs off for a random time, so that a crowd does not return as one.
 func (h *hedge[T]) rest() {
 	wait := h.backoff
 	if h.mustRest {
 		// The least is no more than an honest node asked for.
 		wait = max(wait, min(slices.Min(h.putOff), maxRetryAfter))
 	}
-	h.timer.Reset(wait + time.Duration(h.client.options.Random(int64(h.backoff))))
-	h.resting, h.mustRest, h.backoff = true, false, min(2*h.backoff, maxBackoff)
+	h.rested = time.After(wait + time.Duration(h.client.options.Random(int64(h.backoff))))
+	h.mustRest, h.backoff = false, min(2*h.backoff, maxBackoff)
 }
 
+// wake ends a rest. If no call outlasted it, the client starts again with as few nodes as it can.
 func (h *hedge[T]) wake() {
-	if !h.resting {
-		h.owed = h.poll.missing()
-		h.await(h.patience())
-		return
+	if h.rested = nil; len(h.calls) == 0 {
+		h.spares, h.impatient, h.slowToConnect, h.slowToAnswer = 0, false, nil, nil
 	}
-	h.resting = false
-	h.await(h.patience())
 	if len(h.queue) == 0 {
 		h.laps++
-		h.queue = slices.DeleteFunc(h.client.order(h.committee), func(i int) bool { return h.calls[i] != nil })
+		h.queue = slices.DeleteFunc(h.client.order(h.committee), func(node int) bool {
+			return slices.ContainsFunc(h.calls, func(c *call) bool { return c.node == node })
+		})
 	}
 }
 
-func (h *hedge[T]) shunSilent() {
-	for i, c := range h.calls {
-		if c != nil && !c.spare && time.Since(c.began) >= h.client.options.Patience {
-			h.client.shun(h.committee.Nodes[i])
-		}
-	}
-}
+// A Trouble is why a question is taking long, as far as the client can tell. Nothing proves it.
+type Trouble string
 
-// shun has the client ask a node last, for a while.
-func (c *Client) shun(node protocol.Node) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.shunned == nil {
-		c.shunned = map[protocol.PublicKey]time.Time{}
-	}
-	c.shunned[node.Key] = time.Now().Add(shunFor)
-}
+const (
+	Unreachable  Trouble = "unreachable"   // every node has been tried, and none could be reached
+	Connecting   Trouble = "connecting"    // nodes are slow to shake hands: there is no signal, or a crowd
+	Busy         Trouble = "busy"          // more than f nodes say so
+	NotAnswering Trouble = "not_answering" // nodes are in reach, but confirm nothing
+)
 
-// keepTo has the client ask a node first next time, since it has a connection there.
-func (c *Client) keepTo(node protocol.Node) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.served = node.Key
-}
-
-// order shuffles a committee's nodes, and puts the preferred ones first and the shunned ones last.
-func (c *Client) order(committee *protocol.Committee) []int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	var served, first, middle, last []int
-	for i, node := range committee.Nodes {
-		list := &middle
-		if time.Now().Before(c.shunned[node.Key]) {
-			list = &last
-		} else if node.Key == c.served {
-			list = &served
-		} else if c.options.Prefer != nil && c.options.Prefer(node) {
-			list = &first
-		}
-		*list = slices.Insert(*list, int(c.options.Random(int64(len(*list)+1))), i)
+// trouble is empty while an answer may be on its way in the ordinary course.
+func (h *hedge[T]) trouble() Trouble {
+	switch down, busy, other := h.poll.failures(nil); {
+	case down == len(h.committee.Nodes) && h.sent() == 0:
+		return Unreachable
+	case busy > h.committee.F():
+		return Busy
+	case other > 0 || h.impatient && h.sent() > 1:
+		return NotAnswering
+	case h.impatient || h.sent() == 0:
+		return Connecting
 	}
-	return slices.Concat(served, first, middle, last)
+	return ""
 }

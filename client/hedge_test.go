@@ -264,8 +264,8 @@ func TestTheNewestHeightIsAskedOfAQuorumForAsLongAsPatienceLasts(t *testing.T) {
 	} {
 		simulate(t, func(t *testing.T, n *network) {
 			n.set(c.rest, all[3:]...)
-			// The nodes that answer at once are asked first.
-			asker, start := client.New(n.Founding, n, client.Options{Patience: 2 * time.Second, Random: func(n int64) int64 { return n - 1 }}), time.Now()
+			// The nodes that answer at once are asked first. The link adds 150 ms to the patience.
+			asker, start := client.New(n.Founding, n, client.Options{Patience: 1850 * time.Millisecond, Random: func(n int64) int64 { return n - 1 }}), time.Now()
 			if fixture.Must(asker.Recent(n.soon())); time.Since(start) != c.took {
 				t.Errorf("%s: it took %v", name, time.Since(start))
 			}

@@ -68,7 +68,7 @@ func TestNoAnswerToItsOriginalTellsABackupThatItIsCurrent(t *testing.T) {
 	phone.pay(stall, 1000)
 	phone.sync()
 	n.Pass(50 * time.Minute)
-	c := client.New(n.Founding, p, client.Options{Prefer: func(node protocol.Node) bool { return node.Key == p.liar }})
+	c := client.New(n.Founding, p, client.Options{First: protocol.Node{Key: p.liar}})
 	fixture.WantCode(t, errOf(c.Sync(n.soon(), restored.Device, 0)), device.RestoredCopy)
 }
 

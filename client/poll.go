@@ -117,9 +117,9 @@ func (p *poll[T]) refusers(code protocol.Code) int {
 	return p.committee.Quorum()
 }
 
-// unsettled explains why time ran out. It is always Unavailable, so that no node's word passes for a verdict.
-func (p *poll[T]) unsettled(cause error) error {
-	down, busy := 0, 0
+// failures counts the nodes that were not reached, those that are busy, and those with
+// another refusal. It leaves out the calls that ended because of cause.
+func (p *poll[T]) failures(cause error) (down, busy, other int) {
 	for _, r := range p.replies {
 		switch {
 		case r == nil || r.err == nil || errors.Is(r.err, cause):
@@ -127,8 +127,16 @@ func (p *poll[T]) unsettled(cause error) error {
 			down++
 		case r.refusal().Code == protocol.Busy:
 			busy++
+		default:
+			other++
 		}
 	}
+	return down, busy, other
+}
+
+// unsettled explains why time ran out. It is always Unavailable, so that no node's word passes for a verdict.
+func (p *poll[T]) unsettled(cause error) error {
+	down, busy, _ := p.failures(cause)
 	n, why := len(p.replies), "the committee did not answer in time"
 	switch {
 	case down == n:

@@ -71,7 +71,7 @@ func (r Reader) readAt(ctx context.Context, q protocol.Query) (*protocol.View, e
 	if r.node != nil {
 		asker = r.askOne
 	}
-	answer, err := asker(ctx, c, question[*protocol.Answer]{call: call, size: len(query)})
+	answer, err := asker(ctx, c, question[*protocol.Answer]{call: call, size: len(query), work: readAllowance})
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +101,7 @@ func (r Reader) update(ctx context.Context, q protocol.Query) (advisedUpdate, er
 		}
 		return u, "", err
 	}
-	return ask(ctx, c, question[advisedUpdate]{call: call, size: len(query), proven: true})
+	return ask(ctx, c, question[advisedUpdate]{call: call, size: len(query), work: readAllowance, proven: true})
 }
 
 func (c *Client) verifyUpdate(q *protocol.Query, raw []byte) (advisedUpdate, error) {
@@ -122,18 +122,12 @@ func (r Reader) askOne(ctx context.Context, c *Client, q question[*protocol.Answ
 	if *r.node < 0 || *r.node >= len(nodes) {
 		return nil, protocol.Errorf(protocol.Malformed, "there is no node %d; the committee has nodes 0 to %d", *r.node, len(nodes)-1)
 	}
-	for wait := firstBackoff; ; wait = min(2*wait, maxBackoff) {
-		answer, _, err := q.call(ctx, nodes[*r.node])
-		if (&reply[*protocol.Answer]{err: err}).counts() {
-			return answer, err
-		}
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-			refusal := protocol.Errorf(protocol.Unavailable, "node %d did not answer (%v); try again later, or ask another", *r.node, err)
-			return nil, unsettledError{refusal: refusal, cause: ctx.Err()}
-		}
+	answer, err := askAmong(ctx, c, q, &protocol.Committee{Nodes: nodes[*r.node:][:1]}, func() bool { return true })
+	if protocol.CodeOf(err) == protocol.Unavailable {
+		refusal := protocol.Errorf(protocol.Unavailable, "node %d did not answer; try again later, or ask another", *r.node)
+		err = unsettledError{refusal: refusal, cause: ctx.Err()}
 	}
+	return answer, err
 }
 
 // field reads, and picks out the part of the view that answers the query.

@@ -136,7 +136,7 @@ func TestAReaderOfOneNodeWaitsForItAndAsksNoOther(t *testing.T) {
 		n.count()
 		fixture.WantCode(t, errOf(reader.From(0).Read(n.soon(), q)), protocol.Unavailable)
 		calls, _ := n.count()
-		require.InDelta(t, 32, calls, 2, "about one every two seconds")
+		require.InDelta(t, 23, calls, 2, "about one every three seconds")
 	})
 }
 

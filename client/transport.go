@@ -3,6 +3,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -13,6 +14,9 @@ import (
 // A node's refusal comes back as a *protocol.Error. Any other error means that
 // the node could not be reached. epoch is the newest that the caller knows.
 type Transport interface {
+	// Connect returns once a call to the node could leave at once, and says how
+	// long that connection's handshake took. Other calls connect if they need to.
+	Connect(ctx context.Context, node protocol.Node) (handshake time.Duration, err error)
 	// Submit sends a command. With a refusal, it still returns the handovers
 	// that came with it: that is how a retired node points to its successors.
 	Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (Reply, error)

@@ -28,7 +28,7 @@ func submitted(c *browsertest.Committee, sent []byte) protocol.Command {
 // only one grant, since a node is asked for an update only after an honest confirmation.
 func lie(c *browsertest.Committee, told map[string]bool, sent, body []byte) (kind string, forged wire.Reply) {
 	const riches = 999_999_00
-	honest, _ := wire.ReadReply(bytes.NewReader(body), func() {})
+	honest, _ := wire.ReadReply(bytes.NewReader(body))
 	if f, err := protocol.DecodeConfirmation(honest.Result); err == nil && f.Result.Standing != nil && !told["grant"] {
 		f.Result.Standing.Allowance = riches
 		return "grant", wire.Reply{Result: f.Encode()}

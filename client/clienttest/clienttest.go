@@ -52,6 +52,11 @@ func carry[T any](ctx context.Context, n Nodes, node protocol.Node, message []by
 	return reply, err
 }
 
+// Connect implements client.Transport. It returns at once, as if a connection over a middling link were open.
+func (Nodes) Connect(context.Context, protocol.Node) (time.Duration, error) {
+	return 300 * time.Millisecond, nil
+}
+
 // Submit implements client.Transport.
 func (n Nodes) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (client.Reply, error) {
 	if n.Overhear != nil {

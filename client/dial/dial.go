@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/wire"
 	"ferrowmere.coop/tallyline/internal/pin"
 	"ferrowmere.coop/tallyline/protocol"
@@ -22,8 +21,6 @@ const (
 	maxIdle = 64
 	// maxHeader bounds what a lying node can make a device read before its reply.
 	maxHeader = 8 << 10
-	// overdue is how long connecting may take before other nodes are raced.
-	overdue = 300 * time.Millisecond
 )
 
 // Options configure a Transport. The zero value is ready to use.
@@ -38,8 +35,8 @@ type Transport struct {
 	options Options
 
 	mu   sync.Mutex
-	idle map[endpoint][]*http.ClientConn // the last to be used is last
-	life int                             // how many times it has been closed
+	idle map[endpoint][]*conn // the last to be used is last
+	life int                  // how many times it has been closed
 }
 
 // An endpoint includes the key, so that a connection checked against a node's
@@ -49,9 +46,17 @@ type endpoint struct {
 	key     protocol.PublicKey
 }
 
+// A conn carries one call at a time.
+type conn struct {
+	*http.ClientConn
+	to        endpoint
+	life      int // the Transport's, when it was dialled
+	handshake time.Duration
+}
+
 // New makes a Transport.
 func New(options Options) *Transport {
-	t := &Transport{options: options, idle: map[endpoint][]*http.ClientConn{}}
+	t := &Transport{options: options, idle: map[endpoint][]*conn{}}
 	t.Carrier = t.carry
 	return t
 }
@@ -61,63 +66,78 @@ func New(options Options) *Transport {
 func (t *Transport) Close() {
 	t.mu.Lock()
 	idle := t.idle
-	t.idle, t.life = map[endpoint][]*http.ClientConn{}, t.life+1
+	t.idle, t.life = map[endpoint][]*conn{}, t.life+1
 	t.mu.Unlock()
 	for _, conns := range idle {
-		for _, conn := range conns {
-			conn.Close()
+		for _, c := range conns {
+			c.Close()
 		}
 	}
+}
+
+// Connect opens a connection to a node, unless one is idle, and keeps it for the next call.
+func (t *Transport) Connect(ctx context.Context, node protocol.Node) (handshake time.Duration, err error) {
+	to := endpoint{node.API, node.Key}
+	c := t.take(to)
+	if c == nil {
+		if c, err = t.dial(ctx, to); err != nil {
+			return 0, err
+		}
+	}
+	t.keep(c)
+	return c.handshake, nil
 }
 
 // carry sends a request. Any is safe to repeat, so one that fails on a connection that has lain idle is tried on a new one.
 func (t *Transport) carry(ctx context.Context, node protocol.Node, request []byte) (io.ReadCloser, error) {
 	to := endpoint{node.API, node.Key}
-	conn, life := t.take(to)
-	if conn != nil {
-		if reply, err := t.post(ctx, to, conn, life, request); err == nil || ctx.Err() != nil {
+	if c := t.take(to); c != nil {
+		if reply, err := t.post(ctx, c, request); err == nil || ctx.Err() != nil {
 			return reply, err
 		}
 	}
-	slow := time.AfterFunc(overdue, client.CallOf(ctx).Slow)
-	conn, err := t.dial(ctx, to)
-	if slow.Stop(); err != nil {
+	c, err := t.dial(ctx, to)
+	if err != nil {
 		return nil, err
 	}
-	return t.post(ctx, to, conn, life, request)
+	return t.post(ctx, c, request)
 }
 
-func (t *Transport) dial(ctx context.Context, to endpoint) (*http.ClientConn, error) {
+func (t *Transport) dial(ctx context.Context, to endpoint) (*conn, error) {
+	t.mu.Lock()
+	life, began := t.life, time.Now()
+	t.mu.Unlock()
 	https := &http.Transport{
 		DialContext: t.options.Dial, TLSClientConfig: pin.Client(to.key[:]),
 		MaxResponseHeaderBytes: maxHeader, DisableCompression: true,
 	}
-	return https.NewClientConn(ctx, "https", to.address)
+	c, err := https.NewClientConn(ctx, "https", to.address)
+	if err != nil {
+		return nil, err
+	}
+	return &conn{ClientConn: c, to: to, life: life, handshake: time.Since(began)}, nil
 }
 
 // post makes one call on a connection, which is kept for another if the reply is read to its end.
-func (t *Transport) post(ctx context.Context, to endpoint, conn *http.ClientConn, life int, body []byte) (_ io.ReadCloser, err error) {
+func (t *Transport) post(ctx context.Context, c *conn, body []byte) (_ io.ReadCloser, err error) {
 	defer func() {
 		if err != nil {
-			conn.Close()
+			c.Close()
 		}
 	}()
-	if err := client.CallOf(ctx).Connected(0); err != nil {
-		return nil, err
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+to.address+wire.Path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+c.to.address+wire.Path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("User-Agent", "") // which leaves it out
-	response, err := conn.RoundTrip(request)
+	response, err := c.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("the node answered with HTTP status %d", response.StatusCode)
 	}
-	return reply{response.Body, func() { t.keep(to, conn, life) }}, nil
+	return reply{response.Body, func() { t.keep(c) }}, nil
 }
 
 // A reply is a response's body that frees its connection when it is closed.
@@ -131,28 +151,28 @@ func (r reply) Close() error {
 	return r.ReadCloser.Close()
 }
 
-// take returns the idle connection that was used last, or nil, and the Transport's life.
-func (t *Transport) take(to endpoint) (*http.ClientConn, int) {
+// take returns the idle connection that was used last, or nil.
+func (t *Transport) take(to endpoint) *conn {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for idle := t.idle[to]; len(idle) > 0; idle = t.idle[to] {
-		conn := idle[len(idle)-1]
-		if t.idle[to] = idle[:len(idle)-1]; conn.Err() == nil {
-			return conn, t.life
+		c := idle[len(idle)-1]
+		if t.idle[to] = idle[:len(idle)-1]; c.Err() == nil {
+			return c
 		}
 	}
-	return nil, t.life
+	return nil
 }
 
 // keep saves a connection for reuse, or closes it.
-func (t *Transport) keep(to endpoint, conn *http.ClientConn, life int) {
+func (t *Transport) keep(c *conn) {
 	t.mu.Lock()
-	kept := conn.Available() > 0 && life == t.life && len(t.idle[to]) < maxIdle
+	kept := c.Available() > 0 && c.life == t.life && len(t.idle[c.to]) < maxIdle
 	if kept {
-		t.idle[to] = append(t.idle[to], conn)
+		t.idle[c.to] = append(t.idle[c.to], c)
 	}
 	t.mu.Unlock()
 	if !kept {
-		conn.Close()
+		c.Close()
 	}
 }

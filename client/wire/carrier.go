@@ -10,10 +10,9 @@ import (
 )
 
 // A Carrier takes a request's bytes to a node, and returns the reply's as they come. It
-// lets go of the call when ctx ends, if the reply is not closed first. It is a client.Transport.
+// lets go of the call when ctx ends, if the reply is not closed first.
+// With a Connect method, it makes a client.Transport.
 type Carrier func(ctx context.Context, node protocol.Node, request []byte) (io.ReadCloser, error)
-
-var _ client.Transport = Carrier(nil)
 
 // Submit hands a command to one node.
 func (c Carrier) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (client.Reply, error) {
@@ -39,7 +38,7 @@ func (c Carrier) call(ctx context.Context, node protocol.Node, request Request) 
 		return Reply{}, err
 	}
 	defer body.Close()
-	r, err := ReadReply(body, client.CallOf(ctx).Received)
+	r, err := ReadReply(body)
 	if err != nil {
 		return Reply{}, cmp.Or(ctx.Err(), err)
 	}

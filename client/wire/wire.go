@@ -65,8 +65,7 @@ type Reply struct {
 
 // A reply is a series of frames, of which a result or a refusal is the last.
 const (
-	frameReceived byte = iota + 1
-	frameHandover
+	frameHandover byte = iota + 2
 	frameHealth
 	frameResult
 	frameRefusal
@@ -74,9 +73,6 @@ const (
 	frameHeader = 5
 	maxFrames   = 1 << 16
 )
-
-// Received is what a node sends as soon as it has the whole of a command or a query.
-func Received() []byte { return appendFrame(nil, frameReceived, nil) }
 
 func appendFrame(b []byte, kind byte, content []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(append(b, kind), uint32(len(content))), content...)
@@ -99,8 +95,8 @@ func (r Reply) Encode() (b []byte) {
 
 var errBadReply = errors.New("the node's reply is not in the right form")
 
-// ReadReply reads one reply, and calls received for each acknowledgement before it.
-func ReadReply(from io.Reader, received func()) (r Reply, err error) {
+// ReadReply reads one reply.
+func ReadReply(from io.Reader) (r Reply, err error) {
 	from = io.LimitReader(from, MaxReplyBytes)
 	for range maxFrames {
 		kind, content, err := readFrame(from)
@@ -108,8 +104,6 @@ func ReadReply(from io.Reader, received func()) (r Reply, err error) {
 			return Reply{}, err
 		}
 		switch kind {
-		case frameReceived:
-			received()
 		case frameHandover:
 			r.Handovers = append(r.Handovers, content)
 		case frameHealth:

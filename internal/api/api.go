@@ -45,10 +45,10 @@ func Caller(ctx context.Context) []any {
 	return nil
 }
 
-// serve answers one call. It gives flush what must leave at once, and returns the rest,
-// which is empty if the call has failed. Until all of the request has arrived, it holds what has
+// serve answers one call. The reply
+// is empty if the call has failed. Until all of the request has arrived, it holds what has
 // really been sent, whatever was announced, and the door can take that back.
-func serve(ctx context.Context, service Service, body io.Reader, flush func([]byte)) []byte {
+func serve(ctx context.Context, service Service, body io.Reader) []byte {
 	p, body := placeOf(ctx), io.LimitReader(body, wire.MaxRequestBytes+1)
 	p.Excuse()
 	var pieces [][]byte
@@ -67,7 +67,7 @@ func serve(ctx context.Context, service Service, body io.Reader, flush func([]by
 		return encode(wire.Reply{}, err)
 	}
 	defer p.Serving()()
-	return answer(ctx, service, request, flush)
+	return answer(ctx, service, request)
 }
 
 // readPiece is io.ReadFull, except that it tells a body that ended from one that was cut off.
@@ -80,17 +80,15 @@ func readPiece(body io.Reader) (piece []byte, err error) {
 	return piece[:filled], err
 }
 
-func answer(ctx context.Context, service Service, request wire.Request, flush func([]byte)) []byte {
+func answer(ctx context.Context, service Service, request wire.Request) []byte {
 	var r wire.Reply
 	var err error
 	switch request.Method {
 	case wire.Submit:
-		flush(wire.Received())
 		r.Result, err = service.Submit(ctx, request.Body)
 		placeOf(ctx).Earn(len(r.Result))
 		r.Handovers = service.Handovers(request.Epoch)
 	case wire.Read:
-		flush(wire.Received())
 		r.Result, err = service.Read(ctx, request.Body)
 		placeOf(ctx).Earn(len(r.Result))
 	case wire.Status:

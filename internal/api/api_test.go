@@ -31,9 +31,9 @@ func FuzzNoRequestCrashesTheServer(f *testing.F) {
 		ctx := context.WithValue(t.Context(), placeKey{}, door.ForDevices().Admit(conn))
 		reply := httptest.NewRecorder()
 		handler.ServeHTTP(reply, httptest.NewRequestWithContext(ctx, http.MethodPost, wire.Path, bytes.NewReader(body)))
-		if _, err := wire.ReadReply(reply.Body, func() {}); err != nil {
+		if _, err := wire.ReadReply(reply.Body); err != nil {
 			t.Errorf("the reply cannot be read: %v", err)
 		}
-		_, _ = wire.ReadReply(bytes.NewReader(body), func() {}) // nor does any reply crash a device
+		_, _ = wire.ReadReply(bytes.NewReader(body)) // nor does any reply crash a device
 	})
 }

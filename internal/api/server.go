@@ -87,10 +87,7 @@ func newHandler(service Service) http.Handler {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 		}
 		// A write fails only if the caller has gone, which ends the request's context.
-		_, _ = w.Write(serve(r.Context(), service, r.Body, func(part []byte) {
-			_, _ = w.Write(part)
-			_ = http.NewResponseController(w).Flush()
-		}))
+		_, _ = w.Write(serve(r.Context(), service, r.Body))
 	})
 	return mux
 }

@@ -169,7 +169,7 @@ func TestAPageOfAnyOriginIsServed(t *testing.T) {
 		require.NoError(t, err)
 		defer response.Body.Close()
 		require.Equal(t, "*", response.Header.Get("Access-Control-Allow-Origin"))
-		reply, err := wire.ReadReply(response.Body, func() {})
+		reply, err := wire.ReadReply(response.Body)
 		require.NoError(t, err)
 		return reply
 	}

@@ -118,6 +118,11 @@ func (t transport) call(ctx context.Context, card protocol.Node, ask func(api.Se
 	return errUnreachable
 }
 
+// Connect claims a handshake of 600 ms, which makes a client wait half a second for an answer.
+func (transport) Connect(context.Context, protocol.Node) (time.Duration, error) {
+	return 600 * time.Millisecond, nil
+}
+
 func (t transport) Submit(ctx context.Context, card protocol.Node, command []byte, epoch uint32) (reply client.Reply, err error) {
 	err = t.call(ctx, card, func(s api.Service) (err error) {
 		reply.Confirmation, err = s.Submit(ctx, command)

@@ -51,5 +51,5 @@ func open() (*console.Console, error) {
 	if err != nil {
 		return nil, err
 	}
-	return console.Open(roster, bridge.Transport, database.List("desk"), time.Now), nil
+	return console.Open(roster, bridge.NewTransport(""), database.List("desk"), time.Now), nil
 }

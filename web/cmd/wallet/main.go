@@ -23,6 +23,7 @@ func main() {
 	bridge.Serve(map[string]bridge.Method{
 		"view":     bridge.Func(w.View),
 		"sync":     bridge.Func(w.Sync),
+		"trouble":  bridge.Func(w.Trouble),
 		"lock":     bridge.Func(w.Lock),
 		"unlock":   bridge.Func(w.Unlock),
 		"resetPin": bridge.Func(w.ResetPin),
@@ -43,6 +44,7 @@ func main() {
 		"rename":            guarded(w, w.Rename),
 		"statementCSV":      guarded(w, w.StatementCSV),
 		"setPin":            guarded(w, w.SetPin),
+		"setWant":           guarded(w, w.SetWant),
 		"setOnline":         guarded(w, w.SetOnline),
 		"setMain":           guarded(w, w.SetMain),
 		"declineMain":       guarded(w, w.DeclineMain),
@@ -67,5 +69,5 @@ func open(name, near string) (*wallet.Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	return wallet.Open(wallet.Config{Roster: roster, Transport: bridge.Transport, Near: near, Storage: database.List, Erase: database.Erase, Now: time.Now})
+	return wallet.Open(wallet.Config{Roster: roster, Transport: bridge.NewTransport(near), Near: near, Storage: database.List, Erase: database.Erase, Now: time.Now})
 }

@@ -2,71 +2,39 @@ package wallet
 
 import (
 	"context"
-	"errors"
-	"sync"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// patience is how long a job may wait on a link that neither fails nor delivers.
-const patience = time.Minute
+// patience is how long a job may wait on a link that neither fails nor delivers. It is as long as
+// a node's queue gets, since a job that starts again goes to the back.
+const patience = 2 * time.Minute
 
-// online runs a job that needs the committee. A client would go on trying until its time was up;
-// the member should hear "no signal" as soon as every node has failed.
+// online runs a job that needs the committee. A client would go on trying until its time was up,
+// but the member should hear as soon as every node has failed.
 func (w *Wallet) online(ctx context.Context, limit time.Duration, job func(context.Context, *client.Client) error) error {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	watch := &signalWatch{Transport: w.config.Transport, giveUp: cancel, near: &w.near, failed: map[protocol.PublicKey]bool{}}
+	ctx, giveUp := context.WithTimeout(ctx, limit)
+	defer giveUp()
+	roster := w.device.Roster()
+	options := client.Options{Waiting: func(trouble client.Trouble) {
+		if w.trouble.Store(trouble); trouble == client.Unreachable {
+			giveUp()
+		}
+	}}
 	// Later jobs pick at random, so that no node keeps a wallet to itself.
-	first := !w.connected.Swap(true)
-	watch.client = client.New(w.device.Roster(), watch, client.Options{
-		Prefer: func(node protocol.Node) bool { return first && node.Web == w.config.Near },
-	})
-	return job(ctx, watch.client)
-}
-
-// A signalWatch is a transport that gives up when all nodes have failed since any last answered.
-type signalWatch struct {
-	client.Transport
-	client *client.Client
-	giveUp func()
-	near   *atomic.Value
-
-	mu     sync.Mutex
-	failed map[protocol.PublicKey]bool
-}
-
-func (s *signalWatch) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (client.Reply, error) {
-	reply, err := s.Transport.Submit(ctx, node, command, epoch)
-	if err == nil {
-		s.near.Store(node.Web)
+	nodes := roster.Committee().Nodes
+	if i := slices.IndexFunc(nodes, func(n protocol.Node) bool { return n.Web == w.config.Near }); !w.connected.Swap(true) && i >= 0 {
+		options.First = nodes[i]
 	}
-	return reply, s.note(ctx, node, err)
+	w.trouble.Store(client.Trouble(""))
+	return job(ctx, client.New(roster, w.config.Transport, options))
 }
 
-func (s *signalWatch) Read(ctx context.Context, node protocol.Node, query []byte) ([]byte, error) {
-	answer, err := s.Transport.Read(ctx, node, query)
-	return answer, s.note(ctx, node, err)
-}
-
-func (s *signalWatch) Status(ctx context.Context, node protocol.Node, epoch uint32) (client.Status, error) {
-	status, err := s.Transport.Status(ctx, node, epoch)
-	return status, s.note(ctx, node, err)
-}
-
-func (s *signalWatch) note(ctx context.Context, node protocol.Node, err error) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if _, refused := errors.AsType[*protocol.Error](err); err == nil || refused {
-		clear(s.failed)
-	} else if ctx.Err() == nil { // a hedged call that was called off has not failed
-		s.failed[node.Key] = true
-	}
-	if len(s.failed) >= len(s.client.Roster().Committee().Nodes) {
-		s.giveUp()
-	}
-	return err
+// Trouble says why the latest job that needs the committee is slow, or has failed. It is empty if nothing is wrong yet.
+func (w *Wallet) Trouble(context.Context, None) (client.Trouble, error) {
+	trouble, _ := w.trouble.Load().(client.Trouble)
+	return trouble, nil
 }

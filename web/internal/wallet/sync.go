@@ -10,10 +10,9 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A SyncWish is what the member asks of a sync. A sync that the wallet starts by itself has neither.
+// A SyncWish is what the member asks of a sync. A sync that the wallet starts by itself has none.
 type SyncWish struct {
-	Want   string // how much to carry from now on, as typed; 0 is automatic
-	HandIn bool   // hand receipts in at once, without waiting for their payers
+	HandIn bool // hand receipts in at once, without waiting for their payers
 }
 
 // Synced says whether the device got less than it asked for, and when to sync again for unsettled receipts.
@@ -27,20 +26,11 @@ type Synced struct {
 var stops = []protocol.Code{protocol.Paused, protocol.Suspended, protocol.Lost, protocol.Barred}
 
 // Sync does all that needs signal: it finishes joining, hands over the log, gets a refill, settles
-// receipts and reads the account. It runs while the wallet is locked too, but only as a routine sync.
+// receipts and reads the account. It runs while the wallet is locked too.
 func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err error) {
 	book, err := w.notebook.Read()
 	if err != nil || book.Retired {
 		return result, err
-	}
-	var want protocol.Amount
-	if wish.Want != "" && !w.isLocked(book) {
-		if want, err = parseAmount(wish.Want); err == nil {
-			err = w.device.SetWant(want)
-		}
-		if err != nil {
-			return result, err
-		}
 	}
 	err = w.online(ctx, patience, func(ctx context.Context, c *client.Client) error {
 		if book.Joining != nil {
@@ -49,7 +39,7 @@ func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err er
 			}
 		}
 		r, err := w.reconnect(ctx, c, client.ReconnectOptions{HandIn: wish.HandIn})
-		result = Synced{Short: r.Synced.Remaining < want, ComeBackMS: r.ComeBack.Milliseconds(), Near: w.near.Load().(string)}
+		result = Synced{Short: r.Synced.Remaining < r.Synced.Want, ComeBackMS: r.ComeBack.Milliseconds(), Near: c.Served().Web}
 		return err
 	})
 	return result, err
@@ -77,6 +67,18 @@ func (w *Wallet) keepAccount(r client.Reconnected) error {
 		}
 		b.keepAccount(r.Account)
 	})
+}
+
+// A Carry is how much the device should carry from now on, as typed. 0 is automatic.
+type Carry struct{ Want string }
+
+// SetWant needs no network, and takes effect at the next sync.
+func (w *Wallet) SetWant(_ context.Context, c Carry) (None, error) {
+	want, err := parseAmount(c.Want)
+	if err != nil {
+		return None{}, err
+	}
+	return None{}, w.device.SetWant(want)
 }
 
 // Signal is the member's word on whether the device nearly always has it when paying.

@@ -57,7 +57,7 @@ type Wallet struct {
 	receipts  *shelf.Shelf[receipts]
 	names     *shelf.Map // attested names, by account number
 	unlocked  atomic.Bool
-	near      atomic.Value // the web address of the last node that answered a command
+	trouble   atomic.Value // a client.Trouble
 	connected atomic.Bool
 }
 
@@ -86,7 +86,6 @@ func Open(config Config) (*Wallet, error) {
 		receipts: shelf.New[receipts](config.Storage("receipts")),
 		names:    shelf.NewMap(config.Storage("names")),
 	}
-	w.near.Store(config.Near)
 	return w, nil
 }
 

@@ -8,9 +8,9 @@ export async function post(url, body, signal) {
   return response.body.getReader();
 }
 
-/** Connects to a node by asking for its status, so that a later call finds the connection open. */
-export async function greet(node) {
-  const reader = await post(`${node.replace(/\/$/, "")}/v1/call`, Uint8Array.of(3, 255, 255, 255, 255));
-  await reader.read();
-  await reader.cancel();
-}
+/** Connects to a node with an empty call, so that a later one finds the connection open. */
+export const greet = (node) => post(`${node.replace(/\/$/, "")}/v1/call`, new Uint8Array());
+
+/** Resolves to whether the app's own site can be reached. It is not on a node, so it shows that there is signal. */
+export const siteAnswers = () =>
+  fetch(import.meta.url, { method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(5000) }).then(() => true, () => false);

@@ -7,7 +7,7 @@ import { call } from "../common/core.js";
 export const profile = new URLSearchParams(location.search).get("wallet") ?? "main";
 
 export const state = {
-  link: "idle", // idle, syncing, offline or failed
+  link: "idle", // idle, syncing, offline, busy, silent or failed
   syncError: undefined,
   storageAtRisk: false,
   worksOffline: false,

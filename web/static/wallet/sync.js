@@ -1,11 +1,19 @@
 // Syncs whenever it may help. Browsers often do not know that signal has gone or come back,
 // so their word is only a hint, and a failed sync is always tried again.
 
-import { greet } from "../common/network.js";
+import { call } from "../common/core.js";
+import { greet, siteAnswers } from "../common/network.js";
 import { change, state, update } from "./state.js";
 
 const second = 1000;
 const restMs = { waiting: 15 * second, inView: 60 * second, hidden: 900 * second, firstRetry: 2 * second, longestRetry: 120 * second };
+/** How long the member is kept waiting without a word, and how much of that may go on looking for signal. */
+const brieflyMs = 3 * second;
+const lookMs = 700;
+/** What to show for each client.Trouble, if there is signal. */
+const troubles = { unreachable: "silent", not_answering: "silent", connecting: "busy", busy: "busy" };
+
+const after = (ms, value) => new Promise((resolve) => setTimeout(resolve, ms, value));
 
 let timer;
 let failures = 0;
@@ -24,6 +32,12 @@ export function sync(args = {}) {
   const done = queue.then(() => attempt(args));
   queue = done.catch(() => {}); // the failure is in state.syncError
   return done;
+}
+
+/** Syncs, but waits only briefly. Resolves to undefined if the committee has not answered by then. */
+export function syncBriefly() {
+  const unlessUnavailable = (error) => (error.code === "unavailable" ? undefined : Promise.reject(error));
+  return Promise.race([sync().catch(unlessUnavailable), after(brieflyMs)]);
 }
 
 /** Syncs in the background, unless a sync is already waiting its turn. */
@@ -46,22 +60,41 @@ async function attempt(args) {
   if (["new", "retired"].includes(state.phase)) return;
   clearTimeout(timer);
   let outcome;
+  const watch = { on: true };
   try {
     // A retry that will probably fail again should not make the screen flicker, unless the member asked.
     if (!failures || args.handIn) update({ link: "syncing" });
-    outcome = await change("sync", args);
+    showTrouble(watch);
+    outcome = await change("sync", args).finally(() => (watch.on = false));
     failures = 0;
     localStorage.setItem("near", outcome.near);
     update({ link: "idle", syncError: undefined });
     return outcome;
   } catch (error) {
     failures++;
-    update({ link: error.code === "unavailable" ? "offline" : "failed", syncError: error.code });
+    const link = error.code === "unavailable" ? await linkFor(await call("trouble")) : "failed";
+    update({ link, syncError: error.code });
     throw error;
   } finally {
     timer = setTimeout(syncSoon, (!document.hidden && outcome?.comeBackMs) || rest());
   }
 }
+
+/** Says why a sync is slow, for as long as the watch is on. */
+async function showTrouble(watch) {
+  for (let shown = ""; await after(200, true), watch.on; ) {
+    const trouble = await call("trouble");
+    if (!trouble || trouble === shown) continue;
+    const signal = siteAnswers();
+    for (const answers of [Promise.race([signal, after(lookMs, false)]), signal]) {
+      const link = await linkFor(trouble, answers);
+      if (watch.on) update({ link });
+    }
+    shown = trouble;
+  }
+}
+
+const linkFor = async (trouble, signal = siteAnswers()) => ((await signal) ? (troubles[trouble] ?? "silent") : "offline");
 
 /** Jittered, so that a region's phones do not all come back in the same second. */
 function rest() {

@@ -30,7 +30,7 @@ export default {
   notYet: "Not yet",
 
   tabs: { label: "Main", home: "Wallet", history: "History", settings: "Settings" },
-  link: { idle: "Up to date", syncing: "Syncing…", offline: "No signal", failed: "Not synced" },
+  link: { idle: "Up to date", syncing: "Syncing…", offline: "No signal", busy: "Cooperative busy", silent: "Not answering", failed: "Not synced" },
   status: { saved: "Saved", pending: "Pending", confirmed: "Confirmed", refused: "Refused" },
   kinds: { advance: "Advance from the reserve", repayment: "Advance paid back" },
 
@@ -283,7 +283,7 @@ export default {
     backToAutomatic: "Back to automatic",
     now: "This device now carries",
     still: "This device still carries",
-    later: "There is no signal. Your choice is saved, and takes effect when there is.",
+    later: "Your choice is saved. It takes effect at the next sync.",
     short: "That is all it can have for now. Your other devices give some back when they next have signal.",
   },
 

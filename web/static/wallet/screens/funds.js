@@ -6,9 +6,9 @@ import { facts, link, list, notice, row, section } from "../../common/widgets.js
 import { deadline, moment, money } from "../format.js";
 import { amountField, deviceRow, form, paymentRow, verdict } from "../parts.js";
 import { present } from "../shell.js";
-import { state } from "../state.js";
+import { change, state } from "../state.js";
 import { t } from "../language.js";
-import { sync } from "../sync.js";
+import { syncBriefly } from "../sync.js";
 
 const total = (devices) => devices.reduce((sum, device) => sum + device.escrow, 0);
 
@@ -61,7 +61,10 @@ export const carryRow = () =>
 
 export function carry() {
   // With no signal the amount is remembered all the same.
-  const ask = async (want) => present(carried, await sync({ want }).catch(unlessNoSignal));
+  const ask = async (want) => {
+    await change("setWant", { want });
+    present(carried, (await syncBriefly()) ?? { later: true });
+  };
   const hint = t.carry.hint(money(state.remaining), money(state.funds?.free ?? 0));
   const value = state.want > 0 && (state.want / 100).toFixed(2);
   return {
@@ -73,11 +76,6 @@ export function carry() {
       notice("info", t.carry.risk),
     ],
   };
-}
-
-function unlessNoSignal(error) {
-  if (error.code !== "unavailable") throw error;
-  return { later: true };
 }
 
 function carried({ short, later }) {

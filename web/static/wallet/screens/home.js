@@ -12,7 +12,7 @@ import { sync } from "../sync.js";
 import { makeMain } from "./settings.js";
 
 const warnDaysBefore = 4;
-const linkLooks = { idle: ["good", "check"], syncing: ["info", "sync"], offline: ["info", "offline"], failed: ["warn", "alert"] };
+const linkLooks = { idle: ["good", "check"], syncing: ["info", "sync"], offline: ["info", "offline"], busy: ["info", "sync"], silent: ["warn", "alert"], failed: ["warn", "alert"] };
 
 const daysLeft = () => Math.floor((state.expires - Date.now()) / dayMs);
 

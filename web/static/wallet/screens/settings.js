@@ -9,7 +9,7 @@ import { brand, deviceName, form, signalChoice } from "../parts.js";
 import { go } from "../shell.js";
 import { change, state } from "../state.js";
 import { t } from "../language.js";
-import { sync, syncSoon } from "../sync.js";
+import { syncBriefly, syncSoon } from "../sync.js";
 import { carryRow } from "./funds.js";
 
 export function settings() {
@@ -68,7 +68,7 @@ export function device(id) {
 export function makeMain(device, next) {
   async function submit() {
     await change("setMain", { device });
-    await sync().catch(() => {}); // the failure is in state.syncError
+    await syncBriefly().catch(() => {}); // the failure is in state.syncError
     go(next);
   }
   const own = device === state.device;

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// shunFor is how long a node that has failed, or was slow, is asked last.
+const shunFor = 30 * time.Second
+
+func (c *Client) shun(node protocol.Node) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.shunned[node.Key] = time.Now().Add(shunFor)
+}
+
+// keepTo has the client ask a node first next time, since it has a connection there.
+func (c *Client) keepTo(node protocol.Node) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.served = node
+}
+
+// Served returns the last node to give an answer that proved itself, or Options.First if none has.
+func (c *Client) Served() protocol.Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.served
+}
+
+// order shuffles a committee's nodes, and puts the one that served last first and the shunned ones last.
+func (c *Client) order(committee *protocol.Committee) []int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var first, middle, last []int
+	for i, node := range committee.Nodes {
+		list := &middle
+		if time.Now().Before(c.shunned[node.Key]) {
+			list = &last
+		} else if node.Key == c.served.Key {
+			list = &first
+		}
+		*list = slices.Insert(*list, int(c.options.Random(int64(len(*list)+1))), i)
+	}
+	return slices.Concat(first, middle, last)
+}
