@@ -15,6 +15,8 @@ import (
 type NewDevice struct {
 	Name   string `json:"name"`   // gets a number if another device has it
 	Online bool   `json:"online"` // see device.SetOnline
+	// ReceiveOnly is for a till that staff use: the ledger never gives it a grant.
+	ReceiveOnly bool `json:"receiveOnly,omitzero"`
 	// Replaces are devices that are gone, and are reported lost. If one was the main device, the new one is.
 	Replaces    []protocol.DeviceID `json:"replaces,omitzero"`
 	ReplacesAll bool                `json:"replacesAll,omitzero"`
@@ -26,7 +28,7 @@ func (c *Client) Enrol(ctx context.Context, d *device.Device, account protocol.A
 	if err := d.SetOnline(n.Online); err != nil {
 		return err
 	}
-	add := protocol.Action{Kind: protocol.AddDevice, Account: account, Key: protocol.PublicKeyOf(d.Identity().Key), Name: n.Name}
+	add := protocol.Action{Kind: protocol.AddDevice, Account: account, Key: protocol.PublicKeyOf(d.Identity().Key), Name: n.Name, ReceiveOnly: n.ReceiveOnly}
 	// The account may be too new to read. If only the name turns on it, the order's own verdict is enough.
 	view, err := c.Reader(keys[0]).Account(ctx, account)
 	if err == nil {

@@ -53,7 +53,7 @@ func GapOf(status device.Status, account *protocol.AccountView, amount protocol.
 // SuggestsMain reports whether to offer a device's member to make it the main one.
 func SuggestsMain(status device.Status, account *protocol.AccountView) bool {
 	return status.Pressed && account != nil && slices.ContainsFunc(account.Devices, func(d protocol.DeviceView) bool {
-		return d.Device == status.Device && !d.Main && !d.Lost && d.Barred == protocol.OK
+		return d.Device == status.Device && !d.Main && !d.Lost && !d.ReceiveOnly && d.Barred == protocol.OK
 	})
 }
 

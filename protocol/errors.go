@@ -67,6 +67,7 @@ const (
 	TooManyOrders    Code = "too_many_orders"
 	CapReached       Code = "cap_reached"
 	Ahead            Code = "ahead"
+	ReceiveOnly      Code = "receive_only"
 )
 
 // verdicts numbers the ledger's codes on the wire, so it may only be added to.
@@ -98,6 +99,7 @@ var verdicts = []struct {
 	{TooManyOrders, "this key has given too many orders lately, and this one may yet take effect before it expires; wait a day, or ask the stewards"},
 	{CapReached, "the device has paid all that its cap allows in 24 hours; sync again later, or raise the cap with the recovery key"},
 	{Ahead, "the device has paid from a grant that the committee has no record of; the payments wait until the account has the credit"},
+	{ReceiveOnly, "the device was added to take payments only, and never carries credit; pay from another"},
 }
 
 // Err explains one of the ledger's verdicts. It is nil for OK.

@@ -12,20 +12,22 @@ type ActionKind string
 
 // The actions, each with the fields of Action that it uses.
 const (
-	OpenAccounts    ActionKind = "open_accounts"    // Openings
-	AddDevice       ActionKind = "add_device"       // Account, Key, Name, and a Device that it replaces, or 0
-	CapDevice       ActionKind = "cap_device"       // Account, Device, Amount (MaxAmount lifts the cap)
-	ReportLost      ActionKind = "report_lost"      // Account, Device
-	SetMain         ActionKind = "set_main"         // Account, Device
-	Pause           ActionKind = "pause"            // Account
-	Resume          ActionKind = "resume"           // Account
-	ReplaceRecovery ActionKind = "replace_recovery" // Account, Key
-	Suspend         ActionKind = "suspend"          // Account
-	Reinstate       ActionKind = "reinstate"        // Account
-	SetLimit        ActionKind = "set_limit"        // Account, Amount; on Reserve, this funds it
-	SetAdvanceCap   ActionKind = "set_advance_cap"  // Account, Amount
-	ChangeCommittee ActionKind = "change_committee" // Committee
-	Recover         ActionKind = "recover"          // Committee, Archives, Handover, Lead
+	OpenAccounts     ActionKind = "open_accounts"     // Openings
+	AddDevice        ActionKind = "add_device"        // Account, Key, Name, ReceiveOnly, and a Device that it replaces, or 0
+	CapDevice        ActionKind = "cap_device"        // Account, Device, Amount (MaxAmount lifts the cap)
+	ReportLost       ActionKind = "report_lost"       // Account, Device
+	SetMain          ActionKind = "set_main"          // Account, Device
+	Pause            ActionKind = "pause"             // Account
+	Resume           ActionKind = "resume"            // Account
+	ReplaceRecovery  ActionKind = "replace_recovery"  // Account, Key
+	Suspend          ActionKind = "suspend"           // Account
+	Reinstate        ActionKind = "reinstate"         // Account
+	SetLimit         ActionKind = "set_limit"         // Account, Amount; on Reserve, this funds it
+	SetAdvanceCap    ActionKind = "set_advance_cap"   // Account, Amount
+	ChangeCommittee  ActionKind = "change_committee"  // Committee
+	Invite           ActionKind = "invite"            // Account, Key
+	AcceptInvitation ActionKind = "accept_invitation" // Account, the device's Key and Name, Recovery
+	Recover          ActionKind = "recover"           // Committee, Archives, Handover, Lead
 )
 
 // An Action is what an order asks for.
@@ -38,6 +40,10 @@ type Action struct {
 	Name      string     `json:"name,omitzero"`
 	Openings  []Opening  `json:"openings,omitzero"`
 	Committee *Committee `json:"committee,omitzero"`
+	// ReceiveOnly adds a device that takes receipts, and never has a grant.
+	ReceiveOnly bool `json:"receive_only,omitzero"`
+	// Recovery is the member's own recovery key, which takes an invitation's place.
+	Recovery PublicKey `json:"recovery,omitzero"`
 	// Archives makes a recovery accept that confirmations may be lost. It names, by their places,
 	// 2f+1 or more nodes whose archives are all kept, whether or not they are intact.
 	Archives []int `json:"archives,omitzero"`
@@ -54,6 +60,8 @@ type Opening struct {
 	Limit    Amount      `json:"limit"`
 	Recovery PublicKey   `json:"recovery"`
 	Devices  []Enrolment `json:"devices,omitzero"`
+	// Invited makes Recovery an invitation, which can only be accepted.
+	Invited bool `json:"invited,omitzero"`
 }
 
 // An Enrolment describes a device of a new account.
@@ -69,10 +77,12 @@ func (a *Action) walk(c *codec) {
 		list(c, &a.Openings, MaxOpenings, (*Opening).walk)
 		c.require(len(a.Openings) > 0, Malformed, "the order opens no account")
 	case AddDevice:
-		number(c, &a.Account)
-		c.fixed(a.Key[:])
-		c.text(&a.Name, MaxNameBytes)
+		a.walkEnrolment(c)
 		number(c, &a.Device)
+		c.flag(&a.ReceiveOnly)
+	case AcceptInvitation:
+		a.walkEnrolment(c)
+		c.fixed(a.Recovery[:])
 	case CapDevice:
 		number(c, &a.Account)
 		number(c, &a.Device)
@@ -82,7 +92,7 @@ func (a *Action) walk(c *codec) {
 		number(c, &a.Device)
 	case Pause, Resume, Suspend, Reinstate:
 		number(c, &a.Account)
-	case ReplaceRecovery:
+	case ReplaceRecovery, Invite:
 		number(c, &a.Account)
 		c.fixed(a.Key[:])
 	case SetLimit, SetAdvanceCap:
@@ -102,10 +112,17 @@ func (a *Action) walk(c *codec) {
 	}
 }
 
+func (a *Action) walkEnrolment(c *codec) {
+	number(c, &a.Account)
+	c.fixed(a.Key[:])
+	c.text(&a.Name, MaxNameBytes)
+}
+
 func (o *Opening) walk(c *codec) {
 	c.text(&o.Name, MaxNameBytes)
 	c.amount(&o.Limit)
 	c.fixed(o.Recovery[:])
+	c.flag(&o.Invited)
 	list(c, &o.Devices, MaxDevices, func(e *Enrolment, c *codec) {
 		c.fixed(e.Key[:])
 		c.text(&e.Name, MaxNameBytes)
@@ -115,6 +132,9 @@ func (o *Opening) walk(c *codec) {
 // MaxOrderLife is how far ahead an order may expire. The ledger remembers an
 // order for that long, which is how each takes effect once.
 const MaxOrderLife = Period(30 * 24 * time.Hour / time.Millisecond)
+
+// InvitationLife is how long an invitation can be accepted.
+const InvitationLife = Period(30 * 24 * time.Hour / time.Millisecond)
 
 // An Order is an action with the signatures that allow it: of k stewards, of
 // an account's recovery key, or of one of its devices. As JSON it is the file

@@ -61,10 +61,11 @@ type DeviceView struct {
 	GivenBack   Amount `json:"given_back,omitzero"`
 	Unstoppable Amount `json:"unstoppable,omitzero"`
 
-	Main     bool   `json:"main"` // it carries most of the credit
-	Lost     bool   `json:"lost"`
-	Barred   Code   `json:"barred,omitzero"`    // Forked, OverGrant or BadTail
-	BarredAt uint64 `json:"barred_at,omitzero"` // the height of the block with the proof
+	Main        bool   `json:"main"` // it carries most of the credit
+	ReceiveOnly bool   `json:"receive_only,omitzero"`
+	Lost        bool   `json:"lost"`
+	Barred      Code   `json:"barred,omitzero"`    // Forked, OverGrant or BadTail
+	BarredAt    uint64 `json:"barred_at,omitzero"` // the height of the block with the proof
 }
 
 // A Movement says why money moved.

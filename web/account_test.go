@@ -13,14 +13,14 @@ import (
 func TestJoiningReplacesTheInvitationsKeyThoughTheAnswerIsLost(t *testing.T) {
 	c := up(t)
 	ada := newMember(t, c, "Ada Thorne", 400_00)
-	invitation := c.Origin + "/#invited/" + ada.key.Text()
+	invitation := c.Invite(ada.key)
 	ada.See("Join with an invitation")
 	ada.Inspect("welcome")
 
 	// The key is replaced, and the phone dies before it hears so.
 	replaced := make(chan bool, 100)
 	ada.phone.Network.Tamper(func(r *http.Request, sent, body []byte) []byte {
-		if order := submitted(c, sent).Order; order != nil && order.Action.Kind == protocol.ReplaceRecovery {
+		if order := submitted(c, sent).Order; order != nil && order.Action.Kind == protocol.AcceptInvitation {
 			replaced <- true
 			return nil
 		}
@@ -55,21 +55,37 @@ func TestJoiningReplacesTheInvitationsKeyThoughTheAnswerIsLost(t *testing.T) {
 	phone := browsertest.NewBrowser(t)
 	second := phone.Open(invitation)
 	second.Press("Start")
-	second.See("has been used or replaced")
+	second.See("has expired, or has been used")
 	second.Inspect("invitation-used")
 	phone.PointCameraAt(sheet...)
 	second.Press("Start again", "I have a recovery sheet", "Start")
 	second.See("Ada Thorne", "Up to date")
 }
 
-func TestANewMemberIsShownADeviceThatWasAddedWithTheInvitation(t *testing.T) {
+func TestNoDeviceOutlivesAnInvitation(t *testing.T) {
 	c := up(t)
 	ada := newMember(t, c, "Ada Thorne", 400_00)
 	c.AddDevice(ada.key.Account, "A steward's own", 60_00)
 	ada.Press("Join with an invitation")
-	ada.paste(c.Origin + "/#invited/" + ada.key.Text())
+	ada.paste(c.Invite(ada.key))
 	ada.Press("Start")
-	ada.See("Keep your recovery sheet", "can also spend from your account", "A steward's own")
+	ada.See("Keep your recovery sheet")
+	if devices := c.Account(ada.key.Account).Devices; !devices[0].Lost || devices[1].Lost {
+		t.Errorf("the account's devices are %+v", devices)
+	}
+}
+
+func TestATillForStaffIsNeverGivenCredit(t *testing.T) {
+	c := up(t)
+	till := newMember(t, c, "Mill Bakery", 400_00)
+	till.Press("I have a recovery sheet")
+	till.paste(till.key.Text())
+	till.Tick("It only takes payments")
+	till.Press("Start")
+	till.Until("the first sync", `async () => (await (await import("/common/core.js")).call("view")).receiveOnly`)
+	if account := c.Account(till.key.Account); !account.Devices[0].ReceiveOnly || account.Escrow != 0 {
+		t.Errorf("the account is %+v", account)
+	}
 }
 
 func TestAMemberPausesReportsALossAndRetiresTheDevice(t *testing.T) {

@@ -113,8 +113,8 @@ func TestAStewardInvitesAMemberWhoJoinsAndThenChangesTheAccount(t *testing.T) {
 	d.carryOut("Suspend Ada Thorne")
 	d.Press("See the account", "Report lost")
 	d.carryOut("Report device 1 of Ada Thorne")
-	d.Press("See the account", "Replace the recovery key")
-	d.carryOut("Replace the recovery key of Ada Thorne")
+	d.Press("See the account", "Invite again")
+	d.carryOut("Invite Ada Thorne")
 	key, err := protocol.ParseRecoveryKey(d.Eval(`() => document.getElementById("invitation").innerText.split("/").at(-1)`))
 	require.NoError(t, err)
 	if a := c.Account(key.Account); a.Limit != 650_50 || !a.Suspended || !a.Devices[0].Lost || !a.Devices[1].Main || a.Recovery != key.Public() {

@@ -152,6 +152,10 @@ func describe(a protocol.Action) string {
 		return "lift the pause on " + account
 	case protocol.ReplaceRecovery:
 		return fmt.Sprintf("replace the recovery key of %s with the one whose public key is %s", account, a.Key)
+	case protocol.Invite:
+		return fmt.Sprintf("replace the recovery key of %s with the invitation %s; accepting it takes all present devices out of use", account, a.Key)
+	case protocol.AcceptInvitation:
+		return fmt.Sprintf("give %s the recovery key %s, and %s as its only device", account, a.Recovery, a.Key)
 	case protocol.SetLimit:
 		if a.Account == protocol.Reserve {
 			account = "the reserve"
@@ -169,6 +173,9 @@ func describe(a protocol.Action) string {
 
 func describeAddition(a protocol.Action) string {
 	text := fmt.Sprintf("add the device with key %s to account %s", a.Key, a.Account)
+	if a.ReceiveOnly {
+		text += ", to receive only"
+	}
 	if a.Device != 0 {
 		text += fmt.Sprintf(", and take device %d out of use", a.Device)
 	}

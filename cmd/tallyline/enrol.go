@@ -52,6 +52,7 @@ sign, run "tallyline device new" there and give its --public-key here.`,
 	})
 	flags.StringVar(&a.Name, "name", "", "the device's `NAME` (default: the folder's)")
 	flags.Func("replace", "the number of a `DEVICE` that this one replaces, or all; repeat it for several", a.replace)
+	flags.BoolVar(&a.ReceiveOnly, "receive-only", false, "make a till for staff, which takes payments and can never pay")
 	a.signal.register(cmd)
 	online(draftable(cmd), byRecovery|byStewards|onAccount, a.run)
 	cmd.MarkFlagsOneRequired("device", "public-key")
@@ -81,7 +82,7 @@ func (a *addition) replace(text string) error {
 
 func (a *addition) run(s *session, _ []string) (cli.Result, error) {
 	if a.dir == "" {
-		action := protocol.Action{Kind: protocol.AddDevice, Account: s.account, Key: a.public, Name: a.Name}
+		action := protocol.Action{Kind: protocol.AddDevice, Account: s.account, Key: a.public, Name: a.Name, ReceiveOnly: a.ReceiveOnly}
 		if a.ReplacesAll || len(a.Replaces) > 1 {
 			return nil, cli.Usagef("a device given by --public-key replaces one other; report the rest with `tallyline device lost`")
 		} else if len(a.Replaces) == 1 {

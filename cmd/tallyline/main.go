@@ -23,7 +23,7 @@ A refusal or a failure exits with status 1, and a mistake in the command line wi
 	section(root, "With signal:", syncCommand(), surrenderCommand(), balanceCommand(), statementCommand())
 	section(root, "Accounts and devices:",
 		cli.Group("account", "Open, find, limit, pause and suspend accounts",
-			openCommand(), importCommand(), listCommand(), pauseCommand(), resumeCommand(), replaceRecoveryCommand(),
+			openCommand(), importCommand(), inviteCommand(), acceptCommand(), listCommand(), pauseCommand(), resumeCommand(), replaceRecoveryCommand(),
 			limitCommand(), advanceCapCommand(), suspendCommand(), reinstateCommand()),
 		cli.Group("device", "Add, cap and retire devices, choose the main one, and report them lost",
 			addCommand(), newCommand(), joinCommand(), mainCommand(), signalCommand(), capCommand(), lostCommand(), retireCommand()))

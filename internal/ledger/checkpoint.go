@@ -63,12 +63,14 @@ func (s *state) walk(st *stream) {
 	walkTable(st, &s.recent, (*recentSpends).walk)
 	walkTable(st, &s.pins, func(pins *[]pin, st *stream) { walkList(st, pins, func(p *pin, st *stream) { st.fixed(p[:]) }) })
 	walkList(st, &s.undatedSpends, func(row *uint32, st *stream) { number(st, row) })
+	walkTable(st, &s.stops, (*stop).walk)
 	walkList(st, &s.orders, (*doneOrder).walk)
 }
 
 func (a *account) walk(st *stream) {
 	number(st, &a.limit, &a.setLimit, &a.escrow, &a.advanced, &a.advanceCap)
 	st.fixed(a.recovery[:])
+	number(st, &a.invitedUntil)
 	number(st, &a.newest, &a.main)
 	number(st, &a.generation, &a.enrolments)
 	st.flags(&a.capSet, &a.paused, &a.suspended, &a.selfReset)
@@ -87,7 +89,7 @@ func (d *device) walk(st *stream) {
 	number(st, &d.back.most, &d.back.open[0].amount, &d.back.open[1].amount, &d.back.debt, &d.back.waiting.amount)
 	number(st, &d.recent, &d.back.pins)
 	number(st, &d.offence)
-	st.flags(&d.lost, &d.resting, &d.back.excused)
+	st.flags(&d.lost, &d.receiveOnly, &d.resting, &d.back.excused)
 }
 
 func (r *recentSpends) walk(st *stream) {

@@ -53,6 +53,8 @@ func (l *Ledger) refusal(d *device) protocol.Code {
 		return protocol.Lost
 	case d.barredAt > 0:
 		return protocol.Barred
+	case d.receiveOnly:
+		return protocol.ReceiveOnly
 	case a.suspended:
 		return protocol.Suspended
 	case a.paused:
@@ -186,7 +188,7 @@ func (s *state) mainOf(id protocol.AccountID) protocol.DeviceID {
 
 func (a *account) mainAmong(lookUp func(protocol.DeviceID) *device) (main protocol.DeviceID) {
 	for n := a.newest; n != 0 && (main == 0 || main != a.main); n = lookUp(n).older {
-		if d := lookUp(n); !d.lost && d.barredAt == 0 {
+		if d := lookUp(n); !d.lost && d.barredAt == 0 && !d.receiveOnly {
 			main = n
 		}
 	}

@@ -256,6 +256,7 @@ func (s *state) fork() state {
 	f.accounts, f.balances, f.devices = s.accounts.fork(), s.balances.fork(), s.devices.fork()
 	f.accountNames, f.deviceNames = s.accountNames.fork(), s.deviceNames.fork()
 	f.recent, f.pins = s.recent.fork(), s.pins.fork()
+	f.stops = s.stops.fork()
 	f.undated, f.undatedSpends = slices.Clone(s.undated), slices.Clone(s.undatedSpends)
 	f.orders = slices.Clip(s.orders) // only ever appended to or replaced
 	return f

@@ -111,15 +111,20 @@ func (l *Ledger) indexOrders() {
 // SignerOf is the table of who may do what. It returns the highest authority
 // that allows an order.
 func (l *Ledger) SignerOf(o *protocol.Order) (by Signer, allowed bool) {
+	a := &o.Action
 	if l.charter.StewardsAmong(o.Signatures) >= l.charter.Threshold {
 		return Signer{}, true
 	}
-	a := &o.Action
 	for _, e := range o.Signatures {
 		recovery, device := l.keyOf(a.Account, e.Key)
 		switch a.Kind {
+		case protocol.AcceptInvitation:
+			if l.mayAccept(a, e.Key) {
+				return Signer{Account: a.Account, generation: l.accounts.at(a.Account).generation}, true
+			}
 		case protocol.Pause, protocol.SetMain, protocol.ReportLost: // A device retires by reporting itself lost.
-			if device != 0 && (a.Kind != protocol.ReportLost || device == a.Device) {
+			retires := a.Kind == protocol.ReportLost
+			if device != 0 && (retires && device == a.Device || !retires && !l.devices.at(device).receiveOnly) {
 				by, allowed = Signer{Account: a.Account, Device: device}, true
 			}
 			fallthrough
@@ -143,7 +148,7 @@ func (l *Ledger) keyOf(id protocol.AccountID, key protocol.PublicKey) (recovery 
 			device = n
 		}
 	}
-	return l.accounts.at(id).recovery == key, device
+	return l.accounts.at(id).recovery == key && l.accounts.at(id).invitedUntil == 0, device
 }
 
 // act carries out an action, wholly or not at all.
@@ -165,6 +170,11 @@ func (l *Ledger) act(a *protocol.Action, byStewards bool) (result protocol.Resul
 		result.Code = l.markDevice(a, byStewards)
 	case a.Kind == protocol.ReplaceRecovery:
 		l.replaceRecovery(a.Account, a.Key, byStewards)
+	case a.Kind == protocol.Invite:
+		l.replaceRecovery(a.Account, a.Key, byStewards)
+		l.invite(a.Account)
+	case a.Kind == protocol.AcceptInvitation:
+		return l.acceptInvitation(a)
 	default:
 		l.markAccount(a)
 	}
@@ -188,6 +198,9 @@ func (l *Ledger) openAccounts(openings []protocol.Opening) protocol.Result {
 	result := protocol.Result{Account: l.accounts.len, Device: l.devices.len}
 	for _, o := range openings {
 		id := l.addAccount(account{limit: o.Limit, setLimit: o.Limit, recovery: o.Recovery}, o.Name)
+		if o.Invited {
+			l.invite(id)
+		}
 		for _, e := range o.Devices {
 			l.enrol(id, e.Key, e.Name)
 		}
@@ -205,8 +218,9 @@ func (l *Ledger) addOrReplace(a *protocol.Action, byStewards bool) protocol.Resu
 	}
 	wasMain := a.Device == l.mainOf(a.Account) || a.Device == l.accounts.at(a.Account).main
 	id := l.enrol(a.Account, a.Key, a.Name)
+	l.editDevice(id).receiveOnly = a.ReceiveOnly
 	if a.Device != 0 {
-		if l.lose(l.editDevice(a.Device)); wasMain {
+		if l.reportLost(a.Device); wasMain {
 			l.editAccount(a.Account).main = id
 		}
 	}
@@ -260,7 +274,7 @@ func (l *Ledger) markDevice(a *protocol.Action, byStewards bool) protocol.Code {
 	}
 	switch d := l.editDevice(a.Device); {
 	case a.Kind == protocol.ReportLost:
-		l.lose(d)
+		l.reportLost(a.Device)
 	case a.Kind == protocol.CapDevice:
 		l.setCap(d, a.Amount)
 		d.back.excused = byStewards
@@ -268,6 +282,8 @@ func (l *Ledger) markDevice(a *protocol.Action, byStewards bool) protocol.Code {
 		return protocol.Barred
 	case d.lost:
 		return protocol.Lost
+	case d.receiveOnly:
+		return protocol.ReceiveOnly
 	default:
 		l.editAccount(a.Account).main = a.Device
 	}
@@ -279,7 +295,7 @@ func (l *Ledger) markDevice(a *protocol.Action, byStewards bool) protocol.Code {
 // the stewards next replace it, or the quotas would bound nothing.
 func (l *Ledger) replaceRecovery(id protocol.AccountID, key protocol.PublicKey, byStewards bool) {
 	a := l.editAccount(id)
-	if a.recovery = key; byStewards || !a.selfReset {
+	if a.recovery, a.invitedUntil = key, 0; byStewards || !a.selfReset {
 		a.generation, a.enrolments, a.selfReset = a.generation+1, 0, !byStewards
 	}
 }

@@ -18,7 +18,7 @@ func TestWhoMayDoWhat(t *testing.T) {
 		p.Pause:     device,
 		p.AddDevice: recovery, p.CapDevice: recovery, p.ReportLost: recovery, p.Resume: recovery, p.ReplaceRecovery: recovery,
 		p.OpenAccounts: stewards, p.Suspend: stewards, p.Reinstate: stewards, p.SetLimit: stewards,
-		p.SetAdvanceCap: stewards, p.ChangeCommittee: stewards,
+		p.Invite: stewards, p.SetAdvanceCap: stewards, p.ChangeCommittee: stewards,
 	} {
 		for rank := range 4 {
 			w, ada, d, shop := market(t)

@@ -210,7 +210,7 @@ func (b *lookBack) view(id protocol.AccountID, devices []protocol.DeviceView) pr
 		dv := protocol.DeviceView{
 			Device: n, Name: *b.deviceNames.at(n), Key: d.key, Tip: d.tip,
 			Escrow: d.escrow, Owed: d.back.waiting.at(b.now), Cap: d.cap, Held: b.held(d), Main: n == main, Want: d.claim.Want,
-			Lost: d.lost, Barred: offences[d.offence], BarredAt: d.barredAt,
+			ReceiveOnly: d.receiveOnly, Lost: d.lost, Barred: offences[d.offence], BarredAt: d.barredAt,
 			GivenBack: d.drawable(a, b.now) - d.escrow, Unstoppable: d.promised(b.now) - d.escrow,
 		}
 		if d.escrow > 0 {

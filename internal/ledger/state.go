@@ -27,6 +27,8 @@ type state struct {
 	recent table[uint32, recentSpends] // for the devices that were ever capped
 	pins   table[uint32, []pin]        // for those whose spends ever waited
 
+	stops table[uint32, stop]
+
 	undated       []protocol.DeviceID // see dateGrants
 	undatedSpends []uint32            // into recent; see dateSpends
 	orders        []doneOrder
@@ -49,6 +51,7 @@ type account struct {
 	advanced        protocol.Amount
 	advanceCap      protocol.Amount // counts only if capSet
 	recovery        protocol.PublicKey
+	invitedUntil    protocol.Time     // unless it is 0, recovery is only an invitation
 	newest          protocol.DeviceID // the head of the list of its devices
 	main            protocol.DeviceID // as the member named it; see mainOf
 
@@ -81,10 +84,11 @@ type device struct {
 	recent uint32         // into state.recent, once it has been capped
 	claim  protocol.Claim // of the request that last won
 
-	barredAt uint64
-	offence  uint8 // into offences
-	lost     bool
-	resting  bool // it has surrendered, and has not asked again
+	barredAt    uint64
+	offence     uint8 // into offences
+	lost        bool
+	receiveOnly bool
+	resting     bool // it has surrendered, and has not asked again
 }
 
 // offences are the reasons to bar a device.

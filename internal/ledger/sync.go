@@ -178,6 +178,7 @@ func (l *Ledger) bar(id protocol.DeviceID, offence protocol.Code) (code protocol
 		return offence, false
 	}
 	d := l.editDevice(id)
+	l.noteStop(id, true)
 	d.barredAt, d.offence = l.height, uint8(slices.Index(offences, offence))
 	d.back.excused = false
 	return offence, true

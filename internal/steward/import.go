@@ -41,6 +41,8 @@ type Import struct {
 	Members []protocol.Opening
 	Secret  Secret
 	Expires protocol.Time
+	// Invite makes those keys invitations.
+	Invite bool
 }
 
 // Orders returns the import's orders, unsigned.
@@ -50,6 +52,7 @@ func (m Import) Orders() (orders Orders) {
 		for i := range openings {
 			if openings[i].Recovery == (protocol.PublicKey{}) {
 				openings[i].Recovery = m.Secret.RecoveryKey(first+i, protocol.Reserve).Public()
+				openings[i].Invited = m.Invite
 			}
 		}
 		orders = append(orders, &protocol.Order{

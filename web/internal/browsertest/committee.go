@@ -107,6 +107,13 @@ func (c *Committee) OpenAccount(name string, limit protocol.Amount) protocol.Rec
 	return key
 }
 
+// Invite turns an account's recovery key into an invitation, and returns its link.
+func (c *Committee) Invite(key protocol.RecoveryKey) string {
+	c.t.Helper()
+	c.Order(protocol.Action{Kind: protocol.Invite, Account: key.Account, Key: key.Public()})
+	return c.Origin + "/#invited/" + key.Text()
+}
+
 // AddDevice enrols a device outside the browser, with a grant of as much as it may carry.
 func (c *Committee) AddDevice(account protocol.AccountID, name string, carry protocol.Amount) *device.Device {
 	c.t.Helper()

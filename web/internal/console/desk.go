@@ -97,7 +97,7 @@ func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
 		if action.Amount, err = protocol.ParseAmount(wish.Amount); err != nil {
 			return ref, err
 		}
-	case protocol.ReplaceRecovery:
+	case protocol.Invite:
 		action.Key = s.secretOf(p).RecoveryKey(0, wish.Account).Public()
 	}
 	if wish.Kind == protocol.OpenAccounts {
@@ -125,7 +125,7 @@ func (s Steward) Import(ctx context.Context, file File) (Ref, error) {
 func (s Steward) open(ctx context.Context, p *paper, members []protocol.Opening) (Ref, error) {
 	now, _ := steward.Now(ctx, s.client, s.now())
 	p.Members = members
-	p.Orders = steward.Import{Members: members, Secret: s.secretOf(p), Expires: protocol.TimeOf(now.Add(steward.DraftLife))}.Orders()
+	p.Orders = steward.Import{Members: members, Secret: s.secretOf(p), Expires: protocol.TimeOf(now.Add(steward.DraftLife)), Invite: true}.Orders()
 	return s.file(p)
 }
 

@@ -46,10 +46,10 @@ func (s Steward) view(p *paper) Paper {
 		view.Actions = append(view.Actions, order.Action)
 	}
 	first := view.Actions[0]
-	view.Invites = p.Drafter == me && (first.Kind == protocol.OpenAccounts || first.Kind == protocol.ReplaceRecovery)
+	view.Invites = p.Drafter == me && (first.Kind == protocol.OpenAccounts || first.Kind == protocol.Invite)
 	switch {
 	case !view.Invites || !p.Done || p.Source != protocol.Hash{}:
-	case first.Kind == protocol.ReplaceRecovery:
+	case first.Kind == protocol.Invite:
 		view.Key = s.secretOf(p).RecoveryKey(0, first.Account).Text()
 	default:
 		view.Key = s.secretOf(p).RecoveryKey(0, p.Opened[0]).Text()

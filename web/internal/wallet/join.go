@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -16,7 +17,7 @@ const invitationMark = "#invited/"
 // A Key is a recovery key as it was scanned: by itself, or in a link.
 type Key struct {
 	Key string `json:"key"`
-	// Invited says that a steward has seen the key, so the wallet must replace it.
+	// Invited says that the key is only an invitation, which the wallet swaps for a recovery key.
 	Invited bool `json:"invited"`
 }
 
@@ -90,7 +91,7 @@ func (w *Wallet) Join(_ context.Context, j Joining) (None, error) {
 func (w *Wallet) finishJoining(ctx context.Context, c *client.Client, plan joining) error {
 	err := w.enrol(ctx, c, plan)
 	code := protocol.CodeOf(err)
-	refused := code == protocol.NotAllowed || code == protocol.UnknownAccount || code == protocol.TooManyDevices || code == protocol.UnknownDevice
+	refused := code == protocol.NotAllowed || code == client.InvitationVoid || code == protocol.UnknownAccount || code == protocol.TooManyDevices || code == protocol.UnknownDevice
 	if saveErr := w.notebook.Set(func(b *notebook) {
 		switch {
 		case b.Joining == nil: // another tab has finished
@@ -105,43 +106,20 @@ func (w *Wallet) finishJoining(ctx context.Context, c *client.Client, plan joini
 	return err
 }
 
-// enrol adds the device before it replaces the key: if there is no room for it, the invitation still works.
 func (w *Wallet) enrol(ctx context.Context, c *client.Client, plan joining) error {
-	key, err := plan.Key.parse()
-	if err != nil {
-		return err
-	}
+	key, keyErr := plan.Key.parse()
 	status, err := w.device.Status()
-	if err == nil && status.Device == 0 {
-		err = c.Enrol(ctx, w.device, key.Account, plan.Device, key.Private())
-	}
-	if err != nil || !plan.Key.Invited {
+	if err := cmp.Or(keyErr, err); err != nil || status.Device != 0 {
 		return err
+	}
+	if !plan.Key.Invited {
+		return c.Enrol(ctx, w.device, key.Account, plan.Device, key.Private())
 	}
 	replacement, err := plan.Replacement.parse()
 	if err != nil {
 		return err
 	}
-	return w.replaceKey(ctx, c, key, replacement)
-}
-
-func (w *Wallet) replaceKey(ctx context.Context, c *client.Client, old, replacement protocol.RecoveryKey) error {
-	action := protocol.Action{Kind: protocol.ReplaceRecovery, Account: old.Account, Key: replacement.Public()}
-	_, refusal := c.Order(ctx, action, old.Private())
-	if protocol.CodeOf(refusal) != protocol.NotAllowed {
-		return refusal
-	}
-	// An earlier try may have worked, and only its answer been lost.
-	account, err := w.reader(c).Account(ctx, old.Account)
-	switch {
-	case err != nil:
-		return err
-	case account.Recovery == replacement.Public():
-		return nil
-	case account.Recovery == old.Public():
-		return protocol.Errorf(protocol.Unavailable, "the committee has not yet confirmed whose key is in use")
-	}
-	return refusal
+	return c.Accept(ctx, w.device, plan.Device, key, replacement)
 }
 
 // RecoveryKey returns the key for the recovery sheet, while the wallet still has it.

@@ -28,18 +28,19 @@ type View struct {
 	MayStartOver bool   `json:"mayStartOver"`
 	Unconfirmed  int    `json:"unconfirmed"`
 
-	Account   protocol.AccountID `json:"account"`
-	Device    protocol.DeviceID  `json:"device"`
-	Name      string             `json:"name"`
-	HasPin    bool               `json:"hasPin"`
-	Remaining protocol.Amount    `json:"remaining"`
-	Expires   protocol.Time      `json:"expires"` // on the device's clock; 0 with no grant
-	Expired   bool               `json:"expired"`
-	Stopped   protocol.Code      `json:"stopped"`
-	Want      protocol.Amount    `json:"want"` // what the member has asked it to carry; 0 is automatic
-	Online    bool               `json:"online"`
-	OfferMain bool               `json:"offerMain"`
-	TiedUp    client.TiedUp      `json:"tiedUp"`
+	Account     protocol.AccountID `json:"account"`
+	Device      protocol.DeviceID  `json:"device"`
+	Name        string             `json:"name"`
+	HasPin      bool               `json:"hasPin"`
+	Remaining   protocol.Amount    `json:"remaining"`
+	Expires     protocol.Time      `json:"expires"` // on the device's clock; 0 with no grant
+	Expired     bool               `json:"expired"`
+	Stopped     protocol.Code      `json:"stopped"`
+	Want        protocol.Amount    `json:"want"` // what the member has asked it to carry; 0 is automatic
+	Online      bool               `json:"online"`
+	OfferMain   bool               `json:"offerMain"`
+	ReceiveOnly bool               `json:"receiveOnly"`
+	TiedUp      client.TiedUp      `json:"tiedUp"`
 
 	MayHaveExpired bool `json:"mayHaveExpired"`
 	ClockSlow      bool `json:"clockSlow"`
@@ -72,6 +73,7 @@ func (w *Wallet) View(context.Context, None) (View, error) {
 	v.MayHaveExpired, v.ClockSlow = status.MayHaveExpired, status.Slow > 0
 	if book.Account != nil {
 		v.Name, v.TiedUp = book.Account.Name, client.TiedUpIn(book.Account)
+		v.ReceiveOnly = slices.ContainsFunc(book.Account.Devices, func(d protocol.DeviceView) bool { return d.Device == v.Device && d.ReceiveOnly })
 	}
 	if !status.Expires.IsZero() {
 		v.Expires = protocol.TimeOf(status.Expires)

@@ -124,7 +124,7 @@ export const t = {
     suspend: "Suspend",
     reinstate: "Reinstate",
     resume: "Lift the pause",
-    replaceKey: "Replace the recovery key",
+    inviteAgain: "Invite again",
   },
 
   reserve: {
@@ -183,7 +183,7 @@ export const t = {
     seeAccount: "See the account",
     invitation: "Invitation",
     invitationCode: "The invitation, as a QR code",
-    invitationAbout: "The member scans this or opens the link. Whoever has it can take the account, so hand it over privately. It works once.",
+    invitationAbout: "The member scans this or opens the link. Whoever has it can take the account, so hand it over privately. It works once, within 30 days.",
     copy: "Copy the link",
     copied: "Copied",
     print: "Print",
@@ -204,6 +204,8 @@ export const t = {
     pause: ({ who }) => `Pause the refills of ${who}`,
     resume: ({ who }) => `Lift the pause on ${who}`,
     replace_recovery: ({ who, key }) => `Replace the recovery key of ${who} with the one marked ${key.slice(0, 16)}`,
+    invite: ({ who, key }) => `Invite ${who} again, with the key marked ${key.slice(0, 16)}. The recovery sheet stops working now, and every present device once the invitation is used`,
+    accept_invitation: ({ who, key, recovery }) => `Give ${who} the recovery key ${recovery}, and ${key} as its only device`,
     suspend: ({ who }) => `Suspend ${who}`,
     reinstate: ({ who }) => `Reinstate ${who}`,
     set_limit: ({ who, amount }) => `Set the limit of ${who} to ${amount}`,

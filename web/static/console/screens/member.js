@@ -80,6 +80,6 @@ function changes(m) {
     h("div.card", {}, amountForm({ kind: "set_advance_cap", account: m.account }, words.newCap, words.setCap, m.advance_cap)),
     m.suspended ? order(words.reinstate, "reinstate") : order(words.suspend, "suspend"),
     m.paused && order(words.resume, "resume"),
-    order(words.replaceKey, "replace_recovery"),
+    order(words.inviteAgain, "invite"),
   ];
 }

@@ -51,6 +51,8 @@ export default {
     deviceName: "Name",
     usualNames: [[/iPhone/, "iPhone"], [/iPad/, "iPad"], [/Android.*Mobile/, "Android phone"], [/Android/, "Android tablet"], [/Windows|Mac|Linux|CrOS/, "Computer"], [/.?/, "Phone"]],
     deviceNameHint: "It helps you tell your devices apart, for example if one is lost.",
+    staff: "Is it a till for your staff?",
+    receiveOnly: { label: "It only takes payments", detail: "It can never pay or refund. It still shows your balance and history." },
     replaces: "Does it replace a device that is lost, broken or wiped?",
     carries: (amount) => `Carries ${amount}`,
     replaceAll: "All of them",
@@ -69,7 +71,6 @@ export default {
     heading: (cooperative) => `${cooperative}: recovery sheet`,
     codeLabel: "QR code of your recovery key",
     warning: "Anyone who has this sheet can spend from your account. Keep it at home, away from your phone.",
-    others: (names) => `These can also spend from your account: ${names}. If one is not yours, report it lost and tell a steward.`,
     print: "Print the sheet",
     kept: "I have printed it or copied it onto paper",
     finish: "Open my wallet",
@@ -398,7 +399,8 @@ export default {
 
     // Keys and devices
     bad_recovery_key: "That is not an invitation or a recovery sheet, or it is mistyped.",
-    not_allowed: `That invitation or sheet has been used or replaced, or is for another account. ${askSteward}`,
+    invitation_void: "This invitation has expired, or has been used. If it was not you who used it, tell a steward. They can send you another.",
+    not_allowed: `That sheet has been replaced, or is for another account. ${askSteward}`,
     too_many_devices: "Your account already has five devices. Start again, and tick one that this device replaces.",
     too_many_orders: "This has been asked for too often lately. Wait a day, or ask a steward.",
     order_expired: "This device's date is wrong. Set it, and try again.",

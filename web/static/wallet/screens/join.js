@@ -44,14 +44,15 @@ export const invited = joinScreen(true);
 export const restore = joinScreen(false);
 
 function nameDevice({ key, invited }) {
-  const submit = async ({ name, online, all, ...ticked }) => {
-    await change("join", { key, invited, name, online: Boolean(online), replacesAll: Boolean(all), replaces: Object.values(ticked).map(Number) });
+  const submit = async ({ name, online, receiveOnly, all, ...ticked }) => {
+    await change("join", { key, invited, name, online: Boolean(online), receiveOnly: Boolean(receiveOnly), replacesAll: Boolean(all), replaces: Object.values(ticked).map(Number) });
     go("home");
     askToKeepData();
     syncSoon();
   };
   const usual = t.join.usualNames.find(([sign]) => sign.test(navigator.userAgent))[1];
-  const fields = [field("name", t.join.deviceName, { required: true, value: usual, hint: t.join.deviceNameHint }), signalChoice(false), replacing(key)];
+  const fields = [field("name", t.join.deviceName, { required: true, value: usual, hint: t.join.deviceNameHint }), signalChoice(false)];
+  if (!invited) fields.push(choices(t.join.staff, "checkbox", [{ name: "receiveOnly", ...t.join.receiveOnly }]), replacing(key));
   return { title: t.join.nameTitle, back: "home", body: form({ fields, label: t.join.start, submit }) };
 }
 
@@ -90,13 +91,10 @@ export function recoverySheet(_, signal) {
   const text = call("recoveryKey");
   text.then((secret) => (key.textContent = secret));
   const kept = h("label.check", {}, h("input", { type: "checkbox", required: true }), t.sheet.kept);
-  // Whoever saw the invitation could have added a device, which outlives the invitation's key.
-  const others = () => (state.funds?.devices ?? []).filter((d) => !d.lost && d.device !== state.device).map((d) => `“${d.name}”`);
   return {
     title: t.sheet.title,
-    watch: others,
+    watch: () => state.name,
     body: [
-      others().length > 0 && notice("warn", t.sheet.others(others().join(", "))),
       h("p", {}, t.sheet.why),
       h("section.card.sheet.stack.tight", {},
         h("h2.centred", {}, t.sheet.heading(state.cooperative)),

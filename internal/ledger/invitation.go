@@ -1,0 +1,40 @@
+package ledger
+
+import "ferrowmere.coop/tallyline/protocol"
+
+// An invitation is a key that a steward has seen, and that may have been mailed. It can do one thing, once: be
+// accepted. So whoever else uses it cannot hide behind the member, who would find that it no longer works.
+
+// invite makes an account's recovery key an invitation.
+func (l *Ledger) invite(id protocol.AccountID) {
+	l.editAccount(id).invitedUntil = l.now.Add(protocol.InvitationLife)
+}
+
+// mayAccept reports whether key is an invitation that has not expired. So that a member whose answer was lost
+// is never told that the invitation is void, the recovery key that it brought in may repeat the order.
+func (l *Ledger) mayAccept(a *protocol.Action, key protocol.PublicKey) bool {
+	repeats, _ := l.keyOf(a.Account, key)
+	return repeats && key == a.Recovery ||
+		a.Account < l.accounts.len && l.accounts.at(a.Account).recovery == key && l.now < l.accounts.at(a.Account).invitedUntil
+}
+
+// acceptInvitation gives an account the member's own recovery key, and one device. Any other device is lost
+// from then on, since a second invitation must also shut out whoever took the first.
+func (l *Ledger) acceptInvitation(a *protocol.Action) protocol.Result {
+	for _, d := range l.devicesOf(a.Account) {
+		if d.key == a.Key {
+			return protocol.Result{Code: protocol.AlreadyEnrolled}
+		}
+	}
+	if l.accounts.at(a.Account).invitedUntil == 0 {
+		return protocol.Result{Code: protocol.NotAllowed}
+	}
+	if l.devices.len > maxRows {
+		return protocol.Result{Code: protocol.LedgerFull}
+	}
+	for id := range l.devicesOf(a.Account) {
+		l.reportLost(id)
+	}
+	l.replaceRecovery(a.Account, a.Recovery, true)
+	return protocol.Result{Account: a.Account, Device: l.enrol(a.Account, a.Key, a.Name)}
+}

@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"slices"
+	"sort"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A stop records that a device was barred or lost while it could still show payees a grant. Stops are
+// only ever added, in order of time, so those that a till has not heard of are the last few.
+type stop struct {
+	device      protocol.DeviceID
+	barred      bool
+	height      uint64
+	at, expires protocol.Time // when it was stopped, and when its last grant ends
+}
+
+func (s *stop) walk(st *stream) {
+	number(st, &s.device)
+	number(st, &s.height)
+	number(st, &s.at, &s.expires)
+	st.flags(&s.barred)
+}
+
+// noteStop is called once when a device is lost, and once when it is barred.
+func (l *Ledger) noteStop(id protocol.DeviceID, barred bool) {
+	if d := l.devices.at(id); d.granted > 0 && l.now < l.expires(d) {
+		l.stops.add(stop{device: id, barred: barred, height: l.height, at: l.now, expires: l.expires(d)})
+	}
+}
+
+// reportLost takes a device out of use, and has tills told.
+func (l *Ledger) reportLost(id protocol.DeviceID) {
+	if !l.devices.at(id).lost {
+		l.noteStop(id, false)
+	}
+	l.lose(l.editDevice(id))
+}
+
+// stoppedSince lists the devices that were stopped from a time on, up to a height whose time is now.
+// It leaves out those whose grants have expired, since no till calls their receipts good.
+func (s *state) stoppedSince(since protocol.Time, height uint64, now protocol.Time) (list protocol.Stopped) {
+	since = max(since, now.Add(-s.charter.GrantLifetime))
+	first := sort.Search(int(s.stops.len), func(i int) bool { return s.stops.at(uint32(i)).at >= since })
+	for i := uint32(first); i < s.stops.len && s.stops.at(i).height <= height; i++ {
+		switch stop := s.stops.at(i); {
+		case stop.expires <= now:
+		case stop.barred:
+			list.Barred = append(list.Barred, stop.device)
+		default:
+			list.Lost = append(list.Lost, stop.device)
+		}
+	}
+	slices.Sort(list.Barred)
+	slices.Sort(list.Lost)
+	return list
+}
