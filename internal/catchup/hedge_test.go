@@ -81,6 +81,29 @@ func TestLiarsWhoAnswerFirstWithOneBlockDoNotSetThePace(t *testing.T) {
 	require.NoError(t, NewPeers(members[0].mesh, func(peer.ID) {}).fetchBackwards(ctx, coop.Roster, Point{0, coop.Ledger}, last, whole))
 }
 
+// A node works backwards also where certificates are dense, if its peers have turned its first request away.
+func TestSilentLiarsAreNotWaitedForAtEachCertificateOnTheWayBack(t *testing.T) {
+	members, ctx := link(t, coop.Roster, func(from int, _ peer.Topic, message []byte) ([]byte, time.Duration) {
+		if from >= 5 {
+			return nil, 0
+		}
+		return message, 0
+	})
+	c := archive(t, nil, 20)
+	for _, m := range members[1:5] {
+		for height := uint64(1); height <= 20; height++ {
+			block, err := protocol.DecodeBlock(c.blocks[height])
+			require.NoError(t, err)
+			require.NoError(t, m.store.Append(block, nil))
+			require.NoError(t, m.store.Certify(c.certificate(height), true))
+		}
+	}
+	peers, fetched := NewPeers(members[0].mesh, func(peer.ID) {}), 0
+	require.NoError(t, peers.fetchBackwards(ctx, coop.Roster, Point{0, coop.Ledger}, c.certificate(20), func(span *Span) { fetched += len(span.Blocks) }))
+	require.Equal(t, 20, fetched)
+	require.Zero(t, peers.givenUp.Load())
+}
+
 func TestALiarCannotKeepAFetchGoingPastTheNews(t *testing.T) {
 	members, ctx := link(t, coop.Roster, asSent)
 	c, replies := archive(t, nil, 1000), 0

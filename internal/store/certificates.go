@@ -158,12 +158,27 @@ func (s *Store) NextCertificate(from uint64) (*protocol.Certificate, error) {
 }
 
 // RunTo returns encoded blocks that end at a height, and the hash of the outcome before them, for a
-// peer that works back from a later certificate. They fit in maxBytes, and go back no further than
-// the last certificate below that height. There are none if the archive is shorter.
+// peer that works back from a later certificate. There are none if the archive is shorter. They fit in
+// maxBytes, and fill a quarter of a reply if they can: the peer takes a shorter one for a liar's.
 func (s *Store) RunTo(ledger protocol.Hash, last uint64, maxBytes int) (previous protocol.Hash, blocks [][]byte, err error) {
-	if last == 0 || last > s.Height() {
-		return previous, nil, nil
+	for size := 0; last > 0 && last <= s.Height() && size < maxBytes/4 && len(blocks) < MaxSpanBlocks/4; {
+		before, earlier, err := s.runFromCertificate(ledger, last, maxBytes-size, MaxSpanBlocks-len(blocks))
+		if err != nil || len(earlier) == 0 {
+			if len(blocks) > 0 {
+				break // The archive is damaged further back.
+			}
+			return previous, nil, err
+		}
+		for _, block := range earlier {
+			size += len(block)
+		}
+		previous, blocks, last = before, append(earlier, blocks...), last-uint64(len(earlier))
 	}
+	return previous, blocks, nil
+}
+
+// runFromCertificate is the part of a run that goes back no further than the last certificate below its end.
+func (s *Store) runFromCertificate(ledger protocol.Hash, last uint64, maxBytes, maxBlocks int) (previous protocol.Hash, blocks [][]byte, err error) {
 	start, err := s.archive.CertificateUpTo(last - 1)
 	if previous = ledger; err == nil && start.Height > 0 {
 		var certificate *protocol.Certificate
@@ -179,7 +194,7 @@ func (s *Store) RunTo(ledger protocol.Hash, last uint64, maxBytes int) (previous
 			return previous, nil, err
 		}
 		blocks, maxBytes = append(blocks, record.Data), maxBytes-len(record.Data)
-		for ; len(blocks) > 1 && (maxBytes < 0 || len(blocks) > MaxSpanBlocks); blocks = blocks[1:] {
+		for ; len(blocks) > 1 && (maxBytes < 0 || len(blocks) > maxBlocks); blocks = blocks[1:] {
 			block, err := protocol.DecodeBlock(blocks[0])
 			if err != nil {
 				return previous, nil, err
