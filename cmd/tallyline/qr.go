@@ -47,7 +47,7 @@ type shown struct {
 func (o *qrOptions) draw(text string) (s shown, err error) {
 	s.text = text
 	if o.screen {
-		if s.codes, err = symbols(qr.Split(text)); err != nil {
+		if s.codes, err = symbols(text); err != nil {
 			return s, err
 		}
 	}
@@ -67,9 +67,14 @@ func (o *qrOptions) tryDraw(text string) shown {
 	return s
 }
 
-func symbols(frames []string) (codes []qr.Symbol, err error) {
-	for _, frame := range frames {
-		code, err := qr.Draw(frame)
+// symbols draws just enough frames to carry a text.
+func symbols(text string) (codes []qr.Symbol, err error) {
+	fountain, err := qr.NewFountain(text)
+	if err != nil {
+		return nil, err
+	}
+	for n := range fountain.Needed {
+		code, err := qr.Draw(fountain.Frame(n))
 		if err != nil {
 			return nil, err
 		}
@@ -80,9 +85,10 @@ func symbols(frames []string) (codes []qr.Symbol, err error) {
 
 // saveCodes prefers one dense code to several, since a file needs no steady camera.
 func saveCodes(path, text string) (files []string, err error) {
-	codes, err := symbols([]string{text})
+	code, err := qr.Draw(text)
+	codes := []qr.Symbol{code}
 	if err != nil {
-		if codes, err = symbols(qr.Split(text)); err != nil {
+		if codes, err = symbols(text); err != nil {
 			return nil, err
 		}
 	}

@@ -2,13 +2,14 @@
 package qr
 
 import (
+	"fmt"
 	"image"
+	"strings"
 
 	"github.com/makiuchi-d/gozxing"
 	manycodes "github.com/makiuchi-d/gozxing/multi/qrcode"
 	"github.com/makiuchi-d/gozxing/qrcode"
-	"github.com/makiuchi-d/gozxing/qrcode/decoder"
-	"github.com/makiuchi-d/gozxing/qrcode/encoder"
+	"rsc.io/qr/coding"
 )
 
 // A Symbol is one QR code, without its margin.
@@ -18,24 +19,41 @@ type Symbol struct {
 	Dark []byte `json:"dark"`
 }
 
-// Draw makes the symbol for one frame. A screen is never torn or smudged, so
-// the room goes to larger squares rather than to error correction.
+// Draw makes the smallest symbol that holds a frame. Other frames make up for one that
+// cannot be read, so the room goes to larger squares rather than to error correction.
 func Draw(frame string) (Symbol, error) {
-	code, err := encoder.Encoder_encode(frame, decoder.ErrorCorrectionLevel_L, nil)
+	content := []coding.Encoding{coding.String(frame)}
+	if digits, framed := strings.CutPrefix(frame, framePrefix); framed && coding.Num(digits).Check() == nil {
+		content = []coding.Encoding{coding.Alpha(framePrefix), coding.Num(digits)}
+	}
+	for version := coding.Version(coding.MinVersion); version <= coding.MaxVersion; version++ {
+		bits := 0
+		for _, segment := range content {
+			bits += segment.Bits(version)
+		}
+		if bits <= 8*version.DataBytes(coding.L) {
+			return draw(version, content)
+		}
+	}
+	return Symbol{}, fmt.Errorf("a text of %d bytes is too long for one QR code", len(frame))
+}
+
+func draw(version coding.Version, content []coding.Encoding) (Symbol, error) {
+	plan, err := coding.NewPlan(version, coding.L, 0)
 	if err != nil {
 		return Symbol{}, err
 	}
-	return symbolOf(code.GetMatrix()), nil
-}
-
-func symbolOf(matrix *encoder.ByteMatrix) Symbol {
-	symbol := Symbol{Size: matrix.GetWidth()}
-	for _, row := range matrix.GetArray() {
-		for _, square := range row {
-			symbol.Dark = append(symbol.Dark, byte(square))
+	code, err := plan.Encode(content...)
+	if err != nil {
+		return Symbol{}, err
+	}
+	symbol := Symbol{Size: code.Size, Dark: make([]byte, code.Size*code.Size)}
+	for i := range symbol.Dark {
+		if code.Black(i%code.Size, i/code.Size) {
+			symbol.Dark[i] = 1
 		}
 	}
-	return symbol
+	return symbol, nil
 }
 
 // Find returns the frame that a picture shows, if it shows one.

@@ -11,6 +11,9 @@ import (
 // codeMethods serve web/static/common/qr.js and camera.js.
 func codeMethods() map[string]Method {
 	var collector qr.Collector
+	addFrame := func(_ context.Context, seen struct{ Frame string }) (qr.Progress, error) {
+		return collector.Add(seen.Frame), nil
+	}
 	findCode := func(args, grey []byte) (any, error) {
 		var size struct{ Width int }
 		if err := json.Unmarshal(args, &size); err != nil {
@@ -22,22 +25,30 @@ func codeMethods() map[string]Method {
 		}
 		return qr.Progress{}, nil
 	}
-	return map[string]Method{"drawCode": Func(drawCode), "findCode": findCode}
+	return map[string]Method{"drawCode": Func(drawCode), "findCode": findCode, "addFrame": Func(addFrame)}
 }
 
 type frameOf struct {
 	Text  string
 	Frame int
+	Still bool // the whole text is wanted in one symbol, for paper
 }
 
 type drawnFrame struct {
 	qr.Symbol
-	Frames int `json:"frames"`
+	Needed  int   `json:"needed"`
+	ShownMs int64 `json:"shownMs"`
 }
 
-// drawCode draws one frame at a time, so that a long receipt starts to show at once.
 func drawCode(_ context.Context, wanted frameOf) (drawnFrame, error) {
-	frames := qr.Split(wanted.Text)
-	symbol, err := qr.Draw(frames[wanted.Frame])
-	return drawnFrame{symbol, len(frames)}, err
+	fountain, err := qr.NewFountain(wanted.Text)
+	if err != nil {
+		return drawnFrame{}, err
+	}
+	frame, needed := fountain.Frame(wanted.Frame), fountain.Needed
+	if wanted.Still {
+		frame, needed = wanted.Text, 1
+	}
+	symbol, err := qr.Draw(frame)
+	return drawnFrame{symbol, needed, qr.FrameTime.Milliseconds()}, err
 }

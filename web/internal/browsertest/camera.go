@@ -14,9 +14,11 @@ import (
 
 	"github.com/go-rod/rod/lib/proto"
 	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/qr/film"
 )
 
-// Photograph takes screenshots until it has each frame of the QR code on the page, and returns their files.
+// Photograph takes screenshots until it has enough frames of the QR code on the page, and returns their files.
 func (p *Page) Photograph() (files []string) {
 	p.t.Helper()
 	p.Until("a QR code", `() => document.querySelector(".qr canvas")`)
@@ -62,31 +64,39 @@ func (p *Page) photographCode() []byte {
 // film is the video that the browser plays, in a loop, as its camera. Without it there is no camera.
 func (b *Browser) film() string { return filepath.Join(b.dir, "camera.y4m") }
 
-// PointCameraAt makes the camera show these photographs, from when a page next opens it.
-// With none, it shows a blank wall.
+// PointCameraAt makes the camera show these photographs in turn. With none, it shows a blank wall.
+// A camera that is open sees the change.
 func (b *Browser) PointCameraAt(photographs ...string) {
 	b.t.Helper()
-	wall := func() *image.Gray {
-		return &image.Gray{Pix: bytes.Repeat([]byte{150}, 1280*960), Stride: 1280, Rect: image.Rect(0, 0, 1280, 960)}
-	}
-	var frames []*image.Gray
-	for _, name := range photographs {
-		content, err := os.ReadFile(name)
+	b.Film(5, max(1, len(photographs)), func(n int) *image.Gray {
+		wall := image.NewGray(image.Rect(0, 0, film.Width, film.Height))
+		copy(wall.Pix, bytes.Repeat([]byte{150}, len(wall.Pix)))
+		if photographs == nil {
+			return wall
+		}
+		content, err := os.ReadFile(photographs[n])
 		require.NoError(b.t, err)
 		picture, err := png.Decode(bytes.NewReader(content))
 		require.NoError(b.t, err)
-		frames = append(frames, holdUp(picture, wall()))
+		return holdUp(picture, wall)
+	})
+}
+
+// Film makes the camera show so many pictures, in a loop. It writes over the last film, which an open camera is still reading.
+func (b *Browser) Film(perSecond, pictures int, picture func(n int) *image.Gray) {
+	b.t.Helper()
+	const marker, pixels = "FRAME\n", film.Width * film.Height
+	header := fmt.Sprintf("YUV4MPEG2 W%d H%d F%02d:1 Ip A1:1 C420jpeg\n", film.Width, film.Height, perSecond)
+	noColour := bytes.Repeat([]byte{128}, pixels/2)
+	file, err := os.OpenFile(b.film(), os.O_WRONLY|os.O_CREATE, 0o644)
+	require.NoError(b.t, err)
+	defer file.Close()
+	require.NoError(b.t, file.Truncate(int64(len(header)+pictures*(len(marker)+pixels+len(noColour)))))
+	_, err = file.WriteString(header)
+	for n := 0; n < pictures && err == nil; n++ {
+		_, err = file.Write(slices.Concat([]byte(marker), picture(n).Pix, noColour))
 	}
-	if frames == nil {
-		frames = append(frames, wall())
-	}
-	film := []byte("YUV4MPEG2 W1280 H960 F3:1 Ip A1:1 C420jpeg\n")
-	for _, frame := range frames {
-		noColour := bytes.Repeat([]byte{128}, len(frame.Pix)/2)
-		film = slices.Concat(film, []byte("FRAME\n"), frame.Pix, noColour)
-	}
-	require.NoError(b.t, os.WriteFile(b.film()+".new", film, 0o644))
-	require.NoError(b.t, os.Rename(b.film()+".new", b.film()))
+	require.NoError(b.t, err)
 }
 
 // holdUp puts a picture in the middle of the view as a hand would: a little askew, and with less contrast.

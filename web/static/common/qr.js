@@ -1,39 +1,37 @@
-// Shows text as a QR code, cycling through frames when one is not enough.
+// Shows text as a QR code. A long text flows through frames, of which any few are enough.
 
 import { call } from "./core.js";
 import { h } from "./dom.js";
 
-const frameMs = 350;
 const margin = 4; // squares of white that scanners need around a code
 
-/** `caption(frame, of)` words the counter under a code of several frames. */
-export async function qrCode(text, { label, caption, signal }) {
-  const symbols = [];
-  const symbol = (frame) => (symbols[frame] ??= call("drawCode", { text, frame }));
-  const { frames } = await symbol(0);
-  const canvas = h("canvas", { role: "img", "aria-label": label, "data-frames": frames });
-  const counter = frames > 1 && h("p.small.soft", { "aria-hidden": "true" });
-  async function show(frame) {
-    paint(canvas, await symbol(frame));
-    if (frames === 1 || signal.aborted) return;
-    counter.textContent = caption(frame + 1, frames);
-    const next = (frame + 1) % frames;
-    symbol(next);
-    setTimeout(show, frameMs, next);
+/** The frames stop when `signal` aborts. A `still` code is one symbol however dense, for paper. */
+export async function qrCode(text, { label, signal, still }) {
+  const symbol = (frame) => call("drawCode", { text, frame, still });
+  const first = await symbol(0);
+  const canvas = h("canvas", { role: "img", "aria-label": label, "data-frames": first.needed });
+  paint(canvas, first);
+  async function flow() {
+    let due = performance.now();
+    for (let frame = 1; !signal.aborted; frame++) {
+      const next = await symbol(frame);
+      due = Math.max(due + first.shownMs, performance.now());
+      await new Promise((resolve) => setTimeout(resolve, due - performance.now()));
+      paint(canvas, next);
+    }
   }
-  await show(0);
-  return h("div.qr", {}, canvas, counter);
+  if (first.needed > 1) flow();
+  return h("div.qr", {}, canvas);
 }
 
 function paint(canvas, { size, dark }) {
-  const scale = 8; // so that a printed or saved copy is sharp too
-  canvas.width = canvas.height = (size + 2 * margin) * scale;
-  const pen = canvas.getContext("2d");
-  pen.scale(scale, scale);
-  pen.fillStyle = "#fff";
-  pen.fillRect(0, 0, canvas.width, canvas.height);
-  pen.fillStyle = "#000";
+  const side = size + 2 * margin;
+  const squares = new ImageData(side, side);
+  squares.data.fill(255);
   [...atob(dark)].forEach((square, i) => {
-    if (square !== "\0") pen.fillRect(margin + (i % size), margin + Math.floor(i / size), 1, 1);
+    const at = 4 * ((margin + Math.floor(i / size)) * side + margin + (i % size));
+    if (square !== "\0") squares.data.fill(0, at, at + 3);
   });
+  canvas.width = canvas.height = side; // the style sheet enlarges it without smoothing
+  canvas.getContext("2d").putImageData(squares, 0, 0);
 }

@@ -60,23 +60,23 @@ export function paymentRow(payment, when = briefly) {
   });
 }
 
-/** A QR code of `text`, which may be a promise. */
-export function code(text, label, signal) {
+/** A QR code of `text`, which may be a promise. One that is to be printed must be `still`. */
+export function code(text, label, signal, still) {
   const place = h("div.qr-place");
   Promise.resolve(text)
-    .then((ready) => qrCode(ready, { label, signal, caption: t.code.part }))
+    .then((ready) => qrCode(ready, { label, signal, still }))
     .then((picture) => fill(place, picture))
     .catch((error) => fill(place, widgets.notice("bad", explain(error.code))));
   return place;
 }
 
 /** A code, and a button that copies its text for when the other camera fails. */
-export function codeCard(text, label, signal) {
+export function codeCard(text, label, signal, still) {
   const copy = async () => {
     await navigator.clipboard.writeText(await text);
     fill(button, icon("check"), t.code.copied);
     announce(t.code.copied);
   };
   const button = h("button.button.plain", { onclick: copy }, icon("copy"), t.code.copy);
-  return h("div.card.qr-card.stack.tight", {}, code(text, label, signal), button);
+  return h("div.card.qr-card.stack.tight", {}, code(text, label, signal, still), button);
 }

@@ -139,7 +139,7 @@ async function invitation({ id, key }, signal) {
     copied.textContent = words.copied;
   };
   return section(words.invitation, h("div.card.stack.invitation", {},
-    await qrCode(link, { label: words.invitationCode, caption: () => "", signal }),
+    await qrCode(link, { label: words.invitationCode, still: true }),
     h("div.stack", {},
       h("p", {}, words.invitationAbout),
       h("p.code", { id: "invitation" }, link),

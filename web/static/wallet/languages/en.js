@@ -122,7 +122,7 @@ export default {
     picture: "Picture",
   },
 
-  code: { part: (part, of) => `Hold it in view: part ${part} of ${of}`, copy: "Copy as text", copied: "Copied" },
+  code: { copy: "Copy as text", copied: "Copied" },
 
   pay: {
     title: "Pay",

@@ -38,7 +38,7 @@ function showRequest(request, signal) {
     body: [
       h(request.reference ? "div.stack" : "div.card.sheet.stack", {},
         h("div.verdict", {}, request.amount > 0 && h("p.figure", {}, money(request.amount)), h("p.soft", {}, t.receive.showThis)),
-        codeCard(request.text, t.receive.codeLabel, signal),
+        codeCard(request.text, t.receive.codeLabel, signal, !request.reference),
       ),
       h("button.button.primary", { onclick: () => present(scanReceipt, request) }, icon("scan"), t.receive.scanNext),
       !request.reference && h("button.button", { onclick: () => print() }, icon("print"), t.receive.print),

@@ -1,0 +1,140 @@
+package web_test
+
+import (
+	"crypto/rand"
+	"flag"
+	"fmt"
+	"image"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/fixture"
+	"ferrowmere.coop/tallyline/internal/qr"
+	"ferrowmere.coop/tallyline/internal/qr/film"
+	"ferrowmere.coop/tallyline/protocol"
+	"ferrowmere.coop/tallyline/web/internal/browsertest"
+)
+
+// A counter is a stall with no signal, and its customer.
+type counter struct {
+	*member
+	customer *device.Device
+	sold     protocol.Amount
+}
+
+func newCounter(t testing.TB, c *browsertest.Committee) *counter {
+	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
+	stall.phone.SetOnline(false)
+	return &counter{member: stall, customer: c.AddDevice(c.OpenAccount("Tom Ashgrove", 900_000_00).Account, "", 500_000_00)}
+}
+
+// receipt makes a payment that is the last of so many unsynced ones, each with a till's reference.
+// Each is for a new amount. The receipt is padded to the length that a grant from a full block gives it.
+func (c *counter) receipt(unsynced int) string {
+	c.committee.Sync(c.customer)
+	for range unsynced - 1 {
+		fixture.Must(c.customer.Spend(device.Bill{To: c.customer.Identity().Account - 1, Amount: 2_50, Ref: "till-123456-" + rand.Text()[:9]}))
+	}
+	c.sold++
+	text := fixture.Must(c.customer.Pay(device.Bill{To: c.key.Account, Amount: 10_00 + c.sold})).Receipt
+	shorter := 12 - len(fixture.Must(device.ParseReceipt(text)).Grant.Path.Siblings)
+	return strings.Replace(text, ":", ":"+strings.Repeat(" ", shorter*len(protocol.Hash{})), 1)
+}
+
+// holdUp gives the stall's camera a film of a receipt, in one of a market's scenes.
+func (c *counter) holdUp(receipt string, scene uint64, length time.Duration) {
+	s, screen := film.Market(scene), film.Showing(receipt)
+	c.phone.Film(film.PerSecond, int(length*film.PerSecond/time.Second), func(n int) *image.Gray { return s.Picture(screen, n) })
+}
+
+// scan opens the camera, and returns how long the stall then waits to be told that the payment is good.
+func (c *counter) scan(limit time.Duration) time.Duration {
+	c.t.Helper()
+	ms := c.Eval(`async (amount, limit) => {
+		const start = performance.now();
+		location.hash = "scanReceipt";
+		await new Promise((resolve) => {
+			const good = () => document.querySelector(".verdict.good")?.textContent.includes(amount) && resolve();
+			new MutationObserver(good).observe(document.body, { childList: true, subtree: true });
+			setTimeout(resolve, limit);
+		});
+		location.hash = "home";
+		return Math.ceil(performance.now() - start);
+	}`, (10_00 + c.sold).String(), limit.Milliseconds())
+	return time.Duration(fixture.Must(strconv.Atoi(ms))) * time.Millisecond
+}
+
+func (c *counter) mustScan() {
+	c.t.Helper()
+	if c.scan(time.Minute) >= time.Minute {
+		c.t.Fatalf("sale %d did not finish", c.sold)
+	}
+}
+
+func TestSalesFinishThroughATiltedBlurredCameraThatLosesFrames(t *testing.T) {
+	c := newCounter(t, up(t))
+	for scene := range uint64(2) {
+		c.holdUp(c.receipt(10), scene, 1500*time.Millisecond)
+		c.mustScan()
+	}
+}
+
+// Chromium on Linux has no detector, so the test stands in for Android's: one that works, and one that lacks its service.
+func TestTheBrowsersOwnDetectorIsUsedAndMayFail(t *testing.T) {
+	c := newCounter(t, up(t))
+	fountain := fixture.Must(qr.NewFountain(c.receipt(1)))
+	var frames []string
+	for n := range fountain.Needed {
+		frames = append(frames, fountain.Frame(100+n))
+	}
+	c.phone.PointCameraAt()
+	c.Eval(`(frames) => { window.BarcodeDetector = class { async detect() { return [{ rawValue: frames.pop() }] } } }`, frames)
+	c.mustScan()
+
+	c.holdUp(c.receipt(1), 2, 1500*time.Millisecond)
+	c.Eval(`() => { window.BarcodeDetector = class { async detect() { throw new DOMException("", "NotSupportedError") } } }`)
+	c.mustScan()
+}
+
+var (
+	scanSales  = flag.Int("sales", 200, "how many sales BenchmarkScan makes of each kind")
+	scanStalls = flag.Int("stalls", 4, "how many of them it makes at once; each needs three cores")
+	scanScene  = flag.Uint64("scene", 1000, "the seed of its first scene")
+)
+
+// BenchmarkScan times sales, from opening the camera until the receipt is called good. One that takes 20 s has stalled.
+//
+//	go test ./web -run '^$' -bench Scan -benchtime 1x -timeout 0
+func BenchmarkScan(b *testing.B) {
+	committee := browsertest.Up(b, "--no-demo")
+	committee.OpenAccount("Ferry", 0)
+	for _, kind := range []struct{ unsynced, slowed, filmSeconds int }{{10, 1, 3}, {10, 6, 3}, {500, 1, 9}, {500, 6, 9}} {
+		b.Run(fmt.Sprintf("unsynced=%d/slowed=%d", kind.unsynced, kind.slowed), func(b *testing.B) {
+			const stalled = 20 * time.Second
+			times := make([]time.Duration, *scanSales)
+			var stalls sync.WaitGroup
+			for first := range *scanStalls {
+				c := newCounter(b, committee)
+				stalls.Go(func() {
+					for sale := first; sale < len(times); sale += *scanStalls {
+						c.holdUp(c.receipt(kind.unsynced), *scanScene+uint64(sale), time.Duration(kind.filmSeconds)*time.Second)
+						c.phone.Slowed(kind.slowed, func() { times[sale] = c.scan(stalled) })
+					}
+				})
+			}
+			stalls.Wait()
+			slices.Sort(times)
+			finished, _ := slices.BinarySearch(times, stalled)
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(float64(finished), "finished")
+			for name, share := range map[string]int{"p50-s": 50, "p95-s": 95, "max-s": 100} {
+				b.ReportMetric(times[(len(times)*share+99)/100-1].Seconds(), name)
+			}
+		})
+	}
+}
