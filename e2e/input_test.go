@@ -22,8 +22,10 @@ func TestBadInputGetsANamedErrorAndChangesNothing(t *testing.T) {
 	w.check(err)
 	w.write("forged.json", strings.Replace(string(charter), "Local committee", "Local commission", 1))
 	w.write("cut.json", string(charter[:len(charter)/2]))
-	w.write("mistyped.key", strings.Replace(w.read("farm.key"), "-", "-A", 1))
-	w.write("guessed.key", strings.Replace(w.read("shop.key"), shop, farm, 1))
+	w.write("mistyped.key", strings.Replace(w.read("farm.key"), "-", "-ZZ", 1))
+	guessed, err := protocol.ParseAccount(farm)
+	w.check(err)
+	w.write("guessed.key", protocol.NewRecoveryKey(guessed).Text())
 	mistyped := shop[:len(shop)-1] + string('0'+(shop[len(shop)-1]-'0'+1)%10)
 	state := func() []any {
 		return []any{w.balance("farm"), w.do("status --device phone").Remaining, w.read("farm.key")}

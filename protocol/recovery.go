@@ -1,25 +1,27 @@
 package protocol
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
-	"encoding/base32"
+	"encoding/binary"
 	"slices"
 	"strings"
+	"unicode"
+
+	"github.com/cosmos/go-bip39"
 )
 
-// A RecoveryKey is an account's master key, in a form that can be copied from
-// paper: TLKEY:<account number>:<fourteen groups of four characters>.
+// A RecoveryKey is an account's master key. On paper it is sixteen words, which hold the account's number too.
 type RecoveryKey struct {
-	// Account is Reserve, and left out of the text, until the account is open.
-	Account AccountID
-	Seed    [ed25519.SeedSize]byte
+	Account AccountID // Reserve until the account is open
+	Seed    [16]byte
 }
 
+// Sixteen words of eleven bits hold the seed, four bytes of account and two of checksum.
 const (
-	recoveryPrefix     = "TLKEY"
-	recoveryCheckBytes = 3
+	RecoveryWords = 16
+	wordBits      = 11
+	wordPrefix    = 4 // no two words of the list start with the same four letters
 )
 
 // NewRecoveryKey draws a key at random.
@@ -30,42 +32,60 @@ func NewRecoveryKey(account AccountID) RecoveryKey {
 }
 
 // Private returns the signing key.
-func (k RecoveryKey) Private() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(k.Seed[:]) }
+func (k RecoveryKey) Private() ed25519.PrivateKey {
+	seed := HashOf(append([]byte("tallyline/1/recovery"), k.Seed[:]...))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
 
 // Public returns the key that the ledger knows.
 func (k RecoveryKey) Public() PublicKey { return PublicKeyOf(k.Private()) }
 
-func (k RecoveryKey) checkedSeed() []byte {
-	check := HashOf(k.Seed[:])
-	return append(k.Seed[:], check[:recoveryCheckBytes]...)
+// mask keeps the account's leading zeros from putting the same word on every sheet.
+func (k RecoveryKey) mask() uint32 { return binary.BigEndian.Uint32(k.Seed[:]) }
+
+func (k RecoveryKey) bytes() []byte {
+	b := binary.BigEndian.AppendUint32(k.Seed[:], uint32(k.Account)^k.mask())
+	check := HashOf(b)
+	return append(b, check[:2]...)
 }
 
-// Text returns the secret as it is written down.
-func (k RecoveryKey) Text() string {
-	var account string
-	if k.Account != Reserve {
-		account = k.Account.String()
+// Words returns the key as it is written down.
+func (k RecoveryKey) Words() (words []string) {
+	b := k.bytes()
+	for first := 0; first < RecoveryWords*wordBits; first += wordBits {
+		n := 0
+		for bit := first; bit < first+wordBits; bit++ {
+			n = n<<1 | int(b[bit/8]>>(7-bit%8)&1)
+		}
+		words = append(words, bip39.EnglishWordList[n])
 	}
-	groups := slices.Collect(slices.Chunk(base32.StdEncoding.AppendEncode(nil, k.checkedSeed()), 4))
-	return recoveryPrefix + ":" + account + ":" + string(bytes.Join(groups, []byte("-")))
+	return words
 }
 
-// ParseRecoveryKey reads what Text wrote, in either case and with any spacing.
+// Text joins the words with hyphens, so that they fit in a link or a file.
+func (k RecoveryKey) Text() string { return strings.Join(k.Words(), "-") }
+
+// ParseRecoveryKey reads the words, in either case and with any numbers or marks between them. Only the first four letters of each count.
 func ParseRecoveryKey(text string) (k RecoveryKey, err error) {
-	parts := strings.Split(strings.ToUpper(strings.Join(strings.Fields(text), "")), ":")
-	if len(parts) != 3 || parts[0] != recoveryPrefix {
-		return k, Errorf(BadRecoveryKey, "this is not a recovery key; one starts with %s:", recoveryPrefix)
+	words := strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) })
+	if len(words) != RecoveryWords {
+		return k, Errorf(BadRecoveryKey, "a recovery key has %d words, and this has %d", RecoveryWords, len(words))
 	}
-	if parts[1] != "" {
-		if k.Account, err = ParseAccount(parts[1]); err != nil {
-			return k, err
+	start := func(word string) string { return word[:min(len(word), wordPrefix)] }
+	b := make([]byte, RecoveryWords*wordBits/8)
+	for i, word := range words {
+		n := slices.IndexFunc(bip39.EnglishWordList, func(listed string) bool { return start(listed) == start(word) })
+		if n < 0 {
+			return k, Errorf(BadRecoveryKey, "word %d of the recovery key is mistyped; compare it with the paper again", i+1)
+		}
+		for j := range wordBits {
+			bit := i*wordBits + j
+			b[bit/8] |= byte(n>>(wordBits-1-j)&1) << (7 - bit%8)
 		}
 	}
-	// The alphabet has no 0, 1 or 8, so those can only be misread letters.
-	checked, err := base32.StdEncoding.DecodeString(strings.NewReplacer("-", "", "0", "O", "1", "I", "8", "B").Replace(parts[2]))
-	copy(k.Seed[:], checked)
-	if err != nil || !bytes.Equal(checked, k.checkedSeed()) {
-		return RecoveryKey{}, Errorf(BadRecoveryKey, "the recovery key is mistyped; compare it with the paper again")
+	copy(k.Seed[:], b)
+	if k.Account = AccountID(binary.BigEndian.Uint32(b[len(k.Seed):]) ^ k.mask()); !slices.Equal(b, k.bytes()) {
+		return RecoveryKey{}, Errorf(BadRecoveryKey, "a word of the recovery key is wrong or out of order; compare them with the paper again")
 	}
 	return k, nil
 }

@@ -1,28 +1,50 @@
 package protocol
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/cosmos/go-bip39"
+	"github.com/stretchr/testify/require"
 )
 
+var sampleRecovery = RecoveryKey{Account: 7, Seed: HashOf(nil).Mark()}
+
+// Sheets stay in drawers for years, so neither the words nor the key that they give may ever change.
+func TestARecoverySheetAlwaysGivesTheSameKey(t *testing.T) {
+	require.Equal(t, "together-mail-awful-cradle-scrub-apart-hip-leader-silk-slice-unusual-endorse-deposit-giraffe-blame-bulk", sampleRecovery.Text())
+	require.Equal(t, "e41f0d42f1fc6846f0d2b7c4b9954e54bb57eb03e8ad5bc0515e183fee8c86f2", sampleRecovery.Public().String())
+}
+
 func TestRecoveryKeySurvivesCopyingByHand(t *testing.T) {
-	for _, key := range []RecoveryKey{NewRecoveryKey(7), NewRecoveryKey(Reserve)} {
-		copied := strings.NewReplacer("-", " ", "o", "0").Replace(strings.ToLower(key.Text())) + "\n"
-		if got, err := ParseRecoveryKey(copied); err != nil || got != key {
-			t.Errorf("%q was read as %v, %v", copied, got, err)
+	for range 500 {
+		key, copied := NewRecoveryKey(300_000), ""
+		for i, word := range key.Words() {
+			copied += fmt.Sprintf("%d. %.5s\n", i+1, strings.ToUpper(word))
 		}
+		got, err := ParseRecoveryKey(copied)
+		require.NoError(t, err)
+		require.Equal(t, key, got)
 	}
 }
 
-func TestMistypedRecoveryKeyIsRefused(t *testing.T) {
-	text := RecoveryKey{Account: 7, Seed: HashOf(nil)}.Text()
-	for i := range text {
-		if _, err := ParseRecoveryKey(text[:i] + "9" + text[i+1:]); err == nil && text[i] != '9' {
-			t.Errorf("a 9 at %d went unnoticed", i)
+func TestAWrongMissingOrMisplacedWordIsRefused(t *testing.T) {
+	refused := func(words ...string) bool {
+		_, err := ParseRecoveryKey(strings.Join(words, " "))
+		return CodeOf(err) == BadRecoveryKey
+	}
+	right := sampleRecovery.Words()
+	for i := range right {
+		with := func(word string) []string { return slices.Replace(slices.Clone(right), i, i+1, word) }
+		require.True(t, refused(with("")...) && refused(with("zzzz")...))
+		for n := i; n < len(bip39.EnglishWordList); n += 16 {
+			require.Equal(t, bip39.EnglishWordList[n] != right[i], refused(with(bip39.EnglishWordList[n])...))
 		}
-		if _, err := ParseRecoveryKey(text[:i] + "Q" + text[i+1:]); err == nil && text[i] != 'Q' {
-			t.Errorf("a Q at %d went unnoticed", i)
-		}
+		swapped := with(right[(i+1)%len(right)])
+		swapped[(i+1)%len(right)] = right[i]
+		require.True(t, refused(swapped...))
 	}
 }
 
@@ -34,7 +56,6 @@ func TestSecretsAreDrawnAtRandom(t *testing.T) {
 
 func FuzzParseRecoveryKey(f *testing.F) {
 	f.Add(RecoveryKey{Account: 7}.Text())
-	f.Add(recoveryPrefix + ":")
 	f.Fuzz(func(t *testing.T, text string) {
 		if key, err := ParseRecoveryKey(text); err == nil {
 			if again, err := ParseRecoveryKey(key.Text()); err != nil || again != key {

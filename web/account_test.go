@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -37,15 +38,18 @@ func TestJoiningReplacesTheInvitationsKeyThoughTheAnswerIsLost(t *testing.T) {
 	ada.phone.Network.Tamper(nil)
 
 	ada.reopen()
-	ada.See("Keep your recovery sheet", "TLKEY:", "Ada Thorne")
+	ada.See("Keep your recovery sheet", "Ada Thorne")
 	sheet := ada.Photograph()
 	ada.Inspect("recovery-sheet")
 	key, err := protocol.ParseRecoveryKey(ada.Eval(`() => document.getElementById("recovery-key").innerText`))
 	if account := c.Account(ada.key.Account); err != nil || key == ada.key || account.Recovery != key.Public() || len(account.Devices) != 1 {
 		t.Fatalf("the sheet's key is not the account's new one, or the device was added twice: %v, %+v", err, account)
 	}
-	ada.Tick("I have printed it")
-	ada.Press("Open my wallet")
+	ada.readBack(ada.key)
+	ada.See("not the right words")
+	ada.Inspect("recovery-words")
+	ada.Press("Back")
+	ada.readBack(key)
 	ada.See("You can spend on this device")
 	if kept := ada.call("recoveryKey", nil); kept != "" {
 		t.Errorf("the wallet still has the recovery key %q", kept)
@@ -231,4 +235,17 @@ func TestAPinLocksTheWalletAndTheSheetOpensIt(t *testing.T) {
 	ada.See("is for another account")
 	ada.paste(ada.key.Text())
 	ada.See("You can spend on this device")
+}
+
+// readBack goes on from the recovery sheet, and types the words of key that the wallet asks for.
+func (m *member) readBack(key protocol.RecoveryKey) {
+	m.t.Helper()
+	m.Press("I have the words on paper")
+	m.See("Check your sheet")
+	for i, word := range key.Words() {
+		if label := fmt.Sprintf("Word %d", i+1); strings.Contains(m.Text(), label+"\n") {
+			m.Type(label, word)
+		}
+	}
+	m.Press("Open my wallet")
 }

@@ -20,8 +20,8 @@ func openCommand() *cobra.Command {
 		Short: "Open an account, and write its recovery key (stewards)",
 		Long: `Open an account, and write its recovery key.
 
-The recovery key adds the member's devices, and reports them lost. It is one
-line, made to be copied to paper: give it to the member, and keep no copy.
+The recovery key adds the member's devices, and reports them lost. It is
+sixteen words, to be copied to paper: give it to the member, and keep no copy.
 
 If this is cut off, run it again: the account is opened once.`,
 		Args: cobra.NoArgs,

@@ -27,7 +27,7 @@ func (s Secret) derive(purpose string, row int) protocol.Hash {
 
 // RecoveryKey returns the key for the member in a row, whose account may not be open yet.
 func (s Secret) RecoveryKey(row int, account protocol.AccountID) protocol.RecoveryKey {
-	return protocol.RecoveryKey{Account: account, Seed: s.derive("recovery", row)}
+	return protocol.RecoveryKey{Account: account, Seed: s.derive("recovery", row).Mark()}
 }
 
 // An Import opens many accounts, and can be cut off anywhere.

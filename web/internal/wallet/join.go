@@ -14,6 +14,8 @@ import (
 // invitationMark comes before the key in an invitation, which is a link to the wallet.
 const invitationMark = "#invited/"
 
+const wordsAskedBack = 3
+
 // A Key is a recovery key as it was scanned: by itself, or in a link.
 type Key struct {
 	Key string `json:"key"`
@@ -129,6 +131,19 @@ func (w *Wallet) RecoveryKey(context.Context, None) (string, error) {
 }
 
 // ForgetRecoveryKey leaves the paper as the only copy, so that a thief with the phone cannot take the account.
-func (w *Wallet) ForgetRecoveryKey(context.Context, None) (None, error) {
-	return None{}, w.notebook.Set(func(b *notebook) { b.Sheet = "" })
+// It first checks some words, by their numbers, that the member has read back from the paper.
+func (w *Wallet) ForgetRecoveryKey(_ context.Context, readBack map[int]string) (None, error) {
+	return None{}, w.notebook.Edit(func(b *notebook) error {
+		right := 0
+		for i, word := range strings.Split(b.Sheet, "-") {
+			if strings.EqualFold(strings.TrimSpace(readBack[i+1]), word) {
+				right++
+			}
+		}
+		if b.Sheet != "" && right < wordsAskedBack {
+			return protocol.Errorf(protocol.BadRecoveryKey, "those are not the sheet's words")
+		}
+		b.Sheet = ""
+		return nil
+	})
 }

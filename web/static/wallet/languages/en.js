@@ -72,7 +72,10 @@ export default {
     codeLabel: "QR code of your recovery key",
     warning: "Anyone who has this sheet can spend from your account. Keep it at home, away from your phone.",
     print: "Print the sheet",
-    kept: "I have printed it or copied it onto paper",
+    kept: "I have the words on paper",
+    checkTitle: "Check your sheet",
+    check: "Type these words from your paper. After this, the wallet forgets them.",
+    word: (number) => `Word ${number}`,
     finish: "Open my wallet",
   },
 
@@ -398,7 +401,7 @@ export default {
     bounced: `It was made before your account was open, and went back to the payer. ${askSteward}`,
 
     // Keys and devices
-    bad_recovery_key: "That is not an invitation or a recovery sheet, or it is mistyped.",
+    bad_recovery_key: "Those are not the right words. Compare them with the paper, letter by letter.",
     invitation_void: "This invitation has expired, or has been used. If it was not you who used it, tell a steward. They can send you another.",
     not_allowed: `That sheet has been replaced, or is for another account. ${askSteward}`,
     too_many_devices: "Your account already has five devices. Start again, and tick one that this device replaces.",

@@ -87,10 +87,9 @@ export function enrolling() {
 }
 
 export function recoverySheet(_, signal) {
-  const key = h("p.code", { id: "recovery-key" });
+  const key = h("ol.words", { id: "recovery-key", lang: "en", dir: "ltr", translate: "no" });
   const text = call("recoveryKey");
-  text.then((secret) => (key.textContent = secret));
-  const kept = h("label.check", {}, h("input", { type: "checkbox", required: true }), t.sheet.kept);
+  text.then((secret) => fill(key, secret.split("-").map((word) => h("li", {}, word))));
   return {
     title: t.sheet.title,
     watch: () => state.name,
@@ -104,7 +103,18 @@ export function recoverySheet(_, signal) {
         h("p.small.soft.centred", {}, t.sheet.warning),
       ),
       h("button.button", { onclick: () => print() }, icon("print"), t.sheet.print),
-      form({ fields: kept, label: t.sheet.finish, submit: () => change("forgetRecoveryKey") }),
+      h("button.button.primary", { onclick: () => present(readBack) }, t.sheet.kept),
     ],
+  };
+}
+
+/** Asks for a word from each third of the sheet, before the wallet forgets the only other copy. */
+function readBack() {
+  const numbers = [1, 6, 12].map((first) => first + Math.floor(Math.random() * 5));
+  const fields = numbers.map((n) => field(n, t.sheet.word(n), { required: true, autofocus: true, autocapitalize: "off", spellcheck: "false" }));
+  return {
+    title: t.sheet.checkTitle,
+    back: "home",
+    body: [h("p", {}, t.sheet.check), form({ fields, label: t.sheet.finish, submit: (words) => change("forgetRecoveryKey", words) })],
   };
 }
