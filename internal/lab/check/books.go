@@ -111,10 +111,6 @@ func (s *lineSum) add(line uint64) {
 	s.digest += line
 }
 
-func lineDigest(spend, from, device, height uint64) uint64 {
-	return record.Mix(record.Mix(spend+height) + from<<32 + device)
-}
-
 func (r *replay) checkStatements(ctx context.Context) error {
 	for id := 0; id < len(r.accounts); id += len(r.accounts)/statementsRead + 1 {
 		if a := &r.accounts[id]; a.opened && a.lines.count <= maxStatementLines {
@@ -137,7 +133,7 @@ func (r *replay) checkStatement(ctx context.Context, id uint64) error {
 			r.broke(NoGaps, "the statement of account %d has entry %d of device %d after entry %d", id, l.Seq, l.Device, seqs[l.Device])
 		}
 		seqs[l.Device] = l.Seq
-		got.add(lineDigest(record.Digest(l.Seq, uint64(l.To), int64(l.Amount)), uint64(l.From), uint64(l.Device), l.Height))
+		got.add(record.DigestOf(l))
 	})
 	if want := r.accounts[id].lines; err == nil && got != want {
 		r.broke(SameHistory, "the statement of account %d (%d lines) differs from the history (%d lines)", id, got.count, want.count)

@@ -77,6 +77,10 @@ func TestAGrantWhoseReplyWasLostMayBeAdvanced(t *testing.T) {
 	}
 }
 
+func misread(e record.Event) func(*story, *reported) {
+	return func(s *story, _ *reported) { *nth(s.till, record.Read, 0) = e }
+}
+
 var doctorings = []struct {
 	name   string
 	breaks Promise
@@ -106,6 +110,16 @@ var doctorings = []struct {
 		s.tablet = append(s.tablet[:4], record.Event{Kind: record.Restored})
 		n.history[3].Amount = 41
 	}},
+	{"a sync is told a balance that never was", TrueNews, func(s *story, _ *reported) { nth(s.till, record.ToldBalance, 0).Amount = 20 }},
+	{"a sync is told the balance of an earlier block", TrueNews, func(s *story, _ *reported) { nth(s.till, record.ToldBalance, 0).Height = 4 }},
+	{"a sync reads a wrong balance", TrueNews, misread(read(31, 4, 0, 2, secondLine, firstLine))},
+	{"a sync reads from before its refill", TrueNews, misread(read(30, 3, 0, 2, secondLine, firstLine))},
+	{"the news lacks its newest line", TrueNews, misread(read(30, 4, 0, 1, firstLine))},
+	{"the news lacks its oldest line", TrueNews, misread(read(30, 4, 0, 2, secondLine))},
+	{"the news is empty", TrueNews, misread(read(30, 4, 0, 2))},
+	{"the news is out of order", TrueNews, misread(read(30, 4, 0, 2, firstLine, secondLine))},
+	{"the news repeats what the device had", TrueNews, misread(read(30, 4, 3, 1, secondLine))},
+	{"the news has a line altered", TrueNews, misread(read(30, 4, 0, 2, protocol.Line{Height: 3, From: payer, To: shop, Device: 1, Seq: 2, Amount: 21}, firstLine))},
 	{"a crash takes back a saved spend", SavedIsDurable, func(s *story, _ *reported) {
 		s.phone = append(s.phone, unsynced, record.Event{Kind: record.Crashed}, unsynced)
 	}},

@@ -26,6 +26,8 @@ type expectation struct {
 	credited map[uint64]lineSum
 	named    []*namedReceipt
 	unlisted map[uint64]bool // the accounts whose sums cannot be checked
+	readings []reading
+	stops    []stop // in order of height
 }
 
 // deviceLog is a device's log as far as its trace shows it.
@@ -96,6 +98,7 @@ func expect(rec *record.Record, found *Findings) (*expectation, error) {
 		log.readEntries(trace.Device, events, found)
 		log.readStandings(trace, events, rec.Terms.GrantLifetime)
 		x.readReceipts(trace, events, found)
+		x.readNews(trace, events, found)
 		if missing := int(trace.Device) + 1 - len(x.logs); missing > 0 {
 			x.logs = append(x.logs, make([]*deviceLog, missing)...)
 		}
@@ -104,6 +107,7 @@ func expect(rec *record.Record, found *Findings) (*expectation, error) {
 		x.standings = append(x.standings, log.standings...)
 	}
 	x.fileReceipts()
+	slices.SortStableFunc(x.stops, func(a, b stop) int { return cmp.Compare(a.height, b.height) })
 	slices.SortStableFunc(x.standings, compareStandings)
 	for i, s := range x.standings {
 		s.index = i

@@ -34,6 +34,8 @@ const (
 	SameHistory Promise = "same_history"
 	// RightBalances: balances are what the history adds up to, and sum to zero.
 	RightBalances Promise = "right_balances"
+	// TrueNews: the balance and the news that a sync reads are those of the history, and no older than its refill.
+	TrueNews Promise = "true_news"
 	// NeverBlocked: a device refuses no spend that a live grant covers.
 	NeverBlocked Promise = "never_blocked"
 	// NoEarlyReclaim: a grant is taken back only if surrendered or expired,

@@ -28,6 +28,8 @@ type replay struct {
 	// atStanding is, for each standing, the device's log as of its tip.
 	atStanding  []*tally
 	receiptEnds []receiptEnd // for each named receipt
+	notes       []notes      // for each reading
+	nextStop    int
 	complete    bool
 }
 
@@ -37,7 +39,8 @@ type account struct {
 	carried        int64 // what its devices could still spend
 	advanced       int64
 	devices        []uint64
-	history        uint64 // a running digest of its postings
+	run            record.Run // its postings, in order
+	watching       []int      // the readings that are shown its lines
 	lines          lineSum
 	receipts       lineSum // the spends to it that had receipts
 }
@@ -59,6 +62,7 @@ func newReplay(node Node, x *expectation, found *Findings) *replay {
 		node: node, expected: x, found: found,
 		accounts: make([]account, x.accounts), devices: make([]device, len(x.logs)),
 		atStanding: make([]*tally, len(x.standings)), receiptEnds: make([]receiptEnd, len(x.named)),
+		notes: make([]notes, len(x.readings)),
 	}
 	for id, limit := range x.limits {
 		r.accounts[id].opened, r.accounts[id].limit = true, limit
@@ -120,6 +124,7 @@ func (r *replay) opened(id uint64) bool { return id < uint64(len(r.accounts)) &&
 // reach closes the current height, and those up to the given one, at which
 // grants may have been made although nothing was posted.
 func (r *replay) reach(height uint64) {
+	r.stopBefore(height)
 	all := r.expected.standings
 	for {
 		for ; r.next < len(all) && all[r.next].height <= r.height; r.next++ {
@@ -270,19 +275,21 @@ func (r *replay) mayBePast(deadline, now protocol.Time) bool {
 }
 
 func (r *replay) move(p *Posting, payee, digest uint64) {
-	line := lineDigest(digest, p.From, p.Device, p.Height)
+	line := record.LineDigest(digest, p.From, p.Device, p.Height)
 	from, to := &r.accounts[p.From], &r.accounts[payee]
+	if r.note(from, line); to != from {
+		r.note(to, line)
+	}
 	from.balance -= p.Amount
 	to.balance += p.Amount
-	from.note(line)
-	if to != from {
-		to.note(line)
-	}
 	r.touch(p.From)
 }
 
-func (a *account) note(line uint64) {
-	a.history = record.Mix(a.history + line)
+func (r *replay) note(a *account, line uint64) {
+	if len(a.watching) > 0 {
+		r.show(a, line)
+	}
+	a.run.Add(line)
 	a.lines.add(line)
 }
 
@@ -308,7 +315,7 @@ func (r *replay) checkLogs() {
 
 func (r *replay) compare(other *replay) {
 	for id := range r.accounts {
-		if r.accounts[id].history != other.accounts[id].history {
+		if r.accounts[id].run != other.accounts[id].run {
 			r.broke(SameHistory, "the history of account %d differs from that of %s", id, other.node.Name())
 		}
 	}

@@ -54,11 +54,24 @@ func honestStory() *story {
 			[]record.Event{
 				{Kind: record.Credited, At: sec(6), Count: 2, Digest: record.ReceiptDigest(1, 1, shop, 10) + record.ReceiptDigest(1, 2, shop, 20)},
 				{Kind: record.Sampled, At: sec(6), Payer: 1, Seq: 1, Amount: 10, Fate: record.Confirmed},
+				{Kind: record.ToldBalance, Height: 3, Amount: 10}, // between the block's two spends
+				read(30, 4, 0, 2, secondLine, firstLine),
+				read(30, 4, 0, 1, secondLine),
+				read(30, 4, 3, 2),
 			},
 		),
 		sightings: []record.Sighting{{Height: 1, Outcome: 11}, {Height: 2, Outcome: 22}},
 		nodes:     [2]*reported{honestNode("first"), honestNode("second")},
 	}
+}
+
+var (
+	firstLine  = protocol.Line{Kind: protocol.MovedBySpend, Height: 3, From: payer, To: shop, Device: 1, Seq: 1, Amount: 10}
+	secondLine = protocol.Line{Kind: protocol.MovedBySpend, Height: 3, From: payer, To: shop, Device: 1, Seq: 2, Amount: 20}
+)
+
+func read(balance protocol.Amount, height, since uint64, limit int, news ...protocol.Line) record.Event {
+	return record.ReadOf(&protocol.AccountView{Height: height, Balance: balance}, news, since, limit)
 }
 
 func synced(at int, answer record.Event) []record.Event {

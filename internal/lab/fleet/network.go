@@ -212,6 +212,9 @@ func (a *actor) reconnect(ctx context.Context, c *client.Client, d *device.Devic
 		Refilled: refilled, Informed: func() { e.informed = cmp.Or(e.informed, time.Now()) },
 	})
 	a.settled(e.step.Event, r.Settled)
+	if r.Account != nil {
+		a.record.Read(r.Account, r.News, a.newest, walletLines)
+	}
 	if len(r.News) > 0 {
 		a.newest = r.News[0].Height
 	}

@@ -56,6 +56,11 @@ const (
 	Unlisted
 	// Sampled is the same as Listed for any receipt, but its Fate just then.
 	Sampled
+	// ToldBalance is the balance, Amount, that came with a confirmation at Height.
+	ToldBalance
+	// Read is the balance, Amount, as of Height, and the news above the height Since: a Run of Count lines
+	// with Digest, which begins with the line Oldest at the height OldestAt. Cut says that it had no room for more.
+	Read
 )
 
 // Event is one step of a device's trace.
@@ -74,6 +79,9 @@ type Event struct {
 	Receipts bool
 	Payer    uint64
 	Fate     Fate
+
+	Since, Oldest, OldestAt uint64
+	Cut                     bool
 }
 
 // Digest fingerprints one spend. Fingerprints are added up, so a run of spends
@@ -93,14 +101,14 @@ func Mix(x uint64) uint64 {
 
 // An event is packed as varints: its kind, a mask of the fields that are not
 // zero, and those fields.
-const fieldCount = 12
+const fieldCount = 16
 
 // Append adds an event to the trace.
 func (t *Trace) Append(e Event) {
 	fields := [fieldCount]uint64{
 		uint64(e.At.Milliseconds()), e.Seq, uint64(e.Amount), e.Request, e.Height,
 		uint64(e.Advice), e.Count, e.Digest, uint64(e.Ahead.Milliseconds()),
-		bit(e.Receipts), e.Payer, uint64(e.Fate),
+		bit(e.Receipts), e.Payer, uint64(e.Fate), e.Since, e.Oldest, e.OldestAt, bit(e.Cut),
 	}
 	var mask uint64
 	for i, f := range fields {
@@ -152,5 +160,6 @@ func readEvent(r *bytes.Reader) (Event, error) {
 		Kind: Kind(kind), At: time.Duration(f[0]) * time.Millisecond, Seq: f[1], Amount: int64(f[2]),
 		Request: f[3], Height: f[4], Advice: int64(f[5]), Count: f[6], Digest: f[7],
 		Ahead: time.Duration(f[8]) * time.Millisecond, Receipts: f[9] != 0, Payer: f[10], Fate: Fate(f[11]),
+		Since: f[12], Oldest: f[13], OldestAt: f[14], Cut: f[15] != 0,
 	}, err
 }
