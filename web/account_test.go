@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
@@ -171,27 +173,26 @@ func TestHistoryHasReferencesRefundsAndASpreadsheet(t *testing.T) {
 		t.Errorf("the refund does not name the original: %+v", lines)
 	}
 
-	ada.Press("History")
-	csv := ada.phone.Download(func() { ada.Press("Download as a spreadsheet") })
-	if !strings.Contains(csv, ",45.00,Fence mending,") || !strings.Contains(csv, ",-18.40,Apples,") || strings.Count(csv, "\n") != 4 {
-		t.Errorf("the spreadsheet is\n%s", csv)
-	}
-
 	ada.phone.SetOnline(false)
 	ada.phone.PointCameraAt()
-	ada.Press("Wallet")
 	ada.pay(ferry, "3.20", "Crossing")
 	ada.Press("Done")
 	ada.See("No signal", "Saved", "Confirmed")
+	require.Equal(t, "18.40", ada.Eval(`() => document.getElementById("balance").innerText`), "the balance counts the payment that is only saved")
 	ada.Inspect("home")
 	ada.Press("See all your credit")
 	ada.See("Stall tablet", "Not confirmed yet", "Credit limit")
 	ada.Inspect("funds")
 	ada.Press("Back", "History")
+	ada.See("Apples")
 	ada.Inspect("history")
+	csv := ada.phone.Download(func() { ada.Press("Export") })
+	if !strings.Contains(csv, "Tom Reed,45.00,Fence mending,") || !strings.Contains(csv, "saved,"+ferry.String()+",,Osier Ferry,-3.20,Crossing,") || strings.Count(csv, "\n") != 5 {
+		t.Errorf("with no signal, the spreadsheet is\n%s", csv)
+	}
 	ada.Press("Tom Reed")
 	ada.Inspect("payment")
-	ada.Press("Back", "Pay")
+	ada.Press("Back", "Wallet", "Pay")
 	ada.See("Osier Ferry")
 	ada.Inspect("pay")
 	ada.Press("Back")

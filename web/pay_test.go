@@ -20,6 +20,7 @@ func TestAnOfflinePaymentByQRCodeSurvivesACrashAndIsConfirmedOnce(t *testing.T) 
 		m.See("No signal")
 	}
 
+	stall.phone.PointCameraAt()
 	stall.Press("Get paid")
 	stall.Type("Amount", "12,50")
 	stall.Type("What is it for", "Two rye loaves")
@@ -40,7 +41,6 @@ func TestAnOfflinePaymentByQRCodeSurvivesACrashAndIsConfirmedOnce(t *testing.T) 
 	ada.phone.Crash()
 
 	stall.phone.PointCameraAt(frames...)
-	stall.Press("Next: scan their receipt")
 	stall.See("This payment is good", "+12.50")
 	stall.Inspect("receipt-good")
 	stall.phone.Crash()
@@ -74,7 +74,7 @@ func TestAReceiptFromPicturesSettlesThoughThePayerNeverReturns(t *testing.T) {
 	ada.Press("Done")
 	ada.pay(stall.key.Account, "7.25", "Buns")
 
-	stall.Press("Get paid", "Just scan a receipt")
+	stall.Press("Get paid", "Scan a receipt")
 	stall.See("The camera is not available")
 	stall.Inspect("no-camera")
 	stall.Choose(ada.Photograph()...)
@@ -193,11 +193,11 @@ func TestABadReceiptIsRefusedOfflineAndAGoodOneCountsOnce(t *testing.T) {
 
 	stall.Press("Get paid")
 	stall.Type("Amount", "9")
-	stall.Press("Show my request", "Next: scan their receipt")
+	stall.Press("Show my request")
 	stall.paste(good)
 	stall.See("Not what you asked for", "+1.00")
 	stall.Inspect("receipt-unasked")
-	stall.Press("Done", "Get paid", "Just scan a receipt")
+	stall.Press("Done", "Get paid", "Scan a receipt")
 	const refuse = "Do not accept this"
 	for _, bad := range []struct{ text, verdict, why string }{
 		{good, "Not a new payment", "already had this receipt"},
@@ -211,7 +211,7 @@ func TestABadReceiptIsRefusedOfflineAndAGoodOneCountsOnce(t *testing.T) {
 		stall.Inspect("receipt-bad")
 		stall.Press("Scan again")
 	}
-	stall.Press("Back")
+	stall.Press("Back", "Back")
 	if n := strings.Count(stall.Text(), "Saved"); n != 1 {
 		t.Errorf("the wallet kept %d receipts:\n%s", n, stall.Text())
 	}
@@ -233,7 +233,7 @@ func TestAPayeeCheatedByAClonedDeviceSeesThePaymentRefused(t *testing.T) {
 	}
 	c.Sync(original)
 
-	stall.Press("Get paid", "Just scan a receipt")
+	stall.Press("Get paid", "Scan a receipt")
 	stall.paste(paid.Receipt)
 	stall.Press("Done")
 	stall.See("Refused")
@@ -271,7 +271,6 @@ func TestANewcomerPaysFromOneDemoWindowToAnother(t *testing.T) {
 	alice.Type("Amount", "5")
 	alice.Press("Continue", "Pay 5.00")
 	alice.See("Confirmed") // and the receipt stays, for a payee who has no signal
-	bob.Press("Next: scan their receipt")
 	bob.paste(copied(alice))
 	bob.See("This payment is good", "+5.00")
 	bob.Press("Done")

@@ -14,7 +14,7 @@ func TestAReceiptThatCannotBeJudgedIsPendingUntilThereIsSignal(t *testing.T) {
 	payer := c.AddDevice(c.OpenAccount("Tom", 100_00).Account, "", 50_00)
 	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
 	stall.phone.SetOnline(false)
-	stall.Press("Get paid", "Just scan a receipt")
+	stall.Press("Get paid", "Scan a receipt")
 	stall.paste(fixture.Must(payer.Pay(device.Bill{To: stall.key.Account, Amount: 5_00})).Receipt)
 	stall.See("Not checked yet", "+5.00", "Do not ask them to pay again")
 	stall.Inspect("receipt-pending")
@@ -52,7 +52,7 @@ func TestAPayerIsToldOfABounceAndOfARequestThatIsPaidAlready(t *testing.T) {
 	ada.paste(single)
 	ada.See("already paid this request")
 	ada.Inspect("paid-already")
-	ada.Press("See that payment", "Done", "Get paid", "Make a code to print", "Show my request")
+	ada.Press("See that payment", "Done", "Get paid", "Print a code", "Continue")
 	ada.See("Print it")
 	ada.Inspect("standing-request")
 }

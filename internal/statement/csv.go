@@ -1,4 +1,4 @@
-// Package statement writes an account's history as CSV, alike for the command line and the wallet.
+// Package statement writes an account's history as CSV.
 package statement
 
 import (

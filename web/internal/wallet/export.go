@@ -1,19 +1,35 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
+	"encoding/csv"
+	"math"
+	"slices"
 	"strings"
+	"time"
 
-	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/statement"
-	"ferrowmere.coop/tallyline/protocol"
 )
 
-// StatementCSV fetches the account's whole history, which for a busy vendor is many pages.
-func (w *Wallet) StatementCSV(ctx context.Context, _ None) (string, error) {
+// Export writes the whole history as CSV, oldest first, with the names and notes that only this device has.
+// It needs no network, so each row says whether it is confirmed.
+func (w *Wallet) Export(context.Context, None) (string, error) {
+	book, bookErr := w.notebook.Read()
+	payments, err := w.gather(sieve{enough: math.MaxInt})
 	var text strings.Builder
-	err := w.online(ctx, 10*patience, func(ctx context.Context, c *client.Client) error {
-		return statement.WriteCSV(&text, w.account(), w.reader(c).Statement(ctx, protocol.Query{Account: w.account()}))
-	})
-	return text.String(), err
+	out := csv.NewWriter(&text) // a Builder never fails
+	out.Write([]string{"time", "kind", "status", "account", "name", "nickname", "amount", "note", "id", "refund_of"})
+	for _, p := range slices.Backward(payments) {
+		var refundOf string
+		if p.Refund {
+			refundOf = spendName(p.line.Refund)
+		}
+		out.Write([]string{
+			time.UnixMilli(p.Time).UTC().Format(time.RFC3339), string(p.Kind), p.Status.String(), p.Other.String(),
+			statement.Inert(p.Name), statement.Inert(book.Names[p.Other]), p.change().String(), statement.Inert(p.Note), p.ID, refundOf,
+		})
+	}
+	out.Flush()
+	return text.String(), cmp.Or(bookErr, err)
 }

@@ -5,34 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
 )
-
-// history is the newest part of the account's statement, newest first.
-type history struct {
-	Lines []protocol.Line `json:"lines"`
-}
-
-// keepNews puts the statement's new lines in front of those that were known when they were asked for.
-func (w *Wallet) keepNews(known history, news []protocol.Line) error {
-	if len(news) == 0 {
-		return nil
-	}
-	return w.history.Set(func(h *history) {
-		if newestHeight(h.Lines) < newestHeight(news) {
-			h.Lines = append(news, known.Lines[:min(len(known.Lines), recent-len(news))]...)
-		}
-	})
-}
-
-func newestHeight(lines []protocol.Line) uint64 {
-	if len(lines) == 0 {
-		return 0
-	}
-	return lines[0].Height
-}
 
 // A Payment is one line of the member's history, whoever told the wallet of it.
 type Payment struct {
@@ -40,8 +17,10 @@ type Payment struct {
 	Kind       protocol.Movement  `json:"kind"`
 	Incoming   bool               `json:"incoming"`
 	Other      protocol.AccountID `json:"other"`
+	Name       string             `json:"name,omitzero"` // the other's, as the committee attests it
 	Amount     protocol.Amount    `json:"amount"`
-	Time       int64              `json:"time"` // milliseconds
+	Request    string             `json:"request,omitzero"` // the reference of the request that it answers
+	Time       int64              `json:"time"`             // milliseconds
 	Note       string             `json:"note,omitzero"`
 	Refund     bool               `json:"refund,omitzero"`
 	Status     device.Progress    `json:"status"`
@@ -56,6 +35,14 @@ func (p *Payment) spend() protocol.SpendID {
 	return protocol.SpendID{Device: p.line.Device, Seq: p.line.Seq}
 }
 
+// change is negative if the payment left the account.
+func (p *Payment) change() protocol.Amount {
+	if p.Incoming {
+		return p.Amount
+	}
+	return -p.Amount
+}
+
 func spendName(id protocol.SpendID) string { return fmt.Sprintf("%d-%d", id.Device, id.Seq) }
 
 func spendLine(id protocol.SpendID, from protocol.AccountID, e protocol.Entry) protocol.Line {
@@ -65,19 +52,27 @@ func spendLine(id protocol.SpendID, from protocol.AccountID, e protocol.Entry) p
 	}
 }
 
-// A merger puts the statement, the device's log and its receipts into one list, with each payment once.
-type merger struct {
-	account protocol.AccountID
-	list    []*Payment
-	byID    map[string]*Payment
+// A sieve says which payments are wanted, and so which pages of the history must be read. The zero sieve reads none.
+type sieve struct {
+	keeps  func(*Payment) bool // nil keeps all
+	enough int                 // no more pages are read once it has this many,
+	until  string              // or once it has the one with this id
+	from   time.Time           // pages with nothing as late as this are passed over
 }
 
-// add takes the first word on a payment, so the statement's must come first. Another
-// payment with the same number, as a cheating device can make, is listed beside it.
-func (m *merger) add(line protocol.Line, status device.Progress, reason protocol.Code) *Payment {
+// A merger puts the statement, the device's log and its receipts into one list, with each payment once.
+type merger struct {
+	sieve
+	account      protocol.AccountID
+	names, notes map[string]string
+	list         []*Payment
+	byID         map[string]*Payment
+}
+
+func (m *merger) describe(line protocol.Line) *Payment {
 	p := &Payment{
 		Kind: line.Kind, Incoming: line.To == m.account, Other: line.To, Amount: line.Amount,
-		Time: line.Time * 1000, Refund: line.Refund.Seq != 0, Status: status, Reason: reason, line: line,
+		Time: line.Time * 1000, Refund: line.Refund.Seq != 0, Note: line.Ref, line: line,
 	}
 	if p.line.Height = 0; p.Incoming {
 		p.Other = line.From
@@ -85,8 +80,22 @@ func (m *merger) add(line protocol.Line, status device.Progress, reason protocol
 	if p.ID = spendName(p.spend()); line.Kind != protocol.MovedBySpend {
 		p.ID = fmt.Sprintf("%s-%d-%d", line.Kind, line.Height, line.Seq)
 	}
+	if strings.HasPrefix(line.Ref, "till-") {
+		p.Request, p.Note = device.FirstRef(line.Ref), ""
+	}
+	p.Name, p.Note = m.names[p.Other.String()], cmp.Or(m.notes[device.FirstRef(line.Ref)], p.Note)
+	return p
+}
+
+// add takes the first word on a payment, so the statement's must come first. Another
+// payment with the same number, as a cheating device can make, is listed beside it.
+func (m *merger) add(line protocol.Line, status device.Progress, reason protocol.Code) *Payment {
+	p := m.describe(line)
+	if p.Status, p.Reason = status, reason; m.keeps != nil && !m.keeps(p) {
+		return p
+	}
 	for ; m.byID[p.ID] != nil; p.ID += "b" {
-		if first := m.byID[p.ID]; first.line == p.line && line.Height == 0 {
+		if first := m.byID[p.ID]; first.line == p.line {
 			return first
 		}
 	}
@@ -94,61 +103,76 @@ func (m *merger) add(line protocol.Line, status device.Progress, reason protocol
 	return p
 }
 
-// addStatement adds lines that are newest first. A spend and its bounce are one payment, which failed.
+// addStatement adds lines that are newest first, so a bounce comes before its spend. The two are one payment, which failed.
 func (m *merger) addStatement(lines []protocol.Line) {
-	for _, line := range slices.Backward(lines) {
-		if line.Kind != protocol.MovedByBounce {
+	for _, line := range lines {
+		if line.Kind == protocol.MovedByBounce {
+			line.Kind, line.From, line.To = protocol.MovedBySpend, line.To, line.From
+			m.add(line, device.Refused, device.Bounced)
+		} else {
 			m.add(line, device.Confirmed, protocol.OK)
-			continue
 		}
-		line.Kind, line.From, line.To, line.Height = protocol.MovedBySpend, line.To, line.From, 0
-		p := m.add(line, device.Refused, device.Bounced)
-		p.Status, p.Reason = device.Refused, device.Bounced
 	}
 }
 
-// payments lists what the wallet knows of, newest first.
-func (w *Wallet) payments(book notebook) ([]*Payment, error) {
+// payments lists the newest payments, and all that are not confirmed.
+func (w *Wallet) payments() ([]*Payment, error) { return w.gather(sieve{}) }
+
+// gather lists what the wallet knows of and the sieve keeps, newest first.
+func (w *Wallet) gather(s sieve) ([]*Payment, error) {
 	known, historyErr := w.history.Read()
+	names, namesErr := w.names.Read()
+	notes, notesErr := w.notes.Read()
+	if err := cmp.Or(historyErr, namesErr, notesErr); err != nil {
+		return nil, err
+	}
+	m := &merger{sieve: s, account: w.account(), names: names, notes: notes, list: []*Payment{}, byID: map[string]*Payment{}}
+	m.addStatement(known.Lines)
+	for _, p := range known.Older {
+		if p.Gap != nil || len(m.list) >= s.enough || m.byID[s.until] != nil || p.Latest < s.from.Unix() {
+			continue
+		}
+		lines, err := w.pageShelf(p.Number).Read()
+		if err != nil {
+			return nil, err
+		}
+		m.addStatement(lines)
+	}
+	slices.Reverse(m.list) // the device's own follow, oldest first
+	err := w.addDevice(m)
+	slices.Reverse(m.list)
+	slices.SortStableFunc(m.list, func(a, b *Payment) int { return cmp.Compare(b.Time, a.Time) })
+	markRefundable(m.list)
+	return m.list, err
+}
+
+// addDevice adds the device's receipts and its log.
+func (w *Wallet) addDevice(m *merger) error {
 	kept, receiptsErr := w.receipts.Read()
 	made, madeErr := w.device.Payments()
 	received, receivedErr := w.device.Receipts()
-	if err := cmp.Or(historyErr, receiptsErr, madeErr, receivedErr); err != nil {
-		return nil, err
-	}
-	me := w.device.Identity()
-	m := merger{account: me.Account, byID: map[string]*Payment{}}
-	m.addStatement(known.Lines)
 	for _, r := range received {
 		m.add(spendLine(r.SpendID, r.From, r.Entry), r.Progress, ofPayer(r.Why))
 	}
+	me := w.device.Identity()
 	for _, spend := range made {
 		p := m.add(spendLine(protocol.SpendID{Device: me.Device, Seq: spend.Seq}, me.Account, spend.Entry), spend.Progress, spend.Why)
 		if p.Status == device.Saved || p.Status == device.Confirmed && kept.find(spend.Seq) != "" {
 			p.Receipt = spend.Seq
 		}
 	}
-	annotate(m.list, book.Notes)
-	slices.Reverse(m.list)
-	slices.SortStableFunc(m.list, func(a, b *Payment) int { return cmp.Compare(b.Time, a.Time) })
-	return m.list, nil
+	return cmp.Or(receiptsErr, madeErr, receivedErr)
 }
 
-// annotate adds what each payment was for, and how much of it is left to refund.
-func annotate(payments []*Payment, notes []note) {
-	texts, refunded := map[string]string{}, map[protocol.SpendID]protocol.Amount{}
-	for _, n := range notes {
-		texts[device.FirstRef(n.Ref)] = n.Text
-	}
+// markRefundable says how much of each payment is left to refund.
+func markRefundable(payments []*Payment) {
+	refunded := map[protocol.SpendID]protocol.Amount{}
 	for _, p := range payments {
 		if p.Refund && !p.Incoming && p.Status != device.Refused {
 			refunded[p.line.Refund] += p.Amount
 		}
 	}
 	for _, p := range payments {
-		if p.Note = texts[device.FirstRef(p.line.Ref)]; p.Note == "" && !strings.HasPrefix(p.line.Ref, "till-") {
-			p.Note = p.line.Ref
-		}
 		if p.Incoming && p.Kind == protocol.MovedBySpend && p.Status != device.Refused && p.Status != device.Pending {
 			p.Refundable = max(0, p.Amount-refunded[p.spend()])
 		}

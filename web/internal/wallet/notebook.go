@@ -6,6 +6,7 @@ import (
 	"strings"
 	"unicode"
 
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -23,29 +24,29 @@ type notebook struct {
 	Account *protocol.AccountView `json:"account,omitzero"`
 	Stopped protocol.Code         `json:"stopped,omitzero"` // why the device gets no refills
 
-	Names map[protocol.AccountID]string `json:"names,omitzero"`
-	Notes []note                        `json:"notes,omitzero"`
+	Names    map[protocol.AccountID]string `json:"names,omitzero"`
+	Requests []request                     `json:"requests,omitzero"`
 }
 
-// A note says what a request was for. The ledger has only the request's reference.
-type note struct {
+// A request of this wallet's own, for an amount, is kept so that its parts can be added up.
+type request struct {
 	Ref  string `json:"ref"`
 	Text string `json:"text"`
-	// Request is kept if it is this wallet's own, for an amount, so that its parts can be added up.
-	Request string `json:"request,omitzero"`
-}
-
-func (b *notebook) addNote(n note) {
-	if n.Ref != "" && n.Text+n.Request != "" {
-		b.Notes = last(append(b.Notes, n), recent)
-	}
 }
 
 func (b *notebook) request(ref string) string {
-	if i := slices.IndexFunc(b.Notes, func(n note) bool { return n.Ref == ref }); i >= 0 {
-		return b.Notes[i].Request
+	if i := slices.IndexFunc(b.Requests, func(r request) bool { return r.Ref == ref }); i >= 0 {
+		return b.Requests[i].Text
 	}
 	return ""
+}
+
+// keepNote keeps what a request was for. The ledger has only the request's reference.
+func (w *Wallet) keepNote(ref, text string) error {
+	if ref == "" || text == "" {
+		return nil
+	}
+	return w.notes.Set(map[string]string{device.FirstRef(ref): text})
 }
 
 // keepAccount takes a view of the account, unless another tab has been quicker.

@@ -59,7 +59,7 @@ func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
 		draft.Note = clip(draft.Note, protocol.MaxRefBytes)
 		return draft, w.checkPayee(bill.To)
 	}
-	payments, err := w.payments(notebook{})
+	payments, err := w.payments()
 	draft.deduct(payments, w.device.Identity().Device)
 	return draft, cmp.Or(err, w.checkPayee(bill.To))
 }
@@ -115,7 +115,7 @@ type Refunding struct{ ID, Amount string }
 
 // DraftRefund drafts a payment that names the original.
 func (w *Wallet) DraftRefund(ctx context.Context, r Refunding) (Draft, error) {
-	original, err := w.find(r.ID)
+	original, err := w.Payment(ctx, Lookup{r.ID})
 	if err != nil {
 		return Draft{}, err
 	}
@@ -124,17 +124,6 @@ func (w *Wallet) DraftRefund(ctx context.Context, r Refunding) (Draft, error) {
 		return d, protocol.Errorf(OverRefund, "only %s is left to refund", original.Refundable)
 	}
 	return d, err
-}
-
-func (w *Wallet) find(id string) (*Payment, error) {
-	payments, err := w.payments(notebook{})
-	if err != nil {
-		return nil, err
-	}
-	if i := slices.IndexFunc(payments, func(p *Payment) bool { return p.ID == id }); i >= 0 {
-		return payments[i], nil
-	}
-	return nil, protocol.Errorf(device.NoReceipt, "the wallet knows of no payment %s", id)
 }
 
 // A Gap is why a payment cannot be made from this device, and what can be done about it.
@@ -176,9 +165,12 @@ func (w *Wallet) cover(ctx context.Context, amount protocol.Amount) (answered bo
 // Pay saves a payment, and returns its id. One that fits needs no network.
 func (w *Wallet) Pay(ctx context.Context, d Draft) (string, error) {
 	// The name and the note go first: an error after the spend would invite paying twice.
-	if d.Name != "" || d.Note != "" && d.Reference != "" {
+	if err := w.keepNote(d.Reference, d.Note); err != nil {
+		return "", err
+	}
+	if d.Name != "" {
 		if err := w.notebook.Set(func(b *notebook) {
-			if b.addNote(note{Ref: d.Reference, Text: d.Note}); b.Names[d.Account] == "" {
+			if b.Names[d.Account] == "" {
 				b.setName(d.Account, d.Name)
 			}
 		}); err != nil {

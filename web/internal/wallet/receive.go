@@ -41,18 +41,20 @@ func (w *Wallet) Request(_ context.Context, a Asking) (r Request, err error) {
 		return r, err
 	}
 	r.Reference = bill.Ref
+	note := tidy(a.Note)
+	if err := w.keepNote(bill.Ref, note); err != nil {
+		return r, err
+	}
 	err = w.notebook.Set(func(b *notebook) {
 		if b.Account != nil {
 			r.Text += "&" + nameOption + "=" + url.QueryEscape(b.Account.Name)
 		}
-		n := note{Ref: bill.Ref, Text: tidy(a.Note)}
-		if n.Text != "" {
-			r.Text += "&" + noteOption + "=" + url.QueryEscape(n.Text)
+		if note != "" {
+			r.Text += "&" + noteOption + "=" + url.QueryEscape(note)
 		}
-		if r.Amount > 0 {
-			n.Request = r.Text
+		if r.Amount > 0 && bill.Ref != "" {
+			b.Requests = last(append(b.Requests, request{bill.Ref, r.Text}), recent)
 		}
-		b.addNote(n)
 	})
 	return r, err
 }

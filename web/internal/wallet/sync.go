@@ -52,12 +52,12 @@ func (w *Wallet) reconnect(ctx context.Context, c *client.Client, o client.Recon
 		return client.Reconnected{}, err
 	}
 	refilled := false
-	o.MaxNews, o.Since, o.Refilled = recent, newestHeight(known.Lines), func(client.Synced) { refilled = true }
+	o.MaxNews, o.Since, o.Refilled = recent, known.height(), func(client.Synced) { refilled = true }
 	r, err := c.Reconnect(ctx, w.device, o)
 	if !refilled {
 		return r, err
 	}
-	return r, cmp.Or(err, w.keepAccount(r), w.keepNews(known, r.News))
+	return r, cmp.Or(err, w.keepAccount(r), w.keepNews(r.News))
 }
 
 func (w *Wallet) keepAccount(r client.Reconnected) error {

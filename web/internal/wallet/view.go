@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -45,9 +46,13 @@ type View struct {
 	MayHaveExpired bool `json:"mayHaveExpired"`
 	ClockSlow      bool `json:"clockSlow"`
 
+	Balance  protocol.Amount               `json:"balance"`
+	Arriving protocol.Amount               `json:"arriving"`
 	Funds    *protocol.AccountView         `json:"funds"`
 	Names    map[protocol.AccountID]string `json:"names"`
 	Payments []*Payment                    `json:"payments"`
+	// HistoryLacks says that older payments are still to be fetched, with FillHistory.
+	HistoryLacks bool `json:"historyLacks"`
 }
 
 // View needs no network.
@@ -87,9 +92,31 @@ func (w *Wallet) View(context.Context, None) (View, error) {
 	if status.Copy {
 		v.Stopped = device.RestoredCopy
 	}
-	payments, err := w.payments(book)
-	v.Payments = worthShowing(payments)
-	return v, err
+	payments, err := w.payments()
+	known, historyErr := w.history.Read()
+	v.Balance, v.Arriving = balance(book.Account, status.Device, payments)
+	v.Payments, v.HistoryLacks = worthShowing(payments), known.firstGap() >= 0
+	return v, cmp.Or(err, historyErr)
+}
+
+// balance takes what this device has paid since off the account's last known balance.
+// Good receipts are counted apart, as arriving, because they cannot be spent yet.
+func balance(account *protocol.AccountView, own protocol.DeviceID, payments []*Payment) (balance, arriving protocol.Amount) {
+	var tip uint64
+	if account != nil {
+		balance = account.Balance
+		if i := slices.IndexFunc(account.Devices, func(d protocol.DeviceView) bool { return d.Device == own }); i >= 0 {
+			tip = account.Devices[i].Tip
+		}
+	}
+	for _, p := range payments {
+		if p.Incoming && p.Status == device.Saved {
+			arriving += p.Amount
+		} else if !p.Incoming && p.Status != device.Refused && p.line.Device == own && p.line.Seq > tip {
+			balance -= p.Amount
+		}
+	}
+	return balance, arriving
 }
 
 func (w *Wallet) phase(book notebook, status device.Status) Phase {

@@ -30,8 +30,11 @@ const (
 	PinsDiffer       protocol.Code = "pins_differ"
 )
 
-// recent is how many confirmed payments the wallet keeps for showing offline.
+// recent is how many lines of the statement a sync brings, and how many confirmed payments a View has.
 const recent = 200
+
+// keptSpends is how many confirmed spends the device keeps. The balance needs those that the last view of the account lacks.
+const keptSpends = 500
 
 // Config is what a wallet needs from the browser.
 type Config struct {
@@ -56,6 +59,7 @@ type Wallet struct {
 	history   *shelf.Shelf[history]
 	receipts  *shelf.Shelf[receipts]
 	names     *shelf.Map // attested names, by account number
+	notes     *shelf.Map // what requests were for, by their references
 	unlocked  atomic.Bool
 	trouble   atomic.Value // a client.Trouble
 	connected atomic.Bool
@@ -70,7 +74,7 @@ func Open(config Config) (*Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings := device.Config{Roster: config.Roster, Now: config.Now, Recent: recent}
+	settings := device.Config{Roster: config.Roster, Now: config.Now, Recent: keptSpends}
 	d, err := device.Create(config.Storage("device"), settings, device.Identity{Key: key})
 	if protocol.CodeOf(err) == device.DeviceExists {
 		d, err = device.Open(config.Storage("device"), settings)
@@ -85,6 +89,7 @@ func Open(config Config) (*Wallet, error) {
 		history:  shelf.New[history](config.Storage("history")),
 		receipts: shelf.New[receipts](config.Storage("receipts")),
 		names:    shelf.NewMap(config.Storage("names")),
+		notes:    shelf.NewMap(config.Storage("notes")),
 	}
 	return w, nil
 }

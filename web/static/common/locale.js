@@ -2,10 +2,11 @@
 
 export function formats(language) {
   const locale = navigator.languages.find((tag) => tag.startsWith(language)) ?? language;
-  const twoPlaces = new Intl.NumberFormat(locale, { minimumFractionDigits: 2 });
+  const twoPlaces = (signDisplay) => new Intl.NumberFormat(locale, { minimumFractionDigits: 2, signDisplay });
+  const [plain, signed] = [twoPlaces("negative"), twoPlaces("always")];
   return {
-    /** Formats minor units from their digits, so that no amount is ever rounded. */
-    money: (minor) => twoPlaces.format(`${minor}e-2`).replace("-", "−"),
+    /** Formats minor units from their digits, so that no amount is ever rounded. With "+", one above zero has its sign too. */
+    money: (minor, sign) => (sign === "+" ? signed : plain).format(`${minor}e-2`).replace("-", "−"),
     count: new Intl.NumberFormat(locale, { maximumFractionDigits: 1 }).format,
     dates: (options) => new Intl.DateTimeFormat(locale, options).format,
   };

@@ -8,6 +8,15 @@ export { money };
 
 export const dayMs = 24 * 60 * 60 * 1000;
 
+/** Amounts are typed with a point or a comma, whichever the language writes. */
+export const decimalMark = money(0).includes(",") ? "," : ".";
+
+/** An amount as it would be typed. */
+export const typed = (minor) => (minor / 100).toFixed(2).replace(".", decimalMark);
+
+/** When a day starts here: 0 is today, and -1 yesterday. */
+export const midnight = (days) => new Date().setHours(24 * days, 0, 0, 0);
+
 export const day = dates({ weekday: "short", day: "numeric", month: "long" });
 export const time = dates({ hour: "numeric", minute: "2-digit" });
 export const moment = dates({ day: "numeric", month: "short", hour: "numeric", minute: "2-digit" });

@@ -8,16 +8,17 @@ import { home } from "./screens/home.js";
 import { enrolling, invited, recoverySheet, restore, welcome } from "./screens/join.js";
 import { pay, payTo, refund } from "./screens/pay.js";
 import { changePin, forgotPin, locked, lockWhenLeft } from "./screens/pin.js";
-import { getPaid, scanReceipt } from "./screens/receive.js";
+import { scanReceipt } from "./screens/receive.js";
 import { addDevice, pause, reportLost, retire, retired } from "./screens/safety.js";
 import { broken, device, settings, signal } from "./screens/settings.js";
+import { getPaid, standing, takings } from "./screens/till.js";
 import { present, redrawIfChanged } from "./shell.js";
 import { onChange, profile, refresh, state } from "./state.js";
 import { connectEarly, syncByItself } from "./sync.js";
 
 const routes = {
   addDevice, carry, changePin, device, funds, getPaid, history, pause, pay, payment, payTo,
-  refund, rename, reportLost, retire, scanReceipt, settings, signal,
+  refund, rename, reportLost, retire, scanReceipt, settings, signal, standing, takings,
 };
 
 const pick = (screens, name) => (Object.hasOwn(screens, name) ? screens[name] : undefined);

@@ -33,7 +33,10 @@ export const signalChoice = (online) =>
 
 export const knownName = (account) => state.names?.[account];
 
-export const nameOf = (account) => knownName(account) ?? account;
+/** The member's own name for an account, or else the one that the committee attests. */
+export const nameOf = (account, attested) => knownName(account) || attested || account;
+
+export const failure = (error) => widgets.notice("bad", explain(error.code));
 
 export const brand = (title, detail) =>
   h("div.brand", {},
@@ -45,9 +48,9 @@ export const brand = (title, detail) =>
 export const verdict = (tone, picture, title, ...rest) =>
   h(`div.verdict.${tone}`, {}, h("span.badge", {}, icon(picture)), h("h2", {}, title), rest);
 
-export const paymentTitle = ({ kind, other }) => t.kinds[kind] ?? nameOf(other);
+export const paymentTitle = ({ kind, other, name }) => t.kinds[kind] ?? nameOf(other, name);
 
-export const signedAmount = ({ incoming, amount }) => (incoming ? `+${money(amount)}` : money(-amount));
+export const signedAmount = ({ incoming, amount }) => money(incoming ? amount : -amount, "+");
 
 export function paymentRow(payment, when = briefly) {
   const look = payment.status === "refused" ? ".struck" : payment.incoming && payment.status !== "pending" ? ".incoming" : "";

@@ -5,6 +5,8 @@
 //   back    the address that its back arrow leads to
 //   tab     which tab it belongs to, if it shows the tabs
 //   header  something to show instead of the plain heading
+//   aside   something to show beside the heading
+//   lists   its own address, if it lists payments and is no tab
 //   watch   returns the facts that it shows; the page is drawn again when they change
 
 import { fill, h } from "../common/dom.js";
@@ -20,6 +22,7 @@ let shown;
 /** Shows a screen, and starts a keyboard or screen reader at its top. */
 export function present(screen, argument) {
   draw(screen, argument);
+  if (shown.lists) lastList = shown.lists;
   scrollTo(0, 0);
   (app.querySelector("[autofocus]") ?? app.querySelector("h1")).focus({ preventScroll: true });
 }
@@ -38,6 +41,9 @@ export function go(address) {
   dispatchEvent(new HashChangeEvent("hashchange"));
 }
 
+/** The last screen that listed payments, to which the screen of one payment leads back. */
+export let lastList = "home";
+
 /** Tells a screen reader something that happened away from its focus. */
 export function announce(text) {
   announcer.textContent = text;
@@ -49,16 +55,16 @@ function draw(screen, argument) {
   shown?.leaving.abort();
   const leaving = new AbortController();
   const page = screen(argument, leaving.signal);
-  shown = { screen, argument, leaving, watch: page.watch, facts: JSON.stringify(page.watch?.()) };
+  shown = { screen, argument, leaving, lists: page.lists ?? page.tab, watch: page.watch, facts: JSON.stringify(page.watch?.()) };
   document.title = t.windowTitle(page.title);
   fill(app, h("header", {}, page.header ?? heading(page)), h("main.stack", {}, page.body), page.tab && tabs(page.tab));
 }
 
-function heading({ title, back }) {
+function heading({ title, back, aside }) {
   // A step that has no address of its own may be shown at the very one that it leads back to.
   const onclick = () => location.hash === `#${back}` && go(back);
   const arrow = back && h("a.button.plain", { href: `#${back}`, "aria-label": t.back, onclick }, icon("back"));
-  return [arrow, h("h1", { tabindex: -1 }, title)];
+  return [arrow, h("h1", { tabindex: -1 }, title), aside];
 }
 
 function tabs(current) {

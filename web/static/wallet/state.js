@@ -15,7 +15,7 @@ export const state = {
 };
 
 const hourMs = 60 * 60 * 1000;
-const listeners = [];
+const changes = new EventTarget();
 let expiry;
 let viewsAsked = 0;
 let viewShown = 0;
@@ -24,13 +24,14 @@ otherTabs.onmessage = ({ data }) => (data === "erased" ? restart() : refresh());
 
 const restart = () => location.replace(location.pathname + location.search);
 
-export function onChange(listener) {
-  listeners.push(listener);
+/** Calls the listener after each change, until the signal, if there is one, aborts. */
+export function onChange(listener, signal) {
+  changes.addEventListener("change", listener, { signal });
 }
 
-export function update(changes) {
-  Object.assign(state, changes);
-  listeners.forEach((listener) => listener());
+export function update(facts) {
+  Object.assign(state, facts);
+  changes.dispatchEvent(new Event("change"));
 }
 
 export async function refresh() {

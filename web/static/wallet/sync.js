@@ -61,12 +61,14 @@ async function attempt(args) {
   clearTimeout(timer);
   let outcome;
   const watch = { on: true };
+  const lacked = state.historyLacks; // the sync that leaves a gap does not fill it: it may be one of a crowd
   try {
     // A retry that will probably fail again should not make the screen flicker, unless the member asked.
     if (!failures || args.handIn) update({ link: "syncing" });
     showTrouble(watch);
     outcome = await change("sync", args).finally(() => (watch.on = false));
     failures = 0;
+    if (lacked && !outcome.comeBackMs) change("fillHistory").catch(() => {}); // the next sync tries again
     localStorage.setItem("near", outcome.near);
     update({ link: "idle", syncError: undefined });
     return outcome;

@@ -10,24 +10,30 @@ import { change, state } from "../state.js";
 import { t } from "../language.js";
 import { syncBriefly } from "../sync.js";
 
-const total = (devices) => devices.reduce((sum, device) => sum + device.escrow, 0);
+const isTied = (d) => d.escrow > 0 && (d.held || d.lost);
+const isOther = (d) => d.escrow > 0 && !isTied(d) && d.device !== state.device;
+
+/** The account's credit that this device cannot spend with no signal, as of the last sync. */
+export function elsewhere() {
+  const others = (state.funds?.devices ?? []).filter(isOther).reduce((sum, d) => sum + d.escrow, 0);
+  return { others, free: state.funds?.free ?? 0, held: state.tiedUp.amount };
+}
 
 export function funds() {
   const page = { title: t.funds.title, back: "home", watch: () => [state.funds, state.remaining, state.payments, state.want] };
   if (!state.funds) return { ...page, body: notice("info", t.funds.unknown) };
-  const { balance, limit, advanced, time, devices } = state.funds;
-  const tied = devices.filter((d) => d.escrow > 0 && (d.held || d.lost));
-  const others = devices.filter((d) => d.device !== state.device && d.escrow > 0 && !tied.includes(d));
+  const { limit, advanced, time, devices } = state.funds;
+  const [tied, others] = [devices.filter(isTied), devices.filter(isOther)];
   const unconfirmed = state.payments.filter((p) => p.status === "saved").map((p) => paymentRow(p));
   const until = (d) => [d.main && t.main.mark, t.funds.carriedUntil(deadline(d.expires))].filter(Boolean).join(" · ");
   const body = [
-    shares({ here: state.remaining, others: total(others), held: state.tiedUp.amount, free: state.funds.free }),
+    shares({ here: state.remaining, ...elsewhere() }),
     tied.length > 0 && section(t.funds.shares.held, list(tied.map((d) => deviceRow(d, whyTied(d)))), waysBack(state.tiedUp)),
     list([carryRow()]),
     others.length > 0 && section(t.funds.shares.others, list(others.map((d) => deviceRow(d, until(d))))),
     unconfirmed.length > 0 && section(t.funds.unconfirmed, list(unconfirmed)),
     section(t.funds.account,
-      facts([t.funds.balance, money(balance)], [t.funds.limit, money(limit)], advanced > 0 && [t.funds.advanced, money(advanced)]),
+      facts([t.home.balance, money(state.balance)], [t.funds.limit, money(limit)], advanced > 0 && [t.funds.advanced, money(advanced)]),
       advanced > 0 && h("p.small.soft", {}, t.funds.whyAdvanced),
       h("p.small.soft", {}, t.funds.asOf(moment(time))),
     ),

@@ -1,48 +1,82 @@
 // Past payments, and one payment with its receipt.
 
 import { call } from "../../common/core.js";
-import { download, h } from "../../common/dom.js";
+import { download, fill, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { facts, field, link, list, notice, section } from "../../common/widgets.js";
 import { day, explain, moment, time } from "../format.js";
-import { codeCard, form, knownName, paymentRow, paymentTitle, signedAmount, statusChip } from "../parts.js";
-import { go } from "../shell.js";
-import { change, state } from "../state.js";
+import { codeCard, failure, form, knownName, paymentRow, paymentTitle, signedAmount, statusChip } from "../parts.js";
+import { go, lastList, present } from "../shell.js";
+import { change, onChange, state } from "../state.js";
 import { t } from "../language.js";
 
-const find = (id) => state.payments.find((p) => p.id === id);
+const pageRows = 50;
 
-export function history() {
-  const days = [...Map.groupBy(state.payments, (p) => day(p.time))];
-  const submit = async () => download(`tallyline-${state.account}.csv`, "text/csv", await call("statementCSV"));
+let searched = ""; // kept while a payment is looked at
+
+export function history(_, signal) {
+  const results = h("div.stack");
+  let [limit, asked, shown] = [pageRows, 0];
+  async function search() {
+    const number = ++asked;
+    const found = await call("search", { text: searched, limit }).catch((error) => ({ error }));
+    const facts = JSON.stringify([found, state.historyLacks]);
+    if (number < asked || facts === shown) return;
+    shown = facts;
+    fill(results, found.error ? failure(found.error) : rows(found, () => search((limit *= 2))));
+  }
+  const oninput = ({ target }) => search(([searched, limit] = [target.value, pageRows]));
+  const submit = async () => download(`tallyline-${state.account}.csv`, "text/csv", `\ufeff${await call("export")}`); // the mark tells a spreadsheet that it is UTF-8
+  search();
+  onChange(search, signal);
+  fetchOlder(signal);
   return {
     title: t.tabs.history,
     tab: "history",
-    watch: () => [state.payments, state.names],
-    body: [
-      days.map(([date, payments]) => section(date, list(payments.map((p) => paymentRow(p, time))))),
-      !days.length && h("p.card.soft", {}, t.history.empty),
-      form({ label: [icon("download"), t.history.export], style: "", submit }),
-      h("p.small.soft.centred", {}, t.history.exportHint),
-    ],
+    aside: form({ label: [icon("download"), t.history.export], style: ".plain", submit }),
+    body: [field("search", t.history.search, { type: "search", value: searched, oninput }), results],
   };
 }
 
-export function payment(id, signal) {
-  const p = find(id);
-  if (!p) return history();
+/** Routine syncs fetch older payments too, but only a page at a time. */
+async function fetchOlder(signal) {
+  while (state.historyLacks && !signal.aborted && (await change("fillHistory").catch(() => false)));
+}
+
+function rows({ payments, more }, showMore) {
+  const days = [...Map.groupBy(payments, (p) => day(p.time))];
+  return [
+    state.historyLacks && notice("info", t.history.lacks),
+    days.map(([date, payments]) => section(date, list(payments.map((p) => paymentRow(p, time))))),
+    !days.length && h("p.card.soft", { role: "status" }, searched ? t.history.noMatch : t.history.empty),
+    more && h("button.button", { onclick: showMore }, t.history.more),
+  ];
+}
+
+/** Makes a screen about one payment. The state has only the newest, so an older one is looked up first. */
+export const aboutPayment = (screen) => (id, signal) => {
+  const known = () => state.payments.find((p) => p.id === id);
+  if (known()) return screen(known(), signal, known);
+  call("payment", { id }).then((p) => signal.aborted || present(screen, p), () => signal.aborted || go("history"));
+  return { title: t.tabs.history };
+};
+
+export const payment = aboutPayment(details);
+
+function details(p, signal, watch) {
+  const { id } = p;
   const receipt = p.receipt && call("receipt", { seq: p.receipt });
   return {
     title: p.incoming ? t.payment.received : t.payment.paid,
-    back: "home",
-    watch: () => find(id),
+    back: lastList,
+    watch,
     body: [
       h("div.verdict", {},
         h(p.status === "refused" ? "p.figure.struck" : "p.figure", {}, signedAmount(p)),
         h("div.spread", {}, h("h2", {}, paymentTitle(p)), statusChip(p.status)),
       ),
       receipt && [h("p.soft.centred", {}, t.payment.showReceipt), codeCard(receipt, t.payment.receiptLabel, signal)],
-      receipt && link("home", ".primary", t.done),
+      receipt && h("div.pair", {}, link("home", ".primary", t.done), link("pay", "", t.payment.another)),
       statusNotice(p),
       facts(
         p.kind === "spend" && [p.incoming ? t.payment.from : t.payment.to, p.other],
@@ -63,13 +97,11 @@ function statusNotice({ status, incoming, reason }) {
   return notice("info", incoming ? t.receive.whatNext : t.payment.saved);
 }
 
-export function rename(id) {
-  const account = find(id)?.other;
-  if (!account) return history();
+export const rename = aboutPayment(({ id, other: account }) => {
   const submit = async ({ name }) => {
     await change("rename", { account, name });
     go(`payment/${id}`);
   };
   const fields = field("name", t.payment.nameFor(account), { autofocus: true, value: knownName(account), hint: t.payment.nameHint });
   return { title: t.payment.rename, back: `payment/${id}`, body: form({ fields, label: t.save, submit }) };
-}
+});

@@ -1,4 +1,4 @@
-// The first screen: what is left of the grant, and its expiry.
+// The first screen: the balance, what this device can pay, what is on its way in, and what is elsewhere.
 
 import { h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
@@ -9,6 +9,7 @@ import { brand, form, paymentRow } from "../parts.js";
 import { change, state } from "../state.js";
 import { t } from "../language.js";
 import { sync } from "../sync.js";
+import { elsewhere } from "./funds.js";
 import { makeMain } from "./settings.js";
 
 const warnDaysBefore = 4;
@@ -40,17 +41,22 @@ function syncButton() {
 }
 
 function purse() {
+  const line = (label, amount, sign) => amount > 0 && h("div.spread", {}, h("dt", {}, label), h("dd.figure", {}, money(amount, sign)));
+  const { others, free, held } = elsewhere();
+  const lines = [line(t.home.arriving, state.arriving, "+"), line(t.funds.shares.others, others), line(t.funds.shares.free, free), line(t.funds.shares.held, held)];
   return h("section.purse", {},
-    h("h2", {}, t.home.canSpend),
-    h("p.figure", {}, h("span", { id: "remaining" }, money(state.remaining)), h("small", {}, t.unit)),
-    h("p.until", {}, state.remaining > 0 ? t.home.until(deadline(state.expires)) : whyEmpty()),
-    withSignal() > 0 && h("p.small", {}, t.home.withSignal(money(withSignal()))),
+    h("h2", {}, t.home.balance),
+    h("p.figure", {}, h("span", { id: "balance" }, state.funds ? money(state.balance) : "…"), h("small", {}, t.unit)),
+    state.funds?.limit > 0 && h("p.small", {}, t.home.downTo(money(-state.funds.limit))),
+    h("div.can-pay", {},
+      h("h2", {}, t.home.canSpend),
+      h("p.figure", { id: "remaining" }, money(state.remaining)),
+      h("p.small", {}, state.remaining > 0 ? t.home.until(deadline(state.expires)) : whyEmpty()),
+    ),
+    lines.some(Boolean) && h("dl.small", {}, lines),
     h("a.spread", { href: "#funds" }, t.home.seeAll, icon("next")),
   );
 }
-
-/** A device that carries little on purpose must not look poor. */
-const withSignal = () => (state.online && !state.stopped && state.funds?.free) || 0;
 
 function whyEmpty() {
   if (state.expired) return t.home.expired;

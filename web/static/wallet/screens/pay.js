@@ -4,13 +4,14 @@ import { call } from "../../common/core.js";
 import { fill, h } from "../../common/dom.js";
 import { facts, field, link, list, notice, row, section } from "../../common/widgets.js";
 import { icon } from "../../common/icons.js";
-import { explain, moment, money } from "../format.js";
+import { explain, moment, money, typed } from "../format.js";
 import { amountField, deviceRow, form, knownName, nameOf } from "../parts.js";
 import { scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
 import { change, state } from "../state.js";
 import { t } from "../language.js";
 import { syncSoon } from "../sync.js";
+import { aboutPayment } from "./history.js";
 
 export function pay(_, signal) {
   const use = async (text) => {
@@ -53,16 +54,16 @@ function details(draft) {
   return { title: t.pay.title, back: "pay", body: form({ fields, label: t.next, submit }) };
 }
 
-export function refund(id, signal) {
-  const original = state.payments.find((p) => p.id === id);
-  if (!original?.refundable) return pay(id, signal);
+export const refund = aboutPayment((original, signal) => {
+  const { id } = original;
+  if (!original.refundable) return pay(id, signal);
   const submit = async ({ amount }) => present(confirm, await call("draftRefund", { id, amount }));
   const fields = [
     payee({ account: original.other }),
-    amountField(t.amount, { required: true, value: (original.refundable / 100).toFixed(2), hint: t.pay.refundUpTo(money(original.refundable)) }),
+    amountField(t.amount, { required: true, value: typed(original.refundable), hint: t.pay.refundUpTo(money(original.refundable)) }),
   ];
   return { title: t.payment.refund, back: `payment/${id}`, body: form({ fields, label: t.next, submit }) };
-}
+});
 
 function payee({ account, name }) {
   const shown = knownName(account) ?? name;

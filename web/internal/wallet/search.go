@@ -1,0 +1,110 @@
+package wallet
+
+import (
+	"context"
+	"math"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A Search asks for the newest payments that have all of its words in their name, note, amount or account number.
+type Search struct {
+	Text  string
+	Limit int
+}
+
+// Found is the answer to a Search.
+type Found struct {
+	Payments []*Payment `json:"payments"`
+	More     bool       `json:"more"`
+}
+
+// Search looks through the whole history. It needs no network.
+func (w *Wallet) Search(_ context.Context, s Search) (Found, error) {
+	book, err := w.notebook.Read()
+	if err != nil {
+		return Found{}, err
+	}
+	words := strings.Fields(fold(s.Text))
+	found, err := w.gather(sieve{enough: s.Limit + 1, keeps: func(p *Payment) bool {
+		text := fold(strings.Join([]string{p.Name, book.Names[p.Other], p.Note, p.Amount.String(), p.Other.String()}, " "))
+		return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
+	}})
+	return Found{found[:min(len(found), s.Limit)], len(found) > s.Limit}, err
+}
+
+var unaccented = map[rune]string{'a': "àáâãäå", 'c': "çć", 'e': "èéêë", 'i': "ìíîï", 'n': "ñń", 'o': "òóôõöø", 'u': "ùúûü", 'y': "ýÿ"}
+
+// fold lets "jose" find José, and "12,50" find 12.50. Unicode's whole tables would add too much to the first load.
+func fold(text string) string {
+	return strings.Map(func(r rune) rune {
+		if r == ',' {
+			return '.'
+		}
+		if r = unicode.ToLower(r); r > unicode.MaxASCII {
+			for plain, accented := range unaccented {
+				if strings.ContainsRune(accented, r) {
+					return plain
+				}
+			}
+		}
+		return r
+	}, text)
+}
+
+// A Lookup names one payment.
+type Lookup struct{ ID string }
+
+// Payment finds a payment, however old. Its refunds are newer, so they are met on the way to it.
+func (w *Wallet) Payment(_ context.Context, l Lookup) (*Payment, error) {
+	id := strings.TrimRight(l.ID, "b")
+	found, err := w.gather(sieve{enough: math.MaxInt, until: l.ID, keeps: func(p *Payment) bool { return p.ID == id || p.Refund }})
+	if err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(found, func(p *Payment) bool { return p.ID == l.ID }); i >= 0 {
+		return found[i], nil
+	}
+	return nil, protocol.Errorf(device.NoReceipt, "the wallet knows of no payment %s", l.ID)
+}
+
+// A Day runs between two times, in milliseconds. The page knows the member's midnight.
+type Day struct{ From, To int64 }
+
+// Takings are the sales that all of the account's devices had confirmed in a day, and those that this one has receipts for.
+type Takings struct {
+	Total     protocol.Amount `json:"total"` // Confirmed and Waiting, less Refunded
+	Confirmed protocol.Amount `json:"confirmed"`
+	Waiting   protocol.Amount `json:"waiting"`
+	Unchecked protocol.Amount `json:"unchecked"` // receipts that may prove worthless
+	Refunded  protocol.Amount `json:"refunded"`
+	Sales     int             `json:"sales"`
+	Payments  []*Payment      `json:"payments"` // the newest of them
+}
+
+// Takings adds up a day. It needs no network.
+func (w *Wallet) Takings(_ context.Context, day Day) (t Takings, err error) {
+	found, err := w.gather(sieve{enough: math.MaxInt, from: time.UnixMilli(day.From), keeps: func(p *Payment) bool {
+		return p.Kind == protocol.MovedBySpend && p.Incoming != p.Refund && day.From <= p.Time && p.Time < day.To
+	}})
+	for _, p := range found {
+		switch {
+		case p.Status == device.Refused:
+		case p.Refund:
+			t.Refunded += p.Amount
+		case p.Status == device.Pending:
+			t.Unchecked += p.Amount
+		case p.Status == device.Confirmed:
+			t.Confirmed, t.Sales = t.Confirmed+p.Amount, t.Sales+1
+		default:
+			t.Waiting, t.Sales = t.Waiting+p.Amount, t.Sales+1
+		}
+	}
+	t.Total, t.Payments = t.Confirmed+t.Waiting-t.Refunded, found[:min(len(found), recent)]
+	return t, err
+}

@@ -1,0 +1,97 @@
+// The till: an amount pad, a code to print, and the day's takings. receive.js has the rest of a sale.
+
+import { call } from "../../common/core.js";
+import { fill, h } from "../../common/dom.js";
+import { icon } from "../../common/icons.js";
+import { facts, field, link, list, notice } from "../../common/widgets.js";
+import { readyToChime } from "../chime.js";
+import { day, decimalMark, midnight, money, time } from "../format.js";
+import { t } from "../language.js";
+import { amountField, codeCard, failure, form, paymentRow } from "../parts.js";
+import { present } from "../shell.js";
+import { change, state } from "../state.js";
+import { showRequest } from "./receive.js";
+
+const takingsOf = (daysAgo) => call("takings", { from: midnight(-daysAgo), to: midnight(1 - daysAgo) });
+
+const noteField = () => field("note", t.pay.note, { maxlength: 60 });
+
+export function getPaid() {
+  async function submit(typed) {
+    readyToChime();
+    present(showRequest, await change("request", typed));
+  }
+  // The pad stands in for the phone's keyboard, which would cover the button.
+  const amount = amountField(t.amount, { autofocus: true, inputmode: "none" });
+  const sale = form({ fields: [amount, pad(amount.querySelector("input")), noteField()], label: t.till.show, submit });
+  sale.classList.add("tight", "till");
+  const today = link("takings", ".plain.today", t.takings.today);
+  takingsOf(0).then(({ total }) => fill(today, t.takings.today, h("span.chip.good.figure", {}, money(total))), reportError);
+  return {
+    title: t.till.title,
+    back: "home",
+    aside: today,
+    body: [sale, h("div.pair", {}, link("scanReceipt", ".plain", icon("scan"), t.till.scanOnly), link("standing", ".plain", icon("print"), t.till.standing))],
+  };
+}
+
+function pad(input) {
+  const possible = /^\d{0,9}([.,]\d{0,2})?$/;
+  const key = (label, edit, props) => {
+    const onclick = () => possible.test(edit(input.value)) && (input.value = edit(input.value));
+    return h("button.button", { type: "button", onclick, ...props }, label);
+  };
+  const adds = (character) => key(character, (text) => (text || (character === decimalMark ? "0" : "")) + character);
+  const erase = key(icon("erase"), (text) => text.slice(0, -1), { "aria-label": t.till.erase });
+  return h("div.pad", { dir: "ltr" }, [..."123456789", decimalMark, "0"].map(adds), erase);
+}
+
+export function standing() {
+  const submit = async (typed) => present(printed, { ...(await change("request", { ...typed, standing: true })), note: typed.note });
+  const fields = [amountField(t.amount, { autofocus: true, hint: t.till.anyAmount }), noteField()];
+  return { title: t.till.standing, back: "getPaid", body: [h("p", {}, t.till.standingHint), form({ fields, label: t.next, submit })] };
+}
+
+function printed({ text, amount, note }, signal) {
+  return {
+    title: t.till.standing,
+    back: "getPaid",
+    body: [
+      h("section.card.sheet.poster.stack.tight", {},
+        h("div.verdict", {}, h("h2", {}, state.name), note && h("p", {}, note), amount > 0 && h("p.figure", {}, money(amount))),
+        codeCard(text, t.receive.codeLabel, signal, true),
+        h("p.small.soft.centred", {}, t.till.howToPay(state.account)),
+      ),
+      h("button.button.primary", { onclick: () => print() }, icon("print"), t.till.print),
+      link("scanReceipt", "", icon("scan"), t.till.scanOnly),
+    ],
+  };
+}
+
+export function takings(argument) {
+  const daysAgo = Math.max(0, parseInt(argument) || 0);
+  const place = h("div.stack");
+  takingsOf(daysAgo).then(sums, failure).then((body) => fill(place, body));
+  const days = h("div.pair", {}, link(`takings/${daysAgo + 1}`, ".plain", t.takings.earlier), daysAgo > 0 && link(`takings/${daysAgo - 1}`, ".plain", t.takings.later));
+  return {
+    title: daysAgo ? day(midnight(-daysAgo)) : t.takings.title,
+    back: "getPaid",
+    lists: `takings/${daysAgo}`,
+    watch: () => [state.payments, state.historyLacks],
+    body: [state.historyLacks && notice("info", t.history.lacks), place, days],
+  };
+}
+
+function sums({ total, confirmed, waiting, unchecked, refunded, sales, payments }) {
+  return [
+    h("section.purse.closed", {}, h("h2", {}, t.takings.sales(sales)), h("p.figure", {}, money(total), h("small", {}, t.unit))),
+    facts(
+      [t.status.confirmed, money(confirmed)],
+      [t.status.saved, money(waiting)],
+      refunded > 0 && [t.takings.refunded, money(-refunded)],
+      unchecked > 0 && [t.takings.unchecked, money(unchecked)],
+    ),
+    payments.length > 0 && list(payments.map((p) => paymentRow(p, time))),
+    payments.length < sales && link("history", ".plain", t.takings.rest),
+  ];
+}

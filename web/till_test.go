@@ -1,0 +1,123 @@
+package web_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// watchHands counts, from now on, the taps that are not on the amount pad, and the notes and buzzes that the page makes.
+func (m *member) watchHands() (counts func() string) {
+	m.Eval(`() => {
+		const n = (window.counted = { taps: 0, notes: 0, buzzes: 0 });
+		addEventListener("click", ({ target }) => target.closest(".pad") || n.taps++, true);
+		const start = OscillatorNode.prototype.start;
+		OscillatorNode.prototype.start = function (when) { n.notes += this.context.state === "running"; start.call(this, when); };
+		navigator.vibrate = () => n.buzzes++;
+	}`)
+	return func() string { return m.Eval(`() => Object.entries(counted).flat().join(" ")`) }
+}
+
+func TestWithNoSignalASaleTakesTwoTapsOnEachSideAndTheTakingsAddUp(t *testing.T) {
+	c := up(t)
+	stall, ada := readyMember(t, c, "Millbrook Bakery", 200_00), readyMember(t, c, "Ada Thorne", 400_00)
+	stall.phone.SetOnline(false)
+	ada.phone.SetOnline(false)
+	stall.Press("Get paid")
+	atStall, atPayer := stall.watchHands(), ada.watchHands()
+	for _, sale := range []struct{ keys, amount, start string }{{"1 2 . 5", "12.50", "Pay"}, {"3 9 Erase . 2 0 7", "3.20", "New payment"}} {
+		stall.phone.PointCameraAt()
+		stall.Press(strings.Fields(sale.keys)...)
+		stall.Inspect("till")
+		stall.Press("Show my request")
+		ada.phone.PointCameraAt(stall.Photograph()...)
+		ada.Press(sale.start, "Pay "+sale.amount)
+		stall.phone.PointCameraAt(ada.Photograph()...)
+		stall.See("This payment is good", "+"+sale.amount)
+		stall.Press("Next customer")
+	}
+	require.Equal(t, "taps 4 notes 4 buzzes 2", atStall())
+	require.Equal(t, "taps 4 notes 0 buzzes 0", atPayer())
+
+	stall.See("15.70")
+	stall.Press("Today")
+	stall.See("2 sales", "15.70", "+12.50", "+3.20")
+	stall.Inspect("takings")
+	stall.Press("The day before")
+	stall.See("No sales")
+	stall.Press("Back", "Back")
+	stall.See("On its way to you", "+15.70")
+	stall.Inspect("home-arriving")
+	ada.Press("Done")
+	ada.See("Your balance", "−15.70")
+}
+
+func TestWithSignalTheRequestsScreenNoticesItsOwnPayment(t *testing.T) {
+	c := up(t)
+	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
+	tom := c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+	stall.Press("Get paid", "8", "Show my request")
+	bill := fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.shownCode()))
+	// Without its timers the wallet makes no routine sync, which would find the payments too.
+	stall.Eval(`async () => {
+		const later = setTimeout;
+		window.setTimeout = (f, ms, ...rest) => ms <= 2000 && later(f, ms, ...rest);
+		await (await import("/wallet/sync.js")).sync();
+	}`)
+	fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 9_00}))
+	c.Sync(tom)
+	stall.Until("the other payment", `async () => (await import("/wallet/state.js")).state.balance === 900`)
+	stall.See("Asking for 8.00")
+
+	fixture.Must(tom.Spend(bill))
+	c.Sync(tom)
+	stall.See("This payment is good", "+8.00", "It is final")
+	stall.Inspect("noticed")
+}
+
+func TestTheWholeHistoryIsSearchedAndExportedWithNoSignal(t *testing.T) {
+	c := up(t)
+	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
+	tom := c.AddDevice(c.OpenAccount("Tom Reed", 1000_00).Account, "", 900_00)
+	stall.Press("Get paid", "7")
+	stall.Type("What is it for", "Piñata for José")
+	stall.Press("Show my request")
+	first := fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.shownCode()))
+	stall.phone.SetOnline(false)
+	fixture.Must(tom.Spend(first))
+	const more = protocol.MaxPage + 450
+	for i := range more {
+		fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 10, Ref: fmt.Sprint("Bun ", i)}))
+	}
+	c.Sync(tom)
+
+	stall.Press("Back", "Back")
+	stall.phone.SetOnline(true)
+	stall.allConfirmed()
+	stall.Press("History")
+	stall.Until("the older payments", `async () => !(await import("/wallet/state.js")).state.historyLacks`)
+	stall.phone.SetOnline(false)
+	stall.phone.Crash()
+	stall.reopen()
+	stall.Press("History", "Show more")
+	stall.See(fmt.Sprint("Bun ", more-100))
+	csv := stall.phone.Download(func() { stall.Press("Export") })
+	require.Equal(t, 1+1+more, strings.Count(csv, "\n"))
+	require.Contains(t, csv, ",7.00,Piñata for José,")
+
+	stall.Type("Search", "jose 7,00")
+	stall.Until("one row", `() => document.querySelectorAll("a.row").length === 1`)
+	stall.Inspect("search")
+	stall.Eval(`() => document.querySelector("a.row").click()`)
+	stall.See("Payment received", "Piñata for José")
+	stall.Press("Refund")
+	stall.See("refund up to 7.00")
+	stall.Press("Back", "Back", "Wallet", "Get paid", "Today")
+	stall.See("2,451 sales", "252.00")
+}
