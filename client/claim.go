@@ -11,13 +11,13 @@ import (
 )
 
 // This file pursues the receipts that an update leaves in doubt: a cheat's, one that bounced, one that
-// is pending, and all those of a lost device. It asks f+1 nodes for the details, and gets each hand-in's verdict.
+// is pending, and all those of a lost device. It asks for the details, and gets each hand-in's verdict.
 
 // parallelHandIns is how many payers' receipts are on their way at once.
 const parallelHandIns = 16
 
 // pursue takes claims in which each payer's are in order, because each can fill the gap before the next.
-func (s *settling) pursue(ctx context.Context, claims []device.Claim) error {
+func (s *settling) pursue(ctx context.Context, claims []*claim) error {
 	for page := range slices.Chunk(claims, protocol.MaxPage) {
 		if err := s.pursuePage(ctx, page); err != nil {
 			return err
@@ -26,11 +26,7 @@ func (s *settling) pursue(ctx context.Context, claims []device.Claim) error {
 	return nil
 }
 
-func (s *settling) pursuePage(ctx context.Context, page []device.Claim) error {
-	due := make([]*claim, len(page))
-	for i := range page {
-		due[i] = &claim{Claim: page[i]}
-	}
+func (s *settling) pursuePage(ctx context.Context, due []*claim) error {
 	// It ends, because a claim is due at most twice.
 	for {
 		open, err := s.review(ctx, due)
@@ -71,19 +67,10 @@ func (s *settling) review(ctx context.Context, claims []*claim) (open []*claim, 
 	if err != nil {
 		return nil, err
 	}
-	var paid, refused []device.Received
 	for i, m := range claims {
-		m.view = views[i]
-		switch r := m.fate(s.client.Roster()); r.Progress {
-		case device.Confirmed:
-			paid = append(paid, r)
-		case device.Refused:
-			refused = append(refused, r)
-		default:
-			open = append(open, m)
-		}
+		m.readView(&views[i])
 	}
-	return open, s.record(s.client.Newest().Time, paid, refused)
+	return s.judge(s.client.Newest().Time, claims)
 }
 
 // resolveOwn learns which of the device's own payments to new accounts bounced.
@@ -111,7 +98,7 @@ func (s *settling) reportRivals(ctx context.Context) error {
 		return err
 	}
 	for _, rival := range bySpend(rivals) {
-		if err := s.reportRival(ctx, rival); err != nil {
+		if err := s.reportRival(ctx, rival.Claim); err != nil {
 			return err
 		}
 	}

@@ -10,7 +10,7 @@ import (
 func TestNoVerdictProvesPayment(t *testing.T) {
 	for _, verdict := range []protocol.Code{protocol.OK, protocol.AlreadyConfirmed} {
 		for _, confirmed := range []bool{false, true} {
-			m := claim{view: protocol.SpendView{Confirmed: confirmed}, handedIn: true, ordered: true, verdict: verdict}
+			m := claim{facts: facts{confirmed: confirmed}, handedIn: true, ordered: true, verdict: verdict}
 			if r := m.fate(nil); r.Progress != device.Saved {
 				t.Errorf("with no line, and the verdict %q, it is %v", verdict, r.Progress)
 			}
@@ -19,21 +19,20 @@ func TestNoVerdictProvesPayment(t *testing.T) {
 }
 
 func TestAReceiptIsGivenUpOnlyOnceItsLossIsProved(t *testing.T) {
-	line := &protocol.Line{Kind: protocol.MovedBySpend}
-	barred, displaced := protocol.SpendView{Barred: protocol.Forked}, protocol.SpendView{Confirmed: true, Barred: protocol.Forked}
+	barred, displaced := facts{barred: true}, facts{confirmed: true, barred: true}
 	for name, c := range map[string]struct {
 		claim
 		doubt, why protocol.Code // why is OK if it stays open
 	}{
-		"a fork that it proves":        {claim{view: barred, ordered: true, verdict: protocol.Forked}, "", protocol.Forked},
-		"a barred payer's, with a gap": {claim{view: barred, ordered: true, verdict: protocol.Gap}, "", ""},
-		"displaced, and turned away":   {claim{view: displaced, handedIn: true, verdict: protocol.NothingNew}, device.ReceiptExpired, protocol.Forked},
+		"a fork that it proves":        {claim{facts: barred, ordered: true, verdict: protocol.Forked}, "", protocol.Forked},
+		"a barred payer's, with a gap": {claim{facts: barred, ordered: true, verdict: protocol.Gap}, "", ""},
+		"displaced, and turned away":   {claim{facts: displaced, handedIn: true, verdict: protocol.NothingNew}, device.ReceiptExpired, protocol.Forked},
 		"a fork, but not barred yet":   {claim{ordered: true, verdict: protocol.Forked}, "", ""},
-		"a fork, on nodes' word alone": {claim{view: barred, verdict: protocol.Forked}, "", ""},
-		"displaced, but not handed in": {claim{view: displaced}, "", ""},
+		"a fork, on nodes' word alone": {claim{facts: barred, verdict: protocol.Forked}, "", ""},
+		"displaced, but not handed in": {claim{facts: displaced}, "", ""},
 		"good, on a lost grant":        {claim{ordered: true, verdict: protocol.Ahead}, "", ""},
 		"expired, on a lost grant":     {claim{ordered: true, verdict: protocol.Ahead}, device.ReceiptExpired, ""},
-		"unproven, with a line":        {claim{view: protocol.SpendView{Confirmed: true, Line: line}}, device.ReceiptExpired, ""},
+		"unproven, with a line":        {claim{facts: facts{confirmed: true, paid: true}}, device.ReceiptExpired, ""},
 	} {
 		c.Why = c.doubt
 		if r := c.fate(nil); r.Progress == device.Confirmed || (r.Progress == device.Refused) != (c.why != "") || c.why != "" && r.Why != c.why {
@@ -46,7 +45,8 @@ func TestOnlyADisplacedReceiptIsHandedInAgain(t *testing.T) {
 	for i, view := range []protocol.SpendView{
 		{Confirmed: true}, {Confirmed: true, Bounced: true}, {Confirmed: true, Line: &protocol.Line{Kind: protocol.MovedBySpend}}, {},
 	} {
-		if m := (claim{view: view, handedIn: true}); m.due() != (i == 0) {
+		m := claim{handedIn: true}
+		if m.readView(&view); m.due() != (i == 0) {
 			t.Errorf("with %+v it is due: %t", view, m.due())
 		}
 	}

@@ -5,43 +5,50 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// This file decides what has become of a receipt, and what is still to be done
-// about it. settle.go and claim.go fetch the facts.
-
-// sortOut applies an update to the claims that it is about. It pays only those that are the very lines of
-// the payee's statement, as the digest shows, and that the payer's own key is known to have signed.
-func sortOut(claims []device.Claim, u *protocol.Update) (paid []device.Received, missing, odd []device.Claim) {
-	var digest protocol.PaidDigest
-	for i := range claims {
-		if u.Fates[i] == protocol.Credited {
-			digest.Add(claims[i].From, &claims[i].Entry)
-		}
-	}
-	same := digest.Sum() == u.Paid
-	for i := range claims {
-		switch m := &claims[i]; {
-		case u.Fates[i] == protocol.Unconfirmed:
-			missing = append(missing, *m)
-		case u.Fates[i] == protocol.Credited && same && !m.Unproven():
-			r := m.Received
-			r.Progress, r.Why = device.Confirmed, protocol.OK
-			paid = append(paid, r)
-		default:
-			odd = append(odd, *m)
-		}
-	}
-	return paid, missing, odd
-}
+// This file is the one judge of what has become of a receipt, and of what is still to be done
+// about it. settle.go fetches the facts in bulk, and claim.go one by one.
 
 // A claim is a receipt with what is known of it so far.
 type claim struct {
 	device.Claim
-	view protocol.SpendView // read after the last hand-in
+	facts // read after the last hand-in
 
 	handedIn bool
 	verdict  protocol.Code // of the hand-in, or the nodes' refusal of it
 	ordered  bool          // the verdict is the ledger's
 	accused  bool          // f+1 nodes were each given it, as the proof of a fork
+}
+
+// facts are what the ledger has under a receipt's number. The zero value says that it has nothing.
+type facts struct {
+	confirmed bool               // the payer's log is confirmed that far
+	paid      bool               // the payee's statement has this very payment,
+	payer     protocol.AccountID // from this account
+	bounced   bool
+	barred    bool // the payer's device is
+}
+
+// readView takes in the answer to a query about this receipt alone.
+func (m *claim) readView(v *protocol.SpendView) {
+	m.facts = facts{confirmed: v.Confirmed, paid: m.Is(v.Line), bounced: v.Bounced, barred: v.Barred != protocol.OK}
+	if m.paid {
+		m.payer = v.Line.From
+	}
+}
+
+// readUpdate takes in an update about some claims. It has one digest for all that paid the account,
+// so if any of those is another entry than its receipt, none is known to be paid.
+func readUpdate(claims []*claim, u *protocol.Update) {
+	var digest protocol.PaidDigest
+	for i, m := range claims {
+		if u.Fates[i] == protocol.Credited {
+			digest.Add(m.From, &m.Entry)
+		}
+	}
+	same := digest.Sum() == u.Paid
+	for i, m := range claims {
+		m.facts = facts{confirmed: u.Fates[i] != protocol.Unconfirmed, paid: same && u.Fates[i] == protocol.Credited, payer: m.From}
+	}
 }
 
 // fate returns the receipt with its Progress as it now stands.
@@ -56,14 +63,14 @@ func (m *claim) fate(roster *protocol.Roster) device.Received {
 		r.Progress, r.Why = device.Refused, m.verdict
 	case r.Unproven() && !m.ordered && m.verdict != protocol.NothingNew:
 		// Until a node has checked its key, it could be a forged copy of someone else's payment.
-	case r.Is(m.view.Line):
-		r.Progress, r.Why, r.From = device.Confirmed, protocol.OK, m.view.Line.From
-	case m.view.Bounced:
+	case m.paid:
+		r.Progress, r.Why, r.From = device.Confirmed, protocol.OK, m.payer
+	case m.bounced:
 		r.Progress, r.Why = device.Refused, device.Bounced
-	case m.view.Barred != protocol.OK && m.displaced() && m.handedIn:
+	case m.barred && m.displaced() && m.handedIn:
 		r.Progress, r.Why = device.Refused, protocol.Forked
 	case !m.ordered:
-	case m.view.Barred != protocol.OK && (m.verdict == protocol.Forked || m.verdict == protocol.OverGrant || m.verdict == protocol.BadTail):
+	case m.barred && (m.verdict == protocol.Forked || m.verdict == protocol.OverGrant || m.verdict == protocol.BadTail):
 		r.Progress, r.Why = device.Refused, m.verdict
 	case !m.displaced() && m.Forged(roster):
 		r.Progress, r.Why = device.Refused, device.Forged
@@ -72,7 +79,7 @@ func (m *claim) fate(roster *protocol.Roster) device.Received {
 }
 
 // displaced reports whether another entry was confirmed under the receipt's number.
-func (m *claim) displaced() bool { return m.view.Confirmed && !m.Is(m.view.Line) && !m.view.Bounced }
+func (m *claim) displaced() bool { return m.confirmed && !m.paid && !m.bounced }
 
 // due reports whether to hand in a claim whose fate is open.
 func (m *claim) due() bool {

@@ -97,6 +97,6 @@ func (s *settling) follow(ctx context.Context, o ReconnectOptions, synced *Synce
 		return err
 	}
 	*synced = again
-	_, _, err = s.update(ctx, nil, nil)
+	_, err = s.update(ctx, nil, nil)
 	return err
 }

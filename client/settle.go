@@ -61,8 +61,8 @@ type settling struct {
 	client *Client
 	device *device.Device
 
-	missing []device.Claim // sorted by payer and number
-	lost    bool           // the device may have no updates
+	missing []*claim // sorted by payer and number
+	lost    bool     // the device may have no updates
 
 	maxNews int
 	since   uint64
@@ -75,60 +75,75 @@ type settling struct {
 
 // learn reads the account and the news, and records the fate of each receipt whose payer is confirmed.
 func (s *settling) learn(ctx context.Context) error {
-	claims, err := s.device.Claims()
+	kept, err := s.device.Claims()
 	if err != nil {
 		return err
 	}
-	s.Waiting = len(claims)
-	claims = bySpend(claims)
+	s.Waiting = len(kept)
+	claims := bySpend(kept)
 	for first := true; first || len(claims) > 0; first = false {
 		page := claims[:min(len(claims), protocol.MaxUpdateSpends)]
 		claims = claims[len(page):]
-		missing, odd, err := s.update(ctx, page, nil)
-		if err == nil {
-			err = s.pursue(ctx, odd)
+		open, err := s.update(ctx, page, nil)
+		if err != nil {
+			return err
 		}
-		if s.missing = append(s.missing, missing...); err != nil {
+		var odd []*claim
+		for _, m := range open {
+			if m.confirmed || s.lost {
+				odd = append(odd, m)
+			} else {
+				s.missing = append(s.missing, m)
+			}
+		}
+		if err := s.pursue(ctx, odd); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func bySpend(claims []device.Claim) []device.Claim {
-	slices.SortFunc(claims, func(a, b device.Claim) int {
-		return cmp.Or(cmp.Compare(a.Device, b.Device), cmp.Compare(a.Seq, b.Seq))
-	})
+// bySpend makes claims of receipts, and sorts them by payer and number.
+func bySpend(receipts []device.Claim) []*claim {
+	all, claims := make([]claim, len(receipts)), make([]*claim, len(receipts))
+	for i := range receipts {
+		all[i].Claim, claims[i] = receipts[i], &all[i]
+	}
+	slices.SortFunc(claims, compareSpends)
 	return claims
+}
+
+func compareSpends(a, b *claim) int {
+	return cmp.Or(cmp.Compare(a.Device, b.Device), cmp.Compare(a.Seq, b.Seq))
 }
 
 // handInMissing hands in a batch at a time, and stops if a rush is on.
 func (s *settling) handInMissing(ctx context.Context, now bool) error {
 	deferred, err := s.device.Defer(s.rush && len(s.missing) > 0)
 	for now = now || deferred >= payersTurn; err == nil && len(s.missing) > 0 && (now || !s.rush); {
-		var batch, missing, odd []device.Claim
+		var batch, open []*claim
 		var commands [][]byte
 		if batch, commands, err = s.nextBatch(); err != nil {
 			break
 		}
-		if missing, odd, err = s.update(ctx, batch, commands); err == nil {
+		if open, err = s.update(ctx, batch, commands); err == nil {
 			// Those that go again are counted then.
-			s.HandedIn += max(0, len(commands)-len(missing)-len(odd))
-			err = s.pursue(ctx, bySpend(append(missing, odd...)))
+			s.HandedIn += max(0, len(commands)-len(open))
+			err = s.pursue(ctx, open)
 		}
 	}
 	return err
 }
 
 // nextBatch takes some of the missing receipts. Of each payer's it hands in the last, whose tail holds the others.
-func (s *settling) nextBatch() (batch []device.Claim, commands [][]byte, err error) {
+func (s *settling) nextBatch() (batch []*claim, commands [][]byte, err error) {
 	n := 0
 	for size := 0; n < len(s.missing) && size < batchBytes && len(commands) < protocol.MaxHandIns && n < protocol.MaxPage; {
 		first := s.missing[n]
 		for n++; n < len(s.missing) && s.missing[n].Device == first.Device && s.missing[n].Seq-first.Seq <= protocol.MaxTailEntries; {
 			n++
 		}
-		command, err := s.device.HandIn(s.missing[n-1])
+		command, err := s.device.HandIn(s.missing[n-1].Claim)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -138,36 +153,49 @@ func (s *settling) nextBatch() (batch []device.Claim, commands [][]byte, err err
 	return batch, commands, nil
 }
 
-// update gets an update about some claims, records those that it shows to be paid, and sorts the rest.
-func (s *settling) update(ctx context.Context, claims []device.Claim, handIns [][]byte) (missing, odd []device.Claim, err error) {
+// update gets an update about some claims, records those that it shows to be paid, and returns the rest.
+func (s *settling) update(ctx context.Context, claims []*claim, handIns [][]byte) (open []*claim, err error) {
 	if s.lost {
-		return nil, claims, nil
+		return claims, nil
 	}
 	u, err := s.fetch(ctx, claims, handIns)
 	if s.lost = protocol.CodeOf(err) == protocol.NotAllowed; s.lost {
 		// The device stops only on a certified answer: a ledger that has lost its enrolment refuses it too.
 		if _, err := s.client.Sync(ctx, s.device, 0); protocol.CodeOf(err) == protocol.Unavailable {
-			return nil, nil, err
+			return nil, err
 		}
-		return nil, claims, nil
+		return claims, nil
 	} else if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	paid, missing, odd := sortOut(claims, u)
-	return missing, odd, s.record(u.Account.Time, paid, nil)
+	readUpdate(claims, u)
+	return s.judge(u.Account.Time, claims)
 }
 
-func (s *settling) record(asOf protocol.Time, paid, refused []device.Received) error {
+// judge records the claims whose fate was decided by a certified time, and returns the rest.
+func (s *settling) judge(asOf protocol.Time, claims []*claim) (open []*claim, err error) {
+	var paid, refused []device.Received
+	roster := s.client.Roster()
+	for _, m := range claims {
+		switch r := m.fate(roster); r.Progress {
+		case device.Confirmed:
+			paid = append(paid, r)
+		case device.Refused:
+			refused = append(refused, r)
+		default:
+			open = append(open, m)
+		}
+	}
 	if err := s.device.Settle(asOf, slices.Concat(paid, refused)); err != nil {
-		return err
+		return nil, err
 	}
 	s.Paid, s.Refused = append(s.Paid, paid...), append(s.Refused, refused...)
 	s.Waiting -= len(paid) + len(refused)
-	return nil
+	return open, nil
 }
 
 // fetch asks for an update, and keeps what it says of the account.
-func (s *settling) fetch(ctx context.Context, claims []device.Claim, handIns [][]byte) (*protocol.Update, error) {
+func (s *settling) fetch(ctx context.Context, claims []*claim, handIns [][]byte) (*protocol.Update, error) {
 	id := s.device.Identity()
 	q := protocol.Query{
 		Kind: protocol.QueryUpdate, Height: s.client.Newest().Height, Account: id.Account,
