@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -34,4 +35,39 @@ func BenchmarkApply(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*syncs*spends), "ns/spend")
+}
+
+// BenchmarkUpdate times the ledger's part of an update about 500 receipts, at a height some syncs ago.
+func BenchmarkUpdate(b *testing.B) {
+	const syncs, spends, perBlock = 4000, 500, 100
+	w := newWorld(b)
+	var phones []*phone
+	for range syncs {
+		phones = append(phones, w.open(1e6, 1).phones[0])
+	}
+	var commands [][]byte
+	q := &p.Query{Account: 7}
+	for _, d := range phones {
+		d.sync(0)
+		for range spends {
+			d.Add(fixture.Spend(p.AccountID(1+rand.N(syncs)), 1))
+		}
+		commands = append(commands, d.request(0))
+	}
+	for _, i := range rand.Perm(syncs)[:spends] {
+		q.Spends = append(q.Spends, p.SpendID{Device: phones[i].Device, Seq: 1})
+	}
+	for block := range slices.Chunk(verify(b, commands), perBlock) {
+		w.Apply(w.Height()+1, w.now, block)
+	}
+	for _, behind := range []uint64{0, 1000, 4000} {
+		b.Run(fmt.Sprint(behind, " behind"), func(b *testing.B) {
+			q.Height = w.Height() - behind/perBlock
+			for b.Loop() {
+				if err := w.Update(q, new(p.View)); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
 }

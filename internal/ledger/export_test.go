@@ -24,3 +24,9 @@ func (l *Ledger) FreeExpiredGrants() {
 		}
 	}
 }
+
+// KeepBalances forgets the past, and from now on keeps only n earlier balances.
+func (l *Ledger) KeepBalances(n uint64) {
+	l.past = newPast()
+	l.past.balances.size = n
+}

@@ -47,7 +47,7 @@ func New(charter *protocol.Charter) *Ledger {
 }
 
 func (s state) open() *Ledger {
-	l := &Ledger{state: s}
+	l := &Ledger{state: s, past: newPast()}
 	l.indexOrders()
 	return l
 }
@@ -223,7 +223,6 @@ func (l *Ledger) finish(idle protocol.Hash) *Applied {
 		l.epoch++
 	}
 	l.block = nil
-	l.past.end()
 	return a
 }
 

@@ -1,188 +1,163 @@
 package ledger
 
-import (
-	"slices"
-	"unsafe"
+import "ferrowmere.coop/tallyline/protocol"
 
-	"ferrowmere.coop/tallyline/protocol"
-)
-
-// A client believes an answer that f+1 nodes give as of one height, and no two
-// nodes are ever at the same height under load. So the ledger remembers how to
-// undo its latest blocks: seconds of them in a burst, hours on a quiet day.
+// A client believes an answer that f+1 nodes give as of one height, and no two nodes are ever at the same
+// height under load. So the ledger remembers the rows that its latest blocks replaced: seconds of them in a
+// burst, hours on a quiet day. Each row links to its own earlier versions, so reading it at a past height
+// costs nothing for what other accounts have done since.
 const (
-	pastBytes     = 64 << 20
-	minPastBlocks = 4
+	pastBlocks   = 1 << 14
+	pastRows     = 1 << 17 // of accounts, and of devices
+	pastBalances = 1 << 22
 )
 
 type past struct {
-	blocks []*undo // oldest first
-	bytes  int
-	spare  undo // with empty lists
+	blocks   ring[blockStart]
+	accounts versions[protocol.AccountID, account]
+	balances versions[protocol.AccountID, protocol.Amount]
+	devices  versions[protocol.DeviceID, device]
 }
 
-// An undo leads from the state after a block back to the state before it.
-type undo struct {
+func newPast() past {
+	var p past
+	p.blocks.size, p.accounts.size, p.balances.size, p.devices.size = pastBlocks, pastRows, pastBalances, pastRows
+	return p
+}
+
+// A blockStart is where things stood before a block.
+type blockStart struct {
 	totals
 	accountCount protocol.AccountID
 	deviceCount  protocol.DeviceID
-
-	accounts []was[protocol.AccountID, account]
-	devices  []was[protocol.DeviceID, device]
-	credits  []protocol.Move   // single ones
-	runs     [][]protocol.Move // shared with their commands
-	moves    int               // in runs
+	// How many versions of each kind had been saved.
+	accounts, balances, devices uint64
 }
 
-type was[I, T any] struct {
-	id  I
-	row T
+func (p *past) now(s *state) blockStart {
+	return blockStart{s.totals, s.accounts.len, s.devices.len, p.accounts.count, p.balances.count, p.devices.count}
 }
 
-func (u *undo) size() int {
-	return int(unsafe.Sizeof(*u)) + bytesOf(u.accounts) + bytesOf(u.devices) + bytesOf(u.credits) + bytesOf(u.runs) +
-		u.moves*int(unsafe.Sizeof(protocol.Move{}))
-}
-
-func bytesOf[T any](s []T) int { return cap(s) * int(unsafe.Sizeof(s[0])) }
-
-// begin borrows the lists that the last block was noted in, so that they need not grow again.
 func (p *past) begin(s *state) {
-	u := p.spare
-	u.totals, u.accountCount, u.deviceCount = s.totals, s.accounts.len, s.devices.len
-	p.blocks = append(p.blocks, &u)
+	p.blocks.add(p.now(s))
+	p.accounts.begin()
+	p.balances.begin()
+	p.devices.begin()
 }
 
-// exactly is slices.Clone, except that an empty result does not hold on to s.
-func exactly[T any](s []T) []T { return append([]T(nil), s...) }
+// A ring keeps the latest of its items, which are numbered from 1. Its size is a power of two.
+type ring[T any] struct {
+	size, count uint64
+	items       []T
+}
 
-func (p *past) current() *undo { return p.blocks[len(p.blocks)-1] }
-
-func (p *past) end() {
-	u := p.current()
-	p.spare = undo{accounts: u.accounts[:0], devices: u.devices[:0], credits: u.credits[:0]}
-	u.accounts, u.devices, u.credits = exactly(u.accounts), exactly(u.devices), exactly(u.credits)
-	p.bytes += u.size()
-	for p.bytes > pastBytes && len(p.blocks) > minPastBlocks {
-		p.bytes -= p.blocks[0].size()
-		p.blocks[0], p.blocks = nil, p.blocks[1:]
+func (r *ring[T]) add(item T) {
+	if r.count++; r.count <= r.size {
+		r.items = append(r.items, item)
+	} else {
+		*r.item(r.count) = item
 	}
 }
 
-// remember notes a row before it changes, unless it was the last one noted.
-func remember[I comparable, T any](rows []was[I, T], id I, row *T) []was[I, T] {
-	if n := len(rows); n > 0 && rows[n-1].id == id {
-		return rows
-	}
-	return append(rows, was[I, T]{id, *row})
+func (r *ring[T]) item(number uint64) *T { return &r.items[(number-1)&(r.size-1)] }
+
+// hasAllAfter reports whether every item with a higher number is still there.
+func (r *ring[T]) hasAllAfter(number uint64) bool { return r.count-number <= r.size }
+
+// versions holds what the rows of one table were before each block that changed them.
+type versions[I ~uint32, T any] struct {
+	ring[version[T]]
+	newest []uint64 // for each row, the number of its last version, or 0
+	began  uint64   // the count when this block began
 }
 
-// editAccount, editDevice, credit and creditPayees are the only ways to change a row.
+type version[T any] struct {
+	row     T
+	earlier uint64 // the number of the row's version before this one, or 0
+}
+
+func (v *versions[I, T]) begin() { v.began = v.count }
+
+// edit returns a row to change, and saves it first unless this block has done so already.
+func (v *versions[I, T]) edit(t *table[I, T], id I) *T {
+	if int(id) >= len(v.newest) {
+		v.newest = append(v.newest, make([]uint64, int(t.len)-len(v.newest))...)
+	}
+	row := t.edit(id)
+	if earlier := v.newest[id]; earlier <= v.began {
+		v.add(version[T]{*row, earlier})
+		v.newest[id] = v.count
+	}
+	return row
+}
+
+// at returns a row as it was when count versions had been saved.
+func (v *versions[I, T]) at(t *table[I, T], id I, count uint64) *T {
+	row := t.at(id)
+	if int(id) < len(v.newest) {
+		for n := v.newest[id]; n > count; n = v.item(n).earlier {
+			row = &v.item(n).row
+		}
+	}
+	return row
+}
+
+// editAccount, editDevice and credit are the only ways to change a row.
 
 func (l *Ledger) editAccount(id protocol.AccountID) *account {
-	u, a := l.past.current(), l.accounts.edit(id)
-	u.accounts = remember(u.accounts, id, a)
-	return a
+	return l.past.accounts.edit(&l.accounts, id)
 }
 
-func (l *Ledger) editDevice(id protocol.DeviceID) *device {
-	u, d := l.past.current(), l.devices.edit(id)
-	u.devices = remember(u.devices, id, d)
-	return d
-}
+func (l *Ledger) editDevice(id protocol.DeviceID) *device { return l.past.devices.edit(&l.devices, id) }
 
 func (l *Ledger) credit(id protocol.AccountID, amount protocol.Amount) {
-	u := l.past.current()
-	u.credits = append(u.credits, protocol.Move{To: id, Amount: amount})
-	*l.balances.edit(id) += amount
+	*l.past.balances.edit(&l.balances, id) += amount
 }
 
 // creditPayees pays a run of spends, and returns their sum. A spend to no
 // account bounces, since refusing it would wedge its log.
 func (l *Ledger) creditPayees(moves []protocol.Move) (paid protocol.Amount) {
-	u := l.past.current()
-	u.runs, u.moves = append(u.runs, moves), u.moves+cap(moves)
 	for _, m := range moves {
 		if m.To < l.balances.len {
-			*l.balances.edit(m.To) += m.Amount
+			l.credit(m.To, m.Amount)
 			paid += m.Amount
 		}
 	}
 	return paid
 }
 
-// A lookBack shows a range of accounts, and any device, at an earlier height.
+// A lookBack shows the ledger at an earlier height.
 type lookBack struct {
 	state // the present rows, with the past's totals and counts
-
-	from         protocol.AccountID
-	reserveLimit protocol.Amount
-	credited     []protocol.Amount // since then, to the accounts starting at from
-	oldRows      map[protocol.AccountID]*account
-	oldLogs      map[protocol.DeviceID]*device
+	past  *past
+	then  blockStart
 }
 
-// lookBack returns the view at height of the n accounts that start at from.
-func (l *Ledger) lookBack(height uint64, from protocol.AccountID, n int) (*lookBack, error) {
+func (l *Ledger) lookBack(height uint64) (*lookBack, error) {
 	if height > l.height {
 		return nil, protocol.Errorf(protocol.Unavailable, "this node has not reached height %d yet; try again", height)
 	}
-	if l.height-height > uint64(len(l.past.blocks)) {
+	p, behind := &l.past, l.height-height
+	b := &lookBack{state: l.state, past: p, then: p.now(&l.state)}
+	if 0 < behind && behind <= uint64(len(p.blocks.items)) {
+		b.then = *p.blocks.item(p.blocks.count - behind + 1)
+	}
+	if b.then.height != height || !p.accounts.hasAllAfter(b.then.accounts) ||
+		!p.balances.hasAllAfter(b.then.balances) || !p.devices.hasAllAfter(b.then.devices) {
 		return nil, protocol.Errorf(protocol.StaleHeight, "height %d is too far back; ask again at a newer one", height)
 	}
-	b := &lookBack{
-		state: l.state, from: from, reserveLimit: l.accounts.at(protocol.Reserve).setLimit, credited: make([]protocol.Amount, n),
-		oldRows: map[protocol.AccountID]*account{}, oldLogs: map[protocol.DeviceID]*device{},
-	}
-	for _, u := range slices.Backward(l.past.blocks[len(l.past.blocks)-int(l.height-height):]) {
-		b.undo(u)
-	}
+	b.totals, b.accounts.len, b.devices.len = b.then.totals, b.then.accountCount, b.then.deviceCount
 	return b, nil
 }
 
-func (b *lookBack) undo(u *undo) {
-	b.totals, b.accounts.len, b.devices.len = u.totals, u.accountCount, u.deviceCount
-	within := func(id protocol.AccountID) bool { return int(id-b.from) < len(b.credited) }
-	if len(b.credited) > 0 {
-		b.undoCredits(u)
-	}
-	for i := len(u.accounts) - 1; i >= 0; i-- {
-		w := &u.accounts[i]
-		if within(w.id) {
-			b.oldRows[w.id] = &w.row
-		}
-		if w.id == protocol.Reserve {
-			b.reserveLimit = w.row.setLimit
-		}
-	}
-	for i := len(u.devices) - 1; i >= 0; i-- {
-		if w := &u.devices[i]; within(w.row.account) || len(b.credited) == 0 {
-			b.oldLogs[w.id] = &w.row
-		}
-	}
+func (b *lookBack) account(id protocol.AccountID) *account {
+	return b.past.accounts.at(&b.accounts, id, b.then.accounts)
 }
 
-// undoCredits counts a spend that bounced too, but against an account that did not exist yet.
-func (b *lookBack) undoCredits(u *undo) {
-	for _, moves := range append(slices.Clip(u.runs), u.credits) {
-		for _, m := range moves {
-			if i := int(m.To - b.from); i < len(b.credited) {
-				b.credited[i] += m.Amount
-			}
-		}
-	}
-}
-
-func (b *lookBack) account(id protocol.AccountID) (a *account, balance protocol.Amount) {
-	if a = b.oldRows[id]; a == nil {
-		a = b.accounts.at(id)
-	}
-	return a, *b.balances.at(id) - b.credited[id-b.from]
+func (b *lookBack) balance(id protocol.AccountID) protocol.Amount {
+	return *b.past.balances.at(&b.balances, id, b.then.balances)
 }
 
 func (b *lookBack) device(id protocol.DeviceID) *device {
-	if d := b.oldLogs[id]; d != nil {
-		return d
-	}
-	return b.devices.at(id)
+	return b.past.devices.at(&b.devices, id, b.then.devices)
 }

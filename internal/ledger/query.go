@@ -37,7 +37,7 @@ func (l *Ledger) MayRead(q *protocol.Query) error {
 
 // Account returns one account.
 func (l *Ledger) Account(height uint64, id protocol.AccountID) (*protocol.AccountView, error) {
-	b, err := l.lookBack(height, id, 1)
+	b, err := l.lookBack(height)
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +62,7 @@ func (l *Ledger) Accounts(q *protocol.Query) (*protocol.AccountsPage, error) {
 	if q.Search != "" || q.Only != "" {
 		scan = maxScan
 	}
-	b, err := l.lookBack(q.Height, q.Account, scan)
+	b, err := l.lookBack(q.Height)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +101,7 @@ func passes(v *protocol.AccountView, only protocol.Filter) bool {
 
 // Overview adds up the whole ledger, account by account.
 func (l *Ledger) Overview(height uint64) (*protocol.Overview, error) {
-	b, err := l.lookBack(height, 0, int(l.accounts.len))
+	b, err := l.lookBack(height)
 	if err != nil {
 		return nil, err
 	}
@@ -140,7 +140,7 @@ func (l *Ledger) Reserve() (limit, free protocol.Amount) {
 // Spends says how far the logs of some spends' devices are confirmed. The
 // caller fills in each Line from the history.
 func (l *Ledger) Spends(height uint64, ids []protocol.SpendID) ([]protocol.SpendView, error) {
-	b, err := l.lookBack(height, 0, 0)
+	b, err := l.lookBack(height)
 	if err != nil {
 		return nil, err
 	}
@@ -160,19 +160,14 @@ func (l *Ledger) Update(q *protocol.Query, view *protocol.View) (err error) {
 	if view.Account, err = l.Account(q.Height, q.Account); err != nil {
 		return err
 	}
-	b, err := l.lookBack(q.Height, 0, 0)
+	b, err := l.lookBack(q.Height)
 	if err != nil {
 		return err
 	}
 	view.Spends, view.Rush = make([]protocol.SpendView, len(q.Spends)), b.Rush()
 	// Nearly every row misses the processor's cache. In a loop this short, the misses overlap.
 	for i, id := range q.Spends {
-		view.Spends[i].SpendID, view.Spends[i].Confirmed = id, b.hasDevice(id.Device) && id.Seq <= b.devices.at(id.Device).tip
-	}
-	for i, id := range q.Spends {
-		if then := b.oldLogs[id.Device]; then != nil && id.Seq > then.tip {
-			view.Spends[i].Confirmed = false
-		}
+		view.Spends[i].SpendID, view.Spends[i].Confirmed = id, b.hasDevice(id.Device) && id.Seq <= b.device(id.Device).tip
 	}
 	return nil
 }
@@ -180,7 +175,7 @@ func (l *Ledger) Update(q *protocol.Query, view *protocol.View) (err error) {
 // Proof says why and where a device was barred. The caller fills in Commands
 // from the archive.
 func (l *Ledger) Proof(height uint64, id protocol.DeviceID) (*protocol.Proof, error) {
-	b, err := l.lookBack(height, 0, 0)
+	b, err := l.lookBack(height)
 	if err != nil {
 		return nil, err
 	}
@@ -193,12 +188,12 @@ func (l *Ledger) Proof(height uint64, id protocol.DeviceID) (*protocol.Proof, er
 
 // view describes an account, appending its devices, oldest first, to devices.
 func (b *lookBack) view(id protocol.AccountID, devices []protocol.DeviceView) protocol.AccountView {
-	a, balance := b.account(id)
+	a, balance := b.account(id), b.balance(id)
 	limit := a.drainedLimit(balance)
 	v := protocol.AccountView{
 		Account: id, Name: *b.accountNames.at(id), Height: b.height, Time: b.now,
 		Balance: balance, Limit: limit, SetLimit: a.setLimit, Escrow: a.escrow, Free: balance + limit - a.escrow,
-		Advanced: a.advanced, AdvanceCap: b.advanceCap(a), Lendable: max(0, min(b.reserveLimit-b.lent, b.advanceCap(a))),
+		Advanced: a.advanced, AdvanceCap: b.advanceCap(a), Lendable: max(0, min(b.account(protocol.Reserve).setLimit-b.lent, b.advanceCap(a))),
 		Paused: a.paused, Suspended: a.suspended, Recovery: a.recovery, Devices: devices,
 	}
 	if devices == nil {

@@ -212,17 +212,19 @@ func TestAStoppedDevicesSyncIsFutileOnlyIfItCanMoveNoMoney(t *testing.T) {
 	}
 }
 
-func TestThePastIsKeptWithinItsShareOfMemory(t *testing.T) {
-	w, _, d, _ := market(t)
-	d.Add(fixture.Spend(1, 1))
-	// Every block's moves share one array here, but each counts as an eighth of the 64 MiB.
-	moves := slices.Grow([]p.Move{{To: 1, Amount: 1}}, 8<<20/16)
-	for range 20 {
-		v := verify(t, [][]byte{d.Sync(d.Last(), d.Last(), p.Request{})})
-		v[0].Moves = moves
-		w.Apply(w.Height()+1, w.now, v)
-		d.Add(d.Entries[0])
+func TestThePastIsForgottenOnceItsRowsHaveBeenWrittenOver(t *testing.T) {
+	w, ada, d, shop := market(t)
+	w.KeepBalances(8)
+	for range 20 { // each block changes two balances, however often
+		d.pay(shop, 1)
+		d.pay(shop, 1)
+		d.sync(0)
 	}
-	equal(t, codeOf(w.Overview(w.Height()-7)), p.OK)
-	equal(t, codeOf(w.Overview(w.Height()-8)), p.StaleHeight)
+	for behind := range uint64(5) {
+		equal(t, fixture.Must(w.Account(w.Height()-behind, shop.id)).Balance, p.Amount(40-2*behind))
+		equal(t, fixture.Must(w.Account(w.Height()-behind, ada.id)).Devices[0].Tip, 40-2*behind)
+	}
+	equal(t, codeOf(w.Overview(w.Height()-5)), p.StaleHeight)
+	w.restart()
+	equal(t, codeOf(w.Overview(w.Height()-1)), p.StaleHeight)
 }

@@ -129,9 +129,6 @@ func (l *Ledger) confirm(v *protocol.Verified) (code protocol.Code, changed bool
 		l.quicken(uint64(len(moves)))
 	}
 	if s, tip := v.Segment, l.devices.at(v.Device).tip; len(moves) > 0 {
-		if s.First <= tip {
-			moves = slices.Clone(moves) // or the ledger's past would hold on to those before them, uncounted
-		}
 		run := slice(s, tip+1, tip+uint64(len(moves)))
 		l.enter(v.Device, &run, moves, headAt(s, run.Last(), v.Head))
 	}
