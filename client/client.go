@@ -42,6 +42,7 @@ type Client struct {
 	mu      sync.Mutex
 	roster  *protocol.Roster
 	newest  protocol.Outcome                 // the highest that it has verified
+	seen    time.Time                        // when it first saw that one
 	served  protocol.Node                    // the last node to give an answer that proved itself
 	shunned map[protocol.PublicKey]time.Time // nodes to ask last, and until when
 }
@@ -107,13 +108,23 @@ func (c *Client) witness(o protocol.Outcome) protocol.Outcome {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if cmp.Or(cmp.Compare(o.Epoch, c.newest.Epoch), cmp.Compare(o.Height, c.newest.Height)) > 0 {
-		c.newest = o
+		c.newest, c.seen = o, time.Now()
 	}
 	return c.newest
 }
 
 // Newest returns the highest certified outcome that the client has seen, which is zero at first.
 func (c *Client) Newest() protocol.Outcome { return c.witness(protocol.Outcome{}) }
+
+// ledgerTime is the ledger's present time, as near as the client knows it. It trusts this device's clock only to count.
+func (c *Client) ledgerTime() protocol.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.newest.Height == 0 {
+		return 0
+	}
+	return c.newest.Time.Add(protocol.PeriodOf(time.Since(c.seen)))
+}
 
 // Submit has the committee order an encoded command, and returns its verified
 // confirmation, whatever the verdict in it. A refusal with no confirmation is

@@ -20,14 +20,13 @@ import (
 
 // A manner is how one node behaves. The zero manner is honest.
 type manner struct {
-	delay    time.Duration
-	err      error                        // what it says to everything
-	confirm  func(*protocol.Confirmation) // alters what it confirms
-	view     func(*protocol.View)         // alters what it then signs
-	status   *protocol.Certificate        // what it shows as its newest
-	idle     bool                         // it passes over the hand-ins that come with a query
-	alone    bool                         // it gets no honest node's signature on an update
-	comeBack time.Duration
+	delay   time.Duration
+	err     error                        // what it says to everything
+	confirm func(*protocol.Confirmation) // alters what it confirms
+	view    func(*protocol.View)         // alters what it then signs
+	status  *protocol.Certificate        // what it shows as its newest
+	idle    bool                         // it passes over the hand-ins that come with a query
+	alone   bool                         // it gets no honest node's signature on an update
 }
 
 var (
@@ -100,7 +99,7 @@ func (n *network) reach(ctx context.Context, node protocol.Node, submits int) cl
 	defer cancel()
 	<-delay.Done()
 	fault := clienttest.Fault{Down: cmp.Or(ctx.Err(), m.err), Lenient: true, Confirm: m.confirm, Answer: m.view, Show: m.status}
-	fault.Idle, fault.Alone, fault.ComeBack = m.idle, m.alone, m.comeBack
+	fault.Idle, fault.Alone = m.idle, m.alone
 	accomplice := func(other protocol.Node) bool {
 		n.mu.Lock()
 		defer n.mu.Unlock()

@@ -122,7 +122,7 @@ func (s scripted) Read(ctx context.Context, node protocol.Node, query []byte) ([
 	} else if q.Kind == protocol.QueryUpdate {
 		return s.network.Read(ctx, node, query)
 	}
-	return protocol.SignAnswer(s.Founding.Ledger, s.Key(node), query, view)
+	return clienttest.Nodes{Committee: s.Committee}.Sign(q, nil, q.Body(view)), nil
 }
 
 // A slowReceipt carries out the first command, and loses the answer for two hours.

@@ -4,13 +4,12 @@ import (
 	"context"
 	"crypto/ed25519"
 	"iter"
-	"time"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
 
 // A Reader reads the ledger with one key: a device's, a recovery key or a
-// steward's. It believes what f+1 nodes sign alike, as of a recent height.
+// steward's. It asks one node, and believes what f+1 have signed, as of a recent height.
 type Reader struct {
 	client *Client
 	key    ed25519.PrivateKey
@@ -54,77 +53,62 @@ func (r Reader) readOn(ctx context.Context, q *protocol.Query) (*protocol.View, 
 }
 
 func (r Reader) readAt(ctx context.Context, q protocol.Query) (*protocol.View, error) {
-	c, ledger := r.client, r.client.Roster().Ledger
-	query := protocol.SignQuery(ledger, r.key, q)
-	call := func(ctx context.Context, node protocol.Node) (*protocol.Answer, string, error) {
-		raw, err := c.transport.Read(ctx, node, query)
-		if err != nil {
-			return nil, "", err
-		}
-		answer, err := protocol.VerifyAnswer(ledger, node.Key, query, raw)
-		if err != nil {
-			return nil, "", errLie
-		}
-		return answer, protocol.HashOf(answer.Body).String(), nil
-	}
-	asker := ask[*protocol.Answer]
-	if r.node != nil {
-		asker = r.askOne
-	}
-	answer, err := asker(ctx, c, question[*protocol.Answer]{call: call, size: len(query), work: readAllowance})
+	answer, err := read(ctx, r, q, (*protocol.Roster).VerifyAnswer)
 	if err != nil {
 		return nil, err
 	}
 	return answer.View()
 }
 
-// An advisedUpdate is an update with the advice of the node that sent it.
-type advisedUpdate struct {
-	*protocol.Update
-	comeBack time.Duration
+func (r Reader) update(ctx context.Context, q protocol.Query) (*protocol.Update, error) {
+	return read(ctx, r, q, (*protocol.Roster).VerifyUpdate)
 }
 
-// update takes the first answer that f+1 nodes have signed.
-func (r Reader) update(ctx context.Context, q protocol.Query) (advisedUpdate, error) {
+// read returns the first answer that verifies. If the query has expired, it learns the ledger's time and asks again.
+func read[T any](ctx context.Context, r Reader, q protocol.Query, verify func(*protocol.Roster, *protocol.Query, []byte) (T, error)) (answer T, err error) {
 	c := r.client
-	q.Key = protocol.PublicKeyOf(r.key)
-	query := protocol.SignQuery(c.Roster().Ledger, r.key, q)
-	call := func(ctx context.Context, node protocol.Node) (u advisedUpdate, _ string, err error) {
-		raw, err := c.transport.Read(ctx, node, query)
+	q.Key, q.Alone = protocol.PublicKeyOf(r.key), r.node != nil
+	call := func(ctx context.Context, node protocol.Node) (answer T, _ string, err error) {
+		q := q
+		q.Node, q.Time = node.Key, c.ledgerTime()
+		raw, err := c.transport.Read(ctx, node, protocol.SignQuery(c.Roster().Ledger, r.key, q))
 		if err == nil {
-			u, err = c.verifyUpdate(&q, raw)
+			if answer, err = verify(c.Roster(), &q, raw); err != nil {
+				err = errLie
+			}
 		}
 		// The committee may have changed since the sync, and only a status would say so.
 		if err == errLie || protocol.CodeOf(err) == protocol.Unavailable {
 			status, _ := c.transport.Status(ctx, node, c.Roster().Epoch())
 			c.learnEncoded(status.Handovers)
 		}
-		return u, "", err
+		return answer, "", err
 	}
-	return ask(ctx, c, question[advisedUpdate]{call: call, size: len(query), work: readAllowance, proven: true})
+	for {
+		began, question := c.ledgerTime(), question[T]{call: call, size: len(q.Encode(protocol.Hash{})), work: readAllowance, proven: true}
+		if r.node != nil {
+			answer, err = askOne(ctx, c, *r.node, question)
+		} else {
+			answer, err = ask(ctx, c, question)
+		}
+		if protocol.CodeOf(err) != protocol.StaleHeight {
+			return answer, err
+		}
+		if now, _ := c.Recent(ctx); now.Time <= began.Add(protocol.QueryLifetime/2) {
+			return answer, err // it is the height that is too old
+		}
+	}
 }
 
-func (c *Client) verifyUpdate(q *protocol.Query, raw []byte) (advisedUpdate, error) {
-	signed, err := protocol.DecodeSignedUpdate(raw)
-	if err != nil {
-		return advisedUpdate{}, errLie
-	}
-	u, err := c.Roster().VerifyUpdate(q, signed)
-	if err != nil {
-		return advisedUpdate{}, errLie
-	}
-	return advisedUpdate{u, signed.ComeBack}, nil
-}
-
-// askOne asks the reader's node, and waits for it while it is busy or behind.
-func (r Reader) askOne(ctx context.Context, c *Client, q question[*protocol.Answer]) (*protocol.Answer, error) {
+// askOne asks one node, and waits for it while it is busy or behind.
+func askOne[T any](ctx context.Context, c *Client, node int, q question[T]) (none T, _ error) {
 	nodes := c.Roster().Committee().Nodes
-	if *r.node < 0 || *r.node >= len(nodes) {
-		return nil, protocol.Errorf(protocol.Malformed, "there is no node %d; the committee has nodes 0 to %d", *r.node, len(nodes)-1)
+	if node < 0 || node >= len(nodes) {
+		return none, protocol.Errorf(protocol.Malformed, "there is no node %d; the committee has nodes 0 to %d", node, len(nodes)-1)
 	}
-	answer, err := askAmong(ctx, c, q, &protocol.Committee{Nodes: nodes[*r.node:][:1]}, func() bool { return true })
+	answer, err := askAmong(ctx, c, q, &protocol.Committee{Nodes: nodes[node:][:1]}, func() bool { return true })
 	if protocol.CodeOf(err) == protocol.Unavailable {
-		refusal := protocol.Errorf(protocol.Unavailable, "node %d did not answer; try again later, or ask another", *r.node)
+		refusal := protocol.Errorf(protocol.Unavailable, "node %d did not answer; try again later, or ask another", node)
 		err = unsettledError{refusal: refusal, cause: ctx.Err()}
 	}
 	return answer, err

@@ -201,7 +201,12 @@ func (r retired) Read(ctx context.Context, node protocol.Node, query []byte) ([]
 		return r.network.Read(ctx, node, query)
 	}
 	r.learn()
-	return protocol.SignAnswer(r.Founding.Ledger, fixture.NodeKey(0, i), query, &protocol.View{Overview: &protocol.Overview{Credit: 99}})
+	q := fixture.Must(protocol.VerifyQuery(r.Founding.Ledger, query))
+	answer := protocol.Answer{Body: q.Body(&protocol.View{Overview: &protocol.Overview{Credit: 99}})}
+	for i := range 3 {
+		answer.Votes = append(answer.Votes, protocol.Vote{Node: i, Signature: q.AnswerMessage(r.Founding.Ledger, answer.Body).Sign(fixture.NodeKey(0, i))})
+	}
+	return answer.Encode(), nil
 }
 
 func TestACommitteesWordCountsForNothingOnceItIsKnownToHaveRetired(t *testing.T) {
@@ -210,7 +215,7 @@ func TestACommitteesWordCountsForNothingOnceItIsKnownToHaveRetired(t *testing.T)
 		var c *Client
 		var reads atomic.Int64
 		c = New(n.Founding, retired{n, func() {
-			if reads.Add(1) == 3 { // the answer that makes f+1
+			if reads.Add(1) == 1 {
 				time.Sleep(time.Millisecond)
 				fixture.Must(c.Recent(t.Context()))
 			}
@@ -218,4 +223,13 @@ func TestACommitteesWordCountsForNothingOnceItIsKnownToHaveRetired(t *testing.T)
 		view := fixture.Must(c.Reader(n.Stewards[0]).Read(n.soon(), protocol.Query{Kind: protocol.QueryOverview, Height: n.Height()}))
 		require.Zero(t, view.Overview.Credit)
 	})
+}
+
+func TestAReaderWhoseQueryHasExpiredLearnsTheTimeAndAsksAgain(t *testing.T) {
+	n := newNetwork(t)
+	c, q := n.client(), protocol.Query{Kind: protocol.QueryOverview, Height: n.Height()}
+	fixture.Must(c.Recent(n.soon()))
+	n.Pass(time.Hour)
+	n.Heartbeat()
+	require.Equal(t, q.Height, fixture.Must(c.Reader(n.Stewards[0]).Read(n.soon(), q)).Overview.Height)
 }

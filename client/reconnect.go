@@ -11,8 +11,8 @@ import (
 const (
 	// comeBackAfter is how long, on average, a device with unsettled receipts waits to ask again.
 	comeBackAfter = 15 * time.Second
-	// maxComeBack bounds how long a node, which may be lying, can tell a device to stay away.
-	maxComeBack = 15 * time.Minute
+	// rushComeBack is the longest that it waits in a rush, so that all is settled two minutes after.
+	rushComeBack = 100 * time.Second
 )
 
 // ReconnectOptions say what a caller wants of Reconnect. The zero value is a routine sync.
@@ -70,7 +70,7 @@ func (c *Client) Reconnect(ctx context.Context, d *device.Device, o ReconnectOpt
 		r.ComeBack = comeBackAfter/2 + time.Duration(c.options.Random(int64(comeBackAfter)))
 	}
 	if s.Waiting > 0 && s.rush {
-		r.ComeBack = min(max(s.comeBack, time.Second), maxComeBack)
+		r.ComeBack = rushComeBack/2 + time.Duration(c.options.Random(int64(rushComeBack/2)))
 	}
 	return r, err
 }

@@ -69,8 +69,7 @@ type settling struct {
 	news    []protocol.Line
 	account *protocol.AccountView
 
-	rush     bool
-	comeBack time.Duration // a node's advice, in a rush
+	rush bool
 }
 
 // learn reads the account and the news, and records the fate of each receipt whose payer is confirmed.
@@ -211,8 +210,8 @@ func (s *settling) fetch(ctx context.Context, claims []*claim, handIns [][]byte)
 	if err != nil {
 		return nil, err
 	}
-	s.account, s.since, s.rush, s.comeBack = &u.Account, u.Account.Height, u.Rush, u.comeBack
+	s.account, s.since, s.rush = &u.Account, u.Account.Height, u.Rush
 	s.news = append(u.News, s.news...)
 	s.news = s.news[:min(len(s.news), s.maxNews)]
-	return u.Update, nil
+	return u, nil
 }

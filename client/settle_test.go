@@ -225,15 +225,14 @@ func TestHandInsThatANodeDropsAreSubmittedOneByOne(t *testing.T) {
 	}
 }
 
-func TestNeitherAdviceNorAnEndlessRushKeepsAPayeeWaitingForLong(t *testing.T) {
+func TestNotEvenAnEndlessRushKeepsAPayeeWaitingForLong(t *testing.T) {
 	n := newNetwork(t)
 	payer, shop := n.newMember(10), n.newMember(0)
 	fixture.Must(shop.Receive(payer.pay(shop, 1)))
-	for advice, want := range map[time.Duration]time.Duration{0: time.Second, time.Minute: time.Minute, 1000 * time.Hour: 15 * time.Minute} {
+	for range 3 {
 		n.Pass(25 * time.Minute)
 		n.rush()
-		n.set(manner{comeBack: advice}, all...)
-		require.Equal(t, want, fixture.Must(n.client().Reconnect(n.soon(), shop.Device, client.ReconnectOptions{})).ComeBack)
+		require.InDelta(t, 75, fixture.Must(n.client().Reconnect(n.soon(), shop.Device, client.ReconnectOptions{})).ComeBack.Seconds(), 25)
 	}
 	require.Len(t, shop.backup().settle(false).Paid, 0)
 	n.Pass(10 * time.Minute)

@@ -113,7 +113,6 @@ func TestOutsideARushAPayeeThatStillWaitsComesBackSoon(t *testing.T) {
 		fixture.Must(payer.Spend(device.Bill{To: payer.account(), Amount: 1}))
 	}
 	fixture.Must(shop.Receive(payer.pay(shop, 1)))
-	n.set(manner{comeBack: time.Hour}, all...)
 	r := fixture.Must(n.client().Reconnect(n.soon(), shop.Device, ReconnectOptions{}))
 	require.InDelta(t, 15, r.ComeBack.Seconds(), 7.5)
 

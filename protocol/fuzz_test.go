@@ -78,17 +78,6 @@ func FuzzQuery(f *testing.F) {
 	}, "query")
 }
 
-func FuzzAnswer(f *testing.F) {
-	vectors := goldenVectors(f)
-	fuzz(f, func(b []byte) []byte {
-		_, _ = (&Answer{Body: b}).View()
-		if _, err := VerifyAnswer(coop.Ledger, coop.Charter.Nodes[0].Key, vectors["query"], b); err != nil {
-			return nil
-		}
-		return vectors["answer"]
-	}, "answer")
-}
-
 func FuzzEntry(f *testing.F) {
 	for _, e := range sampleLog().Entries {
 		f.Add(AppendEntry(nil, &e, 0))

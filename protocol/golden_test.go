@@ -63,10 +63,10 @@ func vectors(t testing.TB) map[string][]byte {
 	sync := log.Sync(1, 4, Request{Number: 3, Claim: Claim{Want: 500, Need: 20, AsMain: 900, AsOther: 700}, Peak: 60, Release: Release{Through: 2, Keep: 9}})
 	twin := log.Backup()
 	twin.Entries[3].Amount++
-	query := SignQuery(coop.Ledger, log.Key, Query{Kind: QuerySpends, Height: 9, Account: 12, Spends: []SpendID{{7, 1}}})
-	answer, err := SignAnswer(coop.Ledger, fixture.NodeKey(0, 0), query, &View{Spends: []SpendView{{SpendID: SpendID{7, 1}}}})
-	if err != nil {
-		t.Fatal(err)
+	q := Query{Kind: QuerySpends, Height: 9, Account: 12, Spends: []SpendID{{7, 1}}, Node: coop.Charter.Nodes[0].Key, Time: fixture.Founded, Key: PublicKeyOf(log.Key)}
+	answer := Answer{Body: q.Body(&View{Spends: []SpendView{{SpendID: SpendID{7, 1}}}})}
+	for i := range 3 {
+		answer.Votes = append(answer.Votes, Vote{Node: i, Signature: q.AnswerMessage(coop.Ledger, answer.Body).Sign(fixture.NodeKey(0, i))})
 	}
 	updateQuery, _, update := sampleUpdate(0, 3, 6)
 	grant := confirm(grantOf(log, 3, 500), firstOutcome, 6)
@@ -81,7 +81,7 @@ func vectors(t testing.TB) map[string][]byte {
 		"certificate":  grant.Certificate.Encode(),
 		"confirmation": grant.Encode(),
 		"block":        block.Encode(), "outcome_hash": outcomeHash[:],
-		"query": query, "answer": answer,
+		"query": SignQuery(coop.Ledger, log.Key, q), "answer": answer.Encode(),
 	}
 }
 

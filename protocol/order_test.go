@@ -81,8 +81,8 @@ func TestAQueryArrivesAsItWasSignedWithinItsBounds(t *testing.T) {
 	require.Equal(t, []int{MaxPage, 3}, []int{new(Query).PageSize(), (&Query{Limit: 3}).PageSize()})
 }
 
-func TestARefusalOrRubbishInAnAnswerIsAnError(t *testing.T) {
-	for body, want := range map[string]Code{`{}`: OK, `{"refusal": {"error": "not_allowed"}}`: NotAllowed, `{`: Malformed} {
+func TestRubbishInAnAnswerIsAnError(t *testing.T) {
+	for body, want := range map[string]Code{`{}`: OK, `{`: Malformed} {
 		_, err := (&Answer{Body: []byte(body)}).View()
 		fixture.WantCode(t, err, want)
 	}

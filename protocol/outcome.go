@@ -47,7 +47,7 @@ func (o *Outcome) SignedBy(epochID Hash, key PublicKey, sig Signature) bool {
 	return key.signed(o.message(epochID), sig)
 }
 
-// A Vote is one node's signature of an outcome, or of an update.
+// A Vote is one node's signature of an outcome, or of an answer.
 type Vote struct {
 	Node      int // its place in the committee of the outcome's epoch
 	Signature Signature

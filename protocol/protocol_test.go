@@ -21,7 +21,7 @@ func TestNoBitOfASignedMessageCanChange(t *testing.T) {
 		"sync": command, "hand_in": command, "order": command, "accusation": command,
 		"query": func(b []byte) error { _, err := VerifyQuery(coop.Ledger, b); return err },
 		"answer": func(b []byte) error {
-			_, err := VerifyAnswer(coop.Ledger, coop.Charter.Nodes[0].Key, vectors["query"], b)
+			_, err := coop.VerifyAnswer(fixture.Must(VerifyQuery(coop.Ledger, vectors["query"])), b)
 			return err
 		},
 		"receipt": func(b []byte) error {

@@ -2,7 +2,7 @@ package protocol
 
 import (
 	"crypto/ed25519"
-	"encoding/json"
+	"time"
 )
 
 // A QueryKind says what a query reads.
@@ -36,6 +36,9 @@ const (
 
 	MaxUpdateSpends = 8000
 	MaxHandIns      = 256
+
+	// QueryLifetime is how long after its Time a query is answered.
+	QueryLifetime = Period(2 * time.Minute / time.Millisecond)
 )
 
 // A Query reads the ledger as of one certified height, so that all honest nodes
@@ -55,6 +58,12 @@ type Query struct {
 	// Marks, if there are any, are the Entry.Mark of each of Spends. The answer
 	// then tells only of those very entries, which the asker knows already.
 	Marks []Mark
+
+	// Node and Time keep a node that has seen a query from using it elsewhere, or later.
+	Node PublicKey // the one that is asked
+	Time Time      // the ledger's, as near as the caller knows it
+	// Alone asks for that node's own word, to compare it with others'.
+	Alone bool
 
 	Key       PublicKey
 	Signature Signature
@@ -87,6 +96,9 @@ func (q *Query) walkSigned(c *codec) {
 	q.walkSpends(c)
 	list(c, &q.Marks, MaxPage, func(m *Mark, c *codec) { c.fixed(m[:]) })
 	c.require(len(q.Marks) == 0 || len(q.Marks) == len(q.Spends), Malformed, "mark every spend, or none")
+	c.fixed(q.Node[:])
+	number(c, &q.Time)
+	c.flag(&q.Alone)
 	c.fixed(q.Key[:])
 }
 
@@ -132,60 +144,4 @@ func VerifyQuery(ledger Hash, raw []byte) (*Query, error) {
 		return nil, Errorf(BadSignature, "the query's signature is not valid")
 	}
 	return q, nil
-}
-
-// An Answer is one node's signed word on a query. A client believes a Body
-// that f+1 nodes have signed.
-type Answer struct {
-	Body      []byte // a View, as JSON
-	Signature Signature
-}
-
-func (a *Answer) walk(c *codec) {
-	c.version()
-	c.bytes(&a.Body, MaxAnswerBytes)
-	c.fixed(a.Signature[:])
-}
-
-func (a *Answer) message(ledger Hash, query []byte) []byte {
-	asked, answered := HashOf(query), HashOf(a.Body)
-	return purpose("answer").tagged(ledger, func(c *codec) {
-		c.fixed(asked[:])
-		c.fixed(answered[:])
-	})
-}
-
-// SignAnswer returns a node's encoded answer to an encoded query.
-func SignAnswer(ledger Hash, key ed25519.PrivateKey, query []byte, view *View) ([]byte, error) {
-	body, err := json.Marshal(view)
-	if err != nil {
-		return nil, err
-	}
-	a := &Answer{Body: body}
-	a.Signature = sign(key, a.message(ledger, query))
-	return encode(a.walk), nil
-}
-
-// VerifyAnswer decodes an answer and checks that node signed it for this query.
-func VerifyAnswer(ledger Hash, node PublicKey, query, raw []byte) (*Answer, error) {
-	a, err := decodeAs(raw, (*Answer).walk)
-	if err != nil {
-		return nil, err
-	}
-	if !node.signed(a.message(ledger, query), a.Signature) {
-		return nil, Errorf(BadSignature, "the node's signature on its answer is not valid")
-	}
-	return a, nil
-}
-
-// View decodes the answer's body. A refusal in it becomes the error.
-func (a *Answer) View() (*View, error) {
-	v := new(View)
-	if err := json.Unmarshal(a.Body, v); err != nil {
-		return nil, Errorf(Malformed, "cannot read the answer: %v", err)
-	}
-	if v.Refusal != nil {
-		return nil, v.Refusal
-	}
-	return v, nil
 }

@@ -1,10 +1,8 @@
 package protocol
 
 import (
-	"crypto/ed25519"
 	"encoding/json"
 	"slices"
-	"time"
 )
 
 // An Update answers a QueryUpdate: all that a device wants to know after a sync, as of one certified height.
@@ -120,65 +118,3 @@ func (l *Line) walk(c *codec, previous *Line) {
 
 // Encode returns the update's bytes, which are the same on every honest node.
 func (u *Update) Encode() []byte { return encode(u.walk) }
-
-// A SignedUpdate is how an update travels. The node that was asked has f others sign it
-// too, so the device needs no second connection to believe it.
-type SignedUpdate struct {
-	Body  []byte // the encoded Update
-	Votes []Vote // from f+1 nodes or more, in rising order
-	// ComeBack is when the device should ask again, in a rush. It is one node's advice, and nothing proves it.
-	ComeBack time.Duration
-}
-
-func (s *SignedUpdate) walk(c *codec) {
-	c.version()
-	c.bytes(&s.Body, MaxAnswerBytes)
-	list(c, &s.Votes, MaxNodes, (*Vote).walk)
-	number(c, &s.ComeBack)
-}
-
-// Encode returns the bytes that answer the query.
-func (s *SignedUpdate) Encode() []byte { return encode(s.walk) }
-
-// DecodeSignedUpdate reads an answer without verifying it.
-func DecodeSignedUpdate(b []byte) (*SignedUpdate, error) { return decodeAs(b, (*SignedUpdate).walk) }
-
-// Update decodes the body without verifying it.
-func (s *SignedUpdate) Update() (*Update, error) { return decodeAs(s.Body, (*Update).walk) }
-
-// An UpdateMessage is what nodes sign for an update.
-type UpdateMessage []byte
-
-// UpdateMessage binds an encoded update to the query that it answers.
-func (q *Query) UpdateMessage(ledger Hash, body []byte) UpdateMessage {
-	asked, answered := HashOf(q.message(ledger)), HashOf(body)
-	return purpose("update").tagged(ledger, func(c *codec) {
-		c.fixed(asked[:])
-		c.fixed(answered[:])
-	})
-}
-
-// Sign returns a node's signature.
-func (m UpdateMessage) Sign(key ed25519.PrivateKey) Signature { return sign(key, m) }
-
-// SignedBy reports whether sig is key's signature.
-func (m UpdateMessage) SignedBy(key PublicKey, sig Signature) bool { return key.signed(m, sig) }
-
-// VerifyUpdate returns the update, if f+1 nodes of the newest committee signed it for this query.
-func (r *Roster) VerifyUpdate(q *Query, s *SignedUpdate) (*Update, error) {
-	committee, message, previous := r.Committee(), q.UpdateMessage(r.Ledger, s.Body), -1
-	if len(s.Votes) <= committee.F() {
-		return nil, Errorf(BadProof, "%d nodes have signed the update, and it takes %d", len(s.Votes), committee.F()+1)
-	}
-	for _, v := range s.Votes {
-		if v.Node <= previous || v.Node >= len(committee.Nodes) || !message.SignedBy(committee.Nodes[v.Node].Key, v.Signature) {
-			return nil, Errorf(BadSignature, "the update is not signed by different nodes of the committee")
-		}
-		previous = v.Node
-	}
-	u, err := s.Update()
-	if err == nil && (u.Account.Height < q.Height || len(u.Fates) != len(q.Spends)) {
-		return nil, Errorf(Malformed, "the update does not fit the query")
-	}
-	return u, err
-}

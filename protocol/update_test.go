@@ -10,8 +10,8 @@ import (
 )
 
 // sampleUpdate returns a query and its update, signed by some nodes.
-func sampleUpdate(nodes ...int) (*Query, *Update, *SignedUpdate) {
-	q := &Query{Kind: QueryUpdate, Height: 9, Account: 2, Limit: 5, Newest: true, Key: fixture.Public("phone"),
+func sampleUpdate(nodes ...int) (*Query, *Update, *Answer) {
+	q := &Query{Kind: QueryUpdate, Height: 9, Account: 2, Limit: 5, Newest: true, Key: fixture.Public("phone"), Node: coop.Charter.Nodes[0].Key, Time: fixture.Founded,
 		Spends: []SpendID{{7, 3}, {7, 4}, {7, 5}, {900_000, 1}, {3, 1}}}
 	paid, made := Line{Kind: MovedBySpend, From: 1, To: 2, Amount: 5, Device: 7, Seq: 3, Time: 1000, Ref: "eggs", Height: 8}, Line{From: 2, To: 1}
 	view := View{
@@ -21,9 +21,9 @@ func sampleUpdate(nodes ...int) (*Query, *Update, *SignedUpdate) {
 		Rush:      true,
 	}
 	u := view.Update()
-	signed := &SignedUpdate{Body: u.Encode(), ComeBack: 1500}
+	signed := &Answer{Body: u.Encode()}
 	for _, i := range nodes {
-		signed.Votes = append(signed.Votes, Vote{Node: i, Signature: q.UpdateMessage(coop.Ledger, signed.Body).Sign(fixture.NodeKey(0, i))})
+		signed.Votes = append(signed.Votes, Vote{Node: i, Signature: q.AnswerMessage(coop.Ledger, signed.Body).Sign(fixture.NodeKey(0, i))})
 	}
 	return q, u, signed
 }
@@ -31,21 +31,31 @@ func sampleUpdate(nodes ...int) (*Query, *Update, *SignedUpdate) {
 func TestAnUpdateCreditsOnlyWhatPaidTheAccount(t *testing.T) {
 	q, u, signed := sampleUpdate(0, 3, 6)
 	require.Equal(t, []Fate{Credited, Elsewhere, Unconfirmed, Elsewhere, Elsewhere}, u.Fates)
-	require.Equal(t, u, fixture.Must(coop.Roster.VerifyUpdate(q, fixture.Must(DecodeSignedUpdate(signed.Encode())))))
+	require.Equal(t, u, fixture.Must(coop.Roster.VerifyUpdate(q, signed.Encode())))
 }
 
 func TestAnUpdateCountsOnlyIfMoreThanFNodesSignedItForThisQuery(t *testing.T) {
-	for name, spoil := range map[string]func(*Query, *SignedUpdate){
-		"two nodes":      func(_ *Query, s *SignedUpdate) { s.Votes = s.Votes[:2] },
-		"one node twice": func(_ *Query, s *SignedUpdate) { s.Votes[1] = s.Votes[0] },
-		"no such node":   func(_ *Query, s *SignedUpdate) { s.Votes[2].Node = 7 },
-		"another body":   func(_ *Query, s *SignedUpdate) { s.Body[len(s.Body)-1] = 0 },
-		"other spends":   func(q *Query, _ *SignedUpdate) { q.Spends[0].Seq++ },
+	for name, spoil := range map[string]func(*Query, *Answer){
+		"two nodes":                      func(_ *Query, s *Answer) { s.Votes = s.Votes[:2] },
+		"one node twice":                 func(_ *Query, s *Answer) { s.Votes[1] = s.Votes[0] },
+		"no such node":                   func(_ *Query, s *Answer) { s.Votes[2].Node = 7 },
+		"another body":                   func(_ *Query, s *Answer) { s.Body[len(s.Body)-1] = 0 },
+		"another node's query":           func(q *Query, _ *Answer) { q.Node[0]++ },
+		"the node that was asked, alone": func(q *Query, s *Answer) { s.Votes = s.Votes[:1] },
+		"other spends":                   func(q *Query, _ *Answer) { q.Spends[0].Seq++ },
 	} {
 		q, _, signed := sampleUpdate(0, 3, 6)
 		spoil(q, signed)
-		_, err := coop.Roster.VerifyUpdate(q, signed)
+		_, err := coop.Roster.VerifyUpdate(q, signed.Encode())
 		require.Error(t, err, name)
+	}
+}
+
+func TestOneNodesWordIsTakenOnlyFromTheNodeThatWasAskedForIt(t *testing.T) {
+	q := &Query{Node: coop.Charter.Nodes[2].Key, Alone: true}
+	for node, want := range map[int]Code{2: OK, 3: BadProof} {
+		a := &Answer{Votes: []Vote{{Node: node, Signature: q.AnswerMessage(coop.Ledger, nil).Sign(fixture.NodeKey(0, node))}}}
+		fixture.WantCode(t, errOf(coop.Roster.VerifyAnswer(q, a.Encode())), want)
 	}
 }
 
@@ -54,19 +64,21 @@ func TestAnUpdateFromBeforeTheHeightAskedForIsRefused(t *testing.T) {
 	q, _, signed := sampleUpdate()
 	q.Height++
 	for i := range 3 {
-		signed.Votes = append(signed.Votes, Vote{Node: i, Signature: q.UpdateMessage(coop.Ledger, signed.Body).Sign(fixture.NodeKey(0, i))})
+		signed.Votes = append(signed.Votes, Vote{Node: i, Signature: q.AnswerMessage(coop.Ledger, signed.Body).Sign(fixture.NodeKey(0, i))})
 	}
-	_, err := coop.Roster.VerifyUpdate(q, signed)
+	_, err := coop.Roster.VerifyUpdate(q, signed.Encode())
 	fixture.WantCode(t, err, Malformed)
 }
 
-func FuzzUpdate(f *testing.F) {
+func FuzzAnswer(f *testing.F) {
 	_, _, signed := sampleUpdate(0, 1, 2)
 	f.Add(signed.Encode())
+	f.Add(goldenVectors(f)["answer"])
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if signed, err := DecodeSignedUpdate(b); err == nil {
+		if signed, err := DecodeAnswer(b); err == nil {
 			require.Equal(t, b, signed.Encode())
 			_, _ = signed.Update()
+			_, _ = signed.View()
 		}
 	})
 }
@@ -94,9 +106,9 @@ func TestAnUpdateThatIsOutOfBoundsIsRefused(t *testing.T) {
 		spoil(u)
 		signed.Body = u.Encode()
 		for i := range signed.Votes {
-			signed.Votes[i].Signature = q.UpdateMessage(coop.Ledger, signed.Body).Sign(fixture.NodeKey(0, i))
+			signed.Votes[i].Signature = q.AnswerMessage(coop.Ledger, signed.Body).Sign(fixture.NodeKey(0, i))
 		}
-		_, err := coop.Roster.VerifyUpdate(q, signed)
+		_, err := coop.Roster.VerifyUpdate(q, signed.Encode())
 		require.Error(t, err, name)
 	}
 }

@@ -1,9 +1,7 @@
 package protocol
 
-// A View is the body of an answer. The field for the query's kind is set, or
-// else Refusal.
+// A View is the body of an answer. The field for the query's kind is set.
 type View struct {
-	Refusal   *Error        `json:"refusal,omitzero"`
 	Account   *AccountView  `json:"account,omitzero"`
 	Statement *Statement    `json:"statement,omitzero"`
 	Spends    []SpendView   `json:"spends,omitempty"`

@@ -34,8 +34,8 @@ func lie(c *browsertest.Committee, told map[string]bool, sent, body []byte) (kin
 		return "grant", wire.Reply{Result: f.Encode()}
 	}
 	q, queryErr := protocol.VerifyQuery(c.Roster.Ledger, request(sent).Body)
-	signed, err := protocol.DecodeSignedUpdate(honest.Result)
-	if err != nil || queryErr != nil {
+	signed, err := protocol.DecodeAnswer(honest.Result)
+	if err != nil || queryErr != nil || q.Kind != protocol.QueryUpdate {
 		return "", wire.Reply{}
 	}
 	u, _ := signed.Update()
@@ -45,7 +45,7 @@ func lie(c *browsertest.Committee, told map[string]bool, sent, body []byte) (kin
 		kind, u.News = "statement", []protocol.Line{{Kind: protocol.MovedBySpend, To: 1, Amount: riches, Height: 1 << 40}}
 	}
 	signed.Body = u.Encode()
-	signed.Votes[0].Signature = q.UpdateMessage(c.Roster.Ledger, signed.Body).Sign(c.Nodes[0].Key)
+	signed.Votes[0].Signature = q.AnswerMessage(c.Roster.Ledger, signed.Body).Sign(c.Nodes[0].Key)
 	return kind, wire.Reply{Result: signed.Encode()}
 }
 

@@ -28,14 +28,13 @@ type Nodes struct {
 
 // A Fault is how a node fails or lies. The zero Fault is none.
 type Fault struct {
-	Down     error                        // what it says to everything
-	Lenient  bool                         // it passes over a fork below the tip
-	Idle     bool                         // it passes over the hand-ins that come with a query
-	Alone    bool                         // it signs an update with its accomplices only
-	ComeBack time.Duration                // what it advises in a rush
-	Confirm  func(*protocol.Confirmation) // alters what it confirms
-	Answer   func(*protocol.View)         // alters what it then signs
-	Show     *protocol.Certificate        // what it shows as its newest
+	Down    error                        // what it says to everything
+	Lenient bool                         // it passes over a fork below the tip
+	Idle    bool                         // it passes over the hand-ins that come with a query
+	Alone   bool                         // it signs an answer with its accomplices only
+	Confirm func(*protocol.Confirmation) // alters what it confirms
+	Answer  func(*protocol.View)         // alters what it then signs
+	Show    *protocol.Certificate        // what it shows as its newest
 }
 
 // carry takes one call to a node, and brings back what serve makes of it.
@@ -76,7 +75,7 @@ func (n Nodes) Read(ctx context.Context, node protocol.Node, query []byte) ([]by
 			n.Overhear(command)
 		}
 	}
-	return carry(ctx, n, node, query, func(n Nodes) ([]byte, error) { return n.read(node, q, query) })
+	return carry(ctx, n, node, query, func(n Nodes) ([]byte, error) { return n.read(node, q) })
 }
 
 // Status implements client.Transport.
@@ -123,7 +122,7 @@ func (n Nodes) submit(node protocol.Node, command []byte, epoch uint32) (client.
 	return client.Reply{Confirmation: f.Encode(), Handovers: n.handovers(epoch)}, nil
 }
 
-func (n Nodes) read(node protocol.Node, q *protocol.Query, query []byte) ([]byte, error) {
+func (n Nodes) read(node protocol.Node, q *protocol.Query) ([]byte, error) {
 	if err := n.reach(node); err != nil {
 		return nil, err
 	}
@@ -136,30 +135,27 @@ func (n Nodes) read(node protocol.Node, q *protocol.Query, query []byte) ([]byte
 	if err != nil {
 		return nil, err
 	}
-	var truth []byte
-	if q.Kind == protocol.QueryUpdate {
-		truth = view.Update().Encode()
-	}
+	truth := q.Body(view)
 	if n.Answer != nil {
 		n.Answer(view)
 	}
-	if truth != nil {
-		return n.signUpdate(q, truth, view.Update().Encode()), nil
-	}
-	return protocol.SignAnswer(n.Committee.Founding.Ledger, n.Committee.Key(node), query, view)
+	return n.Sign(q, truth, q.Body(view)), nil
 }
 
-// signUpdate has f+1 nodes sign. Faulty ones sign what is said, and the others only the truth.
-func (n Nodes) signUpdate(q *protocol.Query, truth, said []byte) []byte {
-	roster, signed := n.Committee.Roster(), protocol.SignedUpdate{Body: said, ComeBack: n.ComeBack}
-	for i, node := range roster.Committee().Nodes[:roster.Committee().F()+1] {
+// Sign returns an answer with as many signatures as the query needs. Faulty nodes sign what is said, and the others only the truth.
+func (n Nodes) Sign(q *protocol.Query, truth, said []byte) []byte {
+	roster, answer := n.Committee.Roster(), protocol.Answer{Body: said}
+	for i, node := range roster.Committee().Nodes {
+		if q.Alone && node.Key != q.Node || !q.Alone && i > roster.Committee().F() {
+			continue
+		}
 		body := truth
 		if n.Faulty == nil || n.Faulty(node) {
 			body = said
 		} else if n.Alone {
 			continue
 		}
-		signed.Votes = append(signed.Votes, protocol.Vote{Node: i, Signature: q.UpdateMessage(roster.Ledger, body).Sign(n.Committee.Key(node))})
+		answer.Votes = append(answer.Votes, protocol.Vote{Node: i, Signature: q.AnswerMessage(roster.Ledger, body).Sign(n.Committee.Key(node))})
 	}
-	return signed.Encode()
+	return answer.Encode()
 }

@@ -21,16 +21,16 @@ type Server struct {
 	service Service
 	http    *http.Server
 	door    *door.Door
-	backlog func() int
+	gap     func() time.Duration
 }
 
-// NewServer makes a server for service, whose backlog is the commands under way.
-func NewServer(service Service, backlog func() int, log *slog.Logger) *Server {
+// NewServer makes a server for service, which lets new callers in a gap apart.
+func NewServer(service Service, gap func() time.Duration, log *slog.Logger) *Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
-	return &Server{service: service, door: door.ForDevices(), backlog: backlog, http: &http.Server{
+	return &Server{service: service, door: door.ForDevices(), gap: gap, http: &http.Server{
 		Handler:           newHandler(service),
 		Protocols:         &protocols,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 8, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 64 << 10},
@@ -55,7 +55,7 @@ func NewServer(service Service, backlog func() int, log *slog.Logger) *Server {
 // Serve answers callers on listener until Close. With no TLS configuration it
 // speaks plain HTTP, which is for loopback or for use behind a proxy.
 func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
-	listener = &pacedListener{Listener: door.Listener{Listener: listener, Door: s.door}, backlog: s.backlog}
+	listener = &pacedListener{Listener: door.Listener{Listener: listener, Door: s.door}, gap: s.gap}
 	if config != nil {
 		config = config.Clone()
 		config.NextProtos = append([]string{"h2", "http/1.1"}, config.NextProtos...)

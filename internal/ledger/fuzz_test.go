@@ -48,7 +48,7 @@ func FuzzNoQueryCrashesTheLedger(f *testing.F) {
 	f.Add(uint64(2), uint32(1), uint16(1), "member")
 	f.Fuzz(func(_ *testing.T, height uint64, id uint32, limit uint16, search string) {
 		q := &p.Query{Kind: p.QueryAccount, Height: height, Account: p.AccountID(id), Limit: int(limit) % p.MaxPage, Search: search}
-		_ = w.MayRead(q)
+		_, _ = w.MayRead(q)
 		_, _ = w.Account(height, q.Account)
 		_, _ = w.Accounts(q)
 		_, _ = w.Spends(height, []p.SpendID{{Device: p.DeviceID(id), Seq: height}})

@@ -153,13 +153,13 @@ func TestOnlyAnAccountsKeysAndTheStewardsMayReadIt(t *testing.T) {
 	lost := ada.phones[1]
 	w.order(p.Action{Kind: p.ReportLost, Account: ada.id, Device: lost.Device}, lost.Key)
 	mayRead := func(kind p.QueryKind, key ed25519.PrivateKey) bool {
-		return w.MayRead(&p.Query{Kind: kind, Account: ada.id, Key: p.PublicKeyOf(key)}) == nil
+		return codeOf(w.MayRead(&p.Query{Time: w.now, Kind: kind, Account: ada.id, Key: p.PublicKeyOf(key)})) == p.OK
 	}
 	for i, key := range []ed25519.PrivateKey{coop.Stewards[2], ada.recovery, d.Key, lost.Key, shop.recovery} {
 		equal(t, mayRead(p.QueryStatement, key), i < 3)
 		equal(t, mayRead(p.QueryAccounts, key), i < 1)
 	}
-	equal(t, p.CodeOf(w.MayRead(&p.Query{Kind: p.QueryAccount, Account: p.Reserve})), p.NotAllowed) // the zero key
+	equal(t, codeOf(w.MayRead(&p.Query{Time: w.now, Kind: p.QueryAccount, Account: p.Reserve})), p.NotAllowed) // the zero key
 }
 
 func TestLimitsCannotAddUpToAnOverflow(t *testing.T) {

@@ -11,28 +11,46 @@ import (
 // Unavailable or StaleHeight if the ledger is not there yet or long past it;
 // any other error is the same on every node.
 
-// MayRead refuses a verified query unless its key may ask it. It goes by the
-// present keys, so that a lost device cannot go on reading at an old height.
-func (l *Ledger) MayRead(q *protocol.Query) error {
+// A Holder is whom a key stands for when a node shares out its time. All of an account's devices in use are one.
+// Its recovery key and its stopped devices are apart, so that a thief cannot use up what the member needs.
+type Holder struct {
+	Account           protocol.AccountID
+	Recovery, Stopped bool
+}
+
+// HolderOf returns whom a known device stands for.
+func (l *Ledger) HolderOf(id protocol.DeviceID) Holder {
+	d := l.devices.at(id)
+	return Holder{Account: d.account, Stopped: d.lost || d.barredAt > 0}
+}
+
+// MayRead refuses a verified query that has expired, or that its key may not ask. It goes by the present
+// keys, so that a lost device cannot go on reading at an old height. A steward is the zero Holder.
+func (l *Ledger) MayRead(q *protocol.Query) (Holder, error) {
+	if q.Time.Add(protocol.QueryLifetime) < l.now {
+		return Holder{}, protocol.Errorf(protocol.StaleHeight, "this query has expired; ask again with the ledger's present time")
+	}
 	if l.charter.IsSteward(q.Key) {
-		return nil
+		return Holder{}, nil
 	}
 	switch q.Kind {
 	case protocol.QueryAccount, protocol.QueryStatement, protocol.QuerySpends, protocol.QueryUpdate:
-		if recovery, device := l.keyOf(q.Account, q.Key); recovery || device != 0 {
-			return nil
+		if recovery, device := l.keyOf(q.Account, q.Key); device != 0 {
+			return l.HolderOf(device), nil
+		} else if recovery {
+			return Holder{Account: q.Account, Recovery: true}, nil
 		}
 	}
 	// A lost device may still follow up its receipts. Having to mark each entry
 	// keeps a thief from reading the account's other payments that way.
 	if q.Kind == protocol.QuerySpends && len(q.Marks) > 0 && q.Account < l.accounts.len {
-		for _, d := range l.devicesOf(q.Account) {
+		for id, d := range l.devicesOf(q.Account) {
 			if d.key == q.Key {
-				return nil
+				return l.HolderOf(id), nil
 			}
 		}
 	}
-	return protocol.Errorf(protocol.NotAllowed, "this key may not read that account: it is not the member's or a steward's, or its device was reported lost")
+	return Holder{}, protocol.Errorf(protocol.NotAllowed, "this key may not read that account: it is not the member's or a steward's, or its device was reported lost")
 }
 
 // Account returns one account.

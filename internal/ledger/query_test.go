@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"testing"
 
@@ -143,10 +144,29 @@ func TestALostDeviceMayAskOnlyAboutSpendsThatItAlreadyKnows(t *testing.T) {
 		func(q *p.Query) { q.Key = fixture.Public("stranger") },
 		func(q *p.Query) { q.Account = 1000 },
 	} {
-		q := &p.Query{Kind: p.QuerySpends, Account: ada.id, Marks: []p.Mark{{1}}, Key: p.PublicKeyOf(d.Key)}
+		q := &p.Query{Kind: p.QuerySpends, Account: ada.id, Marks: []p.Mark{{1}}, Key: p.PublicKeyOf(d.Key), Time: w.now}
 		change(q)
-		equal(t, w.MayRead(q) == nil, i == 0)
+		equal(t, codeOf(w.MayRead(q)) == p.OK, i == 0)
 	}
+}
+
+func TestAQueryExpiresByTheLedgersClock(t *testing.T) {
+	w, ada, d, _ := market(t)
+	q := &p.Query{Kind: p.QueryUpdate, Account: ada.id, Key: p.PublicKeyOf(d.Key), Time: w.Time().Add(-p.QueryLifetime)}
+	equal(t, codeOf(w.MayRead(q)), p.OK)
+	q.Time--
+	equal(t, codeOf(w.MayRead(q)), p.StaleHeight)
+}
+
+func TestAnAccountsDevicesShareOneAllowanceWhichNoLostDeviceCanUseUp(t *testing.T) {
+	w, ada, d, _ := market(t)
+	holder := func(key ed25519.PrivateKey) ledger.Holder {
+		return fixture.Must(w.MayRead(&p.Query{Kind: p.QuerySpends, Account: ada.id, Marks: []p.Mark{{1}}, Key: p.PublicKeyOf(key), Time: w.now}))
+	}
+	sibling := holder(ada.phones[1].Key)
+	equal(t, holder(d.Key), sibling)
+	w.order(p.Action{Kind: p.ReportLost, Account: ada.id, Device: d.Device})
+	require.Len(t, map[ledger.Holder]bool{{}: true, sibling: true, holder(d.Key): true, holder(ada.recovery): true}, 4)
 }
 
 func TestANodeIsToldWhichCommandsAreReplaysAndWhichMayHideAFork(t *testing.T) {

@@ -1,12 +1,13 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -33,7 +34,7 @@ func (t *term) accuse(ctx context.Context, suspect *protocol.Verified) (bool, er
 	}
 	t.log.Warn("accusing a device of forking its log", "device", suspect.Device)
 	// It is not admitted as a caller's would be: the cheat could use up its own share.
-	ticket, isNew, err := t.desk.issue(accusation, time.Now())
+	ticket, isNew, err := t.desk.issue(accusation, time.Now(), false)
 	if err == nil {
 		err = t.see(ctx, ticket, isNew)
 	}
@@ -42,12 +43,12 @@ func (t *term) accuse(ctx context.Context, suspect *protocol.Verified) (bool, er
 
 // accusation returns the proof that suspect forks from the archive, or nil if it does not.
 func (t *term) accusation(ctx context.Context, suspect *protocol.Verified) (*protocol.Verified, error) {
-	if err := t.gate.reads.Enter(ctx, api.Caller(ctx)); err != nil {
-		return nil, err
-	}
-	defer t.gate.reads.Leave()
-	confirmed, err := t.archived(ctx, t.books.certified(), protocol.SpendID{Device: suspect.Device, Seq: suspect.Segment.Last()})
-	if err != nil || confirmed == nil || !confirmed.Conflicts(suspect) {
+	var confirmed *protocol.Verified
+	var err error
+	gone := t.check(ctx, throttle.Ordinary, func() {
+		confirmed, err = t.archived(ctx, t.books.certified(), protocol.SpendID{Device: suspect.Device, Seq: suspect.Segment.Last()})
+	})
+	if err = cmp.Or(gone, err); err != nil || confirmed == nil || !confirmed.Conflicts(suspect) {
 		return nil, err
 	}
 	return t.verifier.Verify(protocol.Command{Accusation: &protocol.Accusation{A: confirmed.Raw, B: suspect.Raw}}.Encode(t.roster.Ledger))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"ferrowmere.coop/tallyline/internal/catchup"
 	"ferrowmere.coop/tallyline/internal/confirm"
@@ -175,21 +174,19 @@ func (b *books) look(read func(*ledger.Ledger)) {
 
 func (b *books) height() uint64 { return b.tip().height }
 
-// await waits a while for the books' height, or their certified one, to reach a target, and reports whether it has.
-func (b *books) await(ctx context.Context, height func() uint64, target uint64, patience time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
+// await waits for the books' height, or their certified one, to reach a target.
+func (b *books) await(ctx context.Context, height func() uint64, target uint64) error {
 	for {
 		b.mu.RLock()
 		next := b.changed
 		b.mu.RUnlock()
 		if height() >= target {
-			return true
+			return nil
 		}
 		select {
 		case <-next:
 		case <-ctx.Done():
-			return false
+			return ctx.Err()
 		}
 	}
 }

@@ -166,7 +166,7 @@ func (n *Node) answerClearance(ctx context.Context, _ peer.ID, request []byte) (
 	if err != nil {
 		return nil, err
 	}
-	command, err := t.check(ctx, request)
+	command, err := t.verifyCommand(ctx, request)
 	if err != nil || !command.Order.Ends(t.roster.Committee()) {
 		return nil, cmp.Or(err, protocol.BadCommittee.Err())
 	}

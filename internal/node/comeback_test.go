@@ -115,7 +115,7 @@ func TestAnEmptyNodeAnswersNothingWithoutTheArchiveAndCarriesOnIfInterrupted(t *
 		return strings.LastIndex(log, "catching up") > strings.LastIndex(log, "taking part")
 	})
 	statement := protocol.Query{Kind: protocol.QueryStatement, Account: 1, Height: c.health(1).Certified}
-	_, err := c.transport.Read(c.ctx, c.Roster.Charter.Nodes[0], protocol.SignQuery(c.Roster.Ledger, c.Steward, statement))
+	_, err := c.transport.Read(c.ctx, c.Roster.Charter.Nodes[0], c.query(0, c.Steward, statement))
 	require.Equal(t, protocol.Unavailable, protocol.CodeOf(err))
 	require.False(t, c.health(0).Voting)
 
@@ -150,7 +150,7 @@ func TestANodeThatCannotHearFromItsPeersAnswersNoClient(t *testing.T) {
 	node := c.Roster.Charter.Nodes[0]
 	_, submitErr := c.submit(0, c.signSync(m.Key, m.Device, 1))
 	_, statusErr := c.transport.Status(c.ctx, node, 0)
-	_, readErr := c.transport.Read(c.ctx, node, protocol.SignQuery(c.Roster.Ledger, m.Key, protocol.Query{Kind: protocol.QueryAccount, Account: m.Account, Height: 1}))
+	_, readErr := c.transport.Read(c.ctx, node, c.query(0, m.Key, protocol.Query{Kind: protocol.QueryAccount, Account: m.Account, Height: 1}))
 	for _, err := range []error{submitErr, statusErr, readErr} {
 		if protocol.CodeOf(err) != protocol.Unavailable {
 			t.Errorf("with one of three peers up, it said: %v", err)

@@ -8,20 +8,20 @@ import (
 	"sync"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A device believes an update that f+1 nodes have signed. The node that it asks gathers the other
-// f signatures, over links that are open and fast. Each peer looks the update up for itself.
+// A device believes an answer that f+1 nodes have signed. The node that it asks gathers the other
+// f signatures, over links that are open and fast. Each peer looks the query up for itself.
 const (
-	// TopicCosign carries a request's number, a height and a query.
+	// TopicCosign carries a request's number, a height and a query. The number alone withdraws the request.
 	TopicCosign peer.Topic = "cosign"
 	// TopicCosigned carries the number back, with a signature or, for a refusal, nothing.
 	TopicCosigned peer.Topic = "cosigned"
 
-	cosignTimeout = 5 * time.Second
+	cosignTimeout = 10 * time.Second
 	// cosignSlack, with three times the usual wait, is how long a peer has before another is asked too.
 	cosignSlack = 40 * time.Millisecond
 	// passOverFor is how long a peer that was slow or wrong is asked last.
@@ -36,8 +36,8 @@ type cosigners struct {
 	last    uint64 // the last request's number
 	waiting map[uint64]map[peer.ID]chan<- cosignature
 	failed  map[peer.ID]time.Time
-	usual   time.Duration // the mean wait for a first signature
-	serving map[peer.ID]int
+	usual   time.Duration                             // the mean wait for a first signature
+	serving map[peer.ID]map[uint64]context.CancelFunc // by the peers' numbers
 }
 
 type cosignature struct {
@@ -48,7 +48,8 @@ type cosignature struct {
 func newCosigners() *cosigners {
 	return &cosigners{
 		last:    uint64(time.Now().UnixNano()), // so that no reply to a previous run of this node is taken for a lie
-		waiting: map[uint64]map[peer.ID]chan<- cosignature{}, failed: map[peer.ID]time.Time{}, serving: map[peer.ID]int{},
+		waiting: map[uint64]map[peer.ID]chan<- cosignature{}, failed: map[peer.ID]time.Time{},
+		serving: map[peer.ID]map[uint64]context.CancelFunc{},
 	}
 }
 
@@ -96,52 +97,85 @@ func (c *cosigners) hear(from peer.ID, message []byte) {
 	}
 }
 
-// count changes the number of a peer's requests that are under way, unless that would be too many.
-func (c *cosigners) count(from peer.ID, change int) bool {
+// serve notes a peer's request, unless it has too many under way, or that very one.
+func (c *cosigners) serve(from peer.ID, number uint64, cancel context.CancelFunc) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.serving[from]+change > maxCosigning {
+	if len(c.serving[from]) >= maxCosigning || c.serving[from][number] != nil {
 		return false
 	}
-	c.serving[from] += change
+	if c.serving[from] == nil {
+		c.serving[from] = map[uint64]context.CancelFunc{}
+	}
+	c.serving[from][number] = cancel
 	return true
 }
 
-// gatherVotes signs an update, and has f peers sign it. It asks another for each that is slow or differs.
-func (t *term) gatherVotes(ctx context.Context, q *protocol.Query, height uint64, body []byte) ([]protocol.Vote, error) {
-	committee, message := t.roster.Committee(), q.UpdateMessage(t.roster.Ledger, body)
-	votes := []protocol.Vote{{Node: committee.Index(t.key), Signature: message.Sign(t.home.Key)}}
-	number, peers, replies, patience := t.cosigners.open(t.others())
-	request, start := cosignRequest(t.roster.Ledger, number, height, *q), time.Now()
-	var unsigned []peer.ID // of those asked
-	var first time.Duration
-	defer func() { t.cosigners.close(number, unsigned[:min(len(unsigned), committee.F())], first) }()
-	ask := func(more int) {
-		for ; more > 0 && len(peers) > 0; more-- {
-			t.mesh.Send(peers[0], TopicCosign, request)
-			unsigned, peers = append(unsigned, peers[0]), peers[1:]
-		}
+// drop ends the work on a peer's request.
+func (c *cosigners) drop(from peer.ID, number uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cancel := c.serving[from][number]; cancel != nil {
+		cancel()
+		delete(c.serving[from], number)
 	}
-	ctx, cancel := context.WithTimeout(ctx, cosignTimeout)
-	defer cancel()
-	impatient := time.NewTimer(patience)
-	defer impatient.Stop()
-	for ask(committee.F()); len(votes) <= committee.F(); {
+}
+
+// A canvass is one request for signatures.
+type canvass struct {
+	*term
+	request  []byte
+	unasked  []peer.ID
+	unsigned []peer.ID // of those asked
+}
+
+func (c *canvass) ask(more int) {
+	for ; more > 0 && len(c.unasked) > 0; more-- {
+		c.mesh.Send(c.unasked[0], TopicCosign, c.request)
+		c.unsigned, c.unasked = append(c.unsigned, c.unasked[0]), c.unasked[1:]
+	}
+}
+
+// withdraw tells the peers who may still be at work that nobody waits for it.
+func (c *canvass) withdraw() {
+	for _, id := range c.unsigned {
+		c.mesh.Send(id, TopicCosign, c.request[:8])
+	}
+}
+
+// gatherVotes signs an answer, and has f peers sign it. It asks another for each that is slow or differs.
+func (t *term) gatherVotes(ctx context.Context, q *protocol.Query, found finding) ([]protocol.Vote, error) {
+	committee, message := t.roster.Committee(), q.AnswerMessage(t.roster.Ledger, found.body)
+	f, votes := committee.F(), []protocol.Vote{{Node: committee.Index(t.key), Signature: message.Sign(t.home.Key)}}
+	if q.Alone {
+		return votes, nil
+	}
+	number, peers, replies, patience := t.cosigners.open(t.others())
+	c := &canvass{term: t, request: cosignRequest(t.roster.Ledger, number, found.height, *q), unasked: peers}
+	defer c.withdraw()
+	var first time.Duration
+	defer func() { t.cosigners.close(number, c.unsigned[:min(len(c.unsigned), f)], first) }()
+	start, impatient, timeout := time.Now(), time.NewTimer(patience+2*found.took), time.After(cosignTimeout)
+	c.ask(f)
+	for refused := 0; len(votes) <= f; {
 		select {
 		case r := <-replies:
-			if key := protocol.PublicKey(r.from); len(r.signature) != len(protocol.Signature{}) || !message.SignedBy(key, protocol.Signature(r.signature)) {
-				ask(1)
-			} else {
+			if key := protocol.PublicKey(r.from); len(r.signature) == len(protocol.Signature{}) && message.SignedBy(key, protocol.Signature(r.signature)) {
 				votes, first = append(votes, protocol.Vote{Node: committee.Index(key), Signature: protocol.Signature(r.signature)}), cmp.Or(first, time.Since(start))
-				unsigned = slices.DeleteFunc(unsigned, func(id peer.ID) bool { return id == r.from })
+				c.unsigned = slices.DeleteFunc(c.unsigned, func(id peer.ID) bool { return id == r.from })
+			} else if refused++; refused > f { // an honest one has, so the rest may well
+				return nil, errUnsigned
+			} else {
+				c.ask(1)
 			}
 		case <-impatient.C:
-			ask(committee.F() + 1 - len(votes))
+			c.ask(f + 1 - len(votes))
 			patience *= 2
 			impatient.Reset(patience)
+		case <-timeout:
+			return nil, errUnsigned
 		case <-ctx.Done():
-			unsigned = nil // it may be the caller that has gone
-			return nil, unavailable("too few of this node's peers have signed its answer; try another")
+			return nil, ctx.Err()
 		}
 	}
 	slices.SortFunc(votes, func(a, b protocol.Vote) int { return a.Node - b.Node })
@@ -166,43 +200,51 @@ func cosignRequest(ledger protocol.Hash, number, height uint64, q protocol.Query
 func (n *Node) serveCosigning(ctx context.Context) {
 	n.mesh.Handle(TopicCosigned, n.cosigners.hear)
 	n.mesh.Handle(TopicCosign, func(from peer.ID, request []byte) {
-		if len(request) < 16 {
+		if len(request) < 8 {
 			return
 		}
-		reply := slices.Clone(request[:8])
-		if !n.cosigners.count(from, +1) {
+		number, reply := binary.BigEndian.Uint64(request), slices.Clone(request[:8])
+		if len(request) < 16 {
+			n.cosigners.drop(from, number)
+			return
+		}
+		ctx, cancel := context.WithTimeout(ctx, cosignTimeout)
+		if !n.cosigners.serve(from, number, cancel) {
+			cancel()
 			n.mesh.Send(from, TopicCosigned, reply)
 			return
 		}
 		go func() {
-			defer n.cosigners.count(from, -1)
-			n.mesh.Send(from, TopicCosigned, append(reply, n.cosign(ctx, from, binary.BigEndian.Uint64(request[8:]), request[16:])...))
+			defer n.cosigners.drop(from, number)
+			if signature := n.cosign(ctx, from, binary.BigEndian.Uint64(request[8:]), request[16:]); ctx.Err() == nil {
+				n.mesh.Send(from, TopicCosigned, append(reply, signature...))
+			}
 		}()
 	})
 }
 
-// cosign returns this node's signature of the update at a certified height, or nil. The work is
-// charged to the peer and not to the member, whose share a liar could otherwise use up everywhere.
-func (n *Node) cosign(ctx context.Context, from peer.ID, height uint64, query []byte) []byte {
-	ctx, cancel := context.WithTimeout(ctx, cosignTimeout)
-	defer cancel()
+// cosign returns this node's signature of the answer at a height, or nil. The work counts against the peer's
+// share of the queue and not against the member, whose allowance a liar could otherwise use up everywhere.
+func (n *Node) cosign(ctx context.Context, from peer.ID, height uint64, query []byte) (signature []byte) {
 	t, err := n.serving()
-	if err != nil || t.roster.Committee().Index(protocol.PublicKey(from)) < 0 || !t.books.await(ctx, t.books.certified, height, readPatience) {
+	if err != nil || t.roster.Committee().Index(protocol.PublicKey(from)) < 0 {
 		return nil
 	}
-	if t.gate.updates.Enter(ctx, []any{from}) != nil {
+	var q *protocol.Query
+	if t.gate.queue.Do(ctx, throttle.Ordinary, []any{from}, func() { q, err = t.verifyQuery(query, protocol.PublicKey(from)) }) != nil || err != nil {
 		return nil
 	}
-	q, err := protocol.VerifyQuery(t.roster.Ledger, query)
-	if t.gate.updates.Leave(); err != nil || q.Kind != protocol.QueryUpdate {
+	// Only for an update is the height the peer's to pick.
+	if q.Kind != protocol.QueryUpdate && height != q.Height || t.reach(ctx, q, height) != nil {
 		return nil
 	}
-	if t.books.look(func(l *ledger.Ledger) { err = l.MayRead(q) }); err != nil {
+	if _, err := t.readerOf(q); err != nil {
 		return nil
 	}
-	view, _, err := t.viewAt(ctx, q, height, []any{from})
-	if err != nil {
-		return nil
-	}
-	return new(q.UpdateMessage(t.roster.Ledger, view.Update().Encode()).Sign(t.home.Key))[:]
+	_ = t.gate.queue.Do(ctx, throttle.Ordinary, []any{from}, func() { // if the peer has gone, it needs no signature
+		if found, err := t.lookUp(ctx, q, height); err == nil {
+			signature = new(q.AnswerMessage(t.roster.Ledger, found.body).Sign(t.home.Key))[:]
+		}
+	})
+	return signature
 }

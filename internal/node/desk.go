@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/ledger"
@@ -14,7 +15,8 @@ import (
 type ticket struct {
 	command *protocol.Verified
 	arrived time.Time
-	result  int // its place among its block's results, once it is applied
+	end     func(served bool) // stops counting it
+	result  int               // its place among its block's results, once it is applied
 
 	done         chan struct{} // closed once confirmation or err is set
 	confirmation []byte
@@ -25,7 +27,8 @@ type ticket struct {
 // whether or not anyone still waits, so their number is the node's real backlog.
 type desk struct {
 	metrics *metrics
-	diary   *throttle.Diary
+	load    *throttle.Load
+	repeats atomic.Int64 // open tickets that can change nothing, which the load leaves out
 
 	mu      sync.Mutex
 	ordered map[protocol.Mark]*ticket     // with the engine
@@ -42,8 +45,8 @@ type batch struct {
 	tickets []*ticket
 }
 
-func newDesk(metrics *metrics, diary *throttle.Diary) *desk {
-	return &desk{metrics: metrics, diary: diary, ordered: map[protocol.Mark]*ticket{}, applied: map[uint64]*batch{},
+func newDesk(metrics *metrics, load *throttle.Load) *desk {
+	return &desk{metrics: metrics, load: load, ordered: map[protocol.Mark]*ticket{}, applied: map[uint64]*batch{},
 		retried: map[protocol.DeviceID]*ticket{}}
 }
 
@@ -74,7 +77,7 @@ func (d *desk) verified(hash protocol.Hash) *protocol.Verified {
 }
 
 // issue returns a ticket for a command, and whether the command is new here.
-func (d *desk) issue(command *protocol.Verified, arrived time.Time) (k *ticket, isNew bool, err error) {
+func (d *desk) issue(command *protocol.Verified, arrived time.Time, repeat bool) (k *ticket, isNew bool, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.closed {
@@ -85,7 +88,12 @@ func (d *desk) issue(command *protocol.Verified, arrived time.Time) (k *ticket, 
 	}
 	k = &ticket{command: command, arrived: arrived, done: make(chan struct{})}
 	d.ordered[command.ID()] = k
-	d.open++
+	if d.open++; repeat {
+		d.repeats.Add(1)
+		k.end = func(bool) { d.repeats.Add(-1) }
+	} else {
+		k.end = d.load.Begin()
+	}
 	return k, true, nil
 }
 
@@ -125,6 +133,7 @@ func (d *desk) refuse(k *ticket, err error) {
 
 func (d *desk) fail(k *ticket, err error) {
 	d.open--
+	k.end(false)
 	k.err = err
 	close(k.done)
 }
@@ -168,7 +177,7 @@ func (d *desk) answer(certificate *protocol.Certificate) {
 	d.metrics.confirm.observe(now.Sub(b.at))
 	for _, k := range b.tickets {
 		k.answer(b.applied, k.result, certificate)
-		d.diary.Finished(now)
+		k.end(true)
 		d.metrics.total.observe(now.Sub(k.arrived))
 	}
 }

@@ -10,7 +10,7 @@ func (a Accomplice) Submit(ctx context.Context, raw []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	ticket, isNew, err := a.admit(ctx, t, raw)
+	ticket, isNew, err := t.admit(ctx, raw)
 	if err != nil {
 		return nil, err
 	}

@@ -99,7 +99,7 @@ func addGauges(factory promauto.Factory, n *Node) {
 	gauge("disk_size_bytes", "The size of the data folder's disk.", func() float64 { size, _ := disk.Space(n.home.DataDir()); return size })
 	gauge("disk_free_bytes", "The room left on that disk.", func() float64 { _, free := disk.Space(n.home.DataDir()); return free })
 	gauge("backlog", "Commands admitted here and not yet confirmed.", func() float64 { return float64(n.Health().Waiting) })
-	gauge("line_queue_seconds", "How long packets to and from peers wait on the node's line.", func() float64 { return n.mesh.Queue().Seconds() })
+	gauge("load", "How full the node is. Above 1, new callers wait to be let in.", n.gate.load.Fullness)
 	gauge("reserve_limit", "The reserve's limit, in minor units.", func() float64 { limit, _ := reserve(); return float64(limit) })
 	gauge("reserve_free", "What the reserve can still advance, in minor units.", func() float64 { _, free := reserve(); return float64(free) })
 }

@@ -75,7 +75,6 @@ type Node struct {
 	books     *books
 	gate      *gate
 	cosigners *cosigners
-	forecast  forecast
 	recovery  *recovery.Order // as it was given when the node started, or nil
 
 	roster    atomic.Pointer[protocol.Roster]

@@ -1,100 +1,165 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-const (
-	// readPatience is how long a query waits for the height that it names.
-	readPatience = 2 * time.Second
-	readTimeout  = 30 * time.Second
-	// A member's key may make 100 queries a second, or keep a fifth of a core
-	// busy, whichever is less.
-	readCost      = 10 * time.Millisecond
-	readTimeShare = 5
-)
+// This file is the life of a query, from top to bottom:
+//
+//	check -> wait for its height -> order its hand-ins -> look up -> have f peers sign -> answer
 
-// Read returns the node's signed answer to a query. A refusal that every honest
-// node would give is signed too, so that f+1 of them prove it.
+// readPatience is how long a query waits for the height that it names.
+const readPatience = 2 * time.Second
+
+// Read returns the answer to a query, signed by this node and f others.
 func (n *Node) Read(ctx context.Context, raw []byte) (answer []byte, err error) {
 	defer func() { n.metrics.countRequest("read", err) }()
 	t, err := n.serving()
 	if err != nil {
 		return nil, err
 	}
-	if err := n.awaitLine(ctx); err != nil {
+	var q *protocol.Query
+	if gone := t.check(ctx, throttle.Ordinary, func() { q, err = t.verifyQuery(raw, t.key) }); gone != nil || err != nil {
+		return nil, cmp.Or(gone, err)
+	}
+	if err := t.reach(ctx, q, q.Height); err != nil {
 		return nil, err
 	}
-	q, err := n.checkQuery(ctx, raw)
+	reader, err := t.readerOf(q)
 	if err != nil {
 		return nil, err
 	}
+	if err := t.gate.takeRead(reader, readCost+readByteCost*time.Duration(len(raw))); err != nil {
+		return nil, err
+	}
+	if err := t.handIn(ctx, q.HandIns); err != nil {
+		return nil, err
+	}
+	end := t.gate.load.Begin()
+	defer func() { end(err == nil) }()
+	found, err := t.lookUpFor(ctx, reader, q)
+	if err != nil {
+		return nil, err
+	}
+	votes, err := t.gatherVotes(ctx, q, found)
+	if err != nil {
+		return nil, err
+	}
+	return (&protocol.Answer{Body: found.body, Votes: votes}).Encode(), nil
+}
+
+// verifyQuery refuses a query that was not signed for one node to answer.
+func (t *term) verifyQuery(raw []byte, asked protocol.PublicKey) (*protocol.Query, error) {
+	q, err := protocol.VerifyQuery(t.roster.Ledger, raw)
+	if err == nil && q.Node != asked {
+		return nil, protocol.Errorf(protocol.Malformed, "this query was signed for another node")
+	}
+	return q, err
+}
+
+// reach waits until the node can answer as of a height. Where a node picks the
+// height and the caller does not, it must be one that this node knows to be certified.
+func (t *term) reach(ctx context.Context, q *protocol.Query, height uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	reached := t.books.height
 	if q.Kind == protocol.QueryUpdate {
-		return t.update(ctx, q)
+		reached = t.books.certified
 	}
-	if !t.books.await(ctx, t.books.height, q.Height, readPatience) {
-		return nil, unavailable("this node has not reached height %d yet; try another", q.Height)
+	if t.books.await(ctx, reached, height) != nil || t.store.History.Await(ctx, height) != nil {
+		return unavailable("this node has not reached height %d yet; try another", height)
 	}
-	var view *protocol.View
-	if err = t.authorise(q); err == nil {
-		var spent time.Duration
-		view, spent, err = t.view(ctx, q, t.gate.reads, api.Caller(ctx))
-		t.chargeFor(q, spent)
-	}
-	switch code := protocol.CodeOf(err); code {
-	case protocol.OK:
-	case protocol.NotAllowed, protocol.UnknownAccount, protocol.UnknownDevice, protocol.Malformed:
-		view = &protocol.View{Refusal: &protocol.Error{Code: code, Message: err.Error()}}
-	default:
-		return nil, err
-	}
-	return protocol.SignAnswer(n.Roster().Ledger, n.home.Key, raw, view)
+	return nil
 }
 
-func (n *Node) checkQuery(ctx context.Context, raw []byte) (*protocol.Query, error) {
-	if err := n.gate.otherChecks.Enter(ctx, api.Caller(ctx)); err != nil {
-		return nil, err
-	}
-	defer n.gate.otherChecks.Leave()
-	return protocol.VerifyQuery(n.Roster().Ledger, raw)
+// readerOf refuses a query that has expired or that its key may not ask, or says whom to charge for it.
+func (t *term) readerOf(q *protocol.Query) (reader ledger.Holder, err error) {
+	t.books.look(func(l *ledger.Ledger) { reader, err = l.MayRead(q) })
+	return reader, err
 }
 
-// authorise refuses a query that its key may not ask, or not so often.
-func (t *term) authorise(q *protocol.Query) (err error) {
-	if t.books.look(func(l *ledger.Ledger) { err = l.MayRead(q) }); err != nil || t.Roster().Charter.IsSteward(q.Key) {
+// handIn has those hand-ins ordered that could confirm something. It tells nothing of their
+// verdicts: the update shows which are paid, and the device submits any others by themselves.
+func (t *term) handIn(ctx context.Context, commands [][]byte) error {
+	if len(commands) == 0 {
+		return nil
+	}
+	if err := t.quorumInReach(); err != nil {
 		return err
 	}
-	return tooOften(t.gate.readers.Take(q.Key, readCost, time.Now()))
+	if t.gate.load.Fullness() > overfull {
+		return errBusy
+	}
+	var tickets []*ticket
+	for _, raw := range commands {
+		if !t.isMissing(raw) {
+			continue
+		}
+		if ticket, isNew, err := t.admit(ctx, raw); err == nil {
+			if tickets = append(tickets, ticket); isNew {
+				t.order(ticket)
+			}
+		}
+	}
+	for _, ticket := range tickets {
+		if err := t.see(ctx, ticket, false); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func (t *term) chargeFor(q *protocol.Query, spent time.Duration) {
-	if !t.Roster().Charter.IsSteward(q.Key) {
-		t.gate.readers.Charge(q.Key, readTimeShare*spent, time.Now())
+// isMissing reports whether a command is a hand-in beyond its payer's tip. It checks no signature.
+func (t *term) isMissing(raw []byte) (missing bool) {
+	if m, err := protocol.DecodeCommand(t.roster.Ledger, raw); err == nil && m.HandIn != nil {
+		t.books.look(func(l *ledger.Ledger) { missing = l.Lacks(m.HandIn) })
 	}
+	return missing
 }
 
-// view answers a query in its caller's turn, and says how long that took.
-func (t *term) view(ctx context.Context, q *protocol.Query, lane *throttle.Lane, caller []any) (view *protocol.View, spent time.Duration, err error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	if err := lane.Enter(ctx, caller); err != nil {
-		return nil, 0, err
+// A finding is the body of an answer, as of a height.
+type finding struct {
+	body   []byte
+	height uint64
+	took   time.Duration
+}
+
+// lookUpFor looks a caller's query up in its turn, and charges its account. All
+// members together take turns with each peer, whose own members are further on.
+func (t *term) lookUpFor(ctx context.Context, reader ledger.Holder, q *protocol.Query) (found finding, err error) {
+	gone := t.gate.queue.Do(ctx, throttle.Ordinary, []any{reader, "members"}, func() {
+		// The account's earlier queries may have used up its allowance while this one waited.
+		if err = t.gate.takeRead(reader, 0); err != nil {
+			return
+		}
+		height := q.Height
+		if q.Kind == protocol.QueryUpdate {
+			height = max(height, t.books.certified())
+		}
+		found, err = t.lookUp(ctx, q, height)
+		t.gate.readers.Charge(reader, readTimeCost*found.took+readByteCost*time.Duration(len(found.body)), time.Now())
+	})
+	return found, cmp.Or(gone, err)
+}
+
+// lookUp answers a query as of a height.
+func (t *term) lookUp(ctx context.Context, q *protocol.Query, height uint64) (found finding, err error) {
+	at, view, start := *q, new(protocol.View), time.Now()
+	at.Height = height
+	if t.books.look(func(l *ledger.Ledger) { err = viewLedger(l, &at, view) }); err == nil {
+		err = t.viewHistory(ctx, &at, view)
 	}
-	defer lane.Leave()
-	if q.Kind == protocol.QueryUpdate && q.Height == newest {
-		q.Height = t.books.certified()
+	if err == nil {
+		found.body = q.Body(view)
 	}
-	view, start := new(protocol.View), time.Now()
-	if t.books.look(func(l *ledger.Ledger) { err = viewLedger(l, q, view) }); err == nil {
-		err = t.viewHistory(ctx, q, view)
-	}
-	return view, time.Since(start), err
+	found.height, found.took = height, time.Since(start)
+	return found, err
 }
 
 // viewLedger fills in what the ledger knows.

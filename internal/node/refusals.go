@@ -14,23 +14,13 @@ var (
 	errRecovering   = unavailable("the stewards are recovering the committee; go on paying, and try again later")
 	errRetired      = unavailable("this node has left the committee; follow the handovers to the present one")
 	errNotConfirmed = unavailable("the committee has not confirmed this yet; try again")
+	errUnsigned     = unavailable("too few of this node's peers have signed its answer; try another")
+	errBusy         = &protocol.Error{Code: protocol.Busy, Message: "the committee is busy; try again in a moment", RetryAfter: time.Second}
 	errNothingNew   = protocol.Errorf(protocol.NothingNew, "handing this in would change nothing now; ask what has become of the spend")
 )
 
 func unavailable(format string, args ...any) error {
 	return &protocol.Error{Code: protocol.Unavailable, Message: fmt.Sprintf(format, args...), RetryAfter: 100 * time.Millisecond}
-}
-
-// busy turns a caller away until a time of its own.
-func (n *Node) busy() error {
-	wait := n.gate.diary.Appoint(time.Now())
-	return &protocol.Error{Code: protocol.Busy, Message: "the committee is busy; try again after " + wait.Round(time.Millisecond).String(), RetryAfter: wait}
-}
-
-// staggered gives a caller that is refused for want of a quorum a time of its own to come back. The crowd grows
-// as long as that lasts, and would otherwise return faster than the committee could serve it.
-func (n *Node) staggered(refusal error) error {
-	return &protocol.Error{Code: protocol.Unavailable, Message: refusal.Error(), RetryAfter: n.gate.diary.Appoint(time.Now())}
 }
 
 // tooOften refuses a sender that must wait, and is nil for one that need not.
@@ -39,5 +29,5 @@ func tooOften(wait time.Duration) error {
 		return nil
 	}
 	wait = wait.Truncate(commandCost) + commandCost
-	return &protocol.Error{Code: protocol.Busy, Message: "too many requests with this key; try again after " + wait.String(), RetryAfter: wait}
+	return &protocol.Error{Code: protocol.Busy, Message: "too many requests for this account; try again after " + wait.String(), RetryAfter: wait}
 }

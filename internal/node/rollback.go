@@ -8,11 +8,11 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/catchup"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/recovery"
 	"ferrowmere.coop/tallyline/internal/sleep"
+	"ferrowmere.coop/tallyline/internal/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -50,11 +50,10 @@ func (n *Node) stayStopped(ctx context.Context) (err error) {
 
 // weigh answers a client that shows a certificate, once the node has got far enough to judge it.
 func (n *Node) weigh(ctx context.Context, evidence *protocol.Certificate) error {
-	if err := n.gate.otherChecks.Enter(ctx, api.Caller(ctx)); err != nil {
-		return err
+	var verdict error
+	if gone := n.check(ctx, throttle.Ordinary, func() { verdict = n.judge(evidence) }); gone != nil {
+		return gone
 	}
-	verdict := n.judge(evidence)
-	n.gate.otherChecks.Leave()
 	if verdict != errCatchingUp {
 		return verdict
 	}

@@ -32,7 +32,7 @@ func (n *Node) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	server, admin, listen := api.NewServer(service, n.backlog, n.log), n.adminServer(), n.home.Config.Listen
+	server, admin, listen := api.NewServer(service, n.gap, n.log), n.adminServer(), n.home.Config.Listen
 	devices := port{address: listen.API, serve: func(l net.Listener) error { return server.Serve(l, pinned) }}
 	browsers := port{address: listen.Web, serve: func(l net.Listener) error { return server.Serve(l, forBrowsers) }}
 	// The operator's port is last, so that a node never says it is ready before devices can reach it.

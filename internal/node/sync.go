@@ -33,9 +33,9 @@ func (n *Node) Submit(ctx context.Context, raw []byte) (confirmation []byte, err
 		return nil, err
 	}
 	if err := t.quorumInReach(); err != nil {
-		return nil, n.staggered(err)
+		return nil, err
 	}
-	ticket, isNew, err := n.admit(ctx, t, raw)
+	ticket, isNew, err := t.admit(ctx, raw)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func (t *term) see(ctx context.Context, ticket *ticket, isNew bool) error {
 func (t *term) order(ticket *ticket) {
 	t.metrics.admit.since(ticket.arrived)
 	if err := t.engine.Submit(ticket.command.Raw); errors.Is(err, order.ErrBusy) {
-		t.desk.refuse(ticket, t.busy())
+		t.desk.refuse(ticket, errBusy)
 	} else if err != nil {
 		t.desk.refuse(ticket, err)
 	}
@@ -122,7 +122,6 @@ func (t *term) apply(ctx context.Context, blocks <-chan verifiedBlock, unsaved c
 			return err
 		}
 		t.desk.match(applied, block.ordered)
-		t.books.look(func(l *ledger.Ledger) { t.forecast.follow(start, l, block.commands) })
 		t.metrics.apply.since(start)
 		t.metrics.countBlock(applied)
 		send(ctx, unsaved, applied.Outcome)

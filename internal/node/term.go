@@ -44,7 +44,7 @@ type term struct {
 // runTerm takes part in the committee until the term is over or something fails.
 func (n *Node) runTerm(ctx context.Context, floor uint64) error {
 	roster := n.Roster()
-	t := &term{Node: n, roster: roster, floor: floor, desk: newDesk(n.metrics, &n.gate.diary)}
+	t := &term{Node: n, roster: roster, floor: floor, desk: newDesk(n.metrics, &n.gate.load)}
 	t.engine = order.New(n.engineConfig(roster))
 	height := n.books.tip().height
 	blocks := make(chan verifiedBlock, applyQueue)

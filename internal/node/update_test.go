@@ -1,7 +1,10 @@
 package node_test
 
 import (
+	"cmp"
+	"crypto/ed25519"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,14 +16,55 @@ import (
 
 // update asks one node for an update, until it has one to give.
 func (c *committee) update(node int, m *member, q protocol.Query) *protocol.Update {
-	q.Kind, q.Account, q.Key, q.Height = protocol.QueryUpdate, m.Account, protocol.PublicKeyOf(m.Key), fixture.Must(c.client.Recent(c.ctx)).Height
+	q.Kind, q.Account, q.Height = protocol.QueryUpdate, m.Account, fixture.Must(c.client.Recent(c.ctx)).Height
+	query := c.query(node, m.Key, q)
 	var raw []byte
 	c.await("an update", func() bool {
 		var err error
-		raw, err = c.transport.Read(c.ctx, c.Roster.Committee().Nodes[node], protocol.SignQuery(c.Roster.Ledger, m.Key, q))
+		raw, err = c.transport.Read(c.ctx, c.Roster.Committee().Nodes[node], query)
 		return err == nil
 	})
-	return fixture.Must(c.Roster.VerifyUpdate(&q, fixture.Must(protocol.DecodeSignedUpdate(raw))))
+	return fixture.Must(c.Roster.VerifyUpdate(fixture.Must(protocol.VerifyQuery(c.Roster.Ledger, query)), raw))
+}
+
+// query signs a query for one node. It is dated now, unless it has a time.
+func (c *committee) query(node int, key ed25519.PrivateKey, q protocol.Query) []byte {
+	q.Node, q.Time = c.Roster.Committee().Nodes[node].Key, cmp.Or(q.Time, protocol.TimeOf(time.Now()))
+	return protocol.SignQuery(c.Roster.Ledger, key, q)
+}
+
+func TestAQueryThatANodeHasSeenIsNoGoodElsewhereOrLater(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m := c.enrol()
+	fixture.Must(c.client.Sync(c.ctx, m.device, 0))
+	c.update(0, m, protocol.Query{})
+	q, nodes := protocol.Query{Kind: protocol.QueryUpdate, Account: m.Account, Height: c.client.Newest().Height}, c.Roster.Committee().Nodes
+	_, err := c.transport.Read(c.ctx, nodes[0], c.query(1, m.Key, q))
+	fixture.WantCode(t, err, protocol.Malformed)
+	q.Time = c.client.Newest().Time.Add(-protocol.QueryLifetime - 1)
+	_, err = c.transport.Read(c.ctx, nodes[0], c.query(0, m.Key, q))
+	fixture.WantCode(t, err, protocol.StaleHeight)
+}
+
+func TestAMemberGetsNoMoreReadsByAddingKeys(t *testing.T) {
+	c := startCommittee(t, 1, nil)
+	m, neighbour, spare := c.enrol(), c.enrol(), fixture.Key("spare")
+	fixture.Must(c.client.Order(c.ctx, protocol.Action{Kind: protocol.AddDevice, Account: m.Account, Key: protocol.PublicKeyOf(spare)}, fixture.Key("member 0's paper")))
+	// Its padding alone is worth half a second of the allowance.
+	q := protocol.Query{Kind: protocol.QueryUpdate, Account: m.Account, HandIns: [][]byte{make([]byte, 250<<10)}}
+	refused := func(key ed25519.PrivateKey) bool {
+		_, err := c.transport.Read(c.ctx, c.Roster.Committee().Nodes[0], c.query(0, key, q))
+		return protocol.CodeOf(err) == protocol.Busy
+	}
+	tries := 0
+	c.await("a key that has hardly asked to be refused", func() bool {
+		c.await("the first key to be refused", func() bool { return refused(m.Key) })
+		tries++
+		require.Less(t, tries, 8, "the spare has an allowance of its own")
+		return refused(spare)
+	})
+	q.Account = neighbour.Account
+	require.False(t, refused(neighbour.Key))
 }
 
 func TestOneNodeProvesAnUpdateThoughTwoPeersSignFalselyOrNotAtAll(t *testing.T) {

@@ -56,7 +56,7 @@ const recentHeights = 32
 // Status may be called at any time.
 func (e *Engine) Status() Status {
 	var status Status
-	status.Waiting, status.Held = e.outbox.status()
+	status.Waiting = e.outbox.waitingBytes()
 	if v := e.voter.Load(); v != nil {
 		status.Height = uint64(v.decided())
 		recent := max(v.decided()-recentHeights, 0)

@@ -84,8 +84,6 @@ type Status struct {
 	Voting  bool   // whether it has voted at a recent height, in this run
 	Peers   int    // connected
 	Waiting int    // bytes submitted here and not yet ordered
-	// Held is how long the oldest command has waited for the node's line to have room for it.
-	Held time.Duration
 	// Silent are the peers that have sent it no vote at any recent height.
 	Silent []peer.ID
 	// Skew is how far its clock is ahead of the median of the committee's.

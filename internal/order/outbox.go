@@ -117,8 +117,8 @@ func (o *outbox) ordered(done load, others []uint64) {
 	o.waiting = load{commands: max(o.waiting.commands-done.commands, 0), bytes: max(o.waiting.bytes-done.bytes, 0)}
 }
 
-func (o *outbox) status() (bytes int, wait time.Duration) {
+func (o *outbox) waitingBytes() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.waiting.bytes, o.wait
+	return o.waiting.bytes
 }

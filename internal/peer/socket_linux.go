@@ -2,7 +2,6 @@ package peer
 
 import (
 	"net"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,18 +14,4 @@ func limitUnsent(conn net.Conn) {
 			raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*quantum) })
 		}
 	}
-}
-
-// roundTrips returns the kernel's present and shortest round trip for a connection, or zeros.
-func roundTrips(conn net.Conn) (present, shortest time.Duration) {
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		if raw, err := tcp.SyscallConn(); err == nil {
-			raw.Control(func(fd uintptr) {
-				if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-					present, shortest = time.Duration(info.Rtt)*time.Microsecond, time.Duration(info.Min_rtt)*time.Microsecond
-				}
-			})
-		}
-	}
-	return present, shortest
 }

@@ -2,11 +2,6 @@
 
 package peer
 
-import (
-	"net"
-	"time"
-)
+import "net"
 
 func limitUnsent(net.Conn) {}
-
-func roundTrips(net.Conn) (present, shortest time.Duration) { return 0, 0 }

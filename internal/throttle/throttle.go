@@ -48,48 +48,6 @@ func (l *Limiter[K]) Charge(key K, cost time.Duration, now time.Time) {
 	l.paidTo[key] = later(l.paidTo[key], now).Add(cost)
 }
 
-// Bounds on an appointment. The upper one keeps a flood that never comes back
-// from pushing honest callers far into the future.
-const (
-	minWait = 100 * time.Millisecond
-	maxWait = 10 * time.Second
-)
-
-// A Diary gives each caller that is turned away a later time of its own, spaced
-// at the rate at which work is being finished. If all were told the same wait,
-// they would return together, and the node would spend itself on refusing.
-type Diary struct {
-	// Least is a rate that the node can surely keep up. One that was idle or stalled has no other to go by.
-	Least int
-
-	mu       sync.Mutex
-	next     time.Time // the last appointment given
-	since    time.Time // when the count of finished began
-	finished int
-	perSec   int
-}
-
-// Finished notes that a piece of work is done.
-func (d *Diary) Finished(now time.Time) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.finished++
-	if elapsed := now.Sub(d.since); elapsed >= time.Second {
-		d.perSec = int(float64(d.finished) / elapsed.Seconds())
-		d.finished, d.since = 0, now
-	}
-}
-
-// Appoint returns how long a caller should stay away.
-func (d *Diary) Appoint(now time.Time) time.Duration {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	gap := time.Second / time.Duration(max(d.perSec, d.Least, 1))
-	wait := min(max(d.next.Add(gap).Sub(now), minWait), maxWait)
-	d.next = now.Add(wait)
-	return wait
-}
-
 func later(a, b time.Time) time.Time {
 	if a.After(b) {
 		return a

@@ -41,25 +41,3 @@ func TestQuietKeysAreForgotten(t *testing.T) {
 		t.Errorf("%d keys are remembered", len(l.paidTo))
 	}
 }
-
-func TestACrowdIsSpreadAtTheRateOfWork(t *testing.T) {
-	d := Diary{Least: 500}
-	now := start
-	for range 3000 {
-		now = now.Add(time.Millisecond)
-		d.Finished(now)
-	}
-	var wait time.Duration
-	for range 2001 {
-		wait = d.Appoint(now)
-	}
-	if want := minWait + 2*time.Second; wait != want {
-		t.Errorf("at 1,000 a second, caller 2,001 waits %v, want %v", wait, want)
-	}
-	for range 100_000 {
-		wait = d.Appoint(now)
-	}
-	if wait != maxWait {
-		t.Errorf("after a flood the wait is %v", wait)
-	}
-}

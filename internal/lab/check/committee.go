@@ -138,10 +138,9 @@ func unfold(from *protocol.Posting, yield func(*Posting)) {
 
 // read asks until the node answers, or has had its time to catch up.
 func (r *remote) read(ctx context.Context, q protocol.Query, answers func(*protocol.View) bool) (*protocol.View, error) {
-	q.Height = r.height
-	query := protocol.SignQuery(r.committee.Roster.Ledger, r.committee.Steward, q)
+	q.Height, q.Node, q.Alone, q.Key = r.height, r.node.Key, true, protocol.PublicKeyOf(r.committee.Steward)
 	for {
-		view, err := r.ask(ctx, query)
+		view, err := r.ask(ctx, q)
 		if err == nil && answers(view) {
 			return view, nil
 		}
@@ -160,14 +159,15 @@ func (r *remote) read(ctx context.Context, q protocol.Query, answers func(*proto
 	}
 }
 
-func (r *remote) ask(ctx context.Context, query []byte) (*protocol.View, error) {
+func (r *remote) ask(ctx context.Context, q protocol.Query) (*protocol.View, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	raw, err := r.committee.Transport.Read(ctx, r.node, query)
+	q.Time = protocol.TimeOf(time.Now().AddDate(1, 0, 0)) // tests move the nodes' clocks
+	raw, err := r.committee.Transport.Read(ctx, r.node, protocol.SignQuery(r.committee.Roster.Ledger, r.committee.Steward, q))
 	if err != nil {
 		return nil, err
 	}
-	answer, err := protocol.VerifyAnswer(r.committee.Roster.Ledger, r.node.Key, query, raw)
+	answer, err := r.committee.Roster.VerifyAnswer(&q, raw)
 	if err != nil {
 		return nil, err
 	}

@@ -105,57 +105,48 @@ func (s *service) falseRefusal() error {
 }
 
 func (s *service) Read(ctx context.Context, query []byte) ([]byte, error) {
-	l, ledger := s.liar, s.Roster().Ledger
+	l := s.liar
 	defer s.dawdle(ctx)
 	junk := l.tells(workload.LieJunk)
 	if junk && l.turn(4) == 0 {
 		return nil, s.falseRefusal()
 	}
 	raw, err := s.Node.Read(ctx, query)
-	// The query decides, and not chance, so that the gang deceives the same readers.
-	split := l.tells(workload.LieSplit) && protocol.HashOf(query)[0]%2 == 0
-	if err != nil || !junk && !split && !l.tells(workload.LieYes) {
-		return raw, err
+	if err != nil {
+		return nil, err
+	}
+	q, _ := protocol.VerifyQuery(s.Roster().Ledger, query) // the node has answered it
+	// The reader decides, and not chance, so that the gang deceives the same ones.
+	split := l.tells(workload.LieSplit) && (uint64(q.Key[0])+q.Height)%2 == 0
+	if !junk && !split && !l.tells(workload.LieYes) {
+		return raw, nil
 	}
 	l.count("false_answers", 1)
-	if forged := s.falseUpdate(query, raw); forged != nil {
-		return forged, nil
-	}
-	view := new(protocol.View)
-	if answer, err := protocol.VerifyAnswer(ledger, l.home.PublicKey(), query, raw); err == nil {
-		if truth, err := answer.View(); err == nil {
-			view = falsify(truth)
+	answer, _ := protocol.DecodeAnswer(raw)
+	answer.Body = falseBody(q, answer)
+	for i, v := range answer.Votes {
+		if v.Node == s.Roster().Committee().Index(l.home.PublicKey()) {
+			answer.Votes[i].Signature = q.AnswerMessage(s.Roster().Ledger, answer.Body).Sign(l.home.Key)
 		}
 	}
-	if raw, err = protocol.SignAnswer(ledger, l.home.Key, query, view); junk && l.turn(4) == 0 {
+	if raw = answer.Encode(); junk && l.turn(4) == 0 {
 		raw = garble(raw)
 	}
-	return raw, err
+	return raw, nil
 }
 
-// falseUpdate makes a member rich and all its receipts paid, and sends it away for a year. It is nil for any other query.
-func (s *service) falseUpdate(query, raw []byte) []byte {
-	roster := s.Roster()
-	q, queryErr := protocol.VerifyQuery(roster.Ledger, query)
-	signed, err := protocol.DecodeSignedUpdate(raw)
-	if err != nil || queryErr != nil || q.Kind != protocol.QueryUpdate {
-		return nil
+// falseBody falsifies the node's own answer. An update makes a member rich, and all its receipts paid.
+func falseBody(q *protocol.Query, truth *protocol.Answer) []byte {
+	if q.Kind != protocol.QueryUpdate {
+		view, _ := truth.View()
+		return q.Body(falsify(view))
 	}
-	u, err := signed.Update()
-	if err != nil {
-		return nil
-	}
+	u, _ := truth.Update()
 	u.Account.Balance, u.Rush = u.Account.Balance+windfall, !u.Rush
 	for i := range u.Fates {
 		u.Fates[i] = protocol.Credited
 	}
-	signed.Body, signed.ComeBack = u.Encode(), 365*24*time.Hour
-	for i, v := range signed.Votes {
-		if v.Node == roster.Committee().Index(s.liar.home.PublicKey()) {
-			signed.Votes[i].Signature = q.UpdateMessage(roster.Ledger, signed.Body).Sign(s.liar.home.Key)
-		}
-	}
-	return signed.Encode()
+	return u.Encode()
 }
 
 // falsify gives a view wrong totals and a history that stops short.

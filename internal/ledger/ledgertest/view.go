@@ -1,6 +1,7 @@
 package ledgertest
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -99,11 +100,13 @@ func (h history) tell(q *protocol.Query, views []protocol.SpendView) {
 	}
 }
 
-// View answers a query for an account, its statement, spends, an update or the overview.
+// View answers a query for an account, its statement, spends, an update or the overview. One with no time is dated now.
 func (c *Committee) View(q *protocol.Query) (view *protocol.View, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err := c.ledger.MayRead(q); err != nil {
+	dated := *q
+	dated.Time = cmp.Or(q.Time, c.ledger.Time())
+	if _, err := c.ledger.MayRead(&dated); err != nil {
 		return nil, err
 	}
 	view = new(protocol.View)

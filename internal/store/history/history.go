@@ -213,6 +213,11 @@ func (x *Index) at(ctx context.Context, height uint64, use func(progress) error)
 	return x.Err()
 }
 
+// Await returns once a height has been indexed.
+func (x *Index) Await(ctx context.Context, height uint64) error {
+	return x.at(ctx, height, func(progress) error { return nil })
+}
+
 // Flush returns once all that has been added is durable.
 func (x *Index) Flush() error {
 	return x.at(context.Background(), x.added.Load(), func(progress) error { return x.db.unlessStuck(x.db.Flush) })

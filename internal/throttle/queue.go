@@ -1,0 +1,137 @@
+package throttle
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+)
+
+// A Priority says which work goes first.
+type Priority int
+
+const (
+	// Urgent work goes first. Each priority has one turn that the other may not take, so that
+	// no slow work holds up the urgent, and no flood of urgent work shuts out the rest.
+	Urgent Priority = iota
+	Ordinary
+)
+
+// slice is how much time a group is forgiven whenever it is passed over.
+const slice = time.Millisecond
+
+// A Queue lets a few goroutines work at a time. Those of one priority take turns by group, and groups share
+// the time evenly. So neither thousands of requests nor slow ones hold up another group much.
+type Queue struct {
+	width int
+
+	mu      sync.Mutex
+	working [Ordinary + 1]int
+	waiting [Ordinary + 1]group
+}
+
+// A group is the callers who wait under one name, or else a single caller.
+type group struct {
+	name    any
+	parent  *group
+	place   *list.Element // in parent.members
+	members list.List     // of *group, in the order of their turns
+	named   map[any]*group
+	debt    time.Duration // what its members have used and it has not yet been forgiven
+	turn    chan struct{} // a single caller's
+}
+
+// NewQueue makes a queue in which width goroutines of one priority may work at once.
+func NewQueue(width int) *Queue { return &Queue{width: width} }
+
+// Do runs work in its turn, unless ctx has ended by then. groups are the caller's, each a part of the next.
+func (q *Queue) Do(ctx context.Context, priority Priority, groups []any, work func()) error {
+	caller := q.join(priority, groups)
+	select {
+	case <-caller.turn:
+	case <-ctx.Done():
+	}
+	defer q.leave(priority, caller, time.Now())
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	work()
+	return nil
+}
+
+func (q *Queue) join(priority Priority, groups []any) *group {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	g := &q.waiting[priority]
+	for i := len(groups) - 1; i >= 0; i-- {
+		if g.named[groups[i]] == nil {
+			g.add(&group{name: groups[i]})
+		}
+		g = g.named[groups[i]]
+	}
+	caller := &group{turn: make(chan struct{})}
+	g.add(caller)
+	q.giveTurns()
+	return caller
+}
+
+func (q *Queue) leave(priority Priority, caller *group, began time.Time) {
+	spent := time.Since(began)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if caller.place != nil {
+		caller.remove()
+		return
+	}
+	for g := caller.parent; g.parent != nil; g = g.parent {
+		g.debt += spent
+	}
+	q.working[priority]--
+	q.giveTurns()
+}
+
+func (q *Queue) giveTurns() {
+	for p := range q.waiting {
+		for all := &q.waiting[p]; all.members.Len() > 0 && q.working[p] < q.width && q.working[Urgent]+q.working[Ordinary] <= q.width; q.working[p]++ {
+			caller := all.next()
+			caller.remove()
+			close(caller.turn)
+		}
+	}
+}
+
+// next returns the caller whose turn it is, in a group that is not empty.
+func (g *group) next() *group {
+	for g.turn == nil {
+		switch first := g.members.Front().Value.(*group); {
+		case g.members.Len() == 1: // it has kept nobody waiting
+			first.debt, g = 0, first
+		case first.debt <= 0:
+			g = first
+		default:
+			first.debt -= slice
+			g.members.MoveToBack(first.place)
+		}
+	}
+	return g
+}
+
+func (g *group) add(member *group) {
+	member.parent, member.place = g, g.members.PushBack(member)
+	if member.name == nil {
+		return
+	}
+	if g.named == nil {
+		g.named = map[any]*group{}
+	}
+	g.named[member.name] = member
+}
+
+// remove takes a caller out, and with it each group that has nobody else waiting.
+func (g *group) remove() {
+	for ; g.parent != nil && g.members.Len() == 0; g = g.parent {
+		g.parent.members.Remove(g.place)
+		delete(g.parent.named, g.name)
+		g.place = nil
+	}
+}

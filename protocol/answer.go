@@ -1,0 +1,101 @@
+package protocol
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+)
+
+// An Answer is what a query gets. The node that was asked has f others look
+// it up and sign it too, so a device needs no second connection to believe it.
+type Answer struct {
+	Body  []byte // an encoded Update or, for any other kind of query, a View as JSON
+	Votes []Vote // in rising order
+}
+
+func (a *Answer) walk(c *codec) {
+	c.version()
+	c.bytes(&a.Body, MaxAnswerBytes)
+	list(c, &a.Votes, MaxNodes, (*Vote).walk)
+}
+
+// Encode returns the answer's bytes.
+func (a *Answer) Encode() []byte { return encode(a.walk) }
+
+// DecodeAnswer reads an answer without verifying it.
+func DecodeAnswer(b []byte) (*Answer, error) { return decodeAs(b, (*Answer).walk) }
+
+// Body returns what was found for q as the bytes that nodes sign. They are the same on every honest node.
+func (q *Query) Body(found *View) []byte {
+	if q.Kind == QueryUpdate {
+		return found.Update().Encode()
+	}
+	body, _ := json.Marshal(found) // it has nothing that JSON cannot hold
+	return body
+}
+
+// View decodes the answer to any query but an update.
+func (a *Answer) View() (*View, error) {
+	v := new(View)
+	if err := json.Unmarshal(a.Body, v); err != nil {
+		return nil, Errorf(Malformed, "cannot read the answer: %v", err)
+	}
+	return v, nil
+}
+
+// Update decodes the answer to a QueryUpdate.
+func (a *Answer) Update() (*Update, error) { return decodeAs(a.Body, (*Update).walk) }
+
+// An AnswerMessage is what nodes sign for an answer.
+type AnswerMessage []byte
+
+// AnswerMessage binds a body to the query that it answers.
+func (q *Query) AnswerMessage(ledger Hash, body []byte) AnswerMessage {
+	asked, answered := HashOf(q.message(ledger)), HashOf(body)
+	return purpose("answer").tagged(ledger, func(c *codec) {
+		c.fixed(asked[:])
+		c.fixed(answered[:])
+	})
+}
+
+// Sign returns a node's signature.
+func (m AnswerMessage) Sign(key ed25519.PrivateKey) Signature { return sign(key, m) }
+
+// SignedBy reports whether sig is key's signature.
+func (m AnswerMessage) SignedBy(key PublicKey, sig Signature) bool { return key.signed(m, sig) }
+
+// VerifyAnswer decodes an answer, and checks that f+1 nodes of the newest committee
+// signed it for this query. If q.Alone is set, the node that was asked is enough.
+func (r *Roster) VerifyAnswer(q *Query, raw []byte) (*Answer, error) {
+	a, err := DecodeAnswer(raw)
+	if err != nil {
+		return nil, err
+	}
+	committee, message, previous := r.Committee(), q.AnswerMessage(r.Ledger, a.Body), -1
+	if q.Alone && len(a.Votes) == 1 && message.SignedBy(q.Node, a.Votes[0].Signature) {
+		return a, nil
+	}
+	if len(a.Votes) <= committee.F() {
+		return nil, Errorf(BadProof, "%d nodes have signed the answer, and it takes %d", len(a.Votes), committee.F()+1)
+	}
+	for _, v := range a.Votes {
+		if v.Node <= previous || v.Node >= len(committee.Nodes) || !message.SignedBy(committee.Nodes[v.Node].Key, v.Signature) {
+			return nil, Errorf(BadSignature, "the answer is not signed by different nodes of the committee")
+		}
+		previous = v.Node
+	}
+	return a, nil
+}
+
+// VerifyUpdate is VerifyAnswer for a QueryUpdate. The node that was asked picks
+// the height, and its peers sign at any, so that is checked too.
+func (r *Roster) VerifyUpdate(q *Query, raw []byte) (*Update, error) {
+	a, err := r.VerifyAnswer(q, raw)
+	if err != nil {
+		return nil, err
+	}
+	u, err := a.Update()
+	if err == nil && (u.Account.Height < q.Height || len(u.Fates) != len(q.Spends)) {
+		return nil, Errorf(Malformed, "the update does not fit the query")
+	}
+	return u, err
+}
