@@ -14,6 +14,10 @@ type Synced struct {
 	device.Status
 	// Refusal is why there was no refill, or protocol.OK. Its Err explains it.
 	Refusal protocol.Code
+	// Balance is the account's, just after the sync. It is nil if the device won no grant, or its answer came very late.
+	Balance *protocol.Amount
+	// Rush says that payers are syncing in great numbers, so that whatever can wait should.
+	Rush bool
 }
 
 // maxRequests bounds the requests of one sync. A second is needed now and then,
@@ -150,7 +154,7 @@ func (c *Client) handOver(ctx context.Context, d *device.Device, next func() (de
 			err = cmp.Or(verdict, protocol.Gap).Err()
 		}
 		if err != nil || !offer.More {
-			return Synced{Status: status, Refusal: verdict}, f.Result.Standing, err
+			return Synced{Status: status, Refusal: verdict, Balance: f.Balance(offer.Command), Rush: f.Result.Rush}, f.Result.Standing, err
 		}
 	}
 }

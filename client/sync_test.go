@@ -318,3 +318,18 @@ func TestASyncThatIsCutWhileItGivesBackHasStillSucceeded(t *testing.T) {
 		require.Error(t, ctx.Err())
 	})
 }
+
+func TestASyncTellsTheBalanceToItsDeviceAlone(t *testing.T) {
+	n := newNetwork(t)
+	payer, shop := n.newMember(1000), n.newMember(0)
+	payer.pay(shop, 300)
+	require.EqualValues(t, -300, *fixture.Must(n.client().Sync(n.soon(), payer.Device, 0)).Balance)
+	require.EqualValues(t, 300, *fixture.Must(n.client().Sync(n.soon(), shop.Device, 0)).Balance)
+
+	sync := fixture.Must(payer.Ask(0)).Command
+	first, again := fixture.Must(n.Committee.Submit(sync)), fixture.Must(n.Committee.Submit(sync))
+	require.EqualValues(t, -300, *again.Balance(sync))
+	require.NotEqual(t, first.Result.Balance, again.Result.Balance, "a payee could tell how the balance has moved")
+	n.Pass(3 * time.Minute)
+	require.Nil(t, fixture.Must(n.Committee.Submit(sync)).Balance(sync), "a node that saw the sync could watch the account")
+}

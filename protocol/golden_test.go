@@ -41,7 +41,7 @@ func confirm(result Result, outcome Outcome, n int, handovers ...Confirmation) *
 }
 
 func grantOf(log *fixture.Log, tip uint64, allowance Amount) Result {
-	return Result{Command: Mark{1}, Standing: &Standing{
+	return Result{Command: Mark{1}, Balance: MaskBalance(-5, Hash{1}, 9), Standing: &Standing{
 		Device: log.Device, Account: 12, Key: PublicKeyOf(log.Key), Name: "Ada Thorne", Tip: tip, TipMark: HeadMark(log.Head(tip)),
 		Allowance: allowance, Granted: 3, Expires: fixture.Founded.Add(fixture.Lifetime), Request: 3, Keep: allowance,
 	}}

@@ -1,5 +1,7 @@
 package protocol
 
+import "encoding/binary"
+
 // A Result is the ledger's answer to one command.
 type Result struct {
 	Command Mark // the CommandID; zero for a handover
@@ -8,6 +10,9 @@ type Result struct {
 	// Standing answers a sync, whatever the code: the segment may have been
 	// confirmed although the refill was refused.
 	Standing *Standing
+	// With a Standing, these let a device that has nothing else to ask do without a query.
+	Balance MaskedBalance
+	Rush    bool // as in an Update
 
 	// For an order that opened accounts or added a device: the first of each.
 	Account AccountID
@@ -54,6 +59,29 @@ type Standing struct {
 	Lost bool // it was reported lost, which a verdict on its entries would not say
 }
 
+// A MaskedBalance is an account's balance just after a sync, or zeros if the result does not tell it. Payees see
+// results in receipts, so it is masked by the sync's whole hash, of which a result shows only half.
+type MaskedBalance [8]byte
+
+func balanceMask(sync Hash, height uint64) uint64 {
+	mask := HashOf(purpose("balance").tagged(sync, func(c *codec) { number(c, &height) }))
+	return binary.BigEndian.Uint64(mask[:])
+}
+
+// MaskBalance masks a balance for whoever has the sync with some hash.
+func MaskBalance(balance Amount, sync Hash, height uint64) (masked MaskedBalance) {
+	binary.BigEndian.PutUint64(masked[:], uint64(balance)^balanceMask(sync, height))
+	return masked
+}
+
+// Balance returns the balance that the confirmation of a sync tells, or nil.
+func (f *Confirmation) Balance(sync []byte) *Amount {
+	if f.Result.Balance == (MaskedBalance{}) {
+		return nil
+	}
+	return new(Amount(binary.BigEndian.Uint64(f.Result.Balance[:]) ^ balanceMask(HashOf(sync), f.Outcome.Height)))
+}
+
 func (s *Standing) walk(c *codec) {
 	number(c, &s.Device)
 	number(c, &s.Account)
@@ -74,7 +102,10 @@ func (s *Standing) walk(c *codec) {
 func (r *Result) walk(c *codec) {
 	c.fixed(r.Command[:])
 	r.Code.walk(c)
-	optional(c, &r.Standing, (*Standing).walk)
+	if optional(c, &r.Standing, (*Standing).walk); r.Standing != nil {
+		c.fixed(r.Balance[:])
+		c.flag(&r.Rush)
+	}
 	number(c, &r.Account)
 	number(c, &r.Device)
 	if optional(c, &r.Committee, (*Committee).walk); r.Committee != nil {

@@ -30,7 +30,17 @@ func (l *Ledger) sync(v *protocol.Verified) (result protocol.Result, changed boo
 		refusal, fresh := l.refill(id, request, v.Segment.Last())
 		code, changed = cmp.Or(code, refusal), changed || fresh
 	}
-	return protocol.Result{Code: code, Standing: l.standing(id, request)}, changed
+	return protocol.Result{Code: code, Standing: l.standing(id, request), Balance: l.balanceFor(v), Rush: l.Rush()}, changed
+}
+
+// balanceFor tells the balance to a sync that has just won its grant. Any node that has seen
+// a sync can send it again, so that lasts no longer than a query does.
+func (l *Ledger) balanceFor(v *protocol.Verified) protocol.MaskedBalance {
+	d := l.devices.at(v.Device)
+	if d.granted == 0 || d.granted != v.Sync.Request.Number || d.lost || l.now > d.since.Add(protocol.QueryLifetime) {
+		return protocol.MaskedBalance{}
+	}
+	return protocol.MaskBalance(*l.balances.at(d.account), v.Hash, l.height)
 }
 
 // tailIsWhole reports whether a hand-in's tail reaches back to its grant, or is full.
