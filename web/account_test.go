@@ -200,44 +200,6 @@ func TestHistoryHasReferencesRefundsAndASpreadsheet(t *testing.T) {
 	ada.Inspect("home-small")
 }
 
-func TestAPinLocksTheWalletAndTheSheetOpensIt(t *testing.T) {
-	c := up(t)
-	ada := readyMember(t, c, "Ada Thorne", 400_00)
-	ada.phone.SetOnline(false)
-	ada.Press("Settings", "PIN")
-	ada.Type("New PIN", "2468")
-	ada.Type("New PIN again", "2468")
-	ada.Inspect("set-pin")
-	ada.Press("Save")
-	ada.See("Your devices")
-
-	ada.reopen()
-	ada.See("Your wallet is locked")
-	ada.Inspect("locked")
-	if got := ada.call("pay", map[string]any{"account": protocol.Reserve, "amount": 1}); got != "locked" {
-		t.Errorf("a locked wallet answered a payment with %q", got)
-	}
-	ada.Type("Your PIN", "2468")
-	ada.Press("Unlock")
-	ada.See("You can spend on this device")
-
-	ada.reopen()
-	for range 5 {
-		ada.Type("Your PIN", "1111")
-		ada.Press("Unlock")
-		ada.See("That PIN is wrong")
-	}
-	ada.reopen()
-	ada.Type("Your PIN", "2468")
-	ada.Press("Unlock")
-	ada.See("Too many wrong PINs")
-	ada.Press("Forgot your PIN")
-	ada.paste(protocol.NewRecoveryKey(ada.key.Account).Text())
-	ada.See("is for another account")
-	ada.paste(ada.key.Text())
-	ada.See("You can spend on this device")
-}
-
 // readBack goes on from the recovery sheet, and types the words of key that the wallet asks for.
 func (m *member) readBack(key protocol.RecoveryKey) {
 	m.t.Helper()

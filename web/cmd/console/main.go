@@ -36,6 +36,7 @@ func main() {
 		"invitations": signedIn(c, console.Steward.Invitations),
 		"discard":     signedIn(c, console.Steward.Discard),
 	})
+	select {}
 }
 
 func signedIn[A, R any](c *console.Console, method func(console.Steward, context.Context, A) (R, error)) bridge.Method {

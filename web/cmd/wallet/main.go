@@ -5,74 +5,55 @@
 package main
 
 import (
-	"context"
-	"fmt"
 	"os"
-	"time"
 
 	"ferrowmere.coop/tallyline/web/internal/bridge"
-	"ferrowmere.coop/tallyline/web/internal/wallet"
 )
 
 func main() {
-	w, err := open(os.Args[1], os.Args[2])
-	if err != nil {
+	if err := start(os.Args[1], os.Args[2]); err != nil {
 		bridge.Fail(err)
 		return
 	}
-	bridge.Serve(map[string]bridge.Method{
-		"view":     bridge.Func(w.View),
-		"sync":     bridge.Func(w.Sync),
-		"trouble":  bridge.Func(w.Trouble),
-		"lock":     bridge.Func(w.Lock),
-		"unlock":   bridge.Func(w.Unlock),
-		"resetPin": bridge.Func(w.ResetPin),
-
-		"readKey":           guarded(w, w.ReadKey),
-		"devicesOf":         guarded(w, w.DevicesOf),
-		"join":              guarded(w, w.Join),
-		"recoveryKey":       guarded(w, w.RecoveryKey),
-		"forgetRecoveryKey": guarded(w, w.ForgetRecoveryKey),
-		"readRequest":       guarded(w, w.ReadRequest),
-		"draft":             guarded(w, w.Draft),
-		"draftRefund":       guarded(w, w.DraftRefund),
-		"prepare":           guarded(w, w.Prepare),
-		"pay":               guarded(w, w.Pay),
-		"receipt":           guarded(w, w.Receipt),
-		"request":           guarded(w, w.Request),
-		"receive":           guarded(w, w.Receive),
-		"rename":            guarded(w, w.Rename),
-		"payment":           guarded(w, w.Payment),
-		"search":            guarded(w, w.Search),
-		"takings":           guarded(w, w.Takings),
-		"export":            guarded(w, w.Export),
-		"fillHistory":       guarded(w, w.FillHistory),
-		"hasNews":           guarded(w, w.HasNews),
-		"setPin":            guarded(w, w.SetPin),
-		"setWant":           guarded(w, w.SetWant),
-		"setOnline":         guarded(w, w.SetOnline),
-		"setMain":           guarded(w, w.SetMain),
-		"declineMain":       guarded(w, w.DeclineMain),
-		"pause":             guarded(w, w.Pause),
-		"resume":            guarded(w, w.Resume),
-		"reportLost":        guarded(w, w.ReportLost),
-		"retire":            guarded(w, w.Retire),
-		"startOver":         guarded(w, w.StartOver),
-	})
+	select {}
 }
 
-func guarded[A, R any](w *wallet.Wallet, method func(context.Context, A) (R, error)) bridge.Method {
-	return bridge.Func(wallet.Guard(w, method))
-}
+func (p *program) methods() map[string]bridge.Method {
+	w := p.wallet
+	return map[string]bridge.Method{
+		"view":    bridge.Func(p.view),
+		"sync":    bridge.Func(p.sync),
+		"setLock": bridge.Func(p.setLock),
+		"trouble": bridge.Func(w.Trouble),
 
-func open(name, near string) (*wallet.Wallet, error) {
-	roster, err := bridge.Roster()
-	if err != nil {
-		return nil, err
+		"readKey":           bridge.Func(w.ReadKey),
+		"devicesOf":         bridge.Func(w.DevicesOf),
+		"join":              bridge.Func(w.Join),
+		"recoveryKey":       bridge.Func(w.RecoveryKey),
+		"forgetRecoveryKey": bridge.Func(w.ForgetRecoveryKey),
+		"readRequest":       bridge.Func(w.ReadRequest),
+		"draft":             bridge.Func(w.Draft),
+		"draftRefund":       bridge.Func(w.DraftRefund),
+		"prepare":           bridge.Func(w.Prepare),
+		"pay":               bridge.Func(w.Pay),
+		"receipt":           bridge.Func(w.Receipt),
+		"request":           bridge.Func(w.Request),
+		"receive":           bridge.Func(w.Receive),
+		"rename":            bridge.Func(w.Rename),
+		"payment":           bridge.Func(w.Payment),
+		"search":            bridge.Func(w.Search),
+		"takings":           bridge.Func(w.Takings),
+		"export":            bridge.Func(w.Export),
+		"fillHistory":       bridge.Func(w.FillHistory),
+		"hasNews":           bridge.Func(w.HasNews),
+		"setWant":           bridge.Func(w.SetWant),
+		"setOnline":         bridge.Func(w.SetOnline),
+		"setMain":           bridge.Func(w.SetMain),
+		"declineMain":       bridge.Func(w.DeclineMain),
+		"pause":             bridge.Func(w.Pause),
+		"resume":            bridge.Func(w.Resume),
+		"reportLost":        bridge.Func(w.ReportLost),
+		"retire":            bridge.Func(w.Retire),
+		"startOver":         bridge.Func(w.StartOver),
 	}
-	database, err := bridge.OpenDatabase(fmt.Sprintf("tallyline/%s/%s", roster.Ledger, name))
-	if err != nil {
-		return nil, err
-	}
-	return wallet.Open(wallet.Config{Roster: roster, Transport: bridge.NewTransport(near), Near: near, Storage: database.List, Erase: database.Erase, Now: time.Now})
 }

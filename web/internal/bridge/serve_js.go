@@ -39,7 +39,7 @@ func Func[A, R any](f func(context.Context, A) (R, error)) Method {
 // Fail tells the page why the program cannot start.
 func Fail(err error) { host().Call("fail", string(protocol.CodeOf(err)), err.Error()) }
 
-// Serve answers the page's calls for ever, each in a goroutine of its own, so
+// Serve has the page's calls answered from now on, each in a goroutine of its own, so
 // that a payment never waits for a sync. It adds the methods for QR codes.
 func Serve(methods map[string]Method) {
 	all := codeMethods()
@@ -53,7 +53,6 @@ func Serve(methods map[string]Method) {
 		go func() { answer.Invoke(encode(invoke(all[name], args, bytes))) }()
 		return nil
 	}))
-	select {}
 }
 
 // invoke survives a panic: one odd picture must not stop a member from paying.

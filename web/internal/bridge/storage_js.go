@@ -25,6 +25,20 @@ func (d Database) List(name string) device.Storage {
 	return list{d.handle.Call("list", name)}
 }
 
+// Encrypted is List for records that are kept under an AES key.
+func (d Database) Encrypted(name string, key []byte) device.Storage {
+	return list{d.handle.Call("list", name, fromBytes(key))}
+}
+
+// Stretch is the browser's PBKDF2 with SHA-256.
+func Stretch(passphrase string, salt []byte, rounds int) (key [32]byte, err error) {
+	stretched, err := await(host(), "stretch", passphrase, fromBytes(salt), rounds)
+	if err == nil {
+		js.CopyBytesToGo(key[:], stretched)
+	}
+	return key, err
+}
+
 // Erase deletes the database. Every tab's handles on it fail from then on.
 func (d Database) Erase() error {
 	_, err := await(d.handle, "erase")
@@ -42,7 +56,7 @@ func (l list) Lock() (records [][]byte, changed bool, err error) {
 	array := found.Get("records")
 	if have, want := array.Length(), found.Get("expected").Int(); have != want {
 		l.Unlock()
-		return nil, false, fmt.Errorf("%w: the browser holds %d of its %d records", device.ErrCorrupt, have, want)
+		return nil, false, fmt.Errorf("%w: the browser can read %d of its %d records", device.ErrCorrupt, have, want)
 	}
 	for i := range array.Length() {
 		records = append(records, toBytes(array.Index(i)))

@@ -124,6 +124,15 @@ func (w *Wallet) enrol(ctx context.Context, c *client.Client, plan joining) erro
 	return c.Accept(ctx, w.device, plan.Device, key, replacement)
 }
 
+// RecoveryPublicKey returns the account's, as of the last sync.
+func (w *Wallet) RecoveryPublicKey() (protocol.PublicKey, error) {
+	book, err := w.notebook.Read()
+	if err != nil || book.Account == nil {
+		return protocol.PublicKey{}, cmp.Or(err, protocol.Errorf(protocol.Unavailable, "the wallet has not read its account yet"))
+	}
+	return book.Account.Recovery, nil
+}
+
 // RecoveryKey returns the key for the recovery sheet, while the wallet still has it.
 func (w *Wallet) RecoveryKey(context.Context, None) (string, error) {
 	book, err := w.notebook.Read()

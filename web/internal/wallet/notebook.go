@@ -15,7 +15,6 @@ type notebook struct {
 	Joining *joining `json:"joining,omitzero"`
 	// Sheet is the account's new recovery key, until the member has it on paper.
 	Sheet   string `json:"sheet,omitzero"`
-	Pin     *pin   `json:"pin,omitzero"`
 	Retired bool   `json:"retired,omitzero"`
 	// NotMain says that the member has declined to make this the main device.
 	NotMain bool `json:"not_main,omitzero"`

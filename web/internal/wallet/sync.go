@@ -26,7 +26,7 @@ type Synced struct {
 var stops = []protocol.Code{protocol.Paused, protocol.Suspended, protocol.Lost, protocol.Barred}
 
 // Sync does all that needs signal: it finishes joining, hands over the log, gets a refill, settles
-// receipts and reads the account. It runs while the wallet is locked too.
+// receipts and reads the account.
 func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err error) {
 	book, err := w.notebook.Read()
 	if err != nil || book.Retired {

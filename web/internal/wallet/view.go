@@ -22,7 +22,7 @@ const (
 	PhaseRetired   Phase = "retired"
 )
 
-// A View is all that the screens show. While the wallet is locked it has only the first group of fields.
+// A View is all that the screens show.
 type View struct {
 	Phase        Phase  `json:"phase"`
 	Cooperative  string `json:"cooperative"`
@@ -32,7 +32,6 @@ type View struct {
 	Account     protocol.AccountID `json:"account"`
 	Device      protocol.DeviceID  `json:"device"`
 	Name        string             `json:"name"`
-	HasPin      bool               `json:"hasPin"`
 	Remaining   protocol.Amount    `json:"remaining"`
 	Expires     protocol.Time      `json:"expires"` // on the device's clock; 0 with no grant
 	Expired     bool               `json:"expired"`
@@ -69,11 +68,8 @@ func (w *Wallet) View(context.Context, None) (View, error) {
 		Phase: w.phase(book, status), Cooperative: w.config.Roster.Charter.Name,
 		MayStartOver: erasable(book, status), Unconfirmed: unconfirmed(status),
 	}
-	if v.Phase == PhaseLocked {
-		return v, nil
-	}
 	v.Account, v.Device, v.Remaining, v.Expired = status.Account, status.Device, status.Remaining, status.Expired
-	v.HasPin, v.Stopped, v.Funds, v.Names = book.Pin != nil, book.Stopped, book.Account, book.Names
+	v.Stopped, v.Funds, v.Names = book.Stopped, book.Account, book.Names
 	v.Want, v.Online, v.OfferMain = status.Want, status.Online, !book.NotMain && client.SuggestsMain(status, book.Account)
 	v.MayHaveExpired, v.ClockSlow = status.MayHaveExpired, status.Slow > 0
 	if book.Account != nil {
@@ -125,8 +121,6 @@ func (w *Wallet) phase(book notebook, status device.Status) Phase {
 		return PhaseEnrolling
 	case status.Device == 0:
 		return PhaseNew
-	case w.isLocked(book):
-		return PhaseLocked
 	case book.Sheet != "":
 		return PhaseSheet
 	case book.Retired:

@@ -2,7 +2,7 @@
 //
 // The device's log alone is the truth about money. The notebook holds what is only for show or can
 // be fetched again, and the recovery key until the member has it on paper. Each tab has a Wallet of
-// its own over the same storage, so nothing here is remembered between calls except the lock, and which node to ask.
+// its own over the same storage, so nothing here is remembered between calls except which node to ask.
 package wallet
 
 import (
@@ -23,11 +23,6 @@ const (
 	OwnAccount       protocol.Code = "own_account"
 	OverRefund       protocol.Code = "over_refund"
 	StillUnconfirmed protocol.Code = "still_unconfirmed"
-	Locked           protocol.Code = "locked"
-	WrongPin         protocol.Code = "wrong_pin"
-	PinWait          protocol.Code = "pin_wait"
-	BadPin           protocol.Code = "bad_pin"
-	PinsDiffer       protocol.Code = "pins_differ"
 )
 
 // recent is how many lines of the statement a sync brings, and how many confirmed payments a View has.
@@ -58,9 +53,8 @@ type Wallet struct {
 	notebook  *shelf.Shelf[notebook]
 	history   *shelf.Shelf[history]
 	receipts  *shelf.Shelf[receipts]
-	names     *shelf.Map // attested names, by account number
-	notes     *shelf.Map // what requests were for, by their references
-	unlocked  atomic.Bool
+	names     *shelf.Map   // attested names, by account number
+	notes     *shelf.Map   // what requests were for, by their references
 	trouble   atomic.Value // a client.Trouble
 	connected atomic.Bool
 }

@@ -3,6 +3,7 @@
 // Records are numbered for ever upward, and a list's head says which numbers it holds. So a tab
 // can tell from the head alone whether another tab has written, and a missing record shows.
 // A Web Lock makes tabs take turns; the browser frees it if its holder dies.
+// A list with a key encrypts each record, bound to its place.
 
 const stores = ["heads", "records"];
 const emptyHead = { first: 0, next: 0 };
@@ -19,13 +20,22 @@ const committed = (transaction) =>
     transaction.onabort = () => reject(transaction.error ?? new Error("the write was aborted"));
   });
 
+const utf8 = (text) => new TextEncoder().encode(text);
+const nonceBytes = 12;
+
+/** Turns a passphrase into 32 bytes, slowly. */
+export async function stretch(passphrase, salt, iterations) {
+  const key = await crypto.subtle.importKey("raw", utf8(passphrase.normalize("NFKC")), "PBKDF2", false, ["deriveBits"]);
+  return new Uint8Array(await crypto.subtle.deriveBits({ name: "PBKDF2", hash: "SHA-256", salt, iterations }, key, 256));
+}
+
 export async function openDatabase(name) {
   const request = indexedDB.open(name, 1);
   request.onupgradeneeded = () => stores.forEach((store) => request.result.createObjectStore(store));
   const database = await result(request);
   database.onversionchange = () => database.close(); // or erasing it would wait for every tab
   return {
-    list: (listName) => new List(database, listName),
+    list: (listName, key) => new List(database, listName, key),
     erase: () => result(indexedDB.deleteDatabase(name)),
   };
 }
@@ -33,12 +43,14 @@ export async function openDatabase(name) {
 class List {
   #database;
   #name;
+  #key; // a promise, if the list is encrypted
   #head; // as this handle last saw it
   #release;
 
-  constructor(database, name) {
+  constructor(database, name, key) {
     this.#database = database;
     this.#name = name;
+    this.#key = key && crypto.subtle.importKey("raw", key, "AES-GCM", false, ["encrypt", "decrypt"]);
   }
 
   /** Waits for its turn. Resolves to {records, expected} if the list has changed, else to null. */
@@ -70,7 +82,8 @@ class List {
     const transaction = this.#database.transaction(stores);
     const head = (await result(transaction.objectStore("heads").get(this.#name))) ?? emptyHead;
     if (this.#head && head.next === this.#head.next) return null;
-    const records = await result(transaction.objectStore("records").getAll(this.#below(Infinity)));
+    let records = await result(transaction.objectStore("records").getAll(this.#below(Infinity)));
+    if (this.#key) records = (await Promise.all(records.map((record, i) => this.#decrypt(record, head.first + i)))).filter(Boolean);
     const expected = head.next - head.first;
     if (records.length === expected) this.#head = head;
     return { records, expected };
@@ -80,6 +93,7 @@ class List {
     const { next } = this.#head;
     const head = { first, next: next + 1 };
     this.#head = undefined; // after a failure of any kind, the next lock reads the list afresh
+    if (this.#key) record = await this.#encrypt(record, next);
     // Without "strict", the browser reports success while the write is still in memory.
     const transaction = this.#database.transaction(stores, "readwrite", { durability: "strict" });
     try {
@@ -93,6 +107,20 @@ class List {
     }
     await committed(transaction);
     this.#head = head;
+  }
+
+  async #encrypt(record, number) {
+    const nonce = crypto.getRandomValues(new Uint8Array(nonceBytes));
+    return { nonce, sealed: await crypto.subtle.encrypt(this.#cipher(nonce, number), await this.#key, record) };
+  }
+
+  /** Resolves to undefined for a record that is damaged, which then counts as missing. */
+  async #decrypt({ nonce, sealed }, number) {
+    return crypto.subtle.decrypt(this.#cipher(nonce, number), await this.#key, sealed).then((plain) => new Uint8Array(plain), () => {});
+  }
+
+  #cipher(iv, number) {
+    return { name: "AES-GCM", iv, additionalData: utf8(`${this.#name}/${number}`) };
   }
 
   #below(number) {

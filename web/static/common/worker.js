@@ -11,14 +11,14 @@ async function download(path) {
 
 async function run({ program, args }) {
   // Imported only now, when the service worker can tell whose worker is asking.
-  const [{ openDatabase }, { post }] = await Promise.all([import("./database.js"), import("./network.js"), import("../wasm_exec.js")]);
+  const [{ openDatabase, stretch }, { post }] = await Promise.all([import("./database.js"), import("./network.js"), import("../wasm_exec.js")]);
   const go = new Go();
   go.argv = [program, ...args];
   const [{ instance }, charter, handovers] = await Promise.all([
     WebAssembly.instantiateStreaming(download(`../${program}.wasm`), go.importObject),
     ...["../charter.json", "../handovers.txt"].map(async (path) => (await download(path)).text()),
   ]);
-  globalThis.host = { charter, handovers, openDatabase, post, serve, fail };
+  globalThis.host = { charter, handovers, openDatabase, stretch, post, serve, fail };
   await go.run(instance);
   throw new Error(`${program} has stopped`);
 }

@@ -7,7 +7,7 @@ import { history, payment, rename } from "./screens/history.js";
 import { home } from "./screens/home.js";
 import { enrolling, invited, recoverySheet, restore, welcome } from "./screens/join.js";
 import { pay, payTo, refund } from "./screens/pay.js";
-import { changePin, forgotPin, locked, lockWhenLeft } from "./screens/pin.js";
+import { forgotLock, lock, locked, lockWhenLeft } from "./screens/lock.js";
 import { scanReceipt } from "./screens/receive.js";
 import { addDevice, pause, reportLost, retire, retired } from "./screens/safety.js";
 import { broken, device, settings, signal } from "./screens/settings.js";
@@ -17,7 +17,7 @@ import { onChange, profile, refresh, state } from "./state.js";
 import { connectEarly, syncByItself } from "./sync.js";
 
 const routes = {
-  addDevice, carry, changePin, device, funds, getPaid, history, pause, pay, payment, payTo,
+  addDevice, carry, device, funds, getPaid, history, lock, pause, pay, payment, payTo,
   refund, rename, reportLost, retire, scanReceipt, settings, signal, standing, takings,
 };
 
@@ -28,7 +28,7 @@ const phases = {
   new: (name) => pick({ invited, restore }, name) ?? welcome,
   enrolling: () => enrolling,
   sheet: () => recoverySheet,
-  locked: (name) => pick({ forgotPin }, name) ?? locked,
+  locked: (name) => pick({ forgotLock }, name) ?? locked,
   retired: () => retired,
   ready: (name) => pick(routes, name) ?? home,
 };

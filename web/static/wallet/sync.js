@@ -57,7 +57,7 @@ export function syncByItself() {
 }
 
 async function attempt(args) {
-  if (["new", "retired"].includes(state.phase)) return;
+  if (["new", "locked", "retired"].includes(state.phase)) return;
   clearTimeout(timer);
   let outcome;
   const watch = { on: true };

@@ -328,20 +328,20 @@ export default {
     codeLabel: "QR code of the wallet's address",
   },
 
-  pin: {
-    title: "PIN",
-    on: "On",
+  lock: {
+    title: "Lock",
     off: "Off",
-    why: "A PIN stops someone who picks up your phone from opening the wallet. Keep the phone's own screen lock on as well.",
-    current: "Current PIN",
-    new: "New PIN",
-    again: "New PIN again",
-    hint: "Four digits or more.",
-    removeHint: "Four digits or more. Leave it empty to have no PIN.",
+    kinds: { pin: "PIN", passphrase: "Passphrase", passkey: "Passkey" },
+    why: "A lock encrypts your wallet on this device. If you cannot unlock it, only your recovery sheet can.",
+    usePasskey: "Use this device's fingerprint, face or screen lock",
+    typed: "Lock with a passphrase or PIN",
+    worth: "A PIN stops someone who picks up your phone. Someone who copies its files can try every six-digit PIN in minutes. Five random words would take them centuries.",
+    new: "New passphrase or PIN",
+    again: "The same again",
+    remove: "Remove the lock",
     locked: "Your wallet is locked",
-    yours: "Your PIN",
     unlock: "Unlock",
-    forgot: "Forgot your PIN?",
+    forgot: "Use my recovery sheet",
   },
 
   pause: {
@@ -427,11 +427,10 @@ export default {
     suspended: `The stewards have suspended this account. ${askSteward}`,
     receipts_waiting: "Some payments to you are not confirmed yet. Try again in a while.",
     still_unconfirmed: "Some payments are not confirmed yet. Try again in a while.",
-    locked: "The wallet is locked.",
-    wrong_pin: "That PIN is wrong.",
-    pin_wait: "Too many wrong PINs. Wait a while, or use your recovery sheet.",
-    bad_pin: "A PIN has four digits or more.",
-    pins_differ: "The two PINs are not the same.",
+    wrong_secret: "That does not unlock the wallet. Try again, or use your recovery sheet.",
+    too_many_tries: "Too many wrong tries. Wait a while, or use your recovery sheet.",
+    secrets_differ: "The two are not the same.",
+    no_passkey: "The passkey did not work. Try again, or use another way.",
 
     // The network and the device itself
     unavailable: "The cooperative cannot be reached just now. Paying still works; this needs signal.",

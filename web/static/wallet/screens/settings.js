@@ -27,7 +27,7 @@ export function settings() {
         row({ address: "signal", badge: icon("pulse"), title: t.signal.title, detail: t.signal[state.online ? "always" : "sometimes"].label }),
       ])),
       section(t.settings.safety, list([
-        row({ address: "changePin", badge: icon("lock"), title: t.pin.title, detail: state.hasPin ? t.pin.on : t.pin.off }),
+        row({ address: "lock", badge: icon("lock"), title: t.lock.title, detail: t.lock.kinds[state.lock.kind] ?? t.lock.off }),
         row({ address: "pause", badge: icon("pause"), title: paused ? t.pause.lift : t.pause.title, detail: paused ? t.pause.on : t.pause.when }),
         row({ address: "retire", badge: icon("cross"), title: t.retire.title, detail: t.retire.when }),
       ])),

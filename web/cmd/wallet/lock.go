@@ -1,0 +1,92 @@
+//go:build js
+
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/web/internal/bridge"
+	"ferrowmere.coop/tallyline/web/internal/vault"
+	"ferrowmere.coop/tallyline/web/internal/wallet"
+)
+
+// A program is a wallet behind its vault. While that is locked there is no wallet, since its records cannot be read.
+type program struct {
+	config   wallet.Config
+	database bridge.Database
+	vault    *vault.Vault
+	wallet   *wallet.Wallet
+}
+
+// start serves the wallet, or the lock's few calls.
+func start(name, near string) (err error) {
+	p := &program{config: wallet.Config{Transport: bridge.NewTransport(near), Near: near, Now: time.Now}}
+	if p.config.Roster, err = bridge.Roster(); err != nil {
+		return err
+	}
+	name = fmt.Sprintf("tallyline/%s/%s", p.config.Roster.Ledger, name)
+	if p.database, err = bridge.OpenDatabase(name); err != nil {
+		return err
+	}
+	keyring := func(version int) (vault.Database, error) {
+		return bridge.OpenDatabase(fmt.Sprintf("%s#key%d", name, version))
+	}
+	if p.vault, err = vault.Open(vault.Config{Index: p.database.List("vault"), Database: keyring, Stretch: bridge.Stretch, Now: time.Now}); err != nil {
+		return err
+	}
+	if p.vault.Key() != nil {
+		return p.open()
+	}
+	bridge.Serve(map[string]bridge.Method{"view": bridge.Func(p.view), "unlock": bridge.Func(p.unlock)})
+	return nil
+}
+
+func (p *program) open() (err error) {
+	p.config.Storage = func(name string) device.Storage { return p.database.Encrypted(name, p.vault.Key()) }
+	p.config.Erase = func() error { return p.vault.Erase(p.database.Erase) }
+	if p.wallet, err = wallet.Open(p.config); err == nil {
+		bridge.Serve(p.methods())
+	}
+	return err
+}
+
+func (p *program) unlock(_ context.Context, s vault.Secret) (wallet.None, error) {
+	if err := p.vault.Unlock(s); err != nil {
+		return wallet.None{}, err
+	}
+	return wallet.None{}, p.open()
+}
+
+type view struct {
+	wallet.View
+	Lock vault.Lock `json:"lock"`
+}
+
+func (p *program) view(ctx context.Context, _ wallet.None) (v view, err error) {
+	v.Lock, v.Phase, v.Cooperative = p.vault.Lock(), wallet.PhaseLocked, p.config.Roster.Charter.Name
+	if p.wallet != nil {
+		v.View, err = p.wallet.View(ctx, wallet.None{})
+	}
+	return v, err
+}
+
+// sync also keeps the lock in step with the account's recovery key, and with other tabs.
+func (p *program) sync(ctx context.Context, wish wallet.SyncWish) (wallet.Synced, error) {
+	synced, err := p.wallet.Sync(ctx, wish)
+	if recovery, unknown := p.wallet.RecoveryPublicKey(); unknown == nil {
+		err = cmp.Or(err, p.vault.Follow(recovery))
+	}
+	return synced, err
+}
+
+func (p *program) setLock(_ context.Context, s vault.Secret) (wallet.None, error) {
+	recovery, err := p.wallet.RecoveryPublicKey()
+	if err != nil {
+		return wallet.None{}, err
+	}
+	return wallet.None{}, p.vault.SetLock(s, recovery)
+}

@@ -1,0 +1,38 @@
+package browsertest
+
+import (
+	"bytes"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/stretchr/testify/require"
+)
+
+// FilesWith lists the files on the phone that hold some bytes, as a thief who copied them all would find them.
+func (b *Browser) FilesWith(secret []byte) (paths []string) {
+	b.t.Helper()
+	require.NoError(b.t, filepath.WalkDir(filepath.Join(b.dir, "profile"), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			if content, _ := os.ReadFile(path); bytes.Contains(content, secret) {
+				paths = append(paths, path)
+			}
+		}
+		return nil // the browser deletes files as it runs
+	}))
+	return paths
+}
+
+// AddAuthenticator gives the tab a fingerprint reader that knows its owner, with WebAuthn's PRF extension or without.
+func (p *Page) AddAuthenticator(prf bool) {
+	p.t.Helper()
+	call := func(method string, params map[string]any) {
+		_, err := p.tab.Call(p.t.Context(), string(p.tab.SessionID), method, params)
+		require.NoError(p.t, err)
+	}
+	call("WebAuthn.enable", map[string]any{})
+	call("WebAuthn.addVirtualAuthenticator", map[string]any{"options": map[string]any{
+		"protocol": "ctap2", "ctap2Version": "ctap2_1", "transport": "internal",
+		"hasResidentKey": true, "hasUserVerification": true, "isUserVerified": true, "hasPrf": prf,
+	}})
+}

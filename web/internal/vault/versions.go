@@ -1,0 +1,78 @@
+package vault
+
+import (
+	"cmp"
+	"errors"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/web/internal/shelf"
+)
+
+var errUnchanged = errors.New("unchanged")
+
+// change saves the keyring as a new version if edit says that it has changed, and then erases the old one.
+// Until the index is written the old version is the keyring, and from then on the new one is.
+func (v *Vault) change(edit func(*keyring) (changed bool, err error)) error {
+	var old int
+	var ring keyring
+	err := v.index.Edit(func(i *index) error {
+		current, err := v.read(i.Version)
+		if err != nil {
+			return err
+		}
+		ring = *current
+		if changed, err := edit(&ring); err != nil || !changed {
+			return cmp.Or(err, errUnchanged)
+		}
+		old, *i = i.Version, index{Version: i.Version + 1}
+		return v.write(i.Version, ring)
+	})
+	if err == errUnchanged {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	v.seen.Store(&ring)
+	return v.erase(old)
+}
+
+// read must be called with the index held, or another tab could erase that version.
+func (v *Vault) read(version int) (ring *keyring, err error) {
+	if ring = new(keyring); version == 0 {
+		return ring, nil
+	}
+	database, err := v.config.Database(version)
+	if err != nil {
+		return nil, err
+	}
+	if *ring, err = shelf.New[keyring](database.List("keyring")).Read(); err != nil {
+		return nil, err
+	}
+	if len(ring.Clear) != len(ring.Check) && (ring.Clear != nil || ring.ByLock == nil) {
+		return nil, device.ErrCorrupt
+	}
+	v.seen.Store(ring)
+	return ring, nil
+}
+
+func (v *Vault) write(version int, ring keyring) error {
+	if err := v.erase(version); err != nil { // an earlier try may have left one
+		return err
+	}
+	database, err := v.config.Database(version)
+	if err != nil {
+		return err
+	}
+	return shelf.New[keyring](database.List("keyring")).Set(func(r *keyring) { *r = ring })
+}
+
+func (v *Vault) erase(version int) error {
+	if version == 0 {
+		return nil
+	}
+	database, err := v.config.Database(version)
+	if err != nil {
+		return err
+	}
+	return database.Erase()
+}

@@ -1,0 +1,93 @@
+package web_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// recordsKey reads the key of an unlocked wallet's records, as it is written on the disk.
+func (m *member) recordsKey() []byte {
+	return []byte(m.Eval(`async () => {
+		const { name } = (await indexedDB.databases()).find(({ name }) => name.includes("#key"));
+		const list = (await (await import("/common/database.js")).openDatabase(name)).list("keyring");
+		const { records } = await list.lock();
+		list.unlock();
+		return JSON.parse(new TextDecoder().decode(records[0].slice(1))).clear;
+	}`))
+}
+
+func TestALockLeavesNoKeyInThePhonesFilesAndLosesNoPayment(t *testing.T) {
+	c := up(t)
+	ada, ferry := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
+	ada.phone.SetOnline(false)
+	ada.pay(ferry, "3.00", "")
+	key := ada.recordsKey()
+	require.NotEmpty(t, ada.phone.FilesWith(key), "with no lock, the key is there to be found")
+
+	ada.Press("Done", "Settings", "Lock")
+	ada.Type("New passphrase or PIN", "2468")
+	ada.Type("The same again", "2468")
+	ada.Inspect("set-lock")
+	ada.Press("Save")
+	ada.See("Your devices")
+	ada.phone.Crash()
+
+	ada.reopen()
+	ada.See("Your wallet is locked")
+	ada.Inspect("locked")
+	require.Empty(t, ada.phone.FilesWith(key))
+	public := c.Account(ada.key.Account).Devices[0].Key // which the device keeps as the second half of its secret key
+	require.Empty(t, ada.phone.FilesWith(public[:]))
+	for range 5 {
+		ada.Type("PIN", "1111")
+		ada.Press("Unlock")
+		ada.See("does not unlock")
+	}
+	ada.reopen()
+	ada.Type("PIN", "2468")
+	ada.Press("Unlock")
+	ada.See("Too many wrong tries")
+	ada.Press("Use my recovery sheet")
+	ada.paste(protocol.NewRecoveryKey(ada.key.Account).Text())
+	ada.See("is for another account")
+	ada.paste(ada.key.Text())
+	ada.See("Remove the lock")
+
+	ada.reopen()
+	ada.Type("PIN", "2468")
+	ada.Press("Unlock")
+	ada.phone.SetOnline(true)
+	ada.allConfirmed()
+	ada.wantSpends(3_00)
+	ada.Press("Settings", "Lock", "Remove the lock")
+	ada.See("Your devices")
+	ada.reopen()
+	ada.allConfirmed()
+}
+
+func TestAPasskeyLocksTheWalletOnlyIfItCanOpenItWithNoSignal(t *testing.T) {
+	c := up(t)
+	c.Origin = strings.Replace(c.Origin, "127.0.0.1", "localhost", 1) // WebAuthn needs a name
+	ada := readyMember(t, c, "Ada Thorne", 400_00)
+	ada.phone.SetOnline(false)
+	ada.AddAuthenticator(false)
+	ada.Press("Settings", "Lock", "Use this device's fingerprint")
+	ada.See("passkey did not work")
+
+	ada.reopen()
+	ada.AddAuthenticator(true)
+	ada.Press("Settings", "Lock")
+	ada.See("fingerprint")
+	ada.Inspect("set-passkey")
+	ada.Press("Use this device's fingerprint")
+	ada.See("Your devices", "Passkey")
+	ada.Reload()
+	ada.See("Your wallet is locked")
+	require.Equal(t, "wrong_secret", ada.call("unlock", map[string]any{"prf": make([]byte, 32)}))
+	ada.Press("Unlock", "Wallet")
+	ada.pay(c.OpenAccount("Ferry", 0).Account, "3.00", "")
+}

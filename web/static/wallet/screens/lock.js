@@ -1,0 +1,74 @@
+// The optional lock: a passkey, or else a passphrase or PIN. web/internal/vault does the sealing.
+
+import { h } from "../../common/dom.js";
+import { field, link, notice, section } from "../../common/widgets.js";
+import { t } from "../language.js";
+import { brand, form, verdict } from "../parts.js";
+import { askPasskey, makePasskey, mayHavePasskeys } from "../passkey.js";
+import { scanner } from "../scanner.js";
+import { go } from "../shell.js";
+import { change, state } from "../state.js";
+import { syncSoon } from "../sync.js";
+
+const lockAfterMs = 2 * 60 * 1000;
+
+const secretField = (name, label, props) => field(name, label, { type: "password", required: true, ...props });
+
+/** Starts afresh, and so forgets the key, when the member comes back after a while. */
+export function lockWhenLeft() {
+  let left = Date.now();
+  document.addEventListener("visibilitychange", () => {
+    if (document.hidden) left = Date.now();
+    else if (state.lock.kind && state.phase !== "locked" && Math.abs(Date.now() - left) > lockAfterMs) location.reload();
+  });
+}
+
+async function unlock(secret) {
+  await change("unlock", secret);
+  syncSoon();
+}
+
+export function locked() {
+  const { kind, passkey } = state.lock;
+  const fields = !passkey && secretField("passphrase", t.lock.kinds[kind], { autofocus: true, inputmode: kind === "pin" && "numeric" });
+  const submit = async (typed) => unlock(passkey ? await askPasskey(passkey) : typed);
+  return {
+    title: t.lock.locked,
+    header: brand(t.appName, state.cooperative),
+    body: [
+      h("div.card", {}, verdict("good", "lock", t.lock.locked)),
+      form({ fields, label: t.lock.unlock, submit }),
+      link("forgotLock", ".plain", t.lock.forgot),
+    ],
+  };
+}
+
+export function forgotLock(_, signal) {
+  const use = async (sheet) => {
+    await unlock({ sheet });
+    go("lock");
+  };
+  return { title: t.lock.forgot, back: "home", body: scanner({ prompt: t.join.restore.prompt, use, signal }) };
+}
+
+export function lock() {
+  const set = async (secret) => {
+    await change("setLock", secret);
+    go("settings");
+  };
+  const setTyped = ({ passphrase, again }) => (passphrase === again ? set({ passphrase }) : Promise.reject({ code: "secrets_differ" }));
+  const withPasskey = form({ label: t.lock.usePasskey, submit: async () => set(await makePasskey(state.name || state.account)) });
+  withPasskey.hidden = true;
+  mayHavePasskeys().then((may) => (withPasskey.hidden = !may));
+  const fields = [secretField("passphrase", t.lock.new, { minlength: 4 }), secretField("again", t.lock.again)];
+  return {
+    title: t.lock.title,
+    back: "settings",
+    body: [
+      h("p", {}, t.lock.why),
+      withPasskey,
+      section(t.lock.typed, notice("info", t.lock.worth), form({ fields, label: t.save, style: "", submit: setTyped })),
+      state.lock.kind && form({ label: t.lock.remove, style: ".plain", submit: () => set({}) }),
+    ],
+  };
+}
