@@ -23,9 +23,11 @@ const (
 // stand still, so that nothing ever expired. Here it follows only a time that 2f+1 clocks have
 // reached, and keeps running if it is ahead of them.
 //
-// Nothing reads the time of a prevote, so that carries the node's wall clock to its peers.
+// A node tells its peers the time when it links to them, and whenever it prevotes. The time in a vote
+// would not do: a vote may be repeated, or passed on, long after it was signed.
 type clock struct {
 	wall   func() time.Time
+	told   func() time.Time // the wall clock, unless the node lies
 	quorum int
 	began  time.Time // the times below are as of then, so that only elapsed time is added to them
 
@@ -34,28 +36,26 @@ type clock struct {
 	peers map[peer.ID]reading
 }
 
-// A reading is a peer's clock in its prevotes at two heights. A vote that was held up makes it seem
-// slow, so the later time is the truer.
-type reading struct {
-	height         int64
-	latest, before time.Time
-}
+// A reading is a peer's clock, the last two times that it told. A message that was held up makes it
+// seem slow, so the later time is the truer.
+type reading struct{ latest, before time.Time }
 
 func newClock(config Config, lastBlock time.Time) *clock {
 	c := &clock{wall: time.Now, quorum: 2*config.Chain.faults() + 1, began: time.Now(), chain: lastBlock, peers: map[peer.ID]reading{}}
 	if config.Parts.Clock != nil {
 		c.wall = config.Parts.Clock
 	}
+	if c.told = c.wall; config.Parts.VoteTime != nil {
+		c.told = func() time.Time { return config.Parts.VoteTime(c.wall()) }
+	}
 	return c
 }
 
-// heard takes a vote that came from the voter itself.
-func (c *clock) heard(from peer.ID, vote *cmtproto.Vote) {
+// heard takes the time that a peer has just told.
+func (c *clock) heard(from peer.ID, told time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if last := c.peers[from]; vote.Type == cmtproto.PrevoteType && vote.Height > last.height {
-		c.peers[from] = reading{vote.Height, vote.Timestamp.Add(-time.Since(c.began)), last.latest}
-	}
+	c.peers[from] = reading{told.Add(-time.Since(c.began)), c.peers[from].latest}
 }
 
 // readings lists what the clocks say now, this node's among them, the earliest first. If settled, it

@@ -1,11 +1,14 @@
 package order
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/peer"
 )
 
 const year = 365 * 24 * time.Hour
@@ -89,4 +92,34 @@ func TestTimeThatIsFarBehindHoldsUpNoCommandAndThenCatchesUp(t *testing.T) {
 	require.Equal(t, -year, lead(c.nodes...).Round(year))
 	slow.Store(false)
 	require.Less(t, lead(c.nodes...).Abs(), time.Hour)
+}
+
+// A node that restarts repeats its last vote, with the time that the vote had before.
+func TestAPowerCutInMidRoundHasNoCommandJudgedByTheTimeBeforeIt(t *testing.T) {
+	const outage = 72 * time.Hour
+	c, set := startWithClocks(t, 0, 0)
+	for cuts := range time.Duration(3) {
+		orderMany(2, c.nodes...)
+		for _, n := range c.nodes {
+			n.setIntercept(dropVotes)
+		}
+		must(t, c.nodes[0].engine.Submit([]byte("in flight")))
+		c.await("all have prevoted in vain", func() bool {
+			return !slices.ContainsFunc(c.nodes, func(n *node) bool { return !n.votedAt(n.engine.Status().Height + 1) })
+		})
+		stop(c.nodes...)
+		for _, n := range c.nodes {
+			n.setIntercept(nil)
+		}
+		set(7, (cuts+1)*outage)
+		start(c.nodes...)
+		require.Equal(t, (cuts+1)*outage, time.Until(order(c.nodes...).Time).Round(time.Hour))
+	}
+}
+
+func dropVotes(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
+	if len(votesIn(topic, message)) > 0 {
+		return nil, 0
+	}
+	return message, 0
 }

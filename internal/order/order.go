@@ -70,7 +70,7 @@ type Parts struct {
 	Flood func() [][]byte
 	// Clock replaces the wall clock.
 	Clock func() time.Time
-	// VoteTime rewrites the time in each of this node's votes, from which blocks get theirs.
+	// VoteTime rewrites the time in each of this node's votes, from which blocks get theirs, and the time that it tells.
 	VoteTime func(time.Time) time.Time
 	// Disk is the file system of the window and the last vote.
 	Disk disk.FS

@@ -2,6 +2,7 @@ package order
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -33,6 +34,9 @@ const (
 
 	maxEnvelopeBytes = 2 * int(types.BlockPartSizeBytes)
 	maxEnvelopes     = 256 // in one message
+
+	// clockChannel is the one channel that is not CometBFT's. It carries the sender's time, in Unix milliseconds.
+	clockChannel = 1
 )
 
 // The switchboard carries CometBFT's gossip over the node's own links, in place of CometBFT's
@@ -44,6 +48,7 @@ type switchboard struct {
 	topic      peer.Topic
 	reactor    *consensus.Reactor
 	screen     *screen
+	clock      *clock
 	observe    func(from peer.ID, message proto.Message)
 	allowances map[peer.ID]*rate.Limiter
 	chatter    signal
@@ -52,9 +57,9 @@ type switchboard struct {
 	sessions map[peer.ID]*session
 }
 
-func newSwitchboard(mesh *peer.Mesh, topic peer.Topic, peers []peer.ID, reactor *consensus.Reactor, screen *screen, observe func(peer.ID, proto.Message)) *switchboard {
+func newSwitchboard(mesh *peer.Mesh, topic peer.Topic, peers []peer.ID, reactor *consensus.Reactor, screen *screen, clock *clock, observe func(peer.ID, proto.Message)) *switchboard {
 	b := &switchboard{
-		mesh: mesh, topic: topic, reactor: reactor, screen: screen, observe: observe,
+		mesh: mesh, topic: topic, reactor: reactor, screen: screen, clock: clock, observe: observe,
 		allowances: map[peer.ID]*rate.Limiter{}, chatter: newSignal(), sessions: map[peer.ID]*session{},
 	}
 	for _, id := range peers {
@@ -109,6 +114,7 @@ func (b *switchboard) serve(ctx context.Context, link *peer.Link) {
 		return
 	}
 	s := &session{link: link, allowance: newGossipAllowance()}
+	s.queue(b.timeNow())
 	b.add(s)
 	defer b.remove(s)
 	for {
@@ -180,6 +186,10 @@ func (b *switchboard) dispatch(ctx context.Context, from *session, envelope []by
 	if err := b.allowances[from.link.Peer].WaitN(ctx, charge); err != nil {
 		return err
 	}
+	if channel == clockChannel && len(envelope) == 1+8 {
+		b.clock.heard(from.link.Peer, time.UnixMilli(int64(binary.BigEndian.Uint64(envelope[1:]))))
+		return nil
+	}
 	var wrapped cmtcons.Message
 	if err := wrapped.Unmarshal(envelope[1:]); err != nil {
 		return err
@@ -202,7 +212,16 @@ func (b *switchboard) dispatch(ctx context.Context, from *session, envelope []by
 // pushVote sends this node's vote to everyone at once. Left to itself, CometBFT would wait for its
 // next poll, and for word that the peer has reached the same round.
 func (b *switchboard) pushVote(vote *cmtproto.Vote) {
-	b.push(encodeEnvelope(consensus.VoteChannel, &cmtcons.Vote{Vote: vote}))
+	envelope := encodeEnvelope(consensus.VoteChannel, &cmtcons.Vote{Vote: vote})
+	if vote.Type == cmtproto.PrevoteType {
+		b.push(b.timeNow(), envelope)
+	} else {
+		b.push(envelope)
+	}
+}
+
+func (b *switchboard) timeNow() []byte {
+	return binary.BigEndian.AppendUint64([]byte{clockChannel}, uint64(b.clock.told().UnixMilli()))
 }
 
 func (b *switchboard) pushProposal(proposal *types.Proposal, parts *types.PartSet) {

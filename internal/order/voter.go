@@ -88,7 +88,7 @@ func newVoter(ctx context.Context, r *run, signer *signer) *voter {
 	v.resume(signer)
 	v.reactor = consensus.NewReactor(v.consensus, false)
 	v.reactor.SetLogger(logger)
-	v.switchboard = newSwitchboard(r.Mesh, peer.Topic("order/"+current.ChainID), r.peers(), v.reactor, &screen{genesis: r.genesis, misled: r.Misled}, v.observe)
+	v.switchboard = newSwitchboard(r.Mesh, peer.Topic("order/"+current.ChainID), r.peers(), v.reactor, &screen{genesis: r.genesis, misled: r.Misled}, v.clock, v.observe)
 	return v
 }
 
@@ -164,7 +164,6 @@ func (v *voter) observe(from peer.ID, message proto.Message) {
 		if id, ok := nameOn(v.genesis, m.Vote); ok && id == from {
 			v.witness.note(from, m.Vote)
 			v.pacer.heard(from, m.Vote.Height)
-			v.clock.heard(from, m.Vote)
 		}
 	case *cmtcons.NewRoundStep:
 		if m.Height > v.decided()+2 {
