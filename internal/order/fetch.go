@@ -37,27 +37,28 @@ func (x *exchange) gather(ctx context.Context, names []digest, proposer peer.ID,
 	if len(missing) == 0 {
 		return true
 	}
-	giveUp, look, answered := time.After(patience), time.NewTicker(fetchAfter), newSignal()
+	began, giveUp, look, answered := time.Now(), time.After(patience), time.NewTicker(fetchAfter), newSignal()
 	defer look.Stop()
 	for ; len(missing) > 0; missing, stored = x.window.missing(missing) {
 		select {
 		case <-stored:
+			continue
 		case <-answered:
-			x.share(ctx, missing, proposer, answered)
 		case <-look.C:
-			x.share(ctx, missing, proposer, answered)
 		case <-giveUp:
 			return false
 		case <-ctx.Done():
 			return false
 		}
+		x.share(ctx, missing, proposer, time.Since(began) > hedgeAfter, answered)
 	}
 	return true
 }
 
 // share deals out bundles among the quickest peers that hold them and are not being asked already.
-// Each is asked for once, since a second copy would only use up another uplink.
-func (x *exchange) share(ctx context.Context, names []digest, proposer peer.ID, answered signal) {
+// Each is asked for once, since a second copy would only use up another uplink. Liars may be the only
+// peers that claim a bundle, so one that is overdue is asked of any peer, and in the end of all.
+func (x *exchange) share(ctx context.Context, names []digest, proposer peer.ID, overdue bool, answered signal) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if names, _ = x.window.missing(names); len(x.contacts) == 0 {
@@ -70,7 +71,7 @@ func (x *exchange) share(ctx context.Context, names []digest, proposer peer.ID, 
 		var part []digest
 		for i := 0; i < len(names) && len(part) < most && !c.fetching; i++ {
 			name, a := names[i], cmp.Or(x.asked[names[i]], &asked{})
-			if time.Since(a.last) >= time.Duration(a.times)*hedge && (c.id == proposer || x.pool.mayHold(c.place, name)) {
+			if time.Since(a.last) >= time.Duration(a.times)*hedge && (overdue || c.id == proposer || x.pool.mayHold(c.place, name)) {
 				part, x.asked[name] = append(part, name), &asked{a.times + 1, time.Now()}
 			}
 		}
@@ -106,7 +107,7 @@ func (x *exchange) fetch(ctx context.Context, from *contact, names []digest, pro
 		from.slowness = time.Since(began)
 		answered.raise()
 	} else {
-		from.slowness += time.Since(began) + hedgeAfter
+		from.slowness = min(from.slowness+time.Since(began)+hedgeAfter, fetchTimeout) // so its turn soon comes again
 	}
 }
 

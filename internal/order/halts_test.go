@@ -1,0 +1,29 @@
+package order
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/peer"
+)
+
+// Nodes that fetched a bundle in order to vote for it do not claim it, so claims may all be false.
+func TestAMissingBundleIsAskedOfPeersThatDoNotClaimIt(t *testing.T) {
+	c := newCommittee(t, 4)
+	asker, holder, liar := c.nodes[0], c.nodes[1], c.nodes[3]
+	wanted := bundleIn(3, 1, 100)
+	liar.config.Mesh.Accept(bundleTopic, func(link *peer.Link) {
+		link.Send(wanted.digest[:])
+		<-link.Context().Done()
+	})
+	liar.config.Mesh.Serve(fetchTopic, func(context.Context, peer.ID, []byte) ([]byte, error) { return nil, nil })
+	start(c.nodes[:3]...)
+	order(c.nodes[:3]...)
+	must(t, holder.engine.voter.Load().window.store(wanted))
+
+	x := asker.engine.voter.Load().exchange
+	c.await("only the liar seems to hold it", func() bool { return !x.pool.mayHold(1, wanted.digest) })
+	require.True(t, x.gather(t.Context(), []digest{wanted.digest}, liar.id(), patience))
+}
