@@ -201,10 +201,10 @@ func (b *switchboard) dispatch(ctx context.Context, from *session, envelope []by
 	if err := b.screen.checkFrom(from.link.Peer, message); err != nil {
 		return err
 	}
-	if step, ok := message.(*cmtcons.NewRoundStep); ok {
-		from.height.Store(step.Height)
-	}
 	b.observe(from.link.Peer, message)
+	if step, ok := message.(*cmtcons.NewRoundStep); ok {
+		return noteStep(from, step, b.screen.genesis.InitialHeight)
+	}
 	b.reactor.Receive(p2p.Envelope{Src: from, ChannelID: channel, Message: message})
 	return nil
 }

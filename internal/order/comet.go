@@ -1,0 +1,28 @@
+package order
+
+import (
+	"cmp"
+
+	"github.com/cometbft/cometbft/consensus"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	"github.com/cometbft/cometbft/types"
+)
+
+// This file works round faults in CometBFT v0.40.1. Each workaround has a test in comet_test.go that
+// fails once an upgrade has made it needless.
+
+// noteStep does what the reactor would with a peer's NewRoundStep, except to queue it for statistics.
+// Nothing reads that queue once the engine is told to stop, and the engine cannot stop while it is full.
+func noteStep(from *session, step *cmtcons.NewRoundStep, firstHeight int64) error {
+	decoded, err := consensus.MsgFromProto(step)
+	if err != nil {
+		return err
+	}
+	message := decoded.(*consensus.NewRoundStepMessage)
+	if err := cmp.Or(message.ValidateBasic(), message.ValidateHeight(firstHeight)); err != nil {
+		return err
+	}
+	from.height.Store(step.Height)
+	from.Get(types.PeerStateKey).(*consensus.PeerState).ApplyNewRoundStepMessage(message)
+	return nil
+}
