@@ -26,3 +26,19 @@ func noteStep(from *session, step *cmtcons.NewRoundStep, firstHeight int64) erro
 	from.Get(types.PeerStateKey).(*consensus.PeerState).ApplyNewRoundStepMessage(message)
 	return nil
 }
+
+// reviewLock brings the lock up to date with all the votes that the node has counted. It runs before each signature.
+func reviewLock(cs *consensus.State) {
+	if cs.LockedBlock == nil {
+		return
+	}
+	if cs.ValidRound < cs.LockedRound {
+		cs.ValidRound, cs.ValidBlock, cs.ValidBlockParts = cs.LockedRound, cs.LockedBlock, cs.LockedBlockParts
+	}
+	for round := cs.LockedRound + 1; round <= cs.Round; round++ {
+		if backed, ok := cs.Votes.Prevotes(round).TwoThirdsMajority(); ok && !cs.LockedBlock.HashesTo(backed.Hash) {
+			cs.LockedRound, cs.LockedBlock, cs.LockedBlockParts = -1, nil, nil
+			return
+		}
+	}
+}

@@ -1,12 +1,16 @@
 package order
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 )
 
@@ -53,5 +57,79 @@ func TestCometBFTStillNeedsNoteStep(t *testing.T) {
 	case <-taken:
 		require.Fail(t, "CometBFT no longer blocks on its statistics: delete noteStep, and this test")
 	case <-time.After(time.Second):
+	}
+}
+
+// A puppetShow is one engine of four, locked on its own proposal. The test casts the votes of the other three.
+type puppetShow struct {
+	*node
+	others *ventriloquist
+	height int64
+	round  int32 // in which it locked
+	block  types.BlockID
+}
+
+func lockOneEngine(t *testing.T, stockLocks bool) *puppetShow {
+	c := newCommittee(t, 4)
+	s := &puppetShow{node: c.nodes[0], others: &ventriloquist{node: c.nodes[3], listeners: c.nodes[:1]}}
+	s.stockLocks, s.others.lies = stockLocks, true
+	start(c.nodes[:3]...)
+	order(c.nodes[:3]...)
+	stop(c.nodes[1:3]...)
+	s.height = s.roundState().Height
+	for s.round == 0 || s.engine.voter.Load().pacer.proposer(s.height, s.round) != s.id() {
+		s.endRound(s.round)
+		s.round++
+	}
+	s.await("it has prevoted for its proposal", func() bool { return s.roundState().Step >= cstypes.RoundStepPrevote })
+	state := s.roundState()
+	s.block = types.BlockID{Hash: state.ProposalBlock.Hash(), PartSetHeader: state.ProposalBlockParts.Header()}
+	s.others.say(s.votes(cmtproto.PrevoteType, s.round, s.block, s.block)...)
+	s.await("it is locked", func() bool { return s.roundState().LockedRound == s.round })
+	return s
+}
+
+// votes has one of the other nodes vote for each choice.
+func (s *puppetShow) votes(kind cmtproto.SignedMsgType, round int32, choices ...types.BlockID) (envelopes [][]byte) {
+	for i, choice := range choices {
+		envelopes = append(envelopes, (&ventriloquist{node: s.nodes[1+i]}).vote(kind, s.height, round, choice))
+	}
+	return envelopes
+}
+
+func (s *puppetShow) endRound(round int32) {
+	s.others.say(s.votes(cmtproto.PrecommitType, round, types.BlockID{}, types.BlockID{}, types.BlockID{})...)
+	s.await("the round is over", func() bool { return s.roundState().Round > round })
+}
+
+// Each case reports whether the engine's lock has kept up with the votes.
+var lockCases = map[string]func(s *puppetShow) bool{
+	"released": func(s *puppetShow) bool {
+		none, other := types.BlockID{}, types.BlockID{Hash: make([]byte, 32), PartSetHeader: s.block.PartSetHeader}
+		s.others.say(slices.Concat(
+			s.votes(cmtproto.PrevoteType, s.round+1, other, other, other),
+			s.votes(cmtproto.PrevoteType, s.round+2, other, none, none))...)
+		s.endRound(s.round + 2)
+		return s.roundState().LockedBlock == nil
+	},
+	"renewed": func(s *puppetShow) bool {
+		s.endRound(s.round)
+		s.others.say(s.votes(cmtproto.PrevoteType, s.round+1, s.block, s.block)...)
+		s.await("it is locked again", func() bool { return s.roundState().LockedRound == s.round+1 })
+		return s.roundState().ValidRound == s.round+1
+	},
+}
+
+func TestALockKeepsUpWithTheVotes(t *testing.T) {
+	for name, keptUp := range lockCases {
+		t.Run(name, func(t *testing.T) { require.True(t, keptUp(lockOneEngine(t, false))) })
+	}
+}
+
+func TestCometBFTStillNeedsReviewLock(t *testing.T) {
+	for name, keptUp := range lockCases {
+		t.Run(name, func(t *testing.T) {
+			require.False(t, keptUp(lockOneEngine(t, true)), "CometBFT now does this itself: delete that part of reviewLock, and this case")
+		})
 	}
 }

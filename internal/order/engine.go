@@ -25,6 +25,8 @@ type Engine struct {
 	voter    atomic.Pointer[voter] // set once the node has joined
 	limits   windowLimits
 	fs       disk.FS // for the window and the last vote
+
+	stockLocks bool // a test runs CometBFT without reviewLock
 }
 
 // New makes an engine, without touching the disk or the network.

@@ -100,6 +100,9 @@ func (v *voter) resume(signer *signer) {
 		return signer.repeatLast(v.genesis.ChainID, v.genesis.Validators, height)
 	}
 	signer.prepare = func(at position) error {
+		if !v.stockLocks {
+			reviewLock(v.consensus)
+		}
 		err := rounds.save(at, own(at.Height))
 		if err != nil {
 			v.fail(diskFailed(err))
