@@ -33,7 +33,7 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 	var names []digest
 	// A block's time is that of the previous block's votes. After an outage it is stale, and an
 	// empty block must bring the clock up to date before any command is judged by it.
-	if a.clock.age(req.Time) <= 2*a.Heartbeat {
+	if a.clock.age(req.Time) <= a.freshFor() {
 		for _, b := range a.pool.choose(a.room, a.wary(req.Height)) {
 			a.exchange.check(a.window.store(b)) // again, if it has waited so long that it was pruned
 			names = append(names, b.digest)
@@ -44,6 +44,9 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 	}
 	return &abci.ResponsePrepareProposal{Txs: encodeDigests(names)}, nil
 }
+
+// freshFor is how old a block's time may be if it has commands. A slow network needs longer between two blocks.
+func (a *app) freshFor() time.Duration { return 2 * (a.Heartbeat + a.pacer.extra(a.consensus.Round)) }
 
 // wary reports whether this node should doubt that a bundle is everywhere. Liars can tell the proposer that
 // they hold it, and the voters that they do not; this way that costs a round only once in a while.
@@ -103,7 +106,7 @@ func (a *app) wasBacked(block []byte) bool {
 
 // mayBack refuses commands at a stale time, and from a proposer that would fill the disk.
 func (a *app) mayBack(names []digest, proposer peer.ID, at time.Time) bool {
-	return len(names) == 0 || a.clock.age(at) <= 2*a.Heartbeat+staleSlack && !a.exchange.overdrawn(proposer)
+	return len(names) == 0 || a.clock.age(at) <= a.freshFor()+staleSlack && !a.exchange.overdrawn(proposer)
 }
 
 // await reports whether a proposal's bundles come in time, and are a fair choice. Fairness is waived after
@@ -132,10 +135,11 @@ func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (
 	a.blockDecided.raise()
 	names, _ := decodeDigests(req.Txs)
 	a.outbox.ordered(a.pool.ordered(names))
-	if a.proposed == req.Height && a.window.at(req.Height).commit.Round > 0 {
+	round := a.window.at(req.Height).commit.Round
+	if a.proposed == req.Height && round > 0 {
 		a.spurned = time.Now()
 	}
-	a.pacer.decided(req.Height)
+	a.pacer.decided(req.Height, round)
 	a.adjustRoom(req.Height - a.delivered.Load())
 	for req.Height-a.delivered.Load() > maxUndelivered && a.blockDelivered.wait(a.ctx) {
 	}

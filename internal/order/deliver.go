@@ -3,7 +3,6 @@ package order
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"ferrowmere.coop/tallyline/internal/peer"
 )
@@ -75,9 +74,7 @@ func (r *run) fetchAhead(ctx context.Context, from int64) {
 	if r.exchange.gather(ctx, names, peer.ID{}, checkEvery) {
 		return
 	}
-	var asking sync.WaitGroup
 	for _, id := range r.peers() {
-		asking.Go(func() { r.ask(ctx, id, 0) })
+		r.workers.Go(func() { r.ask(ctx, id, 0) })
 	}
-	asking.Wait()
 }

@@ -3,6 +3,7 @@ package order
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,4 +27,19 @@ func TestAMissingBundleIsAskedOfPeersThatDoNotClaimIt(t *testing.T) {
 	x := asker.engine.voter.Load().exchange
 	c.await("only the liar seems to hold it", func() bool { return !x.pool.mayHold(1, wanted.digest) })
 	require.True(t, x.gather(t.Context(), []digest{wanted.digest}, liar.id(), patience))
+}
+
+func TestCommandsGetThroughANetworkThatIsSlowerThanTheFirstTimeouts(t *testing.T) {
+	c := newCommittee(t, 4)
+	for _, n := range c.nodes {
+		n.config.Heartbeat = time.Second // after two of which a block's time is stale
+	}
+	start(c.nodes...)
+	order(c.nodes...)
+	for _, n := range c.nodes {
+		n.setIntercept(func(_ peer.ID, _ peer.Topic, message []byte) ([]byte, time.Duration) {
+			return message, 700 * time.Millisecond
+		})
+	}
+	orderMany(2, c.nodes...)
 }

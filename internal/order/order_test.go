@@ -100,7 +100,7 @@ func TestNoCommandIsProposedInABlockDatedBeforeAnOutage(t *testing.T) {
 	r := &run{Config: Config{Heartbeat: time.Minute}, pool: newPool(memoryWindow(t, vfs.NewMem()), Chain{Nodes: []peer.ID{{}}}, 0)}
 	r.window = r.pool.window
 	must(t, r.pool.add(bundleOf(1, 1)))
-	a := app{voter: &voter{run: r, clock: newClock(r.Config, time.Time{}), consensus: &consensus.State{}}}
+	a := app{voter: &voter{run: r, pacer: &pacer{}, clock: newClock(r.Config, time.Time{}), consensus: &consensus.State{}}}
 	for age, want := range map[time.Duration]int{time.Minute: 1, 3 * time.Minute: 0} {
 		proposal, _ := a.PrepareProposal(t.Context(), &abci.RequestPrepareProposal{Time: time.Now().Add(-age)})
 		if len(proposal.Txs) != want {

@@ -12,13 +12,14 @@ import (
 )
 
 const (
-	// These suit nodes up to 80 ms apart. Each further round of a height waits longer, so a slower
-	// network costs rounds and not progress.
+	// These suit nodes up to 80 ms apart. A slower network needs more, and gets it: see pacer.extra.
 	proposalPatience = 300 * time.Millisecond
 	bundlePatience   = 400 * time.Millisecond
 	vouchedPatience  = 2 * time.Second // more, for bundles that f+1 peers hold
 	votePatience     = 50 * time.Millisecond
 	morePerRound     = 50 * time.Millisecond
+	// maxBackoff makes 6 s, by when a link has dropped its message. Beyond it, timeouts grow only by morePerRound.
+	maxBackoff = 7
 
 	// A block costs every node some 30 signature checks and 8 flushes however little is in it.
 	minBlockInterval = 25 * time.Millisecond
@@ -28,6 +29,10 @@ const (
 )
 
 // The pacer sets CometBFT's timeouts, round by round.
+//
+// Every round that fails doubles what is added to them, so in the end they suit any network. The next
+// height keeps as much of that as it seems to need. Otherwise each would take so many rounds that its
+// block's time was stale, and no command could go in it.
 //
 // Nodes take turns to propose, and with fixed timeouts each dead or slow one stalls every lap. So a
 // node does not wait for a peer whose votes are missing or late, or that has just wasted a turn
@@ -40,10 +45,12 @@ type pacer struct {
 	first  int64
 	self   peer.ID
 
-	began  time.Time // the current height
-	passed bool      // the current round's proposer is being passed over
+	began      time.Time // the current height
+	passed     bool      // the current round's proposer is being passed over
+	prevotedAt time.Time // when this node last prevoted
 
 	mu      sync.Mutex
+	backoff int         // doublings that a height starts with; only the consensus goroutine writes it
 	latest  time.Time   // when a block was last decided
 	recent  []decidedAt // too recently for a vote to be late
 	overdue int64       // the highest height at which a vote would now be late
@@ -59,7 +66,7 @@ type decidedAt struct {
 func newPacer(ring []peer.ID, first int64, self peer.ID, heartbeat time.Duration) *pacer {
 	c := config.DefaultConsensusConfig()
 	c.TimeoutPropose, c.TimeoutProposeDelta = proposalPatience, 0
-	c.TimeoutPrevote, c.TimeoutPrevoteDelta = votePatience, morePerRound
+	c.TimeoutPrevote, c.TimeoutPrevoteDelta = votePatience, 0
 	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = votePatience, 0
 	c.TimeoutCommit = 0
 	c.CreateEmptyBlocks, c.CreateEmptyBlocksInterval = false, heartbeat
@@ -85,21 +92,44 @@ func (p *pacer) heard(from peer.ID, height int64) {
 }
 
 func (p *pacer) age() {
-	for len(p.recent) > 0 && time.Since(p.recent[0].time) > lateAfter {
+	for len(p.recent) > 0 && time.Since(p.recent[0].time) > lateAfter+p.extra(0) {
 		p.overdue, p.recent = p.recent[0].height, p.recent[1:]
 	}
 }
 
 // decided sets the pause before the next height, and the wait for its first proposal.
-func (p *pacer) decided(height int64) {
+func (p *pacer) decided(height int64, round int32) {
 	now := time.Now()
 	p.timing.TimeoutCommit = min(max(minBlockInterval-now.Sub(p.began), 0), minBlockInterval)
 	p.began = now.Add(p.timing.TimeoutCommit)
 	p.mu.Lock()
 	p.recent, p.latest = append(p.recent, decidedAt{height, now}), now
+	p.backoff = p.backoffAfter(int(round))
 	p.mu.Unlock()
+	p.prevotedAt = time.Time{}
 	p.expect(height+1, 0)
 }
+
+// backoffAfter is what the next height starts with, when this one was decided in a round. Faulty proposers
+// can waste f rounds, so only those beyond count, and each height takes one off. But the doublings that
+// this height ended with are kept if its last two trips, from prevote to decision, show that they are needed.
+func (p *pacer) backoffAfter(round int) int {
+	needed := 0
+	for !p.prevotedAt.IsZero() && needed < min(p.backoff+round, maxBackoff) && proposalPatience+doubled(needed) < 2*time.Since(p.prevotedAt) {
+		needed++
+	}
+	return min(max(needed, p.backoff+max(round-p.faults(), 0)-1), maxBackoff)
+}
+
+// extra is what is added to every timeout of a round: 0, 50, 150, 350 ms and so on.
+func (p *pacer) extra(round int32) time.Duration {
+	steps := p.backoff + int(round)
+	return doubled(min(steps, maxBackoff)) + time.Duration(max(steps-maxBackoff, 0))*morePerRound
+}
+
+func doubled(times int) time.Duration { return morePerRound<<times - morePerRound }
+
+func (p *pacer) faults() int { return (len(p.ring) - 1) / 3 }
 
 func (p *pacer) sinceDecided() time.Duration {
 	p.mu.Lock()
@@ -110,11 +140,13 @@ func (p *pacer) sinceDecided() time.Duration {
 // voted follows this node's votes through a height.
 func (p *pacer) voted(b ballot) {
 	height, round := b.At.Height, b.At.Round
-	switch {
-	case b.At.Step == precommit:
+	if b.At.Step == precommit {
 		p.timing.TimeoutPrecommit = p.patience(votePatience, round)
 		p.expect(height, round+1)
-	case b.Block == (choice{}) && !p.passed:
+		return
+	}
+	p.prevotedAt, p.timing.TimeoutPrevote = time.Now(), votePatience+p.extra(round)
+	if b.Block == (choice{}) && !p.passed {
 		p.bench(p.proposer(height, round))
 	}
 }
@@ -135,7 +167,7 @@ func (p *pacer) patience(usual time.Duration, round int32) time.Duration {
 	if p.passed {
 		return 0
 	}
-	return usual + time.Duration(round)*morePerRound
+	return usual + p.extra(round)
 }
 
 // laggards is at most f nodes, those that have been silent longest first.
@@ -149,5 +181,5 @@ func (p *pacer) laggards() []peer.ID {
 	slices.SortStableFunc(laggards, func(a, b peer.ID) int {
 		return cmp.Compare(min(p.prompt[a], p.overdue), min(p.prompt[b], p.overdue))
 	})
-	return laggards[:min(len(laggards), (len(p.ring)-1)/3)]
+	return laggards[:min(len(laggards), p.faults())]
 }

@@ -3,7 +3,10 @@ package order
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/peer"
 )
@@ -24,14 +27,14 @@ func TestOnlySilentProposersArePassedOverAndNeverMoreThanF(t *testing.T) {
 	for _, id := range ring[1:6] {
 		p.heard(id, 6)
 	}
-	p.decided(6)
+	p.decided(6, 0)
 	time.Sleep(2 * lateAfter)
 	p.heard(ring[6], 6)
 	if got := passed(p, firstLap...); !slices.Equal(got, []byte{6}) {
 		t.Errorf("with one node late, %v are passed over", got)
 	}
 
-	p.decided(7)
+	p.decided(7, 0)
 	time.Sleep(2 * lateAfter)
 	if got := passed(p, firstLap...); len(got) != 2 || !slices.Contains(got, 6) {
 		t.Errorf("with all silent, %v are passed over", got)
@@ -39,4 +42,29 @@ func TestOnlySilentProposersArePassedOverAndNeverMoreThanF(t *testing.T) {
 	if got := passed(p, 7, 8, 9, 10, 11, 12, 13); got != nil {
 		t.Errorf("in the second lap, %v are passed over", got)
 	}
+}
+
+func TestTimeoutsStayGrownOnlyWhileTheyAreNeeded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, height := newPacer(make([]peer.ID, 7), 1, peer.ID{}, time.Second), int64(0)
+		decide := func(round int32, trip time.Duration) time.Duration {
+			height++
+			p.voted(ballot{At: position{Height: height, Round: round, Step: prevote}})
+			time.Sleep(2 * trip)
+			p.decided(height, round)
+			return p.timing.TimeoutPropose
+		}
+		for range 20 {
+			require.Equal(t, proposalPatience, decide(2, 40*time.Millisecond), "two faulty proposers show nothing about the network")
+		}
+		decide(6, time.Second)
+		for range 20 {
+			require.Greater(t, decide(0, time.Second), 2*time.Second)
+		}
+		for range maxBackoff {
+			decide(0, 40*time.Millisecond)
+		}
+		require.Equal(t, proposalPatience, p.timing.TimeoutPropose)
+		require.Greater(t, p.extra(1000), p.extra(999), "they grow without end")
+	})
 }

@@ -13,7 +13,7 @@ import (
 const (
 	reportTopic peer.Topic = "order/report"
 
-	askTimeout      = 3 * time.Second
+	askTimeout      = 15 * time.Second // Nothing waits for one peer, so this can suit the slowest network.
 	maxReportBlocks = 64
 	maxVoteBytes    = 512
 )
