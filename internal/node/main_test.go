@@ -86,6 +86,14 @@ func runNode(dir, quirk string) error {
 			}
 			return message, 0
 		}
+	case "floods and signs nothing":
+		config.Parts.Engine.Flood = func() [][]byte { return [][]byte{[]byte("rubbish")} }
+		config.Parts.Intercept = func(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
+			if topic == confirm.TopicVote || topic == confirm.TopicReminder || topic == catchup.TopicNews && len(message) > 100 {
+				return nil, 0
+			}
+			return message, 0
+		}
 	case "signs false updates", "signs no updates":
 		config.Parts.Intercept = spoilCosigning(quirk == "signs no updates")
 	default:

@@ -113,7 +113,7 @@ func (t *term) verify(block order.Block) verifiedBlock {
 // old committee's engine goes on only so that slower nodes get that far.
 func (t *term) apply(ctx context.Context, blocks <-chan verifiedBlock, unsaved chan<- protocol.Outcome) error {
 	for block := range receive(ctx, blocks) {
-		if t.books.tip().epoch > t.roster.Epoch() {
+		if !t.awaitCertificates(ctx, block.height) || t.books.tip().epoch > t.roster.Epoch() {
 			continue
 		}
 		start := time.Now()
@@ -127,6 +127,22 @@ func (t *term) apply(ctx context.Context, blocks <-chan verifiedBlock, unsaved c
 		send(ctx, unsaved, applied.Outcome)
 	}
 	return ctx.Err()
+}
+
+// awaitCertificates holds a block back while it is too far above the last certificate, and so stops the engine.
+// The engine must keep every block that has none, and liars can vote for blocks without signing their outcomes.
+func (t *term) awaitCertificates(ctx context.Context, height uint64) bool {
+	for ctx.Err() == nil {
+		certified := max(t.books.certified(), t.peersHeight.Load())
+		t.engine.Release(min(certified, t.store.Height()))
+		if height <= certified+maxAhead {
+			return true
+		}
+		briefly, cancel := context.WithTimeout(ctx, watchEvery) // The peers' news does not wake it.
+		t.books.await(briefly, t.books.certified, height-maxAhead)
+		cancel()
+	}
+	return false
 }
 
 // save passes outcomes on to be signed once their blocks are durable, so that a
@@ -153,7 +169,6 @@ func (t *term) confirmed(certificate *protocol.Certificate) error {
 		return err
 	}
 	t.desk.answer(certificate)
-	t.engine.Release(min(certificate.Outcome.Height, t.store.Height()))
 	if t.Roster().Epoch() > t.roster.Epoch() {
 		return errTermOver
 	}

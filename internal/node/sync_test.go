@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -217,4 +218,18 @@ func TestSuspendingAnAccountStopsItFillingTheArchive(t *testing.T) {
 			t.Fatalf("sync %d: got %v, want %q", i+1, err, want)
 		}
 	}
+}
+
+func TestOrderingStopsAShortWayAheadOfCertificatesAndGoesOnWithThem(t *testing.T) {
+	c := startCommittee(t, 4, map[int]string{3: "floods and signs nothing"})
+	c.trade()
+	c.Nodes[2].Kill()
+	uncertified := func() int { health := c.health(0); return int(health.Applied - health.Certified) }
+	c.await("blocks that nobody can certify", func() bool { return uncertified() >= 64 })
+	time.Sleep(2 * time.Second) // long enough for dozens more
+	require.Equal(t, 64, uncertified())
+	c.revive(2)
+	c.awaitSyncs(50)
+	c.Nodes[3].Kill()
+	c.judge()
 }

@@ -22,6 +22,10 @@ const (
 	saveQueue  = 64
 )
 
+// maxAhead is how many blocks a node applies beyond the highest certificate that it knows of. Peers that have
+// restarted tell of theirs only in their news, so it must be well over the gap between two of those.
+const maxAhead = 2 * catchup.NewsEvery
+
 // errTermOver means that the node must catch up again before it goes on.
 var errTermOver = errors.New("the term is over")
 
