@@ -6,9 +6,6 @@ import (
 	"image"
 	"strings"
 
-	"github.com/makiuchi-d/gozxing"
-	manycodes "github.com/makiuchi-d/gozxing/multi/qrcode"
-	"github.com/makiuchi-d/gozxing/qrcode"
 	"rsc.io/qr/coding"
 )
 
@@ -56,25 +53,19 @@ func draw(version coding.Version, content []coding.Encoding) (Symbol, error) {
 	return symbol, nil
 }
 
-// Find returns the frame that a picture shows, if it shows one.
-func Find(picture *image.Gray) (frame string, found bool) {
-	size := picture.Bounds().Size()
-	light, err := gozxing.NewPlanarYUVLuminanceSource(picture.Pix, picture.Stride, size.Y, 0, 0, size.X, size.Y, false)
-	if err != nil {
-		return "", false
+// Find returns what the QR code in a picture says, if there is one that can be read.
+func Find(picture *image.Gray) (text string, found bool) {
+	v := newView(picture)
+	finders := v.finders(nil, max(2, min(v.width, v.height)/cell/20))
+	if len(finders) == 1 || len(finders) == 2 {
+		finders = v.finders(finders, 1) // the others may be under glare, where only the nearest cells tell dark from light
 	}
-	bitmap, err := gozxing.NewBinaryBitmap(gozxing.NewHybridBinarizer(light))
-	if err != nil {
-		return "", false
-	}
-	hints := map[gozxing.DecodeHintType]any{gozxing.DecodeHintType_TRY_HARDER: true}
-	if result, err := qrcode.NewQRCodeReader().Decode(bitmap, hints); err == nil {
-		return result.GetText(), true
-	}
-	// In about one symbol in forty, the plain reader picks the wrong corner marks,
-	// every time. This one tries each likely set of three.
-	if results, _ := manycodes.NewQRCodeMultiReader().DecodeMultiple(bitmap, hints); len(results) > 0 {
-		return results[0].GetText(), true
+	for _, corners := range likelyCorners(finders) {
+		if g, plausible := v.fitGrid(corners); plausible {
+			if text, found = decode(v.sample(g)); found {
+				return text, true
+			}
+		}
 	}
 	return "", false
 }

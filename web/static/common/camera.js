@@ -3,7 +3,8 @@
 
 import { call } from "./core.js";
 
-const pictureMs = 33; // a camera has nothing new sooner
+const busyMs = 33; // a camera has nothing new sooner
+const idleMs = 100; // spares the battery of a till that waits for a customer
 const cameraSide = 960;
 
 /** Feeds the camera to `onProgress` until `signal` aborts. Rejects if there is no camera to be had. */
@@ -15,11 +16,14 @@ export async function watchCamera(video, onProgress, signal) {
     video.srcObject = stream;
     await video.play();
     const read = reader();
+    let lastFrameAt = -Infinity;
     while (!signal.aborted) {
-      const nextPicture = new Promise((resolve) => setTimeout(resolve, pictureMs));
-      const progress = await read(video, video.videoWidth, video.videoHeight, cameraSide).catch(() => ({})); // the next may do better
+      const start = performance.now();
+      const progress = await read(video, cameraSide).catch(() => ({})); // the next may do better
       if (progress.of && !signal.aborted) await onProgress(progress);
-      await nextPicture;
+      if (progress.have < progress.of) lastFrameAt = start;
+      const rest = start + (start - lastFrameAt < 2000 ? busyMs : idleMs) - performance.now();
+      await new Promise((resolve) => setTimeout(resolve, rest));
     }
   } finally {
     stream.getTracks().forEach((track) => track.stop());
@@ -30,7 +34,7 @@ export async function watchCamera(video, onProgress, signal) {
 export async function readPicture(file) {
   const [picture, read] = [await createImageBitmap(file), reader()];
   for (const shortSide of [1200, 2000, 600]) {
-    const progress = await read(picture, picture.width, picture.height, shortSide);
+    const progress = await read(picture, shortSide);
     if (progress.of) return progress;
   }
   return { have: 0, of: 0 };
@@ -40,16 +44,31 @@ export async function readPicture(file) {
 function reader() {
   const detector = Promise.resolve().then(() => new BarcodeDetector({ formats: ["qr_code"] })).catch(() => {});
   const pen = new OffscreenCanvas(1, 1).getContext("2d", { willReadFrequently: true });
-  return async (source, sourceWidth, sourceHeight, shortSide) => {
+  return async (source, shortSide) => {
     const [code] = (await (await detector)?.detect(source).catch(() => {})) ?? [];
     if (code?.rawValue) return call("addFrame", { frame: code.rawValue });
-    const scale = Math.min(1, shortSide / Math.min(sourceWidth, sourceHeight));
-    const [width, height] = [sourceWidth, sourceHeight].map((side) => Math.max(1, Math.round(side * scale)));
-    return call("findCode", { width }, inGrey(pen, source, width, height));
+    const { width, grey } = (await brightness(source).catch(() => {})) ?? redrawn(pen, source, shortSide);
+    return call("findCode", { width }, grey);
   };
 }
 
-function inGrey(pen, source, width, height) {
+/** A camera's picture usually begins with its brightness alone, which saves making colours of it and then grey again. */
+async function brightness(source) {
+  const frame = new VideoFrame(source); // throws for a picture file, which has no time
+  try {
+    if (frame.format !== "I420" && frame.format !== "NV12") return undefined;
+    const { width, height } = frame.visibleRect;
+    const planes = new Uint8Array(frame.allocationSize());
+    await frame.copyTo(planes);
+    return { width, grey: planes.subarray(0, width * height) };
+  } finally {
+    frame.close();
+  }
+}
+
+function redrawn(pen, source, shortSide) {
+  const sides = [source.videoWidth ?? source.width, source.videoHeight ?? source.height];
+  const [width, height] = sides.map((side) => Math.max(1, Math.round(side * Math.min(1, shortSide / Math.min(...sides)))));
   Object.assign(pen.canvas, { width, height });
   pen.fillStyle = "#fff"; // behind a picture with see-through parts
   pen.fillRect(0, 0, width, height);
@@ -57,5 +76,5 @@ function inGrey(pen, source, width, height) {
   const { data } = pen.getImageData(0, 0, width, height);
   const grey = new Uint8Array(width * height);
   for (let i = 0; i < grey.length; i++) grey[i] = data[4 * i + 1]; // green has most of the light
-  return grey;
+  return { width, grey };
 }

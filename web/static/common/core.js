@@ -31,12 +31,12 @@ export function start(program, ...args) {
   worker.postMessage({ program, args });
 }
 
-/** Calls one of the program's methods. `bytes` travels beside the JSON, for pictures. */
+/** Calls one of the program's methods. `bytes` is handed over beside the JSON, for pictures. */
 export function call(method, args = {}, bytes = undefined) {
   if (stopped) return Promise.reject(stopped);
   return new Promise((resolve, reject) => {
     waiting.set(++lastCall, { resolve, reject });
-    worker.postMessage({ id: lastCall, method, args: JSON.stringify(args), bytes });
+    worker.postMessage({ id: lastCall, method, args: JSON.stringify(args), bytes }, bytes ? [bytes.buffer] : []);
   });
 }
 
