@@ -40,6 +40,7 @@ LONGEST = ./web ./internal/node ./cmd/tallyline-lab ./internal/lab/sim ./interna
 test: wasm
 	$(GO) test -p $$(($(CORES) < 16 ? 2 : $(CORES) / 8)) -count=1 -timeout 30m $(TESTFLAGS) $(LONGEST) ./...
 	@{ command -v chromium || command -v chromium-browser || command -v google-chrome; } >/dev/null || echo "Chromium is not installed, so the browser tests were skipped."
+	@test -d web/node_modules/axe-core || echo "axe is not installed, so the screens were not checked with it. Run npm ci in web/."
 
 ## sim: simulate SEEDS committees under faults, from seed FIRST, JOBS at a time; logs of failures go in dist/sim
 FIRST ?= 1

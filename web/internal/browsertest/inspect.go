@@ -15,7 +15,7 @@ var screenshots = flag.String("screenshots", "", "a folder in which to save a pi
 var jargon = regexp.MustCompile(`(?i:escrow|quorum)|undefined|\bnull\b|NaN|\[object`)
 
 // Inspect holds the screen to what every screen promises: plain words, nothing wider than the
-// screen, and a name on all that a screen reader can reach. With -screenshots it saves a picture.
+// screen, a name on all that a screen reader can reach, and nothing that axe faults. With -screenshots it saves a picture.
 func (p *Page) Inspect(name string) {
 	p.t.Helper()
 	if word := jargon.FindString(p.Text()); word != "" {
@@ -31,6 +31,7 @@ func (p *Page) Inspect(name string) {
 			p.t.Errorf("%s has a %s with no name", name, node.Role.Value.Str())
 		}
 	}
+	p.checkWithAxe(name)
 	if *screenshots != "" {
 		p.Eval(`() => { document.activeElement.blur(); scrollTo(0, 0); }`)
 		picture, err := p.tab.Screenshot(false, nil)
