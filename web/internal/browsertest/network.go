@@ -18,6 +18,7 @@ type Network struct {
 	transport *http.Transport
 	cut       atomic.Bool
 	tamper    atomic.Pointer[Tamper]
+	stall     atomic.Pointer[stall]
 	received  atomic.Int64
 }
 
@@ -40,6 +41,18 @@ func (n *Network) chromiumFlags() []string {
 // Tamper sets, or with nil removes, what meddles with responses.
 func (n *Network) Tamper(tamper Tamper) { n.tamper.Store(&tamper) }
 
+type stall struct {
+	path  string
+	until chan struct{}
+}
+
+// StallHalfway delivers only the first half of a file, until resume is called.
+func (n *Network) StallHalfway(path string) (resume func()) {
+	s := &stall{path, make(chan struct{})}
+	n.stall.Store(s)
+	return func() { close(s.until) }
+}
+
 // Received is how many bytes of response bodies the browser has been sent.
 func (n *Network) Received() int64 { return n.received.Load() }
 
@@ -55,6 +68,15 @@ func (n *Network) forward(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	w.WriteHeader(response.StatusCode)
 	n.received.Add(int64(len(body)))
+	if s := n.stall.Load(); s != nil && s.path == r.URL.Path {
+		w.Write(body[:len(body)/2])
+		http.NewResponseController(w).Flush()
+		select {
+		case <-s.until:
+		case <-r.Context().Done():
+		}
+		body = body[len(body)/2:]
+	}
 	w.Write(body)
 }
 

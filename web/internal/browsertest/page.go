@@ -88,6 +88,13 @@ func (p *Page) Resize(width, height int) {
 	require.NoError(p.t, p.tab.SetViewport(&proto.EmulationSetDeviceMetricsOverride{Width: width, Height: height, DeviceScaleFactor: 2}))
 }
 
+// BeforeEachLoad runs a script in each page that the tab loads from now on, before the page's own.
+func (p *Page) BeforeEachLoad(script string) {
+	p.t.Helper()
+	_, err := p.tab.EvalOnNewDocument(script)
+	require.NoError(p.t, err)
+}
+
 // Reload loads the page again.
 func (p *Page) Reload() {
 	p.t.Helper()

@@ -27,8 +27,13 @@ let stopped;
 export function start(program, ...args) {
   worker = new Worker(ownScripts.createScriptURL(`worker.js?${program}`), { type: "module" });
   worker.onerror = (event) => stop({ error: "stopped", message: event.message });
-  worker.onmessage = ({ data }) => ("stopped" in data ? stop(data.stopped) : answer(data));
-  worker.postMessage({ program, args });
+  worker.onmessage = ({ data }) => ("stopped" in data ? stop(data.stopped) : "reply" in data && answer(data));
+  worker.postMessage({ program, args, firstLoad: !navigator.serviceWorker?.controller });
+}
+
+/** Tells the listener how many bytes of the program have arrived, unless it is kept on the device. */
+export function onDownload(listener) {
+  worker.addEventListener("message", ({ data }) => data.loaded && listener(data.loaded));
 }
 
 /** Calls one of the program's methods. `bytes` is handed over beside the JSON, for pictures. */

@@ -9,13 +9,21 @@ async function download(path) {
   return response;
 }
 
-async function run({ program, args }) {
+/** Tells the page how much of a response has arrived. It reads a copy, so that the browser can still keep the compiled program. */
+async function report(response) {
+  const reader = (await response).clone().body.getReader();
+  for (let loaded = 0, piece; (piece = (await reader.read()).value); ) postMessage({ loaded: (loaded += piece.length) });
+}
+
+async function run({ program, args, firstLoad }) {
   // Imported only now, when the service worker can tell whose worker is asking.
   const [{ openDatabase, stretch }, { post }] = await Promise.all([import("./database.js"), import("./network.js"), import("../wasm_exec.js")]);
   const go = new Go();
   go.argv = [program, ...args];
+  const code = download(`../${program}.wasm`);
+  if (firstLoad) report(code).catch(() => {}); // the program then fails to start, and says so
   const [{ instance }, charter, handovers] = await Promise.all([
-    WebAssembly.instantiateStreaming(download(`../${program}.wasm`), go.importObject),
+    WebAssembly.instantiateStreaming(code, go.importObject),
     ...["../charter.json", "../handovers.txt"].map(async (path) => (await download(path)).text()),
   ]);
   globalThis.host = { charter, handovers, openDatabase, stretch, post, serve, fail };

@@ -3,8 +3,8 @@
 import { formats } from "../common/locale.js";
 import { language, t } from "./language.js";
 
-const { money, dates } = formats(language);
-export { money };
+const { money, percent, dates } = formats(language);
+export { money, percent };
 
 export const dayMs = 24 * 60 * 60 * 1000;
 

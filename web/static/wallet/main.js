@@ -5,6 +5,7 @@ import { keepOffline } from "./offline.js";
 import { carry, funds } from "./screens/funds.js";
 import { history, payment, rename } from "./screens/history.js";
 import { home } from "./screens/home.js";
+import { install, showDownload } from "./screens/install.js";
 import { enrolling, invited, recoverySheet, restore, welcome } from "./screens/join.js";
 import { pay, payTo, refund } from "./screens/pay.js";
 import { forgotLock, lock, locked, lockWhenLeft } from "./screens/lock.js";
@@ -17,7 +18,7 @@ import { onChange, profile, refresh, state } from "./state.js";
 import { connectEarly, syncByItself } from "./sync.js";
 
 const routes = {
-  addDevice, carry, device, funds, getPaid, history, lock, pause, pay, payment, payTo,
+  addDevice, carry, device, funds, getPaid, history, install, lock, pause, pay, payment, payTo,
   refund, rename, reportLost, retire, scanReceipt, settings, signal, standing, takings,
 };
 
@@ -44,6 +45,7 @@ function route() {
 }
 
 start("wallet", profile, connectEarly());
+showDownload();
 try {
   await refresh();
   route();

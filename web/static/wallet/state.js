@@ -10,6 +10,7 @@ export const state = {
   link: "idle", // idle, syncing, offline, busy, silent or failed
   syncError: undefined,
   storageAtRisk: false,
+  installable: false,
   worksOffline: false,
   updateReady: false,
 };

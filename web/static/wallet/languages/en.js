@@ -44,6 +44,21 @@ export default {
     noInvitation: "No invitation yet? Ask one of the stewards.",
   },
 
+  install: {
+    downloading: (share) => `Downloading the wallet: ${share}. After this once, it opens with no signal.`,
+    title: "Install the wallet",
+    link: "Install",
+    invite: "Keep your wallet one tap away.",
+    atRisk: "This browser may erase the wallet until you install it.",
+    why: "Once installed, the wallet opens from your home screen, and the browser takes better care of it. If it is erased, payments that only this device knows of are lost.",
+    first: "Do this before you join. Safari erases a wallet that is not installed after a week without use, and installing later starts an empty one.",
+    byMenu: ["Open the browser's menu.", "Choose “Install” or “Add to Home Screen”."],
+    inSafari: ["Press the Share button.", "Choose “Add to Home Screen”."],
+    thenJoin: "Open Tallyline from your home screen, and scan or paste your invitation or recovery sheet there.",
+    thenRestore: "Open it from your home screen, and show it your recovery sheet. Then remove this one, in Settings.",
+    skip: "Carry on without installing",
+  },
+
   join: {
     invited: { title: "Your invitation", prompt: "Point the camera at your invitation" },
     restore: { title: "Your recovery sheet", prompt: "Point the camera at your recovery sheet" },
@@ -113,8 +128,6 @@ export default {
     owed: (amount) => `People you paid are still waiting for ${amount}, because a copy or backup of one of your devices gave that credit back. Do not pay them again: carry less, so that it is free. If they still wait, ask a steward.`,
     tiedUp: (amount) => `${amount} is tied up on a device that is lost or away.`,
     tiedUpLink: "How it comes back",
-    storage: "This browser may erase the wallet.",
-    storageLink: "Keep it safe",
     update: "A new version is ready.",
     updateNow: "Use it now",
   },
@@ -319,7 +332,6 @@ export default {
     cooperative: "Cooperative",
     lastSync: "Last synced",
     worksOffline: "Opens with no signal",
-    storageHow: "This browser has not promised to keep the wallet. If it is erased, payments that only this device knows of are lost. Choose “Install” or “Add to Home Screen” in the browser's menu.",
   },
 
   addDevice: {

@@ -10,6 +10,7 @@ import { change, state } from "../state.js";
 import { t } from "../language.js";
 import { sync } from "../sync.js";
 import { elsewhere } from "./funds.js";
+import { installNotice } from "./install.js";
 import { makeMain } from "./settings.js";
 
 const warnDaysBefore = 4;
@@ -87,7 +88,7 @@ function warnings() {
     owed > 0 && notice("warn", t.warnings.owed(money(owed))),
     newlyTied && notice("info", t.warnings.tiedUp(money(state.tiedUp.amount)), " ", h("a", { href: "#funds" }, t.warnings.tiedUpLink)),
     state.link === "failed" && state.syncError !== state.stopped && notice("warn", explain(state.syncError)),
-    state.storageAtRisk && notice("warn", t.warnings.storage, " ", h("a", { href: "#settings" }, t.warnings.storageLink)),
+    installNotice(),
     state.updateReady && notice("info", t.warnings.update, " ", h("button", { onclick: useUpdate }, t.warnings.updateNow)),
   ];
 }

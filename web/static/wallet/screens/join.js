@@ -12,6 +12,7 @@ import { go, present } from "../shell.js";
 import { change, startOver, state } from "../state.js";
 import { t } from "../language.js";
 import { sync, syncSoon } from "../sync.js";
+import { installFirst } from "./install.js";
 
 export function welcome() {
   const point = (picture, text) => h("li", {}, icon(picture), text);
@@ -40,8 +41,8 @@ function joinScreen(invited) {
   };
 }
 
-export const invited = joinScreen(true);
-export const restore = joinScreen(false);
+export const invited = installFirst(joinScreen(true));
+export const restore = installFirst(joinScreen(false));
 
 function nameDevice({ key, invited }) {
   const submit = async ({ name, online, receiveOnly, all, ...ticked }) => {

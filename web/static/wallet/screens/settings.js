@@ -4,7 +4,6 @@ import { h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { facts, link, list, notice, row, section } from "../../common/widgets.js";
 import { explain, moment, money } from "../format.js";
-import { askToKeepData } from "../offline.js";
 import { brand, deviceName, form, signalChoice } from "../parts.js";
 import { go } from "../shell.js";
 import { change, state } from "../state.js";
@@ -18,9 +17,8 @@ export function settings() {
   return {
     title: t.tabs.settings,
     tab: "settings",
-    watch: () => [state.funds, state.storageAtRisk, state.worksOffline, state.want, state.online],
+    watch: () => [state.funds, state.worksOffline, state.want, state.online],
     body: [
-      state.storageAtRisk && notice("warn", t.settings.storageHow, " ", h("button", { onclick: askToKeepData }, t.tryAgain)),
       section(t.settings.devices, list([...devices, row({ address: "addDevice", badge: icon("plus"), title: t.addDevice.title })])),
       section(t.settings.here, list([
         carryRow(),

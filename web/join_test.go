@@ -1,0 +1,50 @@
+package web_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTheFirstLoadShowsABarBeforeAnyScriptAndThenHowFarItHasGot(t *testing.T) {
+	c := up(t)
+	phone, scripts := c.NewBrowser(t), make(chan struct{})
+	phone.Network.Tamper(func(r *http.Request, _, body []byte) []byte {
+		if r.URL.Path == "/wallet/main.js" {
+			<-scripts
+		}
+		return body
+	})
+	page := phone.Open(c.Origin)
+	page.Until("a bar that moves by itself", `() => document.querySelector("progress:indeterminate")?.checkVisibility()`)
+	phone.Network.Tamper(nil)
+	resume := phone.Network.StallHalfway("/wallet.wasm")
+	close(scripts)
+	page.Until("the bar to be about half full", `() => Math.abs(document.querySelector("progress").position - 0.5) < 0.25`)
+	page.See("Downloading the wallet", "%")
+	page.Inspect("loading")
+	resume()
+	page.See("Join with an invitation")
+}
+
+func TestJoiningLeadsToInstallingAndInSafariInstallingComesFirst(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada Thorne", 400_00)
+	// A headless browser installs nothing, so its offer is played by hand.
+	ada.Eval(`() => dispatchEvent(Object.assign(new Event("beforeinstallprompt"), { prompt: async () => (window.prompted = true) }))`)
+	ada.See("one tap away")
+	ada.Press("Install")
+	ada.Inspect("install")
+	ada.Press("Install")
+	ada.See("Your balance")
+	require.Equal(t, "true", ada.Eval(`() => window.prompted`))
+
+	iPhone := c.NewBrowser(t).Open("about:blank")
+	iPhone.BeforeEachLoad(`navigator.standalone = false`)
+	iPhone.Eval(`(link) => void (location = link)`, c.Origin+"/#restore/"+ada.key.Text())
+	iPhone.See("Add to Home Screen")
+	iPhone.Inspect("install-first")
+	iPhone.Press("Carry on without installing")
+	iPhone.See("Name this device")
+}
