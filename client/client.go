@@ -73,26 +73,13 @@ func (c *Client) Roster() *protocol.Roster {
 
 // learn follows handovers, and reports whether they verify. One that does not is a lie, and is ignored.
 func (c *Client) learn(handovers ...protocol.Confirmation) bool {
-	for {
-		known := c.Roster()
-		roster, err := known.Rejoin(handovers...)
-		if err != nil || roster == known || c.replaceRoster(known, roster) {
-			return err == nil
-		}
-	}
-}
-
-// replaceRoster reports false if another call has replaced the known one first.
-func (c *Client) replaceRoster(known, roster *protocol.Roster) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.roster != known {
-		return false
+	roster, err := c.roster.Follow(handovers...)
+	if err == nil {
+		c.roster = roster
 	}
-	if c.roster = roster; roster.Shared(known) < known.Epoch() {
-		c.newest = protocol.Outcome{} // it may be lost
-	}
-	return true
+	return err == nil
 }
 
 func (c *Client) learnEncoded(handovers [][]byte) {
@@ -149,9 +136,8 @@ func (c *Client) submit(ctx context.Context, command []byte, several bool) (*pro
 			if err != nil || f.Result.Command != id {
 				return nil, "", errLie
 			}
-			if c.Roster().Verify(f) != nil && c.lookBack(ctx, node).Verify(f) != nil {
-				c.showHandovers(ctx, node, f.Outcome)
-				return nil, "", errLie
+			if c.Roster().Verify(f) != nil {
+				return nil, "", c.showHandovers(ctx, node, f.Outcome)
 			}
 			return f, "", nil
 		},
@@ -180,7 +166,7 @@ func (c *Client) Recent(ctx context.Context) (protocol.Outcome, error) {
 				return struct{}{}, "", protocol.Errorf(protocol.Unavailable, "the node has no certificate yet")
 			}
 			t, err := protocol.DecodeCertificate(status.Certificate)
-			if err != nil || c.Roster().VerifyCertificate(t) != nil && c.lookBack(ctx, node).VerifyCertificate(t) != nil {
+			if err != nil || c.Roster().VerifyCertificate(t) != nil {
 				return struct{}{}, "", errLie
 			}
 			c.witness(t.Outcome)

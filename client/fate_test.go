@@ -208,35 +208,26 @@ func TestARealReceiptFromAnUnknownCommitteeWaitsForTheEntriesBeforeIt(t *testing
 
 // Test committees share a charter, so a second stands for the first after a recovery that lost blocks.
 func TestAReceiptOnAGrantThatARecoveryLostIsPendingAndThenPaid(t *testing.T) {
-	for _, lostHandover := range []bool{false, true} {
-		lost, kept := newNetwork(t), newNetwork(t)
-		shop, key := kept.newMember(0), ledgertest.NewKey()
-		lost.Open(0, shop.Identity().Key)
-		lost.Open(1000, key)
-		account, id := kept.Open(1000, key)
-		for range 20 {
-			lost.Heartbeat()
-		}
-		if lostHandover {
-			lost.HandOver()
-			for range 40 {
-				kept.Heartbeat()
-			}
-		}
-		payer := lost.newDevice(device.Identity{Key: key, Account: account, Device: id})
-		payer.sync()
-		kept.HandOver()
-		shop.sync()
-		fixture.WantCode(t, fixture.Must(shop.Receive(payer.pay(shop, 500))).Doubt(), protocol.LostGrant)
-		if s := shop.settle(true); s.Waiting != 1 {
-			t.Fatalf("%+v", s)
-		}
-		if payer.n = kept; !lostHandover {
-			payer.sync()
-			if s := shop.settle(true); len(s.Paid) != 1 {
-				t.Fatalf("%+v", s)
-			}
-		}
+	lost, kept := newNetwork(t), newNetwork(t)
+	shop, key := kept.newMember(0), ledgertest.NewKey()
+	lost.Open(0, shop.Identity().Key)
+	lost.Open(1000, key)
+	account, id := kept.Open(1000, key)
+	for range 20 {
+		lost.Heartbeat()
+	}
+	payer := lost.newDevice(device.Identity{Key: key, Account: account, Device: id})
+	payer.sync()
+	kept.HandOver()
+	shop.sync()
+	fixture.WantCode(t, fixture.Must(shop.Receive(payer.pay(shop, 500))).Doubt(), protocol.LostGrant)
+	if s := shop.settle(true); s.Waiting != 1 {
+		t.Fatalf("%+v", s)
+	}
+	payer.n = kept
+	payer.sync()
+	if s := shop.settle(true); len(s.Paid) != 1 {
+		t.Fatalf("%+v", s)
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 var errRolledBack = protocol.Errorf(protocol.RolledBack,
-	"the committee has lost what it had confirmed to this device, and has stopped on being shown the proof; tell the stewards")
+	"the committee has lost what it had confirmed to this device; tell the stewards")
 
 // checkForRollback looks at what came of a device's offer. A committee that has kept its history
 // gives none of these answers, so the device shows it the certificate that it holds. The nodes
@@ -23,7 +23,7 @@ func (c *Client) checkForRollback(ctx context.Context, d *device.Device, f *prot
 		return nil
 	}
 	held := d.Certificate()
-	if held == nil || held.Outcome.Epoch > c.Roster().Epoch() { // of a lost epoch
+	if held == nil || held.Outcome.Epoch > c.Roster().Epoch() {
 		return nil
 	} else if held.Outcome.Epoch > epoch {
 		held = &c.Roster().HandoversSince(epoch)[0].Certificate
@@ -45,27 +45,21 @@ func (c *Client) checkForRollback(ctx context.Context, d *device.Device, f *prot
 	return reason // with no verdict on it, the answer itself says what is wrong
 }
 
-// lookBack asks a node whose signatures do not verify for all of its handovers, since it may be the client
-// that is in a lost history. It returns the roster that comes of that.
-func (c *Client) lookBack(ctx context.Context, node protocol.Node) *protocol.Roster {
-	if c.Roster().Epoch() > 0 {
-		status, _ := c.transport.Status(ctx, node, 0) // a node that refuses still tells of handovers
-		c.learnEncoded(status.Handovers)
-	}
-	return c.Roster()
-}
-
 // showHandovers tells a node whose confirmation does not verify where its epoch ended, if it has signed past
 // that, and how it began: the node may be in another history. It goes back to a handover that the node can check.
-func (c *Client) showHandovers(ctx context.Context, node protocol.Node, signed protocol.Outcome) {
+// It returns what the confirmation counts as: a lie, unless the node has taken that handover for a true one.
+func (c *Client) showHandovers(ctx context.Context, node protocol.Node, signed protocol.Outcome) error {
 	roster := c.Roster()
 	for _, h := range slices.Backward(roster.HandoversSince(0)) {
 		if h.Outcome.Epoch > signed.Epoch || h.Outcome.Epoch == signed.Epoch && h.Outcome.Height >= signed.Height {
 			continue
 		}
-		_, err := c.transport.Submit(ctx, node, h.Evidence(roster.Ledger), roster.Epoch()) // the next call learns what came of it
-		if code := protocol.CodeOf(err); code != protocol.BadSignature && code != protocol.BadProof {
-			return
+		_, err := c.transport.Submit(ctx, node, h.Evidence(roster.Ledger), roster.Epoch())
+		if code := protocol.CodeOf(err); code == protocol.RolledBack || code == protocol.NoConflict {
+			return errRolledBack
+		} else if code != protocol.BadSignature && code != protocol.BadProof {
+			break
 		}
 	}
+	return errLie
 }

@@ -189,20 +189,15 @@ func (d *Device) Roster() *protocol.Roster {
 
 // Learn keeps the handovers that roster has and the device lacks.
 func (d *Device) Learn(roster *protocol.Roster) error {
-	return d.do(func() error { return d.follow(roster.HandoversSince(roster.Shared(d.roster))) })
+	return d.do(func() error { return d.follow(roster.HandoversSince(d.roster.Epoch())) })
 }
 
 func (s *state) follow(handovers []protocol.Confirmation) error {
-	roster, err := s.roster.Rejoin(handovers...)
+	roster, err := s.roster.Follow(handovers...)
 	if err != nil {
 		return err
 	}
-	shared := roster.Shared(s.roster)
-	s.unsaved = appendHandovers(s.unsaved, roster.HandoversSince(shared))
-	if shared < s.roster.Epoch() && shared < s.Epoch {
-		s.Epoch = shared // so that the next answer is from a later one
-		s.noteCore()
-	}
+	s.unsaved = appendHandovers(s.unsaved, roster.HandoversSince(s.roster.Epoch()))
 	s.roster = roster
 	return nil
 }

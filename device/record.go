@@ -120,7 +120,7 @@ func load(roster *protocol.Roster, records [][]byte) (state, error) {
 		return s, fmt.Errorf("%w (its records disagree)", ErrCorrupt)
 	}
 	s.savedClock = s.Clock
-	_ = s.follow(roster.HandoversSince(roster.Shared(s.roster))) // any that do not follow are from a lost history
+	_ = s.follow(roster.HandoversSince(s.roster.Epoch())) // It can still pay if they are of another history.
 	s.inbox.forgetOld(s.Heard.Time)
 	return s, nil
 }
@@ -159,7 +159,7 @@ func (s *state) readPart(r *reader) {
 	case partHandover:
 		h, err := protocol.DecodeConfirmation(r.blob())
 		if r.fail(err) == nil {
-			s.roster, err = s.roster.Rejoin(*h)
+			s.roster, err = s.roster.Follow(*h)
 			r.fail(err)
 		}
 	case partReceived:

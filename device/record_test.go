@@ -235,29 +235,3 @@ func FuzzLoad(f *testing.F) {
 		}
 	})
 }
-
-func TestADeviceStaysBackFromALostHandoverAcrossRestarts(t *testing.T) {
-	c, payer, shop := newPair(t)
-	nodes := c.Founding.Committee().Nodes
-	handOver := func(r *protocol.Roster, lossAccepted bool) *protocol.Roster {
-		h := protocol.Confirmation{Result: protocol.Result{Committee: &protocol.Committee{Epoch: r.Epoch() + 1, Nodes: nodes}, LossAccepted: lossAccepted}}
-		h.Outcome = protocol.Outcome{Epoch: r.Epoch(), Height: 100 + uint64(r.Epoch()), Results: h.Path.Root(h.Result.Leaf())}
-		for i, node := range nodes {
-			h.Votes = append(h.Votes, protocol.Vote{Node: i, Signature: h.Outcome.Sign(r.EpochID(r.Epoch()), c.Key(node))})
-		}
-		return fixture.Must(r.Follow(h))
-	}
-	lost, real := handOver(handOver(c.Founding, false), false), handOver(c.Founding, true)
-	require.NoError(t, payer.Learn(lost))
-	require.NoError(t, payer.Learn(real))
-	// The shop's app is published again, with the real handover.
-	require.NoError(t, shop.Learn(lost))
-	shop.memory = shop.memory.Clone()
-	shop.Device = fixture.Must(Open(shop.memory, Config{Roster: real, Now: c.Now}))
-	require.NoError(t, shop.SetWant(1))
-	for _, p := range []*phone{payer, shop} {
-		p.restart()
-		require.Equal(t, real.HandoversText(), p.Roster().HandoversText())
-		require.Equal(t, real.HandoversText(), fixture.Must(Open(p.memory.Clone(), Config{Roster: lost, Now: c.Now})).Roster().HandoversText())
-	}
-}

@@ -112,34 +112,6 @@ func TestNothingSignedInALostEpochCountsInTheOneThatTookItsNumberAndKeys(t *test
 	require.Zero(t, lost.EpochID(2))
 }
 
-func TestOnlyAnAcceptedLossThatSittingNodesSignedTakesARosterBack(t *testing.T) {
-	handover := func(height uint64, to *Committee, lossAccepted bool) Confirmation {
-		return *confirm(Result{Committee: to, LossAccepted: lossAccepted}, Outcome{Height: height}, 1)
-	}
-	keeping := func(signers int) *Committee {
-		next := fixture.Committee(1, 7)
-		copy(next.Nodes, coop.Charter.Nodes[:signers])
-		return next
-	}
-	loss := handover(5, keeping(7), true)
-	loss.Votes = coop.Certify(loss.Outcome, 7).Votes[:5]
-	for name, c := range map[string]struct {
-		known, rival Confirmation
-		back         bool
-	}{
-		"with f+1 signers still seated": {handover(9, keeping(3), false), loss, true},
-		"with retired keys and f liars": {handover(9, keeping(2), false), loss, false},
-		"that accepts no loss":          {handover(9, keeping(7), false), handover(5, keeping(7), false), false},
-		"against another accepted loss": {handover(9, keeping(7), true), loss, false},
-	} {
-		known := fixture.Must(coop.Follow(c.known))
-		require.Equal(t, c.back, fixture.Must(known.Rejoin(c.rival)).Shared(known) == 0, name)
-	}
-	loss.Votes[0].Signature[0]++
-	_, err := fixture.Must(coop.Follow(handover(9, keeping(7), false))).Rejoin(loss)
-	fixture.WantCode(t, err, BadSignature)
-}
-
 func TestANominationCountsOnlyFromNodesInTheirOwnEpoch(t *testing.T) {
 	nominate := func(epoch uint32, signer int) *Nomination {
 		m := &Nomination{Handover: Confirmation{Certificate: Certificate{Outcome: Outcome{Epoch: epoch, Height: 9}}}, Archives: []int{2, 3}}

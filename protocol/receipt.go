@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 )
@@ -163,10 +164,7 @@ func (r *Roster) VerifyReceipt(receipt *Receipt) (from AccountID, expires Time, 
 		return 0, 0, Errorf(OverGrant, "the payer's device has spent beyond its grant; do not accept the receipt")
 	}
 	later, err := r.verifyGrant(receipt)
-	// The history that took a lost one's place may have reached any height, so every grant from before is in doubt.
-	if err != nil && r.lost(receipt) || err == nil && later.LossAcceptedSince(receipt.Grant.Outcome.Epoch) {
-		return 0, 0, Errorf(LostGrant, "the committee may have gone on without the payer's grant, if it ever signed it")
-	} else if err != nil {
+	if err != nil {
 		return 0, 0, err
 	}
 	expires = s.Expires
@@ -184,23 +182,9 @@ func (r *Roster) verifyGrant(receipt *Receipt) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The history that took a lost one's place may have ended at any height, so every grant from before is in doubt.
+	if o := receipt.Grant.Outcome; later.LossAcceptedSince(o.Epoch) || later.OutOfOffice(o) {
+		return nil, cmp.Or[error](later.Until(o.Epoch).Verify(&receipt.Grant), Errorf(LostGrant, "the committee may have gone on without the payer's grant"))
+	}
 	return later, later.Verify(&receipt.Grant)
-}
-
-// lost reports whether a grant would be good but for handovers that r knows. It is from
-// a history that a recovery gave up, or else it is the work of a retired committee.
-// A grant may also be from a lost epoch whose handovers it leaves out, and then nothing can be checked.
-func (r *Roster) lost(receipt *Receipt) bool {
-	epoch := receipt.Grant.Outcome.Epoch
-	if epoch <= r.Epoch() && r.Until(epoch).LossAcceptedSince(0) {
-		return true
-	}
-	if len(receipt.Handovers) > 0 {
-		epoch = min(epoch, receipt.Handovers[0].Outcome.Epoch)
-	}
-	if epoch >= r.Epoch() {
-		return false
-	}
-	_, err := r.Until(epoch).verifyGrant(receipt)
-	return err == nil
 }

@@ -52,51 +52,26 @@ func TestAHandoverInAReceiptMustBeSignedAndNeverLengthensAGrant(t *testing.T) {
 	fixture.WantCode(t, err, BadProof)
 }
 
-func TestAGrantFromAHistoryThatWasGivenUpIsLostAndNotForged(t *testing.T) {
-	log := sampleLog()
-	handover := func(from uint32, height uint64, earlier ...Confirmation) Confirmation {
-		return *confirm(Result{Committee: fixture.Committee(from+1, 7)}, Outcome{Epoch: from, Height: height}, 1, earlier...)
-	}
-	// The real history has handovers at heights 9 and 20.
-	real := fixture.Must(coop.Follow(handover(0, 9), handover(1, 20, handover(0, 9))))
-	for name, c := range map[string]struct {
-		epoch     uint32
-		height    uint64
-		handovers []Confirmation
-		votes     int
-		want      Code
-	}{
-		"past its epoch's end":     {1, 21, nil, 5, LostGrant},
-		"after a handover of then": {1, 6, []Confirmation{handover(0, 5)}, 5, LostGrant},
-		"with too few votes":       {1, 21, nil, 4, BadProof},
-		"of an epoch to come":      {3, 30, nil, 5, UnknownCommittee},
-	} {
-		grant := confirm(grantOf(log, 3, 500), Outcome{Epoch: c.epoch, Height: c.height}, 1, append(c.handovers, handover(0, 9))...)
-		grant.Votes = grant.Votes[:c.votes]
-		_, _, err := real.VerifyReceipt(&Receipt{*grant, *log.Payment(3, 4), c.handovers})
-		require.Equal(t, c.want, CodeOf(err), name)
-	}
-}
-
 func TestEveryGrantFromBeforeAnAcceptedLossIsInDoubt(t *testing.T) {
 	log := sampleLog()
-	loss := *confirm(Result{Committee: fixture.Committee(1, 7), LossAccepted: true}, Outcome{Height: 9}, 1)
-	for outcome, want := range map[Outcome]Code{{Height: 5}: LostGrant, {Epoch: 1, Height: 10}: OK} {
-		receipt := &Receipt{*confirm(grantOf(log, 3, 500), outcome, 1, loss), *log.Payment(3, 4), []Confirmation{loss}}
-		_, _, err := coop.VerifyReceipt(receipt)
-		require.Equal(t, want, CodeOf(err))
-	}
-}
-
-func TestAGrantFromALostEpochIsLostThoughItOmitsItsHandovers(t *testing.T) {
-	log := sampleLog()
-	began := func(height uint64, lossAccepted bool) Confirmation {
-		return *confirm(Result{Committee: fixture.Committee(1, 7), LossAccepted: lossAccepted}, Outcome{Height: height}, 1)
-	}
-	receipt := &Receipt{Grant: *confirm(grantOf(log, 3, 500), Outcome{Epoch: 1, Height: 12}, 1, began(9, false)), Payment: *log.Payment(3, 4)}
-	for lossAccepted, want := range map[bool]Code{true: LostGrant, false: BadSignature} {
-		_, _, err := fixture.Must(coop.Follow(began(5, lossAccepted))).VerifyReceipt(receipt)
-		fixture.WantCode(t, err, want)
+	for name, c := range map[string]struct {
+		lossAccepted bool
+		outcome      Outcome
+		votes        int
+		want         Code
+	}{
+		"before the loss":            {true, Outcome{Height: 5}, 5, LostGrant},
+		"in the blocks that it took": {true, Outcome{Height: 12}, 5, LostGrant},
+		"with too few votes":         {true, Outcome{Height: 12}, 4, BadProof},
+		"after it":                   {true, Outcome{Epoch: 1, Height: 10}, 5, OK},
+		"of an epoch to come":        {true, Outcome{Epoch: 2, Height: 30}, 5, UnknownCommittee},
+		"past its epoch's end":       {false, Outcome{Height: 12}, 5, LostGrant},
+	} {
+		handover := *confirm(Result{Committee: fixture.Committee(1, 7), LossAccepted: c.lossAccepted}, Outcome{Height: 9}, 1)
+		grant := confirm(grantOf(log, 3, 500), c.outcome, 1, handover)
+		grant.Votes = grant.Votes[:c.votes]
+		_, _, err := coop.VerifyReceipt(&Receipt{*grant, *log.Payment(3, 4), []Confirmation{handover}})
+		require.Equal(t, c.want, CodeOf(err), name)
 	}
 }
 

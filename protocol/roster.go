@@ -16,11 +16,7 @@ type Roster struct {
 	first     Committee
 	handovers []Confirmation // handovers[e] ends epoch e
 	memory    *voteMemory    // nil unless Remembering
-	givenUp   *Outcome       // nil unless Without
 }
-
-// ErrGivenUp refuses a handover that is well signed, but from a history that the stewards have given up.
-var ErrGivenUp error = &Error{Code: BadProof, Message: "the stewards have given up that handover"}
 
 // NewRoster checks a charter and starts a roster from it.
 func NewRoster(h *Charter) (*Roster, error) {
@@ -84,36 +80,11 @@ func (r *Roster) Follow(handovers ...Confirmation) (*Roster, error) {
 		if next := h.Result.Committee; next == nil || next.Epoch != r.Epoch()+1 || next.Check() != nil {
 			return nil, Errorf(BadProof, "the confirmation is not a handover to the next committee")
 		}
-		if r.givenUp != nil && h.Outcome == *r.givenUp {
-			return nil, ErrGivenUp
-		}
 		longer := *r
 		longer.handovers = append(slices.Clip(r.handovers), h)
 		r = &longer
 	}
 	return r, nil
-}
-
-// Rejoin is Follow for a party that may have been led into a history that is lost. It goes back to a
-// handover that outranks the one that it has for that epoch. It returns r itself if nothing is new.
-func (r *Roster) Rejoin(handovers ...Confirmation) (_ *Roster, err error) {
-	for _, h := range handovers {
-		if r.outrankedBy(&h) {
-			r = r.Until(h.Outcome.Epoch)
-		}
-		if r, err = r.Follow(h); err != nil {
-			return nil, err
-		}
-	}
-	return r, nil
-}
-
-// outrankedBy reports whether a handover accepts a loss that r knows nothing of. Anyone with a retired
-// committee's keys could say so. But more than f of the newest committee include an honest node,
-// which says it only on the stewards' order.
-func (r *Roster) outrankedBy(h *Confirmation) bool {
-	epoch := h.Outcome.Epoch
-	return h.Result.LossAccepted && epoch < r.Epoch() && !r.LossAcceptedSince(epoch) && r.StillSeated(&h.Certificate)
 }
 
 // StillSeated reports whether more than f of a known epoch's votes name nodes of the newest committee. It does not verify them.
@@ -132,34 +103,6 @@ func (r *Roster) Until(epoch uint32) *Roster {
 	earlier := *r
 	earlier.handovers = r.handovers[:epoch]
 	return &earlier
-}
-
-// Shared returns the last epoch that two rosters have in common.
-func (r *Roster) Shared(other *Roster) (epoch uint32) {
-	for epoch < min(r.Epoch(), other.Epoch()) && r.handovers[epoch].Outcome == other.handovers[epoch].Outcome {
-		epoch++
-	}
-	return epoch
-}
-
-// Without returns a roster that never follows the handover with this outcome, and has gone back
-// to before it if r had. Only the stewards' order is a reason for that: see Action.GivesUp.
-func (r *Roster) Without(lost Outcome) *Roster {
-	without := *r
-	without.givenUp = &lost
-	if lost.Epoch < r.Epoch() && r.handovers[lost.Epoch].Outcome == lost {
-		without.handovers = r.handovers[:lost.Epoch]
-	}
-	return &without
-}
-
-// GivesUp returns the outcome of the handover that an order to accept a loss gives up, or nil.
-func (a *Action) GivesUp() *Outcome {
-	h, err := DecodeConfirmation(a.Handover)
-	if err != nil || len(a.Archives) == 0 || h.Outcome.Epoch+1 != a.Committee.Epoch {
-		return nil
-	}
-	return &h.Outcome
 }
 
 // HandoversText returns all the handovers, in base64, one on each line.

@@ -74,9 +74,6 @@ func giveOrder(ctx context.Context, folder *home.Home, path string, restored boo
 	if err := recovery.Begin(folder, orders[0], restored); err != nil {
 		return nil, err
 	}
-	if lost := orders[0].Action.GivesUp(); lost != nil {
-		roster = roster.Without(*lost)
-	}
 	transport := dial.New(dial.Options{})
 	defer transport.Close()
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)

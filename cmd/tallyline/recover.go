@@ -16,7 +16,7 @@ import (
 
 func recoverCommitteeCommand() *cobra.Command {
 	cmd := draftable(&cobra.Command{
-		Use:   "recover --charter FILE --key FILE --draft FILE [--accept-loss [--without NAME]... [--give-up-epoch N]] [--clocks-were-fast-by DURATION]",
+		Use:   "recover --charter FILE --key FILE --draft FILE [--accept-loss [--without NAME]...] [--clocks-were-fast-by DURATION]",
 		Short: "Draft the order that brings back a committee that has stopped for good",
 		Long: `Draft the order that brings back a committee whose nodes have lost too much to go
 on. Once enough stewards have signed it, each operator gives it to their node with
@@ -30,18 +30,15 @@ that were confirmed and that no archive holds are then lost; read the runbook fi
 	})
 	acceptLoss := cmd.Flags().Bool("accept-loss", false, "go on although confirmations may be lost")
 	without := cmd.Flags().StringArray("without", nil, "with --accept-loss: the `NAME` of a node that will not take part")
-	giveUp := cmd.Flags().Uint32("give-up-epoch", 0, "with --accept-loss: go back to before the lost handover that began epoch `N`")
 	lead := cmd.Flags().Duration("clocks-were-fast-by", 0, "keep blocks that are dated up to `DURATION` ahead, such as 2h")
 	cli.Require(cmd, "draft")
 	return online(cmd, byStewards, func(s *session, _ []string) (cli.Result, error) {
-		if (len(*without) > 0 || *giveUp > 0) && !*acceptLoss {
-			return nil, cli.Usagef("--without and --give-up-epoch go with --accept-loss; otherwise any 2f+1 intact nodes will do")
+		if len(*without) > 0 && !*acceptLoss {
+			return nil, cli.Usagef("--without goes with --accept-loss; otherwise any 2f+1 intact nodes will do")
 		}
 		archives := surveyArchives(s)
 		action, err := archives.Recover()
-		if *giveUp > 0 {
-			action, err = archives.GiveUp(*giveUp, *without...)
-		} else if *acceptLoss {
+		if *acceptLoss {
 			action, err = archives.AcceptLoss(*without...)
 		}
 		if err != nil {
@@ -73,9 +70,6 @@ func describeRecovery(a protocol.Action) string {
 	}
 	if len(a.Archives) == 0 {
 		return text + ", keeping every confirmation"
-	}
-	if lost := a.GivesUp(); lost != nil {
-		text += fmt.Sprintf(", GIVING UP the handover in block %d and all that followed it", lost.Height)
 	}
 	var names []string
 	for _, place := range a.Archives {

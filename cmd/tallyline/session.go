@@ -82,7 +82,7 @@ func (s *session) talk(ctx context.Context, roster *protocol.Roster, job func() 
 	defer cancel()
 	s.ctx, s.watchdog = ctx, time.AfterFunc(time.Duration(s.flags.timeout), cancel)
 	result, err := job()
-	if s.flags.charter != "" && s.Roster().Shared(roster) < s.Roster().Epoch() {
+	if s.flags.charter != "" && roster.Epoch() < s.Roster().Epoch() {
 		keepHandovers(s.flags.charter, s.Roster())
 	}
 	return result, err

@@ -54,9 +54,7 @@ func (p *Peers) Listen(ctx context.Context, roster *protocol.Roster, done func(N
 	for news.Roster.Epoch() == roster.Epoch() && !done(news) {
 		select {
 		case r := <-replies:
-			if err := news.learn(r.parts); errors.Is(err, protocol.ErrGivenUp) {
-				continue // its operator may not have given it the order yet
-			} else if err != nil {
+			if err := news.learn(r.parts); err != nil {
 				p.blame(r.from, err)
 			} else if committee.Index(protocol.PublicKey(r.from)) >= 0 {
 				heard[r.from] = true
@@ -81,9 +79,6 @@ func (p *Peers) listenTo(ctx context.Context, id peer.ID, epoch uint32, replies 
 		pause, awaited = shortestPause, NewsEvery
 		if certificate, err := protocol.DecodeCertificate(r.parts[0]); err == nil {
 			awaited += certificate.Outcome.Height // a false height only delays this peer's own news
-		}
-		if len(r.parts) > 1 {
-			awaited = 0 // if its handovers are refused, it has yet to be heard
 		}
 		select {
 		case replies <- r:

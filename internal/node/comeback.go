@@ -128,7 +128,6 @@ func (n *Node) catchUp(ctx context.Context) (floor uint64, err error) {
 		if tip.epoch == epoch || tip.lastEpoch == epoch {
 			return max(floor, tip.height), nil
 		}
-		n.waiting.Do(func() { n.log.Info("waiting for the last blocks of an earlier committee", "height", tip.height) })
 	}
 	return 0, ctx.Err()
 }

@@ -8,6 +8,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/recovery"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -88,7 +89,15 @@ func (n *Node) monitor(ctx context.Context) error {
 	log := newHealthLog(n.log)
 	var certified uint64
 	var progressed time.Time // zero until the node first takes part, since it may have an archive to replay
+	applied, grew := n.books.tip(), time.Now()
 	for range every(ctx, watchEvery) {
+		if tip := n.books.tip(); tip != applied || tip.epoch >= n.Roster().Epoch() || !n.seated() {
+			applied, grew = tip, time.Now()
+		} else if time.Since(grew) > blockPatience {
+			n.waiting.Do(func() {
+				n.log.Warn("no peer serves the last blocks of an earlier committee; start the nodes that have them", "height", tip.height, "if_none_has", recovery.ErrHandoverLost)
+			})
+		}
 		if height := n.books.certified(); progressed.IsZero() && n.term.Load() != nil || !progressed.IsZero() && height != certified {
 			certified, progressed = height, time.Now()
 		}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/catchup"
 	"ferrowmere.coop/tallyline/internal/fixture"
@@ -36,6 +35,7 @@ func (c *committee) signed(o protocol.Outcome) *protocol.Certificate {
 	return certificate
 }
 
+// The stewards have not heard of the lost handovers, and accept the loss.
 func TestNothingFromALostEpochCountsOnceTheLossIsAccepted(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	m, other := c.enrol(), c.enrol()
@@ -47,7 +47,6 @@ func TestNothingFromALostEpochCountsOnceTheLossIsAccepted(t *testing.T) {
 			require.NoError(t, m.sync(c.ctx))
 		}
 	}
-	fixture.Must(other.device.Receive(fixture.Must(m.device.Pay(device.Bill{To: other.Account, Amount: 1})).Receipt))
 	handovers := c.archives().Roster.HandoversSince(0)
 	lost, lostChain := handovers[1], node.ChainOf(fixture.Must(c.Roster.Follow(handovers[0])))
 	rollBack()
@@ -65,14 +64,11 @@ func TestNothingFromALostEpochCountsOnceTheLossIsAccepted(t *testing.T) {
 	_, err = c.fresh().Order(c.ctx, protocol.Action{Kind: protocol.SetLimit, Account: other.Account, Amount: 5}, c.Steward)
 	require.NoError(t, err)
 
-	require.NoError(t, m.sync(c.ctx), "a device that had followed both lost handovers")
-	require.EqualValues(t, 1, m.device.Roster().Epoch())
-	require.Len(t, fixture.Must(c.fresh().Settle(c.ctx, other.device, true)).Paid, 1)
+	fixture.WantCode(t, m.sync(c.ctx), protocol.RolledBack) // It had followed the lost handovers.
 	require.Zero(t, c.barred())
 }
 
-// Node 3 tells of the first lost handover, and has none of its blocks. Node 2 hears that only once it has the order.
-func TestALiarCannotHoldUpAnAcceptedLossWithTheFirstLostHandover(t *testing.T) {
+func TestNodesThatHearOfALostHandoverConfirmNothingMoreAndSayWhy(t *testing.T) {
 	for name, moreBlocks := range map[string]int{"above the archives": 0, "that the archives have passed": 60} {
 		t.Run(name, func(t *testing.T) {
 			c := startCommittee(t, 4, nil)
@@ -89,38 +85,13 @@ func TestALiarCannotHoldUpAnAcceptedLossWithTheFirstLostHandover(t *testing.T) {
 				_, err = c.fresh().Sync(c.ctx, other.device, 0)
 				require.NoError(t, err)
 			}
-			c.Stop()
-			c.tellNews(nil, lost.Roster.HandoversSince(0)[0].Encode())
-			c.start(0, 1)
-			c.await("nodes to be misled", func() bool {
-				return fixture.Must(node.LoadRoster(c.Nodes[0].Home)).Epoch() == 1 && fixture.Must(node.LoadRoster(c.Nodes[1].Home)).Epoch() == 1
-			})
-
-			c.Nodes[1].Kill()
-			c.orderRecovery(fixture.Must(lost.GiveUp(1, c.Roster.Charter.Nodes[3].Name)), 0, 1, 2)
-			c.start(1, 2)
-			c.awaitEpoch(1, 0, 1, 2)
-			c.Kill()
-			c.start(0, 1, 2)
-			_, err = c.fresh().Sync(c.ctx, other.device, 0)
-			require.NoError(t, err)
-			require.True(t, other.device.Roster().HandoversSince(0)[0].Result.LossAccepted)
+			c.orderRecovery(fixture.Must(lost.AcceptLoss()), 0, 1, 2, 3) // which carries the handover
+			for i := range c.Nodes {
+				c.await("a node to say why it has stopped", func() bool { return c.logged(i, "the ledger cannot go on") })
+				require.False(t, c.health(i).Voting)
+			}
 		})
 	}
-}
-
-func TestNoOrderGivesUpAHandoverWhoseBlockTheArchivesHave(t *testing.T) {
-	c := startCommittee(t, 4, nil)
-	m := c.enrol()
-	_, err := c.client.SubmitOrder(c.ctx, c.orderRecovery(c.recoveryAction()))
-	require.NoError(t, err)
-	c.awaitEpoch(1, 0, 1, 2, 3)
-	require.NoError(t, m.sync(c.ctx))
-	c.orderRecovery(fixture.Must(c.archives().GiveUp(1)), 0, 1, 2, 3)
-	for i := range 4 {
-		c.await("the order to be set aside", func() bool { return c.logged(i, "not giving up") })
-	}
-	require.NoError(t, m.sync(c.ctx))
 }
 
 // The device can verify nothing that the committee now signs, though its epoch has the same number and keys.

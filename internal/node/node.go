@@ -128,7 +128,6 @@ func (n *Node) run(ctx context.Context) (err error) {
 	if n.store, err = store.Open(n.home.StoreDir(), store.Options{Log: n.log, FS: n.parts.Disk}); err != nil {
 		return err
 	}
-	n.giveUpHandover()
 	checkpoints := &checkpointer{store: n.store, log: n.log, minWork: n.checkpointWork}
 	n.books = newBooks(ledger.New(roster.Charter), n.store, checkpoints)
 	defer func() {

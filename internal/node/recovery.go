@@ -34,24 +34,6 @@ func (n *Node) loadRecovery() (err error) {
 	return err
 }
 
-// giveUpHandover takes the node back from the handover that its order gives up, and keeps it from following that again.
-// It does not if the archive has the handover's block: then nothing is lost, and the order is a stale or mistaken one.
-func (n *Node) giveUpHandover() {
-	if n.recovery == nil {
-		return
-	}
-	lost := n.recovery.Action.GivesUp()
-	if lost == nil {
-		return
-	}
-	raw, _ := n.store.Block(lost.Height) // what cannot be read does not decode
-	if block, err := protocol.DecodeBlock(raw); err == nil && block.Epoch == lost.Epoch && block.Time == lost.Time && block.Results == lost.Results {
-		n.log.Warn("not giving up the handover that the order names, since this archive has its block", "height", lost.Height)
-		return
-	}
-	n.roster.Store(n.Roster().Without(*lost))
-}
-
 // watchForOrder starts the node over when its operator gives it an order to recover.
 func (n *Node) watchForOrder(ctx context.Context) error {
 	for range every(ctx, watchEvery) {
@@ -73,7 +55,7 @@ func (n *Node) watchForOrder(ctx context.Context) error {
 // handoverIn returns the handover that an order carries, if it is the next that this node lacks. The stewards
 // may have had it from a liar, and a node with their order no longer votes to put it together.
 func (n *Node) handoverIn(given *recovery.Order) *protocol.Confirmation {
-	if given == nil || given.Action.GivesUp() != nil {
+	if given == nil {
 		return nil
 	}
 	known := n.Roster()

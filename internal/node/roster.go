@@ -3,12 +3,14 @@ package node
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 
 	"ferrowmere.coop/tallyline/internal/catchup"
 	"ferrowmere.coop/tallyline/internal/disk"
 	"ferrowmere.coop/tallyline/internal/home"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/recovery"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -88,7 +90,10 @@ func (n *Node) archiveHandovers() (err error) {
 	for _, handover := range n.Roster().HandoversSince(0) {
 		if handover.Outcome.Height > n.books.certified() {
 			err = n.certify(&handover.Certificate)
-		} else if _, lost := n.compare(handover.Outcome); !lost {
+		} else if _, conflict := n.compare(handover.Outcome); conflict {
+			err = fmt.Errorf("the handover in block %d contradicts this node's archive. If the other nodes are at work, empty this one. "+
+				"If not, %w", handover.Outcome.Height, recovery.ErrHandoverLost)
+		} else {
 			err = n.store.Certify(&handover.Certificate, true)
 		}
 		if err != nil {

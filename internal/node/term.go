@@ -83,7 +83,9 @@ func (n *Node) runTerm(ctx context.Context, floor uint64) error {
 	group.Go(func() error { return t.listen(ctx) })
 	group.Go(func() error { return t.watch(ctx) })
 	group.Go(func() error { return t.markIntact(ctx) })
-	if err := group.Wait(); !errors.Is(err, errTermOver) && !errors.Is(err, order.ErrBehind) {
+	if err := group.Wait(); errors.Is(err, order.ErrBehind) {
+		n.waiting.Do(func() { n.log.Warn("going back to the archives", "reason", err) })
+	} else if !errors.Is(err, errTermOver) {
 		return err
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"slices"
@@ -139,7 +140,7 @@ func (r *run) open() (remembered *lastVote, err error) {
 		return nil, err
 	}
 	if remembered != nil && remembered.Last.At.Epoch > r.Chain.Epoch {
-		return nil, ErrBehind // The archive has lost a handover, and must get it back from the peers.
+		return nil, fmt.Errorf("%w: it has voted in epoch %d, and needs that handover back from its peers", ErrBehind, remembered.Last.At.Epoch)
 	}
 	dir, err := r.chainFolder()
 	if err != nil {
@@ -149,7 +150,10 @@ func (r *run) open() (remembered *lastVote, err error) {
 		return nil, err
 	}
 	r.witness = newWitness(r.genesis)
-	if last := r.window.latest(); last != nil {
+	if last := r.window.latest(); last != nil && last.block.ChainID != r.genesis.ChainID {
+		return nil, errors.Join(fmt.Errorf("%s has the blocks of another history, in which a change of committee was made that this node's archive lacks. "+
+			"If the other nodes are at work, remove %s; if not, see \"If a handover is lost\" in the runbook", dir, r.Dir), r.window.close())
+	} else if last != nil {
 		r.witness.foundCommit(last.commit)
 	}
 	for _, vote := range votesOf(r.window.roundStates()) {

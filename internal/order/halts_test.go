@@ -43,3 +43,14 @@ func TestCommandsGetThroughANetworkThatIsSlowerThanTheFirstTimeouts(t *testing.T
 	}
 	orderMany(2, c.nodes...)
 }
+
+func TestAnEngineRefusesTheFolderOfAnotherChainWithItsNumber(t *testing.T) {
+	c := newCommittee(t, 4)
+	start(c.nodes...)
+	orderMany(3, c.nodes...)
+	stop(c.nodes...)
+	c.chain.ID[0]++
+	c.nodes[0].setArchive(0)
+	start(c.nodes[0])
+	require.ErrorContains(t, c.nodes[0].stopped(), "another history")
+}

@@ -31,6 +31,9 @@ var (
 	historyFormat  = disk.Format{Magic: "TLYtail", Version: 1}
 )
 
+// ErrHandoverLost is the one disaster that no recovery mends.
+var ErrHandoverLost = errors.New("all the nodes were put back to before a change of committee, and the ledger cannot go on: see \"If a handover is lost\" in the runbook")
+
 // An Order is the stewards' order to recover, as an operator gave it to a node.
 type Order struct {
 	*protocol.Order

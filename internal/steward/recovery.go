@@ -100,15 +100,3 @@ func (a Archives) AcceptLoss(without ...string) (protocol.Action, error) {
 	}
 	return action, nil
 }
-
-// GiveUp is AcceptLoss when a handover has been lost too. It goes back to before the one that began an epoch.
-func (a Archives) GiveUp(epoch uint32, without ...string) (protocol.Action, error) {
-	if epoch == 0 || epoch > a.Roster.Epoch() {
-		return protocol.Action{}, protocol.Errorf(protocol.BadCommittee, "no handover to epoch %d is known, here or to any node that answers", epoch)
-	}
-	lost := a.Roster.HandoversSince(epoch - 1)[0]
-	a.Roster = a.Roster.Without(lost.Outcome)
-	action, err := a.AcceptLoss(without...)
-	action.Handover = lost.Encode()
-	return action, err
-}
