@@ -19,15 +19,20 @@ func (r *Roster) Remembering() *Roster {
 type voteMemory [4096]atomic.Pointer[Hash]
 
 func (m *voteMemory) signed(key PublicKey, message []byte, sig Signature) bool {
+	return m.good(func() bool { return key.signed(message, sig) }, key[:], sig[:], message)
+}
+
+// good runs a check, unless it has lately passed on the same inputs.
+func (m *voteMemory) good(check func() bool, inputs ...[]byte) bool {
 	if m == nil {
-		return key.signed(message, sig)
+		return check()
 	}
-	vote := HashOf(slices.Concat(key[:], sig[:], message))
+	vote := HashOf(slices.Concat(inputs...))
 	place := &m[binary.BigEndian.Uint32(vote[:])%uint32(len(m))]
 	if known := place.Load(); known != nil && *known == vote {
 		return true
 	}
-	good := key.signed(message, sig)
+	good := check()
 	if good {
 		place.Store(&vote)
 	}
