@@ -3,6 +3,7 @@ package web_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,6 +35,7 @@ func TestALockLeavesNoKeyInThePhonesFilesAndLosesNoPayment(t *testing.T) {
 	ada.Inspect("set-lock")
 	ada.Press("Save")
 	ada.See("Your devices")
+	require.Eventually(t, func() bool { return len(ada.phone.FilesWith(key)) == 0 }, time.Minute, 100*time.Millisecond, "the key is still in the files")
 	ada.phone.Crash()
 
 	ada.reopen()

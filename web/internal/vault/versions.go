@@ -33,7 +33,7 @@ func (v *Vault) change(edit func(*keyring) (changed bool, err error)) error {
 		return err
 	}
 	v.seen.Store(&ring)
-	return v.erase(old)
+	return cmp.Or(v.erase(old), v.erase(old)) // Chromium rewrites its files only at the second; see journal/keys.md
 }
 
 // read must be called with the index held, or another tab could erase that version.

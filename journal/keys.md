@@ -1,0 +1,48 @@
+# A lock that leaves no key behind
+
+## The problem
+
+The wallet's PIN guarded only its screens: the device's key lay in clear in the browser's files. An invitation was a whole
+recovery key that never expired, so whoever saw it could add a device and keep it. The recovery key was 84 characters.
+
+## Where the key lives
+
+We judged each design by searching all of Chromium's files for the key, after a lock was set on a wallet that had been in use.
+
+| Design | Result |
+|---|---|
+| A WebCrypto key that cannot be extracted | Not built. Chromium writes such a key to its disk in clear. |
+| Encrypt the records when the lock is set | Not built. It rewrites every list at once, and the old records stay in the browser's files. |
+| Encrypt from the first, and overwrite the one record that holds the key | The key was still there after a restart. |
+| The same, with each version of that record in a database of its own, which is deleted | It was still there ten seconds later, and went only when the wallet next opened. |
+| **The same, deleting twice** | Gone at once, in six runs of six. |
+
+The fourth was committed first, since its test looked only after the wallet had been opened again. A thief does not wait for that. Chromium keeps
+all of an origin's databases in one LevelDB. Our reading is that the first deletion flushes the value and its tombstone into one file, and
+only the second compacts that file. Nothing promises this, so the test holds it.
+
+Since the records are encrypted from the first, changing a lock is one small write, and a test cuts the power after each of its steps.
+
+## What the lock is made of
+
+The key is sealed with HPKE, which the wallet already had for receipts, to an X25519 key made of the secret. That lets it be sealed to the account's
+recovery key as well, of which the wallet knows only the public half. So a forgotten PIN loses no unconfirmed payment, and wrong tries need never erase anything.
+
+Argon2 would cost a graphics card more than PBKDF2 does, but browsers lack it, and no stretching saves a million possible PINs. The screen says so, and
+offers a passkey first. A passkey is used once as soon as it is made, since some authenticators make one and have no PRF.
+
+The price is that a locked wallet cannot sync. In return the guard on each of its calls is gone: it is simply not opened. The first load grew by 8 KB.
+
+## Invitations
+
+Warning the member of other devices was the first design, and relied on the member noticing. Expiry alone leaves a month in which to add one. Now
+an invitation can give one order, which uses it up and leaves one device. A thief can still be first, but not unnoticed.
+
+That order is signed by the new recovery key too. Otherwise a retry after a lost answer is told that the invitation is void, and the
+member is invited to start again, which would erase the only copy of the account's key.
+
+## Words
+
+BIP 39's own format needs 24 words for our old seed, has a checksum of 8 bits, and leaves the account's number to be copied apart. We use only its
+list. Sixteen words hold a seed of 128 bits, which is all the strength that Ed25519 has, the account, and a checksum that misses one mistake in 65,536.
+The words are English in every language: a sheet must still be read after the wallet's language has changed.
