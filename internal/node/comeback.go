@@ -29,11 +29,11 @@ func (n *Node) takePart(ctx context.Context) error {
 	if err := n.recover(ctx); err != nil {
 		return err
 	}
-	if err := n.recoverLedger(ctx); err != nil {
+	if err := n.recovery.Finish(ctx); err != nil {
 		return err
 	}
 	for {
-		if err := n.stayStopped(ctx); err != nil {
+		if err := n.recovery.StayStopped(ctx); err != nil {
 			return err
 		}
 		floor, err := n.catchUp(ctx)
@@ -150,9 +150,6 @@ func (n *Node) fetchNews(ctx context.Context) (news catchup.News, err error) {
 		}
 	}
 	if news, err = n.hearFromEnough(ctx); err == nil {
-		err = n.certify(news.Certificate)
-	}
-	if err == nil {
 		err = n.fetchUpTo(ctx, news)
 	}
 	n.hasCaughtUp.Store(err == nil)
@@ -163,8 +160,8 @@ func (n *Node) fetchNews(ctx context.Context) (news catchup.News, err error) {
 // fetches one span while it replays the last.
 func (n *Node) fetchUpTo(ctx context.Context, news catchup.News) error {
 	from, start := n.books.tip(), time.Now()
-	if from.height >= news.Height() {
-		return nil
+	if err := n.certify(news.Certificate); err != nil || from.height >= news.Height() {
+		return err
 	}
 	n.log.Info("catching up", "height", from.height, "committee", news.Height())
 	spans := make(chan *catchup.Span)
@@ -195,4 +192,19 @@ func (n *Node) replay(ctx context.Context, span *catchup.Span) error {
 		return err
 	}
 	return n.certify(span.Certificate)
+}
+
+// markIntact waits for the archive to hold all that any earlier run of this node can have signed
+// for. The engine votes only once it is past those heights.
+func (t *term) markIntact(ctx context.Context) error {
+	horizon := ^uint64(0)
+	for range every(ctx, retryEvery) {
+		if status := t.engine.Status(); status.Voting {
+			horizon = min(horizon, status.Height)
+		}
+		if t.store.Intact() || t.store.Height() >= horizon {
+			return t.store.MarkIntact()
+		}
+	}
+	return ctx.Err()
 }

@@ -35,7 +35,7 @@ func (n *Node) Health() api.Health {
 	health := api.Health{
 		State: api.CatchingUp, Epoch: roster.Epoch(),
 		Applied: n.books.tip().height, Certified: n.books.certified(),
-		Syncs: n.metrics.syncs.Load(), Intact: n.intact(),
+		Syncs: n.metrics.syncs.Load(), Intact: n.recovery.Intact(),
 	}
 	n.books.look(func(l *ledger.Ledger) { health.Spends = l.SpendCount() })
 	if n.retired() {
@@ -55,9 +55,9 @@ func (n *Node) Health() api.Health {
 			health.State = api.Ready
 		}
 	}
-	if n.recovering() {
+	if n.recovery.Underway() {
 		health.State = api.Recovering
-	} else if n.rolledBack() != nil {
+	} else if n.recovery.RolledBack() != nil {
 		health.State = api.RolledBack
 	} else if n.lacksQuorum(len(health.Unreachable)) {
 		health.State = api.NoQuorum

@@ -83,7 +83,7 @@ func addGauges(factory promauto.Factory, n *Node) {
 		state := n.Health().State
 		return oneIf(state == api.NoQuorum || state == api.Recovering || state == api.RolledBack)
 	})
-	gauge("rolled_back", "1 if the node has stopped on proof that confirmed blocks were lost.", func() float64 { return oneIf(n.rolledBack() != nil) })
+	gauge("rolled_back", "1 if the node has stopped on proof that confirmed blocks were lost.", func() float64 { return oneIf(n.recovery.RolledBack() != nil) })
 	gauge("clock_skew_seconds", "How far this machine's clock is ahead of the median of the committee's.", func() float64 { return n.Health().ClockSkew.Std().Seconds() })
 	gauge("ledger_time_seconds", "The last block's time, since 1970.", func() (seconds float64) {
 		n.books.look(func(l *ledger.Ledger) { seconds = float64(l.Time().Std().Unix()) })

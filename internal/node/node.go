@@ -64,7 +64,6 @@ type Node struct {
 	waiting        rate.Sometimes // keeps a long wait from filling the log
 	metrics        *metrics
 	started        time.Time
-	refetched      atomic.Bool // it has left a recovery once, to fetch a few blocks
 	stalled        atomic.Bool // no certificate has come for too long
 	lies           lieRecord
 
@@ -75,14 +74,12 @@ type Node struct {
 	books     *books
 	gate      *gate
 	cosigners *cosigners
-	recovery  *recovery.Order // as it was given when the node started, or nil
+	recovery  *recovery.Recovery
 
 	roster    atomic.Pointer[protocol.Roster]
-	rollback  atomic.Pointer[protocol.Certificate] // see rollback.go
-	unjudged  atomic.Pointer[protocol.Certificate] // shown as proof of one, and beyond what is certified here
-	following chan struct{}                        // one goroutine at a time changes the roster
-	verifier  protocol.Verifier                    // set before the first term
-	term      atomic.Pointer[term]                 // nil between terms
+	following chan struct{}        // one goroutine at a time changes the roster
+	verifier  protocol.Verifier    // set before the first term
+	term      atomic.Pointer[term] // nil between terms
 
 	nomination  nomination
 	hasCaughtUp atomic.Bool // at some time since it started
@@ -96,7 +93,7 @@ func Run(ctx context.Context, config Config) error {
 		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 			return nil
 		}
-		if !errors.Is(err, store.ErrIndexDamaged) && !errors.Is(err, errStartOver) {
+		if !errors.Is(err, store.ErrIndexDamaged) && !errors.Is(err, recovery.ErrStartOver) {
 			return err
 		}
 		config.Log.Warn("starting over from the archive", "reason", err)
@@ -121,9 +118,6 @@ func (n *Node) run(ctx context.Context) (err error) {
 		return err
 	}
 	n.roster.Store(roster)
-	if err := n.loadRecovery(); err != nil {
-		return err
-	}
 	// The store comes first: its lock keeps a second process out of the folder.
 	if n.store, err = store.Open(n.home.StoreDir(), store.Options{Log: n.log, FS: n.parts.Disk}); err != nil {
 		return err
@@ -135,7 +129,7 @@ func (n *Node) run(ctx context.Context) (err error) {
 		if closeErr := n.store.Close(); closeErr != nil && errors.Is(err, context.Canceled) {
 			err = closeErr
 		}
-		err = n.dropLeftovers(err)
+		err = recovery.DropLeftovers(err, n.parts.Disk, n.home, n.Roster(), n.recoveryTip())
 	}()
 	if err := n.home.IfNew(func() error { return cmp.Or(order.Begin(n.home.EngineDir(), peer.ID(n.key), 0), n.store.MarkIntact()) }); err != nil {
 		return err
@@ -146,6 +140,9 @@ func (n *Node) run(ctx context.Context) (err error) {
 	}
 	defer n.mesh.Close()
 	n.peers = catchup.NewPeers(n.mesh, n.onLie("catch_up"))
+	if n.recovery, err = recovery.Open(n.recoveryHost()); err != nil {
+		return err
+	}
 	n.server = catchup.Serve(n.mesh, n.store, n.Roster, n.parts.EagerNews)
 	n.mesh.Serve(TopicClearance, n.answerClearance)
 	n.mesh.Serve(TopicProbe, n.answerProbe)
@@ -159,8 +156,8 @@ func (n *Node) work(ctx context.Context) error {
 	n.serveCosigning(ctx)
 	group.Go(func() error { return n.serve(ctx) })
 	group.Go(func() error { return n.takePart(ctx) })
-	group.Go(func() error { return n.watchForOrder(ctx) })
-	group.Go(func() error { return n.spreadRollback(ctx) })
+	group.Go(func() error { return n.recovery.WatchForOrder(ctx) })
+	group.Go(func() error { return n.recovery.Spread(ctx) })
 	group.Go(func() error { return n.monitor(ctx) })
 	group.Go(func() error {
 		n.store.Scrub(ctx, n.fetchBlock)
@@ -179,7 +176,7 @@ func (n *Node) work(ctx context.Context) error {
 
 // serving returns the present term if the node may answer clients, or else why not.
 func (n *Node) serving() (*term, error) {
-	if err := n.rolledBack(); err != nil {
+	if err := n.recovery.RolledBack(); err != nil {
 		return nil, err
 	}
 	if t := n.term.Load(); t != nil && t.books.certified() >= t.floor {
@@ -188,7 +185,7 @@ func (n *Node) serving() (*term, error) {
 	if n.retired() {
 		return nil, errRetired
 	}
-	if n.recovering() {
+	if n.recovery.Underway() {
 		return nil, errRecovering
 	}
 	return nil, errCatchingUp

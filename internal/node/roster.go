@@ -90,7 +90,7 @@ func (n *Node) archiveHandovers() (err error) {
 	for _, handover := range n.Roster().HandoversSince(0) {
 		if handover.Outcome.Height > n.books.certified() {
 			err = n.certify(&handover.Certificate)
-		} else if _, conflict := n.compare(handover.Outcome); conflict {
+		} else if _, conflict := n.recovery.Compare(handover.Outcome); conflict {
 			err = fmt.Errorf("the handover in block %d contradicts this node's archive. If the other nodes are at work, empty this one. "+
 				"If not, %w", handover.Outcome.Height, recovery.ErrHandoverLost)
 		} else {

@@ -98,7 +98,7 @@ func (t *term) verify(block order.Block) verifiedBlock {
 			commands[i], checked = checked[0], checked[1:]
 		}
 		if evidence := protocol.DecodeEvidence(t.roster.Ledger, block.Commands[i]); evidence != nil {
-			t.judgeOrdered(evidence, block.Height)
+			t.recovery.JudgeOrdered(t.roster, evidence, block.Height)
 		} else if commands[i] == nil {
 			t.onLie("command")(block.Senders[i])
 		} else if !t.passes(commands[i], protocol.TimeOf(block.Time)) {

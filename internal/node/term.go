@@ -144,7 +144,7 @@ func (t *term) listen(ctx context.Context) error {
 func (t *term) watch(ctx context.Context) error {
 	var seen uint64
 	for range every(ctx, watchEvery) {
-		if t.rolledBack() != nil {
+		if t.recovery.RolledBack() != nil {
 			return errTermOver
 		}
 		t.orderEvidence()

@@ -21,8 +21,8 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// Config is what a node brings to a recovery.
-type Config struct {
+// An attempt is what a node brings to choosing a history.
+type attempt struct {
 	Home   *home.Home
 	Roster *protocol.Roster // whose newest epoch the order ends
 	Order  *Order
@@ -42,7 +42,7 @@ type Config struct {
 }
 
 type run struct {
-	Config
+	attempt
 	mesh    *peer.Mesh
 	began   time.Time
 	forking sync.Mutex
@@ -51,10 +51,10 @@ type run struct {
 
 var errDone = errors.New("the handover is certified")
 
-// Run takes part in a recovery until its handover is certified, and returns that. It may be
+// choose takes part until its handover is certified, and returns that. It may be
 // stopped and run again at any point.
-func Run(ctx context.Context, config Config) (handover *protocol.Confirmation, err error) {
-	r := &run{Config: config, began: time.Now(), mesh: config.Engine.Mesh.Apart("recovery"), nominations: newNominations(config.Roster)}
+func choose(ctx context.Context, config attempt) (handover *protocol.Confirmation, err error) {
+	r := &run{attempt: config, began: time.Now(), mesh: config.Engine.Mesh.Apart("recovery"), nominations: newNominations(config.Roster)}
 	defer r.mesh.Accept(topicOffer, nil)
 	defer r.mesh.Accept(topicNomination, nil)
 	group, ctx := errgroup.WithContext(ctx)

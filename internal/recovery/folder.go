@@ -1,15 +1,3 @@
-// Package recovery brings back a ledger whose committee can no longer order blocks, because too
-// many nodes have forgotten their votes. It never resumes the old chain: it ends the epoch with a
-// handover to the same nodes, who start a new one.
-//
-//	folder.go       an operator gives a node the stewards' order, and it leaves the old chain for good
-//	history.go      each node offers its archive, and votes for every offer that has all of its own blocks
-//	nominations.go  2f+1 votes for one history nominate it
-//	decide.go       a short chain of its own picks one of those, whose handover all then sign
-//
-// A confirmation is in the archives of 2f+1 nodes, and so of one honest node among any 2f+1 whose
-// archives are intact. That node votes for no history without it. The longest honest archive gets
-// the vote of every honest node, so liars are not needed either.
 package recovery
 
 import (
@@ -75,7 +63,7 @@ func Begin(h *home.Home, order *protocol.Order, restored bool) error {
 	case a.Committee.Index(h.PublicKey()) < 0:
 		return protocol.Errorf(protocol.NotAllowed, "the order does not name the node in %s", h.Dir)
 	}
-	if earlier, _ := Load(h, roster.Ledger); earlier != nil && earlier.Epoch() == order.Action.Committee.Epoch-1 {
+	if earlier, _ := loadOrder(h, roster.Ledger); earlier != nil && earlier.Epoch() == order.Action.Committee.Epoch-1 {
 		restored = restored || earlier.Restored
 	} else if earlier != nil && earlier.Epoch() >= order.Action.Committee.Epoch {
 		return protocol.Errorf(protocol.BadCommittee, "the node already has an order for a later epoch; if that epoch has not begun, remove %s", orders(h).Path(uint64(earlier.Epoch())))
@@ -90,8 +78,8 @@ func Begin(h *home.Home, order *protocol.Order, restored bool) error {
 	return orderFormat.WriteFile(disk.OS, orders(h).Path(uint64(order.Action.Committee.Epoch-1)), append(data, protocol.Command{Order: order}.Encode(roster.Ledger)...))
 }
 
-// Load returns the order for the latest epoch that a node has been given, or nil.
-func Load(h *home.Home, ledger protocol.Hash) (*Order, error) {
+// loadOrder returns the order for the latest epoch that a node has been given, or nil.
+func loadOrder(h *home.Home, ledger protocol.Hash) (*Order, error) {
 	epochs, err := orders(h).Heights()
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(epochs) == 0 {
 		return nil, nil
@@ -111,9 +99,9 @@ func Load(h *home.Home, ledger protocol.Hash) (*Order, error) {
 	return &Order{Order: command.Order, Restored: data[0] == 1}, nil
 }
 
-// End clears an epoch's finished recovery away. The orders go first, since nothing else counts without them.
+// end clears an epoch's finished recovery away. The orders go first, since nothing else counts without them.
 // The proof of a rollback stays: only a handover that accepts the loss can void it.
-func End(h *home.Home, epoch uint32) error {
+func end(h *home.Home, epoch uint32) error {
 	epochs, err := orders(h).Heights()
 	for _, e := range epochs {
 		if e <= uint64(epoch) {
@@ -134,16 +122,16 @@ func End(h *home.Home, epoch uint32) error {
 
 func rollbackPath(h *home.Home) string { return filepath.Join(h.RecoveryDir(), rollbackFile) }
 
-// SaveRollback keeps a certificate that contradicts the node's archive.
-func SaveRollback(h *home.Home, proof *protocol.Certificate) error {
+// saveProof keeps a certificate that contradicts the node's archive.
+func saveProof(h *home.Home, proof *protocol.Certificate) error {
 	if err := disk.MakeFolder(disk.OS, h.RecoveryDir()); err != nil {
 		return err
 	}
 	return rollbackFormat.WriteFile(disk.OS, rollbackPath(h), proof.Encode())
 }
 
-// LoadRollback returns that certificate, or nil.
-func LoadRollback(h *home.Home) (*protocol.Certificate, error) {
+// loadProof returns that certificate, or nil.
+func loadProof(h *home.Home) (*protocol.Certificate, error) {
 	data, err := rollbackFormat.ReadFile(disk.OS, rollbackPath(h))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -158,9 +146,9 @@ func saveHistory(h *home.Home, last protocol.Hash, blocks [][]byte) error {
 	return historyFormat.WriteFile(disk.OS, historyPath(h, last), catchup.Pack(blocks))
 }
 
-// Adopted returns the blocks that lead from the end of a node's archive to a handover, if the node
+// adopted returns the blocks that lead from the end of a node's archive to a handover, if the node
 // voted for them. Otherwise it must fetch them from those that did.
-func Adopted(h *home.Home, roster *protocol.Roster, epoch uint32, height uint64, previous protocol.Hash) []*protocol.Block {
+func adopted(h *home.Home, roster *protocol.Roster, epoch uint32, height uint64, previous protocol.Hash) []*protocol.Block {
 	last := roster.HandoversSince(epoch)[0].Outcome.Hash(roster.Ledger)
 	packed, _ := historyFormat.ReadFile(disk.OS, historyPath(h, last)) // whatever fails, the blocks lead nowhere
 	saved, _ := catchup.Unpack(packed)

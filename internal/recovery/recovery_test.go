@@ -66,7 +66,7 @@ func review(t *testing.T, own, offered *history) (*ledger.Applied, error) {
 	}
 	fixture.Must(archive.Sync())
 	catchup.Serve(meshes[1], archive, func() *protocol.Roster { return coop.Roster }, nil)
-	r := &run{began: time.Now().Add(-own.waited), Config: Config{
+	r := &run{began: time.Now().Add(-own.waited), attempt: attempt{
 		Roster: coop.Roster, Ledger: own.Ledger, Verifier: coop.Verifier,
 		Order: &Order{Order: &protocol.Order{Action: protocol.Action{Lead: protocol.PeriodOf(own.lead)}}},
 		Peers: catchup.NewPeers(meshes[0], func(peer.ID) {}), Log: slog.New(slog.DiscardHandler),
@@ -218,10 +218,10 @@ func TestALiarCanAddNoBlockThatIsTooLargeAndFewThatAreLarge(t *testing.T) {
 
 func TestAnOrderCanBeGivenWhileTheLastRecoveryIsClearedAway(t *testing.T) {
 	h := &home.Home{Dir: t.TempDir()}
-	require.NoError(t, SaveRollback(h, new(protocol.Certificate)))
+	require.NoError(t, saveProof(h, new(protocol.Certificate)))
 	require.NoError(t, orderFormat.WriteFile(disk.OS, orders(h).Path(0), nil))
 	require.NoError(t, orderFormat.WriteFile(disk.OS, orders(h).Path(1), nil))
-	require.NoError(t, orderFormat.Save(disk.OS, orders(h).Path(2), func(io.Writer) error { return End(h, 0) }))
+	require.NoError(t, orderFormat.Save(disk.OS, orders(h).Path(2), func(io.Writer) error { return end(h, 0) }))
 	require.Equal(t, []uint64{1, 2}, fixture.Must(orders(h).Heights()))
-	require.NotNil(t, fixture.Must(LoadRollback(h)), "a stale order must not erase the proof of a rollback")
+	require.NotNil(t, fixture.Must(loadProof(h)), "a stale order must not erase the proof of a rollback")
 }
