@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -38,6 +39,7 @@ const DefaultPatience = 200 * time.Millisecond
 type Client struct {
 	transport Transport
 	options   Options
+	unhurried atomic.Bool // nobody is waiting for the work in hand
 
 	mu      sync.Mutex
 	roster  *protocol.Roster
@@ -62,6 +64,14 @@ func New(roster *protocol.Roster, transport Transport, options Options) *Client 
 		options.Waiting = func(Trouble) {}
 	}
 	return &Client{transport: transport, options: options, roster: roster, served: options.First, shunned: map[protocol.PublicKey]time.Time{}}
+}
+
+// patience is how long to wait for a node before calling others too.
+func (c *Client) patience() time.Duration {
+	if c.unhurried.Load() {
+		return max(c.options.Patience, unhurriedPatience)
+	}
+	return c.options.Patience
 }
 
 // Roster returns the newest roster that the client knows.

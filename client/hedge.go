@@ -194,7 +194,7 @@ func (h *hedge[T]) connect(ctx context.Context) {
 	c.ctx, c.hangUp = context.WithCancel(ctx)
 	h.queue, h.calls = h.queue[1:], append(h.calls, c)
 	if h.slowToConnect == nil {
-		h.slowToConnect = time.After(h.client.options.Patience)
+		h.slowToConnect = time.After(h.client.patience())
 	}
 	go func() {
 		ctx, cancel := context.WithTimeout(c.ctx, connectTimeout)
@@ -233,7 +233,7 @@ func (h *hedge[T]) send(c *call) {
 // node to have room, so a slow link and a crowded committee both make the client more patient.
 func (h *hedge[T]) patience(handshake time.Duration) time.Duration {
 	upload := handshake * time.Duration(h.question.size) / handshakeBytes
-	return h.client.options.Patience + h.question.work + handshake/2 + upload
+	return h.client.patience() + h.question.work + handshake/2 + upload
 }
 
 func (h *hedge[T]) hear(r reply[T]) {
@@ -261,7 +261,7 @@ func (h *hedge[T]) drop(match func(*call) bool) {
 			return false
 		}
 		c.hangUp()
-		if h.queue = append(h.queue, c.node); time.Since(c.began) >= h.client.options.Patience {
+		if h.queue = append(h.queue, c.node); time.Since(c.began) >= h.client.patience() {
 			h.client.shun(h.committee.Nodes[c.node])
 		}
 		return true

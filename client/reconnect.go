@@ -11,14 +11,19 @@ import (
 const (
 	// comeBackAfter is how long, on average, a device with unsettled receipts waits to ask again.
 	comeBackAfter = 15 * time.Second
-	// rushComeBack is the longest that it waits in a rush, so that all is settled two minutes after.
-	rushComeBack = 100 * time.Second
+	// In a rush it waits longer, as the rush goes on. The cap has all settled within two minutes of the end.
+	firstRushWait, longestRushWait = 45 * time.Second, 100 * time.Second
+	// unhurriedPatience is for a sync that nobody is waiting for, which should take one place in a crowd and not f+1.
+	unhurriedPatience = 5 * time.Second
 )
 
 // ReconnectOptions say what a caller wants of Reconnect. The zero value is a routine sync.
 type ReconnectOptions struct {
 	Want   protocol.Amount // the allowance to ask for, or 0 for what the ledger sees fit
 	HandIn bool            // hand receipts in even in a rush, without waiting for their payers
+	Read   bool            // read the account and the news even in a rush
+	// Returning says that the device is back after a ComeBack, and not for its member. While the rush lasts, it only submits.
+	Returning bool
 
 	// MaxNews is how many of the statement's lines the caller wants at most, and
 	// Since the height up to which it has them already.
@@ -30,6 +35,7 @@ type ReconnectOptions struct {
 	Refilled func(Synced)
 	// Informed, if set, is called once, after Refilled, as soon as the device also knows
 	// its balance and has recorded the fate of each receipt whose payer is confirmed.
+	// A Returning device that only submits is not informed.
 	Informed func()
 }
 
@@ -37,7 +43,7 @@ type ReconnectOptions struct {
 type Reconnected struct {
 	Synced  Synced
 	Settled Settled
-	Account *protocol.AccountView // nil for a lost device, which may not read it
+	Account *protocol.AccountView // nil if it was not read: a lost device may not, and in a rush Synced.Balance may have to do
 	News    []protocol.Line       // newest first
 	// ComeBack is how long to wait before reconnecting for the receipts that are
 	// still unsettled, or 0 if there are none. It is already spread at random.
@@ -48,6 +54,8 @@ type Reconnected struct {
 // gets a refill, settles its receipts, and reads its account and the news. With
 // an error, it still returns what it had learnt by then.
 func (c *Client) Reconnect(ctx context.Context, d *device.Device, o ReconnectOptions) (r Reconnected, err error) {
+	c.unhurried.Store(o.Returning)
+	defer c.unhurried.Store(false)
 	ask := func() (device.Offer, error) { return d.Ask(o.Want) }
 	if r.Synced, err = c.refill(ctx, d, ask, o.Refilled); protocol.CodeOf(err) == protocol.Unavailable {
 		return r, err
@@ -63,20 +71,46 @@ func (c *Client) Reconnect(ctx context.Context, d *device.Device, o ReconnectOpt
 		return r, err
 	}
 	s := &settling{Settled: r.Settled, client: c, device: d, maxNews: min(o.MaxNews, protocol.MaxPage), since: o.Since, lost: r.Synced.Lost}
-	s.Waiting = r.Synced.Waiting
+	s.Waiting, s.rush = r.Synced.Waiting, r.Synced.Rush
 	err = s.follow(ctx, o, &r.Synced)
 	r.Settled, r.Account, r.News = s.Settled, s.account, s.news
-	if r.Synced.Waiting = s.Waiting; s.Waiting > 0 {
-		r.ComeBack = comeBackAfter/2 + time.Duration(c.options.Random(int64(comeBackAfter)))
-	}
-	if s.Waiting > 0 && s.rush {
-		r.ComeBack = rushComeBack/2 + time.Duration(c.options.Random(int64(rushComeBack/2)))
-	}
+	r.Synced.Waiting, r.ComeBack = s.Waiting, s.comeBack()
 	return r, err
+}
+
+// comeBack is how long to stay away. It is random, so that a crowd does not return as one.
+func (s *settling) comeBack() time.Duration {
+	if s.Waiting == 0 {
+		return 0
+	}
+	least, most := comeBackAfter/2, comeBackAfter*3/2
+	if s.rush {
+		most = min(firstRushWait+s.deferred, longestRushWait)
+		least = most * 3 / 5
+	}
+	return least + time.Duration(s.client.options.Random(int64(most-least)))
+}
+
+// canWait reports whether a sync in a rush may leave its reads for later. It may if the confirmation has
+// told the device all that it needs, or the device has asked about its receipts in this rush already.
+func (s *settling) canWait(o ReconnectOptions, synced *Synced) (_ bool, err error) {
+	if !synced.Rush || synced.Balance == nil || o.HandIn || o.Read {
+		return false, nil
+	} else if s.Waiting == 0 || !o.Returning {
+		return s.Waiting == 0, nil
+	}
+	s.deferred, err = s.device.Defer(true)
+	return s.deferred < payersTurn, err
 }
 
 // follow is what comes after the refill.
 func (s *settling) follow(ctx context.Context, o ReconnectOptions, synced *Synced) error {
+	if wait, err := s.canWait(o, synced); wait || err != nil {
+		if s.Waiting == 0 && o.Informed != nil {
+			o.Informed()
+		}
+		return err
+	}
 	if err := s.learn(ctx); err != nil {
 		return err
 	}

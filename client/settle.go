@@ -69,7 +69,8 @@ type settling struct {
 	news    []protocol.Line
 	account *protocol.AccountView
 
-	rush bool
+	rush     bool
+	deferred time.Duration // how long the device has left its receipts to their payers
 }
 
 // learn reads the account and the news, and records the fate of each receipt whose payer is confirmed.
@@ -117,9 +118,9 @@ func compareSpends(a, b *claim) int {
 }
 
 // handInMissing hands in a batch at a time, and stops if a rush is on.
-func (s *settling) handInMissing(ctx context.Context, now bool) error {
-	deferred, err := s.device.Defer(s.rush && len(s.missing) > 0)
-	for now = now || deferred >= payersTurn; err == nil && len(s.missing) > 0 && (now || !s.rush); {
+func (s *settling) handInMissing(ctx context.Context, now bool) (err error) {
+	s.deferred, err = s.device.Defer(s.rush && len(s.missing) > 0)
+	for now = now || s.deferred >= payersTurn; err == nil && len(s.missing) > 0 && (now || !s.rush); {
 		var batch, open []*claim
 		var commands [][]byte
 		if batch, commands, err = s.nextBatch(); err != nil {

@@ -229,15 +229,15 @@ func TestNotEvenAnEndlessRushKeepsAPayeeWaitingForLong(t *testing.T) {
 	n := newNetwork(t)
 	payer, shop := n.newMember(10), n.newMember(0)
 	fixture.Must(shop.Receive(payer.pay(shop, 1)))
-	for range 3 {
-		n.Pass(25 * time.Minute)
+	for _, c := range []struct {
+		after time.Duration
+		paid  int
+	}{{0, 0}, {50 * time.Minute, 0}, {10 * time.Minute, 1}} {
+		n.Pass(c.after)
 		n.rush()
-		require.InDelta(t, 75, fixture.Must(n.client().Reconnect(n.soon(), shop.Device, client.ReconnectOptions{})).ComeBack.Seconds(), 25)
+		require.Len(t, shop.settle(false).Paid, c.paid)
+		shop = shop.backup() // the wait outlasts a restart
 	}
-	require.Len(t, shop.backup().settle(false).Paid, 0)
-	n.Pass(10 * time.Minute)
-	n.rush()
-	require.Len(t, shop.backup().settle(false).Paid, 1)
 }
 
 func TestAPayeeWhoCannotWaitHandsInDuringARush(t *testing.T) {

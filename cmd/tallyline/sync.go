@@ -56,7 +56,7 @@ func syncCommand() *cobra.Command {
 		}
 		result := syncResult{
 			status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal,
-			Paid: r.Settled.Paid, Refused: r.Settled.Refused, HandedIn: r.Settled.HandedIn, ComeBack: int(r.ComeBack.Seconds()),
+			Balance: r.Synced.Balance, Paid: r.Settled.Paid, Refused: r.Settled.Refused, HandedIn: r.Settled.HandedIn, ComeBack: int(r.ComeBack.Seconds()),
 		}
 		if r.Account != nil {
 			result.Balance, result.SuggestsMain = &r.Account.Balance, client.SuggestsMain(r.Synced.Status, r.Account)

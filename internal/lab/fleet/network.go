@@ -178,7 +178,9 @@ func (a *actor) talk(ctx context.Context, e *errand, t *attempt, d *device.Devic
 	c := client.New(d.Roster(), a.sent.keeping(a.record.Tap(d.Roster(), transport)), options)
 	refilled := func(synced client.Synced) {
 		e.refilled, t.confirmed = cmp.Or(e.refilled, time.Now()), true
-		a.record.Done(synced.Confirmed)
+		if a.record.Done(synced.Confirmed); synced.Balance != nil {
+			a.record.ToldBalance(c.Newest().Height, *synced.Balance)
+		}
 	}
 	var synced client.Synced
 	switch {
@@ -208,7 +210,7 @@ func (a *actor) reconnect(ctx context.Context, c *client.Client, d *device.Devic
 	}
 	closing := e.step.Event == len(a.fleet.plan.Events)
 	r, err := c.Reconnect(ctx, d, client.ReconnectOptions{
-		HandIn: closing, MaxNews: walletLines, Since: a.newest,
+		HandIn: closing, Returning: e.unplanned, MaxNews: walletLines, Since: a.newest,
 		Refilled: refilled, Informed: func() { e.informed = cmp.Or(e.informed, time.Now()) },
 	})
 	a.settled(e.step.Event, r.Settled)
@@ -218,7 +220,7 @@ func (a *actor) reconnect(ctx context.Context, c *client.Client, d *device.Devic
 	if len(r.News) > 0 {
 		a.newest = r.News[0].Height
 	}
-	if had := before.Waiting - len(r.Settled.Paid) - len(r.Settled.Refused); err == nil && had > 0 {
+	if had := before.Waiting - len(r.Settled.Paid) - len(r.Settled.Refused); err == nil && had > 0 && !e.informed.IsZero() {
 		a.sampleWaiting(d, had)
 	}
 	if e.comeBack = r.ComeBack; closing {

@@ -21,10 +21,17 @@ type notebook struct {
 
 	// As of the last sync.
 	Account *protocol.AccountView `json:"account,omitzero"`
+	Told    *told                 `json:"told,omitzero"`    // set if it is newer than Account
 	Stopped protocol.Code         `json:"stopped,omitzero"` // why the device gets no refills
 
 	Names    map[protocol.AccountID]string `json:"names,omitzero"`
 	Requests []request                     `json:"requests,omitzero"`
+}
+
+// told is the balance that came with a confirmation, and how far the device's log was confirmed then.
+type told struct {
+	Balance protocol.Amount `json:"balance"`
+	Tip     uint64          `json:"tip"`
 }
 
 // A request of this wallet's own, for an amount, is kept so that its parts can be added up.
@@ -51,7 +58,7 @@ func (w *Wallet) keepNote(ref, text string) error {
 // keepAccount takes a view of the account, unless another tab has been quicker.
 func (b *notebook) keepAccount(view *protocol.AccountView) {
 	if view != nil && (b.Account == nil || b.Account.Height <= view.Height) {
-		b.Account = view
+		b.Account, b.Told = view, nil
 	}
 }
 

@@ -10,9 +10,9 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A SyncWish is what the member asks of a sync. A sync that the wallet starts by itself has none.
+// A SyncWish says why a sync is made, which matters in a rush. See client.ReconnectOptions.
 type SyncWish struct {
-	HandIn bool // hand receipts in at once, without waiting for their payers
+	HandIn, Read, Returning bool
 }
 
 // Synced says whether the device got less than it asked for, and when to sync again for unsettled receipts.
@@ -38,7 +38,7 @@ func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err er
 				return err
 			}
 		}
-		r, err := w.reconnect(ctx, c, client.ReconnectOptions{HandIn: wish.HandIn})
+		r, err := w.reconnect(ctx, c, client.ReconnectOptions{HandIn: wish.HandIn, Read: wish.Read || book.Account == nil, Returning: wish.Returning})
 		result = Synced{Short: r.Synced.Remaining < r.Synced.Want, ComeBackMS: r.ComeBack.Milliseconds(), Near: c.Served().Web}
 		return err
 	})
@@ -64,6 +64,10 @@ func (w *Wallet) keepAccount(r client.Reconnected) error {
 	return w.notebook.Set(func(b *notebook) {
 		if b.Stopped = protocol.OK; slices.Contains(stops, r.Synced.Refusal) {
 			b.Stopped = r.Synced.Refusal
+		}
+		// While receipts wait, the balance may count some that would still be shown as arriving.
+		if r.Synced.Balance != nil && r.Synced.Waiting == 0 {
+			b.Told = &told{*r.Synced.Balance, r.Synced.Confirmed}
 		}
 		b.keepAccount(r.Account)
 	})

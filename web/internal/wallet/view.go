@@ -90,16 +90,18 @@ func (w *Wallet) View(context.Context, None) (View, error) {
 	}
 	payments, err := w.payments()
 	known, historyErr := w.history.Read()
-	v.Balance, v.Arriving = balance(book.Account, status.Device, payments)
+	v.Balance, v.Arriving = balance(book, status.Device, payments)
 	v.Payments, v.HistoryLacks = worthShowing(payments), known.firstGap() >= 0
 	return v, cmp.Or(err, historyErr)
 }
 
 // balance takes what this device has paid since off the account's last known balance.
 // Good receipts are counted apart, as arriving, because they cannot be spent yet.
-func balance(account *protocol.AccountView, own protocol.DeviceID, payments []*Payment) (balance, arriving protocol.Amount) {
+func balance(book notebook, own protocol.DeviceID, payments []*Payment) (balance, arriving protocol.Amount) {
 	var tip uint64
-	if account != nil {
+	if account := book.Account; book.Told != nil {
+		balance, tip = book.Told.Balance, book.Told.Tip
+	} else if account != nil {
 		balance = account.Balance
 		if i := slices.IndexFunc(account.Devices, func(d protocol.DeviceView) bool { return d.Device == own }); i >= 0 {
 			tip = account.Devices[i].Tip

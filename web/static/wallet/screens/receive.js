@@ -45,7 +45,7 @@ async function noticePayment(request, signal) {
   for (const end = Date.now() + askForMs; Date.now() < end; ) {
     await new Promise((resolve) => setTimeout(resolve, askEveryMs));
     if (signal.aborted) return;
-    if (state.link === "idle" && (await call("hasNews").catch(() => false))) syncSoon();
+    if (state.link === "idle" && (await call("hasNews").catch(() => false))) sync({ read: true });
   }
 }
 

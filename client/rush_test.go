@@ -1,0 +1,83 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	. "ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/internal/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func TestInARushASyncReadsOnlyWhatCannotWait(t *testing.T) {
+	for name, c := range map[string]struct {
+		options          ReconnectOptions
+		calm, receipt    bool
+		paused           bool
+		reads, informing bool
+	}{
+		"no receipts":           {informing: true},
+		"no rush":               {calm: true, reads: true, informing: true},
+		"the member asks":       {options: ReconnectOptions{HandIn: true}, reads: true, informing: true},
+		"the caller asks":       {options: ReconnectOptions{Read: true}, reads: true, informing: true},
+		"told no balance":       {paused: true, reads: true, informing: true},
+		"a receipt":             {receipt: true, reads: true, informing: true},
+		"back for it":           {options: ReconnectOptions{Returning: true}, receipt: true},
+		"back after the rush":   {options: ReconnectOptions{Returning: true}, receipt: true, calm: true, reads: true, informing: true},
+		"back with none to ask": {options: ReconnectOptions{Returning: true}, informing: true},
+	} {
+		n := newNetwork(t)
+		payer, shop := n.newMember(10), n.newMember(0)
+		if receipt := payer.pay(shop, 7); c.receipt {
+			fixture.Must(shop.Receive(receipt))
+		}
+		if payer.sync(); c.paused {
+			shop.order(protocol.Pause, 0)
+		}
+		if !c.calm {
+			n.rush()
+		}
+		informed := false
+		c.options.Informed = func() { informed = true }
+		r := fixture.Must(n.client().Reconnect(n.soon(), shop.Device, c.options))
+		require.Equal(t, []bool{c.reads, c.informing}, []bool{r.Account != nil, informed}, name)
+		if !c.reads {
+			require.EqualValues(t, 7, *r.Synced.Balance, name)
+		}
+	}
+}
+
+func TestAPayeeBacksOffAtRandomWhileARushLastsAndHandsInAfterAnHour(t *testing.T) {
+	n := newNetwork(t)
+	payer, shop := n.newMember(10), n.newMember(0)
+	fixture.Must(shop.Receive(payer.pay(shop, 1)))
+	reconnect := func(returning bool, random func(int64) int64) Reconnected {
+		return fixture.Must(New(n.Founding, n, Options{Random: random}).Reconnect(n.soon(), shop.Device, ReconnectOptions{Returning: returning}))
+	}
+	lowest, highest := func(int64) int64 { return 0 }, func(n int64) int64 { return n - 1 }
+	for i, c := range []struct{ pass, least, most time.Duration }{{0, 27, 45}, {30, 45, 75}, {30, 60, 100}, {3500, 60, 100}} {
+		n.Pass(c.pass * time.Second)
+		n.rush()
+		require.InDelta(t, int(c.least), reconnect(i > 0, lowest).ComeBack.Seconds(), 0.5)
+		require.InDelta(t, int(c.most), reconnect(i > 0, highest).ComeBack.Seconds(), 0.5)
+	}
+	n.Pass(time.Minute)
+	n.rush()
+	r := reconnect(true, lowest)
+	require.Len(t, r.Settled.Paid, 1)
+	require.Zero(t, r.ComeBack)
+}
+
+func TestADeviceThatComesBackByItselfTakesOnePlaceInACrowd(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer, crowd := n.newMember(10), &link{usual: 4 * time.Second}
+		n.rush()
+		c := n.over(crowd, Options{})
+		fixture.Must(c.Reconnect(n.soon(), payer.Device, ReconnectOptions{Returning: true}))
+		require.EqualValues(t, 1, crowd.dials.Swap(0))
+		fixture.Must(c.Sync(n.soon(), payer.Device, 0))
+		require.EqualValues(t, 3, crowd.dials.Load())
+	})
+}
