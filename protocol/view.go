@@ -44,6 +44,7 @@ type DeviceView struct {
 	Name   string    `json:"name"`
 	Key    PublicKey `json:"key"`
 	Tip    uint64    `json:"tip"`
+	Used   Time      `json:"used,omitzero"` // when it last won or renewed a grant
 
 	Escrow  Amount `json:"escrow"`
 	Cap     Amount `json:"cap"`  // MaxAmount if there is none

@@ -165,9 +165,13 @@ func TestFiveDeadDevicesLockNobodyOutAndTheWalletSaysHowTheirCreditComesBack(t *
 	}
 	ada.Press("I have a recovery sheet")
 	ada.paste(ada.key.Text())
-	ada.See("Computer 5", "tick at least one")
+	ada.See("Computer 5", "Last used", "tick at least one")
+	ada.Press("Start")
+	ada.See("already has five devices")
 	ada.Inspect("replace")
-	ada.Tick("All of them")
+	for _, name := range []string{"Computer", "Computer 2", "Computer 3", "Computer 4", "Computer 5"} {
+		ada.Tick(name)
+	}
 	ada.Press("Start")
 	ada.See("Up to date", "50.00 is tied up")
 	ada.Inspect("home-tied-up")

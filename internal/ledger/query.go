@@ -221,7 +221,7 @@ func (b *lookBack) view(id protocol.AccountID, devices []protocol.DeviceView) pr
 	for n := a.newest; n != 0; {
 		d := b.device(n)
 		dv := protocol.DeviceView{
-			Device: n, Name: *b.deviceNames.at(n), Key: d.key, Tip: d.tip,
+			Device: n, Name: *b.deviceNames.at(n), Key: d.key, Tip: d.tip, Used: d.since,
 			Escrow: d.escrow, Owed: d.back.waiting.at(b.now), Cap: d.cap, Held: b.held(d), Main: n == main, Want: d.claim.Want,
 			ReceiveOnly: d.receiveOnly, Lost: d.lost, Barred: offences[d.offence], BarredAt: d.barredAt,
 			GivenBack: d.drawable(a, b.now) - d.escrow, Unstoppable: d.promised(b.now) - d.escrow,

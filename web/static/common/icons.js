@@ -11,6 +11,7 @@ const drawings = {
   cross: "M6 6l12 12M18 6L6 18",
   download: "M12 4v11M7 10.5l5 5l5-5M5 20h14",
   erase: "M9 5h12v14H9l-6-7zM12 9.5l5 5M17 9.5l-5 5",
+  globe: `${ring}M3 12h18M12 3c-5 5-5 13 0 18M12 3c5 5 5 13 0 18`,
   home: "M4 11l8-7l8 7v9h-5.5v-6h-5v6H4z",
   image: "M4 5h16v14H4zM4 16l5-5l6 6M14 15l2-2l4 4M15.5 9v.1",
   in: "M17 7L7 17M7 9v8h8",
@@ -41,7 +42,7 @@ export function icon(name) {
   const path = svg("path");
   path.setAttribute("d", drawings[name]);
   const picture = svg("svg");
-  picture.setAttribute("class", "icon");
+  picture.setAttribute("class", `icon ${name}-icon`);
   picture.setAttribute("viewBox", "0 0 24 24");
   picture.setAttribute("aria-hidden", "true");
   picture.append(path);

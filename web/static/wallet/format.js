@@ -23,6 +23,13 @@ export const moment = dates({ day: "numeric", month: "short", hour: "numeric", m
 
 const date = dates({ day: "numeric", month: "short" });
 
+const longAgo = dates({ day: "numeric", month: "short", year: "numeric" });
+
+const withYear = (format) => (ms) => (new Date(ms).getFullYear() === new Date().getFullYear() ? format(ms) : longAgo(ms));
+
+/** Like `moment` and `day`, for what may have been in another year. */
+export const [dated, heading] = [moment, day].map(withYear);
+
 /** The time of day for today, and otherwise the date. */
 export const briefly = (ms) => (date(ms) === date(Date.now()) ? time(ms) : date(ms));
 

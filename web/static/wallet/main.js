@@ -11,14 +11,14 @@ import { pay, payTo, refund } from "./screens/pay.js";
 import { forgotLock, lock, locked, lockWhenLeft } from "./screens/lock.js";
 import { scanReceipt } from "./screens/receive.js";
 import { addDevice, pause, reportLost, retire, retired } from "./screens/safety.js";
-import { broken, device, settings, signal } from "./screens/settings.js";
+import { broken, device, pickLanguage, settings, signal } from "./screens/settings.js";
 import { getPaid, standing, takings } from "./screens/till.js";
 import { present, redrawIfChanged } from "./shell.js";
 import { onChange, profile, refresh, state } from "./state.js";
 import { connectEarly, syncByItself } from "./sync.js";
 
 const routes = {
-  addDevice, carry, device, funds, getPaid, history, install, lock, pause, pay, payment, payTo,
+  addDevice, carry, device, funds, getPaid, history, install, language: pickLanguage, lock, pause, pay, payment, payTo,
   refund, rename, reportLost, retire, scanReceipt, settings, signal, standing, takings,
 };
 
@@ -26,12 +26,12 @@ const pick = (screens, name) => (Object.hasOwn(screens, name) ? screens[name] : 
 
 /** Until the wallet is ready, its phase decides the screen, whatever the address says. */
 const phases = {
-  new: (name) => pick({ invited, restore }, name) ?? welcome,
+  new: (name) => pick({ invited, language: pickLanguage, restore }, name) ?? welcome,
   enrolling: () => enrolling,
   sheet: () => recoverySheet,
   locked: (name) => pick({ forgotLock }, name) ?? locked,
   retired: () => retired,
-  ready: (name) => pick(routes, name) ?? home,
+  ready: (name) => pick(routes, name || (state.receiveOnly && "getPaid")) ?? home,
 };
 
 let shownPhase;

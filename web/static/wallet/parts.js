@@ -4,7 +4,7 @@ import { fill, h } from "../common/dom.js";
 import { icon } from "../common/icons.js";
 import { qrCode } from "../common/qr.js";
 import * as widgets from "../common/widgets.js";
-import { briefly, explain, money } from "./format.js";
+import { briefly, dated, explain, money } from "./format.js";
 import { announce } from "./shell.js";
 import { state } from "./state.js";
 import { t } from "./language.js";
@@ -19,6 +19,8 @@ export const amountField = (label, props) =>
 export const statusChip = (status) => widgets.chip(...statusLooks[status], t.status[status]);
 
 export const deviceName = ({ device, name }) => name || t.settings.unnamed(device);
+
+export const lastUsed = ({ used }) => (used ? t.settings.lastUsed(dated(used)) : t.settings.neverPaid);
 
 /** A device, with what it carries. */
 export const deviceRow = (device, detail) =>

@@ -4,7 +4,7 @@ import { call } from "../../common/core.js";
 import { download, fill, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { facts, field, link, list, notice, section } from "../../common/widgets.js";
-import { day, explain, moment, time } from "../format.js";
+import { dated, explain, heading, time } from "../format.js";
 import { codeCard, failure, form, knownName, paymentRow, paymentTitle, signedAmount, statusChip } from "../parts.js";
 import { go, lastList, present } from "../shell.js";
 import { change, onChange, state } from "../state.js";
@@ -44,7 +44,7 @@ async function fetchOlder(signal) {
 }
 
 function rows({ payments, more }, showMore) {
-  const days = [...Map.groupBy(payments, (p) => day(p.time))];
+  const days = [...Map.groupBy(payments, (p) => heading(p.time))];
   return [
     state.historyLacks && notice("info", t.history.lacks),
     days.map(([date, payments]) => section(date, list(payments.map((p) => paymentRow(p, time))))),
@@ -80,11 +80,11 @@ function details(p, signal, watch) {
       statusNotice(p),
       facts(
         p.kind === "spend" && [p.incoming ? t.payment.from : t.payment.to, p.other],
-        [t.payment.when, moment(p.time)],
+        [t.payment.when, dated(p.time)],
         (p.refund || p.note) && [t.reference, p.refund ? t.payment.isRefund : p.note],
         p.kind === "spend" && [t.payment.number, id],
       ),
-      p.refundable > 0 && link(`refund/${id}`, "", icon("refund"), t.payment.refund),
+      p.refundable > 0 && !state.receiveOnly && link(`refund/${id}`, "", icon("refund"), t.payment.refund),
       p.kind === "spend" && link(`rename/${id}`, ".plain", t.payment.rename),
     ],
   };

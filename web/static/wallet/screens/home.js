@@ -27,12 +27,18 @@ export function home() {
     watch: () => [state, daysLeft()],
     body: [
       purse(),
-      h("div.pair.actions", {}, link("pay", ".primary", icon("out"), t.home.pay), link("getPaid", "", icon("in"), t.home.getPaid)),
+      actions(),
       warnings(),
       state.offerMain && offerMain(),
       section(t.home.recent, recent.length ? list(recent) : h("p.card.soft", {}, t.history.empty)),
     ],
   };
+}
+
+function actions() {
+  const getPaid = (style) => link("getPaid", style, icon("in"), t.home.getPaid);
+  if (state.receiveOnly) return h("div.actions", {}, getPaid(".primary"));
+  return h("div.pair.actions", {}, link("pay", ".primary", icon("out"), t.home.pay), getPaid(""));
 }
 
 function syncButton() {
@@ -49,7 +55,7 @@ function purse() {
     h("h2", {}, t.home.balance),
     h("p.figure", {}, h("span", { id: "balance" }, state.funds ? money(state.balance) : "…"), h("small", {}, t.unit)),
     state.funds?.limit > 0 && h("p.small", {}, t.home.downTo(money(-state.funds.limit))),
-    h("div.can-pay", {},
+    state.receiveOnly ? h("p.can-pay", {}, t.home.receiveOnly) : h("div.can-pay", {},
       h("h2", {}, t.home.canSpend),
       h("p.figure", { id: "remaining" }, money(state.remaining)),
       h("p.small", {}, state.remaining > 0 ? t.home.until(deadline(state.expires)) : whyEmpty()),

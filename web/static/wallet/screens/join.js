@@ -6,19 +6,22 @@ import { icon } from "../../common/icons.js";
 import { choices, field, link, notice } from "../../common/widgets.js";
 import { explain, money } from "../format.js";
 import { askToKeepData } from "../offline.js";
-import { brand, code, deviceName, form, signalChoice, verdict } from "../parts.js";
+import { brand, code, deviceName, form, lastUsed, signalChoice, verdict } from "../parts.js";
 import { scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
 import { change, startOver, state } from "../state.js";
-import { t } from "../language.js";
+import { language, languages, t } from "../language.js";
 import { sync, syncSoon } from "../sync.js";
 import { installFirst } from "./install.js";
+
+const maxDevices = 5;
+const deviceKinds = [[/iPhone/, "iPhone"], [/iPad/, "iPad"], [/Android.*Mobile/, "phone"], [/Android/, "tablet"], [/Windows|Mac|Linux|CrOS/, "computer"]];
 
 export function welcome() {
   const point = (picture, text) => h("li", {}, icon(picture), text);
   return {
     title: t.appName,
-    header: brand(t.appName, state.cooperative),
+    header: [brand(t.appName, state.cooperative), link("language", ".plain", icon("globe"), languages[language])],
     body: [
       h("section.welcome", {},
         h("h2", {}, t.welcome.headline),
@@ -45,29 +48,42 @@ export const invited = installFirst(joinScreen(true));
 export const restore = installFirst(joinScreen(false));
 
 function nameDevice({ key, invited }) {
-  const submit = async ({ name, online, receiveOnly, all, ...ticked }) => {
-    await change("join", { key, invited, name, online: Boolean(online), receiveOnly: Boolean(receiveOnly), replacesAll: Boolean(all), replaces: Object.values(ticked).map(Number) });
+  const old = !invited && oldDevices(key);
+  const submit = async ({ name, online, receiveOnly, ...ticked }) => {
+    const replaces = Object.values(ticked).map(Number);
+    if (old && !replaces.length && (await old.fillAllPlaces())) throw Object.assign(new Error(), { code: "too_many_devices" });
+    await change("join", { key, invited, name, online: Boolean(online), receiveOnly: Boolean(receiveOnly), replaces });
     go("home");
     askToKeepData();
     syncSoon();
   };
-  const usual = t.join.usualNames.find(([sign]) => sign.test(navigator.userAgent))[1];
-  const fields = [field("name", t.join.deviceName, { required: true, value: usual, hint: t.join.deviceNameHint }), signalChoice(false)];
-  if (!invited) fields.push(choices(t.join.staff, "checkbox", [{ name: "receiveOnly", ...t.join.receiveOnly }]), replacing(key));
+  const fields = [nameField(), old.choices, signalChoice(false), old && choices(t.join.staff, "checkbox", [{ name: "receiveOnly", ...t.join.receiveOnly }])];
   return { title: t.join.nameTitle, back: "home", body: form({ fields, label: t.join.start, submit }) };
 }
 
-/** Offers the account's devices for replacing, once the committee has listed them. Joining reports any failure. */
-function replacing(key) {
+/** Suggests the phone's model where the browser tells it, so that a member's devices are not all "Android phone". */
+function nameField() {
+  const kind = deviceKinds.find(([sign]) => sign.test(navigator.userAgent))?.[1] ?? "phone";
+  const name = field("name", t.join.deviceName, { required: true, maxlength: 40, value: t.join.kinds[kind], hint: t.join.deviceNameHint });
+  // Only the default is set, so what the member has typed meanwhile stays.
+  navigator.userAgentData?.getHighEntropyValues(["model"]).then(({ model }) => model && (name.querySelector("input").defaultValue = model));
+  return name;
+}
+
+/** Offers the account's devices for replacing, the longest unused first, once the committee has listed them. */
+function oldDevices(key) {
   const place = h("div", { hidden: true });
-  const option = (d) => ({ name: `device-${d.device}`, value: d.device, label: deviceName(d), detail: t.join.carries(money(d.escrow)) });
-  const show = (devices) => {
-    const all = devices.length > 1 && { name: "all", label: t.join.replaceAll };
-    fill(place, choices(t.join.replaces, "checkbox", [...devices.map(option), all], devices.length < 5 ? t.join.replacesHint : t.join.full));
+  const option = (d) => ({ name: `device-${d.device}`, value: d.device, label: deviceName(d), detail: `${lastUsed(d)} · ${t.join.carries(money(d.escrow))}` });
+  const isFull = (devices) => devices.filter((d) => !d.lost).length >= maxDevices;
+  async function list() {
+    const devices = (await call("devicesOf", { key })).sort((a, b) => (a.used ?? 0) - (b.used ?? 0));
+    fill(place, choices(t.join.replaces, "checkbox", devices.map(option), isFull(devices) ? t.join.full : t.join.replacesHint));
     place.hidden = devices.length === 0;
-  };
-  call("devicesOf", { key }).then(show, () => {});
-  return place;
+    return devices;
+  }
+  let listed = list();
+  listed.catch(() => {}); // the form asks again, and shows why that fails
+  return { choices: place, fillAllPlaces: async () => isFull(await (listed = listed.catch(list))) };
 }
 
 export function enrolling() {

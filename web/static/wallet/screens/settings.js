@@ -2,12 +2,12 @@
 
 import { h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
-import { facts, link, list, notice, row, section } from "../../common/widgets.js";
+import { choices, facts, link, list, notice, row, section } from "../../common/widgets.js";
 import { explain, moment, money } from "../format.js";
-import { brand, deviceName, form, signalChoice } from "../parts.js";
+import { brand, deviceName, form, lastUsed, signalChoice } from "../parts.js";
 import { go } from "../shell.js";
 import { change, state } from "../state.js";
-import { t } from "../language.js";
+import { chooseLanguage, language, languages, t } from "../language.js";
 import { syncBriefly, syncSoon } from "../sync.js";
 import { carryRow } from "./funds.js";
 
@@ -21,8 +21,9 @@ export function settings() {
     body: [
       section(t.settings.devices, list([...devices, row({ address: "addDevice", badge: icon("plus"), title: t.addDevice.title })])),
       section(t.settings.here, list([
-        carryRow(),
-        row({ address: "signal", badge: icon("pulse"), title: t.signal.title, detail: t.signal[state.online ? "always" : "sometimes"].label }),
+        row({ address: "language", badge: icon("globe"), title: t.settings.language, detail: languages[language] }),
+        !state.receiveOnly && carryRow(),
+        !state.receiveOnly && row({ address: "signal", badge: icon("pulse"), title: t.signal.title, detail: t.signal[state.online ? "always" : "sometimes"].label }),
       ])),
       section(t.settings.safety, list([
         row({ address: "lock", badge: icon("lock"), title: t.lock.title, detail: t.lock.kinds[state.lock.kind] ?? t.lock.off }),
@@ -40,7 +41,7 @@ export function settings() {
 }
 
 function deviceRow(d) {
-  const detail = [d.device === state.device && t.settings.thisOne, d.main && t.main.mark].filter(Boolean).join(" · ");
+  const detail = [d.device === state.device ? t.settings.thisOne : lastUsed(d), d.main && t.main.mark].filter(Boolean).join(" · ");
   return row({ address: `device/${d.device}`, badge: icon("phone"), title: deviceName(d), detail });
 }
 
@@ -81,6 +82,16 @@ export function signal() {
     syncSoon();
   }
   return { title: t.signal.title, back: "settings", body: form({ fields: signalChoice(state.online), label: t.save, submit }) };
+}
+
+export function pickLanguage() {
+  const back = state.phase === "new" ? "home" : "settings";
+  const options = Object.entries(languages).map(([tag, name]) => ({ name: "tag", value: tag, checked: tag === language, label: h("span", { lang: tag }, name) }));
+  function submit({ tag }) {
+    go(back);
+    chooseLanguage(tag);
+  }
+  return { title: t.settings.language, back, body: form({ fields: choices(t.settings.whichLanguage, "radio", options), label: t.save, submit }) };
 }
 
 export function broken(error) {
