@@ -1,10 +1,13 @@
 package web_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"
 
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/fixture"
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
 
@@ -55,3 +58,36 @@ const timePayment = `async () => {
 	document.querySelector("form").requestSubmit();
 	return (await times).join(" ");
 }`
+
+// BenchmarkLongHistory times the calls that read a stall's history, with a busy day of 20,000 sales in it.
+//
+//	go test ./web -run '^$' -bench LongHistory -benchtime 5x
+func BenchmarkLongHistory(b *testing.B) {
+	c := browsertest.Up(b, "--no-demo")
+	stall := readyMember(b, c, "Millbrook Bakery", 200_00)
+	tom := c.AddDevice(c.OpenAccount("Tom Reed", 1000_00).Account, "", 900_00)
+	for range 20_000 {
+		fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 1}))
+	}
+	c.Sync(tom)
+	stall.Press("Up to date")
+	stall.allConfirmed()
+	stall.Press("History")
+	stall.Until("the older payments", `async () => !(await import("/wallet/state.js")).state.historyLacks`)
+	stall.phone.SetOnline(false)
+	stall.reopen()
+	stall.See("Your balance")
+	for _, c := range []struct{ name, method, args string }{
+		{"view", "view", "{}"},
+		{"newest", "search", `{"limit": 50}`},
+		{"takings", "takings", `{"from": 0, "to": 9000000000000}`},
+		{"no-match", "search", `{"text": "zzz", "limit": 50}`},
+		{"export", "export", "{}"},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			for b.Loop() {
+				stall.call(c.method, json.RawMessage(c.args))
+			}
+		})
+	}
+}

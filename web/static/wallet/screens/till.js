@@ -25,14 +25,25 @@ export function getPaid() {
   const amount = amountField(t.amount, { autofocus: true, inputmode: "none" });
   const sale = form({ fields: [amount, pad(amount.querySelector("input")), noteField()], label: t.till.show, submit });
   sale.classList.add("tight", "till");
-  const today = link("takings", ".plain.today", t.takings.today);
-  takingsOf(0).then(({ total }) => fill(today, t.takings.today, h("span.chip.good.figure", {}, money(total))), reportError);
   return {
     title: t.till.title,
     back: "home",
-    aside: today,
+    aside: today(),
     body: [sale, h("div.pair", {}, link("scanReceipt", ".plain", icon("scan"), t.till.scanOnly), link("standing", ".plain", icon("print"), t.till.standing))],
   };
+}
+
+let salesToday = 0;
+
+/** Adding up thousands of sales before each new one would slow a cheap phone, so a very busy stall gets only the link. */
+function today() {
+  const button = link("takings", ".plain.today", t.takings.today);
+  const show = ({ total, sales }) => {
+    salesToday = sales;
+    fill(button, t.takings.today, h("span.chip.good.figure", {}, money(total)));
+  };
+  if (salesToday < 1000) takingsOf(0).then(show, reportError);
+  return button;
 }
 
 function pad(input) {
