@@ -73,17 +73,22 @@ func ordered[T any](list []T, backward bool) iter.Seq2[int, T] {
 	return slices.All(list)
 }
 
+// statement counts its cursor from the oldest line, so that, like a node's, it holds at a later height.
 func (h history) statement(q *protocol.Query) *protocol.Statement {
-	from, _ := binary.Uvarint(q.Cursor)
-	page, at := new(protocol.Statement), uint64(0)
-	for line := range h.lines(q) {
-		if len(page.Entries) == q.PageSize() {
-			page.Next = binary.AppendUvarint(nil, at)
-			break
+	lines, page := slices.Collect(h.lines(q)), new(protocol.Statement)
+	flipped := func(place int) int {
+		if q.Newest {
+			return len(lines) - place
 		}
-		if at++; at > from {
-			page.Entries = append(page.Entries, line)
-		}
+		return place
+	}
+	start := 0
+	if cursor, n := binary.Uvarint(q.Cursor); n > 0 {
+		start = min(max(flipped(int(cursor)), 0), len(lines))
+	}
+	end := min(start+q.PageSize(), len(lines))
+	if page.Entries = lines[start:end]; end < len(lines) {
+		page.Next = binary.AppendUvarint(nil, uint64(flipped(end)))
 	}
 	return page
 }

@@ -1,0 +1,134 @@
+package wallet
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/clienttest"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/fixture"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A browserList is one handle on a list that others may have changed, so it reads the list afresh each time.
+type browserList struct{ *device.Memory }
+
+func (l browserList) Lock() ([][]byte, bool, error) {
+	records, _, _ := l.Clone().Lock()
+	_, _, err := l.Memory.Lock()
+	return records, true, err
+}
+
+// A market is a stall's wallet and one customer, who pays it 0.01, 0.02 and so on.
+type market struct {
+	t         *testing.T
+	committee *ledgertest.Committee
+	stall     *Wallet
+	customer  *device.Device
+	sales     int
+}
+
+func newMarket(t *testing.T) *market {
+	c, lists := ledgertest.New(t), map[string]*device.Memory{}
+	storage := func(name string) device.Storage {
+		if lists[name] == nil {
+			lists[name] = new(device.Memory)
+		}
+		return browserList{lists[name]}
+	}
+	m := &market{t: t, committee: c, stall: fixture.Must(Open(Config{Roster: c.Founding, Transport: clienttest.Nodes{Committee: c}, Now: c.Now, Storage: storage}))}
+	require.NoError(t, m.stall.device.Enrolled(c.Open(100_00, m.stall.device.Identity().Key)))
+	key := ledgertest.NewKey()
+	account, id := c.Open(1e12, key)
+	m.customer = fixture.Must(device.Create(new(device.Memory), device.Config{Roster: c.Founding, Now: c.Now}, device.Identity{Key: key, Account: account, Device: id}))
+	m.sell(0)
+	return m
+}
+
+func (m *market) sell(count int) {
+	for range count {
+		m.sales++
+		fixture.Must(m.customer.Spend(device.Bill{To: m.stall.account(), Amount: protocol.Amount(m.sales)}))
+	}
+	fixture.Must(client.New(m.committee.Founding, clienttest.Nodes{Committee: m.committee}, client.Options{}).Sync(m.t.Context(), m.customer, 0))
+}
+
+func (m *market) sync() View {
+	fixture.Must(m.stall.Sync(m.t.Context(), SyncWish{}))
+	return fixture.Must(m.stall.View(m.t.Context(), None{}))
+}
+
+// keptLines lists the amounts in the pages as they lie, since a list of payments would hide a line that is kept twice.
+func (m *market) keptLines() (amounts []int) {
+	h := fixture.Must(m.stall.history.Read())
+	lines := slices.Clone(h.Lines)
+	for _, p := range h.Older {
+		lines = append(lines, fixture.Must(m.stall.pageShelf(p.Number).Read())...)
+	}
+	for _, line := range lines {
+		amounts = append(amounts, int(line.Amount))
+	}
+	return amounts
+}
+
+func TestTheHistoryEndsUpWithEachLineOnceHoweverSyncsAndFillsAreMixed(t *testing.T) {
+	for seed := range uint64(4) {
+		m, random := newMarket(t), rand.New(rand.NewPCG(seed, 0))
+		for range 12 {
+			m.sell([]int{1, 150, recent - 1, recent, recent + 1, 450, protocol.MaxPage + 100}[random.IntN(7)])
+			if random.IntN(3) > 0 {
+				m.sync()
+			}
+			if random.IntN(3) == 0 {
+				fixture.Must(m.stall.FillHistory(t.Context(), None{}))
+			}
+		}
+		for m.sync().HistoryLacks {
+			fixture.Must(m.stall.FillHistory(t.Context(), None{}))
+		}
+		amounts := m.keptLines()
+		require.Equal(t, m.sales, len(amounts))
+		for i, amount := range amounts {
+			require.Equal(t, m.sales-i, amount)
+		}
+	}
+}
+
+func TestTakingsCountOneDaysSalesOnceAndTakeOffItsRefunds(t *testing.T) {
+	m, ctx := newMarket(t), t.Context()
+	for range 3 { // yesterday's fill a page of their own
+		m.sell(150)
+		m.sync()
+	}
+	m.committee.Pass(24 * time.Hour)
+	m.committee.Heartbeat()
+	today := Day{From: m.committee.Now().Add(-time.Hour).UnixMilli(), To: math.MaxInt64}
+	m.sell(0)
+	m.sync()
+	take := func(amount protocol.Amount) {
+		paid := fixture.Must(m.customer.Pay(device.Bill{To: m.stall.account(), Amount: amount}))
+		fixture.Must(m.stall.Receive(ctx, Receiving{Text: paid.Receipt}))
+	}
+	take(7_00)
+	m.sell(0)
+	m.sync()
+	take(5_00)
+	oldest := fixture.Must(m.stall.Search(ctx, Search{Text: "0,01", Limit: 5})).Payments[0]
+	fixture.Must(m.stall.Pay(ctx, fixture.Must(m.stall.DraftRefund(ctx, Refunding{ID: oldest.ID, Amount: "0.01"}))))
+
+	takings := fixture.Must(m.stall.Takings(ctx, today))
+	takings.Payments = nil
+	require.Equal(t, Takings{Total: 11_99, Confirmed: 7_00, Waiting: 5_00, Refunded: 1, Sales: 2}, takings)
+	require.Equal(t, 450, fixture.Must(m.stall.Takings(ctx, Day{To: today.From})).Sales)
+	require.Zero(t, fixture.Must(m.stall.Payment(ctx, Lookup{oldest.ID})).Refundable)
+	view := fixture.Must(m.stall.View(ctx, None{}))
+	require.EqualValues(t, 450*451/2+7_00-1, view.Balance)
+	require.EqualValues(t, 5_00, view.Arriving)
+}
