@@ -15,6 +15,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/lab/tally"
 	"ferrowmere.coop/tallyline/internal/lab/workload"
 	"ferrowmere.coop/tallyline/internal/sleep"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 const (
@@ -175,12 +176,15 @@ func (a *actor) try(ctx context.Context, e *errand) error {
 func (a *actor) talk(ctx context.Context, e *errand, t *attempt, d *device.Device) (err error) {
 	transport, options, hangUp := a.connect(ctx, e)
 	defer hangUp()
+	options.Confirmed = func(command []byte, f *protocol.Confirmation) {
+		if balance := f.Balance(command); balance != nil {
+			a.record.ToldBalance(f.Outcome.Height, *balance)
+		}
+	}
 	c := client.New(d.Roster(), a.sent.keeping(a.record.Tap(d.Roster(), transport)), options)
 	refilled := func(synced client.Synced) {
 		e.refilled, t.confirmed = cmp.Or(e.refilled, time.Now()), true
-		if a.record.Done(synced.Confirmed); synced.Balance != nil {
-			a.record.ToldBalance(c.Newest().Height, *synced.Balance)
-		}
+		a.record.Done(synced.Confirmed)
 	}
 	var synced client.Synced
 	switch {
