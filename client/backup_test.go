@@ -82,36 +82,29 @@ func TestAReceiptWhoseCreditWasSpentElsewhereWaitsAndIsPaidFirst(t *testing.T) {
 	require.Equal(t, protocol.OK, m.payer().Barred)
 }
 
-func TestADeviceThatIsTakenForABackupStillGetsAHeldGrantReplaced(t *testing.T) {
-	n := newNetwork(t)
-	phone := n.newMember(1000)
-	restored := phone.backup()
-	restored.sync()
-	restored.sync()
-	n.Order(protocol.Action{Kind: protocol.SetLimit, Account: phone.account(), Amount: 100})
-	n.Pass(ledgertest.Lifetime + time.Hour)
-	synced := phone.sync()
-	require.True(t, synced.Restored)
-	require.Positive(t, synced.Remaining)
-}
-
-func TestABackupSurrendersAGrantThatItsOriginalWon(t *testing.T) {
-	n := newNetwork(t)
-	phone := n.newMember(1000)
-	restored := phone.backup()
-	phone.sync()
-	fixture.Must(n.client().Surrender(n.soon(), restored.Device))
-	require.Zero(t, n.Account(phone.account()).Escrow)
-}
-
-func TestRetiringACopyThatItsOriginalHasOutrunLeavesTheOriginalAlone(t *testing.T) {
-	n := newNetwork(t)
-	stall, phone := n.newMember(0), n.newMember(1000)
-	stale := phone.backup()
-	phone.pay(stall, 1)
-	phone.sync()
-	for range 2 { // before it knows, and after
-		fixture.WantCode(t, n.client().Retire(n.soon(), stale.Device), device.RestoredCopy)
-		require.False(t, phone.sync().Lost)
+func TestACopyIsToldWhatItIsBeforeItCanStopItsOriginalAndCanThenRetire(t *testing.T) {
+	for name, c := range map[string]struct {
+		original, copy protocol.Amount // what each pays
+		escrow         protocol.Amount
+	}{"it lacks a request": {0, 0, 0}, "it lacks a payment": {1, 0, 999}, "it has forked": {1, 2, 999}} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			stall, phone := n.newMember(0), n.newMember(1000)
+			stale := phone.backup()
+			for m, amount := range map[member]protocol.Amount{phone: c.original, stale: c.copy} {
+				if amount > 0 {
+					m.pay(stall, amount)
+				}
+			}
+			phone.sync()
+			fixture.WantCode(t, n.client().Retire(n.soon(), stale.Device), device.RestoredCopy)
+			fixture.WantCode(t, errOf(n.client().Sync(n.soon(), stale.Device, 0)), device.RestoredCopy)
+			require.False(t, n.Account(phone.account()).Devices[0].Lost)
+			for range 2 {
+				require.NoError(t, n.client().Retire(n.soon(), stale.Device))
+			}
+			view := n.Account(phone.account())
+			require.Equal(t, []any{true, c.escrow}, []any{view.Devices[0].Lost, view.Escrow})
+		})
 	}
 }

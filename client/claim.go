@@ -116,7 +116,6 @@ func (s *settling) reportRival(ctx context.Context, rival device.Claim) error {
 	case code == protocol.Unavailable:
 		return err
 	case code == protocol.UnknownDevice: // there is nobody to bar
-	case rival.Why == device.OldReceipt: // it may be no fork, and an honest node has compared it with its archive
 	default:
 		views, err := s.lookUp(ctx, protocol.Query{Spends: []protocol.SpendID{rival.SpendID}, Marks: []protocol.Mark{rival.Entry.Mark()}})
 		if err != nil || views[0].Barred == protocol.OK {

@@ -18,8 +18,7 @@ type NewDevice struct {
 	// ReceiveOnly is for a till that staff use: the ledger never gives it a grant.
 	ReceiveOnly bool `json:"receiveOnly,omitzero"`
 	// Replaces are devices that are gone, and are reported lost. If one was the main device, the new one is.
-	Replaces    []protocol.DeviceID `json:"replaces,omitzero"`
-	ReplacesAll bool                `json:"replacesAll,omitzero"`
+	Replaces []protocol.DeviceID `json:"replaces,omitzero"`
 }
 
 // Enrol adds a new device to an account, on the authority of keys: the
@@ -28,15 +27,10 @@ func (c *Client) Enrol(ctx context.Context, d *device.Device, account protocol.A
 	if err := d.SetOnline(n.Online); err != nil {
 		return err
 	}
-	add := protocol.Action{Kind: protocol.AddDevice, Account: account, Key: protocol.PublicKeyOf(d.Identity().Key), Name: n.Name, ReceiveOnly: n.ReceiveOnly}
-	// The account may be too new to read. If only the name turns on it, the order's own verdict is enough.
-	view, err := c.Reader(keys[0]).Account(ctx, account)
-	if err == nil {
+	add := protocol.Action{Kind: protocol.AddDevice, Account: account, Key: protocol.PublicKeyOf(d.Identity().Key), Name: n.Name, ReceiveOnly: n.ReceiveOnly, Replaces: n.Replaces}
+	// The account may be too new to read. Only the name turns on it.
+	if view, err := c.Reader(keys[0]).Account(ctx, account); err == nil {
 		add.Name = distinctName(n.Name, view.Devices)
-		add.Device, err = c.makeRoom(ctx, view, n, add.Key, keys)
-	}
-	if err != nil && (n.ReplacesAll || len(n.Replaces) > 0) {
-		return err
 	}
 	result, err := c.Order(ctx, add, keys...)
 	switch {
@@ -46,32 +40,6 @@ func (c *Client) Enrol(ctx context.Context, d *device.Device, account protocol.A
 		return err
 	}
 	return d.Enrolled(account, result.Device)
-}
-
-// makeRoom reports lost all but one of the devices that a new one replaces. It returns that
-// one for the enrolment to name: the main device if it is among them, so that this is handed down.
-func (c *Client) makeRoom(ctx context.Context, view *protocol.AccountView, n NewDevice, own protocol.PublicKey, keys []ed25519.PrivateKey) (protocol.DeviceID, error) {
-	for _, id := range n.Replaces {
-		if !slices.ContainsFunc(view.Devices, func(d protocol.DeviceView) bool { return d.Device == id }) {
-			return 0, protocol.Errorf(protocol.UnknownDevice, "account %s has no device %d to replace; its balance lists them", view.Account, id)
-		}
-	}
-	gone := slices.DeleteFunc(slices.Clone(view.Devices), func(d protocol.DeviceView) bool {
-		return d.Lost || d.Key == own || !n.ReplacesAll && !slices.Contains(n.Replaces, d.Device)
-	})
-	if len(gone) == 0 {
-		return 0, nil
-	}
-	last := gone[max(0, slices.IndexFunc(gone, func(d protocol.DeviceView) bool { return d.Main }))].Device
-	for _, d := range gone {
-		if d.Device == last {
-			continue
-		}
-		if _, err := c.Order(ctx, protocol.Action{Kind: protocol.ReportLost, Account: view.Account, Device: d.Device}, keys...); err != nil {
-			return 0, err
-		}
-	}
-	return last, nil
 }
 
 // distinctName numbers a name that a device has which is in use, or still carries credit.

@@ -95,7 +95,7 @@ func TestAWorkflowThatFailsAtAnyStepSaysSoAndCanBeRepeated(t *testing.T) {
 					require.NoError(t, err, name)
 				}
 				f.left.Store(0)
-				require.True(t, !fixture.Must(shop.Status()).Lost || n.Account(shop.account()).Devices[0].Lost, "it stopped, but kept its place")
+				require.True(t, fixture.Must(shop.Status()).Stopped != protocol.Lost || n.Account(shop.account()).Devices[0].Lost, "it stopped, but kept its place")
 				require.NoError(t, workflow(n.soon(), n.client(), shop.Device), "%s, after step %d", name, step)
 				shop.expectBalance(49)
 				require.Empty(t, fixture.Must(shop.Claims()))

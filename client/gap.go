@@ -10,18 +10,23 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// CoverTimeout is about as long as a member will stand at a stall, waiting for Cover.
-const CoverTimeout = 6 * time.Second
+// FetchTimeout is about as long as a member will stand at a stall, waiting for Pay.
+const FetchTimeout = 6 * time.Second
 
-// Cover fetches what a device lacks for a payment, and reports whether the committee
-// answered. A payment that fits never touches the network. A failure is no error,
-// since the device's Pay then says why the payment cannot be made.
-func (c *Client) Cover(ctx context.Context, d *device.Device, amount protocol.Amount) (answered bool) {
-	if status, err := d.Status(); err != nil || status.Remaining >= amount {
-		return false
+// Pay makes a payment, and first fetches what the device lacks for it. A payment that fits, or that is
+// refused for any other reason, never touches the network. fetched says that the committee answered.
+func (c *Client) Pay(ctx context.Context, d *device.Device, bill device.Bill) (paid device.Paid, fetched bool, err error) {
+	if paid, err = d.Pay(bill); !DoesNotFit(err) {
+		return paid, false, err
 	}
-	_, err := c.Fetch(ctx, d, amount)
-	return err == nil
+	_, failure := c.Fetch(ctx, d, bill.Amount)
+	paid, err = d.Pay(bill)
+	return paid, failure == nil, err
+}
+
+// DoesNotFit reports whether a payment was refused for want of a grant that covers it.
+func DoesNotFit(err error) bool {
+	return protocol.CodeOf(err) == protocol.OverGrant || protocol.CodeOf(err) == device.GrantExpired
 }
 
 // A Gap says how much of a payment a device can make, and where the rest of the account's credit was last seen.
@@ -31,7 +36,8 @@ type Gap struct {
 
 	AsOf   protocol.Time         `json:"as_of"` // 0 if the device has never read its account
 	Free   protocol.Amount       `json:"free"`
-	Others []protocol.DeviceView `json:"others"` // those that can pay, the richest first
+	Others []protocol.DeviceView `json:"others"`  // those that can pay, the richest first
+	TiedUp protocol.Amount       `json:"tied_up"` // on devices that are lost or away
 }
 
 // GapOf measures a payment against a device, and the last view of its account, which may be nil.
@@ -40,7 +46,7 @@ func GapOf(status device.Status, account *protocol.AccountView, amount protocol.
 	if account == nil {
 		return g
 	}
-	g.AsOf, g.Free = account.Time, account.Free
+	g.AsOf, g.Free, g.TiedUp = account.Time, account.Free, TiedUpIn(account).Amount
 	for _, d := range account.Devices {
 		if d.Device != status.Device && d.Escrow > 0 && !d.Lost && !d.Held && d.Barred == protocol.OK && d.Expires > protocol.TimeOf(now) {
 			g.Others = append(g.Others, d)
@@ -50,9 +56,49 @@ func GapOf(status device.Status, account *protocol.AccountView, amount protocol.
 	return g
 }
 
+// Why a device gave credit back, unless its Notice says.
+const (
+	ForCarry  protocol.Code = "carry"  // its member has set what it carries
+	ForCap    protocol.Code = "cap"    // it has reached its cap
+	ForOthers protocol.Code = "shared" // the account's other devices share the credit
+	ForCredit protocol.Code = "credit" // it carries a part of the account's credit, and had more than that part
+)
+
+// Notices lists a device's bad news. The last view of its account, which may be nil, says why it gave credit back.
+func Notices(d *device.Device, account *protocol.AccountView) ([]device.Notice, error) {
+	status, statusErr := d.Status()
+	notices, err := d.Notices()
+	for i, n := range notices {
+		if n.Kind == device.GaveBack {
+			notices[i].Why = cmp.Or(n.Why, whyGaveBack(status, cmp.Or(account, new(protocol.AccountView)).Devices))
+		}
+	}
+	return notices, cmp.Or(statusErr, err)
+}
+
+func whyGaveBack(status device.Status, devices []protocol.DeviceView) protocol.Code {
+	why := ForCredit
+	for _, d := range devices {
+		if d.Device == status.Device && d.Cap <= d.Escrow {
+			return ForCap
+		} else if d.Device != status.Device && !d.Lost && !d.ReceiveOnly && !status.Online {
+			why = ForOthers
+		}
+	}
+	if status.Want != device.Automatic {
+		return ForCarry
+	}
+	return why
+}
+
 // SuggestsMain reports whether to offer a device's member to make it the main one.
 func SuggestsMain(status device.Status, account *protocol.AccountView) bool {
-	return status.Pressed && account != nil && slices.ContainsFunc(account.Devices, func(d protocol.DeviceView) bool {
+	return status.Pressed && CouldBeMain(status, account)
+}
+
+// CouldBeMain reports whether a device is in good standing, and another is the main one.
+func CouldBeMain(status device.Status, account *protocol.AccountView) bool {
+	return account != nil && slices.ContainsFunc(account.Devices, func(d protocol.DeviceView) bool {
 		return d.Device == status.Device && !d.Main && !d.Lost && !d.ReceiveOnly && d.Barred == protocol.OK
 	})
 }

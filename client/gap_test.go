@@ -2,25 +2,34 @@ package client_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-func TestCoverUsesTheNetworkOnlyForAPaymentThatDoesNotFit(t *testing.T) {
+func TestPayingUsesTheNetworkOnlyForAPaymentThatDoesNotFit(t *testing.T) {
 	n := newNetwork(t)
 	phone := n.newMember(1000)
 	require.NoError(t, phone.SetWant(100))
 	phone.sync()
 	n.count()
-	require.False(t, n.client().Cover(n.soon(), phone.Device, 100))
-	calls, _ := n.count()
-	require.Zero(t, calls)
-	require.True(t, n.client().Cover(n.soon(), phone.Device, 101))
-	require.NoError(t, phone.Check(device.Bill{To: 1, Amount: 101}))
+	pay := func(amount protocol.Amount, fetches bool, want protocol.Code) {
+		t.Helper()
+		_, fetched, err := n.client().Pay(n.soon(), phone.Device, device.Bill{To: 1, Amount: amount})
+		calls, _ := n.count()
+		require.Equal(t, []any{want, fetches, fetches}, []any{protocol.CodeOf(err), fetched, calls > 0})
+	}
+	pay(100, false, protocol.OK)
+	pay(0, false, protocol.BadAmount)
+	pay(1001, true, protocol.OverGrant)
+	pay(101, true, protocol.OK)
+	n.Pass(ledgertest.Lifetime + time.Hour)
+	pay(1, true, protocol.OK)
 }
 
 func TestAGapNamesOnlyOtherDevicesThatCanStillPay(t *testing.T) {
@@ -35,7 +44,7 @@ func TestAGapNamesOnlyOtherDevicesThatCanStillPay(t *testing.T) {
 		{Device: 7, Escrow: 99, Expires: now + 1, Barred: protocol.Forked},
 		{Device: 8, Expires: now + 1},
 	}}
-	want := Gap{Fits: 30, Missing: 12, AsOf: 900, Free: 5, Others: []protocol.DeviceView{view.Devices[2], view.Devices[1]}}
+	want := Gap{Fits: 30, Missing: 12, AsOf: 900, Free: 5, TiedUp: 198, Others: []protocol.DeviceView{view.Devices[2], view.Devices[1]}}
 	require.Equal(t, want, GapOf(device.Status{Device: 1, Remaining: 30}, view, 42, now.Std()))
 }
 

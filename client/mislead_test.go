@@ -128,7 +128,7 @@ func TestADeviceThatLearnsOfItsLossWhileSettlingStops(t *testing.T) {
 	require.Zero(t, n.Account(phone.account()).Escrow)
 }
 
-func TestAReceiptWithAForgottenNumberIsNotCalledPaidAndBarsOnlyAForker(t *testing.T) {
+func TestAReceiptWithAForgottenNumberIsNotCalledPaid(t *testing.T) {
 	for _, want := range []protocol.Code{protocol.OK, protocol.Forked} {
 		n := newNetwork(t)
 		stall, payer := n.newMember(1000), n.newMember(1000)
@@ -141,12 +141,9 @@ func TestAReceiptWithAForgottenNumberIsNotCalledPaidAndBarsOnlyAForker(t *testin
 		n.Pass(ledgertest.Lifetime + time.Hour)
 		stall.sync()
 		for range 2 {
-			fixture.WantCode(t, errOf(stall.Receive(shown)), device.OldReceipt)
+			fixture.WantCode(t, errOf(stall.Receive(shown)), device.AlreadyReceived)
 			stall = stall.backup()
 			require.Empty(t, fixture.Must(stall.Receipts()))
 		}
-		stall.settle(true)
-		require.Equal(t, want, payer.barred())
-		require.Empty(t, fixture.Must(stall.Rivals()))
 	}
 }

@@ -19,7 +19,7 @@ const (
 
 // ReconnectOptions say what a caller wants of Reconnect. The zero value is a routine sync.
 type ReconnectOptions struct {
-	Want   protocol.Amount // the allowance to ask for, or 0 for what the ledger sees fit
+	Want   protocol.Amount // as for device.SetWant, but 0 leaves it as it is
 	HandIn bool            // hand receipts in even in a rush, without waiting for their payers
 	Read   bool            // read the account and the news even in a rush
 	// Returning says that the device is back after a ComeBack, and not for its member. While the rush lasts, it only submits.
@@ -70,7 +70,7 @@ func (c *Client) Reconnect(ctx context.Context, d *device.Device, o ReconnectOpt
 	if err != nil {
 		return r, err
 	}
-	s := &settling{Settled: r.Settled, client: c, device: d, maxNews: min(o.MaxNews, protocol.MaxPage), since: o.Since, lost: r.Synced.Lost}
+	s := &settling{Settled: r.Settled, client: c, device: d, maxNews: min(o.MaxNews, protocol.MaxPage), since: o.Since, lost: r.Synced.Stopped == protocol.Lost}
 	s.Waiting, s.rush = r.Synced.Waiting, r.Synced.Rush
 	err = s.follow(ctx, o, &r.Synced)
 	r.Settled, r.Account, r.News = s.Settled, s.account, s.news

@@ -36,7 +36,7 @@ func (c *Client) Settle(ctx context.Context, d *device.Device, now bool) (Settle
 	s := &settling{client: c, device: d}
 	c.learn(d.Roster().HandoversSince(0)...)
 	status, err := d.Status()
-	s.lost = status.Lost
+	s.lost = status.Stopped == protocol.Lost
 	if s.Waiting = status.Waiting; err == nil && s.Waiting > 0 {
 		if _, err = c.Recent(ctx); err == nil {
 			err = s.learn(ctx)

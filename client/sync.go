@@ -30,44 +30,50 @@ func (c *Client) Sync(ctx context.Context, d *device.Device, want protocol.Amoun
 	return c.refill(ctx, d, func() (device.Offer, error) { return d.Ask(want) }, nil)
 }
 
-// Fetch gets a device what it lacks for a payment, as far as the account has it
-// free: first by asking, and then by handing in the receipts that it keeps. It
-// is no error if that is not enough; see Synced.Remaining.
+// Fetch gets a device what it lacks for a payment, if the account has all of that free: first by
+// asking, and then by handing in the receipts that it keeps. It gives nothing back. It is no
+// error if the payment still does not fit; see Synced.Remaining.
 func (c *Client) Fetch(ctx context.Context, d *device.Device, amount protocol.Amount) (Synced, error) {
 	ask := func() (device.Offer, error) { return d.AskToPay(amount) }
-	synced, err := c.refill(ctx, d, ask, nil)
+	synced, _, err := c.request(ctx, d, ask)
 	if err != nil || synced.Remaining >= amount || synced.Waiting == 0 {
 		return synced, err
 	}
 	if _, err := c.Settle(ctx, d, true); err != nil {
 		return synced, err
 	}
-	return c.refill(ctx, d, ask, nil)
+	synced, _, err = c.request(ctx, d, ask)
+	return synced, err
 }
 
-// refill calls refilled, if it is set, before it gives anything back.
-func (c *Client) refill(ctx context.Context, d *device.Device, ask func() (device.Offer, error), refilled func(Synced)) (Synced, error) {
+// request asks until the device has a grant that it can pay from, or knows why not.
+func (c *Client) request(ctx context.Context, d *device.Device, ask func() (device.Offer, error)) (Synced, *protocol.Standing, error) {
 	for request := 1; ; request++ {
 		synced, standing, err := c.handOver(ctx, d, ask)
-		if protocol.CodeOf(err) == protocol.Ahead && request < maxRequests {
-			continue // it has rejoined a ledger that lost its grant, and wins the credit again
-		} else if err != nil {
-			return synced, err
+		if err == nil && synced.Stopped != protocol.Lost {
+			err = device.Stop(synced.Stopped)
 		}
 		// The device has surrendered a grant that is held. One that expired on the way needs renewing.
 		again := synced.Refusal == protocol.Held || synced.Refusal == protocol.StaleRequest || synced.Refusal == protocol.OK && synced.Expired
+		if err != nil {
+			again = protocol.CodeOf(err) == protocol.Ahead // the ledger lost its grant, and it wins the credit again
+		}
 		if !again || request == maxRequests {
-			return c.giveBack(ctx, d, synced, standing, refilled)
+			return synced, standing, err
 		}
 	}
 }
 
-// giveBack returns what the committee has just asked for, or all that a lost or barred device has surrendered.
-// The same second exchange dates a grant again, if its date is disputed.
-func (c *Client) giveBack(ctx context.Context, d *device.Device, synced Synced, standing *protocol.Standing, refilled func(Synced)) (Synced, error) {
-	report := standing.Allowance > 0 && synced.Expires.IsZero() && (synced.Lost || synced.Refusal == protocol.Barred)
+// refill asks, and then returns what the committee advises, or all that a lost or barred device has surrendered.
+// The same second exchange dates a grant again, if its date is disputed. refilled, if set, is called before that.
+func (c *Client) refill(ctx context.Context, d *device.Device, ask func() (device.Offer, error), refilled func(Synced)) (Synced, error) {
+	synced, standing, err := c.request(ctx, d, ask)
+	if err != nil {
+		return synced, err
+	}
+	report := standing.Allowance > 0 && synced.Expires.IsZero() && (synced.Stopped == protocol.Lost || synced.Refusal == protocol.Barred)
 	if standing.Keep < standing.Allowance {
-		spare, err := d.GiveBack(standing.Keep)
+		spare, err := d.GiveBack(standing)
 		if err != nil {
 			return synced, err
 		}
@@ -80,7 +86,7 @@ func (c *Client) giveBack(ctx context.Context, d *device.Device, synced Synced, 
 		return synced, nil
 	}
 	// The sync itself is done. If signal is lost now, the release goes with the next.
-	_, _, err := c.handOver(ctx, d, d.Report)
+	_, _, err = c.handOver(ctx, d, d.Report)
 	if err == nil || ctx.Err() != nil {
 		synced.Status, err = d.Status()
 	}
@@ -89,7 +95,7 @@ func (c *Client) giveBack(ctx context.Context, d *device.Device, synced Synced, 
 
 // Surrender gives a device's grant back, and hands over its log.
 func (c *Client) Surrender(ctx context.Context, d *device.Device) (Synced, error) {
-	// A restored backup learns only from the first answer which requests its original has made.
+	// A copy learns only from the first answer which requests its original has made.
 	for request := 1; ; request++ {
 		if err := d.Surrender(); err != nil {
 			return Synced{}, err
@@ -104,8 +110,9 @@ func (c *Client) Surrender(ctx context.Context, d *device.Device) (Synced, error
 // ReceiptsWaiting refuses to retire a device that keeps receipts which have not settled.
 const ReceiptsWaiting protocol.Code = "receipts_waiting"
 
-// Retire settles a device's receipts, frees its place on the account and gives
-// its grant back. It can be repeated if it is cut off.
+// Retire settles a device's receipts, frees its place on the account and gives its grant back. It can be
+// repeated if it is cut off. It is also the way on for a device that has stopped, whose grant
+// stays set aside if its log is not the one that the committee has.
 func (c *Client) Retire(ctx context.Context, d *device.Device) error {
 	settled, err := c.Settle(ctx, d, true)
 	if err != nil {
@@ -114,8 +121,16 @@ func (c *Client) Retire(ctx context.Context, d *device.Device) error {
 	if settled.Waiting > 0 {
 		return protocol.Errorf(ReceiptsWaiting, "%d of this device's receipts cannot be confirmed until their payers sync; retire it later", settled.Waiting)
 	}
-	// A copy that its original has outrun finds that out here, before it can stop the original.
-	if _, _, err := c.handOver(ctx, d, d.Report); err != nil {
+	before, err := d.Status()
+	if err != nil {
+		return err
+	}
+	// A copy that its original has outrun finds that out here, and its member is told before it can stop the original.
+	synced, _, err := c.handOver(ctx, d, d.Report)
+	if err == nil && synced.Stopped == device.RestoredCopy {
+		err = device.Stop(synced.Stopped)
+	}
+	if unlessStopped(err, before) != nil {
 		return err
 	}
 	// The place goes before the grant, or another process's sync could win a new one in between.
@@ -129,6 +144,17 @@ func (c *Client) Retire(ctx context.Context, d *device.Device) error {
 		return err
 	}
 	_, err = c.Surrender(ctx, d)
+	return unlessStopped(err, before)
+}
+
+// unlessStopped passes over the reasons for which a device that has stopped may never get the rest of its log confirmed.
+func unlessStopped(err error, status device.Status) error {
+	switch protocol.CodeOf(err) {
+	case device.RestoredCopy, device.Stranded, protocol.NoCredit, protocol.Ahead:
+		if status.Stopped != protocol.OK {
+			return nil
+		}
+	}
 	return err
 }
 

@@ -83,7 +83,7 @@ func TestANewSiblingGetsCreditAfterOneSyncOfTheDeviceThatHasItAll(t *testing.T) 
 	if synced := second.sync(); synced.Refusal != protocol.NoCredit {
 		t.Fatalf("%+v", synced)
 	}
-	fixture.WantCode(t, errors.Join(first.SetWant(0), second.SetWant(0)), protocol.OK)
+	fixture.WantCode(t, errors.Join(first.SetWant(device.Automatic), second.SetWant(device.Automatic)), protocol.OK)
 	if kept, got := first.sync().Remaining, second.sync().Remaining; kept == 0 || got == 0 || kept+got > 1000 {
 		t.Fatalf("the first kept %d, and the second got %d", kept, got)
 	}
@@ -115,18 +115,6 @@ func TestARestoredCopyIsToldWhatToDo(t *testing.T) {
 	fixture.WantCode(t, err, device.RestoredCopy)
 }
 
-func TestABackupThatMissedOnlyRequestsCarriesOn(t *testing.T) {
-	n := newNetwork(t)
-	payer := n.newMember(1000)
-	restored := payer.backup()
-	for range 9 {
-		payer.sync()
-	}
-	if synced := restored.sync(); synced.Refusal != protocol.OK {
-		t.Fatalf("%+v", synced)
-	}
-}
-
 // newSiblings opens an account with two devices, which have not synced.
 func (n *network) newSiblings(limit protocol.Amount) (a, b member) {
 	keyA, keyB := ledgertest.NewKey(), ledgertest.NewKey()
@@ -143,7 +131,7 @@ func TestASyncThatReachesNobodyLowersNothing(t *testing.T) {
 		phone, _ := n.newSiblings(10000)
 		fixture.Must(n.client().Sync(n.soon(), phone.Device, 8000))
 		phone.sync()
-		fixture.WantCode(t, phone.SetWant(0), protocol.OK) // so that the next answer will ask for some back
+		fixture.WantCode(t, phone.SetWant(device.Automatic), protocol.OK) // so that the next answer will ask for some back
 		n.set(dead, all...)
 		_, err := n.client().Sync(n.soon(), phone.Device, 0)
 		fixture.WantCode(t, err, protocol.Unavailable)
@@ -176,7 +164,7 @@ func TestFetchGetsAPaymentsWorthFromFreeCreditAndThenFromReceipts(t *testing.T) 
 	fixture.WantCode(t, stall.SetWant(100), protocol.OK)
 	stall.sync()
 	fixture.Must(stall.Receive(fixture.Must(customer.Pay(device.Bill{To: stall.account(), Amount: 500})).Receipt))
-	for _, c := range []struct{ amount, remaining, balance protocol.Amount }{{900, 900, 0}, {1400, 1400, 500}, {2000, 1500, 500}} {
+	for _, c := range []struct{ amount, remaining, balance protocol.Amount }{{900, 900, 0}, {1400, 1400, 500}, {2000, 1400, 500}} {
 		synced := fixture.Must(n.client().Fetch(n.soon(), stall.Device, c.amount))
 		if balance := n.Account(stall.account()).Balance; synced.Remaining != c.remaining || balance != c.balance {
 			t.Errorf("fetching %d gave %d, with a balance of %d", c.amount, synced.Remaining, balance)
@@ -235,8 +223,11 @@ func TestARestoredBackupThatDoesNotPayVoidsNoReceipt(t *testing.T) {
 			}
 			fixture.Must(shop.Receive(owner.pay(shop, 400)))
 			c.then(n, owner)
-			restored.sync()
-			restored.backup().sync()
+			for _, copy := range []member{restored, restored.backup()} {
+				if _, err := n.client().Sync(n.soon(), copy.Device, 0); err != nil {
+					fixture.WantCode(t, err, device.RestoredCopy)
+				}
+			}
 			if settled := shop.settle(true); len(settled.Paid) != 1 || n.Account(owner.account()).Devices[0].Barred != protocol.OK {
 				t.Fatalf("%+v", settled)
 			}
@@ -256,7 +247,7 @@ func TestNoSyncWinsAGrantWhileItsDeviceRetires(t *testing.T) {
 		}})
 		for range 2 {
 			fixture.WantCode(t, c.Retire(n.soon(), phone.Device), protocol.OK)
-			if a := n.Account(phone.account()); a.Free != 1050 || !a.Devices[0].Lost || !fixture.Must(phone.Status()).Lost {
+			if a := n.Account(phone.account()); a.Free != 1050 || !a.Devices[0].Lost || fixture.Must(phone.Status()).Stopped != protocol.Lost {
 				t.Fatalf("%+v", a)
 			}
 		}

@@ -29,18 +29,34 @@ func (s *state) progress(seq uint64) Progress {
 	return Saved
 }
 
-// noteStrays looks at the spends that a Standing is about to confirm.
-func (d *Device) noteStrays(s *protocol.Standing) {
-	known := min(d.Accounts, s.Accounts) // a recovery may have lost some
-	d.Accounts = s.Accounts
-	if d.config.Recent == 0 || s.Tip == d.Confirmed {
+// whyRefused tells a spend that was confirmed and came back from one whose number another copy has used.
+func (s *state) whyRefused(seq uint64) protocol.Code {
+	if seq > s.Confirmed {
+		return RestoredCopy
+	}
+	return Bounced
+}
+
+// refuseSpend records that one of the device's own spends will not reach its payee.
+func (s *state) refuseSpend(seq uint64, e protocol.Entry) {
+	if s.progress(seq) != Refused {
+		s.noteStray(stray{seq, Refused})
+		s.notify(Notice{PaymentRefused, s.whyRefused(seq), e.Amount, e.To, protocol.SpendID{Device: s.Device, Seq: seq}})
+	}
+}
+
+// confirm takes in that the log is confirmed up to a Standing's tip.
+func (d *Device) confirm(s *protocol.Standing) {
+	before, known := d.Confirmed, min(d.Accounts, s.Accounts) // a recovery may have lost some
+	d.Confirmed, d.Accounts = s.Tip, s.Accounts
+	if d.config.Recent == 0 || s.Tip == before {
 		return
 	}
 	for seq, e := range d.log.all() {
 		switch {
-		case seq <= d.Confirmed || seq > s.Tip || e.To < known:
+		case seq <= before || seq > s.Tip || e.To < known:
 		case e.To >= s.Accounts:
-			d.noteStray(stray{seq, Refused})
+			d.refuseSpend(seq, e)
 		default: // the account was opened meanwhile, before the spend arrived or after
 			d.noteStray(stray{seq, Saved})
 		}
@@ -59,15 +75,14 @@ func (d *Device) doubtSpends() {
 
 // stopAsCopy stops a device whose log is not the one that is confirmed up to tip.
 func (d *Device) stopAsCopy(tip uint64) error {
-	d.Copy = true
-	for seq := range d.log.all() {
+	for seq, e := range d.log.all() {
 		if seq >= tip {
-			d.noteStray(stray{seq, Refused})
-		} else if seq > d.Confirmed {
+			d.refuseSpend(seq, e)
+		} else if _, known := d.strays[seq]; seq > d.Confirmed && !known {
 			d.noteStray(stray{seq, Saved})
 		}
 	}
-	return errRestoredCopy
+	return d.stop(copied)
 }
 
 // Unsure lists the device's spends whose fate it must ask about.
@@ -88,11 +103,13 @@ func (d *Device) Unsure() ([]Payment, error) {
 // Resolve takes in what the committee says of Unsure spends.
 func (d *Device) Resolve(views []protocol.SpendView) error {
 	return d.do(func() error {
-		for _, v := range views {
-			if v.Line != nil {
-				d.noteStray(stray{v.Seq, Confirmed})
-			} else if v.Confirmed { // it bounced, or another entry has its number
-				d.noteStray(stray{v.Seq, Refused})
+		for seq, e := range d.log.all() {
+			switch i := slices.IndexFunc(views, func(v protocol.SpendView) bool { return v.Seq == seq }); {
+			case i < 0:
+			case views[i].Line != nil:
+				d.noteStray(stray{seq, Confirmed})
+			case views[i].Confirmed: // it bounced, or another entry has its number
+				d.refuseSpend(seq, e)
 			}
 		}
 		return nil

@@ -8,8 +8,8 @@
 package device
 
 import (
+	"cmp"
 	"crypto/ed25519"
-	"crypto/rand"
 	"sync"
 	"time"
 
@@ -25,6 +25,9 @@ type Config struct {
 	Now func() time.Time
 	// Recent is how many entries to keep after they are confirmed, for Payments.
 	Recent int
+	// History, if set, returns the lines of the account's statement that the caller keeps. The
+	// device holds receipts and requests against them. It must not call the device.
+	History func() []protocol.Line
 	// Recall makes a receipt that KeepUnseen stood in for.
 	Recall func(protocol.SpendID) (*protocol.Receipt, error)
 }
@@ -60,7 +63,7 @@ func Create(storage Storage, config Config, id Identity) (*Device, error) {
 	// The first head is secret, so that entries cannot be guessed from a Standing.
 	start := position{Head: protocol.HashOf(append([]byte("tallyline/1/first-head"), id.Key...))}
 	d.log = log{base: start, end: start}
-	d.core = core{Ledger: config.Roster.Ledger, Key: [ed25519.PrivateKeySize]byte(id.Key), Account: id.Account, Device: id.Device}
+	d.core = core{Ledger: config.Roster.Ledger, Key: [ed25519.PrivateKeySize]byte(id.Key), Account: id.Account, Device: id.Device, Want: Automatic}
 	d.Clock.Wall, d.Stamp = protocol.TimeOf(d.config.Now()), d.stamp()
 	if err := d.compact(); err != nil {
 		return nil, err
@@ -115,17 +118,17 @@ func (d *Device) reload(records [][]byte) {
 		return
 	}
 	d.state = s
-	if stamp := d.stamp(); stamp != d.Stamp {
-		d.Stamp = stamp
-		d.noteRestored(unknownHeight)
-		d.noteCore()
+	if stamp := d.stamp(); stamp != 0 && stamp != d.Stamp && d.Device != 0 {
+		_ = d.stop(copied)
 	}
 }
 
-// noteRestored records that the device has found itself to be a backup, at some height of the ledger.
-func (d *Device) noteRestored(height uint64) {
-	d.RestoredAt, d.Till.Missed = d.log.end.Seq+1, height
-	rand.Read(d.Till.Salt[:])
+// history is called before the storage is locked, since the caller may have to lock one of its own.
+func (d *Device) history(needed bool) []protocol.Line {
+	if !needed || d.config.History == nil {
+		return nil
+	}
+	return d.config.History()
 }
 
 func (d *Device) stamp() int64 {
@@ -147,18 +150,24 @@ func get[T any](d *Device, operation func() (T, error)) (result T, err error) {
 	return result, nil
 }
 
-// usable refuses a device that must sign nothing.
-func (d *Device) usable() error {
-	switch {
-	case d.Device == 0:
+// enrolled refuses a device that has no log to hand over yet.
+func (d *Device) enrolled() error {
+	if d.Device == 0 {
 		return errNotEnrolled
-	case d.Copy:
-		return errRestoredCopy
-	case d.Stranded:
-		return errStranded
 	}
 	return nil
 }
+
+// original refuses a copy, which cannot know what its original has signed or been shown.
+func (d *Device) original() error {
+	if d.Life == copied {
+		return errRestoredCopy
+	}
+	return nil
+}
+
+// usable refuses a device that must not pay.
+func (d *Device) usable() error { return cmp.Or(d.enrolled(), stoppedBy[d.Life]) }
 
 // Identity returns who the device is.
 func (d *Device) Identity() Identity {
@@ -173,6 +182,9 @@ func (d *Device) Enrolled(account protocol.AccountID, id protocol.DeviceID) erro
 	return d.do(func() error {
 		if d.Device != 0 && (d.Account != account || d.Device != id) {
 			return protocol.Errorf(protocol.AlreadyEnrolled, "this is already device %d of account %s", d.Device, d.Account)
+		}
+		if d.Device == 0 {
+			d.Stamp = d.stamp() // it may have been moved before it had anything to fork
 		}
 		d.Account, d.Device = account, id
 		d.noteCore()
@@ -219,18 +231,14 @@ type Status struct {
 	// time was stale, one more answer keeps the grant from ending early once the clock is put right.
 	DateDisputed bool
 	Slow         time.Duration   // how far its clock is known to be behind the ledger's, if by an hour or more
-	Want         protocol.Amount // what the member asked it to carry, or 0
+	Want         protocol.Amount // what the member asked it to carry, or Automatic
 	Online       bool            // see SetOnline
-	Pressed      bool            // it has lately lacked credit for a payment, or made many
+	Pressed      bool            // it has lately made many payments
 
-	Synced   time.Time // on its own clock; zero if it never has
-	Waiting  int       // receipts that it keeps, and that have not settled
-	Stranded bool      // the ledger has lost part of its log, and it has stopped
-	Copy     bool      // it is a copy or a restored backup, and has stopped
-	Lost     bool      // it was reported lost or has retired, and has stopped
-	// Restored says that it comes from a backup, and has not paid since. If its
-	// original made a payment that is not confirmed yet, paying would bar it.
-	Restored bool
+	Synced  time.Time // on its own clock; zero if it never has
+	Waiting int       // receipts that it keeps, and that have not settled
+	// Stopped is why it pays no more: RestoredCopy, Stranded or protocol.Lost. It is OK while it is in use.
+	Stopped protocol.Code
 }
 
 // Status returns where the device stands.
@@ -242,8 +250,7 @@ func (d *Device) status() Status {
 	s := Status{
 		Account: d.Account, Device: d.Device, Saved: d.log.end.Seq, Confirmed: d.Confirmed,
 		Remaining: d.remaining(), Expired: d.expired(), Want: d.Want, Online: d.Habits.Online, Pressed: d.pressed(),
-		Waiting: d.inbox.waiting, Copy: d.Copy, Stranded: d.Stranded, Lost: d.Lost,
-		Restored: d.restored(),
+		Waiting: d.inbox.waiting, Stopped: protocol.CodeOf(stoppedBy[d.Life]),
 	}
 	if d.Grant.Request != 0 {
 		s.Expires = d.Clock.Wall.Add(d.timeLeft()).Std()

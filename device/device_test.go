@@ -21,12 +21,13 @@ func (p *phone) expectStopped(answer *protocol.Confirmation, want protocol.Code)
 	before := fixture.Must(p.Status())
 	require.Zero(p.t, before.Remaining)
 	for i, err := range []error{
-		errOf(p.Pay(Bill{To: 1, Amount: 1})), errOf(p.Spend(Bill{To: 1, Amount: 1})), errOf(p.Receipt(1)),
-		errOf(p.Ask(5)), errOf(p.Report()), p.Surrender(), errOf(p.Adopt(answer)),
+		errOf(p.Pay(Bill{To: 1, Amount: 1})), errOf(p.Spend(Bill{To: 1, Amount: 1})), errOf(p.AskToPay(5)), p.Surrender(),
 	} {
 		require.Equal(p.t, want, protocol.CodeOf(err), "operation %d", i)
 	}
-	require.Equal(p.t, before, fixture.Must(p.Status()))
+	_, _ = p.Adopt(answer)
+	require.Equal(p.t, before.Stopped, fixture.Must(p.Status()).Stopped)
+	p.expectRemaining(0)
 }
 
 func TestADeviceDoesNothingUntilItIsEnrolledAndIsEnrolledOnce(t *testing.T) {
@@ -45,7 +46,7 @@ func TestADeviceDoesNothingUntilItIsEnrolledAndIsEnrolledOnce(t *testing.T) {
 	fixture.WantCode(t, p.Enrolled(5, 7), protocol.AlreadyEnrolled)
 	fixture.WantCode(t, p.Enrolled(4, 6), protocol.AlreadyEnrolled)
 	require.Equal(t, Identity{key, 5, 6}, p.Identity())
-	require.Equal(t, Status{Account: 5, Device: 6}, fixture.Must(p.Status()))
+	require.Equal(t, Status{Account: 5, Device: 6, Want: Automatic}, fixture.Must(p.Status()))
 	require.Nil(t, p.Certificate())
 	require.NotEqual(t, payer.log.base.Head, p.log.base.Head, "each log starts from a secret of its own")
 
@@ -87,7 +88,7 @@ func TestADeviceThatHearsThatItIsLostStopsForGoodAndGivesItsGrantBack(t *testing
 	c.Order(protocol.Action{Kind: protocol.ReportLost, Account: payer.Account, Device: payer.Identity().Device})
 	for range 2 {
 		s := payer.sync()
-		require.Equal(t, []bool{true, true}, []bool{s.Lost, s.Expires.IsZero()})
+		require.Equal(t, []bool{true, true}, []bool{s.Stopped == protocol.Lost, s.Expires.IsZero()})
 		fixture.Must(payer.Adopt(earlier))
 		payer.restart()
 		payer.expectRefusal(1, protocol.Lost)
@@ -116,90 +117,10 @@ func TestABarredDeviceKeepsItsGrantUntilItExpires(t *testing.T) {
 	}
 }
 
-// A stamped is a storage that can tell a copy of itself.
-type stamped struct {
-	*Memory
-	stamp int64
-}
-
-func (s stamped) Stamp() int64 { return s.stamp }
-
-func TestARestoredBackupKeepsALiveGrantUntilItPays(t *testing.T) {
-	for name, restore := range map[string]func(*phone){
-		"told by its storage": func(p *phone) {
-			fixture.Must(Open(stamped{p.memory.Clone(), 0}, p.config())).expectRestored(t, false)
-			p.memory = p.memory.Clone()
-			fixture.Must(Open(stamped{p.memory, 7}, p.config()))
-			p.restart()
-		},
-		"told by the ledger": func(p *phone) {
-			original := p.backup()
-			for range 5 {
-				original.sync()
-			}
-			p.sync()
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			_, p, shop := newPair(t)
-			p.pay(shop, 1)
-			restore(p)
-			p.expectRestored(t, true)
-			require.Zero(t, fixture.Must(p.GiveBack(0)))
-			held := p.ask()
-			fixture.WantCode(t, held.Result.Code.Err(), protocol.OK) // its requests have caught up
-			held.Result.Code = protocol.Held
-			require.Equal(t, uint64(1), fixture.Must(p.Adopt(held)).Saved)
-			p.expectRemaining(0)
-			p.sync()
-			p.expectRestored(t, true)
-			p.pay(shop, 1)
-			p.expectRestored(t, false)
-		})
-	}
-}
-
-func (d *Device) expectRestored(t *testing.T, want bool) {
-	t.Helper()
-	require.Equal(t, want, fixture.Must(d.Status()).Restored)
-}
-
-func TestABackupTakesNoGrantThatItsOriginalWonWithTheSameNumber(t *testing.T) {
-	for age, restored := range map[time.Duration]bool{time.Hour: false, time.Hour + time.Millisecond: true} {
-		c, p, _ := newPair(t)
-		c.Pass(day)
-		answer := p.ask()
-		s := answer.Result.Standing
-		s.Allowance, s.Expires = 2000, answer.Outcome.Time.Add(protocol.PeriodOf(lifetime-age)-1) // it waits a millisecond
-		fixture.Must(p.Adopt(answer))
-		p.expectRestored(t, restored)
-		p.expectRemaining(map[bool]protocol.Amount{true: 1000, false: 2000}[restored])
-	}
-}
-
-func TestASlowAnswerOrAClockSetBackDoesNotPassForABackup(t *testing.T) {
-	for _, offset := range []time.Duration{0, -year} {
-		c, p, _ := newPair(t)
-		answer := p.ask()
-		c.Pass(day)
-		answer.Outcome.Time = protocol.TimeOf(c.Now())
-		p.setClock(offset)
-		fixture.Must(p.Adopt(answer))
-		p.expectRestored(t, false)
-	}
-}
-
-func TestANewDeviceIsNotTakenForARestoredOne(t *testing.T) {
-	_, payer, _ := newPair(t)
-	storage := stamped{new(Memory), 7}
-	fixture.Must(Create(storage, payer.config(), payer.Identity()))
-	fixture.Must(Open(stamped{storage.Clone(), 7}, payer.config())).expectRestored(t, false)
-}
-
 func TestThereIsNothingToGiveBackTwice(t *testing.T) {
 	_, payer, _ := newPair(t)
-	require.Zero(t, fixture.Must(payer.GiveBack(1000)))
-	require.Equal(t, protocol.Amount(1000), fixture.Must(payer.GiveBack(-5)))
+	require.Zero(t, payer.giveBack(1000))
+	require.Equal(t, protocol.Amount(1000), payer.giveBack(0))
 	require.NoError(t, payer.Surrender())
 	require.NoError(t, payer.Surrender())
 	offer := fixture.Must(payer.Report())
@@ -218,7 +139,7 @@ func TestOnlyAnUnconfirmedSpendOfThePresentGrantHasAReceipt(t *testing.T) {
 	payer.pay(shop, 1)
 	payer.sync()
 	payer.pay(shop, 1)
-	fixture.Must(payer.GiveBack(500))
+	payer.giveBack(500)
 	expect(NoReceipt, protocol.AlreadyConfirmed, protocol.OK, NoReceipt, NoReceipt)
 	require.NoError(t, payer.Surrender())
 	expect(NoReceipt, protocol.AlreadyConfirmed, NoReceipt)
@@ -245,7 +166,7 @@ func TestAnInvoiceAsksForAnAmountInRangeOrLeavesItToThePayer(t *testing.T) {
 		require.Equal(t, amount > 0, strings.Contains(uri, "amount"))
 		require.Equal(t, Bill{To: shop.Account, Amount: amount}, fixture.Must(ParseInvoice(shop.Ledger, uri+"&committees=9999999999")))
 	}
-	for _, amount := range []protocol.Amount{-1, protocol.MaxAmount + 1} {
+	for _, amount := range []protocol.Amount{-2, protocol.MaxAmount + 1} {
 		fixture.WantCode(t, errOf(shop.Invoice(amount)), protocol.BadAmount)
 		fixture.WantCode(t, errOf(shop.Ask(amount)), protocol.BadAmount)
 	}
@@ -260,7 +181,7 @@ func TestAReleaseGoesWithEveryOfferUntilANewGrantAndNoLateAnswerUndoesIt(t *test
 	require.Zero(t, payer.offered().Request.Release)
 	late := payer.ask()
 	fixture.Must(payer.Adopt(late))
-	fixture.Must(payer.GiveBack(600))
+	payer.giveBack(600)
 	require.EqualValues(t, 600, fixture.Must(payer.Adopt(late)).Remaining)
 	require.Equal(t, protocol.Release{Through: 2, Keep: 600}, payer.offered().Request.Release)
 	payer.pay(payer, 1)

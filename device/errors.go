@@ -16,17 +16,15 @@ const (
 	BadInvoice      protocol.Code = "bad_invoice"
 	WrongPayee      protocol.Code = "wrong_payee"
 	AlreadyReceived protocol.Code = "already_received"
-	OldReceipt      protocol.Code = "old_receipt"
 	AlreadyPaid     protocol.Code = "already_paid"
 	Unreadable      protocol.Code = "unreadable_receipt"
 )
 
-// Why a receipt is Pending. protocol.UnknownCommittee and protocol.LostGrant are reasons too.
+// Why a receipt is Pending. RestoredCopy, protocol.UnknownCommittee and protocol.LostGrant are reasons too.
 const (
 	ReceiptExpired protocol.Code = "receipt_expired"
 	WrongTill      protocol.Code = "wrong_till"
 	NewAccount     protocol.Code = "new_account"
-	RestoredTill   protocol.Code = "restored_till"
 )
 
 // Why a payment is Refused, besides the ledger's verdicts.
@@ -35,16 +33,27 @@ const (
 	Forged  protocol.Code = "forged"  // no committee signed its grant
 )
 
+// Stop explains a Status.Stopped. It is nil for a device that is in use.
+func Stop(why protocol.Code) error {
+	for _, err := range stoppedBy {
+		if protocol.CodeOf(err) == why {
+			return err
+		}
+	}
+	return why.Err()
+}
+
 // ErrCorrupt is what a Storage wraps when it has lost or mangled a record.
 var ErrCorrupt = protocol.Errorf(CorruptLog,
 	"the device's log is damaged; keep it, do not restore a backup, report the device lost and add a new one")
 
 var (
 	errRestoredCopy = protocol.Errorf(RestoredCopy,
-		"the committee has entries that this device does not, so it is a copy or a restored backup and must not pay; report it lost and add a new device")
+		"this device was copied or restored from a backup, so it has stopped paying; retire it, and add a new device")
 	errStranded = protocol.Errorf(Stranded,
-		"the committee has lost payments that it had confirmed to this device, which therefore cannot go on; it has done nothing wrong: keep it for the stewards, report it lost and add a new device")
+		"the committee has lost payments that it had confirmed to this device, which therefore cannot go on; it has done nothing wrong: keep it for the stewards, retire it and add a new device")
 	errNotEnrolled = protocol.Errorf(NotEnrolled, "this device is not on an account yet; add it with the account's recovery key")
 	errExpired     = protocol.Errorf(GrantExpired, "this device's grant has expired; sync to renew it, or put the device's clock right if it is ahead")
+	errWant        = protocol.Errorf(protocol.BadAmount, "a device can ask for at most %s", protocol.MaxAmount)
 	errNoGrant     = protocol.Errorf(protocol.OverGrant, "this device has no grant; sync to get one")
 )

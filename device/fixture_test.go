@@ -24,6 +24,7 @@ type phone struct {
 	memory    *Memory
 	offset    time.Duration
 	recent    int
+	history   []protocol.Line
 }
 
 // newAccount opens an account, and returns its devices, which have not synced.
@@ -55,7 +56,10 @@ func newPair(t testing.TB) (c *ledgertest.Committee, payer, shop *phone) {
 }
 
 func (p *phone) config() Config {
-	return Config{Roster: p.committee.Founding, Recent: p.recent, Now: func() time.Time { return p.committee.Now().Add(p.offset) }}
+	return Config{
+		Roster: p.committee.Founding, Recent: p.recent,
+		Now: func() time.Time { return p.committee.Now().Add(p.offset) }, History: func() []protocol.Line { return p.history },
+	}
 }
 
 // restart forgets all that the device has not written.
@@ -79,6 +83,11 @@ func (p *phone) sync() Status { return fixture.Must(p.Adopt(p.ask())) }
 
 func (p *phone) pay(to *phone, amount protocol.Amount) Paid {
 	return fixture.Must(p.Pay(Bill{To: to.Account, Amount: amount}))
+}
+
+// giveBack takes advice about the device's present grant.
+func (p *phone) giveBack(keep protocol.Amount) protocol.Amount {
+	return fixture.Must(p.GiveBack(&protocol.Standing{Granted: p.Grant.Request, Keep: keep}))
 }
 
 func (p *phone) expectRemaining(want protocol.Amount) {

@@ -6,7 +6,8 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// This file guesses what a device will spend, and makes its claim on the account's credit. The ledger
+// This file guesses what a device will spend, and makes its claim on the account's credit. Only payments that were
+// made count: a refused one may be a slip of the thumb. The ledger
 // takes any claim, so all of it can be tuned without touching what nodes replay.
 // journal/grant-sizing.md has the measurements behind the numbers. Times are in grant lifetimes.
 
@@ -23,10 +24,9 @@ type habits struct {
 	// Online is the member's word that the device nearly always has signal when it pays.
 	Online bool
 
-	Peak     float64 // the most that it spent and refused between two syncs
+	Peak     float64 // the most that it spent between two syncs
 	Payments float64
 	Brisk    float64 // those beyond the second between two syncs
-	Refusals float64 // syncs before which it could not make a payment
 	Visits   float64 // syncs, of which those within oneVisit count as one
 
 	Noted, Visited age
@@ -49,24 +49,22 @@ func (s *state) lifetimes(span age) float64 { return float64(span) / float64(s.l
 func (s *state) noteHabits() {
 	h, now := &s.Habits, s.Clock.Age
 	fade := math.Exp2(-s.lifetimes(now-h.Noted) / halfLife)
-	used := s.log.end.Used - s.log.at(s.Confirmed).Used + s.Shortfall
+	used := s.log.end.Used - s.log.at(s.Confirmed).Used
 	h.Peak = max(h.Peak*fade, float64(used))
 	// What a failed sync has counted already is not counted again.
 	beyond := func(free uint64) float64 {
 		return max(0, float64(s.log.end.Seq)-float64(max(h.Counted, s.Confirmed+free)))
 	}
 	h.Payments, h.Brisk = h.Payments*fade+beyond(0), h.Brisk*fade+beyond(2)
-	h.Refusals = h.Refusals*fade + float64(min(s.Shortfall, 1))
 	if h.Visits *= fade; s.lifetimes(now-h.Visited) > oneVisit {
 		h.Visits, h.Visited = h.Visits+1, now
 	}
-	h.Noted, h.Counted, s.Shortfall = now, s.log.end.Seq, 0
+	h.Noted, h.Counted = now, s.log.end.Seq
 }
 
-// pressed reports whether the device has lately lacked credit, or been used so much that it may.
+// pressed reports whether the device has lately been used so much that it may lack credit.
 func (s *state) pressed() bool {
-	h := s.Habits
-	return s.Shortfall > 0 || h.Refusals > 0.5 || h.Payments > muchUsed && !h.Online && s.Want == 0
+	return s.Habits.Payments > muchUsed && !s.Habits.Online && s.Want == Automatic
 }
 
 // claim fills in a request, but for its number.
@@ -74,7 +72,10 @@ func (s *state) pressed() bool {
 // Most members pay seldom, and a payment is then a large part of their credit. Splitting it only makes
 // it fit nowhere, so a main device claims nearly all until its payments have proved to be many. A
 // payment or two says little about the next sync's, and fifty say a lot, so only brisk trade makes a need.
-func (s *state) claim(want protocol.Amount) protocol.Request {
+func (s *state) claim() protocol.Request {
+	if s.Want != Automatic {
+		return protocol.Request{Claim: protocol.Claim{Want: s.Want}}
+	}
 	h, n := s.Habits, s.Habits.Payments
 	settled := min(1, s.lifetimes(s.Clock.Age)/settlingIn)
 	need, asMain, asOther := 12*h.Peak*(h.Brisk+0.1)/(h.Brisk+60), 0.9+settled*(14/(1+0.7*n)+5/(1+n*n/400)), 0.7-0.3*settled+0.18*h.Visits
@@ -84,7 +85,7 @@ func (s *state) claim(want protocol.Amount) protocol.Request {
 	amount := func(x float64) protocol.Amount { return protocol.Amount(min(x, float64(protocol.MaxAmount))) }
 	share := func(x float64) uint32 { return uint32(min(x*protocol.WholeShare, protocol.MaxShare)) }
 	return protocol.Request{
-		Claim: protocol.Claim{Want: want, Need: amount(need), AsMain: share(asMain), AsOther: share(asOther)},
+		Claim: protocol.Claim{Need: amount(need), AsMain: share(asMain), AsOther: share(asOther)},
 		Peak:  amount(h.Peak),
 	}
 }

@@ -3,6 +3,8 @@ package device
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ferrowmere.coop/tallyline/internal/fixture"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/protocol"
@@ -21,7 +23,7 @@ func newMember(t *testing.T) (c *ledgertest.Committee, p *phone) {
 	return c, p
 }
 
-func TestANeedGrowsWithPaymentsAndRefusalsOutlastsFailedSyncsAndFades(t *testing.T) {
+func TestANeedGrowsWithPaymentsOutlastsFailedSyncsAndFades(t *testing.T) {
 	c, p := newMember(t)
 	expect := func(need, peak protocol.Amount) {
 		t.Helper()
@@ -40,7 +42,7 @@ func TestANeedGrowsWithPaymentsAndRefusalsOutlastsFailedSyncsAndFades(t *testing
 	c.Pass(3 * lifetime / 2)
 	expect(792, 500)
 	p.expectRefusal(5000, GrantExpired)
-	expect(7914, 5000)
+	expect(792, 500) // a payment that was not made counts for nothing
 }
 
 func TestAMainDeviceClaimsMostOnceItHasSettledInAndUntilItsPaymentsAreMany(t *testing.T) {
@@ -83,8 +85,8 @@ func TestADeviceThatNearlyAlwaysHasSignalCarriesLittleAndAsksOnceForAPayment(t *
 	}
 	fixture.Must(p.Adopt(c.Confirm(fixture.Must(p.AskToPay(99_000)).Command)))
 	p.expectRemaining(99_000)
-	if want := p.claims().Want; want != 0 {
-		t.Fatalf("it goes on asking for %d", want)
+	if r := p.claims(); r.Want != 0 || r.Fetch != 0 || r.Peak != 0 {
+		t.Fatalf("it goes on asking for %+v", r)
 	}
 	_, err := p.AskToPay(-1)
 	fixture.WantCode(t, err, protocol.BadAmount)
@@ -92,28 +94,14 @@ func TestADeviceThatNearlyAlwaysHasSignalCarriesLittleAndAsksOnceForAPayment(t *
 
 func TestNoHistoryMakesAClaimThatNodesWouldNotRead(t *testing.T) {
 	_, p := newMember(t)
-	p.Habits.Visits, p.Habits.Brisk = 1e6, 1e6
-	p.noteCore()
-	for range 2 {
-		p.expectRefusal(protocol.MaxAmount, protocol.OverGrant)
-	}
-	shortfall := p.Shortfall
-	if r := p.claims(); shortfall != protocol.MaxAmount || r.Need != protocol.MaxAmount || r.AsOther != protocol.MaxShare {
-		t.Fatalf("having refused %d, it claims %+v", shortfall, r)
+	p.Habits.Visits, p.Habits.Brisk, p.Habits.Peak = 1e6, 1e6, 1e18
+	require.NoError(t, p.SetOnline(false)) // which saves them
+	if r := p.claims(); r.Need != protocol.MaxAmount || r.AsOther != protocol.MaxShare {
+		t.Fatalf("it claims %+v", r)
 	}
 }
 
-func TestAskingForAPaymentNeverAsksForLessThanTheDeviceHasOrWants(t *testing.T) {
-	_, p, _ := newPair(t)
-	for want, asks := range map[protocol.Amount]protocol.Amount{0: 1000, 1500: 1500} {
-		fixture.WantCode(t, p.SetWant(want), protocol.OK)
-		if got := fixture.Must(protocol.DecodeCommand(p.Ledger, fixture.Must(p.AskToPay(1)).Command)).Sync.Request.Want; got != asks {
-			t.Errorf("it asks for %d", got)
-		}
-	}
-}
-
-func TestAPaymentThatDoesNotFitCountsAsARefusalAndPressesTheDeviceForAWhile(t *testing.T) {
+func TestManyPaymentsPressTheDeviceForAWhile(t *testing.T) {
 	c, p := newMember(t)
 	expect := func(pressed bool) {
 		t.Helper()
@@ -121,17 +109,11 @@ func TestAPaymentThatDoesNotFitCountsAsARefusalAndPressesTheDeviceForAWhile(t *t
 			t.Fatalf("it stands at %+v", status)
 		}
 	}
-	fixture.WantCode(t, p.Check(Bill{To: 1, Amount: 1}), protocol.OK)
-	expect(false)
-	fixture.WantCode(t, p.Check(Bill{To: 1, Amount: 99_000}), protocol.OverGrant)
-	if r := p.claims(); r.Peak != 99_000 {
-		t.Fatalf("its peak is %d", r.Peak)
-	}
-	expect(true)
-	c.Pass(2 * lifetime)
 	expect(false)
 	for range muchUsed + 1 {
 		fixture.Must(p.Spend(Bill{To: 1, Amount: 1}))
 	}
 	expect(true)
+	c.Pass(2 * lifetime)
+	expect(false)
 }

@@ -30,6 +30,12 @@ type receiptKey struct {
 
 func (r *Received) key() receiptKey { return receiptKey{r.SpendID, r.signer} }
 
+// isPart reports whether a receipt pays less than was due.
+func (r *Received) isPart() bool {
+	_, due := splitDue(r.Ref)
+	return r.Amount < due
+}
+
 // kept is one receipt in an inbox.
 type kept struct {
 	Received
@@ -63,10 +69,10 @@ func (in *inbox) count(k *kept, sign int) {
 }
 
 // forgetOld drops the paid receipts that have expired by a certified time. A
-// refused one is evidence, and is never dropped.
+// refused one is evidence, and a part of a bill shows what is still owed, so neither is ever dropped.
 func (in *inbox) forgetOld(now protocol.Time) {
 	for id, k := range in.byID {
-		if k.Progress == Confirmed && k.until <= now && len(k.rival) == 0 {
+		if k.Progress == Confirmed && k.until <= now && len(k.rival) == 0 && !k.isPart() {
 			in.count(k, -1)
 			delete(in.byID, id)
 			in.forget(k.SpendID)

@@ -75,7 +75,7 @@ func TestForgettingOneReceiptNeverMakesAnotherNew(t *testing.T) {
 		shop.sync()
 	}
 	for _, text := range receipts {
-		shop.expectReceive(text, OldReceipt)
+		shop.expectReceive(text, AlreadyReceived)
 	}
 }
 
@@ -186,20 +186,6 @@ func TestAReceiptFromAnUnknownCommitteeIsJudgedOnceThatCommitteeIsKnown(t *testi
 	require.NoError(t, shop.Learn(c.Roster()))
 	lost := fixture.Must(shop.Receive(resigned(1, 1000, 5)))
 	require.True(t, lost.Why == protocol.LostGrant && lost.Unproven())
-}
-
-func TestARestoredTillDoubtsAReceiptThatItMayHaveTakenBefore(t *testing.T) {
-	_, payer, shop := newPair(t)
-	invoice := func() Bill { return fixture.Must(ParseInvoice(payer.Ledger, fixture.Must(shop.Invoice(1)))) }
-	before := invoice()
-	shop.Device = fixture.Must(Open(stamped{shop.memory.Clone(), 7}, shop.config()))
-	shop.expectPending(fixture.Must(payer.Pay(before)).Receipt, RestoredTill)
-	shop.expectReceive(fixture.Must(payer.Pay(invoice())).Receipt, protocol.OK)
-	shop.sync()
-	shop.expectPending(payer.pay(shop, 1).Receipt, RestoredTill)
-	payer.sync() // a grant from after the till came back
-	shop.Device = fixture.Must(Open(stamped{shop.storage.(stamped).Clone(), 7}, shop.config()))
-	shop.expectReceive(payer.pay(shop, 1).Receipt, protocol.OK)
 }
 
 func TestAReceiptThatHoldsARivalIsNotForgotten(t *testing.T) {

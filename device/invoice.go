@@ -1,11 +1,11 @@
 package device
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/base32"
 	"fmt"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -24,7 +24,8 @@ const currency = "TALLY:"
 func (d *Device) Invoice(amount protocol.Amount) (string, error) {
 	return get(d, func() (string, error) {
 		uri, err := d.invoice(amount)
-		return fmt.Sprintf("%s&instruction=till-%d-%s%s&committees=%d", uri, d.Device, rand.Text()[:6], d.tillTag(), d.roster.Epoch()+1), err
+		ref := withDue(fmt.Sprintf("till-%d-%s%s", d.Device, rand.Text()[:6], d.tillTag()), amount)
+		return fmt.Sprintf("%s&instruction=%s&committees=%d", uri, ref, d.roster.Epoch()+1), err
 	})
 }
 
@@ -35,8 +36,8 @@ func (d *Device) StandingInvoice(amount protocol.Amount) (string, error) {
 }
 
 func (d *Device) invoice(amount protocol.Amount) (string, error) {
-	if d.Device == 0 {
-		return "", errNotEnrolled
+	if err := cmp.Or(d.enrolled(), d.original()); err != nil {
+		return "", err
 	}
 	if amount < 0 || amount > protocol.MaxAmount {
 		return "", protocol.Errorf(protocol.BadAmount, "an amount must be from 0.01 to %s", protocol.MaxAmount)
@@ -49,17 +50,16 @@ func (d *Device) invoice(amount protocol.Amount) (string, error) {
 }
 
 // tillTag ends this device's references. Nobody knows it before the device has
-// made an invoice, so a spend that has it was made after the account was opened,
-// and after the device was last restored.
+// made an invoice, so a spend that has it was made after the account was opened.
 // A guess must be tried on the payee in person, so 15 bits are enough.
 func (d *Device) tillTag() string {
-	secret := protocol.HashOf(slices.Concat([]byte("tallyline/1/till"), d.Key[:], d.Till.Salt[:]))
+	secret := protocol.HashOf(append([]byte("tallyline/1/till"), d.Key[:]...))
 	return base32.StdEncoding.EncodeToString(secret[:])[:3]
 }
 
 // asked reports whether a reference comes from one of this device's invoices.
 func (d *Device) asked(ref string) bool {
-	return tillOf(ref) == d.Device && strings.HasSuffix(ref, d.tillTag())
+	return tillOf(ref) == d.Device && strings.HasSuffix(FirstRef(ref), d.tillTag())
 }
 
 func ledgerHint(ledger protocol.Hash) string { return ledger.String()[:8] }

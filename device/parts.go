@@ -1,73 +1,204 @@
 package device
 
 import (
-	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A device pays a single invoice once, in full or in part. So that this holds for a payment in
-// parts too, the payee asks for the rest with a further invoice, whose reference is the first
-// one's with a count in it: till-7-QX4M2AB7K, then till-7-1.QX4M2AB7K.
+// A bill may be paid in parts, from one device or several. Every request for it has the same reference, followed
+// by what was due when it was made: till-7-QX4M2AB7K/220.00, and then till-7-QX4M2AB7K/100.00. So any
+// history that has the parts shows what is still owed, and nothing else needs to be stored.
 
-// FirstRef returns the reference of the invoice that a reference answers, or asks for the rest of.
-func FirstRef(ref string) string {
-	if till := tillOf(ref); till != 0 {
-		if _, random, isRest := strings.Cut(ref, "."); isRest {
-			return fmt.Sprintf("till-%d-%s", till, random)
-		}
+// withDue adds what is due to a reference, if there is room.
+func withDue(ref string, due protocol.Amount) string {
+	if longer := ref + "/" + due.String(); due > 0 && len(longer) <= protocol.MaxRefBytes {
+		return longer
 	}
 	return ref
 }
 
-// Collected is what the receipts for one invoice add up to.
-type Collected struct {
-	Asked   protocol.Amount `json:"asked"`
-	Paid    protocol.Amount `json:"paid"`
-	Pending protocol.Amount `json:"pending"` // the part of Paid that cannot be called good yet
-	Parts   int             `json:"parts"`
-	Due     protocol.Amount `json:"due"`
-	Rest    string          `json:"rest,omitzero"` // the invoice for Due
+// splitDue undoes withDue.
+func splitDue(ref string) (first string, due protocol.Amount) {
+	first, amount, _ := strings.Cut(ref, "/")
+	if due, err := protocol.ParseAmount(amount); err == nil && tillOf(first) != 0 {
+		return first, due
+	}
+	return ref, 0
 }
 
-// Collect adds up the receipts that answer a single invoice, or those for its rest.
-func (d *Device) Collect(invoice string) (Collected, error) {
-	return get(d, func() (Collected, error) {
-		bill, err := ParseInvoice(d.Ledger, invoice)
-		if err != nil {
-			return Collected{}, err
+// FirstRef returns the part of a reference that all the requests for one bill share.
+func FirstRef(ref string) string {
+	first, _ := splitDue(ref)
+	return first
+}
+
+// A Tally adds up the parts of one bill.
+type Tally struct {
+	Asked   protocol.Amount `json:"asked"`
+	Paid    protocol.Amount `json:"paid"`
+	Pending protocol.Amount `json:"pending"` // kept, but not known to be good, and so not in Paid
+	Parts   int             `json:"parts"`
+	Due     protocol.Amount `json:"due"`
+}
+
+// add counts a part. One that was refused shows only how much was asked.
+func (t *Tally) add(part Received) {
+	_, due := splitDue(part.Ref)
+	t.Asked = max(t.Asked, due)
+	switch part.Progress {
+	case Saved, Confirmed:
+		t.Paid, t.Parts = t.Paid+part.Amount, t.Parts+1
+	case Pending:
+		t.Pending, t.Parts = t.Pending+part.Amount, t.Parts+1
+	}
+	t.Due = max(0, t.Asked-t.Paid-t.Pending)
+}
+
+// parts lists the payments that the device knows of and whose references match: its
+// own, those that it has receipts for, and those in its account's history.
+func (d *Device) parts(history []protocol.Line, match func(*protocol.Entry) bool) (parts []Received) {
+	listed := map[Received]bool{}
+	add := func(id protocol.SpendID, e protocol.Entry, progress Progress) {
+		if key := (Received{SpendID: id, Entry: e}); match(&e) && !listed[key] {
+			listed[key], parts = true, append(parts, Received{SpendID: id, Entry: e, Progress: progress})
 		}
-		if bill.To != d.Account || tillOf(bill.Ref) == 0 || FirstRef(bill.Ref) != bill.Ref {
-			return Collected{}, protocol.Errorf(BadInvoice, "parts are added up against your own request for the whole amount, and not a standing one")
+	}
+	for seq, e := range d.log.all() {
+		add(protocol.SpendID{Device: d.Device, Seq: seq}, e, d.progress(seq))
+	}
+	for i := range history {
+		if line := &history[i]; line.Kind == protocol.MovedBySpend {
+			add(protocol.SpendID{Device: line.Device, Seq: line.Seq}, entryOf(line), Confirmed)
 		}
-		c, refused := Collected{Asked: bill.Amount}, 0
-		for _, k := range d.inbox.byID {
-			switch {
-			case FirstRef(k.Ref) != bill.Ref:
-			case k.Progress == Refused:
-				refused++
-			case k.Progress == Pending:
-				c.Pending += k.Amount
-				fallthrough
-			default:
-				c.Paid, c.Parts = c.Paid+k.Amount, c.Parts+1
+	}
+	for _, k := range d.inbox.byID {
+		add(k.SpendID, k.Entry, k.Progress)
+	}
+	return parts
+}
+
+// partOf reports whether a spend pays towards the same bill.
+func (b Bill) partOf(e *protocol.Entry) bool {
+	return e.To == b.To && FirstRef(e.Ref) == FirstRef(b.Ref)
+}
+
+// An OpenBill is one that the account has paid, or been paid, only a part of.
+type OpenBill struct {
+	To  protocol.AccountID `json:"to"`
+	Ref string             `json:"ref"` // as FirstRef gives it
+	Due protocol.Amount    `json:"due"`
+}
+
+// OpenBills lists them, given the newest lines of the account's statement. It leaves out
+// a bill whose parts are all older than those, since the rest may be too.
+func (d *Device) OpenBills(history []protocol.Line) ([]OpenBill, error) {
+	return get(d, func() (open []OpenBill, _ error) {
+		bills, current := map[OpenBill][]Received{}, map[OpenBill]bool{}
+		for _, line := range history {
+			current[OpenBill{To: line.To, Ref: FirstRef(line.Ref)}] = true
+		}
+		for _, part := range d.parts(history, func(e *protocol.Entry) bool { return FirstRef(e.Ref) != e.Ref }) {
+			bill := OpenBill{To: part.To, Ref: FirstRef(part.Ref)}
+			bills[bill], current[bill] = append(bills[bill], part), current[bill] || !part.Progress.settled()
+		}
+		for bill, parts := range bills {
+			if due := leftOf(protocol.MaxAmount, parts); due > 0 && current[bill] {
+				open = append(open, OpenBill{bill.To, bill.Ref, due})
 			}
 		}
-		if c.Due = max(0, c.Asked-c.Paid); c.Due > 0 {
-			c.Rest = restOf(invoice, bill.Ref, c.Parts+refused, c.Due)
+		slices.SortFunc(open, func(a, b OpenBill) int { return strings.Compare(a.Ref, b.Ref) })
+		return open, nil
+	})
+}
+
+// leftOf returns the most that can be left of a bill, given what a request says is due and some of its parts.
+// Each request, whether in hand or named by a part, bounds that by its amount less the parts that came after it.
+func leftOf(due protocol.Amount, parts []Received) protocol.Amount {
+	after := func(due protocol.Amount) protocol.Amount {
+		left := due
+		for _, part := range parts {
+			if _, then := splitDue(part.Ref); then <= due && part.Progress != Refused {
+				left -= part.Amount
+			}
+		}
+		return left
+	}
+	left := after(due)
+	for _, part := range parts {
+		_, then := splitDue(part.Ref)
+		left = min(left, after(then))
+	}
+	return max(0, left)
+}
+
+// Unpaid is what a payer's device knows of a single request.
+type Unpaid struct {
+	Earlier protocol.Amount // what its account has paid towards the same bill
+	Most    protocol.Amount // what is left to pay at most; MaxAmount if nothing was paid earlier
+	// Unsure says that the request may not count all of those parts, or that others may have
+	// followed them. The member must then say how much to pay.
+	Unsure bool
+}
+
+// Unpaid looks for earlier payments towards a request, as ParseInvoice has read it.
+func (d *Device) Unpaid(request Bill) (Unpaid, error) {
+	history := d.history(request.Single)
+	return get(d, func() (Unpaid, error) { return d.unpaid(request, history), nil })
+}
+
+func (d *Device) unpaid(request Bill, history []protocol.Line) Unpaid {
+	u := Unpaid{Most: protocol.MaxAmount}
+	if !request.Single {
+		return u
+	}
+	_, due := splitDue(request.Ref)
+	all, parts := Tally{Asked: due, Due: due}, d.parts(history, request.partOf)
+	for _, part := range parts {
+		all.add(part)
+	}
+	if u.Earlier = all.Paid; u.Earlier > 0 {
+		u.Most = leftOf(due, parts)
+		u.Unsure = all.Due != due || u.Most != due
+	}
+	return u
+}
+
+// Collected is what a payee has had towards one of its own requests.
+type Collected struct {
+	Tally
+	Rest string `json:"rest,omitzero"` // the request for Due
+}
+
+// Collect adds up the parts of a bill, given the request for all of it.
+func (d *Device) Collect(invoice string) (Collected, error) {
+	history := d.history(true)
+	return get(d, func() (c Collected, _ error) {
+		bill, err := ParseInvoice(d.Ledger, invoice)
+		if err != nil {
+			return c, err
+		}
+		if bill.To != d.Account || tillOf(bill.Ref) == 0 {
+			return c, protocol.Errorf(BadInvoice, "parts are added up against your own request, and not a standing one")
+		}
+		c.Asked, c.Due = bill.Amount, bill.Amount
+		for _, part := range d.parts(history, bill.partOf) {
+			c.add(part)
+		}
+		if c.Due > 0 {
+			c.Rest = restOf(invoice, withDue(FirstRef(bill.Ref), c.Due), c.Due)
 		}
 		return c, nil
 	})
 }
 
-// restOf makes the invoice for what is due after some receipts, from one that ParseInvoice has read.
-func restOf(invoice, ref string, receipts int, due protocol.Amount) string {
+// restOf changes the reference and the amount of an invoice that ParseInvoice has read.
+func restOf(invoice, ref string, due protocol.Amount) string {
 	address, query, _ := strings.Cut(strings.TrimSpace(invoice), "?")
 	options, _ := url.ParseQuery(query)
-	random := strings.LastIndex(ref, "-") + 1
-	options.Set("instruction", fmt.Sprintf("%s%d.%s", ref[:random], receipts, ref[random:]))
+	options.Set("instruction", ref)
 	options.Set("amount", currency+due.String())
 	return address + "?" + options.Encode()
 }

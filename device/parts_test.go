@@ -2,6 +2,7 @@ package device
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,47 +11,153 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-func TestPartsAddUpAndNoDevicePaysOneInvoiceTwice(t *testing.T) {
+// A sale is a request for 1000 from a shop with two tills, to a member with two phones.
+type sale struct {
+	*testing.T
+	shop, otherTill, phone, tablet *phone
+	whole                          string
+}
+
+func newSale(t *testing.T) sale {
 	c := ledgertest.New(t)
 	tills, phones := newAccount(t, c, 0, 2), newAccount(t, c, 100_000, 2)
-	shop := tills[0]
 	for _, p := range phones {
-		require.NoError(t, p.SetWant(1000))
+		require.NoError(t, p.SetWant(2000))
 		p.sync()
 	}
-	whole := fixture.Must(shop.Invoice(1000))
-	pay := func(p *phone, invoice string, amount protocol.Amount) string {
-		bill := fixture.Must(ParseInvoice(c.Founding.Ledger, invoice))
-		bill.Amount = amount
-		receipt := fixture.Must(p.Pay(bill)).Receipt
-		fixture.WantCode(t, p.Check(bill), AlreadyPaid)
-		return receipt
-	}
-	collect := func(receipt string, want Collected) string {
-		t.Helper()
-		shop.expectReceive(receipt, protocol.OK)
-		shop.restart()
-		got := fixture.Must(shop.Collect(whole))
-		want.Asked, want.Rest = 1000, got.Rest
-		require.Equal(t, want, got)
-		return got.Rest
-	}
-	shop.expectReceive(pay(phones[0], fixture.Must(shop.Invoice(7)), 7), protocol.OK)
-	collect(pay(phones[0], whole, 600), Collected{Paid: 600, Parts: 1, Due: 400})
-	rest := collect(pay(phones[1], whole, 100), Collected{Paid: 700, Parts: 2, Due: 300})
-	require.EqualValues(t, 300, fixture.Must(ParseInvoice(c.Founding.Ledger, rest)).Amount)
-	rest = collect(pay(phones[0], rest, 100), Collected{Paid: 800, Parts: 3, Due: 200})
-	last := pay(phones[0], rest, 200)
-	require.Empty(t, collect(last, Collected{Paid: 1000, Parts: 4}))
+	return sale{t, tills[0], tills[1], phones[0], phones[1], fixture.Must(tills[0].Invoice(1000))}
+}
 
-	tills[1].expectPending(last, WrongTill)
-	require.EqualValues(t, 200, fixture.Must(tills[1].Collect(whole)).Pending)
-	received := fixture.Must(shop.Receive(pay(phones[1], rest, 200)))
-	received.Progress, received.Why = Refused, protocol.Forked
-	require.NoError(t, shop.Settle(1, []Received{received}))
-	require.EqualValues(t, 1000, fixture.Must(shop.Collect(whole)).Paid, "a part that was refused is not paid")
-	for _, other := range []string{rest, fixture.Must(shop.StandingInvoice(5)), fixture.Must(phones[0].Invoice(5))} {
-		_, err := shop.Collect(other)
-		fixture.WantCode(t, err, BadInvoice)
+func (p *phone) read(invoice string) Bill { return fixture.Must(ParseInvoice(p.Ledger, invoice)) }
+
+func (p *phone) payPart(invoice string, amount protocol.Amount) (Paid, error) {
+	bill := p.read(invoice)
+	bill.Amount = amount
+	return p.Pay(bill)
+}
+
+// take has a part paid and shown, and returns what the shop then has.
+func (s sale) take(from *phone, invoice string, amount protocol.Amount) Collected {
+	s.shop.expectReceive(fixture.Must(from.payPart(invoice, amount)).Receipt, protocol.OK)
+	s.shop.restart()
+	return fixture.Must(s.shop.Collect(s.whole))
+}
+
+// statement gives a device its account's history.
+func (p *phone) statement() []protocol.Line {
+	q := protocol.Query{Kind: protocol.QueryStatement, Height: p.committee.Height(), Account: p.Account, Key: protocol.PublicKeyOf(p.Key[:])}
+	p.history = fixture.Must(p.committee.View(&q)).Statement.Entries
+	p.restart()
+	return p.history
+}
+
+func TestPartsAddUpAndNoDevicePaysMoreThanItKnowsToBeLeft(t *testing.T) {
+	s := newSale(t)
+	s.take(s.phone, fixture.Must(s.shop.Invoice(7)), 7)
+	got := s.take(s.phone, s.whole, 600)
+	require.Equal(t, Tally{Asked: 1000, Paid: 600, Parts: 1, Due: 400}, got.Tally)
+	fixture.WantCode(t, errOf(s.phone.payPart(s.whole, 401)), AlreadyPaid)
+	got = s.take(s.tablet, got.Rest, 100)
+	require.EqualValues(t, 300, s.phone.read(got.Rest).Amount)
+	fixture.WantCode(t, errOf(s.phone.payPart(got.Rest, 301)), AlreadyPaid)
+	last := got.Rest
+	require.Equal(t, Collected{Tally: Tally{Asked: 1000, Paid: 1000, Parts: 3}}, s.take(s.phone, last, 300))
+	for _, request := range []string{last, s.whole} {
+		fixture.WantCode(t, errOf(s.phone.payPart(request, 1)), AlreadyPaid)
 	}
+	for _, other := range []string{fixture.Must(s.shop.StandingInvoice(5)), fixture.Must(s.phone.Invoice(5))} {
+		fixture.WantCode(t, errOf(s.shop.Collect(other)), BadInvoice)
+	}
+}
+
+func TestARequestHasADefaultAmountOnlyIfItCountsEveryPartThatThePayerKnowsOf(t *testing.T) {
+	s := newSale(t)
+	unpaid := func(p *phone, invoice string) Unpaid { return fixture.Must(p.Unpaid(p.read(invoice))) }
+	require.Equal(t, Unpaid{Most: protocol.MaxAmount}, unpaid(s.phone, s.whole))
+	require.EqualValues(t, 950, fixture.Must(s.tablet.payPart(s.whole, 50)).Owed) // and the receipt is not shown
+	rest := s.take(s.phone, s.whole, 100).Rest
+	require.Equal(t, Unpaid{100, 900, false}, unpaid(s.phone, rest))
+	require.Equal(t, Unpaid{100, 900, true}, unpaid(s.phone, s.whole))
+	require.Equal(t, Unpaid{50, 900, true}, unpaid(s.tablet, rest))
+	s.phone.sync()
+	s.tablet.sync()
+	s.tablet.statement()
+	require.Equal(t, Unpaid{150, 850, true}, unpaid(s.tablet, rest))
+}
+
+func TestARequestForAnyAmountIsPaidOnce(t *testing.T) {
+	s := newSale(t)
+	request := fixture.Must(s.shop.Invoice(0))
+	require.Zero(t, fixture.Must(s.phone.payPart(request, 5)).Owed)
+	fixture.WantCode(t, errOf(s.phone.payPart(request, 1)), AlreadyPaid)
+}
+
+func TestNothingThatATillRefusedOrDoubtsCountsAsPaid(t *testing.T) {
+	s := newSale(t)
+	s.shop.settle(Confirmed, fixture.Must(s.shop.Receive(s.phone.pay(s.shop, 1).Receipt)))
+	s.phone.committee.Pass(lifetime + day)
+	s.phone.sync()
+	s.shop.sync()
+	real := fixture.Must(s.phone.payPart(s.whole, 1)).Receipt
+	forge := func(seq uint64) string {
+		r, key := fixture.Must(ParseReceipt(real)), ledgertest.NewKey()
+		g, p := r.Grant.Result.Standing, &r.Payment
+		r.Grant.Outcome.Epoch, g.Key, g.Tip = 9, protocol.PublicKeyOf(key), 0
+		p.Key, p.Since, p.Seq, p.Entry.Amount, p.Total = g.Key, 0, seq, 999, 999
+		r.Grant.Path, r.Grant.Outcome.Results = protocol.Path{}, r.Grant.Result.Leaf()
+		p.Sign(s.shop.Ledger, key)
+		return FormatReceipt(r)
+	}
+	tally := func() Tally { return fixture.Must(s.shop.Collect(s.whole)).Tally }
+	s.shop.expectReceive(forge(1), AlreadyReceived)
+	s.shop.expectReceive(real, protocol.OK)
+	require.Equal(t, Tally{Asked: 1000, Paid: 1, Parts: 1, Due: 999}, tally())
+	doubted := fixture.Must(s.shop.Receive(forge(7)))
+	require.Equal(t, Tally{Asked: 1000, Paid: 1, Pending: 999, Parts: 2}, tally())
+	s.shop.settle(Refused, doubted)
+	require.Equal(t, Tally{Asked: 1000, Paid: 1, Parts: 1, Due: 999}, tally())
+}
+
+func TestWhatIsStillOwedStaysInBothHistoriesUntilItIsPaid(t *testing.T) {
+	s := newSale(t)
+	rest := s.take(s.phone, s.whole, 600).Rest
+	open := []OpenBill{{s.shop.Account, FirstRef(s.phone.read(rest).Ref), 400}}
+	for _, p := range []*phone{s.shop, s.phone} {
+		require.Equal(t, open, fixture.Must(p.OpenBills(nil)))
+	}
+	s.shop.settle(Confirmed, fixture.Must(s.shop.Receipts())...)
+	s.phone.committee.Pass(lifetime + day)
+	all := []*phone{s.phone, s.tablet, s.shop, s.otherTill}
+	for _, p := range all {
+		p.sync()
+	}
+	require.Empty(t, fixture.Must(s.shop.OpenBills(nil)), "the rest may be in the part of the history that it lacks")
+	require.Zero(t, s.take(s.tablet, rest, 400).Due, "the first part is not asked for again")
+	require.Empty(t, fixture.Must(s.tablet.OpenBills(nil)))
+	for _, p := range []*phone{s.phone, s.otherTill} {
+		require.Equal(t, open, fixture.Must(p.OpenBills(p.statement())))
+	}
+	s.tablet.sync()
+	for _, p := range all {
+		require.Empty(t, fixture.Must(p.OpenBills(p.statement())))
+	}
+}
+
+func TestATillDoubtsAReceiptThatItsHistoryHasHadForAWhile(t *testing.T) {
+	s := newSale(t)
+	fresh, stale, own := s.phone.pay(s.shop, 1), s.phone.pay(s.shop, 2), fixture.Must(s.phone.payPart(s.whole, 3))
+	s.phone.sync()
+	unsynced := s.phone.pay(s.shop, 4)
+	s.shop.statement()
+	s.shop.expectReceive(fresh.Receipt, protocol.OK) // both have signal, and the payer was quicker
+	s.phone.committee.Pass(showWithin.Std() + time.Second)
+	s.shop.expectPending(stale.Receipt, WrongTill)
+	s.shop.expectReceive(own.Receipt, protocol.OK) // no other till would have called it good
+	s.shop.expectReceive(unsynced.Receipt, protocol.OK)
+
+	s.phone.offset = day
+	postdated := s.phone.pay(s.shop, 5)
+	s.phone.sync()
+	s.shop.statement()
+	s.shop.expectPending(postdated.Receipt, WrongTill)
 }

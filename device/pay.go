@@ -1,10 +1,6 @@
 package device
 
-import (
-	"encoding/binary"
-
-	"ferrowmere.coop/tallyline/protocol"
-)
+import "ferrowmere.coop/tallyline/protocol"
 
 // A Bill says what to pay.
 type Bill struct {
@@ -15,7 +11,7 @@ type Bill struct {
 	// Committees is how many committees the payee knows of, or 0 if it has not
 	// said. It decides which handovers the receipt carries.
 	Committees uint32
-	// Single says that Ref names a request which is to be paid only once.
+	// Single says that Ref names a request which is to be paid only once, whole or in parts.
 	Single bool
 }
 
@@ -23,15 +19,17 @@ type Bill struct {
 type Paid struct {
 	Seq       uint64
 	Remaining protocol.Amount
-	Receipt   string // empty from Spend
+	Receipt   string          // empty from Spend
+	Owed      protocol.Amount // what is left of a bill that is paid in parts
 }
 
 // Pay saves a spend, and returns its receipt. It refuses with
-// protocol.OverGrant, GrantExpired, AlreadyPaid or protocol.Lost, and never
+// protocol.OverGrant, GrantExpired, AlreadyPaid or the reason that it has stopped, and never
 // waits for the network.
 func (d *Device) Pay(bill Bill) (Paid, error) {
+	history := d.history(bill.Single)
 	return get(d, func() (Paid, error) {
-		e, err := d.approve(bill)
+		e, err := d.approve(bill, history)
 		if err != nil {
 			return Paid{}, err
 		}
@@ -42,15 +40,18 @@ func (d *Device) Pay(bill Bill) (Paid, error) {
 			return Paid{}, err
 		}
 		paid := d.spend(e)
-		paid.Receipt = receipt
+		if paid.Receipt = receipt; bill.Single {
+			paid.Owed = d.unpaid(bill, history).Most
+		}
 		return paid, nil
 	})
 }
 
 // Spend is Pay with no receipt, and so with no signature.
 func (d *Device) Spend(bill Bill) (Paid, error) {
+	history := d.history(bill.Single)
 	return get(d, func() (Paid, error) {
-		e, err := d.approve(bill)
+		e, err := d.approve(bill, history)
 		if err != nil {
 			return Paid{}, err
 		}
@@ -58,31 +59,18 @@ func (d *Device) Spend(bill Bill) (Paid, error) {
 	})
 }
 
-// Check says why Pay would refuse a bill. Like a refusal, it makes the device ask for more at its next sync.
-func (d *Device) Check(bill Bill) error {
-	return d.do(func() error {
-		_, err := d.approve(bill)
-		return err
-	})
-}
-
-// approve returns the entry that would pay a bill, or says why there is none.
-func (d *Device) approve(bill Bill) (protocol.Entry, error) {
+// approve returns the entry that would pay a bill, or says why there is none. A refusal changes nothing.
+func (d *Device) approve(bill Bill, history []protocol.Line) (protocol.Entry, error) {
 	e := protocol.Entry{To: bill.To, Amount: bill.Amount, Time: d.Clock.entryTime(), Ref: bill.Ref, Refund: bill.Refund}
 	if err := d.usable(); err != nil {
 		return e, err
 	}
-	if err := d.checkUnpaid(bill); err != nil {
-		return e, err
-	}
-	if d.Lost {
-		return e, protocol.Lost.Err()
+	if u := d.unpaid(bill, history); e.Amount > u.Most && u.Earlier > 0 {
+		return e, protocol.Errorf(AlreadyPaid, "%s of this bill is paid already, and at most %s is left; show the earlier receipts again", u.Earlier, u.Most)
 	}
 	if err := e.Check(); err != nil || e.Amount <= d.remaining() {
 		return e, err
 	}
-	d.Shortfall = min(d.Shortfall+e.Amount, protocol.MaxAmount)
-	d.unsaved = binary.AppendVarint(append(d.unsaved, partRefused), int64(d.Shortfall))
 	switch {
 	case d.expired():
 		return e, errExpired
@@ -91,19 +79,6 @@ func (d *Device) approve(bill Bill) (protocol.Entry, error) {
 	}
 	return e, protocol.Errorf(protocol.OverGrant,
 		"this device has %s left of its grant, which does not cover %s; sync for a refill", d.remaining(), e.Amount)
-}
-
-// checkUnpaid refuses a single request that one of the entries still kept has paid.
-func (d *Device) checkUnpaid(bill Bill) error {
-	if !bill.Single {
-		return nil
-	}
-	for seq, e := range d.log.all() {
-		if e.To == bill.To && e.Ref == bill.Ref && d.progress(seq) != Refused {
-			return protocol.Errorf(AlreadyPaid, "entry %d has paid %s of this request already; show its receipt again, and ask for a new request for any more", seq, e.Amount)
-		}
-	}
-	return nil
 }
 
 func (d *Device) spend(e protocol.Entry) Paid {
@@ -137,16 +112,25 @@ type Payment struct {
 	Why protocol.Code `json:"why,omitzero"`
 }
 
+// Problem tells a payer why a payment was refused. It is nil for any other.
+func (p Payment) Problem() error {
+	switch p.Why {
+	case Bounced:
+		return protocol.Errorf(Bounced, "there was no account %s, so the %s of entry %d came back to yours", p.To, p.Amount, p.Seq)
+	case RestoredCopy:
+		return protocol.Errorf(RestoredCopy, "another copy of this device had used the number of entry %d, so its %s never reached %s", p.Seq, p.Amount, p.To)
+	}
+	return nil
+}
+
 // Payments lists the spends that are not confirmed yet, and those among the
 // last Config.Recent entries that are, oldest first.
 func (d *Device) Payments() ([]Payment, error) {
 	return get(d, func() (list []Payment, _ error) {
 		for seq, e := range d.log.all() {
 			p := Payment{Seq: seq, Entry: e, Progress: d.progress(seq)}
-			if p.Progress == Refused && seq > d.Confirmed {
-				p.Why = RestoredCopy
-			} else if p.Progress == Refused {
-				p.Why = Bounced
+			if p.Progress == Refused {
+				p.Why = d.whyRefused(seq)
 			}
 			list = append(list, p)
 		}

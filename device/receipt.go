@@ -44,10 +44,12 @@ func ParseReceipt(text string) (*protocol.Receipt, error) {
 // Receipt makes the receipt of an unconfirmed spend again.
 func (d *Device) Receipt(seq uint64) (string, error) {
 	return get(d, func() (string, error) {
-		if err := d.usable(); err != nil {
+		if err := d.enrolled(); err != nil {
 			return "", err
 		}
 		switch {
+		case d.progress(seq) == Refused && seq > d.Confirmed:
+			return "", errRestoredCopy
 		case seq > 0 && seq <= d.Confirmed:
 			return "", protocol.Errorf(protocol.AlreadyConfirmed, "the committee has entry %d, so it needs no receipt; the statement says what came of it", seq)
 		case seq > 0 && seq <= d.log.end.Seq && d.Grant.Request == 0:

@@ -76,7 +76,7 @@ func TestASettledReceiptIsNeverANewPaymentThoughItIsForgotten(t *testing.T) {
 	shop.sync()
 	fixture.WantCode(t, shop.compact(), protocol.OK)
 	shop.restart()
-	shop.expectReceive(receipt, OldReceipt)
+	shop.expectReceive(receipt, AlreadyReceived)
 	if list := fixture.Must(shop.Receipts()); len(list) != 0 {
 		t.Fatalf("still keeps %+v", list)
 	}

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"slices"
 	"time"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -29,8 +30,8 @@ var causes = map[protocol.Code]string{
 	protocol.UnknownCommittee: "this device has missed a change of committee, so it cannot tell it from a forgery",
 	protocol.LostGrant:        "the committee may have gone on without the payer's grant, after losing part of its records",
 	ReceiptExpired:            "the payer's grant seems to have run out, or one of your clocks is wrong",
-	WrongTill:                 "it answers a request from another of your devices, which may have accepted it already",
-	RestoredTill:              "this device was restored from a backup, and may have taken this same receipt before; being confirmed will not show that it is new, so check its date",
+	WrongTill:                 "another of your devices may have accepted it already, since it answers that one's request or has been in your history for a while",
+	RestoredCopy:              "this device was restored from a backup, and may have taken this same receipt before; being confirmed will not show that it is new, so check its date",
 	NewAccount:                "your account is newer than the payer's grant, so it may have been made before there was an account to pay",
 
 	protocol.Forked:        "the payer's device signed another entry with the same number, and that one was confirmed",
@@ -70,8 +71,11 @@ func (r Received) Refunding() Bill { return Bill{To: r.From, Amount: r.Amount, R
 
 // Is reports whether a line of the payee's statement is this very spend.
 func (r Received) Is(line *protocol.Line) bool {
-	return line != nil && line.Kind == protocol.MovedBySpend && r.SpendID == protocol.SpendID{Device: line.Device, Seq: line.Seq} &&
-		r.Entry == protocol.Entry{To: line.To, Amount: line.Amount, Time: line.Time, Ref: line.Ref, Refund: line.Refund}
+	return line != nil && line.Kind == protocol.MovedBySpend && r.SpendID == protocol.SpendID{Device: line.Device, Seq: line.Seq} && r.Entry == entryOf(line)
+}
+
+func entryOf(line *protocol.Line) protocol.Entry {
+	return protocol.Entry{To: line.To, Amount: line.Amount, Time: line.Time, Ref: line.Ref, Refund: line.Refund}
 }
 
 // Receive checks a receipt's text with no network, and keeps it until the
@@ -85,13 +89,14 @@ func (d *Device) Receive(text string) (Received, error) {
 	if err != nil {
 		return Received{}, err
 	}
+	history := d.history(true)
 	return get(d, func() (Received, error) {
-		if d.Device == 0 {
-			return Received{}, errNotEnrolled
+		if err := d.enrolled(); err != nil {
+			return Received{}, err
 		}
 		p := &receipt.Payment
 		r := Received{SpendID: p.ID(), From: receipt.Grant.Result.Standing.Account, Entry: p.Entry, signer: protocol.HashOf(p.Key[:]).Mark()}
-		if r.Why, err = d.doubt(receipt); err != nil {
+		if r.Why, err = d.doubt(receipt, d.paidBefore(r, history)); err != nil {
 			return Received{}, err
 		} else if r.Why != protocol.OK {
 			r.Progress = Pending
@@ -101,7 +106,9 @@ func (d *Device) Receive(text string) (Received, error) {
 		}
 		k := &kept{Received: r, at: d.Clock.Age, handIn: protocol.Command{HandIn: p}.Encode(d.Ledger)}
 		if err := d.acceptable(r); err != nil {
-			d.keepRival(k, protocol.CodeOf(err))
+			if protocol.CodeOf(err) == protocol.Forked {
+				d.keepRival(k)
+			}
 			return Received{}, err
 		}
 		if r.Why == protocol.UnknownCommittee {
@@ -113,8 +120,17 @@ func (d *Device) Receive(text string) (Received, error) {
 	})
 }
 
+// showWithin is how long a payer may take to show a receipt. One with signal is often in the payee's history by then.
+const showWithin = protocol.Period(10 * time.Minute / time.Millisecond)
+
+// paidBefore reports whether the account's history has a payment that is not being made just now.
+func (d *Device) paidBefore(r Received, history []protocol.Line) bool {
+	age := protocol.Period(d.ledgerTime()) - protocol.Period(r.Time*1000)
+	return max(age, -age) > showWithin && slices.ContainsFunc(history, func(line protocol.Line) bool { return r.Is(&line) })
+}
+
 // doubt verifies a receipt, and says why it cannot be called good, if it cannot.
-func (d *Device) doubt(receipt *protocol.Receipt) (protocol.Code, error) {
+func (d *Device) doubt(receipt *protocol.Receipt, paidBefore bool) (protocol.Code, error) {
 	_ = d.follow(receipt.Handovers) // VerifyReceipt says what is wrong with them, if anything
 	_, expires, err := d.roster.VerifyReceipt(receipt)
 	ref := receipt.Payment.Entry.Ref
@@ -125,10 +141,10 @@ func (d *Device) doubt(receipt *protocol.Receipt) (protocol.Code, error) {
 		return protocol.OK, err
 	case d.ledgerTime() >= expires:
 		return ReceiptExpired, nil
-	case till != 0 && till != d.Device:
+	case till != d.Device && (till != 0 || paidBefore):
 		return WrongTill, nil
-	case receipt.Grant.Outcome.Height <= d.Till.Missed && !d.asked(ref):
-		return RestoredTill, nil
+	case d.Life == copied:
+		return RestoredCopy, nil
 	case receipt.Grant.Result.Standing.Accounts <= d.Account && !d.asked(ref):
 		return NewAccount, nil
 	}
@@ -146,10 +162,10 @@ func (d *Device) acceptable(r Received) error {
 		return seen.Problem()
 	case seen != nil && seen.Progress == Pending:
 		return protocol.Errorf(AlreadyReceived, "this is not a new payment: it was shown before, and %v", seen.Doubt())
-	case seen != nil && seen.Why != OldReceipt:
+	case seen != nil:
 		return protocol.Errorf(AlreadyReceived, "this receipt was received before; it is not a new payment, and need not be paid again")
 	case r.Seq <= d.inbox.forgotten[r.Device]:
-		return protocol.Errorf(OldReceipt, "this is not a new payment, so do not accept it: its number was used long ago, and only the statement shows whether it was paid")
+		return protocol.Errorf(AlreadyReceived, "this is not a new payment, so do not accept it: its number was used long ago, and only the statement shows whether it was paid")
 	}
 	return nil
 }
@@ -164,9 +180,7 @@ func (d *Device) keep(k *kept) {
 func (d *Device) Receipts() ([]Received, error) {
 	return get(d, func() (list []Received, _ error) {
 		for _, k := range d.inbox.sorted() {
-			if k.Why != OldReceipt {
-				list = append(list, k.Received)
-			}
+			list = append(list, k.Received)
 		}
 		return list, nil
 	})
@@ -230,6 +244,7 @@ func (d *Device) Settle(asOf protocol.Time, payments []Received) error {
 			settled.From, settled.Progress, settled.Why = r.From, r.Progress, r.Why
 			if r.Progress == Refused {
 				settled.handIn = k.handIn // the payee's evidence
+				d.notify(Notice{ReceiptRefused, r.Why, k.Amount, r.From, k.SpendID})
 			}
 			d.keep(&settled)
 		}

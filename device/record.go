@@ -17,7 +17,7 @@ const (
 	partCore                 // the core, and the sequence number of the log's base
 	partEntry                // an entry, its time as a step from the one before
 	partClock                // the step of Clock.Wall since it was last saved
-	partRefused              // the new Shortfall
+	partNotice               // a noticeHeader, then blobs: Kind, Why
 	partProof                // a blob: the grant's confirmation
 	partHandover             // a blob: a handover
 	partReceived             // a receivedHeader, then blobs: the entry, Name, Why, the hand-in
@@ -67,8 +67,8 @@ func (d *Device) save() error {
 	}
 	d.noteClock()
 	// Rewriting only when most of the storage is dead keeps the cost linear.
-	const coreSize, handoverSize = 600, 2000
-	live := coreSize + len(d.proof) + len(d.log.data) + d.inbox.size + handoverSize*int(d.roster.Epoch())
+	const coreSize, handoverSize, noticeSize = 600, 2000, 50
+	live := coreSize + len(d.proof) + len(d.log.data) + d.inbox.size + noticeSize*len(d.notices) + handoverSize*int(d.roster.Epoch())
 	if d.stored += len(d.unsaved); d.stored > 2*live {
 		return d.compact()
 	}
@@ -91,6 +91,9 @@ func (d *Device) compact() error {
 	d.noteProof()
 	record := appendHandovers(d.unsaved, d.roster.HandoversSince(0))
 	record = d.appendStrays(d.inbox.appendParts(record))
+	for _, n := range d.notices {
+		record = n.appendPart(record)
+	}
 	d.unsaved, d.stored = nil, len(record)
 	return d.storage.Replace(record)
 }
@@ -152,8 +155,8 @@ func (s *state) readPart(r *reader) {
 		}
 	case partClock:
 		s.moveClock(s.Clock.Wall + protocol.Time(r.number()))
-	case partRefused:
-		s.Shortfall = protocol.Amount(r.number())
+	case partNotice:
+		s.readNotice(r)
 	case partProof:
 		s.proof = r.blob()
 	case partHandover:
@@ -180,7 +183,7 @@ func (s *state) readPart(r *reader) {
 func (s *state) readCore(r *reader) {
 	r.fixed(&s.core)
 	switch base := uint64(r.number()); {
-	case r.err != nil || base > s.log.end.Seq:
+	case r.err != nil || base > s.log.end.Seq || s.Life > lost:
 		r.fail(errGarbled)
 	case s.Ledger != s.roster.Ledger:
 		r.fail(protocol.Errorf(protocol.WrongLedger, "this device belongs to another ledger; check the charter"))

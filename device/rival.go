@@ -1,20 +1,12 @@
 package device
 
-import "ferrowmere.coop/tallyline/protocol"
-
 // A payee who is shown two spends with one number refuses the second, and keeps it: it proves the fork.
 
-func (d *Device) keepRival(second *kept, refusal protocol.Code) {
-	switch first := d.inbox.byID[second.key()]; {
-	case refusal == protocol.Forked && len(first.rival) == 0:
+func (d *Device) keepRival(second *kept) {
+	if first := d.inbox.byID[second.key()]; len(first.rival) == 0 {
 		both := *first
 		both.rival = second.handIn
 		d.keep(&both)
-	case refusal == OldReceipt && first == nil:
-		// Only the committee can tell whether it is a fork. This stands in for the forgotten receipt, and is never listed.
-		standIn := kept{Received: second.Received, at: second.at, rival: second.handIn}
-		standIn.Progress, standIn.Why = Confirmed, OldReceipt
-		d.keep(&standIn)
 	}
 }
 

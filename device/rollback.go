@@ -36,8 +36,8 @@ func (d *Device) rejoin(f *protocol.Confirmation) error {
 		return nil
 	}
 	defer d.noteCore()
-	if d.Stranded = s.Tip < d.log.base.Seq; d.Stranded {
-		return errStranded
+	if s.Tip < d.log.base.Seq {
+		return d.stop(stranded)
 	}
 	d.doubtSpends()
 	d.Confirmed, d.Epoch, d.Grant = min(d.Confirmed, s.Tip), f.Outcome.Epoch, grant{}

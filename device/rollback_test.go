@@ -81,7 +81,7 @@ func TestADeviceThatNoLongerHasWhatTheLedgerLostStops(t *testing.T) {
 	payer, answer := rolledBack(t)
 	fixture.WantCode(t, errOf(payer.Adopt(answer(protocol.Gap, 1, 0, 1))), Stranded)
 	payer.expectStopped(answer(protocol.OK, 1, 3, 2), Stranded)
-	require.True(t, fixture.Must(payer.Status()).Stranded)
+	require.True(t, fixture.Must(payer.Status()).Stopped == Stranded)
 }
 
 func TestAReceiptsTailReachesBackToItsGrantThoughLaterEntriesAreConfirmed(t *testing.T) {

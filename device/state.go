@@ -2,7 +2,6 @@ package device
 
 import (
 	"crypto/ed25519"
-	"math"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -11,11 +10,12 @@ import (
 // change in unsaved; record.go has the format.
 type state struct {
 	core
-	log    log
-	proof  []byte // the encoded confirmation of Grant, which receipts show; with no grant, the latest
-	inbox  inbox
-	strays map[uint64]Progress // by sequence number; see bounce.go
-	roster *protocol.Roster
+	log     log
+	proof   []byte // the encoded confirmation of Grant, which receipts show; with no grant, the latest
+	inbox   inbox
+	strays  map[uint64]Progress // by sequence number; see bounce.go
+	notices []Notice
+	roster  *protocol.Roster
 
 	unsaved    []byte // the record that the operation under way will write
 	savedClock clock
@@ -29,15 +29,8 @@ type core struct {
 	Key     [ed25519.PrivateKeySize]byte
 	Account protocol.AccountID
 	Device  protocol.DeviceID
-	Copy    bool
-	Lost    bool // it knows that it was reported lost, or has retired
-	// Stranded says that the ledger has gone on without entries that the device no longer has.
-	Stranded bool
-	// RestoredAt is the next entry's number when the device last found that it is a
-	// restored backup, though perhaps one that lacks no entry; see restored.
-	RestoredAt uint64
-	Stamp      int64 // its storage's, if that is Stamped
-	Till       till
+	Life    life
+	Stamp   int64 // its storage's, if that is Stamped
 
 	Clock clock
 	Heard stopwatch // since the last certified time that it heard
@@ -47,8 +40,7 @@ type core struct {
 	Epoch     uint32             // of the last answer
 	Accounts  protocol.AccountID // a spend after Confirmed to a lower id cannot bounce
 	Grant     grant
-	Want      protocol.Amount // what the member asked it to carry, or 0
-	Shortfall protocol.Amount // refused since the last request
+	Want      protocol.Amount // what the member asked it to carry, or Automatic
 	Habits    habits
 
 	Deferring  bool // it has left receipts to their payers at every sync since DeferredAt
@@ -62,14 +54,30 @@ type core struct {
 	Released uint64 // it has given up some or all of the grants won by requests up to this one
 }
 
-// A till is what tells a restored backup which receipts its original may have taken.
-type till struct {
-	Missed uint64  // those on grants up to this height, at which it knew that it was restored
-	Salt   [8]byte // unless they answer an invoice made since; see tillTag
-}
+// A life says whether a device is in use or, if not, why it has stopped. It only ever moves down this list.
+type life uint8
 
-// unknownHeight is till.Missed until the device has heard from the committee.
-const unknownHeight = math.MaxUint64
+const (
+	inUse    life = iota
+	copied        // it is a copy or a restored backup, or another such has been in use
+	stranded      // the ledger has gone on without entries that the device no longer has
+	lost          // it was reported lost, or has retired
+)
+
+// stoppedBy has the refusal that each life gives to a payment.
+var stoppedBy = [...]error{inUse: nil, copied: errRestoredCopy, stranded: errStranded, lost: protocol.Lost.Err()}
+
+// stop ends the device's paying for good, and returns the reason. It still hands over its log, and settles its receipts.
+func (s *state) stop(as life) error {
+	if as > s.Life {
+		if s.Life == inUse {
+			s.notify(Notice{Kind: DeviceStopped, Why: protocol.CodeOf(stoppedBy[as]), Amount: max(0, s.Grant.left(s.log.end))})
+		}
+		s.Life = as
+		s.noteCore()
+	}
+	return stoppedBy[as]
+}
 
 // A grant is the Standing that the device pays from. With no Request it is none.
 type grant struct {
@@ -100,7 +108,7 @@ func (g *grant) left(p position) protocol.Amount {
 func (s *state) expired() bool { return s.Grant.Request != 0 && s.timeLeft() <= 0 }
 
 func (s *state) remaining() protocol.Amount {
-	if s.expired() || s.Copy || s.Lost || s.Stranded {
+	if s.expired() || s.Life != inUse {
 		return 0
 	}
 	return max(0, s.Grant.left(s.log.end))

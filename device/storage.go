@@ -29,6 +29,6 @@ type Storage interface {
 
 // A Stamped Storage can tell a copy of itself from the original.
 type Stamped interface {
-	// Stamp returns a number that writes leave as it is, and that a copy does not share.
+	// Stamp returns a number that writes leave as it is, and that a copy does not share, or 0 if it cannot tell.
 	Stamp() int64
 }

@@ -17,23 +17,26 @@ type Offer struct {
 	More bool
 }
 
-// SetWant records the allowance that the member asks for, which goes with every
-// request until it is changed. The device then carries just that, as far as the
-// credit goes. 0 leaves it to its habits.
+// Automatic leaves what a device carries to its habits.
+const Automatic protocol.Amount = -1
+
+// ParseWant reads an amount to carry, or "auto".
+func ParseWant(text string) (protocol.Amount, error) {
+	if text == "auto" {
+		return Automatic, nil
+	}
+	return protocol.ParseAmount(text)
+}
+
+// SetWant records what the member asks the device to carry, until it is changed: just that
+// amount, as far as the credit goes, or Automatic. A device that is to carry 0 carries nothing.
 func (d *Device) SetWant(want protocol.Amount) error {
 	return d.do(func() error { return d.setWant(want) })
 }
 
-func checkWant(want protocol.Amount) error {
-	if want < 0 || want > protocol.MaxAmount {
-		return protocol.Errorf(protocol.BadAmount, "a device can ask for at most %s", protocol.MaxAmount)
-	}
-	return nil
-}
-
 func (d *Device) setWant(want protocol.Amount) error {
-	if err := checkWant(want); err != nil {
-		return err
+	if want < Automatic || want > protocol.MaxAmount {
+		return errWant
 	}
 	d.Want = want
 	d.noteCore()
@@ -41,48 +44,48 @@ func (d *Device) setWant(want protocol.Amount) error {
 }
 
 // Ask offers the unconfirmed entries with a new request for a refill. A want
-// other than 0 is as for SetWant. Ask adds nothing to the log, so a request that
+// other than 0 is first set, as by SetWant. Ask adds nothing to the log, so a request that
 // reaches nobody leaves the device able to pay all that it could before.
 func (d *Device) Ask(want protocol.Amount) (Offer, error) {
 	return get(d, func() (Offer, error) {
-		err := d.usable()
+		err := d.enrolled()
 		if err == nil && want != 0 {
 			err = d.setWant(want)
 		}
 		if err != nil {
 			return Offer{}, err
 		}
-		return d.ask(d.Want), nil
+		return d.ask(0), nil
 	})
 }
 
-// AskToPay is Ask for enough to make a payment. The amount holds for this request only.
+// AskToPay is Ask, and also for enough to make a payment. Neither the device nor the ledger remembers the amount.
 func (d *Device) AskToPay(amount protocol.Amount) (Offer, error) {
 	return get(d, func() (Offer, error) {
-		if err := cmp.Or(d.usable(), checkWant(amount)); err != nil {
+		if err := cmp.Or(d.usable(), (&protocol.Entry{Amount: amount}).Check()); err != nil {
 			return Offer{}, err
 		}
-		return d.ask(max(amount, d.Want, d.remaining())), nil
+		return d.ask(amount), nil
 	})
 }
 
-func (d *Device) ask(want protocol.Amount) Offer {
+func (d *Device) ask(fetch protocol.Amount) Offer {
 	defer d.noteCore()
 	d.noteHabits()
-	if d.log.end.Seq-d.Confirmed > protocol.MaxSegmentEntries {
+	if d.log.end.Seq-d.Confirmed > protocol.MaxSegmentEntries || d.Life == copied || d.Life == stranded {
 		return d.offer(protocol.Request{})
 	}
 	d.LastRequest++
 	*d.request(d.LastRequest) = request{Number: d.LastRequest, At: d.Clock.Wall}
-	r := d.claim(want)
-	r.Number = d.LastRequest
+	r := d.claim()
+	r.Number, r.Fetch = d.LastRequest, fetch
 	return d.offer(r)
 }
 
 // Report offers the unconfirmed entries, and asks for nothing.
 func (d *Device) Report() (Offer, error) {
 	return get(d, func() (Offer, error) {
-		if err := d.usable(); err != nil {
+		if err := d.enrolled(); err != nil {
 			return Offer{}, err
 		}
 		return d.offer(protocol.Request{}), nil
@@ -109,7 +112,7 @@ func (d *Device) offer(r protocol.Request) Offer {
 // the credit back once the next offer is confirmed.
 func (d *Device) Surrender() error {
 	return d.do(func() error {
-		if err := d.usable(); err != nil {
+		if err := d.usable(); err != nil && d.Life != lost {
 			return err
 		}
 		d.surrender()
@@ -126,30 +129,26 @@ func (d *Device) surrender() {
 // Retire stops the device for good, once the committee has it as lost.
 func (d *Device) Retire() error {
 	return d.do(func() error {
-		d.Lost = true
+		d.Life = lost
 		d.noteCore()
 		return nil
 	})
 }
 
-// GiveBack gives back what the device can pay beyond keep, and returns how much
-// that was. It is for straight after the answer that advised it.
-func (d *Device) GiveBack(keep protocol.Amount) (protocol.Amount, error) {
+// GiveBack gives back what the device can pay beyond an answer's advice, and returns how much that
+// was. The advice holds only for the request that it answers, and only until the device makes another.
+func (d *Device) GiveBack(advice *protocol.Standing) (protocol.Amount, error) {
 	return get(d, func() (protocol.Amount, error) {
-		// A device that has had to refuse payments since knows better than the advice.
-		spare := d.remaining() - max(0, keep, d.Shortfall)
-		if spare <= 0 || d.restored() {
+		spare := d.remaining() - advice.Keep
+		if spare <= 0 || advice.Granted != d.Grant.Request || advice.Granted != d.LastRequest {
 			return 0, nil
 		}
 		d.Released, d.Grant.Allowance = d.Grant.Request, d.Grant.Allowance-spare
+		d.notify(Notice{Kind: GaveBack, Amount: spare})
 		d.noteCore()
 		return spare, nil
 	})
 }
-
-// restored reports whether the device has found that it is a backup, and has not paid since. It then
-// takes no advice to give back: its original may have spent that, and the payee would have to wait.
-func (d *Device) restored() bool { return d.log.end.Seq < d.RestoredAt }
 
 // Adopt takes in the answer to an offer. The caller must have verified the
 // confirmation; it may be late, repeated or out of order.
@@ -166,15 +165,14 @@ func (d *Device) Adopt(f *protocol.Confirmation) (Status, error) {
 
 func (d *Device) adopt(f *protocol.Confirmation) error {
 	s := f.Result.Standing
-	if err := d.usable(); err != nil {
+	if err := d.enrolled(); err != nil {
 		return err
 	}
 	if s == nil || s.Device != d.Device || s.Key != protocol.PublicKeyOf(d.Key[:]) {
 		return protocol.Errorf(protocol.BadProof, "the confirmation is not about this device")
 	}
 	if s.Lost {
-		d.Lost = true
-		d.noteCore()
+		_ = d.stop(lost)
 	}
 	if code := f.Result.Code; (code == protocol.Ahead || code == protocol.Gap) && (s.Tip < d.Confirmed || s.Request < d.Basis.Request) {
 		return d.rejoin(f)
@@ -185,24 +183,18 @@ func (d *Device) adopt(f *protocol.Confirmation) error {
 	defer d.noteCore()
 	tip := d.log.at(min(s.Tip, d.log.end.Seq))
 	if tip.Seq != s.Tip || s.Tip > 0 && protocol.HeadMark(tip.Head) != s.TipMark {
-		d.noteRestored(f.Outcome.Height)
 		return d.stopAsCopy(s.Tip)
 	} else if f.Result.Code == protocol.Forked { // from spends that wait, some of which may be its own
-		d.noteRestored(f.Outcome.Height)
 		return d.stopAsCopy(d.log.end.Seq + 1)
 	}
-	d.noteStrays(s)
-	d.Confirmed = s.Tip
+	d.confirm(s)
 	if f.Outcome.Time > d.Heard.Time {
 		d.Heard = stopwatch{Time: f.Outcome.Time, Wall: d.Clock.Wall}
 		d.inbox.forgetOld(d.Heard.Time)
 	}
-	if d.Till.Missed == unknownHeight {
-		d.Till.Missed = f.Outcome.Height
-	}
-	if s.Request > d.LastRequest || d.wonBeforeAsking(f) {
-		d.noteRestored(f.Outcome.Height)
-		d.closeRequests(s.Request) // what they won is its original's, and of no known age
+	if s.Request > d.LastRequest { // another copy has made that request
+		_ = d.stop(copied)
+		d.closeRequests(s.Request)
 	}
 	d.updateGrant(f, tip)
 	d.closeRequests(s.Request)
@@ -213,22 +205,17 @@ func (d *Device) adopt(f *protocol.Confirmation) error {
 // updateGrant takes in what an answer says of the grant.
 func (d *Device) updateGrant(f *protocol.Confirmation, tip position) {
 	switch s, before := f.Result.Standing, d.Grant; {
+	case d.Life == copied: // it neither pays nor gives back, and keeps its grant only to show receipts again
 	case d.Grant.Request == 0 && s.Granted <= d.Released, s.Granted < d.Grant.Request: // it tells of a grant that is given up, or renewed
 	case isOver(f):
+		if left := d.Grant.left(d.log.end); left > 0 && d.Life == inUse {
+			d.notify(Notice{Kind: GaveBack, Why: f.Result.Code, Amount: left})
+		}
 		d.surrender()
 	default:
 		d.takeGrant(f, tip)
 		d.Grant.Ended = d.Grant.Request != 0 && f.Outcome.Time >= s.Expires || before.Ended && before.Request == d.Grant.Request
 	}
-}
-
-// wonBeforeAsking reports whether a grant is older than the request that it answers.
-// The device is then a backup, and has used a number that its original had used.
-func (d *Device) wonBeforeAsking(f *protocol.Confirmation) bool {
-	s := f.Result.Standing
-	asked := d.request(s.Granted)
-	waited, age := protocol.Period(d.Clock.Wall-asked.At), protocol.Period(f.Outcome.Time-s.Expires)+d.lifetime()
-	return s.Granted > 0 && s.Granted == d.LastRequest && asked.Number == s.Granted && waited >= 0 && age > waited+minLag
 }
 
 // isOver reports whether an answer tells of a grant that can be of no more use to the device.
@@ -264,6 +251,6 @@ func (d *Device) closeRequests(highest uint64) {
 			d.Requests[i] = request{}
 		}
 	}
-	// A backup that is behind only in its requests can carry on from here.
+	// A copy that retires must give up what its original has won too.
 	d.LastRequest = max(d.LastRequest, highest)
 }

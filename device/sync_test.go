@@ -124,11 +124,13 @@ func TestALogOfAnyLengthSyncsAndIsThenCompactedAway(t *testing.T) {
 	}
 }
 
-func TestADeviceGivesBackAsAdvisedUnlessItHasHadToRefuseMore(t *testing.T) {
+func TestAdviceToGiveBackHoldsOnlyUntilTheNextRequest(t *testing.T) {
 	c, payer, _ := newPair(t)
-	fixture.Must(payer.GiveBack(600))
-	payer.expectRefusal(700, protocol.OverGrant)
-	fixture.Must(payer.GiveBack(300))
+	payer.giveBack(600)
+	advice := &protocol.Standing{Granted: payer.Grant.Request, Keep: 300}
+	fixture.Must(payer.AskToPay(500))
+	require.Zero(t, fixture.Must(payer.GiveBack(advice)))
+	require.Zero(t, fixture.Must(payer.GiveBack(&protocol.Standing{Granted: payer.LastRequest})), "it has not won that grant")
 	payer.expectRemaining(600)
 	c.Confirm(fixture.Must(payer.Report()).Command)
 	if free := c.Account(payer.Account).Free; free != 400 {
@@ -143,10 +145,23 @@ func TestADeviceAsksForWhatItsMemberWantedUntilThatIsChanged(t *testing.T) {
 		return fixture.Must(protocol.DecodeCommand(c.Founding.Ledger, fixture.Must(payer.Ask(want)).Command)).Sync.Request.Want
 	}
 	got := []protocol.Amount{asked(800), asked(0), asked(300), asked(0)}
-	fixture.WantCode(t, payer.SetWant(-1), protocol.BadAmount)
+	fixture.WantCode(t, payer.SetWant(-2), protocol.BadAmount)
 	fixture.WantCode(t, payer.SetWant(0), protocol.OK)
 	if got = append(got, asked(0)); !slices.Equal(got, []protocol.Amount{800, 800, 300, 300, 0}) {
 		t.Fatalf("it asked for %d", got)
+	}
+}
+
+func TestToCarryNothingIsNotAutomatic(t *testing.T) {
+	c, payer, _ := newPair(t)
+	for _, want := range []string{"0", "auto"} {
+		require.NoError(t, payer.SetWant(fixture.Must(ParseWant(want))))
+		payer.restart()
+		answer := payer.ask()
+		fixture.Must(payer.Adopt(answer))
+		fixture.Must(payer.GiveBack(answer.Result.Standing))
+		require.Equal(t, protocol.OK, payer.ask().Result.Code)
+		require.Equal(t, want == "0", c.Account(payer.Account).Escrow == 0)
 	}
 }
 
@@ -178,7 +193,7 @@ func TestARestoredCopyStopsPaying(t *testing.T) {
 			_, err := restored.Adopt(restored.ask())
 			fixture.WantCode(t, err, RestoredCopy)
 			restored.expectStopped(payer.ask(), RestoredCopy)
-			require.True(t, fixture.Must(restored.Status()).Copy)
+			require.True(t, fixture.Must(restored.Status()).Stopped == RestoredCopy)
 			if list := fixture.Must(restored.Payments()); diverge && list[0].Progress != Refused {
 				t.Fatalf("payments: %+v", list)
 			}
@@ -216,7 +231,7 @@ func TestALateAnswerBringsBackNothingThatWasGivenBack(t *testing.T) {
 	c, payer, shop := newPair(t)
 	answer := payer.ask()
 	fixture.Must(payer.Adopt(answer))
-	fixture.Must(payer.GiveBack(30))
+	payer.giveBack(30)
 	payer.pay(shop, 10)
 	payer.restart()
 	fixture.Must(payer.Adopt(answer))
@@ -238,7 +253,7 @@ func TestAReleaseKeepsWhatTheSpendsBeyondItsSegmentNeed(t *testing.T) {
 
 func TestADeviceWhoseCopyGaveBackMoreStopsPayingAndStillHandsOver(t *testing.T) {
 	c, payer, shop := newPair(t)
-	fixture.Must(payer.GiveBack(900))
+	payer.giveBack(900)
 	twin := payer.backup()
 	require.NoError(t, twin.Surrender())
 	payer.pay(shop, 100)
@@ -257,7 +272,7 @@ func TestAStoppedCopyDoubtsWhatItsOriginalMayHaveTaken(t *testing.T) {
 	shop.sync()
 	_, err := twin.Adopt(twin.ask())
 	fixture.WantCode(t, err, RestoredCopy)
-	twin.expectPending(receipt, RestoredTill)
+	twin.expectPending(receipt, RestoredCopy)
 }
 
 func TestASurrenderClosesEveryOpenRequest(t *testing.T) {

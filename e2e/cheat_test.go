@@ -29,7 +29,7 @@ func TestCheatIsBarredItsPayeeIsToldAndItsSiblingGoesOn(t *testing.T) {
 	// Each cheat pays 20.00 honestly, which is confirmed, and returns a second receipt.
 	for why, cheat := range map[string]func(w *world, honest, victim string) string{
 		"forked": func(w *world, honest, victim string) string {
-			w.clone("phone", "clone")
+			w.image("phone", "clone")
 			w.do("pay --device phone %s 20.00", honest)
 			w.do("sync --device phone")
 			return w.do("pay --device clone %s 25.00", victim).Receipt
@@ -77,7 +77,7 @@ func TestRestoredBackupStopsAtItsFirstSync(t *testing.T) {
 	w := sharedWorld(t)
 	w.member("farm", "100.00", "phone")
 	shop := w.member("shop", "0")
-	w.clone("phone", "backup")
+	w.image("phone", "backup")
 	w.do("pay --device phone %s 60.00", shop)
 	w.do("sync --device phone")
 
@@ -92,7 +92,7 @@ func TestPayeeCannotGetAnHonestDeviceBarred(t *testing.T) {
 	shop := w.member("shop", "0", "till")
 	paid := w.do("receive --device till %s", w.do("pay --device phone %s 5.00", shop).Receipt)
 	w.do("receive --device till %s", w.do("pay --device phone %s 5.00", shop).Receipt)
-	w.clone("till", "again")
+	w.image("till", "again")
 	w.do("sync --device till --hand-in")
 	w.do("sync --device phone")
 	w.try("sync --device again --hand-in")

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"ferrowmere.coop/tallyline/protocol"
+
 	"ferrowmere.coop/tallyline/internal/local"
 )
 
@@ -51,7 +53,10 @@ func TestARefusalSaysWhichDeviceHasTheRestAndTheTillAddsUpTheParts(t *testing.T)
 	w.says(said, "Paid so far: 60.00 of 90.00", "Still to pay: 30.00")
 	second := w.do("pay --device phone %s 10.00 --part", request).Receipt
 	said = w.text("receive --device till %s --request %s", second, request)
-	last := w.do("pay --device phone %s", said[strings.Index(said, "payto:"):]).Receipt
+	rest := said[strings.Index(said, "payto:"):]
+	w.says(w.refused("already_paid", "pay --device phone %s", request).Message, "10.00 of this bill", "say how much")
+	w.says(w.text("payments --device till")+w.text("payments --device phone"), ": 20.00.", ": 80.00.")
+	last := w.do("pay --device phone %s 20.00", rest).Receipt
 	w.says(w.text("receive --device till %s --request %s", last, request), "90.00 of 90.00, in 3 parts")
 
 	w.write("tablet/account.json", "{")
@@ -60,13 +65,24 @@ func TestARefusalSaysWhichDeviceHasTheRestAndTheTillAddsUpTheParts(t *testing.T)
 	w.equal("the shop's balance", w.balance("shop").Balance, 90_00)
 }
 
+func TestBadNewsIsRepeatedUntilAPersonHasSeenIt(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("farm", "100.00", "phone")
+	w.says(w.text("sync --device phone --want 1"), "gave 75.50 back", "more than it is set to carry")
+	w.refused("bounced", "pay --device phone %s 40.00 --fetch --timeout 1m", protocol.AccountID(900_000))
+	w.do("sync --device phone")
+	for _, command := range []string{"status", "device retire", "notices"} {
+		w.says(w.text("%s --device phone", command), "Not paid: there was no account")
+	}
+	w.says(w.text("notices --device phone"), "no bad news")
+}
+
 func TestTheMainDeviceIsOfferedAfterARefusalAndThenCarriesMost(t *testing.T) {
 	w := sharedWorld(t)
 	shop := w.member("shop", "0")
 	w.member("farm", "100.00", "old", "new")
 	w.equal("an offer before any refusal", strings.Contains(w.text("sync --device new"), "device main"), false)
-	w.refused("over_grant", "pay --device new %s 60.00", shop)
-	w.says(w.text("sync --device new"), "tallyline device main")
+	w.says(w.refused("over_grant", "pay --device new %s 60.00", shop).Message, "tallyline device main")
 	w.says(w.text("device main --device new"), "the main one")
 	w.equal("an offer to the main device", strings.Contains(w.text("status --device new"), "tallyline device main"), false)
 	old := w.do("sync --device old")

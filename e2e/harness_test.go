@@ -285,6 +285,14 @@ func (w *world) clone(from, to string) {
 	w.check(os.CopyFS(w.path(to), os.DirFS(w.path(from))))
 }
 
+// image copies a device so that it cannot tell, as an image of its whole disk would.
+func (w *world) image(from, to string) {
+	w.Helper()
+	w.clone(from, to)
+	w.check(os.Remove(w.path(to + "/lock")))
+	w.check(os.Link(w.path(from+"/lock"), w.path(to+"/lock")))
+}
+
 func (w *world) equal(what string, got, want any) {
 	w.Helper()
 	if fmt.Sprint(got) != fmt.Sprint(want) {

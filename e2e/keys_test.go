@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"testing"
 )
 
@@ -59,7 +60,7 @@ func TestRetiredDeviceLeavesNothingBehind(t *testing.T) {
 	w.equal("its next sync", w.do("sync --device till").NoRefill, "lost")
 }
 
-func TestRestoredFolderGivesNothingBackUntilItPays(t *testing.T) {
+func TestACopiedFolderStopsSaysSoAndCanBeRetired(t *testing.T) {
 	w := sharedWorld(t)
 	shop := w.member("shop", "0", "till")
 	w.member("farm", "100.00", "phone")
@@ -67,8 +68,14 @@ func TestRestoredFolderGivesNothingBackUntilItPays(t *testing.T) {
 	w.do("receive --device till %s", w.do("pay --device phone %s 70.00", shop).Receipt)
 	w.do("device add CHARTER --recovery farm.key --device tablet") // which is short of credit
 
-	w.equal("the backup's grant", w.do("sync --device backup").Remaining, 76_50)
 	w.says(w.text("status --device backup"), "copied or restored")
+	w.refused("restored_copy", "sync --device backup")
+	w.refused("restored_copy", "pay --device backup %s 1.00", shop)
+	w.check(os.Chmod(w.path("phone/lock"), 0o640))
+	w.check(os.Rename(w.path("phone"), w.path("moved")))
+	w.equal("what the original can pay", w.do("status --device moved").Remaining, 6_50)
+	w.do("device retire --device backup")
+	w.equal("the credit that is set aside", w.balance("farm").Escrow, 0)
 	w.do("sync --device till --hand-in")
 	w.equal("the shop's balance", w.balance("shop").Balance, 70_00)
 }
@@ -79,14 +86,14 @@ func TestRestoredTillSaysThatItMayHaveHadAReceipt(t *testing.T) {
 	w.member("farm", "100.00", "phone")
 	w.clone("till", "backup")
 	receipt := w.do("pay --device phone %s 5.00", shop).Receipt
-	w.says(w.refused("restored_till", "receive --device backup %s", receipt).Message, "may have taken this same receipt before", "must not pay again")
+	w.says(w.refused("restored_copy", "receive --device backup %s", receipt).Message, "may have taken this same receipt before", "must not pay again")
 }
 
 func TestMemberAndStewardsSeeThatPayeesAreWaiting(t *testing.T) {
 	w := sharedWorld(t)
 	shop := w.member("shop", "0", "till")
 	w.member("debtor", "100.00", "phone")
-	w.clone("phone", "backup")
+	w.image("phone", "backup")
 	paid := w.do("receive --device till %s", w.do("pay --device phone %s 70.00", shop).Receipt)
 	w.do("surrender --device backup")
 	w.do("device add CHARTER --recovery debtor.key --device tablet")
@@ -94,7 +101,7 @@ func TestMemberAndStewardsSeeThatPayeesAreWaiting(t *testing.T) {
 	w.do("sync --device till --hand-in")
 
 	w.says(w.text("balance --device tablet"), "its payees are waiting for 70.00")
-	w.says(w.text("account list STEWARD debtor"), fmt.Sprintf("device %d owes 70.00", paid.Device))
+	w.says(w.text("account list STEWARD debtor --barred"), fmt.Sprintf("device %d owes 70.00", paid.Device))
 }
 
 func TestWantIsRememberedUntilItIsChanged(t *testing.T) {
@@ -104,7 +111,8 @@ func TestWantIsRememberedUntilItIsChanged(t *testing.T) {
 	w.do("sync --device phone --want 70.00")
 	w.do("sync --device tablet")
 	w.equal("after a plain sync", w.do("sync --device phone").Remaining, 70_00)
-	w.equal("less, once it is withdrawn", w.do("sync --device phone --want 0").Remaining < 70_00, true)
+	w.equal("less, once it is withdrawn", w.do("sync --device phone --want auto").Remaining < 70_00, true)
+	w.equal("nothing", w.do("sync --device phone --want 0").Remaining, 0)
 }
 
 func TestCappedDeviceCarriesNoMore(t *testing.T) {

@@ -124,7 +124,7 @@ func TestTheRunbookGoesOnFromSnapshotsAndDevicesHandOverWhatWasLost(t *testing.T
 	w.equal("the shop's balance", w.do("balance --device shop").Balance, 300)
 
 	w.says(w.refused("stranded", "sync --device mill").Message, "it has done nothing wrong")
-	w.says(w.text("status --device mill"), "has lost part of this device's log", "Keep it for the stewards")
+	w.says(w.text("status --device mill"), "has lost payments that it had confirmed", "keep it for the stewards")
 	w.do("sync --device shop")
 	w.says(w.refused("lost_grant", "receive --device shop %s", onLostGrant).Message, "gone on without the payer's grant", "must not pay again")
 }

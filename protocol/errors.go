@@ -98,7 +98,7 @@ var verdicts = []struct {
 	{BadCommittee, "the new committee does not directly follow the present one; draft the order again"},
 	{TooManyOrders, "this key has given too many orders lately, and this one may yet take effect before it expires; wait a day, or ask the stewards"},
 	{CapReached, "the device has paid all that its cap allows in 24 hours; sync again later, or raise the cap with the recovery key"},
-	{Ahead, "the device has paid from a grant that the committee has no record of; the payments wait until the account has the credit"},
+	{Ahead, "the device has paid from a grant that the committee no longer has; the payments wait until it syncs and the account has the credit"},
 	{ReceiveOnly, "the device was added to take payments only, and never carries credit; pay from another"},
 }
 

@@ -13,7 +13,7 @@ type ActionKind string
 // The actions, each with the fields of Action that it uses.
 const (
 	OpenAccounts     ActionKind = "open_accounts"     // Openings
-	AddDevice        ActionKind = "add_device"        // Account, Key, Name, ReceiveOnly, and a Device that it replaces, or 0
+	AddDevice        ActionKind = "add_device"        // Account, Key, Name, ReceiveOnly, Replaces
 	CapDevice        ActionKind = "cap_device"        // Account, Device, Amount (MaxAmount lifts the cap)
 	ReportLost       ActionKind = "report_lost"       // Account, Device
 	SetMain          ActionKind = "set_main"          // Account, Device
@@ -38,6 +38,7 @@ type Action struct {
 	Amount    Amount     `json:"amount,omitzero"`
 	Key       PublicKey  `json:"key,omitzero"`
 	Name      string     `json:"name,omitzero"`
+	Replaces  []DeviceID `json:"replaces,omitzero"`
 	Openings  []Opening  `json:"openings,omitzero"`
 	Committee *Committee `json:"committee,omitzero"`
 	// ReceiveOnly adds a device that takes receipts, and never has a grant.
@@ -52,6 +53,9 @@ type Action struct {
 	// Lead is how fast the committee's clocks were. A recovery keeps blocks that are dated so much further ahead.
 	Lead Period `json:"lead,omitzero"`
 }
+
+// maxReplaced is room for the devices in use, and for some that were reported lost before.
+const maxReplaced = 4 * MaxDevices
 
 // An Opening describes a new account. The accounts of one order get
 // consecutive ids, and so do their devices.
@@ -78,7 +82,7 @@ func (a *Action) walk(c *codec) {
 		c.require(len(a.Openings) > 0, Malformed, "the order opens no account")
 	case AddDevice:
 		a.walkEnrolment(c)
-		number(c, &a.Device)
+		list(c, &a.Replaces, maxReplaced, func(id *DeviceID, c *codec) { number(c, id) })
 		c.flag(&a.ReceiveOnly)
 	case AcceptInvitation:
 		a.walkEnrolment(c)

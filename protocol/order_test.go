@@ -13,7 +13,7 @@ import (
 func TestAnOrderArrivesAsItWasSigned(t *testing.T) {
 	key := fixture.Public("phone")
 	for _, action := range []Action{
-		{Kind: AddDevice, Account: 1, Device: 2, Key: key, Name: "phone", ReceiveOnly: true},
+		{Kind: AddDevice, Account: 1, Replaces: []DeviceID{2, 5}, Key: key, Name: "phone", ReceiveOnly: true},
 		{Kind: OpenAccounts, Openings: []Opening{{Name: "Ada", Recovery: key, Invited: true}}},
 		{Kind: Invite, Account: 1, Key: key},
 		{Kind: AcceptInvitation, Account: 1, Key: key, Name: "phone", Recovery: fixture.Public("paper")},

@@ -26,7 +26,7 @@ type Filter string
 
 const (
 	OnlyHeld   Filter = "held"   // with a hold or an advance
-	OnlyBarred Filter = "barred" // with a barred device
+	OnlyBarred Filter = "barred" // with a device that is barred, or whose payees are waiting
 )
 
 // Bounds on a query and its answer.

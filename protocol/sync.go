@@ -7,7 +7,10 @@ type Request struct {
 	// Number is higher for each attempt to sync, and is durable before it is sent.
 	Number uint64
 	Claim
-	// Peak is the most that the device has lately spent, or had to refuse, between two syncs.
+	// Fetch is a payment that the device is about to make, or 0. Its grant is raised to that if all of it
+	// can be had. The ledger does not remember it.
+	Fetch Amount
+	// Peak is the most that the device has lately spent between two syncs.
 	Peak    Amount
 	Basis   Basis
 	Release Release
@@ -41,6 +44,9 @@ type Claim struct {
 	AsMain, AsOther uint32
 }
 
+// Set reports whether the member has set what the device carries, which is then Want. The zero Claim asks for nothing.
+func (c Claim) Set() bool { return c.Want > 0 || c == Claim{} }
+
 // Shares are in thousandths.
 const (
 	WholeShare = 1000
@@ -54,6 +60,7 @@ func (r *Request) walk(c *codec) {
 	number(c, &r.AsMain)
 	number(c, &r.AsOther)
 	c.require(max(r.AsMain, r.AsOther) <= MaxShare, Malformed, "a share is too large")
+	c.amount(&r.Fetch)
 	c.amount(&r.Peak)
 	number(c, &r.Basis.Request)
 	c.amount(&r.Basis.Allowance)

@@ -53,12 +53,10 @@ type DeviceView struct {
 	Held    bool   `json:"held"`
 	// Claimable is when the reserve may advance Escrow, if the device stays away.
 	Claimable Time `json:"claimable"`
-	// Owed is what its payees are waiting for: spends within a grant that a copy of it gave back.
+	// Owed is what its payees are waiting for: spends within a grant that a copy of it gave back, or that a rollback lost.
 	Owed Amount `json:"owed,omitzero"`
-	// GivenBack is what its key can still draw beyond Escrow, from grants that it gave back.
-	// Unstoppable is the part of that which no cap, pause, suspension or report of loss would stop.
-	GivenBack   Amount `json:"given_back,omitzero"`
-	Unstoppable Amount `json:"unstoppable,omitzero"`
+	// GivenBack is what its key can still draw beyond Escrow, until the claim window of a grant that it gave back ends.
+	GivenBack Amount `json:"given_back,omitzero"`
 
 	Main        bool   `json:"main"` // it carries most of the credit
 	ReceiveOnly bool   `json:"receive_only,omitzero"`

@@ -11,15 +11,15 @@ import (
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
 
-// awaitFetch waits for the screen that confirms a payment to say something. On a busy machine the
-// wallet may give up on the committee first, and the member then does as the screen says.
-func (m *member) awaitFetch(text string) {
+// payWithSignal pays what must first be fetched. On a busy machine the wallet may
+// give up on the committee first, and the member then does as the screen says.
+func (m *member) payWithSignal(label string) {
 	m.t.Helper()
-	m.Until(text, `(text) => {
-		const says = document.body.innerText;
-		if (says.includes("no signal to fetch")) [...document.querySelectorAll("button")].find((b) => b.innerText === "Try again").click();
-		return says.includes(text);
-	}`, text)
+	m.Until("the receipt", `(label) => {
+		[...document.querySelectorAll("button")].find((b) => !b.disabled && [label, "Try to pay it all"].includes(b.innerText))?.click();
+		return document.body.innerText.includes("Payment made");
+	}`, label)
+	m.Press("Done")
 }
 
 func (m *member) carry(amount string) {
@@ -51,14 +51,14 @@ func TestADeviceWithSignalCarriesLittleAndFetchesWhatAPaymentLacks(t *testing.T)
 	require.Less(t, ada.remaining(), protocol.Amount(100_00))
 
 	ada.draft(mill, "450.00", "")
-	ada.awaitFetch("It can pay 400.00, which is 50.00 short")
+	ada.See("This does not fit", "Yours to spend with signal")
+	require.Less(t, c.Account(ada.key.Account).Escrow, protocol.Amount(100_00), "looking moves no credit")
 	ada.Inspect("beyond-the-account")
 	ada.Press("Cancel")
 	ada.carry("20.00")
 	require.EqualValues(t, 20_00, ada.remaining())
 	ada.draft(mill, "300.00", "")
-	ada.awaitFetch("Pay 300.00")
-	ada.Press("Pay 300.00", "Done")
+	ada.payWithSignal("Pay 300.00")
 	ada.allConfirmed()
 	ada.wantSpends(300_00)
 
@@ -103,8 +103,9 @@ func TestWithNoSignalARequestIsPaidInPartsAndThePayeeAddsThemUp(t *testing.T) {
 	ada.Inspect("does-not-fit")
 	ada.Press("Pay a part now")
 	ada.Inspect("part")
+	ada.Type("Amount", "70")
 	ada.Press("Continue")
-	ada.See("pay the other 30.00")
+	ada.See("pay the other 30.00 from the new code")
 	ada.Press("Pay 70.00")
 
 	stall.paste(ada.shownCode())
@@ -123,16 +124,19 @@ func TestWithNoSignalARequestIsPaidInPartsAndThePayeeAddsThemUp(t *testing.T) {
 
 	ada.Press("Done", "Pay")
 	ada.paste(request)
-	ada.See("already paid this request")
+	ada.See("At most 30.00 is left")
+	require.NotContains(t, ada.Text(), "Pay 30.00")
 	ada.phone.SetOnline(true)
 	ada.Press("Back", "Back")
 	ada.allConfirmed()
+	ada.draft(stall.key.Account, "900.00", "")
+	ada.Press("Make this my main device")
 	ada.See("It is set to carry 70.00")
 	ada.Inspect("offer-main")
 	ada.Press("Make this my main device")
-	ada.Until("the offer to go", `() => !document.body.innerText.includes("main device")`)
+	ada.See("Your devices")
 	require.True(t, c.Account(ada.key.Account).Devices[0].Main)
-	ada.Press("Settings", "Stall tablet")
+	ada.Press("Stall tablet")
 	ada.Inspect("device")
 	ada.Press("Make it my main device")
 	ada.See("Your devices")
@@ -154,6 +158,9 @@ func TestAWalletThatKnowsOfAPartOffersOnlyTheRest(t *testing.T) {
 	ada.allConfirmed()
 	ada.Press("Pay")
 	ada.paste(request)
+	ada.See("At most 15.00 is left")
+	ada.Type("Amount", "15")
+	ada.Press("Continue")
 	ada.See("already paid 10.00 of this request", "Pay 15.00")
 }
 

@@ -52,7 +52,7 @@ func TestAPayerIsToldOfABounceAndOfARequestThatIsPaidAlready(t *testing.T) {
 	ada.paste(single)
 	ada.See("already paid this request")
 	ada.Inspect("paid-already")
-	ada.Press("See that payment", "Done", "Get paid", "Print a code", "Continue")
+	ada.Press("Back", "Back", "Get paid", "Print a code", "Continue")
 	ada.See("Print it")
 	ada.Inspect("standing-request")
 }

@@ -77,7 +77,7 @@ func TestTheWalletHasWordsForAWrongClockAndForLostRecords(t *testing.T) {
 
 	for reason, words := range map[protocol.Code]string{
 		protocol.LostGrant:  "lost its record of the paying device's allowance",
-		device.RestoredTill: "may have taken this same receipt before",
+		device.RestoredCopy: "may have taken this same receipt before",
 	} {
 		ada.suppose(map[string]any{"payments": []any{map[string]any{
 			"id": reason, "kind": "spend", "incoming": true, "other": "10000216", "amount": 5_00, "time": time.Now().UnixMilli(), "status": "pending", "reason": reason,

@@ -176,8 +176,8 @@ func describeAddition(a protocol.Action) string {
 	if a.ReceiveOnly {
 		text += ", to receive only"
 	}
-	if a.Device != 0 {
-		text += fmt.Sprintf(", and take device %d out of use", a.Device)
+	for _, old := range a.Replaces {
+		text += fmt.Sprintf(", and take device %d out of use", old)
 	}
 	return text
 }

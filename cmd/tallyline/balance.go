@@ -87,7 +87,7 @@ func (b balance) explain(d protocol.DeviceView) string {
 		why = append(why, fmt.Sprintf("its payees are waiting for %s", d.Owed))
 	}
 	if d.GivenBack > 0 {
-		why = append(why, fmt.Sprintf("its key can still draw %s that it gave back, %s of it whatever is ordered", d.GivenBack, d.Unstoppable))
+		why = append(why, fmt.Sprintf("its key can still draw %s that it gave back", d.GivenBack))
 	}
 	switch expires := when(d.Expires.Std()); {
 	case d.Escrow == 0:

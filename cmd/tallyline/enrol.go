@@ -37,8 +37,8 @@ func addCommand() *cobra.Command {
 --replace it takes the place of devices that are gone, which are reported lost.
 
 DIR then holds all that the device needs. Never copy it or restore it from a
-backup: two copies sign different payments with one number, and that bars the
-device. If this is cut off, run it again.
+backup: a copy stops as soon as it can tell that it is one, and until then it
+may get the device barred. If this is cut off, run it again.
 
 To keep the recovery key away from the new device, or to have several stewards
 sign, run "tallyline device new" there and give its --public-key here.`,
@@ -68,11 +68,12 @@ type addition struct {
 	dir    string
 	public protocol.PublicKey
 	signal signal
+	all    bool // it replaces every device that is in use when the command is given
 }
 
 func (a *addition) replace(text string) error {
 	if text == "all" {
-		a.ReplacesAll = true
+		a.all = true
 		return nil
 	}
 	id, err := parseDevice(text)
@@ -81,14 +82,21 @@ func (a *addition) replace(text string) error {
 }
 
 func (a *addition) run(s *session, _ []string) (cli.Result, error) {
-	if a.dir == "" {
-		action := protocol.Action{Kind: protocol.AddDevice, Account: s.account, Key: a.public, Name: a.Name, ReceiveOnly: a.ReceiveOnly}
-		if a.ReplacesAll || len(a.Replaces) > 1 {
-			return nil, cli.Usagef("a device given by --public-key replaces one other; report the rest with `tallyline device lost`")
-		} else if len(a.Replaces) == 1 {
-			action.Device = a.Replaces[0]
+	if a.all && len(s.keys) == 0 {
+		return nil, cli.Usagef("with no key to read the account, name each device to --replace")
+	} else if a.all {
+		view, err := s.readAccount()
+		if err != nil {
+			return nil, err
 		}
-		return s.order(action)
+		for _, d := range view.Devices {
+			if !d.Lost {
+				a.Replaces = append(a.Replaces, d.Device)
+			}
+		}
+	}
+	if a.dir == "" {
+		return s.order(protocol.Action{Kind: protocol.AddDevice, Account: s.account, Key: a.public, Name: a.Name, ReceiveOnly: a.ReceiveOnly, Replaces: a.Replaces})
 	}
 	d, err := newDevice(a.dir, s.Roster())
 	if err != nil {
@@ -168,15 +176,19 @@ func retireCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}, byDevice, func(s *session, _ []string) (cli.Result, error) {
 		id := s.device.Identity()
-		return retired{id.Account, id.Device}, s.Retire(s.ctx, s.device)
+		if err := s.Retire(s.ctx, s.device); err != nil {
+			return nil, err
+		}
+		return retired{id.Account, id.Device, noticesOf(s.device, s.flags.device)}, nil
 	})
 }
 
 type retired struct {
 	Account protocol.AccountID `json:"account"`
 	Device  protocol.DeviceID  `json:"device"`
+	notices
 }
 
 func (r retired) Text(w io.Writer) {
-	fmt.Fprintf(w, "Retired device %d of account %s. Its grant is given back, and its place is free.\n", r.Device, r.Account)
+	fmt.Fprintf(w, "Retired device %d of account %s. Its place is free, and `tallyline balance` shows where the credit is.\n", r.Device, r.Account)
 }

@@ -20,7 +20,7 @@ import (
 const (
 	// charterName is the copy of the charter that a device's folder keeps beside its log.
 	charterName = "charter.json"
-	// recentPayments is how many confirmed entries a device keeps for `payments`.
+	// recentPayments is how many confirmed entries a device keeps for `payments`, and how many lines of its account's statement.
 	recentPayments = 100
 
 	deviceHelp  = "the device's folder, `DIR`"
@@ -32,13 +32,16 @@ const (
 func offline(cmd *cobra.Command, run func(d *device.Device, args []string) (cli.Result, error)) *cobra.Command {
 	cmd.Flags().String("device", "", deviceHelp)
 	cli.Require(cmd, "device")
-	cmd.RunE = cli.Run(func(_ *cobra.Command, args []string) (cli.Result, error) {
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		d, err := openDevice(folderOf(cmd))
-		if err != nil {
-			return nil, err
-		}
-		return run(d, args)
-	})
+		defer tell(cmd, d)
+		return cli.Run(func(*cobra.Command, []string) (cli.Result, error) {
+			if err != nil {
+				return nil, err
+			}
+			return run(d, args)
+		})(cmd, args)
+	}
 	return cmd
 }
 
@@ -52,7 +55,7 @@ func openDevice(dir string) (*device.Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	return device.Open(folder.Open(dir), device.Config{Roster: roster, Recent: recentPayments})
+	return device.Open(folder.Open(dir), device.Config{Roster: roster, Recent: recentPayments, History: func() []protocol.Line { return lastNews(dir) }})
 }
 
 // newDevice makes a device that is not enrolled yet. If an earlier try left one

@@ -14,9 +14,16 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// lastSeenName is where a device's folder keeps the last view of its account. It is only for
-// advice when there is no signal, so a device carries on without one that is missing or damaged.
-const lastSeenName = "account.json"
+// A device's folder keeps the last view of its account, and the newest lines of its statement. Both can be
+// fetched again, so a device carries on without one that is missing or damaged.
+const lastSeenName, lastNewsName = "account.json", "statement.json"
+
+func lastNews(dir string) (lines []protocol.Line) {
+	if getJSON(filepath.Join(dir, lastNewsName), &lines) != nil {
+		return nil
+	}
+	return lines
+}
 
 func lastSeen(dir string) *protocol.AccountView {
 	view := new(protocol.AccountView)
@@ -26,24 +33,32 @@ func lastSeen(dir string) *protocol.AccountView {
 	return view
 }
 
-func (s *session) keep(view *protocol.AccountView) {
-	if view == nil || s.device == nil {
-		return
-	}
-	if err := putJSON(keyfile.Replace, filepath.Join(s.flags.device, lastSeenName), view); err != nil {
+func (s *session) keep(name string, v any) {
+	if err := putJSON(keyfile.Replace, filepath.Join(s.flags.device, name), v); err != nil {
 		slog.Warn("the account could not be noted in the device's folder", "error", err)
 	}
 }
 
 func (s *session) reconnect(o client.ReconnectOptions) (client.Reconnected, error) {
+	known := lastNews(s.flags.device)
+	if o.MaxNews = recentPayments; len(known) > 0 {
+		o.Since = known[0].Height
+	}
 	r, err := s.Reconnect(s.ctx, s.device, o)
-	s.keep(r.Account)
+	if r.Account != nil {
+		s.keep(lastSeenName, r.Account)
+	}
+	if len(r.News) > 0 {
+		s.keep(lastNewsName, append(r.News, known[:min(len(known), recentPayments-len(r.News))]...))
+	}
 	return r, err
 }
 
 func (s *session) readAccount() (*protocol.AccountView, error) {
 	view, err := s.reader().Account(s.ctx, s.account)
-	s.keep(view)
+	if err == nil && s.device != nil {
+		s.keep(lastSeenName, view)
+	}
 	return view, err
 }
 
@@ -64,7 +79,7 @@ func explainGap(refusal error, d *device.Device, dir string, amount protocol.Amo
 	status, err := d.Status()
 	view := lastSeen(dir)
 	gap := client.GapOf(status, view, amount, time.Now())
-	if err != nil || gap.Free == 0 && len(gap.Others) == 0 {
+	if err != nil || gap.Free == 0 && len(gap.Others) == 0 && gap.TiedUp == 0 {
 		return refusal
 	}
 	var places []string
@@ -74,8 +89,11 @@ func explainGap(refusal error, d *device.Device, dir string, amount protocol.Amo
 	if gap.Free > 0 {
 		places = append(places, fmt.Sprintf("%s was on no device", gap.Free))
 	}
+	if gap.TiedUp > 0 {
+		places = append(places, fmt.Sprintf("%s was tied up on lost or expired devices", gap.TiedUp))
+	}
 	ways := waysToPay(gap)
-	if client.SuggestsMain(status, view) {
+	if client.CouldBeMain(status, view) {
 		ways += "; if you pay mostly from this device, " + mainAdvice(status.Want)
 	}
 	cause, _, _ := strings.Cut(refusal.Error(), ";")

@@ -19,7 +19,7 @@ and refills the grant.
 A refusal or a failure exits with status 1, and a mistake in the command line with 2.`
 
 	section(root, "With no signal:", payCommand(), requestCommand(), receiveCommand(), refundCommand(),
-		receiptCommand(), paymentsCommand(), statusCommand())
+		receiptCommand(), paymentsCommand(), statusCommand(), noticesCommand())
 	section(root, "With signal:", syncCommand(), surrenderCommand(), balanceCommand(), statementCommand())
 	section(root, "Accounts and devices:",
 		cli.Group("account", "Open, find, limit, pause and suspend accounts",

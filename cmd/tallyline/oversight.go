@@ -58,7 +58,7 @@ func listCommand() *cobra.Command {
 		Args:  cobra.MaximumNArgs(1),
 	}
 	held := cmd.Flags().Bool("held", false, "only accounts with a hold or an advance")
-	barred := cmd.Flags().Bool("barred", false, "only accounts with a barred device")
+	barred := cmd.Flags().Bool("barred", false, "only accounts with a device that is barred, or whose payees are waiting")
 	cmd.MarkFlagsMutuallyExclusive("held", "barred")
 	limit := cmd.Flags().Uint("limit", 100, "stop after `N` accounts; 0 lists all")
 	query := protocol.Query{Account: protocol.Reserve + 1}

@@ -26,7 +26,8 @@ The payment is saved on the disk before the receipt is shown. The committee
 confirms it when this device syncs, or when the payee hands the receipt in.
 
 REQUEST is the payto:// line from the payee's "tallyline request", or an image
-of its QR code. With --part, several devices can each pay some of it.`,
+of its QR code. With --part, several devices can each pay some of it: show the payee
+each receipt, and pay the next part from the new request that the payee then gives.`,
 		Example: `  tallyline pay --device phone 10000287 12.50 --ref "two dozen eggs"
   tallyline pay --device phone request.png --qr --fetch
   tallyline pay --device phone request.png 60 --part`,
@@ -37,7 +38,7 @@ of its QR code. With --part, several devices can each pay some of it.`,
 	part := cmd.Flags().Bool("part", false, "pay less than the request asks for")
 	payer := payFlags(cmd)
 	return offline(cmd, func(d *device.Device, args []string) (cli.Result, error) {
-		bill, err := readBill(d.Roster().Ledger, args, *part)
+		bill, err := readBill(d, args, *part)
 		if err != nil {
 			return nil, err
 		}
@@ -57,7 +58,7 @@ of its QR code. With --part, several devices can each pay some of it.`,
 }
 
 // readBill reads whom to pay and how much.
-func readBill(ledger protocol.Hash, args []string, part bool) (bill device.Bill, err error) {
+func readBill(d *device.Device, args []string, part bool) (bill device.Bill, err error) {
 	payee := args[0]
 	if isImageName(payee) {
 		if payee, err = scan(payee); err != nil {
@@ -65,18 +66,24 @@ func readBill(ledger protocol.Hash, args []string, part bool) (bill device.Bill,
 		}
 	}
 	if strings.Contains(payee, ":") {
-		bill, err = device.ParseInvoice(ledger, payee)
+		bill, err = device.ParseInvoice(d.Roster().Ledger, payee)
 	} else {
 		bill.To, err = protocol.ParseAccount(payee)
 	}
-	switch {
-	case err != nil, len(args) == 1 && bill.Amount != 0:
+	if err != nil {
 		return bill, err
+	}
+	unpaid, err := d.Unpaid(bill)
+	switch {
+	case err != nil, len(args) == 1 && bill.Amount != 0 && (!unpaid.Unsure || unpaid.Most == 0):
+		return bill, err
+	case len(args) == 1 && unpaid.Unsure && unpaid.Most > 0:
+		return bill, cli.Errorf(device.AlreadyPaid, "%s of this bill is paid already, and at most %s is left; ask the payee what is due, and say how much to pay", unpaid.Earlier, unpaid.Most)
 	case len(args) == 1:
 		return bill, cli.Usagef("say how much to pay, like 12.50")
 	}
 	asked := bill.Amount
-	if bill.Amount, err = protocol.ParseAmount(args[1]); err == nil && asked != 0 && (bill.Amount > asked || bill.Amount < asked && !part) {
+	if bill.Amount, err = protocol.ParseAmount(args[1]); err == nil && asked != 0 && (bill.Amount > asked || bill.Amount < min(asked, unpaid.Most) && !part) {
 		err = cli.Errorf(protocol.BadAmount, "the request is for %s, not %s; ask the payee for a new one, or pay less with --part", asked, bill.Amount)
 	}
 	return bill, err
@@ -88,6 +95,8 @@ type paid struct {
 	Amount    protocol.Amount    `json:"amount"`
 	Remaining protocol.Amount    `json:"remaining"`
 	Receipt   string             `json:"receipt"`
+	Owed      protocol.Amount    `json:"owed,omitzero"` // of a bill that is paid in parts
+	notices
 	shown
 }
 
@@ -100,7 +109,7 @@ type payer struct {
 }
 
 func payFlags(cmd *cobra.Command) *payer {
-	p := &payer{cmd: cmd, show: qrFlags(cmd), timeout: cli.Duration(client.CoverTimeout)}
+	p := &payer{cmd: cmd, show: qrFlags(cmd), timeout: cli.Duration(client.FetchTimeout)}
 	cmd.Flags().BoolVar(&p.fetch, "fetch", false, "if it does not fit, get the rest from the committee")
 	cmd.Flags().Var(&p.timeout, "timeout", "how long --fetch waits for each answer of the committee")
 	return p
@@ -108,12 +117,12 @@ func payFlags(cmd *cobra.Command) *payer {
 
 func (p *payer) pay(d *device.Device, bill device.Bill) (cli.Result, error) {
 	saved, err := p.save(d, bill)
-	if code := protocol.CodeOf(err); code == protocol.OverGrant || code == device.GrantExpired {
+	if client.DoesNotFit(err) {
 		return nil, explainGap(err, d, folderOf(p.cmd), bill.Amount)
 	} else if err != nil {
 		return nil, err
 	}
-	return paid{saved.Seq, bill.To, bill.Amount, saved.Remaining, saved.Receipt, p.show.tryDraw(saved.Receipt)}, nil
+	return paid{saved.Seq, bill.To, bill.Amount, saved.Remaining, saved.Receipt, saved.Owed, noticesOf(d, folderOf(p.cmd)), p.show.tryDraw(saved.Receipt)}, nil
 }
 
 func (p *payer) save(d *device.Device, bill device.Bill) (saved device.Paid, err error) {
@@ -122,12 +131,17 @@ func (p *payer) save(d *device.Device, bill device.Bill) (saved device.Paid, err
 	}
 	s := &session{flags: &accessFlags{device: folderOf(p.cmd), timeout: p.timeout}, device: d}
 	_, err = s.talk(p.cmd.Context(), d.Roster(), func() (_ cli.Result, err error) {
-		answered := s.Cover(s.ctx, d, bill.Amount)
-		if saved, err = d.Pay(bill); answered {
-			// The usual sync puts the grant back to its usual size. Its failure is not the payment's.
-			if r, err := s.reconnect(client.ReconnectOptions{}); err == nil {
-				saved.Remaining = r.Synced.Remaining
-			}
+		var fetched bool
+		if saved, fetched, err = s.Pay(s.ctx, d, bill); !fetched {
+			return nil, err
+		}
+		// The usual sync puts the grant back to its usual size. Its failure is not the payment's.
+		if r, err := s.reconnect(client.ReconnectOptions{}); err == nil {
+			saved.Remaining = r.Synced.Remaining
+		}
+		made, _ := d.Payments()
+		if i := slices.IndexFunc(made, func(p device.Payment) bool { return p.Seq == saved.Seq }); i >= 0 {
+			return nil, made[i].Problem()
 		}
 		return nil, err
 	})
@@ -137,6 +151,9 @@ func (p *payer) save(d *device.Device, bill device.Bill) (saved device.Paid, err
 func (p paid) Text(w io.Writer) {
 	fmt.Fprintf(w, "Paid %s to %s, as entry %d. This device can pay %s more.\n", p.Amount, accountName(p.To), p.Seq, p.Remaining)
 	fmt.Fprintln(w, "Do not pay again, even if the payee cannot check the receipt yet.")
+	if p.Owed > 0 {
+		fmt.Fprintf(w, "Still owed: %s. Show this receipt, and pay that from the payee's new request.\n", p.Owed)
+	}
 	p.shown.Text(w)
 }
 

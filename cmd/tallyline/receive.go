@@ -87,7 +87,7 @@ charged, and must not pay again; "tallyline sync --hand-in" settles it.`,
 		}
 		// Anyone can forge an unproven receipt, and another till, or this one before it was restored,
 		// may have taken the others. So although they are kept, a script must not take them for payment.
-		if r.Unproven() || r.Why == device.WrongTill || r.Why == device.RestoredTill {
+		if r.Unproven() || r.Why == device.WrongTill || r.Why == device.RestoredCopy {
 			return nil, r.Doubt()
 		}
 		collected, err := collect(d, *request)
@@ -145,10 +145,10 @@ func (a accepted) Text(w io.Writer) {
 	if c := a.Request; c != nil {
 		fmt.Fprintf(w, "Paid so far: %s of %s, in %s.\n", c.Paid, c.Asked, counted(c.Parts, "part"))
 		if c.Pending > 0 {
-			fmt.Fprintf(w, "Warning: %s of that is pending.\n", c.Pending)
+			fmt.Fprintf(w, "Warning: %s more is pending.\n", c.Pending)
 		}
 		if c.Due > 0 {
-			fmt.Fprintf(w, "Still to pay: %s. Ask for it with:\n%s\n", c.Due, c.Rest)
+			fmt.Fprintf(w, "Still to pay: %s. Ask for it with this new request, not the old one:\n%s\n", c.Due, c.Rest)
 		}
 	}
 }

@@ -58,15 +58,19 @@ type sessionAction func(s *session, args []string) (cli.Result, error)
 func online(cmd *cobra.Command, who access, run sessionAction) *cobra.Command {
 	flags := &accessFlags{access: who, timeout: cli.Duration(defaultTimeout)}
 	flags.register(cmd)
-	cmd.RunE = cli.Run(func(cmd *cobra.Command, args []string) (cli.Result, error) {
+	s := &session{flags: flags}
+	action := cli.Run(func(cmd *cobra.Command, args []string) (cli.Result, error) {
 		flags.draft, _ = cmd.Flags().GetString("draft") // empty if the command has none
-		s := &session{flags: flags}
 		roster, err := s.load()
 		if err != nil {
 			return nil, err
 		}
 		return s.talk(cmd.Context(), roster, func() (cli.Result, error) { return run(s, args) })
 	})
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		defer func() { tell(cmd, s.device) }()
+		return action(cmd, args)
+	}
 	return cmd
 }
 

@@ -23,25 +23,25 @@ type status struct {
 	Expires   *time.Time         `json:"expires"` // null without a grant
 	Expired   bool               `json:"expired"`
 	Waiting   int                `json:"receipts_waiting"`
-	Copy      bool               `json:"restored_copy,omitzero"`
-	Stranded  bool               `json:"stranded,omitzero"`
-	Lost      bool               `json:"lost,omitzero"`
-	Restored  bool               `json:"restored,omitzero"`
-	Want      protocol.Amount    `json:"want,omitzero"`
+	Stopped   protocol.Code      `json:"stopped,omitzero"`
+	Want      *protocol.Amount   `json:"want,omitzero"` // missing if it is automatic
 	Online    bool               `json:"online,omitzero"`
-	// SuggestsMain says that the device has lacked credit or is much used, and is not the main one.
+	// SuggestsMain says that the device is much used, and is not the main one.
 	SuggestsMain bool `json:"suggests_main,omitzero"`
 
 	MayHaveExpired bool `json:"may_have_expired,omitzero"`
 	SlowHours      int  `json:"clock_slow_hours,omitzero"`
+	notices
 }
 
 func statusOf(s device.Status) status {
 	view := status{
 		Account: s.Account, Device: s.Device, Saved: s.Saved, Confirmed: s.Confirmed,
-		Remaining: s.Remaining, Expired: s.Expired, Waiting: s.Waiting, Copy: s.Copy, Stranded: s.Stranded, Lost: s.Lost, Restored: s.Restored,
-		Want: s.Want, Online: s.Online,
+		Remaining: s.Remaining, Expired: s.Expired, Waiting: s.Waiting, Stopped: s.Stopped, Online: s.Online,
 		MayHaveExpired: s.MayHaveExpired, SlowHours: int(s.Slow.Hours()),
+	}
+	if s.Want != device.Automatic {
+		view.Want = &s.Want
 	}
 	if !s.Expires.IsZero() {
 		view.Expires = new(s.Expires.UTC().Truncate(time.Second))
@@ -51,12 +51,8 @@ func statusOf(s device.Status) status {
 
 func (s status) grant() string {
 	switch {
-	case s.Copy:
-		return "This is a copy or a restored backup, and has stopped. Report the device lost, and add a new one."
-	case s.Stranded:
-		return "The committee has lost part of this device's log, so it has stopped. Keep it for the stewards, report it lost, and add a new one."
-	case s.Lost:
-		return "This device was reported lost or retired, and has stopped paying."
+	case s.Stopped != protocol.OK:
+		return fmt.Sprintf("It pays no more: %v.", device.Stop(s.Stopped))
 	case s.Expires == nil:
 		return "This device has no grant; a sync asks for one."
 	case s.Expired:
@@ -77,11 +73,8 @@ func (s status) Text(w io.Writer) {
 		return
 	}
 	fmt.Fprintf(w, "Device %d of account %s.\n%s\n", s.Device, s.Account, s.grant())
-	if s.Restored && !s.Copy {
-		fmt.Fprintln(w, "It was copied or restored. If the original may have paid since, do not pay with this one: replace it.")
-	}
-	if s.Want > 0 {
-		fmt.Fprintf(w, "It is set to carry %s; `sync --want 0` sets that back to automatic.\n", s.Want)
+	if s.Want != nil {
+		fmt.Fprintf(w, "It is set to carry %s; `sync --want auto` sets that back to automatic.\n", *s.Want)
 	} else if s.Online {
 		fmt.Fprintln(w, "It nearly always has signal, so it carries little; `pay --fetch` gets the rest.")
 	}
@@ -96,14 +89,14 @@ func (s status) Text(w io.Writer) {
 
 func (s status) suggest(w io.Writer) {
 	if s.SuggestsMain {
-		fmt.Fprintf(w, "If you pay mostly from this device, %s.\n", mainAdvice(s.Want))
+		fmt.Fprintf(w, "If you pay mostly from this device, %s.\n", mainAdvice(device.Automatic))
 	}
 }
 
 // mainAdvice allows for a set amount, which a main device carries like any other.
 func mainAdvice(want protocol.Amount) string {
-	if want > 0 {
-		return "`tallyline device main` and `sync --want 0` give it a larger share"
+	if want != device.Automatic {
+		return "`tallyline device main` and `sync --want auto` give it a larger share"
 	}
 	return "`tallyline device main` gives it a larger share"
 }
@@ -133,7 +126,7 @@ func statusCommand() *cobra.Command {
 			return nil, err
 		}
 		full := fullStatus{statusOf(s), lastSeen(folderOf(cmd))}
-		full.SuggestsMain = client.SuggestsMain(s, full.LastSeen)
+		full.SuggestsMain, full.notices = client.SuggestsMain(s, full.LastSeen), noticesOf(d, folderOf(cmd))
 		return full, nil
 	})
 }
@@ -141,15 +134,17 @@ func statusCommand() *cobra.Command {
 type payments struct {
 	Made     []device.Payment  `json:"made"`
 	Received []device.Received `json:"received"`
+	Owed     []device.OpenBill `json:"owed,omitempty"`
 	device   protocol.DeviceID
 }
 
 func paymentsCommand() *cobra.Command {
-	return offline(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "payments --device DIR",
 		Short: "List this device's recent payments and receipts: saved, pending, confirmed or refused",
 		Args:  cobra.NoArgs,
-	}, func(d *device.Device, _ []string) (cli.Result, error) {
+	}
+	return offline(cmd, func(d *device.Device, _ []string) (cli.Result, error) {
 		made, err := d.Payments()
 		if err != nil {
 			return nil, err
@@ -158,7 +153,8 @@ func paymentsCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return payments{orEmpty(made), orEmpty(received), d.Identity().Device}, nil
+		owed, err := d.OpenBills(lastNews(folderOf(cmd)))
+		return payments{orEmpty(made), orEmpty(received), owed, d.Identity().Device}, err
 	})
 }
 
@@ -185,24 +181,17 @@ func (p payments) Text(w io.Writer) {
 			row(spendName(r.SpendID), when(time.Unix(r.Time, 0)), money(r.Amount), r.From, r.Progress, note(r.Ref, r.Refund))
 		}
 	})
-	printBounces(w, p.Made)
-	printProblems(w, p.Received)
-}
-
-// printBounces tells a payer which payments came back.
-func printBounces(w io.Writer, made []device.Payment) {
-	for _, p := range made {
-		if p.Why == device.Bounced {
-			fmt.Fprintf(w, "Not paid: there was no account %s, so the %s of entry %d came back to yours.\n", p.To, p.Amount, p.Seq)
+	for _, m := range p.Made {
+		if problem := m.Problem(); problem != nil {
+			fmt.Fprintf(w, "Not paid: %v.\n", problem)
 		}
 	}
-}
-
-// printProblems tells a payee why each refused payment will never arrive.
-func printProblems(w io.Writer, received []device.Received) {
-	for _, r := range received {
+	for _, r := range p.Received {
 		if problem := r.Problem(); problem != nil {
 			fmt.Fprintf(w, "Refused: %v.\n", problem)
 		}
+	}
+	for _, bill := range p.Owed {
+		fmt.Fprintf(w, "Still owed on %s: %s.\n", bill.Ref, bill.Due)
 	}
 }

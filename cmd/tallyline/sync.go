@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,17 +31,16 @@ func syncCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	var want protocol.Amount
-	cmd.Flags().Var((*cli.Amount)(&want), "want", "how much this device should be able to pay, from now on; 0 sets it back to automatic")
+	cmd.Flags().Func("want", "the `AMOUNT` that this device is to carry from now on, or auto to leave that to its habits", func(text string) (err error) {
+		want, err = device.ParseWant(text)
+		return err
+	})
 	handIn := cmd.Flags().Bool("hand-in", false, "hand in the kept receipts now, even while payers are syncing in great numbers")
 	return online(cmd, byDevice, func(s *session, _ []string) (cli.Result, error) {
 		if cmd.Flags().Changed("want") {
 			if err := s.device.SetWant(want); err != nil {
 				return nil, err
 			}
-		}
-		before, err := s.device.Payments()
-		if err != nil {
-			return nil, err
 		}
 		refilled := false
 		r, err := s.reconnect(client.ReconnectOptions{
@@ -61,9 +59,8 @@ func syncCommand() *cobra.Command {
 		if r.Account != nil {
 			result.Balance, result.SuggestsMain = &r.Account.Balance, client.SuggestsMain(r.Synced.Status, r.Account)
 		}
-		after, err := s.device.Payments()
-		result.Bounced = slices.DeleteFunc(after, func(p device.Payment) bool { return p.Why != device.Bounced || slices.Contains(before, p) })
-		return result, err
+		result.notices = noticesOf(s.device, s.flags.device)
+		return result, nil
 	})
 }
 
@@ -86,7 +83,6 @@ type syncResult struct {
 	Refusal  protocol.Code     `json:"refill_refused,omitzero"`
 	Paid     []device.Received `json:"receipts_paid,omitempty"`
 	Refused  []device.Received `json:"receipts_refused,omitempty"`
-	Bounced  []device.Payment  `json:"bounced,omitempty"`
 	HandedIn int               `json:"handed_in,omitzero"`
 	ComeBack int               `json:"come_back_s,omitzero"` // when to sync again, for the receipts that wait
 	Balance  *protocol.Amount  `json:"balance,omitzero"`     // the account's, if signal lasted
@@ -114,6 +110,4 @@ func (r syncResult) Text(w io.Writer) {
 		fmt.Fprintf(w, "Sync again in %v.\n", time.Duration(r.ComeBack)*time.Second)
 	}
 	r.suggest(w)
-	printBounces(w, r.Bounced)
-	printProblems(w, r.Refused)
 }

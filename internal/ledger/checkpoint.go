@@ -82,14 +82,14 @@ func (d *device) walk(st *stream) {
 	st.fixed(d.salt[:])
 	number(st, &d.account)
 	number(st, &d.older)
-	number(st, &d.tip, &d.used, &d.request, &d.granted, &d.barredAt, &d.back.pinnedAt)
+	number(st, &d.tip, &d.used, &d.request, &d.granted, &d.barredAt, &d.pinnedAt)
 	number(st, &d.escrow, &d.cap, &d.claim.Want, &d.claim.Need)
 	number(st, &d.claim.AsMain, &d.claim.AsOther)
-	number(st, &d.since, &d.back.open[0].until, &d.back.open[1].until, &d.back.waiting.until)
-	number(st, &d.back.most, &d.back.open[0].amount, &d.back.open[1].amount, &d.back.debt, &d.back.waiting.amount)
-	number(st, &d.recent, &d.back.pins)
+	number(st, &d.since, &d.released[0].until, &d.released[1].until, &d.owed.until)
+	number(st, &d.released[0].amount, &d.released[1].amount, &d.owed.amount)
+	number(st, &d.recent, &d.pins)
 	number(st, &d.offence)
-	st.flags(&d.lost, &d.receiveOnly, &d.resting, &d.back.excused)
+	st.flags(&d.lost, &d.receiveOnly, &d.resting)
 }
 
 func (r *recentSpends) walk(st *stream) {
@@ -118,7 +118,7 @@ func (s *state) checkLinks() error {
 	}
 	for id := range s.devices.len {
 		d := s.devices.at(id)
-		ok = ok && d.older < max(id, 1) && d.account < s.accounts.len && int(d.offence) < len(offences) && d.recent < s.recent.len && d.back.pins < s.pins.len
+		ok = ok && d.older < max(id, 1) && d.account < s.accounts.len && int(d.offence) < len(offences) && d.recent < s.recent.len && d.pins < s.pins.len
 	}
 	for _, id := range s.undated {
 		ok = ok && s.hasDevice(id)

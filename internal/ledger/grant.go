@@ -30,7 +30,7 @@ func (l *Ledger) refill(id protocol.DeviceID, request protocol.Request, last uin
 		return protocol.StaleRequest, false
 	}
 	switch {
-	case d.escrow > 0:
+	case d.escrow > 0, d.claim == protocol.Claim{} && request.Fetch == 0:
 		return protocol.OK, fresh
 	case l.capLeft(d) == 0:
 		return protocol.CapReached, fresh
@@ -40,10 +40,11 @@ func (l *Ledger) refill(id protocol.DeviceID, request protocol.Request, last uin
 
 // renewable reports whether a hold can simply be a grant again, now that its device
 // has accounted for it. If not, the device must surrender it and start afresh:
-// an advance may rest on it, or a lowered cap or limit is waiting for it.
+// an advance may rest on it, or a lowered cap or limit is waiting for it. But a
+// device whose waiting spends need all of its hold has nothing to surrender.
 func (l *Ledger) renewable(d *device) bool {
 	a := l.accounts.at(d.account)
-	return a.advanced == 0 && d.escrow <= l.capLeft(d) && a.escrow <= *l.balances.at(d.account)+a.setLimit
+	return d.owed.at(l.now) > d.escrow || a.advanced == 0 && d.escrow <= l.capLeft(d) && a.escrow <= *l.balances.at(d.account)+a.setLimit
 }
 
 // refusal says why a device gets neither a refill nor a renewal.
@@ -166,8 +167,8 @@ func (l *Ledger) lend(id protocol.AccountID, amount protocol.Amount) {
 func (l *Ledger) household(id protocol.DeviceID, request protocol.Request) *household {
 	self := l.devices.at(id)
 	a, main := l.accounts.at(self.account), l.mainOf(self.account)
-	free := *l.balances.at(self.account) + a.setLimit - a.escrow - l.due(self.account) - l.owing(self.account)
-	h := &household{free: max(-mostFree, min(free, mostFree)), ordinary: max(ordinaryLimits*a.setLimit, smallEarnings), peak: request.Peak, size: 1}
+	free := *l.balances.at(self.account) + a.setLimit - a.escrow - l.due(self.account) - l.withheld(id)
+	h := &household{free: max(-mostFree, min(free, mostFree)), ordinary: max(ordinaryLimits*a.setLimit, smallEarnings), peak: request.Peak, fetch: request.Fetch, size: 1}
 	h.members[0] = member{self.claim, self.escrow, l.capLeft(self), id == main}
 	for n, d := range l.devicesOf(self.account) {
 		// A sibling that surrendered has stepped aside, unless this device did too: then all are

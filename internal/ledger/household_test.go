@@ -45,7 +45,7 @@ func TestAHouseholdsArithmeticAtItsEdges(t *testing.T) {
 
 func TestAMainDeviceBorrowsForItsPeakThoughTheAdvanceIsSmall(t *testing.T) {
 	h := household{free: 100, peak: 50, size: 1}
-	if h.members[0] = (member{cap: protocol.MaxAmount, main: true}); !h.borrows(10) {
+	if h.members[0] = (member{Claim: firstClaim, cap: protocol.MaxAmount, main: true}); !h.borrows(10) {
 		t.Error("it goes without")
 	}
 }

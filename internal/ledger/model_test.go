@@ -387,8 +387,12 @@ var actions = []*action{
 		return m.send(h, offer, err)
 	}},
 	{"gives back all but one", func(b *budget) *int8 { return &b.surrenders }, true, true, func(_ *model, _ *handset, d *device.Device) error {
-		_, err := d.GiveBack(1)
-		return err
+		for request := range uint64(16) { // whichever won its grant
+			if _, err := d.GiveBack(&p.Standing{Granted: request, Keep: 1}); err != nil {
+				return err
+			}
+		}
+		return nil
 	}},
 	{"has its clock go a lifetime ahead", clockFaults, false, true, setClock(+fixture.Lifetime)},
 	{"has its clock set a lifetime back", clockFaults, false, false, setClock(-fixture.Lifetime)},

@@ -167,7 +167,7 @@ func (l *Ledger) act(a *protocol.Action, byStewards bool) (result protocol.Resul
 	case a.Kind == protocol.AddDevice:
 		return l.addOrReplace(a, byStewards)
 	case a.Kind == protocol.CapDevice || a.Kind == protocol.ReportLost || a.Kind == protocol.SetMain:
-		result.Code = l.markDevice(a, byStewards)
+		result.Code = l.markDevice(a)
 	case a.Kind == protocol.ReplaceRecovery:
 		l.replaceRecovery(a.Account, a.Key, byStewards)
 	case a.Kind == protocol.Invite:
@@ -208,21 +208,21 @@ func (l *Ledger) openAccounts(openings []protocol.Opening) protocol.Result {
 	return result
 }
 
-// addOrReplace enrols a device. One that it replaces is lost from then on, and hands down being the main device.
+// addOrReplace enrols a device. Those that it replaces are lost from then on, and hand down being the main device.
 func (l *Ledger) addOrReplace(a *protocol.Action, byStewards bool) protocol.Result {
-	if a.Device != 0 && !l.belongs(a.Device, a.Account) {
+	if slices.ContainsFunc(a.Replaces, func(old protocol.DeviceID) bool { return !l.belongs(old, a.Account) }) {
 		return protocol.Result{Code: protocol.UnknownDevice}
 	}
 	if code := l.roomFor(a, byStewards); code != protocol.OK {
 		return protocol.Result{Code: code}
 	}
-	wasMain := a.Device == l.mainOf(a.Account) || a.Device == l.accounts.at(a.Account).main
+	wasMain := slices.Contains(a.Replaces, l.mainOf(a.Account)) || slices.Contains(a.Replaces, l.accounts.at(a.Account).main)
+	for _, old := range a.Replaces {
+		l.reportLost(old)
+	}
 	id := l.enrol(a.Account, a.Key, a.Name)
-	l.editDevice(id).receiveOnly = a.ReceiveOnly
-	if a.Device != 0 {
-		if l.reportLost(a.Device); wasMain {
-			l.editAccount(a.Account).main = id
-		}
+	if l.editDevice(id).receiveOnly = a.ReceiveOnly; wasMain {
+		l.editAccount(a.Account).main = id
 	}
 	return protocol.Result{Account: a.Account, Device: id}
 }
@@ -237,7 +237,7 @@ func (l *Ledger) roomFor(a *protocol.Action, byStewards bool) protocol.Code {
 		if d.key == a.Key {
 			return protocol.AlreadyEnrolled
 		}
-		if !d.lost && n != a.Device {
+		if !d.lost && !slices.Contains(a.Replaces, n) {
 			inUse++
 		}
 	}
@@ -268,7 +268,7 @@ func (l *Ledger) setLimit(id protocol.AccountID, limit protocol.Amount) protocol
 }
 
 // markDevice never touches the device's escrow: it may have spent all of it.
-func (l *Ledger) markDevice(a *protocol.Action, byStewards bool) protocol.Code {
+func (l *Ledger) markDevice(a *protocol.Action) protocol.Code {
 	if !l.belongs(a.Device, a.Account) {
 		return protocol.UnknownDevice
 	}
@@ -277,7 +277,6 @@ func (l *Ledger) markDevice(a *protocol.Action, byStewards bool) protocol.Code {
 		l.reportLost(a.Device)
 	case a.Kind == protocol.CapDevice:
 		l.setCap(d, a.Amount)
-		d.back.excused = byStewards
 	case d.barredAt > 0:
 		return protocol.Barred
 	case d.lost:

@@ -34,10 +34,10 @@ var firstClaim = protocol.Claim{AsMain: 900, AsOther: 700}
 type household struct {
 	// free is below zero while a lowered limit or a repayment waits on escrow.
 	free protocol.Amount
-	// ordinary is how much credit is not large earnings, and peak is the syncing device's Request.Peak.
-	ordinary, peak protocol.Amount
-	members        [protocol.MaxDevices]member
-	size           int
+	// ordinary is how much credit is not large earnings, and the others are from the syncing device's Request.
+	ordinary, peak, fetch protocol.Amount
+	members               [protocol.MaxDevices]member
+	size                  int
 }
 
 type member struct {
@@ -67,13 +67,13 @@ func keptFree(credit protocol.Amount) protocol.Amount { return part(credit, kept
 // target is what the syncing device should carry. What members have asked for comes first, then
 // what is kept free, then the devices' needs, and last their shares.
 func (h *household) target() protocol.Amount {
-	if self := h.members[0]; self.Want > 0 {
+	if self := h.members[0]; self.Set() {
 		return min(self.Want, self.cap)
 	}
 	credit := h.credit()
 	room, claimed := credit-keptFree(credit), protocol.Amount(0)
 	for _, m := range h.members[:h.size] {
-		if room = max(0, room-min(m.Want, m.cap)); m.Want == 0 {
+		if room = max(0, room-min(m.Want, m.cap)); !m.Set() {
 			claimed += m.share()
 		}
 	}
@@ -83,7 +83,7 @@ func (h *household) target() protocol.Amount {
 
 	var need, extra, needs, extras protocol.Amount
 	for i := h.size - 1; i >= 0; i-- { // so as to end with the syncing device's
-		if m := h.members[i]; m.Want == 0 {
+		if m := h.members[i]; !m.Set() {
 			need = min(max(m.Need, credit/100, 1), m.cap)
 			share := part(ordinary, m.share(), claimed)
 			if i == 0 {
@@ -106,20 +106,35 @@ func part(total, a, b protocol.Amount) protocol.Amount {
 	return protocol.Amount(q)
 }
 
-// borrows reports whether the syncing device has a use for an advance of some amount: its member asks
-// for more than there is, or it spends more, or it is the main device and has less than that to go on with.
+// borrows reports whether the syncing device has a use for an advance of some amount: a payment fits only with it,
+// its member asks for more than there is, it spends more, or it is the main device and has less than that to go on with.
 func (h *household) borrows(amount protocol.Amount) bool {
 	self := h.members[0]
-	asks := max(self.Want, peaksLent*h.peak, 1)
-	if self.main && self.Want == 0 {
+	asks := self.Want
+	if !self.Set() {
+		asks = max(peaksLent*h.peak, 1)
+	}
+	if !self.Set() && self.main {
 		asks = max(asks, amount)
 	}
-	return min(asks, self.cap) > self.escrow+h.free
+	return min(asks, self.cap) > self.escrow+h.free || h.fetches(h.free+amount) && !h.fetches(h.free)
+}
+
+// fetches reports whether some free credit would give the syncing device all that it lacks for a payment.
+// It gets none otherwise, so that a payment which cannot be made moves no credit.
+func (h *household) fetches(free protocol.Amount) bool {
+	self := h.members[0]
+	return self.escrow < h.fetch && h.fetch <= min(self.escrow+free, self.cap)
 }
 
 // refill is what to add to the syncing device's grant.
 func (h *household) refill() protocol.Amount {
-	return max(0, min(h.target()-h.members[0].escrow, h.available()))
+	escrow := h.members[0].escrow
+	more := max(0, min(h.target()-escrow, h.available()))
+	if h.fetches(h.free) {
+		return max(more, h.fetch-escrow)
+	}
+	return more
 }
 
 // available is the free credit that the syncing device may take. What is kept free is for a member
@@ -148,7 +163,7 @@ func (h *household) available() protocol.Amount {
 // little too much is let be, unless it comes out of what is kept free.
 func (h *household) keep() protocol.Amount {
 	self, credit, target := h.members[0], h.credit(), h.target()
-	if self.Want > 0 || self.escrow-target > credit/tolerance || h.free < keptFree(credit) {
+	if self.Set() || self.escrow-target > credit/tolerance || h.free < keptFree(credit) {
 		return min(self.escrow, target)
 	}
 	return min(self.escrow, self.cap)

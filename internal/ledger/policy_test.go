@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/fixture"
@@ -27,9 +28,9 @@ func (h *household) settled() (allowances [p.MaxDevices]p.Amount) {
 }
 
 // add enrols another device, in the place of an old one if that is not 0.
-func (w *world) add(h *household, replaces p.DeviceID) (*phone, p.Code) {
+func (w *world) add(h *household, replaces ...p.DeviceID) (*phone, p.Code) {
 	d := &phone{Log: &fixture.Log{Coop: coop, Key: fixture.Key(string(rune(w.Height())))}, w: w, claim: h.phones[0].claim}
-	result := w.order(p.Action{Kind: p.AddDevice, Account: h.id, Key: p.PublicKeyOf(d.Key), Device: replaces}, h.recovery)
+	result := w.order(p.Action{Kind: p.AddDevice, Account: h.id, Key: p.PublicKeyOf(d.Key), Replaces: slices.DeleteFunc(replaces, func(id p.DeviceID) bool { return id == 0 })}, h.recovery)
 	d.Device = result.Device
 	return d, result.Code
 }
@@ -58,7 +59,8 @@ func TestCreditGoesToWantsThenNeedsThenShares(t *testing.T) {
 		want  [p.MaxDevices]p.Amount
 	}{
 		"shares":                 {p.Claim{AsOther: 1000}, [...]p.Amount{7650, 850, 0, 0, 0}},
-		"no claim at all":        {p.Claim{}, [...]p.Amount{8400, 100, 0, 0, 0}},
+		"no claim at all":        {p.Claim{}, [...]p.Amount{8500, 0, 0, 0, 0}},
+		"the least claim":        {p.Claim{AsMain: 1}, [...]p.Amount{8400, 100, 0, 0, 0}},
 		"a need":                 {p.Claim{Need: 5000, AsOther: 1000}, [...]p.Amount{3500, 5000, 0, 0, 0}},
 		"a need beyond the rest": {p.Claim{Need: 84_900}, [...]p.Amount{10, 8490, 0, 0, 0}},
 	} {
@@ -261,4 +263,52 @@ func TestDevicesThatAllSurrenderedStartAfreshTogether(t *testing.T) {
 	ada.phones[1].send(ada.phones[1].Sync(1, 0, p.Request{}))
 	equal(t, ada.phones[0].sync(0), p.OK)
 	equal(t, ada.phones[0].grant.Allowance, 3500)
+}
+
+func TestAReplacementIsMainIfAnyDeviceThatItReplacesWas(t *testing.T) {
+	for _, reportedFirst := range []bool{false, true} {
+		w := newWorld(t)
+		ada := w.open(10000, 3)
+		first, spare, third := ada.phones[0], ada.phones[1], ada.phones[2]
+		if reportedFirst {
+			w.orderOn(ada, p.ReportLost, 0)
+		}
+		phone, _ := w.add(ada, third.Device, first.Device)
+		equal(t, w.mainDevice(ada), phone.Device)
+		equal(t, [3]p.Code{first.sync(0), spare.sync(0), third.sync(0)}, [3]p.Code{p.Lost, p.OK, p.Lost})
+	}
+}
+
+func (d *phone) fetch(amount p.Amount) p.Amount {
+	d.requests++
+	d.send(d.Sync(d.grant.Tip+1, d.Last(), p.Request{Number: d.requests, Claim: d.claim, Fetch: amount}))
+	return d.grant.Allowance
+}
+
+func TestAFetchGetsAllThatAPaymentLacksOrNothingAndIsNotRemembered(t *testing.T) {
+	w := newWorld(t)
+	ada := w.open(10000, 2)
+	main, spare := ada.phones[0], ada.phones[1]
+	usual := ada.settled()
+	equal(t, spare.fetch(usual[1]+1501), usual[1])
+	equal(t, main.carries(0), usual[0])
+	equal(t, spare.fetch(1), usual[1])
+	w.order(p.Action{Kind: p.CapDevice, Account: ada.id, Device: spare.Device, Amount: usual[1] + 1499})
+	equal(t, spare.fetch(usual[1]+1500), usual[1])
+	equal(t, spare.fetch(usual[1]+1499), usual[1]+1499)
+	equal(t, main.carries(0), 7650) // its share, which the fetch has not lowered
+	equal(t, spare.carries(0), 850)
+}
+
+func TestAFetchDrawsAnAdvanceOnlyIfThePaymentThenFits(t *testing.T) {
+	w := newWorld(t)
+	w.fund(1000)
+	ada := w.open(1000, 3)
+	drowned, spare := ada.phones[2], ada.phones[1]
+	drowned.sync(400)
+	w.wait(2 * fixture.Lifetime)
+	for _, c := range []struct{ fetch, advanced p.Amount }{{1001, 0}, {600, 0}, {1000, 400}} {
+		equal(t, spare.fetch(c.fetch) >= c.fetch, c.fetch <= 1000)
+		equal(t, w.view(ada.id).Advanced, c.advanced)
+	}
 }

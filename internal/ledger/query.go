@@ -112,7 +112,7 @@ func passes(v *protocol.AccountView, only protocol.Filter) bool {
 	case protocol.OnlyHeld:
 		return v.Held > 0 || v.Advanced > 0
 	case protocol.OnlyBarred:
-		return slices.ContainsFunc(v.Devices, func(d protocol.DeviceView) bool { return d.BarredAt > 0 })
+		return slices.ContainsFunc(v.Devices, func(d protocol.DeviceView) bool { return d.BarredAt > 0 || d.Owed > 0 })
 	}
 	return true
 }
@@ -222,9 +222,8 @@ func (b *lookBack) view(id protocol.AccountID, devices []protocol.DeviceView) pr
 		d := b.device(n)
 		dv := protocol.DeviceView{
 			Device: n, Name: *b.deviceNames.at(n), Key: d.key, Tip: d.tip, Used: d.since,
-			Escrow: d.escrow, Owed: d.back.waiting.at(b.now), Cap: d.cap, Held: b.held(d), Main: n == main, Want: d.claim.Want,
-			ReceiveOnly: d.receiveOnly, Lost: d.lost, Barred: offences[d.offence], BarredAt: d.barredAt,
-			GivenBack: d.drawable(a, b.now) - d.escrow, Unstoppable: d.promised(b.now) - d.escrow,
+			Escrow: d.escrow, Owed: d.owed.at(b.now), Cap: d.cap, Held: b.held(d), Main: n == main, Want: d.claim.Want,
+			GivenBack: d.payable(b.now) - d.escrow, ReceiveOnly: d.receiveOnly, Lost: d.lost, Barred: offences[d.offence], BarredAt: d.barredAt,
 		}
 		if d.escrow > 0 {
 			dv.Expires, dv.Claimable = b.expires(d), b.claimable(d)
@@ -276,7 +275,7 @@ func (l *Ledger) EffectOf(v *protocol.Verified) Effect {
 	case isOffence(code) && d.barredAt == 0:
 		return Bars
 	case len(moves) > 0,
-		code == protocol.NoCredit && l.owesMore(v),
+		waits(code) && l.owesMore(v),
 		code == protocol.OK && v.Sync != nil && d.releases(v.Sync),
 		request.Number > d.request && (code == protocol.OK || code == protocol.Ahead) && v.Segment.Last() >= l.lastKnown(d):
 		return Changes
@@ -294,7 +293,7 @@ func (l *Ledger) Futile(v *protocol.Verified) bool {
 	}
 	d := l.devices.at(v.Device)
 	stopped := d.lost || d.barredAt > 0 || l.accounts.at(d.account).suspended
-	spends := v.Segment.Last() > d.tip && l.payable(d) > 0
+	spends := v.Segment.Last() > d.tip && d.payable(l.now) > 0
 	surrenders := d.escrow > 0 && d.releases(v.Sync) && v.Sync.Request.Release.Keep == 0
 	return stopped && !spends && !surrenders
 }

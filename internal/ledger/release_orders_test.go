@@ -13,12 +13,10 @@ import (
 // that it was ever shown. Beside the ledger it keeps every such grant, and the rule in the plainest form.
 type givingBack struct {
 	*world
-	ada, shop    *household
-	d            *phone
-	grants       []shownGrant
-	cap          p.Amount
-	paused, lost bool
-	paid         []shownGrant // each confirmed spend, and when its day ends
+	ada, shop *household
+	d         *phone
+	grants    []shownGrant
+	paused    bool
 }
 
 // A shownGrant must be honoured until one time, and may be until another.
@@ -27,15 +25,13 @@ type shownGrant struct {
 	must, may p.Time
 }
 
-const never = p.Time(1 << 60)
-
 func TestNoOrderOfBackupsThievesAndOrdersBreaksTheRuleOfGivingBack(t *testing.T) {
 	for seed := range uint64(150) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			w, dice := newWorld(t), rand.New(rand.NewPCG(seed, 0))
 			w.fund(1000)
-			g := &givingBack{world: w, ada: w.open(1000, 2), shop: w.open(0, 0), cap: p.MaxAmount}
+			g := &givingBack{world: w, ada: w.open(1000, 2), shop: w.open(0, 0)}
 			g.d = g.ada.phones[0]
 			for range 30 {
 				g.step(dice)
@@ -61,14 +57,11 @@ func (g *givingBack) step(dice *rand.Rand) {
 	case n < 15:
 		g.wait([]p.Period{hour, 30 * hour, window / 2, window, 3 * window}[dice.IntN(5)])
 	case n < 17:
-		g.cap = amount / 8
-		g.orderOn(g.ada, p.CapDevice, g.cap, g.ada.recovery)
+		g.orderOn(g.ada, p.CapDevice, amount/8, g.ada.recovery)
 	case n < 18:
 		g.paused = !g.paused
 		g.orderOn(g.ada, map[bool]p.ActionKind{true: p.Pause, false: p.Resume}[g.paused], 0)
 	case n < 19 && dice.IntN(2) == 0:
-		must, may := g.owed()
-		g.grants, g.lost = append(g.grants, shownGrant{must, never, never}, shownGrant{may, 0, never}), true
 		g.orderOn(g.ada, p.ReportLost, 0)
 	case n < 20:
 		g.orderOn(g.ada, p.SetLimit, 2*amount)
@@ -79,7 +72,7 @@ func (g *givingBack) step(dice *rand.Rand) {
 	}
 }
 
-// owed returns what no order may keep from payees, and the most that the rule allows beyond a cap.
+// owed returns what no order may keep from payees, and the most that the rule allows.
 func (g *givingBack) owed() (must, may p.Amount) {
 	must = g.view(g.ada.id).Devices[0].Escrow
 	for _, grant := range g.grants {
@@ -99,18 +92,6 @@ func (g *givingBack) bounds() (must, may, granted p.Amount) {
 	for _, grant := range g.grants {
 		granted = max(granted, grant.left)
 	}
-	surely, atMost := g.cap, g.cap
-	for _, spend := range g.paid {
-		if g.now < spend.must {
-			atMost -= spend.left
-		}
-		if g.now < spend.may {
-			surely -= spend.left
-		}
-	}
-	if !g.paused && !g.lost {
-		must, may = max(must, min(granted, surely)), max(may, min(granted, atMost))
-	}
 	view := g.view(g.ada.id)
 	room := view.Free + view.Devices[0].Escrow
 	return min(must, room), min(may, room), max(granted, view.Devices[0].Escrow)
@@ -126,9 +107,6 @@ func (g *givingBack) spend(amount p.Amount) {
 	for i := range g.grants {
 		g.grants[i].left -= amount
 	}
-	if g.cap != p.MaxAmount {
-		g.paid = append(g.paid, shownGrant{amount, g.now.Add(24 * hour), g.now.Add(29 * hour)})
-	}
 }
 
 // probe tries a spend at each edge, on a copy of the ledger.
@@ -137,7 +115,7 @@ func (g *givingBack) probe() {
 	try := func(amount p.Amount) p.Code {
 		copy := g.d.backup()
 		copy.pay(g.shop, amount)
-		raw := copy.Sync(copy.Last(), copy.Last(), p.Request{})
+		raw := copy.Sync(copy.Last(), copy.Last(), p.Request{Basis: p.Basis{Allowance: granted}})
 		return g.Clone().Apply(g.Height()+1, g.now, verify(g, [][]byte{raw})).Results[0].Code
 	}
 	if must > 0 && try(must) != p.OK {

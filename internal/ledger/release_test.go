@@ -112,7 +112,6 @@ func TestWhatWasReleasedIsCoveredOnlyByCreditThatIsFreeWhateverTheCap(t *testing
 	w, ada, d, shop := released(t)
 	w.order(p.Action{Kind: p.CapDevice, Account: ada.id, Device: d.Device, Amount: 5000})
 	ada.phones[1].sync(700)
-	w.wait(2 * fixture.Lifetime)
 	d.pay(shop, 1000)
 	equal(t, w.apply(d.HandIn(0, 1)).Code, p.NoCredit) // all of its grant, and not beyond it
 }
@@ -151,7 +150,7 @@ func TestCreditIsKeptForAWaitingSpendOnlyUntilItIsConfirmed(t *testing.T) {
 		equal(t, sibling.grant.Allowance, want)
 		equal(t, w.view(ada.id).Devices[0].Owed, 700-want)
 		w.order(p.Action{Kind: p.SetLimit, Account: ada.id, Amount: 999})
-		equal(t, w.apply(d.HandIn(0, 2)).Code, p.NoCredit)
+		equal(t, w.apply(d.HandIn(0, 2)).Code, map[bool]p.Code{true: p.NoCredit, false: p.Ahead}[want == 0])
 		w.order(p.Action{Kind: p.SetLimit, Account: ada.id, Amount: 1000})
 	}
 }
@@ -186,41 +185,6 @@ func TestNoForkDisplacesAWaitingSpend(t *testing.T) {
 	sibling.surrender()
 	sibling.sync(1000)
 	equal(t, sibling.grant.Allowance, 200)
-	equal(t, w.apply(d.HandIn(0, 1)).Code, p.OK)
-}
-
-func TestASpendThatCameInTimeIsADebtWhateverIsOrderedLater(t *testing.T) {
-	w, ada, d, shop := released(t)
-	sibling := ada.phones[1]
-	sibling.sync(1000)
-	d.pay(shop, 800)
-	equal(t, w.apply(d.HandIn(0, 1)).Code, p.NoCredit)
-	w.wait(9 * fixture.Lifetime)
-	for _, kind := range []p.ActionKind{p.CapDevice, p.Pause, p.ReportLost} {
-		w.orderOn(ada, kind, 0)
-	}
-	w.restart()
-	w.apply(sibling.releasing(1, 0))
-	equal(t, w.apply(d.HandIn(0, 1)).Code, p.OK)
-	d.pay(shop, 1)
-	equal(t, w.apply(d.HandIn(0, 2)).Code, p.NoCredit)
-}
-
-func TestALateSpendKeepsNoCreditAndOnlyTheStewardsLetItThroughALoss(t *testing.T) {
-	w, ada, d, shop := released(t)
-	w.wait(2 * fixture.Lifetime)
-	w.orderOn(ada, p.CapDevice, 5000)
-	w.orderOn(ada, p.ReportLost, 0)
-	d.pay(shop, 800)
-	equal(t, w.apply(d.HandIn(0, 1)).Code, p.NoCredit)
-	w.orderOn(ada, p.CapDevice, 800, ada.recovery)
-	equal(t, w.apply(d.HandIn(0, 1)).Code, p.NoCredit)
-	equal(t, w.view(ada.id).Devices[0].Owed, 800)
-	ada.phones[1].sync(1000)
-	equal(t, ada.phones[1].grant.Allowance, 1000)
-	w.apply(ada.phones[1].releasing(1, 0))
-	w.orderOn(ada, p.CapDevice, 800)
-	w.restart()
 	equal(t, w.apply(d.HandIn(0, 1)).Code, p.OK)
 }
 
@@ -285,15 +249,51 @@ func TestShowingAWaitingSpendAgainNeverLowersWhatIsOwedAndSeldomChangesAnything(
 	equal(t, w.view(ada.id).Devices[0].Owed, 0)
 }
 
-func TestACapFromBeforeABarLetsNoLateSpendThrough(t *testing.T) {
+func TestASpendThatCameInTimeIsOwedForAsLongAsItIsShownWhateverIsOrdered(t *testing.T) {
 	w, ada, d, shop := released(t)
-	w.wait(2 * fixture.Lifetime)
-	w.orderOn(ada, p.CapDevice, 5000)
-	twin := d.backup()
-	d.pay(shop, 1)
-	equal(t, w.apply(d.HandIn(0, 1)).Code, p.OK)
-	twin.pay(shop, 2)
-	equal(t, w.apply(twin.HandIn(0, 1)).Code, p.Forked)
+	sibling := ada.phones[1]
+	sibling.sync(1000)
 	d.pay(shop, 800)
-	equal(t, w.apply(d.HandIn(0, 2)).Code, p.NoCredit)
+	for range 9 {
+		equal(t, w.apply(d.HandIn(0, 1)).Code, p.NoCredit)
+		w.wait(coop.Charter.ClaimWindow * 2 / 5)
+	}
+	for _, kind := range []p.ActionKind{p.CapDevice, p.Pause, p.ReportLost} {
+		w.orderOn(ada, kind, 0)
+	}
+	w.restart()
+	w.apply(sibling.releasing(1, 0))
+	equal(t, w.apply(d.HandIn(0, 1)).Code, p.OK)
+	d.pay(shop, 1) // the rest of the grant has lapsed
+	equal(t, w.apply(d.HandIn(0, 2)).Code, p.Ahead)
+}
+
+func TestAReleaseEndsWithItsClaimWindowAndTheStewardsSeeWhoOwes(t *testing.T) {
+	w, ada, d, shop := released(t)
+	equal(t, w.view(ada.id).Devices[0].GivenBack, 1000)
+	w.wait(2 * fixture.Lifetime)
+	d.pay(shop, 800)
+	equal(t, w.apply(d.HandIn(0, 1)).Code, p.Ahead)
+	v := w.view(ada.id).Devices[0]
+	equal(t, [3]any{v.Owed, v.GivenBack, v.Barred}, [3]any{p.Amount(800), p.Amount(0), p.OK})
+	page := fixture.Must(w.Accounts(&p.Query{Height: w.Height(), Only: p.OnlyBarred}))
+	equal(t, len(page.Accounts), 1)
+	equal(t, ada.phones[1].carries(1000), 1000) // no credit is kept for it
+}
+
+func TestRetiringCopiesGivesTillsNoMoreToTakeThanFiveDevicesWould(t *testing.T) {
+	w := newWorld(t)
+	ada := w.open(1000, 1)
+	round := func() p.Amount {
+		d, _ := w.add(ada)
+		won := d.carries(1000)
+		w.order(p.Action{Kind: p.ReportLost, Account: ada.id, Device: d.Device})
+		w.apply(d.releasing(1, 0))
+		return won
+	}
+	for n := range 20 {
+		equal(t, round(), map[bool]p.Amount{true: 1000}[n < p.MaxDevices])
+	}
+	w.wait(fixture.Lifetime) // no till takes those grants any more
+	equal(t, round(), 1000)
 }

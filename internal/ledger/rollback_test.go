@@ -143,3 +143,23 @@ func TestTheTotalOfAReceiptWithACutTailMustCountWhatIsConfirmedToo(t *testing.T)
 		equal(t, w.apply(p.Command{HandIn: payment}.Encode(coop.Ledger)).Code, want)
 	}
 }
+
+func TestAHoldThatWaitingSpendsNeedIsRenewedThoughTheAccountHasAnAdvance(t *testing.T) {
+	w := newWorld(t)
+	w.fund(1000)
+	ada, shop := w.open(1000, 2), w.open(0, 0)
+	drowned, d := ada.phones[0], ada.phones[1]
+	drowned.sync(950)
+	w.wait(2 * fixture.Lifetime)
+	d.sync(100)
+	equal(t, w.view(ada.id).Advanced > 0, true)
+	w.order(p.Action{Kind: p.SetLimit, Account: ada.id, Amount: 1100})
+	w.wait(fixture.Lifetime)
+	d.pay(shop, 400) // from a grant that was lost,
+	d.pay(shop, 400) // with one more that the account cannot afford yet
+	basis := p.Basis{Request: 1, Allowance: 800}
+	for range 2 {
+		equal(t, d.send(d.candid(basis)), p.Ahead)
+	}
+	equal(t, w.view(shop.id).Balance, 400)
+}

@@ -78,7 +78,10 @@ type device struct {
 	request uint64        // the highest number seen
 	granted uint64        // the number that last won
 
-	back givenBack
+	released released
+	owed     backing // its spends that wait, for as long as somebody goes on showing them
+	pins     uint32  // into state.pins, once any spend has waited
+	pinnedAt uint64  // see PinnedAt
 
 	cap    protocol.Amount
 	recent uint32         // into state.recent, once it has been capped

@@ -30,12 +30,16 @@ func (l *Ledger) noteStop(id protocol.DeviceID, barred bool) {
 	}
 }
 
-// reportLost takes a device out of use, and has tills told.
+// reportLost takes a device out of use, and has tills told. If it is the main one, the account remembers that for its replacement.
 func (l *Ledger) reportLost(id protocol.DeviceID) {
-	if !l.devices.at(id).lost {
+	d := l.editDevice(id)
+	if !d.lost {
 		l.noteStop(id, false)
 	}
-	l.lose(l.editDevice(id))
+	if l.mainOf(d.account) == id {
+		l.editAccount(d.account).main = id
+	}
+	d.lost = true
 }
 
 // stoppedSince lists the devices that were stopped from a time on, up to a height whose time is now.

@@ -23,8 +23,9 @@ func (l *Ledger) sync(v *protocol.Verified) (result protocol.Result, changed boo
 		l.settle(l.devices.at(id).account)
 	}
 	if code == protocol.Ahead {
-		// It asks for what the rest of its segment needs. That is no more than its basis, so it is an amount.
-		request.Want = max(request.Want, sum(beyondTip(v, l.devices.at(id))))
+		// It fetches for as many of its waiting spends as the account has the credit for.
+		d := l.devices.at(id)
+		request.Fetch = sum(withinGrant(beyondTip(v, d), min(d.escrow+l.household(id, request).free, l.capLeft(d))))
 	}
 	if (code == protocol.OK || code == protocol.Ahead) && request.Number > 0 {
 		refusal, fresh := l.refill(id, request, v.Segment.Last())
@@ -115,7 +116,7 @@ func (l *Ledger) judge(v *protocol.Verified) (protocol.Code, []protocol.Move) {
 	switch {
 	case len(moves) == len(fresh):
 		return protocol.OK, moves
-	case sum(fresh) <= d.mostGranted():
+	case sum(fresh) <= d.payable(l.now):
 		return protocol.NoCredit, moves
 	case d.keepsItsWord(v):
 		return protocol.Ahead, moves
@@ -127,6 +128,8 @@ func (l *Ledger) judge(v *protocol.Verified) (protocol.Code, []protocol.Move) {
 func beyondTip(v *protocol.Verified, d *device) []protocol.Move {
 	return v.Moves[d.tip+1-v.Segment.First:]
 }
+
+func waits(code protocol.Code) bool { return code == protocol.NoCredit || code == protocol.Ahead }
 
 func isOffence(code protocol.Code) bool {
 	return code != protocol.OK && slices.Contains(offences, code)
@@ -144,8 +147,8 @@ func (l *Ledger) confirm(v *protocol.Verified) (code protocol.Code, changed bool
 	}
 	if isOffence(code) {
 		_, changed = l.bar(v.Device, code)
-	} else if code == protocol.NoCredit {
-		changed = l.owe(v)
+	} else if waits(code) {
+		changed = l.wait(v)
 	}
 	return code, changed || len(moves) > 0
 }
@@ -164,7 +167,9 @@ func withinGrant(moves []protocol.Move, escrow protocol.Amount) []protocol.Move 
 func (l *Ledger) enter(id protocol.DeviceID, run *protocol.Segment, moves []protocol.Move, head protocol.Hash) {
 	d := l.editDevice(id)
 	spent := sum(moves)
-	d.back.spend(spent)
+	for _, b := range []*backing{&d.released[0], &d.released[1], &d.owed} {
+		b.amount = max(0, b.amount-spent)
+	}
 	l.dropPins(d, len(moves))
 	l.addEscrow(d, -min(spent, d.escrow))
 	l.spends += uint64(len(moves))
@@ -187,7 +192,6 @@ func (l *Ledger) bar(id protocol.DeviceID, offence protocol.Code) (code protocol
 	d := l.editDevice(id)
 	l.noteStop(id, true)
 	d.barredAt, d.offence = l.height, uint8(slices.Index(offences, offence))
-	d.back.excused = false
 	return offence, true
 }
 

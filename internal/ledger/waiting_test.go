@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/fixture"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -55,40 +54,4 @@ func TestABackupThatLacksAWaitingSpendWinsNothing(t *testing.T) {
 	d.pay(shop, 600)
 	w.apply(d.HandIn(0, 1))
 	equal(t, twin.sync(100), p.StaleRequest)
-}
-
-func TestTheViewShowsAllThatAKeyCanDraw(t *testing.T) {
-	for name, stop := range map[string]func(*world, *household){
-		"a pause":      func(w *world, ada *household) { w.orderOn(ada, p.Pause, 0) },
-		"a suspension": func(w *world, ada *household) { w.orderOn(ada, p.Suspend, 0) },
-		"a loss":       func(w *world, ada *household) { w.orderOn(ada, p.ReportLost, 0) },
-		"a cap of 0":   func(w *world, ada *household) { w.orderOn(ada, p.CapDevice, 0) },
-		"a bar": func(w *world, ada *household) {
-			twin := ada.phones[0].backup()
-			twin.Entries[0].Amount++
-			w.apply(twin.HandIn(0, 1))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w, ada, d, shop := released(t)
-			expect := func(givenBack, unstoppable p.Amount) {
-				t.Helper()
-				v := w.view(ada.id).Devices[0]
-				equal(t, [2]p.Amount{v.GivenBack, v.Unstoppable}, [2]p.Amount{givenBack, unstoppable})
-			}
-			expect(1000, 1000)
-			ada.phones[1].sync(1000)
-			d.pay(shop, 300)
-			w.apply(d.HandIn(0, 1))
-			w.wait(9 * fixture.Lifetime)
-			expect(1000, 300)
-			stop(w, ada)
-			expect(300, 300)
-			w.apply(ada.phones[1].releasing(1, 0))
-			d.pay(shop, 1)
-			equal(t, w.apply(d.HandIn(0, 2)).Code, p.NoCredit)
-			equal(t, w.view(ada.id).Balance, -300)
-			expect(0, 0)
-		})
-	}
 }

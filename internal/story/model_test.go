@@ -125,10 +125,10 @@ func (p *phone) write(e *entry) {
 
 // spent takes in a payment that a phone has saved.
 func (m *model) spent(p *phone, e *entry) {
-	m.demand(!p.stopped, "lost_stops", "%s has been told that it is lost, and paid", p)
+	m.demand(!p.stopped && !p.wary, "lost_stops", "%s knows that it is lost or a copy, and paid", p)
 	m.demand(!p.mustRefuse(e.at), "refuses_expired", "%s paid from an expired grant", p)
 	p.write(e)
-	p.floor, p.wary = max(0, p.floor-e.amount), false
+	p.floor = max(0, p.floor-e.amount)
 	p.release.keep -= e.amount
 	if m.spends[e.spend] == nil {
 		m.spends[e.spend] = e
@@ -167,7 +167,7 @@ func (m *model) offered(till *phone, e *entry, said verdict, why string) {
 	switch said {
 	case refused:
 		// The committee has it already, so the payee has the money or the payer has it back.
-		stale := (why == "already_received" || why == "old_receipt") && e.fate != unconfirmed
+		stale := why == "already_received" && e.fate != unconfirmed
 		m.demand(again || stale || e.by.forked, "charged_and_refused", "%s refused %s as %s", till, e, why)
 		if why == "forked" {
 			till.rivals = append(slices.Clip(till.rivals), e)
@@ -218,23 +218,15 @@ func (e *entry) payer() *enrolment {
 	return &d
 }
 
-// lacksCredit reports whether those spends must wait, since the account has no room for them,
-// or they are past their claim window and a cap, a pause, a suspension, a bar or a report of loss stands in the way.
+// lacksCredit reports whether those spends must wait, since the account has no room for them or they are past their claim window.
 func (d *enrolment) lacksCredit() bool {
-	counted := d.outrun() + d.seen.escrow
-	for _, e := range d.log {
-		if e.fate != unconfirmed && e.confirmedAt > d.audited-2*day {
-			counted += e.amount
-		}
-	}
 	late := !slices.ContainsFunc(d.promises, func(p promise) bool { return p.amount >= d.outrun()+d.seen.escrow })
-	stopped := d.cap != noCap && counted > d.cap || d.account.paused || d.account.suspended || d.seen.lost || d.seen.barred
-	return d.outrun() > 0 && (d.outrun() > d.account.free || late && stopped)
+	return d.outrun() > 0 && (d.outrun() > d.account.free || late)
 }
 
-// keepPromises brings them up to date. Their time stops when the device is lost.
+// keepPromises brings them up to date.
 func (d *enrolment) keepPromises(seen deviceSeen, paid int64, now time.Duration) {
-	d.promises = slices.DeleteFunc(d.promises, func(p promise) bool { return now >= p.until && !d.seen.lost })
+	d.promises = slices.DeleteFunc(d.promises, func(p promise) bool { return now >= p.until })
 	for i := range d.promises {
 		d.promises[i].amount -= paid
 	}

@@ -21,12 +21,13 @@ type phone struct {
 	// After a sync that was cut there is no knowing which request its grant is from.
 	grants, unanswered []request
 	stopped            bool // it has been told that it is lost
+	isCopy             bool // it says that it is one, or that there is one
 
 	release release
 	heard   int // how many of the device's releases are its own
 
 	knows int  // how many of the device's wins it has heard of
-	wary  bool // it can tell that it is a restored backup, and has not paid since
+	wary  bool // it can tell that it is a restored backup
 }
 
 // A release is what a phone would tell the committee that it keeps, of the grants up to a request.
@@ -104,10 +105,17 @@ type screen struct {
 	payments, received map[spend]verdict
 	release            release
 	mayHaveExpired     bool
+	stopped            string
 }
 
 // look judges a phone's screen, after any step.
 func (m *model) look(p *phone, s screen, now time.Duration) {
+	m.demand(s.stopped != "" || !p.wary, "copy_stops", "%s can tell that it is a copy, and has not stopped", p)
+	m.demand(s.stopped == "" || s.remaining == 0, "copy_stops", "%s has stopped, and offers %d", p, s.remaining)
+	if s.stopped == "restored_copy" {
+		m.demand(p.copies > 0, "never_blocked", "%s takes itself for a copy, and there is none", p)
+		p.isCopy, p.floor = true, 0
+	}
 	m.demand(s.saved == len(p.entries), "saved_is_durable", "%s has %d entries, and wrote %d", p, s.saved, len(p.entries))
 	m.demand(s.remaining >= p.floor || !p.mustPay(now), "never_blocked", "%s can pay %d, and had %d", p, s.remaining, p.floor)
 	m.demand(s.remaining == 0 || !p.mustRefuse(now), "refuses_expired", "%s offers %d from an expired grant", p, s.remaining)
@@ -159,7 +167,7 @@ func (m *model) visited(p *phone, v visit, s screen) {
 		over := v.before.held || v.before.lost || v.before.barred || v.asked[1].at >= p.renewed+lifetime
 		// To repeat an old release, with no less than another copy has left it, gives nothing back.
 		echo := through == p.release.through && s.release.keep >= v.before.escrow
-		m.demand(!behind && (!p.wary || over || echo), "backup_harmless", "%s can tell that it is a backup, and gave back a live grant", p)
+		m.demand((!behind || v.before.lost) && (!p.wary || over || echo), "backup_harmless", "%s can tell that it is a backup, and gave back a live grant", p)
 	}
 	if gave {
 		p.releases, p.heard = p.releases+1, p.heard+1
@@ -179,9 +187,7 @@ func (m *model) visited(p *phone, v visit, s screen) {
 
 // canTell reports whether the answer to a phone's first request shows that another copy has been syncing.
 func (p *phone) canTell(v visit) bool {
-	start, end := v.asked[0], v.asked[1]
-	old := start.offset == end.offset && start.at-start.stale-(end.at-start.at) > p.won+2*time.Hour
-	return v.synced && len(p.unanswered) == 0 && (p.wins > p.knows+1 || p.wins > p.knows && old)
+	return v.answered && v.whole && len(p.unanswered) == 0 && p.wins > p.knows+1
 }
 
 func (p *phone) refilled(v visit) {
@@ -207,14 +213,17 @@ func (m *model) served(p *phone, v visit, s screen) {
 	case len(p.entries) < len(p.log):
 		return // its own hand-ins may have overtaken it
 	}
+	for _, e := range p.entries[:v.saved] {
+		m.demand(e.fate != unconfirmed, "all_settles", "%s has synced, and %s is not confirmed", p, e)
+	}
+	if p.isCopy {
+		return
+	}
 	p.releasing = p.releasing && (p.copies > 0 || s.release.through > 0)
 	m.demand(v.err == nil, "no_false_refusal", "%s was refused: %v", p, v.err)
 	m.demand(p.seen.escrow == 0 || !v.before.lost, "lost_stops", "%s is lost, and has not given its grant back", p)
 	m.demand(v.refusal != "held" && v.refusal != "stale_request" || p.copies > 0, "no_false_refusal", "%s was left with %s", p, v.refusal)
 	if v.refusal == "" && s.saved == s.confirmed && v.asked[1].at < v.asked[0].at+lifetime-time.Minute {
 		m.demand(s.remaining == p.seen.escrow, "no_credit_lost", "%s can pay %d of the %d in its escrow", p, s.remaining, p.seen.escrow)
-	}
-	for _, e := range p.entries[:v.saved] {
-		m.demand(e.fate != unconfirmed, "all_settles", "%s has synced, and %s is not confirmed", p, e)
 	}
 }

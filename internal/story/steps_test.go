@@ -37,6 +37,9 @@ func (w *world) trade(h *handset, dice *rand.Rand) {
 	var till *handset
 	if tills := w.atHand(to); len(tills) > 0 {
 		till, how = pick(dice, tills...), pick(dice, "no", "a single", "a standing")
+		if w.screen(till).stopped == string(device.RestoredCopy) {
+			how = "no"
+		}
 	}
 	if how != "no" {
 		invoice := map[string]func(protocol.Amount) (string, error){"a single": till.real.Invoice, "a standing": till.real.StandingInvoice}[how]
@@ -47,7 +50,7 @@ func (w *world) trade(h *handset, dice *rand.Rand) {
 		said, why := w.show(till, e)
 		// Otherwise a till that doubted everything would pass.
 		plain := h.mustPay(w.now()+time.Hour) && !till.clockSet && !h.clockSet && till.account.founder && !h.forked &&
-			(till.copies == 0 || how == "a single" || why != device.RestoredTill) &&
+			(till.copies == 0 || why != device.RestoredCopy) &&
 			w.committee.Roster().Epoch() == 0 && !slices.ContainsFunc(h.grants, func(r request) bool { return r.stale > time.Hour })
 		w.demand(said == good || !plain, "receipts_judged", "%s has no reason to doubt %s", till, e)
 	}
@@ -243,6 +246,7 @@ func (w *world) restoreFrom(n int, dice *rand.Rand) *handset {
 	h.setClock(0)
 	w.restart(h)
 	w.say("backup %d is restored from %s, as %s", n+1, kind, h)
+	w.look(h.phone, w.screen(h), w.now())
 	w.handsets = append(w.handsets, h)
 	return h
 }

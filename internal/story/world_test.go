@@ -160,7 +160,7 @@ func (w *world) restart(h *handset) {
 func (w *world) screen(h *handset) screen {
 	d := fixture.Must(device.Open(h.disk.clone(), w.config(h)))
 	status := fixture.Must(d.Status())
-	s := screen{int64(status.Remaining), int(status.Saved), int(status.Confirmed), map[spend]verdict{}, map[spend]verdict{}, release{}, status.MayHaveExpired}
+	s := screen{int64(status.Remaining), int(status.Saved), int(status.Confirmed), map[spend]verdict{}, map[spend]verdict{}, release{}, status.MayHaveExpired, string(status.Stopped)}
 	if offer, err := d.Report(); err == nil {
 		r := fixture.Must(protocol.DecodeCommand(w.roster.Ledger, offer.Command)).Sync.Request.Release
 		s.release = release{int64(r.Through), int64(r.Keep)}

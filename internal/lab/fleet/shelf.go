@@ -3,6 +3,7 @@ package fleet
 import (
 	"errors"
 	"os"
+	"path/filepath"
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/folder"
@@ -36,19 +37,21 @@ func (s *memoryShelf) restore() error {
 	return nil
 }
 
+// A folderShelf backs up only the log, so that a restored device cannot tell, as after an image of its disk.
 type folderShelf string
 
 func (s folderShelf) open() device.Storage { return folder.Open(string(s)) }
-func (s folderShelf) backup() string       { return string(s) + ".backup" }
-func (s folderShelf) backUp() error        { return replaceFolder(s.backup(), string(s)) }
+func (s folderShelf) log() string          { return filepath.Join(string(s), "log") }
+func (s folderShelf) backUp() error        { return copyFile(string(s)+".backup", s.log()) }
+func (s folderShelf) restore() error       { return copyFile(s.log(), string(s)+".backup") }
 
-func (s folderShelf) restore() error {
-	if _, err := os.Stat(s.backup()); errors.Is(err, os.ErrNotExist) {
+// copyFile does nothing if there is no file to copy.
+func copyFile(to, from string) error {
+	data, err := os.ReadFile(from)
+	if errors.Is(err, os.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
 	}
-	return replaceFolder(string(s), s.backup())
-}
-
-func replaceFolder(dir, with string) error {
-	return errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(with)))
+	return os.WriteFile(to, data, 0o600)
 }

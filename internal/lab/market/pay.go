@@ -98,7 +98,7 @@ func (t *trader) show(till *trader, s spend, text string, committees uint32) boo
 		return true
 	case got.Why == device.ReceiptExpired && (misdated || time.Until(parsed.Grant.Result.Standing.Expires.Std()) < expirySlack),
 		got.Why == protocol.UnknownCommittee && committees == 0 && parsed.Grant.Outcome.Epoch > 0,
-		got.Why == device.RestoredTill && till.copied.Load(),
+		got.Why == device.RestoredCopy && till.copied.Load(),
 		got.Why == device.NewAccount && int(s.to) > t.Accounts:
 		t.count("receipts_doubted_" + string(got.Why))
 	default:

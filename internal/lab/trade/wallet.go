@@ -37,7 +37,7 @@ func (w *world) enrol(m *member, e enrolment) *phone {
 	id := device.Identity{Key: fixture.Key(fmt.Sprint(m.n, len(m.ever))), Account: m.account}
 	add := protocol.Action{Kind: protocol.AddDevice, Account: m.account, Key: protocol.PublicKeyOf(id.Key)}
 	if e.replaces != nil {
-		add.Device = e.replaces.Identity().Device
+		add.Replaces = []protocol.DeviceID{e.replaces.Identity().Device}
 	}
 	id.Device = w.committee.Order(add).Device
 	config := device.Config{Roster: w.committee.Founding, Now: w.clock}
@@ -100,14 +100,14 @@ type part struct {
 
 // findCredit does what the wallet does, or tells the member to, when a payment does not fit.
 func (w *world) findCredit(ctx context.Context, m *member, p *phone, amount protocol.Amount, online bool) []part {
-	fetch := func() {
+	fetch := func(amount protocol.Amount) {
 		if online && p.remaining() < amount {
 			_, err := w.client.Fetch(ctx, p.Device, amount)
 			w.check(err)
 		}
 	}
 	others := slices.DeleteFunc(slices.Clone(m.phones), func(other *phone) bool { return other == p })
-	if fetch(); p.remaining() >= amount || len(others) == 0 || w.draw("at hand", m.n, w.today) >= w.Switch {
+	if fetch(amount); p.remaining() >= amount || len(others) == 0 || w.draw("at hand", m.n, w.today) >= w.Switch {
 		return []part{{p, amount}}
 	}
 	for _, other := range others {
@@ -115,8 +115,11 @@ func (w *world) findCredit(ctx context.Context, m *member, p *phone, amount prot
 			w.open(ctx, m, other) // so that it gives back
 		}
 	}
-	fetch()
+	fetch(amount)
 	other := slices.MaxFunc(others, func(a, b *phone) int { return cmp.Compare(a.remaining(), b.remaining()) })
+	if p.remaining() < amount {
+		fetch(amount - other.remaining()) // for its part
+	}
 	switch here, there := p.remaining(), other.remaining(); {
 	case here >= amount || here+there < amount:
 		return []part{{p, amount}}

@@ -53,6 +53,7 @@ func (p *program) methods() map[string]bridge.Method {
 		"pause":             bridge.Func(w.Pause),
 		"resume":            bridge.Func(w.Resume),
 		"reportLost":        bridge.Func(w.ReportLost),
+		"seen":              bridge.Func(w.Seen),
 		"retire":            bridge.Func(w.Retire),
 		"startOver":         bridge.Func(w.StartOver),
 	}

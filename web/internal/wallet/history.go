@@ -26,6 +26,7 @@ type Payment struct {
 	Status     device.Progress    `json:"status"`
 	Reason     protocol.Code      `json:"reason,omitzero"` // why it is pending or was refused
 	Refundable protocol.Amount    `json:"refundable,omitzero"`
+	Owed       protocol.Amount    `json:"owed,omitzero"`    // on the bill that it is a part of
 	Receipt    uint64             `json:"receipt,omitzero"` // the number to ask Wallet.Receipt for, if it has one
 
 	line protocol.Line // with no Height, so that it can be compared with an unconfirmed one
@@ -67,6 +68,7 @@ type merger struct {
 	names, notes map[string]string
 	list         []*Payment
 	byID         map[string]*Payment
+	billed       []protocol.Line // the statement's lines that answer requests, whether or not the sieve keeps them
 }
 
 func (m *merger) describe(line protocol.Line) *Payment {
@@ -106,6 +108,9 @@ func (m *merger) add(line protocol.Line, status device.Progress, reason protocol
 // addStatement adds lines that are newest first, so a bounce comes before its spend. The two are one payment, which failed.
 func (m *merger) addStatement(lines []protocol.Line) {
 	for _, line := range lines {
+		if device.FirstRef(line.Ref) != line.Ref {
+			m.billed = append(m.billed, line)
+		}
 		if line.Kind == protocol.MovedByBounce {
 			line.Kind, line.From, line.To = protocol.MovedBySpend, line.To, line.From
 			m.add(line, device.Refused, device.Bounced)
@@ -143,7 +148,20 @@ func (w *Wallet) gather(s sieve) ([]*Payment, error) {
 	slices.Reverse(m.list)
 	slices.SortStableFunc(m.list, func(a, b *Payment) int { return cmp.Compare(b.Time, a.Time) })
 	markRefundable(m.list)
-	return m.list, err
+	open, openErr := w.device.OpenBills(m.billed)
+	markOwed(m.list, open)
+	return m.list, cmp.Or(err, openErr)
+}
+
+// markOwed says of each part of a bill what is still owed.
+func markOwed(payments []*Payment, open []device.OpenBill) {
+	for _, bill := range open {
+		for _, p := range payments {
+			if p.line.To == bill.To && p.Request == bill.Ref {
+				p.Owed = bill.Due
+			}
+		}
+	}
 }
 
 // addDevice adds the device's receipts and its log.

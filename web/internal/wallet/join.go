@@ -46,7 +46,7 @@ type joining struct {
 	Refused bool `json:"refused,omitzero"`
 }
 
-// DevicesOf lists the devices in use on a key's account, which a new one might replace.
+// DevicesOf lists the devices that a new one might replace: those in use on a key's account, and lost ones that still carry credit.
 func (w *Wallet) DevicesOf(ctx context.Context, k Key) (devices []protocol.DeviceView, err error) {
 	key, err := k.parse()
 	if err != nil {
@@ -55,7 +55,7 @@ func (w *Wallet) DevicesOf(ctx context.Context, k Key) (devices []protocol.Devic
 	err = w.online(ctx, patience, func(ctx context.Context, c *client.Client) error {
 		account, err := c.Reader(key.Private()).Account(ctx, key.Account)
 		if err == nil {
-			devices = slices.DeleteFunc(account.Devices, func(d protocol.DeviceView) bool { return d.Lost })
+			devices = slices.DeleteFunc(account.Devices, func(d protocol.DeviceView) bool { return d.Lost && d.Escrow == 0 })
 		}
 		return err
 	})

@@ -70,11 +70,18 @@ func (w *Wallet) Retire(ctx context.Context, _ None) (None, error) {
 	})
 }
 
-var errStillUnconfirmed = protocol.Errorf(StillUnconfirmed, "the wallet holds something that the committee has not confirmed")
+// erasable reports whether the wallet holds nothing that cannot be had again, and no news that its member has not seen.
+// Retiring has handed over all of its log that can be.
+func erasable(book notebook, status device.Status, notices []device.Notice) bool {
+	return (book.Retired || book.Joining != nil && book.Joining.Refused) && status.Waiting == 0 && len(notices) == 0
+}
 
-// erasable reports whether the wallet holds nothing that cannot be had again.
-func erasable(book notebook, status device.Status) bool {
-	return (book.Retired || book.Joining != nil && book.Joining.Refused) && unconfirmed(status) == 0
+// Shown are notices that the member has read.
+type Shown struct{ Notices []device.Notice }
+
+// Seen forgets them.
+func (w *Wallet) Seen(_ context.Context, s Shown) (None, error) {
+	return None{}, w.device.Seen(s.Notices)
 }
 
 // StartOver erases a wallet that is retired, or that the committee would not let join.
@@ -84,7 +91,7 @@ func (w *Wallet) StartOver(ctx context.Context, _ None) (None, error) {
 		return None{}, err
 	}
 	if !view.MayStartOver {
-		return None{}, errStillUnconfirmed
+		return None{}, protocol.Errorf(protocol.NotAllowed, "retire the wallet first, and read its notices")
 	}
 	return None{}, w.config.Erase()
 }

@@ -21,8 +21,9 @@ type Draft struct {
 	Name       string             `json:"name,omitzero"` // what the payee calls itself; nothing proves it
 	Refund     protocol.SpendID   `json:"refund,omitzero"`
 	Committees uint32             `json:"committees,omitzero"`
-	PaidBy     string             `json:"paidBy,omitzero"`  // the id of the payment that has answered a single request
-	Earlier    protocol.Amount    `json:"earlier,omitzero"` // what the account has paid of it already
+	// Of a request that the account has paid some of already: how much, and the most that is left.
+	Earlier protocol.Amount `json:"earlier,omitzero"`
+	Most    protocol.Amount `json:"most,omitzero"`
 }
 
 func (d Draft) bill() device.Bill {
@@ -59,24 +60,14 @@ func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
 		draft.Note = clip(draft.Note, protocol.MaxRefBytes)
 		return draft, w.checkPayee(bill.To)
 	}
-	payments, err := w.payments()
-	draft.deduct(payments, w.device.Identity().Device)
-	return draft, cmp.Or(err, w.checkPayee(bill.To))
-}
-
-// deduct leaves what is still to pay of a single request. The device itself refuses
-// to pay one twice, but the history also knows what its siblings have paid.
-func (d *Draft) deduct(payments []*Payment, own protocol.DeviceID) {
-	asked := d.Amount
-	for _, p := range payments {
-		if p.line.To != d.Account || p.Status == device.Refused || p.line.Ref != d.Reference && device.FirstRef(p.line.Ref) != d.Reference {
-			continue
-		}
-		if d.Earlier += p.Amount; d.Earlier >= asked || p.line.Device == own && p.line.Ref == d.Reference {
-			d.PaidBy = p.ID
-		}
+	unpaid, err := w.device.Unpaid(bill)
+	if unpaid.Earlier > 0 {
+		draft.Earlier, draft.Most = unpaid.Earlier, unpaid.Most
 	}
-	d.Amount = max(0, asked-d.Earlier)
+	if unpaid.Unsure {
+		draft.Amount = 0 // the member says how much
+	}
+	return draft, cmp.Or(err, w.checkPayee(bill.To))
 }
 
 func (w *Wallet) checkPayee(account protocol.AccountID) error {
@@ -129,40 +120,24 @@ func (w *Wallet) DraftRefund(ctx context.Context, r Refunding) (Draft, error) {
 // A Gap is why a payment cannot be made from this device, and what can be done about it.
 type Gap struct {
 	client.Gap
-	Why       protocol.Code `json:"why"`
-	Signal    bool          `json:"signal"` // the committee gave all that it could
-	OfferMain bool          `json:"offerMain"`
+	Expired   bool `json:"expired"`
+	Signal    bool `json:"signal"` // the account was read just now
+	OfferMain bool `json:"offerMain"`
 }
 
-// Prepare fetches what a payment lacks, before the member is asked to confirm it. It returns nil if it then fits.
-func (w *Wallet) Prepare(ctx context.Context, d Draft) (*Gap, error) {
-	answered := w.cover(ctx, d.Amount)
-	why := protocol.CodeOf(w.device.Check(d.bill()))
-	if why != protocol.OverGrant && why != device.GrantExpired {
-		return nil, nil // Pay reports any other refusal
-	}
-	status, statusErr := w.device.Status()
-	book, err := w.notebook.Read()
-	gap := client.GapOf(status, book.Account, d.Amount, w.config.Now())
-	return &Gap{gap, why, answered, client.SuggestsMain(status, book.Account)}, cmp.Or(statusErr, err)
-}
-
-// cover is client.Cover. If that is not enough, it also finds out where the rest of the credit is now.
-func (w *Wallet) cover(ctx context.Context, amount protocol.Amount) (answered bool) {
-	_ = w.online(ctx, client.CoverTimeout, func(ctx context.Context, c *client.Client) error { // the last view will do
-		if answered = c.Cover(ctx, w.device, amount); !answered {
-			return nil
-		}
-		if status, err := w.device.Status(); err != nil || status.Remaining >= amount {
-			return err
-		}
+// Prepare looks for the credit that a payment lacks, before the member is asked to confirm it. It moves none.
+func (w *Wallet) Prepare(ctx context.Context, d Draft) (Gap, error) {
+	unread := w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) error { // the last view will do
 		view, err := w.reader(c).Account(ctx, w.account())
 		return cmp.Or(err, w.notebook.Set(func(b *notebook) { b.keepAccount(view) }))
 	})
-	return answered
+	status, statusErr := w.device.Status()
+	book, err := w.notebook.Read()
+	gap := client.GapOf(status, book.Account, d.Amount, w.config.Now())
+	return Gap{gap, status.Expired, unread == nil, client.CouldBeMain(status, book.Account)}, cmp.Or(statusErr, err, device.Stop(status.Stopped))
 }
 
-// Pay saves a payment, and returns its id. One that fits needs no network.
+// Pay saves a payment, and returns its id. One that fits needs no network; for any other it first fetches the credit.
 func (w *Wallet) Pay(ctx context.Context, d Draft) (string, error) {
 	// The name and the note go first: an error after the spend would invite paying twice.
 	if err := w.keepNote(d.Reference, d.Note); err != nil {
@@ -177,8 +152,11 @@ func (w *Wallet) Pay(ctx context.Context, d Draft) (string, error) {
 			return "", err
 		}
 	}
-	w.cover(ctx, d.Amount) // a sync may have given back what Prepare fetched
-	paid, err := w.device.Pay(d.bill())
+	var paid device.Paid
+	err := w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) (err error) {
+		paid, _, err = c.Pay(ctx, w.device, d.bill())
+		return err
+	})
 	if err != nil {
 		return "", err
 	}

@@ -40,7 +40,7 @@ func (w *Wallet) Request(_ context.Context, a Asking) (r Request, err error) {
 	if err != nil {
 		return r, err
 	}
-	r.Reference = bill.Ref
+	r.Reference = device.FirstRef(bill.Ref)
 	note := tidy(a.Note)
 	if err := w.keepNote(bill.Ref, note); err != nil {
 		return r, err
@@ -53,7 +53,7 @@ func (w *Wallet) Request(_ context.Context, a Asking) (r Request, err error) {
 			r.Text += "&" + noteOption + "=" + url.QueryEscape(note)
 		}
 		if r.Amount > 0 && bill.Ref != "" {
-			b.Requests = last(append(b.Requests, request{bill.Ref, r.Text}), recent)
+			b.Requests = last(append(b.Requests, request{r.Reference, r.Text}), recent)
 		}
 	})
 	return r, err

@@ -124,7 +124,7 @@ func (w *Wallet) HasNews(ctx context.Context, _ None) (moved bool, err error) {
 	if err != nil || book.Account == nil {
 		return false, err
 	}
-	err = w.online(ctx, client.CoverTimeout, func(ctx context.Context, c *client.Client) error {
+	err = w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) error {
 		account, err := w.reader(c).Account(ctx, w.account())
 		moved = err == nil && account.Height > book.Account.Height && account.Balance != book.Account.Balance
 		return err

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -23,7 +24,7 @@ type Synced struct {
 }
 
 // stops are the refusals of a refill that the member must do something about.
-var stops = []protocol.Code{protocol.Paused, protocol.Suspended, protocol.Lost, protocol.Barred}
+var stops = []protocol.Code{protocol.Paused, protocol.Suspended, protocol.Barred}
 
 // Sync does all that needs signal: it finishes joining, hands over the log, gets a refill, settles
 // receipts and reads the account.
@@ -73,12 +74,12 @@ func (w *Wallet) keepAccount(r client.Reconnected) error {
 	})
 }
 
-// A Carry is how much the device should carry from now on, as typed. 0 is automatic.
+// A Carry is how much the device should carry from now on, as typed, or "auto".
 type Carry struct{ Want string }
 
 // SetWant needs no network, and takes effect at the next sync.
 func (w *Wallet) SetWant(_ context.Context, c Carry) (None, error) {
-	want, err := parseAmount(c.Want)
+	want, err := device.ParseWant(strings.Replace(c.Want, ",", ".", 1))
 	if err != nil {
 		return None{}, err
 	}

@@ -36,7 +36,8 @@ type View struct {
 	Expires     protocol.Time      `json:"expires"` // on the device's clock; 0 with no grant
 	Expired     bool               `json:"expired"`
 	Stopped     protocol.Code      `json:"stopped"`
-	Want        protocol.Amount    `json:"want"` // what the member has asked it to carry; 0 is automatic
+	Notices     []device.Notice    `json:"notices"` // until Seen
+	Want        *protocol.Amount   `json:"want"`    // what the member has asked it to carry; null is automatic
 	Online      bool               `json:"online"`
 	OfferMain   bool               `json:"offerMain"`
 	ReceiveOnly bool               `json:"receiveOnly"`
@@ -64,13 +65,18 @@ func (w *Wallet) View(context.Context, None) (View, error) {
 	if err != nil {
 		return View{}, err
 	}
+	notices, err := client.Notices(w.device, book.Account)
+	if err != nil {
+		return View{}, err
+	}
+	notices = slices.DeleteFunc(notices, func(n device.Notice) bool { return n.Kind == device.DeviceStopped }) // Stopped says it for good
 	v := View{
 		Phase: w.phase(book, status), Cooperative: w.config.Roster.Charter.Name,
-		MayStartOver: erasable(book, status), Unconfirmed: unconfirmed(status),
+		MayStartOver: erasable(book, status, notices), Unconfirmed: unconfirmed(status),
 	}
 	v.Account, v.Device, v.Remaining, v.Expired = status.Account, status.Device, status.Remaining, status.Expired
-	v.Stopped, v.Funds, v.Names = book.Stopped, book.Account, book.Names
-	v.Want, v.Online, v.OfferMain = status.Want, status.Online, !book.NotMain && client.SuggestsMain(status, book.Account)
+	v.Stopped, v.Funds, v.Names = cmp.Or(status.Stopped, book.Stopped), book.Account, book.Names
+	v.Notices, v.Online, v.OfferMain = append([]device.Notice{}, notices...), status.Online, !book.NotMain && client.SuggestsMain(status, book.Account)
 	v.MayHaveExpired, v.ClockSlow = status.MayHaveExpired, status.Slow > 0
 	if book.Account != nil {
 		v.Name, v.TiedUp = book.Account.Name, client.TiedUpIn(book.Account)
@@ -79,14 +85,8 @@ func (w *Wallet) View(context.Context, None) (View, error) {
 	if !status.Expires.IsZero() {
 		v.Expires = protocol.TimeOf(status.Expires)
 	}
-	if status.Lost {
-		v.Stopped = protocol.Lost
-	}
-	if status.Stranded {
-		v.Stopped = device.Stranded
-	}
-	if status.Copy {
-		v.Stopped = device.RestoredCopy
+	if status.Want != device.Automatic {
+		v.Want = &status.Want
 	}
 	payments, err := w.payments()
 	known, historyErr := w.history.Read()

@@ -22,7 +22,6 @@ const (
 	ReceiptOverGrant protocol.Code = "receipt_over_grant" // protocol.OverGrant, but of the payer's device
 	OwnAccount       protocol.Code = "own_account"
 	OverRefund       protocol.Code = "over_refund"
-	StillUnconfirmed protocol.Code = "still_unconfirmed"
 )
 
 // recent is how many lines of the statement a sync brings, and how many confirmed payments a View has.
@@ -68,7 +67,11 @@ func Open(config Config) (*Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings := device.Config{Roster: config.Roster, Now: config.Now, Recent: keptSpends}
+	known := shelf.New[history](config.Storage("history"))
+	settings := device.Config{Roster: config.Roster, Now: config.Now, Recent: keptSpends, History: func() []protocol.Line {
+		h, _ := known.Read() // it can be fetched again, so a payment does not fail for want of it
+		return h.Lines
+	}}
 	d, err := device.Create(config.Storage("device"), settings, device.Identity{Key: key})
 	if protocol.CodeOf(err) == device.DeviceExists {
 		d, err = device.Open(config.Storage("device"), settings)
@@ -80,7 +83,7 @@ func Open(config Config) (*Wallet, error) {
 		config:   config,
 		device:   d,
 		notebook: shelf.New[notebook](config.Storage("notebook")),
-		history:  shelf.New[history](config.Storage("history")),
+		history:  known,
 		receipts: shelf.New[receipts](config.Storage("receipts")),
 		names:    shelf.NewMap(config.Storage("names")),
 		notes:    shelf.NewMap(config.Storage("notes")),

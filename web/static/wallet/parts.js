@@ -6,7 +6,7 @@ import { qrCode } from "../common/qr.js";
 import * as widgets from "../common/widgets.js";
 import { briefly, dated, explain, money } from "./format.js";
 import { announce } from "./shell.js";
-import { state } from "./state.js";
+import { change, state } from "./state.js";
 import { t } from "./language.js";
 
 const statusLooks = { saved: ["warn", "clock"], pending: ["warn", "alert"], confirmed: ["good", "check"], refused: ["bad", "cross"] };
@@ -84,4 +84,14 @@ export function codeCard(text, label, signal, still) {
   };
   const button = h("button.button.plain", { onclick: copy }, icon("copy"), t.code.copy);
   return h("div.card.qr-card.stack.tight", {}, code(text, label, signal, still), button);
+}
+
+/** What the device keeps until the member has read it. */
+export function badNews() {
+  const words = ({ kind, why, amount, other }) => {
+    if (kind === "gave_back") return widgets.notice("info", t.notices.gaveBack(money(amount)), " ", t.notices.why[why]);
+    return widgets.notice("bad", t.notices[kind](money(amount), nameOf(other)), " ", explain(why));
+  };
+  const { notices } = state;
+  return notices.length > 0 && [notices.map(words), form({ label: t.notices.seen, style: "", submit: () => change("seen", { notices }) })];
 }

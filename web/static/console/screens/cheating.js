@@ -1,4 +1,4 @@
-// Barred devices, and the proofs against them.
+// Devices that are barred or whose payees wait, and the proofs against the first.
 
 import { call } from "../../common/core.js";
 import { download, h } from "../../common/dom.js";
@@ -19,9 +19,9 @@ const barredTable = (accounts) =>
   table([
     [words.member, ({ owner }) => accountLink(owner.account, owner.name || owner.account)],
     [t.member.deviceColumn, (d) => [t.device(d.device), h("p.small.soft", {}, d.name)]],
-    [words.reason, (d) => words.reasons[d.barred]],
-    ["", (d) => h("a", { href: `#proof/${d.device}` }, t.member.seeProof), ".number"],
-  ], accounts.flatMap((owner) => owner.devices.filter((d) => d.barred).map((d) => ({ ...d, owner }))));
+    [words.reason, (d) => [words.reasons[d.barred], d.owed && h("p", {}, t.member.owes(money(d.owed)))]],
+    ["", (d) => d.barred && h("a", { href: `#proof/${d.device}` }, t.member.seeProof), ".number"],
+  ], accounts.flatMap((owner) => owner.devices.filter((d) => d.barred || d.owed).map((d) => ({ ...d, owner }))));
 
 export const proof = (device) => ({
   title: words.title(device), tab: "cheating",

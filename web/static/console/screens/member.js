@@ -43,7 +43,7 @@ function devices({ account, devices, time }) {
   const state = (d) => [
     h("p", {}, grant(d, time)),
     d.want > 0 && !d.lost && h("p.small.soft", {}, words.wants(money(d.want))),
-    d.given_back > 0 && h("p.small.soft", {}, words.givenBack(money(d.given_back), money(d.unstoppable ?? 0))),
+    d.given_back > 0 && h("p.small.soft", {}, words.givenBack(money(d.given_back))),
     h("span.chips", {},
       d.main && chip("good", "check", words.main),
       d.lost && chip("info", "cross", words.lost),
@@ -69,13 +69,7 @@ function history({ account, lines }) {
 
 function changes(m) {
   const order = (label, kind) => action(label, () => draft({ kind, account: m.account }));
-  const cap = ({ device, owed }) =>
-    h("div.card.stack.tight", {},
-      h("p.small", {}, words.whyDeviceCap),
-      amountForm({ kind: "cap_device", account: m.account, device }, words.newDeviceCap(device), words.setDeviceCap, owed),
-    );
   return [
-    m.devices.filter((d) => d.owed).map(cap),
     h("div.card", {}, amountForm({ kind: "set_limit", account: m.account }, words.newLimit, words.setLimit, m.set_limit)),
     h("div.card", {}, amountForm({ kind: "set_advance_cap", account: m.account }, words.newCap, words.setCap, m.advance_cap)),
     m.suspended ? order(words.reinstate, "reinstate") : order(words.suspend, "suspend"),

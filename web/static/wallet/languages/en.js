@@ -8,7 +8,7 @@ const plural = plurals("en");
 const syncAdvice = "Find signal, and the wallet will sort it out by itself.";
 const askSteward = "Please talk to a steward.";
 const altered = "It has been changed or forged.";
-const copied = `This wallet is a copy or an old backup, so it has stopped paying. Report it lost from another device. ${askSteward}`;
+const copied = "This wallet was copied or restored from a backup, so it has stopped paying. Retire it in Settings, then add it again.";
 const stranded = `The cooperative lost some of this device's confirmed payments, so it has stopped paying. You did nothing wrong. Keep it as it is. ${askSteward}`;
 const cheated = `The paying device broke the rules, so this is not paid. ${askSteward}`;
 
@@ -132,6 +132,21 @@ export default {
     updateNow: "Use it now",
   },
 
+  notices: {
+    gaveBack: (amount) => `This device gave ${amount} back to your account.`,
+    why: {
+      carry: "It had more than it is set to carry.",
+      cap: "Its daily cap allows no more.",
+      shared: "Your other devices share your credit.",
+      credit: "It carries only a part of your credit.",
+      held: "It had been without signal for too long.",
+      barred: "It had been without signal for too long.",
+    },
+    not_paid: (amount, name) => `Your payment of ${amount} did not reach ${name}.`,
+    refused: (amount, name) => `The payment of ${amount} from ${name} will not arrive.`,
+    seen: "Got it",
+  },
+
   scan: {
     parts: (have, of) => `Keep going: ${have} of ${of} parts read`,
     noCamera: "The camera is not available. Paste the code, or choose a picture of it.",
@@ -156,24 +171,23 @@ export default {
     youRefund: "You are refunding",
     left: "Left on this device",
     firstTime: "You have not paid this account before. The name is the one they gave.",
-    seePayment: "See that payment",
-    earlier: (amount) => `Your account has already paid ${amount} of this request. This is the rest.`,
-    rest: (amount) => `This is a part. Show them its receipt, then pay the other ${amount} from another device, or later.`,
+    seePayment: "See your history",
+    earlier: (amount) => `Your account has already paid ${amount} of this request.`,
+    rest: (amount) => `This is a part. Show them its receipt, and pay the other ${amount} from the new code that they then show you, not the old one.`,
+    inParts: (most) => `At most ${most} is left to pay. If another device has paid a part, show them its receipt first and scan their new code.`,
     confirm: (amount) => `Pay ${amount}`,
   },
 
   gap: {
-    fetching: (amount) => `This device has ${amount}. Fetching the rest from your account…`,
+    fetching: (amount) => `This device has ${amount}. Looking for the rest in your account…`,
     noSignal: "This does not fit, and there is no signal to fetch more.",
     withSignal: "This does not fit, even with all that this device can fetch.",
     short: (fits, missing) => `It can pay ${fits}, which is ${missing} short.`,
     elsewhere: "The rest of your credit",
     paysAll: "Can pay all of it",
     paysRest: "Can pay the rest",
-    needsSignal: "Needs signal",
     payPart: "Pay a part now",
-    partLabel: "How much from this device?",
-    partHint: (fits, whole) => `It can pay up to ${fits} of the ${whole}.`,
+    payAll: "Try to pay it all",
     offerMain: "Do you mostly pay from here? When you have signal:",
   },
 
@@ -236,8 +250,8 @@ export default {
       unknown_committee: "This device has been without signal for too long to tell it from a forgery.",
       lost_grant: "The cooperative may have lost its record of the paying device's allowance, so you may not be paid until they have signal.",
       receipt_expired: "The paying device has been without signal for a long time, or one of your clocks is wrong.",
-      wrong_till: "It answers a request from another of your devices, which may have taken it already.",
-      restored_till: "This wallet was restored from a backup, and may have taken this same receipt before. Check its date: being confirmed will not show that it is new.",
+      wrong_till: "Another of your devices may have taken it already: it answers that one's request, or has been in your history for a while.",
+      restored_copy: "This wallet was restored from a backup, and may have taken this same receipt before. Check its date: being confirmed will not show that it is new.",
       new_account: "Your account is so new that the paying device had not heard of it.",
     },
     parts: {
@@ -245,7 +259,7 @@ export default {
       full: "Paid in full",
       sum: (amount, paid, asked, parts) => `This receipt is for ${amount}. You have ${paid} of ${asked}, in ${plural(parts, { one: "one part", other: "# parts" })}.`,
       tooMuch: (amount) => `That is ${amount} more than you asked for. You can refund it from your history.`,
-      pending: (amount) => `${amount} of it is not checked yet.`,
+      pending: (amount) => `Another ${amount} is not checked yet.`,
       askRest: "Ask for the rest",
     },
     unreadDetail: "They should show it again, not pay again",
@@ -259,6 +273,7 @@ export default {
     received: "Payment received",
     showReceipt: "Let them scan this receipt",
     another: "New payment",
+    owed: (amount) => `This was a part. As far as this device has heard, ${amount} is still owed.`,
     receiptLabel: "QR code of the receipt",
     saved: "Saved on this device. The cooperative confirms it when either of you has signal. Do not pay again, even if they cannot check it yet.",
     bounced: "There is no account with this number, so the payment came back to you.",
@@ -424,7 +439,6 @@ export default {
     receipt_over_grant: "The paying device has spent more than it carries.",
     wrong_payee: "It pays another account, not yours.",
     already_received: "You have already had this receipt, and it is in your history. It need not be paid again.",
-    old_receipt: "This receipt is old, and no new payment. Only your history shows whether it was ever paid.",
     already_confirmed: "The cooperative has this payment, so it needs no receipt.",
     no_receipt: "This receipt cannot be shown again. The payment reaches them when this device has synced.",
     forked: cheated,
@@ -442,7 +456,6 @@ export default {
     order_expired: "This device's date is wrong. Set it, and try again.",
     suspended: `The stewards have suspended this account. ${askSteward}`,
     receipts_waiting: "Some payments to you are not confirmed yet. Try again in a while.",
-    still_unconfirmed: "Some payments are not confirmed yet. Try again in a while.",
     wrong_secret: "That does not unlock the wallet. Try again, or use your recovery sheet.",
     too_many_tries: "Too many wrong tries. Wait a while, or use your recovery sheet.",
     secrets_differ: "The two are not the same.",

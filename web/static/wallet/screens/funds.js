@@ -62,8 +62,10 @@ function waysBack({ advance, from, bound }) {
   return [words.returns, advance > 0 && lends, bounds[bound]].map((text) => text && h("p.small", {}, text));
 }
 
+const carrying = () => (state.want === null ? t.carry.automatic : t.carry.setTo(money(state.want)));
+
 export const carryRow = () =>
-  row({ address: "carry", badge: icon("sync"), title: t.carry.title, detail: state.want ? t.carry.setTo(money(state.want)) : t.carry.automatic });
+  row({ address: "carry", badge: icon("sync"), title: t.carry.title, detail: carrying() });
 
 export function carry() {
   // With no signal the amount is remembered all the same.
@@ -78,7 +80,7 @@ export function carry() {
     back: "funds",
     body: [
       form({ fields: amountField(t.carry.label, { required: true, autofocus: true, hint, value }), label: t.carry.ask, submit: ({ amount }) => ask(amount) }),
-      state.want > 0 && form({ label: t.carry.backToAutomatic, style: "", submit: () => ask("0") }),
+      state.want !== null && form({ label: t.carry.backToAutomatic, style: "", submit: () => ask("auto") }),
       notice("info", t.carry.risk),
     ],
   };
@@ -92,7 +94,7 @@ function carried({ short, later }) {
       h("div.card", {}, verdict(...look, later ? t.carry.still : t.carry.now, h("p.figure", {}, money(state.remaining)))),
       later && notice("warn", t.carry.later),
       short && notice("warn", state.stopped ? t.warnings.stopped[state.stopped] : t.carry.short),
-      h("p.soft.centred", {}, state.want ? t.carry.setTo(money(state.want)) : t.carry.automatic),
+      h("p.soft.centred", {}, carrying()),
       link("home", ".primary", t.done),
     ],
   };

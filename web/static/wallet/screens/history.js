@@ -4,7 +4,7 @@ import { call } from "../../common/core.js";
 import { download, fill, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { facts, field, link, list, notice, section } from "../../common/widgets.js";
-import { dated, explain, heading, time } from "../format.js";
+import { dated, explain, heading, money, time } from "../format.js";
 import { codeCard, failure, form, knownName, paymentRow, paymentTitle, signedAmount, statusChip } from "../parts.js";
 import { go, lastList, present } from "../shell.js";
 import { change, onChange, state } from "../state.js";
@@ -78,6 +78,7 @@ function details(p, signal, watch) {
       receipt && [h("p.soft.centred", {}, t.payment.showReceipt), codeCard(receipt, t.payment.receiptLabel, signal)],
       receipt && h("div.pair", {}, link("home", ".primary", t.done), link("pay", "", t.payment.another)),
       statusNotice(p),
+      p.owed > 0 && notice("warn", p.receipt && p.status === "saved" ? t.pay.rest(money(p.owed)) : t.payment.owed(money(p.owed))),
       facts(
         p.kind === "spend" && [p.incoming ? t.payment.from : t.payment.to, p.other],
         [t.payment.when, dated(p.time)],

@@ -5,7 +5,7 @@ import { icon } from "../../common/icons.js";
 import { chip, link, list, notice, section } from "../../common/widgets.js";
 import { dayMs, deadline, explain, money } from "../format.js";
 import { useUpdate } from "../offline.js";
-import { brand, form, paymentRow } from "../parts.js";
+import { badNews, brand, form, paymentRow } from "../parts.js";
 import { change, state } from "../state.js";
 import { t } from "../language.js";
 import { sync } from "../sync.js";
@@ -86,6 +86,7 @@ function warnings() {
   const expiring = state.remaining > 0 && daysLeft() < warnDaysBefore;
   const owed = state.funds?.devices.reduce((sum, device) => sum + (device.owed ?? 0), 0);
   return [
+    badNews(),
     state.expired && notice("bad", t.warnings.expired),
     state.mayHaveExpired && notice("warn", t.warnings.mayHaveExpired),
     state.clockSlow && notice("warn", t.warnings.clockSlow),

@@ -14,9 +14,10 @@ import { syncSoon } from "../sync.js";
 import { aboutPayment } from "./history.js";
 
 export function pay(_, signal) {
+  syncSoon(); // another of the account's devices may have paid a part
   const use = async (text) => {
     const draft = await call("readRequest", { text });
-    present(draft.paidBy ? paidAlready : draft.amount ? confirm : details, draft);
+    present(draft.earlier && !draft.most ? paidAlready : draft.amount ? confirm : details, draft);
   };
   const byNumber = row({ address: "payTo", badge: icon("plus"), title: t.pay.byNumber });
   return {
@@ -30,7 +31,7 @@ function paidAlready(draft) {
   return {
     title: t.pay.title,
     back: "pay",
-    body: [payee(draft), notice("warn", explain("already_paid")), link(`payment/${draft.paidBy}`, ".primary", t.pay.seePayment)],
+    body: [payee(draft), notice("warn", explain("already_paid")), link("history", ".primary", t.pay.seePayment)],
   };
 }
 
@@ -45,11 +46,16 @@ function recentPayees() {
 export const payTo = (account) => details({ account: account || undefined });
 
 function details(draft) {
-  const submit = async (typed) => present(confirm, await call("draft", { draft, account: draft.account, ...typed }));
+  async function submit(typed) {
+    const filled = await call("draft", { draft, account: draft.account, ...typed });
+    if (filled.amount > draft.most) throw Object.assign(new Error(), { code: "over_request" });
+    present(confirm, filled);
+  }
   const fields = [
     draft.account ? payee(draft) : field("account", t.pay.account, { required: true, autofocus: true, inputmode: "numeric" }),
+    draft.most > 0 && notice("info", t.pay.inParts(money(draft.most))),
     amountField(t.amount, { required: true, autofocus: true, hint: t.pay.available(money(state.remaining)) }),
-    !draft.reference && field("note", t.pay.note, { maxlength: 32 }),
+    !draft.reference && !draft.most && field("note", t.pay.note, { maxlength: 32 }),
   ];
   return { title: t.pay.title, back: "pay", body: form({ fields, label: t.next, submit }) };
 }
@@ -76,7 +82,7 @@ function confirm(draft, signal) {
   const choice = h("div.stack", { "aria-live": "polite" }, fits ? payButton(draft) : notice("info", t.gap.fetching(money(state.remaining))));
   if (!fits) {
     change("prepare", draft)
-      .then((gap) => (gap ? doesNotFit(draft, gap) : payButton(draft)), (error) => notice("bad", explain(error.code)))
+      .then((gap) => (gap.signal && gap.free >= gap.missing && !draft.tried ? payButton(draft) : doesNotFit(draft, gap)), (error) => notice("bad", explain(error.code)))
       .then((body) => signal.aborted || fill(choice, body));
   }
   return {
@@ -86,7 +92,7 @@ function confirm(draft, signal) {
       h("div.verdict", {}, h("h2", {}, draft.refund ? t.pay.youRefund : t.pay.youPay), h("p.figure", {}, money(draft.amount)), h("p.soft", {}, t.unit)),
       payee(draft),
       draft.earlier > 0 && notice("info", t.pay.earlier(money(draft.earlier))),
-      draft.rest > 0 && notice("info", t.pay.rest(money(draft.rest))),
+      draft.most > draft.amount && notice("info", t.pay.rest(money(draft.most - draft.amount))),
       draft.name && firstTime && notice("info", t.pay.firstTime),
       choice,
       link("home", ".plain", t.cancel),
@@ -94,46 +100,37 @@ function confirm(draft, signal) {
   };
 }
 
-function payButton(draft) {
+function payButton(draft, label = t.pay.confirm(money(draft.amount)), style) {
   const submit = async () => {
     try {
       go(`payment/${await change("pay", draft)}`);
       syncSoon();
     } catch (error) {
       if (!["over_grant", "grant_expired"].includes(error.code)) throw error;
-      present(confirm, draft); // it no longer fits
+      present(confirm, { ...draft, tried: true }); // the rest could not be fetched
     }
   };
   const left = state.remaining - draft.amount;
   return [
     (draft.note || left >= 0) && facts(draft.note && [t.reference, draft.note], left >= 0 && [t.pay.left, money(left)]),
-    form({ label: t.pay.confirm(money(draft.amount)), submit }),
+    form({ label, style, submit }),
   ];
 }
 
 /** What does fit, where the rest is, and paying a part. */
-function doesNotFit(draft, { why, signal, fits, missing, free, others, as_of: asOf, offerMain }) {
+function doesNotFit(draft, { expired, signal, fits, missing, free, tied_up: tiedUp, others, as_of: asOf, offerMain }) {
   const elsewhere = [
     ...others.map((d) => deviceRow(d, d.escrow >= draft.amount ? t.gap.paysAll : fits > 0 && d.escrow >= missing && t.gap.paysRest)),
-    !signal && free > 0 && row({ badge: icon("sync"), title: t.funds.shares.free, detail: t.gap.needsSignal, end: h("span.figure", {}, money(free)) }),
+    free > 0 && row({ badge: icon("sync"), title: t.funds.shares.free, end: h("span.figure", {}, money(free)) }),
+    tiedUp > 0 && row({ address: "funds", badge: icon("clock"), title: t.funds.shares.held, end: h("span.figure", {}, money(tiedUp)) }),
   ];
-  const short = why === "grant_expired" ? explain(why) : t.gap.short(money(fits), money(missing));
+  const short = expired ? explain("grant_expired") : t.gap.short(money(fits), money(missing));
   return [
     notice("warn", h("strong", {}, signal ? t.gap.withSignal : t.gap.noSignal), " ", short),
     elsewhere.some(Boolean) && section(t.gap.elsewhere, list(elsewhere), h("p.small.soft", {}, t.funds.asOf(moment(asOf)))),
-    fits > 0 && h("button.button.primary", { onclick: () => present(part, { draft, fits }) }, t.gap.payPart),
-    h("button.button", { onclick: () => present(confirm, draft) }, t.tryAgain),
+    // A part has no default amount: two devices that each paid what fits could overpay the bill.
+    (fits > 0 || (signal && free > 0)) && h("button.button.primary", { onclick: () => present(details, { ...draft, most: draft.most || draft.amount }) }, t.gap.payPart),
+    payButton(draft, t.gap.payAll, ""),
     offerMain && h("p.small.soft.centred", {}, t.gap.offerMain, " ", h("a", { href: `#device/${state.device}` }, t.main.makeThis)),
   ];
-}
-
-function part({ draft, fits }) {
-  async function submit({ amount }) {
-    const typed = await call("draft", { draft, account: draft.account, amount });
-    if (typed.amount > draft.amount) throw Object.assign(new Error(), { code: "over_request" });
-    present(confirm, { ...typed, rest: (draft.rest ?? 0) + draft.amount - typed.amount });
-  }
-  const hint = t.gap.partHint(money(fits), money(draft.amount));
-  const fields = [payee(draft), amountField(t.gap.partLabel, { required: true, value: (fits / 100).toFixed(2), hint })];
-  return { title: t.gap.payPart, back: "pay", body: form({ fields, label: t.next, submit }) };
 }

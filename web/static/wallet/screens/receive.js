@@ -105,7 +105,7 @@ function inParts({ request, amount, pending: why, needsPayer, parts: { asked, pa
   return {
     title: t.till.title,
     body: [
-      outcome(...look, h("p.figure", {}, money(due || paid)), h("p.soft", {}, words.sum(money(amount), money(paid), money(asked), parts))),
+      outcome(...look, h("p.figure", {}, money(due || paid + pending)), h("p.soft", {}, words.sum(money(amount), money(paid), money(asked), parts))),
       paid > asked && notice("warn", words.tooMuch(money(paid - asked))),
       pending > 0 && notice("warn", [words.pending(money(pending)), t.receive.doubts[why], t.receive.pendingDetail].filter(Boolean).join(" ")),
       needsPayer && notice("warn", t.receive.needsPayer),
@@ -118,7 +118,7 @@ function inParts({ request, amount, pending: why, needsPayer, parts: { asked, pa
 
 function bad({ request, code }) {
   let look = ["warn", "alert", t.receive.unreadDetail];
-  if (code === "already_received" || code === "old_receipt") look = ["bad", "cross", t.receive.repeated];
+  if (code === "already_received") look = ["bad", "cross", t.receive.repeated];
   if (proofsOfNoPayment.includes(code)) look = ["bad", "cross", t.receive.badDetail];
   return {
     title: t.till.title,

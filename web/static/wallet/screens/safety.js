@@ -3,7 +3,7 @@
 import { h } from "../../common/dom.js";
 import { notice } from "../../common/widgets.js";
 import { money } from "../format.js";
-import { brand, codeCard, deviceName, form, verdict } from "../parts.js";
+import { badNews, brand, codeCard, deviceName, form, verdict } from "../parts.js";
 import { scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
 import { change, startOver, state } from "../state.js";
@@ -51,7 +51,7 @@ export function reportLost(id) {
   return {
     title: t.lost.title,
     back: "settings",
-    body: [paragraphs(t.lost.what(deviceName(device), money(device.escrow))), device.unstoppable > 0 && h("p", {}, t.lost.givenBack(money(device.unstoppable))), h("button.button.danger", { onclick: next }, t.lost.next)],
+    body: [paragraphs(t.lost.what(deviceName(device), money(device.escrow))), device.given_back > 0 && h("p", {}, t.lost.givenBack(money(device.given_back))), h("button.button.danger", { onclick: next }, t.lost.next)],
   };
 }
 
@@ -67,9 +67,11 @@ export function retired() {
   return {
     title: t.retire.done,
     header: brand(t.appName, state.cooperative),
+    watch: () => state.notices,
     body: [
       h("div.card", {}, verdict("good", "check", t.retire.done, h("p.soft", {}, t.retire.doneDetail))),
-      form({ label: t.retire.erase, submit: startOver }),
+      badNews(),
+      state.mayStartOver && form({ label: t.retire.erase, submit: startOver }),
     ],
   };
 }

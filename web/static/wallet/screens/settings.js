@@ -71,7 +71,7 @@ export function makeMain(device, next) {
     go(next);
   }
   const own = device === state.device;
-  const fields = own && state.want > 0 && h("p.small.soft", {}, t.main.fixed(money(state.want)));
+  const fields = own && state.want !== null && h("p.small.soft", {}, t.main.fixed(money(state.want)));
   return form({ fields, label: own ? t.main.makeThis : t.main.makeThat, style: "", submit });
 }
 

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// notices is a device's bad news that nobody has seen yet.
+type notices struct {
+	Notices []device.Notice `json:"notices,omitempty"`
+}
+
+// noticesOf has no error, for the command has done its work by now, and the device keeps what is not shown.
+func noticesOf(d *device.Device, dir string) notices {
+	list, _ := client.Notices(d, lastSeen(dir))
+	return notices{list}
+}
+
+var whyGivenBack = map[protocol.Code]string{
+	client.ForCarry:  "it had more than it is set to carry",
+	client.ForCap:    "its cap allows no more",
+	client.ForOthers: "the account's other devices share the credit; `sync --want` sets what this one carries",
+	client.ForCredit: "it carries only a part of the account's credit; `sync --want` sets how much",
+	protocol.Held:    "its grant had expired, and an advance or a lowered limit or cap came first",
+	protocol.Barred:  "its grant had expired, and it is barred",
+}
+
+func (n notices) print(w io.Writer) {
+	for _, n := range n.Notices {
+		switch n.Kind {
+		case device.GaveBack:
+			fmt.Fprintf(w, "This device gave %s back to the account: %s.\n", n.Amount, whyGivenBack[n.Why])
+		case device.PaymentRefused:
+			fmt.Fprintf(w, "Not paid: %v.\n", device.Payment{Seq: n.Spend.Seq, Entry: protocol.Entry{To: n.Other, Amount: n.Amount}, Why: n.Why}.Problem())
+		case device.ReceiptRefused:
+			fmt.Fprintf(w, "Refused: %v.\n", device.Received{SpendID: n.Spend, From: n.Other, Entry: protocol.Entry{Amount: n.Amount}, Progress: device.Refused, Why: n.Why}.Problem())
+		case device.DeviceStopped:
+			fmt.Fprintf(w, "Stopped: %v.\n", device.Stop(n.Why))
+		}
+	}
+}
+
+// tell ends each command on a device with its notices. Only at a terminal has a person seen them.
+func tell(cmd *cobra.Command, d *device.Device) {
+	if d == nil || cli.JSON(cmd) {
+		return
+	}
+	n := noticesOf(d, folderOf(cmd))
+	if n.print(cmd.ErrOrStderr()); term.IsTerminal(int(os.Stderr.Fd())) {
+		_ = d.Seen(n.Notices) // at worst they are shown again
+	}
+}
+
+type noticeList struct{ notices }
+
+func (n noticeList) Text(w io.Writer) {
+	if n.print(w); len(n.Notices) == 0 {
+		fmt.Fprintln(w, "There is no bad news.")
+	}
+}
+
+func noticesCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "notices --device DIR",
+		Short: "Show this device's bad news, and forget it",
+		Long: `Show this device's bad news, and forget it: payments that came back, receipts that
+were refused, credit that it gave back, and why it has stopped.
+
+Every command on the device repeats them until they have been shown here or at a terminal.`,
+		Args: cobra.NoArgs,
+	}
+	return offline(cmd, func(d *device.Device, _ []string) (cli.Result, error) {
+		n := noticesOf(d, folderOf(cmd))
+		if err := cli.Print(cmd, noticeList{n}); err != nil {
+			return nil, err
+		}
+		return nil, d.Seen(n.Notices)
+	})
+}

@@ -1,0 +1,86 @@
+package device
+
+import (
+	"slices"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A Notice is bad news. The device saves it in the same record as its cause, and keeps it until a person has seen it.
+type Notice struct {
+	Kind   NoticeKind         `json:"kind"`
+	Why    protocol.Code      `json:"why,omitzero"`
+	Amount protocol.Amount    `json:"amount,omitzero"`
+	Other  protocol.AccountID `json:"other,omitzero"` // the payee of a payment, or the payer of a receipt
+	Spend  protocol.SpendID   `json:"spend,omitzero"`
+}
+
+// A NoticeKind says what happened.
+type NoticeKind string
+
+const (
+	GaveBack       NoticeKind = "gave_back" // the grant has fallen by Amount in all, other than by paying
+	PaymentRefused NoticeKind = "not_paid"  // one of the device's own payments will not reach its payee
+	ReceiptRefused NoticeKind = "refused"   // a receipt that it kept will not be paid
+	DeviceStopped  NoticeKind = "stopped"   // it pays no more
+)
+
+// Notices lists the bad news that nobody has seen yet, oldest first.
+func (d *Device) Notices() ([]Notice, error) {
+	return get(d, func() ([]Notice, error) { return slices.Clone(d.notices), nil })
+}
+
+// Seen forgets notices that a person has been shown. Any that have come or grown since are kept.
+func (d *Device) Seen(notices []Notice) error {
+	return d.do(func() error {
+		for _, n := range notices {
+			if i := slices.IndexFunc(d.notices, n.sameNews); i >= 0 {
+				n.Why, n.Amount = d.notices[i].Why, -n.Amount
+				d.notify(n)
+			}
+		}
+		return nil
+	})
+}
+
+func (n Notice) sameNews(m Notice) bool {
+	return n.Kind == m.Kind && n.Spend == m.Spend && n.Other == m.Other
+}
+
+// notify puts a notice in the place of any with the same news, or drops that one if it has no amount. What is given back adds up.
+func (s *state) notify(n Notice) {
+	s.putNotice(n)
+	s.unsaved = n.appendPart(s.unsaved)
+}
+
+func (s *state) putNotice(n Notice) {
+	i := slices.IndexFunc(s.notices, n.sameNews)
+	if i < 0 {
+		s.notices = append(s.notices, n)
+		return
+	}
+	if n.Kind == GaveBack {
+		n.Amount += s.notices[i].Amount
+	}
+	if s.notices[i] = n; n.Amount <= 0 {
+		s.notices = slices.Delete(s.notices, i, i+1)
+	}
+}
+
+// noticeHeader is the part of a stored notice that has a fixed size.
+type noticeHeader struct {
+	Amount protocol.Amount
+	Other  protocol.AccountID
+	Spend  protocol.SpendID
+}
+
+func (n Notice) appendPart(b []byte) []byte {
+	b = appendFixed(append(b, partNotice), &noticeHeader{n.Amount, n.Other, n.Spend})
+	return appendBlob(appendBlob(b, []byte(n.Kind)), []byte(n.Why))
+}
+
+func (s *state) readNotice(r *reader) {
+	var h noticeHeader
+	r.fixed(&h)
+	s.putNotice(Notice{NoticeKind(r.blob()), protocol.Code(r.blob()), h.Amount, h.Other, h.Spend})
+}
