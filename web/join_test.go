@@ -11,7 +11,7 @@ func TestTheFirstLoadShowsABarBeforeAnyScriptAndThenHowFarItHasGot(t *testing.T)
 	c := up(t)
 	phone, scripts := c.NewBrowser(t), make(chan struct{})
 	phone.Network.Tamper(func(r *http.Request, _, body []byte) []byte {
-		if r.URL.Path == "/wallet/main.js" {
+		if r.URL.Path == "/wallet/boot.js" {
 			<-scripts
 		}
 		return body

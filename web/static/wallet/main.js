@@ -1,6 +1,5 @@
-// Starts the wallet, and decides which screen an address shows.
+// Draws the wallet, which boot.js has started, and decides which screen an address shows.
 
-import { start } from "../common/core.js";
 import { keepOffline } from "./offline.js";
 import { carry, funds } from "./screens/funds.js";
 import { history, payment, rename } from "./screens/history.js";
@@ -14,8 +13,8 @@ import { addDevice, pause, reportLost, retire, retired } from "./screens/safety.
 import { broken, device, pickLanguage, settings, signal } from "./screens/settings.js";
 import { getPaid, standing, takings } from "./screens/till.js";
 import { present, redrawIfChanged } from "./shell.js";
-import { onChange, profile, refresh, state } from "./state.js";
-import { connectEarly, syncByItself } from "./sync.js";
+import { onChange, refresh, state } from "./state.js";
+import { syncByItself } from "./sync.js";
 
 const routes = {
   addDevice, carry, device, funds, getPaid, history, install, language: pickLanguage, lock, pause, pay, payment, payTo,
@@ -44,7 +43,6 @@ function route() {
   present(phases[state.phase](name), rest.join("/"));
 }
 
-start("wallet", profile, connectEarly());
 showDownload();
 try {
   await refresh();

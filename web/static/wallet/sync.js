@@ -2,7 +2,7 @@
 // so their word is only a hint, and a failed sync is always tried again.
 
 import { call } from "../common/core.js";
-import { greet, siteAnswers } from "../common/network.js";
+import { siteAnswers } from "../common/network.js";
 import { change, state, update } from "./state.js";
 
 const second = 1000;
@@ -22,13 +22,6 @@ let failures = 0;
 let successes = 0;
 let queue = Promise.resolve();
 let queued = false;
-
-/** Shakes hands with the node of the last sync while the program starts, and returns its address. */
-export function connectEarly() {
-  const near = localStorage.getItem("near") ?? "";
-  if (near) greet(near).catch(() => {}); // the sync will find out
-  return near;
-}
 
 /** Syncs after any sync in flight. Rejects if this one fails. */
 export function sync(args = {}) {
