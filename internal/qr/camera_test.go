@@ -52,7 +52,7 @@ func TestAnotherLibraryAgreesOnEverySizeOfSymbol(t *testing.T) {
 		read, _ := qr.Find(picture)
 		require.Equal(t, text, read, "version %d", version)
 
-		text = strings.Repeat("payto:/", 1+version*version/4)
+		text = strings.Repeat("payto:/", 1+version*version/5)
 		ours, err := qr.Draw(text)
 		require.NoError(t, err)
 		require.Equal(t, text, readByTheOther(t, ours))

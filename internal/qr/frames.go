@@ -19,7 +19,7 @@ const FrameTime = time.Second / 12
 
 const (
 	// A text up to maxPlain bytes is its own frame, so that any scanner reads it.
-	maxPlain = 400
+	maxPlain = 330
 	// A frame's part of the text is small, for a cheap camera at arm's length. It
 	// grows to largePart only where there would be more than fewFrames.
 	smallPart, largePart, fewFrames = 252, 406, 32

@@ -2,6 +2,7 @@ package qr
 
 import (
 	"encoding/base64"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -48,6 +49,17 @@ func TestEveryFrameIsReadBackFromItsPicture(t *testing.T) {
 		require.LessOrEqual(t, symbol.Size, 69, "too dense for a cheap camera")
 		seen, _ := Find(symbol.Image(4))
 		require.Equal(t, frame, seen, "seed %d", seed)
+	}
+}
+
+// A symbol always has the same mask, so one whose content misled the reader would fail every time.
+func TestNoRequestMisleadsTheReader(t *testing.T) {
+	for seed := range 2000 {
+		request := fmt.Sprintf("payto://tallyline/%d?ledger=5f2a&amount=TLY:%d.50&n=%s", 10000119+97*seed, seed, randomText(byte(seed), seed%350))
+		symbol, err := Draw(request)
+		require.NoError(t, err)
+		seen, _ := Find(symbol.Image(3))
+		require.Equal(t, request, seen)
 	}
 }
 

@@ -16,27 +16,27 @@ type Symbol struct {
 	Dark []byte `json:"dark"`
 }
 
-// Draw makes the smallest symbol that holds a frame. Other frames make up for one that
-// cannot be read, so the room goes to larger squares rather than to error correction.
+// Draw makes the smallest symbol that holds a text. A fountain's other frames make up for one that cannot be
+// read, so its room goes to larger squares. Any other text may be printed and creased, and gets more error correction.
 func Draw(frame string) (Symbol, error) {
-	content := []coding.Encoding{coding.String(frame)}
+	level, content := coding.M, []coding.Encoding{coding.String(frame)}
 	if digits, framed := strings.CutPrefix(frame, framePrefix); framed && coding.Num(digits).Check() == nil {
-		content = []coding.Encoding{coding.Alpha(framePrefix), coding.Num(digits)}
+		level, content = coding.L, []coding.Encoding{coding.Alpha(framePrefix), coding.Num(digits)}
 	}
 	for version := coding.Version(coding.MinVersion); version <= coding.MaxVersion; version++ {
 		bits := 0
 		for _, segment := range content {
 			bits += segment.Bits(version)
 		}
-		if bits <= 8*version.DataBytes(coding.L) {
-			return draw(version, content)
+		if bits <= 8*version.DataBytes(level) {
+			return draw(version, level, content)
 		}
 	}
 	return Symbol{}, fmt.Errorf("a text of %d bytes is too long for one QR code", len(frame))
 }
 
-func draw(version coding.Version, content []coding.Encoding) (Symbol, error) {
-	plan, err := coding.NewPlan(version, coding.L, 0)
+func draw(version coding.Version, level coding.Level, content []coding.Encoding) (Symbol, error) {
+	plan, err := coding.NewPlan(version, level, 0)
 	if err != nil {
 		return Symbol{}, err
 	}

@@ -35,7 +35,7 @@ func FuzzNoContentCrashesTheReader(f *testing.F) {
 		f.Add([]byte{mode << 4, 0x24, 0x11, 0x41, 0x42, 0x43})
 	}
 	f.Fuzz(func(_ *testing.T, content []byte) {
-		if symbol, err := draw(3, []coding.Encoding{raw{coding.String(content)}}); err == nil {
+		if symbol, err := draw(3, coding.L, []coding.Encoding{raw{coding.String(content)}}); err == nil {
 			Find(symbol.Image(3))
 		}
 	})

@@ -24,7 +24,8 @@ export async function qrCode(text, { label, signal, still }) {
   return h("div.qr", {}, canvas);
 }
 
-function paint(canvas, { size, dark }) {
+function paint(canvas, { size, dark, needed }) {
+  const scale = needed > 1 ? 1 : 8; // the style sheet enlarges it sharply, but a printer or a saved copy would not
   const side = size + 2 * margin;
   const squares = new ImageData(side, side);
   squares.data.fill(255);
@@ -32,6 +33,9 @@ function paint(canvas, { size, dark }) {
     const at = 4 * ((margin + Math.floor(i / size)) * side + margin + (i % size));
     if (square !== "\0") squares.data.fill(0, at, at + 3);
   });
-  canvas.width = canvas.height = side; // the style sheet enlarges it without smoothing
-  canvas.getContext("2d").putImageData(squares, 0, 0);
+  canvas.width = canvas.height = side * scale;
+  const pen = canvas.getContext("2d");
+  pen.putImageData(squares, 0, 0);
+  pen.imageSmoothingEnabled = false;
+  pen.drawImage(canvas, 0, 0, side, side, 0, 0, side * scale, side * scale);
 }
