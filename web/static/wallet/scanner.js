@@ -17,7 +17,8 @@ export function scanner({ prompt, use, signal }) {
   const complain = (code) => fill(problem, notice("bad", explain(code)));
 
   async function onProgress({ have, of, text }) {
-    caption.textContent = text ? prompt : t.scan.parts(have, of);
+    const words = text ? prompt : t.scan.parts(have, of);
+    if (caption.textContent !== words) caption.textContent = words; // a screen reader says it each time that it is set
     if (text) await use(text).catch((error) => complain(error.code));
   }
 
