@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -27,9 +28,9 @@ func TestEachBrowserJoinsAndThenPaysAfterItIsKilledWithNoSignal(t *testing.T) {
 			phone.SetOnline(false)
 			phone.Kill()
 
-			phone.Open(c.Origin + "/#pay")
-			phone.Until("the box for a request", pasteCode, fixture.Must(till.Invoice(3_25)))
-			phone.Until("the form that pays", `() => !document.querySelector("textarea") && (`+submitForm+`)()`)
+			phone.Open(c.Origin)
+			phone.Until("the first screen", scanToPay, fixture.Must(till.Invoice(3_25))+"&padding="+strings.Repeat(".", 400))
+			phone.Until("the form that pays", `() => !document.querySelector("video") && (`+submitForm+`)()`)
 			phone.Until("the receipt", `() => document.querySelector(".qr canvas")`)
 			phone.Kill()
 
@@ -47,9 +48,14 @@ const submitForm = `() => {
 	return form;
 }`
 
-const pasteCode = `(text) => {
-	const box = document.querySelector("textarea");
-	if (box) box.value = text;
-	box?.form.requestSubmit();
-	return box;
+// scanToPay shows a request, in frames, to a camera that films a canvas: only Chromium can play a file as its camera.
+const scanToPay = `(request) => {
+	if (!document.getElementById("remaining")) return false;
+	navigator.mediaDevices.getUserMedia = async () => {
+		const code = await (await import("/common/qr.js")).qrCode(request, { signal: new AbortController().signal });
+		const pen = Object.assign(document.createElement("canvas"), { width: 400, height: 400 }).getContext("2d");
+		setInterval(() => pen.drawImage(code.firstChild, 0, 0, 400, 400), 50);
+		return pen.canvas.captureStream(20); // with no rate, WebKit films only the first few changes
+	};
+	return (location.hash = "pay");
 }`
