@@ -2,15 +2,22 @@ package web_test
 
 import (
 	"crypto/rand"
+	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"image"
+	"image/png"
+	"io"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/fixture"
@@ -25,6 +32,7 @@ type counter struct {
 	*member
 	customer *device.Device
 	sold     protocol.Amount
+	request  string // of this sale, as JSON
 }
 
 func newCounter(t testing.TB, c *browsertest.Committee) *counter {
@@ -34,16 +42,20 @@ func newCounter(t testing.TB, c *browsertest.Committee) *counter {
 }
 
 // receipt makes a payment that is the last of so many unsynced ones, each with a till's reference.
-// Each is for a new amount. The receipt is padded to the length that a grant from a full block gives it.
+// Each is for a new amount. The receipt is padded to the length that it has when the grant
+// is from a full block, and payees' numbers and the times between payments are as large as in real trade.
 func (c *counter) receipt(unsynced int) string {
 	c.committee.Sync(c.customer)
 	for range unsynced - 1 {
-		fixture.Must(c.customer.Spend(device.Bill{To: c.customer.Identity().Account - 1, Amount: 2_50, Ref: "till-123456-" + rand.Text()[:9]}))
+		fixture.Must(c.customer.Spend(device.Bill{To: c.key.Account, Amount: 2_50, Ref: "till-123456-" + rand.Text()[:9]}))
 	}
 	c.sold++
-	text := fixture.Must(c.customer.Pay(device.Bill{To: c.key.Account, Amount: 10_00 + c.sold})).Receipt
+	c.request = c.Eval(`async (amount) => JSON.stringify(await (await import("/common/core.js")).call("request", { amount }))`, (10_00 + c.sold).String())
+	var request struct{ Text string }
+	require.NoError(c.t, json.Unmarshal([]byte(c.request), &request))
+	text := fixture.Must(c.customer.Pay(fixture.Must(device.ParseInvoice(c.committee.Roster.Ledger, request.Text)))).Receipt
 	shorter := 12 - len(fixture.Must(device.ParseReceipt(text)).Grant.Path.Siblings)
-	return strings.Replace(text, ":", ":"+strings.Repeat(" ", shorter*len(protocol.Hash{})), 1)
+	return strings.Replace(text, ":", ":"+strings.Repeat(" ", shorter*len(protocol.Hash{})+3*unsynced), 1)
 }
 
 // holdUp gives the stall's camera a film of a receipt, in one of a market's scenes.
@@ -52,20 +64,22 @@ func (c *counter) holdUp(receipt string, scene uint64, length time.Duration) {
 	c.phone.Film(film.PerSecond, int(length*film.PerSecond/time.Second), func(n int) *image.Gray { return s.Picture(screen, n) })
 }
 
-// scan opens the camera, and returns how long the stall then waits to be told that the payment is good.
+// scan shows the request, which opens the camera, and returns how long the stall then waits to be told that the payment is good.
 func (c *counter) scan(limit time.Duration) time.Duration {
 	c.t.Helper()
-	ms := c.Eval(`async (amount, limit) => {
+	ms := c.Eval(`async (request, amount, limit) => {
+		const [{ present }, { showRequest }] = await Promise.all([import("/wallet/shell.js"), import("/wallet/screens/receive.js")]);
 		const start = performance.now();
-		location.hash = "scanReceipt";
+		present(showRequest, JSON.parse(request));
 		await new Promise((resolve) => {
 			const good = () => document.querySelector(".verdict.good")?.textContent.includes(amount) && resolve();
 			new MutationObserver(good).observe(document.body, { childList: true, subtree: true });
 			setTimeout(resolve, limit);
 		});
-		location.hash = "home";
-		return Math.ceil(performance.now() - start);
-	}`, (10_00 + c.sold).String(), limit.Milliseconds())
+		const waited = Math.ceil(performance.now() - start);
+		present(() => ({ title: "", body: [] })); // turns the camera off
+		return waited;
+	}`, c.request, (10_00 + c.sold).String(), limit.Milliseconds())
 	return time.Duration(fixture.Must(strconv.Atoi(ms))) * time.Millisecond
 }
 
@@ -101,6 +115,55 @@ func TestTheBrowsersOwnDetectorIsUsedAndMayFail(t *testing.T) {
 	c.mustScan()
 }
 
+func TestAPictureOrCodeThatIsNoReceiptIsExplainedAndScanningGoesOn(t *testing.T) {
+	c := newCounter(t, up(t))
+	file := func(draw func(io.Writer) error) string {
+		f := fixture.Must(os.CreateTemp(t.TempDir(), "*.png"))
+		require.NoError(t, errors.Join(draw(f), f.Close()))
+		return f.Name()
+	}
+	code := func(text string) string {
+		return file(func(w io.Writer) error { return png.Encode(w, fixture.Must(qr.Draw(text)).Image(4)) })
+	}
+	receipt := fixture.Must(qr.NewFountain(c.receipt(1)))
+	c.Eval(`() => (location.hash = "scanReceipt")`)
+	for _, bad := range []string{
+		file(func(io.Writer) error { return nil }),
+		file(func(w io.Writer) error { return png.Encode(w, image.NewGray(image.Rect(0, 0, 1, 3000))) }),
+	} {
+		c.Choose(bad)
+		c.See("No QR code")
+		c.Choose(code("https://example.org/menu"))
+		c.See("not a receipt")
+	}
+	for n := range receipt.Needed {
+		if n > 0 {
+			c.See(fmt.Sprintf("%d of %d", n, receipt.Needed))
+		}
+		c.Choose(code(receipt.Frame(10 * n)))
+	}
+	c.See("10.01")
+}
+
+// BenchmarkFrames counts the frames that a slow phone shows in a second. The films of BenchmarkScan take it to be 12.
+func BenchmarkFrames(b *testing.B) {
+	c := newCounter(b, browsertest.Up(b, "--no-demo"))
+	receipt := c.receipt(500)
+	c.phone.Slowed(6, func() {
+		painted := c.Eval(`async (text) => {
+			const code = await (await import("/common/qr.js")).qrCode(text, { signal: AbortSignal.timeout(6000) });
+			document.body.replaceChildren(code);
+			let painted = 0;
+			new MutationObserver(() => painted++).observe(code.firstChild, { attributes: true });
+			await new Promise((resolve) => setTimeout(resolve, 5000));
+			return painted;
+		}`, receipt)
+		b.ReportMetric(0, "ns/op")
+		b.ReportMetric(float64(fixture.Must(strconv.Atoi(painted)))/5, "frames/s")
+		b.ReportMetric(float64(fixture.Must(qr.NewFountain(receipt)).Needed), "needed")
+	})
+}
+
 var (
 	scanSales  = flag.Int("sales", 200, "how many sales BenchmarkScan makes of each kind")
 	scanStalls = flag.Int("stalls", 4, "how many of them it makes at once; each needs three cores")
@@ -112,7 +175,6 @@ var (
 //	go test ./web -run '^$' -bench Scan -benchtime 1x -timeout 0
 func BenchmarkScan(b *testing.B) {
 	committee := browsertest.Up(b, "--no-demo")
-	committee.OpenAccount("Ferry", 0)
 	for _, kind := range []struct{ unsynced, slowed, filmSeconds int }{{10, 1, 3}, {10, 6, 3}, {500, 1, 9}, {500, 6, 9}} {
 		b.Run(fmt.Sprintf("unsynced=%d/slowed=%d", kind.unsynced, kind.slowed), func(b *testing.B) {
 			const stalled = 20 * time.Second
