@@ -13,10 +13,11 @@ import (
 // FetchTimeout is about as long as a member will stand at a stall, waiting for Pay.
 const FetchTimeout = 6 * time.Second
 
-// Pay makes a payment, and first fetches what the device lacks for it. A payment that fits, or that is
+// Pay makes a payment, and first fetches what the device lacks for it: credit, or a grant as new as the payee's terms ask.
+// A payment that fits, or that is
 // refused for any other reason, never touches the network. fetched says that the committee answered.
 func (c *Client) Pay(ctx context.Context, d *device.Device, bill device.Bill) (paid device.Paid, fetched bool, err error) {
-	if paid, err = d.Pay(bill); !DoesNotFit(err) {
+	if paid, err = d.Pay(bill); !DoesNotFit(err) && protocol.CodeOf(err) != device.OutsideTerms {
 		return paid, false, err
 	}
 	_, failure := c.Fetch(ctx, d, bill.Amount)

@@ -25,6 +25,10 @@ type ReconnectOptions struct {
 	// Returning says that the device is back after a ComeBack, and not for its member. While the rush lasts, it only submits.
 	Returning bool
 
+	// Till treats the device as one that takes payments, even if it has taken none yet.
+	// Such a device also hears which devices have stopped, and the names in its news.
+	Till bool
+
 	// MaxNews is how many of the statement's lines the caller wants at most, and
 	// Since the height up to which it has them already.
 	MaxNews int
@@ -45,6 +49,7 @@ type Reconnected struct {
 	Settled Settled
 	Account *protocol.AccountView // nil if it was not read: a lost device may not, and in a rush Synced.Balance may have to do
 	News    []protocol.Line       // newest first
+	Names   protocol.Names        // of the accounts in News, for a till
 	// ComeBack is how long to wait before reconnecting for the receipts that are
 	// still unsettled, or 0 if there are none. It is already spread at random.
 	ComeBack time.Duration
@@ -71,9 +76,9 @@ func (c *Client) Reconnect(ctx context.Context, d *device.Device, o ReconnectOpt
 		return r, err
 	}
 	s := &settling{Settled: r.Settled, client: c, device: d, maxNews: min(o.MaxNews, protocol.MaxPage), since: o.Since, lost: r.Synced.Stopped == protocol.Lost}
-	s.Waiting, s.rush = r.Synced.Waiting, r.Synced.Rush
+	s.Waiting, s.rush, s.till = r.Synced.Waiting, r.Synced.Rush, o.Till
 	err = s.follow(ctx, o, &r.Synced)
-	r.Settled, r.Account, r.News = s.Settled, s.account, s.news
+	r.Settled, r.Account, r.News, r.Names = s.Settled, s.account, s.news, s.names
 	r.Synced.Waiting, r.ComeBack = s.Waiting, s.comeBack()
 	return r, err
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -68,6 +69,8 @@ type settling struct {
 	since   uint64
 	news    []protocol.Line
 	account *protocol.AccountView
+	till    bool
+	names   protocol.Names
 
 	rush     bool
 	deferred time.Duration // how long the device has left its receipts to their payers
@@ -207,12 +210,24 @@ func (s *settling) fetch(ctx context.Context, claims []*claim, handIns [][]byte)
 	for i := range claims {
 		q.Spends[i] = claims[i].SpendID
 	}
+	till, err := s.device.Till()
+	if err != nil {
+		return nil, err
+	}
+	if s.till || till.InUse {
+		q.StoppedSince, q.Named = till.StoppedSince, true
+	}
 	u, err := s.client.Reader(id.Key).update(ctx, q)
 	if err != nil {
 		return nil, err
 	}
+	if s.names == nil {
+		s.names = u.Names
+	} else {
+		maps.Copy(s.names, u.Names)
+	}
 	s.account, s.since, s.rush = &u.Account, u.Account.Height, u.Rush
 	s.news = append(u.News, s.news...)
 	s.news = s.news[:min(len(s.news), s.maxNews)]
-	return u, nil
+	return u, s.device.KeepStopped(u.Account.Time, u.Stopped)
 }

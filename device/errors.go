@@ -18,6 +18,8 @@ const (
 	AlreadyReceived protocol.Code = "already_received"
 	AlreadyPaid     protocol.Code = "already_paid"
 	Unreadable      protocol.Code = "unreadable_receipt"
+	PayerBarred     protocol.Code = "payer_barred"
+	OutsideTerms    protocol.Code = "outside_terms" // the payer's refusal, and the payee's reason for Pending
 )
 
 // Why a receipt is Pending. RestoredCopy, protocol.UnknownCommittee and protocol.LostGrant are reasons too.
@@ -25,6 +27,7 @@ const (
 	ReceiptExpired protocol.Code = "receipt_expired"
 	WrongTill      protocol.Code = "wrong_till"
 	NewAccount     protocol.Code = "new_account"
+	PayerLost      protocol.Code = "payer_lost"
 )
 
 // Why a payment is Refused, besides the ledger's verdicts.

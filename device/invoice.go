@@ -46,7 +46,7 @@ func (d *Device) invoice(amount protocol.Amount) (string, error) {
 	if amount > 0 {
 		uri += "&amount=" + currency + amount.String()
 	}
-	return uri, nil
+	return uri + d.stallOptions(), nil
 }
 
 // tillTag ends this device's references. Nobody knows it before the device has
@@ -99,6 +99,9 @@ func ParseInvoice(ledger protocol.Hash, uri string) (bill Bill, err error) {
 	// The count only saves space in the receipt, so a bad one is as good as none.
 	if n, err := strconv.ParseUint(options.Get("committees"), 10, 32); err == nil {
 		bill.Committees = uint32(n)
+	}
+	if bill.Terms, err = parseTerms(options); err != nil {
+		return Bill{}, err
 	}
 	bill.Ref = options.Get("instruction")
 	bill.Single = bill.Ref != ""

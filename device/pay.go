@@ -13,6 +13,7 @@ type Bill struct {
 	Committees uint32
 	// Single says that Ref names a request which is to be paid only once, whole or in parts.
 	Single bool
+	Terms  Terms // the payee's
 }
 
 // Paid tells of a spend that is saved.
@@ -24,7 +25,7 @@ type Paid struct {
 }
 
 // Pay saves a spend, and returns its receipt. It refuses with
-// protocol.OverGrant, GrantExpired, AlreadyPaid or the reason that it has stopped, and never
+// protocol.OverGrant, GrantExpired, AlreadyPaid, OutsideTerms or the reason that it has stopped, and never
 // waits for the network.
 func (d *Device) Pay(bill Bill) (Paid, error) {
 	history := d.history(bill.Single)
@@ -68,10 +69,11 @@ func (d *Device) approve(bill Bill, history []protocol.Line) (protocol.Entry, er
 	if u := d.unpaid(bill, history); e.Amount > u.Most && u.Earlier > 0 {
 		return e, protocol.Errorf(AlreadyPaid, "%s of this bill is paid already, and at most %s is left; show the earlier receipts again", u.Earlier, u.Most)
 	}
-	if err := e.Check(); err != nil || e.Amount <= d.remaining() {
+	switch err := e.Check(); {
+	case err != nil:
 		return e, err
-	}
-	switch {
+	case e.Amount <= d.remaining():
+		return e, bill.Terms.check(e.Amount, d.lifetime()-d.timeLeft())
 	case d.expired():
 		return e, errExpired
 	case d.Grant.Request == 0:

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,6 +34,8 @@ var causes = map[protocol.Code]string{
 	WrongTill:                 "another of your devices may have accepted it already, since it answers that one's request or has been in your history for a while",
 	RestoredCopy:              "this device was restored from a backup, and may have taken this same receipt before; being confirmed will not show that it is new, so check its date",
 	NewAccount:                "your account is newer than the payer's grant, so it may have been made before there was an account to pay",
+	PayerLost:                 "the paying device was reported lost or retired, so this may be a thief or a copy",
+	OutsideTerms:              "it is beyond what this device's terms take unconfirmed",
 
 	protocol.Forked:        "the payer's device signed another entry with the same number, and that one was confirmed",
 	protocol.OverGrant:     "the payer's device spent beyond its grant",
@@ -98,7 +101,9 @@ func (d *Device) Receive(text string) (Received, error) {
 		r := Received{SpendID: p.ID(), From: receipt.Grant.Result.Standing.Account, Entry: p.Entry, signer: protocol.HashOf(p.Key[:]).Mark()}
 		if r.Why, err = d.doubt(receipt, d.paidBefore(r, history)); err != nil {
 			return Received{}, err
-		} else if r.Why != protocol.OK {
+		}
+		risk := d.screen(receipt)
+		if r.Why = cmp.Or(r.Why, risk); r.Why != protocol.OK {
 			r.Progress = Pending
 		}
 		if !r.Unproven() {
@@ -110,6 +115,9 @@ func (d *Device) Receive(text string) (Received, error) {
 				d.keepRival(k)
 			}
 			return Received{}, err
+		}
+		if risk == PayerBarred {
+			return Received{}, protocol.Errorf(PayerBarred, "the committee has barred the paying device, whose receipts may never be paid; do not accept it")
 		}
 		if r.Why == protocol.UnknownCommittee {
 			k.unchecked = receipt.Encode()

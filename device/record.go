@@ -23,6 +23,8 @@ const (
 	partReceived             // a receivedHeader, then blobs: the entry, Name, Why, the hand-in
 	partForgotten            // the SpendID of the last forgotten receipt from one payer
 	partStray                // a stray
+	partStall                // a stallHeader, then a blob: the name card
+	partStopped              // a day, then a blob: devices to remember until then
 )
 
 const formatVersion = 1
@@ -68,7 +70,7 @@ func (d *Device) save() error {
 	d.noteClock()
 	// Rewriting only when most of the storage is dead keeps the cost linear.
 	const coreSize, handoverSize, noticeSize = 600, 2000, 50
-	live := coreSize + len(d.proof) + len(d.log.data) + d.inbox.size + noticeSize*len(d.notices) + handoverSize*int(d.roster.Epoch())
+	live := coreSize + len(d.proof) + len(d.log.data) + d.inbox.size + d.stall.size() + noticeSize*len(d.notices) + handoverSize*int(d.roster.Epoch())
 	if d.stored += len(d.unsaved); d.stored > 2*live {
 		return d.compact()
 	}
@@ -90,7 +92,7 @@ func (d *Device) compact() error {
 	d.noteCore()
 	d.noteProof()
 	record := appendHandovers(d.unsaved, d.roster.HandoversSince(0))
-	record = d.appendStrays(d.inbox.appendParts(record))
+	record = d.appendStrays(d.inbox.appendParts(d.stall.appendParts(record)))
 	for _, n := range d.notices {
 		record = n.appendPart(record)
 	}
@@ -173,6 +175,10 @@ func (s *state) readPart(r *reader) {
 		var id protocol.SpendID
 		r.fixed(&id)
 		s.inbox.forget(id)
+	case partStall:
+		s.readStall(r)
+	case partStopped:
+		s.readStopped(r)
 	case partStray:
 		s.readStray(r)
 	default:

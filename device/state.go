@@ -15,6 +15,7 @@ type state struct {
 	inbox   inbox
 	strays  map[uint64]Progress // by sequence number; see bounce.go
 	notices []Notice
+	stall   *stall // nil until it needs one
 	roster  *protocol.Roster
 
 	unsaved    []byte // the record that the operation under way will write

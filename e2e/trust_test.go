@@ -27,3 +27,28 @@ func TestATillForStaffTakesPaymentsAndCannotMakeThem(t *testing.T) {
 	w.refused("over_grant", "pay --device till %s 1.00", ada)
 	w.refused("not_allowed", "account pause --device till")
 }
+
+func TestAStallShowsItsNameStatesItsTermsAndKnowsStoppedDevices(t *testing.T) {
+	w := sharedWorld(t)
+	shop := w.member("bakery", "0", "till")
+	w.member("ada", "100.00", "phone")
+	w.member("robbed", "100.00", "stolen")
+	w.member("cheat", "100.00", "forked")
+	w.do("terms --device till --most 20.00")
+	request := w.do("request --device till 5.00").Request
+	w.says(request, "&most=20.00")
+	w.says(w.text("pay --device phone %s", request), shop+" (bakery)")
+
+	w.do("device lost CHARTER --recovery robbed.key %d", w.do("status --device stolen").Device)
+	large := w.do("pay --device phone %s 20.01", shop).Receipt
+	w.image("forked", "twin")
+	w.do("pay --device twin %s 2.00", shop)
+	w.do("sync --device twin")
+	w.do("receive --device till %s", w.do("pay --device forked %s 1.00", shop).Receipt)
+	w.do("sync --device till --hand-in")
+	w.do("sync --device till")
+
+	w.refused("payer_barred", "receive --device till %s", w.do("pay --device forked %s 1.00", shop).Receipt)
+	w.says(w.text("receive --device till %s", w.do("pay --device stolen %s 1.00", shop).Receipt), "Pending", "reported lost")
+	w.says(w.text("receive --device till %s", large), "Pending", "terms")
+}

@@ -15,6 +15,7 @@ wrong on the way. Its figures belong to the commit and the machine that it names
 | [Giving back](giving-back.md) | Only straight after a certified answer, and never as an entry of the log. An expired grant is renewed, not surrendered. |
 | [Caps](caps.md) | Escrow and the last day's spends together stay within the cap. |
 | [Receipts](receipts.md) | A receipt carries the payer's earlier entries, sealed, so that either side can settle it. |
+| [Names, and stopped devices](names.md) | A receipt's name rides in its grant, a request's has f+1 signatures of its own, and a till hears only of what is new. |
 | [What a payee is told](receipt-fates.md) | Refuse only what is proved bad, keep the rest as pending, and let only the statement say "confirmed". |
 | [Settling receipts](settling.md) | One node answers for thousands, and f peers sign too. Payees hand in at once, unless the ledger says that payers are coming. |
 

@@ -8,7 +8,7 @@ import (
 // An Answer is what a query gets. The node that was asked has f others look
 // it up and sign it too, so a device needs no second connection to believe it.
 type Answer struct {
-	Body  []byte // an encoded Update or, for any other kind of query, a View as JSON
+	Body  []byte // an encoded Update, a bare name or, for any other kind of query, a View as JSON
 	Votes []Vote // in rising order
 }
 
@@ -26,8 +26,11 @@ func DecodeAnswer(b []byte) (*Answer, error) { return decodeAs(b, (*Answer).walk
 
 // Body returns what was found for q as the bytes that nodes sign. They are the same on every honest node.
 func (q *Query) Body(found *View) []byte {
-	if q.Kind == QueryUpdate {
+	switch q.Kind {
+	case QueryUpdate:
 		return found.Update().Encode()
+	case QueryName:
+		return []byte(found.Names[q.Account])
 	}
 	body, _ := json.Marshal(found) // it has nothing that JSON cannot hold
 	return body
@@ -50,6 +53,9 @@ type AnswerMessage []byte
 
 // AnswerMessage binds a body to the query that it answers.
 func (q *Query) AnswerMessage(ledger Hash, body []byte) AnswerMessage {
+	if q.Kind == QueryName {
+		return nameMessage(ledger, q.Account, string(body))
+	}
 	asked, answered := HashOf(q.message(ledger)), HashOf(body)
 	return purpose("answer").tagged(ledger, func(c *codec) {
 		c.fixed(asked[:])
@@ -70,20 +76,29 @@ func (r *Roster) VerifyAnswer(q *Query, raw []byte) (*Answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	committee, message, previous := r.Committee(), q.AnswerMessage(r.Ledger, a.Body), -1
+	message := q.AnswerMessage(r.Ledger, a.Body)
 	if q.Alone && len(a.Votes) == 1 && message.SignedBy(q.Node, a.Votes[0].Signature) {
 		return a, nil
 	}
-	if len(a.Votes) <= committee.F() {
-		return nil, Errorf(BadProof, "%d nodes have signed the answer, and it takes %d", len(a.Votes), committee.F()+1)
+	if err := message.verify(r.Committee(), a.Votes); err != nil {
+		return nil, err
 	}
-	for _, v := range a.Votes {
-		if v.Node <= previous || v.Node >= len(committee.Nodes) || !message.SignedBy(committee.Nodes[v.Node].Key, v.Signature) {
-			return nil, Errorf(BadSignature, "the answer is not signed by different nodes of the committee")
+	return a, nil
+}
+
+// verify checks that f+1 nodes of a committee have signed m.
+func (m AnswerMessage) verify(committee *Committee, votes []Vote) error {
+	if len(votes) <= committee.F() {
+		return Errorf(BadProof, "%d nodes have signed the answer, and it takes %d", len(votes), committee.F()+1)
+	}
+	previous := -1
+	for _, v := range votes {
+		if v.Node <= previous || v.Node >= len(committee.Nodes) || !m.SignedBy(committee.Nodes[v.Node].Key, v.Signature) {
+			return Errorf(BadSignature, "the answer is not signed by different nodes of the committee")
 		}
 		previous = v.Node
 	}
-	return a, nil
+	return nil
 }
 
 // VerifyUpdate is VerifyAnswer for a QueryUpdate. The node that was asked picks

@@ -74,6 +74,7 @@ func vectors(t testing.TB) map[string][]byte {
 	outcome, head := block.Outcome(coop.Ledger, coop.Ledger), log.Head(4)
 	outcomeHash := outcome.Hash(coop.Ledger)
 	return map[string][]byte{
+		"name_card": sampleNameCard("Ada Thorne", 0, 3, 6),
 		"ledger_id": coop.Ledger[:], "head": head[:], "sync": sync,
 		"order":        Command{Order: sampleOrder()}.Encode(coop.Ledger),
 		"accusation":   Command{Accusation: &Accusation{sync, twin.Sync(4, 4, Request{})}}.Encode(coop.Ledger),

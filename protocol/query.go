@@ -8,13 +8,14 @@ import (
 // A QueryKind says what a query reads.
 type QueryKind string
 
-// The queries, each with the fields of Query that it uses. The first four are
+// The queries, each with the fields of Query that it uses. The first five are
 // open to the account's keys and to any steward, the others to stewards alone.
 const (
 	QueryAccount   QueryKind = "account"   // Account
 	QueryStatement QueryKind = "statement" // Account, Cursor, Limit, Newest, Since
 	QueryUpdate    QueryKind = "update"    // Account, Spends, HandIns, and for the news Limit, Newest, Since
 	QuerySpends    QueryKind = "spends"    // Account, Spends, Marks
+	QueryName      QueryKind = "name"      // Account
 	QueryAccounts  QueryKind = "accounts"  // Account (the first to look at), Limit, Search, Only
 	QueryOverview  QueryKind = "overview"
 	QueryProof     QueryKind = "proof"   // Device
@@ -58,6 +59,10 @@ type Query struct {
 	// Marks, if there are any, are the Entry.Mark of each of Spends. The answer
 	// then tells only of those very entries, which the asker knows already.
 	Marks []Mark
+	// Named asks for the names of the other accounts in a statement, or in an update's news.
+	Named bool
+	// StoppedSince, unless it is 0, asks an update for the devices that were barred or lost from then on.
+	StoppedSince Time
 
 	// Node and Time keep a node that has seen a query from using it elsewhere, or later.
 	Node PublicKey // the one that is asked
@@ -96,6 +101,8 @@ func (q *Query) walkSigned(c *codec) {
 	q.walkSpends(c)
 	list(c, &q.Marks, MaxPage, func(m *Mark, c *codec) { c.fixed(m[:]) })
 	c.require(len(q.Marks) == 0 || len(q.Marks) == len(q.Spends), Malformed, "mark every spend, or none")
+	c.flag(&q.Named)
+	number(c, &q.StoppedSince)
 	c.fixed(q.Node[:])
 	number(c, &q.Time)
 	c.flag(&q.Alone)

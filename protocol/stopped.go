@@ -2,8 +2,8 @@ package protocol
 
 // Stopped lists devices that were barred or lost while their grants had not expired. Each list is in rising order.
 type Stopped struct {
-	Barred []DeviceID `json:"barred,omitempty"`
-	Lost   []DeviceID `json:"lost,omitempty"`
+	Barred []DeviceID
+	Lost   []DeviceID
 }
 
 // walk writes each device as its distance from the one before, which takes a byte or two.

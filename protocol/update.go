@@ -15,6 +15,9 @@ type Update struct {
 	Paid Hash
 	// Rush says that payers are syncing in great numbers, so that their payees should hand nothing in.
 	Rush bool
+
+	Names   Names   // of the accounts in News, if the query is Named
+	Stopped Stopped // since the query's StoppedSince
 }
 
 // A Fate is what an update says of one spend.
@@ -41,7 +44,7 @@ func (d *PaidDigest) Sum() Hash { return HashOf(d.spends) }
 
 // Update sums up the view of a QueryUpdate.
 func (v *View) Update() *Update {
-	u := &Update{Account: *v.Account, Fates: make([]Fate, len(v.Spends)), Rush: v.Rush}
+	u := &Update{Account: *v.Account, Fates: make([]Fate, len(v.Spends)), Rush: v.Rush, Names: v.Names, Stopped: v.Stopped}
 	if v.Statement != nil {
 		u.News = v.Statement.Entries
 	}
@@ -73,6 +76,8 @@ func (u *Update) walk(c *codec) {
 	u.walkFates(c)
 	c.fixed(u.Paid[:])
 	c.flag(&u.Rush)
+	u.Names.walk(c)
+	u.Stopped.walk(c)
 }
 
 // walkFates packs four to a byte.

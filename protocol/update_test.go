@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,6 +20,8 @@ func sampleUpdate(nodes ...int) (*Query, *Update, *Answer) {
 		Statement: &Statement{Entries: []Line{paid, {Kind: MovedByAdvance, To: 2, Amount: 9, Time: 1010, Height: 7}}},
 		Spends:    []SpendView{{Confirmed: true, Line: &paid}, {Confirmed: true, Bounced: true}, {}, {Confirmed: true, Line: &made}, {Confirmed: true}},
 		Rush:      true,
+		Names:     Names{1: "Mill", 0: "Reserve"},
+		Stopped:   Stopped{Barred: []DeviceID{7}, Lost: []DeviceID{3, 900_000}},
 	}
 	u := view.Update()
 	signed := &Answer{Body: u.Encode()}
@@ -39,7 +42,7 @@ func TestAnUpdateCountsOnlyIfMoreThanFNodesSignedItForThisQuery(t *testing.T) {
 		"two nodes":                      func(_ *Query, s *Answer) { s.Votes = s.Votes[:2] },
 		"one node twice":                 func(_ *Query, s *Answer) { s.Votes[1] = s.Votes[0] },
 		"no such node":                   func(_ *Query, s *Answer) { s.Votes[2].Node = 7 },
-		"another body":                   func(_ *Query, s *Answer) { s.Body[len(s.Body)-1] = 0 },
+		"another body":                   func(_ *Query, s *Answer) { s.Body = bytes.Replace(s.Body, []byte("Mill"), []byte("Hill"), 1) },
 		"another node's query":           func(q *Query, _ *Answer) { q.Node[0]++ },
 		"the node that was asked, alone": func(q *Query, s *Answer) { s.Votes = s.Votes[:1] },
 		"other spends":                   func(q *Query, _ *Answer) { q.Spends[0].Seq++ },

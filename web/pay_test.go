@@ -237,7 +237,7 @@ func TestAPayeeCheatedByAClonedDeviceSeesThePaymentRefused(t *testing.T) {
 	stall.paste(paid.Receipt)
 	stall.Press("Done")
 	stall.See("Refused")
-	stall.Press(original.Identity().Account.String())
+	stall.Press("Mallory")
 	stall.See("broke the rules")
 	stall.Inspect("payment-refused")
 	stall.wantSpends()

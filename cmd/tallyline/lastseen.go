@@ -44,8 +44,10 @@ func (s *session) reconnect(o client.ReconnectOptions) (client.Reconnected, erro
 	if o.MaxNews = recentPayments; len(known) > 0 {
 		o.Since = known[0].Height
 	}
+	o.Till = true
 	r, err := s.Reconnect(s.ctx, s.device, o)
 	if r.Account != nil {
+		_ = s.FetchName(s.ctx, s.device) // requests work without it, and the next sync tries again
 		s.keep(lastSeenName, r.Account)
 	}
 	if len(r.News) > 0 {

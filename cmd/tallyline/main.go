@@ -18,7 +18,7 @@ and refills the grant.
 
 A refusal or a failure exits with status 1, and a mistake in the command line with 2.`
 
-	section(root, "With no signal:", payCommand(), requestCommand(), receiveCommand(), refundCommand(),
+	section(root, "With no signal:", payCommand(), requestCommand(), termsCommand(), receiveCommand(), refundCommand(),
 		receiptCommand(), paymentsCommand(), statusCommand(), noticesCommand())
 	section(root, "With signal:", syncCommand(), surrenderCommand(), balanceCommand(), statementCommand())
 	section(root, "Accounts and devices:",

@@ -38,7 +38,7 @@ each receipt, and pay the next part from the new request that the payee then giv
 	part := cmd.Flags().Bool("part", false, "pay less than the request asks for")
 	payer := payFlags(cmd)
 	return offline(cmd, func(d *device.Device, args []string) (cli.Result, error) {
-		bill, err := readBill(d, args, *part)
+		bill, err := payer.readBill(d, args, *part)
 		if err != nil {
 			return nil, err
 		}
@@ -58,7 +58,7 @@ each receipt, and pay the next part from the new request that the payee then giv
 }
 
 // readBill reads whom to pay and how much.
-func readBill(d *device.Device, args []string, part bool) (bill device.Bill, err error) {
+func (p *payer) readBill(d *device.Device, args []string, part bool) (bill device.Bill, err error) {
 	payee := args[0]
 	if isImageName(payee) {
 		if payee, err = scan(payee); err != nil {
@@ -67,6 +67,7 @@ func readBill(d *device.Device, args []string, part bool) (bill device.Bill, err
 	}
 	if strings.Contains(payee, ":") {
 		bill, err = device.ParseInvoice(d.Roster().Ledger, payee)
+		p.payee, _ = d.PayeeName(payee) // it fails only as that did
 	} else {
 		bill.To, err = protocol.ParseAccount(payee)
 	}
@@ -92,6 +93,7 @@ func readBill(d *device.Device, args []string, part bool) (bill device.Bill, err
 type paid struct {
 	Seq       uint64             `json:"seq"`
 	To        protocol.AccountID `json:"to"`
+	Name      string             `json:"name,omitzero"`
 	Amount    protocol.Amount    `json:"amount"`
 	Remaining protocol.Amount    `json:"remaining"`
 	Receipt   string             `json:"receipt"`
@@ -104,6 +106,7 @@ type paid struct {
 type payer struct {
 	cmd     *cobra.Command
 	show    *qrOptions
+	payee   string // the name that the request proves, if any
 	fetch   bool
 	timeout cli.Duration
 }
@@ -122,7 +125,7 @@ func (p *payer) pay(d *device.Device, bill device.Bill) (cli.Result, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return paid{saved.Seq, bill.To, bill.Amount, saved.Remaining, saved.Receipt, saved.Owed, noticesOf(d, folderOf(p.cmd)), p.show.tryDraw(saved.Receipt)}, nil
+	return paid{saved.Seq, bill.To, p.payee, bill.Amount, saved.Remaining, saved.Receipt, saved.Owed, noticesOf(d, folderOf(p.cmd)), p.show.tryDraw(saved.Receipt)}, nil
 }
 
 func (p *payer) save(d *device.Device, bill device.Bill) (saved device.Paid, err error) {
@@ -149,7 +152,7 @@ func (p *payer) save(d *device.Device, bill device.Bill) (saved device.Paid, err
 }
 
 func (p paid) Text(w io.Writer) {
-	fmt.Fprintf(w, "Paid %s to %s, as entry %d. This device can pay %s more.\n", p.Amount, accountName(p.To), p.Seq, p.Remaining)
+	fmt.Fprintf(w, "Paid %s to %s, as entry %d. This device can pay %s more.\n", p.Amount, named(p.Name, p.To), p.Seq, p.Remaining)
 	fmt.Fprintln(w, "Do not pay again, even if the payee cannot check the receipt yet.")
 	if p.Owed > 0 {
 		fmt.Fprintf(w, "Still owed: %s. Show this receipt, and pay that from the payee's new request.\n", p.Owed)

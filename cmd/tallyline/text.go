@@ -87,7 +87,7 @@ func parseDevice(text string) (protocol.DeviceID, error) {
 // named gives an account's number, and its name if the committee has attested one.
 func named(name string, account protocol.AccountID) string {
 	if name == "" {
-		return account.String()
+		return accountName(account)
 	}
 	return fmt.Sprintf("%s (%s)", account, name)
 }

@@ -34,7 +34,7 @@ func (l *Ledger) MayRead(q *protocol.Query) (Holder, error) {
 		return Holder{}, nil
 	}
 	switch q.Kind {
-	case protocol.QueryAccount, protocol.QueryStatement, protocol.QuerySpends, protocol.QueryUpdate:
+	case protocol.QueryAccount, protocol.QueryStatement, protocol.QuerySpends, protocol.QueryUpdate, protocol.QueryName:
 		if recovery, device := l.keyOf(q.Account, q.Key); device != 0 {
 			return l.HolderOf(device), nil
 		} else if recovery {
@@ -183,6 +183,9 @@ func (l *Ledger) Update(q *protocol.Query, view *protocol.View) (err error) {
 		return err
 	}
 	view.Spends, view.Rush = make([]protocol.SpendView, len(q.Spends)), b.Rush()
+	if q.StoppedSince > 0 {
+		view.Stopped = b.stoppedSince(q.StoppedSince)
+	}
 	// Nearly every row misses the processor's cache. In a loop this short, the misses overlap.
 	for i, id := range q.Spends {
 		view.Spends[i].SpendID, view.Spends[i].Confirmed = id, b.hasDevice(id.Device) && id.Seq <= b.device(id.Device).tip

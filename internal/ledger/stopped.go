@@ -42,14 +42,14 @@ func (l *Ledger) reportLost(id protocol.DeviceID) {
 	d.lost = true
 }
 
-// stoppedSince lists the devices that were stopped from a time on, up to a height whose time is now.
+// stoppedSince lists the devices that were stopped from a time on.
 // It leaves out those whose grants have expired, since no till calls their receipts good.
-func (s *state) stoppedSince(since protocol.Time, height uint64, now protocol.Time) (list protocol.Stopped) {
-	since = max(since, now.Add(-s.charter.GrantLifetime))
+func (s *state) stoppedSince(since protocol.Time) (list protocol.Stopped) {
+	since = max(since, s.now.Add(-s.charter.GrantLifetime))
 	first := sort.Search(int(s.stops.len), func(i int) bool { return s.stops.at(uint32(i)).at >= since })
-	for i := uint32(first); i < s.stops.len && s.stops.at(i).height <= height; i++ {
+	for i := uint32(first); i < s.stops.len && s.stops.at(i).height <= s.height; i++ {
 		switch stop := s.stops.at(i); {
-		case stop.expires <= now:
+		case stop.expires <= s.now:
 		case stop.barred:
 			list.Barred = append(list.Barred, stop.device)
 		default:

@@ -155,6 +155,9 @@ func (t *term) lookUp(ctx context.Context, q *protocol.Query, height uint64) (fo
 	if t.books.look(func(l *ledger.Ledger) { err = viewLedger(l, &at, view) }); err == nil {
 		err = t.viewHistory(ctx, &at, view)
 	}
+	if err == nil && q.Named {
+		t.books.look(func(l *ledger.Ledger) { err = l.NameParties(&at, view) })
+	}
 	if err == nil {
 		found.body = q.Body(view)
 	}
@@ -175,6 +178,8 @@ func viewLedger(l *ledger.Ledger, q *protocol.Query, view *protocol.View) (err e
 		view.Spends, err = l.Spends(q.Height, q.Spends)
 	case protocol.QueryUpdate:
 		err = l.Update(q, view)
+	case protocol.QueryName:
+		view.Names, err = l.OwnName(q)
 	case protocol.QueryProof:
 		view.Proof, err = l.Proof(q.Height, q.Device)
 	case protocol.QueryStatement, protocol.QueryJournal:

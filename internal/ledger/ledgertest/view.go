@@ -125,6 +125,8 @@ func (c *Committee) View(q *protocol.Query) (view *protocol.View, err error) {
 	case protocol.QuerySpends:
 		view.Spends, err = c.ledger.Spends(q.Height, q.Spends)
 		c.history.tell(q, view.Spends)
+	case protocol.QueryName:
+		view.Names, err = c.ledger.OwnName(q)
 	case protocol.QueryUpdate:
 		now := *q
 		now.Height = c.ledger.Height()
@@ -132,6 +134,9 @@ func (c *Committee) View(q *protocol.Query) (view *protocol.View, err error) {
 		if c.history.tell(&now, view.Spends); q.Limit > 0 {
 			view.Statement = c.history.statement(&now)
 		}
+	}
+	if dated.Height = c.ledger.Height(); err == nil && q.Named {
+		err = c.ledger.NameParties(&dated, view)
 	}
 	return view, err
 }

@@ -47,6 +47,8 @@ func (p *program) methods() map[string]bridge.Method {
 		"fillHistory":       bridge.Func(w.FillHistory),
 		"hasNews":           bridge.Func(w.HasNews),
 		"setWant":           bridge.Func(w.SetWant),
+		"terms":             bridge.Func(w.Terms),
+		"setTerms":          bridge.Func(w.SetTerms),
 		"setOnline":         bridge.Func(w.SetOnline),
 		"setMain":           bridge.Func(w.SetMain),
 		"declineMain":       bridge.Func(w.DeclineMain),

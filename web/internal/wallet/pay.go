@@ -18,16 +18,17 @@ type Draft struct {
 	Amount     protocol.Amount    `json:"amount"`
 	Reference  string             `json:"reference,omitzero"` // the request's, if there was one
 	Note       string             `json:"note,omitzero"`
-	Name       string             `json:"name,omitzero"` // what the payee calls itself; nothing proves it
+	Name       string             `json:"name,omitzero"` // the payee's, only if the committee attests it
 	Refund     protocol.SpendID   `json:"refund,omitzero"`
 	Committees uint32             `json:"committees,omitzero"`
+	Terms      device.Terms       `json:"terms,omitzero"`
 	// Of a request that the account has paid some of already: how much, and the most that is left.
 	Earlier protocol.Amount `json:"earlier,omitzero"`
 	Most    protocol.Amount `json:"most,omitzero"`
 }
 
 func (d Draft) bill() device.Bill {
-	bill := device.Bill{To: d.Account, Amount: d.Amount, Ref: d.Reference, Refund: d.Refund, Committees: d.Committees, Single: d.Reference != ""}
+	bill := device.Bill{To: d.Account, Amount: d.Amount, Ref: d.Reference, Refund: d.Refund, Committees: d.Committees, Single: d.Reference != "", Terms: d.Terms}
 	if bill.Ref == "" {
 		bill.Ref = d.Note
 	}
@@ -37,13 +38,13 @@ func (d Draft) bill() device.Bill {
 // Scanned is the text of a QR code.
 type Scanned struct{ Text string }
 
-// The options that RFC 8905 gives every payto URI for a name and a note.
-const nameOption, noteOption = "receiver-name", "message"
+// noteOption is where RFC 8905 puts a payto URI's note. Its receiver-name is anyone's word, and is never read.
+const noteOption = "message"
 
 // ReadRequest drafts the payment that a request, or a bare account number, asks for.
 func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
 	if account, err := protocol.ParseAccount(s.Text); err == nil {
-		return Draft{Account: account}, w.checkPayee(account)
+		return w.named(Draft{Account: account}), w.checkPayee(account)
 	}
 	bill, err := device.ParseInvoice(w.config.Roster.Ledger, s.Text)
 	if err != nil {
@@ -51,10 +52,11 @@ func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
 	}
 	_, query, _ := strings.Cut(s.Text, "?")
 	options, _ := url.ParseQuery(query) // ParseInvoice has checked it
-	draft := Draft{
+	w.readName(bill.To, s.Text)
+	draft := w.named(Draft{
 		Account: bill.To, Amount: bill.Amount, Reference: bill.Ref, Committees: bill.Committees,
-		Name: tidy(options.Get(nameOption)), Note: tidy(options.Get(noteOption)),
-	}
+		Terms: bill.Terms, Note: tidy(options.Get(noteOption)),
+	})
 	if !bill.Single {
 		// The note of a standing request becomes the payment's reference.
 		draft.Note = clip(draft.Note, protocol.MaxRefBytes)
@@ -98,7 +100,7 @@ func (w *Wallet) Draft(_ context.Context, typed Typed) (d Draft, err error) {
 	if err := (&protocol.Entry{To: d.Account, Amount: d.Amount, Ref: d.bill().Ref}).Check(); err != nil {
 		return d, err
 	}
-	return d, w.checkPayee(d.Account)
+	return w.named(d), w.checkPayee(d.Account)
 }
 
 // A Refunding names a payment that was received, and how much of it to pay back.
@@ -139,18 +141,9 @@ func (w *Wallet) Prepare(ctx context.Context, d Draft) (Gap, error) {
 
 // Pay saves a payment, and returns its id. One that fits needs no network; for any other it first fetches the credit.
 func (w *Wallet) Pay(ctx context.Context, d Draft) (string, error) {
-	// The name and the note go first: an error after the spend would invite paying twice.
+	// The note goes first: an error after the spend would invite paying twice.
 	if err := w.keepNote(d.Reference, d.Note); err != nil {
 		return "", err
-	}
-	if d.Name != "" {
-		if err := w.notebook.Set(func(b *notebook) {
-			if b.Names[d.Account] == "" {
-				b.setName(d.Account, d.Name)
-			}
-		}); err != nil {
-			return "", err
-		}
 	}
 	var paid device.Paid
 	err := w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) (err error) {

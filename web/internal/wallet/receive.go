@@ -46,9 +46,6 @@ func (w *Wallet) Request(_ context.Context, a Asking) (r Request, err error) {
 		return r, err
 	}
 	err = w.notebook.Set(func(b *notebook) {
-		if b.Account != nil {
-			r.Text += "&" + nameOption + "=" + url.QueryEscape(b.Account.Name)
-		}
 		if note != "" {
 			r.Text += "&" + noteOption + "=" + url.QueryEscape(note)
 		}
@@ -67,6 +64,8 @@ type Receiving struct {
 
 // Received is a receipt that is kept, even if it is not what was asked for: the payer has paid it.
 type Received struct {
+	ID     string             `json:"id"`
+	Name   string             `json:"name,omitzero"` // the payer's, only if the committee attests it
 	Amount protocol.Amount    `json:"amount"`
 	From   protocol.AccountID `json:"from"`
 	Time   int64              `json:"time"` // milliseconds, on the payer's clock
@@ -94,7 +93,8 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 	if err != nil {
 		return Received{}, protocol.Errorf(ofPayer(protocol.CodeOf(err)), "%v", err)
 	}
-	received := Received{Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: r.Why, NeedsPayer: r.NeedsPayer}
+	_ = w.keepNames(protocol.Names{r.From: r.Name}) // the receipt is kept, and must not seem to have failed
+	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: r.Why, NeedsPayer: r.NeedsPayer}
 	ref := device.FirstRef(r.Ref)
 	if asked := in.Request; asked != nil && asked.Reference != "" && asked.Reference != ref {
 		received.Unasked = true

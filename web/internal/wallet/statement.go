@@ -92,8 +92,11 @@ func (w *Wallet) FillHistory(ctx context.Context, _ None) (None, error) {
 	}
 	g := *known.Older[known.firstGap()].Gap
 	return None{}, w.online(ctx, patience, func(ctx context.Context, c *client.Client) error {
-		q := protocol.Query{Kind: protocol.QueryStatement, Account: w.account(), Newest: true, Since: g.Since, Cursor: g.Cursor}
+		q := protocol.Query{Kind: protocol.QueryStatement, Account: w.account(), Newest: true, Since: g.Since, Cursor: g.Cursor, Named: true}
 		view, err := w.reader(c).Read(ctx, q)
+		if err == nil {
+			err = w.keepNames(view.Names)
+		}
 		if err != nil {
 			return err
 		}

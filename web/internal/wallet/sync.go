@@ -41,6 +41,9 @@ func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err er
 		}
 		r, err := w.reconnect(ctx, c, client.ReconnectOptions{HandIn: wish.HandIn, Read: wish.Read || book.Account == nil, Returning: wish.Returning})
 		result = Synced{Short: r.Synced.Remaining < r.Synced.Want, ComeBackMS: r.ComeBack.Milliseconds(), Near: c.Served().Web}
+		if err == nil && r.Account != nil {
+			err = c.FetchName(ctx, w.device)
+		}
 		return err
 	})
 	return result, err
@@ -54,11 +57,13 @@ func (w *Wallet) reconnect(ctx context.Context, c *client.Client, o client.Recon
 	}
 	refilled := false
 	o.MaxNews, o.Since, o.Refilled = recent, known.height(), func(client.Synced) { refilled = true }
+	// A new member may open a stall before there is signal again. Only one who has always paid is taken not to.
+	o.Till = len(known.Lines) == 0 || slices.ContainsFunc(known.Lines, func(line protocol.Line) bool { return line.To == w.account() })
 	r, err := c.Reconnect(ctx, w.device, o)
 	if !refilled {
 		return r, err
 	}
-	return r, cmp.Or(err, w.keepAccount(r), w.keepNews(r.News))
+	return r, cmp.Or(err, w.keepAccount(r), w.keepNames(r.Names), w.keepNews(r.News))
 }
 
 func (w *Wallet) keepAccount(r client.Reconnected) error {

@@ -12,13 +12,14 @@ import { scanReceipt } from "./screens/receive.js";
 import { addDevice, pause, reportLost, retire, retired } from "./screens/safety.js";
 import { broken, device, pickLanguage, settings, signal } from "./screens/settings.js";
 import { getPaid, standing, takings } from "./screens/till.js";
+import { terms } from "./screens/terms.js";
 import { present, redrawIfChanged } from "./shell.js";
 import { onChange, refresh, state } from "./state.js";
 import { syncByItself } from "./sync.js";
 
 const routes = {
   addDevice, carry, device, funds, getPaid, history, install, language: pickLanguage, lock, pause, pay, payment, payTo,
-  refund, rename, reportLost, retire, scanReceipt, settings, signal, standing, takings,
+  refund, rename, reportLost, retire, scanReceipt, settings, signal, standing, takings, terms,
 };
 
 const pick = (screens, name) => (Object.hasOwn(screens, name) ? screens[name] : undefined);

@@ -170,7 +170,8 @@ export default {
     youPay: "You are paying",
     youRefund: "You are refunding",
     left: "Left on this device",
-    firstTime: "You have not paid this account before. The name is the one they gave.",
+    attested: "Name checked by the cooperative",
+    unattested: "No checked name: make sure of the number",
     seePayment: "See your history",
     earlier: (amount) => `Your account has already paid ${amount} of this request.`,
     rest: (amount) => `This is a part. Show them its receipt, and pay the other ${amount} from the new code that they then show you, not the old one.`,
@@ -199,6 +200,16 @@ export default {
     makeThis: "Make this my main device",
     makeThat: "Make it my main device",
     decline: "No, thanks",
+  },
+
+  terms: {
+    title: "Your terms",
+    what: "What you take before it is confirmed",
+    why: "Until a payment is confirmed, someone who has tampered with their phone could cheat you. Your requests can set limits. A payer who is beyond them must find signal first.",
+    most: "The most that you take unconfirmed",
+    mostHint: "For one payment. Leave it empty for no limit.",
+    days: "Days that a payer may have been without signal",
+    daysHint: "Leave it empty for no limit.",
   },
 
   signal: {
@@ -252,6 +263,8 @@ export default {
       receipt_expired: "The paying device has been without signal for a long time, or one of your clocks is wrong.",
       wrong_till: "Another of your devices may have taken it already: it answers that one's request, or has been in your history for a while.",
       restored_copy: "This wallet was restored from a backup, and may have taken this same receipt before. Check its date: being confirmed will not show that it is new.",
+      payer_lost: "The paying device was reported lost, so this may be a thief.",
+      outside_terms: "It is beyond your terms, so wait until it is confirmed.",
       new_account: "Your account is so new that the paying device had not heard of it.",
     },
     parts: {
@@ -437,6 +450,8 @@ export default {
     bad_proof: altered,
     unreadable_receipt: "Part of it is missing or garbled.",
     receipt_over_grant: "The paying device has spent more than it carries.",
+    payer_barred: "The cooperative has barred the paying device, so its receipts may never be paid.",
+    outside_terms: "Nothing was paid. They take this payment only from a device that has signal, or had it more lately. Find signal, and try again.",
     wrong_payee: "It pays another account, not yours.",
     already_received: "You have already had this receipt, and it is in your history. It need not be paid again.",
     already_confirmed: "The cooperative has this payment, so it needs no receipt.",

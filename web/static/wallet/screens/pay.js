@@ -38,10 +38,12 @@ function paidAlready(draft) {
 function recentPayees() {
   const paid = state.payments.filter((p) => p.kind === "spend" && !p.incoming && p.status !== "refused");
   return [...new Set(paid.map((p) => p.other))].slice(0, 5).map((account) => {
-    const name = knownName(account);
-    return row({ address: `payTo/${account}`, badge: name ? [...name][0] : icon("out"), title: nameOf(account), detail: name && account });
+    const title = nameOf(account, attestedName(account));
+    return row({ address: `payTo/${account}`, badge: icon("out"), title, detail: title !== account && account });
   });
 }
+
+const attestedName = (account) => state.payments.find((p) => p.other === account)?.name;
 
 export const payTo = (account) => details({ account: account || undefined });
 
@@ -71,13 +73,13 @@ export const refund = aboutPayment((original, signal) => {
   return { title: t.payment.refund, back: `payment/${id}`, body: form({ fields, label: t.next, submit }) };
 });
 
-function payee({ account, name }) {
-  const shown = knownName(account) ?? name;
-  return list([row({ badge: shown ? [...shown][0] : icon("out"), title: shown || account, detail: shown && account })]);
+/** Only a name that the committee attests is the title. The member's own name for the account goes below it. */
+function payee({ account, name = attestedName(account) }) {
+  const detail = [name && account, name ? t.pay.attested : t.pay.unattested, knownName(account) && `“${knownName(account)}”`];
+  return list([row({ badge: icon(name ? "shield" : "alert"), title: name || account, detail: detail.filter(Boolean).join(" · ") })]);
 }
 
 function confirm(draft, signal) {
-  const firstTime = !knownName(draft.account) && !state.payments.some((p) => p.other === draft.account && !p.incoming);
   const fits = draft.amount <= state.remaining;
   const choice = h("div.stack", { "aria-live": "polite" }, fits ? payButton(draft) : notice("info", t.gap.fetching(money(state.remaining))));
   if (!fits) {
@@ -93,7 +95,6 @@ function confirm(draft, signal) {
       payee(draft),
       draft.earlier > 0 && notice("info", t.pay.earlier(money(draft.earlier))),
       draft.most > draft.amount && notice("info", t.pay.rest(money(draft.most - draft.amount))),
-      draft.name && firstTime && notice("info", t.pay.firstTime),
       choice,
       link("home", ".plain", t.cancel),
     ],

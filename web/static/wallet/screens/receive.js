@@ -17,7 +17,7 @@ const askEveryMs = 2000;
 const askForMs = 3 * 60 * 1000; // a request that is left on the screen is then found by the routine sync
 
 // Only these show that a receipt is no payment. After any other failure, the payer may well have been charged.
-const proofsOfNoPayment = ["bad_receipt", "bad_signature", "bad_proof", "receipt_over_grant", "wrong_payee", "forked", "bad_tail", "bounced", "forged", "unknown_device"];
+const proofsOfNoPayment = ["bad_receipt", "bad_signature", "bad_proof", "receipt_over_grant", "wrong_payee", "payer_barred", "forked", "bad_tail", "bounced", "forged", "unknown_device"];
 
 /** The camera is on while the request shows, so that the stallholder has only to turn the phone. */
 export function showRequest(request, signal) {
@@ -81,7 +81,10 @@ function outcome(tone, ...rest) {
 const nextCustomer = (request, style = ".primary") =>
   h(`button.button${style}`, { onclick: () => go(request ? "getPaid" : "scanReceipt") }, t.receive.nextCustomer);
 
-function kept({ amount, from, name, time, pending, unasked, needsPayer, confirmed, request }) {
+function kept(received, signal) {
+  const { id, amount, from, name, time, pending, unasked, needsPayer, confirmed, request } = received;
+  const isConfirmed = () => state.payments.some((p) => p.id === id && p.status === "confirmed");
+  if (pending === "outside_terms") onChange(() => isConfirmed() && present(kept, { ...received, pending: undefined, confirmed: true }), signal);
   const doubt = pending ? t.receive.pending : unasked && t.receive.unasked;
   const look = doubt ? ["warn", "alert", doubt] : ["good", "check", t.receive.goodDetail];
   const detail = `${t.receive.from(nameOf(from, name))} · ${moment(time)}`;

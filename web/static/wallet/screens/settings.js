@@ -24,6 +24,7 @@ export function settings() {
         row({ address: "language", badge: icon("globe"), title: t.settings.language, detail: languages[language] }),
         !state.receiveOnly && carryRow(),
         !state.receiveOnly && row({ address: "signal", badge: icon("pulse"), title: t.signal.title, detail: t.signal[state.online ? "always" : "sometimes"].label }),
+        row({ address: "terms", badge: icon("shield"), title: t.terms.title, detail: t.terms.what }),
       ])),
       section(t.settings.safety, list([
         row({ address: "lock", badge: icon("lock"), title: t.lock.title, detail: t.lock.kinds[state.lock.kind] ?? t.lock.off }),

@@ -1,0 +1,235 @@
+package device
+
+import (
+	"cmp"
+	"encoding/base64"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A stall is what a device keeps in order to be paid by strangers with no signal. A device that needs none of it has none.
+type stall struct {
+	stallHeader
+	card    []byte                              // the account's protocol.NameCard
+	stopped map[protocol.Time]*protocol.Stopped // by the day on which their last grants will have expired
+}
+
+type stallHeader struct {
+	Asked bool // it has made a request
+	Terms Terms
+	Heard protocol.Time // it knows of every device that was stopped before this
+}
+
+// Terms are what a payee takes on a receipt alone. A zero field sets no limit.
+type Terms struct {
+	Most protocol.Amount `json:"most,omitzero"` // the largest payment that it takes unconfirmed
+	Age  protocol.Period `json:"age,omitzero"`  // the oldest grant, which is how long ago the payer last had signal
+}
+
+// hasSignal is how new a grant must be to show that its device can have a payment confirmed at once.
+const hasSignal = protocol.Period(time.Minute / time.Millisecond)
+
+// check is the payer's side of the terms, given the age of its grant.
+func (t Terms) check(amount protocol.Amount, age protocol.Period) error {
+	switch {
+	case t.Most > 0 && amount > t.Most && age > hasSignal:
+		return protocol.Errorf(OutsideTerms, "nothing was paid: the payee takes more than %s only once it is confirmed; find signal and sync, or pay less", t.Most)
+	case t.Age > 0 && age > t.Age:
+		return protocol.Errorf(OutsideTerms, "nothing was paid: the payee takes payments only from a device that has synced within %s; sync first", t.Age.Std())
+	}
+	return nil
+}
+
+func (s *state) editStall(change func(*stall)) {
+	if s.stall == nil {
+		s.stall = new(stall)
+	}
+	change(s.stall)
+	s.unsaved = s.stall.appendHeader(s.unsaved)
+}
+
+// ownStall returns an empty stall if the device has none.
+func (s *state) ownStall() *stall { return cmp.Or(s.stall, &stall{}) }
+
+// SetTerms sets what the device's requests state, and what it calls good with no signal.
+func (d *Device) SetTerms(t Terms) error {
+	if t.Most < 0 || t.Most > protocol.MaxAmount || t.Age != 0 && t.Age < hasSignal {
+		return protocol.Errorf(protocol.BadAmount, "terms need an amount of at most %s, and an age of a minute or more", protocol.MaxAmount)
+	}
+	return d.do(func() error {
+		d.editStall(func(s *stall) { s.Terms = t })
+		return nil
+	})
+}
+
+// A Till says how a device takes payments, and what it lacks for that.
+type Till struct {
+	Terms Terms
+	InUse bool // it has asked for a payment, or keeps a receipt
+	// StoppedSince is the time from which it has yet to hear of barred and lost devices.
+	StoppedSince protocol.Time
+}
+
+// Till returns how the device takes payments.
+func (d *Device) Till() (Till, error) {
+	return get(d, func() (Till, error) {
+		s := d.ownStall()
+		return Till{Terms: s.Terms, InUse: s.Asked || len(d.inbox.byID) > 0, StoppedSince: max(s.Heard, 1)}, nil
+	})
+}
+
+// NeedsName reports whether the device lacks a name card, or has one from a committee
+// that retired so long ago that every payer with a grant knows the next.
+func (d *Device) NeedsName() (bool, error) {
+	return get(d, func() (bool, error) {
+		_, attested := d.roster.AttestedName(d.Account, d.ownStall().card, d.ledgerTime().Add(protocol.NameCardLife-d.lifetime()))
+		return !attested, nil
+	})
+}
+
+// KeepName keeps the card that the device's requests carry.
+func (d *Device) KeepName(card *protocol.NameCard) error {
+	return d.do(func() error {
+		d.editStall(func(s *stall) { s.card = card.Encode() })
+		return nil
+	})
+}
+
+// KeepStopped takes in the devices that the committee had stopped by a certified time, and forgets those whose grants have expired.
+func (d *Device) KeepStopped(asOf protocol.Time, news protocol.Stopped) error {
+	return d.do(func() error {
+		maps.DeleteFunc(d.ownStall().stopped, func(day protocol.Time, _ *protocol.Stopped) bool { return day <= asOf })
+		if len(news.Barred)+len(news.Lost) > 0 {
+			const oneDay = protocol.Time(24 * time.Hour / time.Millisecond)
+			day := (asOf.Add(d.lifetime())/oneDay + 1) * oneDay
+			d.editStall(func(s *stall) { s.Heard = max(s.Heard, asOf) })
+			d.stall.addStopped(day, &news)
+			d.unsaved = appendStopped(d.unsaved, day, &news)
+		}
+		return nil
+	})
+}
+
+func (s *stall) addStopped(day protocol.Time, news *protocol.Stopped) {
+	if s.stopped == nil {
+		s.stopped = map[protocol.Time]*protocol.Stopped{}
+	}
+	union := func(a, b []protocol.DeviceID) []protocol.DeviceID {
+		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+	}
+	known := cmp.Or(s.stopped[day], new(protocol.Stopped))
+	s.stopped[day] = &protocol.Stopped{Barred: union(known.Barred, news.Barred), Lost: union(known.Lost, news.Lost)}
+}
+
+// screen holds a receipt against the list of stopped devices, and the terms.
+func (s *state) screen(receipt *protocol.Receipt) (doubt protocol.Code) {
+	terms, payment := s.ownStall().Terms, &receipt.Payment
+	age := s.lifetime() - protocol.Period(receipt.Grant.Result.Standing.Expires-s.ledgerTime())
+	if terms.Most > 0 && payment.Entry.Amount > terms.Most || terms.Age > 0 && age > terms.Age+showWithin {
+		doubt = OutsideTerms
+	}
+	for _, stopped := range s.ownStall().stopped {
+		if slices.Contains(stopped.Barred, payment.Device) {
+			return PayerBarred
+		} else if slices.Contains(stopped.Lost, payment.Device) {
+			doubt = PayerLost
+		}
+	}
+	return doubt
+}
+
+// stallOptions returns what an invoice says of the payee: its terms, and its name card.
+func (s *state) stallOptions() (options string) {
+	if !s.ownStall().Asked {
+		s.editStall(func(s *stall) { s.Asked = true })
+	}
+	if most := s.stall.Terms.Most; most > 0 {
+		options += "&most=" + most.String()
+	}
+	if age := s.stall.Terms.Age; age > 0 {
+		options += fmt.Sprintf("&age=%d", age/1000)
+	}
+	if card := s.stall.card; len(card) > 0 {
+		options += "&name=" + base64.RawURLEncoding.EncodeToString(card)
+	}
+	return options
+}
+
+func parseTerms(options url.Values) (t Terms, err error) {
+	if options.Has("most") {
+		t.Most, err = protocol.ParseAmount(options.Get("most"))
+	}
+	seconds, ageErr := strconv.ParseUint(cmp.Or(options.Get("age"), "0"), 10, 40)
+	if t.Age = protocol.Period(seconds * 1000); err != nil || ageErr != nil {
+		return t, protocol.Errorf(BadInvoice, "the request's terms are garbled; have it shown or sent again")
+	}
+	return t, nil
+}
+
+// PayeeName returns the name of the account that an invoice asks a payment for, or "" unless the committee attests it.
+func (d *Device) PayeeName(invoice string) (string, error) {
+	return get(d, func() (string, error) {
+		bill, err := ParseInvoice(d.Ledger, invoice)
+		if err != nil {
+			return "", err
+		}
+		u, _ := url.Parse(strings.TrimSpace(invoice))
+		card, _ := base64.RawURLEncoding.DecodeString(u.Query().Get("name")) // a garbled one is as good as none
+		name, _ := d.roster.AttestedName(bill.To, card, d.ledgerTime())
+		return name, nil
+	})
+}
+
+func (s *stall) appendHeader(b []byte) []byte {
+	return appendBlob(appendFixed(append(b, partStall), &s.stallHeader), s.card)
+}
+
+func appendStopped(b []byte, day protocol.Time, stopped *protocol.Stopped) []byte {
+	return appendBlob(appendFixed(append(b, partStopped), day), stopped.Encode())
+}
+
+// appendParts adds the whole stall to a record.
+func (s *stall) appendParts(b []byte) []byte {
+	if s == nil {
+		return b
+	}
+	b = s.appendHeader(b)
+	for _, day := range slices.Sorted(maps.Keys(s.stopped)) {
+		b = appendStopped(b, day, s.stopped[day])
+	}
+	return b
+}
+
+// size is roughly what appendParts writes.
+func (s *stall) size() int {
+	if s == nil {
+		return 0
+	}
+	size := len(s.card)
+	for _, stopped := range s.stopped {
+		size += 2 * (len(stopped.Barred) + len(stopped.Lost))
+	}
+	return size
+}
+
+func (s *state) readStall(r *reader) {
+	s.stall = s.ownStall()
+	r.fixed(&s.stall.stallHeader)
+	s.stall.card = r.blob()
+}
+
+func (s *state) readStopped(r *reader) {
+	var day protocol.Time
+	r.fixed(&day)
+	if stopped, err := protocol.DecodeStopped(r.blob()); r.fail(err) == nil {
+		s.stall = s.ownStall()
+		s.stall.addStopped(day, stopped)
+	}
+}

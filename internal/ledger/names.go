@@ -1,0 +1,31 @@
+package ledger
+
+import "ferrowmere.coop/tallyline/protocol"
+
+// OwnName answers a QueryName.
+func (l *Ledger) OwnName(q *protocol.Query) (protocol.Names, error) {
+	if q.Account >= l.accounts.len {
+		return nil, protocol.UnknownAccount.Err()
+	}
+	return protocol.Names{q.Account: *l.accountNames.at(q.Account)}, nil
+}
+
+// NameParties adds the name of the other account in each line of a view's statement. A member learns
+// names only so, and from requests and receipts: there is no directory. In a rush it spares the bytes.
+func (l *Ledger) NameParties(q *protocol.Query, view *protocol.View) error {
+	b, err := l.lookBack(q.Height)
+	if err != nil || view.Statement == nil || view.Rush {
+		return err
+	}
+	view.Names = protocol.Names{}
+	for _, line := range view.Statement.Entries {
+		other := line.From
+		if other == q.Account {
+			other = line.To
+		}
+		if other < b.accounts.len {
+			view.Names[other] = *b.accountNames.at(other)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+# Names, and stopped devices
+
+## The problem
+
+A request carried whatever name its maker liked, so anyone could pose as the bakery, and customers were only numbers. A till also took the receipts
+of a device that the committee had barred or been told was stolen, for up to the two weeks that its grant had left.
+
+## Names
+
+| For | Option | Bytes in the code | Cost to the committee |
+|---|---|---|---|
+| a receipt | **the name in the standing, under the grant's proof** | the name | one row read for each sync |
+| a receipt | a card of its own | 197 more, and the name | none |
+| a request | the payee's own grant, with its proof | 550 to 950, by the sizes of its parts | none |
+| a request | **a card: f+1 signatures of the account and its name** | 197, and the name | one read in a device's life |
+
+We first meant to use the grant for both, as one mechanism. But a request would have needed several frames, a printed one a very dense symbol, and every passer-by could have
+read the stall's allowance. A name never changes, so one honest signature proves it, and f+1 nodes sign every answer anyway. They sign this one without
+the query's hash, which saves 32 bytes. A request is now about 400 characters, where it was 130; a longer name or a note takes it from one QR code to a few frames.
+
+Three keys of a committee can thus forge a name, where a grant takes five. A card therefore ends a year after its committee does. Ending it at once would
+take the name off every printed code at each change of nodes. For the same reason a till keeps its old card for one grant's lifetime, until every payer knows the new committee.
+
+A stall also wants the names of those who paid a printed code and showed no receipt. A query for any account's name would have been a directory of all members. So a
+statement names only the accounts in its own lines, and an update leaves the names out in a rush.
+
+## The list
+
+It lists a barred or lost device only while that device's last grant could still pass. `BenchmarkStoppedSince` assumes that each of 900,000 devices is lost or
+replaced every three years; no cooperative's own figure was to be had.
+
+| The till last heard | Devices | Bytes | Time at each of three nodes |
+|---|---|---|---|
+| an hour ago | 35 | 88 | 1 µs |
+| a day ago | 822 | 1,554 | 12 µs |
+| three days ago | 2,464 | 4,205 | 87 µs |
+| never | 10,261 | 12,683 | 1 ms |
+
+A Bloom filter of that size, ten bits for each device, would accuse one honest payer in a hundred, and could not be sent as a difference. Sorted gaps are exact, and no larger.
+The list travels in the update, which f+1 nodes sign already, after the refill. It adds seven bytes to the query, and no signature or round trip.
+
+Its cursor is a time. A place in the ledger's list would be shorter, but would mean something else after an accepted loss of blocks.
+
+Sending it to all 200,000 devices of a reconnect would add 840 MB. So only a device that takes payments asks. Our first rule, one that has made a request or kept a receipt,
+left a new stall unguarded on its first day with no signal. The wallet now also asks unless its member has only ever paid.
+
+## Terms
+
+"The most that I take unconfirmed" could have been a flat refusal, but a payer with signal can have a payment confirmed in a second. So both terms are one rule at the payer, on the age
+of its grant: above the amount, it must be under a minute. The remedy is then always the same, and the wallet tries it by itself. The till does not rely on the payer, and keeps
+a receipt that is outside its terms as pending. It cannot refuse one, since the payer has been charged.

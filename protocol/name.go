@@ -1,0 +1,77 @@
+package protocol
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// A NameCard proves an account's name to anyone, with no network. It is the answer to a QueryName: f+1
+// nodes have signed it, of which one is honest, and a name never changes. It proves nothing of who shows it.
+type NameCard struct {
+	Name  string
+	Epoch uint32 // of the committee that signed
+	Votes []Vote
+}
+
+// NameCardLife is how long a card outlasts its committee. A printed code must not lose
+// its name at each change of committee, but retired keys cannot be trusted for ever.
+const NameCardLife = Period(365 * 24 * time.Hour / time.Millisecond)
+
+func (n *NameCard) walk(c *codec) {
+	c.text(&n.Name, MaxNameBytes)
+	number(c, &n.Epoch)
+	list(c, &n.Votes, MaxNodes, (*Vote).walk)
+}
+
+// Encode returns the card's bytes.
+func (n *NameCard) Encode() []byte { return encode(n.walk) }
+
+// nameMessage is what nodes sign for a QueryName. It leaves the query out, so that a card need not carry its hash.
+func nameMessage(ledger Hash, account AccountID, name string) AnswerMessage {
+	return purpose("name").tagged(ledger, func(c *codec) {
+		number(c, &account)
+		c.text(&name, MaxNameBytes)
+	})
+}
+
+// AttestedName returns the name on an encoded card, if the card proves at some time that it is an account's.
+func (r *Roster) AttestedName(account AccountID, card []byte, now Time) (name string, attested bool) {
+	n, err := decodeAs(card, (*NameCard).walk)
+	if err != nil || n.Epoch > r.Epoch() || n.Epoch < r.Epoch() && now > r.handovers[n.Epoch].Outcome.Time.Add(NameCardLife) {
+		return "", false
+	}
+	if nameMessage(r.Ledger, account, n.Name).verify(r.CommitteeOf(n.Epoch), n.Votes) != nil {
+		return "", false
+	}
+	return n.Name, true
+}
+
+// VerifyName is VerifyAnswer for a QueryName.
+func (r *Roster) VerifyName(q *Query, raw []byte) (*NameCard, error) {
+	a, err := r.VerifyAnswer(q, raw)
+	if err != nil {
+		return nil, err
+	}
+	// A liar could add good votes, to swell every request.
+	return &NameCard{Name: string(a.Body), Epoch: r.Epoch(), Votes: a.Votes[:min(len(a.Votes), r.Committee().F()+1)]}, nil
+}
+
+// Names are those of the accounts that some lines of a statement mention.
+type Names map[AccountID]string
+
+func (names *Names) walk(c *codec) {
+	var previous AccountID
+	accounts := slices.Sorted(maps.Keys(*names))
+	list(c, &accounts, MaxPage, func(id *AccountID, c *codec) {
+		step(c, id, previous)
+		name := (*names)[*id]
+		if c.text(&name, MaxNameBytes); c.reading {
+			if *names == nil {
+				*names = Names{}
+			}
+			(*names)[*id] = name
+		}
+		previous = *id
+	})
+}

@@ -1,0 +1,61 @@
+package wallet
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// keepNames is the only way into w.names, and must be given only what the committee has attested.
+func (w *Wallet) keepNames(names protocol.Names) error {
+	entries := map[string]string{}
+	for account, name := range names {
+		if name != "" {
+			entries[account.String()] = name
+		}
+	}
+	return w.names.Set(entries)
+}
+
+// named gives a draft its payee's attested name, if the wallet knows it.
+func (w *Wallet) named(d Draft) Draft {
+	names, _ := w.names.Read() // the account's number will do
+	d.Name = names[d.Account.String()]
+	return d
+}
+
+// readName keeps the name that a request proves. Failing to is no reason not to pay it.
+func (w *Wallet) readName(account protocol.AccountID, request string) {
+	name, _ := w.device.PayeeName(request)
+	_ = w.keepNames(protocol.Names{account: name})
+}
+
+// TypedTerms are a stall's terms as the member typed them. An empty field sets no limit.
+type TypedTerms struct{ Most, Days string }
+
+// SetTerms needs no network.
+func (w *Wallet) SetTerms(_ context.Context, typed TypedTerms) (_ None, err error) {
+	var terms device.Terms
+	if typed.Most != "" {
+		if terms.Most, err = parseAmount(typed.Most); err != nil {
+			return None{}, err
+		}
+	}
+	if typed.Days != "" {
+		days, err := strconv.ParseUint(typed.Days, 10, 10)
+		if err != nil {
+			return None{}, protocol.Errorf(protocol.BadAmount, "%q is not a number of days", typed.Days)
+		}
+		terms.Age = protocol.PeriodOf(time.Duration(days) * 24 * time.Hour)
+	}
+	return None{}, w.device.SetTerms(terms)
+}
+
+// Terms returns what the wallet's requests state.
+func (w *Wallet) Terms(context.Context, None) (device.Terms, error) {
+	till, err := w.device.Till()
+	return till.Terms, err
+}
