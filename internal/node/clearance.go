@@ -27,7 +27,7 @@ const (
 	// clearanceLife keeps a liar from saving clearances until the new nodes have been switched off.
 	// It is six heartbeats, since an idle ledger's time moves in steps.
 	clearanceLife    = protocol.Period(3 * time.Minute / time.Millisecond)
-	clearanceTimeout = 2 * probeTimeout
+	clearanceTimeout = probeTimeout + 5*time.Second // A client gives up on a call after 16 s.
 )
 
 // passes reports whether a verified command may go to the ledger, in a block of some time.

@@ -22,8 +22,10 @@ import (
 const TopicProbe peer.Topic = "probe"
 
 const (
-	probeTimeout = 4 * time.Second
-	probeEvery   = 250 * time.Millisecond
+	// A node that is not fit is probed again for a while. A probe that has begun may take longer than that,
+	// since it is three round trips on a link of its own.
+	probeEvery, probeFor = 250 * time.Millisecond, 4 * time.Second
+	probeTimeout         = 10 * time.Second
 	// probeSlack is how many blocks short of the present committee a node may be.
 	probeSlack = 4 * catchup.NewsEvery
 )
@@ -64,6 +66,7 @@ func (t *term) probeAll(ctx context.Context, next *protocol.Committee) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	present, height := t.roster.Committee(), t.books.certified()
+	lastTry := time.Now().Add(probeFor)
 	var mu sync.Mutex
 	found := make([]fitness, len(next.Nodes))
 	var probes sync.WaitGroup
@@ -78,7 +81,7 @@ func (t *term) probeAll(ctx context.Context, next *protocol.Committee) error {
 				if judge(present, next, found) == nil {
 					cancel()
 				}
-				if mu.Unlock(); f == fit {
+				if mu.Unlock(); f == fit || time.Now().After(lastTry) {
 					return
 				}
 			}
@@ -149,20 +152,25 @@ func (n *Node) probe(ctx context.Context, node protocol.Node, height uint64, isN
 	if node.Key == n.key {
 		return n.fitness(height, node.SealSecret) // Its addresses are for the others to try.
 	}
+	// A network that is handed in carries only the links to peers.
+	answersDevices := make(chan bool, 1)
+	go func() { answersDevices <- !isNew || n.parts.Network != nil || n.reachesAPI(ctx, node) }()
 	reply, err := n.mesh.CallAt(ctx, peer.ID(node.Key), n.dialled(node.Peer), TopicProbe, request)
 	if err != nil || len(reply) != 1 {
 		return unreachable
 	}
-	// A network that is handed in carries only the links to peers.
-	if f := fitness(reply[0]); f != fit || !isNew || n.parts.Network != nil {
+	if f := fitness(reply[0]); f != fit || <-answersDevices {
 		return f
 	}
+	return unreachableByDevices
+}
+
+func (n *Node) reachesAPI(ctx context.Context, node protocol.Node) bool {
 	conn, err := (&tls.Dialer{Config: pin.Client(node.Key[:])}).DialContext(ctx, "tcp", n.dialled(node.API))
-	if err != nil {
-		return unreachableByDevices
+	if err == nil {
+		conn.Close()
 	}
-	conn.Close()
-	return fit
+	return err == nil
 }
 
 // answerProbe serves TopicProbe. A node with no seat takes it as the cue to fetch the archive.
