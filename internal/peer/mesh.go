@@ -288,15 +288,18 @@ func (m *Mesh) connect(ctx context.Context, to route, address string) (*tls.Conn
 	if address == "" {
 		return nil, errors.New("not a peer")
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxSilence)
-	defer cancel()
 	config := pin.Client(to.peer[:])
 	config.Certificates = m.tls.Certificates
 	config.DynamicRecordSizingDisabled = true
-	raw, err := m.config.Network.Dial(ctx, address)
+	// Each of the two round trips has as long as any other on a link.
+	dialling, cancel := context.WithTimeout(ctx, maxSilence)
+	defer cancel()
+	raw, err := m.config.Network.Dial(dialling, address)
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel = context.WithTimeout(ctx, maxSilence)
+	defer cancel()
 	conn := tls.Client(raw, config)
 	if err = conn.HandshakeContext(ctx); err == nil {
 		err = writeGreeting(conn, to.topic)
