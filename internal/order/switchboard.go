@@ -55,12 +55,13 @@ type switchboard struct {
 
 	mu       sync.Mutex
 	sessions map[peer.ID]*session
+	yielding map[peer.ID]*peer.Link // the last that this node dialled to each lower key
 }
 
 func newSwitchboard(mesh *peer.Mesh, topic peer.Topic, peers []peer.ID, reactor *consensus.Reactor, screen *screen, clock *clock, observe func(peer.ID, proto.Message)) *switchboard {
 	b := &switchboard{
 		mesh: mesh, topic: topic, reactor: reactor, screen: screen, clock: clock, observe: observe,
-		allowances: map[peer.ID]*rate.Limiter{}, chatter: newSignal(), sessions: map[peer.ID]*session{},
+		allowances: map[peer.ID]*rate.Limiter{}, chatter: newSignal(), sessions: map[peer.ID]*session{}, yielding: map[peer.ID]*peer.Link{},
 	}
 	for _, id := range peers {
 		b.allowances[id] = newGossipAllowance()
@@ -89,17 +90,26 @@ func (b *switchboard) run(ctx context.Context) {
 }
 
 // connect dials whenever there is no session. Either end may; the one with the lower key does so
-// first, so that they seldom both do.
+// first, so that they seldom both do. On a slow network they do, and each link could displace the other at one
+// end, over and over. So the higher key gives up its own when the other's comes through.
 func (b *switchboard) connect(ctx context.Context, id peer.ID) {
 	self, pause := b.mesh.Self(), redialAfter
-	if string(self[:]) > string(id[:]) {
+	yields := string(self[:]) > string(id[:])
+	if yields {
 		pause *= 8
 		sleep(ctx, pause)
 	}
 	for ; ctx.Err() == nil; sleep(ctx, pause+rand.N(pause)) {
-		if b.session(id) == nil {
-			b.serve(ctx, b.mesh.Dial(id, b.topic))
+		if b.session(id) != nil {
+			continue
 		}
+		link := b.mesh.Dial(id, b.topic)
+		if yields {
+			b.mu.Lock()
+			b.yielding[id] = link
+			b.mu.Unlock()
+		}
+		b.serve(ctx, link)
 	}
 }
 
@@ -136,6 +146,9 @@ func (b *switchboard) add(s *session) {
 	b.mu.Lock()
 	if old := b.sessions[s.link.Peer]; old != nil {
 		old.link.Close()
+	}
+	if own := b.yielding[s.link.Peer]; own != nil && own != s.link {
+		own.Close()
 	}
 	b.sessions[s.link.Peer] = s
 	b.mu.Unlock()
