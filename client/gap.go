@@ -92,11 +92,6 @@ func whyGaveBack(status device.Status, devices []protocol.DeviceView) protocol.C
 	return why
 }
 
-// SuggestsMain reports whether to offer a device's member to make it the main one.
-func SuggestsMain(status device.Status, account *protocol.AccountView) bool {
-	return status.Pressed && CouldBeMain(status, account)
-}
-
 // CouldBeMain reports whether a device is in good standing, and another is the main one.
 func CouldBeMain(status device.Status, account *protocol.AccountView) bool {
 	return account != nil && slices.ContainsFunc(account.Devices, func(d protocol.DeviceView) bool {

@@ -233,7 +233,6 @@ type Status struct {
 	Slow         time.Duration   // how far its clock is known to be behind the ledger's, if by an hour or more
 	Want         protocol.Amount // what the member asked it to carry, or Automatic
 	Online       bool            // see SetOnline
-	Pressed      bool            // it has lately made many payments
 
 	Synced  time.Time // on its own clock; zero if it never has
 	Waiting int       // receipts that it keeps, and that have not settled
@@ -249,7 +248,7 @@ func (d *Device) Status() (Status, error) {
 func (d *Device) status() Status {
 	s := Status{
 		Account: d.Account, Device: d.Device, Saved: d.log.end.Seq, Confirmed: d.Confirmed,
-		Remaining: d.remaining(), Expired: d.expired(), Want: d.Want, Online: d.Habits.Online, Pressed: d.pressed(),
+		Remaining: d.remaining(), Expired: d.expired(), Want: d.Want, Online: d.Habits.Online,
 		Waiting: d.inbox.waiting, Stopped: protocol.CodeOf(stoppedBy[d.Life]),
 	}
 	if d.Grant.Request != 0 {

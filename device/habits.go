@@ -15,8 +15,6 @@ const (
 	halfLife   = 1.5    // of what a device remembers of its use
 	settlingIn = 1. / 4 // how long a new main device leaves room for the member's other devices
 	oneVisit   = 1. / 28
-
-	muchUsed = 8 // payments, as they fade
 )
 
 // habits is how a device has been used lately. Each figure fades with time.
@@ -60,11 +58,6 @@ func (s *state) noteHabits() {
 		h.Visits, h.Visited = h.Visits+1, now
 	}
 	h.Noted, h.Counted = now, s.log.end.Seq
-}
-
-// pressed reports whether the device has lately been used so much that it may lack credit.
-func (s *state) pressed() bool {
-	return s.Habits.Payments > muchUsed && !s.Habits.Online && s.Want == Automatic
 }
 
 // claim fills in a request, but for its number.

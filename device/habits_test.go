@@ -100,20 +100,3 @@ func TestNoHistoryMakesAClaimThatNodesWouldNotRead(t *testing.T) {
 		t.Fatalf("it claims %+v", r)
 	}
 }
-
-func TestManyPaymentsPressTheDeviceForAWhile(t *testing.T) {
-	c, p := newMember(t)
-	expect := func(pressed bool) {
-		t.Helper()
-		if status := p.sync(); status.Pressed != pressed {
-			t.Fatalf("it stands at %+v", status)
-		}
-	}
-	expect(false)
-	for range muchUsed + 1 {
-		fixture.Must(p.Spend(Bill{To: 1, Amount: 1}))
-	}
-	expect(true)
-	c.Pass(2 * lifetime)
-	expect(false)
-}

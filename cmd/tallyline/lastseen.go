@@ -96,7 +96,7 @@ func explainGap(refusal error, d *device.Device, dir string, amount protocol.Amo
 	}
 	ways := waysToPay(gap)
 	if client.CouldBeMain(status, view) {
-		ways += "; if you pay mostly from this device, " + mainAdvice(status.Want)
+		ways += "; if you pay mostly from this device, `tallyline device main` and `sync --want auto` give it a larger share"
 	}
 	cause, _, _ := strings.Cut(refusal.Error(), ";")
 	if status.Expired {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/cli"
 	"ferrowmere.coop/tallyline/protocol"
@@ -26,8 +25,6 @@ type status struct {
 	Stopped   protocol.Code      `json:"stopped,omitzero"`
 	Want      *protocol.Amount   `json:"want,omitzero"` // missing if it is automatic
 	Online    bool               `json:"online,omitzero"`
-	// SuggestsMain says that the device is much used, and is not the main one.
-	SuggestsMain bool `json:"suggests_main,omitzero"`
 
 	MayHaveExpired bool `json:"may_have_expired,omitzero"`
 	SlowHours      int  `json:"clock_slow_hours,omitzero"`
@@ -78,27 +75,12 @@ func (s status) Text(w io.Writer) {
 	} else if s.Online {
 		fmt.Fprintln(w, "It nearly always has signal, so it carries little; `pay --fetch` gets the rest.")
 	}
-	s.suggest(w)
 	if s.Saved > s.Confirmed {
 		fmt.Fprintf(w, "Its log is saved up to entry %d, and confirmed up to entry %d.\n", s.Saved, s.Confirmed)
 	}
 	if s.Waiting > 0 {
 		fmt.Fprintf(w, "Waiting to be confirmed: %s that it was given.\n", counted(s.Waiting, "receipt"))
 	}
-}
-
-func (s status) suggest(w io.Writer) {
-	if s.SuggestsMain {
-		fmt.Fprintf(w, "If you pay mostly from this device, %s.\n", mainAdvice(device.Automatic))
-	}
-}
-
-// mainAdvice allows for a set amount, which a main device carries like any other.
-func mainAdvice(want protocol.Amount) string {
-	if want != device.Automatic {
-		return "`tallyline device main` and `sync --want auto` give it a larger share"
-	}
-	return "`tallyline device main` gives it a larger share"
 }
 
 // fullStatus adds what the device last heard of its account.
@@ -126,7 +108,7 @@ func statusCommand() *cobra.Command {
 			return nil, err
 		}
 		full := fullStatus{statusOf(s), lastSeen(folderOf(cmd))}
-		full.SuggestsMain, full.notices = client.SuggestsMain(s, full.LastSeen), noticesOf(d, folderOf(cmd))
+		full.notices = noticesOf(d, folderOf(cmd))
 		return full, nil
 	})
 }

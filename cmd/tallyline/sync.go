@@ -57,7 +57,7 @@ func syncCommand() *cobra.Command {
 			Balance: r.Synced.Balance, Paid: r.Settled.Paid, Refused: r.Settled.Refused, HandedIn: r.Settled.HandedIn, ComeBack: int(r.ComeBack.Seconds()),
 		}
 		if r.Account != nil {
-			result.Balance, result.SuggestsMain = &r.Account.Balance, client.SuggestsMain(r.Synced.Status, r.Account)
+			result.Balance = &r.Account.Balance
 		}
 		result.notices = noticesOf(s.device, s.flags.device)
 		return result, nil
@@ -109,5 +109,4 @@ func (r syncResult) Text(w io.Writer) {
 	if r.ComeBack > 0 {
 		fmt.Fprintf(w, "Sync again in %v.\n", time.Duration(r.ComeBack)*time.Second)
 	}
-	r.suggest(w)
 }

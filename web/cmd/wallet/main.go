@@ -51,7 +51,6 @@ func (p *program) methods() map[string]bridge.Method {
 		"setTerms":          bridge.Func(w.SetTerms),
 		"setOnline":         bridge.Func(w.SetOnline),
 		"setMain":           bridge.Func(w.SetMain),
-		"declineMain":       bridge.Func(w.DeclineMain),
 		"pause":             bridge.Func(w.Pause),
 		"resume":            bridge.Func(w.Resume),
 		"reportLost":        bridge.Func(w.ReportLost),

@@ -16,8 +16,6 @@ type notebook struct {
 	// Sheet is the account's new recovery key, until the member has it on paper.
 	Sheet   string `json:"sheet,omitzero"`
 	Retired bool   `json:"retired,omitzero"`
-	// NotMain says that the member has declined to make this the main device.
-	NotMain bool `json:"not_main,omitzero"`
 
 	// As of the last sync.
 	Account *protocol.AccountView `json:"account,omitzero"`

@@ -27,11 +27,6 @@ func (w *Wallet) SetMain(ctx context.Context, c Choice) (None, error) {
 	return None{}, w.order(ctx, protocol.Action{Kind: protocol.SetMain, Device: c.Device}, w.device.Identity().Key)
 }
 
-// DeclineMain stops the first screen from offering to make this the main device.
-func (w *Wallet) DeclineMain(context.Context, None) (None, error) {
-	return None{}, w.notebook.Set(func(b *notebook) { b.NotMain = true })
-}
-
 // A Loss names a device, with the recovery key that may report it.
 type Loss struct {
 	Key

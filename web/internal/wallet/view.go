@@ -39,7 +39,6 @@ type View struct {
 	Notices     []device.Notice    `json:"notices"` // until Seen
 	Want        *protocol.Amount   `json:"want"`    // what the member has asked it to carry; null is automatic
 	Online      bool               `json:"online"`
-	OfferMain   bool               `json:"offerMain"`
 	ReceiveOnly bool               `json:"receiveOnly"`
 	TiedUp      client.TiedUp      `json:"tiedUp"`
 
@@ -76,7 +75,7 @@ func (w *Wallet) View(context.Context, None) (View, error) {
 	}
 	v.Account, v.Device, v.Remaining, v.Expired = status.Account, status.Device, status.Remaining, status.Expired
 	v.Stopped, v.Funds, v.Names = cmp.Or(status.Stopped, book.Stopped), book.Account, book.Names
-	v.Notices, v.Online, v.OfferMain = append([]device.Notice{}, notices...), status.Online, !book.NotMain && client.SuggestsMain(status, book.Account)
+	v.Notices, v.Online = append([]device.Notice{}, notices...), status.Online
 	v.MayHaveExpired, v.ClockSlow = status.MayHaveExpired, status.Slow > 0
 	if book.Account != nil {
 		v.Name, v.TiedUp = book.Account.Name, client.TiedUpIn(book.Account)
