@@ -23,10 +23,13 @@ const currency = "TALLY:"
 // devices, which cannot know what this one has seen, will not call the receipt good.
 func (d *Device) Invoice(amount protocol.Amount) (string, error) {
 	return get(d, func() (string, error) {
-		uri, err := d.invoice(amount)
-		ref := withDue(fmt.Sprintf("till-%d-%s%s", d.Device, rand.Text()[:6], d.tillTag()), amount)
-		return fmt.Sprintf("%s&instruction=%s&committees=%d", uri, ref, d.roster.Epoch()+1), err
+		return d.singleInvoice(fmt.Sprintf("till-%d-%s%s", d.Device, rand.Text()[:6], d.tillTag()), amount)
 	})
+}
+
+func (d *Device) singleInvoice(ref string, due protocol.Amount) (string, error) {
+	uri, err := d.invoice(due)
+	return fmt.Sprintf("%s&instruction=%s&committees=%d", uri, url.QueryEscape(withDue(ref, due)), d.roster.Epoch()+1), err
 }
 
 // StandingInvoice asks for any number of payments, as a printed fare does. It

@@ -1,7 +1,6 @@
 package device
 
 import (
-	"net/url"
 	"slices"
 	"strings"
 
@@ -22,9 +21,10 @@ func withDue(ref string, due protocol.Amount) string {
 
 // splitDue undoes withDue.
 func splitDue(ref string) (first string, due protocol.Amount) {
-	first, amount, _ := strings.Cut(ref, "/")
-	if due, err := protocol.ParseAmount(amount); err == nil && tillOf(first) != 0 {
-		return first, due
+	if first, amount, cut := strings.Cut(ref, "/"); cut && tillOf(first) != 0 {
+		if due, err := protocol.ParseAmount(amount); err == nil {
+			return first, due
+		}
 	}
 	return ref, 0
 }
@@ -172,33 +172,18 @@ type Collected struct {
 	Rest string `json:"rest,omitzero"` // the request for Due
 }
 
-// Collect adds up the parts of a bill, given the request for all of it.
-func (d *Device) Collect(invoice string) (Collected, error) {
+// Collect adds up the payments to the account whose references are for the same bill as ref. It
+// takes the bill to be for asked, or for more if one of them says that more was due.
+func (d *Device) Collect(ref string, asked protocol.Amount) (Collected, error) {
 	history := d.history(true)
-	return get(d, func() (c Collected, _ error) {
-		bill, err := ParseInvoice(d.Ledger, invoice)
-		if err != nil {
-			return c, err
-		}
-		if bill.To != d.Account || tillOf(bill.Ref) == 0 {
-			return c, protocol.Errorf(BadInvoice, "parts are added up against your own request, and not a standing one")
-		}
-		c.Asked, c.Due = bill.Amount, bill.Amount
-		for _, part := range d.parts(history, bill.partOf) {
+	return get(d, func() (c Collected, err error) {
+		c.Asked, c.Due = asked, asked
+		for _, part := range d.parts(history, Bill{To: d.Account, Ref: ref}.partOf) {
 			c.add(part)
 		}
-		if c.Due > 0 {
-			c.Rest = restOf(invoice, withDue(FirstRef(bill.Ref), c.Due), c.Due)
+		if c.Due > 0 && d.original() == nil {
+			c.Rest, err = d.singleInvoice(FirstRef(ref), c.Due)
 		}
-		return c, nil
+		return c, err
 	})
-}
-
-// restOf changes the reference and the amount of an invoice that ParseInvoice has read.
-func restOf(invoice, ref string, due protocol.Amount) string {
-	address, query, _ := strings.Cut(strings.TrimSpace(invoice), "?")
-	options, _ := url.ParseQuery(query)
-	options.Set("instruction", ref)
-	options.Set("amount", currency+due.String())
-	return address + "?" + options.Encode()
 }

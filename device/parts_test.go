@@ -40,7 +40,7 @@ func (p *phone) payPart(invoice string, amount protocol.Amount) (Paid, error) {
 func (s sale) take(from *phone, invoice string, amount protocol.Amount) Collected {
 	s.shop.expectReceive(fixture.Must(from.payPart(invoice, amount)).Receipt, protocol.OK)
 	s.shop.restart()
-	return fixture.Must(s.shop.Collect(s.whole))
+	return fixture.Must(s.shop.Collect(s.shop.read(s.whole).Ref, 1000))
 }
 
 // statement gives a device its account's history.
@@ -64,9 +64,6 @@ func TestPartsAddUpAndNoDevicePaysMoreThanItKnowsToBeLeft(t *testing.T) {
 	require.Equal(t, Collected{Tally: Tally{Asked: 1000, Paid: 1000, Parts: 3}}, s.take(s.phone, last, 300))
 	for _, request := range []string{last, s.whole} {
 		fixture.WantCode(t, errOf(s.phone.payPart(request, 1)), AlreadyPaid)
-	}
-	for _, other := range []string{fixture.Must(s.shop.StandingInvoice(5)), fixture.Must(s.phone.Invoice(5))} {
-		fixture.WantCode(t, errOf(s.shop.Collect(other)), BadInvoice)
 	}
 }
 
@@ -108,7 +105,7 @@ func TestNothingThatATillRefusedOrDoubtsCountsAsPaid(t *testing.T) {
 		p.Sign(s.shop.Ledger, key)
 		return FormatReceipt(r)
 	}
-	tally := func() Tally { return fixture.Must(s.shop.Collect(s.whole)).Tally }
+	tally := func() Tally { return fixture.Must(s.shop.Collect(s.shop.read(s.whole).Ref, 1000)).Tally }
 	s.shop.expectReceive(forge(1), AlreadyReceived)
 	s.shop.expectReceive(real, protocol.OK)
 	require.Equal(t, Tally{Asked: 1000, Paid: 1, Parts: 1, Due: 999}, tally())

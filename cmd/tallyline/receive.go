@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -72,11 +73,12 @@ A receipt that cannot be judged offline is kept as pending. The payer has been
 charged, and must not pay again; "tallyline sync --hand-in" settles it.`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	request := cmd.Flags().String("request", "", "add up the parts that answer this `REQUEST`, and ask for the rest")
+	request := cmd.Flags().String("request", "", "the `REQUEST` that it should answer, whose parts are then added up")
 	return offline(cmd, func(d *device.Device, args []string) (cli.Result, error) {
 		text, err := readReceipt(args)
-		if err == nil {
-			_, err = collect(d, *request) // so that a bad one is refused before the receipt is kept
+		var asked device.Bill
+		if err == nil && *request != "" {
+			asked, err = device.ParseInvoice(d.Roster().Ledger, *request)
 		}
 		if err != nil {
 			return nil, err
@@ -90,17 +92,12 @@ charged, and must not pay again; "tallyline sync --hand-in" settles it.`,
 		if r.Unproven() || r.Why == device.WrongTill || r.Why == device.RestoredCopy {
 			return nil, r.Doubt()
 		}
-		collected, err := collect(d, *request)
-		return accepted{r, collected}, err
+		if !asked.Single && device.FirstRef(r.Ref) == r.Ref {
+			return accepted{Received: r}, nil
+		}
+		collected, err := d.Collect(cmp.Or(asked.Ref, r.Ref), asked.Amount)
+		return accepted{r, &collected}, err
 	})
-}
-
-func collect(d *device.Device, request string) (*device.Collected, error) {
-	if request == "" {
-		return nil, nil
-	}
-	collected, err := d.Collect(request)
-	return &collected, err
 }
 
 // maxReceiptFile is far more than any receipt, and stops an endless input.

@@ -2,7 +2,6 @@ package wallet
 
 import (
 	"context"
-	"slices"
 	"strings"
 	"unicode"
 
@@ -22,27 +21,13 @@ type notebook struct {
 	Told    *told                 `json:"told,omitzero"`    // set if it is newer than Account
 	Stopped protocol.Code         `json:"stopped,omitzero"` // why the device gets no refills
 
-	Names    map[protocol.AccountID]string `json:"names,omitzero"`
-	Requests []request                     `json:"requests,omitzero"`
+	Names map[protocol.AccountID]string `json:"names,omitzero"`
 }
 
 // told is the balance that came with a confirmation, and how far the device's log was confirmed then.
 type told struct {
 	Balance protocol.Amount `json:"balance"`
 	Tip     uint64          `json:"tip"`
-}
-
-// A request of this wallet's own, for an amount, is kept so that its parts can be added up.
-type request struct {
-	Ref  string `json:"ref"`
-	Text string `json:"text"`
-}
-
-func (b *notebook) request(ref string) string {
-	if i := slices.IndexFunc(b.Requests, func(r request) bool { return r.Ref == ref }); i >= 0 {
-		return b.Requests[i].Text
-	}
-	return ""
 }
 
 // keepNote keeps what a request was for. The ledger has only the request's reference.

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"net/url"
 	"strings"
@@ -41,19 +42,18 @@ func (w *Wallet) Request(_ context.Context, a Asking) (r Request, err error) {
 		return r, err
 	}
 	r.Reference = device.FirstRef(bill.Ref)
-	note := tidy(a.Note)
-	if err := w.keepNote(bill.Ref, note); err != nil {
+	if err := w.keepNote(bill.Ref, tidy(a.Note)); err != nil {
 		return r, err
 	}
-	err = w.notebook.Set(func(b *notebook) {
-		if note != "" {
-			r.Text += "&" + noteOption + "=" + url.QueryEscape(note)
-		}
-		if r.Amount > 0 && bill.Ref != "" {
-			b.Requests = last(append(b.Requests, request{r.Reference, r.Text}), recent)
-		}
-	})
-	return r, err
+	r.Text = withNote(r.Text, tidy(a.Note))
+	return r, nil
+}
+
+func withNote(request, note string) string {
+	if note == "" {
+		return request
+	}
+	return request + "&" + noteOption + "=" + url.QueryEscape(note)
 }
 
 // Receiving is a receipt, and the request that it should answer, if one was shown.
@@ -95,21 +95,24 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 	}
 	_ = w.keepNames(protocol.Names{r.From: r.Name}) // the receipt is kept, and must not seem to have failed
 	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: r.Why, NeedsPayer: r.NeedsPayer}
-	ref := device.FirstRef(r.Ref)
-	if asked := in.Request; asked != nil && asked.Reference != "" && asked.Reference != ref {
+	asked, ref := cmp.Or(in.Request, new(Request)), device.FirstRef(r.Ref)
+	switch {
+	case asked.Reference == "" && asked.Amount != 0:
+		received.Unasked = r.Amount != asked.Amount
+	case asked.Reference != "" && asked.Reference != ref:
 		received.Unasked = true
-	} else if received.Parts = w.parts(ref); received.Parts == nil && asked != nil {
-		received.Unasked = asked.Amount != 0 && r.Amount != asked.Amount
+	case asked.Reference != "" || ref != r.Ref:
+		received.Parts = w.parts(ref, asked.Amount)
 	}
 	return received, nil
 }
 
-// parts is nil unless a request of this wallet is being paid in parts. It has no error, for the receipt is kept by now.
-func (w *Wallet) parts(ref string) *Parts {
-	book, _ := w.notebook.Read()
-	c, err := w.device.Collect(book.request(ref))
-	if err != nil || c.Parts == 1 && c.Due == 0 {
+// parts is nil if a bill was paid exactly, and in one go. It has no error, for the receipt is kept by now.
+func (w *Wallet) parts(ref string, asked protocol.Amount) *Parts {
+	c, err := w.device.Collect(ref, asked)
+	if err != nil || c.Asked == 0 || c.Parts == 1 && c.Paid+c.Pending == c.Asked {
 		return nil
 	}
-	return &Parts{c, Request{Text: c.Rest, Amount: c.Due, Reference: ref}}
+	notes, _ := w.notes.Read()
+	return &Parts{c, Request{Text: withNote(c.Rest, notes[ref]), Amount: c.Due, Reference: ref}}
 }
