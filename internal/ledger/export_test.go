@@ -18,11 +18,16 @@ func (l *Ledger) Fingerprint() string {
 // FreeExpiredGrants is the tempting rule that the ledger does not have.
 func (l *Ledger) FreeExpiredGrants() {
 	for id := range l.devices.len {
-		if d := l.devices.edit(id); l.held(d) {
+		if d := l.devices.edit(id); l.grantOf(d) >= held {
 			l.accounts.edit(d.account).escrow -= d.escrow
 			d.escrow = 0
 		}
 	}
+}
+
+// GrantOf names the state of a device's grant.
+func (l *Ledger) GrantOf(id protocol.DeviceID) string {
+	return [...]string{noGrant: "none", live: "live", held: "held", abandoned: "abandoned"}[l.grantOf(l.devices.at(id))]
 }
 
 // KeepBalances forgets the past, and from now on keeps only n earlier balances.

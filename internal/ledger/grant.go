@@ -60,7 +60,7 @@ func (l *Ledger) refusal(d *device) protocol.Code {
 		return protocol.Suspended
 	case a.paused:
 		return protocol.Paused
-	case l.held(d):
+	case l.grantOf(d) >= held:
 		return protocol.Held
 	}
 	return protocol.OK
@@ -95,16 +95,16 @@ func (l *Ledger) dateGrants() {
 }
 
 // holds returns an account's holds, and the part past its claim window.
-func (l *Ledger) holds(id protocol.AccountID) (held, claimable protocol.Amount) {
+func (l *Ledger) holds(id protocol.AccountID) (all, claimable protocol.Amount) {
 	for _, d := range l.devicesOf(id) {
-		if l.held(d) {
-			held += d.escrow
-			if l.now >= l.claimable(d) {
-				claimable += d.escrow
-			}
+		switch l.grantOf(d) {
+		case abandoned:
+			all, claimable = all+d.escrow, claimable+d.escrow
+		case held:
+			all += d.escrow
 		}
 	}
-	return held, claimable
+	return all, claimable
 }
 
 // due is the part of an account's advances that no hold covers any more.
@@ -113,8 +113,8 @@ func (l *Ledger) due(id protocol.AccountID) protocol.Amount {
 	if advanced == 0 {
 		return 0
 	}
-	held, _ := l.holds(id)
-	return max(0, advanced-held)
+	holds, _ := l.holds(id)
+	return max(0, advanced-holds)
 }
 
 // settle puts free credit to its first uses, ahead of any grant: a lowered

@@ -225,7 +225,7 @@ func (b *lookBack) view(id protocol.AccountID, devices []protocol.DeviceView) pr
 		d := b.device(n)
 		dv := protocol.DeviceView{
 			Device: n, Name: *b.deviceNames.at(n), Key: d.key, Tip: d.tip, Used: d.since,
-			Escrow: d.escrow, Owed: d.owed.at(b.now), Cap: d.cap, Held: b.held(d), Main: n == main, Want: d.claim.Want,
+			Escrow: d.escrow, Owed: d.owed.at(b.now), Cap: d.cap, Held: b.grantOf(d) >= held, Main: n == main, Want: d.claim.Want,
 			GivenBack: d.payable(b.now) - d.escrow, ReceiveOnly: d.receiveOnly, Lost: d.lost, Barred: offences[d.offence], BarredAt: d.barredAt,
 		}
 		if d.escrow > 0 {
@@ -275,10 +275,10 @@ func (l *Ledger) EffectOf(v *protocol.Verified) Effect {
 	switch {
 	case request.Basis.Request > d.request:
 		return Retries
-	case isOffence(code) && d.barredAt == 0:
+	case spendsAfter(code) == refused && d.barredAt == 0:
 		return Bars
 	case len(moves) > 0,
-		waits(code) && l.owesMore(v),
+		spendsAfter(code) == waiting && l.owesMore(v),
 		code == protocol.OK && v.Sync != nil && d.releases(v.Sync),
 		request.Number > d.request && (code == protocol.OK || code == protocol.Ahead) && v.Segment.Last() >= l.lastKnown(d):
 		return Changes

@@ -136,9 +136,28 @@ func (s *state) expires(d *device) protocol.Time { return d.since.Add(s.charter.
 
 func (s *state) claimable(d *device) protocol.Time { return s.expires(d).Add(s.charter.ClaimWindow) }
 
-// held reports whether d's escrow has become a hold. Nothing runs on a timer: a
-// hold is only the name of escrow whose time is up.
-func (s *state) held(d *device) bool { return d.escrow > 0 && s.now >= s.expires(d) }
+// A grantState is where a device's grant stands. docs/money.md has the ways between them.
+type grantState uint8
+
+const (
+	noGrant   grantState = iota // it has no escrow
+	live                        // it may pay
+	held                        // its lifetime is over, and its escrow stays set aside
+	abandoned                   // its claim window is over too, and the reserve may lend against it
+)
+
+// grantOf reads the state off the device's escrow and the time: nothing runs on a timer.
+func (s *state) grantOf(d *device) grantState {
+	switch {
+	case d.escrow == 0:
+		return noGrant
+	case s.now < s.expires(d):
+		return live
+	case s.now < s.claimable(d):
+		return held
+	}
+	return abandoned
+}
 
 func (s *state) advanceCap(a *account) protocol.Amount {
 	if a.capSet {

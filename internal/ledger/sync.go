@@ -129,10 +129,26 @@ func beyondTip(v *protocol.Verified, d *device) []protocol.Move {
 	return v.Moves[d.tip+1-v.Segment.First:]
 }
 
-func waits(code protocol.Code) bool { return code == protocol.NoCredit || code == protocol.Ahead }
+// A spendState is where a verdict leaves the last spend of a command. docs/money.md has the ways between them.
+type spendState uint8
 
-func isOffence(code protocol.Code) bool {
-	return code != protocol.OK && slices.Contains(offences, code)
+const (
+	saved     spendState = iota // only its device has it, since earlier entries are missing
+	confirmed                   // it is paid, or has bounced
+	waiting                     // it is pinned, and its device owes it
+	refused                     // it proves an offence, and its device is barred
+)
+
+func spendsAfter(verdict protocol.Code) spendState {
+	switch verdict {
+	case protocol.Gap:
+		return saved
+	case protocol.NoCredit, protocol.Ahead:
+		return waiting
+	case protocol.Forked, protocol.OverGrant, protocol.BadTail:
+		return refused
+	}
+	return confirmed
 }
 
 // confirm carries out the verdict on the entries of a sync or a hand-in. It renews nothing.
@@ -145,9 +161,10 @@ func (l *Ledger) confirm(v *protocol.Verified) (code protocol.Code, changed bool
 		run := slice(s, tip+1, tip+uint64(len(moves)))
 		l.enter(v.Device, &run, moves, headAt(s, run.Last(), v.Head))
 	}
-	if isOffence(code) {
+	switch spendsAfter(code) {
+	case refused:
 		_, changed = l.bar(v.Device, code)
-	} else if waits(code) {
+	case waiting:
 		changed = l.wait(v)
 	}
 	return code, changed || len(moves) > 0
