@@ -16,6 +16,8 @@ type deviceSeen struct {
 	tip                int
 	escrow, givenBack  int64
 	held, lost, barred bool
+	main               bool
+	want               int64
 }
 
 type line struct {
@@ -23,6 +25,16 @@ type line struct {
 	kind   string
 	from   int
 	height uint64
+}
+
+// inUse counts an account's devices that are not lost.
+func (a *account) inUse() (n int) {
+	for _, d := range a.devices {
+		if !d.seen.lost {
+			n++
+		}
+	}
+	return n
 }
 
 // balance adds up an account's statement to a height.

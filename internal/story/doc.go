@@ -3,7 +3,7 @@
 // step against a naive model.
 //
 // model_test.go, books_test.go and phone_test.go are the model, and import nothing of
-// Tallyline's. steps_test.go and signal_test.go are what can happen, world_test.go is
+// Tallyline's. steps_test.go, commands_test.go and signal_test.go are what can happen, world_test.go is
 // where it happens, and story_test.go draws a story from a seed and shrinks it if it fails.
 //
 // Nothing here may depend on how large a grant is, or on which calls a client makes.

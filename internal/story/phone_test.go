@@ -21,7 +21,11 @@ type phone struct {
 	// After a sync that was cut there is no knowing which request its grant is from.
 	grants, unanswered []request
 	stopped            bool // it has been told that it is lost
+	retiring           bool // its member has asked it to
 	isCopy             bool // it says that it is one, or that there is one
+
+	wants    int64 // what its member has set it to carry, if anything
+	seenNews []news
 
 	release release
 	heard   int // how many of the device's releases are its own
@@ -100,13 +104,18 @@ func (p *phone) mustWarn(now time.Duration) bool {
 
 // A screen is what a phone shows.
 type screen struct {
-	remaining          int64
-	saved, confirmed   int
-	payments, received map[spend]verdict
-	release            release
-	mayHaveExpired     bool
-	stopped            string
+	remaining               int64
+	saved, confirmed        int
+	payments, received      map[spend]verdict
+	release                 release
+	expired, mayHaveExpired bool
+	stopped                 string
+	gaveBack                int64 // as its notice says
+	badNews                 []news
 }
+
+// news is the spend that a notice is about, or the zero value if the phone has stopped.
+type news struct{ device, seq int }
 
 // look judges a phone's screen, after any step.
 func (m *model) look(p *phone, s screen, now time.Duration) {
@@ -123,8 +132,10 @@ func (m *model) look(p *phone, s screen, now time.Duration) {
 	for _, list := range []map[spend]verdict{s.payments, s.received} {
 		for payment, said := range list {
 			m.told(p, payment, said)
+			m.demand(said != refused || p.hasTold(s, news{payment.device, payment.seq}), "bad_news_kept", "%s has no notice of %s", p, payment)
 		}
 	}
+	m.demand(s.stopped == "" || p.retiring || p.hasTold(s, news{}), "bad_news_kept", "%s has stopped, and has no notice of that", p)
 	for _, e := range p.kept {
 		_, listed := s.received[e.spend]
 		m.demand(listed || e.fate == paid, "saved_is_durable", "%s has dropped the receipt for %s", p, e)
@@ -140,6 +151,21 @@ func (m *model) look(p *phone, s screen, now time.Duration) {
 		out -= p.lapsed
 	}
 	m.demand(out <= p.seen.escrow, "within_grant", "%s has paid or can pay %d, and its escrow is %d", p, out, p.seen.escrow)
+}
+
+// hasTold reports whether a phone has a notice, or has shown it.
+func (p *phone) hasTold(s screen, n news) bool {
+	return slices.Contains(s.badNews, n) || slices.Contains(p.seenNews, n)
+}
+
+// fell judges what a phone lost in a visit, other than by paying.
+func (m *model) fell(p *phone, v visit, before, after screen) {
+	fall := before.remaining - after.remaining
+	for _, e := range p.entries[v.saved:] {
+		fall -= e.amount
+	}
+	excused := v.wilful || after.stopped != "" || after.expired || p.copies > 0
+	m.demand(fall <= after.gaveBack-before.gaveBack || excused, "told_why", "%s has %d less, and does not say why", p, fall)
 }
 
 // A visit is what came of a phone's attempt to reach the committee.

@@ -18,6 +18,7 @@ import (
 type trip struct {
 	errand  errand
 	want    int64
+	amount  int64 // to fetch for
 	handIn  bool
 	mishap  mishap
 	at      int    // the message or write that it befalls, counting from 0; odd messages are replies
@@ -31,6 +32,7 @@ const (
 	reconnect errand = ""
 	surrender errand = "to surrender"
 	retire    errand = "to retire"
+	fetch     errand = "to fetch"
 )
 
 type mishap string
@@ -142,16 +144,19 @@ func forge(f *protocol.Confirmation) {
 }
 
 // visit takes a handset on a trip, and judges what comes of it.
-func (w *world) visit(h *handset, t trip) {
+func (w *world) visit(h *handset, t trip) visit {
 	w.check()
+	before := w.screen(h)
 	w.say("%s connects%s", h, t)
 	v, learnt := w.travel(h, t)
 	s := w.screen(h)
 	w.say("  it can pay %d, and has %d of %d entries confirmed %s", s.remaining, s.confirmed, s.saved, v.outcome())
 	w.visited(h.phone, v, s)
+	w.fell(h.phone, v, before, s)
+	w.note("credit that is given back", s.gaveBack > before.gaveBack)
 	w.note("a spend whose credit a copy gave back", h.outrun() > 0)
 	if w.check(); w.broken != "" {
-		return
+		return v
 	}
 	for _, r := range slices.Concat(learnt.Settled.Paid, learnt.Settled.Refused) {
 		w.told(h.phone, spendOf(r.SpendID, r.Entry), verdict(r.Progress.String()))
@@ -166,18 +171,22 @@ func (w *world) visit(h *handset, t trip) {
 	if v.whole && (t.handIn && t.errand == reconnect || t.errand == retire && v.err == nil) {
 		w.settled(h.phone, s, h.entries[v.saved:])
 	}
-	if t.errand != reconnect && v.err == nil && len(h.entries) == len(h.log) && !h.forked {
+	if v.wilful && v.err == nil && len(h.entries) == len(h.log) && !h.forked {
 		w.demand(s.remaining == 0, "lost_stops", "%s has given up its grant, and can pay %d", h, s.remaining)
 	}
 	w.note("a refill refused as "+v.refusal, true)
+	return v
 }
 
 func (w *world) travel(h *handset, t trip) (v visit, learnt client.Reconnected) {
 	ctx, hangUp := context.WithTimeout(context.Background(), time.Hour)
 	l := &link{world: w, trip: t, hangUp: hangUp}
-	v = visit{before: h.seen, saved: len(h.entries), wilful: t.errand != reconnect}
+	v = visit{before: h.seen, saved: len(h.entries), wilful: t.errand == surrender || t.errand == retire}
 	older := len(h.unanswered)
 	h.unanswered = append(h.unanswered, request{at: w.now(), offset: h.offset})
+	if t.want > 0 {
+		h.wants = t.want
+	}
 	if t.mishap == powerFails {
 		h.disk.writes, h.disk.late = t.at, t.luck%2 == 0
 	}
@@ -185,9 +194,12 @@ func (w *world) travel(h *handset, t trip) (v visit, learnt client.Reconnected) 
 	case surrender:
 		_, v.err = c.Surrender(ctx, h.real)
 	case retire:
-		h.mayBeLost = true
+		h.mayBeLost, h.retiring = true, true
 		v.err = c.Retire(ctx, h.real)
 		h.stopped = h.stopped || v.err == nil
+	case fetch:
+		learnt.Synced, v.err = c.Fetch(ctx, h.real, protocol.Amount(t.amount))
+		v.synced, v.refusal = v.err == nil, string(learnt.Synced.Refusal)
 	default:
 		refilled := func(s client.Synced) { v.synced, v.refusal = true, string(s.Refusal) }
 		learnt, v.err = c.Reconnect(ctx, h.real, client.ReconnectOptions{Want: protocol.Amount(t.want), HandIn: t.handIn, Refilled: refilled})
@@ -206,6 +218,9 @@ func (w *world) travel(h *handset, t trip) (v visit, learnt client.Reconnected) 
 func (t trip) String() (s string) {
 	if t.errand != reconnect {
 		s += " " + string(t.errand)
+	}
+	if t.amount > 0 {
+		s += fmt.Sprint(" ", t.amount)
 	}
 	if t.want > 0 {
 		s += fmt.Sprint(", wanting ", t.want)

@@ -25,6 +25,8 @@ var events = []event{
 	{3, (*world).mislay}, {2, (*world).find}, {2, (*world).steal}, {3, (*world).backUp}, {4, (*world).restore}, {2, (*world).cheat},
 	{2, (*world).handOver}, {3, (*world).changeTerms}, {1, (*world).reportLost}, {2, (*world).join}, {2, (*world).welcome},
 	{2, (*world).fundReserve}, {3, (*world).drown}, {3, (*world).overdraw},
+	{2, (*world).slip}, {6, (*world).fetch}, {4, (*world).payInParts}, {2, (*world).refund}, {3, (*world).choose}, {2, (*world).readNews},
+	{2, (*world).chooseMain}, {2, (*world).replace},
 }
 
 func pick[T any](dice *rand.Rand, choices ...T) T { return choices[dice.IntN(len(choices))] }
@@ -49,7 +51,7 @@ func (w *world) trade(h *handset, dice *rand.Rand) {
 	if e != nil && till != nil && dice.IntN(8) > 0 {
 		said, why := w.show(till, e)
 		// Otherwise a till that doubted everything would pass.
-		plain := h.mustPay(w.now()+time.Hour) && !till.clockSet && !h.clockSet && till.account.founder && !h.forked &&
+		plain := h.mustPay(w.now()+time.Hour) && !till.clockSet && !h.clockSet && till.account.founder && !h.forked && !h.seen.lost &&
 			(till.copies == 0 || why != device.RestoredCopy) &&
 			w.committee.Roster().Epoch() == 0 && !slices.ContainsFunc(h.grants, func(r request) bool { return r.stale > time.Hour })
 		w.demand(said == good || !plain, "receipts_judged", "%s has no reason to doubt %s", till, e)
@@ -350,7 +352,7 @@ func (w *world) reportLost(h *handset, _ *rand.Rand) {
 
 // join opens an account, or adds a device to one.
 func (w *world) join(h *handset, dice *rand.Rand) {
-	if len(h.account.devices) < protocol.MaxDevices && dice.IntN(3) == 0 {
+	if h.account.inUse() < protocol.MaxDevices && dice.IntN(3) == 0 {
 		w.enrol(h.account)
 	} else {
 		w.open(500, 1)

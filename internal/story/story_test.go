@@ -81,6 +81,7 @@ func (s story) shrink(t *testing.T, failed *world) *world {
 // mustHappen keeps a change to the system from making the stories dull unnoticed.
 var mustHappen = []string{
 	"an advance", "a barred device", "an expired grant", "a fork from a spend that waits",
+	"a fetch that is met", "a bill that is paid in parts", "a refund", "a copy that has stopped", "credit that is given back",
 	"a refill refused as lost", "a refill refused as cap_reached",
 	"a receipt that is saved ", "a receipt that is pending receipt_expired", "a receipt that is pending unknown_committee",
 	"a receipt that is pending wrong_till", "a receipt that is pending new_account", "a receipt that is refused already_received",

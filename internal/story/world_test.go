@@ -139,11 +139,20 @@ func (w *world) open(limit int64, devices int) *account {
 func (w *world) enrol(a *account) {
 	key := fixture.Key(fmt.Sprint("phone ", len(w.handsets)))
 	result := w.order(protocol.Action{Kind: protocol.AddDevice, Account: protocol.AccountID(a.number), Key: protocol.PublicKeyOf(key)})
-	d := &enrolment{number: int(result.Device), account: a, cap: noCap}
-	h := &handset{phone: &phone{enrolment: d, name: fmt.Sprint("device ", d.number), kept: map[spend]*entry{}}, disk: &disk{Memory: new(device.Memory), writes: -1}}
-	h.real = fixture.Must(device.Create(h.disk, w.config(h), device.Identity{Key: key, Account: result.Account, Device: result.Device}))
-	a.devices, w.handsets = append(a.devices, d), append(w.handsets, h)
-	w.say("%s is added to account %d", h, a.number)
+	w.adopt(w.newHandset(a, device.Identity{Key: key, Account: result.Account, Device: result.Device}))
+}
+
+func (w *world) newHandset(a *account, id device.Identity) *handset {
+	h := &handset{phone: &phone{enrolment: &enrolment{account: a, cap: noCap}, kept: map[spend]*entry{}}, disk: &disk{Memory: new(device.Memory), writes: -1}}
+	h.real = fixture.Must(device.Create(h.disk, w.config(h), id))
+	return h
+}
+
+// adopt tells the model of a handset that has been enrolled.
+func (w *world) adopt(h *handset) {
+	h.number = int(h.real.Identity().Device)
+	h.name, h.account.devices, w.handsets = fmt.Sprint("device ", h.number), append(h.account.devices, h.enrolment), append(w.handsets, h)
+	w.say("%s is added to account %d", h, h.account.number)
 }
 
 func (w *world) config(h *handset) device.Config {
@@ -160,7 +169,14 @@ func (w *world) restart(h *handset) {
 func (w *world) screen(h *handset) screen {
 	d := fixture.Must(device.Open(h.disk.clone(), w.config(h)))
 	status := fixture.Must(d.Status())
-	s := screen{int64(status.Remaining), int(status.Saved), int(status.Confirmed), map[spend]verdict{}, map[spend]verdict{}, release{}, status.MayHaveExpired, string(status.Stopped)}
+	s := screen{int64(status.Remaining), int(status.Saved), int(status.Confirmed), map[spend]verdict{}, map[spend]verdict{}, release{}, status.Expired, status.MayHaveExpired, string(status.Stopped), 0, nil}
+	for _, n := range fixture.Must(d.Notices()) {
+		if n.Kind == device.GaveBack {
+			s.gaveBack = int64(n.Amount)
+		} else {
+			s.badNews = append(s.badNews, news{int(n.Spend.Device), int(n.Spend.Seq)})
+		}
+	}
 	if offer, err := d.Report(); err == nil {
 		r := fixture.Must(protocol.DecodeCommand(w.roster.Ledger, offer.Command)).Sync.Request.Release
 		s.release = release{int64(r.Through), int64(r.Keep)}
@@ -194,6 +210,7 @@ func (w *world) check() {
 			w.look(h.phone, w.screen(h), w.now())
 			w.note("an expired grant", h.floor > 0 && h.mustRefuse(w.now()))
 			w.note("a barred device", h.seen.barred)
+			w.note("a copy that has stopped", h.isCopy)
 		}
 	}
 }
@@ -202,7 +219,7 @@ func (w *world) books(id protocol.AccountID) accountSeen {
 	view := w.committee.Account(id)
 	seen := accountSeen{balance: int64(view.Balance), advanced: int64(view.Advanced), free: int64(view.Free)}
 	for _, d := range view.Devices {
-		seen.devices = append(seen.devices, deviceSeen{int(d.Tip), int64(d.Escrow), int64(d.GivenBack), d.Held, d.Lost, d.Barred != protocol.OK})
+		seen.devices = append(seen.devices, deviceSeen{int(d.Tip), int64(d.Escrow), int64(d.GivenBack), d.Held, d.Lost, d.Barred != protocol.OK, d.Main, int64(d.Want)})
 	}
 	q := protocol.Query{Kind: protocol.QueryStatement, Height: view.Height, Account: id, Key: w.roster.Charter.Stewards[0].Key}
 	for {
