@@ -82,7 +82,7 @@ func (m *Market) newMember(index int) *member {
 }
 
 func (m *member) opening() protocol.Opening {
-	o := protocol.Opening{Name: fmt.Sprint("member ", m.index), Limit: m.terms[0].limit, Recovery: protocol.PublicKeyOf(m.recovery)}
+	o := protocol.Opening{Name: m.name(), Limit: m.terms[0].limit, Recovery: protocol.PublicKeyOf(m.recovery)}
 	for _, t := range m.traders {
 		o.Devices = append(o.Devices, protocol.Enrolment{Key: protocol.PublicKeyOf(t.key)})
 	}
@@ -188,3 +188,5 @@ func (m *member) addDevice(ctx context.Context, end time.Time, all *sync.WaitGro
 		all.Go(func() { t.trade(ctx, end) })
 	}
 }
+
+func (m *member) name() string { return fmt.Sprint("member ", m.index) }

@@ -63,7 +63,7 @@ func (t *trader) buy(d *device.Device) {
 		t.expect(ReceiptsJudged, device.WrongPayee, err, "device %d was shown another's receipt", other.id)
 	}
 	if first := t.tills[till.member.index*devicesEach]; invoiced && first != till {
-		if got, err := first.receive(text); got.Progress != device.Pending && (protocol.CodeOf(err) != protocol.Forked || t.fate != cheats) {
+		if got, err := first.receive(text); got.Progress != device.Pending && !t.foundOut(err) {
 			t.Broke(ReceiptsJudged, "device %d was shown another till's receipt, and said %v (%v)", first.id, got.Progress, err)
 		}
 	}
@@ -90,21 +90,30 @@ func (t *trader) show(till *trader, s spend, text string, committees uint32) boo
 	switch code := protocol.CodeOf(err); {
 	case err != nil:
 		t.note("receipts_"+string(code), func() { delete(t.receipts, s) })
-		if code != protocol.Forked || t.fate != cheats {
+		if !t.foundOut(err) {
 			t.Broke(check.NeverPaysTwice, "device %d refused the good receipt of %v: %v", till.id, s.SpendID, err)
 		}
+	case got.Name != t.member.name() && (got.Name != "" || !got.Unproven()):
+		t.Broke(ReceiptsJudged, "device %d took the payer of %v for %q", till.id, s.SpendID, got.Name)
 	case got.Progress == device.Saved:
 		t.note("receipts_called_good", func() { r.good = true })
 		return true
 	case got.Why == device.ReceiptExpired && (misdated || time.Until(parsed.Grant.Result.Standing.Expires.Std()) < expirySlack),
 		got.Why == protocol.UnknownCommittee && committees == 0 && parsed.Grant.Outcome.Epoch > 0,
 		got.Why == device.RestoredCopy && till.copied.Load(),
+		got.Why == device.PayerLost && t.reported.Load(),
 		got.Why == device.NewAccount && int(s.to) > t.Accounts:
 		t.count("receipts_doubted_" + string(got.Why))
 	default:
 		t.Broke(ReceiptsJudged, "device %d doubted the good receipt of %v: %v", till.id, s.SpendID, got.Doubt())
 	}
 	return false
+}
+
+// foundOut reports whether a till has refused a receipt of t's because t cheats, and it does.
+func (t *trader) foundOut(refusal error) bool {
+	code := protocol.CodeOf(refusal)
+	return t.fate == cheats && (code == protocol.Forked || code == device.PayerBarred)
 }
 
 func (t *trader) receive(text string) (device.Received, error) {
