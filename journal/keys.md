@@ -21,6 +21,9 @@ The fourth was committed first, since its test looked only after the wallet had 
 all of an origin's databases in one LevelDB. Our reading is that the first deletion flushes the value and its tombstone into one file, and
 only the second compacts that file. Nothing promises this, so the test holds it.
 
+The same finding applied to the recovery key, which a wallet holds while it joins. It was overwritten and so stayed in the files, where the staff at a receive-only till
+could have found it. It now lives beside the keyring, and is purged in the same way.
+
 Since the records are encrypted from the first, changing a lock is one small write, and a test cuts the power after each of its steps.
 
 ## What the lock is made of

@@ -47,12 +47,16 @@ func TestJoiningReplacesTheInvitationsKeyThoughTheAnswerIsLost(t *testing.T) {
 	if account := c.Account(ada.key.Account); err != nil || key == ada.key || account.Recovery != key.Public() || len(account.Devices) != 1 {
 		t.Fatalf("the sheet's key is not the account's new one, or the device was added twice: %v, %+v", err, account)
 	}
+	if len(ada.phone.FilesWith([]byte(key.Text()))) == 0 {
+		t.Error("the search would not find a recovery key that was left behind")
+	}
 	ada.readBack(ada.key)
 	ada.See("not the right words")
 	ada.Inspect("recovery-words")
 	ada.Press("Back")
 	ada.readBack(key)
 	ada.See("You can spend on this device")
+	ada.wantPurged([]byte(key.Text()))
 	if kept := ada.call("recoveryKey", nil); kept != "" {
 		t.Errorf("the wallet still has the recovery key %q", kept)
 	}
@@ -89,6 +93,7 @@ func TestATillForStaffIsNeverGivenCredit(t *testing.T) {
 	till.Tick("It only takes payments")
 	till.Press("Start")
 	till.Until("the first sync", `async () => (await (await import("/common/core.js")).call("view")).receiveOnly`)
+	till.wantPurged([]byte(till.key.Text()))
 	if account := c.Account(till.key.Account); !account.Devices[0].ReceiveOnly || account.Escrow != 0 {
 		t.Errorf("the account is %+v", account)
 	}

@@ -21,6 +21,13 @@ func (m *member) recordsKey() []byte {
 	}`))
 }
 
+// wantPurged waits, since the browser rewrites its files in the background.
+func (m *member) wantPurged(secret []byte) {
+	m.t.Helper()
+	gone := func() bool { return len(m.phone.FilesWith(secret)) == 0 }
+	require.Eventually(m.t, gone, time.Minute, 100*time.Millisecond, "a secret is still in the phone's files")
+}
+
 func TestALockLeavesNoKeyInThePhonesFilesAndLosesNoPayment(t *testing.T) {
 	c := up(t)
 	ada, ferry := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
@@ -35,7 +42,7 @@ func TestALockLeavesNoKeyInThePhonesFilesAndLosesNoPayment(t *testing.T) {
 	ada.Inspect("set-lock")
 	ada.Press("Save")
 	ada.See("Your devices")
-	require.Eventually(t, func() bool { return len(ada.phone.FilesWith(key)) == 0 }, time.Minute, 100*time.Millisecond, "the key is still in the files")
+	ada.wantPurged(key)
 	ada.phone.Crash()
 
 	ada.reopen()

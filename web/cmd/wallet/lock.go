@@ -46,7 +46,12 @@ func start(name, near string) (err error) {
 }
 
 func (p *program) open() (err error) {
-	p.config.Storage = func(name string) device.Storage { return p.database.Encrypted(name, p.vault.Key()) }
+	p.config.Storage = func(name string) device.Storage {
+		if name == wallet.RecoveryList {
+			return p.vault.Purged()
+		}
+		return p.database.Encrypted(name, p.vault.Key())
+	}
 	p.config.Erase = func() error { return p.vault.Erase(p.database.Erase) }
 	if p.wallet, err = wallet.Open(p.config); err == nil {
 		bridge.Serve(p.methods())

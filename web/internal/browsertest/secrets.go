@@ -9,18 +9,28 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// FilesWith lists the files on the phone that hold some bytes, as a thief who copied them all would find them.
+// FilesWith lists the files on the phone that hold a secret, as a thief who copied them all would find them.
+// A third of it is enough, since the browser's compression may break it up.
 func (b *Browser) FilesWith(secret []byte) (paths []string) {
 	b.t.Helper()
 	require.NoError(b.t, filepath.WalkDir(filepath.Join(b.dir, "profile"), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
-			if content, _ := os.ReadFile(path); bytes.Contains(content, secret) {
+			if content, _ := os.ReadFile(path); holdsAThird(content, secret) {
 				paths = append(paths, path)
 			}
 		}
 		return nil // the browser deletes files as it runs
 	}))
 	return paths
+}
+
+func holdsAThird(content, secret []byte) bool {
+	for start, third := 0, len(secret)/3; start+third <= len(secret); start += third / 2 {
+		if bytes.Contains(content, secret[start:start+third]) {
+			return true
+		}
+	}
+	return false
 }
 
 // AddAuthenticator gives the tab a fingerprint reader that knows its owner, with WebAuthn's PRF extension or without.

@@ -61,7 +61,8 @@ type Lock struct {
 
 // A keyring has the key in clear, or else sealed twice: to the lock, and to the account's recovery key.
 type keyring struct {
-	Clear []byte `json:"clear,omitzero"`
+	Clear  []byte `json:"clear,omitzero"`
+	Purged string `json:"purged,omitzero"` // see Vault.Purged
 
 	Lock     Lock               `json:"lock,omitzero"`
 	Salt     []byte             `json:"salt,omitzero"`

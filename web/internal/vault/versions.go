@@ -76,3 +76,28 @@ func (v *Vault) erase(version int) error {
 	}
 	return database.Erase()
 }
+
+// Purged returns a storage of one record, which leaves no copy in the browser's files when it is replaced.
+// It is not encrypted, it is emptied when the lock changes, and its Lock keeps no other tab out.
+func (v *Vault) Purged() device.Storage { return purged{v} }
+
+type purged struct{ *Vault }
+
+func (p purged) Lock() (records [][]byte, changed bool, err error) {
+	err = p.change(func(ring *keyring) (bool, error) {
+		records = [][]byte{[]byte(ring.Purged)}
+		return false, nil
+	})
+	return records, true, err
+}
+
+func (p purged) Replace(record []byte) error {
+	return p.change(func(ring *keyring) (bool, error) {
+		ring.Purged = string(record)
+		return true, nil
+	})
+}
+
+func (purged) Append([]byte) error { return errors.ErrUnsupported }
+
+func (purged) Unlock() {}

@@ -16,6 +16,10 @@ const invitationMark = "#invited/"
 
 const wordsAskedBack = 3
 
+// RecoveryList names the storage of the account's recovery key, which the wallet has only until it has joined and the
+// key is on paper. That storage must leave no old copy behind, or a thief or the staff at a till could take the account.
+const RecoveryList = "recovery"
+
 // A Key is a recovery key as it was scanned: by itself, or in a link.
 type Key struct {
 	Key string `json:"key"`
@@ -39,9 +43,8 @@ func (w *Wallet) ReadKey(_ context.Context, k Key) (Key, error) {
 
 // joining is saved before any of it is sent, so that a crash at any step loses no key.
 type joining struct {
-	Key         Key              `json:"key"`
-	Replacement Key              `json:"replacement,omitzero"`
-	Device      client.NewDevice `json:"device"`
+	Invitation Key              `json:"invitation,omitzero"`
+	Device     client.NewDevice `json:"device"`
 	// Refused is set while the committee's last word was no. Only then can nothing be lost by starting over.
 	Refused bool `json:"refused,omitzero"`
 }
@@ -75,30 +78,35 @@ func (w *Wallet) Join(_ context.Context, j Joining) (None, error) {
 		return None{}, err
 	}
 	j.Name = tidy(j.Name)
-	plan := &joining{Key: j.Key, Device: j.NewDevice}
+	plan := &joining{Device: j.NewDevice}
 	if j.Invited {
-		plan.Replacement.Key = protocol.NewRecoveryKey(key.Account).Text()
+		plan.Invitation, key = j.Key, protocol.NewRecoveryKey(key.Account)
 	}
 	return None{}, w.notebook.Edit(func(b *notebook) error {
 		status, err := w.device.Status()
 		if b.Joining != nil || status.Device != 0 {
 			return protocol.Errorf(device.DeviceExists, "this wallet has already joined an account")
 		}
-		b.Joining = plan
-		return err
+		if b.Joining = plan; err != nil {
+			return err
+		}
+		return w.keepRecoveryKey(key.Text())
 	})
 }
 
 // finishJoining can be cut off anywhere and run again, in several tabs at once.
 func (w *Wallet) finishJoining(ctx context.Context, c *client.Client, plan joining) error {
 	err := w.enrol(ctx, c, plan)
+	if err == nil && !plan.Invitation.Invited {
+		err = w.keepRecoveryKey("")
+	}
 	code := protocol.CodeOf(err)
 	refused := code == protocol.NotAllowed || code == client.InvitationVoid || code == protocol.UnknownAccount || code == protocol.TooManyDevices || code == protocol.UnknownDevice
 	if saveErr := w.notebook.Set(func(b *notebook) {
 		switch {
 		case b.Joining == nil: // another tab has finished
 		case err == nil:
-			b.Joining, b.Sheet = nil, plan.Replacement.Key
+			b.Joining, b.Sheet = nil, plan.Invitation.Invited
 		default:
 			b.Joining.Refused = refused
 		}
@@ -109,19 +117,29 @@ func (w *Wallet) finishJoining(ctx context.Context, c *client.Client, plan joini
 }
 
 func (w *Wallet) enrol(ctx context.Context, c *client.Client, plan joining) error {
-	key, keyErr := plan.Key.parse()
+	text, keyErr := w.recovery.Read()
 	status, err := w.device.Status()
 	if err := cmp.Or(keyErr, err); err != nil || status.Device != 0 {
 		return err
 	}
-	if !plan.Key.Invited {
-		return c.Enrol(ctx, w.device, key.Account, plan.Device, key.Private())
-	}
-	replacement, err := plan.Replacement.parse()
+	key, err := protocol.ParseRecoveryKey(text)
 	if err != nil {
 		return err
 	}
-	return c.Accept(ctx, w.device, plan.Device, key, replacement)
+	if !plan.Invitation.Invited {
+		return c.Enrol(ctx, w.device, key.Account, plan.Device, key.Private())
+	}
+	invitation, _ := plan.Invitation.parse() // Join has checked it
+	return c.Accept(ctx, w.device, plan.Device, invitation, key)
+}
+
+func (w *Wallet) keepRecoveryKey(text string) error {
+	return w.recovery.Set(func(kept *string) { *kept = text })
+}
+
+func (w *Wallet) hasRecoveryKey() bool {
+	text, err := w.recovery.Read()
+	return text != "" || err != nil
 }
 
 // RecoveryPublicKey returns the account's, as of the last sync.
@@ -135,24 +153,27 @@ func (w *Wallet) RecoveryPublicKey() (protocol.PublicKey, error) {
 
 // RecoveryKey returns the key for the recovery sheet, while the wallet still has it.
 func (w *Wallet) RecoveryKey(context.Context, None) (string, error) {
-	book, err := w.notebook.Read()
-	return book.Sheet, err
+	return w.recovery.Read()
 }
 
 // ForgetRecoveryKey leaves the paper as the only copy, so that a thief with the phone cannot take the account.
 // It first checks some words, by their numbers, that the member has read back from the paper.
 func (w *Wallet) ForgetRecoveryKey(_ context.Context, readBack map[int]string) (None, error) {
 	return None{}, w.notebook.Edit(func(b *notebook) error {
+		sheet, err := w.recovery.Read()
+		if err != nil || !b.Sheet {
+			return err
+		}
 		right := 0
-		for i, word := range strings.Split(b.Sheet, "-") {
+		for i, word := range strings.Split(sheet, "-") {
 			if strings.EqualFold(strings.TrimSpace(readBack[i+1]), word) {
 				right++
 			}
 		}
-		if b.Sheet != "" && right < wordsAskedBack {
+		if right < wordsAskedBack {
 			return protocol.Errorf(protocol.BadRecoveryKey, "those are not the sheet's words")
 		}
-		b.Sheet = ""
-		return nil
+		b.Sheet = false
+		return w.keepRecoveryKey("")
 	})
 }

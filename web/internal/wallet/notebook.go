@@ -12,9 +12,9 @@ import (
 // A notebook is what the wallet knows beside its device.
 type notebook struct {
 	Joining *joining `json:"joining,omitzero"`
-	// Sheet is the account's new recovery key, until the member has it on paper.
-	Sheet   string `json:"sheet,omitzero"`
-	Retired bool   `json:"retired,omitzero"`
+	// Sheet says that the account has a new recovery key, which the member must put on paper.
+	Sheet   bool `json:"sheet,omitzero"`
+	Retired bool `json:"retired,omitzero"`
 
 	// As of the last sync.
 	Account *protocol.AccountView `json:"account,omitzero"`

@@ -122,7 +122,7 @@ func (w *Wallet) phase(book notebook, status device.Status) Phase {
 		return PhaseEnrolling
 	case status.Device == 0:
 		return PhaseNew
-	case book.Sheet != "":
+	case book.Sheet && w.hasRecoveryKey():
 		return PhaseSheet
 	case book.Retired:
 		return PhaseRetired

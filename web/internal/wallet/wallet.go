@@ -1,7 +1,7 @@
 // Package wallet is what a member's wallet does, apart from drawing it: a device, a client, and a notebook of what it has heard.
 //
 // The device's log alone is the truth about money. The notebook holds what is only for show or can
-// be fetched again, and the recovery key until the member has it on paper. Each tab has a Wallet of
+// be fetched again. Each tab has a Wallet of
 // its own over the same storage, so nothing here is remembered between calls except which node to ask.
 package wallet
 
@@ -52,9 +52,10 @@ type Wallet struct {
 	notebook  *shelf.Shelf[notebook]
 	history   *shelf.Shelf[history]
 	receipts  *shelf.Shelf[receipts]
-	names     *shelf.Map   // attested names, by account number
-	notes     *shelf.Map   // what requests were for, by their references
-	trouble   atomic.Value // a client.Trouble
+	recovery  *shelf.Shelf[string] // see RecoveryList
+	names     *shelf.Map           // attested names, by account number
+	notes     *shelf.Map           // what requests were for, by their references
+	trouble   atomic.Value         // a client.Trouble
 	connected atomic.Bool
 }
 
@@ -85,6 +86,7 @@ func Open(config Config) (*Wallet, error) {
 		notebook: shelf.New[notebook](config.Storage("notebook")),
 		history:  known,
 		receipts: shelf.New[receipts](config.Storage("receipts")),
+		recovery: shelf.New[string](config.Storage(RecoveryList)),
 		names:    shelf.NewMap(config.Storage("names")),
 		notes:    shelf.NewMap(config.Storage("notes")),
 	}
