@@ -123,6 +123,8 @@ func (m *member) judgeDevices(final *protocol.AccountView, barred map[protocol.D
 			if m.traders[slot].fate != cheats {
 				m.Broke(check.NeverFramed, "device %d is barred as %s", d.Device, d.Barred)
 			}
+		} else if m.traders[slot].turnedDown.Load() {
+			m.Broke(check.NeverFramed, "a till turned device %d down as barred, which it is not", d.Device)
 		}
 	}
 }

@@ -112,8 +112,11 @@ func (t *trader) show(till *trader, s spend, text string, committees uint32) boo
 
 // foundOut reports whether a till has refused a receipt of t's because t cheats, and it does.
 func (t *trader) foundOut(refusal error) bool {
-	code := protocol.CodeOf(refusal)
-	return t.fate == cheats && (code == protocol.Forked || code == device.PayerBarred)
+	if protocol.CodeOf(refusal) == device.PayerBarred {
+		t.turnedDown.Store(true)
+		return t.fate == cheats && t.copied.Load()
+	}
+	return t.fate == cheats && protocol.CodeOf(refusal) == protocol.Forked
 }
 
 func (t *trader) receive(text string) (device.Received, error) {

@@ -41,11 +41,12 @@ type trader struct {
 	luck   *rand.Rand // for its hardships
 	client *client.Client
 
-	reported atomic.Bool   // its member has set out to report it lost
-	seen     atomic.Uint64 // the highest confirmation that it has accepted
-	began    atomic.Uint64 // the market's newest height when its last sync began
-	ahead    atomic.Int64  // how wrong its clock is; it is set with hand held
-	silent   uint64        // the height of its last sync, once it has lost signal
+	reported   atomic.Bool   // its member has set out to report it lost
+	turnedDown atomic.Bool   // a till has called it barred
+	seen       atomic.Uint64 // the highest confirmation that it has accepted
+	began      atomic.Uint64 // the market's newest height when its last sync began
+	ahead      atomic.Int64  // how wrong its clock is; it is set with hand held
+	silent     uint64        // the height of its last sync, once it has lost signal
 
 	// hand is held by a payer who shows it a receipt, and by a crash.
 	hand    sync.Mutex
