@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	"github.com/cometbft/cometbft/types"
 )
@@ -40,5 +41,18 @@ func reviewLock(cs *consensus.State) {
 			cs.LockedRound, cs.LockedBlock, cs.LockedBlockParts = -1, nil, nil
 			return
 		}
+	}
+}
+
+// offerLockedBlock sends this node's locked block to a peer that says it is waiting for a block of that height.
+func offerLockedBlock(cs *consensus.State, to *session) {
+	theirs := to.Get(types.PeerStateKey).(*consensus.PeerState).GetRoundState()
+	if theirs.Step != cstypes.RoundStepCommit {
+		return
+	}
+	if own := cs.GetRoundState(); own.Height == theirs.Height && own.LockedBlock != nil {
+		part, _ := own.LockedBlockParts.GetPart(0).ToProto() // A block has one part.
+		to.queue(encodeEnvelope(consensus.DataChannel, &cmtcons.BlockPart{Height: own.Height, Round: theirs.Round, Part: *part}))
+		to.flush()
 	}
 }

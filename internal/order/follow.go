@@ -18,6 +18,9 @@ const checkEvery = 2 * time.Second
 // followed separately, so a liar can waste only its own turn.
 func (v *voter) follow(ctx context.Context, id peer.ID, ahead signal) {
 	for ahead.waitAtMost(ctx, checkEvery) {
+		if s := v.switchboard.session(id); s != nil {
+			offerLockedBlock(v.consensus, s)
+		}
 		if v.level(id) {
 			continue
 		}
