@@ -118,7 +118,7 @@ func TestTwoLiarsCannotUseUpThinLinks(t *testing.T) {
 
 func TestABundleCrossesALinkOnceHoweverLongItWaits(t *testing.T) {
 	c := newCommittee(t, 4)
-	sender, command := c.nodes[0], make([]byte, 2*trustedBytes)
+	sender, command := c.nodes[0], make([]byte, 128<<10)
 	var copies sync.Map // of *atomic.Int32, by peer
 	sender.setIntercept(func(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
 		if count, _ := copies.LoadOrStore(to, new(atomic.Int32)); topic == bundleTopic && len(message) > len(command) {

@@ -15,10 +15,7 @@ func TestAMissingBundleIsAskedOfPeersThatDoNotClaimIt(t *testing.T) {
 	c := newCommittee(t, 4)
 	asker, holder, liar := c.nodes[0], c.nodes[1], c.nodes[3]
 	wanted := bundleIn(3, 1, 100)
-	liar.config.Mesh.Accept(bundleTopic, func(link *peer.Link) {
-		link.Send(wanted.digest[:])
-		<-link.Context().Done()
-	})
+	liar.claim(wanted)
 	liar.config.Mesh.Serve(fetchTopic, func(context.Context, peer.ID, []byte) ([]byte, error) { return nil, nil })
 	start(c.nodes[:3]...)
 	order(c.nodes[:3]...)

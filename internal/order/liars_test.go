@@ -73,17 +73,29 @@ func TestHonestCommandsAreOrderedWhateverTwoLiarsDo(t *testing.T) {
 	}
 }
 
-func TestABundleShownToOneNodeReachesAll(t *testing.T) {
+func TestABundleKeptFromOneNodeReachesAll(t *testing.T) {
 	c := newCommittee(t, 4)
+	b, _ := newBundle(3, [][]byte{[]byte("whispered")})
+	c.nodes[3].claim(b)
 	start(c.nodes[:3]...)
 	order(c.nodes[:3]...)
-	b, _ := newBundle(3, [][]byte{[]byte("whispered")})
-	c.nodes[3].config.Mesh.Send(c.nodes[0].id(), bundleTopic, b.data)
+	for _, n := range c.nodes[:2] {
+		c.nodes[3].config.Mesh.Send(n.id(), bundleTopic, b.data)
+	}
 	orderMany(12, c.nodes[:3]...)
 	stop(c.nodes...)
 	if _, ok := c.ordered["whispered"]; !ok {
-		t.Error("the one node that held the bundle could not get it ordered")
+		t.Error("the nodes that held the bundle could not get it ordered")
 	}
+}
+
+// claim has a liar that runs no engine say that it holds a bundle.
+func (n *node) claim(b *bundle) {
+	n.config.Mesh.Accept(bundleTopic, func(link *peer.Link) {
+		link.Send(b.digest[:])
+		for _, err := link.Receive(link.Context()); err == nil; _, err = link.Receive(link.Context()) {
+		}
+	})
 }
 
 func TestALiarCannotFillAnotherNodesLane(t *testing.T) {
@@ -91,7 +103,9 @@ func TestALiarCannotFillAnotherNodesLane(t *testing.T) {
 	start(c.nodes[:3]...)
 	order(c.nodes[:3]...)
 	b, _ := newBundle(1, [][]byte{[]byte("planted")})
-	c.nodes[3].config.Mesh.Send(c.nodes[0].id(), bundleTopic, b.data)
+	for _, n := range c.nodes[:3] {
+		c.nodes[3].config.Mesh.Send(n.id(), bundleTopic, b.data)
+	}
 	orderMany(12, c.nodes[:3]...)
 	stop(c.nodes...)
 	if _, ok := c.ordered["planted"]; ok {

@@ -114,19 +114,15 @@ func TestAFloodThatDeniesHoldingAnHonestLaneLeavesItAPartOfEveryBlock(t *testing
 	}
 }
 
-func TestLittleIsProposedOfWhatFewHoldAndNothingOnceItHadToBeFetched(t *testing.T) {
+func TestOnlyWhatFiveNodesHoldIsProposed(t *testing.T) {
 	p := poolOfSeven(t)
 	var hoard []*bundle
 	for range 100 {
 		hoard = append(hoard, bundleIn(6, 1, 10<<10))
 		offer(p, hoard[len(hoard)-1], 1, 5, 6)
 	}
-	if bytes := p.window.loadOf(namesOf(p.choose(1, false))).bytes; bytes == 0 || bytes > trustedBytes {
-		t.Errorf("%d bytes were proposed on trust", bytes)
-	}
-	p.relayed(hoard[0].digest)
-	if p.ordered(nil); len(p.choose(1, false)) > 0 || len(p.ready) > 0 {
-		t.Error("a lane that let the node down is still trusted")
+	if len(p.choose(1, false)) > 0 || len(p.ready) > 0 {
+		t.Error("a bundle that four nodes hold is proposed")
 	}
 	if offer(p, hoard[50], 2); len(p.ready) == 0 || !slices.Equal(p.choose(1, false), hoard[50:51]) {
 		t.Error("a bundle that five nodes hold is not proposed")

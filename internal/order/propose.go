@@ -32,25 +32,11 @@ func (w weighing) usual() int {
 	return slices.Sorted(slices.Values(w.all))[len(w.all)-1-(len(w.all)-1)/3]
 }
 
-// Hearing that a bundle is available takes a trip, so a little of each lane is proposed on trust. A lane
-// loses that for a while if a peer has to fetch such a bundle, and then only waits for the trip.
-const (
-	trustedBytes  = 64 << 10
-	distrustedFor = 10 * time.Second
-)
-
 // proposable yields the bundles of a lane that this node would propose. It needs the lock held.
 func (p *pool) proposable(lane int) iter.Seq[*entry] {
 	return func(yield func(*entry) bool) {
-		l, onTrust := p.lanes[lane], 0
-		trusted := time.Since(l.letDown) > distrustedFor
-		for _, e := range l.entries {
-			if !p.available(e.digest) {
-				if onTrust += e.load.bytes; !trusted || onTrust > trustedBytes {
-					continue
-				}
-			}
-			if !yield(e) {
+		for _, e := range p.lanes[lane].entries {
+			if p.available(e.digest) && !yield(e) {
 				return
 			}
 		}

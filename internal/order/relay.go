@@ -21,7 +21,6 @@ const (
 
 // A repute is what a lane has cost this node.
 type repute struct {
-	letDown time.Time // when a peer last lacked a bundle that was proposed on trust
 	costly  time.Time // when more of it was last relayed than relayed allows
 	relayed *rate.Limiter
 	earned  *rate.Limiter // its leeway, while it is costly
@@ -49,11 +48,7 @@ func (p *pool) relayed(name digest) {
 	if b.lane >= len(p.lanes) {
 		return
 	}
-	l := p.lanes[b.lane]
-	if p.entries[name] != nil && !p.available(name) {
-		l.letDown = now
-	}
-	if !l.relayed.AllowN(now, b.load.bytes) {
+	if l := p.lanes[b.lane]; !l.relayed.AllowN(now, b.load.bytes) {
 		l.costly = now
 	}
 }
