@@ -2,6 +2,7 @@ package order
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -19,7 +20,7 @@ const (
 	votePatience     = 50 * time.Millisecond
 	morePerRound     = 50 * time.Millisecond
 	// maxBackoff makes 6 s, by when a link has dropped its message. Beyond it, timeouts grow only by morePerRound.
-	maxBackoff = 7
+	maxBackoff = 10
 
 	// A block costs every node some 30 signature checks and 8 flushes however little is in it.
 	minBlockInterval = 25 * time.Millisecond
@@ -30,7 +31,7 @@ const (
 
 // The pacer sets CometBFT's timeouts, round by round.
 //
-// Every round that fails doubles what is added to them, so in the end they suit any network. The next
+// Every round that fails adds half as much again to them, so in the end they suit any network. The next
 // height keeps as much of that as it seems to need. Otherwise each would take so many rounds that its
 // block's time was stale, and no command could go in it.
 //
@@ -50,7 +51,7 @@ type pacer struct {
 	prevotedAt time.Time // when this node last prevoted
 
 	mu      sync.Mutex
-	backoff int         // doublings that a height starts with; only the consensus goroutine writes it
+	backoff int         // steps of growth that a height starts with; only the consensus goroutine writes it
 	latest  time.Time   // when a block was last decided
 	recent  []decidedAt // too recently for a vote to be late
 	overdue int64       // the highest height at which a vote would now be late
@@ -110,26 +111,25 @@ func (p *pacer) decided(height int64, round int32) {
 	p.expect(height+1, 0)
 }
 
-// backoffAfter is what the next height starts with, when this one was decided in a round. Faulty proposers
-// can waste f rounds, so only those beyond count, and each height takes one off. But the doublings that
-// this height ended with are kept if its last two trips, from prevote to decision, show that they are needed.
+// backoffAfter is what the next height starts with, when this one was decided in a round. Liars can waste
+// a lap of rounds on any network, so only those beyond count, and each height takes one off. But the growth
+// that this height ended with is kept if its last two trips, from prevote to decision, show that it is needed.
 func (p *pacer) backoffAfter(round int) int {
 	needed := 0
-	for !p.prevotedAt.IsZero() && needed < min(p.backoff+round, maxBackoff) && proposalPatience+doubled(needed) < 2*time.Since(p.prevotedAt) {
+	for !p.prevotedAt.IsZero() && needed < min(p.backoff+round, maxBackoff) && proposalPatience+growth(needed) < 2*time.Since(p.prevotedAt) {
 		needed++
 	}
-	return min(max(needed, p.backoff+max(round-p.faults(), 0)-1), maxBackoff)
+	return min(max(needed, p.backoff+max(round-len(p.ring), 0)-1), maxBackoff)
 }
 
-// extra is what is added to every timeout of a round: 0, 50, 150, 350 ms and so on.
-func (p *pacer) extra(round int32) time.Duration {
-	steps := p.backoff + int(round)
-	return doubled(min(steps, maxBackoff)) + time.Duration(max(steps-maxBackoff, 0))*morePerRound
+// extra is what is added to the timeouts of a round.
+func (p *pacer) extra(round int32) time.Duration { return growth(p.backoff + int(round)) }
+
+// growth is 0, 50, 125, 238 ms and so on.
+func growth(steps int) time.Duration {
+	grown := 2 * (math.Pow(1.5, float64(min(steps, maxBackoff))) - 1)
+	return time.Duration((grown + float64(max(steps-maxBackoff, 0))) * float64(morePerRound))
 }
-
-func doubled(times int) time.Duration { return morePerRound<<times - morePerRound }
-
-func (p *pacer) faults() int { return (len(p.ring) - 1) / 3 }
 
 func (p *pacer) sinceDecided() time.Duration {
 	p.mu.Lock()
@@ -141,7 +141,11 @@ func (p *pacer) sinceDecided() time.Duration {
 func (p *pacer) voted(b ballot) {
 	height, round := b.At.Height, b.At.Round
 	if b.At.Step == precommit {
-		p.timing.TimeoutPrecommit = p.patience(votePatience, round)
+		// This wait ends the round, so it leaves out the backoff, which differs from node to node.
+		// A proposer that waited longer than the others would miss its turn.
+		if p.timing.TimeoutPrecommit = votePatience + growth(int(round)); p.passed {
+			p.timing.TimeoutPrecommit = 0
+		}
 		p.expect(height, round+1)
 		return
 	}
@@ -181,5 +185,5 @@ func (p *pacer) laggards() []peer.ID {
 	slices.SortStableFunc(laggards, func(a, b peer.ID) int {
 		return cmp.Compare(min(p.prompt[a], p.overdue), min(p.prompt[b], p.overdue))
 	})
-	return laggards[:min(len(laggards), p.faults())]
+	return laggards[:min(len(laggards), (len(p.ring)-1)/3)]
 }

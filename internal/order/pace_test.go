@@ -55,12 +55,14 @@ func TestTimeoutsStayGrownOnlyWhileTheyAreNeeded(t *testing.T) {
 			return p.timing.TimeoutPropose
 		}
 		for range 20 {
-			require.Equal(t, proposalPatience, decide(2, 40*time.Millisecond), "two faulty proposers show nothing about the network")
+			require.Equal(t, proposalPatience, decide(6, 40*time.Millisecond), "a lap that liars have wasted shows nothing about the network")
 		}
-		decide(6, time.Second)
+		decide(8, time.Second)
 		for range 20 {
 			require.Greater(t, decide(0, time.Second), 2*time.Second)
 		}
+		p.voted(ballot{At: position{Height: height + 1, Step: precommit}})
+		require.Equal(t, votePatience, p.timing.TimeoutPrecommit, "all nodes must end a round together")
 		for range maxBackoff {
 			decide(0, 40*time.Millisecond)
 		}
