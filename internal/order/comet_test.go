@@ -77,7 +77,8 @@ func lockOneEngine(t *testing.T, stockLocks bool) *puppetShow {
 	order(c.nodes[:3]...)
 	stop(c.nodes[1:3]...)
 	s.height = s.roundState().Height
-	for s.round == 0 || s.engine.voter.Load().pacer.proposer(s.height, s.round) != s.id() {
+	// After the first lap no proposer is passed over, so the engine waits in each round that it is taken to.
+	for s.round < 3 || s.engine.voter.Load().pacer.proposer(s.height, s.round) != s.id() {
 		s.endRound(s.round)
 		s.round++
 	}
