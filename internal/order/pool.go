@@ -25,7 +25,6 @@ type pool struct {
 	lanes   []*lane
 	entries map[digest]*entry
 	holders map[digest]int // how many peers claim each
-	linked  int            // how many peers can be heard from
 	serial  uint64         // of the latest entry
 	changed chan struct{}  // closed, and replaced, when entries come or go
 
@@ -38,8 +37,7 @@ type lane struct {
 	entries []*entry // oldest first
 	total   load
 	claims  map[digest]bool // the bundles, of any lane, that it says it holds
-	repute
-	emptied int64 // the height in flight when it last was
+	emptied int64           // the height in flight when it last was
 }
 
 type entry struct {
@@ -57,7 +55,7 @@ func newPool(window *window, chain Chain, self int) *pool {
 		carriers: map[uint64]*entry{}, mostUnspread: maxWaiting.bytes,
 	}
 	for range chain.Nodes {
-		p.lanes = append(p.lanes, &lane{claims: map[digest]bool{}, repute: newRepute()})
+		p.lanes = append(p.lanes, &lane{claims: map[digest]bool{}})
 	}
 	return p
 }
@@ -124,18 +122,10 @@ func (p *pool) claim(peer int, names []digest) bool {
 	return len(claims) <= len(p.lanes)*maxQueued.bundles
 }
 
-// link counts a peer among those that say what they hold.
-func (p *pool) link() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.linked++
-}
-
 // unlink forgets what a peer has said, since it may come back with less.
 func (p *pool) unlink(peer int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.linked--
 	for name := range p.lanes[peer].claims {
 		if p.holders[name]--; p.holders[name] == 0 {
 			delete(p.holders, name)
@@ -146,11 +136,6 @@ func (p *pool) unlink(peer int) {
 
 // available is for a bundle that this node holds too.
 func (p *pool) available(name digest) bool { return p.holders[name] >= 2*p.faults }
-
-// everywhere reports whether no node that is in reach will have to fetch a bundle.
-func (p *pool) everywhere(name digest) bool {
-	return p.entries[name] != nil && p.holders[name] >= max(p.linked, 2*p.faults)
-}
 
 // mayHold reports whether a peer claims a bundle, or else nobody does.
 func (p *pool) mayHold(peer int, name digest) bool {
@@ -199,11 +184,10 @@ func (p *pool) own() load {
 func (p *pool) ordered(names []digest) (own load, others []uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	w := p.newWeighing()
 	for _, name := range names {
 		if e := p.entries[name]; e != nil {
 			others = append(others, e.keys...)
-			if w.add(e.label, p.everywhere(name)); e.lane == p.self {
+			if e.lane == p.self {
 				own = own.plus(e.load)
 			}
 		}
@@ -213,7 +197,6 @@ func (p *pool) ordered(names []digest) (own load, others []uint64) {
 			delete(l.claims, name)
 		}
 	}
-	p.spendLeeway(w)
 	p.sweep()
 	return own, others
 }
