@@ -32,7 +32,7 @@ func (p *pool) carries(key uint64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	e := p.carriers[key]
-	return e != nil && p.available(e.digest)
+	return e != nil && p.available(e.digest) && !p.lanes[e.lane].isCostly()
 }
 
 // room is how many more bytes this node may start to spread. There is none while a bundle is long overdue.

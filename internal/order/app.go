@@ -12,6 +12,7 @@ import (
 
 const (
 	leastRoom = 1.0 / 16
+	waryFor   = time.Minute
 	// staleSlack is how much older a voter lets a block's time be than a proposer does.
 	staleSlack = 10 * time.Second
 )
@@ -23,6 +24,9 @@ type app struct {
 	*voter
 	ctx  context.Context
 	room float64 // the part of a block that this node would fill
+
+	proposed int64     // the latest height at which it proposed first
+	spurned  time.Time // when such a block was last not decided
 }
 
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
@@ -30,7 +34,7 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 	// A block's time is that of the previous block's votes. After an outage it is stale, and an
 	// empty block must bring the clock up to date before any command is judged by it.
 	if a.clock.age(req.Time) <= a.freshFor() {
-		for _, b := range a.pool.choose(a.room) {
+		for _, b := range a.pool.choose(a.room, a.wary(req.Height)) {
 			a.exchange.check(a.window.store(b)) // again, if it has waited so long that it was pruned
 			names = append(names, b.digest)
 		}
@@ -43,6 +47,16 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 
 // freshFor is how old a block's time may be if it has commands. A slow network needs longer between two blocks.
 func (a *app) freshFor() time.Duration { return 2 * (a.Heartbeat + a.pacer.extra(a.consensus.Round)) }
+
+// wary reports whether this node should doubt that a bundle is everywhere. Liars can tell the proposer that
+// they hold it, and the voters that they do not; this way that costs a round only once in a while.
+func (a *app) wary(height int64) bool {
+	if a.consensus.Round > 0 {
+		return true
+	}
+	a.proposed = height
+	return time.Since(a.spurned) < waryFor
+}
 
 func (a *app) rewrite(chosen []digest) (names []digest) {
 	block, _ := a.contentsOf(chosen)
@@ -66,7 +80,7 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 		a.switchboard.pushProposal(a.consensus.Proposal, a.consensus.ProposalBlockParts)
 	}
 	names, ok := decodeDigests(req.Txs)
-	ok = ok && len(names) <= maxBlock.bundles && (a.wasBacked(req.Hash) || a.mayBack(names, round, req.Time)) && a.await(names, proposer, round)
+	ok = ok && len(names) <= maxBlock.bundles && (a.wasBacked(req.Hash) || a.mayBack(names, proposer, req.Time)) && a.await(names, proposer, round)
 	if ok {
 		var err error
 		ok, err = a.window.secure(names)
@@ -90,19 +104,30 @@ func (a *app) wasBacked(block []byte) bool {
 	return false
 }
 
-// mayBack refuses commands at a stale time, and bundles that no honest node is known to hold.
-func (a *app) mayBack(names []digest, round int32, at time.Time) bool {
-	for began := time.Now(); !a.pool.vouched(names); {
-		if time.Since(began) > a.pacer.patience(bundlePatience, round) || !sleep(a.ctx, time.Millisecond) {
+// mayBack refuses commands at a stale time, and from a proposer that would fill the disk.
+func (a *app) mayBack(names []digest, proposer peer.ID, at time.Time) bool {
+	return len(names) == 0 || a.clock.age(at) <= a.freshFor()+staleSlack && !a.exchange.overdrawn(proposer)
+}
+
+// await reports whether a proposal's bundles come in time, and are a fair choice. Fairness is waived after
+// a lap of rounds: nodes that have all restarted know nothing of the bundles in a block that some are locked on.
+func (a *app) await(names []digest, proposer peer.ID, round int32) bool {
+	patience := a.pacer.patience(bundlePatience, round)
+	began := time.Now()
+	// What an honest peer holds is sure to come, and the next proposer would only name it again.
+	if !a.exchange.gather(a.ctx, names, proposer, patience) &&
+		(a.pacer.passed || !a.pool.vouched(names) || !a.exchange.gather(a.ctx, names, proposer, vouchedPatience)) {
+		return false
+	}
+	for int(round) < len(a.Chain.Nodes) {
+		if fair, wait := a.pool.judge(names); fair {
+			return wait <= time.Since(began) || sleep(a.ctx, wait-time.Since(began))
+		}
+		if time.Since(began) > patience || !sleep(a.ctx, fetchAfter) {
 			return false
 		}
 	}
-	return len(names) == 0 || a.clock.age(at) <= a.freshFor()+staleSlack
-}
-
-// await reports whether a proposal's bundles come in time.
-func (a *app) await(names []digest, proposer peer.ID, round int32) bool {
-	return a.exchange.gather(a.ctx, names, proposer, a.pacer.patience(bundlePatience+vouchedPatience, round))
+	return true
 }
 
 // FinalizeBlock is called once the block is in the window, from which it is delivered.
@@ -111,6 +136,9 @@ func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (
 	names, _ := decodeDigests(req.Txs)
 	a.outbox.ordered(a.pool.ordered(names))
 	round := a.window.at(req.Height).commit.Round
+	if a.proposed == req.Height && round > 0 {
+		a.spurned = time.Now()
+	}
 	a.pacer.decided(req.Height, round)
 	a.adjustRoom(req.Height - a.delivered.Load())
 	for req.Height-a.delivered.Load() > maxUndelivered && a.blockDelivered.wait(a.ctx) {

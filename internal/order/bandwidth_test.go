@@ -57,7 +57,7 @@ func lie(lies string, config *Config) func(peer.ID, peer.Topic, []byte) ([]byte,
 		config.Parts.Propose = func([][]byte) ([][]byte, bool) { return slices.Repeat([][]byte{junk}, maxBlock.bytes/len(junk)), true }
 	}
 	if does("stuff") {
-		config.Parts.Propose = func([][]byte) ([][]byte, bool) { return slices.Repeat([][]byte{junk}, maxBundle.bytes/len(junk)), true }
+		config.Parts.Propose = func([][]byte) ([][]byte, bool) { return slices.Repeat([][]byte{junk}, leeway/len(junk)), true }
 	}
 	return func(to peer.ID, topic peer.Topic, message []byte) (_ []byte, hold time.Duration) {
 		isBundle, isVictim := topic == bundleTopic && len(message) > len(junk), slices.Contains(victims, to)
@@ -108,7 +108,7 @@ func TestTwoLiarsCannotUseUpThinLinks(t *testing.T) {
 			orderMany(10, c.nodes[:5]...)
 			stop(c.nodes...)
 			for height, block := range c.blocks {
-				if bytes := loadOf(block.Commands...).bytes; bytes > 4*maxBundle.bytes {
+				if bytes := loadOf(block.Commands...).bytes; bytes > 4*leeway {
 					t.Errorf("the liars had %d bytes ordered in block %d", bytes, height)
 				}
 			}

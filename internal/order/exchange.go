@@ -41,7 +41,7 @@ type exchange struct {
 
 	contacts map[peer.ID]*contact
 
-	mu    sync.Mutex // guards this, and the contacts' fetching
+	mu    sync.Mutex // guards this, and the contacts' fetching and tabs
 	asked map[digest]*asked
 }
 
@@ -54,6 +54,39 @@ type contact struct {
 
 	fetching bool
 	slowness time.Duration // of its last fetch
+	tab      tab
+}
+
+// A tab is what a peer's proposals have cost the disk since the last block. The window is pruned only at a block,
+// and two liars can keep any from being decided while one honest node is down.
+type tab struct {
+	height  int64
+	fetched int // bytes
+}
+
+// tabOf is called with the lock held.
+func (x *exchange) tabOf(c *contact) *tab {
+	if _, top := x.window.span(); c.tab.height != top {
+		c.tab = tab{height: top}
+	}
+	return &c.tab
+}
+
+// debit notes that bytes were fetched for a proposer, if there is one.
+func (x *exchange) debit(proposer peer.ID, bytes int) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if c := x.contacts[proposer]; c != nil {
+		x.tabOf(c).fetched += bytes
+	}
+}
+
+// overdrawn reports whether more was fetched for a proposer than its lanes can have held, each filled twice.
+func (x *exchange) overdrawn(proposer peer.ID) bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	c := x.contacts[proposer]
+	return c != nil && x.tabOf(c).fetched > 2*len(x.pool.lanes)*maxQueued.bytes
 }
 
 func newExchange(mesh *peer.Mesh, pool *pool, nodes []peer.ID, fail func(error)) *exchange {
@@ -119,6 +152,7 @@ func (x *exchange) send(ctx context.Context, to *contact) {
 	if err != nil {
 		return
 	}
+	x.pool.link()
 	defer x.pool.unlink(to.place)
 	if !x.hear(to, first) {
 		return

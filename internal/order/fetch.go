@@ -92,6 +92,7 @@ func (x *exchange) fetch(ctx context.Context, from *contact, names []digest, pro
 	for _, data := range items {
 		if b, ok := decodeBundle(data); ok && slices.Contains(names, b.digest) && ctx.Err() == nil {
 			x.check(x.window.store(b))
+			x.debit(proposer, len(data))
 			useful = true
 		}
 	}
@@ -119,6 +120,7 @@ func (x *exchange) serve(ctx context.Context, from peer.ID, request []byte) ([]b
 	for _, name := range names {
 		if data := x.window.bundle(name); data != nil {
 			found, size = append(found, data), size+len(data)
+			x.pool.relayed(name)
 		}
 		if size > fetchBytes {
 			break

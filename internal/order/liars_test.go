@@ -160,6 +160,21 @@ func TestALaneIsEmptiedOnlyOnceBetweenBlocks(t *testing.T) {
 	})
 }
 
+func TestAProposerCannotFillTheDiskWhileNoBlockIsDecided(t *testing.T) {
+	w, nodes := memoryWindow(t, vfs.NewMem()), []peer.ID{{0}, {1}, {2}, {3}}
+	x := newExchange(nil, newPool(w, Chain{Nodes: nodes}, 0), nodes, func(err error) { t.Error(err) })
+	taken := 0
+	for ; !x.overdrawn(nodes[3]) && taken < 100; taken++ {
+		x.debit(nodes[3], maxBlock.bytes)
+	}
+	if taken < len(nodes)*maxQueued.bytes/maxBlock.bytes || taken == 100 || x.overdrawn(nodes[2]) {
+		t.Errorf("%d full blocks were fetched for one proposer", taken)
+	}
+	if must(t, w.save(decisionOf(1))); x.overdrawn(nodes[3]) {
+		t.Error("a block did not clear its debt")
+	}
+}
+
 func TestALiarCannotHaveCommandsJudgedByTheTimeBeforeAnOutage(t *testing.T) {
 	t.Parallel()
 	for liar := range 4 { // one of them is the first to propose

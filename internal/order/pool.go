@@ -25,6 +25,7 @@ type pool struct {
 	lanes   []*lane
 	entries map[digest]*entry
 	holders map[digest]int // how many peers claim each
+	linked  int            // how many peers can be heard from
 	serial  uint64         // of the latest entry
 	changed chan struct{}  // closed, and replaced, when entries come or go
 
@@ -37,7 +38,8 @@ type lane struct {
 	entries []*entry // oldest first
 	total   load
 	claims  map[digest]bool // the bundles, of any lane, that it says it holds
-	emptied int64           // the height in flight when it last was
+	repute
+	emptied int64 // the height in flight when it last was
 }
 
 type entry struct {
@@ -55,7 +57,7 @@ func newPool(window *window, chain Chain, self int) *pool {
 		carriers: map[uint64]*entry{}, mostUnspread: maxWaiting.bytes,
 	}
 	for range chain.Nodes {
-		p.lanes = append(p.lanes, &lane{claims: map[digest]bool{}})
+		p.lanes = append(p.lanes, &lane{claims: map[digest]bool{}, repute: newRepute()})
 	}
 	return p
 }
@@ -122,10 +124,18 @@ func (p *pool) claim(peer int, names []digest) bool {
 	return len(claims) <= len(p.lanes)*maxQueued.bundles
 }
 
+// link counts a peer among those that say what they hold.
+func (p *pool) link() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.linked++
+}
+
 // unlink forgets what a peer has said, since it may come back with less.
 func (p *pool) unlink(peer int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.linked--
 	for name := range p.lanes[peer].claims {
 		if p.holders[name]--; p.holders[name] == 0 {
 			delete(p.holders, name)
@@ -136,6 +146,11 @@ func (p *pool) unlink(peer int) {
 
 // available is for a bundle that this node holds too.
 func (p *pool) available(name digest) bool { return p.holders[name] >= 2*p.faults }
+
+// everywhere reports whether no node that is in reach will have to fetch a bundle.
+func (p *pool) everywhere(name digest) bool {
+	return p.entries[name] != nil && p.holders[name] >= max(p.linked, 2*p.faults)
+}
 
 // mayHold reports whether a peer claims a bundle, or else nobody does.
 func (p *pool) mayHold(peer int, name digest) bool {
@@ -184,10 +199,11 @@ func (p *pool) own() load {
 func (p *pool) ordered(names []digest) (own load, others []uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	w := p.newWeighing()
 	for _, name := range names {
 		if e := p.entries[name]; e != nil {
 			others = append(others, e.keys...)
-			if e.lane == p.self {
+			if w.add(e.label, p.everywhere(name)); e.lane == p.self {
 				own = own.plus(e.load)
 			}
 		}
@@ -197,6 +213,7 @@ func (p *pool) ordered(names []digest) (own load, others []uint64) {
 			delete(l.claims, name)
 		}
 	}
+	p.spendLeeway(w)
 	p.sweep()
 	return own, others
 }

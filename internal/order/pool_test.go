@@ -1,6 +1,7 @@
 package order
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -34,6 +35,7 @@ func bundleIn(lane, commands, size int) *bundle {
 // poolOfSeven is node 0's.
 func poolOfSeven(t *testing.T) *pool {
 	p := newPool(memoryWindow(t, vfs.NewMem()), Chain{Nodes: make([]peer.ID, 7)}, 0)
+	p.linked = 6
 	return p
 }
 
@@ -78,7 +80,7 @@ func TestAFloodFillsOnlyItsOwnQueueAndCrowdsNobodyOut(t *testing.T) {
 				offer(p, b, allPeers...)
 				wanted = append(wanted, b.digest)
 			}
-			chosen := namesOf(p.choose(1))
+			chosen := namesOf(p.choose(1, false))
 			if left := slices.DeleteFunc(wanted, func(d digest) bool { return slices.Contains(chosen, d) }); len(left) > 0 {
 				t.Errorf("%d honest bundles were left out", len(left))
 			}
@@ -89,7 +91,7 @@ func TestAFloodFillsOnlyItsOwnQueueAndCrowdsNobodyOut(t *testing.T) {
 	}
 }
 
-// Liars who flood will also say that they lack an honest lane's bundles, which slows it to its maxBundle.bytes and no more.
+// Liars who flood will also say that they lack an honest lane's bundles, which slows it to its leeway and no more.
 func TestAFloodThatDeniesHoldingAnHonestLaneLeavesItAPartOfEveryBlock(t *testing.T) {
 	p := poolOfSeven(t)
 	var left []digest
@@ -99,11 +101,11 @@ func TestAFloodThatDeniesHoldingAnHonestLaneLeavesItAPartOfEveryBlock(t *testing
 		left = append(left, b.digest)
 	}
 	for block := 1; len(left) > 0; block++ {
-		for range maxQueued.bytes / maxBundle.bytes {
-			offer(p, bundleIn(5, 2, maxBundle.bytes/2), allPeers...)
-			offer(p, bundleIn(6, 2, maxBundle.bytes/2), allPeers...)
+		for range maxQueued.bytes / leeway {
+			offer(p, bundleIn(5, 2, leeway/2), allPeers...)
+			offer(p, bundleIn(6, 2, leeway/2), allPeers...)
 		}
-		chosen, before := namesOf(p.choose(1)), len(left)
+		chosen, before := namesOf(p.choose(1, false)), len(left)
 		left = slices.DeleteFunc(left, func(d digest) bool { return slices.Contains(chosen, d) })
 		if len(left) == before || block > 8 {
 			t.Fatalf("block %d took %d of %d honest bundles", block, before-len(left), before)
@@ -119,19 +121,83 @@ func TestOnlyWhatFiveNodesHoldIsProposed(t *testing.T) {
 		hoard = append(hoard, bundleIn(6, 1, 10<<10))
 		offer(p, hoard[len(hoard)-1], 1, 5, 6)
 	}
-	if len(p.choose(1)) > 0 || len(p.ready) > 0 {
+	if len(p.choose(1, false)) > 0 || len(p.ready) > 0 {
 		t.Error("a bundle that four nodes hold is proposed")
 	}
-	if offer(p, hoard[50], 2); len(p.ready) == 0 || !slices.Equal(p.choose(1), hoard[50:51]) {
+	if offer(p, hoard[50], 2); len(p.ready) == 0 || !slices.Equal(p.choose(1, false), hoard[50:51]) {
 		t.Error("a bundle that five nodes hold is not proposed")
 	}
+}
+
+func TestAnHonestProposalIsAlwaysFair(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 50 {
+		p := poolOfSeven(t)
+		for lane := range p.lanes {
+			for range random.IntN(8) {
+				b := bundleIn(lane, 1, maxBundle.bytes>>random.IntN(6))
+				if offer(p, b, allPeers[random.IntN(4):]...); random.IntN(5) == 0 {
+					p.relayed(b.digest)
+				}
+			}
+		}
+		for names := namesOf(p.choose(1, false)); len(names) > 0; names = namesOf(p.choose(1, false)) {
+			if fair, _ := p.judge(names); !fair {
+				t.Fatalf("the node finds its own block of %+v unfair", p.window.loadOf(names))
+			}
+			p.ordered(names)
+		}
+	}
+}
+
+func TestAProposerCannotMakeTheOthersRelayMuch(t *testing.T) {
+	p := poolOfSeven(t)
+	var liars, madeUp []digest
+	for lane := range 4 {
+		b, stray := bundleIn(6, 1, leeway), bundleIn(lane, 1, leeway)
+		offer(p, b, fourPeers...)
+		must(t, p.window.store(stray))
+		p.claim(5, []digest{stray.digest})
+		p.claim(6, []digest{stray.digest})
+		liars, madeUp = append(liars, b.digest), append(madeUp, stray.digest)
+	}
+	for name, names := range map[string][]digest{"one lane": liars[:2], "made-up lanes": madeUp[:2], "repeats": {liars[0], liars[0]}} {
+		if fair, _ := p.judge(names); fair {
+			t.Errorf("a block that is swollen with %s was found fair", name)
+		}
+	}
+	if fair, wait := p.judge(madeUp[:1]); !fair || wait == 0 {
+		t.Errorf("a block with one unknown bundle is fair: %t, after %v", fair, wait)
+	}
+}
+
+func TestALaneThatHasToBeRelayedIsSlowedButNotShutOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, ordered := poolOfSeven(t), 0
+		for range maxQueued.bytes / leeway {
+			offer(p, bundleIn(6, 1, leeway), fourPeers...)
+		}
+		const seconds = 20
+		for range seconds * time.Second / minBlockInterval {
+			names := namesOf(p.choose(1, false))
+			for _, name := range names {
+				p.relayed(name)
+			}
+			p.ordered(names)
+			ordered += len(names) * leeway
+			time.Sleep(minBlockInterval)
+		}
+		if earned := seconds * leewayPerSecond; ordered < earned || ordered > earned+2*leeway {
+			t.Errorf("%d bytes were ordered, and it had earned %d", ordered, earned)
+		}
+	})
 }
 
 func TestALaneFullOfWhatWillNeverBeOrderedIsEmptied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x := &exchange{pool: poolOfSeven(t)}
-		for range maxQueued.bytes / maxBundle.bytes {
-			offer(x.pool, bundleIn(6, 1, maxBundle.bytes))
+		for range maxQueued.bytes / leeway {
+			offer(x.pool, bundleIn(6, 1, leeway))
 		}
 		if next := bundleIn(6, 1, 1); x.awaitRoom(t.Context(), next) || !x.awaitRoom(t.Context(), next) {
 			t.Error("a stuck lane must refuse one link, and then have room for the next")
