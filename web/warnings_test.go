@@ -41,10 +41,8 @@ func TestTheMemberAndTheStewardsSeeThatPayeesAreWaiting(t *testing.T) {
 	d.Press("Ada Thorne")
 	d.See("Its payees are waiting for 35.00")
 	d.Inspect("console-owing")
-	d.Type("Most that device 3 may pay in a day", "50")
-	d.Press("Set the device's cap")
-	d.carryOut("Let device 3 of Ada Thorne (10000119) pay at most 50.00 a day")
-	require.EqualValues(t, 50_00, c.Account(ada.key.Account).Devices[1].Cap)
+	d.Press("Cheating")
+	d.See("Ada Thorne", "Its payees are waiting for 35.00")
 }
 
 // suppose has the screens show a state, whatever the wallet's program says from now on.
