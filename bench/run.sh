@@ -22,7 +22,9 @@ bench() {
 }
 
 mkdir -p "$out"
+case $wanted in "  " | *" curve "*) bench/curve.sh "$out" || status=1 ;; esac
 # A tenth of the devices in a tenth of the time: the same rates, in a minute each.
+bench reconnect-tenth reconnect --scale 0.1 --time-scale 0.1
 bench burst-tenth burst --scale 0.1 --time-scale 0.1
 bench crowd-tenth crowd --scale 0.1 --time-scale 0.1
 bench faults-tenth burst-with-faults --scale 0.1 --time-scale 0.1

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -93,7 +94,7 @@ func openOffice(roster *protocol.Roster, keyFiles []string) (*lab.Office, error)
 func shardCommand() *cobra.Command {
 	var (
 		options fleet.Options
-		start   int64
+		start   string
 		out     string
 	)
 	cmd := &cobra.Command{
@@ -116,7 +117,7 @@ machine, and late enough for all of them to finish their set-up.`,
 				return nil, err
 			}
 			options.Command = []string{self, "worker"}
-			result, err := lab.PlayShard(cmd.Context(), options, time.Unix(start, 0), progress(cmd))
+			result, err := lab.PlayShard(cmd.Context(), options, func() (time.Time, error) { return timeZero(cmd, start) }, progress(cmd))
 			if err != nil {
 				return nil, err
 			}
@@ -125,12 +126,26 @@ machine, and late enough for all of them to finish their set-up.`,
 	}
 	cmd.Flags().IntVar(&options.Shard, "index", 0, "which shard this is, from 0")
 	cmd.Flags().IntVar(&options.Shards, "of", 1, "how many shards there are")
-	cmd.Flags().Int64Var(&start, "start", 0, "time 0, in `seconds` since 1970 (default: when this shard is ready)")
+	cmd.Flags().StringVar(&start, "start", "0", "time 0, in `seconds` since 1970; 0 for when this shard is ready; - to read it from the standard input then")
 	cmd.Flags().StringVar(&out, "out", "", "the `file` for the record")
 	cmd.Flags().IntVar(&options.Workers, "workers", 0, "how many processes share the devices (default: by their number)")
 	cmd.Flags().StringVar(&options.Folder, "processes", "", "give each device a process of its own, and files under this `folder`")
 	cli.Require(cmd, "out")
 	return cmd
+}
+
+// timeZero returns the time that --start names.
+func timeZero(cmd *cobra.Command, start string) (time.Time, error) {
+	var from io.Reader = strings.NewReader(start)
+	if start == "-" {
+		progress(cmd).Info("waiting for time 0")
+		from = cmd.InOrStdin()
+	}
+	var seconds int64
+	if _, err := fmt.Fscan(from, &seconds); err != nil {
+		return time.Time{}, cli.Usagef("time 0 must be a number of seconds since 1970")
+	}
+	return time.Unix(seconds, 0), nil
 }
 
 func checkCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 )
 
 // PlayShard plays some of a workload's devices against a committee that
-// someone else runs. A zero at the start of 1970 means as soon as they are ready.
-func PlayShard(ctx context.Context, o fleet.Options, zero time.Time, log *slog.Logger) (*fleet.Result, error) {
+// someone else runs. Once they are ready it calls start for time 0; the start of 1970 means at once.
+func PlayShard(ctx context.Context, o fleet.Options, start func() (time.Time, error), log *slog.Logger) (*fleet.Result, error) {
 	crew, err := fleet.Hire(ctx, o)
 	if err != nil {
 		return nil, err
@@ -20,7 +20,10 @@ func PlayShard(ctx context.Context, o fleet.Options, zero time.Time, log *slog.L
 	if err := crew.SetUp(ctx, log); err != nil {
 		return nil, err
 	}
-	if zero.Unix() == 0 {
+	zero, err := start()
+	if err != nil {
+		return nil, err
+	} else if zero.Unix() == 0 {
 		zero = time.Now().Add(startDelay)
 	}
 	// A late shard still runs, and its lateness counts in its waits: the others' records are no use without it.

@@ -49,6 +49,13 @@ type Figures struct {
 	Wait     Wait     `json:"wait_ms"`
 	Informed Wait     `json:"informed_ms"`
 	Receipts Receipts `json:"receipts"`
+	Rate     Rate     `json:"per_second"`
+}
+
+// A Rate is how many timed actions fell due in a second, and how many finished. Both leave out the first and last twentieth.
+type Rate struct {
+	Offered  float64 `json:"offered"`
+	Finished float64 `json:"finished"`
 }
 
 // An Event is the figures of one of the workload's events.
@@ -167,7 +174,25 @@ func figuresOf(spends Spends, t tally.Traffic, waits []tally.Wait, end time.Dura
 	}
 	r := t.Receipts
 	receipts := Receipts{r.Given, r.Settled, r.Refused, r.HandedIn, Round(max(0, r.LastSettled-end))}
-	return Figures{spends, syncsOf(t), waitOf(refilled), waitOf(informed), receipts}
+	return Figures{spends, syncsOf(t), waitOf(refilled), waitOf(informed), receipts, rateOf(waits)}
+}
+
+func rateOf(waits []tally.Wait) Rate {
+	var due, finished []time.Duration
+	for _, w := range waits {
+		at := time.Duration(w.DueMS) * time.Millisecond
+		due, finished = append(due, at), append(finished, at+time.Duration(max(w.Ticks, w.Informed))*tally.Tick)
+	}
+	return Rate{perSecond(due), perSecond(finished)}
+}
+
+func perSecond(times []time.Duration) float64 {
+	slices.Sort(times)
+	times = times[len(times)/20 : len(times)-len(times)/20]
+	if len(times) == 0 || times[0] == times[len(times)-1] {
+		return 0
+	}
+	return math.Round(float64(len(times)-1) / (times[len(times)-1] - times[0]).Seconds())
 }
 
 // notes says where the lab's devices fall short of real ones, and what could mislead in the figures.
