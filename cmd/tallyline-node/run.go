@@ -30,6 +30,7 @@ if it cannot safely go on, as when its disk is full. With --json, logs are JSON.
 			if err != nil {
 				return nil, err
 			}
+			go limitGarbage(cmd.Context())
 			return nil, node.Run(cmd.Context(), node.Config{Home: folder, Log: newLogger(cmd, level)})
 		}),
 	}

@@ -29,12 +29,13 @@ func newRoom(workers, nodes int) room {
 	// Most of the heap is idle devices, which each collection goes through again.
 	debug.SetGCPercent(200)
 
-	connections := share / 2 / connectionBytes
+	// Few devices go beyond the queues of f+1 nodes, so memory allows for no more; but none may run out of files.
+	devices := share / 2 / connectionBytes / int64(nodes/3+1)
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
-		connections = min(connections, int64(min(files.Cur, 1<<20))-spareFiles)
+		devices = min(devices, (int64(min(files.Cur, 1<<20))-spareFiles)/int64(nodes))
 	}
-	return make(room, max(connections/int64(nodes), 1))
+	return make(room, max(devices, 1))
 }
 
 // enter takes a place in the room, unless ctx ends first.
