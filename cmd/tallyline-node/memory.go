@@ -1,0 +1,27 @@
+package main
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/sleep"
+)
+
+// garbageBytes is about how much garbage a large node lets gather.
+const garbageBytes = 300 << 20
+
+// limitGarbage collects more often as the heap grows, unless the operator has set GOGC. Go would let the heap double,
+// but most of a large one is the ledger and the runs kept for payees, which have few pointers and so are cheap to keep.
+func limitGarbage(ctx context.Context) {
+	live, percent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, uint64(100)
+	for os.Getenv("GOGC") == "" && sleep.For(ctx, time.Second) == nil {
+		metrics.Read(live)
+		if fitting := max(100*garbageBytes/max(live[0].Value.Uint64(), garbageBytes), 20); fitting != percent {
+			percent = fitting
+			debug.SetGCPercent(int(percent))
+		}
+	}
+}
