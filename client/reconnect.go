@@ -90,7 +90,7 @@ func (s *settling) comeBack() time.Duration {
 	}
 	least, most := comeBackAfter/2, comeBackAfter*3/2
 	if s.rush {
-		most = min(firstRushWait+s.deferred, longestRushWait)
+		most = min(firstRushWait+s.deferred/4, longestRushWait)
 		least = most * 3 / 5
 	}
 	return least + time.Duration(s.client.options.Random(int64(most-least)))
