@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -22,10 +24,12 @@ const (
 	TopicCosigned peer.Topic = "cosigned"
 
 	cosignTimeout = 10 * time.Second
-	// cosignSlack, with three times the usual wait, is how long a peer has before another is asked too.
+	// cosignSlack, with twice what a peer is expected to take, is how long it has before another is asked too.
 	cosignSlack = 40 * time.Millisecond
-	// passOverFor is how long a peer that was slow or wrong is asked last.
-	passOverFor = 10 * time.Second
+	// failedCosign is what a peer is expected to take after it has refused, differed or been overdue.
+	failedCosign = 2 * time.Second
+	// forgetHalfIn is how fast an expectation fades while the peer is not asked, so that it is tried again.
+	forgetHalfIn = 5 * time.Second
 	// maxCosigning bounds the requests of one peer that are under way.
 	maxCosigning = 512
 )
@@ -35,9 +39,18 @@ type cosigners struct {
 	mu      sync.Mutex
 	last    uint64 // the last request's number
 	waiting map[uint64]map[peer.ID]chan<- cosignature
-	failed  map[peer.ID]time.Time
-	usual   time.Duration                             // the mean wait for a first signature
+	usual   map[peer.ID]expectation
 	serving map[peer.ID]map[uint64]context.CancelFunc // by the peers' numbers
+}
+
+// An expectation is how long a peer has lately taken to sign.
+type expectation struct {
+	wait time.Duration
+	asOf time.Time
+}
+
+func (e expectation) now() time.Duration {
+	return time.Duration(float64(e.wait) * math.Exp2(-float64(time.Since(e.asOf))/float64(forgetHalfIn)))
 }
 
 type cosignature struct {
@@ -48,41 +61,41 @@ type cosignature struct {
 func newCosigners() *cosigners {
 	return &cosigners{
 		last:    uint64(time.Now().UnixNano()), // so that no reply to a previous run of this node is taken for a lie
-		waiting: map[uint64]map[peer.ID]chan<- cosignature{}, failed: map[peer.ID]time.Time{},
+		waiting: map[uint64]map[peer.ID]chan<- cosignature{}, usual: map[peer.ID]expectation{},
 		serving: map[peer.ID]map[uint64]context.CancelFunc{},
 	}
 }
 
-// open starts a request, which takes one reply from each of peers. It puts them in the order in which to ask them.
-func (c *cosigners) open(peers []peer.ID) (number uint64, order []peer.ID, replies <-chan cosignature, patience time.Duration) {
+// open starts a request, which takes one reply from each of peers. It says how long each may be expected
+// to take, drawn a little at random so that peers who are much alike share the work.
+func (c *cosigners) open(peers []peer.ID) (number uint64, expected map[peer.ID]time.Duration, replies <-chan cosignature) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.last++
 	each, heard := map[peer.ID]chan<- cosignature{}, make(chan cosignature, len(peers))
-	var failing []peer.ID
-	for i := range peers {
-		id := peers[(c.last+uint64(i))%uint64(len(peers))]
-		if each[id] = heard; time.Since(c.failed[id]) < passOverFor {
-			failing = append(failing, id)
-		} else {
-			order = append(order, id)
-		}
+	expected = map[peer.ID]time.Duration{}
+	for _, id := range peers {
+		usual := c.usual[id].now()
+		each[id], expected[id] = heard, usual+rand.N(usual+time.Millisecond)
 	}
 	c.waiting[c.last] = each
-	return c.last, append(order, failing...), heard, cosignSlack + 3*c.usual
+	return c.last, expected, heard
 }
 
-// close ends a request, and notes who failed it and how long its first signature took.
-func (c *cosigners) close(number uint64, failed []peer.ID, first time.Duration) {
+func (c *cosigners) close(number uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.waiting, number)
-	for _, id := range failed {
-		c.failed[id] = time.Now()
+}
+
+// took notes how long a peer took to sign. Bad news counts at once.
+func (c *cosigners) took(id peer.ID, wait time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if usual := c.usual[id].now(); wait < failedCosign {
+		wait = usual + (wait-usual)/4
 	}
-	if first > 0 {
-		c.usual += (first - c.usual) / 32
-	}
+	c.usual[id] = expectation{wait, time.Now()}
 }
 
 func (c *cosigners) hear(from peer.ID, message []byte) {
@@ -125,22 +138,43 @@ func (c *cosigners) drop(from peer.ID, number uint64) {
 type canvass struct {
 	*term
 	request  []byte
-	unasked  []peer.ID
-	unsigned []peer.ID // of those asked
+	expected map[peer.ID]time.Duration
+	lookUp   time.Duration         // what this node's own took
+	unasked  []peer.ID             // the quickest first
+	asked    map[peer.ID]time.Time // those who have not replied
+	overdue  <-chan time.Time
 }
 
 func (c *canvass) ask(more int) {
 	for ; more > 0 && len(c.unasked) > 0; more-- {
-		c.mesh.Send(c.unasked[0], TopicCosign, c.request)
-		c.unsigned, c.unasked = append(c.unsigned, c.unasked[0]), c.unasked[1:]
+		id := c.unasked[0]
+		c.mesh.Send(id, TopicCosign, c.request)
+		c.asked[id], c.unasked, c.overdue = time.Now(), c.unasked[1:], time.After(c.patience(id))
 	}
 }
 
-// withdraw tells the peers who may still be at work that nobody waits for it.
-func (c *canvass) withdraw() {
-	for _, id := range c.unsigned {
-		c.mesh.Send(id, TopicCosign, c.request[:8])
+func (c *canvass) patience(id peer.ID) time.Duration {
+	return cosignSlack + 2*(c.expected[id]+c.lookUp)
+}
+
+// end tells the peers who may still be at work that nobody waits for it.
+func (c *canvass) end() {
+	for id, at := range c.asked {
+		if c.mesh.Send(id, TopicCosign, c.request[:8]); time.Since(at) > c.patience(id) {
+			c.cosigners.took(id, failedCosign)
+		}
 	}
+}
+
+// judge reports whether a reply is a good signature.
+func (c *canvass) judge(r cosignature, message protocol.AnswerMessage) bool {
+	defer delete(c.asked, r.from)
+	if len(r.signature) != len(protocol.Signature{}) || !message.SignedBy(protocol.PublicKey(r.from), protocol.Signature(r.signature)) {
+		c.cosigners.took(r.from, failedCosign)
+		return false
+	}
+	c.cosigners.took(r.from, min(max(time.Since(c.asked[r.from])-c.lookUp, 0), failedCosign))
+	return true
 }
 
 // gatherVotes signs an answer, and has f peers sign it. It asks another for each that is slow or differs.
@@ -150,28 +184,25 @@ func (t *term) gatherVotes(ctx context.Context, q *protocol.Query, found finding
 	if q.Alone {
 		return votes, nil
 	}
-	number, peers, replies, patience := t.cosigners.open(t.others())
-	c := &canvass{term: t, request: cosignRequest(t.roster.Ledger, number, found.height, *q), unasked: peers}
-	defer c.withdraw()
-	var first time.Duration
-	defer func() { t.cosigners.close(number, c.unsigned[:min(len(c.unsigned), f)], first) }()
-	start, impatient, timeout := time.Now(), time.NewTimer(patience+2*found.took), time.After(cosignTimeout)
+	c := &canvass{term: t, lookUp: found.took, unasked: t.others(), asked: map[peer.ID]time.Time{}}
+	number, expected, replies := t.cosigners.open(c.unasked)
+	defer t.cosigners.close(number)
+	c.request, c.expected = cosignRequest(t.roster.Ledger, number, found.height, *q), expected
+	slices.SortFunc(c.unasked, func(a, b peer.ID) int { return cmp.Compare(expected[a], expected[b]) })
+	defer c.end()
 	c.ask(f)
-	for refused := 0; len(votes) <= f; {
+	for refused, timeout := 0, time.After(cosignTimeout); len(votes) <= f; {
 		select {
 		case r := <-replies:
-			if key := protocol.PublicKey(r.from); len(r.signature) == len(protocol.Signature{}) && message.SignedBy(key, protocol.Signature(r.signature)) {
-				votes, first = append(votes, protocol.Vote{Node: committee.Index(key), Signature: protocol.Signature(r.signature)}), cmp.Or(first, time.Since(start))
-				c.unsigned = slices.DeleteFunc(c.unsigned, func(id peer.ID) bool { return id == r.from })
+			if c.judge(r, message) {
+				votes = append(votes, protocol.Vote{Node: committee.Index(protocol.PublicKey(r.from)), Signature: protocol.Signature(r.signature)})
 			} else if refused++; refused > f { // an honest one has, so the rest may well
 				return nil, errUnsigned
 			} else {
 				c.ask(1)
 			}
-		case <-impatient.C:
+		case <-c.overdue:
 			c.ask(f + 1 - len(votes))
-			patience *= 2
-			impatient.Reset(patience)
 		case <-timeout:
 			return nil, errUnsigned
 		case <-ctx.Done():

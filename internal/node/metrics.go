@@ -21,7 +21,7 @@ import (
 type metrics struct {
 	registry *prometheus.Registry
 
-	admit, order, verify, apply, save, confirm, total stage
+	admit, order, verify, apply, save, confirm, total, read stage
 
 	requests, lies *prometheus.CounterVec
 	syncs          atomic.Uint64
@@ -40,11 +40,11 @@ func newMetrics(n *Node) *metrics {
 
 	stages := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "stage_seconds", Buckets: prometheus.ExponentialBuckets(0.00025, 2, 17),
-		Help: "Time in each stage: admit, order (since arrival) and total for a command; verify, apply, save and confirm for a block.",
+		Help: "Time in each stage: admit, order (since arrival) and total for a command; verify, apply, save and confirm for a block; read for a query.",
 	}, []string{"stage"})
 	for name, s := range map[string]*stage{
 		"admit": &m.admit, "order": &m.order, "verify": &m.verify, "apply": &m.apply,
-		"save": &m.save, "confirm": &m.confirm, "total": &m.total,
+		"save": &m.save, "confirm": &m.confirm, "total": &m.total, "read": &m.read,
 	} {
 		s.Observer = stages.WithLabelValues(name)
 	}

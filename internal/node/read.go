@@ -43,6 +43,7 @@ func (n *Node) Read(ctx context.Context, raw []byte) (answer []byte, err error) 
 	}
 	end := t.gate.load.Begin()
 	defer func() { end(err == nil) }()
+	defer t.metrics.read.since(time.Now())
 	found, err := t.lookUpFor(ctx, reader, q)
 	if err != nil {
 		return nil, err
