@@ -12,7 +12,7 @@ const (
 	// comeBackAfter is how long, on average, a device with unsettled receipts waits to ask again.
 	comeBackAfter = 15 * time.Second
 	// In a rush it waits longer, as the rush goes on. The cap has all settled within two minutes of the end.
-	firstRushWait, longestRushWait = 45 * time.Second, 100 * time.Second
+	firstRushWait, longestRushWait = 70 * time.Second, 100 * time.Second
 	// unhurriedPatience is for a sync that nobody is waiting for, which should take one place in a crowd and not f+1.
 	unhurriedPatience = 5 * time.Second
 )
@@ -90,7 +90,7 @@ func (s *settling) comeBack() time.Duration {
 	}
 	least, most := comeBackAfter/2, comeBackAfter*3/2
 	if s.rush {
-		most = min(firstRushWait+s.deferred/4, longestRushWait)
+		most = min(firstRushWait+s.deferred/8, longestRushWait)
 		least = most * 3 / 5
 	}
 	return least + time.Duration(s.client.options.Random(int64(most-least)))

@@ -57,7 +57,7 @@ func TestAPayeeBacksOffAtRandomWhileARushLastsAndHandsInAfterAnHour(t *testing.T
 		return fixture.Must(New(n.Founding, n, Options{Random: random}).Reconnect(n.soon(), shop.Device, ReconnectOptions{Returning: returning}))
 	}
 	lowest, highest := func(int64) int64 { return 0 }, func(n int64) int64 { return n - 1 }
-	for i, c := range []struct{ pass, least, most time.Duration }{{0, 27, 45}, {60, 36, 60}, {160, 60, 100}, {3340, 60, 100}} {
+	for i, c := range []struct{ pass, least, most time.Duration }{{0, 42, 70}, {80, 48, 80}, {160, 60, 100}, {3320, 60, 100}} {
 		n.Pass(c.pass * time.Second)
 		n.rush()
 		require.InDelta(t, int(c.least), reconnect(i > 0, lowest).ComeBack.Seconds(), 0.5)
