@@ -10,11 +10,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// outageShare is the part of a grant's lifetime that the set-up's payments stand for.
-const outageShare = 10
-
-// endOutage follows the last set-up event that gives receipts. They stand for days with
-// no signal, and a wallet treats old receipts otherwise than new, so clocks go forward.
+// endOutage follows the last set-up event that gives receipts. It deals those that are drawn, and starts the payers' clocks again.
 func (f *fleet) endOutage(ctx context.Context) error {
 	var given [][]drawnReceipt
 	if f.drawn != nil {
@@ -37,18 +33,12 @@ func (f *fleet) endOutage(ctx context.Context) error {
 func (a *actor) endOutage() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	var aged time.Duration
 	if a.stopped.Swap(false) {
-		aged = time.Since(a.fleet.drawn.at)
+		a.record.Aged(time.Since(a.fleet.drawn.at))
 	}
 	if a.holds {
-		outage := a.fleet.plan.Lifetime() / outageShare
-		a.ahead.Add(int64(outage))
-		aged, a.fresh = aged+outage, false
+		a.fresh = false
 		a.park()
-	}
-	if aged > 0 {
-		a.record.Aged(aged)
 	}
 }
 

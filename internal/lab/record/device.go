@@ -56,7 +56,7 @@ func (d *Device) Restored() { d.add(Event{Kind: Restored}) }
 // Lost is called when the device will never act again.
 func (d *Device) Lost() { d.add(Event{Kind: Lost}) }
 
-// Aged is called when the device's clock has been put forward, to stand for time that passed.
+// Aged is called when the device's clock, which stood still, has caught up.
 func (d *Device) Aged(by time.Duration) { d.add(Event{Kind: Aged, Ahead: by}) }
 
 // SetClock calls set, which puts the device's clock so far ahead of the truth.

@@ -38,7 +38,7 @@ const (
 	Crashed
 	Restored
 	Lost
-	// Aged is the clock being put forward by Ahead, to stand for an outage.
+	// Aged is the clock jumping forward by Ahead, for which it had stood still.
 	Aged
 	// ClockSet is the clock being set to Ahead of the truth, which may be negative.
 	ClockSet
