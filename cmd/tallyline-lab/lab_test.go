@@ -179,3 +179,16 @@ func TestABadWorkloadIsNamedBeforeAnythingStarts(t *testing.T) {
 	call(t, 1, &failure, "run", "testdata/faults.json", "--nodes", "4")
 	expect(t, "a fault of node 6", failure.Error, "bad_workload")
 }
+
+// Each node has one core, and is offered several times what it can do. However slow the machine, that may cost
+// only time: a device that sends its log again, or keeps on connecting, makes the next one wait longer still.
+func TestACrowdWaitsItsTurnAndAddsNoWork(t *testing.T) {
+	testbin.Path(t, "tallyline-lab") // built first, on all the cores
+	t.Setenv("GOMAXPROCS", "1")
+	var r report.Report
+	call(t, 0, &r, "run", "testdata/crowd.json")
+	const once = 1100 // bytes up, for a device that comes alone
+	if r.Syncs.Connections > 5 || r.Syncs.BytesUp > 3*once {
+		t.Errorf("each device made %.1f connections, and sent %d bytes", r.Syncs.Connections, r.Syncs.BytesUp)
+	}
+}
