@@ -1,30 +1,27 @@
-package ledger
+package ledger_test
 
 import (
-	"math/rand/v2"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/fixture"
-	"ferrowmere.coop/tallyline/protocol"
+	"github.com/stretchr/testify/require"
+
+	p "ferrowmere.coop/tallyline/protocol"
 )
 
-// BenchmarkStoppedSince has each of 900,000 devices lost or replaced every three years, within three days of its last sync.
-func BenchmarkStoppedSince(b *testing.B) {
-	const day, aDay = protocol.Time(24 * 60 * 60 * 1000), 900_000 / (3 * 365)
-	l, dice := New(fixture.New("Test Exchange", 4).Charter), rand.New(rand.NewPCG(1, 2))
-	for range 60 * aDay {
-		l.now += day / aDay
-		synced := l.now - protocol.Time(dice.Int64N(int64(3*day)))
-		l.stops.add(stop{device: 1 + protocol.DeviceID(dice.IntN(900_000)), at: l.now, expires: synced.Add(l.charter.GrantLifetime)})
+// Three nodes must sign the same list, though one has restarted and another is a block ahead.
+func TestTheListOfStoppedDevicesIsTheSameOnEveryNode(t *testing.T) {
+	w, ada, first, _ := market(t)
+	second := ada.phones[1]
+	second.sync(0)
+	lostAt := func(height uint64) []p.DeviceID {
+		var view p.View
+		require.NoError(t, w.Update(&p.Query{Account: ada.id, Height: height, StoppedSince: 1}, &view))
+		return view.Stopped.Lost
 	}
-	for name, away := range map[string]protocol.Time{"hour": day / 24, "day": day, "three_days": 3 * day, "ever": l.now - 1} {
-		b.Run(name, func(b *testing.B) {
-			var list protocol.Stopped
-			for b.Loop() {
-				list = l.stoppedSince(l.now - away)
-			}
-			b.ReportMetric(float64(len(list.Lost)), "devices")
-			b.ReportMetric(float64(len(list.Encode())), "bytes")
-		})
+	for _, d := range []*phone{second, second, first} {
+		w.restart()
+		w.order(p.Action{Kind: p.ReportLost, Account: ada.id, Device: d.Device})
 	}
+	require.Equal(t, []p.DeviceID{second.Device}, lostAt(w.Height()-1))
+	require.Equal(t, []p.DeviceID{first.Device, second.Device}, lostAt(w.Height()))
 }
