@@ -1,0 +1,146 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"ferrowmere.coop/tallyline/client/clienttest"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/fixture"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+const day = 24 * time.Hour
+
+// A town is a ledger, and wallets that reach it in the same process.
+type town struct {
+	*ledgertest.Committee
+	t *testing.T
+}
+
+func newTown(t *testing.T) town { return town{ledgertest.New(t), t} }
+
+// account opens one with a limit of 500.00, and returns its recovery sheet.
+func (n town) account() Key {
+	key := protocol.NewRecoveryKey(0)
+	opening := protocol.Opening{Name: "Ada", Limit: 500_00, Recovery: key.Public()}
+	key.Account = n.Order(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{opening}}).Account
+	return Key{Key: key.Text()}
+}
+
+// A phone is a wallet with its browser's storage and its signal.
+type phone struct {
+	*Wallet
+	town
+	lists  map[string]*device.Memory
+	erased bool
+	// link, if set, carries the wallet's calls.
+	link func(deliver func()) error
+}
+
+var errNoSignal = errors.New("no signal")
+
+func noSignal(func()) error { return errNoSignal }
+
+func (n town) open(lists map[string]*device.Memory) *phone {
+	p := &phone{town: n, lists: lists}
+	link := func(_ context.Context, _ protocol.Node, _ []byte, deliver func()) error {
+		if p.link != nil {
+			return p.link(deliver)
+		}
+		deliver()
+		return nil
+	}
+	p.Wallet = fixture.Must(Open(Config{
+		Roster: n.Founding, Transport: clienttest.Nodes{Committee: n.Committee, Link: link}, Now: n.Now,
+		Erase: func() error { p.erased = true; return nil },
+		Storage: func(name string) device.Storage {
+			if lists[name] == nil {
+				lists[name] = new(device.Memory)
+			}
+			return browserList{lists[name]}
+		},
+	}))
+	return p
+}
+
+// start has a new wallet set out to join an account, in the place of some devices.
+func (n town) start(sheet Key, replaces ...*phone) *phone {
+	p, joining := n.open(map[string]*device.Memory{}), Joining{Key: sheet}
+	for _, old := range replaces {
+		joining.Replaces = append(joining.Replaces, old.id())
+	}
+	fixture.Must(p.Join(n.t.Context(), joining))
+	return p
+}
+
+func (n town) join(sheet Key, replaces ...*phone) *phone {
+	p := n.start(sheet, replaces...)
+	p.sync()
+	return p
+}
+
+func (n town) member() *phone { return n.join(n.account()) }
+
+// household returns a member's phone and spare, which have both synced daily for a week.
+func (n town) household() (main, spare *phone) {
+	sheet := n.account()
+	main, spare = n.join(sheet), n.join(sheet)
+	for range 7 {
+		n.Pass(day)
+		spare.sync()
+		main.sync()
+	}
+	return main, spare
+}
+
+func (p *phone) backup() *phone {
+	lists := map[string]*device.Memory{}
+	for name, list := range p.lists {
+		lists[name] = list.Clone()
+	}
+	return p.open(lists)
+}
+
+func (p *phone) id() protocol.DeviceID { return p.device.Identity().Device }
+
+func (p *phone) funds() *protocol.AccountView { return p.Account(p.Wallet.account()) }
+
+func (p *phone) view() View { return fixture.Must(p.View(p.t.Context(), None{})) }
+
+func (p *phone) sync() View {
+	fixture.Must(p.Sync(p.t.Context(), SyncWish{}))
+	return p.view()
+}
+
+func (p *phone) carry(want string) View {
+	fixture.Must(p.SetWant(p.t.Context(), Carry{want}))
+	return p.sync()
+}
+
+func (p *phone) ask(amount string) *Request {
+	return new(fixture.Must(p.Request(p.t.Context(), Asking{Amount: amount})))
+}
+
+func (p *phone) scan(r *Request) Draft {
+	return fixture.Must(p.ReadRequest(p.t.Context(), Scanned{r.Text}))
+}
+
+// pay returns the receipt. An amount of 0 accepts the default.
+func (p *phone) pay(r *Request, amount protocol.Amount) string {
+	draft := p.scan(r)
+	if amount > 0 {
+		draft.Amount = amount
+	}
+	id := fixture.Must(p.Pay(p.t.Context(), draft))
+	return fixture.Must(p.Receipt(p.t.Context(), Made{fixture.Must(p.Payment(p.t.Context(), Lookup{id})).Receipt}))
+}
+
+func (p *phone) take(receipt string, r *Request) Received {
+	return fixture.Must(p.Receive(p.t.Context(), Receiving{receipt, r}))
+}
+
+func errOf[T any](_ T, err error) error { return err }

@@ -1,0 +1,174 @@
+package wallet
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/fixture"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func TestAPaymentThatIsNotMadeMovesNoCredit(t *testing.T) {
+	for name, attempt := range map[string]func(spare, shop *phone){
+		"a request that is only looked at": func(spare, shop *phone) {
+			height := spare.Height()
+			gap := fixture.Must(spare.Prepare(t.Context(), spare.scan(shop.ask("60"))))
+			require.True(t, gap.Signal && gap.Free >= gap.Missing && gap.OfferMain)
+			require.Equal(t, height, spare.Height(), "it gives the committee no command")
+		},
+		"a fetch that falls short": func(spare, shop *phone) {
+			fixture.WantCode(t, errOf(spare.Pay(t.Context(), spare.scan(shop.ask("450")))), protocol.OverGrant)
+		},
+		"a slip of the thumb": func(spare, shop *phone) {
+			spare.link = noSignal
+			fixture.WantCode(t, errOf(spare.Pay(t.Context(), spare.scan(shop.ask("10000287")))), protocol.OverGrant)
+			spare.link = nil
+		},
+	} {
+		// Two members do the same, but for the attempt.
+		var grants [2][]int64
+		for i := range grants {
+			n := newTown(t)
+			main, spare := n.household()
+			if shop := n.member(); i == 1 {
+				attempt(spare, shop)
+			}
+			for range 3 {
+				grants[i] = append(grants[i], int64(main.sync().Remaining), int64(spare.view().Remaining), int64(spare.sync().Remaining))
+				n.Pass(day)
+			}
+		}
+		require.InDeltaSlice(t, grants[0], grants[1], 5, name)
+	}
+}
+
+func TestFetchingNeverLowersTheGrantOfTheDeviceThatFetches(t *testing.T) {
+	n := newTown(t)
+	main, _ := n.household()
+	shop, before := n.member(), main.view().Remaining
+	n.Pass(ledgertest.Lifetime + day)
+	main.pay(shop.ask("2"), 0)
+	require.GreaterOrEqual(t, main.view().Remaining, before-2_00)
+}
+
+func TestAFetchHandsReceiptsInEvenInARush(t *testing.T) {
+	n := newTown(t)
+	stall, customer, mill := n.member(), n.member(), n.member()
+	stall.take(customer.pay(stall.ask("100"), 0), nil)
+	request := mill.ask("600")
+	for range 10 {
+		for range 500 {
+			fixture.Must(mill.device.Spend(device.Bill{To: customer.Wallet.account(), Amount: 1}))
+		}
+		mill.sync()
+	}
+	stall.sync()
+	require.Zero(t, stall.funds().Balance, "a routine sync leaves the receipt to its payer")
+	stall.pay(request, 0)
+}
+
+func TestToCarryNothingIsAChoiceAndEachFallOfAGrantSaysWhy(t *testing.T) {
+	n := newTown(t)
+	sheet := n.account()
+	p := n.join(sheet)
+	expect := func(why protocol.Code, fall func() View) {
+		t.Helper()
+		before, after := p.view(), fall()
+		require.Equal(t, []device.Notice{{Kind: device.GaveBack, Why: why, Amount: before.Remaining - after.Remaining}}, after.Notices)
+		fixture.Must(p.Seen(t.Context(), Shown{after.Notices}))
+	}
+	expect(client.ForCarry, func() View { return p.carry("0") })
+	require.Equal(t, []protocol.Amount{0, 0}, []protocol.Amount{p.sync().Remaining, *p.view().Want})
+	require.Nil(t, p.carry("auto").Want)
+	expect(client.ForCredit, func() View { fixture.Must(p.SetOnline(t.Context(), Signal{true})); return p.sync() })
+	fixture.Must(p.SetOnline(t.Context(), Signal{false}))
+	p.sync()
+	expect(client.ForOthers, func() View { n.join(sheet); return p.sync() })
+	expect(client.ForCap, func() View {
+		n.Order(protocol.Action{Kind: protocol.CapDevice, Account: p.Wallet.account(), Device: p.id(), Amount: 10_00})
+		return p.sync()
+	})
+}
+
+func TestARefusalSaysWhatALostPhoneHasTiedUp(t *testing.T) {
+	n := newTown(t)
+	sheet := n.account()
+	lost := n.join(sheet)
+	p := n.join(sheet, lost)
+	p.link = noSignal
+	gap := fixture.Must(p.Prepare(t.Context(), p.scan(n.member().ask("400"))))
+	require.Equal(t, []any{false, lost.view().Remaining}, []any{gap.Signal, gap.TiedUp})
+}
+
+func TestABillInPartsIsNotOverpaidAndWhatIsOwedStaysInBothHistories(t *testing.T) {
+	n := newTown(t)
+	main, tablet := n.household()
+	stall := n.member()
+	whole := new(fixture.Must(stall.Request(t.Context(), Asking{Amount: "100", Note: "flour"})))
+	parts := stall.take(main.pay(whole, 10_00), whole).Parts
+	require.Equal(t, device.Tally{Asked: 100_00, Paid: 10_00, Parts: 1, Due: 90_00}, parts.Tally)
+
+	n.Pass(ledgertest.Lifetime + day)
+	main.sync()
+	for _, payer := range []*phone{main, tablet} {
+		require.EqualValues(t, 90_00, payer.sync().Payments[0].Owed)
+		old, rest := payer.scan(whole), payer.scan(&parts.Next)
+		require.Equal(t, []protocol.Amount{0, 10_00, 90_00}, []protocol.Amount{old.Amount, old.Earlier, old.Most}, "the old code has no default")
+		require.Equal(t, []any{protocol.Amount(90_00), "flour"}, []any{rest.Amount, rest.Note})
+	}
+	stall.sync()
+	n.Pass(ledgertest.Lifetime + day)
+	require.EqualValues(t, 90_00, stall.sync().Payments[0].Owed)
+
+	parts = stall.take(main.pay(&parts.Next, 0), nil).Parts
+	require.Equal(t, device.Tally{Asked: 100_00, Paid: 100_00, Parts: 2}, parts.Tally)
+	for _, p := range append(stall.view().Payments, main.view().Payments...) {
+		require.Zero(t, p.Owed)
+	}
+	again := main.scan(whole)
+	again.Amount = 1
+	require.Zero(t, again.Most)
+	fixture.WantCode(t, errOf(main.Pay(t.Context(), again)), device.AlreadyPaid)
+}
+
+func TestATillSaysWhenAReceiptIsNotWhatItAskedFor(t *testing.T) {
+	n := newTown(t)
+	stall, payer := n.member(), n.member()
+	fare := new(fixture.Must(stall.Request(t.Context(), Asking{Amount: "5", Standing: true})))
+	bill, anything := stall.ask("5"), stall.ask("")
+	require.False(t, stall.take(payer.pay(fare, 0), fare).Unasked)
+	require.True(t, stall.take(payer.pay(fare, 4_00), fare).Unasked)
+	require.True(t, stall.take(payer.pay(fare, 0), bill).Unasked)
+	for _, r := range []*Request{anything, stall.ask("5")} {
+		got := stall.take(payer.pay(r, 5_00), r)
+		require.True(t, !got.Unasked && got.Parts == nil)
+	}
+	got := stall.take(payer.pay(bill, 6_00), bill)
+	require.Equal(t, device.Tally{Asked: 5_00, Paid: 6_00, Parts: 1}, got.Parts.Tally)
+}
+
+func TestAPayerCannotLowerABillByRewritingItsReference(t *testing.T) {
+	n := newTown(t)
+	stall, payer := n.member(), n.member()
+	bill := stall.ask("100")
+	draft := payer.scan(bill)
+	draft.Amount, draft.Reference = 1, bill.Reference+"/0.01"
+	fixture.Must(payer.Pay(t.Context(), draft))
+	require.EqualValues(t, 99_99, stall.take(fixture.Must(payer.Receipt(t.Context(), Made{1})), bill).Parts.Due)
+}
+
+func TestANewTillDoubtsAReceiptThatItsHistoryShowsAsPaidLongAgo(t *testing.T) {
+	n := newTown(t)
+	sheet := n.account()
+	till, payer := n.join(sheet), n.member()
+	fare := new(fixture.Must(till.Request(t.Context(), Asking{Amount: "40", Standing: true})))
+	receipt := payer.pay(fare, 0)
+	till.take(receipt, fare)
+	till.sync()
+	n.Pass(5 * day)
+	require.Equal(t, device.WrongTill, n.join(sheet, till).take(receipt, fare).Pending)
+}
