@@ -48,7 +48,9 @@ func (t *trader) buy(d *device.Device) {
 		till.hand.Lock()
 		invoice, err := till.device.Invoice(bill.Amount)
 		till.hand.Unlock()
-		t.insist(err)
+		if till.insist(err); err != nil { // a till that knows it is a copy asks for nothing
+			return
+		}
 		bill, err = device.ParseInvoice(t.Roster.Ledger, invoice)
 		t.insist(err)
 	}
