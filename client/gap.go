@@ -57,41 +57,6 @@ func GapOf(status device.Status, account *protocol.AccountView, amount protocol.
 	return g
 }
 
-// Why a device gave credit back, unless its Notice says.
-const (
-	ForCarry  protocol.Code = "carry"  // its member has set what it carries
-	ForCap    protocol.Code = "cap"    // it has reached its cap
-	ForOthers protocol.Code = "shared" // the account's other devices share the credit
-	ForCredit protocol.Code = "credit" // it carries a part of the account's credit, and had more than that part
-)
-
-// Notices lists a device's bad news. The last view of its account, which may be nil, says why it gave credit back.
-func Notices(d *device.Device, account *protocol.AccountView) ([]device.Notice, error) {
-	status, statusErr := d.Status()
-	notices, err := d.Notices()
-	for i, n := range notices {
-		if n.Kind == device.GaveBack {
-			notices[i].Why = cmp.Or(n.Why, whyGaveBack(status, cmp.Or(account, new(protocol.AccountView)).Devices))
-		}
-	}
-	return notices, cmp.Or(statusErr, err)
-}
-
-func whyGaveBack(status device.Status, devices []protocol.DeviceView) protocol.Code {
-	why := ForCredit
-	for _, d := range devices {
-		if d.Device == status.Device && d.Cap <= d.Escrow {
-			return ForCap
-		} else if d.Device != status.Device && !d.Lost && !d.ReceiveOnly && !status.Online {
-			why = ForOthers
-		}
-	}
-	if status.Want != device.Automatic {
-		return ForCarry
-	}
-	return why
-}
-
 // CouldBeMain reports whether a device is in good standing, and another is the main one.
 func CouldBeMain(status device.Status, account *protocol.AccountView) bool {
 	return account != nil && slices.ContainsFunc(account.Devices, func(d protocol.DeviceView) bool {

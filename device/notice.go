@@ -9,7 +9,7 @@ import (
 // A Notice is bad news. The device saves it in the same record as its cause, and keeps it until a person has seen it.
 type Notice struct {
 	Kind   NoticeKind         `json:"kind"`
-	Why    protocol.Code      `json:"why,omitzero"`
+	Why    protocol.Code      `json:"why,omitzero"` // a refusal's code, or the name of a protocol.Reason
 	Amount protocol.Amount    `json:"amount,omitzero"`
 	Other  protocol.AccountID `json:"other,omitzero"` // the payee of a payment, or the payer of a receipt
 	Spend  protocol.SpendID   `json:"spend,omitzero"`

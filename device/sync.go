@@ -144,7 +144,7 @@ func (d *Device) GiveBack(advice *protocol.Standing) (protocol.Amount, error) {
 			return 0, nil
 		}
 		d.Released, d.Grant.Allowance = d.Grant.Request, d.Grant.Allowance-spare
-		d.notify(Notice{Kind: GaveBack, Amount: spare})
+		d.notify(Notice{Kind: GaveBack, Why: protocol.Code(advice.Why.String()), Amount: spare})
 		d.noteCore()
 		return spare, nil
 	})

@@ -51,6 +51,7 @@ type Standing struct {
 
 	// Keep is advice: the device should now give back what it has above this.
 	Keep Amount
+	Why  Reason // for that advice
 
 	// Accounts is how many accounts there are. A spend after Tip to a lower id
 	// cannot bounce; one up to Tip to any other id did.
@@ -82,6 +83,19 @@ func (f *Confirmation) Balance(sync []byte) *Amount {
 	return new(Amount(binary.BigEndian.Uint64(f.Result.Balance[:]) ^ balanceMask(HashOf(sync), f.Outcome.Height)))
 }
 
+// A Reason says why a device is advised to give credit back.
+type Reason uint8
+
+const (
+	NoReason  Reason = iota
+	ForCarry         // its member has set what it carries
+	ForCap           // its cap allows no more
+	ForOthers        // the account's other devices share the credit
+	ForCredit        // it carries only a part of the account's credit
+)
+
+func (r Reason) String() string { return [...]string{"", "carry", "cap", "shared", "credit"}[r] }
+
 func (s *Standing) walk(c *codec) {
 	number(c, &s.Device)
 	number(c, &s.Account)
@@ -95,6 +109,8 @@ func (s *Standing) walk(c *codec) {
 	number(c, &s.Expires)
 	number(c, &s.Request)
 	c.amount(&s.Keep)
+	number(c, &s.Why)
+	c.require(s.Why <= ForCredit, Malformed, "unknown reason")
 	number(c, &s.Accounts)
 	c.flag(&s.Lost)
 }

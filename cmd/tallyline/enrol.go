@@ -179,7 +179,7 @@ func retireCommand() *cobra.Command {
 		if err := s.Retire(s.ctx, s.device); err != nil {
 			return nil, err
 		}
-		return retired{id.Account, id.Device, noticesOf(s.device, s.flags.device)}, nil
+		return retired{id.Account, id.Device, noticesOf(s.device)}, nil
 	})
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/cli"
 	"ferrowmere.coop/tallyline/protocol"
@@ -20,18 +19,18 @@ type notices struct {
 }
 
 // noticesOf has no error, for the command has done its work by now, and the device keeps what is not shown.
-func noticesOf(d *device.Device, dir string) notices {
-	list, _ := client.Notices(d, lastSeen(dir))
+func noticesOf(d *device.Device) notices {
+	list, _ := d.Notices()
 	return notices{list}
 }
 
 var whyGivenBack = map[protocol.Code]string{
-	client.ForCarry:  "it had more than it is set to carry",
-	client.ForCap:    "its cap allows no more",
-	client.ForOthers: "the account's other devices share the credit; `sync --want` sets what this one carries",
-	client.ForCredit: "it carries only a part of the account's credit; `sync --want` sets how much",
-	protocol.Held:    "its grant had expired, and an advance or a lowered limit or cap came first",
-	protocol.Barred:  "its grant had expired, and it is barred",
+	"carry":         "it had more than it is set to carry",
+	"cap":           "its cap allows no more",
+	"shared":        "the account's other devices share the credit; `sync --want` sets what this one carries",
+	"credit":        "it carries only a part of the account's credit; `sync --want` sets how much",
+	protocol.Held:   "its grant had expired, and an advance or a lowered limit or cap came first",
+	protocol.Barred: "its grant had expired, and it is barred",
 }
 
 func (n notices) print(w io.Writer) {
@@ -54,7 +53,7 @@ func tell(cmd *cobra.Command, d *device.Device) {
 	if d == nil || cli.JSON(cmd) {
 		return
 	}
-	n := noticesOf(d, folderOf(cmd))
+	n := noticesOf(d)
 	if n.print(cmd.ErrOrStderr()); term.IsTerminal(int(os.Stderr.Fd())) {
 		_ = d.Seen(n.Notices) // at worst they are shown again
 	}
@@ -79,7 +78,7 @@ Every command on the device repeats them until they have been shown here or at a
 		Args: cobra.NoArgs,
 	}
 	return offline(cmd, func(d *device.Device, _ []string) (cli.Result, error) {
-		n := noticesOf(d, folderOf(cmd))
+		n := noticesOf(d)
 		if err := cli.Print(cmd, noticeList{n}); err != nil {
 			return nil, err
 		}

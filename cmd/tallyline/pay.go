@@ -125,7 +125,7 @@ func (p *payer) pay(d *device.Device, bill device.Bill) (cli.Result, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return paid{saved.Seq, bill.To, p.payee, bill.Amount, saved.Remaining, saved.Receipt, saved.Owed, noticesOf(d, folderOf(p.cmd)), p.show.tryDraw(saved.Receipt)}, nil
+	return paid{saved.Seq, bill.To, p.payee, bill.Amount, saved.Remaining, saved.Receipt, saved.Owed, noticesOf(d), p.show.tryDraw(saved.Receipt)}, nil
 }
 
 func (p *payer) save(d *device.Device, bill device.Bill) (saved device.Paid, err error) {

@@ -108,7 +108,7 @@ func statusCommand() *cobra.Command {
 			return nil, err
 		}
 		full := fullStatus{statusOf(s), lastSeen(folderOf(cmd))}
-		full.notices = noticesOf(d, folderOf(cmd))
+		full.notices = noticesOf(d)
 		return full, nil
 	})
 }

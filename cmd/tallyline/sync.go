@@ -59,7 +59,7 @@ func syncCommand() *cobra.Command {
 		if r.Account != nil {
 			result.Balance = &r.Account.Balance
 		}
-		result.notices = noticesOf(s.device, s.flags.device)
+		result.notices = noticesOf(s.device)
 		return result, nil
 	})
 }

@@ -206,7 +206,9 @@ func (l *Ledger) standing(id protocol.DeviceID, request protocol.Request) *proto
 		Request: d.request, Keep: d.escrow, Accounts: l.accounts.len, Lost: d.lost,
 	}
 	if request.Number > 0 && l.refusal(d) == protocol.OK {
-		s.Keep = l.household(id, request).keep()
+		h := l.household(id, request)
+		s.Keep = h.keep()
+		s.Why = h.whyLess(s.Keep)
 	}
 	return s
 }

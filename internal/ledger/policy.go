@@ -159,6 +159,21 @@ func (h *household) available() protocol.Amount {
 	return max(h.free-keptFree(h.credit()), min(least, h.free))
 }
 
+// whyLess says why the syncing device should keep less than it has.
+func (h *household) whyLess(keep protocol.Amount) protocol.Reason {
+	switch self := h.members[0]; {
+	case keep == self.escrow:
+		return protocol.NoReason
+	case keep == self.cap:
+		return protocol.ForCap
+	case self.Set():
+		return protocol.ForCarry
+	case h.size > 1:
+		return protocol.ForOthers
+	}
+	return protocol.ForCredit
+}
+
 // keep is what the syncing device should keep of its grant. Giving back costs a request, so a
 // little too much is let be, unless it comes out of what is kept free.
 func (h *household) keep() protocol.Amount {

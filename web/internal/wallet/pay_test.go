@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/fixture"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
@@ -81,14 +80,14 @@ func TestToCarryNothingIsAChoiceAndEachFallOfAGrantSaysWhy(t *testing.T) {
 		require.Equal(t, []device.Notice{{Kind: device.GaveBack, Why: why, Amount: before.Remaining - after.Remaining}}, after.Notices)
 		fixture.Must(p.Seen(t.Context(), Shown{after.Notices}))
 	}
-	expect(client.ForCarry, func() View { return p.carry("0") })
+	expect("carry", func() View { return p.carry("0") })
 	require.Equal(t, []protocol.Amount{0, 0}, []protocol.Amount{p.sync().Remaining, *p.view().Want})
 	require.Nil(t, p.carry("auto").Want)
-	expect(client.ForCredit, func() View { fixture.Must(p.SetOnline(t.Context(), Signal{true})); return p.sync() })
+	expect("credit", func() View { fixture.Must(p.SetOnline(t.Context(), Signal{true})); return p.sync() })
 	fixture.Must(p.SetOnline(t.Context(), Signal{false}))
 	p.sync()
-	expect(client.ForOthers, func() View { n.join(sheet); return p.sync() })
-	expect(client.ForCap, func() View {
+	expect("shared", func() View { n.join(sheet); return p.sync() })
+	expect("cap", func() View {
 		n.Order(protocol.Action{Kind: protocol.CapDevice, Account: p.Wallet.account(), Device: p.id(), Amount: 10_00})
 		return p.sync()
 	})

@@ -64,7 +64,7 @@ func (w *Wallet) View(context.Context, None) (View, error) {
 	if err != nil {
 		return View{}, err
 	}
-	notices, err := client.Notices(w.device, book.Account)
+	notices, err := w.device.Notices()
 	if err != nil {
 		return View{}, err
 	}
