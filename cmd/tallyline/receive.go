@@ -92,10 +92,10 @@ charged, and must not pay again; "tallyline sync --hand-in" settles it.`,
 		if r.Unproven() || r.Why == device.WrongTill || r.Why == device.RestoredCopy {
 			return nil, r.Doubt()
 		}
-		if !asked.Single && device.FirstRef(r.Ref) == r.Ref {
+		collected, err := d.Collect(cmp.Or(asked.Ref, r.Ref), asked.Amount)
+		if !asked.Single && collected.Asked <= r.Amount { // it is no part of a bill
 			return accepted{Received: r}, nil
 		}
-		collected, err := d.Collect(cmp.Or(asked.Ref, r.Ref), asked.Amount)
 		return accepted{r, &collected}, err
 	})
 }
