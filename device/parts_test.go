@@ -147,7 +147,7 @@ func TestATillDoubtsAReceiptThatItsHistoryHasHadForAWhile(t *testing.T) {
 	unsynced := s.phone.pay(s.shop, 4)
 	s.shop.statement()
 	s.shop.expectReceive(fresh.Receipt, protocol.OK) // both have signal, and the payer was quicker
-	s.phone.committee.Pass(showWithin.Std() + time.Second)
+	s.phone.committee.Pass(ShowWithin.Std() + time.Second)
 	s.shop.expectPending(stale.Receipt, WrongTill)
 	s.shop.expectReceive(own.Receipt, protocol.OK) // no other till would have called it good
 	s.shop.expectReceive(unsynced.Receipt, protocol.OK)

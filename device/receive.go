@@ -128,13 +128,13 @@ func (d *Device) Receive(text string) (Received, error) {
 	})
 }
 
-// showWithin is how long a payer may take to show a receipt. One with signal is often in the payee's history by then.
-const showWithin = protocol.Period(10 * time.Minute / time.Millisecond)
+// ShowWithin is how long a payer may take to show a receipt. One with signal is often in the payee's history by then.
+const ShowWithin = protocol.Period(10 * time.Minute / time.Millisecond)
 
 // paidBefore reports whether the account's history has a payment that is not being made just now.
 func (d *Device) paidBefore(r Received, history []protocol.Line) bool {
 	age := protocol.Period(d.ledgerTime()) - protocol.Period(r.Time*1000)
-	return max(age, -age) > showWithin && slices.ContainsFunc(history, func(line protocol.Line) bool { return r.Is(&line) })
+	return max(age, -age) > ShowWithin && slices.ContainsFunc(history, func(line protocol.Line) bool { return r.Is(&line) })
 }
 
 // doubt verifies a receipt, and says why it cannot be called good, if it cannot.

@@ -132,7 +132,7 @@ func (s *stall) addStopped(day protocol.Time, news *protocol.Stopped) {
 func (s *state) screen(receipt *protocol.Receipt) (doubt protocol.Code) {
 	terms, payment := s.ownStall().Terms, &receipt.Payment
 	age := s.lifetime() - protocol.Period(receipt.Grant.Result.Standing.Expires-s.ledgerTime())
-	if terms.Most > 0 && payment.Entry.Amount > terms.Most || terms.Age > 0 && age > terms.Age+showWithin {
+	if terms.Most > 0 && payment.Entry.Amount > terms.Most || terms.Age > 0 && age > terms.Age+ShowWithin {
 		doubt = OutsideTerms
 	}
 	for _, stopped := range s.ownStall().stopped {

@@ -24,10 +24,10 @@ func (m *member) payWithSignal(label string) {
 
 func (m *member) carry(amount string) {
 	m.t.Helper()
-	m.Press("Settings", "Carry this much")
+	m.Press("Settings", "Credit on this device")
 	m.Type("How much", amount)
-	m.Press("Ask for it")
-	m.See("This device now carries", "Set to "+amount)
+	m.Press("Set this amount")
+	m.See("This device now has", "Set to "+amount)
 	m.Press("Done")
 }
 
@@ -51,7 +51,7 @@ func TestADeviceWithSignalCarriesLittleAndFetchesWhatAPaymentLacks(t *testing.T)
 	require.Less(t, ada.remaining(), protocol.Amount(100_00))
 
 	ada.draft(mill, "450.00", "")
-	ada.See("This does not fit", "Yours to spend with signal")
+	ada.See("lets you pay only 400.00", "Yours to spend with signal")
 	require.Less(t, c.Account(ada.key.Account).Escrow, protocol.Amount(100_00), "looking moves no credit")
 	ada.Inspect("beyond-the-account")
 	ada.Press("Cancel")
@@ -68,10 +68,10 @@ func TestADeviceWithSignalCarriesLittleAndFetchesWhatAPaymentLacks(t *testing.T)
 	ada.Press("Signal")
 	ada.Tick("Not always")
 	ada.Inspect("signal")
-	ada.Press("Save", "Carry this much")
+	ada.Press("Save", "Credit on this device")
 	ada.Inspect("carry-set")
 	ada.Press("Back to automatic")
-	ada.See("This device now carries", "Automatic")
+	ada.See("This device now has", "Automatic")
 	ada.Press("Done")
 	require.Greater(t, ada.remaining(), protocol.Amount(70_00))
 }
@@ -98,7 +98,7 @@ func TestWithNoSignalARequestIsPaidInPartsAndThePayeeAddsThemUp(t *testing.T) {
 	request := stall.shownCode()
 	ada.Press("Pay")
 	ada.paste(request)
-	ada.See("no signal to fetch", "It can pay 70.00, which is 30.00 short", "Stall tablet", "Can pay the rest")
+	ada.See("has 70.00, and needs signal to get the other 30.00", "Stall tablet")
 	require.NotContains(t, ada.Text(), "Pay 100.00")
 	ada.Inspect("does-not-fit")
 	ada.Press("Pay a part now")
@@ -131,7 +131,7 @@ func TestWithNoSignalARequestIsPaidInPartsAndThePayeeAddsThemUp(t *testing.T) {
 	ada.allConfirmed()
 	ada.draft(stall.key.Account, "900.00", "")
 	ada.Press("Make this my main device")
-	ada.See("It is set to carry 70.00")
+	ada.See("is set to 70.00")
 	ada.Inspect("offer-main")
 	ada.Press("Make this my main device")
 	ada.See("Your devices")
@@ -186,14 +186,14 @@ func TestFiveDeadDevicesLockNobodyOutAndTheWalletSaysHowTheirCreditComesBack(t *
 	require.Equal(t, "lost lost lost lost lost Computer 6", devicesOf(c, ada.key.Account))
 
 	ada.Press("How it comes back")
-	ada.See("If it turns up", "reserve has nothing to lend")
+	ada.See("If it turns up", "cannot lend you the remaining 50.00")
 	c.Order(protocol.Action{Kind: protocol.SetLimit, Account: protocol.Reserve, Amount: 1000_00})
 	c.Order(protocol.Action{Kind: protocol.SetAdvanceCap, Account: ada.key.Account, Amount: 30_00})
 	ada.Until("news of the reserve", `async () => {
 		await (await import("/wallet/sync.js")).sync();
 		return document.body.innerText.includes("can lend you up to 30.00");
 	}`)
-	ada.See("If not, from ", "at most 30.00 in all")
+	ada.See("If not, from ", "cannot lend you the remaining 20.00")
 	ada.Inspect("tied-up")
 
 	second := &member{t: t, Page: browsertest.NewBrowser(t).Open(c.Origin + "/#restore/" + ada.key.Text())}

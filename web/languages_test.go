@@ -94,7 +94,7 @@ func (m *member) tour(origin, language, tag string, look func(screen string)) {
 	paste(fixture.Must(tom.Pay(bill)).Receipt)
 	m.See(m.word("receive.goodDetail"))
 	look("paid")
-	for _, screen := range []string{"home", "funds", "carry", "history", "takings", "standing", "pay", "payTo", "settings", "signal", "lock", "pause", "retire", "addDevice", "install"} {
+	for _, screen := range []string{"home", "funds", "carry", "history", "takings", "standing", "pay", "payTo", "settings", "signal", "lock", "terms", "pause", "retire", "addDevice", "install"} {
 		m.Eval(`(screen) => new Promise((drawn) => { onhashchange = () => setTimeout(drawn, 200); location.hash = screen; })`, screen)
 		look(screen)
 	}
@@ -121,4 +121,26 @@ func TestInALongLanguageFromRightToLeftEveryScreenFitsAndHasNoEnglish(t *testing
 		const forms = Object.fromEntries(["zero", "one", "two", "few", "many", "other"].map((form) => [form, form]));
 		return [0, 1, 2, 3, 11, 100].map((count) => plural(count, forms)).join(" ");
 	}`))
+}
+
+func TestInSpanishTheWordsNumbersAndDatesAreSpanishAlsoWithNoSignal(t *testing.T) {
+	c := up(t)
+	ada := tourist(t, c, "Ada Espino")
+	ada.tour(c.Origin, "Español", "es", func(screen string) { ada.Inspect("es-" + screen) })
+	ada.Until("the app to be kept", `() => navigator.serviceWorker.controller`)
+	ada.phone.SetOnline(false)
+	ada.Page = ada.phone.Open(c.Origin + "/#takings")
+	ada.See("Una venta", "12.345,60")
+	ada.Press("El día anterior")
+	ada.See("Ninguna venta")
+	require.Regexp(t, `^\pL+, \d+ de \pL+`, ada.Text())
+
+	// English would stand in for a missing word, so the screens cannot show that all are there.
+	outline := `async (tag) => {
+		const list = (words, path) => typeof words === "object"
+			? Object.entries(words).flatMap(([key, value]) => list(value, path + "." + key))
+			: path + (typeof words === "function" ? "/" + words.length : "");
+		return list((await import("/wallet/languages/" + tag + ".js")).default, "t").sort().join("\n");
+	}`
+	require.Equal(t, ada.Eval(outline, "en"), ada.Eval(outline, "es"))
 }

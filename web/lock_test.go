@@ -54,12 +54,12 @@ func TestALockLeavesNoKeyInThePhonesFilesAndLosesNoPayment(t *testing.T) {
 	for range 5 {
 		ada.Type("PIN", "1111")
 		ada.Press("Unlock")
-		ada.See("does not unlock")
+		ada.See("does not match")
 	}
 	ada.reopen()
 	ada.Type("PIN", "2468")
 	ada.Press("Unlock")
-	ada.See("Too many wrong tries")
+	ada.See("tried too often")
 	ada.Press("Use my recovery sheet")
 	ada.paste(protocol.NewRecoveryKey(ada.key.Account).Text())
 	ada.See("is for another account")

@@ -97,7 +97,7 @@ func (m *member) allConfirmed() {
 	m.t.Helper()
 	m.Until("every payment to be confirmed", `() => {
 		const text = document.body.innerText;
-		return text.includes("Up to date") && text.includes("Confirmed") && !text.includes("Saved");
+		return text.includes("Up to date") && text.includes("Confirmed") && !text.includes("On its way");
 	}`)
 }
 

@@ -47,7 +47,7 @@ func TestAnOfflinePaymentByQRCodeSurvivesACrashAndIsConfirmedOnce(t *testing.T) 
 
 	for _, m := range []*member{ada, stall} {
 		m.reopen()
-		m.See("No signal", "12.50", "Two rye loaves", "Saved")
+		m.See("No signal", "12.50", "Two rye loaves", "On its way")
 	}
 	if got := ada.remaining(); got != before-12_50 {
 		t.Errorf("after the crash the device has %s of %s", got, before)
@@ -150,7 +150,7 @@ func TestAnExpiredGrantIsRefusedAndThenRenewedWithNothingLost(t *testing.T) {
 	ada.See("Find signal today")
 	ada.Inspect("expiring")
 
-	ada.See("Expired: find signal")
+	ada.See("too long to pay")
 	ada.Inspect("expired")
 	ada.draft(payee, "1.00", "")
 	ada.See("without signal for too long")
@@ -202,9 +202,9 @@ func TestABadReceiptIsRefusedOfflineAndAGoodOneCountsOnce(t *testing.T) {
 	for _, bad := range []struct{ text, verdict, why string }{
 		{good, "Not a new payment", "already had this receipt"},
 		{receipt(protocol.Reserve, untouched), refuse, "pays another account"},
-		{good[:len(good)/2], "not pay again", "missing or garbled"},
-		{receipt(stall.key.Account, func(r *protocol.Receipt) { r.Grant.Result.Standing.Allowance *= 2 }), refuse, "changed or forged"},
-		{receipt(stall.key.Account, func(r *protocol.Receipt) { r.Payment.Entry.Amount = 2_00 }), refuse, "changed or forged"},
+		{good[:len(good)/2], "not to pay again", "not a whole receipt"},
+		{receipt(stall.key.Account, func(r *protocol.Receipt) { r.Grant.Result.Standing.Allowance *= 2 }), refuse, "is forged"},
+		{receipt(stall.key.Account, func(r *protocol.Receipt) { r.Payment.Entry.Amount = 2_00 }), refuse, "is forged"},
 	} {
 		stall.paste(bad.text)
 		stall.See(bad.verdict, bad.why)
@@ -212,8 +212,8 @@ func TestABadReceiptIsRefusedOfflineAndAGoodOneCountsOnce(t *testing.T) {
 		stall.Press("Scan again")
 	}
 	stall.Press("Back", "Back")
-	if n := strings.Count(stall.Text(), "Saved"); n != 1 {
-		t.Errorf("the wallet kept %d receipts:\n%s", n, stall.Text())
+	if n := stall.Eval(`() => document.querySelectorAll("a.row").length`); n != "1" {
+		t.Errorf("the wallet kept %s receipts:\n%s", n, stall.Text())
 	}
 }
 
@@ -236,9 +236,9 @@ func TestAPayeeCheatedByAClonedDeviceSeesThePaymentRefused(t *testing.T) {
 	stall.Press("Get paid", "Scan a receipt")
 	stall.paste(paid.Receipt)
 	stall.Press("Done")
-	stall.See("Refused")
+	stall.See("Not paid")
 	stall.Press("Mallory")
-	stall.See("broke the rules")
+	stall.See("broken the rules")
 	stall.Inspect("payment-refused")
 	stall.wantSpends()
 }

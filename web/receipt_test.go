@@ -19,7 +19,7 @@ func TestAReceiptThatCannotBeJudgedIsPendingUntilThereIsSignal(t *testing.T) {
 	stall.See("Not checked yet", "+5.00", "Do not ask them to pay again")
 	stall.Inspect("receipt-pending")
 	stall.Press("Done")
-	stall.See("Pending")
+	stall.See("Not checked")
 
 	c.Sync(payer)
 	stall.phone.SetOnline(true)
@@ -33,7 +33,7 @@ func TestAPayerIsToldOfABounceAndOfARequestThatIsPaidAlready(t *testing.T) {
 	ada := readyMember(t, c, "Ada Thorne", 400_00)
 	ada.draft(800_000, "9.00", "")
 	ada.Press("Pay 9.00")
-	ada.See("Refused", "no account with this number")
+	ada.See("Not paid", "no account with that number")
 	ada.Press("Back")
 	ada.See("Up to date")
 	if text := ada.Text(); strings.Contains(text, "Confirmed") {
@@ -68,6 +68,6 @@ func TestAWalletThatWasReportedLostSettlesItsReceiptsAndRetires(t *testing.T) {
 	c.Order(protocol.Action{Kind: protocol.ReportLost, Account: ada.key.Account, Device: c.Account(ada.key.Account).Devices[0].Device})
 	ada.phone.SetOnline(true)
 	ada.See("reported lost", "Confirmed")
-	ada.Press("Settings", "Retire this device", "Retire this device")
-	ada.See("This device is retired")
+	ada.Press("Settings", "Remove this device", "Remove this device")
+	ada.See("This device is removed")
 }

@@ -134,7 +134,7 @@ func TestAPictureOrCodeThatIsNoReceiptIsExplainedAndScanningGoesOn(t *testing.T)
 		c.Choose(bad)
 		c.See("No QR code")
 		c.Choose(code("https://example.org/menu"))
-		c.See("not a receipt")
+		c.See("not a whole receipt")
 	}
 	for n := range receipt.Needed {
 		if n > 0 {

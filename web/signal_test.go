@@ -25,10 +25,10 @@ func TestAWalletSaysWhyItCannotSyncAndSavesASettingAllTheSame(t *testing.T) {
 	hold(func(sent []byte) bool { return len(sent) > 0 }) // as with no quorum, none confirms
 	ada.See("Not answering")
 
-	ada.Press("Settings", "Carry this much")
+	ada.Press("Settings", "Credit on this device")
 	ada.Type("How much", "70")
-	ada.Press("Ask for it")
-	ada.See("Your choice is saved", "Set to 70.00")
+	ada.Press("Set this amount")
+	ada.See("Your choice takes effect", "Set to 70.00")
 	ada.Press("Done")
 
 	ada.phone.SetOnline(false)

@@ -82,6 +82,6 @@ func TestALogThatHasLostItsLastRecordIsNeverUsed(t *testing.T) {
 		await done(records.delete(keys.findLast(([list]) => list === "device")));
 	}`)
 	ada.reopen()
-	ada.See("The wallet cannot open", "records are damaged", "Do not clear")
+	ada.See("The wallet cannot open", "corrupt_log", "Do not clear")
 	ada.Inspect("damaged")
 }

@@ -75,10 +75,16 @@ func TestWithSignalTheRequestsScreenNoticesItsOwnPayment(t *testing.T) {
 	stall.Until("the other payment", `async () => (await import("/wallet/state.js")).state.balance === 900`)
 	stall.See("Asking for 8.00")
 
-	fixture.Must(tom.Spend(bill))
+	paid := fixture.Must(tom.Pay(bill))
 	c.Sync(tom)
 	stall.See("This payment is good", "+8.00", "It is final")
 	stall.Inspect("noticed")
+
+	// The till never saw this receipt, but it has handed over the goods.
+	stall.Press("Next customer", "Scan a receipt")
+	stall.paste(paid.Receipt)
+	stall.See("may have been counted already")
+	stall.Inspect("counted-already")
 }
 
 func TestTheWholeHistoryIsSearchedAndExportedWithNoSignal(t *testing.T) {

@@ -62,26 +62,26 @@ func TestTheWalletHasWordsForAWrongClockAndForLostRecords(t *testing.T) {
 		charter.Founded = protocol.TimeOf(time.Now().AddDate(0, 0, 3))
 	}, "--no-demo")
 	ada := readyMember(t, c, "Ada Thorne", 400_00)
-	ada.See("date or time is behind the cooperative's")
+	ada.See("date or time has been wrong")
 	ada.Inspect("slow-clock")
 
 	ada.suppose(map[string]any{"clockSlow": false, "mayHaveExpired": true, "link": "failed", "syncError": protocol.RolledBack})
-	ada.See("may have been away for too long", "has lost some of its records, and has stopped")
+	ada.See("date or time has been wrong", "do not agree", "rolled_back")
 	ada.Inspect("rolled-back")
 	ada.suppose(map[string]any{"mayHaveExpired": false, "remaining": 0, "stopped": device.Stranded, "syncError": device.Stranded})
-	ada.See("lost some of this device's confirmed payments", "You did nothing wrong")
-	require.Equal(t, 1, strings.Count(ada.Text(), "You did nothing wrong"))
+	ada.See("Do not erase the wallet", "stranded")
+	require.Equal(t, 1, strings.Count(ada.Text(), "Do not erase the wallet"))
 	ada.Inspect("stranded")
 
 	for reason, words := range map[protocol.Code]string{
-		protocol.LostGrant:  "lost its record of the paying device's allowance",
-		device.RestoredCopy: "may have taken this same receipt before",
+		protocol.LostGrant:  "Do not ask them to pay again",
+		device.RestoredCopy: "may have been counted already",
 	} {
 		ada.suppose(map[string]any{"payments": []any{map[string]any{
 			"id": reason, "kind": "spend", "incoming": true, "other": "10000216", "amount": 5_00, "time": time.Now().UnixMilli(), "status": "pending", "reason": reason,
 		}}})
 		ada.Eval(`(id) => { location.hash = "payment/" + id }`, reason)
-		ada.See(words, "Do not ask them to pay again")
+		ada.See(words)
 		ada.Inspect(string(reason))
 	}
 }

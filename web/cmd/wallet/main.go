@@ -39,6 +39,7 @@ func (p *program) methods() map[string]bridge.Method {
 		"receipt":           bridge.Func(w.Receipt),
 		"request":           bridge.Func(w.Request),
 		"receive":           bridge.Func(w.Receive),
+		"counted":           bridge.Func(w.Counted),
 		"rename":            bridge.Func(w.Rename),
 		"payment":           bridge.Func(w.Payment),
 		"search":            bridge.Func(w.Search),

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 
 	"github.com/go-rod/rod/lib/proto"
 	"github.com/stretchr/testify/require"
@@ -14,12 +15,18 @@ var screenshots = flag.String("screenshots", "", "a folder in which to save a pi
 
 var jargon = regexp.MustCompile(`(?i:escrow|quorum)|undefined|\bnull\b|NaN|\[object`)
 
+// stewardsWords are fine in the console, but members stumble on them.
+var stewardsWords = regexp.MustCompile(`(?i)\b(grants?|allowance|carries|held|retired?|fetch)\b`)
+
 // Inspect holds the screen to what every screen promises: plain words, nothing wider than the
 // screen, a name on all that a screen reader can reach, and nothing that axe faults. With -screenshots it saves a picture.
 func (p *Page) Inspect(name string) {
 	p.t.Helper()
 	if word := jargon.FindString(p.Text()); word != "" {
 		p.t.Errorf("%s says %q:\n%s", name, word, p.Text())
+	}
+	if word := stewardsWords.FindString(p.Text()); word != "" && !strings.HasPrefix(name, "console") {
+		p.t.Errorf("%s says %q to a member:\n%s", name, word, p.Text())
 	}
 	if p.Eval(`() => document.documentElement.scrollWidth > innerWidth`) == "true" {
 		p.t.Errorf("%s is wider than the screen", name)

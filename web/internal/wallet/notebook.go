@@ -21,7 +21,8 @@ type notebook struct {
 	Told    *told                 `json:"told,omitzero"`    // set if it is newer than Account
 	Stopped protocol.Code         `json:"stopped,omitzero"` // why the device gets no refills
 
-	Names map[protocol.AccountID]string `json:"names,omitzero"`
+	Names   map[protocol.AccountID]string `json:"names,omitzero"`
+	Counted []string                      `json:"counted,omitzero"` // see Wallet.Counted
 }
 
 // told is the balance that came with a confirmation, and how far the device's log was confirmed then.

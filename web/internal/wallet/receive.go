@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"net/url"
+	"slices"
 	"strings"
+	"time"
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
@@ -94,7 +96,7 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 		return Received{}, protocol.Errorf(ofPayer(protocol.CodeOf(err)), "%v", err)
 	}
 	_ = w.keepNames(protocol.Names{r.From: r.Name}) // the receipt is kept, and must not seem to have failed
-	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: r.Why, NeedsPayer: r.NeedsPayer}
+	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: cmp.Or(w.countedBefore(r), r.Why), NeedsPayer: r.NeedsPayer}
 	asked, ref := cmp.Or(in.Request, new(Request)), device.FirstRef(r.Ref)
 	switch {
 	case asked.Reference == "" && asked.Amount != 0:
@@ -105,6 +107,30 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 		received.Parts = w.parts(ref, asked.Amount)
 	}
 	return received, nil
+}
+
+// Sales are payments, by their ids.
+type Sales struct{ IDs []string }
+
+// Counted notes sales that the till has called good with no receipt, since each payer still has one to show.
+func (w *Wallet) Counted(_ context.Context, s Sales) (None, error) {
+	return None{}, w.notebook.Set(func(b *notebook) { b.Counted = last(append(b.Counted, s.IDs...), recent) })
+}
+
+// countedBefore doubts a receipt that is new to the device, if its payment is not new to the till: it was
+// just counted, or has been in the history for a while. The device itself sees only the newest lines.
+func (w *Wallet) countedBefore(r device.Received) protocol.Code {
+	id, made := spendName(r.SpendID), time.Unix(r.Time, 0)
+	book, _ := w.notebook.Read() // the receipt is kept by now, and must not seem to have failed
+	counted := slices.Contains(book.Counted, id)
+	if !counted && w.config.Now().Sub(made).Abs() > device.ShowWithin.Std() {
+		found, _ := w.gather(sieve{enough: 1, from: made, keeps: func(p *Payment) bool { return p.ID == id && p.Status == device.Confirmed }})
+		counted = len(found) > 0
+	}
+	if counted {
+		return device.WrongTill
+	}
+	return protocol.OK
 }
 
 // parts is nil if a bill was paid exactly, and in one go. It has no error, for the receipt is kept by now.

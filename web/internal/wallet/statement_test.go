@@ -132,3 +132,15 @@ func TestTakingsCountOneDaysSalesOnceAndTakeOffItsRefunds(t *testing.T) {
 	require.EqualValues(t, 450*451/2+7_00-1, view.Balance)
 	require.EqualValues(t, 5_00, view.Arriving)
 }
+
+func TestAReceiptIsDoubtedIfItsPaymentIsDeepInTheHistory(t *testing.T) {
+	m := newMarket(t)
+	m.sync()
+	paid := fixture.Must(m.customer.Pay(device.Bill{To: m.stall.account(), Amount: 9_00}))
+	for range 3 {
+		m.sell(150)
+		m.sync()
+	}
+	m.committee.Pass(time.Hour)
+	require.Equal(t, device.WrongTill, fixture.Must(m.stall.Receive(t.Context(), Receiving{Text: paid.Receipt})).Pending)
+}

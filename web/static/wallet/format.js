@@ -1,7 +1,7 @@
-// Amounts, dates and refusals as the member reads them.
+// Amounts and dates as the member reads them.
 
 import { formats } from "../common/locale.js";
-import { language, t } from "./language.js";
+import { language } from "./language.js";
 
 const { money, percent, dates } = formats(language);
 export { money, percent };
@@ -35,6 +35,3 @@ export const briefly = (ms) => (date(ms) === date(Date.now()) ? time(ms) : date(
 
 /** A deadline, with its time of day once it is near. */
 export const deadline = (ms) => (Math.abs(ms - Date.now()) < 2 * dayMs ? moment(ms) : day(ms));
-
-/** The Go program's own messages are for operators; members get ours, by the refusal's code. */
-export const explain = (code) => t.refusals[code] ?? t.unknownRefusal(code);

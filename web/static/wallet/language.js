@@ -5,6 +5,7 @@ import english from "./languages/en.js";
 /** Each language, by its own name. Its words are in languages/TAG.js. */
 export const languages = {
   en: "English",
+  es: "Español",
 };
 
 const wishes = [localStorage.getItem("language"), ...navigator.languages.map((tag) => tag.split("-")[0])];

@@ -4,10 +4,11 @@ import { fill, h } from "../common/dom.js";
 import { icon } from "../common/icons.js";
 import { qrCode } from "../common/qr.js";
 import * as widgets from "../common/widgets.js";
-import { briefly, dated, explain, money } from "./format.js";
+import { briefly, dated, money } from "./format.js";
+import { t } from "./language.js";
+import { explain } from "./problems.js";
 import { announce } from "./shell.js";
 import { change, state } from "./state.js";
-import { t } from "./language.js";
 
 const statusLooks = { saved: ["warn", "clock"], pending: ["warn", "alert"], confirmed: ["good", "check"], refused: ["bad", "cross"] };
 
@@ -34,6 +35,8 @@ export const signalChoice = (online) =>
   ]);
 
 export const knownName = (account) => state.names?.[account];
+
+export const attestedName = (account) => state.payments.find((p) => p.other === account)?.name;
 
 /** The member's own name for an account, or else the one that the committee attests. */
 export const nameOf = (account, attested) => knownName(account) || attested || account;
@@ -71,7 +74,7 @@ export function code(text, label, signal, still) {
   Promise.resolve(text)
     .then((ready) => qrCode(ready, { label, signal, still }))
     .then((picture) => fill(place, picture))
-    .catch((error) => fill(place, widgets.notice("bad", explain(error.code))));
+    .catch((error) => fill(place, failure(error)));
   return place;
 }
 
@@ -86,12 +89,14 @@ export function codeCard(text, label, signal, still) {
   return h("div.card.qr-card.stack.tight", {}, code(text, label, signal, still), button);
 }
 
+const reasonsToGiveBack = { carry: "setting", cap: "setting", held: "away", barred: "away" };
+
 /** What the device keeps until the member has read it. */
 export function badNews() {
   const words = ({ kind, why, amount, other }) => {
-    if (kind === "gave_back") return widgets.notice("info", t.notices.gaveBack(money(amount)), " ", t.notices.why[why]);
-    return widgets.notice("bad", t.notices[kind](money(amount), nameOf(other)), " ", explain(why));
+    if (kind === "gave_back") return widgets.notice("info", t.news.gaveBack(money(amount), t.news.why[reasonsToGiveBack[why] ?? "sharing"]));
+    return widgets.notice("bad", t.news[kind](money(amount), nameOf(other, attestedName(other))), " ", explain(why));
   };
   const { notices } = state;
-  return notices.length > 0 && [notices.map(words), form({ label: t.notices.seen, style: "", submit: () => change("seen", { notices }) })];
+  return notices.length > 0 && [notices.map(words), form({ label: t.news.seen, style: "", submit: () => change("seen", { notices }) })];
 }

@@ -4,9 +4,9 @@ import { readPicture, watchCamera } from "../common/camera.js";
 import { fill, h } from "../common/dom.js";
 import { icon } from "../common/icons.js";
 import { field, notice } from "../common/widgets.js";
-import { explain } from "./format.js";
-import { form } from "./parts.js";
 import { t } from "./language.js";
+import { form } from "./parts.js";
+import { explain } from "./problems.js";
 
 /** `use(text)` acts on the code. If it rejects, the reason is shown and scanning goes on. */
 export function scanner({ prompt, use, signal }) {
@@ -43,7 +43,7 @@ export function scanner({ prompt, use, signal }) {
 
   watchCamera(video, onCamera, signal).catch(() => {
     viewfinder.classList.add("off");
-    caption.textContent = t.scan.noCamera;
+    caption.textContent = t.problems.noCamera;
   });
 
   const picture = h("input.unseen", { type: "file", accept: "image/*", multiple: true, onchange });

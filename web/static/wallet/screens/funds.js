@@ -3,11 +3,12 @@
 import { h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { facts, link, list, notice, row, section } from "../../common/widgets.js";
-import { deadline, moment, money } from "../format.js";
+import { deadline, moment, money, typed } from "../format.js";
+import { t } from "../language.js";
 import { amountField, deviceRow, form, paymentRow, verdict } from "../parts.js";
+import { explain } from "../problems.js";
 import { present } from "../shell.js";
 import { change, state } from "../state.js";
-import { t } from "../language.js";
 import { syncBriefly } from "../sync.js";
 
 const isTied = (d) => d.escrow > 0 && (d.held || d.lost);
@@ -29,7 +30,7 @@ export function funds() {
   const body = [
     shares({ here: state.remaining, ...elsewhere() }),
     tied.length > 0 && section(t.funds.shares.held, list(tied.map((d) => deviceRow(d, whyTied(d)))), waysBack(state.tiedUp)),
-    list([carryRow()]),
+    !state.receiveOnly && list([carryRow()]),
     others.length > 0 && section(t.funds.shares.others, list(others.map((d) => deviceRow(d, until(d))))),
     unconfirmed.length > 0 && section(t.funds.unconfirmed, list(unconfirmed)),
     section(t.funds.account,
@@ -55,11 +56,11 @@ function shares(amounts) {
 
 const whyTied = ({ lost, expires }) => (lost ? t.funds.lost : t.funds.away(deadline(expires)));
 
-function waysBack({ advance, from, bound }) {
+function waysBack({ amount, advance, from }) {
   const words = t.funds.waysBack;
   const lends = from > state.funds.time ? words.later(money(advance), deadline(from)) : words.now(money(advance));
-  const bounds = { cap: words.cap(money(state.funds.advance_cap)), reserve: advance > 0 ? words.reserveLow : words.reserveEmpty };
-  return [words.returns, advance > 0 && lends, bounds[bound]].map((text) => text && h("p.small", {}, text));
+  const rest = amount - advance - state.funds.advanced;
+  return [words.returns, advance > 0 && lends, rest > 0 && words.rest(money(rest))].map((text) => text && h("p.small", {}, text));
 }
 
 const carrying = () => (state.want === null ? t.carry.automatic : t.carry.setTo(money(state.want)));
@@ -74,7 +75,7 @@ export function carry() {
     present(carried, (await syncBriefly()) ?? { later: true });
   };
   const hint = t.carry.hint(money(state.remaining), money(state.funds?.free ?? 0));
-  const value = state.want > 0 && (state.want / 100).toFixed(2);
+  const value = state.want > 0 && typed(state.want);
   return {
     title: t.carry.title,
     back: "funds",
@@ -93,7 +94,7 @@ function carried({ short, later }) {
     body: [
       h("div.card", {}, verdict(...look, later ? t.carry.still : t.carry.now, h("p.figure", {}, money(state.remaining)))),
       later && notice("warn", t.carry.later),
-      short && notice("warn", state.stopped ? t.warnings.stopped[state.stopped] : t.carry.short),
+      short && notice("warn", state.stopped ? explain(state.stopped) : t.carry.short),
       h("p.soft.centred", {}, carrying()),
       link("home", ".primary", t.done),
     ],

@@ -4,11 +4,12 @@ import { call } from "../../common/core.js";
 import { download, fill, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { facts, field, link, list, notice, section } from "../../common/widgets.js";
-import { dated, explain, heading, money, time } from "../format.js";
+import { dated, heading, money, time } from "../format.js";
+import { t } from "../language.js";
 import { codeCard, failure, form, knownName, paymentRow, paymentTitle, signedAmount, statusChip } from "../parts.js";
+import { doubtOf, explain } from "../problems.js";
 import { go, lastList, present } from "../shell.js";
 import { change, onChange, state } from "../state.js";
-import { t } from "../language.js";
 
 const pageRows = 50;
 
@@ -92,8 +93,8 @@ function details(p, signal, watch) {
 }
 
 function statusNotice({ status, incoming, reason }) {
-  if (status === "refused") return notice("bad", reason === "bounced" && !incoming ? t.payment.bounced : explain(reason));
-  if (status === "pending") return notice("warn", `${t.receive.doubts[reason]} ${t.receive.pendingDetail}`);
+  if (status === "refused") return notice("bad", explain(reason));
+  if (status === "pending") return notice("warn", t.problems[doubtOf(reason)]);
   if (status === "confirmed") return notice("good", t.payment.confirmed);
   return notice("info", incoming ? t.receive.whatNext : t.payment.saved);
 }

@@ -3,15 +3,15 @@
 import { h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { chip, link, list, notice, section } from "../../common/widgets.js";
-import { dayMs, deadline, explain, money } from "../format.js";
-import { useUpdate } from "../offline.js";
-import { badNews, brand, form, paymentRow } from "../parts.js";
-import { change, state } from "../state.js";
+import { dayMs, deadline, money } from "../format.js";
 import { t } from "../language.js";
+import { useUpdate } from "../offline.js";
+import { badNews, brand, paymentRow } from "../parts.js";
+import { explain } from "../problems.js";
+import { state } from "../state.js";
 import { sync } from "../sync.js";
 import { elsewhere } from "./funds.js";
 import { installNotice } from "./install.js";
-import { makeMain } from "./settings.js";
 
 const warnDaysBefore = 4;
 const linkLooks = { idle: ["good", "check"], syncing: ["info", "sync"], offline: ["info", "offline"], busy: ["info", "sync"], silent: ["warn", "alert"], failed: ["warn", "alert"] };
@@ -29,7 +29,6 @@ export function home() {
       purse(),
       actions(),
       warnings(),
-      state.offerMain && offerMain(),
       section(t.home.recent, recent.length ? list(recent) : h("p.card.soft", {}, t.history.empty)),
     ],
   };
@@ -65,37 +64,28 @@ function purse() {
   );
 }
 
+/** Where there is a warning, that says it. */
 function whyEmpty() {
-  if (state.expired) return t.home.expired;
-  if (state.stopped) return t.home.stopped;
+  if (state.expired || state.stopped || state.want === 0) return undefined;
   if (!state.funds || state.funds.free > 0 || state.unconfirmed > 0) return t.home.notSynced;
-  const shareable = state.funds.devices.some((d) => d.device !== state.device && d.escrow > 0 && !d.held && !d.lost);
-  return shareable ? t.home.onOthers : t.home.noCredit;
-}
-
-function offerMain() {
-  return h("section.card.stack.tight", {},
-    h("p", {}, t.main.offer),
-    makeMain(state.device, "home"),
-    form({ label: t.main.decline, style: ".plain", submit: () => change("declineMain") }),
-  );
+  const { others, held } = elsewhere();
+  return others + held > 0 ? t.home.elsewhere : t.home.atLimit;
 }
 
 function warnings() {
   const newlyTied = state.tiedUp.amount > 0 && state.tiedUp.from > state.funds.time;
   const expiring = state.remaining > 0 && daysLeft() < warnDaysBefore;
   const owed = state.funds?.devices.reduce((sum, device) => sum + (device.owed ?? 0), 0);
+  const stuck = state.stopped || (state.link === "failed" && state.syncError);
   return [
     badNews(),
-    state.expired && notice("bad", t.warnings.expired),
-    state.mayHaveExpired && notice("warn", t.warnings.mayHaveExpired),
-    state.clockSlow && notice("warn", t.warnings.clockSlow),
-    expiring && notice("warn", t.warnings.expiring(daysLeft())),
-    state.stopped && notice("warn", t.warnings.stopped[state.stopped]),
-    owed > 0 && notice("warn", t.warnings.owed(money(owed))),
-    newlyTied && notice("info", t.warnings.tiedUp(money(state.tiedUp.amount)), " ", h("a", { href: "#funds" }, t.warnings.tiedUpLink)),
-    state.link === "failed" && state.syncError !== state.stopped && notice("warn", explain(state.syncError)),
+    state.expired && !state.stopped && notice("bad", t.problems.expired),
+    (state.mayHaveExpired || state.clockSlow) && notice("warn", t.problems.clock),
+    expiring && notice("warn", t.problems.expiring(daysLeft())),
+    stuck && notice("warn", explain(stuck)),
+    owed > 0 && notice("warn", t.problems.owed(money(owed))),
+    newlyTied && notice("info", t.problems.tiedUp(money(state.tiedUp.amount)), " ", h("a", { href: "#funds" }, t.funds.link)),
     installNotice(),
-    state.updateReady && notice("info", t.warnings.update, " ", h("button", { onclick: useUpdate }, t.warnings.updateNow)),
+    state.updateReady && notice("info", t.news.update, " ", h("button", { onclick: useUpdate }, t.news.updateNow)),
   ];
 }

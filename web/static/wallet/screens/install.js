@@ -50,7 +50,7 @@ export const installFirst = (screen) => (argument, signal) => {
 /** The first screen offers it until the first payment, and for as long as the browser may erase the wallet. */
 export function installNotice() {
   const button = h("a", { href: "#install" }, t.install.link);
-  if (state.storageAtRisk) return notice("warn", t.install.atRisk, " ", button);
+  if (state.storageAtRisk) return notice("warn", t.problems.mayBeErased, " ", button);
   return state.installable && !state.payments.length && notice("info", t.install.invite, " ", button);
 }
 

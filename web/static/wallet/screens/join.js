@@ -4,13 +4,14 @@ import { call } from "../../common/core.js";
 import { fill, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { choices, field, link, notice } from "../../common/widgets.js";
-import { explain, money } from "../format.js";
+import { money } from "../format.js";
+import { language, languages, t } from "../language.js";
 import { askToKeepData } from "../offline.js";
 import { brand, code, deviceName, form, lastUsed, signalChoice, verdict } from "../parts.js";
+import { explain } from "../problems.js";
 import { scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
 import { change, startOver, state } from "../state.js";
-import { language, languages, t } from "../language.js";
 import { sync, syncSoon } from "../sync.js";
 import { installFirst } from "./install.js";
 

@@ -2,14 +2,15 @@
 
 import { call } from "../../common/core.js";
 import { fill, h } from "../../common/dom.js";
-import { facts, field, link, list, notice, row, section } from "../../common/widgets.js";
 import { icon } from "../../common/icons.js";
-import { explain, moment, money, typed } from "../format.js";
-import { amountField, deviceRow, form, knownName, nameOf } from "../parts.js";
+import { facts, field, link, list, notice, row, section } from "../../common/widgets.js";
+import { moment, money, typed } from "../format.js";
+import { t } from "../language.js";
+import { amountField, attestedName, deviceName, deviceRow, failure, form, knownName, nameOf } from "../parts.js";
+import { explain } from "../problems.js";
 import { scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
 import { change, state } from "../state.js";
-import { t } from "../language.js";
 import { syncSoon } from "../sync.js";
 import { aboutPayment } from "./history.js";
 
@@ -31,7 +32,7 @@ function paidAlready(draft) {
   return {
     title: t.pay.title,
     back: "pay",
-    body: [payee(draft), notice("warn", explain("already_paid")), link("history", ".primary", t.pay.seePayment)],
+    body: [payee(draft), notice("warn", t.problems.alreadyPaid), link("history", ".primary", t.pay.seePayment)],
   };
 }
 
@@ -42,8 +43,6 @@ function recentPayees() {
     return row({ address: `payTo/${account}`, badge: icon("out"), title, detail: title !== account && account });
   });
 }
-
-const attestedName = (account) => state.payments.find((p) => p.other === account)?.name;
 
 export const payTo = (account) => details({ account: account || undefined });
 
@@ -84,7 +83,7 @@ function confirm(draft, signal) {
   const choice = h("div.stack", { "aria-live": "polite" }, fits ? payButton(draft) : notice("info", t.gap.fetching(money(state.remaining))));
   if (!fits) {
     change("prepare", draft)
-      .then((gap) => (gap.signal && gap.free >= gap.missing && !draft.tried ? payButton(draft) : doesNotFit(draft, gap)), (error) => notice("bad", explain(error.code)))
+      .then((gap) => (gap.signal && gap.free >= gap.missing && !draft.tried ? payButton(draft) : doesNotFit(draft, gap)), failure)
       .then((body) => signal.aborted || fill(choice, body));
   }
   return {
@@ -118,16 +117,25 @@ function payButton(draft, label = t.pay.confirm(money(draft.amount)), style) {
   ];
 }
 
-/** What does fit, where the rest is, and paying a part. */
-function doesNotFit(draft, { expired, signal, fits, missing, free, tied_up: tiedUp, others, as_of: asOf, offerMain }) {
+function whyNot(draft, { expired, signal, fits, missing, free, others }) {
+  if (state.stopped) return explain(state.stopped);
+  if (expired && !signal) return t.problems.expired;
+  const cap = state.funds?.devices.find((d) => d.device === state.device)?.cap;
+  if (cap < draft.amount) return t.problems.overLimit(money(Math.max(fits, cap)));
+  if (free >= missing) return t.problems.needsSignal(money(fits), money(missing));
+  return others.length > 0 ? t.problems.onOtherDevice(money(signal ? fits + free : fits), deviceName(others[0])) : t.problems.overLimit(money(fits + free));
+}
+
+/** Why it does not fit, where the rest is, and paying a part. */
+function doesNotFit(draft, gap) {
+  const { signal, fits, free, tied_up: tiedUp, others, as_of: asOf, offerMain } = gap;
   const elsewhere = [
-    ...others.map((d) => deviceRow(d, d.escrow >= draft.amount ? t.gap.paysAll : fits > 0 && d.escrow >= missing && t.gap.paysRest)),
+    ...others.map((d) => deviceRow(d)),
     free > 0 && row({ badge: icon("sync"), title: t.funds.shares.free, end: h("span.figure", {}, money(free)) }),
     tiedUp > 0 && row({ address: "funds", badge: icon("clock"), title: t.funds.shares.held, end: h("span.figure", {}, money(tiedUp)) }),
   ];
-  const short = expired ? explain("grant_expired") : t.gap.short(money(fits), money(missing));
   return [
-    notice("warn", h("strong", {}, signal ? t.gap.withSignal : t.gap.noSignal), " ", short),
+    notice("warn", whyNot(draft, gap)),
     elsewhere.some(Boolean) && section(t.gap.elsewhere, list(elsewhere), h("p.small.soft", {}, t.funds.asOf(moment(asOf)))),
     // A part has no default amount: two devices that each paid what fits could overpay the bill.
     (fits > 0 || (signal && free > 0)) && h("button.button.primary", { onclick: () => present(details, { ...draft, most: draft.most || draft.amount }) }, t.gap.payPart),

@@ -5,9 +5,10 @@ import { h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { link, notice } from "../../common/widgets.js";
 import { chime, readyToChime } from "../chime.js";
-import { explain, moment, money } from "../format.js";
+import { moment, money } from "../format.js";
 import { t } from "../language.js";
 import { codeCard, nameOf, verdict } from "../parts.js";
+import { doubtOf, explain, problemOf } from "../problems.js";
 import { scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
 import { change, onChange, state } from "../state.js";
@@ -15,9 +16,6 @@ import { sync, syncSoon } from "../sync.js";
 
 const askEveryMs = 2000;
 const askForMs = 3 * 60 * 1000; // a request that is left on the screen is then found by the routine sync
-
-// Only these show that a receipt is no payment. After any other failure, the payer may well have been charged.
-const proofsOfNoPayment = ["bad_receipt", "bad_signature", "bad_proof", "receipt_over_grant", "wrong_payee", "payer_barred", "forked", "bad_tail", "bounced", "forged", "unknown_device"];
 
 /** The camera is on while the request shows, so that the stallholder has only to turn the phone. */
 export function showRequest(request, signal) {
@@ -39,8 +37,11 @@ async function noticePayment(request, signal) {
   const answers = () => state.payments.filter((p) => p.incoming && p.request === request.reference);
   const earlier = answers().map((p) => p.id);
   onChange(() => {
-    const p = answers().find((p) => p.status === "confirmed" && !earlier.includes(p.id) && p.amount >= request.amount);
-    if (p) present(kept, { ...p, from: p.other, confirmed: true, request });
+    const parts = answers().filter((p) => p.status === "confirmed" && !earlier.includes(p.id));
+    const amount = parts.reduce((sum, p) => sum + p.amount, 0);
+    if (!parts.length || amount < request.amount) return;
+    present(kept, { ...parts[0], amount, from: parts[0].other, confirmed: true, request });
+    call("counted", { ids: parts.map((p) => p.id) }).catch(reportError);
   }, signal);
   for (const end = Date.now() + askForMs; Date.now() < end; ) {
     await new Promise((resolve) => setTimeout(resolve, askEveryMs));
@@ -82,36 +83,44 @@ const nextCustomer = (request, style = ".primary") =>
   h(`button.button${style}`, { onclick: () => go(request ? "getPaid" : "scanReceipt") }, t.receive.nextCustomer);
 
 function kept(received, signal) {
-  const { id, amount, from, name, time, pending, unasked, needsPayer, confirmed, request } = received;
-  const isConfirmed = () => state.payments.some((p) => p.id === id && p.status === "confirmed");
-  if (pending === "outside_terms") onChange(() => isConfirmed() && present(kept, { ...received, pending: undefined, confirmed: true }), signal);
-  const doubt = pending ? t.receive.pending : unasked && t.receive.unasked;
-  const look = doubt ? ["warn", "alert", doubt] : ["good", "check", t.receive.goodDetail];
+  const { amount, from, name, time, pending, unasked, needsPayer, confirmed, request } = received;
+  const doubt = (pending || needsPayer) && doubtOf(pending);
+  // Being confirmed does not show that a receipt is new, unless it answers the request that was just made.
+  const settles = doubt === "yourTerms" || (doubt === "cannotCheck" && request && !unasked);
+  if (settles) whenConfirmed(received, () => present(kept, { ...received, pending: "", needsPayer: false, confirmed: true }), signal);
+  const warning = doubt ? t.receive.pending : unasked && t.receive.unasked;
+  const look = warning ? ["warn", "alert", warning] : ["good", "check", t.receive.goodDetail];
   const detail = `${t.receive.from(nameOf(from, name))} · ${moment(time)}`;
   return {
     title: t.till.title,
     body: [
-      outcome(...look, h(pending ? "p.figure" : "p.figure.incoming", {}, money(amount, "+")), h("p.soft", {}, detail)),
-      pending && notice("warn", `${t.receive.doubts[pending]} ${t.receive.pendingDetail}`),
-      unasked && notice("warn", t.receive.unaskedDetail),
-      needsPayer ? notice("warn", t.receive.needsPayer) : !pending && notice("info", confirmed ? t.payment.confirmed : t.receive.whatNext),
+      outcome(...look, h(doubt ? "p.figure" : "p.figure.incoming", {}, money(amount, "+")), h("p.soft", {}, detail)),
+      doubt && notice("warn", t.problems[doubt]),
+      unasked && notice("warn", t.problems.unasked),
+      !warning && notice("info", confirmed ? t.payment.confirmed : t.receive.whatNext),
       nextCustomer(request),
       link("home", ".plain", t.done),
     ],
   };
 }
 
+/** A forged receipt can borrow a real payment's number, so the rest must match too. */
+function whenConfirmed({ id, amount, time, request }, act, signal) {
+  const isIt = (p) => p.id === id && p.amount === amount && p.time === time && (!request || p.request === request.reference);
+  onChange(() => state.payments.some((p) => isIt(p) && p.status === "confirmed") && act(), signal);
+}
+
 /** The sum of a request's parts so far, and the request for the rest. */
 function inParts({ request, amount, pending: why, needsPayer, parts: { asked, paid, pending, due, parts, next } }) {
   const words = t.receive.parts;
-  const look = due > 0 ? ["warn", "clock", words.due] : pending > 0 ? ["warn", "alert", t.receive.pending] : ["good", "check", words.full];
+  const doubtful = pending > 0 || why || needsPayer;
+  const look = due > 0 ? ["warn", "clock", words.due] : doubtful ? ["warn", "alert", t.receive.pending] : ["good", "check", words.full];
   return {
     title: t.till.title,
     body: [
       outcome(...look, h("p.figure", {}, money(due || paid + pending)), h("p.soft", {}, words.sum(money(amount), money(paid), money(asked), parts))),
-      paid > asked && notice("warn", words.tooMuch(money(paid - asked))),
-      pending > 0 && notice("warn", [words.pending(money(pending)), t.receive.doubts[why], t.receive.pendingDetail].filter(Boolean).join(" ")),
-      needsPayer && notice("warn", t.receive.needsPayer),
+      paid > asked && notice("warn", t.problems.overpaid(money(paid - asked))),
+      doubtful && notice("warn", pending > 0 && `${words.pending(money(pending))} `, t.problems[doubtOf(why)]),
       due > 0 && h("button.button.primary", { onclick: () => present(showRequest, next) }, words.askRest),
       nextCustomer(request, due > 0 ? "" : ".primary"),
       link("home", ".plain", t.done),
@@ -120,9 +129,10 @@ function inParts({ request, amount, pending: why, needsPayer, parts: { asked, pa
 }
 
 function bad({ request, code }) {
-  let look = ["warn", "alert", t.receive.unreadDetail];
-  if (code === "already_received") look = ["bad", "cross", t.receive.repeated];
-  if (proofsOfNoPayment.includes(code)) look = ["bad", "cross", t.receive.badDetail];
+  const problem = problemOf(code);
+  // Only these show that a receipt is no payment. After any other failure, the payer may well have been charged.
+  const refusal = { repeated: t.receive.repeated, cheat: t.receive.badDetail, wrongPayee: t.receive.badDetail, bounced: t.receive.badDetail }[problem];
+  const look = refusal ? ["bad", "cross", refusal] : ["warn", "alert", t.receive.unreadDetail];
   return {
     title: t.till.title,
     body: [

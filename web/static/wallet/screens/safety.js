@@ -3,11 +3,11 @@
 import { h } from "../../common/dom.js";
 import { notice } from "../../common/widgets.js";
 import { money } from "../format.js";
+import { t } from "../language.js";
 import { badNews, brand, codeCard, deviceName, form, verdict } from "../parts.js";
 import { scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
 import { change, startOver, state } from "../state.js";
-import { t } from "../language.js";
 import { syncSoon } from "../sync.js";
 import { settings } from "./settings.js";
 
@@ -51,7 +51,7 @@ export function reportLost(id) {
   return {
     title: t.lost.title,
     back: "settings",
-    body: [paragraphs(t.lost.what(deviceName(device), money(device.escrow))), device.given_back > 0 && h("p", {}, t.lost.givenBack(money(device.given_back))), h("button.button.danger", { onclick: next }, t.lost.next)],
+    body: [paragraphs(t.lost.what(deviceName(device), money(device.escrow + (device.given_back ?? 0)))), h("button.button.danger", { onclick: next }, t.lost.next)],
   };
 }
 

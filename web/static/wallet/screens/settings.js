@@ -3,11 +3,12 @@
 import { h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { choices, facts, link, list, notice, row, section } from "../../common/widgets.js";
-import { explain, moment, money } from "../format.js";
+import { moment, money } from "../format.js";
+import { chooseLanguage, language, languages, t } from "../language.js";
 import { brand, deviceName, form, lastUsed, signalChoice } from "../parts.js";
+import { explain } from "../problems.js";
 import { go } from "../shell.js";
 import { change, state } from "../state.js";
-import { chooseLanguage, language, languages, t } from "../language.js";
 import { syncBriefly, syncSoon } from "../sync.js";
 import { carryRow } from "./funds.js";
 

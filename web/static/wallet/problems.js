@@ -1,0 +1,56 @@
+// The Go program names some eighty refusals, and its own messages are for operators. A member needs
+// only the cause and the remedy, which many refusals share. The words are under `problems` in each language.
+
+import { t } from "./language.js";
+
+const refusals = {
+  expired: ["grant_expired"],
+  clock: ["order_expired"],
+  paused: ["paused"],
+  suspended: ["suspended"],
+  lost: ["lost"],
+  copy: ["restored_copy"],
+  records: ["stranded", "barred", "rolled_back", "ahead", "corrupt_log"],
+
+  badAmount: ["bad_amount"],
+  tooMuch: ["over_request", "over_refund"],
+  badAccount: ["bad_account_number", "unknown_account", "own_account"],
+  badText: ["too_large", "malformed"],
+  notRequest: ["bad_invoice", "wrong_ledger"],
+  alreadyPaid: ["already_paid"],
+  theirTerms: ["outside_terms"],
+  bounced: ["bounced"],
+  noReceipt: ["no_receipt", "already_confirmed"],
+
+  notReceipt: ["not_a_receipt", "unreadable_receipt"],
+  cheat: ["bad_receipt", "bad_signature", "bad_proof", "receipt_over_grant", "payer_barred", "forked", "bad_tail", "forged", "unknown_device"],
+  wrongPayee: ["wrong_payee"],
+  repeated: ["already_received"],
+
+  wrongWords: ["bad_recovery_key"],
+  oldPaper: ["invitation_void", "not_allowed"],
+  fiveDevices: ["too_many_devices"],
+  stillArriving: ["receipts_waiting"],
+  wrongSecret: ["wrong_secret", "secrets_differ"],
+  noPasskey: ["no_passkey"],
+  tooOften: ["too_many_tries", "too_many_orders"],
+
+  unreachable: ["unavailable", "busy"],
+  notSaved: ["not_saved"],
+  noCode: ["no_code"],
+};
+
+/** Why a receipt is kept but not called good, where it is not simply that this device cannot check it. */
+const doubts = { maybeRepeated: ["wrong_till", "restored_copy"], payerLost: ["payer_lost"], yourTerms: ["outside_terms"] };
+
+const nameIn = (table, code) => Object.keys(table).find((name) => table[name].includes(code));
+
+export const problemOf = (code) => nameIn(refusals, code) ?? "other";
+
+export const doubtOf = (code) => nameIn(doubts, code) ?? "cannotCheck";
+
+/** The problems that need a steward quote the code. */
+export function explain(code) {
+  const words = t.problems[problemOf(code)];
+  return typeof words === "function" ? words(code) : words;
+}
