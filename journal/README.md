@@ -26,7 +26,7 @@ wrong on the way. Its figures belong to the commit and the machine that it names
 | [One signature for a log](one-signature-log.md) | Sign the head of a hash chain, and not each spend. |
 | [The device's clock](device-clock.md) | A grant's age is the least that the clock's readings allow, so putting it right costs nothing. |
 | [How a sync travels](transport.md) | HTTPS over TCP, and nothing else. QUIC halved the wait of the Go client, but let a stranger kill a node, and did nothing for the wallet. |
-| [Hedging](hedging.md) | Ask one node, and another after a wait that allows for a slow link. |
+| [Hedging](hedging.md) | Race connections, and upload to the first node that shakes hands. Copies go only to nodes that have room. |
 | [The wallet](wallet.md) | Run the same Go code in the browser, within 2.5 MB. |
 | [Keys](keys.md) | Encrypt the records from the first, and seal their key to the lock and to the recovery sheet. An invitation can give one order. |
 | [The command line and the console](command-line.md) | An import can be repeated; orders travel between stewards as files. |

@@ -20,8 +20,8 @@ that has QUIC is 84d5379. This page first says why it went, and then keeps the a
 | The wallet in Chromium, from cold, on a 300 ms link: refilled | 1,348 ms | 1,338 ms |
 | A node's CPU for a connection, at 3,300 a second | 732 µs | 343 µs |
 
-The Go client pays two more round trips, so the headline doubles. It is now a figure that a member's wallet can get. The third row is the fault of
-[our hedging](hedging.md), and not of TCP: the first version took 1.8 s and 0.9 KB there.
+The Go client pays two more round trips, so the headline doubles. It is now a figure that a member's wallet can get. The third row's TCP was
+a fallback from QUIC. With QUIC gone it took [1.8 s and 1.0 KB](hedging.md), as in the first version.
 
 We could have kept QUIC behind a patched copy of the library. That would have left two transports, two doors and two sets of bounds, for a client that members
 do not use. Tickets, doubled packets and the hand-written HTTP client went with it. CometBFT still links the library, but nothing of ours listens on UDP.
