@@ -150,7 +150,7 @@ func TestAnExpiredGrantIsRefusedAndThenRenewedWithNothingLost(t *testing.T) {
 	ada.See("Find signal today")
 	ada.Inspect("expiring")
 
-	ada.See("too long to pay")
+	ada.See("too long to pay", "337.00") // all that is not on the tablet is there again with signal
 	ada.Inspect("expired")
 	ada.draft(payee, "1.00", "")
 	ada.See("without signal for too long")

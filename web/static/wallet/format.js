@@ -17,7 +17,7 @@ export const typed = (minor) => (minor / 100).toFixed(2).replace(".", decimalMar
 /** When a day starts here: 0 is today, and -1 yesterday. */
 export const midnight = (days) => new Date().setHours(24 * days, 0, 0, 0);
 
-export const day = dates({ weekday: "short", day: "numeric", month: "long" });
+export const day = dates({ weekday: "long", day: "numeric", month: "long" });
 export const time = dates({ hour: "numeric", minute: "2-digit" });
 export const moment = dates({ day: "numeric", month: "short", hour: "numeric", minute: "2-digit" });
 

@@ -14,10 +14,13 @@ import { syncBriefly } from "../sync.js";
 const isTied = (d) => d.escrow > 0 && (d.held || d.lost);
 const isOther = (d) => d.escrow > 0 && !isTied(d) && d.device !== state.device;
 
-/** The account's credit that this device cannot spend with no signal, as of the last sync. */
+/** The account's credit that this device cannot spend with no signal. With what it can, that makes the balance plus the limit. */
 export function elsewhere() {
   const others = (state.funds?.devices ?? []).filter(isOther).reduce((sum, d) => sum + d.escrow, 0);
-  return { others, free: state.funds?.free ?? 0, held: state.tiedUp.amount };
+  const held = state.tiedUp.amount;
+  // The last view's own figure would miss a top-up since then, and this device's credit once it has expired.
+  const free = state.balance + (state.funds?.limit ?? 0) - state.remaining - others - held;
+  return { others, free: state.stopped || state.receiveOnly ? 0 : Math.max(0, free), held };
 }
 
 export function funds() {
@@ -43,7 +46,7 @@ export function funds() {
 }
 
 function shares(amounts) {
-  const parts = Object.entries(amounts).filter(([name, amount]) => amount > 0 || name === "here" || name === "free");
+  const parts = Object.entries(amounts).filter(([name, amount]) => amount > 0 || name === "here");
   const bar = parts.filter(([, amount]) => amount > 0).map(([name, amount]) => {
     const piece = h(`span.share-${name}`);
     piece.style.flexGrow = amount;
