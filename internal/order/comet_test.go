@@ -12,6 +12,8 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/peer"
 )
 
 // chatterAtAStoppingEngine gives an engine, which has just been told to stop, more steps of a peer's than its
@@ -61,6 +63,7 @@ func TestCometBFTStillNeedsNoteStep(t *testing.T) {
 }
 
 // A puppetShow is one engine of four, locked on its own proposal. The test casts the votes of the other three.
+// Node 1 runs too, but the two hear no gossip from each other.
 type puppetShow struct {
 	*node
 	others *ventriloquist
@@ -69,14 +72,19 @@ type puppetShow struct {
 	block  types.BlockID
 }
 
-func lockOneEngine(t *testing.T, stockLocks bool) *puppetShow {
+func lockOneEngine(t *testing.T, stock bool) *puppetShow {
 	c := newCommittee(t, 4)
 	s := &puppetShow{node: c.nodes[0], others: &ventriloquist{node: c.nodes[3], listeners: c.nodes[:1]}}
-	s.stockLocks, s.others.lies = stockLocks, true
+	s.stock, s.others.lies = stock, true
 	start(c.nodes[:3]...)
 	order(c.nodes[:3]...)
-	stop(c.nodes[1:3]...)
-	s.height = s.roundState().Height
+	stop(c.nodes[2])
+	s.setIntercept(silence)
+	c.nodes[1].setIntercept(silence)
+	c.await("both are at one height", func() bool {
+		s.height = s.roundState().Height
+		return s.height == c.nodes[1].roundState().Height
+	})
 	// After the first lap no proposer is passed over, so the engine waits in each round that it is taken to.
 	for s.round < 3 || s.engine.voter.Load().pacer.proposer(s.height, s.round) != s.id() {
 		s.endRound(s.round)
@@ -90,10 +98,17 @@ func lockOneEngine(t *testing.T, stockLocks bool) *puppetShow {
 	return s
 }
 
+func silence(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
+	if !isGossip(topic) || len(message) == 0 { // An empty one opens a session.
+		return message, 0
+	}
+	return nil, 0
+}
+
 // votes has one of the other nodes vote for each choice.
 func (s *puppetShow) votes(kind cmtproto.SignedMsgType, round int32, choices ...types.BlockID) (envelopes [][]byte) {
 	for i, choice := range choices {
-		envelopes = append(envelopes, (&ventriloquist{node: s.nodes[1+i]}).vote(kind, s.height, round, choice))
+		envelopes = append(envelopes, (&ventriloquist{node: s.nodes[3-i]}).vote(kind, s.height, round, choice))
 	}
 	return envelopes
 }
@@ -103,7 +118,7 @@ func (s *puppetShow) endRound(round int32) {
 	s.await("the round is over", func() bool { return s.roundState().Round > round })
 }
 
-// Each case reports whether the engine's lock has kept up with the votes.
+// Each case reports whether the engine has done with its lock what the votes call for.
 var lockCases = map[string]func(s *puppetShow) bool{
 	"released": func(s *puppetShow) bool {
 		none, other := types.BlockID{}, types.BlockID{Hash: make([]byte, 32), PartSetHeader: s.block.PartSetHeader}
@@ -119,6 +134,28 @@ var lockCases = map[string]func(s *puppetShow) bool{
 		s.await("it is locked again", func() bool { return s.roundState().LockedRound == s.round+1 })
 		return s.roundState().ValidRound == s.round+1
 	},
+	"offered": func(s *puppetShow) bool {
+		lacking := s.nodes[1]
+		var own *types.Vote
+		s.await("it has counted its precommit", func() bool {
+			own = s.roundState().Votes.Precommits(s.round).GetByAddress(cometAddress(s.config.Key))
+			return own != nil
+		})
+		(&ventriloquist{node: s.nodes[3], listeners: s.nodes[1:2]}).say(append(s.votes(cmtproto.PrecommitType, s.round, s.block, s.block),
+			encodeEnvelope(consensus.VoteChannel, &cmtcons.Vote{Vote: own.ToProto()}))...)
+		s.await("the other engine waits for the block", func() bool { return lacking.roundState().Step == cstypes.RoundStepCommit })
+		s.endRound(s.round)
+		s.setIntercept(nil)
+		lacking.setIntercept(nil)
+		s.engine.voter.Load().switchboard.each(func(s *session) { s.link.Close() })
+		decided := func() bool { return lacking.roundState().Height > s.height }
+		if s.stock {
+			time.Sleep(3 * checkEvery)
+		} else {
+			s.await("it has the block", decided)
+		}
+		return decided()
+	},
 }
 
 func TestALockKeepsUpWithTheVotes(t *testing.T) {
@@ -127,10 +164,10 @@ func TestALockKeepsUpWithTheVotes(t *testing.T) {
 	}
 }
 
-func TestCometBFTStillNeedsReviewLock(t *testing.T) {
+func TestCometBFTStillNeedsHelpWithLocks(t *testing.T) {
 	for name, keptUp := range lockCases {
 		t.Run(name, func(t *testing.T) {
-			require.False(t, keptUp(lockOneEngine(t, true)), "CometBFT now does this itself: delete that part of reviewLock, and this case")
+			require.False(t, keptUp(lockOneEngine(t, true)), "CometBFT now does this itself: delete that part of comet.go, and this case")
 		})
 	}
 }

@@ -39,12 +39,12 @@ type committee struct {
 // A node stands in for the rest of a tallyline-node: its archive is only a height.
 type node struct {
 	*committee
-	config     Config
-	limits     windowLimits
-	fs         disk.FS
-	lies       bool
-	stockLocks bool
-	intercept  func(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration)
+	config    Config
+	limits    windowLimits
+	fs        disk.FS
+	lies      bool
+	stock     bool
+	intercept func(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration)
 
 	archived, epoch uint64 // under committee.mu
 	engine          *Engine
@@ -166,7 +166,7 @@ func start(nodes ...*node) {
 		n.config.Chain, n.epoch = n.chain, n.chain.Epoch
 		n.mu.Unlock()
 		engine, done, finished := New(n.config), make(chan error, 1), make(chan struct{})
-		engine.limits, engine.fs, engine.stockLocks = n.limits, n.fs, n.stockLocks
+		engine.limits, engine.fs, engine.stock = n.limits, n.fs, n.stock
 		ctx, cancel := context.WithCancel(context.Background())
 		n.engine, n.done, n.stop = engine, done, func() { cancel(); <-finished }
 		go func() {

@@ -27,7 +27,7 @@ type Engine struct {
 	limits   windowLimits
 	fs       disk.FS // for the window and the last vote
 
-	stockLocks bool // a test runs CometBFT without reviewLock
+	stock bool // a test runs CometBFT without reviewLock and offerLockedBlock
 }
 
 // New makes an engine, without touching the disk or the network.

@@ -18,7 +18,7 @@ const checkEvery = 2 * time.Second
 // followed separately, so a liar can waste only its own turn.
 func (v *voter) follow(ctx context.Context, id peer.ID, ahead signal) {
 	for ahead.waitAtMost(ctx, checkEvery) {
-		if s := v.switchboard.session(id); s != nil {
+		if s := v.switchboard.session(id); s != nil && !v.stock {
 			offerLockedBlock(v.consensus, s)
 		}
 		if v.level(id) {

@@ -100,7 +100,7 @@ func (v *voter) resume(signer *signer) {
 		return signer.repeatLast(v.genesis.ChainID, v.genesis.Validators, height)
 	}
 	signer.prepare = func(at position) error {
-		if !v.stockLocks {
+		if !v.stock {
 			reviewLock(v.consensus)
 		}
 		err := rounds.save(at, own(at.Height))
