@@ -88,11 +88,14 @@ order for one that had been carried out, and waited for its blocks until the tes
 | The draft goes back by itself to the epoch that the archives reach | It has only the nodes' word for that. |
 | Any handover that accepts a loss outranks its rival | Five retired keys could then take back every device. |
 | The same, if it carries the stewards' signatures | It lengthens the handover, and an order that was signed and never used would serve those keys as well. |
-| **For nodes, the order names the handover to give up. For devices, an accepted loss outranks a rival if f+1 of its signers are in the newest committee that they know** | Chosen. No format changes. One of those signers is honest, and signs only on the stewards' order; more than f of them could do worse already. |
+| **For nodes, the order names the handover to give up. For devices, an accepted loss outranks a rival if f+1 of its signers are in the newest committee that they know** | Chosen at first. No format changes. One of those signers is honest, and signs only on the stewards' order; more than f of them could do worse already. |
 
 Our first version hung: a node refused a peer's handover, and then waited for that peer to have *more* news, which it never had once it too had gone back.
 
-A receipt from a lost epoch that leaves out its handovers cannot be told from a forgery, so after an accepted loss both are pending and unproven. A forger could already have that, by naming an epoch to come.
+**All of that has been deleted** (`8576dba`). It put a way back into the roster of every node, client and device, for a disaster that needs all seven disks rolled back across a change of
+committee. It was still incomplete: an order gave up only one handover, some devices could not go back, and a review found that the lost epoch's engine was taken for the next one's.
+It also made every forged receipt of a later epoch pending, once any loss had been accepted. Now a roster only moves forward, and a lost handover is
+[a clear stop](../docs/operations.md#if-a-handover-is-lost). Signing under the handover's hash stays, since it is what keeps a lost epoch from giving a wrong answer.
 
 ## What was tried
 
@@ -130,8 +133,5 @@ them got the next order first, no archive ever reached the next epoch. A node no
 - A device that rejoins with over 1,500 entries that its old grant does not cover never asks for the credit.
 - A rollback goes unproved once all but f of a certificate's signers have left. And two liars with the keys of nodes that have left could complete a certificate for a block that an honest node
   signed and a recovery left out. That would stop the committee until the stewards accept a loss, though there is none.
-- Nodes follow a lost handover until the stewards' order names it. One that does so cuts off the blocks for which it has no certificate, if they contradict the handover.
-- An order gives up one handover. If an epoch has two lost ones, a liar that kept both can hold up the recovery until it is cut off. It can come by a second if it shows the first in the middle of an accepted loss
-  that does not name it, since the nodes then clear that recovery away. This is read from the code.
-- A device cannot go back from a lost history that had itself accepted a loss, or whose last committee has no more than f of the new handover's signers.
+- A lost handover ends the ledger, and anyone who kept it can show it.
 - A payee's hand-in bars nobody, but does not stop the committee: the payee does not keep the payer's certificate.

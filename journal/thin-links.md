@@ -34,6 +34,7 @@ We built both. Our acknowledgements are not signed, since the prevote still says
 | 12 MB/s, 30 ms apart | 105 / 138 | 126 / 159 | **106 / 142** |
 
 Certifying costs a trip, and more CPU, because acknowledgements cannot wait to share a message. Trust costs a fetch of 64 KiB in ten seconds for each liar and proposer.
+[Trust has since gone.](halts.md#would-narwhals-rule-be-simpler)
 
 ## Availability is not enough
 

@@ -24,6 +24,7 @@ And with the ledger more than two heartbeats behind, only the nodes with slow cl
 
 - **A prevote carries the wall clock.** Only the precommits' times are ever used, so the field was free. We first meant to compare the times
   in all votes, but those follow the ledger: with the ledger ahead, every right clock would have been called slow.
+  Prevotes were [wrong too](halts.md#the-time-after-an-outage), and the time now has its own message.
 - **A precommit is dated no more than a second beyond what 2f+1 clocks have reached.** It now takes five wrong clocks to move the ledger ahead, and
   not three. Three slow ones can still hold it back, which is the harmless direction, since it can catch up.
 - **If the chain is ahead of that, its time runs on** from the last block, by the monotonic clock, at 99%. Half speed would make up a year in

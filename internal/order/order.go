@@ -9,10 +9,11 @@
 //	app.go       a node votes once it holds them too, and fetches any that it lacks (fetch.go)
 //	clock.go     a vote's time, from which the next block gets its own
 //	signer.go    each vote is on disk before it is signed
+//	pace.go      timeouts grow until a height is decided
 //	rounds.go    and so is the lock, and the votes that led to it
 //	deliver.go   a decided block is put together from the window, and handed to the node
 //
-// A starting node first finds its place (join.go), and one that falls behind follows its peers (follow.go).
+// comet.go works round faults in CometBFT. A starting node first finds its place (join.go), and one that falls behind follows its peers (follow.go).
 package order
 
 import (
