@@ -11,6 +11,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -50,6 +51,7 @@ type round struct {
 	own         *protocol.Certificate // this node's vote, once it is cast
 	ballots     map[int]*ballot       // the first vote from each node
 	certificate *protocol.Certificate
+	overdue     uint // how many calls of unanswered have found it without one
 }
 
 type ballot struct {
@@ -191,11 +193,17 @@ func (t *tally) best(height uint64) *protocol.Certificate {
 }
 
 // unanswered returns this node's newest votes, up to a height, that have not
-// become certificates.
+// become certificates. It leaves out more and more often those that have waited long, except the
+// newest. Otherwise reminders would fill a thin line just when a lagging node needs it to catch up.
 func (t *tally) unanswered(upTo uint64, limit int) (votes []*protocol.Certificate) {
+	const longestGap = 16
+	newest := true
 	for height := upTo; height > 0 && height+window >= t.height && len(votes) < limit; height-- {
 		if r := t.rounds[height]; r != nil && r.own != nil && r.certificate == nil {
-			votes = append(votes, r.own)
+			if r.overdue++; newest || bits.OnesCount(r.overdue) == 1 || r.overdue%longestGap == 0 {
+				votes = append(votes, r.own)
+			}
+			newest = false
 		}
 	}
 	return votes

@@ -135,6 +135,25 @@ func TestOnlyVotesWithoutACertificateAreOfferedAgain(t *testing.T) {
 	}
 }
 
+func TestRemindersThinOutWhileCertificatesStall(t *testing.T) {
+	c := newCommittee(t)
+	for height := range uint64(64) {
+		c.cast(protocol.Outcome{Height: height + 1})
+	}
+	for range 100 {
+		c.tally.unanswered(64, maxReminders)
+	}
+	sent, heights := 0, map[uint64]bool{}
+	for range 32 {
+		for _, vote := range c.tally.unanswered(64, maxReminders) {
+			sent, heights[vote.Outcome.Height] = sent+1, true
+		}
+	}
+	if sent > 32*5 || len(heights) != 64 {
+		t.Fatalf("32 turns sent %d reminders, for %d heights of 64", sent, len(heights))
+	}
+}
+
 func TestALiarCannotMakeANodeHoldVotesWithoutEnd(t *testing.T) {
 	c := newCommittee(t)
 	for height := range uint64(4 * window) {
