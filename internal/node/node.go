@@ -44,6 +44,8 @@ type Parts struct {
 	Service func(*Node) api.Service
 	// Intercept sees each message to a peer; see peer.Config.
 	Intercept func(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration)
+	// Opened is given each link to a peer; see peer.Config.
+	Opened func(link *peer.Link, topic peer.Topic, inbound bool)
 	// EagerNews says when to give peers news that they are not yet waiting for.
 	EagerNews func() bool
 	// Network carries the links to peers.
@@ -134,7 +136,7 @@ func (n *Node) run(ctx context.Context) (err error) {
 	if err := n.home.IfNew(func() error { return cmp.Or(order.Begin(n.home.EngineDir(), peer.ID(n.key), 0), n.store.MarkIntact()) }); err != nil {
 		return err
 	}
-	n.mesh, err = peer.Listen(peer.Config{Key: n.home.Key, Listen: n.home.Config.Listen.Peer, Network: n.parts.Network, Intercept: n.parts.Intercept})
+	n.mesh, err = peer.Listen(peer.Config{Key: n.home.Key, Listen: n.home.Config.Listen.Peer, Network: n.parts.Network, Intercept: n.parts.Intercept, Opened: n.parts.Opened})
 	if err != nil {
 		return listenError(err)
 	}

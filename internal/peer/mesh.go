@@ -49,6 +49,8 @@ type Config struct {
 	// Intercept, if set, sees each message on its way out, requests and replies included. It returns
 	// what to send instead (nil for nothing) and how long to hold it. It must not change the original.
 	Intercept func(to ID, topic Topic, message []byte) ([]byte, time.Duration)
+	// Opened, if set, is given each new link, so that a test can send on it. It must not call the mesh.
+	Opened func(link *Link, topic Topic, inbound bool)
 }
 
 // A Network carries a mesh's connections, beneath their TLS. The simulation has one in memory.
@@ -321,6 +323,9 @@ func (m *Mesh) newLink(to route, inbound bool) *Link {
 	}
 	link.ctx, link.end = context.WithCancelCause(m.ctx)
 	m.links = append(m.links, link)
+	if m.config.Opened != nil {
+		m.config.Opened(link, to.topic, inbound)
+	}
 	return link
 }
 

@@ -46,7 +46,8 @@ var goEdits = []edit{
 	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(repeatable())"},
 	// A context cancels its children in the order of their making, and not of their addresses.
 	{"context/context.go", "type cancelCtx struct {", "@ made []canceler;"},
-	{"context/context.go", "p.children[child] = struct{}{}", "@; p.made = append(p.made, child)"},
+	{"context/context.go", "p.children[child] = struct{}{}", `@; p.made = append(p.made, child)
+		if made := p.made; len(made) > 2*len(p.children) { p.made = nil; for _, c := range made { if _, ok := p.children[c]; ok { p.made = append(p.made, c) } } }`},
 	{"context/context.go", "for child := range c.children {", "for _, child := range c.made { if _, ok := c.children[child]; !ok { continue };"},
 	// TLS handshakes were a third of the work. They agree on keys without the curve, and a signature made here is known to be good.
 	{"crypto/ecdh/x25519.go", "func x25519ScalarMult(dst, scalar, point []byte) {", "@ for i := range dst { dst[i] = scalar[i] ^ point[i] }; return;"},
@@ -92,8 +93,14 @@ func goTool(t *testing.T, args ...string) string {
 	return strings.TrimSpace(string(output))
 }
 
-// build returns the path of this package's tests, built with the edits.
+// edited is set by the linker, in the build that has the edits. That one needs no Go, so it can be copied to other machines.
+var edited string
+
+// build returns the path of this package's tests, built with the edits. It is kept beside the logs.
 func build(t *testing.T) string {
+	if edited != "" {
+		return must(os.Executable())
+	}
 	dir, root, goRoot := t.TempDir(), filepath.Dir(goTool(t, "env", "GOMOD")), goTool(t, "env", "GOROOT")
 	if strings.HasPrefix(goRoot, goTool(t, "env", "GOMODCACHE")) {
 		t.Skip("Go does not let a toolchain that it downloaded itself be edited; install this version of Go")
@@ -106,13 +113,13 @@ func build(t *testing.T) string {
 			replaced[original] = edited
 		}
 	}
-	overlay, modules, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "go.mod"), filepath.Join(dir, "sim")
+	overlay, modules, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "go.mod"), filepath.Join(cmp.Or(*logs, dir), "sim")
 	require.NoError(t, os.WriteFile(overlay, must(json.Marshal(map[string]any{"Replace": replaced})), 0o600))
 	for _, name := range []string{"go.mod", "go.sum"} {
 		require.NoError(t, os.WriteFile(filepath.Join(dir, name), must(os.ReadFile(filepath.Join(root, name))), 0o600))
 	}
 	goTool(t, "mod", "edit", "-replace", signatureModule+"="+editSignatureModule(t), modules)
-	goTool(t, "test", "-c", "-vet=off", "-overlay", overlay, "-modfile", modules, "-o", binary)
+	goTool(t, "test", "-c", "-vet=off", "-ldflags", "-X ferrowmere.coop/tallyline/internal/lab/sim.edited=yes", "-overlay", overlay, "-modfile", modules, "-o", binary)
 	return binary
 }
 

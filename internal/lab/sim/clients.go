@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
@@ -94,21 +97,34 @@ func (w *world) orderSomething(ctx context.Context) error {
 	return err
 }
 
+// orderThroughEach gives each honest node a command that no other node is given, so none of them can be shut out.
+func (w *world) orderThroughEach(ctx context.Context) error {
+	var all errgroup.Group
+	for i, m := range w.honestMembers() {
+		order := protocol.NewOrder(protocol.Action{Kind: protocol.SetLimit, Account: protocol.Reserve, Amount: protocol.Amount(200 + i)}, protocol.TimeOf(time.Now().Add(time.Hour)))
+		order.Sign(w.founding.Ledger, w.steward)
+		all.Go(func() error {
+			return until(ctx, func() bool {
+				reply, err := transport{w}.Submit(ctx, m.card, protocol.Command{Order: order}.Encode(w.founding.Ledger), 0)
+				return err == nil && must(protocol.DecodeConfirmation(reply.Confirmation)).Result.Code == protocol.OK
+			})
+		})
+	}
+	return all.Wait()
+}
+
 // The transport takes a client's calls straight to a node's service. Clients reach every side of a partition.
 type transport struct{ *world }
 
 var errUnreachable = errors.New("the node is out of reach")
 
 func (t transport) call(ctx context.Context, card protocol.Node, ask func(api.Service) error) error {
-	running := those(t.machines, func(m *machine) bool {
-		return m.card.Key == card.Key && m.process != nil && m.process.service != nil && !m.host.frozen && !(m.liar && t.gang.shunClients)
-	})
-	if len(running) == 0 {
+	m := t.machines[slices.IndexFunc(t.machines, func(m *machine) bool { return m.card.Key == card.Key })]
+	p := m.process
+	if p == nil || p.service == nil || m.host.frozen || m.liar && t.gang.faultsOver {
 		pause(ctx, 50*time.Millisecond)
 		return errUnreachable
 	}
-	m := pick(t.network.random, running)
-	p := m.process
 	if !pause(ctx, m.host.delay) || p.stack.down {
 		return errUnreachable
 	}

@@ -49,6 +49,14 @@ func (d *drive) inodeOf(info fs.FileInfo) *inode {
 	return d.inodes[number]
 }
 
+// size is the memory that the record takes.
+func (d *drive) size() (bytes int) {
+	for _, n := range d.inodes {
+		bytes += cap(n.data)
+	}
+	return bytes
+}
+
 func inodeNumber(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
 
 func (d *drive) list(dir string) map[string]*inode {

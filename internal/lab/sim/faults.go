@@ -51,7 +51,20 @@ func (w *world) drawFaults(r *rand.Rand) {
 	if at, r := pick(r, moments)+between(r, -2*time.Second, 2*time.Second), fork(r); oneIn(r, 3) {
 		w.faults.Go(func() { pause(w.ctx, at); w.disaster(r) })
 	}
+	if at, r := pick(r, moments), fork(r); oneIn(r, 10) || w.gang.floods {
+		w.faults.Go(func() { pause(w.ctx, at); w.outage(r) })
+	}
+	if at, r := between(r, 0, faultsLast), fork(r); oneIn(r, 8) {
+		time.AfterFunc(at, func() { w.slowDown(r) })
+	}
 	w.gang.begin(moments)
+}
+
+// slowDown makes the network slower than the engine's first timeouts, and it stays so.
+func (w *world) slowDown(r *rand.Rand) {
+	w.network.slowness = oneOf(r, between(r, 300*time.Millisecond, slowest), slowest)
+	w.log.Info("SLOW", "one_way", w.network.slowness)
+	w.done["slow networks"]++
 }
 
 func (w *world) lasting(r *rand.Rand) time.Duration {
@@ -75,10 +88,9 @@ func (w *world) storm(r *rand.Rand) {
 
 func (w *world) split(r *rand.Rand, times int, lasting func() time.Duration) {
 	for range times {
-		w.gang.reassign(r)
 		sides, oneWay, story := map[*host]int{}, oneIn(r, 4), ""
 		for _, m := range w.machines {
-			if sides[m.host] = m.host.twinSide; !m.liar && oneIn(r, 8) {
+			if sides[m.host] = r.IntN(2); !m.liar && oneIn(r, 8) {
 				sides[m.host] = 2
 			}
 			story += fmt.Sprint(sides[m.host])
@@ -114,6 +126,11 @@ func honest(m *machine) bool { return !m.liar }
 
 func (w *world) restart(r *rand.Rand) {
 	w.occupy(r, honest, func(m *machine) { m.restart(r, w.lasting(r)) })
+}
+
+// outage keeps a node off for long enough that the liars can do harm while they are needed.
+func (w *world) outage(r *rand.Rand) {
+	w.occupy(r, func(m *machine) bool { return honest(m) && m.seated() }, func(m *machine) { m.restart(r, 40*time.Second) })
 }
 
 func (m *machine) restart(r *rand.Rand, after time.Duration) {
@@ -185,7 +202,7 @@ func (w *world) freeze(r *rand.Rand) {
 
 // mayForget reports whether the committee can bear one more node that has lost its memory.
 func (m *machine) mayForget() bool {
-	faulty := those(m.machines, func(m *machine) bool { return m.liar && !m.twin || m.forgot })
+	faulty := those(m.machines, func(m *machine) bool { return m.liar || m.forgot })
 	return !m.liar && m.seated() && !m.forgot && !m.recovering && len(faulty) < m.founding.Committee().F()
 }
 

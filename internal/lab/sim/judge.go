@@ -2,18 +2,15 @@ package sim
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/cometbft/cometbft/consensus"
-	"github.com/cometbft/cometbft/crypto/ed25519"
-	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
 	"ferrowmere.coop/tallyline/internal/confirm"
 	"ferrowmere.coop/tallyline/internal/peer"
@@ -93,12 +90,10 @@ func (j *judge) sent(from *machine, topic peer.Topic, message []byte) {
 			j.outcomeVote(from, certificate.Outcome, strings.HasPrefix(string(topic), "recovery/"))
 		}
 	case isGossip(topic):
-		for len(message) > 4 {
-			end := 4 + binary.BigEndian.Uint32(message)
-			if envelope := message[4:end]; envelope[0] == consensus.VoteChannel {
-				j.engineVote(from, topic, envelope[1:])
+		for _, envelope := range envelopesIn(message) {
+			if envelope[0] == consensus.VoteChannel && !from.liar {
+				j.engineVote(from, topic, unseal(envelope).GetVote().GetVote())
 			}
-			message = message[end:]
 		}
 	}
 }
@@ -106,11 +101,6 @@ func (j *judge) sent(from *machine, topic peer.Topic, message []byte) {
 func isOutcomeVote(topic peer.Topic) bool {
 	name := peer.Topic(path.Base(string(topic)))
 	return name == confirm.TopicVote || name == confirm.TopicReminder
-}
-
-// isGossip reports whether a topic is one chain's, which is named for the ledger and the epoch.
-func isGossip(topic peer.Topic) bool {
-	return len(path.Base(string(topic))) > 32
 }
 
 // outcomeVote takes an outcome as certified once the liars could make up its quorum.
@@ -134,11 +124,8 @@ func (j *judge) outcomeVote(from *machine, o protocol.Outcome, recovery bool) {
 	}
 }
 
-func (j *judge) engineVote(from *machine, chain peer.Topic, raw []byte) {
-	var message cmtcons.Message
-	check(message.Unmarshal(raw))
-	vote := message.GetVote().GetVote()
-	if vote == nil || !bytes.Equal(vote.ValidatorAddress, ed25519.PubKey(from.card.Key[:]).Address()) {
+func (j *judge) engineVote(from *machine, chain peer.Topic, vote *cmtproto.Vote) {
+	if !bytes.Equal(vote.ValidatorAddress, addressOf(from)) {
 		return
 	}
 	at, block := ballot{from.card.Key, chain, vote.Height, vote.Round, strings.TrimPrefix(vote.Type.String(), "SIGNED_MSG_TYPE_")}, string(vote.BlockID.Hash)
@@ -147,8 +134,6 @@ func (j *judge) engineVote(from *machine, chain peer.Topic, raw []byte) {
 		j.ballots[at], j.ever[at] = block, append(j.ever[at], block)
 		j.checkLock(from, at, block)
 		from.log.Debug(at.step, "height", at.height, "round", at.round, "block", fmt.Sprintf("%.3x", block))
-	case earlier != block && from.liar:
-		j.done["equivocations"]++
 	case earlier != block:
 		j.fail(fmt.Errorf("equivocation: %s signed two of %s at height %d, round %d", from.name, at.step, at.height, at.round))
 	}
@@ -158,12 +143,11 @@ func (j *judge) engineVote(from *machine, chain peer.Topic, raw []byte) {
 // needs far more luck: once it has precommitted a block, it prevotes no other at that height unless
 // 2f+1 nodes have prevoted something else in a later round.
 func (j *judge) checkLock(from *machine, at ballot, block string) {
-	if from.liar || at.step != prevote || block == "" {
+	if at.step != prevote || block == "" {
 		return
 	}
-	epoch := must(strconv.Atoi(string(at.chain[strings.LastIndex(string(at.chain), "-")+1:])))
 	j.followHandovers()
-	committee, polkas := j.roster.CommitteeOf(uint32(epoch)), map[string]bool{}
+	committee, polkas := j.roster.CommitteeOf(epochOf(at.chain)), map[string]bool{}
 	for earlier := at; earlier.round > 0; {
 		maps.Copy(polkas, j.polkas(committee, earlier))
 		earlier.round--

@@ -32,7 +32,6 @@ type machine struct {
 	process *process      // nil while it is off
 
 	liar bool
-	twin bool // a liar's second machine, with the same key and address
 	busy bool // it is off, or has some other fault
 	// forgot is set from when it loses its disk until it votes again. It counts as one of the f meanwhile.
 	forgot bool
@@ -82,7 +81,8 @@ func (m *machine) start() {
 			if p.stack.down {
 				return nil, 0
 			}
-			if m.judge.sent(m, topic, message); m.liar {
+			m.judge.sent(m, topic, message)
+			if m.gang.overhear(m, topic, message); m.liar {
 				return m.gang.distort(m, to, topic, message)
 			}
 			return message, 0
@@ -90,6 +90,7 @@ func (m *machine) start() {
 	}
 	if m.liar {
 		parts.Engine = m.gang.engine()
+		parts.Opened = func(l *peer.Link, topic peer.Topic, inbound bool) { m.gang.opened(link{l, m, topic, inbound}) }
 	}
 	parts.Engine.Clock = func() time.Time { return time.Now().Add(m.skew) }
 	m.process, m.busy = p, false

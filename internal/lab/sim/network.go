@@ -27,6 +27,8 @@ type network struct {
 	loss      float64
 	listeners []*listener
 	cut       func(from, to *host) bool // nil while all can reach all
+	apart     []*machine                // cut off from the other honest hosts, on top of that
+	slowness  time.Duration             // the least that a segment takes between honest hosts
 	changed   event
 }
 
@@ -36,8 +38,7 @@ type host struct {
 	rate      int           // of its uplink, in bytes a second
 	busyUntil time.Time
 	frozen    bool
-	// twinSide chooses among the listeners on one address: a host reaches the twin that is on its side.
-	twinSide int
+	liar      bool // its links are never slow, and it reaches the hosts that are apart
 }
 
 // partition loses what passes from one host to another whenever cut says so. Nil heals it.
@@ -46,7 +47,16 @@ func (n *network) partition(cut func(from, to *host) bool) {
 	n.changed.fire()
 }
 
+func (n *network) setApart(machines []*machine) {
+	n.apart = machines
+	n.changed.fire()
+}
+
 func (n *network) passes(from, to *host) bool {
+	isApart := func(h *host) bool { return slices.ContainsFunc(n.apart, func(m *machine) bool { return m.host == h }) }
+	if !from.liar && !to.liar && isApart(from) != isApart(to) {
+		return false
+	}
 	return !from.frozen && !to.frozen && (n.cut == nil || !n.cut(from, to))
 }
 
@@ -54,6 +64,9 @@ func (n *network) passes(from, to *host) bool {
 func (n *network) latency(from, to *host) time.Duration {
 	took := from.delay + to.delay
 	took += between(n.random, 0, took/4)
+	if !from.liar && !to.liar {
+		took = max(took, n.slowness)
+	}
 	for n.random.Float64() < n.loss {
 		took += retransmit
 	}
@@ -88,13 +101,12 @@ func (s *stack) Listen(address string) (net.Listener, error) {
 
 func (s *stack) Dial(ctx context.Context, address string) (net.Conn, error) {
 	for ; ctx.Err() == nil; pause(ctx, time.Second) {
-		found := those(s.listeners, func(l *listener) bool { return l.address == address })
-		if len(found) == 0 || s.down {
+		i := slices.IndexFunc(s.listeners, func(l *listener) bool { return l.address == address })
+		if i < 0 || s.down {
 			pause(ctx, 2*s.host.delay)
 			return nil, errRefused
 		}
-		l := found[max(slices.IndexFunc(found, func(l *listener) bool { return l.host.twinSide == s.host.twinSide }), 0)]
-		if s.passes(s.host, l.host) && s.passes(l.host, s.host) {
+		if l := s.listeners[i]; s.passes(s.host, l.host) && s.passes(l.host, s.host) {
 			return s.connect(ctx, l)
 		}
 	}

@@ -159,7 +159,7 @@ func (w *world) tooManySitOut() bool {
 }
 
 func (w *world) seatedLiars() (names []string) {
-	for _, m := range those(w.machines, func(m *machine) bool { return m.liar && !m.twin && m.seated() }) {
+	for _, m := range those(w.machines, func(m *machine) bool { return m.liar && m.seated() }) {
 		names = append(names, m.name)
 	}
 	return names

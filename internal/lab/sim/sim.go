@@ -3,8 +3,9 @@
 //
 //	sim.go      the course of one run
 //	faults.go   what goes wrong, and when; lies.go is what the liars do meanwhile
+//	siege.go    forged votes and proposals, from what watch.go sees; bundles.go has the lies about bundles
 //	orders.go   handovers, and disasters with their recoveries
-//	judge.go    what must hold
+//	judge.go    what must hold, with bounds.go
 //	machine.go  a node's processes; network.go and disk.go are what they run on
 //	clients.go  the devices and the steward
 //
@@ -34,10 +35,14 @@ const (
 	faultsLast = 20 * time.Second
 	// patience is how long the committee has for each thing that it must do once the faults are over.
 	patience = 2 * time.Minute
+	// slowest is the longest that a slow network takes, one way. There the committee has more time, in trips.
+	slowest       = 1200 * time.Millisecond
+	patienceTrips = 200
 )
 
 // A world is one run.
 type world struct {
+	seed    uint64
 	dir     string
 	out     io.Writer
 	log     *slog.Logger
@@ -70,12 +75,13 @@ type world struct {
 // It must be called in a synctest bubble, and only once in a process.
 func Run(seed uint64, dir string, out io.Writer) (done map[string]int, err error) {
 	w := &world{
-		dir: dir, out: out, began: time.Now(), random: rand.New(rand.NewPCG(seed, 0)), done: map[string]int{},
+		seed: seed, dir: dir, out: out, began: time.Now(), random: rand.New(rand.NewPCG(seed, 0)), done: map[string]int{},
 		drives: &drives{FS: disk.OS}, steward: fixture.Key("steward"), seal: protocol.NewBoxSecret(),
 	}
 	w.ctx, w.fail = context.WithCancelCause(context.Background())
 	disk.OS, w.log = w.drives, w.logger("")
 	w.found()
+	go w.watchBounds()
 	for _, step := range []func(){w.enrol, w.suffer, w.settle, w.rebuildANode, w.audit} {
 		if step(); w.ctx.Err() != nil {
 			w.showHealth()
@@ -129,7 +135,9 @@ func (w *world) suffer() {
 	}
 	w.drawFaults(fork(w.random))
 	pause(w.ctx, faultsLast)
-	w.faults.Wait()
+	if w.faults.Wait(); w.gang.forges {
+		pause(w.ctx, faultsLast) // Other faults cut most sieges short.
+	}
 	stop()
 	traders.Wait()
 }
@@ -137,7 +145,8 @@ func (w *world) suffer() {
 // settle requires the honest nodes to confirm all that is outstanding, while the liars go on lying.
 func (w *world) settle() {
 	w.log.Info("the faults are over")
-	w.gang.shunClients = true
+	w.gang.faultsOver = true
+	w.network.setApart(nil)
 	w.within("finish a handover or a recovery", func(ctx context.Context) error {
 		finished := false
 		go func() { w.orders.Wait(); finished = true }()
@@ -146,6 +155,7 @@ func (w *world) settle() {
 	w.within("confirm the members' spends", w.syncAll)
 	w.within("confirm an order", w.orderSomething)
 	w.awaitAll()
+	w.within("confirm a command through each honest node", w.orderThroughEach)
 }
 
 // rebuildANode gives an honest node a new disk. The liars vote again, since the node now counts as
@@ -171,7 +181,7 @@ func (w *world) awaitAll() {
 
 // within fails the run unless the committee does something in good time.
 func (w *world) within(what string, do func(context.Context) error) {
-	ctx, cancel := context.WithTimeout(w.ctx, patience)
+	ctx, cancel := context.WithTimeout(w.ctx, patience+patienceTrips*w.network.slowness)
 	defer cancel()
 	if err := do(ctx); err != nil {
 		w.fail(fmt.Errorf("halt: the committee did not %s: %w", what, err))
