@@ -122,3 +122,112 @@ func TestOutsideARushAPayeeThatStillWaitsComesBackSoon(t *testing.T) {
 	n.rush()
 	require.Zero(t, shop.settle(false).HandedIn)
 }
+
+func TestALostDeviceAsksForNoUpdateAndLearnsWhoPaidIt(t *testing.T) {
+	n := newNetwork(t)
+	payer, shop := n.newMember(10), n.newMember(0)
+	shop.order(protocol.ReportLost, 0)
+	shop.sync()
+	c := n.watched(func(q *protocol.Query) { require.NotEqual(t, protocol.QueryUpdate, q.Kind) })
+	for _, settle := range []func() Settled{
+		func() Settled { return fixture.Must(c.Settle(n.soon(), shop.Device, false)) },
+		func() Settled { return fixture.Must(c.Reconnect(n.soon(), shop.Device, ReconnectOptions{})).Settled },
+	} {
+		fixture.Must(shop.Receive(payer.pay(shop, 1)))
+		n.rush() // in which a lost device hands in all the same, since it may not be back
+		require.Equal(t, payer.account(), settle().Paid[0].From)
+	}
+}
+
+func TestUpdatesAddUpToTheNewestNewsWithItsNamesAndNeverGoBack(t *testing.T) {
+	n := newNetwork(t)
+	early, late, shop := n.newMember(10), n.newMember(10), n.newMember(0)
+	early.pay(shop, 1)
+	early.pay(shop, 2)
+	early.sync()
+	fixture.Must(shop.Receive(late.pay(shop, 3)))
+	var heights []uint64
+	c := n.watched(func(q *protocol.Query) { heights = append(heights, q.Height) })
+	r := fixture.Must(c.Reconnect(n.soon(), shop.Device, ReconnectOptions{MaxNews: 2, Till: true}))
+	require.Len(t, r.News, 2)
+	require.Equal(t, []protocol.Amount{3, 2}, []protocol.Amount{r.News[0].Amount, r.News[1].Amount})
+	require.Len(t, r.Names, 2)
+	require.Equal(t, late.account(), r.Settled.Paid[0].From)
+	require.Equal(t, n.Height(), heights[len(heights)-1], "the last update must count the last sync")
+}
+
+func TestAnUpdateIsNoOlderThanTheOneBefore(t *testing.T) {
+	n := newNetwork(t)
+	payer, shop := n.newMember(10), n.newMember(0)
+	fixture.Must(shop.Receive(payer.pay(shop, 1)))
+	var asked, answered []uint64
+	c := n.watched(func(q *protocol.Query) {
+		n.Heartbeat()
+		asked, answered = append(asked, q.Height), append(answered, n.Height())
+	})
+	fixture.Must(c.Settle(n.soon(), shop.Device, false))
+	require.Equal(t, answered[0], asked[1])
+}
+
+func TestACallerThatWantsMoreNewsThanAPageGetsAPage(t *testing.T) {
+	n := newNetwork(t)
+	c := n.watched(func(q *protocol.Query) { require.Equal(t, protocol.MaxPage, q.Limit) })
+	fixture.Must(c.Reconnect(n.soon(), n.newMember(0).Device, ReconnectOptions{MaxNews: protocol.MaxPage + 1}))
+}
+
+func TestARushThatLeftNothingMissingDoesNotUseUpThePayersTurn(t *testing.T) {
+	n := newNetwork(t)
+	payer, shop := n.newMember(10), n.newMember(0)
+	fixture.Must(shop.Receive(payer.pay(shop, 1)))
+	payer.sync()
+	n.rush()
+	require.Len(t, shop.settle(false).Paid, 1)
+	fixture.Must(n.client().Reconnect(n.soon(), shop.Device, ReconnectOptions{Returning: true}))
+	n.Pass(2 * time.Hour)
+	fixture.Must(shop.Receive(payer.pay(shop, 1)))
+	n.rush()
+	require.Zero(t, shop.settle(false).HandedIn)
+}
+
+func TestEveryForkIsReportedAndAProofIsKeptIfSignalIsLost(t *testing.T) {
+	n := newNetwork(t)
+	shop, cheats := n.newMember(0), []member{n.newMember(10), n.newMember(10)}
+	for _, cheat := range cheats {
+		twin := cheat.backup()
+		fixture.Must(shop.Receive(cheat.pay(shop, 1)))
+		fixture.WantCode(t, errOf(shop.Receive(twin.pay(shop, 2))), protocol.Forked)
+	}
+	n.rush()
+	shop.settle(false)
+	require.Len(t, fixture.Must(shop.Rivals()), 2, "the receipts that they contradict must go first")
+	for _, cheat := range cheats {
+		cheat.sync()
+	}
+	ctx, loseSignal := context.WithCancel(n.soon())
+	cut := scripted{network: n, submit: func(protocol.Node, []byte, func() (Reply, error)) (Reply, error) {
+		loseSignal()
+		return Reply{}, ctx.Err()
+	}}
+	fixture.WantCode(t, errOf(cut.client().Settle(ctx, shop.Device, false)), protocol.Unavailable)
+	require.Len(t, fixture.Must(shop.Rivals()), 2)
+	shop.settle(false)
+	require.Empty(t, fixture.Must(shop.Rivals()))
+}
+
+func TestALostDeviceHandsInEachPayersReceiptsInTurnAndPayersSideBySide(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		shop := n.newMember(0)
+		for range 17 {
+			payer := n.newMember(10)
+			fixture.Must(shop.Receive(payer.pay(shop, 1)))
+			fixture.Must(shop.Receive(payer.pay(shop, 1)))
+		}
+		shop.order(protocol.ReportLost, 0)
+		shop.sync()
+		n.set(manner{delay: 100 * ms}, all...)
+		start := time.Now()
+		s := shop.settle(true)
+		// Five calls are reads. Two are for each of sixteen payers, and two for the last.
+		require.Equal(t, []any{34, 900 * ms}, []any{len(s.Paid), time.Since(start)})
+	})
+}

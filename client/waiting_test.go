@@ -79,3 +79,13 @@ func TestAStaleBlockEndsNoGrantEarlyOnceTheClockIsPutRight(t *testing.T) {
 		}
 	}
 }
+
+func TestIncomeThatIsHandedInPaysWaitingSpendsInTheSameReconnect(t *testing.T) {
+	n := newNetwork(t)
+	stall, payer, phone := n.newMember(0), n.newMember(1000), n.outrun()
+	phone.pay(stall, 600)
+	fixture.Must(phone.Receive(payer.pay(phone, 700)))
+	r := fixture.Must(n.client().Reconnect(n.soon(), phone.Device, client.ReconnectOptions{}))
+	require.Len(t, r.Settled.Paid, 1)
+	stall.expectBalance(600)
+}

@@ -10,8 +10,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/client/wire"
@@ -122,4 +126,85 @@ func TestANodeCannotMakeADeviceReadWithoutEnd(t *testing.T) {
 			t.Errorf("an overlong %s was taken", name)
 		}
 	}
+}
+
+func TestACallUsesTheConnectionThatConnectMade(t *testing.T) {
+	server, node := serve(t, emptyReply)
+	transport, dials := counting(t)
+	handshake, err := transport.Connect(t.Context(), node)
+	require.NoError(t, err)
+	require.Positive(t, handshake)
+	_, err = transport.Status(t.Context(), node, 0)
+	require.NoError(t, err)
+	again, err := transport.Connect(t.Context(), node)
+	require.NoError(t, err)
+	require.Equal(t, []any{handshake, int32(1)}, []any{again, dials.Load()})
+
+	server.Close()
+	require.Eventually(t, func() bool {
+		_, err := transport.Connect(t.Context(), node)
+		return err != nil
+	}, time.Minute, time.Millisecond, "a connection that the node has closed still counts")
+}
+
+// watching returns a transport, and how many of its connections are open.
+func watching(t *testing.T) (*dial.Transport, *atomic.Int32) {
+	open := new(atomic.Int32)
+	transport := dial.New(dial.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		open.Add(1)
+		return watched{conn, sync.OnceFunc(func() { open.Add(-1) })}, nil
+	}})
+	t.Cleanup(transport.Close)
+	return transport, open
+}
+
+type watched struct {
+	net.Conn
+	closed func()
+}
+
+func (w watched) Close() error {
+	w.closed()
+	return w.Conn.Close()
+}
+
+func TestAClosedTransportLeavesNoConnectionOpenAndKeepsOnlySoMany(t *testing.T) {
+	arrived, answer := make(chan struct{}), make(chan struct{})
+	_, node := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		arrived <- struct{}{}
+		<-answer
+		emptyReply(w, r)
+	})
+	transport, open := watching(t)
+	callAtOnce := func(calls int, meanwhile func()) int32 {
+		var calling sync.WaitGroup
+		for range calls {
+			calling.Go(func() { _, _ = transport.Status(t.Context(), node, 0) })
+			<-arrived
+		}
+		meanwhile()
+		for range calls {
+			answer <- struct{}{}
+		}
+		calling.Wait()
+		return open.Load()
+	}
+	require.EqualValues(t, 64, callAtOnce(70, func() {}))
+	require.Zero(t, callAtOnce(1, transport.Close))
+	require.EqualValues(t, 1, callAtOnce(1, func() {}))
+}
+
+func TestAnHTTPErrorFailsTheCallAndEndsItsConnection(t *testing.T) {
+	_, node := serve(t, func(w http.ResponseWriter, r *http.Request) {
+		w.WriteHeader(http.StatusBadGateway)
+		emptyReply(w, r)
+	})
+	transport, open := watching(t)
+	_, err := transport.Status(t.Context(), node, 0)
+	require.ErrorContains(t, err, "502")
+	require.Zero(t, open.Load())
 }
