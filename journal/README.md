@@ -29,6 +29,7 @@ wrong on the way. Its figures belong to the commit and the machine that it names
 | [Hedging](hedging.md) | Race connections, and upload to the first node that shakes hands. Copies go only to nodes that have room. |
 | [The wallet](wallet.md) | Run the same Go code in the browser, within 2.5 MB. |
 | [Keys](keys.md) | Encrypt the records from the first, and seal their key to the lock and to the recovery sheet. An invitation can give one order. |
+| [A market day](market-day.md) | Keep the whole statement on the phone in pages, run the camera beside the request, and give many refusals one message. |
 | [The command line and the console](command-line.md) | An import can be repeated; orders travel between stewards as files. |
 
 ## The committee

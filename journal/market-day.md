@@ -1,0 +1,58 @@
+# A market day: the first screen, the till and the words
+
+A reviewer used the wallet at 84d5379 as a new member and as a stallholder. A member 270.37 in debt saw only "60.00 credits". A stall that had
+taken 265.37 with no signal saw 0.00. History ended at 200 rows, a sale took seven taps, and there were 108 different warnings and states.
+
+## The first screen
+The old screen showed the grant alone, which is the one number that moves when nobody has paid. The balance is now the large figure, and the
+places where the credit is are listed under it, so a move from one line to another explains itself.
+
+We first took the free credit from the last view of the account. The lines then did not add up in two cases: an expired grant was on none of them,
+and a refill in a rush, which reads no view, was on two. The free credit is now whatever the other lines leave of the balance plus the limit.
+
+## The whole history
+A sync brings at most 200 lines, so that a reconnect stays small. These options were weighed, and only the last was built:
+
+| Option | Why not, or what it costs |
+|---|---|
+| One list, read whole | Decoding takes 30 µs a line in the browser. The busiest stall would add 0.6 s to every start for each day of trade. |
+| Fetch it again from the oldest line, by a cursor | No gaps to track, but every line travels twice, and a new till has today's takings only after all earlier years. |
+| **The newest lines in one record, older ones in pages, and a gap noted where the news overflowed** | No traffic at all for a member who syncs now and then. A gap is filled by a later sync, not by the one that may be part of a crowd. |
+
+Each page notes its latest time, since payers' clocks put a statement out of order. So a day's takings read only the pages that can matter.
+With 20,000 sales in a day they still take 0.6 s, so past 1,000 sales the amount pad stops showing the running total.
+
+A test that mixes syncs and fills at random at once found 1,250 lines kept twice. The fault was in the test ledger, whose cursor counted from the
+newest line; a node's does not. Three bugs planted in the gaps' arithmetic each fail it.
+
+## Two taps
+Request, "now scan", "next customer" is three. We could have dropped the last by going on after a few seconds, but a verdict that leaves by itself is
+missed by a stallholder who is wrapping a loaf. So the camera runs beside the request, and the middle tap went.
+
+To notice a payment, the till reads the balance every two seconds and syncs only when it has moved. A sync each time would be a command for the whole committee.
+
+**Noticing opened a hole.** The payer is left with a receipt that the till has never seen, and could show it for a second loaf. The till now remembers the
+last 200 sales that it noticed, and looks through its whole history for any receipt that is over ten minutes old. Likewise, a doubted receipt turns good on the
+screen only if the confirmed payment has its amount, time and request, since a forgery can borrow a real payment's number.
+
+## Words
+There was one message for each code, so every new code added one, and many named a cause with no remedy. A table now maps the codes to 46 problems. Nine ways for
+a receipt to be bad are one message, since the stallholder does the same about each. Where only a steward can help, the message quotes the code.
+Beside those are four labels for a payment, six for the link, and three kinds of bad news.
+
+| Members stumbled on | Now |
+|---|---|
+| carries, "Carry this much" | has, "Credit on this device" |
+| Saved, Pending, Refused | On its way, Not checked, Not paid |
+| retire | remove |
+| held | tied up |
+| "no credit free" | "You are at your credit limit, until someone pays you" |
+
+No member has tried the new words yet.
+
+## Languages
+A language is a JavaScript module, whose messages are strings or small functions, with the browser's `Intl` for plurals, numbers and dates. A message
+format would suit translators' tools better, but needs a parser in the first load, and the wallet has no bundler.
+
+The tests make up a language by writing the English in Arabic letters with doubled vowels. It found three screens that overflowed, two of them as much through
+a five-digit amount as through long words. Only looking found that the Spanish for "until Tue" is "hasta el mar", until the sea. axe found nothing; a planted image with no name fails it.
