@@ -34,7 +34,8 @@ recovery key as well, of which the wallet knows only the public half. So a forgo
 Argon2 would cost a graphics card more than PBKDF2 does, but browsers lack it, and no stretching saves a million possible PINs. The screen says so, and
 offers a passkey first. A passkey is used once as soon as it is made, since some authenticators make one and have no PRF.
 
-The price is that a locked wallet cannot sync. In return the guard on each of its calls is gone: it is simply not opened. The first load grew by 8 KB.
+The price is that a locked wallet cannot sync. In return the guard on each of its calls is gone: it is simply not opened. The first load grew by 8 KB. Saving a payment took a median of 23 ms, and 35 ms with 500 unconfirmed,
+in one run on a busy machine; the figures before were 23 to 27 and 26 to 31.
 
 ## Invitations
 

@@ -24,6 +24,13 @@ take the name off every printed code at each change of nodes. For the same reaso
 A stall also wants the names of those who paid a printed code and showed no receipt. A query for any account's name would have been a directory of all members. So a
 statement names only the accounts in its own lines, and an update leaves the names out in a rush.
 
+With `reconnect.json` at a hundredth of its size, in 18 s, every device is a till. These are single runs on one busy machine, with an empty list of stopped devices.
+
+| | Bytes down, for each device | Refilled, p99 | Informed, p99 | The nodes' CPU |
+|---|---|---|---|---|
+| Tills ask for names and the list | 12,518 | 207 ms | 315 ms | 203 s |
+| They do not | 11,092 | 205 ms | 317 ms | 203 s |
+
 ## The list
 
 It lists a barred or lost device only while that device's last grant could still pass. `BenchmarkStoppedSince` assumes that each of 900,000 devices is lost or

@@ -8,18 +8,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/protocol"
+	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
 
 // recordsKey reads the key of an unlocked wallet's records, as it is written on the disk.
-func (m *member) recordsKey() []byte {
-	return []byte(m.Eval(`async () => {
-		const { name } = (await indexedDB.databases()).find(({ name }) => name.includes("#key"));
-		const list = (await (await import("/common/database.js")).openDatabase(name)).list("keyring");
-		const { records } = await list.lock();
-		list.unlock();
-		return JSON.parse(new TextDecoder().decode(records[0].slice(1))).clear;
-	}`))
-}
+const recordsKey = `async () => {
+	const { name } = (await indexedDB.databases()).find(({ name }) => name.includes("#key"));
+	const list = (await (await import("/common/database.js")).openDatabase(name)).list("keyring");
+	const { records } = await list.lock();
+	list.unlock();
+	return JSON.parse(new TextDecoder().decode(records[0].slice(1))).clear;
+}`
 
 // wantPurged waits, since the browser rewrites its files in the background.
 func (m *member) wantPurged(secret []byte) {
@@ -33,7 +32,7 @@ func TestALockLeavesNoKeyInThePhonesFilesAndLosesNoPayment(t *testing.T) {
 	ada, ferry := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
 	ada.phone.SetOnline(false)
 	ada.pay(ferry, "3.00", "")
-	key := ada.recordsKey()
+	key := []byte(ada.Eval(recordsKey))
 	require.NotEmpty(t, ada.phone.FilesWith(key), "with no lock, the key is there to be found")
 
 	ada.Press("Done", "Settings", "Lock")
@@ -99,4 +98,27 @@ func TestAPasskeyLocksTheWalletOnlyIfItCanOpenItWithNoSignal(t *testing.T) {
 	require.Equal(t, "wrong_secret", ada.call("unlock", map[string]any{"prf": make([]byte, 32)}))
 	ada.Press("Unlock", "Wallet")
 	ada.pay(c.OpenAccount("Ferry", 0).Account, "3.00", "")
+}
+
+func TestEachBrowserPurgesTheKeyAndOpensWithThePassphrase(t *testing.T) {
+	c := up(t)
+	const call = `async (method, args) => (await import("/common/core.js")).call(method, args).then(() => true)`
+	for name, engine := range browsertest.Engines {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			phone, secret := browsertest.NewPhone(t, engine), map[string]string{"passphrase": "five words of my own"}
+			phone.Open(c.Origin + "/#restore/" + c.OpenAccount("Ada Thorne", 400_00).Text())
+			phone.Until("the form that joins", submitForm)
+			phone.Await("the account", `async () => (await import("/wallet/state.js")).state.funds`)
+			key := []byte(phone.Await("the key", recordsKey))
+			require.NotEmpty(t, phone.FilesWith(key))
+			phone.Await("the lock", call, "setLock", secret)
+			require.Eventually(t, func() bool { return len(phone.FilesWith(key)) == 0 }, time.Minute, 100*time.Millisecond)
+			phone.Kill()
+
+			phone.Open(c.Origin)
+			phone.Until("the locked screen", `() => document.querySelector("input[type=password]")`)
+			phone.Await("the lock to open", call, "unlock", secret)
+		})
+	}
 }

@@ -11,16 +11,32 @@ import (
 
 // FilesWith lists the files on the phone that hold a secret, as a thief who copied them all would find them.
 // A third of it is enough, since the browser's compression may break it up.
-func (b *Browser) FilesWith(secret []byte) (paths []string) {
-	b.t.Helper()
-	require.NoError(b.t, filepath.WalkDir(filepath.Join(b.dir, "profile"), func(path string, entry fs.DirEntry, err error) error {
+func (b *Browser) FilesWith(secret []byte) []string {
+	return filesWith(filepath.Join(b.dir, "profile"), secret)
+}
+
+// FilesWith is the same as a Browser's.
+func (p *Phone) FilesWith(secret []byte) []string { return filesWith(p.dir, secret) }
+
+// Await is Until for an async function. It makes one call at a time.
+func (p *Phone) Await(what, function string, args ...any) string {
+	p.t.Helper()
+	return p.Until(what, `(what, ...args) => {
+		const call = ((window.awaited ??= {})[what] ??= {});
+		if (!call.result) call.running ??= (`+function+`)(...args).then((result) => (call.result = result), () => {}).finally(() => delete call.running);
+		return call.result;
+	}`, append([]any{what}, args...)...)
+}
+
+func filesWith(dir string, secret []byte) (paths []string) {
+	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			if content, _ := os.ReadFile(path); holdsAThird(content, secret) {
 				paths = append(paths, path)
 			}
 		}
 		return nil // the browser deletes files as it runs
-	}))
+	})
 	return paths
 }
 
