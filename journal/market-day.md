@@ -36,7 +36,7 @@ last 200 sales that it noticed, and looks through its whole history for any rece
 screen only if the confirmed payment has its amount, time and request, since a forgery can borrow a real payment's number.
 
 ## Words
-There was one message for each code, so every new code added one, and many named a cause with no remedy. A table now maps the codes to 46 problems. Nine ways for
+There was one message for each code, so every new code added one, and many named a cause with no remedy. A table now maps the codes to 45 problems. Nine ways for
 a receipt to be bad are one message, since the stallholder does the same about each. Where only a steward can help, the message quotes the code.
 Beside those are four labels for a payment, six for the link, and three kinds of bad news.
 

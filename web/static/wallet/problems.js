@@ -1,4 +1,4 @@
-// The Go program names some eighty refusals, and its own messages are for operators. A member needs
+// The Go program names many refusals, and its own messages are for operators. A member needs
 // only the cause and the remedy, which many refusals share. The words are under `problems` in each language.
 
 import { t } from "./language.js";
