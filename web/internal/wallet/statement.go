@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -100,7 +101,7 @@ func (w *Wallet) FillHistory(ctx context.Context, _ None) (None, error) {
 		if err != nil {
 			return err
 		}
-		return w.history.Edit(func(h *history) error { return w.fill(h, g, view.Statement) })
+		return cmp.Or(w.keepNames(view.Names), w.history.Edit(func(h *history) error { return w.fill(h, g, view.Statement) }))
 	})
 }
 
