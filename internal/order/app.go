@@ -132,8 +132,9 @@ func (a *app) await(names []digest, proposer peer.ID, round int32) bool {
 
 // FinalizeBlock is called once the block is in the window, from which it is delivered.
 func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	a.blockDecided.raise()
 	names, _ := decodeDigests(req.Txs)
+	a.exchange.check(a.pool.restore(names))
+	a.blockDecided.raise()
 	a.outbox.ordered(a.pool.ordered(names))
 	round := a.window.at(req.Height).commit.Round
 	if a.proposed == req.Height && round > 0 {

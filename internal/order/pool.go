@@ -195,6 +195,23 @@ func (p *pool) own() load {
 	return p.lanes[p.self].total
 }
 
+// restore puts bundles back in the window, which prunes those that wait long, as they do at a node that lags. Its
+// peers take it to hold them, so if it had to fetch them, nothing would slow the lane down to what it can fetch.
+func (p *pool) restore(names []digest) error {
+	missing, _ := p.window.missing(names)
+	for _, name := range missing {
+		p.mu.Lock()
+		e := p.entries[name]
+		p.mu.Unlock()
+		if e != nil {
+			if err := p.window.store(e.bundle); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // ordered drops a decided block's bundles, and returns the load of those that were this node's, and the keys of the others' commands.
 func (p *pool) ordered(names []digest) (own load, others []uint64) {
 	p.mu.Lock()

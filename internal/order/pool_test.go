@@ -243,3 +243,17 @@ func TestANodeHoldsWhatItCannotSpread(t *testing.T) {
 		must(t, o.add([]byte{3}))
 	})
 }
+
+func TestABundleThatWaitedLongIsNotFetchedByANodeThatClaimsIt(t *testing.T) {
+	p, waiting := poolOfSeven(t), bundleIn(1, 1, 100)
+	offer(p, waiting)
+	for height := int64(1); height <= 60; height++ {
+		must(t, p.window.save(decisionOf(height)), p.window.prune(height))
+	}
+	if p.window.bundle(waiting.digest) != nil {
+		t.Fatal("the window has not pruned it, so this shows nothing")
+	}
+	if must(t, p.restore([]digest{waiting.digest})); p.window.bundle(waiting.digest) == nil {
+		t.Fatal("the node would have to fetch it")
+	}
+}
