@@ -94,6 +94,11 @@ func TestATillForStaffIsNeverGivenCredit(t *testing.T) {
 	till.Press("Start")
 	till.Until("the first sync", `async () => (await (await import("/common/core.js")).call("view")).receiveOnly`)
 	till.wantPurged([]byte(till.key.Text()))
+	till.reopen()
+	till.See("Show my request")
+	till.Press("Back")
+	till.See("only takes payments")
+	till.Inspect("home-staff")
 	if account := c.Account(till.key.Account); !account.Devices[0].ReceiveOnly || account.Escrow != 0 {
 		t.Errorf("the account is %+v", account)
 	}

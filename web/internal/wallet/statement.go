@@ -1,7 +1,6 @@
 package wallet
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -101,7 +100,7 @@ func (w *Wallet) FillHistory(ctx context.Context, _ None) (None, error) {
 		if err != nil {
 			return err
 		}
-		return cmp.Or(w.keepNames(view.Names), w.history.Edit(func(h *history) error { return w.fill(h, g, view.Statement) }))
+		return w.history.Edit(func(h *history) error { return w.fill(h, g, view.Statement) })
 	})
 }
 
