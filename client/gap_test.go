@@ -49,13 +49,15 @@ func TestAGapNamesOnlyOtherDevicesThatCanStillPay(t *testing.T) {
 }
 
 func TestWhatIsTiedUpIsPromisedOnlyAsFarAsTheCapAndTheReserveGo(t *testing.T) {
-	devices := []protocol.DeviceView{{Escrow: 60, Lost: true, Claimable: 9}, {Escrow: 40, Held: true, Claimable: 7}, {Escrow: 5, Claimable: 3}, {Lost: true}}
+	devices := []protocol.DeviceView{{Escrow: 60, Lost: true, Claimable: 7}, {Escrow: 40, Held: true, Claimable: 9}, {Escrow: 5, Claimable: 3}, {Lost: true}}
 	for _, c := range []struct {
 		cap, lendable, advanced, advance protocol.Amount
 		bound                            Bound
 	}{
 		{200, 200, 0, 100, ""},
+		{100, 100, 0, 100, ""},
 		{200, 0, 100, 0, ""},
+		{200, 0, 150, 0, ""},
 		{50, 50, 20, 30, ByCap},
 		{50, 10, 0, 10, ByReserve},
 		{50, 0, 0, 0, ByReserve},
@@ -63,4 +65,27 @@ func TestWhatIsTiedUpIsPromisedOnlyAsFarAsTheCapAndTheReserveGo(t *testing.T) {
 		got := TiedUpIn(&protocol.AccountView{Devices: devices, AdvanceCap: c.cap, Lendable: c.lendable, Advanced: c.advanced})
 		require.Equal(t, TiedUp{Amount: 100, Advance: c.advance, From: 7, Bound: c.bound}, got)
 	}
+}
+
+func TestAGapNeedsNoViewAndAPaymentThatFitsHasNone(t *testing.T) {
+	require.Equal(t, Gap{Fits: 12, Others: []protocol.DeviceView{}}, GapOf(device.Status{Remaining: 30}, nil, 12, time.Time{}))
+}
+
+func TestAPaymentIsRefusedInTheDevicesOwnWordsIfNothingCanBeFetched(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		phone := n.newMember(1000)
+		n.set(dead, all...)
+		_, fetched, err := n.client().Pay(n.soon(), phone.Device, device.Bill{To: 1, Amount: 1001})
+		require.Equal(t, []any{protocol.OverGrant, false}, []any{protocol.CodeOf(err), fetched})
+	})
+}
+
+func TestOnlyAnotherDeviceInGoodStandingCouldBeMain(t *testing.T) {
+	view := &protocol.AccountView{Devices: []protocol.DeviceView{
+		{Device: 1}, {Device: 2, Main: true}, {Device: 3, Lost: true}, {Device: 4, ReceiveOnly: true}, {Device: 5, Barred: protocol.Forked},
+	}}
+	for id := range protocol.DeviceID(7) {
+		require.Equal(t, id == 1, CouldBeMain(device.Status{Device: id}, view), "device %d", id)
+	}
+	require.False(t, CouldBeMain(device.Status{Device: 1}, nil))
 }

@@ -233,3 +233,25 @@ func TestAReaderWhoseQueryHasExpiredLearnsTheTimeAndAsksAgain(t *testing.T) {
 	n.Heartbeat()
 	require.Equal(t, q.Height, fixture.Must(c.Reader(n.Stewards[0]).Read(n.soon(), q)).Overview.Height)
 }
+
+func TestAReaderOfOneNodeNamesItWhenItDoesNotAnswerOrDoesNotExist(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer := n.newMember(1000)
+		reader := n.client().Reader(payer.Identity().Key)
+		require.ErrorContains(t, errOf(reader.From(7).Account(n.soon(), payer.account())), "nodes 0 to 6")
+		n.set(silent, 3)
+		err := errOf(reader.From(3).Account(n.soon(), payer.account()))
+		require.ErrorContains(t, err, "node 3 did not answer")
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
+}
+
+func TestANodeWhoseAnswerDoesNotVerifyIsNamed(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer, named := n.newMember(1000), map[protocol.PublicKey]bool{}
+		n.set(manner{alone: true, view: func(v *protocol.View) { v.Account.Balance++ }}, 0)
+		c := New(n.Founding, n, Options{Random: func(n int64) int64 { return n - 1 }, Lied: func(node protocol.Node) { named[node.Key] = true }})
+		require.Zero(t, fixture.Must(c.Reader(payer.Identity().Key).Account(n.soon(), payer.account())).Balance)
+		require.Equal(t, map[protocol.PublicKey]bool{n.Founding.Charter.Nodes[0].Key: true}, named)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	. "ferrowmere.coop/tallyline/client"
@@ -94,6 +95,45 @@ func TestASyncThatIsAlwaysSentRoundAgainEnds(t *testing.T) {
 			}
 			fixture.WantCode(t, errOf(s.client().Sync(n.soon(), payer.Device, 0)), want)
 			require.EqualValues(t, 4, requests.Load())
+		})
+	}
+}
+
+func TestANodeInAnotherHistoryIsShownEachHandoverThatItShouldKnowUntilItCanCheckOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		epoch   uint32
+		beyond  uint64 // how far past the end of that epoch it signs
+		answers map[uint32]protocol.Code
+		shown   []uint32
+		want    protocol.Code
+	}{
+		"it can check the newest": {1, 1, map[uint32]protocol.Code{1: protocol.NoConflict}, []uint32{1}, protocol.RolledBack},
+		"it can check the oldest": {2, 1, map[uint32]protocol.Code{2: protocol.BadProof, 1: protocol.BadSignature, 0: protocol.RolledBack}, []uint32{2, 1, 0}, protocol.RolledBack},
+		"it is within its epoch":  {1, 0, map[uint32]protocol.Code{0: protocol.RolledBack}, []uint32{0}, protocol.RolledBack},
+		"it will not say":         {2, 1, map[uint32]protocol.Code{2: protocol.Busy}, []uint32{2}, protocol.Unavailable},
+	} {
+		simulate(t, func(t *testing.T, n *network) {
+			for range 3 {
+				n.HandOver()
+			}
+			var shown []uint32
+			first := n.Roster().Committee().Nodes[0]
+			s := scripted{network: n, submit: func(node protocol.Node, command []byte, _ func() (Reply, error)) (Reply, error) {
+				evidence := protocol.DecodeEvidence(n.Founding.Ledger, command)
+				if evidence == nil {
+					outcome := protocol.Outcome{Epoch: c.epoch, Height: n.Roster().HandoversSince(c.epoch)[0].Outcome.Height + c.beyond}
+					unsigned := protocol.Confirmation{Certificate: protocol.Certificate{Outcome: outcome}, Result: protocol.Result{Command: protocol.CommandID(command)}}
+					return Reply{Confirmation: unsigned.Encode()}, nil
+				}
+				if node.Key == first.Key && len(shown) < len(c.shown) {
+					shown = append(shown, evidence.Outcome.Epoch)
+				}
+				code, expected := c.answers[evidence.Outcome.Epoch]
+				assert.True(t, expected, "%s: it is shown the end of epoch %d", name, evidence.Outcome.Epoch)
+				return Reply{}, code.Err()
+			}}
+			fixture.WantCode(t, errOf(New(n.Roster(), s, Options{First: first}).Submit(n.soon(), []byte("command"))), c.want)
+			require.Equal(t, c.shown, shown, name)
 		})
 	}
 }
