@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/fixture"
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
@@ -34,10 +35,14 @@ func TestEachBrowserJoinsAndThenPaysAfterItIsKilledWithNoSignal(t *testing.T) {
 			phone.Until("the receipt", `() => document.querySelector(".qr canvas")`)
 			phone.Kill()
 
+			phone.Open(c.Origin + "/#scanReceipt")
+			phone.Until("the box for a receipt", pasteCode, fixture.Must(till.Pay(device.Bill{To: key.Account, Amount: 1_00})).Receipt)
+			phone.Until("the till's verdict", `() => document.querySelector(".verdict.good")`)
+			phone.Kill()
+
 			phone.SetOnline(true)
 			phone.Open(c.Origin)
-			require.Eventually(t, func() bool { return c.Account(key.Account).Balance != 0 }, 90*time.Second, 50*time.Millisecond)
-			require.EqualValues(t, -3_25, c.Account(key.Account).Balance)
+			require.Eventually(t, func() bool { return c.Account(key.Account).Balance == 1_00-3_25 }, 90*time.Second, 50*time.Millisecond)
 		})
 	}
 }
@@ -46,6 +51,13 @@ const submitForm = `() => {
 	const form = document.querySelector("form");
 	form?.requestSubmit();
 	return form;
+}`
+
+const pasteCode = `(text) => {
+	const box = document.querySelector("textarea");
+	if (box) box.value = text;
+	box?.form.requestSubmit();
+	return box;
 }`
 
 // scanToPay shows a request, in frames, to a camera that films a canvas: only Chromium can play a file as its camera.

@@ -62,7 +62,7 @@ func TestWithSignalTheRequestsScreenNoticesItsOwnPayment(t *testing.T) {
 	c := up(t)
 	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
 	tom := c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
-	stall.Press("Get paid", "8", "Show my request")
+	stall.Press("Get paid", "8", ".", "Show my request")
 	bill := fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.shownCode()))
 	// Without its timers the wallet makes no routine sync, which would find the payments too.
 	stall.Eval(`async () => {

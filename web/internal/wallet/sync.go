@@ -99,8 +99,8 @@ func (w *Wallet) SetOnline(_ context.Context, s Signal) (None, error) {
 	return None{}, w.device.SetOnline(s.Online)
 }
 
-// parseAmount also takes the decimal comma that many phones' keypads have.
+// parseAmount also takes the decimal comma that many phones' keypads have, and the "12." of a thumb in a hurry.
 // It cannot misread "1,000": that has too many decimals, and is refused.
 func parseAmount(typed string) (protocol.Amount, error) {
-	return protocol.ParseAmount(strings.Replace(typed, ",", ".", 1))
+	return protocol.ParseAmount(strings.TrimSuffix(strings.Replace(typed, ",", ".", 1), "."))
 }

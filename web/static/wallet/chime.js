@@ -9,16 +9,20 @@ const noteSeconds = 0.14;
 
 let audio;
 
-/** Call this from a tap: a browser lets only a tap switch the sound on. */
+/** Call this from a tap: a browser lets only a tap switch the sound on. A phone with no sound must still show the verdict. */
 export function readyToChime() {
-  audio ??= new AudioContext();
-  audio.resume().catch(() => {}); // the screen says it all the same
+  try {
+    (audio ??= new AudioContext()).resume().catch(() => {});
+  } catch {
+    audio = undefined;
+  }
 }
 
 export function chime(tone) {
   const { pitches, buzz } = signals[tone];
   navigator.vibrate?.(buzz);
   readyToChime();
+  if (!audio) return;
   pitches.forEach((frequency, i) => {
     const start = audio.currentTime + i * noteSeconds;
     const [note, volume] = [new OscillatorNode(audio, { frequency, type: "triangle" }), new GainNode(audio)];
