@@ -2,7 +2,8 @@ package ledger
 
 import "slices"
 
-const pageSize = 256
+// pageSize is small because after a checkpoint each sync of a crowd copies a page or two, while every block waits.
+const pageSize = 32
 
 // A table is a growing array, kept in pages so that forking it is cheap: a
 // page is copied when one side first changes it.
