@@ -15,6 +15,8 @@ const (
 	firstRushWait, longestRushWait = 70 * time.Second, 100 * time.Second
 	// unhurriedPatience is for a sync that nobody is waiting for, which should take one place in a crowd and not f+1.
 	unhurriedPatience = 5 * time.Second
+	// crowdedAfter is how long a refill takes, in a rush, before the device leaves the nodes to those who still wait for theirs.
+	crowdedAfter = 5 * time.Second
 )
 
 // ReconnectOptions say what a caller wants of Reconnect. The zero value is a routine sync.
@@ -39,7 +41,7 @@ type ReconnectOptions struct {
 	Refilled func(Synced)
 	// Informed, if set, is called once, after Refilled, as soon as the device also knows
 	// its balance and has recorded the fate of each receipt whose payer is confirmed.
-	// A Returning device that only submits is not informed.
+	// A device that has receipts and only submits is not informed.
 	Informed func()
 }
 
@@ -49,6 +51,7 @@ type Reconnected struct {
 	Settled Settled
 	Account *protocol.AccountView // nil if it was not read: a lost device may not, and in a rush Synced.Balance may have to do
 	News    []protocol.Line       // newest first
+	MaxNews int                   // how many lines were asked for, which in a rush may be none
 	Names   protocol.Names        // of the accounts in News, for a till
 	// ComeBack is how long to wait before reconnecting for the receipts that are
 	// still unsettled, or 0 if there are none. It is already spread at random.
@@ -61,7 +64,7 @@ type Reconnected struct {
 func (c *Client) Reconnect(ctx context.Context, d *device.Device, o ReconnectOptions) (r Reconnected, err error) {
 	c.unhurried.Store(o.Returning)
 	defer c.unhurried.Store(false)
-	ask := func() (device.Offer, error) { return d.Ask(o.Want) }
+	began, ask := time.Now(), func() (device.Offer, error) { return d.Ask(o.Want) }
 	if r.Synced, err = c.refill(ctx, d, ask, o.Refilled); protocol.CodeOf(err) == protocol.Unavailable {
 		return r, err
 	}
@@ -77,9 +80,9 @@ func (c *Client) Reconnect(ctx context.Context, d *device.Device, o ReconnectOpt
 	}
 	s := &settling{Settled: r.Settled, client: c, device: d, maxNews: min(o.MaxNews, protocol.MaxPage), since: o.Since, lost: r.Synced.Stopped == protocol.Lost}
 	s.Waiting, s.rush, s.till = r.Synced.Waiting, r.Synced.Rush, o.Till
-	err = s.follow(ctx, o, &r.Synced)
+	err = s.follow(ctx, o, &r.Synced, time.Since(began) > crowdedAfter)
 	r.Settled, r.Account, r.News, r.Names = s.Settled, s.account, s.news, s.names
-	r.Synced.Waiting, r.ComeBack = s.Waiting, s.comeBack()
+	r.Synced.Waiting, r.MaxNews, r.ComeBack = s.Waiting, s.maxNews, s.comeBack()
 	return r, err
 }
 
@@ -96,21 +99,22 @@ func (s *settling) comeBack() time.Duration {
 	return least + time.Duration(s.client.options.Random(int64(most-least)))
 }
 
-// canWait reports whether a sync in a rush may leave its reads for later. It may if the confirmation has
-// told the device all that it needs, or the device has asked about its receipts in this rush already.
-func (s *settling) canWait(o ReconnectOptions, synced *Synced) (_ bool, err error) {
+// canWait reports whether a sync in a rush may leave its reads for later. It may if the confirmation has told the device
+// all that it needs, or others are waiting for their refills, or it has asked about its receipts in this rush already.
+func (s *settling) canWait(o ReconnectOptions, synced *Synced, crowded bool) (_ bool, err error) {
 	if !synced.Rush || synced.Balance == nil || o.HandIn || o.Read {
 		return false, nil
-	} else if s.Waiting == 0 || !o.Returning {
-		return s.Waiting == 0, nil
+	}
+	if s.maxNews = 0; s.Waiting == 0 || !o.Returning { // news is the dearest part of an update, and can always wait
+		return s.Waiting == 0 || crowded, nil
 	}
 	s.deferred, err = s.device.Defer(true)
-	return s.deferred < payersTurn, err
+	return 0 < s.deferred && s.deferred < payersTurn, err
 }
 
 // follow is what comes after the refill.
-func (s *settling) follow(ctx context.Context, o ReconnectOptions, synced *Synced) error {
-	if wait, err := s.canWait(o, synced); wait || err != nil {
+func (s *settling) follow(ctx context.Context, o ReconnectOptions, synced *Synced, crowded bool) error {
+	if wait, err := s.canWait(o, synced, crowded); wait || err != nil {
 		if s.Waiting == 0 && o.Informed != nil {
 			o.Informed()
 		}

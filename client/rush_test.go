@@ -15,7 +15,7 @@ func TestInARushASyncReadsOnlyWhatCannotWait(t *testing.T) {
 	for name, c := range map[string]struct {
 		options          ReconnectOptions
 		calm, receipt    bool
-		paused           bool
+		paused, asked    bool
 		reads, informing bool
 	}{
 		"no receipts":           {informing: true},
@@ -24,7 +24,8 @@ func TestInARushASyncReadsOnlyWhatCannotWait(t *testing.T) {
 		"the caller asks":       {options: ReconnectOptions{Read: true}, reads: true, informing: true},
 		"told no balance":       {paused: true, reads: true, informing: true},
 		"a receipt":             {receipt: true, reads: true, informing: true},
-		"back for it":           {options: ReconnectOptions{Returning: true}, receipt: true},
+		"back for it":           {options: ReconnectOptions{Returning: true}, receipt: true, asked: true},
+		"back, and yet to ask":  {options: ReconnectOptions{Returning: true}, receipt: true, reads: true, informing: true},
 		"back after the rush":   {options: ReconnectOptions{Returning: true}, receipt: true, calm: true, reads: true, informing: true},
 		"back with none to ask": {options: ReconnectOptions{Returning: true}, informing: true},
 	} {
@@ -36,13 +37,15 @@ func TestInARushASyncReadsOnlyWhatCannotWait(t *testing.T) {
 		if payer.sync(); c.paused {
 			shop.order(protocol.Pause, 0)
 		}
-		if !c.calm {
+		fixture.Must(shop.Defer(c.asked))
+		if n.Pass(time.Minute); !c.calm {
 			n.rush()
 		}
 		informed := false
-		c.options.Informed = func() { informed = true }
+		c.options.Informed, c.options.MaxNews = func() { informed = true }, 5
 		r := fixture.Must(n.client().Reconnect(n.soon(), shop.Device, c.options))
 		require.Equal(t, []bool{c.reads, c.informing}, []bool{r.Account != nil, informed}, name)
+		require.Equal(t, c.reads && (c.calm || c.paused || c.options.HandIn || c.options.Read), len(r.News) > 0, name)
 		if !c.reads {
 			require.EqualValues(t, 7, *r.Synced.Balance, name)
 		}
@@ -79,5 +82,18 @@ func TestADeviceThatComesBackByItselfTakesOnePlaceInACrowd(t *testing.T) {
 		require.EqualValues(t, 1, crowd.dials.Swap(0))
 		fixture.Must(c.Sync(n.soon(), payer.Device, 0))
 		require.EqualValues(t, 3, crowd.dials.Load())
+	})
+}
+
+func TestADeviceThatHadToQueueLeavesItsReadsUntilTheCrowdIsRefilled(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer, shop := n.newMember(10), n.newMember(0)
+		fixture.Must(shop.Receive(payer.pay(shop, 7)))
+		payer.sync()
+		n.rush()
+		r := fixture.Must(n.over(&link{usual: 6 * time.Second}, Options{}).Reconnect(n.soon(), shop.Device, ReconnectOptions{}))
+		require.Equal(t, []any{true, 0, true}, []any{r.Synced.Rush, len(r.Settled.Paid), r.ComeBack > 0})
+		n.rush()
+		require.Len(t, fixture.Must(n.client().Reconnect(n.soon(), shop.Device, ReconnectOptions{Returning: true})).Settled.Paid, 1)
 	})
 }

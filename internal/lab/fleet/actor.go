@@ -36,17 +36,18 @@ type actor struct {
 	newest uint64
 
 	// mu is held through each local action, and never across the network.
-	mu        sync.Mutex
-	shelf     shelf
-	device    *device.Device // nil while it is parked
-	attempt   *attempt       // the latest
-	owed      int            // spends saved and not yet seen confirmed
-	holds     bool           // it may have receipts that have not settled
-	fresh     bool           // and not all of them are from the outage
-	callOff   func()         // ends its plan to come back for them
-	restores  bool           // it will be restored, so it needs backups
-	dishonest bool
-	lost      bool
+	mu         sync.Mutex
+	shelf      shelf
+	device     *device.Device // nil while it is parked
+	attempt    *attempt       // the latest
+	owed       int            // spends saved and not yet seen confirmed
+	holds      bool           // it may have receipts that have not settled
+	fresh      bool           // and not all of them are from the outage
+	callOff    func()         // ends its plan to come back for them
+	uninformed []tally.Wait   // of syncs that left their reads to a later one
+	restores   bool           // it will be restored, so it needs backups
+	dishonest  bool
+	lost       bool
 }
 
 func (f *fleet) identity(d workload.Device) device.Identity {

@@ -47,6 +47,9 @@ func (a *actor) network(ctx context.Context, mine *errand) {
 	if e == mine {
 		<-e.turn
 		outcome := a.run(ctx, e)
+		if !e.informed.IsZero() {
+			a.inform(e.informed)
+		}
 		// A spell of signal with a limit is over, and the set-up has no time to wait in.
 		if !e.limited && e.action == workload.Sync && !f.zero.IsZero() {
 			a.comeBack(ctx, e.step, e.comeBack)
@@ -73,17 +76,35 @@ func (a *actor) measure(mine, e *errand) {
 	if !timed || mine.action == workload.Replay || outcome == tally.Cut {
 		return
 	}
-	ticks := func(until time.Time) int32 {
-		if until.IsZero() {
-			return tally.Forever
-		}
-		return int32((until.Sub(f.zero) - mine.due) / tally.Tick)
+	wait := tally.Wait{Event: int32(mine.step.Event), DueMS: int32(mine.due.Milliseconds()), Ticks: f.ticks(mine.due, e.refilled), Spends: int32(mine.spends)}
+	if mine.action == workload.Sync && e.outcome == tally.Done && e.informed.IsZero() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.uninformed = append(a.uninformed, wait)
+		return
 	}
-	wait := tally.Wait{Event: int32(mine.step.Event), DueMS: int32(mine.due.Milliseconds()), Ticks: ticks(e.refilled), Spends: int32(mine.spends)}
-	if mine.action == workload.Sync && (e.outcome != tally.Cut || !e.informed.IsZero()) {
-		wait.Informed = ticks(e.informed)
+	if mine.action == workload.Sync && (e.outcome == tally.Unfinished || !e.informed.IsZero()) {
+		wait.Informed = f.ticks(mine.due, e.informed)
 	}
 	f.meter.waited(wait)
+}
+
+// inform tallies the syncs that left their reads to a later one, which was informed at a time, or never if that is zero.
+func (a *actor) inform(at time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, wait := range a.uninformed {
+		wait.Informed = a.fleet.ticks(time.Duration(wait.DueMS)*time.Millisecond, at)
+		a.fleet.meter.waited(wait)
+	}
+	a.uninformed = nil
+}
+
+func (f *fleet) ticks(due time.Duration, until time.Time) int32 {
+	if until.IsZero() {
+		return tally.Forever
+	}
+	return int32((until.Sub(f.zero) - due) / tally.Tick)
 }
 
 // run keeps at an errand until it is done, loses signal or is hopeless.
@@ -219,7 +240,7 @@ func (a *actor) reconnect(ctx context.Context, c *client.Client, d *device.Devic
 	})
 	a.settled(e.step.Event, r.Settled)
 	if r.Account != nil {
-		a.record.Read(r.Account, r.News, a.newest, walletLines)
+		a.record.Read(r.Account, r.News, a.newest, r.MaxNews)
 	}
 	if len(r.News) > 0 {
 		a.newest = r.News[0].Height

@@ -86,8 +86,9 @@ func (a *actor) sampleWaiting(d *device.Device, had int) {
 	}
 }
 
-// listWaiting records the receipts that never settled.
+// listWaiting records the receipts that never settled, and the syncs that never learnt of them.
 func (a *actor) listWaiting() error {
+	a.inform(time.Time{})
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if !a.holds {
