@@ -89,15 +89,15 @@ type Listener struct {
 
 func (l Listener) Accept() (net.Conn, error) {
 	for {
-		// A node with no core to spare takes one caller for each turn that all its
-		// other work has had. Otherwise a crowd puts thousands of handshakes in the
-		// scheduler's queue, each vote waits behind them all, and no block is made.
-		runtime.Gosched()
 		raw, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
 		}
 		if c := l.Door.Admit(raw); c != nil {
+			// A node with no core to spare takes one caller for each turn that all its
+			// other work has had. Otherwise a crowd puts thousands of handshakes in the
+			// scheduler's queue, each vote waits behind them all, and no block is made.
+			runtime.Gosched()
 			return c, nil
 		}
 	}

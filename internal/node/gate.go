@@ -51,8 +51,8 @@ type gate struct {
 
 func newGate() *gate {
 	return &gate{
-		// Half the cores are left for consensus and for connections.
-		queue:   throttle.NewQueue(max(runtime.GOMAXPROCS(0)/2, 2)),
+		// The rest of the cores are left for consensus and for connections.
+		queue:   throttle.NewQueue(max(runtime.GOMAXPROCS(0)*3/4, 2)),
 		senders: throttle.NewLimiter[sender](runAhead),
 		readers: throttle.NewLimiter[ledger.Holder](runAhead),
 	}
