@@ -3,6 +3,7 @@ package wallet
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,9 +38,13 @@ type phone struct {
 	town
 	lists  map[string]*device.Memory
 	erased bool
-	// link, if set, carries the wallet's calls.
-	link func(deliver func()) error
+	link   atomic.Pointer[link]
 }
+
+type link func(deliver func()) error
+
+// use gives the wallet a link, or with nil a perfect one.
+func (p *phone) use(l link) { p.link.Store(&l) }
 
 var errNoSignal = errors.New("no signal")
 
@@ -47,15 +52,15 @@ func noSignal(func()) error { return errNoSignal }
 
 func (n town) open(lists map[string]*device.Memory) *phone {
 	p := &phone{town: n, lists: lists}
-	link := func(_ context.Context, _ protocol.Node, _ []byte, deliver func()) error {
-		if p.link != nil {
-			return p.link(deliver)
+	carry := func(_ context.Context, _ protocol.Node, _ []byte, deliver func()) error {
+		if l := p.link.Load(); l != nil && *l != nil {
+			return (*l)(deliver)
 		}
 		deliver()
 		return nil
 	}
 	p.Wallet = fixture.Must(Open(Config{
-		Roster: n.Founding, Transport: clienttest.Nodes{Committee: n.Committee, Link: link}, Now: n.Now,
+		Roster: n.Founding, Transport: clienttest.Nodes{Committee: n.Committee, Link: carry}, Now: n.Now,
 		Erase: func() error { p.erased = true; return nil },
 		Storage: func(name string) device.Storage {
 			if lists[name] == nil {

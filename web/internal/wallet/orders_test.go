@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,22 +40,24 @@ func TestANewPhoneIsMainIfAnyDeviceThatItReplacesWas(t *testing.T) {
 }
 
 func TestJoiningThatIsCutOffAndRetriedLosesOnlyTheDevicesThatWereTicked(t *testing.T) {
-	for cutAt := range 8 {
+	for cutAt, enrolled := int32(0), false; !enrolled; cutAt++ { // up to the cut that loses only the answer
 		n := newTown(t)
 		sheet := n.account()
-		p, calls := n.start(sheet, n.join(sheet)), 0
-		p.link = func(deliver func()) error {
-			if calls++; calls <= cutAt+1 {
+		p, calls := n.start(sheet, n.join(sheet)), new(atomic.Int32)
+		p.use(func(deliver func()) error {
+			call := calls.Add(1)
+			if call <= cutAt+1 {
 				deliver()
 			}
-			if calls > cutAt { // the reply is lost, and all after it
+			if call > cutAt { // the reply is lost, and all after it
 				return errNoSignal
 			}
 			return nil
-		}
+		})
 		_, _ = p.Sync(t.Context(), SyncWish{})
 		laptop := n.join(sheet)
-		p.link = nil
+		enrolled = len(laptop.funds().Devices) == 3
+		p.use(nil)
 		require.Equal(t, []any{PhaseReady, protocol.OK, protocol.OK}, []any{p.sync().Phase, p.sync().Stopped, laptop.sync().Stopped})
 		require.Contains(t, []string{"xM-", "x-M"}, p.roles())
 	}

@@ -23,9 +23,9 @@ func TestAPaymentThatIsNotMadeMovesNoCredit(t *testing.T) {
 			fixture.WantCode(t, errOf(spare.Pay(t.Context(), spare.scan(shop.ask("450")))), protocol.OverGrant)
 		},
 		"a slip of the thumb": func(spare, shop *phone) {
-			spare.link = noSignal
+			spare.use(noSignal)
 			fixture.WantCode(t, errOf(spare.Pay(t.Context(), spare.scan(shop.ask("10000287")))), protocol.OverGrant)
-			spare.link = nil
+			spare.use(nil)
 		},
 	} {
 		// Two members do the same, but for the attempt.
@@ -98,7 +98,7 @@ func TestARefusalSaysWhatALostPhoneHasTiedUp(t *testing.T) {
 	sheet := n.account()
 	lost := n.join(sheet)
 	p := n.join(sheet, lost)
-	p.link = noSignal
+	p.use(noSignal)
 	gap := fixture.Must(p.Prepare(t.Context(), p.scan(n.member().ask("400"))))
 	require.Equal(t, []any{false, lost.view().Remaining}, []any{gap.Signal, gap.TiedUp})
 }
