@@ -27,6 +27,7 @@ wrong on the way. Its figures belong to the commit and the machine that it names
 | [The device's clock](device-clock.md) | A grant's age is the least that the clock's readings allow, so putting it right costs nothing. |
 | [How a sync travels](transport.md) | HTTPS over TCP, and nothing else. QUIC halved the wait of the Go client, but let a stranger kill a node, and did nothing for the wallet. |
 | [Hedging](hedging.md) | Race connections, and upload to the first node that shakes hands. Copies go only to nodes that have room. |
+| [Scans that finish](scanning.md) | Any few frames give a receipt back. A locator of our own reads them, since the Go library stalled one sale in sixteen. |
 | [The wallet](wallet.md) | Run the same Go code in the browser, within 2.5 MB. |
 | [Keys](keys.md) | Encrypt the records from the first, and seal their key to the lock and to the recovery sheet. An invitation can give one order. |
 | [A market day](market-day.md) | Keep the whole statement on the phone in pages, run the camera beside the request, and give many refusals one message. |

@@ -31,7 +31,7 @@ a receipt of three frames would have been unreadable from a picture about one ti
 
 Frames hold 400 characters. At 10% tilt, frames of 240, 400 and 800 were read 292, 279 and 242 times, and at 25% 241, 220 and
 125. A receipt with up to 10 unconfirmed payments before it is 3 frames, read in 1.1 s through Chromium's simulated camera;
-one with 500 alike was 9 frames and 3.2 s. A missed frame costs a whole round. A fountain code would mend that, and was not built.
+one with 500 alike was 9 frames and 3.2 s. A missed frame costs a whole round. [A fountain code and another reader](scanning.md) later took the place of all this.
 
 ## Storage
 Electing one tab as the writer blocks the others whenever the browser freezes that tab. Instead each operation takes a Web
