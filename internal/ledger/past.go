@@ -91,15 +91,14 @@ func (v *versions[I, T]) edit(t *table[I, T], id I) *T {
 	return row
 }
 
-// at returns a row as it was when count versions had been saved.
-func (v *versions[I, T]) at(t *table[I, T], id I, count uint64) *T {
-	row := t.at(id)
-	if int(id) < len(v.newest) {
+// at returns a row as it was when count versions had been saved, and how many versions ago that was.
+func (v *versions[I, T]) at(t *table[I, T], id I, count uint64) (row *T, steps int) {
+	if row = t.at(id); int(id) < len(v.newest) {
 		for n := v.newest[id]; n > count; n = v.item(n).earlier {
-			row = &v.item(n).row
+			row, steps = &v.item(n).row, steps+1
 		}
 	}
-	return row
+	return row, steps
 }
 
 // editAccount, editDevice and credit are the only ways to change a row.
@@ -131,6 +130,8 @@ type lookBack struct {
 	state // the present rows, with the past's totals and counts
 	past  *past
 	then  blockStart
+	// busy keeps a query that names one busy device thousands of times from following its versions each time.
+	busy map[protocol.DeviceID]*device
 }
 
 func (l *Ledger) lookBack(height uint64) (*lookBack, error) {
@@ -138,7 +139,7 @@ func (l *Ledger) lookBack(height uint64) (*lookBack, error) {
 		return nil, protocol.Errorf(protocol.Unavailable, "this node has not reached height %d yet; try again", height)
 	}
 	p, behind := &l.past, l.height-height
-	b := &lookBack{state: l.state, past: p, then: p.now(&l.state)}
+	b := &lookBack{state: l.state, past: p, then: p.now(&l.state), busy: map[protocol.DeviceID]*device{}}
 	if 0 < behind && behind <= uint64(len(p.blocks.items)) {
 		b.then = *p.blocks.item(p.blocks.count - behind + 1)
 	}
@@ -151,13 +152,22 @@ func (l *Ledger) lookBack(height uint64) (*lookBack, error) {
 }
 
 func (b *lookBack) account(id protocol.AccountID) *account {
-	return b.past.accounts.at(&b.accounts, id, b.then.accounts)
+	a, _ := b.past.accounts.at(&b.accounts, id, b.then.accounts)
+	return a
 }
 
 func (b *lookBack) balance(id protocol.AccountID) protocol.Amount {
-	return *b.past.balances.at(&b.balances, id, b.then.balances)
+	balance, _ := b.past.balances.at(&b.balances, id, b.then.balances)
+	return *balance
 }
 
 func (b *lookBack) device(id protocol.DeviceID) *device {
-	return b.past.devices.at(&b.devices, id, b.then.devices)
+	if d := b.busy[id]; d != nil {
+		return d
+	}
+	d, steps := b.past.devices.at(&b.devices, id, b.then.devices)
+	if steps > 4 {
+		b.busy[id] = d
+	}
+	return d
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
@@ -89,9 +90,10 @@ func fill(page *protocol.Statement, q *protocol.Query, lines []protocol.Line, at
 
 // Tell fills in the Line and Bounced of those of q's spends that the ledger has found confirmed.
 func (x *Index) Tell(ctx context.Context, q *protocol.Query, views []protocol.SpendView) error {
-	return x.at(ctx, q.Height, func(progress) error {
+	err := x.at(ctx, q.Height, func(progress) error {
 		for i, found := range x.cache.latestOf(views) {
-			if found.run == nil && views[i].Confirmed {
+			// Entry 0 counts as confirmed, and is in no run. Loading runs is slow, so it stops once nobody waits.
+			if found.run == nil && views[i].Confirmed && views[i].Seq > 0 && ctx.Err() == nil {
 				r, err := x.runOf(q.Height, q.Spends[i])
 				if err != nil {
 					return err
@@ -106,6 +108,7 @@ func (x *Index) Tell(ctx context.Context, q *protocol.Query, views []protocol.Sp
 		}
 		return nil
 	})
+	return cmp.Or(err, ctx.Err())
 }
 
 // Run returns the run that had confirmed an entry by a height, or nil if none had. It lacks its entries.
