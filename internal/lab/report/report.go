@@ -52,7 +52,7 @@ type Figures struct {
 	Rate     Rate     `json:"per_second"`
 }
 
-// A Rate is how many timed actions fell due in a second, and how many finished. Both leave out the first and last twentieth.
+// A Rate is how many timed actions fell due in a second, and how many got their refill. Both leave out the first and last twentieth.
 type Rate struct {
 	Offered  float64 `json:"offered"`
 	Finished float64 `json:"finished"`
@@ -181,7 +181,7 @@ func rateOf(waits []tally.Wait) Rate {
 	var due, finished []time.Duration
 	for _, w := range waits {
 		at := time.Duration(w.DueMS) * time.Millisecond
-		due, finished = append(due, at), append(finished, at+time.Duration(max(w.Ticks, w.Informed))*tally.Tick)
+		due, finished = append(due, at), append(finished, at+time.Duration(w.Ticks)*tally.Tick)
 	}
 	return Rate{perSecond(due), perSecond(finished)}
 }

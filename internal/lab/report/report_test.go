@@ -87,7 +87,7 @@ func TestThePageMarksFaultsAndFetchesNothing(t *testing.T) {
 func TestACrowdThatComesTwiceAsFastAsItIsServedShowsBothRates(t *testing.T) {
 	plan, measured := twoTraders(t)
 	for i := range int32(1000) {
-		measured.Waits = append(measured.Waits, tally.Wait{DueMS: i, Ticks: 1, Informed: 1 + 100*i})
+		measured.Waits = append(measured.Waits, tally.Wait{DueMS: i, Ticks: 100 * i})
 	}
 	if got := New("", plan, measured, tipAt(0)).Rate; got != (Rate{Offered: 1000, Finished: 500}) {
 		t.Errorf("got %+v", got)
