@@ -42,17 +42,18 @@ wrong on the way. Its figures belong to the commit and the machine that it names
 | [Ordering digests](ordering-digests.md) | Blocks name bundles of commands, which travel once, beside the consensus. |
 | [Thin links](thin-links.md) | Lanes with acknowledgements; propose what 2f+1 hold; keep bulk out of the modem's queue. |
 | [Halts](halts.md) | Timeouts grow and stay grown, ordering waits for certificates, and nothing is proposed on trust. Narwhal's rule alone was not enough. |
-| [Shared lines](shared-lines.md) | Hold a command that was uploaded, and pace callers and reads by the queue on the node's line. |
+| [Shared lines](shared-lines.md) | Hold a command that was uploaded. Pacing callers by the queue on the line was replaced. |
 | [Idle traffic](idle-traffic.md) | Ping a peer and not each link, and make an empty block every 30 s. |
 | [Outcome votes](outcome-votes.md) | One vote from each node covers a whole block, and a Merkle path leads to each result. |
 | [The serial path](serial-path.md) | Decode spends while verifying, on all cores, so that applying them is only sums. |
-| [Reading at a height](reading-at-a-height.md) | Remember how to undo recent blocks, so that nodes can give equal answers. |
+| [Reading at a height](reading-at-a-height.md) | Keep each row's recent versions, so that nodes can give equal answers. One node answers, and f more sign. |
 | [Wrong clocks](wrong-clocks.md) | The ledger's time follows only what 2f+1 clocks have reached, and keeps running if it is ahead. |
 | [Telling operators the truth](readiness.md) | A node is ready once it has voted and seen a new certificate; alerts look back over restarts. |
 | [Coming back](coming-back.md) | One path for every start, whatever is on the disk, and no vote without the archive. |
 | [Recovery and rollback](recovery.md) | Vote for any history that has all of your own blocks, and let a short chain pick one. A device's certificate stops a committee that has lost it. A lost handover is not undone. |
 | [Handovers](handovers.md) | A certificate brings its handover, peers tell their news unasked, and new nodes prove themselves first. |
 | [Overload](overload.md) | Pace new connections, because handshakes starved the consensus. |
+| [One measure of load, and one queue](one-queue.md) | Let callers in as fast as requests finish, whatever the node is short of. In a rush, read only what cannot wait. |
 | [The cost of a sync](cost-of-a-sync.md) | Check signatures in batches, and leave a crowd in the queue instead of refusing it. |
 
 ## Disks

@@ -1,5 +1,7 @@
 # Overload
 
+This is the first remedy. Yielding before each caller remains; the bounds and appointments below gave way to [one measure of load](one-queue.md).
+
 ## The problem
 
 When every device comes in the same second, the committee should go on at its full rate and let the rest wait. It did not.

@@ -70,6 +70,13 @@ signature, so it cannot be trimmed. That is 0.1 hand-ins a device, and not worth
 
 ## When to come back
 
+**A device picks a random time itself:** 42 to 70 s at first, and 60 to 100 s once the rush has lasted four minutes. While the signed rush flag is on, it then only submits.
+The cap settles everything within two minutes of the rush's end. A first wait of 27 to 45 s doubled the load on small nodes within a minute. One that grew as fast as the rush lasted
+sent the last of a sudden crowd away for too long, and broke `receipts_settle`.
+
+This replaced a **forecast** by the node (last at 84d5379), which needed fewer visits. But 113 queries from one member could poison it and send every payee away for six minutes, and it had
+been mended three times. The rest of this section describes it.
+
 A node notes which payers it has been asked about in vain, and divides those still missing by the rate at which such payers have come. So nothing
 knows that a burst lasts ten minutes. The advice is one node's, and the client bounds it: a liar can keep those who ask it from learning of their receipts for 15 minutes.
 
@@ -81,8 +88,6 @@ knows that a burst lasts ten minutes. The advice is one node's, and the client b
   They now return at 600 a second, or within 65 s if that is too slow. At full scale that is 3,150 a second, and the last is due about 90 s after the burst.
   Payers who never come add 15 s of that, as the forecast cannot tell them from late ones.
 
-**Overload is not solved.** With no quorum for 25 s, on a machine that was overloaded by other work too, the tenth-scale run collapsed: half of the devices were not
-informed after 130 s (`c499ca8`, seed 70415). A slow update is asked of more nodes, each of which asks more peers, and peers finish work that nobody waits for.
-A node now picks an update's height only when its turn comes, which removes one such loop; the others remain.
+Overload has [a page of its own](one-queue.md).
 
 A returning device syncs again, though it has nothing to hand over. That gives it a refill that counts its income, and a fresh height.

@@ -1,5 +1,7 @@
 # Shared lines: hold what was uploaded, and pace devices by the queue
 
+Pacing by the line's queue has since given way to [one measure of load](one-queue.md), which does better on the same test.
+
 ## The problem
 
 Seven nodes with 20 Mbit/s each way, for peers and devices together, were offered 2,000 syncs a second for 10 s. Two minutes later 11,570 of the 20,000 devices were not done, which breaks a promise.

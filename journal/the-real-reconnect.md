@@ -54,7 +54,7 @@ rush looked like a trickle, and payees were sent away for minutes. c499ca8 mends
 
 ## The burst in 60 s collapses
 
-This is **open**: 897b700 has since changed how an update's height is picked, but this burst has not been run on it. The committee kept up for about 30 s, and then fell to some 500 syncs a second. Two minutes after the burst 1,531 syncs were unfinished, which breaks
+This was [mended later](one-queue.md). The committee kept up for about 30 s, and then fell to some 500 syncs a second. Two minutes after the burst 1,531 syncs were unfinished, which breaks
 `eventually_confirmed`, and most receipts were unsettled. The checker found no wrong answer. We did not wait to see whether it would have recovered.
 
 The machines with devices were full too, so we ran it once more with twice as many, to learn whose limit it was. Waits passed a second at 40 s, when those

@@ -1,0 +1,59 @@
+# One measure of load, and one queue
+
+## The problem
+
+At an even rate the committee was quick, but a crowd made it collapse. At 84d5379, with most of the ten-minute burst coming early, the p99 wait
+was 23 s and a device made 46 connections. 900,000 small logs in 60 s, which the first version took in 340 ms, never finished. Overload fed itself:
+
+- Callers were paced from 512 commands under way, and **queries were not counted**. Devices sent copies after 500 ms, long before that.
+- A lookup undid every block since its height: 12 µs when current, and 11 ms when 4,000 syncs behind. Peers finished lookups that nobody waited for.
+- Each finding had got a mechanism of its own: five lanes, three thresholds on the backlog, a measure of the line, appointments, and a forecast.
+
+[The first remedy](overload.md) and [the second](shared-lines.md) are still worth reading for what they ruled out.
+
+## What to measure
+
+A node may be short of processors, of line, of disk, or of peers that keep up. Refusing costs a handshake and an upload, so whatever the cause, the crowd must
+wait in the kernel's queue. The question is how fast to let it in.
+
+| Measure | |
+|---|---|
+| Requests under way, against 24 for each core | A prototype from outside took the whole burst in 60 s with this. But a fixed number caps the rate at that number over the latency: across three sites, the small logs took 40 s. And on a thin line it is far too many. |
+| How long requests wait | Not built. It shows only after the wait, and by then a slow node has let in a thousand callers. |
+| The sum of their ages | Not built. On paper it is nearly a fixed number again. |
+| **Requests under way, against as many as have lately finished in 400 ms, and 48** | Chosen. The count reacts at once, and the room follows whatever the node can really do. |
+
+The gap between callers grows with the cube of that load. There is no cap on the rate of an idle node, since a stranger could use all of it up.
+So a sudden crowd overshoots once: one or two thousand callers get in before the first is counted, and a few are told `busy`.
+
+We first gave the room 250 ms, to stay within a device's patience. But a device that has queued is patient anyway, and each hiccup in consensus then held the crowd at the door.
+With 400 ms, and smaller pages in the ledger so that a checkpoint is less of a hiccup, p99 for 15,000 small logs a second fell from 759 to 434 ms (single runs).
+
+The measure of the line's queue went too. With `bench/thin-line.sh 20 workloads/thin-line.json`, 20,000 devices now take 23 s and send 3.4 KB each, where they took 53 s and sent 25 KB. Some of that gain
+is the reads that they no longer make in a rush.
+
+## The queue
+
+Signature checks and lookups, for callers and for peers, take turns in one queue. A sync's check goes first. Each of the two priorities keeps one turn that the other cannot
+take: strict priority would let a stranger's forged syncs shut out every read. Groups share *time* and not turns, or two lying peers with slow queries would get nearly all of it.
+
+## Less work
+
+Pacing stops a collapse, but it adds no capacity. With everyone at once, the nodes refilled 3,800 devices a second, and lookups were nearly half of their time.
+
+- **The balance is in the certified result,** so in a rush a device with no receipts only submits. Results travel in receipts, so it is masked. And any node that saw a sync can send it again,
+  so a copy is told the balance for two minutes only.
+- **In a rush nobody reads news,** which was two thirds of a lookup. Keeping a byte of each payee apart made news a quarter cheaper (466 to 345 µs), for 100 MB more memory, and was dropped.
+- **A device that queued for over 5 s reads nothing** until it comes back. That puts refills first where the node cannot, since it does not know what a caller in the kernel's queue wants.
+  The price is that such a device learns of its receipts a minute later.
+- **Each row of the ledger links to its earlier versions** ([reading at a height](reading-at-a-height.md)), so a lookup costs 6 to 8 µs however far behind it is.
+- **A node withdraws its request** from the peers who have not signed once it has enough signatures, or its caller has gone.
+
+## Wrong guesses
+
+- **Slow reads.** On small nodes a device was informed 470 ms after its refill, and we rewrote how a node picks the peers that sign. The new way is better, but a read took only 58 ms.
+  The lab put payees' clocks hours ahead to make their receipts old, and a device whose clock disputes the ledger's submits a second time. So **every earlier figure with receipts includes two rounds of
+  consensus for each device.** The lab now leaves the clocks right, and the comparisons with 84d5379 give its lab the same change.
+- **The lab ran out first** when 200,000 devices came at once: ten 8-core machines were full, and up to 8 s late. A device that holds 500 receipts costs it about 8 ms.
+
+[Performance](../docs/performance.md) has the results.
