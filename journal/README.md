@@ -13,6 +13,7 @@ wrong on the way. Its figures belong to the commit and the machine that it names
 | [Sizing grants](grant-sizing.md) | A main device carries nearly all, 15% stays free, and the guessing is done by devices and not by the ledger. |
 | [The first sizing](first-grant-sizing.md) | Follow demand, and split the rest evenly. It was replaced. |
 | [Giving back](giving-back.md) | Only straight after a certified answer, and never as an entry of the log. An expired grant is renewed, not surrendered. |
+| [Fewer cases](fewer-cases.md) | A fetch is met wholly or not at all, a known copy stops, a release ends with its claim window, and a bill's reference says what is due. |
 | [Caps](caps.md) | Escrow and the last day's spends together stay within the cap. |
 | [Receipts](receipts.md) | A receipt carries the payer's earlier entries, sealed, so that either side can settle it. |
 | [Names, and stopped devices](names.md) | A receipt's name rides in its grant, a request's has f+1 signatures of its own, and a till hears only of what is new. |

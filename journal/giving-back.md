@@ -1,5 +1,7 @@
 # When a device may give anything back
 
+The rules for late spends and for backups that know what they are have since been [replaced](fewer-cases.md#copies).
+
 ## The problem
 
 A sync used to start by writing to the log: a surrender if the grant had expired, or else the give-back that the last

@@ -24,7 +24,7 @@ A mutant that no test reaches is not killed, nor is one whose test runs out of w
 | `internal/ledger` | 61.2%, 765 of 1,250 | 94.2%, 1,434 of 1,522 |
 | `client` | 61.8%, 416 of 673 | 90.0%, 668 of 742 |
 
-The code grew between the two. Each change of the rules that arrived meanwhile cost its package one or two points, so run it after one.
+`client` later fell to 81.5%, and was [brought back](fewer-cases.md#the-tests) to 92.3%. The code grew between the two columns. Each change of the rules that arrived meanwhile cost its package one or two points, so run it after one.
 
 ## What it found
 
