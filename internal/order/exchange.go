@@ -52,9 +52,10 @@ type contact struct {
 	bundles   *rate.Limiter
 	lane      atomic.Pointer[peer.Link] // on which it sends its bundles
 
-	fetching bool
-	slowness time.Duration // of its last fetch
-	tab      tab
+	fetching  bool
+	slowness  time.Duration // of its last fetch
+	doublings byte          // of fetchBytes, in its replies
+	tab       tab
 }
 
 // A tab is what a peer's proposals have cost the disk since the last block. The window is pruned only at a block,

@@ -3,6 +3,7 @@ package order
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -14,7 +15,9 @@ const (
 	fetchTopic peer.Topic = "order/fetch"
 
 	// A reply ends with the bundle that takes it past this. Small replies let several peers share the work.
+	// One to each round trip is too little on a slow network, so there a node asks for it doubled, up to this often.
 	fetchBytes    = 128 << 10
+	maxDoublings  = 4
 	maxFetchNames = 512
 	// A bundle that a proposal names is usually already on its way from the node that made it.
 	fetchAfter = 20 * time.Millisecond
@@ -87,7 +90,7 @@ func (x *exchange) fetch(ctx context.Context, from *contact, names []digest, pro
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	began, useful := time.Now(), false
-	reply, _ := x.mesh.Call(ctx, from.id, fetchTopic, encodeList(encodeDigests(names)...))
+	reply, _ := x.mesh.Call(ctx, from.id, fetchTopic, append(encodeList(encodeDigests(names)...), from.doublings))
 	items, _ := decodeList(reply, len(names))
 	for _, data := range items {
 		if b, ok := decodeBundle(data); ok && slices.Contains(names, b.digest) && ctx.Err() == nil {
@@ -103,6 +106,7 @@ func (x *exchange) fetch(ctx context.Context, from *contact, names []digest, pro
 			delete(x.asked, name)
 		}
 	}
+	from.resize(len(reply), time.Since(began))
 	if from.fetching = false; useful {
 		from.slowness = time.Since(began)
 		answered.raise()
@@ -111,9 +115,23 @@ func (x *exchange) fetch(ctx context.Context, from *contact, names []digest, pro
 	}
 }
 
-// serve answers a fetch with the first few of the bundles that it holds.
+// resize doubles a peer's replies for as long as that does not make them slower, which shows that the
+// time goes on the round trip and not on the line. It is called before slowness takes in this fetch.
+func (c *contact) resize(bytes int, took time.Duration) {
+	if bytes == 0 || took > c.slowness*3/2 {
+		c.doublings = max(c.doublings, 1) - 1
+	} else if bytes > fetchBytes<<c.doublings && took > 2*hedgeAfter && took < fetchTimeout/3 {
+		c.doublings = min(c.doublings+1, maxDoublings)
+	}
+}
+
+// serve answers a fetch with the first few of the bundles that it holds. The request ends with a byte of doublings.
 func (x *exchange) serve(ctx context.Context, from peer.ID, request []byte) ([]byte, error) {
-	items, _ := decodeList(request, maxFetchNames)
+	if len(request) == 0 {
+		return nil, errors.New("the fetch is empty")
+	}
+	last := len(request) - 1
+	items, _ := decodeList(request[:last], maxFetchNames)
 	names, _ := decodeDigests(items)
 	var found [][]byte
 	size := 0
@@ -122,7 +140,7 @@ func (x *exchange) serve(ctx context.Context, from peer.ID, request []byte) ([]b
 			found, size = append(found, data), size+len(data)
 			x.pool.relayed(name)
 		}
-		if size > fetchBytes {
+		if size > fetchBytes<<min(request[last], maxDoublings) {
 			break
 		}
 	}

@@ -257,3 +257,25 @@ func TestABundleThatWaitedLongIsNotFetchedByANodeThatClaimsIt(t *testing.T) {
 		t.Fatal("the node would have to fetch it")
 	}
 }
+
+func TestRepliesGrowOnALongLineAndNotOnAThinOne(t *testing.T) {
+	for name, line := range map[string]struct {
+		trip        time.Duration
+		perSecond   int
+		least, most byte
+	}{
+		"near": {60 * time.Millisecond, 100 << 20, 0, 0},
+		"long": {2400 * time.Millisecond, 100 << 20, maxDoublings, maxDoublings},
+		"thin": {60 * time.Millisecond, 200 << 10, 0, 1},
+	} {
+		var c contact
+		for i := range 20 {
+			bytes := fetchBytes<<c.doublings + 1
+			took := line.trip + time.Duration(bytes)*time.Second/time.Duration(line.perSecond)
+			c.resize(bytes, took)
+			if c.slowness = took; c.doublings > line.most || i > 10 && c.doublings < line.least {
+				t.Fatalf("on a %s line, reply %d is doubled %d times", name, i, c.doublings)
+			}
+		}
+	}
+}
