@@ -163,7 +163,8 @@ func (l *Ledger) lend(id protocol.AccountID, amount protocol.Amount) {
 	l.assert(protocol.Reserve)
 }
 
-// household gathers what the policy needs to know of a device's account.
+// household gathers what the policy needs to know of a device's account. The device must not be lost,
+// or the account could have more members than a household has room for.
 func (l *Ledger) household(id protocol.DeviceID, request protocol.Request) *household {
 	self := l.devices.at(id)
 	a, main := l.accounts.at(self.account), l.mainOf(self.account)

@@ -163,3 +163,12 @@ func TestAHoldThatWaitingSpendsNeedIsRenewedThoughTheAccountHasAnAdvance(t *test
 	}
 	equal(t, w.view(shop.id).Balance, 400)
 }
+
+func TestALostDevicesSpendsWaitThoughFiveOthersHaveItsPlace(t *testing.T) {
+	w := newWorld(t)
+	ada, shop := w.open(1000, p.MaxDevices), w.open(0, 0)
+	d := ada.phones[0]
+	w.add(ada, d.Device)
+	d.pay(shop, 1)
+	equal(t, d.send(d.candid(p.Basis{Allowance: 1})), p.Ahead)
+}

@@ -22,9 +22,8 @@ func (l *Ledger) sync(v *protocol.Verified) (result protocol.Result, changed boo
 	if changed {
 		l.settle(l.devices.at(id).account)
 	}
-	if code == protocol.Ahead {
+	if d := l.devices.at(id); code == protocol.Ahead && !d.lost {
 		// It fetches for as many of its waiting spends as the account has the credit for.
-		d := l.devices.at(id)
 		request.Fetch = sum(withinGrant(beyondTip(v, d), min(d.escrow+l.household(id, request).free, l.capLeft(d))))
 	}
 	if (code == protocol.OK || code == protocol.Ahead) && request.Number > 0 {
