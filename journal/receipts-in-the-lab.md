@@ -24,6 +24,22 @@ judges every receipt. Sums cannot say *when*, so each sync also names two receip
 the first must have been in the history by then, and the second must not have been when the device was refilled. That is what
 keeps `informed_ms` honest.
 
+## Drawn against real, at a tenth of the scale
+
+`workloads/reconnect.json --scale 0.1 --time-scale 0.1 --seed 52817` at d4a084e: 20,000 devices and 10,049,938 receipts, at the full rate.
+One idle 32-core machine holds the nodes and all devices. These are single runs, drawn first. Every receipt settled, and no promise was broken.
+
+| | Drawn | Real |
+|---|---|---|
+| Wait: p50, p99 | 194, 305 ms | 194, 238 ms |
+| Informed: p50, p99 | 251, 409 ms | 251, 357 ms |
+| A device's connections, bytes up and bytes down | 2.15; 6,521; 12,146 | 2.15; 6,530; 12,205 |
+| Handed in; the last settled, after the burst | 2,039; 81 s | 2,067; 81 s |
+| A node's CPU, and its memory at most | 121 to 126 s; 697 MiB | 115 to 120 s; 718 MiB |
+| The lab's memory at most, and the whole run | 6.7 GiB; 161 s | 62 GiB; 305 s |
+
+The nodes get the same traffic from both. The tails differ, in real receipts' favour, and one run of each cannot say whether that is chance. So drawing does not flatter the system.
+
 ## Before settling was redesigned
 
 `workloads/reconnect.json` at commit `b477a5d`. One idle 32-core machine holds the seven nodes and all devices; single runs.
@@ -40,7 +56,7 @@ The brief's rate is 333 devices a second.
 With cores to spare, the nodes get the same from drawn receipts as from real ones. When the machine is full, drawn ones are
 worse: a hand-in costs the lab a signature and a sealed box, and there were 300,000 of them (1,083 s of the lab's CPU, against 742).
 That cost is in `informed_ms`, and goes as hand-ins do. The last row is a collapse of the lab as much as of the nodes: it ran 5 s
-late, at its limit of memory. So drawn and real receipts are yet to be compared at a tenth of the scale.
+late, at its limit of memory.
 
 To see whether the lab itself bears the full size, we replaced the burst's `sync` by `surrender`, in 60 s, which left the receipts to
 the closing syncs. Set-up took 76 s, and the check of 100 million spends 63 s. The devices' processes took 60 GiB, which is all that they allow
