@@ -4,7 +4,8 @@
 
 Of 10,000 seeds of the simulation, 9,999 were clean, and nobody had forked the committee. Then a reviewer wrote the liars' votes by hand, and stopped it or filled
 its disks in five ways, all within the fault model. A sixth finding judged commands by the wrong time. The simulation's liars had only withheld, repeated and
-duplicated what an honest engine says. [They now craft their votes](simulation.md), and at once found a further halt.
+duplicated what an honest engine says. [They now craft their votes](simulation.md), and at once found a further halt, and
+[several stalls on slow networks](bugs.md).
 
 Three of the faults are in CometBFT. Its maintainers have not been told, so this page gives no details of them. We did not fork it. Each has a workaround in
 `internal/order/comet.go`, and a test that runs CometBFT without it and fails once an upgrade has mended the fault.
