@@ -15,11 +15,14 @@ We judged each design by searching all of Chromium's files for the key, after a 
 | Encrypt the records when the lock is set | Not built. It rewrites every list at once, and the old records stay in the browser's files. |
 | Encrypt from the first, and overwrite the one record that holds the key | The key was still there after a restart. |
 | The same, with each version of that record in a database of its own, which is deleted | It was still there ten seconds later, and went only when the wallet next opened. |
-| **The same, deleting twice** | Gone at once, in six runs of six. |
+| The same, deleting twice | Gone at once in six runs of six. But with six test processes on four cores, it stayed in 3 runs of 32. |
+| The same, then deleting a new empty database four times in 20 s | Under that load, it stayed in 1 run of 72. |
+| **The same, then deleting an empty database that was made just before it** | Under that load, gone in 58 runs of 58. |
 
-The fourth was committed first, since its test looked only after the wallet had been opened again. A thief does not wait for that. Chromium keeps
-all of an origin's databases in one LevelDB. Our reading is that the first deletion flushes the value and its tombstone into one file, and
-only the second compacts that file. Nothing promises this, so the test holds it.
+The fourth was committed first, since its test looked only after the wallet had been opened again, and then the fifth, since it was tried only with cores to spare.
+Chromium keeps all of an origin's databases in one LevelDB, in order of creation, and compacts a database's range when it is deleted. Our reading is that the first deletion can
+flush the value and its tombstone into one file, which is rewritten only by a later compaction whose range lies within it. A new database lies beyond that file, and an older one inside.
+No browser promises any of this, so a test holds it in Chromium, Firefox and WebKit.
 
 The same finding applied to the recovery key, which a wallet holds while it joins. It was overwritten and so stayed in the files, where the staff at a receive-only till
 could have found it. It now lives beside the keyring, and is purged in the same way.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -13,7 +14,7 @@ import (
 
 // recordsKey reads the key of an unlocked wallet's records, as it is written on the disk.
 const recordsKey = `async () => {
-	const { name } = (await indexedDB.databases()).find(({ name }) => name.includes("#key"));
+	const { name } = (await indexedDB.databases()).find(({ name }) => /#key\d/.test(name));
 	const list = (await (await import("/common/database.js")).openDatabase(name)).list("keyring");
 	const { records } = await list.lock();
 	list.unlock();
@@ -23,8 +24,7 @@ const recordsKey = `async () => {
 // wantPurged waits, since the browser rewrites its files in the background.
 func (m *member) wantPurged(secret []byte) {
 	m.t.Helper()
-	gone := func() bool { return len(m.phone.FilesWith(secret)) == 0 }
-	require.Eventually(m.t, gone, time.Minute, 100*time.Millisecond, "a secret is still in the phone's files")
+	require.EventuallyWithT(m.t, func(t *assert.CollectT) { assert.Empty(t, m.phone.FilesWith(secret)) }, time.Minute, 100*time.Millisecond)
 }
 
 func TestALockLeavesNoKeyInThePhonesFilesAndLosesNoPayment(t *testing.T) {

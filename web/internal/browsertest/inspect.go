@@ -18,6 +18,11 @@ var jargon = regexp.MustCompile(`(?i:escrow|quorum)|undefined|\bnull\b|NaN|\[obj
 // stewardsWords are fine in the console, but members stumble on them.
 var stewardsWords = regexp.MustCompile(`(?i)\b(grants?|allowance|carries|held|retired?|fetch)\b`)
 
+// ownWords leaves out what the app did not choose, such as a recovery key's words.
+func (p *Page) ownWords() string {
+	return p.Eval(`() => [...document.querySelectorAll("[translate=no]")].reduce((text, e) => text.replace(e.innerText, ""), document.body.innerText)`)
+}
+
 // Inspect holds the screen to what every screen promises: plain words, nothing wider than the
 // screen, a name on all that a screen reader can reach, and nothing that axe faults. With -screenshots it saves a picture.
 func (p *Page) Inspect(name string) {
@@ -25,7 +30,7 @@ func (p *Page) Inspect(name string) {
 	if word := jargon.FindString(p.Text()); word != "" {
 		p.t.Errorf("%s says %q:\n%s", name, word, p.Text())
 	}
-	if word := stewardsWords.FindString(p.Text()); word != "" && !strings.HasPrefix(name, "console") {
+	if word := stewardsWords.FindString(p.ownWords()); word != "" && !strings.HasPrefix(name, "console") {
 		p.t.Errorf("%s says %q to a member:\n%s", name, word, p.Text())
 	}
 	if p.Eval(`() => document.documentElement.scrollWidth > innerWidth`) == "true" {

@@ -33,7 +33,7 @@ func (v *Vault) change(edit func(*keyring) (changed bool, err error)) error {
 		return err
 	}
 	v.seen.Store(&ring)
-	return cmp.Or(v.erase(old), v.erase(old)) // Chromium rewrites its files only at the second; see journal/keys.md
+	return v.erase(old)
 }
 
 // read must be called with the index held, or another tab could erase that version.
@@ -59,6 +59,9 @@ func (v *Vault) write(version int, ring keyring) error {
 	if err := v.erase(version); err != nil { // an earlier try may have left one
 		return err
 	}
+	if _, err := v.config.Database(-version); err != nil { // see erase
+		return err
+	}
 	database, err := v.config.Database(version)
 	if err != nil {
 		return err
@@ -66,15 +69,22 @@ func (v *Vault) write(version int, ring keyring) error {
 	return shelf.New[keyring](database.List("keyring")).Set(func(r *keyring) { *r = ring })
 }
 
+// erase deletes a version, and then the empty database that was made just before it. Chromium keeps all databases in one
+// set of files, and only the second deletion makes it rewrite the file that held the first; see journal/keys.md.
 func (v *Vault) erase(version int) error {
 	if version == 0 {
 		return nil
 	}
-	database, err := v.config.Database(version)
-	if err != nil {
-		return err
+	for _, number := range []int{version, -version} {
+		database, err := v.config.Database(number)
+		if err == nil {
+			err = database.Erase()
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return database.Erase()
+	return nil
 }
 
 // Purged returns a storage of one record, which leaves no copy in the browser's files when it is replaced.

@@ -18,6 +18,7 @@ export const state = {
 const hourMs = 60 * 60 * 1000;
 const changes = new EventTarget();
 let expiry;
+let erasing; // the records may be gone already, and the page is about to start afresh
 let viewsAsked = 0;
 let viewShown = 0;
 const otherTabs = new BroadcastChannel(`tallyline/${profile}`);
@@ -37,7 +38,8 @@ export function update(facts) {
 
 export async function refresh() {
   const number = ++viewsAsked;
-  const view = await call("view");
+  const view = await call("view").catch((error) => erasing || Promise.reject(error));
+  if (erasing) return;
   if (number < viewShown) return; // overtaken by a newer one
   viewShown = number;
   update(view);
@@ -58,7 +60,11 @@ export async function change(method, args) {
 }
 
 export async function startOver() {
-  await call("startOver");
+  erasing = true;
+  await call("startOver").catch((error) => {
+    erasing = false;
+    throw error;
+  });
   otherTabs.postMessage("erased");
   restart();
 }
