@@ -77,7 +77,7 @@ wrong on the way. Its figures belong to the commit and the machine that it names
 | [The real reconnect](the-real-reconnect.md) | The whole burst with its receipts, on separate machines: what held, and the two ways in which it broke. |
 | [The checker](checker.md) | Judge a small record of what devices saw, with none of the ledger's code. |
 | [Stories](stories.md) | Draw whole stories of devices and their members from a seed, and judge each step by a naive model. |
-| [Simulating whole nodes](simulation.md) | Virtual time and a few edits to Go's runtime, so that a seed repeats exactly with CometBFT in it. |
+| [Simulating whole nodes](simulation.md) | Virtual time and a few edits to Go's runtime, so that a seed repeats exactly with CometBFT in it; liars that forge votes. |
 | [Planting bugs](mutation-testing.md) | Compile every small bug into one binary, and read each that the tests miss. |
 | [Liars and abuse](liars.md) | A liar is the real node with parts swapped, and a twin that shares its key. |
 | [Callers with no key](callers-with-no-key.md) | A full node takes places and memory back from whoever has stalled, and then from crowded networks. |

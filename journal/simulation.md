@@ -75,3 +75,60 @@ With all of those mended, seeds 1,001 to 2,800 passed at 0d21e67. They held 1,80
 
 Three failures were the simulation's own. The check of locks left out the prevotes of nodes that had once lost a disk, and so missed a quorum that released a lock. Liars that were told to vote again did not: one had seen its twin's newer vote and sat out, and another's lies had left
 its links half open. The node that was wiped next was then one fault too many. They now restart, and sign whatever their engine asks.
+
+## Liars that forge
+
+**The problem.** 9,999 of 10,000 seeds were clean, and then a reviewer [halted the committee](halts.md) with votes written by hand. Our liars ran the honest engine, and only
+dropped, delayed or garbled what it sent. A twin votes twice, but never chooses who sees a quorum. The slowest network was 120 ms, and nothing looked at the disks.
+
+| Option | Result |
+|---|---|
+| Script the known attacks | It finds those, and the tests of `internal/order` already do. Not built. |
+| Mutate the engine's messages on their way, as ByzzFuzz does | A liar could speak only when its engine does, and an engine is silent in a round that has stalled. Not built. |
+| A second connection with the liar's key | A node keeps one session for each peer, so the forger and the liar's engine would displace each other. Not built. |
+| **Write on the liar's own links, and mute its engine for one height** | One more seam, `peer.Config.Opened`. The liar stays level with the committee between sieges, and signs outcomes as before. The twins went. |
+
+**Blind draws were not enough.** With a drawn number of rounds, 250 seeds missed the halt in CometBFT. They held 407 sieges, of which 59 left any node locked: other faults cut
+most of them short, and a random move undid what the last had built. Sieges now have twenty seconds of their own, and two in three have a goal, which is a number of
+locked blocks and nothing more particular. Groups are cut from one ranking of the nodes, so the node that lacks a bundle tends to be the one that is shown a quorum.
+
+**A flood needs a whole plot.** Some 450 seeds, in three tries, missed the unbounded window. The liars kept a friend, who passed its certificates on, or told true news, or stopped
+the blocks that they needed. Now a flooding gang helps to order, helps nobody to a certificate, and meets an outage of 40 s.
+
+These are the first seeds that found each planted bug, at ff55670, or at bcc8421 for the last three. Each of those seeds passes without its bug.
+
+| Bug | Seed | Fails as |
+|---|---|---|
+| CometBFT runs without the workaround for the reviewer's halt | 170 | `halt` |
+| A missing bundle is asked only of those who claim it | 156 | `halt` |
+| Ordering runs ahead of certificates without bound | 9 | `bloat` |
+| Timeouts start afresh at each height | 22 | `halt` |
+| Ended links stay in memory | 3 | `bloat` |
+| An outcome is signed before its block's fsync | 6 | `loss` |
+| A restart forgets the lock | 16 | `unlock` |
+| A vote goes out before its fsync | 10 | `equivocation` |
+| A wiped node votes at once | 153 | `equivocation` |
+| A recovery takes the first history that has a vote | 15 | `fork` |
+| Any bundle that the proposer holds is proposed | 136 | `halt` |
+| A handover is made only from a node's own tally of votes | **not in 250** | |
+
+That last one took 19 to 99 seeds before, and once escaped 400. The four other patches have not been run since the twins went.
+
+**The first limit on memory measured the simulation.** It saw 190 MB a node. Our own edit to Go's contexts kept every child, and so every link. The next alarm was the record of
+files that had been removed. The limits on bytes of disk and on goroutines have no planted bug; they were seen to fail only when lowered.
+
+### What they found
+
+| Seeds | What went wrong |
+|---|---|
+| once in 150 | Another halt in CometBFT, which one liar of four could make last. It is [worked round](halts.md), and its details wait until the maintainers know. |
+| once in 200 | Liars locked one node and fell silent. Timeouts that doubled each round, and differed from node to node, made that a stall of 150 s on a fast network. [They now grow more gently](halts.md). |
+| most slow ones | No change of committee was cleared once messages took 0.6 s, since a probe is three round trips and had 4 s. |
+| once in 32 slow ones | Both ends of a link dialled at once, and each kept the link that the other had closed, over and over. |
+| once in 240 | With 32 blocks uncertified, reminders of votes took 2 Mbit/s. On such a line the one node that could complete the certificates fetched 13 KB/s from each peer. Reminders now thin out. |
+| 1 in 200 | A lagging node's window pruned bundles that the node still claimed, so it had to fetch them, and the liar's lane was never slowed. We first blamed the size of a fetch; doubling it left the node 64 blocks behind. The shrunk window makes this common. At real sizes it takes 256 MiB of blocks. |
+| once | The same lag, with true claims. One reply of 128 KiB to each round trip of 2.4 s is less than marks a lane as costly. Replies now double while only the trip limits them; 60 seeds that all had a flood and a slow network then passed. |
+| 15 of 250 timings of one seed | The one failure in the earlier 10,000 seeds. Peers turn a joining node away until they have invited it, so it fetched backwards. Honest runs stopped at each certificate and counted as short, so after each it waited for the silent liars, twice as long each time. Runs are now long. |
+
+That last seed, 703144 at 84d5379, passed on the machine where we looked for its cause, in all of 22 runs. We do not know what differed. Skipping a few of the runtime's random numbers
+keeps a seed's faults and changes its timing, and that found it. At bcc8421, 60 seeds each gave the same log twice, at a load of about 100 on 32 cores.
