@@ -50,7 +50,9 @@ func (c *Client) Fetch(ctx context.Context, d *device.Device, amount protocol.Am
 func (c *Client) request(ctx context.Context, d *device.Device, ask func() (device.Offer, error)) (Synced, *protocol.Standing, error) {
 	for request := 1; ; request++ {
 		synced, standing, err := c.handOver(ctx, d, ask)
-		if err == nil && synced.Stopped != protocol.Lost {
+		if synced.Stopped == protocol.Lost { // a copy that has just heard so had asked for nothing
+			synced.Refusal = cmp.Or(synced.Refusal, protocol.Lost)
+		} else if err == nil {
 			err = device.Stop(synced.Stopped)
 		}
 		// The device has surrendered a grant that is held. One that expired on the way needs renewing.

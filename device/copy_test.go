@@ -45,7 +45,13 @@ func TestAKnownCopyStopsSaysSoAndStillHandsOverItsLog(t *testing.T) {
 			fixture.WantCode(t, p.Surrender(), RestoredCopy)
 			fixture.WantCode(t, errOf(p.Invoice(1)), RestoredCopy)
 			p.expectPending(shop.pay(p, 1).Receipt, RestoredCopy)
+			c.Order(protocol.Action{Kind: protocol.ReportLost, Account: p.Account, Device: p.Identity().Device})
+			p.sync()
+			p.sync()
 			require.EqualValues(t, 999, c.Account(p.Account).Escrow)
+			p.restart()
+			p.expectRefusal(1, protocol.Lost)
+			p.expectPending(shop.pay(p, 1).Receipt, RestoredCopy)
 		})
 	}
 }

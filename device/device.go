@@ -160,14 +160,14 @@ func (d *Device) enrolled() error {
 
 // original refuses a copy, which cannot know what its original has signed or been shown.
 func (d *Device) original() error {
-	if d.Life == copied {
+	if d.Life&copied != 0 {
 		return errRestoredCopy
 	}
 	return nil
 }
 
 // usable refuses a device that must not pay.
-func (d *Device) usable() error { return cmp.Or(d.enrolled(), stoppedBy[d.Life]) }
+func (d *Device) usable() error { return cmp.Or(d.enrolled(), d.Life.err()) }
 
 // Identity returns who the device is.
 func (d *Device) Identity() Identity {
@@ -249,7 +249,7 @@ func (d *Device) status() Status {
 	s := Status{
 		Account: d.Account, Device: d.Device, Saved: d.log.end.Seq, Confirmed: d.Confirmed,
 		Remaining: d.remaining(), Expired: d.expired(), Want: d.Want, Online: d.Habits.Online,
-		Waiting: d.inbox.waiting, Stopped: protocol.CodeOf(stoppedBy[d.Life]),
+		Waiting: d.inbox.waiting, Stopped: protocol.CodeOf(d.Life.err()),
 	}
 	if d.Grant.Request != 0 {
 		s.Expires = d.Clock.Wall.Add(d.timeLeft()).Std()

@@ -151,7 +151,7 @@ func (d *Device) doubt(receipt *protocol.Receipt, paidBefore bool) (protocol.Cod
 		return ReceiptExpired, nil
 	case till != d.Device && (till != 0 || paidBefore):
 		return WrongTill, nil
-	case d.Life == copied:
+	case d.Life&copied != 0:
 		return RestoredCopy, nil
 	case receipt.Grant.Result.Standing.Accounts <= d.Account && !d.asked(ref):
 		return NewAccount, nil

@@ -189,7 +189,7 @@ func (s *state) readPart(r *reader) {
 func (s *state) readCore(r *reader) {
 	r.fixed(&s.core)
 	switch base := uint64(r.number()); {
-	case r.err != nil || base > s.log.end.Seq || s.Life > lost:
+	case r.err != nil || base > s.log.end.Seq || s.Life > copied|stranded|lost:
 		r.fail(errGarbled)
 	case s.Ledger != s.roster.Ledger:
 		r.fail(protocol.Errorf(protocol.WrongLedger, "this device belongs to another ledger; check the charter"))

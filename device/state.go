@@ -2,6 +2,7 @@ package device
 
 import (
 	"crypto/ed25519"
+	"math/bits"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -55,29 +56,36 @@ type core struct {
 	Released uint64 // it has given up some or all of the grants won by requests up to this one
 }
 
-// A life says whether a device is in use or, if not, why it has stopped. It only ever moves down this list.
+// A life is the set of reasons for which a device has stopped. None is ever taken back.
 type life uint8
 
 const (
-	inUse    life = iota
-	copied        // it is a copy or a restored backup, or another such has been in use
-	stranded      // the ledger has gone on without entries that the device no longer has
-	lost          // it was reported lost, or has retired
+	inUse    life = 0
+	copied   life = 1 // it is a copy or a restored backup, or another such has been in use
+	stranded life = 2 // the ledger has gone on without entries that the device no longer has
+	lost     life = 4 // it was reported lost, or has retired
 )
 
-// stoppedBy has the refusal that each life gives to a payment.
-var stoppedBy = [...]error{inUse: nil, copied: errRestoredCopy, stranded: errStranded, lost: protocol.Lost.Err()}
+// err is the refusal that a device gives to a payment: that of its highest reason.
+func (l life) err() error {
+	return stoppedBy[bits.Len8(uint8(l))]
+}
+
+var stoppedBy = [...]error{nil, errRestoredCopy, errStranded, protocol.Lost.Err()}
+
+// mustRetire reports whether the device has stopped, and the ledger does not know. It then asks for nothing.
+func (l life) mustRetire() bool { return l != inUse && l < lost }
 
 // stop ends the device's paying for good, and returns the reason. It still hands over its log, and settles its receipts.
 func (s *state) stop(as life) error {
-	if as > s.Life {
-		if s.Life == inUse {
-			s.notify(Notice{Kind: DeviceStopped, Why: protocol.CodeOf(stoppedBy[as]), Amount: max(0, s.Grant.left(s.log.end))})
-		}
-		s.Life = as
+	if s.Life == inUse {
+		s.notify(Notice{Kind: DeviceStopped, Why: protocol.CodeOf(as.err()), Amount: max(0, s.Grant.left(s.log.end))})
+	}
+	if s.Life&as == 0 {
+		s.Life |= as
 		s.noteCore()
 	}
-	return stoppedBy[as]
+	return as.err()
 }
 
 // A grant is the Standing that the device pays from. With no Request it is none.

@@ -72,7 +72,7 @@ func (d *Device) AskToPay(amount protocol.Amount) (Offer, error) {
 func (d *Device) ask(fetch protocol.Amount) Offer {
 	defer d.noteCore()
 	d.noteHabits()
-	if d.log.end.Seq-d.Confirmed > protocol.MaxSegmentEntries || d.Life == copied || d.Life == stranded {
+	if d.log.end.Seq-d.Confirmed > protocol.MaxSegmentEntries || d.Life.mustRetire() {
 		return d.offer(protocol.Request{})
 	}
 	d.LastRequest++
@@ -112,8 +112,8 @@ func (d *Device) offer(r protocol.Request) Offer {
 // the credit back once the next offer is confirmed.
 func (d *Device) Surrender() error {
 	return d.do(func() error {
-		if err := d.usable(); err != nil && d.Life != lost {
-			return err
+		if d.Device == 0 || d.Life.mustRetire() {
+			return d.usable()
 		}
 		d.surrender()
 		return nil
@@ -129,7 +129,7 @@ func (d *Device) surrender() {
 // Retire stops the device for good, once the committee has it as lost.
 func (d *Device) Retire() error {
 	return d.do(func() error {
-		d.Life = lost
+		d.Life |= lost
 		d.noteCore()
 		return nil
 	})
@@ -205,7 +205,7 @@ func (d *Device) adopt(f *protocol.Confirmation) error {
 // updateGrant takes in what an answer says of the grant.
 func (d *Device) updateGrant(f *protocol.Confirmation, tip position) {
 	switch s, before := f.Result.Standing, d.Grant; {
-	case d.Life == copied: // it neither pays nor gives back, and keeps its grant only to show receipts again
+	case d.Life&(copied|stranded) != 0: // its grant may not be its own to give back, unless its member retires it
 	case d.Grant.Request == 0 && s.Granted <= d.Released, s.Granted < d.Grant.Request: // it tells of a grant that is given up, or renewed
 	case isOver(f):
 		if left := d.Grant.left(d.log.end); left > 0 && d.Life == inUse {

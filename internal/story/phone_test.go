@@ -112,6 +112,7 @@ type screen struct {
 	stopped                 string
 	gaveBack                int64 // as its notice says
 	badNews                 []news
+	isCopy                  bool // so it says when asked for a request, even once it is lost too
 }
 
 // news is the spend that a notice is about, or the zero value if the phone has stopped.
@@ -121,7 +122,7 @@ type news struct{ device, seq int }
 func (m *model) look(p *phone, s screen, now time.Duration) {
 	m.demand(s.stopped != "" || !p.wary, "copy_stops", "%s can tell that it is a copy, and has not stopped", p)
 	m.demand(s.stopped == "" || s.remaining == 0, "copy_stops", "%s has stopped, and offers %d", p, s.remaining)
-	if s.stopped == "restored_copy" {
+	if s.isCopy {
 		m.demand(p.copies > 0, "never_blocked", "%s takes itself for a copy, and there is none", p)
 		p.isCopy, p.floor = true, 0
 	}

@@ -39,7 +39,7 @@ func (w *world) trade(h *handset, dice *rand.Rand) {
 	var till *handset
 	if tills := w.atHand(to); len(tills) > 0 {
 		till, how = pick(dice, tills...), pick(dice, "no", "a single", "a standing")
-		if w.screen(till).stopped == string(device.RestoredCopy) {
+		if w.screen(till).isCopy {
 			how = "no"
 		}
 	}

@@ -169,7 +169,9 @@ func (w *world) restart(h *handset) {
 func (w *world) screen(h *handset) screen {
 	d := fixture.Must(device.Open(h.disk.clone(), w.config(h)))
 	status := fixture.Must(d.Status())
-	s := screen{int64(status.Remaining), int(status.Saved), int(status.Confirmed), map[spend]verdict{}, map[spend]verdict{}, release{}, status.Expired, status.MayHaveExpired, string(status.Stopped), 0, nil}
+	s := screen{int64(status.Remaining), int(status.Saved), int(status.Confirmed), map[spend]verdict{}, map[spend]verdict{}, release{}, status.Expired, status.MayHaveExpired, string(status.Stopped), 0, nil, false}
+	_, err := d.Invoice(0)
+	s.isCopy = protocol.CodeOf(err) == device.RestoredCopy
 	for _, n := range fixture.Must(d.Notices()) {
 		if n.Kind == device.GaveBack {
 			s.gaveBack = int64(n.Amount)
