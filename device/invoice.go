@@ -23,13 +23,13 @@ const currency = "TALLY:"
 // devices, which cannot know what this one has seen, will not call the receipt good.
 func (d *Device) Invoice(amount protocol.Amount) (string, error) {
 	return get(d, func() (string, error) {
-		return d.singleInvoice(fmt.Sprintf("till-%d-%s%s", d.Device, rand.Text()[:6], d.tillTag()), amount)
+		return d.singleInvoice(fmt.Sprintf("till-%d-%s%s", d.Device, rand.Text()[:6], d.tillTag()), amount, 0)
 	})
 }
 
-func (d *Device) singleInvoice(ref string, due protocol.Amount) (string, error) {
+func (d *Device) singleInvoice(ref string, due protocol.Amount, refused int) (string, error) {
 	uri, err := d.invoice(due)
-	return fmt.Sprintf("%s&instruction=%s&committees=%d", uri, url.QueryEscape(withDue(ref, due)), d.roster.Epoch()+1), err
+	return fmt.Sprintf("%s&instruction=%s&committees=%d", uri, url.QueryEscape(withDue(ref, due, refused)), d.roster.Epoch()+1), err
 }
 
 // StandingInvoice asks for any number of payments, as a printed fare does. It

@@ -10,10 +10,11 @@ import (
 // A bill may be paid in parts, from one device or several. Every request for it has the same reference, followed
 // by what was due when it was made: till-7-QX4M2AB7K/220.00, and then till-7-QX4M2AB7K/100.00. So any
 // history that has the parts shows what is still owed, and nothing else needs to be stored.
+// What is due only falls, unless a part is refused. The requests after that end in one + for each such part.
 
 // withDue adds what is due to a reference, if there is room.
-func withDue(ref string, due protocol.Amount) string {
-	if longer := ref + "/" + due.String(); due > 0 && len(longer) <= protocol.MaxRefBytes {
+func withDue(ref string, due protocol.Amount, refused int) string {
+	if longer := ref + "/" + due.String() + strings.Repeat("+", refused); due > 0 && len(longer) <= protocol.MaxRefBytes {
 		return longer
 	}
 	return ref
@@ -22,7 +23,7 @@ func withDue(ref string, due protocol.Amount) string {
 // splitDue undoes withDue.
 func splitDue(ref string) (first string, due protocol.Amount) {
 	if first, amount, cut := strings.Cut(ref, "/"); cut && tillOf(first) != 0 {
-		if due, err := protocol.ParseAmount(amount); err == nil {
+		if due, err := protocol.ParseAmount(strings.TrimRight(amount, "+")); err == nil {
 			return first, due
 		}
 	}
@@ -115,13 +116,16 @@ func (d *Device) OpenBills(history []protocol.Line) ([]OpenBill, error) {
 }
 
 // leftOf returns the most that can be left of a bill, given what a request says is due and some of its parts.
-// Each request, whether in hand or named by a part, bounds that by its amount less the parts that came after it.
+// Each request, whether in hand or named by a part, bounds that by its amount less the parts that came after it,
+// and plus those before it that it took for paid, and that were refused.
 func leftOf(due protocol.Amount, parts []Received) protocol.Amount {
 	after := func(due protocol.Amount) protocol.Amount {
 		left := due
 		for _, part := range parts {
 			if _, then := splitDue(part.Ref); then <= due && part.Progress != Refused {
 				left -= part.Amount
+			} else if then > due && part.Progress == Refused {
+				left += part.Amount
 			}
 		}
 		return left
@@ -155,7 +159,9 @@ func (d *Device) unpaid(request Bill, history []protocol.Line) Unpaid {
 		return u
 	}
 	_, due := splitDue(request.Ref)
-	all, parts := Tally{Asked: due, Due: due}, d.parts(history, request.partOf)
+	all, parts := Tally{Asked: due, Due: due}, d.parts(history, func(e *protocol.Entry) bool {
+		return request.partOf(e) && strings.Count(e.Ref, "+") >= strings.Count(request.Ref, "+") // it has counted the others
+	})
 	for _, part := range parts {
 		all.add(part)
 	}
@@ -178,11 +184,14 @@ func (d *Device) Collect(ref string, asked protocol.Amount) (Collected, error) {
 	history := d.history(true)
 	return get(d, func() (c Collected, err error) {
 		c.Asked, c.Due = asked, asked
+		refused := 0
 		for _, part := range d.parts(history, Bill{To: d.Account, Ref: ref}.partOf) {
-			c.add(part)
+			if c.add(part); part.Progress == Refused {
+				refused++
+			}
 		}
 		if c.Due > 0 && d.original() == nil {
-			c.Rest, err = d.singleInvoice(FirstRef(ref), c.Due)
+			c.Rest, err = d.singleInvoice(FirstRef(ref), c.Due, refused)
 		}
 		return c, err
 	})

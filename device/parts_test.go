@@ -115,6 +115,32 @@ func TestNothingThatATillRefusedOrDoubtsCountsAsPaid(t *testing.T) {
 	require.Equal(t, Tally{Asked: 1000, Paid: 1, Parts: 1, Due: 999}, tally())
 }
 
+func TestAPartThatIsRefusedAfterTheRestWasPaidIsOwedAgain(t *testing.T) {
+	for _, first := range []protocol.Amount{600, 500, 300} { // what is owed again is more than the rest, the same, or less
+		s := newSale(t)
+		owed := func() (sum protocol.Amount) {
+			for _, bill := range fixture.Must(s.shop.OpenBills(nil)) {
+				sum += bill.Due
+			}
+			return sum
+		}
+		rest := s.take(s.phone, s.whole, first).Rest
+		bad := fixture.Must(s.shop.Receipts())[0]
+		s.take(s.tablet, rest, 1000-first)
+		s.shop.settle(Refused, bad)
+		require.Equal(t, first, owed())
+
+		again := fixture.Must(s.shop.Collect(bad.Ref, 0)).Rest
+		require.Equal(t, Unpaid{Most: protocol.MaxAmount}, fixture.Must(s.tablet.Unpaid(s.tablet.read(again))))
+		again = s.take(s.tablet, again, 100).Rest
+		require.Equal(t, first-100, owed())
+		fixture.WantCode(t, errOf(s.tablet.payPart(again, first-99)), AlreadyPaid)
+		require.Zero(t, s.take(s.tablet, again, first-100).Due)
+		require.Zero(t, owed())
+		fixture.WantCode(t, errOf(s.tablet.payPart(s.whole, 1)), AlreadyPaid)
+	}
+}
+
 func TestWhatIsStillOwedStaysInBothHistoriesUntilItIsPaid(t *testing.T) {
 	s := newSale(t)
 	rest := s.take(s.phone, s.whole, 600).Rest
