@@ -184,3 +184,14 @@ func TestATillDoubtsAReceiptThatItsHistoryHasHadForAWhile(t *testing.T) {
 	s.shop.statement()
 	s.shop.expectPending(postdated.Receipt, WrongTill)
 }
+
+func TestATillRefusesAReceiptWhoseNumberItsHistoryGivesToAnotherPayment(t *testing.T) {
+	s := newSale(t)
+	twin := s.phone.backup()
+	s.phone.pay(s.shop, 1)
+	s.phone.sync()
+	s.shop.statement()
+	s.shop.expectReceive(twin.pay(s.shop, 2).Receipt, protocol.Forked)
+	s.shop.expectReceive(s.tablet.pay(s.shop, 3).Receipt, protocol.OK)
+	s.shop.expectReceive(s.phone.pay(s.shop, 4).Receipt, protocol.OK)
+}

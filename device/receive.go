@@ -110,7 +110,7 @@ func (d *Device) Receive(text string) (Received, error) {
 			r.Name = receipt.Grant.Result.Standing.Name
 		}
 		k := &kept{Received: r, at: d.Clock.Age, handIn: protocol.Command{HandIn: p}.Encode(d.Ledger)}
-		if err := d.acceptable(r); err != nil {
+		if err := d.acceptable(r, history); err != nil {
 			if protocol.CodeOf(err) == protocol.Forked {
 				d.keepRival(k)
 			}
@@ -160,11 +160,14 @@ func (d *Device) doubt(receipt *protocol.Receipt, paidBefore bool) (protocol.Cod
 }
 
 // acceptable refuses a receipt that is no new payment to this account.
-func (d *Device) acceptable(r Received) error {
+func (d *Device) acceptable(r Received, history []protocol.Line) error {
+	taken := func(line protocol.Line) bool {
+		return line.Kind == protocol.MovedBySpend && line.Device == r.Device && line.Seq == r.Seq && !r.Is(&line)
+	}
 	switch seen := d.inbox.byID[r.key()]; {
 	case r.To != d.Account:
 		return protocol.Errorf(WrongPayee, "this receipt pays account %s, not yours; do not accept it", r.To)
-	case seen != nil && seen.Entry != r.Entry:
+	case seen != nil && seen.Entry != r.Entry, seen == nil && slices.ContainsFunc(history, taken):
 		return protocol.Errorf(protocol.Forked, "the payer's device has given this number to another payment; do not accept it")
 	case seen != nil && seen.Progress == Refused:
 		return seen.Problem()

@@ -3,7 +3,7 @@ package device
 // A payee who is shown two spends with one number refuses the second, and keeps it: it proves the fork.
 
 func (d *Device) keepRival(second *kept) {
-	if first := d.inbox.byID[second.key()]; len(first.rival) == 0 {
+	if first := d.inbox.byID[second.key()]; first != nil && len(first.rival) == 0 {
 		both := *first
 		both.rival = second.handIn
 		d.keep(&both)
