@@ -24,6 +24,8 @@ func (l *Ledger) refill(id protocol.DeviceID, request protocol.Request, last uin
 	switch code := l.refusal(d); {
 	case code != protocol.OK && (code != protocol.Held || !l.renewable(d)):
 		return code, fresh
+	case fresh && !l.meets(id, request): // a payment that cannot be made moves no credit
+		return protocol.NoCredit, true
 	case fresh:
 		l.grant(id, request)
 	case !current || request.Number != d.granted || code == protocol.Held || l.now > d.since.Add(restateFor):
@@ -36,6 +38,16 @@ func (l *Ledger) refill(id protocol.DeviceID, request protocol.Request, last uin
 		return protocol.CapReached, fresh
 	}
 	return protocol.NoCredit, fresh
+}
+
+// meets reports whether a device can be given all that it fetches, if anything.
+func (l *Ledger) meets(id protocol.DeviceID, request protocol.Request) bool {
+	d := l.devices.at(id)
+	if request.Fetch <= d.escrow {
+		return true
+	}
+	h := l.household(id, request)
+	return h.fetches(h.free + max(0, l.advanceable(d.account)))
 }
 
 // renewable reports whether a hold can simply be a grant again, now that its device

@@ -45,6 +45,17 @@ func TestAPaymentThatIsNotMadeMovesNoCredit(t *testing.T) {
 	}
 }
 
+func TestAFetchThatFallsShortGivesASpareThatSurrenderedNoGrant(t *testing.T) {
+	n := newTown(t)
+	main, spare := n.household()
+	require.NoError(t, spare.device.Surrender())
+	fixture.Must(n.Submit(fixture.Must(spare.device.Report()).Command))
+	before := main.sync().Remaining
+	fixture.WantCode(t, errOf(spare.Pay(t.Context(), spare.scan(n.member().ask("10000287")))), protocol.OverGrant)
+	require.Zero(t, spare.view().Remaining)
+	require.Equal(t, before, main.sync().Remaining)
+}
+
 func TestFetchingNeverLowersTheGrantOfTheDeviceThatFetches(t *testing.T) {
 	n := newTown(t)
 	main, _ := n.household()
