@@ -129,12 +129,15 @@ type Gap struct {
 
 // Prepare looks for the credit that a payment lacks, before the member is asked to confirm it. It moves none.
 func (w *Wallet) Prepare(ctx context.Context, d Draft) (Gap, error) {
-	unread := w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) error { // the last view will do
-		view, err := w.reader(c).Account(ctx, w.account())
-		return cmp.Or(err, w.notebook.Set(func(b *notebook) { b.keepAccount(view) }))
-	})
 	status, statusErr := w.device.Status()
 	book, err := w.notebook.Read()
+	unread := w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) error { // the last view will do
+		view, err := w.reader(c).Account(ctx, w.account())
+		if err == nil {
+			book.Account = view // not kept: only a sync knows which receipts its balance includes
+		}
+		return err
+	})
 	gap := client.GapOf(status, book.Account, d.Amount, w.config.Now())
 	return Gap{gap, status.Expired, unread == nil, client.CouldBeMain(status, book.Account)}, cmp.Or(statusErr, err, device.Stop(status.Stopped))
 }

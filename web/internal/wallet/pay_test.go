@@ -182,3 +182,22 @@ func TestANewTillDoubtsAReceiptThatItsHistoryShowsAsPaidLongAgo(t *testing.T) {
 	n.Pass(5 * day)
 	require.Equal(t, device.WrongTill, n.join(sheet, till).take(receipt, fare).Pending)
 }
+
+func TestLookingForCreditCountsNoReceiptTwice(t *testing.T) {
+	n := newTown(t)
+	stall, payer := n.member(), n.member()
+	stall.take(payer.pay(stall.ask("100"), 0), nil)
+	payer.sync()
+	fixture.Must(stall.Prepare(t.Context(), stall.scan(payer.ask("900"))))
+	v := stall.view()
+	require.EqualValues(t, 100_00, v.Balance+v.Arriving)
+}
+
+func TestAPendingReceiptIsNeitherArrivingNorRefundable(t *testing.T) {
+	n := newTown(t)
+	till, otherTill := n.household()
+	require.Equal(t, device.WrongTill, otherTill.take(n.member().pay(till.ask("100"), 0), nil).Pending)
+	v := otherTill.view()
+	require.Zero(t, v.Arriving)
+	require.Zero(t, v.Payments[0].Refundable)
+}
