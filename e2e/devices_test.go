@@ -49,6 +49,7 @@ func TestARefusalSaysWhichDeviceHasTheRestAndTheTillAddsUpTheParts(t *testing.T)
 	w.refused("bad_amount", "pay --device tablet %s 90.01 --part", request)
 	first := w.do("pay --device tablet %s 60.00 --part", request).Receipt
 	w.refused("bad_invoice", "receive --device till %s --request rubbish", first)
+	w.refused("usage", "receive --device till %s --request %s", first, w.do("request --device till 90.00 --standing").Request)
 	said := w.text("receive --device till %s --request %s", first, request)
 	w.says(said, "Paid so far: 60.00 of 90.00", "Still to pay: 30.00")
 	second := w.do("pay --device phone %s 10.00 --part", request).Receipt

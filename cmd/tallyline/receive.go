@@ -73,12 +73,14 @@ A receipt that cannot be judged offline is kept as pending. The payer has been
 charged, and must not pay again; "tallyline sync --hand-in" settles it.`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	request := cmd.Flags().String("request", "", "the `REQUEST` that it should answer, whose parts are then added up")
+	request := cmd.Flags().String("request", "", "the single `REQUEST` that it should answer, whose parts are then added up")
 	return offline(cmd, func(d *device.Device, args []string) (cli.Result, error) {
 		text, err := readReceipt(args)
 		var asked device.Bill
 		if err == nil && *request != "" {
-			asked, err = device.ParseInvoice(d.Roster().Ledger, *request)
+			if asked, err = device.ParseInvoice(d.Roster().Ledger, *request); err == nil && !asked.Single {
+				err = cli.Usagef("a standing request has no parts to add up; leave out --request")
+			}
 		}
 		if err != nil {
 			return nil, err
