@@ -33,6 +33,18 @@ func TestPayFetchesWhatItLacksOnlyWhenAskedAndNeedsNoSignalForWhatFits(t *testin
 	w.refused("over_grant", "pay --device phone %s 29.00 --fetch --timeout 100ms", shop)
 }
 
+func TestAFetchThatFallsShortLowersNoGrant(t *testing.T) {
+	w := sharedWorld(t)
+	shop := w.member("shop", "0")
+	w.member("farm", "100.00")
+	w.do("device add CHARTER --recovery farm.key --device phone")
+	w.do("sync --device phone")
+	w.do("device add CHARTER --recovery farm.key --device spare") // so the phone's next sync will give some back
+	before := w.do("status --device phone").Remaining
+	w.refused("over_grant", "pay --device phone %s 700.00 --fetch", shop)
+	w.equal("the phone's grant", w.do("status --device phone").Remaining, before)
+}
+
 func TestARefusalSaysWhichDeviceHasTheRestAndTheTillAddsUpTheParts(t *testing.T) {
 	w := sharedWorld(t)
 	w.member("shop", "0", "till")

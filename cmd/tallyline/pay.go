@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"io"
 	"slices"
@@ -132,10 +133,14 @@ func (p *payer) save(d *device.Device, bill device.Bill) (saved device.Paid, err
 	if !p.fetch {
 		return d.Pay(bill)
 	}
-	s := &session{flags: &accessFlags{device: folderOf(p.cmd), timeout: p.timeout}, device: d}
+	id := d.Identity()
+	s := &session{flags: &accessFlags{device: folderOf(p.cmd), timeout: p.timeout}, device: d, keys: []ed25519.PrivateKey{id.Key}, account: id.Account}
 	_, err = s.talk(p.cmd.Context(), d.Roster(), func() (_ cli.Result, err error) {
 		var fetched bool
 		if saved, fetched, err = s.Pay(s.ctx, d, bill); !fetched {
+			return nil, err
+		} else if err != nil {
+			_, _ = s.readAccount() // to say where the credit is
 			return nil, err
 		}
 		// The usual sync puts the grant back to its usual size. Its failure is not the payment's.
@@ -146,7 +151,7 @@ func (p *payer) save(d *device.Device, bill device.Bill) (saved device.Paid, err
 		if i := slices.IndexFunc(made, func(p device.Payment) bool { return p.Seq == saved.Seq }); i >= 0 {
 			return nil, made[i].Problem()
 		}
-		return nil, err
+		return nil, nil
 	})
 	return saved, err
 }
