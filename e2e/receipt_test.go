@@ -135,3 +135,15 @@ func TestRefundNamesTheOriginalAndStopsAtItsAmount(t *testing.T) {
 	w.equal("the payer's balance", w.balance("farm").Balance, 0)
 	w.equal("what the refund names", w.do("statement --device phone").Entries[1].Refund, struct{ Device, Seq int }{original.Device, original.Seq})
 }
+
+func TestRefundCountsWhatAnotherDeviceHasPaidBack(t *testing.T) {
+	w := sharedWorld(t)
+	shop := w.member("shop", "50.00", "till", "office")
+	farm := w.member("farm", "100.00", "phone")
+	original := w.do("receive --device till %s", w.do("pay --device phone %s 10.00", shop).Receipt)
+	w.do("pay --device office %s 3.00 --refund %d:%d", farm, original.Device, original.Seq)
+	w.do("refund --device till %d:%d 2.00", original.Device, original.Seq)
+	w.do("sync --device office")
+	w.do("sync --device till")
+	w.equal("the rest", w.do("refund --device till %d:%d", original.Device, original.Seq).Amount, 5_00)
+}

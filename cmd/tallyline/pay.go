@@ -181,7 +181,7 @@ is not here, use "tallyline pay --refund DEVICE:SEQ".`,
 		if err != nil {
 			return nil, err
 		}
-		bill, err := refundable(d, original)
+		bill, err := refundable(d, original, lastNews(folderOf(cmd)))
 		if err != nil {
 			return nil, err
 		}
@@ -198,8 +198,8 @@ is not here, use "tallyline pay --refund DEVICE:SEQ".`,
 	})
 }
 
-// refundable returns the bill for what the device has not yet paid back of a payment.
-func refundable(d *device.Device, original protocol.SpendID) (device.Bill, error) {
+// refundable returns the bill for what the account has not yet paid back of a payment, as far as the device knows.
+func refundable(d *device.Device, original protocol.SpendID, history []protocol.Line) (device.Bill, error) {
 	received, err := d.Receipts()
 	if err != nil {
 		return device.Bill{}, err
@@ -217,11 +217,20 @@ func refundable(d *device.Device, original protocol.SpendID) (device.Bill, error
 		return device.Bill{}, fmt.Errorf("there is nothing to refund yet: %w", err)
 	}
 	bill := received[i].Refunding()
+	refunds := map[protocol.SpendID]protocol.Amount{}
+	for _, line := range history {
+		if line.Refund == original && line.To == bill.To {
+			refunds[protocol.SpendID{Device: line.Device, Seq: line.Seq}] = line.Amount
+		}
+	}
 	made, err := d.Payments()
 	for _, p := range made {
 		if p.Refund == original && p.Progress != device.Refused {
-			bill.Amount = max(0, bill.Amount-p.Amount)
+			refunds[protocol.SpendID{Device: d.Identity().Device, Seq: p.Seq}] = p.Amount
 		}
+	}
+	for _, amount := range refunds {
+		bill.Amount = max(0, bill.Amount-amount)
 	}
 	return bill, err
 }
