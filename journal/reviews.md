@@ -114,6 +114,26 @@ for nothing, on which retiring relies. `gap`, `ahead` and a sync that asks for n
 - Only a sync's answer ends a grant by certified time; the time of an update does not.
 - The findings and their fixes were tested on simulated nodes, not under load, and no reviewer has yet had the fixes. The pass left out the wallet, the command line and the nodes' API.
 
+## Payments, fifth pass
+
+Commit `7cf609e`, after [the redesign](fewer-cases.md). Ten findings: one of class A, seven of class B and two of class C. The tests caught 7 of 10 planted bugs.
+The three missed now have tests: a refused part that lowers what is left, and a pending receipt that can be refunded, or that counts as arriving.
+
+| Class | Finding | Fix |
+|---|---|---|
+| A | A lost device of an account with five others showed a waiting spend. Every node panicked, and again on replay. 9,000 stories had just found it too; the usual run had not. | A lost device fetches nothing, so the policy never sees six devices. |
+| B | A part that was refused after the rest was paid still counted, through the rest's reference. | It is owed again, and a request made after that is marked. |
+| B | A fetch that fell short won an ordinary refill, even for a spare that had surrendered. | It wins nothing. |
+| B | A refused `pay --fetch` went on to sync, and gave credit back. | It only reads the account. |
+| B | `receive --request` added up every customer's fares for a standing request. | It takes only a single request. |
+| B | `refund` paid back again what another device had. | It counts the statement that it keeps. |
+| B | The wallet kept the account that it read to explain a gap, and showed a receipt as both balance and arriving. | It does not keep it. |
+| B | A fetch whose answer is lost stays on that device. | None: the committee cannot tell it from a payment made with no signal since. It is documented. |
+| C | A till called a fork good although its history had another entry with that number. | It looks there too. |
+| C | Being reported lost erased being a copy, which then gave back its original's grant. | The reasons for stopping are a set. |
+
+The pass left out load, lying nodes, crashes between steps, rollbacks and handovers.
+
 ## Consensus, first pass
 
 Commit `0aeadcd`. Seven findings were proved: 2 forks after a rollback, 3 lasting halts, 1 of bloat and 1 minor. Three more, all minor, were only read.
