@@ -270,9 +270,11 @@ func TestANewcomerPaysFromOneDemoWindowToAnother(t *testing.T) {
 	alice.paste(copied(bob))
 	alice.Type("Amount", "5")
 	alice.Press("Continue", "Pay 5.00")
-	alice.See("Confirmed") // and the receipt stays, for a payee who has no signal
-	bob.paste(copied(alice))
-	bob.See("This payment is good", "+5.00")
+	bob.See("This payment is good", "+5.00") // both have signal, so it needs no receipt
+	alice.See("Confirmed")
+	if _, err := device.ParseReceipt(copied(alice)); err != nil {
+		t.Errorf("the receipt must stay, for a payee who has no signal: %v", err)
+	}
 	bob.Press("Done")
 	bob.allConfirmed()
 }
