@@ -76,8 +76,9 @@ func TestNoDeviceOutlivesAnInvitation(t *testing.T) {
 	c := up(t)
 	ada := newMember(t, c, "Ada Thorne", 400_00)
 	c.AddDevice(ada.key.Account, "A steward's own", 60_00)
-	ada.Press("Join with an invitation")
-	ada.paste(c.Invite(ada.key))
+	ada.Press("I have a recovery sheet") // the wrong button, which must not matter
+	_, words, _ := strings.Cut(c.Invite(ada.key), "#invited/")
+	ada.paste(words)
 	ada.Press("Start")
 	ada.See("Keep your recovery sheet")
 	if devices := c.Account(ada.key.Account).Devices; !devices[0].Lost || devices[1].Lost {
@@ -88,7 +89,7 @@ func TestNoDeviceOutlivesAnInvitation(t *testing.T) {
 func TestATillForStaffIsNeverGivenCredit(t *testing.T) {
 	c := up(t)
 	till := newMember(t, c, "Mill Bakery", 400_00)
-	till.Press("I have a recovery sheet")
+	till.Press("Join with an invitation") // the wrong button, which must not matter
 	till.paste(till.key.Text())
 	till.Tick("It only takes payments")
 	till.Press("Start")
@@ -99,6 +100,11 @@ func TestATillForStaffIsNeverGivenCredit(t *testing.T) {
 	till.Press("Back")
 	till.See("only takes payments")
 	till.Inspect("home-staff")
+	till.Press("Settings", "Computer")
+	require.NotContains(t, till.Text(), "Make this")
+	till.Press("Back", "Pause top-ups", "Pause now")
+	till.paste(till.key.Text())
+	till.See("Top-ups are paused")
 	if account := c.Account(till.key.Account); !account.Devices[0].ReceiveOnly || account.Escrow != 0 {
 		t.Errorf("the account is %+v", account)
 	}

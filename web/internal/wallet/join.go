@@ -35,10 +35,19 @@ func (k Key) parse() (protocol.RecoveryKey, error) {
 	return key, nil
 }
 
-// ReadKey checks what was scanned, before the member is asked anything more.
-func (w *Wallet) ReadKey(_ context.Context, k Key) (Key, error) {
+// ReadKey checks what was scanned, before the member is asked anything more. An invitation's words look
+// like a sheet's, so it asks the committee which this is: only a recovery key can read its account.
+func (w *Wallet) ReadKey(ctx context.Context, k Key) (Key, error) {
 	key, err := k.parse()
-	return Key{Key: key.Text(), Invited: k.Invited || strings.Contains(k.Key, invitationMark)}, err
+	if err != nil || strings.Contains(k.Key, invitationMark) {
+		return Key{Key: key.Text(), Invited: true}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, client.FetchTimeout)
+	defer cancel()
+	if _, err := w.DevicesOf(ctx, k); err == nil || protocol.CodeOf(err) == protocol.NotAllowed {
+		k.Invited = err != nil
+	}
+	return Key{Key: key.Text(), Invited: k.Invited}, nil // with no answer, it takes the member's word
 }
 
 // joining is saved before any of it is sent, so that a crash at any step loses no key.

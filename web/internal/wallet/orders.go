@@ -9,8 +9,11 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// Pause stops refills for all of the account's devices.
-func (w *Wallet) Pause(ctx context.Context, _ None) (None, error) {
+// Pause stops refills for all of the account's devices. Only a till for staff needs the recovery key for it.
+func (w *Wallet) Pause(ctx context.Context, k Key) (None, error) {
+	if k.Key != "" {
+		return None{}, w.orderWithSheet(ctx, protocol.Action{Kind: protocol.Pause}, k)
+	}
 	return None{}, w.order(ctx, protocol.Action{Kind: protocol.Pause}, w.device.Identity().Key)
 }
 

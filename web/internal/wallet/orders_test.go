@@ -110,7 +110,7 @@ func TestAPauseShowsOnEveryDeviceAndOnlyTheSheetLiftsIt(t *testing.T) {
 	n := newTown(t)
 	sheet := n.account()
 	phone, tablet := n.join(sheet), n.join(sheet)
-	fixture.Must(tablet.Pause(t.Context(), None{}))
+	fixture.Must(tablet.Pause(t.Context(), Key{}))
 	require.Equal(t, protocol.Paused, phone.sync().Stopped)
 	fixture.WantCode(t, errOf(phone.Resume(t.Context(), n.account())), protocol.NotAllowed)
 	fixture.Must(phone.Resume(t.Context(), sheet))

@@ -23,6 +23,7 @@ let shown;
 export function present(screen, argument) {
   draw(screen, argument);
   if (shown.lists) lastList = shown.lists;
+  announce("");
   scrollTo(0, 0);
   (app.querySelector("[autofocus]") ?? app.querySelector("h1")).focus({ preventScroll: true });
 }

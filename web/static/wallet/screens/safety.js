@@ -37,10 +37,11 @@ export function addDevice(_, signal) {
 
 export function pause(_, signal) {
   if (state.funds?.paused) return withSheet({ title: t.pause.lift, method: "resume" }, signal);
+  const submit = async () => (state.receiveOnly ? present(withSheet, { title: t.pause.title, method: "pause" }) : order("pause"));
   return {
     title: t.pause.title,
     back: "settings",
-    body: [paragraphs(t.pause.what), notice("warn", t.pause.needsSheet), form({ label: t.pause.now, style: ".danger", submit: () => order("pause") })],
+    body: [paragraphs(t.pause.what), notice("warn", t.pause.needsSheet), form({ label: t.pause.now, style: ".danger", submit })],
   };
 }
 

@@ -58,8 +58,8 @@ export function device(id) {
     watch: find,
     body: [
       facts([t.settings.carries, money(own ? state.remaining : d.escrow)], [t.main.mark, d.main ? t.yes : t.no]),
-      h("p", {}, t.main.what),
-      !d.main && makeMain(d.device, "settings"),
+      h("p", {}, d.receive_only ? t.home.receiveOnly : t.main.what),
+      !d.main && !d.receive_only && !state.receiveOnly && makeMain(d.device, "settings"),
       !own && link(`reportLost/${id}`, "", t.lost.title),
     ],
   };
