@@ -29,10 +29,13 @@ stale, so its proposer left it empty. Blocks kept coming, which is all that the 
 |---|---|
 | Double each round, and carry over all but f rounds (`863988e`) | With 2.2 s a trip, the first block took 43 s and each later one 6.5 s, in round 0. But on a 25 ms network the simulation found a stall of 150 s. Liars can make a height take a lap of rounds, and the growth was carried into the next lap. A node that had carried more than its peers also ended each round late, and missed its own turn. |
 | Carry over whatever sufficed, and let it decay | Not built. Two dead proposers would raise it by three steps in each lap. |
-| **Grow by half. Carry over what the node's own votes show to be needed, and rounds beyond a lap. The wait that ends a round carries nothing.** | Chosen (`4a34de2`). |
+| Grow by half. Carry over what the node's own votes show to be needed, and rounds beyond a lap (`4a34de2`) | A review starved it. One honest node was 300 ms slow. Liars voted nil at once on every honest proposal, so the others stopped waiting for that node, and then had their own empty block decided quickly, within the lap. In 402 blocks, 5 of 596 commands got through. |
+| Grow whenever a block leaves out a bundle that has waited, as PBFT does | Not built. Liars can always have such a bundle, and would raise the timeouts on a fast network. |
+| **Grow by half. Start each height a step higher if the last needed a second round, and otherwise a step lower, but keep what the node's own votes show to be needed** | Chosen. Under that attack commands flow after 5 s. |
 
-The measure is the time from a node's prevote to the decision. It is two trips, and a proposer that dawdles cannot lengthen it. Liars can shorten it by voting fast,
-which is why rounds beyond a lap count as well. A block's time may also be older by twice what has been added.
+Liars propose first at only two heights of seven. So by themselves they add two steps in each lap while five come off, and they cannot take off more than two while honest proposers fail.
+The node's measure is the time from its prevote to the decision. That is two trips, and it keeps timeouts steady on a slow network, where the steps alone would fail every other height.
+The wait that ends a round carries nothing over. A block's time may be older by twice what has been added.
 
 ## Ordering ahead of certificates
 

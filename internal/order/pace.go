@@ -111,15 +111,20 @@ func (p *pacer) decided(height int64, round int32) {
 	p.expect(height+1, 0)
 }
 
-// backoffAfter is what the next height starts with, when this one was decided in a round. Liars can waste
-// a lap of rounds on any network, so only those beyond count, and each height takes one off. But the growth
-// that this height ended with is kept if its last two trips, from prevote to decision, show that it is needed.
+// backoffAfter is what the next height starts with, when this one was decided in a round. A height that needed
+// a second round adds a step, and any other takes one off. Liars propose first at only f heights of 3f+1, so
+// they can neither raise it on a fast network, nor keep it down while honest proposers fail. The growth that
+// this height ended with is kept, too, if its last two trips, from prevote to decision, show that it is needed.
 func (p *pacer) backoffAfter(round int) int {
+	step := -1
+	if round > 0 {
+		step = 1
+	}
 	needed := 0
 	for !p.prevotedAt.IsZero() && needed < min(p.backoff+round, maxBackoff) && proposalPatience+growth(needed) < 2*time.Since(p.prevotedAt) {
 		needed++
 	}
-	return min(max(needed, p.backoff+max(round-len(p.ring), 0)-1), maxBackoff)
+	return min(max(needed, p.backoff+step), maxBackoff)
 }
 
 // extra is what is added to the timeouts of a round.

@@ -54,9 +54,20 @@ func TestTimeoutsStayGrownOnlyWhileTheyAreNeeded(t *testing.T) {
 			p.decided(height, round)
 			return p.timing.TimeoutPropose
 		}
-		for range 20 {
-			require.Equal(t, proposalPatience, decide(6, 40*time.Millisecond), "a lap that liars have wasted shows nothing about the network")
+		lap := func(rounds ...int32) (timeout time.Duration) {
+			for _, round := range rounds {
+				timeout = decide(round, 40*time.Millisecond)
+			}
+			return timeout
 		}
+		for range 20 {
+			require.Equal(t, proposalPatience, lap(6, 6, 0, 0, 0, 0, 0), "what liars waste shows nothing about the network")
+		}
+		for range 4 {
+			lap(2, 1, 0, 3, 2, 1, 0) // Only the liars' blocks are decided, and those quickly.
+		}
+		require.Greater(t, p.timing.TimeoutPropose, 2*time.Second)
+		lap(make([]int32, maxBackoff)...)
 		decide(8, time.Second)
 		for range 20 {
 			require.Greater(t, decide(0, time.Second), 2*time.Second)
