@@ -94,8 +94,10 @@ func (x *exchange) fetch(ctx context.Context, from *contact, names []digest, pro
 	items, _ := decodeList(reply, len(names))
 	for _, data := range items {
 		if b, ok := decodeBundle(data); ok && slices.Contains(names, b.digest) && ctx.Err() == nil {
+			if lacked, _ := x.window.missing([]digest{b.digest}); len(lacked) > 0 { // A liar's repeats are not the proposer's doing.
+				x.debit(proposer, len(data))
+			}
 			x.check(x.window.store(b))
-			x.debit(proposer, len(data))
 			useful = true
 		}
 	}
