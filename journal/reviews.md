@@ -198,4 +198,14 @@ Commit `5ce0410`. Six lasting halts were proved, all in or after a recovery, and
 
 ### What is left
 
-- The *first* handover of a lost history still verifies, since its own epoch was not lost. The stewards can now [give it up](recovery.md#rollback), and devices go back from it. Narrower cases are among [the limits](recovery.md#limits).
+- The *first* handover of a lost history still verifies, since its own epoch was not lost. For a while the stewards could [give it up](recovery.md#rollback); it is now a clear stop.
+
+## Consensus, after the halts
+
+Commit `2341d41`. One finding of class A, and no fork or crash.
+
+| Class | Finding | Fix |
+|---|---|---|
+| A | Two liars and one slow honest node starved every command, while empty blocks were decided. With no slow node, liars could cause stalls of 15 to 30 s by making one vote late. | [Timeouts rise after any height that needed a second round](halts.md#timeouts). |
+| only read | A liar that repeated a bundle in its reply ran up an honest proposer's debt. | Only new bundles count. |
+| only read | Liars can make honest peers look slow to fetch from, and can add more to the window than its blocks hold. | Left: the first costs only time, and the second is bounded for each height. |
