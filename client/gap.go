@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -21,7 +22,9 @@ func (c *Client) Pay(ctx context.Context, d *device.Device, bill device.Bill) (p
 		return paid, false, err
 	}
 	_, failure := c.Fetch(ctx, d, bill.Amount)
-	paid, err = d.Pay(bill)
+	if !errors.Is(ctx.Err(), context.Canceled) { // the member may have walked away
+		paid, err = d.Pay(bill)
+	}
 	return paid, failure == nil, err
 }
 

@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
@@ -213,4 +214,26 @@ func devicesOf(c *browsertest.Committee, account protocol.AccountID) string {
 		names = append(names, d.Name)
 	}
 	return strings.Join(names, " ")
+}
+
+func TestCancellingWhileCreditIsFetchedPaysNothing(t *testing.T) {
+	c := up(t)
+	ada, mill := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Mill", 0).Account
+	ada.draft(mill, "390.00", "")
+	ada.Until("a way to pay", `() => document.querySelector("form")`)
+	answers := make(chan struct{})
+	ada.phone.Network.Tamper(func(_ *http.Request, _, body []byte) []byte {
+		<-answers
+		return body
+	})
+	ada.Eval(`() => {
+		document.querySelector("form").requestSubmit();
+		return new Promise((left) => { onhashchange = left; location.hash = "home"; }).then(() => {});
+	}`)
+	close(answers)
+	ada.Eval(`async () => { await (await import("/wallet/sync.js")).sync() }`)
+	ada.pay(mill, "1.00", "")
+	ada.Press("Done")
+	ada.allConfirmed()
+	ada.wantSpends(1_00)
 }

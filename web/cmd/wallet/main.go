@@ -36,6 +36,7 @@ func (p *program) methods() map[string]bridge.Method {
 		"draftRefund":       bridge.Func(w.DraftRefund),
 		"prepare":           bridge.Func(w.Prepare),
 		"pay":               bridge.Func(w.Pay),
+		"callOff":           bridge.Func(w.CallOff),
 		"receipt":           bridge.Func(w.Receipt),
 		"request":           bridge.Func(w.Request),
 		"receive":           bridge.Func(w.Receive),

@@ -144,6 +144,9 @@ func (w *Wallet) Prepare(ctx context.Context, d Draft) (Gap, error) {
 
 // Pay saves a payment, and returns its id. One that fits needs no network; for any other it first fetches the credit.
 func (w *Wallet) Pay(ctx context.Context, d Draft) (string, error) {
+	ctx, callOff := context.WithCancel(ctx)
+	defer callOff()
+	w.paying.Store(&callOff)
 	// The note goes first: an error after the spend would invite paying twice.
 	if err := w.keepNote(d.Reference, d.Note); err != nil {
 		return "", err
@@ -158,6 +161,14 @@ func (w *Wallet) Pay(ctx context.Context, d Draft) (string, error) {
 	}
 	w.keepReceipt(paid.Seq, paid.Receipt)
 	return spendName(protocol.SpendID{Device: w.device.Identity().Device, Seq: paid.Seq}), nil
+}
+
+// CallOff stops a payment that is still waiting for credit, so that it is not made when that arrives.
+func (w *Wallet) CallOff(context.Context, None) (None, error) {
+	if callOff := w.paying.Load(); callOff != nil {
+		(*callOff)()
+	}
+	return None{}, nil
 }
 
 // receipts are the last few that the wallet has shown. A device cannot make the receipt of a

@@ -6,6 +6,7 @@
 package wallet
 
 import (
+	"context"
 	"crypto/ed25519"
 	"sync/atomic"
 	"time"
@@ -52,10 +53,11 @@ type Wallet struct {
 	notebook  *shelf.Shelf[notebook]
 	history   *shelf.Shelf[history]
 	receipts  *shelf.Shelf[receipts]
-	recovery  *shelf.Shelf[string] // see RecoveryList
-	names     *shelf.Map           // attested names, by account number
-	notes     *shelf.Map           // what requests were for, by their references
-	trouble   atomic.Value         // a client.Trouble
+	recovery  *shelf.Shelf[string]               // see RecoveryList
+	names     *shelf.Map                         // attested names, by account number
+	notes     *shelf.Map                         // what requests were for, by their references
+	trouble   atomic.Value                       // a client.Trouble
+	paying    atomic.Pointer[context.CancelFunc] // of the latest payment
 	connected atomic.Bool
 }
 

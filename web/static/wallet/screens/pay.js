@@ -79,6 +79,7 @@ function payee({ account, name = attestedName(account) }) {
 }
 
 function confirm(draft, signal) {
+  signal.addEventListener("abort", () => call("callOff").catch(reportError)); // leaving this screen must never pay
   const fits = draft.amount <= state.remaining;
   const choice = h("div.stack", { "aria-live": "polite" }, fits ? payButton(draft) : notice("info", t.gap.fetching(money(state.remaining))));
   if (!fits) {
@@ -101,19 +102,25 @@ function confirm(draft, signal) {
 }
 
 function payButton(draft, label = t.pay.confirm(money(draft.amount)), style) {
+  const progress = h("div", { role: "status" });
   const submit = async () => {
+    const slow = setTimeout(() => fill(progress, notice("info", t.gap.fetching(money(state.remaining)))), 500);
     try {
       go(`payment/${await change("pay", draft)}`);
       syncSoon();
     } catch (error) {
+      if (!progress.isConnected) return; // it was called off
       if (!["over_grant", "grant_expired"].includes(error.code)) throw error;
       present(confirm, { ...draft, tried: true }); // the rest could not be fetched
+    } finally {
+      clearTimeout(slow);
+      fill(progress);
     }
   };
   const left = state.remaining - draft.amount;
   return [
     (draft.note || left >= 0) && facts(draft.note && [t.reference, draft.note], left >= 0 && [t.pay.left, money(left)]),
-    form({ label, style, submit }),
+    form({ fields: progress, label, style, submit }),
   ];
 }
 
