@@ -233,8 +233,8 @@ func (d *enrolment) keepPromises(seen deviceSeen, paid int64, now time.Duration)
 	d.promises = append(d.promises, promise{seen.escrow, d.renewed + 2*lifetime})
 }
 
-// settled judges a till that has just handed in all that it keeps. Its own payments of the same visit
-// may have been confirmed after that, so they do not count as credit that a payer had.
+// settled judges a till that has just handed in all that it keeps. Its other payments and receipts of the same visit
+// may have been confirmed after one was handed in, so they do not count as credit that a payer had.
 func (m *model) settled(till *phone, screen screen, meanwhile []*entry) {
 	for _, e := range till.rivals {
 		m.demand(e.by.seen.barred, "fork_proved", "%s was shown %s as a fork, and the payer is not barred", till, e)

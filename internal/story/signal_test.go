@@ -158,9 +158,13 @@ func (w *world) visit(h *handset, t trip) visit {
 	if w.check(); w.broken != "" {
 		return v
 	}
+	meanwhile := slices.Clone(h.entries[v.saved:])
 	for _, r := range slices.Concat(learnt.Settled.Paid, learnt.Settled.Refused) {
 		w.told(h.phone, spendOf(r.SpendID, r.Entry), verdict(r.Progress.String()))
 		w.note(fmt.Sprint("a receipt that ends as ", r.Progress, " ", r.Why), true)
+		if e := w.spends[spendOf(r.SpendID, r.Entry)]; e != nil && e.by.account != h.account {
+			meanwhile = append(meanwhile, e)
+		}
 	}
 	if a := learnt.Account; a != nil {
 		w.demand(int64(a.Balance) == h.account.balance(a.Height), "true_reads", "%s was told of a balance of %d", h, a.Balance)
@@ -169,7 +173,7 @@ func (w *world) visit(h *handset, t trip) visit {
 		w.served(h.phone, v, s)
 	}
 	if v.whole && (t.handIn && t.errand == reconnect || t.errand == retire && v.err == nil) {
-		w.settled(h.phone, s, h.entries[v.saved:])
+		w.settled(h.phone, s, meanwhile)
 	}
 	if v.wilful && v.err == nil && len(h.entries) == len(h.log) && !h.forked {
 		w.demand(s.remaining == 0, "lost_stops", "%s has given up its grant, and can pay %d", h, s.remaining)
