@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -84,6 +85,40 @@ func TestNoDeviceOutlivesAnInvitation(t *testing.T) {
 	if devices := c.Account(ada.key.Account).Devices; !devices[0].Lost || devices[1].Lost {
 		t.Errorf("the account's devices are %+v", devices)
 	}
+}
+
+func TestASecondInvitationGivesAWalletInUseANewSheetThoughTheAnswerIsLost(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada Thorne", 400_00, "Old tablet")
+	ada.Press("Settings", "New recovery sheet")
+	ada.paste(c.Origin + "/#invited/" + protocol.NewRecoveryKey(ada.key.Account).Text())
+	ada.See("These are reported lost", "Old tablet")
+	ada.Inspect("new-sheet")
+	ada.Press("Continue")
+	ada.See("has expired")
+
+	accepted := make(chan bool, 100)
+	ada.phone.Network.Tamper(func(_ *http.Request, sent, body []byte) []byte {
+		if order := submitted(c, sent).Order; order != nil && order.Action.Kind == protocol.AcceptInvitation {
+			accepted <- true
+			return nil
+		}
+		return body
+	})
+	ada.Page = ada.phone.Open(c.Invite(protocol.NewRecoveryKey(ada.key.Account)))
+	ada.Press("Continue")
+	<-accepted
+	require.Eventually(t, func() bool { return c.Account(ada.key.Account).Devices[0].Lost }, time.Minute, 50*time.Millisecond)
+	ada.phone.Crash()
+	ada.phone.Network.Tamper(nil)
+	ada.reopen()
+	ada.See("Keep your recovery sheet")
+	key, err := protocol.ParseRecoveryKey(ada.call("recoveryKey", nil))
+	require.NoError(t, err)
+	account := c.Account(ada.key.Account)
+	require.Equal(t, key.Public(), account.Recovery)
+	require.Len(t, account.Devices, 2)
+	require.False(t, account.Devices[1].Lost)
 }
 
 func TestATillForStaffIsNeverGivenCredit(t *testing.T) {

@@ -18,23 +18,31 @@ func (l *Ledger) mayAccept(a *protocol.Action, key protocol.PublicKey) bool {
 		a.Account < l.accounts.len && l.accounts.at(a.Account).recovery == key && l.now < l.accounts.at(a.Account).invitedUntil
 }
 
-// acceptInvitation gives an account the member's own recovery key, and one device. Any other device is lost
-// from then on, since a second invitation must also shut out whoever took the first.
+// acceptInvitation gives an account the member's own recovery key, and one device, which it may have already: the member
+// may have lost only the sheet. Any other device is lost from then on, since a second invitation must also shut out whoever took the first.
 func (l *Ledger) acceptInvitation(a *protocol.Action) protocol.Result {
-	for _, d := range l.devicesOf(a.Account) {
-		if d.key == a.Key {
+	invited := l.accounts.at(a.Account).invitedUntil != 0
+	var kept protocol.DeviceID
+	for id, d := range l.devicesOf(a.Account) {
+		if d.key == a.Key && (d.lost || !invited) {
 			return protocol.Result{Code: protocol.AlreadyEnrolled}
+		} else if d.key == a.Key {
+			kept = id
 		}
 	}
-	if l.accounts.at(a.Account).invitedUntil == 0 {
+	if !invited {
 		return protocol.Result{Code: protocol.NotAllowed}
 	}
 	if l.devices.len > maxRows {
 		return protocol.Result{Code: protocol.LedgerFull}
 	}
 	for id := range l.devicesOf(a.Account) {
-		l.reportLost(id)
+		if id != kept {
+			l.reportLost(id)
+		}
 	}
-	l.replaceRecovery(a.Account, a.Recovery, true)
-	return protocol.Result{Account: a.Account, Device: l.enrol(a.Account, a.Key, a.Name)}
+	if l.replaceRecovery(a.Account, a.Recovery, true); kept == 0 {
+		kept = l.enrol(a.Account, a.Key, a.Name)
+	}
+	return protocol.Result{Account: a.Account, Device: kept}
 }

@@ -71,3 +71,15 @@ func TestAnInvitationExpires(t *testing.T) {
 		equal(t, w.order(p.Action{Kind: p.AddDevice, Account: ada, Key: fixture.Public("tablet")}, letter).Code, p.NotAllowed)
 	}
 }
+
+func TestAMemberWhoHasLostOnlyTheSheetKeepsTheDeviceThatAccepts(t *testing.T) {
+	w := newWorld(t)
+	ada, letter := w.invited()
+	equal(t, w.accept(ada, "ada", letter), p.OK)
+	equal(t, w.order(p.Action{Kind: p.AddDevice, Account: ada, Key: fixture.Public("tablet")}, fixture.Key("ada's sheet")).Code, p.OK)
+	equal(t, w.order(p.Action{Kind: p.Invite, Account: ada, Key: fixture.Public("second letter")}).Code, p.OK)
+	equal(t, w.accept(ada, "hidden", fixture.Key("second letter")), p.AlreadyEnrolled) // a lost device is not brought back
+	equal(t, w.accept(ada, "tablet", fixture.Key("second letter")), p.OK)
+	w.wantOnlyDevice(ada, "tablet")
+	equal(t, len(w.view(ada).Devices), 3)
+}

@@ -142,6 +142,37 @@ func (w *Wallet) enrol(ctx context.Context, c *client.Client, plan joining) erro
 	return c.Accept(ctx, w.device, plan.Device, invitation, key)
 }
 
+// NewSheet accepts an invitation on a wallet that has joined already, whose member has lost the recovery sheet. The
+// wallet goes on paying meanwhile. It shows the new sheet once a sync finds that the account has its key; see awaitsSheet.
+func (w *Wallet) NewSheet(ctx context.Context, k Key) (None, error) {
+	invitation, err := k.parse()
+	status, statusErr := w.device.Status()
+	if err := cmp.Or(err, statusErr, device.Stop(status.Stopped)); err != nil {
+		return None{}, err
+	}
+	if invitation.Account != status.Account {
+		return None{}, protocol.Errorf(protocol.NotAllowed, "the invitation is for another account")
+	}
+	var key protocol.RecoveryKey
+	if err := w.recovery.Edit(func(kept *string) (err error) { // an earlier try may have worked
+		*kept = cmp.Or(*kept, protocol.NewRecoveryKey(status.Account).Text())
+		key, err = protocol.ParseRecoveryKey(*kept)
+		return err
+	}); err != nil {
+		return None{}, err
+	}
+	return None{}, w.online(ctx, patience, func(ctx context.Context, c *client.Client) error {
+		return c.Accept(ctx, w.device, client.NewDevice{Online: status.Online}, invitation, key)
+	})
+}
+
+// awaitsSheet reports whether the wallet still holds the account's recovery key, which must then go onto paper.
+func (w *Wallet) awaitsSheet(account *protocol.AccountView) bool {
+	text, _ := w.recovery.Read() // the next sync looks again
+	key, err := protocol.ParseRecoveryKey(text)
+	return err == nil && account != nil && account.Recovery == key.Public()
+}
+
 func (w *Wallet) keepRecoveryKey(text string) error {
 	return w.recovery.Set(func(kept *string) { *kept = text })
 }

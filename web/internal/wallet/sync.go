@@ -76,6 +76,7 @@ func (w *Wallet) keepAccount(r client.Reconnected) error {
 			b.Told = &told{*r.Synced.Balance, r.Synced.Confirmed}
 		}
 		b.keepAccount(r.Account)
+		b.Sheet = b.Sheet || w.awaitsSheet(r.Account)
 	})
 }
 

@@ -329,6 +329,14 @@ export default {
     forgot: "Use my recovery sheet",
   },
 
+  newSheet: {
+    title: "New recovery sheet",
+    when: "If you have lost yours",
+    ask: "Ask a steward to invite you again, and scan that invitation here.",
+    what: "This invitation gives you a new recovery sheet. This device, and your account, stay as they are.",
+    others: (names) => `These are reported lost, and you can add them again with the new sheet: ${names}.`,
+  },
+
   pause: {
     title: "Pause top-ups",
     when: "If a device has gone missing",

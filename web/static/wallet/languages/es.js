@@ -328,6 +328,14 @@ export default {
     forgot: "Usar mi hoja de recuperación",
   },
 
+  newSheet: {
+    title: "Hoja de recuperación nueva",
+    when: "Si has perdido la tuya",
+    ask: "Pide a un gestor que te invite otra vez, y escanea aquí esa invitación.",
+    what: "Esta invitación te da una hoja de recuperación nueva. Este dispositivo y tu cuenta siguen igual.",
+    others: (names) => `Estos se dan por perdidos, y puedes volver a añadirlos con la hoja nueva: ${names}.`,
+  },
+
   pause: {
     title: "Pausar las recargas",
     when: "Si no encuentras un dispositivo",

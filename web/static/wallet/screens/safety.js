@@ -1,5 +1,6 @@
 // Adding, pausing, losing and retiring devices.
 
+import { call } from "../../common/core.js";
 import { h } from "../../common/dom.js";
 import { notice } from "../../common/widgets.js";
 import { money } from "../format.js";
@@ -8,7 +9,7 @@ import { badNews, brand, codeCard, deviceName, form, verdict } from "../parts.js
 import { scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
 import { change, startOver, state } from "../state.js";
-import { syncSoon } from "../sync.js";
+import { sync, syncSoon } from "../sync.js";
 import { settings } from "./settings.js";
 
 const paragraphs = (texts) => texts.map((text) => h("p", {}, text));
@@ -33,6 +34,20 @@ export function addDevice(_, signal) {
     back: "settings",
     body: [h("ol.steps", {}, t.addDevice.steps.map((step) => h("li", {}, step))), codeCard(address, t.addDevice.codeLabel, signal)],
   };
+}
+
+/** A steward's invitation, on a wallet that has joined already, replaces a lost recovery sheet. */
+export function newSheet(key, signal) {
+  const page = { title: t.newSheet.title, back: "settings" };
+  const use = async (text) => present(newSheet, (await call("readKey", { key: text, invited: true })).key);
+  if (!key) return { ...page, body: [h("p", {}, t.newSheet.ask), scanner({ prompt: t.join.invited.prompt, use, signal })] };
+  async function submit() {
+    await change("newSheet", { key });
+    await sync({ read: true });
+    go("home");
+  }
+  const others = (state.funds?.devices ?? []).filter((d) => !d.lost && d.device !== state.device).map(deviceName);
+  return { ...page, body: [h("p", {}, t.newSheet.what), others.length > 0 && notice("warn", t.newSheet.others(others.join(", "))), form({ label: t.next, submit })] };
 }
 
 export function pause(_, signal) {

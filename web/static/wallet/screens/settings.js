@@ -30,6 +30,7 @@ export function settings() {
       section(t.settings.safety, list([
         row({ address: "lock", badge: icon("lock"), title: t.lock.title, detail: t.lock.kinds[state.lock.kind] ?? t.lock.off }),
         row({ address: "pause", badge: icon("pause"), title: paused ? t.pause.lift : t.pause.title, detail: paused ? t.pause.on : t.pause.when }),
+        !state.receiveOnly && row({ address: "invited", badge: icon("key"), title: t.newSheet.title, detail: t.newSheet.when }),
         row({ address: "retire", badge: icon("cross"), title: t.retire.title, detail: t.retire.when }),
       ])),
       section(t.settings.about, facts(
