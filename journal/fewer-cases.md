@@ -91,7 +91,7 @@ We first worked out why credit was given back when the notice was shown, from th
 | Numbers and flags that the ledger keeps of a device's released grants | 11 | 8 |
 | Fields of the wallet's notebook that this change took away | | 2 |
 | Error codes that it took away, and added | | 3, and 0 |
-| Shipped lines, net | | **about 400 more** |
+| Shipped lines, net, with the fixes of [the review](reviews.md#payments-fifth-pass) | | **about 460 more** |
 
 The lines did not fall, as we had hoped. Notices and bills in parts are new duties, in the device and in two front ends.
 What could still go, each at a price: the till's proof of a fork that it refused (85 lines; such a cheat would not be barred), the meter that checks a
