@@ -48,18 +48,18 @@ func (p *past) begin(s *state) {
 // A ring keeps the latest of its items, which are numbered from 1. Its size is a power of two.
 type ring[T any] struct {
 	size, count uint64
-	items       []T
+	items       table[uint32, T] // a slice would stop the node each time that it grew and was copied
 }
 
 func (r *ring[T]) add(item T) {
 	if r.count++; r.count <= r.size {
-		r.items = append(r.items, item)
+		r.items.add(item)
 	} else {
 		*r.item(r.count) = item
 	}
 }
 
-func (r *ring[T]) item(number uint64) *T { return &r.items[(number-1)&(r.size-1)] }
+func (r *ring[T]) item(number uint64) *T { return r.items.at(uint32((number - 1) & (r.size - 1))) }
 
 // hasAllAfter reports whether every item with a higher number is still there.
 func (r *ring[T]) hasAllAfter(number uint64) bool { return r.count-number <= r.size }
@@ -140,7 +140,7 @@ func (l *Ledger) lookBack(height uint64) (*lookBack, error) {
 	}
 	p, behind := &l.past, l.height-height
 	b := &lookBack{state: l.state, past: p, then: p.now(&l.state), busy: map[protocol.DeviceID]*device{}}
-	if 0 < behind && behind <= uint64(len(p.blocks.items)) {
+	if 0 < behind && behind <= uint64(p.blocks.items.len) {
 		b.then = *p.blocks.item(p.blocks.count - behind + 1)
 	}
 	if b.then.height != height || !p.accounts.hasAllAfter(b.then.accounts) ||
