@@ -3,13 +3,17 @@ package api
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"ferrowmere.coop/tallyline/client/wire"
 	"ferrowmere.coop/tallyline/internal/door"
+	"ferrowmere.coop/tallyline/internal/fixture"
 )
 
 // echo is a Service that gives back whatever reaches it.
@@ -20,6 +24,37 @@ func (echo) Read(_ context.Context, query []byte) ([]byte, error)     { return q
 func (echo) Certificate() ([]byte, error)                             { return nil, nil }
 func (echo) Handovers(uint32) [][]byte                                { return nil }
 func (echo) Health() Health                                           { return Health{} }
+
+// A stalling Service works on each command until its caller has gone, and shows its connection.
+type stalling struct {
+	echo
+	places chan *door.Conn
+}
+
+func (s stalling) Submit(ctx context.Context, _ []byte) ([]byte, error) {
+	s.places <- placeOf(ctx)
+	<-ctx.Done()
+	close(s.places)
+	return nil, ctx.Err()
+}
+
+func TestARequestIsDroppedWithItsConnectionThoughMoreBytesFollowIt(t *testing.T) {
+	service, listener := stalling{places: make(chan *door.Conn)}, fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
+	server := NewServer(service, func() time.Duration { return 0 }, slog.Default())
+	defer server.Close()
+	go server.Serve(listener, nil)
+	conn, body := fixture.Must(net.Dial("tcp", listener.Addr().String())), wire.Request{Method: wire.Submit}.Encode()
+	defer conn.Close()
+	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n%s%s", wire.Path, len(body), body, make([]byte, 10_000))
+	place := <-service.places
+	time.Sleep(50 * time.Millisecond) // for net/http to read a byte of the rest, and stop watching
+	place.Close()
+	select {
+	case <-service.places:
+	case <-time.After(10 * time.Second):
+		t.Fatal("the node still holds the request")
+	}
+}
 
 func FuzzNoRequestCrashesTheServer(f *testing.F) {
 	for method := range wire.Status + 2 {

@@ -42,7 +42,8 @@ func NewServer(service Service, gap func() time.Duration, log *slog.Logger) *Ser
 		// Devices lose signal in mid-handshake all day long.
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return context.WithValue(ctx, placeKey{}, underlying(c))
+			// net/http does not notice the end of a connection that has sent more after its request.
+			return context.WithValue(underlying(c).Context(ctx), placeKey{}, underlying(c))
 		},
 		ConnState: func(c net.Conn, state http.ConnState) {
 			if state == http.StateIdle {

@@ -2,6 +2,7 @@
 package door
 
 import (
+	"context"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -204,7 +205,9 @@ func (d *Door) remove(c *Conn) {
 	if c.gone {
 		return
 	}
-	c.gone = true
+	if c.gone = true; c.cancel != nil {
+		c.cancel()
+	}
 	d.held -= c.held
 	last := len(d.conns) - 1
 	d.conns[c.index] = d.conns[last]
@@ -229,6 +232,7 @@ type Conn struct {
 	// Requests that have reached the node, and those that it has answered.
 	arrived, answered int
 	gone              bool
+	cancel            context.CancelFunc
 	left              atomic.Bool // so that a link which has left need not take the door's lock
 }
 
@@ -336,6 +340,18 @@ func (c *Conn) Idle() {
 			c.paidUntil = now
 		}
 	})
+}
+
+// Context returns a context that ends when the connection loses its place. The door has then
+// forgotten the memory of its requests, so nothing may go on holding them.
+func (c *Conn) Context(parent context.Context) context.Context {
+	ctx, cancel := context.WithCancel(parent)
+	c.update(func(time.Time) {
+		if c.cancel = cancel; c.gone {
+			cancel()
+		}
+	})
+	return ctx
 }
 
 // Leave gives up the connection's place, and keeps it open.
