@@ -288,17 +288,20 @@ func (l *Ledger) EffectOf(v *protocol.Verified) Effect {
 	return Repeats
 }
 
-// Futile reports whether a command is a sync that can move no money, from a
-// device that is lost, barred or suspended. It may still take room in the archive.
+// Futile reports whether a command is a sync that is mostly padding, from a device that is lost, barred or
+// suspended. It may still take room in the archive. One that is not uses up some of what the device can spend.
 func (l *Ledger) Futile(v *protocol.Verified) bool {
 	if v.Sync == nil || !l.hasDevice(v.Device) {
 		return false
 	}
 	d := l.devices.at(v.Device)
-	stopped := d.lost || d.barredAt > 0 || l.accounts.at(d.account).suspended
-	spends := v.Segment.Last() > d.tip && d.payable(l.now) > 0
-	surrenders := d.escrow > 0 && d.releases(v.Sync) && v.Sync.Request.Release.Keep == 0
-	return stopped && !spends && !surrenders
+	if !d.lost && d.barredAt == 0 && !l.accounts.at(d.account).suspended {
+		return false
+	}
+	code, moves := l.judge(v)
+	spends := len(moves) > 0 && 2*len(moves) >= v.Segment.Count
+	surrenders := code == protocol.OK && d.escrow > 0 && d.releases(v.Sync) && v.Sync.Request.Release.Keep == 0
+	return !spends && !surrenders
 }
 
 // Lacks reports whether a hand-in is by a known device, and beyond its tip.

@@ -224,6 +224,12 @@ func TestAStoppedDevicesSyncIsFutileOnlyIfItCanMoveNoMoney(t *testing.T) {
 		}
 		futile := func() bool { return w.Futile(verify(t, [][]byte{d.request(0)})[0]) }
 		equal(t, futile(), true)
+		padded := d.backup()
+		for _, amount := range []p.Amount{1, 2000, 2000} { // it claims a grant that would cover them, and gives it back
+			padded.pay(shop, amount)
+			request := p.Request{Number: 99, Basis: p.Basis{Allowance: p.MaxAmount}, Release: p.Release{Through: 99}}
+			equal(t, w.Futile(verify(t, [][]byte{padded.Sync(1, padded.Last(), request)})[0]), padded.Last() == 3)
+		}
 		d.pay(shop, 1000)
 		equal(t, futile(), false)
 		d.sync(0)
