@@ -14,9 +14,13 @@ const (
 	// In a rush it waits longer, as the rush goes on. The cap has all settled within two minutes of the end.
 	firstRushWait, longestRushWait = 70 * time.Second, 100 * time.Second
 	// unhurriedPatience is for a sync that nobody is waiting for, which should take one place in a crowd and not f+1.
-	unhurriedPatience = 5 * time.Second
+	unhurriedPatience = 8 * time.Second
 	// crowdedAfter is how long a refill takes, in a rush, before the device leaves the nodes to those who still wait for theirs.
 	crowdedAfter = 5 * time.Second
+	// soonestAfterCrowd is when such a device may come back. They have all yet to read, so they need spreading wider.
+	soonestAfterCrowd = 20 * time.Second
+	// readEvery is how many syncs a device makes, at most, before it reads in spite of a rush. A member can fake one for ever.
+	readEvery = 16
 )
 
 // ReconnectOptions say what a caller wants of Reconnect. The zero value is a routine sync.
@@ -80,7 +84,8 @@ func (c *Client) Reconnect(ctx context.Context, d *device.Device, o ReconnectOpt
 	}
 	s := &settling{Settled: r.Settled, client: c, device: d, maxNews: min(o.MaxNews, protocol.MaxPage), since: o.Since, lost: r.Synced.Stopped == protocol.Lost}
 	s.Waiting, s.rush, s.till = r.Synced.Waiting, r.Synced.Rush, o.Till
-	err = s.follow(ctx, o, &r.Synced, time.Since(began) > crowdedAfter)
+	s.crowded = time.Since(began) > crowdedAfter && !o.Returning
+	err = s.follow(ctx, o, &r.Synced)
 	r.Settled, r.Account, r.News, r.Names = s.Settled, s.account, s.news, s.names
 	r.Synced.Waiting, r.MaxNews, r.ComeBack = s.Waiting, s.maxNews, s.comeBack()
 	return r, err
@@ -94,27 +99,29 @@ func (s *settling) comeBack() time.Duration {
 	least, most := comeBackAfter/2, comeBackAfter*3/2
 	if s.rush {
 		most = min(firstRushWait+s.deferred/8, longestRushWait)
-		least = most * 3 / 5
+		if least = most * 3 / 5; s.crowded {
+			least = soonestAfterCrowd
+		}
 	}
 	return least + time.Duration(s.client.options.Random(int64(most-least)))
 }
 
 // canWait reports whether a sync in a rush may leave its reads for later. It may if the confirmation has told the device
 // all that it needs, or others are waiting for their refills, or it has asked about its receipts in this rush already.
-func (s *settling) canWait(o ReconnectOptions, synced *Synced, crowded bool) (_ bool, err error) {
-	if !synced.Rush || synced.Balance == nil || o.HandIn || o.Read {
+func (s *settling) canWait(o ReconnectOptions, synced *Synced) (_ bool, err error) {
+	if !synced.Rush || synced.Balance == nil || o.HandIn || o.Read || synced.turn%readEvery == 0 && !s.crowded && !o.Returning {
 		return false, nil
 	}
 	if s.maxNews = 0; s.Waiting == 0 || !o.Returning { // news is the dearest part of an update, and can always wait
-		return s.Waiting == 0 || crowded, nil
+		return s.Waiting == 0 || s.crowded, nil
 	}
 	s.deferred, err = s.device.Defer(true)
 	return 0 < s.deferred && s.deferred < payersTurn, err
 }
 
 // follow is what comes after the refill.
-func (s *settling) follow(ctx context.Context, o ReconnectOptions, synced *Synced, crowded bool) error {
-	if wait, err := s.canWait(o, synced, crowded); wait || err != nil {
+func (s *settling) follow(ctx context.Context, o ReconnectOptions, synced *Synced) error {
+	if wait, err := s.canWait(o, synced); wait || err != nil {
 		if s.Waiting == 0 && o.Informed != nil {
 			o.Informed()
 		}

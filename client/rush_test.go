@@ -97,3 +97,18 @@ func TestADeviceThatHadToQueueLeavesItsReadsUntilTheCrowdIsRefilled(t *testing.T
 		require.Len(t, fixture.Must(n.client().Reconnect(n.soon(), shop.Device, ReconnectOptions{Returning: true})).Settled.Paid, 1)
 	})
 }
+
+func TestNotEvenAnEndlessRushKeepsADeviceFromReading(t *testing.T) {
+	n := newNetwork(t)
+	payer, shop := n.newMember(10), n.newMember(0)
+	payer.pay(shop, 7)
+	payer.sync()
+	n.rush()
+	reads := 0
+	for range 32 {
+		r := fixture.Must(n.client().Reconnect(n.soon(), shop.Device, ReconnectOptions{MaxNews: 5}))
+		require.True(t, r.Synced.Rush)
+		reads += len(r.News)
+	}
+	require.Equal(t, 2, reads)
+}

@@ -18,6 +18,8 @@ type Synced struct {
 	Balance *protocol.Amount
 	// Rush says that payers are syncing in great numbers, so that whatever can wait should.
 	Rush bool
+
+	turn uint64 // counts the device's syncs, from a start that differs between devices
 }
 
 // maxRequests bounds the requests of one sync. A second is needed now and then,
@@ -182,7 +184,11 @@ func (c *Client) handOver(ctx context.Context, d *device.Device, next func() (de
 			err = cmp.Or(verdict, protocol.Gap).Err()
 		}
 		if err != nil || !offer.More {
-			return Synced{Status: status, Refusal: verdict, Balance: f.Balance(offer.Command), Rush: f.Result.Rush}, f.Result.Standing, err
+			synced := Synced{Status: status, Refusal: verdict, Balance: f.Balance(offer.Command), Rush: f.Result.Rush}
+			if s := f.Result.Standing; s != nil {
+				synced.turn = uint64(s.Device) + s.Request
+			}
+			return synced, f.Result.Standing, err
 		}
 	}
 }

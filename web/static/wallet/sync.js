@@ -12,14 +12,11 @@ const brieflyMs = 3 * second;
 const lookMs = 700;
 /** What to show for each client.Trouble, if there is signal. */
 const troubles = { unreachable: "silent", not_answering: "silent", connecting: "busy", busy: "busy" };
-/** In a rush most syncs leave the history for later. One in so many reads it, however long the rush lasts. */
-const readEvery = 30;
 
 const after = (ms, value) => new Promise((resolve) => setTimeout(resolve, ms, value));
 
 let timer;
 let failures = 0;
-let successes = 0;
 let queue = Promise.resolve();
 let queued = false;
 
@@ -62,9 +59,8 @@ async function attempt(args) {
     // A retry that will probably fail again should not make the screen flicker, unless the member asked.
     if (!failures || args.handIn) update({ link: "syncing" });
     showTrouble(watch);
-    outcome = await change("sync", { read: successes % readEvery === readEvery - 1, ...args }).finally(() => (watch.on = false));
+    outcome = await change("sync", args).finally(() => (watch.on = false));
     failures = 0;
-    successes++;
     if (lacked && !outcome.comeBackMs) change("fillHistory").catch(() => {}); // the next sync tries again
     localStorage.setItem("near", outcome.near);
     update({ link: "idle", syncError: undefined });
