@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -44,6 +45,14 @@ func (s *shelf) get(number uint64) (p protocol.Posting, ok bool) {
 		p, _, s.err = protocol.ReadPosting(value)
 	}
 	return p, s.err == nil
+}
+
+// lastAt returns the number of the last posting up to a height, of so many.
+func (s *shelf) lastAt(height, postings uint64) uint64 {
+	return uint64(sort.Search(int(postings), func(before int) bool {
+		p, ok := s.get(uint64(before) + 1)
+		return !ok || p.Height > height
+	}))
 }
 
 // each visits the postings from low to high, until visit returns false.

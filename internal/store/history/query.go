@@ -13,6 +13,9 @@ import (
 // journalPageBytes leaves room in an answer for base64, and for the posting that overfills the page.
 const journalPageBytes = 2 << 20
 
+// nearBlocks is how far back a statement's height can be before a search is quicker than passing over the account's later postings.
+const nearBlocks = 32
+
 // A cursor is where a page begins: a posting's number, and how many of its lines earlier pages had.
 type cursor struct {
 	Posting uint64
@@ -46,6 +49,9 @@ func (x *Index) Statement(ctx context.Context, q *protocol.Query) (*protocol.Sta
 	err = x.at(ctx, q.Height, func(now progress) error {
 		return x.browse(func(s *shelf) error {
 			within := walk{account: q.Account, low: 1, high: now.Postings, backward: q.Newest}
+			if q.Newest && now.Height > q.Height+nearBlocks {
+				within.high = s.lastAt(q.Height, now.Postings)
+			}
 			if from.Posting > 0 && q.Newest {
 				within.high = min(within.high, from.Posting)
 			} else if from.Posting > 0 {
