@@ -103,9 +103,12 @@ func (t *term) charge(command *protocol.Verified, from sender) error {
 	if from.idle() && t.desk.repeats.Load() >= maxRepeats {
 		return errBusy
 	}
-	cost := commandCost + commandByteCost*time.Duration(len(command.Raw))
+	byteCost := commandByteCost
 	if from.futile {
-		cost = futileByteCost * time.Duration(len(command.Raw))
+		byteCost = futileByteCost
+	} else if from.idle() {
+		byteCost = repeatByteCost
 	}
+	cost := commandCost + byteCost*time.Duration(len(command.Raw))
 	return tooOften(t.gate.senders.Take(from, cost, time.Now()))
 }

@@ -29,9 +29,11 @@ const (
 const (
 	runAhead = 5 * time.Second
 
-	// An account may send 20 commands or 160 KiB a second.
+	// An account may send 20 commands or 50 KB a second, or a fifth of those bytes in commands that change nothing.
+	// Each goes to all the other nodes, and a member has such an allowance at each of them.
 	commandCost     = 50 * time.Millisecond
-	commandByteCost = 6 * time.Microsecond
+	commandByteCost = 20 * time.Microsecond
+	repeatByteCost  = 5 * commandByteCost
 	// Futile syncs get 100 bytes a second, so that the stewards can stop a member who pads the archive.
 	futileByteCost = 10 * time.Millisecond
 
