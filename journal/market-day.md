@@ -56,3 +56,20 @@ format would suit translators' tools better, but needs a parser in the first loa
 
 The tests make up a language by writing the English in Arabic letters with doubled vowels. It found three screens that overflowed, two of them as much through
 a five-digit amount as through long words. Only looking found that the Spanish for "until Tue" is "hasta el mar", until the sea. axe found nothing; a planted image with no name fails it.
+
+## The member's review
+A reviewer who had written none of this made whole journeys at 56c8084, on a small screen and poor links. It found no broken promise, seven ways in which an
+honest member was misled or blocked, and some smaller points.
+
+| Found | Now |
+|---|---|
+| *Cancel* left the screen, but a payment that was waiting for credit was still made | leaving calls it off |
+| A member who had lost the sheet could not use a second invitation on the phone in hand | the ledger lets a device that is in use accept one |
+| A good sheet given to the button for invitations was called expired, and the reverse | the wallet asks the committee which it is |
+| A till for staff offered two orders that it may not give | one asks for the sheet, and the other is gone |
+| A stall with no signal was told to wait for a confirmation that it could not see | it is warned before the payer pays |
+| The camera ignored a sheet after one failure for want of signal | it tries again |
+| One receipt for a printed code is good at two tills | **not mended**, since tills cannot talk to each other; the screen that prints the code says so |
+
+Two of these came from giving many refusals one message: `not_allowed` had causes that the message did not name. We removed the causes, and kept the one message.
+Still as it was: a receipt that is scanned twice is refused without its name and amount. The reviewer did not reach passkeys, installing, expiry or Firefox.

@@ -52,7 +52,7 @@ func TestJoiningReplacesTheInvitationsKeyThoughTheAnswerIsLost(t *testing.T) {
 		t.Error("the search would not find a recovery key that was left behind")
 	}
 	ada.readBack(ada.key)
-	ada.See("a word is wrong")
+	ada.See("A word is wrong")
 	ada.Inspect("recovery-words")
 	ada.Press("Back")
 	ada.readBack(key)
@@ -65,6 +65,8 @@ func TestJoiningReplacesTheInvitationsKeyThoughTheAnswerIsLost(t *testing.T) {
 	// On a second phone the invitation is worthless, and the sheet works.
 	phone := browsertest.NewBrowser(t)
 	second := phone.Open(invitation)
+	second.See("Name this device")
+	second.Reload()
 	second.Press("Start")
 	second.See("has expired, has been used")
 	second.Inspect("invitation-used")
@@ -92,7 +94,7 @@ func TestASecondInvitationGivesAWalletInUseANewSheetThoughTheAnswerIsLost(t *tes
 	ada := readyMember(t, c, "Ada Thorne", 400_00, "Old tablet")
 	ada.Press("Settings", "New recovery sheet")
 	ada.paste(c.Origin + "/#invited/" + protocol.NewRecoveryKey(ada.key.Account).Text())
-	ada.See("These are reported lost", "Old tablet")
+	ada.See("These will be reported lost", "Old tablet")
 	ada.Inspect("new-sheet")
 	ada.Press("Continue")
 	ada.See("has expired")
@@ -163,8 +165,16 @@ func TestAMemberPausesReportsALossAndRetiresTheDevice(t *testing.T) {
 	}
 	ada.paste(protocol.NewRecoveryKey(ada.key.Account).Text())
 	ada.See("is for another account")
-	ada.paste(ada.key.Text())
+
+	// The sheet stays before the camera while signal comes back.
+	ada.Eval(`async (text) => void document.querySelector("main").prepend(await (await import("/common/qr.js")).qrCode(text, { still: true }))`, ada.key.Text())
+	ada.phone.PointCameraAt(ada.Photograph()...)
+	ada.phone.SetOnline(false)
+	ada.Press("Back", "End the pause")
+	ada.See("This needs signal")
+	ada.phone.SetOnline(true)
 	ada.See("If a device has gone missing")
+	ada.phone.PointCameraAt()
 
 	ada.Press("Stall tablet", "Report it lost")
 	ada.Inspect("report-lost")

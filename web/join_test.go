@@ -28,6 +28,22 @@ func TestTheFirstLoadShowsABarBeforeAnyScriptAndThenHowFarItHasGot(t *testing.T)
 	page.See("Join with an invitation")
 }
 
+func TestAFirstDownloadThatBreaksOffCanBeTriedAgain(t *testing.T) {
+	c := up(t)
+	phone := c.NewBrowser(t)
+	phone.Network.Tamper(func(r *http.Request, _, body []byte) []byte {
+		if r.URL.Path == "/wallet.wasm" {
+			return nil
+		}
+		return body
+	})
+	page := phone.Open(c.Origin)
+	page.See("The download did not finish")
+	phone.Network.Tamper(nil)
+	page.Press("Try again")
+	page.See("Join with an invitation")
+}
+
 func TestJoiningLeadsToInstallingAndInSafariInstallingComesFirst(t *testing.T) {
 	c := up(t)
 	ada := readyMember(t, c, "Ada Thorne", 400_00)

@@ -60,6 +60,8 @@ func TestAStallWarnsOfALostDeviceAndHoldsPayersToItsTerms(t *testing.T) {
 	ada.Eval(`async () => { await (await import("/wallet/sync.js")).sync() }`)
 	ada.phone.SetOnline(false)
 	ada.Press("Wallet", "Get paid", "1", "2", "Show my request")
+	ada.See("you have no signal")
+	ada.Inspect("request-beyond-terms")
 	bill := fixture.Must(device.ParseInvoice(c.Roster.Ledger, ada.shownCode()))
 	require.Equal(t, device.Terms{Most: 10_00, Age: 3 * 24 * 60 * 60 * 1000}, bill.Terms)
 	bill.Terms = device.Terms{}

@@ -17,6 +17,8 @@ type Request struct {
 	Text      string          `json:"text"`
 	Amount    protocol.Amount `json:"amount"`
 	Reference string          `json:"reference"` // empty for a standing request
+	// BeyondTerms says that the till will need signal to call its payment good.
+	BeyondTerms bool `json:"beyondTerms,omitzero"`
 }
 
 // Asking is what the member typed. With no amount, the payer chooses.
@@ -32,6 +34,11 @@ func (w *Wallet) Request(_ context.Context, a Asking) (r Request, err error) {
 			return r, err
 		}
 	}
+	till, err := w.device.Till()
+	if err != nil {
+		return r, err
+	}
+	r.BeyondTerms = till.Terms.Most > 0 && r.Amount > till.Terms.Most
 	invoice := w.device.Invoice
 	if a.Standing {
 		invoice = w.device.StandingInvoice

@@ -38,8 +38,8 @@ let shownPhase;
 
 function route() {
   const [name, ...rest] = location.hash.slice(1).split("/");
-  // A link's key must not linger in the address bar or the browser's history.
-  if (name === "invited" || name === "restore") window.history.replaceState(null, "", `#${name}`);
+  // A recovery key must not linger in the address bar. An invitation works only once, and stays so that it survives a reload.
+  if (name === "restore") window.history.replaceState(null, "", `#${name}`);
   shownPhase = state.phase;
   present(phases[state.phase](name), rest.join("/"));
 }

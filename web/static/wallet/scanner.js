@@ -8,6 +8,8 @@ import { t } from "./language.js";
 import { form } from "./parts.js";
 import { explain } from "./problems.js";
 
+const retryMs = 3000;
+
 /** `use(text)` acts on the code. If it rejects, the reason is shown and scanning goes on. */
 export function scanner({ prompt, use, signal }) {
   const video = h("video", { playsinline: true, "aria-hidden": "true" });
@@ -19,7 +21,12 @@ export function scanner({ prompt, use, signal }) {
   async function onProgress({ have, of, text }) {
     const words = text ? prompt : t.scan.parts(have, of);
     if (caption.textContent !== words) caption.textContent = words; // a screen reader says it each time that it is set
-    if (text) await use(text).catch((error) => complain(error.code));
+    if (text) await use(text).catch(refused);
+  }
+
+  function refused({ code }) {
+    complain(code);
+    if (code === "unavailable") setTimeout(() => (lastSeen = undefined), retryMs); // signal may come back
   }
 
   // The camera sees one code many times a second; the same refusal need not be won again.

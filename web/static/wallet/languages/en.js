@@ -114,7 +114,7 @@ export default {
 
   scan: {
     parts: (have, of) => `Keep going: ${have} of ${of} parts read`,
-    paste: "Paste",
+    paste: "Paste or type",
     pasteLabel: "Paste or type the code",
     picture: "Picture",
   },
@@ -162,7 +162,8 @@ export default {
   terms: {
     title: "Your terms",
     what: "What you take before it is confirmed",
-    why: "Until a payment is confirmed, someone who has tampered with their phone could cheat you. Your requests can set limits. A payer who is beyond them must find signal first.",
+    why: "Until a payment is confirmed, someone who has tampered with their phone could cheat you. Your requests can set limits. For a payment beyond them, you both need signal.",
+    noSignal: "This is more than your terms take unconfirmed, and you have no signal to see it confirmed. Find signal before they pay.",
     most: "The most that you take unconfirmed",
     mostHint: "For one payment. Leave it empty for no limit.",
     days: "Days that a payer may have been without signal",
@@ -182,7 +183,7 @@ export default {
     show: "Show my request",
     scanOnly: "Scan a receipt",
     standing: "Print a code",
-    standingHint: "Anyone can pay this code, as often as they like. Print it for your stall, a fare or a fixed price.",
+    standingHint: "Anyone can pay this code, as often as they like. Print it for your stall, a fare or a fixed price. Scan its receipts with one device only, or the same receipt could pass twice.",
     anyAmount: "Leave it empty to let the payer choose.",
     howToPay: (account) => `Open Tallyline, press Pay, and scan this. Account ${account}`,
     print: "Print it",
@@ -227,11 +228,11 @@ export default {
   payment: {
     paid: "Payment made",
     received: "Payment received",
-    showReceipt: "Let them scan this receipt",
+    showReceipt: "You have paid. Let them scan this receipt",
     another: "New payment",
     owed: (amount) => `This was a part. As far as this device has heard, ${amount} is still owed.`,
     receiptLabel: "QR code of the receipt",
-    saved: "You have paid. The cooperative confirms it when either of you has signal. Do not pay again, even if they cannot check it yet.",
+    saved: "The cooperative confirms it when either of you has signal. Do not pay again, even if they cannot check it yet.",
     confirmed: "The cooperative has confirmed this payment. It is final.",
     from: "From account",
     to: "To account",
@@ -257,6 +258,7 @@ export default {
     title: "All your credit",
     unknown: "This device has not heard from the cooperative yet. Find signal.",
     shares: { here: "On this device", others: "On your other devices", held: "Tied up", free: "Yours to spend with signal" },
+    moves: "The wallet moves credit between these by itself, to follow how you pay. That never changes your balance.",
     carriedUntil: (date) => `Until ${date}`,
     lost: "Reported lost",
     away: (date) => `Without signal too long, since ${date}`,
@@ -334,7 +336,7 @@ export default {
     when: "If you have lost yours",
     ask: "Ask a steward to invite you again, and scan that invitation here.",
     what: "This invitation gives you a new recovery sheet. This device, and your account, stay as they are.",
-    others: (names) => `These are reported lost, and you can add them again with the new sheet: ${names}.`,
+    others: (names) => `These will be reported lost, and you can add them again with the new sheet: ${names}.`,
   },
 
   pause: {
@@ -368,6 +370,7 @@ export default {
 
   broken: {
     title: "The wallet cannot open",
+    download: "The download did not finish. Find better signal, and try again.",
     keepData: "Do not clear this browser's data: it may hold payments that are not confirmed yet. If trying again does not help, ask a steward.",
     details: "Details for the steward",
   },
@@ -409,12 +412,12 @@ export default {
     maybeRepeated: "This payment may have been counted already, here or on another of your devices. Look at its date before you hand anything over.",
     cannotCheck: "It cannot be checked until one of you has signal. Do not ask them to pay again, and hand things over only if you trust them.",
     payerLost: "The paying device was reported lost, so this may be a thief. Hand things over only if you know them.",
-    yourTerms: "It is beyond your terms. Wait until it is confirmed, and do not ask them to pay again.",
+    yourTerms: "It is beyond your terms, so wait until this device has signal and shows it confirmed. Do not ask them to pay again.",
     unasked: "The receipt is for another amount, or for an earlier request. Look at it before you hand anything over.",
     overpaid: (amount) => `That is ${amount} more than you asked for. You can refund it from your history.`,
 
     // Joining, and the lock
-    wrongWords: "That is not a recovery sheet or an invitation, or a word is wrong. Compare it with the paper, letter by letter.",
+    wrongWords: "A word is wrong, or that is the wrong code. Compare it with your sheet or invitation, letter by letter.",
     oldPaper: "That invitation or sheet has expired, has been used or replaced, or is for another account. Ask a steward for a new one.",
     fiveDevices: "Your account already has five devices. Tick one that this device replaces.",
     stillArriving: "Some payments to you are not confirmed yet. Try again in a while.",

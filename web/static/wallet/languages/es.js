@@ -113,7 +113,7 @@ export default {
 
   scan: {
     parts: (have, of) => `Sigue así: ${have} de ${of} partes leídas`,
-    paste: "Pegar",
+    paste: "Pegar o escribir",
     pasteLabel: "Pega o escribe el código",
     picture: "Imagen",
   },
@@ -161,7 +161,8 @@ export default {
   terms: {
     title: "Tus condiciones",
     what: "Lo que aceptas antes de que se confirme",
-    why: "Hasta que se confirma un pago, alguien que haya manipulado su teléfono podría engañarte. Tus códigos de cobro pueden poner límites. Quien los supere tendrá que buscar señal antes de pagar.",
+    why: "Hasta que se confirma un pago, alguien que haya manipulado su teléfono podría engañarte. Tus códigos de cobro pueden poner límites. Para un pago que los supere, los dos necesitan señal.",
+    noSignal: "Es más de lo que tus condiciones aceptan sin confirmar, y no tienes señal para verlo confirmado. Busca señal antes de que paguen.",
     most: "Lo máximo que aceptas sin confirmar",
     mostHint: "Por cada pago. Déjalo vacío para no poner límite.",
     days: "Días que puede llevar sin señal quien paga",
@@ -181,7 +182,7 @@ export default {
     show: "Mostrar mi código",
     scanOnly: "Leer un recibo",
     standing: "Imprimir código",
-    standingHint: "Cualquiera puede pagar con este código, tantas veces como quiera. Imprímelo para tu puesto, una tarifa o un precio fijo.",
+    standingHint: "Cualquiera puede pagar con este código, tantas veces como quiera. Imprímelo para tu puesto, una tarifa o un precio fijo. Lee sus recibos con un solo dispositivo, o el mismo recibo podría pasar dos veces.",
     anyAmount: "Déjalo vacío para que lo elija quien paga.",
     howToPay: (account) => `Abre Tallyline, pulsa Pagar y escanea esto. Cuenta ${account}`,
     print: "Imprimir",
@@ -226,11 +227,11 @@ export default {
   payment: {
     paid: "Pago hecho",
     received: "Pago recibido",
-    showReceipt: "Deja que escaneen este recibo",
+    showReceipt: "Ya has pagado. Deja que escaneen este recibo",
     another: "Otro pago",
     owed: (amount) => `Esto fue una parte. Por lo que sabe este dispositivo, aún se deben ${amount}.`,
     receiptLabel: "Código QR del recibo",
-    saved: "Ya has pagado. La cooperativa lo confirmará cuando uno de los dos tenga señal. No pagues otra vez, aunque todavía no puedan comprobarlo.",
+    saved: "La cooperativa lo confirmará cuando uno de los dos tenga señal. No pagues otra vez, aunque todavía no puedan comprobarlo.",
     confirmed: "La cooperativa ha confirmado este pago. Es definitivo.",
     from: "Cuenta de origen",
     to: "Cuenta de destino",
@@ -256,6 +257,7 @@ export default {
     title: "Todo tu crédito",
     unknown: "Este dispositivo aún no tiene noticias de la cooperativa. Busca señal.",
     shares: { here: "En este dispositivo", others: "En tus otros dispositivos", held: "Retenido", free: "Disponible con señal" },
+    moves: "La cartera mueve el crédito entre estos apartados por sí sola, según cómo pagas. Eso nunca cambia tu saldo.",
     carriedUntil: (date) => `Hasta el ${date}`,
     lost: "Dado por perdido",
     away: (date) => `Demasiado tiempo sin señal, desde el ${date}`,
@@ -333,7 +335,7 @@ export default {
     when: "Si has perdido la tuya",
     ask: "Pide a un gestor que te invite otra vez, y escanea aquí esa invitación.",
     what: "Esta invitación te da una hoja de recuperación nueva. Este dispositivo y tu cuenta siguen igual.",
-    others: (names) => `Estos se dan por perdidos, y puedes volver a añadirlos con la hoja nueva: ${names}.`,
+    others: (names) => `Estos se darán por perdidos, y puedes volver a añadirlos con la hoja nueva: ${names}.`,
   },
 
   pause: {
@@ -367,6 +369,7 @@ export default {
 
   broken: {
     title: "La cartera no se puede abrir",
+    download: "La descarga no ha terminado. Busca mejor señal y vuelve a intentarlo.",
     keepData: "No borres los datos de este navegador: puede guardar pagos aún sin confirmar. Si reintentar no sirve, habla con un gestor.",
     details: "Detalles para el gestor",
   },
@@ -407,12 +410,12 @@ export default {
     maybeRepeated: "Puede que este pago ya se haya contado, aquí o en otro de tus dispositivos. Mira su fecha antes de entregar nada.",
     cannotCheck: "No se puede comprobar hasta que uno de los dos tenga señal. No pidas que paguen otra vez, y entrega algo solo si te fías.",
     payerLost: "El dispositivo que paga se dio por perdido, así que podría ser robado. Entrega algo solo si conoces a la persona.",
-    yourTerms: "Supera tus condiciones. Espera a que se confirme, y no pidas que paguen otra vez.",
+    yourTerms: "Supera tus condiciones, así que espera a que este dispositivo tenga señal y lo muestre confirmado. No pidas que paguen otra vez.",
     unasked: "El recibo es de otro importe, o de un cobro anterior. Revísalo antes de entregar nada.",
     overpaid: (amount) => `Son ${amount} más de lo que pediste. Puedes devolverlos desde tu historial.`,
 
     // Joining, and the lock
-    wrongWords: "Eso no es una hoja de recuperación ni una invitación, o hay una palabra mal. Compáralo con el papel, letra a letra.",
+    wrongWords: "Hay una palabra mal, o no es el código correcto. Compáralo con tu hoja o tu invitación, letra a letra.",
     oldPaper: "Esa invitación o esa hoja ha caducado, ya se usó, se sustituyó o es de otra cuenta. Pide una nueva a un gestor.",
     fiveDevices: "Tu cuenta ya tiene cinco dispositivos. Marca uno al que sustituya este.",
     stillArriving: "Algunos pagos que has recibido aún no están confirmados. Inténtalo dentro de un rato.",

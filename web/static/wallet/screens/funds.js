@@ -14,13 +14,16 @@ import { syncBriefly } from "../sync.js";
 const isTied = (d) => d.escrow > 0 && (d.held || d.lost);
 const isOther = (d) => d.escrow > 0 && !isTied(d) && d.device !== state.device;
 
+/** Why this device can get no more credit, if it cannot. */
+export const noTopUps = () => state.stopped || (state.funds?.paused && "paused") || (state.funds?.suspended && "suspended");
+
 /** The account's credit that this device cannot spend with no signal. With what it can, that makes the balance plus the limit. */
 export function elsewhere() {
   const others = (state.funds?.devices ?? []).filter(isOther).reduce((sum, d) => sum + d.escrow, 0);
   const held = state.tiedUp.amount;
   // The last view's own figure would miss a top-up since then, and this device's credit once it has expired.
   const free = state.balance + (state.funds?.limit ?? 0) - state.remaining - others - held;
-  return { others, free: state.stopped || state.receiveOnly ? 0 : Math.max(0, free), held };
+  return { others, free: noTopUps() || state.receiveOnly ? 0 : Math.max(0, free), held };
 }
 
 export function funds() {
@@ -32,6 +35,7 @@ export function funds() {
   const until = (d) => [d.main && t.main.mark, t.funds.carriedUntil(deadline(d.expires))].filter(Boolean).join(" · ");
   const body = [
     shares({ here: state.remaining, ...elsewhere() }),
+    h("p.small.soft", {}, t.funds.moves),
     tied.length > 0 && section(t.funds.shares.held, list(tied.map((d) => deviceRow(d, whyTied(d)))), waysBack(state.tiedUp)),
     !state.receiveOnly && list([carryRow()]),
     others.length > 0 && section(t.funds.shares.others, list(others.map((d) => deviceRow(d, until(d))))),

@@ -26,6 +26,7 @@ export function home() {
     tab: "home",
     watch: () => [state, daysLeft()],
     body: [
+      stoppage(),
       purse(),
       actions(),
       warnings(),
@@ -72,17 +73,20 @@ function whyEmpty() {
   return others + held > 0 ? t.home.elsewhere : t.home.atLimit;
 }
 
+/** Why the device cannot pay, or gets no more. It goes above the figures, where the smallest screen shows it. */
+function stoppage() {
+  const code = state.stopped || (state.link === "failed" && state.syncError) || (state.expired && "grant_expired");
+  return code && notice("warn", explain(code));
+}
+
 function warnings() {
   const newlyTied = state.tiedUp.amount > 0 && state.tiedUp.from > state.funds.time;
   const expiring = state.remaining > 0 && daysLeft() < warnDaysBefore;
   const owed = state.funds?.devices.reduce((sum, device) => sum + (device.owed ?? 0), 0);
-  const stuck = state.stopped || (state.link === "failed" && state.syncError);
   return [
     badNews(),
-    state.expired && !state.stopped && notice("bad", t.problems.expired),
     (state.mayHaveExpired || state.clockSlow) && notice("warn", t.problems.clock),
     expiring && notice("warn", t.problems.expiring(daysLeft())),
-    stuck && notice("warn", explain(stuck)),
     owed > 0 && notice("warn", t.problems.owed(money(owed))),
     newlyTied && notice("info", t.problems.tiedUp(money(state.tiedUp.amount)), " ", h("a", { href: "#funds" }, t.funds.link)),
     installNotice(),

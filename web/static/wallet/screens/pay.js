@@ -12,6 +12,7 @@ import { scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
 import { change, state } from "../state.js";
 import { syncSoon } from "../sync.js";
+import { noTopUps } from "./funds.js";
 import { aboutPayment } from "./history.js";
 
 export function pay(_, signal) {
@@ -84,7 +85,7 @@ function confirm(draft, signal) {
   const choice = h("div.stack", { "aria-live": "polite" }, fits ? payButton(draft) : notice("info", t.gap.fetching(money(state.remaining))));
   if (!fits) {
     change("prepare", draft)
-      .then((gap) => (gap.signal && gap.free >= gap.missing && !draft.tried ? payButton(draft) : doesNotFit(draft, gap)), failure)
+      .then((gap) => (gap.signal && gap.free >= gap.missing && !draft.tried && !noTopUps() ? payButton(draft) : doesNotFit(draft, gap)), failure)
       .then((body) => signal.aborted || fill(choice, body));
   }
   return {
@@ -125,7 +126,7 @@ function payButton(draft, label = t.pay.confirm(money(draft.amount)), style) {
 }
 
 function whyNot(draft, { expired, signal, fits, missing, free, others }) {
-  if (state.stopped) return explain(state.stopped);
+  if (noTopUps()) return explain(noTopUps());
   if (expired && !signal) return t.problems.expired;
   const cap = state.funds?.devices.find((d) => d.device === state.device)?.cap;
   if (cap < draft.amount) return t.problems.overLimit(money(Math.max(fits, cap)));
@@ -135,7 +136,8 @@ function whyNot(draft, { expired, signal, fits, missing, free, others }) {
 
 /** Why it does not fit, where the rest is, and paying a part. */
 function doesNotFit(draft, gap) {
-  const { signal, fits, free, tied_up: tiedUp, others, as_of: asOf, offerMain } = gap;
+  const free = noTopUps() ? 0 : gap.free;
+  const { signal, fits, tied_up: tiedUp, others, as_of: asOf, offerMain } = gap;
   const elsewhere = [
     ...others.map((d) => deviceRow(d)),
     free > 0 && row({ badge: icon("sync"), title: t.funds.shares.free, end: h("span.figure", {}, money(free)) }),
@@ -146,7 +148,7 @@ function doesNotFit(draft, gap) {
     elsewhere.some(Boolean) && section(t.gap.elsewhere, list(elsewhere), h("p.small.soft", {}, t.funds.asOf(moment(asOf)))),
     // A part has no default amount: two devices that each paid what fits could overpay the bill.
     (fits > 0 || (signal && free > 0)) && h("button.button.primary", { onclick: () => present(details, { ...draft, most: draft.most || draft.amount }) }, t.gap.payPart),
-    payButton(draft, t.gap.payAll, ""),
+    !(signal && noTopUps()) && payButton(draft, t.gap.payAll, ""),
     offerMain && h("p.small.soft.centred", {}, t.gap.offerMain, " ", h("a", { href: `#device/${state.device}` }, t.main.makeThis)),
   ];
 }

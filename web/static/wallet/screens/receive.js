@@ -24,6 +24,7 @@ export function showRequest(request, signal) {
     title: request.amount > 0 ? t.receive.asking(money(request.amount)) : t.till.title,
     back: "getPaid",
     body: h("div.stack.tight.sale", {},
+      request.beyondTerms && !["idle", "syncing"].includes(state.link) && notice("warn", t.terms.noSignal),
       h("h2", {}, t.receive.showThis),
       codeCard(request.text, t.receive.codeLabel, signal),
       h("h2", {}, t.receive.thenScan),

@@ -98,12 +98,12 @@ export function pickLanguage() {
 }
 
 export function broken(error) {
+  const firstLoad = error.code === "stopped" && !navigator.serviceWorker?.controller;
   return {
     title: t.broken.title,
     header: brand(t.broken.title),
     body: [
-      notice("bad", explain(error.code)),
-      h("p", {}, t.broken.keepData),
+      firstLoad ? notice("warn", t.broken.download) : [notice("bad", explain(error.code)), h("p", {}, t.broken.keepData)],
       h("button.button.primary", { onclick: () => location.reload() }, t.tryAgain),
       h("details.small.soft", {}, h("summary", {}, t.broken.details), h("p.code", {}, error.message)),
     ],
