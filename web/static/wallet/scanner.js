@@ -37,8 +37,20 @@ export function scanner({ prompt, use, signal }) {
     await onProgress(progress);
   }
 
+  watchCamera(video, onCamera, signal).catch(() => {
+    viewfinder.classList.add("off");
+    caption.textContent = t.problems.noCamera;
+  });
+
+  const picture = pictureInput({ onProgress, complain, clear: () => fill(problem), signal });
+  const [pasteButton, pasteForm] = paste(use);
+  const fallbacks = h("div.pair", {}, pasteButton, h("label.button", {}, picture, icon("image"), t.scan.picture));
+  return [viewfinder, problem, fallbacks, pasteForm];
+}
+
+function pictureInput({ onProgress, complain, clear, signal }) {
   async function onchange({ target }) {
-    fill(problem);
+    clear();
     for (const file of target.files) {
       const progress = await readPicture(file).catch(() => ({ of: 0 }));
       if (signal.aborted) return;
@@ -47,16 +59,7 @@ export function scanner({ prompt, use, signal }) {
     }
     target.value = "";
   }
-
-  watchCamera(video, onCamera, signal).catch(() => {
-    viewfinder.classList.add("off");
-    caption.textContent = t.problems.noCamera;
-  });
-
-  const picture = h("input.unseen", { type: "file", accept: "image/*", multiple: true, onchange });
-  const [pasteButton, pasteForm] = paste(use);
-  const fallbacks = h("div.pair", {}, pasteButton, h("label.button", {}, picture, icon("image"), t.scan.picture));
-  return [viewfinder, problem, fallbacks, pasteForm];
+  return h("input.unseen", { type: "file", accept: "image/*", multiple: true, onchange });
 }
 
 function paste(use) {

@@ -3,7 +3,7 @@
 import { call } from "../../common/core.js";
 import { fill, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
-import { choices, field, link, notice } from "../../common/widgets.js";
+import { choices, field, link } from "../../common/widgets.js";
 import { money } from "../format.js";
 import { language, languages, t } from "../language.js";
 import { askToKeepData } from "../offline.js";
