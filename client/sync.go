@@ -50,7 +50,7 @@ func (c *Client) Fetch(ctx context.Context, d *device.Device, amount protocol.Am
 
 // request asks until the device has a grant that it can pay from, or knows why not.
 func (c *Client) request(ctx context.Context, d *device.Device, ask func() (device.Offer, error)) (Synced, *protocol.Standing, error) {
-	for request := 1; ; request++ {
+	for request, confirmed := 1, uint64(0); ; request++ {
 		synced, standing, err := c.handOver(ctx, d, ask)
 		if synced.Stopped == protocol.Lost { // a copy that has just heard so had asked for nothing
 			synced.Refusal = cmp.Or(synced.Refusal, protocol.Lost)
@@ -60,7 +60,9 @@ func (c *Client) request(ctx context.Context, d *device.Device, ask func() (devi
 		// The device has surrendered a grant that is held. One that expired on the way needs renewing.
 		again := synced.Refusal == protocol.Held || synced.Refusal == protocol.StaleRequest || synced.Refusal == protocol.OK && synced.Expired
 		if err != nil {
-			again = protocol.CodeOf(err) == protocol.Ahead // the ledger lost its grant, and it wins the credit again
+			// A device whose grant the ledger lost wins the credit again. A waiting payment to its own account leaves the credit for the next.
+			again = protocol.CodeOf(err) == protocol.Ahead || protocol.CodeOf(err) == protocol.NoCredit && synced.Confirmed > confirmed
+			confirmed = synced.Confirmed
 		}
 		if !again || request == maxRequests {
 			return synced, standing, err
