@@ -31,6 +31,7 @@ func TestPayFetchesWhatItLacksOnlyWhenAskedAndNeedsNoSignalForWhatFits(t *testin
 	w.Kill()
 	w.do("pay --device phone %s 1.00 --fetch --timeout 1h", shop)
 	w.refused("over_grant", "pay --device phone %s 29.00 --fetch --timeout 100ms", shop)
+	w.says(w.refused("unavailable", "surrender --device phone --timeout 100ms").Message, "has stopped paying")
 }
 
 func TestAFetchThatFallsShortLowersNoGrant(t *testing.T) {

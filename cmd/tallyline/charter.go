@@ -34,7 +34,7 @@ func keygenCommand() *cobra.Command {
 		Use:   "keygen --name NAME --key FILE --card FILE",
 		Short: "Make a steward's key, on the steward's own machine",
 		Args:  cobra.NoArgs,
-		RunE: cli.Run(func(*cobra.Command, []string) (cli.Result, error) {
+		RunE: runE(func(*cobra.Command, []string) (cli.Result, error) {
 			_, key, err := ed25519.GenerateKey(nil)
 			if err == nil {
 				err = keyfile.Write(made.KeyFile, keyfile.Steward, key)
@@ -68,7 +68,7 @@ func draftCharterCommand() *cobra.Command {
 Whoever drafts it sees nobody's signing key. The draft does make the secret that
 opens receipts: it is sealed to each node and then forgotten.`,
 		Args: cobra.ExactArgs(1),
-		RunE: cli.Run(func(_ *cobra.Command, args []string) (cli.Result, error) {
+		RunE: runE(func(_ *cobra.Command, args []string) (cli.Result, error) {
 			charter.Founded = protocol.TimeOf(time.Now())
 			charter.GrantLifetime = protocol.PeriodOf(time.Duration(lifetime))
 			charter.ClaimWindow = protocol.PeriodOf(time.Duration(cmp.Or(window, lifetime)))
@@ -125,7 +125,7 @@ func showCharterCommand() *cobra.Command {
 		Use:   "show CHARTER",
 		Short: "Read a charter, and see who has signed it",
 		Args:  cobra.ExactArgs(1),
-		RunE: cli.Run(func(_ *cobra.Command, args []string) (cli.Result, error) {
+		RunE: runE(func(_ *cobra.Command, args []string) (cli.Result, error) {
 			charter, err := readDraft(args[0])
 			if err != nil {
 				return nil, err
@@ -145,7 +145,7 @@ func signCharterCommand() *cobra.Command {
 Read it first with "tallyline charter show", and check each key with its owner by
 some other way than the one the file came by. A charter can never be changed.`,
 		Args: cobra.ExactArgs(1),
-		RunE: cli.Run(func(_ *cobra.Command, args []string) (cli.Result, error) {
+		RunE: runE(func(_ *cobra.Command, args []string) (cli.Result, error) {
 			charter, err := readDraft(args[0])
 			if err != nil {
 				return nil, err

@@ -135,7 +135,7 @@ func newCommand() *cobra.Command {
 	charter := cmd.Flags().String("charter", "", charterHelp)
 	dir := cmd.Flags().String("device", "", deviceHelp)
 	cli.Require(cmd, "charter", "device")
-	cmd.RunE = cli.Run(func(*cobra.Command, []string) (cli.Result, error) {
+	cmd.RunE = runE(func(*cobra.Command, []string) (cli.Result, error) {
 		roster, err := cli.ReadCharter(*charter)
 		if err != nil {
 			return nil, err

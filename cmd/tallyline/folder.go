@@ -35,7 +35,7 @@ func offline(cmd *cobra.Command, run func(d *device.Device, args []string) (cli.
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		d, err := openDevice(folderOf(cmd))
 		defer tell(cmd, d)
-		return cli.Run(func(*cobra.Command, []string) (cli.Result, error) {
+		return runE(func(*cobra.Command, []string) (cli.Result, error) {
 			if err != nil {
 				return nil, err
 			}

@@ -120,7 +120,7 @@ func orderFileCommand(cmd *cobra.Command, work func(*orderFile) error) *cobra.Co
 	charter := cmd.Flags().String("charter", "", charterHelp)
 	cli.Require(cmd, "charter")
 	cmd.Args = cobra.ExactArgs(1)
-	cmd.RunE = cli.Run(func(_ *cobra.Command, args []string) (cli.Result, error) {
+	cmd.RunE = runE(func(_ *cobra.Command, args []string) (cli.Result, error) {
 		roster, err := cli.ReadCharter(*charter)
 		if err != nil {
 			return nil, err

@@ -59,7 +59,7 @@ func online(cmd *cobra.Command, who access, run sessionAction) *cobra.Command {
 	flags := &accessFlags{access: who, timeout: cli.Duration(defaultTimeout)}
 	flags.register(cmd)
 	s := &session{flags: flags}
-	action := cli.Run(func(cmd *cobra.Command, args []string) (cli.Result, error) {
+	action := runE(func(cmd *cobra.Command, args []string) (cli.Result, error) {
 		flags.draft, _ = cmd.Flags().GetString("draft") // empty if the command has none
 		roster, err := s.load()
 		if err != nil {
@@ -72,6 +72,17 @@ func online(cmd *cobra.Command, who access, run sessionAction) *cobra.Command {
 		return action(cmd, args)
 	}
 	return cmd
+}
+
+// runE is cli.Run, but drops a result that comes with an error, which would be printed in the error's place.
+func runE(action cli.Action) func(*cobra.Command, []string) error {
+	return cli.Run(func(cmd *cobra.Command, args []string) (cli.Result, error) {
+		result, err := action(cmd, args)
+		if err != nil {
+			return nil, err
+		}
+		return result, nil
+	})
 }
 
 // talk connects the session to the committee for one job.
