@@ -44,6 +44,9 @@ func TestAFetchThatFallsShortLowersNoGrant(t *testing.T) {
 	before := w.do("status --device phone").Remaining
 	w.refused("over_grant", "pay --device phone %s 700.00 --fetch", shop)
 	w.equal("the phone's grant", w.do("status --device phone").Remaining, before)
+
+	w.do("device cap CHARTER --recovery farm.key %d 1.00", w.do("status --device spare").Device)
+	w.says(w.refused("over_grant", "pay --device spare %s 12.00 --fetch", shop).Message, "for a cap")
 }
 
 func TestARefusalSaysWhichDeviceHasTheRestAndTheTillAddsUpTheParts(t *testing.T) {

@@ -77,7 +77,7 @@ func ago(t protocol.Time) string {
 }
 
 // explainGap adds to a refusal where the rest of the credit was last seen, and the ways to pay all the same.
-func explainGap(refusal error, d *device.Device, dir string, amount protocol.Amount) error {
+func explainGap(refusal error, d *device.Device, dir string, amount protocol.Amount, fetched bool) error {
 	status, err := d.Status()
 	view := lastSeen(dir)
 	gap := client.GapOf(status, view, amount, time.Now())
@@ -94,7 +94,7 @@ func explainGap(refusal error, d *device.Device, dir string, amount protocol.Amo
 	if gap.TiedUp > 0 {
 		places = append(places, fmt.Sprintf("%s was tied up on lost or expired devices", gap.TiedUp))
 	}
-	ways := waysToPay(gap)
+	ways := waysToPay(gap, fetched)
 	if client.CouldBeMain(status, view) {
 		ways += "; if you pay mostly from this device, `tallyline device main` and `sync --want auto` give it a larger share"
 	}
@@ -105,8 +105,8 @@ func explainGap(refusal error, d *device.Device, dir string, amount protocol.Amo
 	return cli.Errorf(protocol.CodeOf(refusal), "%s; as of %s, %s; %s", cause, ago(gap.AsOf), strings.Join(places, ", "), ways)
 }
 
-// waysToPay advises only what would have been enough.
-func waysToPay(gap client.Gap) string {
+// waysToPay advises only what would have been enough. fetched says that the committee has just answered a fetch.
+func waysToPay(gap client.Gap, fetched bool) string {
 	var elsewhere protocol.Amount
 	for _, other := range gap.Others {
 		elsewhere += other.Escrow
@@ -118,6 +118,8 @@ func waysToPay(gap client.Gap) string {
 		ways = append(ways, "pay from another device")
 	}
 	switch {
+	case gap.Free >= gap.Missing && fetched:
+		ways = append(ways, "look in `tallyline balance` for a cap or an order that keeps the free credit from this device")
 	case gap.Free >= gap.Missing:
 		ways = append(ways, "use --fetch where there is signal")
 	case len(ways) > 0:

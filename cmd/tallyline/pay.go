@@ -120,23 +120,23 @@ func payFlags(cmd *cobra.Command) *payer {
 }
 
 func (p *payer) pay(d *device.Device, bill device.Bill) (cli.Result, error) {
-	saved, err := p.save(d, bill)
+	saved, fetched, err := p.save(d, bill)
 	if client.DoesNotFit(err) {
-		return nil, explainGap(err, d, folderOf(p.cmd), bill.Amount)
+		return nil, explainGap(err, d, folderOf(p.cmd), bill.Amount, fetched)
 	} else if err != nil {
 		return nil, err
 	}
 	return paid{saved.Seq, bill.To, p.payee, bill.Amount, saved.Remaining, saved.Receipt, saved.Owed, noticesOf(d), p.show.tryDraw(saved.Receipt)}, nil
 }
 
-func (p *payer) save(d *device.Device, bill device.Bill) (saved device.Paid, err error) {
+func (p *payer) save(d *device.Device, bill device.Bill) (saved device.Paid, fetched bool, err error) {
 	if !p.fetch {
-		return d.Pay(bill)
+		saved, err = d.Pay(bill)
+		return saved, false, err
 	}
 	id := d.Identity()
 	s := &session{flags: &accessFlags{device: folderOf(p.cmd), timeout: p.timeout}, device: d, keys: []ed25519.PrivateKey{id.Key}, account: id.Account}
 	_, err = s.talk(p.cmd.Context(), d.Roster(), func() (_ cli.Result, err error) {
-		var fetched bool
 		if saved, fetched, err = s.Pay(s.ctx, d, bill); !fetched {
 			return nil, err
 		} else if err != nil {
@@ -153,7 +153,7 @@ func (p *payer) save(d *device.Device, bill device.Bill) (saved device.Paid, err
 		}
 		return nil, nil
 	})
-	return saved, err
+	return saved, fetched, err
 }
 
 func (p paid) Text(w io.Writer) {
