@@ -122,3 +122,17 @@ func TestEachBrowserPurgesTheKeyAndOpensWithThePassphrase(t *testing.T) {
 		})
 	}
 }
+
+func TestAWalletThatIsLeftForAWhileLocksItself(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada Thorne", 400_00)
+	ada.Eval(`async () => { await (await import("/wallet/state.js")).change("setLock", { passphrase: "2468" }) }`)
+	ada.Eval(`() => {
+		const show = (hidden) => Object.defineProperty(document, "hidden", { value: hidden, configurable: true }).dispatchEvent(new Event("visibilitychange"));
+		show(true);
+		const later = Date.now() + 3 * 60 * 1000;
+		Date.now = () => later;
+		setTimeout(show, 0, false);
+	}`)
+	ada.See("Your wallet is locked")
+}
