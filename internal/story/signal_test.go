@@ -148,6 +148,10 @@ func (w *world) visit(h *handset, t trip) visit {
 	w.check()
 	before := w.screen(h)
 	w.say("%s connects%s", h, t)
+	earlier := map[*entry]bool{}
+	for _, e := range w.spends {
+		earlier[e] = e.fate != unconfirmed
+	}
 	v, learnt := w.travel(h, t)
 	s := w.screen(h)
 	w.say("  it can pay %d, and has %d of %d entries confirmed %s", s.remaining, s.confirmed, s.saved, v.outcome())
@@ -162,7 +166,7 @@ func (w *world) visit(h *handset, t trip) visit {
 	for _, r := range slices.Concat(learnt.Settled.Paid, learnt.Settled.Refused) {
 		w.told(h.phone, spendOf(r.SpendID, r.Entry), verdict(r.Progress.String()))
 		w.note(fmt.Sprint("a receipt that ends as ", r.Progress, " ", r.Why), true)
-		if e := w.spends[spendOf(r.SpendID, r.Entry)]; e != nil && e.by.account != h.account {
+		if e := w.spends[spendOf(r.SpendID, r.Entry)]; e != nil && e.by.account != h.account && !earlier[e] {
 			meanwhile = append(meanwhile, e)
 		}
 	}
