@@ -194,7 +194,7 @@ func (m *model) visited(p *phone, v visit, s screen) {
 		over := v.before.held || v.before.lost || v.before.barred || v.asked[1].at >= p.renewed+lifetime
 		// To repeat an old release, with no less than another copy has left it, gives nothing back.
 		echo := through == p.release.through && s.release.keep >= v.before.escrow
-		m.demand((!behind || v.before.lost) && (!p.wary || over || echo), "backup_harmless", "%s can tell that it is a backup, and gave back a live grant", p)
+		m.demand(!behind && (!p.wary || over || echo), "backup_harmless", "%s can tell that it is a backup, and gave back a live grant", p)
 	}
 	if gave {
 		p.releases, p.heard = p.releases+1, p.heard+1
