@@ -96,6 +96,9 @@ func (c *Client) refill(ctx context.Context, d *device.Device, ask func() (devic
 	if err == nil || ctx.Err() != nil {
 		synced.Status, err = d.Status()
 	}
+	if err == nil && synced.Expired && synced.Refusal == protocol.OK { // after an outage, its request passed for a retry of a copy's
+		synced, _, err = c.request(ctx, d, ask)
+	}
 	return synced, err
 }
 
