@@ -145,5 +145,7 @@ func TestAReceiptWithAForgottenNumberIsNotCalledPaid(t *testing.T) {
 			stall = stall.backup()
 			require.Empty(t, fixture.Must(stall.Receipts()))
 		}
+		stall.settle(true)
+		require.Equal(t, protocol.OK, payer.barred(), "the till cannot tell the two apart, and hands in neither")
 	}
 }

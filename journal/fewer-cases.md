@@ -93,9 +93,11 @@ We first worked out why credit was given back when the notice was shown, from th
 | Error codes that it took away, and added | | 3, and 0 |
 | Shipped lines, net, with the fixes of [the review](reviews.md#payments-fifth-pass) | | **about 460 more** |
 
-The lines did not fall, as we had hoped. Notices and bills in parts are new duties, in the device and in two front ends.
+We had hoped that the lines would fall, and they did not. Notices and bills in parts are new duties, in the device and in two front ends.
+One way of catching a cheat went with `old_receipt`. A till still refuses a fork of a receipt that was paid and forgotten, but no longer hands it in, so that attempt bars nobody.
 What could still go, each at a price: the till's proof of a fork that it refused (85 lines; such a cheat would not be barred), the meter that checks a
 very long receipt's total (50 lines; that cheat would be shown as owing, not barred), and a payer's questions about payments to new accounts (60 lines, and a field in the ledger).
+We kept all three: together they would not make up the difference.
 
 ## The tests
 
