@@ -157,6 +157,21 @@ func TestAPayerOutsideTheTermsPaysNothingUntilItHasSignal(t *testing.T) {
 	require.Len(t, shop.settle(true).Paid, 3)
 }
 
+func TestPayingABillInPartsDoesNotGetRoundTheTerms(t *testing.T) {
+	n := newNetwork(t)
+	shop, payer := n.newMember(0), n.newMember(1000)
+	require.NoError(t, shop.SetTerms(device.Terms{Most: 50}))
+	part := fixture.Must(device.ParseInvoice(n.Founding.Ledger, fixture.Must(shop.Invoice(100))))
+	part.Amount = 50
+	n.Pass(time.Hour)
+	_, err := payer.Pay(part)
+	fixture.WantCode(t, err, device.OutsideTerms)
+
+	ignoring := device.Bill{To: part.To, Amount: 50, Ref: part.Ref}
+	require.Equal(t, protocol.OK, shop.takes(fixture.Must(payer.Pay(ignoring)).Receipt))
+	require.Equal(t, device.OutsideTerms, shop.takes(fixture.Must(payer.Pay(ignoring)).Receipt))
+}
+
 func TestATillLearnsTheNamesInItsNewsAndNoOthers(t *testing.T) {
 	n := newNetwork(t)
 	payer, shop := n.newMember(100), n.newMember(0)

@@ -73,7 +73,8 @@ func (d *Device) approve(bill Bill, history []protocol.Line) (protocol.Entry, er
 	case err != nil:
 		return e, err
 	case e.Amount <= d.remaining():
-		return e, bill.Terms.check(e.Amount, d.lifetime()-d.timeLeft())
+		_, due := splitDue(e.Ref) // a bill that is paid in parts is one payment to its payee
+		return e, bill.Terms.check(max(e.Amount, due), d.lifetime()-d.timeLeft())
 	case d.expired():
 		return e, errExpired
 	case d.Grant.Request == 0:

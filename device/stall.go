@@ -40,7 +40,7 @@ const hasSignal = protocol.Period(time.Minute / time.Millisecond)
 func (t Terms) check(amount protocol.Amount, age protocol.Period) error {
 	switch {
 	case t.Most > 0 && amount > t.Most && age > hasSignal:
-		return protocol.Errorf(OutsideTerms, "nothing was paid: the payee takes more than %s only once it is confirmed; find signal and sync, or pay less", t.Most)
+		return protocol.Errorf(OutsideTerms, "nothing was paid: the payee takes more than %s only once it is confirmed; find signal and sync", t.Most)
 	case t.Age > 0 && age > t.Age:
 		return protocol.Errorf(OutsideTerms, "nothing was paid: the payee takes payments only from a device that has synced within %s; sync first", t.Age.Std())
 	}
@@ -132,7 +132,7 @@ func (s *stall) addStopped(day protocol.Time, news *protocol.Stopped) {
 func (s *state) screen(receipt *protocol.Receipt) (doubt protocol.Code) {
 	terms, payment := s.ownStall().Terms, &receipt.Payment
 	age := s.lifetime() - protocol.Period(receipt.Grant.Result.Standing.Expires-s.ledgerTime())
-	if terms.Most > 0 && payment.Entry.Amount > terms.Most || terms.Age > 0 && age > terms.Age+ShowWithin {
+	if terms.Most > 0 && s.unconfirmedWith(&payment.Entry) > terms.Most || terms.Age > 0 && age > terms.Age+ShowWithin {
 		doubt = OutsideTerms
 	}
 	for _, stopped := range s.ownStall().stopped {
@@ -143,6 +143,17 @@ func (s *state) screen(receipt *protocol.Receipt) (doubt protocol.Code) {
 		}
 	}
 	return doubt
+}
+
+// unconfirmedWith adds to a payment the unconfirmed parts of the same bill.
+func (s *state) unconfirmedWith(e *protocol.Entry) protocol.Amount {
+	sum := e.Amount
+	for _, k := range s.inbox.byID {
+		if tillOf(e.Ref) != 0 && FirstRef(k.Ref) == FirstRef(e.Ref) && !k.Progress.settled() {
+			sum += k.Amount
+		}
+	}
+	return sum
 }
 
 // stallOptions returns what an invoice says of the payee: its terms, and its name card.
