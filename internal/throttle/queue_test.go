@@ -76,3 +76,16 @@ func TestWorkThatNobodyWaitsForIsDroppedAndLeavesNoTrace(t *testing.T) {
 		require.Zero(t, q.working)
 	})
 }
+
+func TestACallerSharesTheTimeWithACrowdInItsOwnNetwork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := NewQueue(1)
+		at := func(address string) func(int) []any {
+			return func(caller int) []any { return []any{caller, address, "network", "strangers"} }
+		}
+		flood(t, q, Ordinary, 500, time.Millisecond, at("crowded"))
+		neighbour := flood(t, q, Ordinary, 3, time.Millisecond, at("next door"))
+		time.Sleep(2 * time.Second)
+		require.InEpsilon(t, int64(time.Second), neighbour.Load(), 0.1)
+	})
+}
