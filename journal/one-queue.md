@@ -21,13 +21,15 @@ wait in the kernel's queue. The question is how fast to let it in.
 | Requests under way, against 24 for each core | A prototype from outside took the whole burst in 60 s with this. But a fixed number caps the rate at that number over the latency: across three sites, the small logs took 40 s. And on a thin line it is far too many. |
 | How long requests wait | Not built. It shows only after the wait, and by then a slow node has let in a thousand callers. |
 | The sum of their ages | Not built. On paper it is nearly a fixed number again. |
-| **Requests under way, against as many as have lately finished in 400 ms, and 48** | Chosen. The count reacts at once, and the room follows whatever the node can really do. |
+| **Requests under way, against as many as have lately finished in 800 ms, and 48** | Chosen. The count reacts at once, and the room follows whatever the node can really do. |
 
 The gap between callers grows with the cube of that load. There is no cap on the rate of an idle node, since a stranger could use all of it up.
 So a sudden crowd overshoots once: one or two thousand callers get in before the first is counted, and a few are told `busy`.
 
 We first gave the room 250 ms, to stay within a device's patience. But a device that has queued is patient anyway, and each hiccup in consensus then held the crowd at the door.
-With 400 ms, and smaller pages in the ledger so that a checkpoint is less of a hiccup, p99 for 15,000 small logs a second fell from 759 to 434 ms (single runs).
+With 400 ms, and smaller pages in the ledger so that a checkpoint is less of a hiccup, p99 for 15,000 small logs a second fell from 759 to 434 ms (single runs). That was still too little
+beside two liars: consensus alone then takes about that long, and the door gave up throughput to hold the time down. After a lost quorum it let in 7,500 devices a second, with the processors
+60% busy. With 800 ms it let in 11,000, and they were full. A committee that liars slow beyond 800 ms will still be held back by its own door.
 
 The measure of the line's queue went too. With `bench/thin-line.sh 20 workloads/thin-line.json`, 20,000 devices now take 23 s and send 3.4 KB each, where they took 53 s and sent 25 KB. Some of that gain
 is the reads that they no longer make in a rush.
@@ -54,6 +56,20 @@ Pacing stops a collapse, but it adds no capacity. With everyone at once, the nod
 - **Slow reads.** On small nodes a device was informed 470 ms after its refill, and we rewrote how a node picks the peers that sign. The new way is better, but a read took only 58 ms.
   The lab put payees' clocks hours ahead to make their receipts old, and a device whose clock disputes the ledger's submits a second time. So **every earlier figure with receipts includes two rounds of
   consensus for each device.** The lab now leaves the clocks right, and the comparisons with 84d5379 give its lab the same change.
+- **The ledger's new memory of the past was a slice.** Each time that it grew, every node copied it in the same block. The pauses came at 17, 23, 27, 34 and 45 s, each a quarter later than the last, which gave it away.
+  In pages, the p99 of the ordinary burst fell from 422 to 329 ms.
 - **The lab ran out first** when 200,000 devices came at once: ten 8-core machines were full, and up to 8 s late. A device that holds 500 receipts costs it about 8 ms.
+
+## What a review found
+
+Someone who had written none of this attacked it as a stranger and as one member, and proved one defect of the worst class and four lesser ones. None gave a wrong answer.
+
+| Finding | Mended by |
+|---|---|
+| A stranger grew a node's memory without bound. `net/http` stops watching a connection that sends more after its request, so the queue kept requests that the door had forgotten. | A request ends when its connection loses its place. |
+| A lost device with one cent left padded the archive at its full allowance. | A stopped device's sync is futile if under half of it is confirmed. |
+| One account's eight allowances filled lines of 50 Mbit/s: an honest sync took 4.2 s. | Fewer bytes, and a fifth of those for replays. The median is now 11 ms, and the worst 468. |
+| One member's false rush kept tills from hearing of barred devices, for ever. | One sync in 16 reads regardless. This only bounds it, and [SECURITY.md](../SECURITY.md) says so. |
+| A statement at an old height decoded all of the account's later history. | A search for the height. |
 
 [Performance](../docs/performance.md) has the results.

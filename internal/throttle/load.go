@@ -8,8 +8,8 @@ import (
 
 const (
 	// aim is how long a request should spend in a node that is flat out. It leaves consensus
-	// room to be slow, and is well within the patience of a device that has had to queue.
-	aim = 400 * time.Millisecond
+	// room for liars to slow it, and is well within the patience of a device that has had to queue.
+	aim = 800 * time.Millisecond
 	// leastRoom keeps requests coming while few finish: after a rest, or while the nodes are far apart.
 	leastRoom = 48
 	// memory is how quickly the rate of finishing is forgotten.

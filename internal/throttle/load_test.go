@@ -13,7 +13,7 @@ import (
 // and that takes a while over each however few there are.
 func TestACrowdKeepsANodeOfAnySizeBusyAndItsRequestsPrompt(t *testing.T) {
 	const roundTrip, consensus = 50 * time.Millisecond, 130 * time.Millisecond
-	for perSecond, longest := range map[int]time.Duration{70: 1700 * time.Millisecond, 500: 600 * time.Millisecond, 3000: 480 * time.Millisecond} {
+	for perSecond, longest := range map[int]time.Duration{70: 2100 * time.Millisecond, 500: 1100 * time.Millisecond, 3000: 950 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			var load Load
 			var mu sync.Mutex
