@@ -48,7 +48,8 @@ The engine keeps each block until it is certified. With one honest node down, li
 | **The node applies at most 64 blocks beyond a certificate** | Chosen. The engine already stops voting when its blocks are not taken. |
 
 A bound can deadlock. A peer that has restarted does not answer reminders about blocks that it has certified, and until now a later certificate always stood in for those.
-So certificates in the peers' news count too, and the bound is twice the gap between two news. [The model](../model/ahead.pml) fails without either.
+So certificates in the peers' news count too, and the bound is twice the gap between two news. At first a node took only their height. A review had liars show certificates that
+only they kept: the others pruned their windows, and a node that had been away could never fetch those blocks. A certificate now counts once it is stored. [The model](../model/ahead.pml) fails without any of these.
 
 ## The time after an outage
 

@@ -96,6 +96,16 @@ func (v *Voter) Run(ctx context.Context, outcomes <-chan protocol.Outcome, certi
 	}
 }
 
+// Offer gives the voter a certificate that came some other way, or nil. It may be dropped, as any message may.
+func (v *Voter) Offer(certificate *protocol.Certificate) {
+	if certificate != nil {
+		select {
+		case v.inbox <- letter{from: v.tally.self, message: certificate}:
+		default:
+		}
+	}
+}
+
 // postbox returns a handler that queues a node's messages. A peer that floods
 // waits its turn with the others.
 func (v *Voter) postbox(ctx context.Context, wantReply bool) func(peer.ID, []byte) {

@@ -86,10 +86,10 @@ func runNode(dir, quirk string) error {
 			}
 			return message, 0
 		}
-	case "floods and signs nothing":
+	case "floods and signs nothing", "floods and signs only in its news":
 		config.Parts.Engine.Flood = func() [][]byte { return [][]byte{[]byte("rubbish")} }
 		config.Parts.Intercept = func(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
-			if topic == confirm.TopicVote || topic == confirm.TopicReminder || topic == catchup.TopicNews && len(message) > 100 {
+			if topic == confirm.TopicVote || topic == confirm.TopicReminder || topic == catchup.TopicNews && len(message) > 100 && strings.HasSuffix(quirk, "nothing") {
 				return nil, 0
 			}
 			return message, 0

@@ -133,12 +133,14 @@ func (t *term) apply(ctx context.Context, blocks <-chan verifiedBlock, unsaved c
 // The engine must keep every block that has none, and liars can vote for blocks without signing their outcomes.
 func (t *term) awaitCertificates(ctx context.Context, height uint64) bool {
 	for ctx.Err() == nil {
-		certified := max(t.books.certified(), t.peersHeight.Load())
+		certified := t.books.certified()
 		t.engine.Release(min(certified, t.store.Height()))
-		if height <= certified+maxAhead {
+		if height <= max(certified+maxAhead, t.news.Load().Height()) {
 			return true
 		}
-		briefly, cancel := context.WithTimeout(ctx, watchEvery) // The peers' news does not wake it.
+		// Peers that have restarted show theirs only in their news. It counts once it is stored, as a liar may have the only other copy.
+		t.voter.Offer(t.news.Load().Certificate)
+		briefly, cancel := context.WithTimeout(ctx, watchEvery) // News does not wake it.
 		t.books.await(briefly, t.books.certified, height-maxAhead)
 		cancel()
 	}

@@ -233,3 +233,12 @@ func TestOrderingStopsAShortWayAheadOfCertificatesAndGoesOnWithThem(t *testing.T
 	c.Nodes[3].Kill()
 	c.judge()
 }
+
+// The engine prunes the blocks that a node goes on from, and then a peer that was away needs their certificate.
+func TestANodeGoesOnFromALiarsCertificateOnlyOnceItHasStoredIt(t *testing.T) {
+	c := startCommittee(t, 4, map[int]string{3: "floods and signs only in its news"})
+	c.Nodes[2].Kill()
+	from := c.health(0).Applied
+	c.await("blocks that only the liar can certify", func() bool { return c.health(0).Applied > from+200 })
+	require.Greater(t, max(c.health(0).Certified, c.health(1).Certified), from+100)
+}

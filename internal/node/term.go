@@ -22,7 +22,7 @@ const (
 	saveQueue  = 64
 )
 
-// maxAhead is how many blocks a node applies beyond the highest certificate that it knows of. Peers that have
+// maxAhead is how many blocks a node applies beyond the highest certificate that it has stored. Peers that have
 // restarted tell of theirs only in their news, so it must be well over the gap between two of those.
 const maxAhead = 2 * catchup.NewsEvery
 
@@ -35,14 +35,14 @@ type term struct {
 	*Node
 	roster *protocol.Roster // its newest committee is this term's
 	engine *order.Engine
+	voter  *confirm.Voter
 	desk   *desk
 	// floor is the highest height that a client may already have had confirmed.
 	// Until the node holds a certificate that high, it does not answer clients.
-	floor uint64
-	// peersHeight is the highest that a peer has proved certified.
-	peersHeight atomic.Uint64
-	clearing    singleflight.Group
-	evidence    *protocol.Certificate // the last that it has had ordered
+	floor    uint64
+	news     atomic.Pointer[catchup.News] // the peers' latest
+	clearing singleflight.Group
+	evidence *protocol.Certificate // the last that it has had ordered
 }
 
 // runTerm takes part in the committee until the term is over or something fails.
@@ -55,7 +55,8 @@ func (n *Node) runTerm(ctx context.Context, floor uint64) error {
 	unsaved := make(chan protocol.Outcome, saveQueue)
 	toSign := make(chan protocol.Outcome, saveQueue)
 	unconfirmed := n.books.uncertified()
-	voter := confirm.NewVoter(confirm.Config{
+	t.news.Store(new(catchup.News))
+	t.voter = confirm.NewVoter(confirm.Config{
 		Roster: roster, Key: n.home.Key, Mesh: n.mesh, Height: height,
 		Lies: n.onLie("vote"),
 	})
@@ -79,7 +80,7 @@ func (n *Node) runTerm(ctx context.Context, floor uint64) error {
 		return t.apply(ctx, blocks, unsaved)
 	})
 	group.Go(func() error { return t.save(ctx, unsaved, toSign) })
-	group.Go(func() error { return voter.Run(ctx, toSign, t.confirmed) })
+	group.Go(func() error { return t.voter.Run(ctx, toSign, t.confirmed) })
 	group.Go(func() error { return t.listen(ctx) })
 	group.Go(func() error { return t.watch(ctx) })
 	group.Go(func() error { return t.markIntact(ctx) })
@@ -129,7 +130,7 @@ const watchEvery = 500 * time.Millisecond
 // listen notes how far the peers have got, and ends the term at a handover.
 func (t *term) listen(ctx context.Context) error {
 	news, err := t.hear(ctx, t.roster, func(news catchup.News) bool {
-		t.peersHeight.Store(news.Height())
+		t.news.Store(&news)
 		return false
 	})
 	if err != nil {
@@ -156,7 +157,7 @@ func (t *term) watch(ctx context.Context) error {
 			t.log.Warn("fallen behind", "height", height, "committee", seen)
 			return errTermOver
 		}
-		seen = t.peersHeight.Load()
+		seen = t.news.Load().Height()
 	}
 	return ctx.Err()
 }
