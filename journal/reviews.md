@@ -209,3 +209,12 @@ Commit `2341d41`. One finding of class A, and no fork or crash.
 | A | Two liars and one slow honest node starved every command, while empty blocks were decided. With no slow node, liars could cause stalls of 15 to 30 s by making one vote late. | [Timeouts rise after any height that needed a second round](halts.md#timeouts). |
 | only read | A liar that repeated a bundle in its reply ran up an honest proposer's debt. | Only new bundles count. |
 | only read | Liars can make honest peers look slow to fetch from, and can add more to the window than its blocks hold. | Left: the first costs only time, and the second is bounded for each height. |
+
+### Second pass
+
+Commit `0bdeeed`. Two findings of class A, the first in our own fix.
+
+| Class | Finding | Fix |
+|---|---|---|
+| A | Nodes pruned their windows on the height of a certificate that only liars kept. An honest node that had been away could then never rejoin. | [A certificate counts once it is stored](halts.md#ordering-ahead-of-certificates). |
+| A | Liars had one voter empty their lanes, and it then refused honest proposals as unfair. Fairness was waived after a lap of rounds, but the liars' empty blocks always came first. | The voter remembers what came down a lane. And for the whole family, heights that fail count towards the waiver too. |

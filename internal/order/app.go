@@ -109,8 +109,8 @@ func (a *app) mayBack(names []digest, proposer peer.ID, at time.Time) bool {
 	return len(names) == 0 || a.clock.age(at) <= a.freshFor()+staleSlack && !a.exchange.overdrawn(proposer)
 }
 
-// await reports whether a proposal's bundles come in time, and are a fair choice. Fairness is waived after
-// a lap of rounds: nodes that have all restarted know nothing of the bundles in a block that some are locked on.
+// await reports whether a proposal's bundles come in time, and are a fair choice. Fairness is waived while
+// proposals keep failing, since it rests on claims: liars can make those differ from node to node, and a restart forgets them.
 func (a *app) await(names []digest, proposer peer.ID, round int32) bool {
 	patience := a.pacer.patience(bundlePatience, round)
 	began := time.Now()
@@ -119,7 +119,7 @@ func (a *app) await(names []digest, proposer peer.ID, round int32) bool {
 		(a.pacer.passed || !a.pool.vouched(names) || !a.exchange.gather(a.ctx, names, proposer, vouchedPatience)) {
 		return false
 	}
-	for int(round) < len(a.Chain.Nodes) {
+	for !a.pacer.stuck(round) {
 		if fair, wait := a.pool.judge(names); fair {
 			return wait <= time.Since(began) || sleep(a.ctx, wait-time.Since(began))
 		}

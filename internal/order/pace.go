@@ -48,6 +48,7 @@ type pacer struct {
 
 	began      time.Time // the current height
 	passed     bool      // the current round's proposer is being passed over
+	setbacks   int       // heights that needed a second round, less those that did not; at most a lap
 	prevotedAt time.Time // when this node last prevoted
 
 	mu      sync.Mutex
@@ -106,25 +107,32 @@ func (p *pacer) decided(height int64, round int32) {
 	p.mu.Lock()
 	p.recent, p.latest = append(p.recent, decidedAt{height, now}), now
 	p.backoff = p.backoffAfter(int(round))
+	p.setbacks = min(max(p.setbacks+stepAfter(int(round)), 0), len(p.ring))
 	p.mu.Unlock()
 	p.prevotedAt = time.Time{}
 	p.expect(height+1, 0)
 }
 
-// backoffAfter is what the next height starts with, when this one was decided in a round. A height that needed
-// a second round adds a step, and any other takes one off. Liars propose first at only f heights of 3f+1, so
-// they can neither raise it on a fast network, nor keep it down while honest proposers fail. The growth that
-// this height ended with is kept, too, if its last two trips, from prevote to decision, show that it is needed.
-func (p *pacer) backoffAfter(round int) int {
-	step := -1
+// stepAfter is up for a height that needed a second round, and down for any other. Liars propose first at only f
+// heights of 3f+1. So they can neither raise a sum of these steps by themselves, nor keep it down while honest proposers fail.
+func stepAfter(round int) int {
 	if round > 0 {
-		step = 1
+		return 1
 	}
+	return -1
+}
+
+// stuck reports whether proposals have been failing for a lap, at this height or over the last few.
+func (p *pacer) stuck(round int32) bool { return p.setbacks+int(round) >= len(p.ring) }
+
+// backoffAfter is what the next height starts with, when this one was decided in a round. It takes a step, but keeps
+// the growth that this height ended with if its last two trips, from prevote to decision, show that it is needed.
+func (p *pacer) backoffAfter(round int) int {
 	needed := 0
 	for !p.prevotedAt.IsZero() && needed < min(p.backoff+round, maxBackoff) && proposalPatience+growth(needed) < 2*time.Since(p.prevotedAt) {
 		needed++
 	}
-	return min(max(needed, p.backoff+step), maxBackoff)
+	return min(max(needed, p.backoff+stepAfter(round)), maxBackoff)
 }
 
 // extra is what is added to the timeouts of a round.

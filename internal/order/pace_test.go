@@ -62,11 +62,13 @@ func TestTimeoutsStayGrownOnlyWhileTheyAreNeeded(t *testing.T) {
 		}
 		for range 20 {
 			require.Equal(t, proposalPatience, lap(6, 6, 0, 0, 0, 0, 0), "what liars waste shows nothing about the network")
+			require.False(t, p.stuck(4))
 		}
 		for range 4 {
 			lap(2, 1, 0, 3, 2, 1, 0) // Only the liars' blocks are decided, and those quickly.
 		}
 		require.Greater(t, p.timing.TimeoutPropose, 2*time.Second)
+		require.True(t, p.stuck(1), "voters must stop asking for fairness")
 		lap(make([]int32, maxBackoff)...)
 		decide(8, time.Second)
 		for range 20 {

@@ -279,3 +279,14 @@ func TestRepliesGrowOnALongLineAndNotOnAThinOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoterThatHasEmptiedALaneStillKnowsItsBundles(t *testing.T) {
+	p, first, second := poolOfSeven(t), bundleIn(5, 1, leeway), bundleIn(6, 1, leeway)
+	for _, b := range []*bundle{first, second} {
+		offer(p, b, 1, 2) // with its own claim and the liars', a proposer counts five
+		p.empty(b.lane)
+	}
+	if fair, _ := p.judge([]digest{first.digest, second.digest}); !fair {
+		t.Error("it refuses a block that its own claims led an honest proposer to make")
+	}
+}

@@ -107,7 +107,8 @@ func (p *pool) judge(names []digest) (fair bool, wait time.Duration) {
 		}
 		seen[name] = true
 		// Its lane is known to be true only if it came down that lane, to this node or to an honest peer.
-		if w.add(b, p.everywhere(name)); p.entries[name] == nil && p.holders[name] <= p.faults {
+		_, cameHere := p.window.maker(name)
+		if w.add(b, p.everywhere(name)); !cameHere && p.entries[name] == nil && p.holders[name] <= p.faults {
 			unknown += b.load.bytes
 		}
 	}
