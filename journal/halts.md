@@ -51,6 +51,9 @@ A bound can deadlock. A peer that has restarted does not answer reminders about 
 So certificates in the peers' news count too, and the bound is twice the gap between two news. At first a node took only their height. A review had liars show certificates that
 only they kept: the others pruned their windows, and a node that had been away could never fetch those blocks. A certificate now counts once it is stored. [The model](../model/ahead.pml) fails without any of these.
 
+The bound also uncovered a fault that gossip had hidden. CometBFT cannot be handed the first block of a chain that starts above height 1, and peers that wait at the bound do not gossip it.
+So a node that missed the block after a handover stayed there, in 2 of 200 seeds. It now gets that block as votes and a part.
+
 ## The time after an outage
 
 Nodes read each other's clocks from their prevotes, because the field was free. After a power cut each repeats its last prevote, with its old time, so all believed that no

@@ -171,3 +171,34 @@ func TestCometBFTStillNeedsHelpWithLocks(t *testing.T) {
 		})
 	}
 }
+
+// missTheFirstBlock starts a node late in a chain that follows a handover. No gossip reaches it.
+func missTheFirstBlock(t *testing.T, stock bool) (late *node) {
+	c := newCommittee(t, 4)
+	c.chain.First, late = 5, c.nodes[0]
+	for _, n := range c.nodes {
+		n.setArchive(c.chain.First - 1)
+		n.setIntercept(func(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
+			if to == late.id() {
+				return silence(to, topic, message)
+			}
+			return message, 0
+		})
+	}
+	start(c.nodes[1:]...)
+	orderMany(3, c.nodes[1:]...)
+	late.stock = stock
+	start(late)
+	return late
+}
+
+func TestANodeFetchesTheFirstBlockOfALaterChain(t *testing.T) {
+	late := missTheFirstBlock(t, false)
+	late.await("it has the blocks", func() bool { return late.height() >= late.chain.First+2 })
+}
+
+func TestCometBFTStillNeedsReplayDecision(t *testing.T) {
+	late := missTheFirstBlock(t, true)
+	time.Sleep(3 * checkEvery)
+	require.Less(t, late.height(), late.chain.First, "CometBFT now ingests that block itself: delete replayDecision, and this test")
+}

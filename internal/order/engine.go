@@ -27,7 +27,7 @@ type Engine struct {
 	limits   windowLimits
 	fs       disk.FS // for the window and the last vote
 
-	stock bool // a test runs CometBFT without reviewLock and offerLockedBlock
+	stock bool // a test runs CometBFT without the workarounds of comet.go, except noteStep
 }
 
 // New makes an engine, without touching the disk or the network.
