@@ -69,7 +69,10 @@ func (x *exchange) share(ctx context.Context, names []digest, proposer peer.ID, 
 	}
 	contacts := slices.SortedFunc(maps.Values(x.contacts), func(a, b *contact) int { return cmp.Compare(a.slowness, b.slowness) })
 	most := min(1+len(names)/(x.pool.faults+1), maxFetchNames)
-	hedge := min(max(2*contacts[x.pool.faults].slowness, hedgeAfter), longestHedge)
+	hedge := max(2*contacts[x.pool.faults].slowness, hedgeAfter)
+	if proposer != (peer.ID{}) { // A vote is waiting. A node that is catching up needs its peers' lines for new bundles.
+		hedge = min(hedge, longestHedge)
+	}
 	for _, c := range contacts {
 		var part []digest
 		for i := 0; i < len(names) && len(part) < most && !c.fetching; i++ {
