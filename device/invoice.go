@@ -22,9 +22,11 @@ const currency = "TALLY:"
 // is 0. Its reference names this device as the till: the account's other
 // devices, which cannot know what this one has seen, will not call the receipt good.
 func (d *Device) Invoice(amount protocol.Amount) (string, error) {
-	return get(d, func() (string, error) {
-		return d.singleInvoice(fmt.Sprintf("till-%d-%s%s", d.Device, rand.Text()[:6], d.tillTag()), amount, 0)
-	})
+	return get(d, func() (string, error) { return d.singleInvoice(d.newRef(), amount, 0) })
+}
+
+func (d *Device) newRef() string {
+	return fmt.Sprintf("till-%d-%s%s", d.Device, rand.Text()[:6], d.tillTag())
 }
 
 func (d *Device) singleInvoice(ref string, due protocol.Amount, refused int) (string, error) {

@@ -176,6 +176,7 @@ func (d *Device) unpaid(request Bill, history []protocol.Line) Unpaid {
 type Collected struct {
 	Tally
 	Rest string `json:"rest,omitzero"` // the request for Due
+	Ref  string `json:"-"`             // its reference, as FirstRef gives it
 }
 
 // Collect adds up the payments to the account whose references are for the same bill as ref. It
@@ -183,15 +184,18 @@ type Collected struct {
 func (d *Device) Collect(ref string, asked protocol.Amount) (Collected, error) {
 	history := d.history(true)
 	return get(d, func() (c Collected, err error) {
-		c.Asked, c.Due = asked, asked
+		c.Ref = FirstRef(ref)
 		refused := 0
 		for _, part := range d.parts(history, Bill{To: d.Account, Ref: ref}.partOf) {
 			if c.add(part); part.Progress == Refused {
 				refused++
 			}
 		}
+		if c.Asked < asked { // the payer has rewritten the reference, so only a new bill will show what is owed
+			c.Asked, c.Due, c.Ref, refused = asked, max(0, asked-c.Paid-c.Pending), d.newRef(), 0
+		}
 		if c.Due > 0 && d.original() == nil {
-			c.Rest, err = d.singleInvoice(FirstRef(ref), c.Due, refused)
+			c.Rest, err = d.singleInvoice(c.Ref, c.Due, refused)
 		}
 		return c, err
 	})

@@ -61,7 +61,7 @@ func TestPartsAddUpAndNoDevicePaysMoreThanItKnowsToBeLeft(t *testing.T) {
 	require.EqualValues(t, 300, s.phone.read(got.Rest).Amount)
 	fixture.WantCode(t, errOf(s.phone.payPart(got.Rest, 301)), AlreadyPaid)
 	last := got.Rest
-	require.Equal(t, Collected{Tally: Tally{Asked: 1000, Paid: 1000, Parts: 3}}, s.take(s.phone, last, 300))
+	require.Equal(t, Collected{Tally: Tally{Asked: 1000, Paid: 1000, Parts: 3}, Ref: got.Ref}, s.take(s.phone, last, 300))
 	for _, request := range []string{last, s.whole} {
 		fixture.WantCode(t, errOf(s.phone.payPart(request, 1)), AlreadyPaid)
 	}

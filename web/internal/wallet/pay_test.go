@@ -168,7 +168,9 @@ func TestAPayerCannotLowerABillByRewritingItsReference(t *testing.T) {
 	draft := payer.scan(bill)
 	draft.Amount, draft.Reference = 1, bill.Reference+"/0.01"
 	fixture.Must(payer.Pay(t.Context(), draft))
-	require.EqualValues(t, 99_99, stall.take(fixture.Must(payer.Receipt(t.Context(), Made{1})), bill).Parts.Due)
+	next := stall.take(fixture.Must(payer.Receipt(t.Context(), Made{1})), bill).Parts.Next
+	require.EqualValues(t, 99_99, next.Amount)
+	require.EqualValues(t, 1, stall.take(payer.pay(&next, 99_98), &next).Parts.Due, "nor does the first part count towards the rest")
 }
 
 func TestANewTillDoubtsAReceiptThatItsHistoryShowsAsPaidLongAgo(t *testing.T) {

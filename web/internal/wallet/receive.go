@@ -147,5 +147,5 @@ func (w *Wallet) parts(ref string, asked protocol.Amount) *Parts {
 		return nil
 	}
 	notes, _ := w.notes.Read()
-	return &Parts{c, Request{Text: withNote(c.Rest, notes[ref]), Amount: c.Due, Reference: ref}}
+	return &Parts{c, Request{Text: withNote(c.Rest, notes[ref]), Amount: c.Due, Reference: c.Ref}}
 }
