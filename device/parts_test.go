@@ -175,7 +175,7 @@ func TestATillDoubtsAReceiptThatItsHistoryHasHadForAWhile(t *testing.T) {
 	s.shop.expectReceive(fresh.Receipt, protocol.OK) // both have signal, and the payer was quicker
 	s.phone.committee.Pass(ShowWithin.Std() + time.Second)
 	s.shop.expectPending(stale.Receipt, WrongTill)
-	s.shop.expectReceive(own.Receipt, protocol.OK) // no other till would have called it good
+	s.shop.expectPending(own.Receipt, WrongTill) // the stallholder may have gone by the statement
 	s.shop.expectReceive(unsynced.Receipt, protocol.OK)
 
 	s.phone.offset = day

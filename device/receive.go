@@ -31,7 +31,7 @@ var causes = map[protocol.Code]string{
 	protocol.UnknownCommittee: "this device has missed a change of committee, so it cannot tell it from a forgery",
 	protocol.LostGrant:        "the committee may have gone on without the payer's grant, after losing part of its records",
 	ReceiptExpired:            "the payer's grant seems to have run out, or one of your clocks is wrong",
-	WrongTill:                 "another of your devices may have accepted it already, since it answers that one's request or has been in your history for a while",
+	WrongTill:                 "you may have accepted it already, since it answers a request of another of your devices, or has been in your history for a while",
 	RestoredCopy:              "this device was restored from a backup, and may have taken this same receipt before; being confirmed will not show that it is new, so check its date",
 	NewAccount:                "your account is newer than the payer's grant, so it may have been made before there was an account to pay",
 	PayerLost:                 "the paying device was reported lost or retired, so this may be a thief or a copy",
@@ -149,7 +149,7 @@ func (d *Device) doubt(receipt *protocol.Receipt, paidBefore bool) (protocol.Cod
 		return protocol.OK, err
 	case d.ledgerTime() >= expires:
 		return ReceiptExpired, nil
-	case till != d.Device && (till != 0 || paidBefore):
+	case till != d.Device && till != 0, paidBefore:
 		return WrongTill, nil
 	case d.Life&copied != 0:
 		return RestoredCopy, nil

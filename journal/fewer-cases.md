@@ -75,7 +75,7 @@ nor has a request that may not count a part which the device knows of. We first 
 That showed a debt for ever once a rest that was paid without a receipt had scrolled out of the history. A bill is now listed only if one of its parts is in the lines at hand.
 
 A receipt that is already in the till's history is not refused, because with signal on both sides that is the normal case: the payer's sync is quicker than the scan.
-It is doubted if it is dated more than ten minutes away and does not answer this till's own request.
+It is doubted if it is dated more than ten minutes away.
 
 ## Bad news
 
