@@ -94,19 +94,24 @@ type OpenBill struct {
 }
 
 // OpenBills lists them, given the newest lines of the account's statement. It leaves out
-// a bill whose parts are all older than those, since the rest may be too.
+// a bill whose parts are all older than those, since the rest may be too, and one that was called off by a refund.
 func (d *Device) OpenBills(history []protocol.Line) ([]OpenBill, error) {
 	return get(d, func() (open []OpenBill, _ error) {
-		bills, current := map[OpenBill][]Received{}, map[OpenBill]bool{}
+		bills, current, off := map[OpenBill][]Received{}, map[OpenBill]bool{}, map[OpenBill]bool{}
 		for _, line := range history {
 			current[OpenBill{To: line.To, Ref: FirstRef(line.Ref)}] = true
 		}
+		refundedTo := map[protocol.SpendID][]protocol.AccountID{}
+		for _, r := range d.parts(history, func(e *protocol.Entry) bool { return e.Refund != protocol.SpendID{} }) {
+			refundedTo[r.Refund] = append(refundedTo[r.Refund], r.To)
+		}
 		for _, part := range d.parts(history, func(e *protocol.Entry) bool { return FirstRef(e.Ref) != e.Ref }) {
 			bill := OpenBill{To: part.To, Ref: FirstRef(part.Ref)}
+			off[bill] = off[bill] || slices.ContainsFunc(refundedTo[part.SpendID], func(to protocol.AccountID) bool { return to != part.To })
 			bills[bill], current[bill] = append(bills[bill], part), current[bill] || !part.Progress.settled()
 		}
 		for bill, parts := range bills {
-			if due := leftOf(protocol.MaxAmount, parts); due > 0 && current[bill] {
+			if due := leftOf(protocol.MaxAmount, parts); due > 0 && current[bill] && !off[bill] {
 				open = append(open, OpenBill{bill.To, bill.Ref, due})
 			}
 		}

@@ -68,7 +68,7 @@ type merger struct {
 	names, notes map[string]string
 	list         []*Payment
 	byID         map[string]*Payment
-	billed       []protocol.Line // the statement's lines that answer requests, whether or not the sieve keeps them
+	billed       []protocol.Line // the statement's lines that answer requests or are refunds, whether or not the sieve keeps them
 }
 
 func (m *merger) describe(line protocol.Line) *Payment {
@@ -108,7 +108,7 @@ func (m *merger) add(line protocol.Line, status device.Progress, reason protocol
 // addStatement adds lines that are newest first, so a bounce comes before its spend. The two are one payment, which failed.
 func (m *merger) addStatement(lines []protocol.Line) {
 	for _, line := range lines {
-		if device.FirstRef(line.Ref) != line.Ref {
+		if device.FirstRef(line.Ref) != line.Ref || line.Refund != (protocol.SpendID{}) {
 			m.billed = append(m.billed, line)
 		}
 		if line.Kind == protocol.MovedByBounce {

@@ -203,3 +203,21 @@ func TestAPendingReceiptIsNeitherArrivingNorRefundable(t *testing.T) {
 	require.Zero(t, v.Arriving)
 	require.Zero(t, v.Payments[0].Refundable)
 }
+
+func TestOnlyThePayeesRefundCallsABillOff(t *testing.T) {
+	n := newTown(t)
+	stall, payer := n.member(), n.member()
+	bill := stall.ask("100")
+	part := stall.take(payer.pay(bill, 60_00), bill)
+	owed := func() (sum protocol.Amount) {
+		stall.sync()
+		for _, p := range append(payer.sync().Payments, stall.sync().Payments...) {
+			sum += p.Owed
+		}
+		return sum
+	}
+	fixture.Must(payer.device.Spend(device.Bill{To: stall.Wallet.account(), Amount: 1, Refund: protocol.SpendID{Device: payer.id(), Seq: 1}}))
+	require.EqualValues(t, 2*40_00, owed())
+	fixture.Must(stall.Pay(t.Context(), fixture.Must(stall.DraftRefund(t.Context(), Refunding{part.ID, "60"}))))
+	require.Zero(t, owed())
+}
