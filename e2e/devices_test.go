@@ -49,6 +49,22 @@ func TestAFetchThatFallsShortLowersNoGrant(t *testing.T) {
 	w.says(w.refused("over_grant", "pay --device spare %s 12.00 --fetch", shop).Message, "for a cap")
 }
 
+func TestWhatIsOwedOutlastsAHundredNewerPayments(t *testing.T) {
+	w := sharedWorld(t)
+	shop := w.member("shop", "0", "till")
+	w.member("farm", "100.00", "phone")
+	w.do("pay --device phone %s 6.00 --part", w.do("request --device till 10.00").Request)
+	for range 2 {
+		for range 51 {
+			w.do("pay --device phone %s 0.01", shop)
+		}
+		w.do("sync --device phone")
+		w.do("sync --device till")
+	}
+	w.says(w.text("payments --device till"), ": 4.00.")
+	w.says(w.text("payments --device phone"), ": 4.00.")
+}
+
 func TestARefusalSaysWhichDeviceHasTheRestAndTheTillAddsUpTheParts(t *testing.T) {
 	w := sharedWorld(t)
 	w.member("shop", "0", "till")

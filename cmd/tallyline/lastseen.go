@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -51,9 +52,23 @@ func (s *session) reconnect(o client.ReconnectOptions) (client.Reconnected, erro
 		s.keep(lastSeenName, r.Account)
 	}
 	if len(r.News) > 0 {
-		s.keep(lastNewsName, append(r.News, known[:min(len(known), recentPayments-len(r.News))]...))
+		s.keep(lastNewsName, s.worthKeeping(r.News, known))
 	}
 	return r, err
+}
+
+// worthKeeping returns the newest lines, and the older parts of bills that are still open. If the
+// news fills a page, lines may be missing after it, and those may have paid the bills.
+func (s *session) worthKeeping(news, known []protocol.Line) []protocol.Line {
+	if len(news) >= recentPayments {
+		return news
+	}
+	lines := append(news, known...)
+	open, _ := s.device.OpenBills(lines)
+	newest := min(len(lines), recentPayments)
+	return append(lines[:newest], slices.DeleteFunc(lines[newest:], func(line protocol.Line) bool {
+		return !slices.ContainsFunc(open, func(b device.OpenBill) bool { return b.To == line.To && b.Ref == device.FirstRef(line.Ref) })
+	})...)
 }
 
 func (s *session) readAccount() (*protocol.AccountView, error) {

@@ -149,7 +149,7 @@ func orEmpty[T any](list []T) []T {
 }
 
 func (p payments) Text(w io.Writer) {
-	if len(p.Made)+len(p.Received) == 0 {
+	if len(p.Made)+len(p.Received)+len(p.Owed) == 0 {
 		fmt.Fprintln(w, "This device has made and received no payments lately.")
 		return
 	}
