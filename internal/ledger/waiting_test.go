@@ -55,3 +55,17 @@ func TestABackupThatLacksAWaitingSpendWinsNothing(t *testing.T) {
 	w.apply(d.HandIn(0, 1))
 	equal(t, twin.sync(100), p.StaleRequest)
 }
+
+func TestASpendStaysPinnedWhenSeveralBeforeItAreConfirmedAtOnce(t *testing.T) {
+	w, ada, d, shop := released(t)
+	sibling := ada.phones[1]
+	sibling.sync(1000)
+	for _, amount := range []p.Amount{100, 100, 500} {
+		d.pay(shop, amount)
+	}
+	equal(t, w.apply(d.HandIn(0, 3)).Code, p.NoCredit)
+	sibling.surrender()
+	sibling.sync(1)
+	equal(t, w.apply(d.HandIn(0, 2)).Code, p.OK)
+	equal(t, w.apply(d.HandIn(0, 3)).Code, p.OK)
+}

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -220,4 +221,24 @@ func TestOnlyThePayeesRefundCallsABillOff(t *testing.T) {
 	require.EqualValues(t, 2*40_00, owed())
 	fixture.Must(stall.Pay(t.Context(), fixture.Must(stall.DraftRefund(t.Context(), Refunding{part.ID, "60"}))))
 	require.Zero(t, owed())
+}
+
+func TestASyncThatIsCutShortCountsNoReceiptTwice(t *testing.T) {
+	for calls := range int32(12) {
+		n := newTown(t)
+		stall, payer := n.member(), n.member()
+		stall.take(payer.pay(stall.ask("100"), 0), nil)
+		payer.sync()
+		var made atomic.Int32
+		stall.use(func(deliver func()) error {
+			if made.Add(1) > calls {
+				return errNoSignal
+			}
+			deliver()
+			return nil
+		})
+		_, _ = stall.Sync(t.Context(), SyncWish{})
+		v := stall.view()
+		require.LessOrEqual(t, v.Balance+v.Arriving, protocol.Amount(100_00), "after %d calls", calls)
+	}
 }
