@@ -234,8 +234,8 @@ func (d *enrolment) keepPromises(seen deviceSeen, paid int64, now time.Duration)
 }
 
 // settled judges a till that has just handed in all that it keeps. Its other payments and receipts of the same visit
-// may have been confirmed after one was handed in, so they do not count as credit that a payer had.
-func (m *model) settled(till *phone, screen screen, meanwhile []*entry) {
+// may have been confirmed after one was handed in, so they do not count as credit that a payer had. Nor does what it gave back.
+func (m *model) settled(till *phone, screen screen, meanwhile []*entry, gaveBack int64) {
 	for _, e := range till.rivals {
 		m.demand(e.by.seen.barred, "fork_proved", "%s was shown %s as a fork, and the payer is not barred", till, e)
 	}
@@ -247,6 +247,9 @@ func (m *model) settled(till *phone, screen screen, meanwhile []*entry) {
 			m.demand(!forks || e.by.seen.barred, "fork_proved", "%s and %s were handed in, and the payer is not barred", e, other)
 		}
 		free := e.by.account.free
+		if e.by.account == till.account {
+			free -= gaveBack
+		}
 		for _, own := range meanwhile {
 			if own.fate == paid && own.to == e.by.account.number {
 				free -= own.amount
@@ -262,7 +265,7 @@ func (m *model) settled(till *phone, screen screen, meanwhile []*entry) {
 
 // end judges a phone once every phone that is left has had signal.
 func (m *model) end(p *phone, screen screen) {
-	m.settled(p, screen, nil)
+	m.settled(p, screen, nil, 0)
 	if p.forked || len(p.entries) < len(p.log) || p.lacksCredit() {
 		return
 	}

@@ -177,7 +177,7 @@ func (w *world) visit(h *handset, t trip) visit {
 		w.served(h.phone, v, s)
 	}
 	if v.whole && (t.handIn && t.errand == reconnect || t.errand == retire && v.err == nil) {
-		w.settled(h.phone, s, meanwhile)
+		w.settled(h.phone, s, meanwhile, s.gaveBack-before.gaveBack)
 	}
 	if v.wilful && v.err == nil && len(h.entries) == len(h.log) && !h.forked {
 		w.demand(s.remaining == 0, "lost_stops", "%s has given up its grant, and can pay %d", h, s.remaining)

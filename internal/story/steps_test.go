@@ -377,13 +377,21 @@ func (w *world) fundReserve(_ *handset, dice *rand.Rand) {
 	w.say("the reserve may lend %d", w.accounts[0].limit)
 }
 
-// finish gives every handset that is left routine signal, twice, and demands that all is settled.
+// finish gives every handset that is left routine signal, twice, and demands that all is settled. A spend that
+// waited for credit may be confirmed only in the second round, and its payee then needs one more.
 func (w *world) finish() {
 	w.say("the story ends")
-	for range 2 {
+	for round, again := 1, true; again; round++ {
+		var waiting []*entry
+		for _, e := range w.spends {
+			if e.fate == unconfirmed && e.payer().outrun() > 0 {
+				waiting = append(waiting, e)
+			}
+		}
 		for _, h := range w.atHand(-1) {
 			w.visit(h, trip{})
 		}
+		again = round == 1 || slices.ContainsFunc(waiting, func(e *entry) bool { return e.fate != unconfirmed })
 		w.pass(2 * time.Hour)
 		w.beat()
 	}
