@@ -134,6 +134,23 @@ The three missed now have tests: a refused part that lowers what is left, and a 
 
 The pass left out load, lying nodes, crashes between steps, rollbacks and handovers.
 
+## Payments, sixth pass
+
+Commit `517fa46`. No class A, so the passes stop here; four findings of class B, two of class C and one of class D. The tests caught 8 of 10 planted bugs.
+The two missed now have tests: pins that are dropped one at a time, and a balance that is kept while receipts wait.
+
+| Class | Finding | Fix |
+|---|---|---|
+| B | A payer wrote 50.00 for 100.00 in a reference, paid that and then 0.01, and the till said "paid in full". | The rest of such a bill is a new bill. Until some of that is paid, the history does not show it as owed. |
+| B | On the command line, a payment that had been in the statement for two days was a good receipt at the till that had asked for it. | The history is checked at every till. |
+| B | A debt left `tallyline payments` after 100 newer lines. | An open bill's lines are kept, unless one sync brings 100 lines and so may have skipped the rest. |
+| B | A sale that was called off and refunded showed as owed for ever. | A refund of a part closes the bill. |
+| C | A bill in five parts got past a till's terms. | The terms apply to the whole bill. |
+| C | A receipt that is dated two days ahead passes the check against the history, at another till, two days later. | None: a statement's line has only the payer's date. It is documented. |
+| D | Deleting a folder's lock file stops its device, as a copy. | None: the message says how to go on. |
+
+The pass left out torn writes, changes of committee, rollbacks, the screens, and real nodes under load. No reviewer has had these fixes.
+
 ## Consensus, first pass
 
 Commit `0aeadcd`. Seven findings were proved: 2 forks after a rollback, 3 lasting halts, 1 of bloat and 1 minor. Three more, all minor, were only read.
