@@ -49,7 +49,8 @@ The engine keeps each block until it is certified. With one honest node down, li
 
 A bound can deadlock. A peer that has restarted does not answer reminders about blocks that it has certified, and until now a later certificate always stood in for those.
 So certificates in the peers' news count too, and the bound is twice the gap between two news. At first a node took only their height. A review had liars show certificates that
-only they kept: the others pruned their windows, and a node that had been away could never fetch those blocks. A certificate now counts once it is stored. [The model](../model/ahead.pml) fails without any of these.
+only they kept: the others pruned their windows, and a node that had been away could never fetch those blocks. A certificate now counts once it is stored. Most are kept only in memory,
+and the simulation then lost one to a power cut, with the same result; so the latest is made durable before the window is pruned. [The model](../model/ahead.pml) fails without any of these.
 
 The bound also uncovered a fault that gossip had hidden. CometBFT cannot be handed the first block of a chain that starts above height 1, and peers that wait at the bound do not gossip it.
 So a node that missed the block after a handover stayed there, in 2 of 200 seeds. It now gets that block as votes and a part.

@@ -95,9 +95,10 @@ func (n *Node) runTerm(ctx context.Context, floor uint64) error {
 func (n *Node) engineConfig(roster *protocol.Roster) order.Config {
 	return order.Config{
 		Dir: n.home.EngineDir(), Key: n.home.Key, Chain: ChainOf(roster), Mesh: n.mesh, Log: n.log, Parts: n.parts.Engine,
-		Heartbeat:   heartbeat(roster.Charter),
-		Misled:      n.onLie("gossip"),
-		Equivocated: n.onLie("equivocation"),
+		Heartbeat:     heartbeat(roster.Charter),
+		BeforePruning: n.store.SaveTip,
+		Misled:        n.onLie("gossip"),
+		Equivocated:   n.onLie("equivocation"),
 	}
 }
 

@@ -32,11 +32,23 @@ func (r *run) deliverAll(ctx context.Context, deliver func(Block) error) error {
 		}
 		r.delivered.Store(height)
 		r.blockDelivered.raise()
-		if err := r.window.prune(min(height, r.released.Load())); err != nil {
+		if err := r.prune(min(height, r.released.Load())); err != nil {
 			return diskFailed(err)
 		}
 	}
 	return nil
+}
+
+func (r *run) prune(released int64) error {
+	if !r.window.canPrune(released) {
+		return nil
+	}
+	if r.BeforePruning != nil {
+		if err := r.BeforePruning(); err != nil {
+			return err
+		}
+	}
+	return r.window.prune(released)
 }
 
 // assemble reports false if a bundle is missing.

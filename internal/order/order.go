@@ -55,6 +55,10 @@ type Config struct {
 	Log       *slog.Logger
 	Parts     Parts
 
+	// BeforePruning, if set, must make durable whatever Release has relied on, such as the certificate. A power
+	// cut could otherwise leave blocks that a lagging peer can get from neither the window nor the archive.
+	BeforePruning func() error
+
 	// Equivocated, if set, is told whenever a node is seen to have signed two votes that conflict.
 	Equivocated func(peer.ID)
 	// Misled, if set, is told who sent each block or vote that no honest node would have passed on.

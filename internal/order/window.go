@@ -221,10 +221,20 @@ func (w *window) prune(released int64) (err error) {
 	return err
 }
 
+func (w *window) canPrune(released int64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.oldestCanGo(released)
+}
+
+func (w *window) oldestCanGo(released int64) bool {
+	return len(w.log) > w.limits.files && w.log[0].needed <= min(released, w.top())
+}
+
 func (w *window) forget(released int64) (gone []*logFile) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for len(w.log) > w.limits.files && w.log[0].needed <= min(released, w.top()) {
+	for w.oldestCanGo(released) {
 		f := w.log[0]
 		gone, w.log = append(gone, f), w.log[1:]
 		w.decisions = slices.DeleteFunc(w.decisions, func(d *decision) bool { return d.block.Height < f.needed })

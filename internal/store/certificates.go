@@ -83,8 +83,8 @@ func (s *Store) keep(certificate *protocol.Certificate) error {
 	return s.check(s.archive.AddCertificates(archive.Record{Height: height, Data: certificate.Encode()}))
 }
 
-// saveTip makes the last block and the latest certificate durable.
-func (s *Store) saveTip() error {
+// SaveTip makes the last block and the latest certificate durable.
+func (s *Store) SaveTip() error {
 	_, err := s.Sync()
 	if latest := s.LatestCertificate(); err == nil && latest != nil {
 		return s.keep(latest)

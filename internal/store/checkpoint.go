@@ -20,7 +20,7 @@ func checkpointsIn(fsys disk.FS, folder string) disk.Series {
 // SaveCheckpoint saves the ledger's state after a block that has been appended. It takes a while,
 // and blocks may be appended meanwhile. One may run at a time.
 func (s *Store) SaveCheckpoint(height uint64, write func(io.Writer) error) error {
-	if err := s.saveTip(); err != nil {
+	if err := s.SaveTip(); err != nil {
 		return err
 	}
 	if err := s.History.Flush(); err != nil {

@@ -189,7 +189,7 @@ func (s *Store) Command(run *protocol.Posting) ([]byte, error) {
 func (s *Store) Close() error {
 	var err error
 	if s.Err() == nil {
-		err = errors.Join(s.saveTip(), s.History.Flush())
+		err = errors.Join(s.SaveTip(), s.History.Flush())
 	}
 	s.stop(errClosed)
 	s.background.Wait()
