@@ -384,7 +384,7 @@ func (w *world) finish() {
 	for round, again := 1, true; again; round++ {
 		var waiting []*entry
 		for _, e := range w.spends {
-			if e.fate == unconfirmed && e.payer().outrun() > 0 {
+			if e.fate == unconfirmed && e.payer().lacksCredit() {
 				waiting = append(waiting, e)
 			}
 		}
