@@ -72,4 +72,7 @@ Someone who had written none of this attacked it as a stranger and as one member
 | One member's false rush kept tills from hearing of barred devices, for ever. | One sync in 16 reads regardless. This only bounds it, and [SECURITY.md](../SECURITY.md) says so. |
 | A statement at an old height decoded all of the account's later history. | A search for the height. |
 
+A second reviewer found another of the worst class. Over HTTP/2, a stranger who sent pings and read nothing made `net/http` hold 0.9 MB for each connection, and 3.5 GiB in 19 s. So **HTTP/2 went too**.
+The wallet's first, empty call then kept its connection busy, and its cold refill took 1,352 ms. It now asks the browser only to connect, and takes 1,036.
+
 [Performance](../docs/performance.md) has the results.

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"ferrowmere.coop/tallyline/client/wire"
 	"ferrowmere.coop/tallyline/internal/door"
 	"ferrowmere.coop/tallyline/internal/fixture"
+	"ferrowmere.coop/tallyline/internal/pin"
 )
 
 // echo is a Service that gives back whatever reaches it.
@@ -71,4 +73,15 @@ func FuzzNoRequestCrashesTheServer(f *testing.F) {
 		}
 		_, _ = wire.ReadReply(bytes.NewReader(body)) // nor does any reply crash a device
 	})
+}
+
+func TestHTTP2IsNotSpoken(t *testing.T) {
+	listener, server := fixture.Must(net.Listen("tcp", "127.0.0.1:0")), NewServer(echo{}, func() time.Duration { return 0 }, slog.Default())
+	defer server.Close()
+	go server.Serve(listener, fixture.Must(pin.Server(fixture.Key("node"))))
+	conn := fixture.Must(tls.Dial("tcp", listener.Addr().String(), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"h2", "http/1.1"}}))
+	defer conn.Close()
+	if got := conn.ConnectionState().NegotiatedProtocol; got != "http/1.1" {
+		t.Errorf("the node chose %q", got)
+	}
 }

@@ -26,14 +26,12 @@ type Server struct {
 
 // NewServer makes a server for service, which lets new callers in a gap apart.
 func NewServer(service Service, gap func() time.Duration, log *slog.Logger) *Server {
+	// Not HTTP/2: net/http lets each such connection hold most of a megabyte that the door cannot see.
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
 	return &Server{service: service, door: door.ForDevices(), gap: gap, http: &http.Server{
 		Handler:           newHandler(service),
 		Protocols:         &protocols,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 8, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 64 << 10},
 		MaxHeaderBytes:    8 << 10,
 		ReadHeaderTimeout: 15 * time.Second,
 		ReadTimeout:       requestTimeout,
@@ -59,7 +57,7 @@ func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
 	listener = &pacedListener{Listener: door.Listener{Listener: listener, Door: s.door}, gap: s.gap}
 	if config != nil {
 		config = config.Clone()
-		config.NextProtos = append([]string{"h2", "http/1.1"}, config.NextProtos...)
+		config.NextProtos = append([]string{"http/1.1"}, config.NextProtos...)
 		listener = tls.NewListener(listener, config)
 	}
 	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

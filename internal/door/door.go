@@ -237,8 +237,8 @@ type Conn struct {
 }
 
 // stalled reports whether the caller is behind with its bytes. While the node works
-// on its first request, it owes none. That does not hold for later ones: over
-// HTTP/2, a caller can see to it that there is always one under way.
+// on its first request, it owes none. That does not hold for later ones:
+// a caller can see to it that there is always one under way.
 func (c *Conn) stalled(now time.Time) bool { return !c.awaitsFirstAnswer() && !c.paidUntil.After(now) }
 
 func (c *Conn) awaitsFirstAnswer() bool { return c.arrived > 0 && c.answered == 0 }

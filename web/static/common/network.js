@@ -8,8 +8,8 @@ export async function post(url, body, signal) {
   return response.body.getReader();
 }
 
-/** Connects to a node with an empty call, so that a later one finds the connection open. */
-export const greet = (node) => post(`${node.replace(/\/$/, "")}/v1/call`, new Uint8Array());
+/** Begins a handshake with a node. An empty call would keep the connection busy for a round trip more. */
+export const greet = (node) => document.head.append(Object.assign(document.createElement("link"), { rel: "preconnect", href: node, crossOrigin: "anonymous" }));
 
 /** Resolves to whether the app's own site can be reached. It is not on a node, so it shows that there is signal. */
 export const siteAnswers = () =>

@@ -5,6 +5,6 @@ import { greet } from "../common/network.js";
 import { profile } from "./state.js";
 
 const near = localStorage.getItem("near") ?? ""; // the node of the last sync
-if (near) greet(near).catch(() => {}); // the sync will find out
+if (near) greet(near);
 start("wallet", profile, near);
 await import("./main.js");
