@@ -74,5 +74,6 @@ Someone who had written none of this attacked it as a stranger and as one member
 
 A second reviewer found another of the worst class. Over HTTP/2, a stranger who sent pings and read nothing made `net/http` hold 0.9 MB for each connection, and 3.5 GiB in 19 s. So **HTTP/2 went too**.
 The wallet's first, empty call then kept its connection busy, and its cold refill took 1,352 ms. It now asks the browser only to connect, and takes 1,036.
+The same reviewer filled all the places for replays with one stall's old receipts, so half are now kept for retried syncs. A lying node, which has seen every device's last sync, could still fill those; a device's next sync is a new one, and gets in.
 
 [Performance](../docs/performance.md) has the results.

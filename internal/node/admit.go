@@ -100,7 +100,8 @@ func (t *term) charge(command *protocol.Verified, from sender) error {
 	if from == (sender{}) {
 		return nil
 	}
-	if from.idle() && t.desk.repeats.Load() >= maxRepeats {
+	// Half of the places are kept for syncs whose devices may still be waiting for the answer.
+	if repeats := t.desk.repeats.Load(); from.effect == ledger.Repeats && repeats >= maxRepeats/2 || from.idle() && repeats >= maxRepeats {
 		return errBusy
 	}
 	byteCost := commandByteCost
