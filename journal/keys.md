@@ -1,4 +1,4 @@
-# A lock that leaves no key behind
+# A lock, and the key that it leaves behind
 
 ## The problem
 
@@ -22,7 +22,12 @@ We judged each design by searching all of Chromium's files for the key, after a 
 The fourth was committed first, since its test looked only after the wallet had been opened again, and then the fifth, since it was tried only with cores to spare.
 Chromium keeps all of an origin's databases in one LevelDB, in order of creation, and compacts a database's range when it is deleted. Our reading is that the first deletion can
 flush the value and its tombstone into one file, which is rewritten only by a later compaction whose range lies within it. A new database lies beyond that file, and an older one inside.
-No browser promises any of this, so a test holds it in Chromium, Firefox and WebKit.
+No browser promises any of this. A test held it in three browsers, until on a busy machine Chromium once kept the key for the whole minute. We could not
+make that happen again in 144 runs, with and without a reader holding the database open, so we do not know the cause.
+
+**So we claim less.** The tests now hold what the wallet controls, that no database has the key, and `BenchmarkPurge` counts what the browser leaves. Keeping the key in a file
+of its own (a blob, or the origin's file system) would make deleting it certain. We did not build that: we could not test that such a file survives a power cut, and losing it would lose every unconfirmed payment.
+A sure way is to set the lock before the key is first written, or to enrol a new device when locking. Neither is built.
 
 The same finding applied to the recovery key, which a wallet holds while it joins. It was overwritten and so stayed in the files, where the staff at a receive-only till
 could have found it. It now lives beside the keyring, and is purged in the same way.

@@ -87,7 +87,7 @@ func (v *Vault) erase(version int) error {
 	return nil
 }
 
-// Purged returns a storage of one record, which leaves no copy in the browser's files when it is replaced.
+// Purged returns a storage of one record, whose database is deleted when it is replaced.
 // It is not encrypted, it is emptied when the lock changes, and its Lock keeps no other tab out.
 func (v *Vault) Purged() device.Storage { return purged{v} }
 

@@ -17,7 +17,7 @@ const invitationMark = "#invited/"
 const wordsAskedBack = 3
 
 // RecoveryList names the storage of the account's recovery key, which the wallet has only until it has joined and the
-// key is on paper. That storage must leave no old copy behind, or a thief or the staff at a till could take the account.
+// key is on paper. That storage should leave no old copy behind, or a thief or the staff at a till could take the account.
 const RecoveryList = "recovery"
 
 // A Key is a recovery key as it was scanned: by itself, or in a link.

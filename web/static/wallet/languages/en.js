@@ -319,7 +319,7 @@ export default {
     title: "Lock",
     off: "Off",
     kinds: { pin: "PIN", passphrase: "Passphrase", passkey: "Passkey" },
-    why: "A lock encrypts your wallet on this device. If you cannot unlock it, only your recovery sheet can.",
+    why: "A lock encrypts your wallet on this device. If you cannot unlock it, only your recovery sheet can. Rarely, the browser's files keep an unlocked copy, so keep the phone's own screen lock on too.",
     usePasskey: "Use this device's fingerprint, face or screen lock",
     typed: "Lock with a passphrase or PIN",
     worth: "A PIN stops someone who picks up your phone. Someone who copies its files can try every six-digit PIN in minutes. Five random words would take them centuries.",

@@ -318,7 +318,7 @@ export default {
     title: "Bloqueo",
     off: "Desactivado",
     kinds: { pin: "PIN", passphrase: "Contraseña", passkey: "Llave de acceso" },
-    why: "El bloqueo cifra tu cartera en este dispositivo. Si no puedes desbloquearla, solo podrá hacerlo tu hoja de recuperación.",
+    why: "El bloqueo cifra tu cartera en este dispositivo. Si no puedes desbloquearla, solo podrá hacerlo tu hoja de recuperación. En raras ocasiones los archivos del navegador guardan una copia sin cifrar, así que usa también el bloqueo de pantalla del teléfono.",
     usePasskey: "Usar la huella, la cara o el bloqueo de pantalla",
     typed: "Bloquear con contraseña o PIN",
     worth: "Un PIN detiene a quien tome tu teléfono. Quien copie sus archivos puede probar todos los PIN de seis cifras en minutos. Cinco palabras al azar le llevarían siglos.",
