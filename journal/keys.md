@@ -25,7 +25,8 @@ flush the value and its tombstone into one file, which is rewritten only by a la
 No browser promises any of this. A test held it in three browsers, until on a busy machine Chromium once kept the key for the whole minute. We could not
 make that happen again in 144 runs, with and without a reader holding the database open, so we do not know the cause.
 
-**So we claim less.** The tests now hold what the wallet controls, that no database has the key, and `BenchmarkPurge` counts what the browser leaves. Keeping the key in a file
+**This defect is open.** The lock's screen and the documents say that a deleted key may linger. For a few commits the tests asked only that no database has the key (7f117ab).
+That hid the defect, so they search the browser's files again, and on a busy machine one of them may rarely fail. Such a failure is real. Keeping the key in a file
 of its own (a blob, or the origin's file system) would make deleting it certain. We did not build that: we could not test that such a file survives a power cut, and losing it would lose every unconfirmed payment.
 A sure way is to set the lock before the key is first written, or to enrol a new device when locking. Neither is built.
 

@@ -57,7 +57,7 @@ func TestJoiningReplacesTheInvitationsKeyThoughTheAnswerIsLost(t *testing.T) {
 	ada.Press("Back")
 	ada.readBack(key)
 	ada.See("You can spend on this device")
-	ada.wantDeleted(key.Text())
+	ada.wantPurged([]byte(key.Text()))
 	if kept := ada.call("recoveryKey", nil); kept != "" {
 		t.Errorf("the wallet still has the recovery key %q", kept)
 	}
@@ -131,7 +131,7 @@ func TestATillForStaffIsNeverGivenCredit(t *testing.T) {
 	till.Tick("It only takes payments")
 	till.Press("Start")
 	till.Until("the first sync", `async () => (await (await import("/common/core.js")).call("view")).receiveOnly`)
-	till.wantDeleted(till.key.Text())
+	till.wantPurged([]byte(till.key.Text()))
 	till.reopen()
 	till.See("Show my request")
 	till.Press("Back")

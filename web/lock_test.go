@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -20,33 +21,19 @@ const recordsKey = `async () => {
 	return JSON.parse(new TextDecoder().decode(records[0].slice(1))).clear;
 }`
 
-// isDeleted reports that no record of any database has a secret. Whether the browser's files
-// still do is up to the browser, and BenchmarkPurge measures it.
-const isDeleted = `async (secret) => {
-	const result = (request) => new Promise((done, failed) => Object.assign(request, { onsuccess: () => done(request.result), onerror: failed }));
-	for (const { name } of await indexedDB.databases()) {
-		const request = indexedDB.open(name);
-		request.onupgradeneeded = () => request.transaction.abort(); // it has just been deleted, so look again
-		const database = await result(request);
-		const records = await result(database.transaction("records").objectStore("records").getAll()).finally(() => database.close());
-		if (records.flatMap((record) => (ArrayBuffer.isView(record) ? [record] : Object.values(record))).some((bytes) => new TextDecoder().decode(bytes).includes(secret))) return false;
-	}
-	return true;
-}`
-
-func (m *member) wantDeleted(secret string) {
+// wantPurged waits, since the browser rewrites its files in the background.
+func (m *member) wantPurged(secret []byte) {
 	m.t.Helper()
-	m.Until("the secret to be deleted", isDeleted, secret)
+	require.EventuallyWithT(m.t, func(t *assert.CollectT) { assert.Empty(t, m.phone.FilesWith(secret)) }, time.Minute, 100*time.Millisecond)
 }
 
-func TestALockLeavesNoKeyInClearAndLosesNoPayment(t *testing.T) {
+func TestALockLeavesNoKeyInThePhonesFilesAndLosesNoPayment(t *testing.T) {
 	c := up(t)
 	ada, ferry := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
 	ada.phone.SetOnline(false)
 	ada.pay(ferry, "3.00", "")
-	key := ada.Eval(recordsKey)
-	require.NotEmpty(t, ada.phone.FilesWith([]byte(key)))
-	require.Equal(t, "false", ada.Eval(isDeleted, key), "with no lock, the key is there to be found")
+	key := []byte(ada.Eval(recordsKey))
+	require.NotEmpty(t, ada.phone.FilesWith(key), "with no lock, the key is there to be found")
 
 	ada.Press("Done", "Settings", "Lock")
 	ada.Type("New passphrase or PIN", "2468")
@@ -54,13 +41,13 @@ func TestALockLeavesNoKeyInClearAndLosesNoPayment(t *testing.T) {
 	ada.Inspect("set-lock")
 	ada.Press("Save")
 	ada.See("Your devices")
-	ada.wantDeleted(key)
+	ada.wantPurged(key)
 	ada.phone.Crash()
 
 	ada.reopen()
 	ada.See("Your wallet is locked")
 	ada.Inspect("locked")
-	ada.wantDeleted(key)
+	require.Empty(t, ada.phone.FilesWith(key))
 	public := c.Account(ada.key.Account).Devices[0].Key // which the device keeps as the second half of its secret key
 	require.Empty(t, ada.phone.FilesWith(public[:]))
 	for range 5 {
@@ -113,57 +100,25 @@ func TestAPasskeyLocksTheWalletOnlyIfItCanOpenItWithNoSignal(t *testing.T) {
 	ada.pay(c.OpenAccount("Ferry", 0).Account, "3.00", "")
 }
 
-const callProgram = `async (method, args) => (await import("/common/core.js")).call(method, args).then(() => true)`
-
-var passphrase = map[string]string{"passphrase": "five words of my own"}
-
-// lockedPhone joins and sets a lock. It returns the key that was in clear until then.
-func lockedPhone(t testing.TB, c *browsertest.Committee, engine browsertest.Engine) (*browsertest.Phone, string) {
-	phone := browsertest.NewPhone(t, engine)
-	phone.Open(c.Origin + "/#restore/" + c.OpenAccount("Ada Thorne", 400_00).Text())
-	phone.Until("the form that joins", submitForm)
-	phone.Await("the account", `async () => (await import("/wallet/state.js")).state.funds`)
-	key := phone.Await("the key", recordsKey)
-	require.NotEmpty(t, phone.FilesWith([]byte(key)))
-	phone.Await("the lock", callProgram, "setLock", passphrase)
-	return phone, key
-}
-
-func TestEachBrowserDeletesTheKeyAndOpensWithThePassphrase(t *testing.T) {
+func TestEachBrowserPurgesTheKeyAndOpensWithThePassphrase(t *testing.T) {
 	c := up(t)
+	const call = `async (method, args) => (await import("/common/core.js")).call(method, args).then(() => true)`
 	for name, engine := range browsertest.Engines {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			phone, key := lockedPhone(t, c, engine)
-			phone.Await("the key to be deleted", isDeleted, key)
+			phone, secret := browsertest.NewPhone(t, engine), map[string]string{"passphrase": "five words of my own"}
+			phone.Open(c.Origin + "/#restore/" + c.OpenAccount("Ada Thorne", 400_00).Text())
+			phone.Until("the form that joins", submitForm)
+			phone.Await("the account", `async () => (await import("/wallet/state.js")).state.funds`)
+			key := []byte(phone.Await("the key", recordsKey))
+			require.NotEmpty(t, phone.FilesWith(key))
+			phone.Await("the lock", call, "setLock", secret)
+			require.Eventually(t, func() bool { return len(phone.FilesWith(key)) == 0 }, time.Minute, 100*time.Millisecond)
 			phone.Kill()
 
 			phone.Open(c.Origin)
 			phone.Until("the locked screen", `() => document.querySelector("input[type=password]")`)
-			phone.Await("the lock to open", callProgram, "unlock", passphrase)
-		})
-	}
-}
-
-// BenchmarkPurge counts how often the deleted key is still in a browser's files a minute after a lock is set.
-//
-//	go test ./web -run '^$' -bench Purge -benchtime 50x
-func BenchmarkPurge(b *testing.B) {
-	c := browsertest.Up(b, "--no-demo")
-	for name, engine := range browsertest.Engines {
-		b.Run(name, func(b *testing.B) {
-			left := 0.0
-			for b.Loop() {
-				phone, key := lockedPhone(b, c, engine)
-				for end := time.Now().Add(time.Minute); len(phone.FilesWith([]byte(key))) > 0; time.Sleep(100 * time.Millisecond) {
-					if time.Now().After(end) {
-						left++
-						break
-					}
-				}
-				phone.Kill()
-			}
-			b.ReportMetric(left, "keys-left")
+			phone.Await("the lock to open", call, "unlock", secret)
 		})
 	}
 }
