@@ -91,7 +91,7 @@ We first worked out why credit was given back when the notice was shown, from th
 | Numbers and flags that the ledger keeps of a device's released grants | 11 | 8 |
 | Fields of the wallet's notebook that this change took away | | 2 |
 | Error codes that it took away, and added | | 3, and 0 |
-| Shipped lines, net, with the fixes of [the review](reviews.md#payments-fifth-pass) | | **about 460 more** |
+| Shipped lines, net, with the fixes of [two reviews](reviews.md#payments-fifth-pass) | | **about 500 more** |
 
 We had hoped that the lines would fall, and they did not. Notices and bills in parts are new duties, in the device and in two front ends.
 One way of catching a cheat went with `old_receipt`. A till still refuses a fork of a receipt that was paid and forgotten, but no longer hands it in, so that attempt bars nobody.
@@ -103,4 +103,4 @@ We kept all three: together they would not make up the difference.
 
 We planted fourteen bugs, among them the four that the review's tests had missed, and each is now caught by the stories, the wallet's tests or the device's.
 One of our new tests missed its bug at first: it cut a joining wallet off at each of eight calls, and the order was not among the first eight.
-`client` had fallen to 81.5% of mutants killed, and is at 92.3% (1,076 of 1,166).
+`client` had fallen to 81.5% of mutants killed, and is at 91.2% (1,096 of 1,202) after the reviews' fixes.
