@@ -196,7 +196,9 @@ func (c *conn) Write(p []byte) (int, error) {
 
 func (c *conn) send(data []byte) {
 	leaves := max(time.Until(c.host.busyUntil), 0)
-	c.far.incoming = append(c.far.incoming, segment{data, time.Now().Add(leaves + c.latency(c.host, c.far.host))})
+	if sent := (segment{data, time.Now().Add(leaves + c.latency(c.host, c.far.host))}); !c.far.closed {
+		c.far.incoming = append(c.far.incoming, sent)
+	}
 	if c.far.unread += len(data); len(c.far.incoming) == 1 {
 		c.far.sentTo.fire()
 	}
@@ -246,7 +248,7 @@ func (c *conn) Close() error {
 	if !c.closed && !c.silent {
 		c.send(nil)
 	}
-	c.closed = true
+	c.closed, c.incoming = true, nil // as a kernel frees it, or it would count as the nodes' memory
 	c.sentTo.fire()
 	c.far.readBy.fire()
 	return nil
