@@ -47,6 +47,7 @@ func TestACommitteeStaysSafeAndComesBackWhateverASeedDoesToIt(t *testing.T) {
 		simulate(t, seed)
 	}
 	s := &sweep{t: t, binary: build(t), done: map[string]int{}}
+	runtime.GOMAXPROCS(*jobs + 2) // In the edited runtime, each wait for a process keeps a processor.
 	var group errgroup.Group
 	group.SetLimit(*jobs)
 	for seed := *first; seed < *first+*seeds && !s.stopped.Load(); seed++ {
