@@ -83,6 +83,7 @@ type run struct {
 	exchange *exchange
 	witness  *witness
 	movedOn  tally
+	proved   int64 // the highest height that a peer proved decided when the node joined
 
 	delivered      atomic.Int64
 	blockDecided   signal

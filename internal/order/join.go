@@ -39,6 +39,7 @@ func (r *run) join(ctx context.Context, after int64, remembered *lastVote) (last
 			return lastVote{}, diskFailed(err)
 		}
 	}
+	r.proved = shown.decided
 	record := lastVote{Node: r.Mesh.Self()}
 	if remembered != nil {
 		record = *remembered

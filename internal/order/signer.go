@@ -33,6 +33,9 @@ type signer struct {
 	// A node that precommitted a block must not vote for a rival at that height without good reason.
 	// If CometBFT could not be given that lock again after a restart, nothing new is signed there.
 	lockKnown bool
+	// Below a height that is proved decided, f+1 honest nodes have the blocks, and no vote is needed. An old disk
+	// whose peers have all restarted looks like a plain restart, so signing there could only contradict a former self.
+	proved int64
 }
 
 func openSigner(fsys disk.FS, config Config, record lastVote) (*signer, error) {
@@ -83,7 +86,7 @@ func (s *signer) permit(b ballot) error {
 		return nil
 	case b.At.compare(s.record.Last.At) <= 0:
 		return errAlreadySigned
-	case b.At.Height <= s.record.SitOut:
+	case b.At.Height <= s.record.SitOut || b.At.Height < s.proved:
 		return errSittingOut
 	case !s.lockKnown && lock.Epoch == b.At.Epoch && lock.Height == b.At.Height:
 		return errLockForgotten

@@ -123,3 +123,10 @@ func TestANodeRefusesAnothersLastVote(t *testing.T) {
 	require.ErrorContains(t, New(config).Run(t.Context(), 0, nil), "holds the votes of node "+c.nodes[1].config.Mesh.Self().String())
 	require.Error(t, Begin(config.Dir, config.Mesh.Self(), 1))
 }
+
+func TestNothingIsSignedBelowAHeightThatIsProvedDecided(t *testing.T) {
+	r := newSignerRig(t, lastVote{})
+	r.proved = 20
+	r.sign(19, 0, precommit, 0, errSittingOut)
+	r.sign(20, 0, prevote, 1, nil) // Only a liar may have that block's votes.
+}
