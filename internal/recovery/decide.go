@@ -83,7 +83,7 @@ func choose(ctx context.Context, config attempt) (handover *protocol.Confirmatio
 
 // decide picks one complete nomination. There may be several, and two orders give two handovers, so
 // they go through a chain that exists for that alone, and the first wins. It starts only once there is
-// something to pick, since it keeps all its blocks. It runs on afterwards, for the nodes that lag.
+// something to pick, since it keeps all its blocks. Afterwards it only serves them, to the nodes that lag.
 func (r *run) decide(ctx context.Context, decided chan<- *protocol.Confirmation) error {
 	select {
 	case <-r.completed:
@@ -99,6 +99,10 @@ func (r *run) decide(ctx context.Context, decided chan<- *protocol.Confirmation)
 	}
 	over := false
 	err := engine.Run(ctx, 0, func(block order.Block) error {
+		if over { // That stops the chain, which liars could otherwise fill the disk with.
+			<-ctx.Done()
+			return ctx.Err()
+		}
 		for i := 0; i < len(block.Commands) && !over; i++ {
 			if m, err := r.Roster.VerifyNomination(block.Commands[i]); err == nil && m.Complete(r.Roster.Committee()) {
 				over = true
