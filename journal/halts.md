@@ -53,7 +53,8 @@ only they kept: the others pruned their windows, and a node that had been away c
 and the simulation then lost one to a power cut, with the same result; so the latest is made durable before the window is pruned. [The model](../model/ahead.pml) fails without any of these.
 
 The bound also uncovered a fault that gossip had hidden. CometBFT cannot be handed the first block of a chain that starts above height 1, and peers that wait at the bound do not gossip it.
-So a node that missed the block after a handover stayed there, in 2 of 200 seeds. It now gets that block as votes and a part.
+So a node that missed the block after a handover stayed there, in 2 of 200 seeds. We first replayed that block as votes and a part, and a review showed that votes which a node has
+already counted move nothing. The node now saves the block and starts its engine again.
 
 ## The time after an outage
 

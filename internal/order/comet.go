@@ -6,9 +6,7 @@ import (
 
 	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
-	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 )
 
@@ -60,17 +58,19 @@ func offerLockedBlock(cs *consensus.State, to *session) {
 	}
 }
 
-// replayDecision gives CometBFT a block that was decided, as the votes and the part that a peer would have sent. It is
-// for a chain's first block, which CometBFT cannot ingest unless its height is 1. Peers cannot be relied on
-// to send it, since their gossip stops while they wait for certificates.
-func replayDecision(cs *consensus.State, d *decision) {
-	from := p2p.ID(fmt.Sprint("decided in round ", d.commit.Round)) // Each name may bring only two rounds.
-	// A liar's second vote counts only for a block that is claimed to have a quorum.
-	_ = cs.GetRoundState().Votes.SetPeerMaj23(d.commit.Round, cmtproto.PrecommitType, from, d.commit.BlockID)
-	for i, signature := range d.commit.Signatures {
-		if signature.BlockIDFlag == types.BlockIDFlagCommit {
-			cs.AddVote(d.commit.GetVote(int32(i)), from)
+// startFromFirstBlock ends the run, and has the next one start after a chain's first block. CometBFT cannot ingest that
+// block unless its height is 1. Peers cannot be relied on to send it, since their gossip stops while they wait for certificates.
+func (r *run) startFromFirstBlock(d *decision) {
+	r.firstBlock.Store(d)
+	r.fail(fmt.Errorf("%w: it has missed the first block of epoch %d", ErrBehind, r.Chain.Epoch))
+}
+
+// saveFirstBlock is called once CometBFT has stopped, and so no longer writes to the window.
+func (r *run) saveFirstBlock() error {
+	if d := r.firstBlock.Load(); d != nil && r.decided() < d.block.Height {
+		if err := r.window.save(d); err != nil {
+			return diskFailed(err)
 		}
 	}
-	cs.AddProposalBlockPart(d.block.Height, d.commit.Round, d.parts.GetPart(0), from)
+	return nil
 }

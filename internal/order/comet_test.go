@@ -194,11 +194,13 @@ func missTheFirstBlock(t *testing.T, stock bool) (late *node) {
 
 func TestANodeFetchesTheFirstBlockOfALaterChain(t *testing.T) {
 	late := missTheFirstBlock(t, false)
+	require.ErrorIs(t, late.stopped(), ErrBehind)
+	start(late) // as its node does
 	late.await("it has the blocks", func() bool { return late.height() >= late.chain.First+2 })
 }
 
-func TestCometBFTStillNeedsReplayDecision(t *testing.T) {
+func TestCometBFTStillNeedsStartFromFirstBlock(t *testing.T) {
 	late := missTheFirstBlock(t, true)
 	time.Sleep(3 * checkEvery)
-	require.Less(t, late.height(), late.chain.First, "CometBFT now ingests that block itself: delete replayDecision, and this test")
+	require.Less(t, late.height(), late.chain.First, "CometBFT now ingests that block itself: delete startFromFirstBlock, and this test")
 }

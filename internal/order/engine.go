@@ -85,6 +85,7 @@ type run struct {
 	movedOn  tally
 	proved   int64 // the highest height that a peer proved decided when the node joined
 
+	firstBlock     atomic.Pointer[decision] // see startFromFirstBlock
 	delivered      atomic.Int64
 	blockDecided   signal
 	blockDelivered signal
@@ -112,7 +113,7 @@ func (e *Engine) Run(ctx context.Context, after uint64, deliver func(Block) erro
 	}
 	fail(err)
 	r.workers.Wait()
-	return context.Cause(ctx)
+	return cmp.Or(r.saveFirstBlock(), context.Cause(ctx))
 }
 
 // listen answers peers from the moment that the disk is read: after a restart of all nodes, each

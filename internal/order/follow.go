@@ -59,8 +59,8 @@ func (v *voter) ingest(ctx context.Context, blocks [][]byte) error {
 		if err := d.verify(v.genesis); err != nil {
 			return err
 		}
-		if d.block.Height == v.genesis.InitialHeight && !v.stock {
-			replayDecision(v.consensus, d)
+		if d.block.Height == v.genesis.InitialHeight && d.block.Height > 1 && !v.stock {
+			v.startFromFirstBlock(d)
 			return nil
 		}
 		candidate, err := consensus.NewIngestCandidate(d.block, d.parts, d.commit, nil, state.State.ValidateBlock)
