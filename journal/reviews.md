@@ -235,3 +235,12 @@ Commit `0bdeeed`. Two findings of class A, the first in our own fix.
 |---|---|---|
 | A | Nodes pruned their windows on the height of a certificate that only liars kept. An honest node that had been away could then never rejoin. | [A certificate counts once it is stored](halts.md#ordering-ahead-of-certificates). |
 | A | Liars had one voter empty their lanes, and it then refused honest proposals as unfair. Fairness was waived after a lap of rounds, but the liars' empty blocks always came first. | The voter remembers what came down a lane. And for the whole family, heights that fail count towards the waiver too. |
+
+### Third pass
+
+One finding of class A, again in our own fix, and one of class D. No fourth pass has been made, so the rule for when to stop is not yet met.
+
+| Class | Finding | Fix |
+|---|---|---|
+| A | One liar had a node count the votes for a chain's first block and then leave that round. Replaying the votes then moved nothing, for good. | The node [saves the block and starts its engine again](halts.md#ordering-ahead-of-certificates). |
+| D | Liars filled the disks through a recovery's own chain, which is never pruned: 982 MiB in 10 s. | That chain stops once it has picked. It then took 35 MiB. |

@@ -112,7 +112,16 @@ These are the first seeds that found each planted bug, at ff55670, or at bcc8421
 | Any bundle that the proposer holds is proposed | 136 | `halt` |
 | A handover is made only from a node's own tally of votes | **not in 250** | |
 
-That last one took 19 to 99 seeds before, and once escaped 400. The four other patches have not been run since the twins went.
+That last one took 19 to 99 seeds before, and once escaped 400. Later, the late order to recover was found by seed 55, and news from the first 2f peers by seed 110.
+**Three planted bugs now escape the simulation,** so for these it is not shown to be as strict as it was. Each fails an ordinary test, which we saw by planting it.
+
+| Bug | Escaped | Fails |
+|---|---|---|
+| A handover is made only from a node's own tally | 336 seeds and more | `TestAHandoverFinishesWhenOnlyLiarsHoldItsCertificateAndHonestNodesRestart` |
+| No fetching across a stretch with no certificate | 300; it took 194 before | two tests of `internal/catchup` |
+| CometBFT runs without the workaround for the halt that the simulation found | about 880 | `TestALockKeepsUpWithTheVotes` |
+
+The first patch had also stopped being a halt. A node that waits at the bound on ordering takes up a certificate from the news, and that healed it within a minute. The patch now cuts that path too.
 
 **The first limit on memory measured the simulation.** It saw 190 MB a node. Our own edit to Go's contexts kept every child, and so every link. The next alarm was the record of
 files that had been removed. The limits on bytes of disk and on goroutines have no planted bug; they were seen to fail only when lowered.
@@ -132,3 +141,18 @@ files that had been removed. The limits on bytes of disk and on goroutines have 
 
 That last seed, 703144 at 84d5379, passed on the machine where we looked for its cause, in all of 22 runs. We do not know what differed. Skipping a few of the runtime's random numbers
 keeps a seed's faults and changes its timing, and that found it. At bcc8421, 60 seeds each gave the same log twice, at a load of about 100 on 32 cores.
+
+### Ten thousand seeds
+
+Some 6,000 seeds from 300,001 ran at `e204aeb`, and six failed. After the first fix below, 10,005 from 400,001 ran, and two failed. Each took about 4 s of CPU on 8-core virtual machines.
+
+| Seeds | What went wrong | Now |
+|---|---|---|
+| 305841, 305915 | A power cut lost a certificate that was only in memory, after the window had been pruned by it. A lagging node could get those blocks from nowhere. | It is made durable first. |
+| 305602 | A node on an old disk, whose peers had all restarted, signed against its former self at a height long decided. | It signs nothing below a height that is proved decided. |
+| 308186, 403884 | A new node was killed while making its record of votes, found it readable, and lost it to a later power cut. | The record is synced again. |
+| 401567 | The wait for silent liars doubled at each stretch of the archive with no certificate. | Each long reply halves it. |
+| 305925 | The simulation counted the unread bytes of its own closed connections as the nodes' memory. | It frees them. |
+| 307274 | With 1.2 s a trip, a recovery and two handovers did not fit in the time allowed. Each was making progress. | **Not mended.** |
+
+Each of the others passes with its fix, on the commit on which it failed. Ordering changed again after the long run, by those fixes and by [the third review's](reviews.md#third-pass), so it is due once more.
