@@ -17,18 +17,18 @@ We judged each design by searching all of Chromium's files for the key, after a 
 | The same, with each version of that record in a database of its own, which is deleted | It was still there ten seconds later, and went only when the wallet next opened. |
 | The same, deleting twice | Gone at once in six runs of six. But with six test processes on four cores, it stayed in 3 runs of 32. |
 | The same, then deleting a new empty database four times in 20 s | Under that load, it stayed in 1 run of 72. |
-| **The same, then deleting an empty database that was made just before it** | Under that load, gone in 58 runs of 58. |
+| The same, then deleting an empty database that was made just before it | Under that load, gone in 58 runs of 58. Later it stayed in three runs of about 200. |
+| **A database for each version, and the record padded to 80 KB, so that it gets a file of its own** | Gone in 52 runs of 52, and never in a shared file. |
 
 The fourth was committed first, since its test looked only after the wallet had been opened again, and then the fifth, since it was tried only with cores to spare.
 Chromium keeps all of an origin's databases in one LevelDB, in order of creation, and compacts a database's range when it is deleted. Our reading is that the first deletion can
 flush the value and its tombstone into one file, which is rewritten only by a later compaction whose range lies within it. A new database lies beyond that file, and an older one inside.
-No browser promises any of this. A test held it in three browsers, until on a busy machine Chromium once kept the key for the whole minute. We could not
-make that happen again in 144 runs, with and without a reader holding the database open, so we do not know the cause.
+That reading was incomplete: on a busy machine the key still stayed now and then. For a few commits the tests then asked only that no database has the key (7f117ab).
+That hid the defect, and when the strict check was put back it failed on its first run.
 
-**This defect is open.** The lock's screen and the documents say that a deleted key may linger. For a few commits the tests asked only that no database has the key (7f117ab).
-That hid the defect, so they search the browser's files again, and on a busy machine one of them may rarely fail. Such a failure is real. Keeping the key in a file
-of its own (a blob, or the origin's file system) would make deleting it certain. We did not build that: we could not test that such a file survives a power cut, and losing it would lose every unconfirmed payment.
-A sure way is to set the lock before the key is first written, or to enrol a new device when locking. Neither is built.
+So the key now stays out of the LevelDB. Chromium writes any value over 64 KiB to a file of its own, and deletes that file with its database. A trace of system calls shows
+that it syncs the file before it commits; we did not cut real power. The test also fails if the key is ever in a shared file, which needs no luck. Firefox and WebKit have a file for each database.
+No browser promises any of this, so the lock's screen still warns that a copy may be left.
 
 The same finding applied to the recovery key, which a wallet holds while it joins. It was overwritten and so stayed in the files, where the staff at a receive-only till
 could have found it. It now lives beside the keyring, and is purged in the same way.

@@ -112,8 +112,11 @@ func TestEachBrowserPurgesTheKeyAndOpensWithThePassphrase(t *testing.T) {
 			phone.Await("the account", `async () => (await import("/wallet/state.js")).state.funds`)
 			key := []byte(phone.Await("the key", recordsKey))
 			require.NotEmpty(t, phone.FilesWith(key))
+			for _, file := range phone.FilesWith(key) {
+				require.NotContains(t, file, ".leveldb", "a file that databases share may keep the key after it is deleted")
+			}
 			phone.Await("the lock", call, "setLock", secret)
-			require.Eventually(t, func() bool { return len(phone.FilesWith(key)) == 0 }, time.Minute, 100*time.Millisecond)
+			require.EventuallyWithT(t, func(c *assert.CollectT) { assert.Empty(c, phone.FilesWith(key)) }, time.Minute, 100*time.Millisecond)
 			phone.Kill()
 
 			phone.Open(c.Origin)

@@ -59,9 +59,6 @@ func (v *Vault) write(version int, ring keyring) error {
 	if err := v.erase(version); err != nil { // an earlier try may have left one
 		return err
 	}
-	if _, err := v.config.Database(-version); err != nil { // see erase
-		return err
-	}
 	database, err := v.config.Database(version)
 	if err != nil {
 		return err
@@ -69,22 +66,16 @@ func (v *Vault) write(version int, ring keyring) error {
 	return shelf.New[keyring](database.List("keyring")).Set(func(r *keyring) { *r = ring })
 }
 
-// erase deletes a version, and then the empty database that was made just before it. Chromium keeps all databases in one
-// set of files, and only the second deletion makes it rewrite the file that held the first; see journal/keys.md.
+// erase deletes a version's database, and with it the file that held the keyring; see journal/keys.md.
 func (v *Vault) erase(version int) error {
 	if version == 0 {
 		return nil
 	}
-	for _, number := range []int{version, -version} {
-		database, err := v.config.Database(number)
-		if err == nil {
-			err = database.Erase()
-		}
-		if err != nil {
-			return err
-		}
+	database, err := v.config.Database(version)
+	if err != nil {
+		return err
 	}
-	return nil
+	return database.Erase()
 }
 
 // Purged returns a storage of one record, whose database is deleted when it is replaced.

@@ -23,6 +23,18 @@ const committed = (transaction) =>
 const utf8 = (text) => new TextEncoder().encode(text);
 const nonceBytes = 12;
 
+/**
+ * Returns the same bytes as a view of a large buffer, all of which is stored. Chromium keeps small values in files that all
+ * databases share, where a deleted one can linger. One that is over 64 KiB when compressed gets a file of its own, which is deleted with it.
+ */
+function inOwnFile(record) {
+  const padding = 40_000; // about as much as one call can fill
+  const buffer = new Uint8Array(record.length + 2 * padding);
+  buffer.set(record);
+  for (let at = record.length; at < buffer.length; at += padding) crypto.getRandomValues(buffer.subarray(at, at + padding));
+  return buffer.subarray(0, record.length);
+}
+
 /** Turns a passphrase into 32 bytes, slowly. */
 export async function stretch(passphrase, salt, iterations) {
   const key = await crypto.subtle.importKey("raw", utf8(passphrase.normalize("NFKC")), "PBKDF2", false, ["deriveBits"]);
@@ -94,6 +106,7 @@ class List {
     const head = { first, next: next + 1 };
     this.#head = undefined; // after a failure of any kind, the next lock reads the list afresh
     if (this.#key) record = await this.#encrypt(record, next);
+    else if (this.#name === "keyring") record = inOwnFile(record);
     // Without "strict", the browser reports success while the write is still in memory.
     const transaction = this.#database.transaction(stores, "readwrite", { durability: "strict" });
     try {
