@@ -60,6 +60,17 @@ Pacing stops a collapse, but it adds no capacity. With everyone at once, the nod
   In pages, the p99 of the ordinary burst fell from 422 to 329 ms.
 - **The lab ran out first** when 200,000 devices came at once: ten 8-core machines were full, and up to 8 s late. A device that holds 500 receipts costs it about 8 ms.
 
+## Runs that lost
+
+Single runs, on seven 8-core machines in three sites.
+
+| | |
+|---|---|
+| All at once, with every device reading at once, and news too | The last refill took 59 s. Two minutes after the start 4% of the receipts were unsettled, which broke `receipts_settle`. |
+| The same once devices that queued left their reads | 27 s, and all settled after 112 s. Spreading their return wider made that 103 s. |
+| A tenth of the burst, if bundles were still [proposed on trust](halts.md) | p99 was 314 ms, against 329. The simpler rule stays. |
+| 50,000 devices at once on 2-core nodes, with Linux's usual listen queue of 4,096 | 2,264 a second, against 2,644 with 65,535. Four times that crowd was not tried with the short queue. |
+
 ## What a review found
 
 Someone who had written none of this attacked it as a stranger and as one member, and proved one defect of the worst class and four lesser ones. None gave a wrong answer.

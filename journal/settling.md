@@ -74,7 +74,7 @@ signature, so it cannot be trimmed. That is 0.1 hand-ins a device, and not worth
 The cap settles everything within two minutes of the rush's end. A first wait of 27 to 45 s doubled the load on small nodes within a minute. One that grew as fast as the rush lasted
 sent the last of a sudden crowd away for too long, and broke `receipts_settle`.
 
-This replaced a **forecast** by the node (last at 84d5379), which needed fewer visits. But 113 queries from one member could poison it and send every payee away for six minutes, and it had
+This replaced a **forecast** by the node (last at 84d5379), which needed two visits in a ten-minute burst where this needs six. But 113 queries from one member could poison it and send every payee away for six minutes, and it had
 been mended three times. The rest of this section describes it.
 
 A node notes which payers it has been asked about in vain, and divides those still missing by the rate at which such payers have come. So nothing
