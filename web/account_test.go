@@ -145,6 +145,10 @@ func TestATillForStaffIsNeverGivenCredit(t *testing.T) {
 	if account := c.Account(till.key.Account); !account.Devices[0].ReceiveOnly || account.Escrow != 0 {
 		t.Errorf("the account is %+v", account)
 	}
+
+	c.Order(protocol.Action{Kind: protocol.ReportLost, Account: till.key.Account, Device: c.Account(till.key.Account).Devices[0].Device})
+	till.reopen()
+	till.See("Show my request", "This device was reported lost")
 }
 
 func TestAMemberPausesReportsALossAndRetiresTheDevice(t *testing.T) {

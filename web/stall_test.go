@@ -55,6 +55,7 @@ func TestAStallWarnsOfALostDeviceAndHoldsPayersToItsTerms(t *testing.T) {
 	ada.Press("Settings", "Your terms")
 	ada.Type("The most", "10")
 	ada.Type("Days", "3")
+	ada.See("only on this device")
 	ada.Inspect("terms")
 	ada.Press("Save")
 	ada.Eval(`async () => { await (await import("/wallet/sync.js")).sync() }`)

@@ -29,6 +29,7 @@ const refusals = {
 
   wrongWords: ["bad_recovery_key"],
   oldPaper: ["invitation_void", "not_allowed"],
+  wrongSheet: ["wrong_sheet"],
   fiveDevices: ["too_many_devices"],
   stillArriving: ["receipts_waiting"],
   wrongSecret: ["wrong_secret", "secrets_differ"],

@@ -145,6 +145,7 @@ export default {
 
   gap: {
     fetching: (amount) => `This device has ${amount}. Looking for the rest in your account…`,
+    asking: "Checking with the cooperative…",
     elsewhere: "The rest of your credit",
     payPart: "Pay a part now",
     payAll: "Try to pay it all",
@@ -163,6 +164,7 @@ export default {
     title: "Your terms",
     what: "What you take before it is confirmed",
     why: "Until a payment is confirmed, someone who has tampered with their phone could cheat you. Your requests can set limits. For a payment beyond them, you both need signal.",
+    onlyHere: "These terms hold only on this device. Set them on each of your tills.",
     noSignal: "This is more than your terms take unconfirmed, and you have no signal to see it confirmed. Find signal before they pay.",
     most: "The most that you take unconfirmed",
     mostHint: "For one payment. Leave it empty for no limit.",
@@ -194,6 +196,7 @@ export default {
     today: "Today",
     sales: (count) => plural(count, { 0: "No sales", one: "One sale", other: "# sales" }),
     refunded: "Refunded",
+    payersDate: "A sale is listed under the date on the payer's phone. If one is missing here, look in your history.",
     unchecked: "Not checked, and not counted",
     rest: "The rest are in your history",
     earlier: "The day before",
@@ -264,8 +267,8 @@ export default {
     away: (date) => `Without signal too long, since ${date}`,
     waysBack: {
       returns: "That device may have made payments that nobody has heard of yet. If it turns up, open the wallet on it with signal, and what it did not spend comes back.",
-      later: (amount, date) => `If not, from ${date} the cooperative's reserve can lend you up to ${amount} in its place, when you need it for a payment.`,
-      now: (amount) => `If not, the cooperative's reserve can now lend you up to ${amount} in its place, when you need it for a payment.`,
+      later: (amount, date) => `If not, from ${date} the cooperative's reserve can lend you up to ${amount} in its place. It does so by itself when you run short of credit, and you then owe it.`,
+      now: (amount) => `If not, the cooperative's reserve can now lend you up to ${amount} in its place. It does so by itself when you run short of credit, and you then owe it.`,
       rest: (amount) => `The reserve cannot lend you the remaining ${amount}. It stays tied up until the device turns up, unless the stewards allow more.`,
     },
     link: "How it comes back",
@@ -329,13 +332,16 @@ export default {
     locked: "Your wallet is locked",
     unlock: "Unlock",
     forgot: "Use my recovery sheet",
+    noSheet: "No sheet either? Then this wallet cannot be unlocked, but your account is not lost. Ask a steward to invite you again, and open that invitation on another device or in another browser. Your present devices are then reported lost, and the credit on them is tied up.",
   },
 
   newSheet: {
     title: "New recovery sheet",
     when: "If you have lost yours",
     ask: "Ask a steward to invite you again, and scan that invitation here.",
-    what: "This invitation gives you a new recovery sheet. This device, and your account, stay as they are.",
+    joined: "You have joined already. If this is the invitation that you joined with, there is nothing more to do.",
+    what: "If you have lost your recovery sheet, a new invitation gives you another. This device, and your account, stay as they are.",
+    spent: "That invitation has expired, has been used, or is for another account. You need a new one only if you have lost your recovery sheet.",
     others: (names) => `These will be reported lost, and you can add them again with the new sheet: ${names}.`,
   },
 
@@ -393,6 +399,7 @@ export default {
     // Paying
     needsSignal: (has, missing) => `This device has ${has}, and needs signal to get the other ${missing}. Find signal, or pay a part now.`,
     onOtherDevice: (has, device) => `This device can pay only ${has}, because your credit is also on ${device}. Pay from there, or pay a part from each.`,
+    onNoOneDevice: (has) => `This device can pay only ${has}, and none of your others has the whole amount on it. Pay a part from each.`,
     overLimit: (most) => `Your limit lets you pay only ${most} just now. Pay a part, or ask a steward to raise it.`,
     theirTerms: "Nothing was paid. They take this payment only once it is confirmed. Find signal, and try again.",
     badAmount: "That is not an amount. Write it like 12.50.",
@@ -419,6 +426,7 @@ export default {
     // Joining, and the lock
     wrongWords: "A word is wrong, or that is the wrong code. Compare it with your sheet or invitation, letter by letter.",
     oldPaper: "That invitation or sheet has expired, has been used or replaced, or is for another account. Ask a steward for a new one.",
+    wrongSheet: "That is an invitation, or a sheet that has been replaced or is for another account. It cannot unlock this wallet.",
     fiveDevices: "Your account already has five devices. Tick one that this device replaces.",
     stillArriving: "Some payments to you are not confirmed yet. Try again in a while.",
     wrongSecret: "That does not match. Try again.",

@@ -144,6 +144,7 @@ export default {
 
   gap: {
     fetching: (amount) => `Este dispositivo tiene ${amount}. Buscando el resto en tu cuenta…`,
+    asking: "Consultando a la cooperativa…",
     elsewhere: "El resto de tu crédito",
     payPart: "Pagar una parte ahora",
     payAll: "Intentar pagarlo todo",
@@ -162,6 +163,7 @@ export default {
     title: "Tus condiciones",
     what: "Lo que aceptas antes de que se confirme",
     why: "Hasta que se confirma un pago, alguien que haya manipulado su teléfono podría engañarte. Tus códigos de cobro pueden poner límites. Para un pago que los supere, los dos necesitan señal.",
+    onlyHere: "Estas condiciones solo valen en este dispositivo. Ponlas en cada una de tus cajas.",
     noSignal: "Es más de lo que tus condiciones aceptan sin confirmar, y no tienes señal para verlo confirmado. Busca señal antes de que paguen.",
     most: "Lo máximo que aceptas sin confirmar",
     mostHint: "Por cada pago. Déjalo vacío para no poner límite.",
@@ -193,6 +195,7 @@ export default {
     today: "Hoy",
     sales: (count) => plural(count, { 0: "Ninguna venta", one: "Una venta", other: "# ventas" }),
     refunded: "Devuelto",
+    payersDate: "Cada venta aparece con la fecha del teléfono de quien paga. Si aquí falta alguna, búscala en tu historial.",
     unchecked: "Sin comprobar, y sin sumar",
     rest: "El resto está en tu historial",
     earlier: "El día anterior",
@@ -263,8 +266,8 @@ export default {
     away: (date) => `Demasiado tiempo sin señal, desde el ${date}`,
     waysBack: {
       returns: "Puede que ese dispositivo hiciera pagos que nadie conoce todavía. Si aparece, abre en él la cartera con señal, y volverá lo que no haya gastado.",
-      later: (amount, date) => `Si no, desde el ${date} la reserva de la cooperativa puede prestarte hasta ${amount} en su lugar, cuando lo necesites para un pago.`,
-      now: (amount) => `Si no, la reserva de la cooperativa ya puede prestarte hasta ${amount} en su lugar, cuando lo necesites para un pago.`,
+      later: (amount, date) => `Si no, desde el ${date} la reserva de la cooperativa puede prestarte hasta ${amount} en su lugar. Lo hace por sí sola cuando te queda poco crédito, y entonces se lo debes.`,
+      now: (amount) => `Si no, la reserva de la cooperativa ya puede prestarte hasta ${amount} en su lugar. Lo hace por sí sola cuando te queda poco crédito, y entonces se lo debes.`,
       rest: (amount) => `La reserva no puede prestarte los ${amount} restantes. Siguen retenidos hasta que aparezca el dispositivo, salvo que los gestores permitan más.`,
     },
     link: "Cómo recuperarlo",
@@ -328,13 +331,16 @@ export default {
     locked: "Tu cartera está bloqueada",
     unlock: "Desbloquear",
     forgot: "Usar mi hoja de recuperación",
+    noSheet: "¿Tampoco tienes la hoja? Entonces esta cartera no se puede desbloquear, pero no pierdes tu cuenta. Pide a un gestor que te invite de nuevo, y abre esa invitación en otro dispositivo o en otro navegador. Tus dispositivos actuales se darán por perdidos, y su crédito quedará retenido.",
   },
 
   newSheet: {
     title: "Hoja de recuperación nueva",
     when: "Si has perdido la tuya",
     ask: "Pide a un gestor que te invite otra vez, y escanea aquí esa invitación.",
-    what: "Esta invitación te da una hoja de recuperación nueva. Este dispositivo y tu cuenta siguen igual.",
+    what: "Si has perdido tu hoja de recuperación, una invitación nueva te da otra. Este dispositivo y tu cuenta siguen igual.",
+    joined: "Ya te has unido. Si esta es la invitación con la que te uniste, no hay nada más que hacer.",
+    spent: "Esa invitación ha caducado, ya se ha usado o es de otra cuenta. Solo necesitas una nueva si has perdido tu hoja de recuperación.",
     others: (names) => `Estos se darán por perdidos, y puedes volver a añadirlos con la hoja nueva: ${names}.`,
   },
 
@@ -391,6 +397,7 @@ export default {
     // Paying
     needsSignal: (has, missing) => `Este dispositivo tiene ${has}, y necesita señal para conseguir los otros ${missing}. Busca señal, o paga una parte ahora.`,
     onOtherDevice: (has, device) => `Este dispositivo solo puede pagar ${has}, porque tu crédito está también en ${device}. Paga desde allí, o paga una parte desde cada uno.`,
+    onNoOneDevice: (has) => `Este dispositivo solo puede pagar ${has}, y ninguno de los otros tiene el importe entero. Paga una parte desde cada uno.`,
     overLimit: (most) => `Ahora mismo tu límite solo te deja pagar ${most}. Paga una parte, o pide a un gestor que lo suba.`,
     theirTerms: "No se ha pagado nada. Solo aceptan este pago una vez confirmado. Busca señal y vuelve a intentarlo.",
     badAmount: "Eso no es un importe. Escríbelo así: 12,50.",
@@ -417,6 +424,7 @@ export default {
     // Joining, and the lock
     wrongWords: "Hay una palabra mal, o no es el código correcto. Compáralo con tu hoja o tu invitación, letra a letra.",
     oldPaper: "Esa invitación o esa hoja ha caducado, ya se usó, se sustituyó o es de otra cuenta. Pide una nueva a un gestor.",
+    wrongSheet: "Eso es una invitación, o una hoja que se ha sustituido o es de otra cuenta. No puede desbloquear esta cartera.",
     fiveDevices: "Tu cuenta ya tiene cinco dispositivos. Marca uno al que sustituya este.",
     stillArriving: "Algunos pagos que has recibido aún no están confirmados. Inténtalo dentro de un rato.",
     wrongSecret: "No coincide. Inténtalo otra vez.",

@@ -50,7 +50,13 @@ function syncButton() {
 function purse() {
   const line = (label, amount, sign) => amount > 0 && h("div.spread", {}, h("dt", {}, label), h("dd.figure", {}, money(amount, sign)));
   const { others, free, held } = elsewhere();
-  const lines = [line(t.home.arriving, state.arriving, "+"), line(t.funds.shares.others, others), line(t.funds.shares.free, free), line(t.funds.shares.held, held)];
+  const lines = [
+    line(t.funds.advanced, state.funds?.advanced),
+    line(t.home.arriving, state.arriving, "+"),
+    line(t.funds.shares.others, others),
+    line(t.funds.shares.free, free),
+    line(t.funds.shares.held, held),
+  ];
   return h("section.purse", {},
     h("h2", {}, t.home.balance),
     h("p.figure", {}, h("span", { id: "balance" }, state.funds ? money(state.balance) : "…"), h("small", {}, t.unit)),

@@ -5,6 +5,7 @@ import { field, link, notice, section } from "../../common/widgets.js";
 import { t } from "../language.js";
 import { brand, form, verdict } from "../parts.js";
 import { askPasskey, makePasskey, mayHavePasskeys } from "../passkey.js";
+import { problemOf } from "../problems.js";
 import { scanner } from "../scanner.js";
 import { go } from "../shell.js";
 import { change, state } from "../state.js";
@@ -45,10 +46,10 @@ export function locked() {
 
 export function forgotLock(_, signal) {
   const use = async (sheet) => {
-    await unlock({ sheet });
+    await unlock({ sheet }).catch((error) => Promise.reject(problemOf(error.code) === "oldPaper" ? { code: "wrong_sheet" } : error));
     go("lock");
   };
-  return { title: t.lock.forgot, back: "home", body: scanner({ prompt: t.join.restore.prompt, use, signal }) };
+  return { title: t.lock.forgot, back: "home", body: [scanner({ prompt: t.join.restore.prompt, use, signal }), h("p.small", {}, t.lock.noSheet)] };
 }
 
 export function lock() {

@@ -105,7 +105,8 @@ function confirm(draft, signal) {
 function payButton(draft, label = t.pay.confirm(money(draft.amount)), style) {
   const progress = h("div", { role: "status" });
   const submit = async () => {
-    const slow = setTimeout(() => fill(progress, notice("info", t.gap.fetching(money(state.remaining)))), 500);
+    const waiting = draft.amount <= state.remaining ? t.gap.asking : t.gap.fetching(money(state.remaining));
+    const slow = setTimeout(() => fill(progress, notice("info", waiting)), 500);
     try {
       go(`payment/${await change("pay", draft)}`);
       syncSoon();
@@ -131,7 +132,9 @@ function whyNot(draft, { expired, signal, fits, missing, free, others }) {
   const cap = state.funds?.devices.find((d) => d.device === state.device)?.cap;
   if (cap < draft.amount) return t.problems.overLimit(money(Math.max(fits, cap)));
   if (free >= missing) return t.problems.needsSignal(money(fits), money(missing));
-  return others.length > 0 ? t.problems.onOtherDevice(money(signal ? fits + free : fits), deviceName(others[0])) : t.problems.overLimit(money(fits + free));
+  if (others.length === 0) return t.problems.overLimit(money(fits + free));
+  const here = money(signal ? fits + free : fits);
+  return others[0].escrow >= draft.amount ? t.problems.onOtherDevice(here, deviceName(others[0])) : t.problems.onNoOneDevice(here);
 }
 
 /** Why it does not fit, where the rest is, and paying a part. */

@@ -2,10 +2,11 @@
 
 import { call } from "../../common/core.js";
 import { h } from "../../common/dom.js";
-import { notice } from "../../common/widgets.js";
+import { link, notice } from "../../common/widgets.js";
 import { money } from "../format.js";
 import { t } from "../language.js";
 import { badNews, brand, codeCard, deviceName, form, verdict } from "../parts.js";
+import { explain, problemOf } from "../problems.js";
 import { scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
 import { change, startOver, state } from "../state.js";
@@ -47,7 +48,18 @@ export function newSheet(key, signal) {
     go("home");
   }
   const others = (state.funds?.devices ?? []).filter((d) => !d.lost && d.device !== state.device).map(deviceName);
-  return { ...page, body: [h("p", {}, t.newSheet.what), others.length > 0 && notice("warn", t.newSheet.others(others.join(", "))), form({ label: t.next, submit })] };
+  // The usual advice, to ask for a new invitation, would cost the member their other devices.
+  const whyNot = (code) => (problemOf(code) === "oldPaper" ? t.newSheet.spent : explain(code));
+  return {
+    ...page,
+    body: [
+      h("p", {}, t.newSheet.joined),
+      link("home", ".primary", t.sheet.finish),
+      h("p", {}, t.newSheet.what),
+      others.length > 0 && notice("warn", t.newSheet.others(others.join(", "))),
+      form({ label: t.next, style: "", submit, explain: whyNot }),
+    ],
+  };
 }
 
 export function pause(_, signal) {

@@ -2,7 +2,7 @@
 
 import { call } from "../../common/core.js";
 import { fill, h } from "../../common/dom.js";
-import { field } from "../../common/widgets.js";
+import { field, notice } from "../../common/widgets.js";
 import { typed } from "../format.js";
 import { t } from "../language.js";
 import { amountField, form } from "../parts.js";
@@ -22,5 +22,5 @@ export function terms() {
   ];
   const place = h("div");
   call("terms").then((present) => fill(place, form({ fields: fields(present), label: t.save, submit })));
-  return { title: t.terms.title, back: "settings", body: [h("p", {}, t.terms.why), place] };
+  return { title: t.terms.title, back: "settings", body: [h("p", {}, t.terms.why), notice("info", t.terms.onlyHere), place] };
 }

@@ -8,6 +8,7 @@ import { readyToChime } from "../chime.js";
 import { day, decimalMark, midnight, money, time } from "../format.js";
 import { t } from "../language.js";
 import { amountField, codeCard, failure, form, paymentRow } from "../parts.js";
+import { explain } from "../problems.js";
 import { present } from "../shell.js";
 import { change, state } from "../state.js";
 import { showRequest } from "./receive.js";
@@ -29,7 +30,12 @@ export function getPaid() {
     title: t.till.title,
     back: "home",
     aside: today(),
-    body: [sale, h("div.pair", {}, link("scanReceipt", ".plain", icon("scan"), t.till.scanOnly), link("standing", ".plain", icon("print"), t.till.standing))],
+    watch: () => state.stopped,
+    body: [
+      state.stopped && notice("warn", explain(state.stopped)), // a staff till opens here, and may never show the first screen
+      sale,
+      h("div.pair", {}, link("scanReceipt", ".plain", icon("scan"), t.till.scanOnly), link("standing", ".plain", icon("print"), t.till.standing)),
+    ],
   };
 }
 
@@ -89,7 +95,7 @@ export function takings(argument) {
     back: "getPaid",
     lists: `takings/${daysAgo}`,
     watch: () => [state.payments, state.historyLacks],
-    body: [state.historyLacks && notice("info", t.history.lacks), place, days],
+    body: [state.historyLacks && notice("info", t.history.lacks), place, days, h("p.small.soft", {}, t.takings.payersDate)],
   };
 }
 
