@@ -73,3 +73,33 @@ honest member was misled or blocked, and some smaller points.
 
 Two of these came from giving many refusals one message: `not_allowed` had causes that the message did not name. We removed the causes, and kept the one message.
 Still as it was: a receipt that is scanned twice is refused without its name and amount. The reviewer did not reach passkeys, installing, expiry or Firefox.
+
+## The second member's review
+Another reviewer used the wallet at bb149ea. It found no broken promise, and nine ways in which an honest member was misled or blocked.
+Only screens and words were changed. The tests assert the notices about terms and a lost till, and nothing about the other changes.
+
+| Found | Now |
+|---|---|
+| Opening a used invitation again offered a new sheet, and then said to ask for a new invitation, which reports the other devices lost | **partly mended**: the screen leads with "You have joined already" and a way home, and the refusal no longer gives that advice |
+| An advance came on a routine sync, and looked like the member's own money | the first screen shows what is owed to the reserve, and the wallet says that it lends by itself |
+| An owner's terms did not reach the staff till | the screen says to set them on each till |
+| A payer's wrong date dropped a sale from the day's takings | **not mended**; the takings say whose date counts |
+| A member with neither passkey nor sheet was told to ask for one invitation after another | **partly mended**: the screen says to accept it on another device or browser |
+| A staff till that was reported lost said nothing on its pad | the pad says so |
+| "Pay from there" named a device with too little, and a payment that fitted was "looking for the rest" | each has its own words |
+| A right-to-left name scrambled the date on the till's verdict | the name is isolated there |
+| An amount broke across lines beside a long label | it moves whole to the next line |
+
+### Still open
+Paths are under `web/static/wallet`, unless they are given in full.
+
+- **A used invitation, or another account's, still gets the offer of a new sheet.** Join by a link, and open it again. `newSheet` in `screens/safety.js` learns that
+  the key is no good only on *Continue*. The wallet could keep the public key of the invitation that it accepted, compare that and the account first, and go home.
+- **Takings go by the payer's date.** Of four confirmed sales worth 12.00, two came from phones with wrong dates, and Today showed "2 sales, 6.00". One was 20 days ahead, where
+  the takings cannot be opened, and neither side was warned of the fast clock. `Takings` in `web/internal/wallet/search.go` filters on `Payment.Time`; it needs the time when the till or the ledger took the payment.
+- **A wallet that cannot be unlocked cannot be started afresh in the same browser.** `forgotLock` in `screens/lock.js` offers no erasing. That would lose payments that only this device knows of, so it needs a warning.
+- **"Your main device has most of your credit" (`main.what` in each language) can be false.** Adding four idle devices cut the main phone from 153.00 to 41.39, with 124.26 on no device.
+  Either the words or the shares in `internal/ledger/policy.go` must change.
+- Names are isolated only on the verdict. Sentences that hold a name, such as `news.refused`, have not been tried with one that runs the other way.
+
+The reviewer did not reach real installing, Safari, a slow processor, the console or a barred device.
