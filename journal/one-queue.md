@@ -87,4 +87,13 @@ A second reviewer found another of the worst class. Over HTTP/2, a stranger who 
 The wallet's first, empty call then kept its connection busy, and its cold refill took 1,352 ms. It now asks the browser only to connect, and takes 1,036.
 The same reviewer filled all the places for replays with one stall's old receipts, so half are now kept for retried syncs. A lying node, which has seen every device's last sync, could still fill those; a device's next sync is a new one, and gets in.
 
+A third reviewer found the same fault in the kernel's memory. A stranger who sent many requests on each of 1,000 connections, and read no reply, left 3,852 MiB unsent in the node's sockets.
+The door now gives every connection the limit on unsent bytes that peers' links had, and the same attack leaves 35 MiB. The speeds were measured before this change, and no reviewer has seen it.
+Two slowdowns from that pass are **still open**. Each took trade on 2-core nodes from about 175 syncs a second to 16, and gave no wrong answer.
+
+- Handshakes at the peer port are not paced, and a stranger may offer a P-521 certificate, which is slow to check. That takes 8 Mbit/s. Refusing other keys than Ed25519 before the check should mend it; the advised firewall does too.
+- Status calls on open connections pass by the queue, and each reply is ten times its request. That took 45 Mbit/s. Closing a connection after a few requests that prove no key should mend it.
+
+Two reviewers also noted that a query dated in the future is answered. Only the key's holder can sign one, but a device with a fast clock makes queries that last that much longer.
+
 [Performance](../docs/performance.md) has the results.

@@ -111,6 +111,7 @@ func (d *Door) Admit(raw net.Conn) *Conn {
 		raw.Close()
 		return nil
 	}
+	LimitUnsent(raw)
 	c, closing := d.enter(raw)
 	if closing != nil {
 		closing.Conn.Close()

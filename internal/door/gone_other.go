@@ -5,3 +5,6 @@ package door
 import "net"
 
 func gone(net.Conn) bool { return false }
+
+// LimitUnsent does nothing here.
+func LimitUnsent(net.Conn) {}

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"ferrowmere.coop/tallyline/internal/door"
 )
 
 // A frame is its kind (1 byte) and a number (4). Only a piece has bytes after that.
@@ -33,7 +35,7 @@ type mark struct {
 
 // carry moves messages over conn until the link ends.
 func (l *Link) carry(conn *tls.Conn) {
-	limitUnsent(socket(conn))
+	door.LimitUnsent(socket(conn))
 	w := &writer{Link: l, out: bufio.NewWriterSize(conn, 16<<10)}
 	go func() { l.end(l.read(bufio.NewReader(conn))) }()
 	go w.run()
