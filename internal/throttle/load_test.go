@@ -13,9 +13,7 @@ import (
 // and that takes a while over each however few there are.
 func TestACrowdKeepsANodeOfAnySizeBusyAndItsRequestsPrompt(t *testing.T) {
 	const roundTrip, consensus = 50 * time.Millisecond, 130 * time.Millisecond
-	for _, perSecond := range []int{70, 500, 3000} {
-		// A little over the aim, and twice the time that the least room takes to empty.
-		longest := aim*115/100 + 2*leastRoom*time.Second/time.Duration(perSecond)
+	for perSecond, longest := range map[int]time.Duration{70: 2100 * time.Millisecond, 500: 1100 * time.Millisecond, 3000: 950 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			var load Load
 			var mu sync.Mutex
