@@ -27,7 +27,7 @@ That reading was incomplete: on a busy machine the key still stayed now and then
 That hid the defect, and when the strict check was put back it failed on its first run.
 
 So the key now stays out of the LevelDB. Chromium writes any value over 64 KiB to a file of its own, and deletes that file with its database. A trace of system calls shows
-that it syncs the file before it commits; we did not cut real power. The test also fails if the key is ever in a shared file, which needs no luck. Firefox and WebKit have a file for each database.
+that it syncs the file before it commits, but not its new folders. That is left to the file system's journal, as for any large record. **We have not cut real power,** and should: losing this file loses every unconfirmed payment. The test also fails if the key is ever in a shared file, which needs no luck. Firefox and WebKit have a file for each database.
 No browser promises any of this, so the lock's screen still warns that a copy may be left.
 
 The same finding applied to the recovery key, which a wallet holds while it joins. It was overwritten and so stayed in the files, where the staff at a receive-only till
