@@ -117,7 +117,7 @@ That last one took 19 to 99 seeds before, and once escaped 400. Later, the late 
 
 | Bug | Escaped | Fails |
 |---|---|---|
-| A handover is made only from a node's own tally | 336 seeds and more | `TestAHandoverFinishesWhenOnlyLiarsHoldItsCertificateAndHonestNodesRestart` |
+| A handover is made only from a node's own tally | 600 seeds | `TestAHandoverFinishesWhenOnlyLiarsHoldItsCertificateAndHonestNodesRestart` |
 | No fetching across a stretch with no certificate | 300; it took 194 before | two tests of `internal/catchup` |
 | CometBFT runs without the workaround for the halt that the simulation found | about 880 | `TestALockKeepsUpWithTheVotes` |
 
