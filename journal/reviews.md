@@ -238,9 +238,21 @@ Commit `0bdeeed`. Two findings of class A, the first in our own fix.
 
 ### Third pass
 
-One finding of class A, again in our own fix, and one of class D. No fourth pass has been made, so the rule for when to stop is not yet met.
+One finding of class A, again in our own fix, and one of class D.
 
 | Class | Finding | Fix |
 |---|---|---|
 | A | One liar had a node count the votes for a chain's first block and then leave that round. Replaying the votes then moved nothing, for good. | The node [saves the block and starts its engine again](halts.md#ordering-ahead-of-certificates). |
 | D | Liars filled the disks through a recovery's own chain, which is never pruned: 982 MiB in 10 s. | That chain stops once it has picked. It then took 35 MiB. |
+
+### Fourth pass
+
+Commit `1c12c30`. One finding of class A, one of class D and one minor. No pass has yet come back without a class A.
+
+| Class | Finding | Fix |
+|---|---|---|
+| A | While ordering waited for certificates, each link that a liar opened and closed stayed in memory: 1.2 MB a second. | New links wait until the engine is free. |
+| D | Halving the wait for peers after each long reply kept a node from ever crossing a stretch that only slow peers held. | It halves once the whole stretch is crossed. |
+| minor | A liar can pad its votes, and so hold about 200 MB of each node's memory. | **Open.** It is bounded by the window. |
+
+Neither fix has a test in the repository yet. Both were checked with the reviewer's.

@@ -155,4 +155,13 @@ Some 6,000 seeds from 300,001 ran at `e204aeb`, and six failed. After the first 
 | 305925 | The simulation counted the unread bytes of its own closed connections as the nodes' memory. | It frees them. |
 | 307274 | With 1.2 s a trip, a recovery and two handovers did not fit in the time allowed. Each was making progress. | **Not mended.** |
 
-Each of the others passes with its fix, on the commit on which it failed. Ordering changed again after the long run, by those fixes and by [the third review's](reviews.md#third-pass), so it is due once more.
+Each of the others passes with its fix, on the commit on which it failed.
+
+At `1c12c30`, with those fixes and [the third review's](reviews.md#third-pass), about 13,600 seeds from 600,001 ran. None broke a rule of safety. Three failed as `halt`, all slow ones, and **they are not mended**:
+
+| Seeds | What went wrong |
+|---|---|
+| 600735, 602175 | With 2 Mbit/s uplinks, a second a trip and two flooding liars, a node that had been away stayed 64 blocks behind. Certificates kept coming, but too late for any device that was waiting. |
+| 607174 | Three epochs ended, and the next had confirmed nothing when the time ran out, as in 307274. |
+
+The [fourth review's](reviews.md#fourth-pass) two fixes came after that run.
