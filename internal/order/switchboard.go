@@ -44,15 +44,14 @@ const (
 type switchboard struct {
 	p2p.Switcher // the rest is for finding peers, which the charter names
 
-	mesh        *peer.Mesh
-	topic       peer.Topic
-	reactor     *consensus.Reactor
-	screen      *screen
-	clock       *clock
-	observe     func(from peer.ID, message proto.Message)
-	allowances  map[peer.ID]*rate.Limiter
-	chatter     signal
-	awaitEngine func()
+	mesh       *peer.Mesh
+	topic      peer.Topic
+	reactor    *consensus.Reactor
+	screen     *screen
+	clock      *clock
+	observe    func(from peer.ID, message proto.Message)
+	allowances map[peer.ID]*rate.Limiter
+	chatter    signal
 
 	mu       sync.Mutex
 	sessions map[peer.ID]*session
@@ -122,11 +121,6 @@ func (b *switchboard) serve(ctx context.Context, link *peer.Link) {
 		return
 	}
 	if _, err := link.Receive(ctx); err != nil {
-		return
-	}
-	// The goroutines that CometBFT keeps for a session cannot end while it waits for the node. Until it is
-	// free, a new link waits here, where the mesh counts it, or a liar could leave any number behind.
-	if b.awaitEngine(); link.Err() != nil {
 		return
 	}
 	s := &session{link: link, allowance: newGossipAllowance()}

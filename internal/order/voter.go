@@ -89,7 +89,6 @@ func newVoter(ctx context.Context, r *run, signer *signer) *voter {
 	v.reactor = consensus.NewReactor(v.consensus, false)
 	v.reactor.SetLogger(logger)
 	v.switchboard = newSwitchboard(r.Mesh, peer.Topic("order/"+current.ChainID), r.peers(), v.reactor, &screen{genesis: r.genesis, misled: r.Misled}, v.clock, v.observe)
-	v.switchboard.awaitEngine = func() { v.consensus.GetLastHeight() } // It takes the lock.
 	return v
 }
 
