@@ -251,8 +251,10 @@ Commit `1c12c30`. One finding of class A, one of class D and one minor. No pass 
 
 | Class | Finding | Fix |
 |---|---|---|
-| A | While ordering waited for certificates, each link that a liar opened and closed stayed in memory: 1.2 MB a second. | New links wait until the engine is free. |
-| D | Halving the wait for peers after each long reply kept a node from ever crossing a stretch that only slow peers held. | It halves once the whole stretch is crossed. |
+| A | While ordering waited for certificates, each link that a liar opened and closed stayed in memory: 1.2 MB a second. | **Open.** In ea2f19d, new links wait until the engine is free. |
+| D | Halving the wait for peers after each long reply kept a node from ever crossing a stretch that only slow peers held. | **Open.** In b8ba5c9, it halves once the whole stretch is crossed. |
 | minor | A liar can pad its votes, and so hold about 200 MB of each node's memory. | **Open.** It is bounded by the window. |
 
-Neither fix has a test in the repository yet. Both were checked with the reviewer's.
+Both fixes passed the reviewer's tests, which are not in the repository. **They were taken back:** with them the tests of recovery in `internal/node` hung in two runs of four,
+once in `TestNothingFromALostEpochCountsOnceTheLossIsAccepted`, and the cause is not known. To meet the first defect, stop one node of four, have a liar vote for blocks
+but sign no outcome, and let it open about 20 links a second, each claiming to be two heights behind.

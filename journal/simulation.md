@@ -164,4 +164,4 @@ At `1c12c30`, with those fixes and [the third review's](reviews.md#third-pass), 
 | 600735, 602175 | With 2 Mbit/s uplinks, a second a trip and two flooding liars, a node that had been away stayed 64 blocks behind. Certificates kept coming, but too late for any device that was waiting. |
 | 607174 | Three epochs ended, and the next had confirmed nothing when the time ran out, as in 307274. |
 
-The [fourth review's](reviews.md#fourth-pass) two fixes came after that run.
+The [fourth review's](reviews.md#fourth-pass) defects are still open, so another long run is due after their fixes.
