@@ -258,3 +258,13 @@ Commit `1c12c30`. One finding of class A, one of class D and one minor. No pass 
 Both fixes passed the reviewer's tests, which are not in the repository. **They were taken back:** with them the tests of recovery in `internal/node` hung in two runs of four,
 once in `TestNothingFromALostEpochCountsOnceTheLossIsAccepted`, and the cause is not known. To meet the first defect, stop one node of four, have a liar vote for blocks
 but sign no outcome, and let it open about 20 links a second, each claiming to be two heights behind.
+
+## An outsider's record under faults
+
+Someone who read the documents and no code wrote 25 checks, each seen to catch a doctored record. Seven real nodes served about 150 devices through 14 faults:
+kills of up to all seven, pauses, partitions, and old or empty disks, while a proxy dropped, replayed and forged messages.
+
+- Four runs up to `204defd` had 89,877 spends, and the five promises held. They found that a failed `surrender --json` printed a result in place of its error, which is mended.
+- A fifth run, at `7c00cf8`, had 15,211 spends. 24 checks held, and **one failed**: the ledger had two devices that the checker did not know. The record shows why.
+  `device add` had timed out six times in 48 s of outages, the checker gave up, and the order was confirmed afterwards. Both folders hold the enrolled keys, and neither device had a grant or a spend.
+  So we judge the check wrong, and not the system. Nobody else has checked that judgement, and the run was not repeated.
