@@ -31,7 +31,7 @@ Counted from the code, a block now takes five flushes on a node that does not pr
 
 ## The price
 
-CometBFT has no switch for its log, so `turnOffWAL` sets one unexported field by reflection. The lock and the round are exported fields,
+CometBFT has no switch for its log, so `replaceWAL` sets one unexported field by reflection. The lock and the round are exported fields,
 which we set before it starts. A test of each fails if an upgrade changes them.
 
 ## Traps

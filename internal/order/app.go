@@ -142,8 +142,6 @@ func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (
 	}
 	a.pacer.decided(req.Height, round)
 	a.adjustRoom(req.Height - a.delivered.Load())
-	for req.Height-a.delivered.Load() > maxUndelivered && a.blockDelivered.wait(a.ctx) {
-	}
 	return &abci.ResponseFinalizeBlock{TxResults: noResults(len(req.Txs))}, nil
 }
 

@@ -45,6 +45,7 @@ type node struct {
 	lies      bool
 	stock     bool
 	intercept func(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration)
+	taking    func(context.Context, Block) // if set, comes before each block is archived
 
 	archived, epoch uint64 // under committee.mu
 	engine          *Engine
@@ -172,6 +173,9 @@ func start(nodes ...*node) {
 		go func() {
 			defer close(finished)
 			done <- engine.Run(ctx, n.height(), func(block Block) error {
+				if n.taking != nil {
+					n.taking(ctx, block)
+				}
 				n.record(block)
 				engine.Release(block.Height)
 				return nil

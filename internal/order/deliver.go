@@ -10,6 +10,14 @@ import (
 // maxUndelivered is how many decided blocks may wait for the node before the engine stops voting.
 const maxUndelivered = 4
 
+// awaitNode waits while too many decided blocks are undelivered. Liars can make that last for as long as an honest
+// node is down, so the caller must not hold CometBFT's lock: the goroutines of closed sessions would pile up on it.
+func (r *run) awaitNode(ctx context.Context) {
+	for r.decided()-r.delivered.Load() > maxUndelivered && r.blockDelivered.wait(ctx) {
+	}
+	r.blockDelivered.raise() // CometBFT and a follower may both be waiting.
+}
+
 // deliverAll passes blocks from the window to the node, and prunes behind it.
 func (r *run) deliverAll(ctx context.Context, deliver func(Block) error) error {
 	for ctx.Err() == nil {

@@ -49,6 +49,7 @@ func (v *voter) ingest(ctx context.Context, blocks [][]byte) error {
 	v.ingesting.Lock()
 	defer v.ingesting.Unlock()
 	for _, data := range blocks {
+		v.awaitNode(ctx)
 		d, err := decodeDecision(data)
 		if err != nil || ctx.Err() != nil {
 			return err

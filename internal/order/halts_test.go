@@ -2,9 +2,14 @@ package order
 
 import (
 	"context"
+	"runtime"
+	"slices"
 	"testing"
 	"time"
+	"weak"
 
+	"github.com/cometbft/cometbft/consensus"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/peer"
@@ -50,4 +55,60 @@ func TestAnEngineRefusesTheFolderOfAnotherChainWithItsNumber(t *testing.T) {
 	c.nodes[0].setArchive(0)
 	start(c.nodes[0])
 	require.ErrorContains(t, c.nodes[0].stopped(), "another history")
+}
+
+// holdAfter starts a node that takes no block above a height until release is called, as when it waits for certificates.
+func (n *node) holdAfter(height uint64) (release func()) {
+	released := make(chan struct{})
+	n.taking = func(ctx context.Context, block Block) {
+		if block.Height > height {
+			closed(ctx, released)
+		}
+	}
+	start(n)
+	return func() { close(released) }
+}
+
+func TestAnEngineThatWaitsForItsNodeGoesNoFurtherUntilTheNodeDoes(t *testing.T) {
+	c := newCommittee(t, 4)
+	held, others := c.nodes[0], c.nodes[1:]
+	release := held.holdAfter(2)
+	start(others...)
+	const furthest = 2 + maxUndelivered + 1
+	orderMany(3*furthest, others...)
+	c.await("the engine waits", func() bool { return held.engine.Status().Height >= furthest })
+	time.Sleep(checkEvery) // Its followers have then been offered the rest, too.
+	require.EqualValues(t, furthest, held.engine.Status().Height)
+	require.False(t, held.votedAt(furthest+1))
+	release()
+	stop(others[0])
+	order(held, others[1], others[2])
+}
+
+// CometBFT keeps goroutines for each session. One takes CometBFT's lock if the peer says that it is far behind.
+func TestClosedSessionsAreFreedWhileTheEngineWaitsForItsNode(t *testing.T) {
+	c := newCommittee(t, 7)
+	held, others, liar := c.nodes[0], c.nodes[1:6], c.nodes[6]
+	held.holdAfter(2)
+	start(others...)
+	orderMany(3+maxUndelivered, others...)
+	c.await("the engine waits", func() bool { return held.engine.Status().Height > 2+maxUndelivered })
+
+	var sessions []weak.Pointer[session]
+	for range 5 {
+		link := liar.config.Mesh.Dial(held.id(), peer.Topic("order/"+c.chain.name()))
+		link.Send([]byte{})
+		link.Send(encodeList(encodeEnvelope(consensus.StateChannel, &cmtcons.NewRoundStep{Height: 2, Step: 1})))
+		board := held.engine.voter.Load().switchboard
+		c.await("a session begins", func() bool { s := board.session(liar.id()); return s != nil && s.height.Load() == 2 })
+		sessions = append(sessions, weak.Make(board.session(liar.id())))
+		time.Sleep(100 * time.Millisecond) // for CometBFT's next poll
+		link.Close()
+		c.await("the session ends", func() bool { return board.session(liar.id()) == nil })
+	}
+	c.await("the sessions are freed", func() bool {
+		time.Sleep(200 * time.Millisecond)
+		runtime.GC()
+		return !slices.ContainsFunc(sessions, func(s weak.Pointer[session]) bool { return s.Value() != nil })
+	})
 }

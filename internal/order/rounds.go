@@ -154,15 +154,23 @@ func (r *rounds) relock(s roundState) bool {
 	return err == nil || s.LockedRound < 0
 }
 
-// turnOffWAL gives CometBFT a write-ahead log that keeps nothing. It has no option for that.
-func turnOffWAL(cs *consensus.State) {
+// replaceWAL gives CometBFT another write-ahead log. It has no option for that.
+func replaceWAL(cs *consensus.State, wal consensus.WAL) {
 	field := reflect.ValueOf(cs).Elem().FieldByName("wal")
-	reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Set(reflect.ValueOf(noWAL{}))
+	reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Set(reflect.ValueOf(wal))
 }
 
-type noWAL struct{}
+// noWAL keeps nothing. CometBFT writes each peer's message and each timeout to it before taking its lock
+// to act on them, which makes this the one place where the engine can be paused with that lock free.
+type noWAL struct{ beforeInput func() }
 
-func (noWAL) Write(consensus.WALMessage) error     { return nil }
+func (w noWAL) Write(entry consensus.WALMessage) error {
+	if _, locked := entry.(types.EventDataRoundState); !locked { // That one records a step, and is no input.
+		w.beforeInput()
+	}
+	return nil
+}
+
 func (noWAL) WriteSync(consensus.WALMessage) error { return nil }
 func (noWAL) FlushAndSync() error                  { return nil }
 func (noWAL) Start() error                         { return nil }

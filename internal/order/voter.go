@@ -85,6 +85,7 @@ func newVoter(ctx context.Context, r *run, signer *signer) *voter {
 	v.consensus = consensus.NewState(v.pacer.timing, current, executor, blocks, r.pool, conflicts{r.genesis, r.Equivocated})
 	v.consensus.SetLogger(logger)
 	v.consensus.SetPrivValidator(datingSigner{signer, v})
+	replaceWAL(v.consensus, noWAL{beforeInput: func() { v.awaitNode(ctx) }})
 	v.resume(signer)
 	v.reactor = consensus.NewReactor(v.consensus, false)
 	v.reactor.SetLogger(logger)
@@ -94,7 +95,6 @@ func newVoter(ctx context.Context, r *run, signer *signer) *voter {
 
 // resume takes up the height in flight where the node left it, and has its state saved from now on.
 func (v *voter) resume(signer *signer) {
-	turnOffWAL(v.consensus)
 	rounds := &rounds{consensus: v.consensus, window: v.window}
 	own := func(height int64) *types.Vote {
 		return signer.repeatLast(v.genesis.ChainID, v.genesis.Validators, height)
