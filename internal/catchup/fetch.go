@@ -50,6 +50,8 @@ func (p *Peers) Fetch(ctx context.Context, news News, from Point, deliver func(*
 			deliver(span)
 		} else if err := p.fetchBackwards(ctx, news.Roster, from, span.Certificate, deliver); err != nil {
 			return err
+		} else if p.givenUp.Load() > 0 {
+			p.givenUp.Add(-1)
 		}
 		from = pointOf(news.Roster.Ledger, span.Certificate)
 		if from.Height >= news.Height() {

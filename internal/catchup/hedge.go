@@ -25,7 +25,7 @@ const (
 	fetchTimeout = 2 * time.Minute
 	// patience is how long f silent peers are waited for once the others have answered.
 	// It doubles each time that it runs out: the one honest peer that can answer may be slow.
-	// It halves with each long reply, or silent liars would cost twice as much at every stretch with no certificate.
+	// It halves once a stretch with no certificate is crossed, or silent liars would cost twice as much at each.
 	patience = time.Second
 )
 
@@ -91,9 +91,6 @@ func hedged[T any](ctx context.Context, p *Peers, committee *protocol.Committee,
 			race.best = a
 			break
 		}
-	}
-	if race.best.bytes >= spanBytes/4 && p.givenUp.Load() > 0 {
-		p.givenUp.Add(-1)
 	}
 	if race.best.err == nil {
 		for _, id := range race.offChain {

@@ -194,3 +194,20 @@ func TestAReplyIsNotHedgedWhileItFlows(t *testing.T) {
 		}
 	})
 }
+
+// Such a stretch takes two replies. If the first shortened the wait, the second would be given up, and the first with it.
+func TestAStretchThatOnlySlowPeersHoldIsCrossed(t *testing.T) {
+	members, ctx := link(t, coop.Roster, func(from int, topic peer.Topic, message []byte) ([]byte, time.Duration) {
+		if from == 1 && topic == TopicRun {
+			return message, 3 * patience
+		}
+		return message, 0
+	})
+	const blocks = spanBytes>>20 + 2
+	c := archive(t, members[1:2], blocks, slices.Repeat([][]byte{make([]byte, protocol.MaxCommandBytes)}, 1<<20/protocol.MaxCommandBytes)...)
+	peers, fetched := NewPeers(members[0].mesh, func(peer.ID) {}), 0
+	for fetched < blocks {
+		require.NoError(t, ctx.Err(), "%d blocks were fetched", fetched)
+		_ = peers.Fetch(ctx, News{Roster: coop.Roster, Certificate: c.certificate(blocks)}, Point{0, coop.Ledger}, func(s *Span) { fetched += len(s.Blocks) })
+	}
+}
