@@ -251,13 +251,19 @@ Commit `1c12c30`. One finding of class A, one of class D and one minor. No pass 
 
 | Class | Finding | Fix |
 |---|---|---|
-| A | While ordering waited for certificates, each link that a liar opened and closed stayed in memory: 1.2 MB a second. | **Open.** In ea2f19d, new links wait until the engine is free. |
-| D | Halving the wait for peers after each long reply kept a node from ever crossing a stretch that only slow peers held. | **Open.** In b8ba5c9, it halves once the whole stretch is crossed. |
+| A | While ordering waited for certificates, each link that a liar opened and closed stayed in memory: 1.2 MB a second. | The engine waited inside `FinalizeBlock`, holding CometBFT's lock, on which the links' goroutines piled up. It now waits between two inputs, with the lock free. |
+| D | Halving the wait for peers after each long reply kept a node from ever crossing a stretch that only slow peers held. | It halves once the whole stretch is crossed. |
 | minor | A liar can pad its votes, and so hold about 200 MB of each node's memory. | **Open.** It is bounded by the window. |
 
-Both fixes passed the reviewer's tests, which are not in the repository. **They were taken back:** with them the tests of recovery in `internal/node` hung in two runs of four,
-once in `TestNothingFromALostEpochCountsOnceTheLossIsAccepted`, and the cause is not known. To meet the first defect, stop one node of four, have a liar vote for blocks
-but sign no outcome, and let it open about 20 links a second, each claiming to be two heights behind.
+The first fix for the class A (ea2f19d) kept the wait under the lock, and held new links back until it was over. That treated one symptom, and left a waiting node
+unable to start a session. Two other ways to wait were rejected on paper: a signer that skips votes is never asked for them again, and voting against
+every block would run up rounds and timeouts for as long as the wait lasted.
+
+**A hang that was the test's.** Both fixes were taken back for a while, because the tests of recovery hung in two runs of four. We guessed at a deadlock, and 74 runs on starved
+cores showed nothing. The nodes' folders from one hung run did: the committee was healthy, and `TestNothingFromALostEpochCountsOnceTheLossIsAccepted` was waiting for a verdict on a liar that had not lied.
+The liar had restarted in 30 ms, within its peers' 100 ms pause between two calls for news. They noticed no restart, and asked for news only 32 blocks on, which an idle committee takes 16 minutes to make.
+So it needed a *quick* machine. With that pause stretched to a second, the test hung in three runs of three without the first fix. Its liar now answers every call at once, and it passes three of three.
+The other hung test's name was not recorded.
 
 ## An outsider's record under faults
 

@@ -56,6 +56,7 @@ func runNode(dir, quirk string) error {
 	case "hoards certificates":
 		hoardCertificates(&config)
 	case "tells its cue as news":
+		config.Parts.EagerNews = func() bool { return true } // A peer that missed its restart would not ask until more blocks came.
 		config.Parts.Intercept = func(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
 			if topic == catchup.TopicNews && len(message) > 16 && message[0] == 0 && cue(dir) != "" {
 				return append([]byte{0}, cue(dir)...), 0
