@@ -78,14 +78,19 @@ STORIES ?= 20000
 stories:
 	$(GO) test ./internal/story -count=1 -timeout 0 -args -first $(FIRST) -seeds $(STORIES)
 
-## lint: check formatting and go.mod, then run vet and staticcheck
-lint:
+## lint: check formatting and go.mod, run vet and staticcheck, and check the types of the JavaScript, which needs npm
+lint: web/node_modules/.package-lock.json
 	@unformatted=$$("$$($(GO) env GOROOT)/bin/gofmt" -l .) && test -z "$$unformatted" || \
 		{ echo "run gofmt -w on: $$unformatted"; exit 1; }
 	$(GO) mod tidy -diff
 	$(GO) vet ./...
 	GOOS=js GOARCH=wasm $(GO) vet ./web/cmd/... ./web/internal/bridge
 	$(GO) run honnef.co/go/tools/cmd/staticcheck@v0.8.2 ./...
+	cd web && node_modules/.bin/tsc
+
+# TypeScript for lint, and axe for the browser tests.
+web/node_modules/.package-lock.json: web/package-lock.json
+	cd web && npm ci --ignore-scripts --no-audit --no-fund
 
 ## clean: remove what was built, and the demo committee's data
 clean:

@@ -42,12 +42,12 @@ export async function readPicture(file) {
 
 /** Asks the browser's own detector first. Some have none, and some have one that fails or never finds anything. */
 function reader() {
-  const detector = Promise.resolve().then(() => new BarcodeDetector({ formats: ["qr_code"] })).catch(() => {});
+  const detector = Promise.resolve().then(() => new BarcodeDetector({ formats: ["qr_code"] })).catch(() => undefined);
   const pen = new OffscreenCanvas(1, 1).getContext("2d", { willReadFrequently: true });
   return async (source, shortSide) => {
     const [code] = (await (await detector)?.detect(source).catch(() => {})) ?? [];
     if (code?.rawValue) return call("addFrame", { frame: code.rawValue });
-    const { width, grey } = (await brightness(source).catch(() => {})) ?? redrawn(pen, source, shortSide);
+    const { width, grey } = (await brightness(source).catch(() => undefined)) ?? redrawn(pen, source, shortSide);
     return call("findCode", { width }, grey);
   };
 }

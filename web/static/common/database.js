@@ -16,7 +16,7 @@ const result = (request) =>
 
 const committed = (transaction) =>
   new Promise((resolve, reject) => {
-    transaction.oncomplete = () => resolve();
+    transaction.oncomplete = resolve;
     transaction.onabort = () => reject(transaction.error ?? new Error("the write was aborted"));
   });
 

@@ -6,7 +6,7 @@ export function formats(language) {
   const [plain, signed] = [twoPlaces("negative"), twoPlaces("always")];
   return {
     /** Formats minor units from their digits, so that no amount is ever rounded. With "+", one above zero has its sign too. */
-    money: (minor, sign) => (sign === "+" ? signed : plain).format(`${minor}e-2`).replace("-", "−"),
+    money: (minor, sign) => (sign === "+" ? signed : plain).format(/** @type {`${number}`} */ (`${minor}e-2`)).replace("-", "−"),
     count: new Intl.NumberFormat(locale, { maximumFractionDigits: 1 }).format,
     percent: new Intl.NumberFormat(locale, { style: "percent" }).format,
     dates: (options) => new Intl.DateTimeFormat(locale, options).format,

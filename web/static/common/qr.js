@@ -6,7 +6,7 @@ import { h } from "./dom.js";
 const margin = 4; // squares of white that scanners need around a code
 
 /** The frames stop when `signal` aborts. A `still` code is one symbol however dense, for paper. */
-export async function qrCode(text, { label, signal, still }) {
+export async function qrCode(text, { label, signal = undefined, still = false }) {
   const symbol = (frame) => call("drawCode", { text, frame, still });
   const first = await symbol(0);
   const canvas = h("canvas", { role: "img", "aria-label": label, "data-frames": first.needed });

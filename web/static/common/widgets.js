@@ -20,13 +20,17 @@ export const section = (title, ...body) => h("section.stack.tight", {}, h("h2", 
 export const facts = (...pairs) =>
   h("dl.card.facts", {}, pairs.filter(Boolean).map(([label, value]) => h("div", {}, h("dt", {}, label), h("dd", {}, value))));
 
-/** One line of a list. With an address it is a link. */
+/**
+ * One line of a list. With an address it is a link.
+ * @param {{address?: string, badge: unknown, title: unknown, detail?: unknown, end?: unknown}} parts
+ */
 export function row({ address, badge, title, detail, end }) {
   const text = h("span.row-text", {}, h("strong", {}, title), detail && h("span.small.soft", {}, detail));
   const ending = end ? h("span.row-end", {}, end) : address && icon("next");
   return h(address ? "a.row" : "div.row", { href: address && `#${address}` }, h("span.badge", { "aria-hidden": "true" }, badge), text, ending);
 }
 
+/** @type {(name: string | number, label: unknown, options?: {tag?: string, hint?: string, [attribute: string]: unknown}) => HTMLElement} */
 export function field(name, label, { tag = "input", hint, ...props } = {}) {
   const id = `field-${++lastField}`;
   return h("div.field", {},

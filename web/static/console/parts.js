@@ -19,7 +19,7 @@ export const tiles = (...items) =>
     h("div.card.tile", {}, h("dt", {}, label), h("dd.figure", {}, figure), remark && h("dd.small.soft", {}, remark))));
 
 /** A column is [heading, cell(item), style]. */
-export function table(columns, items, rowStyle = () => "") {
+export function table(columns, items, rowStyle = (_item) => "") {
   const heading = ([text, , style = ""]) => (text ? h(`th${style}`, { scope: "col" }, text) : h("td"));
   const row = (item) => h(`tr${rowStyle(item)}`, {}, columns.map(([, cell, style = ""]) => h(`td${style}`, {}, cell(item))));
   return h("div.card.sheet", {}, h("table", {}, h("thead", {}, h("tr", {}, columns.map(heading))), h("tbody", {}, items.map(row))));

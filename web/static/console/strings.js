@@ -5,7 +5,7 @@ export const language = "en";
 
 const plural = (count, one, many = `${one}s`) => `${count} ${String(count) === "1" ? one : many}`;
 
-export const t = {
+const words = {
   appName: "Tallyline",
   windowTitle: (screen) => `${screen} · Tallyline stewards`,
   loading: "Asking the committee…",
@@ -251,3 +251,6 @@ export const t = {
     stopped: () => "The console's program did not start, or has stopped. Reload the page.",
   },
 };
+
+/** @type {Words<typeof words>} */
+export const t = words;

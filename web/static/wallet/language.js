@@ -18,6 +18,7 @@ function filledIn(words, fallback) {
   return Object.fromEntries(Object.entries(fallback).map(([key, value]) => [key, filledIn(words?.[key], value)]));
 }
 
+/** @type {Words<typeof english>} */
 export const t = language === "en" ? english : filledIn((await import(`./languages/${language}.js`)).default, english);
 
 Object.assign(document.documentElement, { lang: language, dir: t.direction });

@@ -14,6 +14,7 @@ export const mayHavePasskeys = async () =>
 
 /** Makes a passkey, and then uses it just as unlocking will, so that no lock is set which cannot be opened. */
 export async function makePasskey(name) {
+  /** @type {PublicKeyCredentialCreationOptions} */
   const publicKey = {
     challenge,
     extensions,
@@ -22,14 +23,15 @@ export async function makePasskey(name) {
     pubKeyCredParams: [-7, -257].map((alg) => ({ type: "public-key", alg })),
     authenticatorSelection: { authenticatorAttachment: "platform", residentKey: "preferred", userVerification: "required" },
   };
-  const { rawId } = await navigator.credentials.create({ publicKey }).catch(refuse);
+  const { rawId } = /** @type {PublicKeyCredential} */ (await navigator.credentials.create({ publicKey }).catch(refuse));
   return askPasskey(toText(rawId));
 }
 
 /** Resolves to a vault.Secret. */
 export async function askPasskey(passkey) {
+  /** @type {PublicKeyCredentialRequestOptions} */
   const publicKey = { challenge, extensions, userVerification: "required", allowCredentials: [{ type: "public-key", id: toBytes(passkey) }] };
-  const credential = await navigator.credentials.get({ publicKey }).catch(refuse);
+  const credential = /** @type {PublicKeyCredential} */ (await navigator.credentials.get({ publicKey }).catch(refuse));
   const secret = credential.getClientExtensionResults().prf?.results?.first;
   return secret ? { passkey, prf: toText(secret) } : refuse();
 }

@@ -15,7 +15,7 @@ import { t } from "./language.js";
 
 const app = document.getElementById("app");
 const announcer = document.body.appendChild(h("p.unseen", { role: "status" }));
-const focusable = () => [...app.querySelectorAll("h1, a, button, input, textarea")];
+const focusable = () => /** @type {HTMLElement[]} */ ([...app.querySelectorAll("h1, a, button, input, textarea")]);
 
 let shown;
 
@@ -25,7 +25,9 @@ export function present(screen, argument) {
   if (shown.lists) lastList = shown.lists;
   announce("");
   scrollTo(0, 0);
-  (app.querySelector("[autofocus]") ?? app.querySelector("h1")).focus({ preventScroll: true });
+  /** @type {HTMLElement} */
+  const first = app.querySelector("[autofocus]") ?? app.querySelector("h1");
+  first.focus({ preventScroll: true });
 }
 
 export function redrawIfChanged() {

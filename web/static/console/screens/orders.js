@@ -59,9 +59,9 @@ async function namesOf(actions) {
   return Object.fromEntries(pages.flatMap(({ accounts }) => accounts).map(({ account, name }) => [account, name]));
 }
 
-export const order = (id, signal) => ({ title: words.title, tab: "orders", body: body(id, signal) });
+export const order = (id) => ({ title: words.title, tab: "orders", body: body(id) });
 
-async function body(id, signal) {
+async function body(id) {
   const paper = (await call("papers")).find((candidate) => candidate.id === id);
   if (!paper) throw { code: "no_order" };
   const names = await namesOf(paper.actions);
@@ -73,7 +73,7 @@ async function body(id, signal) {
     subject && h("p", {}, accountLink(subject, words.seeAccount)),
   );
   return h("div.columns", {},
-    h("div.stack", {}, summary, paper.done && paper.invites && (await invitation(paper, signal)), details(paper.actions)),
+    h("div.stack", {}, summary, paper.done && paper.invites && (await invitation(paper)), details(paper.actions)),
     h("div.stack", {}, signatures(paper), discard(paper)),
   );
 }
@@ -127,7 +127,7 @@ function discard({ id, invites, done, signedByMe }) {
   );
 }
 
-async function invitation({ id, key }, signal) {
+async function invitation({ id, key }) {
   if (!key) {
     const save = async () => download("invitations.csv", "text/csv", await call("invitations", { id, link: invitationLink }));
     return h("section.card.stack", {}, h("p", {}, words.invitationsAbout), h("div.buttons", {}, action(words.invitations, save, ".primary")));

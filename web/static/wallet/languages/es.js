@@ -4,6 +4,7 @@ import { plurals } from "../../common/locale.js";
 
 const plural = plurals("es");
 
+/** @satisfies {Words<typeof import("./en.js").default>} */
 export default {
   direction: "ltr",
   appName: "Tallyline",

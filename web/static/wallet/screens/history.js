@@ -17,16 +17,23 @@ let searched = ""; // kept while a payment is looked at
 
 export function history(_, signal) {
   const results = h("div.stack");
-  let [limit, asked, shown] = [pageRows, 0];
+  let [limit, asked, shown] = [pageRows, 0, ""];
   async function search() {
     const number = ++asked;
     const found = await call("search", { text: searched, limit }).catch((error) => ({ error }));
     const facts = JSON.stringify([found, state.historyLacks]);
     if (number < asked || facts === shown) return;
     shown = facts;
-    fill(results, found.error ? failure(found.error) : rows(found, () => search((limit *= 2))));
+    fill(results, found.error ? failure(found.error) : rows(found, showMore));
   }
-  const oninput = ({ target }) => search(([searched, limit] = [target.value, pageRows]));
+  function showMore() {
+    limit *= 2;
+    return search();
+  }
+  function oninput({ target }) {
+    [searched, limit] = [target.value, pageRows];
+    search();
+  }
   const submit = async () => download(`tallyline-${state.account}.csv`, "text/csv", `\ufeff${await call("export")}`); // the mark tells a spreadsheet that it is UTF-8
   search();
   onChange(search, signal);

@@ -24,7 +24,8 @@ addEventListener("appinstalled", () => update({ installable: false }));
 
 /** Fills the bar that index.html shows until the first screen is ready. */
 export function showDownload() {
-  const [bar, caption] = [".splash progress", ".splash p"].map((selector) => document.querySelector(selector));
+  const splash = document.querySelector(".splash");
+  const [bar, caption] = [splash.querySelector("progress"), splash.querySelector("p")];
   onDownload((bytes) => {
     bar.value = bytes;
     caption.textContent = t.install.downloading(percent(bytes / bar.max));

@@ -16,6 +16,7 @@ import { sync, syncSoon } from "../sync.js";
 import { installFirst } from "./install.js";
 
 const maxDevices = 5;
+/** @type {[RegExp, string][]} */
 const deviceKinds = [[/iPhone/, "iPhone"], [/iPad/, "iPad"], [/Android.*Mobile/, "phone"], [/Android/, "tablet"], [/Windows|Mac|Linux|CrOS/, "computer"]];
 
 export function welcome() {

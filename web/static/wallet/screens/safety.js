@@ -23,13 +23,13 @@ async function order(method, args, next = "settings") {
 }
 
 /** Asks for the recovery sheet. The key is used for this one order, and not kept. */
-function withSheet({ title, method, args, next }, signal) {
+function withSheet({ title, method, args = {}, next = undefined }, signal) {
   const use = (key) => order(method, { ...args, key }, next);
   return { title, back: "settings", body: scanner({ prompt: t.join.restore.prompt, use, signal }) };
 }
 
 export function addDevice(_, signal) {
-  const address = new URL("./#restore", location).href;
+  const address = new URL("./#restore", location.href).href;
   return {
     title: t.addDevice.title,
     back: "settings",
