@@ -6,6 +6,9 @@ DIR       ?= playground
 PORT      ?= 7400
 CORES     ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
+# CometBFT links gRPC, whose tracing page stops the linker from dropping unused methods. Without it the node is 20 MB smaller.
+TAGS = -tags grpcnotrace
+
 .PHONY: help wasm build dist run test sim stories model bench fuzz mutate lint clean
 
 .DEFAULT_GOAL := build
@@ -20,12 +23,12 @@ wasm:
 
 ## build: put tallyline, tallyline-node and tallyline-lab in bin/
 build: wasm
-	CGO_ENABLED=0 $(GO) build -o bin/ ./cmd/...
+	CGO_ENABLED=0 $(GO) build $(TAGS) -o bin/ ./cmd/...
 
 ## dist: static Linux binaries for amd64 and arm64, with their checksums, in dist/
 dist: wasm
 	for arch in amd64 arm64; do \
-		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch $(GO) build -trimpath -o dist/linux-$$arch/ ./cmd/tallyline ./cmd/tallyline-node || exit; \
+		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch $(GO) build $(TAGS) -trimpath -ldflags='-s -w' -o dist/linux-$$arch/ ./cmd/tallyline ./cmd/tallyline-node || exit; \
 	done
 	cd dist && sha256sum linux-*/* > SHA256SUMS
 

@@ -60,7 +60,7 @@ func linked(t *testing.T, program string, platforms []string) map[string][]strin
 	modules := map[string][]string{}
 	for _, platform := range platforms {
 		system, processor, _ := strings.Cut(platform, "/")
-		list := exec.Command("go", "list", "-deps", "-f", "{{if .Module}}{{.Module.Path}} {{.ImportPath}}{{end}}", "../"+program)
+		list := exec.Command("go", "list", "-tags", "grpcnotrace", "-deps", "-f", "{{with .Module}}{{.Path}} {{$.ImportPath}}{{end}}", "../"+program)
 		list.Env = append(os.Environ(), "GOOS="+system, "GOARCH="+processor, "CGO_ENABLED=0")
 		list.Stderr = os.Stderr
 		output, err := list.Output()

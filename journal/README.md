@@ -56,6 +56,7 @@ wrong on the way. Its figures belong to the commit and the machine that it names
 | [Overload](overload.md) | Pace new connections, because handshakes starved the consensus. |
 | [One measure of load, and one queue](one-queue.md) | Let callers in as fast as requests finish, whatever the node is short of. In a rush, read only what cannot wait. |
 | [The cost of a sync](cost-of-a-sync.md) | Check signatures in batches, and leave a crowd in the queue instead of refusing it. |
+| [The size of the node](binary-size.md) | One build tag and stripping take it from 80 MB to 46. The unused network stack is only 4 of them, and stays. |
 
 ## Disks
 

@@ -28,7 +28,7 @@ func Main(m *testing.M) {
 
 // build takes the same steps as make, so the apps inside tallyline-node are never stale.
 var build = sync.OnceValue(func() error {
-	for _, args := range [][]string{{"generate", module + "/web"}, {"build", "-o", dir, module + "/cmd/..."}} {
+	for _, args := range [][]string{{"generate", module + "/web"}, {"build", "-tags", "grpcnotrace", "-o", dir, module + "/cmd/..."}} {
 		if output, err := exec.Command("go", args...).CombinedOutput(); err != nil {
 			return fmt.Errorf("go %s: %w\n%s", args[0], err, output)
 		}
