@@ -128,7 +128,7 @@ func TestADeviceThatLearnsOfItsLossWhileSettlingStops(t *testing.T) {
 	require.Zero(t, n.Account(phone.account()).Escrow)
 }
 
-func TestAReceiptWithAForgottenNumberIsNotCalledPaid(t *testing.T) {
+func TestAReceiptWithAForgottenNumberIsNotCalledPaidAndBarsOnlyAForker(t *testing.T) {
 	for _, want := range []protocol.Code{protocol.OK, protocol.Forked} {
 		n := newNetwork(t)
 		stall, payer := n.newMember(1000), n.newMember(1000)
@@ -146,6 +146,8 @@ func TestAReceiptWithAForgottenNumberIsNotCalledPaid(t *testing.T) {
 			require.Empty(t, fixture.Must(stall.Receipts()))
 		}
 		stall.settle(true)
-		require.Equal(t, protocol.OK, payer.barred(), "the till cannot tell the two apart, and hands in neither")
+		require.Equal(t, want, payer.barred())
+		require.Empty(t, fixture.Must(stall.Rivals()))
+		stall.expectBalance(1)
 	}
 }

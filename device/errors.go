@@ -57,6 +57,7 @@ var (
 		"the committee has lost payments that it had confirmed to this device, which therefore cannot go on; it has done nothing wrong: keep it for the stewards, retire it and add a new device")
 	errNotEnrolled = protocol.Errorf(NotEnrolled, "this device is not on an account yet; add it with the account's recovery key")
 	errExpired     = protocol.Errorf(GrantExpired, "this device's grant has expired; sync to renew it, or put the device's clock right if it is ahead")
+	errOldNumber   = protocol.Errorf(AlreadyReceived, "this is not a new payment, so do not accept it: its number was used long ago, and only the statement shows whether it was paid")
 	errWant        = protocol.Errorf(protocol.BadAmount, "a device can ask for at most %s", protocol.MaxAmount)
 	errNoGrant     = protocol.Errorf(protocol.OverGrant, "this device has no grant; sync to get one")
 )

@@ -44,8 +44,6 @@ type kept struct {
 	handIn []byte
 	// unchecked is the whole receipt, until it settles, if its committee was not known.
 	unchecked []byte
-	// rival hands in another spend that was shown with the same number, until its payer is barred.
-	rival []byte
 }
 
 // put adds a receipt, or replaces the one with its id.
@@ -62,7 +60,7 @@ func (in *inbox) put(k *kept) {
 
 func (in *inbox) count(k *kept, sign int) {
 	const overhead = 80
-	in.size += sign * (overhead + len(k.handIn) + len(k.unchecked) + len(k.rival))
+	in.size += sign * (overhead + len(k.handIn) + len(k.unchecked))
 	if !k.Progress.settled() {
 		in.waiting += sign
 	}
@@ -72,7 +70,7 @@ func (in *inbox) count(k *kept, sign int) {
 // refused one is evidence, and a part of a bill shows what is still owed, so neither is ever dropped.
 func (in *inbox) forgetOld(now protocol.Time) {
 	for id, k := range in.byID {
-		if k.Progress == Confirmed && k.until <= now && len(k.rival) == 0 && !k.isPart() {
+		if k.Progress == Confirmed && k.until <= now && !k.isPart() {
 			in.count(k, -1)
 			delete(in.byID, id)
 			in.forget(k.SpendID)
@@ -93,7 +91,7 @@ func (in *inbox) forget(id protocol.SpendID) {
 // appendParts adds the whole inbox to a record.
 func (in *inbox) appendParts(b []byte) []byte {
 	for _, k := range in.sorted() {
-		b = k.appendPart(b)
+		b = k.appendPart(b, partReceived)
 	}
 	for _, device := range slices.Sorted(maps.Keys(in.forgotten)) {
 		b = appendFixed(append(b, partForgotten), &protocol.SpendID{Device: device, Seq: in.forgotten[device]})
@@ -118,11 +116,11 @@ type receivedHeader struct {
 	Until    protocol.Time
 }
 
-func (k *kept) appendPart(b []byte) []byte {
-	b = appendFixed(append(b, partReceived), &receivedHeader{k.SpendID, k.signer, k.From, k.Progress, k.at, k.until})
+func (k *kept) appendPart(b []byte, kind byte) []byte {
+	b = appendFixed(append(b, kind), &receivedHeader{k.SpendID, k.signer, k.From, k.Progress, k.at, k.until})
 	b = appendBlob(b, protocol.AppendEntry(nil, &k.Entry, 0))
 	b = appendBlob(b, []byte(k.Name))
-	return appendBlob(appendBlob(appendBlob(appendBlob(b, []byte(k.Why)), k.handIn), k.unchecked), k.rival)
+	return appendBlob(appendBlob(appendBlob(b, []byte(k.Why)), k.handIn), k.unchecked)
 }
 
 func readReceived(r *reader) *kept {
@@ -134,6 +132,6 @@ func readReceived(r *reader) *kept {
 	_, err := protocol.ReadEntry(r.blob(), &k.Entry)
 	r.fail(err)
 	k.Name = string(r.blob())
-	k.Why, k.handIn, k.unchecked, k.rival = protocol.Code(r.blob()), r.blob(), r.blob(), r.blob()
+	k.Why, k.handIn, k.unchecked = protocol.Code(r.blob()), r.blob(), r.blob()
 	return k
 }

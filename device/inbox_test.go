@@ -188,7 +188,7 @@ func TestAReceiptFromAnUnknownCommitteeIsJudgedOnceThatCommitteeIsKnown(t *testi
 	require.True(t, lost.Why == protocol.LostGrant && lost.Unproven())
 }
 
-func TestAReceiptThatHoldsARivalIsNotForgotten(t *testing.T) {
+func TestARivalOutlastsTheReceiptThatHasItsNumber(t *testing.T) {
 	c, payer, shop := newPair(t)
 	twin := payer.backup()
 	shop.settle(Confirmed, fixture.Must(shop.Receive(payer.pay(shop, 1).Receipt)))

@@ -191,7 +191,10 @@ func TestATillRefusesAReceiptWhoseNumberItsHistoryGivesToAnotherPayment(t *testi
 	s.phone.pay(s.shop, 1)
 	s.phone.sync()
 	s.shop.statement()
-	s.shop.expectReceive(twin.pay(s.shop, 2).Receipt, protocol.Forked)
+	fork := twin.pay(s.shop, 2).Receipt
+	s.shop.expectReceive(fork, protocol.Forked)
+	s.shop.expectReceive(fork, protocol.Forked)
+	require.Len(t, fixture.Must(s.shop.Rivals()), 1, "it is kept once, as the proof")
 	s.shop.expectReceive(s.tablet.pay(s.shop, 3).Receipt, protocol.OK)
 	s.shop.expectReceive(s.phone.pay(s.shop, 4).Receipt, protocol.OK)
 }

@@ -111,8 +111,8 @@ func (d *Device) Receive(text string) (Received, error) {
 		}
 		k := &kept{Received: r, at: d.Clock.Age, handIn: protocol.Command{HandIn: p}.Encode(d.Ledger)}
 		if err := d.acceptable(r, history); err != nil {
-			if protocol.CodeOf(err) == protocol.Forked {
-				d.keepRival(k)
+			if protocol.CodeOf(err) == protocol.Forked || err == errOldNumber {
+				d.noteRival(k)
 			}
 			return Received{}, err
 		}
@@ -176,14 +176,14 @@ func (d *Device) acceptable(r Received, history []protocol.Line) error {
 	case seen != nil:
 		return protocol.Errorf(AlreadyReceived, "this receipt was received before; it is not a new payment, and need not be paid again")
 	case r.Seq <= d.inbox.forgotten[r.Device]:
-		return protocol.Errorf(AlreadyReceived, "this is not a new payment, so do not accept it: its number was used long ago, and only the statement shows whether it was paid")
+		return errOldNumber
 	}
 	return nil
 }
 
 func (d *Device) keep(k *kept) {
 	d.inbox.put(k)
-	d.unsaved = k.appendPart(d.unsaved)
+	d.unsaved = k.appendPart(d.unsaved, partReceived)
 }
 
 // Receipts lists the payments received, oldest first. One that has settled is
@@ -251,7 +251,7 @@ func (d *Device) Settle(asOf protocol.Time, payments []Received) error {
 			}
 			// A receipt needs a grant from before its spend was confirmed. When
 			// all such grants have expired, it can no longer pass for good.
-			settled := kept{Received: k.Received, at: k.at, rival: k.rival, until: asOf.Add(d.roster.Charter.GrantLifetime)}
+			settled := kept{Received: k.Received, at: k.at, until: asOf.Add(d.roster.Charter.GrantLifetime)}
 			settled.From, settled.Progress, settled.Why = r.From, r.Progress, r.Why
 			if r.Progress == Refused {
 				settled.handIn = k.handIn // the payee's evidence

@@ -25,6 +25,7 @@ const (
 	partStray                // a stray
 	partStall                // a stallHeader, then a blob: the name card
 	partStopped              // a day, then a blob: devices to remember until then
+	partRival                // as partReceived
 )
 
 const formatVersion = 1
@@ -70,7 +71,7 @@ func (d *Device) save() error {
 	d.noteClock()
 	// Rewriting only when most of the storage is dead keeps the cost linear.
 	const coreSize, handoverSize, noticeSize = 600, 2000, 50
-	live := coreSize + len(d.proof) + len(d.log.data) + d.inbox.size + d.stall.size() + noticeSize*len(d.notices) + handoverSize*int(d.roster.Epoch())
+	live := coreSize + len(d.proof) + len(d.log.data) + d.inbox.size + d.stall.size() + noticeSize*len(d.notices) + handoverSize*(int(d.roster.Epoch())+len(d.rivals))
 	if d.stored += len(d.unsaved); d.stored > 2*live {
 		return d.compact()
 	}
@@ -95,6 +96,9 @@ func (d *Device) compact() error {
 	record = d.appendStrays(d.inbox.appendParts(d.stall.appendParts(record)))
 	for _, n := range d.notices {
 		record = n.appendPart(record)
+	}
+	for _, k := range d.rivals {
+		record = k.appendPart(record, partRival)
 	}
 	d.unsaved, d.stored = nil, len(record)
 	return d.storage.Replace(record)
@@ -168,9 +172,9 @@ func (s *state) readPart(r *reader) {
 			r.fail(err)
 		}
 	case partReceived:
-		if received := readReceived(r); r.err == nil {
-			s.inbox.put(received)
-		}
+		s.inbox.put(readReceived(r))
+	case partRival:
+		s.putRival(readReceived(r))
 	case partForgotten:
 		var id protocol.SpendID
 		r.fixed(&id)

@@ -1,23 +1,34 @@
 package device
 
-// A payee who is shown two spends with one number refuses the second, and keeps it: it proves the fork.
+import "slices"
 
-func (d *Device) keepRival(second *kept) {
-	if first := d.inbox.byID[second.key()]; first != nil && len(first.rival) == 0 {
-		both := *first
-		both.rival = second.handIn
-		d.keep(&both)
+// A rival is a receipt that was refused because its number is taken. It may prove a fork, so the payee
+// keeps it, apart from its payments, until the committee has seen it.
+
+func (s *state) findRival(r Received) int {
+	return slices.IndexFunc(s.rivals, func(k *kept) bool { return k.key() == r.key() && k.Entry == r.Entry })
+}
+
+// putRival adds a rival once. One with no hand-in drops it.
+func (s *state) putRival(k *kept) {
+	if i := s.findRival(k.Received); i >= 0 {
+		s.rivals = slices.Delete(s.rivals, i, i+1)
+	}
+	if len(k.handIn) > 0 {
+		s.rivals = append(s.rivals, k)
 	}
 }
 
-// Rivals returns a claim for each such spend that it still keeps, with the first as its Received.
-// Its hand-in must follow the first one's, or it could be paid in that one's place.
+func (s *state) noteRival(k *kept) {
+	s.putRival(k)
+	s.unsaved = k.appendPart(s.unsaved, partRival)
+}
+
+// Rivals lists them. Each must be handed in after the receipt that has its number, or it could be paid in that one's place.
 func (d *Device) Rivals() ([]Claim, error) {
 	return get(d, func() (list []Claim, _ error) {
-		for _, k := range d.inbox.byID {
-			if len(k.rival) > 0 {
-				list = append(list, Claim{Received: k.Received, handIn: k.rival})
-			}
+		for _, k := range d.rivals {
+			list = append(list, Claim{Received: k.Received, handIn: k.handIn})
 		}
 		return list, nil
 	})
@@ -26,11 +37,7 @@ func (d *Device) Rivals() ([]Claim, error) {
 // DropRival forgets one of the Rivals.
 func (d *Device) DropRival(c Claim) error {
 	return d.do(func() error {
-		if k := d.inbox.byID[c.key()]; k != nil {
-			without := *k
-			without.rival = nil
-			d.keep(&without)
-		}
+		d.noteRival(&kept{Received: c.Received})
 		return nil
 	})
 }

@@ -14,6 +14,7 @@ type state struct {
 	log     log
 	proof   []byte // the encoded confirmation of Grant, which receipts show; with no grant, the latest
 	inbox   inbox
+	rivals  []*kept
 	strays  map[uint64]Progress // by sequence number; see bounce.go
 	notices []Notice
 	stall   *stall // nil until it needs one
