@@ -183,6 +183,10 @@ func TestATillDoubtsAReceiptThatItsHistoryHasHadForAWhile(t *testing.T) {
 	s.phone.sync()
 	s.shop.statement()
 	s.shop.expectPending(postdated.Receipt, WrongTill)
+	s.phone.committee.Pass(day)
+	s.otherTill.sync()
+	s.otherTill.statement()
+	s.otherTill.expectPending(postdated.Receipt, WrongTill) // its date has come
 }
 
 func TestATillRefusesAReceiptWhoseNumberItsHistoryGivesToAnotherPayment(t *testing.T) {

@@ -131,10 +131,15 @@ func (d *Device) Receive(text string) (Received, error) {
 // ShowWithin is how long a payer may take to show a receipt. One with signal is often in the payee's history by then.
 const ShowWithin = protocol.Period(10 * time.Minute / time.Millisecond)
 
-// paidBefore reports whether the account's history has a payment that is not being made just now.
+// Stale reports whether a confirmed payment is not being made just now, by its payer's date or by the committee's.
+func (r Received) Stale(confirmed, now protocol.Time) bool {
+	age := protocol.Period(now) - protocol.Period(r.Time*1000)
+	return max(age, -age, protocol.Period(now-confirmed)) > ShowWithin
+}
+
+// paidBefore reports whether the account's history has had a payment for a while.
 func (d *Device) paidBefore(r Received, history []protocol.Line) bool {
-	age := protocol.Period(d.ledgerTime()) - protocol.Period(r.Time*1000)
-	return max(age, -age) > ShowWithin && slices.ContainsFunc(history, func(line protocol.Line) bool { return r.Is(&line) })
+	return slices.ContainsFunc(history, func(line protocol.Line) bool { return r.Is(&line) && r.Stale(line.Confirmed, d.ledgerTime()) })
 }
 
 // doubt verifies a receipt, and says why it cannot be called good, if it cannot.

@@ -86,7 +86,7 @@ func (p *Posting) Lines() iter.Seq[Line] {
 // SpendLine returns the line of one of the run's entries.
 func (p *Posting) SpendLine(seq uint64, e *Entry) Line {
 	return Line{
-		Kind: MovedBySpend, From: p.Account, To: e.To, Amount: e.Amount, Height: p.Height,
+		Kind: MovedBySpend, From: p.Account, To: e.To, Amount: e.Amount, Height: p.Height, Confirmed: p.Time,
 		Device: p.Run.Device, Seq: seq, Time: e.Time, Ref: e.Ref, Refund: e.Refund,
 	}
 }
@@ -103,7 +103,7 @@ func (p *Posting) Tell(q *Query, i int, e *Entry) (line *Line, bounced bool) {
 }
 
 func (p *Posting) advanceLine() Line {
-	line := Line{Kind: MovedByAdvance, From: Reserve, To: p.Account, Amount: p.Advance, Time: p.Time.Std().Unix(), Height: p.Height}
+	line := Line{Kind: MovedByAdvance, From: Reserve, To: p.Account, Amount: p.Advance, Time: p.Time.Std().Unix(), Height: p.Height, Confirmed: p.Time}
 	if p.Advance < 0 {
 		line.Kind, line.From, line.To, line.Amount = MovedByRepayment, p.Account, Reserve, -p.Advance
 	}

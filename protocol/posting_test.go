@@ -20,11 +20,11 @@ var (
 	repayment = Posting{Height: 6, Time: 7000, Account: 1, Advance: -15}
 
 	lines = []Line{
-		{Kind: MovedBySpend, From: 1, To: 2, Amount: 150, Device: 7, Seq: 3, Time: 77, Ref: "eggs", Refund: SpendID{9, 4}, Height: 4},
-		{Kind: MovedBySpend, From: 1, To: 3, Amount: 1, Device: 7, Seq: 4, Time: 78, Height: 4},
-		{Kind: MovedByBounce, From: 3, To: 1, Amount: 1, Device: 7, Seq: 4, Time: 78, Height: 4},
-		{Kind: MovedByAdvance, From: Reserve, To: 1, Amount: 20, Time: 6, Height: 5},
-		{Kind: MovedByRepayment, From: 1, To: Reserve, Amount: 15, Time: 7, Height: 6},
+		{Kind: MovedBySpend, From: 1, To: 2, Amount: 150, Device: 7, Seq: 3, Time: 77, Ref: "eggs", Refund: SpendID{9, 4}, Height: 4, Confirmed: 5000},
+		{Kind: MovedBySpend, From: 1, To: 3, Amount: 1, Device: 7, Seq: 4, Time: 78, Height: 4, Confirmed: 5000},
+		{Kind: MovedByBounce, From: 3, To: 1, Amount: 1, Device: 7, Seq: 4, Time: 78, Height: 4, Confirmed: 5000},
+		{Kind: MovedByAdvance, From: Reserve, To: 1, Amount: 20, Time: 6, Height: 5, Confirmed: 6000},
+		{Kind: MovedByRepayment, From: 1, To: Reserve, Amount: 15, Time: 7, Height: 6, Confirmed: 7000},
 	}
 )
 

@@ -114,6 +114,7 @@ func (l *Line) walk(c *codec, previous *Line) {
 	step(c, &l.Seq, previous.Seq)
 	step(c, &l.Time, previous.Time)
 	step(c, &l.Height, previous.Height)
+	step(c, &l.Confirmed, previous.Confirmed)
 	noted := l.Ref != "" || l.Refund != SpendID{}
 	if c.flag(&noted); noted {
 		c.text(&l.Ref, MaxRefBytes)

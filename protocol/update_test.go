@@ -14,7 +14,7 @@ import (
 func sampleUpdate(nodes ...int) (*Query, *Update, *Answer) {
 	q := &Query{Kind: QueryUpdate, Height: 9, Account: 2, Limit: 5, Newest: true, Key: fixture.Public("phone"), Node: coop.Charter.Nodes[0].Key, Time: fixture.Founded,
 		Spends: []SpendID{{7, 3}, {7, 4}, {7, 5}, {900_000, 1}, {3, 1}}}
-	paid, made := Line{Kind: MovedBySpend, From: 1, To: 2, Amount: 5, Device: 7, Seq: 3, Time: 1000, Ref: "eggs", Height: 8}, Line{From: 2, To: 1}
+	paid, made := Line{Kind: MovedBySpend, From: 1, To: 2, Amount: 5, Device: 7, Seq: 3, Time: 1000, Ref: "eggs", Height: 8, Confirmed: 1_002_000}, Line{From: 2, To: 1}
 	view := View{
 		Account:   &AccountView{Account: 2, Height: 9, Balance: -5},
 		Statement: &Statement{Entries: []Line{paid, {Kind: MovedByAdvance, To: 2, Amount: 9, Time: 1010, Height: 7}}},

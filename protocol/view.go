@@ -89,6 +89,8 @@ type Line struct {
 	Ref    string    `json:"ref,omitzero"`
 	Refund SpendID   `json:"refund,omitzero"`
 	Height uint64    `json:"height"`
+	// Confirmed is the time of that block, which no payer can choose.
+	Confirmed Time `json:"confirmed"`
 }
 
 // A Statement is one page of an account's history, in the ledger's order.

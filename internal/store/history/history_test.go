@@ -68,7 +68,7 @@ func (m *model) show(line protocol.Line, to ...protocol.AccountID) {
 
 func (m *model) lend(p *protocol.Posting, amount protocol.Amount) {
 	p.Advance = amount
-	line := protocol.Line{Kind: protocol.MovedByAdvance, To: p.Account, Amount: amount, Time: int64(p.Height), Height: p.Height}
+	line := protocol.Line{Kind: protocol.MovedByAdvance, To: p.Account, Amount: amount, Time: int64(p.Height), Height: p.Height, Confirmed: p.Time}
 	if amount < 0 {
 		line.Kind, line.From, line.To, line.Amount = protocol.MovedByRepayment, p.Account, protocol.Reserve, -amount
 	}
@@ -82,7 +82,7 @@ func (m *model) spend(p *protocol.Posting, rng *rand.Rand) {
 	for i := range entries {
 		m.tips[device]++
 		e := protocol.Entry{To: apart * protocol.AccountID(rng.IntN(accounts+1)), Amount: protocol.Amount(1 + rng.IntN(999)), Time: rng.Int64N(99), Ref: "eggs"[:rng.IntN(2)*4]}
-		line := protocol.Line{Kind: protocol.MovedBySpend, From: p.Account, To: e.To, Amount: e.Amount, Device: device, Seq: m.tips[device], Time: e.Time, Ref: e.Ref, Height: p.Height}
+		line := protocol.Line{Kind: protocol.MovedBySpend, From: p.Account, To: e.To, Amount: e.Amount, Device: device, Seq: m.tips[device], Time: e.Time, Ref: e.Ref, Height: p.Height, Confirmed: p.Time}
 		if entries[i] = e; e.To < p.Accounts {
 			m.show(line, p.Account, e.To)
 			continue

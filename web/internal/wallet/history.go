@@ -29,7 +29,8 @@ type Payment struct {
 	Owed       protocol.Amount    `json:"owed,omitzero"`    // on the bill that it is a part of
 	Receipt    uint64             `json:"receipt,omitzero"` // the number to ask Wallet.Receipt for, if it has one
 
-	line protocol.Line // with no Height, so that it can be compared with an unconfirmed one
+	confirmed protocol.Time
+	line      protocol.Line // with no Height or Confirmed, so that it can be compared with an unconfirmed one
 }
 
 func (p *Payment) spend() protocol.SpendID {
@@ -74,9 +75,9 @@ type merger struct {
 func (m *merger) describe(line protocol.Line) *Payment {
 	p := &Payment{
 		Kind: line.Kind, Incoming: line.To == m.account, Other: line.To, Amount: line.Amount,
-		Time: line.Time * 1000, Refund: line.Refund.Seq != 0, Note: line.Ref, line: line,
+		Time: line.Time * 1000, Refund: line.Refund.Seq != 0, Note: line.Ref, confirmed: line.Confirmed, line: line,
 	}
-	if p.line.Height = 0; p.Incoming {
+	if p.line.Height, p.line.Confirmed = 0, 0; p.Incoming {
 		p.Other = line.From
 	}
 	if p.ID = spendName(p.spend()); line.Kind != protocol.MovedBySpend {

@@ -3,6 +3,7 @@ package wallet
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -241,4 +242,22 @@ func TestASyncThatIsCutShortCountsNoReceiptTwice(t *testing.T) {
 		v := stall.view()
 		require.LessOrEqual(t, v.Balance+v.Arriving, protocol.Amount(100_00), "after %d calls", calls)
 	}
+}
+
+func TestAReceiptThatWasDatedAheadIsNotNewWhenItsDateComes(t *testing.T) {
+	n := newTown(t)
+	till, payer := n.member(), n.member()
+	config := payer.config
+	config.Now = func() time.Time { return n.Now().Add(2 * day) }
+	ahead := &phone{Wallet: fixture.Must(Open(config)), town: n}
+	fare := fixture.Must(till.Request(t.Context(), Asking{Amount: "20", Standing: true}))
+	receipt := ahead.pay(&fare, 0)
+	for range 2 * recent { // the device itself sees only the newest lines
+		fixture.Must(ahead.device.Spend(device.Bill{To: till.Wallet.account(), Amount: 1}))
+	}
+	ahead.sync()
+	till.sync()
+	fixture.Must(till.FillHistory(t.Context(), None{}))
+	n.Pass(2 * day)
+	require.Equal(t, device.WrongTill, till.take(receipt, &fare).Pending)
 }

@@ -129,12 +129,8 @@ func (w *Wallet) Counted(_ context.Context, s Sales) (None, error) {
 func (w *Wallet) countedBefore(r device.Received) protocol.Code {
 	id, made := spendName(r.SpendID), time.Unix(r.Time, 0)
 	book, _ := w.notebook.Read() // the receipt is kept by now, and must not seem to have failed
-	counted := slices.Contains(book.Counted, id)
-	if !counted && w.config.Now().Sub(made).Abs() > device.ShowWithin.Std() {
-		found, _ := w.gather(sieve{enough: 1, from: made, keeps: func(p *Payment) bool { return p.ID == id && p.Status == device.Confirmed }})
-		counted = len(found) > 0
-	}
-	if counted {
+	found, _ := w.gather(sieve{enough: 1, from: made, keeps: func(p *Payment) bool { return p.ID == id && p.confirmed != 0 }})
+	if slices.Contains(book.Counted, id) || len(found) > 0 && r.Stale(found[0].confirmed, protocol.TimeOf(w.config.Now())) {
 		return device.WrongTill
 	}
 	return protocol.OK
