@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/fixture"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -88,4 +90,69 @@ func TestOnlyAnotherDeviceInGoodStandingCouldBeMain(t *testing.T) {
 		require.Equal(t, id == 1, CouldBeMain(device.Status{Device: id}, view), "device %d", id)
 	}
 	require.False(t, CouldBeMain(device.Status{Device: 1}, nil))
+}
+
+// deaf delivers commands, and loses the answers until its signal is back.
+type deaf struct {
+	*network
+	back time.Time
+}
+
+func (d deaf) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (Reply, error) {
+	reply, err := d.network.Submit(ctx, node, command, epoch)
+	if time.Now().Before(d.back) {
+		return Reply{}, dead.err
+	}
+	return reply, err
+}
+
+func TestAFetchForAPaymentThatIsNotMadeIsTakenBack(t *testing.T) {
+	for name, attempt := range map[string]func(*network, context.CancelFunc) *Client{
+		"its answer is lost": func(n *network, _ context.CancelFunc) *Client {
+			return New(n.Founding, deaf{n, time.Now().Add(FetchTimeout)}, Options{})
+		},
+		"every answer is lost": func(n *network, _ context.CancelFunc) *Client {
+			return New(n.Founding, deaf{n, time.Now().Add(time.Hour)}, Options{})
+		},
+		"it is called off as the answer comes": func(n *network, callOff context.CancelFunc) *Client {
+			return New(n.Founding, n, Options{Confirmed: func([]byte, *protocol.Confirmation) { callOff() }})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, n *network) {
+				phone := n.newMember(1000)
+				require.NoError(t, phone.SetWant(100))
+				phone.sync()
+				phone.pay(phone, 30)
+				ctx, callOff := context.WithTimeout(t.Context(), FetchTimeout)
+				defer callOff()
+				began := time.Now()
+				_, _, err := attempt(n, callOff).Pay(ctx, phone.Device, device.Bill{To: 1, Amount: 900})
+				fixture.WantCode(t, err, protocol.OverGrant)
+				require.Less(t, time.Since(began), 2*FetchTimeout)
+				require.EqualValues(t, 70, n.Account(phone.account()).Escrow)
+				require.EqualValues(t, 70, fixture.Must(phone.Status()).Remaining)
+				phone.pay(phone, 70)
+				require.EqualValues(t, 2, phone.sync().Confirmed)
+			})
+		})
+	}
+}
+
+func TestAFetchThatIsTakenBackWinsNothingHoweverLateItOrItsAnswerComes(t *testing.T) {
+	for _, lateAnswer := range []bool{false, true} {
+		n := newNetwork(t)
+		phone := n.newMember(1000)
+		require.NoError(t, phone.SetWant(100))
+		phone.sync()
+		fetch := fixture.Must(phone.AskToPay(900)).Command
+		require.NoError(t, phone.Withdraw(100))
+		phone = phone.backup()
+		if lateAnswer {
+			require.EqualValues(t, 100, fixture.Must(phone.Adopt(n.Confirm(fetch))).Remaining)
+		}
+		n.Confirm(fixture.Must(phone.Report()).Command)
+		_, _ = n.Committee.Submit(fetch)
+		require.EqualValues(t, 100, n.Account(phone.account()).Escrow)
+	}
 }

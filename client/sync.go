@@ -3,6 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
+	"time"
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
@@ -32,10 +34,30 @@ func (c *Client) Sync(ctx context.Context, d *device.Device, want protocol.Amoun
 	return c.refill(ctx, d, func() (device.Offer, error) { return d.Ask(want) }, nil)
 }
 
-// Fetch gets a device what it lacks for a payment, if the account has all of that free: first by
-// asking, and then by handing in the receipts that it keeps. It gives nothing back. It is no
-// error if the payment still does not fit; see Synced.Remaining.
+// Fetch gets a device what it lacks for a payment, if the account has all of that free: first by asking,
+// and then by handing in the receipts that it keeps. It is no error if the payment still does not fit; see
+// Synced.Remaining. If it fails or is called off, it takes its request back, and tries briefly to tell the committee.
 func (c *Client) Fetch(ctx context.Context, d *device.Device, amount protocol.Amount) (Synced, error) {
+	before, err := d.Status()
+	if err != nil {
+		return Synced{}, err
+	}
+	synced, err := c.fetch(ctx, d, amount)
+	if errors.Is(ctx.Err(), context.Canceled) {
+		err = cmp.Or(err, protocol.Unavailable.Err())
+	}
+	if protocol.CodeOf(err) == protocol.Unavailable && d.Withdraw(before.Remaining) == nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawTimeout)
+		defer cancel()
+		_, _, _ = c.handOver(ctx, d, d.Report) // or else it goes with the device's next message
+	}
+	return synced, err
+}
+
+// withdrawTimeout is how much longer a member waits to hear that a fetch has failed.
+const withdrawTimeout = 2 * time.Second
+
+func (c *Client) fetch(ctx context.Context, d *device.Device, amount protocol.Amount) (Synced, error) {
 	ask := func() (device.Offer, error) { return d.AskToPay(amount) }
 	synced, _, err := c.request(ctx, d, ask)
 	if err != nil || synced.Remaining >= amount || synced.Waiting == 0 {

@@ -82,6 +82,18 @@ func (d *Device) ask(fetch protocol.Amount) Offer {
 	return d.offer(r)
 }
 
+// Withdraw takes back a fetch whose payment was not made, whether or not it was answered. The grant is
+// no more than it was before, and the account has the rest back once any later offer is confirmed.
+func (d *Device) Withdraw(before protocol.Amount) error {
+	return d.do(func() error {
+		if d.Life == inUse {
+			d.Released, d.Grant.Allowance = d.LastRequest, d.Grant.Allowance-max(0, d.remaining()-before)
+			d.noteCore()
+		}
+		return nil
+	})
+}
+
 // Report offers the unconfirmed entries, and asks for nothing.
 func (d *Device) Report() (Offer, error) {
 	return get(d, func() (Offer, error) {
@@ -237,7 +249,10 @@ func (d *Device) takeGrant(f *protocol.Confirmation, tip position) {
 			return
 		}
 		g.Watch = d.timeGrant(asked.At, f)
-	} else if g.Watch.redate(f, d.lifetime()); s.Granted <= d.Released {
+	} else {
+		g.Watch.redate(f, d.lifetime())
+	}
+	if s.Granted <= d.Released {
 		g.Allowance = min(g.Allowance, d.Grant.left(tip)) // the ledger may not have the release yet
 	}
 	d.Grant, d.proof = g, f.Encode()

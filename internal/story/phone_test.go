@@ -179,6 +179,7 @@ type visit struct {
 	synced   bool   // the sync's own answer was taken in
 	refusal  string // of the refill, if so
 	wilful   bool   // the member asked to give the grant up
+	withdrew bool   // it fetched, and lost its signal
 	released int64  // the highest request whose grant it told the committee that it had cut
 	err      error
 }
@@ -189,7 +190,7 @@ func (m *model) visited(p *phone, v visit, s screen) {
 	p.wary = p.wary || p.canTell(v)
 	through := max(s.release.through, v.released)
 	gave := through > p.release.through || s.release.through > 0 && s.release.keep < p.release.keep
-	if gave && !v.wilful {
+	if gave && !v.wilful && !v.withdrew { // a fetch that is taken back must leave the floor as it was
 		m.demand(v.answered, "never_blocked", "%s gave something back, and had heard from nobody", p)
 		over := v.before.held || v.before.lost || v.before.barred || v.asked[1].at >= p.renewed+lifetime
 		// To repeat an old release, with no less than another copy has left it, gives nothing back.
@@ -206,7 +207,7 @@ func (m *model) visited(p *phone, v visit, s screen) {
 	} else if v.answered {
 		p.grants = slices.Concat(p.grants, p.unanswered)
 	}
-	if gave || v.answered && (v.wilful || v.before.lost || p.forked || len(p.entries) < len(p.log) || p.heard < p.releases) {
+	if gave && !v.withdrew || v.answered && (v.wilful || v.before.lost || p.forked || len(p.entries) < len(p.log) || p.heard < p.releases) {
 		p.floor = 0
 	}
 	p.floor, p.lastAsker = max(p.floor, s.remaining), p

@@ -208,6 +208,7 @@ func (w *world) travel(h *handset, t trip) (v visit, learnt client.Reconnected) 
 	case fetch:
 		learnt.Synced, v.err = c.Fetch(ctx, h.real, protocol.Amount(t.amount))
 		v.synced, v.refusal = v.err == nil, string(learnt.Synced.Refusal)
+		v.withdrew = protocol.CodeOf(v.err) == protocol.Unavailable
 	default:
 		refilled := func(s client.Synced) { v.synced, v.refusal = true, string(s.Refusal) }
 		learnt, v.err = c.Reconnect(ctx, h.real, client.ReconnectOptions{Want: protocol.Amount(t.want), HandIn: t.handIn, Refilled: refilled})
