@@ -44,6 +44,7 @@ type kept struct {
 	handIn []byte
 	// unchecked is the whole receipt, until it settles, if its committee was not known.
 	unchecked []byte
+	rest      string // see carryOver
 }
 
 // put adds a receipt, or replaces the one with its id.
@@ -70,7 +71,7 @@ func (in *inbox) count(k *kept, sign int) {
 // refused one is evidence, and a part of a bill shows what is still owed, so neither is ever dropped.
 func (in *inbox) forgetOld(now protocol.Time) {
 	for id, k := range in.byID {
-		if k.Progress == Confirmed && k.until <= now && !k.isPart() {
+		if k.Progress == Confirmed && k.until <= now && !k.isPart() && k.rest == "" {
 			in.count(k, -1)
 			delete(in.byID, id)
 			in.forget(k.SpendID)
@@ -119,7 +120,7 @@ type receivedHeader struct {
 func (k *kept) appendPart(b []byte, kind byte) []byte {
 	b = appendFixed(append(b, kind), &receivedHeader{k.SpendID, k.signer, k.From, k.Progress, k.at, k.until})
 	b = appendBlob(b, protocol.AppendEntry(nil, &k.Entry, 0))
-	b = appendBlob(b, []byte(k.Name))
+	b = appendBlob(appendBlob(b, []byte(k.Name)), []byte(k.rest))
 	return appendBlob(appendBlob(appendBlob(b, []byte(k.Why)), k.handIn), k.unchecked)
 }
 
@@ -131,7 +132,7 @@ func readReceived(r *reader) *kept {
 	k := &kept{Received: Received{SpendID: h.ID, From: h.From, Progress: h.Progress, signer: h.Signer}, at: h.At, until: h.Until}
 	_, err := protocol.ReadEntry(r.blob(), &k.Entry)
 	r.fail(err)
-	k.Name = string(r.blob())
+	k.Name, k.rest = string(r.blob()), string(r.blob())
 	k.Why, k.handIn, k.unchecked = protocol.Code(r.blob()), r.blob(), r.blob()
 	return k
 }

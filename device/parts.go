@@ -105,13 +105,23 @@ func (d *Device) OpenBills(history []protocol.Line) ([]OpenBill, error) {
 		for _, r := range d.parts(history, func(e *protocol.Entry) bool { return e.Refund != protocol.SpendID{} }) {
 			refundedTo[r.Refund] = append(refundedTo[r.Refund], r.To)
 		}
-		for _, part := range d.parts(history, func(e *protocol.Entry) bool { return FirstRef(e.Ref) != e.Ref }) {
+		for _, part := range d.parts(history, func(e *protocol.Entry) bool { return tillOf(FirstRef(e.Ref)) != 0 }) {
 			bill := OpenBill{To: part.To, Ref: FirstRef(part.Ref)}
 			off[bill] = off[bill] || slices.ContainsFunc(refundedTo[part.SpendID], func(to protocol.AccountID) bool { return to != part.To })
 			bills[bill], current[bill] = append(bills[bill], part), current[bill] || !part.Progress.settled()
 		}
+		carried := map[OpenBill]string{} // until some of the new bill is paid, the old one shows what is owed
+		for _, k := range d.inbox.byID {
+			if k.rest != "" && k.Progress != Refused {
+				carried[OpenBill{To: k.To, Ref: FirstRef(k.Ref)}] = k.rest
+			}
+		}
 		for bill, parts := range bills {
-			if due := leftOf(protocol.MaxAmount, parts); due > 0 && current[bill] && !off[bill] {
+			next, due := splitDue(carried[bill])
+			if next == "" {
+				due = leftOf(protocol.MaxAmount, parts)
+			}
+			if due > 0 && bills[OpenBill{To: bill.To, Ref: next}] == nil && current[bill] && !off[bill] {
 				open = append(open, OpenBill{bill.To, bill.Ref, due})
 			}
 		}
@@ -146,9 +156,9 @@ func leftOf(due protocol.Amount, parts []Received) protocol.Amount {
 // Unpaid is what a payer's device knows of a single request.
 type Unpaid struct {
 	Earlier protocol.Amount // what its account has paid towards the same bill
-	Most    protocol.Amount // what is left to pay at most; MaxAmount if nothing was paid earlier
-	// Unsure says that the request may not count all of those parts, or that others may have
-	// followed them. The member must then say how much to pay.
+	Most    protocol.Amount // what is left to pay at most; MaxAmount if nothing casts doubt on the request
+	// Unsure says that the request may not count all of those parts, or is so old that another
+	// device may have paid one unheard. The member must then say how much to pay.
 	Unsure bool
 }
 
@@ -170,9 +180,10 @@ func (d *Device) unpaid(request Bill, history []protocol.Line) Unpaid {
 	for _, part := range parts {
 		all.add(part)
 	}
-	if u.Earlier = all.Paid; u.Earlier > 0 {
+	old := due > 0 && request.Made != 0 && d.ledgerTime() > request.Made.Add(ShowWithin)
+	if u.Earlier = all.Paid; u.Earlier > 0 || old {
 		u.Most = leftOf(due, parts)
-		u.Unsure = all.Due != due || u.Most != due
+		u.Unsure = old || all.Due != due || u.Most != due
 	}
 	return u
 }
@@ -190,18 +201,33 @@ func (d *Device) Collect(ref string, asked protocol.Amount) (Collected, error) {
 	history := d.history(true)
 	return get(d, func() (c Collected, err error) {
 		c.Ref = FirstRef(ref)
-		refused := 0
-		for _, part := range d.parts(history, Bill{To: d.Account, Ref: ref}.partOf) {
+		c.Asked, c.Due = asked, asked
+		refused, parts := 0, d.parts(history, Bill{To: d.Account, Ref: ref}.partOf)
+		for _, part := range parts {
 			if c.add(part); part.Progress == Refused {
 				refused++
 			}
 		}
-		if c.Asked < asked { // the payer has rewritten the reference, so only a new bill will show what is owed
-			c.Asked, c.Due, c.Ref, refused = asked, max(0, asked-c.Paid-c.Pending), d.newRef(), 0
+		if leftOf(protocol.MaxAmount, parts) < c.Due {
+			c.Ref, refused = d.carryOver(c.Ref, c.Due), 0
 		}
 		if c.Due > 0 && d.original() == nil {
 			c.Rest, err = d.singleInvoice(c.Ref, c.Due, refused)
 		}
 		return c, err
 	})
+}
+
+// carryOver moves what is due to a new bill, whose reference it returns. A payer has rewritten the old
+// one's, so no history would show the debt: the till notes it on the receipts.
+func (d *Device) carryOver(ref string, due protocol.Amount) string {
+	next := d.newRef(d.secretText("rest/" + ref))
+	for _, k := range d.inbox.byID {
+		if FirstRef(k.Ref) == ref {
+			noted := *k
+			noted.rest = withDue(next, due, 0)
+			d.keep(&noted)
+		}
+	}
+	return next
 }

@@ -1,6 +1,7 @@
 package device
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -201,4 +202,43 @@ func TestATillRefusesAReceiptWhoseNumberItsHistoryGivesToAnotherPayment(t *testi
 	require.Len(t, fixture.Must(s.shop.Rivals()), 1, "it is kept once, as the proof")
 	s.shop.expectReceive(s.tablet.pay(s.shop, 3).Receipt, protocol.OK)
 	s.shop.expectReceive(s.phone.pay(s.shop, 4).Receipt, protocol.OK)
+}
+
+func TestAnOldRequestHasNoDefaultAmount(t *testing.T) {
+	s := newSale(t)
+	s.take(s.phone, s.whole, 600)
+	s.phone.committee.Pass(ShowWithin.Std() - time.Minute)
+	require.False(t, fixture.Must(s.tablet.Unpaid(s.tablet.read(s.whole))).Unsure)
+	s.phone.committee.Pass(time.Minute + time.Second)
+	require.Equal(t, Unpaid{Most: 1000, Unsure: true}, fixture.Must(s.tablet.Unpaid(s.tablet.read(s.whole))))
+	rest := fixture.Must(s.shop.Collect(s.shop.read(s.whole).Ref, 0)).Rest
+	require.False(t, fixture.Must(s.tablet.Unpaid(s.tablet.read(rest))).Unsure)
+	require.EqualValues(t, 300, fixture.Must(s.tablet.payPart(rest, 100)).Owed)
+}
+
+func TestATillGoesOnShowingWhatIsOwedWhateverThePayerWritesInTheReference(t *testing.T) {
+	for _, c := range []struct {
+		due  string
+		paid protocol.Amount
+	}{{"%2F5.00", 500}, {"%2F5.00", 200}, {"", 200}} {
+		s := newSale(t)
+		owed := func() (sum protocol.Amount) {
+			for _, bill := range fixture.Must(s.shop.OpenBills(s.shop.statement())) {
+				sum += bill.Due
+			}
+			return sum
+		}
+		rest := s.take(s.phone, strings.Replace(s.whole, "%2F10.00", c.due, 1), c.paid).Rest
+		s.shop.settle(Confirmed, fixture.Must(s.shop.Receipts())...)
+		s.phone.committee.Pass(lifetime + day)
+		s.phone.sync()
+		s.shop.sync()
+		require.Equal(t, 1000-c.paid, owed())
+		again := fixture.Must(s.shop.Collect(s.shop.read(s.whole).Ref, 1000)).Rest
+		require.Equal(t, s.shop.read(rest).Ref, s.shop.read(again).Ref, "it asks for the rest only once")
+		s.take(s.phone, rest, 1)
+		require.Equal(t, 999-c.paid, owed())
+		s.take(s.phone, rest, 999-c.paid)
+		require.Zero(t, owed())
+	}
 }

@@ -13,7 +13,8 @@ type Bill struct {
 	Committees uint32
 	// Single says that Ref names a request which is to be paid only once, whole or in parts.
 	Single bool
-	Terms  Terms // the payee's
+	Made   protocol.Time // when that request was, or 0 if it does not say
+	Terms  Terms         // the payee's
 }
 
 // Paid tells of a spend that is saved.

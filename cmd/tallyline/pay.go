@@ -79,6 +79,8 @@ func (p *payer) readBill(d *device.Device, args []string, part bool) (bill devic
 	switch {
 	case err != nil, len(args) == 1 && bill.Amount != 0 && (!unpaid.Unsure || unpaid.Most == 0):
 		return bill, err
+	case len(args) == 1 && unpaid.Unsure && unpaid.Earlier == 0:
+		return bill, cli.Usagef("this request for %s was made %s, and another device may have paid some of it since; say how much to pay", bill.Amount, ago(bill.Made))
 	case len(args) == 1 && unpaid.Unsure && unpaid.Most > 0:
 		return bill, cli.Errorf(device.AlreadyPaid, "%s of this bill is paid already, and at most %s is left; ask the payee what is due, and say how much to pay", unpaid.Earlier, unpaid.Most)
 	case len(args) == 1:

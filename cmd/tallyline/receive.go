@@ -95,7 +95,7 @@ charged, and must not pay again; "tallyline sync --hand-in" settles it.`,
 			return nil, r.Doubt()
 		}
 		collected, err := d.Collect(cmp.Or(asked.Ref, r.Ref), asked.Amount)
-		if !asked.Single && collected.Asked <= r.Amount { // it is no part of a bill
+		if !asked.Single && collected.Asked <= r.Amount && (collected.Parts < 2 || collected.Asked == 0) { // it is no part of a bill
 			return accepted{Received: r}, nil
 		}
 		return accepted{r, &collected}, err
@@ -146,7 +146,9 @@ func (a accepted) Text(w io.Writer) {
 		if c.Pending > 0 {
 			fmt.Fprintf(w, "Warning: %s more is pending.\n", c.Pending)
 		}
-		if c.Due > 0 {
+		if c.Paid > c.Asked {
+			fmt.Fprintf(w, "Warning: that is %s too much; `tallyline refund` pays it back.\n", c.Paid-c.Asked)
+		} else if c.Due > 0 {
 			fmt.Fprintf(w, "Still to pay: %s. Ask for it with this new request, not the old one:\n%s\n", c.Due, c.Rest)
 		}
 	}

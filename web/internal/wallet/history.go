@@ -109,7 +109,7 @@ func (m *merger) add(line protocol.Line, status device.Progress, reason protocol
 // addStatement adds lines that are newest first, so a bounce comes before its spend. The two are one payment, which failed.
 func (m *merger) addStatement(lines []protocol.Line) {
 	for _, line := range lines {
-		if device.FirstRef(line.Ref) != line.Ref || line.Refund != (protocol.SpendID{}) {
+		if strings.HasPrefix(line.Ref, "till-") || line.Refund != (protocol.SpendID{}) {
 			m.billed = append(m.billed, line)
 		}
 		if line.Kind == protocol.MovedByBounce {

@@ -22,7 +22,7 @@ type Draft struct {
 	Refund     protocol.SpendID   `json:"refund,omitzero"`
 	Committees uint32             `json:"committees,omitzero"`
 	Terms      device.Terms       `json:"terms,omitzero"`
-	// Of a request that the account has paid some of already: how much, and the most that is left.
+	// Of a request that may be paid in part already: how much is known to be, and the most that is left.
 	Earlier protocol.Amount `json:"earlier,omitzero"`
 	Most    protocol.Amount `json:"most,omitzero"`
 }
@@ -63,7 +63,7 @@ func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
 		return draft, w.checkPayee(bill.To)
 	}
 	unpaid, err := w.device.Unpaid(bill)
-	if unpaid.Earlier > 0 {
+	if unpaid.Earlier > 0 || unpaid.Unsure {
 		draft.Earlier, draft.Most = unpaid.Earlier, unpaid.Most
 	}
 	if unpaid.Unsure {

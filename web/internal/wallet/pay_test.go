@@ -123,6 +123,10 @@ func TestABillInPartsIsNotOverpaidAndWhatIsOwedStaysInBothHistories(t *testing.T
 	whole := new(fixture.Must(stall.Request(t.Context(), Asking{Amount: "100", Note: "flour"})))
 	parts := stall.take(main.pay(whole, 10_00), whole).Parts
 	require.Equal(t, device.Tally{Asked: 100_00, Paid: 10_00, Parts: 1, Due: 90_00}, parts.Tally)
+	require.EqualValues(t, 90_00, main.scan(&parts.Next).Amount)
+	n.Pass(time.Hour)
+	unheard := tablet.scan(whole)
+	require.Equal(t, []protocol.Amount{0, 0, 100_00}, []protocol.Amount{unheard.Amount, unheard.Earlier, unheard.Most})
 
 	n.Pass(ledgertest.Lifetime + day)
 	main.sync()
@@ -130,13 +134,13 @@ func TestABillInPartsIsNotOverpaidAndWhatIsOwedStaysInBothHistories(t *testing.T
 		require.EqualValues(t, 90_00, payer.sync().Payments[0].Owed)
 		old, rest := payer.scan(whole), payer.scan(&parts.Next)
 		require.Equal(t, []protocol.Amount{0, 10_00, 90_00}, []protocol.Amount{old.Amount, old.Earlier, old.Most}, "the old code has no default")
-		require.Equal(t, []any{protocol.Amount(90_00), "flour"}, []any{rest.Amount, rest.Note})
+		require.Equal(t, []any{protocol.Amount(0), protocol.Amount(90_00), "flour"}, []any{rest.Amount, rest.Most, rest.Note}, "nor has any that is two weeks old")
 	}
 	stall.sync()
 	n.Pass(ledgertest.Lifetime + day)
 	require.EqualValues(t, 90_00, stall.sync().Payments[0].Owed)
 
-	parts = stall.take(main.pay(&parts.Next, 0), nil).Parts
+	parts = stall.take(main.pay(&parts.Next, 90_00), nil).Parts
 	require.Equal(t, device.Tally{Asked: 100_00, Paid: 100_00, Parts: 2}, parts.Tally)
 	for _, p := range append(stall.view().Payments, main.view().Payments...) {
 		require.Zero(t, p.Owed)

@@ -150,7 +150,8 @@ function doesNotFit(draft, gap) {
     notice("warn", whyNot(draft, gap)),
     elsewhere.some(Boolean) && section(t.gap.elsewhere, list(elsewhere), h("p.small.soft", {}, t.funds.asOf(moment(asOf)))),
     // A part has no default amount: two devices that each paid what fits could overpay the bill.
-    (fits > 0 || (signal && free > 0)) && h("button.button.primary", { onclick: () => present(details, { ...draft, most: draft.most || draft.amount }) }, t.gap.payPart),
+    // Nor is it suggested if another device could pay it all, as that one might then do so from the old request.
+    (fits > 0 || (signal && free > 0)) && h(`button.button${others[0]?.escrow >= draft.amount ? "" : ".primary"}`, { onclick: () => present(details, { ...draft, most: draft.most || draft.amount }) }, t.gap.payPart),
     !(signal && noTopUps()) && payButton(draft, t.gap.payAll, ""),
     offerMain && h("p.small.soft.centred", {}, t.gap.offerMain, " ", h("a", { href: `#device/${state.device}` }, t.main.makeThis)),
   ];
