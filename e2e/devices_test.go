@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -31,7 +32,8 @@ func TestPayFetchesWhatItLacksOnlyWhenAskedAndNeedsNoSignalForWhatFits(t *testin
 	w.Kill()
 	w.do("pay --device phone %s 1.00 --fetch --timeout 1h", shop)
 	w.refused("over_grant", "pay --device phone %s 29.00 --fetch --timeout 100ms", shop)
-	w.says(w.refused("unavailable", "surrender --device phone --timeout 100ms").Message, "has stopped paying")
+	w.says(w.refused("unavailable", "surrender --device phone --timeout 100ms").Message, "can still pay")
+	w.do("pay --device phone %s 1.00", shop)
 }
 
 func TestAFetchThatFallsShortLowersNoGrant(t *testing.T) {
@@ -46,7 +48,11 @@ func TestAFetchThatFallsShortLowersNoGrant(t *testing.T) {
 	w.equal("the phone's grant", w.do("status --device phone").Remaining, before)
 
 	w.do("device cap CHARTER --recovery farm.key %d 1.00", w.do("status --device spare").Device)
-	w.says(w.refused("over_grant", "pay --device spare %s 12.00 --fetch", shop).Message, "for a cap")
+	for _, flag := range []string{"--fetch", ""} {
+		said := w.refused("over_grant", "pay --device spare %s 90.00 %s", shop, flag).Message
+		w.says(said, "its cap is 1.00")
+		w.equal("it advises a fetch that cannot work", strings.Contains(said, "--fetch"), false)
+	}
 }
 
 func TestWhatIsOwedOutlastsAHundredNewerPayments(t *testing.T) {
@@ -54,8 +60,8 @@ func TestWhatIsOwedOutlastsAHundredNewerPayments(t *testing.T) {
 	shop := w.member("shop", "0", "till")
 	w.member("farm", "100.00", "phone")
 	w.do("pay --device phone %s 6.00 --part", w.do("request --device till 10.00").Request)
-	for range 2 {
-		for range 51 {
+	for _, payments := range []int{101, 51, 51} { // more than one sync's news, and less
+		for range payments {
 			w.do("pay --device phone %s 0.01", shop)
 		}
 		w.do("sync --device phone")
@@ -71,12 +77,15 @@ func TestARefusalSaysWhichDeviceHasTheRestAndTheTillAddsUpTheParts(t *testing.T)
 	w.member("farm", "100.00", "phone", "tablet")
 	w.do("sync --device phone --want 40.00")
 	w.do("sync --device tablet --want 60.00")
+	w.do("balance --device phone")
 	request := w.do("request --device till 90.00").Request
 
 	w.says(w.refused("over_grant", "pay --device tablet %s", request).Message,
 		"has 60.00 left", "ago)", "(phone) had 40.00", "pay 60.00 here with --part and 30.00 from another", "device main")
 	w.says(w.refused("over_grant", "pay --device tablet %s 100.01", w.balance("shop").Account).Message, "even together that was too little")
 	w.says(w.text("status --device tablet"), "set to carry 60.00", "ago)", "phone", "40.00", "the main device")
+	w.says(w.refused("over_grant", "pay --device phone %s 50.00", w.balance("shop").Account).Message, "pay from another device")
+	w.says(w.refused("usage", "pay --device tablet %s", regexp.MustCompile(`&at=\d+`).ReplaceAllString(request, "&at=1")).Message, "say how much")
 	w.refused("bad_amount", "pay --device tablet %s 60.00", request)
 	w.refused("bad_amount", "pay --device tablet %s 90.01 --part", request)
 	first := w.do("pay --device tablet %s 60.00 --part", request).Receipt

@@ -47,23 +47,34 @@ func (s *session) reconnect(o client.ReconnectOptions) (client.Reconnected, erro
 	}
 	o.Till = true
 	r, err := s.Reconnect(s.ctx, s.device, o)
-	if r.Account != nil {
-		_ = s.FetchName(s.ctx, s.device) // requests work without it, and the next sync tries again
-		s.keep(lastSeenName, r.Account)
+	if r.Account == nil {
+		return r, err
 	}
-	if len(r.News) > 0 {
-		s.keep(lastNewsName, s.worthKeeping(r.News, known))
+	_ = s.FetchName(s.ctx, s.device) // requests work without it, and the next sync tries again
+	s.keep(lastSeenName, r.Account)
+	news, whole := r.News, len(r.News) > 0 || known == nil && r.MaxNews > 0
+	if len(news) == recentPayments && known != nil {
+		news, whole = s.linesSince(o.Since)
+	}
+	if whole { // with a gap, a bill that was paid in it would seem to be owed
+		s.keep(lastNewsName, s.worthKeeping(append(orEmpty(news), known...)))
 	}
 	return r, err
 }
 
-// worthKeeping returns the newest lines, and the older parts of bills that are still open. If the
-// news fills a page, lines may be missing after it, and those may have paid the bills.
-func (s *session) worthKeeping(news, known []protocol.Line) []protocol.Line {
-	if len(news) >= recentPayments {
-		return news
+// linesSince reads the statement above a height, newest first, and reports whether it got it all.
+func (s *session) linesSince(height uint64) (lines []protocol.Line, whole bool) {
+	for line, err := range s.firstLines(s.reader().Statement(s.ctx, protocol.Query{Account: s.account, Newest: true, Since: height}), 0) {
+		if err != nil {
+			return nil, false
+		}
+		lines = append(lines, line)
 	}
-	lines := append(news, known...)
+	return lines, true
+}
+
+// worthKeeping returns the newest lines, and the older parts of bills that are still open.
+func (s *session) worthKeeping(lines []protocol.Line) []protocol.Line {
 	open, _ := s.device.OpenBills(lines)
 	newest := min(len(lines), recentPayments)
 	return append(lines[:newest], slices.DeleteFunc(lines[newest:], func(line protocol.Line) bool {
@@ -99,6 +110,15 @@ func explainGap(refusal error, d *device.Device, dir string, amount protocol.Amo
 	if err != nil || gap.Free == 0 && len(gap.Others) == 0 && gap.TiedUp == 0 {
 		return refusal
 	}
+	cause, _, _ := strings.Cut(refusal.Error(), ";")
+	if status.Expired {
+		cause = refusal.Error() // its cure comes first
+	}
+	for _, self := range view.Devices {
+		if self.Device == status.Device && self.Cap < amount {
+			return cli.Errorf(protocol.CodeOf(refusal), "%s; its cap is %s a day, so pay from another device, or raise that with `tallyline device cap`", cause, self.Cap)
+		}
+	}
 	var places []string
 	for _, other := range gap.Others {
 		places = append(places, fmt.Sprintf("device %d (%s) had %s", other.Device, other.Name, other.Escrow))
@@ -113,10 +133,6 @@ func explainGap(refusal error, d *device.Device, dir string, amount protocol.Amo
 	if client.CouldBeMain(status, view) {
 		ways += "; if you pay mostly from this device, `tallyline device main` and `sync --want auto` give it a larger share"
 	}
-	cause, _, _ := strings.Cut(refusal.Error(), ";")
-	if status.Expired {
-		cause = refusal.Error() // its cure comes first
-	}
 	return cli.Errorf(protocol.CodeOf(refusal), "%s; as of %s, %s; %s", cause, ago(gap.AsOf), strings.Join(places, ", "), ways)
 }
 
@@ -127,7 +143,8 @@ func waysToPay(gap client.Gap, fetched bool) string {
 		elsewhere += other.Escrow
 	}
 	var ways []string
-	if elsewhere >= gap.Missing && gap.Fits > 0 {
+	// A part is not advised if one device could pay it all, as that one might then do so from the old request.
+	if gap.Missing > 0 && elsewhere >= gap.Missing && gap.Fits > 0 && gap.Others[0].Escrow < gap.Fits+gap.Missing {
 		ways = append(ways, fmt.Sprintf("pay %s here with --part and %s from another device", gap.Fits, gap.Missing))
 	} else if elsewhere >= gap.Missing {
 		ways = append(ways, "pay from another device")
