@@ -190,12 +190,14 @@ func (m *model) visited(p *phone, v visit, s screen) {
 	p.wary = p.wary || p.canTell(v)
 	through := max(s.release.through, v.released)
 	gave := through > p.release.through || s.release.through > 0 && s.release.keep < p.release.keep
-	if gave && !v.wilful && !v.withdrew { // a fetch that is taken back must leave the floor as it was
+	unheard := v.withdrew && !v.answered // it may take its fetch back, but must still pay all that it could
+	if gave && !v.wilful && !unheard {
 		m.demand(v.answered, "never_blocked", "%s gave something back, and had heard from nobody", p)
 		over := v.before.held || v.before.lost || v.before.barred || v.asked[1].at >= p.renewed+lifetime
 		// To repeat an old release, with no less than another copy has left it, gives nothing back.
 		echo := through == p.release.through && s.release.keep >= v.before.escrow
-		m.demand(!behind && (!p.wary || over || echo), "backup_harmless", "%s can tell that it is a backup, and gave back a live grant", p)
+		// A reply may be no answer to a fetch. The fetch's own step checks that a backup's lowers no escrow.
+		m.demand((!behind || v.withdrew) && (!p.wary || over || echo), "backup_harmless", "%s can tell that it is a backup, and gave back a live grant", p)
 	}
 	if gave {
 		p.releases, p.heard = p.releases+1, p.heard+1
@@ -207,7 +209,7 @@ func (m *model) visited(p *phone, v visit, s screen) {
 	} else if v.answered {
 		p.grants = slices.Concat(p.grants, p.unanswered)
 	}
-	if gave && !v.withdrew || v.answered && (v.wilful || v.before.lost || p.forked || len(p.entries) < len(p.log) || p.heard < p.releases) {
+	if gave && !unheard || v.answered && (v.wilful || v.before.lost || p.forked || len(p.entries) < len(p.log) || p.heard < p.releases) {
 		p.floor = 0
 	}
 	p.floor, p.lastAsker = max(p.floor, s.remaining), p
