@@ -132,19 +132,37 @@ func (t *term) apply(ctx context.Context, blocks <-chan verifiedBlock, unsaved c
 // awaitCertificates holds a block back while it is too far above the last certificate, and so stops the engine.
 // The engine must keep every block that has none, and liars can vote for blocks without signing their outcomes.
 func (t *term) awaitCertificates(ctx context.Context, height uint64) bool {
-	for ctx.Err() == nil {
+	for h := (hold{height: height}); ctx.Err() == nil; {
 		certified := t.books.certified()
 		t.engine.Release(min(certified, t.store.Height()))
-		if height <= max(certified+maxAhead, t.news.Load().Height()) {
+		if h.isOver(certified) || height <= t.news.Load().Height() {
 			return true
 		}
 		// Peers that have restarted show theirs only in their news. It counts once it is stored, as a liar may have the only other copy.
 		t.voter.Offer(t.news.Load().Certificate)
 		briefly, cancel := context.WithTimeout(ctx, watchEvery) // News does not wake it.
-		t.books.await(briefly, t.books.certified, height-maxAhead)
+		t.books.await(briefly, t.books.certified, certified+1)
 		cancel()
 	}
 	return false
+}
+
+// A hold keeps a block back while it is more than maxAhead above the last certificate, and then for as long as
+// certificates keep coming, until they reach it. If each one let one more block through, a slow node whose vote they
+// need would stay maxAhead behind for good, and every confirmation would come after its caller had given up.
+type hold struct {
+	height, certified uint64
+	held              bool
+	progress          time.Time // when a certificate last came
+}
+
+func (h *hold) isOver(certified uint64) bool {
+	if h.held && certified > h.certified {
+		h.progress = time.Now()
+	}
+	h.certified = certified
+	h.held = h.height > certified+maxAhead || h.height > certified+1 && time.Since(h.progress) < submitTimeout
+	return !h.held
 }
 
 // save passes outcomes on to be signed once their blocks are durable, so that a
