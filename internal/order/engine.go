@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cometbft/cometbft/state"
 
@@ -84,6 +85,8 @@ type run struct {
 	witness  *witness
 	movedOn  tally
 	proved   int64 // the highest height that a peer proved decided when the node joined
+	// firstCall is how long its peers then took to answer.
+	firstCall time.Duration
 
 	firstBlock     atomic.Pointer[decision] // see startFromFirstBlock
 	delivered      atomic.Int64

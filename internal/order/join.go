@@ -1,7 +1,10 @@
 package order
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +23,8 @@ type showing struct {
 	decided  int64     // the highest height proved decided
 	lastVote position  // this node's latest vote that any of them holds
 	anchor   *decision // the block asked for, if any
+	// call is the time within which f+1 of them, and so an honest one, answered.
+	call time.Duration
 }
 
 // join learns where the node stands before it signs anything, since its disk may be an old
@@ -39,7 +44,7 @@ func (r *run) join(ctx context.Context, after int64, remembered *lastVote) (last
 			return lastVote{}, diskFailed(err)
 		}
 	}
-	r.proved = shown.decided
+	r.proved, r.firstCall = shown.decided, shown.call
 	record := lastVote{Node: r.Mesh.Self()}
 	if remembered != nil {
 		record = *remembered
@@ -61,15 +66,17 @@ func (r *run) canvass(ctx context.Context, wanted int64) (shown showing, err err
 
 	type answer struct {
 		from int
+		took time.Duration
 		*report
 	}
 	answers := make(chan answer)
 	for i, id := range r.peers() {
 		asking.Go(func() {
 			for ; ctx.Err() == nil; sleep(ctx, askAgainAfter) {
+				began := time.Now()
 				if reply := r.ask(ctx, id, wanted); reply != nil {
 					select {
-					case answers <- answer{i, reply}:
+					case answers <- answer{i, time.Since(began), reply}:
 					case <-ctx.Done():
 					}
 				}
@@ -80,14 +87,18 @@ func (r *run) canvass(ctx context.Context, wanted int64) (shown showing, err err
 	if r.Parts.reckless() {
 		needed = 0 // It would sign whatever they showed.
 	}
-	for heard := map[int]bool{}; len(heard) < needed || wanted > 0 && shown.anchor == nil; {
+	heard := map[int]time.Duration{}
+	for len(heard) < needed || wanted > 0 && shown.anchor == nil {
 		select {
 		case a := <-answers:
-			heard[a.from] = true
+			heard[a.from] = min(a.took, cmp.Or(heard[a.from], a.took))
 			r.weigh(a.report, wanted, &shown)
 		case <-ctx.Done():
 			return shown, context.Cause(ctx)
 		}
+	}
+	if f := r.Chain.faults(); len(heard) > f {
+		shown.call = slices.Sorted(maps.Values(heard))[f]
 	}
 	return shown, nil
 }

@@ -80,6 +80,15 @@ func newPacer(ring []peer.ID, first int64, self peer.ID, heartbeat time.Duration
 	}
 }
 
+// suit starts the timeouts as grown as the network needs, going by a call on a new link, which is three round
+// trips. Otherwise a slow network would lose ten rounds at each start, handover and recovery.
+func (p *pacer) suit(call time.Duration) {
+	for p.backoff < maxBackoff && proposalPatience+p.extra(0) < call/2 {
+		p.backoff++
+	}
+	p.timing.TimeoutPropose = proposalPatience + p.extra(0)
+}
+
 func (p *pacer) proposer(height int64, round int32) peer.ID {
 	return p.ring[(height-p.first+int64(round))%int64(len(p.ring))]
 }

@@ -83,3 +83,14 @@ func TestTimeoutsStayGrownOnlyWhileTheyAreNeeded(t *testing.T) {
 		require.Greater(t, p.extra(1000), p.extra(999), "they grow without end")
 	})
 }
+
+func TestTimeoutsStartAsLongAsTheFirstCallsShowThemToBeNeeded(t *testing.T) {
+	first := func(roundTrip time.Duration) time.Duration {
+		p := newPacer(make([]peer.ID, 7), 1, peer.ID{}, time.Second)
+		p.suit(3 * roundTrip)
+		return p.timing.TimeoutPropose
+	}
+	require.Equal(t, proposalPatience, first(160*time.Millisecond))
+	require.Greater(t, first(2400*time.Millisecond), 2400*time.Millisecond)
+	require.Equal(t, proposalPatience+growth(maxBackoff), first(time.Hour))
+}

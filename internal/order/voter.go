@@ -71,6 +71,7 @@ func newVoter(ctx context.Context, r *run, signer *signer) *voter {
 		v.ahead[id] = newSignal()
 	}
 	v.pacer = newPacer(proposerRing(r.genesis), r.genesis.InitialHeight, r.Mesh.Self(), r.Heartbeat)
+	v.pacer.suit(r.firstCall)
 	signer.signed, signer.proved = v.signed, r.proved
 
 	current := r.genesis.Copy()
