@@ -57,6 +57,9 @@ func (w *world) drawFaults(r *rand.Rand) {
 	if at, r := between(r, 0, faultsLast), fork(r); oneIn(r, 8) {
 		time.AfterFunc(at, func() { w.slowDown(r) })
 	}
+	if at := between(w.plots, 0, faultsLast); oneIn(w.plots, 10) {
+		w.faults.Go(func() { pause(w.ctx, at); w.drought(fork(w.plots)) })
+	}
 	w.gang.begin(moments)
 }
 

@@ -59,6 +59,9 @@ type tactic struct {
 	friends map[peer.ID]bool // who are told the truth
 }
 
+// outcomeVotes stands for all the topics that carry those.
+const outcomeVotes peer.Topic = "outcome votes"
+
 type lie string
 
 const (
@@ -116,20 +119,20 @@ func (g *gang) relent() {
 
 func (g *gang) tacticOn(topic peer.Topic) *tactic {
 	if isOutcomeVote(topic) {
-		topic = "outcome votes"
+		topic = outcomeVotes
 	}
 	if g.tactics[topic] == nil {
 		r := g.random
 		t := &tactic{lie: oneOf(r, truth, truth, withhold, withhold, dawdle, stale, flicker, garble), friends: map[peer.ID]bool{}}
 		friends := oneOf(r, 0, 0, 1, 1, 2)
 		switch {
-		case g.floods && topic == "outcome votes":
+		case g.floods && topic == outcomeVotes:
 			t.lie, friends = withhold, oneOf(r, 0, 0, 0, friends)
 		case g.floods && topic == catchup.TopicNews:
 			t.lie, friends = stale, 0
 		case topic == catchup.TopicNews:
 			t.lie = oneOf(r, t.lie, stale, bare)
-		case topic == "outcome votes":
+		case topic == outcomeVotes:
 			t.lie = oneOf(r, t.lie, withhold, withhold)
 		case g.subtle:
 			t.lie = truth

@@ -82,7 +82,9 @@ func (m *machine) start() {
 				return nil, 0
 			}
 			m.judge.sent(m, topic, message)
-			if m.gang.overhear(m, topic, message); m.liar {
+			if m.gang.overhear(m, topic, message); isOutcomeVote(topic) && m.losesVote(to) {
+				return nil, 0
+			} else if m.liar {
 				return m.gang.distort(m, to, topic, message)
 			}
 			return message, 0

@@ -91,6 +91,14 @@ func (s *stack) shut(tellPeers bool) {
 	s.listeners = slices.DeleteFunc(s.listeners, func(l *listener) bool { return l.stack == s })
 }
 
+// reset breaks the process's connections to honest hosts, which loses what was on its way.
+func (s *stack) reset() {
+	for _, c := range those(s.conns, func(c *conn) bool { return !c.far.host.liar }) {
+		c.Close()
+		c.far.Close()
+	}
+}
+
 func (s *stack) Listen(address string) (net.Listener, error) {
 	l := &listener{stack: s, address: address}
 	if !s.down {

@@ -37,6 +37,9 @@ func (w *world) handOver(r *rand.Rand, at time.Time) {
 	if r := fork(r); oneIn(r, 2) {
 		w.orders.Go(func() { pause(w.ctx, between(r, 0, time.Second)); w.restart(r) })
 	}
+	if r := fork(w.plots); oneIn(r, 6) && len(w.seatedLiars()) > 0 && !w.gang.floods {
+		w.orders.Go(func() { w.ambush(r) })
+	}
 	for ; w.ctx.Err() == nil; pause(w.ctx, time.Second) {
 		next := &protocol.Committee{Epoch: w.judge.roster.Epoch() + 1, Nodes: nodes}
 		_, err := w.office.Order(w.ctx, protocol.Action{Kind: protocol.ChangeCommittee, Committee: next}, w.steward)

@@ -63,6 +63,20 @@ func (s *siege) run() {
 	s.log.Info("SIEGE", "height", s.view.height, "apart", namesOf(s.apart))
 	s.done["sieges"]++
 	s.network.setApart(s.apart)
+	if len(s.apart) > 0 && oneIn(s.plots, 6) {
+		s.strand()
+	} else {
+		s.playRounds()
+	}
+	if s.underSiege() {
+		s.done[fmt.Sprintf("sieges that left %d blocks locked", s.view.lockedBlocks())]++
+	}
+	s.log.Info("SIEGE OVER", "height", s.view.height)
+	s.network.setApart(nil)
+}
+
+func (s *siege) playRounds() {
+	r := s.random
 	for played, over := 0, false; !over && played < mostRounds && s.underSiege() && s.isLying(); played++ {
 		reached := s.view.lockedBlocks() >= s.goal
 		s.play(s.view.front())
@@ -73,11 +87,6 @@ func (s *siege) run() {
 	if !oneIn(r, 4) {
 		s.replayAll()
 	}
-	if s.underSiege() {
-		s.done[fmt.Sprintf("sieges that left %d blocks locked", s.view.lockedBlocks())]++
-	}
-	s.log.Info("SIEGE OVER", "height", s.view.height)
-	s.network.setApart(nil)
 }
 
 func (s *siege) aims() bool { return s.random.Float64() < s.purpose }
@@ -85,12 +94,7 @@ func (s *siege) aims() bool { return s.random.Float64() < s.purpose }
 // play takes the honest nodes through one round, and shows only some of them a quorum.
 func (s *siege) play(round int32) {
 	r, v := s.random, s.view
-	if i := slices.IndexFunc(s.liars, func(m *machine) bool { return m.card.Key == s.proposer(v.height, round) }); i >= 0 {
-		s.propose(s.liars[i], round)
-	} else if s.await(func() bool { return len(v.favourite(round).Hash) > 0 || s.allVoted(cmtproto.PrevoteType, round) }); oneIn(r, 2) {
-		s.await(func() bool { return s.allVoted(cmtproto.PrevoteType, round) })
-	}
-	block, voters := v.favourite(round), s.liars[:oneOf(r, len(s.liars), len(s.liars), len(s.liars), 1)]
+	block, voters := s.open(round), s.liars[:oneOf(r, len(s.liars), len(s.liars), len(s.liars), 1)]
 	if len(block.Hash) == 0 && s.aims() {
 		block = s.madeUpBlock() // A quorum for no block would undo the locks.
 	}
@@ -112,6 +116,24 @@ func (s *siege) play(round int32) {
 		s.replayAll()
 	}
 	s.await(func() bool { return v.front() > round })
+}
+
+// open makes a round's proposal or waits for it, and returns the block that leads.
+func (s *siege) open(round int32) cmtproto.BlockID {
+	v := s.view
+	if by := s.proposerAmong(s.liars, round); by != nil {
+		s.propose(by, round)
+	} else if s.await(func() bool { return len(v.favourite(round).Hash) > 0 || s.allVoted(cmtproto.PrevoteType, round) }); oneIn(s.random, 2) {
+		s.await(func() bool { return s.allVoted(cmtproto.PrevoteType, round) })
+	}
+	return v.favourite(round)
+}
+
+func (s *siege) proposerAmong(machines []*machine, round int32) *machine {
+	if i := slices.IndexFunc(machines, func(m *machine) bool { return m.card.Key == s.proposer(s.view.height, round) }); i >= 0 {
+		return machines[i]
+	}
+	return nil
 }
 
 // await gives up after a while, since the nodes that it waits for may be off.

@@ -4,6 +4,7 @@
 //	sim.go      the course of one run
 //	faults.go   what goes wrong, and when; lies.go is what the liars do meanwhile
 //	siege.go    forged votes and proposals, from what watch.go sees; bundles.go has the lies about bundles
+//	plots.go    coincidences that chance would seldom bring about
 //	orders.go   handovers, and disasters with their recoveries
 //	judge.go    what must hold, with bounds.go
 //	machine.go  a node's processes; network.go and disk.go are what they run on
@@ -50,6 +51,7 @@ type world struct {
 	ctx     context.Context
 	fail    context.CancelCauseFunc
 	random  *rand.Rand
+	plots   *rand.Rand // a source of their own, so that a new plot leaves a seed's other faults as they were
 	network *network
 	drives  *drives
 	judge   *judge
@@ -68,6 +70,8 @@ type world struct {
 	faults     sync.WaitGroup
 	orders     sync.WaitGroup // handovers and recoveries, which may outlast the faults
 	recovering bool
+	dry        bool           // all votes on outcomes are lost
+	ambushed   *machine       // its votes on outcomes reach only the liars, and it hears none
 	done       map[string]int // how often each fault struck
 }
 
@@ -76,7 +80,7 @@ type world struct {
 func Run(seed uint64, dir string, out io.Writer) (done map[string]int, err error) {
 	w := &world{
 		seed: seed, dir: dir, out: out, began: time.Now(), random: rand.New(rand.NewPCG(seed, 0)), done: map[string]int{},
-		drives: &drives{FS: disk.OS}, steward: fixture.Key("steward"), seal: protocol.NewBoxSecret(),
+		plots: rand.New(rand.NewPCG(seed, 1)), drives: &drives{FS: disk.OS}, steward: fixture.Key("steward"), seal: protocol.NewBoxSecret(),
 	}
 	w.ctx, w.fail = context.WithCancelCause(context.Background())
 	disk.OS, w.log = w.drives, w.logger("")
