@@ -87,4 +87,3 @@ apply it on those two, since a confirmation needs them whenever the liars do not
 
 - While two honest nodes are away, two liars' clocks can hold the ledger's time back, as [three slow clocks](wrong-clocks.md) can.
 - A link drops a message that is not acknowledged in 5 s, so no timeout helps on a network slower than that.
-- With 2 Mbit/s uplinks and a second a trip, flooding liars can keep a node that was away 64 blocks behind, and devices then wait in vain. Two seeds in 13,600 meet this.
