@@ -142,7 +142,7 @@ func (w *writer) run() {
 	}
 }
 
-func (w *writer) message(p parcel) bool {
+func (w *writer) message(p *parcel) bool {
 	w.frame(messageFrame, uint32(len(p.message)))
 	for rest := p.message; len(rest) > 0; {
 		if w.paid == 0 && !w.pay(w.uplink.shareOf(w.Link, p.reply)) {

@@ -40,7 +40,7 @@ type Link struct {
 
 	ctx      context.Context
 	end      context.CancelCauseFunc
-	outgoing chan parcel
+	outgoing chan *parcel // of pointers, since a node has a hundred links and most queues are empty
 	queued   atomic.Int64 // bytes
 	incoming chan []byte
 	counter  atomic.Pointer[atomic.Int64] // of the bytes that arrive; see Counting
@@ -61,9 +61,9 @@ type parcel struct {
 
 // Send queues a message, which must not be changed afterwards. It never waits: it reports false if
 // the link has ended or too much is queued.
-func (l *Link) Send(message []byte) bool { return l.send(parcel{message: message}) }
+func (l *Link) Send(message []byte) bool { return l.send(&parcel{message: message}) }
 
-func (l *Link) send(p parcel) bool {
+func (l *Link) send(p *parcel) bool {
 	if l.intercept != nil {
 		var hold time.Duration
 		if p.message, hold = l.intercept(l.Peer, l.topic, p.message); p.message == nil {

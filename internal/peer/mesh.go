@@ -318,7 +318,7 @@ func (m *Mesh) newLink(to route, inbound bool) *Link {
 	m.pulses[to.peer] = cmp.Or(m.pulses[to.peer], new(peerPulse))
 	link := &Link{
 		Peer: to.peer, topic: to.topic, inbound: inbound, opened: time.Now(), intercept: m.config.Intercept,
-		outgoing: make(chan parcel, maxQueuedMessages), incoming: make(chan []byte), drained: make(chan struct{}, 1),
+		outgoing: make(chan *parcel, maxQueuedMessages), incoming: make(chan []byte), drained: make(chan struct{}, 1),
 		pulse: pulse{peer: m.pulses[to.peer], frames: make(chan byte, 1)}, uplink: m.uplink, echoes: make(chan uint32, maxMarks), marks: make(chan mark, maxMarks),
 	}
 	link.ctx, link.end = context.WithCancelCause(m.ctx)
