@@ -2,6 +2,7 @@ package order
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -24,10 +25,10 @@ type pool struct {
 	mu      sync.Mutex
 	lanes   []*lane
 	entries map[digest]*entry
-	holders map[digest]int // how many peers claim each
-	linked  int            // how many peers can be heard from
-	serial  uint64         // of the latest entry
-	changed chan struct{}  // closed, and replaced, when entries come or go
+	holders map[digest]places // the peers that claim each
+	linked  int               // how many peers can be heard from
+	serial  uint64            // of the latest entry
+	changed chan struct{}     // closed, and replaced, when entries come or go
 
 	carriers               map[uint64]*entry // of the commands in peers' lanes
 	unspread, mostUnspread int               // bytes of this node's that are not yet available
@@ -37,10 +38,17 @@ type pool struct {
 type lane struct {
 	entries []*entry // oldest first
 	total   load
-	claims  map[digest]bool // the bundles, of any lane, that it says it holds
+	claims  int // how many bundles, of any lane, it says it holds
 	repute
 	emptied int64 // the height in flight when it last was
 }
+
+// places is a set of nodes, with a bit for each. A committee has at most 64.
+type places uint64
+
+func (s places) has(place int) bool { return s&(1<<place) != 0 }
+
+func (s places) count() int { return bits.OnesCount64(uint64(s)) }
 
 type entry struct {
 	*bundle
@@ -53,11 +61,11 @@ type entry struct {
 func newPool(window *window, chain Chain, self int) *pool {
 	p := &pool{
 		window: window, self: self, faults: chain.faults(), ready: newSignal(),
-		entries: map[digest]*entry{}, holders: map[digest]int{}, changed: make(chan struct{}),
+		entries: map[digest]*entry{}, holders: map[digest]places{}, changed: make(chan struct{}),
 		carriers: map[uint64]*entry{}, mostUnspread: maxWaiting.bytes,
 	}
 	for range chain.Nodes {
-		p.lanes = append(p.lanes, &lane{claims: map[digest]bool{}, repute: newRepute()})
+		p.lanes = append(p.lanes, &lane{repute: newRepute()})
 	}
 	return p
 }
@@ -111,17 +119,17 @@ func (p *pool) announce() {
 func (p *pool) claim(peer int, names []digest) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	claims := p.lanes[peer].claims
+	l := p.lanes[peer]
 	for _, name := range names {
-		if !claims[name] && !p.window.isOrdered(name) {
-			claims[name] = true
-			if p.holders[name]++; p.entries[name] != nil && p.available(name) {
+		if !p.holders[name].has(peer) && !p.window.isOrdered(name) {
+			l.claims++
+			if p.holders[name] |= 1 << peer; p.entries[name] != nil && p.available(name) {
 				p.spread(p.entries[name])
 				p.ready.raise()
 			}
 		}
 	}
-	return len(claims) <= len(p.lanes)*maxQueued.bundles
+	return l.claims <= len(p.lanes)*maxQueued.bundles
 }
 
 // link counts a peer among those that say what they hold.
@@ -136,27 +144,27 @@ func (p *pool) unlink(peer int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.linked--
-	for name := range p.lanes[peer].claims {
-		if p.holders[name]--; p.holders[name] == 0 {
+	for name := range p.holders {
+		if p.holders[name] &^= 1 << peer; p.holders[name] == 0 {
 			delete(p.holders, name)
 		}
 	}
-	clear(p.lanes[peer].claims)
+	p.lanes[peer].claims = 0
 }
 
 // available is for a bundle that this node holds too.
-func (p *pool) available(name digest) bool { return p.holders[name] >= 2*p.faults }
+func (p *pool) available(name digest) bool { return p.holders[name].count() >= 2*p.faults }
 
 // everywhere reports whether no node that is in reach will have to fetch a bundle.
 func (p *pool) everywhere(name digest) bool {
-	return p.entries[name] != nil && p.holders[name] >= max(p.linked, 2*p.faults)
+	return p.entries[name] != nil && p.holders[name].count() >= max(p.linked, 2*p.faults)
 }
 
 // mayHold reports whether a peer claims a bundle, or else nobody does.
 func (p *pool) mayHold(peer int, name digest) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.lanes[peer].claims[name] || p.holders[name] == 0
+	return p.holders[name].has(peer) || p.holders[name] == 0
 }
 
 // since lists the bundles added after a serial number, and gives the latest number.
@@ -176,7 +184,7 @@ func (p *pool) nextFor(peer int, serial uint64) (_ *entry, changed <-chan struct
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, e := range p.lanes[p.self].after(serial) {
-		if !p.lanes[peer].claims[e.digest] {
+		if !p.holders[e.digest].has(peer) {
 			return e, nil
 		}
 	}
@@ -225,10 +233,12 @@ func (p *pool) ordered(names []digest) (own load, others []uint64) {
 			}
 		}
 		delete(p.entries, name)
-		delete(p.holders, name)
-		for _, l := range p.lanes {
-			delete(l.claims, name)
+		for place, l := range p.lanes {
+			if p.holders[name].has(place) {
+				l.claims--
+			}
 		}
+		delete(p.holders, name)
 	}
 	p.spendLeeway(w)
 	p.sweep()

@@ -91,7 +91,7 @@ func (p *pool) vouched(names []digest) bool {
 	missing, _ := p.window.missing(names)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return !slices.ContainsFunc(missing, func(name digest) bool { return p.holders[name] <= p.faults })
+	return !slices.ContainsFunc(missing, func(name digest) bool { return p.holders[name].count() <= p.faults })
 }
 
 // judge reports whether a block, whose bundles are all in the window, is one that choose could have made.
@@ -108,7 +108,7 @@ func (p *pool) judge(names []digest) (fair bool, wait time.Duration) {
 		seen[name] = true
 		// Its lane is known to be true only if it came down that lane, to this node or to an honest peer.
 		_, cameHere := p.window.maker(name)
-		if w.add(b, p.everywhere(name)); !cameHere && p.entries[name] == nil && p.holders[name] <= p.faults {
+		if w.add(b, p.everywhere(name)); !cameHere && p.entries[name] == nil && p.holders[name].count() <= p.faults {
 			unknown += b.load.bytes
 		}
 	}
