@@ -3,7 +3,6 @@ package cmd_test
 
 import (
 	"flag"
-	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -38,49 +37,45 @@ var forTestsOnly = regexp.MustCompile(`/(lab|story|bench|tools|testkit|testbin|f
 func TestShippedProgramsLinkOnlyListedPackagesAndNoneOfTheLab(t *testing.T) {
 	for program, platforms := range shipped {
 		t.Run(filepath.Base(program), func(t *testing.T) {
-			modules := linked(t, program, platforms)
-			for _, ours := range modules[ourModule] {
-				require.NotRegexp(t, forTestsOnly, ours, "%s must not be shipped in %s", ours, program)
+			var outside []string
+			for _, line := range linked(t, program, platforms) {
+				if ours, ok := strings.CutPrefix(line, ourModule+" "); ok {
+					require.False(t, forTestsOnly.MatchString(strings.TrimSpace(ours)), "%s must not link %s", program, ours)
+				} else {
+					outside = append(outside, line)
+				}
 			}
-			delete(modules, ourModule)
-
 			file := filepath.Join("testdata", filepath.Base(program)+".txt")
 			if *update {
-				require.NoError(t, os.WriteFile(file, []byte(listOf(modules)), 0o644))
+				require.NoError(t, os.WriteFile(file, []byte(strings.Join(outside, "")), 0o644))
 			}
-			listed, err := os.ReadFile(file)
+			text, err := os.ReadFile(file)
 			require.NoError(t, err)
-			require.Equal(t, string(listed), listOf(modules), "if %s should link this, run `go test ./cmd -update`", program)
+			if listed := slices.Collect(strings.Lines(string(text))); !slices.Equal(listed, outside) {
+				t.Errorf("%s now links:\n%sand no longer links:\n%sIf that is right, run `go test ./cmd -update`.",
+					program, without(outside, listed), without(listed, outside))
+			}
 		})
 	}
 }
 
-// linked returns a program's packages by module. It leaves out the standard library, which changes with Go's version.
-func linked(t *testing.T, program string, platforms []string) map[string][]string {
-	modules := map[string][]string{}
+// linked returns a sorted line for each of a program's packages: the module, and the package's folder in it.
+// It leaves out the standard library, which changes with Go's version.
+func linked(t *testing.T, program string, platforms []string) (lines []string) {
+	const format = `{{with .Module}}{{.Path}} .{{slice $.ImportPath (len .Path)}}{{end}}`
 	for _, platform := range platforms {
 		system, processor, _ := strings.Cut(platform, "/")
-		list := exec.Command("go", "list", "-tags", "grpcnotrace", "-deps", "-f", "{{with .Module}}{{.Path}} {{$.ImportPath}}{{end}}", "../"+program)
+		list := exec.Command("go", "list", "-tags", "grpcnotrace", "-deps", "-f", format, "../"+program)
 		list.Env = append(os.Environ(), "GOOS="+system, "GOARCH="+processor, "CGO_ENABLED=0")
 		list.Stderr = os.Stderr
 		output, err := list.Output()
 		require.NoError(t, err)
-		for line := range strings.Lines(string(output)) {
-			module, path, _ := strings.Cut(strings.TrimSpace(line), " ")
-			modules[module] = append(modules[module], path)
-		}
+		lines = slices.AppendSeq(lines, strings.Lines(string(output)))
 	}
-	return modules
+	slices.Sort(lines)
+	return slices.Compact(lines)
 }
 
-// listOf writes each module with its packages indented below it.
-func listOf(modules map[string][]string) string {
-	var list strings.Builder
-	for _, module := range slices.Sorted(maps.Keys(modules)) {
-		list.WriteString(module + "\n")
-		for _, path := range slices.Compact(slices.Sorted(slices.Values(modules[module]))) {
-			list.WriteString("\t." + strings.TrimPrefix(path, module) + "\n")
-		}
-	}
-	return list.String()
+func without(lines, others []string) string {
+	return strings.Join(slices.DeleteFunc(slices.Clone(lines), func(line string) bool { return slices.Contains(others, line) }), "")
 }
