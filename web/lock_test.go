@@ -1,6 +1,8 @@
 package web_test
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -75,6 +77,31 @@ func TestALockLeavesNoKeyInThePhonesFilesAndLosesNoPayment(t *testing.T) {
 	ada.See("Your devices")
 	ada.reopen()
 	ada.allConfirmed()
+}
+
+// Chromium syncs the key's file but not its folder, so on some file systems a power cut could do this.
+func TestAWalletWhoseKeyFileIsLostOpensWithTheSheetAndLosesNoPayment(t *testing.T) {
+	c := up(t)
+	ada, ferry := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
+	ada.phone.SetOnline(false)
+	for _, damage := range []func(string) error{
+		func(path string) error { return os.RemoveAll(filepath.Dir(path)) },
+		func(path string) error { return os.Truncate(path, 0) },
+		func(path string) error { return os.Truncate(path, 4096) },
+	} {
+		ada.pay(ferry, "3.00", "")
+		ada.phone.DamageLargeRecords(damage)
+		ada.reopen()
+		ada.See("lost the key")
+		ada.Inspect("key-lost")
+		ada.paste(ada.key.Text())
+		ada.Press("Remove the lock")
+		ada.See("Your devices")
+		ada.reopen()
+	}
+	ada.phone.SetOnline(true)
+	ada.allConfirmed()
+	ada.wantSpends(3_00, 3_00, 3_00)
 }
 
 func TestAPasskeyLocksTheWalletOnlyIfItCanOpenItWithNoSignal(t *testing.T) {

@@ -1,6 +1,11 @@
 package web_test
 
-import "testing"
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 func TestAPaymentThatTheBrowserCannotSaveShowsNoReceipt(t *testing.T) {
 	c := up(t)
@@ -63,6 +68,23 @@ func TestAWriteThatThrowsLeavesNothingAndTheListIsReadAfresh(t *testing.T) {
 	if got != "1,1" {
 		t.Errorf("after each failed write the list had %s records", got)
 	}
+}
+
+// A busy till's log is such a record.
+func TestALargeRecordIsKeptInNoFileOfItsOwn(t *testing.T) {
+	ada := newMember(t, up(t), "Ada Thorne", 400_00)
+	const appendAndRead = `async () => {
+		const list = (await (await import("/common/database.js")).openDatabase("test")).list("log", new Uint8Array(32));
+		const { records } = await list.lock();
+		for (const length of [200_000, 1]) await list.append(new Uint8Array(length));
+		return records.map((record) => record.length).join();
+	}`
+	ada.See("Join with an invitation")
+	ada.Eval(appendAndRead)
+	ada.phone.DamageLargeRecords(os.Remove)
+	ada.Page = ada.phone.Open(ada.committee.Origin + "/icon.svg")
+	ada.Until("a page of the wallet's origin", `() => location.pathname === "/icon.svg"`)
+	require.Equal(t, "200000,1", ada.Eval(appendAndRead))
 }
 
 func TestALogThatHasLostItsLastRecordIsNeverUsed(t *testing.T) {

@@ -54,9 +54,19 @@ func (p *program) open() (err error) {
 	}
 	p.config.Erase = func() error { return p.vault.Erase(p.database.Erase) }
 	if p.wallet, err = wallet.Open(p.config); err == nil {
+		_ = p.followSheet() // for a sync that was cut off before it could. A full disk must not keep the wallet shut.
 		bridge.Serve(p.methods())
 	}
 	return err
+}
+
+// followSheet keeps the vault in step with the account's recovery key, once the wallet knows that.
+func (p *program) followSheet() error {
+	recovery, unknown := p.wallet.RecoveryPublicKey()
+	if unknown != nil {
+		return nil
+	}
+	return p.vault.Follow(recovery)
 }
 
 func (p *program) unlock(_ context.Context, s vault.Secret) (wallet.None, error) {
@@ -79,13 +89,9 @@ func (p *program) view(ctx context.Context, _ wallet.None) (v view, err error) {
 	return v, err
 }
 
-// sync also keeps the lock in step with the account's recovery key, and with other tabs.
 func (p *program) sync(ctx context.Context, wish wallet.SyncWish) (wallet.Synced, error) {
 	synced, err := p.wallet.Sync(ctx, wish)
-	if recovery, unknown := p.wallet.RecoveryPublicKey(); unknown == nil {
-		err = cmp.Or(err, p.vault.Follow(recovery))
-	}
-	return synced, err
+	return synced, cmp.Or(err, p.followSheet())
 }
 
 func (p *program) setLock(_ context.Context, s vault.Secret) (wallet.None, error) {

@@ -18,6 +18,18 @@ func (b *Browser) FilesWith(secret []byte) []string {
 // FilesWith is the same as a Browser's.
 func (p *Phone) FilesWith(secret []byte) []string { return filesWith(p.dir, secret) }
 
+// DamageLargeRecords kills the browser, damages each file in which it keeps a large record, and starts it again.
+func (b *Browser) DamageLargeRecords(damage func(path string) error) {
+	b.t.Helper()
+	b.kill()
+	paths, _ := filepath.Glob(filepath.Join(b.dir, "profile/Default/IndexedDB/*.blob/*/*/*"))
+	require.NotEmpty(b.t, paths)
+	for _, path := range paths {
+		require.NoError(b.t, damage(path))
+	}
+	b.start()
+}
+
 // Await is Until for an async function. It makes one call at a time.
 func (p *Phone) Await(what, function string, args ...any) string {
 	p.t.Helper()

@@ -3,6 +3,9 @@
 // The records are encrypted from the first, so a lock rewrites none of them, and no old copy of the device's key
 // lies in the browser's files. A browser keeps what is overwritten until it tidies up, so each version of the
 // keyring has a database of its own, and is deleted with it. One durable write of the index moves to the next.
+//
+// The keyring and the records are thus in different files, and a browser could lose one without the other. So the
+// index, which is kept with the records, also has the key, sealed to the account's recovery sheet.
 package vault
 
 import (
@@ -51,26 +54,32 @@ type index struct {
 	Version  int           `json:"version"` // of the keyring; 0 until there is one
 	Failures int           `json:"failures,omitzero"`
 	Failed   protocol.Time `json:"failed,omitzero"` // when the last wrong secret was tried
+	Spare    spare         `json:"spare,omitzero"`
+}
+
+// A spare is the key, sealed to the account's recovery key.
+type spare struct {
+	Recovery protocol.PublicKey `json:"recovery"`
+	Check    protocol.PublicKey `json:"check"` // tells the right key from any other
+	Sealed   []byte             `json:"sealed"`
 }
 
 // A Lock is what the member must show. The zero Lock is none.
 type Lock struct {
-	Kind    string `json:"kind"`             // pin, passphrase or passkey
+	Kind    string `json:"kind"`             // pin, passphrase or passkey; or sheet, once the keyring is lost
 	Passkey []byte `json:"passkey,omitzero"` // its credential's id
 }
 
-// A keyring has the key in clear, or else sealed twice: to the lock, and to the account's recovery key.
+// A keyring has the key in clear, or else sealed to the lock.
 type keyring struct {
 	Clear  []byte `json:"clear,omitzero"`
 	Purged string `json:"purged,omitzero"` // see Vault.Purged
 
-	Lock     Lock               `json:"lock,omitzero"`
-	Salt     []byte             `json:"salt,omitzero"`
-	Rounds   int                `json:"rounds,omitzero"`
-	Check    protocol.PublicKey `json:"check,omitzero"` // tells the right key from any other
-	ByLock   []byte             `json:"by_lock,omitzero"`
-	Recovery protocol.PublicKey `json:"recovery,omitzero"`
-	BySheet  []byte             `json:"by_sheet,omitzero"`
+	Lock   Lock               `json:"lock,omitzero"`
+	Salt   []byte             `json:"salt,omitzero"`
+	Rounds int                `json:"rounds,omitzero"`
+	Check  protocol.PublicKey `json:"check,omitzero"`
+	ByLock []byte             `json:"by_lock,omitzero"`
 }
 
 // A Secret sets a lock, or opens one. The zero Secret stands for no lock.
@@ -93,7 +102,7 @@ type Vault struct {
 func Open(config Config) (*Vault, error) {
 	v := &Vault{config: config, index: shelf.New[index](config.Index)}
 	if err := v.change(func(ring *keyring) (bool, error) {
-		if ring.Clear != nil || ring.ByLock != nil {
+		if ring.Clear != nil || ring.Lock.Kind != "" {
 			return false, nil
 		}
 		key := protocol.NewBoxSecret()
@@ -131,11 +140,14 @@ func (v *Vault) Unlock(s Secret) error {
 		if s.Passphrase != "" && i.Failures >= freeTries && now.Sub(i.Failed.Std()).Abs() < wait {
 			return protocol.Errorf(TooManyTries, "too many wrong tries; wait, or use the recovery sheet")
 		}
-		ring, err := v.read(i.Version)
-		if err != nil {
+		if s.Sheet != "" {
+			key, refusal = i.Spare.open(s.Sheet)
+		} else if ring, err := v.read(i); err != nil {
 			return err
+		} else {
+			key, refusal = v.unseal(ring, s)
 		}
-		if key, refusal = v.unseal(ring, s); refusal == nil {
+		if refusal == nil {
 			i.Failures = 0
 		} else if s.Passphrase != "" {
 			i.Failures, i.Failed = i.Failures+1, protocol.TimeOf(now)
@@ -157,23 +169,27 @@ func (v *Vault) unseal(ring *keyring, s Secret) (key protocol.BoxSecret, err err
 	if err != nil {
 		return key, err
 	}
-	sealed, refusal := ring.ByLock, protocol.Errorf(WrongSecret, "that does not open the wallet")
-	if s.Sheet != "" {
-		sealed, refusal = ring.BySheet, protocol.NotAllowed.Err()
+	if key, err = opener.Unwrap(ring.ByLock, ring.Check); err != nil {
+		return key, protocol.Errorf(WrongSecret, "that does not open the wallet")
 	}
-	if key, err = opener.Unwrap(sealed, ring.Check); err != nil {
-		return key, refusal
+	return key, nil
+}
+
+func (s spare) open(sheet string) (key protocol.BoxSecret, err error) {
+	recovery, err := protocol.ParseRecoveryKey(sheet)
+	if err != nil {
+		return key, err
+	}
+	opener := protocol.BoxSecret(x25519.EdPrivateKeyToX25519([]byte(recovery.Private())))
+	if key, err = opener.Unwrap(s.Sealed, s.Check); err != nil {
+		return key, protocol.NotAllowed.Err()
 	}
 	return key, nil
 }
 
 // opener turns a secret into the X25519 key that the wallet's key is sealed to.
 func (v *Vault) opener(ring *keyring, s Secret) (protocol.BoxSecret, error) {
-	switch {
-	case s.Sheet != "":
-		sheet, err := protocol.ParseRecoveryKey(s.Sheet)
-		return protocol.BoxSecret(x25519.EdPrivateKeyToX25519([]byte(sheet.Private()))), err
-	case s.PRF != nil:
+	if s.PRF != nil {
 		return protocol.BoxSecret(protocol.HashOf(slices.Concat(ring.Salt, s.PRF))), nil
 	}
 	return v.config.Stretch(s.Passphrase, ring.Salt, ring.Rounds)
@@ -181,6 +197,9 @@ func (v *Vault) opener(ring *keyring, s Secret) (protocol.BoxSecret, error) {
 
 // SetLock sets, changes or removes the lock of a vault that is unlocked. The account's recovery key can open it too.
 func (v *Vault) SetLock(s Secret, recovery protocol.PublicKey) error {
+	if err := v.Follow(recovery); err != nil {
+		return err
+	}
 	key := v.key.Load()
 	return v.change(func(ring *keyring) (bool, error) {
 		*ring = keyring{Lock: s.lock(), Salt: []byte(rand.Text()), Rounds: rounds, Check: key.Public()}
@@ -192,7 +211,7 @@ func (v *Vault) SetLock(s Secret, recovery protocol.PublicKey) error {
 		if err == nil {
 			ring.ByLock, err = key.Wrap(opener.Public())
 		}
-		return true, cmp.Or(err, ring.sealToSheet(key, recovery))
+		return true, err
 	})
 }
 
@@ -208,24 +227,21 @@ func (s Secret) lock() Lock {
 	return Lock{Kind: "passphrase"}
 }
 
-// Follow lets the account's present recovery key open the lock, in place of one that has been replaced.
+// Follow lets the account's present recovery key open the vault, in place of one that has been replaced.
 func (v *Vault) Follow(recovery protocol.PublicKey) error {
-	return v.change(func(ring *keyring) (bool, error) {
-		if ring.Clear != nil || ring.Recovery == recovery {
-			return false, nil
-		}
-		return true, ring.sealToSheet(v.key.Load(), recovery)
-	})
-}
-
-func (ring *keyring) sealToSheet(key *protocol.BoxSecret, recovery protocol.PublicKey) (err error) {
+	if i, err := v.index.Read(); err != nil || i.Spare.Recovery == recovery {
+		return err
+	}
 	public, ok := x25519.EdPublicKeyToX25519(recovery[:])
 	if !ok {
 		return protocol.Errorf(protocol.BadRecoveryKey, "the account's recovery key is not a key")
 	}
-	ring.Recovery = recovery
-	ring.BySheet, err = key.Wrap(protocol.PublicKey(public))
-	return err
+	key := v.key.Load()
+	sealed, err := key.Wrap(protocol.PublicKey(public))
+	if err != nil {
+		return err
+	}
+	return v.index.Set(func(i *index) { i.Spare = spare{recovery, key.Public(), sealed} })
 }
 
 // Erase deletes the keyring, after the records that hold the index.

@@ -16,7 +16,7 @@ func (v *Vault) change(edit func(*keyring) (changed bool, err error)) error {
 	var old int
 	var ring keyring
 	err := v.index.Edit(func(i *index) error {
-		current, err := v.read(i.Version)
+		current, err := v.read(i)
 		if err != nil {
 			return err
 		}
@@ -24,7 +24,7 @@ func (v *Vault) change(edit func(*keyring) (changed bool, err error)) error {
 		if changed, err := edit(&ring); err != nil || !changed {
 			return cmp.Or(err, errUnchanged)
 		}
-		old, *i = i.Version, index{Version: i.Version + 1}
+		old, *i = i.Version, index{Version: i.Version + 1, Spare: i.Spare}
 		return v.write(i.Version, ring)
 	})
 	if err == errUnchanged {
@@ -37,19 +37,22 @@ func (v *Vault) change(edit func(*keyring) (changed bool, err error)) error {
 }
 
 // read must be called with the index held, or another tab could erase that version.
-func (v *Vault) read(version int) (ring *keyring, err error) {
-	if ring = new(keyring); version == 0 {
+func (v *Vault) read(i *index) (ring *keyring, err error) {
+	if ring = new(keyring); i.Version == 0 {
 		return ring, nil
 	}
-	database, err := v.config.Database(version)
+	database, err := v.config.Database(i.Version)
 	if err != nil {
 		return nil, err
 	}
-	if *ring, err = shelf.New[keyring](database.List("keyring")).Read(); err != nil {
-		return nil, err
+	*ring, err = shelf.New[keyring](database.List("keyring")).Read()
+	if err == nil && len(ring.Clear) != len(ring.Check) && (ring.Clear != nil || ring.Lock.Kind == "") {
+		err = device.ErrCorrupt
 	}
-	if len(ring.Clear) != len(ring.Check) && (ring.Clear != nil || ring.ByLock == nil) {
-		return nil, device.ErrCorrupt
+	if errors.Is(err, device.ErrCorrupt) && i.Spare.Sealed != nil {
+		*ring = keyring{Lock: Lock{Kind: "sheet"}}
+	} else if err != nil {
+		return nil, err
 	}
 	v.seen.Store(ring)
 	return ring, nil

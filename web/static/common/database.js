@@ -20,8 +20,31 @@ const committed = (transaction) =>
     transaction.onabort = () => reject(transaction.error ?? new Error("the write was aborted"));
   });
 
+/** Chromium fails like this when a large record's file is gone or cut short. The record then counts as missing. */
+const noneIfLost = (error) => (error.name === "NotReadableError" || error.message.includes("large IndexedDB value") ? [] : Promise.reject(error));
+
 const utf8 = (text) => new TextEncoder().encode(text);
 const nonceBytes = 12;
+// Chromium gives a larger value a file of its own, whose folder it does not sync. Pieces stay in the database's own log.
+const pieceBytes = 60_000;
+
+/** Puts each encrypted record together again. Only its first piece has a nonce. */
+function joinPieces(pieces) {
+  const records = [];
+  for (const { nonce, sealed } of pieces) {
+    if (nonce) records.push({ nonce, parts: [] });
+    records.at(-1)?.parts.push(new Uint8Array(sealed));
+  }
+  return records.map(({ nonce, parts }) => {
+    const sealed = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
+    let at = 0;
+    for (const part of parts) {
+      sealed.set(part, at);
+      at += part.length;
+    }
+    return { nonce, sealed };
+  });
+}
 
 /**
  * Returns the same bytes as a view of a large buffer, all of which is stored. Chromium keeps small values in files that all
@@ -94,8 +117,8 @@ class List {
     const transaction = this.#database.transaction(stores);
     const head = (await result(transaction.objectStore("heads").get(this.#name))) ?? emptyHead;
     if (this.#head && head.next === this.#head.next) return null;
-    let records = await result(transaction.objectStore("records").getAll(this.#below(Infinity)));
-    if (this.#key) records = (await Promise.all(records.map((record, i) => this.#decrypt(record, head.first + i)))).filter(Boolean);
+    let records = await result(transaction.objectStore("records").getAll(this.#below(Infinity))).catch(noneIfLost);
+    if (this.#key) records = (await Promise.all(joinPieces(records).map((record, i) => this.#decrypt(record, head.first + i)))).filter(Boolean);
     const expected = head.next - head.first;
     if (records.length === expected) this.#head = head;
     return { records, expected };
@@ -105,13 +128,12 @@ class List {
     const { next } = this.#head;
     const head = { first, next: next + 1 };
     this.#head = undefined; // after a failure of any kind, the next lock reads the list afresh
-    if (this.#key) record = await this.#encrypt(record, next);
-    else if (this.#name === "keyring") record = inOwnFile(record);
+    const pieces = this.#key ? await this.#encrypt(record, next) : [this.#name === "keyring" ? inOwnFile(record) : record];
     // Without "strict", the browser reports success while the write is still in memory.
     const transaction = this.#database.transaction(stores, "readwrite", { durability: "strict" });
     try {
       const records = transaction.objectStore("records");
-      records.add(record, [this.#name, next]);
+      pieces.forEach((piece, i) => records.add(piece, [this.#name, next, i]));
       records.delete(this.#below(first));
       transaction.objectStore("heads").put(head, this.#name);
     } catch (error) {
@@ -124,7 +146,9 @@ class List {
 
   async #encrypt(record, number) {
     const nonce = crypto.getRandomValues(new Uint8Array(nonceBytes));
-    return { nonce, sealed: await crypto.subtle.encrypt(this.#cipher(nonce, number), await this.#key, record) };
+    const sealed = await crypto.subtle.encrypt(this.#cipher(nonce, number), await this.#key, record);
+    const piece = (_, i) => ({ nonce: i === 0 && nonce, sealed: sealed.slice(i * pieceBytes, (i + 1) * pieceBytes) });
+    return Array.from({ length: Math.ceil(sealed.byteLength / pieceBytes) }, piece);
   }
 
   /** Resolves to undefined for a record that is damaged, which then counts as missing. */

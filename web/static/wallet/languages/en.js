@@ -321,7 +321,7 @@ export default {
   lock: {
     title: "Lock",
     off: "Off",
-    kinds: { pin: "PIN", passphrase: "Passphrase", passkey: "Passkey" },
+    kinds: { pin: "PIN", passphrase: "Passphrase", passkey: "Passkey", sheet: "Recovery sheet" },
     why: "A lock encrypts your wallet on this device. If you cannot unlock it, only your recovery sheet can. Rarely, the browser's files keep an unlocked copy, so keep the phone's own screen lock on too.",
     usePasskey: "Use this device's fingerprint, face or screen lock",
     typed: "Lock with a passphrase or PIN",
@@ -330,6 +330,7 @@ export default {
     again: "The same again",
     remove: "Remove the lock",
     locked: "Your wallet is locked",
+    keyLost: "The browser has lost the key of this wallet. Your payments are still here: show it your recovery sheet.",
     unlock: "Unlock",
     forgot: "Use my recovery sheet",
     noSheet: "No sheet either? Then this wallet cannot be unlocked, but your account is not lost. Ask a steward to invite you again, and open that invitation on another device or in another browser. Your present devices are then reported lost, and the credit on them is tied up.",

@@ -321,7 +321,7 @@ export default {
   lock: {
     title: "Bloqueo",
     off: "Desactivado",
-    kinds: { pin: "PIN", passphrase: "Contraseña", passkey: "Llave de acceso" },
+    kinds: { pin: "PIN", passphrase: "Contraseña", passkey: "Llave de acceso", sheet: "Hoja de recuperación" },
     why: "El bloqueo cifra tu cartera en este dispositivo. Si no puedes desbloquearla, solo podrá hacerlo tu hoja de recuperación. En raras ocasiones los archivos del navegador guardan una copia sin cifrar, así que usa también el bloqueo de pantalla del teléfono.",
     usePasskey: "Usar la huella, la cara o el bloqueo de pantalla",
     typed: "Bloquear con contraseña o PIN",
@@ -330,6 +330,7 @@ export default {
     again: "Otra vez",
     remove: "Quitar el bloqueo",
     locked: "Tu cartera está bloqueada",
+    keyLost: "El navegador ha perdido la clave de esta cartera. Tus pagos siguen aquí: muéstrale tu hoja de recuperación.",
     unlock: "Desbloquear",
     forgot: "Usar mi hoja de recuperación",
     noSheet: "¿Tampoco tienes la hoja? Entonces esta cartera no se puede desbloquear, pero no pierdes tu cuenta. Pide a un gestor que te invite de nuevo, y abre esa invitación en otro dispositivo o en otro navegador. Tus dispositivos actuales se darán por perdidos, y su crédito quedará retenido.",

@@ -29,8 +29,9 @@ async function unlock(secret) {
   syncSoon();
 }
 
-export function locked() {
+export function locked(_, signal) {
   const { kind, passkey } = state.lock;
+  if (kind === "sheet") return { title: t.lock.locked, header: brand(t.appName, state.cooperative), body: [notice("warn", t.lock.keyLost), bySheet(signal)] };
   const fields = !passkey && secretField("passphrase", t.lock.kinds[kind], { autofocus: true, inputmode: kind === "pin" && "numeric" });
   const submit = async (typed) => unlock(passkey ? await askPasskey(passkey) : typed);
   return {
@@ -44,13 +45,15 @@ export function locked() {
   };
 }
 
-export function forgotLock(_, signal) {
+function bySheet(signal) {
   const use = async (sheet) => {
     await unlock({ sheet }).catch((error) => Promise.reject(problemOf(error.code) === "oldPaper" ? { code: "wrong_sheet" } : error));
     go("lock");
   };
-  return { title: t.lock.forgot, back: "home", body: [scanner({ prompt: t.join.restore.prompt, use, signal }), h("p.small", {}, t.lock.noSheet)] };
+  return [scanner({ prompt: t.join.restore.prompt, use, signal }), h("p.small", {}, t.lock.noSheet)];
 }
+
+export const forgotLock = (_, signal) => ({ title: t.lock.forgot, back: "home", body: bySheet(signal) });
 
 export function lock() {
   const set = async (secret) => {
