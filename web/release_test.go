@@ -55,6 +55,13 @@ func TestABrokenUpdateStrandsNobodyAndAWholeOneKeepsTheLog(t *testing.T) {
 	ada.wantSpends(3_00, 2_00)
 }
 
+func TestAFileThatTheOfflineCopyHasLostIsKeptAgain(t *testing.T) {
+	ada := readyMember(t, up(t), "Ada Thorne", 400_00)
+	ada.Eval(`async () => (await caches.open((await caches.keys())[0])).delete("/wallet.wasm")`)
+	ada.reopen()
+	ada.Until("the program to be kept again", `() => caches.match("/wallet.wasm")`)
+}
+
 func TestTheFirstLoadIsAtMostTwoAndAHalfMegabytesAndInstalls(t *testing.T) {
 	c := up(t)
 	ada := newMember(t, c, "Ada Thorne", 400_00)

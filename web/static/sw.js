@@ -22,12 +22,23 @@ async function activate() {
   await clients.claim();
 }
 
-async function answer({ request, clientId }) {
+let mending;
+
+/** Browsers do not sync their caches, so a power cut can lose files of a release that is in use. They are fetched again. */
+function mend(event) {
+  const isOurs = Object.keys(release.files).some((path) => new URL(path, location.href).pathname === new URL(event.request.url).pathname);
+  if (isOurs) event.waitUntil((mending ??= install().catch(() => {}).finally(() => (mending = undefined))));
+}
+
+async function answer(event) {
+  const { request, clientId } = event;
   // The console is never kept, so it must not be given an older release's share of the common files.
   // Firefox never answers clients.get() about a worker that is still loading, so the asker is picked from the list.
   const asker = (await clients.matchAll({ type: "all" })).find(({ id }) => id === clientId)?.url.slice(registration.scope.length) ?? "";
   const forConsole = asker.startsWith("console/") || asker === "common/worker.js?console";
-  const kept = !forConsole && (await caches.match(request, { cacheName, ignoreSearch: true, ignoreVary: true }));
+  if (forConsole) return fetch(request);
+  const kept = await caches.match(request, { cacheName, ignoreSearch: true, ignoreVary: true });
+  if (!kept) mend(event);
   return kept || fetch(request);
 }
 
