@@ -62,6 +62,14 @@ func TestJoiningReplacesTheInvitationsKeyThoughTheAnswerIsLost(t *testing.T) {
 		t.Errorf("the wallet still has the recovery key %q", kept)
 	}
 
+	// Its link is tapped again, and then somebody else's.
+	for _, link := range []string{invitation, c.Invite(c.OpenAccount("Tom Reed", 0))} {
+		again := ada.phone.Open(link)
+		again.See("You have joined already", "has been used")
+		again.Inspect("invitation-again")
+		require.NotContains(t, again.Text(), "Continue")
+	}
+
 	// On a second phone the invitation is worthless, and the sheet works.
 	phone := browsertest.NewBrowser(t)
 	second := phone.Open(invitation)
@@ -94,9 +102,6 @@ func TestASecondInvitationGivesAWalletInUseANewSheetThoughTheAnswerIsLost(t *tes
 	ada := readyMember(t, c, "Ada Thorne", 400_00, "Old tablet")
 	ada.Press("Settings", "New recovery sheet")
 	ada.paste(c.Origin + "/#invited/" + protocol.NewRecoveryKey(ada.key.Account).Text())
-	ada.See("These will be reported lost", "Old tablet")
-	ada.Inspect("new-sheet")
-	ada.Press("Continue")
 	ada.See("has expired")
 
 	accepted := make(chan bool, 100)
@@ -108,6 +113,8 @@ func TestASecondInvitationGivesAWalletInUseANewSheetThoughTheAnswerIsLost(t *tes
 		return body
 	})
 	ada.Page = ada.phone.Open(c.Invite(protocol.NewRecoveryKey(ada.key.Account)))
+	ada.See("These will be reported lost", "Old tablet")
+	ada.Inspect("new-sheet")
 	ada.Press("Continue")
 	<-accepted
 	require.Eventually(t, func() bool { return c.Account(ada.key.Account).Devices[0].Lost }, time.Minute, 50*time.Millisecond)

@@ -29,6 +29,7 @@ func (p *program) methods() map[string]bridge.Method {
 		"readKey":           bridge.Func(w.ReadKey),
 		"devicesOf":         bridge.Func(w.DevicesOf),
 		"join":              bridge.Func(w.Join),
+		"checkInvitation":   bridge.Func(w.CheckInvitation),
 		"newSheet":          bridge.Func(w.NewSheet),
 		"recoveryKey":       bridge.Func(w.RecoveryKey),
 		"forgetRecoveryKey": bridge.Func(w.ForgetRecoveryKey),

@@ -142,6 +142,21 @@ func (w *Wallet) enrol(ctx context.Context, c *client.Client, plan joining) erro
 	return c.Accept(ctx, w.device, plan.Device, invitation, key)
 }
 
+// CheckInvitation asks whether an invitation is open and for this wallet's account, before the member is offered a new sheet.
+func (w *Wallet) CheckInvitation(ctx context.Context, k Key) (None, error) {
+	invitation, err := k.parse()
+	if err != nil {
+		return None{}, err
+	}
+	return None{}, w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) error {
+		account, err := w.reader(c).Account(ctx, w.account())
+		if err == nil && account.Recovery != invitation.Public() {
+			return protocol.Errorf(client.InvitationVoid, "the invitation has been used, or is for another account")
+		}
+		return err
+	})
+}
+
 // NewSheet accepts an invitation on a wallet that has joined already, whose member has lost the recovery sheet. The
 // wallet goes on paying meanwhile. It shows the new sheet once a sync finds that the account has its key; see awaitsSheet.
 func (w *Wallet) NewSheet(ctx context.Context, k Key) (None, error) {

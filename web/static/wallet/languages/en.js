@@ -340,7 +340,7 @@ export default {
     title: "New recovery sheet",
     when: "If you have lost yours",
     ask: "Ask a steward to invite you again, and scan that invitation here.",
-    joined: "You have joined already. If this is the invitation that you joined with, there is nothing more to do.",
+    joined: "You have joined already, and this device works as before.",
     what: "If you have lost your recovery sheet, a new invitation gives you another. This device, and your account, stay as they are.",
     spent: "That invitation has expired, has been used, or is for another account. You need a new one only if you have lost your recovery sheet.",
     others: (names) => `These will be reported lost, and you can add them again with the new sheet: ${names}.`,

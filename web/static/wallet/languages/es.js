@@ -341,7 +341,7 @@ export default {
     when: "Si has perdido la tuya",
     ask: "Pide a un gestor que te invite otra vez, y escanea aquí esa invitación.",
     what: "Si has perdido tu hoja de recuperación, una invitación nueva te da otra. Este dispositivo y tu cuenta siguen igual.",
-    joined: "Ya te has unido. Si esta es la invitación con la que te uniste, no hay nada más que hacer.",
+    joined: "Ya te has unido, y este dispositivo funciona como antes.",
     spent: "Esa invitación ha caducado, ya se ha usado o es de otra cuenta. Solo necesitas una nueva si has perdido tu hoja de recuperación.",
     others: (names) => `Estos se darán por perdidos, y puedes volver a añadirlos con la hoja nueva: ${names}.`,
   },

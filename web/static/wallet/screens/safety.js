@@ -1,7 +1,7 @@
 // Adding, pausing, losing and retiring devices.
 
 import { call } from "../../common/core.js";
-import { h } from "../../common/dom.js";
+import { fill, h } from "../../common/dom.js";
 import { link, notice } from "../../common/widgets.js";
 import { money } from "../format.js";
 import { t } from "../language.js";
@@ -50,16 +50,15 @@ export function newSheet(key, signal) {
   const others = (state.funds?.devices ?? []).filter((d) => !d.lost && d.device !== state.device).map(deviceName);
   // The usual advice, to ask for a new invitation, would cost the member their other devices.
   const whyNot = (code) => (problemOf(code) === "oldPaper" ? t.newSheet.spent : explain(code));
-  return {
-    ...page,
-    body: [
-      h("p", {}, t.newSheet.joined),
-      link("home", ".primary", t.sheet.finish),
-      h("p", {}, t.newSheet.what),
-      others.length > 0 && notice("warn", t.newSheet.others(others.join(", "))),
-      form({ label: t.next, style: "", submit, explain: whyNot }),
-    ],
-  };
+  const offer = () => [
+    h("p", {}, t.newSheet.what),
+    others.length > 0 && notice("warn", t.newSheet.others(others.join(", "))),
+    form({ label: t.next, submit, explain: whyNot }),
+  ];
+  const refusal = ({ code }) => [h("p", {}, t.newSheet.joined), notice("info", whyNot(code)), link("home", ".primary", t.sheet.finish)];
+  const place = h("div.stack", { role: "status" }, h("p.soft", {}, t.gap.asking));
+  call("checkInvitation", { key }).then(offer, refusal).then((body) => fill(place, body));
+  return { ...page, title: t.join.invited.title, body: place };
 }
 
 export function pause(_, signal) {
