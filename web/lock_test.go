@@ -104,6 +104,21 @@ func TestAWalletWhoseKeyFileIsLostOpensWithTheSheetAndLosesNoPayment(t *testing.
 	ada.wantSpends(3_00, 3_00, 3_00)
 }
 
+func TestAWalletThatCannotBeUnlockedCanBeErasedAndJoinAgain(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada Thorne", 400_00)
+	ada.call("setLock", map[string]any{"passphrase": "forgotten"})
+	ada.Reload()
+	ada.Press("Use my recovery sheet", "I have no sheet either", "Erase this wallet")
+	ada.See("erased too")
+	ada.Inspect("abandon")
+	ada.Tick("Yes, I know")
+	ada.Press("Erase this wallet", "Join with an invitation")
+	ada.paste(c.Invite(protocol.NewRecoveryKey(ada.key.Account)))
+	ada.Press("Start")
+	ada.See("Keep your recovery sheet", "Ada Thorne")
+}
+
 func TestAPasskeyLocksTheWalletOnlyIfItCanOpenItWithNoSignal(t *testing.T) {
 	c := up(t)
 	c.Origin = strings.Replace(c.Origin, "127.0.0.1", "localhost", 1) // WebAuthn needs a name

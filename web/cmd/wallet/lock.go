@@ -41,7 +41,7 @@ func start(name, near string) (err error) {
 	if p.vault.Key() != nil {
 		return p.open()
 	}
-	bridge.Serve(map[string]bridge.Method{"view": bridge.Func(p.view), "unlock": bridge.Func(p.unlock)})
+	bridge.Serve(map[string]bridge.Method{"view": bridge.Func(p.view), "unlock": bridge.Func(p.unlock), "startOver": bridge.Func(p.abandon)})
 	return nil
 }
 
@@ -74,6 +74,11 @@ func (p *program) unlock(_ context.Context, s vault.Secret) (wallet.None, error)
 		return wallet.None{}, err
 	}
 	return wallet.None{}, p.open()
+}
+
+// abandon erases a wallet that its member cannot unlock.
+func (p *program) abandon(context.Context, wallet.None) (wallet.None, error) {
+	return wallet.None{}, p.vault.Erase(p.database.Erase)
 }
 
 type view struct {

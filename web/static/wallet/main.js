@@ -6,7 +6,7 @@ import { history, payment, rename } from "./screens/history.js";
 import { home } from "./screens/home.js";
 import { install, showDownload } from "./screens/install.js";
 import { enrolling, invited, recoverySheet, restore, welcome } from "./screens/join.js";
-import { forgotLock, lock, locked, lockWhenLeft } from "./screens/lock.js";
+import { abandon, forgotLock, lock, locked, lockWhenLeft } from "./screens/lock.js";
 import { pay, payTo, refund } from "./screens/pay.js";
 import { scanReceipt } from "./screens/receive.js";
 import { addDevice, newSheet, pause, reportLost, retire, retired } from "./screens/safety.js";
@@ -29,7 +29,7 @@ const phases = {
   new: (name) => pick({ invited, language: pickLanguage, restore }, name) ?? welcome,
   enrolling: () => enrolling,
   sheet: () => recoverySheet,
-  locked: (name) => pick({ forgotLock }, name) ?? locked,
+  locked: (name) => pick({ abandon, forgotLock }, name) ?? locked,
   retired: () => retired,
   ready: (name) => pick(routes, name || (state.receiveOnly && "getPaid")) ?? home,
 };

@@ -333,7 +333,12 @@ export default {
     keyLost: "The browser has lost the key of this wallet. Your payments are still here: show it your recovery sheet.",
     unlock: "Unlock",
     forgot: "Use my recovery sheet",
-    noSheet: "No sheet either? Then this wallet cannot be unlocked, but your account is not lost. Ask a steward to invite you again, and open that invitation on another device or in another browser. Your present devices are then reported lost, and the credit on them is tied up.",
+    noSheet: "I have no sheet either",
+    wayOn: "Then this wallet cannot be unlocked, but your account is not lost. Ask a steward to invite you again. Accepting that reports your present devices lost, and ties up the credit on them. To accept it on this device, first erase this wallet.",
+    erasing: "Payments and receipts that this device has not sent in yet are erased too. If you may still remember the lock or find the sheet, wait.",
+    sure: "Erase it for good?",
+    understood: "Yes, I know that this cannot be undone",
+    erase: "Erase this wallet",
   },
 
   newSheet: {

@@ -333,7 +333,12 @@ export default {
     keyLost: "El navegador ha perdido la clave de esta cartera. Tus pagos siguen aquí: muéstrale tu hoja de recuperación.",
     unlock: "Desbloquear",
     forgot: "Usar mi hoja de recuperación",
-    noSheet: "¿Tampoco tienes la hoja? Entonces esta cartera no se puede desbloquear, pero no pierdes tu cuenta. Pide a un gestor que te invite de nuevo, y abre esa invitación en otro dispositivo o en otro navegador. Tus dispositivos actuales se darán por perdidos, y su crédito quedará retenido.",
+    noSheet: "Tampoco tengo la hoja",
+    wayOn: "Entonces esta cartera no se puede desbloquear, pero no pierdes tu cuenta. Pide a un gestor que te invite de nuevo. Al aceptar, tus dispositivos actuales se darán por perdidos y su crédito quedará retenido. Para aceptar en este dispositivo, borra antes esta cartera.",
+    erasing: "También se borran los pagos y recibos que este dispositivo aún no ha enviado. Si aún puedes recordar el bloqueo o encontrar la hoja, espera.",
+    sure: "¿Borrarla para siempre?",
+    understood: "Sí, sé que no se puede deshacer",
+    erase: "Borrar esta cartera",
   },
 
   newSheet: {

@@ -1,14 +1,14 @@
 // The optional lock: a passkey, or else a passphrase or PIN. web/internal/vault does the sealing.
 
 import { h } from "../../common/dom.js";
-import { field, link, notice, section } from "../../common/widgets.js";
+import { choices, field, link, notice, section } from "../../common/widgets.js";
 import { t } from "../language.js";
 import { brand, form, verdict } from "../parts.js";
 import { askPasskey, makePasskey, mayHavePasskeys } from "../passkey.js";
 import { problemOf } from "../problems.js";
 import { scanner } from "../scanner.js";
 import { go } from "../shell.js";
-import { change, state } from "../state.js";
+import { change, startOver, state } from "../state.js";
 import { syncSoon } from "../sync.js";
 
 const lockAfterMs = 2 * 60 * 1000;
@@ -50,7 +50,16 @@ function bySheet(signal) {
     await unlock({ sheet }).catch((error) => Promise.reject(problemOf(error.code) === "oldPaper" ? { code: "wrong_sheet" } : error));
     go("lock");
   };
-  return [scanner({ prompt: t.join.restore.prompt, use, signal }), h("p.small", {}, t.lock.noSheet)];
+  return [scanner({ prompt: t.join.restore.prompt, use, signal }), link("abandon", ".plain", t.lock.noSheet)];
+}
+
+export function abandon() {
+  const fields = choices(t.lock.sure, "checkbox", [{ name: "sure", required: true, label: t.lock.understood }]);
+  return {
+    title: t.lock.noSheet,
+    back: "forgotLock",
+    body: [h("p", {}, t.lock.wayOn), notice("warn", t.lock.erasing), form({ fields, label: t.lock.erase, style: ".danger", submit: startOver })],
+  };
 }
 
 export const forgotLock = (_, signal) => ({ title: t.lock.forgot, back: "home", body: bySheet(signal) });
