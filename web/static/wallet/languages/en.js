@@ -154,7 +154,7 @@ export default {
 
   main: {
     mark: "Main device",
-    what: "Your main device has most of your credit, so choose the one that you pay with most. The credit moves once the old one and then the new one have had signal.",
+    what: "Choose the device that you pay with most. It gets a larger share of your credit, once the old main device and then the new one have had signal.",
     fixed: (amount) => `Its credit is set to ${amount}, and keeps to that until you set it back to automatic.`,
     makeThis: "Make this my main device",
     makeThat: "Make it my main device",

@@ -154,7 +154,7 @@ export default {
 
   main: {
     mark: "Dispositivo principal",
-    what: "Tu dispositivo principal tiene la mayor parte de tu crédito, así que elige el que más usas para pagar. El crédito se traslada cuando han tenido señal el anterior y después el nuevo.",
+    what: "Elige el dispositivo que más usas para pagar. Recibe una parte mayor de tu crédito cuando han tenido señal el principal anterior y después el nuevo.",
     fixed: (amount) => `Su crédito está fijado en ${amount}, y seguirá así hasta que vuelvas a ponerlo en automático.`,
     makeThis: "Usar este como principal",
     makeThat: "Usarlo como principal",
