@@ -74,6 +74,9 @@ func (d *Device) asked(ref string) bool {
 
 func ledgerHint(ledger protocol.Hash) string { return ledger.String()[:8] }
 
+// NamesTill reports whether a spend's reference answers a single invoice, whose receipt only one device calls good.
+func NamesTill(ref string) bool { return tillOf(ref) != 0 }
+
 // tillOf returns the device that a spend's reference names, or 0.
 func tillOf(ref string) protocol.DeviceID {
 	if fields := strings.Split(ref, "-"); len(fields) == 3 && fields[0] == "till" {

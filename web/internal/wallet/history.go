@@ -85,6 +85,8 @@ func (m *merger) describe(line protocol.Line) *Payment {
 	}
 	if strings.HasPrefix(line.Ref, "till-") {
 		p.Request, p.Note = device.FirstRef(line.Ref), ""
+	} else {
+		p.Note, _ = splitTill(line.Ref)
 	}
 	p.Name, p.Note = m.names[p.Other.String()], cmp.Or(m.notes[device.FirstRef(line.Ref)], p.Note)
 	return p

@@ -18,6 +18,7 @@ type Draft struct {
 	Amount     protocol.Amount    `json:"amount"`
 	Reference  string             `json:"reference,omitzero"` // the request's, if there was one
 	Note       string             `json:"note,omitzero"`
+	Till       protocol.DeviceID  `json:"till,omitzero"` // that printed the request
 	Name       string             `json:"name,omitzero"` // the payee's, only if the committee attests it
 	Refund     protocol.SpendID   `json:"refund,omitzero"`
 	Committees uint32             `json:"committees,omitzero"`
@@ -30,7 +31,7 @@ type Draft struct {
 func (d Draft) bill() device.Bill {
 	bill := device.Bill{To: d.Account, Amount: d.Amount, Ref: d.Reference, Refund: d.Refund, Committees: d.Committees, Single: d.Reference != "", Terms: d.Terms}
 	if bill.Ref == "" {
-		bill.Ref = d.Note
+		bill.Ref = withTill(d.Note, d.Till)
 	}
 	return bill
 }
@@ -59,6 +60,7 @@ func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
 	})
 	if !bill.Single {
 		// The note of a standing request becomes the payment's reference.
+		draft.Till = parseTill(options.Get(tillOption))
 		draft.Note = clip(draft.Note, protocol.MaxRefBytes)
 		return draft, w.checkPayee(bill.To)
 	}

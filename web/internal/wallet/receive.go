@@ -3,6 +3,7 @@ package wallet
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/url"
 	"slices"
 	"strings"
@@ -50,7 +51,9 @@ func (w *Wallet) Request(_ context.Context, a Asking) (r Request, err error) {
 	if err != nil {
 		return r, err
 	}
-	r.Reference = device.FirstRef(bill.Ref)
+	if r.Reference = device.FirstRef(bill.Ref); a.Standing {
+		r.Text += fmt.Sprintf("&%s=%d", tillOption, w.device.Identity().Device)
+	}
 	if err := w.keepNote(bill.Ref, tidy(a.Note)); err != nil {
 		return r, err
 	}
@@ -103,7 +106,7 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 		return Received{}, protocol.Errorf(ofPayer(protocol.CodeOf(err)), "%v", err)
 	}
 	_ = w.keepNames(protocol.Names{r.From: r.Name}) // the receipt is kept, and must not seem to have failed
-	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: cmp.Or(w.countedBefore(r), r.Why), NeedsPayer: r.NeedsPayer}
+	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: cmp.Or(w.countedBefore(r), r.Why, w.forAnotherTill(r)), NeedsPayer: r.NeedsPayer}
 	asked, ref := cmp.Or(in.Request, new(Request)), device.FirstRef(r.Ref)
 	switch {
 	case asked.Reference == "" && asked.Amount != 0:
