@@ -55,6 +55,20 @@ func (m *member) suppose(state map[string]any) {
 	}`, state)
 }
 
+func TestTheFirstScreenSaysWhatIsOwedAndKeepsANameThatRunsTheOtherWayApart(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada Thorne", 400_00)
+	funds := c.Account(ada.key.Account)
+	funds.Advanced = 100_00
+	ada.suppose(map[string]any{
+		"funds":   funds,
+		"names":   map[string]string{"10000216": "توم"},
+		"notices": []any{map[string]any{"kind": "refused", "why": protocol.Forked, "amount": 5_00, "other": "10000216"}},
+	})
+	ada.See("Owed to the reserve\n100.00", "5.00 from \u2068توم\u2069 will not arrive")
+	ada.Inspect("home-advanced")
+}
+
 // Only the slow clock is real. The command line's tests bring about the others, through the same device and client.
 func TestTheWalletHasWordsForAWrongClockAndForLostRecords(t *testing.T) {
 	t.Parallel()

@@ -19,7 +19,10 @@ export const amountField = (label, props) =>
 
 export const statusChip = (status) => widgets.chip(...statusLooks[status], t.status[status]);
 
-export const deviceName = ({ device, name }) => name || t.settings.unnamed(device);
+/** Keeps a name that may run the other way from reordering the words and figures around it. */
+const isolated = (name) => (name && (t.direction === "rtl" || /[\u0590-\u08ff\ufb1d-\ufefc]/.test(name)) ? `\u2068${name}\u2069` : name);
+
+export const deviceName = ({ device, name }) => isolated(name) || t.settings.unnamed(device);
 
 export const lastUsed = ({ used }) => (used ? t.settings.lastUsed(dated(used)) : t.settings.neverPaid);
 
@@ -39,7 +42,7 @@ export const knownName = (account) => state.names?.[account];
 export const attestedName = (account) => state.payments.find((p) => p.other === account)?.name;
 
 /** The member's own name for an account, or else the one that the committee attests. */
-export const nameOf = (account, attested) => knownName(account) || attested || account;
+export const nameOf = (account, attested) => isolated(knownName(account) || attested) || account;
 
 export const failure = (error) => widgets.notice("bad", explain(error.code));
 
@@ -63,7 +66,7 @@ export function paymentRow(payment, when = briefly) {
     address: `payment/${payment.id}`,
     badge: icon(payment.incoming ? "in" : "out"),
     title: paymentTitle(payment),
-    detail: [payment.refund ? t.payment.isRefund : payment.note, when(payment.time)].filter(Boolean).join(" · "),
+    detail: [payment.refund ? t.payment.isRefund : isolated(payment.note), when(payment.time)].filter(Boolean).join(" · "),
     end: [h(`span.figure${look}`, {}, signedAmount(payment)), statusChip(payment.status)],
   });
 }

@@ -91,7 +91,7 @@ function kept(received, signal) {
   if (settles) whenConfirmed(received, () => present(kept, { ...received, pending: "", needsPayer: false, confirmed: true }), signal);
   const warning = doubt ? t.receive.pending : unasked && t.receive.unasked;
   const look = warning ? ["warn", "alert", warning] : ["good", "check", t.receive.goodDetail];
-  const detail = [h("bdi", {}, t.receive.from(nameOf(from, name))), ` · ${moment(time)}`]; // a name may run the other way
+  const detail = `${t.receive.from(nameOf(from, name))} · ${moment(time)}`;
   return {
     title: t.till.title,
     body: [
