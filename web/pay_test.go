@@ -201,6 +201,7 @@ func TestABadReceiptIsRefusedOfflineAndAGoodOneCountsOnce(t *testing.T) {
 	const refuse = "Do not accept this"
 	for _, bad := range []struct{ text, verdict, why string }{
 		{good, "Not a new payment", "already had this receipt"},
+		{good, "Not a new payment", "+1.00"},
 		{receipt(protocol.Reserve, untouched), refuse, "pays another account"},
 		{good[:len(good)/2], "not to pay again", "not a whole receipt"},
 		{receipt(stall.key.Account, func(r *protocol.Receipt) { r.Grant.Result.Standing.Allowance *= 2 }), refuse, "is forged"},

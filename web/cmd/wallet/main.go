@@ -45,6 +45,7 @@ func (p *program) methods() map[string]bridge.Method {
 		"counted":           bridge.Func(w.Counted),
 		"rename":            bridge.Func(w.Rename),
 		"payment":           bridge.Func(w.Payment),
+		"paymentOf":         bridge.Func(w.PaymentOf),
 		"search":            bridge.Func(w.Search),
 		"takings":           bridge.Func(w.Takings),
 		"export":            bridge.Func(w.Export),

@@ -119,6 +119,15 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 	return received, nil
 }
 
+// PaymentOf finds what the wallet knows of a receipt that it has had before.
+func (w *Wallet) PaymentOf(ctx context.Context, s Scanned) (*Payment, error) {
+	receipt, err := device.ParseReceipt(s.Text)
+	if err != nil {
+		return nil, err
+	}
+	return w.Payment(ctx, Lookup{spendName(receipt.Payment.ID())})
+}
+
 // Sales are payments, by their ids.
 type Sales struct{ IDs []string }
 

@@ -3,11 +3,11 @@
 import { call } from "../../common/core.js";
 import { h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
-import { link, notice } from "../../common/widgets.js";
+import { link, list, notice } from "../../common/widgets.js";
 import { chime, readyToChime } from "../chime.js";
 import { moment, money } from "../format.js";
 import { t } from "../language.js";
-import { codeCard, nameOf, verdict } from "../parts.js";
+import { codeCard, nameOf, paymentRow, verdict } from "../parts.js";
 import { doubtOf, explain, problemOf } from "../problems.js";
 import { scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
@@ -67,7 +67,8 @@ function receiptScanner(request, signal) {
       else syncSoon();
     } catch (error) {
       if (error.code === "not_a_receipt") throw error; // some other code was in view: keep looking
-      if (!signal.aborted) present(bad, { request, code: error.code });
+      const earlier = error.code === "already_received" && (await call("paymentOf", { text }).catch(() => {}));
+      if (!signal.aborted) present(bad, { request, code: error.code, earlier });
     }
   }
   return scanner({ prompt: t.receive.prompt, use, signal });
@@ -129,7 +130,7 @@ function inParts({ request, amount, pending: why, needsPayer, parts: { asked, pa
   };
 }
 
-function bad({ request, code }) {
+function bad({ request, code, earlier }) {
   const problem = problemOf(code);
   // Only these show that a receipt is no payment. After any other failure, the payer may well have been charged.
   const refusal = { repeated: t.receive.repeated, cheat: t.receive.badDetail, wrongPayee: t.receive.badDetail, bounced: t.receive.badDetail }[problem];
@@ -138,6 +139,7 @@ function bad({ request, code }) {
     title: t.till.title,
     body: [
       outcome(...look, h("p", {}, explain(code))),
+      earlier && list([paymentRow(earlier, moment)]),
       h("button.button.primary", { onclick: () => present(request ? showRequest : scanReceipt, request) }, icon("scan"), t.receive.again),
       nextCustomer(request, ""),
       link("home", ".plain", t.done),
