@@ -27,13 +27,40 @@ That reading was incomplete: on a busy machine the key still stayed now and then
 That hid the defect, and when the strict check was put back it failed on its first run.
 
 So the key now stays out of the LevelDB. Chromium writes any value over 64 KiB to a file of its own, and deletes that file with its database. A trace of system calls shows
-that it syncs the file before it commits, but not its new folders. That is left to the file system's journal, as for any large record. **We have not cut real power,** and should: losing this file loses every unconfirmed payment. The test also fails if the key is ever in a shared file, which needs no luck. Firefox and WebKit have a file for each database.
+that it syncs the file before it commits, but not its new folders. See [Power cuts](#power-cuts). The test also fails if the key is ever in a shared file, which needs no luck. Firefox and WebKit have a file for each database.
 No browser promises any of this, so the lock's screen still warns that a copy may be left.
 
 The same finding applied to the recovery key, which a wallet holds while it joins. It was overwritten and so stayed in the files, where the staff at a receive-only till
 could have found it. It now lives beside the keyring, and is purged in the same way.
 
 Since the records are encrypted from the first, changing a lock is one small write, and a test cuts the power after each of its steps.
+
+## Power cuts
+
+Losing the key's file would have lost every unconfirmed payment. So would losing the file of any other record over 64 KiB, such as a busy till's log, which we had overlooked.
+
+| Option | Why not, or what it costs |
+|---|---|
+| Trust the file system to save a synced file's folders | Journalling ones do, but nothing promises it, and a file can be lost in other ways. |
+| A second copy of the clear key among the records | It could not be purged when a lock is set. |
+| Keep a locked wallet's sealed key among the records | A weak PIN would go on opening the files after it was changed. It does nothing for a wallet with no lock. |
+| **Cut records into pieces under 64 KiB, and keep among them the copy of the key that is sealed to the sheet** | The member needs the sheet if the file is lost. A replaced sheet may still open a copy of the files. |
+
+A payment now rests only on the database's own log. The tests delete and truncate the other files.
+
+We then cut the power of two virtual machines, which drops all that was not synced. Chromium 156 ran on ext4. In each life of 4 to 11 s a new wallet joined and paid without pause and with no signal,
+while an old one paid, and set and removed its lock in turn. At the end every wallet synced, and each payment that it had reported as saved was looked for in the statement.
+
+| Build | Cuts | Wallets | Payments saved | Lost, or confirmed twice |
+|---|---|---|---|---|
+| With the sealed copy | 22 | 23 | 3,122 | 0 |
+| With the pieces too, and 838 changes of lock | 44 | 36 | 2,336 | 0 |
+| A control, whose writes are not `strict` | 22 | 22 | 3,182 | all |
+
+No wallet needed its sheet. These machines save all new folders at any sync, so the trial cannot show a lost folder; only the tests that delete one do.
+
+It found something else: **no wallet that was cut off soon after its first load opened with no signal**, because Chromium does not sync its service workers or their caches.
+One whose disk had been flushed once opened each time. A page cannot ask for that, so it is a stated limit. The service worker now fetches again any file that its cache has lost.
 
 ## What the lock is made of
 
