@@ -21,6 +21,7 @@ type Payment struct {
 	Amount     protocol.Amount    `json:"amount"`
 	Request    string             `json:"request,omitzero"` // the reference of the request that it answers
 	Time       int64              `json:"time"`             // milliseconds
+	PayersDate int64              `json:"payersDate"`       // which Time corrects; see dateOf
 	Note       string             `json:"note,omitzero"`
 	Refund     bool               `json:"refund,omitzero"`
 	Status     device.Progress    `json:"status"`
@@ -65,23 +66,26 @@ type sieve struct {
 // A merger puts the statement, the device's log and its receipts into one list, with each payment once.
 type merger struct {
 	sieve
-	account      protocol.AccountID
-	names, notes map[string]string
-	list         []*Payment
-	byID         map[string]*Payment
-	billed       []protocol.Line // the statement's lines that answer requests or are refunds, whether or not the sieve keeps them
+	account             protocol.AccountID
+	lifetime            protocol.Period
+	names, notes, dates map[string]string
+	list                []*Payment
+	byID                map[string]*Payment
+	billed              []protocol.Line // the statement's lines that answer requests or are refunds, whether or not the sieve keeps them
 }
 
 func (m *merger) describe(line protocol.Line) *Payment {
 	p := &Payment{
 		Kind: line.Kind, Incoming: line.To == m.account, Other: line.To, Amount: line.Amount,
-		Time: line.Time * 1000, Refund: line.Refund.Seq != 0, Note: line.Ref, confirmed: line.Confirmed, line: line,
+		Time: line.Time * 1000, PayersDate: line.Time * 1000, Refund: line.Refund.Seq != 0, Note: line.Ref, confirmed: line.Confirmed, line: line,
 	}
 	if p.line.Height, p.line.Confirmed = 0, 0; p.Incoming {
 		p.Other = line.From
 	}
 	if p.ID = spendName(p.spend()); line.Kind != protocol.MovedBySpend {
 		p.ID = fmt.Sprintf("%s-%d-%d", line.Kind, line.Height, line.Seq)
+	} else if p.Incoming {
+		p.Time = m.dateOf(p)
 	}
 	if strings.HasPrefix(line.Ref, "till-") {
 		p.Request, p.Note = device.FirstRef(line.Ref), ""
@@ -131,10 +135,14 @@ func (w *Wallet) gather(s sieve) ([]*Payment, error) {
 	known, historyErr := w.history.Read()
 	names, namesErr := w.names.Read()
 	notes, notesErr := w.notes.Read()
-	if err := cmp.Or(historyErr, namesErr, notesErr); err != nil {
+	dates, datesErr := w.dates.Read()
+	if err := cmp.Or(historyErr, namesErr, notesErr, datesErr); err != nil {
 		return nil, err
 	}
-	m := &merger{sieve: s, account: w.account(), names: names, notes: notes, list: []*Payment{}, byID: map[string]*Payment{}}
+	m := &merger{
+		sieve: s, account: w.account(), lifetime: w.config.Roster.Charter.GrantLifetime,
+		names: names, notes: notes, dates: dates, list: []*Payment{}, byID: map[string]*Payment{},
+	}
 	m.addStatement(known.Lines)
 	for _, p := range known.Older {
 		if p.Gap != nil || len(m.list) >= s.enough || m.byID[s.until] != nil || p.Latest < s.from.Unix() {

@@ -106,7 +106,11 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 		return Received{}, protocol.Errorf(ofPayer(protocol.CodeOf(err)), "%v", err)
 	}
 	_ = w.keepNames(protocol.Names{r.From: r.Name}) // the receipt is kept, and must not seem to have failed
-	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: cmp.Or(w.countedBefore(r), r.Why, w.forAnotherTill(r)), NeedsPayer: r.NeedsPayer}
+	again := w.countedBefore(r)
+	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: cmp.Or(again, r.Why, w.forAnotherTill(r)), NeedsPayer: r.NeedsPayer}
+	if again == protocol.OK && r.Why != device.WrongTill {
+		_ = w.keepDate(received.ID, received.Time)
+	}
 	asked, ref := cmp.Or(in.Request, new(Request)), device.FirstRef(r.Ref)
 	switch {
 	case asked.Reference == "" && asked.Amount != 0:
@@ -128,12 +132,26 @@ func (w *Wallet) PaymentOf(ctx context.Context, s Scanned) (*Payment, error) {
 	return w.Payment(ctx, Lookup{spendName(receipt.Payment.ID())})
 }
 
-// Sales are payments, by their ids.
-type Sales struct{ IDs []string }
+// Sales are payments as the page was shown them.
+type Sales struct{ Payments []Sale }
+
+// A Sale is what tells one Payment from any other.
+type Sale struct {
+	ID         string
+	PayersDate int64
+}
 
 // Counted notes sales that the till has called good with no receipt, since each payer still has one to show.
 func (w *Wallet) Counted(_ context.Context, s Sales) (None, error) {
-	return None{}, w.notebook.Set(func(b *notebook) { b.Counted = last(append(b.Counted, s.IDs...), recent) })
+	err := w.notebook.Set(func(b *notebook) {
+		for _, p := range s.Payments {
+			b.Counted = last(append(b.Counted, p.ID), recent)
+		}
+	})
+	for _, p := range s.Payments {
+		err = cmp.Or(err, w.keepDate(p.ID, p.PayersDate))
+	}
+	return None{}, err
 }
 
 // countedBefore doubts a receipt that is new to the device, if its payment is not new to the till: it was

@@ -21,7 +21,7 @@ type history struct {
 // A page names older lines that the wallet has, or else a gap where it lacks some.
 type page struct {
 	Number int   `json:"number,omitzero"`
-	Latest int64 `json:"latest,omitzero"` // the latest Time of its lines
+	Latest int64 `json:"latest,omitzero"` // the latest date of its lines, by their payers or the ledger
 	Gap    *gap  `json:"gap,omitzero"`
 }
 
@@ -58,7 +58,7 @@ func (w *Wallet) writePage(h *history, lines []protocol.Line) ([]page, error) {
 	h.Pages++
 	p := page{Number: h.Pages}
 	for _, line := range lines {
-		p.Latest = max(p.Latest, line.Time)
+		p.Latest = max(p.Latest, line.Time, line.Confirmed.Std().Unix())
 	}
 	return []page{p}, w.pageShelf(p.Number).Set(func(kept *[]protocol.Line) { *kept = lines })
 }

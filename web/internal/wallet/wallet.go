@@ -56,6 +56,7 @@ type Wallet struct {
 	recovery  *shelf.Shelf[string]               // see RecoveryList
 	names     *shelf.Map                         // attested names, by account number
 	notes     *shelf.Map                         // what requests were for, by their references
+	dates     *shelf.Map                         // when this till took the payments whose own dates are wrong
 	trouble   atomic.Value                       // a client.Trouble
 	paying    atomic.Pointer[context.CancelFunc] // of the latest payment
 	connected atomic.Bool
@@ -90,6 +91,7 @@ func Open(config Config) (*Wallet, error) {
 		receipts: shelf.New[receipts](config.Storage("receipts")),
 		recovery: shelf.New[string](config.Storage(RecoveryList)),
 		names:    shelf.NewMap(config.Storage("names")),
+		dates:    shelf.NewMap(config.Storage("dates")),
 		notes:    shelf.NewMap(config.Storage("notes")),
 	}
 	return w, nil

@@ -196,7 +196,6 @@ export default {
     today: "Today",
     sales: (count) => plural(count, { 0: "No sales", one: "One sale", other: "# sales" }),
     refunded: "Refunded",
-    payersDate: "A sale is listed under the date on the payer's phone. If one is missing here, look in your history.",
     unchecked: "Not checked, and not counted",
     rest: "The rest are in your history",
     earlier: "The day before",

@@ -196,7 +196,6 @@ export default {
     today: "Hoy",
     sales: (count) => plural(count, { 0: "Ninguna venta", one: "Una venta", other: "# ventas" }),
     refunded: "Devuelto",
-    payersDate: "Cada venta aparece con la fecha del teléfono de quien paga. Si aquí falta alguna, búscala en tu historial.",
     unchecked: "Sin comprobar, y sin sumar",
     rest: "El resto está en tu historial",
     earlier: "El día anterior",

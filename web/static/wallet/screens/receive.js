@@ -42,7 +42,7 @@ async function noticePayment(request, signal) {
     const amount = parts.reduce((sum, p) => sum + p.amount, 0);
     if (!parts.length || amount < request.amount) return;
     present(kept, { ...parts[0], amount, from: parts[0].other, confirmed: true, request });
-    call("counted", { ids: parts.map((p) => p.id) }).catch(reportError);
+    call("counted", { payments: parts }).catch(reportError);
   }, signal);
   for (const end = Date.now() + askForMs; Date.now() < end; ) {
     await new Promise((resolve) => setTimeout(resolve, askEveryMs));
@@ -108,7 +108,7 @@ function kept(received, signal) {
 
 /** A forged receipt can borrow a real payment's number, so the rest must match too. */
 function whenConfirmed({ id, amount, time, request }, act, signal) {
-  const isIt = (p) => p.id === id && p.amount === amount && p.time === time && (!request || p.request === request.reference);
+  const isIt = (p) => p.id === id && p.amount === amount && p.payersDate === time && (!request || p.request === request.reference);
   onChange(() => state.payments.some((p) => isIt(p) && p.status === "confirmed") && act(), signal);
 }
 

@@ -95,7 +95,7 @@ export function takings(argument) {
     back: "getPaid",
     lists: `takings/${daysAgo}`,
     watch: () => [state.payments, state.historyLacks],
-    body: [state.historyLacks && notice("info", t.history.lacks), place, days, h("p.small.soft", {}, t.takings.payersDate)],
+    body: [state.historyLacks && notice("info", t.history.lacks), place, days],
   };
 }
 

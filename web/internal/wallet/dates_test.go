@@ -1,0 +1,50 @@
+package wallet
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/clienttest"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/fixture"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+)
+
+func TestAPayersWrongDateMovesNoSaleOutOfTheDaysTakings(t *testing.T) {
+	for _, wrong := range []time.Duration{0, 20 * day, -400 * day, -3 * day} {
+		for _, noticed := range []bool{false, true} {
+			n, ctx := newTown(t), t.Context()
+			sheet := n.account()
+			till, office := n.join(sheet), n.join(sheet)
+			id := device.Identity{Key: ledgertest.NewKey()}
+			id.Account, id.Device = n.Open(100_00, id.Key)
+			payer := fixture.Must(device.Create(new(device.Memory), device.Config{Roster: n.Founding, Now: func() time.Time { return n.Now().Add(wrong) }}, id))
+			link := client.New(n.Founding, clienttest.Nodes{Committee: n.Committee}, client.Options{})
+			fixture.Must(link.Sync(ctx, payer, 0))
+			today := Day{n.Now().Add(-time.Hour).UnixMilli(), n.Now().Add(time.Hour).UnixMilli()}
+			takings := func(p *phone) int { return int(fixture.Must(p.Takings(ctx, today)).Total) }
+
+			request := till.ask("3")
+			receipt := fixture.Must(payer.Pay(fixture.Must(device.ParseInvoice(n.Founding.Ledger, request.Text)))).Receipt
+			if noticed {
+				fixture.Must(link.Sync(ctx, payer, 0))
+				p := till.sync().Payments[0]
+				fixture.Must(till.Counted(ctx, Sales{[]Sale{{p.ID, p.PayersDate}}}))
+			} else {
+				till.take(receipt, request)
+				require.Equal(t, 3_00, takings(till), wrong)
+				n.Pass(2 * day) // the stall has no signal until then
+				till.sync()
+			}
+			require.Equal(t, 3_00, takings(till), wrong)
+
+			// Elsewhere, a date that is a few days slow looks like a payment that waited for signal.
+			if office.sync(); wrong == 0 || noticed && wrong != -3*day {
+				require.Equal(t, 3_00, takings(office), wrong)
+			}
+		}
+	}
+}
