@@ -43,10 +43,7 @@ func keygenCommand() *cobra.Command {
 				return nil, err
 			}
 			made.Key = protocol.PublicKeyOf(key)
-			if err := putJSON(keyfile.Create, made.CardFile, made.Steward); err != nil {
-				return nil, err
-			}
-			return made, nil
+			return made, putJSON(keyfile.Create, made.CardFile, made.Steward)
 		}),
 	}
 	cmd.Flags().StringVar(&made.Name, "name", "", "the steward's name")

@@ -23,10 +23,7 @@ func showCommitteeCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}, 0, func(s *session, _ []string) (cli.Result, error) {
 		present, err := s.presentCommittee()
-		if err != nil {
-			return nil, err
-		}
-		return committee{present}, nil
+		return committee{present}, err
 	})
 }
 

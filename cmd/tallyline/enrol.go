@@ -175,11 +175,8 @@ func retireCommand() *cobra.Command {
 		Short: "Settle this device's affairs, give its grant back, and free its place for good",
 		Args:  cobra.NoArgs,
 	}, byDevice, func(s *session, _ []string) (cli.Result, error) {
-		id := s.device.Identity()
-		if err := s.Retire(s.ctx, s.device); err != nil {
-			return nil, err
-		}
-		return retired{id.Account, id.Device, noticesOf(s.device)}, nil
+		id, err := s.device.Identity(), s.Retire(s.ctx, s.device)
+		return retired{id.Account, id.Device, noticesOf(s.device)}, err
 	})
 }
 

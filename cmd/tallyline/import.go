@@ -156,10 +156,7 @@ func (j *importJob) submit() (cli.Result, error) {
 	if err := j.WriteCSV(&text, opened, "recovery_key", ""); err != nil {
 		return nil, err
 	}
-	if err := keyfile.Replace(result.File, text.Bytes()); err != nil {
-		return nil, err
-	}
-	return result, nil
+	return result, keyfile.Replace(result.File, text.Bytes())
 }
 
 type imported struct {

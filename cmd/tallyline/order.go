@@ -23,22 +23,16 @@ func draftable(cmd *cobra.Command) *cobra.Command {
 func (s *session) order(action protocol.Action) (cli.Result, error) {
 	if s.flags.draft != "" {
 		file, err := s.draft(s.flags.draft, action)
-		if err == nil {
-			err = file.create()
-		}
 		if err != nil {
 			return nil, err
 		}
-		return file.summary(), nil
+		return file.summary(), file.create()
 	}
 	if err := s.checkSigners(); err != nil {
 		return nil, err
 	}
 	result, err := s.Order(s.ctx, action, s.keys...)
-	if err != nil {
-		return nil, err
-	}
-	return doneWith(action, result), nil
+	return doneWith(action, result), err
 }
 
 // draft makes an order, with the signatures of the session's keys, that is yet

@@ -152,10 +152,7 @@ bytes are included, to keep or to show to the member.`,
 			return nil, err
 		}
 		exhibits, err := found.Exhibits(s.Roster().Ledger, account)
-		if err != nil {
-			return nil, err
-		}
-		return proof{found, exhibits}, nil
+		return proof{found, exhibits}, err
 	})
 }
 

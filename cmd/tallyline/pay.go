@@ -259,9 +259,6 @@ func receiptCommand() *cobra.Command {
 			return nil, err
 		}
 		drawn, err := show.draw(text)
-		if err != nil {
-			return nil, err
-		}
-		return receipt{text, drawn}, nil
+		return receipt{text, drawn}, err
 	})
 }

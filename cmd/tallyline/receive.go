@@ -51,10 +51,7 @@ any of your devices takes the receipt.`,
 			return nil, err
 		}
 		drawn, err := show.draw(uri)
-		if err != nil {
-			return nil, err
-		}
-		return request{uri, drawn}, nil
+		return request{uri, drawn}, err
 	})
 }
 

@@ -48,10 +48,7 @@ that were confirmed and that no archive holds are then lost; read the runbook fi
 		// It never expires, so it needs no date from a committee that cannot answer.
 		file := &orderFile{s.flags.draft, s.Roster(), steward.Draft(action, time.Now())}
 		file.orders.Sign(s.Roster().Ledger, s.keys...)
-		if err := file.create(); err != nil {
-			return nil, err
-		}
-		return file.summary(), nil
+		return file.summary(), file.create()
 	})
 }
 

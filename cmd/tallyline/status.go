@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"time"
@@ -104,12 +105,9 @@ func statusCommand() *cobra.Command {
 	}
 	return offline(cmd, func(d *device.Device, _ []string) (cli.Result, error) {
 		s, err := d.Status()
-		if err != nil {
-			return nil, err
-		}
 		full := fullStatus{statusOf(s), lastSeen(folderOf(cmd))}
 		full.notices = noticesOf(d)
-		return full, nil
+		return full, err
 	})
 }
 
@@ -127,16 +125,10 @@ func paymentsCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	return offline(cmd, func(d *device.Device, _ []string) (cli.Result, error) {
-		made, err := d.Payments()
-		if err != nil {
-			return nil, err
-		}
-		received, err := d.Receipts()
-		if err != nil {
-			return nil, err
-		}
+		made, madeErr := d.Payments()
+		received, receivedErr := d.Receipts()
 		owed, err := d.OpenBills(lastNews(folderOf(cmd)))
-		return payments{orEmpty(made), orEmpty(received), owed, d.Identity().Device}, err
+		return payments{orEmpty(made), orEmpty(received), owed, d.Identity().Device}, cmp.Or(madeErr, receivedErr, err)
 	})
 }
 

@@ -28,10 +28,7 @@ until it has synced. A receipt that does not meet them is kept as pending.`,
 	cmd.Flags().Var(&age, "age", "how long ago the payer may last have synced")
 	return offline(cmd, func(d *device.Device, _ []string) (cli.Result, error) {
 		t := device.Terms{Most: protocol.Amount(most), Age: protocol.PeriodOf(time.Duration(age))}
-		if err := d.SetTerms(t); err != nil {
-			return nil, err
-		}
-		return terms(t), nil
+		return terms(t), d.SetTerms(t)
 	})
 }
 
