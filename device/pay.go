@@ -28,36 +28,26 @@ type Paid struct {
 // Pay saves a spend, and returns its receipt. It refuses with
 // protocol.OverGrant, GrantExpired, AlreadyPaid, OutsideTerms or the reason that it has stopped, and never
 // waits for the network.
-func (d *Device) Pay(bill Bill) (Paid, error) {
-	history := d.history(bill.Single)
-	return get(d, func() (Paid, error) {
-		e, err := d.approve(bill, history)
-		if err != nil {
-			return Paid{}, err
-		}
-		// The receipt is made first, so that no spend is saved without one. It
-		// is withheld until the spend is durable.
-		receipt, err := d.receipt(d.log.end.Seq, e, bill.Committees)
-		if err != nil {
-			return Paid{}, err
-		}
-		paid := d.spend(e)
-		if paid.Receipt = receipt; bill.Single {
-			paid.Owed = d.unpaid(bill, history).Most
-		}
-		return paid, nil
-	})
-}
+func (d *Device) Pay(bill Bill) (Paid, error) { return d.pay(bill, true) }
 
 // Spend is Pay with no receipt, and so with no signature.
-func (d *Device) Spend(bill Bill) (Paid, error) {
+func (d *Device) Spend(bill Bill) (Paid, error) { return d.pay(bill, false) }
+
+func (d *Device) pay(bill Bill, withReceipt bool) (Paid, error) {
 	history := d.history(bill.Single)
-	return get(d, func() (Paid, error) {
+	return get(d, func() (paid Paid, _ error) {
 		e, err := d.approve(bill, history)
-		if err != nil {
-			return Paid{}, err
+		if err == nil && withReceipt { // first, so that no spend is saved without one; get withholds it until the spend is durable
+			paid.Receipt, err = d.receipt(d.log.end.Seq, e, bill.Committees)
 		}
-		return d.spend(e), nil
+		if err != nil {
+			return paid, err
+		}
+		if d.write(e); bill.Single {
+			paid.Owed = d.unpaid(bill, history).Most
+		}
+		paid.Seq, paid.Remaining = d.log.end.Seq, d.remaining()
+		return paid, nil
 	})
 }
 
@@ -83,11 +73,6 @@ func (d *Device) approve(bill Bill, history []protocol.Line) (protocol.Entry, er
 	}
 	return e, protocol.Errorf(protocol.OverGrant,
 		"this device has %s left of its grant, which does not cover %s; sync for a refill", d.remaining(), e.Amount)
-}
-
-func (d *Device) spend(e protocol.Entry) Paid {
-	d.write(e)
-	return Paid{Seq: d.log.end.Seq, Remaining: d.remaining()}
 }
 
 // A Progress says how far a payment has got.
