@@ -45,17 +45,21 @@ type Tally struct {
 	Due     protocol.Amount `json:"due"`
 }
 
-// add counts a part. One that was refused shows only how much was asked.
-func (t *Tally) add(part Received) {
-	_, due := splitDue(part.Ref)
-	t.Asked = max(t.Asked, due)
-	switch part.Progress {
-	case Saved, Confirmed:
-		t.Paid, t.Parts = t.Paid+part.Amount, t.Parts+1
-	case Pending:
-		t.Pending, t.Parts = t.Pending+part.Amount, t.Parts+1
+// tally adds up parts of a bill that is for at least asked. One that was refused shows only how much was asked.
+func tally(parts []Received, asked protocol.Amount) Tally {
+	t := Tally{Asked: asked}
+	for _, part := range parts {
+		_, due := splitDue(part.Ref)
+		t.Asked = max(t.Asked, due)
+		switch part.Progress {
+		case Saved, Confirmed:
+			t.Paid, t.Parts = t.Paid+part.Amount, t.Parts+1
+		case Pending:
+			t.Pending, t.Parts = t.Pending+part.Amount, t.Parts+1
+		}
 	}
 	t.Due = max(0, t.Asked-t.Paid-t.Pending)
+	return t
 }
 
 // parts lists the payments that the device knows of and whose references match: its
@@ -174,13 +178,10 @@ func (d *Device) unpaid(request Bill, history []protocol.Line) Unpaid {
 		return u
 	}
 	_, due := splitDue(request.Ref)
-	all, parts := Tally{Asked: due, Due: due}, d.parts(history, func(e *protocol.Entry) bool {
+	parts := d.parts(history, func(e *protocol.Entry) bool {
 		return request.partOf(e) && strings.Count(e.Ref, "+") >= strings.Count(request.Ref, "+") // it has counted the others
 	})
-	for _, part := range parts {
-		all.add(part)
-	}
-	old := due > 0 && request.Made != 0 && d.ledgerTime() > request.Made.Add(ShowWithin)
+	all, old := tally(parts, due), due > 0 && request.Made != 0 && d.ledgerTime() > request.Made.Add(ShowWithin)
 	if u.Earlier = all.Paid; u.Earlier > 0 || old {
 		u.Most = leftOf(due, parts)
 		u.Unsure = old || all.Due != due || u.Most != due
@@ -200,14 +201,9 @@ type Collected struct {
 func (d *Device) Collect(ref string, asked protocol.Amount) (Collected, error) {
 	history := d.history(true)
 	return get(d, func() (c Collected, err error) {
-		c.Ref = FirstRef(ref)
-		c.Asked, c.Due = asked, asked
-		refused, parts := 0, d.parts(history, Bill{To: d.Account, Ref: ref}.partOf)
-		for _, part := range parts {
-			if c.add(part); part.Progress == Refused {
-				refused++
-			}
-		}
+		parts := d.parts(history, Bill{To: d.Account, Ref: ref}.partOf)
+		c.Tally, c.Ref = tally(parts, asked), FirstRef(ref)
+		refused := len(parts) - c.Parts
 		if leftOf(protocol.MaxAmount, parts) < c.Due {
 			c.Ref, refused = d.carryOver(c.Ref, c.Due), 0
 		}
@@ -230,4 +226,14 @@ func (d *Device) carryOver(ref string, due protocol.Amount) string {
 		}
 	}
 	return next
+}
+
+// LessRefunds takes from a refund what the account is known to have paid back already.
+func (d *Device) LessRefunds(refund Bill) (Bill, error) {
+	history := d.history(true)
+	return get(d, func() (Bill, error) {
+		paid := tally(d.parts(history, func(e *protocol.Entry) bool { return e.Refund == refund.Refund && e.To == refund.To }), 0).Paid
+		refund.Amount = max(0, refund.Amount-paid)
+		return refund, nil
+	})
 }

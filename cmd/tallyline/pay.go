@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"io"
@@ -183,7 +184,7 @@ is not here, use "tallyline pay --refund DEVICE:SEQ".`,
 		if err != nil {
 			return nil, err
 		}
-		bill, err := refundable(d, original, lastNews(folderOf(cmd)))
+		bill, err := refundable(d, original)
 		if err != nil {
 			return nil, err
 		}
@@ -201,7 +202,7 @@ is not here, use "tallyline pay --refund DEVICE:SEQ".`,
 }
 
 // refundable returns the bill for what the account has not yet paid back of a payment, as far as the device knows.
-func refundable(d *device.Device, original protocol.SpendID, history []protocol.Line) (device.Bill, error) {
+func refundable(d *device.Device, original protocol.SpendID) (device.Bill, error) {
 	received, err := d.Receipts()
 	if err != nil {
 		return device.Bill{}, err
@@ -212,29 +213,10 @@ func refundable(d *device.Device, original protocol.SpendID, history []protocol.
 		return device.Bill{}, cli.Errorf(device.NoReceipt,
 			"this device has no receipt for %s; find it in the statement, and use `tallyline pay --refund`", spendName(original))
 	}
-	if err := received[i].Problem(); err != nil {
+	if err := cmp.Or(received[i].Problem(), received[i].Doubt()); err != nil {
 		return device.Bill{}, fmt.Errorf("there is nothing to refund: %w", err)
 	}
-	if err := received[i].Doubt(); err != nil {
-		return device.Bill{}, fmt.Errorf("there is nothing to refund yet: %w", err)
-	}
-	bill := received[i].Refunding()
-	refunds := map[protocol.SpendID]protocol.Amount{}
-	for _, line := range history {
-		if line.Refund == original && line.To == bill.To {
-			refunds[protocol.SpendID{Device: line.Device, Seq: line.Seq}] = line.Amount
-		}
-	}
-	made, err := d.Payments()
-	for _, p := range made {
-		if p.Refund == original && p.Progress != device.Refused {
-			refunds[protocol.SpendID{Device: d.Identity().Device, Seq: p.Seq}] = p.Amount
-		}
-	}
-	for _, amount := range refunds {
-		bill.Amount = max(0, bill.Amount-amount)
-	}
-	return bill, err
+	return d.LessRefunds(received[i].Refunding())
 }
 
 type receipt struct {
