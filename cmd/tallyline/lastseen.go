@@ -42,7 +42,7 @@ func (s *session) keep(name string, v any) {
 
 func (s *session) reconnect(o client.ReconnectOptions) (client.Reconnected, error) {
 	known := lastNews(s.flags.device)
-	if o.MaxNews = recentPayments; len(known) > 0 {
+	if len(known) > 0 {
 		o.Since = known[0].Height
 	}
 	o.Till = true

@@ -146,7 +146,7 @@ func (p *payer) save(d *device.Device, bill device.Bill) (saved device.Paid, fet
 			_, _ = s.readAccount() // to say where the credit is
 			return nil, err
 		}
-		// The usual sync puts the grant back to its usual size. Its failure is not the payment's.
+		// The usual sync puts the grant back to its usual size. Its failure is not the payment's, and the news can wait.
 		if r, err := s.reconnect(client.ReconnectOptions{}); err == nil {
 			saved.Remaining = r.Synced.Remaining
 		}

@@ -44,7 +44,7 @@ func syncCommand() *cobra.Command {
 		}
 		refilled := false
 		r, err := s.reconnect(client.ReconnectOptions{
-			HandIn: *handIn, Refilled: func(client.Synced) { refilled = true },
+			MaxNews: recentPayments, HandIn: *handIn, Refilled: func(client.Synced) { refilled = true },
 		})
 		switch {
 		case !refilled:
