@@ -1,16 +1,21 @@
 package api
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/client/wire"
 	"ferrowmere.coop/tallyline/internal/door"
@@ -83,5 +88,30 @@ func TestHTTP2IsNotSpoken(t *testing.T) {
 	defer conn.Close()
 	if got := conn.ConnectionState().NegotiatedProtocol; got != "http/1.1" {
 		t.Errorf("the node chose %q", got)
+	}
+}
+
+func TestRequestsThatProveNoKeyTakeTurns(t *testing.T) {
+	status := wire.Request{Method: wire.Status}.Encode()
+	for name, request := range map[string]string{
+		"a status":         fmt.Sprintf("POST %s HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n%s", wire.Path, len(status), status),
+		"an unclean path":  "GET //a/../b HTTP/1.1\r\nHost: x\r\n\r\n",
+		"one for net/http": "OPTIONS * HTTP/1.1\r\nHost: x\r\n\r\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			listener, server := fixture.Must(net.Listen("tcp", "127.0.0.1:0")), NewServer(echo{}, func() time.Duration { return 0 }, slog.Default())
+			defer server.Close()
+			go server.Serve(listener, nil)
+			conn, began := fixture.Must(net.Dial("tcp", listener.Addr().String())), time.Now()
+			defer conn.Close()
+			go io.WriteString(conn, strings.Repeat(request, 1000))
+			for i, replies := 0, bufio.NewReader(conn); i < 1000; i++ {
+				reply := fixture.Must(http.ReadResponse(replies, nil))
+				require.Empty(t, reply.Header.Get("Location"))
+				reply.Body.Close()
+			}
+			require.Greater(t, time.Since(began), 900*time.Millisecond)
+		})
 	}
 }

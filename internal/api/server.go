@@ -39,9 +39,9 @@ func NewServer(service Service, gap func() time.Duration, log *slog.Logger) *Ser
 		IdleTimeout:       30 * time.Second,
 		// Devices lose signal in mid-handshake all day long.
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
-		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+		ConnContext: func(_ context.Context, c net.Conn) context.Context {
 			// net/http does not notice the end of a connection that has sent more after its request.
-			return context.WithValue(underlying(c).Context(ctx), placeKey{}, underlying(c))
+			return context.WithValue(underlying(c).Context(), placeKey{}, underlying(c))
 		},
 		ConnState: func(c net.Conn, state http.ConnState) {
 			if state == http.StateIdle {
@@ -54,7 +54,7 @@ func NewServer(service Service, gap func() time.Duration, log *slog.Logger) *Ser
 // Serve answers callers on listener until Close. With no TLS configuration it
 // speaks plain HTTP, which is for loopback or for use behind a proxy.
 func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
-	listener = &pacedListener{Listener: door.Listener{Listener: listener, Door: s.door}, gap: s.gap}
+	listener = &pacedListener{Listener: s.door.Listen(listener), gap: s.gap}
 	if config != nil {
 		config = config.Clone()
 		config.NextProtos = append([]string{"http/1.1"}, config.NextProtos...)
@@ -79,8 +79,12 @@ func underlying(c net.Conn) *door.Conn {
 // newHandler serves any origin. Every request carries its own signature and no cookie, so a foreign
 // page gains nothing by calling it. A call needs no header, so a browser sends no preflight.
 func newHandler(service Service) http.Handler {
-	mux := http.NewServeMux()
-	mux.HandleFunc("POST "+wire.Path, func(w http.ResponseWriter, r *http.Request) {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// A ServeMux would redirect some paths, with replies several times as long as the request.
+		if r.Method != http.MethodPost || r.URL.Path != wire.Path {
+			w.WriteHeader(http.StatusNotFound)
+			return
+		}
 		w.Header().Set("Content-Type", "application/octet-stream")
 		if r.Header.Get("Origin") != "" {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
@@ -88,5 +92,4 @@ func newHandler(service Service) http.Handler {
 		// A write fails only if the caller has gone, which ends the request's context.
 		_, _ = w.Write(serve(r.Context(), service, r.Body))
 	})
-	return mux
 }

@@ -1,4 +1,7 @@
 // Package door keeps callers who have proved no key from crowding others out of a port.
+//
+// Its rule is that a stranger never chooses how much it gets. A place has a fixed amount of memory, in the
+// kernel too, and all strangers together have a fixed share of the node's time, once they are past their greeting.
 package door
 
 import (
@@ -8,8 +11,10 @@ import (
 	"net/netip"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"ferrowmere.coop/tallyline/internal/sleep"
+	"ferrowmere.coop/tallyline/internal/throttle"
 )
 
 const (
@@ -22,6 +27,8 @@ const (
 	// ownBodyBytes is how much any connection may hold, whatever the others do: the
 	// largest sync, with room to spare. Larger requests borrow what the others are not using.
 	ownBodyBytes = 128 << 10
+	// The kernel keeps only so much that the node has yet to read: for a caller in its queue, and for one that has a place.
+	queuedUnread, admittedUnread = 16 << 10, 64 << 10
 
 	// handshakeBytes is how much of what the node sends pays for a place before any answer is earned.
 	handshakeBytes = 4 << 10
@@ -32,6 +39,11 @@ const (
 	maxPaidAhead = 10 * time.Second
 	// sampleSize is how many connections a full door considers closing for each caller.
 	sampleSize = 128
+
+	// turnGap is how far apart strangers' turns are, once they have used up a second's worth.
+	turnGap = 2 * time.Millisecond
+	// freeRequests is how many requests in a row may prove no key before a connection has to take turns.
+	freeRequests = 3
 )
 
 // networkSizes are the networks that a caller is counted in, from one subscriber
@@ -56,6 +68,9 @@ type Door struct {
 	// shortStay says that no caller keeps a place for long, so that a stalled one need not make way for a crowd.
 	shortStay bool
 
+	turns *throttle.Queue
+	pace  *throttle.Limiter[*Door]
+
 	mu       sync.Mutex
 	conns    []*Conn
 	networks map[netip.Prefix]*network
@@ -79,22 +94,31 @@ func ForHandshakes(places int) *Door {
 }
 
 func newDoor(limit, share, bodyBytes int, grace time.Duration) *Door {
-	return &Door{limit: limit, share: share, bodyBytes: bodyBytes, grace: grace, networks: map[netip.Prefix]*network{}}
+	return &Door{
+		limit: limit, share: share, bodyBytes: bodyBytes, grace: grace, networks: map[netip.Prefix]*network{},
+		turns: throttle.NewQueue(1), pace: throttle.NewLimiter[*Door](time.Second),
+	}
 }
 
-// A Listener brings one port's callers through a door.
-type Listener struct {
+// Listen brings one port's callers through the door.
+func (d *Door) Listen(port net.Listener) net.Listener {
+	limitUnread(port, queuedUnread)
+	return listener{port, d}
+}
+
+type listener struct {
 	net.Listener
-	Door *Door
+	door *Door
 }
 
-func (l Listener) Accept() (net.Conn, error) {
+func (l listener) Accept() (net.Conn, error) {
 	for {
 		raw, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
 		}
-		if c := l.Door.Admit(raw); c != nil {
+		if c := l.door.Admit(raw); c != nil {
+			limitUnread(raw, admittedUnread)
 			// A node with no core to spare takes one caller for each turn that all its
 			// other work has had. Otherwise a crowd puts thousands of handshakes in the
 			// scheduler's queue, each vote waits behind them all, and no block is made.
@@ -146,6 +170,7 @@ func (d *Door) enter(raw net.Conn) (c, closing *Conn) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	c = &Conn{Conn: raw, door: d, index: len(d.conns), earned: handshakeBytes, paidUntil: now.Add(d.grace)}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
 	for i, prefix := range networksOf(address) {
 		if d.networks[prefix] == nil {
 			d.networks[prefix] = &network{prefix: prefix, share: networkSizes[i].shares * d.share}
@@ -181,7 +206,7 @@ func (d *Door) makesWayFor(newcomer *Conn, now time.Time) *Conn {
 func (c *Conn) Hold(bytes int) {
 	d := c.door
 	d.mu.Lock()
-	if !c.gone {
+	if c.ctx.Err() == nil {
 		c.held += bytes
 		d.held += bytes
 	}
@@ -203,12 +228,10 @@ func (c *Conn) Hold(bytes int) {
 }
 
 func (d *Door) remove(c *Conn) {
-	if c.gone {
+	if c.ctx.Err() != nil {
 		return
 	}
-	if c.gone = true; c.cancel != nil {
-		c.cancel()
-	}
+	c.cancel()
 	d.held -= c.held
 	last := len(d.conns) - 1
 	d.conns[c.index] = d.conns[last]
@@ -232,9 +255,10 @@ type Conn struct {
 	paidUntil time.Time
 	// Requests that have reached the node, and those that it has answered.
 	arrived, answered int
-	gone              bool
-	cancel            context.CancelFunc
-	left              atomic.Bool // so that a link which has left need not take the door's lock
+	unproved          int // requests since the last that proved a key
+
+	ctx    context.Context // ends when it loses its place
+	cancel context.CancelFunc
 }
 
 // stalled reports whether the caller is behind with its bytes. While the node works
@@ -284,17 +308,21 @@ func (c *Conn) Read(p []byte) (int, error) {
 
 func (c *Conn) Write(p []byte) (int, error) {
 	n, err := c.Conn.Write(p)
-	c.Sent(n)
+	c.sent(n)
 	return n, err
 }
 
 // Earn lets an answer pay for the caller's place while it is sent. It is only for a request
 // that proved a key: a stranger could otherwise keep its place by asking for what is public.
-func (c *Conn) Earn(bytes int) { c.update(func(time.Time) { c.earned += bytes }) }
+func (c *Conn) Earn(bytes int) {
+	if bytes > 0 {
+		c.update(func(time.Time) { c.earned, c.unproved = c.earned+bytes, -1 })
+	}
+}
 
-// Sent counts bytes that have gone to the caller.
-func (c *Conn) Sent(bytes int) {
-	if c.left.Load() {
+// sent counts bytes that have gone to the caller.
+func (c *Conn) sent(bytes int) {
+	if c.ctx.Err() != nil {
 		return
 	}
 	c.update(func(time.Time) {
@@ -305,7 +333,7 @@ func (c *Conn) Sent(bytes int) {
 }
 
 func (c *Conn) pay(bytes int) {
-	if c.left.Load() {
+	if c.ctx.Err() != nil {
 		return
 	}
 	c.update(func(now time.Time) {
@@ -334,32 +362,38 @@ func (c *Conn) Serving() (done func()) {
 	}
 }
 
-// Idle takes back what a connection has paid ahead, if it has had its turn.
+// Idle comes between requests. It takes back what the connection has paid ahead,
+// and holds one whose requests prove no key until its next turn.
 func (c *Conn) Idle() {
+	mustWait := false
 	c.update(func(now time.Time) {
 		if c.answered > 0 {
 			c.paidUntil = now
 		}
+		c.unproved++
+		mustWait = c.unproved > freeRequests
 	})
+	if mustWait && c.AwaitTurn() != nil {
+		c.Close()
+	}
 }
 
-// Context returns a context that ends when the connection loses its place. The door has then
-// forgotten the memory of its requests, so nothing may go on holding them.
-func (c *Conn) Context(parent context.Context) context.Context {
-	ctx, cancel := context.WithCancel(parent)
-	c.update(func(time.Time) {
-		if c.cancel = cancel; c.gone {
-			cancel()
+// AwaitTurn waits until the node may work for a stranger. Networks, and then connections, share the turns evenly.
+func (c *Conn) AwaitTurn() error {
+	return c.door.turns.Do(c.ctx, throttle.Ordinary, c.Names(), func() {
+		c.door.pace.Charge(c.door, turnGap, time.Now())
+		if wait := c.door.pace.Take(c.door, 0, time.Now()); wait > 0 {
+			sleep.For(c.ctx, wait)
 		}
 	})
-	return ctx
 }
 
+// Context ends when the connection loses its place. The door has then
+// forgotten the memory of its requests, so nothing may go on holding them.
+func (c *Conn) Context() context.Context { return c.ctx }
+
 // Leave gives up the connection's place, and keeps it open.
-func (c *Conn) Leave() {
-	c.update(func(time.Time) { c.door.remove(c) })
-	c.left.Store(true)
-}
+func (c *Conn) Leave() { c.update(func(time.Time) { c.door.remove(c) }) }
 
 func (c *Conn) Close() error {
 	c.Leave()

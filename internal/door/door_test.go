@@ -7,9 +7,12 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -29,6 +32,8 @@ func knock(d *Door, address string) *Conn {
 	c, _ := d.enter(from{address: address})
 	return c
 }
+
+func (c *Conn) gone() bool { return c.ctx.Err() != nil }
 
 // attackers are the ways to have addresses: for each, the nth, and that of an honest caller.
 var attackers = map[string]struct {
@@ -68,7 +73,7 @@ func TestTheLargestSyncArrivesOverASlowLinkAmidStalledUploads(t *testing.T) {
 		}
 		attack(2 * maxConnections)
 		honest := knock(d, address)
-		for ; honest.gone; honest = knock(d, address) {
+		for ; honest.gone(); honest = knock(d, address) {
 			if attack(100); n > 10*maxConnections {
 				t.Fatal("the honest caller never got in")
 			}
@@ -77,8 +82,8 @@ func TestTheLargestSyncArrivesOverASlowLinkAmidStalledUploads(t *testing.T) {
 			attack(20)
 			honest.pay(perTick)
 			honest.Hold(perTick)
-			if honest.gone || d.held > maxConnections*ownBodyBytes || len(d.conns) > maxConnections {
-				t.Fatalf("after %d bytes: closed %v, with %d connections holding %d bytes", sent, honest.gone, len(d.conns), d.held)
+			if honest.gone() || d.held > maxConnections*ownBodyBytes || len(d.conns) > maxConnections {
+				t.Fatalf("after %d bytes: closed %v, with %d connections holding %d bytes", sent, honest.gone(), len(d.conns), d.held)
 			}
 		}
 	})
@@ -93,7 +98,7 @@ func TestCallersThatKeepARequestUnderWayCannotHoldEveryPlace(t *testing.T) {
 			c.Serving()
 		}
 		time.Sleep(connectionGrace)
-		if knock(d, honest).gone {
+		if knock(d, honest).gone() {
 			t.Error("the honest caller was turned away")
 		}
 	})
@@ -110,8 +115,8 @@ func TestOnlyAnAnswerThatWasEarnedPaysForAPlace(t *testing.T) {
 				c.Write(make([]byte, 4000))
 				time.Sleep(time.Second)
 			}
-			if knock(d, "192.0.2.1"); c.gone == stays {
-				t.Errorf("after a minute of replies, of which %d bytes were earned: closed %v", earned, c.gone)
+			if knock(d, "192.0.2.1"); c.gone() == stays {
+				t.Errorf("after a minute of replies, of which %d bytes were earned: closed %v", earned, c.gone())
 			}
 		})
 	}
@@ -130,7 +135,7 @@ func TestAnAttackerWithBandwidthKeepsOutNobodyFromAnotherNetwork(t *testing.T) {
 			for range protocol.MaxCommandBytes/3*4/1024 + 1 { // the largest request, in base64
 				honest.Hold(1024)
 			}
-			if honest.gone {
+			if honest.gone() {
 				t.Errorf("%s: the honest caller was closed", name)
 			}
 		})
@@ -142,20 +147,20 @@ func TestAnHonestCrowdDoesNotCloseItsOwnConnections(t *testing.T) {
 		d := newDoor(3, 1, 1, time.Second)
 		beingServed, answered, new := knock(d, "192.0.2.1"), knock(d, "192.0.2.1"), knock(d, "192.0.2.1")
 		beingServed.Serving()
-		if !knock(d, "192.0.2.1").gone {
+		if !knock(d, "192.0.2.1").gone() {
 			t.Error("a caller was closed within its grace")
 		}
 		answered.Serving()()
 		answered.Idle()
 		later := knock(d, "192.0.2.1")
-		if !answered.gone || later.gone {
+		if !answered.gone() || later.gone() {
 			t.Error("the caller that had had its turn did not make way")
 		}
 		time.Sleep(time.Hour)
 		knock(d, "192.0.2.1")
 		knock(d, "192.0.2.1")
-		if beingServed.gone || !new.gone || !later.gone {
-			t.Errorf("closed: being served %v, silent %v and %v", beingServed.gone, new.gone, later.gone)
+		if beingServed.gone() || !new.gone() || !later.gone() {
+			t.Errorf("closed: being served %v, silent %v and %v", beingServed.gone(), new.gone(), later.gone())
 		}
 		for _, c := range slices.Clone(d.conns) {
 			c.Hold(1)
@@ -177,4 +182,30 @@ func TestTheLargestSyncFitsInAConnectionsOwnMemory(t *testing.T) {
 	if size := base64.StdEncoding.EncodedLen(len(sync)); size+1024 > ownBodyBytes {
 		t.Errorf("a sync can take %d bytes", size)
 	}
+}
+
+func TestStrangersShareAFewTurnsASecondOfWhichAFloodCannotTakeAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := ForDevices()
+		var requests atomic.Int64
+		for range 200 {
+			c := knock(d, "198.51.100.1")
+			defer c.Close()
+			go func() {
+				for ; !c.gone() && requests.Add(1) < 100_000; c.Idle() {
+				}
+			}()
+		}
+		time.Sleep(10 * time.Second)
+		require.Less(t, requests.Load(), int64(7000))
+
+		began, member, visitor := time.Now(), knock(d, "198.51.100.1"), knock(d, "192.0.2.1")
+		for range 100 {
+			member.Earn(500)
+			member.Idle()
+		}
+		require.Zero(t, time.Since(began), "requests that proved a key had to take turns")
+		require.NoError(t, visitor.AwaitTurn())
+		require.Less(t, time.Since(began), 10*time.Millisecond)
+	})
 }

@@ -11,7 +11,7 @@ func TestACallerThatHungUpInTheQueueIsNotLetIn(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	d := Listener{listener, ForDevices()}
+	d := ForDevices().Listen(listener)
 	call := func() net.Conn {
 		caller, err := net.Dial("tcp", d.Addr().String())
 		if err == nil {

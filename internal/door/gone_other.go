@@ -8,3 +8,5 @@ func gone(net.Conn) bool { return false }
 
 // LimitUnsent does nothing here.
 func LimitUnsent(net.Conn) {}
+
+func limitUnread(any, int) {}

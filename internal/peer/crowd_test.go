@@ -2,12 +2,21 @@ package peer
 
 import (
 	"context"
+	"crypto"
+	"crypto/ecdsa"
 	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"io"
 	"net"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/door"
 )
 
 // A crowded network lets strangers in between each peer's connection and its first byte.
@@ -93,4 +102,38 @@ func TestACrowdOfStrangersCannotKeepAPeerFromLinking(t *testing.T) {
 			require.NoError(t, echo(t, a, b, []byte{1}))
 		})
 	}
+}
+
+// shake shakes hands with a mesh as a stranger, and returns how the mesh ended that.
+func shake(m *Mesh, certificates ...tls.Certificate) error {
+	conn, err := tls.Dial("tcp", m.Address(), &tls.Config{InsecureSkipVerify: true, Certificates: certificates})
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	_, err = conn.Read(make([]byte, 1))
+	return err
+}
+
+// A forger has a key that is slow to check, and signs nothing with it.
+type forger struct{ *ecdsa.PrivateKey }
+
+func (forger) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error) {
+	return []byte("rubbish"), nil
+}
+
+func TestAStrangersSlowKeyIsRefusedBeforeItsSignatureIsChecked(t *testing.T) {
+	key, err := ecdsa.GenerateKey(elliptic.P521(), rand.Reader)
+	require.NoError(t, err)
+	der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, key.Public(), key)
+	require.NoError(t, err)
+	require.ErrorContains(t, shake(listen(t, Config{}), tls.Certificate{Certificate: [][]byte{der}, PrivateKey: forger{key}}), "bad certificate")
+}
+
+func TestAHandshakeWaitsForItsTurn(t *testing.T) {
+	conn, _ := net.Pipe()
+	place := door.ForHandshakes(1).Admit(conn)
+	place.Leave() // so that its turn never comes
+	_, err := listen(t, Config{}).tls.GetConfigForClient(&tls.ClientHelloInfo{Conn: place})
+	require.ErrorIs(t, err, context.Canceled)
 }

@@ -57,6 +57,11 @@ func (m *Mesh) answer(conn *door.Conn) {
 	}
 }
 
+// awaitTurn paces handshakes. It comes after the caller's greeting, and before any work on it.
+func awaitTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	return nil, hello.Conn.(*door.Conn).AwaitTurn()
+}
+
 // socket returns what is beneath a link's TLS, and beneath the door that it came through.
 func socket(conn *tls.Conn) net.Conn {
 	if entered, ok := conn.NetConn().(*door.Conn); ok {

@@ -116,6 +116,7 @@ func Listen(config Config) (*Mesh, error) {
 		return nil, err
 	}
 	secure.ClientAuth = tls.RequireAnyClientCert // The handshake proves the key; admit judges it.
+	secure.GetConfigForClient, secure.VerifyPeerCertificate = awaitTurn, pin.OnlyEd25519
 	secure.DynamicRecordSizingDisabled = true
 	config.Network = cmp.Or[Network](config.Network, tcp{})
 	listener, err := config.Network.Listen(config.Listen)

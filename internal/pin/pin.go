@@ -48,6 +48,17 @@ func Client(key ed25519.PublicKey) *tls.Config {
 	return config
 }
 
+// OnlyEd25519 is a VerifyPeerCertificate. It refuses other kinds of key before their
+// signature is checked, which for some takes thirty times as long.
+func OnlyEd25519(certificates [][]byte, _ [][]*x509.Certificate) error {
+	if len(certificates) == 1 {
+		if c, err := x509.ParseCertificate(certificates[0]); err == nil && c.PublicKeyAlgorithm == x509.Ed25519 {
+			return nil
+		}
+	}
+	return ErrWrongKey
+}
+
 // PeerKey returns the key that the other end holds, or nil.
 func PeerKey(state tls.ConnectionState) ed25519.PublicKey {
 	if len(state.PeerCertificates) == 0 {

@@ -1,0 +1,27 @@
+package door
+
+import (
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// LimitUnsent keeps the kernel from taking more than it can send. Otherwise a caller could stop reading
+// until megabytes had gathered there, which no door counts, and then have them flood the uplink at once.
+func LimitUnsent(conn net.Conn) { setOption(conn, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 16<<10) }
+
+// limitUnread fixes the memory in which the kernel keeps what has arrived, or it would grow to megabytes
+// for a caller that sends fast. Callers in a listener's queue have the listener's.
+func limitUnread(socket any, bytes int) {
+	setOption(socket, unix.SOL_SOCKET, unix.SO_RCVBUF, bytes/2) // Linux doubles it
+	setOption(socket, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, bytes)
+}
+
+func setOption(socket any, level, option, value int) {
+	if real, ok := socket.(syscall.Conn); ok {
+		if raw, err := real.SyscallConn(); err == nil {
+			raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), level, option, value) })
+		}
+	}
+}
