@@ -79,9 +79,16 @@ func (t *term) reach(ctx context.Context, q *protocol.Query, height uint64) erro
 	return nil
 }
 
-// readerOf refuses a query that has expired or that its key may not ask, or says whom to charge for it.
+// readerOf refuses a query that is not of the present or that its key may not ask, or says whom to charge for it.
 func (t *term) readerOf(q *protocol.Query) (reader ledger.Holder, err error) {
-	t.books.look(func(l *ledger.Ledger) { reader, err = l.MayRead(q) })
+	t.books.look(func(l *ledger.Ledger) {
+		// The ledger's time stands still while there is no quorum, and the caller's does not.
+		if q.Time > max(l.Time(), protocol.TimeOf(time.Now())).Add(protocol.QueryLifetime) {
+			err = protocol.Errorf(protocol.StaleHeight, "this query is dated ahead; ask again with the ledger's present time")
+		} else {
+			reader, err = l.MayRead(q)
+		}
+	})
 	return reader, err
 }
 

@@ -41,9 +41,11 @@ func TestAQueryThatANodeHasSeenIsNoGoodElsewhereOrLater(t *testing.T) {
 	q, nodes := protocol.Query{Kind: protocol.QueryUpdate, Account: m.Account, Height: c.client.Newest().Height}, c.Roster.Committee().Nodes
 	_, err := c.transport.Read(c.ctx, nodes[0], c.query(1, m.Key, q))
 	fixture.WantCode(t, err, protocol.Malformed)
-	q.Time = c.client.Newest().Time.Add(-protocol.QueryLifetime - 1)
-	_, err = c.transport.Read(c.ctx, nodes[0], c.query(0, m.Key, q))
-	fixture.WantCode(t, err, protocol.StaleHeight)
+	for _, off := range []protocol.Period{-protocol.QueryLifetime - 1, 10 * protocol.QueryLifetime} {
+		q.Time = c.client.Newest().Time.Add(off)
+		_, err = c.transport.Read(c.ctx, nodes[0], c.query(0, m.Key, q))
+		fixture.WantCode(t, err, protocol.StaleHeight)
+	}
 }
 
 func TestAMemberGetsNoMoreReadsByAddingKeys(t *testing.T) {

@@ -35,7 +35,7 @@ func (c Committee) Check(ctx context.Context, rec *record.Record) (*Report, erro
 		height = rec.Sightings[n-1].Height
 	}
 	for _, node := range c.Honest {
-		height = max(height, c.heightOf(ctx, node))
+		height = max(height, c.newestOf(ctx, node).Height)
 	}
 	deadline := time.Now().Add(patience)
 	nodes := make([]Node, len(c.Honest))
@@ -45,19 +45,19 @@ func (c Committee) Check(ctx context.Context, rec *record.Record) (*Report, erro
 	return Run(ctx, rec, nodes)
 }
 
-// heightOf is 0 for a node that does not say; reading it will then show why.
-func (c Committee) heightOf(ctx context.Context, node protocol.Node) uint64 {
+// newestOf is zero for a node that does not say; reading it will then show why.
+func (c Committee) newestOf(ctx context.Context, node protocol.Node) protocol.Outcome {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	status, err := c.Transport.Status(ctx, node, c.Roster.Epoch())
 	if err != nil {
-		return 0
+		return protocol.Outcome{}
 	}
 	certificate, err := protocol.DecodeCertificate(status.Certificate)
 	if err != nil {
-		return 0
+		return protocol.Outcome{}
 	}
-	return certificate.Outcome.Height
+	return certificate.Outcome
 }
 
 // remote reads one node as of one height.
@@ -162,7 +162,7 @@ func (r *remote) read(ctx context.Context, q protocol.Query, answers func(*proto
 func (r *remote) ask(ctx context.Context, q protocol.Query) (*protocol.View, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	q.Time = protocol.TimeOf(time.Now().AddDate(1, 0, 0)) // tests move the nodes' clocks
+	q.Time = max(protocol.TimeOf(time.Now()), r.committee.newestOf(ctx, r.node).Time) // tests move the nodes' clocks
 	raw, err := r.committee.Transport.Read(ctx, r.node, protocol.SignQuery(r.committee.Roster.Ledger, r.committee.Steward, q))
 	if err != nil {
 		return nil, err
