@@ -152,8 +152,12 @@ func (n *network) newMember(limit protocol.Amount) member {
 
 // rush has payers sync in such numbers that payees are told to wait.
 func (n *network) rush() {
-	payer := n.newMember(10_000)
-	for range 10 {
+	var payers [10]member
+	for i := range payers {
+		payers[i] = n.newMember(1000)
+	}
+	n.Pass(2 * time.Second)
+	for _, payer := range payers {
 		for range 500 {
 			fixture.Must(payer.Spend(device.Bill{To: payer.account(), Amount: 1}))
 		}

@@ -19,7 +19,7 @@ const (
 	crowdedAfter = 5 * time.Second
 	// soonestAfterCrowd is when such a device may come back. They have all yet to read, so they need spreading wider.
 	soonestAfterCrowd = 20 * time.Second
-	// readEvery is how many syncs a device makes, at most, before it reads in spite of a rush. A member can fake one for ever.
+	// readEvery is how many syncs a device makes, at most, before it reads in spite of a rush. Members together can fake one.
 	readEvery = 16
 )
 

@@ -14,12 +14,26 @@ const (
 	maxPace = 16 * rushPace
 	// maxPaceStep keeps one long log from making a rush.
 	maxPaceStep = 500
+	// paceRest is how often an account counts. It takes ten together to keep up a false rush.
+	paceRest = 2000 // milliseconds
 )
 
 // Rush reports whether payers are syncing in great numbers.
 func (t *totals) Rush() bool { return t.pace >= rushPace }
 
-func (t *totals) quicken(spends uint64) { t.pace = min(t.pace+min(spends, maxPaceStep), maxPace) }
+// countTowardsRush comes before a sync, and done after it. The sync's spends count if it wins its account's
+// first grant for a while, so one member cannot make a rush, however often its devices sync.
+func (l *Ledger) countTowardsRush(id protocol.DeviceID) (done func()) {
+	before, rested := *l.devices.at(id), true
+	for _, d := range l.devicesOf(before.account) {
+		rested = rested && d.since.Add(paceRest) <= l.now
+	}
+	return func() {
+		if d := l.devices.at(id); rested && d.granted != before.granted {
+			l.pace = min(l.pace+min(d.tip-before.tip, maxPaceStep), maxPace)
+		}
+	}
+}
 
 // slacken lets time pass, from the last block to one at a later time.
 func (t *totals) slacken(to protocol.Time) {

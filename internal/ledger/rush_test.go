@@ -21,6 +21,7 @@ func TestManyPayersMakeARushThatEndsSecondsAfterTheLast(t *testing.T) {
 		for range payers {
 			commands = append(commands, command(payer(spends)))
 		}
+		w.wait(2000)
 		return commands
 	}
 	sync := func(d *phone) []byte { return d.request(0) }
@@ -35,4 +36,19 @@ func TestManyPayersMakeARushThatEndsSecondsAfterTheLast(t *testing.T) {
 	equal(t, w.Rush(), true)
 	w.wait(1500)
 	equal(t, w.Rush(), false)
+}
+
+func TestOneMemberCannotMakeARush(t *testing.T) {
+	w := newWorld(t)
+	shop, cheat := w.open(0, 0), w.open(1e6, 5)
+	for range 20 {
+		for _, d := range cheat.phones {
+			d.sync(1e5)
+			equal(t, w.Rush(), false)
+			for range 500 {
+				d.pay(shop, 1)
+			}
+		}
+		w.wait(250)
+	}
 }

@@ -14,6 +14,7 @@ func (l *Ledger) sync(v *protocol.Verified) (result protocol.Result, changed boo
 	if request.Basis.Request > l.devices.at(id).request {
 		return protocol.Result{Code: protocol.Ahead, Standing: l.standing(id, protocol.Request{})}, false
 	}
+	defer l.countTowardsRush(id)()
 	code, changed := l.confirm(v)
 	if code == protocol.OK && l.devices.at(id).releases(v.Sync) {
 		l.release(id, request.Release)
@@ -153,9 +154,6 @@ func spendsAfter(verdict protocol.Code) spendState {
 // confirm carries out the verdict on the entries of a sync or a hand-in. It renews nothing.
 func (l *Ledger) confirm(v *protocol.Verified) (code protocol.Code, changed bool) {
 	code, moves := l.judge(v)
-	if v.Sync != nil {
-		l.quicken(uint64(len(moves)))
-	}
 	if s, tip := v.Segment, l.devices.at(v.Device).tip; len(moves) > 0 {
 		run := slice(s, tip+1, tip+uint64(len(moves)))
 		l.enter(v.Device, &run, moves, headAt(s, run.Last(), v.Head))

@@ -72,11 +72,16 @@ func TestAFetchHandsReceiptsInEvenInARush(t *testing.T) {
 	stall, customer, mill := n.member(), n.member(), n.member()
 	stall.take(customer.pay(stall.ask("100"), 0), nil)
 	request := mill.ask("600")
+	var payers []*phone
 	for range 10 {
+		payers = append(payers, n.member())
+	}
+	n.Pass(2 * time.Second)
+	for _, payer := range payers {
 		for range 500 {
-			fixture.Must(mill.device.Spend(device.Bill{To: customer.Wallet.account(), Amount: 1}))
+			fixture.Must(payer.device.Spend(device.Bill{To: customer.Wallet.account(), Amount: 1}))
 		}
-		mill.sync()
+		payer.sync()
 	}
 	stall.sync()
 	require.Zero(t, stall.funds().Balance, "a routine sync leaves the receipt to its payer")
