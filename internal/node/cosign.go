@@ -26,7 +26,7 @@ const (
 	cosignTimeout = 10 * time.Second
 	// cosignSlack, with twice what a peer is expected to take, is how long it has before another is asked too.
 	cosignSlack = 40 * time.Millisecond
-	// failedCosign is what a peer is expected to take after it has refused, differed or been overdue.
+	// failedCosign is what a peer is expected to take after it has been overdue.
 	failedCosign = 2 * time.Second
 	// forgetHalfIn is how fast an expectation fades while the peer is not asked, so that it is tried again.
 	forgetHalfIn = 5 * time.Second
@@ -169,12 +169,13 @@ func (c *canvass) end() {
 // judge reports whether a reply is a good signature.
 func (c *canvass) judge(r cosignature, message protocol.AnswerMessage) bool {
 	defer delete(c.asked, r.from)
-	if len(r.signature) != len(protocol.Signature{}) || !message.SignedBy(protocol.PublicKey(r.from), protocol.Signature(r.signature)) {
-		c.cosigners.took(r.from, failedCosign)
-		return false
+	took := max(time.Since(c.asked[r.from])-c.lookUp, 0)
+	good := len(r.signature) == len(protocol.Signature{}) && message.SignedBy(protocol.PublicKey(r.from), protocol.Signature(r.signature))
+	if !good {
+		took += cosignSlack // and no more: a member can make honest peers refuse, and they must not then look dead
 	}
-	c.cosigners.took(r.from, min(max(time.Since(c.asked[r.from])-c.lookUp, 0), failedCosign))
-	return true
+	c.cosigners.took(r.from, min(took, failedCosign))
+	return good
 }
 
 // gatherVotes signs an answer, and has f peers sign it. It asks another for each that is slow or differs.

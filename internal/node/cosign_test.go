@@ -1,0 +1,36 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func TestAPeerThatRefusesIsAskedAfterThoseWhoSignAndBeforeThoseWhoAreSilent(t *testing.T) {
+	signs, refuses, silent := peer.ID{1}, peer.ID{2}, peer.ID{3}
+	c := &canvass{term: &term{Node: &Node{cosigners: newCosigners()}}, asked: map[peer.ID]time.Time{}}
+	c.cosigners.took(silent, failedCosign)
+	for range 100 {
+		c.asked[refuses] = time.Now()
+		require.False(t, c.judge(cosignature{from: refuses}, protocol.AnswerMessage{}))
+	}
+	_, expected, _ := c.cosigners.open([]peer.ID{signs, refuses, silent})
+	require.Less(t, expected[signs], expected[refuses])
+	require.Less(t, expected[refuses], expected[silent]/4)
+}
+
+func TestAPeersRequestsAreBoundedAndEndWhenItWithdrawsThem(t *testing.T) {
+	c, from, ended := newCosigners(), peer.ID{1}, 0
+	for number := range uint64(maxCosigning) {
+		require.True(t, c.serve(from, number, func() { ended++ }))
+	}
+	require.False(t, c.serve(from, maxCosigning, func() {}))
+	require.True(t, c.serve(peer.ID{2}, 0, func() {}))
+	c.drop(from, 7)
+	require.Equal(t, 1, ended)
+	require.True(t, c.serve(from, maxCosigning, func() {}))
+}
