@@ -115,3 +115,26 @@ func TestRequestsThatProveNoKeyTakeTurns(t *testing.T) {
 		})
 	}
 }
+
+// unread is a caller that reads nothing until the node hangs up.
+type unread struct {
+	http.ResponseWriter
+	place   *door.Conn
+	writing chan<- *door.Conn
+}
+
+func (u unread) Write([]byte) (int, error) {
+	u.writing <- u.place
+	<-u.place.Context().Done()
+	return 0, net.ErrClosed
+}
+
+func TestRepliesThatAreNotReadCountAgainstTheDoorsMemory(t *testing.T) {
+	d, handler, writing := door.ForHandshakes(4), newHandler(echo{}), make(chan *door.Conn)
+	conn, _ := net.Pipe()
+	place := d.Admit(conn) // which has no memory to give
+	defer place.Close()
+	ctx := context.WithValue(t.Context(), placeKey{}, place)
+	go handler.ServeHTTP(unread{httptest.NewRecorder(), place, writing}, httptest.NewRequestWithContext(ctx, http.MethodPost, wire.Path, http.NoBody))
+	require.Error(t, (<-writing).Context().Err())
+}

@@ -89,7 +89,9 @@ func newHandler(service Service) http.Handler {
 		if r.Header.Get("Origin") != "" {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 		}
-		// A write fails only if the caller has gone, which ends the request's context.
-		_, _ = w.Write(serve(r.Context(), service, r.Body))
+		reply, place := serve(r.Context(), service, r.Body), placeOf(r.Context())
+		place.Hold(len(reply)) // for as long as the caller takes to read it
+		defer place.Hold(-len(reply))
+		_, _ = w.Write(reply) // fails only if the caller has gone
 	})
 }

@@ -50,7 +50,7 @@ const (
 // to one carrier, and how many of the door's shares each can count on.
 var networkSizes = [...]struct{ bits4, bits6, shares int }{{32, 64, 1}, {24, 48, 4}, {16, 32, 16}}
 
-// A Door bounds the connections that are open, and the memory of their requests.
+// A Door bounds the connections that are open, and the memory of their requests and replies.
 //
 // Whatever is given out first come, first served, an attacker takes and keeps. So
 // when either runs short, the door takes it back: from the connection that has
@@ -200,7 +200,7 @@ func (d *Door) makesWayFor(newcomer *Conn, now time.Time) *Conn {
 	return worst
 }
 
-// Hold counts bytes of a body that have arrived, or with a negative number, that
+// Hold counts bytes of a request that have arrived or of a reply that has yet to go, or with a negative number, that
 // are done with. To free memory, the door closes a connection that has borrowed some,
 // or a large one that would have to give up its place to this caller anyway.
 func (c *Conn) Hold(bytes int) {
