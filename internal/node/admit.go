@@ -26,8 +26,8 @@ type sender struct {
 func (s sender) idle() bool { return s.effect == ledger.Repeats || s.effect == ledger.Retries }
 
 // admit refuses a command that is not worth ordering, the cheapest reason first,
-// or returns its ticket and whether the ticket is new.
-func (t *term) admit(ctx context.Context, raw []byte) (k *ticket, isNew bool, err error) {
+// or returns its ticket and whether the ticket is new. payee is who brought a hand-in, if that is known.
+func (t *term) admit(ctx context.Context, raw []byte, payee *ledger.Holder) (k *ticket, isNew bool, err error) {
 	arrived := time.Now()
 	if k := t.desk.find(protocol.HashOf(raw)); k != nil {
 		return k, false, nil
@@ -41,8 +41,13 @@ func (t *term) admit(ctx context.Context, raw []byte) (k *ticket, isNew bool, er
 	if err != nil {
 		return nil, false, err
 	}
+	busy := t.charge(command, from)
+	if busy != nil && payee != nil { // or a payer could keep its receipts out by using up its own allowance
+		from.holder = *payee
+		busy = t.charge(command, from)
+	}
 	// A flood of what changes nothing may last for ever, so its honest senders cannot just be told to wait.
-	switch busy := t.charge(command, from); {
+	switch {
 	case busy == nil:
 	case from.idle() && from.handIn:
 		if accused, err := t.accuse(ctx, command); !accused {

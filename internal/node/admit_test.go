@@ -94,8 +94,7 @@ func TestACheatsOwnReceiptsDoNotKeepItsForkOut(t *testing.T) {
 	pad(cheat.device)
 	var own [][]byte
 	for range 8 {
-		r := fixture.Must(device.ParseReceipt(fixture.Must(cheat.device.Receipt(protocol.MaxTailEntries - 1))))
-		own = append(own, protocol.Command{HandIn: &r.Payment}.Encode(c.Roster.Ledger))
+		own = append(own, c.handIn(cheat.device, protocol.MaxTailEntries-1))
 	}
 	fixture.Must(c.client.Sync(c.ctx, cheat.device, 0))
 
@@ -105,4 +104,28 @@ func TestACheatsOwnReceiptsDoNotKeepItsForkOut(t *testing.T) {
 	require.Equal(t, protocol.Forked, fixture.Must(c.client.Reader(c.Steward).Account(c.ctx, cheat.Account)).Devices[0].Barred)
 	r := fixture.Must(c.client.Reconnect(c.ctx, shop.device, client.ReconnectOptions{}))
 	require.Len(t, r.Settled.Refused, 1)
+}
+
+// handIn is the command that hands in a device's nth spend.
+func (c *committee) handIn(d *device.Device, n uint64) []byte {
+	r := fixture.Must(device.ParseReceipt(fixture.Must(d.Receipt(n))))
+	return protocol.Command{HandIn: &r.Payment}.Encode(c.Roster.Ledger)
+}
+
+func TestAPayerThatHasUsedUpItsAllowanceCannotKeepAReceiptOut(t *testing.T) {
+	c := startCommittee(t, 1, nil)
+	cheat, shop := c.enrol(), c.enrol()
+	c.remembering(cheat)
+	pad(cheat.device)
+	pad(cheat.device)
+	// Each of these is large, and confirms one spend more. The shop's is always the next.
+	for n := uint64(protocol.MaxTailEntries); ; n++ {
+		command := c.handIn(cheat.device, n)
+		if _, err := c.submit(0, command); protocol.CodeOf(err) == protocol.Busy {
+			u := c.update(0, shop, protocol.Query{HandIns: [][]byte{command}})
+			view := fixture.Must(c.client.Reader(c.Steward).Read(c.ctx, protocol.Query{Kind: protocol.QueryAccount, Account: cheat.Account, Height: u.Account.Height}))
+			require.Equal(t, n, view.Account.Devices[0].Tip)
+			return
+		}
+	}
 }

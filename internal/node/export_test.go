@@ -10,7 +10,7 @@ func (a Accomplice) Submit(ctx context.Context, raw []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	ticket, isNew, err := t.admit(ctx, raw)
+	ticket, isNew, err := t.admit(ctx, raw, nil)
 	if err != nil {
 		return nil, err
 	}

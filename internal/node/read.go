@@ -38,7 +38,7 @@ func (n *Node) Read(ctx context.Context, raw []byte) (answer []byte, err error) 
 	if err := t.gate.takeRead(reader, readCost+readByteCost*time.Duration(len(raw))); err != nil {
 		return nil, err
 	}
-	if err := t.handIn(ctx, q.HandIns); err != nil {
+	if err := t.handIn(ctx, reader, q.HandIns); err != nil {
 		return nil, err
 	}
 	end := t.gate.load.Begin()
@@ -94,7 +94,7 @@ func (t *term) readerOf(q *protocol.Query) (reader ledger.Holder, err error) {
 
 // handIn has those hand-ins ordered that could confirm something. It tells nothing of their
 // verdicts: the update shows which are paid, and the device submits any others by themselves.
-func (t *term) handIn(ctx context.Context, commands [][]byte) error {
+func (t *term) handIn(ctx context.Context, reader ledger.Holder, commands [][]byte) error {
 	if len(commands) == 0 {
 		return nil
 	}
@@ -109,7 +109,7 @@ func (t *term) handIn(ctx context.Context, commands [][]byte) error {
 		if !t.isMissing(raw) {
 			continue
 		}
-		if ticket, isNew, err := t.admit(ctx, raw); err == nil {
+		if ticket, isNew, err := t.admit(ctx, raw, &reader); err == nil {
 			if tickets = append(tickets, ticket); isNew {
 				t.order(ticket)
 			}

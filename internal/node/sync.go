@@ -35,7 +35,7 @@ func (n *Node) Submit(ctx context.Context, raw []byte) (confirmation []byte, err
 	if err := t.quorumInReach(); err != nil {
 		return nil, err
 	}
-	ticket, isNew, err := t.admit(ctx, raw)
+	ticket, isNew, err := t.admit(ctx, raw, nil)
 	if err != nil {
 		return nil, err
 	}
