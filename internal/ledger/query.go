@@ -288,10 +288,10 @@ func (l *Ledger) EffectOf(v *protocol.Verified) Effect {
 	return Repeats
 }
 
-// Futile reports whether a command is a sync that is mostly padding, from a device that is lost, barred or
-// suspended. It may still take room in the archive. One that is not uses up some of what the device can spend.
+// Futile reports whether a command is a sync that is mostly padding, or a hand-in that confirms nothing, from
+// a device that is lost, barred or suspended. It may still take room in the archive. One that is not uses up some of what the device can spend.
 func (l *Ledger) Futile(v *protocol.Verified) bool {
-	if v.Sync == nil || !l.hasDevice(v.Device) {
+	if v.Segment == nil || !l.hasDevice(v.Device) {
 		return false
 	}
 	d := l.devices.at(v.Device)
@@ -299,6 +299,9 @@ func (l *Ledger) Futile(v *protocol.Verified) bool {
 		return false
 	}
 	code, moves := l.judge(v)
+	if v.Sync == nil {
+		return spendsAfter(code) == waiting && len(moves) == 0
+	}
 	spends := len(moves) > 0 && 2*len(moves) >= v.Segment.Count
 	surrenders := code == protocol.OK && d.escrow > 0 && d.releases(v.Sync) && v.Sync.Request.Release.Keep == 0
 	return !spends && !surrenders

@@ -238,6 +238,16 @@ func TestAStoppedDevicesSyncIsFutileOnlyIfItCanMoveNoMoney(t *testing.T) {
 	}
 }
 
+func TestASuspendedAccountsHandInIsFutileIfItOnlyWaits(t *testing.T) {
+	w, ada, _, shop := market(t)
+	grantless := ada.phones[1]
+	grantless.pay(shop, 800)
+	v := verify(t, [][]byte{grantless.HandIn(0, 1)})[0]
+	equal(t, w.Futile(v), false)
+	w.order(p.Action{Kind: p.Suspend, Account: ada.id})
+	equal(t, w.Futile(v), true)
+}
+
 func TestThePastIsForgottenOnceItsRowsHaveBeenWrittenOver(t *testing.T) {
 	w, ada, d, shop := market(t)
 	w.KeepBalances(8)
