@@ -22,8 +22,7 @@ import (
 
 // accuse has a device barred if a command that the ledger passes over is a fork, and reports whether it did.
 func (t *term) accuse(ctx context.Context, suspect *protocol.Verified) (bool, error) {
-	var outran bool
-	if t.books.look(func(l *ledger.Ledger) { outran = suspect.Segment != nil && l.Outran(suspect.Segment) }); !outran {
+	if !t.outran(suspect) {
 		return false, nil
 	}
 	accusation, err := t.accusation(ctx, suspect)
@@ -32,13 +31,26 @@ func (t *term) accuse(ctx context.Context, suspect *protocol.Verified) (bool, er
 	} else if accusation == nil {
 		return false, nil
 	}
+	// One at a time, or each of a cheat's many forks would send its archived sync to every peer.
+	if err := t.gate.accusing.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer t.gate.accusing.Release(1)
+	if !t.outran(suspect) {
+		return true, nil
+	}
 	t.log.Warn("accusing a device of forking its log", "device", suspect.Device)
 	// It is not admitted as a caller's would be: the cheat could use up its own share.
 	ticket, isNew, err := t.desk.issue(accusation, time.Now(), false)
 	if err == nil {
-		err = t.see(ctx, ticket, isNew)
+		err = t.see(context.WithoutCancel(ctx), ticket, isNew)
 	}
 	return err == nil, err
+}
+
+func (t *term) outran(suspect *protocol.Verified) (outran bool) {
+	t.books.look(func(l *ledger.Ledger) { outran = suspect.Segment != nil && l.Outran(suspect.Segment) })
+	return outran
 }
 
 // accusation returns the proof that suspect forks from the archive, or nil if it does not.

@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,4 +52,24 @@ func TestTheProofOfAForkAmongWaitingSpendsHasBothSides(t *testing.T) {
 	proof, err := c.client.Reader(c.Steward).Proof(c.ctx, cheat.Device)
 	require.NoError(t, err)
 	require.Len(t, proof.Commands, 2)
+}
+
+func TestManyForksAtOnceMakeOneAccusation(t *testing.T) {
+	c := startCommittee(t, 1, nil)
+	cheat := c.enrol()
+	clone := c.remembering(cheat)
+	var forks [][]byte
+	for amount := range protocol.Amount(40) {
+		twin := clone()
+		fixture.Must(twin.Spend(device.Bill{To: protocol.Reserve, Amount: 2 + amount}))
+		forks = append(forks, c.handIn(twin, 1))
+	}
+	pad(cheat.device)
+	fixture.Must(c.client.Sync(c.ctx, cheat.device, 0))
+	var group sync.WaitGroup
+	for _, fork := range forks {
+		group.Go(func() { c.submit(0, fork) })
+	}
+	group.Wait()
+	require.Equal(t, 1, strings.Count(c.log(0), "accusing a device"))
 }

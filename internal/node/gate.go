@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/throttle"
@@ -49,6 +51,8 @@ type gate struct {
 	queue   *throttle.Queue
 	senders *throttle.Limiter[sender]
 	readers *throttle.Limiter[ledger.Holder]
+
+	accusing *semaphore.Weighted
 }
 
 func newGate() *gate {
@@ -57,6 +61,8 @@ func newGate() *gate {
 		queue:   throttle.NewQueue(max(runtime.GOMAXPROCS(0)*3/4, 2)),
 		senders: throttle.NewLimiter[sender](runAhead),
 		readers: throttle.NewLimiter[ledger.Holder](runAhead),
+
+		accusing: semaphore.NewWeighted(1),
 	}
 }
 
