@@ -253,7 +253,8 @@ Commit `1c12c30`. One finding of class A, one of class D and one minor. No pass 
 |---|---|---|
 | A | While ordering waited for certificates, each link that a liar opened and closed stayed in memory: 1.2 MB a second. | The engine waited inside `FinalizeBlock`, holding CometBFT's lock, on which the links' goroutines piled up. It now waits between two inputs, with the lock free. |
 | D | Halving the wait for peers after each long reply kept a node from ever crossing a stretch that only slow peers held. | It halves once the whole stretch is crossed. |
-| minor | A liar can pad its votes, and so hold about 200 MB of each node's memory. | **Open.** It is bounded by the window. |
+| minor | A liar can pad its votes, and so hold about 200 MB of each node's memory. | A message that is longer than its own encoding is refused, in gossip and in reports. |
+| A, found while fixing that | A block taken from a peer's report kept the whole report in memory, which a liar could pad to 16 MiB. The window holds 2,000 blocks. | The block is copied. |
 
 The first fix for the class A (ea2f19d) kept the wait under the lock, and held new links back until it was over. That treated one symptom, and left a waiting node
 unable to start a session. Two other ways to wait were rejected on paper: a signer that skips votes is never asked for them again, and voting against

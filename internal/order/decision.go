@@ -46,8 +46,9 @@ func bytesOf(parts *types.PartSet) (block []byte) {
 	return block
 }
 
+// partsOf copies the block, which would otherwise keep all of a peer's report in memory.
 func partsOf(block []byte) *types.PartSet {
-	return types.NewPartSetFromData(block, types.BlockPartSizeBytes)
+	return types.NewPartSetFromData(bytes.Clone(block), types.BlockPartSizeBytes)
 }
 
 func decodeDecision(data []byte) (*decision, error) {
@@ -125,10 +126,27 @@ func decodeCommit(data []byte) (*types.Commit, error) {
 		return nil, errors.New("there are more votes than nodes")
 	}
 	var encoded cmtproto.Commit
-	if err := encoded.Unmarshal(data); err != nil {
+	if err := decodeUnpadded(&encoded, data); err != nil {
 		return nil, err
 	}
 	return types.CommitFromProto(&encoded)
+}
+
+type protobuf interface {
+	Unmarshal([]byte) error
+	Size() int
+}
+
+// decodeUnpadded refuses a message that is longer than it need be. Protobuf lets a field come twice, and decodes the
+// second value into the buffer of the first, so a good vote could otherwise hold on to any amount of memory.
+func decodeUnpadded(message protobuf, data []byte) error {
+	if err := message.Unmarshal(data); err != nil {
+		return err
+	}
+	if len(data) > message.Size() {
+		return errors.New("a message is padded")
+	}
+	return nil
 }
 
 // countVotes looks at a commit before it is decoded, which makes a hundred bytes of each empty vote's

@@ -204,7 +204,7 @@ func (b *switchboard) dispatch(ctx context.Context, from *session, envelope []by
 		return nil
 	}
 	var wrapped cmtcons.Message
-	if err := wrapped.Unmarshal(envelope[1:]); err != nil {
+	if err := decodeUnpadded(&wrapped, envelope[1:]); err != nil {
 		return err
 	}
 	message, err := wrapped.Unwrap()
