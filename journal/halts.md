@@ -61,6 +61,11 @@ already counted move nothing. The node now saves the block and starts its engine
 Nodes read each other's clocks from their prevotes, because the field was free. After a power cut each repeats its last prevote, with its old time, so all believed that no
 time had passed. Ignoring prevotes at the height in flight passes the reviewer's test, but a peer may be a height further on. The time now has a message of its own, which is never repeated.
 
+One way was left. If only three honest nodes came back, two liars could say that no time had passed, and commands were judged by the old time: expired orders took effect, and grants were born expired.
+No promise broke, and it takes a full outage, two nodes that stay away and two liars, so we class it D. The honest three cannot tell it from three fast clocks, so moving the time on would risk a jump that cannot be undone.
+They now stop ordering commands instead: a block counts as fresh only by the node's own clock, or by f+1 slower ones. That gives liars nothing, since in that state they could stop the committee by silence.
+The price is that one honest slow clock, with two nodes away, now stops it too.
+
 ## Would Narwhal's rule be simpler?
 
 Narwhal orders a bundle once 2f+1 nodes have signed for it, and has no other rule. We had two more. A little of each lane was proposed *on trust*, a trip sooner. And a lane's
@@ -85,5 +90,4 @@ apply it on those two, since a confirmation needs them whenever the liars do not
 
 ## What is left
 
-- While two honest nodes are away, two liars' clocks can hold the ledger's time back, as [three slow clocks](wrong-clocks.md) can.
 - A link drops a message that is not acknowledged in 5 s, so no timeout helps on a network slower than that.

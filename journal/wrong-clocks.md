@@ -29,7 +29,7 @@ And with the ledger more than two heartbeats behind, only the nodes with slow cl
   not three. Three slow ones can still hold it back, which is the harmless direction, since it can catch up.
 - **If the chain is ahead of that, its time runs on** from the last block, by the monotonic clock, at 99%. Half speed would make up a year in
   two, but everything that lasts a day would last two meanwhile. Time that passes while every node is off is then not counted, which only keeps grants longer.
-- **A proposer judges a block's staleness by the time that it would vote,** and not by its own clock.
+- **A proposer judges a block's staleness by the time that it would vote,** and not by its own clock. [That was later narrowed](halts.md#the-time-after-an-outage).
 - **A node warns if it is 10 s from the median.** A vote that was held up makes its sender look slow, so it takes the later of two heights' readings.
 - **Drafts are dated by a certificate.** With no answer in 5 s they fall back on the machine's clock, so that a steward can still work offline.
 

@@ -72,16 +72,12 @@ func (c *clock) readings(settled bool) (own time.Time, all []time.Time) {
 	return own, all
 }
 
-// agreed is this node's time, as far as a quorum's clocks bear it out. The lock is held.
-func (c *clock) agreed() (now time.Time, known bool) {
-	own, all := c.readings(false)
-	if len(all) < c.quorum {
-		return own, false
+// capped is this node's time, but little beyond what another clock says.
+func capped(own, other time.Time) time.Time {
+	if most := other.Add(clockLeeway); own.After(most) {
+		return most
 	}
-	if most := all[len(all)-c.quorum].Add(clockLeeway); own.After(most) {
-		return most, true
-	}
-	return own, true
+	return own
 }
 
 // after returns the time for a precommit of a valid block.
@@ -90,8 +86,8 @@ func (c *clock) after(block time.Time) time.Time {
 	defer c.mu.Unlock()
 	elapsed := c.slowed()
 	c.chain = later(c.chain, block.Add(time.Millisecond-elapsed))
-	if now, known := c.agreed(); known {
-		return later(now, c.chain.Add(elapsed))
+	if own, all := c.readings(false); len(all) >= c.quorum {
+		return later(capped(own, all[len(all)-c.quorum]), c.chain.Add(elapsed))
 	}
 	return c.chain.Add(elapsed)
 }
@@ -99,11 +95,15 @@ func (c *clock) after(block time.Time) time.Time {
 // slowed is how far the chain's own time has run.
 func (c *clock) slowed() time.Duration { return time.Since(c.began) / slowdown * (slowdown - 1) }
 
-// age is how far a block's time is behind.
+// age is how far a block's time is behind this node's clock, unless f+1 clocks say that it is earlier. So while some
+// peers have not been heard, f liars can keep the chain's time back, but cannot have any command judged by it.
 func (c *clock) age(block time.Time) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now, _ := c.agreed()
+	now, all := c.readings(false)
+	if faults := c.quorum / 2; len(all) > faults {
+		now = capped(now, all[faults])
+	}
 	return later(now, c.chain.Add(c.slowed())).Sub(block)
 }
 

@@ -117,6 +117,28 @@ func TestAPowerCutInMidRoundHasNoCommandJudgedByTheTimeBeforeIt(t *testing.T) {
 	}
 }
 
+// The liar says that no time has passed. Until the fourth node is back, nothing shows whose clocks are wrong.
+func TestALiarCannotHaveCommandsJudgedByAnOldTimeWhileANodeIsAway(t *testing.T) {
+	const outage = 72 * time.Hour
+	c := newCommittee(t, 4)
+	c.chain.Start = time.Now().Add(-outage)
+	honest, liar, away := c.nodes[0], c.nodes[2], c.nodes[3]
+	liar.config.Parts.Clock = func() time.Time { return time.Now().Add(-outage) }
+	start(c.nodes[:3]...)
+	must(t, honest.engine.Submit([]byte("early")))
+	c.await("each node has had turns to propose", func() bool { return honest.height() > 8 || c.blockOf("early").Height > 0 })
+	start(away)
+	c.await("the command is ordered", func() bool { return c.blockOf("early").Height > 0 })
+	require.Less(t, time.Since(c.blockOf("early").Time), time.Hour)
+}
+
+// blockOf returns the block that has a command, or none.
+func (c *committee) blockOf(command string) Block {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.blocks[c.ordered[command]]
+}
+
 func dropVotes(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
 	if len(votesIn(topic, message)) > 0 {
 		return nil, 0
