@@ -266,6 +266,14 @@ The liar had restarted in 30 ms, within its peers' 100 ms pause between two call
 So it needed a *quick* machine. With that pause stretched to a second, the test hung in three runs of three without the first fix. Its liar now answers every call at once, and it passes three of three.
 The other hung test's name was not recorded.
 
+### Fifth pass
+
+Commit `c8d0624`.
+
+| Class | Finding | Fix |
+|---|---|---|
+| A | A node caught up on a certificate that liars showed only to it, started its window there, and was killed before it had saved that. It then truly said that it lacked the earlier blocks. With two liars that made f+1, so a lagging node left its engine, over and over, for archives that had nothing to serve. | A node sends peers to the archives only for blocks that it can prove now. It also saves the certificate before its window skips ahead, as it does before pruning. |
+
 ## An outsider's record under faults
 
 Someone who read the documents and no code wrote 25 checks, each seen to catch a doctored record. Seven real nodes served about 150 devices through 14 faults:

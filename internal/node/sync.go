@@ -134,7 +134,6 @@ func (t *term) apply(ctx context.Context, blocks <-chan verifiedBlock, unsaved c
 func (t *term) awaitCertificates(ctx context.Context, height uint64) bool {
 	for h := (hold{height: height}); ctx.Err() == nil; {
 		certified := t.books.certified()
-		t.engine.Release(min(certified, t.store.Height()))
 		if h.isOver(certified) || height <= t.news.Load().Height() {
 			return true
 		}
@@ -189,11 +188,15 @@ func (t *term) confirmed(certificate *protocol.Certificate) error {
 		return err
 	}
 	t.desk.answer(certificate)
+	t.release()
 	if t.Roster().Epoch() > t.roster.Epoch() {
 		return errTermOver
 	}
 	return nil
 }
+
+// release tells the engine which blocks the archive can prove.
+func (t *term) release() { t.engine.Release(min(t.books.certified(), t.store.Height())) }
 
 // answer completes a ticket whose command gave result i of a certified block.
 func (k *ticket) answer(applied *ledger.Applied, i int, certificate *protocol.Certificate) {

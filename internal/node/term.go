@@ -50,6 +50,7 @@ func (n *Node) runTerm(ctx context.Context, floor uint64) error {
 	roster := n.Roster()
 	t := &term{Node: n, roster: roster, floor: floor, desk: newDesk(n.metrics, &n.gate.load)}
 	t.engine = order.New(n.engineConfig(roster))
+	t.release()
 	height := n.books.tip().height
 	blocks := make(chan verifiedBlock, applyQueue)
 	unsaved := make(chan protocol.Outcome, saveQueue)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/disk"
 	"ferrowmere.coop/tallyline/internal/peer"
@@ -249,4 +250,46 @@ func TestAllNodesStoppedInMidBlockAlwaysGoOn(t *testing.T) {
 		time.Sleep(time.Duration(i) * 3 * time.Millisecond)
 		stop(slices.Concat(alive[i%3:], alive[:i%3])...)
 	}
+}
+
+// skipAhead starts a node whose archive has overtaken its window, as after catching up.
+func (n *node) skipAhead(to *node) {
+	n.setArchive(to.height())
+	start(n)
+}
+
+// One honest node has started its window at a block whose certificate it has since lost. With a liar, it would make f+1.
+func TestANodeIsNotSentToArchivesThatHaveNoCertificate(t *testing.T) {
+	c := newCommittee(t, 4)
+	late, skipped, holder, liar := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
+	start(skipped, holder, liar)
+	orderMany(5, skipped, holder, liar)
+	stop(skipped)
+	must(t, os.RemoveAll(filepath.Join(skipped.config.Dir, "000000000000.chain")))
+	skipped.uncertified = true
+	skipped.skipAhead(holder)
+	c.await("it has joined", func() bool { return skipped.engine.Status().Height > 0 })
+	liar.setIntercept(lieInReports)
+	holder.setIntercept(answerReportsLate)
+	start(late)
+	c.await("the late node has the blocks, or stops", func() bool { return late.height() >= 5 || len(late.done) > 0 })
+	require.Empty(t, late.done)
+}
+
+func TestNoBlockLeavesTheWindowUntilItsCertificateIsSafe(t *testing.T) {
+	c := newCommittee(t, 4)
+	n, others, failure := c.nodes[0], c.nodes[1:], errors.New("the certificate cannot be saved")
+	n.limits, n.config.BeforePruning = smallWindow, func() error { return failure }
+	stopsWithEveryBlock := func() {
+		require.ErrorIs(t, n.stopped(), failure)
+		w, err := openWindow(disk.OS, filepath.Join(n.config.Dir, "000000000000.chain"), smallWindow)
+		require.NoError(t, err)
+		require.NotNil(t, w.at(1))
+		must(t, w.close())
+	}
+	start(c.nodes...)
+	orderMany((smallWindow.files+4)*smallWindow.blocks, others...)
+	stopsWithEveryBlock()
+	n.skipAhead(others[0])
+	stopsWithEveryBlock()
 }

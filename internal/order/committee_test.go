@@ -39,13 +39,14 @@ type committee struct {
 // A node stands in for the rest of a tallyline-node: its archive is only a height.
 type node struct {
 	*committee
-	config    Config
-	limits    windowLimits
-	fs        disk.FS
-	lies      bool
-	stock     bool
-	intercept func(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration)
-	taking    func(context.Context, Block) // if set, comes before each block is archived
+	config      Config
+	limits      windowLimits
+	fs          disk.FS
+	lies        bool
+	stock       bool
+	uncertified bool // its archive has no certificate, so it releases nothing
+	intercept   func(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration)
+	taking      func(context.Context, Block) // if set, comes before each block is archived
 
 	archived, epoch uint64 // under committee.mu
 	engine          *Engine
@@ -168,6 +169,11 @@ func start(nodes ...*node) {
 		n.mu.Unlock()
 		engine, done, finished := New(n.config), make(chan error, 1), make(chan struct{})
 		engine.limits, engine.fs, engine.stock = n.limits, n.fs, n.stock
+		release := engine.Release
+		if n.uncertified {
+			release = func(uint64) {}
+		}
+		release(n.height())
 		ctx, cancel := context.WithCancel(context.Background())
 		n.engine, n.done, n.stop = engine, done, func() { cancel(); <-finished }
 		go func() {
@@ -177,7 +183,7 @@ func start(nodes ...*node) {
 					n.taking(ctx, block)
 				}
 				n.record(block)
-				engine.Release(block.Height)
+				release(block.Height)
 				return nil
 			})
 		}()

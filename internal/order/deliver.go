@@ -51,10 +51,8 @@ func (r *run) prune(released int64) error {
 	if !r.window.canPrune(released) {
 		return nil
 	}
-	if r.BeforePruning != nil {
-		if err := r.BeforePruning(); err != nil {
-			return err
-		}
+	if err := r.BeforePruning(); err != nil {
+		return err
 	}
 	return r.window.prune(released)
 }

@@ -36,6 +36,9 @@ func New(config Config) *Engine {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
+	if config.BeforePruning == nil {
+		config.BeforePruning = func() error { return nil }
+	}
 	return &Engine{config: config, outbox: newOutbox(), limits: defaultWindow, fs: cmp.Or(config.Parts.Disk, disk.OS)}
 }
 
@@ -51,7 +54,7 @@ func (e *Engine) Submit(command []byte) error {
 func (e *Engine) Hurry() { e.outbox.prod() }
 
 // Release says that all blocks up to a height are certified and safe in the node's archive, so that
-// the engine need not keep them.
+// the engine need not keep them, and can send lagging peers there. Call it before Run, too.
 func (e *Engine) Release(height uint64) { e.released.Store(int64(height)) }
 
 // recentHeights is how many blocks may be decided without a node's vote before it no longer counts as voting.

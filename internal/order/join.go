@@ -39,7 +39,10 @@ func (r *run) join(ctx context.Context, after int64, remembered *lastVote) (last
 	if err != nil {
 		return lastVote{}, err
 	}
-	if shown.anchor != nil {
+	if shown.anchor != nil { // It takes the place of all the blocks in the window.
+		if err := r.BeforePruning(); err != nil {
+			return lastVote{}, diskFailed(err)
+		}
 		if err := r.window.save(shown.anchor); err != nil {
 			return lastVote{}, diskFailed(err)
 		}

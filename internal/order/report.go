@@ -22,7 +22,7 @@ const (
 // The asker believes only what is signed, or what f+1 peers say.
 type report struct {
 	Epoch    uint64
-	Oldest   int64    // the lowest height that it holds; 0 for none
+	Oldest   int64    // it holds no block below this height, and its archive can prove those; 0 says nothing
 	Latest   []byte   // the votes that decided the highest
 	YourVote []byte   // the latest that it has seen from the asker
 	Blocks   [][]byte // decisions, from the height wanted
@@ -48,8 +48,9 @@ func (r *run) answer(ctx context.Context, from peer.ID, request []byte) ([]byte,
 	if len(request) != 8 {
 		return nil, errors.New("not a height")
 	}
-	reply := report{Epoch: r.Chain.Epoch}
-	reply.Oldest, _ = r.window.span()
+	// Without a certificate to serve, this node must not send a peer to the archives: other windows may have the only copy.
+	base, _ := r.window.span()
+	reply := report{Epoch: r.Chain.Epoch, Oldest: min(base, r.released.Load())}
 	if last := r.window.latest(); last != nil {
 		reply.Latest = encodeCommit(last.commit)
 	}
