@@ -84,7 +84,7 @@ func (p *Peers) fetchSpan(ctx context.Context, news News, from Point) (*Span, er
 				consider(span.Certificate)
 				err = ErrNoneHas
 			} else if err == nil {
-				err = unlessShort(len(span.Blocks), bytes, span.Certificate.Outcome.Height >= news.Height())
+				err = unlessShort(len(span.Blocks), bytes, news.isEnd(span.Certificate.Outcome))
 			}
 			return span, bytes, err
 		},
@@ -93,6 +93,12 @@ func (p *Peers) fetchSpan(ctx context.Context, news News, from Point) (*Span, er
 		return &Span{Certificate: certificate}, nil
 	}
 	return span, err
+}
+
+// isEnd reports whether an honest span may stop at an outcome: the news goes no further, or its epoch does not.
+func (n *News) isEnd(o protocol.Outcome) bool {
+	handovers := n.Roster.HandoversSince(o.Epoch)
+	return o.Height >= n.Height() || len(handovers) > 0 && handovers[0].Outcome == o
 }
 
 // checkSpan decodes a reply, and checks that its blocks, if any, lead from previous to its certificate.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"ferrowmere.coop/tallyline/internal/fixture"
+	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -120,6 +121,28 @@ func TestShortRepliesServeWhenThereAreNoOthers(t *testing.T) {
 	span, err := NewPeers(members[0].mesh, func(peer.ID) {}).fetchSpan(ctx, News{Roster: coop.Roster, Certificate: c.certificate(100)}, Point{0, coop.Ledger})
 	require.NoError(t, err)
 	require.Len(t, span.Blocks, 30)
+}
+
+func TestASpanThatEndsAtAHandoverIsTakenWithoutWaitingForSilentPeers(t *testing.T) {
+	order := coop.Order(protocol.Action{Kind: protocol.Recover, Committee: &protocol.Committee{Epoch: 1, Nodes: coop.Charter.Nodes}}, 0)
+	applied := ledger.New(coop.Charter).Apply(1, 1, coop.Verifier.VerifyAll([][]byte{order}))
+	handover := applied.Handover(coop.Certify(applied.Outcome, 5))
+	news := News{Roster: fixture.Must(coop.Follow(*handover)), Certificate: &protocol.Certificate{Outcome: protocol.Outcome{Epoch: 1, Height: 9}}}
+	members, ctx := link(t, news.Roster, func(from int, _ peer.Topic, message []byte) ([]byte, time.Duration) {
+		if from >= 5 {
+			return nil, 0
+		}
+		return message, 0
+	})
+	for _, m := range members[1:5] {
+		require.NoError(t, m.store.Append(&applied.Block, nil))
+		require.NoError(t, m.store.Certify(&handover.Certificate, true))
+	}
+	peers := NewPeers(members[0].mesh, func(peer.ID) {})
+	span, err := peers.fetchSpan(ctx, news, Point{0, coop.Ledger})
+	require.NoError(t, err)
+	require.Len(t, span.Blocks, 1)
+	require.Zero(t, peers.givenUp.Load())
 }
 
 func TestASilentNodeThatHasLeftIsNotWaitedFor(t *testing.T) {
