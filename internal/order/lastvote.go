@@ -159,13 +159,15 @@ func readOwnLastVote(fsys disk.FS, dir string, self peer.ID) (*lastVote, error) 
 // Begin records in dir that a node is done with the chains before an epoch's, and has signed nothing
 // in that one, unless its record shows that it has. Call it only when that is sure, as when its key is
 // new. Without such a record a node sits out the heights in flight, and f+1 of those stop a committee.
-func Begin(dir string, node peer.ID, epoch uint64) error {
-	if v, err := readOwnLastVote(disk.OS, dir, node); err != nil {
+func Begin(dir string, node peer.ID, epoch uint64) error { return begin(disk.OS, dir, node, epoch) }
+
+func begin(fsys disk.FS, dir string, node peer.ID, epoch uint64) error {
+	if v, err := readOwnLastVote(fsys, dir, node); err != nil {
 		return err
 	} else if v != nil && v.Last.At.Epoch >= epoch {
-		return disk.SyncFolder(disk.OS, dir) // A process that was killed may have left the record readable, and not yet safe.
+		return disk.SyncFolder(fsys, dir) // A process that was killed may have left the record readable, and not yet safe.
 	}
-	return createLastVote(disk.OS, dir, lastVote{Node: node, Last: ballot{At: position{Epoch: epoch}}})
+	return createLastVote(fsys, dir, lastVote{Node: node, Last: ballot{At: position{Epoch: epoch}}})
 }
 
 // HasVoteRecord reports whether an engine in dir knows its last vote, and so can vote from its first block.

@@ -116,6 +116,17 @@ func TestBeginNeverErasesAVoteOfItsEpoch(t *testing.T) {
 	}
 }
 
+func TestBeginMakesSafeTheRecordThatAKilledProcessLeft(t *testing.T) {
+	fsys := vfs.NewCrashableMem()
+	require.NoError(t, createLastVote(fsys, "/draft", lastVote{}))
+	require.NoError(t, disk.MakeFolder(fsys, "/engine"))
+	require.NoError(t, fsys.Rename("/draft/"+lastVoteName, "/engine/"+lastVoteName)) // It was killed before it synced the folder.
+	require.NoError(t, begin(fsys, "/engine", peer.ID{}, 0))
+	record, err := readLastVote(fsys.CrashClone(vfs.CrashCloneCfg{}), "/engine")
+	require.NoError(t, err)
+	require.NotNil(t, record)
+}
+
 func TestANodeRefusesAnothersLastVote(t *testing.T) {
 	c := newCommittee(t, 4)
 	config := c.nodes[0].config
