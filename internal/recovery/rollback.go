@@ -165,11 +165,12 @@ func (r *Recovery) Spread(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// enoughHaveStopped reports whether f+1 nodes say so. One of them is honest, and too few are left to order the proof again.
+// enoughHaveStopped reports whether f+1 nodes say so, with proofs that this node still cannot judge.
+// One of them is honest, and too few are left to order the proof again.
 func (r *Recovery) enoughHaveStopped(proofs *sync.Map) bool {
 	roster, count := r.host.Roster(), 0
 	for _, node := range roster.Committee().Nodes {
-		if proof, ok := proofs.Load(node.Key); ok && !writtenOff(roster, proof.(*protocol.Certificate)) {
+		if proof, ok := proofs.Load(node.Key); ok && r.Judge(proof.(*protocol.Certificate)) == ErrUnjudged {
 			count++
 		}
 	}
