@@ -69,7 +69,7 @@ func (e *Engine) Status() Status {
 		recent := max(v.decided()-recentHeights, 0)
 		status.Voting, status.Skew = v.votedAt.Load() > recent, v.clock.skew()
 		status.Silent = slices.DeleteFunc(v.peers(), func(id peer.ID) bool { return max(v.witness.latestVote(id).GetHeight(), v.first) > recent })
-		status.Peers = v.switchboard.connected()
+		status.Peers, status.Filled = v.switchboard.connected(), int(v.window.filled.Load())
 	}
 	return status
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"ferrowmere.coop/tallyline/internal/disk"
 )
@@ -20,6 +21,7 @@ import (
 type window struct {
 	files  disk.Series
 	limits windowLimits
+	filled atomic.Int64 // files, since it was opened
 
 	mu        sync.Mutex
 	log       []*logFile // oldest first; the last is being written
@@ -139,6 +141,7 @@ func (w *window) save(d *decision) error {
 	if f.size < w.limits.bytes && f.blocks < w.limits.blocks && f.records < w.limits.records {
 		return nil
 	}
+	w.filled.Add(1)
 	return w.startFile()
 }
 

@@ -49,6 +49,10 @@ type run struct {
 	*nominations
 }
 
+// maxFilled is how many files the recovery's chain may fill between two restarts. It is never pruned, and
+// until 2f+1 honest nodes take part, liars can have it order their rubbish and nothing else.
+const maxFilled = 4
+
 var errDone = errors.New("the handover is certified")
 
 // choose takes part until its handover is certified, and returns that. It may be
@@ -99,7 +103,11 @@ func (r *run) decide(ctx context.Context, decided chan<- *protocol.Confirmation)
 	}
 	over := false
 	err := engine.Run(ctx, 0, func(block order.Block) error {
-		if over { // That stops the chain, which liars could otherwise fill the disk with.
+		flooded := engine.Status().Filled >= maxFilled
+		if flooded && !over {
+			r.Log.Error(`liars are filling the disk, so this node has paused its recovery; see "If liars hold it up" in the runbook`)
+		}
+		if over || flooded { // That stops the chain.
 			<-ctx.Done()
 			return ctx.Err()
 		}
