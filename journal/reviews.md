@@ -273,6 +273,9 @@ Commit `c8d0624`.
 | Class | Finding | Fix |
 |---|---|---|
 | A | A node caught up on a certificate that liars showed only to it, started its window there, and was killed before it had saved that. It then truly said that it lacked the earlier blocks. With two liars that made f+1, so a lagging node left its engine, over and over, for archives that had nothing to serve. | A node sends peers to the archives only for blocks that it can prove now. It also saves the certificate before its window skips ahead, as it does before pruning. |
+| D | While only three or four honest nodes had the order to recover, liars had its chain order nothing but their rubbish, at 24 MiB a second. | The chain stops after about 128 MiB, until the node is restarted. Slowing it would not bound it, and pruning it would strand the nodes that come late. |
+| D | Three nodes that lied one after another made a healthy node report a rollback, since their claims were never forgotten. | A claim counts only while the node cannot judge it. |
+| minor | A peer that does not read can hold 24 replies, not one as the documents said: 340 MiB. | The documents are corrected. |
 
 ## An outsider's record under faults
 
