@@ -91,7 +91,7 @@ func (r *run) fork() *ledger.Ledger {
 // review votes for each history that a peer offers, if it is sound and has all of this node's blocks.
 func (r *run) review(ctx context.Context, from peer.ID) error {
 	var settled []byte
-	for pause := askEvery; sleep.For(ctx, pause) == nil; {
+	for pause, afterVote := askEvery, askEvery; sleep.For(ctx, pause) == nil; {
 		offer, err := r.call(ctx, from)
 		if err != nil || bytes.Equal(offer, settled) {
 			continue
@@ -101,14 +101,15 @@ func (r *run) review(ctx context.Context, from peer.ID) error {
 			settled = offer
 		} else if ctx.Err() == nil {
 			r.Log.Warn("passing over a peer's history for now", "peer", from, "error", err)
-			pause = min(pause, callTimeout)
 		}
 		if err == nil {
 			if err := r.vote(handover, blocks); err != nil {
 				return err
 			}
+			sleep.For(ctx, afterVote)
+			afterVote += afterVote / 2 // An honest node changes its offer a few times. A liar would fill the disk.
 		}
-		pause += pause / 2 // An honest node changes its offer a few times. A liar would fill the disk.
+		pause = min(pause+pause/2, callTimeout)
 	}
 	return ctx.Err()
 }
