@@ -14,7 +14,9 @@ import (
 
 // maxUncertified bounds the outcomes that are remembered for want of a
 // certificate. Any later certificate vouches for those that are forgotten.
-const maxUncertified = 256
+// It is well over the 256 blocks between two saved certificates plus maxAhead, so that after
+// a power cut the peers still vote at heights that a lagging node may reach.
+const maxUncertified = 480
 
 // The books keep a ledger and its store in step. One goroutine at a time adds
 // blocks; any may read.
