@@ -276,6 +276,11 @@ Commit `c8d0624`.
 | D | While only three or four honest nodes had the order to recover, liars had its chain order nothing but their rubbish, at 24 MiB a second. | The chain stops after about 128 MiB, until the node is restarted. Slowing it would not bound it, and pruning it would strand the nodes that come late. |
 | D | Three nodes that lied one after another made a healthy node report a rollback, since their claims were never forgotten. | A claim counts only while the node cannot judge it. |
 | minor | A peer that does not read can hold 24 replies, not one as the documents said: 340 MiB. | The documents are corrected. |
+| only read | A liar that alternates good and bad offers in a recovery has one history saved every few minutes, without end. | The pause after a vote grows without limit, and a bad offer no longer resets it. |
+| only read | After a power cut, a lagging node had just one height at which its peers would still vote. | Nodes remember 480 uncertified outcomes, not 256. |
+| only read | While a node is down, lying proposers can add some 15 GB to the window, and not "a few". | The runbook is corrected. |
+| only read | A node that sits out across a handover also sits out up to 66 blocks of the next chain. | Left: it counts as a fault until it votes in any case. |
+| only read | The stewards could seat a node whose key has small order, and whose votes could then share one signature. | Left: it needs the stewards to seat a key that no node of ours makes. |
 
 ## An outsider's record under faults
 
