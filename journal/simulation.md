@@ -113,7 +113,7 @@ These are the first seeds that found each planted bug, at ff55670, or at bcc8421
 | A handover is made only from a node's own tally of votes | **not in 250** | |
 
 That last one took 19 to 99 seeds before, and once escaped 400. Later, the late order to recover was found by seed 55, and news from the first 2f peers by seed 110.
-**Three planted bugs now escape the simulation,** so for these it is not shown to be as strict as it was. Each fails an ordinary test, which we saw by planting it.
+Three planted bugs then escaped the simulation, though each failed an ordinary test. [It now has a plot for each](#three-plots).
 
 | Bug | Escaped | Fails |
 |---|---|---|
@@ -153,15 +153,54 @@ Some 6,000 seeds from 300,001 ran at `e204aeb`, and six failed. After the first 
 | 308186, 403884 | A new node was killed while making its record of votes, found it readable, and lost it to a later power cut. | The record is synced again. |
 | 401567 | The wait for silent liars doubled at each stretch of the archive with no certificate. | Each long reply halves it. |
 | 305925 | The simulation counted the unread bytes of its own closed connections as the nodes' memory. | It frees them. |
-| 307274 | With 1.2 s a trip, a recovery and two handovers did not fit in the time allowed. Each was making progress. | **Not mended.** |
+| 307274 | With 1.2 s a trip, a recovery and two handovers did not fit in the time allowed. Each was making progress. | [Mended later](#the-halts-on-slow-networks). |
 
 Each of the others passes with its fix, on the commit on which it failed.
 
-At `1c12c30`, with those fixes and [the third review's](reviews.md#third-pass), about 13,600 seeds from 600,001 ran. None broke a rule of safety. Three failed as `halt`, all slow ones, and **they are not mended**:
+At `1c12c30`, with those fixes and [the third review's](reviews.md#third-pass), about 13,600 seeds from 600,001 ran. None broke a rule of safety. Three failed as `halt`, all slow ones:
 
 | Seeds | What went wrong |
 |---|---|
 | 600735, 602175 | With 2 Mbit/s uplinks, a second a trip and two flooding liars, a node that had been away stayed 64 blocks behind. Certificates kept coming, but too late for any device that was waiting. |
 | 607174 | Three epochs ended, and the next had confirmed nothing when the time ran out, as in 307274. |
 
-The [fourth review's](reviews.md#fourth-pass) defects are still open, so another long run is due after their fixes.
+## The halts on slow networks
+
+All four seeds repeated on the commits on which they had failed. To tell a fix from luck, we ran each in ten timings, by skipping a few of the runtime's random numbers.
+The fixes were put on those same commits.
+
+| Seed | Timings that halted | With the fixes |
+|---|---|---|
+| 600735 | 6 of 10 | none |
+| 602175 | 6 of 10 | none |
+| 607174 | 3 of 10 | none |
+| 307274 | 7 of 10 | none |
+
+**A node stayed 64 blocks behind.** We expected its peers' thin lines to be full, and they were mostly idle. The node fetches five blocks at a time, so it gained about five in 4 s.
+The others waited at the bound, and made one new block for each certificate. So the gap never closed, and a command took over a minute, where a caller waits 15 s.
+
+| Option | |
+|---|---|
+| Fetch further ahead | Not built. It would suit this network, but liars can outrun a node whose line is thinner still. |
+| Keep a command's result for the caller's next try | Not built. Each sync would still take over a minute, for good. |
+| **A block that has met the bound waits until certificates reach it** | Chosen. The gap closes at whatever speed the slow node has. |
+
+Peers that have restarted may never show the last certificates, so the old rule returns once none has come for 15 s. The wait therefore cannot deadlock where the bound alone does not, and the model of the bound still applies.
+
+That fix turned four timings of 600735 from a halt or a pass into `bloat`. While ordering waits, both liars fill their lanes, which is 16 MiB in each node, and the nodes reached 34 MB against a limit of 33.5.
+A profile showed 6 MB a node in the empty queues of links, and 3 MB in a set of claims for each peer. With those two made smaller, the highest peak in ten timings is 30 MB.
+
+**Three epochs did not fit in 300 trips.** Each new engine began with a wait of 300 ms, and took ten rounds to learn that a trip takes 1.2 s. Carrying the timeouts from one engine
+to the next would not help a new node. An engine now starts from the time in which f+1 peers answered its first call. In one timing of 607174, a recovery's decision fell from 58 s to 36 s, and an epoch's first
+answer from 46 s to 32 s. Most of the rest is new links, which take three round trips each.
+
+## Three plots
+
+We planted the same bugs in the simulation as it was before its liars forged (84d5379). It found two of them, but only just. The third needs forged votes, and was in the code while it ran 10,000 seeds.
+So each now has [a plot](../internal/lab/sim/plots.go), drawn from a source of its own. No check or limit changed.
+
+| Bug | First seed at 84d5379 | Now | The plot |
+|---|---|---|---|
+| No fetching across a stretch with no certificate | 442 | 2 | Votes on outcomes are lost for some seconds, while large blocks are ordered. |
+| A handover is made only from a node's own tally | 429 | 18 | One node's vote reaches only the liars, and it restarts. |
+| CometBFT runs without the second workaround | never | 6 | A siege with a fixed plan. |
