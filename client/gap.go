@@ -22,7 +22,7 @@ func (c *Client) Pay(ctx context.Context, d *device.Device, bill device.Bill) (p
 		return paid, false, err
 	}
 	_, failure := c.Fetch(ctx, d, bill.Amount)
-	if failure == nil || !errors.Is(ctx.Err(), context.Canceled) { // the member may have walked away
+	if !errors.Is(ctx.Err(), context.Canceled) { // the member may have walked away
 		paid, err = d.Pay(bill)
 	}
 	return paid, failure == nil, err

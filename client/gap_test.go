@@ -2,6 +2,9 @@ package client_test
 
 import (
 	"context"
+	"crypto/ed25519"
+	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -146,7 +149,7 @@ func TestAFetchThatIsTakenBackWinsNothingHoweverLateItOrItsAnswerComes(t *testin
 		require.NoError(t, phone.SetWant(100))
 		phone.sync()
 		fetch := fixture.Must(phone.AskToPay(900)).Command
-		require.NoError(t, phone.Withdraw(100))
+		require.NoError(t, phone.Withdraw())
 		phone = phone.backup()
 		if lateAnswer {
 			require.EqualValues(t, 100, fixture.Must(phone.Adopt(n.Confirm(fetch))).Remaining)
@@ -155,4 +158,57 @@ func TestAFetchThatIsTakenBackWinsNothingHoweverLateItOrItsAnswerComes(t *testin
 		_, _ = n.Committee.Submit(fetch)
 		require.EqualValues(t, 100, n.Account(phone.account()).Escrow)
 	}
+}
+
+func TestAFetchThatFailsUndoesNoSync(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		phone := n.newMember(2000)
+		require.NoError(t, phone.SetWant(500))
+		phone.sync()
+		fail := func(c *Client) {
+			_, _, err := c.Pay(n.soon(), phone.Device, device.Bill{To: 1, Amount: 1500})
+			fixture.WantCode(t, err, protocol.OverGrant)
+		}
+		phone.pay(phone, 495)
+		var during sync.Once
+		overtaken := New(n.Founding, n, Options{Confirmed: func([]byte, *protocol.Confirmation) {
+			during.Do(func() { fail(New(n.Founding, deaf{n, time.Now().Add(time.Hour)}, Options{})) })
+		}})
+		require.EqualValues(t, 500, fixture.Must(overtaken.Sync(t.Context(), phone.Device, 0)).Remaining)
+
+		phone.pay(phone, 495)
+		during = sync.Once{}
+		fail(New(n.Founding, deaf{n, time.Now().Add(time.Hour)}, Options{Waiting: func(Trouble) { during.Do(func() { phone.sync() }) }}))
+		require.EqualValues(t, 500, fixture.Must(phone.Status()).Remaining)
+	})
+}
+
+func TestAnEmptyDeviceThatTakesBackAFetchKeepsItsShare(t *testing.T) {
+	spareGets := func(slip bool) protocol.Amount {
+		n := newNetwork(t)
+		keys := []ed25519.PrivateKey{ledgertest.NewKey(), ledgertest.NewKey()}
+		account, id := n.Open(100_000, keys...)
+		main := n.newDevice(device.Identity{Key: keys[0], Account: account, Device: id})
+		spare := n.newDevice(device.Identity{Key: keys[1], Account: account, Device: id + 1})
+		require.NoError(t, errors.Join(main.SetWant(device.Automatic), spare.SetWant(device.Automatic)))
+		if main.pay(n.newMember(0), main.sync().Remaining); slip {
+			fixture.Must(main.AskToPay(20))
+			require.NoError(t, main.Withdraw())
+		}
+		n.Confirm(fixture.Must(main.Report()).Command)
+		return spare.sync().Remaining
+	}
+	require.Equal(t, spareGets(false), spareGets(true))
+}
+
+func TestAPaymentThatIsCalledOffIsNotMadeEvenIfItFitsByThen(t *testing.T) {
+	n := newNetwork(t)
+	phone := n.newMember(1000)
+	phone.pay(phone, 1000)
+	ctx, callOff := context.WithCancel(t.Context())
+	defer callOff()
+	c := New(n.Founding, n, Options{Confirmed: func([]byte, *protocol.Confirmation) { phone.sync(); callOff() }})
+	_, _, err := c.Pay(ctx, phone.Device, device.Bill{To: 1, Amount: 20})
+	fixture.WantCode(t, err, protocol.OverGrant)
+	require.EqualValues(t, 1000, fixture.Must(phone.Status()).Remaining)
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"ferrowmere.coop/tallyline/device"
@@ -38,15 +37,8 @@ func (c *Client) Sync(ctx context.Context, d *device.Device, want protocol.Amoun
 // and then by handing in the receipts that it keeps. It is no error if the payment still does not fit; see
 // Synced.Remaining. If it fails or is called off, it takes its request back, and tries briefly to tell the committee.
 func (c *Client) Fetch(ctx context.Context, d *device.Device, amount protocol.Amount) (Synced, error) {
-	before, err := d.Status()
-	if err != nil {
-		return Synced{}, err
-	}
 	synced, err := c.fetch(ctx, d, amount)
-	if errors.Is(ctx.Err(), context.Canceled) {
-		err = cmp.Or(err, protocol.Unavailable.Err())
-	}
-	if protocol.CodeOf(err) == protocol.Unavailable && d.Withdraw(before.Remaining) == nil {
+	if protocol.CodeOf(err) == protocol.Unavailable && d.Withdraw() == nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawTimeout)
 		defer cancel()
 		_, _, _ = c.handOver(ctx, d, d.Report) // or else it goes with the device's next message
@@ -79,8 +71,9 @@ func (c *Client) request(ctx context.Context, d *device.Device, ask func() (devi
 		} else if err == nil {
 			err = device.Stop(synced.Stopped)
 		}
-		// The device has surrendered a grant that is held. One that expired on the way needs renewing.
-		again := synced.Refusal == protocol.Held || synced.Refusal == protocol.StaleRequest || synced.Refusal == protocol.OK && synced.Expired
+		// The device has surrendered a grant that is held. One that expired or was withdrawn on the way needs renewing.
+		again := synced.Refusal == protocol.Held || synced.Refusal == protocol.StaleRequest ||
+			err == nil && synced.Refusal == protocol.OK && (synced.Expired || d.GaveUp(standing.Granted))
 		if err != nil {
 			// A device whose grant the ledger lost wins the credit again. A waiting payment to its own account leaves the credit for the next.
 			again = protocol.CodeOf(err) == protocol.Ahead || protocol.CodeOf(err) == protocol.NoCredit && synced.Confirmed > confirmed
@@ -201,6 +194,9 @@ func (c *Client) handOver(ctx context.Context, d *device.Device, next func() (de
 		// A new committee is worth keeping even if it has not answered yet.
 		if err := cmp.Or(d.Learn(c.Roster()), c.checkForRollback(ctx, d, f, err), err); err != nil {
 			return Synced{}, nil, err
+		}
+		if offer.Fetches && ctx.Err() != nil { // the member has stopped waiting
+			return Synced{}, nil, protocol.Unavailable.Err()
 		}
 		verdict := f.Result.Code
 		if f.Result.Standing == nil && verdict != protocol.OK {

@@ -69,3 +69,10 @@ func TestADeviceIsNotTakenForACopyOfItself(t *testing.T) {
 	payer.sync()
 	require.Empty(t, fixture.Must(payer.Adopt(late)).Stopped)
 }
+
+func TestAKnownCopyWithdrawsNothing(t *testing.T) {
+	_, payer, _ := newPair(t)
+	require.ErrorIs(t, payer.do(func() error { return payer.stop(copied) }), errRestoredCopy)
+	require.NoError(t, payer.Withdraw())
+	require.False(t, payer.GaveUp(payer.Grant.Request))
+}

@@ -183,7 +183,7 @@ func TestAReleaseGoesWithEveryOfferUntilANewGrantAndNoLateAnswerUndoesIt(t *test
 	fixture.Must(payer.Adopt(late))
 	payer.giveBack(600)
 	require.EqualValues(t, 600, fixture.Must(payer.Adopt(late)).Remaining)
-	require.Equal(t, protocol.Release{Through: 2, Keep: 600}, payer.offered().Request.Release)
+	require.Equal(t, protocol.Release{Through: 2, Keep: 600, Stays: true}, payer.offered().Request.Release)
 	payer.pay(payer, 1)
 	offer := fixture.Must(payer.Ask(1000))
 	require.EqualValues(t, 1, offer.Through)

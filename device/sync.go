@@ -14,7 +14,8 @@ type Offer struct {
 	Through uint64 // the last entry that it hands over
 	// More says that the log goes on beyond one segment. The offer then asks
 	// for nothing; make another once it is confirmed.
-	More bool
+	More    bool
+	Fetches bool // see AskToPay
 }
 
 // Automatic leaves what a device carries to its habits.
@@ -82,16 +83,23 @@ func (d *Device) ask(fetch protocol.Amount) Offer {
 	return d.offer(r)
 }
 
-// Withdraw takes back a fetch whose payment was not made, whether or not it was answered. The grant is
-// no more than it was before, and the account has the rest back once any later offer is confirmed.
-func (d *Device) Withdraw(before protocol.Amount) error {
+// Withdraw takes back the requests that the device has had no answer to, such as a fetch whose payment
+// was not made. It keeps all that it can pay, and the account has the rest back once any later offer is confirmed.
+func (d *Device) Withdraw() error {
 	return d.do(func() error {
 		if d.Life == inUse {
-			d.Released, d.Grant.Allowance = d.LastRequest, d.Grant.Allowance-max(0, d.remaining()-before)
+			d.Released = d.LastRequest
 			d.noteCore()
 		}
 		return nil
 	})
+}
+
+// GaveUp reports whether the device has given up some or all of what a request has won.
+func (d *Device) GaveUp(request uint64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return request <= d.Released
 }
 
 // Report offers the unconfirmed entries, and asks for nothing.
@@ -110,12 +118,13 @@ func (d *Device) offer(r protocol.Request) Offer {
 	rand.Read(r.Nonce[:])
 	through := d.log.at(last)
 	if d.Released > 0 && d.Grant.Request <= d.Released {
-		r.Release = protocol.Release{Through: d.Released, Keep: d.log.end.Used - through.Used + max(0, d.Grant.left(d.log.end))}
+		r.Release = protocol.Release{Through: d.Released, Keep: d.log.end.Used - through.Used + max(0, d.Grant.left(d.log.end)), Stays: d.Grant.Request != 0}
 	}
 	segment, key := d.log.segment(d.Device, d.Confirmed, last), d.Key
 	return Offer{
 		Command: protocol.SignSync(d.Ledger, key[:], segment, through.Head, r),
 		Through: last,
+		Fetches: r.Fetch > 0,
 		More:    last < d.log.end.Seq,
 	}
 }

@@ -23,6 +23,7 @@ type Request struct {
 type Release struct {
 	Through uint64 // it is about the grants won by requests up to this one; 0 for none
 	Keep    Amount // all that the device has spent or may spend of them, after the segment's last entry
+	Stays   bool   // it is no surrender, even with nothing to keep, so the device's claim on the credit stands
 }
 
 // A Basis is what a device has been told, on which its segment builds. It keeps a ledger that
@@ -66,6 +67,7 @@ func (r *Request) walk(c *codec) {
 	c.amount(&r.Basis.Allowance)
 	number(c, &r.Release.Through)
 	c.amount(&r.Release.Keep)
+	c.flag(&r.Release.Stays)
 	c.fixed(r.Nonce[:])
 }
 

@@ -57,12 +57,12 @@ func (s *state) coverable(d *device) protocol.Amount {
 func (d *device) releases(s *protocol.Sync) bool {
 	r := s.Request.Release
 	return r.Through > 0 && r.Through >= d.granted && s.Segment.Last() == d.tip &&
-		(r.Keep < d.escrow || r.Through > d.request || r.Keep == 0 && !d.resting)
+		(r.Keep < d.escrow || r.Through > d.request || r.Keep == 0 && !r.Stays && !d.resting)
 }
 
 func (l *Ledger) release(id protocol.DeviceID, r protocol.Release) {
 	d := l.editDevice(id)
-	d.request, d.resting = max(d.request, r.Through), r.Keep == 0 // so a request still on its way wins nothing
+	d.request, d.resting = max(d.request, r.Through), r.Keep == 0 && !r.Stays // so a request still on its way wins nothing
 	if r.Keep < d.escrow {
 		d.released.add(backing{d.escrow, max(l.claimable(d), l.now.Add(l.charter.ClaimWindow))}, l.now)
 		l.addEscrow(d, r.Keep-d.escrow)
