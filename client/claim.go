@@ -118,7 +118,7 @@ func (s *settling) reportRival(ctx context.Context, rival device.Claim) error {
 	case code == protocol.UnknownDevice: // there is nobody to bar
 	default:
 		views, err := s.lookUp(ctx, protocol.Query{Spends: []protocol.SpendID{rival.SpendID}, Marks: []protocol.Mark{rival.Entry.Mark()}})
-		if err != nil || views[0].Barred == protocol.OK && views[0].Line == nil { // with a line, it was no fork
+		if err != nil || views[0].Barred == protocol.OK && views[0].Line == nil && !views[0].Bounced { // with either, it was no fork
 			return err
 		}
 	}

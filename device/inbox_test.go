@@ -195,5 +195,7 @@ func TestARivalOutlastsTheReceiptThatHasItsNumber(t *testing.T) {
 	shop.expectReceive(twin.pay(shop, 2).Receipt, protocol.Forked)
 	c.Pass(lifetime + day)
 	shop.sync()
+	require.NoError(t, shop.do(shop.compact))
+	shop.restart()
 	require.Len(t, fixture.Must(shop.Rivals()), 1)
 }
