@@ -31,9 +31,9 @@ type receiptKey struct {
 func (r *Received) key() receiptKey { return receiptKey{r.SpendID, r.signer} }
 
 // isPart reports whether a receipt pays less than was due.
-func (r *Received) isPart() bool {
-	_, due := splitDue(r.Ref)
-	return r.Amount < due
+func (k *kept) isPart() bool {
+	_, due := splitDue(k.Ref)
+	return k.Amount < max(due, k.asked)
 }
 
 // kept is one receipt in an inbox.
@@ -44,7 +44,7 @@ type kept struct {
 	handIn []byte
 	// unchecked is the whole receipt, until it settles, if its committee was not known.
 	unchecked []byte
-	rest      string // see carryOver
+	asked     protocol.Amount // by its bill, if its payer has written less in the reference
 }
 
 // put adds a receipt, or replaces the one with its id.
@@ -71,7 +71,7 @@ func (in *inbox) count(k *kept, sign int) {
 // refused one is evidence, and a part of a bill shows what is still owed, so neither is ever dropped.
 func (in *inbox) forgetOld(now protocol.Time) {
 	for id, k := range in.byID {
-		if k.Progress == Confirmed && k.until <= now && !k.isPart() && k.rest == "" {
+		if k.Progress == Confirmed && k.until <= now && !k.isPart() {
 			in.count(k, -1)
 			delete(in.byID, id)
 			in.forget(k.SpendID)
@@ -115,12 +115,13 @@ type receivedHeader struct {
 	Progress Progress
 	At       age
 	Until    protocol.Time
+	Asked    protocol.Amount
 }
 
 func (k *kept) appendPart(b []byte, kind byte) []byte {
-	b = appendFixed(append(b, kind), &receivedHeader{k.SpendID, k.signer, k.From, k.Progress, k.at, k.until})
+	b = appendFixed(append(b, kind), &receivedHeader{k.SpendID, k.signer, k.From, k.Progress, k.at, k.until, k.asked})
 	b = appendBlob(b, protocol.AppendEntry(nil, &k.Entry, 0))
-	b = appendBlob(appendBlob(b, []byte(k.Name)), []byte(k.rest))
+	b = appendBlob(b, []byte(k.Name))
 	return appendBlob(appendBlob(appendBlob(b, []byte(k.Why)), k.handIn), k.unchecked)
 }
 
@@ -129,10 +130,10 @@ func readReceived(r *reader) *kept {
 	if r.fixed(&h); h.Progress > Pending {
 		r.fail(errGarbled)
 	}
-	k := &kept{Received: Received{SpendID: h.ID, From: h.From, Progress: h.Progress, signer: h.Signer}, at: h.At, until: h.Until}
+	k := &kept{Received: Received{SpendID: h.ID, From: h.From, Progress: h.Progress, signer: h.Signer}, at: h.At, until: h.Until, asked: h.Asked}
 	_, err := protocol.ReadEntry(r.blob(), &k.Entry)
 	r.fail(err)
-	k.Name, k.rest = string(r.blob()), string(r.blob())
+	k.Name = string(r.blob())
 	k.Why, k.handIn, k.unchecked = protocol.Code(r.blob()), r.blob(), r.blob()
 	return k
 }

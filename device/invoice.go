@@ -25,16 +25,14 @@ const minute = 60_000
 // is 0. Its reference names this device as the till: the account's other
 // devices, which cannot know what this one has seen, will not call the receipt good.
 func (d *Device) Invoice(amount protocol.Amount) (string, error) {
-	return get(d, func() (string, error) { return d.singleInvoice(d.newRef(rand.Text()), amount, 0) })
+	return get(d, func() (string, error) {
+		return d.singleInvoice(fmt.Sprintf("till-%d-%s%s", d.Device, rand.Text()[:6], d.tillTag()), amount, 0)
+	})
 }
 
-func (d *Device) newRef(random string) string {
-	return fmt.Sprintf("till-%d-%s%s", d.Device, random[:6], d.tillTag())
-}
-
-func (d *Device) singleInvoice(ref string, due protocol.Amount, refused int) (string, error) {
+func (d *Device) singleInvoice(ref string, due protocol.Amount, round int) (string, error) {
 	uri, err := d.invoice(due)
-	return fmt.Sprintf("%s&instruction=%s&committees=%d&at=%d", uri, url.QueryEscape(withDue(ref, due, refused)), d.roster.Epoch()+1, d.ledgerTime()/minute), err
+	return fmt.Sprintf("%s&instruction=%s&committees=%d&at=%d", uri, url.QueryEscape(withDue(ref, due, round)), d.roster.Epoch()+1, d.ledgerTime()/minute), err
 }
 
 // StandingInvoice asks for any number of payments, as a printed fare does. It
@@ -60,11 +58,9 @@ func (d *Device) invoice(amount protocol.Amount) (string, error) {
 // tillTag ends this device's references. Nobody knows it before the device has
 // made an invoice, so a spend that has it was made after the account was opened.
 // A guess must be tried on the payee in person, so 15 bits are enough.
-func (d *Device) tillTag() string { return d.secretText("till")[:3] }
-
-func (d *Device) secretText(purpose string) string {
-	secret := protocol.HashOf(append([]byte("tallyline/1/"+purpose), d.Key[:]...))
-	return base32.StdEncoding.EncodeToString(secret[:])
+func (d *Device) tillTag() string {
+	secret := protocol.HashOf(append([]byte("tallyline/1/till"), d.Key[:]...))
+	return base32.StdEncoding.EncodeToString(secret[:])[:3]
 }
 
 // asked reports whether a reference comes from one of this device's invoices.

@@ -10,11 +10,12 @@ import (
 // A bill may be paid in parts, from one device or several. Every request for it has the same reference, followed
 // by what was due when it was made: till-7-QX4M2AB7K/220.00, and then till-7-QX4M2AB7K/100.00. So any
 // history that has the parts shows what is still owed, and nothing else needs to be stored.
-// What is due only falls, unless a part is refused. The requests after that end in one + for each such part.
+// If a payer would count too much as paid, since a part was refused or its reference rewritten, the till
+// starts a new round: its requests end in one more +, and payers count no part of an earlier round.
 
 // withDue adds what is due to a reference, if there is room.
-func withDue(ref string, due protocol.Amount, refused int) string {
-	if longer := ref + "/" + due.String() + strings.Repeat("+", refused); due > 0 && len(longer) <= protocol.MaxRefBytes {
+func withDue(ref string, due protocol.Amount, round int) string {
+	if longer := ref + "/" + due.String() + strings.Repeat("+", round); due > 0 && len(longer) <= protocol.MaxRefBytes {
 		return longer
 	}
 	return ref
@@ -114,18 +115,16 @@ func (d *Device) OpenBills(history []protocol.Line) ([]OpenBill, error) {
 			off[bill] = off[bill] || slices.ContainsFunc(refundedTo[part.SpendID], func(to protocol.AccountID) bool { return to != part.To })
 			bills[bill], current[bill] = append(bills[bill], part), current[bill] || !part.Progress.settled()
 		}
-		carried := map[OpenBill]string{} // until some of the new bill is paid, the old one shows what is owed
+		asked := map[string]protocol.Amount{}
 		for _, k := range d.inbox.byID {
-			if k.rest != "" && k.Progress != Refused {
-				carried[OpenBill{To: k.To, Ref: FirstRef(k.Ref)}] = k.rest
-			}
+			asked[FirstRef(k.Ref)] = max(asked[FirstRef(k.Ref)], k.asked)
 		}
 		for bill, parts := range bills {
-			next, due := splitDue(carried[bill])
-			if next == "" {
-				due = leftOf(protocol.MaxAmount, parts)
+			due := leftOf(protocol.MaxAmount, sinceRound(lastRound(parts), parts))
+			if bill.To == d.Account { // a payee sees every payer's parts, so it need not take their word
+				due = max(due, tally(parts, asked[bill.Ref]).Due)
 			}
-			if due > 0 && bills[OpenBill{To: bill.To, Ref: next}] == nil && current[bill] && !off[bill] {
+			if due > 0 && current[bill] && !off[bill] {
 				open = append(open, OpenBill{bill.To, bill.Ref, due})
 			}
 		}
@@ -134,17 +133,27 @@ func (d *Device) OpenBills(history []protocol.Line) ([]OpenBill, error) {
 	})
 }
 
+func roundOf(ref string) int { return strings.Count(ref, "+") }
+
+func lastRound(parts []Received) (round int) {
+	for _, part := range parts {
+		round = max(round, roundOf(part.Ref))
+	}
+	return round
+}
+
+func sinceRound(round int, parts []Received) []Received {
+	return slices.DeleteFunc(slices.Clone(parts), func(part Received) bool { return roundOf(part.Ref) < round })
+}
+
 // leftOf returns the most that can be left of a bill, given what a request says is due and some of its parts.
-// Each request, whether in hand or named by a part, bounds that by its amount less the parts that came after it,
-// and plus those before it that it took for paid, and that were refused.
+// Each request, whether in hand or named by a part, bounds that by its amount less the parts that came after it.
 func leftOf(due protocol.Amount, parts []Received) protocol.Amount {
 	after := func(due protocol.Amount) protocol.Amount {
 		left := due
 		for _, part := range parts {
 			if _, then := splitDue(part.Ref); then <= due && part.Progress != Refused {
 				left -= part.Amount
-			} else if then > due && part.Progress == Refused {
-				left += part.Amount
 			}
 		}
 		return left
@@ -178,9 +187,7 @@ func (d *Device) unpaid(request Bill, history []protocol.Line) Unpaid {
 		return u
 	}
 	_, due := splitDue(request.Ref)
-	parts := d.parts(history, func(e *protocol.Entry) bool {
-		return request.partOf(e) && strings.Count(e.Ref, "+") >= strings.Count(request.Ref, "+") // it has counted the others
-	})
+	parts := sinceRound(roundOf(request.Ref), d.parts(history, request.partOf))
 	all, old := tally(parts, due), due > 0 && request.Made != 0 && d.ledgerTime() > request.Made.Add(ShowWithin)
 	if u.Earlier = all.Paid; u.Earlier > 0 || old {
 		u.Most = leftOf(due, parts)
@@ -201,31 +208,36 @@ type Collected struct {
 func (d *Device) Collect(ref string, asked protocol.Amount) (Collected, error) {
 	history := d.history(true)
 	return get(d, func() (c Collected, err error) {
+		c.Ref = FirstRef(ref)
 		parts := d.parts(history, Bill{To: d.Account, Ref: ref}.partOf)
-		c.Tally, c.Ref = tally(parts, asked), FirstRef(ref)
-		refused := len(parts) - c.Parts
-		if leftOf(protocol.MaxAmount, parts) < c.Due {
-			c.Ref, refused = d.carryOver(c.Ref, c.Due), 0
+		if c.Tally = tally(parts, d.noteAsked(c.Ref, asked, parts)); c.Due == 0 || d.original() != nil {
+			return c, nil
 		}
-		if c.Due > 0 && d.original() == nil {
-			c.Rest, err = d.singleInvoice(c.Ref, c.Due, refused)
+		for i := range parts {
+			parts[i].Progress = Saved // as their payers take them to be
 		}
+		round := lastRound(parts)
+		if leftOf(c.Due, sinceRound(round, parts)) < c.Due {
+			round++
+		}
+		c.Rest, err = d.singleInvoice(c.Ref, c.Due, round)
 		return c, err
 	})
 }
 
-// carryOver moves what is due to a new bill, whose reference it returns. A payer has rewritten the old
-// one's, so no history would show the debt: the till notes it on the receipts.
-func (d *Device) carryOver(ref string, due protocol.Amount) string {
-	next := d.newRef(d.secretText("rest/" + ref))
+// noteAsked returns what a bill is for. If its parts' references say less, it notes that on their receipts.
+func (d *Device) noteAsked(ref string, asked protocol.Amount, parts []Received) protocol.Amount {
 	for _, k := range d.inbox.byID {
-		if FirstRef(k.Ref) == ref {
+		if FirstRef(k.Ref) != ref {
+			continue
+		}
+		if asked = max(asked, k.asked); asked > max(k.asked, tally(parts, 0).Asked) {
 			noted := *k
-			noted.rest = withDue(next, due, 0)
+			noted.asked = asked
 			d.keep(&noted)
 		}
 	}
-	return next
+	return asked
 }
 
 // LessRefunds takes from a refund what the account is known to have paid back already.

@@ -102,6 +102,7 @@ func TestNothingThatATillRefusedOrDoubtsCountsAsPaid(t *testing.T) {
 		g, p := r.Grant.Result.Standing, &r.Payment
 		r.Grant.Outcome.Epoch, g.Key, g.Tip = 9, protocol.PublicKeyOf(key), 0
 		p.Key, p.Since, p.Seq, p.Entry.Amount, p.Total = g.Key, 0, seq, 999, 999
+		p.Entry.Ref = FirstRef(p.Entry.Ref) + "/0.01"
 		r.Grant.Path, r.Grant.Outcome.Results = protocol.Path{}, r.Grant.Result.Leaf()
 		p.Sign(s.shop.Ledger, key)
 		return FormatReceipt(r)
@@ -114,6 +115,7 @@ func TestNothingThatATillRefusedOrDoubtsCountsAsPaid(t *testing.T) {
 	require.Equal(t, Tally{Asked: 1000, Paid: 1, Pending: 999, Parts: 2}, tally())
 	s.shop.settle(Refused, doubted)
 	require.Equal(t, Tally{Asked: 1000, Paid: 1, Parts: 1, Due: 999}, tally())
+	require.EqualValues(t, 999, fixture.Must(s.shop.OpenBills(nil))[0].Due)
 }
 
 func TestAPartThatIsRefusedAfterTheRestWasPaidIsOwedAgain(t *testing.T) {
@@ -240,5 +242,17 @@ func TestATillGoesOnShowingWhatIsOwedWhateverThePayerWritesInTheReference(t *tes
 		require.Equal(t, 999-c.paid, owed())
 		s.take(s.phone, rest, 999-c.paid)
 		require.Zero(t, owed())
+	}
+}
+
+func TestNoPaymentLowersWhatATillIsOwedByMoreThanItsAmount(t *testing.T) {
+	for _, due := range []string{"%2F0.01", "%2F0.01%2B"} {
+		s := newSale(t)
+		s.take(s.phone, s.whole, 100)
+		fixture.Must(s.tablet.payPart(strings.Replace(s.whole, "%2F10.00", due, 1), 1)) // and it is never shown
+		s.tablet.sync()
+		open := fixture.Must(s.shop.OpenBills(s.shop.statement()))
+		require.Len(t, open, 1)
+		require.EqualValues(t, 899, open[0].Due)
 	}
 }
