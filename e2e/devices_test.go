@@ -71,6 +71,24 @@ func TestWhatIsOwedOutlastsAHundredNewerPayments(t *testing.T) {
 	w.says(w.text("payments --device phone"), ": 4.00.")
 }
 
+func TestAPaidBillIsNotOwedAgainWhenItsLastPartScrollsAway(t *testing.T) {
+	w := sharedWorld(t)
+	shop := w.member("shop", "0", "till")
+	w.member("farm", "100.00", "phone", "tablet")
+	open := w.do("request --device till").Request
+	said := w.text("receive --device till %s --request %s", w.do("pay --device phone %s 1.00", open).Receipt, open)
+	w.equal("any amount is too much", strings.Contains(said, "too much"), false)
+
+	said = w.text("receive --device till %s", w.do("pay --device phone %s 2.00 --part", w.do("request --device till 3.00").Request).Receipt)
+	w.do("pay --device tablet %s", said[strings.Index(said, "payto:"):])
+	w.do("sync --device tablet") // the last part is confirmed first
+	for range 98 {
+		w.do("pay --device phone %s 0.01", shop)
+	}
+	w.do("sync --device phone")
+	w.equal("it is owed again", strings.Contains(w.text("payments --device phone"), "Still owed"), false)
+}
+
 func TestARefusalSaysWhichDeviceHasTheRestAndTheTillAddsUpTheParts(t *testing.T) {
 	w := sharedWorld(t)
 	w.member("shop", "0", "till")

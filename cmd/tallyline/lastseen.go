@@ -73,13 +73,17 @@ func (s *session) linesSince(height uint64) (lines []protocol.Line, whole bool) 
 	return lines, true
 }
 
-// worthKeeping returns the newest lines, and the older parts of bills that are still open.
+// worthKeeping returns the newest lines, and all the older parts of bills that are open or have a part among those.
 func (s *session) worthKeeping(lines []protocol.Line) []protocol.Line {
 	open, _ := s.device.OpenBills(lines)
-	newest := min(len(lines), recentPayments)
-	return append(lines[:newest], slices.DeleteFunc(lines[newest:], func(line protocol.Line) bool {
-		return !slices.ContainsFunc(open, func(b device.OpenBill) bool { return b.To == line.To && b.Ref == device.FirstRef(line.Ref) })
-	})...)
+	newest, bills := min(len(lines), recentPayments), map[string]bool{}
+	for _, bill := range open {
+		bills[bill.Ref] = true
+	}
+	for _, line := range lines[:newest] {
+		bills[device.FirstRef(line.Ref)] = strings.HasPrefix(line.Ref, "till-")
+	}
+	return append(lines[:newest], slices.DeleteFunc(lines[newest:], func(line protocol.Line) bool { return !bills[device.FirstRef(line.Ref)] })...)
 }
 
 func (s *session) readAccount() (*protocol.AccountView, error) {

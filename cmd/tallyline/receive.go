@@ -143,7 +143,7 @@ func (a accepted) Text(w io.Writer) {
 		if c.Pending > 0 {
 			fmt.Fprintf(w, "Warning: %s more is pending.\n", c.Pending)
 		}
-		if c.Paid > c.Asked {
+		if c.Paid > c.Asked && c.Asked > 0 {
 			fmt.Fprintf(w, "Warning: that is %s too much; `tallyline refund` pays it back.\n", c.Paid-c.Asked)
 		} else if c.Due > 0 {
 			fmt.Fprintf(w, "Still to pay: %s. Ask for it with this new request, not the old one:\n%s\n", c.Due, c.Rest)

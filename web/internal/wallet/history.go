@@ -3,6 +3,7 @@ package wallet
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -159,21 +160,42 @@ func (w *Wallet) gather(s sieve) ([]*Payment, error) {
 	slices.Reverse(m.list)
 	slices.SortStableFunc(m.list, func(a, b *Payment) int { return cmp.Compare(b.Time, a.Time) })
 	markRefundable(m.list)
-	open, openErr := w.device.OpenBills(m.billed)
-	markOwed(m.list, open)
-	return m.list, cmp.Or(err, openErr)
+	return m.list, cmp.Or(err, w.markOwed(m, known.Older))
 }
 
-// markOwed says of each part of a bill what is still owed.
-func markOwed(payments []*Payment, open []device.OpenBill) {
-	for _, bill := range open {
-		for _, p := range payments {
-			if p.line.To == bill.To && p.Request == bill.Ref {
-				p.Owed = bill.Due
+// markOwed says of each part of a bill what is still owed. A later part may have been confirmed sooner, so
+// if a bill seems to be open, it looks again with the older pages that have anything as late as its first part.
+func (w *Wallet) markOwed(m *merger, older []page) error {
+	mark := func() (since int64, err error) {
+		open, err := w.device.OpenBills(m.billed)
+		since = math.MaxInt64
+		for _, p := range m.list {
+			p.Owed = 0
+			if i := slices.IndexFunc(open, func(b device.OpenBill) bool { return b.To == p.line.To && b.Ref == p.Request }); i >= 0 {
+				p.Owed, since = open[i].Due, min(since, p.line.Time)
 			}
 		}
+		return since, err
 	}
+	since, err := mark()
+	if err != nil || since == math.MaxInt64 {
+		return err
+	}
+	for _, p := range older {
+		if p.Gap == nil && p.Latest >= since-clockSlack {
+			lines, err := w.pageShelf(p.Number).Read()
+			if err != nil {
+				return err
+			}
+			m.billed = append(m.billed, lines...)
+		}
+	}
+	_, err = mark()
+	return err
 }
+
+// clockSlack is how far apart, in seconds, the clocks of two devices that pay one bill may be.
+const clockSlack = 24 * 60 * 60
 
 // addDevice adds the device's receipts and its log.
 func (w *Wallet) addDevice(m *merger) error {

@@ -270,3 +270,20 @@ func TestAReceiptThatWasDatedAheadIsNotNewWhenItsDateComes(t *testing.T) {
 	n.Pass(2 * day)
 	require.Equal(t, device.WrongTill, till.take(receipt, &fare).Pending)
 }
+
+func TestAPaidBillIsNotOwedAgainWhenItsLastPartScrollsAway(t *testing.T) {
+	n := newTown(t)
+	main, tablet := n.household()
+	stall := n.member()
+	whole := stall.ask("10")
+	tablet.pay(&stall.take(main.pay(whole, 6_00), whole).Parts.Next, 0)
+	tablet.sync() // the last part is confirmed first
+	for range recent - 1 {
+		fixture.Must(main.device.Spend(device.Bill{To: stall.Wallet.account(), Amount: 1}))
+	}
+	main.sync()
+	fixture.Must(main.FillHistory(t.Context(), None{}))
+	for _, p := range fixture.Must(main.payments()) {
+		require.Zero(t, p.Owed)
+	}
+}
