@@ -91,13 +91,27 @@ We first worked out why credit was given back when the notice was shown, from th
 | Numbers and flags that the ledger keeps of a device's released grants | 11 | 8 |
 | Fields of the wallet's notebook that this change took away | | 2 |
 | Error codes that it took away, and added | | 3, and 0 |
-| Shipped lines, net, with the fixes of [two reviews](reviews.md#payments-fifth-pass) | | **about 500 more** |
+| Shipped lines, net, with the fixes of [three reviews](reviews.md#payments-fifth-pass) | | **about 590 more** |
 
 We had hoped that the lines would fall, and they did not. Notices and bills in parts are new duties, in the device and in two front ends.
-One way of catching a cheat went with `old_receipt`. A till still refuses a fork of a receipt that was paid and forgotten, but no longer hands it in, so that attempt bars nobody.
-What could still go, each at a price: the till's proof of a fork that it refused (85 lines; such a cheat would not be barred), the meter that checks a
+A second reading of the device, the client, the ledger and the command line found no dead code, and about 70 lines of repetition, which went.
+What could still go, each at a price: the till's proof of a fork that it refused (90 lines; such a cheat would not be barred), the meter that checks a
 very long receipt's total (50 lines; that cheat would be shown as owing, not barred), and a payer's questions about payments to new accounts (60 lines, and a field in the ledger).
 We kept all three: together they would not make up the difference.
+
+## What the reviews left open
+
+| Problem | Chosen | Instead of |
+|---|---|---|
+| A fetch whose answer was lost stayed on its device. | The device signs a release down to what it has, and sends it at once. | A fetch that expires quickly: the committee cannot tell a lost answer from a device that paid and lost its signal, whose payment must be honoured. Or sending the payment with the fetch: a lost answer then leaves the member not knowing whether they have paid. Our first version cut the grant back to a remembered figure, and undid other syncs. |
+| A device that knew of no part paid an old request. | No default after ten minutes, and no part is suggested if one device could pay it all. | No default on any account with two devices, which has members type nearly every purchase. |
+| A payer rewrote what a reference says is due. | The payee adds up the parts, and the till notes what it asked. | Hiding the total in the reference: a history that lacks the first part then looks the same as a rewritten one. We also built moving the rest to a new bill, which missed a part that was never shown. |
+| The command line dropped its debts after 100 new lines. | It reads the gap, as the wallet does. | Keeping them regardless, though the gap may have paid them. |
+| A receipt that was dated ahead passed at a second till. | A statement's line has its block's time. | Doubting early dates at the first till, where honest clocks are wrong too. |
+| A fork of a forgotten receipt barred nobody. | Proofs of forks are a list of their own. | A stand-in for the forgotten receipt, which once counted as paid. |
+
+With three of seven node processes paused under 24 fetches at once, five times over, all 120 failed and none left a grant or an escrow changed.
+Refusals on two new traces of 4,000 members went from 8.41% at `84d5379` to 8.35%, and from 8.71% to 8.79% (one run each).
 
 ## The tests
 

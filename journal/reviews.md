@@ -149,7 +149,22 @@ The two missed now have tests: pins that are dropped one at a time, and a balanc
 | C | A receipt that is dated two days ahead passes the check against the history, at another till, two days later. | None: a statement's line has only the payer's date. It is documented. |
 | D | Deleting a folder's lock file stops its device, as a copy. | None: the message says how to go on. |
 
-The pass left out torn writes, changes of committee, rollbacks, the screens, and real nodes under load. No reviewer has had these fixes.
+The pass left out torn writes, changes of committee, rollbacks, the screens, and real nodes under load. [What these fixes left open](fewer-cases.md#what-the-reviews-left-open) was mended later.
+
+## Payments, seventh pass
+
+Commit `24d1381`, which had those later fixes. No class A; four findings of class B, three of them in the fixes, and two of class C. The tests caught 5 of 10 planted bugs, all in new code.
+Of the five missed, three now have tests, and two were in code that has gone.
+
+| Class | Finding | Fix |
+|---|---|---|
+| B | A failed fetch undid a sync that overlapped it: 5.00 fell to 0.05. | Taking a fetch back cuts nothing, and a sync whose refill was withdrawn asks again. |
+| B | On an empty device, taking a fetch back counted as a surrender, and the spare took its share. | A release says whether the device stays. |
+| B | A paid bill was owed again once its last part, confirmed first, left the newest lines. | Both front ends look at all of a bill's parts. |
+| B | A request for any amount was said to be overpaid. | It no longer is. |
+| C, twice | A part of 0.01 that said 0.01 was due wiped a debt, even as a forgery that the till had refused. | The payee adds up the parts, and does not trust their references. |
+
+The pass left out load, rollbacks, thieves, orders and the screens.
 
 ## Consensus, first pass
 
