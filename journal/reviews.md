@@ -297,6 +297,14 @@ Commit `c8d0624`.
 | only read | A node that sits out across a handover also sits out up to 66 blocks of the next chain. | Left: it counts as a fault until it votes in any case. |
 | only read | The stewards could seat a node whose key has small order, and whose votes could then share one signature. | Left: it needs the stewards to seat a key that no node of ours makes. |
 
+### Sixth pass
+
+Commit `df61be3`.
+
+| Class | Finding | Fix |
+|---|---|---|
+| A | Liars filled a paused engine's queue. When the engine was stopped, their sessions waited on it for ever, and kept it in memory: 90 MiB each time that a node fell behind. | Stopping empties the queue. The extra goroutine that hid such sessions from the mesh is gone. |
+
 ## An outsider's record under faults
 
 Someone who read the documents and no code wrote 25 checks, each seen to catch a doctored record. Seven real nodes served about 150 devices through 14 faults:

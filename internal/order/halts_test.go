@@ -112,3 +112,29 @@ func TestClosedSessionsAreFreedWhileTheEngineWaitsForItsNode(t *testing.T) {
 		return !slices.ContainsFunc(sessions, func(s weak.Pointer[session]) bool { return s.Value() != nil })
 	})
 }
+
+func TestAnEngineThatIsStoppedWithAFullQueueIsFreed(t *testing.T) {
+	c := newCommittee(t, 4)
+	held, others := c.nodes[0], c.nodes[1:]
+	held.holdAfter(2)
+	start(others...)
+	orderMany(3+maxUndelivered, others...)
+	c.await("the engine waits", func() bool { return held.engine.Status().Height > 2+maxUndelivered })
+	state := weak.Make(held.engine.voter.Load().consensus)
+	vote := encodeEnvelope(consensus.VoteChannel, &cmtcons.Vote{Vote: held.engine.voter.Load().witness.latestVote(others[0].id())})
+	others[0].stop()
+	link := others[0].openSession(held, func() {})
+	c.await("the queue is full", func() bool {
+		link.Send(encodeList(slices.Repeat([][]byte{vote}, 4)...))
+		queue := unexported(state.Value(), "peerMsgQueue")
+		return queue.Len() == queue.Cap()
+	})
+	link.Send(encodeList(vote))
+	time.Sleep(100 * time.Millisecond) // for a session to start waiting for room
+	held.stop()
+	c.await("the engine is freed", func() bool {
+		time.Sleep(200 * time.Millisecond)
+		runtime.GC()
+		return state.Value() == nil
+	})
+}

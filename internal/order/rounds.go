@@ -156,8 +156,12 @@ func (r *rounds) relock(s roundState) bool {
 
 // replaceWAL gives CometBFT another write-ahead log. It has no option for that.
 func replaceWAL(cs *consensus.State, wal consensus.WAL) {
-	field := reflect.ValueOf(cs).Elem().FieldByName("wal")
-	reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Set(reflect.ValueOf(wal))
+	unexported(cs, "wal").Set(reflect.ValueOf(wal))
+}
+
+func unexported(cs *consensus.State, name string) reflect.Value {
+	field := reflect.ValueOf(cs).Elem().FieldByName(name)
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem()
 }
 
 // noWAL keeps nothing. CometBFT writes each peer's message and each timeout to it before taking its lock

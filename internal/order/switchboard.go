@@ -74,12 +74,7 @@ func newGossipAllowance() *rate.Limiter { return rate.NewLimiter(gossipPerSecond
 
 // run keeps a session with each peer until ctx ends.
 func (b *switchboard) run(ctx context.Context) {
-	b.mesh.Accept(b.topic, func(link *peer.Link) {
-		// A stopped CometBFT can leave serve stuck on a full queue, and the mesh waits for this function.
-		served := newSignal()
-		go func() { b.serve(ctx, link); served.raise() }()
-		served.wait(ctx)
-	})
+	b.mesh.Accept(b.topic, func(link *peer.Link) { b.serve(ctx, link) })
 	defer b.mesh.Accept(b.topic, nil)
 	for id := range b.allowances {
 		go b.connect(ctx, id)

@@ -54,7 +54,7 @@ func (r *run) vote(ctx context.Context, record lastVote) error {
 	if err := v.reactor.Start(); err != nil {
 		return fmt.Errorf("starting the engine: %w", err)
 	}
-	defer v.reactor.Stop()
+	defer v.stop()
 	for _, vote := range v.recalled {
 		v.consensus.AddVote(vote, "self") // In the peers' queue, and ahead of them all.
 	}
@@ -62,6 +62,15 @@ func (r *run) vote(ctx context.Context, record lastVote) error {
 	defer r.voter.Store(nil)
 	v.work(ctx)
 	return nil
+}
+
+// stop ends CometBFT, and empties its queue of peers' messages. Sessions that were waiting for
+// room there would otherwise wait for ever, and keep the whole engine in memory.
+func (v *voter) stop() {
+	_ = v.reactor.Stop() // It fails only if it has stopped already.
+	for queue, more := unexported(v.consensus, "peerMsgQueue"), true; more; {
+		_, more = queue.TryRecv()
+	}
 }
 
 // newVoter puts CometBFT's parts together. Its mempool, databases, evidence and RPC are left out.
