@@ -129,8 +129,10 @@ func TestAnEngineThatIsStoppedWithAFullQueueIsFreed(t *testing.T) {
 		queue := unexported(state.Value(), "peerMsgQueue")
 		return queue.Len() == queue.Cap()
 	})
-	link.Send(encodeList(vote))
-	time.Sleep(100 * time.Millisecond) // for a session to start waiting for room
+	for range 40 { // CometBFT takes a few more messages as it stops, so more sessions than that must be waiting for room.
+		others[0].openSession(held, func() {}).Send(encodeList(vote))
+		time.Sleep(20 * time.Millisecond)
+	}
 	held.stop()
 	c.await("the engine is freed", func() bool {
 		time.Sleep(200 * time.Millisecond)
