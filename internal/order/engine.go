@@ -127,8 +127,8 @@ func (e *Engine) Run(ctx context.Context, after uint64, deliver func(Block) erro
 func (r *run) listen() (stop func()) {
 	r.pool = newPool(r.window, r.Chain, slices.Index(r.Chain.Nodes, r.Mesh.Self()))
 	r.exchange = newExchange(r.Mesh, r.pool, r.Chain.Nodes, r.fail)
-	r.Mesh.Serve(reportTopic, r.answer)
-	r.Mesh.Serve(fetchTopic, r.exchange.serve)
+	r.Mesh.Serve(reportTopic, r.exchange.metered(r.answer))
+	r.Mesh.Serve(fetchTopic, r.exchange.metered(r.exchange.serve))
 	return func() {
 		for _, topic := range []peer.Topic{reportTopic, fetchTopic} {
 			r.Mesh.Accept(topic, nil)

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -106,10 +107,18 @@ func newExchange(mesh *peer.Mesh, pool *pool, nodes []peer.ID, fail func(error))
 
 // charge waits until a peer's allowance covers some work done for it.
 func (x *exchange) charge(ctx context.Context, id peer.ID, bytes int) error {
-	if x.contacts[id] == nil {
-		return errors.New("not in this chain's committee")
-	}
 	return x.contacts[id].allowance.WaitN(ctx, max(bytes, minCharge))
+}
+
+// metered answers only this chain's nodes, and charges them for each call. The mesh admits the last committee's too.
+func (x *exchange) metered(answer func(from peer.ID, request []byte) ([]byte, error)) func(context.Context, peer.ID, []byte) ([]byte, error) {
+	return func(ctx context.Context, from peer.ID, request []byte) ([]byte, error) {
+		if x.contacts[from] == nil {
+			return nil, errors.New("not in this chain's committee")
+		}
+		reply, err := answer(from, request)
+		return reply, cmp.Or(x.charge(ctx, from, len(request)+len(reply)), err)
+	}
 }
 
 func (x *exchange) check(diskErr error) {

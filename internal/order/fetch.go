@@ -131,7 +131,7 @@ func (c *contact) resize(bytes int, took time.Duration) {
 }
 
 // serve answers a fetch with the first few of the bundles that it holds. The request ends with a byte of doublings.
-func (x *exchange) serve(ctx context.Context, from peer.ID, request []byte) ([]byte, error) {
+func (x *exchange) serve(_ peer.ID, request []byte) ([]byte, error) {
 	if len(request) == 0 {
 		return nil, errors.New("the fetch is empty")
 	}
@@ -149,5 +149,5 @@ func (x *exchange) serve(ctx context.Context, from peer.ID, request []byte) ([]b
 			break
 		}
 	}
-	return encodeList(found...), x.charge(ctx, from, size+len(request))
+	return encodeList(found...), nil
 }

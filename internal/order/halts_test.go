@@ -140,3 +140,9 @@ func TestAnEngineThatIsStoppedWithAFullQueueIsFreed(t *testing.T) {
 		return state.Value() == nil
 	})
 }
+
+func TestANodeOutsideTheCommitteeIsRefusedBeforeAnyWorkIsDoneForIt(t *testing.T) {
+	x := &exchange{contacts: map[peer.ID]*contact{}}
+	_, err := x.metered(func(peer.ID, []byte) ([]byte, error) { panic("it was served") })(t.Context(), peer.ID{1}, nil)
+	require.ErrorContains(t, err, "not in this chain's committee")
+}

@@ -44,7 +44,7 @@ func decodeReport(data []byte) (r report, ok bool) {
 	return r, true
 }
 
-func (r *run) answer(ctx context.Context, from peer.ID, request []byte) ([]byte, error) {
+func (r *run) answer(from peer.ID, request []byte) ([]byte, error) {
 	if len(request) != 8 {
 		return nil, errors.New("not a height")
 	}
@@ -64,8 +64,7 @@ func (r *run) answer(ctx context.Context, from peer.ID, request []byte) ([]byte,
 		}
 		reply.Blocks = append(reply.Blocks, d.encode())
 	}
-	data := reply.encode()
-	return data, r.exchange.charge(ctx, from, len(request)+len(data))
+	return reply.encode(), nil
 }
 
 // ask returns a report about this chain, or nil. It ends the run if f+1 peers, and so an honest
