@@ -42,7 +42,8 @@ func (w *world) fetch(h *handset, dice *rand.Rand) {
 	w.demand(after.remaining >= before.remaining || !undisturbed, "fetch_keeps", "%s had %d, fetched, and has %d", h, before.remaining, after.remaining)
 	w.demand(h.seen.want == want || h.seen.want == h.wants || h.copies > 0, "leaves_no_trace", "the ledger takes %s to want %d", h, h.seen.want)
 	w.demand(w.claim(h).Fetch == 0, "leaves_no_trace", "%s goes on fetching", h)
-	w.demand(!v.withdrew || after.remaining <= before.remaining, "leaves_no_trace", "%s had %d, and a fetch that failed left it %d", h, before.remaining, after.remaining)
+	learnt := v.answered && after.remaining <= v.before.escrow // a refusal may tell it of what an earlier sync won
+	w.demand(!v.withdrew || after.remaining <= before.remaining || learnt, "leaves_no_trace", "%s had %d, and a fetch that failed left it %d", h, before.remaining, after.remaining)
 	behind := len(h.entries) < v.before.tip
 	w.demand(!behind || h.seen.escrow >= v.before.escrow || h.seen.tip > v.before.tip, "backup_harmless", "%s is a backup, and its fetch gave back a live grant", h)
 	w.note("a fetch that is taken back", v.withdrew)
