@@ -110,11 +110,11 @@ We kept all three: together they would not make up the difference.
 | A receipt that was dated ahead passed at a second till. | A statement's line has its block's time. | Doubting early dates at the first till, where honest clocks are wrong too. |
 | A fork of a forgotten receipt barred nobody. | Proofs of forks are a list of their own. | A stand-in for the forgotten receipt, which once counted as paid. |
 
-With three of seven node processes paused under 24 fetches at once, five times over, all 120 failed and none left a grant or an escrow changed.
+With three of seven node processes paused under 24 fetches at once, five times over, all 120 failed and none left a grant or an escrow changed. Before the change, 118 left their escrow raised.
 Refusals on two new traces of 4,000 members went from 8.41% at `84d5379` to 8.35%, and from 8.71% to 8.79% (one run each).
 
 ## The tests
 
 We planted fourteen bugs, among them the four that the review's tests had missed, and each is now caught by the stories, the wallet's tests or the device's.
 One of our new tests missed its bug at first: it cut a joining wallet off at each of eight calls, and the order was not among the first eight.
-`client` had fallen to 81.5% of mutants killed, and is at 91.2% (1,096 of 1,202) after the reviews' fixes.
+`client` had fallen to 81.5% of mutants killed, and is at 91.2% (1,111 of 1,218) after the reviews' fixes.
