@@ -204,3 +204,6 @@ So each now has [a plot](../internal/lab/sim/plots.go), drawn from a source of i
 | No fetching across a stretch with no certificate | 442 | 2 | Votes on outcomes are lost for some seconds, while large blocks are ordered. |
 | A handover is made only from a node's own tally | 429 | 18 | One node's vote reaches only the liars, and it restarts. |
 | CometBFT runs without the second workaround | never | 6 | A siege with a fixed plan. |
+
+Making links smaller had a price: the planted leak of ended links, which seed 3 had found, no longer reached the limit on bytes in five minutes of seeds. The simulation now also counts each node's links
+that outlive a garbage collection. The most in 200 seeds was under 175, and the limit is 400.

@@ -7,6 +7,9 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"time"
+	"weak"
+
+	"ferrowmere.coop/tallyline/internal/peer"
 )
 
 // What a node may use, whatever the liars do. A run is too short to fill a real disk, so these are two to four times the
@@ -16,7 +19,23 @@ const (
 	mostDiskBytes   = 96 << 20
 	mostHeapBytes   = 32 << 20
 	mostGoroutines  = 800
+	mostLinks       = 400
 )
+
+// collectEvery is the time between two runs of the garbage collector.
+const collectEvery = 10 * time.Second
+
+// A trace follows a link without keeping it in memory. Links are counted, since a leak of them would take long to show in bytes.
+type trace struct {
+	link   weak.Pointer[peer.Link]
+	opened time.Time
+}
+
+// linksKept counts the links that were still in memory after the last collection.
+func (m *machine) linksKept() int {
+	m.links = those(m.links, func(t trace) bool { return t.link.Value() != nil })
+	return len(those(m.links, func(t trace) bool { return time.Since(t.opened) > collectEvery }))
+}
 
 // watchBounds fails the run if disks or memory grow too large.
 func (w *world) watchBounds() {
@@ -30,6 +49,7 @@ func (w *world) watchBounds() {
 				files, _ := usage(m.home.EngineDir())
 				w.bound(m.name+" has %d bytes on disk", bytes, mostDiskBytes)
 				w.bound(m.name+" has %d files in its engine's folder", files, mostEngineFiles)
+				w.bound(m.name+" has %d links in memory", m.linksKept(), mostLinks)
 			}
 		}
 		// All nodes share one heap, which also holds the simulation's copy of each disk. It was measured at the last collection.

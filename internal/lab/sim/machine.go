@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+	"weak"
 
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/home"
@@ -30,6 +31,7 @@ type machine struct {
 	drive   *drive
 	skew    time.Duration // of its clock
 	process *process      // nil while it is off
+	links   []trace       // of all its processes
 
 	liar bool
 	busy bool // it is off, or has some other fault
@@ -90,6 +92,7 @@ func (m *machine) start() {
 			return message, 0
 		},
 	}
+	parts.Opened = func(l *peer.Link, _ peer.Topic, _ bool) { m.links = append(m.links, trace{weak.Make(l), time.Now()}) }
 	if m.liar {
 		parts.Engine = m.gang.engine()
 		parts.Opened = func(l *peer.Link, topic peer.Topic, inbound bool) { m.gang.opened(link{l, m, topic, inbound}) }

@@ -86,7 +86,7 @@ func simulate(t *testing.T, seed uint64) {
 
 // collectGarbage does so only while all else waits, since the collector's own timing would not repeat.
 func collectGarbage() {
-	for range time.Tick(10 * time.Second) {
+	for range time.Tick(collectEvery) {
 		synctest.Wait()
 		runtime.GC()
 	}
