@@ -199,3 +199,16 @@ func TestARivalOutlastsTheReceiptThatHasItsNumber(t *testing.T) {
 	shop.restart()
 	require.Len(t, fixture.Must(shop.Rivals()), 1)
 }
+
+func TestATillKeepsOnlyTheNewestRivals(t *testing.T) {
+	_, payer, shop := newPair(t)
+	twin := payer.backup()
+	shop.expectReceive(payer.pay(shop, 1).Receipt, protocol.OK)
+	for amount := range protocol.Amount(maxRivals + 1) {
+		shop.expectReceive(twin.backup().pay(shop, amount+2).Receipt, protocol.Forked)
+	}
+	shop.restart()
+	rivals := fixture.Must(shop.Rivals())
+	require.Len(t, rivals, maxRivals)
+	require.EqualValues(t, 3, rivals[0].Amount)
+}

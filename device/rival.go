@@ -5,6 +5,9 @@ import "slices"
 // A rival is a receipt that was refused because its number is taken. It may prove a fork, so the payee
 // keeps it, apart from its payments, until the committee has seen it.
 
+// maxRivals is far more than a till is shown between two syncs. The oldest go first, so that none which is stuck holds a place for ever.
+const maxRivals = 100
+
 func (s *state) findRival(r Received) int {
 	return slices.IndexFunc(s.rivals, func(k *kept) bool { return k.key() == r.key() && k.Entry == r.Entry })
 }
@@ -15,7 +18,7 @@ func (s *state) putRival(k *kept) {
 		s.rivals = slices.Delete(s.rivals, i, i+1)
 	}
 	if len(k.handIn) > 0 {
-		s.rivals = append(s.rivals, k)
+		s.rivals = append(s.rivals[max(0, len(s.rivals)+1-maxRivals):], k)
 	}
 }
 
