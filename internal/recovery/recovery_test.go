@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -224,4 +225,17 @@ func TestAnOrderCanBeGivenWhileTheLastRecoveryIsClearedAway(t *testing.T) {
 	require.NoError(t, orderFormat.Save(disk.OS, orders(h).Path(2), func(io.Writer) error { return end(h, 0) }))
 	require.Equal(t, []uint64{1, 2}, fixture.Must(orders(h).Heights()))
 	require.NotNil(t, fixture.Must(loadProof(h)), "a stale order must not erase the proof of a rollback")
+}
+
+// The certificate may be of a history that is lost. If it ended each attempt, a liar could show it again and again.
+func TestACertificateWhoseBlocksNobodyServesEndsNoAttempt(t *testing.T) {
+	mesh := fixture.Must(peer.Listen(peer.Config{Key: fixture.NodeKey(0, 0), Listen: "127.0.0.1:0"}))
+	defer mesh.Close()
+	r := &Recovery{host: Host{Peers: catchup.NewPeers(mesh, func(peer.ID) {}), Tip: func() Tip { return Tip{} }}}
+	var heard atomic.Pointer[catchup.News]
+	heard.Store(&catchup.News{Roster: coop.Roster, Certificate: new(coop.Certify(protocol.Outcome{Height: MaxBlocks}, 5))})
+	ctx, cancel := context.WithTimeout(t.Context(), 2500*time.Millisecond)
+	defer cancel()
+	_ = r.watchLag(ctx, &heard)
+	require.Error(t, ctx.Err(), "the attempt was ended")
 }
