@@ -10,7 +10,8 @@ import (
 )
 
 // Hedging. A question goes to as few nodes as could settle it, picked at random: one, if the
-// answer proves itself. A node that fails is replaced at once. For slowness there are two rules:
+// answer proves itself. A node that fails is replaced at once, and one that lies by f, since
+// its accomplices may each take a whole round to lie too. For slowness there are two rules:
 //
 //  1. If connecting is slow, the client connects to f more nodes, sends the question to the
 //     first that shakes hands, and hangs up on the rest.
@@ -85,6 +86,7 @@ type hedge[T any] struct {
 
 	spares    int  // how many nodes to connect to, beyond those needed
 	impatient bool // the answer is overdue
+	lies      int  // answers that did not verify
 
 	// Each of these is nil unless it is running.
 	slowToConnect, slowToAnswer, rested <-chan time.Time
@@ -167,8 +169,11 @@ func (h *hedge[T]) sent() (n int) {
 
 // wanted is how many nodes should have the question at once.
 func (h *hedge[T]) wanted() int {
-	if h.impatient {
-		return h.poll.missing() + h.committee.F()
+	switch f := h.committee.F(); {
+	case h.impatient:
+		return h.poll.missing() + f
+	case h.lies > 0 && h.question.proven:
+		return h.poll.missing() + max(f-h.lies, 0)
 	}
 	return h.poll.missing()
 }
@@ -232,8 +237,8 @@ func (h *hedge[T]) send(c *call) {
 // patience is how long an answer may take. A handshake is two round trips and any wait for the
 // node to have room, so a slow link and a crowded committee both make the client more patient.
 func (h *hedge[T]) patience(handshake time.Duration) time.Duration {
-	upload := handshake * time.Duration(h.question.size) / handshakeBytes
-	return h.client.patience() + h.question.work + handshake/2 + upload
+	link := max(handshake/2, handshake*time.Duration(h.question.size)/handshakeBytes) // all delay, or all bytes
+	return h.client.patience() + h.question.work + link
 }
 
 func (h *hedge[T]) hear(r reply[T]) {
@@ -244,6 +249,7 @@ func (h *hedge[T]) hear(r reply[T]) {
 		return
 	}
 	if r.err == errLie {
+		h.lies++
 		h.client.options.Lied(h.committee.Nodes[r.node])
 	}
 	if refusal := r.refusal(); refusal == nil {

@@ -49,9 +49,9 @@ func TestConnectionsAreRacedAndUploadsAreNot(t *testing.T) {
 		"the first three are":               {link{usual: 50 * ms, handshakes: slow{0: never, 1: never, 2: never}}, nil, 20250 * ms, 4, 1},
 		"the link is slow":                  {link{usual: 2000 * ms}, nil, 2000 * ms, 3, 1},
 		"a crowd is waiting":                {link{usual: 45000 * ms}, nil, 45000 * ms, 5, 1},
-		"two shake hands and then stall":    {link{usual: 50 * ms, handshakes: slow{2: 51 * ms}}, []int{0, 1}, 329 * ms, 3, 3},
-		"one is cut off and another stalls": {link{usual: 50 * ms, handshakes: slow{0: never, 2: 60 * ms, 4: 60 * ms}}, []int{1}, 528 * ms, 5, 2},
-		"one stalls, and the rest are full": {link{usual: 5000 * ms, handshakes: slow{0: 50 * ms, 2: 6000 * ms}}, []int{0}, 5278 * ms, 3, 2},
+		"two shake hands and then stall":    {link{usual: 50 * ms, handshakes: slow{2: 51 * ms}}, []int{0, 1}, 326 * ms, 3, 3},
+		"one is cut off and another stalls": {link{usual: 50 * ms, handshakes: slow{0: never, 2: 60 * ms, 4: 60 * ms}}, []int{1}, 525 * ms, 5, 2},
+		"one stalls, and the rest are full": {link{usual: 5000 * ms, handshakes: slow{0: 50 * ms, 2: 6000 * ms}}, []int{0}, 5275 * ms, 3, 2},
 	} {
 		simulate(t, func(t *testing.T, n *network) {
 			payer, start := n.newMember(1000), time.Now()
@@ -126,6 +126,18 @@ func TestAClientBeginsWithTheNodeThatItPrefersAndKeepsToOneThatServesIt(t *testi
 		}
 		if calls, _ := n.count(); calls != 10 {
 			t.Fatalf("%d calls", calls)
+		}
+	})
+}
+
+func TestTwoSlowLiarsCostTheTimeOfOne(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer, start := n.newMember(1000), time.Now()
+		n.set(manner{delay: 150 * ms}, all...)
+		n.set(manner{delay: 150 * ms, confirm: func(f *protocol.Confirmation) { f.Votes = nil }}, 0, 1)
+		fixture.Must(n.over(&link{usual: 50 * ms}, client.Options{}).Sync(n.soon(), payer.Device, 0))
+		if took := time.Since(start); took > 400*ms {
+			t.Errorf("the sync took %v", took)
 		}
 	})
 }
