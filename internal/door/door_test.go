@@ -24,6 +24,7 @@ type from struct {
 }
 
 func (f from) RemoteAddr() net.Addr        { return &net.TCPAddr{IP: net.ParseIP(f.address)} }
+func (f from) Read(p []byte) (int, error)  { return len(p), nil }
 func (f from) Write(p []byte) (int, error) { return len(p), nil }
 func (f from) Close() error                { return nil }
 
@@ -80,7 +81,7 @@ func TestTheLargestSyncArrivesOverASlowLinkAmidStalledUploads(t *testing.T) {
 		}
 		for sent := 0; sent < ownBodyBytes-perTick; sent += perTick {
 			attack(20)
-			honest.pay(perTick)
+			honest.Read(make([]byte, perTick))
 			honest.Hold(perTick)
 			if honest.gone() || d.held > maxConnections*ownBodyBytes || len(d.conns) > maxConnections {
 				t.Fatalf("after %d bytes: closed %v, with %d connections holding %d bytes", sent, honest.gone(), len(d.conns), d.held)

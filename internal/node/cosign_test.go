@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/internal/fixture"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -33,4 +34,23 @@ func TestAPeersRequestsAreBoundedAndEndWhenItWithdrawsThem(t *testing.T) {
 	c.drop(from, 7)
 	require.Equal(t, 1, ended)
 	require.True(t, c.serve(from, maxCosigning, func() {}))
+}
+
+func TestARequestIsWithdrawnFromPeersThatHaveNotSigned(t *testing.T) {
+	listen := func(name string) *peer.Mesh {
+		mesh := fixture.Must(peer.Listen(peer.Config{Key: fixture.Key(name), Listen: "127.0.0.1:0"}))
+		t.Cleanup(mesh.Close)
+		return mesh
+	}
+	asker, signer, heard := listen("asker"), listen("signer"), make(chan int, 2)
+	addresses := map[peer.ID]string{asker.Self(): asker.Address(), signer.Self(): signer.Address()}
+	asker.SetPeers(addresses)
+	signer.SetPeers(addresses)
+	signer.Handle(TopicCosign, func(_ peer.ID, message []byte) { heard <- len(message) })
+	c := &canvass{term: &term{Node: &Node{mesh: asker, cosigners: newCosigners()}}, request: make([]byte, 100), asked: map[peer.ID]time.Time{}}
+	c.unasked = []peer.ID{signer.Self()}
+	c.ask(1)
+	require.Equal(t, 100, <-heard)
+	c.end()
+	require.Equal(t, 8, <-heard)
 }
