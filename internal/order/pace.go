@@ -168,13 +168,13 @@ func (p *pacer) voted(b ballot) {
 		if p.timing.TimeoutPrecommit = votePatience + growth(int(round)); p.passed {
 			p.timing.TimeoutPrecommit = 0
 		}
+		if b.Block == (choice{}) && !p.passed {
+			p.bench(p.proposer(height, round))
+		}
 		p.expect(height, round+1)
 		return
 	}
 	p.prevotedAt, p.timing.TimeoutPrevote = time.Now(), votePatience+p.extra(round)
-	if b.Block == (choice{}) && !p.passed {
-		p.bench(p.proposer(height, round))
-	}
 }
 
 func (p *pacer) bench(id peer.ID) {
