@@ -100,6 +100,7 @@ func (n *Node) engineConfig(roster *protocol.Roster) order.Config {
 		BeforePruning: n.store.SaveTip,
 		Misled:        n.onLie("gossip"),
 		Equivocated:   n.onLie("equivocation"),
+		Caught:        n.lies.lately,
 	}
 }
 

@@ -63,6 +63,8 @@ type Config struct {
 	Equivocated func(peer.ID)
 	// Misled, if set, is told who sent each block or vote that no honest node would have passed on.
 	Misled func(peer.ID)
+	// Caught, if set, says whether a peer has lately been proved to lie. Its proposals are not waited for.
+	Caught func(peer.ID) bool
 }
 
 // Parts replaces pieces of an engine, for tests that need one to misbehave. A node leaves it empty.

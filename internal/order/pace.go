@@ -36,8 +36,8 @@ const (
 // block's time was stale, and no command could go in it.
 //
 // Nodes take turns to propose, and with fixed timeouts each dead or slow one stalls every lap. So a
-// node does not wait for a peer whose votes are missing or late, or that has just wasted a turn
-// by proposing nothing usable.
+// node does not wait for a peer whose votes are missing or late, that has just wasted a turn
+// by proposing nothing usable, or that it has caught lying.
 // Timeouts have no bearing on safety. Nor can this stop progress or shut out a node's commands: at
 // most f are passed over, only in a height's first lap, and anyone proposes everyone's bundles.
 type pacer struct {
@@ -45,6 +45,7 @@ type pacer struct {
 	ring   []peer.ID               // in the order of their turns, from the chain's first height
 	first  int64
 	self   peer.ID
+	caught func(peer.ID) bool // may be nil
 
 	began      time.Time // the current height
 	passed     bool      // the current round's proposer is being passed over
@@ -168,13 +169,13 @@ func (p *pacer) voted(b ballot) {
 		if p.timing.TimeoutPrecommit = votePatience + growth(int(round)); p.passed {
 			p.timing.TimeoutPrecommit = 0
 		}
-		if b.Block == (choice{}) && !p.passed {
-			p.bench(p.proposer(height, round))
-		}
 		p.expect(height, round+1)
 		return
 	}
 	p.prevotedAt, p.timing.TimeoutPrevote = time.Now(), votePatience+p.extra(round)
+	if b.Block == (choice{}) && !p.passed {
+		p.bench(p.proposer(height, round))
+	}
 }
 
 func (p *pacer) bench(id peer.ID) {
@@ -202,7 +203,7 @@ func (p *pacer) laggards() []peer.ID {
 	defer p.mu.Unlock()
 	p.age()
 	laggards := slices.DeleteFunc(slices.Clone(p.ring), func(id peer.ID) bool {
-		return id == p.self || p.prompt[id] >= p.overdue && time.Now().After(p.benched[id])
+		return id == p.self || p.prompt[id] >= p.overdue && time.Now().After(p.benched[id]) && (p.caught == nil || !p.caught(id))
 	})
 	slices.SortStableFunc(laggards, func(a, b peer.ID) int {
 		return cmp.Compare(min(p.prompt[a], p.overdue), min(p.prompt[b], p.overdue))

@@ -94,3 +94,13 @@ func TestTimeoutsStartAsLongAsTheFirstCallsShowThemToBeNeeded(t *testing.T) {
 	require.Greater(t, first(2400*time.Millisecond), 2400*time.Millisecond)
 	require.Equal(t, proposalPatience+growth(maxBackoff), first(time.Hour))
 }
+
+func TestAProposerThatWasCaughtLyingIsPassedOver(t *testing.T) {
+	ring := []peer.ID{{0}, {1}, {2}, {3}}
+	p := newPacer(ring, 1, ring[0], time.Second)
+	p.caught = func(id peer.ID) bool { return id == ring[2] }
+	for round := range int32(8) {
+		p.expect(1, round)
+		require.Equal(t, round == 2, p.passed, "round %d", round)
+	}
+}

@@ -81,6 +81,7 @@ func newVoter(ctx context.Context, r *run, signer *signer) *voter {
 	}
 	v.pacer = newPacer(proposerRing(r.genesis), r.genesis.InitialHeight, r.Mesh.Self(), r.Heartbeat)
 	v.pacer.suit(r.firstCall)
+	v.pacer.caught = r.Caught
 	signer.signed, signer.proved = v.signed, r.proved
 
 	current := r.genesis.Copy()
