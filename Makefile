@@ -39,7 +39,7 @@ run: build
 ## test: run every test; add the race detector with TESTFLAGS=-race
 # Several packages build the commands and start whole committees. So one is tested for every
 # eight cores, the longest first, and Go's cache, which cannot see those commands, is not used.
-LONGEST = ./web ./internal/node ./cmd/tallyline-lab ./internal/lab/sim ./internal/order ./e2e ./internal/ledger
+LONGEST = ./web ./internal/node ./cmd/tallyline-lab ./lab/sim ./internal/consensus ./e2e ./internal/ledger
 test: wasm
 	$(GO) test -p $$(($(CORES) < 16 ? 2 : $(CORES) / 8)) -count=1 -timeout 30m $(TESTFLAGS) $(LONGEST) ./...
 	@{ command -v chromium || command -v chromium-browser || command -v google-chrome; } >/dev/null || echo "Chromium is not installed, so the browser tests were skipped."
@@ -51,7 +51,7 @@ SEEDS ?= 10000
 JOBS  ?= $(CORES)
 sim:
 	mkdir -p dist/sim
-	cd internal/lab/sim && $(GO) test -v -timeout 0 -first $(FIRST) -seeds $(SEEDS) -jobs $(JOBS) -logs $(CURDIR)/dist/sim
+	cd lab/sim && $(GO) test -v -timeout 0 -first $(FIRST) -seeds $(SEEDS) -jobs $(JOBS) -logs $(CURDIR)/dist/sim
 
 ## model: check the models of the protocols with Spin, and that each fails with a rule left out
 model:
@@ -74,12 +74,12 @@ fuzz:
 # The ledger's exhaustive model is left out, for it would add a minute to each bug that is missed.
 MUTATE ?= protocol device internal/ledger client
 mutate:
-	$(GO) run ./internal/lab/mutate -jobs $(JOBS) -skip TestNoOrderOfEventsBreaksAPromise $(MUTATE)
+	$(GO) run ./tools/mutate -jobs $(JOBS) -skip TestNoOrderOfEventsBreaksAPromise $(MUTATE)
 
 ## stories: play STORIES stories of payers, payees and thieves, from the seed FIRST
 STORIES ?= 20000
 stories:
-	$(GO) test ./internal/story -count=1 -timeout 0 -args -first $(FIRST) -seeds $(STORIES)
+	$(GO) test ./lab/story -count=1 -timeout 0 -args -first $(FIRST) -seeds $(STORIES)
 
 ## lint: check formatting and go.mod, run vet and staticcheck, and check the types of the JavaScript, which needs npm
 lint: web/node_modules/.package-lock.json

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/internal/fixture"
-	"ferrowmere.coop/tallyline/internal/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

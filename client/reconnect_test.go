@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	. "ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/internal/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"ferrowmere.coop/tallyline/protocol"
 
-	"ferrowmere.coop/tallyline/internal/local"
+	"ferrowmere.coop/tallyline/internal/app/local"
 )
 
 func TestPayFetchesWhatItLacksOnlyWhenAskedAndNeedsNoSignalForWhatFits(t *testing.T) {

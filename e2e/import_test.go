@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/local"
+	"ferrowmere.coop/tallyline/internal/app/local"
 )
 
 func TestImportThatIsKilledResumesAndOpensNoAccountTwice(t *testing.T) {

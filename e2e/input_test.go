@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/local"
-	"ferrowmere.coop/tallyline/internal/testbin"
+	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -20,8 +20,8 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/client/wire"
-	"ferrowmere.coop/tallyline/internal/local"
-	"ferrowmere.coop/tallyline/internal/testbin"
+	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 )
 
 // program prepares a command line of any built command, to be run in the world's folder.

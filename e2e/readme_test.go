@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/local"
-	"ferrowmere.coop/tallyline/internal/testbin"
+	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 )
 
 // tourPort is the README's; the test puts a free one in its place.

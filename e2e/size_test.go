@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ferrowmere.coop/tallyline/internal/testbin"
+	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 )
 
 // A template can call any method by name, so a program that runs one keeps every exported method: 20 MB in the node.

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/keyfile"
-	"ferrowmere.coop/tallyline/internal/local"
-	"ferrowmere.coop/tallyline/internal/testbin"
+	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/platform/keyfile"
+	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/local"
+	"ferrowmere.coop/tallyline/internal/app/local"
 )
 
 func TestFiveDevicesNeverExceedOneLimitAndEverySpendIsConfirmedOnce(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/local"
-	"ferrowmere.coop/tallyline/internal/testbin"
+	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -197,7 +197,7 @@ answer from 46 s to 32 s. Most of the rest is new links, which take three round 
 ## Three plots
 
 We planted the same bugs in the simulation as it was before its liars forged (84d5379). It found two of them, but only just. The third needs forged votes, and was in the code while it ran 10,000 seeds.
-So each now has [a plot](../internal/lab/sim/plots.go), drawn from a source of its own. No check or limit changed.
+So each now has [a plot](../lab/sim/plots.go), drawn from a source of its own. No check or limit changed.
 
 | Bug | First seed at 84d5379 | Now | The plot |
 |---|---|---|---|

@@ -1,4 +1,4 @@
-/* The recovery of internal/recovery, with 2F+1 honest nodes and F liars.
+/* The recovery of internal/node/recovery, with 2F+1 honest nodes and F liars.
  *
  * The old chain decides up to BLOCKS blocks, which each node saves and signs for at its own pace,
  * until its operator gives it an order. Nodes crash and are wiped at any step before

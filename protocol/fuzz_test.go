@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	. "ferrowmere.coop/tallyline/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 	"os"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	. "ferrowmere.coop/tallyline/protocol"
 )
 

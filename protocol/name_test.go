@@ -3,7 +3,7 @@ package protocol_test
 import (
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	. "ferrowmere.coop/tallyline/protocol"
 )
 

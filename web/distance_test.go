@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/internal/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
 

@@ -7,7 +7,7 @@ import (
 	"os/exec"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/testbin"
+	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
 

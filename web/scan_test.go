@@ -20,9 +20,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/internal/fixture"
-	"ferrowmere.coop/tallyline/internal/qr"
-	"ferrowmere.coop/tallyline/internal/qr/film"
+	"ferrowmere.coop/tallyline/internal/app/qr"
+	"ferrowmere.coop/tallyline/internal/app/qr/film"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )

@@ -19,7 +19,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/client/wire"
-	"ferrowmere.coop/tallyline/internal/pin"
+	"ferrowmere.coop/tallyline/internal/platform/pin"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

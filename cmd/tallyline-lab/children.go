@@ -3,10 +3,10 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"ferrowmere.coop/tallyline/internal/cli"
-	"ferrowmere.coop/tallyline/internal/lab/fleet"
-	"ferrowmere.coop/tallyline/internal/lab/liar"
-	"ferrowmere.coop/tallyline/internal/lab/rig"
+	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/lab/fleet"
+	"ferrowmere.coop/tallyline/lab/liar"
+	"ferrowmere.coop/tallyline/lab/rig"
 )
 
 // The lab starts itself with these commands. They are of no use by hand.

@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/lab"
-	"ferrowmere.coop/tallyline/internal/lab/report"
-	"ferrowmere.coop/tallyline/internal/local"
-	"ferrowmere.coop/tallyline/internal/testbin"
+	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/testkit/testbin"
+	"ferrowmere.coop/tallyline/lab"
+	"ferrowmere.coop/tallyline/lab/report"
 )
 
 func TestMain(m *testing.M) { testbin.Main(m) }

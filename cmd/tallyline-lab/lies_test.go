@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/lab/report"
+	"ferrowmere.coop/tallyline/lab/report"
 )
 
 // Each run must keep every promise, and show that its lies or its abuse really happened.

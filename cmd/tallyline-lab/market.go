@@ -10,12 +10,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"ferrowmere.coop/tallyline/client/dial"
-	"ferrowmere.coop/tallyline/internal/cli"
-	"ferrowmere.coop/tallyline/internal/keyfile"
-	"ferrowmere.coop/tallyline/internal/lab"
-	"ferrowmere.coop/tallyline/internal/lab/market"
-	"ferrowmere.coop/tallyline/internal/lab/soak"
-	"ferrowmere.coop/tallyline/internal/lab/workload"
+	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/internal/platform/keyfile"
+	"ferrowmere.coop/tallyline/lab"
+	"ferrowmere.coop/tallyline/lab/market"
+	"ferrowmere.coop/tallyline/lab/soak"
+	"ferrowmere.coop/tallyline/lab/workload"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ferrowmere.coop/tallyline/internal/cli"
-	"ferrowmere.coop/tallyline/internal/home"
-	"ferrowmere.coop/tallyline/internal/keyfile"
-	"ferrowmere.coop/tallyline/internal/lab"
-	"ferrowmere.coop/tallyline/internal/lab/fleet"
+	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/platform/keyfile"
+	"ferrowmere.coop/tallyline/lab"
+	"ferrowmere.coop/tallyline/lab/fleet"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -11,12 +11,12 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"ferrowmere.coop/tallyline/internal/cli"
-	"ferrowmere.coop/tallyline/internal/home"
-	"ferrowmere.coop/tallyline/internal/lab"
-	"ferrowmere.coop/tallyline/internal/lab/report"
-	"ferrowmere.coop/tallyline/internal/lab/soak"
-	"ferrowmere.coop/tallyline/internal/lab/workload"
+	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/lab"
+	"ferrowmere.coop/tallyline/lab/report"
+	"ferrowmere.coop/tallyline/lab/soak"
+	"ferrowmere.coop/tallyline/lab/workload"
 )
 
 type soakFlags struct {

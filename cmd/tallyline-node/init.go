@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ferrowmere.coop/tallyline/internal/cli"
-	"ferrowmere.coop/tallyline/internal/home"
-	"ferrowmere.coop/tallyline/internal/webcert"
+	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/platform/webcert"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

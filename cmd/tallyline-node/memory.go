@@ -7,7 +7,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/sleep"
 )
 
 // garbageBytes is about how much garbage a large node lets gather.

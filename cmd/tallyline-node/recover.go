@@ -10,11 +10,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"ferrowmere.coop/tallyline/client/dial"
-	"ferrowmere.coop/tallyline/internal/cli"
-	"ferrowmere.coop/tallyline/internal/home"
+	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/node"
-	"ferrowmere.coop/tallyline/internal/recovery"
-	"ferrowmere.coop/tallyline/internal/steward"
+	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/recovery"
 )
 
 type recovering struct {

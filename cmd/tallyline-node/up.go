@@ -14,9 +14,9 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/dial"
-	"ferrowmere.coop/tallyline/internal/cli"
-	"ferrowmere.coop/tallyline/internal/home"
-	"ferrowmere.coop/tallyline/internal/local"
+	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/protocol"
 	"ferrowmere.coop/tallyline/web"
 )

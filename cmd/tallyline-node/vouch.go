@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"ferrowmere.coop/tallyline/internal/cli"
-	"ferrowmere.coop/tallyline/internal/home"
+	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/term"
 
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/internal/app/cli"
 )
 
 // A signal is how often a device has signal where its member pays. It is empty until the member says.

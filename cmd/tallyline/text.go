@@ -8,7 +8,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/cli"
+	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

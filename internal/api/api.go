@@ -10,7 +10,7 @@ import (
 	"io"
 
 	"ferrowmere.coop/tallyline/client/wire"
-	"ferrowmere.coop/tallyline/internal/door"
+	"ferrowmere.coop/tallyline/internal/platform/door"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

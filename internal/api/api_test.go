@@ -18,9 +18,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/client/wire"
-	"ferrowmere.coop/tallyline/internal/door"
-	"ferrowmere.coop/tallyline/internal/fixture"
-	"ferrowmere.coop/tallyline/internal/pin"
+	"ferrowmere.coop/tallyline/internal/platform/door"
+	"ferrowmere.coop/tallyline/internal/platform/pin"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
 
 // echo is a Service that gives back whatever reaches it.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/client/wire"
-	"ferrowmere.coop/tallyline/internal/door"
+	"ferrowmere.coop/tallyline/internal/platform/door"
 )
 
 // requestTimeout is how long a caller has to finish its request: longer than a client ever waits.

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/internal/fixture"
 	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/fixture"
 	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync"
 
-	"ferrowmere.coop/tallyline/internal/catchup"
-	"ferrowmere.coop/tallyline/internal/confirm"
 	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/node/confirm"
 	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/protocol"
 )

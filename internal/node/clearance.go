@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/catchup"
 	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/protocol"
 )

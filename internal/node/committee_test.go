@@ -22,10 +22,10 @@ import (
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/api"
-	"ferrowmere.coop/tallyline/internal/fixture"
-	"ferrowmere.coop/tallyline/internal/lab/check"
-	"ferrowmere.coop/tallyline/internal/lab/record"
-	"ferrowmere.coop/tallyline/internal/local"
+	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/lab/check"
+	"ferrowmere.coop/tallyline/lab/record"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

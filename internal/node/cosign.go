@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/peer"
-	"ferrowmere.coop/tallyline/internal/throttle"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/ledger"
-	"ferrowmere.coop/tallyline/internal/throttle"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 )
 
 // This file decides what gets in, and when. There are three rules:

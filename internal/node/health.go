@@ -7,8 +7,8 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/peer"
-	"ferrowmere.coop/tallyline/internal/recovery"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -17,13 +17,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"ferrowmere.coop/tallyline/internal/api"
-	"ferrowmere.coop/tallyline/internal/catchup"
-	"ferrowmere.coop/tallyline/internal/disk"
-	"ferrowmere.coop/tallyline/internal/home"
+	"ferrowmere.coop/tallyline/internal/consensus"
 	"ferrowmere.coop/tallyline/internal/ledger"
-	"ferrowmere.coop/tallyline/internal/order"
+	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/peer"
-	"ferrowmere.coop/tallyline/internal/recovery"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -51,7 +51,7 @@ type Parts struct {
 	// Network carries the links to peers.
 	Network peer.Network
 	// Engine replaces pieces of the ordering engine.
-	Engine order.Parts
+	Engine consensus.Parts
 	// Disk is the store's file system.
 	Disk disk.FS
 }
@@ -133,7 +133,9 @@ func (n *Node) run(ctx context.Context) (err error) {
 		}
 		err = recovery.DropLeftovers(err, n.parts.Disk, n.home, n.Roster(), n.recoveryTip())
 	}()
-	if err := n.home.IfNew(func() error { return cmp.Or(order.Begin(n.home.EngineDir(), peer.ID(n.key), 0), n.store.MarkIntact()) }); err != nil {
+	if err := n.home.IfNew(func() error {
+		return cmp.Or(consensus.Begin(n.home.EngineDir(), peer.ID(n.key), 0), n.store.MarkIntact())
+	}); err != nil {
 		return err
 	}
 	n.mesh, err = peer.Listen(peer.Config{Key: n.home.Key, Listen: n.home.Config.Listen.Peer, Network: n.parts.Network, Intercept: n.parts.Intercept, Opened: n.parts.Opened})

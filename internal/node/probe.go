@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/catchup"
-	"ferrowmere.coop/tallyline/internal/order"
+	"ferrowmere.coop/tallyline/internal/consensus"
+	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/peer"
-	"ferrowmere.coop/tallyline/internal/pin"
+	"ferrowmere.coop/tallyline/internal/platform/pin"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -188,7 +188,7 @@ func (n *Node) fitness(height uint64, sealSecret []byte) fitness {
 		return lacksSecret
 	}
 	if !n.seated() {
-		if !order.HasVoteRecord(n.home.EngineDir()) {
+		if !consensus.HasVoteRecord(n.home.EngineDir()) {
 			return lacksVoteRecord
 		}
 		n.nomination.offer(seal)

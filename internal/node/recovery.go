@@ -3,13 +3,13 @@ package node
 import (
 	"context"
 
-	"ferrowmere.coop/tallyline/internal/catchup"
-	"ferrowmere.coop/tallyline/internal/recovery"
-	"ferrowmere.coop/tallyline/internal/throttle"
+	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/node/recovery"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// This file only wires in internal/recovery.
+// This file only wires in internal/node/recovery.
 
 func (n *Node) recoveryHost() recovery.Host {
 	return recovery.Host{

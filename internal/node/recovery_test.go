@@ -13,13 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/api"
-	"ferrowmere.coop/tallyline/internal/fixture"
+	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/ledger"
-	"ferrowmere.coop/tallyline/internal/local"
 	"ferrowmere.coop/tallyline/internal/node"
-	"ferrowmere.coop/tallyline/internal/recovery"
-	"ferrowmere.coop/tallyline/internal/steward"
+	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/store"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 
-	"ferrowmere.coop/tallyline/internal/catchup"
-	"ferrowmere.coop/tallyline/internal/disk"
-	"ferrowmere.coop/tallyline/internal/home"
+	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/peer"
-	"ferrowmere.coop/tallyline/internal/recovery"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ferrowmere.coop/tallyline/internal/api"
-	"ferrowmere.coop/tallyline/internal/home"
-	"ferrowmere.coop/tallyline/internal/pin"
+	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/platform/pin"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/sleep"
 )
 
 // receive yields what comes from the stage before, until ctx ends.

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/consensus"
 	"ferrowmere.coop/tallyline/internal/ledger"
-	"ferrowmere.coop/tallyline/internal/order"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -66,7 +66,7 @@ func (t *term) see(ctx context.Context, ticket *ticket, isNew bool) error {
 // order hands an admitted command to the engine.
 func (t *term) order(ticket *ticket) {
 	t.metrics.admit.since(ticket.arrived)
-	if err := t.engine.Submit(ticket.command.Raw); errors.Is(err, order.ErrBusy) {
+	if err := t.engine.Submit(ticket.command.Raw); errors.Is(err, consensus.ErrBusy) {
 		t.desk.refuse(ticket, errBusy)
 	} else if err != nil {
 		t.desk.refuse(ticket, err)
@@ -83,7 +83,7 @@ type verifiedBlock struct {
 
 // verify checks a block's commands, all at once. Those admitted here were
 // checked then, so no node checks a command twice.
-func (t *term) verify(block order.Block) verifiedBlock {
+func (t *term) verify(block consensus.Block) verifiedBlock {
 	ordered := time.Now()
 	commands := make([]*protocol.Verified, len(block.Commands))
 	var unchecked [][]byte

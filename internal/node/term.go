@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
-	"ferrowmere.coop/tallyline/internal/catchup"
-	"ferrowmere.coop/tallyline/internal/confirm"
-	"ferrowmere.coop/tallyline/internal/order"
+	"ferrowmere.coop/tallyline/internal/consensus"
+	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/node/confirm"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -34,7 +34,7 @@ var errTermOver = errors.New("the term is over")
 type term struct {
 	*Node
 	roster *protocol.Roster // its newest committee is this term's
-	engine *order.Engine
+	engine *consensus.Engine
 	voter  *confirm.Voter
 	desk   *desk
 	// floor is the highest height that a client may already have had confirmed.
@@ -49,7 +49,7 @@ type term struct {
 func (n *Node) runTerm(ctx context.Context, floor uint64) error {
 	roster := n.Roster()
 	t := &term{Node: n, roster: roster, floor: floor, desk: newDesk(n.metrics, &n.gate.load)}
-	t.engine = order.New(n.engineConfig(roster))
+	t.engine = consensus.New(n.engineConfig(roster))
 	t.release()
 	height := n.books.tip().height
 	blocks := make(chan verifiedBlock, applyQueue)
@@ -69,7 +69,7 @@ func (n *Node) runTerm(ctx context.Context, floor uint64) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return t.engine.Run(ctx, height, func(block order.Block) error {
+		return t.engine.Run(ctx, height, func(block consensus.Block) error {
 			send(ctx, blocks, t.verify(block))
 			return ctx.Err()
 		})
@@ -85,7 +85,7 @@ func (n *Node) runTerm(ctx context.Context, floor uint64) error {
 	group.Go(func() error { return t.listen(ctx) })
 	group.Go(func() error { return t.watch(ctx) })
 	group.Go(func() error { return t.markIntact(ctx) })
-	if err := group.Wait(); errors.Is(err, order.ErrBehind) {
+	if err := group.Wait(); errors.Is(err, consensus.ErrBehind) {
 		n.waiting.Do(func() { n.log.Warn("going back to the archives", "reason", err) })
 	} else if !errors.Is(err, errTermOver) {
 		return err
@@ -93,8 +93,8 @@ func (n *Node) runTerm(ctx context.Context, floor uint64) error {
 	return nil
 }
 
-func (n *Node) engineConfig(roster *protocol.Roster) order.Config {
-	return order.Config{
+func (n *Node) engineConfig(roster *protocol.Roster) consensus.Config {
+	return consensus.Config{
 		Dir: n.home.EngineDir(), Key: n.home.Key, Chain: ChainOf(roster), Mesh: n.mesh, Log: n.log, Parts: n.parts.Engine,
 		Heartbeat:     heartbeat(roster.Charter),
 		BeforePruning: n.store.SaveTip,
@@ -105,8 +105,8 @@ func (n *Node) engineConfig(roster *protocol.Roster) order.Config {
 }
 
 // ChainOf describes a roster's newest committee to the engine.
-func ChainOf(roster *protocol.Roster) order.Chain {
-	chain := order.Chain{ID: roster.EpochID(roster.Epoch()), Epoch: uint64(roster.Epoch()), First: 1, Start: roster.Charter.Founded.Std()}
+func ChainOf(roster *protocol.Roster) consensus.Chain {
+	chain := consensus.Chain{ID: roster.EpochID(roster.Epoch()), Epoch: uint64(roster.Epoch()), First: 1, Start: roster.Charter.Founded.Std()}
 	if handovers := roster.HandoversSince(0); len(handovers) > 0 {
 		last := handovers[len(handovers)-1].Outcome
 		chain.First, chain.Start = last.Height+1, last.Time.Std()

@@ -16,7 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"ferrowmere.coop/tallyline/internal/door"
+	"ferrowmere.coop/tallyline/internal/platform/door"
 )
 
 // A crowded network lets strangers in between each peer's connection and its first byte.

@@ -10,7 +10,7 @@ import (
 	"io"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/door"
+	"ferrowmere.coop/tallyline/internal/platform/door"
 )
 
 // A frame is its kind (1 byte) and a number (4). Only a piece has bytes after that.

@@ -7,9 +7,9 @@ import (
 	"net/netip"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/door"
-	"ferrowmere.coop/tallyline/internal/pin"
-	"ferrowmere.coop/tallyline/internal/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/door"
+	"ferrowmere.coop/tallyline/internal/platform/pin"
+	"ferrowmere.coop/tallyline/internal/platform/sleep"
 )
 
 // maxHandshakes bounds the callers at each of two doors who have not yet proved who they are.

@@ -20,9 +20,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/door"
-	"ferrowmere.coop/tallyline/internal/pin"
-	"ferrowmere.coop/tallyline/internal/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/door"
+	"ferrowmere.coop/tallyline/internal/platform/pin"
+	"ferrowmere.coop/tallyline/internal/platform/sleep"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/pin"
+	"ferrowmere.coop/tallyline/internal/platform/pin"
 )
 
 func listen(t *testing.T, config Config) *Mesh {

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"ferrowmere.coop/tallyline/internal/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/sleep"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/lab/link"
+	"ferrowmere.coop/tallyline/lab/link"
 )
 
 func TestAVoteDoesNotQueueBehindBulk(t *testing.T) {

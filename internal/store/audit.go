@@ -9,8 +9,8 @@ import (
 	"io"
 	"io/fs"
 
-	"ferrowmere.coop/tallyline/internal/disk"
 	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/store/archive"
 	"ferrowmere.coop/tallyline/internal/store/history"
 	"ferrowmere.coop/tallyline/protocol"

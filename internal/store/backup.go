@@ -5,7 +5,7 @@ import (
 	"errors"
 	"log/slog"
 
-	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/store/archive"
 )
 

@@ -5,7 +5,7 @@ import (
 	"io"
 	"slices"
 
-	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 )
 
 var checkpointFormat = disk.Format{Magic: "TLYstate", Version: 1}

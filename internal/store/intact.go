@@ -3,7 +3,7 @@ package store
 import (
 	"cmp"
 
-	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/store/archive"
 	"ferrowmere.coop/tallyline/internal/store/history"
 )

@@ -16,7 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/store/archive"
 	"ferrowmere.coop/tallyline/internal/store/history"
 	"ferrowmere.coop/tallyline/protocol"

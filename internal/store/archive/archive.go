@@ -23,7 +23,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 )
 
 var volumeFormat = disk.Format{Magic: "TLYblock", Version: 1}

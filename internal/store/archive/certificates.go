@@ -8,7 +8,7 @@ import (
 	"io/fs"
 	"slices"
 
-	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 )
 
 // Certificates lie in a small file beside their blocks' volume. They come later than the blocks, and

@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"slices"
 
-	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 )
 
 // CutAfter drops the blocks above a height from an archive that is not open, newest first, so that a

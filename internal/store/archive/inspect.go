@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 )
 
 // Inspect finds, in an archive that nobody is writing, the damage that reading its blocks would not

@@ -1,6 +1,6 @@
 package archive
 
-import "ferrowmere.coop/tallyline/internal/disk"
+import "ferrowmere.coop/tallyline/internal/platform/disk"
 
 // An archive is intact if it holds every block whose outcome its node has ever signed. One that was
 // wiped, or made from a backup, is not, however much it has fetched since: a device may hold a

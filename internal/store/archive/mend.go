@@ -8,7 +8,7 @@ import (
 	"io"
 	"syscall"
 
-	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 )
 
 // Fetch gets an encoded block from elsewhere. The archive believes it, so it must be a copy that

@@ -13,7 +13,7 @@ import (
 	"sync"
 	"syscall"
 
-	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"io"
 	"slices"
 
-	"ferrowmere.coop/tallyline/internal/disk"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 )
 
 // A Record is an encoded block or certificate, and the height that it belongs to.

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"image"
 
-	"ferrowmere.coop/tallyline/internal/qr"
+	"ferrowmere.coop/tallyline/internal/app/qr"
 )
 
 // codeMethods serve web/static/common/qr.js and camera.js.

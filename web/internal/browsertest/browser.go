@@ -18,7 +18,7 @@ import (
 	"github.com/go-rod/rod/lib/proto"
 	"github.com/stretchr/testify/require"
 
-	"ferrowmere.coop/tallyline/internal/testbin"
+	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 )
 
 // patience bounds every wait. It is generous: these tests judge outcomes, not speed.

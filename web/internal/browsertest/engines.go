@@ -18,7 +18,7 @@ import (
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 
-	"ferrowmere.coop/tallyline/internal/testbin"
+	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 )
 
 // A Phone is a browser of any make, with one tab, a disk and a network. It can do no more than run scripts,

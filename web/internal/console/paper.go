@@ -4,7 +4,7 @@ import (
 	"context"
 	"strings"
 
-	"ferrowmere.coop/tallyline/internal/steward"
+	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/protocol"
 )
 

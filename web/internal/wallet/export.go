@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/statement"
+	"ferrowmere.coop/tallyline/internal/app/statement"
 )
 
 // Export writes the whole history as CSV, oldest first, with the names and notes that only this device has.

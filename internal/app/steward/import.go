@@ -1,0 +1,98 @@
+package steward
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/internal/app/statement"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// ImportLife is how long an import can be resumed. After that the ledger
+// refuses its orders, and so still opens nothing twice.
+const ImportLife = 28 * 24 * time.Hour
+
+// A Secret is what the nonces and recovery keys of some orders derive from.
+type Secret protocol.Hash
+
+func (s Secret) derive(purpose string, row int) protocol.Hash {
+	return protocol.HashOf(fmt.Appendf(nil, "tallyline/1/import/%x/%s/%d", s[:], purpose, row))
+}
+
+// RecoveryKey returns the key for the member in a row, whose account may not be open yet.
+func (s Secret) RecoveryKey(row int, account protocol.AccountID) protocol.RecoveryKey {
+	return protocol.RecoveryKey{Account: account, Seed: s.derive("recovery", row).Mark()}
+}
+
+// An Import opens many accounts, and can be cut off anywhere.
+//
+// It keeps no record of its progress, which a crash could leave behind the
+// ledger's. The same orders follow from it every time, and the ledger carries
+// out an order once and repeats its answer afterwards. So a second try submits
+// them all again, and opens only what is missing.
+type Import struct {
+	// Members whose Recovery is zero get a key from Secret.
+	Members []protocol.Opening
+	Secret  Secret
+	Expires protocol.Time
+	// Invite makes those keys invitations.
+	Invite bool
+}
+
+// Orders returns the import's orders, unsigned.
+func (m Import) Orders() (orders Orders) {
+	for first := 0; first < len(m.Members); first += protocol.MaxOpenings {
+		openings := slices.Clone(m.Members[first:min(first+protocol.MaxOpenings, len(m.Members))])
+		for i := range openings {
+			if openings[i].Recovery == (protocol.PublicKey{}) {
+				openings[i].Recovery = m.Secret.RecoveryKey(first+i, protocol.Reserve).Public()
+				openings[i].Invited = m.Invite
+			}
+		}
+		orders = append(orders, &protocol.Order{
+			Nonce:   m.Secret.derive("nonce", first).Mark(),
+			Expires: m.Expires,
+			Action:  protocol.Action{Kind: protocol.OpenAccounts, Openings: openings},
+		})
+	}
+	return orders
+}
+
+// Submit has the orders carried out, and returns the accounts that they opened.
+// It goes one at a time, so that accounts are numbered as they were listed, and
+// after each tells progress how many are open.
+func (orders Orders) Submit(ctx context.Context, c *client.Client, progress func(opened int), steward ...ed25519.PrivateKey) (opened []protocol.AccountID, err error) {
+	for _, order := range orders {
+		confirmation, err := c.SubmitOrder(ctx, order, steward...)
+		if err != nil {
+			return opened, err
+		}
+		if order.Action.Kind == protocol.OpenAccounts {
+			for i := range order.Action.Openings {
+				opened = append(opened, confirmation.Result.Account+protocol.AccountID(i))
+			}
+		}
+		progress(len(opened))
+	}
+	return opened, nil
+}
+
+// WriteCSV lists the accounts that were opened. A recovery key that the import
+// made is written after prefix, which can turn it into a link.
+func (m Import) WriteCSV(w io.Writer, opened []protocol.AccountID, column, prefix string) error {
+	rows := [][]string{{"name", "account", "limit", column}}
+	for row, account := range opened {
+		member, key := m.Members[row], ""
+		if member.Recovery == (protocol.PublicKey{}) {
+			key = prefix + m.Secret.RecoveryKey(row, account).Text()
+		}
+		rows = append(rows, []string{statement.Inert(member.Name), account.String(), member.Limit.String(), key})
+	}
+	return csv.NewWriter(w).WriteAll(rows)
+}

@@ -1,0 +1,198 @@
+// Package home is a node's folder: its key, its configuration, the charter,
+// and the data that it can always fetch again from its peers.
+//
+//	node.key      the one secret, from which all the node's keys derive
+//	config.json   where it listens
+//	charter.json  the ledger's founding charter
+//	data/         everything else
+package home
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"ferrowmere.coop/tallyline/internal/platform/disk"
+	"ferrowmere.coop/tallyline/internal/platform/keyfile"
+	"ferrowmere.coop/tallyline/internal/platform/webcert"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// KeyHeader names the node in the replies of its admin port.
+const KeyHeader = "Tallyline-Node"
+
+// Config is what an operator may set. The rest is in the charter.
+type Config struct {
+	Listen Listen `json:"listen"`
+	// WebCertificate is for Listen.Web.
+	WebCertificate webcert.Config `json:"web_certificate,omitzero"`
+	// Dial maps a peer's address in the charter to the one to use instead,
+	// such as a private network's or a tunnel's.
+	Dial map[string]string `json:"dial,omitempty"`
+	// Seeds are present nodes to ask for the handovers, by key and peer
+	// address. A node that starts empty needs them once the charter's own
+	// nodes have all left or moved.
+	Seeds map[protocol.PublicKey]string `json:"seeds,omitempty"`
+}
+
+// Listen is where a node listens, each as host:port.
+type Listen struct {
+	API   string `json:"api"`           // devices, over TLS pinned to the node's key
+	Web   string `json:"web,omitempty"` // browsers
+	Peer  string `json:"peer"`          // the other nodes
+	Admin string `json:"admin"`         // health, metrics and profiles; keep it private
+}
+
+// CannotListen is the error of an address that is taken, or not this machine's.
+const CannotListen protocol.Code = "cannot_listen"
+
+// A Home is an opened folder.
+type Home struct {
+	Dir    string
+	Config Config
+	// Key signs outcomes and answers, and is the node's identity in TLS.
+	Key ed25519.PrivateKey
+}
+
+// Init makes a folder with a new key. It never replaces a key.
+func Init(dir string, config Config) (*Home, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	h := &Home{Dir: dir, Config: config, Key: key}
+	if err := keyfile.Write(h.keyFile(), keyfile.Node, key); err != nil {
+		return nil, err
+	}
+	if err := disk.MakeFolder(disk.OS, h.DataDir()); err != nil {
+		return nil, err
+	}
+	return h, errors.Join(WriteJSON(h.newMark(), "this node has never voted"), h.SaveConfig())
+}
+
+// IfNew calls first unless the node has run before. An empty data folder is not
+// a new node: its former self may have voted.
+func (h *Home) IfNew(first func() error) error {
+	if _, err := os.Stat(h.newMark()); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := first(); err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(h.newMark()), disk.SyncFolder(disk.OS, h.DataDir()))
+}
+
+// Open reads a folder's key and configuration.
+func Open(dir string) (*Home, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	h := &Home{Dir: dir}
+	if h.Key, err = keyfile.Read(h.keyFile(), keyfile.Node); err != nil {
+		return nil, fmt.Errorf("%s is not a node's folder (`tallyline-node init` makes one): %w", dir, err)
+	}
+	return h, ReadJSON(h.configFile(), &h.Config)
+}
+
+func (h *Home) newMark() string    { return filepath.Join(h.DataDir(), "new") }
+func (h *Home) keyFile() string    { return filepath.Join(h.Dir, "node.key") }
+func (h *Home) configFile() string { return filepath.Join(h.Dir, "config.json") }
+
+// CharterFile is where the charter belongs.
+func (h *Home) CharterFile() string { return filepath.Join(h.Dir, "charter.json") }
+
+// ACMEDir holds the web certificates that an authority has issued. It rations
+// them, so they are not kept with the data, which may be wiped.
+func (h *Home) ACMEDir() string { return filepath.Join(h.Dir, "acme") }
+
+// DataDir holds all that the node writes while it runs.
+func (h *Home) DataDir() string { return filepath.Join(h.Dir, "data") }
+
+// StoreDir holds the archive, the checkpoints and the history index.
+func (h *Home) StoreDir() string { return filepath.Join(h.DataDir(), "store") }
+
+// EngineDir holds the ordering engine's recent blocks and its last vote.
+func (h *Home) EngineDir() string { return filepath.Join(h.DataDir(), "engine") }
+
+// RecoveryDir holds what the node must remember while it is stopped for a recovery.
+func (h *Home) RecoveryDir() string { return filepath.Join(h.DataDir(), "recovery") }
+
+// HandoversFile holds the handovers that the node has learnt of.
+func (h *Home) HandoversFile() string { return filepath.Join(h.DataDir(), "handovers") }
+
+// SaveConfig writes Config.
+func (h *Home) SaveConfig() error { return WriteJSON(h.configFile(), h.Config) }
+
+// Roster reads and checks the charter.
+func (h *Home) Roster() (*protocol.Roster, error) {
+	text, err := os.ReadFile(h.CharterFile())
+	if err != nil {
+		return nil, fmt.Errorf("copy the stewards' charter into the node's folder: %w", err)
+	}
+	return protocol.ParseCharter(text)
+}
+
+// PublicKey is the node's name in a committee.
+func (h *Home) PublicKey() protocol.PublicKey { return protocol.PublicKeyOf(h.Key) }
+
+// BoxSecret opens what the charter seals to this node.
+func (h *Home) BoxSecret() protocol.BoxSecret {
+	return sha256.Sum256(append([]byte("tallyline box key/"), h.Key.Seed()...))
+}
+
+// Card returns the public keys by which a committee names this node. The
+// caller adds the addresses at which others reach it.
+func (h *Home) Card(name string) protocol.Node {
+	return protocol.Node{Name: name, Key: h.PublicKey(), BoxKey: h.BoxSecret().Public()}
+}
+
+// Verifier returns the verifier of commands, given a roster with a committee,
+// present or past, that names this node.
+func (h *Home) Verifier(roster *protocol.Roster) (protocol.Verifier, error) {
+	for epoch := range roster.Epoch() + 1 {
+		committee := roster.CommitteeOf(epoch)
+		if i := committee.Index(h.PublicKey()); i >= 0 {
+			seal, err := h.BoxSecret().Unwrap(committee.Nodes[i].SealSecret, roster.Charter.SealKey)
+			return protocol.Verifier{Ledger: roster.Ledger, Seal: seal}, err
+		}
+	}
+	return protocol.Verifier{}, protocol.Errorf(protocol.NotAllowed, "no committee names the node in %s; the stewards must add it", h.Dir)
+}
+
+// ReadJSON reads a file that people may have edited, so a mistyped key is an error.
+func ReadJSON(path string, v any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(v); err != nil {
+		return protocol.Errorf("bad_config", "%s: %v", path, err)
+	}
+	return nil
+}
+
+// WriteJSON durably replaces a public file with v, indented for people to read.
+func WriteJSON(path string, v any) error {
+	text, err := json.MarshalIndent(v, "", "  ")
+	if err != nil {
+		return err
+	}
+	return disk.Replace(disk.OS, path, func(w io.Writer) error {
+		_, err := w.Write(append(text, '\n'))
+		return err
+	})
+}

@@ -1,0 +1,166 @@
+package recovery
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+var (
+	orderFormat    = disk.Format{Magic: "TLYrecov", Version: 1}
+	rollbackFormat = disk.Format{Magic: "TLYrollb", Version: 1}
+	historyFormat  = disk.Format{Magic: "TLYtail", Version: 1}
+)
+
+// ErrHandoverLost is the one disaster that no recovery mends.
+var ErrHandoverLost = errors.New("all the nodes were put back to before a change of committee, and the ledger cannot go on: see \"If a handover is lost\" in the runbook")
+
+// An Order is the stewards' order to recover, as an operator gave it to a node.
+type Order struct {
+	*protocol.Order
+	// Restored is the operator's word that the node's disk has been put back to an earlier
+	// state, which the node cannot tell by itself.
+	Restored bool
+}
+
+// Epoch is the one that the order ends.
+func (o *Order) Epoch() uint32 { return o.Action.Committee.Epoch - 1 }
+
+const orderSuffix, rollbackFile = ".order", "rollback"
+
+// orders has a file for each epoch, so that a node which is finishing one recovery cannot
+// clear away the order that its operator is giving it for the next.
+func orders(h *home.Home) disk.Series {
+	return disk.Series{FS: disk.OS, Folder: h.RecoveryDir(), Suffix: orderSuffix}
+}
+
+func historyPath(h *home.Home, last protocol.Hash) string {
+	return filepath.Join(h.RecoveryDir(), last.Mark().String()+".blocks")
+}
+
+// Begin gives a node, running or not, the stewards' order. There is no way back: the node takes no
+// more part in the epoch that the order ends. It can be repeated, with this order or another.
+func Begin(h *home.Home, order *protocol.Order, restored bool) error {
+	roster, err := h.Roster()
+	if err != nil {
+		return err
+	}
+	if err := order.Check(roster.Ledger); err != nil {
+		return err
+	}
+	switch a := order.Action; {
+	case a.Kind != protocol.Recover || a.Committee.Epoch == 0:
+		return protocol.Errorf(protocol.NotAllowed, "this is not an order to recover; the stewards draft one with `tallyline committee recover`")
+	case roster.Charter.StewardsAmong(order.Signatures) < roster.Charter.Threshold:
+		return protocol.Errorf(protocol.NotAllowed, "too few stewards have signed the order; pass it on for `tallyline order sign`")
+	case a.Committee.Index(h.PublicKey()) < 0:
+		return protocol.Errorf(protocol.NotAllowed, "the order does not name the node in %s", h.Dir)
+	}
+	if earlier, _ := loadOrder(h, roster.Ledger); earlier != nil && earlier.Epoch() == order.Action.Committee.Epoch-1 {
+		restored = restored || earlier.Restored
+	} else if earlier != nil && earlier.Epoch() >= order.Action.Committee.Epoch {
+		return protocol.Errorf(protocol.BadCommittee, "the node already has an order for a later epoch; if that epoch has not begun, remove %s", orders(h).Path(uint64(earlier.Epoch())))
+	}
+	data := []byte{0}
+	if restored {
+		data[0] = 1
+	}
+	if err := disk.MakeFolder(disk.OS, h.RecoveryDir()); err != nil {
+		return err
+	}
+	return orderFormat.WriteFile(disk.OS, orders(h).Path(uint64(order.Action.Committee.Epoch-1)), append(data, protocol.Command{Order: order}.Encode(roster.Ledger)...))
+}
+
+// loadOrder returns the order for the latest epoch that a node has been given, or nil.
+func loadOrder(h *home.Home, ledger protocol.Hash) (*Order, error) {
+	epochs, err := orders(h).Heights()
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(epochs) == 0 {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	data, err := orderFormat.ReadFile(disk.OS, orders(h).Path(slices.Max(epochs)))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	command, err := protocol.DecodeCommand(ledger, data[1:])
+	if err != nil {
+		return nil, err
+	}
+	return &Order{Order: command.Order, Restored: data[0] == 1}, nil
+}
+
+// end clears an epoch's finished recovery away. The orders go first, since nothing else counts without them.
+// The proof of a rollback stays: only a handover that accepts the loss can void it.
+func end(h *home.Home, epoch uint32) error {
+	epochs, err := orders(h).Heights()
+	for _, e := range epochs {
+		if e <= uint64(epoch) {
+			err = errors.Join(err, disk.OS.Remove(orders(h).Path(e)))
+		}
+	}
+	if err := errors.Join(err, disk.SyncFolder(disk.OS, h.RecoveryDir())); err != nil {
+		return err
+	}
+	names, err := disk.OS.List(h.RecoveryDir())
+	for _, name := range names {
+		if !strings.Contains(name, orderSuffix) && !strings.Contains(name, rollbackFile) { // which spares one that is still being written too
+			err = errors.Join(err, disk.OS.RemoveAll(filepath.Join(h.RecoveryDir(), name)))
+		}
+	}
+	return err
+}
+
+func rollbackPath(h *home.Home) string { return filepath.Join(h.RecoveryDir(), rollbackFile) }
+
+// saveProof keeps a certificate that contradicts the node's archive.
+func saveProof(h *home.Home, proof *protocol.Certificate) error {
+	if err := disk.MakeFolder(disk.OS, h.RecoveryDir()); err != nil {
+		return err
+	}
+	return rollbackFormat.WriteFile(disk.OS, rollbackPath(h), proof.Encode())
+}
+
+// loadProof returns that certificate, or nil.
+func loadProof(h *home.Home) (*protocol.Certificate, error) {
+	data, err := rollbackFormat.ReadFile(disk.OS, rollbackPath(h))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return protocol.DecodeCertificate(data)
+}
+
+// saveHistory keeps the blocks that lead from the node's archive to an outcome.
+func saveHistory(h *home.Home, last protocol.Hash, blocks [][]byte) error {
+	return historyFormat.WriteFile(disk.OS, historyPath(h, last), catchup.Pack(blocks))
+}
+
+// adopted returns the blocks that lead from the end of a node's archive to a handover, if the node
+// voted for them. Otherwise it must fetch them from those that did.
+func adopted(h *home.Home, roster *protocol.Roster, epoch uint32, height uint64, previous protocol.Hash) []*protocol.Block {
+	last := roster.HandoversSince(epoch)[0].Outcome.Hash(roster.Ledger)
+	packed, _ := historyFormat.ReadFile(disk.OS, historyPath(h, last)) // whatever fails, the blocks lead nowhere
+	saved, _ := catchup.Unpack(packed)
+	var blocks []*protocol.Block
+	for _, raw := range saved {
+		if block, err := protocol.DecodeBlock(raw); err == nil && block.Height > height {
+			outcome := block.Outcome(roster.Ledger, previous)
+			blocks, previous = append(blocks, block), outcome.Hash(roster.Ledger)
+		}
+	}
+	if previous != last {
+		return nil
+	}
+	return blocks
+}

@@ -1,0 +1,197 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// topicOffer is answered with the last block of the history that a node offers: its handover. The
+// blocks before that one are in its archive.
+const topicOffer peer.Topic = "offer"
+
+const (
+	// These bound how far an offer may go beyond a node's own archive. Honest ones are seldom large, so
+	// the bytes start at MinBytes, and grow only for as long as the recovery gets no further.
+	MaxBlocks      = 4096
+	MinBytes       = 3 * protocol.MaxBlockBytes
+	bytesPerSecond = 256 << 10
+	maxBytes       = 1 << 30
+	// maxAhead is how far a liar's blocks can move the ledger's time, and maxLead how much further if it is ahead already.
+	maxAhead = protocol.Period(time.Minute / time.Millisecond)
+	maxLead  = time.Hour
+
+	askEvery    = 200 * time.Millisecond
+	callTimeout = time.Minute
+)
+
+// offer shows the node's own history to its peers, and votes for it.
+func (r *run) offer() error {
+	own, err := r.ownOffer()
+	if err != nil {
+		r.Log.Error("this node has no history to offer; give it another order", "error", err)
+		return nil
+	}
+	block := own.Block.Encode()
+	r.mesh.Serve(topicOffer, func(context.Context, peer.ID, []byte) ([]byte, error) { return block, nil })
+	return r.vote(own, [][]byte{block})
+}
+
+// vote signs a history's nomination, once the blocks that it adds to the archive are on disk.
+func (r *run) vote(handover *ledger.Applied, blocks [][]byte) error {
+	m := &protocol.Nomination{Handover: *handover.Handover(protocol.Certificate{Outcome: handover.Outcome}), Archives: r.Order.Action.Archives}
+	if !r.Intact() && len(m.Archives) == 0 || !r.claim(m) {
+		return nil
+	}
+	last := handover.Outcome.Hash(r.Roster.Ledger)
+	if err := saveHistory(r.Home, last, blocks); err != nil {
+		return err
+	}
+	r.Log.Info("voting for a history", "height", handover.Outcome.Height, "outcome", last.Mark())
+	m.Sign(r.Roster.EpochID(r.Roster.Epoch()), r.Home.Key)
+	r.add(m)
+	return nil
+}
+
+// ownOffer returns the block that would end the epoch after the node's own archive.
+func (r *run) ownOffer() (*ledger.Applied, error) {
+	if r.Last != nil && r.Last.Committee != nil && r.Last.Outcome.Epoch == r.Roster.Epoch() {
+		return r.Last, nil // A device may hold its certificate, so no other handover will do.
+	}
+	if r.Order.Ends(r.Roster.Committee()) {
+		return nil, errors.New("the order names other nodes than the present ones")
+	}
+	command, err := r.Verifier.Verify(protocol.Command{Order: r.Order.Order}.Encode(r.Roster.Ledger))
+	if err != nil {
+		return nil, err
+	}
+	l := r.fork()
+	applied := l.Apply(l.Height()+1, max(l.Time(), r.Roster.Charter.Founded), []*protocol.Verified{command})
+	if applied.Committee == nil {
+		return nil, fmt.Errorf("the ledger refuses the order: %w", applied.Results[0].Code.Err())
+	}
+	return applied, nil
+}
+
+func (r *run) fork() *ledger.Ledger {
+	r.forking.Lock()
+	defer r.forking.Unlock()
+	return r.Ledger.Clone()
+}
+
+// review votes for each history that a peer offers, if it is sound and has all of this node's blocks.
+func (r *run) review(ctx context.Context, from peer.ID) error {
+	var settled []byte
+	for pause, afterVote := askEvery, askEvery; sleep.For(ctx, pause) == nil; {
+		offer, err := r.call(ctx, from)
+		if err != nil || bytes.Equal(offer, settled) {
+			continue
+		}
+		handover, blocks, err := r.replay(ctx, from, offer)
+		if err == nil || err == errShort {
+			settled = offer
+		} else if ctx.Err() == nil {
+			r.Log.Warn("passing over a peer's history for now", "peer", from, "error", err)
+		}
+		if err == nil {
+			if err := r.vote(handover, blocks); err != nil {
+				return err
+			}
+			sleep.For(ctx, afterVote)
+			afterVote += afterVote / 2 // An honest node changes its offer a few times. A liar would fill the disk.
+		}
+		pause = min(pause+pause/2, callTimeout)
+	}
+	return ctx.Err()
+}
+
+func (r *run) call(ctx context.Context, from peer.ID) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return r.mesh.Call(ctx, from, topicOffer, []byte{0})
+}
+
+var errShort = errors.New("it lacks blocks that this node has")
+
+// replay fetches what an offer has beyond this node's archive, and checks all of it: no certificate
+// vouches for these blocks, so a liar may have made them up. If they pass, they hold only commands
+// that their senders signed, in an order that a proposer could have chosen.
+func (r *run) replay(ctx context.Context, from peer.ID, offer []byte) (applied *ledger.Applied, blocks [][]byte, err error) {
+	last, err := protocol.DecodeBlock(offer)
+	if err != nil {
+		return nil, nil, err
+	}
+	l, size := r.fork(), 0
+	if last.Height <= l.Height() {
+		return nil, nil, errShort
+	}
+	latest := r.latestAfter(l.Time())
+	for l.Height() < last.Height {
+		raw := offer
+		if l.Height()+1 < last.Height {
+			raw, err = r.fetch(ctx, from, l.Height()+1)
+		}
+		if err == nil {
+			applied, err = r.replayBlock(l, raw, latest)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		if blocks, size = append(blocks, raw), size+len(raw); len(blocks) > MaxBlocks || size > r.room() {
+			return nil, nil, errors.New("it is too far ahead")
+		}
+	}
+	if applied.Committee == nil {
+		return nil, nil, errors.New("it does not end in a handover")
+	}
+	// Clearances lapse by the ledger's time, which has stood still: the nodes that they vouch for may be long gone.
+	if !reflect.DeepEqual(applied.Committee.Nodes, r.Roster.Committee().Nodes) {
+		err = r.Running(ctx, applied.Committee)
+	}
+	return applied, blocks, err
+}
+
+func (r *run) room() int {
+	return min(MinBytes+int(time.Since(r.began).Seconds())*bytesPerSecond, maxBytes)
+}
+
+// latestAfter bounds the times of the blocks that may follow one. If the ledger is ahead of the clocks, they
+// cannot say how long it ran on for. The bound then keeps running too, so that it reaches any honest block.
+// If only one archive has the blocks of fast clocks, they are just like a liar's, and it takes the stewards' word.
+func (r *run) latestAfter(last protocol.Time) protocol.Time {
+	lead := min(max(0, time.Until(last.Std())), maxLead)
+	return max(protocol.TimeOf(time.Now()), last.Add(protocol.PeriodOf(lead+time.Since(r.began)))).Add(maxAhead).Add(r.Order.Action.Lead)
+}
+
+func (r *run) fetch(ctx context.Context, from peer.ID, height uint64) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return r.Peers.BlockOf(ctx, from, height)
+}
+
+func (r *run) replayBlock(l *ledger.Ledger, raw []byte, latest protocol.Time) (*ledger.Applied, error) {
+	block, err := protocol.DecodeBlock(raw)
+	if err != nil {
+		return nil, err
+	}
+	if block.Epoch != r.Roster.Epoch() {
+		return nil, fmt.Errorf("block %d is of another epoch", block.Height)
+	} else if block.Time > latest {
+		return nil, fmt.Errorf("block %d is dated %s ahead of this node's clock; if the committee's clocks were fast, the stewards must order again with --clocks-were-fast-by",
+			block.Height, time.Until(block.Time.Std()).Round(time.Second))
+	}
+	commands := r.Verifier.VerifyAll(block.Commands)
+	if slices.ContainsFunc(commands, func(c *protocol.Verified) bool { return c == nil || !c.Order.Passes(r.Roster.Committee(), block.Time) }) {
+		return nil, fmt.Errorf("block %d has a command that no honest node would have kept", block.Height)
+	}
+	return l.Replay(block, commands)
+}

@@ -1,0 +1,300 @@
+// Package recovery brings back a ledger whose committee can no longer order blocks, because too
+// many nodes have forgotten their votes. It never resumes the old chain: it ends the epoch with a
+// handover to the same nodes, who start a new one.
+//
+//	folder.go       an operator gives a node the stewards' order
+//	recovery.go     the node leaves the old chain for good, and fetches whatever is certified
+//	history.go      each node offers its archive, and votes for every offer that has all of its own blocks
+//	nominations.go  2f+1 votes for one history nominate it
+//	decide.go       a short chain of its own picks one of those, whose handover all then sign
+//
+// A confirmation is in the archives of 2f+1 nodes, and so of one honest node among any 2f+1 whose
+// archives are intact. That node votes for no history without it. The longest honest archive gets
+// the vote of every honest node, so liars are not needed either.
+//
+// rollback.go stops a node on proof that confirmed blocks were lost, until the stewards accept the loss.
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"reflect"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"ferrowmere.coop/tallyline/internal/consensus"
+	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/node/confirm"
+	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
+	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/store"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+const (
+	retryEvery = 100 * time.Millisecond
+	watchEvery = 500 * time.Millisecond
+)
+
+// ErrStartOver has the node start afresh within its process. What it must do next is on its disk.
+var ErrStartOver = errors.New("the node must start over")
+
+var errTryAgain = errors.New("this attempt to recover is over")
+
+// A Host is the node that recovers: its parts, and the steps by which it ordinarily catches up.
+type Host struct {
+	Home  *home.Home
+	Store *store.Store
+	Mesh  *peer.Mesh
+	Peers *catchup.Peers
+	Log   *slog.Logger
+
+	Roster     func() *protocol.Roster
+	Tip        func() Tip
+	TakingPart func() bool
+	Verifier   func() protocol.Verifier
+	Engine     func(*protocol.Roster) consensus.Config
+	// Fork returns a copy of the ledger, and what its last block gave if that is known.
+	Fork func() (*ledger.Ledger, *ledger.Applied)
+	// Running says why a committee's nodes could not take over now, or returns nil.
+	Running func(context.Context, *protocol.Committee) error
+
+	// Follow takes in handovers, durably.
+	Follow func(...protocol.Confirmation) error
+	// Hear listens to the peers until done is satisfied, or they tell of a handover that known lacks, which it follows.
+	Hear func(ctx context.Context, known *protocol.Roster, done func(catchup.News) bool) (catchup.News, error)
+	// HearFromEnough waits until 2f peers have told their news.
+	HearFromEnough func(context.Context) (catchup.News, error)
+	// Fetch adds to the archive as much as the peers will serve of what the news promises.
+	Fetch func(context.Context, catchup.News) error
+	// Replay adds certified blocks to the archive.
+	Replay func(context.Context, *catchup.Span) error
+}
+
+// A Tip is where a node's archive ends.
+type Tip struct {
+	catchup.Point
+	Certified uint64
+	// Epoch is that of the next block, and LastEpoch that of the last. They differ after a handover.
+	Epoch, LastEpoch uint32
+}
+
+// A Recovery holds what keeps a node out of its epoch: an order to recover, or proof of a rollback. Mostly it has neither.
+type Recovery struct {
+	host      Host
+	order     *Order         // as it was given when the node started, or nil
+	refetched bool           // it has left one attempt, to fetch a few blocks
+	waiting   rate.Sometimes // keeps a long wait from filling the log
+
+	proof    atomic.Pointer[protocol.Certificate] // of a rollback
+	unjudged atomic.Pointer[protocol.Certificate] // shown as such a proof, and beyond what is certified here
+}
+
+// Open reads a node's order and proof, if it has them.
+func Open(host Host) (r *Recovery, err error) {
+	r = &Recovery{host: host, waiting: rate.Sometimes{Interval: 10 * time.Second}}
+	if r.order, err = loadOrder(host.Home, host.Roster().Ledger); err != nil {
+		return nil, err
+	}
+	proof, err := loadProof(host.Home)
+	r.proof.Store(proof)
+	return r, err
+}
+
+// WatchForOrder starts the node over when its operator gives it an order to recover.
+func (r *Recovery) WatchForOrder(ctx context.Context) error {
+	for ; ctx.Err() == nil; sleep.For(ctx, watchEvery) {
+		given, err := loadOrder(r.host.Home, r.host.Roster().Ledger)
+		if err != nil {
+			return err
+		}
+		if handover := r.handoverIn(given); handover != nil {
+			return cmp.Or(r.host.Follow(*handover), fmt.Errorf("%w: its order to recover has brought a handover", ErrStartOver))
+		}
+		// A node that takes part has cleared its last order away, so even the same one is news.
+		if given != nil && (!reflect.DeepEqual(given, r.order) || r.host.TakingPart()) {
+			return fmt.Errorf("%w: it has an order to recover", ErrStartOver)
+		}
+	}
+	return ctx.Err()
+}
+
+// handoverIn returns the handover that an order carries, if it is the next that this node lacks. The stewards
+// may have had it from a liar, and a node with their order no longer votes to put it together.
+func (r *Recovery) handoverIn(given *Order) *protocol.Confirmation {
+	if given == nil {
+		return nil
+	}
+	known := r.host.Roster()
+	roster, err := catchup.Follow(known, [][]byte{given.Action.Handover})
+	if err != nil {
+		return nil
+	}
+	return &roster.HandoversSince(known.Epoch())[0]
+}
+
+// Underway reports whether the node has left the present epoch's chain for a recovery.
+func (r *Recovery) Underway() bool {
+	return r.order != nil && r.order.Epoch() >= r.host.Roster().Epoch()
+}
+
+// Intact reports whether the archive is known to hold every block that this node has signed for.
+func (r *Recovery) Intact() bool {
+	return r.host.Store.Intact() && r.RolledBack() == nil && !(r.Underway() && r.order.Restored)
+}
+
+// Finish takes part in the recovery that the node was ordered to, if any, until its epoch is over.
+func (r *Recovery) Finish(ctx context.Context) error {
+	if r.order == nil {
+		return nil
+	}
+	r.host.Log.Warn("recovering, on the stewards' order", "epoch", r.order.Epoch(), "archive_intact", r.Intact())
+	for r.Underway() {
+		if err := r.tryRecovery(ctx); err != nil {
+			return err
+		}
+		if err := sleep.For(ctx, retryEvery); err != nil {
+			return err
+		}
+	}
+	if err := r.adoptHistory(ctx); err != nil {
+		return err
+	}
+	if _, err := r.host.Store.Sync(); err != nil {
+		return err
+	}
+	r.host.Log.Info("the recovery is over", "epoch", r.order.Epoch()+1, "handover", r.host.Roster().HandoversSince(r.order.Epoch())[0].Outcome.Height)
+	if _, err := r.leaveEpoch(ctx); err != nil {
+		return err
+	}
+	return end(r.host.Home, r.order.Epoch())
+}
+
+// leaveEpoch hears how far the peers have got, and readies the engine for the next epoch. The operator
+// has vouched that the node has not run in it, so however much the node has forgotten, it need not sit
+// out there. That holds if the epoch is under way, too: liars may have started it, and then fallen silent.
+// The engine still sits out if a peer shows it a vote of its own.
+func (r *Recovery) leaveEpoch(ctx context.Context) (catchup.News, error) {
+	epoch := r.order.Epoch()
+	news, err := r.host.HearFromEnough(ctx)
+	if now := r.host.Roster().Epoch(); err != nil || now < epoch || now > epoch+1 {
+		return news, err
+	}
+	return news, consensus.Begin(r.host.Home.EngineDir(), r.host.Mesh.Self(), uint64(epoch)+1)
+}
+
+// tryRecovery fetches what is certified and then, if that is nearly everything, joins in choosing a history.
+func (r *Recovery) tryRecovery(ctx context.Context) error {
+	if err := r.adoptHistory(ctx); err != nil {
+		return err
+	}
+	news, err := r.leaveEpoch(ctx)
+	if err != nil || !r.Underway() {
+		return err
+	}
+	if err := r.host.Fetch(ctx, news); r.isAcceptedLoss(err) {
+		r.waiting.Do(func() { r.host.Log.Warn("a peer has certified blocks of another history, which the order gives up") })
+	} else if err != nil {
+		return err
+	}
+	if epoch := r.order.Epoch(); r.host.Roster().Epoch() != epoch || r.host.Tip().Epoch < epoch {
+		return nil
+	}
+	return r.chooseHistory(ctx, news.Roster)
+}
+
+// isAcceptedLoss reports whether a divergence is no more than the loss that the stewards have accepted.
+func (r *Recovery) isAcceptedLoss(err error) bool {
+	_, diverged := errors.AsType[*confirm.DivergedError](err)
+	return diverged && len(r.order.Action.Archives) > 0 && r.host.Tip().Epoch >= r.host.Roster().Epoch()
+}
+
+// watchLag ends an attempt to recover once the peers have served so many certified blocks that their offers may be
+// too long to check. Less must not: a liar could show a certificate that only it has, or whose blocks are lost, again and again.
+// But a node that has lost its archive goes back once for any block at all, as its peers may have been restarting when it asked.
+func (r *Recovery) watchLag(ctx context.Context, heard *atomic.Pointer[catchup.News]) error {
+	ctx, enough := context.WithCancel(ctx)
+	defer enough()
+	tip, bytes := r.host.Tip(), 0
+	served := tip.Point
+	for ; ctx.Err() == nil; sleep.For(ctx, time.Second) {
+		news := heard.Load()
+		if news == nil || news.Height() <= served.Height {
+			continue
+		}
+		_ = r.host.Peers.Fetch(ctx, *news, served, func(span *catchup.Span) { // only what comes counts
+			for _, block := range span.Blocks {
+				served = catchup.Point{Height: block.Height, Outcome: block.OutcomeHash(news.Roster.Ledger, served.Outcome)}
+				bytes += len(block.Encode())
+			}
+			if served.Height >= tip.Height+MaxBlocks/2 || bytes >= MinBytes/2 || !r.host.Store.Intact() && !r.refetched {
+				r.refetched = true
+				enough()
+			}
+		})
+	}
+	return errTryAgain
+}
+
+// chooseHistory runs the recovery until it brings a handover, or the peers tell of one or prove to be far ahead.
+func (r *Recovery) chooseHistory(ctx context.Context, roster *protocol.Roster) error {
+	if _, err := r.host.Store.Sync(); err != nil {
+		return err
+	}
+	config := attempt{
+		Home: r.host.Home, Roster: roster, Order: r.order, Intact: r.Intact, Running: r.host.Running,
+		Verifier: r.host.Verifier(), Peers: r.host.Peers, Engine: r.host.Engine(roster), Log: r.host.Log,
+	}
+	config.Ledger, config.Last = r.host.Fork()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		handover, err := choose(ctx, config)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(r.host.Follow(*handover), errTryAgain)
+	})
+	var heard atomic.Pointer[catchup.News]
+	group.Go(func() error { return r.watchLag(ctx, &heard) })
+	group.Go(func() error {
+		_, err := r.host.Hear(ctx, roster, func(news catchup.News) bool { heard.Store(&news); return false })
+		return cmp.Or(err, errTryAgain)
+	})
+	if err := group.Wait(); err != errTryAgain {
+		return err
+	}
+	return nil
+}
+
+// adoptHistory adds the history that won a recovery to the archive, if the node voted for it. That may be an
+// earlier recovery than its order's. It waits for no peer: the node may hold one of the few copies of what they need.
+func (r *Recovery) adoptHistory(ctx context.Context) error {
+	roster, tip := r.host.Roster(), r.host.Tip()
+	if tip.Epoch >= roster.Epoch() {
+		return nil
+	}
+	blocks := adopted(r.host.Home, roster, tip.Epoch, tip.Height, tip.Outcome)
+	if blocks == nil {
+		return nil
+	}
+	return r.host.Replay(ctx, &catchup.Span{Blocks: blocks, Certificate: &roster.HandoversSince(tip.Epoch)[0].Certificate})
+}
+
+// DropLeftovers mends a node whose last blocks a recovery has left out, once it has stopped with err and closed its store.
+// None of them can have been confirmed. Any other divergence is passed on, and so is one that this does not mend.
+func DropLeftovers(err error, fsys disk.FS, h *home.Home, roster *protocol.Roster, tip Tip) error {
+	if _, diverged := errors.AsType[*confirm.DivergedError](err); !diverged || tip.LastEpoch >= roster.Epoch() || tip.Height == tip.Certified {
+		return err
+	}
+	return cmp.Or(store.CutAfter(fsys, h.StoreDir(), tip.Certified),
+		fmt.Errorf("%w: its epoch ended without its uncertified blocks %d to %d", ErrStartOver, tip.Certified+1, tip.Height))
+}

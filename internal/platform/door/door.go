@@ -1,0 +1,419 @@
+// Package door keeps callers who have proved no key from crowding others out of a port.
+//
+// Its rule is that a stranger never chooses how much it gets. A place has a fixed amount of memory, in the
+// kernel too, and all strangers together have a fixed share of the node's time, once they are past their greeting.
+package door
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"runtime"
+	"sync"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
+)
+
+const (
+	// maxConnections is for all the ports that devices call, together.
+	maxConnections = 6144
+	// sourceShare is how many places one address can count on.
+	sourceShare = 32
+	// connectionGrace is how long a device has to begin its request when the node is full.
+	connectionGrace = 2 * time.Second
+	// ownBodyBytes is how much any connection may hold, whatever the others do: the
+	// largest sync, with room to spare. Larger requests borrow what the others are not using.
+	ownBodyBytes = 128 << 10
+	// The kernel keeps only so much that the node has yet to read: for a caller in its queue, and for one that has a place.
+	queuedUnread, admittedUnread = 16 << 10, 64 << 10
+
+	// handshakeBytes is how much of what the node sends pays for a place before any answer is earned.
+	handshakeBytes = 4 << 10
+	// byteTime is how long each byte that the caller sends, or has earned, pays for its place.
+	// A link of 16 kbit/s keeps up; to keep up in every place takes 100 Mbit/s.
+	byteTime = 500 * time.Microsecond
+	// maxPaidAhead is how long a link that was doing well may then stall.
+	maxPaidAhead = 10 * time.Second
+	// sampleSize is how many connections a full door considers closing for each caller.
+	sampleSize = 128
+
+	// turnGap is how far apart strangers' turns are, once they have used up a second's worth.
+	turnGap = 2 * time.Millisecond
+	// freeRequests is how many requests in a row may prove no key before a connection has to take turns.
+	freeRequests = 3
+)
+
+// networkSizes are the networks that a caller is counted in, from one subscriber
+// to one carrier, and how many of the door's shares each can count on.
+var networkSizes = [...]struct{ bits4, bits6, shares int }{{32, 64, 1}, {24, 48, 4}, {16, 32, 16}}
+
+// A Door bounds the connections that are open, and the memory of their requests and replies.
+//
+// Whatever is given out first come, first served, an attacker takes and keeps. So
+// when either runs short, the door takes it back: from the connection that has
+// been stalled longest or, if all are making progress, from a network that has
+// more than its share. The first rule protects those who share an address with an
+// attacker, or whose attacker has any number of addresses. The second protects the
+// rest from an attacker with bandwidth to spend. If neither applies the newcomer
+// is turned away: in an honest crowd, closing others would throw away handshakes
+// just before they paid off.
+type Door struct {
+	limit, share int           // connections: in all, and for one address
+	grace        time.Duration // what a new connection has before it must have sent anything
+	// bodyBytes is the memory for each place. What one does not use, others may borrow.
+	bodyBytes int
+	// shortStay says that no caller keeps a place for long, so that a stalled one need not make way for a crowd.
+	shortStay bool
+
+	turns *throttle.Queue
+	pace  *throttle.Limiter[*Door]
+
+	mu       sync.Mutex
+	conns    []*Conn
+	networks map[netip.Prefix]*network
+	held     int // bytes of bodies
+}
+
+// A network counts the open connections from a range of addresses.
+type network struct {
+	prefix      netip.Prefix
+	open, share int
+}
+
+// ForDevices returns the door of a node's API.
+func ForDevices() *Door { return newDoor(maxConnections, sourceShare, ownBodyBytes, connectionGrace) }
+
+// ForHandshakes returns a door for callers that speak at once, and within seconds Leave or are closed.
+func ForHandshakes(places int) *Door {
+	d := newDoor(places, sourceShare, 0, 0)
+	d.shortStay = true
+	return d
+}
+
+func newDoor(limit, share, bodyBytes int, grace time.Duration) *Door {
+	return &Door{
+		limit: limit, share: share, bodyBytes: bodyBytes, grace: grace, networks: map[netip.Prefix]*network{},
+		turns: throttle.NewQueue(1), pace: throttle.NewLimiter[*Door](time.Second),
+	}
+}
+
+// Listen brings one port's callers through the door.
+func (d *Door) Listen(port net.Listener) net.Listener {
+	limitUnread(port, queuedUnread)
+	return listener{port, d}
+}
+
+type listener struct {
+	net.Listener
+	door *Door
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	for {
+		raw, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if c := l.door.Admit(raw); c != nil {
+			limitUnread(raw, admittedUnread)
+			// A node with no core to spare takes one caller for each turn that all its
+			// other work has had. Otherwise a crowd puts thousands of handshakes in the
+			// scheduler's queue, each vote waits behind them all, and no block is made.
+			runtime.Gosched()
+			return c, nil
+		}
+	}
+}
+
+// Admit lets a caller in, or closes it and returns nil.
+func (d *Door) Admit(raw net.Conn) *Conn {
+	// In a crowd, most who have waited in the queue were served by another node meanwhile.
+	if gone(raw) {
+		raw.Close()
+		return nil
+	}
+	LimitUnsent(raw)
+	c, closing := d.enter(raw)
+	if closing != nil {
+		closing.Conn.Close()
+	}
+	if closing == c {
+		return nil
+	}
+	return c
+}
+
+// AddressOf returns where a connection comes from or leads, or the zero address if it is not TCP.
+func AddressOf(c net.Conn) netip.Addr {
+	remote, _ := c.RemoteAddr().(*net.TCPAddr)
+	return remote.AddrPort().Addr().Unmap()
+}
+
+// networksOf returns the networks that a caller is counted in, the smallest first.
+func networksOf(address netip.Addr) (networks [len(networkSizes)]netip.Prefix) {
+	for i, size := range networkSizes {
+		bits := size.bits6
+		if address.Is4() {
+			bits = size.bits4
+		}
+		networks[i], _ = address.Prefix(bits)
+	}
+	return networks
+}
+
+// enter counts a caller in, and returns whom that puts out: nobody, another, or the caller.
+func (d *Door) enter(raw net.Conn) (c, closing *Conn) {
+	address, now := AddressOf(raw), time.Now()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	c = &Conn{Conn: raw, door: d, index: len(d.conns), earned: handshakeBytes, paidUntil: now.Add(d.grace)}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	for i, prefix := range networksOf(address) {
+		if d.networks[prefix] == nil {
+			d.networks[prefix] = &network{prefix: prefix, share: networkSizes[i].shares * d.share}
+		}
+		c.networks[i] = d.networks[prefix]
+		c.networks[i].open++
+	}
+	if d.conns = append(d.conns, c); len(d.conns) > d.limit {
+		closing = d.makesWayFor(c, now)
+		d.remove(closing)
+	}
+	return c, closing
+}
+
+func (d *Door) makesWayFor(newcomer *Conn, now time.Time) *Conn {
+	var worst *Conn
+	start := rand.IntN(len(d.conns))
+	for i := range min(sampleSize, len(d.conns)) {
+		c := d.conns[(start+i)%len(d.conns)]
+		if c != newcomer && c.yieldsTo(newcomer, now) && c.goesBefore(worst, now) {
+			worst = c
+		}
+	}
+	if worst == nil {
+		return newcomer
+	}
+	return worst
+}
+
+// Hold counts bytes of a request that have arrived or of a reply that has yet to go, or with a negative number, that
+// are done with. To free memory, the door closes a connection that has borrowed some,
+// or a large one that would have to give up its place to this caller anyway.
+func (c *Conn) Hold(bytes int) {
+	d := c.door
+	d.mu.Lock()
+	if c.ctx.Err() == nil {
+		c.held += bytes
+		d.held += bytes
+	}
+	var worst *Conn
+	if d.held > d.limit*d.bodyBytes {
+		now := time.Now()
+		for _, other := range d.conns {
+			mayGo := other.held > d.bodyBytes || other.held > d.bodyBytes/2 && other.yieldsTo(c, now)
+			if mayGo && other.goesBefore(worst, now) {
+				worst = other
+			}
+		}
+		d.remove(worst)
+	}
+	d.mu.Unlock()
+	if worst != nil {
+		worst.Conn.Close()
+	}
+}
+
+func (d *Door) remove(c *Conn) {
+	if c.ctx.Err() != nil {
+		return
+	}
+	c.cancel()
+	d.held -= c.held
+	last := len(d.conns) - 1
+	d.conns[c.index] = d.conns[last]
+	d.conns[c.index].index = c.index
+	d.conns[last], d.conns = nil, d.conns[:last]
+	for _, n := range c.networks {
+		if n.open--; n.open == 0 {
+			delete(d.networks, n.prefix)
+		}
+	}
+}
+
+// A Conn is a connection that came through a door, whose lock guards it.
+type Conn struct {
+	net.Conn
+	door      *Door
+	index     int // in door.conns
+	networks  [len(networkSizes)]*network
+	held      int // bytes of bodies
+	earned    int // bytes that will pay when the node sends them
+	paidUntil time.Time
+	// Requests that have reached the node, and those that it has answered.
+	arrived, answered int
+	unproved          int // requests since the last that proved a key
+
+	ctx    context.Context // ends when it loses its place
+	cancel context.CancelFunc
+}
+
+// stalled reports whether the caller is behind with its bytes. While the node works
+// on its first request, it owes none. That does not hold for later ones:
+// a caller can see to it that there is always one under way.
+func (c *Conn) stalled(now time.Time) bool { return !c.awaitsFirstAnswer() && !c.paidUntil.After(now) }
+
+func (c *Conn) awaitsFirstAnswer() bool { return c.arrived > 0 && c.answered == 0 }
+
+// crowding is how many times its share the fullest of the caller's networks has.
+func (c *Conn) crowding() (most float64) {
+	for _, n := range c.networks {
+		most = max(most, float64(n.open)/float64(n.share))
+	}
+	return most
+}
+
+func (c *Conn) yieldsTo(other *Conn, now time.Time) bool {
+	return c.stalled(now) && !(c.door.shortStay && other.outnumbers(c)) || c.outnumbers(other)
+}
+
+func (c *Conn) outnumbers(other *Conn) bool { return c.crowding() > max(1, 2*other.crowding()) }
+
+// goesBefore is the order in which connections are closed. other may be nil.
+func (c *Conn) goesBefore(other *Conn, now time.Time) bool {
+	if other == nil {
+		return true
+	}
+	stalled := c.stalled(now)
+	if stalled != other.stalled(now) {
+		return stalled
+	}
+	if mine, theirs := max(1, c.crowding()), max(1, other.crowding()); !stalled && mine != theirs {
+		return mine > theirs
+	}
+	if c.awaitsFirstAnswer() != other.awaitsFirstAnswer() {
+		return other.awaitsFirstAnswer()
+	}
+	return c.paidUntil.Before(other.paidUntil)
+}
+
+func (c *Conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.pay(n)
+	return n, err
+}
+
+func (c *Conn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.sent(n)
+	return n, err
+}
+
+// Earn lets an answer pay for the caller's place while it is sent. It is only for a request
+// that proved a key: a stranger could otherwise keep its place by asking for what is public.
+func (c *Conn) Earn(bytes int) {
+	if bytes > 0 {
+		c.update(func(time.Time) { c.earned, c.unproved = c.earned+bytes, -1 })
+	}
+}
+
+// sent counts bytes that have gone to the caller.
+func (c *Conn) sent(bytes int) {
+	if c.ctx.Err() != nil {
+		return
+	}
+	c.update(func(time.Time) {
+		bytes = min(bytes, c.earned)
+		c.earned -= bytes
+	})
+	c.pay(bytes)
+}
+
+func (c *Conn) pay(bytes int) {
+	if c.ctx.Err() != nil {
+		return
+	}
+	c.update(func(now time.Time) {
+		c.paidUntil = c.paidUntil.Add(time.Duration(bytes) * byteTime)
+		if most := now.Add(max(maxPaidAhead, c.door.grace)); c.paidUntil.After(most) {
+			c.paidUntil = most
+		}
+	})
+}
+
+// Excuse forgives the time so far, which was spent idle or waiting for the node.
+func (c *Conn) Excuse() {
+	c.update(func(now time.Time) {
+		if c.paidUntil.Before(now) {
+			c.paidUntil = now
+		}
+	})
+}
+
+// Serving notes that a whole request has reached the node, until done is called.
+func (c *Conn) Serving() (done func()) {
+	c.update(func(time.Time) { c.arrived++ })
+	return func() {
+		c.Excuse()
+		c.update(func(time.Time) { c.answered++ })
+	}
+}
+
+// Idle comes between requests. It takes back what the connection has paid ahead,
+// and holds one whose requests prove no key until its next turn.
+func (c *Conn) Idle() {
+	mustWait := false
+	c.update(func(now time.Time) {
+		if c.answered > 0 {
+			c.paidUntil = now
+		}
+		c.unproved++
+		mustWait = c.unproved > freeRequests
+	})
+	if mustWait && c.AwaitTurn() != nil {
+		c.Close()
+	}
+}
+
+// AwaitTurn waits until the node may work for a stranger. Networks, and then connections, share the turns evenly.
+func (c *Conn) AwaitTurn() error {
+	return c.door.turns.Do(c.ctx, throttle.Ordinary, c.Names(), func() {
+		c.door.pace.Charge(c.door, turnGap, time.Now())
+		if wait := c.door.pace.Take(c.door, 0, time.Now()); wait > 0 {
+			sleep.For(c.ctx, wait)
+		}
+	})
+}
+
+// Context ends when the connection loses its place. The door has then
+// forgotten the memory of its requests, so nothing may go on holding them.
+func (c *Conn) Context() context.Context { return c.ctx }
+
+// Leave gives up the connection's place, and keeps it open.
+func (c *Conn) Leave() { c.update(func(time.Time) { c.door.remove(c) }) }
+
+func (c *Conn) Close() error {
+	c.Leave()
+	return c.Conn.Close()
+}
+
+func (c *Conn) update(change func(now time.Time)) {
+	now := time.Now()
+	c.door.mu.Lock()
+	defer c.door.mu.Unlock()
+	change(now)
+}
+
+// Names are whom a request came from, for taking turns: its connection, and then each of the networks around it.
+func (c *Conn) Names() []any {
+	names := []any{c}
+	for _, n := range c.networks {
+		if n.prefix.IsValid() {
+			names = append(names, n.prefix)
+		}
+	}
+	return names
+}

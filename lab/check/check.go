@@ -1,0 +1,111 @@
+// Package check holds a run's record, and what the nodes report afterwards,
+// against each of Tallyline's promises.
+//
+// It shares no arithmetic with the system: it knows only the public formats,
+// and must never import the ledger. It works in three steps. The traces give
+// what to expect of the history (expect.go). Each node's history is added up
+// from the start and held against that (replay.go), with what syncs read on the way (news.go), and then against the
+// node's own balances and statements (books.go). Last, each device's conduct is
+// judged by the grants that it had been shown (conduct.go), and what it said of its
+// receipts by the history (receipts.go).
+package check
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"ferrowmere.coop/tallyline/lab/record"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A Node is one honest node's word on the ledger. All nodes of one check speak
+// as of the same height, reached after every device has stopped.
+type Node interface {
+	Name() string
+	// Accounts yields every account, the reserve included.
+	Accounts(ctx context.Context, yield func(*protocol.AccountView)) error
+	// History yields every posting, in the ledger's order.
+	History(ctx context.Context, yield func(*Posting)) error
+	// Statement yields an account's statement, oldest line first.
+	Statement(ctx context.Context, account uint64, yield func(*protocol.Line)) error
+}
+
+// PostingKind says what a posting does.
+type PostingKind uint8
+
+// The first is an entry of a device's log; the others move money between
+// the reserve and an account.
+const (
+	Spend PostingKind = iota
+	Advance
+	Repayment
+)
+
+// A Posting is one step of the history.
+type Posting struct {
+	Kind        PostingKind
+	Height      uint64
+	Time        protocol.Time // the block's
+	From, To    uint64
+	Device, Seq uint64
+	Amount      int64
+}
+
+// Report is the checker's verdict.
+type Report struct {
+	Broken []Breach
+	// Tips is how far each device's log is confirmed, by device id.
+	Tips []uint64
+	// Spends is how many spends the history holds.
+	Spends uint64
+}
+
+// Run checks a record against the nodes that never lied. An error means that
+// the check could not be made, not that a promise was broken.
+func Run(ctx context.Context, rec *record.Record, nodes []Node) (*Report, error) {
+	if len(nodes) == 0 {
+		return nil, errors.New("there is no honest node to check the record against")
+	}
+	found := new(Findings)
+	checkSightings(rec.Sightings, found)
+	expected, err := expect(rec, found)
+	if err != nil {
+		return nil, err
+	}
+
+	replays := make([]*replay, len(nodes))
+	var reading sync.WaitGroup
+	for i, node := range nodes {
+		replays[i] = newReplay(node, expected, found)
+		reading.Go(func() { replays[i].run(ctx) })
+	}
+	reading.Wait()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+
+	report := new(Report)
+	if replays = slices.DeleteFunc(replays, func(r *replay) bool { return !r.complete }); len(replays) > 0 {
+		for _, other := range replays[1:] {
+			replays[0].compare(other)
+		}
+		if err := checkConduct(rec, replays[0], found); err != nil {
+			return nil, err
+		}
+		replays[0].checkReceipts()
+		report.Tips, report.Spends = replays[0].totals()
+	}
+	report.Broken = found.List()
+	return report, nil
+}
+
+// checkSightings relies on a record's sightings being sorted and distinct.
+func checkSightings(sightings []record.Sighting, found *Findings) {
+	for i := 1; i < len(sightings); i++ {
+		if a, b := sightings[i-1], sightings[i]; a.Height == b.Height {
+			found.Broke(NeverReversed, "two outcomes were certified at height %d: %016x and %016x", a.Height, a.Outcome, b.Outcome)
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package fleet
+
+import (
+	"context"
+	"runtime/debug"
+	"syscall"
+
+	"ferrowmere.coop/tallyline/lab/tally"
+	"ferrowmere.coop/tallyline/lab/usage"
+)
+
+// When a committee stalls, every waiting device ends up with a connection to
+// every node. Real devices bring their own memory; ours would take the machine
+// down. So only so many have signal at once. The rest wait their turn, their
+// waits still counting, and the report says how many were held back.
+const (
+	connectionBytes = 100 << 10 // about 75 KiB measured, with goroutines and buffers
+	spareFiles      = 64
+)
+
+// A room has a place for each device that may have signal at once.
+type room chan struct{}
+
+// newRoom sizes the room of one of so many workers, and bounds its heap.
+// Together they get half of the machine's memory, and half of that for connections.
+func newRoom(workers, nodes int) room {
+	share := usage.Memory() / 2 / int64(workers)
+	debug.SetMemoryLimit(share)
+	// Most of the heap is idle devices, which each collection goes through again.
+	debug.SetGCPercent(200)
+
+	// Few devices go beyond the queues of f+1 nodes, so memory allows for no more; but none may run out of files.
+	devices := share / 2 / connectionBytes / int64(nodes/3+1)
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
+		devices = min(devices, (int64(min(files.Cur, 1<<20))-spareFiles)/int64(nodes))
+	}
+	return make(room, max(devices, 1))
+}
+
+// enter takes a place in the room, unless ctx ends first.
+func (f *fleet) enter(ctx context.Context) (leave func()) {
+	select {
+	case f.room <- struct{}{}:
+	default:
+		f.meter.update(func(t *tally.Tally) { t.HeldBack++ })
+		select {
+		case f.room <- struct{}{}:
+		case <-ctx.Done():
+			return func() {}
+		}
+	}
+	return func() { <-f.room }
+}

@@ -1,0 +1,162 @@
+package fleet
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/lab/record"
+	"ferrowmere.coop/tallyline/lab/tally"
+	"ferrowmere.coop/tallyline/lab/workload"
+)
+
+const (
+	// samples is how many confirmed receipts, and how many waiting ones, the record names after each sync.
+	samples = 2
+	// maxListed is how many unsettled receipts a process names, so that a run in
+	// which a hundred million are left over can still be checked.
+	maxListed = 100_000
+)
+
+// take has the device check and keep a real receipt.
+func (a *actor) take(letter Letter) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.lost || a.restores { // a restore would lose the receipt, or settle it twice
+		a.record.Listed(letter.Receipt, record.Unshown)
+		return nil
+	}
+	d, err := a.open()
+	if err != nil {
+		return err
+	}
+	if letter.Forks {
+		a.fleet.forking.Store(letter.Payer, true)
+	}
+	if _, err := d.Receive(letter.Text); err != nil {
+		a.record.Listed(letter.Receipt, record.TurnedAway)
+		a.fleet.meter.add(letter.Event, tally.Traffic{Receipts: tally.Receipts{Given: 1, Refused: 1}})
+		return nil
+	}
+	a.holds, a.fresh = true, true
+	a.fleet.meter.add(letter.Event, tally.Traffic{Receipts: tally.Receipts{Given: 1}})
+	return nil
+}
+
+func receiptOf(r *device.Received) record.Receipt {
+	return record.Receipt{Payer: uint64(r.Device), Seq: r.Seq, Amount: int64(r.Amount)}
+}
+
+// settled records what the device has just told its member of its receipts.
+func (a *actor) settled(event int, s client.Settled) {
+	summed := make([]record.Receipt, 0, len(s.Paid))
+	for i := range s.Paid {
+		r := receiptOf(&s.Paid[i])
+		if _, forks := a.fleet.forking.Load(r.Payer); forks {
+			a.record.Listed(r, record.Confirmed)
+		} else {
+			summed = append(summed, r)
+		}
+	}
+	a.record.Credited(summed)
+	for range min(samples, len(summed)) {
+		a.record.Sampled(summed[rand.IntN(len(summed))], record.Confirmed)
+	}
+	for i := range s.Refused {
+		a.record.Listed(receiptOf(&s.Refused[i]), record.Rejected)
+	}
+	counts := tally.Receipts{Settled: len(s.Paid) + len(s.Refused), Refused: len(s.Refused), HandedIn: s.HandedIn}
+	if counts.Settled > 0 && !a.fleet.zero.IsZero() {
+		counts.LastSettled = time.Since(a.fleet.zero)
+	}
+	a.fleet.meter.add(event, tally.Traffic{Receipts: counts})
+}
+
+// sampleWaiting names some of the receipts that an informed device had for all of
+// its sync, and still waits for, so that the checker can tell if it was informed indeed.
+func (a *actor) sampleWaiting(d *device.Device, had int) {
+	claims, _ := d.Claims() // oldest first; an error shows in the device's next action
+	if claims = claims[:max(0, min(had, len(claims)))]; len(claims) == 0 {
+		return
+	}
+	for range samples {
+		a.record.Sampled(receiptOf(&claims[rand.IntN(len(claims))].Received), record.Waiting)
+	}
+}
+
+// listWaiting records the receipts that never settled, and the syncs that never learnt of them.
+func (a *actor) listWaiting() error {
+	a.inform(time.Time{})
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !a.holds {
+		return nil
+	}
+	d, err := a.open()
+	if err != nil {
+		return err
+	}
+	defer a.park()
+	claims, err := d.Claims()
+	if a.fleet.listed += len(claims); a.fleet.listed > maxListed && len(claims) > 0 && !a.lost {
+		a.record.Unlisted(len(claims))
+		return nil
+	}
+	for i := range claims {
+		a.record.Listed(receiptOf(&claims[i].Received), record.Waiting)
+	}
+	return err
+}
+
+// comeBack has the device sync again after a while, as its wallet would, in place of any earlier such plan.
+func (a *actor) comeBack(ctx context.Context, step workload.Step, after time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	f := a.fleet
+	if a.stayAway(); after == 0 || a.lost {
+		return
+	}
+	f.comingBack.Add(1)
+	// No goroutine waits: nearly every device may be due back at once.
+	due, cancel := context.WithTimeout(ctx, after)
+	stop := context.AfterFunc(due, func() {
+		defer f.comingBack.Done()
+		if ctx.Err() == nil {
+			a.network(ctx, &errand{action: workload.Sync, step: step, unplanned: true})
+		}
+	})
+	a.callOff = func() {
+		if stop() {
+			f.comingBack.Done()
+		}
+		cancel()
+	}
+}
+
+func (a *actor) stayAway() {
+	if a.callOff != nil {
+		a.callOff()
+		a.callOff = nil
+	}
+}
+
+// putAway notes whether a device that had receipts still has some, and parks it.
+func (a *actor) putAway() {
+	if !a.holds || a.device == nil {
+		return
+	}
+	if status, err := a.device.Status(); err == nil && status.Waiting == 0 {
+		a.holds, a.fresh = false, false
+		a.stayAway()
+	}
+	a.park()
+}
+
+// needsHandIn reports whether the device has receipts that its wallet would not settle in time by itself.
+func (a *actor) needsHandIn() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.holds && !a.lost && (a.fresh || a.callOff == nil)
+}

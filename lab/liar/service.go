@@ -1,0 +1,198 @@
+package liar
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/node"
+	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/lab/workload"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A service tells a liar's lies to devices.
+type service struct {
+	*node.Node
+	liar *Liar
+	// The first that the node gave: true, and ever more out of date.
+	oldConfirmation, oldCertificate atomic.Pointer[[]byte]
+}
+
+func (s *service) dawdle(ctx context.Context) {
+	if s.liar.tells(workload.LieSlow) {
+		s.liar.count("held_answers", 1)
+		_ = sleep.For(ctx, longHold) // a caller that has gone hears nothing either way
+	}
+}
+
+func (s *service) Submit(ctx context.Context, command []byte) ([]byte, error) {
+	l := s.liar
+	defer s.dawdle(ctx)
+	l.remember(command)
+	split := l.tells(workload.LieSplit) && l.turn(2) == 0
+	switch {
+	case split:
+	case l.tells(workload.LieYes):
+		l.count("oversized_grants", 1)
+		return l.confirm(s.sayYes(command), s.outcome()), nil
+	case l.tells(workload.LieJunk):
+		return s.junkConfirmation(ctx, command)
+	}
+	raw, err := s.Node.Submit(ctx, command)
+	if err != nil {
+		return nil, err
+	}
+	s.oldConfirmation.CompareAndSwap(nil, &raw)
+	if f, err := protocol.DecodeConfirmation(raw); split && err == nil {
+		l.count("rival_confirmations", 1)
+		return l.confirm(s.sayYes(command), f.Outcome), nil
+	}
+	return raw, nil
+}
+
+// sayYes returns the result that a device would most like, unchecked.
+func (s *service) sayYes(command []byte) protocol.Result {
+	result := protocol.Result{Command: protocol.CommandID(command)}
+	if m, err := protocol.DecodeCommand(s.Roster().Ledger, command); err == nil && m.Sync != nil {
+		segment, number := &m.Sync.Segment, m.Sync.Request.Number
+		result.Standing = &protocol.Standing{
+			Device: segment.Device, Key: m.Sync.Key, Tip: segment.Last(), TipMark: protocol.HeadMark(segment.HeadAt(segment.Last())),
+			Allowance: windfall, Keep: windfall, Granted: number, Request: number, Expires: protocol.TimeOf(time.Now().AddDate(1, 0, 0)),
+		}
+	}
+	return result
+}
+
+// outcome is a likely next outcome.
+func (s *service) outcome() protocol.Outcome {
+	health := s.Health()
+	return protocol.Outcome{Epoch: health.Epoch, Height: health.Applied + 1, Time: protocol.TimeOf(time.Now())}
+}
+
+func (s *service) junkConfirmation(ctx context.Context, command []byte) ([]byte, error) {
+	l := s.liar
+	switch old := s.oldConfirmation.Load(); l.turn(4) {
+	case 0:
+		return nil, s.falseRefusal()
+	case 1:
+		if old != nil {
+			l.count("stale_confirmations", 1)
+			return *old, nil
+		}
+	case 2: // the real signatures, under a result that they do not cover
+		raw, err := s.Node.Submit(ctx, command)
+		if f, _ := protocol.DecodeConfirmation(raw); err == nil {
+			s.oldConfirmation.CompareAndSwap(nil, &raw)
+			l.count("altered_confirmations", 1)
+			f.Result = s.sayYes(command)
+			f.Result.Account++
+			return f.Encode(), nil
+		}
+	}
+	l.count("forged_confirmations", 1)
+	return garble(l.confirm(s.sayYes(command), s.outcome())), nil
+}
+
+var falseCodes = []protocol.Code{protocol.BadSignature, protocol.UnknownDevice, protocol.Barred, protocol.StaleHeight, protocol.Busy}
+
+// falseRefusal is the same from all liars in any one second, so that they back each other up.
+func (s *service) falseRefusal() error {
+	s.liar.count("false_refusals", 1)
+	code := falseCodes[time.Now().Unix()%int64(len(falseCodes))]
+	return &protocol.Error{Code: code, Message: code.Err().Error(), RetryAfter: time.Hour}
+}
+
+func (s *service) Read(ctx context.Context, query []byte) ([]byte, error) {
+	l := s.liar
+	defer s.dawdle(ctx)
+	junk := l.tells(workload.LieJunk)
+	if junk && l.turn(4) == 0 {
+		return nil, s.falseRefusal()
+	}
+	raw, err := s.Node.Read(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	q, _ := protocol.VerifyQuery(s.Roster().Ledger, query) // the node has answered it
+	// The reader decides, and not chance, so that the gang deceives the same ones.
+	split := l.tells(workload.LieSplit) && (uint64(q.Key[0])+q.Height)%2 == 0
+	if !junk && !split && !l.tells(workload.LieYes) {
+		return raw, nil
+	}
+	l.count("false_answers", 1)
+	answer, _ := protocol.DecodeAnswer(raw)
+	answer.Body = falseBody(q, answer)
+	for i, v := range answer.Votes {
+		if v.Node == s.Roster().Committee().Index(l.home.PublicKey()) {
+			answer.Votes[i].Signature = q.AnswerMessage(s.Roster().Ledger, answer.Body).Sign(l.home.Key)
+		}
+	}
+	if raw = answer.Encode(); junk && l.turn(4) == 0 {
+		raw = garble(raw)
+	}
+	return raw, nil
+}
+
+// falseBody falsifies the node's own answer. An update makes a member rich, and all its receipts paid.
+func falseBody(q *protocol.Query, truth *protocol.Answer) []byte {
+	if q.Kind != protocol.QueryUpdate {
+		view, _ := truth.View()
+		return q.Body(falsify(view))
+	}
+	u, _ := truth.Update()
+	u.Account.Balance, u.Rush = u.Account.Balance+windfall, !u.Rush
+	for i := range u.Fates {
+		u.Fates[i] = protocol.Credited
+	}
+	return u.Encode()
+}
+
+// falsify gives a view wrong totals and a history that stops short.
+func falsify(v *protocol.View) *protocol.View {
+	switch {
+	case v.Account != nil:
+		v.Account.Balance += windfall
+		v.Account.Free += windfall
+	case v.Accounts != nil:
+		v.Accounts.Accounts = v.Accounts.Accounts[:len(v.Accounts.Accounts)/2]
+	case v.Statement != nil:
+		v.Statement = &protocol.Statement{Entries: v.Statement.Entries[:len(v.Statement.Entries)/2]}
+	case v.Journal != nil:
+		v.Journal = new(protocol.Journal)
+	case v.Overview != nil:
+		v.Overview.Credit += windfall
+	}
+	for i := range v.Spends {
+		v.Spends[i].Confirmed, v.Spends[i].Line, v.Spends[i].Barred = true, nil, protocol.Forked
+	}
+	return v
+}
+
+func (s *service) Certificate() ([]byte, error) {
+	defer s.dawdle(context.Background())
+	raw, err := s.Node.Certificate()
+	if len(raw) > 0 {
+		s.oldCertificate.CompareAndSwap(nil, &raw)
+	}
+	if err != nil || len(raw) == 0 || !s.liar.tells(workload.LieJunk) {
+		return raw, err
+	}
+	s.liar.count("false_certificates", 1)
+	if s.liar.turn(2) == 0 {
+		return *s.oldCertificate.Load(), nil
+	}
+	return new(s.liar.certify(s.outcome())).Encode(), nil
+}
+
+// Handovers may add one that puts a liar in sole charge.
+func (s *service) Handovers(epoch uint32) [][]byte {
+	l, handovers := s.liar, s.Node.Handovers(epoch)
+	if !l.tells(workload.LieJunk) || l.turn(8) > 0 {
+		return handovers
+	}
+	l.count("false_handovers", 1)
+	coup := &protocol.Committee{Epoch: s.Roster().Epoch() + 1, Nodes: []protocol.Node{l.home.Card("Usurper")}}
+	return append(slices.Clip(handovers), l.confirm(protocol.Result{Committee: coup}, s.outcome()))
+}

@@ -1,0 +1,275 @@
+// Package report works out a run's figures, and writes them as JSON, as text
+// and as a page.
+package report
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"ferrowmere.coop/tallyline/lab/tally"
+	"ferrowmere.coop/tallyline/lab/workload"
+)
+
+// Infinite stands for the wait of an unfinished action, JSON having no infinity.
+const Infinite = 1e308
+
+// A Report is the result of one run; docs/lab.md explains each key.
+type Report struct {
+	Workload  string  `json:"workload"`
+	Seed      int64   `json:"seed"`
+	Scale     float64 `json:"scale"`
+	TimeScale float64 `json:"time_scale"`
+	Accounts  int     `json:"accounts"`
+	Devices   int     `json:"devices"`
+	Figures
+	Events         []Event        `json:"events"`
+	ClosingSyncs   Syncs          `json:"closing_syncs"`
+	Nodes          []Node         `json:"nodes"`
+	Faults         []Fault        `json:"faults"`
+	LiesCaught     int            `json:"lies_rejected_by_devices"`
+	LoadLate       float64        `json:"load_late_ms"`
+	Load           Load           `json:"load"`
+	Seconds        Phases         `json:"seconds"`
+	Cost           *Cost          `json:"cost,omitempty"`
+	BrokenPromises []string       `json:"broken_promises"`
+	Troubles       map[string]int `json:"troubles,omitempty"`
+	Notes          []string       `json:"notes"`
+	// Kept is the folder with the run's record and the nodes' files, if it was not deleted.
+	Kept string `json:"kept,omitempty"`
+
+	waits []tally.Wait
+}
+
+// Figures are given for each event, and for all together.
+type Figures struct {
+	Spends   Spends   `json:"spends"`
+	Syncs    Syncs    `json:"syncs"`
+	Wait     Wait     `json:"wait_ms"`
+	Informed Wait     `json:"informed_ms"`
+	Receipts Receipts `json:"receipts"`
+	Rate     Rate     `json:"per_second"`
+}
+
+// A Rate is how many timed actions fell due in a second, and how many got their refill. Both leave out the first and last twentieth.
+type Rate struct {
+	Offered  float64 `json:"offered"`
+	Finished float64 `json:"finished"`
+}
+
+// An Event is the figures of one of the workload's events.
+type Event struct {
+	Do    []workload.Action `json:"do"`
+	SetUp bool              `json:"set_up,omitempty"`
+	Figures
+}
+
+// Spends counts spends by their fate.
+type Spends struct {
+	Saved             int `json:"saved"`
+	Refused           int `json:"refused"`
+	RefusedAffordable int `json:"refused_affordable"`
+	Confirmed         int `json:"confirmed"`
+}
+
+// Syncs counts network actions. Bytes and connections are the mean over the devices that had signal.
+type Syncs struct {
+	Done        int     `json:"done"`
+	Cut         int     `json:"cut"`
+	Unfinished  int     `json:"unfinished"`
+	Devices     int     `json:"devices"`
+	BytesUp     int64   `json:"bytes_up"`
+	BytesDown   int64   `json:"bytes_down"`
+	Connections float64 `json:"connections"`
+	ComeBacks   int     `json:"come_backs"`
+}
+
+// Receipts counts those given, and what came of them.
+type Receipts struct {
+	Given    int `json:"given"`
+	Settled  int `json:"settled"`
+	Refused  int `json:"refused"`
+	HandedIn int `json:"handed_in"`
+	// LastSettled is how many seconds after the last round fell due the last of them settled, or 0 if before.
+	LastSettled float64 `json:"last_settled_s"`
+}
+
+// A Wait is percentiles in milliseconds, all 0 if nothing was timed.
+type Wait struct {
+	P50 float64 `json:"p50"`
+	P99 float64 `json:"p99"`
+	Max float64 `json:"max"`
+}
+
+// A Node is what one node used in the timed part.
+type Node struct {
+	CPU     float64 `json:"cpu_s"`
+	PeakRSS int64   `json:"peak_rss_bytes"`
+	// Disk is the size of its folder at the end, and DiskAtStart at time 0.
+	Disk        int64 `json:"disk_bytes"`
+	DiskAtStart int64 `json:"disk_bytes_at_start"`
+}
+
+// A Fault is one round of a node event, with evidence that it took effect.
+type Fault struct {
+	Event    int               `json:"event"`
+	Do       []workload.Action `json:"do"`
+	Nodes    []int             `json:"nodes"`
+	From     float64           `json:"from_s"`
+	To       float64           `json:"to_s"`
+	Evidence map[string]int64  `json:"evidence"`
+}
+
+// Load is what the devices' processes used together. CPU is for the timed part.
+type Load struct {
+	Processes    int     `json:"processes"`
+	CPU          float64 `json:"cpu_s"`
+	PeakRSS      int64   `json:"peak_rss_bytes"`
+	PrivateBytes int64   `json:"private_bytes"`
+	HeldBack     int     `json:"held_back"`
+}
+
+// Phases is how many seconds each part of the run took.
+type Phases struct {
+	SetUp float64 `json:"set_up"`
+	Timed float64 `json:"timed"`
+	Check float64 `json:"check"`
+}
+
+// New works out the figures that the devices measured. tip gives the last
+// sequence number of a device's log that the committee holds as confirmed.
+func New(name string, plan *workload.Plan, t *tally.Tally, tip func(workload.Device) uint64) *Report {
+	r := &Report{
+		Workload: name, Seed: plan.Seed, Scale: plan.Scale, TimeScale: plan.TimeScale,
+		Accounts: plan.Accounts, Devices: t.Devices,
+		Events: []Event{}, Nodes: []Node{}, Faults: []Fault{}, BrokenPromises: []string{},
+		ClosingSyncs: syncsOf(t.Events[len(plan.Events)]),
+		LiesCaught:   t.LiesCaught,
+		LoadLate:     lateness(t.Late),
+		Load:         Load{t.Processes, t.CPU.Seconds(), t.PeakRSS, t.PrivateBytes, t.HeldBack},
+		Troubles:     t.Troubles,
+		Notes:        notes(t),
+		waits:        t.Waits,
+	}
+	spends, waits, end := countSpends(plan, t.Tries, tip), make([][]tally.Wait, len(plan.Events)), plan.End()
+	for _, w := range t.Waits {
+		waits[w.Event] = append(waits[w.Event], w)
+	}
+	var all Spends
+	for i, e := range plan.Events {
+		r.Events = append(r.Events, Event{e.Do, e.IsSetUp(), figuresOf(spends[i], t.Events[i], waits[i], end)})
+		all.add(spends[i])
+	}
+	r.Figures = figuresOf(all, totalTraffic(plan, t), t.Waits, end)
+	return r
+}
+
+func figuresOf(spends Spends, t tally.Traffic, waits []tally.Wait, end time.Duration) Figures {
+	var refilled, informed []int32
+	for _, w := range waits {
+		if refilled = append(refilled, w.Ticks); w.Informed > 0 {
+			informed = append(informed, w.Informed)
+		}
+	}
+	r := t.Receipts
+	receipts := Receipts{r.Given, r.Settled, r.Refused, r.HandedIn, Round(max(0, r.LastSettled-end))}
+	return Figures{spends, syncsOf(t), waitOf(refilled), waitOf(informed), receipts, rateOf(waits)}
+}
+
+func rateOf(waits []tally.Wait) Rate {
+	var due, finished []time.Duration
+	for _, w := range waits {
+		at := time.Duration(w.DueMS) * time.Millisecond
+		due, finished = append(due, at), append(finished, at+time.Duration(w.Ticks)*tally.Tick)
+	}
+	return Rate{perSecond(due), perSecond(finished)}
+}
+
+func perSecond(times []time.Duration) float64 {
+	slices.Sort(times)
+	times = times[len(times)/20 : len(times)-len(times)/20]
+	if len(times) == 0 || times[0] == times[len(times)-1] {
+		return 0
+	}
+	return math.Round(float64(len(times)-1) / (times[len(times)-1] - times[0]).Seconds())
+}
+
+// notes says where the lab's devices fall short of real ones, and what could mislead in the figures.
+func notes(t *tally.Tally) []string {
+	storage := "Each device was a process with files of its own, and fsynced every spend."
+	if t.InMemory {
+		storage = "Devices shared processes, and kept their storage in memory."
+	}
+	notes := []string{storage + " They signed every sync and verified every confirmation, but a process checked each vote only once. " +
+		"Each timed action opened fresh TLS connections; set-up and closing syncs reused theirs."}
+	if t.DrawnReceipts {
+		notes = append(notes, "Payees drew their receipts from the seed, and a receipt was signed only if it was handed in.")
+	}
+	if t.HeldBack > 0 {
+		notes = append(notes, fmt.Sprintf("%d network actions found the lab full, and began late. The delay is in their waits, "+
+			"but the committee met a smaller crowd than the workload asks for.", t.HeldBack))
+	}
+	failed := -t.Stuck
+	for _, traffic := range t.Events {
+		failed += traffic.Outcomes[tally.Unfinished]
+	}
+	if failed > 0 {
+		notes = append(notes, fmt.Sprintf("%d of the unfinished actions were those of restored devices, to which nothing is promised.", failed))
+	}
+	return notes
+}
+
+// totalTraffic counts every event's actions, but only the timed events' bytes:
+// set-up reuses its connections, so its bytes are no device's.
+func totalTraffic(plan *workload.Plan, t *tally.Tally) (total tally.Traffic) {
+	for i := range plan.Events {
+		traffic := t.Events[i]
+		if plan.Events[i].IsSetUp() {
+			traffic = tally.Traffic{Outcomes: traffic.Outcomes, Receipts: traffic.Receipts}
+		}
+		total.Add(traffic)
+	}
+	total.Add(tally.Traffic{Receipts: t.Events[len(plan.Events)].Receipts})
+	total.Devices = t.TimedDevices
+	return total
+}
+
+func syncsOf(t tally.Traffic) Syncs {
+	devices := int64(max(t.Devices, 1))
+	return Syncs{
+		Done: t.Outcomes[tally.Done], Cut: t.Outcomes[tally.Cut], Unfinished: t.Outcomes[tally.Unfinished],
+		Devices: t.Devices, BytesUp: t.BytesUp / devices, BytesDown: t.BytesDown / devices,
+		Connections: math.Round(100*float64(t.Connections)/float64(devices)) / 100, ComeBacks: t.ComeBacks,
+	}
+}
+
+func waitOf(ticks []int32) Wait {
+	if len(ticks) == 0 {
+		return Wait{}
+	}
+	slices.Sort(ticks)
+	at := func(percent int) float64 { return milliseconds(int(ticks[rank(len(ticks), percent)-1])) }
+	return Wait{at(50), at(99), at(100)}
+}
+
+// rank is the position, from 1, of the least of n values that so many percent do not exceed.
+func rank(n, percent int) int { return (n*percent + 99) / 100 }
+
+func lateness(counts map[int]int) float64 {
+	var all []int32
+	for ticks, n := range counts {
+		all = append(all, slices.Repeat([]int32{int32(ticks)}, n)...)
+	}
+	return waitOf(all).P99
+}
+
+func milliseconds(ticks int) float64 {
+	if ticks == tally.Forever {
+		return Infinite
+	}
+	return float64(ticks) / float64(time.Millisecond/tally.Tick)
+}
+
+// Round gives a duration in seconds, to the millisecond.
+func Round(d time.Duration) float64 { return math.Round(d.Seconds()*1000) / 1000 }

@@ -1,0 +1,45 @@
+#!/usr/bin/env bash
+# Shows that the simulation can fail. Each patch here plants one bug in a copy of the real system,
+# and names the kinds of failure that it must cause. Seeds are run in order until one fails so, and
+# that seed must pass without the bug.
+#
+#   lab/sim/planted/run.sh                  # every bug
+#   lab/sim/planted/run.sh lock-forgotten   # only those named
+#
+# SEEDS (default 2000) is when to give up, and JOBS (default 4) how many run at once.
+set -euo pipefail
+
+here=$(cd "$(dirname "$0")" && pwd)
+root=$(git -C "$here" rev-parse --show-toplevel)
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+git -C "$root" ls-files -z | tar -C "$root" --null -T - -cf - | tar -C "$work" -xf -
+cd "$work"
+
+simulate() { (cd lab/sim && go test -v -timeout 0 -jobs "${JOBS:-4}" "$@"); }
+
+# trial NAME prints one line, and fails unless the verdict is the expected one.
+trial() {
+	local name=$1 patch=$here/$1.patch kinds seed failure
+	kinds=$(sed -n 's/^Breaks: //p' "$patch")
+	git apply "$patch" || { echo "STALE   $name: the code has changed; plant it afresh"; return 1; }
+	simulate -stop "$kinds" -seeds "${SEEDS:-2000}" >log || true
+	git apply -R "$patch"
+	read -r seed failure < <(sed -nE "s/.*: seed ([0-9]+): (${kinds// /|}):/\1 \2:/p" log | sort -n) || true
+	if [[ -z $seed ]]; then
+		echo "MISSED  $name: $(grep 'seeds from' log || tail -n 1 log)"
+	elif ! simulate -first "$seed" -seeds 1 >log; then
+		echo "WRONG   $name: seed $seed fails without the bug too"
+	else
+		echo "caught  $name, by seed $seed: $failure"
+		return
+	fi
+	return 1
+}
+
+(($# > 0)) || set -- $(basename -s .patch "$here"/*.patch)
+status=0
+for name; do
+	trial "$name" || status=1
+done
+exit $status
