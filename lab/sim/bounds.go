@@ -14,6 +14,7 @@ import (
 
 // What a node may use, whatever the liars do. A run is too short to fill a real disk, so these are two to four times the
 // most that was seen in some hundreds of seeds, and far below the real bounds. The engine has a file for every two blocks.
+// The heap has less slack: when two liars fill their lanes, it comes within a tenth of its limit.
 const (
 	mostEngineFiles = 70
 	mostDiskBytes   = 96 << 20
