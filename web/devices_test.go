@@ -165,6 +165,28 @@ func TestAWalletThatKnowsOfAPartOffersOnlyTheRest(t *testing.T) {
 	ada.See("already paid 10.00 of this request", "Pay 15.00")
 }
 
+func TestADefaultAmountIsCheckedAgainWhenPayIsPressed(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada Thorne", 400_00)
+	till, tablet := c.AddDevice(c.OpenAccount("Mill", 0).Account, "", 1_00), c.AddDevice(ada.key.Account, "Tablet", 60_00)
+	request, err := till.Invoice(25_00)
+	require.NoError(t, err)
+	ada.Press("Pay")
+	ada.paste(request)
+	ada.See("Pay 25.00")
+	bill, _ := device.ParseInvoice(c.Roster.Ledger, request)
+	bill.Amount = 10_00
+	_, err = tablet.Spend(bill)
+	require.NoError(t, err)
+	c.Sync(tablet)
+	ada.Until("news of the part", `async () => {
+		await (await import("/common/core.js")).call("sync", {});
+		return (await (await import("/common/core.js")).call("view")).payments.length > 0;
+	}`)
+	ada.Press("Pay 25.00")
+	ada.See("At most 15.00 is left")
+}
+
 func TestFiveDeadDevicesLockNobodyOutAndTheWalletSaysHowTheirCreditComesBack(t *testing.T) {
 	c := up(t)
 	ada := newMember(t, c, "Ada Thorne", 400_00)

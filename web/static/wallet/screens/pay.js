@@ -17,10 +17,7 @@ import { aboutPayment } from "./history.js";
 
 export function pay(_, signal) {
   syncSoon(); // another of the account's devices may have paid a part
-  const use = async (text) => {
-    const draft = await call("readRequest", { text });
-    present(draft.earlier && !draft.most ? paidAlready : draft.amount ? confirm : details, draft);
-  };
+  const use = async (text) => offer({ ...(await call("readRequest", { text })), text });
   const byNumber = row({ address: "payTo", badge: icon("plus"), title: t.pay.byNumber });
   return {
     title: t.pay.title,
@@ -28,6 +25,8 @@ export function pay(_, signal) {
     body: [scanner({ prompt: t.pay.prompt, use, signal }), section(t.pay.recent, list([...recentPayees(), byNumber]))],
   };
 }
+
+const offer = (draft) => present(draft.earlier && !draft.most ? paidAlready : draft.amount ? confirm : details, draft);
 
 function paidAlready(draft) {
   return {
@@ -105,6 +104,10 @@ function confirm(draft, signal) {
 function payButton(draft, label = t.pay.confirm(money(draft.amount)), style) {
   const progress = h("div", { role: "status" });
   const submit = async () => {
+    // Only a draft with the request's own amount still has its text. The request may have aged, or been paid in part, since it was read.
+    const again = draft.text && (await call("readRequest", { text: draft.text }));
+    if (!progress.isConnected) return;
+    if (again && !again.amount) return offer(again);
     const waiting = draft.amount <= state.remaining ? t.gap.asking : t.gap.fetching(money(state.remaining));
     const slow = setTimeout(() => fill(progress, notice("info", waiting)), 500);
     try {
