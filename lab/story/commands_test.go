@@ -45,7 +45,7 @@ func (w *world) fetch(h *handset, dice *rand.Rand) {
 	learnt := v.answered && after.remaining <= v.before.escrow // a refusal may tell it of what an earlier sync won
 	w.demand(!v.withdrew || after.remaining <= before.remaining || learnt, "leaves_no_trace", "%s had %d, and a fetch that failed left it %d", h, before.remaining, after.remaining)
 	behind := len(h.entries) < v.before.tip
-	w.demand(!behind || h.seen.escrow >= v.before.escrow || h.seen.tip > v.before.tip, "backup_harmless", "%s is a backup, and its fetch gave back a live grant", h)
+	w.demand(!behind || h.seen.escrow >= v.before.escrow, "backup_harmless", "%s is a backup, and its fetch gave back a live grant", h)
 	w.note("a fetch that is taken back", v.withdrew)
 	w.note("a fetch that is met", before.remaining < t.amount && t.amount <= after.remaining)
 	if dice.IntN(3) > 0 {

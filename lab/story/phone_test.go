@@ -199,7 +199,7 @@ func (m *model) visited(p *phone, v visit, s screen) {
 		// A reply may be no answer to a fetch. The fetch's own step checks that a backup's lowers no escrow.
 		m.demand((!behind || v.withdrew) && (!p.wary || over || echo), "backup_harmless", "%s can tell that it is a backup, and gave back a live grant", p)
 	}
-	if gave {
+	if gave && !unheard {
 		p.releases, p.heard = p.releases+1, p.heard+1
 	}
 	p.release, p.releasing = release{max(through, p.release.through), s.release.keep}, p.releasing || gave
