@@ -88,12 +88,53 @@ The wallet's first, empty call then kept its connection busy, and its cold refil
 The same reviewer filled all the places for replays with one stall's old receipts, so half are now kept for retried syncs. A lying node, which has seen every device's last sync, could still fill those; a device's next sync is a new one, and gets in.
 
 A third reviewer found the same fault in the kernel's memory. A stranger who sent many requests on each of 1,000 connections, and read no reply, left 3,852 MiB unsent in the node's sockets.
-The door now gives every connection the limit on unsent bytes that peers' links had, and the same attack leaves 35 MiB. The speeds were measured before this change, and no reviewer has seen it.
-Two slowdowns from that pass are **still open**. Each took trade on 2-core nodes from about 175 syncs a second to 16, and gave no wrong answer.
+The door now gives every connection the limit on unsent bytes that peers' links had, and the same attack leaves 35 MiB. That pass also found two ways to take the processors of 2-core nodes:
+P-521 certificates at the peers' port, at 8 Mbit/s, and status calls on open connections, at 45.
 
-- Handshakes at the peer port are not paced, and a stranger may offer a P-521 certificate, which is slow to check. That takes 8 Mbit/s. Refusing other keys than Ed25519 before the check should mend it; the advised firewall does too.
-- Status calls on open connections pass by the queue, and each reply is ten times its request. That took 45 Mbit/s. Closing a connection after a few requests that prove no key should mend it.
+A fourth reviewer found none of the worst class, and five others.
 
-Two reviewers also noted that a query dated in the future is answered. Only the key's holder can sign one, but a device with a fast clock makes queries that last that much longer.
+| Finding | Mended by |
+|---|---|
+| A member made honest peers refuse to sign, so that they ranked with dead ones. Reads then waited seconds for the dead, and filled the node. | A refusal costs a peer 40 ms of its rank, not 2 s. |
+| Replies that a member never read stayed on the heap for seven minutes. | The door counts replies as it does requests. |
+| A payer kept a receipt out by using up its own allowance for hand-ins. | The payee's allowance pays when the payer's cannot. |
+| A suspended account padded the archive with hand-ins that only wait. | Those are futile too. |
+| Each of a cheat's many forks made an accusation, of 75 KB. | One accusation at a time. |
+
+## A stranger never chooses how much it gets
+
+Each review had found one more thing that grew with what a caller sent: queued requests, HTTP/2's buffers, unsent bytes, unread replies, slow certificates, pipelined calls. So we went through the layers and gave each a fixed amount.
+
+- **Memory.** What was left was the kernel's receive buffer. It grows to megabytes for a caller who sends fast, and each of 65,535 callers in the listen queue could fill 128 KiB without ever being let in.
+  Now it is 16 KiB in the queue, and 64 KiB with a place. The price is about 50 KB for each round trip, which only a request far larger than a sync can notice.
+- **Time.** A handshake at the peers' port, and any request after four in a row that proved no key, waits for one of 500 turns a second. Networks share those evenly.
+  We first meant to close such a connection. But the stranger would call again, and stand in the listen queue ahead of honest devices, where waiting for a turn costs nobody else anything.
+  The third reviewer's two floods, which had cut trade from about 170 syncs a second to 16, now leave it at 171 and 173.
+- **What is not covered** is a flood of new connections at the devices' port, which cannot be told from a crowd.
+
+Two smaller holes went too. A query dated ahead is refused; our own checker turned out to date its queries a year ahead. And an account counts towards a rush only once in two seconds, so it takes ten members to fake one.
+
+## Beside two liars
+
+Nodes of 2 cores and 50 Mbit/s, with two liars that split and send junk. Single runs, of a tenth of the burst at its full rate.
+
+| | Blocks a second | p50; p99, ms |
+|---|---|---|
+| Before | 6 | p99 1,289 |
+| A device that is lied to asks f nodes at once, and not the next liar alone | 5 | 610; 1,265 |
+| And a proposer is passed over whenever its round fails (301f2e6) | 9.5 | 439; 1,104 |
+| Instead, **a proposer is passed over once it has been caught lying** | 8.5 | 455; 1,102 |
+
+The third is as quick as the last, but it can feed itself: nodes that pass over an honest proposer make its round fail for the rest. Nobody can be framed for a lie.
+With the last, the backlog after a lost quorum went in 13 s where it had taken 18, at about 12,000 syncs a second. Those are single runs on different machines. A profile of a node at full speed is flat: verifying takes a fifth, handshakes an eighth, and indexing and applying a tenth each.
+
+**The limit of 1 s is still missed,** and we had guessed wrongly that the liars' rounds were all of it. On one idle machine, slow liars gave 1,072 to 1,237 ms in four runs, though a lap of proposers took anything from 530 to 1,090 ms.
+Two devices in seven call a liar first. Such a device spends 100 ms on the handshake, waits about 350, spends 150 more to reach another node, and only then begins its round of consensus. That leaves consensus 400 ms at its worst.
+Waiting 150 ms for a proposal instead of 300 gained nothing in three runs, and in the fourth honest rounds failed and p99 was 2,314 ms. What is left to try is sending every sync to two nodes, which doubles every device's upload.
+
+## Six connections, where there were two
+
+At 84d5379 the nodes forecast the end of the rush, and a payee came back once, just after it. One member could poison the forecast, so it went. A payee now asks again every 42 to 100 s until the rush is over, which in a
+ten-minute burst is 4.9 times; in a one-minute burst it is still 1.1. Longer waits would leave receipts unsettled two minutes after the end. Each return costs about 650 bytes up.
 
 [Performance](../docs/performance.md) has the results.
