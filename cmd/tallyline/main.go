@@ -23,18 +23,18 @@ A refusal or a failure exits with status 1, and a mistake in the command line wi
 	section(root, "With signal:", syncCommand(), surrenderCommand(), balanceCommand(), statementCommand())
 	section(root, "Accounts and devices:",
 		cli.Group("account", "Open, find, limit, pause and suspend accounts",
-			openCommand(), importCommand(), inviteCommand(), acceptCommand(), listCommand(), pauseCommand(), resumeCommand(), replaceRecoveryCommand(),
-			limitCommand(), advanceCapCommand(), suspendCommand(), reinstateCommand()),
+			openCommand(), importCommand(), inviteCommand(), acceptCommand(), listCommand(), replaceRecoveryCommand()),
 		cli.Group("device", "Add, cap and retire devices, choose the main one, and report them lost",
-			addCommand(), newCommand(), joinCommand(), mainCommand(), signalCommand(), capCommand(), lostCommand(), retireCommand()))
+			addCommand(), newCommand(), joinCommand(), mainCommand(), signalCommand(), retireCommand()))
 	section(root, "For stewards:", overviewCommand(),
-		cli.Group("reserve", "Fund the reserve, which advances what lost devices hold", fundCommand()),
+		cli.Group("reserve", "Fund the reserve, which advances what lost devices hold"),
 		proofCommand(), exportCommand(),
 		cli.Group("charter", "Found a ledger: make stewards' keys, and draft and sign its charter",
 			keygenCommand(), draftCharterCommand(), showCharterCommand(), signCharterCommand()),
 		cli.Group("order", "Read, sign and submit orders that need several stewards",
 			showOrderCommand(), signOrderCommand(), submitOrderCommand()),
 		cli.Group("committee", "See, change and recover the committee", showCommitteeCommand(), changeCommitteeCommand(), recoverCommitteeCommand()))
+	addActionCommands(root)
 	cli.Main(root)
 }
 

@@ -117,7 +117,7 @@ func (s *session) unfinishedOrder(path string, action keyAction) (*orderFile, er
 	key, err := keyfile.ReadRecovery(path)
 	if left := pending.orders[0].Action; err != nil || !reflect.DeepEqual(left, action(key.Public())) {
 		return nil, cli.Errorf("file_exists", "%s is left from an unfinished order to %s; repeat that command, or choose another path",
-			pending.path, describe(left))
+			pending.path, left.Describe())
 	}
 	return pending, nil
 }

@@ -64,7 +64,7 @@ type done struct {
 }
 
 func doneWith(action protocol.Action, result protocol.Result) done {
-	d := done{action.Kind, action.Account, action.Device, "Done: " + describe(action) + "."}
+	d := done{action.Kind, action.Account, action.Device, "Done: " + action.Describe().String() + "."}
 	switch action.Kind {
 	case protocol.OpenAccounts:
 		d.Account = result.Account

@@ -56,7 +56,7 @@ func (f *orderFile) summary() orderSummary {
 	s := orderSummary{File: f.path, Expires: f.orders.Expires(), orders: f.orders}
 	s.SignedBy, s.Missing = f.orders.Signers(f.roster.Charter)
 	for _, order := range f.orders {
-		s.Actions = append(s.Actions, describe(order.Action))
+		s.Actions = append(s.Actions, order.Action.Describe().String())
 	}
 	return s
 }

@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -58,19 +56,4 @@ func surveyArchives(s *session) steward.Archives {
 	ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
 	defer cancel()
 	return steward.SurveyArchives(ctx, transport, s.Roster())
-}
-
-func describeRecovery(a protocol.Action) string {
-	text := fmt.Sprintf("start the committee afresh as epoch %d", a.Committee.Epoch)
-	if a.Lead > 0 {
-		text += fmt.Sprintf(", with the ledger's time up to %s ahead", a.Lead.Std())
-	}
-	if len(a.Archives) == 0 {
-		return text + ", keeping every confirmation"
-	}
-	var names []string
-	for _, place := range a.Archives {
-		names = append(names, a.Committee.Nodes[place].Name)
-	}
-	return text + ", LOSING every confirmed payment that is in none of the archives of " + strings.Join(names, ", ")
 }

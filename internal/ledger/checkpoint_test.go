@@ -72,7 +72,7 @@ func TestACheckpointThatBreaksTheInvariantOrPointsNowhereIsRefused(t *testing.T)
 func TestANodeStopsRatherThanSignForAnAccountThatABugHasBroken(t *testing.T) {
 	for name, touch := range map[string]func(*Ledger){
 		"a device's command": func(l *Ledger) { l.execute(&protocol.Verified{Device: 1}) },
-		"a new limit":        func(l *Ledger) { l.setLimit(1, 20) },
+		"a new limit":        func(l *Ledger) { l.act(&protocol.Action{Kind: protocol.SetLimit, Account: 1, Amount: 20}, true) },
 		"an advance":         func(l *Ledger) { l.lend(1, 1) },
 	} {
 		l := smallState()

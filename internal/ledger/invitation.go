@@ -20,7 +20,7 @@ func (l *Ledger) mayAccept(a *protocol.Action, key protocol.PublicKey) bool {
 
 // acceptInvitation gives an account the member's own recovery key, and one device, which it may have already: the member
 // may have lost only the sheet. Any other device is lost from then on, since a second invitation must also shut out whoever took the first.
-func (l *Ledger) acceptInvitation(a *protocol.Action) protocol.Result {
+func (l *Ledger) acceptInvitation(a allowedAction) protocol.Result {
 	invited := l.accounts.at(a.Account).invitedUntil != 0
 	var kept protocol.DeviceID
 	for id, d := range l.devicesOf(a.Account) {

@@ -56,6 +56,8 @@ type Session struct {
 	Steward   string   `json:"steward"`
 	Stewards  []string `json:"stewards"`
 	Threshold int      `json:"threshold"`
+	// Actions is the table of orders, from which a member's page gets its buttons.
+	Actions []protocol.ActionSpec `json:"actions"`
 }
 
 // SignIn takes a steward's key file.
@@ -69,7 +71,7 @@ func (c *Console) SignIn(_ context.Context, file File) (Session, error) {
 	if i < 0 {
 		return Session{}, protocol.Errorf("not_a_steward", "the charter does not name this key")
 	}
-	session := Session{Ledger: charter.Name, Steward: charter.Stewards[i].Name, Threshold: charter.Threshold}
+	session := Session{Ledger: charter.Name, Steward: charter.Stewards[i].Name, Threshold: charter.Threshold, Actions: protocol.ActionSpecs}
 	for _, steward := range charter.Stewards {
 		session.Stewards = append(session.Stewards, steward.Name)
 	}

@@ -85,19 +85,19 @@ func (s Steward) file(p *paper) (ref Ref, err error) {
 type Wish struct {
 	Target
 	Kind   protocol.ActionKind `json:"kind"`
-	Amount string              `json:"amount"`
+	Amount *string             `json:"amount"` // nil if the form asks for none
 	Name   string              `json:"name"`
 }
 
 // Draft makes an order that nobody has signed yet.
 func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
 	p, action := s.newPaper(), protocol.Action{Kind: wish.Kind, Account: wish.Account, Device: wish.Device}
-	switch wish.Kind {
-	case protocol.OpenAccounts, protocol.SetLimit, protocol.SetAdvanceCap, protocol.CapDevice:
-		if action.Amount, err = protocol.ParseAmount(wish.Amount); err != nil {
+	if wish.Amount != nil {
+		if action.Amount, err = protocol.ParseAmount(*wish.Amount); err != nil {
 			return ref, err
 		}
-	case protocol.Invite:
+	}
+	if wish.Kind == protocol.Invite {
 		action.Key = s.secretOf(p).RecoveryKey(0, wish.Account).Public()
 	}
 	if wish.Kind == protocol.OpenAccounts {

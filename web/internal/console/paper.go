@@ -2,6 +2,8 @@ package console
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"strings"
 
 	"ferrowmere.coop/tallyline/internal/app/steward"
@@ -12,6 +14,7 @@ import (
 type Paper struct {
 	Ref
 	Actions []protocol.Action `json:"actions"`
+	Says    [][]Phrase        `json:"says"` // a sentence for all the accounts that are opened, and one for every other action
 	Expires protocol.Time     `json:"expires"`
 	Expired bool              `json:"expired"` // by the ledger's time, as far as that is known
 
@@ -45,6 +48,7 @@ func (s Steward) view(p *paper) Paper {
 	for _, order := range p.Orders {
 		view.Actions = append(view.Actions, order.Action)
 	}
+	view.Says = describe(view.Actions)
 	first := view.Actions[0]
 	view.Invites = p.Drafter == me && (first.Kind == protocol.OpenAccounts || first.Kind == protocol.Invite)
 	switch {
@@ -55,6 +59,43 @@ func (s Steward) view(p *paper) Paper {
 		view.Key = s.secretOf(p).RecoveryKey(0, p.Opened[0]).Text()
 	}
 	return view
+}
+
+// A Phrase is one part of a sentence. The page adds the member's name to an account, and formats an amount.
+type Phrase struct {
+	Text    string              `json:"text,omitempty"`
+	Account *protocol.AccountID `json:"account,omitempty"`
+	Amount  *protocol.Amount    `json:"amount,omitempty,string"` // a sum of limits may be too large for a JavaScript number
+}
+
+func describe(actions []protocol.Action) (sentences [][]Phrase) {
+	opening := protocol.Action{Kind: protocol.OpenAccounts}
+	for _, action := range actions {
+		if action.Kind == protocol.OpenAccounts {
+			opening.Openings = append(opening.Openings, action.Openings...)
+		} else {
+			sentences = append(sentences, phrases(action.Describe()))
+		}
+	}
+	if len(opening.Openings) > 0 {
+		sentences = slices.Insert(sentences, 0, phrases(opening.Describe()))
+	}
+	return sentences
+}
+
+func phrases(sentence protocol.Sentence) []Phrase {
+	list := make([]Phrase, len(sentence))
+	for i, part := range sentence {
+		switch part := part.(type) {
+		case protocol.AccountID:
+			list[i].Account = &part
+		case protocol.Amount:
+			list[i].Amount = &part
+		default:
+			list[i].Text = fmt.Sprint(part)
+		}
+	}
+	return list
 }
 
 // Export returns a paper's orders as the file that stewards pass around. It holds no secret.

@@ -1,4 +1,5 @@
-// Every word that the console shows. To translate it, translate this file and set `language`.
+// Every word that the console shows, but for the wording of orders, which is in protocol/action.go.
+// To translate it, translate both and set `language`.
 // Amounts, dates and counts arrive already formatted.
 
 export const language = "en";
@@ -114,14 +115,6 @@ const words = {
     with: "With",
     kinds: { spend: "Payment", advance: "Advance", repayment: "Advance paid back", bounce: "Returned" },
     change: "Make a change",
-    newLimit: "New credit limit",
-    setLimit: "Set the limit",
-    newCap: "Most that may be advanced",
-    setCap: "Set the cap",
-    suspend: "Suspend",
-    reinstate: "Reinstate",
-    resume: "Lift the pause",
-    inviteAgain: "Invite again",
   },
 
   reserve: {
@@ -188,27 +181,6 @@ const words = {
     invitationsAbout: "The file has a private link for each member.",
     nodeColumns: ["Node", "Key", "Address"],
     openingDevices: "Devices",
-  },
-
-  /** What an order does. `who` is an account, with its name if that is known. */
-  actions: {
-    openOne: (name, limit) => `Open an account for ${name}, with a credit limit of ${limit}`,
-    openMany: (count, sum) => `Open ${count} accounts, with credit limits of ${sum} in all`,
-    add_device: ({ who, key, replaces = [] }) => `Add a device to ${who}, with the key ${key}${replaces.map((device) => `, and report device ${device} lost`).join("")}`,
-    set_main: ({ who, device }) => `Make device ${device} the main device of ${who}`,
-    cap_device: ({ who, device, amount }) => `Let device ${device} of ${who} pay at most ${amount} a day`,
-    report_lost: ({ who, device }) => `Report device ${device} of ${who} lost`,
-    pause: ({ who }) => `Pause the refills of ${who}`,
-    resume: ({ who }) => `Lift the pause on ${who}`,
-    replace_recovery: ({ who, key }) => `Replace the recovery key of ${who} with the one marked ${key.slice(0, 16)}`,
-    invite: ({ who, key }) => `Invite ${who} again, with the key marked ${key.slice(0, 16)}. The recovery sheet stops working now, and every present device once the invitation is used`,
-    accept_invitation: ({ who, key, recovery }) => `Give ${who} the recovery key ${recovery}, and ${key} as its only device`,
-    suspend: ({ who }) => `Suspend ${who}`,
-    reinstate: ({ who }) => `Reinstate ${who}`,
-    set_limit: ({ who, amount }) => `Set the limit of ${who} to ${amount}`,
-    set_advance_cap: ({ who, amount }) => `Let the reserve advance at most ${amount} to ${who}`,
-    change_committee: ({ nodes }) => `Hand over to a new committee of ${nodes} nodes`,
-    recover: ({ archives }) => `Start the committee afresh, ${archives ? "LOSING every confirmed payment that no archive holds" : "keeping every confirmation"}`,
   },
 
   nodes: {

@@ -5,6 +5,7 @@ import { h } from "../../common/dom.js";
 import { chip, notice, section } from "../../common/widgets.js";
 import { moment, money, reserveNumber } from "../format.js";
 import { accountLink, action, amountForm, draft, empty, table, tiles } from "../parts.js";
+import { session } from "../shell.js";
 import { t } from "../strings.js";
 import { reserve } from "./reserve.js";
 
@@ -67,13 +68,12 @@ function history({ account, lines }) {
   ], lines);
 }
 
+/** A button or a form for each kind of order that has one in the table of orders, unless it would change nothing. */
 function changes(m) {
-  const order = (label, kind) => action(label, () => draft({ kind, account: m.account }));
-  return [
-    h("div.card", {}, amountForm({ kind: "set_limit", account: m.account }, words.newLimit, words.setLimit, m.set_limit)),
-    h("div.card", {}, amountForm({ kind: "set_advance_cap", account: m.account }, words.newCap, words.setCap, m.advance_cap)),
-    m.suspended ? order(words.reinstate, "reinstate") : order(words.suspend, "suspend"),
-    m.paused && order(words.resume, "resume"),
-    order(words.inviteAgain, "invite"),
-  ];
+  const pointless = { suspend: m.suspended, reinstate: !m.suspended, resume: !m.paused };
+  const present = { set_limit: m.set_limit, set_advance_cap: m.advance_cap };
+  return session.actions.filter(({ kind, button }) => button && !pointless[kind]).map(({ kind, button, prompt }) => {
+    const wish = { kind, account: m.account };
+    return prompt ? h("div.card", {}, amountForm(wish, prompt, button, present[kind] ?? 0)) : action(button, () => draft(wish));
+  });
 }

@@ -26,7 +26,7 @@ export const orders = () => ({
 
 const paperRow = (paper) =>
   row({
-    address: `order/${paper.id}`, badge: icon("pen"), title: describe(paper.actions).join("; "),
+    address: `order/${paper.id}`, badge: icon("pen"), title: describe(paper).join("; "),
     detail: words.signedOf(paper.signedBy.length, session.threshold), end: stateChip(paper),
   });
 
@@ -39,16 +39,11 @@ function stateChip({ done, expired, missing, signedByMe }) {
 
 const openingsOf = (actions) => actions.filter(({ kind }) => kind === "open_accounts").flatMap(({ openings }) => openings);
 
-/** A sentence for all the accounts that are opened, and one for every other action: none is signed unseen. */
-function describe(actions, names = {}) {
-  const openings = openingsOf(actions);
-  const others = actions.filter(({ kind }) => kind !== "open_accounts").map(({ kind, account, amount = 0, device, key, committee, archives }) => {
-    const who = names[account] ? `${names[account]} (${account})` : accountName(account);
-    return t.actions[kind]({ who, amount: money(amount), device, key, archives, nodes: committee?.nodes.length });
-  });
-  if (openings.length === 0) return others;
-  if (openings.length === 1) return [t.actions.openOne(openings[0].name, money(openings[0].limit)), ...others];
-  return [t.actions.openMany(count(openings.length), money(openings.reduce((sum, { limit }) => sum + BigInt(limit), 0n))), ...others];
+/** A paper's sentences, with the members' names where they are known. */
+function describe({ says }, names = {}) {
+  const who = (account) => (names[account] ? `${names[account]} (${account})` : accountName(account));
+  const phrase = ({ text, account, amount }) => (account ? who(account) : amount ? money(amount) : text);
+  return says.map((phrases) => phrases.map(phrase).join("").replace(/^./, (first) => first.toUpperCase()));
 }
 
 /** Asks the committee whose accounts these are. A steward can still sign if it is slow to say. */
@@ -68,7 +63,7 @@ async function body(id) {
   const subject = paper.opened?.length === 1 ? paper.opened[0] : Object.keys(names)[0];
   const summary = h("section.card.stack", {},
     h("div", {}, stateChip(paper)),
-    describe(paper.actions, names).map((sentence) => h("h2", {}, sentence)),
+    describe(paper, names).map((sentence) => h("h2", {}, sentence)),
     !paper.done && [h("p.small.soft", {}, words.validUntil(moment(paper.expires))), nextStep(paper)],
     subject && h("p", {}, accountLink(subject, words.seeAccount)),
   );

@@ -1,0 +1,208 @@
+package ledger
+
+import (
+	"slices"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+const (
+	// maxLimits bounds the sum of all limits, and so every balance: a balance
+	// plus a limit then fits an int64.
+	maxLimits protocol.Amount = 4e18
+	maxRows                   = 1 << 31 // accounts, or devices
+	// maxEnrolments bounds the devices, lost ones included, that a recovery key
+	// can add. The stewards can add more.
+	maxEnrolments = 64
+)
+
+// An effect is what one kind of action does to the ledger.
+type effect struct {
+	// on is what the action must name. act checks that it exists before it calls run.
+	on target
+	// run carries the action out, wholly or not at all.
+	run func(*Ledger, allowedAction) protocol.Result
+}
+
+type target int
+
+const (
+	theLedger  target = iota
+	anyAccount        // a member's, or the reserve
+	aMember
+	aDevice // of the member's account that the action names
+)
+
+// An allowedAction is an action whose order is signed by those who may give it.
+type allowedAction struct {
+	*protocol.Action
+	byStewards bool
+}
+
+// effects has a row for each of protocol.ActionSpecs. None touches a device's escrow, since the device may have spent all of it.
+var effects = map[protocol.ActionKind]effect{
+	protocol.OpenAccounts: {theLedger, (*Ledger).openAccounts},
+	protocol.SetLimit:     {anyAccount, (*Ledger).setLimit},
+	protocol.SetAdvanceCap: {aMember, always(func(l *Ledger, a allowedAction) {
+		account := l.editAccount(a.Account)
+		account.advanceCap, account.capSet = a.Amount, true
+	})},
+	protocol.Suspend:   {aMember, always(func(l *Ledger, a allowedAction) { l.editAccount(a.Account).suspended = true })},
+	protocol.Reinstate: {aMember, always(func(l *Ledger, a allowedAction) { l.editAccount(a.Account).suspended = false })},
+	protocol.Pause:     {aMember, always(func(l *Ledger, a allowedAction) { l.editAccount(a.Account).paused = true })},
+	protocol.Resume:    {aMember, always(func(l *Ledger, a allowedAction) { l.editAccount(a.Account).paused = false })},
+	protocol.Invite: {aMember, always(func(l *Ledger, a allowedAction) {
+		l.replaceRecovery(a.Account, a.Key, a.byStewards)
+		l.invite(a.Account)
+	})},
+	protocol.AcceptInvitation: {aMember, (*Ledger).acceptInvitation},
+	protocol.ReplaceRecovery:  {aMember, always(func(l *Ledger, a allowedAction) { l.replaceRecovery(a.Account, a.Key, a.byStewards) })},
+	protocol.AddDevice:        {aMember, (*Ledger).addOrReplace},
+	protocol.CapDevice:        {aDevice, always(func(l *Ledger, a allowedAction) { l.setCap(l.editDevice(a.Device), a.Amount) })},
+	protocol.ReportLost:       {aDevice, always(func(l *Ledger, a allowedAction) { l.reportLost(a.Device) })},
+	protocol.SetMain:          {aDevice, (*Ledger).setMain},
+	protocol.ChangeCommittee:  {theLedger, (*Ledger).changeCommittee},
+	protocol.Recover:          {theLedger, (*Ledger).changeCommittee},
+}
+
+// always makes the effect of a change that cannot be refused.
+func always(change func(*Ledger, allowedAction)) func(*Ledger, allowedAction) protocol.Result {
+	return func(l *Ledger, a allowedAction) protocol.Result {
+		change(l, a)
+		return protocol.Result{}
+	}
+}
+
+// act carries out an action, or refuses it and changes nothing.
+func (l *Ledger) act(a *protocol.Action, byStewards bool) protocol.Result {
+	effect, known := effects[a.Kind]
+	switch {
+	case !known:
+		return protocol.Result{Code: protocol.Malformed}
+	case effect.on == theLedger:
+	case a.Account >= l.accounts.len:
+		return protocol.Result{Code: protocol.UnknownAccount}
+	case effect.on != anyAccount && a.Account == protocol.Reserve:
+		return protocol.Result{Code: protocol.NotAllowed}
+	case effect.on == aDevice && !l.belongs(a.Device, a.Account):
+		return protocol.Result{Code: protocol.UnknownDevice}
+	}
+	return effect.run(l, allowedAction{a, byStewards})
+}
+
+func (l *Ledger) openAccounts(a allowedAction) protocol.Result {
+	limits := l.limits
+	for _, o := range a.Openings {
+		limits += o.Limit
+		for i, e := range o.Devices {
+			if slices.ContainsFunc(o.Devices[:i], func(f protocol.Enrolment) bool { return f.Key == e.Key }) {
+				return protocol.Result{Code: protocol.AlreadyEnrolled}
+			}
+		}
+	}
+	if limits > maxLimits || l.accounts.len > maxRows || l.devices.len > maxRows {
+		return protocol.Result{Code: protocol.LedgerFull}
+	}
+	l.limits = limits
+	result := protocol.Result{Account: l.accounts.len, Device: l.devices.len}
+	for _, o := range a.Openings {
+		id := l.addAccount(account{limit: o.Limit, setLimit: o.Limit, recovery: o.Recovery}, o.Name)
+		if o.Invited {
+			l.invite(id)
+		}
+		for _, e := range o.Devices {
+			l.enrol(id, e.Key, e.Name)
+		}
+	}
+	return result
+}
+
+// addOrReplace enrols a device. Those that it replaces are lost from then on, and hand down being the main device.
+func (l *Ledger) addOrReplace(a allowedAction) protocol.Result {
+	if slices.ContainsFunc(a.Replaces, func(old protocol.DeviceID) bool { return !l.belongs(old, a.Account) }) {
+		return protocol.Result{Code: protocol.UnknownDevice}
+	}
+	if code := l.roomFor(a); code != protocol.OK {
+		return protocol.Result{Code: code}
+	}
+	wasMain := slices.Contains(a.Replaces, l.mainOf(a.Account)) || slices.Contains(a.Replaces, l.accounts.at(a.Account).main)
+	for _, old := range a.Replaces {
+		l.reportLost(old)
+	}
+	id := l.enrol(a.Account, a.Key, a.Name)
+	if l.editDevice(id).receiveOnly = a.ReceiveOnly; wasMain {
+		l.editAccount(a.Account).main = id
+	}
+	return protocol.Result{Account: a.Account, Device: id}
+}
+
+func (s *state) belongs(device protocol.DeviceID, to protocol.AccountID) bool {
+	return s.hasDevice(device) && s.devices.at(device).account == to
+}
+
+func (l *Ledger) roomFor(a allowedAction) protocol.Code {
+	id, inUse := a.Account, 0
+	for n, d := range l.devicesOf(id) {
+		if d.key == a.Key {
+			return protocol.AlreadyEnrolled
+		}
+		if !d.lost && !slices.Contains(a.Replaces, n) {
+			inUse++
+		}
+	}
+	switch {
+	case inUse >= protocol.MaxDevices, l.accounts.at(id).enrolments >= maxEnrolments && !a.byStewards:
+		return protocol.TooManyDevices
+	case l.devices.len > maxRows:
+		return protocol.LedgerFull
+	}
+	return protocol.OK
+}
+
+func (l *Ledger) enrol(id protocol.AccountID, key protocol.PublicKey, name string) protocol.DeviceID {
+	a := l.editAccount(id)
+	a.enrolments++
+	a.newest = l.addDevice(device{key: key, account: id, older: a.newest, cap: protocol.MaxAmount, claim: firstClaim}, name)
+	return a.newest
+}
+
+func (l *Ledger) setLimit(a allowedAction) protocol.Result {
+	if l.limits+a.Amount-l.accounts.at(a.Account).limit > maxLimits {
+		return protocol.Result{Code: protocol.LedgerFull}
+	}
+	l.editAccount(a.Account).setLimit = a.Amount
+	l.drainLimit(a.Account)
+	l.assert(a.Account)
+	return protocol.Result{}
+}
+
+func (l *Ledger) setMain(a allowedAction) protocol.Result {
+	switch d := l.devices.at(a.Device); {
+	case d.barredAt > 0:
+		return protocol.Result{Code: protocol.Barred}
+	case d.lost:
+		return protocol.Result{Code: protocol.Lost}
+	case d.receiveOnly:
+		return protocol.Result{Code: protocol.ReceiveOnly}
+	}
+	l.editAccount(a.Account).main = a.Device
+	return protocol.Result{}
+}
+
+// replaceRecovery gives the new key quotas of its own, since a thief may have
+// used up the old one's. A key that replaces itself gets them only once until
+// the stewards next replace it, or the quotas would bound nothing.
+func (l *Ledger) replaceRecovery(id protocol.AccountID, key protocol.PublicKey, byStewards bool) {
+	a := l.editAccount(id)
+	if a.recovery, a.invitedUntil = key, 0; byStewards || !a.selfReset {
+		a.generation, a.enrolments, a.selfReset = a.generation+1, 0, !byStewards
+	}
+}
+
+func (l *Ledger) changeCommittee(a allowedAction) protocol.Result {
+	if a.Committee.Epoch != l.epoch+1 || l.block.Committee != nil {
+		return protocol.Result{Code: protocol.BadCommittee}
+	}
+	l.block.Committee, l.block.lossAccepted = a.Committee, len(a.Archives) > 0
+	return protocol.Result{}
+}

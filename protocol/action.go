@@ -1,0 +1,290 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// An ActionKind says what an order does.
+type ActionKind string
+
+// The kinds of action. Each has a row in ActionSpecs, and an effect in internal/ledger/action.go.
+const (
+	OpenAccounts     ActionKind = "open_accounts"
+	SetLimit         ActionKind = "set_limit" // on Reserve, this funds it
+	SetAdvanceCap    ActionKind = "set_advance_cap"
+	Suspend          ActionKind = "suspend"
+	Reinstate        ActionKind = "reinstate"
+	Pause            ActionKind = "pause"
+	Resume           ActionKind = "resume"
+	Invite           ActionKind = "invite"
+	AcceptInvitation ActionKind = "accept_invitation"
+	ReplaceRecovery  ActionKind = "replace_recovery"
+	AddDevice        ActionKind = "add_device"
+	CapDevice        ActionKind = "cap_device" // MaxAmount lifts the cap
+	ReportLost       ActionKind = "report_lost"
+	SetMain          ActionKind = "set_main"
+	ChangeCommittee  ActionKind = "change_committee"
+	Recover          ActionKind = "recover"
+)
+
+// An ActionSpec describes one kind of action: its fields, who may order it, and its wording.
+type ActionSpec struct {
+	Kind ActionKind `json:"kind"`
+	// fields are those of Action that are encoded and signed, in sequence. Any other is ignored.
+	fields []field
+	// By says who may order it besides the stewards, who may order anything.
+	By Authority `json:"-"`
+	// says words all that it does, for a steward to read before signing.
+	says func(a *Action) Sentence
+	// Button, if set, offers it on each member's page of the console. Prompt, if set, asks for its Amount there.
+	Button string `json:"button"`
+	Prompt string `json:"prompt"`
+}
+
+// An Authority is a set of keys that belong to the account which an action names.
+type Authority uint8
+
+// The keys of an account that can give orders.
+const (
+	ByRecoveryKey  Authority = 1 << iota
+	ByPayingDevice           // any device in use that is not receive-only
+	ByNamedDevice            // the device that the action names, if it is in use
+	ByInvitation
+)
+
+// ActionSpecs is the table of orders. The codec, the ledger, the command line and the console all read it.
+var ActionSpecs = []ActionSpec{{
+	Kind: OpenAccounts, fields: []field{openingsField}, says: sayOpenings,
+}, {
+	Kind: SetLimit, fields: []field{accountField, amountField}, Button: "Set the limit", Prompt: "New credit limit",
+	says: func(a *Action) Sentence { return Sentence{"set the limit of ", a.Account, " to ", a.Amount} },
+}, {
+	Kind: SetAdvanceCap, fields: []field{accountField, amountField}, Button: "Set the cap", Prompt: "Most that may be advanced",
+	says: func(a *Action) Sentence {
+		return Sentence{"let the reserve advance at most ", a.Amount, " to ", a.Account}
+	},
+}, {
+	Kind: Suspend, fields: []field{accountField}, Button: "Suspend",
+	says: func(a *Action) Sentence { return Sentence{"suspend ", a.Account} },
+}, {
+	Kind: Reinstate, fields: []field{accountField}, Button: "Reinstate",
+	says: func(a *Action) Sentence { return Sentence{"reinstate ", a.Account} },
+}, {
+	Kind: Pause, fields: []field{accountField}, By: ByRecoveryKey | ByPayingDevice,
+	says: func(a *Action) Sentence { return Sentence{"pause the refills of ", a.Account} },
+}, {
+	Kind: Resume, fields: []field{accountField}, By: ByRecoveryKey, Button: "Lift the pause",
+	says: func(a *Action) Sentence { return Sentence{"lift the pause on ", a.Account} },
+}, {
+	Kind: Invite, fields: []field{accountField, keyField}, Button: "Invite again",
+	says: func(a *Action) Sentence {
+		return Sentence{"invite ", a.Account, " again, with the key ", a.Key,
+			". The recovery key stops working now, and every other device once the invitation is accepted"}
+	},
+}, {
+	Kind: AcceptInvitation, fields: []field{accountField, keyField, nameField, recoveryKeyField}, By: ByInvitation,
+	says: func(a *Action) Sentence {
+		return Sentence{"give ", a.Account, " the recovery key ", a.Recovery, ", and ", a.Key, " as its only device"}
+	},
+}, {
+	Kind: ReplaceRecovery, fields: []field{accountField, keyField}, By: ByRecoveryKey,
+	says: func(a *Action) Sentence {
+		return Sentence{"replace the recovery key of ", a.Account, " with the one whose public key is ", a.Key}
+	},
+}, {
+	Kind: AddDevice, fields: []field{accountField, keyField, nameField, replacesField, receiveOnlyField}, By: ByRecoveryKey, says: sayNewDevice,
+}, {
+	Kind: CapDevice, fields: []field{accountField, deviceField, amountField}, By: ByRecoveryKey,
+	says: func(a *Action) Sentence {
+		if a.Amount == MaxAmount {
+			return Sentence{"lift the cap on device ", a.Device, " of ", a.Account}
+		}
+		return Sentence{"let device ", a.Device, " of ", a.Account, " pay at most ", a.Amount, " a day"}
+	},
+}, {
+	// A device retires by reporting itself lost.
+	Kind: ReportLost, fields: []field{accountField, deviceField}, By: ByRecoveryKey | ByNamedDevice,
+	says: func(a *Action) Sentence { return Sentence{"take device ", a.Device, " of ", a.Account, " out of use"} },
+}, {
+	Kind: SetMain, fields: []field{accountField, deviceField}, By: ByRecoveryKey | ByPayingDevice,
+	says: func(a *Action) Sentence { return Sentence{"make device ", a.Device, " the main device of ", a.Account} },
+}, {
+	Kind: ChangeCommittee, fields: []field{committeeField},
+	says: func(a *Action) Sentence {
+		return Sentence{"hand over to a new committee of ", len(a.Committee.Nodes), " nodes, as epoch ", a.Committee.Epoch}
+	},
+}, {
+	Kind: Recover, fields: []field{committeeField, archivesField, handoverField, leadField}, says: sayRecovery,
+}}
+
+// Spec returns the kind's row of ActionSpecs, if it has one.
+func (k ActionKind) Spec() (spec ActionSpec, known bool) {
+	i := slices.IndexFunc(ActionSpecs, func(s ActionSpec) bool { return s.Kind == k })
+	if i < 0 {
+		return spec, false
+	}
+	return ActionSpecs[i], true
+}
+
+// An Action is what an order asks for.
+type Action struct {
+	Kind      ActionKind `json:"kind"`
+	Account   AccountID  `json:"account"`
+	Device    DeviceID   `json:"device,omitzero"`
+	Amount    Amount     `json:"amount,omitzero"`
+	Key       PublicKey  `json:"key,omitzero"`
+	Name      string     `json:"name,omitzero"`
+	Replaces  []DeviceID `json:"replaces,omitzero"`
+	Openings  []Opening  `json:"openings,omitzero"`
+	Committee *Committee `json:"committee,omitzero"`
+	// ReceiveOnly adds a device that takes receipts, and never has a grant.
+	ReceiveOnly bool `json:"receive_only,omitzero"`
+	// Recovery is the member's own recovery key, which takes an invitation's place.
+	Recovery PublicKey `json:"recovery,omitzero"`
+	// Archives makes a recovery accept that confirmations may be lost. It names, by their places,
+	// 2f+1 or more nodes whose archives are all kept, whether or not they are intact.
+	Archives []int `json:"archives,omitzero"`
+	// Handover is the encoded one that began the epoch which a recovery ends. It may be that only liars hold it.
+	Handover []byte `json:"handover,omitzero"`
+	// Lead is how fast the committee's clocks were. A recovery keeps blocks that are dated so much further ahead.
+	Lead Period `json:"lead,omitzero"`
+}
+
+// maxReplaced is room for the devices in use, and for some that were reported lost before.
+const maxReplaced = 4 * MaxDevices
+
+// An Opening describes a new account. The accounts of one order get
+// consecutive ids, and so do their devices.
+type Opening struct {
+	Name     string      `json:"name"`
+	Limit    Amount      `json:"limit"`
+	Recovery PublicKey   `json:"recovery"`
+	Devices  []Enrolment `json:"devices,omitzero"`
+	// Invited makes Recovery an invitation, which can only be accepted.
+	Invited bool `json:"invited,omitzero"`
+}
+
+// An Enrolment describes a device of a new account.
+type Enrolment struct {
+	Key  PublicKey `json:"key"`
+	Name string    `json:"name,omitzero"`
+}
+
+func (a *Action) walk(c *codec) {
+	c.text((*string)(&a.Kind), MaxNameBytes)
+	spec, known := a.Kind.Spec()
+	c.require(known, Malformed, "unknown action")
+	for _, walk := range spec.fields {
+		walk(a, c)
+	}
+}
+
+// A field writes or reads one field of an Action.
+type field func(*Action, *codec)
+
+func accountField(a *Action, c *codec)     { number(c, &a.Account) }
+func deviceField(a *Action, c *codec)      { number(c, &a.Device) }
+func amountField(a *Action, c *codec)      { c.amount(&a.Amount) }
+func keyField(a *Action, c *codec)         { c.fixed(a.Key[:]) }
+func nameField(a *Action, c *codec)        { c.text(&a.Name, MaxNameBytes) }
+func recoveryKeyField(a *Action, c *codec) { c.fixed(a.Recovery[:]) }
+func receiveOnlyField(a *Action, c *codec) { c.flag(&a.ReceiveOnly) }
+func archivesField(a *Action, c *codec)    { list(c, &a.Archives, MaxNodes, walkNode) }
+func handoverField(a *Action, c *codec)    { c.bytes(&a.Handover, MaxCommandBytes) }
+func leadField(a *Action, c *codec)        { number(c, &a.Lead) }
+
+func replacesField(a *Action, c *codec) {
+	list(c, &a.Replaces, maxReplaced, func(id *DeviceID, c *codec) { number(c, id) })
+}
+
+func committeeField(a *Action, c *codec) {
+	optional(c, &a.Committee, (*Committee).walk)
+	c.require(a.Committee != nil, Malformed, "the order names no committee")
+}
+
+func openingsField(a *Action, c *codec) {
+	list(c, &a.Openings, MaxOpenings, (*Opening).walk)
+	c.require(len(a.Openings) > 0, Malformed, "the order opens no account")
+}
+
+func (o *Opening) walk(c *codec) {
+	c.text(&o.Name, MaxNameBytes)
+	c.amount(&o.Limit)
+	c.fixed(o.Recovery[:])
+	c.flag(&o.Invited)
+	list(c, &o.Devices, MaxDevices, func(e *Enrolment, c *codec) {
+		c.fixed(e.Key[:])
+		c.text(&e.Name, MaxNameBytes)
+	})
+}
+
+// A Sentence is a list of phrases and values. It keeps each AccountID and Amount
+// apart, so that a screen can add the member's name, or write money its own way.
+type Sentence []any
+
+// Describe says all that the action does. Its fields must be such as Order.Check accepts.
+func (a Action) Describe() Sentence {
+	spec, known := a.Kind.Spec()
+	if !known {
+		return Sentence{"do something that this program does not know: ", a.Kind}
+	}
+	return spec.says(&a)
+}
+
+func (s Sentence) String() string {
+	var text strings.Builder
+	for _, part := range s {
+		if id, ok := part.(AccountID); ok && id == Reserve {
+			part = "the reserve"
+		} else if ok {
+			part = "account " + id.String()
+		}
+		fmt.Fprint(&text, part)
+	}
+	return text.String()
+}
+
+func sayOpenings(a *Action) Sentence {
+	first, last := a.Openings[0], a.Openings[len(a.Openings)-1]
+	if len(a.Openings) == 1 {
+		s := Sentence{fmt.Sprintf("open an account for %q, with a credit limit of ", first.Name), first.Limit}
+		if len(first.Devices) > 0 {
+			s = append(s, " and ", len(first.Devices), " of its devices enrolled")
+		}
+		return s
+	}
+	var sum, highest Amount
+	for _, o := range a.Openings {
+		sum, highest = sum+o.Limit, max(highest, o.Limit)
+	}
+	return Sentence{"open ", len(a.Openings), " accounts, with credit limits of ", sum, " in all and up to ", highest,
+		fmt.Sprintf(" each, from %q to %q", first.Name, last.Name)}
+}
+
+func sayNewDevice(a *Action) Sentence {
+	s := Sentence{"add the device with key ", a.Key, " to ", a.Account}
+	if a.ReceiveOnly {
+		s = append(s, ", to receive only")
+	}
+	for _, old := range a.Replaces {
+		s = append(s, ", and take device ", old, " out of use")
+	}
+	return s
+}
+
+func sayRecovery(a *Action) Sentence {
+	s := Sentence{"start the committee afresh as epoch ", a.Committee.Epoch}
+	if a.Lead > 0 {
+		s = append(s, ", with the ledger's time up to ", a.Lead.Std(), " ahead")
+	}
+	if len(a.Archives) == 0 {
+		return append(s, ", keeping every confirmation")
+	}
+	var names []string
+	for _, place := range a.Archives {
+		names = append(names, a.Committee.Nodes[place].Name)
+	}
+	return append(s, ", LOSING every confirmed payment that is in none of the archives of ", strings.Join(names, ", "))
+}
