@@ -61,7 +61,7 @@ func (s *settling) lookUp(ctx context.Context, q protocol.Query) ([]protocol.Spe
 func (s *settling) review(ctx context.Context, claims []*claim) (open []*claim, err error) {
 	var q protocol.Query
 	for _, m := range claims {
-		q.Spends, q.Marks = append(q.Spends, m.SpendID), append(q.Marks, m.Entry.Mark())
+		q.Spends, q.ShortHashes = append(q.Spends, m.SpendID), append(q.ShortHashes, m.Entry.ShortHash())
 	}
 	views, err := s.lookUp(ctx, q)
 	if err != nil {
@@ -82,7 +82,7 @@ func (s *settling) resolveOwn(ctx context.Context) error {
 	var q protocol.Query
 	for _, p := range unsure[:min(len(unsure), protocol.MaxPage)] {
 		q.Spends = append(q.Spends, protocol.SpendID{Device: s.device.Identity().Device, Seq: p.Seq})
-		q.Marks = append(q.Marks, p.Entry.Mark())
+		q.ShortHashes = append(q.ShortHashes, p.Entry.ShortHash())
 	}
 	views, err := s.lookUp(ctx, q)
 	if err != nil {
@@ -117,7 +117,7 @@ func (s *settling) reportRival(ctx context.Context, rival device.Claim) error {
 		return err
 	case code == protocol.UnknownDevice: // there is nobody to bar
 	default:
-		views, err := s.lookUp(ctx, protocol.Query{Spends: []protocol.SpendID{rival.SpendID}, Marks: []protocol.Mark{rival.Entry.Mark()}})
+		views, err := s.lookUp(ctx, protocol.Query{Spends: []protocol.SpendID{rival.SpendID}, ShortHashes: []protocol.ShortHash{rival.Entry.ShortHash()}})
 		if err != nil || views[0].Barred == protocol.OK && views[0].Line == nil && !views[0].Bounced { // with either, it was no fork
 			return err
 		}

@@ -106,7 +106,7 @@ func TestALostDeviceLearnsTheFateOfItsReceiptsAndNothingElse(t *testing.T) {
 	q := protocol.Query{Kind: protocol.QuerySpends, Account: shop.account(), Spends: []protocol.SpendID{{Device: r.Device, Seq: r.Seq + 1}}}
 	_, err := thief.Read(n.soon(), q)
 	fixture.WantCode(t, err, protocol.NotAllowed)
-	q.Marks = []protocol.Mark{r.Entry.Mark()}
+	q.ShortHashes = []protocol.ShortHash{r.Entry.ShortHash()}
 	if line := fixture.Must(thief.Read(n.soon(), q)).Spends[0].Line; line != nil {
 		t.Fatalf("it read %+v", line)
 	}
@@ -218,7 +218,7 @@ func TestAReceiptOnAGrantThatARecoveryLostIsPendingAndThenPaid(t *testing.T) {
 	payer.sync()
 	kept.HandOver()
 	shop.sync()
-	fixture.WantCode(t, fixture.Must(shop.Receive(payer.pay(shop, 500))).Doubt(), protocol.LostGrant)
+	fixture.WantCode(t, fixture.Must(shop.Receive(payer.pay(shop, 500))).Doubt(), protocol.RolledBackGrant)
 	if s := shop.settle(true); s.Waiting != 1 {
 		t.Fatalf("%+v", s)
 	}

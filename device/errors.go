@@ -22,7 +22,7 @@ const (
 	OutsideTerms    protocol.Code = "outside_terms" // the payer's refusal, and the payee's reason for Pending
 )
 
-// Why a receipt is Pending. RestoredCopy, protocol.UnknownCommittee and protocol.LostGrant are reasons too.
+// Why a receipt is Pending. RestoredCopy, protocol.UnknownCommittee and protocol.RolledBackGrant are reasons too.
 const (
 	ReceiptExpired protocol.Code = "receipt_expired"
 	WrongTill      protocol.Code = "wrong_till"

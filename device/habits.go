@@ -67,7 +67,7 @@ func (s *state) noteHabits() {
 // payment or two says little about the next sync's, and fifty say a lot, so only brisk trade makes a need.
 func (s *state) claim() protocol.Request {
 	if s.Want != Automatic {
-		return protocol.Request{Claim: protocol.Claim{Want: s.Want}}
+		return protocol.Request{Demand: protocol.Demand{Want: s.Want}}
 	}
 	h, n := s.Habits, s.Habits.Payments
 	settled := min(1, s.lifetimes(s.Clock.Age)/settlingIn)
@@ -78,7 +78,7 @@ func (s *state) claim() protocol.Request {
 	amount := func(x float64) protocol.Amount { return protocol.Amount(min(x, float64(protocol.MaxAmount))) }
 	share := func(x float64) uint32 { return uint32(min(x*protocol.WholeShare, protocol.MaxShare)) }
 	return protocol.Request{
-		Claim: protocol.Claim{Need: amount(need), AsMain: share(asMain), AsOther: share(asOther)},
-		Peak:  amount(h.Peak),
+		Demand: protocol.Demand{Need: amount(need), AsMain: share(asMain), AsOther: share(asOther)},
+		Peak:   amount(h.Peak),
 	}
 }

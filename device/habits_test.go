@@ -56,7 +56,7 @@ func TestAMainDeviceClaimsMostOnceItHasSettledInAndUntilItsPaymentsAreMany(t *te
 	}
 	busy := p.claims()
 	if fresh.AsMain >= protocol.WholeShare || fresh.AsMain <= fresh.AsOther || settled.AsMain < 20*settled.AsOther || busy.AsMain > 2*busy.AsOther {
-		t.Fatalf("new: %+v; settled: %+v; busy: %+v", fresh.Claim, settled.Claim, busy.Claim)
+		t.Fatalf("new: %+v; settled: %+v; busy: %+v", fresh.Demand, settled.Demand, busy.Demand)
 	}
 }
 

@@ -25,7 +25,7 @@ type inbox struct {
 // which must not take the place of the real one with its number.
 type receiptKey struct {
 	protocol.SpendID
-	signer protocol.Mark
+	signer protocol.ShortHash
 }
 
 func (r *Received) key() receiptKey { return receiptKey{r.SpendID, r.signer} }
@@ -110,7 +110,7 @@ func (in *inbox) sorted() []*kept {
 // receivedHeader is the part of a stored receipt that has a fixed size.
 type receivedHeader struct {
 	ID       protocol.SpendID
-	Signer   protocol.Mark
+	Signer   protocol.ShortHash
 	From     protocol.AccountID
 	Progress Progress
 	At       age

@@ -185,7 +185,7 @@ func TestAReceiptFromAnUnknownCommitteeIsJudgedOnceThatCommitteeIsKnown(t *testi
 
 	require.NoError(t, shop.Learn(c.Roster()))
 	lost := fixture.Must(shop.Receive(resigned(1, 1000, 5)))
-	require.True(t, lost.Why == protocol.LostGrant && lost.Unproven())
+	require.True(t, lost.Why == protocol.RolledBackGrant && lost.Unproven())
 }
 
 func TestARivalOutlastsTheReceiptThatHasItsNumber(t *testing.T) {

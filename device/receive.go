@@ -23,13 +23,13 @@ type Received struct {
 	// Name is the payer's, if the committee's signatures prove it.
 	Name string `json:"name,omitzero"`
 
-	signer protocol.Mark // of the key that signed it
+	signer protocol.ShortHash // of the key that signed it
 }
 
 // causes finish the sentences of Doubt and Problem.
 var causes = map[protocol.Code]string{
 	protocol.UnknownCommittee: "this device has missed a change of committee, so it cannot tell it from a forgery",
-	protocol.LostGrant:        "the committee may have gone on without the payer's grant, after losing part of its records",
+	protocol.RolledBackGrant:  "the committee may have gone on without the payer's grant, after losing part of its records",
 	ReceiptExpired:            "the payer's grant seems to have run out, or one of your clocks is wrong",
 	WrongTill:                 "you may have accepted it already, since it answers a request of another of your devices, or has been in your history for a while",
 	RestoredCopy:              "this device was restored from a backup, and may have taken this same receipt before; being confirmed will not show that it is new, so check its date",
@@ -66,7 +66,7 @@ func (r Received) Problem() error {
 // Unproven reports whether nothing shows yet that the payer's own key signed a
 // pending receipt. An old enough grant may be the work of a retired committee.
 func (r Received) Unproven() bool {
-	return r.Why == protocol.UnknownCommittee || r.Why == protocol.LostGrant || r.Why == ReceiptExpired
+	return r.Why == protocol.UnknownCommittee || r.Why == protocol.RolledBackGrant || r.Why == ReceiptExpired
 }
 
 // Refunding returns the bill that pays r back in full.
@@ -98,7 +98,7 @@ func (d *Device) Receive(text string) (Received, error) {
 			return Received{}, err
 		}
 		p := &receipt.Payment
-		r := Received{SpendID: p.ID(), From: receipt.Grant.Result.Standing.Account, Entry: p.Entry, signer: protocol.HashOf(p.Key[:]).Mark()}
+		r := Received{SpendID: p.ID(), From: receipt.Grant.Result.Standing.Account, Entry: p.Entry, signer: protocol.HashOf(p.Key[:]).ShortHash()}
 		if r.Why, err = d.doubt(receipt, d.paidBefore(r, history)); err != nil {
 			return Received{}, err
 		}
@@ -148,7 +148,7 @@ func (d *Device) doubt(receipt *protocol.Receipt, paidBefore bool) (protocol.Cod
 	_, expires, err := d.roster.VerifyReceipt(receipt)
 	ref := receipt.Payment.Entry.Ref
 	switch till := tillOf(ref); {
-	case protocol.CodeOf(err) == protocol.UnknownCommittee, protocol.CodeOf(err) == protocol.LostGrant:
+	case protocol.CodeOf(err) == protocol.UnknownCommittee, protocol.CodeOf(err) == protocol.RolledBackGrant:
 		return protocol.CodeOf(err), nil
 	case err != nil:
 		return protocol.OK, err
@@ -216,7 +216,7 @@ func (c Claim) Forged(roster *protocol.Roster) bool {
 		return false
 	}
 	_, _, err = roster.VerifyReceipt(receipt)
-	return err != nil && protocol.CodeOf(err) != protocol.LostGrant
+	return err != nil && protocol.CodeOf(err) != protocol.RolledBackGrant
 }
 
 // Claims lists the receipts that have not settled, oldest first.

@@ -203,7 +203,7 @@ func (d *Device) adopt(f *protocol.Confirmation) error {
 	}
 	defer d.noteCore()
 	tip := d.log.at(min(s.Tip, d.log.end.Seq))
-	if tip.Seq != s.Tip || s.Tip > 0 && protocol.HeadMark(tip.Head) != s.TipMark {
+	if tip.Seq != s.Tip || s.Tip > 0 && protocol.ShortHead(tip.Head) != s.TipHead {
 		return d.stopAsCopy(s.Tip)
 	} else if f.Result.Code == protocol.Forked { // from spends that wait, some of which may be its own
 		return d.stopAsCopy(d.log.end.Seq + 1)

@@ -11,12 +11,12 @@ import (
 func (m *Committee) CheckAddresses() error {
 	owners := map[string]string{}
 	for _, n := range m.Nodes {
-		claims := [][2]string{{"name", n.Name}, {"address", n.Peer}, {"address", n.API}}
+		uses := [][2]string{{"name", n.Name}, {"address", n.Peer}, {"address", n.API}}
 		if n.Web != "" {
-			claims = append(claims, [2]string{"web address", n.Web})
+			uses = append(uses, [2]string{"web address", n.Web})
 		}
-		for _, claim := range claims {
-			kind, text := claim[0], claim[1]
+		for _, use := range uses {
+			kind, text := use[0], use[1]
 			plain, form := plainForm(kind, text)
 			if plain == "" {
 				return Errorf(BadCommittee, "node %q has the %s %q, which is not %s", n.Name, kind, text, form)

@@ -75,7 +75,7 @@ func (c *codec) header(ledger Hash) {
 }
 
 // CommandID is how a Result names the command that it answers.
-func CommandID(raw []byte) Mark { return HashOf(raw).Mark() }
+func CommandID(raw []byte) ShortHash { return HashOf(raw).ShortHash() }
 
 // Verified is a command whose form, hash chain and signatures are good. Whether
 // the keys that signed it count for anything is for the ledger to say.
@@ -98,13 +98,13 @@ type Verified struct {
 }
 
 // ID is the CommandID of the command as its sender knows it: that is, with no clearances.
-func (v *Verified) ID() Mark {
+func (v *Verified) ID() ShortHash {
 	if v.Order != nil && len(v.Order.Clearances) > 0 {
 		// Their list comes last, and an empty one is a single zero.
 		size := len(encode(func(c *codec) { list(c, &v.Order.Clearances, MaxNodes, (*Clearance).walk) }))
 		return CommandID(append(slices.Clone(v.Raw[:len(v.Raw)-size]), 0))
 	}
-	return v.Hash.Mark()
+	return v.Hash.ShortHash()
 }
 
 // A Verifier checks commands. It needs no state, so it is safe for concurrent

@@ -38,8 +38,8 @@ func (e *Entry) Check() error {
 	return nil
 }
 
-// Mark names the entry without showing it.
-func (e *Entry) Mark() Mark { return HashOf(AppendEntry(nil, e, 0)).Mark() }
+// ShortHash names the entry without showing it.
+func (e *Entry) ShortHash() ShortHash { return HashOf(AppendEntry(nil, e, 0)).ShortHash() }
 
 func (e *Entry) noted() bool { return e.Ref != "" || e.Refund != SpendID{} }
 
@@ -114,14 +114,14 @@ func (e *Entry) walk(c *codec) {
 // Chain returns the head of a log whose head was head before e was added.
 //
 // The head before the first entry is any value that the device likes. It should
-// be secret: then nobody can learn entries by guessing them against a HeadMark.
+// be secret: then nobody can learn entries by guessing them against a ShortHead.
 func Chain(head Hash, e *Entry) Hash {
 	var buf [128]byte
 	return sha256.Sum256(AppendEntry(append(buf[:0], head[:]...), e, 0))
 }
 
-// HeadMark lets a device recognise its own head in a Standing, which payees
+// ShortHead lets a device recognise its own head in a Standing, which payees
 // see too, without giving the head away.
-func HeadMark(head Hash) Mark {
-	return HashOf(purpose("head").tagged(head, func(*codec) {})).Mark()
+func ShortHead(head Hash) ShortHash {
+	return HashOf(purpose("head").tagged(head, func(*codec) {})).ShortHash()
 }

@@ -23,7 +23,7 @@ const (
 	BadReceipt       Code = "bad_receipt"
 	BadRecoveryKey   Code = "bad_recovery_key"
 	UnknownCommittee Code = "unknown_committee"
-	LostGrant        Code = "lost_grant"
+	RolledBackGrant  Code = "lost_grant"
 )
 
 // Refusals by a node that a later try may not meet.

@@ -41,8 +41,8 @@ func confirm(result Result, outcome Outcome, n int, handovers ...Confirmation) *
 }
 
 func grantOf(log *fixture.Log, tip uint64, allowance Amount) Result {
-	return Result{Command: Mark{1}, Balance: MaskBalance(-5, Hash{1}, 9), Standing: &Standing{
-		Device: log.Device, Account: 12, Key: PublicKeyOf(log.Key), Name: "Ada Thorne", Tip: tip, TipMark: HeadMark(log.Head(tip)),
+	return Result{Command: ShortHash{1}, Balance: MaskBalance(-5, Hash{1}, 9), Standing: &Standing{
+		Device: log.Device, Account: 12, Key: PublicKeyOf(log.Key), Name: "Ada Thorne", Tip: tip, TipHead: ShortHead(log.Head(tip)),
 		Allowance: allowance, Granted: 3, Expires: fixture.Founded.Add(fixture.Lifetime), Request: 3, Keep: allowance,
 	}}
 }
@@ -50,7 +50,7 @@ func grantOf(log *fixture.Log, tip uint64, allowance Amount) Result {
 var firstOutcome = Outcome{Height: 9, Time: fixture.Founded, Link: Hash{2}}
 
 func sampleOrder() *Order {
-	o := &Order{Nonce: Mark{3}, Expires: fixture.Founded, Action: Action{Kind: OpenAccounts, Openings: []Opening{
+	o := &Order{Nonce: ShortHash{3}, Expires: fixture.Founded, Action: Action{Kind: OpenAccounts, Openings: []Opening{
 		{Name: "Ada", Limit: 10000, Recovery: fixture.Public("paper"), Devices: []Enrolment{{fixture.Public("phone"), "phone"}}},
 	}}}
 	o.Sign(coop.Ledger, coop.Stewards[0])
@@ -60,7 +60,7 @@ func sampleOrder() *Order {
 // vectors returns one of everything that comes out the same each time.
 func vectors(t testing.TB) map[string][]byte {
 	log := sampleLog()
-	sync := log.Sync(1, 4, Request{Number: 3, Claim: Claim{Want: 500, Need: 20, AsMain: 900, AsOther: 700}, Peak: 60, Release: Release{Through: 2, Keep: 9}})
+	sync := log.Sync(1, 4, Request{Number: 3, Demand: Demand{Want: 500, Need: 20, AsMain: 900, AsOther: 700}, Peak: 60, Release: Release{Through: 2, Keep: 9}})
 	twin := log.Backup()
 	twin.Entries[3].Amount++
 	q := Query{Kind: QuerySpends, Height: 9, Account: 12, Spends: []SpendID{{7, 1}}, Node: coop.Charter.Nodes[0].Key, Time: fixture.Founded, Key: PublicKeyOf(log.Key)}

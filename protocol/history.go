@@ -72,7 +72,7 @@ func (m *Committee) isQuorum(places []int) bool {
 	return distinct == len(places) && distinct >= m.Quorum() && slices.IsSorted(places) && places[distinct-1] < len(m.Nodes)
 }
 
-// evidenceKind marks what is submitted like a command, but is never ordered.
+// evidenceKind is the kind of what is submitted like a command, but never goes into a block.
 const evidenceKind = 0
 
 func walkEvidence(c *codec, ledger Hash, t *Certificate) {

@@ -18,7 +18,7 @@ const InvitationLife = Period(30 * 24 * time.Hour / time.Millisecond)
 // an account's recovery key, or of one of its devices. As JSON it is the file
 // that stewards pass around to sign.
 type Order struct {
-	Nonce      Mark          `json:"nonce"`
+	Nonce      ShortHash     `json:"nonce"`
 	Expires    Time          `json:"expires"`
 	Action     Action        `json:"action"`
 	Signatures []Endorsement `json:"signatures"`

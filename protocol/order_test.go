@@ -61,9 +61,9 @@ func TestANominationIsCompleteWithAQuorumThatHasEveryArchiveInIt(t *testing.T) {
 
 func errOf[T any](_ T, err error) error { return err }
 
-func TestNoDeviceCanClaimMoreThanTheLargestShare(t *testing.T) {
-	for claim, want := range map[Claim]Code{{AsMain: MaxShare, AsOther: MaxShare}: OK, {AsMain: MaxShare + 1}: Malformed, {AsOther: MaxShare + 1}: Malformed} {
-		fixture.WantCode(t, errOf(coop.Verifier.Verify(sampleLog().Sync(1, 1, Request{Claim: claim}))), want)
+func TestNoDeviceCanDemandMoreThanTheLargestShare(t *testing.T) {
+	for demand, want := range map[Demand]Code{{AsMain: MaxShare, AsOther: MaxShare}: OK, {AsMain: MaxShare + 1}: Malformed, {AsOther: MaxShare + 1}: Malformed} {
+		fixture.WantCode(t, errOf(coop.Verifier.Verify(sampleLog().Sync(1, 1, Request{Demand: demand}))), want)
 	}
 }
 
@@ -72,11 +72,11 @@ func TestAQueryArrivesAsItWasSignedWithinItsBounds(t *testing.T) {
 		return VerifyQuery(coop.Ledger, SignQuery(coop.Ledger, fixture.Key("phone"), q))
 	}
 	spends := []SpendID{{7, 1}, {7, 2}}
-	q := fixture.Must(ask(Query{Limit: MaxPage, Spends: spends, Marks: []Mark{{1}, {2}}}))
-	require.Equal(t, []Mark{{1}, {2}}, q.Marks)
+	q := fixture.Must(ask(Query{Limit: MaxPage, Spends: spends, ShortHashes: []ShortHash{{1}, {2}}}))
+	require.Equal(t, []ShortHash{{1}, {2}}, q.ShortHashes)
 	_, err := ask(Query{Limit: MaxPage + 1})
 	fixture.WantCode(t, err, TooLarge)
-	_, err = ask(Query{Spends: spends, Marks: []Mark{{1}}})
+	_, err = ask(Query{Spends: spends, ShortHashes: []ShortHash{{1}}})
 	fixture.WantCode(t, err, Malformed)
 	require.Equal(t, []int{MaxPage, 3}, []int{new(Query).PageSize(), (&Query{Limit: 3}).PageSize()})
 }

@@ -94,7 +94,7 @@ func (p *Posting) SpendLine(seq uint64, e *Entry) Line {
 // Tell returns a SpendView's Line and Bounced for q.Spends[i], which is this run's entry e.
 func (p *Posting) Tell(q *Query, i int, e *Entry) (line *Line, bounced bool) {
 	switch {
-	case q.Account != p.Account && q.Account != e.To, len(q.Marks) > 0 && q.Marks[i] != e.Mark():
+	case q.Account != p.Account && q.Account != e.To, len(q.ShortHashes) > 0 && q.ShortHashes[i] != e.ShortHash():
 		return nil, false
 	case p.Bounces(e):
 		return nil, true

@@ -38,12 +38,12 @@ type Hash [sha256.Size]byte
 // HashOf returns the hash of b.
 func HashOf(b []byte) Hash { return sha256.Sum256(b) }
 
-// A Mark is the first half of a hash. It is used where space is short and only
+// A ShortHash is the first half of a hash. It is used where space is short and only
 // a second preimage could do harm.
-type Mark [16]byte
+type ShortHash [16]byte
 
-// Mark shortens h.
-func (h Hash) Mark() Mark { return Mark(h[:16]) }
+// ShortHash shortens h.
+func (h Hash) ShortHash() ShortHash { return ShortHash(h[:16]) }
 
 // A PublicKey is an Ed25519 key or, where it is called a box key, an X25519 key.
 type PublicKey [32]byte
@@ -87,16 +87,16 @@ func (p Period) Std() time.Duration { return time.Duration(p) * time.Millisecond
 // In JSON and in messages, byte strings of a fixed length are hexadecimal.
 
 func (h Hash) String() string      { return hex.EncodeToString(h[:]) }
-func (m Mark) String() string      { return hex.EncodeToString(m[:]) }
+func (s ShortHash) String() string { return hex.EncodeToString(s[:]) }
 func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
 
 func (h Hash) MarshalText() ([]byte, error)      { return hex.AppendEncode(nil, h[:]), nil }
-func (m Mark) MarshalText() ([]byte, error)      { return hex.AppendEncode(nil, m[:]), nil }
+func (s ShortHash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
 func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
 func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
 
 func (h *Hash) UnmarshalText(text []byte) error      { return fromHex(h[:], text) }
-func (m *Mark) UnmarshalText(text []byte) error      { return fromHex(m[:], text) }
+func (s *ShortHash) UnmarshalText(text []byte) error { return fromHex(s[:], text) }
 func (k *PublicKey) UnmarshalText(text []byte) error { return fromHex(k[:], text) }
 func (s *Signature) UnmarshalText(text []byte) error { return fromHex(s[:], text) }
 

@@ -205,8 +205,8 @@ func TestAmountsAndAccountsAreShownAsOnPaper(t *testing.T) {
 		require.Equal(t, e, again)
 	}
 	require.Equal(t, Code("failed"), CodeOf(errors.New("no name")))
-	require.Error(t, new(Mark).UnmarshalText([]byte("00")))
-	require.Error(t, new(Mark).UnmarshalText([]byte(strings.Repeat("x", 32))))
+	require.Error(t, new(ShortHash).UnmarshalText([]byte("00")))
+	require.Error(t, new(ShortHash).UnmarshalText([]byte(strings.Repeat("x", 32))))
 }
 
 func BenchmarkVerifySyncOf500(b *testing.B) {

@@ -14,7 +14,7 @@ const (
 	QueryAccount   QueryKind = "account"   // Account
 	QueryStatement QueryKind = "statement" // Account, Cursor, Limit, Newest, Since
 	QueryUpdate    QueryKind = "update"    // Account, Spends, HandIns, and for the news Limit, Newest, Since
-	QuerySpends    QueryKind = "spends"    // Account, Spends, Marks
+	QuerySpends    QueryKind = "spends"    // Account, Spends, ShortHashes
 	QueryName      QueryKind = "name"      // Account
 	QueryAccounts  QueryKind = "accounts"  // Account (the first to look at), Limit, Search, Only
 	QueryOverview  QueryKind = "overview"
@@ -56,9 +56,9 @@ type Query struct {
 	Search  string // part of a name, in any case
 	Only    Filter
 	Spends  []SpendID
-	// Marks, if there are any, are the Entry.Mark of each of Spends. The answer
+	// ShortHashes, if there are any, are the Entry.ShortHash of each of Spends. The answer
 	// then tells only of those very entries, which the asker knows already.
-	Marks []Mark
+	ShortHashes []ShortHash
 	// Named asks for the names of the other accounts in a statement, or in an update's news.
 	Named bool
 	// StoppedSince, unless it is 0, asks an update for the devices that were barred or lost from then on.
@@ -99,8 +99,8 @@ func (q *Query) walkSigned(c *codec) {
 	c.text(&q.Search, MaxNameBytes)
 	c.text((*string)(&q.Only), MaxNameBytes)
 	q.walkSpends(c)
-	list(c, &q.Marks, MaxPage, func(m *Mark, c *codec) { c.fixed(m[:]) })
-	c.require(len(q.Marks) == 0 || len(q.Marks) == len(q.Spends), Malformed, "mark every spend, or none")
+	list(c, &q.ShortHashes, MaxPage, func(m *ShortHash, c *codec) { c.fixed(m[:]) })
+	c.require(len(q.ShortHashes) == 0 || len(q.ShortHashes) == len(q.Spends), Malformed, "give a short hash for every spend, or for none")
 	c.flag(&q.Named)
 	number(c, &q.StoppedSince)
 	c.fixed(q.Node[:])

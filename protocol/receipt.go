@@ -152,7 +152,7 @@ func DecodeReceipt(b []byte) (*Receipt, error) { return decodeAs(b, (*Receipt).w
 // payer's account and when the grant expires. The payee must still check that
 // the receipt is addressed to it, has not expired and was not seen before.
 //
-// It fails with UnknownCommittee or LostGrant only if all that it could check is good.
+// It fails with UnknownCommittee or RolledBackGrant only if all that it could check is good.
 func (r *Roster) VerifyReceipt(receipt *Receipt) (from AccountID, expires Time, err error) {
 	s, p := receipt.Grant.Result.Standing, &receipt.Payment
 	switch {
@@ -184,7 +184,7 @@ func (r *Roster) verifyGrant(receipt *Receipt) (*Roster, error) {
 	}
 	// The history that took a lost one's place may have ended at any height, so every grant from before is in doubt.
 	if o := receipt.Grant.Outcome; later.LossAcceptedSince(o.Epoch) || later.OutOfOffice(o) {
-		return nil, cmp.Or[error](later.Until(o.Epoch).Verify(&receipt.Grant), Errorf(LostGrant, "the committee may have gone on without the payer's grant"))
+		return nil, cmp.Or[error](later.Until(o.Epoch).Verify(&receipt.Grant), Errorf(RolledBackGrant, "the committee may have gone on without the payer's grant"))
 	}
 	return later, later.Verify(&receipt.Grant)
 }

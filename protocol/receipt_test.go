@@ -60,12 +60,12 @@ func TestEveryGrantFromBeforeAnAcceptedLossIsInDoubt(t *testing.T) {
 		votes        int
 		want         Code
 	}{
-		"before the loss":            {true, Outcome{Height: 5}, 5, LostGrant},
-		"in the blocks that it took": {true, Outcome{Height: 12}, 5, LostGrant},
+		"before the loss":            {true, Outcome{Height: 5}, 5, RolledBackGrant},
+		"in the blocks that it took": {true, Outcome{Height: 12}, 5, RolledBackGrant},
 		"with too few votes":         {true, Outcome{Height: 12}, 4, BadProof},
 		"after it":                   {true, Outcome{Epoch: 1, Height: 10}, 5, OK},
 		"of an epoch to come":        {true, Outcome{Epoch: 2, Height: 30}, 5, UnknownCommittee},
-		"past its epoch's end":       {false, Outcome{Height: 12}, 5, LostGrant},
+		"past its epoch's end":       {false, Outcome{Height: 12}, 5, RolledBackGrant},
 	} {
 		handover := *confirm(Result{Committee: fixture.Committee(1, 7), LossAccepted: c.lossAccepted}, Outcome{Height: 9}, 1)
 		grant := confirm(grantOf(log, 3, 500), c.outcome, 1, handover)

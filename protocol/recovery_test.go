@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var sampleRecovery = RecoveryKey{Account: 7, Seed: HashOf(nil).Mark()}
+var sampleRecovery = RecoveryKey{Account: 7, Seed: HashOf(nil).ShortHash()}
 
 // Sheets stay in drawers for years, so neither the words nor the key that they give may ever change.
 func TestARecoverySheetAlwaysGivesTheSameKey(t *testing.T) {

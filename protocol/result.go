@@ -4,7 +4,7 @@ import "encoding/binary"
 
 // A Result is the ledger's answer to one command.
 type Result struct {
-	Command Mark // the CommandID; zero for a handover
+	Command ShortHash // the CommandID; zero for a handover
 	Code    Code
 
 	// Standing answers a sync, whatever the code: the segment may have been
@@ -34,8 +34,8 @@ type Standing struct {
 	Key     PublicKey
 	Name    string // the account's, so that the proof of a grant also shows a payee who pays
 
-	Tip     uint64 // its log is confirmed up to this entry
-	TipMark Mark   // HeadMark of the head there; meaningless while Tip is 0
+	Tip     uint64    // its log is confirmed up to this entry
+	TipHead ShortHash // ShortHead of the head there; meaningless while Tip is 0
 	// Meter is the sum of the entries up to Tip, in a form that only the ledger can read.
 	Meter uint64
 
@@ -102,7 +102,7 @@ func (s *Standing) walk(c *codec) {
 	c.fixed(s.Key[:])
 	c.text(&s.Name, MaxNameBytes)
 	number(c, &s.Tip)
-	c.fixed(s.TipMark[:])
+	c.fixed(s.TipHead[:])
 	number(c, &s.Meter)
 	c.amount(&s.Allowance)
 	number(c, &s.Granted)

@@ -6,7 +6,7 @@ import "crypto/ed25519"
 type Request struct {
 	// Number is higher for each attempt to sync, and is durable before it is sent.
 	Number uint64
-	Claim
+	Demand
 	// Fetch is a payment that the device is about to make, or 0. Its grant is raised to that if all of it
 	// can be had. The ledger does not remember it.
 	Fetch Amount
@@ -23,7 +23,7 @@ type Request struct {
 type Release struct {
 	Through uint64 // it is about the grants won by requests up to this one; 0 for none
 	Keep    Amount // all that the device has spent or may spend of them, after the segment's last entry
-	Stays   bool   // it is no surrender, even with nothing to keep, so the device's claim on the credit stands
+	Stays   bool   // it is no surrender, even with nothing to keep, so the device's demand on the credit stands
 }
 
 // A Basis is what a device has been told, on which its segment builds. It keeps a ledger that
@@ -33,9 +33,9 @@ type Basis struct {
 	Allowance Amount // what it may use from the segment's first entry on
 }
 
-// A Claim is what a device asks of its account's credit. The ledger remembers
+// A Demand is what a device asks of its account's credit. The ledger remembers
 // it, and weighs it against those of the account's other devices.
-type Claim struct {
+type Demand struct {
 	// Want is the allowance that the member asks for. If it is not 0, the rest does not count.
 	Want Amount
 	// Need is what the device expects to spend before its next sync, with some to spare.
@@ -45,8 +45,8 @@ type Claim struct {
 	AsMain, AsOther uint32
 }
 
-// Set reports whether the member has set what the device carries, which is then Want. The zero Claim asks for nothing.
-func (c Claim) Set() bool { return c.Want > 0 || c == Claim{} }
+// Set reports whether the member has set what the device carries, which is then Want. The zero Demand asks for nothing.
+func (c Demand) Set() bool { return c.Want > 0 || c == Demand{} }
 
 // Shares are in thousandths.
 const (

@@ -60,7 +60,7 @@ type DeviceView struct {
 	// GivenBack is what its key can still draw beyond Escrow, until the claim window of a grant that it gave back ends.
 	GivenBack Amount `json:"given_back,omitzero"`
 
-	Main        bool   `json:"main"` // it claims a larger share of the credit
+	Main        bool   `json:"main"` // it demands a larger share of the credit
 	ReceiveOnly bool   `json:"receive_only,omitzero"`
 	Lost        bool   `json:"lost"`
 	Barred      Code   `json:"barred,omitzero"`    // Forked, OverGrant or BadTail

@@ -88,8 +88,8 @@ func TestTheWalletHasWordsForAWrongClockAndForLostRecords(t *testing.T) {
 	ada.Inspect("stranded")
 
 	for reason, words := range map[protocol.Code]string{
-		protocol.LostGrant:  "Do not ask them to pay again",
-		device.RestoredCopy: "may have been counted already",
+		protocol.RolledBackGrant: "Do not ask them to pay again",
+		device.RestoredCopy:      "may have been counted already",
 	} {
 		ada.suppose(map[string]any{"payments": []any{map[string]any{
 			"id": reason, "kind": "spend", "incoming": true, "other": "10000216", "amount": 5_00, "time": time.Now().UnixMilli(), "status": "pending", "reason": reason,

@@ -162,7 +162,7 @@ func (l *Ledger) roomFor(a allowedAction) protocol.Code {
 func (l *Ledger) enrol(id protocol.AccountID, key protocol.PublicKey, name string) protocol.DeviceID {
 	a := l.editAccount(id)
 	a.enrolments++
-	a.newest = l.addDevice(device{key: key, account: id, older: a.newest, cap: protocol.MaxAmount, claim: firstClaim}, name)
+	a.newest = l.addDevice(device{key: key, account: id, older: a.newest, cap: protocol.MaxAmount, demand: firstDemand}, name)
 	return a.newest
 }
 

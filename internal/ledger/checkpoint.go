@@ -61,7 +61,9 @@ func (s *state) walk(st *stream) {
 	walkTable(st, &s.deviceNames, walkText)
 	walkList(st, &s.undated, func(id *protocol.DeviceID, st *stream) { number(st, id) })
 	walkTable(st, &s.recent, (*recentSpends).walk)
-	walkTable(st, &s.pins, func(pins *[]pin, st *stream) { walkList(st, pins, func(p *pin, st *stream) { st.fixed(p[:]) }) })
+	walkTable(st, &s.waitingHeads, func(heads *[]waitingHead, st *stream) {
+		walkList(st, heads, func(p *waitingHead, st *stream) { st.fixed(p[:]) })
+	})
 	walkList(st, &s.undatedSpends, func(row *uint32, st *stream) { number(st, row) })
 	walkTable(st, &s.stops, (*stop).walk)
 	walkList(st, &s.orders, (*doneOrder).walk)
@@ -82,12 +84,12 @@ func (d *device) walk(st *stream) {
 	st.fixed(d.salt[:])
 	number(st, &d.account)
 	number(st, &d.older)
-	number(st, &d.tip, &d.used, &d.request, &d.granted, &d.barredAt, &d.pinnedAt)
-	number(st, &d.escrow, &d.cap, &d.claim.Want, &d.claim.Need)
-	number(st, &d.claim.AsMain, &d.claim.AsOther)
+	number(st, &d.tip, &d.used, &d.request, &d.granted, &d.barredAt, &d.waitingAt)
+	number(st, &d.escrow, &d.cap, &d.demand.Want, &d.demand.Need)
+	number(st, &d.demand.AsMain, &d.demand.AsOther)
 	number(st, &d.since, &d.released[0].until, &d.released[1].until, &d.owed.until)
 	number(st, &d.released[0].amount, &d.released[1].amount, &d.owed.amount)
-	number(st, &d.recent, &d.pins)
+	number(st, &d.recent, &d.waitingRow)
 	number(st, &d.offence)
 	st.flags(&d.lost, &d.receiveOnly, &d.resting)
 }
@@ -118,7 +120,7 @@ func (s *state) checkLinks() error {
 	}
 	for id := range s.devices.len {
 		d := s.devices.at(id)
-		ok = ok && d.older < max(id, 1) && d.account < s.accounts.len && int(d.offence) < len(offences) && d.recent < s.recent.len && d.pins < s.pins.len
+		ok = ok && d.older < max(id, 1) && d.account < s.accounts.len && int(d.offence) < len(offences) && d.recent < s.recent.len && d.waitingRow < s.waitingHeads.len
 	}
 	for _, id := range s.undated {
 		ok = ok && s.hasDevice(id)

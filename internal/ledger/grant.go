@@ -32,7 +32,7 @@ func (l *Ledger) refill(id protocol.DeviceID, request protocol.Request, last uin
 		return protocol.StaleRequest, false
 	}
 	switch {
-	case d.escrow > 0, d.claim == protocol.Claim{} && request.Fetch == 0:
+	case d.escrow > 0, d.demand == protocol.Demand{} && request.Fetch == 0:
 		return protocol.OK, fresh
 	case l.capLeft(d) == 0:
 		return protocol.CapReached, fresh
@@ -81,10 +81,10 @@ func (l *Ledger) refusal(d *device) protocol.Code {
 // grant renews a device's grant, and adds to it what the policy gives.
 func (l *Ledger) grant(id protocol.DeviceID, request protocol.Request) {
 	d := l.editDevice(id)
-	d.claim = request.Claim
+	d.demand = request.Demand
 	d.since = l.now // first, so that a hold which is being renewed is not lent against
 
-	l.settle(d.account)
+	l.drainAndRepay(d.account)
 	if amount := l.advanceable(d.account); amount > 0 && l.household(id, request).borrows(amount) {
 		l.advance(d.account, amount)
 	}
@@ -129,9 +129,9 @@ func (l *Ledger) due(id protocol.AccountID) protocol.Amount {
 	return max(0, advanced-holds)
 }
 
-// settle puts free credit to its first uses, ahead of any grant: a lowered
+// drainAndRepay puts free credit to its first uses, ahead of any grant: a lowered
 // limit takes hold, and what is due to the reserve is repaid.
-func (l *Ledger) settle(id protocol.AccountID) {
+func (l *Ledger) drainAndRepay(id protocol.AccountID) {
 	l.drainLimit(id)
 	if amount := min(l.due(id), l.free(id)); amount > 0 {
 		l.lend(id, -amount)
@@ -182,13 +182,13 @@ func (l *Ledger) household(id protocol.DeviceID, request protocol.Request) *hous
 	a, main := l.accounts.at(self.account), l.mainOf(self.account)
 	free := *l.balances.at(self.account) + a.setLimit - a.escrow - l.due(self.account) - l.withheld(id)
 	h := &household{free: max(-mostFree, min(free, mostFree)), ordinary: max(ordinaryLimits*a.setLimit, smallEarnings), peak: request.Peak, fetch: request.Fetch, size: 1}
-	h.members[0] = member{self.claim, self.escrow, l.capLeft(self), id == main}
+	h.members[0] = member{self.demand, self.escrow, l.capLeft(self), id == main}
 	for n, d := range l.devicesOf(self.account) {
 		// A sibling that surrendered has stepped aside, unless this device did too: then all are
 		// starting afresh. So has one that is away past its claim window.
 		aside := d.resting && !self.resting || d.granted > 0 && l.now >= l.claimable(d)
 		if code := l.refusal(d); n != id && (code == protocol.OK || code == protocol.Held) && !aside {
-			h.members[h.size] = member{d.claim, d.escrow, l.capLeft(d), n == main}
+			h.members[h.size] = member{d.demand, d.escrow, l.capLeft(d), n == main}
 			h.size++
 		}
 	}
@@ -214,7 +214,7 @@ func (l *Ledger) standing(id protocol.DeviceID, request protocol.Request) *proto
 	d := l.devices.at(id)
 	s := &protocol.Standing{
 		Device: id, Account: d.account, Key: d.key, Name: *l.accountNames.at(d.account),
-		Tip: d.tip, TipMark: protocol.HeadMark(d.head), Meter: d.used ^ d.mask(d.tip),
+		Tip: d.tip, TipHead: protocol.ShortHead(d.head), Meter: d.used ^ d.mask(d.tip),
 		Allowance: d.escrow, Granted: d.granted, Expires: l.expires(d),
 		Request: d.request, Keep: d.escrow, Accounts: l.accounts.len, Lost: d.lost,
 	}

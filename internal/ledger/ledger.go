@@ -42,7 +42,7 @@ func New(charter *protocol.Charter) *Ledger {
 	s.addAccount(account{}, "Reserve")
 	s.addDevice(device{}, "")    // device 0 stands for none
 	s.recent.add(recentSpends{}) // and so do these rows
-	s.pins.add(nil)
+	s.waitingHeads.add(nil)
 	return s.open()
 }
 
@@ -254,7 +254,7 @@ func (s *state) fork() state {
 	f := *s
 	f.accounts, f.balances, f.devices = s.accounts.fork(), s.balances.fork(), s.devices.fork()
 	f.accountNames, f.deviceNames = s.accountNames.fork(), s.deviceNames.fork()
-	f.recent, f.pins = s.recent.fork(), s.pins.fork()
+	f.recent, f.waitingHeads = s.recent.fork(), s.waitingHeads.fork()
 	f.stops = s.stops.fork()
 	f.undated, f.undatedSpends = slices.Clone(s.undated), slices.Clone(s.undatedSpends)
 	f.orders = slices.Clip(s.orders) // only ever appended to or replaced

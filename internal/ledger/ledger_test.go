@@ -72,7 +72,7 @@ func TestAStrangersCommandIsRefusedAndLeavesNoTrace(t *testing.T) {
 	equal(t, p.CodeOf(w.AdmitDevice(4, p.PublicKey{})), p.UnknownDevice)
 	w.order(p.Action{Kind: p.OpenAccounts, Openings: make([]p.Opening, 253)}) // which fills a page of rows
 	w.refuses(coop.Order(p.Action{Kind: p.Pause, Account: 256}, w.now, ada.recovery), p.NotAllowed)
-	equal(t, codeOf(w.MayRead(&p.Query{Time: w.now, Kind: p.QuerySpends, Account: 256, Marks: make([]p.Mark, 1)})), p.NotAllowed)
+	equal(t, codeOf(w.MayRead(&p.Query{Time: w.now, Kind: p.QuerySpends, Account: 256, ShortHashes: make([]p.ShortHash, 1)})), p.NotAllowed)
 }
 
 func TestABlockSkipsWhatFailedVerificationAndWhatIsBeyondItsSize(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// This file divides an account's credit by its devices' claims. It is only arithmetic, because it
+// This file divides an account's credit by its devices' demands. It is only arithmetic, because it
 // must replay for ever: guessing what a device will spend is the device's business (device/habits.go).
 // Safety does not rest on it: the ledger asserts that no more than free credit was granted.
 
@@ -27,8 +27,8 @@ const (
 	mostFree = protocol.MaxDevices * protocol.MaxAmount
 )
 
-// firstClaim stands for a device's own until it has asked.
-var firstClaim = protocol.Claim{AsMain: 900, AsOther: 700}
+// firstDemand stands for a device's own until it has asked.
+var firstDemand = protocol.Demand{AsMain: 900, AsOther: 700}
 
 // A household is the devices that share an account's credit. The first member is the one that is syncing.
 type household struct {
@@ -41,7 +41,7 @@ type household struct {
 }
 
 type member struct {
-	protocol.Claim
+	protocol.Demand
 	escrow, cap protocol.Amount
 	main        bool
 }
@@ -71,13 +71,13 @@ func (h *household) target() protocol.Amount {
 		return min(self.Want, self.cap)
 	}
 	credit := h.credit()
-	room, claimed := credit-keptFree(credit), protocol.Amount(0)
+	room, shares := credit-keptFree(credit), protocol.Amount(0)
 	for _, m := range h.members[:h.size] {
 		if room = max(0, room-min(m.Want, m.cap)); !m.Set() {
-			claimed += m.share()
+			shares += m.share()
 		}
 	}
-	claimed = max(claimed, protocol.WholeShare)
+	shares = max(shares, protocol.WholeShare)
 	ordinary := min(credit, h.ordinary+(credit-h.ordinary)/earningsCarried)
 	ordinary = min(room, ordinary-keptFree(ordinary))
 
@@ -85,9 +85,9 @@ func (h *household) target() protocol.Amount {
 	for i := h.size - 1; i >= 0; i-- { // so as to end with the syncing device's
 		if m := h.members[i]; !m.Set() {
 			need = min(max(m.Need, credit/100, 1), m.cap)
-			share := part(ordinary, m.share(), claimed)
+			share := part(ordinary, m.share(), shares)
 			if i == 0 {
-				share = max(share, min(part(room, m.share(), claimed), peaksCarried*h.peak))
+				share = max(share, min(part(room, m.share(), shares), peaksCarried*h.peak))
 			}
 			extra = max(0, min(share, m.cap)-need)
 			needs, extras = needs+need, extras+extra

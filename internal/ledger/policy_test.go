@@ -29,7 +29,7 @@ func (h *household) settled() (allowances [p.MaxDevices]p.Amount) {
 
 // add enrols another device, in the place of an old one if that is not 0.
 func (w *world) add(h *household, replaces ...p.DeviceID) (*phone, p.Code) {
-	d := &phone{Log: &fixture.Log{Coop: coop, Key: fixture.Key(string(rune(w.Height())))}, w: w, claim: h.phones[0].claim}
+	d := &phone{Log: &fixture.Log{Coop: coop, Key: fixture.Key(string(rune(w.Height())))}, w: w, demand: h.phones[0].demand}
 	result := w.order(p.Action{Kind: p.AddDevice, Account: h.id, Key: p.PublicKeyOf(d.Key), Replaces: slices.DeleteFunc(replaces, func(id p.DeviceID) bool { return id == 0 })}, h.recovery)
 	d.Device = result.Device
 	return d, result.Code
@@ -55,18 +55,18 @@ func TestFifteenPercentStaysFreeSoThatANewPhoneCanPayAtOnce(t *testing.T) {
 
 func TestCreditGoesToWantsThenNeedsThenShares(t *testing.T) {
 	for name, c := range map[string]struct {
-		other p.Claim
+		other p.Demand
 		want  [p.MaxDevices]p.Amount
 	}{
-		"shares":                 {p.Claim{AsOther: 1000}, [...]p.Amount{7650, 850, 0, 0, 0}},
-		"no claim at all":        {p.Claim{}, [...]p.Amount{8500, 0, 0, 0, 0}},
-		"the least claim":        {p.Claim{AsMain: 1}, [...]p.Amount{8400, 100, 0, 0, 0}},
-		"a need":                 {p.Claim{Need: 5000, AsOther: 1000}, [...]p.Amount{3500, 5000, 0, 0, 0}},
-		"a need beyond the rest": {p.Claim{Need: 84_900}, [...]p.Amount{10, 8490, 0, 0, 0}},
+		"shares":                 {p.Demand{AsOther: 1000}, [...]p.Amount{7650, 850, 0, 0, 0}},
+		"no demand at all":       {p.Demand{}, [...]p.Amount{8500, 0, 0, 0, 0}},
+		"the least demand":       {p.Demand{AsMain: 1}, [...]p.Amount{8400, 100, 0, 0, 0}},
+		"a need":                 {p.Demand{Need: 5000, AsOther: 1000}, [...]p.Amount{3500, 5000, 0, 0, 0}},
+		"a need beyond the rest": {p.Demand{Need: 84_900}, [...]p.Amount{10, 8490, 0, 0, 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			ada := newWorld(t).open(10000, 2)
-			ada.phones[1].claim = c.other
+			ada.phones[1].demand = c.other
 			ada.phones[1].sync(0)
 			equal(t, ada.settled(), c.want)
 		})
@@ -86,7 +86,7 @@ func TestAWantRaisesOrLowersAGrantAndSiblingsMakeRoom(t *testing.T) {
 func TestALittleTooMuchIsNotWorthGivingBack(t *testing.T) {
 	d := newWorld(t).open(10000, 1).phones[0]
 	for _, c := range []struct{ share, carries p.Amount }{{500, 4250}, {450, 4250}, {400, 3400}} {
-		d.claim.AsMain = uint32(c.share)
+		d.demand.AsMain = uint32(c.share)
 		equal(t, d.carries(0), c.carries)
 	}
 }
@@ -119,7 +119,7 @@ func TestADeviceThatIsRunningOutMayDrawOnWhatIsKeptFree(t *testing.T) {
 	other.pay(shop, 800)
 	other.carries(0)
 	equal(t, w.view(ada.id).Free, 1380)
-	other.claim.Need = 2000
+	other.demand.Need = 2000
 	equal(t, other.carries(0), 1000)
 }
 
@@ -281,7 +281,7 @@ func TestAReplacementIsMainIfAnyDeviceThatItReplacesWas(t *testing.T) {
 
 func (d *phone) fetch(amount p.Amount) p.Amount {
 	d.requests++
-	d.send(d.Sync(d.grant.Tip+1, d.Last(), p.Request{Number: d.requests, Claim: d.claim, Fetch: amount}))
+	d.send(d.Sync(d.grant.Tip+1, d.Last(), p.Request{Number: d.requests, Demand: d.demand, Fetch: amount}))
 	return d.grant.Allowance
 }
 

@@ -80,7 +80,7 @@ func (r *trial) step() {
 		d.requests++
 		first := 1 + r.rng.Uint64N(min(d.grant.Tip+2, d.Last()+1)) // overlaps, and sometimes a gap
 		some := func() p.Amount { return p.Amount(r.rng.IntN(2) * r.rng.IntN(trialLimit)) }
-		request := p.Request{Number: d.requests, Peak: some(), Claim: p.Claim{Want: some(), Need: some(), AsMain: r.rng.Uint32N(p.MaxShare), AsOther: r.rng.Uint32N(p.WholeShare)}}
+		request := p.Request{Number: d.requests, Peak: some(), Demand: p.Demand{Want: some(), Need: some(), AsMain: r.rng.Uint32N(p.MaxShare), AsOther: r.rng.Uint32N(p.WholeShare)}}
 		r.network = append(r.network, message{d.Sync(first, d.Last(), request), d, first, d.Last()})
 	case n < 67:
 		r.now = r.now.Add(fixture.Lifetime)
@@ -96,7 +96,7 @@ func (r *trial) step() {
 // deliver makes a block of n messages, mostly recent ones.
 func (r *trial) deliver(n int) {
 	var block [][]byte
-	senders := map[p.Mark]*phone{}
+	senders := map[p.ShortHash]*phone{}
 	for range n {
 		m := pick(r.rng, r.network[max(0, len(r.network)-pick(r.rng, []int{2, 4, 1000})):])
 		block, senders[p.CommandID(m.raw)] = append(block, m.raw), m.from

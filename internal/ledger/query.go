@@ -41,9 +41,9 @@ func (l *Ledger) MayRead(q *protocol.Query) (Holder, error) {
 			return Holder{Account: q.Account, Recovery: true}, nil
 		}
 	}
-	// A lost device may still follow up its receipts. Having to mark each entry
+	// A lost device may still follow up its receipts. Having to give the hash of each entry
 	// keeps a thief from reading the account's other payments that way.
-	if q.Kind == protocol.QuerySpends && len(q.Marks) > 0 && q.Account < l.accounts.len {
+	if q.Kind == protocol.QuerySpends && len(q.ShortHashes) > 0 && q.Account < l.accounts.len {
 		for id, d := range l.devicesOf(q.Account) {
 			if d.key == q.Key {
 				return l.HolderOf(id), nil
@@ -225,7 +225,7 @@ func (b *lookBack) view(id protocol.AccountID, devices []protocol.DeviceView) pr
 		d := b.device(n)
 		dv := protocol.DeviceView{
 			Device: n, Name: *b.deviceNames.at(n), Key: d.key, Tip: d.tip, Used: d.since,
-			Escrow: d.escrow, Owed: d.owed.at(b.now), Cap: d.cap, Held: b.grantOf(d) >= held, Main: n == main, Want: d.claim.Want,
+			Escrow: d.escrow, Owed: d.owed.at(b.now), Cap: d.cap, Held: b.grantOf(d) >= held, Main: n == main, Want: d.demand.Want,
 			GivenBack: d.payable(b.now) - d.escrow, ReceiveOnly: d.receiveOnly, Lost: d.lost, Barred: offences[d.offence], BarredAt: d.barredAt,
 		}
 		if d.escrow > 0 {

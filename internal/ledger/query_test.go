@@ -139,12 +139,12 @@ func TestALostDeviceMayAskOnlyAboutSpendsThatItAlreadyKnows(t *testing.T) {
 	w.order(p.Action{Kind: p.ReportLost, Account: ada.id, Device: d.Device})
 	for i, change := range []func(*p.Query){
 		func(*p.Query) {},
-		func(q *p.Query) { q.Marks = nil },
+		func(q *p.Query) { q.ShortHashes = nil },
 		func(q *p.Query) { q.Kind = p.QueryStatement },
 		func(q *p.Query) { q.Key = fixture.Public("stranger") },
 		func(q *p.Query) { q.Account = 1000 },
 	} {
-		q := &p.Query{Kind: p.QuerySpends, Account: ada.id, Marks: []p.Mark{{1}}, Key: p.PublicKeyOf(d.Key), Time: w.now}
+		q := &p.Query{Kind: p.QuerySpends, Account: ada.id, ShortHashes: []p.ShortHash{{1}}, Key: p.PublicKeyOf(d.Key), Time: w.now}
 		change(q)
 		equal(t, codeOf(w.MayRead(q)) == p.OK, i == 0)
 	}
@@ -161,7 +161,7 @@ func TestAQueryExpiresByTheLedgersClock(t *testing.T) {
 func TestAnAccountsDevicesShareOneAllowanceWhichNoLostDeviceCanUseUp(t *testing.T) {
 	w, ada, d, _ := market(t)
 	holder := func(key ed25519.PrivateKey) ledger.Holder {
-		return fixture.Must(w.MayRead(&p.Query{Kind: p.QuerySpends, Account: ada.id, Marks: []p.Mark{{1}}, Key: p.PublicKeyOf(key), Time: w.now}))
+		return fixture.Must(w.MayRead(&p.Query{Kind: p.QuerySpends, Account: ada.id, ShortHashes: []p.ShortHash{{1}}, Key: p.PublicKeyOf(key), Time: w.now}))
 	}
 	sibling := holder(ada.phones[1].Key)
 	equal(t, holder(d.Key), sibling)

@@ -118,7 +118,7 @@ func TestAReceiptBeyondTheEscrowIsBarredOnlyIfItContradictsItself(t *testing.T) 
 
 func TestADeviceThatRejoinsStillGetsWhatItAskedFor(t *testing.T) {
 	_, _, d, _ := lostRefill(t, 0)
-	equal(t, d.send(d.Sync(1, 1, p.Request{Number: 9, Claim: p.Claim{Want: 1234}, Basis: p.Basis{Request: 1, Allowance: 1000}})), p.Ahead)
+	equal(t, d.send(d.Sync(1, 1, p.Request{Number: 9, Demand: p.Demand{Want: 1234}, Basis: p.Basis{Request: 1, Allowance: 1000}})), p.Ahead)
 	equal(t, d.grant.Allowance, 1234)
 }
 

@@ -24,8 +24,8 @@ type state struct {
 	devices      table[protocol.DeviceID, device]
 	deviceNames  table[protocol.DeviceID, string]
 
-	recent table[uint32, recentSpends] // for the devices that were ever capped
-	pins   table[uint32, []pin]        // for those whose spends ever waited
+	recent       table[uint32, recentSpends]  // for the devices that were ever capped
+	waitingHeads table[uint32, []waitingHead] // for those whose spends ever waited
 
 	stops table[uint32, stop]
 
@@ -78,14 +78,14 @@ type device struct {
 	request uint64        // the highest number seen
 	granted uint64        // the number that last won
 
-	released released
-	owed     backing // its spends that wait, for as long as somebody goes on showing them
-	pins     uint32  // into state.pins, once any spend has waited
-	pinnedAt uint64  // see PinnedAt
+	released   released
+	owed       backing // its spends that wait, for as long as somebody goes on showing them
+	waitingRow uint32  // into state.waitingHeads, once any spend has waited
+	waitingAt  uint64  // see WaitingAt
 
 	cap    protocol.Amount
-	recent uint32         // into state.recent, once it has been capped
-	claim  protocol.Claim // of the request that last won
+	recent uint32          // into state.recent, once it has been capped
+	demand protocol.Demand // of the request that last won
 
 	barredAt    uint64
 	offence     uint8 // into offences

@@ -21,7 +21,7 @@ func (l *Ledger) sync(v *protocol.Verified) (result protocol.Result, changed boo
 		changed = true
 	}
 	if changed {
-		l.settle(l.devices.at(id).account)
+		l.drainAndRepay(l.devices.at(id).account)
 	}
 	if d := l.devices.at(id); code == protocol.Ahead && !d.lost {
 		// It fetches for as many of its waiting spends as the account has the credit for.
@@ -95,7 +95,7 @@ func (l *Ledger) judge(v *protocol.Verified) (protocol.Code, []protocol.Move) {
 	switch {
 	case s == nil:
 		return protocol.BadTail, nil
-	case l.leavesPins(d, v):
+	case l.contradictsWaiting(d, v):
 		return protocol.Forked, nil
 	case s.Last() < d.tip && v.HandIn != nil:
 		// The ledger no longer knows whether this is the spend that it
@@ -135,7 +135,7 @@ type spendState uint8
 const (
 	saved     spendState = iota // only its device has it, since earlier entries are missing
 	confirmed                   // it is paid, or has bounced
-	waiting                     // it is pinned, and its device owes it
+	waiting                     // the ledger remembers it, and its device owes it
 	refused                     // it proves an offence, and its device is barred
 )
 
@@ -184,7 +184,7 @@ func (l *Ledger) enter(id protocol.DeviceID, run *protocol.Segment, moves []prot
 	for _, b := range []*backing{&d.released[0], &d.released[1], &d.owed} {
 		b.amount = max(0, b.amount-spent)
 	}
-	l.dropPins(d, len(moves))
+	l.dropWaiting(d, len(moves))
 	l.addEscrow(d, -min(spent, d.escrow))
 	l.spends += uint64(len(moves))
 	paid := l.creditPayees(moves)

@@ -30,7 +30,7 @@ func TestAnyOtherEntryInTheWaitingRunIsAFork(t *testing.T) {
 	}
 }
 
-func TestAWaitingRunIsPinnedAsFarAsAReceiptReaches(t *testing.T) {
+func TestAWaitingRunIsRememberedAsFarAsAReceiptReaches(t *testing.T) {
 	w, ada, d, shop := released(t)
 	ada.phones[1].sync(1000)
 	for range p.MaxTailEntries {
@@ -56,7 +56,7 @@ func TestABackupThatLacksAWaitingSpendWinsNothing(t *testing.T) {
 	equal(t, twin.sync(100), p.StaleRequest)
 }
 
-func TestASpendStaysPinnedWhenSeveralBeforeItAreConfirmedAtOnce(t *testing.T) {
+func TestASpendStaysRememberedWhenSeveralBeforeItAreConfirmedAtOnce(t *testing.T) {
 	w, ada, d, shop := released(t)
 	sibling := ada.phones[1]
 	sibling.sync(1000)

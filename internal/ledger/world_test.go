@@ -113,7 +113,7 @@ func (w *world) open(limit p.Amount, devices int) *household {
 	opening := p.Opening{Name: name, Limit: limit, Recovery: fixture.Public(name)}
 	for i := range devices {
 		key := fixture.Key(fmt.Sprint(name, "'s phone ", i))
-		h.phones = append(h.phones, &phone{Log: &fixture.Log{Coop: coop, Key: key}, w: w, claim: p.Claim{AsMain: 9000, AsOther: 1000}})
+		h.phones = append(h.phones, &phone{Log: &fixture.Log{Coop: coop, Key: key}, w: w, demand: p.Demand{AsMain: 9000, AsOther: 1000}})
 		opening.Devices = append(opening.Devices, p.Enrolment{Key: p.PublicKeyOf(key)})
 	}
 	result := w.order(p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{opening}})
@@ -134,7 +134,7 @@ type phone struct {
 	// Of the grants up to request released, its spends may add up to upTo.
 	released uint64
 	upTo     p.Amount
-	claim    p.Claim
+	demand   p.Demand
 	peak     p.Amount
 }
 
@@ -172,9 +172,9 @@ func (d *phone) Sync(first, last uint64, request p.Request) []byte {
 
 func (d *phone) request(want p.Amount) []byte {
 	d.requests++
-	claim := d.claim
-	claim.Want = want
-	return d.Sync(d.grant.Tip+1, d.Last(), p.Request{Number: d.requests, Claim: claim, Peak: d.peak})
+	demand := d.demand
+	demand.Want = want
+	return d.Sync(d.grant.Tip+1, d.Last(), p.Request{Number: d.requests, Demand: demand, Peak: d.peak})
 }
 
 func (d *phone) send(raw []byte) p.Code {

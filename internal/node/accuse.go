@@ -88,7 +88,7 @@ func (n *Node) evidence(ctx context.Context, proof *protocol.Proof) (commands []
 	}
 	var pinnedAt uint64
 	var waiting []*protocol.Verified
-	if n.books.look(func(l *ledger.Ledger) { pinnedAt = l.PinnedAt(proof.Device) }); 0 < pinnedAt && pinnedAt < proof.Height {
+	if n.books.look(func(l *ledger.Ledger) { pinnedAt = l.WaitingAt(proof.Device) }); 0 < pinnedAt && pinnedAt < proof.Height {
 		if waiting, err = n.commandsBy(proof.Device, pinnedAt); err != nil {
 			return nil, err
 		}

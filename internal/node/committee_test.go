@@ -253,5 +253,5 @@ func (c *committee) submit(i int, command []byte) (*protocol.Confirmation, error
 // signSync signs a sync of whatever entries it is given, as the start of a log.
 func (c *committee) signSync(key ed25519.PrivateKey, id protocol.DeviceID, request uint64, entries ...protocol.Entry) []byte {
 	segment := protocol.NewSegment(id, 1, protocol.Hash{}, entries)
-	return protocol.SignSync(c.Roster.Ledger, key, segment, segment.HeadAt(segment.Last()), protocol.Request{Number: request, Claim: protocol.Claim{Need: 1}})
+	return protocol.SignSync(c.Roster.Ledger, key, segment, segment.HeadAt(segment.Last()), protocol.Request{Number: request, Demand: protocol.Demand{Need: 1}})
 }

@@ -31,9 +31,9 @@ type desk struct {
 	repeats atomic.Int64 // open tickets that can change nothing, which the load leaves out
 
 	mu      sync.Mutex
-	ordered map[protocol.Mark]*ticket     // with the engine
-	applied map[uint64]*batch             // waiting for a certificate, by height
-	retried map[protocol.DeviceID]*ticket // each device's last that changed nothing, answered or not
+	ordered map[protocol.ShortHash]*ticket // with the engine
+	applied map[uint64]*batch              // waiting for a certificate, by height
+	retried map[protocol.DeviceID]*ticket  // each device's last that changed nothing, answered or not
 	open    int
 	closed  bool
 }
@@ -46,7 +46,7 @@ type batch struct {
 }
 
 func newDesk(metrics *metrics, load *throttle.Load) *desk {
-	return &desk{metrics: metrics, load: load, ordered: map[protocol.Mark]*ticket{}, applied: map[uint64]*batch{},
+	return &desk{metrics: metrics, load: load, ordered: map[protocol.ShortHash]*ticket{}, applied: map[uint64]*batch{},
 		retried: map[protocol.DeviceID]*ticket{}}
 }
 
@@ -62,7 +62,7 @@ func (d *desk) backlog() int {
 func (d *desk) find(hash protocol.Hash) *ticket {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if k := d.ordered[hash.Mark()]; k != nil && k.command.Hash == hash {
+	if k := d.ordered[hash.ShortHash()]; k != nil && k.command.Hash == hash {
 		return k
 	}
 	return nil

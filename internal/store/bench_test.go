@@ -124,14 +124,14 @@ func everydayLedger(b *testing.B, coop *fixture.Coop) (blocks [][]byte, l *ledge
 		var syncs [][]byte
 		for i := first; i < first+protocol.MaxOpenings; i++ {
 			logs[i] = fixture.Log{Coop: coop, Device: protocol.DeviceID(i + 1), Key: key}
-			syncs = append(syncs, logs[i].Sync(1, 0, protocol.Request{Number: 1, Claim: protocol.Claim{Need: 1}}))
+			syncs = append(syncs, logs[i].Sync(1, 0, protocol.Request{Number: 1, Demand: protocol.Demand{Need: 1}}))
 		}
 		apply(syncs...)
 	}
 	for n := range *benchBlocks {
 		log := &logs[rng.IntN(accounts)]
 		log.Add(fixture.Spend(1+protocol.AccountID(accounts*math.Pow(rng.Float64(), 3)), 1+protocol.Amount(rng.IntN(50))))
-		apply(log.Sync(log.Last(), log.Last(), protocol.Request{Number: n + 2, Claim: protocol.Claim{Need: 1}}))
+		apply(log.Sync(log.Last(), log.Last(), protocol.Request{Number: n + 2, Demand: protocol.Demand{Need: 1}}))
 	}
 	require.Equal(b, *benchBlocks, l.SpendCount())
 	return blocks, l

@@ -60,7 +60,7 @@ var theStory = sync.OnceValue(func() *story {
 			log.Add(fixture.Spend(protocol.AccountID(1+rng.IntN(members+1)), protocol.Amount(1+rng.IntN(99))))
 			s.spends++
 		}
-		commands := [][]byte{log.Sync(first, log.Last(), protocol.Request{Number: height, Claim: protocol.Claim{Need: 1}})}
+		commands := [][]byte{log.Sync(first, log.Last(), protocol.Request{Number: height, Demand: protocol.Demand{Need: 1}})}
 		if height == handover {
 			commands = slices.Insert(commands, 0, s.Order(protocol.Action{Kind: protocol.ChangeCommittee, Committee: fixture.Committee(1, 4)}, expires))
 		}

@@ -51,7 +51,7 @@ func (l *Liar) forgeries() (forged [][]byte) {
 // forgeSyncs returns what a device might have sent in place of s, and did not.
 func (l *Liar) forgeSyncs(raw []byte, s *protocol.Sync) [][]byte {
 	ledger, greedy := l.founding.Ledger, *s
-	greedy.Request = protocol.Request{Number: s.Request.Number + 1, Claim: protocol.Claim{Want: windfall}}
+	greedy.Request = protocol.Request{Number: s.Request.Number + 1, Demand: protocol.Demand{Want: windfall}}
 
 	spend := protocol.Entry{Amount: 1}
 	head := s.Segment.HeadAt(s.Segment.Last())

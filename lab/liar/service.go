@@ -58,7 +58,7 @@ func (s *service) sayYes(command []byte) protocol.Result {
 	if m, err := protocol.DecodeCommand(s.Roster().Ledger, command); err == nil && m.Sync != nil {
 		segment, number := &m.Sync.Segment, m.Sync.Request.Number
 		result.Standing = &protocol.Standing{
-			Device: segment.Device, Key: m.Sync.Key, Tip: segment.Last(), TipMark: protocol.HeadMark(segment.HeadAt(segment.Last())),
+			Device: segment.Device, Key: m.Sync.Key, Tip: segment.Last(), TipHead: protocol.ShortHead(segment.HeadAt(segment.Last())),
 			Allowance: windfall, Keep: windfall, Granted: number, Request: number, Expires: protocol.TimeOf(time.Now().AddDate(1, 0, 0)),
 		}
 	}

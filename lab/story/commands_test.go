@@ -20,7 +20,7 @@ import (
 func (w *world) claim(h *handset) protocol.Request {
 	d := fixture.Must(device.Open(h.disk.clone(), w.config(h)))
 	r := fixture.Must(protocol.DecodeCommand(w.roster.Ledger, fixture.Must(d.Ask(0)).Command)).Sync.Request
-	return protocol.Request{Claim: r.Claim, Fetch: r.Fetch, Peak: r.Peak}
+	return protocol.Request{Demand: r.Demand, Fetch: r.Fetch, Peak: r.Peak}
 }
 
 // slip has a member type an amount that no grant covers.

@@ -27,7 +27,7 @@ func (s Secret) derive(purpose string, row int) protocol.Hash {
 
 // RecoveryKey returns the key for the member in a row, whose account may not be open yet.
 func (s Secret) RecoveryKey(row int, account protocol.AccountID) protocol.RecoveryKey {
-	return protocol.RecoveryKey{Account: account, Seed: s.derive("recovery", row).Mark()}
+	return protocol.RecoveryKey{Account: account, Seed: s.derive("recovery", row).ShortHash()}
 }
 
 // An Import opens many accounts, and can be cut off anywhere.
@@ -56,7 +56,7 @@ func (m Import) Orders() (orders Orders) {
 			}
 		}
 		orders = append(orders, &protocol.Order{
-			Nonce:   m.Secret.derive("nonce", first).Mark(),
+			Nonce:   m.Secret.derive("nonce", first).ShortHash(),
 			Expires: m.Expires,
 			Action:  protocol.Action{Kind: protocol.OpenAccounts, Openings: openings},
 		})

@@ -42,7 +42,7 @@ func orders(h *home.Home) disk.Series {
 }
 
 func historyPath(h *home.Home, last protocol.Hash) string {
-	return filepath.Join(h.RecoveryDir(), last.Mark().String()+".blocks")
+	return filepath.Join(h.RecoveryDir(), last.ShortHash().String()+".blocks")
 }
 
 // Begin gives a node, running or not, the stewards' order. There is no way back: the node takes no

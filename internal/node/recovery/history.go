@@ -56,7 +56,7 @@ func (r *run) vote(handover *ledger.Applied, blocks [][]byte) error {
 	if err := saveHistory(r.Home, last, blocks); err != nil {
 		return err
 	}
-	r.Log.Info("voting for a history", "height", handover.Outcome.Height, "outcome", last.Mark())
+	r.Log.Info("voting for a history", "height", handover.Outcome.Height, "outcome", last.ShortHash())
 	m.Sign(r.Roster.EpochID(r.Roster.Epoch()), r.Home.Key)
 	r.add(m)
 	return nil

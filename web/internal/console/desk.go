@@ -21,7 +21,7 @@ type desk struct {
 
 // A paper is orders that are signed and submitted together.
 type paper struct {
-	ID     protocol.Mark
+	ID     protocol.ShortHash
 	Orders steward.Orders
 
 	// The recovery keys that the orders bring in derive from Salt and the
@@ -35,7 +35,7 @@ type paper struct {
 	Opened []protocol.AccountID
 }
 
-func (d *desk) find(id protocol.Mark) (*paper, error) {
+func (d *desk) find(id protocol.ShortHash) (*paper, error) {
 	i := slices.IndexFunc(d.Papers, func(p *paper) bool { return p.ID == id })
 	if i < 0 {
 		return nil, protocol.Errorf("no_order", "this browser has no such order")
@@ -45,7 +45,7 @@ func (d *desk) find(id protocol.Mark) (*paper, error) {
 
 // A Ref names a paper.
 type Ref struct {
-	ID protocol.Mark `json:"id"`
+	ID protocol.ShortHash `json:"id"`
 }
 
 func (s Steward) newPaper() *paper {
@@ -68,7 +68,7 @@ func (s Steward) file(p *paper) (ref Ref, err error) {
 		id := order.ID(s.ledger())
 		ids = append(ids, id[:]...)
 	}
-	p.ID = protocol.HashOf(ids).Mark()
+	p.ID = protocol.HashOf(ids).ShortHash()
 	err = s.desk.Set(func(d *desk) {
 		for _, kept := range d.Papers {
 			if kept.Orders.Merge(s.ledger(), p.Orders) || p.Source != (protocol.Hash{}) && kept.Source == p.Source {
