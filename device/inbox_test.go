@@ -146,7 +146,7 @@ func TestAReceiptKeptUnseenIsMadeOnceAndOnlyWhenItIsHandedIn(t *testing.T) {
 func TestAReceiptWithAFalseHandoverOrSignatureIsRefusedOutright(t *testing.T) {
 	_, payer, shop := newPair(t)
 	receipt := fixture.Must(ParseReceipt(payer.pay(shop, 1).Receipt))
-	receipt.Handovers = []protocol.Confirmation{*payer.ask()}
+	receipt.Handovers = []protocol.Confirmation{receipt.Grant}
 	shop.expectReceive(FormatReceipt(receipt), protocol.BadProof)
 	receipt.Handovers = nil
 	receipt.Payment.Signature[0]++

@@ -84,7 +84,7 @@ func (d *Device) receipt(previous uint64, e protocol.Entry, committees uint32) (
 		payment.Meter = proof.Result.Standing.Meter
 		payment.Sign(d.Ledger, key[:])
 	}
-	return FormatReceipt(&protocol.Receipt{Grant: d.roster.Fold(*proof), Payment: *payment, Handovers: d.handoversFor(proof, committees)}), nil
+	return FormatReceipt(&protocol.Receipt{Grant: *proof, Payment: *payment, Handovers: d.handoversFor(proof, committees)}), nil
 }
 
 // handoversFor picks the handovers that a payee may lack to check a grant. Each

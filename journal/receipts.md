@@ -31,7 +31,7 @@ device's first day, which would have shown every payee its lifetime turnover.
 | Standing, spend with a 16-byte reference, signature, sealed tail | about 370 |
 | Measured in all | **1,162** |
 
-[Folding the votes](scanning.md#the-receipt) later saved 127 bytes. A signature inside the tail as well would have made 1,226. The path is why a block holds at most 4,096 commands. With ten
+[Folding the votes](scanning.md#the-receipt) saved 127 bytes, and was taken out again. A signature inside the tail as well would have made 1,226. The path is why a block holds at most 4,096 commands. With ten
 nodes, or with long references on the earlier entries, a receipt from a full block is over 1,200 bytes; it still works.
 
 ## A fork below the tip

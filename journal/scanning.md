@@ -14,10 +14,12 @@ Receipts are padded to their length in a rush. To slow the phone it stops the re
 | Three runs, each with new scenes | Finished | Median of each run | p95 of each run | Slowest | Target |
 |---|---|---|---|---|---|
 | The fountain with gozxing, 10 unsynced | 45 of 48 | 1.34, 1.01, 0.94 s | stalled in each | | |
-| **10 unsynced** | 201 of 201 | 0.87, 0.80, 0.85 s | 1.22, 1.10, 1.25 s | 1.65 s | 1.5 s |
-| The same, slowed | 201 of 201 | 1.42, 1.50, 1.30 s | 1.77, 2.15, 1.90 s | 2.83 s | 3 s |
-| **500 unsynced** | 48 of 48 | 5.0, 5.2, 5.2 s | 6.3, 5.8, 5.8 s | 6.3 s | 8 s |
-| The same, slowed | 48 of 48 | 5.9, 5.9, 5.7 s | 7.2, 7.7, 7.0 s | 7.7 s | |
+| 10 unsynced, with [folded votes](#the-receipt) (d8c41bf) | 201 of 201 | 0.91, 0.87, 0.91 s | 1.27, 1.29, 1.29 s | 1.57 s | |
+| The same, slowed | 201 of 201 | 1.40, 1.41, 1.60 s | 2.08, 1.81, 2.09 s | 2.35 s | |
+| **10 unsynced** | 201 of 201 | 0.83, 0.86, 0.79 s | 1.20, 1.21, 1.31 s | 1.50 s | 1.5 s |
+| The same, slowed | 201 of 201 | 1.63, 1.46, 1.44 s | 2.28, 2.03, 2.19 s | 2.77 s | 3 s |
+| **500 unsynced** | 201 of 201 | 5.4, 5.2, 5.3 s | 6.1, 6.3, 6.2 s | 6.8 s | 8 s |
+| The same, slowed | 201 of 201 | 6.5, 6.5, 6.4 s | 7.7, 7.6, 7.9 s | 9.4 s | |
 
 These ran on an otherwise idle 32-core server, with up to twelve tills at once. The first row was timed on the plain scanning screen.
 The payer's scan of the request is not in these times; it is the same path, with fewer frames. A slowed payer still shows 12.0 frames a second (`BenchmarkFrames`).
@@ -68,13 +70,14 @@ No browser here has one, so **that path has run only against a stand-in**.
 
 | With ten earlier payments and a grant from a full block | Bytes |
 |---|---|
-| Before, with the payer's name | 1,184 |
-| **Votes folded** by half-aggregation | **1,057** |
-| In the QR codes, before and now | about 1,670 and 1,150 |
+| **Whole votes, with the payer's name** | **1,185** |
+| Votes folded by half-aggregation (added in 7da5c00, still there in d8c41bf) | 1,057 |
+| Inside the QR codes, computed: with the old frames, and now | about 1,670 and 1,290 |
 
-Folding costs 100 lines of cryptography for half a frame. We kept it because the payee checks exactly what it did, and names had used up the room under 1,200 bytes.
-A payer that cannot fold may still send whole votes. The Merkle path, 387 bytes, stays: shorter hashes would let a lying node search for a collision.
-One signature for the whole committee (BLS) would save 150 bytes more, but needs new keys and pairings in the wallet. Neither was built.
+Folding cost 100 lines of hand-written cryptography, which nobody had attacked, for half a frame. Timed in turn on the same machine, scans without it are no slower, or about 0.2 s slower
+at p95 on a slowed processor, so we removed it. The receipt's own bytes are therefore no fewer than before, and in this worst case a name over about 25 bytes takes it past 1,200; it still works.
+The Merkle path, 387 bytes, stays: shorter hashes would let a lying node search for a collision.
+One signature for the whole committee (BLS) would save 150 bytes more, but needs new keys and pairings in the wallet. That was not built either.
 
 ## Three browsers
 

@@ -99,7 +99,7 @@ func TestFormatsMatchTheGoldenVectors(t *testing.T) {
 	}
 	if *update {
 		log := sampleLog()
-		receipt := Receipt{Grant: coop.Fold(*confirm(grantOf(log, 3, 500), firstOutcome, 6)), Payment: *log.Payment(3, 4)}
+		receipt := Receipt{Grant: *confirm(grantOf(log, 3, 500), firstOutcome, 6), Payment: *log.Payment(3, 4)}
 		now.Hex["receipt"], now.Hex["hand_in"] = hex.EncodeToString(receipt.Encode()), hex.EncodeToString(log.HandIn(0, 4))
 		text, _ := json.MarshalIndent(now, "", "  ")
 		if err := os.WriteFile(vectorsFile, append(text, '\n'), 0o644); err != nil {

@@ -19,20 +19,15 @@ func (r *Roster) Remembering() *Roster {
 type voteMemory [4096]atomic.Pointer[Hash]
 
 func (m *voteMemory) signed(key PublicKey, message []byte, sig Signature) bool {
-	return m.good(func() bool { return key.signed(message, sig) }, key[:], sig[:], message)
-}
-
-// good runs a check, unless it has lately passed on the same inputs.
-func (m *voteMemory) good(check func() bool, inputs ...[]byte) bool {
 	if m == nil {
-		return check()
+		return key.signed(message, sig)
 	}
-	vote := HashOf(slices.Concat(inputs...))
+	vote := HashOf(slices.Concat(key[:], sig[:], message))
 	place := &m[binary.BigEndian.Uint32(vote[:])%uint32(len(m))]
 	if known := place.Load(); known != nil && *known == vote {
 		return true
 	}
-	good := check()
+	good := key.signed(message, sig)
 	if good {
 		place.Store(&vote)
 	}

@@ -63,8 +63,6 @@ func (v *Vote) walk(c *codec) {
 type Certificate struct {
 	Outcome Outcome
 	Votes   []Vote
-
-	sum *[halfSignature]byte // of the votes' scalars, if Roster.Fold has taken them out
 }
 
 func (t *Certificate) walk(c *codec) {

@@ -147,15 +147,15 @@ func TestACommitteeSignsOnlyWhileInOffice(t *testing.T) {
 	}
 }
 
-func TestAReceiptWithTenEarlierEntriesFits1100Bytes(t *testing.T) {
+func TestAReceiptWithTenEarlierEntriesFits1200Bytes(t *testing.T) {
 	log := &fixture.Log{Coop: coop, Device: 899_999, Key: fixture.Key("phone")}
 	for i := range int64(5011) {
 		log.Add(Entry{To: 299_999, Amount: 45_000, Time: 1_800_000_000 + i*40_000})
 	}
 	log.Entries[5010].Ref = "invoice 2027-001"
 	outcome := Outcome{Height: 200_000_000, Time: fixture.Founded}
-	r := Receipt{Grant: coop.Fold(*confirm(grantOf(log, 5000, 10_000_000), outcome, MaxBlockCommands)), Payment: *log.Payment(5000, 5011)}
-	if n := len(r.Encode()); n > 1100 {
+	r := Receipt{Grant: *confirm(grantOf(log, 5000, 10_000_000), outcome, MaxBlockCommands), Payment: *log.Payment(5000, 5011)}
+	if n := len(r.Encode()); n > 1200 {
 		t.Errorf("with a grant from a full block it takes %d bytes", n)
 	} else {
 		t.Logf("%d bytes", n)

@@ -115,7 +115,7 @@ func (p *Payment) unseal(ledger Hash, secret BoxSecret) *Segment {
 
 // A Receipt is what a payer shows a payee, who can check it with no network.
 type Receipt struct {
-	Grant   Confirmation // its result is the payer's Standing; Roster.Fold makes it shorter
+	Grant   Confirmation // its result is the payer's Standing
 	Payment Payment
 	// Handovers let a payee who has not heard of a new committee check the grant.
 	Handovers []Confirmation
@@ -126,7 +126,7 @@ const MaxReceiptHandovers = 8
 
 // walk leaves out the fields of the payment that the grant already has.
 func (r *Receipt) walk(c *codec) {
-	r.Grant.walkFolded(c)
+	r.Grant.walk(c)
 	r.Payment.walkSpend(c)
 	c.fixed(r.Payment.Signature[:])
 	list(c, &r.Handovers, MaxReceiptHandovers, (*Confirmation).walk)

@@ -153,39 +153,23 @@ func (r *Roster) OutOfOffice(o Outcome) bool {
 
 // VerifyVotes checks that 2f+1 nodes of the outcome's epoch signed it, whatever its height.
 func (r *Roster) VerifyVotes(t *Certificate) error {
-	keys, err := r.voters(t)
-	if err != nil {
-		return err
-	}
-	message, good := t.Outcome.message(r.EpochID(t.Outcome.Epoch)), true
-	if t.sum != nil {
-		good = r.memory.good(func() bool { return r.foldedVotesHold(t, keys) }, r.foldedMessage(t, keys), t.sum[:])
-	} else {
-		for i, v := range t.Votes {
-			good = good && r.memory.signed(keys[i], message, v.Signature)
-		}
-	}
-	if !good {
-		return Errorf(BadSignature, "a node's signature is not valid: this is forged, or from another ledger")
-	}
-	return nil
-}
-
-// voters returns the key for each vote, if the votes are from a quorum of the outcome's committee.
-func (r *Roster) voters(t *Certificate) (keys []PublicKey, err error) {
-	committee := r.CommitteeOf(t.Outcome.Epoch)
+	o := &t.Outcome
+	committee := r.CommitteeOf(o.Epoch)
 	switch {
 	case committee == nil:
-		return nil, Errorf(UnknownCommittee, "this is signed by a committee that is not known here yet; sync, then try again")
+		return Errorf(UnknownCommittee, "this is signed by a committee that is not known here yet; sync, then try again")
 	case len(t.Votes) < committee.Quorum():
-		return nil, Errorf(BadProof, "%d nodes have signed, and it takes %d", len(t.Votes), committee.Quorum())
+		return Errorf(BadProof, "%d nodes have signed, and it takes %d", len(t.Votes), committee.Quorum())
 	}
-	previous := -1
+	message, previous := o.message(r.EpochID(o.Epoch)), -1
 	for _, v := range t.Votes {
 		if v.Node <= previous || v.Node >= len(committee.Nodes) {
-			return nil, Errorf(BadProof, "the votes are not from different nodes of the committee")
+			return Errorf(BadProof, "the votes are not from different nodes of the committee")
 		}
-		keys, previous = append(keys, committee.Nodes[v.Node].Key), v.Node
+		if !r.memory.signed(committee.Nodes[v.Node].Key, message, v.Signature) {
+			return Errorf(BadSignature, "a node's signature is not valid: this is forged, or from another ledger")
+		}
+		previous = v.Node
 	}
-	return keys, nil
+	return nil
 }
