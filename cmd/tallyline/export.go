@@ -9,8 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ferrowmere.coop/tallyline/internal/app/cli"
-	"ferrowmere.coop/tallyline/internal/app/hledger"
-	"ferrowmere.coop/tallyline/protocol"
+	"ferrowmere.coop/tallyline/internal/app/export"
 )
 
 type exported struct {
@@ -42,32 +41,10 @@ refuses it unless its own sums agree. It shows every member's payments: keep it 
 		if err != nil {
 			return nil, err
 		}
-		if err := errors.Join(s.export(file, at), file.Close()); err != nil {
+		err = export.WriteJournal(s.ctx, file, s.reader(), s.Roster(), at, s.progressed)
+		if err := errors.Join(err, file.Close()); err != nil {
 			return nil, errors.Join(err, os.Remove(args[0])) // Part of a journal would pass for all of it.
 		}
 		return exported{args[0], at.Height}, nil
 	})
-}
-
-// export reads the balances first, because nodes keep those only for recent heights.
-func (s *session) export(w io.Writer, at protocol.Outcome) error {
-	journal := hledger.NewWriter(w, s.Roster(), at.Height)
-	for account, err := range s.reader().Accounts(s.ctx, protocol.Query{Height: at.Height}) {
-		if err != nil {
-			return err
-		}
-		if s.progressed(); account.Height != at.Height {
-			return cli.Errorf(protocol.StaleHeight, "the ledger moved on too far while its balances were read; try again when it is quieter")
-		}
-		journal.Declare(&account)
-	}
-	for posting, err := range s.reader().Journal(s.ctx, at.Height) {
-		if s.progressed(); err == nil {
-			err = journal.Post(&posting)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return journal.Close(at.Time)
 }

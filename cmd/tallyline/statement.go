@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ferrowmere.coop/tallyline/internal/app/cli"
-	"ferrowmere.coop/tallyline/internal/app/statement"
+	"ferrowmere.coop/tallyline/internal/app/export"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -41,7 +41,7 @@ or a steward's can read it too.`,
 		case cli.JSON(cmd):
 			return nil, printStatementJSON(cmd.OutOrStdout(), s.account, history)
 		case *asCSV:
-			return nil, statement.WriteCSV(cmd.OutOrStdout(), s.account, history)
+			return nil, export.WriteCSV(cmd.OutOrStdout(), s.account, history)
 		}
 		return nil, printStatement(cmd.OutOrStdout(), s.account, history)
 	})
@@ -88,13 +88,11 @@ func printStatement(w io.Writer, account protocol.AccountID, history lines) erro
 			fmt.Fprintf(w, format+"\n", "TIME", "KIND", "AMOUNT", "WITH", "PAYMENT", "REFERENCE")
 			empty = false
 		}
-		change, other := line.Amount, line.From
-		if line.From == line.To {
-			change = 0
-		} else if line.From == account {
-			change, other = -line.Amount, line.To
+		other := line.From
+		if other == account {
+			other = line.To
 		}
-		text := fmt.Sprintf(format, when(time.Unix(line.Time, 0)), line.Kind, change, accountName(other),
+		text := fmt.Sprintf(format, when(time.Unix(line.Time, 0)), line.Kind, export.Change(account, line), accountName(other),
 			spendName(protocol.SpendID{Device: line.Device, Seq: line.Seq}), note(line.Ref, line.Refund))
 		fmt.Fprintln(w, strings.TrimRight(text, " "))
 	}

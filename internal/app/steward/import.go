@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/internal/app/statement"
+	"ferrowmere.coop/tallyline/internal/app/export"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -92,7 +92,7 @@ func (m Import) WriteCSV(w io.Writer, opened []protocol.AccountID, column, prefi
 		if member.Recovery == (protocol.PublicKey{}) {
 			key = prefix + m.Secret.RecoveryKey(row, account).Text()
 		}
-		rows = append(rows, []string{statement.Inert(member.Name), account.String(), member.Limit.String(), key})
+		rows = append(rows, []string{export.Inert(member.Name), account.String(), member.Limit.String(), key})
 	}
 	return csv.NewWriter(w).WriteAll(rows)
 }

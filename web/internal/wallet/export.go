@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/app/statement"
+	"ferrowmere.coop/tallyline/internal/app/export"
 )
 
 // Export writes the whole history as CSV, oldest first, with the names and notes that only this device has.
@@ -27,7 +27,7 @@ func (w *Wallet) Export(context.Context, None) (string, error) {
 		}
 		out.Write([]string{
 			time.UnixMilli(p.Time).UTC().Format(time.RFC3339), string(p.Kind), p.Status.String(), p.Other.String(),
-			statement.Inert(p.Name), statement.Inert(book.Names[p.Other]), p.change().String(), statement.Inert(p.Note), p.ID, refundOf,
+			export.Inert(p.Name), export.Inert(book.Names[p.Other]), p.change().String(), export.Inert(p.Note), p.ID, refundOf,
 		})
 	}
 	out.Flush()

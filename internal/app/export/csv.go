@@ -1,5 +1,5 @@
-// Package statement writes an account's history as CSV.
-package statement
+// Package export writes the ledger's history for other programs: one account's as CSV, and all of it as an hledger journal.
+package export
 
 import (
 	"encoding/csv"
@@ -27,21 +27,25 @@ func WriteCSV(w io.Writer, account protocol.AccountID, lines iter.Seq2[protocol.
 	return out.Error()
 }
 
-func row(account protocol.AccountID, line protocol.Line) []string {
-	var change protocol.Amount
+// Change returns what a line did to an account's balance.
+func Change(account protocol.AccountID, line protocol.Line) (change protocol.Amount) {
 	if line.To == account {
 		change += line.Amount
 	}
 	if line.From == account {
 		change -= line.Amount
 	}
+	return change
+}
+
+func row(account protocol.AccountID, line protocol.Line) []string {
 	var refund string
 	if line.Refund.Seq != 0 {
 		refund = fmt.Sprintf("%d:%d", line.Refund.Device, line.Refund.Seq)
 	}
 	return []string{
 		time.Unix(line.Time, 0).UTC().Format(time.RFC3339), string(line.Kind), line.From.String(), line.To.String(),
-		change.String(), Inert(line.Ref), fmt.Sprint(line.Device), fmt.Sprint(line.Seq), refund, fmt.Sprint(line.Height),
+		Change(account, line).String(), Inert(line.Ref), fmt.Sprint(line.Device), fmt.Sprint(line.Seq), refund, fmt.Sprint(line.Height),
 	}
 }
 
