@@ -15,7 +15,7 @@ import (
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/protocol"
-	"ferrowmere.coop/tallyline/web/internal/shelf"
+	"ferrowmere.coop/tallyline/web/internal/storage"
 )
 
 // patience is how long a steward is kept waiting for the committee.
@@ -29,7 +29,7 @@ type Console struct {
 	client    *client.Client
 	transport client.Transport
 	now       func() time.Time
-	desk      *shelf.Shelf[desk]
+	desk      *storage.Value[desk]
 
 	mu  sync.Mutex
 	key ed25519.PrivateKey // nil until a steward signs in
@@ -37,11 +37,11 @@ type Console struct {
 	pulse pulse
 }
 
-// Open makes a console that keeps unfinished orders in storage.
-func Open(roster *protocol.Roster, transport client.Transport, storage device.Storage, now func() time.Time) *Console {
+// Open makes a console that keeps unfinished orders in list.
+func Open(roster *protocol.Roster, transport client.Transport, list device.Storage, now func() time.Time) *Console {
 	return &Console{
 		client:    client.New(roster, transport, client.Options{}),
-		transport: transport, now: now, desk: shelf.New[desk](storage),
+		transport: transport, now: now, desk: storage.NewValue[desk](list),
 	}
 }
 

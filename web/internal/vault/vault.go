@@ -20,7 +20,7 @@ import (
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
-	"ferrowmere.coop/tallyline/web/internal/shelf"
+	"ferrowmere.coop/tallyline/web/internal/storage"
 )
 
 // The vault's refusals.
@@ -93,14 +93,14 @@ type Secret struct {
 // A Vault is one tab's handle on the keyring. It is safe for concurrent use.
 type Vault struct {
 	config Config
-	index  *shelf.Shelf[index]
+	index  *storage.Value[index]
 	seen   atomic.Pointer[keyring] // as this tab last read or wrote it
 	key    atomic.Pointer[protocol.BoxSecret]
 }
 
 // Open opens a vault, first making a key if it has none.
 func Open(config Config) (*Vault, error) {
-	v := &Vault{config: config, index: shelf.New[index](config.Index)}
+	v := &Vault{config: config, index: storage.NewValue[index](config.Index)}
 	if err := v.change(func(ring *keyring) (bool, error) {
 		if ring.Clear != nil || ring.Lock.Kind != "" {
 			return false, nil

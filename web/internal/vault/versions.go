@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/web/internal/shelf"
+	"ferrowmere.coop/tallyline/web/internal/storage"
 )
 
 var errUnchanged = errors.New("unchanged")
@@ -45,7 +45,7 @@ func (v *Vault) read(i *index) (ring *keyring, err error) {
 	if err != nil {
 		return nil, err
 	}
-	*ring, err = shelf.New[keyring](database.List("keyring")).Read()
+	*ring, err = storage.NewValue[keyring](database.List("keyring")).Read()
 	if err == nil && len(ring.Clear) != len(ring.Check) && (ring.Clear != nil || ring.Lock.Kind == "") {
 		err = device.ErrCorrupt
 	}
@@ -66,7 +66,7 @@ func (v *Vault) write(version int, ring keyring) error {
 	if err != nil {
 		return err
 	}
-	return shelf.New[keyring](database.List("keyring")).Set(func(r *keyring) { *r = ring })
+	return storage.NewValue[keyring](database.List("keyring")).Set(func(r *keyring) { *r = ring })
 }
 
 // erase deletes a version's database, and with it the file that held the keyring; see journal/keys.md.

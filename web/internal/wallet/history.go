@@ -149,7 +149,7 @@ func (w *Wallet) gather(s sieve) ([]*Payment, error) {
 		if p.Gap != nil || len(m.list) >= s.enough || m.byID[s.until] != nil || p.Latest < s.from.Unix() {
 			continue
 		}
-		lines, err := w.pageShelf(p.Number).Read()
+		lines, err := w.storedPage(p.Number).Read()
 		if err != nil {
 			return nil, err
 		}
@@ -183,7 +183,7 @@ func (w *Wallet) markOwed(m *merger, older []page) error {
 	}
 	for _, p := range older {
 		if p.Gap == nil && p.Latest >= since-clockSlack {
-			lines, err := w.pageShelf(p.Number).Read()
+			lines, err := w.storedPage(p.Number).Read()
 			if err != nil {
 				return err
 			}

@@ -7,7 +7,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/protocol"
-	"ferrowmere.coop/tallyline/web/internal/shelf"
+	"ferrowmere.coop/tallyline/web/internal/storage"
 )
 
 // history is the wallet's copy of the account's whole statement, newest first. Only the newest
@@ -46,8 +46,8 @@ func (h history) firstGap() int {
 	return slices.IndexFunc(h.Older, func(p page) bool { return p.Gap != nil })
 }
 
-func (w *Wallet) pageShelf(number int) *shelf.Shelf[[]protocol.Line] {
-	return shelf.New[[]protocol.Line](w.config.Storage(fmt.Sprint("history/", number)))
+func (w *Wallet) storedPage(number int) *storage.Value[[]protocol.Line] {
+	return storage.NewValue[[]protocol.Line](w.config.Storage(fmt.Sprint("history/", number)))
 }
 
 // writePage returns a list of one page, or of none for no lines. If h is then not saved, the next page takes its number.
@@ -60,7 +60,7 @@ func (w *Wallet) writePage(h *history, lines []protocol.Line) ([]page, error) {
 	for _, line := range lines {
 		p.Latest = max(p.Latest, line.Time, line.Confirmed.Std().Unix())
 	}
-	return []page{p}, w.pageShelf(p.Number).Set(func(kept *[]protocol.Line) { *kept = lines })
+	return []page{p}, w.storedPage(p.Number).Set(func(kept *[]protocol.Line) { *kept = lines })
 }
 
 // keepNews adds the newest lines of the statement, of which there may be more than a sync brings.

@@ -70,7 +70,7 @@ func (m *market) keptLines() (amounts []int) {
 	h := fixture.Must(m.stall.history.Read())
 	lines := slices.Clone(h.Lines)
 	for _, p := range h.Older {
-		lines = append(lines, fixture.Must(m.stall.pageShelf(p.Number).Read())...)
+		lines = append(lines, fixture.Must(m.stall.storedPage(p.Number).Read())...)
 	}
 	for _, line := range lines {
 		amounts = append(amounts, int(line.Amount))

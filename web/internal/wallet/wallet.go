@@ -14,7 +14,7 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
-	"ferrowmere.coop/tallyline/web/internal/shelf"
+	"ferrowmere.coop/tallyline/web/internal/storage"
 )
 
 // Refusals that the wallet adds to those of the device and the committee.
@@ -50,13 +50,13 @@ type Config struct {
 type Wallet struct {
 	config    Config
 	device    *device.Device
-	notebook  *shelf.Shelf[notebook]
-	history   *shelf.Shelf[history]
-	receipts  *shelf.Shelf[receipts]
-	recovery  *shelf.Shelf[string]               // see RecoveryList
-	names     *shelf.Map                         // attested names, by account number
-	notes     *shelf.Map                         // what requests were for, by their references
-	dates     *shelf.Map                         // when this till took the payments whose own dates are wrong
+	notebook  *storage.Value[notebook]
+	history   *storage.Value[history]
+	receipts  *storage.Value[receipts]
+	recovery  *storage.Value[string]             // see RecoveryList
+	names     *storage.Map                       // attested names, by account number
+	notes     *storage.Map                       // what requests were for, by their references
+	dates     *storage.Map                       // when this till took the payments whose own dates are wrong
 	trouble   atomic.Value                       // a client.Trouble
 	paying    atomic.Pointer[context.CancelFunc] // of the latest payment
 	connected atomic.Bool
@@ -71,7 +71,7 @@ func Open(config Config) (*Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	known := shelf.New[history](config.Storage("history"))
+	known := storage.NewValue[history](config.Storage("history"))
 	settings := device.Config{Roster: config.Roster, Now: config.Now, Recent: keptSpends, History: func() []protocol.Line {
 		h, _ := known.Read() // it can be fetched again, so a payment does not fail for want of it
 		return h.Lines
@@ -86,13 +86,13 @@ func Open(config Config) (*Wallet, error) {
 	w := &Wallet{
 		config:   config,
 		device:   d,
-		notebook: shelf.New[notebook](config.Storage("notebook")),
+		notebook: storage.NewValue[notebook](config.Storage("notebook")),
 		history:  known,
-		receipts: shelf.New[receipts](config.Storage("receipts")),
-		recovery: shelf.New[string](config.Storage(RecoveryList)),
-		names:    shelf.NewMap(config.Storage("names")),
-		dates:    shelf.NewMap(config.Storage("dates")),
-		notes:    shelf.NewMap(config.Storage("notes")),
+		receipts: storage.NewValue[receipts](config.Storage("receipts")),
+		recovery: storage.NewValue[string](config.Storage(RecoveryList)),
+		names:    storage.NewMap(config.Storage("names")),
+		dates:    storage.NewMap(config.Storage("dates")),
+		notes:    storage.NewMap(config.Storage("notes")),
 	}
 	return w, nil
 }

@@ -1,5 +1,5 @@
-// Package shelf keeps an app's small values in the browser, durably and for all its tabs.
-package shelf
+// Package storage keeps an app's small values in the browser, durably and for all its tabs.
+package storage
 
 import (
 	"encoding/json"
@@ -9,11 +9,11 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// version is the first byte of what a shelf holds. Adding a field needs no new version.
+// version is the first byte of a stored Value. Adding a field needs no new version.
 const version = 1
 
-// A Shelf keeps one value, as JSON, in a storage that other tabs share.
-type Shelf[T any] struct {
+// A Value keeps one value, as JSON, in a storage that other tabs share.
+type Value[T any] struct {
 	storage device.Storage
 
 	mu     sync.Mutex
@@ -21,11 +21,11 @@ type Shelf[T any] struct {
 	value  *T     // record, decoded; nil if that is still to do
 }
 
-// New returns the shelf that storage holds.
-func New[T any](storage device.Storage) *Shelf[T] { return &Shelf[T]{storage: storage} }
+// NewValue returns the value that storage holds.
+func NewValue[T any](storage device.Storage) *Value[T] { return &Value[T]{storage: storage} }
 
 // Read returns the value, whose maps and slices the caller must not change.
-func (s *Shelf[T]) Read() (value T, err error) {
+func (s *Value[T]) Read() (value T, err error) {
 	err = s.locked(func() (err error) {
 		if s.value == nil {
 			if s.value, err = s.decode(); err != nil {
@@ -39,7 +39,7 @@ func (s *Shelf[T]) Read() (value T, err error) {
 }
 
 // Edit changes a fresh copy of the value, and saves it unless change fails.
-func (s *Shelf[T]) Edit(change func(*T) error) error {
+func (s *Value[T]) Edit(change func(*T) error) error {
 	return s.locked(func() error {
 		value, err := s.decode()
 		if err != nil {
@@ -62,14 +62,14 @@ func (s *Shelf[T]) Edit(change func(*T) error) error {
 }
 
 // Set is Edit for a change that cannot fail.
-func (s *Shelf[T]) Set(change func(*T)) error {
+func (s *Value[T]) Set(change func(*T)) error {
 	return s.Edit(func(value *T) error {
 		change(value)
 		return nil
 	})
 }
 
-func (s *Shelf[T]) locked(f func() error) error {
+func (s *Value[T]) locked(f func() error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	records, changed, err := s.storage.Lock()
@@ -85,7 +85,7 @@ func (s *Shelf[T]) locked(f func() error) error {
 	return f()
 }
 
-func (s *Shelf[T]) decode() (*T, error) {
+func (s *Value[T]) decode() (*T, error) {
 	value := new(T)
 	switch {
 	case len(s.record) == 0:

@@ -1,4 +1,4 @@
-package shelf
+package storage
 
 import (
 	"encoding/json"
@@ -11,7 +11,7 @@ import (
 // maxRecords is how many changes a Map appends before it writes itself out as one record.
 const maxRecords = 200
 
-// A Map keeps texts by key. Unlike a Shelf, it writes only what has changed, so it can grow large.
+// A Map keeps texts by key. Unlike a Value, it writes only what has changed, so it can grow large.
 type Map struct {
 	storage device.Storage
 
