@@ -45,7 +45,7 @@ func busyShop(n *network, f *fuse) member {
 	fixture.Must(shop.Receive(payer.pay(shop, 50)))
 	fixture.Must(shop.Spend(device.Bill{To: payer.account() + 1, Amount: 1}))
 	n.Open(0)
-	shop.order(protocol.CapDevice, 300)
+	shop.rank(protocol.CapDevice, 300)
 	config := n.config()
 	config.Recent = 10
 	shop.Device = fixture.Must(device.Open(failing{shop.memory.Clone(), f}, config))
@@ -98,7 +98,7 @@ func TestAWorkflowThatFailsAtAnyStepSaysSoAndCanBeRepeated(t *testing.T) {
 				require.True(t, fixture.Must(shop.Status()).Stopped != protocol.Lost || n.Account(shop.account()).Devices[0].Lost, "it stopped, but kept its place")
 				require.NoError(t, workflow(n.soon(), n.client(), shop.Device), "%s, after step %d", name, step)
 				shop.expectBalance(49)
-				require.Empty(t, fixture.Must(shop.Claims()))
+				require.Empty(t, fixture.Must(shop.Unsettled()))
 				require.Empty(t, fixture.Must(shop.Unsure()))
 				cut()
 			}

@@ -6,17 +6,17 @@ import (
 )
 
 // This file is the one judge of what has become of a receipt, and of what is still to be done
-// about it. settle.go fetches the facts in bulk, and claim.go one by one.
+// about it. settle.go fetches the facts in bulk, and pursue.go one by one.
 
-// A claim is a receipt with what is known of it so far.
-type claim struct {
-	device.Claim
+// A receipt is a receipt with what is known of it so far.
+type receipt struct {
+	device.Unsettled
 	facts // read after the last hand-in
 
-	handedIn bool
-	verdict  protocol.Code // of the hand-in, or the nodes' refusal of it
-	ordered  bool          // the verdict is the ledger's
-	accused  bool          // f+1 nodes were each given it, as the proof of a fork
+	handedIn  bool
+	verdict   protocol.Code // of the hand-in, or the nodes' refusal of it
+	sequenced bool          // the verdict is the ledger's
+	accused   bool          // f+1 nodes were each given it, as the proof of a fork
 }
 
 // facts are what the ledger has under a receipt's number. The zero value says that it has nothing.
@@ -29,24 +29,24 @@ type facts struct {
 }
 
 // readView takes in the answer to a query about this receipt alone.
-func (m *claim) readView(v *protocol.SpendView) {
+func (m *receipt) readView(v *protocol.SpendView) {
 	m.facts = facts{confirmed: v.Confirmed, paid: m.Is(v.Line), bounced: v.Bounced, barred: v.Barred != protocol.OK}
 	if m.paid {
 		m.payer = v.Line.From
 	}
 }
 
-// readUpdate takes in an update about some claims. It has one digest for all that paid the account,
+// readUpdate takes in an update about some receipts. It has one digest for all that paid the account,
 // so if any of those is another entry than its receipt, none is known to be paid.
-func readUpdate(claims []*claim, u *protocol.Update) {
+func readUpdate(receipts []*receipt, u *protocol.Update) {
 	var digest protocol.PaidDigest
-	for i, m := range claims {
+	for i, m := range receipts {
 		if u.Fates[i] == protocol.Credited {
 			digest.Add(m.From, &m.Entry)
 		}
 	}
 	same := digest.Sum() == u.Paid
-	for i, m := range claims {
+	for i, m := range receipts {
 		m.facts = facts{confirmed: u.Fates[i] != protocol.Unconfirmed, paid: same && u.Fates[i] == protocol.Credited, payer: m.From}
 	}
 }
@@ -56,12 +56,12 @@ func readUpdate(claims []*claim, u *protocol.Update) {
 // Only a line of the payee's statement proves payment. No verdict does: the
 // ledger confirms a spend that bounces too. And a payee gives up on a cheat's
 // receipt only once the cheat is barred, since the receipt is the proof.
-func (m *claim) fate(roster *protocol.Roster) device.Received {
+func (m *receipt) fate(roster *protocol.Roster) device.Received {
 	r := m.Received
 	switch {
 	case m.verdict == protocol.UnknownDevice:
 		r.Progress, r.Why = device.Refused, m.verdict
-	case r.Unproven() && !m.ordered && m.verdict != protocol.NothingNew:
+	case r.Unproven() && !m.sequenced && m.verdict != protocol.NothingNew:
 		// Until a node has checked its key, it could be a forged copy of someone else's payment.
 	case m.paid:
 		r.Progress, r.Why, r.From = device.Confirmed, protocol.OK, m.payer
@@ -69,7 +69,7 @@ func (m *claim) fate(roster *protocol.Roster) device.Received {
 		r.Progress, r.Why = device.Refused, device.Bounced
 	case m.barred && m.displaced() && m.handedIn:
 		r.Progress, r.Why = device.Refused, protocol.Forked
-	case !m.ordered:
+	case !m.sequenced:
 	case m.barred && (m.verdict == protocol.Forked || m.verdict == protocol.OverGrant || m.verdict == protocol.BadTail):
 		r.Progress, r.Why = device.Refused, m.verdict
 	case !m.displaced() && m.Forged(roster):
@@ -79,10 +79,10 @@ func (m *claim) fate(roster *protocol.Roster) device.Received {
 }
 
 // displaced reports whether another entry was confirmed under the receipt's number.
-func (m *claim) displaced() bool { return m.confirmed && !m.paid && !m.bounced }
+func (m *receipt) displaced() bool { return m.confirmed && !m.paid && !m.bounced }
 
-// due reports whether to hand in a claim whose fate is open.
-func (m *claim) due() bool {
+// due reports whether to hand in a receipt whose fate is open.
+func (m *receipt) due() bool {
 	if m.displaced() {
 		return !m.accused
 	}

@@ -131,7 +131,7 @@ func TestAPayeeGivesAForkToSeveralNodesAndKeepsItUntilTheCheatIsBarred(t *testin
 			t.Fatalf("after %d hand-ins: %+v", submits, s)
 		}
 	}
-	n.Confirm(protocol.Command{Accusation: &protocol.Accusation{A: other, B: fixture.Must(shop.HandIn(fixture.Must(shop.Claims())[0]))}}.Encode(n.Founding.Ledger))
+	n.Confirm(protocol.Command{Accusation: &protocol.Accusation{A: other, B: fixture.Must(shop.HandIn(fixture.Must(shop.Unsettled())[0]))}}.Encode(n.Founding.Ledger))
 	if s := shop.settle(false); len(s.Refused) != 1 || s.Refused[0].Why != protocol.Forked {
 		t.Fatalf("%+v", s)
 	}

@@ -115,7 +115,7 @@ func askAmong[T any](ctx context.Context, c *Client, q question[T], nodes *proto
 	calls, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	h := &hedge[T]{
-		client: c, question: q, committee: nodes, poll: newPoll[T](nodes, q.proven, q.thorough), queue: c.order(nodes),
+		client: c, question: q, committee: nodes, poll: newPoll[T](nodes, q.proven, q.thorough), queue: c.rank(nodes),
 		connected: make(chan *call), replies: make(chan reply[T]), backoff: firstBackoff,
 	}
 	for began, troubled := time.Now(), time.After(troubleAfter); ctx.Err() == nil; {
@@ -136,7 +136,7 @@ func askAmong[T any](ctx context.Context, c *Client, q question[T], nodes *proto
 			c.options.Waiting(trouble)
 		}
 	}
-	return answer, h.poll.unsettled(ctx.Err())
+	return answer, h.poll.undecided(ctx.Err())
 }
 
 // step waits for one thing to happen, and acts on it.
@@ -292,7 +292,7 @@ func (h *hedge[T]) wake() {
 	}
 	if len(h.queue) == 0 {
 		h.laps++
-		h.queue = slices.DeleteFunc(h.client.order(h.committee), func(node int) bool {
+		h.queue = slices.DeleteFunc(h.client.rank(h.committee), func(node int) bool {
 			return slices.ContainsFunc(h.calls, func(c *call) bool { return c.node == node })
 		})
 	}

@@ -30,8 +30,8 @@ func (c *Client) Served() protocol.Node {
 	return c.served
 }
 
-// order shuffles a committee's nodes, and puts the one that served last first and the shunned ones last.
-func (c *Client) order(committee *protocol.Committee) []int {
+// rank shuffles a committee's nodes, and puts the one that served last first and the shunned ones last.
+func (c *Client) rank(committee *protocol.Committee) []int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var first, middle, last []int

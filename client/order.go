@@ -42,8 +42,8 @@ func (c *Client) SubmitOrder(ctx context.Context, order *protocol.Order, steward
 			return nil, reason
 		}
 	}
-	if late, ok := errors.AsType[unsettledError](err); ok && late.uncleared != nil && order.Action.Kind == protocol.ChangeCommittee {
-		return nil, unsettledError{refusal: late.uncleared, cause: late.cause}
+	if late, ok := errors.AsType[undecidedError](err); ok && late.uncleared != nil && order.Action.Kind == protocol.ChangeCommittee {
+		return nil, undecidedError{refusal: late.uncleared, cause: late.cause}
 	} else if err != nil {
 		return nil, err
 	}

@@ -134,8 +134,8 @@ func (p *poll[T]) failures(cause error) (down, busy, other int) {
 	return down, busy, other
 }
 
-// unsettled explains why time ran out. It is always Unavailable, so that no node's word passes for a verdict.
-func (p *poll[T]) unsettled(cause error) error {
+// undecided explains why time ran out. It is always Unavailable, so that no node's word passes for a verdict.
+func (p *poll[T]) undecided(cause error) error {
 	down, busy, _ := p.failures(cause)
 	n, why := len(p.replies), "the committee did not answer in time"
 	switch {
@@ -146,7 +146,7 @@ func (p *poll[T]) unsettled(cause error) error {
 	case busy > p.committee.F():
 		why = "the committee is too busy"
 	}
-	err := unsettledError{refusal: protocol.Errorf(protocol.Unavailable, "%s; nothing is lost, so try again later", why), cause: cause}
+	err := undecidedError{refusal: protocol.Errorf(protocol.Unavailable, "%s; nothing is lost, so try again later", why), cause: cause}
 	if r := p.commonest(protocol.NotCleared); r != nil {
 		err.uncleared = protocol.Errorf(protocol.NotCleared, "%s reports: %.4000s", p.committee.Nodes[r.node].Name, r.err)
 	}
@@ -166,12 +166,12 @@ func (p *poll[T]) commonest(code protocol.Code) (best *reply[T]) {
 	return best
 }
 
-// An unsettledError reads as its refusal, and is also its context's error.
-type unsettledError struct {
+// An undecidedError reads as its refusal, and is also its context's error.
+type undecidedError struct {
 	refusal, cause error
 	// uncleared is one node's account of a change of committee. It may be a liar's, so it is only for a steward who asked for one.
 	uncleared error
 }
 
-func (e unsettledError) Error() string   { return e.refusal.Error() }
-func (e unsettledError) Unwrap() []error { return []error{e.refusal, e.cause} }
+func (e undecidedError) Error() string   { return e.refusal.Error() }
+func (e undecidedError) Unwrap() []error { return []error{e.refusal, e.cause} }

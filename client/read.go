@@ -109,7 +109,7 @@ func askOne[T any](ctx context.Context, c *Client, node int, q question[T]) (non
 	answer, err := askAmong(ctx, c, q, &protocol.Committee{Nodes: nodes[node:][:1]}, func() bool { return true })
 	if protocol.CodeOf(err) == protocol.Unavailable {
 		refusal := protocol.Errorf(protocol.Unavailable, "node %d did not answer; try again later, or ask another", node)
-		err = unsettledError{refusal: refusal, cause: ctx.Err()}
+		err = undecidedError{refusal: refusal, cause: ctx.Err()}
 	}
 	return answer, err
 }

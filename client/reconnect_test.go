@@ -71,7 +71,7 @@ func TestTheNewsIsTheNewestLinesThatTheCallerLacks(t *testing.T) {
 
 func TestADeviceThatHasStoppedStillSettlesItsReceiptsWhenItReconnects(t *testing.T) {
 	for want, stop := range map[protocol.Code]func(member){
-		protocol.OK: func(shop member) { shop.order(protocol.ReportLost, 0) },
+		protocol.OK: func(shop member) { shop.rank(protocol.ReportLost, 0) },
 		"restored_copy": func(shop member) {
 			original := shop.backup()
 			original.pay(original, 1)

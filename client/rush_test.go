@@ -35,7 +35,7 @@ func TestInARushASyncReadsOnlyWhatCannotWait(t *testing.T) {
 			fixture.Must(shop.Receive(receipt))
 		}
 		if payer.sync(); c.paused {
-			shop.order(protocol.Pause, 0)
+			shop.rank(protocol.Pause, 0)
 		}
 		fixture.Must(shop.Defer(c.asked))
 		if n.Pass(time.Minute); !c.calm {

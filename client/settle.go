@@ -12,7 +12,7 @@ import (
 )
 
 // Nearly every receipt is simply paid, and one update from one node says so for thousands. Those
-// that are missing are handed in with another. Whatever is odd goes to claim.go, one by one.
+// that are missing are handed in with another. Whatever is odd goes to pursue.go, one by one.
 
 const (
 	// payersTurn is the longest that a payee leaves its receipts to their payers, however long a rush lasts.
@@ -62,8 +62,8 @@ type settling struct {
 	client *Client
 	device *device.Device
 
-	missing []*claim // sorted by payer and number
-	lost    bool     // the device may have no updates
+	missing []*receipt // sorted by payer and number
+	lost    bool       // the device may have no updates
 
 	maxNews int
 	since   uint64
@@ -79,20 +79,20 @@ type settling struct {
 
 // learn reads the account and the news, and records the fate of each receipt whose payer is confirmed.
 func (s *settling) learn(ctx context.Context) error {
-	kept, err := s.device.Claims()
+	kept, err := s.device.Unsettled()
 	if err != nil {
 		return err
 	}
 	s.Waiting = len(kept)
-	claims := bySpend(kept)
-	for first := true; first || len(claims) > 0; first = false {
-		page := claims[:min(len(claims), protocol.MaxUpdateSpends)]
-		claims = claims[len(page):]
+	receipts := bySpend(kept)
+	for first := true; first || len(receipts) > 0; first = false {
+		page := receipts[:min(len(receipts), protocol.MaxUpdateSpends)]
+		receipts = receipts[len(page):]
 		open, err := s.update(ctx, page, nil)
 		if err != nil {
 			return err
 		}
-		var odd []*claim
+		var odd []*receipt
 		for _, m := range open {
 			if m.confirmed || s.lost {
 				odd = append(odd, m)
@@ -107,17 +107,17 @@ func (s *settling) learn(ctx context.Context) error {
 	return nil
 }
 
-// bySpend makes claims of receipts, and sorts them by payer and number.
-func bySpend(receipts []device.Claim) []*claim {
-	all, claims := make([]claim, len(receipts)), make([]*claim, len(receipts))
-	for i := range receipts {
-		all[i].Claim, claims[i] = receipts[i], &all[i]
+// bySpend starts a record of each receipt, and sorts them by payer and number.
+func bySpend(kept []device.Unsettled) []*receipt {
+	all, receipts := make([]receipt, len(kept)), make([]*receipt, len(kept))
+	for i := range kept {
+		all[i].Unsettled, receipts[i] = kept[i], &all[i]
 	}
-	slices.SortFunc(claims, compareSpends)
-	return claims
+	slices.SortFunc(receipts, compareSpends)
+	return receipts
 }
 
-func compareSpends(a, b *claim) int {
+func compareSpends(a, b *receipt) int {
 	return cmp.Or(cmp.Compare(a.Device, b.Device), cmp.Compare(a.Seq, b.Seq))
 }
 
@@ -125,7 +125,7 @@ func compareSpends(a, b *claim) int {
 func (s *settling) handInMissing(ctx context.Context, now bool) (err error) {
 	s.deferred, err = s.device.Defer(s.rush && len(s.missing) > 0)
 	for now = now || s.deferred >= payersTurn; err == nil && len(s.missing) > 0 && (now || !s.rush); {
-		var batch, open []*claim
+		var batch, open []*receipt
 		var commands [][]byte
 		if batch, commands, err = s.nextBatch(); err != nil {
 			break
@@ -140,14 +140,14 @@ func (s *settling) handInMissing(ctx context.Context, now bool) (err error) {
 }
 
 // nextBatch takes some of the missing receipts. Of each payer's it hands in the last, whose tail holds the others.
-func (s *settling) nextBatch() (batch []*claim, commands [][]byte, err error) {
+func (s *settling) nextBatch() (batch []*receipt, commands [][]byte, err error) {
 	n := 0
 	for size := 0; n < len(s.missing) && size < batchBytes && len(commands) < protocol.MaxHandIns && n < protocol.MaxPage; {
 		first := s.missing[n]
 		for n++; n < len(s.missing) && s.missing[n].Device == first.Device && s.missing[n].Seq-first.Seq <= protocol.MaxTailEntries; {
 			n++
 		}
-		command, err := s.device.HandIn(s.missing[n-1].Claim)
+		command, err := s.device.HandIn(s.missing[n-1].Unsettled)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -157,30 +157,30 @@ func (s *settling) nextBatch() (batch []*claim, commands [][]byte, err error) {
 	return batch, commands, nil
 }
 
-// update gets an update about some claims, records those that it shows to be paid, and returns the rest.
-func (s *settling) update(ctx context.Context, claims []*claim, handIns [][]byte) (open []*claim, err error) {
+// update gets an update about some receipts, records those that it shows to be paid, and returns the rest.
+func (s *settling) update(ctx context.Context, receipts []*receipt, handIns [][]byte) (open []*receipt, err error) {
 	if s.lost {
-		return claims, nil
+		return receipts, nil
 	}
-	u, err := s.fetch(ctx, claims, handIns)
+	u, err := s.fetch(ctx, receipts, handIns)
 	if s.lost = protocol.CodeOf(err) == protocol.NotAllowed; s.lost {
 		// The device stops only on a certified answer: a ledger that has lost its enrolment refuses it too.
 		if _, err := s.client.Sync(ctx, s.device, 0); protocol.CodeOf(err) == protocol.Unavailable {
 			return nil, err
 		}
-		return claims, nil
+		return receipts, nil
 	} else if err != nil {
 		return nil, err
 	}
-	readUpdate(claims, u)
-	return s.judge(u.Account.Time, claims)
+	readUpdate(receipts, u)
+	return s.judge(u.Account.Time, receipts)
 }
 
-// judge records the claims whose fate was decided by a certified time, and returns the rest.
-func (s *settling) judge(asOf protocol.Time, claims []*claim) (open []*claim, err error) {
+// judge records the receipts whose fate was decided by a certified time, and returns the rest.
+func (s *settling) judge(asOf protocol.Time, receipts []*receipt) (open []*receipt, err error) {
 	var paid, refused []device.Received
 	roster := s.client.Roster()
-	for _, m := range claims {
+	for _, m := range receipts {
 		switch r := m.fate(roster); r.Progress {
 		case device.Confirmed:
 			paid = append(paid, r)
@@ -199,17 +199,17 @@ func (s *settling) judge(asOf protocol.Time, claims []*claim) (open []*claim, er
 }
 
 // fetch asks for an update, and keeps what it says of the account.
-func (s *settling) fetch(ctx context.Context, claims []*claim, handIns [][]byte) (*protocol.Update, error) {
+func (s *settling) fetch(ctx context.Context, receipts []*receipt, handIns [][]byte) (*protocol.Update, error) {
 	id := s.device.Identity()
 	q := protocol.Query{
 		Kind: protocol.QueryUpdate, Height: s.client.Newest().Height, Account: id.Account,
-		Limit: s.maxNews, Newest: true, Since: s.since, Spends: make([]protocol.SpendID, len(claims)), HandIns: handIns,
+		Limit: s.maxNews, Newest: true, Since: s.since, Spends: make([]protocol.SpendID, len(receipts)), HandIns: handIns,
 	}
 	if s.account != nil {
 		q.Height = max(q.Height, s.account.Height)
 	}
-	for i := range claims {
-		q.Spends[i] = claims[i].SpendID
+	for i := range receipts {
+		q.Spends[i] = receipts[i].SpendID
 	}
 	till, err := s.device.Till()
 	if err != nil {

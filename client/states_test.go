@@ -66,7 +66,7 @@ var receiptEvents = map[string]func(*sale){
 	"a fork of it is shown":                 func(s *sale) { fixture.WantCode(s.t, errOf(s.till.Receive(s.twin.pay(s.till, 1))), protocol.Forked) },
 	"its spend waits": func(s *sale) {
 		fixture.Must(s.client().Surrender(s.soon(), s.twin.Device))
-		s.twin.order(protocol.SetLimit, 0)
+		s.twin.rank(protocol.SetLimit, 0)
 		s.till.settle(true)
 	},
 	"its payer syncs":              func(s *sale) { s.payer.sync(); require.Zero(s.t, s.till.settle(true).HandedIn) },

@@ -36,7 +36,7 @@ func TestIncomeThatIsHandedInPaysWaitingSpendsInTheSameVisit(t *testing.T) {
 func TestADeviceThatKnowsItIsLostAsksForNoUpdateAndSendsOneSync(t *testing.T) {
 	n := newNetwork(t)
 	shop, payer := n.newMember(1000), n.newMember(1000)
-	shop.order(protocol.ReportLost, 0)
+	shop.rank(protocol.ReportLost, 0)
 	shop.sync()
 	c := n.watched(func(q *protocol.Query) { require.Equal(t, protocol.QuerySpends, q.Kind) })
 	for _, settle := range []func() Settled{

@@ -31,7 +31,7 @@ func TestOneSyncReplacesAGrantThatTheLedgerHolds(t *testing.T) {
 	n := newNetwork(t)
 	payer, stopped := n.newMember(1000), n.Now()
 	payer.Device = fixture.Must(device.Open(payer.memory.Clone(), device.Config{Roster: n.Founding, Now: func() time.Time { return stopped }}))
-	payer.order(protocol.CapDevice, 600) // so that it cannot just be renewed
+	payer.rank(protocol.CapDevice, 600) // so that it cannot just be renewed
 	n.Pass(2 * ledgertest.Lifetime)
 	if synced := payer.sync(); synced.Refusal != protocol.OK || synced.Remaining != 600 || n.Account(payer.account()).Held != 0 {
 		t.Fatalf("%+v", synced)
@@ -122,7 +122,7 @@ func (n *network) newSiblings(limit protocol.Amount) (a, b member) {
 	return n.newDevice(device.Identity{Key: keyA, Account: account, Device: id}), n.newDevice(device.Identity{Key: keyB, Account: account, Device: id + 1})
 }
 
-func (m member) order(kind protocol.ActionKind, amount protocol.Amount) {
+func (m member) rank(kind protocol.ActionKind, amount protocol.Amount) {
 	m.n.Order(protocol.Action{Kind: kind, Account: m.account(), Device: m.Identity().Device, Amount: amount})
 }
 
@@ -146,7 +146,7 @@ func TestARefillTakesOneRequestThoughItRenewsAnExpiredGrantOrGivesSomeBack(t *te
 		phone := n.newMember(1000)
 		n.Pass(2 * ledgertest.Lifetime)
 		renewed := phone.sync()
-		phone.order(protocol.CapDevice, 300)
+		phone.rank(protocol.CapDevice, 300)
 		fixture.Must(n.client().Reconnect(n.soon(), phone.Device, ReconnectOptions{Refilled: func(lowered Synced) {
 			if _, submits := n.count(); submits != 2 || renewed.Remaining != 1000 || lowered.Status != fixture.Must(phone.Status()) || lowered.Remaining != 300 {
 				t.Errorf("%d requests gave %+v and %+v", submits, renewed, lowered)
@@ -190,7 +190,7 @@ func TestASyncFailsIfItsLogIsNotConfirmed(t *testing.T) {
 func TestADeviceThatLearnsThatItIsLostStopsAndGivesItsGrantBack(t *testing.T) {
 	n := newNetwork(t)
 	phone, shop := n.newMember(1000), n.newMember(0)
-	phone.order(protocol.ReportLost, 0)
+	phone.rank(protocol.ReportLost, 0)
 	phone.pay(shop, 10)
 	for range 2 {
 		if synced := phone.sync(); synced.Refusal != protocol.Lost || synced.Confirmed != 1 || synced.Saved != 1 || n.Account(phone.account()).Free != 990 {
@@ -207,10 +207,10 @@ func TestARestoredBackupThatDoesNotPayVoidsNoReceipt(t *testing.T) {
 		then        func(*network, member)
 	}{
 		"its grant has expired":    {0, func(n *network, _ member) { n.Pass(2 * ledgertest.Lifetime) }},
-		"it is asked to give back": {2, func(_ *network, m member) { m.order(protocol.CapDevice, 1) }},
-		"it is reported lost":      {2, func(_ *network, m member) { m.order(protocol.ReportLost, 0) }},
+		"it is asked to give back": {2, func(_ *network, m member) { m.rank(protocol.CapDevice, 1) }},
+		"it is reported lost":      {2, func(_ *network, m member) { m.rank(protocol.ReportLost, 0) }},
 		"its grant is held": {2, func(n *network, m member) {
-			m.order(protocol.CapDevice, 1)
+			m.rank(protocol.CapDevice, 1)
 			n.Pass(2 * ledgertest.Lifetime)
 		}},
 	} {
@@ -268,14 +268,14 @@ func TestASyncSendsNothingMoreUnlessItHasSomethingToGiveBack(t *testing.T) {
 
 		n.set(manner{confirm: func(*protocol.Confirmation) { phone.pay(phone, 500) }}, all...)
 		require.Equal(t, 1, submits(sync), "a payment made meanwhile goes with the next")
-		phone.order(protocol.CapDevice, 100)
+		phone.rank(protocol.CapDevice, 100)
 		require.Equal(t, 1, submits(sync), "it has paid what it was asked for")
 		n.set(manner{}, all...)
 
-		phone.order(protocol.Pause, 0)
+		phone.rank(protocol.Pause, 0)
 		n.Pass(2 * ledgertest.Lifetime)
 		require.Equal(t, 1, submits(sync), "asking again would not renew it")
-		phone.order(protocol.ReportLost, 0)
+		phone.rank(protocol.ReportLost, 0)
 		require.Equal(t, 1, submits(sync), "it has nothing left")
 	})
 }
@@ -295,14 +295,14 @@ func TestABarredDeviceGivesItsExpiredGrantBackInOneSync(t *testing.T) {
 func TestASyncThatIsCutWhileItGivesBackHasStillSucceeded(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		phone := n.newMember(1000)
-		phone.order(protocol.CapDevice, 300)
+		phone.rank(protocol.CapDevice, 300)
 		var refilled Synced
 		ctx, cut := context.WithCancel(t.Context())
 		defer cut()
 		r, _ := n.client().Reconnect(ctx, phone.Device, ReconnectOptions{Refilled: func(s Synced) { refilled = s; cut() }})
 		require.Equal(t, fixture.Must(phone.Status()), refilled.Status)
 		require.Equal(t, refilled, r.Synced)
-		phone.order(protocol.CapDevice, 200)
+		phone.rank(protocol.CapDevice, 200)
 		ctx, cut = context.WithCancel(t.Context())
 		c := New(n.Founding, n, Options{Confirmed: func([]byte, *protocol.Confirmation) { cut() }})
 		require.EqualValues(t, 200, fixture.Must(c.Sync(ctx, phone.Device, 0)).Remaining)

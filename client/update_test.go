@@ -126,7 +126,7 @@ func TestOutsideARushAPayeeThatStillWaitsComesBackSoon(t *testing.T) {
 func TestALostDeviceAsksForNoUpdateAndLearnsWhoPaidIt(t *testing.T) {
 	n := newNetwork(t)
 	payer, shop := n.newMember(10), n.newMember(0)
-	shop.order(protocol.ReportLost, 0)
+	shop.rank(protocol.ReportLost, 0)
 	shop.sync()
 	c := n.watched(func(q *protocol.Query) { require.NotEqual(t, protocol.QueryUpdate, q.Kind) })
 	for _, settle := range []func() Settled{
@@ -222,7 +222,7 @@ func TestALostDeviceHandsInEachPayersReceiptsInTurnAndPayersSideBySide(t *testin
 			fixture.Must(shop.Receive(payer.pay(shop, 1)))
 			fixture.Must(shop.Receive(payer.pay(shop, 1)))
 		}
-		shop.order(protocol.ReportLost, 0)
+		shop.rank(protocol.ReportLost, 0)
 		shop.sync()
 		n.set(manner{delay: 100 * ms}, all...)
 		start := time.Now()

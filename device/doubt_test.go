@@ -64,7 +64,7 @@ func TestAPendingReceiptShownAgainStaysPendingAndIsNoNewPayment(t *testing.T) {
 	if fixture.WantCode(t, err, AlreadyReceived); !strings.Contains(err.Error(), "pending") || !strings.Contains(err.Error(), "not pay again") {
 		t.Fatalf("it says %v", err)
 	}
-	if claims := fixture.Must(shop.Claims()); len(claims) != 1 || fixture.Must(shop.Status()).Waiting != 1 {
+	if claims := fixture.Must(shop.Unsettled()); len(claims) != 1 || fixture.Must(shop.Status()).Waiting != 1 {
 		t.Fatalf("it claims %+v", claims)
 	}
 }

@@ -12,9 +12,9 @@ import (
 // journal/grant-sizing.md has the measurements behind the numbers. Times are in grant lifetimes.
 
 const (
-	halfLife   = 1.5    // of what a device remembers of its use
-	settlingIn = 1. / 4 // how long a new main device leaves room for the member's other devices
-	oneVisit   = 1. / 28
+	halfLife  = 1.5    // of what a device remembers of its use
+	runningIn = 1. / 4 // how long a new main device leaves room for the member's other devices
+	oneVisit  = 1. / 28
 )
 
 // habits is how a device has been used lately. Each figure fades with time.
@@ -65,13 +65,13 @@ func (s *state) noteHabits() {
 // Most members pay seldom, and a payment is then a large part of their credit. Splitting it only makes
 // it fit nowhere, so a main device claims nearly all until its payments have proved to be many. A
 // payment or two says little about the next sync's, and fifty say a lot, so only brisk trade makes a need.
-func (s *state) claim() protocol.Request {
+func (s *state) demand() protocol.Request {
 	if s.Want != Automatic {
 		return protocol.Request{Demand: protocol.Demand{Want: s.Want}}
 	}
 	h, n := s.Habits, s.Habits.Payments
-	settled := min(1, s.lifetimes(s.Clock.Age)/settlingIn)
-	need, asMain, asOther := 12*h.Peak*(h.Brisk+0.1)/(h.Brisk+60), 0.9+settled*(14/(1+0.7*n)+5/(1+n*n/400)), 0.7-0.3*settled+0.18*h.Visits
+	established := min(1, s.lifetimes(s.Clock.Age)/runningIn)
+	need, asMain, asOther := 12*h.Peak*(h.Brisk+0.1)/(h.Brisk+60), 0.9+established*(14/(1+0.7*n)+5/(1+n*n/400)), 0.7-0.3*established+0.18*h.Visits
 	if h.Online {
 		need, asMain, asOther = 0, 0.2+0.22*n/(n+3), 0
 	}

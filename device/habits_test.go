@@ -45,7 +45,7 @@ func TestANeedGrowsWithPaymentsOutlastsFailedSyncsAndFades(t *testing.T) {
 	expect(792, 500) // a payment that was not made counts for nothing
 }
 
-func TestAMainDeviceClaimsMostOnceItHasSettledInAndUntilItsPaymentsAreMany(t *testing.T) {
+func TestAMainDeviceDemandsMostOnceItIsEstablishedAndUntilItsPaymentsAreMany(t *testing.T) {
 	c, p := newMember(t)
 	fresh := p.claims()
 	c.Pass(lifetime / 2)
@@ -60,7 +60,7 @@ func TestAMainDeviceClaimsMostOnceItHasSettledInAndUntilItsPaymentsAreMany(t *te
 	}
 }
 
-func TestADeviceThatIsOftenOpenedClaimsMoreThanASpare(t *testing.T) {
+func TestADeviceThatIsOftenOpenedDemandsMoreThanASpare(t *testing.T) {
 	c, often := newMember(t)
 	spare := newAccount(t, c, 0, 2)[0]
 	for range 10 {
@@ -92,7 +92,7 @@ func TestADeviceThatNearlyAlwaysHasSignalCarriesLittleAndAsksOnceForAPayment(t *
 	fixture.WantCode(t, err, protocol.BadAmount)
 }
 
-func TestNoHistoryMakesAClaimThatNodesWouldNotRead(t *testing.T) {
+func TestNoHistoryMakesADemandThatNodesWouldNotRead(t *testing.T) {
 	_, p := newMember(t)
 	p.Habits.Visits, p.Habits.Brisk, p.Habits.Peak = 1e6, 1e6, 1e18
 	require.NoError(t, p.SetOnline(false)) // which saves them

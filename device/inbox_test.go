@@ -36,7 +36,7 @@ func TestAReceiptIsPaidOnlyByALineThatIsThatVerySpend(t *testing.T) {
 	require.True(t, Received{Why: ReceiptExpired}.Unproven())
 }
 
-func TestReceiptsAreClaimedOldestFirstUntilTheySettleAndSettleOnce(t *testing.T) {
+func TestReceiptsAreListedOldestFirstUntilTheySettleAndSettleOnce(t *testing.T) {
 	c, payer, shop := newPair(t)
 	c.Pass(time.Hour)
 	later := payer.pay(shop, 1).Receipt
@@ -45,7 +45,7 @@ func TestReceiptsAreClaimedOldestFirstUntilTheySettleAndSettleOnce(t *testing.T)
 	shop.setClock(0) // which takes nothing off the wait
 	second := fixture.Must(shop.Receive(later))
 	shop.restart()
-	claims := fixture.Must(shop.Claims())
+	claims := fixture.Must(shop.Unsettled())
 	require.Equal(t, []any{first, second}, []any{claims[0].Received, claims[1].Received})
 
 	shop.settle(Pending, first)
@@ -54,7 +54,7 @@ func TestReceiptsAreClaimedOldestFirstUntilTheySettleAndSettleOnce(t *testing.T)
 	shop.restart()
 	second.Progress = Confirmed
 	require.Equal(t, []Received{first, second}, fixture.Must(shop.Receipts()))
-	require.Equal(t, claims[:1], fixture.Must(shop.Claims()))
+	require.Equal(t, claims[:1], fixture.Must(shop.Unsettled()))
 	require.Equal(t, 1, fixture.Must(shop.Status()).Waiting)
 	require.Empty(t, shop.inbox.byID[second.key()].handIn)
 }
@@ -130,15 +130,15 @@ func TestAReceiptKeptUnseenIsMadeOnceAndOnlyWhenItIsHandedIn(t *testing.T) {
 		return fixture.Must(ParseReceipt(fixture.Must(payer.Receipt(id.Seq)))), failure
 	}
 	require.NoError(t, shop.KeepUnseen([]Received{r}))
-	claim := fixture.Must(shop.Claims())[0]
-	require.Equal(t, Claim{Received: r}, claim)
+	claim := fixture.Must(shop.Unsettled())[0]
+	require.Equal(t, Unsettled{Received: r}, claim)
 	require.Equal(t, failure, errOf(shop.HandIn(claim)))
 	failure = nil
 	command := fixture.Must(shop.HandIn(claim))
-	require.Equal(t, command, fixture.Must(shop.HandIn(fixture.Must(shop.Claims())[0])))
-	fixture.Must(shop.HandIn(claim))                                         // as another process might
-	fixture.Must(shop.HandIn(Claim{Received: Received{SpendID: r.SpendID}})) // one that it does not keep
-	require.Equal(t, command, fixture.Must(shop.Claims())[0].handIn)
+	require.Equal(t, command, fixture.Must(shop.HandIn(fixture.Must(shop.Unsettled())[0])))
+	fixture.Must(shop.HandIn(claim))                                             // as another process might
+	fixture.Must(shop.HandIn(Unsettled{Received: Received{SpendID: r.SpendID}})) // one that it does not keep
+	require.Equal(t, command, fixture.Must(shop.Unsettled())[0].handIn)
 	c.Confirm(command)
 	shop.expectBalance(30)
 }
@@ -177,7 +177,7 @@ func TestAReceiptFromAnUnknownCommitteeIsJudgedOnceThatCommitteeIsKnown(t *testi
 	}
 	shop.restart()
 	var forged []bool
-	for _, claim := range fixture.Must(shop.Claims()) {
+	for _, claim := range fixture.Must(shop.Unsettled()) {
 		forged = append(forged, claim.Forged(c.Roster()))
 		require.Equal(t, claim.Progress == Pending, len(claim.unchecked) > 0)
 	}

@@ -18,7 +18,7 @@ func TestAReceiptSettlesWithNoGapThoughThePayerIsNeverSeenAgain(t *testing.T) {
 		t.Fatalf("received %+v", r)
 	}
 	shop.restart()
-	c.Confirm(fixture.Must(shop.HandIn(fixture.Must(shop.Claims())[0])))
+	c.Confirm(fixture.Must(shop.HandIn(fixture.Must(shop.Unsettled())[0])))
 	shop.expectBalance(30)
 	other.expectBalance(7)
 

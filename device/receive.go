@@ -102,7 +102,7 @@ func (d *Device) Receive(text string) (Received, error) {
 		if r.Why, err = d.doubt(receipt, d.paidBefore(r, history)); err != nil {
 			return Received{}, err
 		}
-		risk := d.screen(receipt)
+		risk := d.risk(receipt)
 		if r.Why = cmp.Or(r.Why, risk); r.Why != protocol.OK {
 			r.Progress = Pending
 		}
@@ -202,15 +202,15 @@ func (d *Device) Receipts() ([]Received, error) {
 	})
 }
 
-// A Claim is a receipt that has not settled.
-type Claim struct {
+// Unsettled is a kept receipt whose payment is not yet known to be confirmed or refused.
+type Unsettled struct {
 	Received
 	handIn, unchecked []byte
 }
 
 // Forged reports whether a receipt that was from an unknown committee is a forgery. The
 // roster must have reached the committee that ordered its hand-in, which no real grant is after.
-func (c Claim) Forged(roster *protocol.Roster) bool {
+func (c Unsettled) Forged(roster *protocol.Roster) bool {
 	receipt, err := protocol.DecodeReceipt(c.unchecked)
 	if err != nil {
 		return false
@@ -219,12 +219,12 @@ func (c Claim) Forged(roster *protocol.Roster) bool {
 	return err != nil && protocol.CodeOf(err) != protocol.RolledBackGrant
 }
 
-// Claims lists the receipts that have not settled, oldest first.
-func (d *Device) Claims() ([]Claim, error) {
-	return get(d, func() (list []Claim, _ error) {
+// Unsettled lists the receipts that have not settled, oldest first.
+func (d *Device) Unsettled() ([]Unsettled, error) {
+	return get(d, func() (list []Unsettled, _ error) {
 		for _, k := range d.inbox.sorted() {
 			if !k.Progress.settled() {
-				list = append(list, Claim{Received: k.Received, handIn: k.handIn, unchecked: k.unchecked})
+				list = append(list, Unsettled{Received: k.Received, handIn: k.handIn, unchecked: k.unchecked})
 			}
 		}
 		return list, nil

@@ -31,7 +31,7 @@ func live(rng *rand.Rand, p, other *phone) {
 		other.sync()
 		_, _ = p.Receive(other.pay(p, 1).Receipt) // it may have expired
 	case 6:
-		for _, claim := range fixture.Must(p.Claims()) {
+		for _, claim := range fixture.Must(p.Unsettled()) {
 			claim.Progress, claim.Why = Progress(rng.IntN(3)), protocol.Forked
 			fixture.WantCode(p.t, p.Settle(protocol.TimeOf(p.committee.Now()), []Received{claim.Received}), protocol.OK)
 		}
@@ -231,7 +231,7 @@ func FuzzLoad(f *testing.F) {
 		if err == nil { // and then nothing may panic
 			_, _ = d.Pay(Bill{To: 1, Amount: 1})
 			_, _ = d.Ask(0)
-			_, _ = d.Claims()
+			_, _ = d.Unsettled()
 		}
 	})
 }

@@ -28,17 +28,17 @@ func (s *state) noteRival(k *kept) {
 }
 
 // Rivals lists them. Each must be handed in after the receipt that has its number, or it could be paid in that one's place.
-func (d *Device) Rivals() ([]Claim, error) {
-	return get(d, func() (list []Claim, _ error) {
+func (d *Device) Rivals() ([]Unsettled, error) {
+	return get(d, func() (list []Unsettled, _ error) {
 		for _, k := range d.rivals {
-			list = append(list, Claim{Received: k.Received, handIn: k.handIn})
+			list = append(list, Unsettled{Received: k.Received, handIn: k.handIn})
 		}
 		return list, nil
 	})
 }
 
 // DropRival forgets one of the Rivals.
-func (d *Device) DropRival(c Claim) error {
+func (d *Device) DropRival(c Unsettled) error {
 	return d.do(func() error {
 		d.noteRival(&kept{Received: c.Received})
 		return nil

@@ -27,10 +27,10 @@ func (d *Device) Certificate() *protocol.Certificate {
 	return nil
 }
 
-// rejoin takes an answer from a ledger that knows less of the device than it once confirmed. Within
+// resumeAfterRollback takes an answer from a ledger that knows less of the device than it once confirmed. Within
 // one epoch, that is a late answer or a committee that must stop. A later epoch has gone on, on the
 // stewards' order, and the device then hands over again whatever the ledger lacks, if it still can.
-func (d *Device) rejoin(f *protocol.Confirmation) error {
+func (d *Device) resumeAfterRollback(f *protocol.Confirmation) error {
 	s := f.Result.Standing
 	if f.Outcome.Epoch <= d.Epoch {
 		return nil

@@ -129,7 +129,7 @@ func (s *stall) addStopped(day protocol.Time, news *protocol.Stopped) {
 }
 
 // screen holds a receipt against the list of stopped devices, and the terms.
-func (s *state) screen(receipt *protocol.Receipt) (doubt protocol.Code) {
+func (s *state) risk(receipt *protocol.Receipt) (doubt protocol.Code) {
 	terms, payment := s.ownStall().Terms, &receipt.Payment
 	age := s.lifetime() - protocol.Period(receipt.Grant.Result.Standing.Expires-s.ledgerTime())
 	if terms.Most > 0 && s.unconfirmedWith(&payment.Entry) > terms.Most || terms.Age > 0 && age > terms.Age+ShowWithin {

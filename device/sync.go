@@ -78,7 +78,7 @@ func (d *Device) ask(fetch protocol.Amount) Offer {
 	}
 	d.LastRequest++
 	*d.request(d.LastRequest) = request{Number: d.LastRequest, At: d.Clock.Wall}
-	r := d.claim()
+	r := d.demand()
 	r.Number, r.Fetch = d.LastRequest, fetch
 	return d.offer(r)
 }
@@ -196,7 +196,7 @@ func (d *Device) adopt(f *protocol.Confirmation) error {
 		_ = d.stop(lost)
 	}
 	if code := f.Result.Code; (code == protocol.Ahead || code == protocol.Gap) && (s.Tip < d.Confirmed || s.Request < d.Basis.Request) {
-		return d.rejoin(f)
+		return d.resumeAfterRollback(f)
 	}
 	if s.Tip < d.Confirmed {
 		return nil // a newer Standing has been here

@@ -99,7 +99,7 @@ func TestACheatsOwnReceiptsDoNotKeepItsForkOut(t *testing.T) {
 	fixture.Must(c.client.Sync(c.ctx, cheat.device, 0))
 
 	c.replay(0, own...)
-	_, err := c.submit(0, fixture.Must(shop.device.HandIn(fixture.Must(shop.device.Claims())[0])))
+	_, err := c.submit(0, fixture.Must(shop.device.HandIn(fixture.Must(shop.device.Unsettled())[0])))
 	require.NoError(t, err)
 	require.Equal(t, protocol.Forked, fixture.Must(c.client.Reader(c.Steward).Account(c.ctx, cheat.Account)).Devices[0].Barred)
 	r := fixture.Must(c.client.Reconnect(c.ctx, shop.device, client.ReconnectOptions{}))

@@ -83,7 +83,7 @@ func TestOneNodeProvesAnUpdateThoughTwoPeersSignFalselyOrNotAtAll(t *testing.T) 
 		require.Equal(t, []protocol.Fate{protocol.Credited, protocol.Unconfirmed}, c.update(0, shop, q).Fates)
 	}
 
-	for _, claim := range fixture.Must(shop.device.Claims()) {
+	for _, claim := range fixture.Must(shop.device.Unsettled()) {
 		q.HandIns = append(q.HandIns, fixture.Must(shop.device.HandIn(claim)), []byte("rubbish"))
 	}
 	q.Limit, q.Newest = 5, true

@@ -77,7 +77,7 @@ func (a *actor) settled(event int, s client.Settled) {
 // sampleWaiting names some of the receipts that an informed device had for all of
 // its sync, and still waits for, so that the checker can tell if it was informed indeed.
 func (a *actor) sampleWaiting(d *device.Device, had int) {
-	claims, _ := d.Claims() // oldest first; an error shows in the device's next action
+	claims, _ := d.Unsettled() // oldest first; an error shows in the device's next action
 	if claims = claims[:max(0, min(had, len(claims)))]; len(claims) == 0 {
 		return
 	}
@@ -99,7 +99,7 @@ func (a *actor) listWaiting() error {
 		return err
 	}
 	defer a.park()
-	claims, err := d.Claims()
+	claims, err := d.Unsettled()
 	if a.fleet.listed += len(claims); a.fleet.listed > maxListed && len(claims) > 0 && !a.lost {
 		a.record.Unlisted(len(claims))
 		return nil

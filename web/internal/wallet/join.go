@@ -11,8 +11,8 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// invitationMark comes before the key in an invitation, which is a link to the wallet.
-const invitationMark = "#invited/"
+// invitationPrefix comes before the key in an invitation, which is a link to the wallet.
+const invitationPrefix = "#invited/"
 
 const wordsAskedBack = 3
 
@@ -39,7 +39,7 @@ func (k Key) parse() (protocol.RecoveryKey, error) {
 // like a sheet's, so it asks the committee which this is: only a recovery key can read its account.
 func (w *Wallet) ReadKey(ctx context.Context, k Key) (Key, error) {
 	key, err := k.parse()
-	if err != nil || strings.Contains(k.Key, invitationMark) {
+	if err != nil || strings.Contains(k.Key, invitationPrefix) {
 		return Key{Key: key.Text(), Invited: true}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, client.FetchTimeout)

@@ -14,7 +14,7 @@ import (
 // names that till in its reference. A printed code names it in an option, which the payer adds to the note.
 const (
 	tillOption = "till"
-	tillMark   = "@"
+	tillPrefix = "@"
 )
 
 // withTill makes the reference of a payment to a printed code.
@@ -22,15 +22,15 @@ func withTill(note string, till protocol.DeviceID) string {
 	if till == 0 {
 		return note
 	}
-	mark := fmt.Sprint(" ", tillMark, till)
+	mark := fmt.Sprint(" ", tillPrefix, till)
 	return strings.TrimSpace(clip(note, protocol.MaxRefBytes-len(mark)) + mark)
 }
 
 // splitTill undoes withTill.
 func splitTill(ref string) (note string, till protocol.DeviceID) {
-	at := strings.LastIndex(" "+ref, " "+tillMark)
+	at := strings.LastIndex(" "+ref, " "+tillPrefix)
 	if at >= 0 {
-		till = parseTill(ref[at+len(tillMark):])
+		till = parseTill(ref[at+len(tillPrefix):])
 	}
 	if till == 0 {
 		return ref, 0

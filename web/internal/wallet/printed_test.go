@@ -31,7 +31,7 @@ func TestAReceiptThatAnswersNoSingleRequestIsGoodAtOneTillOnly(t *testing.T) {
 		office.sync()
 	}
 	for _, p := range gate.view().Payments {
-		require.NotContains(t, p.Note, fmt.Sprint(tillMark, gate.id()))
+		require.NotContains(t, p.Note, fmt.Sprint(tillPrefix, gate.id()))
 	}
 
 	fixture.Must(gate.Retire(ctx, None{}))

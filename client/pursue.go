@@ -16,9 +16,9 @@ import (
 // parallelHandIns is how many payers' receipts are on their way at once.
 const parallelHandIns = 16
 
-// pursue takes claims in which each payer's are in order, because each can fill the gap before the next.
-func (s *settling) pursue(ctx context.Context, claims []*claim) error {
-	for page := range slices.Chunk(claims, protocol.MaxPage) {
+// pursue takes receipts in which each payer's are in order, because each can fill the gap before the next.
+func (s *settling) pursue(ctx context.Context, receipts []*receipt) error {
+	for page := range slices.Chunk(receipts, protocol.MaxPage) {
 		if err := s.pursuePage(ctx, page); err != nil {
 			return err
 		}
@@ -26,14 +26,14 @@ func (s *settling) pursue(ctx context.Context, claims []*claim) error {
 	return nil
 }
 
-func (s *settling) pursuePage(ctx context.Context, due []*claim) error {
-	// It ends, because a claim is due at most twice.
+func (s *settling) pursuePage(ctx context.Context, due []*receipt) error {
+	// It ends, because a receipt is due at most twice.
 	for {
 		open, err := s.review(ctx, due)
 		if err != nil {
 			return err
 		}
-		if due = slices.DeleteFunc(open, func(m *claim) bool { return !m.due() }); len(due) == 0 {
+		if due = slices.DeleteFunc(open, func(m *receipt) bool { return !m.due() }); len(due) == 0 {
 			return nil
 		}
 		if err := s.handIn(ctx, due); err != nil {
@@ -57,20 +57,20 @@ func (s *settling) lookUp(ctx context.Context, q protocol.Query) ([]protocol.Spe
 	return view.Spends, nil
 }
 
-// review asks about claims, records those that are decided, and returns the rest.
-func (s *settling) review(ctx context.Context, claims []*claim) (open []*claim, err error) {
+// review asks about receipts, records those that are decided, and returns the rest.
+func (s *settling) review(ctx context.Context, receipts []*receipt) (open []*receipt, err error) {
 	var q protocol.Query
-	for _, m := range claims {
+	for _, m := range receipts {
 		q.Spends, q.ShortHashes = append(q.Spends, m.SpendID), append(q.ShortHashes, m.Entry.ShortHash())
 	}
 	views, err := s.lookUp(ctx, q)
 	if err != nil {
 		return nil, err
 	}
-	for i, m := range claims {
+	for i, m := range receipts {
 		m.readView(&views[i])
 	}
-	return s.judge(s.client.Newest().Time, claims)
+	return s.judge(s.client.Newest().Time, receipts)
 }
 
 // resolveOwn learns which of the device's own payments to new accounts bounced.
@@ -98,7 +98,7 @@ func (s *settling) reportRivals(ctx context.Context) error {
 		return err
 	}
 	for _, rival := range bySpend(rivals) {
-		if err := s.reportRival(ctx, rival.Claim); err != nil {
+		if err := s.reportRival(ctx, rival.Unsettled); err != nil {
 			return err
 		}
 	}
@@ -106,7 +106,7 @@ func (s *settling) reportRivals(ctx context.Context) error {
 }
 
 // reportRival keeps the proof until it has done its work: one beyond a gap proves nothing until the gap is filled.
-func (s *settling) reportRival(ctx context.Context, rival device.Claim) error {
+func (s *settling) reportRival(ctx context.Context, rival device.Unsettled) error {
 	command, err := s.device.HandIn(rival)
 	if err != nil {
 		return err
@@ -125,18 +125,18 @@ func (s *settling) reportRival(ctx context.Context, rival device.Claim) error {
 	return s.device.DropRival(rival)
 }
 
-// handIn submits claims that are sorted by payer: payers side by side, and each
+// handIn submits receipts that are sorted by payer: payers side by side, and each
 // one's receipts in turn.
-func (s *settling) handIn(ctx context.Context, claims []*claim) error {
+func (s *settling) handIn(ctx context.Context, receipts []*receipt) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelHandIns)
-	for len(claims) > 0 {
+	for len(receipts) > 0 {
 		n := 1
-		for n < len(claims) && claims[n].Device == claims[0].Device {
+		for n < len(receipts) && receipts[n].Device == receipts[0].Device {
 			n++
 		}
-		payers := claims[:n]
-		claims = claims[n:]
+		payers := receipts[:n]
+		receipts = receipts[n:]
 		group.Go(func() error {
 			for _, m := range payers {
 				if err := s.handInOne(ctx, m); err != nil {
@@ -149,8 +149,8 @@ func (s *settling) handIn(ctx context.Context, claims []*claim) error {
 	return group.Wait()
 }
 
-func (s *settling) handInOne(ctx context.Context, m *claim) error {
-	command, err := s.device.HandIn(m.Claim)
+func (s *settling) handInOne(ctx context.Context, m *receipt) error {
+	command, err := s.device.HandIn(m.Unsettled)
 	if err != nil {
 		return err
 	}
@@ -158,7 +158,7 @@ func (s *settling) handInOne(ctx context.Context, m *claim) error {
 	f, err := s.client.submit(ctx, command, m.accused)
 	switch code := protocol.CodeOf(err); code {
 	case protocol.OK:
-		m.handedIn, m.ordered, m.verdict = true, true, f.Result.Code
+		m.handedIn, m.sequenced, m.verdict = true, true, f.Result.Code
 	case protocol.Unavailable:
 		return err
 	default: // the committee's refusal of one receipt must not hold up the rest
