@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"ferrowmere.coop/tallyline/internal/app/cli"
-	"ferrowmere.coop/tallyline/internal/node"
 	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/protocol"
@@ -54,7 +54,7 @@ func openSeated(dir string) (*home.Home, *protocol.Roster, protocol.Verifier, er
 	if err != nil {
 		return nil, nil, protocol.Verifier{}, err
 	}
-	roster, err := node.LoadRoster(folder)
+	roster, err := membership.LoadRoster(folder)
 	if err != nil {
 		return nil, nil, protocol.Verifier{}, err
 	}

@@ -12,8 +12,8 @@ import (
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/app/steward"
-	"ferrowmere.coop/tallyline/internal/node"
 	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 )
 
@@ -59,7 +59,7 @@ start it. Left unsaid, that can cost confirmed payments.`,
 }
 
 func giveOrder(ctx context.Context, folder *home.Home, path string, restored bool) (cli.Result, error) {
-	roster, err := node.LoadRoster(folder)
+	roster, err := membership.LoadRoster(folder)
 	if err != nil {
 		return nil, err
 	}

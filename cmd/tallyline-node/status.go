@@ -16,9 +16,9 @@ import (
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/app/cli"
-	"ferrowmere.coop/tallyline/internal/node"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -93,7 +93,7 @@ func knownRoster(dir, charter string) (*protocol.Roster, error) {
 		if err != nil {
 			return nil, err
 		}
-		return node.LoadRoster(folder)
+		return membership.LoadRoster(folder)
 	}
 	return cli.ReadCharter(charter)
 }

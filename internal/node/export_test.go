@@ -1,21 +1,20 @@
 package node
 
-import "context"
+import (
+	"context"
+)
 
 // An Accomplice is a node that has every command confirmed, and accuses nobody.
 type Accomplice struct{ *Node }
 
 func (a Accomplice) Submit(ctx context.Context, raw []byte) ([]byte, error) {
-	t, err := a.serving()
+	session, err := a.pipeline.Serving()
 	if err != nil {
 		return nil, err
 	}
-	ticket, isNew, err := t.admit(ctx, raw, nil)
+	request, err := session.Confirm(ctx, raw)
 	if err != nil {
 		return nil, err
 	}
-	if err := t.see(ctx, ticket, isNew); err != nil {
-		return nil, err
-	}
-	return ticket.confirmation, nil
+	return request.Confirmation, nil
 }

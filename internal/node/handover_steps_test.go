@@ -16,6 +16,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/node/confirm"
+	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -42,7 +43,7 @@ func hoardCertificates(config *node.Config) {
 		switch topic {
 		case confirm.TopicVote, confirm.TopicReminder:
 			return nil, 0
-		case node.TopicClearance, node.TopicProbe:
+		case membership.TopicClearance, membership.TopicProbe:
 			if cue(config.Home.Dir) == "veto" {
 				return nil, 0
 			}
@@ -136,7 +137,7 @@ func (r *relay) judge() {
 }
 
 func TestAHandoverFinishesWithTwoLiarsWhenAnHonestNodeCrashesAtAnyStep(t *testing.T) {
-	const probe, clearance, news, vote = string(node.TopicProbe), string(node.TopicClearance), string(catchup.TopicNews), string(confirm.TopicVote)
+	const probe, clearance, news, vote = string(membership.TopicProbe), string(membership.TopicClearance), string(catchup.TopicNews), string(confirm.TopicVote)
 	const handover, restart = "a new committee", "taking part"
 	for role, steps := range map[string][]string{
 		"staying": {probe, clearance, handover, handover + " > " + news, restart, restart + " > " + vote},

@@ -13,6 +13,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/node"
+	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -186,7 +187,7 @@ func TestNobodyButAStewardCanTryARefusedChangeAgainLater(t *testing.T) {
 // sendNoProbes makes a node that cannot reach a newcomer.
 func sendNoProbes(config *node.Config) {
 	config.Parts.Intercept = func(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
-		if topic == node.TopicProbe && len(message) > 8 {
+		if topic == membership.TopicProbe && len(message) > 8 {
 			return nil, 0
 		}
 		return message, 0

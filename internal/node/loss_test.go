@@ -9,8 +9,8 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/ledger"
-	"ferrowmere.coop/tallyline/internal/node"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
@@ -48,14 +48,14 @@ func TestNothingFromALostEpochCountsOnceTheLossIsAccepted(t *testing.T) {
 		}
 	}
 	handovers := c.archives().Roster.HandoversSince(0)
-	lost, lostChain := handovers[1], node.ChainOf(fixture.Must(c.Roster.Follow(handovers[0])))
+	lost, lostChain := handovers[1], membership.ChainOf(fixture.Must(c.Roster.Follow(handovers[0])))
 	rollBack()
 	fixture.WantCode(t, m.sync(c.ctx), protocol.RolledBack)
 	c.awaitRolledBack()
 	c.orderRecovery(fixture.Must(c.archives().AcceptLoss()), 0, 1, 2, 3)
 	c.awaitEpoch(1, 0, 1, 2, 3)
 
-	require.NotEqual(t, lostChain.ID, node.ChainOf(c.archives().Roster).ID, "the engine's lost votes would count")
+	require.NotEqual(t, lostChain.ID, membership.ChainOf(c.archives().Roster).ID, "the engine's lost votes would count")
 	_, err := c.submit(0, lost.Evidence(c.Roster.Ledger))
 	fixture.WantCode(t, err, protocol.BadSignature)
 	c.tellNews(nil, lost.Encode())

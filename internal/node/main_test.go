@@ -20,6 +20,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/node/confirm"
 	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/query"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/protocol"
@@ -116,9 +117,9 @@ func spoilDisk(config *node.Config, quirk string) {
 
 func spoilCosigning(silent bool) func(peer.ID, peer.Topic, []byte) ([]byte, time.Duration) {
 	return func(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
-		if topic == node.TopicCosigned && silent {
+		if topic == query.TopicCosigned && silent {
 			return nil, 0
-		} else if topic == node.TopicCosigned {
+		} else if topic == query.TopicCosigned {
 			message[len(message)-1] ^= 1
 		}
 		return message, 0

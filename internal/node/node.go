@@ -1,7 +1,7 @@
-// Package node is one of the committee's machines: it wires the stages into a line.
+// Package node is one of the committee's machines. It only wires together the packages below it.
 //
-// sync.go is that line, from a device's request to its confirmation, and is the
-// place to start. comeback.go is how a node gets ready to be part of it.
+// pipeline/sync.go follows a sync from a device's request to its confirmation, and is the
+// place to start. Package rejoin is how a node gets ready to take part.
 package node
 
 import (
@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,10 +17,17 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/consensus"
-	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/node/admission"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/node/health"
 	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/membership"
+	"ferrowmere.coop/tallyline/internal/node/metrics"
+	"ferrowmere.coop/tallyline/internal/node/pipeline"
+	"ferrowmere.coop/tallyline/internal/node/query"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
+	"ferrowmere.coop/tallyline/internal/node/rejoin"
+	"ferrowmere.coop/tallyline/internal/node/replica"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/store"
@@ -50,7 +56,7 @@ type Parts struct {
 	EagerNews func() bool
 	// Network carries the links to peers.
 	Network peer.Network
-	// Engine replaces pieces of the ordering engine.
+	// Engine replaces pieces of the consensus engine.
 	Engine consensus.Parts
 	// Disk is the store's file system.
 	Disk disk.FS
@@ -58,40 +64,23 @@ type Parts struct {
 
 // A Node is one of the committee's machines, running. It is an api.Service.
 type Node struct {
-	home           *home.Home
-	key            protocol.PublicKey
-	parts          Parts
-	checkpointWork int
-	log            *slog.Logger
-	waiting        rate.Sometimes // keeps a long wait from filling the log
-	metrics        *metrics
-	started        time.Time
-	stalled        atomic.Bool // no certificate has come for too long
-	lies           lieRecord
+	config  Config
+	waiting *rate.Sometimes // keeps a long wait from filling the log
 
-	mesh      *peer.Mesh
-	peers     *catchup.Peers
-	server    *catchup.Server
-	store     *store.Store
-	books     *books
-	gate      *gate
-	cosigners *cosigners
-	recovery  *recovery.Recovery
-
-	roster    atomic.Pointer[protocol.Roster]
-	following chan struct{}        // one goroutine at a time changes the roster
-	verifier  protocol.Verifier    // set before the first term
-	term      atomic.Pointer[term] // nil between terms
-
-	nomination  nomination
-	hasCaughtUp atomic.Bool // at some time since it started
+	replica  *replica.Replica
+	members  *membership.Membership
+	rejoiner *rejoin.Rejoiner
+	pipeline *pipeline.Pipeline
+	queries  *query.Service
+	recovery *recovery.Recovery
+	monitor  *health.Monitor
 }
 
 // Run runs a node until ctx ends, and then returns nil. An error means that the
 // node cannot safely go on: its disk has failed, or it has diverged.
 func Run(ctx context.Context, config Config) error {
 	for {
-		err := newNode(config).run(ctx)
+		err := runOnce(ctx, config)
 		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
 			return nil
 		}
@@ -102,75 +91,102 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
-func newNode(config Config) *Node {
-	n := &Node{
-		home: config.Home, key: config.Home.PublicKey(), parts: config.Parts,
-		log: config.Log, started: time.Now(), waiting: rate.Sometimes{Interval: 10 * time.Second},
-		checkpointWork: cmp.Or(config.CheckpointWork, defaultCheckpointWork),
-		following:      make(chan struct{}, 1), gate: newGate(), cosigners: newCosigners(),
-		nomination: make(nomination, 1),
-	}
-	n.metrics = newMetrics(n)
-	return n
-}
-
-func (n *Node) run(ctx context.Context) (err error) {
-	roster, err := LoadRoster(n.home)
+// runOnce opens the node's store and its peers' port, and runs it until it must stop or start over.
+func runOnce(ctx context.Context, config Config) (err error) {
+	started, folder, parts := time.Now(), config.Home, config.Parts
+	roster, err := membership.LoadRoster(folder)
 	if err != nil {
 		return err
 	}
-	n.roster.Store(roster)
 	// The store comes first: its lock keeps a second process out of the folder.
-	if n.store, err = store.Open(n.home.StoreDir(), store.Options{Log: n.log, FS: n.parts.Disk}); err != nil {
+	stored, err := store.Open(folder.StoreDir(), store.Options{Log: config.Log, FS: parts.Disk})
+	if err != nil {
 		return err
 	}
-	checkpoints := &checkpointer{store: n.store, log: n.log, minWork: n.checkpointWork}
-	n.books = newBooks(ledger.New(roster.Charter), n.store, checkpoints)
+	n := &Node{config: config, waiting: &rate.Sometimes{Interval: 10 * time.Second}}
+	n.replica = replica.New(roster.Charter, stored, config.CheckpointWork, config.Log)
+	n.members = membership.New(folder, roster, n.replica, config.Log)
 	defer func() {
-		checkpoints.stop()
-		if closeErr := n.store.Close(); closeErr != nil && errors.Is(err, context.Canceled) {
+		if closeErr := n.replica.Close(); closeErr != nil && errors.Is(err, context.Canceled) {
 			err = closeErr
 		}
-		err = recovery.DropLeftovers(err, n.parts.Disk, n.home, n.Roster(), n.recoveryTip())
+		err = recovery.DropLeftovers(err, parts.Disk, folder, n.Roster(), recoveryTip(n.replica))
 	}()
-	if err := n.home.IfNew(func() error {
-		return cmp.Or(consensus.Begin(n.home.EngineDir(), peer.ID(n.key), 0), n.store.MarkIntact())
+	if err := folder.IfNew(func() error {
+		return cmp.Or(consensus.Begin(folder.EngineDir(), peer.ID(folder.PublicKey()), 0), stored.MarkIntact())
 	}); err != nil {
 		return err
 	}
-	n.mesh, err = peer.Listen(peer.Config{Key: n.home.Key, Listen: n.home.Config.Listen.Peer, Network: n.parts.Network, Intercept: n.parts.Intercept, Opened: n.parts.Opened})
+	mesh, err := peer.Listen(peer.Config{Key: folder.Key, Listen: folder.Config.Listen.Peer, Network: parts.Network, Intercept: parts.Intercept, Opened: parts.Opened})
 	if err != nil {
 		return listenError(err)
 	}
-	defer n.mesh.Close()
-	n.peers = catchup.NewPeers(n.mesh, n.onLie("catch_up"))
-	if n.recovery, err = recovery.Open(n.recoveryHost()); err != nil {
+	defer mesh.Close()
+	if err := n.wire(mesh, started); err != nil {
 		return err
 	}
-	n.server = catchup.Serve(n.mesh, n.store, n.Roster, n.parts.EagerNews)
-	n.mesh.Serve(TopicClearance, n.answerClearance)
-	n.mesh.Serve(TopicProbe, n.answerProbe)
-	n.linkPeers()
 	return n.work(ctx)
+}
+
+// wire makes the rest of the parts, gives each what it uses, and only then links the node to its peers.
+func (n *Node) wire(mesh *peer.Mesh, started time.Time) (err error) {
+	folder, log, parts := n.config.Home, n.config.Log, n.config.Parts
+	gate, counts := admission.NewGate(), metrics.New()
+	lies := &metrics.Lies{Metrics: counts, Log: log, NameOf: n.members.NameOf}
+	peers := catchup.NewPeers(mesh, lies.Reporter("catch_up"))
+	prober := membership.NewProber(n.members, mesh, parts.Network != nil)
+	n.rejoiner = &rejoin.Rejoiner{Home: folder, Replica: n.replica, Members: n.members, Prober: prober, Peers: peers, Log: log, Waiting: n.waiting}
+	n.pipeline = &pipeline.Pipeline{
+		Home: folder, Mesh: mesh, Replica: n.replica, Members: n.members, Prober: prober, Gate: gate,
+		EngineParts: parts.Engine, Metrics: counts, Lies: lies, Log: log,
+	}
+	n.recovery, err = recovery.Open(recovery.Host{
+		Home: folder, Store: n.replica.Store, Mesh: mesh, Peers: peers, Log: log,
+		Tip: func() recovery.Tip { return recoveryTip(n.replica) }, Fork: n.replica.Fork,
+		Roster: n.members.Roster, Follow: n.members.Follow, Hear: n.members.Hear, Running: prober.CheckRunning,
+		Verifier: n.rejoiner.Verifier, HearFromEnough: n.rejoiner.HearFromEnough, Fetch: n.rejoiner.FetchUpTo, Replay: n.rejoiner.Replay,
+		Engine: n.pipeline.EngineConfig, TakingPart: n.pipeline.TakingPart,
+	})
+	if err != nil {
+		return err
+	}
+	n.pipeline.Recovery = n.recovery
+	n.rejoiner.Contradicted = func(outcome protocol.Outcome) bool { _, conflict := n.recovery.Compare(outcome); return conflict }
+	n.queries = &query.Service{
+		Ledger: n.Roster().Ledger, Home: folder, Mesh: mesh, Replica: n.replica, Gate: gate, Cosigners: query.NewCosigners(), Metrics: counts,
+		Serving: n.pipeline.Serving, Verifier: n.rejoiner.Verifier,
+	}
+	n.monitor = &health.Monitor{
+		Home: folder, Mesh: mesh, Replica: n.replica, Members: n.members, Pipeline: n.pipeline, Recovery: n.recovery,
+		Load: &gate.Load, Metrics: counts, Lies: lies, Log: log, Waiting: n.waiting, Started: started,
+	}
+	mesh.Serve(membership.TopicClearance, n.pipeline.AnswerClearance)
+	n.members.Connect(mesh, peers, catchup.Serve(mesh, n.replica.Store, n.members.Roster, parts.EagerNews))
+	return nil
+}
+
+func recoveryTip(r *replica.Replica) recovery.Tip {
+	t := r.Tip()
+	return recovery.Tip{Point: catchup.Point{Height: t.Height, Outcome: t.Outcome}, Certified: r.Certified(), Epoch: t.Epoch, LastEpoch: t.LastEpoch}
 }
 
 // work runs the node's parts side by side, until the first of them ends.
 func (n *Node) work(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	n.serveCosigning(ctx)
+	n.queries.ServeCosigning(ctx)
 	group.Go(func() error { return n.serve(ctx) })
 	group.Go(func() error { return n.takePart(ctx) })
 	group.Go(func() error { return n.recovery.WatchForOrder(ctx) })
 	group.Go(func() error { return n.recovery.Spread(ctx) })
-	group.Go(func() error { return n.monitor(ctx) })
+	group.Go(func() error { return n.monitor.Run(ctx) })
 	group.Go(func() error {
-		n.store.Scrub(ctx, n.fetchBlock)
+		n.replica.Store.Scrub(ctx, n.rejoiner.FetchBlock)
 		return ctx.Err()
 	})
 	group.Go(func() error {
 		select {
-		case <-n.store.Failed():
-			return fmt.Errorf("the node's disk has failed: %w", n.store.Err())
+		case <-n.replica.Store.Failed():
+			return fmt.Errorf("the node's disk has failed: %w", n.replica.Store.Err())
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -178,19 +194,57 @@ func (n *Node) work(ctx context.Context) error {
 	return group.Wait()
 }
 
-// serving returns the present term if the node may answer clients, or else why not.
-func (n *Node) serving() (*term, error) {
-	if err := n.recovery.RolledBack(); err != nil {
+// takePart is the node's life once its ports and its store are open.
+func (n *Node) takePart(ctx context.Context) error {
+	if err := n.rejoiner.AwaitSeat(ctx); err != nil {
+		return err
+	}
+	if err := n.rejoiner.Load(ctx); err != nil {
+		return err
+	}
+	if err := n.recovery.Finish(ctx); err != nil {
+		return err
+	}
+	for {
+		if err := n.recovery.StayStopped(ctx); err != nil {
+			return err
+		}
+		floor, err := n.rejoiner.CatchUp(ctx)
+		if err != nil {
+			return err
+		}
+		if err := n.pipeline.RunSession(ctx, n.rejoiner.Verifier(), floor); errors.Is(err, consensus.ErrBehind) {
+			n.waiting.Do(func() { n.config.Log.Warn("going back to the archives", "reason", err) })
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// Submit returns the confirmation of a command's result.
+func (n *Node) Submit(ctx context.Context, command []byte) ([]byte, error) {
+	return n.pipeline.Submit(ctx, command)
+}
+
+// Read returns the answer to a query, signed by this node and f others.
+func (n *Node) Read(ctx context.Context, raw []byte) ([]byte, error) { return n.queries.Read(ctx, raw) }
+
+// Certificate returns the node's highest certificate, encoded.
+func (n *Node) Certificate() ([]byte, error) {
+	if _, err := n.pipeline.Serving(); err != nil {
 		return nil, err
 	}
-	if t := n.term.Load(); t != nil && t.books.certified() >= t.floor {
-		return t, nil
+	if certificate := n.replica.Store.LatestCertificate(); certificate != nil {
+		return certificate.Encode(), nil
 	}
-	if n.retired() {
-		return nil, errRetired
-	}
-	if n.recovery.Underway() {
-		return nil, errRecovering
-	}
-	return nil, errCatchingUp
+	return nil, nil
 }
+
+// Handovers returns the encoded handovers that lead on from an epoch.
+func (n *Node) Handovers(epoch uint32) [][]byte { return n.members.Handovers(epoch) }
+
+// Health returns what the node says of itself.
+func (n *Node) Health() api.Health { return n.monitor.Health() }
+
+// Roster returns the charter with all the handovers that the node has learnt of.
+func (n *Node) Roster() *protocol.Roster { return n.members.Roster() }

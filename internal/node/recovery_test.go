@@ -16,7 +16,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/ledger"
-	"ferrowmere.coop/tallyline/internal/node"
+	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
@@ -241,7 +241,7 @@ func TestARecoveryFinishesTheOneBeforeIt(t *testing.T) {
 	first := c.Nodes[slices.IndexFunc(c.Nodes[:3], dead)]
 	c.Kill()
 
-	roster, err := node.LoadRoster(first.Home)
+	roster, err := membership.LoadRoster(first.Home)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, roster.Epoch())
 	action, _ = steward.Archives{Roster: roster}.Recover()

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/node"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/node/confirm"
+	"ferrowmere.coop/tallyline/internal/node/query"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/lab/workload"
 	"ferrowmere.coop/tallyline/protocol"
@@ -108,7 +108,7 @@ func (l *Liar) junk(topic peer.Topic, message []byte) []byte {
 	case isVote(topic):
 		l.count("forged_votes", 1)
 		return garble(message)
-	case topic == node.TopicCosigned:
+	case topic == query.TopicCosigned:
 		l.count("false_signatures", 1)
 		return garble(message)
 	case isGossip(topic) && l.turn(50) == 0: // more often, and its peers would never listen at all

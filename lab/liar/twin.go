@@ -10,6 +10,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/consensus"
 	"ferrowmere.coop/tallyline/internal/node"
+	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/sleep"
 	"ferrowmere.coop/tallyline/lab/workload"
@@ -58,7 +59,7 @@ func (l *Liar) runTwin(ctx context.Context, n *node.Node, dir string) error {
 		return err
 	}
 	roster := n.Roster()
-	chain := node.ChainOf(roster)
+	chain := membership.ChainOf(roster)
 	if !slices.Contains(chain.Nodes, mesh.Self()) {
 		return context.Canceled
 	}

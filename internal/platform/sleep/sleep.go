@@ -19,3 +19,12 @@ func For(ctx context.Context, d time.Duration) error {
 
 // Until is For, up to a time.
 func Until(ctx context.Context, t time.Time) error { return For(ctx, time.Until(t)) }
+
+// Every yields at once, and then after each pause, until ctx ends.
+func Every(ctx context.Context, pause time.Duration) func(func() bool) {
+	return func(yield func() bool) {
+		for ctx.Err() == nil && yield() {
+			For(ctx, pause)
+		}
+	}
+}

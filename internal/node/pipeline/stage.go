@@ -1,4 +1,4 @@
-package node
+package pipeline
 
 import (
 	"context"
@@ -6,9 +6,6 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
 )
 
 // receive yields what comes from the stage before, until ctx ends.
@@ -32,15 +29,6 @@ func send[T any](ctx context.Context, to chan<- T, item T) {
 	select {
 	case to <- item:
 	case <-ctx.Done():
-	}
-}
-
-// every yields at once, and then after each pause, until ctx ends.
-func every(ctx context.Context, pause time.Duration) func(func() bool) {
-	return func(yield func() bool) {
-		for ctx.Err() == nil && yield() {
-			sleep.For(ctx, pause)
-		}
 	}
 }
 

@@ -1,4 +1,4 @@
-package node
+package health
 
 import (
 	"log/slog"

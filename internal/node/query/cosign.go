@@ -1,4 +1,4 @@
-package node
+package query
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/node/admission"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
@@ -34,8 +35,10 @@ const (
 	maxCosigning = 512
 )
 
-// cosigners keeps track of a node's requests for signatures, and of its peers'.
-type cosigners struct {
+var errUnsigned = admission.Unavailable("too few of this node's peers have signed its answer; try another")
+
+// Cosigners keeps track of a node's requests for signatures, and of its peers'.
+type Cosigners struct {
 	mu      sync.Mutex
 	last    uint64 // the last request's number
 	waiting map[uint64]map[peer.ID]chan<- cosignature
@@ -58,8 +61,9 @@ type cosignature struct {
 	signature []byte
 }
 
-func newCosigners() *cosigners {
-	return &cosigners{
+// NewCosigners starts with no requests under way.
+func NewCosigners() *Cosigners {
+	return &Cosigners{
 		last:    uint64(time.Now().UnixNano()), // so that no reply to a previous run of this node is taken for a lie
 		waiting: map[uint64]map[peer.ID]chan<- cosignature{}, usual: map[peer.ID]expectation{},
 		serving: map[peer.ID]map[uint64]context.CancelFunc{},
@@ -68,7 +72,7 @@ func newCosigners() *cosigners {
 
 // open starts a request, which takes one reply from each of peers. It says how long each may be expected
 // to take, drawn a little at random so that peers who are much alike share the work.
-func (c *cosigners) open(peers []peer.ID) (number uint64, expected map[peer.ID]time.Duration, replies <-chan cosignature) {
+func (c *Cosigners) open(peers []peer.ID) (number uint64, expected map[peer.ID]time.Duration, replies <-chan cosignature) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.last++
@@ -82,14 +86,14 @@ func (c *cosigners) open(peers []peer.ID) (number uint64, expected map[peer.ID]t
 	return c.last, expected, heard
 }
 
-func (c *cosigners) close(number uint64) {
+func (c *Cosigners) close(number uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.waiting, number)
 }
 
-// took notes how long a peer took to sign. Bad news counts at once.
-func (c *cosigners) took(id peer.ID, wait time.Duration) {
+// took notes how long a peer took to sign. An overdue reply replaces the average at once.
+func (c *Cosigners) took(id peer.ID, wait time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if usual := c.usual[id].now(); wait < failedCosign {
@@ -98,7 +102,7 @@ func (c *cosigners) took(id peer.ID, wait time.Duration) {
 	c.usual[id] = expectation{wait, time.Now()}
 }
 
-func (c *cosigners) hear(from peer.ID, message []byte) {
+func (c *Cosigners) hear(from peer.ID, message []byte) {
 	if len(message) < 8 {
 		return
 	}
@@ -111,7 +115,7 @@ func (c *cosigners) hear(from peer.ID, message []byte) {
 }
 
 // serve notes a peer's request, unless it has too many under way, or that very one.
-func (c *cosigners) serve(from peer.ID, number uint64, cancel context.CancelFunc) bool {
+func (c *Cosigners) serve(from peer.ID, number uint64, cancel context.CancelFunc) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.serving[from]) >= maxCosigning || c.serving[from][number] != nil {
@@ -125,7 +129,7 @@ func (c *cosigners) serve(from peer.ID, number uint64, cancel context.CancelFunc
 }
 
 // drop ends the work on a peer's request.
-func (c *cosigners) drop(from peer.ID, number uint64) {
+func (c *Cosigners) drop(from peer.ID, number uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if cancel := c.serving[from][number]; cancel != nil {
@@ -134,18 +138,19 @@ func (c *cosigners) drop(from peer.ID, number uint64) {
 	}
 }
 
-// A canvass is one request for signatures.
-type canvass struct {
-	*term
-	request  []byte
-	expected map[peer.ID]time.Duration
-	lookUp   time.Duration         // what this node's own took
-	unasked  []peer.ID             // the quickest first
-	asked    map[peer.ID]time.Time // those who have not replied
-	overdue  <-chan time.Time
+// A gathering is one request for signatures.
+type gathering struct {
+	mesh      *peer.Mesh
+	cosigners *Cosigners
+	request   []byte
+	expected  map[peer.ID]time.Duration
+	lookUp    time.Duration         // what this node's own took
+	unasked   []peer.ID             // the quickest first
+	asked     map[peer.ID]time.Time // those who have not replied
+	overdue   <-chan time.Time
 }
 
-func (c *canvass) ask(more int) {
+func (c *gathering) ask(more int) {
 	for ; more > 0 && len(c.unasked) > 0; more-- {
 		id := c.unasked[0]
 		c.mesh.Send(id, TopicCosign, c.request)
@@ -153,12 +158,12 @@ func (c *canvass) ask(more int) {
 	}
 }
 
-func (c *canvass) patience(id peer.ID) time.Duration {
+func (c *gathering) patience(id peer.ID) time.Duration {
 	return cosignSlack + 2*(c.expected[id]+c.lookUp)
 }
 
 // end tells the peers who may still be at work that nobody waits for it.
-func (c *canvass) end() {
+func (c *gathering) end() {
 	for id, at := range c.asked {
 		if c.mesh.Send(id, TopicCosign, c.request[:8]); time.Since(at) > c.patience(id) {
 			c.cosigners.took(id, failedCosign)
@@ -167,28 +172,29 @@ func (c *canvass) end() {
 }
 
 // judge reports whether a reply is a good signature.
-func (c *canvass) judge(r cosignature, message protocol.AnswerMessage) bool {
+func (c *gathering) judge(r cosignature, message protocol.AnswerMessage) bool {
 	defer delete(c.asked, r.from)
 	took := max(time.Since(c.asked[r.from])-c.lookUp, 0)
 	good := len(r.signature) == len(protocol.Signature{}) && message.SignedBy(protocol.PublicKey(r.from), protocol.Signature(r.signature))
 	if !good {
-		took += cosignSlack // and no more: a member can make honest peers refuse, and they must not then look dead
+		took += cosignSlack // Only a small penalty: a member can make honest peers refuse, and they must not then look dead
 	}
 	c.cosigners.took(r.from, min(took, failedCosign))
 	return good
 }
 
 // gatherVotes signs an answer, and has f peers sign it. It asks another for each that is slow or differs.
-func (t *term) gatherVotes(ctx context.Context, q *protocol.Query, found finding) ([]protocol.Vote, error) {
-	committee, message := t.roster.Committee(), q.AnswerMessage(t.roster.Ledger, found.body)
-	f, votes := committee.F(), []protocol.Vote{{Node: committee.Index(t.key), Signature: message.Sign(t.home.Key)}}
+func (s *Service) gatherVotes(ctx context.Context, committee *protocol.Committee, q *protocol.Query, found finding) ([]protocol.Vote, error) {
+	message := q.AnswerMessage(s.Ledger, found.body)
+	self := s.Home.PublicKey()
+	f, votes := committee.F(), []protocol.Vote{{Node: committee.Index(self), Signature: message.Sign(s.Home.Key)}}
 	if q.Alone {
 		return votes, nil
 	}
-	c := &canvass{term: t, lookUp: found.took, unasked: t.others(), asked: map[peer.ID]time.Time{}}
-	number, expected, replies := t.cosigners.open(c.unasked)
-	defer t.cosigners.close(number)
-	c.request, c.expected = cosignRequest(t.roster.Ledger, number, found.height, *q), expected
+	c := &gathering{mesh: s.Mesh, cosigners: s.Cosigners, lookUp: found.took, unasked: others(committee, self), asked: map[peer.ID]time.Time{}}
+	number, expected, replies := s.Cosigners.open(c.unasked)
+	defer s.Cosigners.close(number)
+	c.request, c.expected = cosignRequest(s.Ledger, number, found.height, *q), expected
 	slices.SortFunc(c.unasked, func(a, b peer.ID) int { return cmp.Compare(expected[a], expected[b]) })
 	defer c.end()
 	c.ask(f)
@@ -197,7 +203,7 @@ func (t *term) gatherVotes(ctx context.Context, q *protocol.Query, found finding
 		case r := <-replies:
 			if c.judge(r, message) {
 				votes = append(votes, protocol.Vote{Node: committee.Index(protocol.PublicKey(r.from)), Signature: protocol.Signature(r.signature)})
-			} else if refused++; refused > f { // an honest one has, so the rest may well
+			} else if refused++; refused > f { // An honest peer has refused, so the rest probably will too.
 				return nil, errUnsigned
 			} else {
 				c.ask(1)
@@ -214,9 +220,9 @@ func (t *term) gatherVotes(ctx context.Context, q *protocol.Query, found finding
 	return votes, nil
 }
 
-func (t *term) others() (peers []peer.ID) {
-	for _, node := range t.roster.Committee().Nodes {
-		if node.Key != t.key {
+func others(committee *protocol.Committee, self protocol.PublicKey) (peers []peer.ID) {
+	for _, node := range committee.Nodes {
+		if node.Key != self {
 			peers = append(peers, peer.ID(node.Key))
 		}
 	}
@@ -228,28 +234,28 @@ func cosignRequest(ledger protocol.Hash, number, height uint64, q protocol.Query
 	return append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, number), height), q.Encode(ledger)...)
 }
 
-// serveCosigning answers peers' requests for signatures, until ctx ends.
-func (n *Node) serveCosigning(ctx context.Context) {
-	n.mesh.Handle(TopicCosigned, n.cosigners.hear)
-	n.mesh.Handle(TopicCosign, func(from peer.ID, request []byte) {
+// ServeCosigning answers peers' requests for signatures, until ctx ends.
+func (s *Service) ServeCosigning(ctx context.Context) {
+	s.Mesh.Handle(TopicCosigned, s.Cosigners.hear)
+	s.Mesh.Handle(TopicCosign, func(from peer.ID, request []byte) {
 		if len(request) < 8 {
 			return
 		}
 		number, reply := binary.BigEndian.Uint64(request), slices.Clone(request[:8])
 		if len(request) < 16 {
-			n.cosigners.drop(from, number)
+			s.Cosigners.drop(from, number)
 			return
 		}
 		ctx, cancel := context.WithTimeout(ctx, cosignTimeout)
-		if !n.cosigners.serve(from, number, cancel) {
+		if !s.Cosigners.serve(from, number, cancel) {
 			cancel()
-			n.mesh.Send(from, TopicCosigned, reply)
+			s.Mesh.Send(from, TopicCosigned, reply)
 			return
 		}
 		go func() {
-			defer n.cosigners.drop(from, number)
-			if signature := n.cosign(ctx, from, binary.BigEndian.Uint64(request[8:]), request[16:]); ctx.Err() == nil {
-				n.mesh.Send(from, TopicCosigned, append(reply, signature...))
+			defer s.Cosigners.drop(from, number)
+			if signature := s.cosign(ctx, from, binary.BigEndian.Uint64(request[8:]), request[16:]); ctx.Err() == nil {
+				s.Mesh.Send(from, TopicCosigned, append(reply, signature...))
 			}
 		}()
 	})
@@ -257,25 +263,25 @@ func (n *Node) serveCosigning(ctx context.Context) {
 
 // cosign returns this node's signature of the answer at a height, or nil. The work counts against the peer's
 // share of the queue and not against the member, whose allowance a liar could otherwise use up everywhere.
-func (n *Node) cosign(ctx context.Context, from peer.ID, height uint64, query []byte) (signature []byte) {
-	t, err := n.serving()
-	if err != nil || t.roster.Committee().Index(protocol.PublicKey(from)) < 0 {
+func (s *Service) cosign(ctx context.Context, from peer.ID, height uint64, query []byte) (signature []byte) {
+	session, err := s.Serving()
+	if err != nil || session.Committee().Index(protocol.PublicKey(from)) < 0 {
 		return nil
 	}
 	var q *protocol.Query
-	if t.gate.queue.Do(ctx, throttle.Ordinary, []any{from}, func() { q, err = t.verifyQuery(query, protocol.PublicKey(from)) }) != nil || err != nil {
+	if s.Gate.Queue.Do(ctx, throttle.Ordinary, []any{from}, func() { q, err = s.verifyQuery(query, protocol.PublicKey(from)) }) != nil || err != nil {
 		return nil
 	}
-	// Only for an update is the height the peer's to pick.
-	if q.Kind != protocol.QueryUpdate && height != q.Height || t.reach(ctx, q, height) != nil {
+	// The peer picks the height only for an update.
+	if q.Kind != protocol.QueryUpdate && height != q.Height || s.reach(ctx, q, height) != nil {
 		return nil
 	}
-	if _, err := t.readerOf(q); err != nil {
+	if _, err := s.readerOf(q); err != nil {
 		return nil
 	}
-	_ = t.gate.queue.Do(ctx, throttle.Ordinary, []any{from}, func() { // if the peer has gone, it needs no signature
-		if found, err := t.lookUp(ctx, q, height); err == nil {
-			signature = new(q.AnswerMessage(t.roster.Ledger, found.body).Sign(t.home.Key))[:]
+	_ = s.Gate.Queue.Do(ctx, throttle.Ordinary, []any{from}, func() { // if the peer has gone, it needs no signature
+		if found, err := s.lookUp(ctx, q, height); err == nil {
+			signature = new(q.AnswerMessage(s.Ledger, found.body).Sign(s.Home.Key))[:]
 		}
 	})
 	return signature

@@ -1,4 +1,4 @@
-package node
+package query
 
 import (
 	"testing"
@@ -13,7 +13,7 @@ import (
 
 func TestAPeerThatRefusesIsAskedAfterThoseWhoSignAndBeforeThoseWhoAreSilent(t *testing.T) {
 	signs, refuses, silent := peer.ID{1}, peer.ID{2}, peer.ID{3}
-	c := &canvass{term: &term{Node: &Node{cosigners: newCosigners()}}, asked: map[peer.ID]time.Time{}}
+	c := &gathering{cosigners: NewCosigners(), asked: map[peer.ID]time.Time{}}
 	c.cosigners.took(silent, failedCosign)
 	for range 100 {
 		c.asked[refuses] = time.Now()
@@ -25,7 +25,7 @@ func TestAPeerThatRefusesIsAskedAfterThoseWhoSignAndBeforeThoseWhoAreSilent(t *t
 }
 
 func TestAPeersRequestsAreBoundedAndEndWhenItWithdrawsThem(t *testing.T) {
-	c, from, ended := newCosigners(), peer.ID{1}, 0
+	c, from, ended := NewCosigners(), peer.ID{1}, 0
 	for number := range uint64(maxCosigning) {
 		require.True(t, c.serve(from, number, func() { ended++ }))
 	}
@@ -47,7 +47,7 @@ func TestARequestIsWithdrawnFromPeersThatHaveNotSigned(t *testing.T) {
 	asker.SetPeers(addresses)
 	signer.SetPeers(addresses)
 	signer.Handle(TopicCosign, func(_ peer.ID, message []byte) { heard <- len(message) })
-	c := &canvass{term: &term{Node: &Node{mesh: asker, cosigners: newCosigners()}}, request: make([]byte, 100), asked: map[peer.ID]time.Time{}}
+	c := &gathering{mesh: asker, cosigners: NewCosigners(), request: make([]byte, 100), asked: map[peer.ID]time.Time{}}
 	c.unasked = []peer.ID{signer.Self()}
 	c.ask(1)
 	require.Equal(t, 100, <-heard)

@@ -1,4 +1,4 @@
-package node
+package admission
 
 import (
 	"fmt"
@@ -10,16 +10,16 @@ import (
 // The refusals that are about this node rather than about the request. After
 // any of them it is safe to send the same request again, here or elsewhere.
 var (
-	errCatchingUp   = unavailable("this node is catching up with the committee; try another")
-	errRecovering   = unavailable("the stewards are recovering the committee; go on paying, and try again later")
-	errRetired      = unavailable("this node has left the committee; follow the handovers to the present one")
-	errNotConfirmed = unavailable("the committee has not confirmed this yet; try again")
-	errUnsigned     = unavailable("too few of this node's peers have signed its answer; try another")
-	errBusy         = &protocol.Error{Code: protocol.Busy, Message: "the committee is busy; try again in a moment", RetryAfter: time.Second}
+	ErrCatchingUp   = Unavailable("this node is catching up with the committee; try another")
+	ErrRecovering   = Unavailable("the stewards are recovering the committee; go on paying, and try again later")
+	ErrRetired      = Unavailable("this node has left the committee; follow the handovers to the present one")
+	ErrNotConfirmed = Unavailable("the committee has not confirmed this yet; try again")
+	ErrBusy         = &protocol.Error{Code: protocol.Busy, Message: "the committee is busy; try again in a moment", RetryAfter: time.Second}
 	errNothingNew   = protocol.Errorf(protocol.NothingNew, "handing this in would change nothing now; ask what has become of the spend")
 )
 
-func unavailable(format string, args ...any) error {
+// Unavailable tells a caller to try again shortly, or at another node.
+func Unavailable(format string, args ...any) error {
 	return &protocol.Error{Code: protocol.Unavailable, Message: fmt.Sprintf(format, args...), RetryAfter: 100 * time.Millisecond}
 }
 

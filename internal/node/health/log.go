@@ -1,4 +1,4 @@
-package node
+package health
 
 import (
 	"log/slog"
@@ -28,11 +28,11 @@ func newHealthLog(log *slog.Logger) *healthLog {
 }
 
 func (l *healthLog) note(health api.Health, now time.Time) {
-	switch lost := !l.noQuorumSince.IsZero(); {
-	case !lost && health.State == api.NoQuorum && l.quorum.AllowN(now, 1):
+	switch without := !l.noQuorumSince.IsZero(); {
+	case !without && health.State == api.NoQuorum && l.quorum.AllowN(now, 1):
 		l.noQuorumSince = now
 		l.log.Error("lost the quorum: nothing is being confirmed", "height", health.Certified, "unreachable", health.Unreachable)
-	case lost && health.State == api.Ready && l.quorum.AllowN(now, 1):
+	case without && health.State == api.Ready && l.quorum.AllowN(now, 1):
 		l.log.Info("regained the quorum", "height", health.Certified, "after", now.Sub(l.noQuorumSince).Round(time.Second).String())
 		l.noQuorumSince = time.Time{}
 	}

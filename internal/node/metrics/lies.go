@@ -1,11 +1,11 @@
-package node
+package metrics
 
 import (
+	"log/slog"
 	"sync"
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/peer"
-	"ferrowmere.coop/tallyline/protocol"
 )
 
 const (
@@ -15,8 +15,12 @@ const (
 	lieMemory = time.Hour
 )
 
-// A lieRecord remembers the lies that a node has proved, by their authors.
-type lieRecord struct {
+// Lies records the Byzantine behaviour that a node has proved, by the peer that showed it.
+type Lies struct {
+	Metrics *Metrics
+	Log     *slog.Logger
+	NameOf  func(peer.ID) string
+
 	mu     sync.Mutex
 	latest map[peer.ID]time.Time
 	logged map[lieSource]loggedLies
@@ -33,7 +37,7 @@ type loggedLies struct {
 }
 
 // note counts a lie, and says whether a line about it is due.
-func (r *lieRecord) note(source lieSource) (total int, due bool) {
+func (r *Lies) note(source lieSource) (total int, due bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.latest == nil {
@@ -47,33 +51,20 @@ func (r *lieRecord) note(source lieSource) (total int, due bool) {
 	return logged.total, due
 }
 
-func (r *lieRecord) lately(from peer.ID) bool {
+// Lately reports whether a peer has been caught lying within lieMemory.
+func (r *Lies) Lately(from peer.ID) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return time.Since(r.latest[from]) < lieMemory
 }
 
-// onLie returns what to call with the author of each lie of one kind, or with the
+// Reporter returns what to call with the author of each lie of one kind, or with the
 // zero ID if nothing proves who that was.
-func (n *Node) onLie(kind string) func(peer.ID) {
+func (r *Lies) Reporter(kind string) func(peer.ID) {
 	return func(from peer.ID) {
-		n.metrics.lies.WithLabelValues(kind).Inc()
-		if total, due := n.lies.note(lieSource{from, kind}); due {
-			n.log.Warn("a peer has lied, or is broken", "peer", n.nameOf(from), "kind", kind, "so_far", total)
+		r.Metrics.lies.WithLabelValues(kind).Inc()
+		if total, due := r.note(lieSource{from, kind}); due {
+			r.Log.Warn("a peer has lied, or is broken", "peer", r.NameOf(from), "kind", kind, "so_far", total)
 		}
 	}
-}
-
-// nameOf is a node's name in the last committee that it was in.
-func (n *Node) nameOf(id peer.ID) string {
-	if id == (peer.ID{}) {
-		return "unknown"
-	}
-	roster, name := n.Roster(), id.String()
-	for epoch := range roster.Epoch() + 1 {
-		if i := roster.CommitteeOf(epoch).Index(protocol.PublicKey(id)); i >= 0 {
-			name = roster.CommitteeOf(epoch).Nodes[i].Name
-		}
-	}
-	return name
 }

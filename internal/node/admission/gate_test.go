@@ -1,4 +1,4 @@
-package node
+package admission
 
 import (
 	"testing"
@@ -12,18 +12,18 @@ import (
 
 func TestWhatChangesNothingGetsFewerBytesAndLeavesPlacesForRetries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		node, command := &term{Node: &Node{gate: newGate()}, desk: new(desk)}, new(protocol.Verified)
+		admitter, command := &Admitter{Gate: NewGate(), Pending: new(Pending)}, new(protocol.Verified)
 		command.Raw = make([]byte, 10_000)
 		admitted := func(account protocol.AccountID, effect ledger.Effect) (n int) {
-			for node.charge(command, sender{holder: ledger.Holder{Account: account}, effect: effect}) == nil {
+			for admitter.charge(command, sender{holder: ledger.Holder{Account: account}, effect: effect}) == nil {
 				n++
 			}
 			return n
 		}
 		require.Equal(t, []int{21, 5, 5}, []int{admitted(1, ledger.Changes), admitted(1, ledger.Retries), admitted(1, ledger.Repeats)})
-		node.desk.repeats.Store(maxRepeats / 2)
+		admitter.Pending.repeats.Store(maxRepeats / 2)
 		require.Equal(t, []int{21, 5, 0}, []int{admitted(2, ledger.Changes), admitted(2, ledger.Retries), admitted(2, ledger.Repeats)})
-		node.desk.repeats.Store(maxRepeats)
+		admitter.Pending.repeats.Store(maxRepeats)
 		require.Equal(t, []int{21, 0}, []int{admitted(3, ledger.Changes), admitted(3, ledger.Retries)})
 	})
 }

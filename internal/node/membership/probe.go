@@ -1,4 +1,4 @@
-package node
+package membership
 
 import (
 	"cmp"
@@ -9,16 +9,20 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/consensus"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/node/replica"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/pin"
+	"ferrowmere.coop/tallyline/internal/platform/sleep"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// TopicProbe: a height in 8 bytes, then the sealing secret on the node's card; its fitness, in one byte.
+// TopicProbe asks whether a node is ready. The request is a height in 8 bytes, then the sealing
+// secret on the node's card. The reply is its fitness, in one byte.
 const TopicProbe peer.Topic = "probe"
 
 const (
@@ -29,6 +33,28 @@ const (
 	// probeSlack is how many blocks short of the present committee a node may be.
 	probeSlack = 4 * catchup.NewsEvery
 )
+
+// A Prober checks whether other nodes are ready to join a committee, and answers their checks of this one.
+type Prober struct {
+	members *Membership
+	replica *replica.Replica
+	mesh    *peer.Mesh
+	// peersOnly is for a simulated network, which carries no calls to the devices' port.
+	peersOnly bool
+
+	nomination  nomination
+	hasCaughtUp atomic.Bool
+}
+
+// NewProber starts answering probes.
+func NewProber(members *Membership, mesh *peer.Mesh, peersOnly bool) *Prober {
+	p := &Prober{members: members, replica: members.replica, mesh: mesh, peersOnly: peersOnly, nomination: make(nomination, 1)}
+	mesh.Serve(TopicProbe, p.answerProbe)
+	return p
+}
+
+// SetCaughtUp records whether the node's last attempt to catch up succeeded.
+func (p *Prober) SetCaughtUp(caughtUp bool) { p.hasCaughtUp.Store(caughtUp) }
 
 // A fitness is what a probe finds of a node.
 type fitness byte
@@ -42,7 +68,7 @@ const (
 	unreachableByDevices
 )
 
-// explain uses the same words on every node, so that a client can tell them from a liar's.
+// explain uses the same words on every node, so that a client can tell an honest refusal from a liar's.
 func (f fitness) explain(node protocol.Node) string {
 	switch f {
 	case behind:
@@ -59,21 +85,22 @@ func (f fitness) explain(node protocol.Node) string {
 
 // probeAll says why a committee could not take over, or returns nil.
 //
-// A node that answers may still be a liar, so the change must add no fault of its own: every node
-// that is new or has moved must be fit. Of those that stay as they are, f may be missing, or a liar
-// could keep its seat by saying nothing. A smaller committee bears fewer faults, and gets no such slack.
-func (t *term) probeAll(ctx context.Context, next *protocol.Committee) error {
+// A node that answers may still be Byzantine, so the change must add no fault of its own: every node
+// that is new or has moved must be fit. Of the nodes that stay as they are, f may be missing; otherwise
+// a Byzantine node could block its own removal by staying silent. If the committee shrinks, it
+// tolerates fewer faults, so every node must be fit.
+func (p *Prober) probeAll(ctx context.Context, present, next *protocol.Committee) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	present, height := t.roster.Committee(), t.books.certified()
+	height := p.replica.Certified()
 	lastTry := time.Now().Add(probeFor)
 	var mu sync.Mutex
 	found := make([]fitness, len(next.Nodes))
 	var probes sync.WaitGroup
 	for i, node := range next.Nodes {
 		probes.Go(func() {
-			for range every(ctx, probeEvery) {
-				f := t.probe(ctx, node, height, !stays(present, node))
+			for range sleep.Every(ctx, probeEvery) {
+				f := p.probe(ctx, node, height, !stays(present, node))
 				mu.Lock()
 				if ctx.Err() == nil || found[i] == unreachable {
 					found[i] = f
@@ -123,15 +150,15 @@ func judge(present, next *protocol.Committee, found []fitness) error {
 	return protocol.Errorf(code, "the present committee carries on, because %s; submit the order again once that has changed", strings.Join(reasons, ", and "))
 }
 
-// checkRunning says why a recovery must not end with a change of committee that was cleared some time ago, or
+// CheckRunning says why a recovery must not end with a change of committee that was cleared some time ago, or
 // returns nil. Every new node must answer, and all but f of the whole. While the ledger is stopped, none has caught up.
-func (n *Node) checkRunning(ctx context.Context, next *protocol.Committee) error {
+func (p *Prober) CheckRunning(ctx context.Context, next *protocol.Committee) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	present, found := n.Roster().Committee(), make([]fitness, len(next.Nodes))
+	present, found := p.members.Roster().Committee(), make([]fitness, len(next.Nodes))
 	var probes sync.WaitGroup
 	for i, node := range next.Nodes {
-		probes.Go(func() { found[i] = n.probe(ctx, node, 0, !stays(present, node)) })
+		probes.Go(func() { found[i] = p.probe(ctx, node, 0, !stays(present, node)) })
 	}
 	probes.Wait()
 	reasons, lacksNew := []string{}, false
@@ -147,15 +174,14 @@ func (n *Node) checkRunning(ctx context.Context, next *protocol.Committee) error
 }
 
 // probe asks a node how it is, at the addresses on its card.
-func (n *Node) probe(ctx context.Context, node protocol.Node, height uint64, isNew bool) fitness {
+func (p *Prober) probe(ctx context.Context, node protocol.Node, height uint64, isNew bool) fitness {
 	request := append(binary.BigEndian.AppendUint64(nil, height), node.SealSecret...)
-	if node.Key == n.key {
-		return n.fitness(height, node.SealSecret) // Its addresses are for the others to try.
+	if node.Key == p.members.key {
+		return p.fitness(height, node.SealSecret) // Its addresses are for the others to try.
 	}
-	// A network that is handed in carries only the links to peers.
 	answersDevices := make(chan bool, 1)
-	go func() { answersDevices <- !isNew || n.parts.Network != nil || n.reachesAPI(ctx, node) }()
-	reply, err := n.mesh.CallAt(ctx, peer.ID(node.Key), n.dialled(node.Peer), TopicProbe, request)
+	go func() { answersDevices <- !isNew || p.peersOnly || p.reachesAPI(ctx, node) }()
+	reply, err := p.mesh.CallAt(ctx, peer.ID(node.Key), p.members.dialled(node.Peer), TopicProbe, request)
 	if err != nil || len(reply) != 1 {
 		return unreachable
 	}
@@ -165,8 +191,8 @@ func (n *Node) probe(ctx context.Context, node protocol.Node, height uint64, isN
 	return unreachableByDevices
 }
 
-func (n *Node) reachesAPI(ctx context.Context, node protocol.Node) bool {
-	conn, err := (&tls.Dialer{Config: pin.Client(node.Key[:])}).DialContext(ctx, "tcp", n.dialled(node.API))
+func (p *Prober) reachesAPI(ctx context.Context, node protocol.Node) bool {
+	conn, err := (&tls.Dialer{Config: pin.Client(node.Key[:])}).DialContext(ctx, "tcp", p.members.dialled(node.API))
 	if err == nil {
 		conn.Close()
 	}
@@ -174,26 +200,26 @@ func (n *Node) reachesAPI(ctx context.Context, node protocol.Node) bool {
 }
 
 // answerProbe serves TopicProbe. A node with no seat takes it as the cue to fetch the archive.
-func (n *Node) answerProbe(_ context.Context, _ peer.ID, request []byte) ([]byte, error) {
+func (p *Prober) answerProbe(_ context.Context, _ peer.ID, request []byte) ([]byte, error) {
 	if len(request) < 8 {
 		return nil, errors.New("the probe is malformed")
 	}
-	return []byte{byte(n.fitness(binary.BigEndian.Uint64(request), request[8:]))}, nil
+	return []byte{byte(p.fitness(binary.BigEndian.Uint64(request), request[8:]))}, nil
 }
 
-func (n *Node) fitness(height uint64, sealSecret []byte) fitness {
-	roster := n.Roster()
-	seal, err := n.home.BoxSecret().Unwrap(sealSecret, roster.Charter.SealKey)
+func (p *Prober) fitness(height uint64, sealSecret []byte) fitness {
+	roster := p.members.Roster()
+	seal, err := p.members.home.BoxSecret().Unwrap(sealSecret, roster.Charter.SealKey)
 	if err != nil {
 		return lacksSecret
 	}
-	if !n.seated() {
-		if !consensus.HasVoteRecord(n.home.EngineDir()) {
+	if !p.members.Seated() {
+		if !consensus.HasVoteRecord(p.members.home.EngineDir()) {
 			return lacksVoteRecord
 		}
-		n.nomination.offer(seal)
+		p.nomination.offer(seal)
 	}
-	if !n.hasCaughtUp.Load() || n.store.Height()+probeSlack < height {
+	if !p.hasCaughtUp.Load() || p.replica.Store.Height()+probeSlack < height {
 		return behind
 	}
 	return fit
@@ -209,19 +235,19 @@ func (c nomination) offer(seal protocol.BoxSecret) {
 	}
 }
 
-// standBy waits for a handover, or for a probe, whose secret it returns.
-func (n *Node) standBy(parent context.Context) (seal *protocol.BoxSecret, err error) {
+// StandBy waits for a handover, or for a probe, whose secret it returns.
+func (p *Prober) StandBy(parent context.Context) (seal *protocol.BoxSecret, err error) {
 	ctx, cancel := context.WithCancel(parent)
 	var waiting sync.WaitGroup
 	waiting.Go(func() {
 		select {
-		case offered := <-n.nomination:
+		case offered := <-p.nomination:
 			seal = &offered
 			cancel()
 		case <-ctx.Done():
 		}
 	})
-	if _, err = n.hear(ctx, n.Roster(), func(catchup.News) bool { return false }); errors.Is(err, context.Canceled) {
+	if _, err = p.members.Hear(ctx, p.members.Roster(), func(catchup.News) bool { return false }); errors.Is(err, context.Canceled) {
 		err = nil
 	}
 	cancel()

@@ -1,0 +1,133 @@
+package admission
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/node/replica"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A sender is whom a command is charged to. Anyone can replay a command, and a cheat can sign any number,
+// so each effect has an allowance of its own: what changes the ledger gets in whatever else is sent in its
+// account's name, and so does the proof of an offence. Each key that gives orders has its own too, so that a
+// stolen key cannot hold up the order that reports the theft.
+type sender struct {
+	holder ledger.Holder // of the device
+	signer ledger.Signer // of an order
+	effect ledger.Effect
+	handIn bool
+	futile bool
+}
+
+// idle reports whether the command can change nothing.
+func (s sender) idle() bool { return s.effect == ledger.Repeats || s.effect == ledger.Retries }
+
+// An Admitter admits one session's commands.
+type Admitter struct {
+	Gate     *Gate
+	Pending  *Pending
+	Replica  *replica.Replica
+	Verifier protocol.Verifier
+	// Accuse has a device barred if its command is a fork, and reports whether it did.
+	Accuse func(context.Context, *protocol.Verified) (bool, error)
+	// Clear adds the clearances that a change of committee needs. It returns other commands as they are.
+	Clear func(context.Context, *protocol.Verified) (*protocol.Verified, error)
+}
+
+// Admit refuses a command that is not worth sequencing, the cheapest reason first,
+// or returns its request and whether the request is new. payee is who brought a hand-in, if that is known.
+func (a *Admitter) Admit(ctx context.Context, raw []byte, payee *ledger.Holder) (r *Request, isNew bool, err error) {
+	arrived := time.Now()
+	if r := a.Pending.find(protocol.HashOf(raw)); r != nil {
+		return r, false, nil
+	}
+	command, err := a.VerifyCommand(ctx, raw)
+	if err != nil {
+		return nil, false, err
+	}
+	var from sender
+	a.Replica.Look(func(l *ledger.Ledger) { from, err = senderOf(l, command) })
+	if err != nil {
+		return nil, false, err
+	}
+	busy := a.charge(command, from)
+	if busy != nil && payee != nil { // Otherwise a payer could keep its receipts out by using up its own allowance
+		from.holder = *payee
+		busy = a.charge(command, from)
+	}
+	// A flood of replayed commands may last for ever, so an honest sender of one needs a better answer than to wait.
+	switch {
+	case busy == nil:
+	case from.idle() && from.handIn:
+		if accused, err := a.Accuse(ctx, command); !accused {
+			return nil, false, cmp.Or(err, errNothingNew)
+		}
+	case from.effect == ledger.Retries:
+		if r := a.Pending.kept(command); r != nil {
+			return r, false, nil
+		}
+		fallthrough
+	default:
+		return nil, false, busy
+	}
+	if command, err = a.Clear(ctx, command); err != nil {
+		return nil, false, err
+	}
+	if r, isNew, err = a.Pending.Add(command, arrived, from.idle()); err == nil && from.effect == ledger.Retries {
+		a.Pending.keep(r)
+	}
+	return r, isNew, err
+}
+
+// VerifyCommand verifies a command from outside.
+func (a *Admitter) VerifyCommand(ctx context.Context, raw []byte) (command *protocol.Verified, err error) {
+	decoded, err := protocol.DecodeCommand(a.Verifier.Ledger, raw)
+	if err != nil {
+		return nil, err
+	}
+	priority := throttle.Ordinary
+	if decoded.Sync != nil {
+		priority = throttle.Urgent
+	}
+	gone := a.Gate.Check(ctx, priority, func() { command, err = a.Verifier.Verify(raw) })
+	return command, cmp.Or(gone, err)
+}
+
+// senderOf refuses a command whose keys do not count, or says whom to charge for it.
+func senderOf(l *ledger.Ledger, command *protocol.Verified) (sender, error) {
+	if err := l.Admit(command); err != nil {
+		return sender{}, err
+	}
+	from := sender{holder: l.HolderOf(command.Device), handIn: command.HandIn != nil, effect: l.EffectOf(command)}
+	from.futile = from.effect == ledger.Changes && l.Futile(command)
+	if order := command.Order; order != nil && from.idle() {
+		from.signer.Account = order.Action.Account
+	} else if order != nil {
+		from.signer, _ = l.SignerOf(order)
+	}
+	return from, nil
+}
+
+// charge refuses a command whose sender has had its share. The stewards' new
+// orders are free: they enrol whole regions at a time.
+func (a *Admitter) charge(command *protocol.Verified, from sender) error {
+	if from == (sender{}) {
+		return nil
+	}
+	// Half of the places are kept for syncs whose devices may still be waiting for the answer.
+	if repeats := a.Pending.repeats.Load(); from.effect == ledger.Repeats && repeats >= maxRepeats/2 || from.idle() && repeats >= maxRepeats {
+		return ErrBusy
+	}
+	byteCost := commandByteCost
+	if from.futile {
+		byteCost = futileByteCost
+	} else if from.idle() {
+		byteCost = repeatByteCost
+	}
+	cost := commandCost + byteCost*time.Duration(len(command.Raw))
+	return tooOften(a.Gate.senders.Take(from, cost, time.Now()))
+}

@@ -1,0 +1,96 @@
+// Package admission decides what gets into a node, and when. There are three rules:
+//
+//   - New callers are let in as fast as the node finishes requests, so a crowd waits in the
+//     kernel's queue, where it costs nothing. Turning it away would cost a handshake and an upload each.
+//   - All work for callers and peers takes its turn in one queue, refills first.
+//   - Each account has an allowance, so that no member can fill the node.
+package admission
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"ferrowmere.coop/tallyline/internal/api"
+	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
+)
+
+const (
+	// overfull is the fullness beyond which hand-ins that come with a query are left for later.
+	overfull = 2
+	// maxRepeats is how many commands that can change nothing may be under way. Anyone who has seen a
+	// command can replay it, so these do not count towards the load, and hold up no caller.
+	maxRepeats = 256
+)
+
+// Costs are measured in time. An allowance is one second of cost for each second that passes, and up to runAhead can be used at once.
+const (
+	runAhead = 5 * time.Second
+
+	// An account may send 20 commands or 50 KB a second, or a fifth of those bytes in commands that change nothing.
+	// Each goes to all the other nodes, and a member has such an allowance at each of them.
+	commandCost     = 50 * time.Millisecond
+	commandByteCost = 20 * time.Microsecond
+	repeatByteCost  = 5 * commandByteCost
+	// Futile syncs get 100 bytes a second, so that the stewards can stop a member who pads the archive.
+	futileByteCost = 10 * time.Millisecond
+
+	// An account may ask 50 queries a second, or have 500 KB, or a twentieth of a core. That allows for the f peers who repeat the work.
+	readCost     = 20 * time.Millisecond
+	readByteCost = 2 * time.Microsecond
+	readTimeCost = 20
+)
+
+// A Gate holds what the package's rules need to remember. A node has one for its whole life.
+type Gate struct {
+	Load     throttle.Load // of the commands and queries that have proved a key
+	Queue    *throttle.Queue
+	Accusing *semaphore.Weighted // one accusation of a device at a time
+
+	senders *throttle.Limiter[sender]
+	readers *throttle.Limiter[ledger.Holder]
+}
+
+// NewGate returns a gate with nothing under way.
+func NewGate() *Gate {
+	return &Gate{
+		// The rest of the cores are left for consensus and for connections.
+		Queue:    throttle.NewQueue(max(runtime.GOMAXPROCS(0)*3/4, 2)),
+		Accusing: semaphore.NewWeighted(1),
+		senders:  throttle.NewLimiter[sender](runAhead),
+		readers:  throttle.NewLimiter[ledger.Holder](runAhead),
+	}
+}
+
+// Check runs verify, which checks a caller's signature, in its turn. The caller has not yet
+// proved an account, so it takes turns by network, address and connection.
+func (g *Gate) Check(ctx context.Context, priority throttle.Priority, verify func()) error {
+	return g.Queue.Do(ctx, priority, append(api.Caller(ctx), "strangers"), verify)
+}
+
+// Overfull reports whether hand-ins that come with a query must be left for later.
+func (g *Gate) Overfull() bool { return g.Load.Fullness() > overfull }
+
+// AdmitRead charges a reader for a query of some size, or refuses one who has had its share.
+func (g *Gate) AdmitRead(reader ledger.Holder, size int) error {
+	return g.takeRead(reader, readCost+readByteCost*time.Duration(size))
+}
+
+// MayStillRead refuses a reader whose earlier queries have used up its allowance while this one waited.
+func (g *Gate) MayStillRead(reader ledger.Holder) error { return g.takeRead(reader, 0) }
+
+// ChargeAnswer charges a reader for the time that an answer took, and for its size.
+func (g *Gate) ChargeAnswer(reader ledger.Holder, took time.Duration, size int) {
+	g.readers.Charge(reader, readTimeCost*took+readByteCost*time.Duration(size), time.Now())
+}
+
+// takeRead refuses a reader who has had its share. Stewards have no account, and no limit.
+func (g *Gate) takeRead(reader ledger.Holder, cost time.Duration) error {
+	if reader == (ledger.Holder{}) {
+		return nil
+	}
+	return tooOften(g.readers.Take(reader, cost, time.Now()))
+}

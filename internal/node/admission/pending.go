@@ -1,0 +1,216 @@
+package admission
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/node/metrics"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A Request is an admitted command that waits for its confirmation. Callers who
+// bring the same command meanwhile share it.
+type Request struct {
+	Command *protocol.Verified
+	Arrived time.Time
+	end     func(served bool) // stops counting it
+	result  int               // its place among its block's results, once it is applied
+
+	Done         chan struct{} // closed once Confirmation or Err is set
+	Confirmation []byte
+	Err          error
+}
+
+// Pending holds one session's pending requests. A request stays until its command is
+// through, whether or not anyone still waits, so their number is the node's real backlog.
+type Pending struct {
+	metrics *metrics.Metrics
+	load    *throttle.Load
+	repeats atomic.Int64 // open requests that can change nothing, which the load leaves out
+
+	mu          sync.Mutex
+	inConsensus map[protocol.ShortHash]*Request
+	applied     map[uint64]*batch              // waiting for a certificate, by height
+	retried     map[protocol.DeviceID]*Request // each device's last that changed nothing, answered or not
+	open        int
+	closed      bool
+}
+
+// NewPending counts its requests towards load.
+func NewPending(m *metrics.Metrics, load *throttle.Load) *Pending {
+	return &Pending{metrics: m, load: load, inConsensus: map[protocol.ShortHash]*Request{}, applied: map[uint64]*batch{},
+		retried: map[protocol.DeviceID]*Request{}}
+}
+
+// A batch is the requests of one block.
+type batch struct {
+	applied  *ledger.Applied
+	at       time.Time
+	requests []*Request
+}
+
+// Backlog is the number of open requests.
+func (p *Pending) Backlog() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.open
+}
+
+// find returns the request of a command that is with the engine, or nil. It
+// compares the whole hash: a device could find two commands with one short hash.
+func (p *Pending) find(hash protocol.Hash) *Request {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if r := p.inConsensus[hash.ShortHash()]; r != nil && r.Command.Hash == hash {
+		return r
+	}
+	return nil
+}
+
+// Verified returns a command that was checked when it was admitted, or nil.
+func (p *Pending) Verified(hash protocol.Hash) *protocol.Verified {
+	if r := p.find(hash); r != nil {
+		return r.Command
+	}
+	return nil
+}
+
+// Add returns the pending request for a command, and whether the command is new here.
+func (p *Pending) Add(command *protocol.Verified, arrived time.Time, repeat bool) (r *Request, isNew bool, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		return nil, false, ErrCatchingUp
+	}
+	if r := p.inConsensus[command.ID()]; r != nil {
+		return r, false, nil
+	}
+	r = &Request{Command: command, Arrived: arrived, Done: make(chan struct{})}
+	p.inConsensus[command.ID()] = r
+	if p.open++; repeat {
+		p.repeats.Add(1)
+		r.end = func(bool) { p.repeats.Add(-1) }
+	} else {
+		r.end = p.load.Begin()
+	}
+	return r, true, nil
+}
+
+// maxRetried bounds the requests that are kept, each of which holds its command.
+const maxRetried = 256
+
+// keep keeps the request of a retried sync, so that its answer can be given again.
+func (p *Pending) keep(r *Request) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.retried) == maxRetried {
+		clear(p.retried)
+	}
+	p.retried[r.Command.Device] = r
+}
+
+// kept returns the request that was kept for a command, or nil.
+func (p *Pending) kept(command *protocol.Verified) *Request {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if r := p.retried[command.Device]; r != nil && r.Command.Hash == command.Hash && r.Err == nil {
+		return r
+	}
+	return nil
+}
+
+// Refuse ends a request that the engine would not take, unless the command has
+// been sequenced through another node meanwhile.
+func (p *Pending) Refuse(r *Request, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.inConsensus[r.Command.ID()] == r {
+		delete(p.inConsensus, r.Command.ID())
+		p.fail(r, err)
+	}
+}
+
+func (p *Pending) fail(r *Request, err error) {
+	p.open--
+	r.end(false)
+	r.Err = err
+	close(r.Done)
+}
+
+// Match gives requests their results. A command that is in a block twice gets
+// the first, which is the one that took effect.
+func (p *Pending) Match(applied *ledger.Applied, decided time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	b := &batch{applied: applied, at: time.Now()}
+	for i := range applied.Results {
+		id := applied.Results[i].Command
+		if r := p.inConsensus[id]; r != nil {
+			delete(p.inConsensus, id)
+			r.result = i
+			b.requests = append(b.requests, r)
+			p.metrics.Consensus.Observe(decided.Sub(r.Arrived))
+		}
+	}
+	if len(b.requests) > 0 {
+		p.applied[applied.Outcome.Height] = b
+	}
+}
+
+// Answer completes the requests of a certificate's block.
+func (p *Pending) Answer(certificate *protocol.Certificate) {
+	p.mu.Lock()
+	b := p.applied[certificate.Outcome.Height]
+	if b != nil && b.applied.Outcome != certificate.Outcome {
+		b = nil // a recovery has put its handover at that height
+	}
+	if b != nil {
+		delete(p.applied, certificate.Outcome.Height)
+		p.open -= len(b.requests)
+	}
+	p.mu.Unlock()
+	if b == nil {
+		return
+	}
+	now := time.Now()
+	p.metrics.Confirm.Observe(now.Sub(b.at))
+	for _, r := range b.requests {
+		r.Confirmation = b.applied.Confirmation(r.result, *certificate).Encode()
+		close(r.Done)
+		r.end(true)
+		p.metrics.Total.Observe(now.Sub(r.Arrived))
+	}
+}
+
+// Expire gives up on requests that arrived before a time. A height's own
+// certificate may never come, if too many nodes took that block from an archive.
+func (p *Pending) Expire(before time.Time, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for id, r := range p.inConsensus {
+		if r.Arrived.Before(before) {
+			delete(p.inConsensus, id)
+			p.fail(r, err)
+		}
+	}
+	for height, b := range p.applied {
+		if b.at.Before(before) {
+			delete(p.applied, height)
+			for _, r := range b.requests {
+				p.fail(r, err)
+			}
+		}
+	}
+}
+
+// Close sends all callers elsewhere. Their commands may or may not be sequenced
+// yet, and it is safe to submit them again.
+func (p *Pending) Close() {
+	p.mu.Lock()
+	p.closed = true
+	p.mu.Unlock()
+	p.Expire(time.Now().Add(time.Hour), ErrCatchingUp)
+}

@@ -1,0 +1,121 @@
+// Package health tells operators how a node is doing: its state, its gauges, and log lines when they change.
+package health
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"ferrowmere.coop/tallyline/internal/api"
+	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/membership"
+	"ferrowmere.coop/tallyline/internal/node/metrics"
+	"ferrowmere.coop/tallyline/internal/node/pipeline"
+	"ferrowmere.coop/tallyline/internal/node/recovery"
+	"ferrowmere.coop/tallyline/internal/node/replica"
+	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+const (
+	// linkPatience is how long a starting node has to reach its peers before it says that it cannot.
+	linkPatience = 5 * time.Second
+	// watchEvery is how often the monitor looks at the node.
+	watchEvery = 500 * time.Millisecond
+	// blockPatience is how long a certificate may be overdue.
+	blockPatience = 5 * time.Second
+)
+
+// A Monitor observes a node's parts, and changes none of them.
+type Monitor struct {
+	Home     *home.Home
+	Mesh     *peer.Mesh
+	Replica  *replica.Replica
+	Members  *membership.Membership
+	Pipeline *pipeline.Pipeline
+	Recovery *recovery.Recovery
+	Load     *throttle.Load
+	Metrics  *metrics.Metrics
+	Lies     *metrics.Lies
+	Log      *slog.Logger
+	Waiting  *rate.Sometimes // keeps a long wait from filling the log
+	Started  time.Time
+
+	stalled atomic.Bool // no certificate has come for too long
+}
+
+// stallAfter is how long a committee may certify nothing. A heartbeat may be late by as long again, or 10 s.
+func stallAfter(charter *protocol.Charter) time.Duration {
+	return pipeline.Heartbeat(charter) + min(pipeline.Heartbeat(charter), 10*time.Second) + blockPatience
+}
+
+// Health returns what the node says of itself.
+func (m *Monitor) Health() api.Health {
+	roster := m.Members.Roster()
+	health := api.Health{
+		State: api.CatchingUp, Epoch: roster.Epoch(),
+		Applied: m.Replica.Tip().Height, Certified: m.Replica.Certified(),
+		Syncs: m.Metrics.Syncs.Load(), Intact: m.Recovery.Intact(),
+	}
+	m.Replica.Look(func(l *ledger.Ledger) { health.Spends = l.SpendCount() })
+	if m.Members.Retired() {
+		health.State = api.Retired
+		return health
+	}
+	health.Liars = m.Members.PeersWho(m.Lies.Lately)
+	if time.Since(m.Started) > linkPatience || m.Pipeline.TakingPart() {
+		health.Unreachable = m.Members.PeersWho(func(id peer.ID) bool { return !m.Mesh.Reaches(id) })
+	}
+	if session, err := m.Pipeline.Serving(); err == nil {
+		status := session.Status()
+		health.Waiting, health.Peers, health.Voting = session.Backlog(), status.Peers, status.Voting
+		health.Silent = m.Members.PeersWho(func(id peer.ID) bool { return slices.Contains(status.Silent, id) })
+		health.ClockSkew = protocol.PeriodOf(status.Skew)
+		if session.HasVoted() && session.QuorumInReach() == nil {
+			health.State = api.Ready
+		}
+	}
+	if m.Recovery.Underway() {
+		health.State = api.Recovering
+	} else if m.Recovery.RolledBack() != nil {
+		health.State = api.RolledBack
+	} else if m.lacksQuorum(len(health.Unreachable)) {
+		health.State = api.NoQuorum
+	}
+	return health
+}
+
+func (m *Monitor) lacksQuorum(unreachable int) bool {
+	committee := m.Members.Roster().Committee()
+	return m.stalled.Load() || len(committee.Nodes)-unreachable < committee.Quorum() && time.Since(m.Started) > linkPatience
+}
+
+// Run notices when certificates stop coming, and logs what changes in the node's health. It sends nothing.
+func (m *Monitor) Run(ctx context.Context) error {
+	log := newHealthLog(m.Log)
+	var certified uint64
+	var progressed time.Time // zero until the node first takes part, since it may have an archive to replay
+	applied, grew := m.Replica.Tip(), time.Now()
+	for range sleep.Every(ctx, watchEvery) {
+		if tip := m.Replica.Tip(); tip != applied || tip.Epoch >= m.Members.Roster().Epoch() || !m.Members.Seated() {
+			applied, grew = tip, time.Now()
+		} else if time.Since(grew) > blockPatience {
+			m.Waiting.Do(func() {
+				m.Log.Warn("no peer serves the last blocks of an earlier committee; start the nodes that have them", "height", tip.Height, "if_none_has", recovery.ErrHandoverLost)
+			})
+		}
+		if height := m.Replica.Certified(); progressed.IsZero() && m.Pipeline.TakingPart() || !progressed.IsZero() && height != certified {
+			certified, progressed = height, time.Now()
+		}
+		m.stalled.Store(!progressed.IsZero() && time.Since(progressed) > stallAfter(m.Members.Roster().Charter))
+		log.note(m.Health(), time.Now())
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,209 @@
+package membership
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/replica"
+	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A handover cannot be taken back, so an order to change the committee counts only with the
+// clearances of 2f+1 present nodes, each of which has just probed the new ones (probe.go). The
+// node that is handed the order gathers them. An order without them is left out of its block,
+// so a Byzantine node that proposes the bare order can neither carry it out nor use it up. Nodes clear
+// an order only for a few minutes after a steward has submitted it, so nobody else can retry one that failed.
+
+// TopicClearance asks a peer to clear an order. The reply is its clearance, or else a code and a reason.
+const TopicClearance peer.Topic = "clearance"
+
+const (
+	// clearanceLife keeps a liar from saving clearances until the new nodes have been switched off.
+	// It is six heartbeats, since an idle ledger's time moves in steps.
+	clearanceLife    = protocol.Period(3 * time.Minute / time.Millisecond)
+	clearanceTimeout = probeTimeout + 5*time.Second // A client gives up on a call after 16 s.
+)
+
+// A Clearer gives and gathers clearances, as a member of one committee.
+type Clearer struct {
+	roster   *protocol.Roster
+	verifier protocol.Verifier
+	prober   *Prober
+	replica  *replica.Replica
+	mesh     *peer.Mesh
+	home     *home.Home
+	log      *slog.Logger
+
+	underway singleflight.Group
+}
+
+// NewClearer clears orders for the roster's newest committee.
+func NewClearer(p *Prober, roster *protocol.Roster, verifier protocol.Verifier) *Clearer {
+	return &Clearer{roster: roster, verifier: verifier, prober: p, replica: p.replica, mesh: p.mesh, home: p.members.home, log: p.members.log}
+}
+
+// WithClearances returns an admitted command as it must go to consensus, or why it may not.
+func (c *Clearer) WithClearances(ctx context.Context, command *protocol.Verified) (*protocol.Verified, error) {
+	if !command.Order.Ends(c.roster.Committee()) {
+		return command, nil
+	}
+	order := *command.Order
+	order.Clearances = nil
+	if _, err := c.checkChange(&order); err != nil {
+		return nil, err
+	}
+	clearances, err := shared(ctx, c, "gather", &order, func(ctx context.Context) ([]protocol.Clearance, error) {
+		return c.gatherClearances(ctx, &order)
+	})
+	if err != nil {
+		return nil, err
+	}
+	cleared := order
+	cleared.Clearances = clearances
+	return c.verifier.Verify(protocol.Command{Order: &cleared}.Encode(c.roster.Ledger))
+}
+
+// shared does one piece of work on an order for all who ask meanwhile, since anyone who has seen the order can ask.
+func shared[T any](ctx context.Context, c *Clearer, what string, order *protocol.Order, work func(context.Context) (T, error)) (value T, err error) {
+	id := order.ID(c.roster.Ledger)
+	select {
+	case result := <-c.underway.DoChan(what+string(id[:]), func() (any, error) { return work(context.WithoutCancel(ctx)) }):
+		return result.Val.(T), result.Err
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
+}
+
+// checkChange refuses a change of committee for the reasons that need no probe. It also returns the ledger's time.
+func (c *Clearer) checkChange(order *protocol.Order) (now protocol.Time, err error) {
+	var allowed bool
+	c.replica.Look(func(l *ledger.Ledger) {
+		now = l.Time()
+		_, allowed = l.SignerOf(order)
+	})
+	now = max(now, c.roster.Charter.Founded) // before the first block
+	switch {
+	case !allowed:
+		return now, protocol.NotAllowed.Err()
+	case order.Expires < now:
+		return now, protocol.OrderExpired.Err()
+	case !order.Wanted(c.roster.Charter, now):
+		return now, protocol.Errorf(protocol.NotAllowed, "a change of committee is tried only while a steward is submitting it; submit it again with a steward's key")
+	}
+	return now, order.Action.Committee.CheckAddresses()
+}
+
+// A verdict is one node's clearance, or its refusal, or neither if it has said nothing of use.
+type verdict struct {
+	clearance *protocol.Clearance
+	refusal   error
+	from      protocol.Node
+}
+
+// gatherClearances asks the committee until 2f+1 have cleared the order, or too few are left who might.
+func (c *Clearer) gatherClearances(ctx context.Context, order *protocol.Order) (clearances []protocol.Clearance, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, clearanceTimeout)
+	defer cancel()
+	present := c.roster.Committee()
+	verdicts := make(chan verdict, len(present.Nodes))
+	for _, node := range present.Nodes {
+		go func() {
+			v := c.askClearance(ctx, node.Key, order)
+			v.from = node
+			verdicts <- v
+		}()
+	}
+	var refusals, reports []string
+	var reason error // this node's own, or else one that an honest node gives
+	for range present.Nodes {
+		switch v := <-verdicts; {
+		case v.clearance != nil:
+			clearances = append(clearances, *v.clearance)
+		case v.refusal != nil:
+			refusals = append(refusals, v.refusal.Error())
+			reports = append(reports, fmt.Sprintf("%s says %q", v.from.Name, v.refusal.Error()))
+			alike := slices.DeleteFunc(slices.Clone(refusals), func(words string) bool { return words != v.refusal.Error() })
+			if v.from.Key == c.home.PublicKey() || len(alike) > present.F() {
+				reason = cmp.Or(reason, v.refusal)
+			}
+		default:
+			reports = append(reports, v.from.Name+" has not answered")
+		}
+		if len(clearances) == present.Quorum() {
+			return clearances, nil
+		} else if reason != nil && len(refusals) > present.F() {
+			break
+		}
+	}
+	slices.Sort(reports) // so that honest nodes use the same words
+	return nil, cmp.Or(reason, protocol.Errorf(protocol.NotCleared, "the present committee carries on, because only %d of its nodes have cleared the change, and it takes %d: %s",
+		len(clearances), present.Quorum(), strings.Join(reports, "; ")))
+}
+
+func (c *Clearer) askClearance(ctx context.Context, key protocol.PublicKey, order *protocol.Order) verdict {
+	if key == c.home.PublicKey() {
+		clearance, refusal := c.clear(ctx, order)
+		return verdict{clearance: clearance, refusal: refusal}
+	}
+	reply, _ := c.mesh.Call(ctx, peer.ID(key), TopicClearance, protocol.Command{Order: order}.Encode(c.roster.Ledger))
+	switch parts, _ := catchup.Unpack(reply); len(parts) {
+	case 1:
+		if k, err := protocol.DecodeClearance(parts[0]); err == nil && k.Key == key && k.Clears(c.roster.Ledger, order) && c.fresh(k) {
+			return verdict{clearance: k}
+		}
+	case 2:
+		if code := protocol.Code(parts[0]); code == protocol.NodeNotReady || code == protocol.NodeCatchingUp {
+			return verdict{refusal: protocol.Errorf(code, "%.2000s", parts[1])}
+		}
+	}
+	return verdict{}
+}
+
+// fresh reports whether a clearance will last until it is in a block. A liar's might be about to lapse.
+func (c *Clearer) fresh(k *protocol.Clearance) (fresh bool) {
+	c.replica.Look(func(l *ledger.Ledger) {
+		fresh = k.Until >= max(l.Time(), c.roster.Charter.Founded).Add(clearanceLife/2)
+	})
+	return fresh
+}
+
+// Answer returns the reply to a peer that asks on TopicClearance about a verified command.
+func (c *Clearer) Answer(ctx context.Context, command *protocol.Verified) ([]byte, error) {
+	if !command.Order.Ends(c.roster.Committee()) {
+		return nil, protocol.BadCommittee.Err()
+	}
+	clearance, refusal := c.clear(ctx, command.Order)
+	if refusal != nil {
+		return catchup.Pack([][]byte{[]byte(protocol.CodeOf(refusal)), []byte(refusal.Error())}), nil
+	}
+	return catchup.Pack([][]byte{clearance.Encode()}), nil
+}
+
+// clear lets the nodes that an order names fetch the archive, and signs if they are ready.
+func (c *Clearer) clear(ctx context.Context, order *protocol.Order) (*protocol.Clearance, error) {
+	now, err := c.checkChange(order)
+	if err != nil {
+		return nil, err
+	}
+	return shared(ctx, c, "probe", order, func(ctx context.Context) (*protocol.Clearance, error) {
+		for _, node := range order.Action.Committee.Nodes {
+			c.mesh.Invite(peer.ID(node.Key), min(order.Expires.Std().Sub(now.Std()), protocol.MaxOrderLife.Std()))
+		}
+		if err := c.prober.probeAll(ctx, c.roster.Committee(), order.Action.Committee); err != nil {
+			c.log.Warn("not changing the committee", "why", err)
+			return nil, err
+		}
+		return order.Clear(c.roster.Ledger, c.home.Key, now.Add(clearanceLife)), nil
+	})
+}

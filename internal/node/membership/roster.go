@@ -1,0 +1,203 @@
+// Package membership knows which nodes make up the committee, and carries out changes to it.
+//
+//	roster.go     the handovers that a node has followed, and its links to the peers that they name
+//	clearance.go  2f+1 present nodes must clear an order to change the committee
+//	probe.go      each of them first checks that the new nodes are ready
+package membership
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"sync/atomic"
+
+	"ferrowmere.coop/tallyline/internal/consensus"
+	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/replica"
+	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+var handoversFormat = disk.Format{Magic: "TLYhands", Version: 1}
+
+// A Membership holds the roster as one node knows it, and keeps the node linked to the peers that it names.
+type Membership struct {
+	home    *home.Home
+	key     protocol.PublicKey
+	replica *replica.Replica
+	log     *slog.Logger
+
+	roster    atomic.Pointer[protocol.Roster]
+	following chan struct{} // one goroutine at a time changes the roster
+
+	// Set by Connect.
+	mesh   *peer.Mesh
+	peers  *catchup.Peers
+	server *catchup.Server
+}
+
+// New starts from the roster that LoadRoster read.
+func New(folder *home.Home, roster *protocol.Roster, r *replica.Replica, log *slog.Logger) *Membership {
+	m := &Membership{home: folder, key: folder.PublicKey(), replica: r, log: log, following: make(chan struct{}, 1)}
+	m.roster.Store(roster)
+	return m
+}
+
+// Connect links the node to its peers. It must come before Follow, Certify and Hear.
+func (m *Membership) Connect(mesh *peer.Mesh, peers *catchup.Peers, server *catchup.Server) {
+	m.mesh, m.peers, m.server = mesh, peers, server
+	m.linkPeers()
+}
+
+// Roster returns the charter with all the handovers that the node has learnt of.
+func (m *Membership) Roster() *protocol.Roster { return m.roster.Load() }
+
+// Handovers returns the encoded handovers that lead on from an epoch.
+func (m *Membership) Handovers(epoch uint32) [][]byte { return encodeHandovers(m.Roster(), epoch) }
+
+func encodeHandovers(roster *protocol.Roster, epoch uint32) (encoded [][]byte) {
+	for _, handover := range roster.HandoversSince(epoch) {
+		encoded = append(encoded, handover.Encode())
+	}
+	return encoded
+}
+
+// LoadRoster reads a folder's charter and saved handovers. If the handovers are missing or
+// damaged, the peers will supply them again.
+func LoadRoster(folder *home.Home) (*protocol.Roster, error) {
+	roster, err := folder.Roster()
+	if err != nil {
+		return nil, err
+	}
+	packed, err := handoversFormat.ReadFile(disk.OS, folder.HandoversFile())
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged) {
+		return roster, nil
+	} else if err != nil {
+		return nil, err
+	}
+	handovers, err := catchup.Unpack(packed)
+	if err != nil {
+		return nil, err
+	}
+	return catchup.Follow(roster, handovers)
+}
+
+// Follow takes in handovers, durably, and links the node to its new peers.
+func (m *Membership) Follow(handovers ...protocol.Confirmation) error {
+	m.following <- struct{}{}
+	defer func() { <-m.following }()
+	known := m.Roster()
+	roster, err := known.Follow(handovers...)
+	if err != nil || roster.Epoch() == known.Epoch() {
+		return err
+	}
+	if err := handoversFormat.WriteFile(disk.OS, m.home.HandoversFile(), catchup.Pack(encodeHandovers(roster, 0))); err != nil {
+		return err
+	}
+	m.roster.Store(roster)
+	m.linkPeers()
+	m.server.Announce()
+	m.log.Info("a new committee", "epoch", roster.Epoch(), "nodes", len(roster.Committee().Nodes))
+	return nil
+}
+
+// Certify takes a verified certificate, from wherever it came. A node stops voting for a block once
+// it has the certificate, so if the block ends an epoch, the handover is saved first: there
+// may be no other node that can tell of it.
+func (m *Membership) Certify(certificate *protocol.Certificate) error {
+	if certificate == nil {
+		return nil
+	}
+	if handover := m.replica.Handover(certificate); handover != nil {
+		if err := m.Follow(*handover); err != nil {
+			return err
+		}
+	}
+	defer m.server.Announce()
+	return m.replica.Certify(certificate)
+}
+
+// linkPeers links the node to the newest committee, and to the one before: its
+// nodes may hold the only copies of its last blocks, or not know that it ended.
+func (m *Membership) linkPeers() {
+	roster, config := m.Roster(), m.home.Config
+	addresses := map[peer.ID]string{}
+	for epoch := max(roster.Epoch(), 1) - 1; epoch <= roster.Epoch(); epoch++ {
+		for _, node := range roster.CommitteeOf(epoch).Nodes {
+			addresses[peer.ID(node.Key)] = m.dialled(node.Peer)
+		}
+	}
+	for key, address := range config.Seeds {
+		addresses[peer.ID(key)] = address
+	}
+	m.mesh.SetPeers(addresses)
+	m.mesh.SetCommittee(ChainOf(roster).Nodes)
+}
+
+// dialled returns where this node reaches an address that a committee names.
+func (m *Membership) dialled(address string) string {
+	return cmp.Or(m.home.Config.Dial[address], address)
+}
+
+// Seated reports whether the node is in the newest committee.
+func (m *Membership) Seated() bool { return m.Roster().Committee().Index(m.key) >= 0 }
+
+// Retired reports whether the node was in an earlier committee and is not in the newest.
+func (m *Membership) Retired() bool {
+	roster := m.Roster()
+	seated := func(epoch uint32) bool { return roster.CommitteeOf(epoch).Index(m.key) >= 0 }
+	for epoch := range roster.Epoch() {
+		if seated(epoch) {
+			return !seated(roster.Epoch())
+		}
+	}
+	return false
+}
+
+// Hear listens to the peers until done is satisfied, or until they tell of a handover
+// that known lacks, which it follows.
+func (m *Membership) Hear(ctx context.Context, known *protocol.Roster, done func(catchup.News) bool) (catchup.News, error) {
+	news := m.peers.Listen(ctx, known, done)
+	return news, cmp.Or(m.Follow(news.Roster.HandoversSince(known.Epoch())...), ctx.Err())
+}
+
+// NameOf is a node's name in the last committee that it was in.
+func (m *Membership) NameOf(id peer.ID) string {
+	if id == (peer.ID{}) {
+		return "unknown"
+	}
+	roster, name := m.Roster(), id.String()
+	for epoch := range roster.Epoch() + 1 {
+		if i := roster.CommitteeOf(epoch).Index(protocol.PublicKey(id)); i >= 0 {
+			name = roster.CommitteeOf(epoch).Nodes[i].Name
+		}
+	}
+	return name
+}
+
+// PeersWho names the other nodes of the committee for which something holds.
+func (m *Membership) PeersWho(holds func(peer.ID) bool) (names []string) {
+	for _, node := range m.Roster().Committee().Nodes {
+		if node.Key != m.key && holds(peer.ID(node.Key)) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// ChainOf describes a roster's newest committee to the engine.
+func ChainOf(roster *protocol.Roster) consensus.Chain {
+	chain := consensus.Chain{ID: roster.EpochID(roster.Epoch()), Epoch: uint64(roster.Epoch()), First: 1, Start: roster.Charter.Founded.Std()}
+	if handovers := roster.HandoversSince(0); len(handovers) > 0 {
+		last := handovers[len(handovers)-1].Outcome
+		chain.First, chain.Start = last.Height+1, last.Time.Std()
+	}
+	for _, node := range roster.Committee().Nodes {
+		chain.Nodes = append(chain.Nodes, peer.ID(node.Key))
+	}
+	return chain
+}

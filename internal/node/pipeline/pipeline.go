@@ -1,0 +1,149 @@
+// Package pipeline takes a command from a device's request to its confirmation.
+//
+// sync.go is that way, stage by stage, and is the place to start. session.go starts and stops the stages.
+package pipeline
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/consensus"
+	"ferrowmere.coop/tallyline/internal/node/admission"
+	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/node/confirm"
+	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/membership"
+	"ferrowmere.coop/tallyline/internal/node/metrics"
+	"ferrowmere.coop/tallyline/internal/node/recovery"
+	"ferrowmere.coop/tallyline/internal/node/replica"
+	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A Pipeline takes commands, and passes them to the present session if there is one.
+type Pipeline struct {
+	Home        *home.Home
+	Mesh        *peer.Mesh
+	Replica     *replica.Replica
+	Members     *membership.Membership
+	Prober      *membership.Prober
+	Gate        *admission.Gate
+	Recovery    *recovery.Recovery
+	EngineParts consensus.Parts
+	Metrics     *metrics.Metrics
+	Lies        *metrics.Lies
+	Log         *slog.Logger
+
+	session atomic.Pointer[Session] // nil between sessions
+}
+
+// RunSession takes part in the committee until the node must catch up again, when it returns
+// nil or consensus.ErrBehind, or until something fails. It answers no client below floor.
+func (p *Pipeline) RunSession(ctx context.Context, verifier protocol.Verifier, floor uint64) error {
+	s := p.newSession(verifier, floor)
+	p.Log.Info("taking part", "epoch", s.roster.Epoch(), "height", p.Replica.Height())
+	p.session.Store(s)
+	defer s.pending.Close()
+	defer p.session.Store(nil)
+	if err := s.run(ctx); !errors.Is(err, errSessionOver) {
+		return err
+	}
+	return nil
+}
+
+func (p *Pipeline) newSession(verifier protocol.Verifier, floor uint64) *Session {
+	roster := p.Members.Roster()
+	s := &Session{
+		replica: p.Replica, members: p.Members, gate: p.Gate, recovery: p.Recovery, metrics: p.Metrics, lies: p.Lies, log: p.Log,
+		roster: roster, verifier: verifier, floor: floor,
+		engine:  consensus.New(p.EngineConfig(roster)),
+		pending: admission.NewPending(p.Metrics, &p.Gate.Load),
+		clearer: membership.NewClearer(p.Prober, roster, verifier),
+	}
+	s.admitter = &admission.Admitter{
+		Gate: p.Gate, Pending: s.pending, Replica: p.Replica, Verifier: verifier, Accuse: s.accuse, Clear: s.clearer.WithClearances,
+	}
+	s.release()
+	s.news.Store(new(catchup.News))
+	s.voter = confirm.NewVoter(confirm.Config{Roster: roster, Key: p.Home.Key, Mesh: p.Mesh, Height: p.Replica.Height(), Lies: p.Lies.Reporter("vote")})
+	return s
+}
+
+// EngineConfig configures consensus for a roster's newest committee.
+func (p *Pipeline) EngineConfig(roster *protocol.Roster) consensus.Config {
+	return consensus.Config{
+		Dir: p.Home.EngineDir(), Key: p.Home.Key, Chain: membership.ChainOf(roster), Mesh: p.Mesh, Log: p.Log, Parts: p.EngineParts,
+		Heartbeat:     Heartbeat(roster.Charter),
+		BeforePruning: p.Replica.Store.SaveTip,
+		Misled:        p.Lies.Reporter("gossip"),
+		Equivocated:   p.Lies.Reporter("equivocation"),
+		Caught:        p.Lies.Lately,
+	}
+}
+
+// Heartbeat is how often an idle committee makes a block.
+func Heartbeat(charter *protocol.Charter) time.Duration {
+	return min(30*time.Second, charter.GrantLifetime.Std()/20)
+}
+
+// TakingPart reports whether there is a session.
+func (p *Pipeline) TakingPart() bool { return p.session.Load() != nil }
+
+// Serving returns the present session if the node may answer clients, or else why not.
+func (p *Pipeline) Serving() (*Session, error) {
+	if err := p.Recovery.RolledBack(); err != nil {
+		return nil, err
+	}
+	if s := p.session.Load(); s != nil && p.Replica.Certified() >= s.floor {
+		return s, nil
+	}
+	if p.Members.Retired() {
+		return nil, admission.ErrRetired
+	}
+	if p.Recovery.Underway() {
+		return nil, admission.ErrRecovering
+	}
+	return nil, admission.ErrCatchingUp
+}
+
+// Gap is how far apart new callers are let in. A node that can confirm nothing has nothing under way,
+// yet it counts as full: refusing a crowd at full speed would leave no room for its way back.
+func (p *Pipeline) Gap() time.Duration {
+	if s, err := p.Serving(); err != nil || s.QuorumInReach() != nil {
+		return p.Gate.Load.Gap(1)
+	}
+	return p.Gate.Load.Gap(0)
+}
+
+// weigh answers a client that shows a certificate as proof of a rollback.
+func (p *Pipeline) weigh(ctx context.Context, evidence *protocol.Certificate) (verdict error) {
+	if gone := p.Gate.Check(ctx, throttle.Ordinary, func() { verdict = p.Recovery.Judge(evidence) }); gone != nil {
+		return gone
+	}
+	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
+	defer cancel()
+	if verdict == recovery.ErrUnjudged {
+		verdict = p.Recovery.AwaitVerdict(ctx, evidence)
+	}
+	if verdict == recovery.ErrUnjudged {
+		return admission.ErrCatchingUp
+	}
+	return verdict
+}
+
+// AnswerClearance serves membership.TopicClearance.
+func (p *Pipeline) AnswerClearance(ctx context.Context, _ peer.ID, request []byte) ([]byte, error) {
+	s, err := p.Serving()
+	if err != nil {
+		return nil, err
+	}
+	command, err := s.admitter.VerifyCommand(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return s.clearer.Answer(ctx, command)
+}

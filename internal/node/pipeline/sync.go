@@ -1,0 +1,205 @@
+package pipeline
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/consensus"
+	"ferrowmere.coop/tallyline/internal/node/admission"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// This file is the life of a sync, or of any other command, from top to bottom:
+//
+//	admit -> sequence -> verify -> apply -> save -> confirm -> answer
+//
+// Submit runs on the caller's goroutine. Each later stage has a goroutine of its
+// own and a bounded queue before it, so one block is verified while the last is
+// applied and the one before is fsynced and voted on. A stage that falls behind
+// fills its queue, which in the end slows the node's voting in the engine.
+
+// submitTimeout is how long a caller waits before it is told to try elsewhere.
+const submitTimeout = 15 * time.Second
+
+// Submit has a command sequenced and applied, and returns the confirmation of its result.
+func (p *Pipeline) Submit(ctx context.Context, raw []byte) (confirmation []byte, err error) {
+	defer func() { p.Metrics.CountRequest("submit", err) }()
+	if evidence := protocol.DecodeEvidence(p.Members.Roster().Ledger, raw); evidence != nil {
+		return nil, p.weigh(ctx, evidence)
+	}
+	s, err := p.Serving()
+	if err != nil {
+		return nil, err
+	}
+	if err := s.QuorumInReach(); err != nil {
+		return nil, err
+	}
+	request, err := s.Confirm(ctx, raw)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.accuse(ctx, request.Command); err != nil {
+		return nil, err
+	}
+	return request.Confirmation, nil
+}
+
+// Confirm admits a command, and returns its request once that has been answered.
+func (s *Session) Confirm(ctx context.Context, raw []byte) (*admission.Request, error) {
+	request, isNew, err := s.admitter.Admit(ctx, raw, nil)
+	if err != nil {
+		return nil, err
+	}
+	return request, s.await(ctx, request, isNew)
+}
+
+// await sequences a request if it is new, and waits for its confirmation.
+func (s *Session) await(ctx context.Context, request *admission.Request, isNew bool) error {
+	if isNew {
+		s.sequence(request)
+	}
+	select {
+	case <-request.Done:
+		return request.Err
+	case <-time.After(submitTimeout):
+		return admission.ErrNotConfirmed
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// sequence hands an admitted command to consensus, which gives it a place in a block.
+func (s *Session) sequence(request *admission.Request) {
+	s.metrics.Admit.Since(request.Arrived)
+	if err := s.engine.Submit(request.Command.Raw); errors.Is(err, consensus.ErrBusy) {
+		s.pending.Refuse(request, admission.ErrBusy)
+	} else if err != nil {
+		s.pending.Refuse(request, err)
+	}
+}
+
+// A verifiedBlock is a block whose signatures and hash chains have been checked.
+type verifiedBlock struct {
+	height   uint64
+	time     protocol.Time
+	commands []*protocol.Verified // nil where a Byzantine node put in something invalid
+	decided  time.Time
+}
+
+// verify checks a block's commands, all at once. Those admitted here were
+// checked then, so no node checks a command twice.
+func (s *Session) verify(block consensus.Block) verifiedBlock {
+	decided := time.Now()
+	commands := make([]*protocol.Verified, len(block.Commands))
+	var unchecked [][]byte
+	for i, raw := range block.Commands {
+		if commands[i] = s.pending.Verified(protocol.HashOf(raw)); commands[i] == nil {
+			unchecked = append(unchecked, raw)
+		}
+	}
+	checked := inBatches(unchecked, s.verifier.VerifyAll)
+	for i := range commands {
+		if commands[i] == nil {
+			commands[i], checked = checked[0], checked[1:]
+		}
+		if evidence := protocol.DecodeEvidence(s.roster.Ledger, block.Commands[i]); evidence != nil {
+			s.recovery.JudgeOrdered(s.roster, evidence, block.Height)
+		} else if commands[i] == nil {
+			s.lies.Reporter("command")(block.Senders[i])
+		} else if !commands[i].Order.Passes(s.roster.Committee(), protocol.TimeOf(block.Time)) {
+			commands[i] = nil
+		}
+	}
+	s.metrics.Verify.Since(decided)
+	return verifiedBlock{block.Height, protocol.TimeOf(block.Time), commands, decided}
+}
+
+// apply runs blocks through the ledger. After a handover it drops the rest: the
+// old committee's engine goes on only so that slower nodes get that far.
+func (s *Session) apply(ctx context.Context, blocks <-chan verifiedBlock, unsaved chan<- protocol.Outcome) error {
+	for block := range receive(ctx, blocks) {
+		if !s.awaitCertificates(ctx, block.height) || s.replica.Tip().Epoch > s.roster.Epoch() {
+			continue
+		}
+		start := time.Now()
+		applied, err := s.replica.Apply(block.height, block.time, block.commands)
+		if err != nil {
+			return err
+		}
+		s.pending.Match(applied, block.decided)
+		s.metrics.Apply.Since(start)
+		s.metrics.CountBlock(applied)
+		send(ctx, unsaved, applied.Outcome)
+	}
+	return ctx.Err()
+}
+
+// awaitCertificates holds a block back while it is too far above the last certificate, and so stops the engine.
+// The engine must keep every block that has no certificate, and liars can vote for blocks without signing their outcomes.
+func (s *Session) awaitCertificates(ctx context.Context, height uint64) bool {
+	for h := (backpressure{height: height}); ctx.Err() == nil; {
+		certified := s.replica.Certified()
+		if h.isOver(certified) || height <= s.news.Load().Height() {
+			return true
+		}
+		// Peers that have restarted show theirs only in their news. A certificate counts only once it is stored here, as a liar may have the only other copy.
+		s.voter.Offer(s.news.Load().Certificate)
+		briefly, cancel := context.WithTimeout(ctx, watchEvery) // News does not wake it.
+		s.replica.Await(briefly, s.replica.Certified, certified+1)
+		cancel()
+	}
+	return false
+}
+
+// Backpressure keeps a block back while it is more than maxAhead above the last certificate, and then for as long as
+// certificates keep coming, until they reach it. If each certificate let one more block through, a slow node whose vote they
+// need would stay maxAhead behind for good, and every confirmation would come after its caller had given up.
+type backpressure struct {
+	height, certified uint64
+	held              bool
+	progress          time.Time // when a certificate last came
+}
+
+func (h *backpressure) isOver(certified uint64) bool {
+	if h.held && certified > h.certified {
+		h.progress = time.Now()
+	}
+	h.certified = certified
+	h.held = h.height > certified+maxAhead || h.height > certified+1 && time.Since(h.progress) < submitTimeout
+	return !h.held
+}
+
+// save passes outcomes on to be signed once their blocks are durable, so that a
+// certificate means 2f+1 disks. One fsync covers all the blocks that are waiting.
+func (s *Session) save(ctx context.Context, unsaved <-chan protocol.Outcome, toSign chan<- protocol.Outcome) (err error) {
+	var durable uint64
+	for outcome := range receive(ctx, unsaved) {
+		if outcome.Height > durable {
+			start := time.Now()
+			if durable, err = s.replica.Store.Sync(); err != nil {
+				return err
+			}
+			s.metrics.Save.Since(start)
+		}
+		send(ctx, toSign, outcome)
+	}
+	return ctx.Err()
+}
+
+// confirmed takes a certificate from the voter, and answers those who waited for it.
+func (s *Session) confirmed(certificate *protocol.Certificate) error {
+	// A handover comes before the answers, so that they lead their callers to the new committee.
+	if err := s.members.Certify(certificate); err != nil {
+		return err
+	}
+	s.pending.Answer(certificate)
+	s.release()
+	if s.members.Roster().Epoch() > s.roster.Epoch() {
+		return errSessionOver
+	}
+	return nil
+}
+
+// release tells the engine which blocks the archive can prove.
+func (s *Session) release() { s.engine.Release(min(s.replica.Certified(), s.replica.Store.Height())) }

@@ -1,0 +1,198 @@
+// Package query answers queries about the ledger, with the signatures of f+1 nodes.
+package query
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/node/admission"
+	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/metrics"
+	"ferrowmere.coop/tallyline/internal/node/pipeline"
+	"ferrowmere.coop/tallyline/internal/node/replica"
+	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// This file is the life of a query, from top to bottom:
+//
+//	check -> wait for its height -> submit its hand-ins -> look up -> have f peers sign -> answer
+
+// readPatience is how long a query waits for the height that it names.
+const readPatience = 2 * time.Second
+
+// A Service answers clients' queries, and co-signs its peers' answers.
+type Service struct {
+	Ledger    protocol.Hash
+	Home      *home.Home
+	Mesh      *peer.Mesh
+	Replica   *replica.Replica
+	Gate      *admission.Gate
+	Cosigners *Cosigners
+	Metrics   *metrics.Metrics
+	// Serving returns the present session, or why the node may not answer clients.
+	Serving  func() (*pipeline.Session, error)
+	Verifier func() protocol.Verifier
+}
+
+// Read returns the answer to a query, signed by this node and f others.
+func (s *Service) Read(ctx context.Context, raw []byte) (answer []byte, err error) {
+	defer func() { s.Metrics.CountRequest("read", err) }()
+	session, err := s.Serving()
+	if err != nil {
+		return nil, err
+	}
+	var q *protocol.Query
+	if gone := s.Gate.Check(ctx, throttle.Ordinary, func() { q, err = s.verifyQuery(raw, s.Home.PublicKey()) }); gone != nil || err != nil {
+		return nil, cmp.Or(gone, err)
+	}
+	if err := s.reach(ctx, q, q.Height); err != nil {
+		return nil, err
+	}
+	reader, err := s.readerOf(q)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.Gate.AdmitRead(reader, len(raw)); err != nil {
+		return nil, err
+	}
+	if err := session.HandIn(ctx, reader, q.HandIns); err != nil {
+		return nil, err
+	}
+	end := s.Gate.Load.Begin()
+	defer func() { end(err == nil) }()
+	defer s.Metrics.Read.Since(time.Now())
+	found, err := s.lookUpFor(ctx, reader, q)
+	if err != nil {
+		return nil, err
+	}
+	votes, err := s.gatherVotes(ctx, session.Committee(), q, found)
+	if err != nil {
+		return nil, err
+	}
+	return (&protocol.Answer{Body: found.body, Votes: votes}).Encode(), nil
+}
+
+// verifyQuery refuses a query that was not signed for one node to answer.
+func (s *Service) verifyQuery(raw []byte, asked protocol.PublicKey) (*protocol.Query, error) {
+	q, err := protocol.VerifyQuery(s.Ledger, raw)
+	if err == nil && q.Node != asked {
+		return nil, protocol.Errorf(protocol.Malformed, "this query was signed for another node")
+	}
+	return q, err
+}
+
+// reach waits until the node can answer as of a height. Where a node picks the
+// height and the caller does not, it must be one that this node knows to be certified.
+func (s *Service) reach(ctx context.Context, q *protocol.Query, height uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	reached := s.Replica.Height
+	if q.Kind == protocol.QueryUpdate {
+		reached = s.Replica.Certified
+	}
+	if s.Replica.Await(ctx, reached, height) != nil || s.Replica.Store.History.Await(ctx, height) != nil {
+		return admission.Unavailable("this node has not reached height %d yet; try another", height)
+	}
+	return nil
+}
+
+// readerOf refuses a query that is dated too far from the present or that its key may not ask, or says whom to charge for it.
+func (s *Service) readerOf(q *protocol.Query) (reader ledger.Holder, err error) {
+	s.Replica.Look(func(l *ledger.Ledger) {
+		// The ledger's time stands still while there is no quorum, and the caller's does not.
+		if q.Time > max(l.Time(), protocol.TimeOf(time.Now())).Add(protocol.QueryLifetime) {
+			err = protocol.Errorf(protocol.StaleHeight, "this query is dated ahead; ask again with the ledger's present time")
+		} else {
+			reader, err = l.MayRead(q)
+		}
+	})
+	return reader, err
+}
+
+// A finding is the body of an answer, as of a height.
+type finding struct {
+	body   []byte
+	height uint64
+	took   time.Duration
+}
+
+// lookUpFor looks a caller's query up in its turn, and charges its account. This node's
+// callers together get the same share as one peer, since a peer's queries are closer to being answered.
+func (s *Service) lookUpFor(ctx context.Context, reader ledger.Holder, q *protocol.Query) (found finding, err error) {
+	gone := s.Gate.Queue.Do(ctx, throttle.Ordinary, []any{reader, "members"}, func() {
+		if err = s.Gate.MayStillRead(reader); err != nil {
+			return
+		}
+		height := q.Height
+		if q.Kind == protocol.QueryUpdate {
+			height = max(height, s.Replica.Certified())
+		}
+		found, err = s.lookUp(ctx, q, height)
+		s.Gate.ChargeAnswer(reader, found.took, len(found.body))
+	})
+	return found, cmp.Or(gone, err)
+}
+
+// lookUp answers a query as of a height.
+func (s *Service) lookUp(ctx context.Context, q *protocol.Query, height uint64) (found finding, err error) {
+	at, view, start := *q, new(protocol.View), time.Now()
+	at.Height = height
+	if s.Replica.Look(func(l *ledger.Ledger) { err = viewLedger(l, &at, view) }); err == nil {
+		err = s.viewHistory(ctx, &at, view)
+	}
+	if err == nil && q.Named {
+		s.Replica.Look(func(l *ledger.Ledger) { err = l.NameParties(&at, view) })
+	}
+	if err == nil {
+		found.body = q.Body(view)
+	}
+	found.height, found.took = height, time.Since(start)
+	return found, err
+}
+
+// viewLedger fills in what the ledger knows.
+func viewLedger(l *ledger.Ledger, q *protocol.Query, view *protocol.View) (err error) {
+	switch q.Kind {
+	case protocol.QueryAccount:
+		view.Account, err = l.Account(q.Height, q.Account)
+	case protocol.QueryAccounts:
+		view.Accounts, err = l.Accounts(q)
+	case protocol.QueryOverview:
+		view.Overview, err = l.Overview(q.Height)
+	case protocol.QuerySpends:
+		view.Spends, err = l.Spends(q.Height, q.Spends)
+	case protocol.QueryUpdate:
+		err = l.Update(q, view)
+	case protocol.QueryName:
+		view.Names, err = l.OwnName(q)
+	case protocol.QueryProof:
+		view.Proof, err = l.Proof(q.Height, q.Device)
+	case protocol.QueryStatement, protocol.QueryJournal:
+	default:
+		err = protocol.Errorf(protocol.Malformed, "this node does not know that kind of query")
+	}
+	return err
+}
+
+// viewHistory fills in what only the store knows.
+func (s *Service) viewHistory(ctx context.Context, q *protocol.Query, view *protocol.View) (err error) {
+	switch q.Kind {
+	case protocol.QueryStatement:
+		view.Statement, err = s.Replica.Store.History.Statement(ctx, q)
+	case protocol.QueryJournal:
+		view.Journal, err = s.Replica.Store.History.Journal(ctx, q)
+	case protocol.QueryProof:
+		view.Proof.Commands, err = s.proofCommands(ctx, view.Proof)
+	case protocol.QuerySpends:
+		err = s.Replica.Store.History.Tell(ctx, q, view.Spends)
+	case protocol.QueryUpdate:
+		if err = s.Replica.Store.History.Tell(ctx, q, view.Spends); err == nil && q.Limit > 0 {
+			view.Statement, err = s.Replica.Store.History.Statement(ctx, q)
+		}
+	}
+	return err
+}

@@ -1,0 +1,215 @@
+// Package rejoin brings a node up to date, so that it can take part in the committee.
+//
+// A node cannot tell whether its disk is up to date, empty, an old copy, or missing its last
+// writes. So every start is the same, and so is having fallen behind. The node replays what it
+// has, asks 2f peers how far the committee has got, and fetches the rest from their archives.
+package rejoin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/node/confirm"
+	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/membership"
+	"ferrowmere.coop/tallyline/internal/node/recovery"
+	"ferrowmere.coop/tallyline/internal/node/replica"
+	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/store"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+const retryEvery = 100 * time.Millisecond
+
+// A Rejoiner takes a node through those steps: AwaitSeat, Load, and then CatchUp before each session.
+type Rejoiner struct {
+	Home    *home.Home
+	Replica *replica.Replica
+	Members *membership.Membership
+	Prober  *membership.Prober
+	Peers   *catchup.Peers
+	Log     *slog.Logger
+	Waiting *rate.Sometimes // keeps a long wait from filling the log
+	// Contradicted reports whether the archive holds another outcome at the same height.
+	Contradicted func(protocol.Outcome) bool
+
+	verifier protocol.Verifier
+}
+
+// Verifier checks commands. It is ready once AwaitSeat has returned.
+func (r *Rejoiner) Verifier() protocol.Verifier { return r.verifier }
+
+// AwaitSeat waits until a committee names the node, or the stewards' order for one
+// does. Only then can it open receipts, which it needs to do even to replay old blocks.
+func (r *Rejoiner) AwaitSeat(ctx context.Context) (err error) {
+	for {
+		if r.verifier, err = r.Home.Verifier(r.Members.Roster()); protocol.CodeOf(err) != protocol.NotAllowed {
+			return err
+		}
+		r.Log.Info("waiting for the stewards to add this node to the committee")
+		if seal, err := r.Prober.StandBy(ctx); err != nil {
+			return err
+		} else if seal != nil {
+			r.verifier = protocol.Verifier{Ledger: r.Members.Roster().Ledger, Seal: *seal}
+			return nil
+		}
+	}
+}
+
+// Load replays the node's own archive. A block that is damaged is fetched
+// again, however long that takes: the blocks after it may be the last copies.
+func (r *Rejoiner) Load(ctx context.Context) error {
+	start := time.Now()
+	err := r.Replica.Load(ctx, store.Recovery{Charter: r.Members.Roster().Charter, Verifier: r.verifier.ForArchive(), Fetch: r.awaitBlock})
+	if err != nil {
+		return err
+	}
+	r.Log.Info("replayed the archive", "height", r.Replica.Tip().Height, "took", time.Since(start))
+	return r.Members.Certify(r.Replica.Store.LatestCertificate())
+}
+
+func (r *Rejoiner) awaitBlock(ctx context.Context, height uint64) ([]byte, error) {
+	for range sleep.Every(ctx, retryEvery) {
+		block, err := r.FetchBlock(ctx, height)
+		if err == nil {
+			return block, nil
+		}
+		r.Waiting.Do(func() { r.Log.Warn("cannot mend the archive yet", "height", height, "error", err) })
+		if _, err := r.HearFromEnough(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// FetchBlock fetches one block that f+1 peers agree on, to mend the archive.
+func (r *Rejoiner) FetchBlock(ctx context.Context, height uint64) ([]byte, error) {
+	return r.Peers.Block(ctx, r.Members.Roster().Committee(), height)
+}
+
+// HearFromEnough waits until 2f other nodes of the newest committee have answered.
+func (r *Rejoiner) HearFromEnough(ctx context.Context) (news catchup.News, err error) {
+	defer time.AfterFunc(time.Second, func() { r.Log.Info("waiting to hear from enough of the committee") }).Stop()
+	for err == nil && !news.Enough {
+		if err = r.archiveHandovers(); err == nil {
+			news, err = r.Members.Hear(ctx, r.Members.Roster(), func(news catchup.News) bool { return news.Enough })
+		}
+	}
+	return news, err
+}
+
+// CatchUp returns once the node can start a session in the newest committee, with
+// the height below which it must not answer clients.
+func (r *Rejoiner) CatchUp(ctx context.Context) (floor uint64, err error) {
+	for range sleep.Every(ctx, retryEvery) {
+		news, err := r.fetchNews(ctx)
+		if err != nil {
+			return 0, err
+		}
+		if r.Members.Roster().Epoch() > news.Roster.Epoch() || !r.Members.Seated() {
+			continue
+		}
+		// If no peer has served all that a certificate promises, the engine brings the rest, and the floor holds.
+		floor = max(floor, news.Height())
+		tip, epoch := r.Replica.Tip(), r.Members.Roster().Epoch()
+		if tip.Epoch == epoch || tip.LastEpoch == epoch {
+			return max(floor, tip.Height), nil
+		}
+	}
+	return 0, ctx.Err()
+}
+
+// fetchNews learns how far the committee has got, and fetches up to there. A node with no
+// seat does that only when it is probed, and otherwise just passes on handovers.
+func (r *Rejoiner) fetchNews(ctx context.Context) (news catchup.News, err error) {
+	for probed := false; !probed; {
+		if err := r.archiveHandovers(); err != nil {
+			return news, err
+		} else if r.Members.Seated() {
+			break
+		}
+		if r.Members.Retired() {
+			r.Waiting.Do(func() { r.Log.Info("this node has left the committee, and only passes on handovers") })
+		}
+		seal, err := r.Prober.StandBy(ctx)
+		if probed = seal != nil; err != nil {
+			return news, err
+		}
+	}
+	if news, err = r.HearFromEnough(ctx); err == nil {
+		err = r.FetchUpTo(ctx, news)
+	}
+	r.Prober.SetCaughtUp(err == nil)
+	return news, err
+}
+
+// FetchUpTo replays as much as the peers will serve of what the news promises. It
+// fetches one span while it replays the last.
+func (r *Rejoiner) FetchUpTo(ctx context.Context, news catchup.News) error {
+	from, start := r.Replica.Tip(), time.Now()
+	if err := r.Members.Certify(news.Certificate); err != nil || from.Height >= news.Height() {
+		return err
+	}
+	r.Log.Info("catching up", "height", from.Height, "committee", news.Height())
+	spans := make(chan *catchup.Span)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(spans)
+		err := r.Peers.Fetch(ctx, news, catchup.Point{Height: from.Height, Outcome: from.Outcome}, func(span *catchup.Span) {
+			select {
+			case spans <- span:
+			case <-ctx.Done():
+			}
+		})
+		if errors.Is(err, catchup.ErrOffChain) {
+			return &confirm.DivergedError{Height: from.Height}
+		}
+		return ctx.Err()
+	})
+	group.Go(func() error {
+		for span := range spans {
+			if err := r.Replay(ctx, span); err != nil {
+				return err
+			}
+		}
+		_, err := r.Replica.Store.Sync()
+		r.Log.Info("caught up", "height", r.Replica.Tip().Height, "took", time.Since(start))
+		return cmp.Or(err, r.archiveHandovers())
+	})
+	return group.Wait()
+}
+
+// Replay adds certified blocks to the replica.
+func (r *Rejoiner) Replay(ctx context.Context, span *catchup.Span) error {
+	if err := r.Replica.Replay(ctx, r.verifier.ForArchive(), span); err != nil {
+		return err
+	}
+	return r.Members.Certify(span.Certificate)
+}
+
+// archiveHandovers keeps the certificate of each handover whose block the node has. An audit
+// needs them all, and a peer may have served a span that runs past one.
+func (r *Rejoiner) archiveHandovers() (err error) {
+	for _, handover := range r.Members.Roster().HandoversSince(0) {
+		if handover.Outcome.Height > r.Replica.Certified() {
+			err = r.Members.Certify(&handover.Certificate)
+		} else if r.Contradicted(handover.Outcome) {
+			err = fmt.Errorf("the handover in block %d contradicts this node's archive. If the other nodes are at work, empty this one. "+
+				"If not, %w", handover.Outcome.Height, recovery.ErrHandoverLost)
+		} else {
+			err = r.Replica.Store.Certify(&handover.Certificate, true)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
