@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -24,7 +24,7 @@ type link struct {
 func (l link) Connect(ctx context.Context, node protocol.Node) (time.Duration, error) {
 	l.dials.Add(1)
 	handshake := cmp.Or(l.handshakes[l.Founding.Committee().Index(node.Key)], l.usual)
-	return handshake, sleep.For(ctx, handshake)
+	return handshake, throttle.Sleep(ctx, handshake)
 }
 
 // over returns a client that tries the nodes in order.

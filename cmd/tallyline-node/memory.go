@@ -7,7 +7,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 )
 
 // garbageBytes is about how much garbage a large node lets gather.
@@ -17,7 +17,7 @@ const garbageBytes = 300 << 20
 // but most of a large one is the ledger and the runs kept for payees, which have few pointers and so are cheap to keep.
 func limitGarbage(ctx context.Context) {
 	live, percent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, uint64(100)
-	for os.Getenv("GOGC") == "" && sleep.For(ctx, time.Second) == nil {
+	for os.Getenv("GOGC") == "" && throttle.Sleep(ctx, time.Second) == nil {
 		metrics.Read(live)
 		if fitting := max(100*garbageBytes/max(live[0].Value.Uint64(), garbageBytes), 20); fitting != percent {
 			percent = fitting

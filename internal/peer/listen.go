@@ -9,7 +9,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/platform/door"
 	"ferrowmere.coop/tallyline/internal/platform/pin"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 )
 
 // maxHandshakes bounds the callers at each of two doors who have not yet proved who they are.
@@ -28,7 +28,7 @@ func (m *Mesh) listen() {
 	for m.ctx.Err() == nil {
 		raw, err := m.listener.Accept()
 		if err != nil {
-			sleep.For(m.ctx, 50*time.Millisecond) // Out of file descriptors, or closing.
+			throttle.Sleep(m.ctx, 50*time.Millisecond) // Out of file descriptors, or closing.
 		} else if conn := doors[m.hasSeenAt(door.AddressOf(raw))].Admit(raw); conn != nil {
 			m.running.Go(func() { m.answer(conn) })
 		}

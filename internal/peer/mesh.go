@@ -22,7 +22,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/platform/door"
 	"ferrowmere.coop/tallyline/internal/platform/pin"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 )
 
 const (
@@ -276,7 +276,7 @@ func (m *Mesh) dialAt(to route, address string, pause time.Duration) *Link {
 	link := m.newLink(to, false)
 	go func() {
 		defer m.forget(link)
-		sleep.For(link.ctx, pause)
+		throttle.Sleep(link.ctx, pause)
 		conn, err := m.connect(link.ctx, to, address)
 		if err != nil {
 			link.end(err)

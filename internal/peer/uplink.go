@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 )
 
 const (
@@ -105,7 +105,7 @@ func (u *uplink) handOut(ctx context.Context) {
 		u.taken.Add(quantum)
 		raise(u.wanted)
 		if wait := u.pace.ReserveN(time.Now(), quantum).Delay(); wait > 0 {
-			sleep.For(ctx, wait)
+			throttle.Sleep(ctx, wait)
 		}
 	}
 }
@@ -127,7 +127,7 @@ func (u *uplink) govern(ctx context.Context) {
 	for lastUsed := time.Now(); time.Since(lastUsed) < restAfter; {
 		probes.send(ctx)
 		began := time.Now()
-		if sleep.For(ctx, probes.roundTrip()) != nil {
+		if throttle.Sleep(ctx, probes.roundTrip()) != nil {
 			return
 		}
 		used := float64(u.taken.Swap(0)) / time.Since(began).Seconds()

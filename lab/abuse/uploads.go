@@ -13,7 +13,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/internal/platform/pin"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -53,7 +53,7 @@ func (a *attack) upload(ctx context.Context, i int, sent func()) {
 			conn.Close()
 		}
 		sent()
-		_ = sleep.Until(ctx, time.Now().Add(time.Second)) // the loop sees if ctx has ended
+		_ = throttle.SleepUntil(ctx, time.Now().Add(time.Second)) // the loop sees if ctx has ended
 	}
 }
 

@@ -22,7 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ferrowmere.coop/tallyline/client/dial"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/lab/record"
 	"ferrowmere.coop/tallyline/lab/workload"
 	"ferrowmere.coop/tallyline/protocol"
@@ -163,7 +163,7 @@ func (f *fleet) run(ctx context.Context, zero time.Time) {
 	var rounds sync.WaitGroup
 	for due := f.firstRounds(); due.Len() > 0; {
 		next := due.take(f.plan)
-		if sleep.Until(ctx, f.zero.Add(next.Due)) != nil {
+		if throttle.SleepUntil(ctx, f.zero.Add(next.Due)) != nil {
 			break
 		}
 		next.actor.playing.Add(1)
@@ -173,7 +173,7 @@ func (f *fleet) run(ctx context.Context, zero time.Time) {
 			next.actor.play(ctx, next.Round)
 		})
 	}
-	sleep.Until(ctx, end)
+	throttle.SleepUntil(ctx, end)
 	f.closingSyncs((*actor).owesSpends)
 	rounds.Wait()
 	f.closingSyncs((*actor).owesSpends) // for the devices that were still in a round

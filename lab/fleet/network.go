@@ -10,7 +10,7 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/lab/link"
 	"ferrowmere.coop/tallyline/lab/record"
 	"ferrowmere.coop/tallyline/lab/tally"
@@ -138,7 +138,7 @@ func (a *actor) run(ctx context.Context, e *errand) tally.Outcome {
 		if a.fleet.meter.trouble(err); ctx.Err() != nil {
 			return tally.Unfinished
 		}
-		sleep.For(ctx, retryAfter)
+		throttle.Sleep(ctx, retryAfter)
 	}
 }
 

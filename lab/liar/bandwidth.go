@@ -8,7 +8,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/peer"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/lab/workload"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -56,7 +56,7 @@ func (l *Liar) fetchGreedily(ctx context.Context) error {
 	for _, id := range mesh.Peers() {
 		for range greedyLinks {
 			fetching.Go(func() {
-				for sleep.For(ctx, lookEvery) == nil {
+				for throttle.Sleep(ctx, lookEvery) == nil {
 					if l.tells(workload.LieGreedy) && !l.inGang(protocol.PublicKey(id)) {
 						reply, _ := mesh.Call(ctx, id, catchup.TopicSpan, binary.BigEndian.AppendUint64(nil, 1))
 						l.count("greedy_bytes", len(reply))

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/node"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/lab/workload"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -23,7 +23,7 @@ type service struct {
 func (s *service) dawdle(ctx context.Context) {
 	if s.liar.tells(workload.LieSlow) {
 		s.liar.count("held_answers", 1)
-		_ = sleep.For(ctx, longHold) // a caller that has gone hears nothing either way
+		_ = throttle.Sleep(ctx, longHold) // a caller that has gone hears nothing either way
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node"
 	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/peer"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/lab/workload"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -33,7 +33,7 @@ const (
 // keepTwin runs a twin whenever the liar is to split the committee.
 func (l *Liar) keepTwin(ctx context.Context) error {
 	dir := filepath.Join(l.home.Dir, twinFolder)
-	for sleep.For(ctx, lookEvery) == nil {
+	for throttle.Sleep(ctx, lookEvery) == nil {
 		if err := os.RemoveAll(dir); err != nil {
 			return err
 		}
@@ -67,7 +67,7 @@ func (l *Liar) runTwin(ctx context.Context, n *node.Node, dir string) error {
 	defer stop()
 	go func() {
 		defer stop()
-		for l.tells(workload.LieSplit) && n.Roster() == roster && sleep.For(ctx, lookEvery) == nil {
+		for l.tells(workload.LieSplit) && n.Roster() == roster && throttle.Sleep(ctx, lookEvery) == nil {
 			mesh.SetPeers(l.twinPeers(roster))
 		}
 	}()

@@ -7,7 +7,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/lab/check"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -35,7 +35,7 @@ func (t *trader) suffer(ctx context.Context) {
 	defer cancel()
 	_, _ = client.New(t.Roster, noSignal{t.Transport}, client.Options{}).Sync(brief, t.device, 0)
 	t.count("syncs_with_no_signal")
-	if sleep.For(brief, time.Second); t.luck.IntN(2) == 0 {
+	if throttle.Sleep(brief, time.Second); t.luck.IntN(2) == 0 {
 		t.crash()
 	}
 	t.setClock(0)

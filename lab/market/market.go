@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -149,5 +149,5 @@ func each[T any](list []T, do func(T)) {
 
 // rest waits for up to longest, and reports whether it is still before end.
 func rest(ctx context.Context, random *rand.Rand, longest time.Duration, end time.Time) bool {
-	return sleep.For(ctx, time.Duration(random.Int64N(int64(longest)))) == nil && time.Now().Before(end)
+	return throttle.Sleep(ctx, time.Duration(random.Int64N(int64(longest)))) == nil && time.Now().Before(end)
 }

@@ -10,7 +10,7 @@ import (
 	"os/exec"
 	"slices"
 
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/lab/abuse"
 	"ferrowmere.coop/tallyline/lab/fleet"
 	"ferrowmere.coop/tallyline/lab/workload"
@@ -64,7 +64,7 @@ func (r *Rig) runAbuser(ctx context.Context, w *witness, job abuse.Job) error {
 	}
 	var counts map[string]int64
 	err = errors.Join(
-		json.NewEncoder(orders).Encode(job), sleep.Until(ctx, w.zero.Add(w.fault.To)), orders.Close(), cmd.Wait(),
+		json.NewEncoder(orders).Encode(job), throttle.SleepUntil(ctx, w.zero.Add(w.fault.To)), orders.Close(), cmd.Wait(),
 		json.NewDecoder(&printed).Decode(&counts))
 	for key, n := range counts {
 		w.note(key, n)

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"ferrowmere.coop/tallyline/internal/app/local"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/lab/fleet"
 	"ferrowmere.coop/tallyline/lab/report"
 	"ferrowmere.coop/tallyline/lab/workload"
@@ -154,11 +154,11 @@ func (r *Rig) lies(node int) (lies []string) {
 // justBefore waits until t, and spends the last moments on a look at the
 // committee, so that gathering evidence never makes a fault late or long.
 func justBefore(ctx context.Context, t time.Time, look func(context.Context)) error {
-	if err := sleep.Until(ctx, t.Add(-probeTimeout)); err != nil {
+	if err := throttle.SleepUntil(ctx, t.Add(-probeTimeout)); err != nil {
 		return err
 	}
 	looking, stop := context.WithDeadline(ctx, t)
 	defer stop()
 	look(looking)
-	return sleep.Until(ctx, t)
+	return throttle.SleepUntil(ctx, t)
 }

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/lab/workload"
 )
 
@@ -32,7 +32,7 @@ func ServeLiar(ctx context.Context, dir string, liar Liar) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
-		for telling := []string(nil); sleep.For(ctx, pollEvery) == nil; {
+		for telling := []string(nil); throttle.Sleep(ctx, pollEvery) == nil; {
 			var lies []string
 			if readJSON(filepath.Join(dir, ordersFile), &lies) == nil && !slices.Equal(lies, telling) {
 				telling = lies

@@ -7,7 +7,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/lab/workload"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -47,7 +47,7 @@ func (r *Rig) recover(ctx context.Context, w *witness) error {
 			}
 			given, ordered = action, time.Now()
 		}
-		if err := sleep.For(ctx, 100*time.Millisecond); err != nil {
+		if err := throttle.Sleep(ctx, 100*time.Millisecond); err != nil {
 			return err
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 )
 
 func between(r *rand.Rand, least, most time.Duration) time.Duration {
@@ -33,7 +33,7 @@ func those[T any](items []T, wanted func(T) bool) []T {
 }
 
 // pause reports false if ctx ends first.
-func pause(ctx context.Context, d time.Duration) bool { return sleep.For(ctx, d) == nil }
+func pause(ctx context.Context, d time.Duration) bool { return throttle.Sleep(ctx, d) == nil }
 
 func until(ctx context.Context, done func() bool) error {
 	for !done() && pause(ctx, 100*time.Millisecond) {

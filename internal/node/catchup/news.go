@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/peer"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -70,7 +70,7 @@ func (p *Peers) Listen(ctx context.Context, roster *protocol.Roster, done func(N
 // listenTo keeps one call to a peer open, which the peer answers when it has news.
 func (p *Peers) listenTo(ctx context.Context, id peer.ID, epoch uint32, replies chan<- reply) {
 	var awaited uint64
-	for pause := shortestPause; ctx.Err() == nil; sleep.For(ctx, pause) {
+	for pause := shortestPause; ctx.Err() == nil; throttle.Sleep(ctx, pause) {
 		r := p.ask(ctx, id, TopicNews, uint64(epoch), awaited)
 		if r.err != nil || len(r.parts) == 0 {
 			pause, awaited = min(2*pause, longestPause), 0

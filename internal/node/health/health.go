@@ -19,7 +19,6 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/node/replica"
 	"ferrowmere.coop/tallyline/internal/peer"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -103,7 +102,7 @@ func (m *Monitor) Run(ctx context.Context) error {
 	var certified uint64
 	var progressed time.Time // zero until the node first takes part, since it may have an archive to replay
 	applied, grew := m.Replica.Tip(), time.Now()
-	for range sleep.Every(ctx, watchEvery) {
+	for range throttle.Every(ctx, watchEvery) {
 		if tip := m.Replica.Tip(); tip != applied || tip.Epoch >= m.Members.Roster().Epoch() || !m.Members.Seated() {
 			applied, grew = tip, time.Now()
 		} else if time.Since(grew) > blockPatience {

@@ -17,7 +17,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/replica"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/pin"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -99,7 +99,7 @@ func (p *Prober) probeAll(ctx context.Context, present, next *protocol.Committee
 	var probes sync.WaitGroup
 	for i, node := range next.Nodes {
 		probes.Go(func() {
-			for range sleep.Every(ctx, probeEvery) {
+			for range throttle.Every(ctx, probeEvery) {
 				f := p.probe(ctx, node, height, !stays(present, node))
 				mu.Lock()
 				if ctx.Err() == nil || found[i] == unreachable {

@@ -17,7 +17,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/metrics"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/node/replica"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -132,7 +132,7 @@ func (s *Session) listen(ctx context.Context) error {
 // a node is paused or cut off. Archives are a quicker way than the engine to cover that.
 func (s *Session) watch(ctx context.Context) error {
 	var seen uint64
-	for range sleep.Every(ctx, watchEvery) {
+	for range throttle.Every(ctx, watchEvery) {
 		if s.recovery.RolledBack() != nil {
 			return errSessionOver
 		}
@@ -161,7 +161,7 @@ func (s *Session) sequenceEvidence() {
 // for. The engine votes only once it is past those heights.
 func (s *Session) markIntact(ctx context.Context) error {
 	horizon := ^uint64(0)
-	for range sleep.Every(ctx, 100*time.Millisecond) {
+	for range throttle.Every(ctx, 100*time.Millisecond) {
 		if status := s.engine.Status(); status.Voting {
 			horizon = min(horizon, status.Height)
 		}

@@ -11,7 +11,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/peer"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -91,7 +91,7 @@ func (r *run) fork() *ledger.Ledger {
 // review votes for each history that a peer offers, if it is sound and has all of this node's blocks.
 func (r *run) review(ctx context.Context, from peer.ID) error {
 	var settled []byte
-	for pause, afterVote := askEvery, askEvery; sleep.For(ctx, pause) == nil; {
+	for pause, afterVote := askEvery, askEvery; throttle.Sleep(ctx, pause) == nil; {
 		offer, err := r.call(ctx, from)
 		if err != nil || bytes.Equal(offer, settled) {
 			continue
@@ -106,7 +106,7 @@ func (r *run) review(ctx context.Context, from peer.ID) error {
 			if err := r.vote(handover, blocks); err != nil {
 				return err
 			}
-			sleep.For(ctx, afterVote)
+			throttle.Sleep(ctx, afterVote)
 			afterVote += afterVote / 2 // An honest node changes its offer a few times. A liar would fill the disk.
 		}
 		pause = min(pause+pause/2, callTimeout)

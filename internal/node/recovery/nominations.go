@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"ferrowmere.coop/tallyline/internal/peer"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -68,7 +68,7 @@ func (n *nominations) hear(_ peer.ID, message []byte) {
 // gossip tells the peers what the node has, again and again, since they may have restarted.
 func (n *nominations) gossip(ctx context.Context, mesh *peer.Mesh) error {
 	mesh.Handle(topicNomination, n.hear)
-	for sleep.For(ctx, askEvery) == nil {
+	for throttle.Sleep(ctx, askEvery) == nil {
 		for _, message := range n.messages() {
 			mesh.Broadcast(topicNomination, message)
 		}

@@ -35,7 +35,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -112,7 +112,7 @@ func Open(host Host) (r *Recovery, err error) {
 
 // WatchForOrder starts the node over when its operator gives it an order to recover.
 func (r *Recovery) WatchForOrder(ctx context.Context) error {
-	for ; ctx.Err() == nil; sleep.For(ctx, watchEvery) {
+	for ; ctx.Err() == nil; throttle.Sleep(ctx, watchEvery) {
 		given, err := loadOrder(r.host.Home, r.host.Roster().Ledger)
 		if err != nil {
 			return err
@@ -162,7 +162,7 @@ func (r *Recovery) Finish(ctx context.Context) error {
 		if err := r.tryRecovery(ctx); err != nil {
 			return err
 		}
-		if err := sleep.For(ctx, retryEvery); err != nil {
+		if err := throttle.Sleep(ctx, retryEvery); err != nil {
 			return err
 		}
 	}
@@ -226,7 +226,7 @@ func (r *Recovery) watchLag(ctx context.Context, heard *atomic.Pointer[catchup.N
 	defer enough()
 	tip, bytes := r.host.Tip(), 0
 	served := tip.Point
-	for ; ctx.Err() == nil; sleep.For(ctx, time.Second) {
+	for ; ctx.Err() == nil; throttle.Sleep(ctx, time.Second) {
 		news := heard.Load()
 		if news == nil || news.Height() <= served.Height {
 			continue

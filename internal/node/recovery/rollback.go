@@ -11,7 +11,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/peer"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -52,7 +52,7 @@ func (r *Recovery) StayStopped(ctx context.Context) (err error) {
 
 // AwaitVerdict judges a certificate once the node has got far enough, or gives ErrUnjudged when ctx ends.
 func (r *Recovery) AwaitVerdict(ctx context.Context, evidence *protocol.Certificate) error {
-	for sleep.For(ctx, retryEvery) == nil {
+	for throttle.Sleep(ctx, retryEvery) == nil {
 		if known, _ := r.Compare(evidence.Outcome); known || r.RolledBack() != nil {
 			return r.Judge(evidence)
 		}
@@ -150,10 +150,10 @@ func (r *Recovery) Spread(ctx context.Context) error {
 				r.stop(evidence)
 			}
 		}
-		sleep.For(ctx, retryEvery)
+		throttle.Sleep(ctx, retryEvery)
 	})
 	reminder := rate.Sometimes{Interval: time.Minute}
-	for ; ctx.Err() == nil; sleep.For(ctx, watchEvery) {
+	for ; ctx.Err() == nil; throttle.Sleep(ctx, watchEvery) {
 		if kept := r.unjudged.Load(); kept != nil && r.Judge(kept) != ErrUnjudged {
 			r.unjudged.CompareAndSwap(kept, nil)
 		}

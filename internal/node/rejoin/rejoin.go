@@ -22,7 +22,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/node/replica"
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -77,7 +77,7 @@ func (r *Rejoiner) Load(ctx context.Context) error {
 }
 
 func (r *Rejoiner) awaitBlock(ctx context.Context, height uint64) ([]byte, error) {
-	for range sleep.Every(ctx, retryEvery) {
+	for range throttle.Every(ctx, retryEvery) {
 		block, err := r.FetchBlock(ctx, height)
 		if err == nil {
 			return block, nil
@@ -109,7 +109,7 @@ func (r *Rejoiner) HearFromEnough(ctx context.Context) (news catchup.News, err e
 // CatchUp returns once the node can start a session in the newest committee, with
 // the height below which it must not answer clients.
 func (r *Rejoiner) CatchUp(ctx context.Context) (floor uint64, err error) {
-	for range sleep.Every(ctx, retryEvery) {
+	for range throttle.Every(ctx, retryEvery) {
 		news, err := r.fetchNews(ctx)
 		if err != nil {
 			return 0, err

@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"ferrowmere.coop/tallyline/internal/platform/sleep"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 )
 
@@ -383,7 +382,7 @@ func (c *Conn) AwaitTurn() error {
 	return c.door.turns.Do(c.ctx, throttle.Ordinary, c.Names(), func() {
 		c.door.pace.Charge(c.door, turnGap, time.Now())
 		if wait := c.door.pace.Take(c.door, 0, time.Now()); wait > 0 {
-			sleep.For(c.ctx, wait)
+			throttle.Sleep(c.ctx, wait)
 		}
 	})
 }

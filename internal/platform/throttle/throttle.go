@@ -1,5 +1,5 @@
-// Package throttle decides who must wait, and for how long, when a node is
-// asked for more than it can do.
+// Package throttle makes work wait: for a time, for its turn in a queue, or until
+// its sender's allowance has been refilled.
 package throttle
 
 import (
