@@ -16,7 +16,7 @@ and retries a flush on a full disk for ever. All three now fail the store, which
 
 ## No web certificate came from an ACME authority
 Found by pointing a node at Let's Encrypt's test server, Pebble (by hand; it is not in `make test`). Go's client looks for
-the order's URL in a reply where the standard does not require it. `internal/webcert` now remembers the URL.
+the order's URL in a reply where the standard does not require it. `internal/node/home` now remembers the URL.
 
 ## One sharp QR code in forty could not be read
 Found by the test that draws random texts and reads them back. The decoder's plain reader fails on some symbols every time,

@@ -12,7 +12,6 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/node/home"
-	"ferrowmere.coop/tallyline/internal/platform/webcert"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -31,7 +30,7 @@ func (r initialised) Text(w io.Writer) {
 type initFlags struct {
 	dir, name, host string
 	port, webPort   uint16
-	certificate     webcert.Config
+	certificate     home.WebCertificate
 	acme            bool
 }
 

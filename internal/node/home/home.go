@@ -21,7 +21,6 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
-	"ferrowmere.coop/tallyline/internal/platform/webcert"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -32,7 +31,7 @@ const KeyHeader = "Tallyline-Node"
 type Config struct {
 	Listen Listen `json:"listen"`
 	// WebCertificate is for Listen.Web.
-	WebCertificate webcert.Config `json:"web_certificate,omitzero"`
+	WebCertificate WebCertificate `json:"web_certificate,omitzero"`
 	// Dial maps a peer's address in the charter to the one to use instead,
 	// such as a private network's or a tunnel's.
 	Dial map[string]string `json:"dial,omitempty"`

@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/node/home"
-	"ferrowmere.coop/tallyline/internal/platform/webcert"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/lab/link"
 	"ferrowmere.coop/tallyline/protocol"
@@ -46,11 +45,11 @@ func UpFarAway(t testing.TB, flags ...string) (*Committee, *Distance) {
 	return c, d
 }
 
-func (d *Distance) certify() webcert.Config {
+func (d *Distance) certify() home.WebCertificate {
 	server := httptest.NewTLSServer(nil) // for its certificate, which names 127.0.0.1
 	defer server.Close()
 	dir, pair := d.t.TempDir(), server.TLS.Certificates[0]
-	files := webcert.Config{CertFile: filepath.Join(dir, "cert.pem"), KeyFile: filepath.Join(dir, "key.pem")}
+	files := home.WebCertificate{CertFile: filepath.Join(dir, "cert.pem"), KeyFile: filepath.Join(dir, "key.pem")}
 	key := fixture.Must(x509.MarshalPKCS8PrivateKey(pair.PrivateKey))
 	require.NoError(d.t, os.WriteFile(files.CertFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Certificate[0]}), 0o600))
 	require.NoError(d.t, os.WriteFile(files.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))

@@ -1,4 +1,4 @@
-package webcert
+package home
 
 import (
 	"bytes"

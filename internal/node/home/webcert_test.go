@@ -1,4 +1,4 @@
-package webcert
+package home
 
 import (
 	"crypto/ed25519"
@@ -19,7 +19,7 @@ import (
 var quiet = slog.New(slog.DiscardHandler)
 
 // issue writes a certificate with a serial number and, unless the renewal is half done, its key.
-func issue(t *testing.T, c Config, serial int64, withKey bool) {
+func issue(t *testing.T, c WebCertificate, serial int64, withKey bool) {
 	public, private, err := ed25519.GenerateKey(nil)
 	template := &x509.Certificate{SerialNumber: big.NewInt(serial)}
 	certificate, certErr := x509.CreateCertificate(rand.Reader, template, template, public, private)
@@ -37,7 +37,7 @@ func issue(t *testing.T, c Config, serial int64, withKey bool) {
 
 func TestARenewalIsServedWithoutARestartAndABadOneIsNot(t *testing.T) {
 	dir := t.TempDir()
-	c := Config{CertFile: filepath.Join(dir, "cert.pem"), KeyFile: filepath.Join(dir, "key.pem")}
+	c := WebCertificate{CertFile: filepath.Join(dir, "cert.pem"), KeyFile: filepath.Join(dir, "key.pem")}
 	issue(t, c, 1, true)
 	config, err := c.TLS("", quiet)
 	if err != nil {
@@ -56,7 +56,7 @@ func TestARenewalIsServedWithoutARestartAndABadOneIsNot(t *testing.T) {
 }
 
 func TestAMuddledConfigurationIsRefused(t *testing.T) {
-	for _, c := range []Config{{CertFile: "a"}, {CertFile: "absent", KeyFile: "absent"}, {ACMEHost: "h", KeyFile: "k"}, {ACMEDirectory: "d"}} {
+	for _, c := range []WebCertificate{{CertFile: "a"}, {CertFile: "absent", KeyFile: "absent"}, {ACMEHost: "h", KeyFile: "k"}, {ACMEDirectory: "d"}} {
 		if _, err := c.TLS("", quiet); protocol.CodeOf(err) != "bad_config" {
 			t.Errorf("%+v: %v", c, err)
 		}

@@ -1,5 +1,4 @@
-// Package webcert gives a node's web port a certificate that browsers accept.
-package webcert
+package home
 
 import (
 	"crypto/tls"
@@ -16,9 +15,9 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// Config says where the certificate comes from: two files, or an ACME authority.
+// WebCertificate says where the certificate comes from: two files, or an ACME authority.
 // With neither, the port speaks plain HTTP, for loopback or for use behind a proxy.
-type Config struct {
+type WebCertificate struct {
 	// CertFile and KeyFile are PEM. They are read again when CertFile changes.
 	CertFile string `json:"cert_file,omitempty"`
 	KeyFile  string `json:"key_file,omitempty"`
@@ -31,14 +30,14 @@ type Config struct {
 }
 
 // TLS returns the web port's configuration, or nil for plain HTTP. What ACME obtains is kept in cache.
-func (c Config) TLS(cache string, log *slog.Logger) (*tls.Config, error) {
+func (c WebCertificate) TLS(cache string, log *slog.Logger) (*tls.Config, error) {
 	switch {
-	case c == Config{}:
+	case c == WebCertificate{}:
 		return nil, nil
 	case c.ACMEHost != "" && c.CertFile == "" && c.KeyFile == "":
 		return c.fromAuthority(cache, log), nil
 	case c.ACMEHost == "" && c.CertFile != "" && c.KeyFile != "":
-		files := &files{Config: c, log: log}
+		files := &certificateFiles{WebCertificate: c, log: log}
 		if err := files.reload(); err != nil {
 			return nil, protocol.Errorf("bad_config", "the web certificate: %v", err)
 		}
@@ -47,7 +46,7 @@ func (c Config) TLS(cache string, log *slog.Logger) (*tls.Config, error) {
 	return nil, protocol.Errorf("bad_config", "web_certificate takes either cert_file and key_file, or acme_host")
 }
 
-func (c Config) fromAuthority(cache string, log *slog.Logger) *tls.Config {
+func (c WebCertificate) fromAuthority(cache string, log *slog.Logger) *tls.Config {
 	manager := &autocert.Manager{
 		Prompt: autocert.AcceptTOS, HostPolicy: autocert.HostWhitelist(c.ACMEHost),
 		Cache:  autocert.DirCache(cache),
@@ -66,9 +65,9 @@ func (c Config) fromAuthority(cache string, log *slog.Logger) *tls.Config {
 	}
 }
 
-// files serves the last good pair, so that a renewal needs no restart and a bad one does no harm.
-type files struct {
-	Config
+// certificateFiles serves the last good pair, so that a renewal needs no restart and a bad one does no harm.
+type certificateFiles struct {
+	WebCertificate
 	log *slog.Logger
 
 	mu      sync.Mutex
@@ -77,7 +76,7 @@ type files struct {
 	failing bool
 }
 
-func (f *files) reload() error {
+func (f *certificateFiles) reload() error {
 	info, err := os.Stat(f.CertFile)
 	if err != nil || info.ModTime().Equal(f.changed) {
 		return err
@@ -89,7 +88,7 @@ func (f *files) reload() error {
 	return err
 }
 
-func (f *files) certificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+func (f *certificateFiles) certificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	err := f.reload()
