@@ -17,7 +17,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-func TestBadCommandsAreRefusedByNameAndNeverOrdered(t *testing.T) {
+func TestBadCommandsAreRefusedByNameAndNeverSequenced(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	m := c.enrol()
 	c.await("node 0 to know the device", func() bool {
@@ -220,7 +220,7 @@ func TestSuspendingAnAccountStopsItFillingTheArchive(t *testing.T) {
 	}
 }
 
-func TestOrderingStopsAShortWayAheadOfCertificatesAndGoesOnWithThem(t *testing.T) {
+func TestConsensusStopsAShortWayAheadOfCertificatesAndGoesOnWithThem(t *testing.T) {
 	c := startCommittee(t, 4, map[int]string{3: "floods and signs nothing"})
 	c.trade()
 	c.Nodes[2].Kill()

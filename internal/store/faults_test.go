@@ -44,14 +44,14 @@ func TestAPowerCutAtEveryWriteLosesNothingThatWasSynced(t *testing.T) {
 		}
 		return nil
 	}))
-	// The second run's cuts fall in a recovery too.
+	// The second run's cuts fall in a load too.
 	require.NoError(t, s.run(watched, 16, promised.Store))
 	require.NoError(t, s.run(watched, top, promised.Store))
 	t.Logf("%d power cuts", len(cuts))
 	for i, c := range cuts {
 		t.Run(fmt.Sprint(i, c.before), func(t *testing.T) {
 			t.Parallel()
-			s.comeBack(t, c.disk, c.promised)
+			s.reopen(t, c.disk, c.promised)
 		})
 	}
 }
@@ -84,7 +84,7 @@ func (s *story) failAt(t *testing.T, at int64, fault syscall.Errno) (reached boo
 	if err != nil && !strings.Contains(err.Error(), fault.Error()) || err == nil && at == 1 {
 		t.Fatalf("write %d failed with %q, but the store said: %v", at, fault, err)
 	}
-	s.comeBack(t, mem.CrashClone(vfs.CrashCloneCfg{}), promised.Load())
+	s.reopen(t, mem.CrashClone(vfs.CrashCloneCfg{}), promised.Load())
 	return count.Load() >= at
 }
 

@@ -15,8 +15,8 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A Recovery is what Recover needs.
-type Recovery struct {
+// A Source is what Load needs besides the store's own files.
+type Source struct {
 	Charter  *protocol.Charter
 	Verifier protocol.Verifier
 	// Fetch mends the archive, should a block that must be replayed be damaged.
@@ -25,12 +25,12 @@ type Recovery struct {
 	Replayed func(*ledger.Ledger, *ledger.Applied)
 }
 
-// Recover returns the ledger as of the archive's last block, and brings the index up to it.
+// Load returns the ledger as of the archive's last block, and brings the index up to it.
 // Call it before the first Append.
-func (s *Store) Recover(ctx context.Context, r Recovery) (*ledger.Ledger, error) {
-	l := ledger.New(r.Charter)
+func (s *Store) Load(ctx context.Context, from Source) (*ledger.Ledger, error) {
+	l := ledger.New(from.Charter)
 	restored, err := s.LoadCheckpoint(func(state io.Reader) (err error) {
-		l, err = ledger.Restore(r.Charter, state)
+		l, err = ledger.Restore(from.Charter, state)
 		return err
 	})
 	if err != nil {
@@ -38,14 +38,14 @@ func (s *Store) Recover(ctx context.Context, r Recovery) (*ledger.Ledger, error)
 	}
 	s.log.Info("replaying the archive", "checkpoint", restored, "height", s.Height())
 	for l.Height() < s.Height() {
-		err := Replay(ctx, l, r.Verifier, s.Blocks(l.Height()+1), func(applied *ledger.Applied) error {
-			if r.Replayed != nil {
-				r.Replayed(l, applied)
+		err := Replay(ctx, l, from.Verifier, s.Blocks(l.Height()+1), func(applied *ledger.Applied) error {
+			if from.Replayed != nil {
+				from.Replayed(l, applied)
 			}
 			return s.Append(&applied.Block, applied.Postings)
 		})
 		if errors.Is(err, disk.ErrDamaged) {
-			err = s.Mend(ctx, err, r.Fetch)
+			err = s.Mend(ctx, err, from.Fetch)
 		}
 		if err != nil {
 			return nil, err

@@ -97,9 +97,9 @@ func (s *story) start(fsys disk.FS) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	l, err := store.Recover(context.Background(), Recovery{Charter: s.Charter, Verifier: s.Verifier, Fetch: s.fetch})
+	l, err := store.Load(context.Background(), Source{Charter: s.Charter, Verifier: s.Verifier, Fetch: s.fetch})
 	if err == nil && l.Height() > 0 && digestOf(l.Snapshot()) != digestOf(s.chapters[store.Height()-1].state) {
-		panic(fmt.Sprint("recovered a wrong ledger at height ", l.Height()))
+		panic(fmt.Sprint("loaded a wrong ledger at height ", l.Height()))
 	}
 	if err != nil {
 		return nil, errors.Join(err, store.Close())
@@ -184,8 +184,8 @@ func (s *story) statement(account protocol.AccountID) (lines []protocol.Line) {
 	return lines
 }
 
-// comeBack checks that a store on a healthy disk has what was promised, and can finish the story.
-func (s *story) comeBack(t *testing.T, fsys disk.FS, promised uint64) {
+// reopen checks that a store on a healthy disk has what was promised, and can finish the story.
+func (s *story) reopen(t *testing.T, fsys disk.FS, promised uint64) {
 	t.Helper()
 	store, err := s.start(fsys)
 	require.NoError(t, err)

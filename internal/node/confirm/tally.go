@@ -17,9 +17,9 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// window is how far from its own height a tally keeps votes, either way. It
+// maxDistance is how far from its own height a tally keeps votes, either way. It
 // bounds what a liar can make a node hold.
-const window = 512
+const maxDistance = 512
 
 // A DivergedError means that 2f+1 nodes signed another outcome than this node
 // computed. Its state is wrong, and it must not go on.
@@ -70,7 +70,7 @@ func newTally(roster *protocol.Roster, key ed25519.PrivateKey, height uint64, li
 // is nil unless this vote completes one.
 func (t *tally) cast(outcome protocol.Outcome) (vote, certificate *protocol.Certificate, err error) {
 	for ; t.height < outcome.Height; t.height++ {
-		delete(t.rounds, t.height-window)
+		delete(t.rounds, t.height-maxDistance)
 	}
 	r := t.round(outcome.Height)
 	if r == nil || r.own != nil {
@@ -103,9 +103,9 @@ func (t *tally) receive(from int, message *protocol.Certificate) (*protocol.Cert
 	return t.count(r)
 }
 
-// round returns the round at a height, or nil if that is outside the window.
+// round returns the round at a height, or nil if that is beyond maxDistance.
 func (t *tally) round(height uint64) *round {
-	if height > t.height+window || height+window < t.height {
+	if height > t.height+maxDistance || height+maxDistance < t.height {
 		return nil
 	}
 	if t.rounds[height] == nil {
@@ -198,7 +198,7 @@ func (t *tally) best(height uint64) *protocol.Certificate {
 func (t *tally) unanswered(upTo uint64, limit int) (votes []*protocol.Certificate) {
 	const longestGap = 16
 	newest := true
-	for height := upTo; height > 0 && height+window >= t.height && len(votes) < limit; height-- {
+	for height := upTo; height > 0 && height+maxDistance >= t.height && len(votes) < limit; height-- {
 		if r := t.rounds[height]; r != nil && r.own != nil && r.certificate == nil {
 			if r.overdue++; newest || bits.OnesCount(r.overdue) == 1 || r.overdue%longestGap == 0 {
 				votes = append(votes, r.own)

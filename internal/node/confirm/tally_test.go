@@ -156,13 +156,13 @@ func TestRemindersThinOutWhileCertificatesStall(t *testing.T) {
 
 func TestALiarCannotMakeANodeHoldVotesWithoutEnd(t *testing.T) {
 	c := newCommittee(t)
-	for height := range uint64(4 * window) {
+	for height := range uint64(4 * maxDistance) {
 		c.cast(protocol.Outcome{Height: height + 1})
 		for _, claimed := range []uint64{0, height / 2, 3 * height} {
 			c.tally.receive(1, &protocol.Certificate{Outcome: protocol.Outcome{Height: claimed}, Votes: make([]protocol.Vote, 1)})
 		}
 	}
-	if held := len(c.tally.rounds); held > 2*window+1 {
+	if held := len(c.tally.rounds); held > 2*maxDistance+1 {
 		t.Fatalf("it holds %d rounds", held)
 	}
 }

@@ -15,7 +15,7 @@ import (
 // handovers. The folder must be new, or an earlier copy that has never been run.
 func (h *Home) CopyTo(dir string) (*Home, error) {
 	target := &Home{Dir: dir, Config: h.Config, Key: h.Key}
-	if err := target.claim(); err != nil {
+	if err := target.placeKey(); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(disk.MakeFolder(disk.OS, target.DataDir()), target.SaveConfig()); err != nil {
@@ -30,8 +30,8 @@ func (h *Home) CopyTo(dir string) (*Home, error) {
 	return target, nil
 }
 
-// claim writes the key into the folder, unless the folder is another node's or is in service.
-func (h *Home) claim() error {
+// placeKey writes the key into the folder, unless the folder is another node's or is in service.
+func (h *Home) placeKey() error {
 	key, err := keyfile.Read(h.keyFile(), keyfile.Node)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):

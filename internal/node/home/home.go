@@ -77,19 +77,19 @@ func Init(dir string, config Config) (*Home, error) {
 	if err := disk.MakeFolder(disk.OS, h.DataDir()); err != nil {
 		return nil, err
 	}
-	return h, errors.Join(WriteJSON(h.newMark(), "this node has never voted"), h.SaveConfig())
+	return h, errors.Join(WriteJSON(h.newFlag(), "this node has never voted"), h.SaveConfig())
 }
 
 // IfNew calls first unless the node has run before. An empty data folder is not
 // a new node: its former self may have voted.
 func (h *Home) IfNew(first func() error) error {
-	if _, err := os.Stat(h.newMark()); errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(h.newFlag()); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err := first(); err != nil {
 		return err
 	}
-	return errors.Join(os.Remove(h.newMark()), disk.SyncFolder(disk.OS, h.DataDir()))
+	return errors.Join(os.Remove(h.newFlag()), disk.SyncFolder(disk.OS, h.DataDir()))
 }
 
 // Open reads a folder's key and configuration.
@@ -105,7 +105,7 @@ func Open(dir string) (*Home, error) {
 	return h, ReadJSON(h.configFile(), &h.Config)
 }
 
-func (h *Home) newMark() string    { return filepath.Join(h.DataDir(), "new") }
+func (h *Home) newFlag() string    { return filepath.Join(h.DataDir(), "new") }
 func (h *Home) keyFile() string    { return filepath.Join(h.Dir, "node.key") }
 func (h *Home) configFile() string { return filepath.Join(h.Dir, "config.json") }
 

@@ -152,7 +152,7 @@ func (s *Session) watch(ctx context.Context) error {
 
 // sequenceEvidence has the committee put a client's proof of a rollback in a block, once.
 func (s *Session) sequenceEvidence() {
-	if c := s.recovery.ToOrder(); c != nil && c != s.evidence && s.engine.Submit(c.Evidence(s.roster.Ledger)) == nil {
+	if c := s.recovery.ToSequence(); c != nil && c != s.evidence && s.engine.Submit(c.Evidence(s.roster.Ledger)) == nil {
 		s.evidence = c
 	}
 }

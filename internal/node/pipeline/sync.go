@@ -104,7 +104,7 @@ func (s *Session) verify(block consensus.Block) verifiedBlock {
 			commands[i], checked = checked[0], checked[1:]
 		}
 		if evidence := protocol.DecodeEvidence(s.roster.Ledger, block.Commands[i]); evidence != nil {
-			s.recovery.JudgeOrdered(s.roster, evidence, block.Height)
+			s.recovery.JudgeSequenced(s.roster, evidence, block.Height)
 		} else if commands[i] == nil {
 			s.lies.Reporter("command")(block.Senders[i])
 		} else if !commands[i].Order.Passes(s.roster.Committee(), protocol.TimeOf(block.Time)) {

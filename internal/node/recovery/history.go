@@ -49,7 +49,7 @@ func (r *run) offer() error {
 // vote signs a history's nomination, once the blocks that it adds to the archive are on disk.
 func (r *run) vote(handover *ledger.Applied, blocks [][]byte) error {
 	m := &protocol.Nomination{Handover: *handover.Handover(protocol.Certificate{Outcome: handover.Outcome}), Archives: r.Order.Action.Archives}
-	if !r.Intact() && len(m.Archives) == 0 || !r.claim(m) {
+	if !r.Intact() && len(m.Archives) == 0 || !r.begin(m) {
 		return nil
 	}
 	last := handover.Outcome.Hash(r.Roster.Ledger)

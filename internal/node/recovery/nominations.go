@@ -29,8 +29,8 @@ func newNominations(roster *protocol.Roster) *nominations {
 	return &nominations{roster: roster, own: map[protocol.Hash]*protocol.Nomination{}, completed: make(chan struct{})}
 }
 
-// claim starts to gather signatures for a nomination, and reports whether it is new.
-func (n *nominations) claim(m *protocol.Nomination) bool {
+// begin starts to gather signatures for a nomination, and reports whether it is new.
+func (n *nominations) begin(m *protocol.Nomination) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	id := m.ID(n.roster.Ledger)

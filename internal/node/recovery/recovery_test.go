@@ -156,7 +156,7 @@ func TestANominationNeedsAQuorumThatHasEveryNodeThatTheOrderNames(t *testing.T) 
 		"all the named":              {named, []*protocol.Nomination{nominate(1, named, 1, 2, 3, 4, 5)}, true},
 	} {
 		n, own := newNominations(coop.Roster), nominate(1, test.archives, 0)
-		require.True(t, n.claim(own))
+		require.True(t, n.begin(own))
 		n.add(own)
 		for _, m := range test.heard {
 			n.hear(peer.ID{}, m.Encode())

@@ -125,16 +125,16 @@ func (r *Recovery) Compare(o protocol.Outcome) (known, conflict bool) {
 	return true, block.Epoch != o.Epoch || block.Time != o.Time || block.Results != o.Results
 }
 
-// ToOrder returns the certificate that the committee should put in a block, if it has one from beyond the node's last.
-func (r *Recovery) ToOrder() *protocol.Certificate {
+// ToSequence returns the certificate that the committee should put in a block, if it has one from beyond the node's last.
+func (r *Recovery) ToSequence() *protocol.Certificate {
 	if c := r.unjudged.Load(); c != nil && c.Outcome.Height > r.host.Tip().Height {
 		return c
 	}
 	return nil
 }
 
-// JudgeOrdered stops the node if a block of a roster's newest epoch holds a certificate for its own height or a later one.
-func (r *Recovery) JudgeOrdered(roster *protocol.Roster, evidence *protocol.Certificate, height uint64) {
+// JudgeSequenced stops the node if a block of a roster's newest epoch holds a certificate for its own height or a later one.
+func (r *Recovery) JudgeSequenced(roster *protocol.Roster, evidence *protocol.Certificate, height uint64) {
 	if o := evidence.Outcome; o.Epoch == roster.Epoch() && o.Height >= height && binds(roster, evidence) == nil {
 		r.stop(evidence)
 	}

@@ -68,7 +68,7 @@ func (r *Rejoiner) AwaitSeat(ctx context.Context) (err error) {
 // again, however long that takes: the blocks after it may be the last copies.
 func (r *Rejoiner) Load(ctx context.Context) error {
 	start := time.Now()
-	err := r.Replica.Load(ctx, store.Recovery{Charter: r.Members.Roster().Charter, Verifier: r.verifier.ForArchive(), Fetch: r.awaitBlock})
+	err := r.Replica.Load(ctx, store.Source{Charter: r.Members.Roster().Charter, Verifier: r.verifier.ForArchive(), Fetch: r.awaitBlock})
 	if err != nil {
 		return err
 	}

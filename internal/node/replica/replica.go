@@ -48,13 +48,13 @@ func (r *Replica) Close() error {
 }
 
 // Load brings the replica to the end of the node's own archive.
-func (r *Replica) Load(ctx context.Context, from store.Recovery) error {
+func (r *Replica) Load(ctx context.Context, from store.Source) error {
 	from.Replayed = func(l *ledger.Ledger, applied *ledger.Applied) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.moved(l, applied)
 	}
-	loaded, err := r.Store.Recover(ctx, from)
+	loaded, err := r.Store.Load(ctx, from)
 	if err != nil {
 		return err
 	}

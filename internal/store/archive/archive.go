@@ -66,7 +66,7 @@ func Open(fsys disk.FS, folder string, volumeSize int64, log *slog.Logger) (*Arc
 	if err != nil {
 		return nil, err
 	}
-	if err := a.loadMark(); err != nil {
+	if err := a.loadFlag(); err != nil {
 		return nil, err
 	}
 	first := a.firsts[len(a.firsts)-1]

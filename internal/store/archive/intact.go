@@ -4,11 +4,11 @@ import "ferrowmere.coop/tallyline/internal/platform/disk"
 
 // An archive is intact if it holds every block whose outcome its node has ever signed. One that was
 // wiped, or made from a backup, is not, however much it has fetched since: a device may hold a
-// certificate that no peer has. The mark lies among the volumes, so that it is lost with them, and
+// certificate that no peer has. The flag lies among the volumes, so that it is lost with them, and
 // no backup copies it.
 var intactFormat = disk.Format{Magic: "TLYwhole", Version: 1}
 
-func (a *Archive) markPath() string { return a.volumes.FS.PathJoin(a.volumes.Folder, "INTACT") }
+func (a *Archive) flagPath() string { return a.volumes.FS.PathJoin(a.volumes.Folder, "INTACT") }
 
 // Intact reports whether the archive is marked as intact.
 func (a *Archive) Intact() bool { return a.intact.Load() }
@@ -18,16 +18,16 @@ func (a *Archive) MarkIntact() error {
 	if a.Intact() {
 		return nil
 	}
-	err := intactFormat.WriteFile(a.volumes.FS, a.markPath(), nil)
+	err := intactFormat.WriteFile(a.volumes.FS, a.flagPath(), nil)
 	a.intact.Store(err == nil)
 	return err
 }
 
-// loadMark reads the mark, and removes it if a kept certificate shows that synced blocks are gone. A torn
-// end alone shows nothing: a power cut leaves one, and often comes with the disaster that needs the mark.
-func (a *Archive) loadMark() error {
-	if _, err := intactFormat.ReadFile(a.volumes.FS, a.markPath()); err != nil {
-		return nil // Without a mark that can be read, it is not known to be intact.
+// loadFlag reads the flag, and removes it if a kept certificate shows that synced blocks are gone. A torn
+// end alone shows nothing: a power cut leaves one, and often comes with the disaster that needs the flag.
+func (a *Archive) loadFlag() error {
+	if _, err := intactFormat.ReadFile(a.volumes.FS, a.flagPath()); err != nil {
+		return nil // Without a flag that can be read, it is not known to be intact.
 	}
 	kept, _, err := a.readCertificates(a.firsts[len(a.firsts)-1])
 	if err != nil {
@@ -37,7 +37,7 @@ func (a *Archive) loadMark() error {
 		a.intact.Store(true)
 		return nil
 	}
-	if err := a.volumes.FS.Remove(a.markPath()); err != nil {
+	if err := a.volumes.FS.Remove(a.flagPath()); err != nil {
 		return err
 	}
 	return disk.SyncFolder(a.volumes.FS, a.volumes.Folder)

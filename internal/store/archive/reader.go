@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	markSpacing      = 64 << 10
-	maxMarkedVolumes = 256
+	positionSpacing      = 64 << 10
+	maxRememberedVolumes = 256
 )
 
 // A Reader reads an archive's durable blocks and certificates, and changes nothing.
@@ -27,14 +27,14 @@ type Reader struct {
 	certificates disk.Series
 	damage       chan uint64
 
-	mu     sync.Mutex
-	height uint64
-	firsts []uint64          // each volume's first height
-	marks  map[uint64][]mark // by volume; learnt while reading
+	mu        sync.Mutex
+	height    uint64
+	firsts    []uint64              // each volume's first height
+	positions map[uint64][]position // by volume; learnt while reading
 }
 
-// A mark remembers where in its volume a block begins.
-type mark struct {
+// A position is where in its volume a block begins.
+type position struct {
 	height uint64
 	offset int64
 }
@@ -62,7 +62,7 @@ func OpenReader(fsys disk.FS, folder string) (*Reader, error) {
 func (r *Reader) load(fsys disk.FS, folder string) (intact, torn []byte, err error) {
 	r.volumes = disk.Series{FS: fsys, Folder: folder, Suffix: ".blocks"}
 	r.certificates = disk.Series{FS: fsys, Folder: folder, Suffix: ".certificates"}
-	r.marks, r.damage = map[uint64][]mark{}, make(chan uint64, 1)
+	r.positions, r.damage = map[uint64][]position{}, make(chan uint64, 1)
 	if r.firsts, err = r.volumes.Heights(); err != nil {
 		return nil, nil, err
 	}
@@ -143,7 +143,7 @@ func (r *Reader) Block(height uint64) (Record, error) {
 // scan visits the blocks from a height to the end of its volume, until visit returns false.
 func (r *Reader) scan(from uint64, visit func(Record) bool) error {
 	first, last := r.volumeOf(from)
-	at := r.nearestMark(first, from)
+	at := r.nearestPosition(first, from)
 	file, err := r.volumes.FS.Open(r.volumes.Path(first))
 	if err != nil {
 		return r.explain(err, first, from)
@@ -156,7 +156,7 @@ func (r *Reader) scan(from uint64, visit func(Record) bool) error {
 	if err != nil {
 		return r.explain(err, first, from)
 	}
-	rest := bufio.NewReaderSize(io.NewSectionReader(file, at.offset, info.Size()-at.offset), markSpacing)
+	rest := bufio.NewReaderSize(io.NewSectionReader(file, at.offset, info.Size()-at.offset), positionSpacing)
 	for ; at.height <= last; at.height++ {
 		block, err := readBlock(rest, info.Size()-at.offset, at.height)
 		if err != nil {
@@ -183,26 +183,26 @@ func (r *Reader) explain(err error, first, height uint64) error {
 	return &DamageError{Path: path, Height: height}
 }
 
-func (r *Reader) nearestMark(first, height uint64) mark {
+func (r *Reader) nearestPosition(first, height uint64) position {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, m := range slices.Backward(r.marks[first]) {
+	for _, m := range slices.Backward(r.positions[first]) {
 		if m.height <= height {
 			return m
 		}
 	}
-	return mark{height: first, offset: disk.HeaderSize}
+	return position{height: first, offset: disk.HeaderSize}
 }
 
-func (r *Reader) remember(first uint64, m mark) {
+func (r *Reader) remember(first uint64, m position) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	marks := r.marks[first]
-	if len(marks) > 0 && m.offset < marks[len(marks)-1].offset+markSpacing {
+	positions := r.positions[first]
+	if len(positions) > 0 && m.offset < positions[len(positions)-1].offset+positionSpacing {
 		return
 	}
-	if len(r.marks) >= maxMarkedVolumes {
-		clear(r.marks)
+	if len(r.positions) >= maxRememberedVolumes {
+		clear(r.positions)
 	}
-	r.marks[first] = append(marks, m)
+	r.positions[first] = append(positions, m)
 }

@@ -14,25 +14,25 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A shelf fetches postings by number. It keeps its first error, and finds nothing after that.
-type shelf struct {
+// A postingReader fetches postings by number. It keeps its first error, and finds nothing after that.
+type postingReader struct {
 	rows *pebble.Iterator
 	err  error
 }
 
-// browse lends use a shelf, and returns whatever went wrong with it.
-func (x *Index) browse(use func(*shelf) error) error {
+// browse lends use a postingReader, and returns whatever went wrong with it.
+func (x *Index) browse(use func(*postingReader) error) error {
 	rows, err := x.db.NewIter(&pebble.IterOptions{LowerBound: postingKey(0), UpperBound: progressKey})
 	if err != nil {
 		return err
 	}
-	s := &shelf{rows: rows}
+	s := &postingReader{rows: rows}
 	err = use(s)
 	return errors.Join(err, s.err, rows.Close())
 }
 
 // get returns a posting that must exist. It is valid until the next call.
-func (s *shelf) get(number uint64) (p protocol.Posting, ok bool) {
+func (s *postingReader) get(number uint64) (p protocol.Posting, ok bool) {
 	if s.err != nil {
 		return p, false
 	}
@@ -48,7 +48,7 @@ func (s *shelf) get(number uint64) (p protocol.Posting, ok bool) {
 }
 
 // lastAt returns the number of the last posting up to a height, of so many.
-func (s *shelf) lastAt(height, postings uint64) uint64 {
+func (s *postingReader) lastAt(height, postings uint64) uint64 {
 	return uint64(sort.Search(int(postings), func(before int) bool {
 		p, ok := s.get(uint64(before) + 1)
 		return !ok || p.Height > height
@@ -56,7 +56,7 @@ func (s *shelf) lastAt(height, postings uint64) uint64 {
 }
 
 // each visits the postings from low to high, until visit returns false.
-func (s *shelf) each(low, high uint64, visit func(number uint64, p *protocol.Posting) bool) {
+func (s *postingReader) each(low, high uint64, visit func(number uint64, p *protocol.Posting) bool) {
 	for number := low; number <= high; number++ {
 		if p, ok := s.get(number); !ok || !visit(number, &p) {
 			return
@@ -65,7 +65,7 @@ func (s *shelf) each(low, high uint64, visit func(number uint64, p *protocol.Pos
 }
 
 func (x *Index) postings(low, high uint64, visit func(number uint64, p *protocol.Posting) bool) error {
-	return x.browse(func(s *shelf) error {
+	return x.browse(func(s *postingReader) error {
 		s.each(low, high, visit)
 		return nil
 	})
@@ -98,7 +98,7 @@ func (x *Index) loadRun(id protocol.SpendID) (r *run, err error) {
 }
 
 // linesOf returns the height of a posting, and appends the lines of it that are in an account's statement.
-func (x *Index) linesOf(s *shelf, number uint64, account protocol.AccountID, lines []protocol.Line) (uint64, []protocol.Line) {
+func (x *Index) linesOf(s *postingReader, number uint64, account protocol.AccountID, lines []protocol.Line) (uint64, []protocol.Line) {
 	r := x.cache.numbered(number)
 	if r != nil && r.Account != account {
 		return r.Height, slices.AppendSeq(lines, r.paying(account))

@@ -47,7 +47,7 @@ func (x *Index) Statement(ctx context.Context, q *protocol.Query) (*protocol.Sta
 	}
 	page := &protocol.Statement{Entries: []protocol.Line{}}
 	err = x.at(ctx, q.Height, func(now progress) error {
-		return x.browse(func(s *shelf) error {
+		return x.browse(func(s *postingReader) error {
 			within := walk{account: q.Account, low: 1, high: now.Postings, backward: q.Newest}
 			if q.Newest && now.Height > q.Height+nearBlocks {
 				within.high = s.lastAt(q.Height, now.Postings)
