@@ -73,10 +73,10 @@ func TestJoiningReplacesTheInvitationsKeyThoughTheAnswerIsLost(t *testing.T) {
 	// On a second phone the invitation is worthless, and the sheet works.
 	phone := browsertest.NewBrowser(t)
 	second := phone.Open(invitation)
-	second.See("Name this device")
+	second.See("Name this device", "reports all your other devices lost")
 	second.Reload()
 	second.Press("Start")
-	second.See("has expired, has been used")
+	second.See("has expired, has been used", "use your latest recovery sheet")
 	second.Inspect("invitation-used")
 	phone.PointCameraAt(sheet...)
 	second.Press("Start again", "I have a recovery sheet", "Start")

@@ -69,6 +69,7 @@ export default {
     stuck: "Your wallet is not set up yet",
     needsSignal: "This needs signal, just this once.",
     startOver: "Start again",
+    onlyDevice: "Already have a wallet on another device? Go back and use your recovery sheet. An invitation reports all your other devices lost.",
   },
 
   sheet: {
@@ -430,7 +431,7 @@ export default {
 
     // Joining, and the lock
     wrongWords: "A word is wrong, or that is the wrong code. Compare it with your sheet or invitation, letter by letter.",
-    oldPaper: "That invitation or sheet has expired, has been used or replaced, or is for another account. Ask a steward for a new one.",
+    oldPaper: "That invitation or sheet has expired, has been used or replaced, or is for another account. If you have joined already, use your latest recovery sheet. If you have none, ask a steward.",
     wrongSheet: "That is an invitation, or a sheet that has been replaced or is for another account. It cannot unlock this wallet.",
     fiveDevices: "Your account already has five devices. Tick one that this device replaces.",
     stillArriving: "Some payments to you are not confirmed yet. Try again in a while.",

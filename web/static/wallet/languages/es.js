@@ -69,6 +69,7 @@ export default {
     stuck: "Tu cartera aún no está lista",
     needsSignal: "Hace falta señal, solo esta vez.",
     startOver: "Empezar de nuevo",
+    onlyDevice: "¿Ya tienes una cartera en otro dispositivo? Vuelve atrás y usa tu hoja de recuperación. Una invitación da por perdidos todos tus otros dispositivos.",
   },
 
   sheet: {
@@ -429,7 +430,7 @@ export default {
 
     // Joining, and the lock
     wrongWords: "Hay una palabra mal, o no es el código correcto. Compáralo con tu hoja o tu invitación, letra a letra.",
-    oldPaper: "Esa invitación o esa hoja ha caducado, ya se usó, se sustituyó o es de otra cuenta. Pide una nueva a un gestor.",
+    oldPaper: "Esa invitación o esa hoja ha caducado, ya se usó, se sustituyó o es de otra cuenta. Si ya te has unido, usa tu hoja de recuperación más reciente. Si no tienes ninguna, habla con un gestor.",
     wrongSheet: "Eso es una invitación, o una hoja que se ha sustituido o es de otra cuenta. No puede desbloquear esta cartera.",
     fiveDevices: "Tu cuenta ya tiene cinco dispositivos. Marca uno al que sustituya este.",
     stillArriving: "Algunos pagos que has recibido aún no están confirmados. Inténtalo dentro de un rato.",

@@ -3,7 +3,7 @@
 import { call } from "../../common/core.js";
 import { fill, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
-import { choices, field, link } from "../../common/widgets.js";
+import { choices, field, link, notice } from "../../common/widgets.js";
 import { money } from "../format.js";
 import { language, languages, t } from "../language.js";
 import { askToKeepData } from "../offline.js";
@@ -59,7 +59,8 @@ function nameDevice({ key, invited }) {
     askToKeepData();
     syncSoon();
   };
-  const fields = [nameField(), old.choices, signalChoice(false), old && choices(t.join.staff, "checkbox", [{ name: "receiveOnly", ...t.join.receiveOnly }])];
+  const others = old ? old.choices : notice("info", t.join.onlyDevice);
+  const fields = [nameField(), others, signalChoice(false), old && choices(t.join.staff, "checkbox", [{ name: "receiveOnly", ...t.join.receiveOnly }])];
   return { title: t.join.nameTitle, back: "home", body: form({ fields, label: t.join.start, submit }) };
 }
 
