@@ -14,7 +14,7 @@ import (
 // names that till in its reference. A printed code names it in an option, which the payer adds to the note.
 const (
 	tillOption = "till"
-	tillPrefix = "@"
+	tillPrefix = "@till"
 )
 
 // withTill makes the reference of a payment to a printed code.

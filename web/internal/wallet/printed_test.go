@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -15,7 +16,7 @@ func TestAReceiptThatAnswersNoSingleRequestIsGoodAtOneTillOnly(t *testing.T) {
 	n, ctx := newTown(t), t.Context()
 	sheet, ada := n.account(), n.member()
 	office, gate := n.join(sheet), n.join(sheet) // the office has not heard of the gate
-	fare := new(fixture.Must(gate.Request(ctx, Asking{Amount: "2", Note: strings.Repeat("Fare @9 ", 9), Standing: true})))
+	fare := new(fixture.Must(gate.Request(ctx, Asking{Amount: "2", Note: strings.Repeat("Fare @till9 ", 9), Standing: true})))
 	goodAt := func(request *Request, tills ...*phone) (good []protocol.DeviceID) {
 		receipt := ada.pay(request, 2_00)
 		for _, till := range tills {
@@ -33,6 +34,14 @@ func TestAReceiptThatAnswersNoSingleRequestIsGoodAtOneTillOnly(t *testing.T) {
 	for _, p := range gate.view().Payments {
 		require.NotContains(t, p.Note, fmt.Sprint(tillPrefix, gate.id()))
 	}
+
+	_, till := splitTill("4 pies @50")
+	require.Zero(t, till)
+
+	// A receipt that is only beyond the terms turns good once it is confirmed, so that must not be the reason given.
+	fixture.Must(office.SetTerms(ctx, TypedTerms{Most: "1"}))
+	require.Equal(t, device.WrongTill, office.take(ada.pay(fare, 0), nil).Pending)
+	fixture.Must(office.SetTerms(ctx, TypedTerms{}))
 
 	fixture.Must(gate.Retire(ctx, None{}))
 	office.sync()

@@ -107,7 +107,7 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 	}
 	_ = w.keepNames(protocol.Names{r.From: r.Name}) // the receipt is kept, and must not seem to have failed
 	again := w.countedBefore(r)
-	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: cmp.Or(again, r.Why, w.forAnotherTill(r)), NeedsPayer: r.NeedsPayer}
+	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: cmp.Or(again, w.forAnotherTill(r), r.Why), NeedsPayer: r.NeedsPayer}
 	if again == protocol.OK && r.Why != device.WrongTill {
 		_ = w.keepDate(received.ID, received.Time)
 	}
