@@ -86,3 +86,18 @@ func TestAStallWarnsOfALostDeviceAndHoldsPayersToItsTerms(t *testing.T) {
 	ada.Inspect("outside-terms")
 	require.Equal(t, "1", ada.Eval(`async () => (await import("/wallet/state.js")).state.unconfirmed`), "only the lost device's receipt")
 }
+
+func TestAPayerIsToldThatPartsOfAPrintedPriceAreNotAddedUp(t *testing.T) {
+	c := up(t)
+	ada, ferry := readyMember(t, c, "Ada Thorne", 20_00), c.AddDevice(c.OpenAccount("Ferry", 0).Account, "", 0)
+	ada.phone.SetOnline(false)
+	ada.Press("Pay")
+	ada.paste(fixture.Must(ferry.StandingInvoice(30_00)))
+	ada.Press("Pay a part now")
+	ada.See("cannot add up")
+	ada.Type("Amount", "3")
+	ada.Press("Continue")
+	ada.See("Check and pay", "tell them what is left of the 30.00")
+	ada.Inspect("printed-part")
+	require.NotContains(t, ada.Text(), "new code")
+}

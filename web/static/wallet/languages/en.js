@@ -142,6 +142,7 @@ export default {
     rest: (amount) => `This is a part. Show them its receipt, and pay the other ${amount} from the new code that they then show you, not the old one.`,
     inParts: (most) => `At most ${most} is left to pay. If another device has paid a part, show them its receipt first and scan their new code.`,
     confirm: (amount) => `Pay ${amount}`,
+    ownCount: (amount) => `Their till cannot add up parts of this payment. It will show only what you pay now, so tell them what is left of the ${amount}.`,
   },
 
   gap: {

@@ -54,7 +54,7 @@ function details(draft) {
   }
   const fields = [
     draft.account ? payee(draft) : field("account", t.pay.account, { required: true, autofocus: true, inputmode: "numeric" }),
-    draft.most > 0 && notice("info", t.pay.inParts(money(draft.most))),
+    draft.most > 0 && notice("info", (draft.reference ? t.pay.inParts : t.pay.ownCount)(money(draft.most))),
     amountField(t.amount, { required: true, autofocus: true, hint: t.pay.available(money(state.remaining)) }),
     !draft.reference && !draft.most && field("note", t.pay.note, { maxlength: 32 }),
   ];
@@ -94,7 +94,7 @@ function confirm(draft, signal) {
       h("div.verdict", {}, h("h2", {}, draft.refund ? t.pay.youRefund : t.pay.youPay), h("p.figure", {}, money(draft.amount)), h("p.soft", {}, t.unit)),
       payee(draft),
       draft.earlier > 0 && notice("info", t.pay.earlier(money(draft.earlier))),
-      draft.most > draft.amount && notice("info", t.pay.rest(money(draft.most - draft.amount))),
+      draft.most > draft.amount && notice("info", draft.reference ? t.pay.rest(money(draft.most - draft.amount)) : t.pay.ownCount(money(draft.most))),
       choice,
       link("home", ".plain", t.cancel),
     ],
