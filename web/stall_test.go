@@ -101,3 +101,21 @@ func TestAPayerIsToldThatPartsOfAPrintedPriceAreNotAddedUp(t *testing.T) {
 	ada.Inspect("printed-part")
 	require.NotContains(t, ada.Text(), "new code")
 }
+
+func TestABillInPartsBeyondTheTermsTurnsGoodOnceConfirmed(t *testing.T) {
+	c := up(t)
+	stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00), c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+	stall.call("setTerms", map[string]any{"most": "10"})
+	stall.phone.SetOnline(false)
+	stall.Press("Get paid", "3", "0")
+	for _, ask := range []string{"Show my request", "Ask for the rest"} {
+		stall.Press(ask)
+		bill := fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.shownCode()))
+		bill.Amount, bill.Terms = 15_00, device.Terms{}
+		stall.paste(fixture.Must(tom.Pay(bill)).Receipt)
+	}
+	stall.See("Not checked yet", "beyond your terms")
+	stall.phone.SetOnline(true)
+	stall.See("Paid in full", "30.00 of 30.00")
+	stall.Inspect("parts-confirmed")
+}

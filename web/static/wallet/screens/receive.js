@@ -113,9 +113,15 @@ function whenConfirmed({ id, amount, time, request }, act, signal) {
 }
 
 /** The sum of a request's parts so far, and the request for the rest. */
-function inParts({ request, amount, pending: why, needsPayer, parts: { asked, paid, pending, due, parts, next } }) {
+function inParts(received, signal) {
+  const { request, amount, pending: why, needsPayer, parts: { asked, paid, pending, due, parts, next } } = received;
   const words = t.receive.parts;
   const doubtful = pending > 0 || why || needsPayer;
+  if (doubtful && request && ["yourTerms", "cannotCheck"].includes(doubtOf(why))) {
+    const settled = { ...received, pending: "", needsPayer: false, parts: { ...received.parts, paid: paid + pending, pending: 0 } };
+    const confirmed = () => state.payments.filter((p) => p.incoming && p.request === request.reference && p.status === "confirmed");
+    whenConfirmed(received, () => confirmed().reduce((sum, p) => sum + p.amount, 0) >= paid + pending && present(inParts, settled), signal);
+  }
   const look = due > 0 ? ["warn", "clock", words.due] : doubtful ? ["warn", "alert", t.receive.pending] : ["good", "check", words.full];
   return {
     title: t.till.title,
