@@ -171,7 +171,11 @@ func TestEachBrowserPurgesTheKeyAndOpensWithThePassphrase(t *testing.T) {
 func TestAWalletThatIsLeftForAWhileLocksItself(t *testing.T) {
 	c := up(t)
 	ada := readyMember(t, c, "Ada Thorne", 400_00)
-	ada.Eval(`async () => { await (await import("/wallet/state.js")).change("setLock", { passphrase: "2468" }) }`)
+	ada.phone.SetOnline(false) // so that no sync reads the keyring
+	other := ada.phone.Open(c.Origin)
+	other.See("Your balance")
+	other.Eval(`async () => { await (await import("/wallet/state.js")).change("setLock", { passphrase: "2468" }) }`)
+	ada.Until("the first tab to know of the lock", `async () => (await import("/wallet/state.js")).state.lock.kind`)
 	ada.Eval(`() => {
 		const show = (hidden) => Object.defineProperty(document, "hidden", { value: hidden, configurable: true }).dispatchEvent(new Event("visibilitychange"));
 		show(true);

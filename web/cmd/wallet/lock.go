@@ -87,6 +87,7 @@ type view struct {
 }
 
 func (p *program) view(ctx context.Context, _ wallet.None) (v view, err error) {
+	_ = p.vault.Refresh() // the lock as last seen will do
 	v.Lock, v.Phase, v.Cooperative = p.vault.Lock(), wallet.PhaseLocked, p.config.Roster.Charter.Name
 	if p.wallet != nil {
 		v.View, err = p.wallet.View(ctx, wallet.None{})

@@ -92,10 +92,11 @@ type Secret struct {
 
 // A Vault is one tab's handle on the keyring. It is safe for concurrent use.
 type Vault struct {
-	config Config
-	index  *storage.Value[index]
-	seen   atomic.Pointer[keyring] // as this tab last read or wrote it
-	key    atomic.Pointer[protocol.BoxSecret]
+	config      Config
+	index       *storage.Value[index]
+	seen        atomic.Pointer[keyring] // as this tab last read or wrote it
+	key         atomic.Pointer[protocol.BoxSecret]
+	seenVersion atomic.Int64
 }
 
 // Open opens a vault, first making a key if it has none.
@@ -129,6 +130,14 @@ func (v *Vault) Key() []byte {
 
 // Lock returns the lock as this tab last saw it.
 func (v *Vault) Lock() Lock { return v.seen.Load().Lock }
+
+// Refresh takes in a lock that another tab has set.
+func (v *Vault) Refresh() error {
+	if i, err := v.index.Read(); err != nil || int64(i.Version) == v.seenVersion.Load() {
+		return err
+	}
+	return v.change(func(*keyring) (bool, error) { return false, nil })
+}
 
 // Unlock gives this tab the key. A wrong secret is counted durably before it is reported, and
 // makes the next try wait, but erases nothing. The recovery sheet never has to wait.

@@ -55,6 +55,7 @@ func (v *Vault) read(i *index) (ring *keyring, err error) {
 		return nil, err
 	}
 	v.seen.Store(ring)
+	v.seenVersion.Store(int64(i.Version))
 	return ring, nil
 }
 
