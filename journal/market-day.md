@@ -36,9 +36,9 @@ last 200 sales that it noticed, and looks through its whole history for any rece
 screen only if the confirmed payment has its amount, time and request, since a forgery can borrow a real payment's number.
 
 ## Words
-There was one message for each code, so every new code added one, and many named a cause with no remedy. A table now maps the codes to 45 problems. Nine ways for
+There was one message for each code, so every new code added one, and many named a cause with no remedy. A table now maps the codes to 47 problems. Nine ways for
 a receipt to be bad are one message, since the stallholder does the same about each. Where only a steward can help, the message quotes the code.
-Beside those are four labels for a payment, six for the link, and three kinds of bad news.
+Beside those are 14 warnings that belong to one screen each, four labels for a payment and six for the link: 71 warnings and states in all, against 108. A dozen more notices only inform.
 
 | Members stumbled on | Now |
 |---|---|
@@ -69,37 +69,49 @@ honest member was misled or blocked, and some smaller points.
 | A till for staff offered two orders that it may not give | one asks for the sheet, and the other is gone |
 | A stall with no signal was told to wait for a confirmation that it could not see | it is warned before the payer pays |
 | The camera ignored a sheet after one failure for want of signal | it tries again |
-| One receipt for a printed code is good at two tills | **not mended**, since tills cannot talk to each other; the screen that prints the code says so |
+| One receipt for a printed code is good at two tills | only [one till](#which-till-takes-a-receipt) calls it good |
 
 Two of these came from giving many refusals one message: `not_allowed` had causes that the message did not name. We removed the causes, and kept the one message.
-Still as it was: a receipt that is scanned twice is refused without its name and amount. The reviewer did not reach passkeys, installing, expiry or Firefox.
+The reviewer did not reach passkeys, installing, expiry or Firefox.
 
 ## The second member's review
 Another reviewer used the wallet at bb149ea. It found no broken promise, and nine ways in which an honest member was misled or blocked.
-Only screens and words were changed. The tests assert the notices about terms and a lost till, and nothing about the other changes.
 
 | Found | Now |
 |---|---|
-| Opening a used invitation again offered a new sheet, and then said to ask for a new invitation, which reports the other devices lost | **partly mended**: the screen leads with "You have joined already" and a way home, and the refusal no longer gives that advice |
+| Opening a used invitation again offered a new sheet, and then said to ask for a new invitation, which reports the other devices lost | the wallet first asks the committee whether the invitation is open |
 | An advance came on a routine sync, and looked like the member's own money | the first screen shows what is owed to the reserve, and the wallet says that it lends by itself |
 | An owner's terms did not reach the staff till | the screen says to set them on each till |
-| A payer's wrong date dropped a sale from the day's takings | **not mended**; the takings say whose date counts |
-| A member with neither passkey nor sheet was told to ask for one invitation after another | **partly mended**: the screen says to accept it on another device or browser |
+| A payer's wrong date dropped a sale from the day's takings | [the till dates it](#the-day-of-a-sale) |
+| A member with neither passkey nor sheet was told to ask for one invitation after another | the wallet can be erased, after a warning and a tick |
 | A staff till that was reported lost said nothing on its pad | the pad says so |
 | "Pay from there" named a device with too little, and a payment that fitted was "looking for the rest" | each has its own words |
-| A right-to-left name scrambled the date on the till's verdict | the name is isolated there |
+| A right-to-left name scrambled the date on the till's verdict | names are isolated wherever they are looked up |
+| "Your main device has most of your credit" was false beside four idle devices | the words promise only a larger share |
 | An amount broke across lines beside a long label | it moves whole to the next line |
 
-### Still open
-Paths are under `web/static/wallet`, unless they are given in full.
+## Which till takes a receipt
+Tills cannot talk to each other, so each receipt must belong to one of them. A printed code now names its till, and the payer copies that into the reference.
+That alone was not enough, since a payer can type the account's number instead. Giving all such receipts to the main device alone was not either, since a till for staff is never the main one.
+So we use both rules. The price is a warning when an honest payer types the number and shows the receipt to another device.
 
-- **A used invitation, or another account's, still gets the offer of a new sheet.** Join by a link, and open it again. `newSheet` in `screens/safety.js` learns that
-  the key is no good only on *Continue*. The wallet could keep the public key of the invitation that it accepted, compare that and the account first, and go home.
-- **Takings go by the payer's date.** Of four confirmed sales worth 12.00, two came from phones with wrong dates, and Today showed "2 sales, 6.00". One was 20 days ahead, where
-  the takings cannot be opened, and neither side was warned of the fast clock. `Takings` in `web/internal/wallet/search.go` filters on `Payment.Time`; it needs the time when the till or the ledger took the payment.
-- **A wallet that cannot be unlocked cannot be started afresh in the same browser.** `forgotLock` in `screens/lock.js` offers no erasing. That would lose payments that only this device knows of, so it needs a warning.
-- **"Your main device has most of your credit" (`main.what` in each language) can be false.** Adding four idle devices cut the main phone from 153.00 to 41.39, with 124.26 on no device.
-  Either the words or the shares in `internal/ledger/policy.go` must change.
-- Names are isolated only on the verdict. Sentences that hold a name, such as `news.refused`, have not been tried with one that runs the other way.
+## The day of a sale
+The ledger's time alone would put a day of offline sales on the day when signal came back. Correcting the payer's clock from the ledger's would misdate honest payments after a stale block.
+So the till notes its own time, and only when the payer's is over ten minutes away. Other devices use the ledger's time when the payer's is later than that, or two lifetimes of a grant earlier.
+On them, a date that is a few days slow still looks like a payment that waited for signal.
 
-The reviewer did not reach real installing, Safari, a slow processor, the console or a barred device.
+## The third member's review
+A third reviewer, at 18edfc0, found no broken promise, three ways to mislead an honest member, and one for a payer to cheat. A barred device and a processor slowed six times held.
+Each fix has a test that failed before it.
+
+| Found | Now |
+|---|---|
+| On a second device, a used invitation said to ask for another, which silently reported the first phone lost | it points to the sheet, and joining by invitation warns |
+| A payer of part of a printed price was promised a code for the rest | the payer is told that the till will not add it up |
+| A bill in parts beyond the terms never turned good | it does once its parts are confirmed |
+| A printed code's receipt beyond the terms turned good at two tills | being another till's comes first |
+| A tab that was open when a lock was set stayed unlocked until it synced | it takes in the lock at once |
+| The note "4 pies @50" looked like the mark of a till | the mark is `@till` |
+
+Left as they are: a bill in two parts counts as two sales; a receipt that belongs to another till is in this one's takings too, since those are the whole account's;
+and the till shows a part of a printed price as a good payment of that smaller amount. No reviewer has reached real installing, Safari or a phone.
