@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -118,7 +119,7 @@ func (d *Device) Resolve(views []protocol.SpendView) error {
 
 func (s *state) noteStray(y stray) {
 	s.putStray(y)
-	s.unsaved = appendFixed(append(s.unsaved, partStray), &y)
+	s.unsaved = appendPart(s.unsaved, partStray, &y)
 }
 
 func (s *state) putStray(y stray) {
@@ -128,10 +129,10 @@ func (s *state) putStray(y stray) {
 	s.strays[y.Seq] = y.Progress
 }
 
-func (s *state) readStray(r *reader) {
+func (s *state) readStray(c *codec.Codec) {
 	var y stray
-	if r.fixed(&y); y.Progress > Refused {
-		r.fail(errGarbled)
+	if c.Struct(&y); y.Progress > Refused {
+		c.Fail(errGarbled)
 	}
 	s.putStray(y)
 }
@@ -142,7 +143,7 @@ func (s *state) appendStrays(b []byte) []byte {
 		return seq <= s.log.base.Seq || p == Confirmed && seq <= s.Confirmed
 	})
 	for _, seq := range slices.Sorted(maps.Keys(s.strays)) {
-		b = appendFixed(append(b, partStray), &stray{seq, s.strays[seq]})
+		b = appendPart(b, partStray, &stray{seq, s.strays[seq]})
 	}
 	return b
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -95,7 +96,7 @@ func (in *inbox) appendParts(b []byte) []byte {
 		b = k.appendPart(b, partReceived)
 	}
 	for _, device := range slices.Sorted(maps.Keys(in.forgotten)) {
-		b = appendFixed(append(b, partForgotten), &protocol.SpendID{Device: device, Seq: in.forgotten[device]})
+		b = appendPart(b, partForgotten, &protocol.SpendID{Device: device, Seq: in.forgotten[device]})
 	}
 	return b
 }
@@ -119,21 +120,19 @@ type receivedHeader struct {
 }
 
 func (k *kept) appendPart(b []byte, kind byte) []byte {
-	b = appendFixed(append(b, kind), &receivedHeader{k.SpendID, k.signer, k.From, k.Progress, k.at, k.until, k.asked})
-	b = appendBlob(b, protocol.AppendEntry(nil, &k.Entry, 0))
-	b = appendBlob(b, []byte(k.Name))
-	return appendBlob(appendBlob(appendBlob(b, []byte(k.Why)), k.handIn), k.unchecked)
+	return appendPart(b, kind, &receivedHeader{k.SpendID, k.signer, k.From, k.Progress, k.at, k.until, k.asked},
+		protocol.AppendEntry(nil, &k.Entry, 0), []byte(k.Name), []byte(k.Why), k.handIn, k.unchecked)
 }
 
-func readReceived(r *reader) *kept {
+func readReceived(c *codec.Codec) *kept {
 	var h receivedHeader
-	if r.fixed(&h); h.Progress > Pending {
-		r.fail(errGarbled)
+	if c.Struct(&h); h.Progress > Pending {
+		c.Fail(errGarbled)
 	}
 	k := &kept{Received: Received{SpendID: h.ID, From: h.From, Progress: h.Progress, signer: h.Signer}, at: h.At, until: h.Until, asked: h.Asked}
-	_, err := protocol.ReadEntry(r.blob(), &k.Entry)
-	r.fail(err)
-	k.Name = string(r.blob())
-	k.Why, k.handIn, k.unchecked = protocol.Code(r.blob()), r.blob(), r.blob()
+	_, err := protocol.ReadEntry(readBlob(c), &k.Entry)
+	c.Fail(err)
+	k.Name = string(readBlob(c))
+	k.Why, k.handIn, k.unchecked = protocol.Code(readBlob(c)), readBlob(c), readBlob(c)
 	return k
 }

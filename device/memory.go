@@ -2,8 +2,9 @@ package device
 
 import (
 	"bytes"
-	"encoding/binary"
 	"sync"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 // Memory is a Storage for simulated devices. Its zero value is empty and ready.
@@ -24,18 +25,15 @@ func (m *Memory) Lock() ([][]byte, bool, error) {
 		return nil, false, nil
 	}
 	m.loaded = true
-	var records [][]byte
-	for rest := m.list; len(rest) > 0; {
-		size, n := binary.Uvarint(rest)
-		end := n + int(size)
-		records, rest = append(records, rest[n:end:end]), rest[end:]
-	}
+	records, _ := codec.Unpack(m.list, len(m.list)) // only Append has written it
 	return records, true, nil
 }
 
 // Append implements Storage.
 func (m *Memory) Append(record []byte) error {
-	m.list = append(binary.AppendUvarint(m.list, uint64(len(record))), record...)
+	c := codec.Writer(m.list)
+	c.Bytes(&record, len(record))
+	m.list = c.Buffer()
 	return nil
 }
 

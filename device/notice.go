@@ -3,6 +3,7 @@ package device
 import (
 	"slices"
 
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -75,12 +76,11 @@ type noticeHeader struct {
 }
 
 func (n Notice) appendPart(b []byte) []byte {
-	b = appendFixed(append(b, partNotice), &noticeHeader{n.Amount, n.Other, n.Spend})
-	return appendBlob(appendBlob(b, []byte(n.Kind)), []byte(n.Why))
+	return appendPart(b, partNotice, &noticeHeader{n.Amount, n.Other, n.Spend}, []byte(n.Kind), []byte(n.Why))
 }
 
-func (s *state) readNotice(r *reader) {
+func (s *state) readNotice(c *codec.Codec) {
 	var h noticeHeader
-	r.fixed(&h)
-	s.putNotice(Notice{NoticeKind(r.blob()), protocol.Code(r.blob()), h.Amount, h.Other, h.Spend})
+	c.Struct(&h)
+	s.putNotice(Notice{NoticeKind(readBlob(c)), protocol.Code(readBlob(c)), h.Amount, h.Other, h.Spend})
 }

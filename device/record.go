@@ -1,11 +1,10 @@
 package device
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -30,38 +29,54 @@ const (
 
 const formatVersion = 1
 
-func appendFixed(b []byte, v any) []byte {
-	b, err := binary.Append(b, binary.BigEndian, v)
-	if err != nil {
-		panic(err) // only for a type with no fixed size
+// appendPart adds to a record a part that is a value of fixed size, unless that is nil, and then blobs.
+func appendPart(b []byte, kind byte, fixed any, blobs ...[]byte) []byte {
+	c := codec.Writer(append(b, kind))
+	if fixed != nil {
+		c.Struct(fixed)
 	}
-	return b
+	for _, blob := range blobs {
+		codec.Blob(c, &blob)
+	}
+	return c.Buffer()
 }
 
-func appendBlob(b, blob []byte) []byte {
-	return append(binary.AppendVarint(b, int64(len(blob))), blob...)
+func appendNumber(b []byte, n int64) []byte {
+	c := codec.Writer(b)
+	codec.Signed(c, &n)
+	return c.Buffer()
+}
+
+func readNumber(c *codec.Codec) (n int64) {
+	codec.Signed(c, &n)
+	return n
+}
+
+func readBlob(c *codec.Codec) (blob []byte) {
+	codec.Blob(c, &blob)
+	return blob
 }
 
 func appendHandovers(b []byte, handovers []protocol.Confirmation) []byte {
 	for i := range handovers {
-		b = appendBlob(append(b, partHandover), handovers[i].Encode())
+		b = appendPart(b, partHandover, nil, handovers[i].Encode())
 	}
 	return b
 }
 
 func (s *state) noteCore() {
-	s.unsaved = binary.AppendVarint(appendFixed(append(s.unsaved, partCore), &s.core), int64(s.log.base.Seq))
+	s.unsaved = appendNumber(appendPart(s.unsaved, partCore, &s.core), int64(s.log.base.Seq))
 	s.savedClock = s.Clock
 }
 
 func (s *state) noteClock() {
 	if s.Clock != s.savedClock {
-		s.unsaved = binary.AppendVarint(append(s.unsaved, partClock), int64(s.Clock.Wall-s.savedClock.Wall))
+		s.unsaved = appendNumber(append(s.unsaved, partClock), int64(s.Clock.Wall-s.savedClock.Wall))
 		s.savedClock = s.Clock
 	}
 }
 
-func (s *state) noteProof() { s.unsaved = appendBlob(append(s.unsaved, partProof), s.proof) }
+func (s *state) noteProof() { s.unsaved = appendPart(s.unsaved, partProof, nil, s.proof) }
 
 // save makes the operation's changes durable.
 func (d *Device) save() error {
@@ -85,7 +100,7 @@ func (d *Device) save() error {
 
 // compact replaces the storage's records with one that holds the whole state.
 func (d *Device) compact() error {
-	d.unsaved = appendFixed([]byte{partStart, formatVersion}, &d.log.base)
+	d.unsaved = appendPart([]byte{partStart}, formatVersion, &d.log.base)
 	previous := d.log.base.Time
 	for _, e := range d.log.all() {
 		d.unsaved, previous = protocol.AppendEntry(append(d.unsaved, partEntry), &e, previous), e.Time
@@ -111,17 +126,17 @@ func load(roster *protocol.Roster, records [][]byte) (state, error) {
 		return s, protocol.Errorf(NoDevice, "there is no device here; add one with the account's recovery key")
 	}
 	for i, record := range records {
-		r := reader{rest: record}
+		c := codec.Reader(record)
 		if i == 0 {
-			s.readStart(&r)
+			s.readStart(c)
 		}
-		for len(r.rest) > 0 {
-			s.readPart(&r)
+		for len(c.Buffer()) > 0 {
+			s.readPart(c)
 		}
-		if code := protocol.CodeOf(r.err); code == protocol.NewerVersion || code == protocol.WrongLedger {
-			return s, r.err
-		} else if r.err != nil {
-			return s, fmt.Errorf("%w (record %d: %v)", ErrCorrupt, i+1, r.err)
+		if code := protocol.CodeOf(c.Err()); code == protocol.NewerVersion || code == protocol.WrongLedger {
+			return s, c.Err()
+		} else if c.Err() != nil {
+			return s, fmt.Errorf("%w (record %d: %v)", ErrCorrupt, i+1, c.Err())
 		}
 		s.stored += len(record)
 	}
@@ -134,116 +149,73 @@ func load(roster *protocol.Roster, records [][]byte) (state, error) {
 	return s, nil
 }
 
-func (s *state) readStart(r *reader) {
+func (s *state) readStart(c *codec.Codec) {
 	var start struct{ Kind, Version byte }
-	switch r.fixed(&start); {
+	switch c.Struct(&start); {
 	case start.Kind != partStart:
-		r.fail(errGarbled)
+		c.Fail(errGarbled)
 	case start.Version != formatVersion:
-		r.fail(protocol.Errorf(protocol.NewerVersion, "a newer Tallyline wrote this device's log; upgrade this one"))
+		c.Fail(protocol.Errorf(protocol.NewerVersion, "a newer Tallyline wrote this device's log; upgrade this one"))
 	}
-	r.fixed(&s.log.base)
+	c.Struct(&s.log.base)
 	s.log.end = s.log.base
 	if base := s.log.base; base.Seq >= 1<<62 || base.Time < 0 || base.Time > latestEntryTime {
-		r.fail(errGarbled)
+		c.Fail(errGarbled)
 	}
 }
 
-func (s *state) readPart(r *reader) {
-	kind := r.rest[0]
-	switch r.rest = r.rest[1:]; kind {
+func (s *state) readPart(c *codec.Codec) {
+	var kind [1]byte
+	switch c.Fixed(kind[:]); kind[0] {
 	case partCore:
-		s.readCore(r)
+		s.readCore(c)
 	case partEntry:
 		e := protocol.Entry{Time: s.log.end.Time}
-		if r.rest, r.err = protocol.ReadEntry(r.rest, &e); r.fail(r.err) == nil {
+		if rest, err := protocol.ReadEntry(c.Buffer(), &e); c.Fail(err) == nil {
+			c.SetBuffer(rest)
 			s.log.add(&e)
 		}
 	case partClock:
-		s.moveClock(s.Clock.Wall + protocol.Time(r.number()))
+		s.moveClock(s.Clock.Wall + protocol.Time(readNumber(c)))
 	case partNotice:
-		s.readNotice(r)
+		s.readNotice(c)
 	case partProof:
-		s.proof = r.blob()
+		s.proof = readBlob(c)
 	case partHandover:
-		h, err := protocol.DecodeConfirmation(r.blob())
-		if r.fail(err) == nil {
+		h, err := protocol.DecodeConfirmation(readBlob(c))
+		if c.Fail(err) == nil {
 			s.roster, err = s.roster.Follow(*h)
-			r.fail(err)
+			c.Fail(err)
 		}
 	case partReceived:
-		s.inbox.put(readReceived(r))
+		s.inbox.put(readReceived(c))
 	case partRival:
-		s.putRival(readReceived(r))
+		s.putRival(readReceived(c))
 	case partForgotten:
 		var id protocol.SpendID
-		r.fixed(&id)
+		c.Struct(&id)
 		s.inbox.forget(id)
 	case partStall:
-		s.readStall(r)
+		s.readStall(c)
 	case partStopped:
-		s.readStopped(r)
+		s.readStopped(c)
 	case partStray:
-		s.readStray(r)
+		s.readStray(c)
 	default:
-		r.fail(errGarbled)
+		c.Fail(errGarbled)
 	}
 }
 
-func (s *state) readCore(r *reader) {
-	r.fixed(&s.core)
-	switch base := uint64(r.number()); {
-	case r.err != nil || base > s.log.end.Seq || s.Life > copied|stranded|lost:
-		r.fail(errGarbled)
+func (s *state) readCore(c *codec.Codec) {
+	c.Struct(&s.core)
+	switch base := uint64(readNumber(c)); {
+	case c.Err() != nil || base > s.log.end.Seq || s.Life > copied|stranded|lost:
+		c.Fail(errGarbled)
 	case s.Ledger != s.roster.Ledger:
-		r.fail(protocol.Errorf(protocol.WrongLedger, "this device belongs to another ledger; check the charter"))
+		c.Fail(protocol.Errorf(protocol.WrongLedger, "this device belongs to another ledger; check the charter"))
 	default:
 		s.log.dropThrough(base)
 	}
 }
 
 var errGarbled = errors.New("it is cut short or garbled")
-
-// A reader takes a record apart. It keeps the first error, and then has nothing left.
-type reader struct {
-	rest []byte
-	err  error
-}
-
-func (r *reader) fail(err error) error {
-	if r.err == nil {
-		r.err = err
-	}
-	if r.err != nil {
-		r.rest = nil
-	}
-	return r.err
-}
-
-func (r *reader) fixed(v any) {
-	if n, err := binary.Decode(r.rest, binary.BigEndian, v); r.fail(err) == nil {
-		r.rest = r.rest[n:]
-	}
-}
-
-func (r *reader) number() int64 {
-	v, n := binary.Varint(r.rest)
-	if n <= 0 {
-		r.fail(errGarbled)
-		return 0
-	}
-	r.rest = r.rest[n:]
-	return v
-}
-
-// blob returns a copy, so that the state does not hold on to a whole record.
-func (r *reader) blob() []byte {
-	n := r.number()
-	if n < 0 || n > int64(len(r.rest)) {
-		r.fail(errGarbled)
-		return nil
-	}
-	blob := bytes.Clone(r.rest[:n])
-	r.rest = r.rest[n:]
-	return blob
-}

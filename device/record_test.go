@@ -128,7 +128,7 @@ func TestADamagedLogIsRefusedAndNeverHalfRead(t *testing.T) {
 		s.noteCore()
 		return s.unsaved
 	}
-	start := func(base position) []byte { return appendFixed([]byte{partStart, formatVersion}, &base) }
+	start := func(base position) []byte { return appendPart([]byte{partStart}, formatVersion, &base) }
 	unsigned := payer.ask()
 	unsigned.Votes = nil
 	for name, record := range map[string][]byte{
@@ -138,11 +138,11 @@ func TestADamagedLogIsRefusedAndNeverHalfRead(t *testing.T) {
 		"a cut number":           {partClock},
 		"a long blob":            {partProof, 4, 0},
 		"a negative blob":        {partProof, 1},
-		"rubbish for a handover": appendBlob([]byte{partHandover}, []byte{1}),
+		"rubbish for a handover": appendPart(nil, partHandover, nil, []byte{1}),
 		"a false handover":       appendHandovers(nil, []protocol.Confirmation{*unsigned}),
 		"an unknown progress":    (&kept{Received: Received{Entry: protocol.Entry{Amount: 1}, Progress: Pending + 1}}).appendPart(nil, partReceived),
 		"a receipt for nothing":  new(kept).appendPart(nil, partReceived),
-		"a pending stray":        appendFixed([]byte{partStray}, &stray{1, Pending}),
+		"a pending stray":        appendPart(nil, partStray, &stray{1, Pending}),
 		"confirmed past its end": changed(func(s *state) { s.Confirmed++ }),
 		"confirmed before it":    changed(func(s *state) { s.Confirmed-- }),
 		"dropped past its end":   changed(func(s *state) { s.log.base.Seq++ }),

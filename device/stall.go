@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -199,11 +200,11 @@ func (d *Device) PayeeName(invoice string) (string, error) {
 }
 
 func (s *stall) appendHeader(b []byte) []byte {
-	return appendBlob(appendFixed(append(b, partStall), &s.stallHeader), s.card)
+	return appendPart(b, partStall, &s.stallHeader, s.card)
 }
 
 func appendStopped(b []byte, day protocol.Time, stopped *protocol.Stopped) []byte {
-	return appendBlob(appendFixed(append(b, partStopped), day), stopped.Encode())
+	return appendPart(b, partStopped, day, stopped.Encode())
 }
 
 // appendParts adds the whole stall to a record.
@@ -230,16 +231,16 @@ func (s *stall) size() int {
 	return size
 }
 
-func (s *state) readStall(r *reader) {
+func (s *state) readStall(c *codec.Codec) {
 	s.stall = s.ownStall()
-	r.fixed(&s.stall.stallHeader)
-	s.stall.card = r.blob()
+	c.Struct(&s.stall.stallHeader)
+	s.stall.card = readBlob(c)
 }
 
-func (s *state) readStopped(r *reader) {
+func (s *state) readStopped(c *codec.Codec) {
 	var day protocol.Time
-	r.fixed(&day)
-	if stopped, err := protocol.DecodeStopped(r.blob()); r.fail(err) == nil {
+	c.Struct(&day)
+	if stopped, err := protocol.DecodeStopped(readBlob(c)); c.Fail(err) == nil {
 		s.stall = s.ownStall()
 		s.stall.addStopped(day, stopped)
 	}

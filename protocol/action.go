@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 // An ActionKind says what an order does.
@@ -172,51 +174,51 @@ type Enrolment struct {
 	Name string    `json:"name,omitzero"`
 }
 
-func (a *Action) walk(c *codec) {
-	c.text((*string)(&a.Kind), MaxNameBytes)
+func (a *Action) walk(c *codec.Codec) {
+	walkText(c, (*string)(&a.Kind), MaxNameBytes)
 	spec, known := a.Kind.Spec()
-	c.require(known, Malformed, "unknown action")
+	c.Require(known, "unknown action")
 	for _, walk := range spec.fields {
 		walk(a, c)
 	}
 }
 
 // A field writes or reads one field of an Action.
-type field func(*Action, *codec)
+type field func(*Action, *codec.Codec)
 
-func accountField(a *Action, c *codec)     { number(c, &a.Account) }
-func deviceField(a *Action, c *codec)      { number(c, &a.Device) }
-func amountField(a *Action, c *codec)      { c.amount(&a.Amount) }
-func keyField(a *Action, c *codec)         { c.fixed(a.Key[:]) }
-func nameField(a *Action, c *codec)        { c.text(&a.Name, MaxNameBytes) }
-func recoveryKeyField(a *Action, c *codec) { c.fixed(a.Recovery[:]) }
-func receiveOnlyField(a *Action, c *codec) { c.flag(&a.ReceiveOnly) }
-func archivesField(a *Action, c *codec)    { list(c, &a.Archives, MaxNodes, walkNode) }
-func handoverField(a *Action, c *codec)    { c.bytes(&a.Handover, MaxCommandBytes) }
-func leadField(a *Action, c *codec)        { number(c, &a.Lead) }
+func accountField(a *Action, c *codec.Codec)     { codec.Number(c, &a.Account) }
+func deviceField(a *Action, c *codec.Codec)      { codec.Number(c, &a.Device) }
+func amountField(a *Action, c *codec.Codec)      { walkAmount(c, &a.Amount) }
+func keyField(a *Action, c *codec.Codec)         { c.Fixed(a.Key[:]) }
+func nameField(a *Action, c *codec.Codec)        { walkText(c, &a.Name, MaxNameBytes) }
+func recoveryKeyField(a *Action, c *codec.Codec) { c.Fixed(a.Recovery[:]) }
+func receiveOnlyField(a *Action, c *codec.Codec) { c.Flag(&a.ReceiveOnly) }
+func archivesField(a *Action, c *codec.Codec)    { codec.List(c, &a.Archives, MaxNodes, walkNode) }
+func handoverField(a *Action, c *codec.Codec)    { c.Bytes(&a.Handover, MaxCommandBytes) }
+func leadField(a *Action, c *codec.Codec)        { codec.Number(c, &a.Lead) }
 
-func replacesField(a *Action, c *codec) {
-	list(c, &a.Replaces, maxReplaced, func(id *DeviceID, c *codec) { number(c, id) })
+func replacesField(a *Action, c *codec.Codec) {
+	codec.List(c, &a.Replaces, maxReplaced, func(id *DeviceID, c *codec.Codec) { codec.Number(c, id) })
 }
 
-func committeeField(a *Action, c *codec) {
-	optional(c, &a.Committee, (*Committee).walk)
-	c.require(a.Committee != nil, Malformed, "the order names no committee")
+func committeeField(a *Action, c *codec.Codec) {
+	codec.Optional(c, &a.Committee, (*Committee).walk)
+	c.Require(a.Committee != nil, "the order names no committee")
 }
 
-func openingsField(a *Action, c *codec) {
-	list(c, &a.Openings, MaxOpenings, (*Opening).walk)
-	c.require(len(a.Openings) > 0, Malformed, "the order opens no account")
+func openingsField(a *Action, c *codec.Codec) {
+	codec.List(c, &a.Openings, MaxOpenings, (*Opening).walk)
+	c.Require(len(a.Openings) > 0, "the order opens no account")
 }
 
-func (o *Opening) walk(c *codec) {
-	c.text(&o.Name, MaxNameBytes)
-	c.amount(&o.Limit)
-	c.fixed(o.Recovery[:])
-	c.flag(&o.Invited)
-	list(c, &o.Devices, MaxDevices, func(e *Enrolment, c *codec) {
-		c.fixed(e.Key[:])
-		c.text(&e.Name, MaxNameBytes)
+func (o *Opening) walk(c *codec.Codec) {
+	walkText(c, &o.Name, MaxNameBytes)
+	walkAmount(c, &o.Limit)
+	c.Fixed(o.Recovery[:])
+	c.Flag(&o.Invited)
+	codec.List(c, &o.Devices, MaxDevices, func(e *Enrolment, c *codec.Codec) {
+		c.Fixed(e.Key[:])
+		walkText(c, &e.Name, MaxNameBytes)
 	})
 }
 

@@ -3,6 +3,8 @@ package protocol
 import (
 	"crypto/ed25519"
 	"encoding/json"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 // An Answer is what a query gets. The node that was asked has f others look
@@ -12,10 +14,10 @@ type Answer struct {
 	Votes []Vote // in rising order
 }
 
-func (a *Answer) walk(c *codec) {
-	c.version()
-	c.bytes(&a.Body, MaxAnswerBytes)
-	list(c, &a.Votes, MaxNodes, (*Vote).walk)
+func (a *Answer) walk(c *codec.Codec) {
+	walkVersion(c)
+	c.Bytes(&a.Body, MaxAnswerBytes)
+	codec.List(c, &a.Votes, MaxNodes, (*Vote).walk)
 }
 
 // Encode returns the answer's bytes.
@@ -57,9 +59,9 @@ func (q *Query) AnswerMessage(ledger Hash, body []byte) AnswerMessage {
 		return nameMessage(ledger, q.Account, string(body))
 	}
 	asked, answered := HashOf(q.message(ledger)), HashOf(body)
-	return purpose("answer").tagged(ledger, func(c *codec) {
-		c.fixed(asked[:])
-		c.fixed(answered[:])
+	return purpose("answer").tagged(ledger, func(c *codec.Codec) {
+		c.Fixed(asked[:])
+		c.Fixed(answered[:])
 	})
 }
 

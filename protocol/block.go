@@ -1,5 +1,7 @@
 package protocol
 
+import "ferrowmere.coop/tallyline/internal/platform/codec"
+
 // A Block is one height as the archive keeps it: just enough to arrive at the
 // same outcome again. Commands that changed nothing are left out, so rubbish
 // and replays take no room on disk.
@@ -29,27 +31,27 @@ func (b *Block) OutcomeHash(ledger, previous Hash) Hash {
 	return outcome.Hash(ledger)
 }
 
-func (b *Block) walk(c *codec) {
-	c.version()
-	number(c, &b.Epoch)
-	number(c, &b.Height)
-	number(c, &b.Time)
-	c.root(&b.Results)
-	c.root(&b.Idle)
+func (b *Block) walk(c *codec.Codec) {
+	walkVersion(c)
+	codec.Number(c, &b.Epoch)
+	codec.Number(c, &b.Height)
+	codec.Number(c, &b.Time)
+	walkRoot(c, &b.Results)
+	walkRoot(c, &b.Idle)
 	size := 0
-	list(c, &b.Commands, MaxBlockCommands, func(raw *[]byte, c *codec) {
-		c.bytes(raw, MaxCommandBytes)
+	codec.List(c, &b.Commands, MaxBlockCommands, func(raw *[]byte, c *codec.Codec) {
+		c.Bytes(raw, MaxCommandBytes)
 		size += len(*raw)
 	})
-	c.require(size <= MaxBlockBytes, Malformed, "the block is too large")
+	c.Require(size <= MaxBlockBytes, "the block is too large")
 }
 
 // root walks a hash that is often zero.
-func (c *codec) root(h *Hash) {
+func walkRoot(c *codec.Codec, h *Hash) {
 	present := *h != Hash{}
-	if c.flag(&present); present {
-		c.fixed(h[:])
-		c.require(*h != Hash{}, Malformed, "an empty root is written out")
+	if c.Flag(&present); present {
+		c.Fixed(h[:])
+		c.Require(*h != Hash{}, "an empty root is written out")
 	}
 }
 
@@ -59,9 +61,7 @@ func (b *Block) Encode() []byte {
 	for _, raw := range b.Commands {
 		size += len(raw) + 3
 	}
-	c := codec{buf: make([]byte, 0, size)}
-	b.walk(&c)
-	return c.buf
+	return codec.Append(make([]byte, 0, size), b.walk)
 }
 
 // DecodeBlock reads a block. Its commands point into raw.

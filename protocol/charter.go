@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"slices"
 	"time"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 // A Charter founds a ledger: it names the first committee, the stewards and
@@ -56,13 +58,13 @@ type Node struct {
 	Web  string `json:"web,omitzero"` // a URL of the same API that browsers accept
 }
 
-func (n *Node) walk(c *codec) {
-	c.text(&n.Name, MaxNameBytes)
-	c.fixed(n.Key[:])
-	c.fixed(n.BoxKey[:])
-	c.bytes(&n.SealSecret, 128)
+func (n *Node) walk(c *codec.Codec) {
+	walkText(c, &n.Name, MaxNameBytes)
+	c.Fixed(n.Key[:])
+	c.Fixed(n.BoxKey[:])
+	c.Bytes(&n.SealSecret, 128)
 	for _, address := range []*string{&n.Peer, &n.API, &n.Web} {
-		c.text(address, 300)
+		walkText(c, address, 300)
 	}
 }
 
@@ -72,9 +74,9 @@ type Committee struct {
 	Nodes []Node `json:"nodes"`
 }
 
-func (m *Committee) walk(c *codec) {
-	number(c, &m.Epoch)
-	list(c, &m.Nodes, MaxNodes, (*Node).walk)
+func (m *Committee) walk(c *codec.Codec) {
+	codec.Number(c, &m.Epoch)
+	codec.List(c, &m.Nodes, MaxNodes, (*Node).walk)
 }
 
 // F is how many of the nodes may lie.
@@ -103,27 +105,27 @@ func (m *Committee) Check() error {
 	return nil
 }
 
-func (h *Charter) walk(c *codec) {
-	number(c, &h.Version)
-	c.require(h.Version == Version, NewerVersion, "this Tallyline does not know the charter's version; upgrade it")
-	c.text(&h.Name, MaxNameBytes)
-	number(c, &h.Founded)
-	number(c, &h.GrantLifetime)
-	number(c, &h.ClaimWindow)
-	number(c, &h.AdvancePercent)
-	list(c, &h.Stewards, MaxStewards, func(s *Steward, c *codec) {
-		c.text(&s.Name, MaxNameBytes)
-		c.fixed(s.Key[:])
+func (h *Charter) walk(c *codec.Codec) {
+	codec.Number(c, &h.Version)
+	refuseUnless(c, h.Version == Version, NewerVersion, "this Tallyline does not know the charter's version; upgrade it")
+	walkText(c, &h.Name, MaxNameBytes)
+	codec.Number(c, &h.Founded)
+	codec.Number(c, &h.GrantLifetime)
+	codec.Number(c, &h.ClaimWindow)
+	codec.Number(c, &h.AdvancePercent)
+	codec.List(c, &h.Stewards, MaxStewards, func(s *Steward, c *codec.Codec) {
+		walkText(c, &s.Name, MaxNameBytes)
+		c.Fixed(s.Key[:])
 	})
-	number(c, &h.Threshold)
-	c.fixed(h.SealKey[:])
-	list(c, &h.Nodes, MaxNodes, (*Node).walk)
+	codec.Number(c, &h.Threshold)
+	c.Fixed(h.SealKey[:])
+	codec.List(c, &h.Nodes, MaxNodes, (*Node).walk)
 }
 
 // ID returns the ledger's id.
 func (h *Charter) ID() Hash { return HashOf(purpose("ledger").tagged(Hash{}, h.walk)) }
 
-func (h *Charter) message() []byte { return purpose("charter").tagged(h.ID(), func(*codec) {}) }
+func (h *Charter) message() []byte { return purpose("charter").tagged(h.ID(), func(*codec.Codec) {}) }
 
 // Sign adds a steward's signature.
 func (h *Charter) Sign(key ed25519.PrivateKey) {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"slices"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 // A Clearance is a present node's word that it has reached the nodes that an order to change the
@@ -14,8 +16,8 @@ type Clearance struct {
 	Endorsement
 }
 
-func (k *Clearance) walk(c *codec) {
-	number(c, &k.Until)
+func (k *Clearance) walk(c *codec.Codec) {
+	codec.Number(c, &k.Until)
 	k.Endorsement.walk(c)
 }
 
@@ -27,9 +29,9 @@ func DecodeClearance(b []byte) (*Clearance, error) { return decodeAs(b, (*Cleara
 
 func (o *Order) clearanceMessage(ledger Hash, until Time) []byte {
 	id := o.ID(ledger)
-	return purpose("clearance").tagged(ledger, func(c *codec) {
-		c.fixed(id[:])
-		number(c, &until)
+	return purpose("clearance").tagged(ledger, func(c *codec.Codec) {
+		c.Fixed(id[:])
+		codec.Number(c, &until)
 	})
 }
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 func numbers(values ...uint64) (b []byte) {
@@ -16,52 +18,35 @@ func numbers(values ...uint64) (b []byte) {
 	return b
 }
 
-func TestANumberHasOneEncoding(t *testing.T) {
-	edges := []byte{0, 1, 0x7f, 0x80, 0x81, 0xff}
-	for i := range 6 * 6 * 6 * 6 {
-		whole := []byte{edges[i%6], edges[i/6%6], edges[i/36%6], edges[i/216]}
-		for size := range len(whole) + 1 {
-			b := whole[:size]
-			want, length := binary.Uvarint(b)
-			if !slices.Equal(numbers(want), b[:length]) {
-				want, length = 0, 0
-			}
-			if got, n := uvarint(b); got != want || n != length {
-				t.Fatalf("%x is read as %d, in %d bytes", b, got, n)
-			}
-		}
-	}
-}
-
 func TestEveryBoundHoldsToTheUnit(t *testing.T) {
-	wide := func(c *codec) { number(c, new(uint64)) }
-	amount := func(c *codec) { c.amount(new(Amount)) }
-	text := func(c *codec) { c.text(new(string), 3) }
-	segment := func(c *codec) { new(Segment).walkPlace(c) }
+	wide := func(c *codec.Codec) { codec.Number(c, new(uint64)) }
+	amount := func(c *codec.Codec) { walkAmount(c, new(Amount)) }
+	text := func(c *codec.Codec) { walkText(c, new(string), 3) }
+	segment := func(c *codec.Codec) { new(Segment).walkPlace(c) }
 	place := func(first, count uint64) []byte {
 		return slices.Concat(numbers(1, first), make([]byte, 32), numbers(count))
 	}
-	action := func(c *codec) { new(Action).walk(c) }
+	action := func(c *codec.Codec) { new(Action).walk(c) }
 	named := func(kind ActionKind, rest ...byte) []byte {
 		return slices.Concat([]byte{byte(len(kind))}, []byte(kind), rest)
 	}
-	entry := func(c *codec) { new(Entry).walk(c) }
-	payment := func(c *codec) { new(Payment).walkSpend(c) }
+	entry := func(c *codec.Codec) { new(Entry).walk(c) }
+	payment := func(c *codec.Codec) { new(Payment).walkSpend(c) }
 	for name, c := range map[string]struct {
-		walk      func(*codec)
+		walk      func(*codec.Codec)
 		good, bad []byte
 		want      Code
 	}{
-		"a number":             {wide, numbers(maxNumber), numbers(maxNumber + 1), Malformed},
+		"a number":             {wide, numbers(codec.MaxNumber), numbers(codec.MaxNumber + 1), Malformed},
 		"more than 64 bits":    {wide, numbers(1), append(slices.Repeat([]byte{0xff}, 10), 1), Malformed},
-		"an account":           {func(c *codec) { number(c, new(AccountID)) }, numbers(math.MaxUint32), numbers(1 << 32), Malformed},
+		"an account":           {func(c *codec.Codec) { codec.Number(c, new(AccountID)) }, numbers(math.MaxUint32), numbers(1 << 32), Malformed},
 		"an amount":            {amount, numbers(uint64(MaxAmount)), numbers(uint64(MaxAmount) + 1), BadAmount},
 		"a text's length":      {text, []byte("\x03abc"), []byte("\x04abcd"), TooLarge},
 		"a control character":  {text, []byte("\x01a"), []byte("\x01\n"), Malformed},
 		"a text's encoding":    {text, []byte("\x02é"), []byte("\x01\xe9"), Malformed},
 		"reversed writing":     {text, []byte("\x03€"), []byte("\x03\u202e"), Malformed},
-		"an empty root":        {func(c *codec) { c.root(new(Hash)) }, []byte{0}, append([]byte{1}, make([]byte, 32)...), Malformed},
-		"a verdict":            {func(c *codec) { new(Code).walk(c) }, numbers(uint64(len(verdicts) - 1)), numbers(uint64(len(verdicts))), Malformed},
+		"an empty root":        {func(c *codec.Codec) { walkRoot(c, new(Hash)) }, []byte{0}, append([]byte{1}, make([]byte, 32)...), Malformed},
+		"a verdict":            {func(c *codec.Codec) { new(Code).walk(c) }, numbers(uint64(len(verdicts) - 1)), numbers(uint64(len(verdicts))), Malformed},
 		"a log's start":        {segment, place(1, 0), place(0, 0), Malformed},
 		"a segment's length":   {segment, place(1, MaxSegmentEntries), place(1, MaxSegmentEntries+1), TooLarge},
 		"an unknown action":    {action, named(Pause, 1), named("mint"), Malformed},
@@ -75,7 +60,7 @@ func TestEveryBoundHoldsToTheUnit(t *testing.T) {
 		"an empty note":        {entry, numbers(7, 0, 1, 0, 1, 1), numbers(7, 0, 1, 0, 0, 0), Malformed},
 		"paying with entry 0":  {payment, numbers(1, 4, 0, 1, 1, 0), numbers(0, 4, 0, 1, 1, 0), Malformed},
 		"paying a give-back":   {payment, numbers(1, 4, 0, 1, 1, 0), numbers(1, 5, 0, 1, 0), Malformed},
-		"an advance":           {func(c *codec) { new(Posting).walk(c) }, numbers(1, 1, 1, 0, 0, 1), numbers(1, 1, 1, 0, 0, 0), BadAmount},
+		"an advance":           {func(c *codec.Codec) { new(Posting).walk(c) }, numbers(1, 1, 1, 0, 0, 1), numbers(1, 1, 1, 0, 0, 0), BadAmount},
 	} {
 		require.NoError(t, decode(c.good, c.walk), name)
 		require.Equal(t, c.want, CodeOf(decode(c.bad, c.walk)), name)
@@ -84,7 +69,7 @@ func TestEveryBoundHoldsToTheUnit(t *testing.T) {
 
 func TestAShortMessageCannotMakeItsReaderAllocate(t *testing.T) {
 	var hashes []Hash
-	err := decode(numbers(1000, 0), func(c *codec) { list(c, &hashes, 1000, func(h *Hash, c *codec) { c.fixed(h[:]) }) })
+	err := decode(numbers(1000, 0), func(c *codec.Codec) { codec.List(c, &hashes, 1000, func(h *Hash, c *codec.Codec) { c.Fixed(h[:]) }) })
 	require.EqualError(t, err, "cannot read the message: it is cut short")
 	require.Nil(t, hashes)
 }
@@ -107,13 +92,13 @@ func TestAnEntryThatNoNodeWouldReadIsRefusedBeforeItIsSaved(t *testing.T) {
 		entry Entry
 		want  Code
 	}{
-		{Entry{Amount: MaxAmount, Time: maxEntryTime, Ref: ref, Refund: SpendID{1, maxNumber}}, OK},
+		{Entry{Amount: MaxAmount, Time: maxEntryTime, Ref: ref, Refund: SpendID{1, codec.MaxNumber}}, OK},
 		{Entry{Amount: 1}, OK},
 		{Entry{Amount: 1, Time: -1}, Malformed},
 		{Entry{Amount: 1, Time: maxEntryTime + 1}, Malformed},
 		{Entry{Amount: 1, Ref: ref + "x"}, TooLarge},
 		{Entry{Amount: 1, Ref: "\n"}, Malformed},
-		{Entry{Amount: 1, Refund: SpendID{1, maxNumber + 1}}, Malformed},
+		{Entry{Amount: 1, Refund: SpendID{1, codec.MaxNumber + 1}}, Malformed},
 		{Entry{Amount: 1, Refund: SpendID{1, 0}}, Malformed},
 	} {
 		require.Equal(t, c.want, CodeOf(c.entry.Check()), "entry %d", i)

@@ -1,6 +1,10 @@
 package protocol
 
-import "slices"
+import (
+	"slices"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
+)
 
 // A Command is what the committee orders and the ledger applies. Exactly one
 // field is set. A decoded Command is not yet believed: see Verified.
@@ -17,14 +21,14 @@ type Accusation struct {
 	A, B []byte
 }
 
-func (a *Accusation) walk(c *codec) {
-	c.bytes(&a.A, MaxCommandBytes)
-	c.bytes(&a.B, MaxCommandBytes)
+func (a *Accusation) walk(c *codec.Codec) {
+	c.Bytes(&a.A, MaxCommandBytes)
+	c.Bytes(&a.B, MaxCommandBytes)
 }
 
 // Encode returns the command's bytes.
 func (m Command) Encode(ledger Hash) []byte {
-	return encode(func(c *codec) { m.walk(c, ledger) })
+	return encode(func(c *codec.Codec) { m.walk(c, ledger) })
 }
 
 // DecodeCommand reads a command without verifying it.
@@ -32,19 +36,19 @@ func DecodeCommand(ledger Hash, raw []byte) (m Command, err error) {
 	if len(raw) > MaxCommandBytes {
 		return m, Errorf(TooLarge, "a command is at most %d bytes", MaxCommandBytes)
 	}
-	err = decode(raw, func(c *codec) { m.walk(c, ledger) })
+	err = decode(raw, func(c *codec.Codec) { m.walk(c, ledger) })
 	return m, err
 }
 
-func (m *Command) walk(c *codec, ledger Hash) {
-	c.header(ledger)
+func (m *Command) walk(c *codec.Codec, ledger Hash) {
+	walkHeader(c, ledger)
 	var kind uint8
 	for i, set := range []bool{m.Sync != nil, m.HandIn != nil, m.Order != nil, m.Accusation != nil} {
 		if set {
 			kind = uint8(i + 1)
 		}
 	}
-	switch number(c, &kind); kind {
+	switch codec.Number(c, &kind); kind {
 	case 1:
 		ensure(&m.Sync).walk(c)
 	case 2:
@@ -54,7 +58,7 @@ func (m *Command) walk(c *codec, ledger Hash) {
 	case 4:
 		ensure(&m.Accusation).walk(c)
 	default:
-		c.require(false, Malformed, "unknown kind of command")
+		c.Require(false, "unknown kind of command")
 	}
 }
 
@@ -67,11 +71,11 @@ func ensure[T any](p **T) *T {
 
 // header starts a message with the version and the front of the ledger's id.
 // The signature is what binds it to the ledger; this only makes the refusal plain.
-func (c *codec) header(ledger Hash) {
-	c.version()
+func walkHeader(c *codec.Codec, ledger Hash) {
+	walkVersion(c)
 	hint := [4]byte(ledger[:])
-	c.fixed(hint[:])
-	c.require(hint == [4]byte(ledger[:]), WrongLedger, "it is for another ledger; check the charter")
+	c.Fixed(hint[:])
+	refuseUnless(c, hint == [4]byte(ledger[:]), WrongLedger, "it is for another ledger; check the charter")
 }
 
 // CommandID is how a Result names the command that it answers.
@@ -101,7 +105,7 @@ type Verified struct {
 func (v *Verified) ID() ShortHash {
 	if v.Order != nil && len(v.Order.Clearances) > 0 {
 		// Their list comes last, and an empty one is a single zero.
-		size := len(encode(func(c *codec) { list(c, &v.Order.Clearances, MaxNodes, (*Clearance).walk) }))
+		size := len(encode(func(c *codec.Codec) { codec.List(c, &v.Order.Clearances, MaxNodes, (*Clearance).walk) }))
 		return CommandID(append(slices.Clone(v.Raw[:len(v.Raw)-size]), 0))
 	}
 	return v.Hash.ShortHash()

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 // maxEntryTime is far beyond any clock, and far from overflow.
@@ -32,7 +34,7 @@ func (e *Entry) Check() error {
 		return Errorf(TooLarge, "a reference is at most %d bytes; shorten it", MaxRefBytes)
 	case e.Ref != "" && !printable(e.Ref):
 		return Errorf(Malformed, "a reference must be plain text")
-	case e.Refund.Seq > maxNumber || (e.Refund.Device == 0) != (e.Refund.Seq == 0):
+	case e.Refund.Seq > codec.MaxNumber || (e.Refund.Device == 0) != (e.Refund.Seq == 0):
 		return Errorf(Malformed, "a refund must name a device and a sequence number")
 	}
 	return nil
@@ -43,14 +45,14 @@ func (e *Entry) ShortHash() ShortHash { return HashOf(AppendEntry(nil, e, 0)).Sh
 
 func (e *Entry) noted() bool { return e.Ref != "" || e.Refund != SpendID{} }
 
-func (e *Entry) walkNote(c *codec) {
-	c.text(&e.Ref, MaxRefBytes)
+func (e *Entry) walkNote(c *codec.Codec) {
+	walkText(c, &e.Ref, MaxRefBytes)
 	e.Refund.walk(c)
 }
 
-func (id *SpendID) walk(c *codec) {
-	number(c, &id.Device)
-	number(c, &id.Seq)
+func (id *SpendID) walk(c *codec.Codec) {
+	codec.Number(c, &id.Device)
+	codec.Number(c, &id.Seq)
 }
 
 // AppendEntry encodes e, giving its time as a step from the previous entry's,
@@ -75,18 +77,18 @@ func encodeNote(e Entry) []byte { return encode(e.walkNote) }
 
 func readNote(b []byte) (ref string, refund SpendID, rest []byte, err error) {
 	var e Entry
-	c := codec{buf: b, reading: true}
-	e.walkNote(&c)
-	c.require(e.noted(), Malformed, "a spend's note is empty")
-	return e.Ref, e.Refund, c.buf, c.err
+	c := codec.Reader(b)
+	e.walkNote(c)
+	c.Require(e.noted(), "a spend's note is empty")
+	return e.Ref, e.Refund, c.Buffer(), withCode(c.Err())
 }
 
 // ReadEntry decodes and checks the entry at the front of b, into e. On the way
 // in, e.Time must be the previous entry's time, or 0.
 func ReadEntry(b []byte, e *Entry) (rest []byte, err error) {
-	head, n := uvarint(b)
-	step, m := uvarint(b[n:])
-	to, k := uvarint(b[n+m:])
+	head, n := codec.Uvarint(b)
+	step, m := codec.Uvarint(b[n:])
+	to, k := codec.Uvarint(b[n+m:])
 	if n == 0 || m == 0 || k == 0 || step > 2*maxEntryTime || to > math.MaxUint32 {
 		return nil, errBadEntry
 	}
@@ -103,11 +105,13 @@ func ReadEntry(b []byte, e *Entry) (rest []byte, err error) {
 
 var errBadEntry = Errorf(Malformed, "cannot read the message: an entry is cut short or garbled")
 
-func (e *Entry) walk(c *codec) {
-	if !c.reading {
-		c.buf = AppendEntry(c.buf, e, 0)
-	} else if c.err == nil {
-		c.buf, c.err = ReadEntry(c.buf, e)
+func (e *Entry) walk(c *codec.Codec) {
+	if !c.Reading() {
+		c.SetBuffer(AppendEntry(c.Buffer(), e, 0))
+	} else if c.Err() == nil {
+		rest, err := ReadEntry(c.Buffer(), e)
+		c.SetBuffer(rest)
+		c.Fail(err)
 	}
 }
 
@@ -123,5 +127,5 @@ func Chain(head Hash, e *Entry) Hash {
 // ShortHead lets a device recognise its own head in a Standing, which payees
 // see too, without giving the head away.
 func ShortHead(head Hash) ShortHash {
-	return HashOf(purpose("head").tagged(head, func(*codec) {})).ShortHash()
+	return HashOf(purpose("head").tagged(head, func(*codec.Codec) {})).ShortHash()
 }

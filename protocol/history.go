@@ -3,6 +3,8 @@ package protocol
 import (
 	"crypto/ed25519"
 	"slices"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 // A Nomination is nodes' word, during a recovery, on a history that ends in a handover. Each holds
@@ -15,16 +17,16 @@ type Nomination struct {
 	Signatures []Endorsement
 }
 
-func walkNode(place *int, c *codec) { number(c, place) }
+func walkNode(place *int, c *codec.Codec) { codec.Number(c, place) }
 
-func (m *Nomination) walkSigned(c *codec) {
+func (m *Nomination) walkSigned(c *codec.Codec) {
 	m.Handover.walk(c)
-	list(c, &m.Archives, MaxNodes, walkNode)
+	codec.List(c, &m.Archives, MaxNodes, walkNode)
 }
 
-func (m *Nomination) walk(c *codec) {
+func (m *Nomination) walk(c *codec.Codec) {
 	m.walkSigned(c)
-	list(c, &m.Signatures, MaxNodes, (*Endorsement).walk)
+	codec.List(c, &m.Signatures, MaxNodes, (*Endorsement).walk)
 }
 
 func (m *Nomination) message(epochID Hash) []byte {
@@ -75,15 +77,15 @@ func (m *Committee) isQuorum(places []int) bool {
 // evidenceKind is the kind of what is submitted like a command, but never goes into a block.
 const evidenceKind = 0
 
-func walkEvidence(c *codec, ledger Hash, t *Certificate) {
-	c.header(ledger)
-	c.fixed([]byte{evidenceKind})
+func walkEvidence(c *codec.Codec, ledger Hash, t *Certificate) {
+	walkHeader(c, ledger)
+	c.Fixed([]byte{evidenceKind})
 	t.walk(c)
 }
 
 // Evidence returns the message by which a client shows a node a certificate that its ledger seems to lack.
 func (t *Certificate) Evidence(ledger Hash) []byte {
-	return encode(func(c *codec) { walkEvidence(c, ledger, t) })
+	return encode(func(c *codec.Codec) { walkEvidence(c, ledger, t) })
 }
 
 // DecodeEvidence reads such a message without verifying it. It returns nil for any other.
@@ -92,6 +94,6 @@ func DecodeEvidence(ledger Hash, raw []byte) *Certificate {
 	if len(raw) <= headerBytes || raw[headerBytes] != evidenceKind {
 		return nil
 	}
-	t, _ := decodeAs(raw, func(t *Certificate, c *codec) { walkEvidence(c, ledger, t) })
+	t, _ := decodeAs(raw, func(t *Certificate, c *codec.Codec) { walkEvidence(c, ledger, t) })
 	return t
 }

@@ -1,11 +1,15 @@
 package protocol
 
-import "crypto/sha256"
+import (
+	"crypto/sha256"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
+)
 
 // Leaf returns the hash by which a result stands in its block's tree.
 func (r *Result) Leaf() Hash {
-	return HashOf(encode(func(c *codec) {
-		c.fixed([]byte{0})
+	return HashOf(encode(func(c *codec.Codec) {
+		c.Fixed([]byte{0})
 		r.walk(c)
 	}))
 }
@@ -100,8 +104,8 @@ func (p Path) Root(leaf Hash) Hash {
 	return leaf
 }
 
-func (p *Path) walk(c *codec) {
-	list(c, &p.Siblings, maxPath, func(h *Hash, c *codec) { c.fixed(h[:]) })
-	number(c, &p.Left)
-	c.require(p.Left>>len(p.Siblings) == 0, Malformed, "a Merkle path has more sides than steps")
+func (p *Path) walk(c *codec.Codec) {
+	codec.List(c, &p.Siblings, maxPath, func(h *Hash, c *codec.Codec) { c.Fixed(h[:]) })
+	codec.Number(c, &p.Left)
+	c.Require(p.Left>>len(p.Siblings) == 0, "a Merkle path has more sides than steps")
 }

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 // A NameCard proves an account's name to anyone, with no network. It is the answer to a QueryName: f+1
@@ -18,10 +20,10 @@ type NameCard struct {
 // its name at each change of committee, but retired keys cannot be trusted for ever.
 const NameCardLife = Period(365 * 24 * time.Hour / time.Millisecond)
 
-func (n *NameCard) walk(c *codec) {
-	c.text(&n.Name, MaxNameBytes)
-	number(c, &n.Epoch)
-	list(c, &n.Votes, MaxNodes, (*Vote).walk)
+func (n *NameCard) walk(c *codec.Codec) {
+	walkText(c, &n.Name, MaxNameBytes)
+	codec.Number(c, &n.Epoch)
+	codec.List(c, &n.Votes, MaxNodes, (*Vote).walk)
 }
 
 // Encode returns the card's bytes.
@@ -29,9 +31,9 @@ func (n *NameCard) Encode() []byte { return encode(n.walk) }
 
 // nameMessage is what nodes sign for a QueryName. It leaves the query out, so that a card need not carry its hash.
 func nameMessage(ledger Hash, account AccountID, name string) AnswerMessage {
-	return purpose("name").tagged(ledger, func(c *codec) {
-		number(c, &account)
-		c.text(&name, MaxNameBytes)
+	return purpose("name").tagged(ledger, func(c *codec.Codec) {
+		codec.Number(c, &account)
+		walkText(c, &name, MaxNameBytes)
 	})
 }
 
@@ -60,13 +62,13 @@ func (r *Roster) VerifyName(q *Query, raw []byte) (*NameCard, error) {
 // Names are those of the accounts that some lines of a statement mention.
 type Names map[AccountID]string
 
-func (names *Names) walk(c *codec) {
+func (names *Names) walk(c *codec.Codec) {
 	var previous AccountID
 	accounts := slices.Sorted(maps.Keys(*names))
-	list(c, &accounts, MaxPage, func(id *AccountID, c *codec) {
-		step(c, id, previous)
+	codec.List(c, &accounts, MaxPage, func(id *AccountID, c *codec.Codec) {
+		codec.Step(c, id, previous)
 		name := (*names)[*id]
-		if c.text(&name, MaxNameBytes); c.reading {
+		if walkText(c, &name, MaxNameBytes); c.Reading() {
 			if *names == nil {
 				*names = Names{}
 			}

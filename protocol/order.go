@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"slices"
 	"time"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 // MaxOrderLife is how far ahead an order may expire. The ledger remembers an
@@ -33,9 +35,9 @@ type Endorsement struct {
 	Signature Signature `json:"signature"`
 }
 
-func (e *Endorsement) walk(c *codec) {
-	c.fixed(e.Key[:])
-	c.fixed(e.Signature[:])
+func (e *Endorsement) walk(c *codec.Codec) {
+	c.Fixed(e.Key[:])
+	c.Fixed(e.Signature[:])
 }
 
 // endorse adds key's signature of message to list, in place of any earlier one.
@@ -99,17 +101,17 @@ func (o *Order) verify(ledger Hash) error {
 
 func (o *Order) message(ledger Hash) []byte { return purpose("order").tagged(ledger, o.walkSigned) }
 
-func (o *Order) walkSigned(c *codec) {
-	c.fixed(o.Nonce[:])
-	number(c, &o.Expires)
+func (o *Order) walkSigned(c *codec.Codec) {
+	c.Fixed(o.Nonce[:])
+	codec.Number(c, &o.Expires)
 	o.Action.walk(c)
 }
 
-func (o *Order) walk(c *codec) {
+func (o *Order) walk(c *codec.Codec) {
 	o.walkSigned(c)
-	list(c, &o.Signatures, MaxStewards, (*Endorsement).walk)
+	codec.List(c, &o.Signatures, MaxStewards, (*Endorsement).walk)
 	if o.Action.Kind == ChangeCommittee {
-		list(c, &o.Submitted, 1, (*Clearance).walk)
-		list(c, &o.Clearances, MaxNodes, (*Clearance).walk)
+		codec.List(c, &o.Submitted, 1, (*Clearance).walk)
+		codec.List(c, &o.Clearances, MaxNodes, (*Clearance).walk)
 	}
 }

@@ -1,6 +1,10 @@
 package protocol
 
-import "crypto/ed25519"
+import (
+	"crypto/ed25519"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
+)
 
 // An Outcome is what a node signs, once for each block.
 type Outcome struct {
@@ -11,23 +15,23 @@ type Outcome struct {
 	Link    Hash // binds the previous outcome and the block's commands
 }
 
-func (o *Outcome) walk(c *codec) {
-	number(c, &o.Epoch)
-	number(c, &o.Height)
-	number(c, &o.Time)
-	c.fixed(o.Results[:])
-	c.fixed(o.Link[:])
+func (o *Outcome) walk(c *codec.Codec) {
+	codec.Number(c, &o.Epoch)
+	codec.Number(c, &o.Height)
+	codec.Number(c, &o.Time)
+	c.Fixed(o.Results[:])
+	c.Fixed(o.Link[:])
 }
 
 // Link returns an outcome's Link from the previous outcome's hash (the ledger's
 // id, for the first), the block's Idle, and the hashes of its commands. Through
 // it, a certificate vouches for every earlier block as well.
 func Link(ledger, previous, idle Hash, commands []Hash) Hash {
-	return HashOf(purpose("link").tagged(ledger, func(c *codec) {
-		c.fixed(previous[:])
-		c.fixed(idle[:])
+	return HashOf(purpose("link").tagged(ledger, func(c *codec.Codec) {
+		c.Fixed(previous[:])
+		c.Fixed(idle[:])
 		for i := range commands {
-			c.fixed(commands[i][:])
+			c.Fixed(commands[i][:])
 		}
 	}))
 }
@@ -53,9 +57,9 @@ type Vote struct {
 	Signature Signature
 }
 
-func (v *Vote) walk(c *codec) {
-	number(c, &v.Node)
-	c.fixed(v.Signature[:])
+func (v *Vote) walk(c *codec.Codec) {
+	codec.Number(c, &v.Node)
+	c.Fixed(v.Signature[:])
 }
 
 // A Certificate is an outcome with votes, in rising order of node. It is only
@@ -65,10 +69,10 @@ type Certificate struct {
 	Votes   []Vote
 }
 
-func (t *Certificate) walk(c *codec) {
-	c.version()
+func (t *Certificate) walk(c *codec.Codec) {
+	walkVersion(c)
 	t.Outcome.walk(c)
-	list(c, &t.Votes, MaxNodes, (*Vote).walk)
+	codec.List(c, &t.Votes, MaxNodes, (*Vote).walk)
 }
 
 // Encode returns the certificate's bytes.
@@ -84,7 +88,7 @@ type Confirmation struct {
 	Path   Path
 }
 
-func (f *Confirmation) walk(c *codec) {
+func (f *Confirmation) walk(c *codec.Codec) {
 	f.Certificate.walk(c)
 	f.Result.walk(c)
 	f.Path.walk(c)

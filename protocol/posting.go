@@ -3,6 +3,8 @@ package protocol
 import (
 	"iter"
 	"math"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 // A Posting is one step of the ledger's history: a run of entries that were
@@ -21,41 +23,41 @@ type Posting struct {
 	Advance Amount
 }
 
-func (p *Posting) walk(c *codec) {
-	number(c, &p.Height)
-	number(c, &p.Time)
-	number(c, &p.Account)
-	if number(c, &p.Run.Device); p.Run.Device == 0 {
+func (p *Posting) walk(c *codec.Codec) {
+	codec.Number(c, &p.Height)
+	codec.Number(c, &p.Time)
+	codec.Number(c, &p.Account)
+	if codec.Number(c, &p.Run.Device); p.Run.Device == 0 {
 		repaid, amount := p.Advance < 0, max(p.Advance, -p.Advance)
-		c.flag(&repaid)
-		number(c, &amount)
-		c.require(amount > 0, BadAmount, "an advance of nothing")
-		if c.reading && repaid {
+		c.Flag(&repaid)
+		codec.Number(c, &amount)
+		refuseUnless(c, amount > 0, BadAmount, "an advance of nothing")
+		if c.Reading() && repaid {
 			p.Advance = -amount
-		} else if c.reading {
+		} else if c.Reading() {
 			p.Advance = amount
 		}
 		return
 	}
-	number(c, &p.Run.First)
-	number(c, &p.Run.Count)
-	number(c, &p.Command)
-	number(c, &p.Accounts)
-	c.bytes(&p.Run.Data, math.MaxInt32)
+	codec.Number(c, &p.Run.First)
+	codec.Number(c, &p.Run.Count)
+	codec.Number(c, &p.Command)
+	codec.Number(c, &p.Accounts)
+	c.Bytes(&p.Run.Data, math.MaxInt32)
 }
 
 // Append adds the posting's bytes to b.
 func (p *Posting) Append(b []byte) []byte {
-	c := codec{buf: b}
-	p.walk(&c)
-	return c.buf
+	c := codec.Writer(b)
+	p.walk(c)
+	return c.Buffer()
 }
 
 // ReadPosting decodes the posting at the front of b. Its run points into b.
 func ReadPosting(b []byte) (p Posting, rest []byte, err error) {
-	c := codec{buf: b, reading: true}
-	p.walk(&c)
-	return p, c.buf, c.err
+	c := codec.Reader(b)
+	p.walk(c)
+	return p, c.Buffer(), withCode(c.Err())
 }
 
 // Bounces reports whether a spend of this run came back for want of a payee.

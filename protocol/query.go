@@ -3,6 +3,8 @@ package protocol
 import (
 	"crypto/ed25519"
 	"time"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 // A QueryKind says what a query reads.
@@ -86,51 +88,51 @@ func (q *Query) PageSize() int {
 	return q.Limit
 }
 
-func (q *Query) walkSigned(c *codec) {
-	c.text((*string)(&q.Kind), MaxNameBytes)
-	number(c, &q.Height)
-	number(c, &q.Account)
-	number(c, &q.Device)
-	c.bytes(&q.Cursor, 64)
-	number(c, &q.Limit)
-	c.require(q.Limit <= MaxPage, TooLarge, "the page is too long")
-	c.flag(&q.Newest)
-	number(c, &q.Since)
-	c.text(&q.Search, MaxNameBytes)
-	c.text((*string)(&q.Only), MaxNameBytes)
+func (q *Query) walkSigned(c *codec.Codec) {
+	walkText(c, (*string)(&q.Kind), MaxNameBytes)
+	codec.Number(c, &q.Height)
+	codec.Number(c, &q.Account)
+	codec.Number(c, &q.Device)
+	c.Bytes(&q.Cursor, 64)
+	codec.Number(c, &q.Limit)
+	refuseUnless(c, q.Limit <= MaxPage, TooLarge, "the page is too long")
+	c.Flag(&q.Newest)
+	codec.Number(c, &q.Since)
+	walkText(c, &q.Search, MaxNameBytes)
+	walkText(c, (*string)(&q.Only), MaxNameBytes)
 	q.walkSpends(c)
-	list(c, &q.ShortHashes, MaxPage, func(m *ShortHash, c *codec) { c.fixed(m[:]) })
-	c.require(len(q.ShortHashes) == 0 || len(q.ShortHashes) == len(q.Spends), Malformed, "give a short hash for every spend, or for none")
-	c.flag(&q.Named)
-	number(c, &q.StoppedSince)
-	c.fixed(q.Node[:])
-	number(c, &q.Time)
-	c.flag(&q.Alone)
-	c.fixed(q.Key[:])
+	codec.List(c, &q.ShortHashes, MaxPage, func(m *ShortHash, c *codec.Codec) { c.Fixed(m[:]) })
+	c.Require(len(q.ShortHashes) == 0 || len(q.ShortHashes) == len(q.Spends), "give a short hash for every spend, or for none")
+	c.Flag(&q.Named)
+	codec.Number(c, &q.StoppedSince)
+	c.Fixed(q.Node[:])
+	codec.Number(c, &q.Time)
+	c.Flag(&q.Alone)
+	c.Fixed(q.Key[:])
 }
 
 // walkSpends takes under four bytes for each, if they are sorted.
-func (q *Query) walkSpends(c *codec) {
+func (q *Query) walkSpends(c *codec.Codec) {
 	most, previous := MaxPage, DeviceID(0)
 	if q.Kind == QueryUpdate {
 		most = MaxUpdateSpends
 	}
-	list(c, &q.Spends, most, func(id *SpendID, c *codec) {
-		step(c, &id.Device, previous)
-		number(c, &id.Seq)
+	codec.List(c, &q.Spends, most, func(id *SpendID, c *codec.Codec) {
+		codec.Step(c, &id.Device, previous)
+		codec.Number(c, &id.Seq)
 		previous = id.Device
 	})
 }
 
-func (q *Query) walk(c *codec, ledger Hash) {
-	c.header(ledger)
+func (q *Query) walk(c *codec.Codec, ledger Hash) {
+	walkHeader(c, ledger)
 	q.walkSigned(c)
-	c.fixed(q.Signature[:])
-	list(c, &q.HandIns, MaxHandIns, func(command *[]byte, c *codec) { c.bytes(command, MaxCommandBytes) })
+	c.Fixed(q.Signature[:])
+	codec.List(c, &q.HandIns, MaxHandIns, func(command *[]byte, c *codec.Codec) { c.Bytes(command, MaxCommandBytes) })
 }
 
 // Encode returns a signed query's bytes.
-func (q *Query) Encode(ledger Hash) []byte { return encode(func(c *codec) { q.walk(c, ledger) }) }
+func (q *Query) Encode(ledger Hash) []byte { return encode(func(c *codec.Codec) { q.walk(c, ledger) }) }
 
 func (q *Query) message(ledger Hash) []byte { return purpose("query").tagged(ledger, q.walkSigned) }
 
@@ -143,7 +145,7 @@ func SignQuery(ledger Hash, key ed25519.PrivateKey, q Query) []byte {
 
 // VerifyQuery decodes a query and checks that its Key signed it.
 func VerifyQuery(ledger Hash, raw []byte) (*Query, error) {
-	q, err := decodeAs(raw, func(q *Query, c *codec) { q.walk(c, ledger) })
+	q, err := decodeAs(raw, func(q *Query, c *codec.Codec) { q.walk(c, ledger) })
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"slices"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 // A Payment is the part of a receipt that the payer's device signs. By itself
@@ -55,38 +57,38 @@ func (p *Payment) sealInfo(ledger Hash) []byte {
 }
 
 func (p *Payment) message(ledger Hash) []byte {
-	return purpose("payment").tagged(ledger, func(c *codec) {
-		number(c, &p.Device)
-		number(c, &p.Since)
+	return purpose("payment").tagged(ledger, func(c *codec.Codec) {
+		codec.Number(c, &p.Device)
+		codec.Number(c, &p.Since)
 		p.walkSpend(c)
 		p.walkMeter(c)
 	})
 }
 
-func (p *Payment) walkMeter(c *codec) {
+func (p *Payment) walkMeter(c *codec.Codec) {
 	if p.Cut() {
-		number(c, &p.Meter)
+		codec.Number(c, &p.Meter)
 	}
 }
 
 // maxSealedBytes is room for a full tail of the longest entries.
 const maxSealedBytes = 40 << 10
 
-func (p *Payment) walkSpend(c *codec) {
-	number(c, &p.Seq)
+func (p *Payment) walkSpend(c *codec.Codec) {
+	codec.Number(c, &p.Seq)
 	p.Entry.walk(c)
-	c.amount(&p.Total)
-	c.bytes(&p.Sealed, maxSealedBytes)
-	c.require(p.Seq > 0, Malformed, "a payment must be for a spend")
+	walkAmount(c, &p.Total)
+	c.Bytes(&p.Sealed, maxSealedBytes)
+	c.Require(p.Seq > 0, "a payment must be for a spend")
 }
 
-func (p *Payment) walk(c *codec) {
-	c.fixed(p.Key[:])
-	number(c, &p.Device)
-	number(c, &p.Since)
+func (p *Payment) walk(c *codec.Codec) {
+	c.Fixed(p.Key[:])
+	codec.Number(c, &p.Device)
+	codec.Number(c, &p.Since)
 	p.walkSpend(c)
 	p.walkMeter(c)
-	c.fixed(p.Signature[:])
+	c.Fixed(p.Signature[:])
 }
 
 // unseal returns the tail with the spend added, or nil if it is rubbish.
@@ -125,15 +127,15 @@ type Receipt struct {
 const MaxReceiptHandovers = 8
 
 // walk leaves out the fields of the payment that the grant already has.
-func (r *Receipt) walk(c *codec) {
+func (r *Receipt) walk(c *codec.Codec) {
 	r.Grant.walk(c)
 	r.Payment.walkSpend(c)
-	c.fixed(r.Payment.Signature[:])
-	list(c, &r.Handovers, MaxReceiptHandovers, (*Confirmation).walk)
+	c.Fixed(r.Payment.Signature[:])
+	codec.List(c, &r.Handovers, MaxReceiptHandovers, (*Confirmation).walk)
 
 	s := r.Grant.Result.Standing
-	c.require(s != nil, BadReceipt, "the receipt carries no grant")
-	if c.reading && s != nil {
+	refuseUnless(c, s != nil, BadReceipt, "the receipt carries no grant")
+	if c.Reading() && s != nil {
 		r.Payment.Key, r.Payment.Device, r.Payment.Since = s.Key, s.Device, s.Tip
 		if r.Payment.Cut() {
 			r.Payment.Meter = s.Meter

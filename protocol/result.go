@@ -1,6 +1,10 @@
 package protocol
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
+)
 
 // A Result is the ledger's answer to one command.
 type Result struct {
@@ -65,7 +69,7 @@ type Standing struct {
 type MaskedBalance [8]byte
 
 func balanceMask(sync Hash, height uint64) uint64 {
-	mask := HashOf(purpose("balance").tagged(sync, func(c *codec) { number(c, &height) }))
+	mask := HashOf(purpose("balance").tagged(sync, func(c *codec.Codec) { codec.Number(c, &height) }))
 	return binary.BigEndian.Uint64(mask[:])
 }
 
@@ -96,47 +100,47 @@ const (
 
 func (r Reason) String() string { return [...]string{"", "carry", "cap", "shared", "credit"}[r] }
 
-func (s *Standing) walk(c *codec) {
-	number(c, &s.Device)
-	number(c, &s.Account)
-	c.fixed(s.Key[:])
-	c.text(&s.Name, MaxNameBytes)
-	number(c, &s.Tip)
-	c.fixed(s.TipHead[:])
-	number(c, &s.Meter)
-	c.amount(&s.Allowance)
-	number(c, &s.Granted)
-	number(c, &s.Expires)
-	number(c, &s.Request)
-	c.amount(&s.Keep)
-	number(c, &s.Why)
-	c.require(s.Why <= ForCredit, Malformed, "unknown reason")
-	number(c, &s.Accounts)
-	c.flag(&s.Lost)
+func (s *Standing) walk(c *codec.Codec) {
+	codec.Number(c, &s.Device)
+	codec.Number(c, &s.Account)
+	c.Fixed(s.Key[:])
+	walkText(c, &s.Name, MaxNameBytes)
+	codec.Number(c, &s.Tip)
+	c.Fixed(s.TipHead[:])
+	codec.Number(c, &s.Meter)
+	walkAmount(c, &s.Allowance)
+	codec.Number(c, &s.Granted)
+	codec.Number(c, &s.Expires)
+	codec.Number(c, &s.Request)
+	walkAmount(c, &s.Keep)
+	codec.Number(c, &s.Why)
+	c.Require(s.Why <= ForCredit, "unknown reason")
+	codec.Number(c, &s.Accounts)
+	c.Flag(&s.Lost)
 }
 
-func (r *Result) walk(c *codec) {
-	c.fixed(r.Command[:])
+func (r *Result) walk(c *codec.Codec) {
+	c.Fixed(r.Command[:])
 	r.Code.walk(c)
-	if optional(c, &r.Standing, (*Standing).walk); r.Standing != nil {
-		c.fixed(r.Balance[:])
-		c.flag(&r.Rush)
+	if codec.Optional(c, &r.Standing, (*Standing).walk); r.Standing != nil {
+		c.Fixed(r.Balance[:])
+		c.Flag(&r.Rush)
 	}
-	number(c, &r.Account)
-	number(c, &r.Device)
-	if optional(c, &r.Committee, (*Committee).walk); r.Committee != nil {
-		c.flag(&r.LossAccepted)
+	codec.Number(c, &r.Account)
+	codec.Number(c, &r.Device)
+	if codec.Optional(c, &r.Committee, (*Committee).walk); r.Committee != nil {
+		c.Flag(&r.LossAccepted)
 	}
 }
 
-func (code *Code) walk(c *codec) {
+func (code *Code) walk(c *codec.Codec) {
 	n := 0
 	for n < len(verdicts) && verdicts[n].code != *code {
 		n++
 	}
-	number(c, &n)
-	c.require(n < len(verdicts), Malformed, "unknown verdict")
-	if c.reading && c.err == nil {
+	codec.Number(c, &n)
+	c.Require(n < len(verdicts), "unknown verdict")
+	if c.Reading() && c.Err() == nil {
 		*code = verdicts[n].code
 	}
 }

@@ -1,6 +1,10 @@
 package protocol
 
-import "iter"
+import (
+	"iter"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
+)
 
 // A Segment is a run of entries from one device's log, perhaps none. The
 // entries stay encoded: a node moves millions of them a second.
@@ -75,18 +79,18 @@ func (s *Segment) follow() (moves []Move, head Hash, err error) {
 	return moves, head, nil
 }
 
-func (s *Segment) walkPlace(c *codec) {
-	number(c, &s.Device)
-	number(c, &s.First)
-	c.fixed(s.Prev[:])
-	number(c, &s.Count)
-	c.require(s.First > 0, Malformed, "a log starts at entry 1")
-	c.require(s.Count <= MaxSegmentEntries, TooLarge, "the segment has too many entries")
+func (s *Segment) walkPlace(c *codec.Codec) {
+	codec.Number(c, &s.Device)
+	codec.Number(c, &s.First)
+	c.Fixed(s.Prev[:])
+	codec.Number(c, &s.Count)
+	c.Require(s.First > 0, "a log starts at entry 1")
+	refuseUnless(c, s.Count <= MaxSegmentEntries, TooLarge, "the segment has too many entries")
 }
 
-func (s *Segment) walk(c *codec) {
+func (s *Segment) walk(c *codec.Codec) {
 	s.walkPlace(c)
-	c.bytes(&s.Data, MaxCommandBytes)
+	c.Bytes(&s.Data, MaxCommandBytes)
 }
 
 // conflicts reports whether s and t cannot both be part of one log.

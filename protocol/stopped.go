@@ -1,5 +1,7 @@
 package protocol
 
+import "ferrowmere.coop/tallyline/internal/platform/codec"
+
 // Stopped lists devices that were barred or lost while their grants had not expired. Each list is in rising order.
 type Stopped struct {
 	Barred []DeviceID
@@ -7,14 +9,14 @@ type Stopped struct {
 }
 
 // walk writes each device as its distance from the one before, which takes a byte or two.
-func (s *Stopped) walk(c *codec) {
+func (s *Stopped) walk(c *codec.Codec) {
 	for _, devices := range []*[]DeviceID{&s.Barred, &s.Lost} {
 		var previous DeviceID
-		list(c, devices, MaxAnswerBytes, func(id *DeviceID, c *codec) {
+		codec.List(c, devices, MaxAnswerBytes, func(id *DeviceID, c *codec.Codec) {
 			gap := *id - previous
-			if number(c, &gap); c.reading {
+			if codec.Number(c, &gap); c.Reading() {
 				*id = previous + gap
-				c.require(*id > previous, Malformed, "the stopped devices are out of order")
+				c.Require(*id > previous, "the stopped devices are out of order")
 			}
 			previous = *id
 		})

@@ -1,6 +1,10 @@
 package protocol
 
-import "crypto/ed25519"
+import (
+	"crypto/ed25519"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
+)
 
 // A Request asks for a refill, unless its Number is 0.
 type Request struct {
@@ -54,21 +58,21 @@ const (
 	MaxShare   = 100 * WholeShare
 )
 
-func (r *Request) walk(c *codec) {
-	number(c, &r.Number)
-	c.amount(&r.Want)
-	c.amount(&r.Need)
-	number(c, &r.AsMain)
-	number(c, &r.AsOther)
-	c.require(max(r.AsMain, r.AsOther) <= MaxShare, Malformed, "a share is too large")
-	c.amount(&r.Fetch)
-	c.amount(&r.Peak)
-	number(c, &r.Basis.Request)
-	c.amount(&r.Basis.Allowance)
-	number(c, &r.Release.Through)
-	c.amount(&r.Release.Keep)
-	c.flag(&r.Release.Stays)
-	c.fixed(r.Nonce[:])
+func (r *Request) walk(c *codec.Codec) {
+	codec.Number(c, &r.Number)
+	walkAmount(c, &r.Want)
+	walkAmount(c, &r.Need)
+	codec.Number(c, &r.AsMain)
+	codec.Number(c, &r.AsOther)
+	c.Require(max(r.AsMain, r.AsOther) <= MaxShare, "a share is too large")
+	walkAmount(c, &r.Fetch)
+	walkAmount(c, &r.Peak)
+	codec.Number(c, &r.Basis.Request)
+	walkAmount(c, &r.Basis.Allowance)
+	codec.Number(c, &r.Release.Through)
+	walkAmount(c, &r.Release.Keep)
+	c.Flag(&r.Release.Stays)
+	c.Fixed(r.Nonce[:])
 }
 
 // A Sync is the command by which a device hands over a segment and asks for a
@@ -91,16 +95,16 @@ func SignSync(ledger Hash, key ed25519.PrivateKey, segment Segment, head Hash, r
 // message covers the entries through the head. It covers their place too, so
 // that no node can trim a segment and pass it off as the device's.
 func (s *Sync) message(ledger, head Hash) []byte {
-	return purpose("sync").tagged(ledger, func(c *codec) {
+	return purpose("sync").tagged(ledger, func(c *codec.Codec) {
 		s.Segment.walkPlace(c)
-		c.fixed(head[:])
+		c.Fixed(head[:])
 		s.Request.walk(c)
 	})
 }
 
-func (s *Sync) walk(c *codec) {
-	c.fixed(s.Key[:])
+func (s *Sync) walk(c *codec.Codec) {
+	c.Fixed(s.Key[:])
 	s.Segment.walk(c)
 	s.Request.walk(c)
-	c.fixed(s.Signature[:])
+	c.Fixed(s.Signature[:])
 }

@@ -3,6 +3,8 @@ package protocol
 import (
 	"encoding/json"
 	"slices"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 // An Update answers a QueryUpdate: all that a device wants to know after a sync, as of one certified height.
@@ -34,9 +36,9 @@ type PaidDigest struct{ spends []byte }
 
 // Add adds the spend e, made from an account.
 func (d *PaidDigest) Add(from AccountID, e *Entry) {
-	c := codec{buf: d.spends}
-	number(&c, &from)
-	d.spends = AppendEntry(c.buf, e, 0)
+	c := codec.Writer(d.spends)
+	codec.Number(c, &from)
+	d.spends = AppendEntry(c.Buffer(), e, 0)
 }
 
 // Sum returns the digest.
@@ -61,37 +63,37 @@ func (v *View) Update() *Update {
 	return u
 }
 
-func (u *Update) walk(c *codec) {
+func (u *Update) walk(c *codec.Codec) {
 	var account []byte
-	if !c.reading {
+	if !c.Reading() {
 		account, _ = json.Marshal(&u.Account) // it has nothing that JSON cannot hold
 	}
-	c.bytes(&account, MaxAnswerBytes)
-	c.require(!c.reading || json.Unmarshal(account, &u.Account) == nil, Malformed, "the account is garbled")
+	c.Bytes(&account, MaxAnswerBytes)
+	c.Require(!c.Reading() || json.Unmarshal(account, &u.Account) == nil, "the account is garbled")
 	previous := new(Line)
-	list(c, &u.News, MaxPage, func(l *Line, c *codec) {
+	codec.List(c, &u.News, MaxPage, func(l *Line, c *codec.Codec) {
 		l.walk(c, previous)
 		previous = l
 	})
 	u.walkFates(c)
-	c.fixed(u.Paid[:])
-	c.flag(&u.Rush)
+	c.Fixed(u.Paid[:])
+	c.Flag(&u.Rush)
 	u.Names.walk(c)
 	u.Stopped.walk(c)
 }
 
 // walkFates packs four to a byte.
-func (u *Update) walkFates(c *codec) {
+func (u *Update) walkFates(c *codec.Codec) {
 	count := len(u.Fates)
-	number(c, &count)
-	if c.require(count <= MaxUpdateSpends, TooLarge, "it has too many fates"); c.err != nil {
+	codec.Number(c, &count)
+	if refuseUnless(c, count <= MaxUpdateSpends, TooLarge, "it has too many fates"); c.Err() != nil {
 		return
 	}
 	packed := make([]byte, (count+3)/4)
 	for i, fate := range u.Fates {
 		packed[i/4] |= byte(fate) << (i % 4 * 2)
 	}
-	if c.fixed(packed); c.reading {
+	if c.Fixed(packed); c.Reading() {
 		u.Fates = make([]Fate, count)
 		for i := range u.Fates {
 			u.Fates[i] = Fate(packed[i/4] >> (i % 4 * 2) & 3)
@@ -101,23 +103,23 @@ func (u *Update) walkFates(c *codec) {
 
 var movements = []Movement{MovedBySpend, MovedByBounce, MovedByAdvance, MovedByRepayment}
 
-func (l *Line) walk(c *codec, previous *Line) {
+func (l *Line) walk(c *codec.Codec, previous *Line) {
 	kind := slices.Index(movements, l.Kind)
-	number(c, &kind)
-	if c.require(kind < len(movements), Malformed, "unknown kind of line"); c.reading && c.err == nil {
+	codec.Number(c, &kind)
+	if c.Require(kind < len(movements), "unknown kind of line"); c.Reading() && c.Err() == nil {
 		l.Kind = movements[kind]
 	}
-	step(c, &l.From, previous.From)
-	step(c, &l.To, previous.To)
-	number(c, &l.Amount)
-	step(c, &l.Device, previous.Device)
-	step(c, &l.Seq, previous.Seq)
-	step(c, &l.Time, previous.Time)
-	step(c, &l.Height, previous.Height)
-	step(c, &l.Confirmed, previous.Confirmed)
+	codec.Step(c, &l.From, previous.From)
+	codec.Step(c, &l.To, previous.To)
+	codec.Number(c, &l.Amount)
+	codec.Step(c, &l.Device, previous.Device)
+	codec.Step(c, &l.Seq, previous.Seq)
+	codec.Step(c, &l.Time, previous.Time)
+	codec.Step(c, &l.Height, previous.Height)
+	codec.Step(c, &l.Confirmed, previous.Confirmed)
 	noted := l.Ref != "" || l.Refund != SpendID{}
-	if c.flag(&noted); noted {
-		c.text(&l.Ref, MaxRefBytes)
+	if c.Flag(&noted); noted {
+		walkText(c, &l.Ref, MaxRefBytes)
 		l.Refund.walk(c)
 	}
 }

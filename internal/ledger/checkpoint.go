@@ -1,12 +1,11 @@
 package ledger
 
 import (
-	"bufio"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -16,99 +15,98 @@ const checkpointVersion = 1
 // WriteTo writes the snapshot as a checkpoint. Every node writes the same bytes
 // for the same height, so an audit can compare it with a replay.
 func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
-	st := &stream{w: w}
+	st := &stream{Codec: codec.Writer(nil), w: w}
 	s.walk(st)
 	st.flush()
-	return st.written, st.err
+	return st.written, st.Err()
 }
 
 // Restore reads a checkpoint, and checks the invariant.
 func Restore(charter *protocol.Charter, r io.Reader) (*Ledger, error) {
 	s := state{charter: charter, id: charter.ID()}
-	st := &stream{r: bufio.NewReaderSize(r, streamBuffer)}
+	st := &stream{Codec: codec.Reader(nil), r: r, room: make([]byte, streamBuffer)}
+	st.next()
 	s.walk(st)
-	if st.err == nil {
-		st.err = s.checkLinks()
+	if st.Err() == nil && st.Fail(s.checkLinks()) == nil {
+		st.Fail(s.Check())
 	}
-	if st.err == nil {
-		st.err = s.Check()
-	}
-	if st.err != nil {
-		return nil, fmt.Errorf("cannot restore the checkpoint: %w", st.err)
+	if st.Err() != nil {
+		return nil, fmt.Errorf("cannot restore the checkpoint: %w", st.Err())
 	}
 	return s.open(), nil
 }
 
 func (s *state) walk(st *stream) {
+	c := st.Codec
 	version, id := uint64(checkpointVersion), s.id
-	number(st, &version)
+	codec.Signed(c, &version)
 	if version > checkpointVersion {
-		st.fail(protocol.Errorf(protocol.NewerVersion, "a newer Tallyline wrote it; upgrade this one"))
+		c.Fail(protocol.Errorf(protocol.NewerVersion, "a newer Tallyline wrote it; upgrade this one"))
 	}
-	if st.fixed(id[:]); id != s.id {
-		st.fail(protocol.Errorf(protocol.WrongLedger, "it is another ledger's"))
+	if c.Fixed(id[:]); id != s.id {
+		c.Fail(protocol.Errorf(protocol.WrongLedger, "it is another ledger's"))
 	}
-	number(st, &s.height, &s.spends, &s.pace)
-	number(st, &s.now, &s.sweepAt)
-	number(st, &s.epoch)
-	number(st, &s.limits, &s.lent)
-	st.fixed(s.outcome[:])
+	codec.Signed(c, &s.height, &s.spends, &s.pace)
+	codec.Signed(c, &s.now, &s.sweepAt)
+	codec.Signed(c, &s.epoch)
+	codec.Signed(c, &s.limits, &s.lent)
+	c.Fixed(s.outcome[:])
 
 	walkTable(st, &s.accounts, (*account).walk)
-	walkTable(st, &s.balances, func(a *protocol.Amount, st *stream) { number(st, a) })
+	walkTable(st, &s.balances, func(a *protocol.Amount, c *codec.Codec) { codec.Signed(c, a) })
 	walkTable(st, &s.accountNames, walkText)
 	walkTable(st, &s.devices, (*device).walk)
 	walkTable(st, &s.deviceNames, walkText)
-	walkList(st, &s.undated, func(id *protocol.DeviceID, st *stream) { number(st, id) })
+	walkList(st, &s.undated, func(id *protocol.DeviceID, c *codec.Codec) { codec.Signed(c, id) })
 	walkTable(st, &s.recent, (*recentSpends).walk)
-	walkTable(st, &s.waitingHeads, func(heads *[]waitingHead, st *stream) {
-		walkList(st, heads, func(p *waitingHead, st *stream) { st.fixed(p[:]) })
+	walkTable(st, &s.waitingHeads, func(heads *[]waitingHead, _ *codec.Codec) {
+		walkList(st, heads, func(head *waitingHead, c *codec.Codec) { c.Fixed(head[:]) })
 	})
-	walkList(st, &s.undatedSpends, func(row *uint32, st *stream) { number(st, row) })
+	walkList(st, &s.undatedSpends, func(row *uint32, c *codec.Codec) { codec.Signed(c, row) })
 	walkTable(st, &s.stops, (*stop).walk)
 	walkList(st, &s.orders, (*doneOrder).walk)
 }
 
-func (a *account) walk(st *stream) {
-	number(st, &a.limit, &a.setLimit, &a.escrow, &a.advanced, &a.advanceCap)
-	st.fixed(a.recovery[:])
-	number(st, &a.invitedUntil)
-	number(st, &a.newest, &a.main)
-	number(st, &a.generation, &a.enrolments)
-	st.flags(&a.capSet, &a.paused, &a.suspended, &a.selfReset)
+func (a *account) walk(c *codec.Codec) {
+	codec.Signed(c, &a.limit, &a.setLimit, &a.escrow, &a.advanced, &a.advanceCap)
+	c.Fixed(a.recovery[:])
+	codec.Signed(c, &a.invitedUntil)
+	codec.Signed(c, &a.newest, &a.main)
+	codec.Signed(c, &a.generation, &a.enrolments)
+	c.Flags(&a.capSet, &a.paused, &a.suspended, &a.selfReset)
 }
 
-func (d *device) walk(st *stream) {
-	st.fixed(d.key[:])
-	st.fixed(d.head[:])
-	st.fixed(d.salt[:])
-	number(st, &d.account)
-	number(st, &d.older)
-	number(st, &d.tip, &d.used, &d.request, &d.granted, &d.barredAt, &d.waitingAt)
-	number(st, &d.escrow, &d.cap, &d.demand.Want, &d.demand.Need)
-	number(st, &d.demand.AsMain, &d.demand.AsOther)
-	number(st, &d.since, &d.released[0].until, &d.released[1].until, &d.owed.until)
-	number(st, &d.released[0].amount, &d.released[1].amount, &d.owed.amount)
-	number(st, &d.recent, &d.waitingRow)
-	number(st, &d.offence)
-	st.flags(&d.lost, &d.receiveOnly, &d.resting)
+func (d *device) walk(c *codec.Codec) {
+	c.Fixed(d.key[:])
+	c.Fixed(d.head[:])
+	c.Fixed(d.salt[:])
+	codec.Signed(c, &d.account)
+	codec.Signed(c, &d.older)
+	codec.Signed(c, &d.tip, &d.used, &d.request, &d.granted, &d.barredAt, &d.waitingAt)
+	codec.Signed(c, &d.escrow, &d.cap, &d.demand.Want, &d.demand.Need)
+	codec.Signed(c, &d.demand.AsMain, &d.demand.AsOther)
+	codec.Signed(c, &d.since, &d.released[0].until, &d.released[1].until, &d.owed.until)
+	codec.Signed(c, &d.released[0].amount, &d.released[1].amount, &d.owed.amount)
+	codec.Signed(c, &d.recent, &d.waitingRow)
+	codec.Signed(c, &d.offence)
+	c.Flags(&d.lost, &d.receiveOnly, &d.resting)
 }
 
-func (r *recentSpends) walk(st *stream) {
-	number(st, &r.undated)
+func (r *recentSpends) walk(c *codec.Codec) {
+	codec.Signed(c, &r.undated)
 	for i := range r.slots {
-		number(st, &r.slots[i].amount)
-		number(st, &r.slots[i].until)
+		codec.Signed(c, &r.slots[i].amount)
+		codec.Signed(c, &r.slots[i].until)
 	}
 }
 
-func (o *doneOrder) walk(st *stream) {
-	st.fixed(o.id[:])
-	number(st, &o.expires)
-	walkText((*string)(&o.code), st)
-	number(st, &o.account, &o.by.Account)
-	number(st, &o.device, &o.by.Device)
-	number(st, &o.by.generation)
+func (o *doneOrder) walk(c *codec.Codec) {
+	c.Fixed(o.id[:])
+	codec.Signed(c, &o.expires)
+	codec.Blob(c, &o.code)
+	codec.Signed(c, &o.account, &o.by.Account)
+	codec.Signed(c, &o.device, &o.by.Device)
+	codec.Signed(c, &o.by.generation)
 }
 
 // checkLinks makes sure that every index in a restored state can be followed.
@@ -136,99 +134,69 @@ func (s *state) checkLinks() error {
 
 var errGarbled = errors.New("it is garbled")
 
-const streamBuffer = 256 << 10
+func walkText(s *string, c *codec.Codec) { codec.Blob(c, s) }
 
-// A stream writes or reads a checkpoint, so that each type lists its fields
-// once for both. It keeps the first error.
+const (
+	streamBuffer = 256 << 10
+	maxRowBytes  = 4 << 10 // far more than any row takes, not counting a list within it
+)
+
+// A stream moves a checkpoint through the codec a buffer at a time, so that it is never all in memory.
 type stream struct {
-	r       *bufio.Reader // nil when writing
+	*codec.Codec
+	r       io.Reader // nil when writing, and once it has ended
+	room    []byte
 	w       io.Writer
-	buf     []byte
 	written int64
-	err     error
 }
 
-func (st *stream) fail(err error) {
-	if st.err == nil {
-		st.err = err
+// next is called after each row. It writes out a full buffer, or reads ahead by at least one more row.
+func (st *stream) next() {
+	switch held := st.Buffer(); {
+	case st.w != nil && len(held) >= streamBuffer:
+		st.flush()
+	case st.r != nil && len(held) < maxRowBytes:
+		kept := copy(st.room, held)
+		n, err := io.ReadFull(st.r, st.room[kept:])
+		if st.SetBuffer(st.room[:kept+n]); err == io.EOF || err == io.ErrUnexpectedEOF {
+			st.r = nil
+		} else {
+			st.Fail(err)
+		}
 	}
 }
 
 func (st *stream) flush() {
-	if st.err == nil {
-		n, err := st.w.Write(st.buf)
-		st.written, st.err = st.written+int64(n), err
-	}
-	st.buf = st.buf[:0]
-}
-
-func (st *stream) fixed(b []byte) {
-	if st.r == nil {
-		st.buf = append(st.buf, b...)
-	} else if _, err := io.ReadFull(st.r, b); err != nil {
-		st.fail(err)
-	}
-}
-
-func number[T ~uint8 | ~uint32 | ~uint64 | ~int | ~int64](st *stream, values ...*T) {
-	for _, v := range values {
-		if st.r == nil {
-			if st.buf = binary.AppendVarint(st.buf, int64(*v)); len(st.buf) >= streamBuffer {
-				st.flush()
-			}
-			continue
-		}
-		n, err := binary.ReadVarint(st.r)
-		st.fail(err)
-		*v = T(n)
-	}
-}
-
-func (st *stream) flags(flags ...*bool) {
-	var set uint8
-	for i, f := range flags {
-		if *f {
-			set |= 1 << i
-		}
-	}
-	if number(st, &set); st.r != nil {
-		for i, f := range flags {
-			*f = set>>i&1 == 1
-		}
-	}
-}
-
-func walkText(s *string, st *stream) {
-	n := uint8(len(*s))
-	if number(st, &n); st.r == nil {
-		st.buf = append(st.buf, *s...)
-	} else if n > 0 {
-		b := make([]byte, n)
-		st.fixed(b)
-		*s = string(b)
+	if st.Err() == nil {
+		n, err := st.w.Write(st.Buffer())
+		st.written += int64(n)
+		st.SetBuffer(st.Buffer()[:0])
+		st.Fail(err)
 	}
 }
 
 // walkTable and walkList grow as they read, so a false length allocates nothing.
 
-func walkTable[I ~uint32, T any](st *stream, t *table[I, T], walk func(*T, *stream)) {
+func walkTable[I ~uint32, T any](st *stream, t *table[I, T], walk func(*T, *codec.Codec)) {
 	n := t.len
-	number(st, &n)
-	for i := I(0); i < n && st.err == nil; i++ {
-		if st.r != nil {
+	codec.Signed(st.Codec, &n)
+	for i := I(0); i < n && st.Err() == nil; i++ {
+		if st.Reading() {
 			t.add(*new(T))
 		}
-		walk(t.at(i), st)
+		walk(t.at(i), st.Codec)
+		st.next()
 	}
 }
 
-func walkList[T any](st *stream, list *[]T, walk func(*T, *stream)) {
+func walkList[T any](st *stream, list *[]T, walk func(*T, *codec.Codec)) {
 	n := len(*list)
-	number(st, &n)
-	for i := 0; i < n && st.err == nil; i++ {
-		if st.r != nil {
+	codec.Signed(st.Codec, &n)
+	for i := 0; i < n && st.Err() == nil; i++ {
+		if st.Reading() {
 			*list = append(*list, *new(T))
 		}
-		walk(&(*list)[i], st)
+		walk(&(*list)[i], st.Codec)
+		st.next()
 	}
 }

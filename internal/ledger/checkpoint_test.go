@@ -1,14 +1,16 @@
 package ledger
 
 import (
-	"bufio"
 	"bytes"
 	"reflect"
+	"slices"
+	"strings"
 	"testing"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -82,14 +84,12 @@ func TestANodeStopsRatherThanSignForAnAccountThatABugHasBroken(t *testing.T) {
 	}
 }
 
-func roundTrip[T comparable](t *testing.T, walk func(*T, *stream)) {
+func roundTrip[T comparable](t *testing.T, walk func(*T, *codec.Codec)) {
 	var row, read T
 	fill(reflect.ValueOf(&row).Elem(), new(1))
-	var b bytes.Buffer
-	out := &stream{w: &b}
-	walk(&row, out)
-	out.flush()
-	if walk(&read, &stream{r: bufio.NewReader(&b)}); read != row {
+	b := codec.Append(nil, func(c *codec.Codec) { walk(&row, c) })
+	require.Less(t, 10*len(b), maxRowBytes, "a number takes up to ten bytes")
+	if walk(&read, codec.Reader(b)); read != row {
 		t.Errorf("wrote %+v\nand read %+v", row, read)
 	}
 }
@@ -113,4 +113,17 @@ func fill(v reflect.Value, next *int) {
 	default:
 		v.Set(reflect.ValueOf(*next).Convert(v.Type()))
 	}
+}
+
+func TestACheckpointOfManyBuffersIsReadBackAsItWasWritten(t *testing.T) {
+	l := smallState()
+	for i := range 20_000 {
+		l.addAccount(account{recovery: protocol.PublicKey{byte(i)}, advanceCap: protocol.Amount(i)}, strings.Repeat("n", i%protocol.MaxNameBytes))
+	}
+	l.waitingHeads.add(slices.Repeat([]waitingHead{{1}}, maxWaiting))
+	var written, again bytes.Buffer
+	fixture.Must(l.Snapshot().WriteTo(&written))
+	require.Greater(t, written.Len(), 4*streamBuffer)
+	fixture.Must(fixture.Must(restoreState(l)).Snapshot().WriteTo(&again))
+	require.True(t, bytes.Equal(written.Bytes(), again.Bytes()))
 }

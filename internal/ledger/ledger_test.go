@@ -133,7 +133,7 @@ func TestACheckpointIsRestoredOnlyWholeAndForItsOwnLedger(t *testing.T) {
 	whole := b.Bytes()
 	for size := range len(whole) {
 		_, err := ledger.Restore(coop.Charter, bytes.NewReader(whole[:size]))
-		require.ErrorContains(t, err, "EOF", "cut at %d", size)
+		require.ErrorContains(t, err, "cut short", "cut at %d", size)
 	}
 	equal(t, codeOf(ledger.Restore(fixture.New("Another", 4).Charter, bytes.NewReader(whole))), p.WrongLedger)
 	whole[0] += 2

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -16,11 +17,11 @@ type stop struct {
 	at, expires protocol.Time // when it was stopped, and when its last grant ends
 }
 
-func (s *stop) walk(st *stream) {
-	number(st, &s.device)
-	number(st, &s.height)
-	number(st, &s.at, &s.expires)
-	st.flags(&s.barred)
+func (s *stop) walk(c *codec.Codec) {
+	codec.Signed(c, &s.device)
+	codec.Signed(c, &s.height)
+	codec.Signed(c, &s.at, &s.expires)
+	c.Flags(&s.barred)
 }
 
 // noteStop is called once when a device is lost, and once when it is barred.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -164,26 +165,13 @@ var errMalformed = errors.New("the message is malformed")
 const maxParts = 1 + store.MaxSpanBlocks
 
 // Pack encodes a list of byte strings, each after its length.
-func Pack(parts [][]byte) []byte {
-	size := 0
-	for _, part := range parts {
-		size += binary.MaxVarintLen32 + len(part)
-	}
-	packed := make([]byte, 0, size)
-	for _, part := range parts {
-		packed = append(binary.AppendUvarint(packed, uint64(len(part))), part...)
-	}
-	return packed
-}
+func Pack(parts [][]byte) []byte { return codec.Pack(parts) }
 
 // Unpack undoes Pack. The parts point into packed.
-func Unpack(packed []byte) (parts [][]byte, err error) {
-	for len(packed) > 0 {
-		size, n := binary.Uvarint(packed)
-		if n <= 0 || size > uint64(len(packed)-n) || len(parts) == maxParts {
-			return nil, errMalformed
-		}
-		parts, packed = append(parts, packed[n:n+int(size)]), packed[n+int(size):]
+func Unpack(packed []byte) ([][]byte, error) {
+	parts, err := codec.Unpack(packed, maxParts)
+	if err != nil {
+		return nil, errMalformed
 	}
 	return parts, nil
 }
