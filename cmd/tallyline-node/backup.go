@@ -59,8 +59,8 @@ Make sure that the old machine is off: two nodes with one key count as a liar.`,
 	return cmd
 }
 
-// copyNode serves both ways, because a backup is itself a node's folder. The record of the node's
-// last vote is left out on purpose: an old one would let it sign against its former self.
+// copyNode both backs up and restores, because a backup is itself a node's folder. The record of the node's last vote
+// is left out on purpose: with an old one, the node could contradict votes that it has since signed.
 func copyNode(ctx context.Context, from, to string) (cli.Result, error) {
 	source, err := home.Open(from)
 	if err != nil {

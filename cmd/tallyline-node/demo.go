@@ -87,7 +87,7 @@ func openDemoAccount(ctx context.Context, committee *local.Committee, c *client.
 	if err != nil {
 		return account, err
 	}
-	// A shell beside its committee always has signal, so this leaves most of the credit for a wallet.
+	// The command line here is always online, so this leaves most of the credit for a wallet.
 	if err := d.SetOnline(true); err != nil {
 		return account, err
 	}

@@ -22,7 +22,7 @@ func (s *committeeStatus) judge(f int, now time.Time) {
 		}
 	}
 	s.Voting, s.Spare = len(ready), len(ready)-s.Quorum
-	if s.Spare < 0 { // then those that vote in vain count too, to show how many are missing
+	if s.Spare < 0 { // With no quorum, count every node that votes, to show how many are missing.
 		for _, n := range s.Nodes {
 			if n.Voting && (n.State == api.NoQuorum || n.State == api.CatchingUp) {
 				s.Voting++

@@ -26,7 +26,7 @@ import (
 const (
 	unreachable api.State = "unreachable"
 	untrue      api.State = "bad_answer"
-	// More than f others say these of it, so an honest one does.
+	// A node gets these states when more than f others report them, so at least one honest node does.
 	lying  api.State = "lying"
 	silent api.State = "not_voting"
 )

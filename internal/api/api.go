@@ -1,5 +1,5 @@
-// Package api serves a node to devices over HTTPS, and keeps what strangers
-// can make it spend on connections, memory and handshakes within bounds.
+// Package api serves a node to devices over HTTPS. It bounds the connections, memory and handshakes that callers with
+// no key can make the node spend.
 package api
 
 import (
@@ -45,9 +45,9 @@ func Caller(ctx context.Context) []any {
 	return nil
 }
 
-// serve answers one call. The reply
-// is empty if the call has failed. Until all of the request has arrived, it holds what has
-// really been sent, whatever was announced, and the door can take that back.
+// serve answers one call. The reply is empty if the call has failed. While a request is arriving, it takes only as
+// much memory as the bytes that have come, whatever length was announced, and the door may close the connection to
+// free that memory.
 func serve(ctx context.Context, service Service, body io.Reader) []byte {
 	p, body := placeOf(ctx), io.LimitReader(body, wire.MaxRequestBytes+1)
 	p.Excuse()

@@ -41,7 +41,7 @@ type Health struct {
 	Peers int `json:"peers"`
 	// Voting says that the node has signed a vote on one of the latest blocks.
 	Voting bool `json:"voting"`
-	// Intact says that the archive has every block that this node has signed for. A recovery needs 2f+1 such.
+	// Intact says that the archive has every block that this node has signed for. A recovery needs 2f+1 intact archives.
 	Intact bool `json:"intact"`
 	// Syncs counts those applied since this node started, through any node.
 	Syncs uint64 `json:"syncs"`

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// paceSlack is how far a late wake-up is made up for.
+// paceSlack is how much of a late wake-up is made up for by letting the next callers in sooner.
 const paceSlack = 2 * time.Millisecond
 
 // A pacedListener lets callers in some time apart. The rest wait in the kernel's queue.

@@ -8,9 +8,9 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A certificate is as large as an everyday block, and vouches for all the blocks before it. So only
-// enough are kept that a peer who is catching up never has to take much on trust before the next,
-// and that a backup is proved almost to its end.
+// A certificate is as large as an everyday block, and vouches for all the blocks before it, so the archive keeps only
+// some. It keeps enough that a peer who is catching up soon reaches one to check its blocks against, and that a backup
+// is proved almost to its end.
 const (
 	heightsPerCertificate = 256
 	bytesPerCertificate   = 1 << 20
@@ -63,8 +63,8 @@ func (k *keeper) consider(certificate *protocol.Certificate) {
 	}
 }
 
-// Certify notes the verified certificate of a block that has been appended. Most are not written
-// to disk, and none is waited for, unless it must be kept, as a handover's must.
+// Certify notes the verified certificate of a block that has been appended. Most certificates are never written to
+// disk. Certify waits for the write only if this one must be kept, as a handover's must.
 func (s *Store) Certify(certificate *protocol.Certificate, mustKeep bool) error {
 	s.keeper.consider(certificate)
 	if mustKeep {
@@ -159,7 +159,7 @@ func (s *Store) NextCertificate(from uint64) (*protocol.Certificate, error) {
 
 // RunTo returns encoded blocks that end at a height, and the hash of the outcome before them, for a
 // peer that works back from a later certificate. There are none if the archive is shorter. They fit in
-// maxBytes, and fill a quarter of a reply if they can: the peer takes a shorter one for a liar's.
+// maxBytes, and fill a quarter of a reply if they can, since the peer treats a shorter reply as a liar's.
 func (s *Store) RunTo(ledger protocol.Hash, last uint64, maxBytes int) (previous protocol.Hash, blocks [][]byte, err error) {
 	for size := 0; last > 0 && last <= s.Height() && size < maxBytes/4 && len(blocks) < MaxSpanBlocks/4; {
 		before, earlier, err := s.runFromCertificate(ledger, last, maxBytes-size, MaxSpanBlocks-len(blocks))

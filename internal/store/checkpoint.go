@@ -32,7 +32,7 @@ func (s *Store) SaveCheckpoint(height uint64, write func(io.Writer) error) error
 	return s.check(s.pruneCheckpoints(height))
 }
 
-// pruneCheckpoints also removes any above the one just saved: they date from before a loss.
+// pruneCheckpoints also removes any above the one just saved: they are left from before the archive or the index was cut back.
 func (s *Store) pruneCheckpoints(saved uint64) error {
 	heights, err := s.checkpoints.Heights()
 	newest := slices.Index(heights, saved)
@@ -44,7 +44,7 @@ func (s *Store) pruneCheckpoints(saved uint64) error {
 	return err
 }
 
-// LoadCheckpoint shows read the newest checkpoint that counts and is intact, and returns its
+// LoadCheckpoint shows read the newest checkpoint that is usable and intact, and returns its
 // height. If there is none, it returns 0 without calling read. Call it before the first Append.
 func (s *Store) LoadCheckpoint(read func(io.Reader) error) (uint64, error) {
 	heights, err := s.checkpoints.Heights()

@@ -1,9 +1,9 @@
-// Package store is a node's memory on disk: the archive, which is the truth, and the checkpoints
+// Package store is what a node keeps on disk: the archive of blocks, and the checkpoints
 // and history index, which can be made from it again.
 //
-// One rule ties the three together: a checkpoint counts only if both the archive and the index
-// reach its height. Replaying the archive from there then brings back the ledger and the index
-// alike, whatever was lost; with no checkpoint that counts, the replay starts at the first block.
+// One rule ties the three together: a checkpoint is used only if both the archive and the index reach its height.
+// Replaying the archive from there then rebuilds both the ledger and the index, whatever a crash has destroyed. With
+// no such checkpoint, the replay starts at the first block.
 package store
 
 import (

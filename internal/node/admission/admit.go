@@ -11,10 +11,10 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A sender is whom a command is charged to. Anyone can replay a command, and a cheat can sign any number,
-// so each effect has an allowance of its own: what changes the ledger gets in whatever else is sent in its
-// account's name, and so does the proof of an offence. Each key that gives orders has its own too, so that a
-// stolen key cannot hold up the order that reports the theft.
+// A sender is whom a command is charged to. Anyone can replay a command, and a cheat can sign any number of them, so
+// an account has a separate allowance for each kind of effect. A command that changes the ledger, or proves an
+// offence, then gets in whatever else is sent in the account's name. Each key that gives orders has its own allowance
+// too, so that a stolen key cannot hold up the order that reports the theft.
 type sender struct {
 	holder ledger.Holder // of the device
 	signer ledger.Signer // of an order
@@ -55,7 +55,7 @@ func (a *Admitter) Admit(ctx context.Context, raw []byte, payee *ledger.Holder) 
 		return nil, false, err
 	}
 	busy := a.charge(command, from)
-	if busy != nil && payee != nil { // Otherwise a payer could keep its receipts out by using up its own allowance
+	if busy != nil && payee != nil { // Otherwise a payer could keep its receipts out by using up its own allowance.
 		from.holder = *payee
 		busy = a.charge(command, from)
 	}

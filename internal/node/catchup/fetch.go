@@ -9,8 +9,8 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// ErrOffChain means that the certified blocks do not follow the node's own last outcome. Either
-// f+1 peers, so an honest one among them, have shown that, or the hashes back from a certificate have.
+// ErrOffChain means that the certified blocks do not follow the node's own last outcome. That is proved either by f+1
+// peers, of whom one is honest, or by following the hashes back from a certificate.
 var ErrOffChain = errors.New("the certified blocks do not follow this node's last outcome")
 
 // A Span is consecutive blocks that a verified certificate vouches for.
@@ -38,8 +38,8 @@ func (s *Span) All(yield func(*protocol.Block, error) bool) {
 	}
 }
 
-// Fetch passes deliver the certified blocks that follow a point, up to the height of the news, and
-// on until a reply brings little that is new. It goes on for only a few, which a liar may be slow to serve.
+// Fetch calls deliver with the certified blocks that follow a point, up to the height of the news. It then asks for
+// more until a reply brings little that is new, but only a few times, since a liar may serve them slowly.
 func (p *Peers) Fetch(ctx context.Context, news News, from Point, deliver func(*Span)) error {
 	for spare := 4; spare > 0 && ctx.Err() == nil; {
 		span, err := p.fetchSpan(ctx, news, from)

@@ -19,13 +19,14 @@ import (
 const (
 	// hedgeAfter is how long a peer has before the next is asked as well.
 	hedgeAfter = 500 * time.Millisecond
-	// leastRate, in bytes a second, buys a peer more time than that. A second reply would only share the line.
+	// A peer whose reply is arriving at leastRate, in bytes a second, gets more time. A second reply would only share the
+	// line.
 	leastRate = 2 << 20
 	// fetchTimeout lets the largest reply come at 1 Mbit/s.
 	fetchTimeout = 2 * time.Minute
-	// patience is how long f silent peers are waited for once the others have answered.
-	// It doubles each time that it runs out: the one honest peer that can answer may be slow.
-	// It halves once a stretch with no certificate is crossed, or silent liars would cost twice as much at each.
+	// patience is how long f silent peers are waited for once the others have answered. It doubles each time that it runs
+	// out, since the one honest peer that can answer may be slow. It halves whenever a stretch with no certificate has
+	// been fetched, or silent liars would double the wait at each such stretch.
 	patience = time.Second
 )
 
@@ -100,7 +101,7 @@ func hedged[T any](ctx context.Context, p *Peers, committee *protocol.Committee,
 	return race.best.value, race.best.err
 }
 
-// await waits for an attempt to end, for a time and for as long again as the bytes that arrive have earned.
+// await waits for an attempt to end. Bytes that arrive meanwhile extend the wait, by a second for each leastRate.
 func await[T any](attempts <-chan attempt[T], wait time.Duration, arrived *atomic.Int64) (attempt[T], bool) {
 	for arrived.Store(0); wait > 0; wait = time.Duration(arrived.Swap(0)) * time.Second / leastRate {
 		select {

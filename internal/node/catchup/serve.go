@@ -1,4 +1,4 @@
-// Package catchup lets a node learn from its peers, of whom f may lie, how far
+// Package catchup lets a node learn from its peers, of whom f may be Byzantine, how far
 // the committee has got, and fetch the blocks that it lacks.
 //
 // No peer is believed. Handovers and certificates carry 2f+1 signatures, and a
@@ -22,17 +22,17 @@ import (
 
 // The request of each call is a few numbers, and the reply a list of byte strings.
 const (
-	// TopicNews: an epoch and a height; the highest certificate, then the handovers since that
-	// epoch. The reply waits until there is such a handover, or a certificate that high.
+	// TopicNews takes an epoch and a height. The reply is the highest certificate, then the handovers since that epoch. It
+	// waits until there is such a handover, or a certificate that high.
 	TopicNews peer.Topic = "news"
-	// TopicSpan: a height; a certificate, then the blocks from that height up to it. If they
-	// would not fit in a reply, the nearest certificate alone.
+	// TopicSpan takes a height. The reply is a certificate, then the blocks from that height up to it; or, if they would
+	// not fit, the nearest certificate alone.
 	TopicSpan peer.Topic = "span"
-	// TopicRun: a height; an outcome's hash, then the blocks that follow it, up to that height.
+	// TopicRun takes a height. The reply is an outcome's hash, then the blocks that follow it, up to that height.
 	TopicRun peer.Topic = "run"
-	// TopicBlock: a height; that block.
+	// TopicBlock takes a height. The reply is that block.
 	TopicBlock peer.Topic = "block"
-	// TopicDigest: a height; the hash of that block's encoding.
+	// TopicDigest takes a height. The reply is the hash of that block's encoding.
 	TopicDigest peer.Topic = "digest"
 )
 
@@ -48,7 +48,8 @@ type Server struct {
 	changed atomic.Pointer[chan struct{}] // closed and replaced by Announce
 }
 
-// Serve starts answering peers. While eager says so, news does not wait until it is due; only a liar has one.
+// Serve starts answering peers. While eager returns true, news is sent before it is due; only the liars in tests pass
+// one.
 func Serve(mesh *peer.Mesh, archive *store.Store, roster func() *protocol.Roster, eager func() bool) *Server {
 	s := &Server{store: archive, roster: roster, eager: eager}
 	s.changed.Store(new(make(chan struct{})))

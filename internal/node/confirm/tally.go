@@ -1,7 +1,7 @@
 // Package confirm turns the outcomes that nodes arrive at into certificates:
-// each node signs one outcome a height, and 2f+1 like signatures certify it.
+// each node signs one outcome a height, and 2f+1 matching signatures certify it.
 //
-// Nothing is decided here. The order of blocks is already agreed, and honest
+// Nothing is decided here. Consensus has already agreed on the blocks, and honest
 // nodes compute the same outcome from it, so one round of votes is enough, and a
 // vote needs no record on disk: after any crash the node would sign the same.
 // The votes exist so that a device can check a result without the engine.
@@ -192,9 +192,9 @@ func (t *tally) best(height uint64) *protocol.Certificate {
 	}
 }
 
-// unanswered returns this node's newest votes, up to a height, that have not
-// become certificates. It leaves out more and more often those that have waited long, except the
-// newest. Otherwise reminders would fill a thin line just when a lagging node needs it to catch up.
+// unanswered returns this node's newest votes, up to a height, that have not become certificates. The longer a vote
+// has waited, the less often it is returned, except for the newest. Otherwise reminders would fill a slow link just
+// when a lagging node needs it to catch up.
 func (t *tally) unanswered(upTo uint64, limit int) (votes []*protocol.Certificate) {
 	const longestGap = 16
 	newest := true

@@ -122,7 +122,7 @@ func (h *Home) DataDir() string { return filepath.Join(h.Dir, "data") }
 // StoreDir holds the archive, the checkpoints and the history index.
 func (h *Home) StoreDir() string { return filepath.Join(h.DataDir(), "store") }
 
-// EngineDir holds the ordering engine's recent blocks and its last vote.
+// EngineDir holds the consensus engine's recent blocks and its last vote.
 func (h *Home) EngineDir() string { return filepath.Join(h.DataDir(), "engine") }
 
 // RecoveryDir holds what the node must remember while it is stopped for a recovery.

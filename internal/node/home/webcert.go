@@ -15,8 +15,8 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// WebCertificate says where the certificate comes from: two files, or an ACME authority.
-// With neither, the port speaks plain HTTP, for loopback or for use behind a proxy.
+// WebCertificate says where the certificate for browsers comes from: two files, or an ACME
+// authority. With neither, the web port speaks plain HTTP, for loopback or for use behind a proxy.
 type WebCertificate struct {
 	// CertFile and KeyFile are PEM. They are read again when CertFile changes.
 	CertFile string `json:"cert_file,omitempty"`

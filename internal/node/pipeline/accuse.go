@@ -11,11 +11,10 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// The ledger keeps only the tip of each log, so it catches a fork that reaches
-// the tip and passes over one that ends below it. The node that was handed such
-// a segment compares it with its archive, and if the two differ, submits both as
-// an accusation. The proof is the device's own two signatures, which every node
-// checks again: a node cannot frame a device.
+// The ledger keeps only the tip of each device's log, so it catches a fork that reaches the tip, but ignores a segment
+// that ends below it. The node that was handed such a segment compares it with its archive, and if the two differ,
+// submits both as an accusation. The proof is the device's own two signatures, which every node checks again, so a
+// node cannot frame a device.
 //
 // The node accuses before it answers, even if the answer is a refusal. A payee who has had an answer from f+1 nodes has
 // had one from an honest node, and so the cheat is barred.
@@ -40,7 +39,7 @@ func (s *Session) accuse(ctx context.Context, suspect *protocol.Verified) (bool,
 		return true, nil
 	}
 	s.log.Warn("accusing a device of forking its log", "device", suspect.Device)
-	// It is not admitted as a caller's would be: the cheat could use up its own share.
+	// The accusation skips admission, or the cheat could keep it out by using up its own allowance.
 	request, isNew, err := s.pending.Add(accusation, time.Now(), false)
 	if err == nil {
 		err = s.await(context.WithoutCancel(ctx), request, isNew)

@@ -1,6 +1,6 @@
 // Package pipeline takes a command from a device's request to its confirmation.
 //
-// sync.go is that way, stage by stage, and is the place to start. session.go starts and stops the stages.
+// sync.go has the stages, from first to last, and is the place to start. session.go starts and stops the stages.
 package pipeline
 
 import (
@@ -110,8 +110,8 @@ func (p *Pipeline) Serving() (*Session, error) {
 	return nil, admission.ErrCatchingUp
 }
 
-// Gap is how far apart new callers are let in. A node that can confirm nothing has nothing under way,
-// yet it counts as full: refusing a crowd at full speed would leave no room for its way back.
+// Gap is how far apart new callers are let in. A node that can confirm nothing has no requests under way, yet it
+// counts as full: refusing a crowd at full speed would leave it no time to catch up.
 func (p *Pipeline) Gap() time.Duration {
 	if s, err := p.Serving(); err != nil || s.QuorumInReach() != nil {
 		return p.Gate.Load.Gap(1)

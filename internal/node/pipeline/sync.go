@@ -152,9 +152,10 @@ func (s *Session) awaitCertificates(ctx context.Context, height uint64) bool {
 	return false
 }
 
-// Backpressure keeps a block back while it is more than maxAhead above the last certificate, and then for as long as
-// certificates keep coming, until they reach it. If each certificate let one more block through, a slow node whose vote they
-// need would stay maxAhead behind for good, and every confirmation would come after its caller had given up.
+// backpressure keeps a block back while it is more than maxAhead above the last certificate. After that, it keeps the
+// block back for as long as certificates keep coming, until they reach it. If each certificate let one more block
+// through, a slow node whose vote is needed would stay maxAhead behind for good, and every confirmation would come
+// after its caller had given up.
 type backpressure struct {
 	height, certified uint64
 	held              bool

@@ -50,7 +50,7 @@ type run struct {
 }
 
 // maxFilled is how many files the recovery's chain may fill between two restarts. It is never pruned, and
-// until 2f+1 honest nodes take part, liars can have it order their rubbish and nothing else.
+// until 2f+1 honest nodes take part, liars can fill it with invalid commands.
 const maxFilled = 4
 
 var errDone = errors.New("the handover is certified")
@@ -85,9 +85,10 @@ func choose(ctx context.Context, config attempt) (handover *protocol.Confirmatio
 	return handover, nil
 }
 
-// decide picks one complete nomination. There may be several, and two orders give two handovers, so
-// they go through a chain that exists for that alone, and the first wins. It starts only once there is
-// something to pick, since it keeps all its blocks. Afterwards it only serves them, to the nodes that lag.
+// decide picks one complete nomination. There may be several, and two orders to recover give two handovers. So the
+// nominations go through a consensus chain that exists for that alone, and the first one in it wins. The chain keeps
+// all its blocks, so it starts only once there is something to pick. After the decision, it only serves its blocks to
+// the nodes that lag.
 func (r *run) decide(ctx context.Context, decided chan<- *protocol.Confirmation) error {
 	select {
 	case <-r.completed:

@@ -99,8 +99,8 @@ func loadOrder(h *home.Home, ledger protocol.Hash) (*Order, error) {
 	return &Order{Order: command.Order, Restored: data[0] == 1}, nil
 }
 
-// end clears an epoch's finished recovery away. The orders go first, since nothing else counts without them.
-// The proof of a rollback stays: only a handover that accepts the loss can void it.
+// end deletes the files of an epoch's finished recovery. The orders go first, since the other files are ignored
+// without them. The proof of a rollback stays: only a handover that accepts the loss can void it.
 func end(h *home.Home, epoch uint32) error {
 	epochs, err := orders(h).Heights()
 	for _, e := range epochs {
@@ -113,7 +113,7 @@ func end(h *home.Home, epoch uint32) error {
 	}
 	names, err := disk.OS.List(h.RecoveryDir())
 	for _, name := range names {
-		if !strings.Contains(name, orderSuffix) && !strings.Contains(name, rollbackFile) { // which spares one that is still being written too
+		if !strings.Contains(name, orderSuffix) && !strings.Contains(name, rollbackFile) { // Contains also spares a file that is still being written.
 			err = errors.Join(err, disk.OS.RemoveAll(filepath.Join(h.RecoveryDir(), name)))
 		}
 	}
@@ -150,7 +150,7 @@ func saveHistory(h *home.Home, last protocol.Hash, blocks [][]byte) error {
 // voted for them. Otherwise it must fetch them from those that did.
 func adopted(h *home.Home, roster *protocol.Roster, epoch uint32, height uint64, previous protocol.Hash) []*protocol.Block {
 	last := roster.HandoversSince(epoch)[0].Outcome.Hash(roster.Ledger)
-	packed, _ := historyFormat.ReadFile(disk.OS, historyPath(h, last)) // whatever fails, the blocks lead nowhere
+	packed, _ := historyFormat.ReadFile(disk.OS, historyPath(h, last)) // After any failure, the check below finds no history.
 	saved, _ := catchup.Unpack(packed)
 	var blocks []*protocol.Block
 	for _, raw := range saved {

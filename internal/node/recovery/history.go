@@ -26,7 +26,8 @@ const (
 	MinBytes       = 3 * protocol.MaxBlockBytes
 	bytesPerSecond = 256 << 10
 	maxBytes       = 1 << 30
-	// maxAhead is how far a liar's blocks can move the ledger's time, and maxLead how much further if it is ahead already.
+	// maxAhead is how far past this node's clock an offered block may be dated. If the ledger's time is ahead of the clock
+	// already, up to maxLead more is allowed.
 	maxAhead = protocol.Period(time.Minute / time.Millisecond)
 	maxLead  = time.Hour
 
@@ -90,15 +91,15 @@ func (r *run) fork() *ledger.Ledger {
 
 // review votes for each history that a peer offers, if it is sound and has all of this node's blocks.
 func (r *run) review(ctx context.Context, from peer.ID) error {
-	var settled []byte
+	var judged []byte
 	for pause, afterVote := askEvery, askEvery; throttle.Sleep(ctx, pause) == nil; {
 		offer, err := r.call(ctx, from)
-		if err != nil || bytes.Equal(offer, settled) {
+		if err != nil || bytes.Equal(offer, judged) {
 			continue
 		}
 		handover, blocks, err := r.replay(ctx, from, offer)
 		if err == nil || err == errShort {
-			settled = offer
+			judged = offer
 		} else if ctx.Err() == nil {
 			r.Log.Warn("passing over a peer's history for now", "peer", from, "error", err)
 		}
@@ -107,7 +108,7 @@ func (r *run) review(ctx context.Context, from peer.ID) error {
 				return err
 			}
 			throttle.Sleep(ctx, afterVote)
-			afterVote += afterVote / 2 // An honest node changes its offer a few times. A liar would fill the disk.
+			afterVote += afterVote / 2 // An honest node changes its offer a few times. A liar could keep changing it, to fill the disk.
 		}
 		pause = min(pause+pause/2, callTimeout)
 	}
@@ -124,7 +125,7 @@ var errShort = errors.New("it lacks blocks that this node has")
 
 // replay fetches what an offer has beyond this node's archive, and checks all of it: no certificate
 // vouches for these blocks, so a liar may have made them up. If they pass, they hold only commands
-// that their senders signed, in an order that a proposer could have chosen.
+// that their senders signed, in a sequence that a proposer could have chosen.
 func (r *run) replay(ctx context.Context, from peer.ID, offer []byte) (applied *ledger.Applied, blocks [][]byte, err error) {
 	last, err := protocol.DecodeBlock(offer)
 	if err != nil {
@@ -164,9 +165,10 @@ func (r *run) room() int {
 	return min(MinBytes+int(time.Since(r.began).Seconds())*bytesPerSecond, maxBytes)
 }
 
-// latestAfter bounds the times of the blocks that may follow one. If the ledger is ahead of the clocks, they
-// cannot say how long it ran on for. The bound then keeps running too, so that it reaches any honest block.
-// If only one archive has the blocks of fast clocks, they are just like a liar's, and it takes the stewards' word.
+// latestAfter is the latest time that an offered block may have, after a block of time last. If the ledger's time is
+// ahead of the clocks, they cannot tell how long the committee ran on, so the bound grows as the recovery goes on
+// until it covers any honest block. Blocks dated by fast clocks that only one archive holds look just like forged
+// ones, so the stewards must allow for those in their order.
 func (r *run) latestAfter(last protocol.Time) protocol.Time {
 	lead := min(max(0, time.Until(last.Std())), maxLead)
 	return max(protocol.TimeOf(time.Now()), last.Add(protocol.PeriodOf(lead+time.Since(r.began)))).Add(maxAhead).Add(r.Order.Action.Lead)

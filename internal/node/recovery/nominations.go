@@ -21,7 +21,7 @@ type nominations struct {
 
 	mu        sync.Mutex
 	own       map[protocol.Hash]*protocol.Nomination
-	complete  []byte        // the first that is, encoded
+	complete  []byte        // the first complete nomination, encoded
 	completed chan struct{} // closed once there is one
 }
 

@@ -1,4 +1,4 @@
-// Package recovery brings back a ledger whose committee can no longer order blocks, because too
+// Package recovery brings back a ledger whose committee can no longer decide blocks, because too
 // many nodes have forgotten their votes. It never resumes the old chain: it ends the epoch with a
 // handover to the same nodes, who start a new one.
 //
@@ -8,9 +8,9 @@
 //	nominations.go  2f+1 votes for one history nominate it
 //	decide.go       a short chain of its own picks one of those, whose handover all then sign
 //
-// A confirmation is in the archives of 2f+1 nodes, and so of one honest node among any 2f+1 whose
-// archives are intact. That node votes for no history without it. The longest honest archive gets
-// the vote of every honest node, so liars are not needed either.
+// A confirmed block is in the archives of 2f+1 nodes, so any 2f+1 nodes with intact archives include an honest one
+// that has it. That node votes for no history without the block. Every honest node votes for the longest honest
+// archive, so a recovery needs no vote from a Byzantine node.
 //
 // rollback.go stops a node on proof that confirmed blocks were lost, until the stewards accept the loss.
 package recovery
@@ -120,7 +120,7 @@ func (r *Recovery) WatchForOrder(ctx context.Context) error {
 		if handover := r.handoverIn(given); handover != nil {
 			return cmp.Or(r.host.Follow(*handover), fmt.Errorf("%w: its order to recover has brought a handover", ErrStartOver))
 		}
-		// A node that takes part has cleared its last order away, so even the same one is news.
+		// A node that takes part has deleted its last order, so even the same order must have been given again.
 		if given != nil && (!reflect.DeepEqual(given, r.order) || r.host.TakingPart()) {
 			return fmt.Errorf("%w: it has an order to recover", ErrStartOver)
 		}
@@ -128,8 +128,9 @@ func (r *Recovery) WatchForOrder(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// handoverIn returns the handover that an order carries, if it is the next that this node lacks. The stewards
-// may have had it from a liar, and a node with their order no longer votes to put it together.
+// handoverIn returns the handover that an order carries, if it is the next one that this node lacks. A Byzantine node
+// may have shown it only to the stewards, and nodes that have their order no longer vote, so they could not make its
+// certificate again.
 func (r *Recovery) handoverIn(given *Order) *protocol.Confirmation {
 	if given == nil {
 		return nil
@@ -179,10 +180,10 @@ func (r *Recovery) Finish(ctx context.Context) error {
 	return end(r.host.Home, r.order.Epoch())
 }
 
-// leaveEpoch hears how far the peers have got, and readies the engine for the next epoch. The operator
-// has vouched that the node has not run in it, so however much the node has forgotten, it need not sit
-// out there. That holds if the epoch is under way, too: liars may have started it, and then fallen silent.
-// The engine still sits out if a peer shows it a vote of its own.
+// leaveEpoch hears how far the peers have got, and readies the engine for the next epoch. The operator has vouched
+// that the node has not run in that epoch, so the node may vote there at once, however much it has forgotten. It may
+// do so even if the epoch has begun, since Byzantine nodes may have helped to start it and then fallen silent. The
+// engine still abstains if a peer shows it a vote of its own.
 func (r *Recovery) leaveEpoch(ctx context.Context) (catchup.News, error) {
 	epoch := r.order.Epoch()
 	news, err := r.host.HearFromEnough(ctx)
@@ -218,9 +219,10 @@ func (r *Recovery) isAcceptedLoss(err error) bool {
 	return diverged && len(r.order.Action.Archives) > 0 && r.host.Tip().Epoch >= r.host.Roster().Epoch()
 }
 
-// watchLag ends an attempt to recover once the peers have served so many certified blocks that their offers may be
-// too long to check. Less must not: a liar could show a certificate that only it has, or whose blocks are lost, again and again.
-// But a node that has lost its archive goes back once for any block at all, as its peers may have been restarting when it asked.
+// watchLag ends an attempt to recover once the peers have served so many certified blocks that their offers may be too
+// long to check. A smaller lag must not end it: a liar could restart the attempt for ever by showing a certificate
+// that only it has, or one whose blocks are gone. The exception is a node whose archive is not intact. It starts again
+// once for any block at all, as its peers may have been restarting when it first asked.
 func (r *Recovery) watchLag(ctx context.Context, heard *atomic.Pointer[catchup.News]) error {
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()
@@ -231,7 +233,7 @@ func (r *Recovery) watchLag(ctx context.Context, heard *atomic.Pointer[catchup.N
 		if news == nil || news.Height() <= served.Height {
 			continue
 		}
-		_ = r.host.Peers.Fetch(ctx, *news, served, func(span *catchup.Span) { // only what comes counts
+		_ = r.host.Peers.Fetch(ctx, *news, served, func(span *catchup.Span) { // Only blocks that arrive count.
 			for _, block := range span.Blocks {
 				served = catchup.Point{Height: block.Height, Outcome: block.OutcomeHash(news.Roster.Ledger, served.Outcome)}
 				bytes += len(block.Encode())
@@ -275,8 +277,9 @@ func (r *Recovery) chooseHistory(ctx context.Context, roster *protocol.Roster) e
 	return nil
 }
 
-// adoptHistory adds the history that won a recovery to the archive, if the node voted for it. That may be an
-// earlier recovery than its order's. It waits for no peer: the node may hold one of the few copies of what they need.
+// adoptHistory adds the history that won a recovery to the archive, if the node voted for it. That recovery may be an
+// earlier one than the node now has an order for. It does not wait for peers, because this node may hold one of the
+// few copies of the blocks that they need.
 func (r *Recovery) adoptHistory(ctx context.Context) error {
 	roster, tip := r.host.Roster(), r.host.Tip()
 	if tip.Epoch >= roster.Epoch() {
@@ -289,8 +292,8 @@ func (r *Recovery) adoptHistory(ctx context.Context) error {
 	return r.host.Replay(ctx, &catchup.Span{Blocks: blocks, Certificate: &roster.HandoversSince(tip.Epoch)[0].Certificate})
 }
 
-// DropLeftovers mends a node whose last blocks a recovery has left out, once it has stopped with err and closed its store.
-// None of them can have been confirmed. Any other divergence is passed on, and so is one that this does not mend.
+// DropLeftovers cuts off a node's last blocks if a recovery has left them out; none of them can have been confirmed.
+// Call it once the node has stopped with err and closed its store. It returns any other error unchanged.
 func DropLeftovers(err error, fsys disk.FS, h *home.Home, roster *protocol.Roster, tip Tip) error {
 	if _, diverged := errors.AsType[*confirm.DivergedError](err); !diverged || tip.LastEpoch >= roster.Epoch() || tip.Height == tip.Certified {
 		return err

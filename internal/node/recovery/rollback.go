@@ -15,14 +15,13 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// If all nodes are put back to snapshots of their disks, none of them can tell. A device can: it
-// holds a certificate from the history that was lost. Among its signers is an honest node, so a
-// certificate that contradicts a certified one proves that the committee has decided two
-// histories. So does one that was signed before a block no higher than its own was made, and a block
-// that has the certificate in it shows that. No f liars can make either proof, and a node that only
-// lags has nothing to contradict.
+// If all nodes are put back to snapshots of their disks, none of them can tell. A device can, because it holds a
+// certificate from the history that was rolled back. That certificate proves the rollback if it contradicts a block
+// that is certified here. If it is from beyond this node's height, the node submits it to consensus: should it land in
+// a block at or below its own height, that height has been decided twice. Every certificate has an honest signer, so f
+// Byzantine nodes cannot forge either proof. A node that only lags behind has nothing to contradict.
 //
-// A node that has seen the proof takes no more part until the stewards accept the loss, and passes the proof on.
+// A node that has seen the proof passes it on, and takes no more part until the stewards accept the loss.
 
 // topicRollback carries a certificate that has stopped its sender.
 const topicRollback peer.Topic = "rollback"
@@ -65,8 +64,8 @@ func writtenOff(roster *protocol.Roster, c *protocol.Certificate) bool {
 	return roster.LossAcceptedSince(c.Outcome.Epoch)
 }
 
-// binds checks that a certificate is one that the ledger must still have. A node that has left may
-// have given up its key, so more than f of the signers must be in the present committee.
+// binds checks that a certificate is for a block that the ledger must still have. A node that has left may have given
+// its key away, so more than f of the signers must be in the present committee.
 func binds(roster *protocol.Roster, c *protocol.Certificate) error {
 	if err := roster.VerifyVotes(c); err != nil {
 		return err
@@ -78,7 +77,7 @@ func binds(roster *protocol.Roster, c *protocol.Certificate) error {
 }
 
 // Judge stops the node if a certificate contradicts its archive. If it cannot tell yet, it keeps
-// the highest such certificate, to be ordered and judged again, and gives ErrUnjudged.
+// the highest such certificate, to be sequenced and judged again, and gives ErrUnjudged.
 func (r *Recovery) Judge(evidence *protocol.Certificate) error {
 	if err := r.RolledBack(); err != nil {
 		return err
@@ -106,8 +105,8 @@ func (r *Recovery) stop(proof *protocol.Certificate) {
 	}
 }
 
-// Compare holds an outcome against the handovers and the certified blocks. The others say
-// nothing: a recovery may have left them out.
+// Compare checks an outcome against the handovers and the certified blocks. It ignores uncertified blocks, which a
+// recovery may have left out.
 func (r *Recovery) Compare(o protocol.Outcome) (known, conflict bool) {
 	if r.host.Roster().OutOfOffice(o) {
 		return true, true
@@ -125,7 +124,7 @@ func (r *Recovery) Compare(o protocol.Outcome) (known, conflict bool) {
 	return true, block.Epoch != o.Epoch || block.Time != o.Time || block.Results != o.Results
 }
 
-// ToSequence returns the certificate that the committee should put in a block, if it has one from beyond the node's last.
+// ToSequence returns a certificate from beyond the node's last block that should go to consensus, or nil.
 func (r *Recovery) ToSequence() *protocol.Certificate {
 	if c := r.unjudged.Load(); c != nil && c.Outcome.Height > r.host.Tip().Height {
 		return c
@@ -140,7 +139,7 @@ func (r *Recovery) JudgeSequenced(roster *protocol.Roster, evidence *protocol.Ce
 	}
 }
 
-// Spread tells the operator and the peers of the proof that has stopped the node, and hears theirs.
+// Spread tells the operator and the peers of the proof that has stopped the node, and listens for the peers' proofs.
 func (r *Recovery) Spread(ctx context.Context) error {
 	var stopped sync.Map // by peer, the proof that this node could not yet judge
 	r.host.Mesh.Handle(topicRollback, func(from peer.ID, message []byte) {
@@ -165,8 +164,8 @@ func (r *Recovery) Spread(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// enoughHaveStopped reports whether f+1 nodes say so, with proofs that this node still cannot judge.
-// One of them is honest, and too few are left to order the proof again.
+// enoughHaveStopped reports whether f+1 peers have sent proofs that this node still cannot judge. One of those peers
+// is honest, and with them stopped, too few nodes are left to sequence the proof again.
 func (r *Recovery) enoughHaveStopped(proofs *sync.Map) bool {
 	roster, count := r.host.Roster(), 0
 	for _, node := range roster.Committee().Nodes {

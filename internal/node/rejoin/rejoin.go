@@ -117,7 +117,7 @@ func (r *Rejoiner) CatchUp(ctx context.Context) (floor uint64, err error) {
 		if r.Members.Roster().Epoch() > news.Roster.Epoch() || !r.Members.Seated() {
 			continue
 		}
-		// If no peer has served all that a certificate promises, the engine brings the rest, and the floor holds.
+		// If the peers have not served every certified block, the engine brings the rest, and the floor keeps clients waiting until then.
 		floor = max(floor, news.Height())
 		tip, epoch := r.Replica.Tip(), r.Members.Roster().Epoch()
 		if tip.Epoch == epoch || tip.LastEpoch == epoch {

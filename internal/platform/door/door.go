@@ -1,7 +1,8 @@
 // Package door keeps callers who have proved no key from crowding others out of a port.
 //
-// Its rule is that a stranger never chooses how much it gets. A place has a fixed amount of memory, in the
-// kernel too, and all strangers together have a fixed share of the node's time, once they are past their greeting.
+// Its rule is that a stranger, meaning a caller that has proved no key, never chooses how much it gets. Each open
+// connection has a place, with a fixed amount of memory in the node and in the kernel. After their handshakes, all
+// strangers together have a fixed share of the node's time.
 package door
 
 import (
@@ -29,10 +30,11 @@ const (
 	// The kernel keeps only so much that the node has yet to read: for a caller in its queue, and for one that has a place.
 	queuedUnread, admittedUnread = 16 << 10, 64 << 10
 
-	// handshakeBytes is how much of what the node sends pays for a place before any answer is earned.
+	// A connection keeps its place by making progress: each byte that counts buys it byteTime. handshakeBytes is how much
+	// of what the node sends counts, before the caller has earned an answer.
 	handshakeBytes = 4 << 10
-	// byteTime is how long each byte that the caller sends, or has earned, pays for its place.
-	// A link of 16 kbit/s keeps up; to keep up in every place takes 100 Mbit/s.
+	// byteTime is the time that a caller gets for each byte that it sends, or has earned. A link of 16 kbit/s keeps up,
+	// while an attacker needs 100 Mbit/s to keep up in every place.
 	byteTime = 500 * time.Microsecond
 	// maxPaidAhead is how long a link that was doing well may then stall.
 	maxPaidAhead = 10 * time.Second
@@ -51,14 +53,12 @@ var networkSizes = [...]struct{ bits4, bits6, shares int }{{32, 64, 1}, {24, 48,
 
 // A Door bounds the connections that are open, and the memory of their requests and replies.
 //
-// Whatever is given out first come, first served, an attacker takes and keeps. So
-// when either runs short, the door takes it back: from the connection that has
-// been stalled longest or, if all are making progress, from a network that has
-// more than its share. The first rule protects those who share an address with an
-// attacker, or whose attacker has any number of addresses. The second protects the
-// rest from an attacker with bandwidth to spend. If neither applies the newcomer
-// is turned away: in an honest crowd, closing others would throw away handshakes
-// just before they paid off.
+// An attacker would take and keep whatever is given out first come, first served. So when connections or memory run
+// short, the door closes the connection that has been stalled longest. That protects callers who share an address with
+// an attacker, and works however many addresses the attacker has. If all are making progress, it closes one from a
+// network that has more than its share, which protects the rest from an attacker with bandwidth to spend. If neither
+// applies, the newcomer is turned away: in an honest crowd, closing others would waste handshakes that were about to
+// be of use.
 type Door struct {
 	limit, share int           // connections: in all, and for one address
 	grace        time.Duration // what a new connection has before it must have sent anything
@@ -118,9 +118,8 @@ func (l listener) Accept() (net.Conn, error) {
 		}
 		if c := l.door.Admit(raw); c != nil {
 			limitUnread(raw, admittedUnread)
-			// A node with no core to spare takes one caller for each turn that all its
-			// other work has had. Otherwise a crowd puts thousands of handshakes in the
-			// scheduler's queue, each vote waits behind them all, and no block is made.
+			// Yielding lets all the node's other work run once for each caller that is accepted. Otherwise a crowd puts thousands
+			// of handshakes in the scheduler's queue, each vote waits behind them all, and no block is made.
 			runtime.Gosched()
 			return c, nil
 		}
@@ -163,7 +162,7 @@ func networksOf(address netip.Addr) (networks [len(networkSizes)]netip.Prefix) {
 	return networks
 }
 
-// enter counts a caller in, and returns whom that puts out: nobody, another, or the caller.
+// enter counts a caller in, and returns the connection to close: nil, another one, or the caller itself.
 func (d *Door) enter(raw net.Conn) (c, closing *Conn) {
 	address, now := AddressOf(raw), time.Now()
 	d.mu.Lock()
@@ -199,9 +198,9 @@ func (d *Door) makesWayFor(newcomer *Conn, now time.Time) *Conn {
 	return worst
 }
 
-// Hold counts bytes of a request that have arrived or of a reply that has yet to go, or with a negative number, that
-// are done with. To free memory, the door closes a connection that has borrowed some,
-// or a large one that would have to give up its place to this caller anyway.
+// Hold counts the memory of a request that has arrived, or of a reply that has yet to go. A negative number releases
+// it. When memory runs short, the door closes a connection that has borrowed some, or a large one that would have to
+// give up its place to this caller anyway.
 func (c *Conn) Hold(bytes int) {
 	d := c.door
 	d.mu.Lock()
@@ -260,9 +259,8 @@ type Conn struct {
 	cancel context.CancelFunc
 }
 
-// stalled reports whether the caller is behind with its bytes. While the node works
-// on its first request, it owes none. That does not hold for later ones:
-// a caller can see to it that there is always one under way.
+// stalled reports whether the caller has stopped making progress. It is not stalled while the node works on its first
+// request. Later requests give no such excuse, since a caller could always keep one under way.
 func (c *Conn) stalled(now time.Time) bool { return !c.awaitsFirstAnswer() && !c.paidUntil.After(now) }
 
 func (c *Conn) awaitsFirstAnswer() bool { return c.arrived > 0 && c.answered == 0 }
@@ -311,8 +309,8 @@ func (c *Conn) Write(p []byte) (int, error) {
 	return n, err
 }
 
-// Earn lets an answer pay for the caller's place while it is sent. It is only for a request
-// that proved a key: a stranger could otherwise keep its place by asking for what is public.
+// Earn counts the bytes of an answer as the caller's progress while they are sent. It is only for a request that
+// proved a key: a stranger could otherwise keep its place by asking for what is public.
 func (c *Conn) Earn(bytes int) {
 	if bytes > 0 {
 		c.update(func(time.Time) { c.earned, c.unproved = c.earned+bytes, -1 })
@@ -361,8 +359,8 @@ func (c *Conn) Serving() (done func()) {
 	}
 }
 
-// Idle comes between requests. It takes back what the connection has paid ahead,
-// and holds one whose requests prove no key until its next turn.
+// Idle is called between requests. It cancels the time that the connection has in hand. If the connection's requests
+// prove no key, Idle also waits for its next turn.
 func (c *Conn) Idle() {
 	mustWait := false
 	c.update(func(now time.Time) {

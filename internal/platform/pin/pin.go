@@ -69,7 +69,7 @@ func PeerKey(state tls.ConnectionState) ed25519.PublicKey {
 }
 
 // base allows one curve, so the first guess is always right and a handshake is
-// one round trip. Resuming saves no round trip, so tickets would be wasted bytes.
+// one round trip. Resuming saves no round trip, so session tickets would be wasted bytes.
 func base() *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,

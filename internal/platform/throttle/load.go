@@ -7,20 +7,20 @@ import (
 )
 
 const (
-	// aim is how long a request should spend in a node that is flat out. It leaves consensus
-	// room for liars to slow it, and is well within the patience of a device that has had to queue.
+	// aim is how long a request should spend in a node that is fully loaded. It allows for Byzantine nodes slowing
+	// consensus, and is well within the timeout of a device that has had to queue.
 	aim = 800 * time.Millisecond
 	// leastRoom keeps requests coming while few finish: after a rest, or while the nodes are far apart.
 	leastRoom = 48
 	// memory is how quickly the rate of finishing is forgotten.
 	memory = 500 * time.Millisecond
-	// maxGap keeps a node that is stalled within reach of those who ask how it is.
+	// maxGap lets callers who ask about its health still reach a stalled node.
 	maxGap = 64 * time.Millisecond
 )
 
-// A Load measures how full a node is: the requests under way, against its room, which is as many as it has
-// lately been finishing within the aim. So it need not know whether the processors, the line, the disk or
-// the other nodes are what it is short of.
+// A Load measures how full a node is. It compares the requests under way with the node's room, which is the number
+// that it has lately been finishing within the aim. So it need not know whether the node is short of processors,
+// network, disk or the other nodes' votes.
 type Load struct {
 	mu       sync.Mutex
 	underWay int
@@ -64,9 +64,9 @@ func (l *Load) Fullness() float64 {
 	return fullness
 }
 
-// Gap is how far apart to let new callers in, taking the node to be no less full than least. A full node
-// lets in as many as it finishes; one half as full, eight times as many. The pace changes smoothly, since
-// a caller counts only a round trip after it is let in: an open door would admit a whole crowd meanwhile.
+// Gap is how far apart to let new callers in, where least is a lower bound on the node's fullness. A full node lets in
+// as many as it finishes, and a half-full one eight times as many. The pace changes smoothly because a caller adds to
+// the load only a round trip after it is let in, and an open door would admit a whole crowd meanwhile.
 func (l *Load) Gap(least float64) time.Duration {
 	fullness, room := l.measure()
 	fullness = max(fullness, least)

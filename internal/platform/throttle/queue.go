@@ -11,13 +11,13 @@ import (
 type Priority int
 
 const (
-	// Urgent work goes first. Each priority has one turn that the other may not take, so that
-	// no slow work holds up the urgent, and no flood of urgent work shuts out the rest.
+	// Urgent work goes first. Each priority has one worker's slot that the other may not take, so slow ordinary work
+	// cannot hold up urgent work, and a flood of urgent work cannot shut out the rest.
 	Urgent Priority = iota
 	Ordinary
 )
 
-// slice is how much time a group is forgiven whenever it is passed over.
+// slice is how much a group's debt falls each time that its turn is skipped.
 const slice = time.Millisecond
 
 // A Queue lets a few goroutines work at a time. Those of one priority take turns by group, and groups share
@@ -37,7 +37,7 @@ type group struct {
 	place   *list.Element // in parent.members
 	members list.List     // of *group, in the order of their turns
 	named   map[any]*group
-	debt    time.Duration // what its members have used and it has not yet been forgiven
+	debt    time.Duration // the time that its members have used, less a slice for each skipped turn
 	turn    chan struct{} // a single caller's
 }
 

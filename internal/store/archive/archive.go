@@ -71,7 +71,7 @@ func Open(fsys disk.FS, folder string, volumeSize int64, log *slog.Logger) (*Arc
 	}
 	first := a.firsts[len(a.firsts)-1]
 	if len(torn) > 0 {
-		// A flipped bit can look like a tear. Peers have these blocks too, but they are not ours to destroy.
+		// A flipped bit can look like a torn write, so the end is set aside and not deleted.
 		aside := a.volumes.Path(first) + ".cut"
 		log.Warn("cutting off the end of the archive", "height", a.height, "bytes", len(torn), "kept_in", aside)
 		if err := disk.Replace(fsys, aside, writeAll(torn)); err != nil {

@@ -23,8 +23,8 @@ func (a *Archive) MarkIntact() error {
 	return err
 }
 
-// loadFlag reads the flag, and removes it if a kept certificate shows that synced blocks are gone. A torn
-// end alone shows nothing: a power cut leaves one, and often comes with the disaster that needs the flag.
+// loadFlag reads the flag, and removes it if a kept certificate shows that synced blocks are gone. A torn end alone
+// does not remove it: any power cut can leave one, and a recovery often follows a power cut.
 func (a *Archive) loadFlag() error {
 	if _, err := intactFormat.ReadFile(a.volumes.FS, a.flagPath()); err != nil {
 		return nil // Without a flag that can be read, it is not known to be intact.

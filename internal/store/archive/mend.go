@@ -35,7 +35,7 @@ func (a *Archive) Mend(ctx context.Context, height uint64, fetch Fetch) error {
 		if height < growing {
 			return nil
 		}
-		return a.begin(last+1, nil) // The damaged volume must hold still.
+		return a.begin(last+1, nil) // Appends must go to a new volume while this one is mended.
 	})
 	first, last := a.volumeOf(height)
 	if err != nil || last < first || height > last {

@@ -137,7 +137,7 @@ func (w walk) over(r row) bool {
 	return !slices.ContainsFunc(numbers, func(number uint64) bool { return !w.visit(number) })
 }
 
-// take takes a walk, over the rows on disk and the one in memory.
+// take follows a walk, over the rows on disk and the one in memory.
 func (x *Index) take(w walk) error {
 	g := groupOf(w.account)
 	x.mu.Lock()

@@ -20,7 +20,7 @@ type postingReader struct {
 	err  error
 }
 
-// browse lends use a postingReader, and returns whatever went wrong with it.
+// browse calls use with a postingReader, and returns the first error that it met.
 func (x *Index) browse(use func(*postingReader) error) error {
 	rows, err := x.db.NewIter(&pebble.IterOptions{LowerBound: postingKey(0), UpperBound: progressKey})
 	if err != nil {
@@ -47,7 +47,7 @@ func (s *postingReader) get(number uint64) (p protocol.Posting, ok bool) {
 	return p, s.err == nil
 }
 
-// lastAt returns the number of the last posting up to a height, of so many.
+// lastAt returns the number of the last posting up to a height, given how many there are in all.
 func (s *postingReader) lastAt(height, postings uint64) uint64 {
 	return uint64(sort.Search(int(postings), func(before int) bool {
 		p, ok := s.get(uint64(before) + 1)
