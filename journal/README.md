@@ -38,6 +38,7 @@ wrong on the way. Its figures belong to the commit and the machine that it names
 
 | Page | The choice |
 |---|---|
+| [The parts of a node](parts-of-a-node.md) | A package for each owner of state, with the stages of a sync still in one file. |
 | [The engine](engine.md) | CometBFT's consensus without the rest of its node, though a rival was faster. |
 | [Saving the lock](saving-the-lock.md) | Save what a node has counted before it signs, since liars can fill a log of messages. |
 | [Ordering digests](ordering-digests.md) | Blocks name bundles of commands, which travel once, beside the consensus. |

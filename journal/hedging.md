@@ -111,3 +111,18 @@ A committee that takes over 1.5 s without saying that it is busy still gets each
 One of f+1 nodes is honest, but it need not be up to date. Just after a device is enrolled, two liars and one honest node that
 is a block behind all say "unknown device". Up to f honest nodes can be behind a confirmed order, so a refusal that depends on
 the ledger's state takes 2f+1. A query does not have this problem, since it names its height.
+
+## Why there are three hedges
+
+A node also asks a second peer when the first is slow, both to catch up and to gather signatures for an answer. We compared
+the three, meaning to keep one. They share only a `select` on a reply and a timer. We did not build the merged version.
+
+| | [A client](../client/hedge.go) | [Catching up](../internal/node/catchup/hedge.go) | [Co-signing](../internal/node/query/cosign.go) |
+|---|---|---|---|
+| Needs | one proof, or f+1 or 2f+1 answers that agree | one reply that proves itself, or else the longest short one | f signatures of its own answer |
+| Asks first | any node | the peer that last served the most bytes a second | the peers that have lately signed soonest |
+| Asks another when | a handshake or an answer is late | too few bytes are arriving | a reply is later than that peer's usual |
+| A call is | a new connection | a call of up to 16 MiB on an open link | a message each way, with no goroutine for the asker |
+| Gives up | never; it backs off | when those still silent may all be liars | after f+1 refusals, or 10 s |
+
+A shared function would take each row as a parameter, and each caller would keep nearly all of its code.
