@@ -97,7 +97,7 @@ func TestAStewardInvitesAMemberWhoJoinsAndThenChangesTheAccount(t *testing.T) {
 	link := d.Eval(`() => document.getElementById("invitation").innerText`)
 	wallet := browsertest.NewBrowser(t).Open(link)
 	wallet.Press("Start")
-	wallet.See("recovery sheet")
+	wallet.See("Keep your recovery sheet")
 	if devices := c.Account(1).Devices; len(devices) != 1 {
 		t.Errorf("the invited member has the devices %v", devices)
 	}
