@@ -42,7 +42,7 @@ Reading survivors found [one real bug](bugs.md#a-payer-was-told-confirmed-for-a-
 | ledger: `drainedLimit`, `Overview.Sum` | the old limit, or the sum, left out | They differ only once the invariant is broken. |
 | ledger: `refill` | a copy of a request restates a hold | It needs a grant lifetime of under an hour. |
 | ledger: `givenBack` | a lapsed grant kept a moment longer in its place; a release of nothing noted | It counts for nothing once lapsed, and is no more than the escrow. |
-| ledger: `keepsItsWord`, `judge`, `target` | boundaries and bounds that another condition implies | No input tells them apart. |
+| ledger: `withinStatedGrant`, `judge`, `target` | boundaries and bounds that another condition implies | No input tells them apart. |
 | device: clock, inbox | a boundary moved by a millisecond; a reading saved up to a minute later | No promise is that fine. |
 | device: `adopt`, `surrender` | one guard of `wonBeforeAsking`, or a clearing of requests, left out | Another guard, or the ledger, covers the usual case. **A gap** for backups whose requests cross their original's. |
 | device: `claim` | the curves' shapes | They are tuning, which [traces](grant-sizing.md) judge. |

@@ -1,46 +1,10 @@
 package ledger
 
-import (
-	"time"
+import "ferrowmere.coop/tallyline/protocol"
 
-	"ferrowmere.coop/tallyline/protocol"
-)
+// This file has what a grant depends on: holds, the reserve's advances, and the account's other devices.
 
-// restateFor is how long a copy of the request that won a grant passes for a retry.
-// A later one may be a restored backup's, which must ask again to have the grant renewed.
-const restateFor = protocol.Period(time.Hour / time.Millisecond)
-
-// refill answers a request that was made when the device's log ended at last.
-// fresh is false if the ledger has seen that request, or anything later.
-func (l *Ledger) refill(id protocol.DeviceID, request protocol.Request, last uint64) (code protocol.Code, fresh bool) {
-	d := l.devices.at(id)
-	// A request that lacks a confirmed or waiting spend is a late one or a restored backup's. What it
-	// won might be a grant that nobody can spend or surrender.
-	current := last >= l.lastKnown(d)
-	if fresh = current && request.Number > d.request; fresh {
-		d = l.editDevice(id)
-		d.request = request.Number
-	}
-	switch code := l.refusal(d); {
-	case code != protocol.OK && (code != protocol.Held || !l.renewable(d)):
-		return code, fresh
-	case fresh && !l.meets(id, request): // a payment that cannot be made moves no credit
-		return protocol.NoCredit, true
-	case fresh:
-		l.grant(id, request)
-	case !current || request.Number != d.granted || code == protocol.Held || l.now > d.since.Add(restateFor):
-		return protocol.StaleRequest, false
-	}
-	switch {
-	case d.escrow > 0, d.demand == protocol.Demand{} && request.Fetch == 0:
-		return protocol.OK, fresh
-	case l.capLeft(d) == 0:
-		return protocol.CapReached, fresh
-	}
-	return protocol.NoCredit, fresh
-}
-
-// meets reports whether a device can be given all that it fetches, if anything.
+// meets reports whether there is credit for the whole payment that a request fetches, if it fetches one.
 func (l *Ledger) meets(id protocol.DeviceID, request protocol.Request) bool {
 	d := l.devices.at(id)
 	if request.Fetch <= d.escrow {
@@ -50,55 +14,18 @@ func (l *Ledger) meets(id protocol.DeviceID, request protocol.Request) bool {
 	return h.fetches(h.free + max(0, l.advanceable(d.account)))
 }
 
-// renewable reports whether a hold can simply be a grant again, now that its device
-// has accounted for it. If not, the device must surrender it and start afresh:
-// an advance may rest on it, or a lowered cap or limit is waiting for it. But a
-// device whose waiting spends need all of its hold has nothing to surrender.
+// renewable reports whether a held grant can be renewed as it is, now that its device has synced. It cannot if the
+// account has an advance, which may rest on the hold, or if a lowered cap or limit needs the credit back: the
+// device must then surrender the grant and ask again. But a device whose waiting spends need all of the hold has
+// nothing to surrender.
 func (l *Ledger) renewable(d *device) bool {
 	a := l.accounts.at(d.account)
 	return d.owed.at(l.now) > d.escrow || a.advanced == 0 && d.escrow <= l.capLeft(d) && a.escrow <= *l.balances.at(d.account)+a.setLimit
 }
 
-// refusal says why a device gets neither a refill nor a renewal.
-func (l *Ledger) refusal(d *device) protocol.Code {
-	switch a := l.accounts.at(d.account); {
-	case d.lost: // first, since a device that hears it stops
-		return protocol.Lost
-	case d.barredAt > 0:
-		return protocol.Barred
-	case d.receiveOnly:
-		return protocol.ReceiveOnly
-	case a.suspended:
-		return protocol.Suspended
-	case a.paused:
-		return protocol.Paused
-	case l.grantOf(d) >= held:
-		return protocol.Held
-	}
-	return protocol.OK
-}
-
-// grant renews a device's grant, and adds to it what the policy gives.
-func (l *Ledger) grant(id protocol.DeviceID, request protocol.Request) {
-	d := l.editDevice(id)
-	d.demand = request.Demand
-	d.since = l.now // first, so that a hold which is being renewed is not lent against
-
-	l.drainAndRepay(d.account)
-	if amount := l.advanceable(d.account); amount > 0 && l.household(id, request).borrows(amount) {
-		l.advance(d.account, amount)
-	}
-	more := l.household(id, request).refill()
-
-	l.addEscrow(d, more)
-	d.granted, d.resting = request.Number, false
-	l.undated = append(l.undated, id)
-}
-
-// dateGrants starts the lifetime of the grants made since time last moved. A
-// block's own time can be days old after an outage; the next block's is later
-// than every request in it. So no device goes on paying from what the ledger
-// already takes for a hold.
+// dateGrants starts the lifetime of the grants made since time last moved. A block's own time can be days old
+// after an outage, but the next block's time is later than every request in it. So a device never goes on paying
+// from a grant that the ledger already counts as held.
 func (l *Ledger) dateGrants() {
 	for _, id := range l.undated {
 		l.editDevice(id).since = l.now
@@ -184,8 +111,8 @@ func (l *Ledger) household(id protocol.DeviceID, request protocol.Request) *hous
 	h := &household{free: max(-mostFree, min(free, mostFree)), ordinary: max(ordinaryLimits*a.setLimit, smallEarnings), peak: request.Peak, fetch: request.Fetch, size: 1}
 	h.members[0] = member{self.demand, self.escrow, l.capLeft(self), id == main}
 	for n, d := range l.devicesOf(self.account) {
-		// A sibling that surrendered has stepped aside, unless this device did too: then all are
-		// starting afresh. So has one that is away past its claim window.
+		// Another device gets no share if it has surrendered its grant, unless this device has too, in which case all are
+		// starting afresh. Nor does one that has stayed away past its claim window.
 		aside := d.resting && !self.resting || d.granted > 0 && l.now >= l.claimable(d)
 		if code := l.refusal(d); n != id && (code == protocol.OK || code == protocol.Held) && !aside {
 			h.members[h.size] = member{d.demand, d.escrow, l.capLeft(d), n == main}
@@ -207,21 +134,4 @@ func (a *account) mainAmong(lookUp func(protocol.DeviceID) *device) (main protoc
 		}
 	}
 	return main
-}
-
-// standing tells a device where it stands. It changes nothing.
-func (l *Ledger) standing(id protocol.DeviceID, request protocol.Request) *protocol.Standing {
-	d := l.devices.at(id)
-	s := &protocol.Standing{
-		Device: id, Account: d.account, Key: d.key, Name: *l.accountNames.at(d.account),
-		Tip: d.tip, TipHead: protocol.ShortHead(d.head), Meter: d.used ^ d.mask(d.tip),
-		Allowance: d.escrow, Granted: d.granted, Expires: l.expires(d),
-		Request: d.request, Keep: d.escrow, Accounts: l.accounts.len, Lost: d.lost,
-	}
-	if request.Number > 0 && l.refusal(d) == protocol.OK {
-		h := l.household(id, request)
-		s.Keep = h.keep()
-		s.Why = h.whyLess(s.Keep)
-	}
-	return s
 }

@@ -11,8 +11,8 @@
 // A spend moves credit from the payer's escrow to the payee's balance and leaves
 // the payer's free credit as it was, so there is never a reason to refuse it.
 //
-// sync.go confirms segments, grant.go refills grants and makes advances,
-// policy.go sizes grants, cap.go bounds them, and order.go carries out orders.
+// Start with sync.go, which is a sync's whole way through the ledger. grant.go makes advances, policy.go
+// sizes grants and cap.go bounds them. order.go decides whether an order counts, and action.go carries it out.
 //
 // A Ledger has one writer. Admit and the methods that answer queries only read.
 package ledger
@@ -97,7 +97,7 @@ func (a *Applied) Handover(certificate protocol.Certificate) *protocol.Confirmat
 }
 
 // Admit refuses a command that is not signed by keys that count, so that a node
-// need not order it. Apply does not rely on it.
+// need not sequence it. Apply does not rely on it.
 func (l *Ledger) Admit(v *protocol.Verified) error {
 	if v.Order == nil {
 		return l.AdmitDevice(v.Device, v.Key)

@@ -11,14 +11,15 @@ import (
 // Unavailable or StaleHeight if the ledger is not there yet or long past it;
 // any other error is the same on every node.
 
-// A Holder is whom a key stands for when a node shares out its time. All of an account's devices in use are one.
-// Its recovery key and its stopped devices are apart, so that a thief cannot use up what the member needs.
+// A Holder is who is charged for a key's requests when a node shares out its time. An account's devices in use
+// count as one holder. Its recovery key, and its lost or barred devices, count apart from those, so that a thief
+// cannot use up the member's share.
 type Holder struct {
 	Account           protocol.AccountID
 	Recovery, Stopped bool
 }
 
-// HolderOf returns whom a known device stands for.
+// HolderOf returns who is charged for a known device's requests.
 func (l *Ledger) HolderOf(id protocol.DeviceID) Holder {
 	d := l.devices.at(id)
 	return Holder{Account: d.account, Stopped: d.lost || d.barredAt > 0}
@@ -273,14 +274,14 @@ func (l *Ledger) EffectOf(v *protocol.Verified) Effect {
 		request = v.Sync.Request
 	}
 	switch {
-	case request.Basis.Request > d.request:
+	case d.wasToldMore(request):
 		return Retries
 	case spendsAfter(code) == refused && d.barredAt == 0:
 		return Bars
 	case len(moves) > 0,
 		spendsAfter(code) == waiting && l.owesMore(v),
 		code == protocol.OK && v.Sync != nil && d.releases(v.Sync),
-		request.Number > d.request && (code == protocol.OK || code == protocol.Ahead) && v.Segment.Last() >= l.lastKnown(d):
+		v.Sync != nil && allowsRefill(code) && l.isFresh(d, request, v.Segment.Last()):
 		return Changes
 	case v.Sync != nil && max(request.Number, request.Basis.Request, request.Release.Through) >= d.request:
 		return Retries
@@ -288,8 +289,9 @@ func (l *Ledger) EffectOf(v *protocol.Verified) Effect {
 	return Repeats
 }
 
-// Futile reports whether a command is a sync that is mostly padding, or a hand-in that confirms nothing, from
-// a device that is lost, barred or suspended. It may still take room in the archive. One that is not uses up some of what the device can spend.
+// Futile reports whether a command from a lost, barred or suspended device does nothing useful, although it may
+// take room in the archive: a sync that is mostly entries already confirmed, or a hand-in that confirms nothing.
+// Any other command of such a device uses up some of what it can spend, which bounds how many it can send.
 func (l *Ledger) Futile(v *protocol.Verified) bool {
 	if v.Segment == nil || !l.hasDevice(v.Device) {
 		return false

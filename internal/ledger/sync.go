@@ -2,20 +2,28 @@ package ledger
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
+	"time"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// sync confirms a segment, then answers the request that came with it.
+// This file is a sync's whole way through the ledger, from top to bottom. Two ladders of refusals decide it:
+// judge, for the spends that the device has made, and refill, for the credit that it asks for.
+// A device's tip is its last confirmed entry. A hand-in is a spend that its payee shows; it meets only the first ladder.
+
+// sync confirms a device's spends, and then answers the request that came with them.
 func (l *Ledger) sync(v *protocol.Verified) (result protocol.Result, changed bool) {
 	id, request := v.Device, v.Sync.Request
-	if request.Basis.Request > l.devices.at(id).request {
+	if l.devices.at(id).wasToldMore(request) {
 		return protocol.Result{Code: protocol.Ahead, Standing: l.standing(id, protocol.Request{})}, false
 	}
 	defer l.countTowardsRush(id)()
+
+	// 1. Confirm the spends.
 	code, changed := l.confirm(v)
+
+	// 2. Take back the credit that the device releases. A lowered limit and the reserve come first for what is now free.
 	if code == protocol.OK && l.devices.at(id).releases(v.Sync) {
 		l.release(id, request.Release)
 		changed = true
@@ -23,77 +31,35 @@ func (l *Ledger) sync(v *protocol.Verified) (result protocol.Result, changed boo
 	if changed {
 		l.drainAndRepay(l.devices.at(id).account)
 	}
+
+	// 3. Refill the grant. If its spends wait for a grant that was rolled back, ask for as many of them as there is credit for.
 	if d := l.devices.at(id); code == protocol.Ahead && !d.lost {
-		// It fetches for as many of its waiting spends as the account has the credit for.
 		request.Fetch = sum(withinGrant(beyondTip(v, d), min(d.escrow+l.household(id, request).free, l.capLeft(d))))
 	}
-	if (code == protocol.OK || code == protocol.Ahead) && request.Number > 0 {
+	if allowsRefill(code) && request.Number > 0 {
 		refusal, fresh := l.refill(id, request, v.Segment.Last())
 		code, changed = cmp.Or(code, refusal), changed || fresh
 	}
+
+	// 4. Tell the device where it stands, whatever was refused.
 	return protocol.Result{Code: code, Standing: l.standing(id, request), Balance: l.balanceFor(v), Rush: l.Rush()}, changed
 }
 
-// balanceFor tells the balance to a sync that has just won its grant. Any node that has seen
-// a sync can send it again, so that lasts no longer than a query does.
-func (l *Ledger) balanceFor(v *protocol.Verified) protocol.MaskedBalance {
-	d := l.devices.at(v.Device)
-	if d.granted == 0 || d.granted != v.Sync.Request.Number || d.lost || l.now > d.since.Add(protocol.QueryLifetime) {
-		return protocol.MaskedBalance{}
-	}
-	return protocol.MaskBalance(*l.balances.at(d.account), v.Hash, l.height)
-}
+// wasToldMore reports whether a device has seen a request answered that the ledger does not know, as after a rollback.
+func (d *device) wasToldMore(request protocol.Request) bool { return request.Basis.Request > d.request }
 
-// tailIsWhole reports whether a hand-in's tail reaches back to its grant, or is full.
-func tailIsWhole(v *protocol.Verified) bool {
-	return v.Segment.First <= v.HandIn.Since+1 || v.Segment.Count > protocol.MaxTailEntries
-}
-
-// keepsItsWord reports whether a command's entries are within the grant that it says it draws on.
-// If the ledger knows of no such grant, it may be the ledger that has lost it, so only a device that
-// contradicts itself is barred. A false claim gains nothing: no entry is confirmed without escrow,
-// and a payee takes no receipt whose total a certificate does not cover.
-func (d *device) keepsItsWord(v *protocol.Verified) bool {
-	if v.Sync != nil {
-		return sum(v.Moves) <= v.Sync.Request.Basis.Allowance
-	}
-	if p := v.HandIn; p.Cut() && p.Since <= d.tip {
-		// The tail leaves out entries that the ledger has, and the total must count those too.
-		confirmed := (d.used - (p.Meter ^ d.mask(p.Since))) & maxMeter
-		if confirmed+uint64(sum(beyondTip(v, d))) > uint64(p.Total) {
-			return false
-		}
-	}
-	before := max(v.HandIn.Since+1, v.Segment.First) - v.Segment.First
-	drawn := v.Moves[min(before, uint64(len(v.Moves))):]
-	return tailIsWhole(v) && len(drawn) > 0 && len(withinGrant(drawn, v.HandIn.Total)) == len(drawn)
-}
-
-// maxMeter is where a meter wraps: far above any grant, in a number of eight bytes.
-const maxMeter = 1<<56 - 1
-
-// mask hides from payees how much a device had spent by a tip.
-func (d *device) mask(tip uint64) uint64 {
-	if tip == 0 {
-		return 0
-	}
-	hash := protocol.HashOf(binary.BigEndian.AppendUint64(d.salt[:], tip))
-	return binary.BigEndian.Uint64(hash[:]) & maxMeter
-}
-
-func sum(moves []protocol.Move) (total protocol.Amount) {
-	for _, m := range moves {
-		total += m.Amount
-	}
-	return total
+func allowsRefill(verdict protocol.Code) bool {
+	return verdict == protocol.OK || verdict == protocol.Ahead
 }
 
 // judge gives the verdict on the entries of a sync or a hand-in, and the moves of those
 // past the device's tip that are to be confirmed. It changes nothing.
 func (l *Ledger) judge(v *protocol.Verified) (protocol.Code, []protocol.Move) {
 	s, d := v.Segment, l.devices.at(v.Device)
+
+	// Do the entries continue the device's log?
 	switch {
-	case s == nil:
+	case s == nil: // the receipt's sealed entries cannot be read
 		return protocol.BadTail, nil
 	case l.contradictsWaiting(d, v):
 		return protocol.Forked, nil
@@ -111,22 +77,19 @@ func (l *Ledger) judge(v *protocol.Verified) (protocol.Code, []protocol.Move) {
 	case d.tip > 0 && headAt(s, d.tip, v.Head) != d.head:
 		return protocol.Forked, nil
 	}
+
+	// Is there credit for the new ones? Those that it covers are confirmed, whatever becomes of the rest.
 	fresh := beyondTip(v, d)
 	moves := withinGrant(fresh, l.coverable(d))
 	switch {
 	case len(moves) == len(fresh):
 		return protocol.OK, moves
-	case sum(fresh) <= d.payable(l.now):
+	case sum(fresh) <= d.payable(l.now): // they are within a grant that was released, and its credit has been used
 		return protocol.NoCredit, moves
-	case d.keepsItsWord(v):
+	case d.withinStatedGrant(v): // they are within a grant that may have been rolled back
 		return protocol.Ahead, moves
 	}
 	return protocol.OverGrant, moves
-}
-
-// beyondTip returns the moves beyond the tip, of a segment that reaches it.
-func beyondTip(v *protocol.Verified, d *device) []protocol.Move {
-	return v.Moves[d.tip+1-v.Segment.First:]
 }
 
 // A spendState is where a verdict leaves the last spend of a command. docs/money.md has the ways between them.
@@ -167,16 +130,6 @@ func (l *Ledger) confirm(v *protocol.Verified) (code protocol.Code, changed bool
 	return code, changed || len(moves) > 0
 }
 
-// withinGrant returns as many of the moves as the escrow covers.
-func withinGrant(moves []protocol.Move, escrow protocol.Amount) []protocol.Move {
-	for i, m := range moves {
-		if escrow -= m.Amount; escrow < 0 {
-			return moves[:i]
-		}
-	}
-	return moves
-}
-
 // enter carries out a run of entries that follows the tip and is within the grant.
 func (l *Ledger) enter(id protocol.DeviceID, run *protocol.Segment, moves []protocol.Move, head protocol.Hash) {
 	d := l.editDevice(id)
@@ -209,27 +162,113 @@ func (l *Ledger) bar(id protocol.DeviceID, offence protocol.Code) (code protocol
 	return offence, true
 }
 
-// headAt is s.HeadAt, without hashing again in the usual cases.
-func headAt(s *protocol.Segment, seq uint64, last protocol.Hash) protocol.Hash {
-	switch seq {
-	case s.Last():
-		return last
-	case s.First - 1:
-		return s.Prev
+// refill answers a request that was made when the device's log ended at last.
+// fresh is false if the ledger has seen that request, or anything later.
+func (l *Ledger) refill(id protocol.DeviceID, request protocol.Request, last uint64) (code protocol.Code, fresh bool) {
+	d := l.devices.at(id)
+	if fresh = l.isFresh(d, request, last); fresh {
+		d = l.editDevice(id)
+		d.request = request.Number
 	}
-	return s.HeadAt(seq)
+
+	// May the device have a grant?
+	switch refusal := l.refusal(d); {
+	case refusal != protocol.OK && refusal != protocol.Held:
+		return refusal, fresh
+	case refusal == protocol.Held && !l.renewable(d):
+		return protocol.Held, fresh
+	case !fresh && (refusal == protocol.Held || !l.isRetry(d, request, last)):
+		return protocol.StaleRequest, false
+	case fresh && !l.meets(id, request): // a payment that cannot be made moves no credit
+		return protocol.NoCredit, true
+	case fresh:
+		l.grant(id, request)
+	}
+
+	// If it asked for something and has nothing, say why.
+	switch {
+	case d.escrow > 0, d.demand == protocol.Demand{} && request.Fetch == 0:
+		return protocol.OK, fresh
+	case l.capLeft(d) == 0:
+		return protocol.CapReached, fresh
+	}
+	return protocol.NoCredit, fresh
 }
 
-// slice returns entries first to last of s.
-func slice(s *protocol.Segment, first, last uint64) protocol.Segment {
-	if first == s.First && last == s.Last() {
-		return *s
+// isFresh reports whether a request is new, and was made after every spend that the ledger knows of.
+// One made earlier is late, or comes from a restored backup, and might win a grant that nobody can spend or surrender.
+func (l *Ledger) isFresh(d *device, request protocol.Request, last uint64) bool {
+	return request.Number > d.request && last >= l.lastKnown(d)
+}
+
+// retryFor is how long a copy of the request that won a grant counts as a retry.
+// A later copy may come from a restored backup, which must ask again to have the grant renewed.
+const retryFor = protocol.Period(time.Hour / time.Millisecond)
+
+// isRetry reports whether a request is the one that lately won the device's grant, sent again.
+func (l *Ledger) isRetry(d *device, request protocol.Request, last uint64) bool {
+	return request.Number == d.granted && last >= l.lastKnown(d) && l.now <= d.since.Add(retryFor)
+}
+
+// refusal says why a device gets neither a refill nor a renewal.
+func (l *Ledger) refusal(d *device) protocol.Code {
+	switch a := l.accounts.at(d.account); {
+	case d.lost: // first, since a device that hears it stops
+		return protocol.Lost
+	case d.barredAt > 0:
+		return protocol.Barred
+	case d.receiveOnly:
+		return protocol.ReceiveOnly
+	case a.suspended:
+		return protocol.Suspended
+	case a.paused:
+		return protocol.Paused
+	case l.grantOf(d) >= held:
+		return protocol.Held
 	}
-	entries := make([]protocol.Entry, 0, last-first+1)
-	for seq, e := range s.All() {
-		if first <= seq && seq <= last {
-			entries = append(entries, e)
-		}
+	return protocol.OK
+}
+
+// grant renews a device's grant, and adds to it what the policy gives.
+func (l *Ledger) grant(id protocol.DeviceID, request protocol.Request) {
+	d := l.editDevice(id)
+	d.demand = request.Demand
+	d.since = l.now // first, so that a hold which is being renewed is not lent against
+
+	l.drainAndRepay(d.account)
+	if amount := l.advanceable(d.account); amount > 0 && l.household(id, request).borrows(amount) {
+		l.advance(d.account, amount)
 	}
-	return protocol.NewSegment(s.Device, first, s.HeadAt(first-1), entries)
+	more := l.household(id, request).refill()
+
+	l.addEscrow(d, more)
+	d.granted, d.resting = request.Number, false
+	l.undated = append(l.undated, id)
+}
+
+// standing tells a device where it stands. It changes nothing.
+func (l *Ledger) standing(id protocol.DeviceID, request protocol.Request) *protocol.Standing {
+	d := l.devices.at(id)
+	s := &protocol.Standing{
+		Device: id, Account: d.account, Key: d.key, Name: *l.accountNames.at(d.account),
+		Tip: d.tip, TipHead: protocol.ShortHead(d.head), Meter: d.used ^ d.mask(d.tip),
+		Allowance: d.escrow, Granted: d.granted, Expires: l.expires(d),
+		Request: d.request, Keep: d.escrow, Accounts: l.accounts.len, Lost: d.lost,
+	}
+	if request.Number > 0 && l.refusal(d) == protocol.OK {
+		h := l.household(id, request)
+		s.Keep = h.keep()
+		s.Why = h.whyLess(s.Keep)
+	}
+	return s
+}
+
+// balanceFor returns the account's balance, masked, if the sync has just won its grant. Any node that has seen a
+// sync can replay it to watch the balance, so this lasts no longer than a signed query does.
+func (l *Ledger) balanceFor(v *protocol.Verified) protocol.MaskedBalance {
+	d := l.devices.at(v.Device)
+	if d.granted == 0 || d.granted != v.Sync.Request.Number || d.lost || l.now > d.since.Add(protocol.QueryLifetime) {
+		return protocol.MaskedBalance{}
+	}
+	return protocol.MaskBalance(*l.balances.at(d.account), v.Hash, l.height)
 }
