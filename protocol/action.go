@@ -148,9 +148,11 @@ type Action struct {
 	// Archives makes a recovery accept that confirmations may be lost. It names, by their places,
 	// 2f+1 or more nodes whose archives are all kept, whether or not they are intact.
 	Archives []int `json:"archives,omitzero"`
-	// Handover is the encoded one that began the epoch which a recovery ends. It may be that only liars hold it.
+	// Handover is the encoded handover that began the epoch which the recovery ends. It travels in the order because
+	// only Byzantine nodes may have it.
 	Handover []byte `json:"handover,omitzero"`
-	// Lead is how fast the committee's clocks were. A recovery keeps blocks that are dated so much further ahead.
+	// Lead is how far ahead the committee's clocks were. The recovery accepts blocks that are dated this much further
+	// into the future.
 	Lead Period `json:"lead,omitzero"`
 }
 

@@ -8,9 +8,9 @@ import (
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
-// A Clearance is a present node's word that it has reached the nodes that an order to change the
-// committee names, and that they have caught up. Nodes add these to the order; stewards never see them.
-// The steward who submits the order gives one too, so that nobody else can try it again later.
+// A Clearance is a present node's signed statement that it has reached the nodes of a proposed committee, and that
+// they have caught up. Nodes add these to an order to change the committee; stewards never see them. The steward
+// who submits the order signs one too, which expires, so that nobody else can submit the order again later.
 type Clearance struct {
 	Until Time // the committee's time after which it no longer counts
 	Endorsement
@@ -40,14 +40,15 @@ func (o *Order) Clear(ledger Hash, key ed25519.PrivateKey, until Time) *Clearanc
 	return &Clearance{until, Endorsement{PublicKeyOf(key), sign(key, o.clearanceMessage(ledger, until))}}
 }
 
-// SubmittedBy returns a copy of a change of committee, which nodes will clear until a time on a steward's word.
+// SubmittedBy returns a copy of a change of committee with a steward's clearance, which asks the nodes to act on
+// it until the given time.
 func (o *Order) SubmittedBy(ledger Hash, steward ed25519.PrivateKey, until Time) *Order {
 	submitted := *o
 	submitted.Submitted = []Clearance{*o.Clear(ledger, steward, until)}
 	return &submitted
 }
 
-// Wanted reports whether a steward has submitted a verified order, for a time not yet past.
+// Wanted reports whether a verified order carries a steward's clearance that has not expired.
 func (o *Order) Wanted(charter *Charter, now Time) bool {
 	return len(o.Submitted) > 0 && now <= o.Submitted[0].Until && charter.StewardsAmong([]Endorsement{o.Submitted[0].Endorsement}) > 0
 }
@@ -66,7 +67,8 @@ func (o *Order) Ends(present *Committee) bool {
 	return o.Action.Kind != Recover || !bytes.Equal(encode(same.walk), encode(o.Action.Committee.walk))
 }
 
-// Passes reports whether a verified order, or nil for any other command, may go to the ledger in a block of some time.
+// Passes reports whether a verified order may go to the ledger in a block with the given time. For any other
+// command the order is nil, and passes.
 func (o *Order) Passes(present *Committee, now Time) bool {
 	return !o.Ends(present) || o.Cleared(present, now)
 }

@@ -6,8 +6,8 @@ import (
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
-// A Command is what the committee orders and the ledger applies. Exactly one
-// field is set. A decoded Command is not yet believed: see Verified.
+// A Command is what the committee puts into a block and the ledger applies. Exactly one field is set. A decoded
+// Command is not yet to be trusted: see Verified.
 type Command struct {
 	Sync       *Sync
 	HandIn     *Payment

@@ -31,14 +31,14 @@ const (
 	Busy        Code = "busy"         // overloaded; see Error.RetryAfter
 	Unavailable Code = "unavailable"  // catching up, or no quorum in reach
 	StaleHeight Code = "stale_height" // a query names a height too far back
-	RolledBack  Code = "rolled_back"  // the node has stopped, on proof that the ledger has lost confirmed blocks
+	RolledBack  Code = "rolled_back"  // the node has stopped, on proof that confirmed blocks were rolled back
 	NoConflict  Code = "no_conflict"  // the answer to evidence that proves nothing
-	NothingNew  Code = "nothing_new"  // a hand-in would change nothing, and the node has too many such to order it
+	NothingNew  Code = "nothing_new"  // a hand-in would change nothing, and the node has too many such to put it into a block
 
 	// Of a change of committee.
 	NodeNotReady   Code = "node_not_ready"   // a node that it needs cannot be reached, or could not vote
-	NodeCatchingUp Code = "node_catching_up" // all that it lacks is for nodes to fetch the archive
-	NotCleared     Code = "not_cleared"      // too few nodes have reached the new ones, and too few have failed to
+	NodeCatchingUp Code = "node_catching_up" // nodes are still fetching the archive
+	NotCleared     Code = "not_cleared"      // too few nodes have said whether they can reach the new ones
 )
 
 // Verdicts of the ledger. These can appear in a Result.

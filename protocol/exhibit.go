@@ -27,7 +27,7 @@ func (p *Proof) Exhibits(ledger Hash, account *AccountView) (exhibits []Exhibit,
 	return exhibits, nil
 }
 
-// signedCommands puts the two sides of an accusation in its place.
+// signedCommands replaces each accusation with the two commands in it.
 func (p *Proof) signedCommands(ledger Hash) (commands [][]byte) {
 	for _, raw := range p.Commands {
 		if m, err := DecodeCommand(ledger, raw); err == nil && m.Accusation != nil {

@@ -7,12 +7,12 @@ import (
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
-// A Nomination is nodes' word, during a recovery, on a history that ends in a handover. Each holds
-// that history on disk, has replayed it, finds every block of its own archive in it, and will sign no
-// other outcome in the old epoch than the one that the recovery decides. Only nodes use it.
+// A Nomination is what nodes sign, during a recovery, to back a history that ends in a handover. Each signer has
+// that history on disk, has replayed it, and has found every block of its own archive in it. It promises to sign
+// no outcome in the old epoch but the one that the recovery decides. Only nodes use it.
 type Nomination struct {
 	Handover Confirmation // with no votes
-	// Archives is that of the nodes' order. If it is empty, their archives are intact.
+	// Archives is copied from the stewards' order to recover. If it is empty, the signers' archives are intact.
 	Archives   []int
 	Signatures []Endorsement
 }
@@ -49,7 +49,7 @@ func (m *Nomination) SignedBy(key PublicKey) bool {
 	return slices.ContainsFunc(m.Signatures, func(e Endorsement) bool { return e.Key == key })
 }
 
-// Complete reports whether a verified nomination has 2f+1 signatures, and that of every node in Archives.
+// Complete reports whether a verified nomination has 2f+1 signatures, including one from every node in Archives.
 func (m *Nomination) Complete(committee *Committee) bool {
 	missing := func(place int) bool { return place >= len(committee.Nodes) || !m.SignedBy(committee.Nodes[place].Key) }
 	return len(m.Signatures) >= committee.Quorum() && !slices.ContainsFunc(m.Archives, missing)

@@ -15,7 +15,7 @@ func (r *Roster) Remembering() *Roster {
 	return &remembering
 }
 
-// A voteMemory holds the hashes of good votes. A new one takes an old one's place.
+// A voteMemory is a fixed-size cache of the hashes of valid votes.
 type voteMemory [4096]atomic.Pointer[Hash]
 
 func (m *voteMemory) signed(key PublicKey, message []byte, sig Signature) bool {

@@ -8,8 +8,9 @@ import (
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
-// A NameCard proves an account's name to anyone, with no network. It is the answer to a QueryName: f+1
-// nodes have signed it, of which one is honest, and a name never changes. It proves nothing of who shows it.
+// A NameCard proves an account's name to anyone, with no network. It is the answer to a QueryName: f+1 nodes have
+// signed it, so at least one honest node has, and a name never changes. It does not prove that whoever shows it
+// owns the account.
 type NameCard struct {
 	Name  string
 	Epoch uint32 // of the committee that signed
@@ -37,7 +38,7 @@ func nameMessage(ledger Hash, account AccountID, name string) AnswerMessage {
 	})
 }
 
-// AttestedName returns the name on an encoded card, if the card proves at some time that it is an account's.
+// AttestedName returns the name on an encoded card, if the card is valid for the account at the given time.
 func (r *Roster) AttestedName(account AccountID, card []byte, now Time) (name string, attested bool) {
 	n, err := decodeAs(card, (*NameCard).walk)
 	if err != nil || n.Epoch > r.Epoch() || n.Epoch < r.Epoch() && now > r.handovers[n.Epoch].Outcome.Time.Add(NameCardLife) {
@@ -55,7 +56,8 @@ func (r *Roster) VerifyName(q *Query, raw []byte) (*NameCard, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A liar could add good votes, to swell every request.
+	// A Byzantine node could add more valid votes than are needed, which would lengthen every payment request that
+	// carries the card.
 	return &NameCard{Name: string(a.Body), Epoch: r.Epoch(), Votes: a.Votes[:min(len(a.Votes), r.Committee().F()+1)]}, nil
 }
 

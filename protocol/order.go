@@ -24,7 +24,7 @@ type Order struct {
 	Expires    Time          `json:"expires"`
 	Action     Action        `json:"action"`
 	Signatures []Endorsement `json:"signatures"`
-	// Submitted has one steward's word, on a change of committee, that it is wanted now.
+	// Submitted has the clearance of the steward who submits a change of committee.
 	Submitted  []Clearance `json:"-"`
 	Clearances []Clearance `json:"-"` // only of a change of committee
 }

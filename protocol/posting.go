@@ -93,7 +93,7 @@ func (p *Posting) SpendLine(seq uint64, e *Entry) Line {
 	}
 }
 
-// Tell returns a SpendView's Line and Bounced for q.Spends[i], which is this run's entry e.
+// Tell returns the Line and Bounced of the SpendView for q.Spends[i], given that spend's entry e in this run.
 func (p *Posting) Tell(q *Query, i int, e *Entry) (line *Line, bounced bool) {
 	switch {
 	case q.Account != p.Account && q.Account != e.To, len(q.ShortHashes) > 0 && q.ShortHashes[i] != e.ShortHash():

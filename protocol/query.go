@@ -69,14 +69,14 @@ type Query struct {
 	// Node and Time keep a node that has seen a query from using it elsewhere, or later.
 	Node PublicKey // the one that is asked
 	Time Time      // the ledger's, as near as the caller knows it
-	// Alone asks for that node's own word, to compare it with others'.
+	// Alone asks for an answer that only this node has signed, to compare it with other nodes' answers.
 	Alone bool
 
 	Key       PublicKey
 	Signature Signature
 
-	// HandIns are commands for the node to have ordered before it answers. They prove themselves,
-	// so they are not signed, and the nodes that sign the answer with it need not see them.
+	// HandIns are commands that the node is to take through consensus before it answers. Each has its own signature,
+	// so the query's signature leaves them out, and the nodes that co-sign the answer need not see them.
 	HandIns [][]byte
 }
 

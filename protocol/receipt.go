@@ -20,7 +20,7 @@ type Payment struct {
 	Seq    uint64
 	Entry  Entry
 	Total  Amount // spent in entries Since+1 to Seq
-	// Meter is that of the Standing. It counts only if the tail is Cut, and then lets the ledger check Total.
+	// Meter is copied from the Standing. It is used only if the tail is Cut, and then lets the ledger check Total.
 	Meter uint64
 	// Sealed is the segment of unconfirmed entries that ends at Seq-1. Only
 	// nodes can open it.
@@ -170,8 +170,8 @@ func (r *Roster) VerifyReceipt(receipt *Receipt) (from AccountID, expires Time, 
 		return 0, 0, err
 	}
 	expires = s.Expires
-	// A retired committee's keys could sign any expiry, but it made no grant
-	// after its handover.
+	// A former committee's keys could sign a grant with any expiry. A true grant of theirs was made before their
+	// handover, which bounds its expiry.
 	if epoch := receipt.Grant.Outcome.Epoch; epoch < later.Epoch() {
 		expires = min(expires, later.handovers[epoch].Outcome.Time.Add(r.Charter.GrantLifetime))
 	}
@@ -184,7 +184,7 @@ func (r *Roster) verifyGrant(receipt *Receipt) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The history that took a lost one's place may have ended at any height, so every grant from before is in doubt.
+	// After a rollback the ledger may have been cut at any height, so every grant from before it is in doubt.
 	if o := receipt.Grant.Outcome; later.LossAcceptedSince(o.Epoch) || later.OutOfOffice(o) {
 		return nil, cmp.Or[error](later.Until(o.Epoch).Verify(&receipt.Grant), Errorf(RolledBackGrant, "the committee may have gone on without the payer's grant"))
 	}

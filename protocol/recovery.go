@@ -65,7 +65,7 @@ func (k RecoveryKey) Words() (words []string) {
 // Text joins the words with hyphens, so that they fit in a link or a file.
 func (k RecoveryKey) Text() string { return strings.Join(k.Words(), "-") }
 
-// ParseRecoveryKey reads the words, in either case and with any numbers or marks between them. Only the first four letters of each count.
+// ParseRecoveryKey reads the words, in either case and with any numbers or punctuation between them. Only the first four letters of each count.
 func ParseRecoveryKey(text string) (k RecoveryKey, err error) {
 	words := strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) })
 	if len(words) != RecoveryWords {

@@ -14,7 +14,7 @@ type Result struct {
 	// Standing answers a sync, whatever the code: the segment may have been
 	// confirmed although the refill was refused.
 	Standing *Standing
-	// With a Standing, these let a device that has nothing else to ask do without a query.
+	// These come with a Standing, so that a device that needs nothing more can skip its query.
 	Balance MaskedBalance
 	Rush    bool // as in an Update
 
@@ -31,7 +31,7 @@ type Result struct {
 
 // A Standing is where a device stands with the ledger, and so its grant: from
 // entry Tip+1 on, it may use up to Allowance. It states facts, not changes, so
-// one that is lost, late or repeated does no harm.
+// one that is dropped, late or repeated does no harm.
 type Standing struct {
 	Device  DeviceID
 	Account AccountID
@@ -57,8 +57,8 @@ type Standing struct {
 	Keep Amount
 	Why  Reason // for that advice
 
-	// Accounts is how many accounts there are. A spend after Tip to a lower id
-	// cannot bounce; one up to Tip to any other id did.
+	// Accounts is how many accounts there are, from which a device can tell what bounces. A spend after Tip cannot
+	// bounce if its payee's id is below this. A spend up to Tip has bounced if its payee's id is not.
 	Accounts AccountID
 
 	Lost bool // it was reported lost, which a verdict on its entries would not say
@@ -73,7 +73,7 @@ func balanceMask(sync Hash, height uint64) uint64 {
 	return binary.BigEndian.Uint64(mask[:])
 }
 
-// MaskBalance masks a balance for whoever has the sync with some hash.
+// MaskBalance masks a balance, so that only those who know the sync's hash can read it.
 func MaskBalance(balance Amount, sync Hash, height uint64) (masked MaskedBalance) {
 	binary.BigEndian.PutUint64(masked[:], uint64(balance)^balanceMask(sync, height))
 	return masked

@@ -43,9 +43,9 @@ func (r *Roster) CommitteeOf(epoch uint32) *Committee {
 	return r.handovers[epoch-1].Result.Committee
 }
 
-// EpochID is what an epoch's nodes sign under: the ledger's id, or the hash of the outcome that began
-// the epoch. A history that was lost may have had the same number and keys, but not this.
-// It is zero if the epoch is not known.
+// EpochID is what an epoch's nodes sign under: the ledger's id, or the hash of the outcome that began the epoch.
+// An epoch that was rolled back may have had the same number and keys, but it had another id. It is zero if the
+// epoch is not known.
 func (r *Roster) EpochID(epoch uint32) Hash {
 	switch {
 	case epoch == 0:
@@ -113,8 +113,8 @@ func (r *Roster) HandoversText() (text []byte) {
 	return text
 }
 
-// FollowText follows what HandoversText wrote, for as far as it verifies.
-// Handovers prove themselves and nodes tell them again, so bad ones are as good as none.
+// FollowText follows what HandoversText wrote, for as far as it verifies. It ignores the rest, since any node can
+// supply those handovers again.
 func (r *Roster) FollowText(text []byte) *Roster {
 	for line := range bytes.FieldsSeq(text) {
 		raw, _ := base64.StdEncoding.AppendDecode(nil, line) // what is cut short does not decode

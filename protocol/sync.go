@@ -11,27 +11,28 @@ type Request struct {
 	// Number is higher for each attempt to sync, and is durable before it is sent.
 	Number uint64
 	Demand
-	// Fetch is a payment that the device is about to make, or 0. Its grant is raised to that if all of it
-	// can be had. The ledger does not remember it.
+	// Fetch is the amount of a payment that the device is about to make, or 0. The grant is raised to that amount if
+	// there is credit for all of it. The ledger does not remember it.
 	Fetch Amount
 	// Peak is the most that the device has lately spent between two syncs.
 	Peak    Amount
 	Basis   Basis
 	Release Release
-	// Nonce is random, so that no answer to an earlier sync, such as a backup's original made, fits this one.
+	// Nonce is random, so that a restored backup cannot be given the answer to a sync that the original device made.
 	Nonce [8]byte
 }
 
-// A Release gives credit back, or with nothing to keep, surrenders a grant. It states a fact, so it can
-// be repeated. It is no entry of the log, so a restored backup forks nothing by it.
+// A Release gives credit back; one that keeps nothing surrenders the grant. It says how much is kept, not how much
+// is given, so repeating it does no harm. It is not an entry of the log, so a restored backup that sends one does
+// not fork the log.
 type Release struct {
 	Through uint64 // it is about the grants won by requests up to this one; 0 for none
 	Keep    Amount // all that the device has spent or may spend of them, after the segment's last entry
-	Stays   bool   // it is no surrender, even with nothing to keep, so the device's demand on the credit stands
+	Stays   bool   // the device keeps its demand on the credit, even if Keep is 0
 }
 
-// A Basis is what a device has been told, on which its segment builds. It keeps a ledger that
-// has lost some of its history from taking an honest device for a cheat.
+// A Basis is what the ledger has told a device, and what its segment relies on. It keeps a ledger that was rolled
+// back from mistaking an honest device for a cheat.
 type Basis struct {
 	Request   uint64 // the highest Standing.Request
 	Allowance Amount // what it may use from the segment's first entry on

@@ -55,7 +55,8 @@ type DeviceView struct {
 	Held    bool   `json:"held"`
 	// Claimable is when the reserve may advance Escrow, if the device stays away.
 	Claimable Time `json:"claimable"`
-	// Owed is what its payees are waiting for: spends within a grant that a copy of it gave back, or that a rollback lost.
+	// Owed is what its payees are waiting for: spends within a grant that a copy of the device gave back, or that was
+	// rolled back.
 	Owed Amount `json:"owed,omitzero"`
 	// GivenBack is what its key can still draw beyond Escrow, until the claim window of a grant that it gave back ends.
 	GivenBack Amount `json:"given_back,omitzero"`

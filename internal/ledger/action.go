@@ -117,7 +117,8 @@ func (l *Ledger) openAccounts(a allowedAction) protocol.Result {
 	return result
 }
 
-// addOrReplace enrols a device. Those that it replaces are lost from then on, and hand down being the main device.
+// addOrReplace enrols a device, and reports those that it replaces lost. If one of them was the main device, the
+// new one is.
 func (l *Ledger) addOrReplace(a allowedAction) protocol.Result {
 	if slices.ContainsFunc(a.Replaces, func(old protocol.DeviceID) bool { return !l.belongs(old, a.Account) }) {
 		return protocol.Result{Code: protocol.UnknownDevice}
@@ -189,9 +190,9 @@ func (l *Ledger) setMain(a allowedAction) protocol.Result {
 	return protocol.Result{}
 }
 
-// replaceRecovery gives the new key quotas of its own, since a thief may have
-// used up the old one's. A key that replaces itself gets them only once until
-// the stewards next replace it, or the quotas would bound nothing.
+// replaceRecovery changes the recovery key, and resets its quotas of orders and enrolments, since a thief may have
+// used them up. When a key replaces itself, they are reset only once until the stewards next replace it. Otherwise
+// a member could reset them without end.
 func (l *Ledger) replaceRecovery(id protocol.AccountID, key protocol.PublicKey, byStewards bool) {
 	a := l.editAccount(id)
 	if a.recovery, a.invitedUntil = key, 0; byStewards || !a.selfReset {

@@ -6,9 +6,9 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A cap bounds what a device can pay in any 24 hours, whoever holds it. No
-// refill takes its escrow above the cap less the spends confirmed in the last
-// day. Whatever it pays in a day was, at that day's last refill, one or the other.
+// A cap bounds what a device can pay in any 24 hours, whoever holds it. No refill takes its escrow above the cap
+// less the spends confirmed in the last day. That is enough: at the last refill of any day, each payment of that
+// day was either confirmed already or still to come out of the escrow.
 
 const (
 	capPeriod = protocol.Period(24 * time.Hour / time.Millisecond)
@@ -27,7 +27,7 @@ type spendSlot struct {
 	until  protocol.Time
 }
 
-// setCap keeps the device's recent spends, so that capping it again forgives nothing.
+// setCap keeps the device's recent spends, so that setting its cap again does not reset what it has used.
 func (l *Ledger) setCap(d *device, amount protocol.Amount) {
 	if d.cap = amount; d.recent == 0 {
 		d.recent = l.recent.add(recentSpends{})
@@ -60,8 +60,8 @@ func (l *Ledger) countAgainstCap(d *device, paid protocol.Amount) {
 	r.undated = min(r.undated+paid, protocol.MaxAmount)
 }
 
-// dateSpends starts the day of the spends confirmed since time last moved. By
-// their own block's time, which can be stale, that day might be over already.
+// dateSpends starts the 24 hours for which the spends confirmed since time last moved count against a cap. Their
+// own block's time can be stale, and by that the 24 hours might be over already.
 func (l *Ledger) dateSpends() {
 	for _, row := range l.undatedSpends {
 		r := l.recent.edit(row)

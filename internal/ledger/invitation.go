@@ -2,24 +2,26 @@ package ledger
 
 import "ferrowmere.coop/tallyline/protocol"
 
-// An invitation is a key that a steward has seen, and that may have been mailed. It can do one thing, once: be
-// accepted. So whoever else uses it cannot hide behind the member, who would find that it no longer works.
+// An invitation is a key that a steward has seen, and that may have been mailed. All that it can do is be
+// accepted, once. So if somebody else uses it, the member finds out, because it no longer works.
 
 // invite makes an account's recovery key an invitation.
 func (l *Ledger) invite(id protocol.AccountID) {
 	l.editAccount(id).invitedUntil = l.now.Add(protocol.InvitationLife)
 }
 
-// mayAccept reports whether key is an invitation that has not expired. So that a member whose answer was lost
-// is never told that the invitation is void, the recovery key that it brought in may repeat the order.
+// mayAccept reports whether key is an invitation that has not expired. The recovery key that the acceptance
+// brought in may also repeat the order, so that a member who never got the answer is not told that the invitation
+// is void.
 func (l *Ledger) mayAccept(a *protocol.Action, key protocol.PublicKey) bool {
 	repeats, _ := l.keyOf(a.Account, key)
 	return repeats && key == a.Recovery ||
 		a.Account < l.accounts.len && l.accounts.at(a.Account).recovery == key && l.now < l.accounts.at(a.Account).invitedUntil
 }
 
-// acceptInvitation gives an account the member's own recovery key, and one device, which it may have already: the member
-// may have lost only the sheet. Any other device is lost from then on, since a second invitation must also shut out whoever took the first.
+// acceptInvitation gives an account the member's own recovery key, and one device. That device may be enrolled
+// already, if the member has mislaid only the recovery sheet. Every other device is reported lost, since a second
+// invitation must shut out whoever took the first.
 func (l *Ledger) acceptInvitation(a allowedAction) protocol.Result {
 	invited := l.accounts.at(a.Account).invitedUntil != 0
 	var kept protocol.DeviceID

@@ -10,8 +10,8 @@ func (l *Ledger) OwnName(q *protocol.Query) (protocol.Names, error) {
 	return protocol.Names{q.Account: *l.accountNames.at(q.Account)}, nil
 }
 
-// NameParties adds the name of the other account in each line of a view's statement. A member learns
-// names only so, and from requests and receipts: there is no directory. In a rush it spares the bytes.
+// NameParties adds the name of the other account in each line of a view's statement. There is no directory: a
+// member learns names only in this way, and from requests and receipts. During a rush it adds none, to save bytes.
 func (l *Ledger) NameParties(q *protocol.Query, view *protocol.View) error {
 	b, err := l.lookBack(q.Height)
 	if err != nil || view.Statement == nil || view.Rush {

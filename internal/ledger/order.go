@@ -43,7 +43,8 @@ func (l *Ledger) order(o *protocol.Order) (result protocol.Result, changed bool)
 	case !allowed:
 		return protocol.Result{Code: protocol.NotAllowed}, false
 	case o.Action.Kind == protocol.Recover:
-		// It never expires, for a stopped ledger's time may be anything. It names its epoch, so it works once.
+		// An order to recover never expires, since a stopped ledger's time may be anything. It names its epoch, so it
+		// works only once.
 		result = l.act(&o.Action, true)
 		if result.Code == protocol.OK { // so that a retry is not told that it failed
 			l.rememberOrder(doneOrder{id: id, expires: l.now.Add(protocol.MaxOrderLife)})
@@ -71,8 +72,9 @@ func (l *Ledger) rememberOrder(done doneOrder) {
 	l.ordersBy[done.by]++
 }
 
-// canRemember keeps a member from filling every node's memory. An order that
-// expires too far ahead may stay for ever, so those get only half of the room.
+// canRemember applies a key's quota of remembered orders, which keeps a member from filling every node's memory.
+// An order that expires too far ahead is refused but remembered, perhaps for ever, so those get only half of the
+// quota.
 func (l *Ledger) canRemember(by Signer, a *protocol.Action, tooFarAhead bool) bool {
 	room := maxOrders
 	if tooFarAhead {

@@ -106,8 +106,9 @@ func part(total, a, b protocol.Amount) protocol.Amount {
 	return protocol.Amount(q)
 }
 
-// borrows reports whether the syncing device has a use for an advance of some amount: a payment fits only with it,
-// its member asks for more than there is, it spends more, or it is the main device and has less than that to go on with.
+// borrows reports whether the syncing device needs an advance of the given amount. It does if a payment fits only
+// with the advance, or if the account's credit is less than the device asks for: what its member has set, or else
+// a few times its peak, and for the main device at least the advance itself.
 func (h *household) borrows(amount protocol.Amount) bool {
 	self := h.members[0]
 	asks := self.Want
@@ -137,9 +138,9 @@ func (h *household) refill() protocol.Amount {
 	return more
 }
 
-// available is the free credit that the syncing device may take. What is kept free is for a member
-// who asks, for a main device while the one before it still carries the credit, and for a device that
-// is running out. Whichever is then over its target gives that back at its next sync.
+// available is the free credit that the syncing device may take. It may dip into the part that is kept free in
+// three cases: its member has asked for an amount, it is a new main device while the former one still carries the
+// credit, or it is running out. A device that is then over its target gives the excess back at its next sync.
 func (h *household) available() protocol.Amount {
 	self := h.members[0]
 	all := self.Want > 0
@@ -174,8 +175,8 @@ func (h *household) whyLess(keep protocol.Amount) protocol.Reason {
 	return protocol.ForCredit
 }
 
-// keep is what the syncing device should keep of its grant. Giving back costs a request, so a
-// little too much is let be, unless it comes out of what is kept free.
+// keep is what the syncing device should keep of its grant. Giving credit back costs another request, so a small
+// excess is tolerated, unless it comes out of the part that is kept free.
 func (h *household) keep() protocol.Amount {
 	self, credit, target := h.members[0], h.credit(), h.target()
 	if self.Set() || self.escrow-target > credit/tolerance || h.free < keptFree(credit) {

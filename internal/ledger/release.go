@@ -6,10 +6,10 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A device gives credit back by a field of its sync, and not by an entry. It may be a copy that does not know
-// it, and whose original has paid a stall. So a release frees the credit, and cancels no payment: until the
-// grant's claim window ends, a spend within the grant is paid from whatever the account has free, and no order
-// stops that. Then the release ends, and the ledger forgets the grant.
+// A device releases credit by a field of its sync, not by an entry of its log. The device may be a restored backup
+// without knowing it, while the original has paid someone from the same grant. So a release frees the credit but
+// cancels no payment: until the grant's claim window ends, a spend within the grant is paid from whatever the
+// account has free, and no order stops that. After that the ledger forgets the grant.
 
 // A backing is an amount that a device's spends after its tip may add up to, until a time.
 type backing struct {
@@ -24,12 +24,12 @@ func (b backing) at(now protocol.Time) protocol.Amount {
 	return b.amount
 }
 
-// released is the grants that a device has given back and whose payees still have time, the older first.
+// released holds the grants that a device has given back and whose claim windows are still open, the older first.
 // Each amount counts from the device's tip and includes its escrow, so a refill changes neither.
 type released [2]backing
 
-// add notes a grant. A new release never extends the older grant's deadline, so however
-// many follow, no grant stays open for more than twice its payees' time.
+// add notes a released grant. A new release never extends the older grant's deadline, so however many follow, no
+// grant stays open for more than twice its own time.
 func (r *released) add(grant backing, now protocol.Time) {
 	switch {
 	case now < r[0].until:
@@ -46,7 +46,7 @@ func (d *device) payable(now protocol.Time) protocol.Amount {
 	return max(d.escrow, d.released[0].at(now), d.released[1].at(now))
 }
 
-// coverable is how much of that the account has the credit for.
+// coverable is how much of payable the account has the credit for.
 func (s *state) coverable(d *device) protocol.Amount {
 	a, balance := s.accounts.at(d.account), *s.balances.at(d.account)
 	free := balance + a.drainedLimit(balance) - a.escrow // income may have made room for a lowered limit to take hold
@@ -69,7 +69,7 @@ func (l *Ledger) release(id protocol.DeviceID, r protocol.Release) {
 	}
 }
 
-// addEscrow takes a row from editDevice.
+// addEscrow changes the escrow of a device and of its account. d must come from editDevice.
 func (l *Ledger) addEscrow(d *device, amount protocol.Amount) {
 	d.escrow += amount
 	l.editAccount(d.account).escrow += amount
@@ -77,9 +77,9 @@ func (l *Ledger) addEscrow(d *device, amount protocol.Amount) {
 
 // withheld is the free credit that a device may not be granted, because of what its account's devices have released.
 //
-// Spends that wait for credit come before any grant. And until a released grant expires, tills would take it
-// from a copy of its device. So only as many other devices as an account can have in use free their credit at
-// once: adding and retiring more gives a cheat no more to show.
+// It has two parts. Waiting spends are paid before anything is granted. And tills accept a released grant, from a
+// copy of its device, until it expires. So the credit is freed at once for only MaxDevices-1 other devices, and a
+// cheat gains nothing by adding and retiring more.
 func (s *state) withheld(id protocol.DeviceID) (sum protocol.Amount) {
 	unexpired := make([]protocol.Amount, 0, protocol.MaxDevices)
 	for n, d := range s.devicesOf(s.devices.at(id).account) {

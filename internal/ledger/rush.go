@@ -2,8 +2,9 @@ package ledger
 
 import "ferrowmere.coop/tallyline/protocol"
 
-// After an outage one sync confirms what 500 hand-ins would, so payees should leave their receipts to the
-// payers for as long as those keep coming. The ledger says when that is, so that no liar can start or end it.
+// A rush is a time when payers sync in great numbers, as after an outage. One sync then confirms what 500 hand-ins
+// would, so payees should wait for the payers instead of handing receipts in. The ledger decides when there is a
+// rush, so that no Byzantine node can start or end one.
 const (
 	// The pace counts the spends that syncs have lately confirmed, and halves in about a second.
 	paceTick       = 100 // milliseconds
@@ -21,8 +22,8 @@ const (
 // Rush reports whether payers are syncing in great numbers.
 func (t *totals) Rush() bool { return t.pace >= rushPace }
 
-// countTowardsRush comes before a sync, and done after it. The sync's spends count if it wins its account's
-// first grant for a while, so one member cannot make a rush, however often its devices sync.
+// countTowardsRush is called before a sync, and done after it. The sync's spends count only if it wins a grant,
+// and its account has won none within paceRest. So one member cannot cause a rush, however often its devices sync.
 func (l *Ledger) countTowardsRush(id protocol.DeviceID) (done func()) {
 	before, rested := *l.devices.at(id), true
 	for _, d := range l.devicesOf(before.account) {
@@ -35,7 +36,7 @@ func (l *Ledger) countTowardsRush(id protocol.DeviceID) (done func()) {
 	}
 }
 
-// slacken lets time pass, from the last block to one at a later time.
+// slacken decays the pace for the time between the last block and the next.
 func (t *totals) slacken(to protocol.Time) {
 	for ticks := to/paceTick - t.now/paceTick; ticks > 0 && t.pace > 0; ticks-- {
 		t.pace -= t.pace>>paceDecayShift + 1

@@ -31,7 +31,8 @@ func (l *Ledger) noteStop(id protocol.DeviceID, barred bool) {
 	}
 }
 
-// reportLost takes a device out of use, and has tills told. If it is the main one, the account remembers that for its replacement.
+// reportLost takes a device out of use, and adds it to the list that tills fetch. If it is the main device, the
+// account remembers that, so that its replacement becomes the main one.
 func (l *Ledger) reportLost(id protocol.DeviceID) {
 	d := l.editDevice(id)
 	if !d.lost {

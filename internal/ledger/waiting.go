@@ -6,17 +6,20 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A spend waits if its device kept to the grant that it was shown, and yet the ledger cannot pay it: a copy of the
-// device gave that grant back, or a rollback lost it. Waiting spends are part of their device's one log. The ledger
-// remembers the head after each, so any other entry in their place is a fork, and the stewards see what is owed.
+// A spend waits if its device kept within the grant that it was shown, and yet the ledger cannot pay it, because a
+// copy of the device gave that grant back or the grant was rolled back. Waiting spends keep their places in the
+// device's log. The ledger remembers the head after each, so any other entry in its place is a fork, and the
+// stewards see what is owed.
 
-// maxWaiting bounds that memory. It is as far past the tip as a receipt can reach.
+// maxWaiting bounds the heads that are remembered for a device. It is as far past the tip as a receipt can reach.
 const maxWaiting = protocol.MaxTailEntries + 1
 
-// A waitingHead is enough of a head that not even its signer can find another with the same.
+// A waitingHead is the start of the head after a waiting spend. It is long enough that even the signer cannot find
+// a collision.
 type waitingHead [20]byte
 
-// waitingHeadsOf returns those of the entries after a device's tip. The slice is shared with snapshots, and never changed.
+// waitingHeadsOf returns the heads of the waiting spends after a device's tip. The slice is shared with snapshots,
+// and never changed.
 func (s *state) waitingHeadsOf(d *device) []waitingHead { return *s.waitingHeads.at(d.waitingRow) }
 
 // lastKnown is the number of a device's last entry that is confirmed or waiting.
@@ -32,9 +35,9 @@ func (s *state) contradictsWaiting(d *device, v *protocol.Verified) bool {
 	return waitingHead(head[:]) != s.waitingHeadsOf(d)[seq-d.tip-1]
 }
 
-// afterWaiting returns a device's row as it would be once its waiting spends are shown. Each showing keeps them owed
-// for another claim window, and keeps the grant that they draw on open if it still is. Most showings change
-// nothing, so that a replay takes no room in the archive.
+// afterWaiting returns a device's row as it would be once a command has shown its waiting spends. They stay owed
+// for another claim window, and so does the grant that they draw on, if it is still open. A deadline moves only
+// when less than half of a window is left, so most replays change nothing and take no room in the archive.
 func (s *state) afterWaiting(v *protocol.Verified) device {
 	d := *s.devices.at(v.Device)
 	moves := beyondTip(v, &d)
@@ -67,12 +70,14 @@ func (l *Ledger) wait(v *protocol.Verified) (changed bool) {
 	return true
 }
 
-// addsWaiting reports whether a segment that reaches the tip has more to be remembered.
+// addsWaiting reports whether a segment that reaches the tip has waiting spends that the ledger does not yet
+// remember.
 func (s *state) addsWaiting(d *device, run *protocol.Segment) bool {
 	return min(run.Last(), d.tip+maxWaiting) > s.lastKnown(d)
 }
 
-// setWaiting takes a row from editDevice, and a segment that reaches its tip.
+// setWaiting remembers the heads of a segment's entries beyond the tip, which the segment must reach. d must come
+// from editDevice.
 func (l *Ledger) setWaiting(d *device, run *protocol.Segment) {
 	heads, head := make([]waitingHead, 0, min(run.Last()-d.tip, maxWaiting)), run.Prev
 	for seq, e := range run.All() {
@@ -89,7 +94,7 @@ func (l *Ledger) setWaiting(d *device, run *protocol.Segment) {
 	}
 }
 
-// dropWaiting forgets the first n, which are being confirmed.
+// dropWaiting forgets the first n waiting spends, which are being confirmed.
 func (l *Ledger) dropWaiting(d *device, n int) {
 	if heads := l.waitingHeadsOf(d); len(heads) > 0 {
 		*l.waitingHeads.edit(d.waitingRow) = slices.Clone(heads[min(n, len(heads)):])
