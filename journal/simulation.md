@@ -207,3 +207,10 @@ So each now has [a plot](../lab/sim/plots.go), drawn from a source of its own. N
 
 Making links smaller had a price: the planted leak of ended links, which seed 3 had found, no longer reached the limit on bytes in five minutes of seeds. The simulation now also counts each node's links
 that outlive a garbage collection. The most in 200 seeds was under 175, and the limit is 400.
+
+At fd0b297 every other planted bug was found too, the last by seed 274; the leak is found again from 07b831a. Each of those seeds passes without its bug.
+
+## Ten thousand seeds, again
+
+Seeds 800,001 to 810,000 ran at `ff93e29`, after the last change to ordering, and **none failed**. They took six minutes on twenty 8-core machines, at 4.3 s of CPU each.
+They held 9,962 handovers, 3,314 recoveries, 19,973 sieges, 1,236 slow networks, 39,108 power cuts of one node and 5,018 of all, and 3,343 plots.
