@@ -185,7 +185,8 @@ fetch only if it was far behind. It stayed empty for the whole recovery. It now 
 Of 19 seeds at fda1838, seed 3 took one of two courses on a busy machine, about equally often. They part where a wiped node picks a peer to fetch from. The folder's name and
 address randomisation are not the cause. With the collector stopping the world and no preemption by signal, 30 runs of 30 agreed, so seeds now run that way. **The cause
 is not proved:** 10 of 10 agreed too under a `GODEBUG` that does nothing. The check that a seed repeats now prints where the runs part.
-It has failed once since, at a load of 180, again just after a node was wiped. Twelve more runs of that seed agreed.
+It failed three more times, and seed 808001 at ff93e29 let us repeat that: 7 of 120 runs took another course. Go's scavenger, which gives memory back to the system,
+still woke on real time. With it switched off in the simulation's build, 170 runs of 170 agreed, 90 of them side by side with the old build. We have not shown that the earlier cases had this cause.
 
 ## Open: the test of abuse needs a machine that is not starved
 At a load of over 400 on 32 cores, the attackers got 25 commands confirmed in their six seconds. A device may send about 100 at once, so none was told `busy`, which the test demands as proof

@@ -37,6 +37,7 @@ var goEdits = []edit{
 	// A goroutine runs until it waits, and real time has no say in which runs next.
 	{"runtime/proc.go", "const haveSysmon = ", "@ false && "},
 	{"runtime/proc.go", "pp.schedtick%61 == 0", "false"},
+	{"runtime/mgcscavenge.go", "func (s *scavengerState) wake() {", "@ if true { return };"},
 	{"runtime/sema.go", "func internal_sync_nanotime() int64 {", "@ if b := getg().bubble; b != nil { return b.now };"},
 	// Maps, selects, timers that are due together and math/rand draw the same numbers in every run.
 	{"runtime/rand.go", "globalRand.state.Init(*seed)", "clear(seed[:]); @"},
