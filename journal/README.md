@@ -19,6 +19,7 @@ wrong on the way. Its figures belong to the commit and the machine that it names
 | [Names, and stopped devices](names.md) | A receipt's name rides in its grant, a request's has f+1 signatures of its own, and a till hears only of what is new. |
 | [What a payee is told](receipt-fates.md) | Refuse only what is proved bad, keep the rest as pending, and let only the statement say "confirmed". |
 | [Settling receipts](settling.md) | One node answers for thousands, and f peers sign too. Payees hand in at once, unless the ledger says that payers are coming. |
+| [Orders, and the codec](orders-and-codec.md) | One table describes each order, and one codec serves the protocol, the checkpoint and a device's records. |
 
 ## Devices
 
