@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -21,28 +22,52 @@ type NewDevice struct {
 	Replaces []protocol.DeviceID `json:"replaces,omitzero"`
 }
 
+// Action returns the action that adds the device with this key to an account.
+func (n NewDevice) Action(account protocol.AccountID, key protocol.PublicKey) protocol.Action {
+	return protocol.Action{Kind: protocol.AddDevice, Account: account, Key: key, Name: n.Name, ReceiveOnly: n.ReceiveOnly, Replaces: n.Replaces}
+}
+
 // Enrol adds a new device to an account, on the authority of keys: the
 // account's recovery key, or enough stewards'. It can be repeated if it is cut off.
 func (c *Client) Enrol(ctx context.Context, d *device.Device, account protocol.AccountID, n NewDevice, keys ...ed25519.PrivateKey) error {
-	if err := d.SetOnline(n.Online); err != nil {
-		return err
-	}
-	add := protocol.Action{Kind: protocol.AddDevice, Account: account, Key: protocol.PublicKeyOf(d.Identity().Key), Name: n.Name, ReceiveOnly: n.ReceiveOnly, Replaces: n.Replaces}
-	// The account may be too new to read. Only the name turns on it.
+	// The account may be too new to read. That is no failure, since only the name depends on it.
 	if view, err := c.Reader(keys[0]).Account(ctx, account); err == nil {
-		add.Name = distinctName(n.Name, view.Devices)
+		n.Name = distinctName(n.Name, view.Devices)
 	}
-	result, err := c.Order(ctx, add, keys...)
-	switch {
-	case protocol.CodeOf(err) == protocol.AlreadyEnrolled:
-		return c.Join(ctx, d, account)
-	case err != nil:
-		return err
-	}
-	return d.Enrolled(account, result.Device)
+	return c.enrol(ctx, d, n.Online, n.Action(account, protocol.PublicKeyOf(d.Identity().Key)), keys...)
 }
 
-// distinctName numbers a name that a device has which is in use, or still carries credit.
+// InvitationVoid refuses an invitation that has expired, or that somebody has accepted.
+const InvitationVoid protocol.Code = "invitation_void"
+
+// Accept takes up an invitation: in one order, the account gets a recovery key that no steward has seen, and d
+// as its only device. The caller must have saved that key. Accept can be repeated if it is cut off.
+func (c *Client) Accept(ctx context.Context, d *device.Device, n NewDevice, invitation, recovery protocol.RecoveryKey) error {
+	err := c.enrol(ctx, d, n.Online, protocol.Action{
+		Kind: protocol.AcceptInvitation, Account: invitation.Account,
+		Key: protocol.PublicKeyOf(d.Identity().Key), Name: n.Name, Recovery: recovery.Public(),
+	}, invitation.Private(), recovery.Private())
+	if protocol.CodeOf(err) == protocol.NotAllowed {
+		return protocol.Errorf(InvitationVoid, "the invitation has expired or been used; if you did not use it, tell a steward, who can send another")
+	}
+	return err
+}
+
+// enrol orders an action that adds d to an account, and tells d its number.
+func (c *Client) enrol(ctx context.Context, d *device.Device, online bool, add protocol.Action, keys ...ed25519.PrivateKey) error {
+	if err := d.SetOnline(online); err != nil {
+		return err
+	}
+	result, err := c.Order(ctx, add, keys...)
+	if protocol.CodeOf(err) == protocol.AlreadyEnrolled { // an earlier try worked, and its answer was lost
+		return c.Join(ctx, d, add.Account)
+	} else if err != nil {
+		return err
+	}
+	return cmp.Or(d.Enrolled(add.Account, result.Device), d.Learn(c.Roster()))
+}
+
+// distinctName adds a number to a name if another device has it, unless that one is lost and carries no credit.
 func distinctName(name string, devices []protocol.DeviceView) string {
 	distinct := name
 	taken := func(d protocol.DeviceView) bool {
@@ -50,7 +75,7 @@ func distinctName(name string, devices []protocol.DeviceView) string {
 	}
 	for n := 2; name != "" && slices.ContainsFunc(devices, taken); n++ {
 		number := fmt.Sprintf(" %d", n)
-		distinct = strings.ToValidUTF8(name[:min(len(name), protocol.MaxNameBytes-len(number))], "") + number
+		distinct = Clip(name, protocol.MaxNameBytes-len(number)) + number
 	}
 	return distinct
 }
@@ -64,7 +89,7 @@ func (c *Client) Join(ctx context.Context, d *device.Device, account protocol.Ac
 	}
 	for _, enrolled := range view.Devices {
 		if enrolled.Key == protocol.PublicKeyOf(key) {
-			return d.Enrolled(account, enrolled.Device)
+			return cmp.Or(d.Enrolled(account, enrolled.Device), d.Learn(c.Roster()))
 		}
 	}
 	return protocol.UnknownDevice.Err()

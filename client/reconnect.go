@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -51,12 +52,14 @@ type ReconnectOptions struct {
 
 // Reconnected is what a device learnt while it had signal.
 type Reconnected struct {
-	Synced  Synced
-	Settled Settled
-	Account *protocol.AccountView // nil if it was not read: a lost device may not, and in a rush Synced.Balance may have to do
-	News    []protocol.Line       // newest first
-	MaxNews int                   // how many lines were asked for, which in a rush may be none
-	Names   protocol.Names        // of the accounts in News, for a till
+	// Refilled says that the log is confirmed and Synced is good, whatever failed afterwards.
+	Refilled bool
+	Synced   Synced
+	Settled  Settled
+	Account  *protocol.AccountView // nil if it was not read: a lost device may not, and in a rush Synced.Balance may have to do
+	News     []protocol.Line       // newest first
+	MaxNews  int                   // how many lines were asked for, which in a rush may be none
+	Names    protocol.Names        // of the accounts in News, for a till
 	// ComeBack is how long to wait before reconnecting for the receipts that are
 	// still unsettled, or 0 if there are none. It is already spread at random.
 	ComeBack time.Duration
@@ -69,7 +72,12 @@ func (c *Client) Reconnect(ctx context.Context, d *device.Device, o ReconnectOpt
 	c.unhurried.Store(o.Returning)
 	defer c.unhurried.Store(false)
 	began, ask := time.Now(), func() (device.Offer, error) { return d.Ask(o.Want) }
-	if r.Synced, err = c.refill(ctx, d, ask, o.Refilled); protocol.CodeOf(err) == protocol.Unavailable {
+	refilled := func(synced Synced) {
+		if r.Refilled = true; o.Refilled != nil {
+			o.Refilled(synced)
+		}
+	}
+	if r.Synced, err = c.refill(ctx, d, ask, refilled); protocol.CodeOf(err) == protocol.Unavailable {
 		return r, err
 	}
 	if err != nil {
@@ -77,7 +85,7 @@ func (c *Client) Reconnect(ctx context.Context, d *device.Device, o ReconnectOpt
 		r.Settled, _ = c.Settle(ctx, d, o.HandIn)
 	}
 	if protocol.CodeOf(err) == protocol.NoCredit && r.Settled.HandedIn > 0 { // that income may pay its waiting spends
-		r.Synced, err = c.refill(ctx, d, ask, o.Refilled)
+		r.Synced, err = c.refill(ctx, d, ask, refilled)
 	}
 	if err != nil {
 		return r, err
@@ -89,6 +97,43 @@ func (c *Client) Reconnect(ctx context.Context, d *device.Device, o ReconnectOpt
 	r.Settled, r.Account, r.News, r.Names = s.Settled, s.account, s.news, s.names
 	r.Synced.Waiting, r.MaxNews, r.ComeBack = s.Waiting, s.maxNews, s.comeBack()
 	return r, err
+}
+
+// Refresh is Reconnect for an app that keeps a copy of its account's statement. known is that copy's newest
+// lines, newest first. Once the log is confirmed, keep is given what was learnt, even if signal is lost before the end.
+func (c *Client) Refresh(ctx context.Context, d *device.Device, o ReconnectOptions, known []protocol.Line, keep func(Reconnected) error) (Reconnected, error) {
+	o.Since = HeightOf(known)
+	r, err := c.Reconnect(ctx, d, o)
+	if r.Refilled {
+		err = cmp.Or(err, keep(r))
+	}
+	if err == nil && r.Account != nil {
+		_ = c.FetchName(ctx, d) // requests work without it, and the next sync tries again
+	}
+	return r, err
+}
+
+// HeightOf returns the height up to which a copy of the statement, newest first, is known to be whole.
+func HeightOf(lines []protocol.Line) uint64 {
+	if len(lines) == 0 {
+		return 0
+	}
+	return lines[0].Height
+}
+
+// FetchName gets the name card that a device's requests carry. It uses the network only
+// for a new device, and once after a change of committee.
+func (c *Client) FetchName(ctx context.Context, d *device.Device) error {
+	if needed, err := d.NeedsName(); err != nil || !needed {
+		return err
+	}
+	id := d.Identity()
+	q := protocol.Query{Kind: protocol.QueryName, Account: id.Account, Height: c.Newest().Height}
+	card, err := read(ctx, c.Reader(id.Key), q, (*protocol.Roster).VerifyName)
+	if err != nil {
+		return err
+	}
+	return d.KeepName(card)
 }
 
 // comeBack is how long to stay away. It is random, so that a crowd does not return as one.
@@ -133,13 +178,7 @@ func (s *settling) follow(ctx context.Context, o ReconnectOptions, synced *Synce
 	if o.Informed != nil {
 		o.Informed()
 	}
-	if err := s.handInMissing(ctx, o.HandIn); err != nil {
-		return err
-	}
-	if err := s.reportRivals(ctx); err != nil {
-		return err
-	}
-	if err := s.resolveOwn(ctx); err != nil || s.HandedIn == 0 {
+	if err := s.finish(ctx, o.HandIn); err != nil || s.HandedIn == 0 {
 		return err
 	}
 	again, err := s.client.Sync(ctx, s.device, o.Want) // that income was not there for the first refill

@@ -42,15 +42,9 @@ func (c *Client) Settle(ctx context.Context, d *device.Device, now bool) (Settle
 		if _, err = c.Recent(ctx); err == nil {
 			err = s.learn(ctx)
 		}
-		if err == nil {
-			err = s.handInMissing(ctx, now)
-		}
 	}
 	if err == nil {
-		err = s.reportRivals(ctx)
-	}
-	if err == nil {
-		err = s.resolveOwn(ctx)
+		err = s.finish(ctx, now)
 	}
 	return s.Settled, err
 }
@@ -105,6 +99,17 @@ func (s *settling) learn(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// finish hands in the receipts that learn found missing, reports the rivals, and asks about the device's own Unsure payments.
+func (s *settling) finish(ctx context.Context, now bool) error {
+	if err := s.handInMissing(ctx, now); err != nil {
+		return err
+	}
+	if err := s.reportRivals(ctx); err != nil {
+		return err
+	}
+	return s.resolveOwn(ctx)
 }
 
 // bySpend starts a record of each receipt, and sorts them by payer and number.

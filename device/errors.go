@@ -17,6 +17,7 @@ const (
 	WrongPayee      protocol.Code = "wrong_payee"
 	AlreadyReceived protocol.Code = "already_received"
 	AlreadyPaid     protocol.Code = "already_paid"
+	OverRefund      protocol.Code = "over_refund"
 	Unreadable      protocol.Code = "unreadable_receipt"
 	PayerBarred     protocol.Code = "payer_barred"
 	OutsideTerms    protocol.Code = "outside_terms" // the payer's refusal, and the payee's reason for Pending

@@ -1,6 +1,8 @@
 package device
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -240,11 +242,20 @@ func (d *Device) noteAsked(ref string, asked protocol.Amount, parts []Received) 
 	return asked
 }
 
-// LessRefunds takes from a refund what the account is known to have paid back already.
-func (d *Device) LessRefunds(refund Bill) (Bill, error) {
+// Refundable returns the bill for what the account is not known to have paid back of a payment whose receipt is here.
+func (d *Device) Refundable(original protocol.SpendID) (Bill, error) {
 	history := d.history(true)
 	return get(d, func() (Bill, error) {
-		paid := tally(d.parts(history, func(e *protocol.Entry) bool { return e.Refund == refund.Refund && e.To == refund.To }), 0).Paid
+		receipts := d.inbox.sorted() // a forged one may have the number of a real one
+		i := slices.IndexFunc(receipts, func(k *kept) bool { return k.SpendID == original && k.Why != protocol.UnknownDevice })
+		if i < 0 {
+			return Bill{}, protocol.Errorf(NoReceipt, "this device has no receipt for %d:%d", original.Device, original.Seq)
+		}
+		if err := cmp.Or(receipts[i].Problem(), receipts[i].Doubt()); err != nil {
+			return Bill{}, fmt.Errorf("there is nothing to refund: %w", err)
+		}
+		refund := receipts[i].Refunding()
+		paid := tally(d.parts(history, func(e *protocol.Entry) bool { return e.Refund == original && e.To == refund.To }), 0).Paid
 		refund.Amount = max(0, refund.Amount-paid)
 		return refund, nil
 	})

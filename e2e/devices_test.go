@@ -188,3 +188,12 @@ func (w *world) devicesOf(name string) string {
 	}
 	return strings.Join(names, " ")
 }
+
+func TestAPaymentToAWalletsPrintedCodeNamesItsTill(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("shop", "0", "till")
+	w.member("farm", "100.00", "phone")
+	printed := w.do("request --device till 2.00 --standing").Request + "&till=7&message=Fare"
+	w.says(w.text("receive --device till %s", w.do("pay --device phone %s", printed).Receipt), "Reference: Fare @till7")
+	w.says(w.text("receive --device till %s", w.do("pay --device phone %s --ref Dog", printed).Receipt), "Reference: Dog @till7")
+}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -96,7 +95,7 @@ func (a *addition) run(s *session, _ []string) (cli.Result, error) {
 		}
 	}
 	if a.dir == "" {
-		return s.order(protocol.Action{Kind: protocol.AddDevice, Account: s.account, Key: a.public, Name: a.Name, ReceiveOnly: a.ReceiveOnly, Replaces: a.Replaces})
+		return s.order(a.Action(s.account, a.public))
 	}
 	d, err := newDevice(a.dir, s.Roster())
 	if err != nil {
@@ -107,16 +106,10 @@ func (a *addition) run(s *session, _ []string) (cli.Result, error) {
 	if protocol.CodeOf(err) == protocol.TooManyDevices {
 		err = fmt.Errorf("%w; for any that are gone, add --replace DEVICE or --replace all", err)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return enrolledIn(a.dir, d), d.Learn(s.Roster())
+	return enrolledIn(a.dir, d), err
 }
 
-func nameOfFolder(dir string) string {
-	name := filepath.Base(dir)
-	return strings.ToValidUTF8(name[:min(len(name), protocol.MaxNameBytes)], "")
-}
+func nameOfFolder(dir string) string { return client.Clip(filepath.Base(dir), protocol.MaxNameBytes) }
 
 type made struct {
 	Key protocol.PublicKey `json:"public_key"`

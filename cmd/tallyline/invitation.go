@@ -61,10 +61,8 @@ INVITATION is a steward's link, its words, or a file that has them. If this is c
 		if err != nil {
 			return nil, err
 		}
-		if err := s.Accept(s.ctx, d, client.NewDevice{Name: nameOfFolder(*dir), Online: signal.always(s)}, invitation, recovery); err != nil {
-			return nil, err
-		}
-		return enrolledIn(*dir, d), d.Learn(s.Roster())
+		err = s.Accept(s.ctx, d, client.NewDevice{Name: nameOfFolder(*dir), Online: signal.always(s)}, invitation, recovery)
+		return enrolledIn(*dir, d), err
 	})
 }
 

@@ -40,26 +40,24 @@ func (s *session) keep(name string, v any) {
 	}
 }
 
-func (s *session) reconnect(o client.ReconnectOptions) (client.Reconnected, error) {
+// refresh syncs the session's device, and keeps what it hears of the account in the device's folder.
+func (s *session) refresh(o client.ReconnectOptions) (client.Reconnected, error) {
 	known := lastNews(s.flags.device)
-	if len(known) > 0 {
-		o.Since = known[0].Height
-	}
 	o.Till = true
-	r, err := s.Reconnect(s.ctx, s.device, o)
-	if r.Account == nil {
-		return r, err
-	}
-	_ = s.FetchName(s.ctx, s.device) // requests work without it, and the next sync tries again
-	s.keep(lastSeenName, r.Account)
-	news, whole := r.News, len(r.News) > 0 || known == nil && r.MaxNews > 0
-	if len(news) == recentPayments && known != nil {
-		news, whole = s.linesSince(o.Since)
-	}
-	if whole { // with a gap, a bill that was paid in it would seem to be owed
-		s.keep(lastNewsName, s.worthKeeping(append(orEmpty(news), known...)))
-	}
-	return r, err
+	return s.Refresh(s.ctx, s.device, o, known, func(r client.Reconnected) error {
+		if r.Account == nil {
+			return nil
+		}
+		s.keep(lastSeenName, r.Account)
+		news, whole := r.News, len(r.News) > 0 || known == nil && r.MaxNews > 0
+		if len(news) == recentPayments && known != nil {
+			news, whole = s.linesSince(client.HeightOf(known))
+		}
+		if whole { // if lines were missing, a bill that was paid in them would seem to be owed
+			s.keep(lastNewsName, s.worthKeeping(append(orEmpty(news), known...)))
+		}
+		return nil
+	})
 }
 
 // linesSince reads the statement above a height, newest first, and reports whether it got it all.
@@ -118,10 +116,8 @@ func explainGap(refusal error, d *device.Device, dir string, amount protocol.Amo
 	if status.Expired {
 		cause = refusal.Error() // its cure comes first
 	}
-	for _, self := range view.Devices {
-		if self.Device == status.Device && self.Cap < amount {
-			return cli.Errorf(protocol.CodeOf(refusal), "%s; its cap is %s a day, so pay from another device, or raise that with `tallyline device cap`", cause, self.Cap)
-		}
+	if self, found := client.DeviceIn(view, status.Device); found && self.Cap < amount {
+		return cli.Errorf(protocol.CodeOf(refusal), "%s; its cap is %s a day, so pay from another device, or raise that with `tallyline device cap`", cause, self.Cap)
 	}
 	var places []string
 	for _, other := range gap.Others {

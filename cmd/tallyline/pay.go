@@ -40,15 +40,18 @@ each receipt, and pay the next part from the new request that the payee then giv
 	part := cmd.Flags().Bool("part", false, "pay less than the request asks for")
 	payer := payFlags(cmd)
 	return offline(cmd, func(d *device.Device, args []string) (cli.Result, error) {
-		bill, err := payer.readBill(d, args, *part)
+		request, err := readRequest(d, args[0])
 		if err != nil {
 			return nil, err
 		}
-		if *ref != "" {
-			if bill.Ref != "" {
-				return nil, cli.Usagef("the request has a reference of its own; leave out --ref")
-			}
-			bill.Ref = *ref
+		bill := request.Bill
+		if bill.Amount, err = amountToPay(request, args, *part); err != nil {
+			return nil, err
+		}
+		if payer.payee = request.Name; !bill.Single {
+			bill.Ref = client.WithTill(cmp.Or(*ref, request.Note), request.Till)
+		} else if *ref != "" {
+			return nil, cli.Usagef("the request has a reference of its own; leave out --ref")
 		}
 		if *refund != "" {
 			if bill.Refund, err = parseSpend(*refund); err != nil {
@@ -59,39 +62,37 @@ each receipt, and pay the next part from the new request that the payee then giv
 	})
 }
 
-// readBill reads whom to pay and how much.
-func (p *payer) readBill(d *device.Device, args []string, part bool) (bill device.Bill, err error) {
-	payee := args[0]
+// readRequest reads whom to pay: a request, an image of one, or an account's number.
+func readRequest(d *device.Device, payee string) (r client.Request, err error) {
 	if isImageName(payee) {
 		if payee, err = scan(payee); err != nil {
-			return bill, err
+			return r, err
 		}
 	}
 	if strings.Contains(payee, ":") {
-		bill, err = device.ParseInvoice(d.Roster().Ledger, payee)
-		p.payee, _ = d.PayeeName(payee) // it fails only as that did
-	} else {
-		bill.To, err = protocol.ParseAccount(payee)
+		return client.ReadRequest(d, payee)
 	}
-	if err != nil {
-		return bill, err
-	}
-	unpaid, err := d.Unpaid(bill)
+	r.To, err = protocol.ParseAccount(payee)
+	return r, err
+}
+
+// amountToPay returns the amount that was typed after the request, or else the request's own if that is known to be due.
+func amountToPay(r client.Request, args []string, part bool) (protocol.Amount, error) {
 	switch {
-	case err != nil, len(args) == 1 && bill.Amount != 0 && (!unpaid.Unsure || unpaid.Most == 0):
-		return bill, err
-	case len(args) == 1 && unpaid.Unsure && unpaid.Earlier == 0:
-		return bill, cli.Usagef("this request for %s was made %s, and another device may have paid some of it since; say how much to pay", bill.Amount, ago(bill.Made))
-	case len(args) == 1 && unpaid.Unsure && unpaid.Most > 0:
-		return bill, cli.Errorf(device.AlreadyPaid, "%s of this bill is paid already, and at most %s is left; ask the payee what is due, and say how much to pay", unpaid.Earlier, unpaid.Most)
-	case len(args) == 1:
-		return bill, cli.Usagef("say how much to pay, like 12.50")
+	case len(args) == 2:
+		amount, err := protocol.ParseAmount(args[1])
+		if err == nil && r.Amount != 0 && (amount > r.Amount || amount < min(r.Amount, r.Most) && !part) {
+			err = cli.Errorf(protocol.BadAmount, "the request is for %s, not %s; ask the payee for a new one, or pay less with --part", r.Amount, amount)
+		}
+		return amount, err
+	case r.Amount != 0 && (!r.Unsure || r.Most == 0):
+		return r.Amount, nil
+	case r.Unsure && r.Earlier == 0:
+		return 0, cli.Usagef("this request for %s was made %s, and another device may have paid some of it since; say how much to pay", r.Amount, ago(r.Made))
+	case r.Unsure && r.Most > 0:
+		return 0, cli.Errorf(device.AlreadyPaid, "%s of this bill is paid already, and at most %s is left; ask the payee what is due, and say how much to pay", r.Earlier, r.Most)
 	}
-	asked := bill.Amount
-	if bill.Amount, err = protocol.ParseAmount(args[1]); err == nil && asked != 0 && (bill.Amount > asked || bill.Amount < min(asked, unpaid.Most) && !part) {
-		err = cli.Errorf(protocol.BadAmount, "the request is for %s, not %s; ask the payee for a new one, or pay less with --part", asked, bill.Amount)
-	}
-	return bill, err
+	return 0, cli.Usagef("say how much to pay, like 12.50")
 }
 
 type paid struct {
@@ -147,7 +148,7 @@ func (p *payer) save(d *device.Device, bill device.Bill) (saved device.Paid, fet
 			return nil, err
 		}
 		// The usual sync puts the grant back to its usual size. Its failure is not the payment's, and the news can wait.
-		if r, err := s.reconnect(client.ReconnectOptions{}); err == nil {
+		if r, err := s.refresh(client.ReconnectOptions{}); err == nil {
 			saved.Remaining = r.Synced.Remaining
 		}
 		made, _ := d.Payments()
@@ -184,8 +185,10 @@ is not here, use "tallyline pay --refund DEVICE:SEQ".`,
 		if err != nil {
 			return nil, err
 		}
-		bill, err := refundable(d, original)
-		if err != nil {
+		bill, err := d.Refundable(original)
+		if protocol.CodeOf(err) == device.NoReceipt {
+			return nil, fmt.Errorf("%w; find it in the statement, and use `tallyline pay --refund`", err)
+		} else if err != nil {
 			return nil, err
 		}
 		most := bill.Amount
@@ -195,28 +198,10 @@ is not here, use "tallyline pay --refund DEVICE:SEQ".`,
 			}
 		}
 		if most == 0 || bill.Amount > most {
-			return nil, cli.Errorf("over_refund", "%s of payment %s is left to refund; pay any more with `tallyline pay`", most, args[0])
+			return nil, cli.Errorf(device.OverRefund, "%s of payment %s is left to refund; pay any more with `tallyline pay`", most, args[0])
 		}
 		return payer.pay(d, bill)
 	})
-}
-
-// refundable returns the bill for what the account has not yet paid back of a payment, as far as the device knows.
-func refundable(d *device.Device, original protocol.SpendID) (device.Bill, error) {
-	received, err := d.Receipts()
-	if err != nil {
-		return device.Bill{}, err
-	}
-	// A forged receipt may have the number of a real one.
-	i := slices.IndexFunc(received, func(r device.Received) bool { return r.SpendID == original && r.Why != protocol.UnknownDevice })
-	if i < 0 {
-		return device.Bill{}, cli.Errorf(device.NoReceipt,
-			"this device has no receipt for %s; find it in the statement, and use `tallyline pay --refund`", spendName(original))
-	}
-	if err := cmp.Or(received[i].Problem(), received[i].Doubt()); err != nil {
-		return device.Bill{}, fmt.Errorf("there is nothing to refund: %w", err)
-	}
-	return d.LessRefunds(received[i].Refunding())
 }
 
 type receipt struct {

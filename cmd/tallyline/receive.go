@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/protocol"
@@ -82,7 +82,7 @@ charged, and must not pay again; "tallyline sync --hand-in" settles it.`,
 		if err != nil {
 			return nil, err
 		}
-		r, err := d.Receive(text)
+		r, err := client.Receive(d, text, asked.Ref, asked.Amount)
 		if err != nil {
 			return nil, err
 		}
@@ -91,11 +91,10 @@ charged, and must not pay again; "tallyline sync --hand-in" settles it.`,
 		if r.Unproven() || r.Why == device.WrongTill || r.Why == device.RestoredCopy {
 			return nil, r.Doubt()
 		}
-		collected, err := d.Collect(cmp.Or(asked.Ref, r.Ref), asked.Amount)
-		if !asked.Single && collected.Asked <= r.Amount && (collected.Parts < 2 || collected.Asked == 0) { // it is no part of a bill
-			return accepted{Received: r}, nil
+		if !asked.Single && !r.InParts() {
+			r.Bill = nil
 		}
-		return accepted{r, &collected}, err
+		return accepted{r.Received, r.Bill}, nil
 	})
 }
 

@@ -42,12 +42,9 @@ func syncCommand() *cobra.Command {
 				return nil, err
 			}
 		}
-		refilled := false
-		r, err := s.reconnect(client.ReconnectOptions{
-			MaxNews: recentPayments, HandIn: *handIn, Refilled: func(client.Synced) { refilled = true },
-		})
+		r, err := s.refresh(client.ReconnectOptions{MaxNews: recentPayments, HandIn: *handIn})
 		switch {
-		case !refilled:
+		case !r.Refilled:
 			return nil, err
 		case err != nil && *handIn && r.Settled.Waiting > 0:
 			return nil, fmt.Errorf("the device synced, but its receipts were not handed in: %w", err)

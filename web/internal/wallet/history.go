@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -37,14 +38,6 @@ type Payment struct {
 
 func (p *Payment) spend() protocol.SpendID {
 	return protocol.SpendID{Device: p.line.Device, Seq: p.line.Seq}
-}
-
-// change is negative if the payment left the account.
-func (p *Payment) change() protocol.Amount {
-	if p.Incoming {
-		return p.Amount
-	}
-	return -p.Amount
 }
 
 func spendName(id protocol.SpendID) string { return fmt.Sprintf("%d-%d", id.Device, id.Seq) }
@@ -91,7 +84,7 @@ func (m *merger) describe(line protocol.Line) *Payment {
 	if strings.HasPrefix(line.Ref, "till-") {
 		p.Request, p.Note = device.FirstRef(line.Ref), ""
 	} else {
-		p.Note, _ = splitTill(line.Ref)
+		p.Note, _ = client.SplitTill(line.Ref)
 	}
 	p.Name, p.Note = m.names[p.Other.String()], cmp.Or(m.notes[device.FirstRef(line.Ref)], p.Note)
 	return p

@@ -86,7 +86,7 @@ func (w *Wallet) Join(_ context.Context, j Joining) (None, error) {
 	if err != nil {
 		return None{}, err
 	}
-	j.Name = tidy(j.Name)
+	j.Name = client.Tidy(j.Name)
 	plan := &joining{Device: j.NewDevice}
 	if j.Invited {
 		plan.Invitation, key = j.Key, protocol.NewRecoveryKey(key.Account)
@@ -148,13 +148,11 @@ func (w *Wallet) CheckInvitation(ctx context.Context, k Key) (None, error) {
 	if err != nil {
 		return None{}, err
 	}
-	return None{}, w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) error {
-		account, err := w.reader(c).Account(ctx, w.account())
-		if err == nil && account.Recovery != invitation.Public() {
-			return protocol.Errorf(client.InvitationVoid, "the invitation has been used, or is for another account")
-		}
-		return err
-	})
+	account, err := w.readAccount(ctx)
+	if err == nil && account.Recovery != invitation.Public() {
+		err = protocol.Errorf(client.InvitationVoid, "the invitation has been used, or is for another account")
+	}
+	return None{}, err
 }
 
 // NewSheet accepts an invitation on a wallet that has joined already, whose member has lost the recovery sheet. The

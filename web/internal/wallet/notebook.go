@@ -2,9 +2,8 @@ package wallet
 
 import (
 	"context"
-	"strings"
-	"unicode"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -50,28 +49,12 @@ func (b *notebook) setName(account protocol.AccountID, name string) {
 	if b.Names == nil {
 		b.Names = map[protocol.AccountID]string{}
 	}
-	if b.Names[account] = tidy(name); b.Names[account] == "" {
+	if b.Names[account] = client.Tidy(name); b.Names[account] == "" {
 		delete(b.Names, account)
 	}
 }
 
 func last[T any](list []T, n int) []T { return list[max(0, len(list)-n):] }
-
-// tidy makes a name or a note fit to keep and show. It may be a stranger's, so it
-// loses the invisible characters with which text can pass for other text.
-func tidy(text string) string {
-	text = strings.Map(func(r rune) rune {
-		if !unicode.IsPrint(r) {
-			return -1
-		}
-		return r
-	}, strings.TrimSpace(text))
-	return clip(text, protocol.MaxNameBytes)
-}
-
-func clip(text string, bytes int) string {
-	return strings.ToValidUTF8(text[:min(len(text), bytes)], "")
-}
 
 // A Naming gives a name to another member's account. An empty one removes it.
 type Naming struct {

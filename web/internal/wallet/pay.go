@@ -3,9 +3,7 @@ package wallet
 import (
 	"cmp"
 	"context"
-	"net/url"
 	"slices"
-	"strings"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
@@ -31,7 +29,7 @@ type Draft struct {
 func (d Draft) bill() device.Bill {
 	bill := device.Bill{To: d.Account, Amount: d.Amount, Ref: d.Reference, Refund: d.Refund, Committees: d.Committees, Single: d.Reference != "", Terms: d.Terms}
 	if bill.Ref == "" {
-		bill.Ref = withTill(d.Note, d.Till)
+		bill.Ref = client.WithTill(d.Note, d.Till)
 	}
 	return bill
 }
@@ -39,39 +37,24 @@ func (d Draft) bill() device.Bill {
 // Scanned is the text of a QR code.
 type Scanned struct{ Text string }
 
-// noteOption is where RFC 8905 puts a payto URI's note. Its receiver-name is anyone's word, and is never read.
-const noteOption = "message"
-
 // ReadRequest drafts the payment that a request, or a bare account number, asks for.
 func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
 	if account, err := protocol.ParseAccount(s.Text); err == nil {
 		return w.named(Draft{Account: account}), w.checkPayee(account)
 	}
-	bill, err := device.ParseInvoice(w.config.Roster.Ledger, s.Text)
+	r, err := client.ReadRequest(w.device, s.Text)
 	if err != nil {
 		return Draft{}, err
 	}
-	_, query, _ := strings.Cut(s.Text, "?")
-	options, _ := url.ParseQuery(query) // ParseInvoice has checked it
-	w.readName(bill.To, s.Text)
-	draft := w.named(Draft{
-		Account: bill.To, Amount: bill.Amount, Reference: bill.Ref, Committees: bill.Committees,
-		Terms: bill.Terms, Note: tidy(options.Get(noteOption)),
-	})
-	if !bill.Single {
-		// The note of a standing request becomes the payment's reference.
-		draft.Till = parseTill(options.Get(tillOption))
-		draft.Note = clip(draft.Note, protocol.MaxRefBytes)
-		return draft, w.checkPayee(bill.To)
+	_ = w.keepNames(protocol.Names{r.To: r.Name}) // failing to is no reason not to pay
+	draft := Draft{Account: r.To, Amount: r.Amount, Reference: r.Ref, Committees: r.Committees, Terms: r.Terms, Note: r.Note, Till: r.Till}
+	if r.Earlier > 0 || r.Unsure {
+		draft.Earlier, draft.Most = r.Earlier, r.Most
 	}
-	unpaid, err := w.device.Unpaid(bill)
-	if unpaid.Earlier > 0 || unpaid.Unsure {
-		draft.Earlier, draft.Most = unpaid.Earlier, unpaid.Most
-	}
-	if unpaid.Unsure {
+	if r.Unsure {
 		draft.Amount = 0 // the member says how much
 	}
-	return draft, cmp.Or(err, w.checkPayee(bill.To))
+	return w.named(draft), w.checkPayee(r.To)
 }
 
 func (w *Wallet) checkPayee(account protocol.AccountID) error {
@@ -97,7 +80,7 @@ func (w *Wallet) Draft(_ context.Context, typed Typed) (d Draft, err error) {
 		return d, err
 	}
 	if typed.Note != "" {
-		d.Note = tidy(typed.Note)
+		d.Note = client.Tidy(typed.Note)
 	}
 	if err := (&protocol.Entry{To: d.Account, Amount: d.Amount, Ref: d.bill().Ref}).Check(); err != nil {
 		return d, err
@@ -116,7 +99,7 @@ func (w *Wallet) DraftRefund(ctx context.Context, r Refunding) (Draft, error) {
 	}
 	d, err := w.Draft(ctx, Typed{Draft: Draft{Refund: original.spend()}, Account: original.Other.String(), Amount: r.Amount})
 	if err == nil && d.Amount > original.Refundable {
-		return d, protocol.Errorf(OverRefund, "only %s is left to refund", original.Refundable)
+		return d, protocol.Errorf(device.OverRefund, "only %s is left to refund", original.Refundable)
 	}
 	return d, err
 }
@@ -133,13 +116,8 @@ type Gap struct {
 func (w *Wallet) Prepare(ctx context.Context, d Draft) (Gap, error) {
 	status, statusErr := w.device.Status()
 	book, err := w.notebook.Read()
-	unread := w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) error { // the last view will do
-		view, err := w.reader(c).Account(ctx, w.account())
-		if err == nil {
-			book.Account = view // not kept: only a sync knows which receipts its balance includes
-		}
-		return err
-	})
+	view, unread := w.readAccount(ctx)
+	book.Account = cmp.Or(view, book.Account) // with no signal, the last view will do
 	gap := client.GapOf(status, book.Account, d.Amount, w.config.Now())
 	return Gap{gap, status.Expired, unread == nil, client.CouldBeMain(status, book.Account)}, cmp.Or(statusErr, err, device.Stop(status.Stopped))
 }

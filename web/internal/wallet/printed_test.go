@@ -1,12 +1,12 @@
 package wallet
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -32,10 +32,10 @@ func TestAReceiptThatAnswersNoSingleRequestIsGoodAtOneTillOnly(t *testing.T) {
 		office.sync()
 	}
 	for _, p := range gate.view().Payments {
-		require.NotContains(t, p.Note, fmt.Sprint(tillPrefix, gate.id()))
+		require.NotContains(t, p.Note, client.WithTill("", gate.id()))
 	}
 
-	_, till := splitTill("4 pies @50")
+	_, till := client.SplitTill("4 pies @50")
 	require.Zero(t, till)
 
 	// A receipt that is only beyond the terms turns good once it is confirmed, so that must not be the reason given.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -52,12 +53,12 @@ func (w *Wallet) Request(_ context.Context, a Asking) (r Request, err error) {
 		return r, err
 	}
 	if r.Reference = device.FirstRef(bill.Ref); a.Standing {
-		r.Text += fmt.Sprintf("&%s=%d", tillOption, w.device.Identity().Device)
+		r.Text += fmt.Sprintf("&%s=%d", client.TillOption, w.device.Identity().Device)
 	}
-	if err := w.keepNote(bill.Ref, tidy(a.Note)); err != nil {
+	if err := w.keepNote(bill.Ref, client.Tidy(a.Note)); err != nil {
 		return r, err
 	}
-	r.Text = withNote(r.Text, tidy(a.Note))
+	r.Text = withNote(r.Text, client.Tidy(a.Note))
 	return r, nil
 }
 
@@ -65,7 +66,7 @@ func withNote(request, note string) string {
 	if note == "" {
 		return request
 	}
-	return request + "&" + noteOption + "=" + url.QueryEscape(note)
+	return request + "&" + client.NoteOption + "=" + url.QueryEscape(note)
 }
 
 // Receiving is a receipt, and the request that it should answer, if one was shown.
@@ -101,24 +102,20 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 	if !strings.HasPrefix(strings.ToLower(in.Text), strings.ToLower(device.ReceiptPrefix)) {
 		return Received{}, protocol.Errorf(NotAReceipt, "this is not a receipt")
 	}
-	r, err := w.device.Receive(in.Text)
+	asked := cmp.Or(in.Request, new(Request))
+	r, err := client.Receive(w.device, in.Text, asked.Reference, asked.Amount)
 	if err != nil {
 		return Received{}, protocol.Errorf(ofPayer(protocol.CodeOf(err)), "%v", err)
 	}
 	_ = w.keepNames(protocol.Names{r.From: r.Name}) // the receipt is kept, and must not seem to have failed
-	again := w.countedBefore(r)
-	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: cmp.Or(again, w.forAnotherTill(r), r.Why), NeedsPayer: r.NeedsPayer}
+	again := w.countedBefore(r.Received)
+	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: cmp.Or(again, w.forAnotherTill(r.Received), r.Why), NeedsPayer: r.NeedsPayer}
 	if again == protocol.OK && r.Why != device.WrongTill {
 		_ = w.keepDate(received.ID, received.Time)
 	}
-	asked, ref := cmp.Or(in.Request, new(Request)), device.FirstRef(r.Ref)
-	switch {
-	case asked.Reference == "" && asked.Amount != 0:
-		received.Unasked = r.Amount != asked.Amount
-	case asked.Reference != "" && asked.Reference != ref:
-		received.Unasked = true
-	case asked.Reference != "" || ref != r.Ref:
-		received.Parts = w.parts(ref, asked.Amount)
+	if received.Unasked = r.Unasked; r.InParts() && !r.Unasked {
+		notes, _ := w.notes.Read()
+		received.Parts = &Parts{*r.Bill, Request{Text: withNote(r.Bill.Rest, notes[r.Bill.Ref]), Amount: r.Bill.Due, Reference: r.Bill.Ref}}
 	}
 	return received, nil
 }
@@ -164,14 +161,4 @@ func (w *Wallet) countedBefore(r device.Received) protocol.Code {
 		return device.WrongTill
 	}
 	return protocol.OK
-}
-
-// parts is nil if a bill was paid exactly, and in one go. It has no error, for the receipt is kept by now.
-func (w *Wallet) parts(ref string, asked protocol.Amount) *Parts {
-	c, err := w.device.Collect(ref, asked)
-	if err != nil || c.Asked == 0 || c.Parts == 1 && c.Paid+c.Pending == c.Asked {
-		return nil
-	}
-	notes, _ := w.notes.Read()
-	return &Parts{c, Request{Text: withNote(c.Rest, notes[ref]), Amount: c.Due, Reference: c.Ref}}
 }

@@ -38,3 +38,13 @@ func (w *Wallet) Trouble(context.Context, None) (client.Trouble, error) {
 	trouble, _ := w.trouble.Load().(client.Trouble)
 	return trouble, nil
 }
+
+// readAccount reads the wallet's account for a member who is waiting. It keeps
+// nothing, because only a sync knows which receipts a balance includes.
+func (w *Wallet) readAccount(ctx context.Context) (view *protocol.AccountView, err error) {
+	err = w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) (err error) {
+		view, err = w.reader(c).Account(ctx, w.account())
+		return err
+	})
+	return view, err
+}

@@ -27,12 +27,6 @@ func (w *Wallet) named(d Draft) Draft {
 	return d
 }
 
-// readName keeps the name that a request proves. Failing to is no reason not to pay it.
-func (w *Wallet) readName(account protocol.AccountID, request string) {
-	name, _ := w.device.PayeeName(request)
-	_ = w.keepNames(protocol.Names{account: name})
-}
-
 // TypedTerms are a stall's terms as the member typed them. An empty field sets no limit.
 type TypedTerms struct{ Most, Days string }
 

@@ -34,13 +34,6 @@ type gap struct {
 	Cursor []byte `json:"cursor,omitzero"`
 }
 
-func (h history) height() uint64 {
-	if len(h.Lines) == 0 {
-		return 0
-	}
-	return h.Lines[0].Height
-}
-
 // firstGap is -1 if the wallet has the whole statement.
 func (h history) firstGap() int {
 	return slices.IndexFunc(h.Older, func(p page) bool { return p.Gap != nil })
@@ -69,7 +62,7 @@ func (w *Wallet) keepNews(news []protocol.Line) error {
 		return nil
 	}
 	return w.history.Edit(func(h *history) error {
-		since := h.height() // another tab may have been quicker
+		since := client.HeightOf(h.Lines) // another tab may have been quicker
 		news := slices.DeleteFunc(slices.Clone(news), func(line protocol.Line) bool { return line.Height <= since })
 		h.Lines = append(news, h.Lines...)
 		if len(news) < recent && len(h.Lines) < 2*recent {
@@ -77,7 +70,7 @@ func (w *Wallet) keepNews(news []protocol.Line) error {
 		}
 		older, err := w.writePage(h, h.Lines[recent:])
 		if len(news) == recent {
-			older = slices.Insert(older, 0, page{Gap: &gap{Since: since, Top: h.height(), Known: recent}})
+			older = slices.Insert(older, 0, page{Gap: &gap{Since: since, Top: client.HeightOf(h.Lines), Known: recent}})
 		}
 		h.Lines, h.Older = h.Lines[:recent], append(older, h.Older...)
 		return err
@@ -127,10 +120,6 @@ func (w *Wallet) HasNews(ctx context.Context, _ None) (moved bool, err error) {
 	if err != nil || book.Account == nil {
 		return false, err
 	}
-	err = w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) error {
-		account, err := w.reader(c).Account(ctx, w.account())
-		moved = err == nil && account.Height > book.Account.Height && account.Balance != book.Account.Balance
-		return err
-	})
-	return moved, err
+	account, err := w.readAccount(ctx)
+	return err == nil && account.Height > book.Account.Height && account.Balance != book.Account.Balance, err
 }

@@ -39,31 +39,24 @@ func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err er
 				return err
 			}
 		}
-		r, err := w.reconnect(ctx, c, client.ReconnectOptions{HandIn: wish.HandIn, Read: wish.Read || book.Account == nil, Returning: wish.Returning})
+		r, err := w.refresh(ctx, c, client.ReconnectOptions{MaxNews: recent, HandIn: wish.HandIn, Read: wish.Read || book.Account == nil, Returning: wish.Returning})
 		result = Synced{Short: r.Synced.Remaining < r.Synced.Want, ComeBackMS: r.ComeBack.Milliseconds(), Near: c.Served().Web}
-		if err == nil && r.Account != nil {
-			err = c.FetchName(ctx, w.device)
-		}
 		return err
 	})
 	return result, err
 }
 
-// reconnect keeps whatever the client learnt, even if signal was lost before the end.
-func (w *Wallet) reconnect(ctx context.Context, c *client.Client, o client.ReconnectOptions) (client.Reconnected, error) {
+// refresh syncs the device, and keeps what it hears of the account.
+func (w *Wallet) refresh(ctx context.Context, c *client.Client, o client.ReconnectOptions) (client.Reconnected, error) {
 	known, err := w.history.Read()
 	if err != nil {
 		return client.Reconnected{}, err
 	}
-	refilled := false
-	o.MaxNews, o.Since, o.Refilled = recent, known.height(), func(client.Synced) { refilled = true }
 	// A new member may open a stall before there is signal again. Only one who has always paid is taken not to.
 	o.Till = len(known.Lines) == 0 || slices.ContainsFunc(known.Lines, func(line protocol.Line) bool { return line.To == w.account() })
-	r, err := c.Reconnect(ctx, w.device, o)
-	if !refilled {
-		return r, err
-	}
-	return r, cmp.Or(err, w.keepAccount(r), w.keepNames(r.Names), w.keepNews(r.News))
+	return c.Refresh(ctx, w.device, o, known.Lines, func(r client.Reconnected) error {
+		return cmp.Or(w.keepAccount(r), w.keepNames(r.Names), w.keepNews(r.News))
+	})
 }
 
 func (w *Wallet) keepAccount(r client.Reconnected) error {

@@ -78,8 +78,8 @@ func (w *Wallet) View(context.Context, None) (View, error) {
 	v.Notices, v.Online = append([]device.Notice{}, notices...), status.Online
 	v.MayHaveExpired, v.ClockSlow = status.MayHaveExpired, status.Slow > 0
 	if book.Account != nil {
-		v.Name, v.TiedUp = book.Account.Name, client.TiedUpIn(book.Account)
-		v.ReceiveOnly = slices.ContainsFunc(book.Account.Devices, func(d protocol.DeviceView) bool { return d.Device == v.Device && d.ReceiveOnly })
+		self, _ := client.DeviceIn(book.Account, v.Device)
+		v.Name, v.TiedUp, v.ReceiveOnly = book.Account.Name, client.TiedUpIn(book.Account), self.ReceiveOnly
 	}
 	if !status.Expires.IsZero() {
 		v.Expires = protocol.TimeOf(status.Expires)
@@ -101,10 +101,8 @@ func balance(book notebook, own protocol.DeviceID, payments []*Payment) (balance
 	if account := book.Account; book.Told != nil {
 		balance, tip = book.Told.Balance, book.Told.Tip
 	} else if account != nil {
-		balance = account.Balance
-		if i := slices.IndexFunc(account.Devices, func(d protocol.DeviceView) bool { return d.Device == own }); i >= 0 {
-			tip = account.Devices[i].Tip
-		}
+		self, _ := client.DeviceIn(account, own)
+		balance, tip = account.Balance, self.Tip
 	}
 	for _, p := range payments {
 		if p.Incoming && p.Status == device.Saved {

@@ -22,7 +22,6 @@ const (
 	NotAReceipt      protocol.Code = "not_a_receipt"
 	ReceiptOverGrant protocol.Code = "receipt_over_grant" // protocol.OverGrant, but of the payer's device
 	OwnAccount       protocol.Code = "own_account"
-	OverRefund       protocol.Code = "over_refund"
 )
 
 // recent is how many lines of the statement a sync brings, and how many confirmed payments a View has.

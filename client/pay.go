@@ -62,9 +62,18 @@ func GapOf(status device.Status, account *protocol.AccountView, amount protocol.
 
 // CouldBeMain reports whether a device is in good standing, and another is the main one.
 func CouldBeMain(status device.Status, account *protocol.AccountView) bool {
-	return account != nil && slices.ContainsFunc(account.Devices, func(d protocol.DeviceView) bool {
-		return d.Device == status.Device && !d.Main && !d.Lost && !d.ReceiveOnly && d.Barred == protocol.OK
-	})
+	d, found := DeviceIn(account, status.Device)
+	return found && !d.Main && !d.Lost && !d.ReceiveOnly && d.Barred == protocol.OK
+}
+
+// DeviceIn finds a device in a view of its account, which may be nil.
+func DeviceIn(account *protocol.AccountView, id protocol.DeviceID) (_ protocol.DeviceView, found bool) {
+	if account != nil {
+		if i := slices.IndexFunc(account.Devices, func(d protocol.DeviceView) bool { return d.Device == id }); i >= 0 {
+			return account.Devices[i], true
+		}
+	}
+	return protocol.DeviceView{}, false
 }
 
 // TiedUp is the credit on devices that are lost, or away past their grants. All that they

@@ -1,0 +1,123 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// The options of a payto URI that a payee's app may add to the device's invoice.
+const (
+	// NoteOption is where RFC 8905 puts a note. Its receiver-name option proves nothing, and is never read.
+	NoteOption = "message"
+	// TillOption names the device that printed a standing request. The payer copies it into the payment's
+	// reference, because tills cannot talk to each other, and so only one of them may call a receipt good.
+	TillOption = "till"
+)
+
+// tillPrefix comes before a till's number in a reference.
+const tillPrefix = "@till"
+
+// A Request is a request for payment, with what the payer's device knows of it.
+type Request struct {
+	device.Bill
+	device.Unpaid
+	Name string // the payee's, only if the committee attests it
+	Note string
+	Till protocol.DeviceID // see TillOption
+}
+
+// ReadRequest reads a payto URI. It needs no network.
+func ReadRequest(d *device.Device, text string) (r Request, err error) {
+	if r.Bill, err = device.ParseInvoice(d.Roster().Ledger, text); err != nil {
+		return r, err
+	}
+	_, query, _ := strings.Cut(strings.TrimSpace(text), "?")
+	options, _ := url.ParseQuery(query) // ParseInvoice has checked it
+	r.Name, _ = d.PayeeName(text)       // a request can be paid without it
+	if r.Note = Tidy(options.Get(NoteOption)); !r.Single {
+		r.Note, r.Till = Clip(r.Note, protocol.MaxRefBytes), parseTill(options.Get(TillOption))
+	}
+	r.Unpaid, err = d.Unpaid(r.Bill)
+	return r, err
+}
+
+// WithTill makes the reference of a payment that answers no single request: its note, and any till, as in "Fare @till7".
+func WithTill(note string, till protocol.DeviceID) string {
+	if till == 0 {
+		return note
+	}
+	suffix := fmt.Sprint(" ", tillPrefix, till)
+	return strings.TrimSpace(Clip(note, protocol.MaxRefBytes-len(suffix)) + suffix)
+}
+
+// SplitTill undoes WithTill.
+func SplitTill(ref string) (note string, till protocol.DeviceID) {
+	if at := strings.LastIndex(" "+ref, " "+tillPrefix); at >= 0 {
+		if till = parseTill(ref[at+len(tillPrefix):]); till != 0 {
+			return strings.TrimSpace(ref[:at]), till
+		}
+	}
+	return ref, 0
+}
+
+// parseTill returns 0 for a text that is not a device's number.
+func parseTill(text string) protocol.DeviceID {
+	number, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		return 0
+	}
+	return protocol.DeviceID(number)
+}
+
+// Received is a receipt that the device has kept. It is kept even if it is not what was asked for, since the payer has paid.
+type Received struct {
+	device.Received
+	// Unasked says that it answers another request, or a standing request with another amount.
+	Unasked bool
+	// Bill adds up the parts of the single request that was shown, or else of the one that the receipt names. It is nil if there is neither.
+	Bill *device.Collected
+}
+
+// Receive checks a receipt and keeps it. It needs no network. ref and amount are those of the request that the payee showed, if any.
+func Receive(d *device.Device, text, ref string, amount protocol.Amount) (r Received, err error) {
+	if r.Received, err = d.Receive(text); err != nil {
+		return r, err
+	}
+	asked, answered := device.FirstRef(ref), device.FirstRef(r.Ref)
+	r.Unasked = asked != "" && asked != answered || asked == "" && amount != 0 && amount != r.Amount
+	if asked != "" || amount == 0 && device.NamesTill(answered) {
+		// An error is not reported: the receipt is kept by now, and must not seem to have failed.
+		if bill, err := d.Collect(cmp.Or(asked, answered), amount); err == nil {
+			r.Bill = &bill
+		}
+	}
+	return r, nil
+}
+
+// InParts reports whether the payee needs to see Bill, because it was not paid exactly and in one payment.
+func (r Received) InParts() bool {
+	return r.Bill != nil && r.Bill.Asked > 0 && (r.Bill.Parts != 1 || r.Bill.Paid+r.Bill.Pending != r.Bill.Asked)
+}
+
+// Tidy makes a name or a note fit to keep and show. It may be a stranger's, so it
+// loses the invisible characters with which text can pass for other text.
+func Tidy(text string) string {
+	return Clip(strings.Map(func(r rune) rune {
+		if !unicode.IsPrint(r) {
+			return -1
+		}
+		return r
+	}, strings.TrimSpace(text)), protocol.MaxNameBytes)
+}
+
+// Clip cuts a text to at most a number of bytes, and never within a character.
+func Clip(text string, bytes int) string {
+	return strings.ToValidUTF8(text[:min(len(text), bytes)], "")
+}
