@@ -5,6 +5,7 @@ import (
 	"iter"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -183,6 +184,7 @@ func TestRubbishAndForgeriesMisleadNobodyAndOnlyTheirSendersAreNamed(t *testing.
 				return New(n.Founding, liars{n}, Options{Random: n.random, Lied: func(node protocol.Node) { named[node.Name] = true }})
 			}
 			fixture.Must(c().Sync(n.soon(), payer.Device, 0))
+			synctest.Wait() // a second copy of the sync may have arrived with the first, and makes a block too
 			require.Equal(t, n.Height(), fixture.Must(c().Reader(n.Stewards[0]).Overview(n.soon())).Height)
 		}
 		require.Equal(t, map[string]bool{"node 0.0": true, "node 0.1": true}, named)
