@@ -39,12 +39,12 @@ const DefaultPatience = 200 * time.Millisecond
 type Client struct {
 	transport Transport
 	options   Options
-	unhurried atomic.Bool // nobody is waiting for the work in hand
+	unhurried atomic.Bool // no member is waiting for the current call
 
 	mu      sync.Mutex
 	roster  *protocol.Roster
-	newest  protocol.Outcome                 // the highest that it has verified
-	seen    time.Time                        // when it first saw that one
+	newest  protocol.Outcome                 // the highest outcome that the client has verified
+	seen    time.Time                        // when the client first saw that outcome
 	served  protocol.Node                    // the last node to give an answer that proved itself
 	shunned map[protocol.PublicKey]time.Time // nodes to ask last, and until when
 }
@@ -81,7 +81,7 @@ func (c *Client) Roster() *protocol.Roster {
 	return c.roster
 }
 
-// learn follows handovers, and reports whether they verify. One that does not is a lie, and is ignored.
+// learn follows handovers, and reports whether they verify. If they do not, the roster stays as it is.
 func (c *Client) learn(handovers ...protocol.Confirmation) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -95,7 +95,7 @@ func (c *Client) learn(handovers ...protocol.Confirmation) bool {
 func (c *Client) learnEncoded(handovers [][]byte) {
 	for _, raw := range handovers {
 		if h, err := protocol.DecodeConfirmation(raw); err != nil || !c.learn(*h) {
-			return // a liar gets one handover checked, not a message full
+			return // stop at the first bad one, so that a Byzantine node cannot make the client check many
 		}
 	}
 }
@@ -113,7 +113,7 @@ func (c *Client) witness(o protocol.Outcome) protocol.Outcome {
 // Newest returns the highest certified outcome that the client has seen, which is zero at first.
 func (c *Client) Newest() protocol.Outcome { return c.witness(protocol.Outcome{}) }
 
-// ledgerTime is the ledger's present time, as near as the client knows it. It trusts this device's clock only to count.
+// ledgerTime estimates the ledger's present time. It uses this device's clock only to measure the time since the newest outcome.
 func (c *Client) ledgerTime() protocol.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -123,7 +123,7 @@ func (c *Client) ledgerTime() protocol.Time {
 	return c.newest.Time.Add(protocol.PeriodOf(time.Since(c.seen)))
 }
 
-// Submit has the committee order an encoded command, and returns its verified
+// Submit has the committee sequence an encoded command, and returns its verified
 // confirmation, whatever the verdict in it. A refusal with no confirmation is
 // returned only if more than f nodes make it.
 func (c *Client) Submit(ctx context.Context, command []byte) (*protocol.Confirmation, error) {

@@ -5,17 +5,17 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// This file is the one judge of what has become of a receipt, and of what is still to be done
+// This file alone decides what has become of a receipt, and what is still to be done
 // about it. settle.go fetches the facts in bulk, and pursue.go one by one.
 
-// A receipt is a receipt with what is known of it so far.
+// A receipt is one that the device keeps, with what has been learnt of it so far.
 type receipt struct {
 	device.Unsettled
 	facts // read after the last hand-in
 
 	handedIn  bool
 	verdict   protocol.Code // of the hand-in, or the nodes' refusal of it
-	sequenced bool          // the verdict is the ledger's
+	sequenced bool          // the verdict is the ledger's, and not the nodes' refusal
 	accused   bool          // f+1 nodes were each given it, as the proof of a fork
 }
 
@@ -25,7 +25,7 @@ type facts struct {
 	paid      bool               // the payee's statement has this very payment,
 	payer     protocol.AccountID // from this account
 	bounced   bool
-	barred    bool // the payer's device is
+	barred    bool // the payer's device is barred
 }
 
 // readView takes in the answer to a query about this receipt alone.
@@ -36,8 +36,8 @@ func (m *receipt) readView(v *protocol.SpendView) {
 	}
 }
 
-// readUpdate takes in an update about some receipts. It has one digest for all that paid the account,
-// so if any of those is another entry than its receipt, none is known to be paid.
+// readUpdate takes in an update about some receipts. The update has one digest for all the spends that paid
+// the account. If any of those spends differs from its receipt, the digest does not match, and none counts as paid.
 func readUpdate(receipts []*receipt, u *protocol.Update) {
 	var digest protocol.PaidDigest
 	for i, m := range receipts {
@@ -53,9 +53,9 @@ func readUpdate(receipts []*receipt, u *protocol.Update) {
 
 // fate returns the receipt with its Progress as it now stands.
 //
-// Only a line of the payee's statement proves payment. No verdict does: the
-// ledger confirms a spend that bounces too. And a payee gives up on a cheat's
-// receipt only once the cheat is barred, since the receipt is the proof.
+// Only a line of the payee's statement proves payment. A verdict does not, because the
+// ledger also confirms a spend that bounces. A payee gives up on a cheat's receipt
+// only once the cheat is barred, because the receipt is the proof of the cheating.
 func (m *receipt) fate(roster *protocol.Roster) device.Received {
 	r := m.Received
 	switch {

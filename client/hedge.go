@@ -9,9 +9,9 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// Hedging. A question goes to as few nodes as could settle it, picked at random: one, if the
-// answer proves itself. A node that fails is replaced at once, and one that lies by f, since
-// its accomplices may each take a whole round to lie too. For slowness there are two rules:
+// Hedging. A question goes to as few nodes as could answer it, picked at random: one, if the
+// answer proves itself. A node that fails is replaced at once by one more. A node that lies is replaced by f,
+// since other Byzantine nodes could each waste a round trip too. For slowness there are two rules:
 //
 //  1. If connecting is slow, the client connects to f more nodes, sends the question to the
 //     first that shakes hands, and hangs up on the rest.
@@ -27,7 +27,7 @@ const (
 	// readAllowance is how much longer a query is given than a command, since nodes serve commands first.
 	readAllowance = 800 * time.Millisecond
 	// widenAfter is how long a client waits in the queues of f+1 nodes before it joins one more.
-	// It leaves none of them, because it would lose its place.
+	// It stays in those queues, because it would otherwise lose its place.
 	widenAfter = 20 * time.Second
 	// troubleAfter is how long a question may take before the caller is told why.
 	troubleAfter = 2 * time.Second
@@ -55,13 +55,13 @@ type question[T any] struct {
 	call func(context.Context, protocol.Node) (answer T, digest string, err error)
 	size int           // bytes to upload
 	work time.Duration // how much longer than a command it may take a node
-	// proven answers need no second. Others need f+1 that agree.
+	// proven says that one answer is enough, because it carries signatures. Otherwise f+1 must agree.
 	proven bool
 	// thorough waits a little for 2f+1 answers, before making do with f+1.
 	thorough bool
 }
 
-// ask puts a question to the committee until it is settled or ctx ends.
+// ask puts a question to the committee until it is decided or ctx ends.
 func ask[T any](ctx context.Context, c *Client, q question[T]) (T, error) {
 	for {
 		committee := c.Roster().Committee()
@@ -72,7 +72,7 @@ func ask[T any](ctx context.Context, c *Client, q question[T]) (T, error) {
 	}
 }
 
-// A hedge is one question on its way round one committee.
+// A hedge is the state of one question to one committee.
 type hedge[T any] struct {
 	client    *Client
 	question  question[T]
@@ -237,7 +237,7 @@ func (h *hedge[T]) send(c *call) {
 // patience is how long an answer may take. A handshake is two round trips and any wait for the
 // node to have room, so a slow link and a crowded committee both make the client more patient.
 func (h *hedge[T]) patience(handshake time.Duration) time.Duration {
-	link := max(handshake/2, handshake*time.Duration(h.question.size)/handshakeBytes) // all delay, or all bytes
+	link := max(handshake/2, handshake*time.Duration(h.question.size)/handshakeBytes) // as if the handshake's time were all latency, or all bandwidth
 	return h.client.patience() + h.question.work + link
 }
 
@@ -278,7 +278,7 @@ func (h *hedge[T]) drop(match func(*call) bool) {
 func (h *hedge[T]) rest() {
 	wait := h.backoff
 	if h.mustRest {
-		// The least is no more than an honest node asked for.
+		// One of these f+1 nodes is honest, so the shortest wait is no longer than an honest node asked for.
 		wait = max(wait, min(slices.Min(h.putOff), maxRetryAfter))
 	}
 	h.rested = time.After(wait + time.Duration(h.client.options.Random(int64(h.backoff))))

@@ -9,7 +9,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// orderLife is how long a node that sits on an order could still use it.
+// orderLife is how long an order stays valid, and so how long a node that withholds it could still submit it.
 const orderLife = protocol.Period(24 * time.Hour / time.Millisecond)
 
 // changeLife is how long nodes go on trying a change of committee after its steward has last asked.

@@ -15,8 +15,7 @@ import (
 const FetchTimeout = 6 * time.Second
 
 // Pay makes a payment, and first fetches what the device lacks for it: credit, or a grant as new as the payee's terms ask.
-// A payment that fits, or that is
-// refused for any other reason, never touches the network. fetched says that the committee answered.
+// A payment that fits, or that is refused for any other reason, never touches the network. fetched says that the committee answered.
 func (c *Client) Pay(ctx context.Context, d *device.Device, bill device.Bill) (paid device.Paid, fetched bool, err error) {
 	if paid, err = d.Pay(bill); !DoesNotFit(err) && protocol.CodeOf(err) != device.OutsideTerms {
 		return paid, false, err
@@ -41,7 +40,7 @@ type Gap struct {
 	AsOf   protocol.Time         `json:"as_of"` // 0 if the device has never read its account
 	Free   protocol.Amount       `json:"free"`
 	Others []protocol.DeviceView `json:"others"`  // those that can pay, the richest first
-	TiedUp protocol.Amount       `json:"tied_up"` // on devices that are lost or away
+	TiedUp protocol.Amount       `json:"tied_up"` // on devices that are lost or expired
 }
 
 // GapOf measures a payment against a device, and the last view of its account, which may be nil.
@@ -76,8 +75,8 @@ func DeviceIn(account *protocol.AccountView, id protocol.DeviceID) (_ protocol.D
 	return protocol.DeviceView{}, false
 }
 
-// TiedUp is the credit on devices that are lost, or away past their grants. All that they
-// have not spent comes back if they sync. Until then, only the reserve can stand in for it.
+// TiedUp is the credit on devices that are lost, or whose grants have expired. What they have not
+// spent returns to the account if they sync. Until then, only an advance from the reserve can replace it.
 type TiedUp struct {
 	Amount protocol.Amount `json:"amount"`
 	// Advance is how much more the reserve would lend against it as things stand, starting at From.

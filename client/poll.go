@@ -37,7 +37,7 @@ func (r *reply[T]) agrees(other *reply[T]) bool {
 // A poll holds each node's last reply, and says when they are to be believed.
 //
 // An answer without a proof is believed from f+1 nodes, since one of them is
-// honest. So is a refusal of what is wrong in itself. Any other refusal takes
+// honest. So is a refusal of a message that is malformed or forged. Any other refusal takes
 // 2f+1: up to f honest nodes may not have reached the enrolment or order that
 // makes it untrue, and f liars would gladly agree with them.
 type poll[T any] struct {
@@ -102,7 +102,7 @@ func (p *poll[T]) verdict(impatient bool) (best reply[T], ok bool) {
 		}
 	}
 	if mostVerbatim > 0 && mostVerbatim <= p.committee.F() {
-		best.err = protocol.CodeOf(best.err).Err() // the words could be a liar's
+		best.err = protocol.CodeOf(best.err).Err() // drop the wording, which could be a Byzantine node's
 	}
 	return best, mostVerbatim > 0
 }
@@ -134,7 +134,7 @@ func (p *poll[T]) failures(cause error) (down, busy, other int) {
 	return down, busy, other
 }
 
-// undecided explains why time ran out. It is always Unavailable, so that no node's word passes for a verdict.
+// undecided explains why time ran out. It is always Unavailable, so that no single node's refusal is taken for the committee's.
 func (p *poll[T]) undecided(cause error) error {
 	down, busy, _ := p.failures(cause)
 	n, why := len(p.replies), "the committee did not answer in time"
@@ -166,10 +166,10 @@ func (p *poll[T]) commonest(code protocol.Code) (best *reply[T]) {
 	return best
 }
 
-// An undecidedError reads as its refusal, and is also its context's error.
+// An undecidedError has its refusal's message, and wraps both that and its context's error.
 type undecidedError struct {
 	refusal, cause error
-	// uncleared is one node's account of a change of committee. It may be a liar's, so it is only for a steward who asked for one.
+	// uncleared is one node's reason why a change of committee is not cleared. It may be false, so only the steward who asked sees it.
 	uncleared error
 }
 

@@ -10,13 +10,13 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// This file pursues the receipts that an update leaves in doubt: a cheat's, one that bounced, one that
-// is pending, and all those of a lost device. It asks for the details, and gets each hand-in's verdict.
+// This file handles the receipts that a bulk update leaves in doubt: those from a cheat, those that bounced or
+// are pending, and all those of a lost device. It asks about each in detail, and gets a verdict on each hand-in.
 
 // parallelHandIns is how many payers' receipts are on their way at once.
 const parallelHandIns = 16
 
-// pursue takes receipts in which each payer's are in order, because each can fill the gap before the next.
+// pursue needs each payer's receipts in sequence, because handing in one can fill the gap before the next.
 func (s *settling) pursue(ctx context.Context, receipts []*receipt) error {
 	for page := range slices.Chunk(receipts, protocol.MaxPage) {
 		if err := s.pursuePage(ctx, page); err != nil {
@@ -27,7 +27,7 @@ func (s *settling) pursue(ctx context.Context, receipts []*receipt) error {
 }
 
 func (s *settling) pursuePage(ctx context.Context, due []*receipt) error {
-	// It ends, because a receipt is due at most twice.
+	// The loop ends, because a receipt is handed in at most twice.
 	for {
 		open, err := s.review(ctx, due)
 		if err != nil {
@@ -94,7 +94,7 @@ func (s *settling) resolveOwn(ctx context.Context) error {
 // reportRivals hands in the spends that the device refused as forks, so that their payers are barred.
 func (s *settling) reportRivals(ctx context.Context) error {
 	rivals, err := s.device.Rivals()
-	if err != nil || len(s.missing) > 0 { // those must go first
+	if err != nil || len(s.missing) > 0 { // a rival handed in before the missing receipts could be paid in place of one
 		return err
 	}
 	for _, rival := range bySpend(rivals) {
@@ -105,7 +105,8 @@ func (s *settling) reportRivals(ctx context.Context) error {
 	return nil
 }
 
-// reportRival keeps the proof until it has done its work: one beyond a gap proves nothing until the gap is filled.
+// reportRival hands in a rival. The device keeps it until the payer is barred or cleared, because a
+// spend that follows a gap in the payer's log proves nothing until the gap is filled.
 func (s *settling) reportRival(ctx context.Context, rival device.Unsettled) error {
 	command, err := s.device.HandIn(rival)
 	if err != nil {
@@ -118,7 +119,7 @@ func (s *settling) reportRival(ctx context.Context, rival device.Unsettled) erro
 	case code == protocol.UnknownDevice: // there is nobody to bar
 	default:
 		views, err := s.lookUp(ctx, protocol.Query{Spends: []protocol.SpendID{rival.SpendID}, ShortHashes: []protocol.ShortHash{rival.Entry.ShortHash()}})
-		if err != nil || views[0].Barred == protocol.OK && views[0].Line == nil && !views[0].Bounced { // with either, it was no fork
+		if err != nil || views[0].Barred == protocol.OK && views[0].Line == nil && !views[0].Bounced { // a spend that was paid or bounced was no fork
 			return err
 		}
 	}

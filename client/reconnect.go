@@ -12,15 +12,15 @@ import (
 const (
 	// comeBackAfter is how long, on average, a device with unsettled receipts waits to ask again.
 	comeBackAfter = 15 * time.Second
-	// In a rush it waits longer, as the rush goes on. The cap has all settled within two minutes of the end.
+	// In a rush the wait grows from the first to the longest, which lets every receipt settle within two minutes of the rush's end.
 	firstRushWait, longestRushWait = 70 * time.Second, 100 * time.Second
-	// unhurriedPatience is for a sync that nobody is waiting for, which should take one place in a crowd and not f+1.
+	// unhurriedPatience is for a sync that no member is waiting for. Such a sync should queue at one node, and not at f+1.
 	unhurriedPatience = 8 * time.Second
-	// crowdedAfter is how long a refill takes, in a rush, before the device leaves the nodes to those who still wait for theirs.
+	// A device whose refill took longer than crowdedAfter, in a rush, puts off its reads, since others still wait for refills.
 	crowdedAfter = 5 * time.Second
-	// soonestAfterCrowd is when such a device may come back. They have all yet to read, so they need spreading wider.
+	// soonestAfterCrowd is when such a device may return. All such devices have still to read, so their returns are spread wider.
 	soonestAfterCrowd = 20 * time.Second
-	// readEvery is how many syncs a device makes, at most, before it reads in spite of a rush. Members together can fake one.
+	// readEvery is how many syncs a device makes, at most, before it reads in spite of a rush. Members who collude can fake a rush.
 	readEvery = 16
 )
 
@@ -29,7 +29,7 @@ type ReconnectOptions struct {
 	Want   protocol.Amount // as for device.SetWant, but 0 leaves it as it is
 	HandIn bool            // hand receipts in even in a rush, without waiting for their payers
 	Read   bool            // read the account and the news even in a rush
-	// Returning says that the device is back after a ComeBack, and not for its member. While the rush lasts, it only submits.
+	// Returning says that this sync follows a ComeBack, and no member asked for it. While a rush lasts, such a sync reads nothing.
 	Returning bool
 
 	// Till treats the device as one that takes payments, even if it has taken none yet.
@@ -56,7 +56,7 @@ type Reconnected struct {
 	Refilled bool
 	Synced   Synced
 	Settled  Settled
-	Account  *protocol.AccountView // nil if it was not read: a lost device may not, and in a rush Synced.Balance may have to do
+	Account  *protocol.AccountView // nil if it was not read: a lost device may not, and in a rush there may be only Synced.Balance
 	News     []protocol.Line       // newest first
 	MaxNews  int                   // how many lines were asked for, which in a rush may be none
 	Names    protocol.Names        // of the accounts in News, for a till
@@ -157,14 +157,14 @@ func (s *settling) canWait(o ReconnectOptions, synced *Synced) (_ bool, err erro
 	if !synced.Rush || synced.Balance == nil || o.HandIn || o.Read || synced.turn%readEvery == 0 && !s.crowded && !o.Returning {
 		return false, nil
 	}
-	if s.maxNews = 0; s.Waiting == 0 || !o.Returning { // news is the dearest part of an update, and can always wait
+	if s.maxNews = 0; s.Waiting == 0 || !o.Returning { // news costs a node the most, and can always wait
 		return s.Waiting == 0 || s.crowded, nil
 	}
 	s.deferred, err = s.device.Defer(true)
 	return 0 < s.deferred && s.deferred < payersTurn, err
 }
 
-// follow is what comes after the refill.
+// follow does what comes after the refill: it reads the account, settles receipts, and refills again if they brought income.
 func (s *settling) follow(ctx context.Context, o ReconnectOptions, synced *Synced) error {
 	if wait, err := s.canWait(o, synced); wait || err != nil {
 		if s.Waiting == 0 && o.Informed != nil {
@@ -181,7 +181,7 @@ func (s *settling) follow(ctx context.Context, o ReconnectOptions, synced *Synce
 	if err := s.finish(ctx, o.HandIn); err != nil || s.HandedIn == 0 {
 		return err
 	}
-	again, err := s.client.Sync(ctx, s.device, o.Want) // that income was not there for the first refill
+	again, err := s.client.Sync(ctx, s.device, o.Want) // the receipts just handed in may allow a larger refill
 	if err != nil {
 		return err
 	}

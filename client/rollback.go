@@ -11,9 +11,9 @@ import (
 var errRolledBack = protocol.Errorf(protocol.RolledBack,
 	"the committee has lost what it had confirmed to this device; tell the stewards")
 
-// checkForRollback looks at what came of a device's offer. A committee that has kept its history
-// gives none of these answers, so the device shows it the certificate that it holds. The nodes
-// judge that for themselves; if it proves them rolled back, they stop, and this returns their reason.
+// checkForRollback looks for the answers to an offer that suggest that the committee's history was rolled back. On such
+// an answer it sends the nodes the newest certificate that the device holds. If that certificate proves a rollback,
+// the nodes stop, and checkForRollback returns their reason.
 func (c *Client) checkForRollback(ctx context.Context, d *device.Device, f *protocol.Confirmation, refusal error) error {
 	verdict, epoch := protocol.CodeOf(refusal), c.Roster().Epoch()
 	if f != nil {
@@ -42,12 +42,12 @@ func (c *Client) checkForRollback(ctx context.Context, d *device.Device, f *prot
 			return nil, "", err
 		},
 	})
-	return reason // with no verdict on it, the answer itself says what is wrong
+	return reason // nil if the nodes gave no verdict: the caller then reports the offer's own answer
 }
 
-// showHandovers tells a node whose confirmation does not verify where its epoch ended, if it has signed past
-// that, and how it began: the node may be in another history. It goes back to a handover that the node can check.
-// It returns what the confirmation counts as: a lie, unless the node has taken that handover for a true one.
+// showHandovers handles a confirmation that does not verify, whose node may be honest but in a history that was rolled back.
+// It sends the node the handovers from before that confirmation, newest first, until it finds one that the node can check.
+// It returns errRolledBack if the node accepts that handover as true, and otherwise errLie.
 func (c *Client) showHandovers(ctx context.Context, node protocol.Node, signed protocol.Outcome) error {
 	roster := c.Roster()
 	for _, h := range slices.Backward(roster.HandoversSince(0)) {

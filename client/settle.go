@@ -11,8 +11,8 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// Nearly every receipt is simply paid, and one update from one node says so for thousands. Those
-// that are missing are handed in with another. Whatever is odd goes to pursue.go, one by one.
+// Nearly every receipt is simply paid, and one update from one node says so for thousands. Receipts that
+// the ledger lacks are handed in with a second update. Any other case goes to pursue.go, one by one.
 
 const (
 	// payersTurn is the longest that a payee leaves its receipts to their payers, however long a rush lasts.
@@ -49,7 +49,7 @@ func (c *Client) Settle(ctx context.Context, d *device.Device, now bool) (Settle
 	return s.Settled, err
 }
 
-// A settling is one spell of signal's work on a device's receipts. Its updates are
+// A settling is the work on a device's receipts during one sync. Its updates are
 // no older than the newest outcome that the client has seen.
 type settling struct {
 	Settled
@@ -57,7 +57,7 @@ type settling struct {
 	device *device.Device
 
 	missing []*receipt // sorted by payer and number
-	lost    bool       // the device may have no updates
+	lost    bool       // the device was reported lost, so nodes refuse it updates
 
 	maxNews int
 	since   uint64
@@ -136,7 +136,7 @@ func (s *settling) handInMissing(ctx context.Context, now bool) (err error) {
 			break
 		}
 		if open, err = s.update(ctx, batch, commands); err == nil {
-			// Those that go again are counted then.
+			// pursue counts the receipts that it hands in again.
 			s.HandedIn += max(0, len(commands)-len(open))
 			err = s.pursue(ctx, open)
 		}
@@ -144,7 +144,7 @@ func (s *settling) handInMissing(ctx context.Context, now bool) (err error) {
 	return err
 }
 
-// nextBatch takes some of the missing receipts. Of each payer's it hands in the last, whose tail holds the others.
+// nextBatch takes some of the missing receipts. It hands in only each payer's last, whose tail holds the earlier ones.
 func (s *settling) nextBatch() (batch []*receipt, commands [][]byte, err error) {
 	n := 0
 	for size := 0; n < len(s.missing) && size < batchBytes && len(commands) < protocol.MaxHandIns && n < protocol.MaxPage; {
@@ -169,7 +169,7 @@ func (s *settling) update(ctx context.Context, receipts []*receipt, handIns [][]
 	}
 	u, err := s.fetch(ctx, receipts, handIns)
 	if s.lost = protocol.CodeOf(err) == protocol.NotAllowed; s.lost {
-		// The device stops only on a certified answer: a ledger that has lost its enrolment refuses it too.
+		// A ledger that was rolled back to before the enrolment also refuses the query. So the device syncs, and stops only if that certified answer says it is lost.
 		if _, err := s.client.Sync(ctx, s.device, 0); protocol.CodeOf(err) == protocol.Unavailable {
 			return nil, err
 		}

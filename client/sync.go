@@ -66,16 +66,17 @@ func (c *Client) fetch(ctx context.Context, d *device.Device, amount protocol.Am
 func (c *Client) request(ctx context.Context, d *device.Device, ask func() (device.Offer, error)) (Synced, *protocol.Standing, error) {
 	for request, confirmed := 1, uint64(0); ; request++ {
 		synced, standing, err := c.handOver(ctx, d, ask)
-		if synced.Stopped == protocol.Lost { // a copy that has just heard so had asked for nothing
+		if synced.Stopped == protocol.Lost { // a stopped copy asks for no refill, so the verdict does not say that it is lost
 			synced.Refusal = cmp.Or(synced.Refusal, protocol.Lost)
 		} else if err == nil {
 			err = device.Stop(synced.Stopped)
 		}
-		// The device has surrendered a grant that is held. One that expired or was withdrawn on the way needs renewing.
+		// Ask again if the device has just surrendered a held grant, or if the grant expired or was withdrawn on its way.
 		again := synced.Refusal == protocol.Held || synced.Refusal == protocol.StaleRequest ||
 			err == nil && synced.Refusal == protocol.OK && (synced.Expired || d.GaveUp(standing.Granted))
 		if err != nil {
-			// A device whose grant the ledger lost wins the credit again. A waiting payment to its own account leaves the credit for the next.
+			// After a rollback, a second request wins the grant again. And if some waiting spends were confirmed, the
+			// rest may be too, because a payment to the device's own account uses up no credit.
 			again = protocol.CodeOf(err) == protocol.Ahead || protocol.CodeOf(err) == protocol.NoCredit && synced.Confirmed > confirmed
 			confirmed = synced.Confirmed
 		}
@@ -85,8 +86,8 @@ func (c *Client) request(ctx context.Context, d *device.Device, ask func() (devi
 	}
 }
 
-// refill asks, and then returns what the committee advises, or all that a lost or barred device has surrendered.
-// The same second exchange dates a grant again, if its date is disputed. refilled, if set, is called before that.
+// refill asks for a grant, and calls refilled, if that is set. It then makes a second exchange if there is credit to give
+// back, on the committee's advice or because the device is lost or barred, or if the grant's date is disputed.
 func (c *Client) refill(ctx context.Context, d *device.Device, ask func() (device.Offer, error), refilled func(Synced)) (Synced, error) {
 	synced, standing, err := c.request(ctx, d, ask)
 	if err != nil {
@@ -111,7 +112,7 @@ func (c *Client) refill(ctx context.Context, d *device.Device, ask func() (devic
 	if err == nil || ctx.Err() != nil {
 		synced.Status, err = d.Status()
 	}
-	if err == nil && synced.Expired && synced.Refusal == protocol.OK { // after an outage, its request passed for a retry of a copy's
+	if err == nil && synced.Expired && synced.Refusal == protocol.OK { // after an outage, the ledger may have taken the request for a repeat of one that a copy made
 		synced, _, err = c.request(ctx, d, ask)
 	}
 	return synced, err
@@ -149,7 +150,7 @@ func (c *Client) Retire(ctx context.Context, d *device.Device) error {
 	if err != nil {
 		return err
 	}
-	// A copy that its original has outrun finds that out here, and its member is told before it can stop the original.
+	// A restored copy whose original is still in use learns that here. Its member is told, since retiring it would stop the original too.
 	synced, _, err := c.handOver(ctx, d, d.Report)
 	if err == nil && synced.Stopped == device.RestoredCopy {
 		err = device.Stop(synced.Stopped)
@@ -157,8 +158,8 @@ func (c *Client) Retire(ctx context.Context, d *device.Device) error {
 	if unlessStopped(err, before) != nil {
 		return err
 	}
-	// The place goes before the grant, or another process's sync could win a new one in between.
-	// A device that has already lost its place is not allowed to give it up again.
+	// The device is reported lost before it surrenders, or another process's sync could win a new grant in between.
+	// NotAllowed means that it has been reported lost already.
 	id := d.Identity()
 	_, err = c.Order(ctx, protocol.Action{Kind: protocol.ReportLost, Account: id.Account, Device: id.Device}, id.Key)
 	if err != nil && protocol.CodeOf(err) != protocol.NotAllowed {
@@ -171,7 +172,7 @@ func (c *Client) Retire(ctx context.Context, d *device.Device) error {
 	return unlessStopped(err, before)
 }
 
-// unlessStopped passes over the reasons for which a device that has stopped may never get the rest of its log confirmed.
+// unlessStopped ignores the reasons for which a device that has stopped may never get the rest of its log confirmed.
 func unlessStopped(err error, status device.Status) error {
 	switch protocol.CodeOf(err) {
 	case device.RestoredCopy, device.Stranded, protocol.NoCredit, protocol.Ahead:

@@ -1,4 +1,5 @@
-// Package client sends commands and queries, and believes only what enough nodes have signed.
+// Package client carries out a member's workflows, such as a sync, a payment or an enrolment, for the command line
+// and the wallet alike. It sends commands and queries to the committee, and believes only what enough nodes have signed.
 package client
 
 import (

@@ -48,7 +48,7 @@ func (s *state) refuseSpend(seq uint64, e protocol.Entry) {
 
 // confirm takes in that the log is confirmed up to a Standing's tip.
 func (d *Device) confirm(s *protocol.Standing) {
-	before, known := d.Confirmed, min(d.Accounts, s.Accounts) // a recovery may have lost some
+	before, known := d.Confirmed, min(d.Accounts, s.Accounts) // a rollback may have dropped some accounts
 	d.Confirmed, d.Accounts = s.Tip, s.Accounts
 	if d.config.Recent == 0 || s.Tip == before {
 		return
@@ -64,7 +64,7 @@ func (d *Device) confirm(s *protocol.Standing) {
 	}
 }
 
-// doubtSpends has the device ask again about every spend, since the history that told of their fates is lost.
+// doubtSpends has the device ask again about every spend, since the history that confirmed them was rolled back.
 func (d *Device) doubtSpends() {
 	if d.config.Recent == 0 {
 		return

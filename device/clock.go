@@ -7,7 +7,7 @@ import (
 )
 
 // An age is the sum of the forward steps that a device's wall clock has taken
-// since the device was made. It orders events, and may count far too much.
+// since the device was made. It sorts events, and may count far too much.
 type age = protocol.Period
 
 // A clock follows a wall clock that may be wrong, or be set.
@@ -41,10 +41,10 @@ type stopwatch struct {
 	Wall    protocol.Time // the event's date by the wall clock
 	Time    protocol.Time // and by the ledger's
 	// PutBack is its date by a wall clock that has been set back to between those two, or 0.
-	// The ledger's date is no stand-in for that, as it may be days stale.
+	// The ledger's date cannot be used instead, because it may be days old.
 	PutBack protocol.Time
-	// Jumped says that the wall clock has taken a step which could have made
-	// up its lag. Until then, a slow clock gains nothing by being slow.
+	// Jumped says that the wall clock has taken a step large enough to be a correction of its lag.
+	// Only then may time be counted from the ledger's date, so a slow clock does not lengthen a grant.
 	Jumped bool
 }
 
@@ -55,11 +55,11 @@ func (w *stopwatch) follow(from, to protocol.Time, lifetime protocol.Period) {
 	countFrom := func(start protocol.Time) {
 		if since := protocol.Period(to - start); since >= 0 {
 			w.Elapsed = min(w.Elapsed, since)
-		} else if -since < step/4 { // it was put nearly right
+		} else if -since < step/4 { // the clock was set to just before that date
 			w.Elapsed = min(w.Elapsed, before)
 		}
 	}
-	w.Elapsed += max(0, step) // all there is to go by while the clock shows a date before the event
+	w.Elapsed += max(0, step) // the only measure while the clock shows a date before the event
 	countFrom(w.Wall)
 	if lag >= minLag && (step < 0 || step >= min(lag/2, lifetime)) {
 		w.Jumped = true
@@ -75,8 +75,8 @@ func (w *stopwatch) follow(from, to protocol.Time, lifetime protocol.Period) {
 	}
 }
 
-// mayShow reports whether a period has passed if the clock has never been set. A clock that was slow
-// and has lain unread looks just the same as one that was put right sooner.
+// mayShow reports whether a period has passed, supposing that the clock was never set. The device cannot
+// tell a slow clock that it has not read for a long time from one that has been corrected.
 func (w *stopwatch) mayShow(period protocol.Period, now protocol.Time) bool {
 	since := protocol.Period(now - w.Wall)
 	return period <= since && since < longestUnread
@@ -123,7 +123,7 @@ func (s *state) timeGrant(asked protocol.Time, f *protocol.Confirmation) stopwat
 	return w
 }
 
-// redate takes in a later answer about the same grant, whose first may have come in a block with a stale time.
+// redate corrects a grant's date from a later answer, because the first answer's block may have had a stale time.
 func (w *stopwatch) redate(f *protocol.Confirmation, lifetime protocol.Period) {
 	w.Time = max(w.Time, min(f.Result.Standing.Expires.Add(-lifetime), f.Outcome.Time.Add(-w.Elapsed)))
 }

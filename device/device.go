@@ -26,7 +26,7 @@ type Config struct {
 	// Recent is how many entries to keep after they are confirmed, for Payments.
 	Recent int
 	// History, if set, returns the lines of the account's statement that the caller keeps. The
-	// device holds receipts and requests against them. It must not call the device.
+	// device checks receipts and requests against them. It must not call the device.
 	History func() []protocol.Line
 	// Recall makes a receipt that KeepUnseen stood in for.
 	Recall func(protocol.SpendID) (*protocol.Receipt, error)
@@ -184,7 +184,7 @@ func (d *Device) Enrolled(account protocol.AccountID, id protocol.DeviceID) erro
 			return protocol.Errorf(protocol.AlreadyEnrolled, "this is already device %d of account %s", d.Device, d.Account)
 		}
 		if d.Device == 0 {
-			d.Stamp = d.stamp() // it may have been moved before it had anything to fork
+			d.Stamp = d.stamp() // moving it was harmless until now, since it had signed nothing
 		}
 		d.Account, d.Device = account, id
 		d.noteCore()

@@ -6,9 +6,9 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// This file guesses what a device will spend, and makes its claim on the account's credit. Only payments that were
+// This file guesses what a device will spend, and makes its demand on the account's credit. Only payments that were
 // made count: a refused one may be a slip of the thumb. The ledger
-// takes any claim, so all of it can be tuned without touching what nodes replay.
+// takes any demand, so all of it can be tuned without touching what nodes replay.
 // journal/grant-sizing.md has the measurements behind the numbers. Times are in grant lifetimes.
 
 const (
@@ -24,7 +24,7 @@ type habits struct {
 
 	Peak     float64 // the most that it spent between two syncs
 	Payments float64
-	Brisk    float64 // those beyond the second between two syncs
+	Brisk    float64 // payments after the first two between one sync and the next
 	Visits   float64 // syncs, of which those within oneVisit count as one
 
 	Noted, Visited age
@@ -60,11 +60,11 @@ func (s *state) noteHabits() {
 	h.Noted, h.Counted = now, s.log.end.Seq
 }
 
-// claim fills in a request, but for its number.
+// demand returns a request for a refill, with no number yet.
 //
 // Most members pay seldom, and a payment is then a large part of their credit. Splitting it only makes
-// it fit nowhere, so a main device claims nearly all until its payments have proved to be many. A
-// payment or two says little about the next sync's, and fifty say a lot, so only brisk trade makes a need.
+// it fit nowhere, so a main device demands nearly all until its payments have proved to be many. One or two
+// payments between syncs predict little and fifty predict a lot, so only frequent payments make a Need.
 func (s *state) demand() protocol.Request {
 	if s.Want != Automatic {
 		return protocol.Request{Demand: protocol.Demand{Want: s.Want}}

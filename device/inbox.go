@@ -15,8 +15,8 @@ import (
 // and costs nothing.
 type inbox struct {
 	byID map[receiptKey]*kept
-	// forgotten has each payer's last receipt that was paid and dropped. Without
-	// it, one shown again would be kept as pending, and then called confirmed.
+	// forgotten has the number of each payer's last receipt that was paid and dropped. Without
+	// it, an old receipt shown again would be kept as pending, and then called confirmed.
 	forgotten map[protocol.DeviceID]uint64
 	waiting   int // how many have not settled
 	size      int // roughly, in the storage
@@ -45,7 +45,7 @@ type kept struct {
 	handIn []byte
 	// unchecked is the whole receipt, until it settles, if its committee was not known.
 	unchecked []byte
-	asked     protocol.Amount // by its bill, if its payer has written less in the reference
+	asked     protocol.Amount // the bill's amount, if the payer wrote a smaller one in the reference
 }
 
 // put adds a receipt, or replaces the one with its id.

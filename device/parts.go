@@ -216,7 +216,7 @@ func (d *Device) Collect(ref string, asked protocol.Amount) (Collected, error) {
 			return c, nil
 		}
 		for i := range parts {
-			parts[i].Progress = Saved // as their payers take them to be
+			parts[i].Progress = Saved // payers count every part as paid, even a refused one
 		}
 		round := lastRound(parts)
 		if leftOf(c.Due, sinceRound(round, parts)) < c.Due {

@@ -63,8 +63,8 @@ func (r Received) Problem() error {
 		r.Amount, r.From, r.Device, r.Seq, causes[r.Why])
 }
 
-// Unproven reports whether nothing shows yet that the payer's own key signed a
-// pending receipt. An old enough grant may be the work of a retired committee.
+// Unproven reports whether a pending receipt could be a forgery. That includes one with an
+// expired grant, because the keys of a retired committee could have signed it.
 func (r Received) Unproven() bool {
 	return r.Why == protocol.UnknownCommittee || r.Why == protocol.RolledBackGrant || r.Why == ReceiptExpired
 }
@@ -85,7 +85,7 @@ func entryOf(line *protocol.Line) protocol.Entry {
 // payment settles: as Saved if it is good, or as Pending if there is no telling.
 //
 // The payer has been charged by now. So Receive refuses only what no honest
-// payer shows as a new payment, and nothing that turns on a clock or on what
+// payer shows as a new payment, and nothing that depends on a clock or on what
 // this device has missed.
 func (d *Device) Receive(text string) (Received, error) {
 	receipt, err := ParseReceipt(text)
@@ -128,7 +128,7 @@ func (d *Device) Receive(text string) (Received, error) {
 	})
 }
 
-// ShowWithin is how long a payer may take to show a receipt. One with signal is often in the payee's history by then.
+// ShowWithin is how long a payer may take to show a receipt. If the payer has signal, the payment may be confirmed first.
 const ShowWithin = protocol.Period(10 * time.Minute / time.Millisecond)
 
 // Stale reports whether a confirmed payment is not being made just now, by its payer's date or by the committee's.
@@ -209,7 +209,7 @@ type Unsettled struct {
 }
 
 // Forged reports whether a receipt that was from an unknown committee is a forgery. The
-// roster must have reached the committee that ordered its hand-in, which no real grant is after.
+// roster must have reached the committee that sequenced its hand-in, since a real grant cannot be from a later one.
 func (c Unsettled) Forged(roster *protocol.Roster) bool {
 	receipt, err := protocol.DecodeReceipt(c.unchecked)
 	if err != nil {

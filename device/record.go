@@ -144,7 +144,7 @@ func load(roster *protocol.Roster, records [][]byte) (state, error) {
 		return s, fmt.Errorf("%w (its records disagree)", ErrCorrupt)
 	}
 	s.savedClock = s.Clock
-	_ = s.follow(roster.HandoversSince(s.roster.Epoch())) // It can still pay if they are of another history.
+	_ = s.follow(roster.HandoversSince(s.roster.Epoch())) // The device can still pay if those handovers belong to another history.
 	s.inbox.forgetOld(s.Heard.Time)
 	return s, nil
 }

@@ -5,14 +5,14 @@ import "slices"
 // A rival is a receipt that was refused because its number is taken. It may prove a fork, so the payee
 // keeps it, apart from its payments, until the committee has seen it.
 
-// maxRivals is far more than a till is shown between two syncs. The oldest go first, so that none which is stuck holds a place for ever.
+// maxRivals is far more than a till is shown between two syncs. The oldest are dropped first, so a rival that proves nothing is not kept for ever.
 const maxRivals = 100
 
 func (s *state) findRival(r Received) int {
 	return slices.IndexFunc(s.rivals, func(k *kept) bool { return k.key() == r.key() && k.Entry == r.Entry })
 }
 
-// putRival adds a rival once. One with no hand-in drops it.
+// putRival adds or replaces a rival. If k has no hand-in, it removes the rival instead.
 func (s *state) putRival(k *kept) {
 	if i := s.findRival(k.Received); i >= 0 {
 		s.rivals = slices.Delete(s.rivals, i, i+1)
@@ -27,7 +27,7 @@ func (s *state) noteRival(k *kept) {
 	s.unsaved = k.appendPart(s.unsaved, partRival)
 }
 
-// Rivals lists them. Each must be handed in after the receipt that has its number, or it could be paid in that one's place.
+// Rivals lists the rivals. Each must be handed in after the receipt that has its number, or it could be paid in that one's place.
 func (d *Device) Rivals() ([]Unsettled, error) {
 	return get(d, func() (list []Unsettled, _ error) {
 		for _, k := range d.rivals {

@@ -2,7 +2,7 @@ package device
 
 import "ferrowmere.coop/tallyline/protocol"
 
-// buildOn makes an answer, whose grant has been taken if it could be, the basis of the next offer.
+// buildOn makes an answer the basis of the next offer. The caller has already updated the grant from it.
 func (d *Device) buildOn(f *protocol.Confirmation, tip position) {
 	used := d.log.end.Used - tip.Used
 	d.Basis.Allowance = min(used+max(0, d.Grant.left(d.log.end)), protocol.MaxAmount)
@@ -17,7 +17,7 @@ func (d *Device) buildOn(f *protocol.Confirmation, tip position) {
 	d.log.dropThrough(keep)
 }
 
-// Certificate returns that of the device's grant or, if it has none, of its last answer. It is nil before the first.
+// Certificate returns the certificate of the device's grant or, if it has none, of its last answer. It is nil before the first.
 func (d *Device) Certificate() *protocol.Certificate {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -27,9 +27,9 @@ func (d *Device) Certificate() *protocol.Certificate {
 	return nil
 }
 
-// resumeAfterRollback takes an answer from a ledger that knows less of the device than it once confirmed. Within
-// one epoch, that is a late answer or a committee that must stop. A later epoch has gone on, on the
-// stewards' order, and the device then hands over again whatever the ledger lacks, if it still can.
+// resumeAfterRollback takes an answer from a ledger that knows less of the device than it once confirmed. In the
+// same epoch, the answer is late, or the committee must stop. In a later epoch, the stewards have accepted a
+// rollback, and the device hands over again whatever the ledger lacks, if it still has those entries.
 func (d *Device) resumeAfterRollback(f *protocol.Confirmation) error {
 	s := f.Result.Standing
 	if f.Outcome.Epoch <= d.Epoch {

@@ -31,7 +31,7 @@ type stallHeader struct {
 // Terms are what a payee takes on a receipt alone. A zero field sets no limit.
 type Terms struct {
 	Most protocol.Amount `json:"most,omitzero"` // the largest payment that it takes unconfirmed
-	Age  protocol.Period `json:"age,omitzero"`  // the oldest grant, which is how long ago the payer last had signal
+	Age  protocol.Period `json:"age,omitzero"`  // the greatest age of a payer's grant, which is the time since its last sync
 }
 
 // hasSignal is how new a grant must be to show that its device can have a payment confirmed at once.
@@ -129,7 +129,7 @@ func (s *stall) addStopped(day protocol.Time, news *protocol.Stopped) {
 	s.stopped[day] = &protocol.Stopped{Barred: union(known.Barred, news.Barred), Lost: union(known.Lost, news.Lost)}
 }
 
-// screen holds a receipt against the list of stopped devices, and the terms.
+// risk checks a receipt against the list of stopped devices, and against the terms.
 func (s *state) risk(receipt *protocol.Receipt) (doubt protocol.Code) {
 	terms, payment := s.ownStall().Terms, &receipt.Payment
 	age := s.lifetime() - protocol.Period(receipt.Grant.Result.Standing.Expires-s.ledgerTime())

@@ -33,7 +33,7 @@ type core struct {
 	Account protocol.AccountID
 	Device  protocol.DeviceID
 	Life    life
-	Stamp   int64 // its storage's, if that is Stamped
+	Stamp   int64 // from its storage, if that is Stamped
 
 	Clock clock
 	Heard stopwatch // since the last certified time that it heard
@@ -50,8 +50,8 @@ type core struct {
 	DeferredAt age
 
 	LastRequest uint64
-	// Requests are those that may yet win a grant: the newest few that are
-	// unanswered and follow the last surrender, each at its number's remainder.
+	// Requests may yet win a grant: they are the newest few that are unanswered and
+	// follow the last surrender. Each is at the index that is its number modulo 4.
 	Requests [4]request
 
 	Released uint64 // it has given up some or all of the grants won by requests up to this one
@@ -63,7 +63,7 @@ type life uint8
 const (
 	inUse    life = 0
 	copied   life = 1 // it is a copy or a restored backup, or another such has been in use
-	stranded life = 2 // the ledger has gone on without entries that the device no longer has
+	stranded life = 2 // a rollback dropped entries that the device no longer has
 	lost     life = 4 // it was reported lost, or has retired
 )
 
@@ -91,7 +91,7 @@ func (s *state) stop(as life) error {
 
 // A grant is the Standing that the device pays from. With no Request it is none.
 type grant struct {
-	Request   uint64    // the one that won it
+	Request   uint64    // the number of the request that won it
 	Watch     stopwatch // since that request
 	Tip       uint64
 	UsedAtTip protocol.Amount

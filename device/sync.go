@@ -199,13 +199,13 @@ func (d *Device) adopt(f *protocol.Confirmation) error {
 		return d.resumeAfterRollback(f)
 	}
 	if s.Tip < d.Confirmed {
-		return nil // a newer Standing has been here
+		return nil // the device has already adopted a newer answer
 	}
 	defer d.noteCore()
 	tip := d.log.at(min(s.Tip, d.log.end.Seq))
 	if tip.Seq != s.Tip || s.Tip > 0 && protocol.ShortHead(tip.Head) != s.TipHead {
 		return d.stopAsCopy(s.Tip)
-	} else if f.Result.Code == protocol.Forked { // from spends that wait, some of which may be its own
+	} else if f.Result.Code == protocol.Forked { // the log conflicts with spends that wait at the ledger, though some entries may match
 		return d.stopAsCopy(d.log.end.Seq + 1)
 	}
 	d.confirm(s)
@@ -213,7 +213,7 @@ func (d *Device) adopt(f *protocol.Confirmation) error {
 		d.Heard = stopwatch{Time: f.Outcome.Time, Wall: d.Clock.Wall}
 		d.inbox.forgetOld(d.Heard.Time)
 	}
-	if s.Request > d.LastRequest { // another copy has made that request
+	if s.Request > d.LastRequest { // only another copy of this device can have made that request
 		_ = d.stop(copied)
 		d.closeRequests(s.Request)
 	}
@@ -227,7 +227,7 @@ func (d *Device) adopt(f *protocol.Confirmation) error {
 func (d *Device) updateGrant(f *protocol.Confirmation, tip position) {
 	switch s, before := f.Result.Standing, d.Grant; {
 	case d.Life&(copied|stranded) != 0: // its grant may not be its own to give back, unless its member retires it
-	case d.Grant.Request == 0 && s.Granted <= d.Released, s.Granted < d.Grant.Request: // it tells of a grant that is given up, or renewed
+	case d.Grant.Request == 0 && s.Granted <= d.Released, s.Granted < d.Grant.Request: // the answer's grant has since been given up, or renewed
 	case isOver(f):
 		if left := d.Grant.left(d.log.end); left > 0 && d.Life == inUse {
 			d.notify(Notice{Kind: GaveBack, Why: f.Result.Code, Amount: left})
