@@ -143,7 +143,7 @@ func TestTheMainDeviceIsOfferedAfterARefusalAndThenCarriesMost(t *testing.T) {
 	w.member("farm", "100.00", "old", "new")
 	w.equal("an offer before any refusal", strings.Contains(w.text("sync --device new"), "device main"), false)
 	w.says(w.refused("over_grant", "pay --device new %s 60.00", shop).Message, "tallyline device main")
-	w.says(w.text("device main --device new"), "the main one")
+	w.says(w.text("device main --device new"), "the main device")
 	w.equal("an offer to the main device", strings.Contains(w.text("status --device new"), "tallyline device main"), false)
 	old := w.do("sync --device old")
 	w.equal("the main device has more", w.do("sync --device new").Remaining > old.Remaining, true)
