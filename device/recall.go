@@ -13,7 +13,7 @@ func (d *Device) KeepUnseen(payments []Received) error {
 	})
 }
 
-// HandIn returns the command that hands in a claim. It is the same each time.
+// HandIn returns the command that hands in a receipt. It is the same each time.
 func (d *Device) HandIn(c Unsettled) ([]byte, error) {
 	if len(c.handIn) > 0 || d.config.Recall == nil {
 		return c.handIn, nil

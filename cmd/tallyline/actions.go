@@ -114,7 +114,7 @@ func mainCommand() *cobra.Command {
 		Short: "Make this device, or another, the main one",
 		Long: `Make this device, or another, the main one.
 
-The main device claims a larger share of the account's credit, so choose the one that
+The main device gets a larger share of the account's credit, so choose the one that
 pays most with no signal. The credit moves as the old one and then the new one sync.`,
 		Args: cobra.MaximumNArgs(1),
 	}), accessFor(protocol.SetMain)|onAccount, func(s *session, args []string) (_ cli.Result, err error) {

@@ -114,7 +114,7 @@ func explainGap(refusal error, d *device.Device, dir string, amount protocol.Amo
 	}
 	cause, _, _ := strings.Cut(refusal.Error(), ";")
 	if status.Expired {
-		cause = refusal.Error() // its cure comes first
+		cause = refusal.Error() // keep the advice to sync, which must come first
 	}
 	if self, found := client.DeviceIn(view, status.Device); found && self.Cap < amount {
 		return cli.Errorf(protocol.CodeOf(refusal), "%s; its cap is %s a day, so pay from another device, or raise that with `tallyline device cap`", cause, self.Cap)

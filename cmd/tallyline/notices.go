@@ -48,7 +48,7 @@ func (n notices) print(w io.Writer) {
 	}
 }
 
-// tell ends each command on a device with its notices. Only at a terminal has a person seen them.
+// tell prints a device's notices at the end of each command. It marks them as seen only if a terminal showed them.
 func tell(cmd *cobra.Command, d *device.Device) {
 	if d == nil || cli.JSON(cmd) {
 		return

@@ -57,8 +57,8 @@ func (o *qrOptions) draw(text string) (s shown, err error) {
 	return s, err
 }
 
-// tryDraw only warns of a failure. It is for a payment that is already saved,
-// which whoever took it for failed would make again.
+// tryDraw only warns of a failure. It is for a payment that is already saved:
+// a member who saw an error would pay again.
 func (o *qrOptions) tryDraw(text string) shown {
 	s, err := o.draw(text)
 	if err != nil {

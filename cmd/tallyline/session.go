@@ -31,7 +31,7 @@ const (
 
 const defaultTimeout = 30 * time.Second
 
-// A session is one command's talk with the committee.
+// A session is one command's connection to the committee, with the keys that it acts with.
 type session struct {
 	*client.Client
 	// ctx ends when the committee has left one step unanswered for the timeout.

@@ -27,7 +27,7 @@ type Orders []*protocol.Order
 func Now(ctx context.Context, c *client.Client, own time.Time) (now time.Time, isLedgers bool) {
 	ctx, cancel := context.WithTimeout(ctx, timePatience)
 	defer cancel()
-	if outcome, _ := c.Recent(ctx); outcome.Height > 0 { // any one certificate is better than none
+	if outcome, _ := c.Recent(ctx); outcome.Height > 0 { // even one node's certificate is better than this machine's clock
 		return outcome.Time.Std(), true
 	}
 	return own, false

@@ -29,7 +29,7 @@ type Console struct {
 	client    *client.Client
 	transport client.Transport
 	now       func() time.Time
-	desk      *storage.Value[desk]
+	drafts    *storage.Value[drafts]
 
 	mu  sync.Mutex
 	key ed25519.PrivateKey // nil until a steward signs in
@@ -41,7 +41,7 @@ type Console struct {
 func Open(roster *protocol.Roster, transport client.Transport, list device.Storage, now func() time.Time) *Console {
 	return &Console{
 		client:    client.New(roster, transport, client.Options{}),
-		transport: transport, now: now, desk: storage.NewValue[desk](list),
+		transport: transport, now: now, drafts: storage.NewValue[drafts](list),
 	}
 }
 

@@ -13,9 +13,9 @@ import (
 // maxImport is as many members as a page handles briskly. The command line takes any number.
 const maxImport = 2000
 
-// The desk holds the orders that this browser has drafted or been given, newest
+// drafts are the orders that this browser has drafted or been given, newest
 // first. Each is saved before it is sent anywhere, so closing the page loses none.
-type desk struct {
+type drafts struct {
 	Papers []*paper
 }
 
@@ -35,7 +35,7 @@ type paper struct {
 	Opened []protocol.AccountID
 }
 
-func (d *desk) find(id protocol.ShortHash) (*paper, error) {
+func (d *drafts) find(id protocol.ShortHash) (*paper, error) {
 	i := slices.IndexFunc(d.Papers, func(p *paper) bool { return p.ID == id })
 	if i < 0 {
 		return nil, protocol.Errorf("no_order", "this browser has no such order")
@@ -58,7 +58,7 @@ func (s Steward) secretOf(p *paper) steward.Secret {
 	return steward.Secret(protocol.HashOf(slices.Concat([]byte("tallyline/1/console"), s.key.Seed(), p.Salt[:])))
 }
 
-// file puts a paper on the desk, unless it has one for the same orders or the same import.
+// file adds a paper to the drafts, unless there is one for the same orders or the same import.
 func (s Steward) file(p *paper) (ref Ref, err error) {
 	if err := p.Orders.Check(s.ledger()); err != nil {
 		return ref, err
@@ -69,7 +69,7 @@ func (s Steward) file(p *paper) (ref Ref, err error) {
 		ids = append(ids, id[:]...)
 	}
 	p.ID = protocol.HashOf(ids).ShortHash()
-	err = s.desk.Set(func(d *desk) {
+	err = s.drafts.Set(func(d *drafts) {
 		for _, kept := range d.Papers {
 			if kept.Orders.Merge(s.ledger(), p.Orders) || p.Source != (protocol.Hash{}) && kept.Source == p.Source {
 				ref.ID = kept.ID
@@ -142,7 +142,7 @@ func (s Steward) Take(_ context.Context, file File) (Ref, error) {
 }
 
 func (s Steward) change(ref Ref, change func(*paper)) error {
-	return s.desk.Edit(func(d *desk) error {
+	return s.drafts.Edit(func(d *drafts) error {
 		p, err := d.find(ref.ID)
 		if err == nil {
 			change(p)
@@ -152,7 +152,7 @@ func (s Steward) change(ref Ref, change func(*paper)) error {
 }
 
 func (s Steward) paper(ref Ref) (*paper, error) {
-	d, err := s.desk.Read()
+	d, err := s.drafts.Read()
 	if err != nil {
 		return nil, err
 	}
@@ -177,9 +177,9 @@ func (s Steward) Submit(ctx context.Context, ref Ref) (None, error) {
 	return None{}, s.change(ref, func(p *paper) { p.Done, p.Opened = true, opened })
 }
 
-// Discard takes a paper off the desk, and with it the means to make its invitations.
+// Discard removes a paper from the drafts, and with it the means to make its invitations.
 func (s Steward) Discard(_ context.Context, ref Ref) (None, error) {
-	return None{}, s.desk.Set(func(d *desk) {
+	return None{}, s.drafts.Set(func(d *drafts) {
 		d.Papers = slices.DeleteFunc(d.Papers, func(p *paper) bool { return p.ID == ref.ID })
 	})
 }

@@ -30,9 +30,9 @@ type Paper struct {
 	Key string `json:"key,omitempty"`
 }
 
-// Papers lists what is on the desk, newest first.
+// Papers lists the drafts, newest first.
 func (s Steward) Papers(context.Context, None) ([]Paper, error) {
-	d, err := s.desk.Read()
+	d, err := s.drafts.Read()
 	papers := []Paper{}
 	for _, p := range d.Papers {
 		papers = append(papers, s.view(p))

@@ -90,7 +90,7 @@ func (m *merger) describe(line protocol.Line) *Payment {
 	return p
 }
 
-// add takes the first word on a payment, so the statement's must come first. Another
+// add keeps the first report of a payment, so the statement must be added first. Another
 // payment with the same number, as a cheating device can make, is listed beside it.
 func (m *merger) add(line protocol.Line, status device.Progress, reason protocol.Code) *Payment {
 	p := m.describe(line)

@@ -47,14 +47,14 @@ func (w *Wallet) ReadKey(ctx context.Context, k Key) (Key, error) {
 	if _, err := w.DevicesOf(ctx, k); err == nil || protocol.CodeOf(err) == protocol.NotAllowed {
 		k.Invited = err != nil
 	}
-	return Key{Key: key.Text(), Invited: k.Invited}, nil // with no answer, it takes the member's word
+	return Key{Key: key.Text(), Invited: k.Invited}, nil // with no answer, the member's choice stands
 }
 
 // joining is saved before any of it is sent, so that a crash at any step loses no key.
 type joining struct {
 	Invitation Key              `json:"invitation,omitzero"`
 	Device     client.NewDevice `json:"device"`
-	// Refused is set while the committee's last word was no. Only then can nothing be lost by starting over.
+	// Refused says that the committee refused the last try. Only then is it safe to start over.
 	Refused bool `json:"refused,omitzero"`
 }
 

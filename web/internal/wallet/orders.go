@@ -25,7 +25,7 @@ func (w *Wallet) Resume(ctx context.Context, k Key) (None, error) {
 // A Choice names one of the account's devices.
 type Choice struct{ Device protocol.DeviceID }
 
-// SetMain chooses the device that claims a larger share of the credit.
+// SetMain chooses the device that gets a larger share of the credit.
 func (w *Wallet) SetMain(ctx context.Context, c Choice) (None, error) {
 	return None{}, w.order(ctx, protocol.Action{Kind: protocol.SetMain, Device: c.Device}, w.device.Identity().Key)
 }

@@ -138,7 +138,7 @@ type Sale struct {
 	PayersDate int64
 }
 
-// Counted notes sales that the till has called good with no receipt, since each payer still has one to show.
+// Counted notes sales that the till has called good from the statement alone, so that their receipts do not count as new sales.
 func (w *Wallet) Counted(_ context.Context, s Sales) (None, error) {
 	err := w.notebook.Set(func(b *notebook) {
 		for _, p := range s.Payments {

@@ -18,15 +18,15 @@ type history struct {
 	Pages int             `json:"pages,omitzero"` // how many have been written
 }
 
-// A page names older lines that the wallet has, or else a gap where it lacks some.
+// A page refers to stored older lines, or else to a gap where the wallet lacks some.
 type page struct {
 	Number int   `json:"number,omitzero"`
 	Latest int64 `json:"latest,omitzero"` // the latest date of its lines, by their payers or the ledger
 	Gap    *gap  `json:"gap,omitzero"`
 }
 
-// A gap is left when more has happened than a sync's news holds. It is the lines
-// above the height Since and up to Top, but for the newest Known of them.
+// A gap is left when more has happened than a sync's news holds. It covers the lines
+// above the height Since and up to Top, except for the newest Known of them.
 type gap struct {
 	Since  uint64 `json:"since"`
 	Top    uint64 `json:"top"`

@@ -52,7 +52,7 @@ func (w *Wallet) refresh(ctx context.Context, c *client.Client, o client.Reconne
 	if err != nil {
 		return client.Reconnected{}, err
 	}
-	// A new member may open a stall before there is signal again. Only one who has always paid is taken not to.
+	// A new member may open a stall before the next sync, so every wallet counts as a till unless its history shows only payments out.
 	o.Till = len(known.Lines) == 0 || slices.ContainsFunc(known.Lines, func(line protocol.Line) bool { return line.To == w.account() })
 	return c.Refresh(ctx, w.device, o, known.Lines, func(r client.Reconnected) error {
 		return cmp.Or(w.keepAccount(r), w.keepNames(r.Names), w.keepNews(r.News))
@@ -93,7 +93,7 @@ func (w *Wallet) SetOnline(_ context.Context, s Signal) (None, error) {
 	return None{}, w.device.SetOnline(s.Online)
 }
 
-// parseAmount also takes the decimal comma that many phones' keypads have, and the "12." of a thumb in a hurry.
+// parseAmount also takes the decimal comma that many phones' keypads have, and a trailing point, as in "12.".
 // It cannot misread "1,000": that has too many decimals, and is refused.
 func parseAmount(typed string) (protocol.Amount, error) {
 	return protocol.ParseAmount(strings.TrimSuffix(strings.Replace(typed, ",", ".", 1), "."))

@@ -1,7 +1,7 @@
-// Package wallet is what a member's wallet does, apart from drawing it: a device, a client, and a notebook of what it has heard.
+// Package wallet is the member's wallet without its screens. It calls package client, and keeps what only the wallet has:
+// the whole statement, names, notes, and a notebook of what it last heard.
 //
-// The device's log alone is the truth about money. The notebook holds what is only for show or can
-// be fetched again. Each tab has a Wallet of
+// Only the device's log is the truth about money. The rest is for display, or can be fetched again. Each tab has a Wallet of
 // its own over the same storage, so nothing here is remembered between calls except which node to ask.
 package wallet
 
