@@ -8,7 +8,7 @@ duplicated what an honest engine says. [They now craft their votes](simulation.m
 [several stalls on slow networks](bugs.md).
 
 Three of the faults are in CometBFT. Its maintainers have not been told, so this page gives no details of them. We did not fork it. Each has a workaround in
-`internal/order/comet.go`, and a test that runs CometBFT without it and fails once an upgrade has mended the fault.
+`internal/consensus/comet/workarounds.go`, and a test that runs CometBFT without it and fails once an upgrade has mended the fault.
 
 The rest were shortcuts of ours. Each time, the fix was the textbook's rule.
 
@@ -72,7 +72,7 @@ Narwhal orders a bundle once 2f+1 nodes have signed for it, and has no other rul
 *leeway* limits how much of a block some peer may lack. We built the engine without the first, and without both (`51948ae`). Acknowledgements stayed unsigned, which flatters
 Narwhal's rule: it paid for no signatures, and these liars do not exploit that.
 
-These are three runs of `BenchmarkOrdering`, the three engines side by side on a busy 32-core machine. The load is 333 commands of 3.6 KB a second, with nodes 30 ms apart.
+These are three runs of `BenchmarkConsensus`, the three engines side by side on a busy 32-core machine. The load is 333 commands of 3.6 KB a second, with nodes 30 ms apart.
 
 | p99 wait, ms | Trust and leeway | **Leeway alone** | Neither |
 |---|---|---|---|

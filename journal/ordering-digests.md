@@ -16,7 +16,7 @@ first rate and collapsed at the second. It wrote each byte nearly six times, and
 
 C also brought pushed votes and [adaptive timeouts](#dead-and-slow-proposers), so B against C does not isolate the mempool.
 
-`go test ./internal/order -run '^$' -bench Ordering` runs seven engine processes, four threads each, with nothing behind them. Commands come at
+`go test ./internal/consensus -run '^$' -bench Consensus` runs seven engine processes, four threads each, with nothing behind them. Commands come at
 random moments and in random sizes, for 15 s; the wait runs from when one was due until its node delivers it. The figures are the median (and range)
 of three runs on an otherwise idle 32-core machine with one disk, A alternating with D and B with C. In two of A's runs the host took some 5% of its CPU time.
 

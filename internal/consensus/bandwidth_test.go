@@ -1,4 +1,4 @@
-package consensus
+package consensus_test
 
 import (
 	"bytes"
@@ -10,7 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/consensus"
+	"ferrowmere.coop/tallyline/internal/consensus/bundle"
+	"ferrowmere.coop/tallyline/internal/consensus/mempool"
+	"ferrowmere.coop/tallyline/internal/consensus/wake"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/testkit/committee"
 	"ferrowmere.coop/tallyline/lab/link"
 )
 
@@ -24,7 +31,7 @@ func serveArchive(mesh *peer.Mesh) {
 func fetchGreedily(ctx context.Context, mesh *peer.Mesh) {
 	for _, id := range slices.Repeat(mesh.Peers(), 8) {
 		go func() {
-			for sleep(ctx, askAgainAfter) {
+			for wake.Sleep(ctx, 100*time.Millisecond) {
 				mesh.Call(ctx, id, archiveTopic, []byte{1})
 			}
 		}()
@@ -33,7 +40,7 @@ func fetchGreedily(ctx context.Context, mesh *peer.Mesh) {
 
 func layWire(t testing.TB, target string, rtt time.Duration, near, far *link.Uplink) (address string) {
 	wire, err := link.NewWire(target, rtt, near, far)
-	must(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { wire.Close() })
 	return wire.Address()
 }
@@ -47,24 +54,28 @@ func layWire(t testing.TB, target string, rtt time.Duration, near, far *link.Upl
 //	stuff        it proposes as much as it may of what nobody else has
 //	overpropose  it proposes the most that a block holds, and hands it over to all but those two
 //	slow         it holds everything for nearly as long as it will be waited for
-func lie(lies string, config *Config) func(peer.ID, peer.Topic, []byte) ([]byte, time.Duration) {
+func lie(lies string, config *consensus.Config) func(peer.ID, peer.Topic, []byte) ([]byte, time.Duration) {
 	does := func(lie string) bool { return strings.Contains(lies, lie) }
 	junk, victims := bytes.Repeat([]byte{0xff}, 64<<10), config.Chain.Nodes[:2]
 	if does("flood") || does("hoard") {
 		config.Parts.Flood = func() [][]byte { return slices.Repeat([][]byte{junk}, 8) }
 	}
 	if does("overpropose") {
-		config.Parts.Propose = func([][]byte) ([][]byte, bool) { return slices.Repeat([][]byte{junk}, maxBlock.bytes/len(junk)), true }
+		config.Parts.Propose = func([][]byte) ([][]byte, bool) {
+			return slices.Repeat([][]byte{junk}, bundle.MaxBlock.Bytes/len(junk)), true
+		}
 	}
 	if does("stuff") {
-		config.Parts.Propose = func([][]byte) ([][]byte, bool) { return slices.Repeat([][]byte{junk}, leeway/len(junk)), true }
+		config.Parts.Propose = func([][]byte) ([][]byte, bool) {
+			return slices.Repeat([][]byte{junk}, bundle.Max.Bytes/len(junk)), true
+		}
 	}
 	return func(to peer.ID, topic peer.Topic, message []byte) (_ []byte, hold time.Duration) {
-		isBundle, isVictim := topic == bundleTopic && len(message) > len(junk), slices.Contains(victims, to)
+		isBundle, isVictim := topic == mempool.BundleTopic && len(message) > len(junk), slices.Contains(victims, to)
 		switch {
-		case does("withhold") && (isBundle && isVictim || topic == fetchTopic || len(votesIn(topic, message)) > 0 && !does("vote")):
+		case does("withhold") && (isBundle && isVictim || topic == mempool.FetchTopic || len(committee.VotesIn(topic, message)) > 0 && !does("vote")):
 			return nil, 0
-		case (does("overpropose") || does("stuff")) && topic == fetchTopic && isVictim:
+		case (does("overpropose") || does("stuff")) && topic == mempool.FetchTopic && isVictim:
 			return nil, 0
 		case does("hoard") && isBundle:
 			message = append(message[:len(message)-8:len(message)-8], to[:8]...)
@@ -77,39 +88,39 @@ func lie(lies string, config *Config) func(peer.ID, peer.Topic, []byte) ([]byte,
 }
 
 // thinLinks gives the first nodes uplinks of 50 Mbit/s. The rest have no limit.
-func (c *committee) thinLinks(thin int) {
-	uplinks := make([]*link.Uplink, len(c.nodes))
+func thinLinks(c *committee.Committee, thin int) {
+	uplinks := make([]*link.Uplink, len(c.Nodes))
 	for i := range thin {
 		uplinks[i] = link.NewUplink(50)
 	}
-	for i, from := range c.nodes {
+	for i, from := range c.Nodes {
 		addresses := map[peer.ID]string{}
-		for j, to := range c.nodes {
-			addresses[to.id()] = layWire(c.t, to.config.Mesh.Address(), 0, uplinks[i], uplinks[j])
+		for j, to := range c.Nodes {
+			addresses[to.ID()] = layWire(c.T, to.Config.Mesh.Address(), 0, uplinks[i], uplinks[j])
 		}
-		from.config.Mesh.SetPeers(addresses)
+		from.Config.Mesh.SetPeers(addresses)
 	}
 }
 
 func TestTwoLiarsCannotUseUpThinLinks(t *testing.T) {
 	for _, lies := range []string{"hoard+overpropose", "flood+withhold+vote"} {
 		t.Run(lies, func(t *testing.T) {
-			c := newCommittee(t, 7)
-			c.thinLinks(5)
-			for _, n := range c.nodes {
-				serveArchive(n.config.Mesh)
+			c := committee.New(t, 7)
+			thinLinks(c, 5)
+			for _, n := range c.Nodes {
+				serveArchive(n.Config.Mesh)
 			}
-			for _, liar := range c.nodes[5:] {
-				liar.lies, liar.config.Chain = true, c.chain
-				liar.setIntercept(lie(lies, &liar.config))
-				fetchGreedily(t.Context(), liar.config.Mesh)
+			for _, liar := range c.Nodes[5:] {
+				liar.Lies, liar.Config.Chain = true, c.Chain
+				liar.SetIntercept(lie(lies, &liar.Config))
+				fetchGreedily(t.Context(), liar.Config.Mesh)
 			}
-			start(c.nodes...)
-			orderMany(10, c.nodes[:5]...)
-			stop(c.nodes...)
-			for height, block := range c.blocks {
-				if bytes := loadOf(block.Commands...).bytes; bytes > 4*leeway {
-					t.Errorf("the liars had %d bytes ordered in block %d", bytes, height)
+			committee.Start(c.Nodes...)
+			committee.SequenceMany(10, c.Nodes[:5]...)
+			committee.Stop(c.Nodes...)
+			for height, block := range c.Blocks {
+				if bytes := bundle.LoadOf(block.Commands...).Bytes; bytes > 4*bundle.Max.Bytes {
+					t.Errorf("the liars had %d bytes sequenced in block %d", bytes, height)
 				}
 			}
 		})
@@ -117,27 +128,27 @@ func TestTwoLiarsCannotUseUpThinLinks(t *testing.T) {
 }
 
 func TestABundleCrossesALinkOnceHoweverLongItWaits(t *testing.T) {
-	c := newCommittee(t, 4)
-	sender, command := c.nodes[0], make([]byte, 128<<10)
+	c := committee.New(t, 4)
+	sender, command := c.Nodes[0], make([]byte, 128<<10)
 	var copies sync.Map // of *atomic.Int32, by peer
-	sender.setIntercept(func(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
-		if count, _ := copies.LoadOrStore(to, new(atomic.Int32)); topic == bundleTopic && len(message) > len(command) {
+	sender.SetIntercept(func(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
+		if count, _ := copies.LoadOrStore(to, new(atomic.Int32)); topic == mempool.BundleTopic && len(message) > len(command) {
 			count.(*atomic.Int32).Add(1)
 		}
 		return message, 0
 	})
-	start(c.nodes...)
-	order(c.nodes...)
-	stop(c.nodes[2:]...)
-	must(t, sender.engine.Submit(command))
+	committee.Start(c.Nodes...)
+	committee.Sequence(c.Nodes...)
+	committee.Stop(c.Nodes[2:]...)
+	require.NoError(t, sender.Engine.Submit(command))
 	time.Sleep(2 * time.Second)
-	start(c.nodes[2])
-	c.await("it is ordered", func() bool {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		return c.ordered[string(command)] > 0
+	committee.Start(c.Nodes[2])
+	c.Await("it is sequenced", func() bool {
+		c.Mu.Lock()
+		defer c.Mu.Unlock()
+		return c.Sequenced[string(command)] > 0
 	})
-	if count, _ := copies.Load(c.nodes[1].id()); count.(*atomic.Int32).Load() != 1 {
+	if count, _ := copies.Load(c.Nodes[1].ID()); count.(*atomic.Int32).Load() != 1 {
 		t.Errorf("a peer that was there all along was sent %d copies", count.(*atomic.Int32).Load())
 	}
 }

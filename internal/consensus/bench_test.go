@@ -1,4 +1,4 @@
-package consensus
+package consensus_test
 
 import (
 	"bytes"
@@ -20,7 +20,10 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/consensus"
+	"ferrowmere.coop/tallyline/internal/consensus/wake"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/testkit/committee"
 	"ferrowmere.coop/tallyline/lab/link"
 )
 
@@ -79,8 +82,8 @@ const (
 	restFrom, restUntil = 3 * time.Second, 9 * time.Second
 	trialDrain          = 3 * time.Second
 	unfinished          = 99999 // ms; the wait of a command that was never delivered
-	trialEnv            = "TALLYLINE_ORDER_TRIAL"
-	profileEnv          = "TALLYLINE_ORDER_PROFILE" // where one node writes its CPU profile
+	trialEnv            = "TALLYLINE_CONSENSUS_TRIAL"
+	profileEnv          = "TALLYLINE_CONSENSUS_PROFILE" // where one node writes its CPU profile
 )
 
 // A trialNode is one process's part in a trial.
@@ -114,8 +117,8 @@ func TestMain(m *testing.M) {
 	}
 }
 
-// BenchmarkOrdering takes 20 s for each trial: go test ./internal/consensus -run '^$' -bench Ordering
-func BenchmarkOrdering(b *testing.B) {
+// BenchmarkConsensus takes 20 s for each trial: go test ./internal/consensus -run '^$' -bench Consensus
+func BenchmarkConsensus(b *testing.B) {
 	for _, t := range trials {
 		b.Run(t.Name, t.measure)
 	}
@@ -192,13 +195,13 @@ func trialKeys() []ed25519.PrivateKey {
 		keys[i] = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(i)}, ed25519.SeedSize))
 	}
 	slices.SortFunc(keys, func(a, b ed25519.PrivateKey) int {
-		return bytes.Compare(cometAddress(a), cometAddress(b))
+		return bytes.Compare(committee.CometAddress(a), committee.CometAddress(b))
 	})
 	return keys
 }
 
-func (n trialNode) config() (Config, error) {
-	config := Config{Dir: n.Dir, Key: trialKeys()[n.Index], Heartbeat: 10 * time.Second, Chain: Chain{First: 1, Start: n.Start}}
+func (n trialNode) config() (consensus.Config, error) {
+	config := consensus.Config{Dir: n.Dir, Key: trialKeys()[n.Index], Heartbeat: 10 * time.Second, Chain: consensus.Chain{First: 1, Start: n.Start}}
 	addresses := map[peer.ID]string{}
 	for i, key := range trialKeys() {
 		id := peer.ID(key.Public().(ed25519.PublicKey))
@@ -221,7 +224,7 @@ func (n trialNode) config() (Config, error) {
 		go fetchGreedily(context.Background(), mesh)
 	}
 	serveArchive(mesh)
-	return config, Begin(n.Dir, mesh.Self(), 0)
+	return config, consensus.Begin(n.Dir, mesh.Self(), 0)
 }
 
 func (n trialNode) run() error {
@@ -231,10 +234,10 @@ func (n trialNode) run() error {
 	}
 	ctx, cancel := context.WithDeadline(context.Background(), n.Start.Add(trialWarmUp+trialLength+trialDrain))
 	defer cancel()
-	engine, due := New(config), n.schedule()
+	engine, due := consensus.New(config), n.schedule()
 	result := trialResult{Waits: slices.Repeat([]float64{unfinished}, len(due))}
 	go n.submit(ctx, engine, due)
-	err = engine.Run(ctx, 0, func(block Block) error {
+	err = engine.Run(ctx, 0, func(block consensus.Block) error {
 		for _, command := range block.Commands {
 			if since := time.Since(n.Start) - trialWarmUp; command[0] < trialNodes && since > trialLength/3 && since < trialLength {
 				result.Commands++
@@ -278,7 +281,7 @@ func (n trialNode) schedule() (due []time.Time) {
 	return due
 }
 
-func (n trialNode) submit(ctx context.Context, engine *Engine, due []time.Time) {
+func (n trialNode) submit(ctx context.Context, engine *consensus.Engine, due []time.Time) {
 	noise := rand.NewChaCha8([32]byte{byte(n.Index)})
 	for i, at := range due {
 		command := make([]byte, 200+rand.N(2*(n.MeanSize-200)))
@@ -286,7 +289,7 @@ func (n trialNode) submit(ctx context.Context, engine *Engine, due []time.Time) 
 		command[0] = byte(n.Index)
 		binary.BigEndian.PutUint32(command[1:], uint32(i))
 		time.Sleep(time.Until(at))
-		for engine.Submit(command) != nil && sleep(ctx, time.Millisecond) {
+		for engine.Submit(command) != nil && wake.Sleep(ctx, time.Millisecond) {
 		}
 	}
 }

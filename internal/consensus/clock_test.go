@@ -1,4 +1,4 @@
-package consensus
+package consensus_test
 
 import (
 	"slices"
@@ -9,14 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/testkit/committee"
 )
 
 const year = 365 * 24 * time.Hour
 
 // startWithClocks starts a committee, and returns a way to set the first so many clocks wrong and the rest right.
-func startWithClocks(t *testing.T, wrong int, by time.Duration) (c *committee, set func(wrong int, by time.Duration)) {
-	c = newCommittee(t, 7)
-	offsets := make([]atomic.Int64, len(c.nodes))
+func startWithClocks(t *testing.T, wrong int, by time.Duration) (c *committee.Committee, set func(wrong int, by time.Duration)) {
+	c = committee.New(t, 7)
+	offsets := make([]atomic.Int64, len(c.Nodes))
 	set = func(wrong int, by time.Duration) {
 		for i := range offsets {
 			if i == wrong {
@@ -25,29 +26,29 @@ func startWithClocks(t *testing.T, wrong int, by time.Duration) (c *committee, s
 			offsets[i].Store(int64(by))
 		}
 	}
-	for i, n := range c.nodes {
-		n.config.Parts.Clock = func() time.Time { return time.Now().Add(time.Duration(offsets[i].Load())) }
+	for i, n := range c.Nodes {
+		n.Config.Parts.Clock = func() time.Time { return time.Now().Add(time.Duration(offsets[i].Load())) }
 	}
 	set(wrong, by)
-	start(c.nodes...)
+	committee.Start(c.Nodes...)
 	return c, set
 }
 
-// lead orders a few blocks, and returns how far the last one's time is ahead of the true time.
-func lead(nodes ...*node) time.Duration {
-	orderMany(3, nodes...)
-	return time.Until(order(nodes...).Time)
+// lead sequences a few blocks, and returns how far the last one's time is ahead of the true time.
+func lead(nodes ...*committee.Node) time.Duration {
+	committee.SequenceMany(3, nodes...)
+	return time.Until(committee.Sequence(nodes...).Time)
 }
 
 func TestAMinorityOfWrongClocksIsWarnedAndMovesNoBlock(t *testing.T) {
 	c, set := startWithClocks(t, 3, year)
 	for _, by := range []time.Duration{year, -year, year} {
 		set(3, by)
-		require.Less(t, lead(c.nodes...).Abs(), time.Hour)
-		c.await("just the wrong clocks are known to be", func() bool {
-			order(c.nodes...)
-			for i, n := range c.nodes {
-				if skew := n.engine.Status().Skew.Round(year); i < 3 && skew != by || i >= 3 && skew != 0 {
+		require.Less(t, lead(c.Nodes...).Abs(), time.Hour)
+		c.Await("just the wrong clocks are known to be", func() bool {
+			committee.Sequence(c.Nodes...)
+			for i, n := range c.Nodes {
+				if skew := n.Engine.Status().Skew.Round(year); i < 3 && skew != by || i >= 3 && skew != 0 {
 					return false
 				}
 			}
@@ -55,43 +56,43 @@ func TestAMinorityOfWrongClocksIsWarnedAndMovesNoBlock(t *testing.T) {
 		})
 	}
 	set(4, year)
-	stop(c.nodes[5:]...) // so that four of each block's five votes have a wrong clock behind them
-	require.Less(t, lead(c.nodes[:5]...).Abs(), time.Hour)
+	committee.Stop(c.Nodes[5:]...) // so that four of each block's five votes have a wrong clock behind them
+	require.Less(t, lead(c.Nodes[:5]...).Abs(), time.Hour)
 }
 
 func TestTimeThatHasJumpedAheadRunsOnAfterTheClocksArePutRight(t *testing.T) {
 	c, set := startWithClocks(t, 7, year)
-	require.Equal(t, year, lead(c.nodes...).Round(year))
+	require.Equal(t, year, lead(c.Nodes...).Round(year))
 	set(0, 0)
 	for range 2 {
-		require.Equal(t, year, lead(c.nodes...).Round(year))
-		before := order(c.nodes...).Time
+		require.Equal(t, year, lead(c.Nodes...).Round(year))
+		before := committee.Sequence(c.Nodes...).Time
 		time.Sleep(time.Second)
-		orderMany(2, c.nodes...)
-		require.Greater(t, order(c.nodes...).Time.Sub(before), 900*time.Millisecond)
-		stop(c.nodes...)
-		start(c.nodes...)
+		committee.SequenceMany(2, c.Nodes...)
+		require.Greater(t, committee.Sequence(c.Nodes...).Time.Sub(before), 900*time.Millisecond)
+		committee.Stop(c.Nodes...)
+		committee.Start(c.Nodes...)
 	}
 }
 
 func TestTimeThatIsFarBehindHoldsUpNoCommandAndThenCatchesUp(t *testing.T) {
-	c := newCommittee(t, 4)
-	c.chain.Start = time.Now().Add(-year)
+	c := committee.New(t, 4)
+	c.Chain.Start = time.Now().Add(-year)
 	var slow atomic.Bool
 	slow.Store(true)
-	for _, n := range c.nodes[:2] {
-		n.config.Parts.Clock = func() time.Time {
+	for _, n := range c.Nodes[:2] {
+		n.Config.Parts.Clock = func() time.Time {
 			if slow.Load() {
 				return time.Now().Add(-year)
 			}
 			return time.Now()
 		}
-		n.config.Parts.Propose = func([][]byte) ([][]byte, bool) { return nil, true } // so the others must
+		n.Config.Parts.Propose = func([][]byte) ([][]byte, bool) { return nil, true } // so the others must
 	}
-	start(c.nodes...)
-	require.Equal(t, -year, lead(c.nodes...).Round(year))
+	committee.Start(c.Nodes...)
+	require.Equal(t, -year, lead(c.Nodes...).Round(year))
 	slow.Store(false)
-	require.Less(t, lead(c.nodes...).Abs(), time.Hour)
+	require.Less(t, lead(c.Nodes...).Abs(), time.Hour)
 }
 
 // A node that restarts repeats its last vote, with the time that the vote had before.
@@ -99,48 +100,41 @@ func TestAPowerCutInMidRoundHasNoCommandJudgedByTheTimeBeforeIt(t *testing.T) {
 	const outage = 72 * time.Hour
 	c, set := startWithClocks(t, 0, 0)
 	for cuts := range time.Duration(3) {
-		orderMany(2, c.nodes...)
-		for _, n := range c.nodes {
-			n.setIntercept(dropVotes)
+		committee.SequenceMany(2, c.Nodes...)
+		for _, n := range c.Nodes {
+			n.SetIntercept(dropVotes)
 		}
-		must(t, c.nodes[0].engine.Submit([]byte("in flight")))
-		c.await("all have prevoted in vain", func() bool {
-			return !slices.ContainsFunc(c.nodes, func(n *node) bool { return !n.votedAt(n.engine.Status().Height + 1) })
+		require.NoError(t, c.Nodes[0].Engine.Submit([]byte("in flight")))
+		c.Await("all have prevoted in vain", func() bool {
+			return !slices.ContainsFunc(c.Nodes, func(n *committee.Node) bool { return !n.VotedAt(n.Engine.Status().Height + 1) })
 		})
-		stop(c.nodes...)
-		for _, n := range c.nodes {
-			n.setIntercept(nil)
+		committee.Stop(c.Nodes...)
+		for _, n := range c.Nodes {
+			n.SetIntercept(nil)
 		}
 		set(7, (cuts+1)*outage)
-		start(c.nodes...)
-		require.Equal(t, (cuts+1)*outage, time.Until(order(c.nodes...).Time).Round(time.Hour))
+		committee.Start(c.Nodes...)
+		require.Equal(t, (cuts+1)*outage, time.Until(committee.Sequence(c.Nodes...).Time).Round(time.Hour))
 	}
 }
 
 // The liar says that no time has passed. Until the fourth node is back, nothing shows whose clocks are wrong.
 func TestALiarCannotHaveCommandsJudgedByAnOldTimeWhileANodeIsAway(t *testing.T) {
 	const outage = 72 * time.Hour
-	c := newCommittee(t, 4)
-	c.chain.Start = time.Now().Add(-outage)
-	honest, liar, away := c.nodes[0], c.nodes[2], c.nodes[3]
-	liar.config.Parts.Clock = func() time.Time { return time.Now().Add(-outage) }
-	start(c.nodes[:3]...)
-	must(t, honest.engine.Submit([]byte("early")))
-	c.await("each node has had turns to propose", func() bool { return honest.height() > 8 || c.blockOf("early").Height > 0 })
-	start(away)
-	c.await("the command is ordered", func() bool { return c.blockOf("early").Height > 0 })
-	require.Less(t, time.Since(c.blockOf("early").Time), time.Hour)
-}
-
-// blockOf returns the block that has a command, or none.
-func (c *committee) blockOf(command string) Block {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.blocks[c.ordered[command]]
+	c := committee.New(t, 4)
+	c.Chain.Start = time.Now().Add(-outage)
+	honest, liar, away := c.Nodes[0], c.Nodes[2], c.Nodes[3]
+	liar.Config.Parts.Clock = func() time.Time { return time.Now().Add(-outage) }
+	committee.Start(c.Nodes[:3]...)
+	require.NoError(t, honest.Engine.Submit([]byte("early")))
+	c.Await("each node has had turns to propose", func() bool { return honest.Height() > 8 || c.BlockOf("early").Height > 0 })
+	committee.Start(away)
+	c.Await("the command is sequenced", func() bool { return c.BlockOf("early").Height > 0 })
+	require.Less(t, time.Since(c.BlockOf("early").Time), time.Hour)
 }
 
 func dropVotes(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
-	if len(votesIn(topic, message)) > 0 {
+	if len(committee.VotesIn(topic, message)) > 0 {
 		return nil, 0
 	}
 	return message, 0

@@ -10,10 +10,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/cometbft/cometbft/state"
-
+	"ferrowmere.coop/tallyline/internal/consensus/blocklog"
+	"ferrowmere.coop/tallyline/internal/consensus/comet"
+	"ferrowmere.coop/tallyline/internal/consensus/mempool"
+	"ferrowmere.coop/tallyline/internal/consensus/signer"
+	"ferrowmere.coop/tallyline/internal/consensus/wake"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/protocol"
@@ -22,13 +24,9 @@ import (
 // An Engine is one node's part in one chain. It runs once.
 type Engine struct {
 	config   Config
-	outbox   *outbox
+	outbox   *mempool.Outbox
 	released atomic.Int64
-	voter    atomic.Pointer[voter] // set once the node has joined
-	limits   windowLimits
-	fs       disk.FS // for the window and the last vote
-
-	stock bool // a test runs CometBFT without the workarounds of comet.go, except noteStep
+	voter    atomic.Pointer[comet.Voter] // set once the node has joined
 }
 
 // New makes an engine, without touching the disk or the network.
@@ -39,62 +37,56 @@ func New(config Config) *Engine {
 	if config.BeforePruning == nil {
 		config.BeforePruning = func() error { return nil }
 	}
-	return &Engine{config: config, outbox: newOutbox(), limits: defaultWindow, fs: cmp.Or(config.Parts.Disk, disk.OS)}
+	config.Parts.Disk, config.Parts.LogLimits = cmp.Or(config.Parts.Disk, disk.OS), cmp.Or(config.Parts.LogLimits, blocklog.DefaultLimits)
+	return &Engine{config: config, outbox: mempool.NewOutbox()}
 }
 
-// Submit offers a command, which must not be changed afterwards. It is ordered unless this engine stops first.
+// Submit offers a command, which must not be changed afterwards. It is sequenced unless this engine stops first.
 func (e *Engine) Submit(command []byte) error {
 	if len(command) > protocol.MaxCommandBytes {
 		return protocol.Errorf(protocol.TooLarge, "a command is at most %d bytes", protocol.MaxCommandBytes)
 	}
-	return e.outbox.add(command)
+	return e.outbox.Add(command)
 }
 
-// Hurry asks for a block, even if there is nothing to order.
-func (e *Engine) Hurry() { e.outbox.prod() }
+// Hurry asks for a block, even if there is nothing to sequence.
+func (e *Engine) Hurry() { e.outbox.Hurry() }
 
 // Release says that all blocks up to a height are certified and safe in the node's archive, so that
 // the engine need not keep them, and can send lagging peers there. Call it before Run, too.
 func (e *Engine) Release(height uint64) { e.released.Store(int64(height)) }
 
-// recentHeights is how many blocks may be decided without a node's vote before it no longer counts as voting.
-const recentHeights = 32
-
 // Status may be called at any time.
 func (e *Engine) Status() Status {
 	var status Status
-	status.Waiting = e.outbox.waitingBytes()
+	status.Waiting = e.outbox.WaitingBytes()
 	if v := e.voter.Load(); v != nil {
-		status.Height = uint64(v.decided())
-		recent := max(v.decided()-recentHeights, 0)
-		status.Voting, status.Skew = v.votedAt.Load() > recent, v.clock.skew()
-		status.Silent = slices.DeleteFunc(v.peers(), func(id peer.ID) bool { return max(v.witness.latestVote(id).GetHeight(), v.first) > recent })
-		status.Peers, status.Filled = v.switchboard.connected(), int(v.window.filled.Load())
+		status.Height, status.Filled = uint64(v.Chain.Decided(v.Blocks)), v.Blocks.FilesFilled()
+		status.Voting, status.Silent = v.Activity()
+		status.Peers, status.Skew = v.Connected(), v.Skew()
 	}
 	return status
 }
 
+// Voter is the running CometBFT adapter, or nil until the node has joined. It is for tests.
+func (e *Engine) Voter() *comet.Voter { return e.voter.Load() }
+
 // A run is the working parts of an engine, while Run lasts.
 type run struct {
 	Config
-	*Engine
-	fail    context.CancelCauseFunc
-	workers sync.WaitGroup
+	released *atomic.Int64
+	fail     context.CancelCauseFunc
+	workers  sync.WaitGroup
 
-	genesis  state.State
-	window   *window
-	pool     *pool
-	exchange *exchange
-	witness  *witness
-	movedOn  tally
-	proved   int64 // the highest height that a peer proved decided when the node joined
-	// firstCall is how long its peers then took to answer.
-	firstCall time.Duration
+	blocks  *blocklog.Log
+	mempool *mempool.Mempool
+	witness *comet.Witness
+	movedOn tally
 
-	firstBlock     atomic.Pointer[decision] // see startFromFirstBlock
+	firstBlock     atomic.Pointer[blocklog.Block] // see RestartFrom
 	delivered      atomic.Int64
-	blockDecided   signal
-	blockDelivered signal
+	blockDecided   wake.Signal
+	blockDelivered wake.Signal
 }
 
 // Run takes part in the chain, and passes each block above the height after to deliver, in order.
@@ -103,48 +95,43 @@ type run struct {
 func (e *Engine) Run(ctx context.Context, after uint64, deliver func(Block) error) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	r := &run{Config: e.config, Engine: e, fail: fail, blockDecided: newSignal(), blockDelivered: newSignal()}
+	r := &run{Config: e.config, released: &e.released, fail: fail, blockDecided: wake.NewSignal(), blockDelivered: wake.NewSignal()}
 	r.delivered.Store(int64(after))
 	remembered, err := r.open()
 	if err != nil {
 		return err
 	}
-	defer r.window.close()
-	defer r.listen()()
+	defer r.blocks.Close()
+	r.mempool = mempool.New(mempool.Config{
+		Mesh: r.Mesh, Nodes: r.Chain.Nodes, Self: r.Mesh.Self(), Log: r.blocks, Outbox: e.outbox,
+		DiskFailed: func(err error) { fail(comet.DiskFailed(err)) },
+	})
+	// Peers are answered from now on: after a restart of all nodes, each waits for the others' reports.
+	defer r.mempool.Serve(ReportTopic, r.answer)()
 	r.workers.Go(func() { fail(r.deliverAll(ctx, deliver)) })
 
-	record, err := r.join(ctx, int64(after), remembered)
-	if err == nil {
-		err = r.vote(ctx, record)
+	config := comet.Config{
+		Dir: r.Dir, Key: r.Key, Chain: r.Chain, Heartbeat: r.Heartbeat, Mesh: r.Mesh, Log: r.Log, Parts: r.Parts,
+		Equivocated: r.Equivocated, Misled: r.Misled, Caught: r.Caught,
+		Blocks: r.blocks, Mempool: r.mempool, Witness: r.witness, Host: r, Fail: fail, Go: r.workers.Go,
+	}
+	if err = r.join(ctx, int64(after), remembered, &config); err == nil {
+		err = comet.Run(ctx, config, &e.voter)
 	}
 	fail(err)
 	r.workers.Wait()
 	return cmp.Or(r.saveFirstBlock(), context.Cause(ctx))
 }
 
-// listen answers peers from the moment that the disk is read: after a restart of all nodes, each
-// waits for the others' reports.
-func (r *run) listen() (stop func()) {
-	r.pool = newPool(r.window, r.Chain, slices.Index(r.Chain.Nodes, r.Mesh.Self()))
-	r.exchange = newExchange(r.Mesh, r.pool, r.Chain.Nodes, r.fail)
-	r.Mesh.Serve(reportTopic, r.exchange.metered(r.answer))
-	r.Mesh.Serve(fetchTopic, r.exchange.metered(r.exchange.serve))
-	return func() {
-		for _, topic := range []peer.Topic{reportTopic, fetchTopic} {
-			r.Mesh.Accept(topic, nil)
-		}
-	}
-}
-
 // open reads the disk, and returns the node's last vote if it has one.
-func (r *run) open() (remembered *lastVote, err error) {
-	if r.genesis, err = r.Chain.genesis(); err != nil {
+func (r *run) open() (remembered *signer.Record, err error) {
+	if err := r.Chain.Validate(); err != nil {
 		return nil, err
 	}
-	if !slices.Contains(r.Chain.Nodes, r.Mesh.Self()) || r.delivered.Load()+1 < r.genesis.InitialHeight {
+	if !slices.Contains(r.Chain.Nodes, r.Mesh.Self()) || r.delivered.Load()+1 < int64(r.Chain.First) {
 		return nil, errors.New("this node is not in the chain's committee, or has not reached its first height")
 	}
-	if remembered, err = readOwnLastVote(r.fs, r.Dir, r.Mesh.Self()); err != nil {
+	if remembered, err = signer.ReadOwn(r.Parts.Disk, r.Dir, r.Mesh.Self()); err != nil {
 		return nil, err
 	}
 	if remembered != nil && remembered.Last.At.Epoch > r.Chain.Epoch {
@@ -154,18 +141,15 @@ func (r *run) open() (remembered *lastVote, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.window, err = openWindow(r.fs, dir, r.limits); err != nil {
+	if r.blocks, err = comet.OpenLog(r.Parts.Disk, dir, r.Parts.LogLimits); err != nil {
 		return nil, err
 	}
-	r.witness = newWitness(r.genesis)
-	if last := r.window.latest(); last != nil && last.block.ChainID != r.genesis.ChainID {
-		return nil, errors.Join(fmt.Errorf("%s has the blocks of another history, in which a change of committee was made that this node's archive lacks. "+
-			"If the other nodes are at work, remove %s; if not, see \"If a handover is lost\" in the runbook", dir, r.Dir), r.window.close())
-	} else if last != nil {
-		r.witness.foundCommit(last.commit)
+	if r.witness, err = comet.NewWitness(r.Chain, r.Mesh.Self(), r.blocks); errors.Is(err, comet.ErrOtherChain) {
+		err = fmt.Errorf("%s has the blocks of another history, in which a change of committee was made that this node's archive lacks. "+
+			"If the other nodes are at work, remove %s; if not, see \"If a handover is lost\" in the runbook", dir, r.Dir)
 	}
-	for _, vote := range votesOf(r.window.roundStates()) {
-		r.witness.found(vote.ToProto())
+	if err != nil {
+		return nil, errors.Join(err, r.blocks.Close())
 	}
 	return remembered, nil
 }
@@ -186,13 +170,17 @@ func (r *run) chainFolder() (string, error) {
 	return dir, err
 }
 
-// decided is the height of the last block that this node knows to be decided.
-func (r *run) decided() int64 {
-	_, top := r.window.span()
-	return max(top, r.genesis.InitialHeight-1)
+func (r *run) decided() int64   { return r.Chain.Decided(r.blocks) }
+func (r *run) peers() []peer.ID { return r.Chain.PeersOf(r.Mesh.Self()) }
+
+// Begin records in dir that a node is done with the chains before an epoch's, and has signed nothing in that one.
+// Call it only when that is sure, as when the node's key is new; see signer.Begin.
+func Begin(dir string, node peer.ID, epoch uint64) error {
+	return signer.Begin(disk.OS, dir, node, epoch)
 }
 
-func (r *run) peers() []peer.ID {
-	self := r.Mesh.Self()
-	return slices.DeleteFunc(slices.Clone(r.Chain.Nodes), func(id peer.ID) bool { return id == self })
+// HasVoteRecord reports whether an engine in dir knows its last vote, and so can vote from its first block.
+func HasVoteRecord(dir string) bool {
+	record, err := signer.Read(disk.OS, dir)
+	return err == nil && record != nil
 }

@@ -3,65 +3,60 @@ package consensus
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"ferrowmere.coop/tallyline/internal/consensus/blocklog"
+	"ferrowmere.coop/tallyline/internal/consensus/comet"
+	"ferrowmere.coop/tallyline/internal/consensus/signer"
+	"ferrowmere.coop/tallyline/internal/consensus/wake"
 )
 
-// heightsInFlight is how far above the highest decided height that 2f peers prove a former self can
-// have signed. To sign at h it had decided h-1, so 2f others had voted at h-1 and decided h-2. At
+// heightsInFlight bounds the votes that a node may have forgotten: they are at most this far above the highest height
+// that 2f peers prove decided. To sign at h the node had decided h-1, so 2f others had voted at h-1 and decided h-2. At
 // least f of any 2f peers are among those, and at most f-1 lie while this node counts as a fault.
 const heightsInFlight = 2
 
 const askAgainAfter = 100 * time.Millisecond
 
-// What 2f peers showed a starting node.
-type showing struct {
-	decided  int64     // the highest height proved decided
-	lastVote position  // this node's latest vote that any of them holds
-	anchor   *decision // the block asked for, if any
-	// call is the time within which f+1 of them, and so an honest one, answered.
-	call time.Duration
-}
-
-// join learns where the node stands before it signs anything, since its disk may be an old
-// copy. It leaves the window holding the block at height after or a later one, and returns the
-// record that the signer starts from.
-func (r *run) join(ctx context.Context, after int64, remembered *lastVote) (lastVote, error) {
+// join asks peers where this node stands before it signs anything, since its disk may be an old copy. It leaves the
+// block log holding the block at height after or a later one, and fills in what config needs to know of this.
+func (r *run) join(ctx context.Context, after int64, remembered *signer.Record, config *comet.Config) error {
 	var wanted int64
 	if after > r.decided() {
 		wanted = after
 	}
-	shown, err := r.canvass(ctx, wanted)
+	shown, call, err := r.askAll(ctx, wanted)
 	if err != nil {
-		return lastVote{}, err
+		return err
 	}
-	if shown.anchor != nil { // It takes the place of all the blocks in the window.
+	if shown.Start != nil { // It takes the place of all the blocks in the block log.
 		if err := r.BeforePruning(); err != nil {
-			return lastVote{}, diskFailed(err)
+			return comet.DiskFailed(err)
 		}
-		if err := r.window.save(shown.anchor); err != nil {
-			return lastVote{}, diskFailed(err)
+		if err := r.blocks.Save(shown.Start); err != nil {
+			return comet.DiskFailed(err)
 		}
 	}
-	r.proved, r.firstCall = shown.decided, shown.call
-	record := lastVote{Node: r.Mesh.Self()}
+	record := signer.Record{Node: r.Mesh.Self()}
 	if remembered != nil {
 		record = *remembered
 	}
-	forgot := shown.lastVote.compare(record.Last.At) > 0 && shown.lastVote.Height > record.SitOut
+	forgot := shown.LastVote.Compare(record.Last.At) > 0 && shown.LastVote.Height > record.SitOut
 	if remembered == nil || forgot {
-		record.SitOut = max(record.SitOut, shown.lastVote.Height, max(shown.decided, r.decided())+heightsInFlight)
+		record.SitOut = max(record.SitOut, shown.LastVote.Height, max(shown.Decided, r.decided())+heightsInFlight)
 		r.Log.Warn("this node's disk is empty or old, so it will not vote on blocks in flight", "through_height", record.SitOut)
 	}
-	return record, nil
+	config.Record, config.Proved, config.FirstCall = record, shown.Decided, call
+	return nil
 }
 
-// canvass asks all peers until 2f have reported, and one has shown the block wanted (0 for none).
-func (r *run) canvass(ctx context.Context, wanted int64) (shown showing, err error) {
+// askAll asks all peers until 2f have reported, and one has shown the block wanted (0 for none).
+// It also returns the time within which f+1 of them, and so an honest one, answered.
+func (r *run) askAll(ctx context.Context, wanted int64) (shown comet.Findings, call time.Duration, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -70,12 +65,12 @@ func (r *run) canvass(ctx context.Context, wanted int64) (shown showing, err err
 	type answer struct {
 		from int
 		took time.Duration
-		*report
+		*comet.Report
 	}
 	answers := make(chan answer)
 	for i, id := range r.peers() {
 		asking.Go(func() {
-			for ; ctx.Err() == nil; sleep(ctx, askAgainAfter) {
+			for ; ctx.Err() == nil; wake.Sleep(ctx, askAgainAfter) {
 				began := time.Now()
 				if reply := r.ask(ctx, id, wanted); reply != nil {
 					select {
@@ -86,41 +81,39 @@ func (r *run) canvass(ctx context.Context, wanted int64) (shown showing, err err
 			}
 		})
 	}
-	needed := 2 * r.Chain.faults()
-	if r.Parts.reckless() {
+	needed := 2 * r.Chain.Faults()
+	if r.Parts.IsReckless() {
 		needed = 0 // It would sign whatever they showed.
 	}
 	heard := map[int]time.Duration{}
-	for len(heard) < needed || wanted > 0 && shown.anchor == nil {
+	for len(heard) < needed || wanted > 0 && shown.Start == nil {
 		select {
 		case a := <-answers:
 			heard[a.from] = min(a.took, cmp.Or(heard[a.from], a.took))
-			r.weigh(a.report, wanted, &shown)
+			r.witness.Check(a.Report, wanted, &shown)
 		case <-ctx.Done():
-			return shown, context.Cause(ctx)
+			return shown, call, context.Cause(ctx)
 		}
 	}
-	if f := r.Chain.faults(); len(heard) > f {
-		shown.call = slices.Sorted(maps.Values(heard))[f]
+	if f := r.Chain.Faults(); len(heard) > f {
+		call = slices.Sorted(maps.Values(heard))[f]
 	}
-	return shown, nil
+	return shown, call, nil
 }
 
-// weigh adds to shown what a report proves, and ignores the rest.
-func (r *run) weigh(reply *report, wanted int64, shown *showing) {
-	if commit, err := decodeCommit(reply.Latest); err == nil && commit.Height > shown.decided && verifyCommit(r.genesis, commit) == nil {
-		shown.decided = commit.Height
-	}
-	var vote cmtproto.Vote
-	if vote.Unmarshal(reply.YourVote) == nil {
-		at := positionOf(r.Chain.Epoch, &vote)
-		if id, ok := signerOf(r.genesis, &vote); ok && id == r.Mesh.Self() && at.compare(shown.lastVote) > 0 {
-			shown.lastVote = at
+// RestartFrom ends the run, and has the next one start after a chain's first block. CometBFT cannot ingest that
+// block unless its height is 1. Peers cannot be relied on to send it, since their gossip stops while they wait for certificates.
+func (r *run) RestartFrom(d blocklog.Block) {
+	r.firstBlock.Store(&d)
+	r.fail(fmt.Errorf("%w: it has missed the first block of epoch %d", ErrBehind, r.Chain.Epoch))
+}
+
+// saveFirstBlock is called once CometBFT has stopped, and so no longer writes to the block log.
+func (r *run) saveFirstBlock() error {
+	if d := r.firstBlock.Load(); d != nil && r.decided() < (*d).Height() {
+		if err := r.blocks.Save(*d); err != nil {
+			return comet.DiskFailed(err)
 		}
 	}
-	if wanted > 0 && shown.anchor == nil && len(reply.Blocks) > 0 {
-		if d, err := decodeDecision(reply.Blocks[0]); err == nil && d.block.Height == wanted && d.verify(r.genesis) == nil {
-			shown.anchor = d
-		}
-	}
+	return nil
 }

@@ -1,0 +1,258 @@
+// Package blocklog keeps on disk the recent blocks, their bundles, and the state of the height in flight.
+package blocklog
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/consensus/bundle"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
+)
+
+// A Log holds recent blocks and the bundles that they name in append-only files. It exists to deliver again the blocks
+// that the node's archive lost in a crash, and to serve peers that are a little behind.
+//
+// Two rules keep a decided block from losing its commands. First, a node votes for a block only when the block's
+// bundles are synced (Secure), so f+1 honest nodes hold the bundles of any decided block. Second, a file is removed
+// only when every block that may need it has been released. To make that easy to know, a bundle is copied into the
+// newest file whenever a proposal or a decided block names it.
+type Log struct {
+	series disk.Series
+	limits Limits
+	decode func([]byte) (Block, error)
+	filled atomic.Int64 // files, since it was opened
+
+	mu        sync.Mutex
+	files     []*logFile // oldest first; the last is being written
+	nextFile  uint64
+	unsynced  bool
+	decisions []Block  // consecutive heights
+	rounds    [][]byte // of the height in flight, as read from the disk
+	bundles   map[bundle.Digest]held
+	sequenced map[bundle.Digest]int64 // the latest height that names each
+	stored    chan struct{}           // closed, and replaced, when a bundle is stored
+}
+
+// A Block is a decided block, as far as the log needs to know it.
+type Block interface {
+	Height() int64
+	Time() time.Time
+	Digests() []bundle.Digest // of its bundles
+	Encode() []byte
+}
+
+type held struct {
+	location
+	bundle.Label
+	proven bool // it came straight from the node that its label names, in this run
+}
+
+// Limits bound a log. It starts a new file after the first block that finds the current one at any limit, and prunes
+// the oldest once it has more than Files.
+type Limits struct {
+	Files           int
+	Bytes           int64
+	Blocks, Records int
+}
+
+// DefaultLimits keeps some 2,000 blocks or 256 MiB: a minute of a full burst, or hours of heartbeats.
+var DefaultLimits = Limits{Files: 8, Bytes: 32 << 20, Blocks: 256, Records: 16 << 10}
+
+// Open reads the log in dir, and starts a new file. decode is the inverse of Block.Encode.
+func Open(fsys disk.FS, dir string, limits Limits, decode func([]byte) (Block, error)) (*Log, error) {
+	l := &Log{
+		series: disk.Series{FS: fsys, Folder: dir, Suffix: ".log"}, limits: limits, decode: decode,
+		bundles: map[bundle.Digest]held{}, sequenced: map[bundle.Digest]int64{}, stored: make(chan struct{}),
+	}
+	numbers, err := l.series.Heights()
+	if err != nil {
+		return nil, err
+	}
+	for _, number := range numbers {
+		file, err := openLogFile(fsys, l.series.Path(number), l.recall)
+		if err != nil {
+			return nil, errors.Join(err, l.Close())
+		}
+		file.needed = l.top() + 1
+		l.files, l.nextFile = append(l.files, file), number+1
+	}
+	if err := l.startFile(); err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	return l, nil
+}
+
+func (l *Log) recall(kind recordKind, contents []byte, at location) {
+	switch kind {
+	case bundleRecord:
+		if b, ok := bundle.Decode(contents); ok {
+			l.bundles[b.Digest] = held{location: at, Label: b.Label}
+		}
+	case decisionRecord:
+		if d, err := l.decode(contents); err == nil {
+			l.remember(d)
+		}
+	case roundRecord:
+		l.rounds = append(l.rounds, contents)
+	}
+}
+
+// Close closes the files, without syncing them.
+func (l *Log) Close() (err error) {
+	for _, f := range l.files {
+		err = errors.Join(err, f.file.Close())
+	}
+	return err
+}
+
+func (l *Log) startFile() error {
+	file, err := createLogFile(l.series.FS, l.series.Path(l.nextFile))
+	if err == nil {
+		l.files, l.nextFile = append(l.files, file), l.nextFile+1
+	}
+	return err
+}
+
+func (l *Log) newest() *logFile { return l.files[len(l.files)-1] }
+
+func (l *Log) append(kind recordKind, contents []byte) (location, error) {
+	l.unsynced = true
+	return l.newest().append(kind, contents)
+}
+
+// sync makes all that was written durable. Only one goroutine at a time may call it, or Save, SaveRound or Secure.
+// Others may store bundles meanwhile.
+func (l *Log) sync() error {
+	l.mu.Lock()
+	file, unsynced := l.newest().file, l.unsynced
+	l.unsynced = false
+	l.mu.Unlock()
+	if !unsynced {
+		return nil
+	}
+	return file.SyncData()
+}
+
+// Save durably adds a decision. If it is not the next one, the block log starts again from it.
+func (l *Log) Save(d Block) error {
+	if err := l.write(d); err != nil {
+		return err
+	}
+	if err := l.sync(); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.remember(d)
+	f := l.newest()
+	f.blocks, f.needed = f.blocks+1, d.Height()+1
+	if f.size < l.limits.Bytes && f.blocks < l.limits.Blocks && f.records < l.limits.Records {
+		return nil
+	}
+	l.filled.Add(1)
+	return l.startFile()
+}
+
+func (l *Log) write(d Block) error {
+	if _, err := l.renew(d.Digests()); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_, err := l.append(decisionRecord, d.Encode())
+	return err
+}
+
+func (l *Log) remember(d Block) {
+	if d.Height() != l.top()+1 {
+		l.decisions = nil
+	}
+	l.decisions, l.rounds = append(l.decisions, d), nil
+	for _, name := range d.Digests() {
+		l.sequenced[name] = d.Height()
+	}
+}
+
+// SaveRound durably adds the state of the height in flight.
+func (l *Log) SaveRound(state []byte) error {
+	l.mu.Lock()
+	_, err := l.append(roundRecord, state)
+	l.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return l.sync()
+}
+
+// RoundStates returns what earlier runs saved of the height in flight, oldest first.
+func (l *Log) RoundStates() [][]byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.rounds
+}
+
+func (l *Log) top() int64 {
+	if len(l.decisions) == 0 {
+		return 0
+	}
+	return l.decisions[len(l.decisions)-1].Height()
+}
+
+// Span is the lowest and highest heights held, or zeros.
+func (l *Log) Span() (base, top int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.decisions) == 0 {
+		return 0, 0
+	}
+	return l.decisions[0].Height(), l.top()
+}
+
+// At returns the decision at a height, or nil.
+func (l *Log) At(height int64) Block {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if height > l.top() || height <= l.top()-int64(len(l.decisions)) {
+		return nil
+	}
+	return l.decisions[height-l.decisions[0].Height()]
+}
+
+// Prune removes the oldest files, beyond the limit, that no block above released needs.
+func (l *Log) Prune(released int64) (err error) {
+	for _, f := range l.forget(released) {
+		err = errors.Join(err, f.file.Close(), l.series.FS.Remove(f.path))
+	}
+	return err
+}
+
+// CanPrune reports whether Prune would remove a file.
+func (l *Log) CanPrune(released int64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.oldestCanGo(released)
+}
+
+func (l *Log) oldestCanGo(released int64) bool {
+	return len(l.files) > l.limits.Files && l.files[0].needed <= min(released, l.top())
+}
+
+func (l *Log) forget(released int64) (gone []*logFile) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.oldestCanGo(released) {
+		f := l.files[0]
+		gone, l.files = append(gone, f), l.files[1:]
+		l.decisions = slices.DeleteFunc(l.decisions, func(d Block) bool { return d.Height() < f.needed })
+		maps.DeleteFunc(l.bundles, func(_ bundle.Digest, h held) bool { return h.file == f })
+		maps.DeleteFunc(l.sequenced, func(_ bundle.Digest, height int64) bool { return height < f.needed })
+	}
+	return gone
+}
+
+// FilesFilled is how many files have been filled since the log was opened.
+func (l *Log) FilesFilled() int { return int(l.filled.Load()) }

@@ -1,0 +1,68 @@
+package blocklog_test
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/consensus/blocklog"
+	"ferrowmere.coop/tallyline/internal/consensus/bundle"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
+	"ferrowmere.coop/tallyline/internal/testkit/memlog"
+)
+
+func TestWhatWasVotedForOrDecidedSurvivesAPowerCut(t *testing.T) {
+	fsys := vfs.NewCrashableMem()
+	l := memlog.Open(t, fsys)
+	for height := int64(1); height <= 20; height++ {
+		b := memlog.BundleOf(3, 5000)
+		require.NoError(t, l.Store(b))
+		if ok, err := l.Secure([]bundle.Digest{b.Digest}); !ok {
+			t.Fatalf("the bundle was not secured: %v", err)
+		}
+		if after := memlog.Open(t, fsys.CrashClone(vfs.CrashCloneCfg{})); !bytes.Equal(after.Bundle(b.Digest), b.Data) {
+			t.Fatalf("a bundle voted for at height %d is lost", height)
+		}
+		require.NoError(t, l.Save(memlog.BlockOf(height, b)))
+		if base, top := memlog.Open(t, fsys.CrashClone(vfs.CrashCloneCfg{})).Span(); base != 1 || top != height {
+			t.Fatalf("after block %d, the block log holds %d to %d", height, base, top)
+		}
+	}
+}
+
+func TestPruningKeepsEveryBlockNotYetReleasedWithItsBundles(t *testing.T) {
+	l := memlog.Open(t, vfs.NewMem())
+	early := memlog.BundleOf(1, 100) // It arrives long before the block that names it.
+	require.NoError(t, l.Store(early))
+	for height := int64(1); height <= 60; height++ {
+		b := memlog.BundleOf(1, 100)
+		if height == 30 {
+			b = early
+		}
+		require.NoError(t, errors.Join(l.Store(b), l.Save(memlog.BlockOf(height, b))))
+	}
+	require.NoError(t, l.Prune(29))
+	for height := int64(30); height <= 60; height++ {
+		if d := l.At(height); d == nil || l.Bundle(d.Digests()[0]) == nil {
+			t.Fatalf("block %d was pruned before it was released", height)
+		}
+	}
+	require.NoError(t, l.Prune(60))
+	files, _ := l.Series().Heights()
+	if most := memlog.Small.Files * memlog.Small.Blocks; len(files) != memlog.Small.Files || l.BundleCount() > most || l.DigestCount() > most || l.At(60) == nil {
+		t.Errorf("%d files, %d bundles and %d digests are left", len(files), l.BundleCount(), l.DigestCount())
+	}
+}
+
+func TestABlockLogFromANewerReleaseIsRefused(t *testing.T) {
+	fsys := vfs.NewMem()
+	l := memlog.Open(t, fsys)
+	newer := disk.Format{Magic: blocklog.LogFileFormat.Magic, Version: blocklog.LogFileFormat.Version + 1}
+	require.NoError(t, newer.WriteFile(fsys, l.Series().Path(9), nil))
+	if _, err := blocklog.Open(fsys, "/chain", memlog.Small, memlog.Decode); !errors.Is(err, disk.ErrTooNew) {
+		t.Errorf("got %v, want %v", err, disk.ErrTooNew)
+	}
+}

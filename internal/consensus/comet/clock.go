@@ -1,0 +1,125 @@
+package comet
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/peer"
+)
+
+const (
+	// clockLeeway is how far a node may date a vote beyond what a quorum's clocks say.
+	clockLeeway = time.Second
+	// slowdown is the part of each second that a chain loses while it is ahead of
+	// the clocks. They catch up with an hour in four days.
+	slowdown = 100
+)
+
+// The clock dates a node's votes. A block's time is the median of the last block's precommits, and
+// never goes back. Left to CometBFT, f+1 wrong clocks would move it ahead for good, and it would then
+// stand still, so that nothing ever expired. Here it follows only a time that 2f+1 clocks have
+// reached, and keeps running if it is ahead of them.
+//
+// A node tells its peers the time when it links to them, and whenever it prevotes. The time in a vote
+// would not do: a vote may be repeated, or passed on, long after it was signed.
+type clock struct {
+	wall   func() time.Time
+	told   func() time.Time // the wall clock, unless the node lies
+	quorum int
+	began  time.Time // the times below are as of then, so that only elapsed time is added to them
+
+	mu    sync.Mutex
+	chain time.Time
+	peers map[peer.ID]reading
+}
+
+// A reading is a peer's clock, the last two times that it told. A message that was held up makes it
+// seem slow, so the later time is the truer.
+type reading struct{ latest, before time.Time }
+
+func newClock(config Config, lastBlock time.Time) *clock {
+	c := &clock{wall: time.Now, quorum: 2*config.Chain.Faults() + 1, began: time.Now(), chain: lastBlock, peers: map[peer.ID]reading{}}
+	if config.Parts.Clock != nil {
+		c.wall = config.Parts.Clock
+	}
+	if c.told = c.wall; config.Parts.VoteTime != nil {
+		c.told = func() time.Time { return config.Parts.VoteTime(c.wall()) }
+	}
+	return c
+}
+
+// heard takes the time that a peer has just told.
+func (c *clock) heard(from peer.ID, told time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.peers[from] = reading{told.Add(-time.Since(c.began)), c.peers[from].latest}
+}
+
+// readings lists what the clocks say now, this node's among them, the earliest first. If heardTwice is set, it leaves
+// out peers that have been heard only once. The lock is held.
+func (c *clock) readings(heardTwice bool) (own time.Time, all []time.Time) {
+	own, elapsed := c.wall().Round(0), time.Since(c.began)
+	all = append(all, own)
+	for _, r := range c.peers {
+		if !heardTwice || !r.before.IsZero() {
+			all = append(all, later(r.latest, r.before).Add(elapsed))
+		}
+	}
+	slices.SortFunc(all, time.Time.Compare)
+	return own, all
+}
+
+// capped is this node's time, but no more than clockLeeway beyond another clock's.
+func capped(own, other time.Time) time.Time {
+	if most := other.Add(clockLeeway); own.After(most) {
+		return most
+	}
+	return own
+}
+
+// after returns the time for a precommit of a valid block.
+func (c *clock) after(block time.Time) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	elapsed := c.slowed()
+	c.chain = later(c.chain, block.Add(time.Millisecond-elapsed))
+	if own, all := c.readings(false); len(all) >= c.quorum {
+		return later(capped(own, all[len(all)-c.quorum]), c.chain.Add(elapsed))
+	}
+	return c.chain.Add(elapsed)
+}
+
+// slowed is how far the chain's own time has run.
+func (c *clock) slowed() time.Duration { return time.Since(c.began) / slowdown * (slowdown - 1) }
+
+// age is how far a block's time is behind this node's clock, or behind an earlier time if f+1 clocks agree on one. So
+// while some peers have not been heard, f Byzantine nodes can hold the chain's time back, but cannot have any command
+// judged by that time.
+func (c *clock) age(block time.Time) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now, all := c.readings(false)
+	if faults := c.quorum / 2; len(all) > faults {
+		now = capped(now, all[faults])
+	}
+	return later(now, c.chain.Add(c.slowed())).Sub(block)
+}
+
+// skew is how far this node's clock is ahead of the median, or 0 until a quorum's are known.
+func (c *clock) skew() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	own, all := c.readings(true)
+	if len(all) < c.quorum {
+		return 0
+	}
+	return own.Sub(all[(len(all)-1)/2])
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,213 @@
+package comet
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/config"
+
+	"ferrowmere.coop/tallyline/internal/consensus/signer"
+	"ferrowmere.coop/tallyline/internal/peer"
+)
+
+const (
+	// These suit nodes up to 80 ms apart. A slower network needs more, and gets it: see pacer.extra.
+	proposalPatience = 300 * time.Millisecond
+	bundlePatience   = 400 * time.Millisecond
+	vouchedPatience  = 2 * time.Second // more, for bundles that f+1 peers hold
+	votePatience     = 50 * time.Millisecond
+	morePerRound     = 50 * time.Millisecond
+	// maxBackoff makes 6 s, by when a link has dropped its message. Beyond it, timeouts grow only by morePerRound.
+	maxBackoff = 10
+
+	// A block costs every node some 30 signature checks and 8 flushes however little is in it.
+	minBlockInterval = 25 * time.Millisecond
+
+	lateAfter = 150 * time.Millisecond // a vote that comes this long after its height was decided
+	skipFor   = 10 * time.Second       // after a turn that a node wasted
+)
+
+// The pacer sets CometBFT's timeouts, round by round.
+//
+// Each round that fails makes them half as long again, so that in the end they suit any network. The next height keeps
+// as much of that growth as it seems to need. Otherwise every height would take so many rounds that its block's time
+// was stale, and no command could go in it.
+//
+// Nodes take turns to propose, so with fixed timeouts a dead or slow node would stall every lap of turns. A node
+// therefore skips a proposer whose votes are missing or late, that has just proposed nothing usable, or that it has
+// caught lying. Timeouts have no bearing on safety. Nor can skipping stop progress or shut out a node's commands: at
+// most f nodes are skipped, only in a height's first lap, and every proposer includes every node's bundles.
+type pacer struct {
+	timing *config.ConsensusConfig // written only on the consensus goroutine, which alone reads the timeouts
+	ring   []peer.ID               // in the order of their turns, from the chain's first height
+	first  int64
+	self   peer.ID
+	caught func(peer.ID) bool // may be nil
+
+	began      time.Time // the current height
+	skipping   bool      // the current round's proposer is being skipped
+	setbacks   int       // heights that needed a second round, less those that did not; at most a lap
+	prevotedAt time.Time // when this node last prevoted
+
+	mu      sync.Mutex
+	backoff int         // steps of growth that a height starts with; only the consensus goroutine writes it
+	latest  time.Time   // when a block was last decided
+	recent  []decidedAt // too recently for a vote to be late
+	overdue int64       // the highest height at which a vote would now be late
+	prompt  map[peer.ID]int64
+	skipped map[peer.ID]time.Time
+}
+
+type decidedAt struct {
+	height int64
+	time   time.Time
+}
+
+func newPacer(ring []peer.ID, first int64, self peer.ID, heartbeat time.Duration) *pacer {
+	c := config.DefaultConsensusConfig()
+	c.TimeoutPropose, c.TimeoutProposeDelta = proposalPatience, 0
+	c.TimeoutPrevote, c.TimeoutPrevoteDelta = votePatience, 0
+	c.TimeoutPrecommit, c.TimeoutPrecommitDelta = votePatience, 0
+	c.TimeoutCommit = 0
+	c.CreateEmptyBlocks, c.CreateEmptyBlocksInterval = false, heartbeat
+	// Votes and proposals are pushed as they are signed; CometBFT's polling only mends what that misses.
+	c.PeerGossipSleepDuration, c.PeerQueryMaj23SleepDuration = 40*time.Millisecond, 200*time.Millisecond
+	return &pacer{
+		timing: c, ring: ring, first: first, self: self,
+		prompt: map[peer.ID]int64{}, skipped: map[peer.ID]time.Time{},
+	}
+}
+
+// fitTo sets the first timeouts from the time that a call on a new link took, which is three round trips. Otherwise a
+// slow network would waste ten rounds at each start, handover and recovery.
+func (p *pacer) fitTo(call time.Duration) {
+	for p.backoff < maxBackoff && proposalPatience+p.extra(0) < call/2 {
+		p.backoff++
+	}
+	p.timing.TimeoutPropose = proposalPatience + p.extra(0)
+}
+
+func (p *pacer) proposer(height int64, round int32) peer.ID {
+	return p.ring[(height-p.first+int64(round))%int64(len(p.ring))]
+}
+
+// heard notes that a node voted at a height.
+func (p *pacer) heard(from peer.ID, height int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.age(); height > p.overdue {
+		p.prompt[from] = height
+	}
+}
+
+func (p *pacer) age() {
+	for len(p.recent) > 0 && time.Since(p.recent[0].time) > lateAfter+p.extra(0) {
+		p.overdue, p.recent = p.recent[0].height, p.recent[1:]
+	}
+}
+
+// decided sets the pause before the next height, and the wait for its first proposal.
+func (p *pacer) decided(height int64, round int32) {
+	now := time.Now()
+	p.timing.TimeoutCommit = min(max(minBlockInterval-now.Sub(p.began), 0), minBlockInterval)
+	p.began = now.Add(p.timing.TimeoutCommit)
+	p.mu.Lock()
+	p.recent, p.latest = append(p.recent, decidedAt{height, now}), now
+	p.backoff = p.backoffAfter(int(round))
+	p.setbacks = min(max(p.setbacks+stepAfter(int(round)), 0), len(p.ring))
+	p.mu.Unlock()
+	p.prevotedAt = time.Time{}
+	p.expect(height+1, 0)
+}
+
+// stepAfter is +1 for a height that needed a second round, and -1 for any other. Byzantine nodes propose first at only
+// f heights of 3f+1, so they can neither raise a sum of these steps by themselves, nor keep it down while honest
+// proposers fail.
+func stepAfter(round int) int {
+	if round > 0 {
+		return 1
+	}
+	return -1
+}
+
+// stuck reports whether proposals have been failing for a lap, at this height or over the last few.
+func (p *pacer) stuck(round int32) bool { return p.setbacks+int(round) >= len(p.ring) }
+
+// backoffAfter is the backoff for the next height, given the round in which this one was decided. It moves by one step,
+// but keeps this height's growth as far as the time from prevote to decision shows it to be needed.
+func (p *pacer) backoffAfter(round int) int {
+	needed := 0
+	for !p.prevotedAt.IsZero() && needed < min(p.backoff+round, maxBackoff) && proposalPatience+growth(needed) < 2*time.Since(p.prevotedAt) {
+		needed++
+	}
+	return min(max(needed, p.backoff+stepAfter(round)), maxBackoff)
+}
+
+// extra is what is added to the timeouts of a round.
+func (p *pacer) extra(round int32) time.Duration { return growth(p.backoff + int(round)) }
+
+// growth is 0, 50, 125, 238 ms and so on.
+func growth(steps int) time.Duration {
+	grown := 2 * (math.Pow(1.5, float64(min(steps, maxBackoff))) - 1)
+	return time.Duration((grown + float64(max(steps-maxBackoff, 0))) * float64(morePerRound))
+}
+
+func (p *pacer) sinceDecided() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.latest)
+}
+
+// voted follows this node's votes through a height.
+func (p *pacer) voted(b signer.Ballot) {
+	height, round := b.At.Height, b.At.Round
+	if b.At.Step == signer.Precommit {
+		// This wait ends the round, so it leaves out the backoff, which differs from node to node.
+		// A proposer that waited longer than the others would miss its turn.
+		if p.timing.TimeoutPrecommit = votePatience + growth(int(round)); p.skipping {
+			p.timing.TimeoutPrecommit = 0
+		}
+		p.expect(height, round+1)
+		return
+	}
+	p.prevotedAt, p.timing.TimeoutPrevote = time.Now(), votePatience+p.extra(round)
+	if b.Block == (signer.Choice{}) && !p.skipping {
+		p.skip(p.proposer(height, round))
+	}
+}
+
+func (p *pacer) skip(id peer.ID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.skipped[id] = time.Now().Add(skipFor)
+}
+
+func (p *pacer) expect(height int64, round int32) {
+	p.skipping = int(round) < len(p.ring) && slices.Contains(p.laggards(), p.proposer(height, round))
+	p.timing.TimeoutPropose = p.patience(proposalPatience, round)
+}
+
+// patience is how long to wait for something in the current round.
+func (p *pacer) patience(usual time.Duration, round int32) time.Duration {
+	if p.skipping {
+		return 0
+	}
+	return usual + p.extra(round)
+}
+
+// laggards is at most f nodes, those that have been silent longest first.
+func (p *pacer) laggards() []peer.ID {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.age()
+	laggards := slices.DeleteFunc(slices.Clone(p.ring), func(id peer.ID) bool {
+		return id == p.self || p.prompt[id] >= p.overdue && time.Now().After(p.skipped[id]) && (p.caught == nil || !p.caught(id))
+	})
+	slices.SortStableFunc(laggards, func(a, b peer.ID) int {
+		return cmp.Compare(min(p.prompt[a], p.overdue), min(p.prompt[b], p.overdue))
+	})
+	return laggards[:min(len(laggards), (len(p.ring)-1)/3)]
+}

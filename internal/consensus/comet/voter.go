@@ -1,0 +1,228 @@
+// Package comet runs CometBFT's consensus state machine over this node's own links, mempool, block log and signer.
+//
+// No other package of the node imports CometBFT. The way of a block through this one:
+//
+//	transport.go    carries CometBFT's messages, once filter.go has checked them
+//	app.go          fills this node's proposals, and decides whether to vote for those of others
+//	validator.go    dates each vote (clock.go) and has it signed, once the lock is saved (rounds.go)
+//	pace.go         grows the timeouts until a height is decided
+//	stores.go       saves the decided block in the block log
+//
+// follow.go catches up with peers, report.go and witness.go hold what a starting node can prove from them, and
+// workarounds.go makes up for faults in CometBFT.
+package comet
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	abcicli "github.com/cometbft/cometbft/abci/client"
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmtmempool "github.com/cometbft/cometbft/mempool"
+	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/proxy"
+	"github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/types"
+	"github.com/cosmos/gogoproto/proto"
+
+	"ferrowmere.coop/tallyline/internal/consensus/signer"
+	"ferrowmere.coop/tallyline/internal/consensus/wake"
+	"ferrowmere.coop/tallyline/internal/peer"
+)
+
+// A Voter is CometBFT at work in a node that has joined its committee.
+type Voter struct {
+	Config
+	genesis   state.State
+	first     int64 // the height in flight when it began
+	consensus *cmtconsensus.State
+	reactor   *cmtconsensus.Reactor
+	transport *transport
+	validator *validator
+	rounds    *rounds
+	pacer     *pacer
+	clock     *clock
+	votedAt   atomic.Int64 // the height of its last vote in this run
+
+	ahead     map[peer.ID]wake.Signal // raised when that peer says that it is ahead
+	ingesting sync.Mutex
+}
+
+// Run runs CometBFT from the log's last block until ctx ends. Meanwhile running points to the Voter.
+func Run(ctx context.Context, config Config, running *atomic.Pointer[Voter]) error {
+	v, key := &Voter{Config: config, genesis: config.Witness.genesis}, ed25519.PrivKey(config.Key)
+	sign, err := signer.Open(signer.Config{
+		FS: v.Parts.Disk, Dir: v.Dir, Sign: key.Sign, Prepare: v.beforeSigning, Reckless: v.Parts.IsReckless, Proved: v.Proved,
+	}, v.Record)
+	if err != nil {
+		return err
+	}
+	defer sign.Close()
+	events := types.NewEventBus() // Nothing listens, but CometBFT needs one.
+	if err := events.Start(); err != nil {
+		return err
+	}
+	defer events.Stop()
+
+	recalled := v.assemble(ctx, sign, key.PubKey())
+	v.reactor.SetEventBus(events)
+	if err := v.reactor.Start(); err != nil {
+		return fmt.Errorf("starting the engine: %w", err)
+	}
+	defer v.stop()
+	for _, vote := range recalled {
+		v.consensus.AddVote(vote, "self") // In the peers' queue, and ahead of them all.
+	}
+	running.Store(v)
+	defer running.Store(nil)
+	v.work(ctx)
+	return nil
+}
+
+// assemble puts CometBFT's parts together, leaving out its mempool, databases, evidence and RPC. It
+// returns the votes from before a restart that CometBFT must be given once it has started.
+func (v *Voter) assemble(ctx context.Context, sign *signer.Signer, public crypto.PubKey) (recalled []*types.Vote) {
+	v.first, v.ahead = v.decided()+1, map[peer.ID]wake.Signal{}
+	for _, id := range v.peers() {
+		v.ahead[id] = wake.NewSignal()
+	}
+	v.pacer = newPacer(proposerRing(v.genesis), v.genesis.InitialHeight, v.Mesh.Self(), v.Heartbeat)
+	v.pacer.fitTo(v.FirstCall)
+	v.pacer.caught = v.Caught
+
+	current := v.genesis.Copy()
+	if last := latestDecision(v.Blocks); last != nil {
+		current = stateAfter(v.genesis, last)
+	}
+	v.clock = newClock(v.Config, current.LastBlockTime)
+	logger, blocks, noEvidence := logger{v.Log, v.Fail}, blockStore{v.Blocks}, state.EmptyEvidencePool{}
+	a := &app{config: &v.Config, pacer: v.pacer, clock: v.clock, ctx: ctx, room: 1}
+	client := proxy.NewAppConnConsensus(abcicli.NewLocalClient(nil, a), proxy.NopMetrics())
+	executor := state.NewBlockExecutor(noStateStore{v.genesis.Validators}, logger, client, &cmtmempool.NopMempool{}, noEvidence, blocks)
+
+	v.consensus = cmtconsensus.NewState(v.pacer.timing, current, executor, blocks, v.Mempool, conflicts{v.genesis, v.Equivocated})
+	v.consensus.SetLogger(logger)
+	v.validator = &validator{sign, public, v.Chain.Epoch, v.consensus, v.clock, v.Parts.VoteTime, v.signed}
+	v.consensus.SetPrivValidator(v.validator)
+	replaceWAL(v.consensus, noWAL{beforeInput: func() { v.Host.AwaitDelivery(ctx) }})
+	recalled = v.resume(sign)
+	v.reactor = cmtconsensus.NewReactor(v.consensus, false)
+	v.reactor.SetLogger(logger)
+	topic := peer.Topic("order/" + current.ChainID)
+	v.transport = newTransport(v.Mesh, topic, v.peers(), v.reactor, &filter{genesis: v.genesis, misled: v.Misled}, v.clock, v.observe)
+	a.consensus, a.transport = v.consensus, v.transport
+	return recalled
+}
+
+// resume takes up the height in flight where the node left it, and returns the votes of its last round.
+func (v *Voter) resume(sign *signer.Signer) []*types.Vote {
+	v.rounds = &rounds{consensus: v.consensus, log: v.Blocks}
+	recalled, lockKnown := v.rounds.restore(v.Chain.Epoch, sign.Record())
+	if lockKnown {
+		sign.LockRestored()
+	}
+	if vote := v.ownVote(v.decided() + 1); vote != nil {
+		recalled = append(recalled, vote)
+	}
+	return recalled
+}
+
+// ownVote is this node's last vote, if that was at the given height.
+func (v *Voter) ownVote(height int64) *types.Vote {
+	return v.validator.repeatLast(v.genesis.ChainID, v.genesis.Validators, height)
+}
+
+// beforeSigning saves the state of the height in flight.
+func (v *Voter) beforeSigning(at signer.Position) error {
+	if !v.Parts.Stock {
+		reviewLock(v.consensus)
+	}
+	err := v.rounds.save(at, v.ownVote(at.Height))
+	if err != nil {
+		v.Fail(DiskFailed(err))
+	}
+	return err
+}
+
+func (v *Voter) decided() int64   { return v.Chain.Decided(v.Blocks) }
+func (v *Voter) peers() []peer.ID { return v.Chain.PeersOf(v.Mesh.Self()) }
+
+// recentHeights is how many blocks may be decided without a node's vote before it no longer counts as voting.
+const recentHeights = 32
+
+// Activity reports whether this node has voted at a recent height in this run, and which peers have sent it no such vote.
+func (v *Voter) Activity() (voting bool, silent []peer.ID) {
+	recent := max(v.decided()-recentHeights, 0)
+	silent = slices.DeleteFunc(v.peers(), func(id peer.ID) bool { return max(v.Witness.LatestVote(id).GetHeight(), v.first) > recent })
+	return v.votedAt.Load() > recent, silent
+}
+
+// Connected is how many peers it has a session with.
+func (v *Voter) Connected() int { return v.transport.connected() }
+
+// Skew is how far this node's clock is ahead of the median of the committee's.
+func (v *Voter) Skew() time.Duration { return v.clock.skew() }
+
+// stop ends CometBFT, and empties its queue of peers' messages. Sessions that were waiting for
+// room there would otherwise wait for ever, and keep the whole engine in memory.
+func (v *Voter) stop() {
+	_ = v.reactor.Stop() // It fails only if it has stopped already.
+	for queue, more := unexported(v.consensus, "peerMsgQueue"), true; more; {
+		_, more = queue.TryRecv()
+	}
+}
+
+// work talks to peers until ctx ends.
+func (v *Voter) work(ctx context.Context) {
+	v.Go(func() { v.transport.run(ctx) })
+	v.Mempool.Start(ctx, v.Go)
+	v.Go(func() { v.hurry(ctx) })
+	v.Go(func() { v.Mempool.Flood(ctx, v.Parts.Flood) })
+	var followers sync.WaitGroup
+	for id, ahead := range v.ahead {
+		followers.Go(func() { v.follow(ctx, id, ahead) })
+	}
+	<-ctx.Done()
+	// CometBFT must not stop under a follower that is handing it a block, unless it has crashed.
+	stopped := wake.NewSignal()
+	go func() { followers.Wait(); stopped.Raise() }()
+	go func() { v.consensus.Wait(); stopped.Raise() }()
+	<-stopped
+}
+
+// hurry has an idle committee decide the heights that this node sits out, and the first that it
+// votes at, sooner than heartbeats would.
+func (v *Voter) hurry(ctx context.Context) {
+	for v.Record.SitOut > 0 && v.decided() <= v.Record.SitOut && wake.Sleep(ctx, retryAfter) {
+		v.Mempool.Hurry()
+	}
+}
+
+// signed hears each of this node's votes, once it is safe to let it out.
+func (v *Voter) signed(b signer.Ballot, vote *cmtproto.Vote) {
+	v.transport.pushVote(vote)
+	v.pacer.voted(b)
+	v.votedAt.Store(b.At.Height)
+}
+
+// observe sees each message from a peer before CometBFT does.
+func (v *Voter) observe(from peer.ID, message proto.Message) {
+	switch m := message.(type) {
+	case *cmtcons.Vote:
+		if id, ok := nameOn(v.genesis, m.Vote); ok && id == from {
+			v.Witness.note(from, m.Vote)
+			v.pacer.heard(from, m.Vote.Height)
+		}
+	case *cmtcons.NewRoundStep:
+		if m.Height > v.decided()+2 {
+			v.ahead[from].Raise()
+		}
+	}
+}

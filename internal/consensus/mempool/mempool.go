@@ -1,0 +1,139 @@
+// Package mempool spreads commands to every node in bundles, and holds the bundles until a block names them.
+//
+//	outbox.go    gathers the commands submitted here into bundles, no faster than they spread (admit.go)
+//	exchange.go  sends each bundle straight to every peer, which announces to the others that it holds it
+//	lanes.go     queues the waiting bundles by the node that made them, and counts who holds each
+//	propose.go   chooses a block's bundles, and judges the choices of other proposers (with relay.go)
+//	fetch.go     gets the bundles that a block names and this node lacks
+package mempool
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/consensus/blocklog"
+	"ferrowmere.coop/tallyline/internal/consensus/bundle"
+	"ferrowmere.coop/tallyline/internal/consensus/wake"
+	"ferrowmere.coop/tallyline/internal/peer"
+)
+
+// Config is what a Mempool needs.
+type Config struct {
+	Mesh       *peer.Mesh
+	Nodes      []peer.ID
+	Self       peer.ID
+	Log        *blocklog.Log
+	Outbox     *Outbox
+	DiskFailed func(error) // is told when the log cannot be written
+}
+
+// A Mempool is one node's bundles that are not yet in a block, and the exchange of them with its peers.
+type Mempool struct {
+	nodes    []peer.ID
+	log      *blocklog.Log
+	outbox   *Outbox
+	lanes    *lanes
+	exchange *exchange
+}
+
+func New(c Config) *Mempool {
+	p := newLanes(c.Log, len(c.Nodes), slices.Index(c.Nodes, c.Self))
+	return &Mempool{c.Nodes, c.Log, c.Outbox, p, newExchange(c.Mesh, p, c.Nodes, c.DiskFailed)}
+}
+
+// Start exchanges bundles with peers until ctx ends, on goroutines that spawn starts.
+func (m *Mempool) Start(ctx context.Context, spawn func(func())) {
+	spawn(func() { m.exchange.run(ctx) })
+	spawn(func() { m.outbox.run(ctx, m.lanes, m.exchange.publish) })
+}
+
+// Serve answers peers' fetches, and their calls on one more topic, until stop is called. Both count against a peer's allowance.
+func (m *Mempool) Serve(topic peer.Topic, answer func(from peer.ID, request []byte) ([]byte, error)) (stop func()) {
+	x := m.exchange
+	x.mesh.Serve(topic, x.metered(answer))
+	x.mesh.Serve(FetchTopic, x.metered(x.serve))
+	return func() {
+		x.mesh.Accept(topic, nil)
+		x.mesh.Accept(FetchTopic, nil)
+	}
+}
+
+// TxsAvailable receives when there is something to propose.
+func (m *Mempool) TxsAvailable() <-chan struct{} { return m.lanes.ready }
+
+// Hurry asks for a block, even if no command is waiting.
+func (m *Mempool) Hurry() { m.outbox.Hurry() }
+
+// Propose picks bundles to fill a part of a block, from 0 to 1. A wary proposer assumes that some peer lacks each.
+func (m *Mempool) Propose(part float64, wary bool) []bundle.Digest {
+	return m.store(m.lanes.choose(part, wary))
+}
+
+// store logs bundles again, in case they have waited so long that they were pruned.
+func (m *Mempool) store(bundles []*bundle.Bundle) (names []bundle.Digest) {
+	for _, b := range bundles {
+		m.exchange.check(m.log.Store(b))
+		names = append(names, b.Digest)
+	}
+	return names
+}
+
+// Gather fetches the bundles that the log lacks, and reports false if that takes longer than patience.
+// The proposer, if there is one, is taken to hold them all.
+func (m *Mempool) Gather(ctx context.Context, names []bundle.Digest, proposer peer.ID, patience time.Duration) bool {
+	return m.exchange.gather(ctx, names, proposer, patience)
+}
+
+// Overdrawn reports whether more was fetched for a proposer, since the last block, than an honest one could need.
+func (m *Mempool) Overdrawn(proposer peer.ID) bool { return m.exchange.overdrawn(proposer) }
+
+// Vouched reports whether f+1 peers hold each of the bundles that this node lacks.
+func (m *Mempool) Vouched(names []bundle.Digest) bool { return m.lanes.vouched(names) }
+
+// Judge reports whether Propose could have picked these bundles, and how long a vote for them should wait.
+func (m *Mempool) Judge(names []bundle.Digest) (fair bool, wait time.Duration) {
+	return m.lanes.judge(names)
+}
+
+// Decided drops a decided block's bundles. It calls logged first, once the log has all of them that the mempool held.
+func (m *Mempool) Decided(names []bundle.Digest, logged func()) {
+	m.exchange.check(m.lanes.restore(names))
+	logged()
+	m.outbox.sequenced(m.lanes.sequenced(names))
+}
+
+// Contents returns the commands in some bundles, and for each the peer that sent it, or the zero ID if it
+// was fetched. It reports false if a bundle is missing.
+func (m *Mempool) Contents(names []bundle.Digest) (commands [][]byte, senders []peer.ID, ok bool) {
+	for _, name := range names {
+		inside, ok := bundle.Commands(m.log.Bundle(name))
+		if !ok {
+			return nil, nil, false
+		}
+		var sender peer.ID
+		if lane, proven := m.log.Maker(name); proven {
+			sender = m.nodes[lane]
+		}
+		commands = append(commands, inside...)
+		senders = append(senders, slices.Repeat([]peer.ID{sender}, len(inside))...)
+	}
+	return commands, senders, true
+}
+
+// Hoard bundles commands without sending them to anyone, as a Byzantine proposer in a test does.
+func (m *Mempool) Hoard(commands [][]byte) []bundle.Digest {
+	return m.store(bundle.Pack(m.lanes.self, commands))
+}
+
+// Flood sends peers whatever supply returns for as long as they take it, as a Byzantine node in a test does.
+func (m *Mempool) Flood(ctx context.Context, supply func() [][]byte) {
+	for supply != nil && wake.Sleep(ctx, bundleEvery) {
+		if !m.lanes.own().Within(maxQueued) {
+			continue
+		}
+		if commands := supply(); len(commands) > 0 {
+			m.exchange.publish(commands)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package signer
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
+)
+
+// A signerRig is a signer on a disk that can lose power.
+type signerRig struct {
+	*testing.T
+	*Signer
+	fs *vfs.MemFS
+}
+
+func newSignerRig(t *testing.T, record Record) *signerRig {
+	r := &signerRig{T: t, fs: vfs.NewCrashableMem()}
+	r.open(record)
+	return r
+}
+
+func (r *signerRig) open(record Record) {
+	var err error
+	key := ed25519.NewKeyFromSeed(make([]byte, 32))
+	r.Signer, err = Open(Config{
+		FS: r.fs, Dir: "/engine", Sign: func(message []byte) ([]byte, error) { return ed25519.Sign(key, message), nil },
+		Prepare: func(Position) error { return nil }, Reckless: func() bool { return false },
+	}, record)
+	require.NoError(r, err)
+}
+
+func (r *signerRig) cutPower() {
+	r.fs = r.fs.CrashClone(vfs.CrashCloneCfg{})
+	record, err := Read(r.fs, "/engine")
+	if record == nil {
+		r.Fatalf("the last vote is lost: %v", err)
+	}
+	r.open(*record)
+}
+
+// sign asks for a vote for a block (0 for none), and expects the given error.
+func (r *signerRig) sign(height int64, round int32, s Step, block byte, want error) []byte {
+	r.Helper()
+	b := Ballot{At: Position{Height: height, Round: round, Step: s}}
+	if block != 0 {
+		b.Block = Choice{Hash: [32]byte{block}, PartsHash: [32]byte{block}, Parts: 1}
+	}
+	now := time.Now()
+	b.Seconds, b.Nanoseconds = now.Unix(), int32(now.Nanosecond())
+	signature, err := r.Sign(b, func(b Ballot) []byte { return fmt.Append(nil, b) })
+	if !errors.Is(err, want) {
+		r.Errorf("at %+v got %v, want %v", b.At, err, want)
+	}
+	return signature
+}
+
+func TestAPowerCutNeverLetsAVoteBeContradicted(t *testing.T) {
+	r := newSignerRig(t, Record{})
+	first := r.sign(5, 1, Prevote, 'A', nil)
+	r.cutPower()
+	r.sign(5, 1, Prevote, 'B', errAlreadySigned)
+	r.sign(5, 0, Precommit, 'B', errAlreadySigned)
+	r.sign(4, 9, Prevote, 'B', errAlreadySigned)
+	if again := r.sign(5, 1, Prevote, 'A', nil); !bytes.Equal(again, first) {
+		t.Error("the same vote was signed differently")
+	}
+	r.sign(5, 2, Propose, 0, nil)
+	r.cutPower()
+	r.sign(5, 2, Propose, 0, errAlreadySigned)
+}
+
+func TestANodeThatForgotItsLockSignsNothingMoreAtThatHeight(t *testing.T) {
+	r := newSignerRig(t, Record{})
+	r.sign(5, 0, Precommit, 'A', nil)
+	r.sign(5, 1, Prevote, 'A', nil)
+	r.cutPower()
+	r.sign(5, 2, Prevote, 'B', errLockForgotten)
+	r.LockRestored()
+	r.sign(5, 2, Prevote, 'A', nil)
+	r.cutPower()
+	r.sign(6, 0, Prevote, 'C', nil)
+}
+
+func TestARestartDoesNotEndASittingOut(t *testing.T) {
+	r := newSignerRig(t, Record{SitOut: 7})
+	r.cutPower()
+	r.sign(7, 3, Prevote, 'A', errSittingOut)
+	r.sign(8, 0, Prevote, 'A', nil)
+}
+
+func TestBeginNeverErasesAVoteOfItsEpoch(t *testing.T) {
+	dir, voted := t.TempDir(), Record{Last: Ballot{At: Position{Epoch: 3, Height: 9}}, SitOut: 11}
+	require.NoError(t, createRecord(disk.OS, dir, voted))
+	for epoch, want := range []Record{voted, voted, voted, voted, {Last: Ballot{At: Position{Epoch: 4}}}} {
+		require.NoError(t, Begin(disk.OS, dir, peer.ID{}, uint64(epoch)))
+		got, err := Read(disk.OS, dir)
+		require.NoError(t, err)
+		require.Equal(t, &want, got)
+	}
+}
+
+func TestBeginMakesSafeTheRecordThatAKilledProcessLeft(t *testing.T) {
+	fsys := vfs.NewCrashableMem()
+	require.NoError(t, createRecord(fsys, "/draft", Record{}))
+	require.NoError(t, disk.MakeFolder(fsys, "/engine"))
+	require.NoError(t, fsys.Rename("/draft/"+fileName, "/engine/"+fileName)) // It was killed before it synced the folder.
+	require.NoError(t, Begin(fsys, "/engine", peer.ID{}, 0))
+	record, err := Read(fsys.CrashClone(vfs.CrashCloneCfg{}), "/engine")
+	require.NoError(t, err)
+	require.NotNil(t, record)
+}
+
+func TestNothingIsSignedBelowAHeightThatIsProvedDecided(t *testing.T) {
+	r := newSignerRig(t, Record{})
+	r.config.Proved = 20
+	r.sign(19, 0, Precommit, 0, errSittingOut)
+	r.sign(20, 0, Prevote, 1, nil) // Only a liar may have that block's votes.
+}
