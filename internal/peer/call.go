@@ -76,7 +76,7 @@ func (m *Mesh) Serve(topic Topic, answer func(ctx context.Context, from ID, requ
 			if err != nil {
 				kind, reply = replyError, []byte(err.Error())
 			}
-			if !link.send(&parcel{message: append([]byte{kind}, reply...), reply: true}) || link.Drain() != nil {
+			if !link.send(&queuedMessage{message: append([]byte{kind}, reply...), reply: true}) || link.Drain() != nil {
 				return
 			}
 		}

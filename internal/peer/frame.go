@@ -18,8 +18,8 @@ const (
 	pingFrame    byte = iota
 	messageFrame      // begins a message of this length
 	pieceFrame        // this many more bytes of it
-	markFrame         // a random number, which only a peer that has read this far can know
-	echoFrame         // a mark, sent back
+	nonceFrame        // a random number, which only a peer that has read this far can know
+	echoFrame         // a nonce, sent back
 	ackFrame          // says only that this end is alive
 
 	frameSize = 5
@@ -27,10 +27,11 @@ const (
 
 var errFraming = errors.New("the peer does not keep to the wire format")
 
-// A mark holds a place in a share's window until the peer echoes it.
-type mark struct {
+// A nonce acknowledges bytes: it takes a place in a flow's window until the peer echoes it. It is random, so that the
+// peer cannot echo it before it has read that far.
+type nonce struct {
 	number uint32
-	share  *share
+	flow   *flow
 }
 
 // carry moves messages over conn until the link ends.
@@ -39,7 +40,7 @@ func (l *Link) carry(conn *tls.Conn) {
 	w := &writer{Link: l, out: bufio.NewWriterSize(conn, 16<<10)}
 	go func() { l.end(l.read(bufio.NewReader(conn))) }()
 	go w.run()
-	l.keepPulse()
+	l.watchPeer()
 	conn.NetConn().Close() // Closing the TLS layer would wait to say goodbye.
 }
 
@@ -51,8 +52,8 @@ func (l *Link) read(r io.Reader) error {
 		if err != nil {
 			return err
 		}
-		if l.pulse.hear(); !isAnswer(header[0]) {
-			l.pulse.owes.Store(true)
+		if l.liveness.hear(); !isAnswer(header[0]) {
+			l.liveness.owes.Store(true)
 		}
 		switch kind, number := header[0], binary.BigEndian.Uint32(header[1:]); {
 		case kind == messageFrame && int64(number) > sizeLimit(l.inbound):
@@ -81,11 +82,11 @@ func (l *Link) read(r io.Reader) error {
 }
 
 func (l *Link) deliver(message []byte) bool {
-	l.pulse.blocked.Store(true)
-	defer l.pulse.blocked.Store(false)
+	l.liveness.blocked.Store(true)
+	defer l.liveness.blocked.Store(false)
 	select {
 	case l.incoming <- message:
-		l.pulse.hear() // or the time that it waited would count as silence
+		l.liveness.hear() // or the time that it waited would count as silence
 		return true
 	case <-l.ctx.Done():
 		return false
@@ -97,7 +98,7 @@ func (l *Link) control(kind byte, number uint32) error {
 	switch kind {
 	case pingFrame, ackFrame:
 		return nil
-	case markFrame:
+	case nonceFrame:
 		select {
 		case l.echoes <- number:
 			return nil
@@ -105,8 +106,8 @@ func (l *Link) control(kind byte, number uint32) error {
 		}
 	case echoFrame:
 		select {
-		case m := <-l.marks:
-			if m.share.release(); m.number == number {
+		case m := <-l.nonces:
+			if m.flow.release(); m.number == number {
 				return nil
 			}
 		default:
@@ -118,8 +119,8 @@ func (l *Link) control(kind byte, number uint32) error {
 // A writer is a link's sending goroutine. It relies on out remembering its first error until Flush.
 type writer struct {
 	*Link
-	out  *bufio.Writer
-	paid int // bytes that it may send before it asks the uplink again
+	out      *bufio.Writer
+	reserved int // bytes that it may send before it asks the uplink again
 }
 
 func (w *writer) run() {
@@ -134,24 +135,24 @@ func (w *writer) run() {
 	}
 	for { // These will never come back.
 		select {
-		case m := <-w.marks:
-			m.share.release()
+		case m := <-w.nonces:
+			m.flow.release()
 		default:
 			return
 		}
 	}
 }
 
-func (w *writer) message(p *parcel) bool {
+func (w *writer) message(p *queuedMessage) bool {
 	w.frame(messageFrame, uint32(len(p.message)))
 	for rest := p.message; len(rest) > 0; {
-		if w.paid == 0 && !w.pay(w.uplink.shareOf(w.Link, p.reply)) {
+		if w.reserved == 0 && !w.reserve(w.uplink.flowOf(w.Link, p.reply)) {
 			return false
 		}
-		size := min(len(rest), w.paid)
+		size := min(len(rest), w.reserved)
 		w.frame(pieceFrame, uint32(size))
 		w.out.Write(rest[:size])
-		rest, w.paid = rest[size:], w.paid-size
+		rest, w.reserved = rest[size:], w.reserved-size
 	}
 	if w.queued.Add(-int64(len(p.message))) == 0 {
 		raise(w.drained)
@@ -159,8 +160,8 @@ func (w *writer) message(p *parcel) bool {
 	return true
 }
 
-// pay waits until the uplink has room for another quantum: in the share's window, or to spare.
-func (w *writer) pay(s *share) bool {
+// reserve waits until the uplink has room for another quantum: in the flow's window, or to spare.
+func (w *writer) reserve(s *flow) bool {
 	if _, ok := await(w, s.turn, nil); !ok {
 		return false
 	}
@@ -169,11 +170,11 @@ func (w *writer) pay(s *share) bool {
 	if inWindow {
 		var number [4]byte
 		rand.Read(number[:])
-		m := mark{binary.BigEndian.Uint32(number[:]), s}
-		w.marks <- m // It has room for every place that this link can hold.
-		w.frame(markFrame, m.number)
+		m := nonce{binary.BigEndian.Uint32(number[:]), s}
+		w.nonces <- m // It has room for every place that this link can hold.
+		w.frame(nonceFrame, m.number)
 	}
-	w.paid = quantum
+	w.reserved = quantum
 	return ok
 }
 
@@ -199,7 +200,7 @@ func await[T any](w *writer, first, second <-chan T) (value T, ok bool) {
 			return value, true
 		case number := <-w.echoes:
 			w.frame(echoFrame, number)
-		case kind := <-w.pulse.frames:
+		case kind := <-w.liveness.frames:
 			w.frame(kind, 0)
 		case <-w.ctx.Done():
 			return value, false
@@ -208,8 +209,8 @@ func await[T any](w *writer, first, second <-chan T) (value T, ok bool) {
 }
 
 func (w *writer) frame(kind byte, number uint32) {
-	if w.pulse.owes.Store(false); !isAnswer(kind) {
-		w.pulse.awaits.Store(true)
+	if w.liveness.owes.Store(false); !isAnswer(kind) {
+		w.liveness.awaits.Store(true)
 	}
 	w.out.Write(binary.BigEndian.AppendUint32(append(w.out.AvailableBuffer(), kind), number))
 }

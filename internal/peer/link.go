@@ -40,20 +40,20 @@ type Link struct {
 
 	ctx      context.Context
 	end      context.CancelCauseFunc
-	outgoing chan *parcel // of pointers, since a node has a hundred links and most queues are empty
-	queued   atomic.Int64 // bytes
+	outgoing chan *queuedMessage // of pointers, since a node has a hundred links and most queues are empty
+	queued   atomic.Int64        // bytes
 	incoming chan []byte
 	counter  atomic.Pointer[atomic.Int64] // of the bytes that arrive; see Counting
 	drained  chan struct{}                // holds a token when the queue has become empty
 
-	socket net.Conn // once it is connected; the mesh's lock guards it
-	pulse  pulse
-	uplink *uplink
-	echoes chan uint32 // the peer's marks, to be sent back
-	marks  chan mark   // those sent, until they come back
+	socket   net.Conn // once it is connected; the mesh's lock guards it
+	liveness liveness
+	uplink   *uplink
+	echoes   chan uint32 // the peer's nonces, to be sent back
+	nonces   chan nonce  // those sent, until they come back
 }
 
-type parcel struct {
+type queuedMessage struct {
 	message []byte
 	due     time.Time
 	reply   bool
@@ -61,9 +61,9 @@ type parcel struct {
 
 // Send queues a message, which must not be changed afterwards. It never waits: it reports false if
 // the link has ended or too much is queued.
-func (l *Link) Send(message []byte) bool { return l.send(&parcel{message: message}) }
+func (l *Link) Send(message []byte) bool { return l.send(&queuedMessage{message: message}) }
 
-func (l *Link) send(p *parcel) bool {
+func (l *Link) send(p *queuedMessage) bool {
 	if l.intercept != nil {
 		var hold time.Duration
 		if p.message, hold = l.intercept(l.Peer, l.topic, p.message); p.message == nil {

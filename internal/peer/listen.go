@@ -15,14 +15,16 @@ import (
 // maxHandshakes bounds the callers at each of two doors who have not yet proved who they are.
 const maxHandshakes = 256
 
-// A sighting is a node at one end of a link. Its calls may come from another address than it answers at.
+// A sighting keys the address at which a peer was last seen. There are two for each peer, since its calls may come from
+// another address than the one at which it answers.
 type sighting struct {
 	peer    ID
 	inbound bool
 }
 
-// listen keeps a door for the addresses at which peers have proved their keys, so that strangers elsewhere
-// take none of their places, however many addresses and however much bandwidth they have.
+// listen accepts connections through two doors, each with its own limit on handshakes. One is only for the addresses at
+// which peers have proved their keys, so that strangers cannot crowd peers out, however many addresses and however much
+// bandwidth they have.
 func (m *Mesh) listen() {
 	doors := map[bool]*door.Door{true: door.ForHandshakes(maxHandshakes), false: door.ForHandshakes(maxHandshakes)}
 	for m.ctx.Err() == nil {

@@ -59,7 +59,7 @@ type Network interface {
 	Dial(ctx context.Context, address string) (net.Conn, error)
 }
 
-// tcp sends no keep-alives of its own; see pulse.go.
+// tcp sends no keep-alives of its own; see keepalive.go.
 type tcp struct{}
 
 func (tcp) Listen(address string) (net.Listener, error) {
@@ -99,7 +99,7 @@ type endpoint struct {
 	links     []*Link // all that are open, oldest first
 	serving   map[ID]int
 	carrying  map[ID]int // links that are connected
-	pulses    map[ID]*peerPulse
+	liveness  map[ID]*peerLiveness
 	senders   map[route]*Link
 	idle      map[route]*Link // kept from an earlier call
 }
@@ -126,7 +126,7 @@ func Listen(config Config) (*Mesh, error) {
 	m := &Mesh{endpoint: &endpoint{
 		config: config, tls: secure, listener: listener,
 		guests: map[ID]time.Time{}, acceptors: map[Topic]func(*Link){}, serving: map[ID]int{}, carrying: map[ID]int{},
-		senders: map[route]*Link{}, idle: map[route]*Link{}, sightings: map[sighting]netip.Addr{}, pulses: map[ID]*peerPulse{},
+		senders: map[route]*Link{}, idle: map[route]*Link{}, sightings: map[sighting]netip.Addr{}, liveness: map[ID]*peerLiveness{},
 	}}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.uplink = startUplink(m)
@@ -244,8 +244,8 @@ func (m *Mesh) carry(link *Link, conn *tls.Conn) {
 		if change > 0 {
 			m.sightings[sighting{link.Peer, link.inbound}] = door.AddressOf(conn)
 			link.socket = socket(conn)
-			link.pulse.peer.heard.touch()
-			link.pulse.peer.linked.touch()
+			link.liveness.peer.heard.touch()
+			link.liveness.peer.linked.touch()
 		}
 	}
 	count(+1)
@@ -316,11 +316,11 @@ func (m *Mesh) connect(ctx context.Context, to route, address string) (*tls.Conn
 
 // newLink needs the lock held.
 func (m *Mesh) newLink(to route, inbound bool) *Link {
-	m.pulses[to.peer] = cmp.Or(m.pulses[to.peer], new(peerPulse))
+	m.liveness[to.peer] = cmp.Or(m.liveness[to.peer], new(peerLiveness))
 	link := &Link{
 		Peer: to.peer, topic: to.topic, inbound: inbound, opened: time.Now(), intercept: m.config.Intercept,
-		outgoing: make(chan *parcel, maxQueuedMessages), incoming: make(chan []byte), drained: make(chan struct{}, 1),
-		pulse: pulse{peer: m.pulses[to.peer], frames: make(chan byte, 1)}, uplink: m.uplink, echoes: make(chan uint32, maxMarks), marks: make(chan mark, maxMarks),
+		outgoing: make(chan *queuedMessage, maxQueuedMessages), incoming: make(chan []byte), drained: make(chan struct{}, 1),
+		liveness: liveness{peer: m.liveness[to.peer], frames: make(chan byte, 1)}, uplink: m.uplink, echoes: make(chan uint32, maxNonces), nonces: make(chan nonce, maxNonces),
 	}
 	link.ctx, link.end = context.WithCancelCause(m.ctx)
 	m.links = append(m.links, link)

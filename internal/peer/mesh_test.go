@@ -179,7 +179,7 @@ func TestALinkOutlivesAQuietSpellButNotACutCable(t *testing.T) {
 	go func() { // It carries the handshake, and is cut before anyone has pinged.
 		near, _ := cable.Accept()
 		far, _ := net.Dial("tcp", b.Address())
-		far.SetReadDeadline(time.Now().Add(pulseEvery / 2))
+		far.SetReadDeadline(time.Now().Add(checkEvery / 2))
 		go io.Copy(near, far)
 		io.Copy(far, near)
 	}()
@@ -187,7 +187,7 @@ func TestALinkOutlivesAQuietSpellButNotACutCable(t *testing.T) {
 	if _, err := a.Dial(b.Self(), "quiet").Receive(t.Context()); err == nil {
 		t.Error("a message came over a cut cable")
 	}
-	time.Sleep(pulseEvery)
+	time.Sleep(checkEvery)
 	if err := quiet.Err(); err != nil {
 		t.Errorf("the quiet link ended: %v", err)
 	}

@@ -99,7 +99,8 @@ func (p *probes) roundTrip() time.Duration {
 	return min(max(trip, probeEvery), time.Second)
 }
 
-// vouchedFor is the least measure that more than a third of the peers, and so an honest one, stay within.
+// vouchedFor is the least value that the measures of more than a third of the peers stay within. One of those peers is
+// honest.
 func (p *probes) vouchedFor(measure func(*probe) time.Duration) (_ time.Duration, known bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -15,10 +15,10 @@ const (
 	// quantum is the bytes that a link sends for each turn that it gets.
 	quantum = 8 << 10
 
-	// A share's window, in quanta. Replies have less, since a liar can ask for as many as it likes.
+	// A flow's window, in quanta. Replies have less, since a liar can ask for as many as it likes.
 	messageWindow = 4
 	replyWindow   = 2
-	maxMarks      = messageWindow + replyWindow
+	maxNonces     = messageWindow + replyWindow
 
 	// The spare rate, in bytes a second.
 	leastSpare = 128 << 10
@@ -32,7 +32,7 @@ const (
 // An uplink keeps the queue in the node's modem short. All links share that queue, and a vote waits behind
 // whatever is in it; left to itself, TCP would fill it. So bulk waits here instead, and leaves in two ways.
 //
-// Each share may always have a small window unacknowledged. That needs no estimate of anything, is enough
+// Each flow may always have a small window unacknowledged. That needs no estimate of anything, is enough
 // on a short or a thin line, and queues little whatever the peers do.
 //
 // A long, fat line needs more. What the windows leave unused is handed out in turns, at a rate that
@@ -45,21 +45,22 @@ type uplink struct {
 	wanted chan struct{} // holds a token once a spare quantum has been taken
 	taken  atomic.Int64  // spare bytes, since the rate was last set
 
-	shares sync.Map // of *share, by shareKey
+	flows sync.Map // of *flow, by flowKey
 }
 
-// A share is one peer's part of the uplink on one topic, or for all replies. More links get it no more.
-type share struct {
+// A flow is the traffic to one peer on one topic, or all the replies to that peer. Its links share one window, so
+// opening more of them gains the peer nothing.
+type flow struct {
 	turn   chan struct{} // taken by the one link that is asking for a quantum
 	window chan bool     // a true for each free place
 }
 
-type shareKey struct {
+type flowKey struct {
 	route
 	inbound bool
 }
 
-func (s *share) release() { s.window <- true }
+func (s *flow) release() { s.window <- true }
 
 func startUplink(m *Mesh) *uplink {
 	u := &uplink{mesh: m, spare: make(chan bool), pace: rate.NewLimiter(0, 0), wanted: make(chan struct{}, 1)}
@@ -78,23 +79,23 @@ func startUplink(m *Mesh) *uplink {
 	return u
 }
 
-func (u *uplink) shareOf(l *Link, reply bool) *share {
-	key, places := shareKey{route{l.Peer, l.topic}, l.inbound}, messageWindow
+func (u *uplink) flowOf(l *Link, reply bool) *flow {
+	key, places := flowKey{route{l.Peer, l.topic}, l.inbound}, messageWindow
 	if reply {
 		key.topic, places = "", replyWindow
 	}
-	s, ok := u.shares.Load(key)
+	s, ok := u.flows.Load(key)
 	if !ok {
-		fresh := &share{turn: make(chan struct{}, 1), window: make(chan bool, places)}
+		fresh := &flow{turn: make(chan struct{}, 1), window: make(chan bool, places)}
 		for raise(fresh.turn); len(fresh.window) < places; {
 			fresh.release()
 		}
-		s, _ = u.shares.LoadOrStore(key, fresh)
+		s, _ = u.flows.LoadOrStore(key, fresh)
 	}
-	return s.(*share)
+	return s.(*flow)
 }
 
-// handOut offers spare quanta. Waiters on a channel are served in order, so the shares take turns.
+// handOut offers spare quanta. Waiters on a channel are served in order, so the flows take turns.
 func (u *uplink) handOut(ctx context.Context) {
 	for {
 		select {
@@ -149,17 +150,17 @@ func (u *uplink) govern(ctx context.Context) {
 
 // A controller steers the queue towards its target.
 type controller struct {
-	last    time.Duration
-	settled bool // it has met a queue, and so is near the line's rate
+	last      time.Duration
+	converged bool // it has met a queue, and so is near the line's rate
 }
 
 // change is what to multiply the rate by. It looks a few round trips ahead, as PIE does (RFC 8033):
 // going by the queue alone, the rate would still be falling long after the queue had begun to drain.
 func (c *controller) change(queue time.Duration) float64 {
 	expected := queue + 3*(queue-c.last)
-	c.last, c.settled = queue, c.settled || queue > targetQueue/2
+	c.last, c.converged = queue, c.converged || queue > targetQueue/2
 	switch {
-	case !c.settled:
+	case !c.converged:
 		return 1.3
 	case max(queue, expected) < targetQueue/4:
 		return 1.1

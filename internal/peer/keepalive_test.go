@@ -98,7 +98,7 @@ func TestQuietLinksShareTheirPingsAndAllEndWhenThePeerFallsSilent(t *testing.T) 
 		if time.Sleep(maxSilence); links[0].Err() == nil {
 			t.Error("a link whose message is lost goes on")
 		}
-		if time.Sleep(pingPeer + pulseEvery); a.Reaches(b.Self()) {
+		if time.Sleep(pingPeer + checkEvery); a.Reaches(b.Self()) {
 			t.Error("a silent peer is still in reach")
 		}
 	})
