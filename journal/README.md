@@ -78,6 +78,8 @@ wrong on the way. Its figures belong to the commit and the machine that it names
 | [Receipts in the lab](receipts-in-the-lab.md) | Payees draw their receipts from the seed, and the checker adds them up. The whole reconnect, before it was made fast. |
 | [The first measurements](first-measurements.md) | Every run of the first version, whose devices held no receipts. |
 | [The real reconnect](the-real-reconnect.md) | The whole burst with its receipts, on separate machines: what held, and the two ways in which it broke. |
+| [The second measurements](second-measurements.md) | Every run after the sync was rebuilt, with the misses, and against earlier versions. |
+| [Runs under faults](fault-runs.md) | Power cuts, partitions and liars on separate machines, and the independent checks. |
 | [The checker](checker.md) | Judge a small record of what devices saw, with none of the ledger's code. |
 | [Stories](stories.md) | Draw whole stories of devices and their members from a seed, and judge each step by a naive model. |
 | [Simulating whole nodes](simulation.md) | Virtual time and a few edits to Go's runtime, so that a seed repeats exactly with CometBFT in it; liars that forge votes. |

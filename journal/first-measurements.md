@@ -51,10 +51,10 @@ With faults, the slowest 1% are probably the devices that tried the bad node fir
 slow link, before it asks another. That is about 790 ms for 500 spends, and a sync takes 200 more. [Less patience costs slow links dearly](hedging.md).
 The liar alone was enough for it; killing a node as well changed little.
 
-![Waits and throughput over time in four runs](../docs/images/separate-machines.png)
+![Waits and throughput over time in four runs](images/separate-machines.png)
 
-The lab's pages for those: [the burst](../docs/runs/burst.html), [with faults](../docs/runs/burst-with-faults.html),
-[all at once](../docs/runs/burst-at-once.html), [the quorum away](../docs/runs/burst-quorum-away.html).
+The lab's pages for those: [the burst](runs/burst.html), [with faults](runs/burst-with-faults.html),
+[all at once](runs/burst-at-once.html), [the quorum away](runs/burst-quorum-away.html).
 
 ### Faster, and with other faults
 
@@ -172,7 +172,7 @@ A sync's cost depends more on the rate of syncs than on its length. At about 3,0
 costs 0.39 to 0.40 ms, and one of 500 costs 0.58 to 0.61 ms (in the whole burst, above). At 333 a second the latter costs
 over 2 ms, which is 18 to 21 times the floor.
 
-[![One run's waits and throughput, with its faults marked](../docs/images/burst-with-faults.png)](../docs/runs/one-machine-with-faults.html)
+[![One run's waits and throughput, with its faults marked](images/burst-with-faults.png)](runs/one-machine-with-faults.html)
 
 That is the lab's page for another run with faults: seed 106, at 3a8bb73, on a busy machine.
 

@@ -137,4 +137,4 @@ Waiting 150 ms for a proposal instead of 300 gained nothing in three runs, and i
 At 84d5379 the nodes forecast the end of the rush, and a payee came back once, just after it. One member could poison the forecast, so it went. A payee now asks again every 42 to 100 s until the rush is over, which in a
 ten-minute burst is 4.9 times; in a one-minute burst it is still 1.1. Longer waits would leave receipts unsettled two minutes after the end. Each return costs about 650 bytes up.
 
-[Performance](../docs/performance.md) has the results.
+[The second measurements](second-measurements.md) have the results.

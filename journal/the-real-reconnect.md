@@ -39,7 +39,7 @@ explains their nine connections. In the last row they expected 300.
 
 ## The ten-minute burst
 
-The lab's pages are [for this run](../docs/runs/reconnect.html), and [for the collapse](../docs/runs/reconnect-in-60s.html).
+The lab's pages are [for this run](runs/reconnect.html), and [for the collapse](runs/reconnect-in-60s.html).
 
 All 100,482,819 spends were confirmed and as many receipts settled, with 19,022 hand-ins. A node used 681 to 829 s of CPU: 0.9 to 1.0 cores during the burst,
 and up to 3.6 while payees returned. Its machine was then about two-thirds busy, and a third in the burst. The machines with devices were never more than 46% busy.

@@ -15,7 +15,7 @@ import (
 // Infinite stands for the wait of an unfinished action, JSON having no infinity.
 const Infinite = 1e308
 
-// A Report is the result of one run; docs/lab.md explains each key.
+// A Report is the result of one run; docs/lab.md explains the main keys.
 type Report struct {
 	Workload  string  `json:"workload"`
 	Seed      int64   `json:"seed"`

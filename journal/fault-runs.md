@@ -1,14 +1,16 @@
-# Faults, and what they cost
+# Runs under faults
 
-In every run on this page the [checker](promises.md) found no promise broken: **no saved spend and no
+These are the runs behind [the summary of what faults cost](../docs/performance.md#what-faults-cost), each with its commit.
+
+In every run on this page the [checker](../docs/promises.md) found no promise broken: **no saved spend and no
 confirmation was lost, and no operator was needed.** Faults cost only waiting. In the runs that measured
 each fault by itself, no sync of the main load took as long as 2 s while five of the seven nodes could reach each other.
 With fewer, syncs waited for the fault to end, and then up to 5 s more. [Liars on thin lines](#thin-links-and-power-cuts-of-all-seven) cost more. Paying was never affected.
 
-## The last check
+## The check of 5bcc30f
 
-All of this section ran on 5bcc30f, after the last fix, with seeds that had not been used before, and was run by someone who
-wrote none of the system. Nothing failed, and nothing was run twice. The later sections are of earlier commits.
+All of this section ran on 5bcc30f, after the last fix of that time, with seeds that had not been used before, and was run by someone who
+wrote none of the system. Nothing failed, and nothing was run twice. The other sections name their own commits.
 
 **On separate machines**, set up as in the next section. Each run is a minute of load, with its faults one after another. A power
 cut lasts 2 to 4 s for three or seven nodes. Liars lie throughout, collude, and reach both sides of a partition.
@@ -17,7 +19,7 @@ cut lasts 2 to 4 s for three or seven nodes. Liars lie throughout, collude, and 
 |---|---|---|---|
 | `under-faults.json`, 9301 | Power cuts on one node, three and all seven; three cut off from four for 5 s | 9,010,987 spends; 0.08% refused | 0.2, 6.6, 8.9 s |
 | The same with 20 s grants, 9302 | Two nodes `lie-split` and `lie-yes`; the honest parted three from two for 8 s; power cuts on one and all seven | 9,006,958 spends; 0.13% refused; devices rejected 8,409 lies | 0.4, 6.7, 11.5 s |
-| A [market](promises.md#the-market) of 400 accounts with 20 s grants, 9303 | Power cuts on one, three and all seven; two cut off for 8 s | 2.3 million spends, 28,196 receipts, 6,253 orders, 35,862 reads | not measured |
+| A [market](../docs/promises.md#the-market) of 400 accounts with 20 s grants, 9303 | Power cuts on one, three and all seven; two cut off for 8 s | 2.3 million spends, 28,196 receipts, 6,253 orders, 35,862 reads | not measured |
 | The same, 9304 | Two nodes `lie-junk` and `lie-split`; the honest parted for 6 s; power cuts on three and all seven | 2.1 million spends, 24,827 receipts, 5,469 orders, 31,250 reads; clients rejected 55,255 lies | not measured |
 | 32 real `tallyline` devices | Their machine lost power 8 times, and all seven nodes once | 22,316 saved payments, each once and in order on every node; 32 more were saved as the power failed | not measured |
 
@@ -30,13 +32,20 @@ cut lasts 2 to 4 s for three or seven nodes. Liars lie throughout, collude, and 
 | `market` with two liars of each of the seven kinds, a partition, and all nodes killed | 5002 | 21 | 1.1 million spends, 14,444 receipts |
 | `workloads/corners/`, and four more of their kind | 5001 | 139 | 939,037 spends |
 | `burst-with-faults.json` at a tenth of its size and time | 8101 | a liar, and a node killed | 10 million spends, none refused; p99 717 ms |
-| The [planted bugs](promises.md#the-checker-can-fail) | | | all 20 caught, and nothing found without one |
+| The [planted bugs](../docs/promises.md#the-checker-can-fail) | | | all 20 caught, and nothing found without one |
 
 In the 215 markets, 45,878 receipts settled although their payer was never seen again, and 7,889 were refused because a copied
 device had paid twice; each such device was barred. Payees turned down 112 of the 466,000 receipts from payers who had
 done nothing wrong by them, for reasons that were then allowed: 24 whose grant was within a second of expiring, and 88 that answered no
 invoice, just after a change of committee that the payee had missed. Those payments were saved all the same, so such receipts are
-now [kept as pending](../journal/receipt-fates.md).
+now [kept as pending](receipt-fates.md).
+
+## The check of 4fe5853
+
+Someone who wrote none of the system recorded what real clients sent and got back while nodes failed, and judged the record with 25 checks of their own. There were two seeds, each run once,
+with 14 faults and about 20,000 commands each. Seed 562084 passed all 25. **Seed 489384 failed one clause of one check:** two `device add --replace` commands timed out
+while the committee was confirming blocks. Each device was enrolled exactly once, so no promise was broken. The checker's own proxy was starved of CPU at the time, which is the
+likely cause, but that was not shown, and the run stands as failed.
 
 ## Thin links, and power cuts of all seven
 
@@ -89,7 +98,7 @@ or a part of one, and these machines' speeds vary by up to a factor of two.
 | Power cut on all seven, three times, for 3 s | 0-60 s | 242 | 5,302 | 5,992 | nothing | be02b9c, 9102 |
 | Disks capped at 400 operations a second, a partition, and five power cuts, two of them 2 s after a restart | 0-60 s | 533 | 9,054 | 11,075 | nothing | 5999868, 9107 |
 
-To repeat one, follow "Many machines" in [lab.md](lab.md), and do the fault with your own means while
+To repeat one, follow "Many machines" in [lab.md](../docs/lab.md), and do the fault with your own means while
 the shards play. be02b9c is from before the engine ordered digests.
 
 ### A machine of real devices loses power
@@ -119,8 +128,8 @@ damaged disks, kills, pauses, partitions and changes of committee.
 | those four, with that mended | 21c7475 | 18 | all kept every promise |
 | 1001-1100, 1121-1240 | 21c7475 | 1,065 | all 220 kept every promise |
 
-What each kind of lie and abuse costs honest devices is in [journal/liars.md](../journal/liars.md), and
-the bugs that fault tests found are in [journal/bugs.md](../journal/bugs.md).
+What each kind of lie and abuse costs honest devices is in [journal/liars.md](liars.md), and
+the bugs that fault tests found are in [journal/bugs.md](bugs.md).
 
 ## Not tested
 
