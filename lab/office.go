@@ -47,9 +47,9 @@ func (o *Office) Roster(ctx context.Context) (*protocol.Roster, error) {
 	return o.client.Roster(), err
 }
 
-// Settle waits until each node has certified all that any device saw
+// AwaitCaughtUp waits until each node has certified all that any device saw
 // confirmed, and names those that have not by the deadline.
-func (o *Office) Settle(ctx context.Context, nodes []protocol.Node, result *fleet.Result, deadline time.Time) (late []string) {
+func (o *Office) AwaitCaughtUp(ctx context.Context, nodes []protocol.Node, result *fleet.Result, deadline time.Time) (late []string) {
 	var height uint64
 	for _, seen := range result.Record.Sightings {
 		height = max(height, seen.Height)

@@ -173,7 +173,7 @@ func (t *trial) judge(ctx context.Context, zero time.Time) (r *report.Report, er
 		return nil, err
 	}
 	t.crew.Dismiss()
-	late := t.office.Settle(ctx, t.rig.Honest(), t.result, zero.Add(t.Plan.End()+fleet.Patience))
+	late := t.office.AwaitCaughtUp(ctx, t.rig.Honest(), t.result, zero.Add(t.Plan.End()+fleet.Patience))
 	if r, err = t.office.Judge(ctx, t.enrolment, t.result, t.rig.Honest()); err != nil {
 		return nil, err
 	}

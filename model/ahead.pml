@@ -1,11 +1,11 @@
 /*
- * The bound on how far ordering runs ahead of certificates, with three honest nodes and a liar.
+ * The bound on how far consensus runs ahead of certificates, with three honest nodes and a liar.
  *
  * A node applies a block only within AHEAD of the highest certificate that it has stored, or up to one that
  * it has heard of. It votes only when it has applied all that is decided. A node that restarts no longer
  * answers reminders about the blocks that it holds a certificate for. It tells of those only in its news, every GAP blocks.
  *
- * Fate does all that need not happen: it has the liar help to decide or certify, for whom it likes, or show a
+ * "Fate" is the environment, which takes every step that may or may not happen. It has the liar help to decide or certify, for whom it likes, or show a
  * certificate that only it has; and it restarts nodes. It must hold that few blocks lack a certificate on an
  * honest disk, and that the honest nodes reach the last height by themselves once fate stops.
  *

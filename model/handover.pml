@@ -5,9 +5,9 @@
  * has a newcomer in place of the last honest node. So it works only if all its honest
  * nodes take part. The engine is taken on trust: it decides one block at a height.
  *
- * Fate does all that need not happen: it has the liars help or tell whom they like, restarts
- * any node at any step as often as it likes, and at some point stops. When after that nothing
- * more can happen, the handover must be finished; or, if the newcomer never ran, not begun.
+ * "Fate" is the environment, which takes every step that may or may not happen. It has the liars help or tell whom they like, restarts
+ * any node at any step as often as it likes, and at some point stops. Once nothing more can
+ * happen, the handover must have finished. If the newcomer never ran, it must not have begun.
  *
  * holds: -DF=1
  * holds: -DF=2
@@ -32,7 +32,7 @@
 
 /* On a node's disk: the handover's block, that block's certificate, and the handover. */
 byte block, certificate, handover;
-/* In its memory. A node that is in neither term is catching up, or has retired. */
+/* In its memory. A node that is in neither committee's session is catching up, or has retired. */
 byte oldTerm, newTerm, voting;
 /* On the wire, where liars can keep it. */
 byte cleared, voted;
@@ -54,7 +54,7 @@ bool decided, newcomerRuns, newcomerCaughtUp;
 
 inline leaveTerm(i) { DROP(oldTerm, i); DROP(newTerm, i); DROP(voting, i) }
 
-/* Node.certify writes two files. A crash can fall between them, and leave only the first. */
+/* Saving a handover's certificate writes two files. A crash can fall between them, and leave only the first. */
 inline certify(i) { ADD(handover, i); ADD(certificate, i); leaveTerm(i) }
 
 inline crashInCertify(i) {
@@ -86,7 +86,7 @@ end:
 	:: d_step { IN(handover & ~oldTerm & ~block, i) && block -> ADD(block, i) }
 	:: d_step { IN(NEW & handover & block & ~oldTerm & ~newTerm, i) -> ADD(newTerm, i); invariants() }
 
-	/* The old term: a clearance, the engine, and the outcome's vote, which is repeated until there is a certificate. */
+	/* The old committee's session: a clearance, the engine, and the outcome's vote, which is repeated until there is a certificate. */
 	:: d_step { IN(oldTerm & ~cleared, i) && !decided && newcomerCaughtUp -> ADD(cleared, i) }
 	:: d_step { IN(oldTerm & ~block, i) && (oldTerm == OLD && CLEARED(0) || oldTerm & block) -> decide(i); invariants() }
 	:: d_step { IN(oldTerm & block & ~certificate & ~voting, i) -> vote(i) }

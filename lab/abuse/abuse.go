@@ -28,7 +28,7 @@ type Job struct {
 const (
 	// devices is how many the attacker has, and so how many senders it can replay.
 	devices = protocol.MaxOpenings * protocol.MaxDevices
-	// callers is how many requests are under way at once. None waits when it is told to.
+	// callers is how many requests are under way at once. They ignore a node that tells them to wait.
 	callers = 64
 )
 
@@ -106,7 +106,7 @@ func (a *attack) flood(ctx context.Context, running *sync.WaitGroup, command fun
 	}
 }
 
-// longSegment is the dearest segment to check. It starts past the device's tip, so none of it is confirmed.
+// longSegment is the segment that costs a node most to check. It starts past the device's tip, so none of it is confirmed.
 func (a *attack) longSegment() (protocol.Segment, protocol.Hash) {
 	s := protocol.NewSegment(a.First, 2, protocol.Hash{}, slices.Repeat([]protocol.Entry{{To: 1, Amount: 1}}, protocol.MaxSegmentEntries))
 	return s, s.HeadAt(s.Last())

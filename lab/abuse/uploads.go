@@ -17,7 +17,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// stalledUploads hold more than a node has memory for.
+// stalledUploads is enough uploads to exceed the memory that a node sets aside for requests.
 const stalledUploads = 3200
 
 // hog fills a node's memory with uploads that stop a byte short. Beside them an

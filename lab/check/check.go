@@ -5,7 +5,7 @@
 // and must never import the ledger. It works in three steps. The traces give
 // what to expect of the history (expect.go). Each node's history is added up
 // from the start and held against that (replay.go), with what syncs read on the way (news.go), and then against the
-// node's own balances and statements (books.go). Last, each device's conduct is
+// node's own balances and statements (accounts.go). Last, each device's conduct is
 // judged by the grants that it had been shown (conduct.go), and what it said of its
 // receipts by the history (receipts.go).
 package check

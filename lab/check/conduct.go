@@ -22,7 +22,7 @@ type conduct struct {
 
 	asked requests
 	spent int64
-	// ceilings has one for each request that won a grant. Those up to released are no more than kept.
+	// ceilings has a bound for each request that won a grant. For requests up to released, the bound is at most kept.
 	ceilings map[uint64]bound
 	released uint64
 	kept     int64
@@ -198,7 +198,7 @@ func (c *conduct) answered(e record.Event) bool {
 	c.ceilings[e.Request] = c.ceilingFor(e, most)
 	c.answers = append(c.answers, e)
 	if e.Advice > 0 {
-		// The action may yet be cut, with the advice taken in.
+		// The device may obey the advice to give credit back, even if the action is then cut off.
 		c.floor.amount = min(c.floor.amount, e.Amount-e.Advice)
 	}
 	return true
@@ -209,7 +209,7 @@ func (c *conduct) logAt(answer record.Event) *tally {
 	return c.history.atStanding[c.log.standingAt(answer.Height, answer.Seq).index]
 }
 
-// done sets the floor by the meanest answer that could have ended the action.
+// done sets the floor by the least generous answer that could have ended the action.
 func (c *conduct) done(e record.Event) {
 	certified := false
 	for _, a := range c.answers {

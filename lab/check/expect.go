@@ -20,7 +20,7 @@ type expectation struct {
 	limits   map[uint64]int64
 	accounts int          // one more than the highest id
 	logs     []*deviceLog // by device id; nil if there is no such device
-	// standings are all that devices were shown, in order of height.
+	// standings are all the standings that devices were shown, by height.
 	standings []*standing
 	// credited sums up the receipts that each account's devices call confirmed.
 	credited map[uint64]lineSum
@@ -33,13 +33,13 @@ type expectation struct {
 // deviceLog is a device's log as far as its trace shows it.
 type deviceLog struct {
 	account   uint64
-	marks     []mark
+	subtotals []subtotal
 	releases  []record.Event
 	standings []*standing // in order of height, tip and allowance
 	shownPaid []uint64    // entries that it showed as confirmed, of those that may bounce
 	lost      bool
 	// forked says that the device was restored from an old copy, or lost what
-	// it had saved. Its marks then end with the last that was confirmed before.
+	// it had saved. Its subtotals then end with the last that was confirmed before.
 	forked bool
 	// requests are those that it sent, in order.
 	requests []request
@@ -61,11 +61,11 @@ func (l *deviceLog) unheard(granted uint64) (r request, found bool) {
 	return l.requests[i], true
 }
 
-// A mark sums up all of a device's spends as far as seq.
-type mark struct {
+// A subtotal adds up all of a device's spends as far as seq.
+type subtotal struct {
 	seq uint64
 	tally
-	receipts bool // the spends since the last mark had them
+	receipts bool // the spends since the last subtotal had them
 }
 
 type tally struct {
@@ -116,7 +116,7 @@ func expect(rec *record.Record, found *Findings) (*expectation, error) {
 }
 
 func (l *deviceLog) readEntries(device uint64, events []record.Event, found *Findings) {
-	var last mark
+	var last subtotal
 	var confirmed uint64
 	for _, e := range events {
 		switch e.Kind {
@@ -126,8 +126,8 @@ func (l *deviceLog) readEntries(device uint64, events []record.Event, found *Fin
 				l.forkAfter(confirmed)
 				return
 			}
-			last = mark{e.Seq, tally{last.spends + e.Count, last.digest + e.Digest, last.spent + e.Amount}, e.Receipts}
-			l.marks = append(l.marks, last)
+			last = subtotal{e.Seq, tally{last.spends + e.Count, last.digest + e.Digest, last.spent + e.Amount}, e.Receipts}
+			l.subtotals = append(l.subtotals, last)
 		case record.Answered:
 			confirmed = max(confirmed, e.Seq)
 		case record.ShownPaid:
@@ -143,7 +143,7 @@ func (l *deviceLog) readEntries(device uint64, events []record.Event, found *Fin
 
 func (l *deviceLog) forkAfter(seq uint64) {
 	l.forked = true
-	l.marks = slices.DeleteFunc(l.marks, func(m mark) bool { return m.seq > seq })
+	l.subtotals = slices.DeleteFunc(l.subtotals, func(m subtotal) bool { return m.seq > seq })
 }
 
 func (l *deviceLog) readStandings(trace *record.Trace, events []record.Event, lifetime time.Duration) {

@@ -58,7 +58,7 @@ func (x *expectation) readNews(trace *record.Trace, events []record.Event, found
 	}
 }
 
-// stopBefore makes the stops that are below a height.
+// stopBefore carries out the stops that are due below a height.
 func (r *replay) stopBefore(height uint64) {
 	for stops := r.expected.stops; r.nextStop < len(stops) && stops[r.nextStop].height < height; r.nextStop++ {
 		stops[r.nextStop].do(r, stops[r.nextStop].reading)

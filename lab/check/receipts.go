@@ -70,7 +70,7 @@ func (x *expectation) log(device uint64) *deviceLog {
 
 // postReceipt notes a spend that reached its payee.
 func (r *replay) postReceipt(p *Posting, d *device, log *deviceLog) {
-	marked := d.nextMark < len(log.marks) && log.marks[d.nextMark].receipts
+	marked := d.nextSubtotal < len(log.subtotals) && log.subtotals[d.nextSubtotal].receipts
 	if marked {
 		r.accounts[p.To].receipts.add(record.ReceiptDigest(p.Device, p.Seq, p.To, p.Amount))
 	}
@@ -114,7 +114,7 @@ func (r *replay) checkListed(n *namedReceipt, end receiptEnd) {
 		return
 	}
 	refused := n.Fate == record.Rejected || n.Fate == record.TurnedAway
-	// A receipt carries only so many earlier entries, and the rest may never come.
+	// A receipt carries a limited number of earlier entries, so one that is too far ahead of the tip may never settle.
 	beyondTail := (payer.lost || payer.forked) && n.Seq > r.devices[n.Payer].tip+protocol.MaxTailEntries+1
 	switch {
 	case n.Fate == record.Confirmed && !end.credited:

@@ -12,7 +12,7 @@ type releases struct {
 	next int            // in the log's releases
 	due  []record.Event // sent, and waiting for the log to reach them
 
-	// On grants that were won up to a request, the device's spends may add up to no more than upTo.
+	// On the grants won by requests up to through, the device may spend no more than upTo in all.
 	through uint64
 	upTo    int64
 

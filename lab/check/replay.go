@@ -52,7 +52,7 @@ type device struct {
 	granted      uint64 // the last request that is known to have won a grant
 	carries      int64
 	liveUntil    protocol.Time
-	nextMark     int
+	nextSubtotal int
 	nextStanding int
 	nextNamed    int
 }
@@ -75,9 +75,9 @@ func newReplay(node Node, x *expectation, found *Findings) *replay {
 	return r
 }
 
-// run reads the books first: a node answers for them only at recent heights.
+// run reads the accounts first: a node answers for them only at recent heights.
 func (r *replay) run(ctx context.Context) {
-	books, err := readBooks(ctx, r.node)
+	reported, err := readAccounts(ctx, r.node)
 	if err == nil {
 		err = r.node.History(ctx, r.post)
 	}
@@ -89,7 +89,7 @@ func (r *replay) run(ctx context.Context) {
 			}
 		}
 		r.checkLogs()
-		r.checkBooks(books)
+		r.checkAccounts(reported)
 		err = r.checkStatements(ctx)
 	}
 	if r.complete = err == nil; !r.complete {
@@ -204,8 +204,8 @@ func (r *replay) postEntry(p *Posting) {
 	}
 	d.tip = max(d.tip, p.Seq)
 	r.postSpend(p, d, log)
-	for ; d.nextMark < len(log.marks) && log.marks[d.nextMark].seq <= d.tip; d.nextMark++ {
-		if m := log.marks[d.nextMark]; m.tally != d.tally {
+	for ; d.nextSubtotal < len(log.subtotals) && log.subtotals[d.nextSubtotal].seq <= d.tip; d.nextSubtotal++ {
+		if m := log.subtotals[d.nextSubtotal]; m.tally != d.tally {
 			r.broke(ExactlyOnce, "up to entry %d, device %d saved %d spends of %d in all (digest %x); the history has %d of %d (digest %x)",
 				m.seq, p.Device, m.spends, m.spent, m.digest, d.spends, d.spent, d.digest)
 		}
@@ -300,15 +300,15 @@ func (r *replay) checkLogs() {
 			continue // what a forked device had confirmed, its standings hold
 		}
 		d := &r.devices[id]
-		var saved mark
-		if len(log.marks) > 0 {
-			saved = log.marks[min(d.nextMark, len(log.marks)-1)]
+		var saved subtotal
+		if len(log.subtotals) > 0 {
+			saved = log.subtotals[min(d.nextSubtotal, len(log.subtotals)-1)]
 		}
 		if d.spends > saved.spends || d.spent > saved.spent {
 			r.broke(ExactlyOnce, "device %d saved %d spends of %d in all; the history has %d of %d", id, saved.spends, saved.spent, d.spends, d.spent)
 		}
-		if d.nextMark < len(log.marks) && !log.lost {
-			r.broke(EventuallyConfirmed, "device %d saved up to entry %d, and is confirmed up to %d", id, log.marks[len(log.marks)-1].seq, d.tip)
+		if d.nextSubtotal < len(log.subtotals) && !log.lost {
+			r.broke(EventuallyConfirmed, "device %d saved up to entry %d, and is confirmed up to %d", id, log.subtotals[len(log.subtotals)-1].seq, d.tip)
 		}
 	}
 }

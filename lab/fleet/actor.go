@@ -37,7 +37,7 @@ type actor struct {
 
 	// mu is held through each local action, and never across the network.
 	mu         sync.Mutex
-	shelf      shelf
+	storage    storage
 	device     *device.Device // nil while it is parked
 	attempt    *attempt       // the latest
 	owed       int            // spends saved and not yet seen confirmed
@@ -68,7 +68,7 @@ func (f *fleet) newActor(d workload.Device, root string) (a *actor, err error) {
 	id := f.identity(d)
 	a = &actor{
 		Device: d, fleet: f, record: f.recorder.Device(uint64(id.Device), uint64(id.Account)),
-		shelf: &memoryShelf{current: new(device.Memory)}, restores: f.plan.EverDoes(d, workload.Restore),
+		storage: &memoryStorage{current: new(device.Memory)}, restores: f.plan.EverDoes(d, workload.Restore),
 		newest: 1, // as in a wallet that has been in use
 	}
 	offset := f.plan.Traits(d).ClockOffset
@@ -84,9 +84,9 @@ func (f *fleet) newActor(d workload.Device, root string) (a *actor, err error) {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return nil, err
 		}
-		a.shelf = folderShelf(dir)
+		a.storage = folderStorage(dir)
 	}
-	a.device, err = device.Create(a.shelf.open(), a.config(), id)
+	a.device, err = device.Create(a.storage.open(), a.config(), id)
 	return a, err
 }
 
@@ -112,7 +112,7 @@ func (a *actor) setClock(ahead time.Duration) {
 	a.record.SetClock(ahead, func() { a.ahead.Store(int64(ahead)) })
 }
 
-// look records what the device tells its member: what it can pay, and of any payments to nobody, that they are confirmed.
+// look records what the device says it can pay, and any payment to an unopened account that it shows as confirmed.
 func (a *actor) look(kind record.Kind, d *device.Device) error {
 	err := a.record.Look(kind, func() (int64, error) {
 		status, err := d.Status()
@@ -182,7 +182,7 @@ func (a *actor) undergo(action workload.Action, step workload.Step) error {
 		a.attempt.interrupt()
 		a.dishonest = true
 		a.record.Restored()
-		return errors.Join(a.shelf.restore(), a.reopen())
+		return errors.Join(a.storage.restore(), a.reopen())
 	case workload.Crash:
 		a.attempt.interrupt()
 		a.record.Crashed()
@@ -192,7 +192,7 @@ func (a *actor) undergo(action workload.Action, step workload.Step) error {
 }
 
 func (a *actor) reopen() error {
-	reopened, err := device.Open(a.shelf.open(), a.config())
+	reopened, err := device.Open(a.storage.open(), a.config())
 	if err == nil {
 		a.device = reopened
 	}
@@ -216,7 +216,7 @@ func (a *actor) open() (_ *device.Device, err error) {
 
 func (a *actor) spend(step workload.Step, receipts bool) (letters []Letter, err error) {
 	if _, err = a.open(); err == nil && a.restores {
-		err = a.shelf.backUp()
+		err = a.storage.backUp()
 	}
 	if err != nil {
 		return nil, err

@@ -23,8 +23,8 @@ const (
 	// sync at once may need one each for every node.
 	devicesPerWorker = 2500
 	maxWorkers       = 16
-	// lanesInAll is how many untimed actions are under way at once, over all shards.
-	lanesInAll = 4096
+	// parallelInAll is how many untimed actions are under way at once, over all shards.
+	parallelInAll = 4096
 )
 
 // Options say which devices a crew plays, and how.
@@ -45,7 +45,7 @@ type Job struct {
 	Enrolment *Enrolment
 	End       time.Duration
 	Devices   []workload.Device
-	Lanes     int
+	Parallel  int
 	Workers   int // how many share this machine
 	Worker    int // which of them this is
 	Folder    string
@@ -54,13 +54,13 @@ type Job struct {
 
 // A Crew is the worker processes that play one shard's devices.
 type Crew struct {
-	plan    *workload.Plan
-	lanes   int
-	workers []*hand
-	post    string
+	plan     *workload.Plan
+	parallel int
+	workers  []*hand
+	post     string
 }
 
-// A hand is a worker as its crew sees it.
+// A hand is the crew's handle on one worker process.
 type hand struct {
 	process *exec.Cmd
 	*rpc.Client
@@ -74,7 +74,7 @@ func Hire(ctx context.Context, o Options) (*Crew, error) {
 	}
 	devices := slices.Collect(plan.Shard(o.Shard, o.Shards))
 	workers := o.workers(len(devices))
-	c := &Crew{plan: plan, lanes: max(lanesInAll/o.Shards, 1)}
+	c := &Crew{plan: plan, parallel: max(parallelInAll/o.Shards, 1)}
 	if plan.Pays() && !o.Enrolment.DrawnReceipts {
 		if o.Shards > 1 {
 			return nil, errors.New("real receipts cannot cross between shards; play this enrolment as one shard")
@@ -87,7 +87,7 @@ func Hire(ctx context.Context, o Options) (*Crew, error) {
 		c.Dismiss()
 		return nil, err
 	}
-	common := Job{Enrolment: o.Enrolment, End: plan.End(), Lanes: max(c.lanes/workers, 1), Workers: workers, Folder: o.Folder, Post: c.post}
+	common := Job{Enrolment: o.Enrolment, End: plan.End(), Parallel: max(c.parallel/workers, 1), Workers: workers, Folder: o.Folder, Post: c.post}
 	err = c.each(ctx, workers, func(ctx context.Context, i int) error {
 		job := common
 		job.Worker = i
@@ -180,10 +180,10 @@ func (c *Crew) SetUp(ctx context.Context, log *slog.Logger) error {
 			continue
 		}
 		log.Info("set-up", "event", event, "do", c.plan.Events[event].Do)
-		err := c.callAll(ctx, c.lanes, "SetUp", event)
+		err := c.callAll(ctx, c.parallel, "SetUp", event)
 		if err == nil && event == c.plan.Outage() {
 			log.Info("ending the outage")
-			err = c.callAll(ctx, c.lanes, "EndOutage", true)
+			err = c.callAll(ctx, c.parallel, "EndOutage", true)
 		}
 		if err != nil {
 			return err

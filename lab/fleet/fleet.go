@@ -40,12 +40,12 @@ const (
 // A fleet is the devices of one process.
 type fleet struct {
 	roster   *protocol.Roster
-	pool     *dial.Transport // for untimed actions
+	shared   *dial.Transport // for untimed actions
 	plan     *workload.Plan
 	ids      IDs
 	end      time.Duration
 	room     room
-	lanes    int
+	parallel int
 	actors   []*actor
 	recorder *record.Recorder
 	meter    *meter
@@ -73,10 +73,10 @@ func newFleet(job *Job) (*fleet, error) {
 		return nil, err
 	}
 	f := &fleet{
-		roster: roster.Remembering(), plan: plan, ids: job.Enrolment.IDs, end: job.End, lanes: job.Lanes,
+		roster: roster.Remembering(), plan: plan, ids: job.Enrolment.IDs, end: job.End, parallel: job.Parallel,
 		recorder: record.New(job.Enrolment.Terms), meter: newMeter(plan),
 	}
-	f.pool = dial.New(dial.Options{Dial: f.noting(new(net.Dialer).DialContext)})
+	f.shared = dial.New(dial.Options{Dial: f.noting(new(net.Dialer).DialContext)})
 	if f.room = make(room, 1); job.Folder == "" {
 		f.room = newRoom(job.Workers, plan.Nodes)
 	}
@@ -103,11 +103,11 @@ func newFleet(job *Job) (*fleet, error) {
 
 // setUp runs an event that has no time, as fast as the committee takes it.
 func (f *fleet) setUp(ctx context.Context, event int) error {
-	lanes := f.lanes
+	parallel := f.parallel
 	if !slices.ContainsFunc(f.plan.Events[event].Do, workload.Action.UsesNetwork) {
-		lanes = 4 * runtime.GOMAXPROCS(0) // more would only hold more real receipts in memory
+		parallel = 4 * runtime.GOMAXPROCS(0) // more would only hold more real receipts in memory
 	}
-	return f.inLanes(ctx, lanes, func(ctx context.Context, a *actor) error {
+	return f.inParallel(ctx, parallel, func(ctx context.Context, a *actor) error {
 		if !f.plan.Acts(event, a.Device) {
 			return nil
 		}
@@ -125,11 +125,11 @@ func (f *fleet) setUp(ctx context.Context, event int) error {
 	})
 }
 
-// inLanes does something for every device, only so many at a time.
-func (f *fleet) inLanes(ctx context.Context, lanes int, do func(context.Context, *actor) error) error {
+// inParallel does something for every device, only so many at a time.
+func (f *fleet) inParallel(ctx context.Context, parallel int, do func(context.Context, *actor) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	next := make(chan *actor)
-	for range min(lanes, len(f.actors)) {
+	for range min(parallel, len(f.actors)) {
 		group.Go(func() error {
 			for a := range next {
 				if err := do(ctx, a); err != nil {
@@ -152,7 +152,7 @@ func (f *fleet) inLanes(ctx context.Context, lanes int, do func(context.Context,
 // run plays the timed events from zero on, and then the closing syncs.
 // Devices may still be coming back when it returns.
 func (f *fleet) run(ctx context.Context, zero time.Time) {
-	f.pool.Close()
+	f.shared.Close()
 	// From here on only the monotonic clock counts, so the machine's date may be changed.
 	f.zero = time.Now().Add(time.Until(zero))
 	end := f.zero.Add(f.end)
@@ -193,7 +193,7 @@ func (f *fleet) finish() error {
 }
 
 func (f *fleet) closingSyncs(needs func(*actor) bool) {
-	_ = f.inLanes(context.Background(), f.lanes, func(_ context.Context, a *actor) error {
+	_ = f.inParallel(context.Background(), f.parallel, func(_ context.Context, a *actor) error {
 		if a.playing.Load() == 0 && needs(a) {
 			a.network(f.running, &errand{action: workload.Sync, step: workload.Step{Device: a.Device, Event: len(f.plan.Events)}})
 		}

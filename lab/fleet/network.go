@@ -33,7 +33,7 @@ var (
 	errInterrupted = errors.New("the device was killed")
 )
 
-// network runs a network action, or waits for another that serves for it, and measures it.
+// network runs a network action and measures it. If another in the queue will do the same job, it waits for that one.
 func (a *actor) network(ctx context.Context, mine *errand) {
 	if lost, _ := a.state(); lost {
 		return
@@ -50,7 +50,7 @@ func (a *actor) network(ctx context.Context, mine *errand) {
 		if !e.informed.IsZero() {
 			a.inform(e.informed)
 		}
-		// A spell of signal with a limit is over, and the set-up has no time to wait in.
+		// The device does not come back if its signal was limited, or during the set-up.
 		if !e.limited && e.action == workload.Sync && !f.zero.IsZero() {
 			a.comeBack(ctx, e.step, e.comeBack)
 		}
@@ -89,7 +89,7 @@ func (a *actor) measure(mine, e *errand) {
 	f.meter.waited(wait)
 }
 
-// inform tallies the syncs that left their reads to a later one, which was informed at a time, or never if that is zero.
+// inform tallies the syncs that left their reads to a later sync. The time is when that one was informed, or zero if it never was.
 func (a *actor) inform(at time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -259,7 +259,7 @@ func (a *actor) reconnect(ctx context.Context, c *client.Client, d *device.Devic
 func (a *actor) connect(ctx context.Context, e *errand) (_ client.Transport, _ client.Options, hangUp func()) {
 	f := a.fleet
 	if !f.timed(e.step.Event) {
-		return f.pool, client.Options{Patience: untimedPatience}, func() {}
+		return f.shared, client.Options{Patience: untimedPatience}, func() {}
 	}
 	traits := f.plan.Traits(a.Device)
 	limits := link.Limits{Shape: link.Shape{RTT: traits.RTT, Kbits: traits.Kbits, Loss: traits.Loss}, Lifted: f.limits.Done()}

@@ -10,7 +10,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// endOutage follows the last set-up event that gives receipts. It deals those that are drawn, and starts the payers' clocks again.
+// endOutage runs after the last set-up event that gives receipts. It hands drawn receipts to their payees, and restarts the payers' clocks.
 func (f *fleet) endOutage(ctx context.Context) error {
 	var given [][]drawnReceipt
 	if f.drawn != nil {

@@ -27,7 +27,7 @@ type errand struct {
 	comeBack           time.Duration
 }
 
-// serves reports whether e, if it has not begun, will do for other as well.
+// serves reports whether e, if it has not begun, can do the work of other as well.
 func (e *errand) serves(other *errand) bool {
 	return e.action == workload.Sync && other.action == workload.Sync &&
 		!e.unplanned && !e.limited && !other.limited && slices.Equal(e.reach, other.reach)

@@ -15,7 +15,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// Each command takes a block, so one by one a history of thousands would outlast the run.
+// Each command waits for a block, so replaying thousands one at a time would outlast the run.
 const (
 	commandsALane = 100
 	maxLanes      = 8

@@ -29,7 +29,7 @@ func newRoom(workers, nodes int) room {
 	// Most of the heap is idle devices, which each collection goes through again.
 	debug.SetGCPercent(200)
 
-	// Few devices go beyond the queues of f+1 nodes, so memory allows for no more; but none may run out of files.
+	// Most devices connect to at most f+1 nodes, so memory is sized for that. Files are sized for a connection to every node.
 	devices := share / 2 / connectionBytes / int64(nodes/3+1)
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {

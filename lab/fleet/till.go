@@ -74,15 +74,15 @@ func (a *actor) settled(event int, s client.Settled) {
 	a.fleet.meter.add(event, tally.Traffic{Receipts: counts})
 }
 
-// sampleWaiting names some of the receipts that an informed device had for all of
-// its sync, and still waits for, so that the checker can tell if it was informed indeed.
+// sampleWaiting records some receipts that the device held throughout its sync, and
+// still waits for. The checker uses them to test whether the device was really informed.
 func (a *actor) sampleWaiting(d *device.Device, had int) {
-	claims, _ := d.Unsettled() // oldest first; an error shows in the device's next action
-	if claims = claims[:max(0, min(had, len(claims)))]; len(claims) == 0 {
+	unsettled, _ := d.Unsettled() // oldest first; an error shows in the device's next action
+	if unsettled = unsettled[:max(0, min(had, len(unsettled)))]; len(unsettled) == 0 {
 		return
 	}
 	for range samples {
-		a.record.Sampled(receiptOf(&claims[rand.IntN(len(claims))].Received), record.Waiting)
+		a.record.Sampled(receiptOf(&unsettled[rand.IntN(len(unsettled))].Received), record.Waiting)
 	}
 }
 
@@ -99,13 +99,13 @@ func (a *actor) listWaiting() error {
 		return err
 	}
 	defer a.park()
-	claims, err := d.Unsettled()
-	if a.fleet.listed += len(claims); a.fleet.listed > maxListed && len(claims) > 0 && !a.lost {
-		a.record.Unlisted(len(claims))
+	unsettled, err := d.Unsettled()
+	if a.fleet.listed += len(unsettled); a.fleet.listed > maxListed && len(unsettled) > 0 && !a.lost {
+		a.record.Unlisted(len(unsettled))
 		return nil
 	}
-	for i := range claims {
-		a.record.Listed(receiptOf(&claims[i].Received), record.Waiting)
+	for i := range unsettled {
+		a.record.Listed(receiptOf(&unsettled[i].Received), record.Waiting)
 	}
 	return err
 }
@@ -119,7 +119,7 @@ func (a *actor) comeBack(ctx context.Context, step workload.Step, after time.Dur
 		return
 	}
 	f.comingBack.Add(1)
-	// No goroutine waits: nearly every device may be due back at once.
+	// It uses no waiting goroutine, because nearly every device may be due back at once.
 	due, cancel := context.WithTimeout(ctx, after)
 	stop := context.AfterFunc(due, func() {
 		defer f.comingBack.Done()

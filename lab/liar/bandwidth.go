@@ -31,7 +31,7 @@ func (l *Liar) hoard(to peer.ID, bundle []byte) []byte {
 	return bundle
 }
 
-// withholds leaves just enough nodes with the liar's bundles for them to be ordered, and makes every
+// withholds leaves just enough nodes with the liar's bundles for them to be sequenced, and makes every
 // confirmation wait for the nodes that lack them.
 func (l *Liar) withholds(to peer.ID, topic peer.Topic) bool {
 	return isVote(topic) || topic == fetchTopic || topic == bundleTopic && l.deceived(protocol.PublicKey(to))

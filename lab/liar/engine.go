@@ -7,7 +7,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// This file has the lies that a node tells through its ordering engine.
+// This file has the lies that a node tells through its consensus engine.
 
 func (l *Liar) reckless() bool { return l.tells(workload.LieYes) || l.tells(workload.LieSplit) }
 
@@ -15,7 +15,7 @@ func (l *Liar) reckless() bool { return l.tells(workload.LieYes) || l.tells(work
 const falseTimeLasts = 4 * time.Second
 
 // voteTime dates votes by a time at which every grant has expired and every
-// hold can be claimed, or by one at which none ever will.
+// hold can be advanced, or by one so early that none ever will.
 func (l *Liar) voteTime(now time.Time) time.Time {
 	if !l.tells(workload.LieYes) {
 		return now
@@ -47,7 +47,7 @@ func (l *Liar) propose(commands [][]byte) ([][]byte, bool) {
 	return nil, false
 }
 
-// fullBlockEntries makes the most commands that a block holds fill its bytes too.
+// fullBlockEntries is how many entries each command needs for a block to reach its limits on commands and on bytes together.
 const fullBlockEntries = 280
 
 func (l *Liar) flood() [][]byte {

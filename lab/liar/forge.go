@@ -81,7 +81,7 @@ func (l *Liar) forgeOrder(action protocol.Action) []byte {
 }
 
 // rubbish returns n different syncs that look right until their signatures are
-// checked, which makes them the dearest kind to throw away.
+// checked, which makes them the most costly kind to reject.
 func (l *Liar) rubbish(n, entries int) [][]byte {
 	spends := slices.Repeat([]protocol.Entry{{To: 1, Amount: 1}}, entries)
 	segment := protocol.NewSegment(1, 1, protocol.Hash{}, spends)

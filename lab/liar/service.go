@@ -16,7 +16,7 @@ import (
 type service struct {
 	*node.Node
 	liar *Liar
-	// The first that the node gave: true, and ever more out of date.
+	// These are the first that the node gave. They are genuine, but grow ever more out of date.
 	oldConfirmation, oldCertificate atomic.Pointer[[]byte]
 }
 
@@ -116,7 +116,7 @@ func (s *service) Read(ctx context.Context, query []byte) ([]byte, error) {
 		return nil, err
 	}
 	q, _ := protocol.VerifyQuery(s.Roster().Ledger, query) // the node has answered it
-	// The reader decides, and not chance, so that the gang deceives the same ones.
+	// Whether to lie depends on the reader, and not on chance, so that all liars deceive the same readers.
 	split := l.tells(workload.LieSplit) && (uint64(q.Key[0])+q.Height)%2 == 0
 	if !junk && !split && !l.tells(workload.LieYes) {
 		return raw, nil
@@ -186,7 +186,7 @@ func (s *service) Certificate() ([]byte, error) {
 	return new(s.liar.certify(s.outcome())).Encode(), nil
 }
 
-// Handovers may add one that puts a liar in sole charge.
+// Handovers may add a forged handover that puts a liar in sole charge.
 func (s *service) Handovers(epoch uint32) [][]byte {
 	l, handovers := s.liar, s.Node.Handovers(epoch)
 	if !l.tells(workload.LieJunk) || l.turn(8) > 0 {

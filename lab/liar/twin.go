@@ -17,7 +17,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// To equivocate in consensus, a liar starts a twin: a second ordering engine with
+// To equivocate in consensus, a liar starts a twin: a second consensus engine with
 // the same key. The node's own engine gossips with half of the honest nodes, and
 // the twin with the other half and with the accomplices' twins. Each is a correct
 // engine by itself, but they propose different blocks, and then vote for them.

@@ -14,21 +14,21 @@ const (
 	nodeWindow   = 4096
 )
 
-// A shapedConn passes what is written through one lane and what is read
-// through another. Closing it drops whatever is still on its way, as losing
+// A shapedConn delays what is written and what is read, each by its own
+// direction. Closing it drops whatever is still on its way, as losing
 // signal would.
 type shapedConn struct {
 	net.Conn
 	ctx      context.Context
 	cancel   context.CancelFunc
-	out, in  *lane
+	out, in  *direction
 	lifted   <-chan struct{}
 	sending  chan packet
 	arriving chan packet
 	arrived  packet // the unread rest of the last packet
 }
 
-func shape(conn net.Conn, out, in *lane, window int, lifted <-chan struct{}) *shapedConn {
+func shape(conn net.Conn, out, in *direction, window int, lifted <-chan struct{}) *shapedConn {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &shapedConn{
 		Conn: conn, ctx: ctx, cancel: cancel, out: out, in: in, lifted: lifted,
@@ -46,7 +46,7 @@ func (c *shapedConn) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (c *shapedConn) enqueue(queue chan<- packet, l *lane, data []byte) bool {
+func (c *shapedConn) enqueue(queue chan<- packet, l *direction, data []byte) bool {
 	size := len(data)
 	if l.Kbits > 0 || l.Loss > 0 {
 		size = packetSize
@@ -62,8 +62,8 @@ func (c *shapedConn) enqueue(queue chan<- packet, l *lane, data []byte) bool {
 	return c.ctx.Err() == nil
 }
 
-// dequeue waits for the next packet to come out of a lane.
-func (c *shapedConn) dequeue(queue <-chan packet, l *lane) packet {
+// dequeue waits for the next packet to arrive from one direction.
+func (c *shapedConn) dequeue(queue <-chan packet, l *direction) packet {
 	select {
 	case p := <-queue:
 		if sleepUntil(c.ctx, l.arrival(p).Add(l.resending(l.RTT+leastTimeout)), c.lifted) {

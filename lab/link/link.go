@@ -23,28 +23,28 @@ type Shape struct {
 	Loss  float64 // the share of packets that are lost, each way
 }
 
-// A lane is one direction of a link, shared by all connections over it.
-type lane struct {
+// A direction is one way over a link. All connections over the link share it.
+type direction struct {
 	Shape
 	mu        sync.Mutex
 	busyUntil time.Time
 }
 
-// arrival books a packet's turn on the lane and says when it comes out at the far end.
-func (l *lane) arrival(p packet) time.Time { return l.book(p.entered, len(p.data)).Add(l.RTT / 2) }
+// arrival books a packet's turn on the link and says when it comes out at the far end.
+func (l *direction) arrival(p packet) time.Time { return l.book(p.entered, len(p.data)).Add(l.RTT / 2) }
 
-func (l *lane) loses() bool { return l.Loss > 0 && rand.Float64() < l.Loss }
+func (l *direction) loses() bool { return l.Loss > 0 && rand.Float64() < l.Loss }
 
 // resending returns the time that TCP loses on a packet: usually none, and otherwise a timeout that doubles with each loss.
-func (l *lane) resending(timeout time.Duration) (lost time.Duration) {
+func (l *direction) resending(timeout time.Duration) (lost time.Duration) {
 	for ; l.loses() && timeout < time.Minute; timeout *= 2 {
 		lost += timeout
 	}
 	return lost
 }
 
-// book says when so many bytes, which entered the lane at a time, will have left it.
-func (l *lane) book(entered time.Time, size int) time.Time {
+// book says when so many bytes, which entered the link at a time, will have left it.
+func (l *direction) book(entered time.Time, size int) time.Time {
 	if l.Kbits <= 0 {
 		return entered
 	}

@@ -60,7 +60,7 @@ func TestConnectingAndAskingEachTakeARoundTrip(t *testing.T) {
 }
 
 func TestPacketsSentTogetherShareOneDelay(t *testing.T) {
-	l, now := lane{Shape: Shape{RTT: time.Second, Kbits: 8}}, time.Now()
+	l, now := direction{Shape: Shape{RTT: time.Second, Kbits: 8}}, time.Now()
 	for _, want := range []time.Duration{600 * time.Millisecond, 700 * time.Millisecond} {
 		if got := l.arrival(packet{data: make([]byte, 100), entered: now}).Sub(now); got != want {
 			t.Errorf("arrived after %v, want %v", got, want)

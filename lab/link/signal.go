@@ -24,7 +24,7 @@ type Signal struct {
 	ctx      context.Context
 	limits   Limits
 	device   int
-	out, in  lane
+	out, in  direction
 	up, down atomic.Int64
 	dials    atomic.Int64
 }
@@ -32,7 +32,7 @@ type Signal struct {
 // NewSignal gives a device signal until ctx ends. Then all its connections
 // break, even in the middle of a message.
 func NewSignal(ctx context.Context, device int, limits Limits) *Signal {
-	return &Signal{ctx: ctx, limits: limits, device: device, out: lane{Shape: limits.Shape}, in: lane{Shape: limits.Shape}}
+	return &Signal{ctx: ctx, limits: limits, device: device, out: direction{Shape: limits.Shape}, in: direction{Shape: limits.Shape}}
 }
 
 // Bytes says how much has been sent and received so far, TLS included.

@@ -17,14 +17,14 @@ const (
 
 // An Uplink is a node's one line to the others. Like a modem, it has a single first-come queue, so a vote
 // waits behind whatever the node's other connections have sent before it. A nil Uplink has no limit.
-type Uplink struct{ lane }
+type Uplink struct{ direction }
 
 // NewUplink returns an uplink of the given rate, or nil for a rate of zero.
 func NewUplink(mbits float64) *Uplink {
 	if mbits <= 0 {
 		return nil
 	}
-	return &Uplink{lane{Shape: Shape{Kbits: 1000 * mbits}}}
+	return &Uplink{direction{Shape: Shape{Kbits: 1000 * mbits}}}
 }
 
 // pass returns what r gives, as it comes out at the far end of the uplink.

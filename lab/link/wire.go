@@ -14,7 +14,7 @@ import (
 type Wire struct {
 	listener  net.Listener
 	target    string
-	out, in   lane
+	out, in   direction
 	near, far *Uplink
 	ctx       context.Context
 	stop      context.CancelFunc

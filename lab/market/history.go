@@ -12,7 +12,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A testimony is one node's word on the whole ledger at one height.
+// A testimony is the whole ledger at one height, as one node reports it.
 type testimony struct {
 	postings []protocol.Posting
 	accounts []*protocol.AccountView

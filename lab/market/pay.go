@@ -112,7 +112,7 @@ func (t *trader) show(till *trader, s spend, text string, committees uint32) boo
 	return false
 }
 
-// foundOut reports whether a till has refused a receipt of t's because t cheats, and it does.
+// foundOut reports whether t is a cheat, and a till has refused one of its receipts for that.
 func (t *trader) foundOut(refusal error) bool {
 	if protocol.CodeOf(refusal) == device.PayerBarred {
 		t.turnedDown.Store(true)

@@ -47,7 +47,7 @@ type receipt struct {
 	elsewhere device.Progress
 }
 
-// A request is a sync's request, which was ordered above one height and answered at another.
+// A request is a sync's request, which was sequenced above one height and answered at another.
 type request struct {
 	*trader
 	above, at uint64
@@ -99,7 +99,7 @@ func (r *record) viewed(v *protocol.AccountView) {
 	r.note("balances_read", func() { r.views[v.Account] = append(r.views[v.Account], v) })
 }
 
-// expect holds the outcome of something against the one code that it may have.
+// expect checks that an operation ended with the one code that it may have.
 func (r *record) expect(p check.Promise, want protocol.Code, err error, format string, args ...any) {
 	if got := protocol.CodeOf(err); got != want {
 		r.Broke(p, "%s: got %q, not %q (%v)", fmt.Sprintf(format, args...), got, want, err)

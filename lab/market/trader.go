@@ -48,7 +48,7 @@ type trader struct {
 	ahead      atomic.Int64  // how wrong its clock is; it is set with hand held
 	silent     uint64        // the height of its last sync, once it has lost signal
 
-	// hand is held by a payer who shows it a receipt, and by a crash.
+	// hand is locked while a payer shows the device a receipt, and while the device crashes.
 	hand    sync.Mutex
 	storage *device.Memory
 	device  *device.Device
@@ -141,7 +141,7 @@ func (t *trader) deal(ctx context.Context) {
 	}
 }
 
-// insist takes any refusal that the device has not earned for a broken promise.
+// insist reports a broken promise for any refusal that the device did not deserve.
 func (t *trader) insist(err error) {
 	code := protocol.CodeOf(err)
 	if t.reported.Load() && code == protocol.NotAllowed ||

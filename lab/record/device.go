@@ -103,7 +103,7 @@ func (d *Device) extend(e Event) {
 		run.Amount += e.Amount
 		run.Digest += e.Digest
 	case run != nil && run.Kind == Refused && e.Kind == Refused && e.Amount >= run.Amount:
-		// If the earlier refusal was right, so is a later one of no less.
+		// If the earlier refusal was right, then so is a later refusal of the same amount or more.
 	default:
 		d.closeRun()
 		d.run = new(Event)

@@ -30,7 +30,7 @@ const (
 	// next entry on. The device is advised to give Advice back. The
 	// block's time was Ahead of this machine's clock.
 	Answered
-	// Held follows an Answered that called expired the grant that Request won.
+	// Held follows an Answered whose verdict was that the grant won by Request has expired.
 	Held
 	// Done ends a network action; the device takes all up to Seq as confirmed.
 	Done

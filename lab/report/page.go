@@ -30,13 +30,13 @@ const noValue = -1
 type chart struct {
 	Title  string
 	Lines  []line
-	X, Y   []mark
+	X, Y   []tick
 	Faults []band
 }
 
 type line struct{ Name, Points string }
 
-type mark struct {
+type tick struct {
 	At    float64
 	Label string
 }
@@ -121,10 +121,10 @@ func (r *Report) chart(title string, step float64, all ...series) chart {
 		c.Lines = append(c.Lines, line{s.name, points.String()})
 	}
 	for v := 0.0; v <= top; v += yStep {
-		c.Y = append(c.Y, mark{y(v), fmt.Sprintf("%.7g", v)})
+		c.Y = append(c.Y, tick{y(v), fmt.Sprintf("%.7g", v)})
 	}
 	for t := 0.0; t <= right; t += roundUp(right / 10) {
-		c.X = append(c.X, mark{x(t), fmt.Sprintf("%.7g s", t)})
+		c.X = append(c.X, tick{x(t), fmt.Sprintf("%.7g s", t)})
 	}
 	for i, f := range r.Faults {
 		c.Faults = append(c.Faults, band{x(f.From), max(x(f.To)-x(f.From), 2), float64(13 + 13*(i%4)), fmt.Sprint(f.Do, " ", f.Nodes)})

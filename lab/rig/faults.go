@@ -96,18 +96,18 @@ func (r *Rig) begin(w *witness, random *rand.Rand) error {
 			return err
 		}
 	}
-	return r.settle()
+	return r.applyFaults()
 }
 
 func (r *Rig) end(f *workload.Fault) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.active = slices.DeleteFunc(r.active, func(other *workload.Fault) bool { return other == f })
-	return r.settle()
+	return r.applyFaults()
 }
 
-// settle makes the wires and the nodes what the faults in force call for.
-func (r *Rig) settle() error {
+// applyFaults makes the wires and the nodes what the faults in force call for.
+func (r *Rig) applyFaults() error {
 	for _, wire := range r.wires {
 		wire.SetCut(r.parted(wire.from, wire.to))
 	}

@@ -68,7 +68,7 @@ func (r *Rig) replace(ctx context.Context, w *witness, order fleet.Steward) erro
 	for _, m := range r.newcomers[w.fault] {
 		r.seats[m.seat].handTo(m.node, m.card)
 	}
-	return r.settle()
+	return r.applyFaults()
 }
 
 func (s *seat) handTo(node *local.Node, card protocol.Node) {

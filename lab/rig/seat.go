@@ -31,7 +31,7 @@ type seat struct {
 	diskAtStart int64
 }
 
-// A life is one process of a node.
+// A life is one run of a node's process.
 type life struct{ pid int }
 
 // holder returns the seat's node, which a change of committee may replace.

@@ -17,7 +17,7 @@ import (
 )
 
 // This file has the lies about bundles. The node that dials a lane sends its bundles down it, and the other answers with
-// claims: the digests of all that it holds.
+// announcements: the digests of all that it holds.
 
 const (
 	bundleTopic peer.Topic = "order/bundle"
@@ -28,7 +28,7 @@ const (
 	floodSize = 4 << 10
 )
 
-// isBundle tells a bundle, which opens with 8 bytes of salt, from claims.
+// isBundle tells a bundle, which opens with 8 bytes of salt, from announcements.
 func isBundle(message []byte) bool { return bytes.HasPrefix(message, []byte{0, 0, 0, 8}) }
 
 // A bait is a bundle that the liars put in a block, and let only some nodes have.
@@ -36,7 +36,7 @@ type bait struct {
 	data, digest []byte
 	holders      []*machine
 	wanted       map[peer.ID]bool // by holders that have asked for it
-	claimed      bool             // the liars tell all that they hold it, for as long as the run lasts
+	announced    bool             // the liars tell all that they hold it, for as long as the run lasts
 }
 
 // layBait returns the digest of a new bait. Its holders get it when they ask, or else at once.
@@ -44,13 +44,13 @@ func (g *gang) layBait(r *rand.Rand, c *chain, by *machine, holders []*machine) 
 	salt := binary.BigEndian.AppendUint64(nil, uint64(c.committee.Index(by.card.Key))<<48|r.Uint64()>>16)
 	data := join(salt, []byte("bait"))
 	digest := sha256.Sum256(data)
-	b := &bait{data: data, digest: digest[:], holders: holders, wanted: map[peer.ID]bool{}, claimed: !oneIn(r, 4)}
+	b := &bait{data: data, digest: digest[:], holders: holders, wanted: map[peer.ID]bool{}, announced: !oneIn(r, 4)}
 	g.baits = append(g.baits, b)
 	lane, pushed := c.sibling(bundleTopic), oneIn(r, 4)
-	g.log.Info("BAIT", "holders", namesOf(holders), "claimed", b.claimed, "pushed", pushed)
+	g.log.Info("BAIT", "holders", namesOf(holders), "announced", b.announced, "pushed", pushed)
 	g.done["baits"]++
 	for _, m := range those(g.machines, honest) {
-		if b.claimed {
+		if b.announced {
 			g.send(m, b.digest, func(l link) bool { return l.topic == lane && l.inbound })
 		}
 		if pushed && slices.Contains(holders, m) {
@@ -68,14 +68,14 @@ func (c *chain) sibling(topic peer.Topic) peer.Topic {
 // is also matches the topic of a recovery's engine.
 func is(topic, wanted peer.Topic) bool { return strings.HasSuffix(string(topic), string(wanted)) }
 
-// falseClaims is what the liars add to a new lane.
-func (g *gang) falseClaims() (claims []byte) {
+// falseAnnouncements is what the liars add to a new lane.
+func (g *gang) falseAnnouncements() (announcements []byte) {
 	for _, b := range g.baits {
-		if b.claimed {
-			claims = append(claims, b.digest...)
+		if b.announced {
+			announcements = append(announcements, b.digest...)
 		}
 	}
-	return claims
+	return announcements
 }
 
 func (g *gang) overhearFetch(from *machine, request []byte) {
@@ -106,7 +106,7 @@ func (g *gang) hoard(to peer.ID, bundle []byte) []byte {
 	return bundle
 }
 
-// rubbish is what one liar adds to its lane. A hoard goes on all the time. A flood comes when it does most harm,
+// rubbish is what one liar adds to its lane. A hoarding liar adds it all the time. A flooding liar waits until it does most harm,
 // which is while blocks get no certificates, and so cannot be pruned.
 func (g *gang) rubbish() func() [][]byte {
 	var last time.Time

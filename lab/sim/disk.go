@@ -33,7 +33,7 @@ type inode struct {
 	data      []byte
 	names     map[string]*inode // nil for a file
 	dirtyFrom int64             // the first byte that may differ from data
-	// synced is set in an image of which not all is synced. It is the file's record.
+	// synced records what of the file was synced. It is set only if the image includes unsynced writes.
 	synced *inode
 }
 

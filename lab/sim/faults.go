@@ -203,7 +203,7 @@ func (w *world) freeze(r *rand.Rand) {
 	})
 }
 
-// mayForget reports whether the committee can bear one more node that has lost its memory.
+// mayForget reports whether one more node can lose its record of votes without exceeding f faults.
 func (m *machine) mayForget() bool {
 	faulty := those(m.machines, func(m *machine) bool { return m.liar || m.forgot })
 	return !m.liar && m.seated() && !m.forgot && !m.recovering && len(faulty) < m.founding.Committee().F()

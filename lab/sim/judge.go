@@ -32,14 +32,14 @@ type judge struct {
 	ever        map[ballot][]string // the same, with those that have been excused
 }
 
-// A place is where honest nodes must all sign the same outcome.
+// A place identifies one outcome, on which all honest nodes must agree.
 type place struct {
 	epoch    uint32
 	height   uint64
 	recovery bool // whose handover may take the place of a block that had too few votes
 }
 
-// A ballot is where one node may sign only once in the engine.
+// A ballot identifies one step of consensus, at which a node may sign only once.
 type ballot struct {
 	node   protocol.PublicKey
 	chain  peer.Topic
@@ -64,7 +64,7 @@ func (j *judge) confirmed(f *protocol.Confirmation) {
 	j.followHandovers()
 }
 
-// followHandovers learns of any that a node has put together.
+// followHandovers learns of any handover that a node has assembled.
 func (j *judge) followHandovers() {
 	for _, m := range j.machines {
 		if m.process != nil && m.process.service != nil {

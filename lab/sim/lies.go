@@ -18,10 +18,10 @@ type gang struct {
 	size   int
 	forges bool // it lays sieges (siege.go)
 	hoards bool // see bundles.go
-	floods bool // it has blocks of rubbish ordered, and helps nobody to a certificate
+	floods bool // it has blocks of rubbish decided, and helps nobody to a certificate
 
 	lying bool
-	// subtle has it help to order blocks, and lie only about their certificates. That takes a committee further into trouble.
+	// subtle has the gang help to decide blocks, and lie only about their certificates, which lets the committee get deeper into trouble.
 	subtle     bool
 	helping    bool // it tells the truth for now
 	silent     bool // on every topic, to every honest node
@@ -245,8 +245,8 @@ func (g *gang) overhear(from *machine, topic peer.Topic, message []byte) {
 
 func (g *gang) opened(l link) {
 	g.links = append(those(g.links, func(l link) bool { return l.Err() == nil }), l)
-	if claims := g.falseClaims(); is(l.topic, bundleTopic) && l.inbound && len(claims) > 0 {
-		g.sendOn(l, claims)
+	if announcements := g.falseAnnouncements(); is(l.topic, bundleTopic) && l.inbound && len(announcements) > 0 {
+		g.sendOn(l, announcements)
 	}
 }
 

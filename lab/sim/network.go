@@ -193,7 +193,7 @@ func (c *conn) Write(p []byte) (int, error) {
 		if c.closed {
 			return 0, net.ErrClosed
 		}
-		// Connections take turns on the uplink, so bulk slows a vote but does not queue it behind all.
+		// Connections take turns on the uplink, so bulk data slows a vote, but the vote does not wait for all of it.
 		h := c.host
 		h.busyUntil = time.Now().Add(max(time.Until(h.busyUntil), 0) + time.Duration(len(data))*time.Second/time.Duration(h.rate))
 		c.send(slices.Clone(data))

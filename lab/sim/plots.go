@@ -12,7 +12,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A plot spells out a coincidence that chance took hundreds of seeds to bring about. The seed's other faults go on around it.
+// A plot scripts a combination of faults that random draws took hundreds of seeds to produce. The seed's other faults go on meanwhile.
 
 // losesVote reports whether the network drops a vote on an outcome, as a link of that topic alone may.
 func (m *machine) losesVote(to peer.ID) bool {
@@ -23,7 +23,7 @@ func (m *machine) losesVote(to peer.ID) bool {
 	return peer.ID(victim.card.Key) == to || m == victim && !m.gang.includes(protocol.PublicKey(to))
 }
 
-// drought has large blocks ordered while no certificate can be made. That leaves a stretch
+// drought has large blocks decided while no certificate can be made. That leaves a stretch
 // of every archive with none, which the node that is wiped at the end must cross.
 func (w *world) drought(r *rand.Rand) {
 	ctx, cancel := context.WithTimeout(w.ctx, between(r, 4*time.Second, 10*time.Second))

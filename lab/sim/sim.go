@@ -86,7 +86,7 @@ func Run(seed uint64, dir string, out io.Writer) (done map[string]int, err error
 	disk.OS, w.log = w.drives, w.logger("")
 	w.found()
 	go w.watchBounds()
-	for _, step := range []func(){w.enrol, w.suffer, w.settle, w.rebuildANode, w.audit} {
+	for _, step := range []func(){w.enrol, w.suffer, w.requireProgress, w.rebuildANode, w.audit} {
 		if step(); w.ctx.Err() != nil {
 			w.showHealth()
 			break
@@ -146,8 +146,8 @@ func (w *world) suffer() {
 	traders.Wait()
 }
 
-// settle requires the honest nodes to confirm all that is outstanding, while the liars go on lying.
-func (w *world) settle() {
+// requireProgress checks that the honest nodes confirm all that is outstanding, while the liars go on lying.
+func (w *world) requireProgress() {
 	w.log.Info("the faults are over")
 	w.gang.faultsOver = true
 	w.network.setApart(nil)

@@ -126,7 +126,7 @@ func (v *view) favourite(round int32) (best cmtproto.BlockID) {
 	return best
 }
 
-// muffle takes out of what a liar's engine sends all that bears on a height under siege.
+// muffle drops the messages of a liar's own engine that concern a height under siege.
 func (w *watch) muffle(gossip []byte) []byte {
 	if len(gossip) == 0 {
 		return gossip // It opens a session.

@@ -16,8 +16,8 @@ import (
 
 // These steps are a member's other commands.
 
-// claim is what a handset would ask for next.
-func (w *world) claim(h *handset) protocol.Request {
+// nextRequest is what a handset would ask for next.
+func (w *world) nextRequest(h *handset) protocol.Request {
 	d := fixture.Must(device.Open(h.disk.clone(), w.config(h)))
 	r := fixture.Must(protocol.DecodeCommand(w.roster.Ledger, fixture.Must(d.Ask(0)).Command)).Sync.Request
 	return protocol.Request{Demand: r.Demand, Fetch: r.Fetch, Peak: r.Peak}
@@ -26,9 +26,9 @@ func (w *world) claim(h *handset) protocol.Request {
 // slip has a member type an amount that no grant covers.
 func (w *world) slip(h *handset, _ *rand.Rand) {
 	w.glance(h, nil)
-	before := w.claim(h)
+	before := w.nextRequest(h)
 	w.pay(h, device.Bill{To: 1, Amount: 1000028700}, "no")
-	w.demand(w.claim(h) == before, "leaves_no_trace", "%s asks for something else, after a payment that was not made", h)
+	w.demand(w.nextRequest(h) == before, "leaves_no_trace", "%s asks for something else, after a payment that was not made", h)
 }
 
 // fetch has a handset fetch for a payment that may or may not fit, which its member may or may not then make.
@@ -41,7 +41,7 @@ func (w *world) fetch(h *handset, dice *rand.Rand) {
 	undisturbed := after.stopped == "" && h.copies == 0 && h.mustPay(w.now()) && !v.before.held
 	w.demand(after.remaining >= before.remaining || !undisturbed, "fetch_keeps", "%s had %d, fetched, and has %d", h, before.remaining, after.remaining)
 	w.demand(h.seen.want == want || h.seen.want == h.wants || h.copies > 0, "leaves_no_trace", "the ledger takes %s to want %d", h, h.seen.want)
-	w.demand(w.claim(h).Fetch == 0, "leaves_no_trace", "%s goes on fetching", h)
+	w.demand(w.nextRequest(h).Fetch == 0, "leaves_no_trace", "%s goes on fetching", h)
 	learnt := v.answered && after.remaining <= v.before.escrow // a refusal may tell it of what an earlier sync won
 	w.demand(!v.withdrew || after.remaining <= before.remaining || learnt, "leaves_no_trace", "%s had %d, and a fetch that failed left it %d", h, before.remaining, after.remaining)
 	behind := len(h.entries) < v.before.tip

@@ -2,7 +2,7 @@
 // thieves on virtual time, with the real device, client and ledger, and hold each
 // step against a naive model.
 //
-// model_test.go, books_test.go and phone_test.go are the model, and import nothing of
+// model_test.go, audit_test.go and phone_test.go are the model, and import nothing of
 // Tallyline's. steps_test.go, commands_test.go and signal_test.go are what can happen, world_test.go is
 // where it happens, and story_test.go draws a story from a seed and shrinks it if it fails.
 //

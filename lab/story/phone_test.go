@@ -184,7 +184,7 @@ type visit struct {
 	err      error
 }
 
-// visited takes in a visit, before the books are audited.
+// visited takes in a visit, before the ledger is audited.
 func (m *model) visited(p *phone, v visit, s screen) {
 	behind := len(p.entries) < v.before.tip
 	p.wary = p.wary || p.canTell(v)
@@ -231,7 +231,7 @@ func (p *phone) refilled(v visit) {
 	p.knows, p.won = p.wins, v.asked[1].at
 }
 
-// served judges a visit that nothing disturbed, after the books are audited.
+// served judges a visit that nothing disturbed, after the ledger is audited.
 func (m *model) served(p *phone, v visit, s screen) {
 	switch {
 	case p.forked, p.lacksCredit():

@@ -136,7 +136,7 @@ func TestASeedRepeatsItsStory(t *testing.T) {
 }
 
 func TestTheModelUsesNoneOfTheSystem(t *testing.T) {
-	for _, name := range []string{"model_test.go", "books_test.go", "phone_test.go"} {
+	for _, name := range []string{"model_test.go", "audit_test.go", "phone_test.go"} {
 		file, err := parser.ParseFile(token.NewFileSet(), name, nil, parser.ImportsOnly)
 		if err != nil {
 			t.Fatal(err)

@@ -196,15 +196,15 @@ func spendOf(id protocol.SpendID, e protocol.Entry) spend {
 	return spend{device: int(id.Device), seq: int(id.Seq), to: int(e.To), amount: int64(e.Amount), date: e.Time, ref: e.Ref}
 }
 
-// check holds the books and every screen against the model.
+// check compares the ledger and every screen with the model.
 func (w *world) check() {
 	if height := w.committee.Height(); height != w.audited {
-		var books []accountSeen
+		var views []accountSeen
 		for _, a := range w.accounts {
-			books = append(books, w.books(protocol.AccountID(a.number)))
+			views = append(views, w.readAccount(protocol.AccountID(a.number)))
 			w.note("an advance", a.advanced > 0)
 		}
-		w.audit(books, w.now())
+		w.audit(views, w.now())
 		w.audited = height
 	}
 	for _, h := range w.handsets {
@@ -217,7 +217,7 @@ func (w *world) check() {
 	}
 }
 
-func (w *world) books(id protocol.AccountID) accountSeen {
+func (w *world) readAccount(id protocol.AccountID) accountSeen {
 	view := w.committee.Account(id)
 	seen := accountSeen{balance: int64(view.Balance), advanced: int64(view.Advanced), free: int64(view.Free)}
 	for _, d := range view.Devices {

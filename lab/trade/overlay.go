@@ -50,7 +50,7 @@ const (
 	profiles
 )
 
-// luck is a seed. A draw depends on it and on what is drawn alone, so that every design meets the same.
+// luck is a seed. A draw depends only on it and on what is being drawn, so that every design meets the same events.
 type luck int
 
 func (l luck) draw(what string, keys ...int) float64 {
@@ -74,8 +74,8 @@ type region struct {
 	signalDays     map[int]bool
 }
 
-// settle gives each member a region, and each profile about a third of the payments.
-func (l luck) settle(t *Trace) []*region {
+// assignRegions gives each member a region, and each profile about a third of the payments.
+func (l luck) assignRegions(t *Trace) []*region {
 	var all []*region
 	named, homes := map[int]*region{}, make([]*region, len(t.members))
 	for n, name := range t.regions() {

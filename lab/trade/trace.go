@@ -92,7 +92,7 @@ func (t *Trace) add(row []string, names map[string]int) error {
 
 func (t *Trace) days() int { return int(t.payments[len(t.payments)-1].at/day) + 1 }
 
-// limit is enough for a ledger that is always in reach to take every payment, with some days of the
+// limit is the credit limit with which an online ledger would accept every payment, with some days of the
 // member's own spending to spare at the worst moment.
 func (c career) limit(cushionDays float64) protocol.Amount {
 	cushion := float64(c.spent) * cushionDays / float64(max(30, c.last-c.first+1))

@@ -96,7 +96,7 @@ func divide(t *Trace, o Options) []*world {
 		worlds[i] = &world{Options: o, luck: luck(o.Seed), everyone: everyone, now: -2 * warmUp * day}
 	}
 	circles, worldOf := t.circles(), map[int]*world{}
-	for n, home := range luck(o.Seed).settle(t) {
+	for n, home := range luck(o.Seed).assignRegions(t) {
 		if worldOf[circles[n]] == nil {
 			worldOf[circles[n]] = slices.MinFunc(worlds, func(a, b *world) int { return len(a.members) - len(b.members) })
 		}

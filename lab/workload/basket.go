@@ -81,7 +81,7 @@ func (b *Basket) Till(i int) int {
 	return int(first[payee]) + int(s.uniform()*float64(first[payee+1]-first[payee]))
 }
 
-// aside is a stream for the rest of what the ith payment draws.
+// aside is the random stream for the ith payment's other draws.
 func (b *Basket) aside(i int) stream {
 	s := b.stream.skip(2 * i)
 	return stream(s.next())

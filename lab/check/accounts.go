@@ -7,15 +7,15 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// Statements are read through the same door as a member's, which is slow, so
+// Statements are read through the same API as a member's, which is slow, so
 // only some are: evenly spread accounts, leaving out the very busiest.
 const (
 	statementsRead    = 200
 	maxStatementLines = 20_000
 )
 
-// A book is what a node says of one account at the end.
-type book struct {
+// A reportedAccount is what a node says of one account at the end.
+type reportedAccount struct {
 	account                                uint64
 	time                                   protocol.Time
 	balance, limit, escrow, free, advanced int64
@@ -28,29 +28,29 @@ type deviceBook struct {
 	held, barred bool
 }
 
-func readBooks(ctx context.Context, node Node) (books []book, err error) {
+func readAccounts(ctx context.Context, node Node) (reported []reportedAccount, err error) {
 	err = node.Accounts(ctx, func(v *protocol.AccountView) {
-		b := book{
+		b := reportedAccount{
 			account: uint64(v.Account), time: v.Time, balance: int64(v.Balance), limit: int64(v.Limit),
 			escrow: int64(v.Escrow), free: int64(v.Free), advanced: int64(v.Advanced),
 		}
 		for _, d := range v.Devices {
 			b.devices = append(b.devices, deviceBook{uint64(d.Device), d.Tip, int64(d.Escrow), d.Held, d.Barred != protocol.OK})
 		}
-		books = append(books, b)
+		reported = append(reported, b)
 	})
-	return books, err
+	return reported, err
 }
 
-func (r *replay) checkBooks(books []book) {
+func (r *replay) checkAccounts(reported []reportedAccount) {
 	var sum int64
 	listed := map[uint64]bool{}
-	for i := range books {
-		b := &books[i]
+	for i := range reported {
+		b := &reported[i]
 		sum += b.balance
 		if r.opened(b.account) {
 			listed[b.account] = true
-			r.checkBook(b)
+			r.checkAccount(b)
 		}
 	}
 	if sum != 0 {
@@ -61,7 +61,7 @@ func (r *replay) checkBooks(books []book) {
 	}
 }
 
-func (r *replay) checkBook(b *book) {
+func (r *replay) checkAccount(b *reportedAccount) {
 	a := &r.accounts[b.account]
 	if b.balance != a.balance || b.limit != a.limit {
 		r.broke(RightBalances, "account %d has a balance of %d and a limit of %d, and should have %d and %d", b.account, b.balance, b.limit, a.balance, a.limit)

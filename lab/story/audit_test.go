@@ -51,20 +51,20 @@ func (a *account) balance(height uint64) (sum int64) {
 }
 
 // audit holds all that the committee says against what happened, after a step.
-func (m *model) audit(books []accountSeen, now time.Duration) {
+func (m *model) audit(views []accountSeen, now time.Duration) {
 	before := map[*enrolment]int64{}
 	for i, a := range m.accounts {
 		for _, d := range a.devices {
 			before[d] = d.paid
 		}
-		m.readStatement(a, books[i].statement, now)
+		m.readStatement(a, views[i].statement, now)
 	}
 	var sum, lent, lentBefore int64
 	for i, a := range m.accounts {
-		sum, lent, lentBefore = sum+books[i].balance, lent+books[i].advanced, lentBefore+a.advanced
-		m.auditAccount(a, books[i], now)
+		sum, lent, lentBefore = sum+views[i].balance, lent+views[i].advanced, lentBefore+a.advanced
+		m.auditAccount(a, views[i], now)
 		for j, d := range a.devices {
-			m.auditDevice(d, books[i].devices[j], d.paid-before[d], now)
+			m.auditDevice(d, views[i].devices[j], d.paid-before[d], now)
 		}
 	}
 	m.demand(sum == 0, "conservation", "the balances add up to %d", sum)

@@ -1,0 +1,57 @@
+package fleet
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/folder"
+)
+
+// A storage keeps a device's records, and one backup of them.
+type storage interface {
+	// open returns a fresh handle, which sees only what was durably written.
+	open() device.Storage
+	backUp() error
+	// restore puts the backup back, if there is one.
+	restore() error
+}
+
+type memoryStorage struct{ current, backup *device.Memory }
+
+func (s *memoryStorage) open() device.Storage {
+	s.current = s.current.Clone()
+	return s.current
+}
+
+func (s *memoryStorage) backUp() error {
+	s.backup = s.current.Clone()
+	return nil
+}
+
+func (s *memoryStorage) restore() error {
+	if s.backup != nil {
+		s.current = s.backup.Clone()
+	}
+	return nil
+}
+
+// A folderStorage backs up only the log, so that a restored device cannot tell, as after an image of its disk.
+type folderStorage string
+
+func (s folderStorage) open() device.Storage { return folder.Open(string(s)) }
+func (s folderStorage) log() string          { return filepath.Join(string(s), "log") }
+func (s folderStorage) backUp() error        { return copyFile(string(s)+".backup", s.log()) }
+func (s folderStorage) restore() error       { return copyFile(s.log(), string(s)+".backup") }
+
+// copyFile does nothing if there is no file to copy.
+func copyFile(to, from string) error {
+	data, err := os.ReadFile(from)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return os.WriteFile(to, data, 0o600)
+}
