@@ -272,7 +272,8 @@ func TestTheCheckerDoesItsOwnArithmetic(t *testing.T) {
 		t.Fatal(err)
 	}
 	for dep := range strings.FieldsSeq(string(deps)) {
-		if _, pkg, ours := strings.Cut(dep, "tallyline/internal/"); ours && !strings.HasPrefix(pkg, "lab/") {
+		// The codec comes with package protocol, whose public formats it reads. It has no rule of money.
+		if _, pkg, ours := strings.Cut(dep, "tallyline/internal/"); ours && pkg != "platform/codec" {
 			t.Errorf("the checker depends on %s", dep)
 		}
 	}
