@@ -2,7 +2,10 @@
 
 Why Tallyline is built as it is. Each page has a problem, the options with their numbers, the choice, and what we got
 wrong on the way. Its figures belong to the commit and the machine that it names, so use them to compare options.
-[The documents](../README.md#read-on) describe the system as it is now.
+**No page here is a rule in force:** [the documents](../README.md#read-on) describe the system as it is now.
+
+Older pages keep the names of their time. The consensus package was `internal/order`, and its work *ordering*; the lab was in `internal/lab`.
+A *window* is now the block log, a *term* a session, a *mark* a short hash, and a device's *claim* its demand. [The glossary](../docs/glossary.md) has today's words.
 
 ## Money
 

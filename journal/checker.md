@@ -37,7 +37,7 @@ Hand-written records with one thing doctored test each rule. Then bugs were plan
 system. That needs a look at the code, so it was done only after the checker was finished and
 published; until then its author had read nothing but the public formats.
 
-`internal/lab/planted/run.sh` plants fifteen, one at a time, and demands that the checker names the
+`lab/planted/run.sh` plants fifteen, one at a time, and demands that the checker names the
 very promise that each breaks. All fifteen were caught at the first try, and the run with no bug was
 clean. Where the ledger's own assertion would have stopped the nodes first, the patch switches it off.
 

@@ -21,6 +21,8 @@ refusing the second hurts anybody.
 
 ## The rule
 
+This is the rule as we chose it. [The rules of money](../docs/money.md#the-devices-clock) have it as it stands.
+
 A grant has a stopwatch, which starts at the *request*. The ledger starts counting later, so with a steady clock the device
 stops no later, however long the answer took. At each reading the stopwatch shows the least of:
 

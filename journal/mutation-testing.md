@@ -10,7 +10,7 @@ A reviewer planted ten plausible bugs in the ledger, the device and the client, 
 |---|---|
 | go-mutesting's maintained forks, ooze | Could not be fetched where this was written, so not tried. |
 | gremlins 0.6.0 | Changes operators only, takes any failure of `go test` for a kill, and compiles each mutant. On `protocol`, after most of the new tests, it killed 381 and missed 15, in eight minutes on six cores. It called 107 more uncovered, nearly all in constants and `case` conditions, which Go's coverage does not mark. |
-| **Our own, `internal/lab/mutate`** | Compiles every mutant into one test binary, switches one on at a time, and runs only the tests that reach it. 1,260 mutants of `protocol` took 29 seconds on ten cores. |
+| **Our own, now `tools/mutate`** | Compiles every mutant into one test binary, switches one on at a time, and runs only the tests that reach it. 1,260 mutants of `protocol` took 29 seconds on ten cores. |
 
 It removes statements, leaves out a literal's fields, makes conditions always true or false, leaves out each part of a condition,
 moves boundaries, changes arithmetic, takes a bound out of `min` or `max`, and flips returned booleans. It does not change constants.
