@@ -17,8 +17,8 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/consensus"
 	"ferrowmere.coop/tallyline/internal/consensus/comet"
-	"ferrowmere.coop/tallyline/internal/consensus/wire"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/testkit/committee"
 	"ferrowmere.coop/tallyline/internal/testkit/memlog"
@@ -74,7 +74,7 @@ func lieInReports(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Dur
 func anHourLater(decided []byte) []byte {
 	var encoded cmtproto.Block
 	var commit cmtproto.Commit
-	fields, _ := wire.DecodeList(decided, 2)
+	fields, _ := codec.Unpack(decided, 2)
 	encoded.Unmarshal(fields[0])
 	commit.Unmarshal(fields[1])
 	block, _ := types.BlockFromProto(&encoded)
@@ -82,7 +82,7 @@ func anHourLater(decided []byte) []byte {
 	parts, _ := block.MakePartSet(1 << 16)
 	commit.BlockID = (&types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}).ToProto()
 	votes, _ := commit.Marshal()
-	return wire.EncodeList(parts.GetPart(0).Bytes, votes)
+	return codec.Pack([][]byte{parts.GetPart(0).Bytes, votes})
 }
 
 // answerReportsLate lets the liars' reports come first.

@@ -23,7 +23,7 @@ func sizeLimit(fromDialler bool) int64 {
 }
 
 const (
-	wireVersion = 3
+	wireVersion = 4
 
 	maxQueuedMessages = 1024
 	maxQueuedBytes    = 2 * MaxMessage

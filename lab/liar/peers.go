@@ -1,8 +1,8 @@
 package liar
 
 import (
-	"encoding/binary"
 	"encoding/json"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,6 +10,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/confirm"
 	"ferrowmere.coop/tallyline/internal/node/query"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/lab/workload"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -43,10 +44,8 @@ func isVote(topic peer.Topic) bool {
 
 // carriesProposal looks through gossip, which is envelopes, each after its length.
 func carriesProposal(gossip []byte) bool {
-	for len(gossip) > 4 && gossip[4] != proposalChannel {
-		gossip = gossip[min(len(gossip), 4+int(binary.BigEndian.Uint32(gossip))):]
-	}
-	return len(gossip) > 4
+	envelopes, _ := codec.Unpack(gossip, len(gossip))
+	return slices.ContainsFunc(envelopes, func(e []byte) bool { return len(e) > 0 && e[0] == proposalChannel })
 }
 
 func (l *Liar) intercept(to peer.ID, topic peer.Topic, message []byte) (_ []byte, hold time.Duration) {

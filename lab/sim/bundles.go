@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -29,7 +30,10 @@ const (
 )
 
 // isBundle tells a bundle, which opens with 8 bytes of salt, from announcements.
-func isBundle(message []byte) bool { return bytes.HasPrefix(message, []byte{0, 0, 0, 8}) }
+func isBundle(message []byte) bool {
+	_, err := codec.Unpack(message, len(message))
+	return err == nil && bytes.HasPrefix(message, []byte{8, 0})
+}
 
 // A bait is a bundle that the liars put in a block, and let only some nodes have.
 type bait struct {

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"crypto/ed25519"
-	"encoding/binary"
 	"path"
 	"strconv"
 	"strings"
@@ -17,6 +16,7 @@ import (
 	"github.com/cosmos/gogoproto/proto"
 
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -30,21 +30,15 @@ func epochOf(gossip peer.Topic) uint32 {
 }
 
 // join puts each item after its length.
-func join(items ...[]byte) (list []byte) {
-	for _, item := range items {
-		list = append(binary.BigEndian.AppendUint32(list, uint32(len(item))), item...)
+func join(items ...[]byte) []byte {
+	if len(items) == 0 {
+		return nil // which a link takes for nothing to send
 	}
-	return list
+	return codec.Pack(items)
 }
 
 // envelopesIn splits a message that a node's own code has written.
-func envelopesIn(gossip []byte) (envelopes [][]byte) {
-	for len(gossip) > 4 {
-		end := 4 + binary.BigEndian.Uint32(gossip)
-		envelopes, gossip = append(envelopes, gossip[4:end]), gossip[end:]
-	}
-	return envelopes
-}
+func envelopesIn(gossip []byte) [][]byte { return must(codec.Unpack(gossip, len(gossip))) }
 
 func seal(channel byte, message p2p.Wrapper) []byte {
 	return append([]byte{channel}, must(proto.Marshal(message.Wrap()))...)

@@ -6,7 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"ferrowmere.coop/tallyline/internal/consensus/wire"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 // A Digest names a bundle.
@@ -53,7 +53,7 @@ func New(lane int, commands [][]byte) (*Bundle, bool) {
 	salt := make([]byte, saltSize)
 	rand.Read(salt)
 	binary.BigEndian.PutUint16(salt, uint16(lane))
-	return Decode(wire.EncodeList(append([][]byte{salt}, commands...)...))
+	return Decode(codec.Pack(append([][]byte{salt}, commands...)))
 }
 
 // Decode reports false if data is malformed or over Max.
@@ -62,14 +62,14 @@ func Decode(data []byte) (*Bundle, bool) {
 	if !ok {
 		return nil, false
 	}
-	lane := int(binary.BigEndian.Uint16(data[4:])) // after the salt's length
+	lane := int(binary.BigEndian.Uint16(data[1:])) // after the salt's length
 	return &Bundle{sha256.Sum256(data), data, Label{lane, LoadOf(commands...).Plus(Load{Bundles: 1})}}, true
 }
 
 // Commands returns the commands in an encoded bundle, as slices of data.
 func Commands(data []byte) ([][]byte, bool) {
-	items, ok := wire.DecodeList(data, 1+Max.Commands)
-	if !ok || len(items) == 0 || len(items[0]) != saltSize || !LoadOf(items[1:]...).Within(Max) {
+	items, err := codec.Unpack(data, 1+Max.Commands)
+	if err != nil || len(items) == 0 || len(items[0]) != saltSize || !LoadOf(items[1:]...).Within(Max) {
 		return nil, false
 	}
 	return items[1:], true

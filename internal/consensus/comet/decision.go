@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"ferrowmere.coop/tallyline/internal/consensus/bundle"
-	"ferrowmere.coop/tallyline/internal/consensus/wire"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -43,7 +43,9 @@ func (d *decision) Digests() []bundle.Digest {
 }
 
 // Encode keeps the proposer's own bytes, since the votes sign those and not what they decode to.
-func (d *decision) Encode() []byte { return wire.EncodeList(bytesOf(d.parts), encodeCommit(d.commit)) }
+func (d *decision) Encode() []byte {
+	return codec.Pack([][]byte{bytesOf(d.parts), encodeCommit(d.commit)})
+}
 
 func bytesOf(parts *types.PartSet) (block []byte) {
 	for i := range int(parts.Total()) {
@@ -58,8 +60,8 @@ func partsOf(block []byte) *types.PartSet {
 }
 
 func decodeDecision(data []byte) (*decision, error) {
-	fields, ok := wire.DecodeList(data, 2)
-	if !ok || len(fields) != 2 {
+	fields, err := codec.Unpack(data, 2)
+	if err != nil || len(fields) != 2 {
 		return nil, errors.New("not a block and its votes")
 	}
 	block, err := decodeBlock(fields[0])

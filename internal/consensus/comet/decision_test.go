@@ -14,8 +14,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"ferrowmere.coop/tallyline/internal/consensus/bundle"
-	"ferrowmere.coop/tallyline/internal/consensus/wire"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/internal/testkit/memlog"
 )
 
@@ -26,7 +26,7 @@ func TestALiarsReportIsRefusedBeforeItIsDecoded(t *testing.T) {
 		votes := bytes.Repeat([]byte{signaturesField<<3 | 2, 0}, count)
 		block := protowire.AppendBytes([]byte{lastCommitField<<3 | 2}, votes)
 		lies := [][]byte{
-			Report{Latest: votes, Blocks: [][]byte{wire.EncodeList(block, votes)}}.Encode(),
+			Report{Latest: votes, Blocks: [][]byte{codec.Pack([][]byte{block, votes})}}.Encode(),
 			Report{Blocks: make([][]byte, count)}.Encode(),
 		}
 		var before, after runtime.MemStats

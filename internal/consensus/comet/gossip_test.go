@@ -24,8 +24,8 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/consensus"
 	"ferrowmere.coop/tallyline/internal/consensus/comet"
-	"ferrowmere.coop/tallyline/internal/consensus/wire"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/internal/testkit/committee"
 )
 
@@ -46,7 +46,7 @@ func proposalOf(n *committee.Node, proposal cmtproto.Proposal, block []byte) [][
 func showOtherBytes(liar, victim *committee.Node, rewrite func([]byte) []byte) (shown *atomic.Int32) {
 	shown = new(atomic.Int32)
 	liar.SetIntercept(func(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
-		envelopes, _ := wire.DecodeList(message, comet.MaxEnvelopes)
+		envelopes, _ := codec.Unpack(message, comet.MaxEnvelopes)
 		if to != victim.ID() || !committee.IsGossip(topic) || len(envelopes) == 0 {
 			return message, 0
 		}
@@ -57,7 +57,7 @@ func showOtherBytes(liar, victim *committee.Node, rewrite func([]byte) []byte) (
 				proposal = m.GetProposal()
 			} else if part := m.GetBlockPart(); part != nil && proposal != nil {
 				shown.Add(1)
-				return wire.EncodeList(proposalOf(liar, proposal.Proposal, rewrite(part.Part.Bytes))...), 0
+				return codec.Pack(proposalOf(liar, proposal.Proposal, rewrite(part.Part.Bytes))), 0
 			}
 		}
 		return message, 0
@@ -140,11 +140,11 @@ func TestALiarCannotHaveVotesSentToItWithoutEnd(t *testing.T) {
 	id := cmtproto.BlockID{Hash: make([]byte, 32), PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: make([]byte, 32)}}
 	proposal := cmtproto.Proposal{Type: cmtproto.ProposalType, Height: height, Round: 9, BlockID: id, Signature: []byte{1}}
 	var heard atomic.Int64
-	openSession(liar, victim, func() { heard.Add(1) }).Send(wire.EncodeList(
+	openSession(liar, victim, func() { heard.Add(1) }).Send(codec.Pack([][]byte{
 		comet.EncodeEnvelope(cmtconsensus.StateChannel, &cmtcons.NewRoundStep{Height: height, Round: 9, Step: 3}),
 		comet.EncodeEnvelope(cmtconsensus.DataChannel, &cmtcons.Proposal{Proposal: proposal}),
 		comet.EncodeEnvelope(cmtconsensus.DataChannel, &cmtcons.ProposalPOL{Height: height, ProposalPol: bits.BitArray{Bits: 1, Elems: []uint64{0}}}),
-	))
+	}))
 	began := time.Now()
 	time.Sleep(time.Second)
 	if most := (time.Since(began).Seconds() + 1) * comet.GossipPerSecond / comet.GossipCharge; float64(heard.Load()) > most {
@@ -307,7 +307,7 @@ func TestClosedSessionsAreFreedWhileTheEngineWaitsForItsNode(t *testing.T) {
 	for range 5 {
 		link := liar.Config.Mesh.Dial(held.ID(), peer.Topic("order/"+c.Chain.Name()))
 		link.Send([]byte{})
-		link.Send(wire.EncodeList(comet.EncodeEnvelope(cmtconsensus.StateChannel, &cmtcons.NewRoundStep{Height: 2, Step: 1})))
+		link.Send(codec.Pack([][]byte{comet.EncodeEnvelope(cmtconsensus.StateChannel, &cmtcons.NewRoundStep{Height: 2, Step: 1})}))
 		board := held.Engine.Voter().Transport()
 		c.Await("a session begins", func() bool { s := board.Session(liar.ID()); return s != nil && s.Height() == 2 })
 		sessions = append(sessions, weak.Make(board.Session(liar.ID())))
@@ -334,12 +334,12 @@ func TestAnEngineThatIsStoppedWithAFullQueueIsFreed(t *testing.T) {
 	others[0].Stop()
 	link := openSession(others[0], held, func() {})
 	c.Await("the queue is full", func() bool {
-		link.Send(wire.EncodeList(slices.Repeat([][]byte{vote}, 4)...))
+		link.Send(codec.Pack(slices.Repeat([][]byte{vote}, 4)))
 		queue := comet.Unexported(state.Value(), "peerMsgQueue")
 		return queue.Len() == queue.Cap()
 	})
 	for range 40 { // CometBFT takes a few more messages as it stops, so more sessions than that must be waiting for room.
-		openSession(others[0], held, func() {}).Send(wire.EncodeList(vote))
+		openSession(others[0], held, func() {}).Send(codec.Pack([][]byte{vote}))
 		time.Sleep(20 * time.Millisecond)
 	}
 	held.Stop()

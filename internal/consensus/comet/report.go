@@ -7,8 +7,8 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/consensus/blocklog"
 	"ferrowmere.coop/tallyline/internal/consensus/signer"
-	"ferrowmere.coop/tallyline/internal/consensus/wire"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 const (
@@ -28,13 +28,13 @@ type Report struct {
 
 func (r Report) Encode() []byte {
 	head, _ := binary.Append(nil, binary.BigEndian, [2]uint64{r.Epoch, uint64(r.Oldest)})
-	return wire.EncodeList(append([][]byte{head, r.Latest, r.YourVote}, r.Blocks...)...)
+	return codec.Pack(append([][]byte{head, r.Latest, r.YourVote}, r.Blocks...))
 }
 
 // DecodeReport allocates next to nothing, whatever a liar sends.
 func DecodeReport(data []byte) (r Report, ok bool) {
-	items, ok := wire.DecodeList(data, 3+maxReportBlocks)
-	if !ok || len(items) < 3 || len(items[0]) != 16 || len(items[2]) > maxVoteBytes {
+	items, err := codec.Unpack(data, 3+maxReportBlocks)
+	if err != nil || len(items) < 3 || len(items[0]) != 16 || len(items[2]) > maxVoteBytes {
 		return r, false
 	}
 	r.Epoch, r.Oldest = binary.BigEndian.Uint64(items[0]), int64(binary.BigEndian.Uint64(items[0][8:]))

@@ -13,7 +13,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/consensus/blocklog"
 	"ferrowmere.coop/tallyline/internal/consensus/signer"
-	"ferrowmere.coop/tallyline/internal/consensus/wire"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 // A node that restarts in the middle of a height needs its lock, to stay safe, and the votes that it
@@ -35,15 +35,15 @@ type roundHead struct {
 
 func (s roundState) encode() []byte {
 	head, _ := binary.Append(nil, binary.BigEndian, s.roundHead)
-	return wire.EncodeList(append([][]byte{head, s.locked}, s.votes...)...)
+	return codec.Pack(append([][]byte{head, s.locked}, s.votes...))
 }
 
 func decodeRoundState(data []byte) (s roundState, ok bool) {
-	items, ok := wire.DecodeList(data, len(data))
-	if !ok || len(items) < 2 {
+	items, err := codec.Unpack(data, len(data))
+	if err != nil || len(items) < 2 {
 		return s, false
 	}
-	_, err := binary.Decode(items[0], binary.BigEndian, &s.roundHead)
+	_, err = binary.Decode(items[0], binary.BigEndian, &s.roundHead)
 	s.locked, s.votes = items[1], items[2:]
 	return s, err == nil
 }

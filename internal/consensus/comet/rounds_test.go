@@ -19,8 +19,8 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/consensus/comet"
 	"ferrowmere.coop/tallyline/internal/consensus/signer"
-	"ferrowmere.coop/tallyline/internal/consensus/wire"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/testkit/committee"
 )
@@ -44,7 +44,7 @@ func (v *ventriloquist) say(envelopes ...[]byte) {
 		} else if v.links[i].Err() != nil {
 			v.links[i] = openSession(v.Node, to, func() {})
 		}
-		v.links[i].Send(wire.EncodeList(envelopes...))
+		v.links[i].Send(codec.Pack(envelopes))
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 	"github.com/cosmos/gogoproto/proto"
 	"golang.org/x/time/rate"
 
-	"ferrowmere.coop/tallyline/internal/consensus/wire"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 // A session shows one link to CometBFT as a peer. CometBFT tracks what it has sent to a peer and sends
@@ -45,7 +45,7 @@ func (s *session) flush() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for batch := range slices.Chunk(s.queued, maxEnvelopes) {
-		if !s.link.Send(wire.EncodeList(batch...)) {
+		if !s.link.Send(codec.Pack(batch)) {
 			s.link.Close()
 		}
 	}

@@ -18,8 +18,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"ferrowmere.coop/tallyline/internal/consensus/wake"
-	"ferrowmere.coop/tallyline/internal/consensus/wire"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 const (
@@ -126,8 +126,8 @@ func (b *transport) serve(ctx context.Context, link *peer.Link) {
 	defer b.remove(s)
 	for {
 		message, err := link.Receive(ctx)
-		envelopes, ok := wire.DecodeList(message, maxEnvelopes)
-		if err != nil || !ok || len(envelopes) == 0 {
+		envelopes, malformed := codec.Unpack(message, maxEnvelopes)
+		if err != nil || malformed != nil || len(envelopes) == 0 {
 			return
 		}
 		for _, envelope := range envelopes {

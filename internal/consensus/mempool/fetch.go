@@ -10,8 +10,8 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/consensus/bundle"
 	"ferrowmere.coop/tallyline/internal/consensus/wake"
-	"ferrowmere.coop/tallyline/internal/consensus/wire"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 const (
@@ -98,8 +98,8 @@ func (x *exchange) fetch(ctx context.Context, from *contact, names []bundle.Dige
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	began, useful := time.Now(), false
-	reply, _ := x.mesh.Call(ctx, from.id, FetchTopic, append(wire.EncodeList(bundle.EncodeDigests(names)...), from.doublings))
-	items, _ := wire.DecodeList(reply, len(names))
+	reply, _ := x.mesh.Call(ctx, from.id, FetchTopic, append(codec.Pack(bundle.EncodeDigests(names)), from.doublings))
+	items, _ := codec.Unpack(reply, len(names))
 	for _, data := range items {
 		if b, ok := bundle.Decode(data); ok && slices.Contains(names, b.Digest) && ctx.Err() == nil {
 			if lacked, _ := x.log.Missing([]bundle.Digest{b.Digest}); len(lacked) > 0 { // A liar's repeats are not the proposer's doing.
@@ -141,7 +141,7 @@ func (x *exchange) serve(_ peer.ID, request []byte) ([]byte, error) {
 		return nil, errors.New("the fetch is empty")
 	}
 	last := len(request) - 1
-	items, _ := wire.DecodeList(request[:last], maxFetchNames)
+	items, _ := codec.Unpack(request[:last], maxFetchNames)
 	names, _ := bundle.DecodeDigests(items)
 	var found [][]byte
 	size := 0
@@ -154,5 +154,5 @@ func (x *exchange) serve(_ peer.ID, request []byte) ([]byte, error) {
 			break
 		}
 	}
-	return wire.EncodeList(found...), nil
+	return codec.Pack(found), nil
 }

@@ -21,8 +21,8 @@ import (
 	"ferrowmere.coop/tallyline/internal/consensus/bundle"
 	"ferrowmere.coop/tallyline/internal/consensus/mempool"
 	"ferrowmere.coop/tallyline/internal/consensus/wake"
-	"ferrowmere.coop/tallyline/internal/consensus/wire"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 // maxEnvelopes is the most messages of CometBFT that an engine sends at once.
@@ -146,7 +146,7 @@ func IsGossip(topic peer.Topic) bool {
 }
 
 func VotesIn(topic peer.Topic, message []byte) (votes []*cmtproto.Vote) {
-	envelopes, _ := wire.DecodeList(message, maxEnvelopes)
+	envelopes, _ := codec.Unpack(message, maxEnvelopes)
 	for _, envelope := range envelopes {
 		var m cmtcons.Message
 		if IsGossip(topic) && len(envelope) > 0 && m.Unmarshal(envelope[1:]) == nil && m.GetVote() != nil {

@@ -9,7 +9,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/consensus/blocklog"
 	"ferrowmere.coop/tallyline/internal/consensus/bundle"
-	"ferrowmere.coop/tallyline/internal/consensus/wire"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 )
 
@@ -45,7 +45,7 @@ func (b plainBlock) Time() time.Time          { return time.Time{} }
 func (b plainBlock) Digests() []bundle.Digest { return b.names }
 
 func (b plainBlock) Encode() []byte {
-	return append(binary.BigEndian.AppendUint64(nil, uint64(b.height)), wire.EncodeList(bundle.EncodeDigests(b.names)...)...)
+	return append(binary.BigEndian.AppendUint64(nil, uint64(b.height)), codec.Pack(bundle.EncodeDigests(b.names))...)
 }
 
 // BlockOf makes a block that a log from Open can read back.
@@ -59,7 +59,7 @@ func BlockOf(height int64, bundles ...*bundle.Bundle) blocklog.Block {
 
 // Decode is the inverse of the Encode of BlockOf's blocks.
 func Decode(data []byte) (blocklog.Block, error) {
-	items, _ := wire.DecodeList(data[8:], len(data))
+	items, _ := codec.Unpack(data[8:], len(data))
 	names, _ := bundle.DecodeDigests(items)
 	return plainBlock{int64(binary.BigEndian.Uint64(data)), names}, nil
 }
