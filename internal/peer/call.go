@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,7 +54,7 @@ func call(ctx context.Context, link *Link, request []byte) ([]byte, error) {
 
 func exchange(ctx context.Context, link *Link, request []byte) ([]byte, error) {
 	if !link.Send(request) {
-		return nil, errors.New("the request could not be sent")
+		return nil, cmp.Or(link.Err(), errors.New("the request could not be sent"))
 	}
 	reply, err := link.Receive(ctx)
 	if err == nil && len(reply) == 0 {

@@ -240,3 +240,12 @@ func FuzzWhatArrivesOnALinkIsBounded(f *testing.F) {
 		}
 	})
 }
+
+func TestACallOnALinkThatHasEndedSaysWhy(t *testing.T) {
+	a, b := pair(t)
+	link := a.Dial(b.Self(), "echo")
+	link.end(pin.ErrWrongKey)
+	if _, err := call(t.Context(), link, []byte{1}); !errors.Is(err, pin.ErrWrongKey) {
+		t.Errorf("got %v, want %v", err, pin.ErrWrongKey)
+	}
+}
