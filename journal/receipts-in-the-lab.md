@@ -43,7 +43,7 @@ The nodes get the same traffic from both. The tails differ, in real receipts' fa
 ## Before settling was redesigned
 
 `workloads/reconnect.json` at commit `b477a5d`. One idle 32-core machine holds the seven nodes and all devices; single runs.
-The brief's rate is 333 devices a second.
+The burst's rate is 333 devices a second.
 
 | Devices | Receipts | Wait, p50 / p99 | Informed, p50 / p99 | Connections; KB up | Handed in | Last settled, after the last round |
 |---|---|---|---|---|---|---|

@@ -22,22 +22,22 @@ import (
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
 
-// A desk is a steward's computer, with the console open.
-type desk struct {
+// A workstation is a steward's computer, with the console open.
+type workstation struct {
 	*browsertest.Page
 	computer *browsertest.Browser
 	t        *testing.T
 }
 
-func newDesk(t *testing.T, c *browsertest.Committee) *desk {
+func newWorkstation(t *testing.T, c *browsertest.Committee) *workstation {
 	t.Helper()
-	d := &desk{t: t, computer: browsertest.NewBrowser(t)}
+	d := &workstation{t: t, computer: browsertest.NewBrowser(t)}
 	d.Page = d.computer.Open(c.Origin + "/console/")
 	d.Resize(1280, 860)
 	return d
 }
 
-func (d *desk) signIn(keyFile string) *desk {
+func (d *workstation) signIn(keyFile string) *workstation {
 	d.t.Helper()
 	d.See("Choose your key file")
 	d.Choose(keyFile)
@@ -46,20 +46,20 @@ func (d *desk) signIn(keyFile string) *desk {
 }
 
 // give chooses a file that holds text.
-func (d *desk) give(text string) {
+func (d *workstation) give(text string) {
 	d.t.Helper()
 	path := filepath.Join(d.t.TempDir(), "given")
 	require.NoError(d.t, os.WriteFile(path, []byte(text), 0o600))
 	d.Choose(path)
 }
 
-func (d *desk) save(button string) string {
+func (d *workstation) save(button string) string {
 	d.t.Helper()
 	return d.computer.Download(func() { d.Press(button) })
 }
 
 // carryOut signs and submits the order on the screen, which must say what.
-func (d *desk) carryOut(what string) {
+func (d *workstation) carryOut(what string) {
 	d.t.Helper()
 	d.See(what, "Needs your signature")
 	d.Press("Sign and submit")
@@ -75,7 +75,7 @@ func stewardKeyFile(t *testing.T) (string, ed25519.PrivateKey) {
 
 func TestAStewardInvitesAMemberWhoJoinsAndThenChangesTheAccount(t *testing.T) {
 	c := up(t)
-	d := newDesk(t, c)
+	d := newWorkstation(t, c)
 	stranger, _ := stewardKeyFile(t)
 	d.Choose(stranger)
 	d.See("not one of this ledger's stewards")
@@ -127,7 +127,7 @@ func TestAStewardGivesOrdersToALedgerThatIsAYearAhead(t *testing.T) {
 	c := browsertest.UpAmended(t, func(charter *protocol.Charter) {
 		charter.Founded = protocol.TimeOf(time.Now().AddDate(1, 0, 0))
 	}, "--no-demo")
-	d := newDesk(t, c).signIn(c.StewardFile())
+	d := newWorkstation(t, c).signIn(c.StewardFile())
 	d.Press("Members", "Invite a member")
 	d.Type("Member's name", "Ada Thorne")
 	d.Type("Credit limit", "400")
@@ -150,7 +150,7 @@ func TestTwoOfThreeStewardsImportMembersOnce(t *testing.T) {
 		members += fmt.Sprintf("Member %d,%d\n", i, 100+i)
 	}
 
-	first := newDesk(t, c).signIn(c.StewardFile())
+	first := newWorkstation(t, c).signIn(c.StewardFile())
 	first.Press("Members", "Import members")
 	first.give(members + "Mill,lots\n")
 	first.See("line 452")
@@ -162,7 +162,7 @@ func TestTwoOfThreeStewardsImportMembersOnce(t *testing.T) {
 	first.Inspect("console-order")
 	file := first.save("Save the order file")
 
-	second := newDesk(t, c).signIn(benFile)
+	second := newWorkstation(t, c).signIn(benFile)
 	second.Press("Orders")
 	second.See("There are no orders")
 	second.give(strings.Replace(file, `"limit":10000`, `"limit":90000`, 1))
@@ -208,7 +208,7 @@ func TestTheConsoleShowsEveryOrderInAFile(t *testing.T) {
 	slipped := protocol.Action{Kind: protocol.ChangeCommittee, Committee: &protocol.Committee{Epoch: 1, Nodes: c.Roster.Charter.Nodes[:4]}}
 	file, err := append(steward.Draft(open, time.Now()), steward.Draft(slipped, time.Now())...).Encode()
 	require.NoError(t, err)
-	d := newDesk(t, c).signIn(c.StewardFile())
+	d := newWorkstation(t, c).signIn(c.StewardFile())
 	d.Press("Orders")
 	d.See("There are no orders")
 	d.give(string(file))
@@ -227,7 +227,7 @@ func TestTheConsoleShowsHoldsAdvancesAndProofsOfCheating(t *testing.T) {
 	c.AddDevice(ada, "Old phone", 400_00)
 	fork(t, c, c.OpenAccount("Jory Quill", 100_00).Account, ada, mill)
 
-	d := newDesk(t, c).signIn(c.StewardFile())
+	d := newWorkstation(t, c).signIn(c.StewardFile())
 	d.Press("How much may the reserve lend?")
 	d.See("At zero the cooperative risks nothing")
 	d.Type("New limit", "1000")
@@ -291,7 +291,7 @@ func fork(t *testing.T, c *browsertest.Committee, account protocol.AccountID, pa
 func TestTheConsoleChartsSyncsAndTellsOfNodesThatLieOrVanish(t *testing.T) {
 	c := up(t)
 	phone := c.AddDevice(c.OpenAccount("Ada Thorne", 400_00).Account, "Phone", 100_00)
-	d := newDesk(t, c).signIn(c.StewardFile())
+	d := newWorkstation(t, c).signIn(c.StewardFile())
 	d.Press("Nodes")
 	d.See("7 of 7 nodes are working", "Now 0, at most 0")
 	for range 10 {

@@ -35,7 +35,7 @@ func TestTheMemberAndTheStewardsSeeThatPayeesAreWaiting(t *testing.T) {
 	ada.See("People you paid are still waiting for 35.00")
 	ada.Inspect("owing")
 
-	d := newDesk(t, c).signIn(c.StewardFile())
+	d := newWorkstation(t, c).signIn(c.StewardFile())
 	d.Press("Members")
 	d.See("Payees waiting")
 	d.Press("Ada Thorne")

@@ -1,5 +1,5 @@
 // Command plain measures the usual design, in which each payment is signed and
-// ordered by CometBFT on its own, on seven processes of one machine.
+// sequenced by CometBFT on its own, on seven processes of one machine.
 //
 //	go run . -rate 30000 -for 20s
 //

@@ -105,22 +105,22 @@ func (l accountList) Text(w io.Writer) {
 }
 
 func marksOf(a protocol.AccountView) string {
-	var marks []string
+	var labels []string
 	if a.Suspended {
-		marks = append(marks, "suspended")
+		labels = append(labels, "suspended")
 	}
 	if a.Paused {
-		marks = append(marks, "paused")
+		labels = append(labels, "paused")
 	}
 	for _, d := range a.Devices {
 		if d.Barred != protocol.OK {
-			marks = append(marks, fmt.Sprintf("device %d barred", d.Device))
+			labels = append(labels, fmt.Sprintf("device %d barred", d.Device))
 		}
 		if d.Owed > 0 {
-			marks = append(marks, fmt.Sprintf("device %d owes %s", d.Device, d.Owed))
+			labels = append(labels, fmt.Sprintf("device %d owes %s", d.Device, d.Owed))
 		}
 	}
-	return strings.Join(marks, ", ")
+	return strings.Join(labels, ", ")
 }
 
 type proof struct {

@@ -1,14 +1,14 @@
 // Package folder keeps a device's records in a folder on a real disk.
 //
-// The records are in one file, after a mark that says where they end. An
-// append writes and syncs the record, and only then moves and syncs the mark.
+// The records are in one file, after a marker that says where they end. An
+// append writes and syncs the record, and only then moves and syncs the marker.
 // The second sync is what tells a torn write from damage: whatever lies beyond
-// the mark was never acknowledged and is ignored, and whatever is wrong before
+// the marker was never acknowledged and is ignored, and whatever is wrong before
 // it is an error. Checksums alone cannot tell the two apart in the last record,
 // and a device that forgot its last spend would sign another with its number.
 //
-// A mark can itself be torn, but only when every record is already whole, so a
-// bad mark is rebuilt if the records check out to the end of the file.
+// A marker can itself be torn, but only when every record is already whole, so a
+// bad marker is rebuilt if the records check out to the end of the file.
 package folder
 
 import (
@@ -35,7 +35,7 @@ type Storage struct {
 	disk     disk
 	lock     locker
 	lockPath string
-	seen     mark // as this handle left it; zero if unknown
+	seen     marker // as this handle left it; zero if unknown
 }
 
 type locker interface {
@@ -56,7 +56,7 @@ func (s *Storage) Lock() ([][]byte, bool, error) {
 	}
 	records, changed, err := s.load()
 	if err != nil {
-		s.seen = mark{}
+		s.seen = marker{}
 		s.Unlock()
 	}
 	return records, changed, err
@@ -70,7 +70,7 @@ func (s *Storage) Unlock() {
 func (s *Storage) load() ([][]byte, bool, error) {
 	f, err := s.disk.Open(logName)
 	if errors.Is(err, fs.ErrNotExist) {
-		s.seen = mark{}
+		s.seen = marker{}
 		return nil, true, nil
 	}
 	if err != nil {
@@ -84,7 +84,7 @@ func (s *Storage) load() ([][]byte, bool, error) {
 	} else if err != nil {
 		return nil, false, err
 	}
-	if m, ok := decodeMark(header); ok && m == s.seen {
+	if m, ok := decodeMarker(header); ok && m == s.seen {
 		return nil, false, nil
 	}
 	body, err := io.ReadAll(f)
@@ -95,7 +95,7 @@ func (s *Storage) load() ([][]byte, bool, error) {
 	if err != nil {
 		return nil, false, err
 	}
-	// The last writer may have died before its syncs, leaving a mark or a file
+	// The last writer may have died before its syncs, leaving a marker or a file
 	// name that we can see and a power cut would still take away.
 	if err := writeSynced(f, m.encode(), 0); err != nil {
 		return nil, false, err
@@ -109,19 +109,19 @@ func (s *Storage) load() ([][]byte, bool, error) {
 
 // Append implements device.Storage.
 func (s *Storage) Append(record []byte) error {
-	if s.seen == (mark{}) {
+	if s.seen == (marker{}) {
 		return s.Replace(record)
 	}
 	end, framed := s.seen.length, frame(record)
-	next := newMark(end + int64(len(framed)))
-	s.seen = mark{}
+	next := newMarker(end + int64(len(framed)))
+	s.seen = marker{}
 
 	f, err := s.disk.Open(logName)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	// Rebuilding a torn mark relies on there being nothing after the last record.
+	// Rebuilding a torn marker relies on there being nothing after the last record.
 	if err := f.Truncate(headerSize + end); err != nil {
 		return err
 	}
@@ -138,10 +138,10 @@ func (s *Storage) Append(record []byte) error {
 // Replace implements device.Storage.
 func (s *Storage) Replace(record []byte) error {
 	framed := frame(record)
-	next := newMark(int64(len(framed)))
+	next := newMarker(int64(len(framed)))
 	header := make([]byte, headerSize)
 	copy(header, next.encode())
-	s.seen = mark{}
+	s.seen = marker{}
 
 	f, err := s.disk.Create(nextName)
 	if err != nil {

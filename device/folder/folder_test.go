@@ -136,7 +136,7 @@ func TestAHandleSeesAnothersWritesAndOnlyThose(t *testing.T) {
 
 func FuzzDecodeLog(f *testing.F) {
 	body := append(frame([]byte("one")), frame(nil)...)
-	f.Add(newMark(int64(len(body))).encode(), body)
+	f.Add(newMarker(int64(len(body))).encode(), body)
 	f.Add([]byte{}, body)
 	f.Fuzz(func(t *testing.T, markBytes, body []byte) {
 		header := make([]byte, headerSize)

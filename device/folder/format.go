@@ -16,29 +16,29 @@ import (
 const (
 	magic    = "tallyd01"
 	markSize = 28
-	// headerSize gives the mark, which is rewritten in place, a page to itself.
+	// headerSize gives the marker, which is rewritten in place, a page to itself.
 	headerSize = 4096
 	frameSize  = 8
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A mark says how many bytes of records are acknowledged.
-type mark struct {
+// A marker says how many bytes of records are acknowledged.
+type marker struct {
 	length int64
 	stamp  uint64 // new with every write, so that other handles notice it
 }
 
-func newMark(length int64) mark { return mark{length, rand.Uint64() | 1} }
+func newMarker(length int64) marker { return marker{length, rand.Uint64() | 1} }
 
-func (m mark) encode() []byte {
+func (m marker) encode() []byte {
 	b := binary.BigEndian.AppendUint64([]byte(magic), uint64(m.length))
 	b = binary.BigEndian.AppendUint64(b, m.stamp)
 	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
 }
 
-func decodeMark(header []byte) (mark, bool) {
-	m := mark{int64(binary.BigEndian.Uint64(header[8:])), binary.BigEndian.Uint64(header[16:])}
+func decodeMarker(header []byte) (marker, bool) {
+	m := marker{int64(binary.BigEndian.Uint64(header[8:])), binary.BigEndian.Uint64(header[16:])}
 	return m, m.length > 0 && string(m.encode()) == string(header[:markSize])
 }
 
@@ -50,20 +50,20 @@ func frame(record []byte) []byte {
 	return b
 }
 
-// decodeLog returns the acknowledged records and the mark that covers them.
-func decodeLog(header, body []byte) ([][]byte, mark, error) {
-	m, ok := decodeMark(header)
+// decodeLog returns the acknowledged records and the marker that covers them.
+func decodeLog(header, body []byte) ([][]byte, marker, error) {
+	m, ok := decodeMarker(header)
 	if !ok {
-		m = newMark(int64(len(body)))
+		m = newMarker(int64(len(body)))
 	}
 	if m.length == 0 || m.length > int64(len(body)) {
-		return nil, mark{}, fmt.Errorf("%w (its end is missing)", device.ErrCorrupt)
+		return nil, marker{}, fmt.Errorf("%w (its end is missing)", device.ErrCorrupt)
 	}
 	var records [][]byte
 	for rest := body[:m.length]; len(rest) > 0; {
 		record, ok := unframe(rest)
 		if !ok {
-			return nil, mark{}, fmt.Errorf("%w (record %d fails its checksum)", device.ErrCorrupt, len(records)+1)
+			return nil, marker{}, fmt.Errorf("%w (record %d fails its checksum)", device.ErrCorrupt, len(records)+1)
 		}
 		records, rest = append(records, record), rest[frameSize+len(record):]
 	}

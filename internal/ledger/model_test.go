@@ -75,11 +75,11 @@ const (
 )
 
 type scene struct {
-	books   *books
-	phones  [3]*handset
-	delayed [3]*p.Standing // a reply that is still on its way to each phone
-	codes   [3]p.Code      // and its code
-	left    budget
+	snapshot *snapshot
+	phones   [3]*handset
+	delayed  [3]*p.Standing // a reply that is still on its way to each phone
+	codes    [3]p.Code      // and its code
+	left     budget
 }
 
 type step struct {
@@ -95,7 +95,7 @@ type model struct {
 	payer, shop       p.AccountID
 	expiryFreesEscrow bool
 
-	ledgers   map[string]*books
+	ledgers   map[string]*snapshot
 	handsets  map[string]*handset
 	standings map[p.Standing]*p.Standing
 	commands  map[string]*p.Verified
@@ -112,10 +112,10 @@ func newModel(t *testing.T, devices int, b budget) *model {
 	ada, shop := w.open(modelLimit, devices), w.open(0, 0)
 	m := &model{
 		T: t, devices: devices, payer: ada.id, shop: shop.id,
-		ledgers: map[string]*books{}, handsets: map[string]*handset{}, standings: map[p.Standing]*p.Standing{},
+		ledgers: map[string]*snapshot{}, handsets: map[string]*handset{}, standings: map[p.Standing]*p.Standing{},
 		commands: map[string]*p.Verified{}, seen: map[scene]step{}, broken: map[string]string{},
 	}
-	m.start = scene{books: m.keepBooks(w.Ledger), left: b}
+	m.start = scene{snapshot: m.keepSnapshot(w.Ledger), left: b}
 	for i, d := range ada.phones {
 		h := &handset{memory: new(device.Memory), wall: fixture.Founded.Std().AddDate(i, 0, 0)}
 		created, err := device.Create(h.memory, h.config(), device.Identity{Key: d.Key, Account: ada.id, Device: d.Device})
@@ -133,7 +133,7 @@ func (m *model) explore() map[string]string {
 		m.queue = m.queue[1:]
 		m.check(s)
 		if next := s; spend(&next.left.lifetimes) {
-			next.books = m.passLifetime(s.books)
+			next.snapshot = m.passLifetime(s.snapshot)
 			m.reach(next, step{s, "a lifetime passes for the ledger", -1})
 		}
 		for i := range m.devices {
@@ -177,8 +177,8 @@ func (m *model) deliveries(s scene, i int) {
 		m.require(next, blocked, code == p.Held || next.phones[i].status.Remaining >= s.phones[i].status.Remaining)
 	}
 	for _, v := range s.phones[i].sent {
-		next, a := s, m.deliver(s.books, v)
-		next.books = a.books
+		next, a := s, m.deliver(s.snapshot, v)
+		next.snapshot = a.snapshot
 		m.reach(next, step{s, "has a command arrive, and no reply", i})
 		if a.standing != nil {
 			adopt(next, a.standing, a.code, "has a command arrive, and hears the reply")
@@ -194,13 +194,13 @@ func (m *model) deliveries(s scene, i int) {
 // check also plays the scene's ending, in which every phone hands over its log.
 func (m *model) check(s scene) {
 	var saved p.Amount
-	end := s.books
+	end := s.snapshot
 	for _, h := range s.phones[:m.devices] {
 		saved += h.paid
-		end = m.deliver(end, h.report).books
+		end = m.deliver(end, h.report).snapshot
 	}
-	m.sawAdvance = m.sawAdvance || s.books.lent > 0
-	m.require(s, overdrawn, saved <= modelLimit+s.books.lent && s.books.lent <= modelReserve)
+	m.sawAdvance = m.sawAdvance || s.snapshot.lent > 0
+	m.require(s, overdrawn, saved <= modelLimit+s.snapshot.lent && s.snapshot.lent <= modelReserve)
 	m.require(s, unconfirmed, end.received == saved)
 	m.require(s, framed, !end.barred)
 }
@@ -221,14 +221,14 @@ func (m *model) require(s scene, promise string, kept bool) {
 	m.broken[promise] = "\t" + strings.Join(trace, "\n\t")
 }
 
-// books is a ledger that no longer changes.
-type books struct {
+// A snapshot is a ledger that no longer changes.
+type snapshot struct {
 	ledger         *ledger.Ledger
 	lent, received p.Amount
 	barred         bool
 
 	answers map[*p.Verified]answer
-	later   *books
+	later   *snapshot
 }
 
 type reply struct {
@@ -237,11 +237,11 @@ type reply struct {
 }
 
 type answer struct {
-	books *books
+	snapshot *snapshot
 	reply
 }
 
-func (m *model) keepBooks(l *ledger.Ledger) *books {
+func (m *model) keepSnapshot(l *ledger.Ledger) *snapshot {
 	key := l.Fingerprint()
 	if m.ledgers[key] == nil {
 		equal(m, l.Check(), nil)
@@ -249,17 +249,17 @@ func (m *model) keepBooks(l *ledger.Ledger) *books {
 		equal(m, err, nil)
 		shop, err := l.Account(l.Height(), m.shop)
 		equal(m, err, nil)
-		m.ledgers[key] = &books{ledger: l, lent: o.Advanced, received: shop.Balance, barred: o.Barred > 0, answers: map[*p.Verified]answer{}}
+		m.ledgers[key] = &snapshot{ledger: l, lent: o.Advanced, received: shop.Balance, barred: o.Barred > 0, answers: map[*p.Verified]answer{}}
 	}
 	return m.ledgers[key]
 }
 
-func (m *model) deliver(b *books, v *p.Verified) answer {
+func (m *model) deliver(b *snapshot, v *p.Verified) answer {
 	a, ok := b.answers[v]
 	if !ok {
 		l := b.ledger.Clone()
 		result := l.Apply(l.Height()+1, l.Time(), []*p.Verified{v}).Results[0]
-		a = answer{m.keepBooks(l), reply{code: result.Code}}
+		a = answer{m.keepSnapshot(l), reply{code: result.Code}}
 		if s := result.Standing; s != nil {
 			if m.standings[*s] == nil {
 				m.standings[*s] = s
@@ -271,7 +271,7 @@ func (m *model) deliver(b *books, v *p.Verified) answer {
 	return a
 }
 
-func (m *model) passLifetime(b *books) *books {
+func (m *model) passLifetime(b *snapshot) *snapshot {
 	if b.later == nil {
 		l := b.ledger.Clone()
 		l.Apply(l.Height()+1, l.Time()+1, nil)
@@ -279,7 +279,7 @@ func (m *model) passLifetime(b *books) *books {
 		if m.expiryFreesEscrow {
 			l.FreeExpiredGrants()
 		}
-		b.later = m.keepBooks(l)
+		b.later = m.keepSnapshot(l)
 	}
 	return b.later
 }

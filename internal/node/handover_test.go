@@ -128,8 +128,8 @@ func TestAChangeToNodesThatCouldNotCarryOnIsRefusedWithTheReasons(t *testing.T) 
 	require.Zero(t, c.client.Roster().Epoch())
 }
 
-// orderOnCue makes a liar that has whatever is in its cue ordered, with no check.
-func orderOnCue(config *node.Config) {
+// sequenceOnCue makes a liar that has whatever is in its cue sequenced, with no check.
+func sequenceOnCue(config *node.Config) {
 	config.Parts.Engine.Flood = func() [][]byte {
 		command := cue(config.Home.Dir)
 		if command == "" || os.Remove(filepath.Join(config.Home.Dir, cueFile)) != nil {
@@ -146,7 +146,7 @@ func TestALiarCanNeitherCarryOutNorUseUpAChangeThatIsNotCleared(t *testing.T) {
 	withOne := *order
 	withOne.Clearances = []protocol.Clearance{*order.Clear(c.Roster.Ledger, c.Nodes[3].Key, order.Expires)}
 	c.cue(3, string(protocol.Command{Order: &withOne}.Encode(c.Roster.Ledger)))
-	c.await("it to be ordered", func() bool { return c.metric(0, `tallyline_lies_total{kind="command"}`) > 0 })
+	c.await("it to be sequenced", func() bool { return c.metric(0, `tallyline_lies_total{kind="command"}`) > 0 })
 	c.await("its sender to be named", func() bool {
 		return slices.ContainsFunc([]int{0, 1, 2}, func(i int) bool { return slices.Equal(c.health(i).Liars, []string{"node3"}) })
 	})

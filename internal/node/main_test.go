@@ -71,7 +71,7 @@ func runNode(dir, quirk string) error {
 	case "crashes on cue":
 		crashOnCue(&config)
 	case "orders a bare change":
-		orderOnCue(&config)
+		sequenceOnCue(&config)
 	case "slow to open its ports":
 		config.Parts.Service = func(n *node.Node) api.Service {
 			time.Sleep(time.Second)

@@ -127,7 +127,7 @@ func TestADeviceStopsACommitteeWhoseLostBlocksAreDatedAhead(t *testing.T) {
 	rollBack()
 	c.Nodes[3].Kill()
 	fixture.WantCode(t, m.sync(c.ctx), protocol.RolledBack)
-	c.start(3) // too late to see the proof ordered
+	c.start(3) // too late to see the proof sequenced
 	c.awaitRolledBack()
 	require.Less(t, c.health(0).Applied, m.device.Certificate().Outcome.Height)
 }

@@ -131,4 +131,4 @@ func (o *Outbox) WaitingBytes() int {
 }
 
 // ErrBusy means that the node already has as many commands waiting as it can finish soon.
-var ErrBusy = errors.New("too many commands are waiting to be ordered")
+var ErrBusy = errors.New("too many commands are waiting for consensus")
