@@ -9,7 +9,7 @@ CORES     ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # CometBFT links gRPC, whose tracing page stops the linker from dropping unused methods. Without it the node is 20 MB smaller.
 TAGS = -tags grpcnotrace
 
-.PHONY: help wasm build dist run test sim stories model bench fuzz mutate lint clean
+.PHONY: help wasm build dist run test test-long sim stories model bench fuzz mutate lint clean
 
 .DEFAULT_GOAL := build
 
@@ -36,12 +36,19 @@ dist: wasm
 run: build
 	bin/tallyline-node up --dir $(DIR) --port $(PORT)
 
-## test: run every test; add the race detector with TESTFLAGS=-race
-# Several packages build the commands and start whole committees. So one is tested for every
-# eight cores, the longest first, and Go's cache, which cannot see those commands, is not used.
-LONGEST = ./web ./internal/node ./cmd/tallyline-lab ./lab/sim ./internal/consensus ./e2e ./internal/ledger
-test: wasm
-	$(GO) test -p $$(($(CORES) < 16 ? 2 : $(CORES) / 8)) -count=1 -timeout 30m $(TESTFLAGS) $(LONGEST) ./...
+## test: run all but the long tests; add the race detector with TESTFLAGS=-race
+## test-long: run the others, whose names begin with TestLong_: long fault runs, the simulation, most browser tests
+test:      WHICH = -skip
+test-long: WHICH = -run
+
+# Several packages start whole committees, from the commands in bin/. So one is tested for every
+# eight cores, the longest first, and Go's cache of results, which cannot see those commands, is not used.
+# The tests are compiled as the commands were, so that no package is compiled twice; only the race
+# detector needs cgo. Vetting is left to lint.
+LONGEST = ./web ./internal/node ./e2e ./cmd/tallyline-lab ./lab/sim ./internal/consensus ./internal/ledger
+test test-long: build
+	TALLYLINE_TEST_BIN='$(CURDIR)/bin' CGO_ENABLED=$(if $(findstring -race,$(TESTFLAGS)),1,0) $(GO) test $(TAGS) -vet=off \
+		-p $$(($(CORES) < 16 ? 2 : $(CORES) / 8)) -count=1 -timeout 30m $(WHICH) '^TestLong_' $(TESTFLAGS) $(LONGEST) ./...
 	@{ command -v chromium || command -v chromium-browser || command -v google-chrome; } >/dev/null || echo "Chromium is not installed, so the browser tests were skipped."
 	@test -d web/node_modules/axe-core || echo "axe is not installed, so the screens were not checked with it. Run npm ci in web/."
 
@@ -74,7 +81,7 @@ fuzz:
 # The ledger's exhaustive model is left out, for it would add a minute to each bug that is missed.
 MUTATE ?= protocol device internal/ledger client
 mutate:
-	$(GO) run ./tools/mutate -jobs $(JOBS) -skip TestNoOrderOfEventsBreaksAPromise $(MUTATE)
+	$(GO) run ./tools/mutate -jobs $(JOBS) -skip TestLong_NoOrderOfEventsBreaksAPromise $(MUTATE)
 
 ## stories: play STORIES stories of payers, payees and thieves, from the seed FIRST
 STORIES ?= 20000

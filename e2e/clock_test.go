@@ -10,7 +10,7 @@ import (
 )
 
 // A charter drafted with a wrong clock puts the ledger's time where nodes with wrong clocks would.
-func TestALedgerThatIsAYearAheadTakesOrdersAndExpiresGrants(t *testing.T) {
+func TestLong_ALedgerThatIsAYearAheadTakesOrdersAndExpiresGrants(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4, GrantLifetime: 8 * time.Second, Amend: func(charter *protocol.Charter) {
 		charter.Founded = protocol.TimeOf(time.Now().AddDate(1, 0, 0))
 	}})

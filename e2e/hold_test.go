@@ -8,7 +8,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/app/local"
 )
 
-func TestLostDevicesHoldIsAdvancedAndRepaidAndItsSpendsAreStillConfirmed(t *testing.T) {
+func TestLong_LostDevicesHoldIsAdvancedAndRepaidAndItsSpendsAreStillConfirmed(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4, GrantLifetime: 8 * time.Second})
 	shop := w.member("shop", "0")
 	w.member("farm", "100.00", "lost")

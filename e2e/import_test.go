@@ -9,7 +9,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/app/local"
 )
 
-func TestImportThatIsKilledResumesAndOpensNoAccountTwice(t *testing.T) {
+func TestLong_ImportThatIsKilledResumesAndOpensNoAccountTwice(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
 	const members = 20_000
 	w.write("members.csv", membersCSV(members))

@@ -157,7 +157,7 @@ const steadyTrade = `{"groups": {"all": {"accounts": 50, "devices": 2, "credit_l
 	{"do": ["sync"]},
 	{"do": ["spend", "sync"], "at": [0, 1], "times": 10, "every": 1, "spends": [1, 20], "amount": [1, 20]}]}`
 
-func TestNodesAreRestartedBackedUpAndRestoredUnderLoadWithNoFailedSync(t *testing.T) {
+func TestLong_NodesAreRestartedBackedUpAndRestoredUnderLoadWithNoFailedSync(t *testing.T) {
 	w := foundedWorld(t)
 	w.write("trade.json", steadyTrade)
 	w.operate(0, "tallyline-lab enrol trade.json --charter charter.json --key steward.key --key ben.key --out enrolment.json")

@@ -96,7 +96,7 @@ func (p prometheus) finds(query string) bool {
 	return json.NewDecoder(response.Body).Decode(&answer) == nil && len(answer.Data.Result) > 0
 }
 
-func TestPrometheusFillsTheDashboardAndPagesForALostQuorum(t *testing.T) {
+func TestLong_PrometheusFillsTheDashboardAndPagesForALostQuorum(t *testing.T) {
 	testbin.Need(t, "prometheus")
 	testbin.Need(t, "prometheus-alertmanager")
 	w := ownWorld(t, local.Spec{Nodes: 4})

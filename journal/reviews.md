@@ -276,7 +276,7 @@ unable to start a session. Two other ways to wait were rejected on paper: a sign
 every block would run up rounds and timeouts for as long as the wait lasted.
 
 **A hang that was the test's.** Both fixes were taken back for a while, because the tests of recovery hung in two runs of four. We guessed at a deadlock, and 74 runs on starved
-cores showed nothing. The nodes' folders from one hung run did: the committee was healthy, and `TestNothingFromALostEpochCountsOnceTheLossIsAccepted` was waiting for a verdict on a liar that had not lied.
+cores showed nothing. The nodes' folders from one hung run did: the committee was healthy, and `TestLong_NothingFromALostEpochCountsOnceTheLossIsAccepted` was waiting for a verdict on a liar that had not lied.
 The liar had restarted in 30 ms, within its peers' 100 ms pause between two calls for news. They noticed no restart, and asked for news only 32 blocks on, which an idle committee takes 16 minutes to make.
 So it needed a *quick* machine. With that pause stretched to a second, the test hung in three runs of three without the first fix. Its liar now answers every call at once, and it passes three of three.
 The other hung test's name was not recorded.

@@ -117,7 +117,7 @@ Three planted bugs then escaped the simulation, though each failed an ordinary t
 
 | Bug | Escaped | Fails |
 |---|---|---|
-| A handover is made only from a node's own tally | 600 seeds | `TestAHandoverFinishesWhenOnlyLiarsHoldItsCertificateAndHonestNodesRestart` |
+| A handover is made only from a node's own tally | 600 seeds | `TestLong_AHandoverFinishesWhenOnlyLiarsHoldItsCertificateAndHonestNodesRestart` |
 | No fetching across a stretch with no certificate | 300; it took 194 before | two tests of `internal/catchup` |
 | CometBFT runs without the workaround for the halt that the simulation found | about 880 | `TestALockKeepsUpWithTheVotes` |
 

@@ -14,7 +14,7 @@ import (
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
 
-func TestJoiningReplacesTheInvitationsKeyThoughTheAnswerIsLost(t *testing.T) {
+func TestLong_JoiningReplacesTheInvitationsKeyThoughTheAnswerIsLost(t *testing.T) {
 	c := up(t)
 	ada := newMember(t, c, "Ada Thorne", 400_00)
 	invitation := c.Invite(ada.key)
@@ -83,7 +83,7 @@ func TestJoiningReplacesTheInvitationsKeyThoughTheAnswerIsLost(t *testing.T) {
 	second.See("Ada Thorne", "Up to date")
 }
 
-func TestNoDeviceOutlivesAnInvitation(t *testing.T) {
+func TestLong_NoDeviceOutlivesAnInvitation(t *testing.T) {
 	c := up(t)
 	ada := newMember(t, c, "Ada Thorne", 400_00)
 	c.AddDevice(ada.key.Account, "A steward's own", 60_00)
@@ -97,7 +97,7 @@ func TestNoDeviceOutlivesAnInvitation(t *testing.T) {
 	}
 }
 
-func TestASecondInvitationGivesAWalletInUseANewSheetThoughTheAnswerIsLost(t *testing.T) {
+func TestLong_ASecondInvitationGivesAWalletInUseANewSheetThoughTheAnswerIsLost(t *testing.T) {
 	c := up(t)
 	ada := readyMember(t, c, "Ada Thorne", 400_00, "Old tablet")
 	ada.Press("Settings", "New recovery sheet")
@@ -130,7 +130,7 @@ func TestASecondInvitationGivesAWalletInUseANewSheetThoughTheAnswerIsLost(t *tes
 	require.False(t, account.Devices[1].Lost)
 }
 
-func TestATillForStaffIsNeverGivenCredit(t *testing.T) {
+func TestLong_ATillForStaffIsNeverGivenCredit(t *testing.T) {
 	c := up(t)
 	till := newMember(t, c, "Mill Bakery", 400_00)
 	till.Press("Join with an invitation") // the wrong button, which must not matter
@@ -158,7 +158,7 @@ func TestATillForStaffIsNeverGivenCredit(t *testing.T) {
 	till.See("Show my request", "This device was reported lost")
 }
 
-func TestAMemberPausesReportsALossAndRetiresTheDevice(t *testing.T) {
+func TestLong_AMemberPausesReportsALossAndRetiresTheDevice(t *testing.T) {
 	c := up(t)
 	ada := readyMember(t, c, "Ada Thorne", 400_00, "Stall tablet")
 	ada.Press("Settings")
@@ -208,7 +208,7 @@ func TestAMemberPausesReportsALossAndRetiresTheDevice(t *testing.T) {
 	ada.See("Join with an invitation")
 }
 
-func TestHistoryHasReferencesRefundsAndASpreadsheet(t *testing.T) {
+func TestLong_HistoryHasReferencesRefundsAndASpreadsheet(t *testing.T) {
 	c := up(t)
 	ada := readyMember(t, c, "Ada Thorne", 400_00, "Stall tablet")
 	ferry, orchard, tom := c.OpenAccount("", 0).Account, c.OpenAccount("", 0).Account, c.OpenAccount("", 300_00).Account

@@ -13,7 +13,7 @@ import (
 )
 
 // The journey knows the screens only by their addresses and forms, and by none of their words.
-func TestEachBrowserJoinsAndThenPaysAfterItIsKilledWithNoSignal(t *testing.T) {
+func TestLong_EachBrowserJoinsAndThenPaysAfterItIsKilledWithNoSignal(t *testing.T) {
 	c := up(t)
 	for name, engine := range browsertest.Engines {
 		t.Run(name, func(t *testing.T) {

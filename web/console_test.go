@@ -122,7 +122,7 @@ func TestAStewardInvitesAMemberWhoJoinsAndThenChangesTheAccount(t *testing.T) {
 	}
 }
 
-func TestAStewardGivesOrdersToALedgerThatIsAYearAhead(t *testing.T) {
+func TestLong_AStewardGivesOrdersToALedgerThatIsAYearAhead(t *testing.T) {
 	t.Parallel()
 	c := browsertest.UpAmended(t, func(charter *protocol.Charter) {
 		charter.Founded = protocol.TimeOf(time.Now().AddDate(1, 0, 0))
@@ -137,7 +137,7 @@ func TestAStewardGivesOrdersToALedgerThatIsAYearAhead(t *testing.T) {
 	d.carryOut("Suspend Ada Thorne")
 }
 
-func TestTwoOfThreeStewardsImportMembersOnce(t *testing.T) {
+func TestLong_TwoOfThreeStewardsImportMembersOnce(t *testing.T) {
 	t.Parallel()
 	benFile, ben := stewardKeyFile(t)
 	c := browsertest.UpAmended(t, func(charter *protocol.Charter) {
@@ -202,7 +202,7 @@ func TestTwoOfThreeStewardsImportMembersOnce(t *testing.T) {
 	first.See("Member 299\t")
 }
 
-func TestTheConsoleShowsEveryOrderInAFile(t *testing.T) {
+func TestLong_TheConsoleShowsEveryOrderInAFile(t *testing.T) {
 	c := up(t)
 	open := protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: "Mill", Limit: 1_00}}}
 	slipped := protocol.Action{Kind: protocol.ChangeCommittee, Committee: &protocol.Committee{Epoch: 1, Nodes: c.Roster.Charter.Nodes[:4]}}
@@ -221,7 +221,7 @@ func TestTheConsoleShowsEveryOrderInAFile(t *testing.T) {
 	d.See("There are no orders")
 }
 
-func TestTheConsoleShowsHoldsAdvancesAndProofsOfCheating(t *testing.T) {
+func TestLong_TheConsoleShowsHoldsAdvancesAndProofsOfCheating(t *testing.T) {
 	c := up(t, "--grant-lifetime", "6s")
 	ada, mill := c.OpenAccount("Ada Thorne", 400_00).Account, c.OpenAccount("Ferrowmere Mill", 0).Account
 	c.AddDevice(ada, "Old phone", 400_00)
@@ -288,7 +288,7 @@ func fork(t *testing.T, c *browsertest.Committee, account protocol.AccountID, pa
 	}
 }
 
-func TestTheConsoleChartsSyncsAndTellsOfNodesThatLieOrVanish(t *testing.T) {
+func TestLong_TheConsoleChartsSyncsAndTellsOfNodesThatLieOrVanish(t *testing.T) {
 	c := up(t)
 	phone := c.AddDevice(c.OpenAccount("Ada Thorne", 400_00).Account, "Phone", 100_00)
 	d := newWorkstation(t, c).signIn(c.StewardFile())

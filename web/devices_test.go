@@ -40,7 +40,7 @@ func (m *member) shownCode() string {
 	return m.Eval(`() => navigator.clipboard.readText()`)
 }
 
-func TestADeviceWithSignalCarriesLittleAndFetchesWhatAPaymentLacks(t *testing.T) {
+func TestLong_ADeviceWithSignalCarriesLittleAndFetchesWhatAPaymentLacks(t *testing.T) {
 	c := up(t)
 	ada, mill := newMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Mill", 0).Account
 	ada.Press("I have a recovery sheet")
@@ -77,7 +77,7 @@ func TestADeviceWithSignalCarriesLittleAndFetchesWhatAPaymentLacks(t *testing.T)
 	require.Greater(t, ada.remaining(), protocol.Amount(70_00))
 }
 
-func TestWithNoSignalARequestIsPaidInPartsAndThePayeeAddsThemUp(t *testing.T) {
+func TestLong_WithNoSignalARequestIsPaidInPartsAndThePayeeAddsThemUp(t *testing.T) {
 	c := up(t)
 	stall, ada := readyMember(t, c, "Millbrook Bakery", 200_00), readyMember(t, c, "Ada Thorne", 400_00)
 	ada.carry("70.00")
@@ -144,7 +144,7 @@ func TestWithNoSignalARequestIsPaidInPartsAndThePayeeAddsThemUp(t *testing.T) {
 	require.True(t, c.Account(ada.key.Account).Devices[1].Main)
 }
 
-func TestAWalletThatKnowsOfAPartOffersOnlyTheRest(t *testing.T) {
+func TestLong_AWalletThatKnowsOfAPartOffersOnlyTheRest(t *testing.T) {
 	c := up(t)
 	ada := readyMember(t, c, "Ada Thorne", 400_00)
 	till, tablet := c.AddDevice(c.OpenAccount("Mill", 0).Account, "", 1_00), c.AddDevice(ada.key.Account, "Tablet", 60_00)
@@ -165,7 +165,7 @@ func TestAWalletThatKnowsOfAPartOffersOnlyTheRest(t *testing.T) {
 	ada.See("already paid 10.00 of this request", "Pay 15.00")
 }
 
-func TestADefaultAmountIsCheckedAgainWhenPayIsPressed(t *testing.T) {
+func TestLong_ADefaultAmountIsCheckedAgainWhenPayIsPressed(t *testing.T) {
 	c := up(t)
 	ada := readyMember(t, c, "Ada Thorne", 400_00)
 	till, tablet := c.AddDevice(c.OpenAccount("Mill", 0).Account, "", 1_00), c.AddDevice(ada.key.Account, "Tablet", 60_00)
@@ -187,7 +187,7 @@ func TestADefaultAmountIsCheckedAgainWhenPayIsPressed(t *testing.T) {
 	ada.See("At most 15.00 is left")
 }
 
-func TestFiveDeadDevicesLockNobodyOutAndTheWalletSaysHowTheirCreditComesBack(t *testing.T) {
+func TestLong_FiveDeadDevicesLockNobodyOutAndTheWalletSaysHowTheirCreditComesBack(t *testing.T) {
 	c := up(t)
 	ada := newMember(t, c, "Ada Thorne", 400_00)
 	for range protocol.MaxDevices {
@@ -238,7 +238,7 @@ func devicesOf(c *browsertest.Committee, account protocol.AccountID) string {
 	return strings.Join(names, " ")
 }
 
-func TestCancellingWhileCreditIsFetchedPaysNothing(t *testing.T) {
+func TestLong_CancellingWhileCreditIsFetchedPaysNothing(t *testing.T) {
 	c := up(t)
 	ada, mill := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Mill", 0).Account
 	ada.draft(mill, "390.00", "")

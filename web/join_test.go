@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestTheFirstLoadShowsABarBeforeAnyScriptAndThenHowFarItHasGot(t *testing.T) {
+func TestLong_TheFirstLoadShowsABarBeforeAnyScriptAndThenHowFarItHasGot(t *testing.T) {
 	c := up(t)
 	phone, scripts := c.NewBrowser(t), make(chan struct{})
 	phone.Network.Tamper(func(r *http.Request, _, body []byte) []byte {
@@ -28,7 +28,7 @@ func TestTheFirstLoadShowsABarBeforeAnyScriptAndThenHowFarItHasGot(t *testing.T)
 	page.See("Join with an invitation")
 }
 
-func TestAFirstDownloadThatBreaksOffCanBeTriedAgain(t *testing.T) {
+func TestLong_AFirstDownloadThatBreaksOffCanBeTriedAgain(t *testing.T) {
 	c := up(t)
 	phone := c.NewBrowser(t)
 	phone.Network.Tamper(func(r *http.Request, _, body []byte) []byte {
@@ -44,7 +44,7 @@ func TestAFirstDownloadThatBreaksOffCanBeTriedAgain(t *testing.T) {
 	page.See("Join with an invitation")
 }
 
-func TestJoiningLeadsToInstallingAndInSafariInstallingComesFirst(t *testing.T) {
+func TestLong_JoiningLeadsToInstallingAndInSafariInstallingComesFirst(t *testing.T) {
 	c := up(t)
 	ada := readyMember(t, c, "Ada Thorne", 400_00)
 	// A headless browser installs nothing, so its offer is played by hand.

@@ -106,7 +106,7 @@ func tourist(t *testing.T, c *browsertest.Committee, name string) *member {
 	return m
 }
 
-func TestInALongLanguageFromRightToLeftEveryScreenFitsAndHasNoEnglish(t *testing.T) {
+func TestLong_InALongLanguageFromRightToLeftEveryScreenFitsAndHasNoEnglish(t *testing.T) {
 	c := up(t)
 	ada := tourist(t, c, "آدا")
 	english := regexp.MustCompile(`[A-Za-z]{2,}`)
@@ -123,7 +123,7 @@ func TestInALongLanguageFromRightToLeftEveryScreenFitsAndHasNoEnglish(t *testing
 	}`))
 }
 
-func TestInSpanishTheWordsNumbersAndDatesAreSpanishAlsoWithNoSignal(t *testing.T) {
+func TestLong_InSpanishTheWordsNumbersAndDatesAreSpanishAlsoWithNoSignal(t *testing.T) {
 	c := up(t)
 	ada := tourist(t, c, "Ada Espino")
 	ada.tour(c.Origin, "Español", "es", func(screen string) { ada.Inspect("es-" + screen) })

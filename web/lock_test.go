@@ -29,7 +29,7 @@ func (m *member) wantPurged(secret []byte) {
 	require.EventuallyWithT(m.t, func(t *assert.CollectT) { assert.Empty(t, m.phone.FilesWith(secret)) }, time.Minute, 100*time.Millisecond)
 }
 
-func TestALockLeavesNoKeyInThePhonesFilesAndLosesNoPayment(t *testing.T) {
+func TestLong_ALockLeavesNoKeyInThePhonesFilesAndLosesNoPayment(t *testing.T) {
 	c := up(t)
 	ada, ferry := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
 	ada.phone.SetOnline(false)
@@ -80,7 +80,7 @@ func TestALockLeavesNoKeyInThePhonesFilesAndLosesNoPayment(t *testing.T) {
 }
 
 // Chromium syncs the key's file but not its folder, so on some file systems a power cut could do this.
-func TestAWalletWhoseKeyFileIsLostOpensWithTheSheetAndLosesNoPayment(t *testing.T) {
+func TestLong_AWalletWhoseKeyFileIsLostOpensWithTheSheetAndLosesNoPayment(t *testing.T) {
 	c := up(t)
 	ada, ferry := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
 	ada.phone.SetOnline(false)
@@ -104,7 +104,7 @@ func TestAWalletWhoseKeyFileIsLostOpensWithTheSheetAndLosesNoPayment(t *testing.
 	ada.wantSpends(3_00, 3_00, 3_00)
 }
 
-func TestAWalletThatCannotBeUnlockedCanBeErasedAndJoinAgain(t *testing.T) {
+func TestLong_AWalletThatCannotBeUnlockedCanBeErasedAndJoinAgain(t *testing.T) {
 	c := up(t)
 	ada := readyMember(t, c, "Ada Thorne", 400_00)
 	ada.call("setLock", map[string]any{"passphrase": "forgotten"})
@@ -119,7 +119,7 @@ func TestAWalletThatCannotBeUnlockedCanBeErasedAndJoinAgain(t *testing.T) {
 	ada.See("Keep your recovery sheet", "Ada Thorne")
 }
 
-func TestAPasskeyLocksTheWalletOnlyIfItCanOpenItWithNoSignal(t *testing.T) {
+func TestLong_APasskeyLocksTheWalletOnlyIfItCanOpenItWithNoSignal(t *testing.T) {
 	c := up(t)
 	c.Origin = strings.Replace(c.Origin, "127.0.0.1", "localhost", 1) // WebAuthn needs a name
 	ada := readyMember(t, c, "Ada Thorne", 400_00)
@@ -142,7 +142,7 @@ func TestAPasskeyLocksTheWalletOnlyIfItCanOpenItWithNoSignal(t *testing.T) {
 	ada.pay(c.OpenAccount("Ferry", 0).Account, "3.00", "")
 }
 
-func TestEachBrowserPurgesTheKeyAndOpensWithThePassphrase(t *testing.T) {
+func TestLong_EachBrowserPurgesTheKeyAndOpensWithThePassphrase(t *testing.T) {
 	c := up(t)
 	const call = `async (method, args) => (await import("/common/core.js")).call(method, args).then(() => true)`
 	for name, engine := range browsertest.Engines {
@@ -168,7 +168,7 @@ func TestEachBrowserPurgesTheKeyAndOpensWithThePassphrase(t *testing.T) {
 	}
 }
 
-func TestAWalletThatIsLeftForAWhileLocksItself(t *testing.T) {
+func TestLong_AWalletThatIsLeftForAWhileLocksItself(t *testing.T) {
 	c := up(t)
 	ada := readyMember(t, c, "Ada Thorne", 400_00)
 	ada.phone.SetOnline(false) // so that no sync reads the keyring

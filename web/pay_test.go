@@ -66,7 +66,7 @@ func TestAnOfflinePaymentByQRCodeSurvivesACrashAndIsConfirmedOnce(t *testing.T) 
 	}
 }
 
-func TestAReceiptFromPicturesSettlesThoughThePayerNeverReturns(t *testing.T) {
+func TestLong_AReceiptFromPicturesSettlesThoughThePayerNeverReturns(t *testing.T) {
 	c := up(t)
 	stall, ada := readyMember(t, c, "Millbrook Bakery", 200_00), readyMember(t, c, "Ada Thorne", 400_00)
 	ada.phone.SetOnline(false)
@@ -84,7 +84,7 @@ func TestAReceiptFromPicturesSettlesThoughThePayerNeverReturns(t *testing.T) {
 	ada.wantSpends(3_00, 7_25)
 }
 
-func TestTwoTabsPayingAtOnceNeitherForkTheLogNorPassTheGrant(t *testing.T) {
+func TestLong_TwoTabsPayingAtOnceNeitherForkTheLogNorPassTheGrant(t *testing.T) {
 	c := up(t)
 	first, payee := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
 	second := *first
@@ -141,7 +141,7 @@ func TestTwoTabsPayingAtOnceNeitherForkTheLogNorPassTheGrant(t *testing.T) {
 	}
 }
 
-func TestAnExpiredGrantIsRefusedAndThenRenewedWithNothingLost(t *testing.T) {
+func TestLong_AnExpiredGrantIsRefusedAndThenRenewedWithNothingLost(t *testing.T) {
 	c := up(t, "--grant-lifetime", "20s")
 	ada, payee := readyMember(t, c, "Ada Thorne", 400_00, "Old tablet"), c.OpenAccount("Ferry", 0).Account
 	ada.phone.SetOnline(false)
@@ -174,7 +174,7 @@ func TestAnExpiredGrantIsRefusedAndThenRenewedWithNothingLost(t *testing.T) {
 	ada.Inspect("held")
 }
 
-func TestABadReceiptIsRefusedOfflineAndAGoodOneCountsOnce(t *testing.T) {
+func TestLong_ABadReceiptIsRefusedOfflineAndAGoodOneCountsOnce(t *testing.T) {
 	c := up(t)
 	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
 	payer := c.AddDevice(c.OpenAccount("Mallory", 100_00).Account, "", 50_00)
@@ -218,7 +218,7 @@ func TestABadReceiptIsRefusedOfflineAndAGoodOneCountsOnce(t *testing.T) {
 	}
 }
 
-func TestAPayeeCheatedByAClonedDeviceSeesThePaymentRefused(t *testing.T) {
+func TestLong_APayeeCheatedByAClonedDeviceSeesThePaymentRefused(t *testing.T) {
 	c := up(t)
 	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
 	original := c.AddDevice(c.OpenAccount("Mallory", 100_00).Account, "", 50_00)

@@ -9,7 +9,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-func TestAReceiptThatCannotBeJudgedIsPendingUntilThereIsSignal(t *testing.T) {
+func TestLong_AReceiptThatCannotBeJudgedIsPendingUntilThereIsSignal(t *testing.T) {
 	c := up(t)
 	payer := c.AddDevice(c.OpenAccount("Tom", 100_00).Account, "", 50_00)
 	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
@@ -27,7 +27,7 @@ func TestAReceiptThatCannotBeJudgedIsPendingUntilThereIsSignal(t *testing.T) {
 	stall.wantSpends(5_00)
 }
 
-func TestAPayerIsToldOfABounceAndOfARequestThatIsPaidAlready(t *testing.T) {
+func TestLong_APayerIsToldOfABounceAndOfARequestThatIsPaidAlready(t *testing.T) {
 	c := up(t)
 	ferry := c.AddDevice(c.OpenAccount("Ferry", 10_00).Account, "", 1_00)
 	ada := readyMember(t, c, "Ada Thorne", 400_00)
@@ -57,7 +57,7 @@ func TestAPayerIsToldOfABounceAndOfARequestThatIsPaidAlready(t *testing.T) {
 	ada.Inspect("standing-request")
 }
 
-func TestAWalletThatWasReportedLostSettlesItsReceiptsAndRetires(t *testing.T) {
+func TestLong_AWalletThatWasReportedLostSettlesItsReceiptsAndRetires(t *testing.T) {
 	c := up(t)
 	ada := readyMember(t, c, "Ada Thorne", 400_00)
 	tom := c.AddDevice(c.OpenAccount("Tom", 100_00).Account, "", 100_00)

@@ -11,7 +11,7 @@ import (
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
 
-func TestABrokenUpdateStrandsNobodyAndAWholeOneKeepsTheLog(t *testing.T) {
+func TestLong_ABrokenUpdateStrandsNobodyAndAWholeOneKeepsTheLog(t *testing.T) {
 	c := up(t)
 	ada, payee := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
 	publish := func(wasm func([]byte) []byte) string {
@@ -55,7 +55,7 @@ func TestABrokenUpdateStrandsNobodyAndAWholeOneKeepsTheLog(t *testing.T) {
 	ada.wantSpends(3_00, 2_00)
 }
 
-func TestAFileThatTheOfflineCopyHasLostIsKeptAgain(t *testing.T) {
+func TestLong_AFileThatTheOfflineCopyHasLostIsKeptAgain(t *testing.T) {
 	ada := readyMember(t, up(t), "Ada Thorne", 400_00)
 	ada.Eval(`async () => (await caches.open((await caches.keys())[0])).delete("/wallet.wasm")`)
 	ada.reopen()
@@ -76,7 +76,7 @@ func TestTheFirstLoadIsAtMostTwoAndAHalfMegabytesAndInstalls(t *testing.T) {
 	}
 }
 
-func TestTheWrittenSiteWorksOfflineFromAPlainHostAndHasNoDemo(t *testing.T) {
+func TestLong_TheWrittenSiteWorksOfflineFromAPlainHostAndHasNoDemo(t *testing.T) {
 	c, dir := up(t), t.TempDir()
 	if output, err := exec.Command(testbin.Path(t, "tallyline-node"), "site", "--charter", c.CharterFile(), "--out", dir+"/wallet").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
@@ -99,7 +99,7 @@ func TestTheWrittenSiteWorksOfflineFromAPlainHostAndHasNoDemo(t *testing.T) {
 	page.Attack(`() => (document.body.innerHTML = "")`) // the page has its policy with no headers from its host
 }
 
-func TestTheConsoleIsNeverGivenTheFilesThatAWalletKeeps(t *testing.T) {
+func TestLong_TheConsoleIsNeverGivenTheFilesThatAWalletKeeps(t *testing.T) {
 	c := up(t)
 	ada := newMember(t, c, "Ada Thorne", 400_00)
 	ada.Until("the app to be kept", `() => navigator.serviceWorker.controller`)

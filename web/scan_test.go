@@ -90,7 +90,7 @@ func (c *counter) mustScan() {
 	}
 }
 
-func TestSalesFinishThroughATiltedBlurredCameraThatLosesFrames(t *testing.T) {
+func TestLong_SalesFinishThroughATiltedBlurredCameraThatLosesFrames(t *testing.T) {
 	c := newCounter(t, up(t))
 	for scene := range uint64(2) {
 		c.holdUp(c.receipt(10), scene, 1500*time.Millisecond)
@@ -99,7 +99,7 @@ func TestSalesFinishThroughATiltedBlurredCameraThatLosesFrames(t *testing.T) {
 }
 
 // Chromium on Linux has no detector, so the test stands in for Android's: one that works, and one that lacks its service.
-func TestTheBrowsersOwnDetectorIsUsedAndMayFail(t *testing.T) {
+func TestLong_TheBrowsersOwnDetectorIsUsedAndMayFail(t *testing.T) {
 	c := newCounter(t, up(t))
 	fountain := fixture.Must(qr.NewFountain(c.receipt(1)))
 	var frames []string
@@ -115,7 +115,7 @@ func TestTheBrowsersOwnDetectorIsUsedAndMayFail(t *testing.T) {
 	c.mustScan()
 }
 
-func TestAPictureOrCodeThatIsNoReceiptIsExplainedAndScanningGoesOn(t *testing.T) {
+func TestLong_APictureOrCodeThatIsNoReceiptIsExplainedAndScanningGoesOn(t *testing.T) {
 	c := newCounter(t, up(t))
 	file := func(draw func(io.Writer) error) string {
 		f := fixture.Must(os.CreateTemp(t.TempDir(), "*.png"))

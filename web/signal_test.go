@@ -8,7 +8,7 @@ import (
 )
 
 // The wait for each word is less than a sync's own limit, so the wallet must say it while it is still trying.
-func TestAWalletSaysWhyItCannotSyncAndSavesASettingAllTheSame(t *testing.T) {
+func TestLong_AWalletSaysWhyItCannotSyncAndSavesASettingAllTheSame(t *testing.T) {
 	c := up(t, "--no-demo")
 	ada := readyMember(t, c, "Ada Thorne", 400_00)
 	hold := func(held func(sent []byte) bool) {

@@ -11,7 +11,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-func TestWithNoSignalBothSidesSeeTrueNamesAndNobodyCanPoseAsTheBakery(t *testing.T) {
+func TestLong_WithNoSignalBothSidesSeeTrueNamesAndNobodyCanPoseAsTheBakery(t *testing.T) {
 	c := up(t)
 	stall, ada := readyMember(t, c, "Millbrook Bakery", 200_00), readyMember(t, c, "Ada Thorne", 400_00)
 	cheat := c.OpenAccount("Mallory", 0).Account
@@ -45,7 +45,7 @@ func TestWithNoSignalBothSidesSeeTrueNamesAndNobodyCanPoseAsTheBakery(t *testing
 	stall.See("Tom Reed", "Ada Thorne")
 }
 
-func TestAStallWarnsOfALostDeviceAndHoldsPayersToItsTerms(t *testing.T) {
+func TestLong_AStallWarnsOfALostDeviceAndHoldsPayersToItsTerms(t *testing.T) {
 	c := up(t)
 	ada := readyMember(t, c, "Ada Thorne", 400_00)
 	bakery := c.OpenAccount("Millbrook Bakery", 0)
@@ -87,7 +87,7 @@ func TestAStallWarnsOfALostDeviceAndHoldsPayersToItsTerms(t *testing.T) {
 	require.Equal(t, "1", ada.Eval(`async () => (await import("/wallet/state.js")).state.unconfirmed`), "only the lost device's receipt")
 }
 
-func TestAPayerIsToldThatPartsOfAPrintedPriceAreNotAddedUp(t *testing.T) {
+func TestLong_APayerIsToldThatPartsOfAPrintedPriceAreNotAddedUp(t *testing.T) {
 	c := up(t)
 	ada, ferry := readyMember(t, c, "Ada Thorne", 20_00), c.AddDevice(c.OpenAccount("Ferry", 0).Account, "", 0)
 	ada.phone.SetOnline(false)
@@ -102,7 +102,7 @@ func TestAPayerIsToldThatPartsOfAPrintedPriceAreNotAddedUp(t *testing.T) {
 	require.NotContains(t, ada.Text(), "new code")
 }
 
-func TestABillInPartsBeyondTheTermsTurnsGoodOnceConfirmed(t *testing.T) {
+func TestLong_ABillInPartsBeyondTheTermsTurnsGoodOnceConfirmed(t *testing.T) {
 	c := up(t)
 	stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00), c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
 	stall.call("setTerms", map[string]any{"most": "10"})

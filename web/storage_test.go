@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAPaymentThatTheBrowserCannotSaveShowsNoReceipt(t *testing.T) {
+func TestLong_APaymentThatTheBrowserCannotSaveShowsNoReceipt(t *testing.T) {
 	c := up(t)
 	ada, payee := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
 	ada.phone.SetOnline(false)
@@ -25,7 +25,7 @@ func TestAPaymentThatTheBrowserCannotSaveShowsNoReceipt(t *testing.T) {
 }
 
 // Killing the browser cannot show this: only a power cut loses what the system has not yet flushed.
-func TestAWriteIsReportedOnlyAfterAStrictCommit(t *testing.T) {
+func TestLong_AWriteIsReportedOnlyAfterAStrictCommit(t *testing.T) {
 	ada := newMember(t, up(t), "Ada Thorne", 400_00)
 	ada.See("Join with an invitation")
 	got := ada.Eval(`async () => {
@@ -46,7 +46,7 @@ func TestAWriteIsReportedOnlyAfterAStrictCommit(t *testing.T) {
 	}
 }
 
-func TestAWriteThatThrowsLeavesNothingAndTheListIsReadAfresh(t *testing.T) {
+func TestLong_AWriteThatThrowsLeavesNothingAndTheListIsReadAfresh(t *testing.T) {
 	ada := newMember(t, up(t), "Ada Thorne", 400_00)
 	ada.See("Join with an invitation")
 	got := ada.Eval(`async () => {
@@ -71,7 +71,7 @@ func TestAWriteThatThrowsLeavesNothingAndTheListIsReadAfresh(t *testing.T) {
 }
 
 // A busy till's log is such a record.
-func TestALargeRecordIsKeptInNoFileOfItsOwn(t *testing.T) {
+func TestLong_ALargeRecordIsKeptInNoFileOfItsOwn(t *testing.T) {
 	ada := newMember(t, up(t), "Ada Thorne", 400_00)
 	const appendAndRead = `async () => {
 		const list = (await (await import("/common/database.js")).openDatabase("test")).list("log", new Uint8Array(32));
@@ -87,7 +87,7 @@ func TestALargeRecordIsKeptInNoFileOfItsOwn(t *testing.T) {
 	require.Equal(t, "200000,1", ada.Eval(appendAndRead))
 }
 
-func TestALogThatHasLostItsLastRecordIsNeverUsed(t *testing.T) {
+func TestLong_ALogThatHasLostItsLastRecordIsNeverUsed(t *testing.T) {
 	c := up(t)
 	ada := readyMember(t, c, "Ada Thorne", 400_00)
 	ada.phone.SetOnline(false)

@@ -24,7 +24,7 @@ func (m *member) watchHands() (counts func() string) {
 	return func() string { return m.Eval(`() => Object.entries(counted).flat().join(" ")`) }
 }
 
-func TestWithNoSignalASaleTakesTwoTapsOnEachSideAndTheTakingsAddUp(t *testing.T) {
+func TestLong_WithNoSignalASaleTakesTwoTapsOnEachSideAndTheTakingsAddUp(t *testing.T) {
 	c := up(t)
 	stall, ada := readyMember(t, c, "Millbrook Bakery", 200_00), readyMember(t, c, "Ada Thorne", 400_00)
 	stall.phone.SetOnline(false)
@@ -58,7 +58,7 @@ func TestWithNoSignalASaleTakesTwoTapsOnEachSideAndTheTakingsAddUp(t *testing.T)
 	ada.See("Your balance", "−15.70")
 }
 
-func TestWithSignalTheRequestsScreenNoticesItsOwnPayment(t *testing.T) {
+func TestLong_WithSignalTheRequestsScreenNoticesItsOwnPayment(t *testing.T) {
 	c := up(t)
 	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
 	tom := c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
@@ -87,7 +87,7 @@ func TestWithSignalTheRequestsScreenNoticesItsOwnPayment(t *testing.T) {
 	stall.Inspect("counted-already")
 }
 
-func TestTheWholeHistoryIsSearchedAndExportedWithNoSignal(t *testing.T) {
+func TestLong_TheWholeHistoryIsSearchedAndExportedWithNoSignal(t *testing.T) {
 	c := up(t)
 	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
 	tom := c.AddDevice(c.OpenAccount("Tom Reed", 1000_00).Account, "", 900_00)

@@ -90,7 +90,7 @@ func TestALyingNodeCannotChangeWhatTheWalletBelieves(t *testing.T) {
 	ada.wantSpends(3_00)
 }
 
-func TestThePolicyStopsForeignCodeEvenFromANode(t *testing.T) {
+func TestLong_ThePolicyStopsForeignCodeEvenFromANode(t *testing.T) {
 	c := up(t)
 	ada := newMember(t, c, "Ada Thorne", 400_00)
 	ada.See("Join with an invitation")
@@ -111,7 +111,7 @@ func TestThePolicyStopsForeignCodeEvenFromANode(t *testing.T) {
 	}
 }
 
-func TestAWalletThatSleptThroughAChangeOfCommitteeFollowsIt(t *testing.T) {
+func TestLong_AWalletThatSleptThroughAChangeOfCommitteeFollowsIt(t *testing.T) {
 	c := up(t)
 	ada, payee := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
 	ada.phone.SetOnline(false)

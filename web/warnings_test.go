@@ -15,7 +15,7 @@ import (
 	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
 
-func TestTheMemberAndTheStewardsSeeThatPayeesAreWaiting(t *testing.T) {
+func TestLong_TheMemberAndTheStewardsSeeThatPayeesAreWaiting(t *testing.T) {
 	c := up(t)
 	ada, mill := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Mill", 0).Account
 	till := c.AddDevice(mill, "Till", 0)
@@ -55,7 +55,7 @@ func (m *member) suppose(state map[string]any) {
 	}`, state)
 }
 
-func TestTheFirstScreenSaysWhatIsOwedAndKeepsANameThatRunsTheOtherWayApart(t *testing.T) {
+func TestLong_TheFirstScreenSaysWhatIsOwedAndKeepsANameThatRunsTheOtherWayApart(t *testing.T) {
 	c := up(t)
 	ada := readyMember(t, c, "Ada Thorne", 400_00)
 	funds := c.Account(ada.key.Account)
@@ -70,7 +70,7 @@ func TestTheFirstScreenSaysWhatIsOwedAndKeepsANameThatRunsTheOtherWayApart(t *te
 }
 
 // Only the slow clock is real. The command line's tests bring about the others, through the same device and client.
-func TestTheWalletHasWordsForAWrongClockAndForLostRecords(t *testing.T) {
+func TestLong_TheWalletHasWordsForAWrongClockAndForLostRecords(t *testing.T) {
 	t.Parallel()
 	c := browsertest.UpAmended(t, func(charter *protocol.Charter) {
 		charter.Founded = protocol.TimeOf(time.Now().AddDate(0, 0, 3))

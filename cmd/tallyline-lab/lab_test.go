@@ -52,7 +52,7 @@ func expect[T comparable](t *testing.T, what string, got, want T) {
 
 func outcomes(s report.Syncs) [3]int { return [3]int{s.Done, s.Cut, s.Unfinished} }
 
-func TestEachDeviceActionIsCountedAsItsWorkloadSays(t *testing.T) {
+func TestLong_EachDeviceActionIsCountedAsItsWorkloadSays(t *testing.T) {
 	t.Parallel()
 	for _, mode := range []string{"--workers=2", "--processes"} {
 		t.Run(mode, func(t *testing.T) {
@@ -85,7 +85,7 @@ func TestEachDeviceActionIsCountedAsItsWorkloadSays(t *testing.T) {
 	}
 }
 
-func TestDrawnAndRealReceiptsAllSettleThoughSomePayersNeverReturn(t *testing.T) {
+func TestLong_DrawnAndRealReceiptsAllSettleThoughSomePayersNeverReturn(t *testing.T) {
 	t.Parallel()
 	for _, mode := range []string{"--real-receipts=false", "--real-receipts"} {
 		t.Run(mode, func(t *testing.T) {
@@ -119,12 +119,12 @@ func TestTheReportShowsThatEachFaultHappened(t *testing.T) {
 	expect(t, "confirmed", r.Spends.Confirmed, r.Spends.Saved)
 }
 
-func TestASoakKeepsEveryPromise(t *testing.T) {
+func TestLong_ASoakKeepsEveryPromise(t *testing.T) {
 	takeTurn(t)
 	call(t, 0, new(soakResult), "soak", "--seed", "1")
 }
 
-func TestReceiptsOrdersAndReadsHoldWhileNodesFailAndLie(t *testing.T) {
+func TestLong_ReceiptsOrdersAndReadsHoldWhileNodesFailAndLie(t *testing.T) {
 	takeTurn(t)
 	var r lab.MarketReport
 	call(t, 0, &r, "market", "--accounts", "30",
@@ -182,7 +182,7 @@ func TestABadWorkloadIsNamedBeforeAnythingStarts(t *testing.T) {
 
 // Each node has one core, and is offered several times what it can do. However slow the machine, that may cost
 // only time: a device that sends its log again, or keeps on connecting, makes the next one wait longer still.
-func TestACrowdWaitsItsTurnAndAddsNoWork(t *testing.T) {
+func TestLong_ACrowdWaitsItsTurnAndAddsNoWork(t *testing.T) {
 	testbin.Path(t, "tallyline-lab") // built first, on all the cores
 	t.Setenv("GOMAXPROCS", "1")
 	var r report.Report

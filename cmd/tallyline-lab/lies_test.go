@@ -9,7 +9,7 @@ import (
 )
 
 // Each run must keep every promise, and show that its lies or its abuse really happened.
-func TestLiesAndAbuseCostTimeButNoPromise(t *testing.T) {
+func TestLong_LiesAndAbuseCostTimeButNoPromise(t *testing.T) {
 	t.Parallel()
 	for do, evidence := range map[string][]string{
 		"lie-yes":                           {"lies_sent_oversized_grants", "lies_sent_false_times", "lies_rejected_command"},
@@ -36,7 +36,7 @@ func TestLiesAndAbuseCostTimeButNoPromise(t *testing.T) {
 	}
 }
 
-func TestStalledUploadsKeepNoSyncOut(t *testing.T) {
+func TestLong_StalledUploadsKeepNoSyncOut(t *testing.T) {
 	takeTurn(t)
 	var r report.Report
 	call(t, 0, &r, "run", "testdata/trade.json", "--fault", `{"do": ["stalled-uploads"], "at": 0, "nodes": [6]}`)

@@ -102,7 +102,7 @@ func thinLinks(c *committee.Committee, thin int) {
 	}
 }
 
-func TestTwoLiarsCannotUseUpThinLinks(t *testing.T) {
+func TestLong_TwoLiarsCannotUseUpThinLinks(t *testing.T) {
 	for _, lies := range []string{"hoard+overpropose", "flood+withhold+vote"} {
 		t.Run(lies, func(t *testing.T) {
 			c := committee.New(t, 7)

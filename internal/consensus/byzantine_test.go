@@ -23,7 +23,7 @@ func scramble(_ peer.ID, _ peer.Topic, message []byte) ([]byte, time.Duration) {
 	return message, 0
 }
 
-func TestHonestCommandsAreSequencedWhateverTwoLiarsDo(t *testing.T) {
+func TestLong_HonestCommandsAreSequencedWhateverTwoLiarsDo(t *testing.T) {
 	rubbish := slices.Repeat([][]byte{[]byte("rubbish")}, protocol.MaxBlockCommands)
 	for name, lie := range map[string]func(*committee.Node){
 		"propose empty blocks": func(n *committee.Node) { committee.AlwaysPropose(n, nil) },

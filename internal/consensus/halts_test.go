@@ -11,7 +11,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/testkit/committee"
 )
 
-func TestCommandsGetThroughANetworkThatIsSlowerThanTheFirstTimeouts(t *testing.T) {
+func TestLong_CommandsGetThroughANetworkThatIsSlowerThanTheFirstTimeouts(t *testing.T) {
 	c := committee.New(t, 4)
 	for _, n := range c.Nodes {
 		n.Config.Heartbeat = time.Second // after two of which a block's time is stale

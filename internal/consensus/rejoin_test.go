@@ -93,7 +93,7 @@ func answerReportsLate(_ peer.ID, topic peer.Topic, message []byte) ([]byte, tim
 	return message, 0
 }
 
-func TestANodeComesBackFromAnyDiskWhileTwoPeersLie(t *testing.T) {
+func TestLong_ANodeComesBackFromAnyDiskWhileTwoPeersLie(t *testing.T) {
 	for name, harm := range map[string]func(n *committee.Node, old string){
 		"archive ahead":     func(*committee.Node, string) {},
 		"intact":            func(*committee.Node, string) {},
@@ -132,7 +132,7 @@ func TestANodeComesBackFromAnyDiskWhileTwoPeersLie(t *testing.T) {
 	}
 }
 
-func TestANodeThatLostItsVotesSitsOutTheHeightInFlight(t *testing.T) {
+func TestLong_ANodeThatLostItsVotesSitsOutTheHeightInFlight(t *testing.T) {
 	for _, kind := range []string{"empty", "old"} {
 		t.Run(kind+" disk", func(t *testing.T) {
 			c := committee.New(t, 4)
@@ -168,7 +168,7 @@ func TestANodeThatLostItsVotesSitsOutTheHeightInFlight(t *testing.T) {
 	}
 }
 
-func TestANodeBeyondItsPeersBlockLogsIsToldToUseTheArchive(t *testing.T) {
+func TestLong_ANodeBeyondItsPeersBlockLogsIsToldToUseTheArchive(t *testing.T) {
 	c := committee.New(t, 4)
 	for _, n := range c.Nodes {
 		n.Config.Parts.LogLimits = memlog.Small

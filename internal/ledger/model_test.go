@@ -31,7 +31,7 @@ const modelLimit, modelReserve = 2, 1
 // A budget bounds the events that only add to the state, over all devices.
 type budget struct{ asks, pays, surrenders, lifetimes, clockFaults int8 }
 
-func TestNoOrderOfEventsBreaksAPromise(t *testing.T) {
+func TestLong_NoOrderOfEventsBreaksAPromise(t *testing.T) {
 	for name, c := range map[string]struct {
 		devices int
 		budget  budget

@@ -136,7 +136,7 @@ func (r *relay) judge() {
 	r.committee.judge()
 }
 
-func TestAHandoverFinishesWithTwoLiarsWhenAnHonestNodeCrashesAtAnyStep(t *testing.T) {
+func TestLong_AHandoverFinishesWithTwoLiarsWhenAnHonestNodeCrashesAtAnyStep(t *testing.T) {
 	const probe, clearance, news, vote = string(membership.TopicProbe), string(membership.TopicClearance), string(catchup.TopicNews), string(confirm.TopicVote)
 	const handover, restart = "a new committee", "taking part"
 	for role, steps := range map[string][]string{
@@ -162,7 +162,7 @@ func TestAHandoverFinishesWithTwoLiarsWhenAnHonestNodeCrashesAtAnyStep(t *testin
 	}
 }
 
-func TestAHandoverFinishesWhenOnlyLiarsHoldItsCertificateAndHonestNodesRestart(t *testing.T) {
+func TestLong_AHandoverFinishesWhenOnlyLiarsHoldItsCertificateAndHonestNodesRestart(t *testing.T) {
 	r := startRelay(t)
 	// Node 0 misses the handover's block. The others have signed it, and some of them restart too.
 	for _, alsoRestarted := range [][]int{nil, {1}, {1, 2, 3}} {

@@ -39,7 +39,7 @@ func (c *committee) newcomer(quirk ...string) protocol.Node {
 	return card
 }
 
-func TestTheCommitteeGrowsFromSevenToTenUnderLoad(t *testing.T) {
+func TestLong_TheCommitteeGrowsFromSevenToTenUnderLoad(t *testing.T) {
 	c := startCommittee(t, 7, nil)
 	c.trade()
 	c.handOver(append(slices.Clone(c.Roster.Charter.Nodes), c.newcomer(), c.newcomer(), c.newcomer()))
@@ -71,7 +71,7 @@ func TestEveryNodeIsReplacedWhileADeviceIsOffline(t *testing.T) {
 	c.judge()
 }
 
-func TestANodeMovesToANewAddressAndOneThatMissedItFollows(t *testing.T) {
+func TestLong_ANodeMovesToANewAddressAndOneThatMissedItFollows(t *testing.T) {
 	c := startCommittee(t, 7, nil)
 	c.trade()
 	port, release, err := local.ReservePorts()
@@ -104,7 +104,7 @@ func (c *committee) change(nodes []protocol.Node) *protocol.Order {
 	return order
 }
 
-func TestAChangeToNodesThatCouldNotCarryOnIsRefusedWithTheReasons(t *testing.T) {
+func TestLong_AChangeToNodesThatCouldNotCarryOnIsRefusedWithTheReasons(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	c.trade()
 	nodes := []protocol.Node{c.newcomer(), c.newcomer(), c.newcomer(), c.newcomer()}
@@ -139,7 +139,7 @@ func sequenceOnCue(config *node.Config) {
 	}
 }
 
-func TestALiarCanNeitherCarryOutNorUseUpAChangeThatIsNotCleared(t *testing.T) {
+func TestLong_ALiarCanNeitherCarryOutNorUseUpAChangeThatIsNotCleared(t *testing.T) {
 	c := startCommittee(t, 4, map[int]string{3: "orders a bare change"})
 	c.trade()
 	order := c.change(append(slices.Clone(c.Roster.Charter.Nodes[:3]), c.newcomer()))
@@ -159,7 +159,7 @@ func TestALiarCanNeitherCarryOutNorUseUpAChangeThatIsNotCleared(t *testing.T) {
 	c.judge()
 }
 
-func TestNobodyButAStewardCanTryARefusedChangeAgainLater(t *testing.T) {
+func TestLong_NobodyButAStewardCanTryARefusedChangeAgainLater(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	c.trade()
 	order := c.change(append(slices.Clone(c.Roster.Charter.Nodes[:3]), c.newcomer()))
@@ -194,7 +194,7 @@ func sendNoProbes(config *node.Config) {
 	}
 }
 
-func TestNodesSayWhyAChangeIsStuckWhenOneCannotReachTheNewcomerAndTwoAreSilent(t *testing.T) {
+func TestLong_NodesSayWhyAChangeIsStuckWhenOneCannotReachTheNewcomerAndTwoAreSilent(t *testing.T) {
 	c := startCommittee(t, 7, map[int]string{0: "sends no probes", 5: "hoards certificates", 6: "hoards certificates"})
 	c.cue(5, "veto")
 	c.cue(6, "veto")

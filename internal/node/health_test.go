@@ -19,7 +19,7 @@ func (c *committee) isReady(i int) bool {
 	return response.StatusCode == http.StatusOK
 }
 
-func TestWipingNodesInPairsAsSoonAsTheyAreReadyStopsNothing(t *testing.T) {
+func TestLong_WipingNodesInPairsAsSoonAsTheyAreReadyStopsNothing(t *testing.T) {
 	c := startCommittee(t, 7, nil)
 	wipeAll := func() {
 		for first := 0; first < len(c.Nodes); first += 2 {
@@ -40,7 +40,7 @@ func TestWipingNodesInPairsAsSoonAsTheyAreReadyStopsNothing(t *testing.T) {
 	c.judge()
 }
 
-func TestALostQuorumIsReportedAndLoggedAlsoAfterARestart(t *testing.T) {
+func TestLong_ALostQuorumIsReportedAndLoggedAlsoAfterARestart(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	c.Nodes[2].Kill()
 	c.Nodes[3].Pause()

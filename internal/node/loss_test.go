@@ -36,7 +36,7 @@ func (c *committee) signed(o protocol.Outcome) *protocol.Certificate {
 }
 
 // The stewards have not heard of the lost handovers, and accept the loss.
-func TestNothingFromALostEpochCountsOnceTheLossIsAccepted(t *testing.T) {
+func TestLong_NothingFromALostEpochCountsOnceTheLossIsAccepted(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	m, other := c.enrol(), c.enrol()
 	rollBack := c.snapshot()
@@ -68,7 +68,7 @@ func TestNothingFromALostEpochCountsOnceTheLossIsAccepted(t *testing.T) {
 	require.Zero(t, c.barred())
 }
 
-func TestNodesThatHearOfALostHandoverConfirmNothingMoreAndSayWhy(t *testing.T) {
+func TestLong_NodesThatHearOfALostHandoverConfirmNothingMoreAndSayWhy(t *testing.T) {
 	for name, moreBlocks := range map[string]int{"above the archives": 0, "that the archives have passed": 60} {
 		t.Run(name, func(t *testing.T) {
 			c := startCommittee(t, 4, nil)
@@ -95,7 +95,7 @@ func TestNodesThatHearOfALostHandoverConfirmNothingMoreAndSayWhy(t *testing.T) {
 }
 
 // The device can verify nothing that the committee now signs, though its epoch has the same number and keys.
-func TestADeviceStopsACommitteeThatHasHandedOverAgainSinceARollback(t *testing.T) {
+func TestLong_ADeviceStopsACommitteeThatHasHandedOverAgainSinceARollback(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	m, change := c.enrol(), c.change(c.Roster.Charter.Nodes)
 	rollBack := c.snapshot()
@@ -126,7 +126,7 @@ func TestALiarCannotHoldUpAnAcceptedLossWithALostCertificate(t *testing.T) {
 }
 
 // Node 3 has kept the lost history, and serves it to nodes that have since confirmed another.
-func TestANodeThatIsLeftOutCannotHoldUpAnAcceptedLossWithTheLostBlocks(t *testing.T) {
+func TestLong_ANodeThatIsLeftOutCannotHoldUpAnAcceptedLossWithTheLostBlocks(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	m, other, kept := c.enrol(), c.enrol(), t.TempDir()
 	rollBack := c.snapshot()
@@ -150,7 +150,7 @@ func TestANodeThatIsLeftOutCannotHoldUpAnAcceptedLossWithTheLostBlocks(t *testin
 	c.awaitEpoch(1, 0, 1, 2)
 }
 
-func TestARecoveryCatchesUpWithALateNodeThatIsTooFarAheadToCheck(t *testing.T) {
+func TestLong_ARecoveryCatchesUpWithALateNodeThatIsTooFarAheadToCheck(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	action := fixture.Must(c.archives().AcceptLoss())
 	c.Stop()
@@ -176,7 +176,7 @@ func TestARecoveryCatchesUpWithALateNodeThatIsTooFarAheadToCheck(t *testing.T) {
 }
 
 // Only node 0 has the blocks from when the clocks were fast, and node 3 is silent.
-func TestARecoveryKeepsTheBlocksOfFastClocksOnTheStewardsWord(t *testing.T) {
+func TestLong_ARecoveryKeepsTheBlocksOfFastClocksOnTheStewardsWord(t *testing.T) {
 	const fast = "an hour fast"
 	c := startCommittee(t, 4, nil)
 	m, action := c.enrol(), c.recoveryAction()

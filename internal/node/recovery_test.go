@@ -101,7 +101,7 @@ func TestARecoveryKeepsAConfirmationThatOneArchiveHolds(t *testing.T) {
 	c.judge()
 }
 
-func TestARecoveryOrderedTwiceSurvivesRestartsUnderLoad(t *testing.T) {
+func TestLong_ARecoveryOrderedTwiceSurvivesRestartsUnderLoad(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	c.trade()
 	action := c.recoveryAction()
@@ -130,7 +130,7 @@ func TestARecoveryOrderedTwiceSurvivesRestartsUnderLoad(t *testing.T) {
 	c.judge()
 }
 
-func TestARecoveryThatIsNotNeededCostsOnlyAnEpoch(t *testing.T) {
+func TestLong_ARecoveryThatIsNotNeededCostsOnlyAnEpoch(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	c.trade()
 	c.orderRecovery(c.recoveryAction(), 0, 1, 2) // node 3 is never told, and runs on
@@ -150,7 +150,7 @@ func TestARecoveryThatIsNotNeededCostsOnlyAnEpoch(t *testing.T) {
 
 // The others, with two liars, have the new epoch going before two operators give the order. Then the liars
 // fall silent, and no block can be decided without those two, one of whom had started the node without it.
-func TestARecoveryBringsBackNodesThatGetTheOrderLate(t *testing.T) {
+func TestLong_ARecoveryBringsBackNodesThatGetTheOrderLate(t *testing.T) {
 	c := startCommittee(t, 7, nil)
 	m, action := c.enrol(), c.recoveryAction()
 	c.Stop()
@@ -171,7 +171,7 @@ func TestARecoveryBringsBackNodesThatGetTheOrderLate(t *testing.T) {
 	require.NoError(t, m.sync(c.ctx))
 }
 
-func TestWipedNodesVouchForNothingUnlessTheLossIsAccepted(t *testing.T) {
+func TestLong_WipedNodesVouchForNothingUnlessTheLossIsAccepted(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	c.trade()
 	action := c.recoveryAction()
@@ -208,7 +208,7 @@ func (c *committee) awaitLog(text string) {
 }
 
 // Node 0 misses the handover, so only the liar can put its certificate together. It shows that to the stewards alone.
-func TestARecoveryBringsTheHandoverThatOnlyALiarHeld(t *testing.T) {
+func TestLong_ARecoveryBringsTheHandoverThatOnlyALiarHeld(t *testing.T) {
 	c := startCommittee(t, 4, map[int]string{3: "hoards certificates"})
 	c.trade()
 	c.stopTrade()
@@ -270,7 +270,7 @@ func (c *committee) withChange(i int, nodes []protocol.Node) {
 }
 
 // Only node 3 has the change. It may be a liar that has kept the clearances, or the one honest node with a confirmed block.
-func TestARecoveryHandsOverOnlyToNodesThatAreRunning(t *testing.T) {
+func TestLong_ARecoveryHandsOverOnlyToNodesThatAreRunning(t *testing.T) {
 	for _, switchedOn := range []bool{false, true} {
 		t.Run(fmt.Sprint("switched on again: ", switchedOn), func(t *testing.T) {
 			c := startCommittee(t, 4, nil)

@@ -52,7 +52,7 @@ func (c *committee) awaitCheckpoint(i int) {
 	c.await("a checkpoint", func() bool { return len(files(c.t, c.Nodes[i], "checkpoints/*.state")) > 0 })
 }
 
-func TestABadDiskHealsUnderLoadWhileTwoPeersServeFalseHistory(t *testing.T) {
+func TestLong_ABadDiskHealsUnderLoadWhileTwoPeersServeFalseHistory(t *testing.T) {
 	c := startCommittee(t, 7, map[int]string{5: "false history", 6: "false history"})
 	c.trade()
 	victim, old := c.Nodes[0], filepath.Join(t.TempDir(), "old")
@@ -137,7 +137,7 @@ func TestAllSevenKilledAtOnceComeBackWithEveryConfirmation(t *testing.T) {
 	c.judge()
 }
 
-func TestANodeThatCannotHearFromItsPeersAnswersNoClient(t *testing.T) {
+func TestLong_ANodeThatCannotHearFromItsPeersAnswersNoClient(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	m := c.enrol()
 	c.Kill()
@@ -160,7 +160,7 @@ func TestANodeThatCannotHearFromItsPeersAnswersNoClient(t *testing.T) {
 	c.judge()
 }
 
-func TestAPausedNodeCatchesUpAndIsCountedOnAgain(t *testing.T) {
+func TestLong_APausedNodeCatchesUpAndIsCountedOnAgain(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	c.trade()
 	c.Nodes[0].Pause()
@@ -171,7 +171,7 @@ func TestAPausedNodeCatchesUpAndIsCountedOnAgain(t *testing.T) {
 	c.judge()
 }
 
-func TestAFailingDiskStopsTheNodeAndLosesNothing(t *testing.T) {
+func TestLong_AFailingDiskStopsTheNodeAndLosesNothing(t *testing.T) {
 	for quirk, why := range map[string]string{
 		"disk fills": "no space left", "fsync fails": "input/output error", "a vote cannot be saved": "input/output error",
 	} {
@@ -190,7 +190,7 @@ func TestAFailingDiskStopsTheNodeAndLosesNothing(t *testing.T) {
 	}
 }
 
-func TestANodeWhoseHistoryIsNotTheCommitteesStops(t *testing.T) {
+func TestLong_ANodeWhoseHistoryIsNotTheCommitteesStops(t *testing.T) {
 	// The same four nodes, from the same first day, live two different lives.
 	c := startCommittee(t, 4, nil)
 	c.Stop()

@@ -55,7 +55,7 @@ func (c *committee) barred() int {
 	return int(view.Overview.Barred)
 }
 
-func TestTheFirstDeviceToReturnStopsARolledBackCommittee(t *testing.T) {
+func TestLong_TheFirstDeviceToReturnStopsARolledBackCommittee(t *testing.T) {
 	for name, moreBlocks := range map[string]int{"that is still below the lost block": 0, "that has passed it": 30} {
 		t.Run(name, func(t *testing.T) {
 			c := startCommittee(t, 4, nil)
@@ -108,7 +108,7 @@ func TestADeviceStopsACommitteeThatHasForgottenAHandover(t *testing.T) {
 }
 
 // What is lost is both higher and later than the ledger, as it would be for a node that only lags.
-func TestADeviceStopsACommitteeWhoseLostBlocksAreDatedAhead(t *testing.T) {
+func TestLong_ADeviceStopsACommitteeWhoseLostBlocksAreDatedAhead(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	m := c.enrol()
 	rollBack := c.snapshot()
@@ -132,7 +132,7 @@ func TestADeviceStopsACommitteeWhoseLostBlocksAreDatedAhead(t *testing.T) {
 	require.Less(t, c.health(0).Applied, m.device.Certificate().Outcome.Height)
 }
 
-func TestOnlyAnAcceptedLossVoidsTheProofOfARollback(t *testing.T) {
+func TestLong_OnlyAnAcceptedLossVoidsTheProofOfARollback(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	early, late := c.enrol(), c.enrol()
 	rollBack := c.snapshot()
@@ -153,7 +153,7 @@ func TestOnlyAnAcceptedLossVoidsTheProofOfARollback(t *testing.T) {
 	require.NoError(t, late.sync(c.ctx))
 }
 
-func TestNoCertificateStopsAHealthyCommittee(t *testing.T) {
+func TestLong_NoCertificateStopsAHealthyCommittee(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	c.trade()
 	show := func(i int, certificate protocol.Certificate) error {

@@ -220,7 +220,7 @@ func TestSuspendingAnAccountStopsItFillingTheArchive(t *testing.T) {
 	}
 }
 
-func TestConsensusStopsAShortWayAheadOfCertificatesAndGoesOnWithThem(t *testing.T) {
+func TestLong_ConsensusStopsAShortWayAheadOfCertificatesAndGoesOnWithThem(t *testing.T) {
 	c := startCommittee(t, 4, map[int]string{3: "floods and signs nothing"})
 	c.trade()
 	c.Nodes[2].Kill()
@@ -235,7 +235,7 @@ func TestConsensusStopsAShortWayAheadOfCertificatesAndGoesOnWithThem(t *testing.
 }
 
 // The engine prunes the blocks that a node goes on from, and then a peer that was away needs their certificate.
-func TestANodeGoesOnFromALiarsCertificateOnlyOnceItHasStoredIt(t *testing.T) {
+func TestLong_ANodeGoesOnFromALiarsCertificateOnlyOnceItHasStoredIt(t *testing.T) {
 	c := startCommittee(t, 4, map[int]string{3: "floods and signs only in its news"})
 	c.Nodes[2].Kill()
 	from := c.health(0).Applied

@@ -42,7 +42,7 @@ type verdict struct {
 	Done   map[string]int
 }
 
-func TestACommitteeStaysSafeAndComesBackWhateverASeedDoesToIt(t *testing.T) {
+func TestLong_ACommitteeStaysSafeAndComesBackWhateverASeedDoesToIt(t *testing.T) {
 	if seed, err := strconv.ParseUint(os.Getenv(seedVariable), 10, 64); err == nil {
 		simulate(t, seed)
 	}

@@ -126,7 +126,7 @@ func openSession(n *committee.Node, to *committee.Node, heard func()) *peer.Link
 	return link
 }
 
-func TestALiarCannotHaveVotesSentToItWithoutEnd(t *testing.T) {
+func TestLong_ALiarCannotHaveVotesSentToItWithoutEnd(t *testing.T) {
 	c := committee.New(t, 4)
 	victim, liar := c.Nodes[0], c.Nodes[3]
 	committee.Start(c.Nodes[:3]...)

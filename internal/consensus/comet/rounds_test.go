@@ -99,7 +99,7 @@ func lockedCommittee(t *testing.T) (locked []*committee.Node, away *committee.No
 	return locked, away, liar, liar.lock()
 }
 
-func TestNodesThatRestartInALateRoundKeepTheirLockAndGoOn(t *testing.T) {
+func TestLong_NodesThatRestartInALateRoundKeepTheirLockAndGoOn(t *testing.T) {
 	locked, away, _, block := lockedCommittee(t)
 	committee.Stop(locked...)
 	committee.Start(append(slices.Clone(locked), away)...)
@@ -114,12 +114,12 @@ func TestNodesThatRestartInALateRoundKeepTheirLockAndGoOn(t *testing.T) {
 	}
 }
 
-func TestANodeWhoseDiskLostItsLockSignsNothingMoreAtThatHeight(t *testing.T) {
+func TestLong_ANodeWhoseDiskLostItsLockSignsNothingMoreAtThatHeight(t *testing.T) {
 	loseLock(t, func(path string, _ *types.Block) error { return os.Remove(path) })
 }
 
 // The earlier states of the height survive, and must not pass for the last.
-func TestANodeWhoseLockIsDamagedSignsNothingMoreAtThatHeight(t *testing.T) {
+func TestLong_ANodeWhoseLockIsDamagedSignsNothingMoreAtThatHeight(t *testing.T) {
 	loseLock(t, func(path string, locked *types.Block) error {
 		data, err := os.ReadFile(path)
 		require.NoError(t, err)
@@ -154,7 +154,7 @@ func loseLock(t *testing.T, damage func(path string, locked *types.Block) error)
 	}
 }
 
-func TestALiarsGossipIsNotWrittenToDisk(t *testing.T) {
+func TestLong_ALiarsGossipIsNotWrittenToDisk(t *testing.T) {
 	locked, _, liar, block := lockedCommittee(t)
 	size := func() (total int64) {
 		filepath.WalkDir(locked[0].Config.Dir, func(_ string, entry fs.DirEntry, _ error) error {

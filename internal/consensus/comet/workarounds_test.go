@@ -167,7 +167,7 @@ func TestALockKeepsUpWithTheVotes(t *testing.T) {
 	}
 }
 
-func TestCometBFTStillNeedsHelpWithLocks(t *testing.T) {
+func TestLong_CometBFTStillNeedsHelpWithLocks(t *testing.T) {
 	for name, keptUp := range lockCases {
 		t.Run(name, func(t *testing.T) {
 			require.False(t, keptUp(lockOneEngine(t, true)), "CometBFT now does this itself: delete that part of workarounds.go, and this case")

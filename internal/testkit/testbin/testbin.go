@@ -14,6 +14,10 @@ import (
 
 const module = "ferrowmere.coop/tallyline"
 
+// built is the folder in which make has just built the commands, once for all packages.
+// Under a plain `go test` it is empty, and each package builds its own in dir.
+var built = os.Getenv("TALLYLINE_TEST_BIN")
+
 var dir string
 
 // Main runs the tests of a package that calls Path, and then removes what was built.
@@ -39,6 +43,9 @@ var build = sync.OnceValue(func() error {
 // Path returns where one of Tallyline's commands is. They are all in one folder.
 func Path(t testing.TB, command string) string {
 	t.Helper()
+	if built != "" {
+		return filepath.Join(built, command)
+	}
 	if err := build(); err != nil {
 		t.Fatal(err)
 	}
