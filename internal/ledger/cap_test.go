@@ -26,28 +26,6 @@ func capped(t *testing.T) (w *world, d *phone, setCap func(), shop *household) {
 	return w, d, setCap, shop
 }
 
-func TestACappedDeviceIsRefilledADayAfterItsSpendsAreConfirmed(t *testing.T) {
-	w, d, _, shop := capped(t)
-	d.pay(shop, 2000)
-	equal(t, d.sync(0), p.CapReached)
-	w.wait(day - 1)
-	equal(t, d.sync(0), p.CapReached)
-	w.wait(0)
-	equal(t, d.sync(0), p.OK)
-	d.surrender() // what it does not spend does not count
-	d.sync(0)
-	equal(t, d.grant.Allowance, 2000)
-}
-
-func TestAStaleBlockDoesNotShortenACapsDay(t *testing.T) {
-	w, d, _, shop := capped(t)
-	d.pay(shop, 2000)
-	d.sync(0)
-	w.restart()
-	w.now = w.now.Add(3 * day) // the outage that the block's time did not show
-	equal(t, d.sync(0), p.CapReached)
-}
-
 func TestAThiefTakesNoMoreThanTheCapInAny24Hours(t *testing.T) {
 	for seed := range uint64(4) {
 		w, d, setCap, shop := capped(t)

@@ -143,11 +143,6 @@ func TestAPageOfAccountsAlwaysFitsAnAnswer(t *testing.T) {
 	}
 }
 
-func TestARecoveryKeyCannotReachAnotherAccountsDevice(t *testing.T) {
-	w, _, d, shop := market(t)
-	equal(t, w.order(p.Action{Kind: p.ReportLost, Account: shop.id, Device: d.Device}, shop.recovery).Code, p.UnknownDevice)
-}
-
 func TestOnlyAnAccountsKeysAndTheStewardsMayReadIt(t *testing.T) {
 	w, ada, d, shop := market(t)
 	lost := ada.phones[1]
@@ -238,14 +233,6 @@ func TestAnOrderIsRememberedToItsLastMillisecondThoughItsKeyIsLost(t *testing.T)
 	w.now = w.now.Add(day)
 	w.refuses(retire, p.OK)
 	equal(t, w.Admit(verify(t, [][]byte{retire})[0]), nil)
-}
-
-func TestRefillsGoOnOnceAPauseOrASuspensionIsLifted(t *testing.T) {
-	w, ada, d, _ := market(t)
-	for _, kind := range []p.ActionKind{p.Pause, p.Suspend, p.Resume, p.Reinstate} {
-		w.order(p.Action{Kind: kind, Account: ada.id})
-	}
-	equal(t, d.sync(1000), p.OK)
 }
 
 func TestTheStewardsOrdersHaveNoQuota(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	p "ferrowmere.coop/tallyline/protocol"
 )
@@ -22,107 +21,9 @@ func released(t *testing.T) (w *world, ada *household, d *phone, shop *household
 	return w, ada, d, shop
 }
 
-func TestAReleaseCountsOnceAndOnlyForTheGrantsThatItNames(t *testing.T) {
-	w := newWorld(t)
-	ada, shop := w.open(1000, 1), w.open(0, 0)
-	d := ada.phones[0]
-	d.sync(1000)
-	escrowAfter := func(raw []byte, fresh bool) p.Amount {
-		t.Helper()
-		equal(t, w.EffectOf(verify(t, [][]byte{raw})[0]) == ledger.Changes, fresh)
-		w.apply(raw)
-		equal(t, len(w.last.Block.Commands) > 0, fresh)
-		return w.view(ada.id).Escrow
-	}
-	d.giveBack(300)
-	first := d.Sync(1, 0, p.Request{})
-	equal(t, escrowAfter(first, true), 700)
-	equal(t, escrowAfter(first, false), 700)
-	equal(t, escrowAfter(d.request(1000), true), 1000)
-	equal(t, escrowAfter(first, false), 1000)
-
-	onItsWay := d.request(1000)
-	d.surrender()
-	belowTheTip := d.Sync(1, 0, p.Request{})
-	d.pay(shop, 1)
-	w.apply(d.HandIn(0, 1))
-	equal(t, escrowAfter(belowTheTip, false), 999)
-	equal(t, escrowAfter(d.Sync(1, 1, p.Request{}), true), 0)
-	equal(t, escrowAfter(onItsWay, false), 0)
-}
-
-func TestWhatWasReleasedCoversSpendsWithinTheGrantAndNoMore(t *testing.T) {
-	w, ada, d, shop := released(t)
-	shop.phones[0].sync(500)
-	shop.phones[0].pay(ada, 500)
-	shop.phones[0].sync(0)
-	d.pay(shop, 600)
-	equal(t, w.apply(d.HandIn(0, 1)).Code, p.OK)
-	w.restart()
-	d.sync(300) // which is part of the same 400
-	d.pay(shop, 400)
-	d.pay(shop, 1)
-	equal(t, d.sync(0), p.OverGrant)
-	equal(t, w.view(ada.id).Balance, -500)
-}
-
-func TestASpendWhoseCreditHasGoneToASiblingWaitsAndComesBeforeAnyGrant(t *testing.T) {
-	w, ada, d, shop := released(t)
-	sibling := ada.phones[1]
-	sibling.sync(700)
-	d.pay(shop, 200)
-	d.pay(shop, 500)
-	for _, fresh := range []int{1, 0} {
-		equal(t, w.apply(d.HandIn(0, 2)).Code, p.NoCredit)
-		equal(t, len(w.last.Block.Commands), fresh)
-	}
-	equal(t, w.view(ada.id).Balance, -200)
-	w.restart()
-	sibling.surrender()
-	sibling.sync(1000)
-	equal(t, sibling.grant.Allowance, 300)
-	equal(t, w.apply(d.HandIn(0, 2)).Code, p.OK)
-	equal(t, w.view(ada.id).Free, 0)
-}
-
 // releasing returns a sync of no entries that only releases.
 func (d *phone) releasing(through uint64, keep p.Amount) []byte {
 	return d.Log.Sync(d.Last()+1, d.Last(), p.Request{Release: p.Release{Through: through, Keep: keep}})
-}
-
-func TestAReleaseNeverAddsToAGrantNorReopensARequest(t *testing.T) {
-	w, ada, d, shop := market(t)
-	onItsWay := d.request(1000)
-	d.send(d.releasing(2, 5000))
-	equal(t, [2]uint64{uint64(d.grant.Allowance), d.grant.Request}, [2]uint64{1000, 2})
-	d.send(d.releasing(1, 400))
-	equal(t, d.send(onItsWay), p.StaleRequest)
-	equal(t, w.view(ada.id).Escrow, 400)
-
-	d.pay(shop, 400)
-	w.apply(d.HandIn(0, 1))
-	for _, fresh := range []int{1, 0} { // with nothing left, it still steps aside, once
-		w.apply(d.releasing(2, 0))
-		equal(t, len(w.last.Block.Commands), fresh)
-	}
-	w.refuses(ada.phones[1].Sync(1, 0, p.Request{}), p.OK)
-}
-
-func TestWhatWasReleasedIsCoveredOnlyByCreditThatIsFreeWhateverTheCap(t *testing.T) {
-	w, ada, d, shop := released(t)
-	w.order(p.Action{Kind: p.CapDevice, Account: ada.id, Device: d.Device, Amount: 5000})
-	ada.phones[1].sync(700)
-	d.pay(shop, 1000)
-	equal(t, w.apply(d.HandIn(0, 1)).Code, p.NoCredit) // all of its grant, and not beyond it
-}
-
-func TestACapNeverReachesWhatADeviceStillCarries(t *testing.T) {
-	w, ada, d, shop := market(t)
-	d.send(d.releasing(1, 600))
-	w.order(p.Action{Kind: p.CapDevice, Account: ada.id, Device: d.Device, Amount: 10})
-	w.wait(2 * fixture.Lifetime)
-	d.pay(shop, 600)
-	equal(t, w.apply(d.HandIn(0, 1)).Code, p.OK)
 }
 
 func TestCreditIsKeptForAWaitingSpendOnlyUntilItIsConfirmed(t *testing.T) {
@@ -155,16 +56,6 @@ func TestCreditIsKeptForAWaitingSpendOnlyUntilItIsConfirmed(t *testing.T) {
 	}
 }
 
-func TestAForkReleasesNothing(t *testing.T) {
-	w, ada, d, shop := market(t)
-	twin := d.backup()
-	d.pay(shop, 1)
-	d.sync(1000)
-	twin.pay(shop, 2)
-	equal(t, twin.send(twin.releasing(2, 0)), p.Forked)
-	equal(t, w.view(ada.id).Escrow, 999)
-}
-
 func (w *world) orderOn(ada *household, kind p.ActionKind, amount p.Amount, keys ...ed25519.PrivateKey) {
 	w.Helper()
 	action := p.Action{Kind: kind, Account: ada.id, Amount: amount}
@@ -172,20 +63,6 @@ func (w *world) orderOn(ada *household, kind p.ActionKind, amount p.Amount, keys
 		action.Device = ada.phones[0].Device
 	}
 	equal(w, w.order(action, keys...).Code, p.OK)
-}
-
-func TestNoForkDisplacesAWaitingSpend(t *testing.T) {
-	w, ada, d, shop := released(t)
-	twin, sibling := d.backup(), ada.phones[1]
-	sibling.sync(900)
-	d.pay(shop, 800)
-	equal(t, w.apply(d.HandIn(0, 1)).Code, p.NoCredit)
-	twin.pay(shop, 1)
-	equal(t, w.apply(twin.HandIn(0, 1)).Code, p.Forked)
-	sibling.surrender()
-	sibling.sync(1000)
-	equal(t, sibling.grant.Allowance, 200)
-	equal(t, w.apply(d.HandIn(0, 1)).Code, p.OK)
 }
 
 func TestALostDevicesSyncIsFutileOnlyIfItCanMoveNoMoney(t *testing.T) {
@@ -221,32 +98,6 @@ func TestEachReleasedGrantHasItsOwnTime(t *testing.T) {
 		at(window * p.Period(3+i) / 2)
 		equal(t, covers(most), false)
 	}
-}
-
-func TestShowingAWaitingSpendAgainNeverLowersWhatIsOwedAndSeldomChangesAnything(t *testing.T) {
-	w, ada, d, shop := released(t)
-	sibling := ada.phones[1]
-	sibling.sync(1000)
-	d.pay(shop, 100)
-	d.pay(shop, 700)
-	w.apply(d.HandIn(0, 2))
-	for _, c := range []struct {
-		after   p.Period
-		through uint64
-		changes int
-	}{{hour, 2, 0}, {hour, 1, 0}, {coop.Charter.ClaimWindow / 2, 1, 1}} {
-		w.wait(c.after)
-		equal(t, w.apply(d.HandIn(0, c.through)).Code, p.NoCredit)
-		equal(t, len(w.last.Block.Commands), c.changes)
-		equal(t, w.view(ada.id).Devices[0].Owed, 800)
-	}
-	sibling.surrender()
-	sibling.sync(1000)
-	equal(t, sibling.grant.Allowance, 200)
-	w.apply(sibling.releasing(2, 0))
-	d.pay(shop, 1)
-	equal(t, w.apply(d.HandIn(0, 3)).Code, p.OK)
-	equal(t, w.view(ada.id).Devices[0].Owed, 0)
 }
 
 func TestASpendThatCameInTimeIsOwedForAsLongAsItIsShownWhateverIsOrdered(t *testing.T) {

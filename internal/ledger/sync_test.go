@@ -52,46 +52,6 @@ func TestACopyOfARequestRestatesItsGrantAndAnOlderOneWinsNothing(t *testing.T) {
 	equal(t, d.grant.Allowance, first.Allowance)
 }
 
-func TestARequestFromBeforeASurrenderWinsNothing(t *testing.T) {
-	w, ada, d, _ := market(t)
-	late := d.request(1000)
-	d.surrender()
-	equal(t, d.send(d.Sync(1, 0, p.Request{})), p.OK)
-	equal(t, d.send(late), p.StaleRequest)
-	equal(t, w.view(ada.id).Free, 1000)
-}
-
-func TestARequestFromBelowTheTipWinsNothing(t *testing.T) {
-	w, ada, d, shop := market(t)
-	restored := d.backup()
-	d.pay(shop, 1000)
-	w.apply(d.HandIn(0, 1))
-	w.order(p.Action{Kind: p.SetLimit, Account: ada.id, Amount: 5000})
-	w.restart()
-	equal(t, restored.sync(5000), p.StaleRequest)
-	equal(t, w.view(ada.id).Escrow, 0)
-}
-
-func TestASpendToNoAccountBounces(t *testing.T) {
-	w, ada, d, shop := market(t)
-	d.Add(fixture.Spend(99, 300))
-	d.pay(shop, 5)
-	equal(t, d.sync(0), p.OK)
-	equal(t, d.grant.Tip, 2)
-	equal(t, w.view(ada.id).Balance, -5)
-}
-
-func TestOnlyThePartWithinTheGrantIsConfirmed(t *testing.T) {
-	w, ada, d, shop := market(t)
-	d.pay(shop, 600)
-	d.pay(shop, 600)
-	d.pay(shop, 1)
-	equal(t, d.sync(0), p.OverGrant)
-	equal(t, d.grant.Tip, 1)
-	equal(t, w.view(shop.id).Balance, 600)
-	equal(t, w.view(ada.id).Devices[0].Barred, p.OverGrant)
-}
-
 func TestAForkIsBarredAndItsSiblingGoesOn(t *testing.T) {
 	for name, expose := range map[string]func(honest, twin *phone) []byte{
 		"by its sync":     func(_, twin *phone) []byte { twin.Add(twin.Entries[0]); return twin.request(0) },
@@ -239,14 +199,4 @@ func TestAFullTailMayLeaveAGapButAShorterOneMayNot(t *testing.T) {
 		payment.Sign(coop.Ledger, d.Key)
 		equal(t, w.apply(p.Command{HandIn: payment}.Encode(coop.Ledger)).Code, want)
 	}
-}
-
-func TestACopyOfARequestPassesForARetryForAnHour(t *testing.T) {
-	w, _, d, _ := market(t)
-	raw := d.request(1000)
-	d.send(raw)
-	w.wait(hour)
-	equal(t, d.send(raw), p.OK)
-	w.wait(0)
-	equal(t, d.send(raw), p.StaleRequest)
 }

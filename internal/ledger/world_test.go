@@ -113,7 +113,7 @@ func (w *world) open(limit p.Amount, devices int) *household {
 	opening := p.Opening{Name: name, Limit: limit, Recovery: fixture.Public(name)}
 	for i := range devices {
 		key := fixture.Key(fmt.Sprint(name, "'s phone ", i))
-		h.phones = append(h.phones, &phone{Log: &fixture.Log{Coop: coop, Key: key}, w: w, demand: p.Demand{AsMain: 9000, AsOther: 1000}})
+		h.phones = append(h.phones, &phone{Log: &fixture.Log{Coop: coop, Key: key}, w: w, demand: usualDemand})
 		opening.Devices = append(opening.Devices, p.Enrolment{Key: p.PublicKeyOf(key)})
 	}
 	result := w.order(p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{opening}})
@@ -124,6 +124,8 @@ func (w *world) open(limit p.Amount, devices int) *household {
 	}
 	return h
 }
+
+var usualDemand = p.Demand{AsMain: 9000, AsOther: 1000}
 
 // A phone keeps a log, and does with it whatever a test says.
 type phone struct {
