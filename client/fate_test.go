@@ -168,19 +168,22 @@ func TestABackupThatMissedOneSyncHasItsGrantRenewed(t *testing.T) {
 }
 
 func TestAGrantThatAMemberForgesForItsOwnKeyIsFoundOutWithSignal(t *testing.T) {
-	for _, handovers := range []int{0, 1} { // the committee that it names may come to be
+	// The committee that it names may have come to be. If not, no secret opens the tail.
+	for handovers, why := range []protocol.Code{protocol.BadTail, device.Forged} {
 		n := newNetwork(t)
 		shop, cheat := n.newMember(0), n.newMember(1)
 		r, id := fixture.Must(device.ParseReceipt(cheat.pay(shop, 1))), cheat.Identity()
 		s, e := r.Grant.Result.Standing, protocol.Entry{To: shop.account(), Amount: 500}
 		s.Tip, s.Allowance = 1000, e.Amount
 		r.Grant.Outcome.Epoch, r.Grant.Outcome.Results = 1, r.Grant.Path.Root(r.Grant.Result.Leaf())
-		r.Payment = *fixture.Must(protocol.SignPayment(n.Founding, id.Key, protocol.NewSegment(id.Device, s.Tip+1, protocol.Hash{}, nil), e, s.Tip, e.Amount))
-		fixture.WantCode(t, fixture.Must(shop.Receive(device.FormatReceipt(r))).Doubt(), protocol.UnknownCommittee)
 		for range handovers {
 			n.HandOver()
 		}
-		if s := shop.backup().settle(true); len(s.Refused) != 1 || s.Refused[0].Why != device.Forged {
+		r.Payment = *fixture.Must(protocol.SignPayment(n.Roster(), id.Key, protocol.NewSegment(id.Device, s.Tip+1, protocol.Hash{}, nil), e, s.Tip, e.Amount))
+		r.Payment.Epoch = 1
+		r.Payment.Sign(n.Founding.Ledger, id.Key)
+		fixture.WantCode(t, fixture.Must(shop.Receive(device.FormatReceipt(r))).Doubt(), protocol.UnknownCommittee)
+		if s := shop.backup().settle(true); len(s.Refused) != 1 || s.Refused[0].Why != why {
 			t.Fatalf("%+v", s)
 		}
 	}

@@ -26,12 +26,16 @@ func (c *Client) SubmitOrder(ctx context.Context, order *protocol.Order, steward
 		return nil, err
 	}
 	submit := func() (*protocol.Confirmation, error) {
-		if order.Action.Kind == protocol.ChangeCommittee && len(steward) > 0 {
+		if order.Action.Kind == protocol.ChangeCommittee {
 			now, err := c.Recent(ctx)
 			if err != nil {
 				return nil, err
 			}
-			order = order.SubmittedBy(ledger, steward[0], now.Time.Add(changeLife))
+			for _, key := range steward {
+				if c.Roster().Committee().IsSteward(protocol.PublicKeyOf(key)) { // and not a newcomer
+					order = order.SubmittedBy(ledger, key, now.Time.Add(changeLife))
+				}
+			}
 		}
 		return c.Submit(ctx, protocol.Command{Order: order}.Encode(ledger))
 	}

@@ -69,7 +69,7 @@ func TestAChangeThatIsNeverClearedEndsWithWhatMostNodesSay(t *testing.T) {
 func TestAChangeOfCommitteeCarriesTheWordOfTheStewardWhoSubmitsIt(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		wanted := scripted{network: n, submit: func(_ protocol.Node, command []byte, _ func() (Reply, error)) (Reply, error) {
-			if order := fixture.Must(protocol.DecodeCommand(n.Founding.Ledger, command)).Order; order.Wanted(n.Founding.Charter, protocol.TimeOf(n.Now())) {
+			if order := fixture.Must(protocol.DecodeCommand(n.Founding.Ledger, command)).Order; order.Wanted(n.Founding.Committee(), protocol.TimeOf(n.Now())) {
 				return Reply{}, protocol.TooManyOrders.Err()
 			}
 			return Reply{}, protocol.NotAllowed.Err()

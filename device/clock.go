@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"time"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -101,7 +102,10 @@ func (s *state) moveClock(now protocol.Time) {
 	s.Clock = clock{Age: s.Clock.Age + max(0, age(now-s.Clock.Wall)), Wall: now}
 }
 
-func (s *state) lifetime() protocol.Period { return s.roster.Charter.GrantLifetime }
+// lifetime is that of the device's grant or, if it has none, of the next.
+func (s *state) lifetime() protocol.Period {
+	return cmp.Or(s.Grant.Lifetime, s.roster.Committee().GrantLifetime)
+}
 
 // timeLeft is how long the grant still lasts.
 func (s *state) timeLeft() protocol.Period {
@@ -114,8 +118,9 @@ func (s *state) timeLeft() protocol.Period {
 
 // timeGrant starts the stopwatch of a new grant, from when it was asked for.
 func (s *state) timeGrant(asked protocol.Time, f *protocol.Confirmation) stopwatch {
-	w := stopwatch{Wall: asked, Time: f.Result.Standing.Expires.Add(-s.lifetime())}
-	w.follow(asked, s.Clock.Wall, s.lifetime())
+	lifetime := f.Result.Standing.Lifetime
+	w := stopwatch{Wall: asked, Time: f.Result.Standing.Expires.Add(-lifetime)}
+	w.follow(asked, s.Clock.Wall, lifetime)
 	// If it seems older than the grant that it renews, the clock was set since the request, so the answer dates it.
 	if s.Grant.Request != 0 && w.Elapsed >= s.lifetime() && !s.expired() {
 		return stopwatch{Wall: s.Clock.Wall, Time: w.Time}
@@ -124,8 +129,8 @@ func (s *state) timeGrant(asked protocol.Time, f *protocol.Confirmation) stopwat
 }
 
 // redate corrects a grant's date from a later answer, because the first answer's block may have had a stale time.
-func (w *stopwatch) redate(f *protocol.Confirmation, lifetime protocol.Period) {
-	w.Time = max(w.Time, min(f.Result.Standing.Expires.Add(-lifetime), f.Outcome.Time.Add(-w.Elapsed)))
+func (w *stopwatch) redate(f *protocol.Confirmation) {
+	w.Time = max(w.Time, min(f.Result.Standing.Expires.Add(-f.Result.Standing.Lifetime), f.Outcome.Time.Add(-w.Elapsed)))
 }
 
 // disputed reports whether the wall clock and the ledger disagree about the event's date.

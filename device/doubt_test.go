@@ -74,7 +74,7 @@ func TestAForgedPendingReceiptDoesNotKeepOutTheRealOne(t *testing.T) {
 	real := payer.pay(shop, 30).Receipt
 	forged, key := fixture.Must(ParseReceipt(real)), ledgertest.NewKey()
 	forged.Grant.Outcome.Epoch, forged.Grant.Result.Standing.Key = 9, protocol.PublicKeyOf(key)
-	forged.Payment.Entry.Amount = 29
+	forged.Payment.Epoch, forged.Payment.Entry.Amount = 9, 29
 	forged.Grant.Outcome.Results = forged.Grant.Path.Root(forged.Grant.Result.Leaf())
 	forged.Payment.Sign(payer.Ledger, key)
 	shop.expectPending(FormatReceipt(forged), protocol.UnknownCommittee)

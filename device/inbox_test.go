@@ -164,7 +164,8 @@ func TestAReceiptFromAnUnknownCommitteeIsJudgedOnceThatCommitteeIsKnown(t *testi
 	c, payer, shop := newPair(t)
 	resigned := func(epoch uint32, height uint64, votes int) string {
 		r := fixture.Must(ParseReceipt(payer.pay(shop, 1).Receipt))
-		r.Grant.Outcome.Epoch, r.Grant.Outcome.Height = epoch, height
+		r.Grant.Outcome.Epoch, r.Grant.Outcome.Height, r.Payment.Epoch = epoch, height, epoch
+		r.Payment.Sign(payer.Ledger, payer.Key[:])
 		r.Grant.Certificate = fixture.New("Test", 7).Certify(r.Grant.Outcome, votes, c.Roster().HandoversSince(0)...)
 		return FormatReceipt(r)
 	}

@@ -15,6 +15,8 @@ func TestAReceiptNamesItsPayerOnlyAsTheCommitteeDid(t *testing.T) {
 		receipt := fixture.Must(ParseReceipt(payer.pay(shop, 10).Receipt))
 		receipt.Grant.Result.Standing.Name, receipt.Grant.Outcome.Epoch = "The Bakery", epoch
 		receipt.Grant.Outcome.Results = receipt.Grant.Path.Root(receipt.Grant.Result.Leaf())
+		receipt.Payment.Epoch = epoch
+		receipt.Payment.Sign(payer.Ledger, payer.Key[:])
 		return FormatReceipt(receipt)
 	}
 	require.Equal(t, "Member", fixture.Must(shop.Receive(payer.pay(shop, 10).Receipt)).Name)

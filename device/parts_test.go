@@ -100,7 +100,7 @@ func TestNothingThatATillRefusedOrDoubtsCountsAsPaid(t *testing.T) {
 	forge := func(seq uint64) string {
 		r, key := fixture.Must(ParseReceipt(real)), ledgertest.NewKey()
 		g, p := r.Grant.Result.Standing, &r.Payment
-		r.Grant.Outcome.Epoch, g.Key, g.Tip = 9, protocol.PublicKeyOf(key), 0
+		r.Grant.Outcome.Epoch, r.Payment.Epoch, g.Key, g.Tip = 9, 9, protocol.PublicKeyOf(key), 0
 		p.Key, p.Since, p.Seq, p.Entry.Amount, p.Total = g.Key, 0, seq, 999, 999
 		p.Entry.Ref = FirstRef(p.Entry.Ref) + "/0.01"
 		r.Grant.Path, r.Grant.Outcome.Results = protocol.Path{}, r.Grant.Result.Leaf()

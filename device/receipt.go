@@ -76,7 +76,7 @@ func (d *Device) receipt(previous uint64, e protocol.Entry, committees uint32) (
 	after := max(d.Grant.Tip, previous-min(previous, protocol.MaxTailEntries))
 	total := d.log.at(previous).Used - d.Grant.UsedAtTip + e.Amount
 	key := d.Key
-	payment, err := protocol.SignPayment(d.roster, key[:], d.log.segment(d.Device, after, previous), e, d.Grant.Tip, total)
+	payment, err := protocol.SignPayment(d.roster.Until(proof.Outcome.Epoch), key[:], d.log.segment(d.Device, after, previous), e, d.Grant.Tip, total)
 	if err != nil {
 		return "", err
 	}
@@ -94,7 +94,7 @@ func (d *Device) handoversFor(proof *protocol.Confirmation, committees uint32) [
 	needed := slices.DeleteFunc(slices.Clone(d.roster.HandoversSince(0)), func(h protocol.Confirmation) bool {
 		known := h.Outcome.Epoch+1 < committees
 		if committees == 0 {
-			known = h.Outcome.Time.Add(d.roster.Charter.GrantLifetime) < d.ledgerTime()
+			known = h.Outcome.Time.Add(d.roster.CommitteeOf(h.Outcome.Epoch).GrantLifetime) < d.ledgerTime()
 		}
 		return known || h.Outcome.Epoch >= proof.Outcome.Epoch
 	})

@@ -256,7 +256,7 @@ func (d *Device) Settle(asOf protocol.Time, payments []Received) error {
 			}
 			// A receipt needs a grant from before its spend was confirmed. When
 			// all such grants have expired, it can no longer pass for good.
-			settled := kept{Received: k.Received, at: k.at, asked: k.asked, until: asOf.Add(d.roster.Charter.GrantLifetime)}
+			settled := kept{Received: k.Received, at: k.at, asked: k.asked, until: d.roster.LastExpiry(asOf)}
 			settled.From, settled.Progress, settled.Why = r.From, r.Progress, r.Why
 			if r.Progress == Refused {
 				settled.handIn = k.handIn // the payee's evidence

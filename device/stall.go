@@ -109,7 +109,7 @@ func (d *Device) KeepStopped(asOf protocol.Time, news protocol.Stopped) error {
 		maps.DeleteFunc(d.ownStall().stopped, func(day protocol.Time, _ *protocol.Stopped) bool { return day <= asOf })
 		if len(news.Barred)+len(news.Lost) > 0 {
 			const oneDay = protocol.Time(24 * time.Hour / time.Millisecond)
-			day := (asOf.Add(d.lifetime())/oneDay + 1) * oneDay
+			day := (d.roster.LastExpiry(asOf)/oneDay + 1) * oneDay
 			d.editStall(func(s *stall) { s.Heard = max(s.Heard, asOf) })
 			d.stall.addStopped(day, &news)
 			d.unsaved = appendStopped(d.unsaved, day, &news)
@@ -132,7 +132,8 @@ func (s *stall) addStopped(day protocol.Time, news *protocol.Stopped) {
 // risk checks a receipt against the list of stopped devices, and against the terms.
 func (s *state) risk(receipt *protocol.Receipt) (doubt protocol.Code) {
 	terms, payment := s.ownStall().Terms, &receipt.Payment
-	age := s.lifetime() - protocol.Period(receipt.Grant.Result.Standing.Expires-s.ledgerTime())
+	grant := receipt.Grant.Result.Standing
+	age := grant.Lifetime - protocol.Period(grant.Expires-s.ledgerTime())
 	if terms.Most > 0 && s.unconfirmedWith(&payment.Entry) > terms.Most || terms.Age > 0 && age > terms.Age+ShowWithin {
 		doubt = OutsideTerms
 	}

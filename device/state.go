@@ -93,6 +93,7 @@ func (s *state) stop(as life) error {
 type grant struct {
 	Request   uint64    // the number of the request that won it
 	Watch     stopwatch // since that request
+	Lifetime  protocol.Period
 	Tip       uint64
 	UsedAtTip protocol.Amount
 	Allowance protocol.Amount // less what it has given back since

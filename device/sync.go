@@ -251,7 +251,7 @@ func (d *Device) takeGrant(f *protocol.Confirmation, tip position) {
 	if s.Granted == 0 {
 		return
 	}
-	g := grant{Request: s.Granted, Watch: d.Grant.Watch, Tip: s.Tip, UsedAtTip: tip.Used, Allowance: s.Allowance}
+	g := grant{Request: s.Granted, Watch: d.Grant.Watch, Lifetime: s.Lifetime, Tip: s.Tip, UsedAtTip: tip.Used, Allowance: s.Allowance}
 	if s.Granted != d.Grant.Request {
 		asked := d.request(s.Granted)
 		if asked.Number != s.Granted {
@@ -259,7 +259,7 @@ func (d *Device) takeGrant(f *protocol.Confirmation, tip position) {
 		}
 		g.Watch = d.timeGrant(asked.At, f)
 	} else {
-		g.Watch.redate(f, d.lifetime())
+		g.Watch.redate(f)
 	}
 	if s.Granted <= d.Released {
 		g.Allowance = min(g.Allowance, d.Grant.left(tip)) // the ledger may not have the release yet

@@ -114,9 +114,7 @@ var ActionSpecs = []ActionSpec{{
 	says: func(a *Action) Sentence { return Sentence{"make device ", a.Device, " the main device of ", a.Account} },
 }, {
 	Kind: ChangeCommittee, fields: []field{committeeField},
-	says: func(a *Action) Sentence {
-		return Sentence{"hand over to a new committee of ", len(a.Committee.Nodes), " nodes, as epoch ", a.Committee.Epoch}
-	},
+	says: func(a *Action) Sentence { return a.Committee.changesFrom(new(Committee)) }, // Roster.Describe says less
 }, {
 	Kind: Recover, fields: []field{committeeField, archivesField, handoverField, leadField}, says: sayRecovery,
 }}
@@ -235,6 +233,14 @@ func (a Action) Describe() Sentence {
 		return Sentence{"do something that this program does not know: ", a.Kind}
 	}
 	return spec.says(&a)
+}
+
+// Describe is Action.Describe, but of a handover it says only what changes, if the roster knows the epoch that it ends.
+func (r *Roster) Describe(a Action) Sentence {
+	if a.Kind == ChangeCommittee && a.Committee.Epoch-1 <= r.Epoch() {
+		return a.Committee.changesFrom(r.CommitteeOf(a.Committee.Epoch - 1))
+	}
+	return a.Describe()
 }
 
 func (s Sentence) String() string {

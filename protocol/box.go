@@ -7,7 +7,7 @@ import (
 )
 
 // A BoxSecret is an X25519 private key that opens what HPKE sealed to it. Each
-// node has one of its own, and all nodes share the one that opens receipts.
+// node has one of its own, and all nodes share those that open receipts.
 type BoxSecret [32]byte
 
 // NewBoxSecret draws a secret at random.
@@ -45,15 +45,14 @@ func seal(to PublicKey, info, plain []byte) ([]byte, error) {
 
 var wrapInfo = []byte("tallyline/1/seal-secret")
 
-// Wrap seals s to a node's box key, for Node.SealSecret.
+// Wrap seals s to another box key.
 func (s BoxSecret) Wrap(boxKey PublicKey) ([]byte, error) { return seal(boxKey, wrapInfo, s[:]) }
 
-// Unwrap uses a node's own secret to open its Node.SealSecret, and checks that
-// it belongs to the charter's SealKey.
+// Unwrap opens what Wrap sealed to s, and checks that it is the private half of sealKey.
 func (s BoxSecret) Unwrap(wrapped []byte, sealKey PublicKey) (BoxSecret, error) {
 	plain, err := s.open(wrapInfo, wrapped)
 	if err != nil || len(plain) != len(s) || BoxSecret(plain).Public() != sealKey {
-		return BoxSecret{}, Errorf(BadCharter, "the charter's sealing secret was not wrapped for this node; have it assembled again")
+		return BoxSecret{}, Errorf(BadProof, "the secret was not wrapped for this key")
 	}
 	return BoxSecret(plain), nil
 }

@@ -62,14 +62,14 @@ func TestACharterNeedsItsStewardsSignatures(t *testing.T) {
 	fixture.WantCode(t, err, BadCharter)
 }
 
-func TestTheSealingSecretOpensOnlyForItsNodeAndItsCharter(t *testing.T) {
-	node, other, seal := BoxSecret{1: 1}, BoxSecret{1: 2}, coop.Verifier.Seal
+func TestAWrappedSecretOpensOnlyForItsKey(t *testing.T) {
+	node, other, seal := BoxSecret{1: 1}, BoxSecret{1: 2}, fixture.Seal
 	wrapped := fixture.Must(seal.Wrap(node.Public()))
 	require.Equal(t, seal, fixture.Must(node.Unwrap(wrapped, seal.Public())))
 	_, err := other.Unwrap(wrapped, seal.Public())
-	fixture.WantCode(t, err, BadCharter)
+	fixture.WantCode(t, err, BadProof)
 	_, err = node.Unwrap(wrapped, other.Public())
-	fixture.WantCode(t, err, BadCharter)
+	fixture.WantCode(t, err, BadProof)
 }
 
 func TestOnlyASignedHandoverToTheNextCommitteeIsFollowed(t *testing.T) {

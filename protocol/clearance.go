@@ -49,8 +49,8 @@ func (o *Order) SubmittedBy(ledger Hash, steward ed25519.PrivateKey, until Time)
 }
 
 // Wanted reports whether a verified order carries a steward's clearance that has not expired.
-func (o *Order) Wanted(charter *Charter, now Time) bool {
-	return len(o.Submitted) > 0 && now <= o.Submitted[0].Until && charter.StewardsAmong([]Endorsement{o.Submitted[0].Endorsement}) > 0
+func (o *Order) Wanted(present *Committee, now Time) bool {
+	return len(o.Submitted) > 0 && now <= o.Submitted[0].Until && present.IsSteward(o.Submitted[0].Key)
 }
 
 // Clears reports whether k is a good signature for the order.
@@ -58,13 +58,12 @@ func (k *Clearance) Clears(ledger Hash, o *Order) bool {
 	return k.Key.signed(o.clearanceMessage(ledger, k.Until), k.Signature)
 }
 
-// Ends reports whether the order would end a committee's epoch, other than by a recovery to the very same nodes.
+// Ends reports whether the order would end a committee's epoch, other than by a recovery to the very same nodes and bylaws.
 func (o *Order) Ends(present *Committee) bool {
 	if o == nil || o.Action.Committee == nil || o.Action.Committee.Epoch != present.Epoch+1 {
 		return false
 	}
-	same := Committee{Epoch: present.Epoch + 1, Nodes: present.Nodes}
-	return o.Action.Kind != Recover || !bytes.Equal(encode(same.walk), encode(o.Action.Committee.walk))
+	return o.Action.Kind != Recover || !bytes.Equal(encode(present.Next().walk), encode(o.Action.Committee.walk))
 }
 
 // Passes reports whether a verified order may go to the ledger in a block with the given time. For any other

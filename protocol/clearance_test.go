@@ -39,7 +39,7 @@ func TestOnlyAnOrderThatBringsInANewCommitteeNeedsClearing(t *testing.T) {
 	passes := func(kind ActionKind, next *Committee) bool {
 		return NewOrder(Action{Kind: kind, Committee: next}, 0).Passes(coop.Committee(), 0)
 	}
-	same := &Committee{Epoch: 1, Nodes: coop.Charter.Nodes}
+	same := coop.Committee().Next()
 	require.False(t, passes(ChangeCommittee, same) || passes(Recover, fixture.Committee(1, 7)))
 	require.True(t, passes(Recover, same) && passes(ChangeCommittee, fixture.Committee(2, 4)) && passes(Pause, nil))
 	require.True(t, (*Order)(nil).Passes(coop.Committee(), 0))
@@ -49,9 +49,9 @@ func TestAChangeIsWantedOnlyOnAStewardsWordThatHasNotLapsed(t *testing.T) {
 	order := NewOrder(Action{Kind: ChangeCommittee, Committee: fixture.Committee(1, 4)}, 1000)
 	raw := Command{Order: order.SubmittedBy(coop.Ledger, coop.Stewards[0], 100)}.Encode(coop.Ledger)
 	submitted := fixture.Must(coop.Verifier.Verify(raw)).Order
-	require.True(t, submitted.Wanted(coop.Charter, 100))
-	require.False(t, submitted.Wanted(coop.Charter, 101) || order.Wanted(coop.Charter, 0))
-	require.False(t, order.SubmittedBy(coop.Ledger, fixture.Key("stranger"), 100).Wanted(coop.Charter, 0))
+	require.True(t, submitted.Wanted(coop.Committee(), 100))
+	require.False(t, submitted.Wanted(coop.Committee(), 101) || order.Wanted(coop.Committee(), 0))
+	require.False(t, order.SubmittedBy(coop.Ledger, fixture.Key("stranger"), 100).Wanted(coop.Committee(), 0))
 }
 
 func TestAddressesThatAreMalformedOrTakenAreRefused(t *testing.T) {

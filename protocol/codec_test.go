@@ -30,6 +30,7 @@ func TestEveryBoundHoldsToTheUnit(t *testing.T) {
 	named := func(kind ActionKind, rest ...byte) []byte {
 		return slices.Concat([]byte{byte(len(kind))}, []byte(kind), rest)
 	}
+	committee := append([]byte{1}, encode(new(Committee).walk)...)
 	entry := func(c *codec.Codec) { new(Entry).walk(c) }
 	payment := func(c *codec.Codec) { new(Payment).walkSpend(c) }
 	for name, c := range map[string]struct {
@@ -51,8 +52,8 @@ func TestEveryBoundHoldsToTheUnit(t *testing.T) {
 		"a segment's length":   {segment, place(1, MaxSegmentEntries), place(1, MaxSegmentEntries+1), TooLarge},
 		"an unknown action":    {action, named(Pause, 1), named("mint"), Malformed},
 		"opening nothing":      {action, named(Pause, 1), named(OpenAccounts, 0), Malformed},
-		"changing to nobody":   {action, named(ChangeCommittee, 1, 1, 0), named(ChangeCommittee, 0), Malformed},
-		"recovering to nobody": {action, named(Recover, 1, 1, 0, 0, 0, 0), named(Recover, 0, 0, 0, 0), Malformed},
+		"changing to nobody":   {action, named(ChangeCommittee, committee...), named(ChangeCommittee, 0), Malformed},
+		"recovering to nobody": {action, named(Recover, append(committee, 0, 0, 0)...), named(Recover, 0, 0, 0, 0), Malformed},
 		"a payee":              {entry, numbers(4, 0, math.MaxUint32), numbers(4, 0, 1<<32), Malformed},
 		"no payee":             {entry, numbers(4, 0, 0), numbers(4, 0), Malformed},
 		"no time":              {entry, numbers(4, 0, 0), numbers(4), Malformed},

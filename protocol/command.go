@@ -111,12 +111,13 @@ func (v *Verified) ID() ShortHash {
 	return v.Hash.ShortHash()
 }
 
-// A Verifier checks commands. It needs no state, so it is safe for concurrent
-// use, and every node gets the same answer whenever it asks.
+// A Verifier checks the commands of one epoch; see Roster.Verifiers. It needs no state, so it is
+// safe for concurrent use, and every node gets the same answer whenever it asks.
 type Verifier struct {
 	Ledger Hash
-	Seal   BoxSecret // opens the tails of receipts
+	Rules  int // the version in force
 
+	seals    []BoxSecret // for each epoch up to its own, the secret that opens the tails of receipts
 	archived bool
 }
 
@@ -200,7 +201,7 @@ func (vr Verifier) verifyHandIn(v *Verified) error {
 		return errForged
 	}
 	v.Device, v.Key = p.Device, p.Key
-	if s := p.unseal(vr.Ledger, vr.Seal); s != nil {
+	if s := p.unseal(vr.Ledger, vr.seals); s != nil {
 		if moves, head, err := s.follow(); err == nil {
 			v.Segment, v.Moves, v.Head = s, moves, head
 		}

@@ -95,7 +95,7 @@ var verdicts = []struct {
 	{AlreadyEnrolled, "that device is already on the account"},
 	{OrderExpired, "the order has expired, or expires more than 30 days ahead; draft it again where the committee can be reached, so that it goes by the ledger's time"},
 	{LedgerFull, "the ledger cannot hold more accounts, devices or credit"},
-	{BadCommittee, "the new committee does not directly follow the present one; draft the order again"},
+	{BadCommittee, "the order does not follow from the present committee and its bylaws, which another order may have changed; draft it again"},
 	{TooManyOrders, "this key has given too many orders lately, and this one may yet take effect before it expires; wait a day, or ask the stewards"},
 	{CapReached, "the device has paid all that its cap allows in 24 hours; sync again later, or raise the cap with the recovery key"},
 	{Ahead, "the device has paid from a grant that the committee no longer has; the payments wait until it syncs and the account has the credit"},

@@ -18,7 +18,7 @@ func (p *Proof) Exhibits(ledger Hash, account *AccountView) (exhibits []Exhibit,
 		return nil, UnknownDevice.Err()
 	}
 	for _, raw := range p.signedCommands(ledger) {
-		v, err := Verifier{Ledger: ledger}.Verify(raw)
+		v, err := Verifier{Ledger: ledger, Rules: NewestRules}.Verify(raw)
 		if err != nil || v.Accusation != nil || v.Device != p.Device || v.Key != account.Devices[i].Key {
 			return nil, Errorf(BadProof, "the proof holds something that device %d did not sign", p.Device)
 		}

@@ -43,7 +43,7 @@ func confirm(result Result, outcome Outcome, n int, handovers ...Confirmation) *
 func grantOf(log *fixture.Log, tip uint64, allowance Amount) Result {
 	return Result{Command: ShortHash{1}, Balance: MaskBalance(-5, Hash{1}, 9), Standing: &Standing{
 		Device: log.Device, Account: 12, Key: PublicKeyOf(log.Key), Name: "Ada Thorne", Tip: tip, TipHead: ShortHead(log.Head(tip)),
-		Allowance: allowance, Granted: 3, Expires: fixture.Founded.Add(fixture.Lifetime), Request: 3, Keep: allowance,
+		Allowance: allowance, Granted: 3, Expires: fixture.Founded.Add(fixture.Lifetime), Lifetime: fixture.Lifetime, Request: 3, Keep: allowance,
 	}}
 }
 

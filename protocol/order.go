@@ -75,6 +75,11 @@ func (o *Order) Sign(ledger Hash, key ed25519.PrivateKey) {
 	o.Signatures = endorse(o.Signatures, key, o.message(ledger))
 }
 
+// SignedBy reports whether the order has a signature by key.
+func (o *Order) SignedBy(key PublicKey) bool {
+	return slices.ContainsFunc(o.Signatures, func(e Endorsement) bool { return e.Key == key })
+}
+
 // Check refuses an order that no node would read, or that has a bad signature.
 // It does not ask for any signature, nor judge who has signed.
 func (o *Order) Check(ledger Hash) error {
@@ -109,7 +114,7 @@ func (o *Order) walkSigned(c *codec.Codec) {
 
 func (o *Order) walk(c *codec.Codec) {
 	o.walkSigned(c)
-	codec.List(c, &o.Signatures, MaxStewards, (*Endorsement).walk)
+	codec.List(c, &o.Signatures, 2*MaxStewards, (*Endorsement).walk) // the present stewards, and newcomers
 	if o.Action.Kind == ChangeCommittee {
 		codec.List(c, &o.Submitted, 1, (*Clearance).walk)
 		codec.List(c, &o.Clearances, MaxNodes, (*Clearance).walk)

@@ -11,6 +11,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"time"
 )
 
@@ -83,6 +84,15 @@ func (t Time) Add(p Period) Time { return t + Time(p) }
 
 // Std converts p back.
 func (p Period) Std() time.Duration { return time.Duration(p) * time.Millisecond }
+
+// String gives whole days as days.
+func (p Period) String() string {
+	const day = Period(24 * time.Hour / time.Millisecond)
+	if p > day && p%day == 0 {
+		return fmt.Sprintf("%d days", p/day)
+	}
+	return p.Std().String()
+}
 
 // In JSON and in messages, byte strings of a fixed length are hexadecimal.
 

@@ -16,6 +16,7 @@ import (
 type Payment struct {
 	Key    PublicKey
 	Device DeviceID
+	Epoch  uint32 // of the grant's confirmation; the tail is sealed to that epoch's SealKey
 	Since  uint64 // the Tip of the Standing that the spend draws on
 	Seq    uint64
 	Entry  Entry
@@ -34,12 +35,12 @@ func (p *Payment) ID() SpendID { return SpendID{p.Device, p.Seq} }
 // Cut reports whether more entries lie between the grant and the spend than a tail can hold.
 func (p *Payment) Cut() bool { return p.Seq > p.Since && p.Seq-p.Since-1 > MaxTailEntries }
 
-// SignPayment signs for the spend e that follows tail in the device's log.
+// SignPayment signs for the spend e that follows tail in the device's log, under a grant of the roster's newest epoch.
 // One that is Cut must then be given its Meter, and signed again.
 func SignPayment(r *Roster, key ed25519.PrivateKey, tail Segment, e Entry, since uint64, total Amount) (*Payment, error) {
-	p := &Payment{Key: PublicKeyOf(key), Device: tail.Device, Since: since, Seq: tail.Last() + 1, Entry: e, Total: total}
+	p := &Payment{Key: PublicKeyOf(key), Device: tail.Device, Epoch: r.Epoch(), Since: since, Seq: tail.Last() + 1, Entry: e, Total: total}
 	var err error
-	if p.Sealed, err = seal(r.Charter.SealKey, p.sealInfo(r.Ledger), encode(tail.walk)); err != nil {
+	if p.Sealed, err = seal(r.Committee().SealKey, p.sealInfo(r.Ledger), encode(tail.walk)); err != nil {
 		return nil, err
 	}
 	p.Sign(r.Ledger, key)
@@ -59,6 +60,7 @@ func (p *Payment) sealInfo(ledger Hash) []byte {
 func (p *Payment) message(ledger Hash) []byte {
 	return purpose("payment").tagged(ledger, func(c *codec.Codec) {
 		codec.Number(c, &p.Device)
+		codec.Number(c, &p.Epoch)
 		codec.Number(c, &p.Since)
 		p.walkSpend(c)
 		p.walkMeter(c)
@@ -85,6 +87,7 @@ func (p *Payment) walkSpend(c *codec.Codec) {
 func (p *Payment) walk(c *codec.Codec) {
 	c.Fixed(p.Key[:])
 	codec.Number(c, &p.Device)
+	codec.Number(c, &p.Epoch)
 	codec.Number(c, &p.Since)
 	p.walkSpend(c)
 	p.walkMeter(c)
@@ -92,8 +95,11 @@ func (p *Payment) walk(c *codec.Codec) {
 }
 
 // unseal returns the tail with the spend added, or nil if it is rubbish.
-func (p *Payment) unseal(ledger Hash, secret BoxSecret) *Segment {
-	plain, err := secret.open(p.sealInfo(ledger), p.Sealed)
+func (p *Payment) unseal(ledger Hash, seals []BoxSecret) *Segment {
+	if uint64(p.Epoch) >= uint64(len(seals)) { // No grant is from an epoch that has not begun.
+		return nil
+	}
+	plain, err := seals[p.Epoch].open(p.sealInfo(ledger), p.Sealed)
 	if err != nil {
 		return nil
 	}
@@ -136,7 +142,7 @@ func (r *Receipt) walk(c *codec.Codec) {
 	s := r.Grant.Result.Standing
 	refuseUnless(c, s != nil, BadReceipt, "the receipt carries no grant")
 	if c.Reading() && s != nil {
-		r.Payment.Key, r.Payment.Device, r.Payment.Since = s.Key, s.Device, s.Tip
+		r.Payment.Key, r.Payment.Device, r.Payment.Epoch, r.Payment.Since = s.Key, s.Device, r.Grant.Outcome.Epoch, s.Tip
 		if r.Payment.Cut() {
 			r.Payment.Meter = s.Meter
 		}
@@ -158,7 +164,8 @@ func DecodeReceipt(b []byte) (*Receipt, error) { return decodeAs(b, (*Receipt).w
 func (r *Roster) VerifyReceipt(receipt *Receipt) (from AccountID, expires Time, err error) {
 	s, p := receipt.Grant.Result.Standing, &receipt.Payment
 	switch {
-	case s == nil || s.Key != p.Key || s.Device != p.Device || s.Tip != p.Since || p.Seq <= s.Tip || p.Cut() && p.Meter != s.Meter:
+	case s == nil || s.Key != p.Key || s.Device != p.Device || receipt.Grant.Outcome.Epoch != p.Epoch,
+		s.Tip != p.Since || p.Seq <= s.Tip || p.Cut() && p.Meter != s.Meter:
 		return 0, 0, Errorf(BadReceipt, "the receipt's grant does not cover its spend; do not accept it")
 	case !p.Key.signed(p.message(r.Ledger), p.Signature):
 		return 0, 0, Errorf(BadSignature, "the receipt was altered or forged; do not accept it")
@@ -173,7 +180,7 @@ func (r *Roster) VerifyReceipt(receipt *Receipt) (from AccountID, expires Time, 
 	// A former committee's keys could sign a grant with any expiry. A true grant of theirs was made before their
 	// handover, which bounds its expiry.
 	if epoch := receipt.Grant.Outcome.Epoch; epoch < later.Epoch() {
-		expires = min(expires, later.handovers[epoch].Outcome.Time.Add(r.Charter.GrantLifetime))
+		expires = min(expires, later.Until(epoch).LastExpiry(later.handovers[epoch].Outcome.Time))
 	}
 	return s.Account, expires, nil
 }

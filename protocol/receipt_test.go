@@ -22,6 +22,7 @@ func TestAReceiptIsGoodOnlyForASpendThatItsGrantCovers(t *testing.T) {
 		"a total below its spend": {func(_ *Standing, p *Payment) { p.Total = 498 }, OverGrant},
 		"another key's grant":     {func(s *Standing, _ *Payment) { s.Key = fixture.Public("rich") }, BadReceipt},
 		"another device's grant":  {func(s *Standing, _ *Payment) { s.Device++ }, BadReceipt},
+		"another epoch's secret":  {func(_ *Standing, p *Payment) { p.Epoch++ }, BadReceipt},
 		"an earlier grant":        {func(s *Standing, _ *Payment) { s.Tip-- }, BadReceipt},
 		"a spend before it":       {func(s *Standing, p *Payment) { p.Seq = s.Tip }, BadReceipt},
 	} {
@@ -70,7 +71,10 @@ func TestEveryGrantFromBeforeAnAcceptedLossIsInDoubt(t *testing.T) {
 		handover := *confirm(Result{Committee: fixture.Committee(1, 7), LossAccepted: c.lossAccepted}, Outcome{Height: 9}, 1)
 		grant := confirm(grantOf(log, 3, 500), c.outcome, 1, handover)
 		grant.Votes = grant.Votes[:c.votes]
-		_, _, err := coop.VerifyReceipt(&Receipt{*grant, *log.Payment(3, 4), []Confirmation{handover}})
+		payment := log.Payment(3, 4)
+		payment.Epoch = c.outcome.Epoch
+		payment.Sign(coop.Ledger, log.Key)
+		_, _, err := coop.VerifyReceipt(&Receipt{*grant, *payment, []Confirmation{handover}})
 		require.Equal(t, c.want, CodeOf(err), name)
 	}
 }

@@ -50,6 +50,8 @@ type Standing struct {
 	// Expires is for payees. The ledger itself keeps the grant a little longer
 	// when the block's time was stale.
 	Expires Time
+	// Lifetime is that of the epoch in which the grant was won, which may be an earlier one than the confirmation's.
+	Lifetime Period
 
 	Request uint64 // the highest request number that the ledger has seen
 
@@ -111,6 +113,7 @@ func (s *Standing) walk(c *codec.Codec) {
 	walkAmount(c, &s.Allowance)
 	codec.Number(c, &s.Granted)
 	codec.Number(c, &s.Expires)
+	codec.Number(c, &s.Lifetime)
 	codec.Number(c, &s.Request)
 	walkAmount(c, &s.Keep)
 	codec.Number(c, &s.Why)

@@ -23,7 +23,7 @@ func NewRoster(h *Charter) (*Roster, error) {
 	if err := h.Check(); err != nil {
 		return nil, err
 	}
-	return &Roster{Charter: h, Ledger: h.ID(), first: Committee{Nodes: h.Nodes}}, nil
+	return &Roster{Charter: h, Ledger: h.ID(), first: *h.committee()}, nil
 }
 
 // Epoch is the newest epoch that the roster knows.
@@ -54,6 +54,15 @@ func (r *Roster) EpochID(epoch uint32) Hash {
 		return Hash{}
 	}
 	return r.handovers[epoch-1].Outcome.Hash(r.Ledger)
+}
+
+// LastExpiry is when all the grants that were won up to a time have expired, as far as the roster knows their epochs.
+func (r *Roster) LastExpiry(wonBy Time) Time {
+	last := wonBy.Add(r.Committee().GrantLifetime)
+	for epoch, h := range r.handovers {
+		last = max(last, min(wonBy, h.Outcome.Time).Add(r.CommitteeOf(uint32(epoch)).GrantLifetime))
+	}
+	return last
 }
 
 // HandoversSince returns the handovers that a party lacks if its newest epoch
@@ -98,10 +107,10 @@ func (r *Roster) StillSeated(t *Certificate) bool {
 	return seated > present.F()
 }
 
-// Until returns the roster as it was in an epoch that it knows.
+// Until returns the roster as it was in an epoch.
 func (r *Roster) Until(epoch uint32) *Roster {
 	earlier := *r
-	earlier.handovers = r.handovers[:epoch]
+	earlier.handovers = r.handovers[:min(epoch, r.Epoch())]
 	return &earlier
 }
 

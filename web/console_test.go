@@ -205,7 +205,7 @@ func TestLong_TwoOfThreeStewardsImportMembersOnce(t *testing.T) {
 func TestLong_TheConsoleShowsEveryOrderInAFile(t *testing.T) {
 	c := up(t)
 	open := protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: "Mill", Limit: 1_00}}}
-	slipped := protocol.Action{Kind: protocol.ChangeCommittee, Committee: &protocol.Committee{Epoch: 1, Nodes: c.Roster.Charter.Nodes[:4]}}
+	slipped := protocol.Action{Kind: protocol.ChangeCommittee, Committee: &protocol.Committee{Epoch: 1, Bylaws: c.Roster.Charter.Bylaws, Nodes: c.Roster.Charter.Nodes[:4]}}
 	file, err := append(steward.Draft(open, time.Now()), steward.Draft(slipped, time.Now())...).Encode()
 	require.NoError(t, err)
 	d := newWorkstation(t, c).signIn(c.StewardFile())
@@ -313,4 +313,48 @@ func TestLong_TheConsoleChartsSyncsAndTellsOfNodesThatLieOrVanish(t *testing.T) 
 	d.Inspect("console-nodes")
 	d.Press("Overview")
 	d.See("All balances sum to 0.00", "Members\n1\n")
+}
+
+func TestLong_StewardsChangeTheBylawsInTheConsole(t *testing.T) {
+	c := up(t)
+	daraFile, dara := stewardKeyFile(t)
+	d := newWorkstation(t, c).signIn(c.StewardFile())
+	d.Press("Nodes")
+	d.See("Build", "Supports rules")
+	d.Press("Bylaws")
+	d.See("Version 1 of the rules")
+	d.Inspect("console-bylaws")
+	d.Press("Replace the secret")
+	d.carryOut("Have receipts opened by the secret")
+	d.Press("Bylaws")
+	d.Type("Days that a grant lasts", "21")
+	d.Press("Review the new periods")
+	d.carryOut("Let new grants last 21 days, as epoch 2")
+	d.Press("Bylaws")
+	d.Type("New version", "99")
+	d.Press("Review the upgrade", "Sign and submit")
+	d.See("does not support those rules")
+
+	d.Press("Bylaws")
+	d.See("Steward who leaves")
+	d.give(fmt.Sprintf(`{"name": "Dara", "key": "%s"}`, protocol.PublicKeyOf(dara)))
+	d.Eval(`() => { document.querySelector("select").value = "steward"; }`)
+	d.Press("Review the change of stewards")
+	d.See(`Remove the steward "steward"`, `make "Dara" a steward`, "Dara (new)")
+	d.Press("Sign")
+	d.See("to countersign")
+	orders, err := steward.ParseOrders(c.Roster.Ledger, []byte(d.save("Save the order file")))
+	require.NoError(t, err)
+	orders.Sign(c.Roster.Ledger, dara)
+	signed, err := orders.Encode()
+	require.NoError(t, err)
+	d.give(string(signed))
+	d.Press("Submit")
+	d.See("Carried out")
+
+	d.Reload()
+	d.See("Choose your key file")
+	d.Choose(c.StewardFile())
+	d.See("not one of this ledger's stewards'")
+	d.signIn(daraFile).See("Signed in as Dara")
 }

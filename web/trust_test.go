@@ -115,7 +115,7 @@ func TestLong_AWalletThatSleptThroughAChangeOfCommitteeFollowsIt(t *testing.T) {
 	c := up(t)
 	ada, payee := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
 	ada.phone.SetOnline(false)
-	c.Order(protocol.Action{Kind: protocol.ChangeCommittee, Committee: &protocol.Committee{Epoch: 1, Nodes: c.Roster.Charter.Nodes[3:]}})
+	c.Order(protocol.Action{Kind: protocol.ChangeCommittee, Committee: &protocol.Committee{Epoch: 1, Bylaws: c.Roster.Charter.Bylaws, Nodes: c.Roster.Charter.Nodes[3:]}})
 	ada.pay(payee, "3.00", "")
 	ada.Press("Done")
 	ada.phone.SetOnline(true)

@@ -48,30 +48,26 @@ what the archive gives. It changes nothing.`,
 	return cmd
 }
 
-// openSeated opens the folder of a node that some committee names.
-func openSeated(dir string) (*home.Home, *protocol.Roster, protocol.Verifier, error) {
+// openFolder opens a node's folder, with the handovers that it has.
+func openFolder(dir string) (*home.Home, *protocol.Roster, error) {
 	folder, err := home.Open(dir)
 	if err != nil {
-		return nil, nil, protocol.Verifier{}, err
+		return nil, nil, err
 	}
 	roster, err := membership.LoadRoster(folder)
-	if err != nil {
-		return nil, nil, protocol.Verifier{}, err
-	}
-	verifier, err := folder.Verifier(roster)
-	return folder, roster, verifier, err
+	return folder, roster, err
 }
 
 func audit(ctx context.Context, dir string) (cli.Result, error) {
-	folder, roster, verifier, err := openSeated(dir)
+	folder, roster, err := openFolder(dir)
 	if err != nil {
 		return nil, err
 	}
-	findings, err := store.Audit(ctx, disk.OS, folder.StoreDir(), roster, verifier)
+	findings, err := store.Audit(ctx, disk.OS, folder.StoreDir(), roster, roster.Verifiers(roster.Secrets(folder.BoxSecret())))
 	if err == nil {
 		return audited{OK: true, Findings: findings}, nil
 	}
-	if ctx.Err() != nil || protocol.CodeOf(err) == store.InUse {
+	if ctx.Err() != nil || protocol.CodeOf(err) == store.InUse || protocol.CodeOf(err) == protocol.NewerVersion {
 		return nil, err
 	}
 	failure := &protocol.Error{Code: auditFailed, Message: fmt.Sprintf("%v; a running node mends damage from its peers", err)}

@@ -74,5 +74,8 @@ func copyNode(ctx context.Context, from, to string) (cli.Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := source.CopyHandoversTo(target); err != nil { // again, since a block cannot be replayed without its epoch's
+		return nil, err
+	}
 	return copied{Dir: to, Height: height}, nil
 }

@@ -71,14 +71,14 @@ func giveOrder(ctx context.Context, folder *home.Home, path string, restored boo
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if err := recovery.Begin(folder, orders[0], restored); err != nil {
-		return nil, err
-	}
 	transport := dial.New(dial.Options{})
 	defer transport.Close()
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
 	action, archives := orders[0].Action, steward.SurveyArchives(ctx, transport, roster)
+	if err := recovery.Begin(folder, archives.Roster, orders[0], restored); err != nil {
+		return nil, err
+	}
 	result := recovering{Epoch: action.Committee.Epoch, Done: archives.Roster.Epoch() >= action.Committee.Epoch}
 	if err := archives.Check(); err != nil && !result.Done && len(action.Archives) == 0 {
 		return nil, err

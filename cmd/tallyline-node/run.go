@@ -31,7 +31,7 @@ if it cannot safely go on, as when its disk is full. With --json, logs are JSON.
 				return nil, err
 			}
 			go limitGarbage(cmd.Context())
-			return nil, node.Run(cmd.Context(), node.Config{Home: folder, Log: newLogger(cmd, level)})
+			return nil, node.Run(cmd.Context(), node.Config{Home: folder, Log: newLogger(cmd, level), Build: cli.Build()})
 		}),
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the node's folder, as init made it, with the charter copied in")

@@ -34,6 +34,7 @@ const (
 type committeeStatus struct {
 	Ledger protocol.Hash `json:"ledger"`
 	Epoch  uint32        `json:"epoch"`
+	Rules  int           `json:"rules"` // the version in force
 	Quorum int           `json:"quorum"`
 	// Voting counts the nodes that are ready; Spare is how many of them may yet stop, whichever they are.
 	Voting int          `json:"voting"`
@@ -102,7 +103,7 @@ func knownRoster(dir, charter string) (*protocol.Roster, error) {
 func survey(ctx context.Context, roster *protocol.Roster, timeout time.Duration) committeeStatus {
 	transport, committee := dial.New(dial.Options{}), roster.Committee()
 	defer transport.Close()
-	status := committeeStatus{Ledger: roster.Ledger, Epoch: roster.Epoch(), Quorum: committee.Quorum(), Nodes: make([]nodeStatus, len(committee.Nodes))}
+	status := committeeStatus{Ledger: roster.Ledger, Epoch: roster.Epoch(), Rules: committee.Rules, Quorum: committee.Quorum(), Nodes: make([]nodeStatus, len(committee.Nodes))}
 	var asking sync.WaitGroup
 	for i, member := range committee.Nodes {
 		asking.Go(func() {
@@ -156,19 +157,20 @@ func (s *nodeStatus) read(reply client.Status, roster *protocol.Roster) (err err
 
 func (s committeeStatus) Text(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tADDRESS\tSTATE\tVOTING\tAPPLIED\tCERTIFIED\tPEERS\tWAITING\tANSWER")
+	fmt.Fprintln(table, "NODE\tADDRESS\tSTATE\tVOTING\tAPPLIED\tCERTIFIED\tPEERS\tWAITING\tBUILD\tRULES\tANSWER")
 	for _, n := range s.Nodes {
 		if n.Problem != "" {
-			fmt.Fprintf(table, "%s\t%s\t%s\t\t\t\t\t\t%q\n", n.Name, n.Address, n.State, n.Problem)
+			fmt.Fprintf(table, "%s\t%s\t%s\t\t\t\t\t\t\t\t%q\n", n.Name, n.Address, n.State, n.Problem)
 			continue
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%d\t%d\t%d\t%d\t%d ms\n", n.Name, n.Address, n.State, n.Voting, n.Applied, n.Certified, n.Peers, n.Waiting, n.Millis)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%t\t%d\t%d\t%d\t%d\t%.60q\t%d\t%d ms\n",
+			n.Name, n.Address, n.State, n.Voting, n.Applied, n.Certified, n.Peers, n.Waiting, n.Build, n.Rules, n.Millis)
 	}
 	table.Flush()
 	for _, warning := range s.Warnings {
 		fmt.Fprintln(w, "Warning:", warning)
 	}
-	fmt.Fprintf(w, "\nLedger %s, epoch %d: %d of %d nodes are voting, and it takes %d.", s.Ledger.ShortHash(), s.Epoch, s.Voting, len(s.Nodes), s.Quorum)
+	fmt.Fprintf(w, "\nLedger %s, epoch %d, version %d of the rules: %d of %d nodes are voting, and it takes %d.", s.Ledger.ShortHash(), s.Epoch, s.Rules, s.Voting, len(s.Nodes), s.Quorum)
 	if s.Spare >= 0 {
 		fmt.Fprintf(w, " %d to spare.", s.Spare)
 	}

@@ -24,12 +24,12 @@ func vouchCommand() *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
 		Use:   "vouch --dir DIR CARD",
-		Short: "Pass the secret that opens receipts to a node that is about to join",
-		Long: `Add to a new node's card the secret that opens receipts, sealed so that only that
-node can read it. Any present operator can do this; the stewards then name the card
+		Short: "Pass the secrets that open receipts to a node that is about to join",
+		Long: `Add to a new node's card every secret that has opened receipts, sealed so that only
+that node can read them. Any present operator can do this; the stewards then name the card
 in their order to change the committee.
 
-The secret signs nothing, but it shows its holder the earlier payments in any
+The secrets sign nothing, but they show their holder the earlier payments in any
 receipt. Check with the new operator that the card's box_key is theirs.`,
 		Args: cobra.ExactArgs(1),
 		RunE: cli.Run(func(_ *cobra.Command, args []string) (cli.Result, error) { return vouch(dir, args[0]) }),
@@ -40,15 +40,18 @@ receipt. Check with the new operator that the card's box_key is theirs.`,
 }
 
 func vouch(dir, cardFile string) (cli.Result, error) {
-	_, _, verifier, err := openSeated(dir)
+	folder, roster, err := openFolder(dir)
 	if err != nil {
 		return nil, err
+	}
+	if roster.Committee().Index(folder.PublicKey()) < 0 {
+		return nil, cli.Errorf(protocol.NotAllowed, "the node in %s is not in the committee; a present operator must vouch", dir)
 	}
 	var card protocol.Node
 	if err := home.ReadJSON(cardFile, &card); err != nil {
 		return nil, err
 	}
-	if card.SealSecret, err = verifier.Seal.Wrap(card.BoxKey); err != nil {
+	if card.SealSecret, err = roster.Secrets(folder.BoxSecret()).WrapFor(card.BoxKey); err != nil {
 		return nil, cli.Errorf(protocol.Malformed, "%s is not a node's card: %v", cardFile, err)
 	}
 	if err := home.WriteJSON(cardFile, card); err != nil {

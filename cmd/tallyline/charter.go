@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -25,7 +26,7 @@ type stewardKey struct {
 
 func (k stewardKey) Text(w io.Writer) {
 	fmt.Fprintf(w, "Made the key %s for %s. Keep %s secret, and keep a copy of it safe.\n", k.Key, k.Name, k.KeyFile)
-	fmt.Fprintf(w, "Send %s to whoever drafts the charter; it holds no secret.\n", k.CardFile)
+	fmt.Fprintf(w, "Send %s to whoever drafts the charter, or the order that adds you; it holds no secret.\n", k.CardFile)
 }
 
 func keygenCommand() *cobra.Command {
@@ -54,7 +55,7 @@ func keygenCommand() *cobra.Command {
 }
 
 func draftCharterCommand() *cobra.Command {
-	charter := &protocol.Charter{Version: protocol.Version}
+	charter := &protocol.Charter{Version: protocol.Version, Bylaws: protocol.Bylaws{Rules: protocol.NewestRules}}
 	var stewards, nodes []string
 	lifetime, window := cli.Duration(protocol.DefaultGrantLifetime), cli.Duration(0)
 	cmd := &cobra.Command{
@@ -87,28 +88,19 @@ opens receipts: it is sealed to each node and then forgotten.`,
 	return cmd
 }
 
-func assemble(charter *protocol.Charter, stewardCards, nodeCards []string) error {
-	for _, path := range stewardCards {
-		var steward protocol.Steward
-		if err := getJSON(path, &steward); err != nil {
-			return err
-		}
-		if steward.Name == "" || steward.Key == (protocol.PublicKey{}) {
-			return cli.Errorf(protocol.BadCharter, "%s is not a steward's card; `tallyline charter keygen` makes one", path)
-		}
-		charter.Stewards = append(charter.Stewards, steward)
+func assemble(charter *protocol.Charter, stewardCards, nodeCards []string) (err error) {
+	if charter.Stewards, err = readStewardCards(stewardCards); err != nil {
+		return err
 	}
-	seal := protocol.NewBoxSecret()
-	charter.SealKey = seal.Public()
 	for _, path := range nodeCards {
 		node, err := readCard(path)
 		if err != nil {
 			return err
 		}
-		if node.SealSecret, err = seal.Wrap(node.BoxKey); err != nil {
-			return cli.Errorf(protocol.BadCharter, "%s has no usable box_key (%v); ask its operator for another card", path, err)
-		}
 		charter.Nodes = append(charter.Nodes, node)
+	}
+	if charter.SealKey, err = steward.DrawSecret(charter.Nodes); err != nil {
+		return err
 	}
 	return checkDraft(charter)
 }
@@ -147,7 +139,7 @@ some other way than the one the file came by. A charter can never be changed.`,
 			if err != nil {
 				return nil, err
 			}
-			keys, err := readStewardKeys(charter, []string{keyFile})
+			keys, err := readStewardKeys(&charter.Bylaws, []string{keyFile})
 			if err != nil {
 				return nil, err
 			}
@@ -208,8 +200,7 @@ func summarise(charter *protocol.Charter) charterSummary {
 func (s charterSummary) Text(w io.Writer) {
 	c := s.Charter
 	fmt.Fprintf(w, "%s, founded %s\nLedger id: %s\n", c.Name, when(c.Founded.Std()), s.Ledger)
-	fmt.Fprintf(w, "Grants last %s. Holds may be advanced %s after expiry, up to %d%% of a credit limit.\n",
-		c.GrantLifetime.Std(), c.ClaimWindow.Std(), c.AdvancePercent)
+	printPeriods(w, &c.Bylaws)
 	fmt.Fprintf(w, "\n%s\nOnce the nodes are up, answer with `tallyline reserve fund AMOUNT`.\n", cli.ReserveQuestion)
 	fmt.Fprintf(w, "\nStewards, of whom %d must agree:\n", c.Threshold)
 	table(w, func(row row) {

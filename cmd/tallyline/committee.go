@@ -19,7 +19,7 @@ type committee struct{ *protocol.Committee }
 func showCommitteeCommand() *cobra.Command {
 	return online(&cobra.Command{
 		Use:   "show --charter FILE",
-		Short: "List the nodes that are in office now",
+		Short: "List the nodes and the stewards that are in office now, and the other bylaws",
 		Args:  cobra.NoArgs,
 	}, 0, func(s *session, _ []string) (cli.Result, error) {
 		present, err := s.presentCommittee()
@@ -35,6 +35,13 @@ func (s *session) presentCommittee() (*protocol.Committee, error) {
 func (c committee) Text(w io.Writer) {
 	fmt.Fprintf(w, "Epoch %d: any %d of these %d nodes confirm, and %d may fail or lie.\n", c.Epoch, c.Quorum(), len(c.Nodes), c.F())
 	printNodes(w, c.Nodes)
+	fmt.Fprintf(w, "Stewards, of whom %d must agree:\n", c.Threshold)
+	table(w, func(row row) {
+		for _, steward := range c.Stewards {
+			row("    ", steward.Name, steward.Key)
+		}
+	})
+	printPeriods(w, &c.Bylaws)
 }
 
 func printNodes(w io.Writer, nodes []protocol.Node) {
@@ -79,7 +86,8 @@ reason, the present committee carries on, and the same order can be submitted ag
 }
 
 func nextCommittee(present *protocol.Committee, remove, cards []string) (*protocol.Committee, error) {
-	nodes := slices.Clone(present.Nodes)
+	next := present.Next()
+	nodes := next.Nodes
 	place := func(name string) int {
 		return slices.IndexFunc(nodes, func(n protocol.Node) bool { return n.Name == name })
 	}
@@ -104,7 +112,7 @@ func nextCommittee(present *protocol.Committee, remove, cards []string) (*protoc
 			nodes = append(nodes, node)
 		}
 	}
-	next := &protocol.Committee{Epoch: present.Epoch + 1, Nodes: nodes}
+	next.Nodes = nodes
 	return next, cmp.Or(next.Check(), next.CheckAddresses())
 }
 

@@ -33,7 +33,11 @@ A refusal or a failure exits with status 1, and a mistake in the command line wi
 			keygenCommand(), draftCharterCommand(), showCharterCommand(), signCharterCommand()),
 		cli.Group("order", "Read, sign and submit orders that need several stewards",
 			showOrderCommand(), signOrderCommand(), submitOrderCommand()),
-		cli.Group("committee", "See, change and recover the committee", showCommitteeCommand(), changeCommitteeCommand(), recoverCommitteeCommand()))
+		cli.Group("committee", "See, change and recover the committee", showCommitteeCommand(), changeCommitteeCommand(), recoverCommitteeCommand()),
+		cli.Group("steward", "Change the stewards", changeStewardsCommand()),
+		cli.Group("periods", "Change how long grants and holds last", changePeriodsCommand()),
+		cli.Group("secret", "Change the secret that opens receipts", changeSecretCommand()),
+		cli.Group("rules", "Move to a newer version of the ledger's rules", changeRulesCommand()))
 	addActionCommands(root)
 	cli.Main(root)
 }

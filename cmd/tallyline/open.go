@@ -76,7 +76,7 @@ func (s *session) orderNewKey(path string, action keyAction) (cli.Result, error)
 		}
 		return draft.summary(), nil
 	}
-	if err := s.checkSigners(); err != nil {
+	if err := s.checkSigners(protocol.Action{}); err != nil {
 		return nil, err
 	}
 	pending, err := s.unfinishedOrder(path, action)
@@ -98,7 +98,7 @@ func (s *session) orderNewKey(path string, action keyAction) (cli.Result, error)
 	case err != nil:
 		return nil, fmt.Errorf("keep %s, since an earlier try may have taken effect: %w", path, err)
 	}
-	result := doneWith(order.Action, confirmation.Result)
+	result := s.doneWith(order.Action, confirmation.Result)
 	if err := keyfile.NumberRecovery(path, result.Account); err != nil {
 		return nil, err
 	}

@@ -28,11 +28,11 @@ func (s *session) order(action protocol.Action) (cli.Result, error) {
 		}
 		return file.summary(), file.create()
 	}
-	if err := s.checkSigners(); err != nil {
+	if err := s.checkSigners(action); err != nil {
 		return nil, err
 	}
 	result, err := s.Order(s.ctx, action, s.keys...)
-	return doneWith(action, result), err
+	return s.doneWith(action, result), err
 }
 
 // draft makes an order, with the signatures of the session's keys, that is yet
@@ -47,10 +47,22 @@ func (s *session) draft(path string, action protocol.Action) (*orderFile, error)
 	return &orderFile{path, s.Roster(), orders}, orders.Check(s.Roster().Ledger)
 }
 
-// checkSigners tells stewards who are too few how to get the others' signatures.
-func (s *session) checkSigners() error {
-	if given, needed := len(s.flags.stewards), s.Roster().Charter.Threshold; given > 0 && given < needed {
-		return cli.Errorf(protocol.NotAllowed, "this takes %d stewards; add --draft FILE, then have the others run `tallyline order sign` on it", needed)
+// checkSigners tells stewards who are too few for an action how to get the other signatures.
+func (s *session) checkSigners(action protocol.Action) error {
+	if len(s.flags.stewards) == 0 {
+		return nil
+	}
+	trial := steward.Draft(action, time.Now())
+	trial.Sign(s.Roster().Ledger, s.keys...)
+	if trial.Signatures(s.Roster()).Missing > 0 {
+		steward.Now(s.ctx, s.Client, time.Now()) // The threshold may have been lowered.
+	}
+	const advice = "add --draft FILE, then have the others run `tallyline order sign` on it"
+	switch signatures := trial.Signatures(s.Roster()); {
+	case len(signatures.Awaited) > 0:
+		return cli.Errorf(protocol.NotAllowed, "new stewards must countersign, and %s has not; give that key too, or %s", signatures.Awaited[0], advice)
+	case signatures.Missing > 0:
+		return cli.Errorf(protocol.NotAllowed, "this takes %d stewards; %s", s.Roster().Committee().Threshold, advice)
 	}
 	return nil
 }
@@ -63,8 +75,8 @@ type done struct {
 	text    string
 }
 
-func doneWith(action protocol.Action, result protocol.Result) done {
-	d := done{action.Kind, action.Account, action.Device, "Done: " + action.Describe().String() + "."}
+func (s *session) doneWith(action protocol.Action, result protocol.Result) done {
+	d := done{action.Kind, action.Account, action.Device, "Done: " + s.Roster().Describe(action).String() + "."}
 	switch action.Kind {
 	case protocol.OpenAccounts:
 		d.Account = result.Account
@@ -95,12 +107,13 @@ func signOrderCommand() *cobra.Command {
 		Long: `Add a steward's signature to a drafted order. It never uses the network.
 
 Read the order first, with "tallyline order show". Then pass the file on to the
-next steward; once enough have signed, it can be submitted.`,
+next steward; once enough have signed, it can be submitted. A new steward
+countersigns the order that adds them in the same way.`,
 	}
 	keyFiles := cmd.Flags().StringArray("key", nil, "the steward's key `FILE`")
 	cli.Require(cmd, "key")
 	return orderFileCommand(cmd, func(file *orderFile) error {
-		keys, err := readStewardKeys(file.roster.Charter, *keyFiles)
+		keys, err := readStewardKeys(file.orders.Bylaws(file.roster), *keyFiles, file.orders.Newcomers(file.roster)...)
 		if err != nil {
 			return err
 		}
@@ -139,20 +152,22 @@ func submitOrderCommand() *cobra.Command {
 		Long: `Have the committee carry out an order that enough stewards have signed.
 
 An order takes effect once: submitting it again only repeats the answer.
-A change of committee must be submitted by a steward, with --key.`,
+A change of committee or of the bylaws must be submitted by a steward, with --key.`,
 		Args: cobra.ExactArgs(1),
 	}, 0, func(s *session, args []string) (cli.Result, error) {
 		file, err := readOrderFile(args[0], s.Roster())
 		if err != nil {
 			return nil, err
 		}
+		steward.Now(s.ctx, s.Client, time.Now()) // The stewards may have changed.
+		file.roster = s.Roster()
 		if len(file.orders) > 1 {
 			return nil, cli.Usagef("%s holds the orders of an import; run that `tallyline account import` again to submit them", args[0])
 		}
 		if missing := file.summary().Missing; missing > 0 {
 			return nil, cli.Errorf(protocol.NotAllowed, "the order lacks %s; pass it on for `tallyline order sign`", counted(missing, "signature"))
 		}
-		keys, err := readStewardKeys(s.Roster().Charter, keyFiles)
+		keys, err := readStewardKeys(file.orders.Bylaws(file.roster), keyFiles, file.orders.Newcomers(file.roster)...)
 		if err != nil {
 			return nil, err
 		}
@@ -160,8 +175,8 @@ A change of committee must be submitted by a steward, with --key.`,
 		if err != nil {
 			return nil, err
 		}
-		return doneWith(file.orders[0].Action, confirmation.Result), nil
+		return s.doneWith(file.orders[0].Action, confirmation.Result), nil
 	})
-	cmd.Flags().StringArrayVar(&keyFiles, "key", nil, "a steward's key `FILE`, for a change of committee")
+	cmd.Flags().StringArrayVar(&keyFiles, "key", nil, "a steward's key `FILE`, for a change of committee or of the bylaws")
 	return cmd
 }

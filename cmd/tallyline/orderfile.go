@@ -44,19 +44,17 @@ func (f *orderFile) write(put func(path string, text []byte) error) error {
 
 // An orderSummary is all that a steward needs to know before signing.
 type orderSummary struct {
-	File     string        `json:"order"`
-	Actions  []string      `json:"actions"`
-	Expires  protocol.Time `json:"expires"`
-	SignedBy []string      `json:"signed_by"`
-	Missing  int           `json:"signatures_missing"`
-	orders   steward.Orders
+	File    string        `json:"order"`
+	Actions []string      `json:"actions"`
+	Expires protocol.Time `json:"expires"`
+	steward.Signatures
+	orders steward.Orders
 }
 
 func (f *orderFile) summary() orderSummary {
-	s := orderSummary{File: f.path, Expires: f.orders.Expires(), orders: f.orders}
-	s.SignedBy, s.Missing = f.orders.Signers(f.roster.Charter)
+	s := orderSummary{File: f.path, Expires: f.orders.Expires(), Signatures: f.orders.Signatures(f.roster), orders: f.orders}
 	for _, order := range f.orders {
-		s.Actions = append(s.Actions, order.Action.Describe().String())
+		s.Actions = append(s.Actions, f.roster.Describe(order.Action).String())
 	}
 	return s
 }
@@ -75,6 +73,9 @@ func (s orderSummary) Text(w io.Writer) {
 	}
 	if len(s.SignedBy) > 0 {
 		fmt.Fprintf(w, "Signed by %s.\n", strings.Join(s.SignedBy, ", "))
+	}
+	if len(s.Awaited) > 0 {
+		fmt.Fprintf(w, "It must be countersigned by %s.\n", strings.Join(s.Awaited, ", "))
 	}
 	switch {
 	case s.Missing > 0:

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -23,6 +25,7 @@ const (
 	byDevice    access = 1 << iota // --device
 	byRecovery                     // --charter --recovery
 	byStewards                     // --charter --key
+	byNewcomers                    // --key may be a new steward's, and the command checks the keys itself
 	onAccount                      // --account, unless the key says which
 	notEnrolled                    // the device need not be on an account yet
 
@@ -65,7 +68,12 @@ func online(cmd *cobra.Command, who access, run sessionAction) *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return s.talk(cmd.Context(), roster, func() (cli.Result, error) { return run(s, args) })
+		return s.talk(cmd.Context(), roster, func() (cli.Result, error) {
+			if err := s.checkStewards(); err != nil {
+				return nil, err
+			}
+			return run(s, args)
+		})
 	})
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		defer func() { tell(cmd, s.device) }()
@@ -143,7 +151,7 @@ func (s *session) load() (roster *protocol.Roster, err error) {
 		if roster, err = cli.ReadCharter(f.charter); err != nil {
 			return nil, err
 		}
-		if s.keys, err = readStewardKeys(roster.Charter, f.stewards); err != nil {
+		if s.keys, err = readKeys(f.stewards); err != nil {
 			return nil, err
 		}
 	}
@@ -192,18 +200,43 @@ func (f *accessFlags) check() error {
 	return nil
 }
 
-func readStewardKeys(charter *protocol.Charter, paths []string) (keys []ed25519.PrivateKey, err error) {
+func readKeys(paths []string) (keys []ed25519.PrivateKey, err error) {
 	for _, path := range paths {
 		key, err := keyfile.Read(path, keyfile.Steward)
 		if err != nil {
 			return nil, err
 		}
-		if !charter.IsSteward(protocol.PublicKeyOf(key)) {
-			return nil, cli.Errorf(protocol.NotAllowed, "%s is not the key of a steward of %s; check the key and the charter", path, charter.Name)
-		}
 		keys = append(keys, key)
 	}
 	return keys, nil
+}
+
+func readStewardKeys(bylaws *protocol.Bylaws, paths []string, newcomers ...protocol.Steward) ([]ed25519.PrivateKey, error) {
+	keys, err := readKeys(paths)
+	if err != nil {
+		return nil, err
+	}
+	return keys, checkStewardKeys(bylaws, paths, keys, newcomers...)
+}
+
+func checkStewardKeys(bylaws *protocol.Bylaws, paths []string, keys []ed25519.PrivateKey, newcomers ...protocol.Steward) error {
+	for i, path := range paths {
+		key := protocol.PublicKeyOf(keys[i])
+		if !bylaws.IsSteward(key) && !slices.ContainsFunc(newcomers, func(s protocol.Steward) bool { return s.Key == key }) {
+			return cli.Errorf(protocol.NotAllowed, "%s is not the key of a steward of this ledger; `tallyline committee show` fetches and lists them", path)
+		}
+	}
+	return nil
+}
+
+// checkStewards refuses a --key that is no steward's. Before it does, it asks the committee whether the stewards have changed.
+func (s *session) checkStewards() error {
+	check := func() error { return checkStewardKeys(&s.Roster().Committee().Bylaws, s.flags.stewards, s.keys) }
+	if s.flags.access&byNewcomers != 0 || check() == nil {
+		return nil
+	}
+	steward.Now(s.ctx, s.Client, time.Now())
+	return check()
 }
 
 // reader reads with the session's key.

@@ -32,6 +32,9 @@ type Health struct {
 	State State `json:"state"`
 	// Epoch is the committee's epoch, as far as this node has followed it.
 	Epoch uint32 `json:"epoch"`
+	// Build names the program that it runs, and Rules is the newest version of the rules which that supports.
+	Build string `json:"build"`
+	Rules int    `json:"rules"`
 	// Applied and Certified are heights.
 	Applied   uint64 `json:"applied"`
 	Certified uint64 `json:"certified"`

@@ -201,7 +201,7 @@ func (l *Ledger) replaceRecovery(id protocol.AccountID, key protocol.PublicKey, 
 }
 
 func (l *Ledger) changeCommittee(a allowedAction) protocol.Result {
-	if a.Committee.Epoch != l.epoch+1 || l.block.Committee != nil {
+	if a.Committee.Epoch != l.epoch+1 || l.block.Committee != nil || l.present().AllowNext(&a.Committee.Bylaws) != nil {
 		return protocol.Result{Code: protocol.BadCommittee}
 	}
 	l.block.Committee, l.block.lossAccepted = a.Committee, len(a.Archives) > 0

@@ -23,7 +23,7 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 
 // Restore reads a checkpoint, and checks the invariant.
 func Restore(charter *protocol.Charter, r io.Reader) (*Ledger, error) {
-	s := state{charter: charter, id: charter.ID()}
+	s := state{id: charter.ID()}
 	st := &stream{Codec: codec.Reader(nil), r: r, room: make([]byte, streamBuffer)}
 	st.next()
 	s.walk(st)
@@ -52,6 +52,10 @@ func (s *state) walk(st *stream) {
 	codec.Signed(c, &s.limits, &s.lent)
 	c.Fixed(s.outcome[:])
 
+	walkList(st, &s.bylaws, protocol.WalkBylaws)
+	for i := range s.bylaws {
+		c.Fail(s.bylaws[i].Supported())
+	}
 	walkTable(st, &s.accounts, (*account).walk)
 	walkTable(st, &s.balances, func(a *protocol.Amount, c *codec.Codec) { codec.Signed(c, a) })
 	walkTable(st, &s.accountNames, walkText)
@@ -87,7 +91,8 @@ func (d *device) walk(c *codec.Codec) {
 	codec.Signed(c, &d.demand.AsMain, &d.demand.AsOther)
 	codec.Signed(c, &d.since, &d.released[0].until, &d.released[1].until, &d.owed.until)
 	codec.Signed(c, &d.released[0].amount, &d.released[1].amount, &d.owed.amount)
-	codec.Signed(c, &d.recent, &d.waitingRow)
+	codec.Signed(c, &d.earlier.expires, &d.earlier.claimable)
+	codec.Signed(c, &d.recent, &d.waitingRow, &d.epoch)
 	codec.Signed(c, &d.offence)
 	c.Flags(&d.lost, &d.receiveOnly, &d.resting)
 }
@@ -111,14 +116,15 @@ func (o *doneOrder) walk(c *codec.Codec) {
 
 // checkLinks makes sure that every index in a restored state can be followed.
 func (s *state) checkLinks() error {
-	ok := s.accounts.len > 0 && s.balances.len == s.accounts.len && s.accountNames.len == s.accounts.len &&
+	ok := len(s.bylaws) == int(s.epoch)+1 && s.accounts.len > 0 && s.balances.len == s.accounts.len && s.accountNames.len == s.accounts.len &&
 		s.devices.len > 0 && s.deviceNames.len == s.devices.len
 	for id := range s.accounts.len {
 		ok = ok && s.accounts.at(id).newest < s.devices.len
 	}
 	for id := range s.devices.len {
 		d := s.devices.at(id)
-		ok = ok && d.older < max(id, 1) && d.account < s.accounts.len && int(d.offence) < len(offences) && d.recent < s.recent.len && d.waitingRow < s.waitingHeads.len
+		ok = ok && d.older < max(id, 1) && d.account < s.accounts.len && int(d.offence) < len(offences) && d.recent < s.recent.len &&
+			d.waitingRow < s.waitingHeads.len && d.epoch <= s.epoch
 	}
 	for _, id := range s.undated {
 		ok = ok && s.hasDevice(id)

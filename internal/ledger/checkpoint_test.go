@@ -32,14 +32,15 @@ func smallState() *Ledger {
 func restoreState(l *Ledger) (*Ledger, error) {
 	var b bytes.Buffer
 	fixture.Must(l.Snapshot().WriteTo(&b))
-	return Restore(l.charter, &b)
+	return Restore(fixture.New("Test", 4).Charter, &b)
 }
 
 func TestACheckpointKeepsTheLedgersTotals(t *testing.T) {
 	l := smallState()
-	l.totals, l.epoch, l.outcome, l.limits, l.sweepAt = totals{1, 2, 3, 7, 9}, 4, protocol.Hash{5}, 6, 8
+	l.bylaws = append(l.bylaws, protocol.Bylaws{Rules: 1, Threshold: 3})
+	l.totals, l.outcome, l.limits, l.sweepAt = totals{4, 1, 2, 3, 7, 9}, protocol.Hash{5}, 6, 8
 	r := fixture.Must(restoreState(l))
-	require.Equal(t, []any{l.totals, l.epoch, l.outcome, l.limits, l.sweepAt}, []any{r.totals, r.epoch, r.outcome, r.limits, r.sweepAt})
+	require.Equal(t, []any{l.totals, l.bylaws, l.outcome, l.limits, l.sweepAt}, []any{r.totals, r.bylaws, r.outcome, r.limits, r.sweepAt})
 }
 
 func TestACheckpointThatBreaksTheInvariantOrPointsNowhereIsRefused(t *testing.T) {

@@ -23,6 +23,15 @@ func (l *Ledger) renewable(d *device) bool {
 	return d.owed.at(l.now) > d.escrow || a.advanced == 0 && d.escrow <= l.capLeft(d) && a.escrow <= *l.balances.at(d.account)+a.setLimit
 }
 
+// renew starts a grant's lifetime again, under the present periods. It never brings a deadline nearer.
+func (l *Ledger) renew(d *device) {
+	before := deadlines{l.expires(d), l.claimable(d)}
+	d.since, d.epoch, d.earlier = l.now, l.epoch, deadlines{}
+	if d.granted > 0 && (before.expires > l.expires(d) || before.claimable > l.claimable(d)) {
+		d.earlier = before
+	}
+}
+
 // dateGrants starts the lifetime of the grants made since time last moved. A block's own time can be days old
 // after an outage, but the next block's time is later than every request in it. So a device never goes on paying
 // from a grant that the ledger already counts as held.

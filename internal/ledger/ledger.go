@@ -38,7 +38,7 @@ type Ledger struct {
 // New returns the ledger before its first block: no account but the reserve.
 func New(charter *protocol.Charter) *Ledger {
 	id := charter.ID()
-	s := state{charter: charter, id: id, outcome: id}
+	s := state{id: id, outcome: id, bylaws: []protocol.Bylaws{charter.Bylaws}}
 	s.addAccount(account{}, "Reserve")
 	s.addDevice(device{}, "")    // device 0 stands for none
 	s.recent.add(recentSpends{}) // and so do these rows
@@ -220,7 +220,7 @@ func (l *Ledger) finish(idle protocol.Hash) *Applied {
 	}
 	l.outcome = a.Outcome.Hash(l.id)
 	if a.Committee != nil {
-		l.epoch++
+		l.epoch, l.bylaws = l.epoch+1, append(slices.Clip(l.bylaws), a.Committee.Bylaws)
 	}
 	l.block = nil
 	return a

@@ -105,7 +105,7 @@ func (l *Ledger) indexOrders() {
 
 // SignerOf returns the highest authority that has signed an order and may give it, by protocol.ActionSpecs.
 func (l *Ledger) SignerOf(o *protocol.Order) (by Signer, allowed bool) {
-	if l.charter.StewardsAmong(o.Signatures) >= l.charter.Threshold {
+	if l.present().Authorize(o) {
 		return Signer{}, true
 	}
 	a := &o.Action

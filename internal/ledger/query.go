@@ -31,7 +31,7 @@ func (l *Ledger) MayRead(q *protocol.Query) (Holder, error) {
 	if q.Time.Add(protocol.QueryLifetime) < l.now {
 		return Holder{}, protocol.Errorf(protocol.StaleHeight, "this query has expired; ask again with the ledger's present time")
 	}
-	if l.charter.IsSteward(q.Key) {
+	if l.present().IsSteward(q.Key) {
 		return Holder{}, nil
 	}
 	switch q.Kind {

@@ -64,7 +64,7 @@ func (l *Ledger) release(id protocol.DeviceID, r protocol.Release) {
 	d := l.editDevice(id)
 	d.request, d.resting = max(d.request, r.Through), r.Keep == 0 && !r.Stays // so a request still on its way wins nothing
 	if r.Keep < d.escrow {
-		d.released.add(backing{d.escrow, max(l.claimable(d), l.now.Add(l.charter.ClaimWindow))}, l.now)
+		d.released.add(backing{d.escrow, max(l.claimable(d), l.now.Add(l.periodsOf(d).ClaimWindow))}, l.now)
 		l.addEscrow(d, r.Keep-d.escrow)
 	}
 }
@@ -84,7 +84,7 @@ func (s *state) withheld(id protocol.DeviceID) (sum protocol.Amount) {
 	unexpired := make([]protocol.Amount, 0, protocol.MaxDevices)
 	for n, d := range s.devicesOf(s.devices.at(id).account) {
 		sum += max(0, min(d.owed.at(s.now), d.payable(s.now))-d.escrow)
-		if shown := d.payable(s.now.Add(s.charter.ClaimWindow)) - d.escrow; n != id && shown > 0 {
+		if shown := d.payable(s.now.Add(s.periodsOf(d).ClaimWindow)) - d.escrow; n != id && shown > 0 {
 			unexpired = append(unexpired, shown)
 		}
 	}

@@ -10,11 +10,10 @@ import (
 // state is all that a checkpoint holds. Accounts and devices have no pointers,
 // so the garbage collector never walks the million of them.
 type state struct {
-	charter *protocol.Charter
-	id      protocol.Hash
+	id     protocol.Hash
+	bylaws []protocol.Bylaws // of each epoch so far
 
 	totals
-	epoch   uint32
 	outcome protocol.Hash
 	limits  protocol.Amount // the sum of all limits; it bounds every other sum
 
@@ -38,6 +37,7 @@ type state struct {
 // totals are the figures that a query about a past height needs.
 type totals struct {
 	height uint64
+	epoch  uint32 // of the next block
 	now    protocol.Time
 	spends uint64
 	pace   uint64          // see rush.go
@@ -75,6 +75,7 @@ type device struct {
 
 	escrow  protocol.Amount
 	since   protocol.Time // when the grant's lifetime began
+	earlier deadlines     // of the grants that it renewed, if the stewards have since shortened the periods
 	request uint64        // the highest number seen
 	granted uint64        // the number that last won
 
@@ -84,6 +85,7 @@ type device struct {
 	waitingAt  uint64  // see WaitingAt
 
 	cap    protocol.Amount
+	epoch  uint32          // in which the grant was won, and whose periods it keeps
 	recent uint32          // into state.recent, once it has been capped
 	demand protocol.Demand // of the request that last won
 
@@ -132,9 +134,29 @@ func (a *account) drainedLimit(balance protocol.Amount) protocol.Amount {
 	return max(a.setLimit, min(a.limit, a.escrow-balance))
 }
 
-func (s *state) expires(d *device) protocol.Time { return d.since.Add(s.charter.GrantLifetime) }
+// present returns the bylaws of the block that is being applied, or else of the next.
+func (s *state) present() *protocol.Bylaws { return &s.bylaws[s.epoch] }
 
-func (s *state) claimable(d *device) protocol.Time { return s.expires(d).Add(s.charter.ClaimWindow) }
+// Rules is the version of the rules in force. Whatever a new version changes is behind a test of it.
+func (s *state) Rules() int { return s.present().Rules }
+
+// periodsOf returns the bylaws under which a device won its grant.
+func (s *state) periodsOf(d *device) *protocol.Bylaws { return &s.bylaws[d.epoch] }
+
+// deadlines are the ends of a grant's lifetime, and of its claim window.
+type deadlines struct{ expires, claimable protocol.Time }
+
+// lastExpires is the end of the lifetime of the device's last grant, which is what the device is told.
+func (s *state) lastExpires(d *device) protocol.Time {
+	return d.since.Add(s.periodsOf(d).GrantLifetime)
+}
+
+// expires and claimable also cover an earlier grant that ends later: the device may never have heard of the last one.
+func (s *state) expires(d *device) protocol.Time { return max(s.lastExpires(d), d.earlier.expires) }
+
+func (s *state) claimable(d *device) protocol.Time {
+	return max(s.lastExpires(d).Add(s.periodsOf(d).ClaimWindow), d.earlier.claimable)
+}
 
 // A grantState is where a device's grant stands. docs/money.md has the ways between them.
 type grantState uint8
@@ -163,7 +185,7 @@ func (s *state) advanceCap(a *account) protocol.Amount {
 	if a.capSet {
 		return a.advanceCap
 	}
-	return a.setLimit * protocol.Amount(s.charter.AdvancePercent) / 100
+	return a.setLimit * protocol.Amount(s.present().AdvancePercent) / 100
 }
 
 // assert stops the node if an account breaks the invariant. No input can bring

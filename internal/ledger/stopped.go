@@ -47,7 +47,11 @@ func (l *Ledger) reportLost(id protocol.DeviceID) {
 // stoppedSince lists the devices that were stopped from a time on.
 // It leaves out those whose grants have expired, since no till calls their receipts good.
 func (s *state) stoppedSince(since protocol.Time) (list protocol.Stopped) {
-	since = max(since, s.now.Add(-s.charter.GrantLifetime))
+	var longest protocol.Period
+	for epoch := range s.epoch + 1 {
+		longest = max(longest, s.bylaws[epoch].GrantLifetime)
+	}
+	since = max(since, s.now.Add(-longest))
 	first := sort.Search(int(s.stops.len), func(i int) bool { return s.stops.at(uint32(i)).at >= since })
 	for i := uint32(first); i < s.stops.len && s.stops.at(i).height <= s.height; i++ {
 		switch stop := s.stops.at(i); {

@@ -15,7 +15,7 @@ func BenchmarkStoppedSince(b *testing.B) {
 	for range 60 * aDay {
 		l.now += day / aDay
 		synced := l.now - protocol.Time(dice.Int64N(int64(3*day)))
-		l.stops.add(stop{device: 1 + protocol.DeviceID(dice.IntN(900_000)), at: l.now, expires: synced.Add(l.charter.GrantLifetime)})
+		l.stops.add(stop{device: 1 + protocol.DeviceID(dice.IntN(900_000)), at: l.now, expires: synced.Add(l.present().GrantLifetime)})
 	}
 	for name, away := range map[string]protocol.Time{"hour": day / 24, "day": day, "three_days": 3 * day, "ever": l.now - 1} {
 		b.Run(name, func(b *testing.B) {

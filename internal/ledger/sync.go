@@ -233,7 +233,7 @@ func (l *Ledger) refusal(d *device) protocol.Code {
 func (l *Ledger) grant(id protocol.DeviceID, request protocol.Request) {
 	d := l.editDevice(id)
 	d.demand = request.Demand
-	d.since = l.now // first, so that a hold which is being renewed is not lent against
+	l.renew(d) // first, so that a hold which is being renewed is not lent against
 
 	l.drainAndRepay(d.account)
 	if amount := l.advanceable(d.account); amount > 0 && l.household(id, request).borrows(amount) {
@@ -252,7 +252,7 @@ func (l *Ledger) standing(id protocol.DeviceID, request protocol.Request) *proto
 	s := &protocol.Standing{
 		Device: id, Account: d.account, Key: d.key, Name: *l.accountNames.at(d.account),
 		Tip: d.tip, TipHead: protocol.ShortHead(d.head), Meter: d.used ^ d.mask(d.tip),
-		Allowance: d.escrow, Granted: d.granted, Expires: l.expires(d),
+		Allowance: d.escrow, Granted: d.granted, Expires: l.lastExpires(d), Lifetime: l.periodsOf(d).GrantLifetime,
 		Request: d.request, Keep: d.escrow, Accounts: l.accounts.len, Lost: d.lost,
 	}
 	if request.Number > 0 && l.refusal(d) == protocol.OK {

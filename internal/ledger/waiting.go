@@ -42,7 +42,8 @@ func (s *state) afterWaiting(v *protocol.Verified) device {
 	d := *s.devices.at(v.Device)
 	moves := beyondTip(v, &d)
 	moves = moves[:min(len(moves), maxWaiting)]
-	soon, until := s.now.Add(s.charter.ClaimWindow/2), s.now.Add(s.charter.ClaimWindow)
+	window := s.periodsOf(&d).ClaimWindow
+	soon, until := s.now.Add(window/2), s.now.Add(window)
 	if inTime := sum(withinGrant(moves, d.payable(s.now))); inTime > d.payable(soon) {
 		d.released.add(backing{inTime, until}, s.now)
 	}

@@ -21,7 +21,7 @@ import (
 // handOver has the steward name the next committee.
 func (c *committee) handOver(nodes []protocol.Node) {
 	c.t.Helper()
-	next := &protocol.Committee{Epoch: c.client.Roster().Epoch() + 1, Nodes: nodes}
+	next := &protocol.Committee{Epoch: c.client.Roster().Epoch() + 1, Bylaws: c.client.Roster().Committee().Bylaws, Nodes: nodes}
 	_, err := c.client.Order(c.ctx, protocol.Action{Kind: protocol.ChangeCommittee, Committee: next}, c.Steward)
 	require.NoError(c.t, err)
 	c.awaitSyncs(50)
@@ -98,7 +98,7 @@ func TestLong_ANodeMovesToANewAddressAndOneThatMissedItFollows(t *testing.T) {
 
 // change returns the steward's order for the next change of committee.
 func (c *committee) change(nodes []protocol.Node) *protocol.Order {
-	next := &protocol.Committee{Epoch: c.client.Roster().Epoch() + 1, Nodes: nodes}
+	next := &protocol.Committee{Epoch: c.client.Roster().Epoch() + 1, Bylaws: c.client.Roster().Committee().Bylaws, Nodes: nodes}
 	order := protocol.NewOrder(protocol.Action{Kind: protocol.ChangeCommittee, Committee: next}, protocol.TimeOf(time.Now().Add(time.Hour)))
 	order.Sign(c.Roster.Ledger, c.Steward)
 	return order

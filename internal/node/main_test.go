@@ -64,6 +64,8 @@ func runNode(dir, quirk string) error {
 			}
 			return message, 0
 		}
+	case "claims any rules":
+		config.Parts.Intercept = claimAnyRules
 	case "sends no probes":
 		sendNoProbes(&config)
 	case "gets no blocks":

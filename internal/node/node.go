@@ -38,6 +38,8 @@ import (
 type Config struct {
 	Home *home.Home
 	Log  *slog.Logger
+	// Build names the program, for status and the metrics.
+	Build string
 	// CheckpointWork is the least number of commands between checkpoints; 0 means the default.
 	CheckpointWork int
 	Parts          Parts
@@ -77,7 +79,7 @@ type Node struct {
 }
 
 // Run runs a node until ctx ends, and then returns nil. An error means that the
-// node cannot safely go on: its disk has failed, or it has diverged.
+// node cannot safely go on: its disk has failed, it has diverged, or this build lacks the rules in force.
 func Run(ctx context.Context, config Config) error {
 	for {
 		err := runOnce(ctx, config)
@@ -144,7 +146,7 @@ func (n *Node) wire(mesh *peer.Mesh, started time.Time) (err error) {
 		Home: folder, Store: n.replica.Store, Mesh: mesh, Peers: peers, Log: log,
 		Tip: func() recovery.Tip { return recoveryTip(n.replica) }, Fork: n.replica.Fork,
 		Roster: n.members.Roster, Follow: n.members.Follow, Hear: n.members.Hear, Running: prober.CheckRunning,
-		Verifier: n.rejoiner.Verifier, HearFromEnough: n.rejoiner.HearFromEnough, Fetch: n.rejoiner.FetchUpTo, Replay: n.rejoiner.Replay,
+		Verifiers: n.members.Verifier, HearFromEnough: n.rejoiner.HearFromEnough, Fetch: n.rejoiner.FetchUpTo, Replay: n.rejoiner.Replay,
 		Engine: n.pipeline.EngineConfig, TakingPart: n.pipeline.TakingPart,
 	})
 	if err != nil {
@@ -154,11 +156,11 @@ func (n *Node) wire(mesh *peer.Mesh, started time.Time) (err error) {
 	n.rejoiner.Contradicted = func(outcome protocol.Outcome) bool { _, conflict := n.recovery.Compare(outcome); return conflict }
 	n.queries = &query.Service{
 		Ledger: n.Roster().Ledger, Home: folder, Mesh: mesh, Replica: n.replica, Gate: gate, Cosigners: query.NewCosigners(), Metrics: counts,
-		Serving: n.pipeline.Serving, Verifier: n.rejoiner.Verifier,
+		Serving: n.pipeline.Serving,
 	}
 	n.monitor = &health.Monitor{
 		Home: folder, Mesh: mesh, Replica: n.replica, Members: n.members, Pipeline: n.pipeline, Recovery: n.recovery,
-		Load: &gate.Load, Metrics: counts, Lies: lies, Log: log, Waiting: n.waiting, Started: started,
+		Load: &gate.Load, Metrics: counts, Lies: lies, Log: log, Waiting: n.waiting, Started: started, Build: n.config.Build,
 	}
 	mesh.Serve(membership.TopicClearance, n.pipeline.AnswerClearance)
 	n.members.Connect(mesh, peers, catchup.Serve(mesh, n.replica.Store, n.members.Roster, parts.EagerNews))
@@ -196,9 +198,6 @@ func (n *Node) work(ctx context.Context) error {
 
 // takePart is the node's life once its ports and its store are open.
 func (n *Node) takePart(ctx context.Context) error {
-	if err := n.rejoiner.AwaitSeat(ctx); err != nil {
-		return err
-	}
 	if err := n.rejoiner.Load(ctx); err != nil {
 		return err
 	}
@@ -213,7 +212,7 @@ func (n *Node) takePart(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := n.pipeline.RunSession(ctx, n.rejoiner.Verifier(), floor); errors.Is(err, consensus.ErrBehind) {
+		if err := n.pipeline.RunSession(ctx, floor); errors.Is(err, consensus.ErrBehind) {
 			n.waiting.Do(func() { n.config.Log.Warn("going back to the archives", "reason", err) })
 		} else if err != nil {
 			return err

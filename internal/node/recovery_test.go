@@ -33,7 +33,7 @@ func (c *committee) orderRecovery(action protocol.Action, nodes ...int) *protoco
 	orders := steward.Draft(action, time.Unix(0, 0)) // long expired, which must not matter
 	orders.Sign(c.Roster.Ledger, c.Steward)
 	for _, i := range nodes {
-		require.NoError(c.t, recovery.Begin(c.Nodes[i].Home, orders[0], false))
+		require.NoError(c.t, recovery.Begin(c.Nodes[i].Home, c.Roster, orders[0], false))
 	}
 	return orders[0]
 }
@@ -121,7 +121,7 @@ func TestLong_ARecoveryOrderedTwiceSurvivesRestartsUnderLoad(t *testing.T) {
 	c.awaitSyncs(50)
 
 	for _, n := range c.Nodes {
-		require.NoError(t, recovery.Begin(n.Home, first, false))
+		require.NoError(t, recovery.Begin(n.Home, c.Roster, first, false))
 	}
 	c.Nodes[0].Kill()
 	c.revive(0)
@@ -164,10 +164,10 @@ func TestLong_ARecoveryBringsBackNodesThatGetTheOrderLate(t *testing.T) {
 	c.Nodes[5].Kill()
 	c.Nodes[6].Kill()
 
-	require.NoError(t, recovery.Begin(c.Nodes[0].Home, order, false))
+	require.NoError(t, recovery.Begin(c.Nodes[0].Home, c.Roster, order, false))
 	c.start(0, 1)
 	c.await("a node to sit out", func() bool { return c.logged(1, "will not vote on blocks in flight") })
-	require.NoError(t, recovery.Begin(c.Nodes[1].Home, order, false))
+	require.NoError(t, recovery.Begin(c.Nodes[1].Home, c.Roster, order, false))
 	require.NoError(t, m.sync(c.ctx))
 }
 

@@ -32,7 +32,7 @@ type Findings struct {
 // Audit replays the archive of a store that is not in use, from the first block. It checks every
 // signature, certificate and checksum, and the invariant; and that the checkpoints and the index
 // are what the archive gives. It stops at the first fault, and changes nothing.
-func Audit(ctx context.Context, fsys disk.FS, folder string, roster *protocol.Roster, verifier protocol.Verifier) (Findings, error) {
+func Audit(ctx context.Context, fsys disk.FS, folder string, roster *protocol.Roster, verifiers protocol.Verifiers) (Findings, error) {
 	if _, err := fsys.Stat(folder); err != nil {
 		return Findings{}, fmt.Errorf("there is no archive yet: %w", err)
 	}
@@ -53,7 +53,7 @@ func Audit(ctx context.Context, fsys disk.FS, folder string, roster *protocol.Ro
 	a.states, err = checkpointDigests(checkpointsIn(fsys, folder))
 	var indexErr error
 	a.Indexed, a.index, indexErr = history.Inspect(fsys, fsys.PathJoin(folder, indexFolder), reader.Height())
-	replayErr := Replay(ctx, a.ledger, verifier, decodeBlocks(reader, 1), a.block)
+	replayErr := Replay(ctx, a.ledger, verifiers, decodeBlocks(reader, 1), a.block)
 	if replayErr == nil {
 		replayErr = a.ledger.Check()
 	}

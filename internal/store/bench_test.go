@@ -94,7 +94,7 @@ func BenchmarkReplayEveryday(b *testing.B) {
 	defer store.Close()
 	replayed := ledger.New(coop.Charter)
 	replay := func(encoded [][]byte) {
-		require.NoError(b, Replay(b.Context(), replayed, coop.Verifier.ForArchive(), func(yield func(*protocol.Block, error) bool) {
+		require.NoError(b, Replay(b.Context(), replayed, protocol.Verifiers(coop.Verifiers).ForArchive(), func(yield func(*protocol.Block, error) bool) {
 			for i := 0; i < len(encoded) && yield(protocol.DecodeBlock(encoded[i])); i++ {
 			}
 		}, func(applied *ledger.Applied) error { return store.Append(&applied.Block, applied.Postings) }))

@@ -17,8 +17,8 @@ import (
 
 // A Source is what Load needs besides the store's own files.
 type Source struct {
-	Charter  *protocol.Charter
-	Verifier protocol.Verifier
+	Charter   *protocol.Charter
+	Verifiers protocol.Verifiers
 	// Fetch mends the archive, should a block that must be replayed be damaged.
 	Fetch Fetch
 	// Replayed, if set, is shown the ledger just after each block that is replayed.
@@ -38,7 +38,7 @@ func (s *Store) Load(ctx context.Context, from Source) (*ledger.Ledger, error) {
 	}
 	s.log.Info("replaying the archive", "checkpoint", restored, "height", s.Height())
 	for l.Height() < s.Height() {
-		err := Replay(ctx, l, from.Verifier, s.Blocks(l.Height()+1), func(applied *ledger.Applied) error {
+		err := Replay(ctx, l, from.Verifiers, s.Blocks(l.Height()+1), func(applied *ledger.Applied) error {
 			if from.Replayed != nil {
 				from.Replayed(l, applied)
 			}
@@ -56,13 +56,13 @@ func (s *Store) Load(ctx context.Context, from Source) (*ledger.Ledger, error) {
 
 // Replay applies blocks to a ledger, and shows each result to visit. Signatures are checked ahead
 // of the ledger, on every core. If blocks ends with an error, all before it have been applied.
-func Replay(ctx context.Context, l *ledger.Ledger, verifier protocol.Verifier, blocks iter.Seq2[*protocol.Block, error], visit func(*ledger.Applied) error) error {
+func Replay(ctx context.Context, l *ledger.Ledger, verifiers protocol.Verifiers, blocks iter.Seq2[*protocol.Block, error], visit func(*ledger.Applied) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	ahead := make(chan *batch, runtime.GOMAXPROCS(0))
 	var reader errgroup.Group
 	reader.Go(func() error {
 		defer close(ahead)
-		return readAhead(ctx, verifier, blocks, ahead)
+		return readAhead(ctx, verifiers, blocks, ahead)
 	})
 	var err error
 	for b := range ahead {
@@ -80,7 +80,7 @@ func Replay(ctx context.Context, l *ledger.Ledger, verifier protocol.Verifier, b
 	return err
 }
 
-// A batch is enough blocks to be worth a goroutine, however small each is.
+// A batch is enough blocks of one epoch to be worth a goroutine, however small each is.
 type batch struct {
 	blocks   []*protocol.Block
 	size     int
@@ -90,10 +90,11 @@ type batch struct {
 
 const batchBytes = 64 << 10
 
-func readAhead(ctx context.Context, verifier protocol.Verifier, blocks iter.Seq2[*protocol.Block, error], ahead chan<- *batch) error {
-	b := new(batch)
+func readAhead(ctx context.Context, verifiers protocol.Verifiers, blocks iter.Seq2[*protocol.Block, error], ahead chan<- *batch) error {
+	var verifier protocol.Verifier
+	b, epoch := new(batch), int64(-1)
 	dispatch := func() {
-		full := b
+		full, verifier := b, verifier
 		full.checking.Go(func() error { return full.verify(verifier) })
 		ahead <- full
 		b = new(batch)
@@ -102,6 +103,13 @@ func readAhead(ctx context.Context, verifier protocol.Verifier, blocks iter.Seq2
 	for block, err := range blocks {
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
+		}
+		if int64(block.Epoch) != epoch {
+			dispatch()
+			if verifier, err = verifiers(block.Epoch); err != nil {
+				return fmt.Errorf("block %d: %w", block.Height, err)
+			}
+			epoch = int64(block.Epoch)
 		}
 		b.blocks, b.size = append(b.blocks, block), b.size+len(block.Results)
 		for _, raw := range block.Commands {

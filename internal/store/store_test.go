@@ -22,7 +22,7 @@ func TestARestartReplaysOnlyWhatFollowsTheNewestCheckpoint(t *testing.T) {
 	require.NoError(t, err)
 	defer store.Close()
 	var replayed []uint64
-	_, err = store.Load(t.Context(), Source{Charter: s.Charter, Verifier: s.Verifier, Replayed: func(_ *ledger.Ledger, a *ledger.Applied) {
+	_, err = store.Load(t.Context(), Source{Charter: s.Charter, Verifiers: s.Verifiers, Replayed: func(_ *ledger.Ledger, a *ledger.Applied) {
 		replayed = append(replayed, a.Outcome.Height)
 	}})
 	require.NoError(t, err)

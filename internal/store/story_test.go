@@ -97,7 +97,7 @@ func (s *story) start(fsys disk.FS) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	l, err := store.Load(context.Background(), Source{Charter: s.Charter, Verifier: s.Verifier, Fetch: s.fetch})
+	l, err := store.Load(context.Background(), Source{Charter: s.Charter, Verifiers: s.Verifiers, Fetch: s.fetch})
 	if err == nil && l.Height() > 0 && digestOf(l.Snapshot()) != digestOf(s.chapters[store.Height()-1].state) {
 		panic(fmt.Sprint("loaded a wrong ledger at height ", l.Height()))
 	}
@@ -198,5 +198,5 @@ func (s *story) reopen(t *testing.T, fsys disk.FS, promised uint64) {
 }
 
 func (s *story) audit(fsys disk.FS, folder string) (Findings, error) {
-	return Audit(context.Background(), fsys, folder, s.Roster, s.Verifier)
+	return Audit(context.Background(), fsys, folder, s.Roster, s.Verifiers)
 }

@@ -152,7 +152,7 @@ func (w *drawing) twin(d workload.Device) (*device.Device, error) {
 	}
 	grant := protocol.Confirmation{Result: protocol.Result{Standing: &protocol.Standing{
 		Device: id.Device, Account: id.Account, Key: protocol.PublicKeyOf(id.Key), Request: 1, Granted: 1, Accounts: protocol.AccountID(w.fleet.plan.Accounts + 1),
-		Allowance: protocol.MaxAmount, Keep: protocol.MaxAmount, Expires: protocol.TimeOf(w.at.Add(w.fleet.plan.Lifetime())),
+		Allowance: protocol.MaxAmount, Keep: protocol.MaxAmount, Expires: protocol.TimeOf(w.at.Add(w.fleet.plan.Lifetime())), Lifetime: protocol.PeriodOf(w.fleet.plan.Lifetime()),
 	}}}
 	grant.Outcome.Height, grant.Outcome.Time = 1, protocol.TimeOf(w.at)
 	_, err = twin.Adopt(&grant)

@@ -60,6 +60,7 @@ func (s *service) sayYes(command []byte) protocol.Result {
 		result.Standing = &protocol.Standing{
 			Device: segment.Device, Key: m.Sync.Key, Tip: segment.Last(), TipHead: protocol.ShortHead(segment.HeadAt(segment.Last())),
 			Allowance: windfall, Keep: windfall, Granted: number, Request: number, Expires: protocol.TimeOf(time.Now().AddDate(1, 0, 0)),
+			Lifetime: s.Roster().Committee().GrantLifetime,
 		}
 	}
 	return result
@@ -193,6 +194,6 @@ func (s *service) Handovers(epoch uint32) [][]byte {
 		return handovers
 	}
 	l.count("false_handovers", 1)
-	coup := &protocol.Committee{Epoch: s.Roster().Epoch() + 1, Nodes: []protocol.Node{l.home.Card("Usurper")}}
+	coup := &protocol.Committee{Epoch: s.Roster().Epoch() + 1, Bylaws: s.Roster().Committee().Bylaws, Nodes: []protocol.Node{l.home.Card("Usurper")}}
 	return append(slices.Clip(handovers), l.confirm(protocol.Result{Committee: coup}, s.outcome()))
 }

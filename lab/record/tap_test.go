@@ -55,7 +55,7 @@ func TestTheTapKeepsOnlyStandingsWithFiveGoodVotesOfSeven(t *testing.T) {
 func committeeOfSeven(t *testing.T) (*protocol.Roster, []ed25519.PrivateKey) {
 	t.Helper()
 	seal := protocol.NewBoxSecret()
-	charter := &protocol.Charter{Version: protocol.Version, Name: "test", GrantLifetime: 1e6, ClaimWindow: 1e6, Threshold: 1, SealKey: seal.Public()}
+	charter := &protocol.Charter{Version: protocol.Version, Name: "test", Bylaws: protocol.Bylaws{Rules: 1, GrantLifetime: 1e6, ClaimWindow: 1e6, Threshold: 1, SealKey: seal.Public()}}
 	var keys []ed25519.PrivateKey
 	for i := range 7 {
 		_, key, _ := ed25519.GenerateKey(nil)

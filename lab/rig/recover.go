@@ -64,6 +64,6 @@ func (r *Rig) handOut(w *witness, action protocol.Action) error {
 		restored := slices.ContainsFunc(r.faults, func(f workload.Fault) bool {
 			return f.From <= w.fault.From && hits(&f, s.number, is(workload.OldDisk, workload.TornTail))
 		})
-		return recovery.Begin(node.Home, orders[0], restored)
+		return recovery.Begin(node.Home, r.Roster, orders[0], restored)
 	})
 }

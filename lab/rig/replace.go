@@ -35,7 +35,7 @@ func (r *Rig) makeNewcomers() (all []occupant, err error) {
 func (r *Rig) replace(ctx context.Context, w *witness, order fleet.Steward) error {
 	r.changing.Lock()
 	defer r.changing.Unlock()
-	next := &protocol.Committee{Epoch: r.epoch + 1}
+	next := &protocol.Committee{Epoch: r.epoch + 1, Bylaws: r.Roster.Charter.Bylaws}
 	for _, s := range r.seats {
 		_, card := s.holder()
 		next.Nodes = append(next.Nodes, card)

@@ -55,7 +55,7 @@ func (w *world) addMachine(r *rand.Rand) *machine {
 	m.home = must(home.Init(m.drive.dir, home.Config{Listen: home.Listen{Peer: m.name + ":7401"}}))
 	m.card = m.home.Card(m.name)
 	m.card.API, m.card.Peer = m.name+":7400", m.home.Config.Listen.Peer
-	m.card.SealSecret = must(w.seal.Wrap(m.card.BoxKey))
+	m.card.SealSecret = must(protocol.SecretsOf(w.seal).WrapFor(m.card.BoxKey))
 	return m
 }
 

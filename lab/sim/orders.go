@@ -41,7 +41,7 @@ func (w *world) handOver(r *rand.Rand, at time.Time) {
 		w.orders.Go(func() { w.ambush(r) })
 	}
 	for ; w.ctx.Err() == nil; pause(w.ctx, time.Second) {
-		next := &protocol.Committee{Epoch: w.judge.roster.Epoch() + 1, Nodes: nodes}
+		next := &protocol.Committee{Epoch: w.judge.roster.Epoch() + 1, Bylaws: w.judge.roster.Committee().Bylaws, Nodes: nodes}
 		_, err := w.office.Order(w.ctx, protocol.Action{Kind: protocol.ChangeCommittee, Committee: next}, w.steward)
 		if err == nil {
 			w.done["handovers"]++
@@ -188,7 +188,7 @@ func (m *machine) giveOrder(order *protocol.Order) {
 	}
 	m.busy = true
 	m.log.Info("ORDER", "restored", m.forgot)
-	if err := recovery.Begin(m.home, order, m.forgot); err != nil {
+	if err := recovery.Begin(m.home, m.judge.roster, order, m.forgot); err != nil {
 		m.fail(fmt.Errorf("refusal: a node did not take the order to recover: %s: %w", m.name, err))
 	}
 	if m.busy = false; m.awaitsOrder {

@@ -104,8 +104,10 @@ func (w *world) found() {
 	w.uplink = oneOf(r, 2, 50, 1000, 1000) * 1_000_000 / 8
 	charter := &protocol.Charter{
 		Version: protocol.Version, Name: "Simulated committee", Founded: protocol.TimeOf(time.Now()),
-		GrantLifetime: fixture.Lifetime, ClaimWindow: fixture.Lifetime, AdvancePercent: protocol.DefaultAdvancePercent,
-		Stewards: []protocol.Steward{{Name: "steward", Key: protocol.PublicKeyOf(w.steward)}}, Threshold: 1, SealKey: w.seal.Public(),
+		Bylaws: protocol.Bylaws{
+			Rules: protocol.NewestRules, GrantLifetime: fixture.Lifetime, ClaimWindow: fixture.Lifetime, AdvancePercent: protocol.DefaultAdvancePercent,
+			Stewards: []protocol.Steward{{Name: "steward", Key: protocol.PublicKeyOf(w.steward)}}, Threshold: 1, SealKey: w.seal.Public(),
+		},
 	}
 	for range size {
 		charter.Nodes = append(charter.Nodes, w.addMachine(r).card)

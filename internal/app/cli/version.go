@@ -14,11 +14,20 @@ import (
 type version struct {
 	Build    string `json:"build"`
 	Protocol int    `json:"protocol"`
+	Rules    int    `json:"rules"`
 	Go       string `json:"go"`
 }
 
 func (v version) Text(w io.Writer) {
-	fmt.Fprintf(w, "build %s, protocol version %d, %s\n", v.Build, v.Protocol, v.Go)
+	fmt.Fprintf(w, "build %s, protocol version %d, rules up to version %d, %s\n", v.Build, v.Protocol, v.Rules, v.Go)
+}
+
+// Build names this program's build. Go makes the name from the tag or the commit.
+func Build() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Version
+	}
+	return "unknown"
 }
 
 func versionCommand() *cobra.Command {
@@ -27,11 +36,7 @@ func versionCommand() *cobra.Command {
 		Short: "Say which build this is",
 		Args:  cobra.NoArgs,
 		RunE: Run(func(*cobra.Command, []string) (Result, error) {
-			v := version{Build: "unknown", Protocol: protocol.Version, Go: runtime.Version()}
-			if info, ok := debug.ReadBuildInfo(); ok {
-				v.Build = info.Main.Version // Go makes it from the tag or the commit
-			}
-			return v, nil
+			return version{Build(), protocol.Version, protocol.NewestRules, runtime.Version()}, nil
 		}),
 	}
 }

@@ -87,7 +87,7 @@ func (c *Committee) found(spec Spec, size int) (err error) {
 	seal := protocol.NewBoxSecret()
 	charter := draftCharter(cmp.Or(spec.GrantLifetime, protocol.DefaultGrantLifetime), c.Steward, seal)
 	for range size {
-		card, err := c.addFolder(seal)
+		card, err := c.addFolder(protocol.SecretsOf(seal))
 		if err != nil {
 			return err
 		}
@@ -110,20 +110,23 @@ func (c *Committee) found(spec Spec, size int) (err error) {
 
 func draftCharter(lifetime time.Duration, steward ed25519.PrivateKey, seal protocol.BoxSecret) *protocol.Charter {
 	return &protocol.Charter{
-		Version:        protocol.Version,
-		Name:           "Local committee",
-		Founded:        protocol.TimeOf(time.Now()),
-		GrantLifetime:  protocol.PeriodOf(lifetime),
-		ClaimWindow:    protocol.PeriodOf(lifetime),
-		AdvancePercent: protocol.DefaultAdvancePercent,
-		Stewards:       []protocol.Steward{{Name: "steward", Key: protocol.PublicKeyOf(steward)}},
-		Threshold:      1,
-		SealKey:        seal.Public(),
+		Version: protocol.Version,
+		Name:    "Local committee",
+		Founded: protocol.TimeOf(time.Now()),
+		Bylaws: protocol.Bylaws{
+			Rules:          protocol.NewestRules,
+			GrantLifetime:  protocol.PeriodOf(lifetime),
+			ClaimWindow:    protocol.PeriodOf(lifetime),
+			AdvancePercent: protocol.DefaultAdvancePercent,
+			Stewards:       []protocol.Steward{{Name: "steward", Key: protocol.PublicKeyOf(steward)}},
+			Threshold:      1,
+			SealKey:        seal.Public(),
+		},
 	}
 }
 
 // addFolder makes the next node's folder, and returns its place in a committee.
-func (c *Committee) addFolder(seal protocol.BoxSecret) (card protocol.Node, err error) {
+func (c *Committee) addFolder(secrets protocol.Secrets) (card protocol.Node, err error) {
 	index := len(c.Nodes)
 	if index == MaxNodes {
 		return card, fmt.Errorf("a block of ports has room for only %d nodes", MaxNodes)
@@ -136,18 +139,15 @@ func (c *Committee) addFolder(seal protocol.BoxSecret) (card protocol.Node, err 
 	c.adopt(folder)
 	card = folder.Card("node" + strconv.Itoa(index))
 	card.API, card.Peer, card.Web = listen.API, listen.Peer, "http://"+listen.Web
-	card.SealSecret, err = seal.Wrap(card.BoxKey)
+	card.SealSecret, err = secrets.WrapFor(card.BoxKey)
 	return card, err
 }
 
 // AddNode appends a new node to Nodes, and returns the entry by which a
 // steward's order can bring it into the committee. It does not start it.
+// The entry has the founding secret only; `tallyline-node vouch` adds any later ones.
 func (c *Committee) AddNode() (protocol.Node, error) {
-	verifier, err := c.Nodes[0].Verifier(c.Roster)
-	if err != nil {
-		return protocol.Node{}, err
-	}
-	card, err := c.addFolder(verifier.Seal)
+	card, err := c.addFolder(c.Roster.Secrets(c.Nodes[0].BoxSecret()))
 	if err != nil {
 		return card, err
 	}

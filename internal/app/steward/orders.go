@@ -96,7 +96,7 @@ func (orders Orders) Merge(ledger protocol.Hash, other Orders) bool {
 	}
 	for i, order := range orders {
 		for _, signature := range other[i].Signatures {
-			if !hasSigned(order, signature.Key) {
+			if !order.SignedBy(signature.Key) {
 				order.Signatures = append(order.Signatures, signature)
 			}
 		}
@@ -106,22 +106,48 @@ func (orders Orders) Merge(ledger protocol.Hash, other Orders) bool {
 
 // SignedBy reports whether key has signed every order.
 func (orders Orders) SignedBy(key protocol.PublicKey) bool {
-	return !slices.ContainsFunc(orders, func(o *protocol.Order) bool { return !hasSigned(o, key) })
+	return !slices.ContainsFunc(orders, func(o *protocol.Order) bool { return !o.SignedBy(key) })
 }
 
-func hasSigned(order *protocol.Order, key protocol.PublicKey) bool {
-	return slices.ContainsFunc(order.Signatures, func(e protocol.Endorsement) bool { return e.Key == key })
+// Signatures says who has signed orders, and who still must.
+type Signatures struct {
+	SignedBy []string `json:"signed_by"`
+	// Missing counts the signatures that the orders lack, with those of the new stewards who are Awaited.
+	Missing int      `json:"signatures_missing"`
+	Awaited []string `json:"countersignatures_missing,omitempty"`
 }
 
-// Signers names the stewards who have signed, and counts those who still must.
-func (orders Orders) Signers(charter *protocol.Charter) (names []string, missing int) {
-	names = []string{}
-	for _, steward := range charter.Stewards {
+// Bylaws returns those by which the orders are judged: the newest, or for a handover those of the epoch that it ends.
+func (orders Orders) Bylaws(roster *protocol.Roster) *protocol.Bylaws {
+	if next := orders[0].Action.Committee; next != nil {
+		roster = roster.Until(next.Epoch - 1)
+	}
+	return &roster.Committee().Bylaws
+}
+
+// Newcomers returns those whom the orders would make stewards.
+func (orders Orders) Newcomers(roster *protocol.Roster) (newcomers []protocol.Steward) {
+	for _, order := range orders {
+		newcomers = append(newcomers, orders.Bylaws(roster).Newcomers(&order.Action)...)
+	}
+	return newcomers
+}
+
+// Signatures judges the orders' signatures.
+func (orders Orders) Signatures(roster *protocol.Roster) Signatures {
+	bylaws, s := orders.Bylaws(roster), Signatures{SignedBy: []string{}}
+	for _, steward := range bylaws.Stewards {
 		if orders.SignedBy(steward.Key) {
-			names = append(names, steward.Name)
+			s.SignedBy = append(s.SignedBy, steward.Name)
 		}
 	}
-	return names, max(0, charter.Threshold-len(names))
+	for _, newcomer := range orders.Newcomers(roster) {
+		if !orders.SignedBy(newcomer.Key) {
+			s.Awaited = append(s.Awaited, newcomer.Name)
+		}
+	}
+	s.Missing = max(0, bylaws.Threshold-len(s.SignedBy)) + len(s.Awaited)
+	return s
 }
 
 // Expires is when the last of the orders does.

@@ -77,8 +77,7 @@ func (a Archives) Check() error {
 
 // Recover returns the action that starts the committee afresh, and reverses no confirmation.
 func (a Archives) Recover() (protocol.Action, error) {
-	next := &protocol.Committee{Epoch: a.Roster.Epoch() + 1, Nodes: a.Roster.Committee().Nodes}
-	action := protocol.Action{Kind: protocol.Recover, Committee: next}
+	action := protocol.Action{Kind: protocol.Recover, Committee: a.Roster.Committee().Next()}
 	if all := a.Roster.HandoversSince(0); len(all) > 0 {
 		action.Handover = all[len(all)-1].Encode()
 	}

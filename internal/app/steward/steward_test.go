@@ -7,18 +7,22 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
 var ledger = protocol.HashOf([]byte("ledger"))
 
-func stewards(threshold int, names ...string) (*protocol.Charter, map[string]ed25519.PrivateKey) {
-	charter, keys := &protocol.Charter{Threshold: threshold}, map[string]ed25519.PrivateKey{}
+func stewards(threshold int, names ...string) (*protocol.Roster, map[string]ed25519.PrivateKey) {
+	charter, keys := fixture.New("Test", 4).Charter, map[string]ed25519.PrivateKey{}
+	charter.Threshold, charter.Stewards, charter.Signatures = threshold, nil, nil
 	for _, name := range names {
-		_, keys[name], _ = ed25519.GenerateKey(nil)
-		charter.Stewards = append(charter.Stewards, protocol.Steward{Name: name, Key: protocol.PublicKeyOf(keys[name])})
+		charter.Stewards, keys[name] = append(charter.Stewards, fixture.Steward(name)), fixture.Key(name)
 	}
-	return charter, keys
+	for _, key := range keys {
+		charter.Sign(key)
+	}
+	return fixture.Must(protocol.NewRoster(charter)), keys
 }
 
 func sent(t *testing.T, orders steward.Orders) steward.Orders {
@@ -34,7 +38,7 @@ func sent(t *testing.T, orders steward.Orders) steward.Orders {
 }
 
 func TestCopiesSignedSideBySideMergeAndOtherOrdersDoNot(t *testing.T) {
-	charter, keys := stewards(3, "ada", "ben", "cy")
+	roster, keys := stewards(3, "ada", "ben", "cy")
 	action := protocol.Action{Kind: protocol.Suspend, Account: 1}
 	original := steward.Draft(action, time.Now())
 	original.Sign(ledger, keys["ada"])
@@ -47,16 +51,16 @@ func TestCopiesSignedSideBySideMergeAndOtherOrdersDoNot(t *testing.T) {
 		duplicate.Sign(ledger, keys[name])
 		original.Merge(ledger, duplicate)
 	}
-	if names, missing := sent(t, original).Signers(charter); missing != 0 {
-		t.Errorf("signed by %v, and %d missing", names, missing)
+	if s := sent(t, original).Signatures(roster); s.Missing != 0 {
+		t.Errorf("signed by %v, and %d missing", s.SignedBy, s.Missing)
 	}
 }
 
 func TestStewardCountsOnlyAfterSigningEveryOrder(t *testing.T) {
-	charter, keys := stewards(1, "ada")
+	roster, keys := stewards(1, "ada")
 	orders := steward.Import{Members: make([]protocol.Opening, protocol.MaxOpenings+1)}.Orders()
 	orders[:1].Sign(ledger, keys["ada"])
-	if _, missing := sent(t, orders).Signers(charter); missing != 1 {
+	if missing := sent(t, orders).Signatures(roster).Missing; missing != 1 {
 		t.Errorf("%d signatures are missing", missing)
 	}
 }

@@ -34,18 +34,20 @@ type Committee struct {
 	Founding *protocol.Roster // the charter's, with no handover
 	Stewards []ed25519.PrivateKey
 
-	fail     func(...any)
-	coop     *fixture.Coop
-	verifier protocol.Verifier
-	clock    func() time.Time
+	fail      func(...any)
+	coop      *fixture.Coop
+	unchecked bool
+	clock     func() time.Time
 
-	mu      sync.Mutex
-	roster  *protocol.Roster
-	keys    []ed25519.PrivateKey // of the present committee
-	ledger  *ledger.Ledger
-	now     time.Time
-	latest  protocol.Certificate // with no votes until someone asks for it
-	history history
+	mu       sync.Mutex
+	roster   *protocol.Roster
+	secrets  protocol.Secrets
+	verifier protocol.Verifier
+	keys     []ed25519.PrivateKey // of the present committee
+	ledger   *ledger.Ledger
+	now      time.Time
+	latest   protocol.Certificate // with no votes until someone asks for it
+	history  history
 }
 
 // NewKey draws a key at random.
@@ -65,11 +67,8 @@ func New(t testing.TB) *Committee {
 func Found(o Options) *Committee {
 	coop := fixture.New("Test", cmp.Or(o.Nodes, 7))
 	c := &Committee{
-		Founding: coop.Roster, Stewards: coop.Stewards, fail: log.Panic, coop: coop, verifier: coop.Verifier, clock: o.Now,
+		Founding: coop.Roster, Stewards: coop.Stewards, fail: log.Panic, coop: coop, unchecked: o.Unchecked, secrets: protocol.SecretsOf(fixture.Seal), clock: o.Now,
 		ledger: ledger.New(coop.Charter), now: fixture.Founded.Std(), history: newHistory(),
-	}
-	if o.Unchecked {
-		c.verifier = c.verifier.ForArchive()
 	}
 	c.follow(coop.Roster)
 	c.apply()
@@ -84,6 +83,9 @@ func (c *Committee) must(err error) {
 
 func (c *Committee) follow(roster *protocol.Roster) {
 	c.roster, c.keys = roster, nil
+	if c.verifier = fixture.Must(roster.Verifiers(c.secrets)(roster.Epoch())); c.unchecked {
+		c.verifier = c.verifier.ForArchive()
+	}
 	for i := range roster.Committee().Nodes {
 		c.keys = append(c.keys, fixture.NodeKey(roster.Epoch(), i))
 	}
@@ -171,12 +173,12 @@ func (c *Committee) apply(commands ...*protocol.Verified) *ledger.Applied {
 
 // Submit admits, applies and confirms a command, as a node would that accuses nobody.
 func (c *Committee) Submit(command []byte) (*protocol.Confirmation, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	v, err := c.verifier.Verify(command)
 	if err != nil {
 		return nil, err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	if err := c.ledger.Admit(v); err != nil {
 		return nil, err
 	}
@@ -187,10 +189,10 @@ func (c *Committee) Submit(command []byte) (*protocol.Confirmation, error) {
 // Accuse does what an honest node does after Submit: it has a device barred if
 // the command forks from its log below the tip.
 func (c *Committee) Accuse(command []byte) {
-	archive := c.verifier.ForArchive()
-	suspect, err := archive.Verify(command)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	archive := c.verifier.ForArchive()
+	suspect, err := archive.Verify(command)
 	if err != nil || suspect.Segment == nil || !c.ledger.Outran(suspect.Segment) {
 		return
 	}
@@ -227,9 +229,20 @@ func (c *Committee) Open(limit protocol.Amount, keys ...ed25519.PrivateKey) (pro
 	return result.Account, result.Device
 }
 
-// HandOver replaces every node.
-func (c *Committee) HandOver() {
-	c.Order(protocol.Action{Kind: protocol.ChangeCommittee, Committee: fixture.Committee(c.Roster().Epoch()+1, len(c.Founding.Charter.Nodes))})
+// HandOver replaces every node, and the secret that opens receipts.
+func (c *Committee) HandOver() { c.Amend(func(*protocol.Bylaws) {}) }
+
+// Amend is HandOver, with a change to the other bylaws as well.
+func (c *Committee) Amend(change func(*protocol.Bylaws)) {
+	present := c.Roster().Committee()
+	next := present.Next()
+	secret := protocol.BoxSecret(protocol.HashOf(present.SealKey[:]))
+	next.Nodes, next.SealKey = fixture.Committee(next.Epoch, len(c.Founding.Charter.Nodes)).Nodes, secret.Public()
+	change(&next.Bylaws)
+	c.mu.Lock()
+	c.secrets[secret.Public()] = secret
+	c.mu.Unlock()
+	c.Order(protocol.Action{Kind: protocol.ChangeCommittee, Committee: next})
 	c.Pass(0)
 }
 

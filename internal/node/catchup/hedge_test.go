@@ -124,7 +124,7 @@ func TestShortRepliesServeWhenThereAreNoOthers(t *testing.T) {
 }
 
 func TestASpanThatEndsAtAHandoverIsTakenWithoutWaitingForSilentPeers(t *testing.T) {
-	order := coop.Order(protocol.Action{Kind: protocol.Recover, Committee: &protocol.Committee{Epoch: 1, Nodes: coop.Charter.Nodes}}, 0)
+	order := coop.Order(protocol.Action{Kind: protocol.Recover, Committee: coop.Committee().Next()}, 0)
 	applied := ledger.New(coop.Charter).Apply(1, 1, coop.Verifier.VerifyAll([][]byte{order}))
 	handover := applied.Handover(coop.Certify(applied.Outcome, 5))
 	news := News{Roster: fixture.Must(coop.Follow(*handover)), Certificate: &protocol.Certificate{Outcome: protocol.Outcome{Epoch: 1, Height: 9}}}

@@ -49,6 +49,8 @@ func (m *Monitor) addGauges() {
 		func() float64 { return float64(m.Health().Spends) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "archive_damage_total", Help: "Times that a damaged block was met in the archive."},
 		func() float64 { return float64(m.Replica.Store.DamageMet()) })
+	factory.NewGauge(prometheus.GaugeOpts{Name: "build_rules", Help: "The newest version of the rules that this node's build supports.",
+		ConstLabels: prometheus.Labels{"build": m.Build}}).Set(protocol.NewestRules)
 	m.Metrics.Registry.MustRegister(peerGauges{m.Health, m.Members, m.Mesh})
 	gauge := func(name, help string, value func() float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
@@ -70,6 +72,7 @@ func (m *Monitor) addGauges() {
 		return seconds
 	})
 	gauge("epoch", "The newest committee's epoch.", func() float64 { return float64(m.Members.Roster().Epoch()) })
+	gauge("rules", "The version of the rules in force.", func() float64 { return float64(m.Members.Roster().Committee().Rules) })
 	gauge("quorum", "How many nodes it takes to confirm.", func() float64 { return float64(m.Members.Roster().Committee().Quorum()) })
 	gauge("peers", "Other nodes in reach.", func() float64 { return float64(m.Health().Peers) })
 	gauge("applied_height", "The last block applied.", func() float64 { return float64(m.Health().Applied) })

@@ -46,20 +46,21 @@ type Monitor struct {
 	Log      *slog.Logger
 	Waiting  *rate.Sometimes // keeps a long wait from filling the log
 	Started  time.Time
+	Build    string
 
 	stalled atomic.Bool // no certificate has come for too long
 }
 
 // stallAfter is how long a committee may certify nothing. A heartbeat may be late by as long again, or 10 s.
-func stallAfter(charter *protocol.Charter) time.Duration {
-	return pipeline.Heartbeat(charter) + min(pipeline.Heartbeat(charter), 10*time.Second) + blockPatience
+func stallAfter(committee *protocol.Committee) time.Duration {
+	return pipeline.Heartbeat(committee) + min(pipeline.Heartbeat(committee), 10*time.Second) + blockPatience
 }
 
 // Health returns what the node says of itself.
 func (m *Monitor) Health() api.Health {
 	roster := m.Members.Roster()
 	health := api.Health{
-		State: api.CatchingUp, Epoch: roster.Epoch(),
+		State: api.CatchingUp, Epoch: roster.Epoch(), Build: m.Build, Rules: protocol.NewestRules,
 		Applied: m.Replica.Tip().Height, Certified: m.Replica.Certified(),
 		Syncs: m.Metrics.Syncs.Load(), Intact: m.Recovery.Intact(),
 	}
@@ -113,7 +114,7 @@ func (m *Monitor) Run(ctx context.Context) error {
 		if height := m.Replica.Certified(); progressed.IsZero() && m.Pipeline.TakingPart() || !progressed.IsZero() && height != certified {
 			certified, progressed = height, time.Now()
 		}
-		m.stalled.Store(!progressed.IsZero() && time.Since(progressed) > stallAfter(m.Members.Roster().Charter))
+		m.stalled.Store(!progressed.IsZero() && time.Since(progressed) > stallAfter(m.Members.Roster().Committee()))
 		log.note(m.Health(), time.Now())
 	}
 	return ctx.Err()

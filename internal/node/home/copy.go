@@ -24,10 +24,15 @@ func (h *Home) CopyTo(dir string) (*Home, error) {
 	if err := copyFile(h.CharterFile(), target.CharterFile()); err != nil {
 		return nil, err
 	}
+	return target, h.CopyHandoversTo(target)
+}
+
+// CopyHandoversTo gives a copy of the folder the handovers that this node has now.
+func (h *Home) CopyHandoversTo(target *Home) error {
 	if err := copyFile(h.HandoversFile(), target.HandoversFile()); !errors.Is(err, fs.ErrNotExist) {
-		return target, err
+		return err
 	}
-	return target, nil
+	return nil
 }
 
 // placeKey writes the key into the folder, unless the folder is another node's or is in service.

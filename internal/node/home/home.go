@@ -146,7 +146,7 @@ func (h *Home) Roster() (*protocol.Roster, error) {
 // PublicKey is the node's name in a committee.
 func (h *Home) PublicKey() protocol.PublicKey { return protocol.PublicKeyOf(h.Key) }
 
-// BoxSecret opens what the charter seals to this node.
+// BoxSecret opens what a committee wraps for this node.
 func (h *Home) BoxSecret() protocol.BoxSecret {
 	return sha256.Sum256(append([]byte("tallyline box key/"), h.Key.Seed()...))
 }
@@ -155,19 +155,6 @@ func (h *Home) BoxSecret() protocol.BoxSecret {
 // caller adds the addresses at which others reach it.
 func (h *Home) Card(name string) protocol.Node {
 	return protocol.Node{Name: name, Key: h.PublicKey(), BoxKey: h.BoxSecret().Public()}
-}
-
-// Verifier returns the verifier of commands, given a roster with a committee,
-// present or past, that names this node.
-func (h *Home) Verifier(roster *protocol.Roster) (protocol.Verifier, error) {
-	for epoch := range roster.Epoch() + 1 {
-		committee := roster.CommitteeOf(epoch)
-		if i := committee.Index(h.PublicKey()); i >= 0 {
-			seal, err := h.BoxSecret().Unwrap(committee.Nodes[i].SealSecret, roster.Charter.SealKey)
-			return protocol.Verifier{Ledger: roster.Ledger, Seal: seal}, err
-		}
-	}
-	return protocol.Verifier{}, protocol.Errorf(protocol.NotAllowed, "no committee names the node in %s; the stewards must add it", h.Dir)
 }
 
 // ReadJSON reads a file that people may have edited, so a mistyped key is an error.

@@ -98,10 +98,11 @@ func (c *Clearer) checkChange(order *protocol.Order) (now protocol.Time, err err
 		return now, protocol.NotAllowed.Err()
 	case order.Expires < now:
 		return now, protocol.OrderExpired.Err()
-	case !order.Wanted(c.roster.Charter, now):
+	case !order.Wanted(c.roster.Committee(), now):
 		return now, protocol.Errorf(protocol.NotAllowed, "a change of committee is tried only while a steward is submitting it; submit it again with a steward's key")
 	}
-	return now, order.Action.Committee.CheckAddresses()
+	next := order.Action.Committee
+	return now, cmp.Or(c.roster.Committee().AllowNext(&next.Bylaws), next.CheckAddresses())
 }
 
 // A verdict is one node's clearance, or its refusal, or neither if it has said nothing of use.
@@ -200,7 +201,7 @@ func (c *Clearer) clear(ctx context.Context, order *protocol.Order) (*protocol.C
 		for _, node := range order.Action.Committee.Nodes {
 			c.mesh.Invite(peer.ID(node.Key), min(order.Expires.Std().Sub(now.Std()), protocol.MaxOrderLife.Std()))
 		}
-		if err := c.prober.probeAll(ctx, c.roster.Committee(), order.Action.Committee); err != nil {
+		if err := c.prober.probeAll(ctx, c.roster, order.Action.Committee); err != nil {
 			c.log.Warn("not changing the committee", "why", err)
 			return nil, err
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
@@ -16,13 +15,13 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/node/replica"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/internal/platform/pin"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// TopicProbe asks whether a node is ready. The request is a height in 8 bytes, then the sealing
-// secret on the node's card. The reply is its fitness, in one byte.
+// TopicProbe asks whether a node is ready. The request is a question, and the reply is a fitness in one byte.
 const TopicProbe peer.Topic = "probe"
 
 const (
@@ -42,19 +41,34 @@ type Prober struct {
 	// peersOnly is for a simulated network, which carries no calls to the devices' port.
 	peersOnly bool
 
-	nomination  nomination
+	nomination  chan struct{} // wakes a node that has no seat
 	hasCaughtUp atomic.Bool
 }
 
 // NewProber starts answering probes.
 func NewProber(members *Membership, mesh *peer.Mesh, peersOnly bool) *Prober {
-	p := &Prober{members: members, replica: members.replica, mesh: mesh, peersOnly: peersOnly, nomination: make(nomination, 1)}
+	p := &Prober{members: members, replica: members.replica, mesh: mesh, peersOnly: peersOnly, nomination: make(chan struct{}, 1)}
 	mesh.Serve(TopicProbe, p.answerProbe)
 	return p
 }
 
 // SetCaughtUp records whether the node's last attempt to catch up succeeded.
 func (p *Prober) SetCaughtUp(caughtUp bool) { p.hasCaughtUp.Store(caughtUp) }
+
+// A question is what a node must be ready for.
+type question struct {
+	height  uint64
+	rules   int
+	boxKey  protocol.PublicKey // on its card
+	secrets []byte             // on its card, wrapped
+}
+
+func (q *question) walk(c *codec.Codec) {
+	codec.Number(c, &q.height)
+	codec.Number(c, &q.rules)
+	c.Fixed(q.boxKey[:])
+	codec.Blob(c, &q.secrets)
+}
 
 // A fitness is what a probe finds of a node.
 type fitness byte
@@ -66,6 +80,8 @@ const (
 	lacksSecret
 	lacksVoteRecord
 	unreachableByDevices
+	lacksRules
+	deniedSecret // by the order itself. A node that says so is not believed, or it could block any change.
 )
 
 // explain uses the same words on every node, so that a client can tell an honest refusal from a liar's.
@@ -73,8 +89,10 @@ func (f fitness) explain(node protocol.Node) string {
 	switch f {
 	case behind:
 		return fmt.Sprintf("%q is still fetching the archive (if its log shows no progress, it cannot reach the present nodes)", node.Name)
-	case lacksSecret:
-		return fmt.Sprintf("%q cannot open the secret on its card (a present operator adds it with `tallyline-node vouch`)", node.Name)
+	case lacksSecret, deniedSecret:
+		return fmt.Sprintf("%q cannot open the secret on its card, or lacks one (a present operator adds them with `tallyline-node vouch`)", node.Name)
+	case lacksRules:
+		return fmt.Sprintf("%q runs a build that does not support those rules (its operator must upgrade it)", node.Name)
 	case lacksVoteRecord:
 		return fmt.Sprintf("%q has lost its data folder, and could not vote at first (make it afresh with `tallyline-node init`)", node.Name)
 	case unreachableByDevices:
@@ -88,19 +106,26 @@ func (f fitness) explain(node protocol.Node) string {
 // A node that answers may still be Byzantine, so the change must add no fault of its own: every node
 // that is new or has moved must be fit. Of the nodes that stay as they are, f may be missing; otherwise
 // a Byzantine node could block its own removal by staying silent. If the committee shrinks, it
-// tolerates fewer faults, so every node must be fit.
-func (p *Prober) probeAll(ctx context.Context, present, next *protocol.Committee) error {
+// tolerates fewer faults, so every node must be fit. And every node, even one that is missing, must have been given all the secrets.
+func (p *Prober) probeAll(ctx context.Context, roster *protocol.Roster, next *protocol.Committee) error {
+	present := roster.Committee()
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	height := p.replica.Certified()
 	lastTry := time.Now().Add(probeFor)
 	var mu sync.Mutex
 	found := make([]fitness, len(next.Nodes))
+	for _, node := range roster.LackingSecrets(next, p.members.home.BoxSecret()) {
+		found[next.Index(node.Key)] = deniedSecret
+	}
 	var probes sync.WaitGroup
 	for i, node := range next.Nodes {
+		if found[i] == deniedSecret {
+			continue
+		}
 		probes.Go(func() {
 			for range throttle.Every(ctx, probeEvery) {
-				f := p.probe(ctx, node, height, !stays(present, node))
+				f := p.probe(ctx, node, height, next.Rules, !stays(present, node))
 				mu.Lock()
 				if ctx.Err() == nil || found[i] == unreachable {
 					found[i] = f
@@ -120,7 +145,7 @@ func (p *Prober) probeAll(ctx context.Context, present, next *protocol.Committee
 
 func stays(present *protocol.Committee, node protocol.Node) bool {
 	i := present.Index(node.Key)
-	return i >= 0 && present.Nodes[i].Peer == node.Peer && present.Nodes[i].API == node.API
+	return i >= 0 && present.Nodes[i].Peer == node.Peer && present.Nodes[i].API == node.API && present.Nodes[i].BoxKey == node.BoxKey
 }
 
 // judge applies the rule of probeAll to what has been found of each node.
@@ -129,7 +154,7 @@ func judge(present, next *protocol.Committee, found []fitness) error {
 	for i, node := range next.Nodes {
 		if found[i] == fit {
 			continue
-		} else if stays(present, node) {
+		} else if stays(present, node) && found[i] != deniedSecret {
 			spared = append(spared, i)
 		} else {
 			needed = append(needed, i)
@@ -158,7 +183,7 @@ func (p *Prober) CheckRunning(ctx context.Context, next *protocol.Committee) err
 	present, found := p.members.Roster().Committee(), make([]fitness, len(next.Nodes))
 	var probes sync.WaitGroup
 	for i, node := range next.Nodes {
-		probes.Go(func() { found[i] = p.probe(ctx, node, 0, !stays(present, node)) })
+		probes.Go(func() { found[i] = p.probe(ctx, node, 0, next.Rules, !stays(present, node)) })
 	}
 	probes.Wait()
 	reasons, lacksNew := []string{}, false
@@ -174,15 +199,15 @@ func (p *Prober) CheckRunning(ctx context.Context, next *protocol.Committee) err
 }
 
 // probe asks a node how it is, at the addresses on its card.
-func (p *Prober) probe(ctx context.Context, node protocol.Node, height uint64, isNew bool) fitness {
-	request := append(binary.BigEndian.AppendUint64(nil, height), node.SealSecret...)
+func (p *Prober) probe(ctx context.Context, node protocol.Node, height uint64, rules int, isNew bool) fitness {
+	q := question{height, rules, node.BoxKey, node.SealSecret}
 	if node.Key == p.members.key {
-		return p.fitness(height, node.SealSecret) // Its addresses are for the others to try.
+		return p.fitness(q) // Its addresses are for the others to try.
 	}
 	answersDevices := make(chan bool, 1)
 	go func() { answersDevices <- !isNew || p.peersOnly || p.reachesAPI(ctx, node) }()
-	reply, err := p.mesh.CallAt(ctx, peer.ID(node.Key), p.members.dialled(node.Peer), TopicProbe, request)
-	if err != nil || len(reply) != 1 {
+	reply, err := p.mesh.CallAt(ctx, peer.ID(node.Key), p.members.dialled(node.Peer), TopicProbe, codec.Append(nil, q.walk))
+	if err != nil || len(reply) != 1 || fitness(reply[0]) == deniedSecret {
 		return unreachable
 	}
 	if f := fitness(reply[0]); f != fit || <-answersDevices {
@@ -201,48 +226,43 @@ func (p *Prober) reachesAPI(ctx context.Context, node protocol.Node) bool {
 
 // answerProbe serves TopicProbe. A node with no seat takes it as the cue to fetch the archive.
 func (p *Prober) answerProbe(_ context.Context, _ peer.ID, request []byte) ([]byte, error) {
-	if len(request) < 8 {
-		return nil, errors.New("the probe is malformed")
+	var q question
+	if err := codec.Decode(request, q.walk); err != nil {
+		return nil, err
 	}
-	return []byte{byte(p.fitness(binary.BigEndian.Uint64(request), request[8:]))}, nil
+	return []byte{byte(p.fitness(q))}, nil
 }
 
-func (p *Prober) fitness(height uint64, sealSecret []byte) fitness {
-	roster := p.members.Roster()
-	seal, err := p.members.home.BoxSecret().Unwrap(sealSecret, roster.Charter.SealKey)
-	if err != nil {
+func (p *Prober) fitness(q question) fitness {
+	switch {
+	case max(q.rules, p.members.Roster().Committee().Rules) > protocol.NewestRules:
+		return lacksRules
+	case q.boxKey != p.members.home.BoxSecret().Public():
 		return lacksSecret
-	}
-	if !p.members.Seated() {
-		if !consensus.HasVoteRecord(p.members.home.EngineDir()) {
-			return lacksVoteRecord
+	case p.members.Seated():
+	case !consensus.HasVoteRecord(p.members.home.EngineDir()):
+		return lacksVoteRecord
+	default:
+		p.members.takeSecrets(q.secrets)
+		select {
+		case p.nomination <- struct{}{}:
+		default:
 		}
-		p.nomination.offer(seal)
 	}
-	if !p.hasCaughtUp.Load() || p.replica.Store.Height()+probeSlack < height {
+	if !p.hasCaughtUp.Load() || p.replica.Store.Height()+probeSlack < q.height {
 		return behind
 	}
 	return fit
 }
 
-// A nomination wakes a node that has no seat, with the secret that it needs to replay blocks.
-type nomination chan protocol.BoxSecret
-
-func (c nomination) offer(seal protocol.BoxSecret) {
-	select {
-	case c <- seal:
-	default:
-	}
-}
-
-// StandBy waits for a handover, or for a probe, whose secret it returns.
-func (p *Prober) StandBy(parent context.Context) (seal *protocol.BoxSecret, err error) {
+// StandBy waits for a handover or a probe, and reports whether it was probed.
+func (p *Prober) StandBy(parent context.Context) (probed bool, err error) {
 	ctx, cancel := context.WithCancel(parent)
 	var waiting sync.WaitGroup
 	waiting.Go(func() {
 		select {
-		case offered := <-p.nomination:
-			seal = &offered
+		case <-p.nomination:
+			probed = true
 			cancel()
 		case <-ctx.Done():
 		}
@@ -252,5 +272,5 @@ func (p *Prober) StandBy(parent context.Context) (seal *protocol.BoxSecret, err 
 	}
 	cancel()
 	waiting.Wait()
-	return seal, cmp.Or(err, parent.Err())
+	return probed, cmp.Or(err, parent.Err())
 }

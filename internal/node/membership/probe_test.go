@@ -20,14 +20,17 @@ func TestAChangeOfCommitteeMayAddNoFault(t *testing.T) {
 		unfit map[int]fitness
 		want  protocol.Code
 	}{
-		"two that stay are silent":        {swapped, map[int]fitness{0: unreachable, 1: unreachable}, protocol.OK},
-		"three that stay are silent":      {swapped, map[int]fitness{0: unreachable, 1: unreachable, 2: behind}, protocol.NodeNotReady},
-		"the newcomer is silent":          {swapped, map[int]fitness{6: unreachable}, protocol.NodeNotReady},
-		"the newcomer is behind":          {swapped, map[int]fitness{6: behind, 0: unreachable}, protocol.NodeCatchingUp},
-		"one of three newcomers is unfit": {slices.Concat(present.Nodes, fresh), map[int]fitness{8: behind, 9: lacksSecret}, protocol.NodeNotReady},
-		"a node has not yet moved":        {moved, map[int]fitness{6: unreachable}, protocol.NodeNotReady},
-		"it shrinks":                      {present.Nodes[:4], nil, protocol.OK},
-		"it shrinks, and one is silent":   {present.Nodes[:4], map[int]fitness{0: unreachable}, protocol.NodeNotReady},
+		"two that stay are silent":          {swapped, map[int]fitness{0: unreachable, 1: unreachable}, protocol.OK},
+		"three that stay are silent":        {swapped, map[int]fitness{0: unreachable, 1: unreachable, 2: behind}, protocol.NodeNotReady},
+		"the newcomer is silent":            {swapped, map[int]fitness{6: unreachable}, protocol.NodeNotReady},
+		"the newcomer is behind":            {swapped, map[int]fitness{6: behind, 0: unreachable}, protocol.NodeCatchingUp},
+		"one of three newcomers is unfit":   {slices.Concat(present.Nodes, fresh), map[int]fitness{8: behind, 9: lacksSecret}, protocol.NodeNotReady},
+		"a node has not yet moved":          {moved, map[int]fitness{6: unreachable}, protocol.NodeNotReady},
+		"two lack the rules":                {present.Nodes, map[int]fitness{0: lacksRules, 1: lacksRules}, protocol.OK},
+		"two lack them, and one is silent":  {present.Nodes, map[int]fitness{0: lacksRules, 1: lacksRules, 2: unreachable}, protocol.NodeNotReady},
+		"one that stays is given no secret": {present.Nodes, map[int]fitness{0: deniedSecret}, protocol.NodeNotReady},
+		"it shrinks":                        {present.Nodes[:4], nil, protocol.OK},
+		"it shrinks, and one is silent":     {present.Nodes[:4], map[int]fitness{0: unreachable}, protocol.NodeNotReady},
 	} {
 		found := slices.Repeat([]fitness{fit}, len(c.nodes))
 		for i, f := range c.unfit {

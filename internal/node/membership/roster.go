@@ -11,6 +11,8 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
+	"sync"
 	"sync/atomic"
 
 	"ferrowmere.coop/tallyline/internal/consensus"
@@ -34,6 +36,10 @@ type Membership struct {
 	roster    atomic.Pointer[protocol.Roster]
 	following chan struct{} // one goroutine at a time changes the roster
 
+	// offered are the secrets that probes have brought, so that a node can replay the archive before it has a seat.
+	offeredMu sync.Mutex
+	offered   protocol.Secrets
+
 	// Set by Connect.
 	mesh   *peer.Mesh
 	peers  *catchup.Peers
@@ -42,7 +48,7 @@ type Membership struct {
 
 // New starts from the roster that LoadRoster read.
 func New(folder *home.Home, roster *protocol.Roster, r *replica.Replica, log *slog.Logger) *Membership {
-	m := &Membership{home: folder, key: folder.PublicKey(), replica: r, log: log, following: make(chan struct{}, 1)}
+	m := &Membership{home: folder, key: folder.PublicKey(), replica: r, log: log, following: make(chan struct{}, 1), offered: protocol.Secrets{}}
 	m.roster.Store(roster)
 	return m
 }
@@ -55,6 +61,23 @@ func (m *Membership) Connect(mesh *peer.Mesh, peers *catchup.Peers, server *catc
 
 // Roster returns the charter with all the handovers that the node has learnt of.
 func (m *Membership) Roster() *protocol.Roster { return m.roster.Load() }
+
+// Verifier returns the verifier for an epoch's blocks. It fails if the node does not know
+// that epoch yet, lacks one of its secrets, or is a build that does not support its rules.
+func (m *Membership) Verifier(epoch uint32) (protocol.Verifier, error) {
+	roster := m.Roster()
+	secrets := roster.Secrets(m.home.BoxSecret())
+	m.offeredMu.Lock()
+	defer m.offeredMu.Unlock()
+	maps.Copy(secrets, m.offered)
+	return roster.Verifiers(secrets)(epoch)
+}
+
+func (m *Membership) takeSecrets(wrapped []byte) {
+	m.offeredMu.Lock()
+	defer m.offeredMu.Unlock()
+	m.offered.Unwrap(m.home.BoxSecret(), wrapped, m.Roster().SealsTo)
+}
 
 // Handovers returns the encoded handovers that lead on from an epoch.
 func (m *Membership) Handovers(epoch uint32) [][]byte { return encodeHandovers(m.Roster(), epoch) }
@@ -101,7 +124,7 @@ func (m *Membership) Follow(handovers ...protocol.Confirmation) error {
 	m.roster.Store(roster)
 	m.linkPeers()
 	m.server.Announce()
-	m.log.Info("a new committee", "epoch", roster.Epoch(), "nodes", len(roster.Committee().Nodes))
+	m.log.Info("a new committee", "epoch", roster.Epoch(), "nodes", len(roster.Committee().Nodes), "rules", roster.Committee().Rules)
 	return nil
 }
 

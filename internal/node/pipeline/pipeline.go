@@ -43,8 +43,13 @@ type Pipeline struct {
 
 // RunSession takes part in the committee until the node must catch up again, when it returns
 // nil or consensus.ErrBehind, or until something fails. It answers no client below floor.
-func (p *Pipeline) RunSession(ctx context.Context, verifier protocol.Verifier, floor uint64) error {
-	s := p.newSession(verifier, floor)
+func (p *Pipeline) RunSession(ctx context.Context, floor uint64) error {
+	roster := p.Members.Roster()
+	verifier, err := p.Members.Verifier(roster.Epoch())
+	if err != nil {
+		return err
+	}
+	s := p.newSession(roster, verifier, floor)
 	p.Log.Info("taking part", "epoch", s.roster.Epoch(), "height", p.Replica.Height())
 	p.session.Store(s)
 	defer s.pending.Close()
@@ -55,8 +60,7 @@ func (p *Pipeline) RunSession(ctx context.Context, verifier protocol.Verifier, f
 	return nil
 }
 
-func (p *Pipeline) newSession(verifier protocol.Verifier, floor uint64) *Session {
-	roster := p.Members.Roster()
+func (p *Pipeline) newSession(roster *protocol.Roster, verifier protocol.Verifier, floor uint64) *Session {
 	s := &Session{
 		replica: p.Replica, members: p.Members, gate: p.Gate, recovery: p.Recovery, metrics: p.Metrics, lies: p.Lies, log: p.Log,
 		roster: roster, verifier: verifier, floor: floor,
@@ -77,7 +81,7 @@ func (p *Pipeline) newSession(verifier protocol.Verifier, floor uint64) *Session
 func (p *Pipeline) EngineConfig(roster *protocol.Roster) consensus.Config {
 	return consensus.Config{
 		Dir: p.Home.EngineDir(), Key: p.Home.Key, Chain: membership.ChainOf(roster), Mesh: p.Mesh, Log: p.Log, Parts: p.EngineParts,
-		Heartbeat:     Heartbeat(roster.Charter),
+		Heartbeat:     Heartbeat(roster.Committee()),
 		BeforePruning: p.Replica.Store.SaveTip,
 		Misled:        p.Lies.Reporter("gossip"),
 		Equivocated:   p.Lies.Reporter("equivocation"),
@@ -86,8 +90,8 @@ func (p *Pipeline) EngineConfig(roster *protocol.Roster) consensus.Config {
 }
 
 // Heartbeat is how often an idle committee makes a block.
-func Heartbeat(charter *protocol.Charter) time.Duration {
-	return min(30*time.Second, charter.GrantLifetime.Std()/20)
+func Heartbeat(committee *protocol.Committee) time.Duration {
+	return min(30*time.Second, committee.GrantLifetime.Std()/20)
 }
 
 // TakingPart reports whether there is a session.

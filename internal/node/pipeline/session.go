@@ -95,6 +95,9 @@ func (s *Session) Committee() *protocol.Committee { return s.roster.Committee() 
 // Status is what the engine says of itself.
 func (s *Session) Status() consensus.Status { return s.engine.Status() }
 
+// Verifier checks the commands of the session's epoch, and of the archive before it.
+func (s *Session) Verifier() protocol.Verifier { return s.verifier }
+
 // Backlog is the number of pending requests.
 func (s *Session) Backlog() int { return s.pending.Backlog() }
 

@@ -34,8 +34,7 @@ type Service struct {
 	Cosigners *Cosigners
 	Metrics   *metrics.Metrics
 	// Serving returns the present session, or why the node may not answer clients.
-	Serving  func() (*pipeline.Session, error)
-	Verifier func() protocol.Verifier
+	Serving func() (*pipeline.Session, error)
 }
 
 // Read returns the answer to a query, signed by this node and f others.

@@ -47,19 +47,20 @@ func historyPath(h *home.Home, last protocol.Hash) string {
 
 // Begin gives a node, running or not, the stewards' order. There is no way back: the node takes no
 // more part in the epoch that the order ends. It can be repeated, with this order or another.
-func Begin(h *home.Home, order *protocol.Order, restored bool) error {
-	roster, err := h.Roster()
-	if err != nil {
-		return err
-	}
+// The roster should be the newest that can be had, since it says who the stewards are.
+func Begin(h *home.Home, roster *protocol.Roster, order *protocol.Order, restored bool) error {
 	if err := order.Check(roster.Ledger); err != nil {
 		return err
+	}
+	if later, err := catchup.Follow(roster, [][]byte{order.Action.Handover}); err == nil {
+		roster = later
 	}
 	switch a := order.Action; {
 	case a.Kind != protocol.Recover || a.Committee.Epoch == 0:
 		return protocol.Errorf(protocol.NotAllowed, "this is not an order to recover; the stewards draft one with `tallyline committee recover`")
-	case roster.Charter.StewardsAmong(order.Signatures) < roster.Charter.Threshold:
-		return protocol.Errorf(protocol.NotAllowed, "too few stewards have signed the order; pass it on for `tallyline order sign`")
+	case !roster.Committee().Authorize(order):
+		return protocol.Errorf(protocol.NotAllowed, "too few of the stewards of epoch %d have signed the order; pass it on for `tallyline order sign`, "+
+			"or if the stewards have changed since, start a node that knows it", roster.Epoch())
 	case a.Committee.Index(h.PublicKey()) < 0:
 		return protocol.Errorf(protocol.NotAllowed, "the order does not name the node in %s", h.Dir)
 	}

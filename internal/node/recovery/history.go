@@ -69,7 +69,7 @@ func (r *run) ownOffer() (*ledger.Applied, error) {
 		return r.Last, nil // A device may hold its certificate, so no other handover will do.
 	}
 	if r.Order.Ends(r.Roster.Committee()) {
-		return nil, errors.New("the order names other nodes than the present ones")
+		return nil, errors.New("the order names other nodes or bylaws than the present ones")
 	}
 	command, err := r.Verifier.Verify(protocol.Command{Order: r.Order.Order}.Encode(r.Roster.Ledger))
 	if err != nil {
@@ -155,7 +155,7 @@ func (r *run) replay(ctx context.Context, from peer.ID, offer []byte) (applied *
 		return nil, nil, errors.New("it does not end in a handover")
 	}
 	// Clearances lapse by the ledger's time, which has stood still: the nodes that they vouch for may be long gone.
-	if !reflect.DeepEqual(applied.Committee.Nodes, r.Roster.Committee().Nodes) {
+	if !reflect.DeepEqual(applied.Committee, r.Roster.Committee().Next()) {
 		err = r.Running(ctx, applied.Committee)
 	}
 	return applied, blocks, err

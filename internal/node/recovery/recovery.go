@@ -61,7 +61,7 @@ type Host struct {
 	Roster     func() *protocol.Roster
 	Tip        func() Tip
 	TakingPart func() bool
-	Verifier   func() protocol.Verifier
+	Verifiers  protocol.Verifiers
 	Engine     func(*protocol.Roster) consensus.Config
 	// Fork returns a copy of the ledger, and what its last block gave if that is known.
 	Fork func() (*ledger.Ledger, *ledger.Applied)
@@ -252,9 +252,13 @@ func (r *Recovery) chooseHistory(ctx context.Context, roster *protocol.Roster) e
 	if _, err := r.host.Store.Sync(); err != nil {
 		return err
 	}
+	verifier, err := r.host.Verifiers(roster.Epoch())
+	if err != nil {
+		return err
+	}
 	config := attempt{
 		Home: r.host.Home, Roster: roster, Order: r.order, Intact: r.Intact, Running: r.host.Running,
-		Verifier: r.host.Verifier(), Peers: r.host.Peers, Engine: r.host.Engine(roster), Log: r.host.Log,
+		Verifier: verifier, Peers: r.host.Peers, Engine: r.host.Engine(roster), Log: r.host.Log,
 	}
 	config.Ledger, config.Last = r.host.Fork()
 	group, ctx := errgroup.WithContext(ctx)

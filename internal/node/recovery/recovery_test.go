@@ -24,7 +24,7 @@ import (
 
 var (
 	coop = fixture.New("Test Exchange", 7)
-	same = &protocol.Committee{Epoch: 1, Nodes: coop.Charter.Nodes}
+	same = coop.Committee().Next()
 )
 
 // A history is a ledger and its blocks, which a liar may make as it likes.

@@ -29,7 +29,7 @@ import (
 
 const retryEvery = 100 * time.Millisecond
 
-// A Rejoiner takes a node through those steps: AwaitSeat, Load, and then CatchUp before each session.
+// A Rejoiner takes a node through those steps: Load, and then CatchUp before each session.
 type Rejoiner struct {
 	Home    *home.Home
 	Replica *replica.Replica
@@ -40,26 +40,20 @@ type Rejoiner struct {
 	Waiting *rate.Sometimes // keeps a long wait from filling the log
 	// Contradicted reports whether the archive holds another outcome at the same height.
 	Contradicted func(protocol.Outcome) bool
-
-	verifier protocol.Verifier
 }
 
-// Verifier checks commands. It is ready once AwaitSeat has returned.
-func (r *Rejoiner) Verifier() protocol.Verifier { return r.verifier }
-
-// AwaitSeat waits until a committee names the node, or the stewards' order for one
-// does. Only then can it open receipts, which it needs to do even to replay old blocks.
-func (r *Rejoiner) AwaitSeat(ctx context.Context) (err error) {
+// awaitVerifier waits until the node can verify an epoch's blocks. Peers tell it of handovers, and a probe brings the secrets
+// to a node that has no seat. It fails, and so stops the node, if this build lacks the epoch's rules.
+func (r *Rejoiner) awaitVerifier(ctx context.Context, epoch uint32) (protocol.Verifier, error) {
 	for {
-		if r.verifier, err = r.Home.Verifier(r.Members.Roster()); protocol.CodeOf(err) != protocol.NotAllowed {
-			return err
+		verifier, err := r.Members.Verifier(epoch)
+		mayCome := protocol.CodeOf(err) == protocol.UnknownCommittee || errors.Is(err, protocol.ErrLacksSecret) && !r.Members.Seated()
+		if !mayCome {
+			return verifier, err
 		}
-		r.Log.Info("waiting for the stewards to add this node to the committee")
-		if seal, err := r.Prober.StandBy(ctx); err != nil {
-			return err
-		} else if seal != nil {
-			r.verifier = protocol.Verifier{Ledger: r.Members.Roster().Ledger, Seal: *seal}
-			return nil
+		r.Waiting.Do(func() { r.Log.Info("waiting to replay blocks", "epoch", epoch, "reason", err) })
+		if _, err := r.Prober.StandBy(ctx); err != nil {
+			return verifier, err
 		}
 	}
 }
@@ -68,7 +62,13 @@ func (r *Rejoiner) AwaitSeat(ctx context.Context) (err error) {
 // again, however long that takes: the blocks after it may be the last copies.
 func (r *Rejoiner) Load(ctx context.Context) error {
 	start := time.Now()
-	err := r.Replica.Load(ctx, store.Source{Charter: r.Members.Roster().Charter, Verifier: r.verifier.ForArchive(), Fetch: r.awaitBlock})
+	if r.Members.Seated() { // so that a node which could not take part says so at once
+		if _, err := r.Members.Verifier(r.Members.Roster().Epoch()); err != nil {
+			return err
+		}
+	}
+	verifiers := protocol.Verifiers(func(epoch uint32) (protocol.Verifier, error) { return r.awaitVerifier(ctx, epoch) })
+	err := r.Replica.Load(ctx, store.Source{Charter: r.Members.Roster().Charter, Verifiers: verifiers.ForArchive(), Fetch: r.awaitBlock})
 	if err != nil {
 		return err
 	}
@@ -138,9 +138,10 @@ func (r *Rejoiner) fetchNews(ctx context.Context) (news catchup.News, err error)
 		}
 		if r.Members.Retired() {
 			r.Waiting.Do(func() { r.Log.Info("this node has left the committee, and only passes on handovers") })
+		} else {
+			r.Waiting.Do(func() { r.Log.Info("waiting for the stewards to add this node to the committee") })
 		}
-		seal, err := r.Prober.StandBy(ctx)
-		if probed = seal != nil; err != nil {
+		if probed, err = r.Prober.StandBy(ctx); err != nil {
 			return news, err
 		}
 	}
@@ -154,6 +155,9 @@ func (r *Rejoiner) fetchNews(ctx context.Context) (news catchup.News, err error)
 // FetchUpTo replays as much as the peers will serve of what the news promises. It
 // fetches one span while it replays the last.
 func (r *Rejoiner) FetchUpTo(ctx context.Context, news catchup.News) error {
+	if _, err := r.awaitVerifier(ctx, news.Roster.Epoch()); err != nil {
+		return err
+	}
 	from, start := r.Replica.Tip(), time.Now()
 	if err := r.Members.Certify(news.Certificate); err != nil || from.Height >= news.Height() {
 		return err
@@ -189,7 +193,7 @@ func (r *Rejoiner) FetchUpTo(ctx context.Context, news catchup.News) error {
 
 // Replay adds certified blocks to the replica.
 func (r *Rejoiner) Replay(ctx context.Context, span *catchup.Span) error {
-	if err := r.Replica.Replay(ctx, r.verifier.ForArchive(), span); err != nil {
+	if err := r.Replica.Replay(ctx, protocol.Verifiers(r.Members.Verifier).ForArchive(), span); err != nil {
 		return err
 	}
 	return r.Members.Certify(span.Certificate)

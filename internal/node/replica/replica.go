@@ -74,9 +74,9 @@ func (r *Replica) Apply(height uint64, time protocol.Time, commands []*protocol.
 }
 
 // Replay adds certified blocks from a peer's archive.
-func (r *Replica) Replay(ctx context.Context, verifier protocol.Verifier, span *catchup.Span) error {
+func (r *Replica) Replay(ctx context.Context, verifiers protocol.Verifiers, span *catchup.Span) error {
 	r.mu.Lock()
-	err := store.Replay(ctx, r.ledger, verifier, span.All, func(applied *ledger.Applied) error {
+	err := store.Replay(ctx, r.ledger, verifiers, span.All, func(applied *ledger.Applied) error {
 		r.moved(r.ledger, applied)
 		return r.Store.Append(&applied.Block, applied.Postings)
 	})

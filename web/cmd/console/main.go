@@ -22,6 +22,7 @@ func main() {
 		"signIn": bridge.Func(c.SignIn),
 		"health": bridge.Func(c.Health),
 
+		"session":     signedIn(c, console.Steward.Session),
 		"overview":    signedIn(c, console.Steward.Overview),
 		"find":        signedIn(c, console.Steward.Find),
 		"member":      signedIn(c, console.Steward.Member),

@@ -7,12 +7,12 @@ package console
 import (
 	"context"
 	"crypto/ed25519"
-	"slices"
 	"sync"
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/protocol"
 	"ferrowmere.coop/tallyline/web/internal/storage"
@@ -52,33 +52,38 @@ type File struct {
 
 // A Session says who has signed in, and to what.
 type Session struct {
-	Ledger    string   `json:"ledger"`
-	Steward   string   `json:"steward"`
-	Stewards  []string `json:"stewards"`
-	Threshold int      `json:"threshold"`
+	Ledger  string          `json:"ledger"`
+	Steward string          `json:"steward"`
+	Bylaws  protocol.Bylaws `json:"bylaws"`
 	// Actions is the table of orders, from which a member's page gets its buttons.
 	Actions []protocol.ActionSpec `json:"actions"`
 }
 
 // SignIn takes a steward's key file.
-func (c *Console) SignIn(_ context.Context, file File) (Session, error) {
+func (c *Console) SignIn(ctx context.Context, file File) (Session, error) {
 	key, err := keyfile.Parse("the file", []byte(file.Text), keyfile.Steward)
 	if err != nil {
 		return Session{}, err
 	}
-	charter := c.client.Roster().Charter
-	i := slices.IndexFunc(charter.Stewards, func(s protocol.Steward) bool { return s.Key == protocol.PublicKeyOf(key) })
-	if i < 0 {
-		return Session{}, protocol.Errorf("not_a_steward", "the charter does not name this key")
+	session, err := Steward{c, key}.Session(ctx, None{})
+	if err == nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.key = key
 	}
-	session := Session{Ledger: charter.Name, Steward: charter.Stewards[i].Name, Threshold: charter.Threshold, Actions: protocol.ActionSpecs}
-	for _, steward := range charter.Stewards {
-		session.Stewards = append(session.Stewards, steward.Name)
+	return session, err
+}
+
+// Session asks the committee for the present bylaws, and refuses a key that they do not name. With no answer, it goes by the last that it knows.
+func (s Steward) Session(ctx context.Context, _ None) (Session, error) {
+	steward.Now(ctx, s.client, s.now())
+	roster := s.client.Roster()
+	for _, named := range roster.Committee().Stewards {
+		if named.Key == protocol.PublicKeyOf(s.key) {
+			return Session{roster.Charter.Name, named.Name, roster.Committee().Bylaws, protocol.ActionSpecs}, nil
+		}
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.key = key
-	return session, nil
+	return Session{}, protocol.Errorf("not_a_steward", "the bylaws do not name this key")
 }
 
 // A Steward is the console in the hands of one who has signed in.

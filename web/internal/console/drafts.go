@@ -87,6 +87,8 @@ type Wish struct {
 	Kind   protocol.ActionKind `json:"kind"`
 	Amount *string             `json:"amount"` // nil if the form asks for none
 	Name   string              `json:"name"`
+	// Amendment, if set, is all of the wish.
+	Amendment *steward.Amendment `json:"amendment"`
 }
 
 // Draft makes an order that nobody has signed yet.
@@ -104,6 +106,11 @@ func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
 		return s.open(ctx, p, []protocol.Opening{{Name: strings.TrimSpace(wish.Name), Limit: action.Amount}})
 	}
 	now, _ := steward.Now(ctx, s.client, s.now())
+	if wish.Amendment != nil {
+		if action, err = wish.Amendment.Action(s.client.Roster().Committee()); err != nil {
+			return ref, err
+		}
+	}
 	p.Orders = steward.Draft(action, now)
 	return s.file(p)
 }

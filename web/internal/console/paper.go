@@ -18,9 +18,11 @@ type Paper struct {
 	Expires protocol.Time     `json:"expires"`
 	Expired bool              `json:"expired"` // by the ledger's time, as far as that is known
 
-	SignedBy   []string `json:"signedBy"`
-	SignedByMe bool     `json:"signedByMe"`
-	Missing    int      `json:"missing"`
+	SignedBy   []string         `json:"signedBy"`
+	SignedByMe bool             `json:"signedByMe"`
+	Missing    int              `json:"missing"`
+	Awaited    []string         `json:"awaited,omitempty"` // new stewards who have yet to countersign
+	Bylaws     *protocol.Bylaws `json:"bylaws"`            // by which it is judged
 
 	Done   bool                 `json:"done"`
 	Opened []protocol.AccountID `json:"opened,omitempty"`
@@ -44,11 +46,13 @@ func (s Steward) view(p *paper) Paper {
 	me := protocol.PublicKeyOf(s.key)
 	view := Paper{Ref: Ref{p.ID}, Expires: p.Orders.Expires(), SignedByMe: p.Orders.SignedBy(me), Done: p.Done, Opened: p.Opened}
 	view.Expired = view.Expires < s.client.Newest().Time
-	view.SignedBy, view.Missing = p.Orders.Signers(s.client.Roster().Charter)
+	roster := s.client.Roster()
+	signatures := p.Orders.Signatures(roster)
+	view.SignedBy, view.Missing, view.Awaited, view.Bylaws = signatures.SignedBy, signatures.Missing, signatures.Awaited, p.Orders.Bylaws(roster)
 	for _, order := range p.Orders {
 		view.Actions = append(view.Actions, order.Action)
 	}
-	view.Says = describe(view.Actions)
+	view.Says = describe(roster, view.Actions)
 	first := view.Actions[0]
 	view.Invites = p.Drafter == me && (first.Kind == protocol.OpenAccounts || first.Kind == protocol.Invite)
 	switch {
@@ -68,13 +72,13 @@ type Phrase struct {
 	Amount  *protocol.Amount    `json:"amount,omitempty,string"` // a sum of limits may be too large for a JavaScript number
 }
 
-func describe(actions []protocol.Action) (sentences [][]Phrase) {
+func describe(roster *protocol.Roster, actions []protocol.Action) (sentences [][]Phrase) {
 	opening := protocol.Action{Kind: protocol.OpenAccounts}
 	for _, action := range actions {
 		if action.Kind == protocol.OpenAccounts {
 			opening.Openings = append(opening.Openings, action.Openings...)
 		} else {
-			sentences = append(sentences, phrases(action.Describe()))
+			sentences = append(sentences, phrases(roster.Describe(action)))
 		}
 	}
 	if len(opening.Openings) > 0 {

@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -31,13 +32,15 @@ const (
 )
 
 // A Reading is one node at one moment. A certificate proves Height and Time;
-// Syncs is the node's own word.
+// the rest is the node's own word.
 type Reading struct {
 	Name   string        `json:"name"`
 	State  NodeState     `json:"state"`
 	Height uint64        `json:"height"`
 	Time   protocol.Time `json:"time"`
 	Millis int64         `json:"millis"`
+	Build  string        `json:"build"`
+	Rules  int           `json:"rules"` // the newest version that it supports
 	Syncs  uint64        `json:"-"`
 }
 
@@ -91,11 +94,13 @@ func (c *Console) read(ctx context.Context, roster *protocol.Roster, node protoc
 	var health struct {
 		State NodeState
 		Syncs uint64
+		Build string
+		Rules int
 	}
 	if json.Unmarshal([]byte(status.Health), &health) != nil {
 		return reading
 	}
-	reading.State, reading.Syncs = CatchingUp, health.Syncs
+	reading.State, reading.Syncs, reading.Build, reading.Rules = CatchingUp, health.Syncs, fmt.Sprintf("%.60s", health.Build), health.Rules
 	if health.State == NoQuorum {
 		reading.State = NoQuorum
 	}

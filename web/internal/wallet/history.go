@@ -134,7 +134,7 @@ func (w *Wallet) gather(s sieve) ([]*Payment, error) {
 		return nil, err
 	}
 	m := &merger{
-		sieve: s, account: w.account(), lifetime: w.config.Roster.Charter.GrantLifetime,
+		sieve: s, account: w.account(), lifetime: w.config.Roster.Committee().GrantLifetime,
 		names: names, notes: notes, dates: dates, list: []*Payment{}, byID: map[string]*Payment{},
 	}
 	m.addStatement(known.Lines)

@@ -2,6 +2,7 @@
 
 import { start } from "../common/core.js";
 import { watchNodes } from "./health.js";
+import { bylaws } from "./screens/bylaws.js";
 import { cheating, proof } from "./screens/cheating.js";
 import { member } from "./screens/member.js";
 import { importMembers, invite, members } from "./screens/members.js";
@@ -12,7 +13,7 @@ import { reserve } from "./screens/reserve.js";
 import { present, signIn } from "./shell.js";
 import { language } from "./strings.js";
 
-const routes = { cheating, import: importMembers, invite, member, members, nodes, order, orders, proof, reserve };
+const routes = { bylaws, cheating, import: importMembers, invite, member, members, nodes, order, orders, proof, reserve };
 
 function route() {
   const [name, argument] = location.hash.slice(1).split("/");

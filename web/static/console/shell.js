@@ -12,10 +12,13 @@ import { fileButton } from "./parts.js";
 import { t } from "./strings.js";
 
 const app = document.getElementById("app");
-const tabs = { overview: "home", members: "people", orders: "pen", reserve: "clock", cheating: "shield", nodes: "pulse" };
+const tabs = { overview: "home", members: "people", orders: "pen", reserve: "clock", cheating: "shield", nodes: "pulse", bylaws: "key" };
 
 /** Who has signed in, and to which ledger. */
 export const session = {};
+
+/** Brings the session up to date with the bylaws. */
+export const refreshSession = async () => Object.assign(session, await call("session"));
 
 let leaving;
 

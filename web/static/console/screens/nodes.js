@@ -19,6 +19,8 @@ const nodesTable = (health) =>
     [words.node, (node) => h("strong", {}, node.name)],
     [t.state, ({ state }) => chip(tones[state], state === "ready" ? "check" : "alert", words.states[state])],
     [words.block, ({ height }) => (height > 0 ? count(height) : t.none), ".number"],
+    [words.build, ({ build }) => build || t.none],
+    [words.rules, ({ rules }) => rules || t.none, ".number"],
     [words.answer, ({ state, millis }) => (state === "unreachable" ? t.none : words.millis(count(millis))), ".number"],
     [words.lately, (node) => strip(health, node.name), ".wide"],
   ], health.beats.at(-1).nodes);

@@ -7,7 +7,7 @@ import { qrCode } from "../../common/qr.js";
 import { chip, facts, list, notice, row, section } from "../../common/widgets.js";
 import { accountName, count, moment, money, reserveNumber } from "../format.js";
 import { accountLink, action, empty, fileButton, go, table } from "../parts.js";
-import { session } from "../shell.js";
+import { refreshSession, session } from "../shell.js";
 import { t } from "../strings.js";
 
 const words = t.orders;
@@ -18,7 +18,7 @@ const openFile = () => fileButton(words.open, "plus", async (text) => go(`order/
 export const orders = () => ({
   title: t.menu.orders, tab: "orders",
   body: call("papers").then((papers) => [
-    h("p", {}, words.about(session.threshold)),
+    h("p", {}, words.about(session.bylaws.threshold)),
     h("div.buttons", {}, openFile()),
     papers.length > 0 ? list(papers.map(paperRow)) : empty(words.empty),
   ]),
@@ -27,7 +27,7 @@ export const orders = () => ({
 const paperRow = (paper) =>
   row({
     address: `order/${paper.id}`, badge: icon("pen"), title: describe(paper).join("; "),
-    detail: words.signedOf(paper.signedBy.length, session.threshold), end: stateChip(paper),
+    detail: words.signedOf(paper.signedBy.length, paper.bylaws.threshold), end: stateChip(paper),
   });
 
 function stateChip({ done, expired, missing, signedByMe }) {
@@ -73,14 +73,15 @@ async function body(id) {
   );
 }
 
-function nextStep({ id, missing, signedByMe }) {
+function nextStep({ id, missing, signedByMe, awaited }) {
   const steps = (label, ...methods) => action(label, async () => {
     for (const method of methods) await call(method, { id });
+    if (methods.includes("submit")) await refreshSession().catch(() => {}); // the order may have removed this steward
     go(`order/${id}`);
   }, ".primary");
   if (missing === 0) return h("div.buttons", {}, steps(words.submit, "submit"));
-  if (!signedByMe) return h("div.buttons", {}, missing === 1 ? steps(words.signAndSubmit, "sign", "submit") : steps(words.sign, "sign"));
-  return [notice("info", words.passOn(missing)), h("div.buttons", {}, saveFile(id, ".primary"), openFile())];
+  if (!signedByMe) return h("div.buttons", {}, missing === 1 && !awaited ? steps(words.signAndSubmit, "sign", "submit") : steps(words.sign, "sign"));
+  return [notice("info", awaited?.length === missing ? words.countersign(awaited.join(", ")) : words.passOn(missing)), h("div.buttons", {}, saveFile(id, ".primary"), openFile())];
 }
 
 const saveFile = (id, style) =>
@@ -101,12 +102,12 @@ function details(actions) {
   ];
 }
 
-function signatures({ id, signedBy, done, missing }) {
+function signatures({ id, signedBy, done, missing, bylaws, awaited = [] }) {
   const state = (name) => (signedBy.includes(name) ? chip("good", "check", words.signed) : chip("info", "clock", words.notSigned));
   return section(words.signatures,
-    facts(...session.stewards.map((name) => [name, state(name)])),
-    h("p.small.soft", {}, words.signedOf(signedBy.length, session.threshold)),
-    session.threshold > 1 && (done || missing === 0) && saveFile(id),
+    facts(...bylaws.stewards.map(({ name }) => [name, state(name)]), ...awaited.map((name) => [words.newSteward(name), state()])),
+    h("p.small.soft", {}, words.signedOf(signedBy.length, bylaws.threshold)),
+    bylaws.threshold > 1 && (done || missing === 0) && saveFile(id),
   );
 }
 

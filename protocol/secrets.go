@@ -1,0 +1,164 @@
+package protocol
+
+import (
+	"bytes"
+	"crypto/ecdh"
+	"crypto/subtle"
+	"maps"
+	"slices"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
+)
+
+// Secrets open the tails of receipts. Each is filed under its public half, which is some epoch's SealKey.
+// A node needs all that there have ever been, to replay old blocks and to settle late receipts.
+type Secrets map[PublicKey]BoxSecret
+
+// SecretsOf files secrets under their keys.
+func SecretsOf(list ...BoxSecret) Secrets {
+	secrets := Secrets{}
+	for _, secret := range list {
+		secrets[secret.Public()] = secret
+	}
+	return secrets
+}
+
+// A wrapped secret is its public half, then the secret under a mask.
+const wrappedBytes = len(PublicKey{}) + len(BoxSecret{})
+
+// WrapFor returns the secrets so that only one node can read them, for its Node.SealSecret. It draws nothing
+// at random, so whoever knows a secret can tell that a node was given it, even while that node is down.
+func (s Secrets) WrapFor(boxKey PublicKey) (wrapped []byte, err error) {
+	for _, key := range slices.SortedFunc(maps.Keys(s), func(a, b PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
+		masked, err := s[key].mask(s[key], boxKey, key, boxKey)
+		if err != nil {
+			return nil, Errorf(BadCharter, "%s is not a node's box key", boxKey)
+		}
+		wrapped = slices.Concat(wrapped, key[:], masked[:])
+	}
+	return wrapped, nil
+}
+
+// Unwrap adds those of the wrapped secrets that a node's own secret opens, and that wanted accepts.
+func (s Secrets) Unwrap(own BoxSecret, wrapped []byte, wanted func(PublicKey) bool) {
+	for ; len(wrapped) >= wrappedBytes; wrapped = wrapped[wrappedBytes:] {
+		key := PublicKey(wrapped)
+		if _, known := s[key]; known || !wanted(key) {
+			continue
+		}
+		if secret, err := own.mask(BoxSecret(wrapped[len(key):]), key, key, own.Public()); err == nil && secret.Public() == key {
+			s[key] = secret
+		}
+	}
+}
+
+// mask hides a secret, or reveals it again, by the X25519 agreement between its seal key and a node's box key.
+// The receiver is the private half of one of the two, and other is the other one.
+func (s BoxSecret) mask(secret BoxSecret, other, sealKey, boxKey PublicKey) (BoxSecret, error) {
+	public, _ := ecdh.X25519().NewPublicKey(other[:]) // any 32 bytes are accepted here
+	shared, err := s.private().ECDH(public)
+	if err != nil {
+		return secret, err
+	}
+	mask := HashOf(purpose("seal-secret").tagged(Hash(shared), func(c *codec.Codec) {
+		c.Fixed(sealKey[:])
+		c.Fixed(boxKey[:])
+	}))
+	subtle.XORBytes(secret[:], secret[:], mask[:])
+	return secret, nil
+}
+
+// committees returns those of all the known epochs, in order.
+func (r *Roster) committees() (all []*Committee) {
+	for epoch := range r.Epoch() + 1 {
+		all = append(all, r.CommitteeOf(epoch))
+	}
+	return all
+}
+
+// SealsTo reports whether key is the SealKey of any known epoch.
+func (r *Roster) SealsTo(key PublicKey) bool {
+	return slices.ContainsFunc(r.committees(), func(m *Committee) bool { return m.SealKey == key })
+}
+
+// Secrets returns those that the known committees have given to the node whose own secret is own.
+func (r *Roster) Secrets(own BoxSecret) Secrets { return secretsIn(r.committees(), own) }
+
+func secretsIn(committees []*Committee, own BoxSecret) Secrets {
+	secrets := Secrets{}
+	for _, wrapped := range wrappedFor(committees, own.Public()) {
+		secrets.Unwrap(own, wrapped, func(PublicKey) bool { return true })
+	}
+	return secrets
+}
+
+// wrappedFor lists the wrapped secrets on all the cards that have a box key.
+func wrappedFor(committees []*Committee, boxKey PublicKey) (list [][]byte) {
+	for _, m := range committees {
+		for _, node := range m.Nodes {
+			if node.BoxKey == boxKey {
+				list = slices.AppendSeq(list, slices.Chunk(node.SealSecret, wrappedBytes))
+			}
+		}
+	}
+	return list
+}
+
+// LackingSecrets returns the nodes of a next committee that would not have the secret of every epoch.
+// It takes the own secret of a node that does. One that does not can vouch for nobody.
+func (r *Roster) LackingSecrets(next *Committee, own BoxSecret) (lacking []Node) {
+	committees := append(r.committees(), next)
+	known, needed := secretsIn(committees, own), Secrets{}
+	for _, m := range committees {
+		needed[m.SealKey] = known[m.SealKey]
+	}
+	for _, node := range next.Nodes {
+		given := wrappedFor(committees, node.BoxKey)
+		wrapped, err := needed.WrapFor(node.BoxKey)
+		for one := range slices.Chunk(wrapped, wrappedBytes) {
+			if !slices.ContainsFunc(given, func(g []byte) bool { return bytes.Equal(g, one) }) {
+				err = ErrLacksSecret
+			}
+		}
+		if err != nil {
+			lacking = append(lacking, node)
+		}
+	}
+	return lacking
+}
+
+// ErrLacksSecret says that a node cannot verify an epoch's commands.
+var ErrLacksSecret = Errorf(BadCharter, "this node was not given the secret that opens receipts; the stewards must name it, with a card that a present operator has vouched for")
+
+// Verifiers returns the verifier for an epoch's blocks, or says why there is none.
+type Verifiers func(epoch uint32) (Verifier, error)
+
+// Verifiers returns those of a node that has some secrets. Each knows only its own epoch's rules,
+// and the secrets up to then, so that a later node gives every command the verdict that it had at the time.
+func (r *Roster) Verifiers(secrets Secrets) Verifiers {
+	return func(epoch uint32) (Verifier, error) {
+		if epoch > r.Epoch() {
+			return Verifier{}, Errorf(UnknownCommittee, "the handover that began epoch %d is not known here; a running node gets it from its peers", epoch)
+		}
+		verifier := Verifier{Ledger: r.Ledger, Rules: r.CommitteeOf(epoch).Rules}
+		if err := r.CommitteeOf(epoch).Supported(); err != nil {
+			return Verifier{}, err
+		}
+		for _, m := range r.Until(epoch).committees() {
+			secret, known := secrets[m.SealKey]
+			if !known {
+				return Verifier{}, ErrLacksSecret
+			}
+			verifier.seals = append(verifier.seals, secret)
+		}
+		return verifier, nil
+	}
+}
+
+// ForArchive returns the same verifiers, for commands that have passed them before.
+func (verifiers Verifiers) ForArchive() Verifiers {
+	return func(epoch uint32) (Verifier, error) {
+		verifier, err := verifiers(epoch)
+		return verifier.ForArchive(), err
+	}
+}
