@@ -70,7 +70,7 @@ var workflows = map[string]func(context.Context, *Client, *device.Device) error{
 	"retire": func(ctx context.Context, c *Client, d *device.Device) error { return c.Retire(ctx, d) },
 }
 
-func TestAWorkflowThatFailsAtAnyStepSaysSoAndCanBeRepeated(t *testing.T) {
+func TestLong_AWorkflowThatFailsAtAnyStepSaysSoAndCanBeRepeated(t *testing.T) {
 	for name, workflow := range workflows {
 		for _, cause := range []error{errDisk, context.Canceled} {
 			for step, reached := int64(1), true; reached; step++ {

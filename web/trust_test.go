@@ -49,7 +49,7 @@ func lie(c *browsertest.Committee, told map[string]bool, sent, body []byte) (kin
 	return kind, wire.Reply{Result: signed.Encode()}
 }
 
-func TestALyingNodeCannotChangeWhatTheWalletBelieves(t *testing.T) {
+func TestLong_ALyingNodeCannotChangeWhatTheWalletBelieves(t *testing.T) {
 	c := up(t)
 	ada, payee := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Ferry", 0).Account
 	var mu sync.Mutex

@@ -202,7 +202,7 @@ func TestANodeFetchesTheFirstBlockOfALaterChain(t *testing.T) {
 	late.Await("it has the blocks", func() bool { return late.Height() >= late.Chain.First+2 })
 }
 
-func TestCometBFTStillNeedsRestartFrom(t *testing.T) {
+func TestLong_CometBFTStillNeedsRestartFrom(t *testing.T) {
 	late := missTheFirstBlock(t, true)
 	time.Sleep(3 * comet.CheckEvery)
 	require.Less(t, late.Height(), late.Chain.First, "CometBFT now ingests that block itself: delete RestartFrom, and this test")

@@ -64,7 +64,7 @@ func (c chain) drip(m *member, count uint64) {
 	})
 }
 
-func TestLiarsWhoAnswerFirstWithOneBlockDoNotSetThePace(t *testing.T) {
+func TestLong_LiarsWhoAnswerFirstWithOneBlockDoNotSetThePace(t *testing.T) {
 	members, ctx := link(t, coop.Roster, func(from int, _ peer.Topic, message []byte) ([]byte, time.Duration) {
 		if from >= 1 && from <= 4 {
 			return message, 7 * hedgeAfter
@@ -219,7 +219,7 @@ func TestAReplyIsNotHedgedWhileItFlows(t *testing.T) {
 }
 
 // Such a stretch takes two replies. If the first shortened the wait, the second would be given up, and the first with it.
-func TestAStretchThatOnlySlowPeersHoldIsCrossed(t *testing.T) {
+func TestLong_AStretchThatOnlySlowPeersHoldIsCrossed(t *testing.T) {
 	members, ctx := link(t, coop.Roster, func(from int, topic peer.Topic, message []byte) ([]byte, time.Duration) {
 		if from == 1 && topic == TopicRun {
 			return message, 3 * patience

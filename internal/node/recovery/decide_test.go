@@ -80,6 +80,6 @@ func TestARecoverysChainStopsOnceItHasPickedAHistory(t *testing.T) {
 	floodUntilStill(t, nomination.Encode(), 10, 3, func(s consensus.Status) { require.Zero(t, s.Filled) })
 }
 
-func TestARecoverysChainStopsIfItFillsTheDiskAndPicksNothing(t *testing.T) {
+func TestLong_ARecoverysChainStopsIfItFillsTheDiskAndPicksNothing(t *testing.T) {
 	floodUntilStill(t, []byte("no nomination"), 250<<10, 0, func(s consensus.Status) { require.Less(t, s.Filled, 2*maxFilled) })
 }
