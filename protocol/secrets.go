@@ -76,9 +76,13 @@ func (r *Roster) committees() (all []*Committee) {
 	return all
 }
 
-// SealsTo reports whether key is the SealKey of any known epoch.
-func (r *Roster) SealsTo(key PublicKey) bool {
-	return slices.ContainsFunc(r.committees(), func(m *Committee) bool { return m.SealKey == key })
+// SealKeys returns the SealKey of every known epoch, as a set.
+func (r *Roster) SealKeys() map[PublicKey]bool {
+	keys := map[PublicKey]bool{}
+	for _, m := range r.committees() {
+		keys[m.SealKey] = true
+	}
+	return keys
 }
 
 // Secrets returns those that the known committees have given to the node whose own secret is own.

@@ -73,10 +73,15 @@ func (m *Membership) Verifier(epoch uint32) (protocol.Verifier, error) {
 	return roster.Verifiers(secrets)(epoch)
 }
 
+// takeSecrets tries each epoch's secret once, so that a lying peer can neither fill the memory nor keep the node busy.
 func (m *Membership) takeSecrets(wrapped []byte) {
+	untried := m.Roster().SealKeys()
 	m.offeredMu.Lock()
 	defer m.offeredMu.Unlock()
-	m.offered.Unwrap(m.home.BoxSecret(), wrapped, m.Roster().SealsTo)
+	m.offered.Unwrap(m.home.BoxSecret(), wrapped, func(key protocol.PublicKey) bool {
+		defer delete(untried, key)
+		return untried[key]
+	})
 }
 
 // Handovers returns the encoded handovers that lead on from an epoch.
