@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/storage"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/protocol"
-	"ferrowmere.coop/tallyline/web/internal/storage"
 )
 
 // patience is how long a steward is kept waiting for the committee.

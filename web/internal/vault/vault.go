@@ -18,9 +18,9 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
+	"ferrowmere.coop/tallyline/client/storage"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
-	"ferrowmere.coop/tallyline/web/internal/storage"
 )
 
 // The vault's refusals.

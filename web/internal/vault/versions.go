@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"errors"
 
+	"ferrowmere.coop/tallyline/client/storage"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/web/internal/storage"
 )
 
 var errUnchanged = errors.New("unchanged")

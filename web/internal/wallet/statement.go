@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/storage"
 	"ferrowmere.coop/tallyline/protocol"
-	"ferrowmere.coop/tallyline/web/internal/storage"
 )
 
 // history is the wallet's copy of the account's whole statement, newest first. Only the newest

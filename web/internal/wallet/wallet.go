@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/storage"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
-	"ferrowmere.coop/tallyline/web/internal/storage"
 )
 
 // Refusals that the wallet adds to those of the device and the committee.

@@ -1,4 +1,4 @@
-// Package storage keeps an app's small values in the browser, durably and for all its tabs.
+// Package storage keeps small values in a device.Storage, durably, and for all the tabs or processes that share it.
 package storage
 
 import (
