@@ -75,3 +75,21 @@ func TestNoDeviceIsEnrolledIfItsStorageFails(t *testing.T) {
 	}
 	require.Empty(t, n.Account(key.Account).Devices)
 }
+
+func TestANewDeviceKeepsTheHandoversThatItMeets(t *testing.T) {
+	n := newNetwork(t)
+	key, phone := n.openEmpty(false), n.blank()
+	n.HandOver()
+	c := New(n.Roster(), n, Options{})
+	require.NoError(t, c.Enrol(n.soon(), phone.Device, key.Account, NewDevice{}, key.Private()))
+	require.EqualValues(t, 1, phone.backup().Roster().Epoch())
+}
+
+func TestARetriedInvitationIsVoidIfTheDeviceMayNotReadTheAccount(t *testing.T) {
+	n := newNetwork(t)
+	invitation, phone := n.openEmpty(true), n.blank()
+	recovery := protocol.NewRecoveryKey(invitation.Account)
+	require.NoError(t, n.client().Accept(n.soon(), phone.Device, NewDevice{}, invitation, recovery))
+	fixture.Must(n.client().Order(n.soon(), protocol.Action{Kind: protocol.ReportLost, Account: invitation.Account, Device: phone.Identity().Device}, recovery.Private()))
+	fixture.WantCode(t, n.client().Accept(n.soon(), phone.Device, NewDevice{}, invitation, recovery), InvitationVoid)
+}

@@ -105,3 +105,34 @@ func TestLong_AWorkflowThatFailsAtAnyStepSaysSoAndCanBeRepeated(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemberWhoLosesSignalWhileGivingAGrantBackIsToldWhetherTheDeviceStillPays(t *testing.T) {
+	told := map[bool]int{}
+	for _, delivered := range []bool{false, true} {
+		for step := int64(1); ; step++ {
+			n := &network{Committee: ledgertest.Found(ledgertest.Options{Nodes: 1}), t: t, manners: map[int]manner{}, rng: newRandom()}
+			phone, signal := n.newMember(1000), new(fuse)
+			signal.left.Store(step)
+			ctx, cut := context.WithCancel(n.soon())
+			_, err := New(n.Founding, clienttest.Nodes{Committee: n.Committee, Link: func(_ context.Context, _ protocol.Node, _ []byte, deliver func()) error {
+				if !signal.step() || delivered {
+					deliver()
+				}
+				if signal.blown() {
+					cut()
+				}
+				return ctx.Err()
+			}}, Options{}).GiveBack(ctx, phone.Device)
+			if cut(); err == nil {
+				break
+			}
+			remaining := fixture.Must(phone.backup().Status()).Remaining
+			require.ErrorContains(t, err, map[bool]string{true: "can still pay", false: "has stopped paying"}[remaining > 0])
+			require.LessOrEqual(t, remaining, n.Account(phone.account()).Escrow)
+			told[remaining > 0]++
+			fixture.Must(n.client().GiveBack(n.soon(), phone.Device))
+			require.Zero(t, n.Account(phone.account()).Escrow)
+		}
+	}
+	require.Len(t, told, 2)
+}

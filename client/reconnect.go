@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -97,28 +96,6 @@ func (c *Client) Reconnect(ctx context.Context, d *device.Device, o ReconnectOpt
 	r.Settled, r.Account, r.News, r.Names = s.Settled, s.account, s.news, s.names
 	r.Synced.Waiting, r.MaxNews, r.ComeBack = s.Waiting, s.maxNews, s.comeBack()
 	return r, err
-}
-
-// Refresh is Reconnect for an app that keeps a copy of its account's statement. known is that copy's newest
-// lines, newest first. Once the log is confirmed, keep is given what was learnt, even if signal is lost before the end.
-func (c *Client) Refresh(ctx context.Context, d *device.Device, o ReconnectOptions, known []protocol.Line, keep func(Reconnected) error) (Reconnected, error) {
-	o.Since = HeightOf(known)
-	r, err := c.Reconnect(ctx, d, o)
-	if r.Refilled {
-		err = cmp.Or(err, keep(r))
-	}
-	if err == nil && r.Account != nil {
-		_ = c.FetchName(ctx, d) // requests work without it, and the next sync tries again
-	}
-	return r, err
-}
-
-// HeightOf returns the height up to which a copy of the statement, newest first, is known to be whole.
-func HeightOf(lines []protocol.Line) uint64 {
-	if len(lines) == 0 {
-		return 0
-	}
-	return lines[0].Height
 }
 
 // FetchName gets the name card that a device's requests carry. It uses the network only

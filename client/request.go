@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -31,6 +32,15 @@ type Request struct {
 	Name string // the payee's, only if the committee attests it
 	Note string
 	Till protocol.DeviceID // see TillOption
+}
+
+// Invoice makes the payto URI of a single request, or of a standing one that names this device as its till.
+func Invoice(d *device.Device, amount protocol.Amount, standing bool) (string, error) {
+	if !standing {
+		return d.Invoice(amount)
+	}
+	uri, err := d.StandingInvoice(amount)
+	return fmt.Sprintf("%s&%s=%d", uri, TillOption, d.Identity().Device), err
 }
 
 // ReadRequest reads a payto URI. It needs no network.
@@ -81,24 +91,49 @@ type Received struct {
 	device.Received
 	// Unasked says that it answers another request, or a standing request with another amount.
 	Unasked bool
+	// OtherTill says that it answers no single request, and that another of the account's devices is the one to call it
+	// good. The app must show it as pending, for device.WrongTill. It is still real money, so the device keeps it as it is.
+	OtherTill bool
 	// Bill adds up the parts of the single request that was shown, or else of the one that the receipt names. It is nil if there is neither.
 	Bill *device.Collected
 }
 
 // Receive checks a receipt and keeps it. It needs no network. ref and amount are those of the request that the payee showed, if any.
-func Receive(d *device.Device, text, ref string, amount protocol.Amount) (r Received, err error) {
+func Receive(d *device.Device, h *History, text, ref string, amount protocol.Amount) (r Received, err error) {
 	if r.Received, err = d.Receive(text); err != nil {
 		return r, err
+	}
+	// No error is reported from here on: the receipt is kept, and must not seem to have failed.
+	_ = h.KeepNames(protocol.Names{r.From: r.Name})
+	if heard, _ := h.Heard(); heard.Account != nil && !device.NamesTill(r.Ref) && r.Refund == (protocol.SpendID{}) {
+		_, named := SplitTill(r.Ref)
+		r.OtherTill = taker(heard.Account.Devices, named) != d.Identity().Device
 	}
 	asked, answered := device.FirstRef(ref), device.FirstRef(r.Ref)
 	r.Unasked = asked != "" && asked != answered || asked == "" && amount != 0 && amount != r.Amount
 	if asked != "" || amount == 0 && device.NamesTill(answered) {
-		// An error is not reported: the receipt is kept by now, and must not seem to have failed.
 		if bill, err := d.Collect(cmp.Or(asked, answered), amount); err == nil {
 			r.Bill = &bill
 		}
 	}
 	return r, nil
+}
+
+// taker is the till that a receipt names. If it names none, or one that is gone, that is the main device.
+func taker(devices []protocol.DeviceView, named protocol.DeviceID) (taker protocol.DeviceID) {
+	if !slices.ContainsFunc(devices, func(d protocol.DeviceView) bool { return d.Device >= named }) {
+		return named // it may have been added since the last sync
+	}
+	for _, d := range devices {
+		switch {
+		case d.Lost:
+		case d.Device == named:
+			return named
+		case d.Main || taker == 0: // an account of staff tills alone has no main device
+			taker = d.Device
+		}
+	}
+	return taker
 }
 
 // InParts reports whether the payee needs to see Bill, because it was not paid exactly and in one payment.

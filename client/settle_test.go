@@ -247,3 +247,14 @@ func TestAPayeeWhoCannotWaitHandsInDuringARush(t *testing.T) {
 	n.rush()
 	require.Len(t, shop.settle(true).Paid, 1)
 }
+
+func TestSettlingWithNoReceiptsEndsTheWaitForPayers(t *testing.T) {
+	n := newNetwork(t)
+	shop := n.newMember(0)
+	fixture.Must(shop.Defer(true))
+	n.Pass(time.Hour)
+	shop.settle(false)
+	if waited := fixture.Must(shop.Defer(true)); waited != 0 {
+		t.Fatalf("the next rush would begin with %v of its wait gone", waited)
+	}
+}

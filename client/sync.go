@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"ferrowmere.coop/tallyline/device"
@@ -130,6 +131,18 @@ func (c *Client) Surrender(ctx context.Context, d *device.Device) (Synced, error
 			return synced, err
 		}
 	}
+}
+
+// GiveBack is Surrender for a member, whose device goes on paying if there turns out to be no signal.
+func (c *Client) GiveBack(ctx context.Context, d *device.Device) (Synced, error) {
+	if _, err := c.Sync(ctx, d, 0); protocol.CodeOf(err) == protocol.Unavailable {
+		return Synced{}, fmt.Errorf("nothing was given back, and this device can still pay: %w", err)
+	}
+	synced, err := c.Surrender(ctx, d)
+	if protocol.CodeOf(err) == protocol.Unavailable {
+		err = fmt.Errorf("this device has stopped paying, but the account gets the credit back only at its next sync: %w", err)
+	}
+	return synced, err
 }
 
 // ReceiptsWaiting refuses to retire a device that keeps receipts which have not settled.

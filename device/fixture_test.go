@@ -58,7 +58,7 @@ func newPair(t testing.TB) (c *ledgertest.Committee, payer, shop *phone) {
 func (p *phone) config() Config {
 	return Config{
 		Roster: p.committee.Founding, Recent: p.recent,
-		Now: func() time.Time { return p.committee.Now().Add(p.offset) }, History: func() []protocol.Line { return p.history },
+		Now: func() time.Time { return p.committee.Now().Add(p.offset) }, History: func(int64) []protocol.Line { return p.history },
 	}
 }
 

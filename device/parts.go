@@ -100,12 +100,25 @@ type OpenBill struct {
 	Due protocol.Amount    `json:"due"`
 }
 
-// OpenBills lists them, given the newest lines of the account's statement. It leaves out
-// a bill whose parts are all older than those, since the rest may be too, and one that was called off by a refund.
-func (d *Device) OpenBills(history []protocol.Line) ([]OpenBill, error) {
-	return get(d, func() (open []OpenBill, _ error) {
+// clockSlack is how far apart, in seconds, the clocks of two devices that pay one bill may be.
+const clockSlack = 24 * 60 * 60
+
+// OpenBills lists those that have a part among some lines of the account's statement, or
+// one that has not settled. It leaves out a bill that was called off by a refund.
+func (d *Device) OpenBills(lines []protocol.Line) ([]OpenBill, error) {
+	open, since, err := d.openBills(lines, nil)
+	if len(open) > 0 { // a later part may have been confirmed sooner, and so lie deeper in the history
+		open, _, err = d.openBills(lines, d.history(since-clockSlack))
+	}
+	return open, err
+}
+
+// openBills also returns the date of their earliest part.
+func (d *Device) openBills(lines, older []protocol.Line) (open []OpenBill, since int64, err error) {
+	history, since := slices.Concat(lines, older), NewestOnly
+	err = d.do(func() error {
 		bills, current, off := map[OpenBill][]Received{}, map[OpenBill]bool{}, map[OpenBill]bool{}
-		for _, line := range history {
+		for _, line := range lines {
 			current[OpenBill{To: line.To, Ref: FirstRef(line.Ref)}] = true
 		}
 		refundedTo := map[protocol.SpendID][]protocol.AccountID{}
@@ -128,11 +141,13 @@ func (d *Device) OpenBills(history []protocol.Line) ([]OpenBill, error) {
 			}
 			if due > 0 && current[bill] && !off[bill] {
 				open = append(open, OpenBill{bill.To, bill.Ref, due})
+				since = min(since, slices.MinFunc(parts, func(a, b Received) int { return cmp.Compare(a.Time, b.Time) }).Time)
 			}
 		}
 		slices.SortFunc(open, func(a, b OpenBill) int { return strings.Compare(a.Ref, b.Ref) })
-		return open, nil
+		return nil
 	})
+	return open, since, err
 }
 
 func roundOf(ref string) int { return strings.Count(ref, "+") }
@@ -177,9 +192,19 @@ type Unpaid struct {
 	Unsure bool
 }
 
+// historyOf returns the lines that could have paid a request since it was made.
+func (d *Device) historyOf(request Bill) []protocol.Line {
+	if !request.Single {
+		return nil
+	} else if request.Made == 0 {
+		return d.history(NewestOnly)
+	}
+	return d.history(request.Made.Add(-ShowWithin).Std().Unix())
+}
+
 // Unpaid looks for earlier payments towards a request, as ParseInvoice has read it.
 func (d *Device) Unpaid(request Bill) (Unpaid, error) {
-	history := d.history(request.Single)
+	history := d.historyOf(request)
 	return get(d, func() (Unpaid, error) { return d.unpaid(request, history), nil })
 }
 
@@ -203,12 +228,20 @@ type Collected struct {
 	Tally
 	Rest string `json:"rest,omitzero"` // the request for Due
 	Ref  string `json:"-"`             // its reference, as FirstRef gives it
+	odd  bool   // the parts' references say that less is due
 }
 
 // Collect adds up the payments to the account whose references are for the same bill as ref. It
 // takes the bill to be for asked, or for more if one of them says that more was due.
 func (d *Device) Collect(ref string, asked protocol.Amount) (Collected, error) {
-	history := d.history(true)
+	c, err := d.collect(ref, asked, d.history(NewestOnly))
+	if c.odd { // a part may be missing
+		return d.collect(ref, asked, d.history(WholeHistory))
+	}
+	return c, err
+}
+
+func (d *Device) collect(ref string, asked protocol.Amount, history []protocol.Line) (Collected, error) {
 	return get(d, func() (c Collected, err error) {
 		c.Ref = FirstRef(ref)
 		parts := d.parts(history, Bill{To: d.Account, Ref: ref}.partOf)
@@ -219,7 +252,7 @@ func (d *Device) Collect(ref string, asked protocol.Amount) (Collected, error) {
 			parts[i].Progress = Saved // payers count every part as paid, even a refused one
 		}
 		round := lastRound(parts)
-		if leftOf(c.Due, sinceRound(round, parts)) < c.Due {
+		if c.odd = leftOf(c.Due, sinceRound(round, parts)) < c.Due; c.odd {
 			round++
 		}
 		c.Rest, err = d.singleInvoice(c.Ref, c.Due, round)
@@ -242,21 +275,34 @@ func (d *Device) noteAsked(ref string, asked protocol.Amount, parts []Received) 
 	return asked
 }
 
-// Refundable returns the bill for what the account is not known to have paid back of a payment whose receipt is here.
-func (d *Device) Refundable(original protocol.SpendID) (Bill, error) {
-	history := d.history(true)
+// Refundable returns the bill for what the account is not known to have paid back of a payment that is in
+// its history, or whose receipt is here. since is a date no later than the payment's, or WholeHistory.
+func (d *Device) Refundable(original protocol.SpendID, since int64) (Bill, error) {
+	history := d.history(since)
 	return get(d, func() (Bill, error) {
-		receipts := d.inbox.sorted() // a forged one may have the number of a real one
-		i := slices.IndexFunc(receipts, func(k *kept) bool { return k.SpendID == original && k.Why != protocol.UnknownDevice })
-		if i < 0 {
-			return Bill{}, protocol.Errorf(NoReceipt, "this device has no receipt for %d:%d", original.Device, original.Seq)
-		}
-		if err := cmp.Or(receipts[i].Problem(), receipts[i].Doubt()); err != nil {
-			return Bill{}, fmt.Errorf("there is nothing to refund: %w", err)
-		}
-		refund := receipts[i].Refunding()
+		refund, err := d.refunding(original, history)
 		paid := tally(d.parts(history, func(e *protocol.Entry) bool { return e.Refund == original && e.To == refund.To }), 0).Paid
 		refund.Amount = max(0, refund.Amount-paid)
-		return refund, nil
+		return refund, err
 	})
+}
+
+func (d *Device) refunding(original protocol.SpendID, history []protocol.Line) (Bill, error) {
+	for _, line := range history {
+		if line.Kind == protocol.MovedBySpend && line.To == d.Account && line.Device == original.Device && line.Seq == original.Seq {
+			return Bill{To: line.From, Amount: line.Amount, Refund: original}, nil
+		}
+	}
+	var err error = protocol.Errorf(NoReceipt, "this device knows of no payment %d:%d to its account; sync, or check the number", original.Device, original.Seq)
+	for _, k := range d.inbox.sorted() {
+		if k.SpendID != original || k.Why == protocol.UnknownDevice { // a forged one may have the number of a real one
+			continue
+		}
+		why := cmp.Or(k.Problem(), k.Doubt())
+		if why == nil {
+			return k.Refunding(), nil
+		}
+		err = fmt.Errorf("there is nothing to refund: %w", why)
+	}
+	return Bill{}, err
 }

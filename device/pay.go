@@ -34,7 +34,7 @@ func (d *Device) Pay(bill Bill) (Paid, error) { return d.pay(bill, true) }
 func (d *Device) Spend(bill Bill) (Paid, error) { return d.pay(bill, false) }
 
 func (d *Device) pay(bill Bill, withReceipt bool) (Paid, error) {
-	history := d.history(bill.Single)
+	history := d.historyOf(bill)
 	return get(d, func() (paid Paid, _ error) {
 		e, err := d.approve(bill, history)
 		if err == nil && withReceipt { // first, so that no spend is saved without one; get withholds it until the spend is durable

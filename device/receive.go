@@ -31,7 +31,7 @@ var causes = map[protocol.Code]string{
 	protocol.UnknownCommittee: "this device has missed a change of committee, so it cannot tell it from a forgery",
 	protocol.RolledBackGrant:  "the committee may have gone on without the payer's grant, after losing part of its records",
 	ReceiptExpired:            "the payer's grant seems to have run out, or one of your clocks is wrong",
-	WrongTill:                 "you may have accepted it already, since it answers a request of another of your devices, or has been in your history for a while",
+	WrongTill:                 "you may have accepted it already, since it is for another of your devices, or has been in your history for a while",
 	RestoredCopy:              "this device was restored from a backup, and may have taken this same receipt before; being confirmed will not show that it is new, so check its date",
 	NewAccount:                "your account is newer than the payer's grant, so it may have been made before there was an account to pay",
 	PayerLost:                 "the paying device was reported lost or retired, so this may be a thief or a copy",
@@ -92,14 +92,15 @@ func (d *Device) Receive(text string) (Received, error) {
 	if err != nil {
 		return Received{}, err
 	}
-	history := d.history(true)
+	history := d.history(receipt.Payment.Entry.Time)
 	return get(d, func() (Received, error) {
 		if err := d.enrolled(); err != nil {
 			return Received{}, err
 		}
 		p := &receipt.Payment
 		r := Received{SpendID: p.ID(), From: receipt.Grant.Result.Standing.Account, Entry: p.Entry, signer: protocol.HashOf(p.Key[:]).ShortHash()}
-		if r.Why, err = d.doubt(receipt, d.paidBefore(r, history)); err != nil {
+		paidBefore := d.paidBefore(r, history)
+		if r.Why, err = d.doubt(receipt, paidBefore); err != nil {
 			return Received{}, err
 		}
 		risk := d.risk(receipt)
@@ -123,7 +124,9 @@ func (d *Device) Receive(text string) (Received, error) {
 			k.unchecked = receipt.Encode()
 		}
 		d.keep(k)
-		r.NeedsPayer = p.Cut()
+		if r.NeedsPayer = p.Cut(); paidBefore {
+			r.Why = WrongTill // the other doubts end when it is confirmed, but this one does not
+		}
 		return r, nil
 	})
 }
@@ -131,15 +134,13 @@ func (d *Device) Receive(text string) (Received, error) {
 // ShowWithin is how long a payer may take to show a receipt. If the payer has signal, the payment may be confirmed first.
 const ShowWithin = protocol.Period(10 * time.Minute / time.Millisecond)
 
-// Stale reports whether a confirmed payment is not being made just now, by its payer's date or by the committee's.
-func (r Received) Stale(confirmed, now protocol.Time) bool {
-	age := protocol.Period(now) - protocol.Period(r.Time*1000)
-	return max(age, -age, protocol.Period(now-confirmed)) > ShowWithin
-}
-
-// paidBefore reports whether the account's history has had a payment for a while.
+// paidBefore reports whether the account's history has a payment that is not being made just now, by its payer's date or by the committee's.
 func (d *Device) paidBefore(r Received, history []protocol.Line) bool {
-	return slices.ContainsFunc(history, func(line protocol.Line) bool { return r.Is(&line) && r.Stale(line.Confirmed, d.ledgerTime()) })
+	now := d.ledgerTime()
+	age := protocol.Period(now) - protocol.Period(r.Time*1000)
+	return slices.ContainsFunc(history, func(line protocol.Line) bool {
+		return r.Is(&line) && max(age, -age, protocol.Period(now-line.Confirmed)) > ShowWithin
+	})
 }
 
 // doubt verifies a receipt, and says why it cannot be called good, if it cannot.

@@ -119,7 +119,7 @@ func TestARefusalSaysWhichDeviceHasTheRestAndTheTillAddsUpTheParts(t *testing.T)
 	last := w.do("pay --device phone %s 20.00", rest).Receipt
 	w.says(w.text("receive --device till %s --request %s", last, request), "90.00 of 90.00, in 3 parts")
 
-	w.write("tablet/account.json", "{")
+	w.write("tablet/history/account/log", "{")
 	w.refused("over_grant", "pay --device tablet %s 1.00", w.balance("shop").Account)
 	w.do("sync --device till --hand-in")
 	w.equal("the shop's balance", w.balance("shop").Balance, 90_00)
@@ -193,7 +193,7 @@ func TestAPaymentToAWalletsPrintedCodeNamesItsTill(t *testing.T) {
 	w := sharedWorld(t)
 	w.member("shop", "0", "till")
 	w.member("farm", "100.00", "phone")
-	printed := w.do("request --device till 2.00 --standing").Request + "&till=7&message=Fare"
+	printed := regexp.MustCompile(`&till=\d+`).ReplaceAllString(w.do("request --device till 2.00 --standing").Request, "&till=7&message=Fare")
 	w.says(w.text("receive --device till %s", w.do("pay --device phone %s", printed).Receipt), "Reference: Fare @till7")
 	w.says(w.text("receive --device till %s", w.do("pay --device phone %s --ref Dog", printed).Receipt), "Reference: Dog @till7")
 }

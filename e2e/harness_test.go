@@ -169,6 +169,7 @@ type reply struct {
 	Remaining int
 	Expires   any
 	Receipt   string
+	Progress  string
 	From      string
 	Amount    int
 

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -81,13 +82,46 @@ func TestRequestAndReceiptTravelAsQRCodesAndOnlyTheTillThatAskedAccepts(t *testi
 	w.says(w.text("receipt --device phone 1 --qr"), "█")
 }
 
-func TestAStandingRequestIsPaidAgainAndAgainAtAnyTill(t *testing.T) {
+func TestAStandingRequestIsPaidAgainAndAgainAndGoodAtOneTill(t *testing.T) {
 	w := sharedWorld(t)
-	w.member("ferry", "0", "fore", "aft")
+	ferry := w.member("ferry", "0", "fore", "aft")
 	w.member("farm", "100.00", "phone")
-	fare := w.do("request --device fore 2.00 --standing").Request
-	for _, till := range []string{"fore", "aft"} {
-		w.says(w.text("receive --device %s %s", till, w.do("pay --device phone %s", fare).Receipt), "Good receipt: 2.00")
+	fare := w.do("request --device aft 2.00 --standing").Request
+	for _, c := range []struct{ payee, good, other string }{{fare, "aft", "fore"}, {fare, "aft", "fore"}, {ferry + " 2.00", "fore", "aft"}} {
+		receipt := w.do("pay --device phone %s", c.payee).Receipt
+		w.says(w.text("receive --device %s %s", c.good, receipt), "Good receipt: 2.00")
+		w.equal("its progress at the other till", w.do("receive --device %s %s", c.other, receipt).Progress, "pending")
+	}
+	w.do("sync --device fore --hand-in")
+	w.equal("the takings", w.balance("ferry").Balance, 6_00)
+}
+
+func TestABillThatIsOverpaidInOneGoGetsAWarning(t *testing.T) {
+	w := sharedWorld(t)
+	shop := w.member("shop", "0", "till")
+	w.member("farm", "100.00", "phone")
+	ref := regexp.MustCompile(`till-[^%]*`).FindString(w.do("request --device till 4.00").Request) + "/4.00"
+	w.says(w.text("receive --device till %s", w.do("pay --device phone %s 5.00 --ref %s", shop, ref).Receipt), "1.00 too much")
+}
+
+func TestAnyDeviceRefundsFromTheWholeHistoryEvenAfterItsCopyIsDamaged(t *testing.T) {
+	w := sharedWorld(t)
+	shop := w.member("shop", "50.00", "till")
+	w.member("farm", "100.00", "phone")
+	w.do("pay --device phone %s 10.00", shop)
+	payer := w.do("status --device phone").Device
+	for range 101 {
+		w.do("pay --device phone %s 0.01", shop)
+	}
+	w.do("sync --device phone")
+	w.refused("no_receipt", "refund --device till %d:1", payer)
+	w.do("sync --device till")
+	w.do("refund --device till %d:1 4.00", payer)
+	for _, list := range []string{"statement-1", "statement", "account", "names"} {
+		w.write("till/history/"+list+"/log", "rubbish")
+		w.do("payments --device till")
+		w.do("sync --device till")
+		w.says(w.refused("over_refund", "refund --device till %d:1 6.01", payer).Message, "6.00 of payment")
 	}
 }
 
@@ -139,9 +173,11 @@ func TestRefundNamesTheOriginalAndStopsAtItsAmount(t *testing.T) {
 func TestRefundCountsWhatAnotherDeviceHasPaidBack(t *testing.T) {
 	w := sharedWorld(t)
 	shop := w.member("shop", "50.00", "till", "office")
-	farm := w.member("farm", "100.00", "phone")
+	w.member("farm", "100.00", "phone")
 	original := w.do("receive --device till %s", w.do("pay --device phone %s 10.00", shop).Receipt)
-	w.do("pay --device office %s 3.00 --refund %d:%d", farm, original.Device, original.Seq)
+	w.do("sync --device phone")
+	w.do("sync --device office")
+	w.do("refund --device office %d:%d 3.00", original.Device, original.Seq)
 	w.do("refund --device till %d:%d 2.00", original.Device, original.Seq)
 	w.do("sync --device office")
 	w.do("sync --device till")

@@ -36,6 +36,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The wallet](wallet.md) | Run the same Go code in the browser, within 2.5 MB. |
 | [Keys](keys.md) | Encrypt the records from the first, and seal their key to the lock and to the recovery sheet. An invitation can give one order. |
 | [A market day](market-day.md) | Keep the whole statement on the phone in pages, run the camera beside the request, and give many refusals one message. |
+| [One history](one-history.md) | The command line and the wallet share the wallet's paged copy of the statement. |
 | [The command line and the console](command-line.md) | An import can be repeated; orders travel between stewards as files. |
 
 ## The committee

@@ -16,6 +16,14 @@ The burst leaves 100 million receipts with 200,000 devices, and payer and payee 
 A device that holds receipts is closed between syncs, and only its storage is kept. Open, each receipt is an object that the
 garbage collector visits again and again.
 
+## Why the device still has two hooks for the lab
+
+Drawing needs `KeepUnseen` and `Config.Recall` in package `device`, which nothing shipped calls. We tried twice to do without them.
+
+- **Real receipts.** Making and checking one took 460 to 485 µs of CPU, and keeping it 1,034 bytes (three runs of 500 from one payer). A drawn one took 1 to 5 µs and 78 bytes.
+  For the burst that is 13 core-hours and 100 GB, against a few minutes and 8 GB.
+- **A storage of the lab's own that makes up the records.** It would copy the device's private format. It could not sign lazily either: a device reads all of its receipts before the committee says which are missing. Not built.
+
 ## The checker cannot name them all
 
 A list of 100 million receipts would be most of a gigabyte. So payers mark the runs of spends that had receipts, and payees add up

@@ -20,7 +20,7 @@ import (
 const (
 	// charterName is the copy of the charter that a device's folder keeps beside its log.
 	charterName = "charter.json"
-	// recentPayments is how many confirmed entries a device keeps for `payments`, and how many lines of its account's statement.
+	// recentPayments is how many confirmed entries a device keeps for `payments`, and how many lines of news a sync brings.
 	recentPayments = 100
 
 	deviceHelp  = "the device's folder, `DIR`"
@@ -55,7 +55,7 @@ func openDevice(dir string) (*device.Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	return device.Open(folder.Open(dir), device.Config{Roster: roster, Recent: recentPayments, History: func() []protocol.Line { return lastNews(dir) }})
+	return device.Open(folder.Open(dir), device.Config{Roster: roster, Recent: recentPayments, History: openHistory(dir).Lines})
 }
 
 // newDevice makes a device that is not enrolled yet. If an earlier try left one

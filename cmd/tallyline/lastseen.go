@@ -4,90 +4,43 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/folder"
 	"ferrowmere.coop/tallyline/internal/app/cli"
-	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A device's folder keeps the last view of its account, and the newest lines of its statement. Both can be
-// fetched again, so a device carries on without one that is missing or damaged.
-const lastSeenName, lastNewsName = "account.json", "statement.json"
-
-func lastNews(dir string) (lines []protocol.Line) {
-	if getJSON(filepath.Join(dir, lastNewsName), &lines) != nil {
-		return nil
-	}
-	return lines
+// openHistory opens what a device remembers of its account, in a folder beside its log.
+func openHistory(dir string) *client.History {
+	return client.OpenHistory(func(name string) device.Storage { return folder.OpenCache(filepath.Join(dir, "history", name)) })
 }
 
-func lastSeen(dir string) *protocol.AccountView {
-	view := new(protocol.AccountView)
-	if getJSON(filepath.Join(dir, lastSeenName), view) != nil {
-		return nil
-	}
-	return view
-}
-
-func (s *session) keep(name string, v any) {
-	if err := putJSON(keyfile.Replace, filepath.Join(s.flags.device, name), v); err != nil {
-		slog.Warn("the account could not be noted in the device's folder", "error", err)
-	}
-}
+// pagesPerSync bounds how long a sync spends on an old history. The next one goes on from there.
+const pagesPerSync = 5
 
 // refresh syncs the session's device, and keeps what it hears of the account in the device's folder.
 func (s *session) refresh(o client.ReconnectOptions) (client.Reconnected, error) {
-	known := lastNews(s.flags.device)
+	history := openHistory(s.flags.device)
 	o.Till = true
-	return s.Refresh(s.ctx, s.device, o, known, func(r client.Reconnected) error {
-		if r.Account == nil {
-			return nil
-		}
-		s.keep(lastSeenName, r.Account)
-		news, whole := r.News, len(r.News) > 0 || known == nil && r.MaxNews > 0
-		if len(news) == recentPayments && known != nil {
-			news, whole = s.linesSince(client.HeightOf(known))
-		}
-		if whole { // if lines were missing, a bill that was paid in them would seem to be owed
-			s.keep(lastNewsName, s.worthKeeping(append(orEmpty(news), known...)))
-		}
-		return nil
-	})
-}
-
-// linesSince reads the statement above a height, newest first, and reports whether it got it all.
-func (s *session) linesSince(height uint64) (lines []protocol.Line, whole bool) {
-	for line, err := range s.firstLines(s.reader().Statement(s.ctx, protocol.Query{Account: s.account, Newest: true, Since: height}), 0) {
-		if err != nil {
-			return nil, false
-		}
-		lines = append(lines, line)
+	r, err := s.Refresh(s.ctx, s.device, history, o)
+	for n := 0; err == nil && n < pagesPerSync && r.MaxNews > 0 && r.Account != nil && !r.Synced.Rush && history.Lacks(); n++ {
+		s.progressed()
+		err = s.Fill(s.ctx, s.device, history)
 	}
-	return lines, true
-}
-
-// worthKeeping returns the newest lines, and all the older parts of bills that are open or have a part among those.
-func (s *session) worthKeeping(lines []protocol.Line) []protocol.Line {
-	open, _ := s.device.OpenBills(lines)
-	newest, bills := min(len(lines), recentPayments), map[string]bool{}
-	for _, bill := range open {
-		bills[bill.Ref] = true
+	if err != nil && r.Account != nil {
+		slog.Warn("the device synced, but its history may not be up to date", "error", err)
 	}
-	for _, line := range lines[:newest] {
-		bills[device.FirstRef(line.Ref)] = strings.HasPrefix(line.Ref, "till-")
-	}
-	return append(lines[:newest], slices.DeleteFunc(lines[newest:], func(line protocol.Line) bool { return !bills[device.FirstRef(line.Ref)] })...)
+	return r, err
 }
 
 func (s *session) readAccount() (*protocol.AccountView, error) {
 	view, err := s.reader().Account(s.ctx, s.account)
 	if err == nil && s.device != nil {
-		s.keep(lastSeenName, view)
+		_ = openHistory(s.flags.device).KeepAccount(view, s.device.Identity().Device) // it is only for later advice
 	}
 	return view, err
 }
@@ -107,7 +60,8 @@ func ago(t protocol.Time) string {
 // explainGap adds to a refusal where the rest of the credit was last seen, and the ways to pay all the same.
 func explainGap(refusal error, d *device.Device, dir string, amount protocol.Amount, fetched bool) error {
 	status, err := d.Status()
-	view := lastSeen(dir)
+	heard, _ := openHistory(dir).Heard() // the refusal stands without it
+	view := heard.Account
 	gap := client.GapOf(status, view, amount, time.Now())
 	if err != nil || gap.Free == 0 && len(gap.Others) == 0 && gap.TiedUp == 0 {
 		return refusal

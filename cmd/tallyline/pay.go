@@ -36,7 +36,6 @@ each receipt, and pay the next part from the new request that the payee then giv
 		Args: cobra.RangeArgs(1, 2),
 	}
 	ref := cmd.Flags().String("ref", "", fmt.Sprintf("a `TEXT` of up to %d bytes for both statements", protocol.MaxRefBytes))
-	refund := cmd.Flags().String("refund", "", "the payment that this one pays back, as `DEVICE:SEQ`")
 	part := cmd.Flags().Bool("part", false, "pay less than the request asks for")
 	payer := payFlags(cmd)
 	return offline(cmd, func(d *device.Device, args []string) (cli.Result, error) {
@@ -52,11 +51,6 @@ each receipt, and pay the next part from the new request that the payee then giv
 			bill.Ref = client.WithTill(cmp.Or(*ref, request.Note), request.Till)
 		} else if *ref != "" {
 			return nil, cli.Usagef("the request has a reference of its own; leave out --ref")
-		}
-		if *refund != "" {
-			if bill.Refund, err = parseSpend(*refund); err != nil {
-				return nil, err
-			}
 		}
 		return payer.pay(d, bill)
 	})
@@ -172,11 +166,11 @@ func (p paid) Text(w io.Writer) {
 func refundCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "refund --device DIR DEVICE:SEQ [AMOUNT]",
-		Short: "Pay back a payment whose receipt this device has",
-		Long: `Pay back a payment whose receipt this device has, in full or in part.
+		Short: "Pay back a payment to this account",
+		Long: `Pay back a payment to this account, in full or in part.
 
-A refund is a payment of its own that names the original. For one whose receipt
-is not here, use "tallyline pay --refund DEVICE:SEQ".`,
+A refund is a payment of its own that names the original. The device must have
+its receipt, or have synced since it was confirmed.`,
 		Args: cobra.RangeArgs(1, 2),
 	}
 	payer := payFlags(cmd)
@@ -185,10 +179,8 @@ is not here, use "tallyline pay --refund DEVICE:SEQ".`,
 		if err != nil {
 			return nil, err
 		}
-		bill, err := d.Refundable(original)
-		if protocol.CodeOf(err) == device.NoReceipt {
-			return nil, fmt.Errorf("%w; find it in the statement, and use `tallyline pay --refund`", err)
-		} else if err != nil {
+		bill, err := d.Refundable(original, device.WholeHistory)
+		if err != nil {
 			return nil, err
 		}
 		most := bill.Amount

@@ -29,8 +29,8 @@ A request is for one payment: a device that has paid it refuses to pay it again.
 It names this device, so the account's other devices will not call the receipt
 good, and one payment cannot buy goods at two of your tills.
 
-A --standing request is for printing. Anyone can pay it any number of times, and
-any of your devices takes the receipt.`,
+A --standing request is for printing. Anyone can pay it any number of times. Your
+other devices keep its receipts as pending, with a warning.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	standing := cmd.Flags().Bool("standing", false, "make a request that can be paid again and again, such as a fare")
@@ -42,11 +42,7 @@ any of your devices takes the receipt.`,
 				return nil, err
 			}
 		}
-		invoice := d.Invoice
-		if *standing {
-			invoice = d.StandingInvoice
-		}
-		uri, err := invoice(amount)
+		uri, err := client.Invoice(d, amount, *standing)
 		if err != nil {
 			return nil, err
 		}
@@ -82,7 +78,7 @@ charged, and must not pay again; "tallyline sync --hand-in" settles it.`,
 		if err != nil {
 			return nil, err
 		}
-		r, err := client.Receive(d, text, asked.Ref, asked.Amount)
+		r, err := client.Receive(d, openHistory(folderOf(cmd)), text, asked.Ref, asked.Amount)
 		if err != nil {
 			return nil, err
 		}
@@ -90,6 +86,9 @@ charged, and must not pay again; "tallyline sync --hand-in" settles it.`,
 		// may have taken the others. So although they are kept, a script must not take them for payment.
 		if r.Unproven() || r.Why == device.WrongTill || r.Why == device.RestoredCopy {
 			return nil, r.Doubt()
+		}
+		if r.OtherTill {
+			r.Progress, r.Why = device.Pending, device.WrongTill
 		}
 		if !asked.Single && !r.InParts() {
 			r.Bill = nil

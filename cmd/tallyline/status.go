@@ -105,7 +105,8 @@ func statusCommand() *cobra.Command {
 	}
 	return offline(cmd, func(d *device.Device, _ []string) (cli.Result, error) {
 		s, err := d.Status()
-		full := fullStatus{statusOf(s), lastSeen(folderOf(cmd))}
+		heard, _ := openHistory(folderOf(cmd)).Heard() // the device's own status does not need it
+		full := fullStatus{statusOf(s), heard.Account}
 		full.notices = noticesOf(d)
 		return full, err
 	})
@@ -127,7 +128,7 @@ func paymentsCommand() *cobra.Command {
 	return offline(cmd, func(d *device.Device, _ []string) (cli.Result, error) {
 		made, madeErr := d.Payments()
 		received, receivedErr := d.Receipts()
-		owed, err := d.OpenBills(lastNews(folderOf(cmd)))
+		owed, err := d.OpenBills(openHistory(folderOf(cmd)).Lines(device.WholeHistory))
 		return payments{orEmpty(made), orEmpty(received), owed, d.Identity().Device}, cmp.Or(madeErr, receivedErr, err)
 	})
 }

@@ -67,13 +67,7 @@ func surrenderCommand() *cobra.Command {
 		Short: "Sync, and give the grant back for the account's other devices to use",
 		Args:  cobra.NoArgs,
 	}, byDevice, func(s *session, _ []string) (cli.Result, error) {
-		if _, err := s.Sync(s.ctx, s.device, 0); protocol.CodeOf(err) == protocol.Unavailable {
-			return nil, fmt.Errorf("nothing was given back, and this device can still pay: %w", err)
-		}
-		synced, err := s.Surrender(s.ctx, s.device)
-		if protocol.CodeOf(err) == protocol.Unavailable {
-			err = fmt.Errorf("this device has stopped paying, but the account gets the credit back only at its next sync: %w", err)
-		}
+		synced, err := s.GiveBack(s.ctx, s.device)
 		return syncResult{status: statusOf(synced.Status)}, err
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/gofrs/flock"
@@ -35,6 +36,7 @@ type Storage struct {
 	disk     disk
 	lock     locker
 	lockPath string
+	cache    bool   // see OpenCache
 	seen     marker // as this handle left it; zero if unknown
 }
 
@@ -49,12 +51,23 @@ func Open(dir string) *Storage {
 	return &Storage{disk: osDisk(dir), lock: flock.New(lockPath), lockPath: lockPath}
 }
 
+// OpenCache is Open for records that can be fetched again. It makes dir, and starts afresh if the records are damaged.
+func OpenCache(dir string) *Storage {
+	_ = os.MkdirAll(dir, 0o700) // Lock reports any failure
+	s := Open(dir)
+	s.cache = true
+	return s
+}
+
 // Lock implements device.Storage.
 func (s *Storage) Lock() ([][]byte, bool, error) {
 	if err := s.lock.Lock(); err != nil {
 		return nil, false, fmt.Errorf("locking the device's folder: %w", err)
 	}
 	records, changed, err := s.load()
+	if s.cache && errors.Is(err, device.ErrCorrupt) {
+		s.seen, changed, err = marker{}, true, nil // the next write replaces the file
+	}
 	if err != nil {
 		s.seen = marker{}
 		s.Unlock()
@@ -95,6 +108,9 @@ func (s *Storage) load() ([][]byte, bool, error) {
 	if err != nil {
 		return nil, false, err
 	}
+	if s.seen = m; s.cache {
+		return records, true, nil
+	}
 	// The last writer may have died before its syncs, leaving a marker or a file
 	// name that we can see and a power cut would still take away.
 	if err := writeSynced(f, m.encode(), 0); err != nil {
@@ -103,7 +119,6 @@ func (s *Storage) load() ([][]byte, bool, error) {
 	if err := s.disk.Sync(); err != nil {
 		return nil, false, err
 	}
-	s.seen = m
 	return records, true, nil
 }
 

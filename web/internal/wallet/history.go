@@ -3,10 +3,7 @@ package wallet
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
-	"strings"
-	"time"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
@@ -27,10 +24,10 @@ type Payment struct {
 	Note       string             `json:"note,omitzero"`
 	Refund     bool               `json:"refund,omitzero"`
 	Status     device.Progress    `json:"status"`
-	Reason     protocol.Code      `json:"reason,omitzero"` // why it is pending or was refused
-	Refundable protocol.Amount    `json:"refundable,omitzero"`
-	Owed       protocol.Amount    `json:"owed,omitzero"`    // on the bill that it is a part of
-	Receipt    uint64             `json:"receipt,omitzero"` // the number to ask Wallet.Receipt for, if it has one
+	Reason     protocol.Code      `json:"reason,omitzero"`     // why it is pending or was refused
+	Refundable protocol.Amount    `json:"refundable,omitzero"` // only from Wallet.Payment
+	Owed       protocol.Amount    `json:"owed,omitzero"`       // on the bill that it is a part of
+	Receipt    uint64             `json:"receipt,omitzero"`    // the number to ask Wallet.Receipt for, if it has one
 
 	confirmed protocol.Time
 	line      protocol.Line // with no Height or Confirmed, so that it can be compared with an unconfirmed one
@@ -49,12 +46,11 @@ func spendLine(id protocol.SpendID, from protocol.AccountID, e protocol.Entry) p
 	}
 }
 
-// A sieve says which payments are wanted, and so which pages of the history must be read. The zero sieve reads none.
+// A sieve says which payments are wanted, and so which pages of the history must be read. The zero sieve reads only the newest.
 type sieve struct {
 	keeps  func(*Payment) bool // nil keeps all
-	enough int                 // no more pages are read once it has this many,
-	until  string              // or once it has the one with this id
-	from   time.Time           // pages with nothing as late as this are passed over
+	enough int                 // no more pages are read once it has this many
+	from   int64               // pages with nothing as late as this, in Unix seconds, are passed over
 }
 
 // A merger puts the statement, the device's log and its receipts into one list, with each payment once.
@@ -81,7 +77,7 @@ func (m *merger) describe(line protocol.Line) *Payment {
 	} else if p.Incoming {
 		p.Time = m.dateOf(p)
 	}
-	if strings.HasPrefix(line.Ref, "till-") {
+	if device.NamesTill(line.Ref) {
 		p.Request, p.Note = device.FirstRef(line.Ref), ""
 	} else {
 		p.Note, _ = client.SplitTill(line.Ref)
@@ -109,7 +105,7 @@ func (m *merger) add(line protocol.Line, status device.Progress, reason protocol
 // addStatement adds lines that are newest first, so a bounce comes before its spend. The two are one payment, which failed.
 func (m *merger) addStatement(lines []protocol.Line) {
 	for _, line := range lines {
-		if strings.HasPrefix(line.Ref, "till-") || line.Refund != (protocol.SpendID{}) {
+		if device.NamesTill(line.Ref) || line.Refund != (protocol.SpendID{}) {
 			m.billed = append(m.billed, line)
 		}
 		if line.Kind == protocol.MovedByBounce {
@@ -121,74 +117,38 @@ func (m *merger) addStatement(lines []protocol.Line) {
 	}
 }
 
-// payments lists the newest payments, and all that are not confirmed.
-func (w *Wallet) payments() ([]*Payment, error) { return w.gather(sieve{}) }
-
 // gather lists what the wallet knows of and the sieve keeps, newest first.
 func (w *Wallet) gather(s sieve) ([]*Payment, error) {
-	known, historyErr := w.history.Read()
-	names, namesErr := w.names.Read()
+	names, namesErr := w.history.Names()
 	notes, notesErr := w.notes.Read()
 	dates, datesErr := w.dates.Read()
-	if err := cmp.Or(historyErr, namesErr, notesErr, datesErr); err != nil {
+	if err := cmp.Or(namesErr, notesErr, datesErr); err != nil {
 		return nil, err
 	}
 	m := &merger{
 		sieve: s, account: w.account(), lifetime: w.config.Roster.Committee().GrantLifetime,
 		names: names, notes: notes, dates: dates, list: []*Payment{}, byID: map[string]*Payment{},
 	}
-	m.addStatement(known.Lines)
-	for _, p := range known.Older {
-		if p.Gap != nil || len(m.list) >= s.enough || m.byID[s.until] != nil || p.Latest < s.from.Unix() {
-			continue
-		}
-		lines, err := w.storedPage(p.Number).Read()
+	for lines, err := range w.history.Pages(s.from) {
 		if err != nil {
 			return nil, err
 		}
-		m.addStatement(lines)
+		if m.addStatement(lines); len(m.list) >= s.enough {
+			break
+		}
 	}
 	slices.Reverse(m.list) // the device's own follow, oldest first
 	err := w.addDevice(m)
 	slices.Reverse(m.list)
 	slices.SortStableFunc(m.list, func(a, b *Payment) int { return cmp.Compare(b.Time, a.Time) })
-	markRefundable(m.list)
-	return m.list, cmp.Or(err, w.markOwed(m, known.Older))
-}
-
-// markOwed says of each part of a bill what is still owed. A later part may have been confirmed sooner, so
-// if a bill seems to be open, it looks again with the older pages that have anything as late as its first part.
-func (w *Wallet) markOwed(m *merger, older []page) error {
-	mark := func() (since int64, err error) {
-		open, err := w.device.OpenBills(m.billed)
-		since = math.MaxInt64
-		for _, p := range m.list {
-			p.Owed = 0
-			if i := slices.IndexFunc(open, func(b device.OpenBill) bool { return b.To == p.line.To && b.Ref == p.Request }); i >= 0 {
-				p.Owed, since = open[i].Due, min(since, p.line.Time)
-			}
-		}
-		return since, err
-	}
-	since, err := mark()
-	if err != nil || since == math.MaxInt64 {
-		return err
-	}
-	for _, p := range older {
-		if p.Gap == nil && p.Latest >= since-clockSlack {
-			lines, err := w.storedPage(p.Number).Read()
-			if err != nil {
-				return err
-			}
-			m.billed = append(m.billed, lines...)
+	open, billsErr := w.device.OpenBills(m.billed)
+	for _, p := range m.list {
+		if i := slices.IndexFunc(open, func(b device.OpenBill) bool { return b.To == p.line.To && b.Ref == p.Request }); i >= 0 {
+			p.Owed = open[i].Due
 		}
 	}
-	_, err = mark()
-	return err
+	return m.list, cmp.Or(err, billsErr)
 }
-
-// clockSlack is how far apart, in seconds, the clocks of two devices that pay one bill may be.
-const clockSlack = 24 * 60 * 60
 
 // addDevice adds the device's receipts and its log.
 func (w *Wallet) addDevice(m *merger) error {
@@ -206,21 +166,6 @@ func (w *Wallet) addDevice(m *merger) error {
 		}
 	}
 	return cmp.Or(receiptsErr, madeErr, receivedErr)
-}
-
-// markRefundable says how much of each payment is left to refund.
-func markRefundable(payments []*Payment) {
-	refunded := map[protocol.SpendID]protocol.Amount{}
-	for _, p := range payments {
-		if p.Refund && !p.Incoming && p.Status != device.Refused {
-			refunded[p.line.Refund] += p.Amount
-		}
-	}
-	for _, p := range payments {
-		if p.Incoming && p.Kind == protocol.MovedBySpend && p.Status != device.Refused && p.Status != device.Pending {
-			p.Refundable = max(0, p.Amount-refunded[p.spend()])
-		}
-	}
 }
 
 // ofPayer rewords a refusal that would otherwise seem to be about this device.

@@ -197,11 +197,11 @@ func (w *Wallet) hasRecoveryKey() bool {
 
 // RecoveryPublicKey returns the account's, as of the last sync.
 func (w *Wallet) RecoveryPublicKey() (protocol.PublicKey, error) {
-	book, err := w.notebook.Read()
-	if err != nil || book.Account == nil {
+	heard, err := w.history.Heard()
+	if err != nil || heard.Account == nil {
 		return protocol.PublicKey{}, cmp.Or(err, protocol.Errorf(protocol.Unavailable, "the wallet has not read its account yet"))
 	}
-	return book.Account.Recovery, nil
+	return heard.Account.Recovery, nil
 }
 
 // RecoveryKey returns the key for the recovery sheet, while the wallet still has it.

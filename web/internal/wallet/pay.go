@@ -46,7 +46,7 @@ func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
 	if err != nil {
 		return Draft{}, err
 	}
-	_ = w.keepNames(protocol.Names{r.To: r.Name}) // failing to is no reason not to pay
+	_ = w.history.KeepNames(protocol.Names{r.To: r.Name}) // failing to is no reason not to pay
 	draft := Draft{Account: r.To, Amount: r.Amount, Reference: r.Ref, Committees: r.Committees, Terms: r.Terms, Note: r.Note, Till: r.Till}
 	if r.Earlier > 0 || r.Unsure {
 		draft.Earlier, draft.Most = r.Earlier, r.Most
@@ -115,11 +115,11 @@ type Gap struct {
 // Prepare looks for the credit that a payment lacks, before the member is asked to confirm it. It moves none.
 func (w *Wallet) Prepare(ctx context.Context, d Draft) (Gap, error) {
 	status, statusErr := w.device.Status()
-	book, err := w.notebook.Read()
+	heard, err := w.history.Heard()
 	view, unread := w.readAccount(ctx)
-	book.Account = cmp.Or(view, book.Account) // with no signal, the last view will do
-	gap := client.GapOf(status, book.Account, d.Amount, w.config.Now())
-	return Gap{gap, status.Expired, unread == nil, client.CouldBeMain(status, book.Account)}, cmp.Or(statusErr, err, device.Stop(status.Stopped))
+	view = cmp.Or(view, heard.Account) // with no signal, the last view will do
+	gap := client.GapOf(status, view, d.Amount, w.config.Now())
+	return Gap{gap, status.Expired, unread == nil, client.CouldBeMain(status, view)}, cmp.Or(statusErr, err, device.Stop(status.Stopped))
 }
 
 // Pay saves a payment, and returns its id. One that fits needs no network; for any other it first fetches the credit.

@@ -283,7 +283,7 @@ func TestAPaidBillIsNotOwedAgainWhenItsLastPartScrollsAway(t *testing.T) {
 	}
 	main.sync()
 	fixture.Must(main.FillHistory(t.Context(), None{}))
-	for _, p := range fixture.Must(main.payments()) {
+	for _, p := range fixture.Must(main.gather(sieve{})) {
 		require.Zero(t, p.Owed)
 	}
 }

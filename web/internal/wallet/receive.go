@@ -3,11 +3,9 @@ package wallet
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
@@ -41,20 +39,14 @@ func (w *Wallet) Request(_ context.Context, a Asking) (r Request, err error) {
 		return r, err
 	}
 	r.BeyondTerms = till.Terms.Most > 0 && r.Amount > till.Terms.Most
-	invoice := w.device.Invoice
-	if a.Standing {
-		invoice = w.device.StandingInvoice
-	}
-	if r.Text, err = invoice(r.Amount); err != nil {
+	if r.Text, err = client.Invoice(w.device, r.Amount, a.Standing); err != nil {
 		return r, err
 	}
 	bill, err := device.ParseInvoice(w.config.Roster.Ledger, r.Text)
 	if err != nil {
 		return r, err
 	}
-	if r.Reference = device.FirstRef(bill.Ref); a.Standing {
-		r.Text += fmt.Sprintf("&%s=%d", client.TillOption, w.device.Identity().Device)
-	}
+	r.Reference = device.FirstRef(bill.Ref)
 	if err := w.keepNote(bill.Ref, client.Tidy(a.Note)); err != nil {
 		return r, err
 	}
@@ -103,14 +95,17 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 		return Received{}, protocol.Errorf(NotAReceipt, "this is not a receipt")
 	}
 	asked := cmp.Or(in.Request, new(Request))
-	r, err := client.Receive(w.device, in.Text, asked.Reference, asked.Amount)
+	r, err := client.Receive(w.device, w.history, in.Text, asked.Reference, asked.Amount)
 	if err != nil {
 		return Received{}, protocol.Errorf(ofPayer(protocol.CodeOf(err)), "%v", err)
 	}
-	_ = w.keepNames(protocol.Names{r.From: r.Name}) // the receipt is kept, and must not seem to have failed
-	again := w.countedBefore(r.Received)
-	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: cmp.Or(again, w.forAnotherTill(r.Received), r.Why), NeedsPayer: r.NeedsPayer}
-	if again == protocol.OK && r.Why != device.WrongTill {
+	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: r.Why, NeedsPayer: r.NeedsPayer}
+	book, _ := w.notebook.Read() // the receipt is kept, and must not seem to have failed
+	counted := slices.Contains(book.Counted, received.ID)
+	if counted || r.OtherTill {
+		received.Pending = device.WrongTill
+	}
+	if !counted && r.Why != device.WrongTill {
 		_ = w.keepDate(received.ID, received.Time)
 	}
 	if received.Unasked = r.Unasked; r.InParts() && !r.Unasked {
@@ -149,16 +144,4 @@ func (w *Wallet) Counted(_ context.Context, s Sales) (None, error) {
 		err = cmp.Or(err, w.keepDate(p.ID, p.PayersDate))
 	}
 	return None{}, err
-}
-
-// countedBefore doubts a receipt that is new to the device, if its payment is not new to the till: it was
-// just counted, or has been in the history for a while. The device itself sees only the newest lines.
-func (w *Wallet) countedBefore(r device.Received) protocol.Code {
-	id, made := spendName(r.SpendID), time.Unix(r.Time, 0)
-	book, _ := w.notebook.Read() // the receipt is kept by now, and must not seem to have failed
-	found, _ := w.gather(sieve{enough: 1, from: made, keeps: func(p *Payment) bool { return p.ID == id && p.confirmed != 0 }})
-	if slices.Contains(book.Counted, id) || len(found) > 0 && r.Stale(found[0].confirmed, protocol.TimeOf(w.config.Now())) {
-		return device.WrongTill
-	}
-	return protocol.OK
 }

@@ -1,11 +1,11 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
 	"strings"
-	"time"
 	"unicode"
 
 	"ferrowmere.coop/tallyline/device"
@@ -60,17 +60,23 @@ func fold(text string) string {
 // A Lookup names one payment.
 type Lookup struct{ ID string }
 
-// Payment finds a payment, however old. Its refunds are newer, so they are met on the way to it.
+// Payment finds a payment, however old, and says how much of it is left to refund.
 func (w *Wallet) Payment(_ context.Context, l Lookup) (*Payment, error) {
 	id := strings.TrimRight(l.ID, "b")
-	found, err := w.gather(sieve{enough: math.MaxInt, until: l.ID, keeps: func(p *Payment) bool { return p.ID == id || p.Refund }})
+	found, err := w.gather(sieve{enough: 1, keeps: func(p *Payment) bool { return p.ID == id }})
 	if err != nil {
 		return nil, err
 	}
-	if i := slices.IndexFunc(found, func(p *Payment) bool { return p.ID == l.ID }); i >= 0 {
-		return found[i], nil
+	i := slices.IndexFunc(found, func(p *Payment) bool { return p.ID == l.ID })
+	if i < 0 {
+		return nil, protocol.Errorf(device.NoReceipt, "the wallet knows of no payment %s", l.ID)
 	}
-	return nil, protocol.Errorf(device.NoReceipt, "the wallet knows of no payment %s", l.ID)
+	p := found[i]
+	if p.Incoming && p.Kind == protocol.MovedBySpend && (p.Status == device.Saved || p.Status == device.Confirmed) {
+		refund, _ := w.device.Refundable(p.spend(), (min(p.Time, p.PayersDate)-int64(device.ShowWithin))/1000) // nothing is offered after an error
+		p.Refundable = refund.Amount
+	}
+	return p, nil
 }
 
 // A Day runs between two times, in milliseconds. The page knows the member's midnight.
@@ -89,9 +95,10 @@ type Takings struct {
 
 // Takings adds up a day. It needs no network.
 func (w *Wallet) Takings(_ context.Context, day Day) (t Takings, err error) {
-	found, err := w.gather(sieve{enough: math.MaxInt, from: time.UnixMilli(day.From), keeps: func(p *Payment) bool {
+	found, err := w.gather(sieve{enough: math.MaxInt, from: day.From / 1000, keeps: func(p *Payment) bool {
 		return p.Kind == protocol.MovedBySpend && p.Incoming != p.Refund && day.From <= p.Time && p.Time < day.To
 	}})
+	sales := map[string]bool{} // the parts of a bill are one sale
 	for _, p := range found {
 		switch {
 		case p.Status == device.Refused:
@@ -100,11 +107,11 @@ func (w *Wallet) Takings(_ context.Context, day Day) (t Takings, err error) {
 		case p.Status == device.Pending:
 			t.Unchecked += p.Amount
 		case p.Status == device.Confirmed:
-			t.Confirmed, t.Sales = t.Confirmed+p.Amount, t.Sales+1
+			t.Confirmed, sales[cmp.Or(p.Request, p.ID)] = t.Confirmed+p.Amount, true
 		default:
-			t.Waiting, t.Sales = t.Waiting+p.Amount, t.Sales+1
+			t.Waiting, sales[cmp.Or(p.Request, p.ID)] = t.Waiting+p.Amount, true
 		}
 	}
-	t.Total, t.Payments = t.Confirmed+t.Waiting-t.Refunded, found[:min(len(found), recent)]
+	t.Total, t.Sales, t.Payments = t.Confirmed+t.Waiting-t.Refunded, len(sales), found[:min(len(found), recent)]
 	return t, err
 }

@@ -9,20 +9,9 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// keepNames is the only way into w.names, and must be given only what the committee has attested.
-func (w *Wallet) keepNames(names protocol.Names) error {
-	entries := map[string]string{}
-	for account, name := range names {
-		if name != "" {
-			entries[account.String()] = name
-		}
-	}
-	return w.names.Set(entries)
-}
-
 // named gives a draft its payee's attested name, if the wallet knows it.
 func (w *Wallet) named(d Draft) Draft {
-	names, _ := w.names.Read() // the account's number will do
+	names, _ := w.history.Names() // the account's number will do
 	d.Name = names[d.Account.String()]
 	return d
 }

@@ -3,7 +3,6 @@ package wallet
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -67,12 +66,7 @@ func (m *market) sync() View {
 
 // keptLines lists the amounts in the pages as they lie, since a list of payments would hide a line that is kept twice.
 func (m *market) keptLines() (amounts []int) {
-	h := fixture.Must(m.stall.history.Read())
-	lines := slices.Clone(h.Lines)
-	for _, p := range h.Older {
-		lines = append(lines, fixture.Must(m.stall.storedPage(p.Number).Read())...)
-	}
-	for _, line := range lines {
+	for _, line := range m.stall.history.Lines(device.WholeHistory) {
 		amounts = append(amounts, int(line.Amount))
 	}
 	return amounts
@@ -143,4 +137,37 @@ func TestAReceiptIsDoubtedIfItsPaymentIsDeepInTheHistory(t *testing.T) {
 	}
 	m.committee.Pass(time.Hour)
 	require.Equal(t, device.WrongTill, fixture.Must(m.stall.Receive(t.Context(), Receiving{Text: paid.Receipt})).Pending)
+}
+
+func TestAnExpiredReceiptThatWasPaidIsDoubtedForGood(t *testing.T) {
+	m := newMarket(t)
+	paid := fixture.Must(m.customer.Pay(device.Bill{To: m.stall.account(), Amount: 9_00}))
+	m.sell(0)
+	m.committee.Pass(m.committee.Founding.Charter.GrantLifetime.Std() + time.Hour)
+	m.committee.Heartbeat()
+	m.sync()
+	require.Equal(t, device.WrongTill, fixture.Must(m.stall.Receive(t.Context(), Receiving{Text: paid.Receipt})).Pending)
+}
+
+func TestABillInPartsIsOneSale(t *testing.T) {
+	m, ctx := newMarket(t), t.Context()
+	m.sync()
+	request := fixture.Must(m.stall.Request(ctx, Asking{Amount: "9"}))
+	for _, amount := range []protocol.Amount{4_00, 5_00} {
+		m.sell(0) // so that one part is confirmed, and the other is not
+		m.sync()
+		bill := fixture.Must(device.ParseInvoice(m.committee.Founding.Ledger, request.Text))
+		bill.Amount = amount
+		request = fixture.Must(m.stall.Receive(ctx, Receiving{fixture.Must(m.customer.Pay(bill)).Receipt, &request})).Parts.Next
+	}
+	takings := fixture.Must(m.stall.Takings(ctx, Day{To: math.MaxInt64}))
+	require.Equal(t, []int{4_00, 5_00, 1}, []int{int(takings.Confirmed), int(takings.Waiting), takings.Sales})
+}
+
+func TestAPaymentToTheWalletsOwnAccountIsExportedAsNoChange(t *testing.T) {
+	m := newMarket(t)
+	m.sync()
+	fixture.Must(m.stall.device.Spend(device.Bill{To: m.stall.account(), Amount: 3_00}))
+	m.sync()
+	require.Contains(t, fixture.Must(m.stall.Export(t.Context(), None{})), ",0.00,")
 }

@@ -23,9 +23,6 @@ type Synced struct {
 	Near       string `json:"near"` // for Config.Near, next time
 }
 
-// stops are the refusals of a refill that the member must do something about.
-var stops = []protocol.Code{protocol.Paused, protocol.Suspended, protocol.Barred}
-
 // Sync does all that needs signal: it finishes joining, hands over the log, gets a refill, settles
 // receipts and reads the account.
 func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err error) {
@@ -39,7 +36,7 @@ func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err er
 				return err
 			}
 		}
-		r, err := w.refresh(ctx, c, client.ReconnectOptions{MaxNews: recent, HandIn: wish.HandIn, Read: wish.Read || book.Account == nil, Returning: wish.Returning})
+		r, err := w.refresh(ctx, c, wish)
 		result = Synced{Short: r.Synced.Remaining < r.Synced.Want, ComeBackMS: r.ComeBack.Milliseconds(), Near: c.Served().Web}
 		return err
 	})
@@ -47,30 +44,33 @@ func (w *Wallet) Sync(ctx context.Context, wish SyncWish) (result Synced, err er
 }
 
 // refresh syncs the device, and keeps what it hears of the account.
-func (w *Wallet) refresh(ctx context.Context, c *client.Client, o client.ReconnectOptions) (client.Reconnected, error) {
-	known, err := w.history.Read()
-	if err != nil {
-		return client.Reconnected{}, err
-	}
+func (w *Wallet) refresh(ctx context.Context, c *client.Client, wish SyncWish) (client.Reconnected, error) {
+	heard, _ := w.history.Heard() // no sync fails for want of it
+	o := client.ReconnectOptions{MaxNews: recent, HandIn: wish.HandIn, Read: wish.Read || heard.Account == nil, Returning: wish.Returning}
 	// A new member may open a stall before the next sync, so every wallet counts as a till unless its history shows only payments out.
-	o.Till = len(known.Lines) == 0 || slices.ContainsFunc(known.Lines, func(line protocol.Line) bool { return line.To == w.account() })
-	return c.Refresh(ctx, w.device, o, known.Lines, func(r client.Reconnected) error {
-		return cmp.Or(w.keepAccount(r), w.keepNames(r.Names), w.keepNews(r.News))
-	})
+	known := w.history.Lines(device.NewestOnly)
+	o.Till = len(known) == 0 || slices.ContainsFunc(known, func(line protocol.Line) bool { return line.To == w.account() })
+	r, err := c.Refresh(ctx, w.device, w.history, o)
+	if w.awaitsSheet(r.Account) {
+		err = cmp.Or(err, w.notebook.Set(func(b *notebook) { b.Sheet = b.Sheet || w.awaitsSheet(r.Account) })) // another tab may have printed it
+	}
+	return r, err
 }
 
-func (w *Wallet) keepAccount(r client.Reconnected) error {
-	return w.notebook.Set(func(b *notebook) {
-		if b.Stopped = protocol.OK; slices.Contains(stops, r.Synced.Refusal) {
-			b.Stopped = r.Synced.Refusal
-		}
-		// While receipts wait, the balance may count some that would still be shown as arriving.
-		if r.Synced.Balance != nil && r.Synced.Waiting == 0 {
-			b.Told = &told{*r.Synced.Balance, r.Synced.Confirmed}
-		}
-		b.keepAccount(r.Account)
-		b.Sheet = b.Sheet || w.awaitsSheet(r.Account)
-	})
+// FillHistory fetches one page of what the wallet lacks of the statement, if it lacks any.
+func (w *Wallet) FillHistory(ctx context.Context, _ None) (None, error) {
+	return None{}, w.online(ctx, patience, func(ctx context.Context, c *client.Client) error { return c.Fill(ctx, w.device, w.history) })
+}
+
+// HasNews reports whether the balance has moved since the last sync. A till asks this
+// while it shows a request, since a read costs the committee far less than a sync.
+func (w *Wallet) HasNews(ctx context.Context, _ None) (moved bool, err error) {
+	heard, err := w.history.Heard()
+	if err != nil || heard.Account == nil {
+		return false, err
+	}
+	account, err := w.readAccount(ctx)
+	return err == nil && account.Height > heard.Account.Height && account.Balance != heard.Account.Balance, err
 }
 
 // A Carry is how much the device should carry from now on, as typed, or "auto".

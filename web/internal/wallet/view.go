@@ -56,16 +56,11 @@ type View struct {
 
 // View needs no network.
 func (w *Wallet) View(context.Context, None) (View, error) {
-	book, err := w.notebook.Read()
-	if err != nil {
-		return View{}, err
-	}
-	status, err := w.device.Status()
-	if err != nil {
-		return View{}, err
-	}
+	book, bookErr := w.notebook.Read()
+	heard, heardErr := w.history.Heard()
+	status, statusErr := w.device.Status()
 	notices, err := w.device.Notices()
-	if err != nil {
+	if err := cmp.Or(bookErr, heardErr, statusErr, err); err != nil {
 		return View{}, err
 	}
 	notices = slices.DeleteFunc(notices, func(n device.Notice) bool { return n.Kind == device.DeviceStopped }) // Stopped says it for good
@@ -74,12 +69,12 @@ func (w *Wallet) View(context.Context, None) (View, error) {
 		MayStartOver: erasable(book, status, notices), Unconfirmed: unconfirmed(status),
 	}
 	v.Account, v.Device, v.Remaining, v.Expired = status.Account, status.Device, status.Remaining, status.Expired
-	v.Stopped, v.Funds, v.Names = cmp.Or(status.Stopped, book.Stopped), book.Account, book.Names
+	v.Stopped, v.Funds, v.Names = cmp.Or(status.Stopped, heard.Stopped), heard.Account, book.Names
 	v.Notices, v.Online = append([]device.Notice{}, notices...), status.Online
 	v.MayHaveExpired, v.ClockSlow = status.MayHaveExpired, status.Slow > 0
-	if book.Account != nil {
-		self, _ := client.DeviceIn(book.Account, v.Device)
-		v.Name, v.TiedUp, v.ReceiveOnly = book.Account.Name, client.TiedUpIn(book.Account), self.ReceiveOnly
+	if heard.Account != nil {
+		self, _ := client.DeviceIn(heard.Account, v.Device)
+		v.Name, v.TiedUp, v.ReceiveOnly = heard.Account.Name, client.TiedUpIn(heard.Account), self.ReceiveOnly
 	}
 	if !status.Expires.IsZero() {
 		v.Expires = protocol.TimeOf(status.Expires)
@@ -87,27 +82,20 @@ func (w *Wallet) View(context.Context, None) (View, error) {
 	if status.Want != device.Automatic {
 		v.Want = &status.Want
 	}
-	payments, err := w.payments()
-	known, historyErr := w.history.Read()
-	v.Balance, v.Arriving = balance(book, status.Device, payments)
-	v.Payments, v.HistoryLacks = worthShowing(payments), known.firstGap() >= 0
-	return v, cmp.Or(err, historyErr)
+	payments, err := w.gather(sieve{})
+	v.Balance, v.Arriving = balance(heard, status.Device, payments)
+	v.Payments, v.HistoryLacks = worthShowing(payments), w.history.Lacks()
+	return v, err
 }
 
 // balance takes what this device has paid since off the account's last known balance.
 // Good receipts are counted apart, as arriving, because they cannot be spent yet.
-func balance(book notebook, own protocol.DeviceID, payments []*Payment) (balance, arriving protocol.Amount) {
-	var tip uint64
-	if account := book.Account; book.Told != nil {
-		balance, tip = book.Told.Balance, book.Told.Tip
-	} else if account != nil {
-		self, _ := client.DeviceIn(account, own)
-		balance, tip = account.Balance, self.Tip
-	}
+func balance(heard client.Heard, own protocol.DeviceID, payments []*Payment) (balance, arriving protocol.Amount) {
+	balance = heard.Balance
 	for _, p := range payments {
 		if p.Incoming && p.Status == device.Saved {
 			arriving += p.Amount
-		} else if !p.Incoming && p.Status != device.Refused && p.line.Device == own && p.line.Seq > tip {
+		} else if !p.Incoming && p.Status != device.Refused && p.line.Device == own && p.line.Seq > heard.Tip {
 			balance -= p.Amount
 		}
 	}

@@ -1,5 +1,5 @@
 // Package wallet is the member's wallet without its screens. It calls package client, and keeps what only the wallet has:
-// the whole statement, names, notes, and a notebook of what it last heard.
+// the member's notes and nicknames, and how far joining has come.
 //
 // Only the device's log is the truth about money. The rest is for display, or can be fetched again. Each tab has a Wallet of
 // its own over the same storage, so nothing here is remembered between calls except which node to ask.
@@ -25,7 +25,7 @@ const (
 )
 
 // recent is how many lines of the statement a sync brings, and how many confirmed payments a View has.
-const recent = 200
+const recent = client.NewestLines
 
 // keptSpends is how many confirmed spends the device keeps. The balance needs those that the last view of the account lacks.
 const keptSpends = 500
@@ -50,10 +50,9 @@ type Wallet struct {
 	config    Config
 	device    *device.Device
 	notebook  *storage.Value[notebook]
-	history   *storage.Value[history]
+	history   *client.History
 	receipts  *storage.Value[receipts]
 	recovery  *storage.Value[string]             // see RecoveryList
-	names     *storage.Map                       // attested names, by account number
 	notes     *storage.Map                       // what requests were for, by their references
 	dates     *storage.Map                       // when this till took the payments whose own dates are wrong
 	trouble   atomic.Value                       // a client.Trouble
@@ -70,11 +69,8 @@ func Open(config Config) (*Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	known := storage.NewValue[history](config.Storage("history"))
-	settings := device.Config{Roster: config.Roster, Now: config.Now, Recent: keptSpends, History: func() []protocol.Line {
-		h, _ := known.Read() // it can be fetched again, so a payment does not fail for want of it
-		return h.Lines
-	}}
+	history := client.OpenHistory(config.Storage)
+	settings := device.Config{Roster: config.Roster, Now: config.Now, Recent: keptSpends, History: history.Lines}
 	d, err := device.Create(config.Storage("device"), settings, device.Identity{Key: key})
 	if protocol.CodeOf(err) == device.DeviceExists {
 		d, err = device.Open(config.Storage("device"), settings)
@@ -86,10 +82,9 @@ func Open(config Config) (*Wallet, error) {
 		config:   config,
 		device:   d,
 		notebook: storage.NewValue[notebook](config.Storage("notebook")),
-		history:  known,
+		history:  history,
 		receipts: storage.NewValue[receipts](config.Storage("receipts")),
 		recovery: storage.NewValue[string](config.Storage(RecoveryList)),
-		names:    storage.NewMap(config.Storage("names")),
 		dates:    storage.NewMap(config.Storage("dates")),
 		notes:    storage.NewMap(config.Storage("notes")),
 	}
@@ -97,5 +92,3 @@ func Open(config Config) (*Wallet, error) {
 }
 
 func (w *Wallet) account() protocol.AccountID { return w.device.Identity().Account }
-
-func (w *Wallet) reader(c *client.Client) client.Reader { return c.Reader(w.device.Identity().Key) }

@@ -61,10 +61,10 @@ function rows({ payments, more }, showMore) {
   ];
 }
 
-/** Makes a screen about one payment. The state has only the newest, so an older one is looked up first. */
-export const aboutPayment = (screen) => (id, signal) => {
+/** Makes a screen about one payment. The state has only the newest, and not what is left to refund, so it may be looked up first. */
+export const aboutPayment = (screen, lookUp = false) => (id, signal) => {
   const known = () => state.payments.find((p) => p.id === id);
-  if (known()) return screen(known(), signal, known);
+  if (known() && !lookUp) return screen(known(), signal, known);
   call("payment", { id }).then((p) => signal.aborted || present(screen, p), () => signal.aborted || go("history"));
   return { title: t.tabs.history };
 };
@@ -74,6 +74,9 @@ export const payment = aboutPayment(details);
 function details(p, signal, watch) {
   const { id } = p;
   const receipt = p.receipt && call("receipt", { seq: p.receipt });
+  const refund = p.incoming && !state.receiveOnly && h("div", { hidden: true });
+  const offerRefund = ({ refundable }) => refundable && refund.replaceWith(link(`refund/${id}`, "", icon("refund"), t.payment.refund));
+  if (refund) call("payment", { id }).then(offerRefund, () => {}); // the rest of the screen stands without it
   return {
     title: p.incoming ? t.payment.received : t.payment.paid,
     back: lastList,
@@ -93,7 +96,7 @@ function details(p, signal, watch) {
         (p.refund || p.note) && [t.reference, p.refund ? t.payment.isRefund : p.note],
         p.kind === "spend" && [t.payment.number, id],
       ),
-      p.refundable > 0 && !state.receiveOnly && link(`refund/${id}`, "", icon("refund"), t.payment.refund),
+      refund,
       p.kind === "spend" && link(`rename/${id}`, ".plain", t.payment.rename),
     ],
   };

@@ -70,7 +70,7 @@ export const refund = aboutPayment((original, signal) => {
     amountField(t.amount, { required: true, value: typed(original.refundable), hint: t.pay.refundUpTo(money(original.refundable)) }),
   ];
   return { title: t.payment.refund, back: `payment/${id}`, body: form({ fields, label: t.next, submit }) };
-});
+}, true);
 
 /** Only a name that the committee attests is the title. The member's own name for the account goes below it. */
 function payee({ account, name = attestedName(account) }) {

@@ -1,0 +1,244 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"ferrowmere.coop/tallyline/client/storage"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// NewestLines is how many lines of the statement a History keeps out of its pages, at least.
+const NewestLines = 200
+
+// A History is what a device remembers of its account: its last view, the whole statement, and the attested
+// names in it. All of it can be fetched again. Tabs or processes may each have a History over the same lists.
+type History struct {
+	list      func(name string) device.Storage
+	heard     *storage.Value[Heard]
+	statement *storage.Value[statement]
+	names     *storage.Map // by account number
+}
+
+// OpenHistory returns the history in some lists. list returns a handle on the one with a name.
+func OpenHistory(list func(name string) device.Storage) *History {
+	return &History{list, storage.NewValue[Heard](list("account")), storage.NewValue[statement](list("statement")), storage.NewMap(list("names"))}
+}
+
+// Heard is the account as of the last sync.
+type Heard struct {
+	Account *protocol.AccountView `json:"account,omitzero"` // nil until it has been read
+	Stopped protocol.Code         `json:"stopped,omitzero"` // why it got no refill, if the member must do something about that
+	// Balance is the newest that is known. It counts the device's own log up to the entry Tip.
+	Balance protocol.Amount `json:"balance"`
+	Tip     uint64          `json:"tip"`
+}
+
+// A statement has only the newest lines in it. The rest are in pages of their own, so
+// that a long history costs nothing until it is searched. Both are newest first.
+type statement struct {
+	Lines []protocol.Line `json:"lines"`
+	Older []page          `json:"older,omitzero"`
+	Pages int             `json:"pages,omitzero"` // how many have been written
+}
+
+// A page refers to stored older lines, or else to a gap where some are missing.
+type page struct {
+	Number int   `json:"number,omitzero"`
+	Latest int64 `json:"latest,omitzero"` // the latest date of its lines, by their payers or the ledger
+	Gap    *gap  `json:"gap,omitzero"`
+}
+
+// A gap is left when more has happened than a sync's news holds. It covers the lines
+// above the height Since and up to Top, except for the newest Known of them.
+type gap struct {
+	Since  uint64 `json:"since"`
+	Top    uint64 `json:"top"`
+	Known  int    `json:"known"`
+	Cursor []byte `json:"cursor,omitzero"`
+}
+
+func (s statement) height() uint64 {
+	if len(s.Lines) == 0 {
+		return 0
+	}
+	return s.Lines[0].Height
+}
+
+// Refresh is Reconnect for a device with a History. Once the log is confirmed, it keeps what was learnt, even if signal is lost before the end.
+func (c *Client) Refresh(ctx context.Context, d *device.Device, h *History, o ReconnectOptions) (Reconnected, error) {
+	known, _ := h.statement.Read() // no sync fails for want of it
+	o.Since = known.height()
+	r, err := c.Reconnect(ctx, d, o)
+	if r.Refilled { // names go before their lines, which are never fetched twice
+		err = cmp.Or(err, h.keepSync(r), h.KeepNames(r.Names), h.keepNews(r, o.Since))
+	}
+	if err == nil && r.Account != nil {
+		_ = c.FetchName(ctx, d) // requests work without it, and the next sync tries again
+	}
+	return r, err
+}
+
+// Heard returns the account as of the last sync.
+func (h *History) Heard() (Heard, error) { return h.heard.Read() }
+
+// KeepAccount keeps a view of the account that a device has read between syncs.
+func (h *History) KeepAccount(view *protocol.AccountView, self protocol.DeviceID) error {
+	return h.heard.Set(func(heard *Heard) { heard.take(view, self) })
+}
+
+func (h *History) keepSync(r Reconnected) error {
+	return h.heard.Set(func(heard *Heard) {
+		if heard.Stopped = r.Synced.Refusal; !slices.Contains([]protocol.Code{protocol.Paused, protocol.Suspended, protocol.Barred}, heard.Stopped) {
+			heard.Stopped = protocol.OK
+		}
+		// While receipts wait, the balance may count some that would still be shown as arriving.
+		if r.Synced.Balance != nil && r.Synced.Waiting == 0 {
+			heard.Balance, heard.Tip = *r.Synced.Balance, r.Synced.Confirmed
+		}
+		heard.take(r.Account, r.Synced.Device)
+	})
+}
+
+// take keeps a view unless another tab has kept a newer one. After a rollback, the newer one may have the lower height.
+func (heard *Heard) take(view *protocol.AccountView, self protocol.DeviceID) {
+	if old := heard.Account; view != nil && (old == nil || old.Height <= view.Height || old.Time < view.Time) {
+		own, _ := DeviceIn(view, self)
+		heard.Account, heard.Balance, heard.Tip = view, view.Balance, own.Tip
+	}
+}
+
+// Names returns the attested names by account number. The caller must not change them.
+func (h *History) Names() (map[string]string, error) { return h.names.Read() }
+
+// KeepNames must be given only what the committee has attested.
+func (h *History) KeepNames(names protocol.Names) error {
+	entries := map[string]string{}
+	for account, name := range names {
+		if name != "" {
+			entries[account.String()] = name
+		}
+	}
+	return h.names.Set(entries)
+}
+
+// Pages yields the newest lines, and then each older page that has a line as late as since, in Unix seconds.
+func (h *History) Pages(since int64) iter.Seq2[[]protocol.Line, error] {
+	return func(yield func([]protocol.Line, error) bool) {
+		s, err := h.statement.Read()
+		if !yield(s.Lines, err) {
+			return
+		}
+		for _, p := range s.Older {
+			if p.Gap != nil || p.Latest < since {
+				continue
+			}
+			lines, err := h.page(p.Number).Read()
+			if errors.Is(err, device.ErrCorrupt) || err == nil && len(lines) == 0 {
+				// The page is lost, so all but the newest lines become a gap.
+				yield(nil, h.statement.Set(func(s *statement) { s.Older = []page{{Gap: &gap{Top: s.height(), Known: len(s.Lines)}}} }))
+				return
+			}
+			if !yield(lines, err) {
+				return
+			}
+		}
+	}
+}
+
+// Lines is Pages as one list, for device.Config.History. It leaves out what cannot be read, so that no payment fails for want of it.
+func (h *History) Lines(since int64) (all []protocol.Line) {
+	for lines := range h.Pages(since) {
+		all = append(all, lines...)
+	}
+	return all
+}
+
+func (h *History) page(number int) *storage.Value[[]protocol.Line] {
+	return storage.NewValue[[]protocol.Line](h.list(fmt.Sprint("statement-", number)))
+}
+
+// writePage returns a list of one page, or of none for no lines. If s is then not saved, the next page takes its number.
+func (h *History) writePage(s *statement, lines []protocol.Line) ([]page, error) {
+	if len(lines) == 0 {
+		return nil, nil
+	}
+	s.Pages++
+	p := page{Number: s.Pages}
+	for _, line := range lines {
+		p.Latest = max(p.Latest, line.Time, line.Confirmed.Std().Unix())
+	}
+	return []page{p}, h.page(p.Number).Set(func(kept *[]protocol.Line) { *kept = lines })
+}
+
+// keepNews adds the newest lines above the height asked, of which there may be more than the sync brought.
+func (h *History) keepNews(r Reconnected, asked uint64) error {
+	if len(r.News) == 0 {
+		return nil
+	}
+	return h.statement.Edit(func(s *statement) error {
+		since := s.height() // it is higher if another tab has been quicker, and lower if the list has been lost
+		news := slices.DeleteFunc(slices.Clone(r.News), func(line protocol.Line) bool { return line.Height <= since })
+		short := len(news) == r.MaxNews || since < asked
+		if s.Lines = append(news, s.Lines...); !short && len(s.Lines) < 2*NewestLines {
+			return nil
+		}
+		keep, missing := NewestLines, []page(nil)
+		if short {
+			keep, missing = len(news), []page{{Gap: &gap{Since: since, Top: s.height(), Known: len(news)}}}
+		}
+		older, err := h.writePage(s, s.Lines[keep:])
+		s.Lines, s.Older = s.Lines[:keep], slices.Concat(missing, older, s.Older)
+		return err
+	})
+}
+
+// Lacks reports whether there are older lines still to be fetched, with Fill.
+func (h *History) Lacks() bool { return h.firstGap() != nil }
+
+func (h *History) firstGap() *gap {
+	s, _ := h.statement.Read() // Pages reports the error
+	for _, p := range s.Older {
+		if p.Gap != nil {
+			return p.Gap
+		}
+	}
+	return nil
+}
+
+// Fill fetches one page of what a device's history lacks, if it lacks any.
+func (c *Client) Fill(ctx context.Context, d *device.Device, h *History) error {
+	g, id := h.firstGap(), d.Identity()
+	if g == nil {
+		return nil
+	}
+	q := protocol.Query{Kind: protocol.QueryStatement, Account: id.Account, Newest: true, Since: g.Since, Cursor: g.Cursor, Named: true}
+	view, err := c.Reader(id.Key).Read(ctx, q)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(h.KeepNames(view.Names), h.statement.Edit(func(s *statement) error { return h.fill(s, *g, view.Statement) }))
+}
+
+// fill puts a page of the statement where a gap was, and keeps what is left of the gap.
+func (h *History) fill(s *statement, g gap, fetched *protocol.Statement) error {
+	at := slices.IndexFunc(s.Older, func(p page) bool {
+		return p.Gap != nil && p.Gap.Since == g.Since && p.Gap.Top == g.Top && slices.Equal(p.Gap.Cursor, g.Cursor)
+	})
+	if at < 0 {
+		return nil // another tab has been quicker
+	}
+	lines := slices.DeleteFunc(fetched.Entries, func(line protocol.Line) bool { return line.Height > g.Top })
+	known := min(g.Known, len(lines))
+	pages, err := h.writePage(s, lines[known:])
+	if g.Known, g.Cursor = g.Known-known, fetched.Next; len(g.Cursor) > 0 {
+		pages = append(pages, page{Gap: &g})
+	}
+	s.Older = slices.Replace(s.Older, at, at+1, pages...)
+	return err
+}
