@@ -195,3 +195,7 @@ that the attack happened. No promise was broken. The lab's faults last for a tim
 ## A retried order to recover was told that it had failed
 Found when a test ran 32 times at once. Such an order was not remembered, since naming its epoch makes it work only once. So a hedged copy
 that came after the handover got `bad_committee`, and "draft the order again". It is now remembered like any other.
+
+## A slow sync left the wallet saying that there was no signal
+Found by a browser test at a load of 200 on 32 cores. After a member set an amount to carry, the wallet waited three seconds for the sync, and then said that
+the choice "takes effect when there is signal". It went on saying so, with the old figure, after the sync had worked. That screen now follows the sync.

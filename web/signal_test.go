@@ -38,3 +38,23 @@ func TestLong_AWalletSaysWhyItCannotSyncAndSavesASettingAllTheSame(t *testing.T)
 	ada.phone.SetOnline(true)
 	ada.See("Up to date", "70.00")
 }
+
+func TestLong_AnAmountToCarryIsShownToTakeEffectHoweverLateItsSyncEnds(t *testing.T) {
+	ada := readyMember(t, up(t), "Ada Thorne", 400_00)
+	released := make(chan struct{})
+	ada.phone.Network.Tamper(func(r *http.Request, _, body []byte) []byte {
+		if r.URL.Path == wire.Path {
+			select {
+			case <-released:
+			case <-r.Context().Done():
+			}
+		}
+		return body
+	})
+	ada.Press("Settings", "Credit on this device")
+	ada.Type("How much", "70")
+	ada.Press("Set this amount")
+	ada.See("Your choice takes effect")
+	close(released)
+	ada.See("This device now has", "Set to 70.00")
+}

@@ -9,6 +9,7 @@ export const profile = new URLSearchParams(location.search).get("wallet") ?? "ma
 export const state = {
   link: "idle", // idle, syncing, offline, busy, silent or failed
   syncError: undefined,
+  synced: { began: -1, short: false }, // the last sync that worked
   storageAtRisk: false,
   installable: false,
   worksOffline: false,

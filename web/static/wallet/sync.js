@@ -27,7 +27,7 @@ export function sync(args = {}) {
   return done;
 }
 
-/** Syncs, but waits only briefly. Resolves to undefined if the committee has not answered by then. */
+/** Syncs, but waits only briefly for the committee to answer. */
 export function syncBriefly() {
   const unlessUnavailable = (error) => (error.code === "unavailable" ? undefined : Promise.reject(error));
   return Promise.race([sync().catch(unlessUnavailable), after(brieflyMs)]);
@@ -54,6 +54,7 @@ async function attempt(args) {
   clearTimeout(timer);
   let outcome;
   const watch = { on: true };
+  const began = performance.now();
   const lacked = state.historyLacks; // the sync that leaves a gap does not fill it: it may be one of a crowd
   try {
     // A retry that will probably fail again should not make the screen flicker, unless the member asked.
@@ -63,7 +64,7 @@ async function attempt(args) {
     failures = 0;
     if (lacked && !outcome.comeBackMs) change("fillHistory").catch(() => {}); // the next sync tries again
     localStorage.setItem("near", outcome.near);
-    update({ link: "idle", syncError: undefined });
+    update({ link: "idle", syncError: undefined, synced: { began, short: outcome.short } });
     return outcome;
   } catch (error) {
     failures++;

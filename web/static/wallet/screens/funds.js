@@ -79,7 +79,9 @@ export function carry() {
   // With no signal the amount is remembered all the same.
   const ask = async (want) => {
     await change("setWant", { want });
-    present(carried, (await syncBriefly()) ?? { later: true });
+    const since = performance.now();
+    await syncBriefly();
+    present(carried, since);
   };
   const hint = t.carry.hint(money(state.remaining), money(state.funds?.free ?? 0));
   const value = state.want > 0 && typed(state.want);
@@ -94,10 +96,14 @@ export function carry() {
   };
 }
 
-function carried({ short, later }) {
+/** Shows what came of a choice made at that time. The sync that carries it out may end while this is shown. */
+function carried(since) {
+  const later = state.synced.began < since;
+  const short = !later && state.synced.short;
   const look = short || later ? ["warn", "alert"] : ["good", "check"];
   return {
     title: t.carry.title,
+    watch: () => [state.synced.began < since, state.synced.short, state.remaining],
     body: [
       h("div.card", {}, verdict(...look, later ? t.carry.still : t.carry.now, h("p.figure", {}, money(state.remaining)))),
       later && notice("warn", t.carry.later),
