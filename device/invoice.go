@@ -75,8 +75,8 @@ func NamesTill(ref string) bool { return tillOf(ref) != 0 }
 
 // tillOf returns the device that a spend's reference names, or 0.
 func tillOf(ref string) protocol.DeviceID {
-	if fields := strings.Split(ref, "-"); len(fields) == 3 && fields[0] == "till" {
-		if id, err := strconv.ParseUint(fields[1], 10, 32); err == nil {
+	if strings.HasPrefix(ref, "till-") && strings.Count(ref, "-") == 2 {
+		if id, err := strconv.ParseUint(strings.Split(ref, "-")[1], 10, 32); err == nil {
 			return protocol.DeviceID(id)
 		}
 	}
