@@ -9,8 +9,11 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// checkpointVersion goes up whenever walk lists anything else.
-const checkpointVersion = 1
+// CheckpointVersion goes up whenever walk lists anything else. A node replays its archive rather than read another version.
+const CheckpointVersion = 1
+
+// ErrGarbled is what Restore wraps if it can read the bytes, but they are not a checkpoint in this build's format.
+var ErrGarbled = errors.New("it is garbled")
 
 // WriteTo writes the snapshot as a checkpoint. Every node writes the same bytes
 // for the same height, so an audit can compare it with a replay.
@@ -27,22 +30,25 @@ func Restore(charter *protocol.Charter, r io.Reader) (*Ledger, error) {
 	st := &stream{Codec: codec.Reader(nil), r: r, room: make([]byte, streamBuffer)}
 	st.next()
 	s.walk(st)
-	if st.Err() == nil && st.Fail(s.checkLinks()) == nil {
-		st.Fail(s.Check())
+	st.next()
+	st.Require(len(st.Buffer()) == 0, "there are bytes after the end")
+	if st.Err() == nil {
+		st.Require(s.linksHold(), "an index in it leads nowhere")
 	}
-	if st.Err() != nil {
+	if st.Err() == nil {
+		err := s.Check()
+		st.Require(err == nil, fmt.Sprint(err))
+	}
+	if _, garbled := st.Err().(*codec.Error); garbled {
+		return nil, fmt.Errorf("cannot restore the checkpoint: %w: %v", ErrGarbled, st.Err())
+	} else if st.Err() != nil {
 		return nil, fmt.Errorf("cannot restore the checkpoint: %w", st.Err())
 	}
 	return s.open(), nil
 }
 
 func (s *state) walk(st *stream) {
-	c := st.Codec
-	version, id := uint64(checkpointVersion), s.id
-	codec.Signed(c, &version)
-	if version > checkpointVersion {
-		c.Fail(protocol.Errorf(protocol.NewerVersion, "a newer Tallyline wrote it; upgrade this one"))
-	}
+	c, id := st.Codec, s.id
 	if c.Fixed(id[:]); id != s.id {
 		c.Fail(protocol.Errorf(protocol.WrongLedger, "it is another ledger's"))
 	}
@@ -114,8 +120,8 @@ func (o *doneOrder) walk(c *codec.Codec) {
 	codec.Signed(c, &o.by.generation)
 }
 
-// checkLinks makes sure that every index in a restored state can be followed.
-func (s *state) checkLinks() error {
+// linksHold reports whether every index in a restored state can be followed.
+func (s *state) linksHold() bool {
 	ok := len(s.bylaws) == int(s.epoch)+1 && s.accounts.len > 0 && s.balances.len == s.accounts.len && s.accountNames.len == s.accounts.len &&
 		s.devices.len > 0 && s.deviceNames.len == s.devices.len
 	for id := range s.accounts.len {
@@ -132,13 +138,8 @@ func (s *state) checkLinks() error {
 	for _, row := range s.undatedSpends {
 		ok = ok && row < s.recent.len
 	}
-	if !ok {
-		return errGarbled
-	}
-	return nil
+	return ok
 }
-
-var errGarbled = errors.New("it is garbled")
 
 func walkText(s *string, c *codec.Codec) { codec.Blob(c, s) }
 

@@ -136,8 +136,8 @@ func TestACheckpointIsRestoredOnlyWholeAndForItsOwnLedger(t *testing.T) {
 		require.ErrorContains(t, err, "cut short", "cut at %d", size)
 	}
 	equal(t, codeOf(ledger.Restore(fixture.New("Another", 4).Charter, bytes.NewReader(whole))), p.WrongLedger)
-	whole[0] += 2
-	equal(t, codeOf(ledger.Restore(coop.Charter, bytes.NewReader(whole))), p.NewerVersion)
+	_, err := ledger.Restore(coop.Charter, bytes.NewReader(append(whole, 0)))
+	require.ErrorIs(t, err, ledger.ErrGarbled)
 }
 
 // A shortDisk fails its first write.

@@ -115,10 +115,13 @@ func checkpointDigests(checkpoints disk.Series) (map[uint64]protocol.Hash, error
 		return nil, nil
 	}
 	for _, height := range heights {
-		err = errors.Join(err, checkpointFormat.Load(checkpoints.FS, checkpoints.Path(height), func(state io.Reader) error {
+		loadErr := checkpointFormat.Load(checkpoints.FS, checkpoints.Path(height), func(state io.Reader) error {
 			digests[height] = digestOf(bufio.NewReader(state))
 			return nil
-		}))
+		})
+		if !errors.Is(loadErr, disk.ErrOtherFormat) { // This build would not use it.
+			err = errors.Join(err, loadErr)
+		}
 	}
 	return digests, err
 }

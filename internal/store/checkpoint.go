@@ -5,10 +5,11 @@ import (
 	"io"
 	"slices"
 
+	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 )
 
-var checkpointFormat = disk.Format{Magic: "TLYstate", Version: 1}
+var checkpointFormat = disk.Format{Magic: "TLYstate", Version: ledger.CheckpointVersion, Derived: true}
 
 // keptCheckpoints leaves one to fall back on if the newest is damaged.
 const keptCheckpoints = 2
@@ -56,10 +57,11 @@ func (s *Store) LoadCheckpoint(read func(io.Reader) error) (uint64, error) {
 			continue
 		}
 		path := s.checkpoints.Path(height)
-		if err := checkpointFormat.Load(s.checkpoints.FS, path, read); !errors.Is(err, disk.ErrDamaged) {
+		err := checkpointFormat.Load(s.checkpoints.FS, path, read)
+		if !errors.Is(err, disk.ErrDamaged) && !errors.Is(err, ledger.ErrGarbled) {
 			return height, err
 		}
-		s.log.Warn("removing a damaged checkpoint", "file", path)
+		s.log.Warn("removing a checkpoint that cannot be used", "file", path, "reason", err)
 		if err := s.checkpoints.FS.Remove(path); err != nil {
 			return 0, err
 		}

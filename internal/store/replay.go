@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,8 +30,9 @@ type Source struct {
 // Call it before the first Append.
 func (s *Store) Load(ctx context.Context, from Source) (*ledger.Ledger, error) {
 	l := ledger.New(from.Charter)
-	restored, err := s.LoadCheckpoint(func(state io.Reader) (err error) {
-		l, err = ledger.Restore(from.Charter, state)
+	restored, err := s.LoadCheckpoint(func(state io.Reader) error {
+		saved, err := ledger.Restore(from.Charter, state)
+		l = cmp.Or(saved, l)
 		return err
 	})
 	if err != nil {

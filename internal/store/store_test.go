@@ -12,6 +12,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -74,18 +75,37 @@ func TestTheScrubberMendsWhatAReaderStumblesOn(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestNewerFilesAreRefusedAndLeftAlone(t *testing.T) {
-	for path, magic := range map[string]string{
-		"/checkpoints/000000000021.state": "TLYstate", "/history/SEAL": "TLYindex",
+func TestADerivedFileOfAnotherFormatIsBuiltAgainAndNeverRead(t *testing.T) {
+	checkpoints := []string{"/checkpoints/000000000014.state", "/checkpoints/000000000021.state"}
+	for name, c := range map[string]struct {
+		paths   []string
+		format  disk.Format
+		version uint32
+		added   []byte
+	}{
+		"newer checkpoints":                  {checkpoints, checkpointFormat, checkpointFormat.Version + 1, nil},
+		"older checkpoints":                  {checkpoints, checkpointFormat, checkpointFormat.Version - 1, nil},
+		"a new field under the same version": {checkpoints, checkpointFormat, checkpointFormat.Version, []byte{0}},
+		"a newer index":                      {[]string{"/history/SEAL"}, disk.Format{Magic: "TLYindex", Version: 99}, 99, nil},
+		"an older index":                     {[]string{"/history/SEAL"}, disk.Format{Magic: "TLYindex", Version: 99}, 0, nil},
 	} {
-		mem, newer := vfs.NewMem(), disk.Format{Magic: magic, Version: 99}
-		require.NoError(t, theStory().run(mem, top, ignore))
-		require.NoError(t, newer.WriteFile(mem, folder+path, nil))
-		if _, err := theStory().start(mem); !errors.Is(err, disk.ErrTooNew) {
-			t.Errorf("%s: %v", path, err)
-		}
-		_, err := newer.ReadFile(mem, folder+path)
-		require.NoError(t, err)
+		t.Run(name, func(t *testing.T) {
+			s, mem := theStory(), vfs.NewMem()
+			require.NoError(t, s.run(mem, top, ignore))
+			for _, path := range c.paths {
+				contents := fixture.Must(c.format.ReadFile(mem, folder+path))
+				require.NoError(t, disk.Format{Magic: c.format.Magic, Version: c.version}.WriteFile(mem, folder+path, append(contents, c.added...)))
+			}
+			_, err := s.audit(mem, folder)
+			require.Equal(t, c.added != nil, err != nil, "the audit says: %v", err)
+
+			store := fixture.Must(Open(folder, Options{FS: mem, Log: slog.New(slog.DiscardHandler)}))
+			defer store.Close()
+			replayed := 0
+			fixture.Must(store.Load(t.Context(), Source{Charter: s.Charter, Verifiers: s.Verifiers, Replayed: func(*ledger.Ledger, *ledger.Applied) { replayed++ }}))
+			require.Equal(t, top, replayed)
+			require.NoError(t, s.read(t, store))
+		})
 	}
 }
 

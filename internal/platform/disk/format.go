@@ -12,6 +12,8 @@ import (
 var (
 	// ErrDamaged means that a file does not hold what was written to it.
 	ErrDamaged = errors.New("damaged on disk")
+	// ErrOtherFormat is the ErrDamaged of a Derived file that is intact, but of another version.
+	ErrOtherFormat = fmt.Errorf("another build's format, which counts as %w", ErrDamaged)
 	// ErrTooNew means that a file is intact, but in a format that only a later release knows.
 	ErrTooNew = errors.New("written by a newer tallyline-node; upgrade this one")
 )
@@ -31,6 +33,8 @@ func Checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 type Format struct {
 	Magic   string // at most 8 bytes
 	Version uint32
+	// Derived says that the file can be made again. One of any other version then counts as damaged.
+	Derived bool
 }
 
 // Header is how a file of this format begins. It has a checksum of its own, so that a flipped bit
@@ -52,6 +56,8 @@ func (f Format) ReadHeader(r io.Reader) error {
 	switch {
 	case string(found.Header()) != string(header):
 		return ErrDamaged
+	case found.Version != f.Version && f.Derived:
+		return ErrOtherFormat
 	case found.Version > f.Version:
 		return fmt.Errorf("format %d, not %d: %w", found.Version, f.Version, ErrTooNew)
 	}

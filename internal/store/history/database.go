@@ -18,7 +18,7 @@ import (
 var ErrDamaged = errors.New("the history index is damaged")
 
 // The seal is a file that gives the index's version. Without it the folder's contents count for nothing.
-var sealFormat = disk.Format{Magic: "TLYindex", Version: 1}
+var sealFormat = disk.Format{Magic: "TLYindex", Version: 1, Derived: true}
 
 // A database is Pebble, made to report a bad disk instead of ending the process or retrying for ever.
 type database struct {
@@ -44,7 +44,7 @@ func openDatabase(fsys disk.FS, folder string, log *slog.Logger) (*database, err
 	if err == nil {
 		err = d.open()
 	}
-	if err == nil || errors.Is(err, disk.ErrTooNew) || isDiskFailure(err) {
+	if err == nil || isDiskFailure(err) {
 		return d, err
 	}
 	if _, absent := fsys.Stat(folder); absent == nil {

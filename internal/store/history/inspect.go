@@ -39,7 +39,7 @@ func (d *Digest) Sum() protocol.Hash { return protocol.Hash(d.hash.Sum(nil)) }
 func Inspect(fsys disk.FS, folder string, limit uint64) (height uint64, digest protocol.Hash, err error) {
 	db, postings := newDatabase(fsys, folder, slog.New(slog.DiscardHandler)), NewDigest()
 	db.readOnly = true
-	if _, err = sealFormat.ReadFile(fsys, db.sealPath()); errors.Is(err, fs.ErrNotExist) {
+	if _, err = sealFormat.ReadFile(fsys, db.sealPath()); errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrOtherFormat) {
 		return 0, postings.Sum(), nil
 	} else if err == nil {
 		err = db.open()
