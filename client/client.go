@@ -81,23 +81,41 @@ func (c *Client) Roster() *protocol.Roster {
 	return c.roster
 }
 
-// learn follows handovers, and reports whether they verify. If they do not, the roster stays as it is.
-func (c *Client) learn(handovers ...protocol.Confirmation) bool {
+// learn follows handovers, if they verify.
+func (c *Client) learn(handovers ...protocol.Confirmation) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	roster, err := c.roster.Follow(handovers...)
 	if err == nil {
 		c.roster = roster
 	}
-	return err == nil
+	return err
 }
 
-func (c *Client) learnEncoded(handovers [][]byte) {
+// learnEncoded follows a node's handovers, and ignores them from the first that does not verify. It fails only with
+// protocol.ErrNewer, since this build can then verify nothing that comes after.
+func (c *Client) learnEncoded(handovers [][]byte) error {
 	for _, raw := range handovers {
-		if h, err := protocol.DecodeConfirmation(raw); err != nil || !c.learn(*h) {
-			return // stop at the first bad one, so that a Byzantine node cannot make the client check many
+		h, err := protocol.DecodeConfirmation(raw)
+		if err == nil {
+			err = c.learn(*h)
+		}
+		if err == protocol.ErrNewer {
+			return err
+		} else if err != nil {
+			break // a liar gets one handover checked, not a message full
 		}
 	}
+	return nil
+}
+
+// lieUnlessNewer says what an answer counts as, if it cannot be used. One that needs a
+// newer build counts as a refusal, so that a member is told to update only on the word of f+1 nodes.
+func lieUnlessNewer(err error) error {
+	if err == protocol.ErrNewer {
+		return err
+	}
+	return errLie
 }
 
 // witness remembers a verified outcome, and returns the highest so far.
@@ -139,14 +157,16 @@ func (c *Client) submit(ctx context.Context, command []byte, several bool) (*pro
 		proven: !several,
 		call: func(ctx context.Context, node protocol.Node) (*protocol.Confirmation, string, error) {
 			reply, err := c.transport.Submit(ctx, node, command, c.Roster().Epoch())
-			if c.learnEncoded(reply.Handovers); err != nil {
+			if err := cmp.Or(c.learnEncoded(reply.Handovers), err); err != nil {
 				return nil, "", err
 			}
 			f, err := protocol.DecodeConfirmation(reply.Confirmation)
 			if err != nil || f.Result.Command != id {
-				return nil, "", errLie
+				return nil, "", lieUnlessNewer(err)
 			}
-			if c.Roster().Verify(f) != nil {
+			if err := c.Roster().Verify(f); err == protocol.ErrNewer {
+				return nil, "", err
+			} else if err != nil {
 				return nil, "", c.showHandovers(ctx, node, f.Outcome)
 			}
 			return f, "", nil
@@ -169,7 +189,7 @@ func (c *Client) Recent(ctx context.Context) (protocol.Outcome, error) {
 		thorough: true,
 		call: func(ctx context.Context, node protocol.Node) (struct{}, string, error) {
 			status, err := c.transport.Status(ctx, node, c.Roster().Epoch())
-			if c.learnEncoded(status.Handovers); err != nil {
+			if err := cmp.Or(c.learnEncoded(status.Handovers), err); err != nil {
 				return struct{}{}, "", err
 			}
 			if len(status.Certificate) == 0 {
@@ -177,7 +197,7 @@ func (c *Client) Recent(ctx context.Context) (protocol.Outcome, error) {
 			}
 			t, err := protocol.DecodeCertificate(status.Certificate)
 			if err != nil || c.Roster().VerifyCertificate(t) != nil {
-				return struct{}{}, "", errLie
+				return struct{}{}, "", lieUnlessNewer(err)
 			}
 			c.witness(t.Outcome)
 			return struct{}{}, "", nil

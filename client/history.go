@@ -94,7 +94,7 @@ func (h *History) KeepAccount(view *protocol.AccountView, self protocol.DeviceID
 
 func (h *History) keepSync(r Reconnected) error {
 	return h.heard.Set(func(heard *Heard) {
-		if heard.Stopped = r.Synced.Refusal; !slices.Contains([]protocol.Code{protocol.Paused, protocol.Suspended, protocol.Barred}, heard.Stopped) {
+		if heard.Stopped = r.Synced.Refusal; !slices.Contains([]protocol.Code{protocol.Paused, protocol.Suspended, protocol.Barred, protocol.NewerVersion}, heard.Stopped) {
 			heard.Stopped = protocol.OK
 		}
 		// While receipts wait, the balance may count some that would still be shown as arriving.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"iter"
@@ -74,13 +75,13 @@ func read[T any](ctx context.Context, r Reader, q protocol.Query, verify func(*p
 		raw, err := c.transport.Read(ctx, node, protocol.SignQuery(c.Roster().Ledger, r.key, q))
 		if err == nil {
 			if answer, err = verify(c.Roster(), &q, raw); err != nil {
-				err = errLie
+				err = lieUnlessNewer(err)
 			}
 		}
 		// The committee may have changed since the sync, and only a status would say so.
 		if err == errLie || protocol.CodeOf(err) == protocol.Unavailable {
 			status, _ := c.transport.Status(ctx, node, c.Roster().Epoch())
-			c.learnEncoded(status.Handovers)
+			err = cmp.Or(c.learnEncoded(status.Handovers), err)
 		}
 		return answer, "", err
 	}

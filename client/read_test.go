@@ -84,7 +84,7 @@ func collect[T any](items iter.Seq2[T, error]) (list []T, err error) {
 
 func TestAStewardsListingsGoOnToTheirLastPageOrSayWhyNot(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
-		posting := protocol.Posting{Account: 1, Advance: 5}
+		posting := protocol.Posting{Kind: protocol.MovedByAdvance, To: 1, Amount: 5}
 		pages := map[string]*protocol.Journal{"": {Postings: posting.Append(nil), Next: []byte("2")}, "2": {Postings: posting.Append(nil)}}
 		reader := scripted{network: n, read: func(q *protocol.Query) (*protocol.View, error) {
 			switch {

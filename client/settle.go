@@ -35,7 +35,7 @@ type Settled struct {
 // use the network.
 func (c *Client) Settle(ctx context.Context, d *device.Device, now bool) (Settled, error) {
 	s := &settling{client: c, device: d}
-	c.learn(d.Roster().HandoversSince(0)...)
+	_ = c.learn(d.Roster().HandoversSince(0)...)
 	status, err := d.Status()
 	s.lost = status.Stopped == protocol.Lost
 	if s.Waiting = status.Waiting; err == nil && s.Waiting > 0 {

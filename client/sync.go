@@ -198,7 +198,7 @@ func unlessStopped(err error, status device.Status) error {
 
 // handOver submits the device's offers, a segment at a time, to the end of its log.
 func (c *Client) handOver(ctx context.Context, d *device.Device, next func() (device.Offer, error)) (Synced, *protocol.Standing, error) {
-	c.learn(d.Roster().HandoversSince(0)...)
+	_ = c.learn(d.Roster().HandoversSince(0)...)
 	for {
 		offer, err := next()
 		if err != nil {

@@ -245,6 +245,8 @@ type Status struct {
 	Waiting int       // receipts that it keeps, and that have not settled
 	// Stopped is why it pays no more: RestoredCopy, Stranded or protocol.Lost. It is OK while it is in use.
 	Stopped protocol.Code
+	// Outdated says that the ledger has moved to rules that this build lacks. The device goes on, but should be updated.
+	Outdated bool
 }
 
 // Status returns where the device stands.
@@ -256,7 +258,7 @@ func (d *Device) status() Status {
 	s := Status{
 		Account: d.Account, Device: d.Device, Saved: d.log.end.Seq, Confirmed: d.Confirmed,
 		Remaining: d.remaining(), Expired: d.expired(), Want: d.Want, Online: d.Habits.Online,
-		Waiting: d.inbox.waiting, Stopped: protocol.CodeOf(d.Life.err()),
+		Waiting: d.inbox.waiting, Stopped: protocol.CodeOf(d.Life.err()), Outdated: d.roster.Outdated(),
 	}
 	if d.Grant.Request != 0 {
 		s.Expires = d.Clock.Wall.Add(d.timeLeft()).Std()

@@ -23,7 +23,7 @@ const (
 	OutsideTerms    protocol.Code = "outside_terms" // the payer's refusal, and the payee's reason for Pending
 )
 
-// Why a receipt is Pending. RestoredCopy, protocol.UnknownCommittee and protocol.RolledBackGrant are reasons too.
+// Why a receipt is Pending. RestoredCopy and protocol's UnknownCommittee, RolledBackGrant and NewerVersion are reasons too.
 const (
 	ReceiptExpired protocol.Code = "receipt_expired"
 	WrongTill      protocol.Code = "wrong_till"
@@ -56,9 +56,10 @@ var (
 		"this device was copied or restored from a backup, so it has stopped paying; retire it, and add a new device")
 	errStranded = protocol.Errorf(Stranded,
 		"the committee has lost payments that it had confirmed to this device, which therefore cannot go on; it has done nothing wrong: keep it for the stewards, retire it and add a new device")
-	errNotEnrolled = protocol.Errorf(NotEnrolled, "this device is not on an account yet; add it with the account's recovery key")
-	errExpired     = protocol.Errorf(GrantExpired, "this device's grant has expired; sync to renew it, or put the device's clock right if it is ahead")
-	errOldNumber   = protocol.Errorf(AlreadyReceived, "this is not a new payment, so do not accept it: its number was used long ago, and only the statement shows whether it was paid")
-	errWant        = protocol.Errorf(protocol.BadAmount, "a device can ask for at most %s", protocol.MaxAmount)
-	errNoGrant     = protocol.Errorf(protocol.OverGrant, "this device has no grant; sync to get one")
+	errNotEnrolled  = protocol.Errorf(NotEnrolled, "this device is not on an account yet; add it with the account's recovery key")
+	errExpired      = protocol.Errorf(GrantExpired, "this device's grant has expired; sync to renew it, or put the device's clock right if it is ahead")
+	errOldNumber    = protocol.Errorf(AlreadyReceived, "this is not a new payment, so do not accept it: its number was used long ago, and only the statement shows whether it was paid")
+	errNewerReceipt = protocol.Errorf(protocol.NewerVersion, "only a newer Tallyline can read this receipt; update this one, and have the receipt shown again, but not paid again")
+	errWant         = protocol.Errorf(protocol.BadAmount, "a device can ask for at most %s", protocol.MaxAmount)
+	errNoGrant      = protocol.Errorf(protocol.OverGrant, "this device has no grant; sync to get one")
 )

@@ -15,6 +15,9 @@ import (
 // InvoicePrefix starts every invoice: a payto URI (RFC 8905) that asks for a payment.
 const InvoicePrefix = "payto://tallyline/"
 
+// requiredOption starts the name of any later option that a payer must understand. A payer skips other unknown ones.
+const requiredOption = "req-"
+
 // currency names the ledger's unit in an invoice's amount.
 const currency = "TALLY:"
 
@@ -87,7 +90,9 @@ func tillOf(ref string) protocol.DeviceID {
 // is 0 if the invoice leaves it to the payer.
 func ParseInvoice(ledger protocol.Hash, uri string) (bill Bill, err error) {
 	u, err := url.Parse(strings.TrimSpace(uri))
-	if err != nil || u.Scheme != "payto" || !strings.EqualFold(u.Host, "tallyline") {
+	if strings.HasPrefix(strings.TrimSpace(uri), LaterPrefix) || err == nil && strings.Contains("&"+u.RawQuery, "&"+requiredOption) {
+		return Bill{}, protocol.ErrNewer
+	} else if err != nil || u.Scheme != "payto" || !strings.EqualFold(u.Host, "tallyline") {
 		return Bill{}, protocol.Errorf(BadInvoice, "this is not a request for payment; one starts with %q", InvoicePrefix)
 	}
 	options, err := url.ParseQuery(u.RawQuery)

@@ -79,7 +79,7 @@ func (d *Device) parts(history []protocol.Line, match func(*protocol.Entry) bool
 	}
 	for i := range history {
 		if line := &history[i]; line.Kind == protocol.MovedBySpend {
-			add(protocol.SpendID{Device: line.Device, Seq: line.Seq}, entryOf(line), Confirmed)
+			add(protocol.SpendID{Device: line.Device, Seq: line.Seq}, line.Entry(), Confirmed)
 		}
 	}
 	for _, k := range d.inbox.byID {

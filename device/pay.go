@@ -8,6 +8,8 @@ type Bill struct {
 	Amount protocol.Amount
 	Ref    string           // optional; the payee sees it in its statement
 	Refund protocol.SpendID // the spend that this pays back, if any
+	// Extension asks for a later kind of entry, which the rules of the grant's epoch must have.
+	Extension protocol.Extension
 	// Committees is how many committees the payee knows of, or 0 if it has not
 	// said. It decides which handovers the receipt carries.
 	Committees uint32
@@ -53,14 +55,14 @@ func (d *Device) pay(bill Bill, withReceipt bool) (Paid, error) {
 
 // approve returns the entry that would pay a bill, or says why there is none. A refusal changes nothing.
 func (d *Device) approve(bill Bill, history []protocol.Line) (protocol.Entry, error) {
-	e := protocol.Entry{To: bill.To, Amount: bill.Amount, Time: d.Clock.entryTime(), Ref: bill.Ref, Refund: bill.Refund}
+	e := protocol.Entry{To: bill.To, Amount: bill.Amount, Time: d.Clock.entryTime(), Ref: bill.Ref, Refund: bill.Refund, Extension: bill.Extension}
 	if err := d.usable(); err != nil {
 		return e, err
 	}
 	if u := d.unpaid(bill, history); e.Amount > u.Most && u.Earlier > 0 {
 		return e, protocol.Errorf(AlreadyPaid, "%s of this bill is paid already, and at most %s is left; show the earlier receipts again", u.Earlier, u.Most)
 	}
-	switch err := e.Check(); {
+	switch err := d.checkEntry(&e); {
 	case err != nil:
 		return e, err
 	case e.Amount <= d.remaining():
@@ -73,6 +75,17 @@ func (d *Device) approve(bill Bill, history []protocol.Line) (protocol.Entry, er
 	}
 	return e, protocol.Errorf(protocol.OverGrant,
 		"this device has %s left of its grant, which does not cover %s; sync for a refill", d.remaining(), e.Amount)
+}
+
+// checkEntry refuses an entry that would wedge the log, or that a payee would take for a cheat's.
+func (d *Device) checkEntry(e *protocol.Entry) error {
+	rules := 1
+	if e.Extension != "" {
+		if grant, err := protocol.DecodeConfirmation(d.proof); err == nil && grant.Outcome.Epoch <= d.roster.Epoch() {
+			rules = d.roster.CommitteeOf(grant.Outcome.Epoch).Rules
+		}
+	}
+	return e.CheckUnder(rules)
 }
 
 // A Progress says how far a payment has got.

@@ -11,6 +11,9 @@ import (
 // ReceiptPrefix starts the text of every receipt.
 const ReceiptPrefix = "tally1:"
 
+// LaterPrefix is kept for any text or QR frame that a later version cannot give in the present forms.
+const LaterPrefix = "tally2:"
+
 // maxReceiptText is well above a receipt with a full tail and every handover.
 const maxReceiptText = 256 << 10
 
@@ -28,14 +31,18 @@ func ParseReceipt(text string) (*protocol.Receipt, error) {
 		return nil, protocol.Errorf(protocol.TooLarge, "this is too long to be a receipt")
 	}
 	body, ok := strings.CutPrefix(strings.Join(strings.Fields(text), ""), ReceiptPrefix)
-	if !ok {
+	if strings.HasPrefix(body, LaterPrefix) {
+		return nil, errNewerReceipt
+	} else if !ok {
 		return nil, protocol.Errorf(protocol.BadReceipt, "this is not a receipt; one starts with %q", ReceiptPrefix)
 	}
 	raw, err := receiptEncoding.DecodeString(body)
 	if err == nil {
 		var r *protocol.Receipt
-		if r, err = protocol.DecodeReceipt(raw); err == nil || protocol.CodeOf(err) == protocol.NewerVersion {
-			return r, err
+		if r, err = protocol.DecodeReceipt(raw); err == nil {
+			return r, nil
+		} else if err == protocol.ErrNewer {
+			return nil, errNewerReceipt
 		}
 	}
 	return nil, protocol.Errorf(Unreadable, "the receipt is cut short or garbled; have it shown or sent again, but not paid again")

@@ -30,6 +30,7 @@ type Received struct {
 var causes = map[protocol.Code]string{
 	protocol.UnknownCommittee: "this device has missed a change of committee, so it cannot tell it from a forgery",
 	protocol.RolledBackGrant:  "the committee may have gone on without the payer's grant, after losing part of its records",
+	protocol.NewerVersion:     "only a newer Tallyline can check it, so update this one, and keep its data",
 	ReceiptExpired:            "the payer's grant seems to have run out, or one of your clocks is wrong",
 	WrongTill:                 "you may have accepted it already, since it is for another of your devices, or has been in your history for a while",
 	RestoredCopy:              "this device was restored from a backup, and may have taken this same receipt before; being confirmed will not show that it is new, so check its date",
@@ -66,7 +67,12 @@ func (r Received) Problem() error {
 // Unproven reports whether a pending receipt could be a forgery. That includes one with an
 // expired grant, because the keys of a retired committee could have signed it.
 func (r Received) Unproven() bool {
-	return r.Why == protocol.UnknownCommittee || r.Why == protocol.RolledBackGrant || r.Why == ReceiptExpired
+	return cannotCheck(r.Why) || r.Why == ReceiptExpired
+}
+
+// cannotCheck reports whether a refusal of Roster.VerifyReceipt is one that an honest payer's receipt can meet.
+func cannotCheck(why protocol.Code) bool {
+	return why == protocol.UnknownCommittee || why == protocol.RolledBackGrant || why == protocol.NewerVersion
 }
 
 // Refunding returns the bill that pays r back in full.
@@ -74,11 +80,7 @@ func (r Received) Refunding() Bill { return Bill{To: r.From, Amount: r.Amount, R
 
 // Is reports whether a line of the payee's statement is this very spend.
 func (r Received) Is(line *protocol.Line) bool {
-	return line != nil && line.Kind == protocol.MovedBySpend && r.SpendID == protocol.SpendID{Device: line.Device, Seq: line.Seq} && r.Entry == entryOf(line)
-}
-
-func entryOf(line *protocol.Line) protocol.Entry {
-	return protocol.Entry{To: line.To, Amount: line.Amount, Time: line.Time, Ref: line.Ref, Refund: line.Refund}
+	return line != nil && line.Kind == protocol.MovedBySpend && r.SpendID == protocol.SpendID{Device: line.Device, Seq: line.Seq} && r.Entry == line.Entry()
 }
 
 // Receive checks a receipt's text with no network, and keeps it until the
@@ -120,7 +122,7 @@ func (d *Device) Receive(text string) (Received, error) {
 		if risk == PayerBarred {
 			return Received{}, protocol.Errorf(PayerBarred, "the committee has barred the paying device, whose receipts may never be paid; do not accept it")
 		}
-		if r.Why == protocol.UnknownCommittee {
+		if r.Why == protocol.UnknownCommittee || r.Why == protocol.NewerVersion {
 			k.unchecked = receipt.Encode()
 		}
 		d.keep(k)
@@ -149,7 +151,7 @@ func (d *Device) doubt(receipt *protocol.Receipt, paidBefore bool) (protocol.Cod
 	_, expires, err := d.roster.VerifyReceipt(receipt)
 	ref := receipt.Payment.Entry.Ref
 	switch till := tillOf(ref); {
-	case protocol.CodeOf(err) == protocol.UnknownCommittee, protocol.CodeOf(err) == protocol.RolledBackGrant:
+	case cannotCheck(protocol.CodeOf(err)):
 		return protocol.CodeOf(err), nil
 	case err != nil:
 		return protocol.OK, err
@@ -209,7 +211,7 @@ type Unsettled struct {
 	handIn, unchecked []byte
 }
 
-// Forged reports whether a receipt that was from an unknown committee is a forgery. The
+// Forged reports whether a receipt that could not be checked is a forgery. The
 // roster must have reached the committee that sequenced its hand-in, since a real grant cannot be from a later one.
 func (c Unsettled) Forged(roster *protocol.Roster) bool {
 	receipt, err := protocol.DecodeReceipt(c.unchecked)
@@ -217,7 +219,7 @@ func (c Unsettled) Forged(roster *protocol.Roster) bool {
 		return false
 	}
 	_, _, err = roster.VerifyReceipt(receipt)
-	return err != nil && protocol.CodeOf(err) != protocol.RolledBackGrant
+	return err != nil && protocol.CodeOf(err) != protocol.RolledBackGrant && err != protocol.ErrNewer
 }
 
 // Unsettled lists the receipts that have not settled, oldest first.

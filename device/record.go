@@ -27,6 +27,7 @@ const (
 	partRival                // as partReceived
 )
 
+// formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
 const formatVersion = 1
 
 // appendPart adds to a record a part that is a value of fixed size, unless that is nil, and then blobs.
@@ -143,6 +144,9 @@ func load(roster *protocol.Roster, records [][]byte) (state, error) {
 	if s.Ledger != roster.Ledger || s.Confirmed < s.log.base.Seq || s.Confirmed > s.log.end.Seq {
 		return s, fmt.Errorf("%w (its records disagree)", ErrCorrupt)
 	}
+	if grant, err := protocol.DecodeConfirmation(s.proof); err == protocol.ErrNewer || err == nil && grant.Result.Extension.Understood() != nil {
+		return s, protocol.ErrNewer
+	}
 	s.savedClock = s.Clock
 	_ = s.follow(roster.HandoversSince(s.roster.Epoch())) // The device can still pay if those handovers belong to another history.
 	s.inbox.forgetOld(s.Heard.Time)
@@ -155,7 +159,7 @@ func (s *state) readStart(c *codec.Codec) {
 	case start.Kind != partStart:
 		c.Fail(errGarbled)
 	case start.Version != formatVersion:
-		c.Fail(protocol.Errorf(protocol.NewerVersion, "a newer Tallyline wrote this device's log; upgrade this one"))
+		c.Fail(protocol.ErrNewer)
 	}
 	c.Struct(&s.log.base)
 	s.log.end = s.log.base
@@ -174,6 +178,7 @@ func (s *state) readPart(c *codec.Codec) {
 		if rest, err := protocol.ReadEntry(c.Buffer(), &e); c.Fail(err) == nil {
 			c.SetBuffer(rest)
 			s.log.add(&e)
+			c.Fail(e.Extension.Understood())
 		}
 	case partClock:
 		s.moveClock(s.Clock.Wall + protocol.Time(readNumber(c)))
@@ -201,8 +206,10 @@ func (s *state) readPart(c *codec.Codec) {
 		s.readStopped(c)
 	case partStray:
 		s.readStray(c)
-	default:
+	case 0, partStart:
 		c.Fail(errGarbled)
+	default: // The storage has checked for damage, so a later build wrote this.
+		c.Fail(protocol.ErrNewer)
 	}
 }
 

@@ -132,7 +132,7 @@ func TestADamagedLogIsRefusedAndNeverHalfRead(t *testing.T) {
 	unsigned := payer.ask()
 	unsigned.Votes = nil
 	for name, record := range map[string][]byte{
-		"an unknown part":        {99},
+		"a part of no kind":      {0},
 		"a cut core":             {partCore, 1},
 		"a cut entry":            {partEntry, 4},
 		"a cut number":           {partClock},

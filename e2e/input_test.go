@@ -44,6 +44,8 @@ func TestBadInputGetsANamedErrorAndChangesNothing(t *testing.T) {
 		{"wrong_ledger", "pay --device phone payto://tallyline/" + shop + "?ledger=00000000 1"},
 		{"no_device", "pay --device nowhere " + shop + " 1"},
 		{"bad_receipt", "receive --device till hello"},
+		{"newer_version", "receive --device till tally2:1234"},
+		{"newer_version", "pay --device phone payto://tallyline/" + shop + "?req-deposit=1 1"},
 		{"too_many_devices", "device add CHARTER --recovery farm.key --device sixth"},
 		{"not_enrolled", "sync --device sixth"},
 		{"device_exists", "device add CHARTER --recovery shop.key --device phone"},

@@ -60,6 +60,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Recovery and rollback](recovery.md) | Vote for any history that has all of your own blocks, and let a short chain pick one. A device's certificate stops a committee that has lost it. A lost handover is not undone. |
 | [Handovers](handovers.md) | A certificate brings its handover, peers tell their news unasked, and new nodes prove themselves first. |
 | [Changing the bylaws](bylaws.md) | New rules, stewards, periods and secrets are all handovers. A plain order would have needed a second way to prove itself. |
+| [Room to grow](room-to-grow.md) | Tagged fields at the end of a result or an entry, with one way to say "you must understand this". A posting is a named transfer. |
 | [Overload](overload.md) | Pace new connections, because handshakes starved the consensus. |
 | [One measure of load, and one queue](one-queue.md) | Let callers in as fast as requests finish, whatever the node is short of. In a rush, read only what cannot wait. |
 | [The cost of a sync](cost-of-a-sync.md) | Check signatures in batches, and leave a crowd in the queue instead of refusing it. |

@@ -36,6 +36,8 @@ type ActionSpec struct {
 	Kind ActionKind `json:"kind"`
 	// fields are those of Action that are encoded and signed, in sequence. Any other is ignored.
 	fields []field
+	// Since is the version of the rules that brought it, or 0 for the first. Its fields never change afterwards.
+	Since int `json:"-"`
 	// By says who may order it besides the stewards, who may order anything.
 	By Authority `json:"-"`
 	// says words all that it does, for a steward to read before signing.
@@ -177,7 +179,7 @@ type Enrolment struct {
 func (a *Action) walk(c *codec.Codec) {
 	walkText(c, (*string)(&a.Kind), MaxNameBytes)
 	spec, known := a.Kind.Spec()
-	c.Require(known, "unknown action")
+	requireKnown(c, known)
 	for _, walk := range spec.fields {
 		walk(a, c)
 	}

@@ -46,6 +46,13 @@ func refuseUnless(c *codec.Codec, ok bool, code Code, why string) {
 	}
 }
 
+// requireKnown refuses what may be a later version's. It does nothing when writing.
+func requireKnown(c *codec.Codec, known bool) {
+	if !known && c.Reading() {
+		c.Fail(ErrNewer)
+	}
+}
+
 func walkAmount(c *codec.Codec, a *Amount) {
 	codec.Number(c, a)
 	refuseUnless(c, *a <= MaxAmount, BadAmount, "an amount is too large")
@@ -70,7 +77,7 @@ func printable(s string) bool {
 func walkVersion(c *codec.Codec) {
 	v := Version
 	codec.Number(c, &v)
-	refuseUnless(c, v <= Version, NewerVersion, "it comes from a newer Tallyline; upgrade this one")
+	requireKnown(c, v <= Version)
 	c.Require(v > 0, "it has no version")
 }
 

@@ -33,6 +33,8 @@ func TestEveryBoundHoldsToTheUnit(t *testing.T) {
 	committee := append([]byte{1}, encode(new(Committee).walk)...)
 	entry := func(c *codec.Codec) { new(Entry).walk(c) }
 	payment := func(c *codec.Codec) { new(Payment).walkSpend(c) }
+	posting := func(c *codec.Codec) { new(Posting).walk(c) }
+	extension := func(c *codec.Codec) { new(Extension).walk(c) }
 	for name, c := range map[string]struct {
 		walk      func(*codec.Codec)
 		good, bad []byte
@@ -47,10 +49,9 @@ func TestEveryBoundHoldsToTheUnit(t *testing.T) {
 		"a text's encoding":    {text, []byte("\x02é"), []byte("\x01\xe9"), Malformed},
 		"reversed writing":     {text, []byte("\x03€"), []byte("\x03\u202e"), Malformed},
 		"an empty root":        {func(c *codec.Codec) { walkRoot(c, new(Hash)) }, []byte{0}, append([]byte{1}, make([]byte, 32)...), Malformed},
-		"a verdict":            {func(c *codec.Codec) { new(Code).walk(c) }, numbers(uint64(len(verdicts) - 1)), numbers(uint64(len(verdicts))), Malformed},
 		"a log's start":        {segment, place(1, 0), place(0, 0), Malformed},
 		"a segment's length":   {segment, place(1, MaxSegmentEntries), place(1, MaxSegmentEntries+1), TooLarge},
-		"an unknown action":    {action, named(Pause, 1), named("mint"), Malformed},
+		"an unknown action":    {action, named(Pause, 1), named("mint"), NewerVersion},
 		"opening nothing":      {action, named(Pause, 1), named(OpenAccounts, 0), Malformed},
 		"changing to nobody":   {action, named(ChangeCommittee, committee...), named(ChangeCommittee, 0), Malformed},
 		"recovering to nobody": {action, named(Recover, append(committee, 0, 0, 0)...), named(Recover, 0, 0, 0, 0), Malformed},
@@ -58,10 +59,16 @@ func TestEveryBoundHoldsToTheUnit(t *testing.T) {
 		"no payee":             {entry, numbers(4, 0, 0), numbers(4, 0), Malformed},
 		"no time":              {entry, numbers(4, 0, 0), numbers(4), Malformed},
 		"an entry's time":      {entry, numbers(4, 2*maxEntryTime, 0), numbers(4, 2*maxEntryTime+2, 0), Malformed},
-		"an empty note":        {entry, numbers(7, 0, 1, 0, 1, 1), numbers(7, 0, 1, 0, 0, 0), Malformed},
+		"an empty note":        {entry, numbers(7, 0, 1, 0, 1, 1, 0), numbers(7, 0, 1, 0, 0, 0, 0), Malformed},
 		"paying with entry 0":  {payment, numbers(1, 4, 0, 1, 1, 0), numbers(0, 4, 0, 1, 1, 0), Malformed},
 		"paying a give-back":   {payment, numbers(1, 4, 0, 1, 1, 0), numbers(1, 5, 0, 1, 0), Malformed},
-		"an advance":           {func(c *codec.Codec) { new(Posting).walk(c) }, numbers(1, 1, 1, 0, 0, 1), numbers(1, 1, 1, 0, 0, 0), BadAmount},
+		"a transfer":           {posting, numbers(1, 1, 1, 0, 1, 'a', 0, 1), numbers(1, 1, 1, 0, 1, 'a', 0, 0), BadAmount},
+		"a transfer's name":    {posting, numbers(1, 1, 1, 0, 1, 'a', 0, 1), numbers(1, 1, 1, 0, 1, '=', 0, 1), Malformed},
+		"a field twice":        {extension, numbers(4, 1, 0, 2, 0), numbers(4, 1, 0, 1, 0), Malformed},
+		"fields out of order":  {extension, numbers(4, 1, 0, 2, 0), numbers(4, 2, 0, 1, 0), Malformed},
+		"a field with no tag":  {extension, numbers(2, 1, 0), numbers(2, 0, 0), Malformed},
+		"a field cut short":    {extension, numbers(3, 1, 1, 9), numbers(3, 1, 2, 9), Malformed},
+		"a padded tag":         {extension, []byte{3, 0x81, 1, 0}, []byte{3, 0x81, 0, 0}, Malformed},
 	} {
 		require.NoError(t, decode(c.good, c.walk), name)
 		require.Equal(t, c.want, CodeOf(decode(c.bad, c.walk)), name)
@@ -78,12 +85,16 @@ func TestAShortMessageCannotMakeItsReaderAllocate(t *testing.T) {
 func TestEveryVerdictCrossesTheWireAndExplainsItself(t *testing.T) {
 	require.NoError(t, OK.Err())
 	for _, v := range verdicts[1:] {
-		var got Code
-		require.NoError(t, decode(encode(v.code.walk), got.walk))
-		require.Equal(t, &Error{Code: v.code, Message: v.message}, got.Err())
+		var got Result
+		require.NoError(t, decode(encode((&Result{Code: v.code}).walk), got.walk))
+		require.Equal(t, &Error{Code: v.code, Message: v.message}, got.Code.Err())
 	}
-	unknown := Busy
-	require.Equal(t, Malformed, CodeOf(decode(encode(unknown.walk), new(Code).walk)))
+	for _, later := range []uint64{uint64(len(verdicts)), 1000} {
+		var got Result
+		require.NoError(t, decode(numbers(later), got.walkVerdict))
+		require.Equal(t, ErrNewer, got.Code.Err())
+		require.Equal(t, numbers(later), encode(got.walkVerdict))
+	}
 	require.Equal(t, &Error{Code: Busy, Message: "busy"}, Busy.Err())
 }
 

@@ -36,9 +36,15 @@ func DecodeCommand(ledger Hash, raw []byte) (m Command, err error) {
 	if len(raw) > MaxCommandBytes {
 		return m, Errorf(TooLarge, "a command is at most %d bytes", MaxCommandBytes)
 	}
-	err = decode(raw, func(c *codec.Codec) { m.walk(c, ledger) })
+	if err = decode(raw, func(c *codec.Codec) { m.walk(c, ledger) }); err == ErrNewer {
+		err = errLaterRules
+	}
 	return m, err
 }
+
+// errLaterRules refuses a command that the rules in force do not have. A build that
+// knows the command and one that does not must refuse it alike, or their ledgers would differ.
+var errLaterRules = Errorf(NewerVersion, "the ledger's rules do not have this yet; the stewards must first move it to a newer version")
 
 func (m *Command) walk(c *codec.Codec, ledger Hash) {
 	walkHeader(c, ledger)
@@ -58,7 +64,8 @@ func (m *Command) walk(c *codec.Codec, ledger Hash) {
 	case 4:
 		ensure(&m.Accusation).walk(c)
 	default:
-		c.Require(false, "unknown kind of command")
+		c.Require(kind != evidenceKind, "evidence is not a command")
+		requireKnown(c, false)
 	}
 }
 
@@ -169,7 +176,9 @@ func (vr Verifier) verify(m Command, raw []byte) (_ *Verified, err error) {
 	case m.HandIn != nil:
 		err = vr.verifyHandIn(v)
 	case m.Order != nil:
-		if !vr.archived {
+		if spec, _ := m.Order.Action.Kind.Spec(); spec.Since > vr.Rules {
+			err = errLaterRules
+		} else if !vr.archived {
 			err = m.Order.verify(vr.Ledger)
 		}
 	default:
@@ -186,7 +195,7 @@ var errForged = Errorf(BadSignature, "the device's signature is not valid")
 func (vr Verifier) verifySync(v *Verified) (err error) {
 	s := v.Sync
 	v.Device, v.Key, v.Segment = s.Segment.Device, s.Key, &s.Segment
-	if v.Moves, v.Head, err = s.Segment.follow(); err != nil {
+	if v.Moves, v.Head, err = s.Segment.follow(vr.Rules); err != nil {
 		return err
 	}
 	if !vr.archived && !s.Key.signed(s.message(vr.Ledger, v.Head), s.Signature) {
@@ -197,12 +206,14 @@ func (vr Verifier) verifySync(v *Verified) (err error) {
 
 func (vr Verifier) verifyHandIn(v *Verified) error {
 	p := v.HandIn
-	if !vr.archived && !p.Key.signed(p.message(vr.Ledger), p.Signature) {
+	if p.Entry.Extension.rules() > vr.Rules {
+		return errLaterRules
+	} else if !vr.archived && !p.Key.signed(p.message(vr.Ledger), p.Signature) {
 		return errForged
 	}
 	v.Device, v.Key = p.Device, p.Key
 	if s := p.unseal(vr.Ledger, vr.seals); s != nil {
-		if moves, head, err := s.follow(); err == nil {
+		if moves, head, err := s.follow(vr.Rules); err == nil {
 			v.Segment, v.Moves, v.Head = s, moves, head
 		}
 	}

@@ -11,7 +11,10 @@ import (
 // maxEntryTime is far beyond any clock, and far from overflow.
 const maxEntryTime = 1 << 40
 
-// An Entry is one link of a device's log: a spend.
+// maxNoteBytes lets two full segments of the longest entries fit in one accusation.
+const maxNoteBytes = 48
+
+// An Entry is one link of a device's log: a spend. Whatever its kind, it draws Amount from the device's grant.
 type Entry struct {
 	To     AccountID `json:"to"`
 	Amount Amount    `json:"amount"`
@@ -20,6 +23,8 @@ type Entry struct {
 	Time   int64   `json:"time"`
 	Ref    string  `json:"ref,omitempty"`
 	Refund SpendID `json:"refund,omitzero"` // the spend that this one pays back
+	// Extension makes it a kind of entry that a later version of the rules has brought.
+	Extension Extension `json:"extension,omitzero"`
 }
 
 // Check refuses an entry that no node would read. A device must call it before
@@ -34,20 +39,34 @@ func (e *Entry) Check() error {
 		return Errorf(TooLarge, "a reference is at most %d bytes; shorten it", MaxRefBytes)
 	case e.Ref != "" && !printable(e.Ref):
 		return Errorf(Malformed, "a reference must be plain text")
+	case len(e.Ref)+len(e.Extension) > maxNoteBytes:
+		return Errorf(TooLarge, "an entry's reference and extension are at most %d bytes together", maxNoteBytes)
+	case e.Extension != "" && !e.Extension.wellFormed():
+		return Errorf(Malformed, "the entry's extension is garbled")
 	case e.Refund.Seq > codec.MaxNumber || (e.Refund.Device == 0) != (e.Refund.Seq == 0):
 		return Errorf(Malformed, "a refund must name a device and a sequence number")
 	}
 	return nil
 }
 
+// CheckUnder is Check, and also refuses a kind of entry that a version of the rules lacks, or that this build does.
+func (e *Entry) CheckUnder(rules int) error {
+	if e.Extension.rules() > min(rules, NewestRules) {
+		return errLaterRules
+	}
+	return e.Check()
+}
+
 // ShortHash names the entry without showing it.
 func (e *Entry) ShortHash() ShortHash { return HashOf(AppendEntry(nil, e, 0)).ShortHash() }
 
-func (e *Entry) noted() bool { return e.Ref != "" || e.Refund != SpendID{} }
+func (e *Entry) noted() bool { return e.Ref != "" || e.Refund != SpendID{} || e.Extension != "" }
 
 func (e *Entry) walkNote(c *codec.Codec) {
 	walkText(c, &e.Ref, MaxRefBytes)
 	e.Refund.walk(c)
+	e.Extension.walk(c)
+	c.Require(e.noted(), "a spend's note is empty")
 }
 
 func (id *SpendID) walk(c *codec.Codec) {
@@ -75,12 +94,10 @@ func AppendEntry(b []byte, e *Entry, previous int64) []byte {
 // escapes to the heap.
 func encodeNote(e Entry) []byte { return encode(e.walkNote) }
 
-func readNote(b []byte) (ref string, refund SpendID, rest []byte, err error) {
-	var e Entry
+func readNote(b []byte, e Entry) (_ Entry, rest []byte, err error) {
 	c := codec.Reader(b)
 	e.walkNote(c)
-	c.Require(e.noted(), "a spend's note is empty")
-	return e.Ref, e.Refund, c.Buffer(), withCode(c.Err())
+	return e, c.Buffer(), withCode(c.Err())
 }
 
 // ReadEntry decodes and checks the entry at the front of b, into e. On the way
@@ -93,10 +110,10 @@ func ReadEntry(b []byte, e *Entry) (rest []byte, err error) {
 		return nil, errBadEntry
 	}
 	b = b[n+m+k:]
-	e.To, e.Amount, e.Ref, e.Refund = AccountID(to), Amount(head>>1), "", SpendID{}
+	e.To, e.Amount, e.Ref, e.Refund, e.Extension = AccountID(to), Amount(head>>1), "", SpendID{}, ""
 	e.Time += int64(step>>1) ^ -int64(step&1)
 	if head&1 != 0 {
-		if e.Ref, e.Refund, b, err = readNote(b); err != nil {
+		if *e, b, err = readNote(b, *e); err != nil {
 			return nil, err
 		}
 	}

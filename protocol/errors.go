@@ -102,10 +102,13 @@ var verdicts = []struct {
 	{ReceiveOnly, "the device was added to take payments only, and never carries credit; pay from another"},
 }
 
-// Err explains one of the ledger's verdicts. It is nil for OK.
+// Err explains a verdict of the ledger, or NewerVersion. It is nil for OK.
 func (c Code) Err() error {
-	if c == OK {
+	switch c {
+	case OK:
 		return nil
+	case NewerVersion:
+		return &Error{Code: c, Message: "this needs a newer Tallyline; update this one, and keep its data, for nothing is lost"}
 	}
 	for _, v := range verdicts {
 		if v.code == c {

@@ -1,6 +1,14 @@
 package protocol
 
+import "testing"
+
 // Reseal puts any tail in the payment, as a tampered device could.
 func (p *Payment) Reseal(r *Roster, tail Segment) {
 	p.Sealed, _ = seal(r.Charter.SealKey, p.sealInfo(r.Ledger), encode(tail.walk))
+}
+
+// KnowField has this build know a field of a later version of the rules, until the test ends.
+func KnowField(t *testing.T, tag Tag, since int) {
+	fieldsSince[tag] = since
+	t.Cleanup(func() { delete(fieldsSince, tag) })
 }

@@ -49,7 +49,7 @@ func FuzzCommand(f *testing.F) {
 			return nil
 		}
 		return m.Encode(coop.Ledger)
-	}, "sync", "hand_in", "order", "accusation")
+	}, "sync", "hand_in", "order", "accusation", "later_sync")
 }
 
 func FuzzCertificate(f *testing.F) {
@@ -57,7 +57,7 @@ func FuzzCertificate(f *testing.F) {
 }
 
 func FuzzConfirmation(f *testing.F) {
-	fuzz(f, roundTrip(DecodeConfirmation, func(c *Confirmation) { _, _ = coop.Follow(*c) }), "confirmation")
+	fuzz(f, roundTrip(DecodeConfirmation, func(c *Confirmation) { _, _ = coop.Follow(*c) }), "confirmation", "handover", "later_confirmation")
 }
 
 func FuzzReceipt(f *testing.F) {
@@ -79,7 +79,7 @@ func FuzzQuery(f *testing.F) {
 }
 
 func FuzzEntry(f *testing.F) {
-	for _, e := range sampleLog().Entries {
+	for _, e := range laterLog(skippable + required).Entries {
 		f.Add(AppendEntry(nil, &e, 0))
 	}
 	fuzz(f, func(b []byte) []byte {
@@ -89,6 +89,20 @@ func FuzzEntry(f *testing.F) {
 			return nil
 		}
 		return append(AppendEntry(nil, &e, 1000), rest...)
+	})
+}
+
+// FuzzUpdate cannot ask for the same bytes again, since an update has JSON in it. It asks for the same value.
+func FuzzUpdate(f *testing.F) {
+	f.Add(goldenVectors(f)["update"])
+	f.Add(laterUpdate().Encode())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if u, err := (&Answer{Body: b}).Update(); err == nil {
+			again, err := (&Answer{Body: u.Encode()}).Update()
+			if err != nil || !bytes.Equal(again.Encode(), u.Encode()) {
+				t.Fatalf("%x does not survive being written again: %v", b, err)
+			}
+		}
 	})
 }
 

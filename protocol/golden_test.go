@@ -1,12 +1,14 @@
 package protocol_test
 
 import (
+	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
 	"flag"
 	"os"
 	"testing"
 
+	"ferrowmere.coop/tallyline/internal/app/qr"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	. "ferrowmere.coop/tallyline/protocol"
 )
@@ -70,6 +72,9 @@ func vectors(t testing.TB) map[string][]byte {
 	}
 	updateQuery, _, update := sampleUpdate(0, 3, 6)
 	grant := confirm(grantOf(log, 3, 500), firstOutcome, 6)
+	handover := confirm(Result{Committee: fixture.Committee(1, 4)}, firstOutcome, 1)
+	framed := "tally1:" + base64.RawURLEncoding.EncodeToString(grant.Encode())
+	fountain := fixture.Must(qr.NewFountain(framed))
 	block := &Block{Height: 1, Time: fixture.Founded, Results: Hash{4}, Commands: [][]byte{sync}}
 	outcome, head := block.Outcome(coop.Ledger, coop.Ledger), log.Head(4)
 	outcomeHash := outcome.Hash(coop.Ledger)
@@ -81,7 +86,12 @@ func vectors(t testing.TB) map[string][]byte {
 		"update_query": SignQuery(coop.Ledger, fixture.Key("phone"), *updateQuery), "update": update.Encode(),
 		"certificate":  grant.Certificate.Encode(),
 		"confirmation": grant.Encode(),
-		"block":        block.Encode(), "outcome_hash": outcomeHash[:],
+		"handover":     handover.Encode(), "evidence": grant.Certificate.Evidence(coop.Ledger),
+		"postings":           repayment.Append(advance.Append(run.Append(nil))),
+		"later_confirmation": confirm(laterResult(), firstOutcome, 2).Encode(),
+		"later_sync":         laterLog(required).Sync(1, 5, Request{}),
+		"framed_text":        []byte(framed), "frame_0": []byte(fountain.Frame(0)), "frame_9": []byte(fountain.Frame(9)),
+		"block": block.Encode(), "outcome_hash": outcomeHash[:],
 		"query": SignQuery(coop.Ledger, log.Key, q), "answer": answer.Encode(),
 	}
 }

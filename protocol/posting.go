@@ -8,19 +8,21 @@ import (
 )
 
 // A Posting is one step of the ledger's history: a run of entries that were
-// confirmed together, an advance, or a repayment.
+// confirmed together, or a transfer that the ledger made by itself, such as an advance.
 type Posting struct {
 	Height  uint64
 	Time    Time      // the block's
-	Account AccountID // whose device, advance or repayment it is
+	Account AccountID // the one that pays
 
-	// Run.Device is 0 for anything but a run, and Run.Prev is not kept.
+	// Run.Device is 0 for a transfer, and Run.Prev is not kept.
 	Run      Segment
 	Command  int       // the place in the archived Block of the command that brought the run
 	Accounts AccountID // how many accounts there were: a spend to this id or a higher one bounced
 
-	// Advance is what the reserve paid to Account or, if negative, was repaid.
-	Advance Amount
+	// These are a transfer's. A new kind needs only a name.
+	Kind   Movement
+	To     AccountID
+	Amount Amount
 }
 
 func (p *Posting) walk(c *codec.Codec) {
@@ -28,15 +30,10 @@ func (p *Posting) walk(c *codec.Codec) {
 	codec.Number(c, &p.Time)
 	codec.Number(c, &p.Account)
 	if codec.Number(c, &p.Run.Device); p.Run.Device == 0 {
-		repaid, amount := p.Advance < 0, max(p.Advance, -p.Advance)
-		c.Flag(&repaid)
-		codec.Number(c, &amount)
-		refuseUnless(c, amount > 0, BadAmount, "an advance of nothing")
-		if c.Reading() && repaid {
-			p.Advance = -amount
-		} else if c.Reading() {
-			p.Advance = amount
-		}
+		p.Kind.walk(c)
+		codec.Number(c, &p.To)
+		codec.Number(c, &p.Amount)
+		refuseUnless(c, p.Amount > 0, BadAmount, "a transfer of nothing")
 		return
 	}
 	codec.Number(c, &p.Run.First)
@@ -67,7 +64,7 @@ func (p *Posting) Bounces(e *Entry) bool { return e.To >= p.Accounts }
 func (p *Posting) Lines() iter.Seq[Line] {
 	return func(yield func(Line) bool) {
 		if p.Run.Device == 0 {
-			yield(p.advanceLine())
+			yield(Line{Kind: p.Kind, From: p.Account, To: p.To, Amount: p.Amount, Time: p.Time.Std().Unix(), Height: p.Height, Confirmed: p.Time})
 			return
 		}
 		for seq, e := range p.Run.All() {
@@ -87,10 +84,9 @@ func (p *Posting) Lines() iter.Seq[Line] {
 
 // SpendLine returns the line of one of the run's entries.
 func (p *Posting) SpendLine(seq uint64, e *Entry) Line {
-	return Line{
-		Kind: MovedBySpend, From: p.Account, To: e.To, Amount: e.Amount, Height: p.Height, Confirmed: p.Time,
-		Device: p.Run.Device, Seq: seq, Time: e.Time, Ref: e.Ref, Refund: e.Refund,
-	}
+	line := e.Line(p.Account, SpendID{p.Run.Device, seq})
+	line.Height, line.Confirmed = p.Height, p.Time
+	return line
 }
 
 // Tell returns the Line and Bounced of the SpendView for q.Spends[i], given that spend's entry e in this run.
@@ -104,19 +100,11 @@ func (p *Posting) Tell(q *Query, i int, e *Entry) (line *Line, bounced bool) {
 	return new(p.SpendLine(q.Spends[i].Seq, e)), false
 }
 
-func (p *Posting) advanceLine() Line {
-	line := Line{Kind: MovedByAdvance, From: Reserve, To: p.Account, Amount: p.Advance, Time: p.Time.Std().Unix(), Height: p.Height, Confirmed: p.Time}
-	if p.Advance < 0 {
-		line.Kind, line.From, line.To, line.Amount = MovedByRepayment, p.Account, Reserve, -p.Advance
-	}
-	return line
-}
-
 // Shows reports whether one of the posting's lines belongs in an account's
 // statement. An account opened later does not see what once bounced off its id.
 func (p *Posting) Shows(line *Line, account AccountID) bool {
 	if p.Run.Device == 0 {
-		return account == p.Account || account == Reserve
+		return account == p.Account || account == p.To
 	}
 	return account == p.Account || account == line.To && account < p.Accounts
 }

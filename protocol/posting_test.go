@@ -16,8 +16,8 @@ var (
 	refund    = Entry{To: 2, Amount: 150, Time: 77, Ref: "eggs", Refund: SpendID{9, 4}}
 	tooEarly  = Entry{To: 3, Amount: 1, Time: 78}
 	run       = Posting{Height: 4, Time: 5000, Account: 1, Command: 6, Accounts: 3, Run: NewSegment(7, 3, Hash{}, []Entry{refund, tooEarly})}
-	advance   = Posting{Height: 5, Time: 6000, Account: 1, Advance: 20}
-	repayment = Posting{Height: 6, Time: 7000, Account: 1, Advance: -15}
+	advance   = Posting{Height: 5, Time: 6000, Kind: MovedByAdvance, To: 1, Amount: 20}
+	repayment = Posting{Height: 6, Time: 7000, Kind: MovedByRepayment, Account: 1, Amount: 15}
 
 	lines = []Line{
 		{Kind: MovedBySpend, From: 1, To: 2, Amount: 150, Device: 7, Seq: 3, Time: 77, Ref: "eggs", Refund: SpendID{9, 4}, Height: 4, Confirmed: 5000},

@@ -74,7 +74,7 @@ func (p *Payment) walkMeter(c *codec.Codec) {
 }
 
 // maxSealedBytes is room for a full tail of the longest entries.
-const maxSealedBytes = 40 << 10
+const maxSealedBytes = 44 << 10
 
 func (p *Payment) walkSpend(c *codec.Codec) {
 	codec.Number(c, &p.Seq)
@@ -160,7 +160,7 @@ func DecodeReceipt(b []byte) (*Receipt, error) { return decodeAs(b, (*Receipt).w
 // payer's account and when the grant expires. The payee must still check that
 // the receipt is addressed to it, has not expired and was not seen before.
 //
-// It fails with UnknownCommittee or RolledBackGrant only if all that it could check is good.
+// It fails with UnknownCommittee, RolledBackGrant or ErrNewer only if all that it could check is good.
 func (r *Roster) VerifyReceipt(receipt *Receipt) (from AccountID, expires Time, err error) {
 	s, p := receipt.Grant.Result.Standing, &receipt.Payment
 	switch {
@@ -175,6 +175,12 @@ func (r *Roster) VerifyReceipt(receipt *Receipt) (from AccountID, expires Time, 
 	later, err := r.verifyGrant(receipt)
 	if err != nil {
 		return 0, 0, err
+	}
+	// A payer makes only such entries as its grant's own rules have, so any other is a cheat's, and would never settle.
+	if needs := p.Entry.Extension.rules(); needs > later.CommitteeOf(p.Epoch).Rules {
+		return 0, 0, Errorf(BadReceipt, "the receipt is of a kind that the ledger does not have; do not accept it")
+	} else if needs > NewestRules {
+		return 0, 0, ErrNewer
 	}
 	expires = s.Expires
 	// A former committee's keys could sign a grant with any expiry. A true grant of theirs was made before their

@@ -9,7 +9,7 @@ import (
 // A Result is the ledger's answer to one command.
 type Result struct {
 	Command ShortHash // the CommandID; zero for a handover
-	Code    Code
+	Code    Code      // NewerVersion stands for any verdict that this build does not know
 
 	// Standing answers a sync, whatever the code: the segment may have been
 	// confirmed although the refill was refused.
@@ -27,6 +27,10 @@ type Result struct {
 	Committee *Committee
 	// LossAccepted says that the stewards ordered this handover knowing that confirmed blocks may be missing.
 	LossAccepted bool
+
+	Extension Extension
+
+	laterVerdict int // the number of a verdict that this build does not know, or 0
 }
 
 // A Standing is where a device stands with the ledger, and so its grant: from
@@ -100,7 +104,9 @@ const (
 	ForCredit        // it carries only a part of the account's credit
 )
 
-func (r Reason) String() string { return [...]string{"", "carry", "cap", "shared", "credit"}[r] }
+func (r Reason) String() string {
+	return [...]string{"", "carry", "cap", "shared", "credit", string(NewerVersion)}[min(r, ForCredit+1)]
+}
 
 func (s *Standing) walk(c *codec.Codec) {
 	codec.Number(c, &s.Device)
@@ -117,14 +123,13 @@ func (s *Standing) walk(c *codec.Codec) {
 	codec.Number(c, &s.Request)
 	walkAmount(c, &s.Keep)
 	codec.Number(c, &s.Why)
-	c.Require(s.Why <= ForCredit, "unknown reason")
 	codec.Number(c, &s.Accounts)
 	c.Flag(&s.Lost)
 }
 
 func (r *Result) walk(c *codec.Codec) {
 	c.Fixed(r.Command[:])
-	r.Code.walk(c)
+	r.walkVerdict(c)
 	if codec.Optional(c, &r.Standing, (*Standing).walk); r.Standing != nil {
 		c.Fixed(r.Balance[:])
 		c.Flag(&r.Rush)
@@ -134,16 +139,19 @@ func (r *Result) walk(c *codec.Codec) {
 	if codec.Optional(c, &r.Committee, (*Committee).walk); r.Committee != nil {
 		c.Flag(&r.LossAccepted)
 	}
+	r.Extension.walk(c)
 }
 
-func (code *Code) walk(c *codec.Codec) {
-	n := 0
-	for n < len(verdicts) && verdicts[n].code != *code {
+func (r *Result) walkVerdict(c *codec.Codec) {
+	n := r.laterVerdict
+	for n < len(verdicts) && verdicts[n].code != r.Code {
 		n++
 	}
-	codec.Number(c, &n)
-	c.Require(n < len(verdicts), "unknown verdict")
-	if c.Reading() && c.Err() == nil {
-		*code = verdicts[n].code
+	switch codec.Number(c, &n); {
+	case !c.Reading():
+	case n < len(verdicts):
+		r.Code = verdicts[n].code
+	default:
+		r.Code, r.laterVerdict = NewerVersion, n
 	}
 }

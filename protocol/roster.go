@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"slices"
 )
@@ -107,6 +108,9 @@ func (r *Roster) StillSeated(t *Certificate) bool {
 	return seated > present.F()
 }
 
+// Outdated reports whether the ledger has moved to rules that this build lacks. A device can go on, but should be updated.
+func (r *Roster) Outdated() bool { return r.Committee().Rules > NewestRules }
+
 // Until returns the roster as it was in an epoch.
 func (r *Roster) Until(epoch uint32) *Roster {
 	earlier := *r
@@ -138,12 +142,13 @@ func (r *Roster) FollowText(text []byte) *Roster {
 	return r
 }
 
-// Verify checks that 2f+1 nodes signed the confirmation's result.
+// Verify checks that 2f+1 nodes signed the confirmation's result. If they did, but it has
+// a field that this build must understand and does not, the error is ErrNewer.
 func (r *Roster) Verify(f *Confirmation) error {
 	if f.Path.Root(f.Result.Leaf()) != f.Outcome.Results {
 		return Errorf(BadProof, "the result is not one that the committee signed")
 	}
-	return r.VerifyCertificate(&f.Certificate)
+	return cmp.Or(r.VerifyCertificate(&f.Certificate), f.Result.Extension.Understood())
 }
 
 // VerifyCertificate checks that 2f+1 nodes signed the outcome, in their own epoch.

@@ -62,14 +62,16 @@ type Move struct {
 	Amount Amount
 }
 
-// follow checks every entry, and returns their moves and the head after the last.
-func (s *Segment) follow() (moves []Move, head Hash, err error) {
+// follow checks every entry under a version of the rules, and returns their moves and the head after the last.
+func (s *Segment) follow(rules int) (moves []Move, head Hash, err error) {
 	var e Entry
 	head, b := s.Prev, s.Data
 	moves = make([]Move, 0, min(s.Count, len(b)))
 	for range s.Count {
 		if b, err = ReadEntry(b, &e); err != nil {
 			return nil, head, err
+		} else if e.Extension != "" && e.Extension.rules() > rules {
+			return nil, head, errLaterRules
 		}
 		moves, head = append(moves, Move{e.To, e.Amount}), Chain(head, &e)
 	}

@@ -2,7 +2,7 @@ package protocol
 
 import (
 	"encoding/json"
-	"slices"
+	"strings"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
@@ -20,6 +20,8 @@ type Update struct {
 
 	Names   Names   // of the accounts in News, if the query is Named
 	Stopped Stopped // since the query's StoppedSince
+
+	Extension Extension
 }
 
 // A Fate is what an update says of one spend.
@@ -54,7 +56,7 @@ func (v *View) Update() *Update {
 	for i := range v.Spends {
 		if line := v.Spends[i].Line; line != nil && line.To == u.Account.Account {
 			u.Fates[i] = Credited
-			paid.Add(line.From, &Entry{To: line.To, Amount: line.Amount, Time: line.Time, Ref: line.Ref, Refund: line.Refund})
+			paid.Add(line.From, new(line.Entry()))
 		} else if v.Spends[i].Confirmed {
 			u.Fates[i] = Elsewhere
 		}
@@ -80,6 +82,8 @@ func (u *Update) walk(c *codec.Codec) {
 	c.Flag(&u.Rush)
 	u.Names.walk(c)
 	u.Stopped.walk(c)
+	u.Extension.walk(c)
+	requireKnown(c, u.Extension.Understood() == nil)
 }
 
 // walkFates packs four to a byte.
@@ -97,17 +101,17 @@ func (u *Update) walkFates(c *codec.Codec) {
 		u.Fates = make([]Fate, count)
 		for i := range u.Fates {
 			u.Fates[i] = Fate(packed[i/4] >> (i % 4 * 2) & 3)
+			requireKnown(c, u.Fates[i] <= Elsewhere)
 		}
 	}
 }
 
-var movements = []Movement{MovedBySpend, MovedByBounce, MovedByAdvance, MovedByRepayment}
-
 func (l *Line) walk(c *codec.Codec, previous *Line) {
-	kind := slices.Index(movements, l.Kind)
-	codec.Number(c, &kind)
-	if c.Require(kind < len(movements), "unknown kind of line"); c.Reading() && c.Err() == nil {
-		l.Kind = movements[kind]
+	spend := l.Kind == MovedBySpend // as nearly all are
+	if c.Flag(&spend); !spend {
+		l.Kind.walk(c)
+	} else if c.Reading() {
+		l.Kind = MovedBySpend
 	}
 	codec.Step(c, &l.From, previous.From)
 	codec.Step(c, &l.To, previous.To)
@@ -117,11 +121,19 @@ func (l *Line) walk(c *codec.Codec, previous *Line) {
 	codec.Step(c, &l.Time, previous.Time)
 	codec.Step(c, &l.Height, previous.Height)
 	codec.Step(c, &l.Confirmed, previous.Confirmed)
-	noted := l.Ref != "" || l.Refund != SpendID{}
+	e := l.Entry()
+	noted := e.noted()
 	if c.Flag(&noted); noted {
-		walkText(c, &l.Ref, MaxRefBytes)
-		l.Refund.walk(c)
+		if e.walkNote(c); c.Reading() {
+			l.Ref, l.Refund, l.Extension = e.Ref, e.Refund, e.Extension
+		}
 	}
+}
+
+// walk is for any movement but a spend. It goes by name, so that a build which does not know it can still show it.
+func (m *Movement) walk(c *codec.Codec) {
+	walkText(c, (*string)(m), MaxNameBytes)
+	c.Require(*m != MovedBySpend && *m != "" && strings.Trim(string(*m), "abcdefghijklmnopqrstuvwxyz_") == "", "a movement is misnamed")
 }
 
 // Encode returns the update's bytes, which are the same on every honest node.

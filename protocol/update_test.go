@@ -92,18 +92,18 @@ func TestThePaidDigestCoversEveryPartOfEverySpend(t *testing.T) {
 		return (&View{Account: &AccountView{Account: 2}, Spends: spends}).Update().Paid
 	}
 	seen := map[Hash]bool{}
-	for _, line := range []Line{{}, {From: 1}, {Amount: 1}, {Time: 1}, {Ref: "x"}, {Refund: SpendID{1, 1}}} {
+	for _, line := range []Line{{}, {From: 1}, {Amount: 1}, {Time: 1}, {Ref: "x"}, {Refund: SpendID{1, 1}}, {Extension: required}} {
 		line.To = 2
 		seen[digest(line)] = true
 	}
-	require.Len(t, seen, 6)
+	require.Len(t, seen, 7)
 }
 
 func TestAnUpdateThatIsOutOfBoundsIsRefused(t *testing.T) {
 	for name, spoil := range map[string]func(*Update){
-		"too few fates":  func(u *Update) { u.Fates = u.Fates[1:] },
-		"too many fates": func(u *Update) { u.Fates = make([]Fate, MaxUpdateSpends+1) },
-		"no such line":   func(u *Update) { u.News[0].Kind = "gift" },
+		"too few fates":   func(u *Update) { u.Fates = u.Fates[1:] },
+		"too many fates":  func(u *Update) { u.Fates = make([]Fate, MaxUpdateSpends+1) },
+		"a nameless line": func(u *Update) { u.News[0].Kind = "" },
 	} {
 		q, u, signed := sampleUpdate(0, 1, 2)
 		spoil(u)

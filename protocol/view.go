@@ -68,7 +68,8 @@ type DeviceView struct {
 	BarredAt    uint64 `json:"barred_at,omitzero"` // the height of the block with the proof
 }
 
-// A Movement says why money moved.
+// A Movement says why money moved. A later version may add more: every line
+// moves Amount between From and To, and only a spend pays a receipt.
 type Movement string
 
 const (
@@ -80,18 +81,32 @@ const (
 
 // A Line is one entry of a statement.
 type Line struct {
-	Kind   Movement  `json:"kind"`
-	From   AccountID `json:"from"`
-	To     AccountID `json:"to"`
-	Amount Amount    `json:"amount"`
-	Device DeviceID  `json:"device"` // with Seq, the spend; 0 for advances and repayments
-	Seq    uint64    `json:"seq"`
-	Time   int64     `json:"time"` // seconds: the device's word for a spend, else the block's
-	Ref    string    `json:"ref,omitzero"`
-	Refund SpendID   `json:"refund,omitzero"`
-	Height uint64    `json:"height"`
+	Kind      Movement  `json:"kind"`
+	From      AccountID `json:"from"`
+	To        AccountID `json:"to"`
+	Amount    Amount    `json:"amount"`
+	Device    DeviceID  `json:"device"` // with Seq, the spend; 0 for any other movement
+	Seq       uint64    `json:"seq"`
+	Time      int64     `json:"time"` // seconds: the device's word for a spend, else the block's
+	Ref       string    `json:"ref,omitzero"`
+	Refund    SpendID   `json:"refund,omitzero"`
+	Extension Extension `json:"extension,omitzero"` // the entry's
+	Height    uint64    `json:"height"`
 	// Confirmed is the time of that block, which no payer can choose.
 	Confirmed Time `json:"confirmed"`
+}
+
+// Entry returns the entry that a spend's line tells of.
+func (l *Line) Entry() Entry {
+	return Entry{To: l.To, Amount: l.Amount, Time: l.Time, Ref: l.Ref, Refund: l.Refund, Extension: l.Extension}
+}
+
+// Line returns the line of the entry, when it has a place in the log of one of an account's devices.
+func (e *Entry) Line(from AccountID, id SpendID) Line {
+	return Line{
+		Kind: MovedBySpend, From: from, To: e.To, Amount: e.Amount,
+		Device: id.Device, Seq: id.Seq, Time: e.Time, Ref: e.Ref, Refund: e.Refund, Extension: e.Extension,
+	}
 }
 
 // A Statement is one page of an account's history, in the ledger's order.

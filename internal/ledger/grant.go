@@ -71,7 +71,7 @@ func (l *Ledger) drainAndRepay(id protocol.AccountID) {
 	l.drainLimit(id)
 	if amount := min(l.due(id), l.free(id)); amount > 0 {
 		l.lend(id, -amount)
-		l.post(protocol.Posting{Account: id, Advance: -amount})
+		l.post(protocol.Posting{Kind: protocol.MovedByRepayment, Account: id, To: protocol.Reserve, Amount: amount})
 	}
 }
 
@@ -94,7 +94,7 @@ func (l *Ledger) advanceable(id protocol.AccountID) protocol.Amount {
 
 func (l *Ledger) advance(id protocol.AccountID, amount protocol.Amount) {
 	l.lend(id, amount)
-	l.post(protocol.Posting{Account: id, Advance: amount})
+	l.post(protocol.Posting{Kind: protocol.MovedByAdvance, Account: protocol.Reserve, To: id, Amount: amount})
 }
 
 // lendable is what the reserve may still advance. What members have paid into

@@ -100,11 +100,13 @@ func TestEveryRunAdvanceAndRepaymentIsPostedOnce(t *testing.T) {
 		ada.phones[1].sync(1000)
 		equal(t, len(w.last.Postings), int(min(advance, 1)))
 	}
-	equal(t, w.last.Postings[0].Advance, 300)
+	equal(t, w.last.Postings[0].Amount, 300)
+	equal(t, w.last.Postings[0].Kind, p.MovedByAdvance)
 	d.Entries = d.Entries[:3]
 	d.surrender()
 	w.apply(d.Sync(4, 3, p.Request{})) // it is repaid at once, though nobody asks for a grant
-	equal(t, w.last.Postings[0].Advance, -300)
+	equal(t, w.last.Postings[0].Amount, 300)
+	equal(t, w.last.Postings[0].Kind, p.MovedByRepayment)
 }
 
 func TestASnapshotDoesNotChangeAsTheLedgerMovesOn(t *testing.T) {

@@ -115,7 +115,11 @@ func (r *trial) deliver(n int) {
 		}
 	}
 	for _, posting := range r.last.Postings {
-		r.advanced[posting.Account] += posting.Advance
+		if posting.Kind == p.MovedByAdvance {
+			r.advanced[posting.To] += posting.Amount
+		} else if posting.Kind == p.MovedByRepayment {
+			r.advanced[posting.Account] -= posting.Amount
+		}
 	}
 	r.compare()
 }

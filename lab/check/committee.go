@@ -121,18 +121,14 @@ func (r *remote) History(ctx context.Context, yield func(*Posting)) error {
 // unfold takes a run of the journal apart, entry by entry.
 func unfold(from *protocol.Posting, yield func(*Posting)) {
 	p := &Posting{Height: from.Height, Time: from.Time, From: uint64(from.Account), Device: uint64(from.Run.Device)}
-	switch {
-	case from.Advance > 0:
-		p.Kind, p.From, p.To, p.Amount = Advance, uint64(protocol.Reserve), uint64(from.Account), int64(from.Advance)
+	if from.Run.Device == 0 {
+		p.Kind = map[protocol.Movement]PostingKind{protocol.MovedByAdvance: Advance, protocol.MovedByRepayment: Repayment}[from.Kind]
+		p.To, p.Amount = uint64(from.To), int64(from.Amount)
 		yield(p)
-	case from.Advance < 0:
-		p.Kind, p.To, p.Amount = Repayment, uint64(protocol.Reserve), -int64(from.Advance)
+	}
+	for seq, e := range from.Run.All() {
+		p.Kind, p.Seq, p.To, p.Amount = Spend, seq, uint64(e.To), int64(e.Amount)
 		yield(p)
-	default:
-		for seq, e := range from.Run.All() {
-			p.Kind, p.Seq, p.To, p.Amount = Spend, seq, uint64(e.To), int64(e.Amount)
-			yield(p)
-		}
 	}
 }
 

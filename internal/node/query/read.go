@@ -172,7 +172,7 @@ func viewLedger(l *ledger.Ledger, q *protocol.Query, view *protocol.View) (err e
 		view.Proof, err = l.Proof(q.Height, q.Device)
 	case protocol.QueryStatement, protocol.QueryJournal:
 	default:
-		err = protocol.Errorf(protocol.Malformed, "this node does not know that kind of query")
+		err = protocol.Errorf(protocol.NewerVersion, "this node does not know that kind of query yet")
 	}
 	return err
 }

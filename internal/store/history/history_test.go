@@ -67,12 +67,12 @@ func (m *model) show(line protocol.Line, to ...protocol.AccountID) {
 }
 
 func (m *model) lend(p *protocol.Posting, amount protocol.Amount) {
-	p.Advance = amount
 	line := protocol.Line{Kind: protocol.MovedByAdvance, To: p.Account, Amount: amount, Time: int64(p.Height), Height: p.Height, Confirmed: p.Time}
 	if amount < 0 {
 		line.Kind, line.From, line.To, line.Amount = protocol.MovedByRepayment, p.Account, protocol.Reserve, -amount
 	}
 	m.show(line, p.Account, protocol.Reserve)
+	p.Kind, p.Account, p.To, p.Amount = line.Kind, line.From, line.To, line.Amount
 }
 
 func (m *model) spend(p *protocol.Posting, rng *rand.Rand) {

@@ -44,7 +44,7 @@ type list struct {
 // concerned visits the accounts in whose statements a posting shows, some perhaps more than once.
 func concerned(p *protocol.Posting, visit func(protocol.AccountID)) {
 	if p.Run.Device == 0 {
-		visit(protocol.Reserve)
+		visit(p.To)
 		visit(p.Account)
 		return
 	}
@@ -58,7 +58,7 @@ func concerned(p *protocol.Posting, visit func(protocol.AccountID)) {
 }
 
 func (l *lists) add(number uint64, p *protocol.Posting) {
-	if need := int(groupOf(max(p.Accounts, p.Account))) + 1; need > len(l.groups) {
+	if need := int(groupOf(max(p.Accounts, p.Account, p.To))) + 1; need > len(l.groups) {
 		l.groups = append(l.groups, make([]list, need-len(l.groups))...)
 	}
 	at := number - l.start

@@ -39,13 +39,6 @@ func (p *Payment) spend() protocol.SpendID {
 
 func spendName(id protocol.SpendID) string { return fmt.Sprintf("%d-%d", id.Device, id.Seq) }
 
-func spendLine(id protocol.SpendID, from protocol.AccountID, e protocol.Entry) protocol.Line {
-	return protocol.Line{
-		Kind: protocol.MovedBySpend, From: from, To: e.To, Amount: e.Amount,
-		Device: id.Device, Seq: id.Seq, Time: e.Time, Ref: e.Ref, Refund: e.Refund,
-	}
-}
-
 // A sieve says which payments are wanted, and so which pages of the history must be read. The zero sieve reads only the newest.
 type sieve struct {
 	keeps  func(*Payment) bool // nil keeps all
@@ -156,11 +149,11 @@ func (w *Wallet) addDevice(m *merger) error {
 	made, madeErr := w.device.Payments()
 	received, receivedErr := w.device.Receipts()
 	for _, r := range received {
-		m.add(spendLine(r.SpendID, r.From, r.Entry), r.Progress, ofPayer(r.Why))
+		m.add(r.Line(r.From, r.SpendID), r.Progress, ofPayer(r.Why))
 	}
 	me := w.device.Identity()
 	for _, spend := range made {
-		p := m.add(spendLine(protocol.SpendID{Device: me.Device, Seq: spend.Seq}, me.Account, spend.Entry), spend.Progress, spend.Why)
+		p := m.add(spend.Line(me.Account, protocol.SpendID{Device: me.Device, Seq: spend.Seq}), spend.Progress, spend.Why)
 		if p.Status == device.Saved || p.Status == device.Confirmed && kept.find(spend.Seq) != "" {
 			p.Receipt = spend.Seq
 		}

@@ -91,7 +91,7 @@ type Parts struct {
 
 // Receive checks a receipt and keeps it. It needs no network.
 func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
-	if !strings.HasPrefix(strings.ToLower(in.Text), strings.ToLower(device.ReceiptPrefix)) {
+	if !strings.HasPrefix(strings.ToLower(in.Text), device.ReceiptPrefix) && !strings.HasPrefix(in.Text, device.LaterPrefix) {
 		return Received{}, protocol.Errorf(NotAReceipt, "this is not a receipt")
 	}
 	asked := cmp.Or(in.Request, new(Request))
