@@ -2,6 +2,7 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/json"
 	"sync"
 
@@ -9,7 +10,8 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// version is the first byte of a stored Value. Adding a field needs no new version.
+// version is the first byte of a stored Value. Adding a field needs no new version: an older release, as in a tab
+// that was left open, refuses a value with a field that it does not know, since it would lose the field in saving.
 const version = 1
 
 // A Value keeps one value, as JSON, in a storage that other tabs share.
@@ -87,12 +89,16 @@ func (s *Value[T]) locked(f func() error) error {
 
 func (s *Value[T]) decode() (*T, error) {
 	value := new(T)
-	switch {
-	case len(s.record) == 0:
-	case s.record[0] > version:
-		return nil, protocol.Errorf(protocol.NewerVersion, "a newer release has written here; reload the page")
-	case json.Unmarshal(s.record[1:], value) != nil:
-		return nil, device.ErrCorrupt
+	if len(s.record) == 0 {
+		return value, nil
 	}
-	return value, nil
+	strict := json.NewDecoder(bytes.NewReader(s.record[1:]))
+	strict.DisallowUnknownFields()
+	switch {
+	case s.record[0] <= version && strict.Decode(value) == nil && int(strict.InputOffset()) == len(s.record)-1:
+		return value, nil
+	case s.record[0] > version || json.Unmarshal(s.record[1:], value) == nil:
+		return nil, protocol.ErrNewer
+	}
+	return nil, device.ErrCorrupt
 }

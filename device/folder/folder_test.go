@@ -2,13 +2,21 @@ package folder
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 // script is a series of writes: "+x" appends x, and "=x" replaces all with x.
@@ -153,4 +161,19 @@ func FuzzDecodeLog(f *testing.F) {
 			t.Fatalf("decoded %q from %x", records, body)
 		}
 	})
+}
+
+func TestALaterLogIsNotTakenForATornOne(t *testing.T) {
+	dir := t.TempDir()
+	_, _, err := play(Open(dir), script)
+	require.NoError(t, err)
+	path := filepath.Join(dir, logName)
+	log := fixture.Must(os.ReadFile(path))
+	log[len(magic)-1]++
+	binary.BigEndian.PutUint32(log[markSize-4:], crc32.Checksum(log[:markSize-4], castagnoli))
+	require.NoError(t, os.WriteFile(path, log, 0o600))
+
+	_, err = read(Open(dir))
+	require.Equal(t, protocol.ErrNewer, err)
+	require.Equal(t, log, fixture.Must(os.ReadFile(path)))
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 // The log file is a header and then records, with big-endian integers:
@@ -53,7 +54,9 @@ func frame(record []byte) []byte {
 // decodeLog returns the acknowledged records and the marker that covers them.
 func decodeLog(header, body []byte) ([][]byte, marker, error) {
 	m, ok := decodeMarker(header)
-	if !ok {
+	if string(header[:len(magic)]) > magic && crc32.Checksum(header[:markSize-4], castagnoli) == binary.BigEndian.Uint32(header[markSize-4:]) {
+		return nil, marker{}, protocol.ErrNewer // The marker is whole, so its magic is a later one.
+	} else if !ok {
 		m = newMarker(int64(len(body)))
 	}
 	if m.length == 0 || m.length > int64(len(body)) {
