@@ -99,3 +99,36 @@ func TestLong_TheWalletHasWordsForAWrongClockAndForLostRecords(t *testing.T) {
 		ada.Inspect(string(reason))
 	}
 }
+
+// Only the scanned texts are real. The tests of the device and the client bring about the other states.
+func TestTheWalletAsksForAnUpdateInEachLanguage(t *testing.T) {
+	c := up(t)
+	for language, words := range map[string][]string{
+		"en": {"do not erase it", "You can go on paying", "Entered by the cooperative", "Only a newer version"},
+		"es": {"no la borres", "Puedes seguir pagando", "Anotado por la cooperativa", "Solo una versión más nueva"},
+	} {
+		ada := readyMember(t, c, "Ada Thorne", 400_00)
+		ada.Eval(`(language) => localStorage.setItem("language", language)`, language)
+		ada.reopen()
+		ada.Eval(`() => { location.hash = "scanReceipt" }`)
+		ada.Press(ada.word("scan.paste"))
+		ada.Type(ada.word("scan.pasteLabel"), device.LaterPrefix+"1234")
+		ada.Press(ada.word("next"))
+		ada.See(ada.word("receive.unreadDetail"), words[0])
+
+		ada.Eval(`() => { location.hash = "" }`)
+		ada.Eval(`() => { ServiceWorkerRegistration.prototype.update = async () => { window.lookedForRelease = true } }`)
+		now := time.Now().UnixMilli()
+		ada.suppose(map[string]any{"outdated": true, "payments": []any{
+			map[string]any{"id": "dues", "kind": "dues", "other": "10000216", "amount": 3_00, "time": now, "status": "confirmed"},
+			map[string]any{"id": "later", "kind": "spend", "incoming": true, "other": "10000216", "amount": 5_00, "time": now, "status": "pending", "reason": protocol.NewerVersion},
+		}})
+		ada.See(words[1], words[2])
+		ada.Until("a look for a new release", `async () => (await import("/wallet/state.js")).update({}) ?? window.lookedForRelease`)
+		ada.Inspect("outdated-" + language)
+		ada.suppose(map[string]any{"link": "failed", "syncError": protocol.NewerVersion})
+		require.Equal(t, 1, strings.Count(ada.Text(), words[1]))
+		ada.Eval(`() => { location.hash = "payment/later" }`)
+		ada.See(words[3])
+	}
+}

@@ -29,6 +29,7 @@ type status struct {
 
 	MayHaveExpired bool `json:"may_have_expired,omitzero"`
 	SlowHours      int  `json:"clock_slow_hours,omitzero"`
+	Outdated       bool `json:"outdated,omitzero"`
 	notices
 }
 
@@ -36,7 +37,7 @@ func statusOf(s device.Status) status {
 	view := status{
 		Account: s.Account, Device: s.Device, Saved: s.Saved, Confirmed: s.Confirmed,
 		Remaining: s.Remaining, Expired: s.Expired, Waiting: s.Waiting, Stopped: s.Stopped, Online: s.Online,
-		MayHaveExpired: s.MayHaveExpired, SlowHours: int(s.Slow.Hours()),
+		MayHaveExpired: s.MayHaveExpired, SlowHours: int(s.Slow.Hours()), Outdated: s.Outdated,
 	}
 	if s.Want != device.Automatic {
 		view.Want = &s.Want
@@ -57,6 +58,9 @@ func (s status) grant() string {
 		return "This device's grant has expired; sync to renew it."
 	}
 	text := fmt.Sprintf("This device can pay %s, until %s.", s.Remaining, when(*s.Expires))
+	if s.Outdated {
+		text += " The ledger has newer rules than this Tallyline knows; update it when you can, and keep this device's folder."
+	}
 	if s.MayHaveExpired {
 		text += " But its clock was slow at its last sync, so the grant may have expired, and payees may keep its receipts as pending; sync."
 	} else if s.SlowHours > 0 {

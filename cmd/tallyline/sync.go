@@ -44,6 +44,8 @@ func syncCommand() *cobra.Command {
 		}
 		r, err := s.refresh(client.ReconnectOptions{MaxNews: recentPayments, HandIn: *handIn})
 		switch {
+		case protocol.CodeOf(err) == protocol.NewerVersion:
+			return nil, fmt.Errorf("this device can go on paying what is left of its grant, but its sync did not finish: %w", err)
 		case !r.Refilled:
 			return nil, err
 		case err != nil && *handIn && r.Settled.Waiting > 0:

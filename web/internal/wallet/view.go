@@ -44,6 +44,7 @@ type View struct {
 
 	MayHaveExpired bool `json:"mayHaveExpired"`
 	ClockSlow      bool `json:"clockSlow"`
+	Outdated       bool `json:"outdated"`
 
 	Balance  protocol.Amount               `json:"balance"`
 	Arriving protocol.Amount               `json:"arriving"`
@@ -71,7 +72,7 @@ func (w *Wallet) View(context.Context, None) (View, error) {
 	v.Account, v.Device, v.Remaining, v.Expired = status.Account, status.Device, status.Remaining, status.Expired
 	v.Stopped, v.Funds, v.Names = cmp.Or(status.Stopped, heard.Stopped), heard.Account, book.Names
 	v.Notices, v.Online = append([]device.Notice{}, notices...), status.Online
-	v.MayHaveExpired, v.ClockSlow = status.MayHaveExpired, status.Slow > 0
+	v.MayHaveExpired, v.ClockSlow, v.Outdated = status.MayHaveExpired, status.Slow > 0, status.Outdated
 	if heard.Account != nil {
 		self, _ := client.DeviceIn(heard.Account, v.Device)
 		v.Name, v.TiedUp, v.ReceiveOnly = heard.Account.Name, client.TiedUpIn(heard.Account), self.ReceiveOnly

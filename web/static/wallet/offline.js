@@ -1,7 +1,9 @@
 // Asks the browser to keep the app and its data, and tells the screens what it answered.
 
 import { ownScripts } from "../common/core.js";
-import { update } from "./state.js";
+import { onChange, state, update } from "./state.js";
+
+const lookAgainMs = 10 * 60 * 1000;
 
 let registration;
 
@@ -20,6 +22,17 @@ export async function keepOffline() {
   registration.addEventListener("updatefound", watch);
   watch();
   look();
+  onChange(fetchIfOutdated);
+}
+
+let fetched = -Infinity;
+
+/** A till may stay open for weeks, and a browser looks for a new release only when a page is opened. */
+function fetchIfOutdated() {
+  const outdated = state.outdated || [state.syncError, state.stopped].includes("newer_version");
+  if (!outdated || state.updateReady || performance.now() - fetched < lookAgainMs) return;
+  fetched = performance.now();
+  registration.update().catch(() => {}); // there may be no signal
 }
 
 export async function askToKeepData() {

@@ -56,7 +56,7 @@ export const brand = (title, detail) =>
 export const verdict = (tone, picture, title, ...rest) =>
   h(`div.verdict.${tone}`, {}, h("span.badge", {}, icon(picture)), h("h2", {}, title), rest);
 
-export const paymentTitle = ({ kind, other, name }) => t.kinds[kind] ?? nameOf(other, name);
+export const paymentTitle = ({ kind, other, name }) => (kind === "spend" ? nameOf(other, name) : (t.kinds[kind] ?? t.kinds.other));
 
 export const signedAmount = ({ incoming, amount }) => money(incoming ? amount : -amount, "+");
 
@@ -92,7 +92,7 @@ export function codeCard(text, label, signal, still) {
   return h("div.card.qr-card.stack.tight", {}, code(text, label, signal, still), button);
 }
 
-const reasonsToGiveBack = { carry: "setting", cap: "setting", held: "away", barred: "away" };
+const reasonsToGiveBack = { carry: "setting", cap: "setting", held: "away", barred: "away", newer_version: "other" };
 
 /** What the device keeps until the member has read it. */
 export function badNews() {

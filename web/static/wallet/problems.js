@@ -11,6 +11,7 @@ const refusals = {
   lost: ["lost"],
   copy: ["restored_copy"],
   records: ["stranded", "barred", "rolled_back", "ahead", "corrupt_log"],
+  outdated: ["newer_version"],
 
   badAmount: ["bad_amount"],
   tooMuch: ["over_request", "over_refund"],
@@ -42,7 +43,7 @@ const refusals = {
 };
 
 /** Why a receipt is kept but not called good, where it is not simply that this device cannot check it. */
-const doubts = { maybeRepeated: ["wrong_till", "restored_copy"], payerLost: ["payer_lost"], yourTerms: ["outside_terms"] };
+const doubts = { maybeRepeated: ["wrong_till", "restored_copy"], payerLost: ["payer_lost"], yourTerms: ["outside_terms"], newerReceipt: ["newer_version"] };
 
 const nameIn = (table, code) => Object.keys(table).find((name) => table[name].includes(code));
 

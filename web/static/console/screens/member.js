@@ -62,7 +62,7 @@ function history({ account, lines }) {
   const change = ({ from, to, amount }) => (to === account ? amount : 0) - (from === account ? amount : 0);
   return table([
     [words.when, (line) => moment(line.time * 1000)],
-    [words.what, (line) => [words.kinds[line.kind], line.ref && h("p.small.soft", {}, line.ref)]],
+    [words.what, (line) => [words.kinds[line.kind] ?? line.kind, line.ref && h("p.small.soft", {}, line.ref)]],
     [words.with, (line) => accountLink(line.from === account ? line.to : line.from)],
     [t.amount, (line) => money(change(line)), ".number"],
   ], lines);

@@ -25,7 +25,7 @@ export default {
   tabs: { label: "Main", home: "Wallet", history: "History", settings: "Settings" },
   link: { idle: "Up to date", syncing: "Syncing…", offline: "No signal", busy: "Cooperative busy", silent: "Not answering", failed: "Not synced" },
   status: { saved: "On its way", pending: "Not checked", confirmed: "Confirmed", refused: "Not paid" },
-  kinds: { advance: "Advance from the reserve", repayment: "Advance paid back" },
+  kinds: { advance: "Advance from the reserve", repayment: "Advance paid back", other: "Entered by the cooperative" },
 
   welcome: {
     headline: "Pay and get paid, with or without signal.",
@@ -105,11 +105,12 @@ export default {
 
   news: {
     gaveBack: (amount, why) => `${amount} moved from this device back to your account, ${why}. Your balance is the same.`,
-    why: { setting: "to keep to the amount that is set for it", sharing: "since no one device has all of your credit", away: "since it was without signal for so long" },
+    why: { setting: "to keep to the amount that is set for it", sharing: "since no one device has all of your credit", away: "since it was without signal for so long", other: "as the cooperative advised" },
     not_paid: (amount, name) => `Your payment of ${amount} did not reach ${name}.`,
     refused: (amount, name) => `The payment of ${amount} from ${name} will not arrive.`,
     seen: "Got it",
     update: "A new version is ready.",
+    outdated: "The cooperative uses a newer version of this wallet. You can go on paying from this device. Open the wallet with signal to update it.",
     updateNow: "Use it now",
   },
 
@@ -399,6 +400,7 @@ export default {
     lost: "This device was reported lost, so it has stopped paying. Remove it in Settings, then add it again.",
     copy: "This wallet was copied or restored from a backup, so it has stopped paying. Remove it in Settings, then add it again.",
     records: (code) => `This device's records and the cooperative's do not agree. Do not erase the wallet. Show a steward this word: ${code}.`,
+    outdated: "The cooperative uses a newer version of this wallet. Open the wallet with signal to update it, and do not erase it. Nothing is lost, so nothing needs paying twice.",
     owed: (amount) => `People you paid are still waiting for ${amount}. Do not pay them again: lower the credit on your devices by that much, or ask a steward.`,
     tiedUp: (amount) => `${amount} is tied up on a device that is lost or away.`,
     mayBeErased: "This browser may erase the wallet until you install it.",
@@ -425,6 +427,7 @@ export default {
     repeated: "You have already had this receipt. Look for it in your history.",
     maybeRepeated: "This payment may have been counted already, here or on the till whose code they paid. Look at its date before you hand anything over. Each till needs its own code or request.",
     cannotCheck: "It cannot be checked until one of you has signal. Do not ask them to pay again, and hand things over only if you trust them.",
+    newerReceipt: "Only a newer version of this wallet can check it. Do not ask them to pay again, and hand things over only if you trust them. Open the wallet with signal to update it.",
     payerLost: "The paying device was reported lost, so this may be a thief. Hand things over only if you know them.",
     yourTerms: "It is beyond your terms, so wait until this device has signal and shows it confirmed. Do not ask them to pay again.",
     unasked: "The receipt is for another amount, or for an earlier request. Look at it before you hand anything over.",

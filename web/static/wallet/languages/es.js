@@ -25,7 +25,7 @@ export default {
   tabs: { label: "Principal", home: "Cartera", history: "Historial", settings: "Ajustes" },
   link: { idle: "Al día", syncing: "Actualizando…", offline: "Sin señal", busy: "Cooperativa ocupada", silent: "No responde", failed: "Sin actualizar" },
   status: { saved: "En camino", pending: "Sin comprobar", confirmed: "Confirmado", refused: "No pagado" },
-  kinds: { advance: "Anticipo de la reserva", repayment: "Anticipo devuelto" },
+  kinds: { advance: "Anticipo de la reserva", repayment: "Anticipo devuelto", other: "Anotado por la cooperativa" },
 
   welcome: {
     headline: "Paga y cobra, con señal o sin ella.",
@@ -105,11 +105,12 @@ export default {
 
   news: {
     gaveBack: (amount, why) => `${amount} han pasado de este dispositivo a tu cuenta, ${why}. Tu saldo es el mismo.`,
-    why: { setting: "para respetar el importe que tiene fijado", sharing: "porque ningún dispositivo tiene todo tu crédito", away: "porque pasó mucho tiempo sin señal" },
+    why: { setting: "para respetar el importe que tiene fijado", sharing: "porque ningún dispositivo tiene todo tu crédito", away: "porque pasó mucho tiempo sin señal", other: "por indicación de la cooperativa" },
     not_paid: (amount, name) => `Tu pago de ${amount} no ha llegado a ${name}.`,
     refused: (amount, name) => `El pago de ${amount} de ${name} no va a llegar.`,
     seen: "Entendido",
     update: "Hay una versión nueva.",
+    outdated: "La cooperativa usa una versión más nueva de esta cartera. Puedes seguir pagando desde este dispositivo. Ábrela con señal para actualizarla.",
     updateNow: "Usarla ahora",
   },
 
@@ -397,6 +398,7 @@ export default {
     suspended: "Los gestores han suspendido tu cuenta, así que este dispositivo solo puede gastar lo que tiene. Habla con un gestor.",
     lost: "Este dispositivo se dio por perdido, y ha dejado de pagar. Quítalo en Ajustes y vuelve a añadirlo.",
     copy: "Esta cartera es una copia o viene de una copia de seguridad, y ha dejado de pagar. Quítala en Ajustes y vuelve a añadirla.",
+    outdated: "La cooperativa usa una versión más nueva de esta cartera. Ábrela con señal para actualizarla, y no la borres. No se ha perdido nada, así que no hay que pagar nada dos veces.",
     records: (code) => `Los registros de este dispositivo y los de la cooperativa no coinciden. No borres la cartera. Enseña esta palabra a un gestor: ${code}.`,
     owed: (amount) => `Las personas a las que pagaste siguen esperando ${amount}. No les pagues otra vez: baja en esa cantidad el crédito de tus dispositivos, o habla con un gestor.`,
     tiedUp: (amount) => `Hay ${amount} retenidos en un dispositivo perdido o ausente.`,
@@ -424,6 +426,7 @@ export default {
     repeated: "Ya habías recibido este recibo. Búscalo en tu historial.",
     maybeRepeated: "Puede que este pago ya se haya contado, aquí o en la caja cuyo código pagaron. Mira su fecha antes de entregar nada. Cada caja necesita su propio código.",
     cannotCheck: "No se puede comprobar hasta que uno de los dos tenga señal. No pidas que paguen otra vez, y entrega algo solo si te fías.",
+    newerReceipt: "Solo una versión más nueva de esta cartera puede comprobarlo. No pidas que paguen otra vez, y entrega algo solo si te fías. Abre la cartera con señal para actualizarla.",
     payerLost: "El dispositivo que paga se dio por perdido, así que podría ser robado. Entrega algo solo si conoces a la persona.",
     yourTerms: "Supera tus condiciones, así que espera a que este dispositivo tenga señal y lo muestre confirmado. No pidas que paguen otra vez.",
     unasked: "El recibo es de otro importe, o de un cobro anterior. Revísalo antes de entregar nada.",

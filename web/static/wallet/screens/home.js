@@ -82,7 +82,7 @@ function whyEmpty() {
 /** Why the device cannot pay, or gets no more. It goes above the figures, where the smallest screen shows it. */
 function stoppage() {
   const code = state.stopped || (state.link === "failed" && state.syncError) || (state.expired && "grant_expired");
-  return code && notice("warn", explain(code));
+  return code && notice("warn", code === "newer_version" ? t.news.outdated : explain(code));
 }
 
 function warnings() {
@@ -97,5 +97,6 @@ function warnings() {
     newlyTied && notice("info", t.problems.tiedUp(money(state.tiedUp.amount)), " ", h("a", { href: "#funds" }, t.funds.link)),
     installNotice(),
     state.updateReady && notice("info", t.news.update, " ", h("button", { onclick: useUpdate }, t.news.updateNow)),
+    state.outdated && !state.updateReady && !stoppage() && notice("info", t.news.outdated),
   ];
 }
