@@ -131,6 +131,15 @@ damaged disks, kills, pauses, partitions and changes of committee.
 What each kind of lie and abuse costs honest devices is in [journal/liars.md](liars.md), and
 the bugs that fault tests found are in [journal/bugs.md](bugs.md).
 
+## The runbook
+
+[The runbook](../docs/operations.md) was followed at `1756b0a` on eleven machines: eight operators and three stewards, each making its own key. They
+founded a ledger and then, while one device paid and synced 88 times with no failure, restarted every node in turn, backed one up,
+audited and restored it, replaced another, and exported the books. Those machines did not run systemd and had no public names, so the
+unit's command was started by hand as the `tallyline` user, and `--acme` was left out.
+
+In another run, seven nodes 80 ms apart were restarted in turn during 333 syncs a second of 500 spends each. None of 20,000 syncs failed, the slowest took 1.4 s, and each node was ready within 2.9 s.
+
 ## Not tested
 
 - The wallet in a browser while nodes fail under load. The market runs the same `device` and `client` code, without a browser.
