@@ -91,9 +91,6 @@ func (c *Client) request(ctx context.Context, d *device.Device, ask func() (devi
 // back, on the committee's advice or because the device is lost or barred, or if the grant's date is disputed.
 func (c *Client) refill(ctx context.Context, d *device.Device, ask func() (device.Offer, error), refilled func(Synced)) (Synced, error) {
 	synced, standing, err := c.request(ctx, d, ask)
-	if err == nil && standing.Keep > standing.Allowance { // only in the trial of internal/ledger/trial.go
-		synced, standing, err = c.request(ctx, d, ask)
-	}
 	if err != nil {
 		return synced, err
 	}

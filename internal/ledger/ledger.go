@@ -31,7 +31,6 @@ type Ledger struct {
 	orderIndex map[protocol.Hash]int // into state.orders
 	ordersBy   map[Signer]int        // how many of them each has
 	past       past
-	told       map[protocol.DeviceID]told // see trial.go
 
 	block *Applied // the block being applied
 }

@@ -240,9 +240,6 @@ func (l *Ledger) grant(id protocol.DeviceID, request protocol.Request) {
 		l.advance(d.account, amount)
 	}
 	more := l.household(id, request).refill()
-	if trial != "" {
-		more = l.named(id, l.household(id, request))
-	}
 
 	l.addEscrow(d, more)
 	d.granted, d.resting = request.Number, false
@@ -262,9 +259,6 @@ func (l *Ledger) standing(id protocol.DeviceID, request protocol.Request) *proto
 		h := l.household(id, request)
 		s.Keep = h.keep()
 		s.Why = h.whyLess(s.Keep)
-	}
-	if trial != "" && l.refusal(d) == protocol.OK {
-		l.tell(id, request, s)
 	}
 	return s
 }

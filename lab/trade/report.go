@@ -18,9 +18,6 @@ type Report struct {
 	// NoDevice counts the payments of members whose every device was lost.
 	NoDevice int `json:"no_device"`
 	Syncs    int `json:"syncs"`
-	// Asked counts the requests for a refill, and Sent all of the devices' syncs as commands.
-	Asked int `json:"asked"`
-	Sent  int `json:"sent"`
 	// Advanced is what the reserve had lent at the end, as a share of all credit limits.
 	Advanced       float64  `json:"advanced"`
 	BrokenPromises []string `json:"broken_promises"`
@@ -60,7 +57,6 @@ func (r *Report) count(p profile, amount protocol.Amount, affordable, paid bool)
 }
 
 func (r *Report) add(other *Report) {
-	r.Asked, r.Sent = r.Asked+other.Asked, r.Sent+other.Sent
 	r.Affordable, r.Unaffordable = r.Affordable+other.Affordable, r.Unaffordable+other.Unaffordable
 	r.NoDevice, r.Syncs = r.NoDevice+other.NoDevice, r.Syncs+other.Syncs
 	r.limits, r.advanced = r.limits+other.limits, r.advanced+other.advanced

@@ -113,15 +113,9 @@ func divide(t *Trace, o Options) []*world {
 
 func (w *world) clock() time.Time { return fixture.Founded.Std().Add(w.now + 2*warmUp*day) }
 
-func (w *world) overhear(command []byte) {
-	if m, _ := protocol.DecodeCommand(w.committee.Founding.Ledger, command); m.Sync != nil {
-		w.Sent, w.Asked = w.Sent+1, w.Asked+int(min(m.Sync.Request.Number, 1))
-	}
-}
-
 func (w *world) found() {
 	w.committee = ledgertest.Found(ledgertest.Options{Nodes: 1, Now: w.clock, Unchecked: true})
-	w.client = client.New(w.committee.Founding, clienttest.Nodes{Committee: w.committee, Overhear: w.overhear}, client.Options{})
+	w.client = client.New(w.committee.Founding, clienttest.Nodes{Committee: w.committee}, client.Options{})
 	if !w.NoReserve {
 		w.committee.Order(protocol.Action{Kind: protocol.SetLimit, Account: protocol.Reserve, Amount: protocol.MaxAmount})
 	}
