@@ -34,13 +34,15 @@ type Node struct {
 	Web  string `json:"web,omitzero"` // a URL of the same API that browsers accept
 }
 
+const maxAddressBytes = 300
+
 func (n *Node) walk(c *codec.Codec) {
 	walkText(c, &n.Name, MaxNameBytes)
 	c.Fixed(n.Key[:])
 	c.Fixed(n.BoxKey[:])
 	c.Bytes(&n.SealSecret, MaxCommandBytes)
 	for _, address := range []*string{&n.Peer, &n.API, &n.Web} {
-		walkText(c, address, 300)
+		walkText(c, address, maxAddressBytes)
 	}
 }
 

@@ -16,6 +16,9 @@ const MaxOrderLife = Period(30 * 24 * time.Hour / time.Millisecond)
 // InvitationLife is how long an invitation can be accepted.
 const InvitationLife = Period(30 * 24 * time.Hour / time.Millisecond)
 
+// maxSignatures is room for the present stewards, and as many newcomers.
+const maxSignatures = 2 * MaxStewards
+
 // An Order is an action with the signatures that allow it: of k stewards, of
 // an account's recovery key, or of one of its devices. As JSON it is the file
 // that stewards pass around to sign.
@@ -114,7 +117,7 @@ func (o *Order) walkSigned(c *codec.Codec) {
 
 func (o *Order) walk(c *codec.Codec) {
 	o.walkSigned(c)
-	codec.List(c, &o.Signatures, 2*MaxStewards, (*Endorsement).walk) // the present stewards, and newcomers
+	codec.List(c, &o.Signatures, maxSignatures, (*Endorsement).walk)
 	if o.Action.Kind == ChangeCommittee {
 		codec.List(c, &o.Submitted, 1, (*Clearance).walk)
 		codec.List(c, &o.Clearances, MaxNodes, (*Clearance).walk)

@@ -8,8 +8,9 @@ import (
 
 const (
 	// maxOrders bounds the unexpired orders that are remembered for one of a member's keys.
-	maxOrders  = 256
-	sweepEvery = protocol.Period(60 * 60 * 1000)
+	maxOrders    = 256
+	maxFarOrders = maxOrders / 2 // see canRemember
+	sweepEvery   = protocol.Period(60 * 60 * 1000)
 )
 
 // A doneOrder is remembered until it expires, so that it takes effect once and
@@ -78,7 +79,7 @@ func (l *Ledger) rememberOrder(done doneOrder) {
 func (l *Ledger) canRemember(by Signer, a *protocol.Action, tooFarAhead bool) bool {
 	room := maxOrders
 	if tooFarAhead {
-		room /= 2
+		room = maxFarOrders
 	} else if a.Kind == protocol.ReplaceRecovery && by != (Signer{}) && !l.accounts.at(by.Account).selfReset {
 		room++ // a thief who has used up the key's quota must not keep it from being replaced
 	}
