@@ -1,0 +1,180 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/dial"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/folder"
+	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/membership"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
+	"ferrowmere.coop/tallyline/internal/store"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/testbin"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// frozenDir has a README, which says what to do when one of these tests fails.
+const frozenDir = "../testdata/frozen"
+
+var remake = flag.Bool("remake", false, "make testdata/frozen again; never after the first release")
+
+func TestFrozenRemake(t *testing.T) {
+	if *remake { // The other tests are parallel, so they wait for this one.
+		remakeFrozen(&world{T: t, work: t.TempDir()})
+	}
+}
+
+// thaw copies the frozen node, with the modes that git does not keep.
+func (w *world) thaw() *home.Home {
+	w.check(os.CopyFS(w.work, os.DirFS(frozenDir)))
+	w.check(os.Chmod(w.path("node/node.key"), 0o600))
+	return fixture.Must(home.Open(w.path("node")))
+}
+
+func openStore(node *home.Home) *store.Store {
+	return fixture.Must(store.Open(node.StoreDir(), store.Options{Log: slog.New(slog.DiscardHandler)}))
+}
+
+func verifiersOf(node *home.Home, roster *protocol.Roster) protocol.Verifiers {
+	return roster.Verifiers(roster.Secrets(node.BoxSecret()))
+}
+
+func frozenFindings() (want store.Findings) {
+	_ = json.Unmarshal(fixture.Must(fs.ReadFile(os.DirFS(frozenDir), "audit.json")), &want)
+	return want
+}
+
+// audit has a build of the node replay a folder.
+func (w *world) audit(binary, dir string) (found store.Findings) {
+	w.Helper()
+	out, err := exec.Command(binary, "audit", "--json", "--dir", dir).Output()
+	if err != nil {
+		w.Fatalf("audit of %s: %v: %s", dir, err, out)
+	}
+	w.check(json.Unmarshal(out, &found))
+	return found
+}
+
+func TestFrozenArchiveReplaysToTheSameOutcomes(t *testing.T) {
+	t.Parallel()
+	w := &world{T: t, work: t.TempDir()}
+	node, want := w.thaw(), frozenFindings()
+	roster := fixture.Must(membership.LoadRoster(node))
+	verifiers := verifiersOf(node, roster)
+	found, err := store.Audit(t.Context(), disk.OS, node.StoreDir(), roster, verifiers)
+	if err != nil {
+		t.Fatalf("%v\nThis build cannot replay what an earlier one wrote. See testdata/frozen/README.md.", err)
+	}
+	w.equal("from block 1", found, want)
+
+	stored := openStore(node)
+	defer stored.Close()
+	replayed := uint64(0)
+	loaded, err := stored.Load(t.Context(), store.Source{Charter: roster.Charter, Verifiers: verifiers, Replayed: func(*ledger.Ledger, *ledger.Applied) { replayed++ }})
+	w.check(err)
+	w.equal("from the checkpoint", loaded.OutcomeHash(), want.Outcome)
+	w.equal("some blocks, but not all, follow the checkpoint", 0 < replayed && replayed < want.Height, true)
+}
+
+func TestFrozenArchiveHasEveryKindOfCommand(t *testing.T) {
+	t.Parallel()
+	w := &world{T: t, work: t.TempDir()}
+	node, has := w.thaw(), map[any]bool{}
+	roster := fixture.Must(membership.LoadRoster(node))
+	stored := openStore(node)
+	defer stored.Close()
+	w.check(store.Replay(t.Context(), ledger.New(roster.Charter), verifiersOf(node, roster), stored.Blocks(1), func(a *ledger.Applied) error {
+		for i, raw := range a.Block.Commands {
+			c := fixture.Must(protocol.DecodeCommand(roster.Ledger, raw))
+			for kind, is := range map[string]bool{"sync": c.Sync != nil, "hand-in": c.HandIn != nil, "accusation": c.Accusation != nil, "handover": a.Committee != nil, "rush": a.Results[i].Rush} {
+				has[kind] = has[kind] || is
+			}
+			if c.Order != nil && a.Results[i].Code == protocol.OK {
+				has[c.Order.Action.Kind] = true
+			}
+		}
+		for _, posting := range a.Postings {
+			for line := range posting.Lines() {
+				has[line.Kind] = true
+			}
+		}
+		return nil
+	}))
+	kinds := []any{"sync", "hand-in", "accusation", "handover", "rush", protocol.MovedBySpend, protocol.MovedByBounce, protocol.MovedByAdvance, protocol.MovedByRepayment}
+	for _, spec := range protocol.ActionSpecs {
+		kinds = append(kinds, spec.Kind)
+	}
+	for _, kind := range kinds {
+		if !has[kind] {
+			t.Errorf("the frozen archive has no %s; see testdata/frozen/README.md", kind)
+		}
+	}
+}
+
+func TestFrozenDevicePaysAndSyncsWithTheFrozenNode(t *testing.T) {
+	w, port := emptyWorld(t)
+	w.runFrozen(testbin.Path(t, "tallyline-node"), port)
+}
+
+func (w *world) startNode(node *local.Node) {
+	w.Helper()
+	ctx, cancel := context.WithTimeout(w.Context(), patience)
+	defer cancel()
+	w.check(node.Start())
+	w.Cleanup(node.Kill)
+	w.check(node.WaitReady(ctx))
+}
+
+// runFrozen starts the frozen node, which is a committee by itself, and has the frozen device carry on with it.
+func (w *world) runFrozen(binary string, port int) {
+	w.Committee = new(local.Committee) // no command here names a charter or a steward
+	node := &local.Node{Home: w.thaw(), Command: []string{binary, "run"}}
+	w.equal("the audit", w.audit(binary, node.Dir), frozenFindings())
+	stored := openStore(node.Home)
+	frozenAt := stored.LatestCertificate().Outcome.Time
+	w.check(stored.Close())
+	node.Config.Listen = local.ListenAddresses(port, 0)
+	w.check(node.SaveConfig())
+	w.startNode(node)
+	ctx, cancel := context.WithTimeout(w.Context(), patience)
+	defer cancel()
+
+	// The wrapper hides the folder's stamp, by which the device would know that it is a copy.
+	// Its clock stands still until it has paid, or its grant would have expired.
+	now := frozenAt.Std
+	config := device.Config{Roster: fixture.Must(node.Roster()), Recent: 10, Now: func() time.Time { return now() }}
+	d := fixture.Must(device.Open(struct{ device.Storage }{folder.Open(w.path("device"))}, config))
+	account := d.Identity().Account
+	_, err := d.Pay(device.Bill{To: account + 1, Amount: 8_00})
+	w.check(err)
+	now = time.Now
+
+	transport := dial.New(dial.Options{Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, node.Config.Listen.API)
+	}})
+	defer transport.Close()
+	c := client.New(d.Roster(), transport, client.Options{})
+	synced, err := c.Reconnect(ctx, d, client.ReconnectOptions{HandIn: true})
+	w.check(err)
+	w.equal("spends confirmed, and refilled", fmt.Sprint(synced.Synced.Confirmed, synced.Synced.Remaining > 0), "3 true")
+	view, err := c.Reader(d.Identity().Key).Account(ctx, account)
+	w.check(err)
+	w.equal("the balance, with the receipt that it kept", view.Balance, protocol.Amount(4_00-1_00-2_00-8_00))
+	w.says(w.text("payments --device %s", filepath.Join(w.work, "device")), "confirmed", "saved")
+}
