@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -46,6 +47,7 @@ type world struct {
 	*testing.T
 	*local.Committee
 	work string
+	cli  string // another build of tallyline to run, if any
 }
 
 // sharedWorld is for tests that only add accounts of their own.
@@ -56,7 +58,7 @@ func sharedWorld(t *testing.T) *world {
 	if shared.err != nil {
 		t.Fatal(shared.err)
 	}
-	return &world{t, shared.committee, t.TempDir()}
+	return &world{T: t, Committee: shared.committee, work: t.TempDir()}
 }
 
 // ownWorld is for tests that stop nodes, or need another charter.
@@ -73,7 +75,7 @@ func ownWorld(t *testing.T, spec local.Spec) *world {
 			logNodes(t, committee)
 		}
 	})
-	return &world{t, committee, t.TempDir()}
+	return &world{T: t, Committee: committee, work: t.TempDir()}
 }
 
 // emptyWorld has no committee yet, only a block of ports for one.
@@ -120,7 +122,7 @@ func (w *world) restart() {
 func (w *world) sub(name string, test func(w *world)) {
 	w.Run(name, func(t *testing.T) {
 		t.Parallel()
-		test(&world{t, w.Committee, t.TempDir()})
+		test(&world{T: t, Committee: w.Committee, work: t.TempDir()})
 	})
 }
 
@@ -150,7 +152,7 @@ func (w *world) read(name string) string {
 func (w *world) command(line string) *exec.Cmd {
 	line = strings.ReplaceAll(line, "STEWARD", "CHARTER --key "+w.StewardFile())
 	line = strings.ReplaceAll(line, "CHARTER", "--charter "+w.CharterFile())
-	cmd := exec.CommandContext(w.Context(), testbin.Path(w, "tallyline"), strings.Fields(line)...)
+	cmd := exec.CommandContext(w.Context(), cmp.Or(w.cli, testbin.Path(w, "tallyline")), strings.Fields(line)...)
 	cmd.Dir = w.work
 	return cmd
 }

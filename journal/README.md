@@ -90,6 +90,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Stories](stories.md) | Draw whole stories of devices and their members from a seed, and judge each step by a naive model. |
 | [Simulating whole nodes](simulation.md) | Virtual time and a few edits to Go's runtime, so that a seed repeats exactly with CometBFT in it; liars that forge votes. |
 | [Planting bugs](mutation-testing.md) | Compile every small bug into one binary, and read each that the tests miss. |
+| [Frozen data, and a second binary](frozen-data.md) | Keep old folders and list the constants, since an archive cannot show a raised bound. Test upgrades with a patch. |
 | [Liars and abuse](liars.md) | A liar is the real node with parts swapped, and a twin that shares its key. |
 | [Callers with no key](callers-with-no-key.md) | A full node takes places and memory back from whoever has stalled, and then from crowded networks. |
 | [The security review](security-review.md) | Every suspicion became a failing test before it was mended. |

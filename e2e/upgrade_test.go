@@ -1,0 +1,263 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/dial"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/testbin"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// overlayVersion2 applies testdata/version2.patch to copies of its files, and returns an overlay for go build.
+func overlayVersion2(w *world) string {
+	root, copies := fixture.Must(filepath.Abs("..")), w.TempDir()
+	patch, replace := filepath.Join(root, "e2e/testdata/version2.patch"), map[string]string{}
+	for _, match := range regexp.MustCompile(`(?m)^--- a/(.*)$`).FindAllStringSubmatch(string(fixture.Must(os.ReadFile(patch))), -1) {
+		from, to := filepath.Join(root, match[1]), filepath.Join(copies, match[1])
+		w.check(os.MkdirAll(filepath.Dir(to), 0o700))
+		w.check(os.WriteFile(to, fixture.Must(os.ReadFile(from)), 0o600))
+		replace[from] = to
+	}
+	apply := exec.Command(testbin.Need(w, "git"), "--git-dir=none", "apply", patch)
+	apply.Dir = copies
+	if out, err := apply.CombinedOutput(); err != nil {
+		w.Fatalf("%s is stale, and says how to mend it:\n%s", patch, out)
+	}
+	overlay := filepath.Join(copies, "overlay.json")
+	w.check(home.WriteJSON(overlay, map[string]any{"Replace": replace}))
+	return overlay
+}
+
+func TestThePatchForVersion2StillApplies(t *testing.T) { overlayVersion2(&world{T: t}) }
+
+// An upgrade is a committee under load, which starts on this build and moves to version 2.
+type upgrade struct {
+	*world
+	newer   *world // runs version 2's tallyline
+	newNode string
+	load    *load
+
+	shop, giver string // accounts
+}
+
+func TestLong_ACommitteeIsUpgradedNodeByNodeUnderLoad(t *testing.T) {
+	w := ownWorld(t, local.Spec{})
+	bin := t.TempDir()
+	build := exec.Command("go", "build", "-tags", "grpcnotrace", "-overlay", overlayVersion2(w), "-o", bin, "../cmd/tallyline", "../cmd/tallyline-node")
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("building version 2: %v\n%s", err, out)
+	}
+	u := upgrade{world: w, newNode: filepath.Join(bin, "tallyline-node")}
+	u.newer = &world{T: t, Committee: w.Committee, work: w.work, cli: filepath.Join(bin, "tallyline")}
+	u.shop, u.giver = w.member("shop", "0", "till"), w.member("giver", "100", "new-phone")
+	w.member("away", "100", "old-phone")
+	w.do("pay --device old-phone %s 1.00", u.shop)
+
+	u.load = startLoad(w, 12)
+	for i := range 4 {
+		u.upgradeNode(i)
+	}
+	u.version2IsRefused()
+	u.upgradeNode(4)
+	u.orderVersion2(w.Nodes[5], w.Nodes[6])
+	u.version2IsInForce()
+	u.oldDevicesCarryOn()
+	for i := 5; i < 7; i++ {
+		u.upgradeNode(i)
+	}
+	w.Nodes[0].Kill() // so that the last two must vote
+	w.Nodes[1].Kill()
+	u.load.finish()
+	u.archivesReplay()
+}
+
+func (u upgrade) upgradeNode(i int) {
+	node := u.Nodes[i]
+	node.Stop()
+	u.load.awaitRound()
+	node.Command[0] = u.newNode
+	u.startNode(node)
+	u.load.awaitRound()
+}
+
+// version2IsRefused runs while four nodes of seven support it. They must behave as the other three do.
+func (u upgrade) version2IsRefused() {
+	u.says(u.newer.refused("node_not_ready", "rules change STEWARD --to 2").Message, "node4", "node5", "node6", "upgrade")
+	u.newer.refused("newer_version", "account double STEWARD --account %s", u.giver)
+	u.newer.refused("newer_version", "pay --device new-phone %s 4.00 --ref gift", u.shop)
+	u.equal("a grant under version 1", u.newer.do("sync --device new-phone --want 50").Remaining, 50_00)
+
+	var status struct {
+		Rules int
+		Nodes []struct{ Rules int }
+	}
+	u.check(json.Unmarshal(fixture.Must(u.program("tallyline-node status --json --charter %s", u.CharterFile()).Output()), &status))
+	u.equal("the rules in force, and each node's", status, "{1 [{2} {2} {2} {2} {1} {1} {1}]}")
+}
+
+// orderVersion2 leaves two nodes on the old build. One sees the order, and the other is down and must learn of it from its peers.
+func (u upgrade) orderVersion2(running, down *local.Node) {
+	down.Stop()
+	u.newer.do("rules change STEWARD --to 2")
+	u.eventually("the old node to stop", func() bool { return running.PID() == 0 })
+	u.says(string(fixture.Must(os.ReadFile(running.LogFile()))), "version 2 of the rules", "upgrade it")
+	u.load.awaitRound()
+
+	for _, node := range []*local.Node{running, down} {
+		ctx, cancel := context.WithTimeout(u.Context(), patience)
+		again := exec.CommandContext(ctx, node.Command[0], "run", "--dir", node.Dir)
+		out, _ := again.CombinedOutput()
+		cancel()
+		u.equal("the exit status of an old node that is started again", again.ProcessState.ExitCode(), 1)
+		u.says(string(out), "version 2 of the rules", "upgrade it")
+	}
+}
+
+func (u upgrade) version2IsInForce() {
+	u.newer.do("account double STEWARD --account %s", u.giver)
+	u.equal("the limit", u.balance("giver").Limit, 200_00)
+	u.newer.do("pay --device new-phone %s 40.00", u.shop)
+	u.equal("a grant under version 2", u.newer.do("sync --device new-phone").Remaining, 30_00)
+}
+
+// oldDevicesCarryOn runs the old build of tallyline, on a phone that has been offline since before the upgrade, and on a till.
+func (u upgrade) oldDevicesCarryOn() {
+	receipt := u.do("pay --device old-phone %s 2.00", u.giver).Receipt
+	u.newer.do("receive --device new-phone %s", receipt)
+	synced := u.do("sync --device old-phone")
+	u.equal("the old phone's spends, and whether it has a grant", fmt.Sprint(synced.Confirmed, synced.Remaining > 0), "2 true")
+
+	// The till can check a plain receipt from the new phone. It must not call a gift good, nor lose it.
+	u.do("receive --device till %s", u.newer.do("pay --device new-phone %s 8.00", u.shop).Receipt)
+	gift := u.newer.do("pay --device new-phone %s 4.00 --ref gift", u.shop).Receipt
+	u.says(u.refused("newer_version", "receive --device till %s", gift).Message, "update")
+	u.eventually("the till's receipts to settle", func() bool { return u.do("sync --device till").Waiting == 0 })
+	u.equal("the shop's balance", u.balance("shop").Balance, 1_00+40_00+8_00+4_00)
+	u.equal("the shop's statement", len(u.do("statement --device till").Entries), 4)
+	u.newer.do("sync --device till")
+}
+
+func (u upgrade) archivesReplay() {
+	u.Stop()
+	for _, node := range u.Nodes {
+		u.audit(u.newNode, node.Dir)
+	}
+	u.equal("the old build's audit", u.operate(1, "tallyline-node audit --dir %s", u.Nodes[2].Dir).Error, protocol.NewerVersion)
+
+	port, release, err := local.ReservePorts()
+	u.check(err)
+	defer release()
+	(&world{T: u.T, work: u.TempDir(), cli: u.newer.cli}).runFrozen(u.newNode, port)
+}
+
+// A load is a ring of devices of this build. Each pays the next by receipt and syncs, without a pause.
+type load struct {
+	*world
+	devices []*device.Device
+	rounds  []atomic.Int64
+	longest []time.Duration
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// syncTimeout is what the command line allows.
+const syncTimeout = 30 * time.Second
+
+func startLoad(w *world, n int) *load {
+	l := &load{world: w, rounds: make([]atomic.Int64, n), longest: make([]time.Duration, n)}
+	for range n {
+		key := ledgertest.NewKey()
+		opening := protocol.Opening{Name: "Load", Limit: 10_000_00, Devices: []protocol.Enrolment{{Key: protocol.PublicKeyOf(key)}}}
+		opened := fixture.Must(l.newClient().Order(w.Context(), protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{opening}}, w.Steward))
+		id := device.Identity{Key: key, Account: opened.Account, Device: opened.Device}
+		l.devices = append(l.devices, fixture.Must(device.Create(new(device.Memory), device.Config{Roster: w.Roster}, id)))
+	}
+	ctx, stop := context.WithCancel(w.Context())
+	l.stop = stop
+	w.Cleanup(l.running.Wait)
+	for i := range n {
+		l.running.Go(func() {
+			for c := l.newClient(); ctx.Err() == nil; l.rounds[i].Add(1) {
+				if err := l.round(c, i); err != nil && w.Context().Err() == nil {
+					w.Errorf("device %d, round %d: %v", i, l.rounds[i].Load(), err)
+					stop()
+				}
+			}
+		})
+	}
+	return l
+}
+
+func (l *load) newClient() *client.Client {
+	transport := dial.New(dial.Options{})
+	l.Cleanup(transport.Close)
+	return client.New(l.Roster, transport, client.Options{})
+}
+
+func (l *load) round(c *client.Client, i int) error {
+	ctx, cancel := context.WithTimeout(l.Context(), syncTimeout)
+	defer cancel()
+	d, payee, began := l.devices[i], l.devices[(i+1)%len(l.devices)], time.Now()
+	r, err := c.Reconnect(ctx, d, client.ReconnectOptions{})
+	if l.longest[i] = max(l.longest[i], time.Since(began)); err != nil || r.Synced.Refusal != protocol.OK {
+		return fmt.Errorf("the sync failed: %v, refusal %q", err, r.Synced.Refusal)
+	}
+	paid, err := d.Pay(device.Bill{To: payee.Identity().Account, Amount: protocol.Amount(i + 1)})
+	if err == nil {
+		_, err = payee.Receive(paid.Receipt)
+	}
+	return err
+}
+
+// awaitRound returns once every device has begun and finished a sync.
+func (l *load) awaitRound() {
+	l.Helper()
+	var before []int64
+	for i := range l.rounds {
+		before = append(before, l.rounds[i].Load())
+	}
+	for i := range l.rounds {
+		l.eventually("a sync", func() bool { return l.Failed() || l.rounds[i].Load() >= before[i]+2 })
+	}
+	if l.Failed() {
+		l.FailNow()
+	}
+}
+
+// finish ends the load, and checks that each payment counted once.
+func (l *load) finish() {
+	l.awaitRound()
+	l.stop()
+	l.running.Wait()
+	ctx, cancel := context.WithTimeout(l.Context(), patience)
+	defer cancel()
+	c := l.newClient()
+	for _, d := range l.devices {
+		fixture.Must(c.Sync(ctx, d, 0))
+	}
+	var syncs int64
+	paidBy := func(i int) int64 { return l.rounds[i].Load() * int64(i+1) }
+	for i, d := range l.devices {
+		view := fixture.Must(c.Reader(l.Steward).Account(ctx, d.Identity().Account))
+		l.equal("a balance", int64(view.Balance), paidBy((i+len(l.devices)-1)%len(l.devices))-paidBy(i))
+		syncs += l.rounds[i].Load()
+	}
+	l.Logf("%d syncs; the longest took %v", syncs, slices.Max(l.longest))
+}
