@@ -1,11 +1,13 @@
 package liar
 
 import (
-	"encoding/json"
 	"slices"
 	"strings"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/consensus"
+	"ferrowmere.coop/tallyline/internal/consensus/comet"
+	"ferrowmere.coop/tallyline/internal/consensus/mempool"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/node/confirm"
 	"ferrowmere.coop/tallyline/internal/node/query"
@@ -18,9 +20,9 @@ import (
 // This file has the lies that a node tells by rewriting what it sends its peers.
 
 const (
-	reportTopic peer.Topic = "order/report"
-	bundleTopic peer.Topic = "order/bundle"
-	fetchTopic  peer.Topic = "order/fetch"
+	reportTopic = consensus.ReportTopic
+	bundleTopic = mempool.BundleTopic
+	fetchTopic  = mempool.FetchTopic
 
 	// The engine passes over a node whose proposal is 300 ms late, or whose votes
 	// are 150 ms late. Nothing else that a node sends is given up on within longHold.
@@ -101,7 +103,7 @@ func (l *Liar) rivalVote(message []byte) []byte {
 }
 
 func (l *Liar) junk(topic peer.Topic, message []byte) []byte {
-	// A call's request is two numbers at most, or a line of JSON. A reply starts with a zero, as does a fetch.
+	// A call's request is two numbers at most, or a list of digests. A reply starts with a zero.
 	isReply := len(message) > 16 && message[0] == 0
 	switch {
 	case isVote(topic):
@@ -128,21 +130,17 @@ func (l *Liar) junk(topic peer.Topic, message []byte) []byte {
 
 // falseReport tells a peer that its engine is hopelessly behind, or serves it spoilt blocks.
 func (l *Liar) falseReport(reply []byte) []byte {
-	var report map[string]any
-	if json.Unmarshal(reply, &report) != nil {
-		return garble(reply)
-	}
-	delete(report, "YourVote") // so that a peer that has lost its disk might sign again
+	report, _ := comet.DecodeReport(reply) // the node has just encoded it
+	report.YourVote = nil                  // so that a peer that has lost its disk might sign again
 	switch l.turn(3) {
 	case 0:
-		report["Epoch"] = 1 << 20
+		report.Epoch = 1 << 20
 	case 1:
-		report["Oldest"], report["Latest"] = 1<<40, nil
+		report.Oldest, report.Latest = 1<<40, nil
 	default:
-		report["Blocks"] = [][]byte{garble(reply[:min(len(reply), 1000)])}
+		report.Blocks = [][]byte{garble(reply[:min(len(reply), 1000)])}
 	}
-	reply, _ = json.Marshal(report) // it was JSON a moment ago
-	return reply
+	return report.Encode()
 }
 
 // falseHistory rewrites news or archived blocks: they are out of date, or they
