@@ -26,6 +26,8 @@ type drive struct {
 	stalled  time.Time // no sync ends before
 	syncing  event
 	inodes   map[uint64]*inode
+	// held keeps each of those inodes open. Otherwise most file systems would give a removed file's number to a new one.
+	held []int
 }
 
 // An inode is a file or a folder, as a power cut would leave it at worst.
@@ -38,9 +40,11 @@ type inode struct {
 }
 
 // inodeOf returns the record of a file. One that is new has nothing synced.
-func (d *drive) inodeOf(info fs.FileInfo) *inode {
+func (d *drive) inodeOf(path string) *inode {
+	info := must(os.Stat(path))
 	number := inodeNumber(info)
 	if d.inodes[number] == nil {
+		d.held = append(d.held, must(syscall.Open(path, syscall.O_RDONLY, 0)))
 		d.inodes[number] = new(inode)
 		if info.IsDir() {
 			d.inodes[number].names = map[string]*inode{}
@@ -63,7 +67,7 @@ func (d *drive) list(dir string) map[string]*inode {
 	names := map[string]*inode{}
 	entries, _ := os.ReadDir(dir) // A folder that has been removed holds nothing.
 	for _, entry := range entries {
-		names[entry.Name()] = d.inodeOf(must(entry.Info()))
+		names[entry.Name()] = d.inodeOf(filepath.Join(dir, entry.Name()))
 	}
 	return names
 }
@@ -97,7 +101,7 @@ func (d *drive) afterKill() *inode {
 	}
 	var note func(image *inode, path string) *inode
 	note = func(image *inode, path string) *inode {
-		image.synced = copyOf(d.inodeOf(must(os.Stat(path))))
+		image.synced = copyOf(d.inodeOf(path))
 		for name, child := range image.names {
 			note(child, filepath.Join(path, name))
 		}
@@ -126,7 +130,7 @@ func (n *inode) files(path string) map[string]*inode {
 func (d *drive) survivors(r *rand.Rand, chance float64) *inode {
 	var visit func(n *inode, path string) *inode
 	visit = func(n *inode, path string) *inode {
-		if info, err := os.Stat(path); err != nil || d.inodeOf(info) != n {
+		if _, err := os.Stat(path); err != nil || d.inodeOf(path) != n {
 			path = "" // It has been removed or replaced.
 		}
 		if n.names == nil {
@@ -146,7 +150,7 @@ func (d *drive) survivors(r *rand.Rand, chance float64) *inode {
 		}
 		return left
 	}
-	return visit(d.inodeOf(must(os.Stat(d.dir))), d.dir)
+	return visit(d.inodeOf(d.dir), d.dir)
 }
 
 func tear(r *rand.Rand, chance float64, synced, written []byte) []byte {
@@ -163,7 +167,10 @@ func tear(r *rand.Rand, chance float64, synced, written []byte) []byte {
 // restore makes the drive hold an image and nothing else.
 func (d *drive) restore(image *inode) {
 	check(os.RemoveAll(d.dir))
-	d.inodes = map[uint64]*inode{}
+	for _, descriptor := range d.held {
+		check(syscall.Close(descriptor))
+	}
+	d.inodes, d.held = map[uint64]*inode{}, nil
 	d.write(d.dir, image)
 }
 
@@ -173,7 +180,7 @@ func (d *drive) write(path string, image *inode) *inode {
 	} else {
 		check(os.Mkdir(path, 0o700))
 	}
-	n := d.inodeOf(must(os.Stat(path)))
+	n := d.inodeOf(path)
 	n.data, n.dirtyFrom = slices.Clone(image.data), math.MaxInt64
 	for _, name := range slices.Sorted(maps.Keys(image.names)) {
 		n.names[name] = d.write(filepath.Join(path, name), image.names[name])
@@ -210,7 +217,7 @@ func (s *drives) track(path string, opened vfs.File, err error) (vfs.File, error
 	if err != nil || i < 0 {
 		return opened, err
 	}
-	return &file{File: opened, drive: s.all[i], path: path, inode: s.all[i].inodeOf(must(os.Stat(path)))}, nil
+	return &file{File: opened, drive: s.all[i], path: path, inode: s.all[i].inodeOf(path)}, nil
 }
 
 type file struct {
