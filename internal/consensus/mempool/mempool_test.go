@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -199,7 +200,7 @@ func TestANodeSendsNoSecondCopyUnlessAPeerSitsOnTheFirst(t *testing.T) {
 		sequenced, buried := memlog.BundleIn(1, 1, 100), memlog.BundleIn(6, 1, 200)
 		offer(p, sequenced, fourPeers...)
 		offer(p, buried, fourPeers...)
-		require.NoError(t, o.Add(make([]byte, 100)), o.Add(make([]byte, 200)))
+		require.NoError(t, errors.Join(o.Add(make([]byte, 100)), o.Add(make([]byte, 200))))
 		if sent, _ := o.take(p); len(sent) > 0 {
 			t.Error("the node sends what its peers have spread")
 		}
@@ -220,7 +221,7 @@ func TestANodeHoldsWhatItCannotSpread(t *testing.T) {
 		time.Sleep(spreadWithin + time.Millisecond)
 		offer(p, slow, fourPeers...)
 		go o.run(t.Context(), p, func(commands [][]byte) { sent <- commands })
-		require.NoError(t, o.Add([]byte{1}), o.Add([]byte{2}))
+		require.NoError(t, errors.Join(o.Add([]byte{1}), o.Add([]byte{2})))
 		if time.Sleep(longestWait + time.Second); len(sent) > 0 || o.Add([]byte{3}) != ErrBusy {
 			t.Error("a node whose line is stuck sends or takes more")
 		}
@@ -236,7 +237,7 @@ func TestABundleThatWaitedLongIsNotFetchedByANodeThatAnnouncedIt(t *testing.T) {
 	p, waiting := lanesOfSeven(t), memlog.BundleIn(1, 1, 100)
 	offer(p, waiting)
 	for height := int64(1); height <= 60; height++ {
-		require.NoError(t, p.log.Save(memlog.BlockOf(height)), p.log.Prune(height))
+		require.NoError(t, errors.Join(p.log.Save(memlog.BlockOf(height)), p.log.Prune(height)))
 	}
 	if p.log.Bundle(waiting.Digest) != nil {
 		t.Fatal("the block log has not pruned it, so this shows nothing")
