@@ -100,7 +100,11 @@ func (g *gang) includes(key protocol.PublicKey) bool {
 
 // begin has the gang start to lie before the first moment, and perhaps change its tactics near the second.
 func (g *gang) begin(moments []time.Duration) {
-	change := func() { g.lying, g.subtle, g.tactics = true, oneIn(g.random, 2) || g.floods, map[peer.Topic]*tactic{} }
+	change := func() {
+		if g.ambushed == nil { // An ambush has tactics of its own.
+			g.lying, g.subtle, g.tactics = true, oneIn(g.random, 2) || g.floods, map[peer.Topic]*tactic{}
+		}
+	}
 	time.AfterFunc(between(g.random, 0, moments[0]), change)
 	if oneIn(g.random, 3) {
 		time.AfterFunc(moments[1]+between(g.random, -time.Second, 3*time.Second), change)

@@ -44,9 +44,8 @@ func (w *world) ambush(r *rand.Rand) {
 		w.done["ambushes"]++
 		g.lying, g.subtle, w.ambushed = true, true, m
 		g.tactics = map[peer.Topic]*tactic{outcomeVotes: {lie: withhold}, catchup.TopicNews: {lie: bare}}
-		ctx, cancel := context.WithTimeout(w.ctx, 5*time.Second)
-		defer cancel()
-		_ = until(ctx, func() bool { w.judge.followHandovers(); return w.judge.roster.Epoch() > epoch })
+		// Other faults often hold the handover up for many seconds.
+		_ = until(w.ctx, func() bool { w.judge.followHandovers(); return w.judge.roster.Epoch() > epoch || g.faultsOver })
 		m.powerOff(r, oneOf(r, killed, powerCut))
 		w.ambushed = nil
 		m.start()
