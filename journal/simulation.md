@@ -205,6 +205,9 @@ So each now has [a plot](../lab/sim/plots.go), drawn from a source of its own. N
 | A handover is made only from a node's own tally | 429 | 18 | One node's vote reaches only the liars, and it restarts. |
 | CometBFT runs without the second workaround | never | 6 | A siege with a fixed plan. |
 
+The handover's bug later escaped 150 seeds. Its plot still reached the case, but seldom: with an ambush forced at every handover, 2 of 12 found the bug. An ambush gave up after five seconds,
+which other faults often used up, and the gang's drawn change of tactics could undo it. It now lasts until the handover is certified or the faults end, and seed 78 found the bug. A disaster still often overtakes it.
+
 Making links smaller had a price: the planted leak of ended links, which seed 3 had found, no longer reached the limit on bytes in five minutes of seeds. The simulation now also counts each node's links
 that outlive a garbage collection. The most in 200 seeds was under 175, and the limit is 400.
 
