@@ -190,6 +190,7 @@ type reply struct {
 	Missing           int `json:"signatures_missing"`
 	Accounts, Devices any // a count or a list
 	Epoch             int
+	Outdated          bool
 }
 
 type entry struct {

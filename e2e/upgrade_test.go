@@ -143,6 +143,7 @@ func (u upgrade) oldDevicesCarryOn() {
 	u.newer.do("receive --device new-phone %s", receipt)
 	synced := u.do("sync --device old-phone")
 	u.equal("the old phone's spends, and whether it has a grant", fmt.Sprint(synced.Confirmed, synced.Remaining > 0), "2 true")
+	u.equal("who is told to update", fmt.Sprint(synced.Outdated, u.newer.do("sync --device new-phone").Outdated), "true false")
 
 	// The till can check a plain receipt from the new phone. It must not call a gift good, nor lose it.
 	u.do("receive --device till %s", u.newer.do("pay --device new-phone %s 8.00", u.shop).Receipt)
