@@ -45,6 +45,7 @@ type statement struct {
 	Lines []protocol.Line `json:"lines"`
 	Older []page          `json:"older,omitzero"`
 	Pages int             `json:"pages,omitzero"` // how many have been written
+	Epoch uint32          `json:"epoch,omitzero"` // a rollback before this epoch has been allowed for
 }
 
 // A page refers to stored older lines, or else to a gap where some are missing.
@@ -75,6 +76,9 @@ func (c *Client) Refresh(ctx context.Context, d *device.Device, h *History, o Re
 	known, _ := h.statement.Read() // no sync fails for want of it
 	o.Since = known.height()
 	r, err := c.Reconnect(ctx, d, o)
+	if roster := c.Roster(); roster.LossAcceptedSince(known.Epoch) { // any of its lines may be gone, and their heights used again
+		err = cmp.Or(err, h.statement.Set(func(s *statement) { *s = statement{Pages: s.Pages, Epoch: roster.Epoch()} }))
+	}
 	if r.Refilled { // names go before their lines, which are never fetched twice
 		err = cmp.Or(err, h.keepSync(r), h.KeepNames(r.Names), h.keepNews(r, o.Since))
 	}

@@ -187,3 +187,23 @@ func TestNewsThatArrivesAfterTheStatementWasLostLeavesAGap(t *testing.T) {
 	s.catchUp()
 	require.Len(t, s.history.Lines(device.WholeHistory), 5)
 }
+
+func TestAfterAnAcceptedRollbackAHistoryHasOnlyWhatTheCommitteeKept(t *testing.T) {
+	lost, kept := newStall(newNetwork(t)), newStall(newNetwork(t))
+	for range 5 {
+		lost.sell(1)
+	}
+	lost.catchUp()
+	kept.history = lost.history // with lines that this ledger lacks, at heights that it will use again
+	kept.sell(2)
+	next := kept.n.Roster().Committee().Next()
+	next.Nodes = fixture.Committee(next.Epoch, 7).Nodes
+	kept.n.Order(protocol.Action{Kind: protocol.Recover, Committee: next, Archives: []int{0, 1, 2, 3, 4, 5, 6}})
+	kept.n.Pass(0)
+	kept.catchUp()
+	kept.catchUp()
+	require.Len(t, kept.history.Lines(device.WholeHistory), 2)
+	kept.sell(1)
+	require.Len(t, fixture.Must(kept.n.client().Refresh(kept.n.soon(), kept.Device, kept.history, ReconnectOptions{MaxNews: 9})).News, 1, "it starts afresh only once")
+	require.Len(t, kept.history.Lines(device.WholeHistory), 3)
+}
