@@ -28,8 +28,8 @@ type Synced struct {
 // and more only if another process keeps syncing the same device.
 const maxRequests = 4
 
-// Sync hands over a device's log, and asks for a refill. The device remembers a
-// want other than 0, and can pay all the while.
+// Sync hands over a device's log, and asks for a refill. The device can pay all the while.
+// A want other than 0 is first set, as by Device.SetWant. Reconnect does this and also settles receipts.
 func (c *Client) Sync(ctx context.Context, d *device.Device, want protocol.Amount) (Synced, error) {
 	return c.refill(ctx, d, func() (device.Offer, error) { return d.Ask(want) }, nil)
 }

@@ -36,7 +36,7 @@ type ActionSpec struct {
 	Kind ActionKind `json:"kind"`
 	// fields are those of Action that are encoded and signed, in sequence. Any other is ignored.
 	fields []field
-	// Since is the version of the rules that brought it, or 0 for the first. Its fields never change afterwards.
+	// Since is the version of the rules that brought it, or 0 for version 1. Its fields never change afterwards.
 	Since int `json:"-"`
 	// By says who may order it besides the stewards, who may order anything.
 	By Authority `json:"-"`

@@ -40,6 +40,7 @@ type allowedAction struct {
 }
 
 // effects has a row for each of protocol.ActionSpecs. None touches a device's escrow, since the device may have spent all of it.
+// Change rows only through editAccount, editDevice and credit, so that queries about earlier heights stay true: see past.go.
 var effects = map[protocol.ActionKind]effect{
 	protocol.OpenAccounts: {theLedger, (*Ledger).openAccounts},
 	protocol.SetLimit:     {anyAccount, (*Ledger).setLimit},

@@ -101,7 +101,8 @@ func (v *versions[I, T]) at(t *table[I, T], id I, count uint64) (row *T, steps i
 	return row, steps
 }
 
-// editAccount, editDevice and credit are the only ways to change a row.
+// editAccount, editDevice and credit are the only ways to change a row. Names have no versions, because they never
+// change. To change one, first give its table versions here, or honest nodes will differ about an earlier height.
 
 func (l *Ledger) editAccount(id protocol.AccountID) *account {
 	return l.past.accounts.edit(&l.accounts, id)

@@ -8,9 +8,9 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// This file is a sync's whole way through the ledger, from top to bottom. Two ladders of refusals decide it:
-// judge, for the spends that the device has made, and refill, for the credit that it asks for.
-// A device's tip is its last confirmed entry. A hand-in is a spend that its payee shows; it meets only the first ladder.
+// This file is a sync's whole way through the ledger, from top to bottom. Two functions decide it: judge, for the
+// spends that the device has made, and refill, for the credit that it asks for. A hand-in goes only through judge.
+// Here, to confirm a spend is to enter it in the ledger. A quorum signs for that afterwards.
 
 // sync confirms a device's spends, and then answers the request that came with them.
 func (l *Ledger) sync(v *protocol.Verified) (result protocol.Result, changed bool) {

@@ -14,10 +14,12 @@ import (
 //
 //	admit -> sequence -> verify -> apply -> save -> confirm -> answer
 //
-// Submit runs on the caller's goroutine. Each later stage has a goroutine of its
-// own and a bounded queue before it, so one block is verified while the last is
-// applied and the one before is fsynced and voted on. A stage that falls behind
-// fills its queue, which in the end slows the node's voting in the engine.
+// Submit admits a command and hands it to consensus, on the caller's goroutine.
+// Session.run, in session.go, gives verify, apply, save and confirm (the voter) a
+// goroutine each, with bounded queues between them, so one block is verified while
+// the last is applied and the one before is fsynced and voted on. A stage that falls
+// behind fills its queue, which in the end slows the node's voting in the engine.
+// The answer stage is Session.confirmed, which wakes the caller.
 
 // submitTimeout is how long a caller waits before it is told to try elsewhere.
 const submitTimeout = 15 * time.Second
@@ -25,6 +27,7 @@ const submitTimeout = 15 * time.Second
 // Submit has a command sequenced and applied, and returns the confirmation of its result.
 func (p *Pipeline) Submit(ctx context.Context, raw []byte) (confirmation []byte, err error) {
 	defer func() { p.Metrics.CountRequest("submit", err) }()
+	// Evidence is a certificate that a device shows to prove that the committee was rolled back.
 	if evidence := protocol.DecodeEvidence(p.Members.Roster().Ledger, raw); evidence != nil {
 		return nil, p.weigh(ctx, evidence)
 	}
