@@ -59,6 +59,13 @@ func TestANodeCanTellWhoWouldLackASecret(t *testing.T) {
 	next.Nodes[6].SealSecret[40] ^= 1
 	require.Equal(t, []Node{next.Nodes[2], next.Nodes[3], next.Nodes[5], next.Nodes[6]}, roster.LackingSecrets(next, box(0)))
 	require.Equal(t, next.Nodes, roster.LackingSecrets(next, box(3)), "a node that lacks the secret vouches for nobody")
+
+	unopenable := first.Next()
+	unopenable.SealKey = second.Public()
+	for i, node := range unopenable.Nodes { // with a secret that anyone can wrap, and that does not fit the key
+		unopenable.Nodes[i].SealSecret = fixture.Must(Secrets{unopenable.SealKey: {}}.WrapFor(node.BoxKey))
+	}
+	require.Equal(t, unopenable.Nodes, roster.LackingSecrets(unopenable, box(0)))
 }
 
 func TestAVerifierKnowsOnlyItsOwnEpochsRulesAndSecrets(t *testing.T) {

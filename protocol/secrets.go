@@ -114,7 +114,11 @@ func (r *Roster) LackingSecrets(next *Committee, own BoxSecret) (lacking []Node)
 	committees := append(r.committees(), next)
 	known, needed := secretsIn(committees, own), Secrets{}
 	for _, m := range committees {
-		needed[m.SealKey] = known[m.SealKey]
+		secret, ok := known[m.SealKey]
+		if !ok {
+			return next.Nodes
+		}
+		needed[m.SealKey] = secret
 	}
 	for _, node := range next.Nodes {
 		given := wrappedFor(committees, node.BoxKey)
