@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"context"
 	"crypto/ed25519"
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/node/membership"
@@ -93,13 +96,30 @@ func claimAnyRules(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Du
 	return message, 0
 }
 
+// avoiding is a transport that cannot reach one node.
+type avoiding struct {
+	client.Transport
+	node protocol.PublicKey
+}
+
+func (a avoiding) Connect(ctx context.Context, node protocol.Node) (time.Duration, error) {
+	if node.Key == a.node {
+		return 0, errors.New("out of reach")
+	}
+	return a.Transport.Connect(ctx, node)
+}
+
+// Two nodes stand in for upgraded ones. Each still counts itself as lacking the rules, so each words its refusal
+// in its own way. A client repeats only words that two nodes use, so the steward's hears from just one of those.
 func TestRulesThatTooFewSupportAreRefused(t *testing.T) {
 	c := startCommittee(t, 4, map[int]string{0: "claims any rules", 1: "claims any rules"})
 	c.trade()
-	_, err := c.client.Order(c.ctx, c.amendment(steward.Amendment{Rules: protocol.NewestRules + 1}), c.Steward)
+	stewards := client.New(c.Roster, avoiding{c.transport, c.Roster.Committee().Nodes[0].Key}, client.Options{})
+	_, err := stewards.Order(c.ctx, c.amendment(steward.Amendment{Rules: protocol.NewestRules + 1}), c.Steward)
 	require.ErrorContains(t, err, `"node3" runs a build that does not support those rules`)
 	c.judge()
 	require.Zero(t, c.client.Roster().Epoch())
+	require.Zero(t, stewards.Roster().Epoch())
 }
 
 func TestANodeThatLacksTheRulesStopsAndSaysWhy(t *testing.T) {
