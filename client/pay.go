@@ -49,7 +49,7 @@ func GapOf(status device.Status, account *protocol.AccountView, amount protocol.
 	if account == nil {
 		return g
 	}
-	g.AsOf, g.Free, g.TiedUp = account.Time, account.Free, TiedUpIn(account).Amount
+	g.AsOf, g.Free, g.TiedUp = account.Time, max(0, account.Free-account.DuesOwed), TiedUpIn(account).Amount
 	for _, d := range account.Devices {
 		if d.Device != status.Device && d.Escrow > 0 && !d.Lost && !d.Held && d.Barred == protocol.OK && d.Expires > protocol.TimeOf(now) {
 			g.Others = append(g.Others, d)

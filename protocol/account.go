@@ -11,7 +11,7 @@ import (
 // plus 100000, followed by two check digits (ISO 7064, MOD 97-10).
 type AccountID uint32
 
-// Reserve is the cooperative's own account, from which advances are made.
+// Reserve is the cooperative's own account. It takes the dues, and makes the advances.
 const Reserve AccountID = 0
 
 // numberBase keeps zeros, which spreadsheets drop, off the front of a number.

@@ -29,6 +29,12 @@ const (
 	SetMain          ActionKind = "set_main"
 	ChangeCommittee  ActionKind = "change_committee"
 	Recover          ActionKind = "recover"
+	SetLimits        ActionKind = "set_limits"
+	SetLevy          ActionKind = "set_levy"
+	CloseAccount     ActionKind = "close_account"
+	WriteOff         ActionKind = "write_off"
+	PayOut           ActionKind = "pay_out" // from Reserve, or from a closed account
+	MakeGood         ActionKind = "make_good"
 )
 
 // An ActionSpec describes one kind of action: its fields, who may order it, and its wording.
@@ -119,6 +125,27 @@ var ActionSpecs = []ActionSpec{{
 	says: func(a *Action) Sentence { return a.Committee.changesFrom(new(Committee)) }, // Roster.Describe says less
 }, {
 	Kind: Recover, fields: []field{committeeField, archivesField, handoverField, leadField}, says: sayRecovery,
+}, {
+	Kind: SetLimits, fields: []field{limitsField}, says: sayLimits,
+}, {
+	Kind: SetLevy, fields: []field{levyField}, says: sayLevy,
+}, {
+	Kind: CloseAccount, fields: []field{accountField}, Button: "Close the account",
+	says: func(a *Action) Sentence {
+		return Sentence{"close ", a.Account, ", which ends its credit limit, its refills and its monthly dues"}
+	},
+}, {
+	Kind: WriteOff, fields: []field{accountField, amountField}, Button: "Write off", Prompt: "Advance and debt to write off",
+	says: func(a *Action) Sentence {
+		return Sentence{"write off ", a.Amount, " that ", a.Account, " owes, at the cooperative's cost, and cancel its unpaid dues"}
+	},
+}, {
+	Kind: PayOut, fields: []field{accountField, paymentField, refField}, says: sayPayOut,
+}, {
+	Kind: MakeGood, fields: []field{paymentField, spendField},
+	says: func(a *Action) Sentence {
+		return Sentence{"pay ", a.Amount, " from the cooperative's account to ", a.To, ", to make good the unpaid payment ", a.Spend.Device, ":", a.Spend.Seq}
+	},
 }}
 
 // Spec returns the kind's row of ActionSpecs, if it has one.
@@ -154,6 +181,16 @@ type Action struct {
 	// Lead is how far ahead the committee's clocks were. The recovery accepts blocks that are dated this much further
 	// into the future.
 	Lead Period `json:"lead,omitzero"`
+
+	Limits []NewLimit `json:"limits,omitzero"`
+	Levy   Levy       `json:"levy,omitzero"`
+	// AtOnce charges one month's dues now, besides those on the first of each month.
+	AtOnce bool      `json:"at_once,omitzero"`
+	To     AccountID `json:"to,omitzero"`
+	Ref    string    `json:"ref,omitzero"`
+	// Spend is the one to make good. Displaced says that a spend to someone else was confirmed under its number.
+	Spend     SpendID `json:"spend,omitzero"`
+	Displaced bool    `json:"displaced,omitzero"`
 }
 
 // maxReplaced is room for the devices in use, and for some that were reported lost before.

@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+	"strconv"
+	"strings"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
@@ -67,6 +69,17 @@ func (e *Entry) walkNote(c *codec.Codec) {
 	e.Refund.walk(c)
 	e.Extension.walk(c)
 	c.Require(e.noted(), "a spend's note is empty")
+}
+
+// ParseSpend reads the name of a spend, as statements show it.
+func ParseSpend(text string) (SpendID, error) {
+	number, place, _ := strings.Cut(strings.TrimSpace(text), ":")
+	device, deviceErr := strconv.ParseUint(number, 10, 32)
+	seq, seqErr := strconv.ParseUint(place, 10, 63)
+	if deviceErr != nil || seqErr != nil || device == 0 || seq == 0 {
+		return SpendID{}, Errorf(Malformed, "%q does not name a payment; a statement shows each as DEVICE:SEQ, like 3:17", text)
+	}
+	return SpendID{DeviceID(device), seq}, nil
 }
 
 func (id *SpendID) walk(c *codec.Codec) {

@@ -68,6 +68,9 @@ const (
 	CapReached       Code = "cap_reached"
 	Ahead            Code = "ahead"
 	ReceiveOnly      Code = "receive_only"
+	NotClosed        Code = "not_closed"
+	NoFunds          Code = "no_funds"
+	NotOwed          Code = "not_owed"
 )
 
 // verdicts numbers the ledger's codes on the wire, so it may only be added to.
@@ -87,7 +90,7 @@ var verdicts = []struct {
 	{Barred, "the device is barred for cheating and gets no refill; replace it"},
 	{Lost, "the device was reported lost or retired, and has stopped paying; add it again as a new device"},
 	{Paused, "the account's refills are paused; lift the pause with the recovery key"},
-	{Suspended, "the stewards have suspended the account; ask them"},
+	{Suspended, "the stewards have suspended or closed the account; ask them"},
 	{NotAllowed, "that key may not do this, or too few stewards have signed"},
 	{UnknownAccount, "there is no such account; check the number"},
 	{UnknownDevice, "there is no such device; check its number, or add it again"},
@@ -100,6 +103,9 @@ var verdicts = []struct {
 	{CapReached, "the device has paid all that its cap allows in 24 hours; sync again later, or raise the cap with the recovery key"},
 	{Ahead, "the device has paid from a grant that the committee no longer has; the payments wait until it syncs and the account has the credit"},
 	{ReceiveOnly, "the device was added to take payments only, and never carries credit; pay from another"},
+	{NotClosed, "the account is not closed; close it first"},
+	{NoFunds, "the account that would pay does not have that much of its own; order less, or wait for more to come in"},
+	{NotOwed, "that is not owed: a write-off is at most the advance and the debt, and a payment is made good only once, if its device is barred or it waits"},
 }
 
 // Err explains a verdict of the ledger, or NewerVersion. It is nil for OK.

@@ -105,7 +105,7 @@ func TestALaterCommandIsRefusedAlikeByEveryBuildUntilItsRulesBegin(t *testing.T)
 	commands := map[string][]byte{
 		"a sync": log.Sync(1, 5, Request{}), "a hand-in": log.HandIn(0, 5),
 		"an accusation": Command{Accusation: &Accusation{log.Sync(5, 5, Request{}), twin.Sync(5, 5, Request{})}}.Encode(coop.Ledger),
-		"an order":      coop.Order(Action{Kind: "close_account"}, fixture.Founded),
+		"an order":      coop.Order(Action{Kind: "merge_accounts"}, fixture.Founded),
 	}
 	inTail := log.HandIn(0, 6)
 	expect := func(verifier Verifier, want Code) {
@@ -120,7 +120,7 @@ func TestALaterCommandIsRefusedAlikeByEveryBuildUntilItsRulesBegin(t *testing.T)
 
 	KnowField(t, 1001, 2)
 	defer func(known []ActionSpec) { ActionSpecs = known }(ActionSpecs)
-	ActionSpecs = append(slices.Clip(ActionSpecs), ActionSpec{Kind: "close_account", Since: 2})
+	ActionSpecs = append(slices.Clip(ActionSpecs), ActionSpec{Kind: "merge_accounts", Since: 2})
 	expect(coop.Verifier, NewerVersion)
 
 	later := coop.Verifier

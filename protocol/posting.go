@@ -23,6 +23,7 @@ type Posting struct {
 	Kind   Movement
 	To     AccountID
 	Amount Amount
+	Ref    string
 }
 
 func (p *Posting) walk(c *codec.Codec) {
@@ -34,6 +35,7 @@ func (p *Posting) walk(c *codec.Codec) {
 		codec.Number(c, &p.To)
 		codec.Number(c, &p.Amount)
 		refuseUnless(c, p.Amount > 0, BadAmount, "a transfer of nothing")
+		walkText(c, &p.Ref, MaxRefBytes)
 		return
 	}
 	codec.Number(c, &p.Run.First)
@@ -64,7 +66,7 @@ func (p *Posting) Bounces(e *Entry) bool { return e.To >= p.Accounts }
 func (p *Posting) Lines() iter.Seq[Line] {
 	return func(yield func(Line) bool) {
 		if p.Run.Device == 0 {
-			yield(Line{Kind: p.Kind, From: p.Account, To: p.To, Amount: p.Amount, Time: p.Time.Std().Unix(), Height: p.Height, Confirmed: p.Time})
+			yield(Line{Kind: p.Kind, From: p.Account, To: p.To, Amount: p.Amount, Ref: p.Ref, Time: p.Time.Std().Unix(), Height: p.Height, Confirmed: p.Time})
 			return
 		}
 		for seq, e := range p.Run.All() {

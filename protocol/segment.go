@@ -59,6 +59,7 @@ func (s *Segment) HeadAt(seq uint64) Hash {
 // A Move is the part of an entry that bears on money.
 type Move struct {
 	To     AccountID
+	Refund bool // so it is not a sale
 	Amount Amount
 }
 
@@ -73,7 +74,7 @@ func (s *Segment) follow(rules int) (moves []Move, head Hash, err error) {
 		} else if e.Extension != "" && e.Extension.rules() > rules {
 			return nil, head, errLaterRules
 		}
-		moves, head = append(moves, Move{e.To, e.Amount}), Chain(head, &e)
+		moves, head = append(moves, Move{e.To, e.Refund.Seq != 0, e.Amount}), Chain(head, &e)
 	}
 	if len(b) > 0 {
 		return nil, head, Errorf(Malformed, "the segment holds more entries than it says")

@@ -34,11 +34,18 @@ type AccountView struct {
 	AdvanceCap Amount `json:"advance_cap"`
 	Lendable   Amount `json:"lendable"` // what the reserve has left to advance, up to AdvanceCap
 
+	// DuesOwed is all that has fallen due and is not yet collected.
+	DuesOwed Amount `json:"dues_owed,omitzero"`
+
+	Closed    bool         `json:"closed,omitzero"` // it is then Suspended too
 	Paused    bool         `json:"paused"`
 	Suspended bool         `json:"suspended"`
 	Recovery  PublicKey    `json:"recovery"`
 	Devices   []DeviceView `json:"devices"`
 }
+
+// InArrears reports whether the account owes more dues than its free credit can pay.
+func (v *AccountView) InArrears() bool { return v.DuesOwed > v.Free }
 
 // A DeviceView is a device at one height.
 type DeviceView struct {
@@ -77,6 +84,13 @@ const (
 	MovedByBounce    Movement = "bounce"    // a spend to no account comes back
 	MovedByAdvance   Movement = "advance"   // from the reserve
 	MovedByRepayment Movement = "repayment" // to the reserve
+
+	MovedByDues       Movement = "dues"       // the monthly amount
+	MovedBySalesDues  Movement = "sales_dues" // the share of sales
+	MovedByPayOut     Movement = "pay_out"    // by the stewards, from the cooperative's account or a closed one
+	MovedByWriteOff   Movement = "write_off"  // to a closed account
+	MovedByMakingGood Movement = "made_good"  // to a payee who was not paid
+	MovedByRecouping  Movement = "recouped"   // from that payee, who was paid after all
 )
 
 // A Line is one entry of a statement.
@@ -156,6 +170,10 @@ type Overview struct {
 
 	ReserveLimit Amount `json:"reserve_limit"`
 	ReserveFree  Amount `json:"reserve_free"`
+
+	Levy     Levy   `json:"levy"`
+	DuesOwed Amount `json:"dues_owed"`
+	Funds    Amount `json:"funds"` // what the cooperative's account can pay out
 }
 
 // A Proof is why a device was barred, in its own signatures.

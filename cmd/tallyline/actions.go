@@ -1,6 +1,8 @@
 package main
 
 import (
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"ferrowmere.coop/tallyline/internal/app/cli"
@@ -31,7 +33,16 @@ var actionCommands = []actionCommand{
 		"Stop an account's refills until it is reinstated (stewards)",
 		"Its devices can still pay what they carry, and those payments are confirmed."},
 	{protocol.Reinstate, "account", "reinstate --charter FILE --key FILE --account NUMBER", nil,
-		"End an account's suspension (stewards)", "Its devices are refilled at their next sync."},
+		"End an account's suspension, or reopen a closed one (stewards)",
+		"Its devices are refilled at their next sync. A closed account's limit stays 0 until you set it."},
+	{protocol.CloseAccount, "account", "close --charter FILE --key FILE ACCOUNT", []argument{accountArgument},
+		"Close an account: end its credit limit, its refills and its monthly dues (stewards)",
+		"Its devices can still pay what they carry, and payments to it still arrive. Settle a debt\n" +
+			"with \"account write-off\", and what is left over with \"cooperative pay --from\"."},
+	{protocol.WriteOff, "account", "write-off --charter FILE --key FILE ACCOUNT AMOUNT", []argument{accountArgument, amountArgument},
+		"Have the cooperative pay a closed account's advance, and then its debt (stewards)",
+		"The amount is at most the advance and the balance below zero together. Unpaid dues are\n" +
+			"cancelled too, even if the amount is 0."},
 	{protocol.CapDevice, "device", "cap --charter FILE --recovery FILE DEVICE (AMOUNT | none)", []argument{deviceArgument, capArgument},
 		"Cap what one device may pay in any 24 hours",
 		"A payment counts against the cap for a day from when it is confirmed. What the\n" +
@@ -59,16 +70,14 @@ func addActionCommands(root *cobra.Command) {
 
 func (c actionCommand) command() *cobra.Command {
 	who := accessFor(c.kind)
-	if c.group == "account" || c.group == "device" {
+	if (c.group == "account" || c.group == "device") && !strings.Contains(c.use, " ACCOUNT") {
 		who |= onAccount
 	}
 	cmd := &cobra.Command{Use: c.use, Short: c.short, Long: c.short + ".\n\n" + c.more, Args: cobra.ExactArgs(len(c.arguments))}
 	return online(draftable(cmd), who, func(s *session, args []string) (cli.Result, error) {
 		action := protocol.Action{Kind: c.kind, Account: s.account}
-		for i, fill := range c.arguments {
-			if err := fill(&action, args[i]); err != nil {
-				return nil, err
-			}
+		if err := fill(&action, args, c.arguments...); err != nil {
+			return nil, err
 		}
 		return s.order(action)
 	})
@@ -89,6 +98,30 @@ func accessFor(kind protocol.ActionKind) access {
 
 // An argument fills in one field of an action from the command line.
 type argument func(a *protocol.Action, text string) error
+
+func fill(a *protocol.Action, texts []string, arguments ...argument) error {
+	for i, read := range arguments {
+		if err := read(a, texts[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func accountArgument(a *protocol.Action, text string) (err error) {
+	a.Account, err = protocol.ParseAccount(text)
+	return err
+}
+
+func payeeArgument(a *protocol.Action, text string) (err error) {
+	a.To, err = protocol.ParseAccount(text)
+	return err
+}
+
+func spendArgument(a *protocol.Action, text string) (err error) {
+	a.Spend, err = parseSpend(text)
+	return err
+}
 
 func amountArgument(a *protocol.Action, text string) (err error) {
 	a.Amount, err = protocol.ParseAmount(text)

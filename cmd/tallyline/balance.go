@@ -121,9 +121,11 @@ func (b balance) remarks() (remarks []string) {
 		"has heard of yet. What such a device has not spent comes back if it ever syncs.\n%s", b.TiedUp.Amount, b.prospects())
 	add(b.Advanced > 0, "%s of the balance is an advance from the reserve. It is paid back out of free credit\n"+
 		"once it is no longer held.", b.Advanced)
-	add(b.SetLimit < b.Limit, "The stewards have lowered the limit to %s. That takes hold as grants and debt drain.", b.SetLimit)
+	add(b.SetLimit < b.Limit && !b.Closed, "The stewards have lowered the limit to %s. That takes hold as grants and debt drain.", b.SetLimit)
 	add(b.Paused, "Refills are paused. Lift the pause with `tallyline account resume` and the recovery key.")
-	add(b.Suspended, "The stewards have suspended the account: its devices get no refills.")
+	add(b.DuesOwed > 0, "%s of dues is owed. It is taken from free credit, ahead of any refill.", b.DuesOwed)
+	add(b.Closed, "The stewards have closed the account: its devices get no refills. Payments to it still arrive.")
+	add(b.Suspended && !b.Closed, "The stewards have suspended the account: its devices get no refills.")
 	return remarks
 }
 

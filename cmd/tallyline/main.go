@@ -22,11 +22,13 @@ A refusal or a failure exits with status 1, and a mistake in the command line wi
 		receiptCommand(), paymentsCommand(), statusCommand(), noticesCommand())
 	section(root, "With signal:", syncCommand(), surrenderCommand(), balanceCommand(), statementCommand())
 	section(root, "Accounts and devices:",
-		cli.Group("account", "Open, find, limit, pause and suspend accounts",
-			openCommand(), importCommand(), inviteCommand(), acceptCommand(), listCommand(), replaceRecoveryCommand()),
+		cli.Group("account", "Open, find, limit, pause, suspend and close accounts",
+			openCommand(), importCommand(), inviteCommand(), acceptCommand(), listCommand(), limitsCommand(), replaceRecoveryCommand()),
 		cli.Group("device", "Add, cap and retire devices, choose the main one, and report them lost",
 			addCommand(), newCommand(), joinCommand(), mainCommand(), signalCommand(), retireCommand()))
 	section(root, "For stewards:", overviewCommand(),
+		cli.Group("levy", "Set the members' dues", setLevyCommand()),
+		cli.Group("cooperative", "Pay from the cooperative's account", payOutCommand(), makeGoodCommand()),
 		cli.Group("reserve", "Fund the reserve, which advances what lost devices hold"),
 		proofCommand(), exportCommand(),
 		cli.Group("charter", "Found a ledger: make stewards' keys, and draft and sign its charter",

@@ -161,7 +161,7 @@ A change of committee or of the bylaws must be submitted by a steward, with --ke
 		}
 		steward.Now(s.ctx, s.Client, time.Now()) // The stewards may have changed.
 		file.roster = s.Roster()
-		if len(file.orders) > 1 {
+		if len(file.orders) > 1 && file.orders[0].Action.Kind != protocol.SetLimits {
 			return nil, cli.Usagef("%s holds the orders of an import; run that `tallyline account import` again to submit them", args[0])
 		}
 		if missing := file.summary().Missing; missing > 0 {
@@ -171,11 +171,16 @@ A change of committee or of the bylaws must be submitted by a steward, with --ke
 		if err != nil {
 			return nil, err
 		}
-		confirmation, err := s.SubmitOrder(s.ctx, file.orders[0], keys...)
-		if err != nil {
-			return nil, err
+		all, result := file.orders[0].Action, protocol.Result{}
+		all.Limits = nil // they may take several orders
+		for _, order := range file.orders {
+			confirmation, err := s.SubmitOrder(s.ctx, order, keys...)
+			if err != nil {
+				return nil, err
+			}
+			all.Limits, result = append(all.Limits, order.Action.Limits...), confirmation.Result
 		}
-		return s.doneWith(file.orders[0].Action, confirmation.Result), nil
+		return s.doneWith(all, result), nil
 	})
 	cmd.Flags().StringArrayVar(&keyFiles, "key", nil, "a steward's key `FILE`, for a change of committee or of the bylaws")
 	return cmd

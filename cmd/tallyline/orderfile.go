@@ -67,6 +67,9 @@ func (s orderSummary) Text(w io.Writer) {
 	fmt.Fprintf(w, "Until %s, the order in %s can:\n", until, s.File)
 	for i, order := range s.orders {
 		fmt.Fprintf(w, "  %s\n", s.Actions[i])
+		for _, row := range order.Action.Limits {
+			fmt.Fprintf(w, "    %s  %s\n", row.Account, money(row.Limit))
+		}
 		if order.Action.Committee != nil {
 			printNodes(w, order.Action.Committee.Nodes)
 		}
@@ -80,7 +83,7 @@ func (s orderSummary) Text(w io.Writer) {
 	switch {
 	case s.Missing > 0:
 		fmt.Fprintf(w, "It lacks %s: pass the file on for `tallyline order sign`.\n", counted(s.Missing, "signature"))
-	case len(s.Actions) > 1:
+	case len(s.Actions) > 1 && s.orders[0].Action.Kind == protocol.OpenAccounts:
 		fmt.Fprintln(w, "Enough have signed: put the file back, and run the import again.")
 	default:
 		fmt.Fprintf(w, "Enough have signed: it is ready for %s.\n", next)

@@ -42,6 +42,8 @@ func (o overview) Text(w io.Writer) {
 		line("Reserve's limit", o.ReserveLimit, "")
 		line("  advanced", o.Advanced, "")
 		line("  free", o.ReserveFree, "")
+		line("Cooperative's funds", o.Funds, "")
+		line("Dues owed", o.DuesOwed, "members pay "+o.Levy.Describe().String())
 	})
 }
 

@@ -67,13 +67,11 @@ func note(ref string, refund protocol.SpendID) string {
 }
 
 func parseSpend(text string) (protocol.SpendID, error) {
-	number, place, _ := strings.Cut(text, ":")
-	device, deviceErr := parseDevice(number)
-	seq, seqErr := strconv.ParseUint(place, 10, 64)
-	if deviceErr != nil || seqErr != nil || seq == 0 {
-		return protocol.SpendID{}, cli.Usagef("%q does not name a payment; a statement shows each as DEVICE:SEQ, like 3:17", text)
+	id, err := protocol.ParseSpend(text)
+	if err != nil {
+		return id, cli.Usagef("%v", err)
 	}
-	return protocol.SpendID{Device: device, Seq: seq}, nil
+	return id, nil
 }
 
 func parseDevice(text string) (protocol.DeviceID, error) {

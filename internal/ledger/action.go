@@ -49,7 +49,7 @@ var effects = map[protocol.ActionKind]effect{
 		account.advanceCap, account.capSet = a.Amount, true
 	})},
 	protocol.Suspend:   {aMember, always(func(l *Ledger, a allowedAction) { l.editAccount(a.Account).suspended = true })},
-	protocol.Reinstate: {aMember, always(func(l *Ledger, a allowedAction) { l.editAccount(a.Account).suspended = false })},
+	protocol.Reinstate: {aMember, always((*Ledger).reinstate)},
 	protocol.Pause:     {aMember, always(func(l *Ledger, a allowedAction) { l.editAccount(a.Account).paused = true })},
 	protocol.Resume:    {aMember, always(func(l *Ledger, a allowedAction) { l.editAccount(a.Account).paused = false })},
 	protocol.Invite: {aMember, always(func(l *Ledger, a allowedAction) {
@@ -64,6 +64,12 @@ var effects = map[protocol.ActionKind]effect{
 	protocol.SetMain:          {aDevice, (*Ledger).setMain},
 	protocol.ChangeCommittee:  {theLedger, (*Ledger).changeCommittee},
 	protocol.Recover:          {theLedger, (*Ledger).changeCommittee},
+	protocol.SetLimits:        {theLedger, (*Ledger).setLimits},
+	protocol.SetLevy:          {theLedger, always((*Ledger).setLevy)},
+	protocol.CloseAccount:     {aMember, always((*Ledger).closeAccount)},
+	protocol.WriteOff:         {aMember, (*Ledger).writeOff},
+	protocol.PayOut:           {anyAccount, (*Ledger).payOut},
+	protocol.MakeGood:         {theLedger, (*Ledger).makeGood},
 }
 
 // always makes the effect of a change that cannot be refused.
@@ -175,6 +181,26 @@ func (l *Ledger) setLimit(a allowedAction) protocol.Result {
 	l.editAccount(a.Account).setLimit = a.Amount
 	l.drainLimit(a.Account)
 	l.assert(a.Account)
+	return protocol.Result{}
+}
+
+// setLimits sets all of the members' limits, or none. It gives no closed account a limit.
+func (l *Ledger) setLimits(a allowedAction) protocol.Result {
+	limits := l.limits
+	for _, row := range a.Limits {
+		if row.Account == protocol.Reserve || row.Account >= l.accounts.len {
+			return protocol.Result{Code: protocol.UnknownAccount}
+		}
+		if limits += max(0, row.Limit-l.accounts.at(row.Account).setLimit); limits > maxLimits {
+			return protocol.Result{Code: protocol.LedgerFull}
+		}
+	}
+	for _, row := range a.Limits {
+		if !l.accounts.at(row.Account).closed {
+			l.editAccount(row.Account).setLimit = row.Limit
+			l.drainLimit(row.Account)
+		}
+	}
 	return protocol.Result{}
 }
 

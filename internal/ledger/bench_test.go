@@ -12,7 +12,12 @@ import (
 )
 
 // BenchmarkApply times the one stage of a burst that cannot run in parallel.
-func BenchmarkApply(b *testing.B) {
+func BenchmarkApply(b *testing.B) { applyBurst(b, p.Levy{}) }
+
+// BenchmarkApplyWithDues has every sync pay monthly dues and a share of its sales.
+func BenchmarkApplyWithDues(b *testing.B) { applyBurst(b, p.Levy{Monthly: 100, Share: 150}) }
+
+func applyBurst(b *testing.B, levy p.Levy) {
 	const accounts, syncs, spends = 300_000, 2000, 500
 	w := newWorld(b)
 	var burst [][]byte
@@ -24,9 +29,8 @@ func BenchmarkApply(b *testing.B) {
 		}
 		burst = append(burst, d.request(0))
 	}
-	for range accounts / p.MaxOpenings {
-		w.order(p.Action{Kind: p.OpenAccounts, Openings: make([]p.Opening, p.MaxOpenings)})
-	}
+	w.openMany(accounts, 0)
+	w.order(p.Action{Kind: p.SetLevy, Levy: levy, AtOnce: true})
 	verified := verify(b, burst)
 	for b.Loop() {
 		l := w.Clone()

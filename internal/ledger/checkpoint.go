@@ -55,7 +55,9 @@ func (s *state) walk(st *stream) {
 	codec.Signed(c, &s.height, &s.spends, &s.pace)
 	codec.Signed(c, &s.now, &s.sweepAt)
 	codec.Signed(c, &s.epoch)
-	codec.Signed(c, &s.limits, &s.lent)
+	codec.Signed(c, &s.limits, &s.lent, &s.levy.Monthly, &s.levy.charged)
+	codec.Signed(c, &s.levy.Share)
+	codec.Signed(c, &s.levy.round)
 	c.Fixed(s.outcome[:])
 
 	walkList(st, &s.bylaws, protocol.WalkBylaws)
@@ -63,7 +65,7 @@ func (s *state) walk(st *stream) {
 		c.Fail(s.bylaws[i].Supported())
 	}
 	walkTable(st, &s.accounts, (*account).walk)
-	walkTable(st, &s.balances, func(a *protocol.Amount, c *codec.Codec) { codec.Signed(c, a) })
+	walkTable(st, &s.purses, (*purse).walk)
 	walkTable(st, &s.accountNames, walkText)
 	walkTable(st, &s.devices, (*device).walk)
 	walkTable(st, &s.deviceNames, walkText)
@@ -74,16 +76,29 @@ func (s *state) walk(st *stream) {
 	})
 	walkList(st, &s.undatedSpends, func(row *uint32, c *codec.Codec) { codec.Signed(c, row) })
 	walkTable(st, &s.stops, (*stop).walk)
+	walkTable(st, &s.claims, (*metClaim).walk)
 	walkList(st, &s.orders, (*doneOrder).walk)
 }
 
 func (a *account) walk(c *codec.Codec) {
-	codec.Signed(c, &a.limit, &a.setLimit, &a.escrow, &a.advanced, &a.advanceCap)
+	codec.Signed(c, &a.limit, &a.setLimit, &a.escrow, &a.advanced, &a.advanceCap, &a.monthlyPaid, &a.chargedAtClose)
 	c.Fixed(a.recovery[:])
 	codec.Signed(c, &a.invitedUntil)
 	codec.Signed(c, &a.newest, &a.main)
 	codec.Signed(c, &a.generation, &a.enrolments)
-	c.Flags(&a.capSet, &a.paused, &a.suspended, &a.selfReset)
+	c.Flags(&a.capSet, &a.paused, &a.suspended, &a.selfReset, &a.closed)
+}
+
+func (p *purse) walk(c *codec.Codec) {
+	codec.Signed(c, &p.balance)
+	codec.Signed(c, &p.share)
+}
+
+func (m *metClaim) walk(c *codec.Codec) {
+	codec.Signed(c, &m.Device)
+	codec.Signed(c, &m.Seq)
+	codec.Signed(c, &m.payee)
+	codec.Signed(c, &m.amount)
 }
 
 func (d *device) walk(c *codec.Codec) {
@@ -100,7 +115,7 @@ func (d *device) walk(c *codec.Codec) {
 	codec.Signed(c, &d.earlier.expires, &d.earlier.claimable)
 	codec.Signed(c, &d.recent, &d.waitingRow, &d.epoch)
 	codec.Signed(c, &d.offence)
-	c.Flags(&d.lost, &d.receiveOnly, &d.resting)
+	c.Flags(&d.lost, &d.receiveOnly, &d.resting, &d.madeGood)
 }
 
 func (r *recentSpends) walk(c *codec.Codec) {
@@ -122,7 +137,7 @@ func (o *doneOrder) walk(c *codec.Codec) {
 
 // linksHold reports whether every index in a restored state can be followed.
 func (s *state) linksHold() bool {
-	ok := len(s.bylaws) == int(s.epoch)+1 && s.accounts.len > 0 && s.balances.len == s.accounts.len && s.accountNames.len == s.accounts.len &&
+	ok := len(s.bylaws) == int(s.epoch)+1 && s.accounts.len > 0 && s.purses.len == s.accounts.len && s.accountNames.len == s.accounts.len &&
 		s.devices.len > 0 && s.deviceNames.len == s.devices.len
 	for id := range s.accounts.len {
 		ok = ok && s.accounts.at(id).newest < s.devices.len

@@ -20,7 +20,7 @@ func (l *Ledger) meets(id protocol.DeviceID, request protocol.Request) bool {
 // nothing to surrender.
 func (l *Ledger) renewable(d *device) bool {
 	a := l.accounts.at(d.account)
-	return d.owed.at(l.now) > d.escrow || a.advanced == 0 && d.escrow <= l.capLeft(d) && a.escrow <= *l.balances.at(d.account)+a.setLimit
+	return d.owed.at(l.now) > d.escrow || a.advanced == 0 && d.escrow <= l.capLeft(d) && a.escrow <= l.balance(d.account)+a.setLimit
 }
 
 // renew starts a grant's lifetime again, under the present periods. It never brings a deadline nearer.
@@ -66,10 +66,15 @@ func (l *Ledger) due(id protocol.AccountID) protocol.Amount {
 }
 
 // drainAndRepay puts free credit to its first uses, ahead of any grant: a lowered
-// limit takes hold, and what is due to the reserve is repaid.
+// limit takes hold, what is due to the reserve is repaid, and dues are collected.
 func (l *Ledger) drainAndRepay(id protocol.AccountID) {
 	l.drainLimit(id)
-	if amount := min(l.due(id), l.free(id)); amount > 0 {
+	l.repay(id, min(l.due(id), l.free(id)))
+	l.collectDues(id)
+}
+
+func (l *Ledger) repay(id protocol.AccountID, amount protocol.Amount) {
+	if amount > 0 {
 		l.lend(id, -amount)
 		l.post(protocol.Posting{Kind: protocol.MovedByRepayment, Account: id, To: protocol.Reserve, Amount: amount})
 	}
@@ -77,7 +82,7 @@ func (l *Ledger) drainAndRepay(id protocol.AccountID) {
 
 func (l *Ledger) drainLimit(id protocol.AccountID) {
 	a := l.accounts.at(id)
-	if limit := a.drainedLimit(*l.balances.at(id)); limit != a.limit {
+	if limit := a.drainedLimit(l.balance(id)); limit != a.limit {
 		l.limits += limit - a.limit
 		l.editAccount(id).limit = limit
 	}
@@ -111,13 +116,22 @@ func (l *Ledger) lend(id protocol.AccountID, amount protocol.Amount) {
 	l.assert(protocol.Reserve)
 }
 
+// spare is the account's credit that is left for dues and for refilling a device, or none if that is 0. It is below
+// zero while a lowered limit or a repayment waits on escrow.
+func (l *Ledger) spare(id protocol.AccountID, refilled protocol.DeviceID) protocol.Amount {
+	a := l.accounts.at(id)
+	return l.balance(id) + a.setLimit - a.escrow - l.due(id) - l.withheld(id, refilled)
+}
+
 // household gathers what the policy needs to know of a device's account. The device must not be lost,
 // or the account could have more members than a household has room for.
 func (l *Ledger) household(id protocol.DeviceID, request protocol.Request) *household {
 	self := l.devices.at(id)
 	a, main := l.accounts.at(self.account), l.mainOf(self.account)
-	free := *l.balances.at(self.account) + a.setLimit - a.escrow - l.due(self.account) - l.withheld(id)
+	dues := l.duesOwed(self.account)
+	free := l.spare(self.account, id) - dues
 	h := &household{free: max(-mostFree, min(free, mostFree)), ordinary: max(ordinaryLimits*a.setLimit, smallEarnings), peak: request.Peak, fetch: request.Fetch, size: 1}
+	h.inArrears = dues > 0 && free < 0
 	h.members[0] = member{self.demand, self.escrow, l.capLeft(self), id == main}
 	for n, d := range l.devicesOf(self.account) {
 		// Another device gets no share if it has surrendered its grant, unless this device has too, in which case all are

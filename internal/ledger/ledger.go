@@ -13,6 +13,7 @@
 //
 // Start with sync.go, which is a sync's whole way through the ledger. grant.go makes advances, policy.go
 // sizes grants and cap.go bounds them. order.go decides whether an order counts, and action.go carries it out.
+// dues.go and leavers.go have the cooperative's own money.
 //
 // A Ledger has one writer. Admit and the methods that answer queries only read.
 package ledger
@@ -28,8 +29,9 @@ import (
 // before it.
 type Ledger struct {
 	state
-	orderIndex map[protocol.Hash]int // into state.orders
-	ordersBy   map[Signer]int        // how many of them each has
+	orderIndex map[protocol.Hash]int     // into state.orders
+	ordersBy   map[Signer]int            // how many of them each has
+	madeGood   map[claim]protocol.Amount // state.claims, for looking up
 	past       past
 
 	block *Applied // the block being applied
@@ -47,7 +49,10 @@ func New(charter *protocol.Charter) *Ledger {
 }
 
 func (s state) open() *Ledger {
-	l := &Ledger{state: s, past: newPast()}
+	l := &Ledger{state: s, madeGood: map[claim]protocol.Amount{}, past: newPast()}
+	for i := range s.claims.len {
+		l.madeGood[s.claims.at(i).claim] = s.claims.at(i).amount
+	}
 	l.indexOrders()
 	return l
 }
@@ -163,11 +168,13 @@ func (l *Ledger) run(time protocol.Time, commands []*protocol.Verified) (idle []
 	l.block = new(Applied)
 	if time > l.now {
 		l.slacken(time)
+		l.chargeMonths(time)
 		l.now = time
 		l.dateGrants()
 		l.dateSpends()
 		l.forgetOrders()
 	}
+	l.goRound()
 	a := l.block
 	for _, v := range commands[:min(len(commands), protocol.MaxBlockCommands)] {
 		if v == nil {
@@ -252,10 +259,10 @@ func (l *Ledger) Clone() *Ledger { return l.state.fork().open() }
 
 func (s *state) fork() state {
 	f := *s
-	f.accounts, f.balances, f.devices = s.accounts.fork(), s.balances.fork(), s.devices.fork()
+	f.accounts, f.purses, f.devices = s.accounts.fork(), s.purses.fork(), s.devices.fork()
 	f.accountNames, f.deviceNames = s.accountNames.fork(), s.deviceNames.fork()
 	f.recent, f.waitingHeads = s.recent.fork(), s.waitingHeads.fork()
-	f.stops = s.stops.fork()
+	f.stops, f.claims = s.stops.fork(), s.claims.fork()
 	f.undated, f.undatedSpends = slices.Clone(s.undated), slices.Clone(s.undatedSpends)
 	f.orders = slices.Clip(s.orders) // only ever appended to or replaced
 	return f

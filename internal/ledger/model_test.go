@@ -29,7 +29,7 @@ import (
 const modelLimit, modelReserve = 2, 1
 
 // A budget bounds the events that only add to the state, over all devices.
-type budget struct{ asks, pays, surrenders, lifetimes, clockFaults int8 }
+type budget struct{ asks, pays, surrenders, lifetimes, clockFaults, orders int8 }
 
 func TestLong_NoOrderOfEventsBreaksAPromise(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -39,6 +39,7 @@ func TestLong_NoOrderOfEventsBreaksAPromise(t *testing.T) {
 		"a device goes missing": {2, budget{asks: 3, pays: 2, lifetimes: 2}},
 		"surrenders":            {2, budget{asks: 3, pays: 1, surrenders: 1}},
 		"wrong clocks":          {2, budget{asks: 2, pays: 2, lifetimes: 1, clockFaults: 2}},
+		"dues and closing":      {2, budget{asks: 2, pays: 2, surrenders: 1, orders: 2}},
 		"three devices":         {3, budget{asks: 3, pays: 2, lifetimes: 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -93,6 +94,7 @@ type model struct {
 	start             scene
 	devices           int
 	payer, shop       p.AccountID
+	orders            []*p.Verified
 	expiryFreesEscrow bool
 
 	ledgers   map[string]*snapshot
@@ -115,6 +117,11 @@ func newModel(t *testing.T, devices int, b budget) *model {
 		ledgers: map[string]*snapshot{}, handsets: map[string]*handset{}, standings: map[p.Standing]*p.Standing{},
 		commands: map[string]*p.Verified{}, seen: map[scene]step{}, broken: map[string]string{},
 	}
+	m.orders = verify(t, [][]byte{
+		coop.Order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 1}, AtOnce: true}, w.now+1000),
+		coop.Order(p.Action{Kind: p.CloseAccount, Account: ada.id}, w.now+1000),
+	})
+	w.order(p.Action{Kind: p.CloseAccount, Account: shop.id}) // so it pays no dues, and must still be paid
 	m.start = scene{snapshot: m.keepSnapshot(w.Ledger), left: b}
 	for i, d := range ada.phones {
 		h := &handset{memory: new(device.Memory), wall: fixture.Founded.Std().AddDate(i, 0, 0)}
@@ -135,6 +142,12 @@ func (m *model) explore() map[string]string {
 		if next := s; spend(&next.left.lifetimes) {
 			next.snapshot = m.passLifetime(s.snapshot)
 			m.reach(next, step{s, "a lifetime passes for the ledger", -1})
+		}
+		if next := s; spend(&next.left.orders) {
+			for _, order := range m.orders {
+				next.snapshot = m.deliver(s.snapshot, order).snapshot
+				m.reach(next, step{s, "the stewards " + order.Order.Action.Describe().String(), -1})
+			}
 		}
 		for i := range m.devices {
 			m.actions(s, i)
@@ -200,7 +213,7 @@ func (m *model) check(s scene) {
 		end = m.deliver(end, h.report).snapshot
 	}
 	m.sawAdvance = m.sawAdvance || s.snapshot.lent > 0
-	m.require(s, overdrawn, saved <= modelLimit+s.snapshot.lent && s.snapshot.lent <= modelReserve)
+	m.require(s, overdrawn, saved+s.snapshot.dues <= modelLimit+s.snapshot.lent && s.snapshot.lent <= modelReserve)
 	m.require(s, unconfirmed, end.received == saved)
 	m.require(s, framed, !end.barred)
 }
@@ -223,9 +236,9 @@ func (m *model) require(s scene, promise string, kept bool) {
 
 // A snapshot is a ledger that no longer changes.
 type snapshot struct {
-	ledger         *ledger.Ledger
-	lent, received p.Amount
-	barred         bool
+	ledger               *ledger.Ledger
+	lent, dues, received p.Amount
+	barred               bool
 
 	answers map[*p.Verified]answer
 	later   *snapshot
@@ -249,7 +262,7 @@ func (m *model) keepSnapshot(l *ledger.Ledger) *snapshot {
 		equal(m, err, nil)
 		shop, err := l.Account(l.Height(), m.shop)
 		equal(m, err, nil)
-		m.ledgers[key] = &snapshot{ledger: l, lent: o.Advanced, received: shop.Balance, barred: o.Barred > 0, answers: map[*p.Verified]answer{}}
+		m.ledgers[key] = &snapshot{ledger: l, lent: o.Advanced, dues: o.Funds, received: shop.Balance, barred: o.Barred > 0, answers: map[*p.Verified]answer{}}
 	}
 	return m.ledgers[key]
 }

@@ -15,13 +15,13 @@ const (
 type past struct {
 	blocks   ring[blockStart]
 	accounts versions[protocol.AccountID, account]
-	balances versions[protocol.AccountID, protocol.Amount]
+	purses   versions[protocol.AccountID, purse]
 	devices  versions[protocol.DeviceID, device]
 }
 
 func newPast() past {
 	var p past
-	p.blocks.size, p.accounts.size, p.balances.size, p.devices.size = pastBlocks, pastRows, pastBalances, pastRows
+	p.blocks.size, p.accounts.size, p.purses.size, p.devices.size = pastBlocks, pastRows, pastBalances, pastRows
 	return p
 }
 
@@ -31,17 +31,17 @@ type blockStart struct {
 	accountCount protocol.AccountID
 	deviceCount  protocol.DeviceID
 	// How many versions of each kind had been saved.
-	accounts, balances, devices uint64
+	accounts, purses, devices uint64
 }
 
 func (p *past) now(s *state) blockStart {
-	return blockStart{s.totals, s.accounts.len, s.devices.len, p.accounts.count, p.balances.count, p.devices.count}
+	return blockStart{s.totals, s.accounts.len, s.devices.len, p.accounts.count, p.purses.count, p.devices.count}
 }
 
 func (p *past) begin(s *state) {
 	p.blocks.add(p.now(s))
 	p.accounts.begin()
-	p.balances.begin()
+	p.purses.begin()
 	p.devices.begin()
 }
 
@@ -110,17 +110,23 @@ func (l *Ledger) editAccount(id protocol.AccountID) *account {
 
 func (l *Ledger) editDevice(id protocol.DeviceID) *device { return l.past.devices.edit(&l.devices, id) }
 
+func (l *Ledger) editPurse(id protocol.AccountID) *purse { return l.past.purses.edit(&l.purses, id) }
+
 func (l *Ledger) credit(id protocol.AccountID, amount protocol.Amount) {
-	*l.past.balances.edit(&l.balances, id) += amount
+	l.editPurse(id).balance += amount
 }
 
 // creditPayees pays a run of spends, and returns their sum. A spend to no
 // account bounces, since refusing it would wedge its log.
-func (l *Ledger) creditPayees(moves []protocol.Move) (paid protocol.Amount) {
+// Every spend is a sale, unless it is a refund, or pays the payer or the cooperative.
+func (l *Ledger) creditPayees(payer protocol.AccountID, moves []protocol.Move) (paid protocol.Amount) {
 	for _, m := range moves {
-		if m.To < l.balances.len {
-			l.credit(m.To, m.Amount)
-			paid += m.Amount
+		if m.To < l.purses.len {
+			p := l.editPurse(m.To)
+			p.balance, paid = p.balance+m.Amount, paid+m.Amount
+			if l.levy.Share > 0 && !m.Refund && m.To != payer && m.To != protocol.Reserve {
+				p.addSale(m.Amount, l.levy.Share)
+			}
 		}
 	}
 	return paid
@@ -145,7 +151,7 @@ func (l *Ledger) lookBack(height uint64) (*lookBack, error) {
 		b.then = *p.blocks.item(p.blocks.count - behind + 1)
 	}
 	if b.then.height != height || !p.accounts.hasAllAfter(b.then.accounts) ||
-		!p.balances.hasAllAfter(b.then.balances) || !p.devices.hasAllAfter(b.then.devices) {
+		!p.purses.hasAllAfter(b.then.purses) || !p.devices.hasAllAfter(b.then.devices) {
 		return nil, protocol.Errorf(protocol.StaleHeight, "height %d is too far back; ask again at a newer one", height)
 	}
 	b.totals, b.accounts.len, b.devices.len = b.then.totals, b.then.accountCount, b.then.deviceCount
@@ -157,10 +163,12 @@ func (b *lookBack) account(id protocol.AccountID) *account {
 	return a
 }
 
-func (b *lookBack) balance(id protocol.AccountID) protocol.Amount {
-	balance, _ := b.past.balances.at(&b.balances, id, b.then.balances)
-	return *balance
+func (b *lookBack) purse(id protocol.AccountID) *purse {
+	p, _ := b.past.purses.at(&b.purses, id, b.then.purses)
+	return p
 }
+
+func (b *lookBack) balance(id protocol.AccountID) protocol.Amount { return b.purse(id).balance }
 
 func (b *lookBack) device(id protocol.DeviceID) *device {
 	if d := b.busy[id]; d != nil {

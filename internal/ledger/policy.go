@@ -32,8 +32,9 @@ var firstDemand = protocol.Demand{AsMain: 900, AsOther: 700}
 
 // A household is the devices that share an account's credit. The first member is the one that is syncing.
 type household struct {
-	// free is below zero while a lowered limit or a repayment waits on escrow.
-	free protocol.Amount
+	// free is below zero while a lowered limit, a repayment or dues wait on escrow.
+	free      protocol.Amount
+	inArrears bool
 	// ordinary is how much credit is not large earnings, and the others are from the syncing device's Request.
 	ordinary, peak, fetch protocol.Amount
 	members               [protocol.MaxDevices]member
@@ -176,10 +177,11 @@ func (h *household) whyLess(keep protocol.Amount) protocol.Reason {
 }
 
 // keep is what the syncing device should keep of its grant. Giving credit back costs another request, so a small
-// excess is tolerated, unless it comes out of the part that is kept free.
+// excess is tolerated, unless it comes out of the part that is kept free. While dues are owed, they would take
+// whatever came back, and they must never come out of a grant.
 func (h *household) keep() protocol.Amount {
 	self, credit, target := h.members[0], h.credit(), h.target()
-	if self.Set() || self.escrow-target > credit/tolerance || h.free < keptFree(credit) {
+	if self.Set() || !h.inArrears && (self.escrow-target > credit/tolerance || h.free < keptFree(credit)) {
 		return min(self.escrow, target)
 	}
 	return min(self.escrow, self.cap)

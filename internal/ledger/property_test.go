@@ -15,7 +15,7 @@ import (
 
 // A trial lets honest devices trade over a network that loses, delays, repeats
 // and reorders. Its naive model keeps every entry and adds them all up afresh
-// after each block; it takes from the ledger only the advances, which it bounds.
+// after each block; it takes from the ledger only the transfers, which it bounds.
 type trial struct {
 	*world
 	rng      *rand.Rand
@@ -25,6 +25,19 @@ type trial struct {
 	tips     map[*phone]uint64
 	advanced map[p.AccountID]p.Amount
 	views    map[uint64][]p.AccountView
+
+	// With dues, stewards also set a levy, close accounts and pay out.
+	dues  bool
+	levy  p.Levy
+	month p.Time // when monthly dues were last worked out
+	books map[p.AccountID]*book
+}
+
+// A book is the naive model's account of one member's dues.
+type book struct {
+	closed         bool
+	monthly, share p.Amount // owed; the share is in ten-thousandths
+	transfers      p.Amount // all but loans
 }
 
 type message struct {
@@ -36,12 +49,13 @@ type message struct {
 const trialLimit, trialReserve = 200, 150
 
 func TestTheLedgerAgreesWithANaiveModel(t *testing.T) {
-	for seed := range uint64(16) {
+	for seed := range uint64(32) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			r := &trial{
 				world: newWorld(t), rng: rand.New(rand.NewPCG(seed, 0)),
 				tips: map[*phone]uint64{}, advanced: map[p.AccountID]p.Amount{}, views: map[uint64][]p.AccountView{},
+				dues: seed >= 16, month: fixture.Founded, books: map[p.AccountID]*book{0: {}, 1: {}, 2: {}, 3: {}},
 			}
 			r.fund(trialReserve)
 			for devices := range 3 {
@@ -49,6 +63,9 @@ func TestTheLedgerAgreesWithANaiveModel(t *testing.T) {
 			}
 			for range 600 {
 				r.step()
+				if r.dues && r.rng.IntN(12) == 0 {
+					r.administer()
+				}
 			}
 			for _, a := range r.accounts {
 				for _, d := range a.phones {
@@ -86,6 +103,7 @@ func (r *trial) step() {
 		r.now = r.now.Add(fixture.Lifetime)
 	case n < 68:
 		r.order(p.Action{Kind: p.SetLimit, Account: a.id, Amount: p.Amount(r.rng.IntN(trialLimit))})
+		r.tally()
 	case n < 70:
 		r.restart()
 	case len(r.network) > 0:
@@ -114,21 +132,82 @@ func (r *trial) deliver(n int) {
 			}
 		}
 	}
-	for _, posting := range r.last.Postings {
-		if posting.Kind == p.MovedByAdvance {
-			r.advanced[posting.To] += posting.Amount
-		} else if posting.Kind == p.MovedByRepayment {
-			r.advanced[posting.Account] -= posting.Amount
+	r.tally()
+	r.compare()
+}
+
+// administer gives one of the orders about the cooperative's money, and works out the answer that it should get.
+func (r *trial) administer() {
+	for range 2 { // a round may be due, and so may a month
+		r.apply()
+		r.tally()
+	}
+	id, amount, funds := pick(r.rng, r.accounts).id, p.Amount(1+r.rng.IntN(40)), r.books[p.Reserve].transfers
+	b, v, want := r.books[id], r.view(id), p.OK
+	action := p.Action{Kind: pick(r.rng, []p.ActionKind{p.SetLevy, p.CloseAccount, p.Reinstate, p.Reinstate, p.WriteOff, p.PayOut}), Account: id, To: id, Amount: amount}
+	switch {
+	case action.Kind == p.SetLevy:
+		action.Levy = p.Levy{Monthly: amount, Share: p.BasisPoints(r.rng.IntN(1500))}
+		r.levy = action.Levy
+	case action.Kind == p.CloseAccount, action.Kind == p.Reinstate:
+		b.closed = action.Kind == p.CloseAccount
+	case action.Kind == p.WriteOff && !b.closed:
+		want = p.NotClosed
+	case action.Kind == p.WriteOff && amount > r.advanced[id]+max(0, -v.Balance):
+		want = p.NotOwed
+	case amount > funds:
+		want = p.NoFunds
+	case action.Kind == p.WriteOff:
+		b.monthly, b.share = 0, 0
+	}
+	if action.Kind == p.PayOut {
+		action.Account = p.Reserve
+	}
+	equal(r, r.order(action).Code, want)
+	r.tally()
+	r.compare()
+}
+
+// tally takes in the last block's months, sales and transfers.
+func (r *trial) tally() {
+	for ; r.month < r.now; r.month = min(r.now, r.month.Add(day)) {
+		for _, a := range r.accounts {
+			if b := r.books[a.id]; !b.closed && r.month.Std().Month() != min(r.now, r.month.Add(day)).Std().Month() {
+				b.monthly += r.levy.Monthly
+			}
 		}
 	}
-	r.compare()
+	for _, posting := range r.last.Postings {
+		for line := range posting.Lines() {
+			from, to := r.books[line.From], r.books[line.To]
+			switch line.Kind {
+			case p.MovedBySpend, p.MovedByBounce:
+				if from != nil && to != nil && from != to {
+					to.share += line.Amount * p.Amount(r.levy.Share)
+				}
+				continue
+			case p.MovedByAdvance:
+				r.advanced[line.To] += line.Amount
+				continue
+			case p.MovedByRepayment:
+				r.advanced[line.From] -= line.Amount
+				continue
+			case p.MovedByDues:
+				from.monthly -= line.Amount
+			case p.MovedBySalesDues:
+				from.share -= 10_000 * line.Amount
+			}
+			from.transfers, to.transfers = from.transfers-line.Amount, to.transfers+line.Amount
+			equal(r, min(from.monthly, from.share, r.books[p.Reserve].transfers) >= 0, true)
+		}
+	}
 }
 
 func (r *trial) compare() {
 	balances, exposed := map[p.AccountID]p.Amount{}, map[p.AccountID]p.Amount{}
 	for _, a := range r.accounts {
-		balances[a.id] += r.advanced[a.id]
-		balances[p.Reserve] -= r.advanced[a.id]
+		balances[a.id] += r.advanced[a.id] + r.books[a.id].transfers
+		balances[p.Reserve] -= r.advanced[a.id] + r.books[a.id].transfers
 		for _, d := range a.phones {
 			exposed[a.id] += d.remaining()
 			for i, e := range d.Entries {
@@ -147,6 +226,7 @@ func (r *trial) compare() {
 	for _, a := range r.accounts {
 		v := views[a.id]
 		equal(r, v.Balance, balances[a.id])
+		equal(r, v.DuesOwed, r.books[a.id].monthly+r.books[a.id].share/10_000)
 		if exposed[a.id] > balances[a.id]+min(v.Limit, trialLimit) || r.advanced[a.id] > trialLimit/2 {
 			r.Fatalf("account %s can spend %s with a balance of %s", a.id, exposed[a.id], balances[a.id])
 		}

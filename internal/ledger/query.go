@@ -129,6 +129,7 @@ func (l *Ledger) Overview(height uint64) (*protocol.Overview, error) {
 		Height: b.height, Time: b.now, Spends: b.spends,
 		Accounts: int(b.accounts.len) - 1, Devices: int(b.devices.len) - 1,
 		Limits: -v.Limit, ReserveLimit: v.Limit, ReserveFree: v.SetLimit,
+		Levy: b.levy.Levy, Funds: fundsOf(b.account(protocol.Reserve), v.Balance, b.lent),
 	}
 	for id := range b.accounts.len {
 		v = b.view(id, v.Devices[:0])
@@ -138,6 +139,7 @@ func (l *Ledger) Overview(height uint64) (*protocol.Overview, error) {
 		o.Escrow += v.Escrow
 		o.Held += v.Held
 		o.Advanced += v.Advanced
+		o.DuesOwed += v.DuesOwed
 		o.ReserveFree = max(0, o.ReserveFree-v.Advanced)
 		for _, d := range v.Devices {
 			if d.Held {
@@ -153,7 +155,7 @@ func (l *Ledger) Overview(height uint64) (*protocol.Overview, error) {
 
 // Reserve returns the reserve's present limit, and how much of it is free.
 func (l *Ledger) Reserve() (limit, free protocol.Amount) {
-	return l.accounts.at(protocol.Reserve).drainedLimit(*l.balances.at(protocol.Reserve)), l.lendable()
+	return l.accounts.at(protocol.Reserve).drainedLimit(l.balance(protocol.Reserve)), l.lendable()
 }
 
 // Spends says how far the logs of some spends' devices are confirmed. The
@@ -210,12 +212,14 @@ func (l *Ledger) Proof(height uint64, id protocol.DeviceID) (*protocol.Proof, er
 
 // view describes an account, appending its devices, oldest first, to devices.
 func (b *lookBack) view(id protocol.AccountID, devices []protocol.DeviceView) protocol.AccountView {
-	a, balance := b.account(id), b.balance(id)
+	a, purse := b.account(id), b.purse(id)
+	balance := purse.balance
 	limit := a.drainedLimit(balance)
 	v := protocol.AccountView{
 		Account: id, Name: *b.accountNames.at(id), Height: b.height, Time: b.now,
 		Balance: balance, Limit: limit, SetLimit: a.setLimit, Escrow: a.escrow, Free: balance + limit - a.escrow,
 		Advanced: a.advanced, AdvanceCap: b.advanceCap(a), Lendable: max(0, min(b.account(protocol.Reserve).setLimit-b.lent, b.advanceCap(a))),
+		DuesOwed: b.levy.monthlyOwed(id, a) + purse.shareOwed(), Closed: a.closed,
 		Paused: a.paused, Suspended: a.suspended, Recovery: a.recovery, Devices: devices,
 	}
 	if devices == nil {

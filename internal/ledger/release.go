@@ -48,7 +48,7 @@ func (d *device) payable(now protocol.Time) protocol.Amount {
 
 // coverable is how much of payable the account has the credit for.
 func (s *state) coverable(d *device) protocol.Amount {
-	a, balance := s.accounts.at(d.account), *s.balances.at(d.account)
+	a, balance := s.accounts.at(d.account), s.balance(d.account)
 	free := balance + a.drainedLimit(balance) - a.escrow // income may have made room for a lowered limit to take hold
 	return min(d.payable(s.now), d.escrow+free)
 }
@@ -80,9 +80,9 @@ func (l *Ledger) addEscrow(d *device, amount protocol.Amount) {
 // It has two parts. Waiting spends are paid before anything is granted. And tills accept a released grant, from a
 // copy of its device, until it expires. So the credit is freed at once for only MaxDevices-1 other devices, and a
 // cheat gains nothing by adding and retiring more.
-func (s *state) withheld(id protocol.DeviceID) (sum protocol.Amount) {
+func (s *state) withheld(account protocol.AccountID, id protocol.DeviceID) (sum protocol.Amount) {
 	unexpired := make([]protocol.Amount, 0, protocol.MaxDevices)
-	for n, d := range s.devicesOf(s.devices.at(id).account) {
+	for n, d := range s.devicesOf(account) {
 		sum += max(0, min(d.owed.at(s.now), d.payable(s.now))-d.escrow)
 		if shown := d.payable(s.now.Add(s.periodsOf(d).ClaimWindow)) - d.escrow; n != id && shown > 0 {
 			unexpired = append(unexpired, shown)

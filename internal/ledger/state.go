@@ -18,7 +18,7 @@ type state struct {
 	limits  protocol.Amount // the sum of all limits; it bounds every other sum
 
 	accounts     table[protocol.AccountID, account]
-	balances     table[protocol.AccountID, protocol.Amount] // apart, so that credits stay in cache
+	purses       table[protocol.AccountID, purse] // apart, so that credits stay in cache
 	accountNames table[protocol.AccountID, string]
 	devices      table[protocol.DeviceID, device]
 	deviceNames  table[protocol.DeviceID, string]
@@ -26,7 +26,8 @@ type state struct {
 	recent       table[uint32, recentSpends]  // for the devices that were ever capped
 	waitingHeads table[uint32, []waitingHead] // for those whose spends ever waited
 
-	stops table[uint32, stop]
+	stops  table[uint32, stop]
+	claims table[uint32, metClaim]
 
 	undated       []protocol.DeviceID // see dateGrants
 	undatedSpends []uint32            // into recent; see dateSpends
@@ -42,6 +43,7 @@ type totals struct {
 	spends uint64
 	pace   uint64          // see rush.go
 	lent   protocol.Amount // the sum of all advances
+	levy   levy
 }
 
 type account struct {
@@ -60,7 +62,10 @@ type account struct {
 	enrolments uint32
 	selfReset  bool
 
-	capSet, paused, suspended bool
+	// Of the levy's running total: how much it has paid or was never charged, and the total when it was closed.
+	monthlyPaid, chargedAtClose protocol.Amount
+
+	capSet, paused, suspended, closed bool
 }
 
 type device struct {
@@ -94,13 +99,15 @@ type device struct {
 	lost        bool
 	receiveOnly bool
 	resting     bool // it has surrendered, and has not asked again
+	madeGood    bool // the cooperative has paid for a spend of it
 }
 
 // offences are the reasons to bar a device.
 var offences = []protocol.Code{protocol.OK, protocol.Forked, protocol.OverGrant, protocol.BadTail}
 
 func (s *state) addAccount(a account, name string) protocol.AccountID {
-	s.balances.add(0)
+	a.monthlyPaid = s.levy.charged
+	s.purses.add(purse{})
 	s.accountNames.add(name)
 	return s.accounts.add(a)
 }
@@ -123,9 +130,11 @@ func (s *state) devicesOf(id protocol.AccountID) iter.Seq2[protocol.DeviceID, *d
 	}
 }
 
+func (s *state) balance(id protocol.AccountID) protocol.Amount { return s.purses.at(id).balance }
+
 func (s *state) free(id protocol.AccountID) protocol.Amount {
 	a := s.accounts.at(id)
-	return *s.balances.at(id) + a.limit - a.escrow
+	return s.balance(id) + a.limit - a.escrow
 }
 
 // drainedLimit is the account's limit, brought as near to the one that the
@@ -222,7 +231,7 @@ func (s *state) Check() error {
 		if err := s.checkAccount(id); err != nil {
 			return err
 		}
-		sum += *s.balances.at(id)
+		sum += s.balance(id)
 	}
 	if sum != 0 {
 		return fmt.Errorf("the balances sum to %s", sum)

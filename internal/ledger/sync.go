@@ -23,7 +23,7 @@ func (l *Ledger) sync(v *protocol.Verified) (result protocol.Result, changed boo
 	// 1. Confirm the spends.
 	code, changed := l.confirm(v)
 
-	// 2. Take back the credit that the device releases. A lowered limit and the reserve come first for what is now free.
+	// 2. Take back the credit that the device releases. A lowered limit, the reserve and dues come first for what is now free.
 	if code == protocol.OK && l.devices.at(id).releases(v.Sync) {
 		l.release(id, request.Release)
 		changed = true
@@ -140,7 +140,7 @@ func (l *Ledger) enter(id protocol.DeviceID, run *protocol.Segment, moves []prot
 	l.dropWaiting(d, len(moves))
 	l.addEscrow(d, -min(spent, d.escrow))
 	l.spends += uint64(len(moves))
-	paid := l.creditPayees(moves)
+	paid := l.creditPayees(d.account, moves)
 	if d.tip == 0 {
 		d.salt = [8]byte(run.Prev[:])
 	}
@@ -148,6 +148,9 @@ func (l *Ledger) enter(id protocol.DeviceID, run *protocol.Segment, moves []prot
 	l.countAgainstCap(d, paid)
 	l.credit(d.account, -paid)
 	l.post(protocol.Posting{Account: d.account, Run: *run, Accounts: l.accounts.len})
+	if d.madeGood {
+		l.recoup(run, moves)
+	}
 }
 
 // bar ends a device's refills. The command that proves its offence stays in the
@@ -270,5 +273,5 @@ func (l *Ledger) balanceFor(v *protocol.Verified) protocol.MaskedBalance {
 	if d.granted == 0 || d.granted != v.Sync.Request.Number || d.lost || l.now > d.since.Add(protocol.QueryLifetime) {
 		return protocol.MaskedBalance{}
 	}
-	return protocol.MaskBalance(*l.balances.at(d.account), v.Hash, l.height)
+	return protocol.MaskBalance(l.balance(d.account), v.Hash, l.height)
 }

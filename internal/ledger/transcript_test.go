@@ -142,7 +142,7 @@ func (s *stage) facts() map[string][]string {
 		if err != nil {
 			continue
 		}
-		facts[name] = describe("balance", v.Balance, "limit", v.Limit, "free", v.Free, "held", v.Held, "advanced", v.Advanced)
+		facts[name] = describe("balance", v.Balance, "limit", v.Limit, "free", v.Free, "held", v.Held, "advanced", v.Advanced, "dues", v.DuesOwed, "closed", v.Closed)
 		for _, d := range v.Devices {
 			facts[d.Name] = describe("escrow", d.Escrow, "want", d.Want, "given back", d.GivenBack, "owes", d.Owed, "main", d.Main, "lost", d.Lost, "barred", d.Barred)
 		}
@@ -185,6 +185,8 @@ func (s *stage) do(step stepText) (answer string) {
 		for range cmp.Or(number(step.options["times"]), 1) {
 			d.pay(s.accounts[step.words[1]], number(step.words[2]))
 		}
+	case "refund":
+		d.Add(p.Entry{To: s.accounts[step.words[1]].id, Amount: number(step.words[2]), Refund: p.SpendID{Device: 1, Seq: 1}})
 	case "surrender":
 		d.surrender()
 	case "demand":
@@ -241,6 +243,8 @@ func (s *stage) action(step stepText) p.Action {
 	if d := s.phones[o["device"]]; d != nil {
 		a.Device = d.Device
 	}
+	a.To, a.Levy, a.AtOnce = s.accounts[cmp.Or(o["to"], "nobody")].id, p.Levy{Monthly: a.Amount, Share: p.BasisPoints(number(o["share"]))}, o["now"] != ""
+	a.Spend, a.Displaced = p.SpendID{Device: a.Device, Seq: uint64(number(o["seq"]))}, o["displaced"] != ""
 	for name := range strings.FieldsFuncSeq(o["replaces"], func(r rune) bool { return r == ',' }) {
 		a.Replaces = append(a.Replaces, s.phones[name].Device)
 	}

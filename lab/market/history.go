@@ -109,16 +109,23 @@ func (h history) statement(account protocol.AccountID, height uint64) []protocol
 
 func (h history) sums(account protocol.AccountID, height uint64) (balance, advanced protocol.Amount) {
 	for _, line := range h.statement(account, height) {
-		var change protocol.Amount
-		if line.To == account {
-			change += line.Amount
-		}
-		if line.From == account {
-			change -= line.Amount
-		}
-		if balance += change; line.Device == 0 {
-			advanced += change
+		if balance += changeTo(account, line); isLoan(line) {
+			advanced += changeTo(account, line)
 		}
 	}
 	return balance, advanced
+}
+
+func changeTo(account protocol.AccountID, line protocol.Line) (change protocol.Amount) {
+	if line.To == account {
+		change += line.Amount
+	}
+	if line.From == account {
+		change -= line.Amount
+	}
+	return change
+}
+
+func isLoan(line protocol.Line) bool {
+	return line.Kind == protocol.MovedByAdvance || line.Kind == protocol.MovedByRepayment
 }

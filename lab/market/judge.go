@@ -25,6 +25,7 @@ func (m *Market) Judge(ctx context.Context, honest []protocol.Node) (*Verdict, e
 	began := time.Now()
 	m.close(ctx)
 	m.counts["closing_ms"] = int(time.Since(began).Milliseconds())
+	m.endDues(ctx)
 	final, err := m.hearAll(ctx, honest)
 	if err != nil {
 		return nil, err
@@ -33,12 +34,15 @@ func (m *Market) Judge(ctx context.Context, honest []protocol.Node) (*Verdict, e
 	for i, view := range final.accounts {
 		m.viewed(view)
 		m.members[i].judgeViews(h)
+		m.members[i].judgeDues(h, view)
 		m.members[i].judgeDevices(view, barred)
 	}
 	m.judgeSpends(h)
 	m.judgeReceipts(h, barred)
 	m.judgeRequests()
 	m.judgePages(h)
+	m.judgeDecisions(h, barred)
+	m.judgeClaims(h)
 
 	v := &Verdict{Counts: m.counts, Broken: []string{}}
 	for _, breach := range m.List() {
@@ -155,7 +159,7 @@ func (m *member) judgeViews(h history) {
 }
 
 func (t *terms) show(v *protocol.AccountView) bool {
-	return v.SetLimit == t.limit && v.Paused == t.paused && v.Suspended == t.suspended &&
+	return v.SetLimit == t.limit && v.Paused == t.paused && v.Suspended == t.suspended && v.Closed == t.closed &&
 		!slices.ContainsFunc(v.Devices, func(d protocol.DeviceView) bool { return d.Cap != t.capOf(d.Device) || d.Lost != t.lost[d.Device] })
 }
 

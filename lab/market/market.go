@@ -39,6 +39,7 @@ type Options struct {
 // A Market is a population, and the record of what it did and was told.
 type Market struct {
 	Options
+	began    time.Time
 	members  []*member
 	tills    []*trader // the devices that the accounts started with
 	newest   atomic.Uint64
@@ -48,7 +49,7 @@ type Market struct {
 
 // Open enrols a market on a ledger that has no accounts, and gets each device a grant.
 func Open(ctx context.Context, o Options) (*Market, error) {
-	m := &Market{Options: o, record: newRecord()}
+	m := &Market{Options: o, began: time.Now(), record: newRecord()}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var openings []protocol.Opening
@@ -56,12 +57,10 @@ func Open(ctx context.Context, o Options) (*Market, error) {
 		member := m.newMember(i)
 		m.members, openings = append(m.members, member), append(openings, member.opening())
 	}
-	c := m.client(nil)
-	reserve := protocol.Action{Kind: protocol.SetLimit, Account: protocol.Reserve, Amount: protocol.Amount(o.Accounts) * highestLimit / 10}
-	if _, err := c.Order(ctx, reserve, o.Steward); err != nil {
+	if err := m.fundReserve(ctx); err != nil {
 		return nil, err
 	}
-	first, err := c.Order(ctx, protocol.Action{Kind: protocol.OpenAccounts, Openings: openings}, o.Steward)
+	first, err := m.client(nil).Order(ctx, protocol.Action{Kind: protocol.OpenAccounts, Openings: openings}, o.Steward)
 	if err != nil {
 		return nil, err
 	}
@@ -79,6 +78,11 @@ func Open(ctx context.Context, o Options) (*Market, error) {
 	return m, ctx.Err()
 }
 
+func (m *Market) fundReserve(ctx context.Context) error {
+	_, err := m.client(nil).Order(ctx, protocol.Action{Kind: protocol.SetLimit, Account: protocol.Reserve, Amount: protocol.Amount(m.Accounts) * highestLimit / 10}, m.Steward)
+	return err
+}
+
 // Trade has everyone act at random until end.
 func (m *Market) Trade(ctx context.Context, end time.Time) {
 	ctx, cancel := context.WithDeadline(ctx, end.Add(patience))
@@ -90,6 +94,7 @@ func (m *Market) Trade(ctx context.Context, end time.Time) {
 		}
 		all.Go(func() { member.govern(ctx, end, &all) })
 	}
+	all.Go(func() { m.administer(ctx, end) })
 	newcomers := m.admit(ctx, end)
 	all.Wait()
 	m.members = append(m.members, newcomers...)

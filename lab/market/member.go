@@ -21,11 +21,11 @@ const highestLimit = 20_000
 // is not known exactly, since the answer may be to a later copy, so terms are
 // certain only from that answer until the next order is sent.
 type terms struct {
-	from, until       uint64 // heights, both included
-	limit             protocol.Amount
-	paused, suspended bool
-	caps              map[protocol.DeviceID]protocol.Amount
-	lost              map[protocol.DeviceID]bool
+	from, until               uint64 // heights, both included
+	limit                     protocol.Amount
+	paused, suspended, closed bool
+	caps                      map[protocol.DeviceID]protocol.Amount
+	lost                      map[protocol.DeviceID]bool
 }
 
 // forbid reports whether the terms allow a device no refill and no renewal.
@@ -46,6 +46,9 @@ func (t terms) after(a protocol.Action) *terms {
 		t.paused = a.Kind == protocol.Pause
 	case protocol.Suspend, protocol.Reinstate:
 		t.suspended = a.Kind == protocol.Suspend
+		t.closed = t.closed && t.suspended
+	case protocol.CloseAccount:
+		t.closed, t.suspended, t.limit = true, true, 0
 	case protocol.SetLimit:
 		t.limit = a.Amount
 	case protocol.CapDevice:
@@ -67,6 +70,7 @@ type member struct {
 	traders  []*trader
 	terms    []*terms
 	given    []*protocol.Order
+	turns    []window // its opening, and each closing and reopening
 }
 
 func (m *Market) newMember(index int) *member {
@@ -75,6 +79,7 @@ func (m *Market) newMember(index int) *member {
 		until: math.MaxUint64, limit: protocol.Amount(b.dice.IntN(highestLimit)),
 		caps: map[protocol.DeviceID]protocol.Amount{}, lost: map[protocol.DeviceID]bool{},
 	}}
+	b.turns = []window{{above: m.newest.Load()}}
 	for slot := range devicesEach {
 		b.traders = append(b.traders, b.newTrader(slot))
 	}
@@ -90,7 +95,7 @@ func (m *member) opening() protocol.Opening {
 }
 
 func (m *member) enrolled(account protocol.AccountID, first protocol.DeviceID) (err error) {
-	m.account = account
+	m.account, m.turns[0].at = account, m.newest.Load()
 	for slot, t := range m.traders {
 		t.id = first + protocol.DeviceID(slot)
 		if t.device, err = device.Create(t.storage, t.config(), device.Identity{Key: t.key, Account: account, Device: t.id}); err != nil {
@@ -111,7 +116,7 @@ func (m *member) termsOver(from, until uint64) *terms {
 }
 
 func (m *member) govern(ctx context.Context, end time.Time, all *sync.WaitGroup) {
-	for rest(ctx, m.dice, 4*time.Second, end) {
+	for luck := m.random(m.index, 254); rest(ctx, m.dice, 4*time.Second, end); m.leave(ctx, luck) {
 		now, other := m.terms[len(m.terms)-1], m.traders[1+m.dice.IntN(devicesEach-1)]
 		amount := protocol.Amount(m.dice.IntN(highestLimit))
 		switch n := m.dice.IntN(12); {
@@ -155,7 +160,9 @@ func (m *member) order(ctx context.Context, action protocol.Action, key ed25519.
 	if m.expect(NoFalseRefusal, protocol.OK, err, "%s of account %d", action.Kind, m.account); err == nil {
 		next.from, next.until = f.Outcome.Height, math.MaxUint64
 		m.terms, m.given = append(m.terms, next), append(m.given, order)
-		m.count("orders_" + string(action.Kind))
+		if m.count("orders_" + string(action.Kind)); next.closed != old.closed {
+			m.turns = append(m.turns, window{old.until, next.from})
+		}
 	}
 }
 

@@ -18,6 +18,9 @@ const (
 	OrdersHold     check.Promise = "orders_hold"
 	KeysLimited    check.Promise = "keys_limited"
 	NoFalseRefusal check.Promise = "no_false_refusal"
+	RightDues      check.Promise = "right_dues"
+	RightPayOuts   check.Promise = "right_pay_outs"
+	MadeGoodOnce   check.Promise = "made_good_once"
 )
 
 // A spend is what a device saved, as a statement should show it.
@@ -75,6 +78,7 @@ type record struct {
 	requests  []request
 	views     map[protocol.AccountID][]*protocol.AccountView
 	pages     []page
+	decisions []decision
 }
 
 func newRecord() record {

@@ -73,7 +73,7 @@ func name(account protocol.AccountID) string {
 
 func describe(line *protocol.Line) string {
 	if line.Device == 0 {
-		return string(line.Kind)
+		return strings.TrimSpace(string(line.Kind) + " " + plain(line.Ref))
 	}
 	return strings.TrimSpace(fmt.Sprintf("(%d:%d) %s %s", line.Device, line.Seq, line.Kind, plain(line.Ref)))
 }

@@ -17,37 +17,45 @@ const BadCSV protocol.Code = "bad_csv"
 
 // ParseMembers reads a CSV of members. An opening's Recovery is zero where the
 // member has brought no key.
-func ParseMembers(text []byte) ([]protocol.Opening, error) {
+func ParseMembers(text []byte) (members []protocol.Opening, err error) {
+	err = readCSV(text, []string{"name", "limit"}, func(_ int, cell func(string) string) error {
+		member, err := parseMember(cell)
+		members = append(members, member)
+		return err
+	})
+	return members, err
+}
+
+// readCSV calls take for each line after the first, which must name the columns that are needed.
+func readCSV(text []byte, needed []string, take func(line int, cell func(column string) string) error) error {
 	rows := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff")))) // spreadsheets' byte order mark
 	header, err := rows.Read()
 	for i := range header {
 		header[i] = strings.ToLower(strings.TrimSpace(header[i]))
 	}
-	if err != nil || !slices.Contains(header, "name") || !slices.Contains(header, "limit") {
-		return nil, protocol.Errorf(BadCSV, "the first line must name the columns: name, limit, and if you like recovery and devices")
+	if err != nil || slices.ContainsFunc(needed, func(column string) bool { return !slices.Contains(header, column) }) {
+		return protocol.Errorf(BadCSV, "the first line must name the columns: %s", strings.Join(needed, ", "))
 	}
-	var members []protocol.Opening
-	for {
+	for count := 0; ; count++ {
 		cells, err := rows.Read()
 		switch {
-		case errors.Is(err, io.EOF) && len(members) > 0:
-			return members, nil
+		case errors.Is(err, io.EOF) && count > 0:
+			return nil
 		case errors.Is(err, io.EOF):
-			return nil, protocol.Errorf(BadCSV, "it lists no members")
+			return protocol.Errorf(BadCSV, "it lists no members")
 		case err != nil:
-			return nil, protocol.Errorf(BadCSV, "%v", err)
+			return protocol.Errorf(BadCSV, "%v", err)
 		}
-		member, err := parseMember(func(column string) string {
+		line, _ := rows.FieldPos(0)
+		err = take(line, func(column string) string {
 			if i := slices.Index(header, column); i >= 0 {
 				return strings.TrimSpace(cells[i])
 			}
 			return ""
 		})
 		if err != nil {
-			line, _ := rows.FieldPos(0)
-			return nil, protocol.Errorf(BadCSV, "line %d: %v", line, err)
+			return protocol.Errorf(BadCSV, "line %d: %v", line, err)
 		}
-		members = append(members, member)
 	}
 }
 

@@ -84,6 +84,7 @@ func (s Steward) file(p *paper) (ref Ref, err error) {
 // A Wish is what a steward has filled in.
 type Wish struct {
 	Target
+	MoneyWish
 	Kind   protocol.ActionKind `json:"kind"`
 	Amount *string             `json:"amount"` // nil if the form asks for none
 	Name   string              `json:"name"`
@@ -98,6 +99,9 @@ func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
 		if action.Amount, err = protocol.ParseAmount(*wish.Amount); err != nil {
 			return ref, err
 		}
+	}
+	if err := s.fillIn(ctx, &action, wish.MoneyWish); err != nil {
+		return ref, err
 	}
 	if wish.Kind == protocol.Invite {
 		action.Key = s.secretOf(p).RecoveryKey(0, wish.Account).Public()

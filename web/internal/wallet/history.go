@@ -87,7 +87,7 @@ func (m *merger) add(line protocol.Line, status device.Progress, reason protocol
 		return p
 	}
 	for ; m.byID[p.ID] != nil; p.ID += "b" {
-		if first := m.byID[p.ID]; first.line == p.line {
+		if first := m.byID[p.ID]; first.line == p.line && line.Kind == protocol.MovedBySpend { // only a spend is reported twice
 			return first
 		}
 	}

@@ -4,8 +4,9 @@ import { start } from "../common/core.js";
 import { watchNodes } from "./health.js";
 import { bylaws } from "./screens/bylaws.js";
 import { cheating, proof } from "./screens/cheating.js";
+import { cooperative } from "./screens/cooperative.js";
 import { member } from "./screens/member.js";
-import { importMembers, invite, members } from "./screens/members.js";
+import { importMembers, invite, limits, members } from "./screens/members.js";
 import { nodes } from "./screens/nodes.js";
 import { order, orders } from "./screens/orders.js";
 import { overview } from "./screens/overview.js";
@@ -13,7 +14,7 @@ import { reserve } from "./screens/reserve.js";
 import { present, signIn } from "./shell.js";
 import { language } from "./strings.js";
 
-const routes = { bylaws, cheating, import: importMembers, invite, member, members, nodes, order, orders, proof, reserve };
+const routes = { bylaws, cheating, cooperative, import: importMembers, invite, limits, member, members, nodes, order, orders, proof, reserve };
 
 function route() {
   const [name, argument] = location.hash.slice(1).split("/");

@@ -4,7 +4,7 @@ import { call } from "../common/core.js";
 import { fill, h } from "../common/dom.js";
 import { icon } from "../common/icons.js";
 import { chip, field, form, notice } from "../common/widgets.js";
-import { accountName, explain, money } from "./format.js";
+import { accountName, explain, moment, money } from "./format.js";
 import { t } from "./strings.js";
 
 /** Goes to an address, or draws it again if it is the present one. */
@@ -75,9 +75,9 @@ export async function results(search, show, nothing) {
 
 const unlessZero = (amount) => (amount === 0 ? h("span.soft", {}, t.none) : money(amount));
 
-const marks = ({ suspended, paused, devices }) =>
+const marks = ({ closed, suspended, paused, devices }) =>
   h("span.chips", {},
-    suspended && chip("bad", "lock", t.members.marks.suspended),
+    suspended && chip("bad", "lock", closed ? t.members.marks.closed : t.members.marks.suspended),
     paused && chip("warn", "pause", t.members.marks.paused),
     devices.some((device) => device.barred) && chip("bad", "alert", t.members.marks.barred),
     devices.some((device) => device.owed) && chip("warn", "alert", t.members.marks.owes),
@@ -92,3 +92,15 @@ export const accountsTable = (accounts) =>
     [t.held, (a) => unlessZero(a.held), ".number"],
     [t.advanced, (a) => unlessZero(a.advanced), ".number"],
   ], accounts);
+
+/** The newest lines of an account. */
+export function statement({ account, lines }) {
+  if (lines.length === 0) return empty(t.member.noHistory);
+  const change = ({ from, to, amount }) => (to === account ? amount : 0) - (from === account ? amount : 0);
+  return table([
+    [t.member.when, (line) => moment(line.time * 1000)],
+    [t.member.what, (line) => [t.member.kinds[line.kind] ?? line.kind, line.ref && h("p.small.soft", {}, line.ref)]],
+    [t.member.with, (line) => accountLink(line.from === account ? line.to : line.from)],
+    [t.amount, (line) => money(change(line)), ".number"],
+  ], lines);
+}

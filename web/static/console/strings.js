@@ -20,6 +20,7 @@ const words = {
   held: "Held",
   advanced: "Advanced",
   free: "Free",
+  duesOwed: "Dues owed",
   amount: "Amount",
   state: "State",
   theReserve: "the reserve",
@@ -31,6 +32,7 @@ const words = {
     overview: "Overview",
     members: "Members",
     orders: "Orders",
+    cooperative: "Dues and funds",
     reserve: "Holds and reserve",
     cheating: "Cheating",
     nodes: "Nodes",
@@ -70,9 +72,10 @@ const words = {
     find: "Find",
     more: "Show more",
     noMatch: "No member matches.",
-    marks: { suspended: "Suspended", paused: "Paused", barred: "Barred device", owes: "Payees waiting" },
+    marks: { closed: "Closed", suspended: "Suspended", paused: "Paused", barred: "Barred device", owes: "Payees waiting" },
     invite: "Invite a member",
     import: "Import members",
+    limits: "Set many limits",
   },
 
   invite: {
@@ -88,7 +91,16 @@ const words = {
     large: "For more than 2,000 members at a time, use “tallyline account import”.",
   },
 
+  limits: {
+    about: "Choose a CSV file whose first line names the columns “account” and “limit”. You see what it would change before you sign.",
+    was: "Present limit",
+    becomes: "New limit",
+    changes: (count) => `This would change ${plural(count, "limit")}.`,
+  },
+
   member: {
+    closed: "This account is closed. Its devices can still pay what they carry, and payments to it still arrive. Reinstating it reopens it.",
+    arrears: "This account owes more dues than its free credit can pay.",
     lowered: (limit) => `The limit was lowered to ${limit}. That takes hold as grants and debt drain.`,
     suspended: "This account is suspended: its devices get no refills.",
     paused: "This account's refills are paused, as a member may do after a theft.",
@@ -114,8 +126,35 @@ const words = {
     when: "When",
     what: "What",
     with: "With",
-    kinds: { spend: "Payment", advance: "Advance", repayment: "Advance paid back", bounce: "Returned" },
+    kinds: {
+      spend: "Payment", advance: "Advance", repayment: "Advance paid back", bounce: "Returned", dues: "Monthly dues", sales_dues: "Dues on sales",
+      pay_out: "Paid by the stewards", write_off: "Written off", made_good: "Made good", recouped: "Paid after all, so returned",
+    },
     change: "Make a change",
+  },
+
+  cooperative: {
+    funds: "The cooperative's funds",
+    dues: "Set the dues",
+    aboutDues: "The monthly amount falls due on the first of each month. Dues come out of free credit, never out of what a device carries. The rest is owed.",
+    monthly: "Monthly amount",
+    percent: "Percent of sales",
+    start: "The first month",
+    atOnce: "Also charge one month now",
+    reviewDues: "Review the dues",
+    pay: "Pay someone",
+    aboutPay: "Funds that are not paid out stand behind the reserve's advances.",
+    aboutLeftOver: "What a closed account has left over can go to the leaver's new account, to the cooperative (10000022), or back to a payer.",
+    payee: "Payee's account number",
+    claimant: "Cheated or waiting payee's account",
+    amount: "Amount to pay",
+    ref: "Reference",
+    reviewPay: "Review the payment",
+    makeGood: "Make a payee good",
+    aboutMakeGood: "For a payment from a barred device, or one that waits. Read it off the payee's own till: the committee cannot check the amount. If it is confirmed after all, the money comes back.",
+    unpaid: "Amount not paid",
+    spend: "Payment's number",
+    reviewMakeGood: "Review making good",
   },
 
   reserve: {
@@ -130,7 +169,7 @@ const words = {
   },
 
   cheating: {
-    about: "A device is barred only on proof in its own signatures, so nobody can frame it. It gets no more refills. Whoever it cheated is told so, and is not paid.",
+    about: "A device is barred only on proof in its own signatures, so nobody can frame it. It gets no more refills. Whoever it cheated is told so, and can be made good under “Dues and funds”.",
     nobody: "No device has been barred.",
     reasons: {
       forked: "Signed two different entries with one number",
@@ -244,8 +283,8 @@ const words = {
     not_cleared: (why) => `Nothing has changed yet: ${why}.`,
     bad_amount: () => "Write the amount like 500.00.",
     bad_account_number: () => "That is not an account number.",
-    too_large: () => "That is too long. A name has up to 64 letters.",
-    bad_csv: (why) => `The file cannot be imported: ${why}.`,
+    too_large: () => "That is too long. A name has up to 64 letters, and a reference up to 32.",
+    bad_csv: (why) => `The file cannot be used: ${why}.`,
     long_import: () => "That is too many members for the console. Use “tallyline account import”.",
     malformed: () => "That cannot be read. If it is a file, have it sent again.",
     bad_signature: () => "This order was changed after it was signed, or is for another ledger. Do not sign it.",
@@ -253,6 +292,11 @@ const words = {
     order_expired: () => "The order has expired, or was drafted offline with a wrong date. Draft it again.",
     not_allowed: () => "Too few stewards have signed, or this key is no longer a steward's.",
     unknown_account: () => "There is no such account.",
+    unknown_device: () => "There is no such device.",
+    not_closed: () => "Close the account first.",
+    no_funds: () => "The account that would pay does not have that much of its own.",
+    not_owed: (why) => `Nothing has changed: ${why}.`,
+    already_confirmed: () => "A payment with that number has been confirmed since this was drafted. Draft it again.",
     no_order: () => "This browser has no such order.",
     unavailable: () => "The committee cannot be reached just now. Trying again is safe: an order is carried out once.",
     not_saved: () => "The browser could not save this. Free some space, and try again.",

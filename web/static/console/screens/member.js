@@ -4,9 +4,10 @@ import { call } from "../../common/core.js";
 import { h } from "../../common/dom.js";
 import { chip, notice, section } from "../../common/widgets.js";
 import { moment, money, reserveNumber } from "../format.js";
-import { accountLink, action, amountForm, draft, empty, table, tiles } from "../parts.js";
+import { action, amountForm, draft, empty, statement, table, tiles } from "../parts.js";
 import { session } from "../shell.js";
 import { t } from "../strings.js";
+import { payOut } from "./cooperative.js";
 import { reserve } from "./reserve.js";
 
 const words = t.member;
@@ -16,18 +17,19 @@ export const member = (account) =>
 
 const body = (m) => [
   h("h2.member-name", {}, m.name),
-  m.suspended && notice("bad", words.suspended),
+  m.suspended && notice("bad", m.closed ? words.closed : words.suspended),
+  m.dues_owed > m.free && notice("warn", words.arrears),
   m.paused && notice("warn", words.paused),
-  m.set_limit < m.limit && notice("info", words.lowered(money(m.set_limit))),
+  m.set_limit < m.limit && !m.closed && notice("info", words.lowered(money(m.set_limit))),
   tiles(
     [t.balance, money(m.balance), m.advanced > 0 && `${t.advanced} ${money(m.advanced)}`],
     [t.limit, money(m.limit)],
     [t.onDevices, money(m.escrow), m.held > 0 && `${t.held} ${money(m.held)}`],
-    [t.free, money(m.free)],
+    [t.free, money(m.free), m.dues_owed > 0 && `${t.duesOwed} ${money(m.dues_owed)}`],
   ),
   h("div.columns", {},
-    h("div.stack", {}, section(words.devices, devices(m)), section(words.history, history(m))),
-    section(words.change, changes(m)),
+    h("div.stack", {}, section(words.devices, devices(m)), section(words.history, statement(m))),
+    h("div.stack", {}, section(words.change, changes(m)), m.closed && m.balance > 0 && payOut(m.account)),
   ),
 ];
 
@@ -57,21 +59,10 @@ function devices({ account, devices, time }) {
   return table([[words.deviceColumn, name], [words.carries, (d) => money(d.escrow), ".number"], [t.state, state], ["", orders]], devices);
 }
 
-function history({ account, lines }) {
-  if (lines.length === 0) return empty(words.noHistory);
-  const change = ({ from, to, amount }) => (to === account ? amount : 0) - (from === account ? amount : 0);
-  return table([
-    [words.when, (line) => moment(line.time * 1000)],
-    [words.what, (line) => [words.kinds[line.kind] ?? line.kind, line.ref && h("p.small.soft", {}, line.ref)]],
-    [words.with, (line) => accountLink(line.from === account ? line.to : line.from)],
-    [t.amount, (line) => money(change(line)), ".number"],
-  ], lines);
-}
-
 /** A button or a form for each kind of order that has one in the table of orders, unless it would change nothing. */
 function changes(m) {
-  const pointless = { suspend: m.suspended, reinstate: !m.suspended, resume: !m.paused };
-  const present = { set_limit: m.set_limit, set_advance_cap: m.advance_cap };
+  const pointless = { suspend: m.suspended, reinstate: !m.suspended, resume: !m.paused, close_account: m.closed, write_off: !m.closed };
+  const present = { set_limit: m.set_limit, set_advance_cap: m.advance_cap, write_off: m.advanced + Math.max(0, -m.balance) };
   return session.actions.filter(({ kind, button }) => button && !pointless[kind]).map(({ kind, button, prompt }) => {
     const wish = { kind, account: m.account };
     return prompt ? h("div.card", {}, amountForm(wish, prompt, button, present[kind] ?? 0)) : action(button, () => draft(wish));

@@ -1,11 +1,11 @@
 // Finding members, and bringing new ones in.
 
 import { call } from "../../common/core.js";
-import { h } from "../../common/dom.js";
+import { fill, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { field, form, link } from "../../common/widgets.js";
-import { explain } from "../format.js";
-import { accountsTable, draft, fileButton, go, results } from "../parts.js";
+import { count, explain, money } from "../format.js";
+import { accountLink, accountsTable, action, draft, fileButton, go, results, table } from "../parts.js";
 import { t } from "../strings.js";
 
 export function members(search = "") {
@@ -20,7 +20,7 @@ export function members(search = "") {
   );
   return {
     title: t.menu.members, tab: "members",
-    tools: [link("import", "", icon("list"), t.members.import), link("invite", ".primary", icon("plus"), t.members.invite)],
+    tools: [link("limits", "", icon("pen"), t.members.limits), link("import", "", icon("list"), t.members.import), link("invite", ".primary", icon("plus"), t.members.invite)],
     body: results({ text }, accountsTable, t.members.noMatch).then((found) => [searchForm, found]),
   };
 }
@@ -49,3 +49,22 @@ export const importMembers = () => ({
     h("p.small.soft", {}, t.import.large),
   ),
 });
+
+export function limits() {
+  const preview = h("div.stack", { "aria-live": "polite" });
+  async function take(text) {
+    fill(preview);
+    const changes = await call("previewLimits", { text });
+    const review = async () => go(`order/${(await call("draftLimits", changes)).id}`);
+    fill(preview, h("p", {}, t.limits.changes(count(changes.length))), changes.length > 0 && [
+      h("div.buttons", {}, action(t.review, review, ".primary")),
+      table([
+        [t.name, (c) => accountLink(c.account, c.name || c.account)],
+        [t.account, (c) => c.account, ".number"],
+        [t.limits.was, (c) => money(c.was), ".number"],
+        [t.limits.becomes, (c) => money(c.limit), ".number"],
+      ], changes),
+    ]);
+  }
+  return { title: t.members.limits, tab: "members", body: [h("div.card.stack.narrow", {}, h("p", {}, t.limits.about), fileButton(t.import.choose, "list", take)), preview] };
+}

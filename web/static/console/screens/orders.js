@@ -48,7 +48,7 @@ function describe({ says }, names = {}) {
 
 /** Asks the committee whose accounts these are. A steward can still sign if it is slow to say. */
 async function namesOf(actions) {
-  const numbers = actions.filter(({ kind, account }) => kind !== "open_accounts" && account !== reserveNumber).map(({ account }) => account);
+  const numbers = actions.flatMap(({ account, to = reserveNumber }) => [account, to]).filter((account) => account !== reserveNumber);
   const found = Promise.all(numbers.map((text) => call("find", { text }))).catch(() => []);
   const pages = await Promise.race([found, new Promise((resolve) => setTimeout(resolve, 5000, []))]);
   return Object.fromEntries(pages.flatMap(({ accounts }) => accounts).map(({ account, name }) => [account, name]));
@@ -98,6 +98,7 @@ function details(actions) {
       [words.openingDevices, (o) => count(o.devices?.length ?? 0), ".number"],
       [t.limit, (o) => money(o.limit), ".number"],
     ], openings),
+    actions.map(({ limits }) => limits && table([[t.account, (row) => accountLink(row.account)], [t.limit, (row) => money(row.limit), ".number"]], limits)),
     actions.filter(({ committee }) => committee).map(nodes),
   ];
 }

@@ -25,7 +25,10 @@ export default {
   tabs: { label: "Main", home: "Wallet", history: "History", settings: "Settings" },
   link: { idle: "Up to date", syncing: "Syncing…", offline: "No signal", busy: "Cooperative busy", silent: "Not answering", failed: "Not synced" },
   status: { saved: "On its way", pending: "Not checked", confirmed: "Confirmed", refused: "Not paid" },
-  kinds: { advance: "Advance from the reserve", repayment: "Advance paid back", other: "Entered by the cooperative" },
+  kinds: {
+    advance: "Advance from the reserve", repayment: "Advance paid back", dues: "Monthly dues", sales_dues: "Dues on your sales", write_off: "Debt written off",
+    made_good: "Unpaid payment made good", recouped: "Paid after all, so returned", other: "Entered by the cooperative",
+  },
 
   welcome: {
     headline: "Pay and get paid, with or without signal.",
@@ -278,6 +281,8 @@ export default {
     account: "Your account",
     limit: "Credit limit",
     advanced: "Owed to the reserve",
+    dues: "Dues owed",
+    whyDues: "Dues are taken from credit that is on no device, before any device is topped up.",
     whyAdvanced: "The cooperative's reserve lent you this in place of credit that is tied up. It is paid back by itself if that credit comes back.",
     asOf: (time) => `As the cooperative had it on ${time}.`,
   },
@@ -396,7 +401,7 @@ export default {
     expired: "This device has been without signal for too long to pay. Nothing is lost: find signal, and it works again.",
     clock: "This device's date or time has been wrong, so others may be unable to check its payments. Set the clock, then find signal.",
     paused: "Top-ups are paused, so this device can spend only what it has. End the pause in Settings.",
-    suspended: "The stewards have suspended your account, so this device can spend only what it has. Talk to a steward.",
+    suspended: "The stewards have suspended or closed your account, so this device can spend only what it has. Talk to a steward.",
     lost: "This device was reported lost, so it has stopped paying. Remove it in Settings, then add it again.",
     copy: "This wallet was copied or restored from a backup, so it has stopped paying. Remove it in Settings, then add it again.",
     records: (code) => `This device's records and the cooperative's do not agree. Do not erase the wallet. Show a steward this word: ${code}.`,

@@ -25,7 +25,10 @@ export default {
   tabs: { label: "Principal", home: "Cartera", history: "Historial", settings: "Ajustes" },
   link: { idle: "Al día", syncing: "Actualizando…", offline: "Sin señal", busy: "Cooperativa ocupada", silent: "No responde", failed: "Sin actualizar" },
   status: { saved: "En camino", pending: "Sin comprobar", confirmed: "Confirmado", refused: "No pagado" },
-  kinds: { advance: "Anticipo de la reserva", repayment: "Anticipo devuelto", other: "Anotado por la cooperativa" },
+  kinds: {
+    advance: "Anticipo de la reserva", repayment: "Anticipo devuelto", dues: "Cuota mensual", sales_dues: "Cuota sobre tus ventas", write_off: "Deuda condonada",
+    made_good: "Compensación de un pago no cobrado", recouped: "Cobrado al final, y devuelto", other: "Anotado por la cooperativa",
+  },
 
   welcome: {
     headline: "Paga y cobra, con señal o sin ella.",
@@ -278,6 +281,8 @@ export default {
     account: "Tu cuenta",
     limit: "Límite de crédito",
     advanced: "Deuda con la reserva",
+    dues: "Cuotas pendientes",
+    whyDues: "Las cuotas se cobran del crédito que no está en ningún dispositivo, antes de recargar cualquiera.",
     whyAdvanced: "La reserva de la cooperativa te prestó esto en lugar de un crédito retenido. Se devuelve solo si ese crédito vuelve.",
     asOf: (time) => `Según los datos de la cooperativa del ${time}.`,
   },
@@ -395,7 +400,7 @@ export default {
     expired: "Este dispositivo lleva demasiado tiempo sin señal para pagar. No se ha perdido nada: busca señal y volverá a funcionar.",
     clock: "La fecha o la hora de este dispositivo han estado mal, y quizá otros no puedan comprobar sus pagos. Ajusta el reloj y busca señal.",
     paused: "Las recargas están en pausa, así que este dispositivo solo puede gastar lo que tiene. Termina la pausa en Ajustes.",
-    suspended: "Los gestores han suspendido tu cuenta, así que este dispositivo solo puede gastar lo que tiene. Habla con un gestor.",
+    suspended: "Los gestores han suspendido o cerrado tu cuenta, así que este dispositivo solo puede gastar lo que tiene. Habla con un gestor.",
     lost: "Este dispositivo se dio por perdido, y ha dejado de pagar. Quítalo en Ajustes y vuelve a añadirlo.",
     copy: "Esta cartera es una copia o viene de una copia de seguridad, y ha dejado de pagar. Quítala en Ajustes y vuelve a añadirla.",
     outdated: "La cooperativa usa una versión más nueva de esta cartera. Ábrela con señal para actualizarla, y no la borres. No se ha perdido nada, así que no hay que pagar nada dos veces.",

@@ -29,7 +29,7 @@ export function elsewhere() {
 export function funds() {
   const page = { title: t.funds.title, back: "home", watch: () => [state.funds, state.remaining, state.payments, state.want] };
   if (!state.funds) return { ...page, body: notice("info", t.funds.unknown) };
-  const { limit, advanced, time, devices } = state.funds;
+  const { limit, advanced, dues_owed: dues, time, devices } = state.funds;
   const [tied, others] = [devices.filter(isTied), devices.filter(isOther)];
   const unconfirmed = state.payments.filter((p) => p.status === "saved").map((p) => paymentRow(p));
   const until = (d) => [d.main && t.main.mark, t.funds.carriedUntil(deadline(d.expires))].filter(Boolean).join(" · ");
@@ -41,7 +41,11 @@ export function funds() {
     others.length > 0 && section(t.funds.shares.others, list(others.map((d) => deviceRow(d, until(d))))),
     unconfirmed.length > 0 && section(t.funds.unconfirmed, list(unconfirmed)),
     section(t.funds.account,
-      facts([t.home.balance, money(state.balance)], [t.funds.limit, money(limit)], advanced > 0 && [t.funds.advanced, money(advanced)]),
+      facts(
+        [t.home.balance, money(state.balance)], [t.funds.limit, money(limit)],
+        advanced > 0 && [t.funds.advanced, money(advanced)], dues > 0 && [t.funds.dues, money(dues)],
+      ),
+      dues > 0 && h("p.small.soft", {}, t.funds.whyDues),
       advanced > 0 && h("p.small.soft", {}, t.funds.whyAdvanced),
       h("p.small.soft", {}, t.funds.asOf(moment(time))),
     ),

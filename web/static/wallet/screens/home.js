@@ -52,6 +52,7 @@ function purse() {
   const { others, free, held } = elsewhere();
   const lines = [
     line(t.funds.advanced, state.funds?.advanced),
+    line(t.funds.dues, state.funds?.dues_owed),
     line(t.home.arriving, state.arriving, "+"),
     line(t.funds.shares.others, others),
     line(t.funds.shares.free, free),

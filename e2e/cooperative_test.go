@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"ferrowmere.coop/tallyline/internal/app/local"
+)
+
+func TestDuesPayForALeaversDebtAndForACheatedPayee(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4})
+	ada, shop, victim := w.member("ada", "100.00", "phone"), w.member("shop", "100.00", "till"), w.member("victim", "0", "stall")
+	w.refused("usage", "levy set STEWARD")
+	w.refused("bad_amount", "levy set STEWARD --percent 101")
+	w.says(w.text("levy set STEWARD --monthly 10 --percent 2.5 --now"), "10.00 a month and 2.5% of sales")
+	w.image("phone", "clone")
+	w.do("pay --device phone %s 20.00", shop)
+	w.do("sync --device phone")
+	w.do("sync --device till")
+	w.equal("the shop's balance", w.balance("shop").Balance, 20_00-10_00-50)
+	w.says(w.text("statement --device till --csv"), "dues", "sales_dues", "-0.50")
+	w.says(w.text("balance --device stall"), "10.00 of dues is owed")
+
+	cheated := w.do("receive --device stall %s", w.do("pay --device clone %s 3.00", victim).Receipt)
+	w.do("sync --device stall --hand-in")
+	spend := fmt.Sprintf("%d:%d", cheated.Device, cheated.Seq)
+	w.refused("not_owed", "cooperative make-good STEWARD %s 20.00 %s", shop, spend)
+	w.do("cooperative make-good STEWARD %s 3.00 %s", victim, spend)
+	w.refused("not_owed", "cooperative make-good STEWARD %s 3.00 %s", victim, spend)
+
+	w.refused("not_closed", "account write-off STEWARD %s 1.00", ada)
+	w.do("account close STEWARD %s", ada)
+	w.says(w.text("balance CHARTER --recovery ada.key"), "closed the account")
+	w.refused("no_funds", "account write-off STEWARD %s 30.00", ada)
+	w.do("account write-off STEWARD %s 15.00", ada)
+	w.do("cooperative pay STEWARD %s 2.00 --ref rent", shop)
+	w.equal("the leaver's balance", w.balance("ada").Balance, -15_00)
+	w.says(w.text("overview STEWARD"), " 0.50", "members pay 10.00 a month")
+	w.do("export STEWARD books.journal")
+	w.says(w.read("books.journal"), " dues ", " sales_dues ", " write_off ", "pay_out rent", " made_good ")
+}
+
+func TestLimitsAreSetFromAFileWithAPreview(t *testing.T) {
+	w := sharedWorld(t)
+	ada, bea, gone := w.member("ada", "100.00"), w.member("bea", "50.00"), w.member("gone", "50.00")
+	w.do("account close STEWARD %s", gone)
+	good := fmt.Sprintf("Limit,Account\n50,%s\n250.50,%s\n", bea, ada)
+	for line, why := range map[string]string{
+		"1," + ada: "on line 3 too", "1," + gone: "is closed", "1,10000022": "no member", "1,90000077": "", "lots,10000119": "",
+	} {
+		w.write("bad.csv", good+line)
+		w.says(w.refused("bad_csv", "account limits STEWARD bad.csv").Message, "line 4", why)
+	}
+	w.write("limits.csv", good)
+	preview := w.text("account limits STEWARD limits.csv --preview")
+	w.says(preview, "ada", "100.00", "250.50", "change 1 limit.")
+	w.says(w.text("account limits STEWARD limits.csv --draft order.json"), ada+"      250.50")
+	w.equal("the limit after a preview and a draft", w.balance("ada").Limit, 100_00)
+	w.do("order submit CHARTER order.json")
+	w.equal("the new limit", w.balance("ada").Limit, 250_50)
+	w.write("limits.csv", strings.Replace(good, "50,", "60,", 1))
+	w.says(w.text("account limits STEWARD limits.csv"), "Changed 1 limit.")
+	w.equal("the other limit", w.balance("bea").Limit, 60_00)
+}

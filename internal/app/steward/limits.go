@@ -1,0 +1,91 @@
+package steward
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A LimitChange is one line of a file of limits, with what the ledger has now.
+type LimitChange struct {
+	protocol.NewLimit
+	Name string          `json:"name"`
+	Was  protocol.Amount `json:"was"`
+	line int
+}
+
+// LimitChanges are the lines of a file that would change something, in order of account.
+type LimitChanges []LimitChange
+
+// ParseLimits reads a CSV file with the columns account and limit.
+func ParseLimits(text []byte) (rows LimitChanges, err error) {
+	lines := map[protocol.AccountID]int{}
+	err = readCSV(text, []string{"account", "limit"}, func(line int, cell func(string) string) (err error) {
+		row := LimitChange{line: line}
+		if row.Account, err = protocol.ParseAccount(cell("account")); err != nil {
+			return err
+		}
+		if first := lines[row.Account]; first != 0 {
+			return protocol.Errorf(BadCSV, "account %s is on line %d too", row.Account, first)
+		}
+		row.Limit, err = protocol.ParseAmount(cell("limit"))
+		rows, lines[row.Account] = append(rows, row), line
+		return err
+	})
+	slices.SortFunc(rows, func(a, b LimitChange) int { return cmp.Compare(a.Account, b.Account) })
+	return rows, err
+}
+
+// Preview looks the accounts up, and leaves out those that have their limit already. So a file that was cut off can
+// simply be given again. It calls progressed for each page that it reads.
+func (rows LimitChanges) Preview(ctx context.Context, reader client.Reader, progressed func()) (LimitChanges, error) {
+	changes, page := LimitChanges{}, []protocol.AccountView(nil)
+	for i, row := range rows {
+		if len(page) == 0 || row.Account > page[len(page)-1].Account {
+			view, err := reader.Read(ctx, protocol.Query{Kind: protocol.QueryAccounts, Account: row.Account, Limit: rows[i:].span()})
+			if err != nil {
+				return nil, err
+			}
+			page = view.Accounts.Accounts
+			progressed()
+		}
+		if len(page) == 0 || row.Account == protocol.Reserve {
+			return nil, protocol.Errorf(BadCSV, "line %d: no member has the account %s", row.line, row.Account)
+		}
+		account := &page[row.Account-page[0].Account]
+		if row.Name, row.Was = account.Name, account.SetLimit; row.Limit == row.Was {
+			continue
+		} else if account.Closed {
+			return nil, protocol.Errorf(BadCSV, "line %d: account %s is closed", row.line, row.Account)
+		}
+		changes = append(changes, row)
+	}
+	return changes, nil
+}
+
+// span is the length of the page that starts at the first row, and ends at the last that it can reach.
+func (rows LimitChanges) span() (length int) {
+	for _, row := range rows {
+		if row.Account-rows[0].Account >= protocol.MaxPage {
+			break
+		}
+		length = int(row.Account-rows[0].Account) + 1
+	}
+	return length
+}
+
+// Orders drafts the changes. now is from Now.
+func (rows LimitChanges) Orders(now time.Time) (orders Orders) {
+	for chunk := range slices.Chunk(rows, protocol.MaxNewLimits) {
+		action := protocol.Action{Kind: protocol.SetLimits}
+		for _, row := range chunk {
+			action.Limits = append(action.Limits, row.NewLimit)
+		}
+		orders = append(orders, Draft(action, now)...)
+	}
+	return orders
+}

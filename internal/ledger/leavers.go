@@ -1,0 +1,131 @@
+package ledger
+
+import (
+	"fmt"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// This file closes accounts, and has the orders that spend the cooperative's money. None of them touches escrow.
+
+// closeAccount is a suspension that also takes away the limit, and stops the monthly dues. So the account's grants
+// drain as usual, and payments to it are credited as usual.
+func (l *Ledger) closeAccount(order allowedAction) {
+	l.collectDues(order.Account) // first, while the limit can pay for them
+	a := l.editAccount(order.Account)
+	if !a.closed {
+		a.chargedAtClose = l.levy.charged
+	}
+	a.closed, a.suspended, a.setLimit = true, true, 0
+	l.drainAndRepay(order.Account)
+}
+
+// reinstate ends a suspension. It also reopens a closed account, which owes nothing for the months between.
+func (l *Ledger) reinstate(order allowedAction) {
+	a := l.editAccount(order.Account)
+	if a.closed {
+		a.monthlyPaid += l.levy.charged - a.chargedAtClose
+	}
+	a.closed, a.suspended, a.chargedAtClose = false, false, 0
+}
+
+// fundsOf is what the cooperative can pay out: its balance and what it has lent, as far as the reserve's limit
+// covers those loans. The limit is for advances only.
+func fundsOf(reserve *account, balance, lent protocol.Amount) protocol.Amount {
+	return max(0, balance+min(lent, reserve.setLimit))
+}
+
+func (s *state) funds() protocol.Amount {
+	return fundsOf(s.accounts.at(protocol.Reserve), s.balance(protocol.Reserve), s.lent)
+}
+
+// payOut pays from the cooperative's funds, or from what a closed account has left over.
+func (l *Ledger) payOut(a allowedAction) protocol.Result {
+	from, funds := l.accounts.at(a.Account), l.funds()
+	if a.Account != protocol.Reserve { // neither its limit nor an advance is its own money
+		funds = l.spare(a.Account, 0) - from.setLimit - (from.advanced - l.due(a.Account)) - l.duesOwed(a.Account)
+	}
+	switch {
+	case a.To >= l.accounts.len || a.To == a.Account:
+		return protocol.Result{Code: protocol.UnknownAccount}
+	case a.Account != protocol.Reserve && !from.closed:
+		return protocol.Result{Code: protocol.NotClosed}
+	case a.Amount > funds:
+		return protocol.Result{Code: protocol.NoFunds}
+	}
+	l.transfer(protocol.Posting{Kind: protocol.MovedByPayOut, Account: a.Account, To: a.To, Amount: a.Amount, Ref: a.Ref})
+	return protocol.Result{}
+}
+
+// writeOff has the cooperative pay a closed account's advance, and then its debt. It cancels the dues that are owed.
+func (l *Ledger) writeOff(a allowedAction) protocol.Result {
+	leaver := l.accounts.at(a.Account)
+	switch {
+	case !leaver.closed:
+		return protocol.Result{Code: protocol.NotClosed}
+	case a.Amount > leaver.advanced+max(0, -l.balance(a.Account)):
+		return protocol.Result{Code: protocol.NotOwed}
+	case a.Amount > l.funds():
+		return protocol.Result{Code: protocol.NoFunds}
+	}
+	leaver = l.editAccount(a.Account)
+	leaver.monthlyPaid, l.editPurse(a.Account).share = leaver.chargedAtClose, 0
+	if a.Amount > 0 {
+		l.transfer(protocol.Posting{Kind: protocol.MovedByWriteOff, Account: protocol.Reserve, To: a.Account, Amount: a.Amount})
+	}
+	l.repay(a.Account, min(a.Amount, leaver.advanced))
+	l.drainLimit(a.Account)
+	l.assert(a.Account)
+	return protocol.Result{}
+}
+
+// A claim is a payee's, to a spend that it was not paid.
+type claim struct {
+	protocol.SpendID
+	payee protocol.AccountID
+}
+
+// A metClaim is one that the cooperative has made good. It is kept for ever, so that it is met only once.
+type metClaim struct {
+	claim
+	amount protocol.Amount
+}
+
+func (c claim) ref() string { return fmt.Sprintf("%d:%d", c.Device, c.Seq) }
+
+// makeGood has the cooperative pay a payee for a spend of a barred device, or one that waits.
+//
+// The ledger does not know whom a confirmed entry paid. So the stewards look that up in the history, and their
+// order says whether another spend had taken the number. If the log has passed it since, they must look again.
+func (l *Ledger) makeGood(a allowedAction) protocol.Result {
+	if !l.hasDevice(a.Spend.Device) {
+		return protocol.Result{Code: protocol.UnknownDevice}
+	}
+	d, c := l.devices.at(a.Spend.Device), claim{a.Spend, a.To}
+	_, met := l.madeGood[c]
+	switch passed := c.Seq <= d.tip; {
+	case a.To >= l.accounts.len || a.To == protocol.Reserve:
+		return protocol.Result{Code: protocol.UnknownAccount}
+	case passed && !a.Displaced:
+		return protocol.Result{Code: protocol.AlreadyConfirmed}
+	case met, c.Seq == 0, d.barredAt == 0 && (passed || c.Seq > l.lastKnown(d)):
+		return protocol.Result{Code: protocol.NotOwed}
+	case a.Amount > l.funds():
+		return protocol.Result{Code: protocol.NoFunds}
+	}
+	l.claims.add(metClaim{c, a.Amount})
+	l.madeGood[c], l.editDevice(c.Device).madeGood = a.Amount, true
+	l.transfer(protocol.Posting{Kind: protocol.MovedByMakingGood, Account: protocol.Reserve, To: a.To, Amount: a.Amount, Ref: c.ref()})
+	return protocol.Result{}
+}
+
+// recoup returns to the cooperative what it paid for spends that have just been confirmed after all, so that no
+// payee is paid twice. The money has only now come in, so it is free.
+func (l *Ledger) recoup(run *protocol.Segment, moves []protocol.Move) {
+	for i, m := range moves {
+		c := claim{protocol.SpendID{Device: run.Device, Seq: run.First + uint64(i)}, m.To}
+		if amount := min(l.madeGood[c], m.Amount); amount > 0 {
+			l.transfer(protocol.Posting{Kind: protocol.MovedByRecouping, Account: m.To, To: protocol.Reserve, Amount: amount, Ref: c.ref()})
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package market
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+const (
+	highestMonthly = 1500
+	highestShare   = 2000 // basis points
+)
+
+// A window holds the height at which an order took effect: above the first, and at most the second.
+type window struct{ above, at uint64 }
+
+func (w window) overlaps(v window) bool { return w.above < v.at && v.above < w.at }
+
+// A decision is an order about the cooperative's money, and its answer.
+type decision struct {
+	protocol.Action
+	window
+	code protocol.Code
+}
+
+// decide gives an order that the ledger may refuse, sends it a second time, and records the answer.
+func (m *Market) decide(ctx context.Context, action protocol.Action) {
+	d, c := decision{Action: action, window: window{above: m.newest.Load()}}, m.client(nil)
+	order := protocol.NewOrder(action, protocol.TimeOf(time.Now().Add(24*time.Hour)))
+	order.Sign(m.Roster.Ledger, m.Steward)
+	_, err := c.SubmitOrder(ctx, order)
+	d.code, d.at = protocol.CodeOf(err), c.Newest().Height
+	_, err = c.SubmitOrder(ctx, order)
+	m.expect(OrdersOnce, d.code, err, "a copy of %s", action.Kind)
+	what := "orders_" + string(action.Kind)
+	if d.code != protocol.OK {
+		what += "_" + string(d.code)
+	}
+	m.note(what, func() { m.decisions = append(m.decisions, d) })
+}
+
+// administer changes the dues, and spends them, until end.
+func (m *Market) administer(ctx context.Context, end time.Time) {
+	dice := m.random(0, 255)
+	for turn := 0; rest(ctx, dice, time.Second, end); turn++ {
+		switch turn % 4 {
+		case 0:
+			levy := protocol.Levy{Monthly: protocol.Amount(dice.IntN(highestMonthly)), Share: protocol.BasisPoints(dice.IntN(highestShare))}
+			m.decide(ctx, protocol.Action{Kind: protocol.SetLevy, Levy: levy, AtOnce: dice.IntN(2) == 0})
+		case 1:
+			totals, err := m.client(nil).Reader(m.Steward).Overview(ctx)
+			if m.expect(NoFalseRefusal, protocol.OK, err, "reading the totals"); err == nil {
+				amount := 1 + totals.Funds*protocol.Amount(dice.IntN(150))/100
+				m.decide(ctx, protocol.Action{Kind: protocol.PayOut, To: protocol.AccountID(1 + dice.IntN(m.Accounts)), Amount: amount})
+			}
+		default:
+			m.makeGood(ctx, dice)
+		}
+	}
+}
+
+// makeGood tries to pay for receipts that no till has seen confirmed: a few of cheats', whether or not that was
+// done before, and one of anybody else's.
+func (m *Market) makeGood(ctx context.Context, dice *rand.Rand) {
+	var claims []spend
+	m.note("rounds_of_claims", func() {
+		room := map[bool]int{true: 1 + dice.IntN(4), false: 1}
+		for s, r := range m.receipts {
+			if cheat := r.payer.copied.Load(); r.progress != device.Confirmed && int(s.to) <= m.Accounts && room[cheat] > 0 {
+				claims, room[cheat] = append(claims, s), room[cheat]-1
+			}
+		}
+	})
+	for _, s := range claims {
+		view, err := m.client(nil).Reader(m.Steward).Read(ctx, protocol.Query{Kind: protocol.QuerySpends, Account: s.to, Spends: []protocol.SpendID{s.SpendID}})
+		if m.expect(NoFalseRefusal, protocol.OK, err, "looking up %+v", s); err == nil && view.Spends[0].Line == nil {
+			m.decide(ctx, protocol.Action{Kind: protocol.MakeGood, To: s.to, Amount: s.amount, Spend: s.SpendID, Displaced: view.Spends[0].Confirmed})
+		}
+	}
+}
+
+// leave closes the account now and then, and tries to write off a little more or less than it owes.
+func (m *member) leave(ctx context.Context, dice *rand.Rand) {
+	if dice.IntN(8) > 0 {
+		return
+	}
+	m.order(ctx, protocol.Action{Kind: protocol.CloseAccount}, m.Steward)
+	view, err := m.client.Reader(m.recovery).Account(ctx, m.account)
+	if m.expect(NoFalseRefusal, protocol.OK, err, "reading account %d", m.account); err == nil {
+		m.viewed(view)
+		debt := view.Advanced + max(0, -view.Balance)
+		m.decide(ctx, protocol.Action{Kind: protocol.WriteOff, Account: m.account, Amount: debt * protocol.Amount(dice.IntN(130)) / 100})
+	}
+}
+
+// endDues starts a last round of collection, and makes the blocks that it takes.
+func (m *Market) endDues(ctx context.Context) {
+	m.decide(ctx, protocol.Action{Kind: protocol.SetLevy})
+	for range 1 + len(m.members)/100 {
+		m.expect(NoFalseRefusal, protocol.OK, m.fundReserve(ctx), "funding the reserve")
+	}
+}

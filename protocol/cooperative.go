@@ -1,0 +1,132 @@
+package protocol
+
+import (
+	"math"
+	"strings"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
+)
+
+// This file has the fields and the wording of the orders about dues, leavers and losses.
+
+// A Levy is the dues that every member pays to the cooperative's account.
+type Levy struct {
+	Monthly Amount      `json:"monthly"`      // due on the first of each month, UTC
+	Share   BasisPoints `json:"basis_points"` // of each sale
+}
+
+// BasisPoints are hundredths of a percent.
+type BasisPoints uint32
+
+const (
+	// WholeSale is a hundred percent.
+	WholeSale BasisPoints = 100_00
+	// MaxMonthly keeps the sum of all months' dues far from overflow.
+	MaxMonthly Amount = 1_000_000_00
+	// MaxNewLimits is how many limits one order sets.
+	MaxNewLimits = 10_000
+)
+
+func (p BasisPoints) String() string {
+	return strings.TrimSuffix(strings.TrimRight(Amount(p).String(), "0"), ".") + "%"
+}
+
+// ParseLevy reads dues as a steward types them: a monthly amount, and a percentage such as 1.5. An empty text means none.
+func ParseLevy(monthly, percent string) (levy Levy, err error) {
+	if monthly != "" {
+		if levy.Monthly, err = ParseAmount(monthly); err != nil {
+			return levy, err
+		}
+	}
+	if percent != "" {
+		share, err := ParseAmount(strings.TrimSuffix(percent, "%"))
+		if err != nil || share > Amount(WholeSale) {
+			return levy, Errorf(BadAmount, "%q is not a percentage from 0 to 100; write it like 1.5", percent)
+		}
+		levy.Share = BasisPoints(share)
+	}
+	if levy.Monthly > MaxMonthly {
+		return levy, Errorf(BadAmount, "monthly dues are at most %s", MaxMonthly)
+	}
+	return levy, nil
+}
+
+// Describe words the dues, to follow "the dues are".
+func (l Levy) Describe() Sentence {
+	switch {
+	case l == Levy{}:
+		return Sentence{"nothing"}
+	case l.Share == 0:
+		return Sentence{l.Monthly, " a month"}
+	case l.Monthly == 0:
+		return Sentence{l.Share, " of sales"}
+	}
+	return Sentence{l.Monthly, " a month and ", l.Share, " of sales"}
+}
+
+// A NewLimit is one row of an order that sets many limits.
+type NewLimit struct {
+	Account AccountID `json:"account"`
+	Limit   Amount    `json:"limit"`
+}
+
+func levyField(a *Action, c *codec.Codec) {
+	codec.Number(c, &a.Levy.Monthly)
+	codec.Number(c, &a.Levy.Share)
+	refuseUnless(c, a.Levy.Monthly <= MaxMonthly && a.Levy.Share <= WholeSale, BadAmount, "the dues are too high")
+	c.Flag(&a.AtOnce)
+}
+
+func limitsField(a *Action, c *codec.Codec) {
+	codec.List(c, &a.Limits, MaxNewLimits, func(l *NewLimit, c *codec.Codec) {
+		codec.Number(c, &l.Account)
+		walkAmount(c, &l.Limit)
+	})
+	c.Require(len(a.Limits) > 0, "the order sets no limit")
+}
+
+func paymentField(a *Action, c *codec.Codec) {
+	codec.Number(c, &a.To)
+	walkAmount(c, &a.Amount)
+	refuseUnless(c, a.Amount > 0, BadAmount, "a payment must be at least 0.01")
+}
+
+func refField(a *Action, c *codec.Codec) { walkText(c, &a.Ref, MaxRefBytes) }
+
+func spendField(a *Action, c *codec.Codec) {
+	a.Spend.walk(c)
+	c.Flag(&a.Displaced)
+}
+
+func sayLevy(a *Action) Sentence {
+	s := append(Sentence{"set every member's dues to "}, a.Levy.Describe()...)
+	switch {
+	case a.Levy.Monthly > 0 && a.AtOnce:
+		return append(s, ", and charge one month now as well as on the first of each month")
+	case a.Levy.Monthly > 0:
+		return append(s, ", with the monthly amount due on the first of each month")
+	}
+	return s
+}
+
+func sayLimits(a *Action) Sentence {
+	var sum, highest Amount
+	for _, l := range a.Limits {
+		sum, highest = min(sum+l.Limit, math.MaxInt64-MaxAmount), max(highest, l.Limit)
+	}
+	if len(a.Limits) == 1 {
+		return Sentence{"set the limit of ", a.Limits[0].Account, " to ", highest}
+	}
+	return Sentence{"set the limits of ", len(a.Limits), " accounts, to ", sum, " in all and up to ", highest, " each"}
+}
+
+func sayPayOut(a *Action) Sentence {
+	s := Sentence{"pay ", a.Amount, " from ", a.Account, " to ", a.To}
+	if a.Account == Reserve {
+		s[3] = "the cooperative's account"
+	}
+	if a.Ref != "" {
+		s = append(s, ", with the reference “", a.Ref, "”")
+	}
+	return s
+}

@@ -1,0 +1,61 @@
+package web_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func TestAStewardSetsDuesSpendsThemAndClosesAnAccount(t *testing.T) {
+	c := up(t)
+	ada, bea := c.OpenAccount("Ada Thorne", 100_00).Account, readyMember(t, c, "Bea Marsh", 1_00)
+	d := newWorkstation(t, c).signIn(c.StewardFile())
+
+	d.Press("Dues and funds")
+	d.Type("Monthly amount", "12")
+	d.Type("Percent of sales", "1.5")
+	d.Tick("Also charge one month now")
+	d.Inspect("console-cooperative")
+	d.Press("Review the dues")
+	d.carryOut("Set every member's dues to 12.00 a month and 1.5% of sales, and charge one month now")
+	c.OpenAccount("Cy Reed", 0) // the next block collects the dues
+
+	d.Press("Dues and funds")
+	d.See("Monthly dues")
+	d.Type("Cheated or waiting payee's account", bea.key.Account.String())
+	d.Type("Amount not paid", "1")
+	d.Type("Payment's number", "1:1")
+	d.Press("Review making good")
+	d.See("to make good the unpaid payment 1:1")
+	d.Press("Dues and funds")
+	d.Type("Payee's account number", ada.String())
+	d.Type("Amount to pay", "2")
+	d.Press("Review the payment")
+	d.carryOut("Pay 2.00 from the cooperative's account to Ada Thorne")
+
+	d.Press("Members", "Set many limits")
+	d.give("account,limit\n" + ada.String() + ",lots")
+	d.See("line 2")
+	d.give("account,limit\n" + ada.String() + ",300")
+	d.See("This would change 1 limit.", "Ada Thorne", "100.00", "300.00")
+	d.Inspect("console-limits")
+	d.Press("Review the order")
+	d.carryOut("Set the limit of 10000119 to 300.00")
+	require.Equal(t, protocol.Amount(300_00), c.Account(ada).Limit)
+
+	d.Press("Members", "Ada Thorne", "Close the account")
+	d.carryOut("Close Ada Thorne")
+	d.Press("See the account")
+	d.See("This account is closed")
+	d.Inspect("console-closed")
+	d.Type("Advance and debt to write off", "10")
+	d.Press("Write off")
+	d.carryOut("Write off 10.00 that Ada Thorne")
+	require.Zero(t, c.Account(ada).Balance)
+	d.Press("Members", "Bea Marsh")
+	d.See("Dues owed 11.76")
+	bea.Reload()
+	bea.See("Dues owed", "11.76")
+}
