@@ -29,6 +29,7 @@ func (h *history) play() {
 	h.policyEdges()
 	h.trade()
 	h.rush(shop)
+	h.cooperative()
 	h.checkpoint()
 	h.payments(shop) // for a node to replay after the checkpoint
 }
@@ -332,4 +333,36 @@ func (h *history) rush(shop p.AccountID) {
 		h.pass(100 * time.Millisecond)
 		d.sync(p.OK, 50_00)
 	}
+}
+
+// cooperative brings in dues, and spends them on a leaver and on a cheated payee.
+func (h *history) cooperative() {
+	leaver, seller := h.open(100_00, 1), h.open(0, 1)
+	d := leaver.phones[0]
+	h.order(p.OK, p.Action{Kind: p.SetLimits, Limits: []p.NewLimit{{Account: leaver.id, Limit: 90_00}, {Account: seller.id, Limit: 5_00}}})
+	d.sync(p.OK, 89_00)
+	h.order(p.OK, p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 2_00, Share: 150}, AtOnce: true})
+	twin := d.backup()
+	d.pay(seller.id, 1_01, 20)
+	d.Add(p.Entry{To: seller.id, Amount: 5_00, Refund: p.SpendID{Device: 1, Seq: 1}})
+	d.sync(p.OK, 0)
+	seller.phones[0].sync(p.OK, 1_00)
+	h.pass(32 * day)
+
+	writeOff := p.Action{Kind: p.WriteOff, Account: leaver.id, Amount: 3_00}
+	h.order(p.NotClosed, writeOff)
+	h.order(p.OK, p.Action{Kind: p.CloseAccount, Account: leaver.id})
+	h.order(p.OK, writeOff)
+	h.order(p.NoFunds, p.Action{Kind: p.PayOut, To: seller.id, Amount: p.MaxAmount})
+	h.order(p.OK, p.Action{Kind: p.PayOut, To: seller.id, Amount: 1_00, Ref: "rent"})
+
+	twin.pay(seller.id, 1, 21)
+	twin.sync(p.Forked, 0)
+	d.pay(seller.id, 2_00, 1)
+	makeGood := p.Action{Kind: p.MakeGood, To: seller.id, Amount: 2_00, Spend: p.SpendID{Device: d.Device, Seq: d.Last()}}
+	h.order(p.OK, makeGood)
+	makeGood.Amount--
+	h.order(p.NotOwed, makeGood)
+	d.sync(p.Barred, 0)
+	h.order(p.OK, p.Action{Kind: p.SetLevy})
 }

@@ -17,6 +17,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The first sizing](first-grant-sizing.md) | Follow demand, and split the rest evenly. It was replaced. |
 | [Giving back](giving-back.md) | Only straight after a certified answer, and never as an entry of the log. An expired grant is renewed, not surrendered. |
 | [Fewer cases](fewer-cases.md) | A fetch is met wholly or not at all, a known copy stops, a release ends with its claim window, and a bill's reference says what is due. |
+| [Dues](dues.md) | Dues fall due as two running sums, and are collected at a sync or by a slow round. Closing is a suspension with no limit. |
 | [Caps](caps.md) | Escrow and the last day's spends together stay within the cap. |
 | [Receipts](receipts.md) | A receipt carries the payer's earlier entries, sealed, so that either side can settle it. |
 | [Names, and stopped devices](names.md) | A receipt's name rides in its grant, a request's has f+1 signatures of its own, and a till hears only of what is new. |

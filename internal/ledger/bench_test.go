@@ -14,7 +14,7 @@ import (
 // BenchmarkApply times the one stage of a burst that cannot run in parallel.
 func BenchmarkApply(b *testing.B) { applyBurst(b, p.Levy{}) }
 
-// BenchmarkApplyWithDues has every sync pay monthly dues and a share of its sales.
+// BenchmarkApplyWithDues has every sync pay monthly dues and a share of its sales, during a round of collection.
 func BenchmarkApplyWithDues(b *testing.B) { applyBurst(b, p.Levy{Monthly: 100, Share: 150}) }
 
 func applyBurst(b *testing.B, levy p.Levy) {
@@ -29,6 +29,7 @@ func applyBurst(b *testing.B, levy p.Levy) {
 		}
 		burst = append(burst, d.request(0))
 	}
+	w.order(p.Action{Kind: p.SetLevy, Levy: levy})
 	w.openMany(accounts, 0)
 	w.order(p.Action{Kind: p.SetLevy, Levy: levy, AtOnce: true})
 	verified := verify(b, burst)

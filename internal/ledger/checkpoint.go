@@ -58,6 +58,7 @@ func (s *state) walk(st *stream) {
 	codec.Signed(c, &s.limits, &s.lent, &s.levy.Monthly, &s.levy.charged)
 	codec.Signed(c, &s.levy.Share)
 	codec.Signed(c, &s.levy.round)
+	c.Flags(&s.levy.newRate)
 	c.Fixed(s.outcome[:])
 
 	walkList(st, &s.bylaws, protocol.WalkBylaws)
@@ -65,7 +66,7 @@ func (s *state) walk(st *stream) {
 		c.Fail(s.bylaws[i].Supported())
 	}
 	walkTable(st, &s.accounts, (*account).walk)
-	walkTable(st, &s.purses, (*purse).walk)
+	walkTable(st, &s.balances, func(a *protocol.Amount, c *codec.Codec) { codec.Signed(c, a) })
 	walkTable(st, &s.accountNames, walkText)
 	walkTable(st, &s.devices, (*device).walk)
 	walkTable(st, &s.deviceNames, walkText)
@@ -81,17 +82,14 @@ func (s *state) walk(st *stream) {
 }
 
 func (a *account) walk(c *codec.Codec) {
-	codec.Signed(c, &a.limit, &a.setLimit, &a.escrow, &a.advanced, &a.advanceCap, &a.monthlyPaid, &a.chargedAtClose)
+	codec.Signed(c, &a.limit, &a.setLimit, &a.escrow, &a.advanced, &a.advanceCap, &a.monthlyPaid, &a.chargedAtClose, &a.sales.without)
+	codec.Signed(c, &a.sales.share)
+	codec.Signed(c, &a.sales.rate)
 	c.Fixed(a.recovery[:])
 	codec.Signed(c, &a.invitedUntil)
 	codec.Signed(c, &a.newest, &a.main)
 	codec.Signed(c, &a.generation, &a.enrolments)
 	c.Flags(&a.capSet, &a.paused, &a.suspended, &a.selfReset, &a.closed)
-}
-
-func (p *purse) walk(c *codec.Codec) {
-	codec.Signed(c, &p.balance)
-	codec.Signed(c, &p.share)
 }
 
 func (m *metClaim) walk(c *codec.Codec) {
@@ -137,7 +135,7 @@ func (o *doneOrder) walk(c *codec.Codec) {
 
 // linksHold reports whether every index in a restored state can be followed.
 func (s *state) linksHold() bool {
-	ok := len(s.bylaws) == int(s.epoch)+1 && s.accounts.len > 0 && s.purses.len == s.accounts.len && s.accountNames.len == s.accounts.len &&
+	ok := len(s.bylaws) == int(s.epoch)+1 && s.accounts.len > 0 && s.balances.len == s.accounts.len && s.accountNames.len == s.accounts.len &&
 		s.devices.len > 0 && s.deviceNames.len == s.devices.len
 	for id := range s.accounts.len {
 		ok = ok && s.accounts.at(id).newest < s.devices.len

@@ -38,20 +38,20 @@ func restoreState(l *Ledger) (*Ledger, error) {
 func TestACheckpointKeepsTheLedgersTotals(t *testing.T) {
 	l := smallState()
 	l.bylaws = append(l.bylaws, protocol.Bylaws{Rules: 1, Threshold: 3})
-	l.totals, l.outcome, l.limits, l.sweepAt = totals{4, 1, 2, 3, 7, 9, levy{protocol.Levy{Monthly: 10, Share: 11}, 12, 13}}, protocol.Hash{5}, 6, 8
+	l.totals, l.outcome, l.limits, l.sweepAt = totals{4, 1, 2, 3, 7, 9, levy{protocol.Levy{Monthly: 10, Share: 11}, 12, 13, true}}, protocol.Hash{5}, 6, 8
 	r := fixture.Must(restoreState(l))
 	require.Equal(t, []any{l.totals, l.bylaws, l.outcome, l.limits, l.sweepAt}, []any{r.totals, r.bylaws, r.outcome, r.limits, r.sweepAt})
 }
 
 func TestACheckpointThatBreaksTheInvariantOrPointsNowhereIsRefused(t *testing.T) {
 	for why, breaks := range map[string][]func(*Ledger){
-		"the balances sum to 0.01":  {func(l *Ledger) { l.purses.edit(1).balance = 1 }},
-		"beyond its balance":        {func(l *Ledger) { l.purses.edit(0).balance, l.purses.edit(1).balance = 11, -11 }},
+		"the balances sum to 0.01":  {func(l *Ledger) { *l.balances.edit(1) = 1 }},
+		"beyond its balance":        {func(l *Ledger) { *l.balances.edit(0), *l.balances.edit(1) = 11, -11 }},
 		"but its devices have":      {func(l *Ledger) { l.devices.edit(1).escrow = 1 }},
 		"more than it was granted":  {func(l *Ledger) { l.devices.edit(1).escrow, l.accounts.edit(1).escrow = -1, -1 }},
 		"more than it was advanced": {func(l *Ledger) { l.accounts.edit(1).advanced = -1 }},
 		"garbled": {
-			func(l *Ledger) { l.purses.len-- },
+			func(l *Ledger) { l.balances.len-- },
 			func(l *Ledger) { l.accountNames.len-- },
 			func(l *Ledger) { l.deviceNames.len-- },
 			func(l *Ledger) { l.accounts.edit(0).newest = 2 },

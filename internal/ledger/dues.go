@@ -7,15 +7,18 @@ import (
 )
 
 // Dues fall due without any account being touched. The monthly amount is added to one running total for the whole
-// ledger, and each account remembers how much of that total it has paid. The share of a sale is added up beside the
-// payee's balance. What an account owes is collected from its free credit when one of its devices syncs, and by a
-// round of all accounts that takes a few in each block. The round never causes a block.
+// ledger, and each account remembers how much of that total it has paid. An account's sales are what its balance has
+// gained apart from every other movement, so a spend need not count them.
+//
+// What an account owes is collected from its free credit when one of its devices syncs, and by a round of all
+// accounts that takes a few in each block. The round never causes a block.
 
 const (
 	// roundStep is how many accounts the round visits in a block.
 	roundStep = 256
-	// largestSale and mostShare keep the sum of shares in range. A sale beyond the first is charged as if it were that.
-	largestSale, mostShare = 1e14, 4e18
+	// mostSales and mostShare keep the arithmetic in range. Sales beyond the first, between two tallies, go uncharged.
+	mostSales, mostShare = 1e14, 4e18
+	wholeSale            = int64(protocol.WholeSale)
 )
 
 // A levy is the dues in force, and how far their collection has come.
@@ -23,21 +26,36 @@ type levy struct {
 	protocol.Levy
 	charged protocol.Amount    // all the monthly amounts that have ever fallen due
 	round   protocol.AccountID // the next account that the round visits, or 0 between rounds
+	newRate bool               // the share has changed, and the round has not yet brought that to every account
 }
 
-// A purse is the part of an account that a payment to it changes.
-type purse struct {
-	balance protocol.Amount
-	share   int64 // of its sales, not yet collected, in ten-thousandths of a minor unit
+// sales is an account's tally of what it owes on its sales.
+type sales struct {
+	share   int64                // owed at the last tally, in ten-thousandths of a minor unit
+	without protocol.Amount      // what its balance would be with no sales since then
+	rate    protocol.BasisPoints // on those sales
 }
 
-func (p *purse) addSale(amount protocol.Amount, share protocol.BasisPoints) {
-	p.share = min(p.share+int64(min(amount, largestSale))*int64(share), mostShare)
+func (s sales) shareAt(balance protocol.Amount) int64 {
+	return min(s.share+int64(min(balance-s.without, mostSales))*int64(s.rate), mostShare)
 }
 
-// shareOwed leaves a fraction of a minor unit for later sales to add to.
-func (p *purse) shareOwed() protocol.Amount {
-	return protocol.Amount(p.share / int64(protocol.WholeSale))
+// owed leaves a fraction of a minor unit for later sales to add to.
+func (s sales) owed(balance protocol.Amount) protocol.Amount {
+	return protocol.Amount(s.shareAt(balance) / wholeSale)
+}
+
+// tally brings an account's sales up to date, and takes off what it has just paid on them.
+func (l *Ledger) tally(id protocol.AccountID, paid protocol.Amount) {
+	s, balance := &l.editAccount(id).sales, l.balance(id)
+	*s = sales{s.shareAt(balance) - int64(paid)*wholeSale, balance, l.levy.Share}
+}
+
+// bringRate ends an account's sales at an earlier rate. It must come before any sale at the present one.
+func (l *Ledger) bringRate(id protocol.AccountID) {
+	if id != protocol.Reserve && l.accounts.at(id).sales.rate != l.levy.Share {
+		l.tally(id, 0)
+	}
 }
 
 func (l *levy) monthlyOwed(id protocol.AccountID, a *account) protocol.Amount {
@@ -51,11 +69,12 @@ func (l *levy) monthlyOwed(id protocol.AccountID, a *account) protocol.Amount {
 }
 
 func (s *state) duesOwed(id protocol.AccountID) protocol.Amount {
-	return s.levy.monthlyOwed(id, s.accounts.at(id)) + s.purses.at(id).shareOwed()
+	a := s.accounts.at(id)
+	return s.levy.monthlyOwed(id, a) + a.sales.owed(s.balance(id))
 }
 
 func (l *Ledger) setLevy(a allowedAction) {
-	l.levy.Levy = a.Levy
+	l.levy.Levy, l.levy.newRate = a.Levy, l.levy.newRate || a.Levy.Share != l.levy.Share
 	if a.AtOnce {
 		l.levy.charged += a.Levy.Monthly
 	}
@@ -75,16 +94,17 @@ func monthOf(t protocol.Time) int {
 	return 12*year + int(month)
 }
 
-// goRound collects from the next few accounts. It waits for a rush to end.
+// goRound collects from the next few accounts.
 func (l *Ledger) goRound() {
-	if l.levy.round == 0 || l.Rush() {
+	if l.levy.round == 0 {
 		return
 	}
 	for end := min(l.levy.round+roundStep, l.accounts.len); l.levy.round < end; l.levy.round++ {
+		l.bringRate(l.levy.round)
 		l.collectDues(l.levy.round)
 	}
 	if l.levy.round >= l.accounts.len {
-		l.levy.round = 0
+		l.levy.round, l.levy.newRate = 0, false
 	}
 }
 
@@ -99,8 +119,8 @@ func (l *Ledger) collectDues(id protocol.AccountID) {
 		l.editAccount(id).monthlyPaid += monthly
 		l.transfer(protocol.Posting{Kind: protocol.MovedByDues, Account: id, To: protocol.Reserve, Amount: monthly})
 	}
-	if share := min(spare-monthly, l.purses.at(id).shareOwed()); share > 0 {
-		l.editPurse(id).share -= int64(share) * int64(protocol.WholeSale)
+	if share := min(spare-monthly, l.accounts.at(id).sales.owed(l.balance(id))); share > 0 {
+		l.tally(id, share)
 		l.transfer(protocol.Posting{Kind: protocol.MovedBySalesDues, Account: id, To: protocol.Reserve, Amount: share})
 	}
 }

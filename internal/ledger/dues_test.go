@@ -38,6 +38,20 @@ func TestDuesAreCollectedAFewAccountsABlockAndThenTheLedgerIsIdle(t *testing.T) 
 	equal(t, w.Fingerprint(), before)
 }
 
+func TestASaleIsChargedAtItsOwnRateBeforeTheRoundHasReachedItsPayee(t *testing.T) {
+	w := newWorld(t)
+	w.openMany(4000, 0)
+	ada, shop := w.open(10_000, 1), w.open(0, 0)
+	ada.phones[0].sync(10_000)
+	for _, share := range []p.BasisPoints{0, 100, 2000, 0, 30} {
+		w.order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Share: share}})
+		w.restart()
+		ada.phones[0].pay(shop, 1000)
+		ada.phones[0].sync(0)
+	}
+	equal(t, w.view(shop.id).DuesOwed, 10+200+3)
+}
+
 func TestManyLimitsAreSetWhollyOrNotAtAll(t *testing.T) {
 	w := newWorld(t)
 	ada, bea, gone := w.open(100, 1), w.open(100, 0), w.open(100, 0)

@@ -33,5 +33,5 @@ func (l *Ledger) GrantOf(id protocol.DeviceID) string {
 // KeepBalances forgets the past, and from now on keeps only n earlier balances.
 func (l *Ledger) KeepBalances(n uint64) {
 	l.past = newPast()
-	l.past.purses.size = n
+	l.past.balances.size = n
 }

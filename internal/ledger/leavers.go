@@ -69,7 +69,7 @@ func (l *Ledger) writeOff(a allowedAction) protocol.Result {
 		return protocol.Result{Code: protocol.NoFunds}
 	}
 	leaver = l.editAccount(a.Account)
-	leaver.monthlyPaid, l.editPurse(a.Account).share = leaver.chargedAtClose, 0
+	leaver.monthlyPaid, leaver.sales = leaver.chargedAtClose, sales{without: l.balance(a.Account), rate: l.levy.Share}
 	if a.Amount > 0 {
 		l.transfer(protocol.Posting{Kind: protocol.MovedByWriteOff, Account: protocol.Reserve, To: a.Account, Amount: a.Amount})
 	}

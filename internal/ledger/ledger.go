@@ -259,7 +259,7 @@ func (l *Ledger) Clone() *Ledger { return l.state.fork().open() }
 
 func (s *state) fork() state {
 	f := *s
-	f.accounts, f.purses, f.devices = s.accounts.fork(), s.purses.fork(), s.devices.fork()
+	f.accounts, f.balances, f.devices = s.accounts.fork(), s.balances.fork(), s.devices.fork()
 	f.accountNames, f.deviceNames = s.accountNames.fork(), s.deviceNames.fork()
 	f.recent, f.waitingHeads = s.recent.fork(), s.waitingHeads.fork()
 	f.stops, f.claims = s.stops.fork(), s.claims.fork()

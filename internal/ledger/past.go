@@ -15,13 +15,13 @@ const (
 type past struct {
 	blocks   ring[blockStart]
 	accounts versions[protocol.AccountID, account]
-	purses   versions[protocol.AccountID, purse]
+	balances versions[protocol.AccountID, protocol.Amount]
 	devices  versions[protocol.DeviceID, device]
 }
 
 func newPast() past {
 	var p past
-	p.blocks.size, p.accounts.size, p.purses.size, p.devices.size = pastBlocks, pastRows, pastBalances, pastRows
+	p.blocks.size, p.accounts.size, p.balances.size, p.devices.size = pastBlocks, pastRows, pastBalances, pastRows
 	return p
 }
 
@@ -31,17 +31,17 @@ type blockStart struct {
 	accountCount protocol.AccountID
 	deviceCount  protocol.DeviceID
 	// How many versions of each kind had been saved.
-	accounts, purses, devices uint64
+	accounts, balances, devices uint64
 }
 
 func (p *past) now(s *state) blockStart {
-	return blockStart{s.totals, s.accounts.len, s.devices.len, p.accounts.count, p.purses.count, p.devices.count}
+	return blockStart{s.totals, s.accounts.len, s.devices.len, p.accounts.count, p.balances.count, p.devices.count}
 }
 
 func (p *past) begin(s *state) {
 	p.blocks.add(p.now(s))
 	p.accounts.begin()
-	p.purses.begin()
+	p.balances.begin()
 	p.devices.begin()
 }
 
@@ -110,24 +110,28 @@ func (l *Ledger) editAccount(id protocol.AccountID) *account {
 
 func (l *Ledger) editDevice(id protocol.DeviceID) *device { return l.past.devices.edit(&l.devices, id) }
 
-func (l *Ledger) editPurse(id protocol.AccountID) *purse { return l.past.purses.edit(&l.purses, id) }
-
+// credit is for any change of a balance but a sale.
 func (l *Ledger) credit(id protocol.AccountID, amount protocol.Amount) {
-	l.editPurse(id).balance += amount
+	*l.past.balances.edit(&l.balances, id) += amount
+	l.editAccount(id).sales.without += amount
 }
 
 // creditPayees pays a run of spends, and returns their sum. A spend to no
 // account bounces, since refusing it would wedge its log.
-// Every spend is a sale, unless it is a refund, or pays the payer or the cooperative.
 func (l *Ledger) creditPayees(payer protocol.AccountID, moves []protocol.Move) (paid protocol.Amount) {
 	for _, m := range moves {
-		if m.To < l.purses.len {
-			p := l.editPurse(m.To)
-			p.balance, paid = p.balance+m.Amount, paid+m.Amount
-			if l.levy.Share > 0 && !m.Refund && m.To != payer && m.To != protocol.Reserve {
-				p.addSale(m.Amount, l.levy.Share)
+		switch {
+		case m.To >= l.balances.len:
+			continue
+		case m.Refund || m.To == payer: // not a sale
+			l.credit(m.To, m.Amount)
+		default:
+			if l.levy.newRate {
+				l.bringRate(m.To)
 			}
+			*l.past.balances.edit(&l.balances, m.To) += m.Amount
 		}
+		paid += m.Amount
 	}
 	return paid
 }
@@ -151,7 +155,7 @@ func (l *Ledger) lookBack(height uint64) (*lookBack, error) {
 		b.then = *p.blocks.item(p.blocks.count - behind + 1)
 	}
 	if b.then.height != height || !p.accounts.hasAllAfter(b.then.accounts) ||
-		!p.purses.hasAllAfter(b.then.purses) || !p.devices.hasAllAfter(b.then.devices) {
+		!p.balances.hasAllAfter(b.then.balances) || !p.devices.hasAllAfter(b.then.devices) {
 		return nil, protocol.Errorf(protocol.StaleHeight, "height %d is too far back; ask again at a newer one", height)
 	}
 	b.totals, b.accounts.len, b.devices.len = b.then.totals, b.then.accountCount, b.then.deviceCount
@@ -163,12 +167,10 @@ func (b *lookBack) account(id protocol.AccountID) *account {
 	return a
 }
 
-func (b *lookBack) purse(id protocol.AccountID) *purse {
-	p, _ := b.past.purses.at(&b.purses, id, b.then.purses)
-	return p
+func (b *lookBack) balance(id protocol.AccountID) protocol.Amount {
+	balance, _ := b.past.balances.at(&b.balances, id, b.then.balances)
+	return *balance
 }
-
-func (b *lookBack) balance(id protocol.AccountID) protocol.Amount { return b.purse(id).balance }
 
 func (b *lookBack) device(id protocol.DeviceID) *device {
 	if d := b.busy[id]; d != nil {

@@ -212,14 +212,13 @@ func (l *Ledger) Proof(height uint64, id protocol.DeviceID) (*protocol.Proof, er
 
 // view describes an account, appending its devices, oldest first, to devices.
 func (b *lookBack) view(id protocol.AccountID, devices []protocol.DeviceView) protocol.AccountView {
-	a, purse := b.account(id), b.purse(id)
-	balance := purse.balance
+	a, balance := b.account(id), b.balance(id)
 	limit := a.drainedLimit(balance)
 	v := protocol.AccountView{
 		Account: id, Name: *b.accountNames.at(id), Height: b.height, Time: b.now,
 		Balance: balance, Limit: limit, SetLimit: a.setLimit, Escrow: a.escrow, Free: balance + limit - a.escrow,
 		Advanced: a.advanced, AdvanceCap: b.advanceCap(a), Lendable: max(0, min(b.account(protocol.Reserve).setLimit-b.lent, b.advanceCap(a))),
-		DuesOwed: b.levy.monthlyOwed(id, a) + purse.shareOwed(), Closed: a.closed,
+		DuesOwed: b.levy.monthlyOwed(id, a) + a.sales.owed(balance), Closed: a.closed,
 		Paused: a.paused, Suspended: a.suspended, Recovery: a.recovery, Devices: devices,
 	}
 	if devices == nil {

@@ -18,7 +18,7 @@ type state struct {
 	limits  protocol.Amount // the sum of all limits; it bounds every other sum
 
 	accounts     table[protocol.AccountID, account]
-	purses       table[protocol.AccountID, purse] // apart, so that credits stay in cache
+	balances     table[protocol.AccountID, protocol.Amount] // apart, so that credits stay in cache
 	accountNames table[protocol.AccountID, string]
 	devices      table[protocol.DeviceID, device]
 	deviceNames  table[protocol.DeviceID, string]
@@ -64,6 +64,7 @@ type account struct {
 
 	// Of the levy's running total: how much it has paid or was never charged, and the total when it was closed.
 	monthlyPaid, chargedAtClose protocol.Amount
+	sales                       sales
 
 	capSet, paused, suspended, closed bool
 }
@@ -106,8 +107,8 @@ type device struct {
 var offences = []protocol.Code{protocol.OK, protocol.Forked, protocol.OverGrant, protocol.BadTail}
 
 func (s *state) addAccount(a account, name string) protocol.AccountID {
-	a.monthlyPaid = s.levy.charged
-	s.purses.add(purse{})
+	a.monthlyPaid, a.sales.rate = s.levy.charged, s.levy.Share
+	s.balances.add(0)
 	s.accountNames.add(name)
 	return s.accounts.add(a)
 }
@@ -130,7 +131,7 @@ func (s *state) devicesOf(id protocol.AccountID) iter.Seq2[protocol.DeviceID, *d
 	}
 }
 
-func (s *state) balance(id protocol.AccountID) protocol.Amount { return s.purses.at(id).balance }
+func (s *state) balance(id protocol.AccountID) protocol.Amount { return *s.balances.at(id) }
 
 func (s *state) free(id protocol.AccountID) protocol.Amount {
 	a := s.accounts.at(id)
