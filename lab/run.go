@@ -31,6 +31,8 @@ type Options struct {
 	Plan *workload.Plan
 	// Reserve is the reserve's limit.
 	Reserve protocol.Amount
+	// Levy is the dues. One month's are charged once the accounts are open.
+	Levy protocol.Levy
 	// Self is the path of tallyline-lab, and NodeBinary of tallyline-node.
 	Self, NodeBinary string
 	NodeRTT          time.Duration
@@ -143,6 +145,11 @@ func (t *trial) hire(ctx context.Context) (err error) {
 	t.Log.Info("opening accounts", "accounts", t.Plan.Accounts)
 	if t.enrolment, err = fleet.Enrol(ctx, t.Name, t.Plan, t.rig.Roster.Charter, t.Reserve, t.office.Order); err != nil {
 		return err
+	}
+	if t.Levy != (protocol.Levy{}) {
+		if _, err := t.office.Order(ctx, protocol.Action{Kind: protocol.SetLevy, Levy: t.Levy, AtOnce: true}); err != nil {
+			return err
+		}
 	}
 	t.enrolment.DrawnReceipts = t.enrolment.DrawnReceipts && !t.RealReceipts
 	options := fleet.Options{Enrolment: t.enrolment, Shards: 1, Command: []string{t.Self, "worker"}, Workers: t.Workers}

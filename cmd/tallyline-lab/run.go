@@ -2,11 +2,13 @@ package main
 
 import (
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/lab"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 func runCommand() *cobra.Command {
@@ -14,6 +16,7 @@ func runCommand() *cobra.Command {
 		work    workloadFlags
 		machine machineFlags
 		output  reportFlags
+		dues    string
 	)
 	cmd := &cobra.Command{
 		Use:   "run WORKLOAD",
@@ -35,6 +38,10 @@ folder is then kept. docs/lab.md describes workloads and the report.`,
 			}
 			o.Name, o.Plan, o.Reserve, o.Log = filepath.Base(args[0]), plan, reserve, progress(cmd)
 			o.RealReceipts = work.realReceipts
+			monthly, percent, _ := strings.Cut(dues, ",")
+			if o.Levy, err = protocol.ParseLevy(monthly, percent); err != nil {
+				return nil, err
+			}
 			r, err := lab.Run(cmd.Context(), o)
 			if err != nil {
 				return nil, err
@@ -47,6 +54,7 @@ folder is then kept. docs/lab.md describes workloads and the report.`,
 	output.addTo(cmd)
 	cmd.Flags().StringArrayVar(&work.faults, "fault", nil,
 		"add a node event, as `JSON`; it may also do what a workload cannot, such as old-disk, replace or forged-syncs (see docs/lab.md)")
+	cmd.Flags().StringVar(&dues, "dues", "", "charge one month's dues at the start, and a share of all sales: `AMOUNT,PERCENT`")
 	cmd.Flags().IntVar(&machine.options.Workers, "workers", 0, "how many processes share the devices (default: by their number)")
 	cmd.Flags().BoolVar(&machine.options.Processes, "processes", false, "give each device a process and files of its own")
 	return cmd

@@ -41,6 +41,7 @@ const (
 	Spend PostingKind = iota
 	Advance
 	Repayment
+	Dues
 )
 
 // A Posting is one step of the history.

@@ -122,7 +122,8 @@ func (r *remote) History(ctx context.Context, yield func(*Posting)) error {
 func unfold(from *protocol.Posting, yield func(*Posting)) {
 	p := &Posting{Height: from.Height, Time: from.Time, From: uint64(from.Account), Device: uint64(from.Run.Device)}
 	if from.Run.Device == 0 {
-		p.Kind = map[protocol.Movement]PostingKind{protocol.MovedByAdvance: Advance, protocol.MovedByRepayment: Repayment}[from.Kind]
+		p.Kind = map[protocol.Movement]PostingKind{protocol.MovedByAdvance: Advance, protocol.MovedByRepayment: Repayment,
+			protocol.MovedByDues: Dues, protocol.MovedBySalesDues: Dues}[from.Kind]
 		p.To, p.Amount = uint64(from.To), int64(from.Amount)
 		yield(p)
 	}

@@ -112,6 +112,8 @@ func (r *replay) post(p *Posting) {
 		r.broke(ExactlyOnce, "at height %d, money leaves account %d, which nobody opened", p.Height, p.From)
 	case p.Kind == Advance || p.Kind == Repayment:
 		r.postLoan(p)
+	case p.Kind == Dues: // The market checks their amounts. Here they must only leave the grants covered.
+		r.move(p, uint64(protocol.Reserve), record.Digest(0, p.To, p.Amount))
 	case p.Device >= uint64(len(r.devices)) || r.expected.logs[p.Device] == nil || r.expected.logs[p.Device].account != p.From:
 		r.broke(ExactlyOnce, "at height %d, account %d is charged by device %d, which is not its own", p.Height, p.From, p.Device)
 	default:
