@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,6 +60,14 @@ func TestANodeCanTellWhoWouldLackASecret(t *testing.T) {
 	next.Nodes[6].SealSecret[40] ^= 1
 	require.Equal(t, []Node{next.Nodes[2], next.Nodes[3], next.Nodes[5], next.Nodes[6]}, roster.LackingSecrets(next, box(0)))
 	require.Equal(t, next.Nodes, roster.LackingSecrets(next, box(3)), "a node that lacks the secret vouches for nobody")
+
+	padded := first.Next()
+	card := first.Nodes[1].SealSecret
+	padded.Nodes[0].SealSecret = first.Nodes[0].SealSecret // which it has had, but may be given again
+	padded.Nodes[1].SealSecret = slices.Concat(card, card)
+	padded.Nodes[2].SealSecret = card // which is another node's
+	padded.Nodes[3].SealSecret = []byte{0}
+	require.Equal(t, padded.Nodes[1:], roster.LackingSecrets(padded, box(0)), "receipts and recoveries must carry whatever is on a card")
 
 	unopenable := first.Next()
 	unopenable.SealKey = second.Public()

@@ -101,15 +101,16 @@ func wrappedFor(committees []*Committee, boxKey PublicKey) (list [][]byte) {
 	for _, m := range committees {
 		for _, node := range m.Nodes {
 			if node.BoxKey == boxKey {
-				list = slices.AppendSeq(list, slices.Chunk(node.SealSecret, wrappedBytes))
+				list = append(list, split(node.SealSecret)...)
 			}
 		}
 	}
 	return list
 }
 
-// LackingSecrets returns the nodes of a next committee that would not have the secret of every epoch.
-// It takes the own secret of a node that does. One that does not can vouch for nobody.
+// LackingSecrets returns the nodes of a next committee that would not have the secret of every epoch, or whose cards have anything
+// else in that place: receipts and recoveries carry the handover, so it must not be padded. It takes the own secret of a node
+// that has them all. One that does not can vouch for nobody.
 func (r *Roster) LackingSecrets(next *Committee, own BoxSecret) (lacking []Node) {
 	committees := append(r.committees(), next)
 	known, needed := secretsIn(committees, own), Secrets{}
@@ -121,18 +122,29 @@ func (r *Roster) LackingSecrets(next *Committee, own BoxSecret) (lacking []Node)
 		needed[m.SealKey] = secret
 	}
 	for _, node := range next.Nodes {
-		given := wrappedFor(committees, node.BoxKey)
 		wrapped, err := needed.WrapFor(node.BoxKey)
-		for one := range slices.Chunk(wrapped, wrappedBytes) {
-			if !slices.ContainsFunc(given, func(g []byte) bool { return bytes.Equal(g, one) }) {
-				err = ErrLacksSecret
-			}
-		}
-		if err != nil {
+		all := split(wrapped)
+		if err != nil || !allIn(wrappedFor(committees, node.BoxKey), all) || !allIn(all, split(node.SealSecret)) {
 			lacking = append(lacking, node)
 		}
 	}
 	return lacking
+}
+
+func split(wrapped []byte) [][]byte { return slices.Collect(slices.Chunk(wrapped, wrappedBytes)) }
+
+// allIn reports whether a list has each of some items, as many times as they have it.
+func allIn(list, items [][]byte) bool {
+	count := map[string]int{}
+	for _, item := range list {
+		count[string(item)]++
+	}
+	for _, item := range items {
+		if count[string(item)]--; count[string(item)] < 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // ErrLacksSecret says that a node cannot verify an epoch's commands.
