@@ -56,6 +56,7 @@ would let one of them block the change. So the wrapping is now a mask from the X
 
 A review found that a node which could not open a new secret compared the cards with the wrapping of zeros, which anyone can make. One drafter could so have halted the ledger for good. Such a node now clears nothing.
 It also found that an operator could pad a card until no receipt or recovery could carry the handover. A card may now hold only its own secrets, once each.
+And X25519 gives one public key to many private ones, so a node given such a twin refused every later change. The key is now a hash of the secret. All three came of comparing cards without requiring one form for them.
 
 We planted 22 bugs in this code, one at a time, and the test meant for each one failed. In a trial copy of the simulation, a change of secret and of claim window came before each handover:
 200 seeds made 204 of them, among 201 liars, 728 power cuts, 30 wiped disks and 68 recoveries, and none failed. The simulation hands in no receipts, so only tests with real processes replay those under an old secret.

@@ -7,7 +7,7 @@ import (
 )
 
 // A BoxSecret is an X25519 private key that opens what HPKE sealed to it. Each
-// node has one of its own, and all nodes share those that open receipts.
+// node has one of its own.
 type BoxSecret [32]byte
 
 // NewBoxSecret draws a secret at random.

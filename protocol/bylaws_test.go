@@ -21,7 +21,7 @@ func followed(committees ...*Committee) *Roster {
 }
 
 func TestOnlyItsOwnNodeUnwrapsASecret(t *testing.T) {
-	node, other, secrets := BoxSecret{1: 1}, BoxSecret{1: 2}, SecretsOf(fixture.Seal, BoxSecret{1: 3})
+	node, other, secrets := BoxSecret{1: 1}, BoxSecret{1: 2}, SecretsOf(fixture.Seal, SealSecret{1: 3})
 	wrapped := fixture.Must(secrets.WrapFor(node.Public()))
 	unwrap := func(own BoxSecret, wrapped []byte) Secrets {
 		found := Secrets{}
@@ -31,6 +31,11 @@ func TestOnlyItsOwnNodeUnwrapsASecret(t *testing.T) {
 	require.Equal(t, secrets, unwrap(node, wrapped))
 	require.Empty(t, unwrap(other, wrapped))
 	require.Len(t, unwrap(node, wrapped[:len(wrapped)-1]), 1)
+	for bit := range 256 { // even those that X25519 ignores
+		twin := slices.Clone(wrapped)
+		twin[32+bit/8] ^= 1 << (bit % 8)
+		require.Len(t, unwrap(node, twin), 1)
+	}
 	require.NotContains(t, string(wrapped), string(fixture.Seal[:8]))
 	_, err := secrets.WrapFor(PublicKey{}) // anyone could unwrap it
 	fixture.WantCode(t, err, BadCharter)
@@ -38,11 +43,11 @@ func TestOnlyItsOwnNodeUnwrapsASecret(t *testing.T) {
 
 func TestANodeCanTellWhoWouldLackASecret(t *testing.T) {
 	box := func(i int) BoxSecret { return BoxSecret{1: byte(i + 1)} }
-	give := func(m *Committee, i int, secrets ...BoxSecret) {
+	give := func(m *Committee, i int, secrets ...SealSecret) {
 		m.Nodes[i].BoxKey = box(i).Public()
 		m.Nodes[i].SealSecret = fixture.Must(SecretsOf(secrets...).WrapFor(m.Nodes[i].BoxKey))
 	}
-	first, second := fixture.Committee(1, 4), BoxSecret{1: 99}
+	first, second := fixture.Committee(1, 4), SealSecret{1: 99}
 	for i := range first.Nodes {
 		give(first, i, fixture.Seal)
 	}
@@ -53,7 +58,7 @@ func TestANodeCanTellWhoWouldLackASecret(t *testing.T) {
 	next.SealKey, next.Nodes = second.Public(), append(next.Nodes, fixture.Committee(2, 3).Nodes...)
 	give(next, 0, second)
 	give(next, 1, second)
-	give(next, 2, BoxSecret{1: 98})
+	give(next, 2, SealSecret{1: 98})
 	give(next, 4, fixture.Seal, second)
 	give(next, 5, second)
 	give(next, 6, fixture.Seal, second)
@@ -78,7 +83,7 @@ func TestANodeCanTellWhoWouldLackASecret(t *testing.T) {
 }
 
 func TestAVerifierKnowsOnlyItsOwnEpochsRulesAndSecrets(t *testing.T) {
-	second, rotated, newer := BoxSecret{1: 99}, fixture.Committee(1, 7), fixture.Committee(2, 7)
+	second, rotated, newer := SealSecret{1: 99}, fixture.Committee(1, 7), fixture.Committee(2, 7)
 	rotated.SealKey, newer.Rules = second.Public(), NewestRules+1
 	roster, log := followed(rotated, newer), sampleLog()
 	verifiers := roster.Verifiers(SecretsOf(fixture.Seal, second))

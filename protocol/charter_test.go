@@ -63,7 +63,7 @@ func TestACharterNeedsItsStewardsSignatures(t *testing.T) {
 }
 
 func TestAWrappedSecretOpensOnlyForItsKey(t *testing.T) {
-	node, other, seal := BoxSecret{1: 1}, BoxSecret{1: 2}, fixture.Seal
+	node, other, seal := BoxSecret{1: 1}, BoxSecret{1: 2}, BoxSecret{1: 3}
 	wrapped := fixture.Must(seal.Wrap(node.Public()))
 	require.Equal(t, seal, fixture.Must(node.Unwrap(wrapped, seal.Public())))
 	_, err := other.Unwrap(wrapped, seal.Public())

@@ -10,12 +10,26 @@ import (
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
+// A SealSecret opens the tails of receipts. Its X25519 key is a hash of it: many X25519 keys share one public
+// half, so two nodes could otherwise be given the same secret in different bytes, and disagree about every card.
+type SealSecret [32]byte
+
+// NewSealSecret draws a secret at random.
+func NewSealSecret() SealSecret { return SealSecret(NewBoxSecret()) }
+
+func (s SealSecret) box() BoxSecret {
+	return BoxSecret(HashOf(append([]byte("tallyline/1/seal"), s[:]...)))
+}
+
+// Public returns the SealKey that seals to s.
+func (s SealSecret) Public() PublicKey { return s.box().Public() }
+
 // Secrets open the tails of receipts. Each is filed under its public half, which is some epoch's SealKey.
 // A node needs all that there have ever been, to replay old blocks and to settle late receipts.
-type Secrets map[PublicKey]BoxSecret
+type Secrets map[PublicKey]SealSecret
 
 // SecretsOf files secrets under their keys.
-func SecretsOf(list ...BoxSecret) Secrets {
+func SecretsOf(list ...SealSecret) Secrets {
 	secrets := Secrets{}
 	for _, secret := range list {
 		secrets[secret.Public()] = secret
@@ -24,13 +38,13 @@ func SecretsOf(list ...BoxSecret) Secrets {
 }
 
 // A wrapped secret is its public half, then the secret under a mask.
-const wrappedBytes = len(PublicKey{}) + len(BoxSecret{})
+const wrappedBytes = len(PublicKey{}) + len(SealSecret{})
 
 // WrapFor returns the secrets so that only one node can read them, for its Node.SealSecret. It draws nothing
 // at random, so whoever knows a secret can tell that a node was given it, even while that node is down.
 func (s Secrets) WrapFor(boxKey PublicKey) (wrapped []byte, err error) {
 	for _, key := range slices.SortedFunc(maps.Keys(s), func(a, b PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
-		masked, err := s[key].mask(s[key], boxKey, key, boxKey)
+		masked, err := s[key].box().mask(s[key], boxKey, key, boxKey)
 		if err != nil {
 			return nil, Errorf(BadCharter, "%s is not a node's box key", boxKey)
 		}
@@ -46,7 +60,7 @@ func (s Secrets) Unwrap(own BoxSecret, wrapped []byte, wanted func(PublicKey) bo
 		if _, known := s[key]; known || !wanted(key) {
 			continue
 		}
-		if secret, err := own.mask(BoxSecret(wrapped[len(key):]), key, key, own.Public()); err == nil && secret.Public() == key {
+		if secret, err := own.mask(SealSecret(wrapped[len(key):]), key, key, own.Public()); err == nil && secret.Public() == key {
 			s[key] = secret
 		}
 	}
@@ -54,7 +68,7 @@ func (s Secrets) Unwrap(own BoxSecret, wrapped []byte, wanted func(PublicKey) bo
 
 // mask hides a secret, or reveals it again, by the X25519 agreement between its seal key and a node's box key.
 // The receiver is the private half of one of the two, and other is the other one.
-func (s BoxSecret) mask(secret BoxSecret, other, sealKey, boxKey PublicKey) (BoxSecret, error) {
+func (s BoxSecret) mask(secret SealSecret, other, sealKey, boxKey PublicKey) (SealSecret, error) {
 	public, _ := ecdh.X25519().NewPublicKey(other[:]) // any 32 bytes are accepted here
 	shared, err := s.private().ECDH(public)
 	if err != nil {
@@ -169,7 +183,7 @@ func (r *Roster) Verifiers(secrets Secrets) Verifiers {
 			if !known {
 				return Verifier{}, ErrLacksSecret
 			}
-			verifier.seals = append(verifier.seals, secret)
+			verifier.seals = append(verifier.seals, secret.box())
 		}
 		return verifier, nil
 	}

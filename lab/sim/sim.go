@@ -57,7 +57,7 @@ type world struct {
 	judge   *judge
 
 	steward  ed25519.PrivateKey
-	seal     protocol.BoxSecret
+	seal     protocol.SealSecret
 	founding *protocol.Roster
 	office   *client.Client // the steward's
 	members  []*member
@@ -80,7 +80,7 @@ type world struct {
 func Run(seed uint64, dir string, out io.Writer) (done map[string]int, err error) {
 	w := &world{
 		seed: seed, dir: dir, out: out, began: time.Now(), random: rand.New(rand.NewPCG(seed, 0)), done: map[string]int{},
-		plots: rand.New(rand.NewPCG(seed, 1)), drives: &drives{FS: disk.OS}, steward: fixture.Key("steward"), seal: protocol.NewBoxSecret(),
+		plots: rand.New(rand.NewPCG(seed, 1)), drives: &drives{FS: disk.OS}, steward: fixture.Key("steward"), seal: protocol.NewSealSecret(),
 	}
 	w.ctx, w.fail = context.WithCancelCause(context.Background())
 	disk.OS, w.log = w.drives, w.logger("")

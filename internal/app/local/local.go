@@ -84,7 +84,7 @@ func (c *Committee) found(spec Spec, size int) (err error) {
 	if err := keyfile.Write(c.StewardFile(), keyfile.Steward, c.Steward); err != nil {
 		return err
 	}
-	seal := protocol.NewBoxSecret()
+	seal := protocol.NewSealSecret()
 	charter := draftCharter(cmp.Or(spec.GrantLifetime, protocol.DefaultGrantLifetime), c.Steward, seal)
 	for range size {
 		card, err := c.addFolder(protocol.SecretsOf(seal))
@@ -108,7 +108,7 @@ func (c *Committee) found(spec Spec, size int) (err error) {
 	return home.WriteJSON(c.CharterFile(), charter)
 }
 
-func draftCharter(lifetime time.Duration, steward ed25519.PrivateKey, seal protocol.BoxSecret) *protocol.Charter {
+func draftCharter(lifetime time.Duration, steward ed25519.PrivateKey, seal protocol.SealSecret) *protocol.Charter {
 	return &protocol.Charter{
 		Version: protocol.Version,
 		Name:    "Local committee",

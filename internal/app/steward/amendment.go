@@ -62,7 +62,7 @@ func (a Amendment) changeStewards(b *protocol.Bylaws) error {
 
 // DrawSecret makes a secret that opens receipts, wraps it on the nodes' cards, and forgets it. It returns the key to seal to.
 func DrawSecret(nodes []protocol.Node) (sealKey protocol.PublicKey, err error) {
-	secret := protocol.NewBoxSecret()
+	secret := protocol.NewSealSecret()
 	for i := range nodes {
 		if nodes[i].SealSecret, err = protocol.SecretsOf(secret).WrapFor(nodes[i].BoxKey); err != nil {
 			return sealKey, protocol.Errorf(protocol.BadCharter, "the node %q has no usable box_key; ask its operator for another card", nodes[i].Name)

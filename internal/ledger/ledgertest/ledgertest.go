@@ -236,7 +236,7 @@ func (c *Committee) HandOver() { c.Amend(func(*protocol.Bylaws) {}) }
 func (c *Committee) Amend(change func(*protocol.Bylaws)) {
 	present := c.Roster().Committee()
 	next := present.Next()
-	secret := protocol.BoxSecret(protocol.HashOf(present.SealKey[:]))
+	secret := protocol.SealSecret(protocol.HashOf(present.SealKey[:]))
 	next.Nodes, next.SealKey = fixture.Committee(next.Epoch, len(c.Founding.Charter.Nodes)).Nodes, secret.Public()
 	change(&next.Bylaws)
 	c.mu.Lock()
