@@ -82,9 +82,14 @@ func (l *Ledger) addEscrow(d *device, amount protocol.Amount) {
 // cheat gains nothing by adding and retiring more.
 func (s *state) withheld(account protocol.AccountID, id protocol.DeviceID) (sum protocol.Amount) {
 	unexpired := make([]protocol.Amount, 0, protocol.MaxDevices)
+	// A released grant is remembered until its claim window ends. It may be any epoch's, so the shortest window dates its expiry.
+	window := s.present().ClaimWindow
+	for epoch := range s.epoch {
+		window = min(window, s.bylaws[epoch].ClaimWindow)
+	}
 	for n, d := range s.devicesOf(account) {
 		sum += max(0, min(d.owed.at(s.now), d.payable(s.now))-d.escrow)
-		if shown := d.payable(s.now.Add(s.periodsOf(d).ClaimWindow)) - d.escrow; n != id && shown > 0 {
+		if shown := d.payable(s.now.Add(window)) - d.escrow; n != id && shown > 0 {
 			unexpired = append(unexpired, shown)
 		}
 	}
