@@ -235,5 +235,6 @@ func (s *settling) fetch(ctx context.Context, receipts []*receipt, handIns [][]b
 	s.account, s.since, s.rush = &u.Account, u.Account.Height, u.Rush
 	s.news = append(u.News, s.news...)
 	s.news = s.news[:min(len(s.news), s.maxNews)]
-	return u, s.device.KeepStopped(u.Account.Time, u.Stopped)
+	// The device first learns any new lifetime, by which it dates what it keeps.
+	return u, cmp.Or(s.device.Learn(s.client.Roster()), s.device.KeepStopped(u.Account.Time, u.Stopped))
 }

@@ -8,6 +8,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -257,4 +258,23 @@ func TestSettlingWithNoReceiptsEndsTheWaitForPayers(t *testing.T) {
 	if waited := fixture.Must(shop.Defer(true)); waited != 0 {
 		t.Fatalf("the next rush would begin with %v of its wait gone", waited)
 	}
+}
+
+func TestATillThatOnlySettlesRemembersALostDeviceForTheNewLifetime(t *testing.T) {
+	n := newNetwork(t)
+	customer, thief, shop := n.newMember(1000), n.newMember(1000), n.newMember(0)
+	fixture.Must(shop.Receive(customer.pay(shop, 1)))
+	n.Amend(func(b *protocol.Bylaws) { b.GrantLifetime *= 2 })
+	thief.sync()
+	n.Order(protocol.Action{Kind: protocol.ReportLost, Account: thief.account(), Device: thief.Identity().Device})
+	n.Pass(time.Minute)
+	shop.settle(true)
+
+	for range 2 { // The second hears nothing new of the thief, and forgets what has expired.
+		n.Pass(ledgertest.Lifetime * 3 / 5)
+		customer.sync()
+		fixture.Must(shop.Receive(customer.pay(shop, 1)))
+		shop.settle(true)
+	}
+	require.Equal(t, device.PayerLost, fixture.Must(shop.Receive(thief.pay(shop, 500))).Why)
 }
