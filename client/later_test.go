@@ -97,3 +97,15 @@ func TestItTakesMoreThanFNodesToSendAMemberForAnUpdate(t *testing.T) {
 		}
 	})
 }
+
+func TestAStrangersForgeryWithALaterKindOfEntryIsRefusedWithSignal(t *testing.T) {
+	n := newNetwork(t)
+	payer, shop, stranger := n.newMember(1000), n.newMember(0), fixture.Key("stranger")
+	r := fixture.Must(device.ParseReceipt(payer.pay(shop, 900)))
+	r.Grant.Outcome.Epoch, r.Grant.Result.Standing.Key = 9, protocol.PublicKeyOf(stranger)
+	r.Grant.Outcome.Results = r.Grant.Path.Root(r.Grant.Result.Leaf())
+	r.Payment.Epoch, r.Payment.Entry.Extension = 9, required
+	r.Payment.Sign(n.Founding.Ledger, stranger)
+	require.Equal(t, device.Pending, fixture.Must(shop.Receive(device.FormatReceipt(r))).Progress)
+	require.Len(t, shop.settle(true).Refused, 1)
+}

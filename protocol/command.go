@@ -206,9 +206,7 @@ func (vr Verifier) verifySync(v *Verified) (err error) {
 
 func (vr Verifier) verifyHandIn(v *Verified) error {
 	p := v.HandIn
-	if p.Entry.Extension.rules() > vr.Rules {
-		return errLaterRules
-	} else if !vr.archived && !p.Key.signed(p.message(vr.Ledger), p.Signature) {
+	if !vr.archived && !p.Key.signed(p.message(vr.Ledger), p.Signature) {
 		return errForged
 	}
 	v.Device, v.Key = p.Device, p.Key

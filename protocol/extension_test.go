@@ -103,17 +103,18 @@ func TestALaterCommandIsRefusedAlikeByEveryBuildUntilItsRulesBegin(t *testing.T)
 	twin.Entries[4].Amount++
 	log.Add(fixture.Spend(2, 1))
 	commands := map[string][]byte{
-		"a sync": log.Sync(1, 5, Request{}), "a hand-in": log.HandIn(0, 5),
+		"a sync":        log.Sync(1, 5, Request{}),
 		"an accusation": Command{Accusation: &Accusation{log.Sync(5, 5, Request{}), twin.Sync(5, 5, Request{})}}.Encode(coop.Ledger),
 		"an order":      coop.Order(Action{Kind: "merge_accounts"}, fixture.Founded),
 	}
-	inTail := log.HandIn(0, 6)
+	handIn, inTail := log.HandIn(0, 5), log.HandIn(0, 6)
 	expect := func(verifier Verifier, want Code) {
 		for name, raw := range commands {
 			_, err := verifier.Verify(raw)
 			require.Equal(t, want, CodeOf(err), name)
 			require.Equal(t, want == OK, verifier.VerifyAll([][]byte{raw})[0] != nil, name)
 		}
+		require.Equal(t, want == OK, fixture.Must(verifier.Verify(handIn)).Segment != nil, "a hand-in, whose payee needs a verdict")
 		require.Equal(t, want == OK, fixture.Must(verifier.Verify(inTail)).Segment != nil, "a sealed tail")
 	}
 	expect(coop.Verifier, NewerVersion)
