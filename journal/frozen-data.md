@@ -34,6 +34,8 @@ The story was also played on 84f9cbe, before the packages were split. The build 
 ran on it, and paid and synced with the old device. Two runs of the lab on 84f9cbe, under faults and with 104,794 spends, gave the same audit in both builds on each of the six folders
 that we tried. The new nodes carried on from one of them, and the old build could audit what they added.
 
+The frozen tests also pass with every program's clock two years earlier, 40 days later and twenty years later (by an overlay of Go's `time` package).
+
 ## The second binary
 
 Version 2 is [a patch](../e2e/testdata/version2.patch), which the test builds with `go build -overlay`. A build tag would have put made-up rules in the shipped
