@@ -48,7 +48,8 @@ A node that you kill stays down until you start it with "run".`,
 	flags.StringVar(&o.spec.Dir, "dir", "", "the committee's folder, to create or resume")
 	flags.IntVar(&o.spec.Port, "port", 7400, "the wallet's port; the nodes use the next 99 (0 picks free ones)")
 	flags.IntVar(&o.spec.Nodes, "nodes", 7, "how many nodes: 3f+1, to tolerate f")
-	flags.DurationVar(&o.spec.GrantLifetime, "grant-lifetime", protocol.DefaultGrantLifetime, "how long a device may stay offline and still pay")
+	o.spec.GrantLifetime = protocol.DefaultGrantLifetime
+	flags.Var((*cli.Duration)(&o.spec.GrantLifetime), "grant-lifetime", "how long a device may stay offline and still pay")
 	flags.Var((*cli.Amount)(&o.reserve), "reserve", "the most that the reserve may lend against lost devices; at 0, what they carried stays tied up")
 	flags.BoolVar(&o.noDemo, "no-demo", false, "open no demo accounts")
 	cli.Require(cmd, "dir")

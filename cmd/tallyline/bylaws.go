@@ -72,7 +72,7 @@ func changePeriodsCommand() *cobra.Command {
 
 A grant that is already out keeps its own lifetime and claim window. Each device
 gets the new ones with its next refill.`,
-		Example: `  tallyline periods change --charter charter.json --key ada.key --grant-lifetime 504h --draft change.json`,
+		Example: `  tallyline periods change --charter charter.json --key ada.key --grant-lifetime 21d --draft change.json`,
 	}
 	var lifetime, window cli.Duration
 	cmd.Flags().Var(&lifetime, "grant-lifetime", "how long a device may pay without syncing")

@@ -28,7 +28,8 @@ that were confirmed and that no archive holds are then lost; read the runbook fi
 	})
 	acceptLoss := cmd.Flags().Bool("accept-loss", false, "go on although confirmations may be lost")
 	without := cmd.Flags().StringArray("without", nil, "with --accept-loss: the `NAME` of a node that will not take part")
-	lead := cmd.Flags().Duration("clocks-were-fast-by", 0, "keep blocks that are dated up to `DURATION` ahead, such as 2h")
+	lead := new(time.Duration)
+	cmd.Flags().Var((*cli.Duration)(lead), "clocks-were-fast-by", "keep blocks that are dated up to `DURATION` ahead, such as 2h")
 	cli.Require(cmd, "draft")
 	return online(cmd, byStewards, func(s *session, _ []string) (cli.Result, error) {
 		if len(*without) > 0 && !*acceptLoss {

@@ -123,7 +123,7 @@ func Main(root *cobra.Command) {
 // Execute runs root with args, and returns the exit status.
 func Execute(ctx context.Context, root *cobra.Command, args []string, stdout, stderr io.Writer) int {
 	root.PersistentFlags().Bool("json", false, "print one JSON object instead of text")
-	root.AddCommand(versionCommand())
+	addVersion(root)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetArgs(args)
 	root.SetOut(stdout)

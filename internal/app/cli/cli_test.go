@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -49,6 +50,28 @@ func TestEveryOutcomeHasItsExitStatusAndOneObject(t *testing.T) {
 		status := cli.Execute(t.Context(), root, strings.Fields(c.args), &stdout, &stderr)
 		if status != c.status || stdout.String() != c.stdout || stderr.String() != c.stderr {
 			t.Errorf("tool %s:\n got %d %q %q\nwant %d %q %q", c.args, status, &stdout, &stderr, c.status, c.stdout, c.stderr)
+		}
+	}
+}
+
+func TestTheVersionIsACommandAndAFlag(t *testing.T) {
+	for _, args := range []string{"version --json", "--version --json", "--json --version"} {
+		var out strings.Builder
+		if status := cli.Execute(t.Context(), cli.Group("tool", ""), strings.Fields(args), &out, &out); status != 0 || !strings.HasPrefix(out.String(), `{"build":`) {
+			t.Errorf("tool %s: status %d, %s", args, status, &out)
+		}
+	}
+}
+
+func TestDurationsMayBeInDays(t *testing.T) {
+	const refused = 0
+	for text, want := range map[string]time.Duration{
+		"14d": 336 * time.Hour, "1.5d": 36 * time.Hour, "336h": 336 * time.Hour, "90": 90 * time.Second,
+		"d": refused, "0d": refused, "-1d": refused, "1h2d": refused, "213504d": refused,
+	} {
+		var got cli.Duration
+		if err := got.Set(text); time.Duration(got) != want || (err != nil) != (want == refused) {
+			t.Errorf("%s: got %s, %v", text, &got, err)
 		}
 	}
 }

@@ -30,13 +30,17 @@ func Build() string {
 	return "unknown"
 }
 
-func versionCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "version",
-		Short: "Say which build this is",
-		Args:  cobra.NoArgs,
-		RunE: Run(func(*cobra.Command, []string) (Result, error) {
-			return version{Build(), protocol.Version, protocol.NewestRules, runtime.Version()}, nil
-		}),
+// addVersion gives root both the command and the flag.
+func addVersion(root *cobra.Command) {
+	say := Run(func(*cobra.Command, []string) (Result, error) {
+		return version{Build(), protocol.Version, protocol.NewestRules, runtime.Version()}, nil
+	})
+	root.AddCommand(&cobra.Command{Use: "version", Short: "Say which build this is", Args: cobra.NoArgs, RunE: say})
+	asked, otherwise := root.Flags().Bool("version", false, "say which build this is"), root.RunE
+	root.RunE = func(cmd *cobra.Command, args []string) error {
+		if *asked {
+			return say(cmd, args)
+		}
+		return otherwise(cmd, args)
 	}
 }
