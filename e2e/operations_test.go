@@ -151,6 +151,8 @@ func TestANewOperatorIsVouchedForAndTakesOver(t *testing.T) {
 	w.do("account open STEWARD --key ben.key --name after --limit 1 --recovery after.key --timeout 2m")
 	w.operate(0, "tallyline-node backup --dir nodes/4 --to backup")
 	w.operate(0, "tallyline-node audit --dir backup")
+	w.operate(0, "tallyline-node restore --from backup --dir restored")
+	w.equal("the restored card", w.read("restored/card.json"), w.read("nodes/4/card.json"))
 }
 
 const steadyTrade = `{"groups": {"all": {"accounts": 50, "devices": 2, "credit_limit": 1000000}}, "events": [

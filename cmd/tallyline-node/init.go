@@ -103,7 +103,7 @@ func initNode(f initFlags) (cli.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	made := initialised{Dir: f.dir, CardFile: filepath.Join(f.dir, "card.json"), Card: folder.Card(f.name)}
+	made := initialised{Dir: f.dir, CardFile: folder.CardFile(), Card: folder.Card(f.name)}
 	made.Card.API, made.Card.Peer, made.Card.Web = card.API, card.Peer, card.Web
 	if err := home.WriteJSON(made.CardFile, made.Card); err != nil {
 		return nil, err

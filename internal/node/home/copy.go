@@ -11,7 +11,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// CopyTo gives another folder this node's key, configuration, charter and
+// CopyTo gives another folder this node's key, configuration, card, charter and
 // handovers. The folder must be new, or an earlier copy that has never been run.
 func (h *Home) CopyTo(dir string) (*Home, error) {
 	target := &Home{Dir: dir, Config: h.Config, Key: h.Key}
@@ -22,6 +22,9 @@ func (h *Home) CopyTo(dir string) (*Home, error) {
 		return nil, err
 	}
 	if err := copyFile(h.CharterFile(), target.CharterFile()); err != nil {
+		return nil, err
+	}
+	if err := copyFile(h.CardFile(), target.CardFile()); err != nil && !errors.Is(err, fs.ErrNotExist) { // A node runs without one.
 		return nil, err
 	}
 	return target, h.CopyHandoversTo(target)

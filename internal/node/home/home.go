@@ -3,6 +3,7 @@
 //
 //	node.key      the one secret, from which all the node's keys derive
 //	config.json   where it listens
+//	card.json     its name, public keys and addresses
 //	charter.json  the ledger's founding charter
 //	data/         everything else
 package home
@@ -111,6 +112,9 @@ func (h *Home) configFile() string { return filepath.Join(h.Dir, "config.json") 
 
 // CharterFile is where the charter belongs.
 func (h *Home) CharterFile() string { return filepath.Join(h.Dir, "charter.json") }
+
+// CardFile has the node's name, public keys and addresses, as its operator first gave them.
+func (h *Home) CardFile() string { return filepath.Join(h.Dir, "card.json") }
 
 // ACMEDir holds the web certificates that an authority has issued. It rations
 // them, so they are not kept with the data, which may be wiped.
