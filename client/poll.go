@@ -140,7 +140,7 @@ func (p *poll[T]) undecided(cause error) error {
 	n, why := len(p.replies), "the committee did not answer in time"
 	switch {
 	case down == n:
-		why = "no node of the committee can be reached"
+		why = "no node of the committee can be reached (if that lasts while you have signal, they may have moved: ask a steward for the handovers)"
 	case down > p.committee.F():
 		why = fmt.Sprintf("%d of the committee's %d nodes cannot be reached, and it needs %d to confirm anything", down, n, p.committee.Quorum())
 	case busy > p.committee.F():
