@@ -17,18 +17,16 @@ trap 'kill $(jobs -p) 2>/dev/null; wait; [ -n "${KEEP:-}" ] || rm -rf "$dir"' EX
 mkdir -p /run/netns && mount -t tmpfs none /run/netns
 ip link set lo up
 ip link add name hub type bridge && ip address add 192.0.2.100/24 dev hub && ip link set hub up
-cards=()
 for i in "${nodes[@]}"; do
 	ip netns add "node$i"
 	ip link add name "to$i" type veth peer name line netns "node$i"
 	ip link set "to$i" master hub up
 	printf '%s\n' "address add 192.0.2.1$i/24 dev line" "link set line up" "link set lo up" | ip -n "node$i" -batch -
 	"$bin/tallyline-node" init --dir "$dir/$i" --name "node$i" --host "192.0.2.1$i" >/dev/null
-	cards+=(--node "$dir/$i/card.json")
 done
 {
 	"$bin/tallyline" charter keygen --name steward --key "$dir/key" --card "$dir/card"
-	"$bin/tallyline" charter draft --name thin --threshold 1 --grant-lifetime 24h --steward "$dir/card" "${cards[@]}" "$dir/charter.json"
+	cat "$dir/card" "$dir"/*/card.json | "$bin/tallyline" charter draft --name thin --threshold 1 --grant-lifetime 1d "$dir/charter.json"
 	"$bin/tallyline" charter sign --key "$dir/key" "$dir/charter.json"
 } >/dev/null
 for i in "${nodes[@]}"; do

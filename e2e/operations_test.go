@@ -54,20 +54,22 @@ func (w *world) operate(status int, format string, args ...any) (r operatorReply
 	return r
 }
 
-// foundedWorld follows docs/operations.md: four operators and three stewards each make their own keys.
+// foundedWorld has no dealer: four operators and three stewards each make their own keys.
 func foundedWorld(t *testing.T) *world {
 	w, port := emptyWorld(t)
 	w.issueCertificate()
 	cards := ""
 	for i := range 4 {
 		w.operate(0, "tallyline-node init --dir nodes/%d --name n%[1]d --host 127.0.0.1 --port %d --web-port %d --cert cert.pem --cert-key key.pem", i, port+4*i+2, port+4*i+1)
-		cards += fmt.Sprintf(" --node nodes/%d/card.json", i)
+		cards += w.read(fmt.Sprintf("nodes/%d/card.json", i))
 	}
 	for _, name := range []string{"steward", "ben", "cy"} {
 		w.operate(0, "tallyline charter keygen --name %s --key %[1]s.key --card %[1]s.json", name)
-		cards += " --steward " + name + ".json"
+		cards += w.read(name + ".json")
 	}
-	w.operate(0, "tallyline charter draft --name Test --threshold 2 --grant-lifetime 24h %s charter.json", cards)
+	draft := w.program("tallyline charter draft --name Test --threshold 2 --grant-lifetime 1d charter.json")
+	draft.Stdin = strings.NewReader(cards)
+	w.check(draft.Run())
 	for _, name := range []string{"steward", "ben"} {
 		w.equal("a charter with too few signatures", w.operate(1, "tallyline-node status --charter charter.json").Error, "bad_charter")
 		w.operate(0, "tallyline charter sign --key %s.key charter.json", name)

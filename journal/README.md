@@ -75,6 +75,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The archive](archive.md) | Plain files, no table of offsets, and few certificates. |
 | [The history index](history-index.md) | Index which runs of spends concern an account, and not each spend. |
 | [Growth](growth.md) | Nothing more is pruned: a year of everyday trade projects to 50 GB. |
+| [Founding](founding.md) | Paste the cards, and let one script and `join` do an operator's part: 31 commands where there were 73. |
 
 ## Finding out
 

@@ -23,8 +23,7 @@ type initialised struct {
 
 func (r initialised) Text(w io.Writer) {
 	fmt.Fprintf(w, "Made the node %q in %s, with the key %s.\n", r.Card.Name, r.Dir, r.Card.Key)
-	fmt.Fprintf(w, "Send %s to the stewards; it holds no secret.\n", r.CardFile)
-	fmt.Fprintf(w, "When they return the charter, copy it into the folder and run `tallyline-node run --dir %s`.\n", r.Dir)
+	cli.PrintCard(w, r.Card)
 }
 
 type initFlags struct {

@@ -8,6 +8,7 @@ func main() {
 	cli.Main(cli.Group("tallyline-node", "Run a node of a Tallyline committee",
 		upCommand(),
 		initCommand(),
+		joinCommand(),
 		runCommand(),
 		statusCommand(),
 		auditCommand(),

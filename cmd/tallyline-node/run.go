@@ -34,7 +34,7 @@ if it cannot safely go on, as when its disk is full. With --json, logs are JSON.
 			return nil, node.Run(cmd.Context(), node.Config{Home: folder, Log: newLogger(cmd, level), Build: cli.Build()})
 		}),
 	}
-	cmd.Flags().StringVar(&dir, "dir", "", "the node's folder, as init made it, with the charter copied in")
+	cmd.Flags().StringVar(&dir, "dir", "", "the node's folder, as init and join made it")
 	cmd.Flags().StringVar(&levelName, "log-level", "info", "debug, info, warn or error")
 	cli.Require(cmd, "dir")
 	return cmd

@@ -41,7 +41,7 @@ func changeStewardsCommand() *cobra.Command {
 		Short: "Add or remove stewards, replace a key, or change how many must sign",
 		Long: `Add or remove stewards, replace a steward's key, or change how many must sign.
 
-A new steward makes a key and a CARD with "tallyline charter keygen". A card with
+A new steward makes a key and a CARD with "tallyline charter keygen --card". A card with
 a present steward's name replaces that steward's key. Enough of the present
 stewards must sign the order, and every new key must countersign it: here with
 --key, or on its own machine with "tallyline order sign".
@@ -122,7 +122,7 @@ func readStewardCards(paths []string) (stewards []protocol.Steward, err error) {
 			return nil, err
 		}
 		if card.Name == "" || card.Key == (protocol.PublicKey{}) {
-			return nil, cli.Errorf(protocol.BadCharter, "%s is not a steward's card; `tallyline charter keygen` makes one", path)
+			return nil, cli.Errorf(protocol.BadCharter, "%s is not a steward's card; `tallyline charter keygen --card` makes one", path)
 		}
 		stewards = append(stewards, card)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"encoding/json"
@@ -21,18 +22,18 @@ import (
 type stewardKey struct {
 	protocol.Steward
 	KeyFile  string `json:"key_file"`
-	CardFile string `json:"card_file"`
+	CardFile string `json:"card_file,omitzero"`
 }
 
 func (k stewardKey) Text(w io.Writer) {
 	fmt.Fprintf(w, "Made the key %s for %s. Keep %s secret, and keep a copy of it safe.\n", k.Key, k.Name, k.KeyFile)
-	fmt.Fprintf(w, "Send %s to whoever drafts the charter, or the order that adds you; it holds no secret.\n", k.CardFile)
+	cli.PrintCard(w, k.Steward)
 }
 
 func keygenCommand() *cobra.Command {
 	var made stewardKey
 	cmd := &cobra.Command{
-		Use:   "keygen --name NAME --key FILE --card FILE",
+		Use:   "keygen --name NAME --key FILE [--card FILE]",
 		Short: "Make a steward's key, on the steward's own machine",
 		Args:  cobra.NoArgs,
 		RunE: runE(func(*cobra.Command, []string) (cli.Result, error) {
@@ -44,33 +45,39 @@ func keygenCommand() *cobra.Command {
 				return nil, err
 			}
 			made.Key = protocol.PublicKeyOf(key)
-			return made, putJSON(keyfile.Create, made.CardFile, made.Steward)
+			if made.CardFile != "" {
+				err = putJSON(keyfile.Create, made.CardFile, made.Steward)
+			}
+			return made, err
 		}),
 	}
 	cmd.Flags().StringVar(&made.Name, "name", "", "the steward's name")
 	cmd.Flags().StringVar(&made.KeyFile, "key", "", "the `FILE` to write the secret key to")
-	cmd.Flags().StringVar(&made.CardFile, "card", "", "the `FILE` to write the name and public key to")
-	cli.Require(cmd, "name", "key", "card")
+	cmd.Flags().StringVar(&made.CardFile, "card", "", "also write the card to this `FILE`, for an order that adds a steward")
+	cli.Require(cmd, "name", "key")
 	return cmd
 }
 
 func draftCharterCommand() *cobra.Command {
 	charter := &protocol.Charter{Version: protocol.Version, Bylaws: protocol.Bylaws{Rules: protocol.NewestRules}}
-	var stewards, nodes []string
 	lifetime, window := cli.Duration(protocol.DefaultGrantLifetime), cli.Duration(0)
 	cmd := &cobra.Command{
-		Use:   "draft --name NAME --threshold K --steward CARD... --node CARD... CHARTER",
+		Use:   "draft --name NAME --threshold K CHARTER",
 		Short: "Assemble a charter from the stewards' and the nodes' cards",
 		Long: `Assemble a charter from the stewards' and the nodes' cards, for the stewards to sign.
+Paste the cards one after another, in any order, and then press Ctrl-D.
 
 Whoever drafts it sees nobody's signing key. The draft does make the secret that
 opens receipts: it is sealed to each node and then forgotten.`,
 		Args: cobra.ExactArgs(1),
-		RunE: runE(func(_ *cobra.Command, args []string) (cli.Result, error) {
+		RunE: runE(func(cmd *cobra.Command, args []string) (cli.Result, error) {
+			if !cli.JSON(cmd) {
+				cmd.PrintErrln("Paste the stewards' and the nodes' cards, and then press Ctrl-D.")
+			}
 			charter.Founded = protocol.TimeOf(time.Now())
 			charter.GrantLifetime = protocol.PeriodOf(time.Duration(lifetime))
 			charter.ClaimWindow = protocol.PeriodOf(time.Duration(cmp.Or(window, lifetime)))
-			if err := assemble(charter, stewards, nodes); err != nil {
+			if err := assemble(charter, cmd.InOrStdin()); err != nil {
 				return nil, err
 			}
 			return saveCharter(keyfile.Create, args[0], charter)
@@ -79,25 +86,37 @@ opens receipts: it is sealed to each node and then forgotten.`,
 	flags := cmd.Flags()
 	flags.StringVar(&charter.Name, "name", "", "the cooperative's name")
 	flags.IntVar(&charter.Threshold, "threshold", 0, "how many stewards must sign the charter, and each order")
-	flags.StringArrayVar(&stewards, "steward", nil, "a steward's `CARD`; repeat it for each")
-	flags.StringArrayVar(&nodes, "node", nil, "a node's `CARD`; repeat it for each of the 3f+1")
 	flags.Var(&lifetime, "grant-lifetime", "how long a device may pay without syncing")
 	flags.Var(&window, "claim-window", "how long after expiry the reserve may advance a hold; one lifetime unless given")
 	flags.IntVar(&charter.AdvancePercent, "advance-percent", protocol.DefaultAdvancePercent, "the cap on an account's advances, as a share of its limit")
-	cli.Require(cmd, "name", "threshold", "steward", "node")
+	cli.Require(cmd, "name", "threshold")
 	return cmd
 }
 
-func assemble(charter *protocol.Charter, stewardCards, nodeCards []string) (err error) {
-	if charter.Stewards, err = readStewardCards(stewardCards); err != nil {
+// assemble puts the cards in the charter. A card with only a name and a key is a steward's.
+func assemble(charter *protocol.Charter, pasted io.Reader) error {
+	text, err := io.ReadAll(pasted) // all of it, or the rest of a bad paste would go to the shell
+	if err != nil {
 		return err
 	}
-	for _, path := range nodeCards {
-		node, err := readCard(path)
-		if err != nil {
-			return err
+	cards := json.NewDecoder(bytes.NewReader(text))
+	cards.DisallowUnknownFields()
+	for n := 1; ; n++ {
+		var card protocol.Node
+		if err := cards.Decode(&card); err == io.EOF {
+			break
+		} else if err != nil {
+			return cli.Errorf(protocol.BadCharter, "card %d is damaged (%v); paste each from its { to its }, with nothing else", n, err)
 		}
-		charter.Nodes = append(charter.Nodes, node)
+		named, boxed := card.Name != "" && card.Key != protocol.PublicKey{}, card.BoxKey != protocol.PublicKey{}
+		switch {
+		case named && boxed && card.API != "" && card.Peer != "":
+			charter.Nodes = append(charter.Nodes, card)
+		case named && !boxed && card.API+card.Peer+card.Web == "":
+			charter.Stewards = append(charter.Stewards, protocol.Steward{Name: card.Name, Key: card.Key})
+		default:
+			return cli.Errorf(protocol.BadCharter, "card %d is incomplete; ask its owner for it again", n)
+		}
 	}
 	if charter.SealKey, err = steward.DrawSecret(charter.Nodes); err != nil {
 		return err
@@ -217,6 +236,6 @@ func (s charterSummary) Text(w io.Writer) {
 	if s.Missing > 0 {
 		fmt.Fprintf(w, "\nIt needs %s more.\n", counted(s.Missing, "signature"))
 	} else {
-		fmt.Fprintln(w, "\nIt is in force. Copy it into each node's folder as charter.json.")
+		fmt.Fprintln(w, "\nIt is in force. Send it to each operator, and give them its id by some other way.")
 	}
 }

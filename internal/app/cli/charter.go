@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -23,6 +25,12 @@ func ReadCharter(path string) (*protocol.Roster, error) {
 	}
 	handovers, _ := os.ReadFile(path + HandoversSuffix) // there need be none
 	return roster.FollowText(handovers), nil
+}
+
+// PrintCard shows a node's or a steward's card as text to put in a message.
+func PrintCard(w io.Writer, card any) {
+	text, _ := json.MarshalIndent(card, "", "  ") // A card has only strings and keys.
+	fmt.Fprintf(w, "Send this card to whoever drafts the charter. It holds no secret.\n\n%s\n", text)
 }
 
 // ReserveQuestion is put to whoever founds a ledger.

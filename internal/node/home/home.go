@@ -142,7 +142,7 @@ func (h *Home) SaveConfig() error { return WriteJSON(h.configFile(), h.Config) }
 func (h *Home) Roster() (*protocol.Roster, error) {
 	text, err := os.ReadFile(h.CharterFile())
 	if err != nil {
-		return nil, fmt.Errorf("copy the stewards' charter into the node's folder: %w", err)
+		return nil, fmt.Errorf("give the node the stewards' charter with `tallyline-node join`: %w", err)
 	}
 	return protocol.ParseCharter(text)
 }

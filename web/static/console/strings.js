@@ -230,7 +230,7 @@ const words = {
     key: "Key",
     threshold: "Signatures for an order",
     changeStewards: "Change the stewards",
-    aboutStewards: "A new steward makes a key and a card with “tallyline charter keygen”, and countersigns the order. A removed steward can give no order and read nothing.",
+    aboutStewards: "A new steward makes a key and a card with “tallyline charter keygen --card FILE”, and countersigns the order. A removed steward can give no order and read nothing.",
     add: "Card of a steward who joins",
     remove: "Steward who leaves",
     nobody: "Nobody",
