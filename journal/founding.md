@@ -27,3 +27,5 @@ None of these was built.
 
 `TestTheRunbookFoundsACommitteeAsPrinted` types the page's commands for all ten people, and then syncs a device. It runs the real script
 under other root folders, with shell functions in place of `useradd`, `chown`, `runuser`, `sysctl` and `systemctl`.
+
+The script was also run by hand as root, with the real programs, on a machine whose init was not systemd. It enabled the unit, but could not start it.
