@@ -38,6 +38,9 @@ machine, with `tallyline-lab run workloads/reconnect.json --scale 0.02 --time-sc
 | `BenchmarkVerifySyncOf500`, µs | 118 to 131 | 126 to 127 |
 | `BenchmarkApply`, ns a spend | 54 to 64 | 64 to 66 |
 
+The median CPU was 4% higher, so we ran four more of each, at half the scale and with seed 78, on a noisier host. It was then 4% lower: 196 to 213 s before, and 184 to 202 after.
+`BenchmarkApply` took 65 to 111 ns before, and 62 to 111 after. Any cost is less than these runs can show.
+
 ## Wrong guesses
 
 - **That an entry could have fields to skip.** A cheat would add one that no node knows. An older till would skip it and hand over the goods, and the ledger would never confirm the spend.
