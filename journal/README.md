@@ -14,6 +14,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Lost devices](lost-devices.md) | An expired grant is held for ever, and the reserve lends against it. Freeing it overdraws. |
 | [Real trade](real-trade.md) | Judge refusals on a community's own payments, where a fifth were refused, and not on our workloads. |
 | [Sizing grants](grant-sizing.md) | A main device carries nearly all, 15% stays free, and the guessing is done by devices and not by the ledger. |
+| [Who sizes a grant](who-sizes-grants.md) | The ledger does the sum. A device that names its own grant is refused more often, or sends 27% more requests in the burst. |
 | [The first sizing](first-grant-sizing.md) | Follow demand, and split the rest evenly. It was replaced. |
 | [Giving back](giving-back.md) | Only straight after a certified answer, and never as an entry of the log. An expired grant is renewed, not surrendered. |
 | [Fewer cases](fewer-cases.md) | A fetch is met wholly or not at all, a known copy stops, a release ends with its claim window, and a bill's reference says what is due. |

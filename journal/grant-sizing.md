@@ -10,7 +10,7 @@ everything, so losing it left nothing for a month. And its guesses were rules of
 | | |
 |---|---|
 | The ledger, from what it sees | Each tuning is a new version of the rules, kept for ever. It also cannot know about signal, or what was refused. |
-| The device, which asks for an amount | The ledger's rule is one line. But the device does not know what has come in since it last synced, so most syncs would take a second request. |
+| The device, which asks for an amount | The ledger's rule is one line. But the device does not know what has come in since it last synced, so it often takes a second request ([measured later](who-sizes-grants.md)). |
 | **The device makes a claim, and the ledger does the sum** | Chosen. A claim is a need and a share, so one request is still enough. |
 
 All that was tuned is in `device/habits.go`, and a release of the wallet can change it. What stays in the ledger are the things
