@@ -33,7 +33,7 @@ func laterLog(kind Extension) *fixture.Log {
 
 func laterUpdate() *Update {
 	_, u, _ := sampleUpdate()
-	u.News = append(u.News, Line{Kind: "dues", From: 2, To: 1, Amount: 300}, laterLog(required).Entries[4].Line(12, SpendID{7, 5}))
+	u.News = append(u.News, Line{Kind: "a_later_kind", From: 2, To: 1, Amount: 300}, laterLog(required).Entries[4].Line(12, SpendID{7, 5}))
 	u.Extension = skippable
 	return u
 }
@@ -90,10 +90,10 @@ func TestALaterUpdateIsReadUnlessItMustBeUnderstood(t *testing.T) {
 }
 
 func TestALaterKindOfTransferIsInBothStatements(t *testing.T) {
-	p, _, err := ReadPosting((&Posting{Height: 3, Kind: "dues", Account: 5, To: 1, Amount: 300}).Append(nil))
+	p, _, err := ReadPosting((&Posting{Height: 3, Kind: "a_later_kind", Account: 5, To: 1, Amount: 300}).Append(nil))
 	require.NoError(t, err)
 	lines := slices.Collect(p.Lines())
-	require.Equal(t, []Line{{Kind: "dues", From: 5, To: 1, Amount: 300, Height: 3}}, lines)
+	require.Equal(t, []Line{{Kind: "a_later_kind", From: 5, To: 1, Amount: 300, Height: 3}}, lines)
 	require.Equal(t, []bool{true, true, false}, []bool{p.Shows(&lines[0], 5), p.Shows(&lines[0], 1), p.Shows(&lines[0], Reserve)})
 }
 

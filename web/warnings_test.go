@@ -120,7 +120,7 @@ func TestTheWalletAsksForAnUpdateInEachLanguage(t *testing.T) {
 		ada.Eval(`() => { ServiceWorkerRegistration.prototype.update = async () => { window.lookedForRelease = true } }`)
 		now := time.Now().UnixMilli()
 		ada.suppose(map[string]any{"outdated": true, "payments": []any{
-			map[string]any{"id": "dues", "kind": "dues", "other": "10000216", "amount": 3_00, "time": now, "status": "confirmed"},
+			map[string]any{"id": "gift", "kind": "a_later_kind", "other": "10000216", "amount": 3_00, "time": now, "status": "confirmed"},
 			map[string]any{"id": "later", "kind": "spend", "incoming": true, "other": "10000216", "amount": 5_00, "time": now, "status": "pending", "reason": protocol.NewerVersion},
 		}})
 		ada.See(words[1], words[2])
