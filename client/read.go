@@ -139,6 +139,21 @@ func (r Reader) Overview(ctx context.Context) (*protocol.Overview, error) {
 	return field(ctx, r, &q, func(v *protocol.View) *protocol.Overview { return v.Overview })
 }
 
+// Inbox returns all the pages of the stewards' inbox as one.
+func (r Reader) Inbox(ctx context.Context) (*protocol.Inbox, error) {
+	var earlier []protocol.Proposal
+	for q := (protocol.Query{Kind: protocol.QueryInbox}); ; q.Since = earlier[len(earlier)-1].Number {
+		page, err := field(ctx, r, &q, func(v *protocol.View) *protocol.Inbox { return v.Inbox })
+		if err != nil {
+			return nil, err
+		}
+		if earlier = append(earlier, page.Proposals...); !page.More || len(page.Proposals) == 0 {
+			page.Proposals = earlier
+			return page, nil
+		}
+	}
+}
+
 // Proof returns why a device was barred. It is for stewards.
 func (r Reader) Proof(ctx context.Context, device protocol.DeviceID) (*protocol.Proof, error) {
 	q := protocol.Query{Kind: protocol.QueryProof, Device: device}

@@ -30,6 +30,7 @@ func (h *history) play() {
 	h.trade()
 	h.rush(shop)
 	h.cooperative()
+	h.inbox()
 	h.checkpoint()
 	h.payments(shop) // for a node to replay after the checkpoint
 }
@@ -336,6 +337,21 @@ func (h *history) rush(shop p.AccountID) {
 }
 
 // cooperative brings in dues, and spends them on a leaver and on a cheated payee.
+// inbox has a proposal that waits and is withdrawn, and a clerk who comes and goes.
+func (h *history) inbox() {
+	key := fixture.Key("clerk")
+	clerk := p.Clerk{Name: "Clerk", Key: p.PublicKeyOf(key), Limit: 100_00, Accounts: 2}
+	h.order(p.OK, p.Action{Kind: p.AppointClerk, Clerk: clerk})
+	h.order(p.OK, p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "By the clerk", Limit: 100_00}}}, key)
+	proposed, steward := &p.Order{Expires: h.now + 1000, Action: p.Action{Kind: p.DismissClerk}}, p.PublicKeyOf(h.Steward)
+	proposed.Sign(h.Roster.Ledger, h.Steward)
+	batch := p.BatchOf(h.Roster.Ledger, []*p.Order{proposed})
+	h.order(p.OK, p.Action{Kind: p.Propose, Key: steward, Batch: batch, Proposed: p.Command{Order: proposed}.Encode(h.Roster.Ledger)})
+	h.order(p.OK, p.Action{Kind: p.Withdraw, Key: steward, Batch: batch})
+	h.order(p.NotWaiting, p.Action{Kind: p.Withdraw, Key: steward})
+	h.order(p.OK, p.Action{Kind: p.DismissClerk})
+}
+
 func (h *history) cooperative() {
 	leaver, seller := h.open(100_00, 1), h.open(0, 1)
 	d := leaver.phones[0]

@@ -162,7 +162,8 @@ func (w *world) command(line string) *exec.Cmd {
 type reply struct {
 	status int
 
-	Error, Message string
+	Error, Message  string
+	Proposal, State string
 
 	Account   string
 	Device    int

@@ -96,6 +96,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Frozen data, and a second binary](frozen-data.md) | Keep old folders and list the constants, since an archive cannot show a raised bound. Test upgrades with a patch. |
 | [Liars and abuse](liars.md) | A liar is the real node with parts swapped, and a twin that shares its key. |
 | [Callers with no key](callers-with-no-key.md) | A full node takes places and memory back from whoever has stalled, and then from crowded networks. |
+| [The stewards' inbox](inbox.md) | The ledger gathers signatures and notes results, but an order is still submitted as before. |
 | [The security review](security-review.md) | Every suspicion became a failing test before it was mended. |
 | [Reviews](reviews.md) | What each outside pass over the payments proved, and each fix. |
 | [Holes in the first design](first-design.md) | Where the plan that we started from could not keep the promises, and what we did instead. |

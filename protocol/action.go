@@ -27,6 +27,10 @@ const (
 	CapDevice        ActionKind = "cap_device" // MaxAmount lifts the cap
 	ReportLost       ActionKind = "report_lost"
 	SetMain          ActionKind = "set_main"
+	Propose          ActionKind = "propose" // another order, or more signatures for it
+	Withdraw         ActionKind = "withdraw"
+	AppointClerk     ActionKind = "appoint_clerk"
+	DismissClerk     ActionKind = "dismiss_clerk"
 	ChangeCommittee  ActionKind = "change_committee"
 	Recover          ActionKind = "recover"
 	SetLimits        ActionKind = "set_limits"
@@ -53,20 +57,22 @@ type ActionSpec struct {
 	Prompt string `json:"prompt"`
 }
 
-// An Authority is a set of keys that belong to the account which an action names.
+// An Authority is a set of keys that can each give an order alone.
 type Authority uint8
 
-// The keys of an account that can give orders.
+// The first four are keys of the account which the action names.
 const (
 	ByRecoveryKey  Authority = 1 << iota
 	ByPayingDevice           // any device in use that is not receive-only
 	ByNamedDevice            // the device that the action names, if it is in use
 	ByInvitation
+	ByNamedSteward // the one steward whose key the action has
+	ByClerk        // within the clerk's terms
 )
 
 // ActionSpecs is the table of orders. The codec, the ledger, the command line and the console all read it.
 var ActionSpecs = []ActionSpec{{
-	Kind: OpenAccounts, fields: []field{openingsField}, says: sayOpenings,
+	Kind: OpenAccounts, fields: []field{openingsField}, By: ByClerk, says: sayOpenings,
 }, {
 	Kind: SetLimit, fields: []field{accountField, amountField}, Button: "Set the limit", Prompt: "New credit limit",
 	says: func(a *Action) Sentence { return Sentence{"set the limit of ", a.Account, " to ", a.Amount} },
@@ -121,6 +127,18 @@ var ActionSpecs = []ActionSpec{{
 	Kind: SetMain, fields: []field{accountField, deviceField}, By: ByRecoveryKey | ByPayingDevice,
 	says: func(a *Action) Sentence { return Sentence{"make device ", a.Device, " the main device of ", a.Account} },
 }, {
+	Kind: Propose, fields: []field{keyField, batchField, proposedField}, By: ByNamedSteward,
+	says: func(a *Action) Sentence { return Sentence{"put an order in the inbox, as part of proposal ", a.Batch} },
+}, {
+	Kind: Withdraw, fields: []field{keyField, batchField}, By: ByNamedSteward,
+	says: func(a *Action) Sentence {
+		return Sentence{"take the signature of key ", a.Key, " off proposal ", a.Batch}
+	},
+}, {
+	Kind: AppointClerk, fields: []field{clerkField}, says: sayClerk,
+}, {
+	Kind: DismissClerk, says: func(*Action) Sentence { return Sentence{"dismiss the clerk"} },
+}, {
 	Kind: ChangeCommittee, fields: []field{committeeField},
 	says: func(a *Action) Sentence { return a.Committee.changesFrom(new(Committee)) }, // Roster.Describe says less
 }, {
@@ -168,6 +186,10 @@ type Action struct {
 	Replaces  []DeviceID `json:"replaces,omitzero"`
 	Openings  []Opening  `json:"openings,omitzero"`
 	Committee *Committee `json:"committee,omitzero"`
+	Clerk     Clerk      `json:"clerk,omitzero"`
+	// Proposed is an encoded order for the inbox, and Batch is that of its Proposal.
+	Proposed []byte    `json:"proposed,omitzero"`
+	Batch    ShortHash `json:"batch,omitzero"`
 	// ReceiveOnly adds a device that takes receipts, and never has a grant.
 	ReceiveOnly bool `json:"receive_only,omitzero"`
 	// Recovery is the member's own recovery key, which takes an invitation's place.

@@ -176,11 +176,7 @@ func (vr Verifier) verify(m Command, raw []byte) (_ *Verified, err error) {
 	case m.HandIn != nil:
 		err = vr.verifyHandIn(v)
 	case m.Order != nil:
-		if spec, _ := m.Order.Action.Kind.Spec(); spec.Since > vr.Rules {
-			err = errLaterRules
-		} else if !vr.archived {
-			err = m.Order.verify(vr.Ledger)
-		}
+		err = vr.verifyOrder(m.Order)
 	default:
 		err = vr.verifyAccusation(v)
 	}
@@ -188,6 +184,22 @@ func (vr Verifier) verify(m Command, raw []byte) (_ *Verified, err error) {
 		return nil, err
 	}
 	return v, nil
+}
+
+func (vr Verifier) verifyOrder(o *Order) error {
+	if spec, _ := o.Action.Kind.Spec(); spec.Since > vr.Rules {
+		return errLaterRules
+	} else if vr.archived {
+		return nil
+	}
+	if err := o.verify(vr.Ledger); err != nil || o.Action.Kind != Propose {
+		return err
+	}
+	proposed, err := DecodeProposed(vr.Ledger, o.Action.Proposed)
+	if err != nil {
+		return err
+	}
+	return vr.verifyOrder(proposed)
 }
 
 var errForged = Errorf(BadSignature, "the device's signature is not valid")

@@ -24,6 +24,7 @@ const (
 	BadRecoveryKey   Code = "bad_recovery_key"
 	UnknownCommittee Code = "unknown_committee"
 	RolledBackGrant  Code = "lost_grant"
+	BeyondClerk      Code = "beyond_clerk" // a client's own check; the ledger says NotAllowed
 )
 
 // Refusals by a node that a later try may not meet.
@@ -71,6 +72,8 @@ const (
 	NotClosed        Code = "not_closed"
 	NoFunds          Code = "no_funds"
 	NotOwed          Code = "not_owed"
+	InboxFull        Code = "inbox_full"
+	NotWaiting       Code = "not_waiting"
 )
 
 // verdicts numbers the ledger's codes on the wire, so it may only be added to.
@@ -106,6 +109,8 @@ var verdicts = []struct {
 	{NotClosed, "the account is not closed; close it first"},
 	{NoFunds, "the account that would pay does not have that much of its own; order less, or wait for more to come in"},
 	{NotOwed, "that is not owed: a write-off is at most the advance and the debt, and a payment is made good only once, if its device is barred or it waits"},
+	{InboxFull, "this steward's room in the inbox is full; pass the order around as a file, or wait until a day after earlier proposals have ended"},
+	{NotWaiting, "the proposal is no longer waiting: it has been carried out or refused, or has expired"},
 }
 
 // Err explains a verdict of the ledger, or NewerVersion. It is nil for OK.

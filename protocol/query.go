@@ -22,6 +22,7 @@ const (
 	QueryOverview  QueryKind = "overview"
 	QueryProof     QueryKind = "proof"   // Device
 	QueryJournal   QueryKind = "journal" // Cursor
+	QueryInbox     QueryKind = "inbox"   // Since; the clerk may ask too
 )
 
 // A Filter narrows QueryAccounts to accounts that may need a steward's eye.
@@ -54,7 +55,7 @@ type Query struct {
 	Cursor  []byte // the previous page's Next
 	Limit   int    // 0 means MaxPage, or for an update no news
 	Newest  bool   // newest first
-	Since   uint64 // with Newest: only the lines above this height
+	Since   uint64 // with Newest: only the lines above this height; for the inbox, the proposals above this number
 	Search  string // part of a name, in any case
 	Only    Filter
 	Spends  []SpendID

@@ -9,6 +9,7 @@ type View struct {
 	Overview  *Overview     `json:"overview,omitzero"`
 	Proof     *Proof        `json:"proof,omitzero"`
 	Journal   *Journal      `json:"journal,omitzero"`
+	Inbox     *Inbox        `json:"inbox,omitzero"`
 	Names     Names         `json:"names,omitempty"`
 	Stopped   Stopped       `json:"-"` // for an Update
 	Rush      bool          `json:"-"` // for an Update, which is made of the account, the statement and the spends

@@ -157,28 +157,31 @@ func TestLong_TwoOfThreeStewardsImportMembersOnce(t *testing.T) {
 	first.Inspect("console-import")
 	first.give(members)
 	first.See("Open 450 accounts, with credit limits of 146,025.00 in all")
-	first.Press("Sign")
+	first.Press("Sign and propose")
 	first.See("It lacks 1 signature")
 	first.Inspect("console-order")
 	file := first.save("Save the order file")
+	c.Nodes[3].Kill()
 
 	second := newWorkstation(t, c).signIn(benFile)
-	second.Press("Orders")
-	second.See("There are no orders")
+	second.Press("1 order not yet carried out")
+	second.See("Proposed by Ada", "Needs your signature")
 	second.give(strings.Replace(file, `"limit":10000`, `"limit":90000`, 1))
 	second.See("was changed after it was signed")
-	second.give(file)
-	second.carryOut("Open 450 accounts")
+	second.Press("Open 450 accounts", "Approve")
+	second.See("Carried out")
 	if text := second.Text(); strings.Contains(text, "invitations") {
 		t.Errorf("a steward who only signed is offered the members' keys:\n%s", text)
 	}
-	file = second.save("Save the order file")
+	first.See("Carried out") // with nothing pressed
 
-	first.Reload() // the order must outlive the page, and the key must not
+	second.Press("Holds and reserve")
+	second.Type("New limit", "1000")
+	second.Press("Review the order", "Sign and propose", "Withdraw my signature")
+	second.See("Withdrawn")
+
+	first.Reload() // the invitations must outlive the page, and the key must not
 	first.signIn(c.StewardFile())
-	first.See("It lacks 1 signature")
-	first.give(file)
-	first.Press("Submit")
 	rows, err := csv.NewReader(strings.NewReader(first.save("Save the invitations"))).ReadAll()
 	require.NoError(t, err)
 	key, err := protocol.ParseRecoveryKey(strings.TrimPrefix(rows[450][3], c.Origin+"/#invited/"))
@@ -200,6 +203,41 @@ func TestLong_TwoOfThreeStewardsImportMembersOnce(t *testing.T) {
 	first.Type("Name or account number", rows[300][1])
 	first.Press("Find")
 	first.See("Member 299\t")
+}
+
+func TestLong_AClerkInvitesMembersInTheConsoleUntilDismissed(t *testing.T) {
+	c := up(t)
+	clerkFile, key := stewardKeyFile(t)
+	d := newWorkstation(t, c).signIn(c.StewardFile())
+	d.Press("Bylaws")
+	d.See("There is no clerk")
+	d.Eval(`() => { document.querySelector("input[name=card]").remove(); }`) // give fills in the first chooser
+	d.give(fmt.Sprintf(`{"name": "Kit", "key": "%s"}`, protocol.PublicKeyOf(key)))
+	d.Type("Accounts that the clerk may open", "2")
+	d.Type("Highest credit limit", "300")
+	d.Press("Review the appointment")
+	d.carryOut("Let the clerk “Kit” alone open up to 2 accounts, with credit limits of up to 300.00 each")
+
+	clerk := newWorkstation(t, c).signIn(clerkFile)
+	clerk.Type("Member's name", "Ada Thorne")
+	clerk.Type("Credit limit", "400")
+	clerk.Press("Review the order")
+	clerk.See("up to 300.00, and")
+	clerk.Inspect("console-clerk")
+	clerk.Type("Credit limit", "300")
+	clerk.Press("Review the order")
+	clerk.carryOut(`Open an account for "Ada Thorne"`)
+	clerk.See("hand it over privately")
+
+	d.Press("Bylaws")
+	d.See("Kit may still open 1 account,")
+	d.Press("Dismiss the clerk")
+	d.carryOut("Dismiss the clerk")
+	clerk.Press("Members")
+	clerk.Type("Member's name", "Jory Quill")
+	clerk.Type("Credit limit", "1")
+	clerk.Press("Review the order")
+	clerk.See("may no longer do that")
 }
 
 func TestLong_TheConsoleShowsEveryOrderInAFile(t *testing.T) {
@@ -341,7 +379,7 @@ func TestLong_StewardsChangeTheBylawsInTheConsole(t *testing.T) {
 	d.Eval(`() => { document.querySelector("select").value = "steward"; }`)
 	d.Press("Review the change of stewards")
 	d.See(`Remove the steward "steward"`, `make "Dara" a steward`, "Dara (new)")
-	d.Press("Sign")
+	d.Press("Sign and propose")
 	d.See("to countersign")
 	orders, err := steward.ParseOrders(c.Roster.Ledger, []byte(d.save("Save the order file")))
 	require.NoError(t, err)

@@ -51,6 +51,8 @@ var actionCommands = []actionCommand{
 		"Report a device lost, which stops its refills and frees its place",
 		"Its grant is not taken back, because it may have been spent: it is held once it\n" +
 			"expires. If the device syncs again, it stops paying and gives the rest back."},
+	{protocol.DismissClerk, "clerk", "dismiss --charter FILE --key FILE", nil,
+		"Take back the clerk's right to open accounts", "The accounts that the clerk has opened stay open."},
 	{protocol.SetLimit, "reserve", "fund --charter FILE --key FILE AMOUNT", []argument{amountArgument},
 		"Set the reserve's limit: the most that all advances together may come to",
 		"The cooperative may never get an advance back: the member may be lying, or the device\n" +

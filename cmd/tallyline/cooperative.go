@@ -98,6 +98,8 @@ Every line is checked before any limit is set. If it is cut off, run it again.`,
 		file := &orderFile{s.flags.draft, s.Roster(), changes.Orders(now)}
 		if file.orders.Sign(s.Roster().Ledger, s.keys...); file.path != "" {
 			return file.summary(), file.create()
+		} else if s.flags.propose {
+			return s.propose(file.orders)
 		}
 		if err := s.checkSigners(file.orders[0].Action); err != nil {
 			return nil, err

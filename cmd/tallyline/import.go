@@ -44,12 +44,12 @@ Other columns are ignored. Every line is checked before any account is opened.
 The account numbers and new recovery keys are written to DIR/accounts.csv.
 
 If this is cut off, run it again within four weeks: no account is opened twice.
-If more stewards must sign, it writes DIR/orders.json for "tallyline order sign",
-and goes on when it is run again.`,
+If more stewards must sign, add --propose, or have DIR/orders.json signed with
+"tallyline order sign". Run it again once they have, to get accounts.csv.`,
 		Args: cobra.ExactArgs(1),
 	}
 	dir := cmd.Flags().String("out", "", "the folder for the plan and the result, `DIR` (default: MEMBERS.import)")
-	return online(cmd, byStewards, func(s *session, args []string) (cli.Result, error) {
+	return online(proposable(cmd), byStewards|byClerk, func(s *session, args []string) (cli.Result, error) {
 		now, err := s.Recent(s.ctx)
 		if err != nil {
 			return nil, err
@@ -62,14 +62,21 @@ and goes on when it is run again.`,
 		if err := job.prepare(args[0], now.Time); err != nil {
 			return nil, err
 		}
-		if summary := job.file.summary(); summary.Missing > 0 {
+		s.progressed()
+		if s.flags.propose {
+			p, err := job.file.orders.Propose(s.ctx, s.Client, s.keys...)
+			if err != nil {
+				return nil, err
+			} else if p.State != steward.Done {
+				return s.summarize(p), nil
+			}
+		} else if summary := job.file.summary(); summary.Missing > 0 && s.clerk == nil {
 			if err := job.file.save(); err != nil {
 				return nil, err
 			}
-			return nil, cli.Errorf(protocol.NotAllowed, "the import lacks %s; have %s signed with `tallyline order sign`, then run this again",
+			return nil, cli.Errorf(protocol.NotAllowed, "the import lacks %s; run this again with --propose, or once %s is signed with `tallyline order sign`",
 				counted(summary.Missing, "signature"), summary.File)
 		}
-		s.progressed()
 		return job.submit()
 	})
 }
@@ -98,6 +105,11 @@ func (j *importJob) prepare(source string, now protocol.Time) error {
 	members, err := steward.ParseMembers(text)
 	if err != nil {
 		return fmt.Errorf("%s: %w; nothing was imported", source, err)
+	}
+	if _, err := os.Stat(filepath.Join(j.dir, planName)); err != nil && j.clerk != nil { // A second try needs less.
+		if err := j.clerk.Allow(members); err != nil {
+			return fmt.Errorf("%s: %w; nothing was imported", source, err)
+		}
 	}
 	plan, err := j.loadPlan(protocol.HashOf(text), now)
 	if err != nil {

@@ -33,10 +33,12 @@ A refusal or a failure exits with status 1, and a mistake in the command line wi
 		proofCommand(), exportCommand(),
 		cli.Group("charter", "Found a ledger: make stewards' keys, and draft and sign its charter",
 			keygenCommand(), draftCharterCommand(), showCharterCommand(), signCharterCommand()),
-		cli.Group("order", "Read, sign and submit orders that need several stewards",
+		cli.Group("order", "Approve proposals in the inbox, or sign orders as files",
+			listOrdersCommand(), approveOrderCommand(), withdrawOrderCommand(), proposeOrderCommand(),
 			showOrderCommand(), signOrderCommand(), submitOrderCommand()),
 		cli.Group("committee", "See, change and recover the committee", showCommitteeCommand(), changeCommitteeCommand(), recoverCommitteeCommand()),
 		cli.Group("steward", "Change the stewards", changeStewardsCommand()),
+		cli.Group("clerk", "Let a clerk open accounts, and take that back", appointClerkCommand()),
 		cli.Group("periods", "Change how long grants and holds last", changePeriodsCommand()),
 		cli.Group("secret", "Change the secret that opens receipts", changeSecretCommand()),
 		cli.Group("rules", "Move to a newer version of the ledger's rules", changeRulesCommand()))

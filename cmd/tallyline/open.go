@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -31,14 +32,18 @@ If this is cut off, run it again: the account is opened once.`,
 	cmd.Flags().Var((*cli.Amount)(&opening.Limit), "limit", "how far the balance may go below zero")
 	path := cmd.Flags().String("recovery", "", "the new `FILE` to write the recovery key to")
 	cli.Require(cmd, "name", "limit", "recovery")
-	return online(draftable(cmd), byStewards, func(s *session, _ []string) (cli.Result, error) {
+	return online(draftable(cmd), byStewards|byClerk, func(s *session, _ []string) (cli.Result, error) {
 		if opening.Name == "" {
 			return nil, cli.Usagef("the account needs a name")
 		}
-		return s.orderNewKey(*path, func(key protocol.PublicKey) protocol.Action {
+		result, err := s.orderNewKey(*path, func(key protocol.PublicKey) protocol.Action {
 			opening.Recovery = key
 			return protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{opening}}
 		})
+		if s.clerk != nil && protocol.CodeOf(err) == protocol.NotAllowed {
+			err = cmp.Or(s.clerk.Allow([]protocol.Opening{opening}), err)
+		}
+		return result, err
 	})
 }
 
@@ -86,6 +91,8 @@ func (s *session) orderNewKey(path string, action keyAction) (cli.Result, error)
 	}
 	if err != nil {
 		return nil, err
+	} else if s.flags.propose {
+		return s.proposeNewKey(path, pending)
 	}
 
 	order := pending.orders[0]
@@ -103,6 +110,14 @@ func (s *session) orderNewKey(path string, action keyAction) (cli.Result, error)
 		return nil, err
 	}
 	result.text += fmt.Sprintf("\nIts recovery key is in %s.", path)
+	return result, os.Remove(pending.path)
+}
+
+func (s *session) proposeNewKey(path string, pending *orderFile) (cli.Result, error) {
+	result, err := s.propose(pending.orders)
+	if err != nil {
+		return nil, fmt.Errorf("keep %s, in case the order is in the inbox; running the same command again will not propose it twice: %w", path, err)
+	}
 	return result, os.Remove(pending.path)
 }
 

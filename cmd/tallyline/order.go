@@ -13,13 +13,13 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// draftable lets a command write its order to a file, for stewards to sign in turn.
+// draftable lets a command write its order to a file for stewards to sign in turn, or propose it.
 func draftable(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().String("draft", "", "write the order to this new `FILE` for stewards to sign, and do not submit it")
-	return cmd
+	return proposable(cmd)
 }
 
-// order has an action carried out, or with --draft writes its order to a file.
+// order has an action carried out, or with --draft writes its order to a file, or with --propose proposes it.
 func (s *session) order(action protocol.Action) (cli.Result, error) {
 	if s.flags.draft != "" {
 		file, err := s.draft(s.flags.draft, action)
@@ -27,6 +27,10 @@ func (s *session) order(action protocol.Action) (cli.Result, error) {
 			return nil, err
 		}
 		return file.summary(), file.create()
+	}
+	if s.flags.propose {
+		now, _ := steward.Now(s.ctx, s.Client, time.Now())
+		return s.propose(steward.Draft(action, now))
 	}
 	if err := s.checkSigners(action); err != nil {
 		return nil, err
@@ -49,7 +53,7 @@ func (s *session) draft(path string, action protocol.Action) (*orderFile, error)
 
 // checkSigners tells stewards who are too few for an action how to get the other signatures.
 func (s *session) checkSigners(action protocol.Action) error {
-	if len(s.flags.stewards) == 0 {
+	if len(s.flags.stewards) == 0 || s.flags.propose || s.clerk != nil {
 		return nil
 	}
 	trial := steward.Draft(action, time.Now())
@@ -57,7 +61,7 @@ func (s *session) checkSigners(action protocol.Action) error {
 	if trial.Signatures(s.Roster()).Missing > 0 {
 		steward.Now(s.ctx, s.Client, time.Now()) // The threshold may have been lowered.
 	}
-	const advice = "add --draft FILE, then have the others run `tallyline order sign` on it"
+	const advice = "add --propose for the others to approve it, or --draft FILE for them to sign it offline"
 	switch signatures := trial.Signatures(s.Roster()); {
 	case len(signatures.Awaited) > 0:
 		return cli.Errorf(protocol.NotAllowed, "new stewards must countersign, and %s has not; give that key too, or %s", signatures.Awaited[0], advice)

@@ -59,14 +59,9 @@ func (f *orderFile) summary() orderSummary {
 	return s
 }
 
-func (s orderSummary) Text(w io.Writer) {
-	until, next := when(s.Expires.Std()), "`tallyline order submit`"
-	if s.orders[0].Action.Kind == protocol.Recover {
-		until, next = "this epoch ends", "each operator's `tallyline-node recover`"
-	}
-	fmt.Fprintf(w, "Until %s, the order in %s can:\n", until, s.File)
-	for i, order := range s.orders {
-		fmt.Fprintf(w, "  %s\n", s.Actions[i])
+func printActions(w io.Writer, sentences []string, orders steward.Orders) {
+	for i, order := range orders {
+		fmt.Fprintf(w, "  %s\n", sentences[i])
 		for _, row := range order.Action.Limits {
 			fmt.Fprintf(w, "    %s  %s\n", row.Account, money(row.Limit))
 		}
@@ -74,6 +69,15 @@ func (s orderSummary) Text(w io.Writer) {
 			printNodes(w, order.Action.Committee.Nodes)
 		}
 	}
+}
+
+func (s orderSummary) Text(w io.Writer) {
+	until, next := when(s.Expires.Std()), "`tallyline order submit`"
+	if s.orders[0].Action.Kind == protocol.Recover {
+		until, next = "this epoch ends", "each operator's `tallyline-node recover`"
+	}
+	fmt.Fprintf(w, "Until %s, the order in %s can:\n", until, s.File)
+	printActions(w, s.Actions, s.orders)
 	if len(s.SignedBy) > 0 {
 		fmt.Fprintf(w, "Signed by %s.\n", strings.Join(s.SignedBy, ", "))
 	}

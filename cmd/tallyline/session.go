@@ -26,6 +26,7 @@ const (
 	byRecovery                     // --charter --recovery
 	byStewards                     // --charter --key
 	byNewcomers                    // --key may be a new steward's, and the command checks the keys itself
+	byClerk                        // --key may be the clerk's
 	onAccount                      // --account, unless the key says which
 	notEnrolled                    // the device need not be on an account yet
 
@@ -44,7 +45,8 @@ type session struct {
 
 	keys    []ed25519.PrivateKey
 	account protocol.AccountID
-	device  *device.Device // nil without --device
+	clerk   *protocol.Clerk // nil unless --key is the clerk's
+	device  *device.Device  // nil without --device
 }
 
 type accessFlags struct {
@@ -52,6 +54,7 @@ type accessFlags struct {
 	device, charter, recovery, account string
 	stewards                           []string
 	draft                              string // see draftable
+	propose                            bool   // see proposable
 	timeout                            cli.Duration
 }
 
@@ -64,6 +67,9 @@ func online(cmd *cobra.Command, who access, run sessionAction) *cobra.Command {
 	s := &session{flags: flags}
 	action := runE(func(cmd *cobra.Command, args []string) (cli.Result, error) {
 		flags.draft, _ = cmd.Flags().GetString("draft") // empty if the command has none
+		if flags.propose, _ = cmd.Flags().GetBool("propose"); flags.propose && (flags.draft != "" || len(flags.stewards) == 0) {
+			return nil, cli.Usagef("--propose takes a steward's --key, and no --draft")
+		}
 		roster, err := s.load()
 		if err != nil {
 			return nil, err
@@ -236,7 +242,15 @@ func (s *session) checkStewards() error {
 		return nil
 	}
 	steward.Now(s.ctx, s.Client, time.Now())
-	return check()
+	err := check()
+	if err == nil || s.flags.access&byClerk == 0 || len(s.keys) > 1 {
+		return err
+	}
+	in, refusal := s.inbox()
+	if s.clerk = &in.Clerk; protocol.CodeOf(refusal) == protocol.NotAllowed {
+		return err
+	}
+	return refusal
 }
 
 // reader reads with the session's key.

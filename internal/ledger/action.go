@@ -62,6 +62,10 @@ var effects = map[protocol.ActionKind]effect{
 	protocol.CapDevice:        {aDevice, always(func(l *Ledger, a allowedAction) { l.setCap(l.editDevice(a.Device), a.Amount) })},
 	protocol.ReportLost:       {aDevice, always(func(l *Ledger, a allowedAction) { l.reportLost(a.Device) })},
 	protocol.SetMain:          {aDevice, (*Ledger).setMain},
+	protocol.Propose:          {theLedger, (*Ledger).propose},
+	protocol.Withdraw:         {theLedger, (*Ledger).withdraw},
+	protocol.AppointClerk:     {theLedger, always(func(l *Ledger, a allowedAction) { l.clerk = a.Clerk })},
+	protocol.DismissClerk:     {theLedger, always(func(l *Ledger, _ allowedAction) { l.clerk = protocol.Clerk{} })},
 	protocol.ChangeCommittee:  {theLedger, (*Ledger).changeCommittee},
 	protocol.Recover:          {theLedger, (*Ledger).changeCommittee},
 	protocol.SetLimits:        {theLedger, (*Ledger).setLimits},
@@ -109,6 +113,9 @@ func (l *Ledger) openAccounts(a allowedAction) protocol.Result {
 	}
 	if limits > maxLimits || l.accounts.len > maxRows || l.devices.len > maxRows {
 		return protocol.Result{Code: protocol.LedgerFull}
+	}
+	if !a.byStewards {
+		l.clerk.Accounts -= uint32(len(a.Openings))
 	}
 	l.limits = limits
 	result := protocol.Result{Account: l.accounts.len, Device: l.devices.len}

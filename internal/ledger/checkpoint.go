@@ -79,6 +79,7 @@ func (s *state) walk(st *stream) {
 	walkTable(st, &s.stops, (*stop).walk)
 	walkTable(st, &s.claims, (*metClaim).walk)
 	walkList(st, &s.orders, (*doneOrder).walk)
+	s.walkInbox(st)
 }
 
 func (a *account) walk(c *codec.Codec) {
@@ -131,6 +132,7 @@ func (o *doneOrder) walk(c *codec.Codec) {
 	codec.Signed(c, &o.account, &o.by.Account)
 	codec.Signed(c, &o.device, &o.by.Device)
 	codec.Signed(c, &o.by.generation)
+	c.Fixed(o.by.officer[:])
 }
 
 // linksHold reports whether every index in a restored state can be followed.

@@ -8,9 +8,10 @@ import (
 
 const (
 	// maxOrders bounds the unexpired orders that are remembered for one of a member's keys.
-	maxOrders    = 256
-	maxFarOrders = maxOrders / 2 // see canRemember
-	sweepEvery   = protocol.Period(60 * 60 * 1000)
+	maxOrders        = 256
+	maxFarOrders     = maxOrders / 2 // see canRemember
+	maxOfficerOrders = 4096          // for the clerk, or one steward alone
+	sweepEvery       = protocol.Period(60 * 60 * 1000)
 )
 
 // A doneOrder is remembered until it expires, so that it takes effect once and
@@ -25,11 +26,12 @@ type doneOrder struct {
 }
 
 // A Signer is on whose authority an order is given: a device, or an account's
-// recovery key if Device is 0. The zero Signer is the stewards.
+// recovery key if Device is 0. The zero Signer is the stewards together.
 type Signer struct {
 	Account    protocol.AccountID
 	Device     protocol.DeviceID
-	generation uint32 // of the recovery key
+	generation uint32             // of the recovery key
+	officer    protocol.ShortHash // of the key, if it is the clerk's or one steward's
 }
 
 func (l *Ledger) order(o *protocol.Order) (result protocol.Result, changed bool) {
@@ -64,6 +66,7 @@ func (l *Ledger) order(o *protocol.Order) (result protocol.Result, changed bool)
 		result = l.act(&o.Action, by == Signer{})
 	}
 	l.rememberOrder(doneOrder{id, o.Expires, result.Code, result.Account, result.Device, by})
+	l.decide(id, o, result)
 	return result, true
 }
 
@@ -80,6 +83,8 @@ func (l *Ledger) canRemember(by Signer, a *protocol.Action, tooFarAhead bool) bo
 	room := maxOrders
 	if tooFarAhead {
 		room = maxFarOrders
+	} else if by.officer != (protocol.ShortHash{}) {
+		room = maxOfficerOrders
 	} else if a.Kind == protocol.ReplaceRecovery && by != (Signer{}) && !l.accounts.at(by.Account).selfReset {
 		room++ // a thief who has used up the key's quota must not keep it from being replaced
 	}
@@ -93,6 +98,7 @@ func (l *Ledger) forgetOrders() {
 	l.sweepAt = l.now.Add(sweepEvery)
 	l.orders = slices.DeleteFunc(slices.Clone(l.orders), func(o doneOrder) bool { return o.expires < l.now })
 	l.indexOrders()
+	l.inbox = l.inboxLess(proposalKept, func(*proposal) bool { return true })
 }
 
 func (l *Ledger) indexOrders() {
@@ -106,7 +112,7 @@ func (l *Ledger) indexOrders() {
 
 // SignerOf returns the highest authority that has signed an order and may give it, by protocol.ActionSpecs.
 func (l *Ledger) SignerOf(o *protocol.Order) (by Signer, allowed bool) {
-	if l.present().Authorize(o) {
+	if l.present().Authorize(o) && l.present().Authorize(o.Without(l.withdrawnFrom(o.ID(l.id)))) {
 		return Signer{}, true
 	}
 	a := &o.Action
@@ -117,6 +123,9 @@ func (l *Ledger) SignerOf(o *protocol.Order) (by Signer, allowed bool) {
 		switch {
 		case may(protocol.ByRecoveryKey) && recovery, may(protocol.ByInvitation) && l.mayAccept(a, e.Key):
 			return Signer{Account: a.Account, generation: l.accounts.at(a.Account).generation}, true
+		case may(protocol.ByNamedSteward) && e.Key == a.Key && l.present().IsSteward(e.Key),
+			may(protocol.ByClerk) && l.clerk.Is(e.Key) && l.clerk.Allow(a.Openings) == nil:
+			return Signer{officer: protocol.HashOf(e.Key[:]).ShortHash()}, true
 		case device == 0:
 		case may(protocol.ByNamedDevice) && device == a.Device, may(protocol.ByPayingDevice) && !l.devices.at(device).receiveOnly:
 			by, allowed = Signer{Account: a.Account, Device: device}, true

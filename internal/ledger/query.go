@@ -35,6 +35,10 @@ func (l *Ledger) MayRead(q *protocol.Query) (Holder, error) {
 		return Holder{}, nil
 	}
 	switch q.Kind {
+	case protocol.QueryInbox:
+		if l.clerk.Is(q.Key) {
+			return Holder{Recovery: true}, nil // which no member is
+		}
 	case protocol.QueryAccount, protocol.QueryStatement, protocol.QuerySpends, protocol.QueryUpdate, protocol.QueryName:
 		if recovery, device := l.keyOf(q.Account, q.Key); device != 0 {
 			return l.HolderOf(device), nil

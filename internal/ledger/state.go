@@ -44,6 +44,10 @@ type totals struct {
 	pace   uint64          // see rush.go
 	lent   protocol.Amount // the sum of all advances
 	levy   levy
+
+	inbox     []*proposal
+	proposals uint64 // how many there have ever been
+	clerk     protocol.Clerk
 }
 
 type account struct {

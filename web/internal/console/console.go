@@ -37,7 +37,7 @@ type Console struct {
 	pulse pulse
 }
 
-// Open makes a console that keeps unfinished orders in list.
+// Open makes a console that keeps its drafts, and the means to make their invitations, in list.
 func Open(roster *protocol.Roster, transport client.Transport, list device.Storage, now func() time.Time) *Console {
 	return &Console{
 		client:    client.New(roster, transport, client.Options{}),
@@ -55,6 +55,7 @@ type Session struct {
 	Ledger  string          `json:"ledger"`
 	Steward string          `json:"steward"`
 	Bylaws  protocol.Bylaws `json:"bylaws"`
+	Clerk   *protocol.Clerk `json:"clerk,omitempty"` // if it is the clerk who has signed in
 	// Actions is the table of orders, from which a member's page gets its buttons.
 	Actions []protocol.ActionSpec `json:"actions"`
 }
@@ -74,14 +75,19 @@ func (c *Console) SignIn(ctx context.Context, file File) (Session, error) {
 	return session, err
 }
 
-// Session asks the committee for the present bylaws, and refuses a key that they do not name. With no answer, it goes by the last that it knows.
+// Session asks the committee for the present bylaws, and refuses a key that is neither a steward's nor the clerk's. With no answer, it goes by the last that it knows.
 func (s Steward) Session(ctx context.Context, _ None) (Session, error) {
 	steward.Now(ctx, s.client, s.now())
 	roster := s.client.Roster()
 	for _, named := range roster.Committee().Stewards {
 		if named.Key == protocol.PublicKeyOf(s.key) {
-			return Session{roster.Charter.Name, named.Name, roster.Committee().Bylaws, protocol.ActionSpecs}, nil
+			return Session{roster.Charter.Name, named.Name, roster.Committee().Bylaws, nil, protocol.ActionSpecs}, nil
 		}
+	}
+	if in, err := s.inbox(ctx); err == nil && in.Clerk.Is(protocol.PublicKeyOf(s.key)) {
+		return Session{roster.Charter.Name, in.Clerk.Name, roster.Committee().Bylaws, &in.Clerk, nil}, nil
+	} else if err != nil && protocol.CodeOf(err) != protocol.NotAllowed {
+		return Session{}, err
 	}
 	return Session{}, protocol.Errorf("not_a_steward", "the bylaws do not name this key")
 }

@@ -31,16 +31,9 @@ type paper struct {
 	Members []protocol.Opening // as they were given, if the orders open accounts
 	Source  protocol.Hash      // of an import's file
 
+	Sent   bool // to the inbox
 	Done   bool
 	Opened []protocol.AccountID
-}
-
-func (d *drafts) find(id protocol.ShortHash) (*paper, error) {
-	i := slices.IndexFunc(d.Papers, func(p *paper) bool { return p.ID == id })
-	if i < 0 {
-		return nil, protocol.Errorf("no_order", "this browser has no such order")
-	}
-	return d.Papers[i], nil
 }
 
 // A Ref names a paper.
@@ -63,12 +56,7 @@ func (s Steward) file(p *paper) (ref Ref, err error) {
 	if err := p.Orders.Check(s.ledger()); err != nil {
 		return ref, err
 	}
-	var ids []byte
-	for _, order := range p.Orders {
-		id := order.ID(s.ledger())
-		ids = append(ids, id[:]...)
-	}
-	p.ID = protocol.HashOf(ids).ShortHash()
+	p.ID = protocol.BatchOf(s.ledger(), p.Orders)
 	err = s.drafts.Set(func(d *drafts) {
 		for _, kept := range d.Papers {
 			if kept.Orders.Merge(s.ledger(), p.Orders) || p.Source != (protocol.Hash{}) && kept.Source == p.Source {
@@ -88,6 +76,7 @@ type Wish struct {
 	Kind   protocol.ActionKind `json:"kind"`
 	Amount *string             `json:"amount"` // nil if the form asks for none
 	Name   string              `json:"name"`
+	Clerk  protocol.Clerk      `json:"clerk"` // but for its limit, which is Amount
 	// Amendment, if set, is all of the wish.
 	Amendment *steward.Amendment `json:"amendment"`
 }
@@ -102,6 +91,9 @@ func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
 	}
 	if err := s.fillIn(ctx, &action, wish.MoneyWish); err != nil {
 		return ref, err
+	}
+	if wish.Kind == protocol.AppointClerk {
+		action.Clerk, action.Clerk.Limit = wish.Clerk, action.Amount
 	}
 	if wish.Kind == protocol.Invite {
 		action.Key = s.secretOf(p).RecoveryKey(0, wish.Account).Public()
@@ -134,13 +126,16 @@ func (s Steward) Import(ctx context.Context, file File) (Ref, error) {
 }
 
 func (s Steward) open(ctx context.Context, p *paper, members []protocol.Opening) (Ref, error) {
+	if err := s.checkClerk(ctx, members); err != nil {
+		return Ref{}, err
+	}
 	now, _ := steward.Now(ctx, s.client, s.now())
 	p.Members = members
 	p.Orders = steward.Import{Members: members, Secret: s.secretOf(p), Expires: protocol.TimeOf(now.Add(steward.DraftLife)), Invite: true}.Orders()
 	return s.file(p)
 }
 
-// Take reads orders from another steward, or that steward's signatures for ours.
+// Take reads orders that were signed offline.
 func (s Steward) Take(_ context.Context, file File) (Ref, error) {
 	orders, err := steward.ParseOrders(s.ledger(), []byte(file.Text))
 	if err != nil {
@@ -149,43 +144,10 @@ func (s Steward) Take(_ context.Context, file File) (Ref, error) {
 	if len(orders) > maxImport/protocol.MaxOpenings {
 		return Ref{}, protocol.Errorf("long_import", "the console takes the orders for up to %d members at a time", maxImport)
 	}
+	if orders[0].Action.Kind == protocol.Recover {
+		return Ref{}, protocol.Errorf("recovery", "an order to recover is signed on the command line")
+	}
 	return s.file(&paper{Orders: orders})
-}
-
-func (s Steward) change(ref Ref, change func(*paper)) error {
-	return s.drafts.Edit(func(d *drafts) error {
-		p, err := d.find(ref.ID)
-		if err == nil {
-			change(p)
-		}
-		return err
-	})
-}
-
-func (s Steward) paper(ref Ref) (*paper, error) {
-	d, err := s.drafts.Read()
-	if err != nil {
-		return nil, err
-	}
-	return d.find(ref.ID)
-}
-
-// Sign adds the steward's signature.
-func (s Steward) Sign(_ context.Context, ref Ref) (None, error) {
-	return None{}, s.change(ref, func(p *paper) { p.Orders.Sign(s.ledger(), s.key) })
-}
-
-// Submit has a paper's orders carried out. It can be repeated if it is cut off.
-func (s Steward) Submit(ctx context.Context, ref Ref) (None, error) {
-	p, err := s.paper(ref)
-	if err != nil {
-		return None{}, err
-	}
-	opened, err := p.Orders.Submit(ctx, s.client, func(int) {}, s.key)
-	if err != nil {
-		return None{}, err
-	}
-	return None{}, s.change(ref, func(p *paper) { p.Done, p.Opened = true, opened })
 }
 
 // Discard removes a paper from the drafts, and with it the means to make its invitations.

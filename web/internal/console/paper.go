@@ -16,15 +16,19 @@ type Paper struct {
 	Actions []protocol.Action `json:"actions"`
 	Says    [][]Phrase        `json:"says"` // a sentence for all the accounts that are opened, and one for every other action
 	Expires protocol.Time     `json:"expires"`
-	Expired bool              `json:"expired"` // by the ledger's time, as far as that is known
+	State   steward.State     `json:"state"`
+	Refusal string            `json:"refusal,omitempty"`
+	By      string            `json:"by,omitempty"` // who proposed it
 
-	SignedBy   []string         `json:"signedBy"`
-	SignedByMe bool             `json:"signedByMe"`
-	Missing    int              `json:"missing"`
-	Awaited    []string         `json:"awaited,omitempty"` // new stewards who have yet to countersign
-	Bylaws     *protocol.Bylaws `json:"bylaws"`            // by which it is judged
+	SignedBy      []string         `json:"signedBy"`
+	SignedByMe    bool             `json:"signedByMe"`
+	Missing       int              `json:"missing"`
+	WithdrawnByMe bool             `json:"withdrawnByMe"`
+	Unsent        bool             `json:"unsent"`            // this browser has signatures from a file that the inbox lacks
+	Awaited       []string         `json:"awaited,omitempty"` // new stewards who have yet to countersign
+	Bylaws        *protocol.Bylaws `json:"bylaws"`            // by which it is judged
 
-	Done   bool                 `json:"done"`
+	Kept   bool                 `json:"kept"` // in this browser
 	Opened []protocol.AccountID `json:"opened,omitempty"`
 	// Invites says that the orders bring in recovery keys which this steward can hand out.
 	Invites bool `json:"invites"`
@@ -32,20 +36,25 @@ type Paper struct {
 	Key string `json:"key,omitempty"`
 }
 
-// Papers lists the drafts, newest first.
-func (s Steward) Papers(context.Context, None) ([]Paper, error) {
-	d, err := s.drafts.Read()
+// Papers lists this browser's drafts and the inbox's proposals, newest first.
+func (s Steward) Papers(ctx context.Context, _ None) ([]Paper, error) {
+	entries, err := s.entries(ctx)
 	papers := []Paper{}
-	for _, p := range d.Papers {
-		papers = append(papers, s.view(p))
+	for _, e := range entries {
+		papers = append(papers, s.view(e))
 	}
 	return papers, err
 }
 
-func (s Steward) view(p *paper) Paper {
+func (s Steward) view(p entry) Paper {
 	me := protocol.PublicKeyOf(s.key)
-	view := Paper{Ref: Ref{p.ID}, Expires: p.Orders.Expires(), SignedByMe: p.Orders.SignedBy(me), Done: p.Done, Opened: p.Opened}
-	view.Expired = view.Expires < s.client.Newest().Time
+	view := Paper{
+		Ref: Ref{p.ID}, Expires: p.Orders.Expires(), State: p.State, By: steward.NameOf(s.client.Roster(), p.By), Opened: p.Opened,
+		SignedByMe: p.Orders.SignedBy(me), WithdrawnByMe: slices.Contains(p.Withdrawn, me), Unsent: p.unsent, Kept: p.own != nil,
+	}
+	if p.Refusal != protocol.OK {
+		view.Refusal = p.Refusal.Err().Error()
+	}
 	roster := s.client.Roster()
 	signatures := p.Orders.Signatures(roster)
 	view.SignedBy, view.Missing, view.Awaited, view.Bylaws = signatures.SignedBy, signatures.Missing, signatures.Awaited, p.Orders.Bylaws(roster)
@@ -54,13 +63,13 @@ func (s Steward) view(p *paper) Paper {
 	}
 	view.Says = describe(roster, view.Actions)
 	first := view.Actions[0]
-	view.Invites = p.Drafter == me && (first.Kind == protocol.OpenAccounts || first.Kind == protocol.Invite)
+	view.Invites = p.own != nil && p.own.Drafter == me && (first.Kind == protocol.OpenAccounts || first.Kind == protocol.Invite)
 	switch {
-	case !view.Invites || !p.Done || p.Source != protocol.Hash{}:
+	case !view.Invites || p.State != steward.Done || p.own.Source != protocol.Hash{}:
 	case first.Kind == protocol.Invite:
-		view.Key = s.secretOf(p).RecoveryKey(0, first.Account).Text()
+		view.Key = s.secretOf(p.own).RecoveryKey(0, first.Account).Text()
 	default:
-		view.Key = s.secretOf(p).RecoveryKey(0, p.Opened[0]).Text()
+		view.Key = s.secretOf(p.own).RecoveryKey(0, p.Opened[0]).Text()
 	}
 	return view
 }
@@ -102,9 +111,9 @@ func phrases(sentence protocol.Sentence) []Phrase {
 	return list
 }
 
-// Export returns a paper's orders as the file that stewards pass around. It holds no secret.
-func (s Steward) Export(_ context.Context, ref Ref) (string, error) {
-	p, err := s.paper(ref)
+// Export returns a paper's orders as a file, for a key that is kept offline. It holds no secret.
+func (s Steward) Export(ctx context.Context, ref Ref) (string, error) {
+	p, err := s.entry(ctx, ref)
 	if err != nil {
 		return "", err
 	}
@@ -119,8 +128,8 @@ type Mailing struct {
 }
 
 // Invitations returns the accounts that an import opened, each with its link, as CSV.
-func (s Steward) Invitations(_ context.Context, mailing Mailing) (string, error) {
-	p, err := s.paper(mailing.Ref)
+func (s Steward) Invitations(ctx context.Context, mailing Mailing) (string, error) {
+	p, err := s.entry(ctx, mailing.Ref)
 	if err != nil {
 		return "", err
 	}
@@ -128,6 +137,6 @@ func (s Steward) Invitations(_ context.Context, mailing Mailing) (string, error)
 		return "", protocol.Errorf(protocol.NotAllowed, "only the steward who drafted an import can make its invitations")
 	}
 	var text strings.Builder
-	err = steward.Import{Members: p.Members, Secret: s.secretOf(p)}.WriteCSV(&text, p.Opened, "invitation", mailing.Link)
+	err = steward.Import{Members: p.own.Members, Secret: s.secretOf(p.own)}.WriteCSV(&text, p.Opened, "invitation", mailing.Link)
 	return text.String(), err
 }

@@ -11,14 +11,16 @@ import { nodes } from "./screens/nodes.js";
 import { order, orders } from "./screens/orders.js";
 import { overview } from "./screens/overview.js";
 import { reserve } from "./screens/reserve.js";
-import { present, signIn } from "./shell.js";
+import { present, session, signIn } from "./shell.js";
 import { language } from "./strings.js";
 
 const routes = { bylaws, cheating, cooperative, import: importMembers, invite, limits, member, members, nodes, order, orders, proof, reserve };
+const clerkRoutes = { import: importMembers, order, orders };
 
 function route() {
   const [name, argument] = location.hash.slice(1).split("/");
-  present(Object.hasOwn(routes, name) ? routes[name] : overview, argument);
+  const [screens, first] = session.clerk ? [clerkRoutes, invite] : [routes, overview];
+  present(Object.hasOwn(screens, name) ? screens[name] : first, argument);
 }
 
 document.documentElement.lang = language;

@@ -13,6 +13,7 @@ import { t } from "./strings.js";
 
 const app = document.getElementById("app");
 const tabs = { overview: "home", members: "people", orders: "pen", cooperative: "in", reserve: "clock", cheating: "shield", nodes: "pulse", bylaws: "key" };
+const clerkTabs = { members: "people", orders: "pen" };
 
 /** Who has signed in, and to which ledger. */
 export const session = {};
@@ -63,7 +64,7 @@ function menu(current) {
   const item = ([name, picture]) => h("a", { href: `#${name}`, "aria-current": name === current && "page" }, icon(picture), t.menu[name]);
   return h("aside.menu", {}, h("div", {},
     brand(session.ledger),
-    h("nav", { "aria-label": t.menu.label }, Object.entries(tabs).map(item)),
+    h("nav", { "aria-label": t.menu.label }, Object.entries(session.clerk ? clerkTabs : tabs).map(item)),
     h("footer", {},
       h("p.small", {}, t.menu.signedIn(session.steward)),
       h("button", { onclick: () => location.reload() }, icon("lock"), t.menu.signOut), // the key is only in memory

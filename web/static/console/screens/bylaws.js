@@ -1,8 +1,9 @@
 // The stewards, the periods, the secret that opens receipts and the version of the rules, and orders that change them.
 
+import { call } from "../../common/core.js";
 import { h } from "../../common/dom.js";
 import { facts, field, form, section } from "../../common/widgets.js";
-import { explain } from "../format.js";
+import { count, explain, money } from "../format.js";
 import { action, draft, table } from "../parts.js";
 import { refreshSession } from "../shell.js";
 import { t } from "../strings.js";
@@ -21,7 +22,7 @@ const number = (name, label, placeholder, limits) => field(name, label, { type: 
 export const bylaws = () => ({ title: t.menu.bylaws, tab: "bylaws", body: body() });
 
 async function body() {
-  const { bylaws: present } = await refreshSession();
+  const [{ bylaws: present }, clerk] = await Promise.all([refreshSession(), call("clerk")]);
   const card = (title, about, ...content) => section(title, h("div.card.stack", {}, h("p.small.soft", {}, about), content));
   return h("div.columns", {},
     h("div.stack", {},
@@ -30,6 +31,7 @@ async function body() {
     ),
     h("div.stack", {},
       card(words.periods, words.aboutPeriods, periodsForm(present)),
+      card(words.clerk, words.aboutClerk, clerkForms(clerk)),
       card(words.secret, words.aboutSecret, action(words.newSecret, () => amend({ newSecret: true }))),
       card(words.rules(present.rules), words.aboutRules, rulesForm(present)),
     ),
@@ -46,6 +48,22 @@ function stewardsForm({ stewards, threshold }) {
   return amendingForm(words.reviewStewards, fields, async ({ card, remove, needed }) =>
     ({ add: card.name ? [await readCard(card)] : [], remove: remove ? [remove] : [], threshold: Number(needed) }));
 }
+
+export const clerkTerms = ({ name, accounts, limit }) => h("p", {}, words.clerkTerms(name, count(accounts), money(limit)));
+
+const clerkForms = (clerk) => [
+  /[^0]/.test(clerk.key) ? [clerkTerms(clerk), action(words.dismiss, () => draft({ kind: "dismiss_clerk" }))] : h("p", {}, words.noClerk),
+  form({
+    fields: [
+      field("clerkCard", words.clerkCard, { type: "file", required: true }),
+      number("accounts", words.clerkAccounts, "", { min: 1, max: 1e6, required: true }),
+      field("amount", words.clerkLimit, { inputmode: "decimal", required: true }),
+    ],
+    label: words.appoint, style: "", explain,
+    submit: async ({ clerkCard, accounts, amount }) =>
+      draft({ kind: "appoint_clerk", amount, clerk: { ...(await readCard(clerkCard)), accounts: Number(accounts) } }),
+  }),
+];
 
 async function readCard(file) {
   const card = await file.text().then(JSON.parse).catch(() => undefined);

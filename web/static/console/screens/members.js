@@ -6,7 +6,9 @@ import { icon } from "../../common/icons.js";
 import { field, form, link } from "../../common/widgets.js";
 import { count, explain, money } from "../format.js";
 import { accountLink, accountsTable, action, draft, fileButton, go, results, table } from "../parts.js";
+import { session } from "../shell.js";
 import { t } from "../strings.js";
+import { clerkTerms } from "./bylaws.js";
 
 export function members(search = "") {
   const text = new URLSearchParams(search).get("find") ?? "";
@@ -27,8 +29,10 @@ export function members(search = "") {
 
 export const invite = () => ({
   title: t.members.invite, tab: "members",
+  tools: session.clerk && link("import", "", icon("list"), t.members.import),
   body: h("div.card.stack.narrow", {},
     h("p", {}, t.invite.about),
+    session.clerk && clerkTerms(session.clerk),
     form({
       fields: [
         field("name", t.invite.name, { required: true, pattern: ".*\\S.*" }),

@@ -1,4 +1,4 @@
-// Orders: reading one, signing it, passing it on, submitting it, and the invitations that it yields.
+// Orders: the shared inbox, approving and withdrawing, and the invitations that it yields.
 
 import { call } from "../../common/core.js";
 import { download, h } from "../../common/dom.js";
@@ -15,26 +15,47 @@ const invitationLink = `${new URL("..", location.href)}#invited/`;
 
 const openFile = () => fileButton(words.open, "plus", async (text) => go(`order/${(await call("take", { text })).id}`));
 
-export const orders = () => ({
+/** Whether an order in the inbox may yet be carried out. */
+export const isOpen = ({ state }) => state === "waiting" || state === "ready";
+
+let acting = false;
+let shown;
+
+/** Fetches the papers, and draws the screen again whenever other stewards change one that `matters`. */
+async function watch(signal, matters = (_paper) => true) {
+  const papers = await call("papers");
+  const gist = (all) => JSON.stringify(all.filter(matters).map(({ id, state, signedBy }) => [id, state, signedBy]));
+  shown = gist(papers);
+  async function look() {
+    const now = signal.aborted || acting || document.hidden ? undefined : await call("papers").then(gist, () => undefined);
+    if (signal.aborted) return;
+    if (now && !acting && now !== (shown ??= now)) dispatchEvent(new HashChangeEvent("hashchange"));
+    else setTimeout(look, 5000);
+  }
+  setTimeout(look, 5000);
+  return papers;
+}
+
+export const orders = (_, signal) => ({
   title: t.menu.orders, tab: "orders",
-  body: call("papers").then((papers) => [
-    h("p", {}, words.about(session.bylaws.threshold)),
-    h("div.buttons", {}, openFile()),
-    papers.length > 0 ? list(papers.map(paperRow)) : empty(words.empty),
+  body: watch(signal).then((papers) => [
+    !session.clerk && h("p", {}, words.about(session.bylaws.threshold)),
+    papers.length > 0 ? list([...papers.filter(isOpen), ...papers.filter((paper) => !isOpen(paper))].map(paperRow)) : empty(words.empty),
+    !session.clerk && h("div.buttons", {}, openFile()),
   ]),
 });
 
 const paperRow = (paper) =>
   row({
     address: `order/${paper.id}`, badge: icon("pen"), title: describe(paper).join("; "),
-    detail: words.signedOf(paper.signedBy.length, paper.bylaws.threshold), end: stateChip(paper),
+    detail: paper.by && words.proposedBy(paper.by), end: stateChip(paper),
   });
 
-function stateChip({ done, expired, missing, signedByMe }) {
-  if (done) return chip("good", "check", words.states.done);
-  if (expired) return chip("bad", "cross", words.states.expired);
-  if (missing === 0) return chip("warn", "next", words.states.ready);
-  return signedByMe ? chip("info", "clock", words.states.waiting) : chip("warn", "pen", words.states.unsigned);
+function stateChip({ state, signedByMe, withdrawnByMe }) {
+  if (state === "done") return chip("good", "check", words.states.done);
+  if (state === "ready") return chip("warn", "next", words.states.ready);
+  if (state !== "waiting" && state !== "draft") return chip("bad", "cross", words.states[state]);
+  return state === "waiting" && (signedByMe || withdrawnByMe) ? chip("info", "clock", words.states.waiting) : chip("warn", "pen", words.states.unsigned);
 }
 
 const openingsOf = (actions) => actions.filter(({ kind }) => kind === "open_accounts").flatMap(({ openings }) => openings);
@@ -54,34 +75,47 @@ async function namesOf(actions) {
   return Object.fromEntries(pages.flatMap(({ accounts }) => accounts).map(({ account, name }) => [account, name]));
 }
 
-export const order = (id) => ({ title: words.title, tab: "orders", body: body(id) });
+export const order = (id, signal) => ({ title: words.title, tab: "orders", body: body(id, signal) });
 
-async function body(id) {
-  const paper = (await call("papers")).find((candidate) => candidate.id === id);
+async function body(id, signal) {
+  const isThis = (candidate) => candidate.id === id;
+  const paper = (await watch(signal, isThis)).find(isThis);
   if (!paper) throw { code: "no_order" };
   const names = await namesOf(paper.actions);
   const subject = paper.opened?.length === 1 ? paper.opened[0] : Object.keys(names)[0];
   const summary = h("section.card.stack", {},
     h("div", {}, stateChip(paper)),
     describe(paper, names).map((sentence) => h("h2", {}, sentence)),
-    !paper.done && [h("p.small.soft", {}, words.validUntil(moment(paper.expires))), nextStep(paper)],
-    subject && h("p", {}, accountLink(subject, words.seeAccount)),
+    paper.by && h("p.small.soft", {}, words.proposedBy(paper.by)),
+    paper.refusal && notice("bad", words.refusedBecause(paper.refusal)),
+    (isOpen(paper) || paper.state === "draft") && [h("p.small.soft", {}, words.validUntil(moment(paper.expires))), nextStep(paper)],
+    subject && !session.clerk && h("p", {}, accountLink(subject, words.seeAccount)),
   );
   return h("div.columns", {},
-    h("div.stack", {}, summary, paper.done && paper.invites && (await invitation(paper)), details(paper.actions)),
-    h("div.stack", {}, signatures(paper), discard(paper)),
+    h("div.stack", {}, summary, paper.state === "done" && paper.invites && (await invitation(paper)), details(paper.actions)),
+    h("div.stack", {}, !session.clerk && signatures(paper), paper.kept && discard(paper)),
   );
 }
 
-function nextStep({ id, missing, signedByMe, awaited }) {
-  const steps = (label, ...methods) => action(label, async () => {
-    for (const method of methods) await call(method, { id });
-    if (methods.includes("submit")) await refreshSession().catch(() => {}); // the order may have removed this steward
+const step = (label, method, id, style = "") => action(label, async () => {
+  acting = true;
+  try {
+    await call(method, { id });
+    await refreshSession().catch(() => {}); // the order may have removed this steward
     go(`order/${id}`);
-  }, ".primary");
-  if (missing === 0) return h("div.buttons", {}, steps(words.submit, "submit"));
-  if (!signedByMe) return h("div.buttons", {}, missing === 1 && !awaited ? steps(words.signAndSubmit, "sign", "submit") : steps(words.sign, "sign"));
-  return [notice("info", awaited?.length === missing ? words.countersign(awaited.join(", ")) : words.passOn(missing)), h("div.buttons", {}, saveFile(id, ".primary"), openFile())];
+  } finally {
+    acting = false;
+    shown = undefined; // so that the reason for a refusal stays on the screen
+  }
+}, style);
+
+function nextStep({ id, state, missing, signedByMe, withdrawnByMe, unsent, awaited, invites }) {
+  const approve = (label) => h("div.buttons", {}, step(label, "approve", id, ".primary"));
+  if (withdrawnByMe) return notice("info", words.youWithdrew);
+  if (missing === 0) return approve(words.submit);
+  if (state === "draft") return approve(session.clerk || (missing === 1 && !signedByMe && !awaited) ? words.signAndSubmit : words.propose);
+  if (!signedByMe || unsent) return approve(words.approve);
+  return notice("info", awaited?.length === missing ? words.countersign(awaited.join(", ")) : words.lacks(missing), invites && words.comeBack);
 }
 
 const saveFile = (id, style) =>
@@ -103,24 +137,29 @@ function details(actions) {
   ];
 }
 
-function signatures({ id, signedBy, done, missing, bylaws, awaited = [] }) {
+function signatures(paper) {
+  const { id, signedBy, signedByMe, bylaws, awaited = [] } = paper;
   const state = (name) => (signedBy.includes(name) ? chip("good", "check", words.signed) : chip("info", "clock", words.notSigned));
   return section(words.signatures,
     facts(...bylaws.stewards.map(({ name }) => [name, state(name)]), ...awaited.map((name) => [words.newSteward(name), state()])),
     h("p.small.soft", {}, words.signedOf(signedBy.length, bylaws.threshold)),
-    bylaws.threshold > 1 && (done || missing === 0) && saveFile(id),
+    isOpen(paper) && [
+      signedByMe && step(words.withdraw, "withdraw", id),
+      h("p.small.soft", {}, words.offline),
+      h("div.buttons", {}, saveFile(id, ""), openFile()),
+    ],
   );
 }
 
-function discard({ id, invites, done, signedByMe }) {
+/** Offers to forget a draft, or the means to make an order's invitations. */
+function discard({ id, invites, state }) {
   const remove = async () => {
     await call("discard", { id });
     go("orders");
   };
-  return h("section.stack.tight", {},
+  return (invites || state === "draft" || state === "gone" || state === "expired") && h("section.stack.tight", {},
     action(words.discard, remove),
     invites && h("p.small.soft", {}, words.discardInvites),
-    signedByMe && !done && h("p.small.soft", {}, words.discardSigned),
   );
 }
 

@@ -8,6 +8,7 @@ import { count, moment, money } from "../format.js";
 import { live, syncChart, verdict } from "../health.js";
 import { empty, tiles } from "../parts.js";
 import { t } from "../strings.js";
+import { isOpen } from "./orders.js";
 
 export const overview = (_, signal) => ({ title: t.menu.overview, tab: "overview", body: body(signal) });
 
@@ -34,7 +35,7 @@ async function body(signal) {
 }
 
 function attention(totals, papers) {
-  const waiting = papers.filter((paper) => !paper.done).length;
+  const waiting = papers.filter(isOpen).length;
   const item = (address, picture, title) => row({ address, badge: icon(picture), title });
   const items = [
     waiting > 0 && item("orders", "pen", t.overview.ordersWaiting(count(waiting))),

@@ -1,0 +1,224 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// proposable lets a command put its orders in the inbox.
+func proposable(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().Bool("propose", false, "put the order in the inbox, for the other stewards to approve")
+	return cmd
+}
+
+func (s *session) inbox() (steward.Inbox, error) {
+	return steward.ReadInbox(s.ctx, s.Client, s.keys[0])
+}
+
+// propose signs orders, puts them in the inbox, and has them carried out if that makes enough signatures.
+func (s *session) propose(orders steward.Orders) (cli.Result, error) {
+	orders.Sign(s.Roster().Ledger, s.keys...)
+	p, err := orders.Propose(s.ctx, s.Client, s.keys...)
+	if err != nil {
+		return nil, err
+	}
+	return s.summarize(p), nil
+}
+
+type proposalSummary struct {
+	ID      protocol.ShortHash `json:"proposal"`
+	State   steward.State      `json:"state"`
+	Refusal protocol.Code      `json:"refusal,omitzero"`
+	By      string             `json:"proposed_by"`
+	Actions []string           `json:"actions"`
+	Account protocol.AccountID `json:"account,omitzero"` // the first that it opened
+	Expires protocol.Time      `json:"expires"`
+	steward.Signatures
+	orders steward.Orders
+}
+
+func (s *session) summarize(p *steward.Proposal) proposalSummary {
+	file := (&orderFile{roster: s.Roster(), orders: p.Orders}).summary()
+	summary := proposalSummary{p.ID, p.State, p.Refusal, steward.NameOf(s.Roster(), p.By), file.Actions, 0, file.Expires, file.Signatures, p.Orders}
+	if len(p.Opened) > 0 {
+		summary.Account = p.Opened[0]
+	}
+	if !p.State.Open() {
+		summary.Missing, summary.Awaited = 0, nil
+	}
+	return summary
+}
+
+func (p proposalSummary) Text(w io.Writer) {
+	fmt.Fprintf(w, "Proposal %s, by %s: %s\n", p.ID, p.By, p.State)
+	printActions(w, p.Actions, p.orders)
+	if len(p.SignedBy) > 0 {
+		fmt.Fprintf(w, "Signed by %s.\n", strings.Join(p.SignedBy, ", "))
+	}
+	if p.Account != 0 {
+		fmt.Fprintf(w, "The first account that it opened is %s.\n", p.Account)
+	}
+	if len(p.Awaited) > 0 {
+		fmt.Fprintf(w, "%s must countersign a file: see `tallyline order list --help`.\n", strings.Join(p.Awaited, ", "))
+	}
+	switch p.State {
+	case steward.Waiting:
+		fmt.Fprintf(w, "It lacks %s, and waits until %s for `tallyline order approve`.\n", counted(p.Missing, "signature"), when(p.Expires.Std()))
+	case steward.Ready:
+		fmt.Fprintln(w, "Enough have signed, but it has not gone through: run `tallyline order approve` to try again.")
+	case steward.Refused:
+		fmt.Fprintf(w, "It was refused: %v.\n", p.Refusal.Err())
+	}
+}
+
+type inboxListing struct {
+	Proposals []proposalSummary `json:"proposals"`
+	Clerk     protocol.Clerk    `json:"clerk,omitzero"`
+}
+
+func (l inboxListing) Text(w io.Writer) {
+	for _, p := range slices.Backward(l.Proposals) {
+		p.Text(w)
+		fmt.Fprintln(w)
+	}
+	if len(l.Proposals) == 0 {
+		fmt.Fprintln(w, "There are no proposals.")
+	}
+	if k := l.Clerk; k != (protocol.Clerk{}) {
+		fmt.Fprintf(w, "The clerk %q may still open %s, with credit limits of up to %s.\n", k.Name, counted(int(k.Accounts), "account"), k.Limit)
+	}
+}
+
+func listOrdersCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "list --charter FILE --key FILE [PROPOSAL [--save FILE]]",
+		Short: "List the proposals in the stewards' inbox, and what became of each",
+		Long: `List the proposals in the stewards' inbox, and what became of each.
+
+For a key that is kept offline, or a new steward's, save one proposal with --save,
+have the file signed with "tallyline order sign", and give it to "tallyline order propose".`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	save := cmd.Flags().String("save", "", "write the proposal's orders to this new `FILE`")
+	return online(cmd, byStewards|byClerk, func(s *session, args []string) (cli.Result, error) {
+		if len(args) == 1 {
+			p, err := s.findProposal(args[0])
+			if err == nil && *save != "" {
+				err = (&orderFile{*save, s.Roster(), p.Orders}).create()
+			}
+			if err != nil {
+				return nil, err
+			}
+			return s.summarize(p), nil
+		} else if *save != "" {
+			return nil, cli.Usagef("say which proposal to save")
+		}
+		in, err := s.inbox()
+		listing := inboxListing{[]proposalSummary{}, in.Clerk}
+		for _, p := range in.Proposals {
+			listing.Proposals = append(listing.Proposals, s.summarize(p))
+		}
+		return listing, err
+	})
+}
+
+// findProposal takes only a whole ID: a steward could make another proposal that has the same start.
+func (s *session) findProposal(text string) (*steward.Proposal, error) {
+	var id protocol.ShortHash
+	in, err := s.inbox()
+	if err != nil {
+		return nil, err
+	} else if id.UnmarshalText([]byte(text)) != nil || in.Find(id) == nil {
+		return nil, cli.Errorf("no_order", "the inbox has no proposal %q; `tallyline order list` shows them", text)
+	}
+	return in.Find(id), nil
+}
+
+// proposalCommand makes a command that acts on one proposal.
+func proposalCommand(use, short string, act func(*session, *steward.Proposal) (cli.Result, error)) *cobra.Command {
+	cmd := &cobra.Command{Use: use + " --charter FILE --key FILE PROPOSAL", Short: short, Args: cobra.ExactArgs(1)}
+	return online(cmd, byStewards, func(s *session, args []string) (cli.Result, error) {
+		p, err := s.findProposal(args[0])
+		if err != nil {
+			return nil, err
+		}
+		return act(s, p)
+	})
+}
+
+func approveOrderCommand() *cobra.Command {
+	return proposalCommand("approve", "Sign a proposal, and have it carried out if that makes enough signatures",
+		func(s *session, p *steward.Proposal) (cli.Result, error) {
+			if p.State == steward.Done {
+				return s.summarize(p), nil
+			} else if slices.Contains(p.Withdrawn, protocol.PublicKeyOf(s.keys[0])) {
+				return nil, cli.Errorf(protocol.NotAllowed, "you have withdrawn from this proposal for good; propose it afresh")
+			} else if p.State == steward.Refused {
+				return nil, p.Refusal.Err()
+			}
+			return s.propose(p.Orders)
+		})
+}
+
+func withdrawOrderCommand() *cobra.Command {
+	return proposalCommand("withdraw", "Take your signature off a proposal for good, even in files that have it",
+		func(s *session, p *steward.Proposal) (cli.Result, error) {
+			for _, key := range s.keys {
+				if err := steward.Withdraw(s.ctx, s.Client, key, p.ID); err != nil {
+					return nil, err
+				}
+			}
+			p, err := s.findProposal(p.ID.String())
+			if err != nil {
+				return nil, err
+			}
+			return s.summarize(p), nil
+		})
+}
+
+func proposeOrderCommand() *cobra.Command {
+	return online(&cobra.Command{
+		Use:   "propose --charter FILE --key FILE ORDER",
+		Short: "Sign an order's file, and put it in the inbox with all its signatures",
+		Args:  cobra.ExactArgs(1),
+	}, byStewards, func(s *session, args []string) (cli.Result, error) {
+		file, err := readOrderFile(args[0], s.Roster())
+		if err != nil {
+			return nil, err
+		}
+		return s.propose(file.orders)
+	})
+}
+
+func appointClerkCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "appoint --charter FILE --key FILE --limit AMOUNT --accounts N CARD",
+		Short: "Let one clerk's key open accounts, within bounds",
+		Long: `Let one clerk's key open accounts, within bounds. It replaces any earlier clerk.
+
+The clerk makes a key and a CARD with "tallyline charter keygen". That key can open and
+import accounts, and do nothing else. A thief who has it could open all N accounts and
+spend their limits, so appoint the clerk for few, and again when they are used up.`,
+		Args: cobra.ExactArgs(1),
+	}
+	var clerk protocol.Clerk
+	cmd.Flags().Var((*cli.Amount)(&clerk.Limit), "limit", "the highest credit limit that the clerk may give")
+	cmd.Flags().Uint32Var(&clerk.Accounts, "accounts", 0, "how many accounts the clerk may open")
+	cli.Require(cmd, "limit", "accounts")
+	return online(draftable(cmd), byStewards, func(s *session, args []string) (cli.Result, error) {
+		cards, err := readStewardCards(args)
+		if err != nil {
+			return nil, err
+		}
+		clerk.Name, clerk.Key = cards[0].Name, cards[0].Key
+		return s.order(protocol.Action{Kind: protocol.AppointClerk, Clerk: clerk})
+	})
+}

@@ -1,0 +1,129 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+)
+
+const (
+	asAda = "CHARTER --key ada.key"
+	asBen = "CHARTER --key ben.key"
+)
+
+func (w *world) stands(proposal, state string) reply {
+	w.Helper()
+	r := w.do("order list STEWARD %s", proposal)
+	w.equal("the state of "+proposal, r.State, state)
+	return r
+}
+
+// trade has a member pay and sync until stop is called, which checks that every payment arrived.
+func (w *world) trade() (stop func()) {
+	shop := w.do("account open STEWARD --key ada.key --name shop --limit 0 --recovery shop.key").Account
+	w.do("account open STEWARD --key ada.key --name buyer --limit 1000 --recovery buyer.key")
+	w.do("device add CHARTER --recovery buyer.key --device phone")
+	w.do("sync --device phone")
+	var trader sync.WaitGroup
+	done, paid := make(chan struct{}), 0
+	trader.Go(func() {
+		for {
+			select {
+			case <-done:
+				return
+			case <-w.Context().Done():
+				return
+			default:
+			}
+			if w.try("pay --device phone %s 0.01", shop).status == 0 {
+				paid++
+			}
+			w.try("sync --device phone")
+		}
+	})
+	w.Cleanup(trader.Wait)
+	return func() {
+		close(done)
+		trader.Wait()
+		w.do("sync --device phone")
+		w.equal("the shop's takings", w.balance("shop").Balance, max(paid, 1))
+	}
+}
+
+func TestAProposalOutlivesNodesAndIsCarriedOutOnce(t *testing.T) {
+	w := twoOfThree(t)
+	stop := w.trade()
+	open := w.do("account open " + asAda + " --name farm --limit 100 --recovery farm.key --propose").Proposal
+	w.Nodes[0].Kill()
+	w.says(w.text("order list "+asBen), `by ada: waiting`, `open an account for "farm", with a credit limit of 100.00`)
+	w.equal("approved by its proposer again", w.do("order approve %s %s", asAda, open).State, "waiting")
+	var approvers sync.WaitGroup
+	var replies [2]reply
+	for i, who := range []string{asBen, "STEWARD"} {
+		approvers.Go(func() { replies[i] = w.try("order approve %s %s", who, open) })
+	}
+	approvers.Wait()
+	farm := w.stands(open, "done").Account
+	w.equal("what the approvers were told", replies[0].Account+replies[1].Account, farm+farm)
+	w.equal("the accounts", fmt.Sprint(w.do("overview STEWARD").Accounts), "3")
+	w.do("device add CHARTER --recovery farm.key --account %s --device tablet", farm)
+	w.refused("not_waiting", "order withdraw %s %s", asAda, open)
+	stop()
+
+	writeOff := w.do("account write-off %s %s 0 --propose", asAda, farm).Proposal
+	w.Stop()
+	w.restart()
+	w.refused("not_closed", "order approve %s %s", asBen, writeOff)
+	w.stands(writeOff, "refused")
+}
+
+func TestLong_ProposalsAreWithdrawnSignedOfflineAndOutliveTheirStewards(t *testing.T) {
+	w := twoOfThree(t)
+	fund := w.do("reserve fund %s 50 --propose", asAda).Proposal
+	w.do("order list STEWARD %s --save fund.json", fund)
+	w.equal("withdrawn", w.do("order withdraw %s %s", asAda, fund).State, "withdrawn")
+	w.do("order sign %s fund.json", asBen)
+	w.refused("not_allowed", "order submit CHARTER fund.json")
+	w.refused("not_allowed", "order approve %s %s", asAda, fund)
+
+	w.write("members.csv", membersCSV(900))
+	members := w.do("account import %s members.csv --propose", asAda).Proposal
+	w.equal("the import", w.do("order approve %s %s", asBen, members).State, "done")
+	w.do("account import %s members.csv --propose", asAda)
+	w.equal("lines of accounts.csv", strings.Count(w.read("members.import/accounts.csv"), "\n"), 901)
+	w.equal("the accounts", fmt.Sprint(w.do("overview STEWARD").Accounts), "900")
+
+	bens := w.do("reserve fund %s 70 --propose", asBen).Proposal
+	overtaken := w.do("periods change %s --advance-percent 10 --propose", asAda).Proposal
+	w.do("charter keygen --name dara --key dara.key --card dara.json")
+	change := w.do("steward change %s --remove ben --add dara.json --propose", asAda).Proposal
+	w.equal("with no countersignature", w.do("order approve STEWARD %s", change).State, "waiting")
+	w.do("order list STEWARD %s --save change.json", change)
+	w.do("order sign CHARTER --key dara.key change.json")
+	w.equal("countersigned", w.do("order propose STEWARD change.json").State, "done")
+	w.stands(change, "done")
+	w.stands(members, "done")
+	w.stands(overtaken, "refused")
+	w.stands(bens, "withdrawn")
+	w.equal("with a removed steward's signature", w.do("order approve %s %s", asAda, bens).State, "waiting")
+	w.equal("with the new steward's", w.do("order approve CHARTER --key dara.key %s", bens).State, "done")
+}
+
+func TestTheClerkOpensAccountsAloneUntilDismissed(t *testing.T) {
+	w := twoOfThree(t)
+	const asClerk = "CHARTER --key clerk.key"
+	w.do("charter keygen --name clerk --key clerk.key --card clerk.json")
+	w.do("order approve %s %s", asBen, w.do("clerk appoint %s --limit 100 --accounts 4 clerk.json --propose", asAda).Proposal)
+	w.refused("beyond_clerk", "account open %s --name farm --limit 100.01 --recovery farm.key", asClerk)
+	w.do("account open %s --name farm --limit 100 --recovery farm.key", asClerk)
+	w.write("many.csv", membersCSV(4))
+	w.refused("beyond_clerk", "account import %s many.csv", asClerk)
+	w.write("few.csv", membersCSV(2))
+	w.do("account import %s few.csv", asClerk)
+	w.do("account import %s few.csv", asClerk)
+	w.says(w.text("order list STEWARD"), "may still open 1 account,")
+	w.refused("not_allowed", "overview %s", asClerk)
+	w.do("clerk dismiss %s --key ben.key", asAda)
+	w.refused("not_allowed", "account open %s --name mill --limit 1 --recovery mill.key", asClerk)
+}

@@ -1,0 +1,28 @@
+# The stewards' inbox, and the clerk
+
+**The problem.** A 2-of-3 invitation took 13 taps and two mailed files. Each browser kept its own copy of an order, so one that another steward had carried out still showed as waiting.
+
+**The choice.** The ledger keeps a notice board. One steward's `propose` order carries another order, and adds its signatures to those kept. The board carries nothing out:
+whoever completes the signatures submits the order as before, and the ledger notes the result on the board, however the order came. The options below were weighed on paper; only this one was built.
+
+| Option | Why not |
+|---|---|
+| A mailbox on the nodes, outside consensus | It needs gossip, storage and catching up of its own, and a lying node could show a finished order as waiting. |
+| The ledger carries an order out at its last signature | A change of committee needs clearances before its block, postings point at their own command, and an import must run in sequence. Each would need a second path. |
+| Keep any order that has too few signatures | Anyone can strip a signature, and a mistaken submission would be published. |
+
+The price is one more state. If the last approver is cut off, or a change of committee is not cleared, the proposal is *ready*, and any steward tries again with one action.
+
+**Withdrawing** voids one steward's signature, in files too. Taking the order off the board would not be safe, since the others have read the signature. Cancelling the order would let one steward veto their own removal.
+A removed steward's signatures need no rule: they are counted against the present bylaws.
+
+**Imports** are several orders under one batch, which is the hash of them all. Clients hide a batch until it is whole. The first draft kept one entry for each order; then a steward with a node's help could
+get another's order in first, under a false batch, and hide it. Now each proposer has an entry, and signatures, withdrawals and the result go to all of them.
+
+**Invitations** stay with the proposer. The board has only their public keys, and the first account's number, from which the proposer's browser or folder makes the links.
+
+**Past heights.** The board is a list that is copied on each change and kept among a block's totals, so a block without a proposal copies nothing.
+The past keeps old lists alive, which is why room comes free only a day after a proposal ends.
+
+**The clerk** has a count as well as a highest limit, so a stolen key can give out at most their product in credit, and whatever the reserve then advances to those accounts. A daily quota would need a clock, and would not bound a theft that goes unnoticed.
+An order beyond the terms is refused but not remembered, like one with too few signatures. Otherwise the clerk could use up the stewards' order by signing it alone.

@@ -1,0 +1,102 @@
+package protocol
+
+import (
+	"slices"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
+)
+
+// This file has the stewards' inbox, and the clerk.
+
+// maxProposedBytes leaves room in a command for all the signatures that a proposal may gather.
+const maxProposedBytes = MaxCommandBytes - 8<<10
+
+// A Proposal is an order in the inbox. The inbox only gathers signatures: the order is carried out when it is submitted, like any other.
+type Proposal struct {
+	Number uint64    `json:"number"` // they rise
+	Batch  ShortHash `json:"batch"`  // names the orders that are approved together; see BatchOf
+	By     PublicKey `json:"by"`     // the steward who proposed it
+	// Order is the encoded command, with the signatures so far.
+	Order []byte `json:"order"`
+	// Withdrawn are the stewards whose signatures on it will never count.
+	Withdrawn []PublicKey `json:"withdrawn,omitempty"`
+
+	// Decided is when the ledger carried it out or refused it, or 0. Code and Account are then those of its Result.
+	Decided Time      `json:"decided,omitzero"`
+	Code    Code      `json:"code,omitzero"`
+	Account AccountID `json:"account,omitzero"`
+}
+
+// An Inbox is one page of proposals, oldest first, and the clerk's terms.
+type Inbox struct {
+	Time      Time       `json:"time"`
+	Epoch     uint32     `json:"epoch"`
+	Proposals []Proposal `json:"proposals,omitempty"`
+	More      bool       `json:"more,omitzero"` // ask again, with the last Number as Since
+	Clerk     Clerk      `json:"clerk,omitzero"`
+}
+
+// BatchOf names a list of orders.
+func BatchOf(ledger Hash, orders []*Order) ShortHash {
+	var ids []byte
+	for _, order := range orders {
+		id := order.ID(ledger)
+		ids = append(ids, id[:]...)
+	}
+	return HashOf(ids).ShortHash()
+}
+
+// Without returns a copy of the order that lacks the signatures of some keys.
+func (o *Order) Without(keys []PublicKey) *Order {
+	rest := *o
+	rest.Signatures = slices.DeleteFunc(slices.Clone(o.Signatures), func(e Endorsement) bool { return slices.Contains(keys, e.Key) })
+	return &rest
+}
+
+// DecodeProposed reads the order that is proposed, without verifying it.
+func DecodeProposed(ledger Hash, raw []byte) (*Order, error) {
+	m, err := DecodeCommand(ledger, raw)
+	if err == nil && (m.Order == nil || slices.Contains([]ActionKind{Propose, Withdraw, Recover}, m.Order.Action.Kind)) {
+		return nil, Errorf(Malformed, "that cannot be proposed in the inbox; pass it around as a file")
+	}
+	return m.Order, err
+}
+
+// A Clerk may open accounts with no steward's signature. The zero Clerk is nobody.
+type Clerk struct {
+	Name     string    `json:"name"`
+	Key      PublicKey `json:"key"`
+	Limit    Amount    `json:"limit"`    // the highest credit limit that it may give
+	Accounts uint32    `json:"accounts"` // how many more it may open
+}
+
+// Is reports whether key is the clerk's. Anyone can sign with the zero key.
+func (k Clerk) Is(key PublicKey) bool { return key == k.Key && key != PublicKey{} }
+
+// Allow says why the clerk may not open all of these accounts, or returns nil.
+func (k Clerk) Allow(openings []Opening) error {
+	for _, o := range openings {
+		if o.Limit > k.Limit {
+			return Errorf(BeyondClerk, "the clerk may give credit limits of up to %s, and %q would get %s", k.Limit, o.Name, o.Limit)
+		}
+	}
+	if len(openings) > int(k.Accounts) {
+		return Errorf(BeyondClerk, "the clerk may open only %d more, until the stewards appoint the clerk again", k.Accounts)
+	}
+	return nil
+}
+
+func batchField(a *Action, c *codec.Codec)    { c.Fixed(a.Batch[:]) }
+func proposedField(a *Action, c *codec.Codec) { c.Bytes(&a.Proposed, maxProposedBytes) }
+
+func clerkField(a *Action, c *codec.Codec) {
+	walkText(c, &a.Clerk.Name, MaxNameBytes)
+	c.Fixed(a.Clerk.Key[:])
+	walkAmount(c, &a.Clerk.Limit)
+	codec.Number(c, &a.Clerk.Accounts)
+}
+
+func sayClerk(a *Action) Sentence {
+	return Sentence{"let the clerk “", a.Clerk.Name, "” alone open up to ", a.Clerk.Accounts, " accounts, with credit limits of up to ",
+		a.Clerk.Limit, " each, in place of any earlier clerk. The clerk's key is ", a.Clerk.Key}
+}

@@ -1,0 +1,151 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// The states of a paper that is not in the inbox, besides steward.Done and steward.Expired.
+const (
+	draft steward.State = "draft"
+	gone  steward.State = "gone" // it ended long ago, and this browser never saw how
+)
+
+// An entry is a proposal in the inbox, a paper in this browser, or both.
+type entry struct {
+	*steward.Proposal
+	own    *paper
+	unsent bool
+}
+
+func (s Steward) inbox(ctx context.Context) (steward.Inbox, error) {
+	return steward.ReadInbox(ctx, s.client, s.key)
+}
+
+// entries goes by the inbox wherever that knows an order. With no answer it fails, rather than show an old state.
+func (s Steward) entries(ctx context.Context) (entries []entry, err error) {
+	d, err := s.drafts.Read()
+	if err != nil {
+		return nil, err
+	}
+	in, err := s.inbox(ctx)
+	if protocol.CodeOf(err) == protocol.NotAllowed { // The key is out of office. What it saw done stays true, and may have invitations.
+		d.Papers = slices.DeleteFunc(slices.Clone(d.Papers), func(p *paper) bool { return !p.Done })
+		if len(d.Papers) > 0 {
+			err = nil
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range in.Proposals {
+		entries = append(entries, entry{Proposal: p})
+	}
+	for _, own := range d.Papers {
+		i := slices.IndexFunc(entries, func(e entry) bool { return e.ID == own.ID })
+		if i < 0 {
+			entries = append(entries, entry{Proposal: s.outsideInbox(own), own: own})
+		} else if entries[i].join(s.ledger(), own); entries[i].State == steward.Done && !own.Done {
+			if err := s.note(entries[i].Proposal); err != nil {
+				return nil, err
+			}
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(b.Orders.Expires(), a.Orders.Expires()) })
+	return entries, nil
+}
+
+// join adds what this browser has to a proposal.
+func (e *entry) join(ledger protocol.Hash, own *paper) {
+	e.own = own
+	var copies steward.Orders
+	for _, order := range own.Orders {
+		copies = append(copies, order.Without(e.Withdrawn))
+	}
+	if before := len(e.Orders[0].Signatures); e.State.Open() && e.Orders.Merge(ledger, copies) {
+		e.unsent = len(e.Orders[0].Signatures) > before
+	}
+}
+
+func (s Steward) outsideInbox(own *paper) *steward.Proposal {
+	p := &steward.Proposal{ID: own.ID, Orders: own.Orders, State: draft, Opened: own.Opened}
+	switch {
+	case own.Done:
+		p.State = steward.Done
+	case own.Sent:
+		p.State = gone
+	case own.Orders.Expires() < s.client.Newest().Time:
+		p.State = steward.Expired
+	}
+	return p
+}
+
+// note keeps what has become of a paper, for when the inbox has dropped it.
+func (s Steward) note(p *steward.Proposal) error {
+	return s.drafts.Set(func(d *drafts) {
+		for _, own := range d.Papers {
+			if own.ID == p.ID {
+				own.Sent, own.Done, own.Opened = true, p.State == steward.Done, p.Opened
+			}
+		}
+	})
+}
+
+func (s Steward) entry(ctx context.Context, ref Ref) (entry, error) {
+	entries, err := s.entries(ctx)
+	if i := slices.IndexFunc(entries, func(e entry) bool { return e.ID == ref.ID }); i >= 0 {
+		return entries[i], nil
+	}
+	return entry{}, cmp.Or(err, protocol.Errorf("no_order", "there is no such order"))
+}
+
+// Approve signs orders and puts them in the inbox, and has them carried out if that makes enough signatures.
+// The clerk's need no others. It can be repeated if it is cut off.
+func (s Steward) Approve(ctx context.Context, ref Ref) (None, error) {
+	e, err := s.entry(ctx, ref)
+	if err != nil {
+		return None{}, err
+	}
+	var orders steward.Orders
+	for _, order := range e.Orders {
+		orders = append(orders, order.Without(nil)) // a copy, which is not kept in the browser
+	}
+	orders.Sign(s.ledger(), s.key)
+	p := &steward.Proposal{ID: e.ID, State: steward.Done}
+	if s.client.Roster().Committee().IsSteward(protocol.PublicKeyOf(s.key)) {
+		p, err = orders.Propose(ctx, s.client, s.key)
+	} else {
+		p.Opened, err = orders.Submit(ctx, s.client, func(int) {})
+	}
+	if err != nil {
+		return None{}, err
+	}
+	return None{}, s.note(p)
+}
+
+// Withdraw takes the steward's signature off a proposal.
+func (s Steward) Withdraw(ctx context.Context, ref Ref) (None, error) {
+	return None{}, steward.Withdraw(ctx, s.client, s.key, ref.ID)
+}
+
+// Clerk returns the clerk's terms.
+func (s Steward) Clerk(ctx context.Context, _ None) (protocol.Clerk, error) {
+	in, err := s.inbox(ctx)
+	return in.Clerk, err
+}
+
+// checkClerk refuses the clerk's draft if the ledger would refuse any part of it.
+func (s Steward) checkClerk(ctx context.Context, members []protocol.Opening) error {
+	if s.client.Roster().Committee().IsSteward(protocol.PublicKeyOf(s.key)) {
+		return nil
+	}
+	clerk, err := s.Clerk(ctx, None{})
+	if err != nil {
+		return err
+	}
+	return clerk.Allow(members)
+}
