@@ -56,7 +56,7 @@ type Query struct {
 	Limit   int    // 0 means MaxPage, or for an update no news
 	Newest  bool   // newest first
 	Since   uint64 // with Newest: only the lines above this height; for the inbox, the proposals above this number
-	Search  string // part of a name, in any case
+	Search  string // parts of a name, in any order: see Words
 	Only    Filter
 	Spends  []SpendID
 	// ShortHashes, if there are any, are the Entry.ShortHash of each of Spends. The answer

@@ -48,6 +48,14 @@ type AccountView struct {
 // InArrears reports whether the account owes more dues than its free credit can pay.
 func (v *AccountView) InArrears() bool { return v.DuesOwed > v.Free }
 
+// LastUsed is when any of its devices last won or renewed a grant, or 0.
+func (v *AccountView) LastUsed() (last Time) {
+	for i := range v.Devices {
+		last = max(last, v.Devices[i].Used)
+	}
+	return last
+}
+
 // A DeviceView is a device at one height.
 type DeviceView struct {
 	Device DeviceID  `json:"device"`

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -55,9 +56,9 @@ type accountList struct {
 
 func listCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "list --charter FILE --key FILE [NAME]",
-		Short: "Find accounts by part of a name, or by holds or barred devices (stewards)",
-		Args:  cobra.MaximumNArgs(1),
+		Use:   "list --charter FILE --key FILE [NAME...]",
+		Short: "Find accounts by parts of a name, or by holds or barred devices (stewards)",
+		Args:  cobra.ArbitraryArgs,
 	}
 	held := cmd.Flags().Bool("held", false, "only accounts with a hold or an advance")
 	barred := cmd.Flags().Bool("barred", false, "only accounts with a device that is barred, or whose payees are waiting")
@@ -66,7 +67,7 @@ func listCommand() *cobra.Command {
 	query := protocol.Query{Account: protocol.Reserve + 1}
 	cmd.Flags().Func("from", "start at this account `NUMBER`", func(text string) error { return query.Account.UnmarshalText([]byte(text)) })
 	return online(cmd, byStewards, func(s *session, args []string) (cli.Result, error) {
-		query.Search = strings.Join(args, "")
+		query.Search = strings.Join(args, " ")
 		if *held {
 			query.Only = protocol.OnlyHeld
 		} else if *barred {
@@ -96,14 +97,32 @@ func (l accountList) Text(w io.Writer) {
 		return
 	}
 	table(w, func(row row) {
-		row("ACCOUNT", "NAME", "   BALANCE", "     LIMIT", "      HELD", "  ADVANCED")
+		row("ACCOUNT", "NAME", "   BALANCE", "     LIMIT", "      HELD", "  ADVANCED", "LAST USED", "DEVICES")
 		for _, a := range l.Accounts {
-			row(a.Account, a.Name, money(a.Balance), money(a.Limit), money(a.Held), money(a.Advanced), marksOf(a))
+			row(a.Account, a.Name, money(a.Balance), money(a.Limit), money(a.Held), money(a.Advanced), dayOf(a.LastUsed()), deviceNames(a), marksOf(a))
 		}
 	})
 	if l.Next != protocol.Reserve {
 		fmt.Fprintf(w, "There are more: add --from %s.\n", l.Next)
 	}
+}
+
+// deviceNames lists the devices in use, which help to tell namesakes apart.
+func deviceNames(a protocol.AccountView) string {
+	var names []string
+	for _, d := range a.Devices {
+		if !d.Lost && d.Name != "" {
+			names = append(names, d.Name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+func dayOf(t protocol.Time) string {
+	if t == 0 {
+		return "never"
+	}
+	return t.Std().Local().Format(time.DateOnly)
 }
 
 func marksOf(a protocol.AccountView) string {

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"slices"
-	"strings"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -90,13 +89,13 @@ func (l *Ledger) Accounts(q *protocol.Query) (*protocol.AccountsPage, error) {
 		return nil, err
 	}
 	page := &protocol.AccountsPage{Accounts: []protocol.AccountView{}}
-	search, rows := strings.ToLower(q.Search), 0
+	words, rows := protocol.Words(q.Search), 0
 	for id := q.Account; id < b.accounts.len; id++ {
 		if int(id-q.Account) == scan || len(page.Accounts) == q.PageSize() {
 			page.Next = id
 			break
 		}
-		if search != "" && !strings.Contains(strings.ToLower(*b.accountNames.at(id)), search) {
+		if q.Search != "" && !protocol.HasWords(*b.accountNames.at(id), words) {
 			continue
 		}
 		v := b.view(id, nil)

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"unicode"
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
@@ -30,32 +29,16 @@ func (w *Wallet) Search(_ context.Context, s Search) (Found, error) {
 	if err != nil {
 		return Found{}, err
 	}
-	words := strings.Fields(fold(s.Text))
+	words := strings.Fields(protocol.Fold(pointed(s.Text)))
 	found, err := w.gather(sieve{enough: s.Limit + 1, keeps: func(p *Payment) bool {
-		text := fold(strings.Join([]string{p.Name, book.Names[p.Other], p.Note, p.Amount.String(), p.Other.String()}, " "))
-		return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
+		text := pointed(strings.Join([]string{p.Name, book.Names[p.Other], p.Note, p.Amount.String(), p.Other.String()}, " "))
+		return protocol.HasWords(text, words)
 	}})
 	return Found{found[:min(len(found), s.Limit)], len(found) > s.Limit}, err
 }
 
-var unaccented = map[rune]string{'a': "àáâãäå", 'c': "çć", 'e': "èéêë", 'i': "ìíîï", 'n': "ñń", 'o': "òóôõöø", 'u': "ùúûü", 'y': "ýÿ"}
-
-// fold lets "jose" find José, and "12,50" find 12.50. Unicode's whole tables would add too much to the first load.
-func fold(text string) string {
-	return strings.Map(func(r rune) rune {
-		if r == ',' {
-			return '.'
-		}
-		if r = unicode.ToLower(r); r > unicode.MaxASCII {
-			for plain, accented := range unaccented {
-				if strings.ContainsRune(accented, r) {
-					return plain
-				}
-			}
-		}
-		return r
-	}, text)
-}
+// pointed lets "12,50" find 12.50.
+func pointed(text string) string { return strings.ReplaceAll(text, ",", ".") }
 
 // A Lookup names one payment.
 type Lookup struct{ ID string }

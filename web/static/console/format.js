@@ -7,6 +7,8 @@ const { money, count, dates } = formats(language);
 export { count, money };
 
 export const moment = dates({ day: "numeric", month: "short", hour: "numeric", minute: "2-digit" });
+const date = dates({ dateStyle: "medium" });
+export const day = (when) => (when ? date(when) : t.never);
 export const time = dates({ timeStyle: "medium" });
 
 export const reserveNumber = "10000022";

@@ -4,7 +4,7 @@ import { call } from "../common/core.js";
 import { fill, h } from "../common/dom.js";
 import { icon } from "../common/icons.js";
 import { chip, field, form, notice } from "../common/widgets.js";
-import { accountName, explain, moment, money } from "./format.js";
+import { accountName, day, explain, moment, money } from "./format.js";
 import { t } from "./strings.js";
 
 /** Goes to an address, or draws it again if it is the present one. */
@@ -83,14 +83,18 @@ const marks = ({ closed, suspended, paused, devices }) =>
     devices.some((device) => device.owed) && chip("warn", "alert", t.members.marks.owes),
   );
 
+/** The names of the devices in use, which help to tell namesakes apart. */
+const deviceNames = ({ devices }) => h("p.small.soft", {}, devices.filter((d) => d.name && !d.lost).map((d) => d.name).join(", "));
+
 export const accountsTable = (accounts) =>
   table([
-    [t.name, (a) => [accountLink(a.account, a.name || a.account), marks(a)]],
+    [t.name, (a) => [accountLink(a.account, a.name || a.account), marks(a), deviceNames(a)]],
     [t.account, (a) => a.account, ".number"],
     [t.balance, (a) => money(a.balance), ".number"],
     [t.limit, (a) => money(a.limit), ".number"],
     [t.held, (a) => unlessZero(a.held), ".number"],
     [t.advanced, (a) => unlessZero(a.advanced), ".number"],
+    [t.lastUsed, (a) => day(Math.max(0, ...a.devices.map((d) => d.used ?? 0))), ".number"],
   ], accounts);
 
 /** The newest lines of an account. */

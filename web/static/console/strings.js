@@ -21,6 +21,8 @@ const words = {
   advanced: "Advanced",
   free: "Free",
   duesOwed: "Dues owed",
+  lastUsed: "Last used",
+  never: "Never",
   amount: "Amount",
   state: "State",
   theReserve: "the reserve",
