@@ -188,6 +188,24 @@ func (r Reader) Accounts(ctx context.Context, q protocol.Query) iter.Seq2[protoc
 	})
 }
 
+// Report joins the pages of a report, for a steward, and calls progressed for each. Of q it uses Report, and
+// if they are set Sort, Limit and Names. The pages are of one height, unless the ledger moves too far on meanwhile.
+func (r Reader) Report(ctx context.Context, q protocol.Query, progressed func()) (protocol.Report, error) {
+	all := protocol.Report{Rows: []protocol.ReportRow{}}
+	for q.Kind = protocol.QueryReport; ; {
+		page, err := field(ctx, r, &q, func(v *protocol.View) *protocol.Report { return v.Report })
+		if err != nil {
+			return protocol.Report{}, err
+		}
+		progressed()
+		all.Rows, all.Months = append(all.Rows, page.Rows...), page.Months
+		all.Count, all.Total = all.Count+page.Count, all.Total+page.Total
+		if q.Account = page.Next; page.Next == 0 {
+			return all, nil
+		}
+	}
+}
+
 // Journal yields every posting up to a height, in the ledger's order. It is for stewards.
 func (r Reader) Journal(ctx context.Context, height uint64) iter.Seq2[protocol.Posting, error] {
 	first := protocol.Query{Kind: protocol.QueryJournal, Height: height}

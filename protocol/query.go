@@ -23,6 +23,7 @@ const (
 	QueryProof     QueryKind = "proof"   // Device
 	QueryJournal   QueryKind = "journal" // Cursor
 	QueryInbox     QueryKind = "inbox"   // Since; the clerk may ask too
+	QueryReport    QueryKind = "report"  // Report, Account (the first to look at), Limit, Sort, Names
 )
 
 // A Filter narrows QueryAccounts to accounts that may need a steward's eye.
@@ -67,6 +68,11 @@ type Query struct {
 	// StoppedSince, unless it is 0, asks an update for the devices that were barred or lost from then on.
 	StoppedSince Time
 
+	Report ReportKind
+	// Sort asks for only the first Limit rows among the accounts that a page looks at. Without it, a page ends when it is full.
+	Sort  Sort
+	Names []string // for Namesakes
+
 	// Node and Time keep a node that has seen a query from using it elsewhere, or later.
 	Node PublicKey // the one that is asked
 	Time Time      // the ledger's, as near as the caller knows it
@@ -106,6 +112,11 @@ func (q *Query) walkSigned(c *codec.Codec) {
 	c.Require(len(q.ShortHashes) == 0 || len(q.ShortHashes) == len(q.Spends), "give a short hash for every spend, or for none")
 	c.Flag(&q.Named)
 	codec.Number(c, &q.StoppedSince)
+	if q.Kind == QueryReport {
+		walkText(c, (*string)(&q.Report), MaxNameBytes)
+		walkText(c, (*string)(&q.Sort), MaxNameBytes)
+		codec.List(c, &q.Names, MaxPage, func(name *string, c *codec.Codec) { walkText(c, name, MaxNameBytes) })
+	}
 	c.Fixed(q.Node[:])
 	codec.Number(c, &q.Time)
 	c.Flag(&q.Alone)

@@ -7,6 +7,7 @@ type View struct {
 	Spends    []SpendView   `json:"spends,omitempty"`
 	Accounts  *AccountsPage `json:"accounts,omitzero"`
 	Overview  *Overview     `json:"overview,omitzero"`
+	Report    *Report       `json:"report,omitzero"`
 	Proof     *Proof        `json:"proof,omitzero"`
 	Journal   *Journal      `json:"journal,omitzero"`
 	Inbox     *Inbox        `json:"inbox,omitzero"`

@@ -40,7 +40,8 @@ func importCommand() *cobra.Command {
   recovery  optional: the public key of a recovery key that the member has made
   devices   optional: up to five public keys from "tallyline device new"
 
-Other columns are ignored. Every line is checked before any account is opened.
+Other columns are ignored, and semicolons may stand for commas. Every line is checked
+before any account is opened. It stops to warn of names that are there twice, or have an account.
 The account numbers and new recovery keys are written to DIR/accounts.csv.
 
 If this is cut off, run it again within four weeks: no account is opened twice.
@@ -49,6 +50,7 @@ If more stewards must sign, add --propose, or have DIR/orders.json signed with
 		Args: cobra.ExactArgs(1),
 	}
 	dir := cmd.Flags().String("out", "", "the folder for the plan and the result, `DIR` (default: MEMBERS.import)")
+	namesakes := cmd.Flags().Bool("namesakes", false, "go on although names are repeated or have an account: they are different members")
 	return online(proposable(cmd), byStewards|byClerk, func(s *session, args []string) (cli.Result, error) {
 		now, err := s.Recent(s.ctx)
 		if err != nil {
@@ -57,6 +59,9 @@ If more stewards must sign, add --propose, or have DIR/orders.json signed with
 		job := &importJob{session: s, dir: *dir}
 		if job.dir == "" {
 			job.dir = strings.TrimSuffix(args[0], filepath.Ext(args[0])) + ".import"
+		}
+		if err := job.warnOfDuplicates(args[0], *namesakes); err != nil {
+			return nil, err
 		}
 		s.watchdog.Stop() // making the keys takes a while, and is not the committee's doing
 		if err := job.prepare(args[0], now.Time); err != nil {
@@ -94,6 +99,32 @@ type importJob struct {
 	steward.Import
 	dir  string
 	file *orderFile
+}
+
+// warnOfDuplicates stops an import that may give members a second account, unless it has begun already.
+func (j *importJob) warnOfDuplicates(source string, allowed bool) error {
+	if _, err := os.Stat(filepath.Join(j.dir, planName)); err == nil || allowed {
+		return nil
+	}
+	text, err := os.ReadFile(source)
+	if err != nil {
+		return err
+	}
+	found, err := steward.Duplicates(j.ctx, j.reader(), text, j.progressed)
+	if err != nil {
+		return fmt.Errorf("%s: %w; nothing was imported", source, err)
+	} else if len(found) == 0 {
+		return nil
+	}
+	for _, d := range found {
+		if d.Earlier > 0 {
+			fmt.Fprintf(os.Stderr, "line %d: %s is on line %d too\n", d.Line, d.Name, d.Earlier)
+		} else {
+			fmt.Fprintf(os.Stderr, "line %d: %s is the name of account %s\n", d.Line, d.Name, d.Account)
+		}
+	}
+	return cli.Errorf("duplicates", "%s of %s may give a member a second account, so nothing was imported; "+
+		"remove any duplicates, and add --namesakes if the rest are different members", counted(len(found), "line"), source)
 }
 
 // prepare reads the members, and makes and signs their orders.

@@ -59,6 +59,7 @@ func (s *state) walk(st *stream) {
 	codec.Signed(c, &s.levy.Share)
 	codec.Signed(c, &s.levy.round)
 	c.Flags(&s.levy.newRate)
+	s.trade.walk(c)
 	c.Fixed(s.outcome[:])
 
 	walkList(st, &s.bylaws, protocol.WalkBylaws)
@@ -78,8 +79,15 @@ func (s *state) walk(st *stream) {
 	walkList(st, &s.undatedSpends, func(row *uint32, c *codec.Codec) { codec.Signed(c, row) })
 	walkTable(st, &s.stops, (*stop).walk)
 	walkTable(st, &s.claims, (*metClaim).walk)
+	walkList(st, &s.months, (*trade).walk)
 	walkList(st, &s.orders, (*doneOrder).walk)
 	s.walkInbox(st)
+}
+
+func (t *trade) walk(c *codec.Codec) {
+	codec.Signed(c, &t.month)
+	codec.Signed(c, &t.spends)
+	codec.Signed(c, &t.amount)
 }
 
 func (a *account) walk(c *codec.Codec) {

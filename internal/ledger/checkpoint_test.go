@@ -43,7 +43,7 @@ func TestACheckpointKeepsTheLedgersTotals(t *testing.T) {
 		Number: 1, Batch: protocol.ShortHash{2}, By: protocol.PublicKey{3}, Order: bytes.Repeat([]byte("order"), streamBuffer),
 		Withdrawn: []protocol.PublicKey{{4}}, Decided: 5, Code: protocol.NoFunds, Account: 6,
 	}, protocol.Hash{7}, 8}}
-	l.totals, l.outcome, l.limits, l.sweepAt = totals{4, 1, 2, 3, 7, 9, levy{protocol.Levy{Monthly: 10, Share: 11}, 12, 13, true}, inbox, 14, clerk}, protocol.Hash{5}, 6, 8
+	l.totals, l.outcome, l.limits, l.sweepAt = totals{4, 1, 2, 3, 7, 9, levy{protocol.Levy{Monthly: 10, Share: 11}, 12, 13, true}, trade{18, 19, 20}, inbox, 14, clerk}, protocol.Hash{5}, 6, 8
 	r := fixture.Must(restoreState(l))
 	require.Equal(t, []any{l.totals, l.bylaws, l.outcome, l.limits, l.sweepAt}, []any{r.totals, r.bylaws, r.outcome, r.limits, r.sweepAt})
 }

@@ -170,6 +170,7 @@ func (l *Ledger) run(time protocol.Time, commands []*protocol.Verified) (idle []
 		l.slacken(time)
 		l.chargeMonths(time)
 		l.now = time
+		l.turnMonth()
 		l.dateGrants()
 		l.dateSpends()
 		l.forgetOrders()
@@ -264,6 +265,6 @@ func (s *state) fork() state {
 	f.recent, f.waitingHeads = s.recent.fork(), s.waitingHeads.fork()
 	f.stops, f.claims = s.stops.fork(), s.claims.fork()
 	f.undated, f.undatedSpends = slices.Clone(s.undated), slices.Clone(s.undatedSpends)
-	f.orders = slices.Clip(s.orders) // only ever appended to or replaced
+	f.orders, f.months = slices.Clip(s.orders), slices.Clip(s.months) // only ever appended to or replaced
 	return f
 }

@@ -28,6 +28,7 @@ type state struct {
 
 	stops  table[uint32, stop]
 	claims table[uint32, metClaim]
+	months []trade // the earlier ones that had any
 
 	undated       []protocol.DeviceID // see dateGrants
 	undatedSpends []uint32            // into recent; see dateSpends
@@ -44,6 +45,7 @@ type totals struct {
 	pace   uint64          // see rush.go
 	lent   protocol.Amount // the sum of all advances
 	levy   levy
+	trade  trade // of the present month
 
 	inbox     []*proposal
 	proposals uint64 // how many there have ever been

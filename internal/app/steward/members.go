@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unicode"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -29,6 +30,9 @@ func ParseMembers(text []byte) (members []protocol.Opening, err error) {
 // readCSV calls take for each line after the first, which must name the columns that are needed.
 func readCSV(text []byte, needed []string, take func(line int, cell func(column string) string) error) error {
 	rows := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(text, []byte("\ufeff")))) // spreadsheets' byte order mark
+	if first, _, _ := bytes.Cut(text, []byte("\n")); bytes.Count(first, []byte(";")) > bytes.Count(first, []byte(",")) {
+		rows.Comma = ';' // as spreadsheets write where numbers have a decimal comma
+	}
 	header, err := rows.Read()
 	for i := range header {
 		header[i] = strings.ToLower(strings.TrimSpace(header[i]))
@@ -47,6 +51,9 @@ func readCSV(text []byte, needed []string, take func(line int, cell func(column 
 			return protocol.Errorf(BadCSV, "%v", err)
 		}
 		line, _ := rows.FieldPos(0)
+		if i := slices.Index(header, "limit"); i >= 0 && rows.Comma == ';' {
+			cells[i] = strings.Replace(cells[i], ",", ".", 1)
+		}
 		err = take(line, func(column string) string {
 			if i := slices.Index(header, column); i >= 0 {
 				return strings.TrimSpace(cells[i])
@@ -62,6 +69,9 @@ func readCSV(text []byte, needed []string, take func(line int, cell func(column 
 func parseMember(cell func(column string) string) (member protocol.Opening, err error) {
 	if member.Name = cell("name"); member.Name == "" {
 		return member, errors.New("the name is empty")
+	}
+	if strings.ContainsRune(member.Name, unicode.ReplacementChar) {
+		return member, errors.New("a letter of the name cannot be read; save the file as CSV in UTF-8")
 	}
 	if member.Limit, err = protocol.ParseAmount(cell("limit")); err != nil {
 		return member, err

@@ -164,6 +164,8 @@ func viewLedger(l *ledger.Ledger, q *protocol.Query, view *protocol.View) (err e
 		view.Overview, err = l.Overview(q.Height)
 	case protocol.QueryInbox:
 		view.Inbox, err = l.Inbox(q)
+	case protocol.QueryReport:
+		view.Report, err = l.Report(q)
 	case protocol.QuerySpends:
 		view.Spends, err = l.Spends(q.Height, q.Spends)
 	case protocol.QueryUpdate:

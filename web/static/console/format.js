@@ -9,6 +9,8 @@ export { count, money };
 export const moment = dates({ day: "numeric", month: "short", hour: "numeric", minute: "2-digit" });
 const date = dates({ dateStyle: "medium" });
 export const day = (when) => (when ? date(when) : t.never);
+const monthAndYear = dates({ month: "long", year: "numeric", timeZone: "UTC" });
+export const month = (text) => monthAndYear(new Date(text));
 export const time = dates({ timeStyle: "medium" });
 
 export const reserveNumber = "10000022";

@@ -45,7 +45,7 @@ export function verdict({ beats, quorum }) {
 }
 
 /** The least of 2, 4, 10, 20, 40, ... that is not below `value`. */
-function roundUp(value) {
+export function roundUp(value) {
   const power = 10 ** Math.floor(Math.log10(Math.max(value, 1)));
   return [2, 4, 10].map((step) => step * power).find((top) => top >= value);
 }

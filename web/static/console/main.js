@@ -10,11 +10,12 @@ import { importMembers, invite, limits, members } from "./screens/members.js";
 import { nodes } from "./screens/nodes.js";
 import { order, orders } from "./screens/orders.js";
 import { overview } from "./screens/overview.js";
+import { reports } from "./screens/reports.js";
 import { reserve } from "./screens/reserve.js";
 import { present, session, signIn } from "./shell.js";
 import { language } from "./strings.js";
 
-const routes = { bylaws, cheating, cooperative, import: importMembers, invite, limits, member, members, nodes, order, orders, proof, reserve };
+const routes = { bylaws, cheating, cooperative, import: importMembers, invite, limits, member, members, nodes, order, orders, proof, reports, reserve };
 const clerkRoutes = { import: importMembers, order, orders };
 
 function route() {

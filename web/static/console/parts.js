@@ -18,9 +18,9 @@ export const tiles = (...items) =>
   h("dl.tiles", {}, items.map(([label, figure, remark]) =>
     h("div.card.tile", {}, h("dt", {}, label), h("dd.figure", {}, figure), remark && h("dd.small.soft", {}, remark))));
 
-/** A column is [heading, cell(item), style]. */
+/** A column is [heading, cell(item), style, order], where `order` says which way the rows are sorted by it. */
 export function table(columns, items, rowStyle = (_item) => "") {
-  const heading = ([text, , style = ""]) => (text ? h(`th${style}`, { scope: "col" }, text) : h("td"));
+  const heading = ([text, , style = "", order = undefined]) => (text ? h(`th${style}`, { scope: "col", "aria-sort": order }, text) : h("td"));
   const row = (item) => h(`tr${rowStyle(item)}`, {}, columns.map(([, cell, style = ""]) => h(`td${style}`, {}, cell(item))));
   return h("div.card.sheet", {}, h("table", {}, h("thead", {}, h("tr", {}, columns.map(heading))), h("tbody", {}, items.map(row))));
 }
@@ -84,7 +84,10 @@ const marks = ({ closed, suspended, paused, devices }) =>
   );
 
 /** The names of the devices in use, which help to tell namesakes apart. */
-const deviceNames = ({ devices }) => h("p.small.soft", {}, devices.filter((d) => d.name && !d.lost).map((d) => d.name).join(", "));
+function deviceNames({ devices }) {
+  const names = devices.filter((d) => d.name && !d.lost).map((d) => d.name);
+  return names.length > 0 && h("p.small.soft", {}, names.join(", "));
+}
 
 export const accountsTable = (accounts) =>
   table([

@@ -12,7 +12,7 @@ import { fileButton } from "./parts.js";
 import { t } from "./strings.js";
 
 const app = document.getElementById("app");
-const tabs = { overview: "home", members: "people", orders: "pen", cooperative: "in", reserve: "clock", cheating: "shield", nodes: "pulse", bylaws: "key" };
+const tabs = { overview: "home", members: "people", orders: "pen", reports: "list", cooperative: "in", reserve: "clock", cheating: "shield", nodes: "pulse", bylaws: "key" };
 const clerkTabs = { members: "people", orders: "pen" };
 
 /** Who has signed in, and to which ledger. */

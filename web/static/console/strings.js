@@ -1,5 +1,5 @@
-// Every word that the console shows, but for the wording of orders, which is in protocol/action.go.
-// To translate it, translate both and set `language`.
+// Every word that the console shows, but for the wording of orders and reports, which is in protocol/action.go and report.go.
+// To translate it, translate those too, and set `language`.
 // Amounts, dates and counts arrive already formatted.
 
 export const language = "en";
@@ -34,6 +34,7 @@ const words = {
     overview: "Overview",
     members: "Members",
     orders: "Orders",
+    reports: "Reports",
     cooperative: "Dues and funds",
     reserve: "Holds and reserve",
     cheating: "Cheating",
@@ -91,6 +92,21 @@ const words = {
     example: "name,limit\nAda Thorne,500.00\nFerrowmere Mill,2000.00",
     choose: "Choose a CSV file",
     large: "For more than 2,000 members at a time, use “tallyline account import”.",
+    duplicates: (count) => `${plural(count, "line")} may give a member a second account. Remove any duplicates from the file, and choose it again.`,
+    line: "Line",
+    sameAs: "Same name as",
+    onLine: (line) => `Line ${line}`,
+    anyway: "They are different members: go on",
+  },
+
+  reports: {
+    trade: "Trade by month",
+    chart: "A bar for each month's amount. The table below has the figures.",
+    month: "Month",
+    save: "Save as CSV",
+    nobody: "No account is in this report.",
+    summary: (count, label, total) => `${plural(count, "account")}. ${label}: ${total} in all.`,
+    first: (count) => ` These are the first ${count}, and the CSV file has them all.`,
   },
 
   limits: {

@@ -3,7 +3,7 @@
 import { call } from "../../common/core.js";
 import { fill, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
-import { field, form, link } from "../../common/widgets.js";
+import { field, form, link, notice } from "../../common/widgets.js";
 import { count, explain, money } from "../format.js";
 import { accountLink, accountsTable, action, draft, fileButton, go, results, table } from "../parts.js";
 import { session } from "../shell.js";
@@ -44,15 +44,31 @@ export const invite = () => ({
   ),
 });
 
-export const importMembers = () => ({
-  title: t.members.import, tab: "members",
-  body: h("div.card.stack.narrow", {},
+export function importMembers() {
+  const warning = h("div.stack", { "aria-live": "polite" });
+  async function take(text) {
+    fill(warning);
+    const review = async () => go(`order/${(await call("import", { text })).id}`);
+    const duplicates = await call("duplicates", { text });
+    if (duplicates.length === 0) return review();
+    fill(warning,
+      notice("warn", t.import.duplicates(count(duplicates.length))),
+      table([
+        [t.import.line, (d) => d.line],
+        [t.name, (d) => d.name],
+        [t.import.sameAs, (d) => (d.earlier ? t.import.onLine(d.earlier) : accountLink(d.account, `${t.account} ${d.account}`))],
+      ], duplicates),
+      h("div.buttons", {}, action(t.import.anyway, review)),
+    );
+  }
+  const chooser = h("div.card.stack.narrow", {},
     h("p", {}, t.import.about),
     h("pre.notice.info.code", {}, t.import.example),
-    fileButton(t.import.choose, "list", async (text) => go(`order/${(await call("import", { text })).id}`), ".primary"),
+    fileButton(t.import.choose, "list", take, ".primary"),
     h("p.small.soft", {}, t.import.large),
-  ),
-});
+  );
+  return { title: t.members.import, tab: "members", body: [chooser, warning] };
+}
 
 export function limits() {
   const preview = h("div.stack", { "aria-live": "polite" });

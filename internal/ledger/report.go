@@ -1,0 +1,103 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+const (
+	// reportScan bounds the accounts that one page of a report looks at, since blocks wait for it.
+	reportScan = 25_000
+	// mostTrade is where a month's sum stops, so that no circle of payments can overflow it.
+	mostTrade = 1 << 53
+)
+
+// trade is what was confirmed in one month. No rule reads it: it saves a report from adding up the whole history.
+type trade struct {
+	month  int // see monthOf
+	spends uint64
+	amount protocol.Amount
+}
+
+func (t *trade) add(spends int, paid protocol.Amount) {
+	t.spends, t.amount = t.spends+uint64(spends), min(t.amount+paid, mostTrade)
+}
+
+// turnMonth puts a month's trade away, if it has ended.
+func (s *state) turnMonth() {
+	if month := monthOf(s.now); month != s.trade.month {
+		if s.trade.spends > 0 {
+			s.months = append(s.months, s.trade)
+		}
+		s.trade = trade{month: month}
+	}
+}
+
+// tradeByMonth lists every month from the first with a spend to the present one.
+func (b *lookBack) tradeByMonth() (months []protocol.Month) {
+	known, first := map[int]trade{}, b.trade.month
+	for _, t := range append(slices.Clip(b.months), b.trade) { // at a past height, b.trade replaces its month's final figures
+		known[t.month], first = t, min(first, t.month)
+	}
+	for month := first; month <= b.trade.month; month++ {
+		name := time.Date(0, time.Month(month), 1, 0, 0, 0, 0, time.UTC).Format("2006-01")
+		months = append(months, protocol.Month{Month: name, Spends: known[month].spends, Amount: known[month].amount})
+	}
+	return months
+}
+
+// Report answers a QueryReport.
+func (l *Ledger) Report(q *protocol.Query) (*protocol.Report, error) {
+	b, err := l.lookBack(q.Height)
+	if err != nil {
+		return nil, err
+	}
+	if q.Report == protocol.TradeReport {
+		return &protocol.Report{Months: b.tradeByMonth()}, nil
+	}
+	measure, err := measureFor(q)
+	if err != nil {
+		return nil, err
+	}
+	order, err := q.Sort.Order()
+	if err != nil {
+		return nil, err
+	}
+	r, size, first := new(protocol.Report), q.PageSize(), max(q.Account, protocol.Reserve+1)
+	var v protocol.AccountView
+	for id := first; id < b.accounts.len; id++ {
+		if id-first == reportScan || q.Sort == "" && r.Count == size {
+			r.Next = id
+			break
+		}
+		v = b.view(id, v.Devices[:0])
+		amount, listed := measure(&v)
+		if !listed {
+			continue
+		}
+		r.Count, r.Total = r.Count+1, r.Total+amount
+		row := protocol.ReportRow{Account: id, Name: v.Name, Balance: v.Balance, Limit: v.Limit, Amount: amount, Used: v.LastUsed()}
+		// Once rows have been dropped, the first of them are in order, and most others need only one comparison.
+		if r.Count <= 2*size || order(row, r.Rows[size-1]) < 0 {
+			if r.Rows = append(r.Rows, row); len(r.Rows) == 2*size {
+				r.Keep(size, order)
+			}
+		}
+	}
+	r.Keep(size, order)
+	return r, nil
+}
+
+func measureFor(q *protocol.Query) (func(*protocol.AccountView) (protocol.Amount, bool), error) {
+	if q.Report != protocol.Namesakes {
+		spec, err := q.Report.Spec()
+		return spec.Measure, err
+	}
+	keys := map[string]bool{}
+	for _, name := range q.Names {
+		keys[protocol.NameKey(name)] = true
+	}
+	return func(v *protocol.AccountView) (protocol.Amount, bool) { return 0, keys[protocol.NameKey(v.Name)] }, nil
+}

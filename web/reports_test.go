@@ -1,0 +1,46 @@
+package web_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLong_AStewardSortsAndSavesReportsAndIsWarnedOfDuplicates(t *testing.T) {
+	c := up(t)
+	shop, jose := c.OpenAccount("Jose Garcia", 300_00).Account, readyMember(t, c, "José García", 200_00, "Van")
+	c.OpenAccount("Ada Thorne", 100_00)
+	jose.pay(shop, "5.00", "eggs")
+	jose.Press("Done")
+	jose.allConfirmed()
+	d := newWorkstation(t, c).signIn(c.StewardFile())
+
+	d.Press("Reports")
+	d.See("Trade by month", "5.00")
+	d.Inspect("console-trade")
+	require.Contains(t, d.save("Save as CSV"), ",1,5.00\n")
+	d.Press("In arrears")
+	d.See("No account is in this report.")
+	d.Press("Dormant")
+	for _, first := range []string{"Ada Thorne", "Jose Garcia"} {
+		d.See("2 accounts.")
+		d.Press("Name")
+		d.Until(first+" to come first", `(name) => document.querySelector("th[aria-sort]")?.innerText.includes("Name") && document.querySelector("tbody a").innerText === name`, first)
+	}
+	d.Inspect("console-report")
+	require.Regexp(t, `last_used\n\d+,Jose Garcia,5.00,300.00,0.00,\n\d+,Ada Thorne,`, d.save("Save as CSV"))
+
+	d.Press("Members")
+	d.Type("Name or account number", "garcia jose")
+	d.Press("Find")
+	d.Until("only the namesakes", `() => document.querySelectorAll("tbody tr").length === 2`)
+	d.See("José García", "Van", "Never")
+	d.Inspect("console-namesakes")
+
+	d.Press("Import members")
+	d.give("name;limit\nThorne, Ada;1,50\nBea Marsh;2\nbea marsh;3\n")
+	d.See("2 lines may give a member a second account", "Account 10000313", "Line 3")
+	d.Inspect("console-duplicates")
+	d.Press("They are different members: go on")
+	d.See("Thorne, Ada", "1.50")
+}

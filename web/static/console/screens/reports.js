@@ -1,0 +1,74 @@
+// Trade by month, and the accounts that may need a steward's eye.
+
+import { call } from "../../common/core.js";
+import { download, h } from "../../common/dom.js";
+import { count, day, money, month } from "../format.js";
+import { roundUp } from "../health.js";
+import { accountLink, action, empty, table } from "../parts.js";
+import { t } from "../strings.js";
+
+const words = t.reports;
+const shownRows = 100;
+const chartedMonths = 24;
+
+export function reports(argument = "") {
+  const asked = new URLSearchParams(argument);
+  return { title: t.menu.reports, tab: "reports", body: body({ kind: asked.get("kind") ?? "trade", sort: asked.get("sort") ?? "" }) };
+}
+
+const address = (wish) => `#reports/${new URLSearchParams(wish)}`;
+
+async function body(wish) {
+  const [all, found] = await Promise.all([call("reports"), call("report", { ...wish, limit: shownRows })]);
+  const choice = ({ kind, title }) =>
+    h(`a.button${kind === wish.kind ? ".primary" : ""}`, { href: address({ kind }), "aria-current": kind === wish.kind && "true" }, title);
+  const save = async () => download(`${wish.kind}.csv`, "text/csv", `\ufeff${await call("reportCSV", wish)}`); // the mark tells a spreadsheet that it is UTF-8
+  return [
+    h("nav.buttons", { "aria-label": t.menu.reports }, [{ kind: "trade", title: words.trade }, ...all].map(choice)),
+    h("div.spread", {}, h("p", {}, found.report.about), action(words.save, save)),
+    found.months ? trade(found.months) : accounts(found),
+  ];
+}
+
+function accounts({ report: { kind, sort, amount }, rows, count: listed, total }) {
+  if (listed === 0) return empty(words.nobody);
+  function sortable(key, label, cell, style = ".number") {
+    const order = { [key]: "ascending", [`-${key}`]: "descending" }[sort];
+    const arrow = h("span", { "aria-hidden": "true" }, { ascending: " ↑", descending: " ↓" }[order]);
+    return [h("a", { href: address({ kind, sort: sort === key ? `-${key}` : key }) }, label, arrow), cell, style, order];
+  }
+  return [
+    h("p", {}, words.summary(count(listed), amount, money(total)), rows.length < listed && words.first(count(rows.length))),
+    table([
+      sortable("name", t.name, (a) => accountLink(a.account, a.name || a.account), ""),
+      sortable("account", t.account, (a) => a.account),
+      sortable("balance", t.balance, (a) => money(a.balance)),
+      sortable("limit", t.limit, (a) => money(a.limit)),
+      sortable("amount", amount, (a) => money(a.amount)),
+      sortable("used", t.lastUsed, (a) => day(a.used)),
+    ], rows),
+  ];
+}
+
+function trade(months) {
+  const shown = months.slice(-chartedMonths);
+  const top = roundUp(Math.max(...shown.map((m) => m.amount)) / 100);
+  function bar(m) {
+    const element = h("span.known", { title: `${month(m.month)}: ${money(m.amount)}` });
+    element.style.height = `${m.amount / top}%`;
+    return element;
+  }
+  const labels = (style, texts) => h(`div.${style}`, { "aria-hidden": "true" }, texts.map((text) => h("span", {}, text)));
+  return [
+    h("div.card.chart", {},
+      labels("scale", [top, top / 2, 0].map(count)),
+      h("div.bars.months", { role: "img", "aria-label": words.chart }, shown.map(bar)),
+      labels("span", [...new Set([shown[0], shown.at(-1)])].map((m) => month(m.month))),
+    ),
+    table([
+      [words.month, (m) => month(m.month)],
+      [t.overview.payments, (m) => count(m.spends), ".number"],
+      [t.amount, (m) => money(m.amount), ".number"],
+    ], months.toReversed()),
+  ];
+}
