@@ -12,3 +12,11 @@ func KnowField(t *testing.T, tag Tag, since int) {
 	fieldsSince[tag] = since
 	t.Cleanup(func() { delete(fieldsSince, tag) })
 }
+
+// Verdicts returns the ledger's codes, each at its number.
+func Verdicts() (codes []Code) {
+	for _, v := range verdicts {
+		codes = append(codes, v.code)
+	}
+	return codes
+}

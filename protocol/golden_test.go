@@ -6,8 +6,11 @@ import (
 	"encoding/json"
 	"flag"
 	"os"
+	"slices"
 	"testing"
+	"time"
 
+	"ferrowmere.coop/tallyline/client/wire"
 	"ferrowmere.coop/tallyline/internal/app/qr"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	. "ferrowmere.coop/tallyline/protocol"
@@ -59,6 +62,15 @@ func sampleOrder() *Order {
 	return o
 }
 
+// cosigned returns an answer that f+1 nodes have signed.
+func cosigned(q *Query, found *View) []byte {
+	answer := Answer{Body: q.Body(found)}
+	for i := range 3 {
+		answer.Votes = append(answer.Votes, Vote{Node: i, Signature: q.AnswerMessage(coop.Ledger, answer.Body).Sign(fixture.NodeKey(0, i))})
+	}
+	return answer.Encode()
+}
+
 // vectors returns one of everything that comes out the same each time.
 func vectors(t testing.TB) map[string][]byte {
 	log := sampleLog()
@@ -66,13 +78,23 @@ func vectors(t testing.TB) map[string][]byte {
 	twin := log.Backup()
 	twin.Entries[3].Amount++
 	q := Query{Kind: QuerySpends, Height: 9, Account: 12, Spends: []SpendID{{7, 1}}, Node: coop.Charter.Nodes[0].Key, Time: fixture.Founded, Key: PublicKeyOf(log.Key)}
-	answer := Answer{Body: q.Body(&View{Spends: []SpendView{{SpendID: SpendID{7, 1}}}})}
-	for i := range 3 {
-		answer.Votes = append(answer.Votes, Vote{Node: i, Signature: q.AnswerMessage(coop.Ledger, answer.Body).Sign(fixture.NodeKey(0, i))})
-	}
+	answer := cosigned(&q, &View{Spends: []SpendView{{SpendID: SpendID{7, 1}}}})
+	statementQuery := Query{Kind: QueryStatement, Height: 9, Account: 1, Named: true, Node: q.Node, Time: q.Time, Key: q.Key}
+	statement := cosigned(&statementQuery, &View{
+		Statement: &Statement{Entries: slices.AppendSeq(slices.Collect(run.Lines()), advance.Lines())}, Names: Names{Reserve: "Reserve", 2: "Mill"},
+	})
+	paper := RecoveryKey{Account: 12, Seed: [16]byte(HashOf([]byte("paper")).ShortHash())}
+	paperKey := paper.Public()
+	enrol := &Order{Nonce: ShortHash{4}, Expires: fixture.Founded, Action: Action{Kind: AddDevice, Account: 12, Key: q.Key, Name: "phone", Replaces: []DeviceID{6}}}
+	enrol.Sign(coop.Ledger, paper.Private())
+	result := grantOf(log, 4, 500)
+	result.Command, result.Balance = CommandID(sync), MaskBalance(-1320, HashOf(sync), firstOutcome.Height)
+	synced := confirm(result, firstOutcome, 7).Encode()
 	updateQuery, _, update := sampleUpdate(0, 3, 6)
 	grant := confirm(grantOf(log, 3, 500), firstOutcome, 6)
 	handover := confirm(Result{Committee: fixture.Committee(1, 4)}, firstOutcome, 1)
+	next := &Confirmation{Result: Result{Command: ShortHash{5}, Code: Paused}}
+	next.Certificate = coop.Certify(Outcome{Epoch: 1, Height: 10, Time: fixture.Founded, Results: next.Result.Leaf()}, 3, *handover)
 	framed := "tally1:" + base64.RawURLEncoding.EncodeToString(grant.Encode())
 	fountain := fixture.Must(qr.NewFountain(framed))
 	block := &Block{Height: 1, Time: fixture.Founded, Results: Hash{4}, Commands: [][]byte{sync}}
@@ -92,7 +114,13 @@ func vectors(t testing.TB) map[string][]byte {
 		"later_sync":         laterLog(required).Sync(1, 5, Request{}),
 		"framed_text":        []byte(framed), "frame_0": []byte(fountain.Frame(0)), "frame_9": []byte(fountain.Frame(9)),
 		"block": block.Encode(), "outcome_hash": outcomeHash[:],
-		"query": SignQuery(coop.Ledger, log.Key, q), "answer": answer.Encode(),
+		"query": SignQuery(coop.Ledger, log.Key, q), "answer": answer,
+		"statement_query": SignQuery(coop.Ledger, log.Key, statementQuery), "statement": statement,
+		"recovery_words": []byte(paper.Text()), "recovery_key": paperKey[:], "add_device": Command{Order: enrol}.Encode(coop.Ledger),
+		"sync_confirmation": synced, "next_confirmation": next.Encode(),
+		"sync_request":  wire.Request{Method: wire.Submit, Body: sync}.Encode(),
+		"sync_reply":    wire.Reply{Handovers: [][]byte{handover.Encode()}, Result: synced}.Encode(),
+		"refusal_reply": wire.Reply{Refusal: &Error{Code: Busy, Message: "try later", RetryAfter: 1500 * time.Millisecond}}.Encode(),
 	}
 }
 
