@@ -131,7 +131,7 @@ func (l *Ledger) household(id protocol.DeviceID, request protocol.Request) *hous
 	dues := l.duesOwed(self.account)
 	free := l.spare(self.account, id) - dues
 	h := &household{free: max(-mostFree, min(free, mostFree)), ordinary: max(ordinaryLimits*a.setLimit, smallEarnings), peak: request.Peak, fetch: request.Fetch, size: 1}
-	h.inArrears = dues > 0 && free < 0
+	h.dues = min(dues, mostFree)
 	h.members[0] = member{self.demand, self.escrow, l.capLeft(self), id == main}
 	for n, d := range l.devicesOf(self.account) {
 		// Another device gets no share if it has surrendered its grant, unless this device has too, in which case all are

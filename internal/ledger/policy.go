@@ -33,8 +33,7 @@ var firstDemand = protocol.Demand{AsMain: 900, AsOther: 700}
 // A household is the devices that share an account's credit. The first member is the one that is syncing.
 type household struct {
 	// free is below zero while a lowered limit, a repayment or dues wait on escrow.
-	free      protocol.Amount
-	inArrears bool
+	free, dues protocol.Amount
 	// ordinary is how much credit is not large earnings, and the others are from the syncing device's Request.
 	ordinary, peak, fetch protocol.Amount
 	members               [protocol.MaxDevices]member
@@ -177,11 +176,14 @@ func (h *household) whyLess(keep protocol.Amount) protocol.Reason {
 }
 
 // keep is what the syncing device should keep of its grant. Giving credit back costs another request, so a small
-// excess is tolerated, unless it comes out of the part that is kept free. While dues are owed, they would take
-// whatever came back, and they must never come out of a grant.
+// excess is tolerated, unless it comes out of the part that is kept free. Dues must never come out of a grant, so
+// an account in arrears asks only for what a lowered limit or a repayment lacks: dues would take any more.
 func (h *household) keep() protocol.Amount {
 	self, credit, target := h.members[0], h.credit(), h.target()
-	if self.Set() || !h.inArrears && (self.escrow-target > credit/tolerance || h.free < keptFree(credit)) {
+	switch {
+	case !self.Set() && h.dues > 0 && h.free < 0:
+		return min(self.escrow, self.cap, max(target, self.escrow+h.free+h.dues))
+	case self.Set(), self.escrow-target > credit/tolerance, h.free < keptFree(credit):
 		return min(self.escrow, target)
 	}
 	return min(self.escrow, self.cap)
