@@ -41,7 +41,7 @@ var actionCommands = []actionCommand{
 			"with \"account write-off\", and what is left over with \"cooperative pay --from\"."},
 	{protocol.WriteOff, "account", "write-off --charter FILE --key FILE ACCOUNT AMOUNT", []argument{accountArgument, amountArgument},
 		"Have the cooperative pay a closed account's advance, and then its debt (stewards)",
-		"The amount is at most the advance and the balance below zero together. Unpaid dues are\n" +
+		"The amount is at most what it owes in all: its advance less its balance. Unpaid dues are\n" +
 			"cancelled too, even if the amount is 0."},
 	{protocol.CapDevice, "device", "cap --charter FILE --recovery FILE DEVICE (AMOUNT | none)", []argument{deviceArgument, capArgument},
 		"Cap what one device may pay in any 24 hours",

@@ -67,7 +67,11 @@ func (l *Ledger) due(id protocol.AccountID) protocol.Amount {
 
 // drainAndRepay puts free credit to its first uses, ahead of any grant: a lowered
 // limit takes hold, what is due to the reserve is repaid, and dues are collected.
+// A closed account first returns all that it can of its advance, since its limit will never come back.
 func (l *Ledger) drainAndRepay(id protocol.AccountID) {
+	if a := l.accounts.at(id); a.closed {
+		l.repay(id, min(a.advanced, l.free(id)))
+	}
 	l.drainLimit(id)
 	l.repay(id, min(l.due(id), l.free(id)))
 	l.collectDues(id)

@@ -58,12 +58,13 @@ func (l *Ledger) payOut(a allowedAction) protocol.Result {
 }
 
 // writeOff has the cooperative pay a closed account's advance, and then its debt. It cancels the dues that are owed.
+// An advance that is still in the balance is no loss, and writing it off would be a gift.
 func (l *Ledger) writeOff(a allowedAction) protocol.Result {
 	leaver := l.accounts.at(a.Account)
 	switch {
 	case !leaver.closed:
 		return protocol.Result{Code: protocol.NotClosed}
-	case a.Amount > leaver.advanced+max(0, -l.balance(a.Account)):
+	case a.Amount > max(0, leaver.advanced-l.balance(a.Account)):
 		return protocol.Result{Code: protocol.NotOwed}
 	case a.Amount > l.funds():
 		return protocol.Result{Code: protocol.NoFunds}

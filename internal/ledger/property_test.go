@@ -153,7 +153,7 @@ func (r *trial) administer() {
 		b.closed = action.Kind == p.CloseAccount
 	case action.Kind == p.WriteOff && !b.closed:
 		want = p.NotClosed
-	case action.Kind == p.WriteOff && amount > r.advanced[id]+max(0, -v.Balance):
+	case action.Kind == p.WriteOff && amount > max(0, r.advanced[id]-v.Balance):
 		want = p.NotOwed
 	case amount > funds:
 		want = p.NoFunds

@@ -120,14 +120,14 @@ func (h history) funds(w window) bounds {
 	})
 }
 
-// debt is an account's advance, and its balance below zero.
+// debt is an account's advance less its balance.
 func (h history) debt(account protocol.AccountID, w window) bounds {
 	var balance, advanced protocol.Amount
 	return over(h.lines[account], w, func(line protocol.Line) protocol.Amount {
 		if balance += changeTo(account, line); isLoan(line) {
 			advanced += changeTo(account, line)
 		}
-		return advanced + max(0, -balance)
+		return max(0, advanced-balance)
 	})
 }
 
