@@ -109,7 +109,7 @@ func (l *Ledger) makeGood(a allowedAction) protocol.Result {
 		return protocol.Result{Code: protocol.UnknownAccount}
 	case passed && !a.Displaced:
 		return protocol.Result{Code: protocol.AlreadyConfirmed}
-	case met, c.Seq == 0, d.barredAt == 0 && (passed || c.Seq > l.lastKnown(d)):
+	case met, a.To == d.account, c.Seq == 0, d.barredAt == 0 && (passed || c.Seq > l.lastKnown(d)):
 		return protocol.Result{Code: protocol.NotOwed}
 	case a.Amount > l.funds():
 		return protocol.Result{Code: protocol.NoFunds}
