@@ -147,6 +147,8 @@ func (t *trial) hire(ctx context.Context) (err error) {
 		return err
 	}
 	if t.Levy != (protocol.Levy{}) {
+		terms := &t.enrolment.Terms
+		terms.MonthlyDues, terms.SalesDues, terms.DuesSince = int64(t.Levy.Monthly), int64(t.Levy.Share), protocol.TimeOf(t.enrolment.At)
 		if _, err := t.office.Order(ctx, protocol.Action{Kind: protocol.SetLevy, Levy: t.Levy, AtOnce: true}); err != nil {
 			return err
 		}

@@ -41,7 +41,8 @@ const (
 	Spend PostingKind = iota
 	Advance
 	Repayment
-	Dues
+	MonthlyDues
+	SalesDues
 )
 
 // A Posting is one step of the history.

@@ -77,6 +77,38 @@ func TestAGrantWhoseReplyWasLostMayBeAdvanced(t *testing.T) {
 	}
 }
 
+func TestNoMoreDuesAreTakenThanFellDue(t *testing.T) {
+	const nextMonth = 31 * 24 * 3600e3
+	for name, c := range map[string]struct {
+		monthly, share int64
+		kind           PostingKind
+		at             protocol.Time
+		most           int64
+	}{
+		"none by the month": {0, 2000, MonthlyDues, 261e3, 0},
+		"none on sales":     {3, 0, SalesDues, 261e3, 0},
+		"one month":         {3, 2000, MonthlyDues, nextMonth - 1, 3},
+		"two months":        {3, 2000, MonthlyDues, nextMonth, 6},
+		"a fifth of 35":     {3, 2000, SalesDues, 261e3, 7},
+	} {
+		for _, taken := range []int64{c.most, c.most + 1} {
+			s := honestStory()
+			n, rec := s.nodes[0], s.record()
+			rec.Terms.MonthlyDues, rec.Terms.SalesDues = c.monthly, c.share
+			for range taken {
+				n.history = append(n.history, Posting{Kind: c.kind, Height: 6, Time: c.at, From: shop, Amount: 1})
+				n.accounts[shop].Balance, n.accounts[shop].Free = n.accounts[shop].Balance-1, n.accounts[shop].Free-1
+				n.accounts[0].Balance, n.accounts[0].Free = n.accounts[0].Balance+1, n.accounts[0].Free+1
+			}
+			n.statements = n.history
+			report, err := Run(t.Context(), rec, []Node{n})
+			if err != nil || (len(report.Broken) == 0) != (taken == c.most) {
+				t.Errorf("%s, and %d taken: %+v, %v", name, taken, report, err)
+			}
+		}
+	}
+}
+
 func misread(e record.Event) func(*story, *reported) {
 	return func(s *story, _ *reported) { *nth(s.till, record.Read, 0) = e }
 }

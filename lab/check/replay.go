@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 	"slices"
+	"time"
 
 	"ferrowmere.coop/tallyline/lab/record"
 	"ferrowmere.coop/tallyline/protocol"
@@ -38,6 +39,8 @@ type account struct {
 	balance, limit int64
 	carried        int64 // what its devices could still spend
 	advanced       int64
+	monthlyPaid    int64
+	salesOwed      int64 // the most that it can owe on its sales, in ten-thousandths
 	devices        []uint64
 	run            record.Run // its postings, in order
 	watching       []int      // the readings that are shown its lines
@@ -112,8 +115,8 @@ func (r *replay) post(p *Posting) {
 		r.broke(ExactlyOnce, "at height %d, money leaves account %d, which nobody opened", p.Height, p.From)
 	case p.Kind == Advance || p.Kind == Repayment:
 		r.postLoan(p)
-	case p.Kind == Dues: // The market checks their amounts. Here they must only leave the grants covered.
-		r.move(p, uint64(protocol.Reserve), record.Digest(0, p.To, p.Amount))
+	case p.Kind == MonthlyDues || p.Kind == SalesDues:
+		r.postDues(p)
 	case p.Device >= uint64(len(r.devices)) || r.expected.logs[p.Device] == nil || r.expected.logs[p.Device].account != p.From:
 		r.broke(ExactlyOnce, "at height %d, account %d is charged by device %d, which is not its own", p.Height, p.From, p.Device)
 	default:
@@ -233,6 +236,7 @@ func (r *replay) postSpend(p *Posting, d *device, log *deviceLog) {
 		}
 	} else {
 		r.postReceipt(p, d, log)
+		r.accounts[payee].salesOwed += p.Amount * r.expected.terms.SalesDues
 	}
 	r.move(p, payee, digest)
 }
@@ -255,6 +259,26 @@ func (r *replay) postLoan(p *Posting) {
 		r.broke(RightBalances, "at height %d, account %d repays %d more than it was advanced", p.Height, member, -a.advanced)
 	}
 	r.move(p, p.To, record.Digest(0, p.To, p.Amount))
+}
+
+// postDues lets the reserve take no more than has fallen due. The market checks that it takes no less.
+func (r *replay) postDues(p *Posting) {
+	a, terms := &r.accounts[p.From], r.expected.terms
+	if p.Kind == MonthlyDues {
+		a.monthlyPaid += p.Amount
+	} else {
+		a.salesOwed -= 10_000 * p.Amount
+	}
+	months := 1 + max(0, monthOf(p.Time)-monthOf(terms.DuesSince))
+	if p.To != uint64(protocol.Reserve) || p.Amount <= 0 || a.monthlyPaid > months*terms.MonthlyDues || a.salesOwed < 0 {
+		r.broke(RightBalances, "at height %d, account %d pays account %d dues of %d that it does not owe", p.Height, p.From, p.To, p.Amount)
+	}
+	r.move(p, uint64(protocol.Reserve), record.Digest(0, p.To, p.Amount))
+}
+
+func monthOf(t protocol.Time) int64 {
+	year, month, _ := time.UnixMilli(int64(t)).UTC().Date()
+	return 12*int64(year) + int64(month)
 }
 
 // held adds up the account's grants that may have expired by now. The sum is not

@@ -157,6 +157,7 @@ func (n *reported) History(_ context.Context, yield func(*Posting)) error {
 func (n *reported) Statement(_ context.Context, account uint64, yield func(*protocol.Line)) error {
 	movements := map[PostingKind]protocol.Movement{
 		Spend: protocol.MovedBySpend, Advance: protocol.MovedByAdvance, Repayment: protocol.MovedByRepayment,
+		MonthlyDues: protocol.MovedByDues, SalesDues: protocol.MovedBySalesDues,
 	}
 	for _, p := range n.statements {
 		if kind, moves := movements[p.Kind]; moves && (p.From == account || p.To == account) {

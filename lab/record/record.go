@@ -18,6 +18,10 @@ type Terms struct {
 	ReserveLimit  int64
 	// ClockSkew is how far apart the machines' clocks were set, if at all.
 	ClockSkew time.Duration
+	// MonthlyDues were charged once, no earlier than DuesSince, and again as each later month began.
+	// SalesDues is the cooperative's share of sales, in ten-thousandths.
+	MonthlyDues, SalesDues int64
+	DuesSince              protocol.Time
 }
 
 // Account is an account as the stewards opened it.
