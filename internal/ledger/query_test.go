@@ -193,6 +193,7 @@ func TestANodeIsToldWhichCommandsAreReplaysAndWhichMayHideAFork(t *testing.T) {
 		"after a gap":       {d.Sync(4, 3, p.Request{Number: d.requests + 1}), ledger.Retries, false},
 		"on a lost answer":  {d.Sync(1, 3, p.Request{Basis: p.Basis{Request: d.requests + 1}}), ledger.Retries, false},
 		"a new entry":       {d.Sync(1, 3, p.Request{}), ledger.Changes, false},
+		"a release":         {d.Log.Sync(1, 2, p.Request{Release: p.Release{Through: d.requests}}), ledger.Changes, false},
 		"an old receipt":    {d.HandIn(0, 1), ledger.Repeats, true},
 		"a fork at the tip": {twin.HandIn(0, 2), ledger.Bars, false},
 		"no entry":          {d.Sync(1, 0, p.Request{}), ledger.Repeats, false},
