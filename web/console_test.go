@@ -205,6 +205,32 @@ func TestLong_TwoOfThreeStewardsImportMembersOnce(t *testing.T) {
 	first.See("Member 299\t")
 }
 
+func TestLong_StewardsSignAnOrderByPassingItsFile(t *testing.T) {
+	t.Parallel()
+	_, ben := stewardKeyFile(t)
+	c := browsertest.UpAmended(t, func(charter *protocol.Charter) {
+		charter.Threshold = 2
+		charter.Stewards = append(charter.Stewards, protocol.Steward{Name: "Ben", Key: protocol.PublicKeyOf(ben)})
+		charter.Sign(ben)
+	}, "--no-demo")
+	// The first signature was made offline, so the inbox knows nothing of the order.
+	orders := steward.Draft(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: "Mill", Limit: 1_00}}}, time.Now())
+	orders[0].Sign(c.Roster.Ledger, ben)
+	file, err := orders.Encode()
+	require.NoError(t, err)
+
+	d := newWorkstation(t, c).signIn(c.StewardFile())
+	d.Press("Orders")
+	d.See("There are no orders")
+	d.give(string(file))
+	d.See("1 of 2 signatures")
+	d.Reload() // the order must outlive the page, and the key must not
+	d.signIn(c.StewardFile())
+	d.carryOut(`Open an account for "Mill"`)
+	d.Press("Overview")
+	d.See("Members\n1\n")
+}
+
 func TestLong_AClerkInvitesMembersInTheConsoleUntilDismissed(t *testing.T) {
 	c := up(t)
 	clerkFile, key := stewardKeyFile(t)
