@@ -141,14 +141,14 @@ func (r Reader) Overview(ctx context.Context) (*protocol.Overview, error) {
 
 // Inbox returns all the pages of the stewards' inbox as one.
 func (r Reader) Inbox(ctx context.Context) (*protocol.Inbox, error) {
-	var earlier []protocol.Proposal
+	var earlier []protocol.Note
 	for q := (protocol.Query{Kind: protocol.QueryInbox}); ; q.Since = earlier[len(earlier)-1].Number {
 		page, err := field(ctx, r, &q, func(v *protocol.View) *protocol.Inbox { return v.Inbox })
 		if err != nil {
 			return nil, err
 		}
-		if earlier = append(earlier, page.Proposals...); !page.More || len(page.Proposals) == 0 {
-			page.Proposals = earlier
+		if earlier = append(earlier, page.Notes...); !page.More || len(page.Notes) == 0 {
+			page.Notes = earlier
 			return page, nil
 		}
 	}

@@ -341,13 +341,14 @@ func (h *history) rush(shop p.AccountID) {
 func (h *history) inbox() {
 	key := fixture.Key("clerk")
 	clerk := p.Clerk{Name: "Clerk", Key: p.PublicKeyOf(key), Limit: 100_00, Accounts: 2}
+	h.order(p.StewardsKey, p.Action{Kind: p.AppointClerk, Clerk: p.Clerk{Key: p.PublicKeyOf(h.Steward)}})
 	h.order(p.OK, p.Action{Kind: p.AppointClerk, Clerk: clerk})
 	h.order(p.OK, p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "By the clerk", Limit: 100_00}}}, key)
 	proposed, steward := &p.Order{Expires: h.now + 1000, Action: p.Action{Kind: p.DismissClerk}}, p.PublicKeyOf(h.Steward)
 	proposed.Sign(h.Roster.Ledger, h.Steward)
 	batch := p.BatchOf(h.Roster.Ledger, []*p.Order{proposed})
 	h.order(p.OK, p.Action{Kind: p.Propose, Key: steward, Batch: batch, Proposed: p.Command{Order: proposed}.Encode(h.Roster.Ledger)})
-	h.order(p.OK, p.Action{Kind: p.Withdraw, Key: steward, Batch: batch})
+	h.order(p.OK, p.Action{Kind: p.Withdraw, Key: steward, Orders: []p.Hash{proposed.ID(h.Roster.Ledger)}})
 	h.order(p.NotWaiting, p.Action{Kind: p.Withdraw, Key: steward})
 	h.order(p.OK, p.Action{Kind: p.DismissClerk})
 }

@@ -127,3 +127,15 @@ func TestTheClerkOpensAccountsAloneUntilDismissed(t *testing.T) {
 	w.do("clerk dismiss %s --key ben.key", asAda)
 	w.refused("not_allowed", "account open %s --name mill --limit 1 --recovery mill.key", asClerk)
 }
+
+func TestLong_AClerkWhoWasMadeAStewardKeepsNothingOnceRemoved(t *testing.T) {
+	w := twoOfThree(t)
+	const appoint = "clerk appoint " + asAda + " --key ben.key --limit 500 --accounts 200 dara.json"
+	w.do("charter keygen --name dara --key dara.key --card dara.json")
+	w.do(appoint)
+	w.do("steward change %s --key ben.key --key dara.key --add dara.json", asAda)
+	w.do("steward change %s --key ben.key --remove dara", asAda)
+	w.refused("not_allowed", "order list CHARTER --key dara.key")
+	w.refused("not_allowed", "account open CHARTER --key dara.key --name thief --limit 500 --recovery thief.key")
+	w.refused("stewards_key", appoint)
+}

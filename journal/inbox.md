@@ -16,13 +16,17 @@ The price is one more state. If the last approver is cut off, or a change of com
 **Withdrawing** voids one steward's signature, in files too. Taking the order off the board would not be safe, since the others have read the signature. Cancelling the order would let one steward veto their own removal.
 A removed steward's signatures need no rule: they are counted against the present bylaws.
 
-**Imports** are several orders under one batch, which is the hash of them all. Clients hide a batch until it is whole. The first draft kept one entry for each order; then a steward with a node's help could
-get another's order in first, under a false batch, and hide it. Now each proposer has an entry, and signatures, withdrawals and the result go to all of them.
+**Imports** are several orders under one batch, which is the hash of them all. Clients hide a batch until it is whole. A batch is each steward's own, or one with a node's help could get another's order in first,
+under a false batch, and hide it. Signatures, withdrawals and the result belong to the order. Binding the batch into each order's nonce would stop a steward from proposing a part of another's import;
+instead the reader judges every order, and says when a part is done.
 
 **Invitations** stay with the proposer. The board has only their public keys, and the first account's number, from which the proposer's browser or folder makes the links.
 
-**Past heights.** The board is a list that is copied on each change and kept among a block's totals, so a block without a proposal copies nothing.
-The past keeps old lists alive, which is why room comes free only a day after a proposal ends.
+**Notes, not entries.** The board was first a list of entries, each with its own copy of the order's signatures, and was copied on each change for the sake of past heights. [A review](reviews.md#the-inbox) had one steward
+enter an order 512 times: a block then took 75 s, and the past held 1,465 MiB. One entry for each order would have left a copy of the list in every block, and a search of it in every order.
+So the board is now notes that are only added to, with an index, and the reader adds them up. Only the hourly sweep copies it. The past keeps swept notes alive, which is why room comes free only a day after a proposal ends.
+Room used to be made at need, which cost a pass over the board; the sweep now does it for a steward who is over half, and the room is doubled to match.
 
 **The clerk** has a count as well as a highest limit, so a stolen key can give out at most their product in credit, and whatever the reserve then advances to those accounts. A daily quota would need a clock, and would not bound a theft that goes unnoticed.
 An order beyond the terms is refused but not remembered, like one with too few signatures. Otherwise the clerk could use up the stewards' order by signing it alone.
+No key is both the clerk's and a steward's, or ever was. Dismissing the clerk only at a removal would have left a steward's withdrawn signature counting as the clerk's.

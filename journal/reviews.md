@@ -316,3 +316,15 @@ kills of up to all seven, pauses, partitions, and old or empty disks, while a pr
 - A fifth run, at `7c00cf8`, had 15,211 spends. 24 checks held, and **one failed**: the ledger had two devices that the checker did not know. The record shows why.
   `device add` had timed out six times in 48 s of outages, the checker gave up, and the order was confirmed afterwards. Both folders hold the enrolled keys, and neither device had a grant or a spend.
   So we judge the check wrong, and not the system. Nobody else has checked that judgement, and the run was not repeated.
+
+## The inbox
+
+Commit `08a8262`. Two findings of class A, and one of class C.
+
+| Class | Finding | Fix |
+|---|---|---|
+| A | One steward entered an order under 512 batches and repeated it. Syncs stalled for over 105 s, and the past held 1,465 MiB. | The inbox is [notes that are only added to](inbox.md). |
+| A | A removed steward whose key was also the clerk's still opened accounts. | No key holds both offices, at once or in turn from steward to clerk. |
+| C | A steward's second entry for an order hid the first's signatures. | Signatures belong to the order. |
+| found while fixing | By using another's batch name, a steward could keep that one's room full, or have a withdrawal void a different order too. | A batch is each steward's own, and a withdrawal names its orders. |
+| found while fixing | A steward could have a part of an import carried out, and the whole then waited for ever, or showed as withdrawn while a signature counted. | Each order is judged, and a part that is done is shown. |

@@ -130,9 +130,9 @@ var ActionSpecs = []ActionSpec{{
 	Kind: Propose, fields: []field{keyField, batchField, proposedField}, By: ByNamedSteward,
 	says: func(a *Action) Sentence { return Sentence{"put an order in the inbox, as part of proposal ", a.Batch} },
 }, {
-	Kind: Withdraw, fields: []field{keyField, batchField}, By: ByNamedSteward,
+	Kind: Withdraw, fields: []field{keyField, ordersField}, By: ByNamedSteward,
 	says: func(a *Action) Sentence {
-		return Sentence{"take the signature of key ", a.Key, " off proposal ", a.Batch}
+		return Sentence{"take the signature of key ", a.Key, " off the orders ", a.Orders}
 	},
 }, {
 	Kind: AppointClerk, fields: []field{clerkField}, says: sayClerk,
@@ -187,9 +187,10 @@ type Action struct {
 	Openings  []Opening  `json:"openings,omitzero"`
 	Committee *Committee `json:"committee,omitzero"`
 	Clerk     Clerk      `json:"clerk,omitzero"`
-	// Proposed is an encoded order for the inbox, and Batch is that of its Proposal.
+	// Proposed is an encoded order for the inbox, and Batch is that of its Note. Orders are the ids of those to withdraw from.
 	Proposed []byte    `json:"proposed,omitzero"`
 	Batch    ShortHash `json:"batch,omitzero"`
+	Orders   []Hash    `json:"orders,omitzero"`
 	// ReceiveOnly adds a device that takes receipts, and never has a grant.
 	ReceiveOnly bool `json:"receive_only,omitzero"`
 	// Recovery is the member's own recovery key, which takes an invitation's place.

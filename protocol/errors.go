@@ -74,6 +74,7 @@ const (
 	NotOwed          Code = "not_owed"
 	InboxFull        Code = "inbox_full"
 	NotWaiting       Code = "not_waiting"
+	StewardsKey      Code = "stewards_key"
 )
 
 // verdicts numbers the ledger's codes on the wire, so it may only be added to.
@@ -111,6 +112,7 @@ var verdicts = []struct {
 	{NotOwed, "that is not owed: a write-off is at most the advance less the balance, and a payment to another account is made good only once, if its device is barred or it waits"},
 	{InboxFull, "this steward's room in the inbox is full; pass the order around as a file, or wait until a day after earlier proposals have ended"},
 	{NotWaiting, "the proposal is no longer waiting: it has been carried out or refused, or has expired"},
+	{StewardsKey, "a key that is or was a steward's cannot be the clerk's; have the clerk make a new key and card"},
 }
 
 // Err explains a verdict of the ledger, or NewerVersion. It is nil for OK.

@@ -11,29 +11,38 @@ import (
 // maxProposedBytes leaves room in a command for all the signatures that a proposal may gather.
 const maxProposedBytes = MaxCommandBytes - 8<<10
 
-// A Proposal is an order in the inbox. The inbox only gathers signatures: the order is carried out when it is submitted, like any other.
-type Proposal struct {
-	Number uint64    `json:"number"` // they rise
-	Batch  ShortHash `json:"batch"`  // names the orders that are approved together; see BatchOf
-	By     PublicKey `json:"by"`     // the steward who proposed it
-	// Order is the encoded command, with the signatures so far.
-	Order []byte `json:"order"`
-	// Withdrawn are the stewards whose signatures on it will never count.
-	Withdrawn []PublicKey `json:"withdrawn,omitempty"`
+// maxWithdrawn is as many orders as a steward can have in the inbox.
+const maxWithdrawn = 1024
 
-	// Decided is when the ledger carried it out or refused it, or 0. Code and Account are then those of its Result.
+// A Note says one thing about an order in the inbox. The inbox only gathers signatures: the order is carried out when it is submitted, like any other.
+type Note struct {
+	Number uint64 `json:"number"` // they rise
+	ID     Hash   `json:"id"`     // the order's
+
+	// By proposed Order, an encoded command with no signatures, as a part of Batch: see BatchOf.
+	By    PublicKey `json:"by,omitzero"`
+	Batch ShortHash `json:"batch,omitzero"`
+	Order []byte    `json:"order,omitempty"`
+	// Or the order got more signatures.
+	Signatures []Endorsement `json:"signatures,omitempty"`
+	// Or By withdrew, whose signature on it will never count.
+	Withdrawn bool `json:"withdrawn,omitzero"`
+	// Or the ledger carried it out or refused it, at this time. Code and Account are those of its Result.
 	Decided Time      `json:"decided,omitzero"`
 	Code    Code      `json:"code,omitzero"`
 	Account AccountID `json:"account,omitzero"`
 }
 
-// An Inbox is one page of proposals, oldest first, and the clerk's terms.
+// Proposes reports whether the note is of the first kind.
+func (n *Note) Proposes() bool { return len(n.Order) > 0 }
+
+// An Inbox is one page of notes, oldest first, and the clerk's terms.
 type Inbox struct {
-	Time      Time       `json:"time"`
-	Epoch     uint32     `json:"epoch"`
-	Proposals []Proposal `json:"proposals,omitempty"`
-	More      bool       `json:"more,omitzero"` // ask again, with the last Number as Since
-	Clerk     Clerk      `json:"clerk,omitzero"`
+	Time  Time   `json:"time"`
+	Epoch uint32 `json:"epoch"`
+	Notes []Note `json:"notes,omitempty"`
+	More  bool   `json:"more,omitzero"` // ask again, with the last Number as Since
+	Clerk Clerk  `json:"clerk,omitzero"`
 }
 
 // BatchOf names a list of orders.
@@ -88,6 +97,10 @@ func (k Clerk) Allow(openings []Opening) error {
 
 func batchField(a *Action, c *codec.Codec)    { c.Fixed(a.Batch[:]) }
 func proposedField(a *Action, c *codec.Codec) { c.Bytes(&a.Proposed, maxProposedBytes) }
+
+func ordersField(a *Action, c *codec.Codec) {
+	codec.List(c, &a.Orders, maxWithdrawn, func(id *Hash, c *codec.Codec) { c.Fixed(id[:]) })
+}
 
 func clerkField(a *Action, c *codec.Codec) {
 	walkText(c, &a.Clerk.Name, MaxNameBytes)

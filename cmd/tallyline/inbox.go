@@ -42,12 +42,13 @@ type proposalSummary struct {
 	Account protocol.AccountID `json:"account,omitzero"` // the first that it opened
 	Expires protocol.Time      `json:"expires"`
 	steward.Signatures
-	orders steward.Orders
+	PartDone int `json:"orders_done,omitzero"` // if only some are
+	orders   steward.Orders
 }
 
 func (s *session) summarize(p *steward.Proposal) proposalSummary {
 	file := (&orderFile{roster: s.Roster(), orders: p.Orders}).summary()
-	summary := proposalSummary{p.ID, p.State, p.Refusal, steward.NameOf(s.Roster(), p.By), file.Actions, 0, file.Expires, file.Signatures, p.Orders}
+	summary := proposalSummary{p.ID, p.State, p.Refusal, steward.NameOf(s.Roster(), p.By), file.Actions, 0, file.Expires, file.Signatures, p.PartDone(), p.Orders}
 	if len(p.Opened) > 0 {
 		summary.Account = p.Opened[0]
 	}
@@ -62,6 +63,9 @@ func (p proposalSummary) Text(w io.Writer) {
 	printActions(w, p.Actions, p.orders)
 	if len(p.SignedBy) > 0 {
 		fmt.Fprintf(w, "Signed by %s.\n", strings.Join(p.SignedBy, ", "))
+	}
+	if p.PartDone > 0 {
+		fmt.Fprintf(w, "Part of it has been carried out: %d of its %d orders.\n", p.PartDone, len(p.orders))
 	}
 	if p.Account != 0 {
 		fmt.Fprintf(w, "The first account that it opened is %s.\n", p.Account)
@@ -172,7 +176,7 @@ func withdrawOrderCommand() *cobra.Command {
 	return proposalCommand("withdraw", "Take your signature off a proposal for good, even in files that have it",
 		func(s *session, p *steward.Proposal) (cli.Result, error) {
 			for _, key := range s.keys {
-				if err := steward.Withdraw(s.ctx, s.Client, key, p.ID); err != nil {
+				if err := p.Withdraw(s.ctx, s.Client, key); err != nil {
 					return nil, err
 				}
 			}

@@ -64,7 +64,7 @@ var effects = map[protocol.ActionKind]effect{
 	protocol.SetMain:          {aDevice, (*Ledger).setMain},
 	protocol.Propose:          {theLedger, (*Ledger).propose},
 	protocol.Withdraw:         {theLedger, (*Ledger).withdraw},
-	protocol.AppointClerk:     {theLedger, always(func(l *Ledger, a allowedAction) { l.clerk = a.Clerk })},
+	protocol.AppointClerk:     {theLedger, (*Ledger).appointClerk},
 	protocol.DismissClerk:     {theLedger, always(func(l *Ledger, _ allowedAction) { l.clerk = protocol.Clerk{} })},
 	protocol.ChangeCommittee:  {theLedger, (*Ledger).changeCommittee},
 	protocol.Recover:          {theLedger, (*Ledger).changeCommittee},

@@ -39,10 +39,11 @@ func TestACheckpointKeepsTheLedgersTotals(t *testing.T) {
 	l := smallState()
 	l.bylaws = append(l.bylaws, protocol.Bylaws{Rules: 1, Threshold: 3})
 	clerk := protocol.Clerk{Name: "Kit", Key: protocol.PublicKey{15}, Limit: 16, Accounts: 17}
-	inbox := []*proposal{{protocol.Proposal{
-		Number: 1, Batch: protocol.ShortHash{2}, By: protocol.PublicKey{3}, Order: bytes.Repeat([]byte("order"), streamBuffer),
-		Withdrawn: []protocol.PublicKey{{4}}, Decided: 5, Code: protocol.NoFunds, Account: 6,
-	}, protocol.Hash{7}, 8}}
+	inbox := []*note{{protocol.Note{
+		Number: 1, ID: protocol.Hash{7}, Batch: protocol.ShortHash{2}, By: protocol.PublicKey{3}, Order: bytes.Repeat([]byte("order"), streamBuffer),
+		Signatures: []protocol.Endorsement{{Key: protocol.PublicKey{4}, Signature: protocol.Signature{9}}},
+		Withdrawn:  true, Decided: 5, Code: protocol.NoFunds, Account: 6,
+	}, 8}}
 	l.totals, l.outcome, l.limits, l.sweepAt = totals{4, 1, 2, 3, 7, 9, levy{protocol.Levy{Monthly: 10, Share: 11}, 12, 13, true}, trade{18, 19, 20}, inbox, 14, clerk}, protocol.Hash{5}, 6, 8
 	r := fixture.Must(restoreState(l))
 	require.Equal(t, []any{l.totals, l.bylaws, l.outcome, l.limits, l.sweepAt}, []any{r.totals, r.bylaws, r.outcome, r.limits, r.sweepAt})

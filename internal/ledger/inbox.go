@@ -2,154 +2,178 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// The inbox keeps orders while they gather signatures, and then what became of them. It carries none out.
-// Snapshots and past heights share it, so neither the list nor a proposal in it is ever changed in place.
+// The inbox is a list of notes about orders that are gathering signatures. It carries none out.
+// A command only adds to the list, so snapshots and past heights share it, and no command's cost depends on its length.
 
 const (
 	// Each steward has this much room, so that one cannot fill the nodes' memory, or crowd out the others.
-	maxProposals     = 512
-	maxProposalBytes = 4 << 20
+	maxProposals     = 1024
+	maxProposalBytes = 8 << 20
 
-	// A proposal stays for as long after its end as its invitations are of use. If its steward needs the room, it
-	// stays only a day. That is not shorter because the past holds on to whatever has been in the inbox.
+	// A batch stays for as long after its end as its invitations are of use. If its steward has used over half of the
+	// room, it stays only a day. That is not shorter because the past holds on to whatever has been in the inbox.
 	proposalKept      = protocol.InvitationLife
 	proposalKeptLeast = protocol.Period(24 * 60 * 60 * 1000)
 
 	inboxPageBytes = 2 << 20
 )
 
-type proposal struct {
-	protocol.Proposal
-	id      protocol.Hash
-	expires protocol.Time
+type note struct {
+	protocol.Note
+	expires protocol.Time // of the order, if the note proposes it
 }
 
-func (p *proposal) ended() protocol.Time {
-	if p.Decided != 0 {
-		return p.Decided
-	}
-	return p.expires
+// An inboxIndex is what the notes add up to.
+type inboxIndex struct {
+	standings map[protocol.Hash]standing
+	listings  map[listing]bool
+	used      map[protocol.PublicKey]room
 }
 
-// editProposals changes the proposals that a test picks.
-func (l *Ledger) editProposals(pick func(*proposal) bool, change func(*proposal)) {
-	if !slices.ContainsFunc(l.inbox, pick) {
-		return
-	}
-	l.inbox = slices.Clone(l.inbox)
-	for i, p := range l.inbox {
-		if pick(p) {
-			l.inbox[i] = new(*p)
-			change(l.inbox[i])
-		}
+// A standing is all that is known of one order, whoever has proposed it. The zero standing is that of any other order.
+type standing struct {
+	signed, withdrawn []protocol.PublicKey
+	ends              protocol.Time // when it expires, or was decided
+	decided           bool
+}
+
+// A batch is each steward's own, since the ledger cannot tell whether its name is true. So no steward can add to another's.
+type batch struct {
+	by   protocol.PublicKey
+	name protocol.ShortHash
+}
+
+// A listing is one order in one batch.
+type listing struct {
+	batch
+	order protocol.Hash
+}
+
+type room struct{ orders, bytes int }
+
+func (r room) with(order []byte) room { return room{r.orders + 1, r.bytes + len(order)} }
+
+func (l *Ledger) indexInbox() {
+	l.inboxIndex = inboxIndex{map[protocol.Hash]standing{}, map[listing]bool{}, map[protocol.PublicKey]room{}}
+	for _, n := range l.inbox {
+		l.inboxIndex.add(n)
 	}
 }
 
-// withdrawnFrom returns the keys whose signatures on an order do not count.
-func (l *Ledger) withdrawnFrom(id protocol.Hash) []protocol.PublicKey {
-	if i := slices.IndexFunc(l.inbox, func(p *proposal) bool { return p.id == id }); i >= 0 {
-		return l.inbox[i].Withdrawn
+func (x inboxIndex) add(n *note) {
+	s := x.standings[n.ID]
+	if n.Proposes() {
+		x.listings[listing{batch{n.By, n.Batch}, n.ID}], x.used[n.By] = true, x.used[n.By].with(n.Order)
+		s.ends = cmp.Or(s.ends, n.expires)
 	}
-	return nil
+	for _, e := range n.Signatures {
+		s.signed = append(s.signed, e.Key)
+	}
+	if n.Withdrawn {
+		s.withdrawn = append(s.withdrawn, n.By)
+	}
+	if n.Decided != 0 {
+		s.ends, s.decided = n.Decided, true
+	}
+	x.standings[n.ID] = s
 }
 
-// propose adds an order's signatures to those in the inbox. Given a batch, it also puts the order there in the steward's own name.
-// So a steward who gets another's order in first, under a false batch, does not hide it.
+func (l *Ledger) note(n protocol.Note, expires protocol.Time) {
+	l.notes++
+	n.Number = l.notes
+	l.inbox = append(l.inbox, &note{n, expires})
+	l.inboxIndex.add(l.inbox[len(l.inbox)-1])
+}
+
+// propose adds an order's signatures to those in the inbox. Given a batch, it first puts the order there in the steward's own name.
 func (l *Ledger) propose(a allowedAction) protocol.Result {
 	o, err := protocol.DecodeProposed(l.id, a.Proposed)
 	if err != nil {
 		return protocol.Result{Code: protocol.Malformed}
 	}
 	id := o.ID(l.id)
-	if _, decided := l.orderIndex[id]; decided { // Submitting it tells how.
-		return protocol.Result{}
-	} else if o.Expires < l.now || o.Expires > l.now.Add(protocol.MaxOrderLife) {
+	_, decided := l.orderIndex[id]
+	switch {
+	case decided: // Submitting it tells how. The rest of its batch may still need this steward to have signed it.
+	case o.Expires < l.now || o.Expires > l.now.Add(protocol.MaxOrderLife):
 		return protocol.Result{Code: protocol.OrderExpired}
-	}
-	if a.Batch != (protocol.ShortHash{}) && !slices.ContainsFunc(l.inbox, func(p *proposal) bool { return p.id == id && p.By == a.Key && p.Batch == a.Batch }) {
-		if !l.present().IsSteward(a.Key) || l.present().StewardsAmong(o.Signatures) == 0 {
-			return protocol.Result{Code: protocol.NotAllowed}
-		}
-		p := &proposal{protocol.Proposal{Number: l.proposals + 1, Batch: a.Batch, By: a.Key, Withdrawn: l.withdrawnFrom(id)}, id, o.Expires}
-		l.addSignatures(p, o)
-		inbox := l.inbox
-		if !hasRoom(inbox, p) {
-			inbox = l.inboxLess(proposalKeptLeast, func(q *proposal) bool { return q.By == p.By })
-		}
-		if !hasRoom(inbox, p) {
+	case a.Batch == protocol.ShortHash{} || l.listings[listing{batch{a.Key, a.Batch}, id}]:
+	case !l.present().IsSteward(a.Key) || l.present().StewardsAmong(o.Signatures) == 0:
+		return protocol.Result{Code: protocol.NotAllowed}
+	default:
+		unsigned := protocol.Command{Order: &protocol.Order{Nonce: o.Nonce, Expires: o.Expires, Action: o.Action}}.Encode(l.id)
+		if used := l.used[a.Key].with(unsigned); used.orders > maxProposals || used.bytes > maxProposalBytes {
 			return protocol.Result{Code: protocol.InboxFull}
 		}
-		l.inbox, l.proposals = append(slices.Clip(inbox), p), p.Number
+		l.note(protocol.Note{ID: id, By: a.Key, Batch: a.Batch, Order: unsigned}, o.Expires)
 	}
-	l.editProposals(func(p *proposal) bool { return p.id == id }, func(p *proposal) { l.addSignatures(p, o) })
+	l.noteSignatures(id, o)
 	return protocol.Result{}
 }
 
-// addSignatures gives a proposal those of o's signatures that could count.
-func (l *Ledger) addSignatures(p *proposal, o *protocol.Order) {
-	all := o.Signatures
-	if kept, err := protocol.DecodeProposed(l.id, p.Order); err == nil {
-		all = slices.Concat(kept.Signatures, all)
+// noteSignatures keeps those of an order's signatures that are new and could count, if it is in the inbox.
+func (l *Ledger) noteSignatures(id protocol.Hash, o *protocol.Order) {
+	s, proposed := l.standings[id]
+	if !proposed {
+		return
 	}
-	merged := &protocol.Order{Nonce: o.Nonce, Expires: o.Expires, Action: o.Action}
 	signers := protocol.Bylaws{Stewards: slices.Concat(l.present().Stewards, l.present().Newcomers(&o.Action))}
-	for _, e := range all {
-		if signers.IsSteward(e.Key) && !merged.SignedBy(e.Key) {
-			merged.Signatures = append(merged.Signatures, e)
+	n := protocol.Note{ID: id}
+	for _, e := range o.Signatures {
+		if signers.IsSteward(e.Key) && !slices.Contains(s.signed, e.Key) {
+			n.Signatures = append(n.Signatures, e)
 		}
 	}
-	if encoded := (protocol.Command{Order: merged}).Encode(l.id); !bytes.Equal(encoded, p.Order) { // or the past would hold every copy
-		p.Order = encoded
+	if len(n.Signatures) > 0 {
+		l.note(n, 0)
 	}
 }
 
-func hasRoom(inbox []*proposal, next *proposal) bool {
-	count, size := 1, len(next.Order)
-	for _, p := range inbox {
-		if p.By == next.By {
-			count, size = count+1, size+len(p.Order)
-		}
-	}
-	return count <= maxProposals && size <= maxProposalBytes
-}
-
-// inboxLess returns the inbox without those of some proposals whose whole batch ended more than a period ago.
-func (l *Ledger) inboxLess(period protocol.Period, among func(*proposal) bool) []*proposal {
-	recent := map[protocol.ShortHash]bool{}
-	for _, p := range l.inbox {
-		recent[p.Batch] = recent[p.Batch] || l.now <= p.ended().Add(period)
-	}
-	return slices.DeleteFunc(slices.Clone(l.inbox), func(p *proposal) bool { return among(p) && !recent[p.Batch] })
-}
-
-// withdraw voids one steward's signature on a batch, in whatever copy it comes. It is no veto: the others can still sign.
+// withdraw voids one steward's signature on some orders, in whatever copy it comes. It is no veto: the others can still sign.
 func (l *Ledger) withdraw(a allowedAction) protocol.Result {
-	waiting := map[protocol.Hash]bool{}
-	for _, p := range l.inbox {
-		if p.Batch == a.Batch && p.Decided == 0 && l.now <= p.expires {
-			waiting[p.id] = true
+	result := protocol.Result{Code: protocol.NotWaiting}
+	for _, id := range a.Orders {
+		if s, proposed := l.standings[id]; proposed && !s.decided && l.now <= s.ends {
+			if result.Code = protocol.OK; !slices.Contains(s.withdrawn, a.Key) {
+				l.note(protocol.Note{ID: id, By: a.Key, Withdrawn: true}, 0)
+			}
 		}
 	}
-	if len(waiting) == 0 {
-		return protocol.Result{Code: protocol.NotWaiting}
-	}
-	l.editProposals(func(p *proposal) bool { return waiting[p.id] && !slices.Contains(p.Withdrawn, a.Key) },
-		func(p *proposal) { p.Withdrawn = append(slices.Clip(p.Withdrawn), a.Key) })
-	return protocol.Result{}
+	return result
 }
 
 // decide records the result of an order that is in the inbox, however it reached the ledger.
 func (l *Ledger) decide(id protocol.Hash, o *protocol.Order, result protocol.Result) {
-	l.editProposals(func(p *proposal) bool { return p.id == id }, func(p *proposal) {
-		p.Decided, p.Code, p.Account = l.now, result.Code, result.Account
-		l.addSignatures(p, o)
+	if _, proposed := l.standings[id]; proposed {
+		l.noteSignatures(id, o)
+		l.note(protocol.Note{ID: id, Decided: l.now, Code: result.Code, Account: result.Account}, 0)
+	}
+}
+
+// sweepInbox drops the batches that have had their time, and all notes about orders that are then in none.
+func (l *Ledger) sweepInbox() {
+	batches, orders := map[batch]bool{}, map[protocol.Hash]bool{} // that stay
+	for p := range l.listings {
+		period := proposalKept
+		if used := l.used[p.by]; used.orders > maxProposals/2 || used.bytes > maxProposalBytes/2 {
+			period = proposalKeptLeast
+		}
+		batches[p.batch] = batches[p.batch] || l.now <= l.standings[p.order].ends.Add(period)
+	}
+	for p := range l.listings {
+		orders[p.order] = orders[p.order] || batches[p.batch]
+	}
+	l.inbox = slices.DeleteFunc(slices.Clone(l.inbox), func(n *note) bool {
+		return !orders[n.ID] || n.Proposes() && !batches[batch{n.By, n.Batch}]
 	})
+	l.indexInbox()
 }
 
 // Inbox answers a QueryInbox. The clerk is told only its own terms.
@@ -162,17 +186,28 @@ func (l *Ledger) Inbox(q *protocol.Query) (*protocol.Inbox, error) {
 	if !b.present().IsSteward(q.Key) {
 		return page, nil
 	}
-	for _, p := range b.inbox {
-		if p.Number <= q.Since {
+	const overhead = 200 // of a note or a signature, roughly
+	for _, n := range b.inbox {
+		if n.Number <= q.Since {
 			continue
 		}
-		if size += len(p.Order); size > inboxPageBytes {
+		if size += len(n.Order) + overhead*(1+len(n.Signatures)); size > inboxPageBytes {
 			page.More = true
 			break
 		}
-		page.Proposals = append(page.Proposals, p.Proposal)
+		page.Notes = append(page.Notes, n.Note)
 	}
 	return page, nil
+}
+
+// appointClerk refuses a key that is or was a steward's, and finish dismisses a clerk who becomes one.
+// So removing a steward leaves that key with no office.
+func (l *Ledger) appointClerk(a allowedAction) protocol.Result {
+	if slices.ContainsFunc(l.bylaws, func(b protocol.Bylaws) bool { return b.IsSteward(a.Clerk.Key) }) {
+		return protocol.Result{Code: protocol.StewardsKey}
+	}
+	l.clerk = a.Clerk
+	return protocol.Result{}
 }
 
 func (s *state) walkInbox(st *stream) {
@@ -181,32 +216,36 @@ func (s *state) walkInbox(st *stream) {
 	c.Fixed(s.clerk.Key[:])
 	codec.Signed(c, &s.clerk.Limit)
 	codec.Signed(c, &s.clerk.Accounts)
-	codec.Signed(c, &s.proposals)
-	walkList(st, &s.inbox, func(p **proposal, _ *codec.Codec) {
+	codec.Signed(c, &s.notes)
+	walkList(st, &s.inbox, func(n **note, _ *codec.Codec) {
 		if st.Reading() {
-			*p = new(proposal)
+			*n = new(note)
 		}
-		(*p).walk(st)
+		(*n).walk(st)
 	})
 }
 
-func (p *proposal) walk(st *stream) {
+func (n *note) walk(st *stream) {
 	c := st.Codec
-	c.Fixed(p.id[:])
-	c.Fixed(p.Batch[:])
-	c.Fixed(p.By[:])
-	codec.Signed(c, &p.Number)
-	codec.Signed(c, &p.expires, &p.Decided)
-	codec.Blob(c, &p.Code)
-	codec.Signed(c, &p.Account)
-	walkList(st, &p.Withdrawn, func(key *protocol.PublicKey, c *codec.Codec) { c.Fixed(key[:]) })
-	pieces := slices.Collect(slices.Chunk(p.Order, maxRowBytes/2)) // an order is longer than a row may be
+	c.Fixed(n.ID[:])
+	c.Fixed(n.Batch[:])
+	c.Fixed(n.By[:])
+	codec.Signed(c, &n.Number)
+	codec.Signed(c, &n.expires, &n.Decided)
+	codec.Blob(c, &n.Code)
+	codec.Signed(c, &n.Account)
+	c.Flags(&n.Withdrawn)
+	walkList(st, &n.Signatures, func(e *protocol.Endorsement, c *codec.Codec) {
+		c.Fixed(e.Key[:])
+		c.Fixed(e.Signature[:])
+	})
+	pieces := slices.Collect(slices.Chunk(n.Order, maxRowBytes/2)) // an order is longer than a row may be
 	walkList(st, &pieces, func(piece *[]byte, c *codec.Codec) {
 		text := string(*piece)
 		walkText(&text, c)
 		*piece = []byte(text)
 	})
-	if st.Reading() {
-		p.Order = bytes.Join(pieces, nil)
+	if st.Reading() && len(pieces) > 0 {
+		n.Order = bytes.Join(pieces, nil)
 	}
 }

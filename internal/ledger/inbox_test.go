@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,14 +33,23 @@ func (w *world) propose(o *p.Order, batch p.ShortHash, key ed25519.PrivateKey) p
 func (w *world) withdraw(o *p.Order, whose, key ed25519.PrivateKey) p.Code {
 	w.Helper()
 	w.now++
-	return w.order(p.Action{Kind: p.Withdraw, Key: p.PublicKeyOf(whose), Batch: batchOf(o)}, key).Code
+	return w.order(p.Action{Kind: p.Withdraw, Key: p.PublicKeyOf(whose), Orders: []p.Hash{o.ID(coop.Ledger)}}, key).Code
 }
 
 func (w *world) inboxAt(height uint64, key ed25519.PrivateKey) *p.Inbox {
 	return fixture.Must(w.Inbox(&p.Query{Height: height, Key: p.PublicKeyOf(key)}))
 }
 
-func (w *world) proposals() []p.Proposal { return w.inboxAt(w.Height(), coop.Stewards[1]).Proposals }
+func (w *world) notes() []p.Note { return w.inboxAt(w.Height(), coop.Stewards[1]).Notes }
+
+// gathered returns the one order that is in the inbox, with all its signatures.
+func (w *world) gathered() []byte {
+	o := fixture.Must(p.DecodeProposed(coop.Ledger, w.notes()[0].Order))
+	for _, n := range w.notes() {
+		o.Signatures = append(o.Signatures, n.Signatures...)
+	}
+	return signed(o)
+}
 
 func openings(n int, limit p.Amount) p.Action {
 	a := p.Action{Kind: p.OpenAccounts}
@@ -55,20 +65,17 @@ func TestTheInboxGathersSignaturesAndTellsTheResultAtEveryHeight(t *testing.T) {
 	equal(t, w.propose(o, batchOf(o), fixture.Key("stranger")), p.NotAllowed)
 	equal(t, w.propose(o, batchOf(o), ada), p.OK)
 	w.restart()
-	first, then := w.Height(), w.proposals()
-	equal(t, w.apply(then[0].Order).Code, p.NotAllowed)
+	first, then := w.Height(), w.notes()
+	equal(t, w.apply(w.gathered()).Code, p.NotAllowed)
 	equal(t, w.propose(o, p.ShortHash{}, ben), p.OK)
-	equal(t, w.apply(w.proposals()[0].Order).Account, 1)
-	require.Equal(t, then, w.inboxAt(first, ben).Proposals)
+	equal(t, w.apply(w.gathered()).Account, 1)
+	require.Equal(t, then, w.inboxAt(first, ben).Notes)
 
 	w.restart()
-	now := w.proposals()
-	require.Len(t, now, 1)
-	equal(t, now[0].Decided, w.now)
-	equal(t, now[0].Account, 1)
+	require.Equal(t, []p.Note{{Number: 4, ID: o.ID(coop.Ledger), Decided: w.now, Account: 1}}, w.notes()[3:])
 	equal(t, w.withdraw(o, ada, ada), p.NotWaiting)
 	w.wait(31 * oneDay)
-	require.Empty(t, w.proposals())
+	require.Empty(t, w.notes())
 }
 
 func TestAForgedSignatureNeverEntersTheInbox(t *testing.T) {
@@ -89,8 +96,35 @@ func TestAWithdrawnSignatureCountsInNoCopyButIsNoVeto(t *testing.T) {
 	equal(t, w.propose(o, batchOf(o), ben), p.OK)
 	equal(t, w.apply(signed(o, ada, ben)).Code, p.NotAllowed)
 	equal(t, w.apply(signed(o, ben, cy)).Code, p.OK)
-	for _, proposal := range w.proposals() {
-		equal(t, proposal.Decided, w.now)
+}
+
+func TestOnlyTheSignaturesOfStewardsAreKeptAndEachOnce(t *testing.T) {
+	w, ada := newWorld(t), coop.Stewards[0]
+	o := p.NewOrder(openings(1, 1), w.now.Add(oneDay))
+	equal(t, w.propose(o, p.ShortHash{}, ada), p.OK)
+	require.Empty(t, w.notes())
+	o.Sign(coop.Ledger, fixture.Key("stranger"))
+	for range 3 {
+		equal(t, w.propose(o, batchOf(o), ada), p.OK)
+		equal(t, w.withdraw(o, ada, ada), p.OK)
+	}
+	require.Len(t, w.notes(), 3)
+	require.Len(t, w.notes()[1].Signatures, 1)
+}
+
+func TestNoStewardCanAddToAnothersBatchOrDropIt(t *testing.T) {
+	w, ada, ben, eve := newWorld(t), coop.Stewards[0], coop.Stewards[1], coop.Stewards[2]
+	brief, lasting := p.NewOrder(openings(1, 1), w.now.Add(oneDay)), p.NewOrder(openings(1, 1), w.now.Add(30*oneDay))
+	equal(t, w.propose(brief, batchOf(brief), ada), p.OK)
+	equal(t, w.propose(lasting, batchOf(lasting), ada), p.OK)
+	equal(t, w.propose(lasting, batchOf(brief), eve), p.OK)
+	equal(t, w.withdraw(brief, ada, ada), p.OK)
+	w.wait(29 * oneDay)
+	equal(t, w.apply(signed(lasting, ada, ben)).Code, p.OK)
+	w.wait(3 * oneDay)
+	require.Len(t, w.notes(), 6)
+	for _, n := range w.notes() {
+		equal(t, n.ID, lasting.ID(coop.Ledger))
 	}
 }
 
@@ -101,7 +135,7 @@ func TestOneStewardFillsOnlyTheirOwnRoomInTheInbox(t *testing.T) {
 			o := p.NewOrder(openings(size, 1), w.now.Add(oneDay))
 			return w.propose(o, batchOf(o), coop.Stewards[steward])
 		}
-		for ; code == p.OK && count <= min(512, 110*p.MaxOpenings/size); count++ {
+		for ; code == p.OK && count <= min(1024, 220*p.MaxOpenings/size); count++ {
 			code = propose(0)
 		}
 		equal(t, code, p.InboxFull)
@@ -111,7 +145,7 @@ func TestOneStewardFillsOnlyTheirOwnRoomInTheInbox(t *testing.T) {
 		equal(t, propose(0), p.InboxFull)
 		w.wait(oneDay)
 		equal(t, propose(0), p.OK)
-		require.Len(t, w.proposals(), 2)
+		require.Len(t, w.notes(), 4) // two orders, and their signatures
 	}
 }
 
@@ -131,7 +165,7 @@ func TestTheClerkOpensAccountsWithinItsTermsUntilItIsDismissed(t *testing.T) {
 	o := p.NewOrder(openings(1, 1), w.now.Add(oneDay))
 	equal(t, w.propose(o, batchOf(o), clerk), p.NotAllowed)
 	equal(t, w.propose(o, batchOf(o), coop.Stewards[0]), p.OK)
-	require.Empty(t, w.inboxAt(w.Height(), clerk).Proposals)
+	require.Empty(t, w.inboxAt(w.Height(), clerk).Notes)
 	equal(t, w.inboxAt(w.Height(), clerk).Clerk.Accounts, 1)
 	mayRead := func(kind p.QueryKind) p.Code {
 		_, err := w.MayRead(&p.Query{Kind: kind, Time: w.now, Key: p.PublicKeyOf(clerk)})
@@ -143,4 +177,23 @@ func TestTheClerkOpensAccountsWithinItsTermsUntilItIsDismissed(t *testing.T) {
 	equal(t, w.order(p.Action{Kind: p.DismissClerk}).Code, p.OK)
 	equal(t, w.order(openings(1, 1), clerk).Code, p.NotAllowed)
 	equal(t, mayRead(p.QueryInbox), p.NotAllowed)
+}
+
+func TestAStewardsKeyIsNeverTheClerks(t *testing.T) {
+	w, dara := newWorld(t), fixture.Key("dara")
+	appoint := p.Action{Kind: p.AppointClerk, Clerk: p.Clerk{Key: p.PublicKeyOf(dara), Limit: 100, Accounts: 4}}
+	handOver := func(newcomers ...p.Steward) {
+		w.amend(func(next *p.Committee) { next.Stewards = slices.Concat(next.Stewards, newcomers) }, coop.Stewards[0], coop.Stewards[1], dara)
+	}
+	equal(t, w.order(appoint).Code, p.OK)
+	handOver()
+	equal(t, w.order(openings(1, 1), dara).Code, p.OK)
+	handOver(fixture.Steward("dara"))
+	equal(t, w.order(openings(2, 1), dara).Code, p.NotAllowed)
+	for _, limit := range []p.Amount{101, 102} { // while she is a steward, and afterwards
+		appoint.Clerk.Limit = limit
+		equal(t, w.order(appoint).Code, p.StewardsKey)
+		handOver()
+	}
+	equal(t, w.order(openings(3, 1), dara).Code, p.NotAllowed)
 }

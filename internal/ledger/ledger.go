@@ -33,6 +33,7 @@ type Ledger struct {
 	ordersBy   map[Signer]int            // how many of them each has
 	madeGood   map[claim]protocol.Amount // state.claims, for looking up
 	past       past
+	inboxIndex
 
 	block *Applied // the block being applied
 }
@@ -54,6 +55,7 @@ func (s state) open() *Ledger {
 		l.madeGood[s.claims.at(i).claim] = s.claims.at(i).amount
 	}
 	l.indexOrders()
+	l.indexInbox()
 	return l
 }
 
@@ -229,6 +231,9 @@ func (l *Ledger) finish(idle protocol.Hash) *Applied {
 	l.outcome = a.Outcome.Hash(l.id)
 	if a.Committee != nil {
 		l.epoch, l.bylaws = l.epoch+1, append(slices.Clip(l.bylaws), a.Committee.Bylaws)
+		if l.present().IsSteward(l.clerk.Key) { // see appointClerk
+			l.clerk = protocol.Clerk{}
+		}
 	}
 	l.block = nil
 	return a
@@ -265,6 +270,6 @@ func (s *state) fork() state {
 	f.recent, f.waitingHeads = s.recent.fork(), s.waitingHeads.fork()
 	f.stops, f.claims = s.stops.fork(), s.claims.fork()
 	f.undated, f.undatedSpends = slices.Clone(s.undated), slices.Clone(s.undatedSpends)
-	f.orders, f.months = slices.Clip(s.orders), slices.Clip(s.months) // only ever appended to or replaced
+	f.orders, f.months, f.inbox = slices.Clip(s.orders), slices.Clip(s.months), slices.Clip(s.inbox) // only ever appended to or replaced
 	return f
 }

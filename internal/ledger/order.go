@@ -98,7 +98,7 @@ func (l *Ledger) forgetOrders() {
 	l.sweepAt = l.now.Add(sweepEvery)
 	l.orders = slices.DeleteFunc(slices.Clone(l.orders), func(o doneOrder) bool { return o.expires < l.now })
 	l.indexOrders()
-	l.inbox = l.inboxLess(proposalKept, func(*proposal) bool { return true })
+	l.sweepInbox()
 }
 
 func (l *Ledger) indexOrders() {
@@ -112,7 +112,7 @@ func (l *Ledger) indexOrders() {
 
 // SignerOf returns the highest authority that has signed an order and may give it, by protocol.ActionSpecs.
 func (l *Ledger) SignerOf(o *protocol.Order) (by Signer, allowed bool) {
-	if l.present().Authorize(o) && l.present().Authorize(o.Without(l.withdrawnFrom(o.ID(l.id)))) {
+	if l.present().Authorize(o) && l.present().Authorize(o.Without(l.standings[o.ID(l.id)].withdrawn)) {
 		return Signer{}, true
 	}
 	a := &o.Action

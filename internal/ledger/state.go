@@ -47,9 +47,9 @@ type totals struct {
 	levy   levy
 	trade  trade // of the present month
 
-	inbox     []*proposal
-	proposals uint64 // how many there have ever been
-	clerk     protocol.Clerk
+	inbox []*note
+	notes uint64 // how many there have ever been
+	clerk protocol.Clerk
 }
 
 type account struct {

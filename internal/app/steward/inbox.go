@@ -35,7 +35,21 @@ type Proposal struct {
 	Refusal   protocol.Code
 	Opened    []protocol.AccountID
 
-	decided int // of Orders
+	done    int    // of Orders
+	pending Orders // those that have not been decided
+}
+
+// PartDone counts the orders that have been carried out, if only some have. The ledger takes each alone.
+func (p *Proposal) PartDone() int {
+	if p.State == Done {
+		return 0
+	}
+	return p.done
+}
+
+// CanWithdraw reports whether key's signature counts on any of the orders that may yet be carried out.
+func (p *Proposal) CanWithdraw(key protocol.PublicKey) bool {
+	return p.State.Open() && slices.ContainsFunc(p.pending, func(o *protocol.Order) bool { return o.SignedBy(key) })
 }
 
 // An Inbox is the proposals, newest first, and the clerk.
@@ -52,65 +66,88 @@ func (in Inbox) Find(id protocol.ShortHash) *Proposal {
 	return nil
 }
 
+// A standing is what the inbox's notes say about one order, whoever has proposed it.
+type standing struct {
+	signatures []protocol.Endorsement
+	withdrawn  []protocol.PublicKey
+	result     *protocol.Note
+}
+
 // ReadInbox asks the committee for the inbox. It leaves out a batch that has not all been proposed, so that nobody approves a part.
+// One that several stewards have proposed is the first one's.
 func ReadInbox(ctx context.Context, c *client.Client, key ed25519.PrivateKey) (Inbox, error) {
 	whole, err := c.Reader(key).Inbox(ctx)
 	if err != nil {
 		return Inbox{}, err
 	}
+	standings := map[protocol.Hash]standing{}
+	for _, n := range whole.Notes {
+		s := standings[n.ID]
+		if s.signatures = append(s.signatures, n.Signatures...); n.Withdrawn {
+			s.withdrawn = append(s.withdrawn, n.By)
+		} else if n.Decided != 0 {
+			s.result = &n
+		}
+		standings[n.ID] = s
+	}
 	in, roster := Inbox{Clerk: whole.Clerk}, c.Roster()
 	var batches []*Proposal
-	for _, part := range whole.Proposals {
-		order, err := protocol.DecodeProposed(roster.Ledger, part.Order)
+	for _, n := range whole.Notes {
+		order, err := protocol.DecodeProposed(roster.Ledger, n.Order)
 		if err != nil {
-			continue // It is of later rules.
+			continue // The note proposes nothing, or something of later rules.
 		}
-		i := slices.IndexFunc(batches, func(p *Proposal) bool { return p.ID == part.Batch && p.By == part.By })
+		i := slices.IndexFunc(batches, func(p *Proposal) bool { return p.ID == n.Batch && p.By == n.By })
 		if i < 0 {
-			i, batches = len(batches), append(batches, &Proposal{ID: part.Batch, By: part.By})
+			i, batches = len(batches), append(batches, &Proposal{ID: n.Batch, By: n.By})
 		}
-		batches[i].add(part, order)
+		batches[i].add(order, standings[n.ID])
 	}
-	for _, p := range slices.Backward(batches) {
+	for _, p := range batches {
 		if p.ID == protocol.BatchOf(roster.Ledger, p.Orders) && in.Find(p.ID) == nil {
 			p.judge(roster, whole)
 			in.Proposals = append(in.Proposals, p)
 		}
 	}
+	slices.Reverse(in.Proposals)
 	return in, nil
 }
 
-func (p *Proposal) add(part protocol.Proposal, order *protocol.Order) {
-	p.Orders, p.Withdrawn = append(p.Orders, order.Without(part.Withdrawn)), append(p.Withdrawn, part.Withdrawn...)
+func (p *Proposal) add(order *protocol.Order, s standing) {
+	order.Signatures = s.signatures
+	order = order.Without(s.withdrawn)
+	p.Orders, p.Withdrawn = append(p.Orders, order), append(p.Withdrawn, s.withdrawn...)
 	switch {
-	case part.Decided == 0:
-	case part.Code != protocol.OK:
-		p.Refusal = part.Code
+	case s.result == nil:
+		p.pending = append(p.pending, order)
+	case s.result.Code != protocol.OK:
+		p.Refusal = s.result.Code
 	default:
-		p.decided++
+		p.done++
 		for i := range order.Action.Openings {
-			p.Opened = append(p.Opened, part.Account+protocol.AccountID(i))
+			p.Opened = append(p.Opened, s.result.Account+protocol.AccountID(i))
 		}
 	}
 }
 
+// judge looks at every order, since a steward can put any together, and can sign or withdraw from only some.
 func (p *Proposal) judge(roster *protocol.Roster, in *protocol.Inbox) {
-	signatures, next := p.Orders.Signatures(roster), p.Orders[0].Action.Committee
+	some := func(is func(*protocol.Order) bool) bool { return slices.ContainsFunc(p.pending, is) }
 	switch {
-	case p.decided == len(p.Orders):
+	case p.done == len(p.Orders):
 		p.State = Done
 	case p.Refusal != protocol.OK:
 		p.State = Refused
-	case next != nil && next.Epoch <= in.Epoch: // another handover came first
-		p.State, p.Refusal = Refused, protocol.BadCommittee
-	case p.Orders.Expires() < in.Time:
+	case some(func(o *protocol.Order) bool { return o.Action.Committee != nil && o.Action.Committee.Epoch <= in.Epoch }):
+		p.State, p.Refusal = Refused, protocol.BadCommittee // another handover came first
+	case some(func(o *protocol.Order) bool { return o.Expires < in.Time }):
 		p.State = Expired
-	case signatures.Missing == 0:
+	case !some(func(o *protocol.Order) bool { return !roster.Committee().Authorize(o) }):
 		p.State = Ready
-	case len(signatures.SignedBy) == 0:
-		p.State = Withdrawn
-	default:
+	case some(func(o *protocol.Order) bool { return roster.Committee().StewardsAmong(o.Signatures) > 0 }):
 		p.State = Waiting
+	default:
+		p.State = Withdrawn
 	}
 }
 
@@ -155,9 +192,13 @@ func (orders Orders) Propose(ctx context.Context, c *client.Client, keys ...ed25
 	return p, nil
 }
 
-// Withdraw voids a steward's signature on a proposal, for good.
-func Withdraw(ctx context.Context, c *client.Client, key ed25519.PrivateKey, id protocol.ShortHash) error {
-	_, err := c.Order(ctx, protocol.Action{Kind: protocol.Withdraw, Key: protocol.PublicKeyOf(key), Batch: id}, key)
+// Withdraw voids a steward's signature on the proposal, for good.
+func (p *Proposal) Withdraw(ctx context.Context, c *client.Client, key ed25519.PrivateKey) error {
+	action := protocol.Action{Kind: protocol.Withdraw, Key: protocol.PublicKeyOf(key)}
+	for _, order := range p.Orders {
+		action.Orders = append(action.Orders, order.ID(c.Roster().Ledger))
+	}
+	_, err := c.Order(ctx, action, key)
 	return err
 }
 

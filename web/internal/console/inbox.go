@@ -129,7 +129,11 @@ func (s Steward) Approve(ctx context.Context, ref Ref) (None, error) {
 
 // Withdraw takes the steward's signature off a proposal.
 func (s Steward) Withdraw(ctx context.Context, ref Ref) (None, error) {
-	return None{}, steward.Withdraw(ctx, s.client, s.key, ref.ID)
+	e, err := s.entry(ctx, ref)
+	if err != nil {
+		return None{}, err
+	}
+	return None{}, e.Withdraw(ctx, s.client, s.key)
 }
 
 // Clerk returns the clerk's terms.

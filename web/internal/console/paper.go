@@ -13,17 +13,19 @@ import (
 // A Paper is orders as a steward reads them before signing.
 type Paper struct {
 	Ref
-	Actions []protocol.Action `json:"actions"`
-	Says    [][]Phrase        `json:"says"` // a sentence for all the accounts that are opened, and one for every other action
-	Expires protocol.Time     `json:"expires"`
-	State   steward.State     `json:"state"`
-	Refusal string            `json:"refusal,omitempty"`
-	By      string            `json:"by,omitempty"` // who proposed it
+	Actions  []protocol.Action `json:"actions"`
+	Says     [][]Phrase        `json:"says"` // a sentence for all the accounts that are opened, and one for every other action
+	Expires  protocol.Time     `json:"expires"`
+	State    steward.State     `json:"state"`
+	Refusal  string            `json:"refusal,omitempty"`
+	By       string            `json:"by,omitempty"` // who proposed it
+	PartDone int               `json:"partDone"`     // how many of the Actions have been carried out, if only some have
 
 	SignedBy      []string         `json:"signedBy"`
 	SignedByMe    bool             `json:"signedByMe"`
 	Missing       int              `json:"missing"`
 	WithdrawnByMe bool             `json:"withdrawnByMe"`
+	CanWithdraw   bool             `json:"canWithdraw"`
 	Unsent        bool             `json:"unsent"`            // this browser has signatures from a file that the inbox lacks
 	Awaited       []string         `json:"awaited,omitempty"` // new stewards who have yet to countersign
 	Bylaws        *protocol.Bylaws `json:"bylaws"`            // by which it is judged
@@ -51,6 +53,7 @@ func (s Steward) view(p entry) Paper {
 	view := Paper{
 		Ref: Ref{p.ID}, Expires: p.Orders.Expires(), State: p.State, By: steward.NameOf(s.client.Roster(), p.By), Opened: p.Opened,
 		SignedByMe: p.Orders.SignedBy(me), WithdrawnByMe: slices.Contains(p.Withdrawn, me), Unsent: p.unsent, Kept: p.own != nil,
+		PartDone: p.PartDone(), CanWithdraw: p.CanWithdraw(me),
 	}
 	if p.Refusal != protocol.OK {
 		view.Refusal = p.Refusal.Err().Error()

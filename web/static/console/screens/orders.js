@@ -87,6 +87,7 @@ async function body(id, signal) {
     h("div", {}, stateChip(paper)),
     describe(paper, names).map((sentence) => h("h2", {}, sentence)),
     paper.by && h("p.small.soft", {}, words.proposedBy(paper.by)),
+    paper.partDone > 0 && notice("warn", words.partDone(paper.partDone, paper.actions.length)),
     paper.refusal && notice("bad", words.refusedBecause(paper.refusal)),
     (isOpen(paper) || paper.state === "draft") && [h("p.small.soft", {}, words.validUntil(moment(paper.expires))), nextStep(paper)],
     subject && !session.clerk && h("p", {}, accountLink(subject, words.seeAccount)),
@@ -138,13 +139,13 @@ function details(actions) {
 }
 
 function signatures(paper) {
-  const { id, signedBy, signedByMe, bylaws, awaited = [] } = paper;
+  const { id, signedBy, canWithdraw, bylaws, awaited = [] } = paper;
   const state = (name) => (signedBy.includes(name) ? chip("good", "check", words.signed) : chip("info", "clock", words.notSigned));
   return section(words.signatures,
     facts(...bylaws.stewards.map(({ name }) => [name, state(name)]), ...awaited.map((name) => [words.newSteward(name), state()])),
     h("p.small.soft", {}, words.signedOf(signedBy.length, bylaws.threshold)),
     isOpen(paper) && [
-      signedByMe && step(words.withdraw, "withdraw", id),
+      canWithdraw && step(words.withdraw, "withdraw", id),
       h("p.small.soft", {}, words.offline),
       h("div.buttons", {}, saveFile(id, ""), openFile()),
     ],

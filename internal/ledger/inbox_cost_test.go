@@ -1,0 +1,67 @@
+package ledger_test
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	p "ferrowmere.coop/tallyline/protocol"
+)
+
+func liveMiB() int {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	return int(m.HeapAlloc >> 20)
+}
+
+func (w *world) lonePropose(raw []byte, batch p.ShortHash) []byte {
+	e := coop.Stewards[2]
+	return coop.Order(p.Action{Kind: p.Propose, Key: p.PublicKeyOf(e), Batch: batch, Proposed: raw}, w.now+1000, e)
+}
+
+// One steward enters one small order 512 times, and then repeats it about once a second.
+func TestLong_OneStewardCannotFillThePastWithCopiesOfTheInbox(t *testing.T) {
+	w := newWorld(t)
+	raw := signed(p.NewOrder(p.Action{Kind: p.DismissClerk}, w.now.Add(20*oneDay)), coop.Stewards[2])
+	step := func(b p.ShortHash) p.Code {
+		w.now += 1000
+		return w.Apply(w.Height()+1, w.now, verify(t, [][]byte{w.lonePropose(raw, b)})).Results[0].Code
+	}
+	for i := range 512 {
+		equal(t, step(p.ShortHash{1, byte(i), byte(i >> 8)}), p.OK)
+	}
+	before := liveMiB()
+	for range 16384 {
+		equal(t, step(p.ShortHash{}), p.OK)
+	}
+	grown := liveMiB() - before
+	runtime.KeepAlive(w)
+	if grown > 64 {
+		t.Fatalf("one steward, with %d bytes a second, holds %d MiB of live heap on every node", len(w.lonePropose(raw, p.ShortHash{})), grown)
+	}
+}
+
+// One block of one steward's commands.
+func TestLong_OneStewardCannotStallABlock(t *testing.T) {
+	w := newWorld(t)
+	a := p.Action{Kind: p.SetLimits}
+	for i := range 2600 {
+		a.Limits = append(a.Limits, p.NewLimit{Account: p.AccountID(i + 1)})
+	}
+	raw := signed(p.NewOrder(a, w.now.Add(oneDay)), coop.Stewards[2])
+	var block [][]byte
+	for i := range 512 {
+		block = append(block, w.lonePropose(raw, p.ShortHash{1, byte(i), byte(i >> 8)}))
+	}
+	w.Apply(1, w.now, verify(t, block))
+	block = nil
+	for size := 0; size < p.MaxBlockBytes-20000; size += len(block[0]) {
+		block = append(block, w.lonePropose(raw, p.ShortHash{}))
+	}
+	v, start := verify(t, block), time.Now()
+	r := w.Apply(2, w.now, v)
+	if took := time.Since(start); took > 2*time.Second {
+		t.Fatalf("a block of %d proposes of %d bytes (last result %q) took %v to apply", len(block), len(block[0]), r.Results[len(block)-1].Code, took)
+	}
+}

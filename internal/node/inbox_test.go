@@ -1,0 +1,129 @@
+package node_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	p "ferrowmere.coop/tallyline/protocol"
+)
+
+func (c *committee) twoOfThree() (ben, eve ed25519.PrivateKey) {
+	ben, eve = fixture.Key("ben"), fixture.Key("eve")
+	_, err := c.client.Order(c.ctx, c.amendment(steward.Amendment{Add: []p.Steward{fixture.Steward("ben"), fixture.Steward("eve")}, Threshold: 2}), c.Steward, ben, eve)
+	require.NoError(c.t, err)
+	return
+}
+
+// Seven honest nodes. One steward of three keeps within each node's allowance.
+func TestLong_OneStewardCannotStallSyncs(t *testing.T) {
+	c := startCommittee(t, 7, nil)
+	m := c.enrol()
+	_, eve := c.twoOfThree()
+	ledger := c.Roster.Ledger
+	worst := func(d time.Duration) (worst time.Duration, n int) {
+		for end := time.Now().Add(d); time.Now().Before(end); n++ {
+			start := time.Now()
+			if err := m.sync(c.ctx); err != nil {
+				t.Log("sync:", err)
+			}
+			worst = max(worst, time.Since(start))
+			time.Sleep(100 * time.Millisecond)
+		}
+		return
+	}
+	base, n := worst(3 * time.Second)
+	t.Logf("before: %d syncs in 3 s, the slowest %v", n, base)
+	a := p.Action{Kind: p.SetLimits}
+	for i := range 3800 {
+		a.Limits = append(a.Limits, p.NewLimit{Account: p.AccountID(i%100 + 1)})
+	}
+	o := p.NewOrder(a, p.TimeOf(time.Now().Add(time.Hour)))
+	o.Sign(ledger, eve)
+	raw := p.Command{Order: o}.Encode(ledger)
+	ctx, stop := context.WithCancel(c.ctx)
+	var sent atomic.Int64
+	var group sync.WaitGroup
+	for _, node := range c.Roster.Charter.Nodes {
+		group.Go(func() {
+			for ctx.Err() == nil {
+				act := p.Action{Kind: p.Propose, Key: p.PublicKeyOf(eve), Proposed: raw}
+				if i := sent.Add(1); i <= 600 {
+					act.Batch = p.ShortHash{1, byte(i), byte(i >> 8)}
+				}
+				outer := p.NewOrder(act, o.Expires)
+				outer.Sign(ledger, eve)
+				group.Go(func() { c.transport.Submit(ctx, node, p.Command{Order: outer}.Encode(ledger), 1) })
+				time.Sleep(210 * time.Millisecond)
+			}
+		})
+	}
+	during, n := worst(60 * time.Second)
+	stop()
+	group.Wait()
+	t.Logf("during: %d syncs in 60 s, the slowest %v; %d proposes sent", n, during, sent.Load())
+	require.Less(t, during, 5*time.Second)
+}
+
+func TestOneStewardCannotHideAnothersSignature(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	ben, eve := c.twoOfThree()
+	ledger := c.Roster.Ledger
+	orders := steward.Draft(p.Action{Kind: p.SetLimit, Account: p.Reserve, Amount: 5000}, time.Now())
+	orders.Sign(ledger, c.Steward)
+	id := fixture.Must(orders.Propose(c.ctx, c.client, c.Steward)).ID
+
+	own := orders[0].Without([]p.PublicKey{p.PublicKeyOf(c.Steward)})
+	own.Sign(ledger, eve)
+	fixture.Must(c.client.Order(c.ctx, p.Action{Kind: p.Propose, Key: p.PublicKeyOf(eve), Batch: id, Proposed: p.Command{Order: own}.Encode(ledger)}, eve))
+	require.NoError(t, c.proposal(id).Withdraw(c.ctx, c.client, eve))
+	shown := c.proposal(id)
+	require.Equal(t, steward.Waiting, shown.State)
+	require.Equal(t, p.PublicKeyOf(c.Steward), shown.By)
+	require.True(t, shown.CanWithdraw(shown.By))
+	shown.Orders.Sign(ledger, ben)
+	require.Equal(t, steward.Done, fixture.Must(shown.Orders.Propose(c.ctx, c.client, ben)).State)
+}
+
+func (c *committee) proposal(id p.ShortHash) *steward.Proposal {
+	return fixture.Must(steward.ReadInbox(c.ctx, c.client, c.Steward)).Find(id)
+}
+
+// Eve proposes each part of another steward's proposal on its own.
+func TestAProposalThatIsTakenApartShowsItsTrueState(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	ben, eve := c.twoOfThree()
+	ledger, ada := c.Roster.Ledger, p.PublicKeyOf(c.Steward)
+	propose := func(orders steward.Orders, key ed25519.PrivateKey) *steward.Proposal {
+		return fixture.Must(orders.Propose(c.ctx, c.client, key))
+	}
+	var orders steward.Orders
+	for range 3 {
+		orders = append(orders, steward.Draft(p.Action{Kind: p.DismissClerk}, time.Now())...)
+	}
+	orders.Sign(ledger, c.Steward)
+	id := propose(orders, c.Steward).ID
+
+	first := steward.Orders{orders[0].Without(nil)}
+	first.Sign(ledger, eve)
+	require.Equal(t, steward.Done, propose(first, eve).State)
+	require.NoError(t, propose(orders[1:2], eve).Withdraw(c.ctx, c.client, c.Steward))
+	shown := c.proposal(id)
+	require.Equal(t, steward.Waiting, shown.State)
+	require.Equal(t, 1, shown.PartDone())
+	require.True(t, shown.CanWithdraw(ada), "her signature still counts on the last part")
+
+	require.NoError(t, shown.Withdraw(c.ctx, c.client, c.Steward))
+	require.Equal(t, steward.Withdrawn, c.proposal(id).State)
+	orders.Sign(ledger, ben)
+	require.Equal(t, []string{"ben"}, propose(orders, ben).Orders.Signatures(c.client.Roster()).SignedBy)
+	orders.Sign(ledger, eve)
+	require.Equal(t, steward.Done, propose(orders, eve).State)
+}
