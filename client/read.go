@@ -189,7 +189,7 @@ func (r Reader) Accounts(ctx context.Context, q protocol.Query) iter.Seq2[protoc
 }
 
 // Report joins the pages of a report, for a steward, and calls progressed for each. Of q it uses Report, and
-// if they are set Sort, Limit and Names. The pages are of one height, unless the ledger moves too far on meanwhile.
+// if they are set Sort, Limit, Names and Accounts. The pages are of one height, unless the ledger moves too far on meanwhile.
 func (r Reader) Report(ctx context.Context, q protocol.Query, progressed func()) (protocol.Report, error) {
 	all := protocol.Report{Rows: []protocol.ReportRow{}}
 	for q.Kind = protocol.QueryReport; ; {

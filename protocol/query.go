@@ -23,7 +23,7 @@ const (
 	QueryProof     QueryKind = "proof"   // Device
 	QueryJournal   QueryKind = "journal" // Cursor
 	QueryInbox     QueryKind = "inbox"   // Since; the clerk may ask too
-	QueryReport    QueryKind = "report"  // Report, Account (the first to look at), Limit, Sort, Names
+	QueryReport    QueryKind = "report"  // Report, Account (the first to look at), Limit, Sort, Names, Accounts
 )
 
 // A Filter narrows QueryAccounts to accounts that may need a steward's eye.
@@ -70,8 +70,9 @@ type Query struct {
 
 	Report ReportKind
 	// Sort asks for only the first Limit rows among the accounts that a page looks at. Without it, a page ends when it is full.
-	Sort  Sort
-	Names []string // for Namesakes
+	Sort     Sort
+	Names    []string    // for Namesakes
+	Accounts []AccountID // for Chosen
 
 	// Node and Time keep a node that has seen a query from using it elsewhere, or later.
 	Node PublicKey // the one that is asked
@@ -116,6 +117,7 @@ func (q *Query) walkSigned(c *codec.Codec) {
 		walkText(c, (*string)(&q.Report), MaxNameBytes)
 		walkText(c, (*string)(&q.Sort), MaxNameBytes)
 		codec.List(c, &q.Names, MaxPage, func(name *string, c *codec.Codec) { walkText(c, name, MaxNameBytes) })
+		codec.List(c, &q.Accounts, MaxPage, func(id *AccountID, c *codec.Codec) { codec.Number(c, id) })
 	}
 	c.Fixed(q.Node[:])
 	codec.Number(c, &q.Time)

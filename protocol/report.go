@@ -17,6 +17,7 @@ const (
 	WithBarred  ReportKind = "barred"
 	WithLost    ReportKind = "lost"
 	Namesakes   ReportKind = "namesakes" // the accounts that share a NameKey with one of the query's Names
+	Chosen      ReportKind = "chosen"    // those of the query's Accounts that are members', in its order and on one page
 	TradeReport ReportKind = "trade"     // months, and no accounts
 )
 
@@ -38,7 +39,8 @@ type ReportSpec struct {
 var ReportSpecs = []ReportSpec{{
 	NearLimit, "Near their limit", "Accounts that have used nine tenths of their credit limit, or more.", "Credit left", "amount",
 	func(v *AccountView) (Amount, bool) {
-		return v.Balance + v.Limit, v.Limit > 0 && v.Balance+v.Limit <= v.Limit/10 && !v.Closed
+		left := v.Balance + v.SetLimit // below zero if the limit was lowered past the debt
+		return left, v.Balance < 0 && left <= v.SetLimit/10 && !v.Closed
 	},
 }, {
 	Dormant, "Dormant", "Open accounts whose devices have had no refill for 90 days, or ever. Those with a device that only receives are left out.", "On devices", "balance",
@@ -94,9 +96,10 @@ type ReportRow struct {
 	Account AccountID `json:"account"`
 	Name    string    `json:"name"`
 	Balance Amount    `json:"balance"`
-	Limit   Amount    `json:"limit"`
+	Limit   Amount    `json:"limit"` // as it was set, even if debt still keeps it higher: a report can be edited into a file of limits
 	Amount  Amount    `json:"amount"`
 	Used    Time      `json:"used,omitzero"` // see AccountView.LastUsed
+	Closed  bool      `json:"closed,omitzero"`
 }
 
 // A Month is the spends that were confirmed in one month of UTC, refunds too.

@@ -54,8 +54,11 @@ func (l *Ledger) Report(q *protocol.Query) (*protocol.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	if q.Report == protocol.TradeReport {
+	switch q.Report {
+	case protocol.TradeReport:
 		return &protocol.Report{Months: b.tradeByMonth()}, nil
+	case protocol.Chosen:
+		return b.chosen(q.Accounts), nil
 	}
 	measure, err := measureFor(q)
 	if err != nil {
@@ -78,7 +81,7 @@ func (l *Ledger) Report(q *protocol.Query) (*protocol.Report, error) {
 			continue
 		}
 		r.Count, r.Total = r.Count+1, r.Total+amount
-		row := protocol.ReportRow{Account: id, Name: v.Name, Balance: v.Balance, Limit: v.Limit, Amount: amount, Used: v.LastUsed()}
+		row := rowOf(&v, amount)
 		// Once rows have been dropped, the first of them are in order, and most others need only one comparison.
 		if r.Count <= 2*size || order(row, r.Rows[size-1]) < 0 {
 			if r.Rows = append(r.Rows, row); len(r.Rows) == 2*size {
@@ -88,6 +91,21 @@ func (l *Ledger) Report(q *protocol.Query) (*protocol.Report, error) {
 	}
 	r.Keep(size, order)
 	return r, nil
+}
+
+func (b *lookBack) chosen(accounts []protocol.AccountID) *protocol.Report {
+	r := new(protocol.Report)
+	for _, id := range accounts {
+		if id != protocol.Reserve && id < b.accounts.len {
+			v := b.view(id, nil)
+			r.Rows, r.Count = append(r.Rows, rowOf(&v, 0)), r.Count+1
+		}
+	}
+	return r
+}
+
+func rowOf(v *protocol.AccountView, amount protocol.Amount) protocol.ReportRow {
+	return protocol.ReportRow{Account: v.Account, Name: v.Name, Balance: v.Balance, Limit: v.SetLimit, Amount: amount, Used: v.LastUsed(), Closed: v.Closed}
 }
 
 func measureFor(q *protocol.Query) (func(*protocol.AccountView) (protocol.Amount, bool), error) {

@@ -39,6 +39,11 @@ func TestEachReportListsItsAccountsAndNoOthers(t *testing.T) {
 		spender.phones[0].sync(0)
 	}
 	require.Equal(t, amounts{near.id: 100}, w.listed(p.NearLimit))
+	w.order(p.Action{Kind: p.SetLimits, Limits: []p.NewLimit{{Account: far.id, Limit: 800}}})
+	require.Equal(t, amounts{near.id: 100, far.id: -99}, w.listed(p.NearLimit))
+	chosen := fixture.Must(w.Report(&p.Query{Height: w.Height(), Report: p.Chosen, Accounts: []p.AccountID{p.Reserve, far.id, 999}}))
+	equal(t, chosen.Count, 1)
+	equal(t, chosen.Rows[0].Limit, 800)
 
 	w.order(p.Action{Kind: p.AddDevice, Account: shop.id, Key: fixture.Public("till"), ReceiveOnly: true})
 	w.wait(89 * wholeDay)

@@ -43,39 +43,30 @@ func ParseLimits(text []byte) (rows LimitChanges, err error) {
 // Preview looks the accounts up, and leaves out those that have their limit already. So a file that was cut off can
 // simply be given again. It calls progressed for each page that it reads.
 func (rows LimitChanges) Preview(ctx context.Context, reader client.Reader, progressed func()) (LimitChanges, error) {
-	changes, page := LimitChanges{}, []protocol.AccountView(nil)
-	for i, row := range rows {
-		if len(page) == 0 || row.Account > page[len(page)-1].Account {
-			view, err := reader.Read(ctx, protocol.Query{Kind: protocol.QueryAccounts, Account: row.Account, Limit: rows[i:].span()})
-			if err != nil {
-				return nil, err
+	changes := LimitChanges{}
+	for some := range slices.Chunk(rows, protocol.MaxPage) {
+		q := protocol.Query{Report: protocol.Chosen}
+		for _, row := range some {
+			q.Accounts = append(q.Accounts, row.Account)
+		}
+		found, err := reader.Report(ctx, q, progressed)
+		if err != nil {
+			return nil, err
+		}
+		for i, row := range some {
+			if i == len(found.Rows) || found.Rows[i].Account != row.Account {
+				return nil, protocol.Errorf(BadCSV, "line %d: no member has the account %s", row.line, row.Account)
 			}
-			page = view.Accounts.Accounts
-			progressed()
+			account := found.Rows[i]
+			if row.Name, row.Was = account.Name, account.Limit; row.Limit == row.Was {
+				continue
+			} else if account.Closed {
+				return nil, protocol.Errorf(BadCSV, "line %d: account %s is closed", row.line, row.Account)
+			}
+			changes = append(changes, row)
 		}
-		if len(page) == 0 || row.Account == protocol.Reserve {
-			return nil, protocol.Errorf(BadCSV, "line %d: no member has the account %s", row.line, row.Account)
-		}
-		account := &page[row.Account-page[0].Account]
-		if row.Name, row.Was = account.Name, account.SetLimit; row.Limit == row.Was {
-			continue
-		} else if account.Closed {
-			return nil, protocol.Errorf(BadCSV, "line %d: account %s is closed", row.line, row.Account)
-		}
-		changes = append(changes, row)
 	}
 	return changes, nil
-}
-
-// span is the length of the page that starts at the first row, and ends at the last that it can reach.
-func (rows LimitChanges) span() (length int) {
-	for _, row := range rows {
-		if row.Account-rows[0].Account >= protocol.MaxPage {
-			break
-		}
-		length = int(row.Account-rows[0].Account) + 1
-	}
-	return length
 }
 
 // Orders drafts the changes. now is from Now.
