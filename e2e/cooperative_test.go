@@ -52,7 +52,9 @@ func TestLimitsAreSetFromAFileWithAPreview(t *testing.T) {
 		w.write("bad.csv", good+line)
 		w.says(w.refused("bad_csv", "account limits STEWARD bad.csv").Message, "line 4", why)
 	}
-	w.write("limits.csv", good)
+	w.write("bad.csv", "account,limit,Limit\n"+ada+",100,200\n")
+	w.says(w.refused("bad_csv", "account limits STEWARD bad.csv").Message, "line 1", "two columns")
+	w.write("limits.csv", fmt.Sprintf("account;limit\r\n%s;50\r\n;\r\n%s;250,5\r\n", bea, ada))
 	preview := w.text("account limits STEWARD limits.csv --preview")
 	w.says(preview, "ada", "100.00", "250.50", "change 1 limit.")
 	w.says(w.text("account limits STEWARD limits.csv --draft order.json"), ada+"      250.50")

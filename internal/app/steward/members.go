@@ -40,7 +40,12 @@ func readCSV(text []byte, needed []string, take func(line int, cell func(column 
 	if err != nil || slices.ContainsFunc(needed, func(column string) bool { return !slices.Contains(header, column) }) {
 		return protocol.Errorf(BadCSV, "the first line must name the columns: %s", strings.Join(needed, ", "))
 	}
-	for count := 0; ; count++ {
+	for i, column := range header {
+		if slices.Contains(needed, column) && slices.Index(header, column) < i {
+			return protocol.Errorf(BadCSV, "line 1: two columns are called %s; rename one", column)
+		}
+	}
+	for count := 0; ; {
 		cells, err := rows.Read()
 		switch {
 		case errors.Is(err, io.EOF) && count > 0:
@@ -49,7 +54,10 @@ func readCSV(text []byte, needed []string, take func(line int, cell func(column 
 			return protocol.Errorf(BadCSV, "it lists no members")
 		case err != nil:
 			return protocol.Errorf(BadCSV, "%v", err)
+		case strings.TrimSpace(strings.Join(cells, "")) == "":
+			continue // a row that was cleared in the spreadsheet
 		}
+		count++
 		line, _ := rows.FieldPos(0)
 		if i := slices.Index(header, "limit"); i >= 0 && rows.Comma == ';' {
 			cells[i] = strings.Replace(cells[i], ",", ".", 1)
