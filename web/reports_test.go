@@ -28,6 +28,8 @@ func TestLong_AStewardSortsAndSavesReportsAndIsWarnedOfDuplicates(t *testing.T) 
 		d.Until(first+" to come first", `(name) => document.querySelector("th[aria-sort]")?.innerText.includes("Name") && document.querySelector("tbody a").innerText === name`, first)
 	}
 	d.Inspect("console-report")
+	d.Resize(390, 844)
+	d.Inspect("console-report-narrow")
 	require.Regexp(t, `last_used\n\d+,Jose Garcia,5.00,300.00,0.00,\n\d+,Ada Thorne,`, d.save("Save as CSV"))
 
 	d.Press("Members")

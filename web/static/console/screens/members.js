@@ -80,9 +80,9 @@ export function limits() {
       h("div.buttons", {}, action(t.review, review, ".primary")),
       table([
         [t.name, (c) => accountLink(c.account, c.name || c.account)],
-        [t.account, (c) => c.account, ".number"],
         [t.limits.was, (c) => money(c.was), ".number"],
         [t.limits.becomes, (c) => money(c.limit), ".number"],
+        [t.account, (c) => c.account, ".number"],
       ], changes),
     ]);
   }

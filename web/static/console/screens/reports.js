@@ -41,10 +41,10 @@ function accounts({ report: { kind, sort, amount }, rows, count: listed, total }
     h("p", {}, words.summary(count(listed), amount, money(total)), rows.length < listed && words.first(count(rows.length))),
     table([
       sortable("name", t.name, (a) => accountLink(a.account, a.name || a.account), ""),
+      sortable("amount", amount, (a) => money(a.amount)),
       sortable("account", t.account, (a) => a.account),
       sortable("balance", t.balance, (a) => money(a.balance)),
       sortable("limit", t.limit, (a) => money(a.limit)),
-      sortable("amount", amount, (a) => money(a.amount)),
       sortable("used", t.lastUsed, (a) => day(a.used)),
     ], rows),
   ];
