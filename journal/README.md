@@ -97,6 +97,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Liars and abuse](liars.md) | A liar is the real node with parts swapped, and a twin that shares its key. |
 | [Callers with no key](callers-with-no-key.md) | A full node takes places and memory back from whoever has stalled, and then from crowded networks. |
 | [The stewards' inbox](inbox.md) | The ledger gathers signatures and notes results, but an order is still submitted as before. |
+| [Reports](reports.md) | A node picks the first rows of each 25,000 accounts. No index, so a sync keeps nothing up but two sums. |
 | [The security review](security-review.md) | Every suspicion became a failing test before it was mended. |
 | [Reviews](reviews.md) | What each outside pass over the payments proved, and each fix. |
 | [Holes in the first design](first-design.md) | Where the plan that we started from could not keep the promises, and what we did instead. |
