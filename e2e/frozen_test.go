@@ -77,7 +77,7 @@ func TestFrozenArchiveReplaysToTheSameOutcomes(t *testing.T) {
 	node, want := w.thaw(), frozenFindings()
 	roster := fixture.Must(membership.LoadRoster(node))
 	verifiers := verifiersOf(node, roster)
-	found, err := store.Audit(t.Context(), disk.OS, node.StoreDir(), roster, verifiers)
+	found, err := store.Audit(t.Context(), disk.OS, node.StoreDir(), roster, roster.BlockVerifier)
 	if err != nil {
 		t.Fatalf("%v\nThis build cannot replay what an earlier one wrote. See testdata/frozen/README.md.", err)
 	}

@@ -9,9 +9,10 @@ type Block struct {
 	Epoch    uint32
 	Height   uint64
 	Time     Time
-	Results  Hash     // as in the outcome
-	Idle     Hash     // the root over the results of the commands left out; zero if none
-	Commands [][]byte // those that changed the ledger, in order
+	Results  Hash      // as in the outcome
+	Idle     Hash      // the root over the results of the commands left out; zero if none
+	Commands [][]byte  // those that changed the ledger, in order
+	TailKeys []TailKey // of the sealed tails in those commands, in order
 }
 
 // Outcome returns the block's outcome, given the previous outcome's hash. It
@@ -22,7 +23,7 @@ func (b *Block) Outcome(ledger, previous Hash) Outcome {
 	for i, raw := range b.Commands {
 		hashes[i] = HashOf(raw)
 	}
-	return Outcome{b.Epoch, b.Height, b.Time, b.Results, Link(ledger, previous, b.Idle, hashes)}
+	return Outcome{b.Epoch, b.Height, b.Time, b.Results, Link(ledger, previous, b.Idle, b.TailKeys, hashes)}
 }
 
 // OutcomeHash returns the hash of the block's outcome, given the previous one's.
@@ -44,7 +45,13 @@ func (b *Block) walk(c *codec.Codec) {
 		size += len(*raw)
 	})
 	c.Require(size <= MaxBlockBytes, "the block is too large")
+	codec.List(c, &b.TailKeys, maxTailKeys, (*TailKey).walk)
 }
+
+// maxTailKeys allows for a block of accusations, each of two hand-ins.
+const maxTailKeys = 2 * MaxBlockCommands
+
+func (k *TailKey) walk(c *codec.Codec) { c.Fixed(k[:]) }
 
 // root walks a hash that is often zero.
 func walkRoot(c *codec.Codec, h *Hash) {
@@ -57,7 +64,7 @@ func walkRoot(c *codec.Codec, h *Hash) {
 
 // Encode returns the block's bytes.
 func (b *Block) Encode() []byte {
-	size := 128
+	size := 128 + len(b.TailKeys)*len(TailKey{})
 	for _, raw := range b.Commands {
 		size += len(raw) + 3
 	}

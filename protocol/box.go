@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"crypto/ecdh"
 	"crypto/hpke"
 	"crypto/rand"
@@ -27,12 +28,40 @@ func (s BoxSecret) private() *ecdh.PrivateKey {
 	return key
 }
 
-func (s BoxSecret) open(info, sealed []byte) ([]byte, error) {
-	key, err := hpke.NewDHKEMPrivateKey(s.private())
-	if err != nil {
-		return nil, err
+// A TailKey opens one sealed tail and no other: it is the X25519 agreement between that tail's own public key and the seal key.
+// Blocks keep them, so that an archive can be replayed with no secret. It is zero for a tail that does not open.
+type TailKey [32]byte
+
+// tailKey returns the key that a sealed tail must have, if it has any. It may be shown only once it has opened the
+// tail, which proves that the sealer knew it: a cheat could otherwise copy the public key of another's tail, and have that opened.
+func (s BoxSecret) tailKey(sealed []byte) (k TailKey) {
+	if sender, err := ecdh.X25519().NewPublicKey(sealed[:min(len(sealed), len(PublicKey{}))]); err == nil {
+		shared, _ := s.private().ECDH(sender) // none, for a key of low order
+		copy(k[:], shared)
+	}
+	return k
+}
+
+func (k TailKey) open(sealKey PublicKey, info, sealed []byte) ([]byte, error) {
+	key, err := hpke.NewDHKEMPrivateKey(agreed{sealKey, k})
+	if err != nil || k == (TailKey{}) {
+		return nil, cmp.Or[error](err, Errorf(BadTail, "the tail has no key"))
 	}
 	return hpke.Open(key, hpke.HKDFSHA256(), hpke.AES128GCM(), info, sealed)
+}
+
+// agreed stands in for a private key whose one agreement is already known.
+type agreed struct {
+	sealKey PublicKey
+	tailKey TailKey
+}
+
+func (agreed) Curve() ecdh.Curve                      { return ecdh.X25519() }
+func (a agreed) ECDH(*ecdh.PublicKey) ([]byte, error) { return a.tailKey[:], nil }
+
+func (a agreed) PublicKey() *ecdh.PublicKey {
+	key, _ := ecdh.X25519().NewPublicKey(a.sealKey[:]) // any 32 bytes are accepted here
+	return key
 }
 
 func seal(to PublicKey, info, plain []byte) ([]byte, error) {
@@ -50,7 +79,7 @@ func (s BoxSecret) Wrap(boxKey PublicKey) ([]byte, error) { return seal(boxKey, 
 
 // Unwrap opens what Wrap sealed to s, and checks that it is the private half of sealKey.
 func (s BoxSecret) Unwrap(wrapped []byte, sealKey PublicKey) (BoxSecret, error) {
-	plain, err := s.open(wrapInfo, wrapped)
+	plain, err := s.tailKey(wrapped).open(s.Public(), wrapInfo, wrapped)
 	if err != nil || len(plain) != len(s) || BoxSecret(plain).Public() != sealKey {
 		return BoxSecret{}, Errorf(BadProof, "the secret was not wrapped for this key")
 	}

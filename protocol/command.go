@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"fmt"
 	"slices"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
@@ -106,6 +107,8 @@ type Verified struct {
 	// Moves has one for each entry. Commands are verified in parallel and applied
 	// one by one, so the decoding is done here.
 	Moves []Move
+	// TailKeys has one for a hand-in, and one for each hand-in that an accusation holds.
+	TailKeys []TailKey
 }
 
 // ID is the CommandID of the command as its sender knows it: that is, with no clearances.
@@ -124,7 +127,9 @@ type Verifier struct {
 	Ledger Hash
 	Rules  int // the version in force
 
-	seals    []BoxSecret // for each epoch up to its own, the secret that opens the tails of receipts
+	sealKeys []PublicKey // for each epoch up to its own, what the tails of receipts are sealed to
+	seals    []BoxSecret // and the secret that opens them
+	tailKeys *[]TailKey  // in VerifyBlock, those still to be used; they take the place of the secrets
 	archived bool
 }
 
@@ -143,6 +148,18 @@ func (vr Verifier) Verify(raw []byte) (*Verified, error) {
 		return nil, err
 	}
 	return vr.verify(m, raw)
+}
+
+// VerifyBlock checks the commands of an archived block. It needs no secret, because the block has the key of each
+// tail. A false one opens nothing, so the entries that it shows are those that the device signed.
+func (vr Verifier) VerifyBlock(b *Block) (commands []*Verified, err error) {
+	vr.tailKeys, commands = new(b.TailKeys), make([]*Verified, len(b.Commands))
+	for i, raw := range b.Commands {
+		if commands[i], err = vr.Verify(raw); err != nil {
+			return nil, fmt.Errorf("block %d, command %d: %w", b.Height, i, err)
+		}
+	}
+	return commands, nil
 }
 
 // VerifyAll gives Verify's verdict on each command, with nil for one that it
@@ -221,8 +238,9 @@ func (vr Verifier) verifyHandIn(v *Verified) error {
 	if !vr.archived && !p.Key.signed(p.message(vr.Ledger), p.Signature) {
 		return errForged
 	}
-	v.Device, v.Key = p.Device, p.Key
-	if s := p.unseal(vr.Ledger, vr.seals); s != nil {
+	plain, tailKey := vr.unseal(p)
+	v.Device, v.Key, v.TailKeys = p.Device, p.Key, []TailKey{tailKey}
+	if s := p.segment(plain); s != nil {
 		if moves, head, err := s.follow(vr.Rules); err == nil {
 			v.Segment, v.Moves, v.Head = s, moves, head
 		}
@@ -244,7 +262,7 @@ func (vr Verifier) verifyAccusation(v *Verified) error {
 	if !sides[0].Conflicts(sides[1]) {
 		return Errorf(BadProof, "the two commands do not show a fork")
 	}
-	v.Device, v.Key = sides[0].Device, sides[0].Key
+	v.Device, v.Key, v.TailKeys = sides[0].Device, sides[0].Key, slices.Concat(sides[0].TailKeys, sides[1].TailKeys)
 	return nil
 }
 

@@ -24,12 +24,13 @@ func (o *Outcome) walk(c *codec.Codec) {
 }
 
 // Link returns an outcome's Link from the previous outcome's hash (the ledger's
-// id, for the first), the block's Idle, and the hashes of its commands. Through
+// id, for the first), the block's Idle and TailKeys, and the hashes of its commands. Through
 // it, a certificate vouches for every earlier block as well.
-func Link(ledger, previous, idle Hash, commands []Hash) Hash {
+func Link(ledger, previous, idle Hash, tailKeys []TailKey, commands []Hash) Hash {
 	return HashOf(purpose("link").tagged(ledger, func(c *codec.Codec) {
 		c.Fixed(previous[:])
 		c.Fixed(idle[:])
+		codec.List(c, &tailKeys, maxTailKeys, (*TailKey).walk)
 		for i := range commands {
 			c.Fixed(commands[i][:])
 		}

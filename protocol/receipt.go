@@ -94,15 +94,26 @@ func (p *Payment) walk(c *codec.Codec) {
 	c.Fixed(p.Signature[:])
 }
 
-// unseal returns the tail with the spend added, or nil if it is rubbish.
-func (p *Payment) unseal(ledger Hash, seals []BoxSecret) *Segment {
-	if uint64(p.Epoch) >= uint64(len(seals)) { // No grant is from an epoch that has not begun.
-		return nil
+// unseal returns the tail's bytes and what opened them, or nothing.
+func (vr Verifier) unseal(p *Payment) (plain []byte, k TailKey) {
+	if vr.tailKeys != nil && len(*vr.tailKeys) > 0 {
+		k, *vr.tailKeys = (*vr.tailKeys)[0], (*vr.tailKeys)[1:]
 	}
-	plain, err := seals[p.Epoch].open(p.sealInfo(ledger), p.Sealed)
+	if uint64(p.Epoch) >= uint64(len(vr.sealKeys)) { // No grant is from an epoch that has not begun.
+		return nil, TailKey{}
+	}
+	if vr.tailKeys == nil {
+		k = vr.seals[p.Epoch].tailKey(p.Sealed)
+	}
+	plain, err := k.open(vr.sealKeys[p.Epoch], p.sealInfo(vr.Ledger), p.Sealed)
 	if err != nil {
-		return nil
+		return nil, TailKey{}
 	}
+	return plain, k
+}
+
+// segment returns an unsealed tail with the spend added, or nil if it is rubbish.
+func (p *Payment) segment(plain []byte) *Segment {
 	s, err := decodeAs(plain, (*Segment).walk)
 	if err != nil || s.Device != p.Device || s.Count > MaxTailEntries || s.Last()+1 != p.Seq {
 		return nil

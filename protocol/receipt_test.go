@@ -188,6 +188,33 @@ func TestAProofShowsOnlyWhatTheBarredDeviceSigned(t *testing.T) {
 	fixture.WantCode(t, err, UnknownDevice)
 }
 
+func TestABlockIsCheckedWithItsTailKeysAndNoSecret(t *testing.T) {
+	log := sampleLog()
+	twin, copied := log.Backup(), log.Payment(1, 4)
+	twin.Entries[0].Amount++
+	// A cheat tries to have the key of an honest tail shown, by copying that tail's public key.
+	copied.Sealed = slices.Concat(copied.Sealed[:32], make([]byte, 60))
+	copied.Sign(coop.Ledger, log.Key)
+	b := &Block{Commands: [][]byte{
+		log.HandIn(1, 3), log.Sync(1, 1, Request{}), Command{HandIn: copied}.Encode(coop.Ledger), accuse(log.HandIn(0, 2), twin.HandIn(0, 2)),
+	}}
+	want := coop.Verifier.VerifyAll(b.Commands)
+	for _, v := range want {
+		b.TailKeys = append(b.TailKeys, v.TailKeys...)
+	}
+	require.Len(t, b.TailKeys, 4)
+	require.Zero(t, b.TailKeys[1])
+	auditor, certified := fixture.Must(coop.BlockVerifier(0)), b.OutcomeHash(coop.Ledger, Hash{})
+	require.Equal(t, want, fixture.Must(auditor.VerifyBlock(fixture.Must(DecodeBlock(b.Encode())))))
+
+	b.TailKeys[0] = b.TailKeys[2]
+	require.Nil(t, fixture.Must(auditor.VerifyBlock(b))[0].Segment)
+	require.NotEqual(t, certified, b.OutcomeHash(coop.Ledger, Hash{}))
+	b.TailKeys = nil
+	_, err := auditor.VerifyBlock(b)
+	fixture.WantCode(t, err, BadProof)
+}
+
 func TestAnArchivesSignaturesAreNotCheckedAgain(t *testing.T) {
 	for _, name := range []string{"sync", "hand_in", "order"} {
 		raw := goldenVectors(t)[name]

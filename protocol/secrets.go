@@ -25,7 +25,7 @@ func (s SealSecret) box() BoxSecret {
 func (s SealSecret) Public() PublicKey { return s.box().Public() }
 
 // Secrets open the tails of receipts. Each is filed under its public half, which is some epoch's SealKey.
-// A node needs all that there have ever been, to replay old blocks and to settle late receipts.
+// A node needs all that there have ever been, to settle late receipts.
 type Secrets map[PublicKey]SealSecret
 
 // SecretsOf files secrets under their keys.
@@ -167,19 +167,29 @@ var ErrLacksSecret = Errorf(BadCharter, "this node was not given the secret that
 // Verifiers returns the verifier for an epoch's blocks, or says why there is none.
 type Verifiers func(epoch uint32) (Verifier, error)
 
-// Verifiers returns those of a node that has some secrets. Each knows only its own epoch's rules,
-// and the secrets up to then, so that a later node gives every command the verdict that it had at the time.
+// BlockVerifier returns a verifier for an epoch that has no secret, and so is good only for VerifyBlock. It knows only
+// that epoch's rules, and the seal keys up to then, so that it gives every command the verdict that it had at the time.
+func (r *Roster) BlockVerifier(epoch uint32) (Verifier, error) {
+	if epoch > r.Epoch() {
+		return Verifier{}, Errorf(UnknownCommittee, "the handover that began epoch %d is not known here; a running node gets it from its peers", epoch)
+	}
+	verifier := Verifier{Ledger: r.Ledger, Rules: r.CommitteeOf(epoch).Rules, tailKeys: new([]TailKey)}
+	for _, m := range r.Until(epoch).committees() {
+		verifier.sealKeys = append(verifier.sealKeys, m.SealKey)
+	}
+	return verifier, r.CommitteeOf(epoch).Supported()
+}
+
+// Verifiers returns those of a node that has some secrets, which can check new commands too.
 func (r *Roster) Verifiers(secrets Secrets) Verifiers {
 	return func(epoch uint32) (Verifier, error) {
-		if epoch > r.Epoch() {
-			return Verifier{}, Errorf(UnknownCommittee, "the handover that began epoch %d is not known here; a running node gets it from its peers", epoch)
-		}
-		verifier := Verifier{Ledger: r.Ledger, Rules: r.CommitteeOf(epoch).Rules}
-		if err := r.CommitteeOf(epoch).Supported(); err != nil {
+		verifier, err := r.BlockVerifier(epoch)
+		if err != nil {
 			return Verifier{}, err
 		}
-		for _, m := range r.Until(epoch).committees() {
-			secret, known := secrets[m.SealKey]
+		verifier.tailKeys = nil
+		for _, key := range verifier.sealKeys {
+			secret, known := secrets[key]
 			if !known {
 				return Verifier{}, ErrLacksSecret
 			}

@@ -1,9 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,58 +21,74 @@ import (
 const auditFailed protocol.Code = "audit_failed"
 
 type audited struct {
-	OK bool `json:"ok"`
+	OK     bool          `json:"ok"`
+	Ledger protocol.Hash `json:"ledger"`
 	store.Findings
 	*protocol.Error
+	ownCharter bool
 }
 
 func (r audited) Text(w io.Writer) {
 	fmt.Fprintf(w, "Replayed %d blocks with %d spends; %d certificates prove them up to block %d.\n", r.Height, r.Spends, r.Certificates, r.Certified)
-	if r.OK {
-		fmt.Fprintf(w, "ok: every signature is good, no account is beyond its limit, and the balances sum to zero.\nLast outcome: %s\n", r.Outcome)
+	if !r.OK {
+		return
+	}
+	fmt.Fprintf(w, "ok: every signature is good, no account is beyond its limit, and the balances sum to zero.\nLedger: %s\nProved until: %s\nLast outcome: %s\n",
+		r.Ledger, r.Time.Std().Format(time.RFC3339), r.Outcome)
+	if r.Height > r.Certified {
+		fmt.Fprintf(w, "The blocks after %d keep the rules, but no certificate here shows that the committee agreed on them.\n", r.Certified)
+	}
+	if r.Unopened > 0 {
+		fmt.Fprintf(w, "Receipts whose tails do not open, on the committee's word: %d.\n", r.Unopened)
+	}
+	if !r.ownCharter {
+		fmt.Fprintln(w, "The charter was the folder's own. If somebody gave you the folder, give --charter.")
 	}
 }
 
 func auditCommand() *cobra.Command {
-	var dir string
+	var dir, charter string
 	cmd := &cobra.Command{
-		Use:   "audit --dir DIR",
+		Use:   "audit --dir DIR [--charter FILE]",
 		Short: "Replay a stopped node's archive, or a backup, and check all of it",
 		Long: `Replay the archive of a stopped node, or of a backup, from the first block.
 
 It checks every signature, certificate and checksum, that no account ever went
 beyond its balance plus limit, and that the checkpoints and the history index are
-what the archive gives. It changes nothing.`,
+what the archive gives. It needs no secret key, and changes nothing.`,
 		Args: cobra.NoArgs,
-		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) { return audit(cmd.Context(), dir) }),
+		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) {
+			return audit(cmd.Context(), home.At(dir), charter)
+		}),
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the node's folder, or the backup's")
+	cmd.Flags().StringVar(&charter, "charter", "", "a charter `FILE` that you trust, to use in place of the folder's")
 	cli.Require(cmd, "dir")
 	return cmd
 }
 
-// openFolder opens a node's folder, with the handovers that it has.
-func openFolder(dir string) (*home.Home, *protocol.Roster, error) {
-	folder, err := home.Open(dir)
-	if err != nil {
-		return nil, nil, err
-	}
-	roster, err := membership.LoadRoster(folder)
-	return folder, roster, err
-}
-
-func audit(ctx context.Context, dir string) (cli.Result, error) {
-	folder, roster, err := openFolder(dir)
+func audit(ctx context.Context, folder *home.Home, charter string) (cli.Result, error) {
+	roster, err := cli.ReadCharter(cmp.Or(charter, folder.CharterFile()))
 	if err != nil {
 		return nil, err
 	}
-	findings, err := store.Audit(ctx, disk.OS, folder.StoreDir(), roster, roster.Verifiers(roster.Secrets(folder.BoxSecret())))
-	if err == nil {
-		return audited{OK: true, Findings: findings}, nil
+	r := audited{Ledger: roster.Ledger, ownCharter: charter != ""}
+	if roster, err = membership.FollowSaved(roster, folder); err == nil {
+		r.Findings, err = store.Audit(ctx, disk.OS, folder.StoreDir(), roster, roster.BlockVerifier)
+	}
+	if err == nil && r.Certified == 0 {
+		err = errors.New("the archive has no certificate, so anybody could have made it")
+	}
+	if r.OK = err == nil; r.OK {
+		return r, nil
 	}
 	if ctx.Err() != nil || protocol.CodeOf(err) == store.InUse || protocol.CodeOf(err) == protocol.NewerVersion {
 		return nil, err
 	}
-	failure := &protocol.Error{Code: auditFailed, Message: fmt.Sprintf("%v; a running node mends damage from its peers", err)}
-	return audited{Findings: findings, Error: failure}, failure
+	advice := "a running node mends damage from its peers"
+	if claimed, _ := folder.Roster(); claimed != nil && claimed.Ledger != r.Ledger {
+		advice = "the folder's own charter is another ledger's"
+	}
+	r.Error = &protocol.Error{Code: auditFailed, Message: fmt.Sprintf("%v; %s", err, advice)}
+	return r, r.Error
 }

@@ -16,14 +16,20 @@ import (
 type copied struct {
 	Dir    string `json:"dir"`
 	Height uint64 `json:"height"`
+	noKey  bool
 }
 
 func (r copied) Text(w io.Writer) {
-	fmt.Fprintf(w, "%s has the archive up to block %d, and the node's secret key. Check it with `tallyline-node audit --dir %[1]s`.\n", r.Dir, r.Height)
+	secret := "the node's secret key"
+	if r.noKey {
+		secret = "no secret key"
+	}
+	fmt.Fprintf(w, "%s has the archive up to block %d, and %s. Check it with `tallyline-node audit --dir %[1]s`.\n", r.Dir, r.Height, secret)
 }
 
 func backupCommand() *cobra.Command {
 	var from, to string
+	var noKey bool
 	cmd := &cobra.Command{
 		Use:   "backup --dir DIR --to BACKUP",
 		Short: "Copy a node's key, configuration and archive, while it runs",
@@ -33,10 +39,13 @@ charter and the archive. The node may be running.
 Backing up to the same folder again adds only the new blocks. Every block is
 checked on the way, so damage is never copied over a good backup.`,
 		Args: cobra.NoArgs,
-		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) { return copyNode(cmd.Context(), from, to) }),
+		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) {
+			return copyNode(cmd.Context(), from, to, noKey)
+		}),
 	}
 	cmd.Flags().StringVar(&from, "dir", "", "the node's folder")
 	cmd.Flags().StringVar(&to, "to", "", "the backup's folder: a new one, or this node's last backup")
+	cmd.Flags().BoolVar(&noKey, "no-key", false, "make a copy for an auditor: it has every payment but no secret key, so it cannot be restored")
 	cli.Require(cmd, "dir", "to")
 	return cmd
 }
@@ -51,7 +60,9 @@ the archive and fetches the rest from its peers before it votes or answers.
 
 Make sure that the old machine is off: two nodes with one key count as a liar.`,
 		Args: cobra.NoArgs,
-		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) { return copyNode(cmd.Context(), from, to) }),
+		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) {
+			return copyNode(cmd.Context(), from, to, false)
+		}),
 	}
 	cmd.Flags().StringVar(&from, "from", "", "the backup's folder")
 	cmd.Flags().StringVar(&to, "dir", "", "the node's new folder")
@@ -61,12 +72,16 @@ Make sure that the old machine is off: two nodes with one key count as a liar.`,
 
 // copyNode both backs up and restores, because a backup is itself a node's folder. The record of the node's last vote
 // is left out on purpose: with an old one, the node could contradict votes that it has since signed.
-func copyNode(ctx context.Context, from, to string) (cli.Result, error) {
+func copyNode(ctx context.Context, from, to string, noKey bool) (cli.Result, error) {
 	source, err := home.Open(from)
 	if err != nil {
 		return nil, err
 	}
-	target, err := source.CopyTo(to)
+	copyTo := source.CopyTo
+	if noKey {
+		copyTo = source.CopyPublicTo
+	}
+	target, err := copyTo(to)
 	if err != nil {
 		return nil, err
 	}
@@ -77,5 +92,5 @@ func copyNode(ctx context.Context, from, to string) (cli.Result, error) {
 	if err := source.CopyHandoversTo(target); err != nil { // again, since a block cannot be replayed without its epoch's
 		return nil, err
 	}
-	return copied{Dir: to, Height: height}, nil
+	return copied{Dir: to, Height: height, noKey: noKey}, nil
 }

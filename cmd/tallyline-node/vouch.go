@@ -8,6 +8,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -40,7 +41,11 @@ receipt. Check with the new operator that the card's box_key is theirs.`,
 }
 
 func vouch(dir, cardFile string) (cli.Result, error) {
-	folder, roster, err := openFolder(dir)
+	folder, err := home.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	roster, err := membership.LoadRoster(folder)
 	if err != nil {
 		return nil, err
 	}

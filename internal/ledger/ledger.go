@@ -155,7 +155,7 @@ func (l *Ledger) Replay(b *protocol.Block, commands []*protocol.Verified) (*Appl
 	l.block.idle = protocol.Tree{{b.Idle}}
 	a := l.finish(b.Idle)
 	if got := &a.Block; got.Epoch != b.Epoch || got.Time != b.Time || got.Results != b.Results || len(got.Commands) != len(b.Commands) ||
-		a.Committee != nil && b.Idle != (protocol.Hash{}) {
+		!slices.Equal(got.TailKeys, b.TailKeys) || a.Committee != nil && b.Idle != (protocol.Hash{}) {
 		return nil, fmt.Errorf("block %d does not give the results that it records", b.Height)
 	}
 	return a, nil
@@ -191,6 +191,7 @@ func (l *Ledger) run(time protocol.Time, commands []*protocol.Verified) (idle []
 		}
 		a.Results = append(a.Results, result)
 		a.Block.Commands = append(a.Block.Commands, v.Raw)
+		a.Block.TailKeys = append(a.Block.TailKeys, v.TailKeys...)
 		a.hashes = append(a.hashes, v.Hash)
 	}
 	return idle
@@ -226,7 +227,7 @@ func (l *Ledger) finish(idle protocol.Hash) *Applied {
 	b.Results = protocol.JoinRoots(a.changed.Root(), idle)
 	a.Outcome = protocol.Outcome{
 		Epoch: b.Epoch, Height: b.Height, Time: b.Time, Results: b.Results,
-		Link: protocol.Link(l.id, l.outcome, idle, a.hashes),
+		Link: protocol.Link(l.id, l.outcome, idle, b.TailKeys, a.hashes),
 	}
 	l.outcome = a.Outcome.Hash(l.id)
 	if a.Committee != nil {

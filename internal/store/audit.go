@@ -24,6 +24,10 @@ type Findings struct {
 	// node that was killed, or a backup, has blocks beyond it.
 	Certified    uint64 `json:"certified"`
 	Certificates int    `json:"certificates"`
+	// Time is that of the block Certified. Nothing in an archive shows whether the ledger went on from there.
+	Time protocol.Time `json:"time"`
+	// Unopened counts the tails that the committee could not open. Only the secret can show that it was right.
+	Unopened int `json:"unopened"`
 	// Indexed is how far the history index was there to be compared.
 	Indexed uint64        `json:"indexed"`
 	Outcome protocol.Hash `json:"outcome"` // the hash of the last, which vouches for all
@@ -31,7 +35,7 @@ type Findings struct {
 
 // Audit replays the archive of a store that is not in use, from the first block. It checks every
 // signature, certificate and checksum, and the invariant; and that the checkpoints and the index
-// are what the archive gives. It stops at the first fault, and changes nothing.
+// are what the archive gives. It needs no secret, stops at the first fault, and changes nothing.
 func Audit(ctx context.Context, fsys disk.FS, folder string, roster *protocol.Roster, verifiers protocol.Verifiers) (Findings, error) {
 	if _, err := fsys.Stat(folder); err != nil {
 		return Findings{}, fmt.Errorf("there is no archive yet: %w", err)
@@ -79,6 +83,11 @@ func (a *auditor) block(applied *ledger.Applied) error {
 		a.postings.Add(&applied.Postings[i])
 		a.Spends += uint64(applied.Postings[i].Run.Count)
 	}
+	for _, tailKey := range applied.Block.TailKeys {
+		if tailKey == (protocol.TailKey{}) {
+			a.Unopened++
+		}
+	}
 	a.Height, a.Outcome = height, a.ledger.OutcomeHash()
 	if height == a.Indexed && a.postings.Sum() != a.index {
 		return errors.New("the history index differs from the archive; remove its folder, and the node builds it again")
@@ -100,7 +109,7 @@ func (a *auditor) checkCertificate(applied *ledger.Applied) error {
 	if err := a.roster.VerifyCertificate(certificate); err != nil {
 		return err
 	}
-	a.Certified = applied.Outcome.Height
+	a.Certified, a.Time = applied.Outcome.Height, applied.Outcome.Time
 	a.Certificates++
 	if applied.Committee != nil {
 		a.roster, err = a.roster.Follow(*applied.Handover(*certificate))

@@ -124,13 +124,11 @@ func readAhead(ctx context.Context, verifiers protocol.Verifiers, blocks iter.Se
 	return nil
 }
 
-func (b *batch) verify(verifier protocol.Verifier) (err error) {
+func (b *batch) verify(verifier protocol.Verifier) error {
 	for _, block := range b.blocks {
-		commands := make([]*protocol.Verified, len(block.Commands))
-		for i, raw := range block.Commands {
-			if commands[i], err = verifier.Verify(raw); err != nil {
-				return fmt.Errorf("block %d, command %d: %w", block.Height, i, err)
-			}
+		commands, err := verifier.VerifyBlock(block)
+		if err != nil {
+			return err
 		}
 		b.commands = append(b.commands, commands)
 	}

@@ -30,6 +30,18 @@ func (h *Home) CopyTo(dir string) (*Home, error) {
 	return target, h.CopyHandoversTo(target)
 }
 
+// CopyPublicTo gives another folder only the charter and the handovers. The folder must not have a node's key.
+func (h *Home) CopyPublicTo(dir string) (*Home, error) {
+	target := At(dir)
+	if _, err := os.Stat(target.keyFile()); err == nil {
+		return nil, protocol.Errorf("file_exists", "%s has a node's secret key; choose a new folder", dir)
+	}
+	if err := disk.MakeFolder(disk.OS, target.DataDir()); err != nil {
+		return nil, err
+	}
+	return target, errors.Join(copyFile(h.CharterFile(), target.CharterFile()), h.CopyHandoversTo(target))
+}
+
 // CopyHandoversTo gives a copy of the folder the handovers that this node has now.
 func (h *Home) CopyHandoversTo(target *Home) error {
 	if err := copyFile(h.HandoversFile(), target.HandoversFile()); !errors.Is(err, fs.ErrNotExist) {

@@ -106,6 +106,9 @@ func Open(dir string) (*Home, error) {
 	return h, ReadJSON(h.configFile(), &h.Config)
 }
 
+// At names the files of a folder that need have no key or configuration, such as an auditor's copy.
+func At(dir string) *Home { return &Home{Dir: dir} }
+
 func (h *Home) newFlag() string    { return filepath.Join(h.DataDir(), "new") }
 func (h *Home) keyFile() string    { return filepath.Join(h.Dir, "node.key") }
 func (h *Home) configFile() string { return filepath.Join(h.Dir, "config.json") }

@@ -101,6 +101,11 @@ func LoadRoster(folder *home.Home) (*protocol.Roster, error) {
 	if err != nil {
 		return nil, err
 	}
+	return FollowSaved(roster, folder)
+}
+
+// FollowSaved is LoadRoster for one who has a charter from elsewhere.
+func FollowSaved(roster *protocol.Roster, folder *home.Home) (*protocol.Roster, error) {
 	packed, err := handoversFormat.ReadFile(disk.OS, folder.HandoversFile())
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrDamaged) {
 		return roster, nil
