@@ -55,7 +55,7 @@ func TestPeriodsAndTheSecretChangeWhileAPhoneIsAway(t *testing.T) {
 	w.do("sync --device till --hand-in")
 	w.equal("the payee's balance", w.balance("shop").Balance, 6_00)
 
-	// A new node needs the old secret to replay that receipt, and the new one to go on.
+	// A new node needs the old secret for late receipts, and the new one to go on.
 	w.newNode("card.json")
 	w.refused("node_not_ready", "committee change STEWARD --remove node0 --add card.json")
 	node := func(args ...string) string {

@@ -25,7 +25,7 @@ func TestOnlyItsOwnNodeUnwrapsASecret(t *testing.T) {
 	wrapped := fixture.Must(secrets.WrapFor(node.Public()))
 	unwrap := func(own BoxSecret, wrapped []byte) Secrets {
 		found := Secrets{}
-		found.Unwrap(own, wrapped, func(PublicKey) bool { return true })
+		found.Unwrap(own, wrapped)
 		return found
 	}
 	require.Equal(t, secrets, unwrap(node, wrapped))

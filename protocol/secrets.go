@@ -53,11 +53,11 @@ func (s Secrets) WrapFor(boxKey PublicKey) (wrapped []byte, err error) {
 	return wrapped, nil
 }
 
-// Unwrap adds those of the wrapped secrets that a node's own secret opens, and that wanted accepts.
-func (s Secrets) Unwrap(own BoxSecret, wrapped []byte, wanted func(PublicKey) bool) {
+// Unwrap adds those of the wrapped secrets that a node's own secret opens.
+func (s Secrets) Unwrap(own BoxSecret, wrapped []byte) {
 	for ; len(wrapped) >= wrappedBytes; wrapped = wrapped[wrappedBytes:] {
 		key := PublicKey(wrapped)
-		if _, known := s[key]; known || !wanted(key) {
+		if _, known := s[key]; known {
 			continue
 		}
 		if secret, err := own.mask(SealSecret(wrapped[len(key):]), key, key, own.Public()); err == nil && secret.Public() == key {
@@ -90,22 +90,13 @@ func (r *Roster) committees() (all []*Committee) {
 	return all
 }
 
-// SealKeys returns the SealKey of every known epoch, as a set.
-func (r *Roster) SealKeys() map[PublicKey]bool {
-	keys := map[PublicKey]bool{}
-	for _, m := range r.committees() {
-		keys[m.SealKey] = true
-	}
-	return keys
-}
-
 // Secrets returns those that the known committees have given to the node whose own secret is own.
 func (r *Roster) Secrets(own BoxSecret) Secrets { return secretsIn(r.committees(), own) }
 
 func secretsIn(committees []*Committee, own BoxSecret) Secrets {
 	secrets := Secrets{}
 	for _, wrapped := range wrappedFor(committees, own.Public()) {
-		secrets.Unwrap(own, wrapped, func(PublicKey) bool { return true })
+		secrets.Unwrap(own, wrapped)
 	}
 	return secrets
 }

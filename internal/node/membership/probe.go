@@ -57,17 +57,15 @@ func (p *Prober) SetCaughtUp(caughtUp bool) { p.hasCaughtUp.Store(caughtUp) }
 
 // A question is what a node must be ready for.
 type question struct {
-	height  uint64
-	rules   int
-	boxKey  protocol.PublicKey // on its card
-	secrets []byte             // on its card, wrapped
+	height uint64
+	rules  int
+	boxKey protocol.PublicKey // on its card
 }
 
 func (q *question) walk(c *codec.Codec) {
 	codec.Number(c, &q.height)
 	codec.Number(c, &q.rules)
 	c.Fixed(q.boxKey[:])
-	codec.Blob(c, &q.secrets)
 }
 
 // A fitness is what a probe finds of a node.
@@ -200,7 +198,7 @@ func (p *Prober) CheckRunning(ctx context.Context, next *protocol.Committee) err
 
 // probe asks a node how it is, at the addresses on its card.
 func (p *Prober) probe(ctx context.Context, node protocol.Node, height uint64, rules int, isNew bool) fitness {
-	q := question{height, rules, node.BoxKey, node.SealSecret}
+	q := question{height, rules, node.BoxKey}
 	if node.Key == p.members.key {
 		return p.fitness(q) // Its addresses are for the others to try.
 	}
@@ -243,7 +241,6 @@ func (p *Prober) fitness(q question) fitness {
 	case !consensus.HasVoteRecord(p.members.home.EngineDir()):
 		return lacksVoteRecord
 	default:
-		p.members.takeSecrets(q.secrets)
 		select {
 		case p.nomination <- struct{}{}:
 		default:

@@ -11,8 +11,6 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"maps"
-	"sync"
 	"sync/atomic"
 
 	"ferrowmere.coop/tallyline/internal/consensus"
@@ -36,10 +34,6 @@ type Membership struct {
 	roster    atomic.Pointer[protocol.Roster]
 	following chan struct{} // one goroutine at a time changes the roster
 
-	// offered are the secrets that probes have brought, so that a node can replay the archive before it has a seat.
-	offeredMu sync.Mutex
-	offered   protocol.Secrets
-
 	// Set by Connect.
 	mesh   *peer.Mesh
 	peers  *catchup.Peers
@@ -48,7 +42,7 @@ type Membership struct {
 
 // New starts from the roster that LoadRoster read.
 func New(folder *home.Home, roster *protocol.Roster, r *replica.Replica, log *slog.Logger) *Membership {
-	m := &Membership{home: folder, key: folder.PublicKey(), replica: r, log: log, following: make(chan struct{}, 1), offered: protocol.Secrets{}}
+	m := &Membership{home: folder, key: folder.PublicKey(), replica: r, log: log, following: make(chan struct{}, 1)}
 	m.roster.Store(roster)
 	return m
 }
@@ -62,26 +56,11 @@ func (m *Membership) Connect(mesh *peer.Mesh, peers *catchup.Peers, server *catc
 // Roster returns the charter with all the handovers that the node has learnt of.
 func (m *Membership) Roster() *protocol.Roster { return m.roster.Load() }
 
-// Verifier returns the verifier for an epoch's blocks. It fails if the node does not know
+// Verifier returns the verifier for an epoch's new commands. It fails if the node does not know
 // that epoch yet, lacks one of its secrets, or is a build that does not support its rules.
 func (m *Membership) Verifier(epoch uint32) (protocol.Verifier, error) {
 	roster := m.Roster()
-	secrets := roster.Secrets(m.home.BoxSecret())
-	m.offeredMu.Lock()
-	defer m.offeredMu.Unlock()
-	maps.Copy(secrets, m.offered)
-	return roster.Verifiers(secrets)(epoch)
-}
-
-// takeSecrets tries each epoch's secret once, so that a lying peer can neither fill the memory nor keep the node busy.
-func (m *Membership) takeSecrets(wrapped []byte) {
-	untried := m.Roster().SealKeys()
-	m.offeredMu.Lock()
-	defer m.offeredMu.Unlock()
-	m.offered.Unwrap(m.home.BoxSecret(), wrapped, func(key protocol.PublicKey) bool {
-		defer delete(untried, key)
-		return untried[key]
-	})
+	return roster.Verifiers(roster.Secrets(m.home.BoxSecret()))(epoch)
 }
 
 // Handovers returns the encoded handovers that lead on from an epoch.

@@ -42,13 +42,12 @@ type Rejoiner struct {
 	Contradicted func(protocol.Outcome) bool
 }
 
-// awaitVerifier waits until the node can verify an epoch's blocks. Peers tell it of handovers, and a probe brings the secrets
-// to a node that has no seat. It fails, and so stops the node, if this build lacks the epoch's rules.
+// awaitVerifier waits until the node can verify an epoch's blocks, for which peers must have told it of the handover.
+// It fails, and so stops the node, if this build lacks the epoch's rules.
 func (r *Rejoiner) awaitVerifier(ctx context.Context, epoch uint32) (protocol.Verifier, error) {
 	for {
-		verifier, err := r.Members.Verifier(epoch)
-		mayCome := protocol.CodeOf(err) == protocol.UnknownCommittee || errors.Is(err, protocol.ErrLacksSecret) && !r.Members.Seated()
-		if !mayCome {
+		verifier, err := r.Members.Roster().BlockVerifier(epoch)
+		if protocol.CodeOf(err) != protocol.UnknownCommittee {
 			return verifier, err
 		}
 		r.Waiting.Do(func() { r.Log.Info("waiting to replay blocks", "epoch", epoch, "reason", err) })
@@ -193,7 +192,7 @@ func (r *Rejoiner) FetchUpTo(ctx context.Context, news catchup.News) error {
 
 // Replay adds certified blocks to the replica.
 func (r *Rejoiner) Replay(ctx context.Context, span *catchup.Span) error {
-	if err := r.Replica.Replay(ctx, protocol.Verifiers(r.Members.Verifier).ForArchive(), span); err != nil {
+	if err := r.Replica.Replay(ctx, protocol.Verifiers(r.Members.Roster().BlockVerifier).ForArchive(), span); err != nil {
 		return err
 	}
 	return r.Members.Certify(span.Certificate)
