@@ -43,7 +43,7 @@ type Client struct {
 
 	mu      sync.Mutex
 	roster  *protocol.Roster
-	newest  protocol.Outcome                 // the highest outcome that the client has verified
+	newest  protocol.Certificate             // the highest outcome that the client has verified
 	seen    time.Time                        // when the client first saw that outcome
 	served  protocol.Node                    // the last node to give an answer that proved itself
 	shunned map[protocol.PublicKey]time.Time // nodes to ask last, and until when
@@ -119,26 +119,29 @@ func lieUnlessNewer(err error) error {
 }
 
 // witness remembers a verified outcome, and returns the highest so far.
-func (c *Client) witness(o protocol.Outcome) protocol.Outcome {
+func (c *Client) witness(t protocol.Certificate) protocol.Certificate {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if cmp.Or(cmp.Compare(o.Epoch, c.newest.Epoch), cmp.Compare(o.Height, c.newest.Height)) > 0 {
-		c.newest, c.seen = o, time.Now()
+	if o, newest := &t.Outcome, &c.newest.Outcome; cmp.Or(cmp.Compare(o.Epoch, newest.Epoch), cmp.Compare(o.Height, newest.Height)) > 0 {
+		c.newest, c.seen = t, time.Now()
 	}
 	return c.newest
 }
 
 // Newest returns the highest certified outcome that the client has seen, which is zero at first.
-func (c *Client) Newest() protocol.Outcome { return c.witness(protocol.Outcome{}) }
+func (c *Client) Newest() protocol.Outcome { return c.Certificate().Outcome }
+
+// Certificate returns that outcome's certificate. The caller must not change it.
+func (c *Client) Certificate() protocol.Certificate { return c.witness(protocol.Certificate{}) }
 
 // ledgerTime estimates the ledger's present time. It uses this device's clock only to measure the time since the newest outcome.
 func (c *Client) ledgerTime() protocol.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.newest.Height == 0 {
+	if c.newest.Outcome.Height == 0 {
 		return 0
 	}
-	return c.newest.Time.Add(protocol.PeriodOf(time.Since(c.seen)))
+	return c.newest.Outcome.Time.Add(protocol.PeriodOf(time.Since(c.seen)))
 }
 
 // Submit has the committee sequence an encoded command, and returns its verified
@@ -175,7 +178,7 @@ func (c *Client) submit(ctx context.Context, command []byte, several bool) (*pro
 	if err != nil {
 		return nil, err
 	}
-	c.witness(f.Outcome)
+	c.witness(f.Certificate)
 	if c.options.Confirmed != nil {
 		c.options.Confirmed(command, f)
 	}
@@ -199,7 +202,7 @@ func (c *Client) Recent(ctx context.Context) (protocol.Outcome, error) {
 			if err != nil || c.Roster().VerifyCertificate(t) != nil {
 				return struct{}{}, "", lieUnlessNewer(err)
 			}
-			c.witness(t.Outcome)
+			c.witness(*t)
 			return struct{}{}, "", nil
 		},
 	})

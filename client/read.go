@@ -225,6 +225,32 @@ func (r Reader) Journal(ctx context.Context, height uint64) iter.Seq2[protocol.P
 	})
 }
 
+// A Signed is an answer that can be shown to others, with what they need to check it besides the question.
+type Signed struct {
+	Node   protocol.PublicKey `json:"node"`
+	Key    protocol.PublicKey `json:"key"`
+	Time   protocol.Time      `json:"time"`
+	Answer []byte             `json:"answer"`
+}
+
+// ReadSigned answers a query at exactly its height, and keeps the signatures.
+func (r Reader) ReadSigned(ctx context.Context, q protocol.Query) (Signed, error) {
+	return read(ctx, r, q, func(roster *protocol.Roster, q *protocol.Query, raw []byte) (Signed, error) {
+		_, err := roster.VerifyAnswer(q, raw)
+		return Signed{q.Node, q.Key, q.Time, raw}, err
+	})
+}
+
+// View returns the answer, if f+1 nodes of a roster's newest committee signed it for q.
+func (s Signed) View(roster *protocol.Roster, q protocol.Query) (*protocol.View, error) {
+	q.Node, q.Key, q.Time = s.Node, s.Key, s.Time
+	answer, err := roster.VerifyAnswer(&q, s.Answer)
+	if err != nil {
+		return nil, err
+	}
+	return answer.View()
+}
+
 // paged yields the items of each page. fetch moves the query on to the next.
 func paged[T any](first protocol.Query, fetch func(*protocol.Query) (items []T, more bool, err error)) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {

@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/app/local"
@@ -83,4 +85,68 @@ func (w *world) forge(from, to string, doctor func(*protocol.Block), certified b
 		w.check(out.AddCertificates(certificates...))
 	}
 	w.check(out.Close())
+}
+
+func TestADoctoredExportIsDetected(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4})
+	w.write("charter.json", string(fixture.Must(os.ReadFile(w.CharterFile()))))
+	farm, shop := w.member("farm", "100.00", "phone"), w.member("shop", "0")
+	w.write("members.csv", "name,limit\n"+strings.Repeat("one of many,1\n", protocol.MaxPage))
+	w.do("account import STEWARD members.csv --namesakes")
+	w.do("pay --device phone %s 1.11", shop)
+	w.do("sync --device phone")
+	w.do("export STEWARD earlier.journal")
+	w.do("secret change STEWARD")
+	for _, amount := range []string{"2.22", "3.33", "4.44"} {
+		w.do("pay --device phone %s %s", shop, amount)
+	}
+	w.do("pay --device phone %s 5.55", farm) // No balance shows this one.
+	w.do("sync --device phone")
+	w.do("export STEWARD books.journal")
+	w.Stop()
+	w.equal("accounts", w.do("verify --charter charter.json books.journal").Accounts, protocol.MaxPage+2)
+	w.do("verify CHARTER earlier.journal") // by one who knows of the later handover
+	w.refused("bad_export", "verify --charter %s books.journal", fixture.Must(filepath.Abs(frozenDir+"/node/charter.json")))
+
+	books := w.read("books.journal")
+	part := func(text, separator, with string) string {
+		parts := strings.SplitAfter(text, separator)
+		return parts[slices.IndexFunc(parts, func(p string) bool { return strings.Contains(p, with) })]
+	}
+	entry := func(amount string) string { return part(books, "\n\n", "  "+amount) }
+	certificate, lastPage := part(books, "\n", "; certificate"), strings.LastIndex(books, "; signed")
+	secondPage := strings.SplitAfter(books[:lastPage], "\n; signed")[2]
+	swap := func(pairs ...string) string { return strings.NewReplacer(pairs...).Replace(books) }
+	for name, doctored := range map[string]string{
+		"an amount, with its balances": swap("2.22", "2.23", "11.10", "11.11"),
+		"two offsetting changes":       swap("2.22", "2.23", "3.33", "3.32"),
+		"a spend dropped":              swap(entry("5.55"), ""),
+		"a spend added":                swap(entry("5.55"), entry("5.55")+entry("5.55")),
+		"two spends reordered":         swap(entry("2.22"), entry("3.33"), entry("3.33"), entry("2.22")),
+		"two accounts exchanged":       swap(farm, shop, shop, farm),
+		"a member renamed":             swap("name: farm", "name: mill"),
+		"a page of accounts dropped":   swap("; signed"+secondPage, ""),
+		"cut between pages":            books[:lastPage],
+		"cut before the balances":      books[:strings.LastIndex(books, "\n\n")+1],
+		"more at the end":              books + "\n" + entry("5.55"),
+		"an earlier certificate":       swap(certificate, part(w.read("earlier.journal"), "\n", "; certificate")),
+		"no certificate":               swap(certificate, ""),
+		"a forged certificate":         spoil(books, strings.Index(books, `","handovers"`)-10),
+		"a forged page":                spoil(books, lastPage+strings.Index(books[lastPage:], `"answer"`)+60),
+		"text in a proof":              swap(`; signed {`, "; signed \r{"),
+		"nothing":                      "",
+	} {
+		w.write("doctored.journal", doctored)
+		if r := w.try("verify --charter charter.json doctored.journal"); r.Error != "bad_export" {
+			t.Errorf("%s: got %q", name, r.Error)
+		}
+	}
+	w.write("doctored.journal", swap("name: farm", "name: mill"))
+	line := 1 + strings.Count(books[:strings.Index(books, "name: farm")], "\n")
+	w.says(w.refused("bad_export", "verify CHARTER doctored.journal").Message, fmt.Sprintf("line %d:", line))
+}
+
+// spoil changes one letter of some base64.
+func spoil(text string, at int) string {
+	return text[:at] + map[bool]string{true: "B", false: "A"}[text[at] == 'A'] + text[at+1:]
 }

@@ -56,6 +56,22 @@ func remakeFrozen(w *world) {
 	w.check(home.WriteJSON(filepath.Join(frozenDir, "audit.json"), w.audit(testbin.Path(w, "tallyline-node"), node.Dir)))
 }
 
+// remakeExport freezes the books of a ledger of its own, since the long history's would take 700 KB.
+func remakeExport(w *world) {
+	w.Committee = fixture.Must(start(local.Spec{Dir: w.TempDir(), Binary: testbin.Path(w, "tallyline-node"), Nodes: 4}))
+	defer w.Close()
+	w.member("farm", "100.00", "phone")
+	w.do("pay --device phone %s 1.00 --ref eggs;date:never", w.member("shop;a:b", "0"))
+	w.do("pay --device phone %s 2.00", p.AccountID(999))
+	w.do("secret change STEWARD")
+	w.do("sync --device phone")
+	w.check(os.Mkdir(w.path("export"), 0o700))
+	w.do("export STEWARD export/books.journal")
+	w.write("export/charter.json", string(fixture.Must(os.ReadFile(w.CharterFile()))))
+	w.check(os.RemoveAll(filepath.Join(frozenDir, "export")))
+	w.check(os.CopyFS(filepath.Join(frozenDir, "export"), os.DirFS(w.path("export"))))
+}
+
 // A history is a ledger whose blocks go into node 0's store, on a clock of its own.
 type history struct {
 	*world

@@ -37,6 +37,7 @@ var remake = flag.Bool("remake", false, "make testdata/frozen again; never after
 func TestFrozenRemake(t *testing.T) {
 	if *remake { // The other tests are parallel, so they wait for this one.
 		remakeFrozen(&world{T: t, work: t.TempDir()})
+		remakeExport(&world{T: t, work: t.TempDir()})
 	}
 }
 
@@ -90,6 +91,13 @@ func TestFrozenArchiveReplaysToTheSameOutcomes(t *testing.T) {
 	w.check(err)
 	w.equal("from the checkpoint", loaded.OutcomeHash(), want.Outcome)
 	w.equal("some blocks, but not all, follow the checkpoint", 0 < replayed && replayed < want.Height, true)
+}
+
+func TestFrozenExportStillVerifies(t *testing.T) {
+	t.Parallel()
+	w := &world{T: t, work: t.TempDir()}
+	w.thaw()
+	w.operate(0, "tallyline verify --charter export/charter.json export/books.journal")
 }
 
 func TestFrozenArchiveHasEveryKindOfCommand(t *testing.T) {

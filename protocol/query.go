@@ -20,10 +20,11 @@ const (
 	QueryName      QueryKind = "name"      // Account
 	QueryAccounts  QueryKind = "accounts"  // Account (the first to look at), Limit, Search, Only
 	QueryOverview  QueryKind = "overview"
-	QueryProof     QueryKind = "proof"   // Device
-	QueryJournal   QueryKind = "journal" // Cursor
-	QueryInbox     QueryKind = "inbox"   // Since; the clerk may ask too
-	QueryReport    QueryKind = "report"  // Report, Account (the first to look at), Limit, Sort, Names, Accounts
+	QueryProof     QueryKind = "proof"    // Device
+	QueryJournal   QueryKind = "journal"  // Cursor
+	QueryBalances  QueryKind = "balances" // Account (the first)
+	QueryInbox     QueryKind = "inbox"    // Since; the clerk may ask too
+	QueryReport    QueryKind = "report"   // Report, Account (the first to look at), Limit, Sort, Names, Accounts
 )
 
 // A Filter narrows QueryAccounts to accounts that may need a steward's eye.

@@ -10,6 +10,7 @@ type View struct {
 	Report    *Report       `json:"report,omitzero"`
 	Proof     *Proof        `json:"proof,omitzero"`
 	Journal   *Journal      `json:"journal,omitzero"`
+	Balances  *Balances     `json:"balances,omitzero"`
 	Inbox     *Inbox        `json:"inbox,omitzero"`
 	Names     Names         `json:"names,omitempty"`
 	Stopped   Stopped       `json:"-"` // for an Update
@@ -159,6 +160,18 @@ type SpendView struct {
 type AccountsPage struct {
 	Accounts []AccountView `json:"accounts"`
 	Next     AccountID     `json:"next,omitzero"` // where to go on; 0 on the last page
+}
+
+// Balances is one page of all the accounts, with only what an export needs.
+type Balances struct {
+	Rows []Balance `json:"rows"`          // from the query's Account on
+	Next AccountID `json:"next,omitzero"` // where to go on; 0 on the last page
+}
+
+// A Balance is one account's.
+type Balance struct {
+	Name    string `json:"name"`
+	Balance Amount `json:"balance"`
 }
 
 // An Overview is the whole ledger at one height.

@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,6 +20,12 @@ func TestLong_AStewardSortsAndSavesReportsAndIsWarnedOfDuplicates(t *testing.T) 
 	d.See("Trade by month", "5.00")
 	d.Inspect("console-trade")
 	require.Contains(t, d.save("Save as CSV"), ",1,5.00\n")
+	books := d.save("Export the books")
+	d.give(books)
+	d.See("This is the ledger as the committee signed it")
+	d.Inspect("console-books")
+	d.give(strings.Replace(books, "spend eggs", "spend hens", 1))
+	d.See("Do not rely on this file")
 	d.Press("In arrears")
 	d.See("No account is in this report.")
 	d.Press("Dormant")

@@ -13,12 +13,12 @@ import (
 )
 
 type exported struct {
-	File   string `json:"file"`
-	Height uint64 `json:"height"`
+	File string `json:"file"`
+	export.Books
 }
 
 func (e exported) Text(w io.Writer) {
-	fmt.Fprintf(w, "Wrote the ledger as of block %d. Have hledger check it: hledger -f %s check --strict\n", e.Height, e.File)
+	fmt.Fprintf(w, "Wrote the ledger as of block %d. Anyone with the charter can check it: tallyline verify --charter FILE %s\n", e.Height, e.File)
 }
 
 func exportCommand() *cobra.Command {
@@ -28,23 +28,56 @@ func exportCommand() *cobra.Command {
 		Long: `Write the whole ledger, as of one recent block, to a new file in hledger's format.
 
 The journal ends by asserting each balance that the committee reports, so hledger
-refuses it unless its own sums agree. It shows every member's payments: keep it private.`,
+refuses it unless its own sums agree. It carries the committee's signatures, which
+"tallyline verify" checks. It shows every member's payments: keep it private.`,
 		Example: `  tallyline export --charter charter.json --key ada.key books.journal
   hledger -f books.journal balance`,
 		Args: cobra.ExactArgs(1),
 	}, byStewards, func(s *session, args []string) (cli.Result, error) {
-		at, err := s.Recent(s.ctx)
-		if err != nil {
-			return nil, err
-		}
 		file, err := os.OpenFile(args[0], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 		if err != nil {
 			return nil, err
 		}
-		err = export.WriteJournal(s.ctx, file, s.reader(), s.Roster(), at, s.progressed)
+		books, err := export.WriteJournal(s.ctx, file, s.Client, s.keys[0], s.progressed)
 		if err := errors.Join(err, file.Close()); err != nil {
 			return nil, errors.Join(err, os.Remove(args[0])) // Part of a journal would pass for all of it.
 		}
-		return exported{args[0], at.Height}, nil
+		return exported{args[0], books}, nil
 	})
+}
+
+type verified struct{ export.Books }
+
+func (v verified) Text(w io.Writer) {
+	fmt.Fprintf(w, "ok: this is the ledger as the committee signed it, with %s, as of block %d at %s.\nOutcome: %s\n",
+		counted(v.Accounts, "account"), v.Height, when(v.Time.Std()), v.Outcome)
+}
+
+func verifyCommand() *cobra.Command {
+	var charter string
+	cmd := &cobra.Command{
+		Use:   "verify --charter FILE JOURNAL",
+		Short: "Check that an exported journal is what the committee signed",
+		Long: `Check that an exported journal is, byte for byte, what the committee signed.
+
+It needs no key and no network. Use a charter that did not come with the journal,
+and read the date: an old export passes too.`,
+		Args: cobra.ExactArgs(1),
+		RunE: runE(func(_ *cobra.Command, args []string) (cli.Result, error) {
+			roster, err := cli.ReadCharter(charter)
+			if err != nil {
+				return nil, err
+			}
+			file, err := os.Open(args[0])
+			if err != nil {
+				return nil, err
+			}
+			defer file.Close()
+			books, err := export.VerifyJournal(file, roster)
+			return verified{books}, err
+		}),
+	}
+	cmd.Flags().StringVar(&charter, "charter", "", charterHelp)
+	cli.Require(cmd, "charter")
+	return cmd
 }

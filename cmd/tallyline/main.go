@@ -30,7 +30,7 @@ A refusal or a failure exits with status 1, and a mistake in the command line wi
 		cli.Group("levy", "Set the members' dues", setLevyCommand()),
 		cli.Group("cooperative", "Pay from the cooperative's account", payOutCommand(), makeGoodCommand()),
 		cli.Group("reserve", "Fund the reserve, which advances what lost devices hold"),
-		proofCommand(), exportCommand(),
+		proofCommand(), exportCommand(), verifyCommand(),
 		cli.Group("charter", "Found a ledger: make stewards' keys, and draft and sign its charter",
 			keygenCommand(), draftCharterCommand(), showCharterCommand(), signCharterCommand()),
 		cli.Group("order", "Approve proposals in the inbox, or sign orders as files",

@@ -111,6 +111,23 @@ func (l *Ledger) Accounts(q *protocol.Query) (*protocol.AccountsPage, error) {
 	return page, nil
 }
 
+// Balances answers a QueryBalances.
+func (l *Ledger) Balances(q *protocol.Query) (*protocol.Balances, error) {
+	b, err := l.lookBack(q.Height)
+	if err != nil {
+		return nil, err
+	}
+	page := &protocol.Balances{Rows: []protocol.Balance{}}
+	for id := q.Account; id < b.accounts.len; id++ {
+		if len(page.Rows) == protocol.MaxPage {
+			page.Next = id
+			break
+		}
+		page.Rows = append(page.Rows, protocol.Balance{Name: *b.accountNames.at(id), Balance: b.balance(id)})
+	}
+	return page, nil
+}
+
 func passes(v *protocol.AccountView, only protocol.Filter) bool {
 	switch only {
 	case protocol.OnlyHeld:

@@ -160,6 +160,8 @@ func viewLedger(l *ledger.Ledger, q *protocol.Query, view *protocol.View) (err e
 		view.Account, err = l.Account(q.Height, q.Account)
 	case protocol.QueryAccounts:
 		view.Accounts, err = l.Accounts(q)
+	case protocol.QueryBalances:
+		view.Balances, err = l.Balances(q)
 	case protocol.QueryOverview:
 		view.Overview, err = l.Overview(q.Height)
 	case protocol.QueryInbox:

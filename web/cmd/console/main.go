@@ -41,6 +41,8 @@ func main() {
 		"clerk":         signedIn(c, console.Steward.Clerk),
 		"withdraw":      signedIn(c, console.Steward.Withdraw),
 		"export":        signedIn(c, console.Steward.Export),
+		"books":         signedIn(c, console.Steward.Books),
+		"verifyBooks":   signedIn(c, console.Steward.VerifyBooks),
 		"invitations":   signedIn(c, console.Steward.Invitations),
 		"discard":       signedIn(c, console.Steward.Discard),
 	})

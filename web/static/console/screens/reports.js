@@ -1,10 +1,11 @@
 // Trade by month, and the accounts that may need a steward's eye.
 
 import { call } from "../../common/core.js";
-import { download, h } from "../../common/dom.js";
+import { download, fill, h } from "../../common/dom.js";
+import { notice, section } from "../../common/widgets.js";
 import { count, day, money, month } from "../format.js";
 import { roundUp } from "../health.js";
-import { accountLink, action, empty, table } from "../parts.js";
+import { accountLink, action, empty, fileButton, table } from "../parts.js";
 import { t } from "../strings.js";
 
 const words = t.reports;
@@ -27,7 +28,25 @@ async function body(wish) {
     h("nav.buttons", { "aria-label": t.menu.reports }, [{ kind: "trade", title: words.trade }, ...all].map(choice)),
     h("div.spread", {}, h("p", {}, found.report.about), action(words.save, save)),
     found.months ? trade(found.months) : accounts(found),
+    found.months && books(),
   ];
+}
+
+function books() {
+  const verdict = h("div", { "aria-live": "polite" });
+  async function check(text) {
+    fill(verdict);
+    const { height, time } = await call("verifyBooks", { text });
+    fill(verdict, notice("good", words.verified(count(height), day(time))));
+  }
+  return section(words.books, h("div.card.stack", {},
+    h("p.small.soft", {}, words.aboutBooks),
+    h("div.buttons", {},
+      action(words.saveBooks, async () => download("books.journal", "text/plain", await call("books"))),
+      fileButton(words.checkBooks, "list", check),
+    ),
+    verdict,
+  ));
 }
 
 function accounts({ report: { kind, sort, amount }, rows, count: listed, total }) {

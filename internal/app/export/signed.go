@@ -1,0 +1,131 @@
+package export
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"io"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A journal carries its own proof, in comments. The first line has the certificate of its block, and each page of its text
+// follows the signed answer that it was made from. To verify it is to make it again from those, and compare every byte.
+const (
+	certificateMark = "; certificate "
+	pageMark        = "; signed "
+	maxLineBytes    = 2 * protocol.MaxAnswerBytes
+)
+
+// BadExport is the error of a journal that is not what the committee signed.
+const BadExport protocol.Code = "bad_export"
+
+type heading struct {
+	Certificate []byte `json:"certificate"`
+	Handovers   string `json:"handovers"`
+}
+
+func comment(mark string, v any) []byte {
+	text, _ := json.Marshal(v) // it has nothing that JSON cannot hold
+	return append(append([]byte(mark), text...), '\n')
+}
+
+// WriteJournal writes the ledger, as of one recent block, with a steward's key. It calls progressed for each page that it reads.
+func WriteJournal(ctx context.Context, w io.Writer, c *client.Client, key ed25519.PrivateKey, progressed func()) (Books, error) {
+	if _, err := c.Recent(ctx); err != nil {
+		return Books{}, err
+	}
+	certificate, roster := c.Certificate(), c.Roster()
+	if _, err := w.Write(comment(certificateMark, heading{certificate.Encode(), string(roster.HandoversText())})); err != nil {
+		return Books{}, err
+	}
+	return render(w, roster, certificate.Outcome, func(q protocol.Query) (*protocol.View, error) {
+		signed, err := c.Reader(key).ReadSigned(ctx, q)
+		if progressed(); protocol.CodeOf(err) == protocol.StaleHeight || c.Roster().Epoch() != roster.Epoch() {
+			return nil, protocol.Errorf(protocol.StaleHeight, "the ledger moved on too far while it was read; try again when it is quieter")
+		} else if err != nil {
+			return nil, err
+		}
+		if _, err := w.Write(comment(pageMark, signed)); err != nil {
+			return nil, err
+		}
+		return signed.View(roster, q)
+	})
+}
+
+// VerifyJournal checks that a journal is exactly what WriteJournal wrote for a ledger. It needs only the charter, and no network.
+func VerifyJournal(r io.Reader, known *protocol.Roster) (Books, error) {
+	file := &comparer{in: bufio.NewReaderSize(r, maxLineBytes), line: 1}
+	books, err := file.verify(known)
+	if err != nil {
+		return Books{}, protocol.Errorf(BadExport, "line %d: %v. Do not rely on this file: it was changed or cut short, or is of another ledger", file.line, err)
+	}
+	return books, nil
+}
+
+// A comparer takes the writing of a file's own bytes, and no others.
+type comparer struct {
+	in   *bufio.Reader
+	line int // the one that it has come to
+}
+
+var errDiffers = errors.New("this is not what the committee signed")
+
+func (c *comparer) verify(known *protocol.Roster) (Books, error) {
+	var h heading
+	if err := c.readComment(certificateMark, &h); err != nil {
+		return Books{}, err
+	}
+	certificate, err := protocol.DecodeCertificate(h.Certificate)
+	if err != nil {
+		return Books{}, err
+	}
+	// The file's last committee signed the pages. Any later handovers that are known can only show that it was out of office.
+	roster := known.Until(0).FollowText([]byte(h.Handovers))
+	if string(roster.HandoversText()) != h.Handovers {
+		return Books{}, errors.New("its handovers do not follow from the charter")
+	}
+	if err := cmp.Or(roster.VerifyCertificate(certificate), known.FollowText([]byte(h.Handovers)).VerifyCertificate(certificate)); err != nil {
+		return Books{}, err
+	}
+	c.line++
+	books, err := render(c, roster, certificate.Outcome, func(q protocol.Query) (view *protocol.View, err error) {
+		var signed client.Signed
+		if err := c.readComment(pageMark, &signed); err != nil {
+			return nil, err
+		}
+		if view, err = signed.View(roster, q); err == nil {
+			c.line++
+		}
+		return view, err
+	})
+	if _, end := c.in.Peek(1); err == nil && end != io.EOF {
+		err = cmp.Or(end, errDiffers)
+	}
+	return books, err
+}
+
+func (c *comparer) Write(want []byte) (int, error) {
+	for i := range want {
+		if got, err := c.in.ReadByte(); err != nil || got != want[i] {
+			return i, errDiffers
+		} else if got == '\n' {
+			c.line++
+		}
+	}
+	return len(want), nil
+}
+
+// readComment takes a line only in the one form that comment gives it, so that nothing can hide there.
+func (c *comparer) readComment(mark string, v any) error {
+	line, _ := c.in.ReadSlice('\n') // what is cut short differs
+	if json.Unmarshal(bytes.TrimPrefix(line, []byte(mark)), v) != nil || !bytes.Equal(line, comment(mark, v)) {
+		return errDiffers
+	}
+	return nil
+}
