@@ -72,6 +72,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 
 | Page | The choice |
 |---|---|
+| [Audits and exports](audit.md) | A block keeps the key of each sealed tail, and an export keeps the signed answers that it was made from. |
 | [What a block keeps](what-a-block-keeps.md) | Only the commands that changed something, so replays cost no disk. |
 | [The archive](archive.md) | Plain files, no table of offsets, and few certificates. |
 | [The history index](history-index.md) | Index which runs of spends concern an account, and not each spend. |
