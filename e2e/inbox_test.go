@@ -139,3 +139,43 @@ func TestLong_AClerkWhoWasMadeAStewardKeepsNothingOnceRemoved(t *testing.T) {
 	w.refused("not_allowed", "account open CHARTER --key dara.key --name thief --limit 500 --recovery thief.key")
 	w.refused("stewards_key", appoint)
 }
+
+func TestOrdersThatCouldFailApartAreNotTakenTogether(t *testing.T) {
+	w := twoOfThree(t)
+	w.do("reserve fund STEWARD --key ada.key 40 --draft a.json")
+	w.do("account write-off STEWARD --key ada.key 10000119 0 --draft b.json")
+	w.write("both.json", w.read("a.json")+w.read("b.json"))
+	w.refused("mixed_orders", "order propose STEWARD both.json")
+	w.refused("mixed_orders", "order submit CHARTER both.json")
+}
+
+func TestLong_AnImportThatTheClerkBeganCanBeProposed(t *testing.T) {
+	w := twoOfThree(t)
+	const asClerk = "CHARTER --key clerk.key"
+	opened := func(want string) { w.equal("the accounts", fmt.Sprint(w.do("overview STEWARD").Accounts), want) }
+	appoint := func(accounts int) {
+		w.do("clerk appoint STEWARD --key ada.key --limit 100000 --accounts %d clerk.json", accounts)
+	}
+	w.do("charter keygen --name clerk --key clerk.key --card clerk.json")
+	appoint(400)
+	for i, name := range []string{"first", "second"} {
+		w.write(name+".csv", membersCSV(500))
+		w.refused("not_allowed", "account import %s %s.csv --namesakes", asAda, name) // leaves a plan
+		w.refused("beyond_clerk", "account import %s %s.csv", asClerk, name)
+		opened(fmt.Sprint(500 * i))
+
+		// As if the clerk had been cut off after the first order.
+		part, _, _ := strings.Cut(w.read(name+".import/orders.json"), "\n")
+		w.write(name+".json", part)
+		w.do("order sign %s %s.json", asBen, name)
+		w.do("order submit CHARTER %s.json", name)
+		if name == "first" {
+			proposal := w.do("account import %s first.csv --propose", asAda).Proposal
+			w.says(w.text("order list "+asBen), "waiting", "carried out: 1 of its 2 orders")
+			w.equal("approved", w.do("order approve STEWARD %s", proposal).State, "done")
+		} else {
+			w.do("account import %s second.csv", asClerk)
+		}
+		opened(fmt.Sprint(500 * (i + 1)))
+	}
+}

@@ -18,7 +18,8 @@ A removed steward's signatures need no rule: they are counted against the presen
 
 **Imports** are several orders under one batch, which is the hash of them all. Clients hide a batch until it is whole. A batch is each steward's own, or one with a node's help could get another's order in first,
 under a false batch, and hide it. Signatures, withdrawals and the result belong to the order. Binding the batch into each order's nonce would stop a steward from proposing a part of another's import;
-instead the reader judges every order, and says when a part is done.
+instead the reader judges every order, and says when a part is done. Only an import or a list of limits may have parts, since the ledger carries out each alone.
+An approver keeps a copy of the batch, which doubles what is read, but a proposer can then not have the record swept early.
 
 **Invitations** stay with the proposer. The board has only their public keys, and the first account's number, from which the proposer's browser or folder makes the links.
 

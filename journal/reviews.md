@@ -328,3 +328,14 @@ Commit `08a8262`. Two findings of class A, and one of class C.
 | C | A steward's second entry for an order hid the first's signatures. | Signatures belong to the order. |
 | found while fixing | By using another's batch name, a steward could keep that one's room full, or have a withdrawal void a different order too. | A batch is each steward's own, and a withdrawal names its orders. |
 | found while fixing | A steward could have a part of an import carried out, and the whole then waited for ever, or showed as withdrawn while a signature counted. | Each order is judged, and a part that is done is shown. |
+
+### A second reviewer, of the inbox, dues and leavers
+
+Commit `08a8262`. One finding of class A, and seven of class B. The tests caught 3 of 10 planted bugs. Three of those missed were in the inbox and the clerk, and now have tests:
+keeping strangers' signatures, showing a part of a batch, and taking the zero key for the clerk's.
+
+| Class | Finding | Fix |
+|---|---|---|
+| A | One steward could make another's proposal show as withdrawn, or erase one by adding to its batch. | Signatures belong to the order, and a batch ends once it is whole. |
+| B | A proposal of two joined files showed as refused, though its payment had been made. | Only the parts of an import, or of a list of limits, go together. |
+| B | The clerk's second try at an import was not checked, and what it left half done could not be proposed. | What is left is checked, and an order that has been decided can be a part of a batch. |

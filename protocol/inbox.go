@@ -11,8 +11,20 @@ import (
 // maxProposedBytes leaves room in a command for all the signatures that a proposal may gather.
 const maxProposedBytes = MaxCommandBytes - 8<<10
 
-// maxWithdrawn is as many orders as a steward can have in the inbox.
-const maxWithdrawn = 1024
+// Each steward has this much room in the inbox, so that one cannot fill the nodes' memory, or crowd out the others.
+const (
+	MaxProposals     = 1024
+	MaxProposalBytes = 8 << 20
+)
+
+// InboxUse is how much of a steward's room is taken.
+type InboxUse struct{ Orders, Bytes int }
+
+// With adds the Order of a Note.
+func (u InboxUse) With(order []byte) InboxUse { return InboxUse{u.Orders + 1, u.Bytes + len(order)} }
+
+// Fits reports whether there is that much room.
+func (u InboxUse) Fits() bool { return u.Orders <= MaxProposals && u.Bytes <= MaxProposalBytes }
 
 // A Note says one thing about an order in the inbox. The inbox only gathers signatures: the order is carried out when it is submitted, like any other.
 type Note struct {
@@ -53,6 +65,11 @@ func BatchOf(ledger Hash, orders []*Order) ShortHash {
 		ids = append(ids, id[:]...)
 	}
 	return HashOf(ids).ShortHash()
+}
+
+// Unsigned returns a copy of the order with no signatures or clearances.
+func (o *Order) Unsigned() *Order {
+	return &Order{Nonce: o.Nonce, Expires: o.Expires, Action: o.Action}
 }
 
 // Without returns a copy of the order that lacks the signatures of some keys.
@@ -99,7 +116,7 @@ func batchField(a *Action, c *codec.Codec)    { c.Fixed(a.Batch[:]) }
 func proposedField(a *Action, c *codec.Codec) { c.Bytes(&a.Proposed, maxProposedBytes) }
 
 func ordersField(a *Action, c *codec.Codec) {
-	codec.List(c, &a.Orders, maxWithdrawn, func(id *Hash, c *codec.Codec) { c.Fixed(id[:]) })
+	codec.List(c, &a.Orders, MaxProposals, func(id *Hash, c *codec.Codec) { c.Fixed(id[:]) })
 }
 
 func clerkField(a *Action, c *codec.Codec) {

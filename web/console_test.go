@@ -231,6 +231,38 @@ func TestLong_StewardsSignAnOrderByPassingItsFile(t *testing.T) {
 	d.See("Members\n1\n")
 }
 
+func TestLong_TheConsoleShowsAPartThatIsDoneAndRevivesAWithdrawnProposal(t *testing.T) {
+	t.Parallel()
+	benFile, ben := stewardKeyFile(t)
+	c := browsertest.UpAmended(t, func(charter *protocol.Charter) {
+		charter.Threshold = 2
+		charter.Stewards = append(charter.Stewards, protocol.Steward{Name: "Ben", Key: protocol.PublicKeyOf(ben)})
+		charter.Sign(ben)
+	}, "--no-demo")
+	open := protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: "Mill", Limit: 1_00}}}
+	orders := append(steward.Draft(open, time.Now()), steward.Draft(open, time.Now())...)
+	whole, err := orders.Encode()
+	require.NoError(t, err)
+	part, err := orders[:1].Encode()
+	require.NoError(t, err)
+	first, second := newWorkstation(t, c).signIn(c.StewardFile()), newWorkstation(t, c).signIn(benFile)
+	for d, file := range map[*workstation][]byte{first: whole, second: part} {
+		d.Press("Orders")
+		d.See("Every steward sees the same proposals")
+		d.give(string(file))
+		d.See("Needs your signature")
+	}
+	first.Press("Sign and propose")
+	first.See("It lacks 1 signature")
+	second.Press("Sign and propose")
+	second.See("Carried out")
+	first.See("Part of it has been carried out: 1 of its 2 orders")
+	first.Press("Withdraw my signature")
+	first.See("Withdrawn")
+	second.Press("Orders", "Open 2 accounts", "Approve")
+	second.See("Waiting for others", "Withdraw my signature")
+}
+
 func TestLong_AClerkInvitesMembersInTheConsoleUntilDismissed(t *testing.T) {
 	c := up(t)
 	clerkFile, key := stewardKeyFile(t)
@@ -266,7 +298,7 @@ func TestLong_AClerkInvitesMembersInTheConsoleUntilDismissed(t *testing.T) {
 	clerk.See("may no longer do that")
 }
 
-func TestLong_TheConsoleShowsEveryOrderInAFile(t *testing.T) {
+func TestLong_TheConsoleRefusesAnOrderThatIsSlippedInWithAnother(t *testing.T) {
 	c := up(t)
 	open := protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: "Mill", Limit: 1_00}}}
 	slipped := protocol.Action{Kind: protocol.ChangeCommittee, Committee: &protocol.Committee{Epoch: 1, Bylaws: c.Roster.Charter.Bylaws, Nodes: c.Roster.Charter.Nodes[:4]}}
@@ -276,12 +308,16 @@ func TestLong_TheConsoleShowsEveryOrderInAFile(t *testing.T) {
 	d.Press("Orders")
 	d.See("There are no orders")
 	d.give(string(file))
-	d.See(`Open an account for "Mill"`, "Hand over to a new committee of 4 nodes", c.Roster.Charter.Nodes[3].Key.String())
+	d.See("in a file of its own")
+	file, err = steward.Draft(slipped, time.Now()).Encode()
+	require.NoError(t, err)
+	d.give(string(file))
+	d.See("Hand over to a new committee of 4 nodes", c.Roster.Charter.Nodes[3].Key.String())
 	d.Inspect("console-committee")
 	d.Press("Orders")
 	d.See("Needs your signature")
 	d.Inspect("console-orders")
-	d.Press("Open an account", "Remove from this browser")
+	d.Press("Hand over", "Remove from this browser")
 	d.See("There are no orders")
 }
 

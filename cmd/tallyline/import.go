@@ -81,6 +81,10 @@ If more stewards must sign, add --propose, or have DIR/orders.json signed with
 			}
 			return nil, cli.Errorf(protocol.NotAllowed, "the import lacks %s; run this again with --propose, or once %s is signed with `tallyline order sign`",
 				counted(summary.Missing, "signature"), summary.File)
+		} else if summary.Missing > 0 {
+			if err := job.file.orders.CheckClerk(s.ctx, s.Client, *s.clerk); err != nil {
+				return nil, fmt.Errorf("%s: %w; a steward can run this with --propose", args[0], err)
+			}
 		}
 		return job.submit()
 	})
@@ -137,7 +141,7 @@ func (j *importJob) prepare(source string, now protocol.Time) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w; nothing was imported", source, err)
 	}
-	if _, err := os.Stat(filepath.Join(j.dir, planName)); err != nil && j.clerk != nil { // A second try needs less.
+	if _, err := os.Stat(filepath.Join(j.dir, planName)); err != nil && j.clerk != nil { // so that a refused file leaves no plan
 		if err := j.clerk.Allow(members); err != nil {
 			return fmt.Errorf("%s: %w; nothing was imported", source, err)
 		}

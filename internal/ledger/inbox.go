@@ -13,10 +13,6 @@ import (
 // A command only adds to the list, so snapshots and past heights share it, and no command's cost depends on its length.
 
 const (
-	// Each steward has this much room, so that one cannot fill the nodes' memory, or crowd out the others.
-	maxProposals     = 1024
-	maxProposalBytes = 8 << 20
-
 	// A batch stays for as long after its end as its invitations are of use. If its steward has used over half of the
 	// room, it stays only a day. That is not shorter because the past holds on to whatever has been in the inbox.
 	proposalKept      = protocol.InvitationLife
@@ -34,7 +30,7 @@ type note struct {
 type inboxIndex struct {
 	standings map[protocol.Hash]standing
 	listings  map[listing]bool
-	used      map[protocol.PublicKey]room
+	used      map[protocol.PublicKey]protocol.InboxUse
 }
 
 // A standing is all that is known of one order, whoever has proposed it. The zero standing is that of any other order.
@@ -56,12 +52,8 @@ type listing struct {
 	order protocol.Hash
 }
 
-type room struct{ orders, bytes int }
-
-func (r room) with(order []byte) room { return room{r.orders + 1, r.bytes + len(order)} }
-
 func (l *Ledger) indexInbox() {
-	l.inboxIndex = inboxIndex{map[protocol.Hash]standing{}, map[listing]bool{}, map[protocol.PublicKey]room{}}
+	l.inboxIndex = inboxIndex{map[protocol.Hash]standing{}, map[listing]bool{}, map[protocol.PublicKey]protocol.InboxUse{}}
 	for _, n := range l.inbox {
 		l.inboxIndex.add(n)
 	}
@@ -70,7 +62,7 @@ func (l *Ledger) indexInbox() {
 func (x inboxIndex) add(n *note) {
 	s := x.standings[n.ID]
 	if n.Proposes() {
-		x.listings[listing{batch{n.By, n.Batch}, n.ID}], x.used[n.By] = true, x.used[n.By].with(n.Order)
+		x.listings[listing{batch{n.By, n.Batch}, n.ID}], x.used[n.By] = true, x.used[n.By].With(n.Order)
 		s.ends = cmp.Or(s.ends, n.expires)
 	}
 	for _, e := range n.Signatures {
@@ -99,22 +91,24 @@ func (l *Ledger) propose(a allowedAction) protocol.Result {
 		return protocol.Result{Code: protocol.Malformed}
 	}
 	id := o.ID(l.id)
-	_, decided := l.orderIndex[id]
+	i, decided := l.orderIndex[id]
 	switch {
-	case decided: // Submitting it tells how. The rest of its batch may still need this steward to have signed it.
-	case o.Expires < l.now || o.Expires > l.now.Add(protocol.MaxOrderLife):
+	case !decided && (o.Expires < l.now || o.Expires > l.now.Add(protocol.MaxOrderLife)):
 		return protocol.Result{Code: protocol.OrderExpired}
 	case a.Batch == protocol.ShortHash{} || l.listings[listing{batch{a.Key, a.Batch}, id}]:
 	case !l.present().IsSteward(a.Key) || l.present().StewardsAmong(o.Signatures) == 0:
 		return protocol.Result{Code: protocol.NotAllowed}
 	default:
-		unsigned := protocol.Command{Order: &protocol.Order{Nonce: o.Nonce, Expires: o.Expires, Action: o.Action}}.Encode(l.id)
-		if used := l.used[a.Key].with(unsigned); used.orders > maxProposals || used.bytes > maxProposalBytes {
+		unsigned := protocol.Command{Order: o.Unsigned()}.Encode(l.id)
+		if !l.used[a.Key].With(unsigned).Fits() {
 			return protocol.Result{Code: protocol.InboxFull}
 		}
 		l.note(protocol.Note{ID: id, By: a.Key, Batch: a.Batch, Order: unsigned}, o.Expires)
 	}
 	l.noteSignatures(id, o)
+	if decided { // It may be a part of an import, whose other parts still wait.
+		l.decide(id, o, protocol.Result{Code: l.orders[i].code, Account: l.orders[i].account})
+	}
 	return protocol.Result{}
 }
 
@@ -151,7 +145,7 @@ func (l *Ledger) withdraw(a allowedAction) protocol.Result {
 
 // decide records the result of an order that is in the inbox, however it reached the ledger.
 func (l *Ledger) decide(id protocol.Hash, o *protocol.Order, result protocol.Result) {
-	if _, proposed := l.standings[id]; proposed {
+	if s, proposed := l.standings[id]; proposed && !s.decided {
 		l.noteSignatures(id, o)
 		l.note(protocol.Note{ID: id, Decided: l.now, Code: result.Code, Account: result.Account}, 0)
 	}
@@ -162,7 +156,7 @@ func (l *Ledger) sweepInbox() {
 	batches, orders := map[batch]bool{}, map[protocol.Hash]bool{} // that stay
 	for p := range l.listings {
 		period := proposalKept
-		if used := l.used[p.by]; used.orders > maxProposals/2 || used.bytes > maxProposalBytes/2 {
+		if used := l.used[p.by]; used.Orders > protocol.MaxProposals/2 || used.Bytes > protocol.MaxProposalBytes/2 {
 			period = proposalKeptLeast
 		}
 		batches[p.batch] = batches[p.batch] || l.now <= l.standings[p.order].ends.Add(period)

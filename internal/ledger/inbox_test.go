@@ -177,6 +177,8 @@ func TestTheClerkOpensAccountsWithinItsTermsUntilItIsDismissed(t *testing.T) {
 	equal(t, w.order(p.Action{Kind: p.DismissClerk}).Code, p.OK)
 	equal(t, w.order(openings(1, 1), clerk).Code, p.NotAllowed)
 	equal(t, mayRead(p.QueryInbox), p.NotAllowed)
+	_, err := w.MayRead(&p.Query{Kind: p.QueryInbox, Time: w.now}) // anyone can sign with the zero key
+	fixture.WantCode(t, err, p.NotAllowed)
 }
 
 func TestAStewardsKeyIsNeverTheClerks(t *testing.T) {

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"crypto/ed25519"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -106,7 +107,7 @@ func TestAProposalThatIsTakenApartShowsItsTrueState(t *testing.T) {
 	}
 	var orders steward.Orders
 	for range 3 {
-		orders = append(orders, steward.Draft(p.Action{Kind: p.DismissClerk}, time.Now())...)
+		orders = append(orders, steward.Draft(p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "Mill"}}}, time.Now())...)
 	}
 	orders.Sign(ledger, c.Steward)
 	id := propose(orders, c.Steward).ID
@@ -126,4 +127,47 @@ func TestAProposalThatIsTakenApartShowsItsTrueState(t *testing.T) {
 	require.Equal(t, []string{"ben"}, propose(orders, ben).Orders.Signatures(c.client.Roster()).SignedBy)
 	orders.Sign(ledger, eve)
 	require.Equal(t, steward.Done, propose(orders, eve).State)
+}
+
+// enter puts one order in the inbox under any batch, as a steward with a client of their own could.
+func (c *committee) enter(order *p.Order, batch p.ShortHash, key ed25519.PrivateKey) {
+	order = order.Unsigned()
+	order.Sign(c.Roster.Ledger, key)
+	fixture.Must(c.client.Order(c.ctx, p.Action{Kind: p.Propose, Key: p.PublicKeyOf(key), Batch: batch, Proposed: p.Command{Order: order}.Encode(c.Roster.Ledger)}, key))
+}
+
+func TestABatchIsShownOnceItIsWholeAndCannotBeErased(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	_, eve := c.twoOfThree()
+	ledger, open := c.Roster.Ledger, p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "Mill"}}}
+	orders, junk := append(steward.Draft(open, time.Now()), steward.Draft(open, time.Now())...), steward.Draft(p.Action{Kind: p.DismissClerk}, time.Now())[0]
+	id := p.BatchOf(ledger, orders)
+	c.enter(orders[0], id, eve)
+	require.Nil(t, c.proposal(id))
+	c.enter(orders[1], id, eve)
+	c.enter(junk, id, eve)
+	require.Len(t, c.proposal(id).Orders, 2)
+
+	mixed := p.BatchOf(ledger, []*p.Order{orders[0], junk})
+	c.enter(orders[0], mixed, eve)
+	c.enter(junk, mixed, eve)
+	require.Nil(t, c.proposal(mixed))
+
+	// The approver's own copy outlasts Eve's, which she can have swept by filling her room.
+	orders.Sign(ledger, c.Steward)
+	require.Equal(t, p.PublicKeyOf(eve), fixture.Must(orders.Propose(c.ctx, c.client, c.Steward)).By)
+	require.True(t, slices.ContainsFunc(fixture.Must(c.client.Reader(eve).Inbox(c.ctx)).Notes, func(n p.Note) bool {
+		return n.Batch == id && n.By == p.PublicKeyOf(c.Steward)
+	}))
+}
+
+func TestAProposalThatWouldNotFitTakesNoRoom(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	var orders steward.Orders
+	for range p.MaxProposals + 1 {
+		orders = append(orders, steward.Draft(p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "Mill"}}}, time.Now())...)
+	}
+	_, err := orders.Propose(c.ctx, c.client, c.Steward)
+	fixture.WantCode(t, err, p.InboxFull)
+	require.Empty(t, fixture.Must(c.client.Reader(c.Steward).Inbox(c.ctx)).Notes)
 }

@@ -3,6 +3,7 @@ package steward
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"slices"
 
 	"ferrowmere.coop/tallyline/client"
@@ -35,6 +36,7 @@ type Proposal struct {
 	Refusal   protocol.Code
 	Opened    []protocol.AccountID
 
+	ids     []byte // of Orders, end to end
 	done    int    // of Orders
 	pending Orders // those that have not been decided
 }
@@ -56,6 +58,8 @@ func (p *Proposal) CanWithdraw(key protocol.PublicKey) bool {
 type Inbox struct {
 	Proposals []*Proposal
 	Clerk     protocol.Clerk
+
+	notes []protocol.Note
 }
 
 // Find returns the proposal with an ID, or nil.
@@ -74,7 +78,7 @@ type standing struct {
 }
 
 // ReadInbox asks the committee for the inbox. It leaves out a batch that has not all been proposed, so that nobody approves a part.
-// One that several stewards have proposed is the first one's.
+// Nothing can be added to one that is whole. It is the proposal of the first steward who made it so.
 func ReadInbox(ctx context.Context, c *client.Client, key ed25519.PrivateKey) (Inbox, error) {
 	whole, err := c.Reader(key).Inbox(ctx)
 	if err != nil {
@@ -90,7 +94,7 @@ func ReadInbox(ctx context.Context, c *client.Client, key ed25519.PrivateKey) (I
 		}
 		standings[n.ID] = s
 	}
-	in, roster := Inbox{Clerk: whole.Clerk}, c.Roster()
+	in, roster := Inbox{Clerk: whole.Clerk, notes: whole.Notes}, c.Roster()
 	var batches []*Proposal
 	for _, n := range whole.Notes {
 		order, err := protocol.DecodeProposed(roster.Ledger, n.Order)
@@ -101,10 +105,13 @@ func ReadInbox(ctx context.Context, c *client.Client, key ed25519.PrivateKey) (I
 		if i < 0 {
 			i, batches = len(batches), append(batches, &Proposal{ID: n.Batch, By: n.By})
 		}
-		batches[i].add(order, standings[n.ID])
-	}
-	for _, p := range batches {
-		if p.ID == protocol.BatchOf(roster.Ledger, p.Orders) && in.Find(p.ID) == nil {
+		p := batches[i]
+		if p.isWhole() {
+			continue
+		}
+		p.ids = append(p.ids, n.ID[:]...)
+		p.add(order, standings[n.ID])
+		if p.isWhole() && p.Orders.belongTogether() && in.Find(p.ID) == nil {
 			p.judge(roster, whole)
 			in.Proposals = append(in.Proposals, p)
 		}
@@ -112,6 +119,9 @@ func ReadInbox(ctx context.Context, c *client.Client, key ed25519.PrivateKey) (I
 	slices.Reverse(in.Proposals)
 	return in, nil
 }
+
+// isWhole is protocol.BatchOf's test, without hashing each order again.
+func (p *Proposal) isWhole() bool { return p.ID == protocol.HashOf(p.ids).ShortHash() }
 
 func (p *Proposal) add(order *protocol.Order, s standing) {
 	order.Signatures = s.signatures
@@ -130,7 +140,7 @@ func (p *Proposal) add(order *protocol.Order, s standing) {
 	}
 }
 
-// judge looks at every order, since a steward can put any together, and can sign or withdraw from only some.
+// judge looks at every order, since a steward can sign or withdraw from only some.
 func (p *Proposal) judge(roster *protocol.Roster, in *protocol.Inbox) {
 	some := func(is func(*protocol.Order) bool) bool { return slices.ContainsFunc(p.pending, is) }
 	switch {
@@ -151,6 +161,20 @@ func (p *Proposal) judge(roster *protocol.Roster, in *protocol.Inbox) {
 	}
 }
 
+// hasRoom reports whether a steward can have all of a batch in the inbox.
+func (in Inbox) hasRoom(ledger protocol.Hash, key protocol.PublicKey, batch protocol.ShortHash, orders Orders) bool {
+	var used protocol.InboxUse
+	for _, n := range in.notes {
+		if n.Proposes() && n.By == key && n.Batch != batch {
+			used = used.With(n.Order)
+		}
+	}
+	for _, order := range orders {
+		used = used.With(protocol.Command{Order: order.Unsigned()}.Encode(ledger))
+	}
+	return used.Fits()
+}
+
 // Propose puts orders in the inbox with the signatures that they have, in the name of the first of the keys that is a steward's.
 // If the inbox then has enough signatures, it submits them. It returns the proposal as it stands, and can be repeated if it is cut off.
 func (orders Orders) Propose(ctx context.Context, c *client.Client, keys ...ed25519.PrivateKey) (*Proposal, error) {
@@ -163,8 +187,10 @@ func (orders Orders) Propose(ctx context.Context, c *client.Client, keys ...ed25
 	in, err := ReadInbox(ctx, c, key)
 	if err != nil {
 		return nil, err
+	} else if in.hasRoom(ledger, action.Key, id, orders) {
+		action.Batch = id // even to approve, or the proposer alone would decide how long the record stays
 	} else if in.Find(id) == nil {
-		action.Batch = id
+		return nil, protocol.InboxFull.Err()
 	}
 	for _, order := range orders {
 		action.Proposed = protocol.Command{Order: order}.Encode(ledger)
@@ -176,20 +202,44 @@ func (orders Orders) Propose(ctx context.Context, c *client.Client, keys ...ed25
 		return nil, err
 	}
 	p := in.Find(id)
-	if p == nil { // They were decided before they were proposed, and submitting them tells how.
-		p = &Proposal{ID: id, By: action.Key, Orders: orders, State: Ready}
+	if p == nil {
+		return nil, protocol.Errorf(protocol.Malformed, "these orders do not make a proposal; is one of them there twice?")
 	}
 	if p.State == Ready {
-		p.Opened, err = p.Orders.Submit(ctx, c, func(int) {}, key)
+		p.done = 0
+		p.Opened, err = p.Orders.Submit(ctx, c, func(int) { p.done++ }, key)
 		p.State = Done
 	}
 	if err == nil {
 		err = p.Refusal.Err()
 	}
-	if err != nil {
+	if err != nil && p.done > 0 {
+		return nil, fmt.Errorf("part of it has been carried out, %d of its %d orders: %w", p.done, len(p.Orders), err)
+	} else if err != nil {
 		return nil, err
 	}
 	return p, nil
+}
+
+// CheckClerk refuses orders that the clerk could not finish. An earlier try may have carried out the first of them.
+func (orders Orders) CheckClerk(ctx context.Context, c *client.Client, clerk protocol.Clerk) error {
+	for {
+		var left []protocol.Opening
+		for _, order := range orders {
+			left = append(left, order.Action.Openings...)
+		}
+		beyond := clerk.Allow(left)
+		if beyond == nil {
+			return nil
+		}
+		// With no signature an order does nothing, but gets its answer again if it has had one.
+		if _, err := c.SubmitOrder(ctx, orders[0].Unsigned()); protocol.CodeOf(err) == protocol.NotAllowed {
+			return beyond
+		} else if err != nil {
+			return err
+		}
+		orders = orders[1:]
+	}
 }
 
 // Withdraw voids a steward's signature on the proposal, for good.

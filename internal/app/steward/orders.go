@@ -69,8 +69,20 @@ func (orders Orders) Encode() ([]byte, error) {
 	return text.Bytes(), nil
 }
 
-// Check refuses orders that no node would read, or that have a bad signature.
+// belongTogether reports whether these are one order, or the parts of one long list. The ledger takes each
+// order alone, so with any other mixture, a refusal of one could hide that another had moved money.
+func (orders Orders) belongTogether() bool {
+	all := func(kind protocol.ActionKind) bool {
+		return !slices.ContainsFunc(orders, func(o *protocol.Order) bool { return o.Action.Kind != kind })
+	}
+	return len(orders) == 1 || all(protocol.OpenAccounts) || all(protocol.SetLimits)
+}
+
+// Check refuses orders that no node would read, that have a bad signature, or that do not belong together.
 func (orders Orders) Check(ledger protocol.Hash) error {
+	if !orders.belongTogether() {
+		return protocol.Errorf("mixed_orders", "only the parts of an import, or of a list of limits, go together; put each other order in a file of its own")
+	}
 	for _, order := range orders {
 		if err := order.Check(ledger); err != nil {
 			return err

@@ -119,12 +119,23 @@ func (s Steward) Approve(ctx context.Context, ref Ref) (None, error) {
 	if s.client.Roster().Committee().IsSteward(protocol.PublicKeyOf(s.key)) {
 		p, err = orders.Propose(ctx, s.client, s.key)
 	} else {
-		p.Opened, err = orders.Submit(ctx, s.client, func(int) {})
+		p.Opened, err = s.submitAsClerk(ctx, orders)
 	}
 	if err != nil {
 		return None{}, err
 	}
 	return None{}, s.note(p)
+}
+
+func (s Steward) submitAsClerk(ctx context.Context, orders steward.Orders) ([]protocol.AccountID, error) {
+	clerk, err := s.Clerk(ctx, None{})
+	if err == nil {
+		err = orders.CheckClerk(ctx, s.client, clerk)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return orders.Submit(ctx, s.client, func(int) {})
 }
 
 // Withdraw takes the steward's signature off a proposal.

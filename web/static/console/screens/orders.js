@@ -24,7 +24,7 @@ let shown;
 /** Fetches the papers, and draws the screen again whenever other stewards change one that `matters`. */
 async function watch(signal, matters = (_paper) => true) {
   const papers = await call("papers");
-  const gist = (all) => JSON.stringify(all.filter(matters).map(({ id, state, signedBy }) => [id, state, signedBy]));
+  const gist = (all) => JSON.stringify(all.filter(matters).map(({ id, state, signedBy, partDone }) => [id, state, signedBy, partDone]));
   shown = gist(papers);
   async function look() {
     const now = signal.aborted || acting || document.hidden ? undefined : await call("papers").then(gist, () => undefined);
@@ -89,7 +89,7 @@ async function body(id, signal) {
     paper.by && h("p.small.soft", {}, words.proposedBy(paper.by)),
     paper.partDone > 0 && notice("warn", words.partDone(paper.partDone, paper.actions.length)),
     paper.refusal && notice("bad", words.refusedBecause(paper.refusal)),
-    (isOpen(paper) || paper.state === "draft") && [h("p.small.soft", {}, words.validUntil(moment(paper.expires))), nextStep(paper)],
+    (isOpen(paper) || ["draft", "withdrawn"].includes(paper.state)) && [h("p.small.soft", {}, words.validUntil(moment(paper.expires))), nextStep(paper)],
     subject && !session.clerk && h("p", {}, accountLink(subject, words.seeAccount)),
   );
   return h("div.columns", {},
