@@ -59,13 +59,14 @@ func TestLong_TheFirstScreenSaysWhatIsOwedAndKeepsANameThatRunsTheOtherWayApart(
 	c := up(t)
 	ada := readyMember(t, c, "Ada Thorne", 400_00)
 	funds := c.Account(ada.key.Account)
-	funds.Advanced = 100_00
+	funds.Advanced, funds.DuesOwed = 100_00, 30_00
 	ada.suppose(map[string]any{
-		"funds":   funds,
-		"names":   map[string]string{"10000216": "توم"},
-		"notices": []any{map[string]any{"kind": "refused", "why": protocol.Forked, "amount": 5_00, "other": "10000216"}},
+		"remaining": 300_00,
+		"funds":     funds,
+		"names":     map[string]string{"10000216": "توم"},
+		"notices":   []any{map[string]any{"kind": "refused", "why": protocol.Forked, "amount": 5_00, "other": "10000216"}},
 	})
-	ada.See("Owed to the reserve\n100.00", "5.00 from \u2068توم\u2069 will not arrive")
+	ada.See("Owed to the reserve\n100.00", "Dues owed\n30.00", "Yours to spend with signal\n70.00", "5.00 from \u2068توم\u2069 will not arrive")
 	ada.Inspect("home-advanced")
 }
 

@@ -17,12 +17,12 @@ const isOther = (d) => d.escrow > 0 && !isTied(d) && d.device !== state.device;
 /** Why this device can get no more credit, if it cannot. */
 export const noTopUps = () => state.stopped || (state.funds?.paused && "paused") || (state.funds?.suspended && "suspended");
 
-/** The account's credit that this device cannot spend with no signal. With what it can, that makes the balance plus the limit. */
+/** The account's credit that this device cannot spend with no signal. With what it can, that makes the balance plus the limit, less dues. */
 export function elsewhere() {
   const others = (state.funds?.devices ?? []).filter(isOther).reduce((sum, d) => sum + d.escrow, 0);
   const held = state.tiedUp.amount;
   // The last view's own figure would miss a top-up since then, and this device's credit once it has expired.
-  const free = state.balance + (state.funds?.limit ?? 0) - state.remaining - others - held;
+  const free = state.balance + (state.funds?.limit ?? 0) - state.remaining - others - held - (state.funds?.dues_owed ?? 0);
   return { others, free: noTopUps() || state.receiveOnly ? 0 : Math.max(0, free), held };
 }
 
@@ -87,7 +87,7 @@ export function carry() {
     await syncBriefly();
     present(carried, since);
   };
-  const hint = t.carry.hint(money(state.remaining), money(state.funds?.free ?? 0));
+  const hint = t.carry.hint(money(state.remaining), money(elsewhere().free));
   const value = state.want > 0 && typed(state.want);
   return {
     title: t.carry.title,
