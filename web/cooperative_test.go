@@ -24,12 +24,6 @@ func TestAStewardSetsDuesSpendsThemAndClosesAnAccount(t *testing.T) {
 
 	d.Press("Dues and funds")
 	d.See("Monthly dues")
-	d.Type("Cheated or waiting payee's account", bea.key.Account.String())
-	d.Type("Amount not paid", "1")
-	d.Type("Payment's number", "1:1")
-	d.Press("Review making good")
-	d.See("to make good the unpaid payment 1:1")
-	d.Press("Dues and funds")
 	d.Type("Payee's account number", ada.String())
 	d.Type("Amount to pay", "2")
 	d.Press("Review the payment")
@@ -57,5 +51,22 @@ func TestAStewardSetsDuesSpendsThemAndClosesAnAccount(t *testing.T) {
 	d.Press("Members", "Bea Marsh")
 	d.See("Dues owed 11.76")
 	bea.Reload()
-	bea.See("Dues owed", "11.76")
+	bea.See("Dues owed", "11.76", "Monthly dues")
+}
+
+func TestLong_AStewardMakesACheatedPayeeGood(t *testing.T) {
+	c := up(t)
+	bea := readyMember(t, c, "Bea Marsh", 1_00)
+	fork(t, c, c.OpenAccount("Ada Thorne", 400_00).Account, protocol.Reserve, bea.key.Account)
+	d := newWorkstation(t, c).signIn(c.StewardFile())
+
+	d.Press("Dues and funds")
+	d.Type("Cheated or waiting payee's account", bea.key.Account.String())
+	d.Type("Amount not paid", "35")
+	d.Type("Payment's number", "2:1")
+	d.Press("Review making good")
+	d.carryOut("to make good the unpaid payment 2:1")
+	bea.Reload()
+	bea.See("Unpaid payment made good", "+35.00")
+	bea.Inspect("made-good")
 }

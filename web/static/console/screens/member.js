@@ -61,7 +61,10 @@ function devices({ account, devices, time }) {
 
 /** A button or a form for each kind of order that has one in the table of orders, unless it would change nothing. */
 function changes(m) {
-  const pointless = { suspend: m.suspended, reinstate: !m.suspended, resume: !m.paused, close_account: m.closed, write_off: !m.closed };
+  const pointless = {
+    suspend: m.suspended, reinstate: !m.suspended, resume: !m.paused,
+    close_account: m.closed, set_limit: m.closed, set_advance_cap: m.closed, write_off: !m.closed,
+  };
   const present = { set_limit: m.set_limit, set_advance_cap: m.advance_cap, write_off: Math.max(0, m.advanced - m.balance) };
   return session.actions.filter(({ kind, button }) => button && !pointless[kind]).map(({ kind, button, prompt }) => {
     const wish = { kind, account: m.account };
