@@ -53,8 +53,10 @@ func (m *Market) administer(ctx context.Context, end time.Time) {
 		case 1:
 			totals, err := m.client(nil).Reader(m.Steward).Overview(ctx)
 			if m.expect(NoFalseRefusal, protocol.OK, err, "reading the totals"); err == nil {
-				amount := 1 + totals.Funds*protocol.Amount(dice.IntN(150))/100
-				m.decide(ctx, protocol.Action{Kind: protocol.PayOut, To: protocol.AccountID(1 + dice.IntN(m.Accounts)), Amount: amount})
+				amount, to := 1+totals.Funds*protocol.Amount(dice.IntN(150))/100, protocol.AccountID(1+dice.IntN(m.Accounts))
+				// A short run may never draw too much by chance, so each turn first reaches into the reserve's limit.
+				m.decide(ctx, protocol.Action{Kind: protocol.PayOut, To: to, Amount: 1 + totals.Funds + totals.ReserveFree/3})
+				m.decide(ctx, protocol.Action{Kind: protocol.PayOut, To: to, Amount: amount})
 			}
 		default:
 			m.makeGood(ctx, dice)
