@@ -94,14 +94,14 @@ func monthOf(t protocol.Time) int {
 	return 12*year + int(month)
 }
 
-// goRound collects from the next few accounts.
+// goRound collects dues and repayments from the next few accounts, whose devices may never sync again.
 func (l *Ledger) goRound() {
 	if l.levy.round == 0 {
 		return
 	}
 	for end := min(l.levy.round+roundStep, l.accounts.len); l.levy.round < end; l.levy.round++ {
 		l.bringRate(l.levy.round)
-		l.collectDues(l.levy.round)
+		l.drainAndRepay(l.levy.round)
 	}
 	if l.levy.round >= l.accounts.len {
 		l.levy.round, l.levy.newRate = 0, false

@@ -55,23 +55,19 @@ func (l *Ledger) holds(id protocol.AccountID) (all, claimable protocol.Amount) {
 	return all, claimable
 }
 
-// due is the part of an account's advances that no hold covers any more.
+// due is the part of an account's advances that no hold covers any more, or all of a closed account's.
 func (l *Ledger) due(id protocol.AccountID) protocol.Amount {
-	advanced := l.accounts.at(id).advanced
-	if advanced == 0 {
-		return 0
+	a := l.accounts.at(id)
+	if a.advanced == 0 || a.closed {
+		return a.advanced
 	}
 	holds, _ := l.holds(id)
-	return max(0, advanced-holds)
+	return max(0, a.advanced-holds)
 }
 
 // drainAndRepay puts free credit to its first uses, ahead of any grant: a lowered
 // limit takes hold, what is due to the reserve is repaid, and dues are collected.
-// A closed account first returns all that it can of its advance, since its limit will never come back.
 func (l *Ledger) drainAndRepay(id protocol.AccountID) {
-	if a := l.accounts.at(id); a.closed {
-		l.repay(id, min(a.advanced, l.free(id)))
-	}
 	l.drainLimit(id)
 	l.repay(id, min(l.due(id), l.free(id)))
 	l.collectDues(id)

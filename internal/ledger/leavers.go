@@ -11,8 +11,10 @@ import (
 // closeAccount is a suspension that also takes away the limit, and stops the monthly dues. So the account's grants
 // drain as usual, and payments to it are credited as usual.
 func (l *Ledger) closeAccount(order allowedAction) {
-	l.collectDues(order.Account) // first, while the limit can pay for them
+	// Dues and the advance come first, while the limit can pay for them.
+	l.drainAndRepay(order.Account)
 	a := l.editAccount(order.Account)
+	l.repay(order.Account, min(a.advanced, l.free(order.Account)))
 	if !a.closed {
 		a.chargedAtClose = l.levy.charged
 	}
@@ -42,8 +44,8 @@ func (s *state) funds() protocol.Amount {
 // payOut pays from the cooperative's funds, or from what a closed account has left over.
 func (l *Ledger) payOut(a allowedAction) protocol.Result {
 	from, funds := l.accounts.at(a.Account), l.funds()
-	if a.Account != protocol.Reserve { // neither its limit nor an advance is its own money
-		funds = l.spare(a.Account, 0) - from.setLimit - (from.advanced - l.due(a.Account)) - l.duesOwed(a.Account)
+	if a.Account != protocol.Reserve { // its limit is not its own money
+		funds = l.spare(a.Account, 0) - from.setLimit - l.duesOwed(a.Account)
 	}
 	switch {
 	case a.To >= l.accounts.len || a.To == a.Account:

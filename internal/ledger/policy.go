@@ -108,8 +108,12 @@ func part(total, a, b protocol.Amount) protocol.Amount {
 
 // borrows reports whether the syncing device needs an advance of the given amount. It does if a payment fits only
 // with the advance, or if the account's credit is less than the device asks for: what its member has set, or else
-// a few times its peak, and for the main device at least the advance itself.
+// a few times its peak, and for the main device at least the advance itself. It never does if dues or a lowered
+// limit would take all of it.
 func (h *household) borrows(amount protocol.Amount) bool {
+	if h.free+amount <= 0 {
+		return false
+	}
 	self := h.members[0]
 	asks := self.Want
 	if !self.Set() {

@@ -63,9 +63,12 @@ func (d *device) releases(s *protocol.Sync) bool {
 func (l *Ledger) release(id protocol.DeviceID, r protocol.Release) {
 	d := l.editDevice(id)
 	d.request, d.resting = max(d.request, r.Through), r.Keep == 0 && !r.Stays // so a request still on its way wins nothing
-	if r.Keep < d.escrow {
+	if freed := d.escrow - r.Keep; freed > 0 {
 		d.released.add(backing{d.escrow, max(l.claimable(d), l.now.Add(l.periodsOf(d).ClaimWindow))}, l.now)
-		l.addEscrow(d, r.Keep-d.escrow)
+		l.addEscrow(d, -freed)
+		if a := l.accounts.at(d.account); a.closed { // before the limit falls, or an unspent advance could never be repaid
+			l.repay(d.account, min(a.advanced, freed))
+		}
 	}
 }
 
