@@ -4,8 +4,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 func TestDuesPayForALeaversDebtAndForACheatedPayee(t *testing.T) {
@@ -64,4 +68,32 @@ func TestLimitsAreSetFromAFileWithAPreview(t *testing.T) {
 	w.write("limits.csv", strings.Replace(good, "50,", "60,", 1))
 	w.says(w.text("account limits STEWARD limits.csv"), "Changed 1 limit.")
 	w.equal("the other limit", w.balance("bea").Limit, 60_00)
+}
+
+func TestAPayeeIsMadeGoodOnlyForTheSideOfAForkThatDidNotPay(t *testing.T) {
+	w := twoOfThree(t)
+	const both = "STEWARD --key ada.key"
+	w.do("account open %s --name payer --limit 500 --recovery payer.key", both)
+	shop := w.do("account open %s --name shop --limit 0 --recovery shop.key", both).Account
+	w.do("device add CHARTER --recovery payer.key --device phone")
+	w.do("device add CHARTER --recovery shop.key --device till")
+	w.do("sync --device phone")
+	w.do("sync --device till")
+	w.do("pay --device phone %s 200.00", protocol.Reserve)
+	w.image("phone", "clone")
+	w.do("pay --device phone %s 20.00", shop)
+	w.do("sync --device phone")
+	w.do("receive --device till %s", w.do("pay --device clone %s 70.00", shop).Receipt)
+	w.do("sync --device till --hand-in")
+
+	// One steward doctors a draft, so that it names the payment that was made.
+	w.refused("not_owed", "cooperative make-good %s %s 20.00 1:2", both, shop)
+	w.says(w.text("cooperative make-good STEWARD %s 70.00 1:2 --draft order.json", shop), "another payment was confirmed")
+	paid := fixture.Must(steward.ParseOrders(w.Roster.Ledger, []byte(w.read("order.json"))))[0].Action
+	paid.Amount = 20_00
+	w.write("paid.json", string(fixture.Must(steward.Draft(paid, time.Now()).Encode())))
+	w.refused("not_owed", "order propose CHARTER --key ada.key paid.json")
+
+	w.do("order propose CHARTER --key ada.key order.json")
+	w.equal("the shop's takings", w.balance("shop").Balance, 90_00)
 }

@@ -160,10 +160,7 @@ var ActionSpecs = []ActionSpec{{
 }, {
 	Kind: PayOut, fields: []field{accountField, paymentField, refField}, says: sayPayOut,
 }, {
-	Kind: MakeGood, fields: []field{paymentField, spendField},
-	says: func(a *Action) Sentence {
-		return Sentence{"pay ", a.Amount, " from the cooperative's account to ", a.To, ", to make good the unpaid payment ", a.Spend.Device, ":", a.Spend.Seq}
-	},
+	Kind: MakeGood, fields: []field{paymentField, spendField}, says: sayMakeGood,
 }}
 
 // Spec returns the kind's row of ActionSpecs, if it has one.
@@ -211,7 +208,7 @@ type Action struct {
 	AtOnce bool      `json:"at_once,omitzero"`
 	To     AccountID `json:"to,omitzero"`
 	Ref    string    `json:"ref,omitzero"`
-	// Spend is the one to make good. Displaced says that a spend to someone else was confirmed under its number.
+	// Spend is the one to make good. Displaced says that another spend was confirmed under its number.
 	Spend     SpendID `json:"spend,omitzero"`
 	Displaced bool    `json:"displaced,omitzero"`
 }

@@ -130,3 +130,11 @@ func sayPayOut(a *Action) Sentence {
 	}
 	return s
 }
+
+func sayMakeGood(a *Action) Sentence {
+	s := Sentence{"pay ", a.Amount, " from the cooperative's account to ", a.To, ", to make good the unpaid payment ", a.Spend.Device, ":", a.Spend.Seq}
+	if a.Displaced {
+		s = append(s, ", on the stewards' word that another payment was confirmed under that number")
+	}
+	return s
+}
