@@ -97,3 +97,19 @@ func TestAPayeeIsMadeGoodOnlyForTheSideOfAForkThatDidNotPay(t *testing.T) {
 	w.do("order propose CHARTER --key ada.key order.json")
 	w.equal("the shop's takings", w.balance("shop").Balance, 90_00)
 }
+
+func TestLong_APayOutThatTimesOutIsMadeOnceWhenItIsTriedAgain(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4})
+	w.member("ada", "100.00")
+	shop := w.member("shop", "0")
+	w.do("levy set STEWARD --monthly 100 --now")
+	w.do("levy set STEWARD --monthly 0")
+	w.Nodes[2].Pause()
+	w.Nodes[3].Pause()
+	w.refused("unavailable", "cooperative pay STEWARD %s 30 --timeout 10s", shop)
+	w.Nodes[2].Resume()
+	w.Nodes[3].Resume()
+	w.do("cooperative pay STEWARD %s 30 --timeout 100s", shop)
+	w.do("cooperative pay STEWARD %s 30", shop) // on purpose
+	w.equal("the shop's balance", w.balance("shop").Balance, 60_00)
+}

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"time"
 
@@ -28,15 +30,51 @@ func (s *session) order(action protocol.Action) (cli.Result, error) {
 		}
 		return file.summary(), file.create()
 	}
+	if err := s.checkSigners(action); err != nil {
+		return nil, err
+	}
+	if action.Kind == protocol.PayOut || action.Kind == protocol.WriteOff || action.AtOnce {
+		return s.orderOnce(action)
+	}
 	if s.flags.propose {
 		now, _ := steward.Now(s.ctx, s.Client, time.Now())
 		return s.propose(steward.Draft(action, now))
 	}
-	if err := s.checkSigners(action); err != nil {
-		return nil, err
-	}
 	result, err := s.Order(s.ctx, action, s.keys...)
 	return s.doneWith(action, result), err
+}
+
+// orderOnce is for an action that would move money again if it were repeated. An order that gets no answer may yet be
+// carried out. So it is kept beside the key until there is one, and the same command then sends the same order.
+func (s *session) orderOnce(action protocol.Action) (result cli.Result, err error) {
+	ledger := s.Roster().Ledger
+	name := (&protocol.Order{Action: action}).ID(ledger).ShortHash()
+	path := fmt.Sprintf("%s.%s.unanswered", s.flags.stewards[0], name)
+	file, err := readOrderFile(path, s.Roster())
+	if errors.Is(err, fs.ErrNotExist) {
+		now, _ := steward.Now(s.ctx, s.Client, time.Now())
+		file = &orderFile{path, s.Roster(), steward.Draft(action, now)}
+		err = file.create()
+	} else if err == nil {
+		fmt.Fprintln(os.Stderr, "This order got no answer before, and may have been carried out. It is sent again, and counts only once.")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("keeping the order until it is answered (or use --draft FILE): %w", err)
+	}
+
+	order := &protocol.Order{Nonce: file.orders[0].Nonce, Expires: file.orders[0].Expires, Action: action}
+	orders := steward.Orders{order}
+	if s.flags.propose {
+		result, err = s.propose(orders)
+	} else {
+		orders.Sign(ledger, s.keys...)
+		_, err = s.SubmitOrder(s.ctx, order)
+		result = s.doneWith(action, protocol.Result{})
+	}
+	if protocol.CodeOf(err) != protocol.Unavailable {
+		os.Remove(path) // A failure here must not make a payment look refused.
+	}
+	return result, err
 }
 
 // draft makes an order, with the signatures of the session's keys, that is yet
