@@ -12,14 +12,22 @@ import (
 )
 
 // BenchmarkApply times the one stage of a burst that cannot run in parallel.
-func BenchmarkApply(b *testing.B) { applyBurst(b, p.Levy{}) }
+func BenchmarkApply(b *testing.B) { applyBurst(b, p.Levy{}, p.Levy{}) }
 
 // BenchmarkApplyWithDues has every sync pay monthly dues and a share of its sales, during a round of collection.
-func BenchmarkApplyWithDues(b *testing.B) { applyBurst(b, p.Levy{Monthly: 100, Share: 150}) }
+func BenchmarkApplyWithDues(b *testing.B) {
+	applyBurst(b, p.Levy{Share: 150}, p.Levy{Monthly: 100, Share: 150})
+}
 
-func applyBurst(b *testing.B, levy p.Levy) {
+// BenchmarkApplyAtANewRate is the worst case: the share has only just changed, and the round has reached no payee.
+func BenchmarkApplyAtANewRate(b *testing.B) {
+	applyBurst(b, p.Levy{}, p.Levy{Monthly: 100, Share: 150})
+}
+
+func applyBurst(b *testing.B, before, levy p.Levy) {
 	const accounts, syncs, spends = 300_000, 2000, 500
 	w := newWorld(b)
+	w.order(p.Action{Kind: p.SetLevy, Levy: before})
 	var burst [][]byte
 	for range syncs {
 		d := w.open(1e6, 1).phones[0]
@@ -29,7 +37,6 @@ func applyBurst(b *testing.B, levy p.Levy) {
 		}
 		burst = append(burst, d.request(0))
 	}
-	w.order(p.Action{Kind: p.SetLevy, Levy: levy})
 	w.openMany(accounts, 0)
 	w.order(p.Action{Kind: p.SetLevy, Levy: levy, AtOnce: true})
 	verified := verify(b, burst)
