@@ -21,7 +21,7 @@ help:
 wasm:
 	$(GO) generate ./web
 
-## build: put tallyline, tallyline-node and tallyline-lab in bin/
+## build: put tallyline, tallyline-node, and tallyline-lab with its worker, in bin/
 build: wasm
 	CGO_ENABLED=0 $(GO) build $(TAGS) -o bin/ ./cmd/...
 

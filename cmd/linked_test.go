@@ -45,17 +45,33 @@ func TestShippedProgramsLinkOnlyListedPackagesAndNoneOfTheLab(t *testing.T) {
 					outside = append(outside, line)
 				}
 			}
-			file := filepath.Join("testdata", filepath.Base(program)+".txt")
-			if *update {
-				require.NoError(t, os.WriteFile(file, []byte(strings.Join(outside, "")), 0o644))
-			}
-			text, err := os.ReadFile(file)
-			require.NoError(t, err)
-			if listed := slices.Collect(strings.Lines(string(text))); !slices.Equal(listed, outside) {
-				t.Errorf("%s now links:\n%sand no longer links:\n%sIf that is right, run `go test ./cmd -update`.",
-					program, without(outside, listed), without(listed, outside))
-			}
+			holdToList(t, program, outside)
 		})
+	}
+}
+
+// A machine holds hundreds of these processes, and they stand for devices. So the list has our own packages too.
+func TestTheLabsDevicesLinkOnlyListedPackagesAndNoneOfANode(t *testing.T) {
+	const program = "cmd/tallyline-lab-worker"
+	lines := linked(t, program, linux)
+	for _, line := range lines {
+		if ours, ok := strings.CutPrefix(line, ourModule+" ./internal/"); ok {
+			require.True(t, strings.HasPrefix(ours, "platform/"), "%s must not link internal/%s", program, ours)
+		}
+	}
+	holdToList(t, program, lines)
+}
+
+func holdToList(t *testing.T, program string, lines []string) {
+	file := filepath.Join("testdata", filepath.Base(program)+".txt")
+	if *update {
+		require.NoError(t, os.WriteFile(file, []byte(strings.Join(lines, "")), 0o644))
+	}
+	text, err := os.ReadFile(file)
+	require.NoError(t, err)
+	if listed := slices.Collect(strings.Lines(string(text))); !slices.Equal(listed, lines) {
+		t.Errorf("%s now links:\n%sand no longer links:\n%sIf that is right, run `go test ./cmd -update`.",
+			program, without(lines, listed), without(listed, lines))
 	}
 }
 

@@ -38,7 +38,7 @@ type Options struct {
 	NodeRTT          time.Duration
 	NodeMbits        float64
 	// Workers is how many processes share the devices; 0 chooses. With
-	// Processes, each device has a process and files of its own.
+	// Processes, each device that acts after time 0 has a process and files of its own.
 	Workers   int
 	Processes bool
 	// RealReceipts has every receipt signed and checked, even if payees could draw them from the seed.
@@ -48,6 +48,11 @@ type Options struct {
 	Dir  string
 	Keep bool
 	Log  *slog.Logger
+}
+
+// WorkerBeside returns the path of the program that plays devices, given that of tallyline-lab.
+func WorkerBeside(self string) string {
+	return filepath.Join(filepath.Dir(self), "tallyline-lab-worker")
 }
 
 // DefaultReserve is a tenth of all credit limits.
@@ -154,7 +159,7 @@ func (t *trial) hire(ctx context.Context) (err error) {
 		}
 	}
 	t.enrolment.DrawnReceipts = t.enrolment.DrawnReceipts && !t.RealReceipts
-	options := fleet.Options{Enrolment: t.enrolment, Shards: 1, Command: []string{t.Self, "worker"}, Workers: t.Workers}
+	options := fleet.Options{Enrolment: t.enrolment, Shards: 1, Program: WorkerBeside(t.Self), Workers: t.Workers}
 	if t.Processes {
 		options.Folder = filepath.Join(t.dir, "devices")
 	}
@@ -205,6 +210,6 @@ func (t *trial) explain(err error) error {
 func (t *trial) keep() error {
 	return errors.Join(
 		home.WriteJSON(filepath.Join(t.dir, "enrolment.json"), t.enrolment),
-		t.result.Save(filepath.Join(t.dir, "devices.record")),
+		SaveResult(filepath.Join(t.dir, "devices.record"), t.result),
 	)
 }

@@ -1,11 +1,17 @@
 package lab
 
 import (
+	"compress/gzip"
 	"context"
+	"encoding/gob"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"os"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/lab/fleet"
 )
 
@@ -37,4 +43,37 @@ func PlayShard(ctx context.Context, o fleet.Options, start func() (time.Time, er
 		result.Tally.Troubles[fmt.Sprintf("shard %d finished its set-up %v after time 0", o.Shard, -early)]++
 	}
 	return result, err
+}
+
+// SaveResult writes a result to a file.
+func SaveResult(path string, r *fleet.Result) error {
+	return disk.Replace(disk.OS, path, func(w io.Writer) error {
+		zipped := gzip.NewWriter(w)
+		return errors.Join(gob.NewEncoder(zipped).Encode(r), zipped.Close())
+	})
+}
+
+// LoadResults reads and merges what SaveResult wrote.
+func LoadResults(paths []string) (*fleet.Result, error) {
+	parts := make([]*fleet.Result, len(paths))
+	for i, path := range paths {
+		parts[i] = new(fleet.Result)
+		if err := loadResult(path, parts[i]); err != nil {
+			return nil, fmt.Errorf("reading the record %s: %w", path, err)
+		}
+	}
+	return fleet.Merge(parts...)
+}
+
+func loadResult(path string, r *fleet.Result) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	unzipped, err := gzip.NewReader(file)
+	if err != nil {
+		return err
+	}
+	return gob.NewDecoder(unzipped).Decode(r)
 }

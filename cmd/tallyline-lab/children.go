@@ -4,19 +4,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"ferrowmere.coop/tallyline/internal/app/cli"
-	"ferrowmere.coop/tallyline/lab/fleet"
 	"ferrowmere.coop/tallyline/lab/liar"
 	"ferrowmere.coop/tallyline/lab/rig"
 )
 
 // The lab starts itself with these commands. They are of no use by hand.
-
-func workerCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "worker", Hidden: true, Args: cobra.NoArgs,
-		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) { return nil, fleet.Serve(cmd.Context()) }),
-	}
-}
 
 func liarCommand() *cobra.Command {
 	var dir string

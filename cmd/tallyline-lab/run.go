@@ -56,6 +56,6 @@ folder is then kept. docs/lab.md describes workloads and the report.`,
 		"add a node event, as `JSON`; it may also do what a workload cannot, such as old-disk, replace or forged-syncs (see docs/lab.md)")
 	cmd.Flags().StringVar(&dues, "dues", "", "charge one month's dues at the start, and a share of all sales: `AMOUNT,PERCENT`")
 	cmd.Flags().IntVar(&machine.options.Workers, "workers", 0, "how many processes share the devices (default: by their number)")
-	cmd.Flags().BoolVar(&machine.options.Processes, "processes", false, "give each device a process and files of its own")
+	cmd.Flags().BoolVar(&machine.options.Processes, "processes", false, "give each device that acts after time 0 a process and files of its own")
 	return cmd
 }

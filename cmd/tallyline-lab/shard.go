@@ -116,12 +116,12 @@ machine, and late enough for all of them to finish their set-up.`,
 			if err != nil {
 				return nil, err
 			}
-			options.Command = []string{self, "worker"}
+			options.Program = lab.WorkerBeside(self)
 			result, err := lab.PlayShard(cmd.Context(), options, func() (time.Time, error) { return timeZero(cmd, start) }, progress(cmd))
 			if err != nil {
 				return nil, err
 			}
-			return wrote(out, result.Save(out))
+			return wrote(out, lab.SaveResult(out, result))
 		}),
 	}
 	cmd.Flags().IntVar(&options.Shard, "index", 0, "which shard this is, from 0")
@@ -129,7 +129,7 @@ machine, and late enough for all of them to finish their set-up.`,
 	cmd.Flags().StringVar(&start, "start", "0", "time 0, in `seconds` since 1970; 0 for when this shard is ready; - to read it from the standard input then")
 	cmd.Flags().StringVar(&out, "out", "", "the `file` for the record")
 	cmd.Flags().IntVar(&options.Workers, "workers", 0, "how many processes share the devices (default: by their number)")
-	cmd.Flags().StringVar(&options.Folder, "processes", "", "give each device a process of its own, and files under this `folder`")
+	cmd.Flags().StringVar(&options.Folder, "processes", "", "give each device that acts after time 0 a process of its own, and files under this `folder`")
 	cli.Require(cmd, "out")
 	return cmd
 }
@@ -163,7 +163,7 @@ func checkCommand() *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
-			result, err := fleet.LoadResults(args[1:])
+			result, err := lab.LoadResults(args[1:])
 			if err != nil {
 				return nil, err
 			}

@@ -2,11 +2,10 @@ package fleet
 
 import (
 	"context"
+	"encoding/gob"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"net/rpc"
 	"os"
 	"os/exec"
 	"runtime"
@@ -25,6 +24,8 @@ const (
 	maxWorkers       = 16
 	// parallelInAll is how many untimed actions are under way at once, over all shards.
 	parallelInAll = 4096
+	// writersAtOnce is how many devices with files pay at once in the set-up: enough for the disk to join their fsyncs.
+	writersAtOnce = 32
 )
 
 // Options say which devices a crew plays, and how.
@@ -32,11 +33,11 @@ type Options struct {
 	Enrolment *Enrolment
 	// The crew plays shard Shard, from 0, of Shards.
 	Shard, Shards int
-	// Command starts a process that calls Serve.
-	Command []string
-	// Workers is how many processes share the devices; 0 chooses.
+	// Program is the path of tallyline-lab-worker.
+	Program string
+	// Workers is how many processes share the devices that have none of their own; 0 chooses.
 	Workers int
-	// Folder, if set, gives each device a process of its own and files under it.
+	// Folder, if set, gives each device that acts after time 0 a process of its own, and files under it.
 	Folder string
 }
 
@@ -46,15 +47,16 @@ type Job struct {
 	End       time.Duration
 	Devices   []workload.Device
 	Parallel  int
-	Workers   int // how many share this machine
-	Worker    int // which of them this is
-	Folder    string
+	Workers   int    // how many of its kind share this machine
+	Worker    int    // which of them this is
+	Folder    string // set if it has one device, with files
 	Post      string // the folder where workers listen for real receipts, if there are any
 }
 
 // A Crew is the worker processes that play one shard's devices.
 type Crew struct {
 	plan     *workload.Plan
+	drawn    bool
 	parallel int
 	workers  []*hand
 	post     string
@@ -62,8 +64,10 @@ type Crew struct {
 
 // A hand is the crew's handle on one worker process.
 type hand struct {
-	process *exec.Cmd
-	*rpc.Client
+	job          Job
+	process      *exec.Cmd
+	instructions *gob.Encoder
+	replies      *gob.Decoder
 }
 
 // Hire starts the workers and has them make their devices. The caller must Dismiss them.
@@ -72,10 +76,8 @@ func Hire(ctx context.Context, o Options) (*Crew, error) {
 	if err != nil {
 		return nil, err
 	}
-	devices := slices.Collect(plan.Shard(o.Shard, o.Shards))
-	workers := o.workers(len(devices))
-	c := &Crew{plan: plan, parallel: max(parallelInAll/o.Shards, 1)}
-	if plan.Pays() && !o.Enrolment.DrawnReceipts {
+	c := &Crew{plan: plan, drawn: o.Enrolment.DrawnReceipts, parallel: max(parallelInAll/o.Shards, 1)}
+	if plan.Pays() && !c.drawn {
 		if o.Shards > 1 {
 			return nil, errors.New("real receipts cannot cross between shards; play this enrolment as one shard")
 		}
@@ -83,18 +85,17 @@ func Hire(ctx context.Context, o Options) (*Crew, error) {
 			return nil, err
 		}
 	}
-	if err := c.start(o.Command, workers); err != nil {
-		c.Dismiss()
-		return nil, err
-	}
-	common := Job{Enrolment: o.Enrolment, End: plan.End(), Parallel: max(c.parallel/workers, 1), Workers: workers, Folder: o.Folder, Post: c.post}
-	err = c.each(ctx, workers, func(ctx context.Context, i int) error {
-		job := common
-		job.Worker = i
-		for d := i; d < len(devices); d += workers {
-			job.Devices = append(job.Devices, devices[d])
+	for _, job := range c.jobs(o) {
+		h, err := startHand(o.Program, job)
+		if err != nil {
+			c.Dismiss()
+			return nil, fmt.Errorf("starting a process for devices: %w", err)
 		}
-		return c.workers[i].call(ctx, "Open", &job, nil)
+		c.workers = append(c.workers, h)
+	}
+	err = c.each(ctx, len(c.workers), func(ctx context.Context, i int) error {
+		_, err := c.workers[i].tell(ctx, instruction{Stage: opening, Job: &c.workers[i].job})
+		return err
 	})
 	if err != nil {
 		c.Dismiss()
@@ -103,22 +104,36 @@ func Hire(ctx context.Context, o Options) (*Crew, error) {
 	return c, nil
 }
 
-func (c *Crew) start(command []string, workers int) error {
-	for range workers {
-		h, err := startHand(command, workers)
-		if err != nil {
-			return err
+// jobs shares out the shard's devices.
+func (c *Crew) jobs(o Options) (jobs []Job) {
+	var shared, alone []workload.Device
+	for d := range c.plan.Shard(o.Shard, o.Shards) {
+		// The post finds a worker by its device's number, so it needs all of them to be of one kind.
+		if o.Folder != "" && (c.post != "" || c.plan.IsTimed(d)) {
+			alone = append(alone, d)
+		} else {
+			shared = append(shared, d)
 		}
-		c.workers = append(c.workers, h)
 	}
-	return nil
+	end := c.plan.End()
+	share := func(devices []workload.Device, workers int, folder string) {
+		for i := range workers {
+			job := Job{Enrolment: o.Enrolment, End: end, Parallel: max(c.parallel/workers, 1), Workers: workers, Worker: i, Folder: folder, Post: c.post}
+			for d := i; d < len(devices); d += workers {
+				job.Devices = append(job.Devices, devices[d])
+			}
+			jobs = append(jobs, job)
+		}
+	}
+	if len(shared) > 0 || len(alone) == 0 {
+		share(shared, o.workers(len(shared)), "")
+	}
+	share(alone, len(alone), o.Folder)
+	return jobs
 }
 
 func (o Options) workers(devices int) int {
-	switch {
-	case o.Folder != "":
-		return max(devices, 1)
-	case o.Workers > 0:
+	if o.Workers > 0 {
 		return o.Workers
 	}
 	return min(devices/devicesPerWorker+1, maxWorkers)
@@ -133,9 +148,13 @@ func threadsEach(cores, workers int) int {
 	return max(cores/workers, 2)
 }
 
-func startHand(command []string, workers int) (*hand, error) {
-	process := exec.Command(command[0], command[1:]...)
-	process.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", threadsEach(runtime.NumCPU(), workers)))
+func startHand(program string, job Job) (*hand, error) {
+	process := exec.Command(program)
+	process.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", threadsEach(runtime.NumCPU(), job.Workers)))
+	if job.Folder != "" {
+		// Go lets a heap grow to 4 MiB before it collects garbage; this makes that 1 MiB.
+		process.Env = append(process.Env, "GOMAXPROCS=1", "GOGC=25")
+	}
 	process.Stderr = os.Stderr
 	in, err := process.StdinPipe()
 	if err != nil {
@@ -145,22 +164,20 @@ func startHand(command []string, workers int) (*hand, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := process.Start(); err != nil {
-		return nil, fmt.Errorf("starting a process for devices: %w", err)
-	}
-	return &hand{process, rpc.NewClient(pipes{out, in})}, nil
+	return &hand{job, process, gob.NewEncoder(in), gob.NewDecoder(out)}, process.Start()
 }
 
-func (h *hand) call(ctx context.Context, method string, args, reply any) error {
-	select {
-	case call := <-h.Go("Worker."+method, args, reply, nil).Done:
-		if errors.Is(call.Error, io.ErrUnexpectedEOF) {
-			return errors.New("a process of devices died; if it left no message, the machine may have run out of memory")
-		}
-		return call.Error
-	case <-ctx.Done():
-		return ctx.Err()
+// tell returns once the worker has followed an instruction. If ctx ends first, it kills the worker.
+func (h *hand) tell(ctx context.Context, i instruction) (*Result, error) {
+	defer context.AfterFunc(ctx, func() { _ = h.process.Process.Kill() })()
+	r, err := exchange(h.instructions, h.replies, i)
+	switch {
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case err != nil:
+		return nil, fmt.Errorf("a process of devices died; if it left no message, the machine may have run out of memory (%w)", err)
 	}
+	return r.Result, r.err()
 }
 
 // each does something for every worker, so many at a time.
@@ -173,18 +190,48 @@ func (c *Crew) each(ctx context.Context, atOnce int, do func(ctx context.Context
 	return group.Wait()
 }
 
-// SetUp runs the events that come before time 0, each to its end before the next.
+// SetUp runs the events that come before time 0. Workers wait for each other before
+// each that could show what others have done: one that needs signal, or any if receipts are real.
 func (c *Crew) SetUp(ctx context.Context, log *slog.Logger) error {
+	var stretches [][]instruction
+	add := func(i instruction) {
+		if len(stretches) == 0 || c.post != "" || c.usesNetwork(i) {
+			stretches = append(stretches, nil)
+		}
+		stretches[len(stretches)-1] = append(stretches[len(stretches)-1], i)
+	}
 	for event := range c.plan.Events {
-		if !c.plan.Events[event].IsSetUp() {
-			continue
+		if c.plan.Events[event].IsSetUp() {
+			add(instruction{Stage: settingUp, Event: event})
 		}
-		log.Info("set-up", "event", event, "do", c.plan.Events[event].Do)
-		err := c.callAll(ctx, c.parallel, "SetUp", event)
-		if err == nil && event == c.plan.Outage() {
-			log.Info("ending the outage")
-			err = c.callAll(ctx, c.parallel, "EndOutage", true)
+		if event == c.plan.Outage() {
+			add(instruction{Stage: endingOutage})
 		}
+	}
+	given, ready := make([][]dealt, len(c.workers)), make(chan struct{})
+	go func(workers []*hand) { // meanwhile, for it takes seconds
+		defer close(ready)
+		if c.drawn {
+			deal(c.plan, workers, given)
+		}
+	}(c.workers)
+
+	// A worker with many devices keeps to its own limit. Those with one take turns.
+	turns := map[bool]chan struct{}{true: make(chan struct{}, c.parallel), false: make(chan struct{}, writersAtOnce)}
+	for _, stretch := range stretches {
+		log.Info("set-up", "from_event", stretch[0].Event)
+		err := c.each(ctx, len(c.workers), func(ctx context.Context, w int) error {
+			for _, i := range stretch {
+				if i.Stage == endingOutage {
+					<-ready
+					i.Drawn, given[w] = given[w], nil
+				}
+				if err := c.workers[w].tellInTurn(ctx, i, turns[c.usesNetwork(i)]); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
 		if err != nil {
 			return err
 		}
@@ -192,29 +239,43 @@ func (c *Crew) SetUp(ctx context.Context, log *slog.Logger) error {
 	return nil
 }
 
-// Run plays the timed part, with time 0 at zero, until the closing syncs are over and the receipts have settled.
-func (c *Crew) Run(ctx context.Context, zero time.Time) error {
-	if err := c.callAll(ctx, len(c.workers), "Run", zero); err != nil {
-		return err
-	}
-	return c.callAll(ctx, len(c.workers), "Finish", true)
+func (c *Crew) usesNetwork(i instruction) bool {
+	return i.Stage == settingUp && slices.ContainsFunc(c.plan.Events[i.Event].Do, workload.Action.UsesNetwork)
 }
 
-func (c *Crew) callAll(ctx context.Context, atOnce int, method string, args any) error {
-	return c.each(ctx, atOnce, func(ctx context.Context, i int) error { return c.workers[i].call(ctx, method, args, nil) })
+func (h *hand) tellInTurn(ctx context.Context, i instruction, turns chan struct{}) error {
+	if h.job.Folder != "" {
+		turns <- struct{}{}
+		defer func() { <-turns }()
+	}
+	_, err := h.tell(ctx, i)
+	return err
+}
+
+// Run plays the timed part, with time 0 at zero, until the closing syncs are over and the receipts have settled.
+func (c *Crew) Run(ctx context.Context, zero time.Time) error {
+	if _, err := c.tellAll(ctx, len(c.workers), instruction{Stage: running, Zero: zero}); err != nil {
+		return err
+	}
+	_, err := c.tellAll(ctx, len(c.workers), instruction{Stage: finishing})
+	return err
 }
 
 // Result gathers what the devices saw.
 func (c *Crew) Result(ctx context.Context) (*Result, error) {
-	parts := make([]*Result, len(c.workers))
-	err := c.each(ctx, runtime.NumCPU(), func(ctx context.Context, i int) error {
-		parts[i] = new(Result)
-		return c.workers[i].call(ctx, "Result", true, parts[i])
-	})
+	parts, err := c.tellAll(ctx, runtime.NumCPU(), instruction{Stage: reporting})
 	if err != nil {
 		return nil, err
 	}
 	return Merge(parts...)
+}
+
+func (c *Crew) tellAll(ctx context.Context, atOnce int, i instruction) ([]*Result, error) {
+	results := make([]*Result, len(c.workers))
+	return results, c.each(ctx, atOnce, func(ctx context.Context, w int) (err error) {
+		results[w], err = c.workers[w].tell(ctx, i)
+		return err
+	})
 }
 
 // Dismiss ends the workers.

@@ -52,6 +52,22 @@ func (ids IDs) Device(d workload.Device) protocol.DeviceID {
 	return order.Device + protocol.DeviceID(d.Number-order.FirstNumber)
 }
 
+// find is the reverse of Device.
+func (ids IDs) find(plan *workload.Plan, id protocol.DeviceID) workload.Device {
+	var d workload.Device
+	var first protocol.DeviceID
+	for i, order := range ids {
+		if first <= order.Device && order.Device <= id {
+			first, d.Account, d.Slot = order.Device, i*protocol.MaxOpenings, int(id-order.Device)
+			d.Number = order.FirstNumber + d.Slot
+		}
+	}
+	for ; d.Slot >= plan.Account(d.Account).Devices; d.Account++ {
+		d.Slot -= plan.Account(d.Account).Devices
+	}
+	return d
+}
+
 // A Steward can have a committee carry out an action.
 type Steward func(ctx context.Context, action protocol.Action) (protocol.Result, error)
 

@@ -50,6 +50,9 @@ type fleet struct {
 	recorder *record.Recorder
 	meter    *meter
 
+	alone bool         // it has one device, with files
+	peak  atomic.Int64 // the most private memory that it had when it came to rest
+
 	drawn      *drawing // nil if receipts are real
 	post       *post
 	forking    sync.Map // the devices that have given receipts here, and will be restored
@@ -74,10 +77,10 @@ func newFleet(job *Job) (*fleet, error) {
 	}
 	f := &fleet{
 		roster: roster.Remembering(), plan: plan, ids: job.Enrolment.IDs, end: job.End, parallel: job.Parallel,
-		recorder: record.New(job.Enrolment.Terms), meter: newMeter(plan),
+		recorder: record.New(job.Enrolment.Terms), meter: newMeter(plan), alone: job.Folder != "",
 	}
 	f.shared = dial.New(dial.Options{Dial: f.noting(new(net.Dialer).DialContext)})
-	if f.room = make(room, 1); job.Folder == "" {
+	if f.room = make(room, 1); !f.alone {
 		f.room = newRoom(job.Workers, plan.Nodes)
 	}
 	f.post = &post{f, job.Post, job.Worker, job.Workers}

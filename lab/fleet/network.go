@@ -55,6 +55,7 @@ func (a *actor) network(ctx context.Context, mine *errand) {
 			a.comeBack(ctx, e.step, e.comeBack)
 		}
 		a.queue.finish(outcome)
+		defer f.rest()
 	}
 	<-e.done
 	if !mine.unplanned {

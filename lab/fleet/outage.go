@@ -1,7 +1,7 @@
 package fleet
 
 import (
-	"context"
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -11,11 +11,7 @@ import (
 )
 
 // endOutage runs after the last set-up event that gives receipts. It hands drawn receipts to their payees, and restarts the payers' clocks.
-func (f *fleet) endOutage(ctx context.Context) error {
-	var given [][]drawnReceipt
-	if f.drawn != nil {
-		given = f.drawn.deal(f.actors)
-	}
+func (f *fleet) endOutage(given []dealt) error {
 	for i, a := range f.actors {
 		if given != nil {
 			if err := a.takeDrawn(given[i]); err != nil {
@@ -23,9 +19,7 @@ func (f *fleet) endOutage(ctx context.Context) error {
 			}
 			given[i] = nil
 		}
-		if a.endOutage(); ctx.Err() != nil {
-			return ctx.Err()
-		}
+		a.endOutage()
 	}
 	return nil
 }
@@ -43,54 +37,48 @@ func (a *actor) endOutage() {
 }
 
 // A drawing stands in for the receipts of a predictable workload. Payers sign none. Each
-// payee's process draws the same payments from the seed, and keeps them without their bytes.
+// payee's machine draws the same payments from the seed, and the payee keeps them without their bytes.
 type drawing struct {
 	fleet *fleet
 	// at is where payers' clocks stand until the outage ends, since entries are dated.
-	at     time.Time
-	payers []payer
-	byID   map[protocol.DeviceID]*payer
+	at time.Time
 }
 
-type payer struct {
-	workload.Device
-	baskets []workload.Basket
-}
+// dealt lists the payments that one device took. Each is four varints: the payer's number, account and slot, and its entry.
+type dealt []byte
 
-// A drawnReceipt is a payer's place in drawing.payers, and the number of its entry.
-type drawnReceipt struct{ payer, seq uint32 }
-
-// deal goes through every payment of the whole population, and finds those that each actor took.
-func (w *drawing) deal(actors []*actor) [][]drawnReceipt {
-	plan := w.fleet.plan
-	places := make([]int32, plan.Devices()) // in actors, from 1
-	for i, a := range actors {
-		places[a.Number] = int32(i + 1)
+// deal goes through every payment of the whole population, and puts in given those that each worker's devices took.
+func deal(plan *workload.Plan, workers []*hand, given [][]dealt) {
+	tills := make([]*dealt, plan.Devices())
+	for w, h := range workers {
+		given[w] = make([]dealt, len(h.job.Devices))
+		for i, d := range h.job.Devices {
+			tills[d.Number] = &given[w][i]
+		}
 	}
-	given := make([][]drawnReceipt, len(actors))
 	for d := range plan.Shard(0, 1) {
-		baskets, seq := plan.OutageBaskets(d), uint32(0)
-		for _, basket := range baskets {
+		seq := 0
+		for _, basket := range plan.OutageBaskets(d) {
 			for i := range basket.Count {
 				seq++
-				if place := places[basket.Till(i)]; place > 0 {
-					given[place-1] = append(given[place-1], drawnReceipt{uint32(len(w.payers)), seq})
+				if till := tills[basket.Till(i)]; till != nil {
+					for _, n := range [...]int{d.Number, d.Account, d.Slot, seq} {
+						*till = binary.AppendUvarint(*till, uint64(n))
+					}
 				}
 			}
 		}
-		if seq > 0 {
-			w.payers = append(w.payers, payer{d, baskets})
-		}
 	}
-	w.byID = make(map[protocol.DeviceID]*payer, len(w.payers))
-	for i := range w.payers {
-		w.byID[w.fleet.ids.Device(w.payers[i].Device)] = &w.payers[i]
-	}
-	return given
 }
 
-func (w *drawing) bill(p *payer, seq uint64) device.Bill {
-	i, baskets := int(seq)-1, p.baskets
+func (d *dealt) next() int {
+	n, size := binary.Uvarint(*d)
+	*d = (*d)[size:]
+	return int(n)
+}
+
+func (w *drawing) bill(baskets []workload.Basket, seq uint64) device.Bill {
+	i := int(seq) - 1
 	for ; i >= baskets[0].Count; baskets = baskets[1:] {
 		i -= baskets[0].Count
 	}
@@ -101,18 +89,19 @@ func (w *drawing) clock(d workload.Device) time.Time {
 	return w.at.Add(w.fleet.plan.Traits(d).ClockOffset)
 }
 
-func (a *actor) takeDrawn(receipts []drawnReceipt) error {
+func (a *actor) takeDrawn(receipts dealt) error {
 	if len(receipts) == 0 {
 		return nil
 	}
-	w, ids, payments := a.fleet.drawn, a.fleet.ids, make([]device.Received, len(receipts))
-	for i, r := range receipts {
-		p := &w.payers[r.payer]
-		bill := w.bill(p, uint64(r.seq))
-		payments[i] = device.Received{
-			SpendID: protocol.SpendID{Device: ids.Device(p.Device), Seq: uint64(r.seq)}, From: ids.Account(p.Account),
-			Entry: protocol.Entry{To: bill.To, Amount: bill.Amount, Time: w.clock(p.Device).Unix()},
-		}
+	w, ids := a.fleet.drawn, a.fleet.ids
+	var payments []device.Received
+	for len(receipts) > 0 {
+		payer, seq := workload.Device{Number: receipts.next(), Account: receipts.next(), Slot: receipts.next()}, uint64(receipts.next())
+		bill := w.bill(a.fleet.plan.OutageBaskets(payer), seq)
+		payments = append(payments, device.Received{
+			SpendID: protocol.SpendID{Device: ids.Device(payer), Seq: seq}, From: ids.Account(payer.Account),
+			Entry: protocol.Entry{To: bill.To, Amount: bill.Amount, Time: w.clock(payer).Unix()},
+		})
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -123,14 +112,15 @@ func (a *actor) takeDrawn(receipts []drawnReceipt) error {
 // recall makes a receipt that is about to be handed in, on a copy of the payer's device that
 // pays it all again. If the copy's log differed from the payer's, the ledger would bar them.
 func (w *drawing) recall(id protocol.SpendID) (*protocol.Receipt, error) {
-	p := w.byID[id.Device]
-	twin, err := w.twin(p.Device)
+	payer := w.fleet.ids.find(w.fleet.plan, id.Device)
+	baskets := w.fleet.plan.OutageBaskets(payer)
+	twin, err := w.twin(payer)
 	for seq := uint64(1); seq < id.Seq && err == nil; seq++ {
-		_, err = twin.Spend(w.bill(p, seq))
+		_, err = twin.Spend(w.bill(baskets, seq))
 	}
 	var paid device.Paid
 	if err == nil {
-		paid, err = twin.Pay(w.bill(p, id.Seq))
+		paid, err = twin.Pay(w.bill(baskets, id.Seq))
 	}
 	if err != nil {
 		err = fmt.Errorf("making the receipt for entry %d of device %d: %w", id.Seq, id.Device, err)

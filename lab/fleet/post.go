@@ -2,9 +2,9 @@ package fleet
 
 import (
 	"cmp"
+	"encoding/gob"
 	"fmt"
 	"net"
-	"net/rpc"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -34,15 +34,29 @@ func (p *post) address(worker int) string { return filepath.Join(p.dir, strconv.
 
 // listen takes in letters for as long as the process lives.
 func (p *post) listen() error {
-	server := rpc.NewServer()
-	if err := server.RegisterName("Post", p); err != nil {
-		return err
-	}
 	listener, err := net.Listen("unix", p.address(p.self))
 	if err == nil {
-		go server.Accept(listener)
+		go func() {
+			for {
+				conn, err := listener.Accept()
+				if err != nil {
+					p.fleet.fail(err)
+					return
+				}
+				go p.takeIn(conn)
+			}
+		}()
 	}
 	return err
+}
+
+// takeIn leaves it to the sender to report a connection that breaks.
+func (p *post) takeIn(conn net.Conn) {
+	defer conn.Close()
+	var bag []Letter
+	if gob.NewDecoder(conn).Decode(&bag) == nil {
+		_ = gob.NewEncoder(conn).Encode(replyOf(p.deliver(bag)))
+	}
 }
 
 // send returns once every letter has been shown to its device.
@@ -62,18 +76,19 @@ func (p *post) send(letters []Letter) error {
 // carry keeps no connection, since there may be a worker for each device.
 func (p *post) carry(worker int, bag []Letter) error {
 	if worker == p.self {
-		return p.Deliver(bag, nil)
+		return p.deliver(bag)
 	}
-	other, err := rpc.Dial("unix", p.address(worker))
+	other, err := net.Dial("unix", p.address(worker))
 	if err != nil {
 		return err
 	}
 	defer other.Close()
-	return other.Call("Post.Deliver", bag, nil)
+	r, err := exchange(gob.NewEncoder(other), gob.NewDecoder(other), bag)
+	return cmp.Or(err, r.err())
 }
 
-// Deliver shows letters to this worker's devices.
-func (p *post) Deliver(bag []Letter, _ *bool) error {
+// deliver shows letters to this worker's devices.
+func (p *post) deliver(bag []Letter) error {
 	for _, letter := range bag {
 		i, _ := slices.BinarySearchFunc(p.fleet.actors, letter.Till, func(a *actor, n int) int { return cmp.Compare(a.Number, n) })
 		if err := p.fleet.actors[i].take(letter); err != nil {

@@ -3,94 +3,135 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"encoding/gob"
+	"errors"
 	"io"
-	"net/rpc"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"ferrowmere.coop/tallyline/lab/tally"
 	"ferrowmere.coop/tallyline/lab/usage"
 )
 
-// pipes joins a process's standard input and output into one connection.
-type pipes struct {
-	io.Reader
-	io.WriteCloser
+// A stage is one part of a run. A worker is told of them one at a time, and in this order.
+type stage uint8
+
+const (
+	opening stage = iota
+	settingUp
+	endingOutage
+	running
+	finishing
+	reporting
+)
+
+// An instruction is a stage, with what it needs.
+type instruction struct {
+	Stage stage
+	Job   *Job      // for opening
+	Event int       // for settingUp
+	Drawn []dealt   // for endingOutage: each device's receipts, if they are drawn
+	Zero  time.Time // for running
 }
 
-// Serve makes this process a worker of the crew that started it. It returns
-// when the crew's process has gone.
-func Serve(ctx context.Context) error {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	server := rpc.NewServer()
-	if err := server.RegisterName("Worker", &worker{ctx: ctx}); err != nil {
-		return err
+// A reply says that an instruction, or a delivery of letters, has been carried out.
+type reply struct {
+	Error  string
+	Result *Result // to reporting
+}
+
+func replyOf(err error) reply {
+	if err != nil {
+		return reply{Error: err.Error()}
 	}
-	// The server would let a call finish first, which may take as long as the run.
-	go server.ServeConn(pipes{watchedReader{os.Stdin, stop}, os.Stdout})
-	<-ctx.Done()
+	return reply{}
+}
+
+func (r reply) err() error {
+	if r.Error != "" {
+		return errors.New(r.Error)
+	}
 	return nil
 }
 
-type watchedReader struct {
-	io.Reader
-	ended func()
-}
-
-func (r watchedReader) Read(into []byte) (int, error) {
-	n, err := r.Reader.Read(into)
-	if err != nil {
-		r.ended()
+// exchange sends a message and waits for its reply. Package net/rpc would do, but it costs each process memory.
+func exchange(to *gob.Encoder, from *gob.Decoder, message any) (r reply, err error) {
+	if err = to.Encode(message); err == nil {
+		err = from.Decode(&r)
 	}
-	return n, err
+	return r, err
 }
 
-// A worker answers its crew's calls, which come one at a time and in this order.
+// Serve makes this process a worker of the crew that started it. It returns when
+// the crew's process has gone, even in the middle of a stage, and the process should then end.
+func Serve(in io.Reader, out io.Writer) {
+	todo := make(chan *instruction, 1)
+	defer close(todo)
+	go func() {
+		w, replies := new(worker), gob.NewEncoder(out)
+		for i := range todo {
+			_ = replies.Encode(w.follow(i)) // it fails only if the crew has gone
+		}
+	}()
+	for instructions := gob.NewDecoder(in); ; {
+		i := new(instruction)
+		if instructions.Decode(i) != nil {
+			return
+		}
+		todo <- i
+	}
+}
+
 type worker struct {
-	ctx       context.Context
-	fleet     *fleet
-	inMemory  bool
+	*fleet
 	cpuAtZero time.Duration
 }
 
-func (w *worker) Open(job *Job, _ *bool) (err error) {
-	w.inMemory = job.Folder == ""
-	w.fleet, err = newFleet(job)
-	return err
-}
-
-func (w *worker) SetUp(event int, _ *bool) error {
-	defer runtime.GC() // now, and not in the timed part
-	return cmp.Or(w.fleet.setUp(w.ctx, event), w.fleet.failure())
-}
-
-func (w *worker) EndOutage(_ bool, _ *bool) error {
-	defer runtime.GC()
-	return w.fleet.endOutage(w.ctx)
-}
-
-func (w *worker) Run(zero time.Time, _ *bool) error {
-	w.cpuAtZero = usage.Of(os.Getpid()).CPU
-	w.fleet.run(w.ctx, zero)
-	return w.ctx.Err()
-}
-
-func (w *worker) Finish(_ bool, _ *bool) error {
-	err := w.fleet.finish()
-	w.fleet.meter.update(func(t *tally.Tally) { t.CPU = usage.Of(os.Getpid()).CPU - w.cpuAtZero })
-	return cmp.Or(err, w.ctx.Err())
-}
-
-func (w *worker) Result(_ bool, result *Result) error {
-	if err := w.fleet.failure(); err != nil {
-		return err
+func (w *worker) follow(i *instruction) reply {
+	var err error
+	switch ctx := context.Background(); i.Stage {
+	case opening:
+		if w.fleet, err = newFleet(i.Job); err != nil {
+			return replyOf(err)
+		}
+	case settingUp:
+		err = w.setUp(ctx, i.Event)
+	case endingOutage:
+		err = w.endOutage(i.Drawn)
+	case running:
+		w.cpuAtZero = usage.Of(os.Getpid()).CPU
+		w.run(ctx, i.Zero)
+	case finishing:
+		err = w.finish()
+		w.meter.update(func(t *tally.Tally) { t.CPU = usage.Of(os.Getpid()).CPU - w.cpuAtZero })
+	case reporting:
+		if err = w.failure(); err == nil {
+			return reply{Result: w.result()}
+		}
 	}
-	used, t := usage.Of(os.Getpid()), w.fleet.meter.tally
-	t.Devices, t.Processes = len(w.fleet.actors), 1
-	t.InMemory, t.DrawnReceipts = w.inMemory, w.fleet.drawn != nil
-	t.PeakRSS, t.PrivateBytes = used.PeakRSS, used.Private
-	*result = Result{w.fleet.roster.Ledger, w.fleet.recorder.Record(), t}
-	return nil
+	if i.Stage < running && !w.rest() {
+		runtime.GC() // now, and not in the timed part
+	}
+	return replyOf(cmp.Or(err, w.failure()))
+}
+
+func (w *worker) result() *Result {
+	used, t := usage.Of(os.Getpid()), w.meter.tally
+	t.Devices, t.Processes, t.DrawnReceipts = len(w.actors), 1, w.drawn != nil
+	if t.PeakRSS = used.PeakRSS; w.alone {
+		t.Footprints = []tally.Footprint{{End: used.Private, Peak: max(w.peak.Load(), used.Private)}}
+	}
+	return &Result{w.roster.Ledger, w.recorder.Record(), t}
+}
+
+// rest has a process with one device hand back the memory that it has just
+// used, which Go would keep for minutes. It reports whether this is such a process.
+func (f *fleet) rest() bool {
+	if f.alone {
+		f.peak.Store(max(f.peak.Load(), usage.Of(os.Getpid()).Private))
+		debug.FreeOSMemory()
+	}
+	return f.alone
 }

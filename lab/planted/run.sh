@@ -24,7 +24,7 @@ trial() {
 		promise=$(sed -n 's/^Breaks: //p' "$patch")
 		git apply "$patch" || { echo "STALE   $name: the code has changed; plant it afresh"; return 1; }
 	fi
-	go build -trimpath -o bin/ ./cmd/tallyline-node ./cmd/tallyline-lab
+	go build -trimpath -o bin/ ./cmd/tallyline-node ./cmd/tallyline-lab ./cmd/tallyline-lab-worker
 	[[ $name == hardship-* ]] && workload=workloads/corners/hardships.json
 	if [[ $name == market-* ]]; then
 		bin/tallyline-lab market --dir "$work" --json >report.json 2>log || true

@@ -123,11 +123,38 @@ type Fault struct {
 
 // Load is what the devices' processes used together. CPU is for the timed part.
 type Load struct {
-	Processes    int     `json:"processes"`
-	CPU          float64 `json:"cpu_s"`
-	PeakRSS      int64   `json:"peak_rss_bytes"`
-	PrivateBytes int64   `json:"private_bytes"`
-	HeldBack     int     `json:"held_back"`
+	Processes int     `json:"processes"`
+	CPU       float64 `json:"cpu_s"`
+	PeakRSS   int64   `json:"peak_rss_bytes"`
+	HeldBack  int     `json:"held_back"`
+	// Alone is how many devices had a process of their own. Private is the memory that one of
+	// those shared with no other at the end, and PrivatePeak just after its heaviest action.
+	Alone       int    `json:"devices_with_a_process"`
+	Private     Spread `json:"private_bytes,omitzero"`
+	PrivatePeak Spread `json:"private_peak_bytes,omitzero"`
+}
+
+// A Spread is percentiles of a size.
+type Spread struct {
+	P50 int64 `json:"p50"`
+	P99 int64 `json:"p99"`
+	Max int64 `json:"max"`
+}
+
+func loadOf(t *tally.Tally) Load {
+	var end, peak []int64
+	for _, f := range t.Footprints {
+		end, peak = append(end, f.End), append(peak, f.Peak)
+	}
+	return Load{t.Processes, t.CPU.Seconds(), t.PeakRSS, t.HeldBack, len(t.Footprints), spreadOf(end), spreadOf(peak)}
+}
+
+func spreadOf(sizes []int64) Spread {
+	if len(sizes) == 0 {
+		return Spread{}
+	}
+	slices.Sort(sizes)
+	return Spread{sizes[rank(len(sizes), 50)-1], sizes[rank(len(sizes), 99)-1], sizes[len(sizes)-1]}
 }
 
 // Phases is how many seconds each part of the run took.
@@ -147,7 +174,7 @@ func New(name string, plan *workload.Plan, t *tally.Tally, tip func(workload.Dev
 		ClosingSyncs: syncsOf(t.Events[len(plan.Events)]),
 		LiesCaught:   t.LiesCaught,
 		LoadLate:     lateness(t.Late),
-		Load:         Load{t.Processes, t.CPU.Seconds(), t.PeakRSS, t.PrivateBytes, t.HeldBack},
+		Load:         loadOf(t),
 		Troubles:     t.Troubles,
 		Notes:        notes(t),
 		waits:        t.Waits,
@@ -197,9 +224,9 @@ func perSecond(times []time.Duration) float64 {
 
 // notes says where the lab's devices fall short of real ones, and what could mislead in the figures.
 func notes(t *tally.Tally) []string {
-	storage := "Each device was a process with files of its own, and fsynced every spend."
-	if t.InMemory {
-		storage = "Devices shared processes, and kept their storage in memory."
+	storage := "Devices shared processes, and kept their storage in memory."
+	if alone := len(t.Footprints); alone > 0 {
+		storage = fmt.Sprintf("%d devices were each a process with files of its own, and fsynced every spend; %d shared processes, and kept their storage in memory.", alone, t.Devices-alone)
 	}
 	notes := []string{storage + " They signed every sync and verified every confirmation, but a process checked each vote only once. " +
 		"Each timed action opened fresh TLS connections; set-up and closing syncs reused theirs."}

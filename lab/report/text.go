@@ -110,6 +110,12 @@ func (r *Report) costLines() (lines []string) {
 		lines = append(lines, fmt.Sprintf("A node's mean cost: %.0f µs of CPU a sync; %.0f ns a spend, %.1f times the floor of %.0f ns; %.1f bytes of disk a spend",
 			c.CPUPerSync, c.CPUPerSpend, c.TimesFloor, c.Floor, c.DiskPerSpend))
 	}
+	if l := r.Load; l.Alone > 0 {
+		show := func(s Spread) string {
+			return fmt.Sprintf("%.1f, %.1f and %.1f MiB", float64(s.P50)/mib, float64(s.P99)/mib, float64(s.Max)/mib)
+		}
+		lines = append(lines, fmt.Sprintf("A device's own memory (p50, p99 and max): %s at the end; %s at its peak", show(l.Private), show(l.PrivatePeak)))
+	}
 	return append(lines, fmt.Sprintf("The load: %d processes, %.1f s of CPU, %d MiB of memory at most; %.1f ms late (p99)",
 		r.Load.Processes, r.Load.CPU, r.Load.PeakRSS/mib, r.LoadLate))
 }

@@ -36,15 +36,18 @@ type Tally struct {
 	Troubles map[string]int
 	// Devices is how many devices there were; TimedDevices, how many had signal in the timed part.
 	Devices, TimedDevices int
-	// InMemory says that some devices kept their storage in memory.
-	InMemory bool
+	// Footprints has an entry for each device that was a process, with files. The others kept their storage in memory.
+	Footprints []Footprint
 	// DrawnReceipts says that receipts were made only to be handed in.
 	DrawnReceipts bool
-	// Processes is how many processes ran them; CPU, in the timed part, and the memory figures are sums over those.
-	Processes             int
-	CPU                   time.Duration
-	PeakRSS, PrivateBytes int64
+	// Processes is how many processes ran them; CPU, in the timed part, and PeakRSS are sums over those.
+	Processes int
+	CPU       time.Duration
+	PeakRSS   int64
 }
+
+// A Footprint is the memory that a process shares with no other, in bytes: at the end of the run, and just after its heaviest action.
+type Footprint struct{ End, Peak int64 }
 
 // Tick is the unit in which waits and lateness are kept.
 const Tick = 10 * time.Microsecond
@@ -102,7 +105,7 @@ func (t *Tally) Add(other *Tally) {
 	t.Tries = append(t.Tries, other.Tries...)
 	addCounts(t.Late, other.Late)
 	addCounts(t.Troubles, other.Troubles)
-	t.InMemory = t.InMemory || other.InMemory
+	t.Footprints = append(t.Footprints, other.Footprints...)
 	t.DrawnReceipts = t.DrawnReceipts || other.DrawnReceipts
 	t.LiesCaught += other.LiesCaught
 	t.HeldBack += other.HeldBack
@@ -112,7 +115,6 @@ func (t *Tally) Add(other *Tally) {
 	t.Processes += other.Processes
 	t.CPU += other.CPU
 	t.PeakRSS += other.PeakRSS
-	t.PrivateBytes += other.PrivateBytes
 }
 
 // Add folds in more traffic.

@@ -3,13 +3,14 @@
 package usage
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
-
-	"github.com/prometheus/procfs"
 )
 
 // A Process is what a running process has used.
@@ -20,28 +21,36 @@ type Process struct {
 }
 
 // Of measures a process.
-func Of(pid int) (p Process) {
-	proc, err := procfs.NewProc(pid)
-	if err != nil {
-		return p
-	}
-	if stat, err := proc.Stat(); err == nil {
-		p.CPU = time.Duration(stat.CPUTime() * float64(time.Second))
-	}
-	if status, err := proc.NewStatus(); err == nil {
-		p.PeakRSS, p.Private = int64(status.VmHWM), int64(status.RssAnon)
+func Of(pid int) Process {
+	status := read(fmt.Sprintf("/proc/%d/status", pid))
+	p := Process{PeakRSS: bytesOf(status, "VmHWM:"), Private: bytesOf(status, "RssAnon:")}
+	// After the program's name, the 12th and 13th fields are its user and system time, in hundredths of a second.
+	stat := read(fmt.Sprintf("/proc/%d/stat", pid))
+	if fields := strings.Fields(stat[strings.LastIndex(stat, ")")+1:]); len(fields) > 12 {
+		p.CPU = time.Duration(number(fields[11])+number(fields[12])) * 10 * time.Millisecond
 	}
 	return p
 }
 
 // Memory is the machine's memory in bytes, or a modest guess.
-func Memory() int64 {
-	if proc, err := procfs.NewDefaultFS(); err == nil {
-		if info, err := proc.Meminfo(); err == nil && info.MemTotalBytes != nil {
-			return int64(*info.MemTotalBytes)
-		}
-	}
-	return 16 << 30
+func Memory() int64 { return cmp.Or(bytesOf(read("/proc/meminfo"), "MemTotal:"), 16<<30) }
+
+// These read /proc by hand, because a library for it would cost each device's process memory.
+
+func read(path string) string {
+	text, _ := os.ReadFile(path)
+	return string(text)
+}
+
+func bytesOf(text, label string) int64 {
+	_, rest, _ := strings.Cut(text, label)
+	kib, _, _ := strings.Cut(rest, "kB")
+	return number(strings.TrimSpace(kib)) << 10
+}
+
+func number(text string) int64 {
+	n, _ := strconv.ParseInt(text, 10, 64)
+	return n
 }
 
 // ResetPeak makes a process's PeakRSS count from now. If that is not allowed

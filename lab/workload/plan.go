@@ -123,6 +123,16 @@ func (p *Plan) EverDoes(d Device, a Action) bool {
 	return false
 }
 
+// IsTimed reports whether any event has the device act after time 0.
+func (p *Plan) IsTimed(d Device) bool {
+	for i := range p.Events {
+		if !p.Events[i].IsSetUp() && p.Acts(i, d) {
+			return true
+		}
+	}
+	return false
+}
+
 // Shard yields the devices of every count-th account, starting at index. An
 // account's devices stay together, and each shard gets its share of every group.
 func (p *Plan) Shard(index, count int) iter.Seq[Device] {
