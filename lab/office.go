@@ -86,8 +86,8 @@ func (o *Office) Judge(ctx context.Context, e *fleet.Enrolment, result *fleet.Re
 	if result.Ledger != roster.Ledger {
 		return nil, errors.New("the records are of another enrolment")
 	}
-	if devices := plan.Devices(); result.Tally.Devices != devices {
-		return nil, fmt.Errorf("the records hold %d of the workload's %d devices; give every shard's", result.Tally.Devices, devices)
+	if devices := plan.Devices(); result.Tally.Devices+result.Tally.Missing != devices {
+		return nil, fmt.Errorf("the records hold %d of the workload's %d devices; give every shard's, or --partial", result.Tally.Devices, devices)
 	}
 	committee := check.Committee{Roster: o.client.Roster(), Transport: o.transport, Steward: o.keys[0], Honest: honest}
 	verdict, err := committee.Check(ctx, result.Record)

@@ -17,7 +17,7 @@ import (
 
 // PlayShard plays some of a workload's devices against a committee that
 // someone else runs. Once they are ready it calls start for time 0; the start of 1970 means at once.
-func PlayShard(ctx context.Context, o fleet.Options, start func() (time.Time, error), log *slog.Logger) (*fleet.Result, error) {
+func PlayShard(ctx context.Context, o fleet.Options, start func(context.Context) (time.Time, error), log *slog.Logger) (*fleet.Result, error) {
 	crew, err := fleet.Hire(ctx, o)
 	if err != nil {
 		return nil, err
@@ -26,7 +26,8 @@ func PlayShard(ctx context.Context, o fleet.Options, start func() (time.Time, er
 	if err := crew.SetUp(ctx, log); err != nil {
 		return nil, err
 	}
-	zero, err := start()
+	log.Info("set-up is over")
+	zero, err := start(ctx)
 	if err != nil {
 		return nil, err
 	} else if zero.Unix() == 0 {
@@ -34,7 +35,7 @@ func PlayShard(ctx context.Context, o fleet.Options, start func() (time.Time, er
 	}
 	// A late shard still runs, and its lateness counts in its waits: the others' records are no use without it.
 	early := time.Until(zero).Round(time.Millisecond)
-	log.Info("ready", "time_0_in", early)
+	log.Info("time 0", "in", early)
 	if err := crew.Run(ctx, zero); err != nil {
 		return nil, err
 	}

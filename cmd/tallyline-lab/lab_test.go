@@ -1,9 +1,11 @@
 package main
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"net"
 	"os/exec"
 	"path/filepath"
 	"runtime"
@@ -139,19 +141,25 @@ func TestLong_ReceiptsOrdersAndReadsHoldWhileNodesFailAndLie(t *testing.T) {
 	}
 }
 
-func TestShardsAreCheckedTogetherAndOnlyIfNoneIsMissing(t *testing.T) {
-	takeTurn(t)
-	dir := t.TempDir()
+// enrolOnACommittee returns the enrolment's file, and the flag for the steward's key.
+func enrolOnACommittee(t *testing.T, dir, workload string) (enrolment, key string) {
 	committee, err := local.Create(local.Spec{Dir: dir, Binary: testbin.Path(t, "tallyline-node"), Nodes: 4, GrantLifetime: 24 * time.Hour})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer committee.Close()
+	t.Cleanup(func() { committee.Close() })
 	if err := committee.Start(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	enrolment, key := filepath.Join(dir, "enrolment.json"), "--key="+committee.StewardFile()
-	call(t, 0, new(written), "enrol", "testdata/shards.json", "--charter", committee.CharterFile(), key, "--out", enrolment)
+	enrolment, key = filepath.Join(dir, "enrolment.json"), "--key="+committee.StewardFile()
+	call(t, 0, new(written), "enrol", workload, "--charter", committee.CharterFile(), key, "--out", enrolment)
+	return enrolment, key
+}
+
+func TestShardsAreCheckedTogetherAndOnlyIfNoneIsMissing(t *testing.T) {
+	takeTurn(t)
+	dir := t.TempDir()
+	enrolment, key := enrolOnACommittee(t, dir, "testdata/shards.json")
 
 	start, records := fmt.Sprint(time.Now().Unix()+2), make([]string, 3)
 	var shards sync.WaitGroup
@@ -172,6 +180,49 @@ func TestShardsAreCheckedTogetherAndOnlyIfNoneIsMissing(t *testing.T) {
 	if !strings.Contains(failure.Message, "300 of the workload's 450 devices") {
 		t.Errorf("with a shard missing: %s", failure.Message)
 	}
+	call(t, 0, &r, "check", "--partial", key, enrolment, records[0], records[1])
+	expect(t, "devices that were judged, and missing", [2]int{r.Devices, r.Missing}, [2]int{300, 150})
+}
+
+func TestLong_AGatheringGoesOnWithoutALateShardAndTheRestAreJudged(t *testing.T) {
+	takeTurn(t)
+	dir := t.TempDir()
+	enrolment, key := enrolOnACommittee(t, dir, "testdata/receipts.json")
+	probe, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	address, records := probe.Addr().String(), filepath.Join(dir, "records")
+	probe.Close()
+	shard := func(status int, i string) {
+		call(t, status, new(any), "shard", "http://"+address, "--index", i, "--of", "3", "--processes", filepath.Join(dir, "devices"), "--out", filepath.Join(dir, i))
+	}
+	var all sync.WaitGroup
+	all.Go(func() { shard(0, "0") }) // before there is a gathering to reach
+	all.Go(func() { shard(0, "1") })
+
+	gather := exec.CommandContext(t.Context(), testbin.Path(t, "tallyline-lab"), "gather", enrolment, "--of", "3", "--listen", address, "--stragglers", "1ms", "--out", records)
+	said, _ := gather.StdoutPipe()
+	gather.Stderr = gather.Stdout
+	if err := gather.Start(); err != nil {
+		t.Fatal(err)
+	}
+	var last string
+	for lines := bufio.NewScanner(said); lines.Scan(); {
+		if last = lines.Text(); strings.Contains(last, "time 0\"") {
+			call(t, 1, new(any), "shard", "http://"+address, "--index", "2", "--of", "4", "--out", filepath.Join(dir, "wrong"))
+			all.Go(func() { shard(1, "2") })
+		}
+	}
+	all.Wait()
+	if err := gather.Wait(); err != nil || !strings.HasSuffix(last, "left out: [2]. Others that sent no record: [].") {
+		t.Fatal(err, last)
+	}
+	files, _ := filepath.Glob(filepath.Join(records, "*.record"))
+	var r report.Report
+	call(t, 0, &r, append([]string{"check", "--partial", key, enrolment}, files...)...)
+	expect(t, "some receipts settled, and some went to the missing", r.Receipts.Settled > 0 && r.Receipts.Settled < r.Receipts.Given && r.Missing > 0, true)
+	expect(t, "devices with no process of their own", r.Devices-r.Load.Alone, 2)
 }
 
 func TestABadWorkloadIsNamedBeforeAnythingStarts(t *testing.T) {

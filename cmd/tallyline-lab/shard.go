@@ -1,9 +1,11 @@
 package main
 
 import (
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,7 +22,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A run on many machines has three steps: enrol, on one; shard, on each; check, on one.
+// A run on many machines has these steps: enrol, on one; shard, on each, while one may gather; check, on one.
 
 // written names the file that a command wrote.
 type written struct {
@@ -91,42 +93,94 @@ func openOffice(roster *protocol.Roster, keyFiles []string) (*lab.Office, error)
 	return lab.NewOffice(roster, keys...), nil
 }
 
+func gatherCommand() *cobra.Command {
+	var (
+		gathering lab.Gathering
+		listen    string
+	)
+	cmd := &cobra.Command{
+		Use:   "gather ENROLMENT",
+		Short: "Give shards their enrolment and time 0, and take in their records",
+		Long: `Give shards their enrolment and time 0, and take in their records. Time 0 comes
+once all are ready. It ends when all have sent their records, or soon after the
+committee's time is up. It asks for no key, so use it on a private network.`,
+		Example: `  tallyline-lab gather enrolment.json --of 100 --out records`,
+		Args:    cobra.ExactArgs(1),
+		RunE: cli.Run(func(cmd *cobra.Command, args []string) (_ cli.Result, err error) {
+			if gathering.Shards < 1 {
+				return nil, cli.Usagef("--of must be 1 or more")
+			}
+			if gathering.Enrolment, err = fleet.LoadEnrolment(args[0]); err != nil {
+				return nil, err
+			}
+			listener, err := net.Listen("tcp", listen)
+			if err != nil {
+				return nil, err
+			}
+			gathering.Log = progress(cmd)
+			gathered, err := gathering.Serve(cmd.Context(), listener)
+			if err != nil {
+				return nil, err
+			}
+			return gathered, nil
+		}),
+	}
+	cmd.Flags().IntVar(&gathering.Shards, "of", 1, "how many shards there are")
+	cmd.Flags().StringVar(&listen, "listen", ":7500", "the `address` to listen at")
+	cmd.Flags().StringVar(&gathering.Folder, "out", "records", "the `folder` for the records")
+	cmd.Flags().DurationVar(&gathering.Stragglers, "stragglers", 30*time.Second, "once most shards have done their set-up, go on without the rest if no other has for this long")
+	return cmd
+}
+
 func shardCommand() *cobra.Command {
 	var (
 		options fleet.Options
-		start   string
+		start   int64
 		out     string
 	)
 	cmd := &cobra.Command{
 		Use:   "shard ENROLMENT",
 		Short: "Play one share of an enrolled workload's devices, and write their record",
 		Long: `Play one share of an enrolled workload's devices, and write their record. The
-set-up events run at once. Time 0 is --start, which must be the same on every
-machine, and late enough for all of them to finish their set-up.`,
-		Example: `  tallyline-lab shard enrolment.json --index 3 --of 100 --start 1800000000 --out 3.record`,
+set-up events run at once. ENROLMENT is the http:// address of "gather", which
+says when time 0 is and is sent the record. Or it is a file: then time 0 is
+--start, which must be the same on every machine, and late enough for all of them.`,
+		Example: `  tallyline-lab shard http://192.0.2.1:7500 --index 3 --of 100 --out 3.record`,
 		Args:    cobra.ExactArgs(1),
 		RunE: cli.Run(func(cmd *cobra.Command, args []string) (_ cli.Result, err error) {
 			if options.Shard < 0 || options.Shard >= options.Shards {
 				return nil, cli.Usagef("--index must be from 0 to one less than --of")
-			}
-			if options.Enrolment, err = fleet.LoadEnrolment(args[0]); err != nil {
-				return nil, err
 			}
 			self, err := os.Executable()
 			if err != nil {
 				return nil, err
 			}
 			options.Program = lab.WorkerBeside(self)
-			result, err := lab.PlayShard(cmd.Context(), options, func() (time.Time, error) { return timeZero(cmd, start) }, progress(cmd))
+			ctx, gatherer := cmd.Context(), lab.Gatherer{URL: args[0], Shard: options.Shard, Shards: options.Shards}
+			gathered, zero := strings.HasPrefix(args[0], "http://"), gatherer.Ready
+			if gathered {
+				options.Muster = gatherer.Paid
+				options.Enrolment, err = gatherer.Enrolment(ctx)
+			} else {
+				zero = func(context.Context) (time.Time, error) { return time.Unix(start, 0), nil }
+				options.Enrolment, err = fleet.LoadEnrolment(args[0])
+			}
 			if err != nil {
 				return nil, err
 			}
-			return wrote(out, lab.SaveResult(out, result))
+			result, err := lab.PlayShard(ctx, options, zero, progress(cmd))
+			if err != nil {
+				return nil, err
+			}
+			if err = lab.SaveResult(out, result); err == nil && gathered {
+				err = gatherer.Send(ctx, out)
+			}
+			return wrote(out, err)
 		}),
 	}
 	cmd.Flags().IntVar(&options.Shard, "index", 0, "which shard this is, from 0")
 	cmd.Flags().IntVar(&options.Shards, "of", 1, "how many shards there are")
-	cmd.Flags().StringVar(&start, "start", "0", "time 0, in `seconds` since 1970; 0 for when this shard is ready; - to read it from the standard input then")
+	cmd.Flags().Int64Var(&start, "start", 0, "with a file, time 0, in `seconds` since 1970 (default: when this shard is ready)")
 	cmd.Flags().StringVar(&out, "out", "", "the `file` for the record")
 	cmd.Flags().IntVar(&options.Workers, "workers", 0, "how many processes share the devices (default: by their number)")
 	cmd.Flags().StringVar(&options.Folder, "processes", "", "give each device that acts after time 0 a process of its own, and files under this `folder`")
@@ -134,25 +188,12 @@ machine, and late enough for all of them to finish their set-up.`,
 	return cmd
 }
 
-// timeZero returns the time that --start names.
-func timeZero(cmd *cobra.Command, start string) (time.Time, error) {
-	var from io.Reader = strings.NewReader(start)
-	if start == "-" {
-		progress(cmd).Info("waiting for time 0")
-		from = cmd.InOrStdin()
-	}
-	var seconds int64
-	if _, err := fmt.Fscan(from, &seconds); err != nil {
-		return time.Time{}, cli.Usagef("time 0 must be a number of seconds since 1970")
-	}
-	return time.Unix(seconds, 0), nil
-}
-
 func checkCommand() *cobra.Command {
 	var (
-		output reportFlags
-		key    string
-		liars  []int
+		output  reportFlags
+		key     string
+		liars   []int
+		partial bool
 	)
 	cmd := &cobra.Command{
 		Use:   "check ENROLMENT RECORD...",
@@ -167,9 +208,12 @@ func checkCommand() *cobra.Command {
 			if err != nil {
 				return nil, err
 			}
-			_, roster, err := enrolment.Open()
+			plan, roster, err := enrolment.Open()
 			if err != nil {
 				return nil, err
+			}
+			if partial {
+				result.MarkMissing(plan, enrolment.IDs)
 			}
 			office, err := openOffice(roster, []string{key})
 			if err != nil {
@@ -189,6 +233,7 @@ func checkCommand() *cobra.Command {
 	}
 	output.addTo(cmd)
 	cmd.Flags().StringVar(&key, "key", "", "a steward's key `file`")
+	cmd.Flags().BoolVar(&partial, "partial", false, "if some shards' records are missing, judge all that can be judged without them")
 	cmd.Flags().IntSliceVar(&liars, "liars", nil, "the `nodes` that lied, by their places in the present committee")
 	cli.Require(cmd, "key")
 	return cmd

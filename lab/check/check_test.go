@@ -284,6 +284,31 @@ func TestALostTillsReceiptNeedNotSettle(t *testing.T) {
 	}
 }
 
+func TestWithThePayersRecordMissingTheTillAndTheHistoryAreStillJudged(t *testing.T) {
+	withoutPayer := func() *story {
+		s := honestStory()
+		s.phone, s.tablet = []record.Event{{Kind: record.Missing, Seq: 2}}, []record.Event{{Kind: record.Missing}}
+		return s
+	}
+	if broken := withoutPayer().check(t).Broken; len(broken) > 0 {
+		t.Fatal(broken)
+	}
+	for promise, doctor := range map[Promise]func(*story, *reported){
+		ReceiptsSettle:  func(s *story, _ *reported) { s.secondReceipt(record.Waiting) },
+		ConfirmedIsPaid: func(s *story, _ *reported) { nth(s.till, record.Credited, 0).Digest++ },
+		ExactlyOnce:     func(_ *story, n *reported) { n.history = slices.Insert(n.history, 1, n.history[0]) },
+		NoGaps:          func(_ *story, n *reported) { n.history = n.history[1:] },
+		WithinLimit:     func(_ *story, n *reported) { n.history[3].Amount = 111 },
+		RightBalances:   func(_ *story, n *reported) { n.accounts[payer].Balance++ },
+	} {
+		s := withoutPayer()
+		doctor(s, s.nodes[1])
+		if broken := s.check(t).Broken; !slices.ContainsFunc(broken, func(b Breach) bool { return b.Promise == promise }) {
+			t.Errorf("want %s broken, got %v", promise, broken)
+		}
+	}
+}
+
 // Only the second node is doctored, so these also show that no node is taken on trust.
 func TestEachDoctoredRecordIsCaught(t *testing.T) {
 	for _, d := range doctorings {

@@ -41,6 +41,9 @@ type deviceLog struct {
 	// forked says that the device was restored from an old copy, or lost what
 	// it had saved. Its subtotals then end with the last that was confirmed before.
 	forked bool
+	// missing says that nothing is known of it, but that its entries had receipts up to receiptsUpTo. It is taken as lost and forked.
+	missing      bool
+	receiptsUpTo uint64
 	// requests are those that it sent, in order.
 	requests []request
 	named    []*namedReceipt // those that it gave, in order
@@ -134,6 +137,8 @@ func (l *deviceLog) readEntries(device uint64, events []record.Event, found *Fin
 			l.shownPaid = append(l.shownPaid, e.Seq)
 		case record.Lost:
 			l.lost = true
+		case record.Missing:
+			l.missing, l.receiptsUpTo, l.lost, l.forked = true, e.Seq, true, true
 		case record.Restored:
 			l.forkAfter(confirmed)
 			return

@@ -44,6 +44,8 @@ func (x *expectation) readReceipts(trace *record.Trace, events []record.Event, f
 		case record.Unlisted:
 			found.Broke(ReceiptsSettle, "device %d still waits for %d receipts", trace.Device, e.Count)
 			x.unlisted[trace.Account] = true
+		case record.Missing:
+			x.unlisted[trace.Account] = true
 		case record.Listed, record.Sampled:
 			shown := protocol.Time(trace.Began + e.At.Milliseconds())
 			x.named = append(x.named, &namedReceipt{e, len(x.named), trace.Device, trace.Account, shown, refilledAt})
@@ -70,7 +72,7 @@ func (x *expectation) log(device uint64) *deviceLog {
 
 // postReceipt notes a spend that reached its payee.
 func (r *replay) postReceipt(p *Posting, d *device, log *deviceLog) {
-	marked := d.nextSubtotal < len(log.subtotals) && log.subtotals[d.nextSubtotal].receipts
+	marked := p.Seq <= log.receiptsUpTo || d.nextSubtotal < len(log.subtotals) && log.subtotals[d.nextSubtotal].receipts
 	if marked {
 		r.accounts[p.To].receipts.add(record.ReceiptDigest(p.Device, p.Seq, p.To, p.Amount))
 	}
@@ -97,7 +99,7 @@ func (r *replay) checkReceipts() {
 	}
 	for id := range r.accounts {
 		switch paid, told := r.accounts[id].receipts, sums[uint64(id)]; {
-		case r.expected.unlisted[uint64(id)]: // reported already
+		case r.expected.unlisted[uint64(id)]: // reported already, or its record is missing
 		case told.count < paid.count:
 			r.broke(ReceiptsSettle, "account %d was paid with %d receipts, and its devices know of %d", id, paid.count, told.count)
 		case told != paid:

@@ -220,7 +220,7 @@ func (r *replay) postEntry(p *Posting) {
 func (r *replay) postSpend(p *Posting, d *device, log *deviceLog) {
 	if beyond := p.Amount - d.carries; beyond > 0 && log.forked && beyond <= d.lapsed {
 		d.lapsed -= beyond
-	} else if beyond > 0 {
+	} else if beyond > 0 && !log.missing {
 		r.broke(WithinGrant, "at height %d, entry %d of device %d spends %d, with %d left of its grant", p.Height, p.Seq, p.Device, p.Amount, d.carries)
 	}
 	r.carry(d, log, max(0, d.carries-p.Amount))

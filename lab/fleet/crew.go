@@ -39,6 +39,9 @@ type Options struct {
 	Workers int
 	// Folder, if set, gives each device that acts after time 0 a process of its own, and files under it.
 	Folder string
+	// Muster, if set, is called once in the set-up, before any receipt is drawn. It
+	// returns the shards that are left out of the run, and so have given none.
+	Muster func(context.Context) (leftOut []int, err error)
 }
 
 // A Job is the part of a run that one worker plays.
@@ -55,8 +58,8 @@ type Job struct {
 
 // A Crew is the worker processes that play one shard's devices.
 type Crew struct {
+	options  Options
 	plan     *workload.Plan
-	drawn    bool
 	parallel int
 	workers  []*hand
 	post     string
@@ -76,8 +79,8 @@ func Hire(ctx context.Context, o Options) (*Crew, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Crew{plan: plan, drawn: o.Enrolment.DrawnReceipts, parallel: max(parallelInAll/o.Shards, 1)}
-	if plan.Pays() && !c.drawn {
+	c := &Crew{options: o, plan: plan, parallel: max(parallelInAll/o.Shards, 1)}
+	if plan.Pays() && !o.Enrolment.DrawnReceipts {
 		if o.Shards > 1 {
 			return nil, errors.New("real receipts cannot cross between shards; play this enrolment as one shard")
 		}
@@ -190,43 +193,62 @@ func (c *Crew) each(ctx context.Context, atOnce int, do func(ctx context.Context
 	return group.Wait()
 }
 
-// SetUp runs the events that come before time 0. Workers wait for each other before
-// each that could show what others have done: one that needs signal, or any if receipts are real.
-func (c *Crew) SetUp(ctx context.Context, log *slog.Logger) error {
-	var stretches [][]instruction
-	add := func(i instruction) {
-		if len(stretches) == 0 || c.post != "" || c.usesNetwork(i) {
-			stretches = append(stretches, nil)
-		}
-		stretches[len(stretches)-1] = append(stretches[len(stretches)-1], i)
-	}
-	for event := range c.plan.Events {
-		if c.plan.Events[event].IsSetUp() {
-			add(instruction{Stage: settingUp, Event: event})
-		}
-		if event == c.plan.Outage() {
-			add(instruction{Stage: endingOutage})
-		}
-	}
-	given, ready := make([][]dealt, len(c.workers)), make(chan struct{})
+// SetUp runs the events that come before time 0.
+func (c *Crew) SetUp(ctx context.Context, log *slog.Logger) (err error) {
+	given, done := make([][]dealt, len(c.workers)), make(chan struct{})
 	go func(workers []*hand) { // meanwhile, for it takes seconds
-		defer close(ready)
-		if c.drawn {
+		defer close(done)
+		if c.options.Enrolment.DrawnReceipts {
 			deal(c.plan, workers, given)
 		}
 	}(c.workers)
+	outage := c.plan.Outage()
+	if err := c.play(ctx, log, 0, outage+1); err != nil {
+		return err
+	}
+	<-done
+	end := instruction{Stage: endingOutage, Shards: c.options.Shards}
+	if c.options.Muster != nil {
+		log.Info("waiting for the other shards")
+		if end.LeftOut, err = c.options.Muster(ctx); err != nil {
+			return err
+		}
+	}
+	if outage >= 0 {
+		log.Info("ending the outage")
+		err = c.each(ctx, writersAtOnce, func(ctx context.Context, w int) error {
+			i := end
+			i.Drawn, given[w] = given[w], nil
+			_, err := c.workers[w].tell(ctx, i)
+			return err
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return c.play(ctx, log, outage+1, len(c.plan.Events))
+}
 
+// play runs the set-up events in a range. Workers wait for each other only before one
+// that could show what others have done: one that needs signal, or any if receipts are real.
+func (c *Crew) play(ctx context.Context, log *slog.Logger, from, to int) error {
+	var stretches [][]int
+	for event := from; event < to; event++ {
+		if !c.plan.Events[event].IsSetUp() {
+			continue
+		}
+		if len(stretches) == 0 || c.post != "" || c.usesNetwork(event) {
+			stretches = append(stretches, nil)
+		}
+		stretches[len(stretches)-1] = append(stretches[len(stretches)-1], event)
+	}
 	// A worker with many devices keeps to its own limit. Those with one take turns.
 	turns := map[bool]chan struct{}{true: make(chan struct{}, c.parallel), false: make(chan struct{}, writersAtOnce)}
-	for _, stretch := range stretches {
-		log.Info("set-up", "from_event", stretch[0].Event)
+	for _, events := range stretches {
+		log.Info("set-up", "events", events)
 		err := c.each(ctx, len(c.workers), func(ctx context.Context, w int) error {
-			for _, i := range stretch {
-				if i.Stage == endingOutage {
-					<-ready
-					i.Drawn, given[w] = given[w], nil
-				}
-				if err := c.workers[w].tellInTurn(ctx, i, turns[c.usesNetwork(i)]); err != nil {
+			for _, event := range events {
+				if err := c.workers[w].tellInTurn(ctx, instruction{Stage: settingUp, Event: event}, turns[c.usesNetwork(event)]); err != nil {
 					return err
 				}
 			}
@@ -239,8 +261,8 @@ func (c *Crew) SetUp(ctx context.Context, log *slog.Logger) error {
 	return nil
 }
 
-func (c *Crew) usesNetwork(i instruction) bool {
-	return i.Stage == settingUp && slices.ContainsFunc(c.plan.Events[i.Event].Do, workload.Action.UsesNetwork)
+func (c *Crew) usesNetwork(event int) bool {
+	return slices.ContainsFunc(c.plan.Events[event].Do, workload.Action.UsesNetwork)
 }
 
 func (h *hand) tellInTurn(ctx context.Context, i instruction, turns chan struct{}) error {

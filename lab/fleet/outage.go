@@ -11,10 +11,10 @@ import (
 )
 
 // endOutage runs after the last set-up event that gives receipts. It hands drawn receipts to their payees, and restarts the payers' clocks.
-func (f *fleet) endOutage(given []dealt) error {
+func (f *fleet) endOutage(given []dealt, leftOut func(payer workload.Device) bool) error {
 	for i, a := range f.actors {
 		if given != nil {
-			if err := a.takeDrawn(given[i]); err != nil {
+			if err := a.takeDrawn(given[i], leftOut); err != nil {
 				return err
 			}
 			given[i] = nil
@@ -89,19 +89,22 @@ func (w *drawing) clock(d workload.Device) time.Time {
 	return w.at.Add(w.fleet.plan.Traits(d).ClockOffset)
 }
 
-func (a *actor) takeDrawn(receipts dealt) error {
-	if len(receipts) == 0 {
-		return nil
-	}
+func (a *actor) takeDrawn(receipts dealt, leftOut func(payer workload.Device) bool) error {
 	w, ids := a.fleet.drawn, a.fleet.ids
 	var payments []device.Received
 	for len(receipts) > 0 {
 		payer, seq := workload.Device{Number: receipts.next(), Account: receipts.next(), Slot: receipts.next()}, uint64(receipts.next())
+		if leftOut(payer) {
+			continue
+		}
 		bill := w.bill(a.fleet.plan.OutageBaskets(payer), seq)
 		payments = append(payments, device.Received{
 			SpendID: protocol.SpendID{Device: ids.Device(payer), Seq: seq}, From: ids.Account(payer.Account),
 			Entry: protocol.Entry{To: bill.To, Amount: bill.Amount, Time: w.clock(payer).Unix()},
 		})
+	}
+	if len(payments) == 0 {
+		return nil
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -9,10 +9,12 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"ferrowmere.coop/tallyline/lab/tally"
 	"ferrowmere.coop/tallyline/lab/usage"
+	"ferrowmere.coop/tallyline/lab/workload"
 )
 
 // A stage is one part of a run. A worker is told of them one at a time, and in this order.
@@ -32,8 +34,12 @@ type instruction struct {
 	Stage stage
 	Job   *Job      // for opening
 	Event int       // for settingUp
-	Drawn []dealt   // for endingOutage: each device's receipts, if they are drawn
 	Zero  time.Time // for running
+
+	// For endingOutage: each device's receipts, if they are drawn, and which of how many shards gave none after all.
+	Drawn   []dealt
+	LeftOut []int
+	Shards  int
 }
 
 // A reply says that an instruction, or a delivery of letters, has been carried out.
@@ -99,7 +105,7 @@ func (w *worker) follow(i *instruction) reply {
 	case settingUp:
 		err = w.setUp(ctx, i.Event)
 	case endingOutage:
-		err = w.endOutage(i.Drawn)
+		err = w.endOutage(i.Drawn, func(payer workload.Device) bool { return slices.Contains(i.LeftOut, payer.Shard(i.Shards)) })
 	case running:
 		w.cpuAtZero = usage.Of(os.Getpid()).CPU
 		w.run(ctx, i.Zero)

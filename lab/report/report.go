@@ -23,6 +23,8 @@ type Report struct {
 	TimeScale float64 `json:"time_scale"`
 	Accounts  int     `json:"accounts"`
 	Devices   int     `json:"devices"`
+	// Missing is how many more devices left no record. The figures leave them out.
+	Missing int `json:"missing_devices"`
 	Figures
 	Events         []Event        `json:"events"`
 	ClosingSyncs   Syncs          `json:"closing_syncs"`
@@ -169,7 +171,7 @@ type Phases struct {
 func New(name string, plan *workload.Plan, t *tally.Tally, tip func(workload.Device) uint64) *Report {
 	r := &Report{
 		Workload: name, Seed: plan.Seed, Scale: plan.Scale, TimeScale: plan.TimeScale,
-		Accounts: plan.Accounts, Devices: t.Devices,
+		Accounts: plan.Accounts, Devices: t.Devices, Missing: t.Missing,
 		Events: []Event{}, Nodes: []Node{}, Faults: []Fault{}, BrokenPromises: []string{},
 		ClosingSyncs: syncsOf(t.Events[len(plan.Events)]),
 		LiesCaught:   t.LiesCaught,
@@ -232,6 +234,10 @@ func notes(t *tally.Tally) []string {
 		"Each timed action opened fresh TLS connections; set-up and closing syncs reused theirs."}
 	if t.DrawnReceipts {
 		notes = append(notes, "Payees drew their receipts from the seed, and a receipt was signed only if it was handed in.")
+	}
+	if t.Missing > 0 {
+		notes = append(notes, fmt.Sprintf("%d devices left no record, and are in none of the figures. What they saved, were granted and were told was not judged. "+
+			"Their entries' order, their accounts' balances and limits, and the receipts that they gave to other devices were.", t.Missing))
 	}
 	if t.HeldBack > 0 {
 		notes = append(notes, fmt.Sprintf("%d network actions found the lab full, and began late. The delay is in their waits, "+

@@ -44,8 +44,12 @@ func (r *Report) subtitle() string {
 // headline never gives the wait without the refusals: granting nothing is very fast.
 func (r *Report) headline() string {
 	tried := float64(max(r.Spends.Saved+r.Spends.Refused, 1))
-	return fmt.Sprintf("p99 wait %s ms, with %.2f%% of spends refused (%.2f%% though affordable). Broken promises: %d.",
+	line := fmt.Sprintf("p99 wait %s ms, with %.2f%% of spends refused (%.2f%% though affordable). Broken promises: %d.",
 		showWait(r.Wait.P99), 100*float64(r.Spends.Refused)/tried, 100*float64(r.Spends.RefusedAffordable)/tried, len(r.BrokenPromises))
+	if r.Missing > 0 {
+		line += fmt.Sprintf(" The records of %d devices are missing.", r.Missing)
+	}
+	return line
 }
 
 func (r *Report) eventTable() [][]string {

@@ -36,6 +36,8 @@ type Tally struct {
 	Troubles map[string]int
 	// Devices is how many devices there were; TimedDevices, how many had signal in the timed part.
 	Devices, TimedDevices int
+	// Missing is how many more devices the workload has, whose shards left no record.
+	Missing int
 	// Footprints has an entry for each device that was a process, with files. The others kept their storage in memory.
 	Footprints []Footprint
 	// DrawnReceipts says that receipts were made only to be handed in.
@@ -111,6 +113,7 @@ func (t *Tally) Add(other *Tally) {
 	t.HeldBack += other.HeldBack
 	t.Stuck += other.Stuck
 	t.Devices += other.Devices
+	t.Missing += other.Missing
 	t.TimedDevices += other.TimedDevices
 	t.Processes += other.Processes
 	t.CPU += other.CPU

@@ -31,6 +31,9 @@ type Account struct {
 // A Device has a number in the population, and a slot in its account.
 type Device struct{ Number, Account, Slot int }
 
+// Shard says which of so many shards plays the device.
+func (d Device) Shard(count int) int { return d.Account % count }
+
 // Traits are what a device's group gives it.
 type Traits struct {
 	ClockOffset time.Duration
@@ -140,7 +143,7 @@ func (p *Plan) Shard(index, count int) iter.Seq[Device] {
 		number := 0
 		for a := range p.Accounts {
 			for slot := range p.Account(a).Devices {
-				if a%count == index && !yield(Device{number, a, slot}) {
+				if d := (Device{number, a, slot}); d.Shard(count) == index && !yield(d) {
 					return
 				}
 				number++
