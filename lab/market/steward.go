@@ -79,7 +79,9 @@ func (m *Market) makeGood(ctx context.Context, dice *rand.Rand) {
 	for _, s := range claims {
 		view, err := m.client(nil).Reader(m.Steward).Read(ctx, protocol.Query{Kind: protocol.QuerySpends, Account: s.to, Spends: []protocol.SpendID{s.SpendID}})
 		if m.expect(NoFalseRefusal, protocol.OK, err, "looking up %+v", s); err == nil && view.Spends[0].Line == nil {
-			m.decide(ctx, protocol.Action{Kind: protocol.MakeGood, To: s.to, Amount: s.amount, Spend: s.SpendID, Displaced: view.Spends[0].Confirmed})
+			for range 2 { // the second is a new order, which must be refused
+				m.decide(ctx, protocol.Action{Kind: protocol.MakeGood, To: s.to, Amount: s.amount, Spend: s.SpendID, Displaced: view.Spends[0].Confirmed})
+			}
 		}
 	}
 }
