@@ -199,3 +199,8 @@ that came after the handover got `bad_committee`, and "draft the order again". I
 ## A slow sync left the wallet saying that there was no signal
 Found by a browser test at a load of 200 on 32 cores. After a member set an amount to carry, the wallet waited three seconds for the sync, and then said that
 the choice "takes effect when there is signal". It went on saying so, with the old figure, after the sync had worked. That screen now follows the sync.
+
+## A closed account's limit rose again
+A market with another bug planted also broke `orders_hold`, once in 28 runs. Its report was not kept, so we looked for what could break it, and showed this with a transcript.
+Income lowers a closed account's limit as it is read, but the stored limit only at the next sync. That sync first repaid an advance from the stored limit, which took the limit
+from 7.00 back to 10.00. It now repays only from credit that is free or has just been given back.

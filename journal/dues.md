@@ -23,6 +23,34 @@ share a cache line. It was not: the table of balances doubled, and so did each r
 Now a spend does what it did before. Every *other* change of a balance is also added to a second figure in the account's row, so the difference
 between the two is its sales. Only a change of rate costs anything: until the round has passed, each sale first looks at its payee's rate.
 
+## What it costs
+
+Seven alternating runs of the ledger's benchmarks, with 300,000 accounts, on a 32-core machine at a load of 70 to 90 from other work:
+
+| | Median | Range |
+|---|---|---|
+| No dues, ns a spend | 75 | 59 to 94 |
+| Every sync pays dues, during a round | 74 | 59 to 97 |
+| The same, just after the share has changed | 302 | 239 to 381 |
+| A whole round, ms | 141 | 129 to 194 |
+| Its longest block, ms | 18 | 11 to 64 |
+
+Seven earlier runs, at a load of up to 190, had medians of 77, 74 and 244 ns. Their worst runs took 93, 134 and 434.
+So steady dues cost less than these runs can show. A new share makes this stage four times slower, until the round has passed: at that rate, 100 million spends would take 30 s of one core instead of 8.
+
+## Arrears
+
+Credit that a device gives back is free, so dues would take it. We first advised no device in arrears to give anything back, and so 0.01 of dues kept a lowered limit from ever
+shrinking a grant. Now a device gives back what the limit or a repayment lacks, and no more.
+
+A second device with no grant still gets none while dues are owed, unless the member moves credit. We left that: moving it unasked would pay the dues out of a grant.
+
+## What a leaver owes
+
+We first let the stewards write off the advance plus the balance below zero. But an advance that was never spent is still in the balance, so that was a gift.
+The bound is now the advance less the balance, and a closed account repays what it can. If income lowers its limit first, a part of the advance can stay on the books,
+against a balance that cannot be paid out, until the hold ends.
+
 ## What we left out
 
 - **A second account for the cooperative.** The reserve's account takes the dues, so money that is not paid out already stands behind the advances.
@@ -32,3 +60,13 @@ between the two is its sales. Only a change of rate costs anything: until the ro
 
 A modified device can mark a payment as a refund to spare its payee the share. Both statements and the export then show it as one.
 The alternative was to charge buyers on their refunds.
+
+## Planted bugs
+
+| Run of `lab/planted/run.sh` | Caught | Not caught |
+|---|---|---|
+| First | 39 of 41 | One no longer compiled. Paying out of the reserve's limit was missed: in a repeat, none of the market's five pay-outs was beyond the funds. |
+| Second, with those mended | 41 of 42 | Making good twice, which the first run had caught. It was left to chance whether a claim came up twice. |
+| The market's 16, once it tried both every time | 16 of 16 | |
+
+With no bug planted, the workload passed each time, and so did six seeds of the market.

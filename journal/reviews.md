@@ -332,10 +332,15 @@ Commit `08a8262`. Two findings of class A, and one of class C.
 ### A second reviewer, of the inbox, dues and leavers
 
 Commit `08a8262`. One finding of class A, and seven of class B. The tests caught 3 of 10 planted bugs. Three of those missed were in the inbox and the clerk, and now have tests:
-keeping strangers' signatures, showing a part of a batch, and taking the zero key for the clerk's.
+keeping strangers' signatures, showing a part of a batch, and taking the zero key for the clerk's. Of the four in dues and pay-outs, three now have transcripts. The fourth changes nothing any more, since a lowered limit always takes hold before dues are collected.
 
 | Class | Finding | Fix |
 |---|---|---|
 | A | One steward could make another's proposal show as withdrawn, or erase one by adding to its batch. | Signatures belong to the order, and a batch ends once it is whole. |
 | B | A proposal of two joined files showed as refused, though its payment had been made. | Only the parts of an import, or of a list of limits, go together. |
 | B | The clerk's second try at an import was not checked, and what it left half done could not be proposed. | What is left is checked, and an order that has been decided can be a part of a batch. |
+| B | A pay-out that timed out was made twice when the steward tried again, as the message advised. | The command keeps its order until it is answered. |
+| B | One steward could have a payment that was made called unpaid, and made good. | Each steward who approves looks it up, and the order says that it rests on their word. |
+| B | A shop that was shown both sides of a fork could not be made good. | The look-up compares the amount too. Two sides with one payee and one amount still take a plain pay-out. |
+| B | A leaver never repaid an advance that was due, and it could be written off while the leaver was in credit. | The round repays, and [only a real loss is written off](dues.md#what-a-leaver-owes). |
+| B | The reserve lent an advance that dues took whole. | It lends only if some would reach a device. Dues still take their part. |
