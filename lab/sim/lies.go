@@ -160,7 +160,9 @@ func (g *gang) tacticOn(topic peer.Topic) *tactic {
 // distort is what a liar does to each message that it sends.
 func (g *gang) distort(from *machine, to peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
 	// The gang's own questions, which are a number or two, are left alone, so that it stays well informed.
-	if len(message) == 8 || len(message) == 16 || g.sending || g.includes(protocol.PublicKey(to)) {
+	// A reply to a fetch can be as short, and is no question.
+	question := (len(message) == 8 || len(message) == 16) && !is(topic, fetchTopic)
+	if question || g.sending || g.includes(protocol.PublicKey(to)) {
 		return message, 0
 	}
 	talk := conversation{from, to, topic}
