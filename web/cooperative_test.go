@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -69,4 +70,34 @@ func TestLong_AStewardMakesACheatedPayeeGood(t *testing.T) {
 	bea.Reload()
 	bea.See("Unpaid payment made good", "+35.00")
 	bea.Inspect("made-good")
+}
+
+func TestLong_AFormFilledInAgainAfterNoAnswerLeadsToTheSameOrder(t *testing.T) {
+	c := up(t)
+	ada := c.OpenAccount("Ada Thorne", 100_00).Account
+	d := newWorkstation(t, c).signIn(c.StewardFile())
+	review := func() (address string) {
+		d.Press("Dues and funds")
+		d.Type("Monthly amount", "12")
+		d.Type("Percent of sales", "0")
+		d.Tick("Also charge one month now")
+		d.Press("Review the dues")
+		d.See("charge one month now as well")
+		return d.Eval(`() => location.hash`)
+	}
+	first := review()
+	d.computer.Network.Tamper(func(_ *http.Request, sent, body []byte) []byte {
+		if order := submitted(c, sent).Order; order != nil && order.Action.Kind == protocol.SetLevy {
+			return nil
+		}
+		return body
+	})
+	d.Press("Sign and submit")
+	d.See("Trying again is safe")
+	d.computer.Network.Tamper(nil)
+	require.Equal(t, first, review())
+	d.See("Carried out")
+	require.NotEqual(t, first, review(), "a second month, on purpose")
+	view := c.Account(ada)
+	require.Equal(t, protocol.Amount(12_00), view.DuesOwed-view.Balance)
 }

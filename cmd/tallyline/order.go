@@ -33,7 +33,7 @@ func (s *session) order(action protocol.Action) (cli.Result, error) {
 	if err := s.checkSigners(action); err != nil {
 		return nil, err
 	}
-	if action.Kind == protocol.PayOut || action.Kind == protocol.WriteOff || action.AtOnce {
+	if action.Kind == protocol.PayOut || action.Kind == protocol.WriteOff || action.Kind == protocol.MakeGood || action.AtOnce {
 		return s.orderOnce(action)
 	}
 	if s.flags.propose {
@@ -44,12 +44,11 @@ func (s *session) order(action protocol.Action) (cli.Result, error) {
 	return s.doneWith(action, result), err
 }
 
-// orderOnce is for an action that would move money again if it were repeated. An order that gets no answer may yet be
+// orderOnce is for an action that moves money. An order that gets no answer may yet be
 // carried out. So it is kept beside the key until there is one, and the same command then sends the same order.
 func (s *session) orderOnce(action protocol.Action) (result cli.Result, err error) {
 	ledger := s.Roster().Ledger
-	name := (&protocol.Order{Action: action}).ID(ledger).ShortHash()
-	path := fmt.Sprintf("%s.%s.unanswered", s.flags.stewards[0], name)
+	path := fmt.Sprintf("%s.%s.unanswered", s.flags.stewards[0], action.ID(ledger).ShortHash())
 	file, err := readOrderFile(path, s.Roster())
 	if errors.Is(err, fs.ErrNotExist) {
 		now, _ := steward.Now(s.ctx, s.Client, time.Now())

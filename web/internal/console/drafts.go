@@ -34,6 +34,8 @@ type paper struct {
 	Sent   bool // to the inbox
 	Done   bool
 	Opened []protocol.AccountID
+	// Unanswered says that it was approved, and the committee did not say what became of that.
+	Unanswered bool
 }
 
 // A Ref names a paper.
@@ -52,6 +54,7 @@ func (s Steward) secretOf(p *paper) steward.Secret {
 }
 
 // file adds a paper to the drafts, unless there is one for the same orders or the same import.
+// A steward who asks again for an order that got no answer is shown that one, since it may have been carried out.
 func (s Steward) file(p *paper) (ref Ref, err error) {
 	if err := p.Orders.Check(s.ledger()); err != nil {
 		return ref, err
@@ -59,8 +62,9 @@ func (s Steward) file(p *paper) (ref Ref, err error) {
 	p.ID = protocol.BatchOf(s.ledger(), p.Orders)
 	err = s.drafts.Set(func(d *drafts) {
 		for _, kept := range d.Papers {
-			if kept.Orders.Merge(s.ledger(), p.Orders) || p.Source != (protocol.Hash{}) && kept.Source == p.Source {
-				ref.ID = kept.ID
+			again := kept.Unanswered && kept.Orders[0].Action.ID(s.ledger()) == p.Orders[0].Action.ID(s.ledger()) && len(p.Orders) == 1
+			if again || kept.Orders.Merge(s.ledger(), p.Orders) || p.Source != (protocol.Hash{}) && kept.Source == p.Source {
+				ref.ID, kept.Unanswered = kept.ID, false
 				return
 			}
 		}

@@ -105,7 +105,11 @@ func (s Steward) entry(ctx context.Context, ref Ref) (entry, error) {
 
 // Approve signs orders and puts them in the inbox, and has them carried out if that makes enough signatures.
 // The clerk's need no others. It can be repeated if it is cut off.
-func (s Steward) Approve(ctx context.Context, ref Ref) (None, error) {
+func (s Steward) Approve(ctx context.Context, ref Ref) (_ None, err error) {
+	if err := s.setUnanswered(ref, true); err != nil {
+		return None{}, err
+	}
+	defer func() { s.setUnanswered(ref, protocol.CodeOf(err) == protocol.Unavailable) }()
 	e, err := s.entry(ctx, ref)
 	if err != nil {
 		return None{}, err
@@ -125,6 +129,16 @@ func (s Steward) Approve(ctx context.Context, ref Ref) (None, error) {
 		return None{}, err
 	}
 	return None{}, s.note(p)
+}
+
+func (s Steward) setUnanswered(ref Ref, is bool) error {
+	return s.drafts.Set(func(d *drafts) {
+		for _, own := range d.Papers {
+			if own.ID == ref.ID {
+				own.Unanswered = is
+			}
+		}
+	})
 }
 
 func (s Steward) submitAsClerk(ctx context.Context, orders steward.Orders) ([]protocol.AccountID, error) {
