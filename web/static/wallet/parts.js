@@ -97,7 +97,7 @@ const reasonsToGiveBack = { carry: "setting", cap: "setting", held: "away", barr
 /** What the device keeps until the member has read it. */
 export function badNews() {
   const words = ({ kind, why, amount, other }) => {
-    if (kind === "gave_back") return widgets.notice("info", t.news.gaveBack(money(amount), t.news.why[reasonsToGiveBack[why] ?? "sharing"]));
+    if (kind === "gave_back") return widgets.notice("info", t.news.gaveBack(t.news.why[reasonsToGiveBack[why] ?? "sharing"]));
     return widgets.notice("bad", t.news[kind](money(amount), nameOf(other, attestedName(other))), " ", explain(why));
   };
   const { notices } = state;

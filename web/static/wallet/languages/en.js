@@ -98,7 +98,7 @@ export default {
     until: (date) => `until ${date}, even with no signal`,
     notSynced: "It gets more when there is signal",
     elsewhere: "Your credit is on your other devices",
-    atLimit: "You are at your credit limit, until someone pays you",
+    atLimit: (amount) => `You get no more credit until your balance is above ${amount}`,
     seeAll: "See all your credit",
     pay: "Pay",
     getPaid: "Get paid",
@@ -107,8 +107,8 @@ export default {
   },
 
   news: {
-    gaveBack: (amount, why) => `${amount} moved from this device back to your account, ${why}. Your balance is the same.`,
-    why: { setting: "to keep to the amount that is set for it", sharing: "since no one device has all of your credit", away: "since it was without signal for so long", other: "as the cooperative advised" },
+    gaveBack: (why) => `Some credit moved from this device back to your account, ${why}. Your balance is the same.`,
+    why: { setting: "to keep to the amount that is set for it", sharing: "since it keeps only a share of what your balance and credit limit allow", away: "since it was without signal for so long", other: "as the cooperative advised" },
     not_paid: (amount, name) => `Your payment of ${amount} did not reach ${name}.`,
     refused: (amount, name) => `The payment of ${amount} from ${name} will not arrive.`,
     seen: "Got it",
@@ -401,7 +401,7 @@ export default {
     expired: "This device has been without signal for too long to pay. Nothing is lost: find signal, and it works again.",
     clock: "This device's date or time has been wrong, so others may be unable to check its payments. Set the clock, then find signal.",
     paused: "Top-ups are paused, so this device can spend only what it has. End the pause in Settings.",
-    suspended: "The stewards have suspended or closed your account, so this device can spend only what it has. Talk to a steward.",
+    suspended: "The stewards have suspended or closed your account, so your devices can spend only what they have. Payments to you still arrive. Talk to a steward.",
     lost: "This device was reported lost, so it has stopped paying. Remove it in Settings, then add it again.",
     copy: "This wallet was copied or restored from a backup, so it has stopped paying. Remove it in Settings, then add it again.",
     records: (code) => `This device's records and the cooperative's do not agree. Do not erase the wallet. Show a steward this word: ${code}.`,

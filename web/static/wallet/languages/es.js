@@ -98,7 +98,7 @@ export default {
     until: (date) => `hasta el ${date}, incluso sin señal`,
     notSynced: "Recibirá más cuando haya señal",
     elsewhere: "Tu crédito está en tus otros dispositivos",
-    atLimit: "Estás en tu límite de crédito, hasta que alguien te pague",
+    atLimit: (amount) => `No tendrás más crédito hasta que tu saldo supere ${amount}`,
     seeAll: "Ver todo tu crédito",
     pay: "Pagar",
     getPaid: "Cobrar",
@@ -107,8 +107,8 @@ export default {
   },
 
   news: {
-    gaveBack: (amount, why) => `${amount} han pasado de este dispositivo a tu cuenta, ${why}. Tu saldo es el mismo.`,
-    why: { setting: "para respetar el importe que tiene fijado", sharing: "porque ningún dispositivo tiene todo tu crédito", away: "porque pasó mucho tiempo sin señal", other: "por indicación de la cooperativa" },
+    gaveBack: (why) => `Parte del crédito ha pasado de este dispositivo a tu cuenta, ${why}. Tu saldo es el mismo.`,
+    why: { setting: "para respetar el importe que tiene fijado", sharing: "porque solo guarda una parte de lo que permiten tu saldo y tu límite de crédito", away: "porque pasó mucho tiempo sin señal", other: "por indicación de la cooperativa" },
     not_paid: (amount, name) => `Tu pago de ${amount} no ha llegado a ${name}.`,
     refused: (amount, name) => `El pago de ${amount} de ${name} no va a llegar.`,
     seen: "Entendido",
@@ -400,7 +400,7 @@ export default {
     expired: "Este dispositivo lleva demasiado tiempo sin señal para pagar. No se ha perdido nada: busca señal y volverá a funcionar.",
     clock: "La fecha o la hora de este dispositivo han estado mal, y quizá otros no puedan comprobar sus pagos. Ajusta el reloj y busca señal.",
     paused: "Las recargas están en pausa, así que este dispositivo solo puede gastar lo que tiene. Termina la pausa en Ajustes.",
-    suspended: "Los gestores han suspendido o cerrado tu cuenta, así que este dispositivo solo puede gastar lo que tiene. Habla con un gestor.",
+    suspended: "Los gestores han suspendido o cerrado tu cuenta, así que tus dispositivos solo pueden gastar lo que tienen. Los pagos que te hagan siguen llegando. Habla con un gestor.",
     lost: "Este dispositivo se dio por perdido, y ha dejado de pagar. Quítalo en Ajustes y vuelve a añadirlo.",
     copy: "Esta cartera es una copia o viene de una copia de seguridad, y ha dejado de pagar. Quítala en Ajustes y vuelve a añadirla.",
     outdated: "La cooperativa usa una versión más nueva de esta cartera. Ábrela con señal para actualizarla, y no la borres. No se ha perdido nada, así que no hay que pagar nada dos veces.",

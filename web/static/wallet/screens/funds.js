@@ -14,22 +14,28 @@ import { syncBriefly } from "../sync.js";
 const isTied = (d) => d.escrow > 0 && (d.held || d.lost);
 const isOther = (d) => d.escrow > 0 && !isTied(d) && d.device !== state.device;
 
+/** Why this device, or its whole account, has been stopped. A staff till is refused credit as receive-only, so only the account shows it a suspension. */
+export const whyStopped = () => state.stopped || (state.funds?.suspended && "suspended");
+
 /** Why this device can get no more credit, if it cannot. */
-export const noTopUps = () => state.stopped || (state.funds?.paused && "paused") || (state.funds?.suspended && "suspended");
+export const noTopUps = () => whyStopped() || (state.funds?.paused && "paused");
+
+/** The balance at which the account has no credit left. It goes by the limit that the stewards set, since `limit` follows any debt beyond that. */
+export const lowest = () => (state.funds?.dues_owed ?? 0) - (state.funds?.set_limit ?? 0);
 
 /** The account's credit that this device cannot spend with no signal. With what it can, that makes the balance plus the limit, less dues. */
 export function elsewhere() {
   const others = (state.funds?.devices ?? []).filter(isOther).reduce((sum, d) => sum + d.escrow, 0);
   const held = state.tiedUp.amount;
   // The last view's own figure would miss a top-up since then, and this device's credit once it has expired.
-  const free = state.balance + (state.funds?.limit ?? 0) - state.remaining - others - held - (state.funds?.dues_owed ?? 0);
+  const free = state.balance - lowest() - state.remaining - others - held;
   return { others, free: noTopUps() || state.receiveOnly ? 0 : Math.max(0, free), held };
 }
 
 export function funds() {
   const page = { title: t.funds.title, back: "home", watch: () => [state.funds, state.remaining, state.payments, state.want] };
   if (!state.funds) return { ...page, body: notice("info", t.funds.unknown) };
-  const { limit, advanced, dues_owed: dues, time, devices } = state.funds;
+  const { set_limit: limit, advanced, dues_owed: dues, time, devices } = state.funds;
   const [tied, others] = [devices.filter(isTied), devices.filter(isOther)];
   const unconfirmed = state.payments.filter((p) => p.status === "saved").map((p) => paymentRow(p));
   const until = (d) => [d.main && t.main.mark, t.funds.carriedUntil(deadline(d.expires))].filter(Boolean).join(" · ");

@@ -10,7 +10,7 @@ import { badNews, brand, paymentRow } from "../parts.js";
 import { explain } from "../problems.js";
 import { state } from "../state.js";
 import { sync } from "../sync.js";
-import { elsewhere } from "./funds.js";
+import { elsewhere, lowest, whyStopped } from "./funds.js";
 import { installNotice } from "./install.js";
 
 const warnDaysBefore = 4;
@@ -61,11 +61,12 @@ function purse() {
   return h("section.purse", {},
     h("h2", {}, t.home.balance),
     h("p.figure", {}, h("span", { id: "balance" }, state.funds ? money(state.balance) : "…"), h("small", {}, t.unit)),
-    state.funds?.limit > 0 && h("p.small", {}, t.home.downTo(money(-state.funds.limit))),
+    state.funds?.set_limit > 0 && h("p.small", {}, t.home.downTo(money(-state.funds.set_limit))),
     state.receiveOnly ? h("p.can-pay", {}, t.home.receiveOnly) : h("div.can-pay", {},
       h("h2", {}, t.home.canSpend),
       h("p.figure", { id: "remaining" }, money(state.remaining)),
-      h("p.small", {}, state.remaining > 0 ? t.home.until(deadline(state.expires)) : whyEmpty()),
+      state.remaining > 0 && h("p.small", {}, t.home.until(deadline(state.expires))),
+      h("p.small", {}, whyNoMore()),
     ),
     lines.some(Boolean) && h("dl.small", {}, lines),
     h("a.spread", { href: "#funds" }, t.home.seeAll, icon("next")),
@@ -73,16 +74,17 @@ function purse() {
 }
 
 /** Where there is a warning, that says it. */
-function whyEmpty() {
-  if (state.expired || state.stopped || state.want === 0) return undefined;
-  if (!state.funds || state.funds.free > 0 || state.unconfirmed > 0) return t.home.notSynced;
-  const { others, held } = elsewhere();
-  return others + held > 0 ? t.home.elsewhere : t.home.atLimit;
+function whyNoMore() {
+  if (stoppage()) return undefined;
+  if (state.funds && state.balance <= lowest()) return t.home.atLimit(money(lowest()));
+  if (state.remaining > 0 || state.want === 0) return undefined;
+  const { others, free, held } = elsewhere();
+  return others + held > 0 && !free && !state.unconfirmed ? t.home.elsewhere : t.home.notSynced;
 }
 
 /** Why the device cannot pay, or gets no more. It goes above the figures, where the smallest screen shows it. */
 function stoppage() {
-  const code = state.stopped || (state.link === "failed" && state.syncError) || (state.expired && "grant_expired");
+  const code = whyStopped() || (state.link === "failed" && state.syncError) || (state.expired && "grant_expired");
   return code && notice("warn", code === "newer_version" ? t.news.outdated : explain(code));
 }
 

@@ -135,7 +135,8 @@ function whyNot(draft, { expired, signal, fits, missing, free, others }) {
   const cap = state.funds?.devices.find((d) => d.device === state.device)?.cap;
   if (cap < draft.amount) return t.problems.overLimit(money(Math.max(fits, cap)));
   if (free >= missing) return t.problems.needsSignal(money(fits), money(missing));
-  if (others.length === 0) return t.problems.overLimit(money(fits + free));
+  const all = others.reduce((sum, d) => sum + d.escrow, fits + free);
+  if (all < draft.amount) return t.problems.overLimit(money(all));
   const here = money(signal ? fits + free : fits);
   return others[0].escrow >= draft.amount ? t.problems.onOtherDevice(here, deviceName(others[0])) : t.problems.onNoOneDevice(here);
 }

@@ -11,6 +11,7 @@ import { amountField, codeCard, failure, form, paymentRow } from "../parts.js";
 import { explain } from "../problems.js";
 import { present } from "../shell.js";
 import { change, state } from "../state.js";
+import { whyStopped } from "./funds.js";
 import { showRequest } from "./receive.js";
 
 const takingsOf = (daysAgo) => call("takings", { from: midnight(-daysAgo), to: midnight(1 - daysAgo) });
@@ -30,9 +31,9 @@ export function getPaid() {
     title: t.till.title,
     back: "home",
     aside: today(),
-    watch: () => state.stopped,
+    watch: whyStopped,
     body: [
-      state.stopped && notice("warn", explain(state.stopped)), // a staff till opens here, and may never show the first screen
+      whyStopped() && notice("warn", explain(whyStopped())), // a staff till opens here, and may never show the first screen
       sale,
       h("div.pair", {}, link("scanReceipt", ".plain", icon("scan"), t.till.scanOnly), link("standing", ".plain", icon("print"), t.till.standing)),
     ],
