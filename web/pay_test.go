@@ -130,7 +130,7 @@ func TestLong_TwoTabsPayingAtOnceNeitherForkTheLogNorPassTheGrant(t *testing.T) 
 	first.allConfirmed()
 	second.allConfirmed()
 	for _, line := range c.Statement(payee) {
-		id := fmt.Sprintf("%d-%d", line.Device, line.Seq)
+		id := fmt.Sprintf("%d:%d", line.Device, line.Seq)
 		if !saved[id] {
 			t.Errorf("%s is confirmed, but was not saved or is there twice", id)
 		}

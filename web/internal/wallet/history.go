@@ -37,7 +37,8 @@ func (p *Payment) spend() protocol.SpendID {
 	return protocol.SpendID{Device: p.line.Device, Seq: p.line.Seq}
 }
 
-func spendName(id protocol.SpendID) string { return fmt.Sprintf("%d-%d", id.Device, id.Seq) }
+// spendName is how stewards, the command line and the ledger's own references name a spend.
+func spendName(id protocol.SpendID) string { return fmt.Sprintf("%d:%d", id.Device, id.Seq) }
 
 // A sieve says which payments are wanted, and so which pages of the history must be read. The zero sieve reads only the newest.
 type sieve struct {
@@ -55,6 +56,7 @@ type merger struct {
 	list                []*Payment
 	byID                map[string]*Payment
 	billed              []protocol.Line // the statement's lines that answer requests or are refunds, whether or not the sieve keeps them
+	madeGood            []string        // the spends that the cooperative has paid for, likewise
 }
 
 func (m *merger) describe(line protocol.Line) *Payment {
@@ -100,6 +102,9 @@ func (m *merger) addStatement(lines []protocol.Line) {
 	for _, line := range lines {
 		if device.NamesTill(line.Ref) || line.Refund != (protocol.SpendID{}) {
 			m.billed = append(m.billed, line)
+		}
+		if line.Kind == protocol.MovedByMakingGood {
+			m.madeGood = append(m.madeGood, line.Ref)
 		}
 		if line.Kind == protocol.MovedByBounce {
 			line.Kind, line.From, line.To = protocol.MovedBySpend, line.To, line.From
@@ -149,6 +154,9 @@ func (w *Wallet) addDevice(m *merger) error {
 	made, madeErr := w.device.Payments()
 	received, receivedErr := w.device.Receipts()
 	for _, r := range received {
+		if r.Progress != device.Confirmed && slices.Contains(m.madeGood, spendName(r.SpendID)) { // that line counts in its place
+			r.Progress, r.Why = device.Refused, protocol.Code(protocol.MovedByMakingGood)
+		}
 		m.add(r.Line(r.From, r.SpendID), r.Progress, ofPayer(r.Why))
 	}
 	me := w.device.Identity()

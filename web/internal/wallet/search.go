@@ -79,13 +79,14 @@ type Takings struct {
 // Takings adds up a day. It needs no network.
 func (w *Wallet) Takings(_ context.Context, day Day) (t Takings, err error) {
 	found, err := w.gather(sieve{enough: math.MaxInt, from: day.From / 1000, keeps: func(p *Payment) bool {
-		return p.Kind == protocol.MovedBySpend && p.Incoming != p.Refund && day.From <= p.Time && p.Time < day.To
+		sale := p.Kind == protocol.MovedBySpend && p.Incoming != p.Refund || p.Kind == protocol.MovedByMakingGood || p.Kind == protocol.MovedByRecouping
+		return sale && day.From <= p.Time && p.Time < day.To
 	}})
 	sales := map[string]bool{} // the parts of a bill are one sale
 	for _, p := range found {
 		switch {
 		case p.Status == device.Refused:
-		case p.Refund:
+		case !p.Incoming:
 			t.Refunded += p.Amount
 		case p.Status == device.Pending:
 			t.Unchecked += p.Amount

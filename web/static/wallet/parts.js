@@ -58,6 +58,10 @@ export const verdict = (tone, picture, title, ...rest) =>
 
 export const paymentTitle = ({ kind, other, name }) => (kind === "spend" ? nameOf(other, name) : (t.kinds[kind] ?? t.kinds.other));
 
+/** What a payment was for. The reference of one that the cooperative made good, or took back, is the unpaid payment's number. */
+export const purpose = ({ kind, refund, note }) =>
+  refund ? t.payment.isRefund : ["made_good", "recouped"].includes(kind) ? `${t.payment.number} ${note}` : isolated(note);
+
 export const signedAmount = ({ incoming, amount }) => money(incoming ? amount : -amount, "+");
 
 export function paymentRow(payment, when = briefly) {
@@ -66,7 +70,7 @@ export function paymentRow(payment, when = briefly) {
     address: `payment/${payment.id}`,
     badge: icon(payment.incoming ? "in" : "out"),
     title: paymentTitle(payment),
-    detail: [payment.refund ? t.payment.isRefund : isolated(payment.note), when(payment.time)].filter(Boolean).join(" · "),
+    detail: [purpose(payment), when(payment.time)].filter(Boolean).join(" · "),
     end: [h(`span.figure${look}`, {}, signedAmount(payment)), statusChip(payment.status)],
   });
 }

@@ -242,6 +242,7 @@ export default {
     receiptLabel: "Código QR del recibo",
     saved: "La cooperativa lo confirmará cuando uno de los dos tenga señal. No pagues otra vez, aunque todavía no puedan comprobarlo.",
     confirmed: "La cooperativa ha confirmado este pago. Es definitivo.",
+    madeGood: "La cooperativa te ha compensado por este pago. La compensación aparece aparte en tu historial.",
     from: "Cuenta de origen",
     to: "Cuenta de destino",
     when: "Cuándo",

@@ -6,7 +6,7 @@ import { icon } from "../../common/icons.js";
 import { facts, field, link, list, notice, section } from "../../common/widgets.js";
 import { dated, heading, money, time } from "../format.js";
 import { t } from "../language.js";
-import { codeCard, failure, form, knownName, paymentRow, paymentTitle, signedAmount, statusChip } from "../parts.js";
+import { codeCard, failure, form, knownName, paymentRow, paymentTitle, purpose, signedAmount, statusChip } from "../parts.js";
 import { doubtOf, explain } from "../problems.js";
 import { go, lastList, present } from "../shell.js";
 import { change, onChange, state } from "../state.js";
@@ -61,10 +61,10 @@ function rows({ payments, more }, showMore) {
   ];
 }
 
-/** Makes a screen about one payment. The state has only the newest, and not what is left to refund, so it may be looked up first. */
+/** Makes a screen about one payment. The state has only the newest, and not what is left to refund or was made good, so it may be looked up first. */
 export const aboutPayment = (screen, lookUp = false) => (id, signal) => {
   const known = () => state.payments.find((p) => p.id === id);
-  if (known() && !lookUp) return screen(known(), signal, known);
+  if (known() && !lookUp && !(known().incoming && known().status === "refused")) return screen(known(), signal, known);
   call("payment", { id }).then((p) => signal.aborted || present(screen, p), () => signal.aborted || go("history"));
   return { title: t.tabs.history };
 };
@@ -93,8 +93,8 @@ function details(p, signal, watch) {
       facts(
         p.kind === "spend" && [p.incoming ? t.payment.from : t.payment.to, p.other],
         [t.payment.when, dated(p.time)],
-        (p.refund || p.note) && [t.reference, p.refund ? t.payment.isRefund : p.note],
-        p.kind === "spend" && [t.payment.number, id],
+        purpose(p) && [t.reference, purpose(p)],
+        p.kind === "spend" && [t.payment.number, id.replace(/b+$/, "")], // the sides of a fork have one number
       ),
       refund,
       p.kind === "spend" && link(`rename/${id}`, ".plain", t.payment.rename),
@@ -103,6 +103,7 @@ function details(p, signal, watch) {
 }
 
 function statusNotice({ status, incoming, reason }) {
+  if (reason === "made_good") return notice("info", t.payment.madeGood);
   if (status === "refused") return notice("bad", explain(reason));
   if (status === "pending") return notice("warn", t.problems[doubtOf(reason)]);
   if (status === "confirmed") return notice("good", t.payment.confirmed);
