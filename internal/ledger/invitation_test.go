@@ -34,7 +34,7 @@ func TestAnInvitationCanDoNothingButBeAccepted(t *testing.T) {
 	for _, kind := range []p.ActionKind{p.AddDevice, p.ReplaceRecovery, p.Invite, p.CapDevice, p.ReportLost, p.Pause} {
 		equal(t, w.order(p.Action{Kind: kind, Account: ada, Device: 1, Key: fixture.Public("thief")}, letter).Code, p.NotAllowed)
 	}
-	equal(t, codeOf(w.MayRead(&p.Query{Time: w.now, Kind: p.QueryAccount, Account: ada, Key: p.PublicKeyOf(letter)})), p.NotAllowed)
+	equal(t, codeOf(w.MayRead(&p.Query{Time: w.now, Kind: p.QueryAccount, Account: ada, Key: p.PublicKeyOf(letter)})), p.BadRecoveryKey)
 	equal(t, w.accept(ada, "thief", fixture.Key("hidden")), p.NotAllowed)
 
 	equal(t, w.accept(ada, "ada", letter), p.OK)

@@ -43,6 +43,8 @@ func (l *Ledger) MayRead(q *protocol.Query) (Holder, error) {
 			return l.HolderOf(device), nil
 		} else if recovery {
 			return Holder{Account: q.Account, Recovery: true}, nil
+		} else if l.mayAccept(&protocol.Action{Account: q.Account}, q.Key) { // so that a wallet can tell it from a key that was replaced
+			return Holder{}, protocol.Errorf(protocol.BadRecoveryKey, "this is an invitation, which can only be accepted")
 		}
 	}
 	// A lost device may still follow up its receipts. Having to give the hash of each entry

@@ -36,7 +36,8 @@ func (k Key) parse() (protocol.RecoveryKey, error) {
 }
 
 // ReadKey checks what was scanned, before the member is asked anything more. An invitation's words look
-// like a sheet's, so it asks the committee which this is: only a recovery key can read its account.
+// like a sheet's, so it asks the committee which this is: a recovery key can read its account, an open invitation
+// is refused as no recovery key, and any other is not allowed.
 func (w *Wallet) ReadKey(ctx context.Context, k Key) (Key, error) {
 	key, err := k.parse()
 	if err != nil || strings.Contains(k.Key, invitationPrefix) {
@@ -44,7 +45,10 @@ func (w *Wallet) ReadKey(ctx context.Context, k Key) (Key, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, client.FetchTimeout)
 	defer cancel()
-	if _, err := w.DevicesOf(ctx, k); err == nil || protocol.CodeOf(err) == protocol.NotAllowed {
+	switch _, err := w.DevicesOf(ctx, k); protocol.CodeOf(err) {
+	case protocol.NotAllowed:
+		return Key{}, err
+	case protocol.OK, protocol.BadRecoveryKey:
 		k.Invited = err != nil
 	}
 	return Key{Key: key.Text(), Invited: k.Invited}, nil // with no answer, the member's choice stands
