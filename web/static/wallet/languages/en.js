@@ -442,7 +442,7 @@ export default {
     // Joining, and the lock
     wrongWords: "A word is wrong, or that is the wrong code. Compare it with your sheet or invitation, letter by letter.",
     oldPaper: "That invitation or sheet has expired, has been used or replaced, or is for another account. If you have joined already, use your latest recovery sheet. If you have none, ask a steward.",
-    wrongSheet: "That is an invitation, or a sheet that has been replaced or is for another account. It cannot unlock this wallet.",
+    wrongSheet: "This wallet opens only with the sheet that you had when it last synced. If you have had a new sheet since, show it the older one. An invitation will not open it, nor a sheet that is for another account.",
     fiveDevices: "Your account already has five devices. Tick one that this device replaces.",
     stillArriving: "Some payments to you are not confirmed yet. Try again in a while.",
     wrongSecret: "That does not match. Try again.",

@@ -441,7 +441,7 @@ export default {
     // Joining, and the lock
     wrongWords: "Hay una palabra mal, o no es el código correcto. Compáralo con tu hoja o tu invitación, letra a letra.",
     oldPaper: "Esa invitación o esa hoja ha caducado, ya se usó, se sustituyó o es de otra cuenta. Si ya te has unido, usa tu hoja de recuperación más reciente. Si no tienes ninguna, habla con un gestor.",
-    wrongSheet: "Eso es una invitación, o una hoja que se ha sustituido o es de otra cuenta. No puede desbloquear esta cartera.",
+    wrongSheet: "Esta cartera solo se abre con la hoja que tenías cuando se sincronizó por última vez. Si desde entonces tienes una hoja nueva, muéstrale la anterior. No la abre una invitación, ni la hoja de otra cuenta.",
     fiveDevices: "Tu cuenta ya tiene cinco dispositivos. Marca uno al que sustituya este.",
     stillArriving: "Algunos pagos que has recibido aún no están confirmados. Inténtalo dentro de un rato.",
     wrongSecret: "No coincide. Inténtalo otra vez.",
