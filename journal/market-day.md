@@ -115,3 +115,19 @@ Each fix has a test that failed before it.
 
 Left as they are: a bill in two parts counts as two sales; a receipt that belongs to another till is in this one's takings too, since those are the whole account's;
 and the till shows a part of a printed price as a good payment of that smaller amount. No reviewer has reached real installing, Safari or a phone.
+
+## The fourth member's review
+A fourth reviewer found no broken promise: 0 of class A, 10 of B, 0 of C and 1 of D. It went on where the others had stopped, with what stewards do to an account, and with old sheets and tills.
+Each fix has a test that failed before it.
+
+| Found | Now |
+|---|---|
+| A lowered limit was never shown, and a closed account seemed to have credit | the wallet shows the limit that was set, and the balance above which credit returns |
+| "209.13 moved" from a device that had 99.85, for a reason that fitted only several devices | the notice, which sums several moves, has no amount, and its reason names the limit |
+| "Pay a part from each" when all devices together had too little | it says what the limit allows |
+| A closed account's staff till said nothing | it reads that off the account, since its syncs say only `receive_only` |
+| Make-good refused the number that the till showed; afterwards the sale still said to tell a steward, and *Today* left it out | one form of number; the sale says that it was made good, and that money counts |
+| A locked device called the current sheet replaced | it asks for the older one |
+| A replaced sheet led to the form for invitations | an open invitation is refused with a code of its own, so the two can be told apart |
+
+No wallet could tell that last pair apart by itself. Trusting the button that was pressed would undo a fix of the first review, and letting an invitation read its account's name would widen what a stolen letter can do.
