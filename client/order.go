@@ -9,8 +9,8 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// orderLife is how long an order stays valid, and so how long a node that withholds it could still submit it.
-const orderLife = protocol.Period(24 * time.Hour / time.Millisecond)
+// OrderLife is how long an order stays valid, and so how long a node that withholds it could still submit it.
+const OrderLife = protocol.Period(24 * time.Hour / time.Millisecond)
 
 // changeLife is how long nodes go on trying a change of committee after its steward has last asked.
 const changeLife = protocol.Period(5 * time.Minute / time.Millisecond)
@@ -79,7 +79,7 @@ func (c *Client) Order(ctx context.Context, action protocol.Action, keys ...ed25
 	if err != nil {
 		return protocol.Result{}, err
 	}
-	order := protocol.NewOrder(action, now.Time.Add(orderLife))
+	order := protocol.NewOrder(action, now.Time.Add(OrderLife))
 	for _, key := range keys {
 		order.Sign(c.Roster().Ledger, key)
 	}

@@ -31,3 +31,17 @@ Room used to be made at need, which cost a pass over the board; the sweep now do
 **The clerk** has a count as well as a highest limit, so a stolen key can give out at most their product in credit, and whatever the reserve then advances to those accounts. A daily quota would need a clock, and would not bound a theft that goes unnoticed.
 An order beyond the terms is refused but not remembered, like one with too few signatures. Otherwise the clerk could use up the stewards' order by signing it alone.
 No key is both the clerk's and a steward's, or ever was. Dismissing the clerk only at a removal would have left a steward's withdrawn signature counting as the clerk's.
+
+## An order that gets no answer
+
+Each run of a command made a new order, so one that was run again after a timeout paid twice. The first fix listed the orders that move money, and missed proposals, handovers and the console's new accounts.
+Now every steward's order is saved beside the key before it is sent, under a hash of what was asked for, and is deleted once its answer has been printed. That replaced the separate file that `account open` kept.
+These options were weighed on paper.
+
+| Option | Why not |
+|---|---|
+| Make the nonce a hash of the action and the day | A second payment on purpose would be swallowed, and a second try after midnight would not. |
+| Refuse all orders while one is unanswered | It stops an urgent pause, and scripts that run side by side. |
+| Send every unanswered order before the next | It would force through a payment that the steward had interrupted on seeing a mistake. So only an order that the next one overrules is sent. |
+| Always repeat the kept order | A limit that another steward had changed since would be reported as set. So an order that only sets something is settled, and then given afresh. |
+| Have the ledger refuse an order that is older than the account's last | Orders have no date but their expiry, and a thief's pause could void a draft that was being signed. So two stewards who bypass the inbox are not kept in sequence. |

@@ -50,6 +50,8 @@ type ActionSpec struct {
 	Since int `json:"-"`
 	// By says who may order it besides the stewards, who may order anything.
 	By Authority `json:"-"`
+	// sets names what it sets, if a later order can set that differently.
+	sets string
 	// says words all that it does, for a steward to read before signing.
 	says func(a *Action) Sentence
 	// Button, if set, offers it on each member's page of the console. Prompt, if set, asks for its Amount there.
@@ -74,27 +76,27 @@ const (
 var ActionSpecs = []ActionSpec{{
 	Kind: OpenAccounts, fields: []field{openingsField}, By: ByClerk, says: sayOpenings,
 }, {
-	Kind: SetLimit, fields: []field{accountField, amountField}, Button: "Set the limit", Prompt: "New credit limit",
+	Kind: SetLimit, sets: "limit", fields: []field{accountField, amountField}, Button: "Set the limit", Prompt: "New credit limit",
 	says: func(a *Action) Sentence { return Sentence{"set the limit of ", a.Account, " to ", a.Amount} },
 }, {
-	Kind: SetAdvanceCap, fields: []field{accountField, amountField}, Button: "Set the cap", Prompt: "Most that may be advanced",
+	Kind: SetAdvanceCap, sets: "advance cap", fields: []field{accountField, amountField}, Button: "Set the cap", Prompt: "Most that may be advanced",
 	says: func(a *Action) Sentence {
 		return Sentence{"let the reserve advance at most ", a.Amount, " to ", a.Account}
 	},
 }, {
-	Kind: Suspend, fields: []field{accountField}, Button: "Suspend",
+	Kind: Suspend, sets: "standing", fields: []field{accountField}, Button: "Suspend",
 	says: func(a *Action) Sentence { return Sentence{"suspend ", a.Account} },
 }, {
-	Kind: Reinstate, fields: []field{accountField}, Button: "Reinstate",
+	Kind: Reinstate, sets: "standing", fields: []field{accountField}, Button: "Reinstate",
 	says: func(a *Action) Sentence { return Sentence{"reinstate ", a.Account} },
 }, {
-	Kind: Pause, fields: []field{accountField}, By: ByRecoveryKey | ByPayingDevice,
+	Kind: Pause, sets: "pause", fields: []field{accountField}, By: ByRecoveryKey | ByPayingDevice,
 	says: func(a *Action) Sentence { return Sentence{"pause the refills of ", a.Account} },
 }, {
-	Kind: Resume, fields: []field{accountField}, By: ByRecoveryKey, Button: "Lift the pause",
+	Kind: Resume, sets: "pause", fields: []field{accountField}, By: ByRecoveryKey, Button: "Lift the pause",
 	says: func(a *Action) Sentence { return Sentence{"lift the pause on ", a.Account} },
 }, {
-	Kind: Invite, fields: []field{accountField, keyField}, Button: "Invite again",
+	Kind: Invite, sets: "recovery key", fields: []field{accountField, keyField}, Button: "Invite again",
 	says: func(a *Action) Sentence {
 		return Sentence{"invite ", a.Account, " again, with the key ", a.Key,
 			". The recovery key stops working now, and every other device once the invitation is accepted"}
@@ -105,14 +107,14 @@ var ActionSpecs = []ActionSpec{{
 		return Sentence{"give ", a.Account, " the recovery key ", a.Recovery, ", and ", a.Key, " as its only device"}
 	},
 }, {
-	Kind: ReplaceRecovery, fields: []field{accountField, keyField}, By: ByRecoveryKey,
+	Kind: ReplaceRecovery, sets: "recovery key", fields: []field{accountField, keyField}, By: ByRecoveryKey,
 	says: func(a *Action) Sentence {
 		return Sentence{"replace the recovery key of ", a.Account, " with the one whose public key is ", a.Key}
 	},
 }, {
 	Kind: AddDevice, fields: []field{accountField, keyField, nameField, replacesField, receiveOnlyField}, By: ByRecoveryKey, says: sayNewDevice,
 }, {
-	Kind: CapDevice, fields: []field{accountField, deviceField, amountField}, By: ByRecoveryKey,
+	Kind: CapDevice, sets: "cap", fields: []field{accountField, deviceField, amountField}, By: ByRecoveryKey,
 	says: func(a *Action) Sentence {
 		if a.Amount == MaxAmount {
 			return Sentence{"lift the cap on device ", a.Device, " of ", a.Account}
@@ -124,7 +126,7 @@ var ActionSpecs = []ActionSpec{{
 	Kind: ReportLost, fields: []field{accountField, deviceField}, By: ByRecoveryKey | ByNamedDevice,
 	says: func(a *Action) Sentence { return Sentence{"take device ", a.Device, " of ", a.Account, " out of use"} },
 }, {
-	Kind: SetMain, fields: []field{accountField, deviceField}, By: ByRecoveryKey | ByPayingDevice,
+	Kind: SetMain, sets: "main device", fields: []field{accountField, deviceField}, By: ByRecoveryKey | ByPayingDevice,
 	says: func(a *Action) Sentence { return Sentence{"make device ", a.Device, " the main device of ", a.Account} },
 }, {
 	Kind: Propose, fields: []field{keyField, batchField, proposedField}, By: ByNamedSteward,
@@ -135,20 +137,20 @@ var ActionSpecs = []ActionSpec{{
 		return Sentence{"take the signature of key ", a.Key, " off the orders ", a.Orders}
 	},
 }, {
-	Kind: AppointClerk, fields: []field{clerkField}, says: sayClerk,
+	Kind: AppointClerk, sets: "clerk", fields: []field{clerkField}, says: sayClerk,
 }, {
-	Kind: DismissClerk, says: func(*Action) Sentence { return Sentence{"dismiss the clerk"} },
+	Kind: DismissClerk, sets: "clerk", says: func(*Action) Sentence { return Sentence{"dismiss the clerk"} },
 }, {
 	Kind: ChangeCommittee, fields: []field{committeeField},
 	says: func(a *Action) Sentence { return a.Committee.changesFrom(new(Committee)) }, // Roster.Describe says less
 }, {
 	Kind: Recover, fields: []field{committeeField, archivesField, handoverField, leadField}, says: sayRecovery,
 }, {
-	Kind: SetLimits, fields: []field{limitsField}, says: sayLimits,
+	Kind: SetLimits, sets: "limit", fields: []field{limitsField}, says: sayLimits,
 }, {
-	Kind: SetLevy, fields: []field{levyField}, says: sayLevy,
+	Kind: SetLevy, sets: "dues", fields: []field{levyField}, says: sayLevy,
 }, {
-	Kind: CloseAccount, fields: []field{accountField}, Button: "Close the account",
+	Kind: CloseAccount, sets: "standing", fields: []field{accountField}, Button: "Close the account",
 	says: func(a *Action) Sentence {
 		return Sentence{"close ", a.Account, ", which ends its credit limit, its refills and its monthly dues"}
 	},
@@ -211,6 +213,35 @@ type Action struct {
 	// Spend is the one to make good. Displaced says that another spend was confirmed under its number.
 	Spend     SpendID `json:"spend,omitzero"`
 	Displaced bool    `json:"displaced,omitzero"`
+}
+
+// OnlySets reports whether doing the action twice in a row is the same as doing it once.
+func (a Action) OnlySets() bool {
+	spec, _ := a.Kind.Spec()
+	return spec.sets != "" && !a.AtOnce && a.Key == PublicKey{} && a.Clerk == Clerk{}
+}
+
+// Overrules reports whether the action sets anything that an earlier one did, so that their sequence matters.
+func (a Action) Overrules(earlier Action) bool {
+	spec, _ := a.Kind.Spec()
+	if other, _ := earlier.Kind.Spec(); spec.sets == "" || spec.sets != other.sets || a.Kind == CapDevice && a.Device != earlier.Device {
+		return false
+	}
+	named := map[AccountID]bool{}
+	for _, id := range earlier.accounts() {
+		named[id] = true
+	}
+	return slices.ContainsFunc(a.accounts(), func(id AccountID) bool { return named[id] })
+}
+
+func (a Action) accounts() (ids []AccountID) {
+	if a.Kind != SetLimits {
+		return []AccountID{a.Account}
+	}
+	for _, row := range a.Limits {
+		ids = append(ids, row.Account)
+	}
+	return ids
 }
 
 // maxReplaced is room for the devices in use, and for some that were reported lost before.

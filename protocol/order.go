@@ -73,9 +73,6 @@ func NewOrder(action Action, expires Time) *Order {
 // ID identifies the order, whoever has signed it.
 func (o *Order) ID(ledger Hash) Hash { return HashOf(o.message(ledger)) }
 
-// ID identifies the action, whichever order asks for it.
-func (a Action) ID(ledger Hash) Hash { return (&Order{Action: a}).ID(ledger) }
-
 // Sign adds key's signature.
 func (o *Order) Sign(ledger Hash, key ed25519.PrivateKey) {
 	o.Signatures = endorse(o.Signatures, key, o.message(ledger))

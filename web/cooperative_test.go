@@ -101,3 +101,27 @@ func TestLong_AFormFilledInAgainAfterNoAnswerLeadsToTheSameOrder(t *testing.T) {
 	view := c.Account(ada)
 	require.Equal(t, protocol.Amount(12_00), view.DuesOwed-view.Balance)
 }
+
+func TestLong_AnAccountThatGotNoAnswerIsOpenedOnceHoweverOftenTheFormIsFilledIn(t *testing.T) {
+	c := up(t)
+	d := newWorkstation(t, c).signIn(c.StewardFile())
+	review := func() (address string) {
+		d.Press("Members", "Invite a member")
+		d.Type("Member's name", "Ada Thorne")
+		d.Type("Credit limit", "400")
+		d.Press("Review the order")
+		d.See(`Open an account for "Ada Thorne"`)
+		return d.Eval(`() => location.hash`)
+	}
+	first := review()
+	d.computer.Network.Tamper(func(_ *http.Request, sent, body []byte) []byte {
+		if submitted(c, sent).Order != nil {
+			return nil
+		}
+		return body
+	})
+	d.Press("Sign and submit")
+	d.See("Trying again is safe")
+	require.Equal(t, first, review())
+	require.Equal(t, first, review())
+}

@@ -20,18 +20,16 @@ func amending(cmd *cobra.Command, amendment func() (steward.Amendment, error)) *
 		if err != nil {
 			return nil, err
 		}
-		present, err := s.presentCommittee()
-		if err != nil {
-			return nil, err
-		}
-		action, err := a.Action(present)
-		if err != nil {
-			return nil, err
-		}
-		if err := checkStewardKeys(&present.Bylaws, s.flags.stewards, s.keys, present.Newcomers(&action)...); err != nil {
-			return nil, err
-		}
-		return s.order(action)
+		return s.orderFor(a, func() (action protocol.Action, err error) {
+			present, err := s.presentCommittee()
+			if err != nil {
+				return action, err
+			}
+			if action, err = a.Action(present); err != nil {
+				return action, err
+			}
+			return action, checkStewardKeys(&present.Bylaws, s.flags.stewards, s.keys, present.Newcomers(&action)...)
+		})
 	})
 }
 

@@ -73,19 +73,26 @@ reason, the present committee carries on, and the same order can be submitted ag
 	add := cmd.Flags().StringArray("add", nil, "the `CARD` of a node that joins or changes")
 	cmd.MarkFlagsOneRequired("remove", "add")
 	return online(draftable(cmd), byStewards, func(s *session, _ []string) (cli.Result, error) {
-		present, err := s.presentCommittee()
-		if err != nil {
-			return nil, err
+		var cards []protocol.Node
+		for _, path := range *add {
+			card, err := readCard(path)
+			if err != nil {
+				return nil, err
+			}
+			cards = append(cards, card)
 		}
-		next, err := nextCommittee(present, *remove, *add)
-		if err != nil {
-			return nil, err
-		}
-		return s.order(protocol.Action{Kind: protocol.ChangeCommittee, Committee: next})
+		return s.orderFor([]any{*remove, cards}, func() (protocol.Action, error) {
+			present, err := s.presentCommittee()
+			if err != nil {
+				return protocol.Action{}, err
+			}
+			next, err := nextCommittee(present, *remove, cards)
+			return protocol.Action{Kind: protocol.ChangeCommittee, Committee: next}, err
+		})
 	})
 }
 
-func nextCommittee(present *protocol.Committee, remove, cards []string) (*protocol.Committee, error) {
+func nextCommittee(present *protocol.Committee, remove []string, cards []protocol.Node) (*protocol.Committee, error) {
 	next := present.Next()
 	nodes := next.Nodes
 	place := func(name string) int {
@@ -98,14 +105,7 @@ func nextCommittee(present *protocol.Committee, remove, cards []string) (*protoc
 		}
 		nodes = slices.Delete(nodes, i, i+1)
 	}
-	for _, path := range cards {
-		node, err := readCard(path)
-		if err != nil {
-			return nil, err
-		}
-		if len(node.SealSecret) == 0 {
-			return nil, cli.Errorf(protocol.BadCommittee, "%s lacks the sealing secret, without which the node cannot run; a present operator adds it with `tallyline-node vouch`", path)
-		}
+	for _, node := range cards {
 		if i := place(node.Name); i >= 0 {
 			nodes[i] = node
 		} else {
@@ -123,6 +123,9 @@ func readCard(path string) (node protocol.Node, err error) {
 	}
 	if err := json.Unmarshal(text, &node); err != nil || node.Name == "" || node.API == "" || node.Peer == "" {
 		return node, cli.Errorf(protocol.BadCommittee, "%s is not a node's card, with its name, keys and addresses; ask its operator for one", path)
+	}
+	if len(node.SealSecret) == 0 {
+		return node, cli.Errorf(protocol.BadCommittee, "%s lacks the sealing secret, without which the node cannot run; a present operator adds it with `tallyline-node vouch`", path)
 	}
 	return node, nil
 }

@@ -72,10 +72,10 @@ If the payment is confirmed after all, the cooperative gets its money back.`,
 		if len(s.keys) == 0 {
 			return nil, cli.Usagef("give --key, to look the payment up")
 		}
-		if err := steward.CheckClaim(s.ctx, s.reader(), &action); err != nil {
-			return nil, err
-		}
-		return s.order(action)
+		return s.orderFor(action, func() (protocol.Action, error) {
+			err := steward.CheckClaim(s.ctx, s.reader(), &action)
+			return action, err
+		})
 	})
 }
 
@@ -90,22 +90,42 @@ Every line is checked before any limit is set. If it is cut off, run it again.`,
 	}
 	preview := cmd.Flags().Bool("preview", false, "list what would change, and change nothing")
 	return online(draftable(cmd), byStewards, func(s *session, args []string) (cli.Result, error) {
-		changes, err := s.readLimits(args[0])
+		rows, err := s.readLimits(args[0])
+		var orders steward.Orders
+		switch {
+		case err != nil || *preview || s.flags.draft != "":
+		case s.flags.propose:
+			orders, err = s.resume(rows.Action())
+		default:
+			err = s.settleBefore(rows.Action()) // or a line could be passed over whose limit is about to change
+		}
+		if err != nil {
+			return nil, err
+		} else if orders != nil {
+			return s.propose(orders)
+		}
+		changes, err := rows.Preview(s.ctx, s.reader(), s.progressed)
 		if err != nil || *preview || len(changes) == 0 {
 			return limitChanges{Changes: changes}, err
 		}
 		now, _ := steward.Now(s.ctx, s.Client, time.Now())
-		file := &orderFile{s.flags.draft, s.Roster(), changes.Orders(now)}
-		if file.orders.Sign(s.Roster().Ledger, s.keys...); file.path != "" {
+		orders = changes.Orders(now)
+		if s.flags.draft != "" {
+			file := &orderFile{s.flags.draft, s.Roster(), orders}
+			orders.Sign(s.Roster().Ledger, s.keys...)
 			return file.summary(), file.create()
 		} else if s.flags.propose {
-			return s.propose(file.orders)
+			if err := s.keep(rows.Action(), orders); err != nil {
+				return nil, err
+			}
+			return s.propose(orders)
 		}
-		if err := s.checkSigners(file.orders[0].Action); err != nil {
-			return nil, err
+		for _, order := range orders {
+			if _, err := s.set(order.Action); err != nil {
+				return nil, err
+			}
 		}
-		_, err = file.orders.Submit(s.ctx, s.Client, func(int) {})
-		return limitChanges{changes, true}, err
+		return limitChanges{changes, true}, nil
 	})
 }
 
@@ -121,7 +141,7 @@ func (s *session) readLimits(path string) (steward.LimitChanges, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return rows.Preview(s.ctx, s.reader(), s.progressed)
+	return rows, nil
 }
 
 type limitChanges struct {

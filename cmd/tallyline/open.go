@@ -4,13 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"reflect"
 
 	"github.com/spf13/cobra"
 
 	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -69,85 +68,39 @@ can do it with --recovery. If this is cut off, run it again.`,
 // A keyAction puts a new recovery key to use.
 type keyAction func(protocol.PublicKey) protocol.Action
 
-// orderNewKey writes a recovery key to path, and orders its action.
-//
-// The key is on the disk before the committee hears of it. The order waits
-// beside it until it is confirmed, so that a second try submits the same one.
+// orderNewKey writes a recovery key to path, and orders its action. The key is on the disk before the committee hears of it.
 func (s *session) orderNewKey(path string, action keyAction) (cli.Result, error) {
-	if s.flags.draft != "" {
-		draft, err := s.writeKeyAndOrder(path, s.flags.draft, action)
-		if err != nil {
+	if err := s.checkSigners(protocol.Action{}); err != nil && s.flags.draft == "" {
+		return nil, err
+	}
+	var orders steward.Orders
+	key, err := keyfile.ReadRecovery(path)
+	if err == nil && s.flags.draft == "" {
+		if orders, err = s.resume(action(key.Public())); err != nil {
 			return nil, err
 		}
-		return draft.summary(), nil
 	}
-	if err := s.checkSigners(protocol.Action{}); err != nil {
-		return nil, err
+	if orders == nil {
+		key = protocol.NewRecoveryKey(s.account)
+		if err := keyfile.WriteRecovery(path, key); err != nil {
+			return nil, err
+		}
 	}
-	pending, err := s.unfinishedOrder(path, action)
-	fresh := errors.Is(err, fs.ErrNotExist)
-	if fresh {
-		pending, err = s.writeKeyAndOrder(path, path+pendingSuffix, action)
+	var result cli.Result
+	if wish := action(key.Public()); orders == nil {
+		result, err = s.orderFor(wish, func() (protocol.Action, error) { return wish, nil })
+	} else {
+		result, err = s.send(orders)
 	}
-	if err != nil {
-		return nil, err
-	} else if s.flags.propose {
-		return s.proposeNewKey(path, pending)
-	}
-
-	order := pending.orders[0]
-	confirmation, err := s.SubmitOrder(s.ctx, order)
 	switch {
-	case protocol.CodeOf(err) == protocol.Unavailable:
-		return nil, fmt.Errorf("keep %s and run the same command again, which will not do it twice: %w", path, err)
-	case err != nil && fresh: // refused on its only try, so the key is of no use
-		return nil, errors.Join(err, os.Remove(pending.path), os.Remove(path))
+	case err != nil && !s.resumed && (len(s.unanswered) == 0 || !s.flags.propose && s.isAnswer(err)):
+		return nil, errors.Join(err, os.Remove(path)) // It was never sent, or was refused on its only try.
 	case err != nil:
-		return nil, fmt.Errorf("keep %s, since an earlier try may have taken effect: %w", path, err)
+		return nil, fmt.Errorf("keep %s: %w", path, err)
 	}
-	result := s.doneWith(order.Action, confirmation.Result)
-	if err := keyfile.NumberRecovery(path, result.Account); err != nil {
-		return nil, err
+	if d, ok := result.(done); ok {
+		d.text += fmt.Sprintf("\nIts recovery key is in %s.", path)
+		return d, keyfile.NumberRecovery(path, d.Account)
 	}
-	result.text += fmt.Sprintf("\nIts recovery key is in %s.", path)
-	return result, os.Remove(pending.path)
-}
-
-func (s *session) proposeNewKey(path string, pending *orderFile) (cli.Result, error) {
-	result, err := s.propose(pending.orders)
-	if err != nil {
-		return nil, fmt.Errorf("keep %s, in case the order is in the inbox; running the same command again will not propose it twice: %w", path, err)
-	}
-	return result, os.Remove(pending.path)
-}
-
-const pendingSuffix = ".pending"
-
-// unfinishedOrder returns the order that an earlier try left beside the key at path.
-func (s *session) unfinishedOrder(path string, action keyAction) (*orderFile, error) {
-	pending, err := readOrderFile(path+pendingSuffix, s.Roster())
-	if err != nil {
-		return nil, err
-	}
-	key, err := keyfile.ReadRecovery(path)
-	if left := pending.orders[0].Action; err != nil || !reflect.DeepEqual(left, action(key.Public())) {
-		return nil, cli.Errorf("file_exists", "%s is left from an unfinished order to %s; repeat that command, or choose another path",
-			pending.path, left.Describe())
-	}
-	return pending, nil
-}
-
-func (s *session) writeKeyAndOrder(keyPath, orderPath string, action keyAction) (*orderFile, error) {
-	key := protocol.NewRecoveryKey(s.account)
-	file, err := s.draft(orderPath, action(key.Public()))
-	if err != nil {
-		return nil, err
-	}
-	if err := keyfile.WriteRecovery(keyPath, key); err != nil {
-		return nil, err
-	}
-	if err := file.create(); err != nil {
-		return nil, errors.Join(err, os.Remove(keyPath)) // nobody has heard of the key
-	}
-	return file, nil
+	return result, nil
 }

@@ -1,15 +1,15 @@
 package main
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/protocol"
@@ -23,6 +23,29 @@ func draftable(cmd *cobra.Command) *cobra.Command {
 
 // order has an action carried out, or with --draft writes its order to a file, or with --propose proposes it.
 func (s *session) order(action protocol.Action) (cli.Result, error) {
+	if s.flags.draft == "" && len(s.flags.stewards) == 0 { // A member's order does no harm if it is given twice.
+		result, err := s.Order(s.ctx, action, s.keys...)
+		return s.doneWith(action, result), err
+	}
+	if s.flags.draft == "" && !s.flags.propose && action.OnlySets() {
+		return s.set(action)
+	}
+	return s.orderFor(action, func() (protocol.Action, error) { return action, nil })
+}
+
+// orderFor is order for an action that follows from a wish, and need not come out the same each time.
+func (s *session) orderFor(wish any, makeAction func() (protocol.Action, error)) (cli.Result, error) {
+	if s.flags.draft == "" {
+		if orders, err := s.resume(wish); err != nil {
+			return nil, err
+		} else if orders != nil {
+			return s.send(orders)
+		}
+	}
+	action, err := makeAction()
+	if err != nil {
+		return nil, err
+	}
 	if s.flags.draft != "" {
 		file, err := s.draft(s.flags.draft, action)
 		if err != nil {
@@ -30,50 +53,51 @@ func (s *session) order(action protocol.Action) (cli.Result, error) {
 		}
 		return file.summary(), file.create()
 	}
+	orders, err := s.prepare(wish, action, steward.DraftLife)
+	if err != nil {
+		return nil, err
+	}
+	return s.send(orders)
+}
+
+// set always gives a new order, since what an unanswered one set may have been changed since.
+func (s *session) set(action protocol.Action) (cli.Result, error) {
+	orders, err := s.prepare(action, action, client.OrderLife.Std())
+	if err != nil {
+		return nil, err
+	}
+	return s.send(orders)
+}
+
+// prepare makes a new order, and keeps it until it is answered.
+func (s *session) prepare(wish any, action protocol.Action, life time.Duration) (steward.Orders, error) {
 	if err := s.checkSigners(action); err != nil {
 		return nil, err
 	}
-	if action.Kind == protocol.PayOut || action.Kind == protocol.WriteOff || action.Kind == protocol.MakeGood || action.AtOnce {
-		return s.orderOnce(action)
+	if !s.flags.propose {
+		if err := s.settleBefore(action); err != nil {
+			return nil, err
+		}
 	}
-	if s.flags.propose {
-		now, _ := steward.Now(s.ctx, s.Client, time.Now())
-		return s.propose(steward.Draft(action, now))
-	}
-	result, err := s.Order(s.ctx, action, s.keys...)
-	return s.doneWith(action, result), err
+	now, _ := steward.Now(s.ctx, s.Client, time.Now())
+	orders := steward.Orders{protocol.NewOrder(action, protocol.TimeOf(now.Add(life)))}
+	return orders, s.keep(wish, orders)
 }
 
-// orderOnce is for an action that moves money. An order that gets no answer may yet be
-// carried out. So it is kept beside the key until there is one, and the same command then sends the same order.
-func (s *session) orderOnce(action protocol.Action) (result cli.Result, err error) {
-	ledger := s.Roster().Ledger
-	path := fmt.Sprintf("%s.%s.unanswered", s.flags.stewards[0], action.ID(ledger).ShortHash())
-	file, err := readOrderFile(path, s.Roster())
-	if errors.Is(err, fs.ErrNotExist) {
-		now, _ := steward.Now(s.ctx, s.Client, time.Now())
-		file = &orderFile{path, s.Roster(), steward.Draft(action, now)}
-		err = file.create()
-	} else if err == nil {
-		fmt.Fprintln(os.Stderr, "This order got no answer before, and may have been carried out. It is sent again, and counts only once.")
+// send submits an order that has been kept, or with --propose proposes it.
+func (s *session) send(orders steward.Orders) (cli.Result, error) {
+	if s.flags.propose {
+		return s.propose(orders)
+	}
+	orders.Sign(s.Roster().Ledger, s.keys...)
+	confirmation, err := s.SubmitOrder(s.ctx, orders[0], s.keys...)
+	if protocol.CodeOf(err) == protocol.NotAllowed && s.resumed { // It may wait in the inbox, so the next try must find it too.
+		s.unanswered, err = nil, cmp.Or(s.checkSigners(orders[0].Action), err)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("keeping the order until it is answered (or use --draft FILE): %w", err)
+		return nil, err
 	}
-
-	order := &protocol.Order{Nonce: file.orders[0].Nonce, Expires: file.orders[0].Expires, Action: action}
-	orders := steward.Orders{order}
-	if s.flags.propose {
-		result, err = s.propose(orders)
-	} else {
-		orders.Sign(ledger, s.keys...)
-		_, err = s.SubmitOrder(s.ctx, order)
-		result = s.doneWith(action, protocol.Result{})
-	}
-	if protocol.CodeOf(err) != protocol.Unavailable {
-		os.Remove(path) // A failure here must not make a payment look refused.
-	}
-	return result, err
+	return s.doneWith(orders[0].Action, confirmation.Result), nil
 }
 
 // draft makes an order, with the signatures of the session's keys, that is yet
@@ -113,11 +137,13 @@ type done struct {
 	Action  protocol.ActionKind `json:"done"`
 	Account protocol.AccountID  `json:"account,omitzero"`
 	Device  protocol.DeviceID   `json:"device,omitzero"`
-	text    string
+	// Repeated says that this is the answer to an earlier run of the command, and not a second order.
+	Repeated bool `json:"repeated,omitzero"`
+	text     string
 }
 
 func (s *session) doneWith(action protocol.Action, result protocol.Result) done {
-	d := done{action.Kind, action.Account, action.Device, "Done: " + s.Roster().Describe(action).String() + "."}
+	d := done{action.Kind, action.Account, action.Device, s.resumed, "Done: " + s.Roster().Describe(action).String() + "."}
 	switch action.Kind {
 	case protocol.OpenAccounts:
 		d.Account = result.Account
@@ -132,7 +158,12 @@ func (s *session) doneWith(action protocol.Action, result protocol.Result) done 
 	return d
 }
 
-func (d done) Text(w io.Writer) { fmt.Fprintln(w, d.text) }
+func (d done) Text(w io.Writer) {
+	fmt.Fprintln(w, d.text)
+	if d.Repeated {
+		fmt.Fprintln(w, "That finishes an earlier run of this command, which got no answer. It was done once in all.")
+	}
+}
 
 func showOrderCommand() *cobra.Command {
 	return orderFileCommand(&cobra.Command{

@@ -47,6 +47,9 @@ type session struct {
 	account protocol.AccountID
 	clerk   *protocol.Clerk // nil unless --key is the clerk's
 	device  *device.Device  // nil without --device
+
+	unanswered []string // the files of the orders that this command sends
+	resumed    bool     // an earlier command made them
 }
 
 type accessFlags struct {
@@ -78,11 +81,13 @@ func online(cmd *cobra.Command, who access, run sessionAction) *cobra.Command {
 			if err := s.checkStewards(); err != nil {
 				return nil, err
 			}
-			return run(s, args)
+			result, err := run(s, args)
+			return result, s.explain(err)
 		})
 	})
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		defer func() { tell(cmd, s.device) }()
+		defer s.forgetAnswered()
 		return action(cmd, args)
 	}
 	return cmd

@@ -209,6 +209,9 @@ func (orders Orders) Propose(ctx context.Context, c *client.Client, keys ...ed25
 		return nil, protocol.Errorf(protocol.Malformed, "these orders do not make a proposal; is one of them there twice?")
 	}
 	if p.State == Ready {
+		if err := in.settleBefore(ctx, c, p); err != nil {
+			return nil, err
+		}
 		p.done = 0
 		p.Opened, err = p.Orders.Submit(ctx, c, func(int) { p.done++ }, key)
 		p.State = Done
@@ -222,6 +225,23 @@ func (orders Orders) Propose(ctx context.Context, c *client.Client, keys ...ed25
 		return nil, err
 	}
 	return p, nil
+}
+
+// settleBefore gets the answer to each approved order that p overrules, so that none can arrive after p.
+func (in Inbox) settleBefore(ctx context.Context, c *client.Client, p *Proposal) error {
+	for _, other := range slices.Backward(in.Proposals) {
+		if other == p || other.State != Ready {
+			continue
+		}
+		for _, earlier := range other.pending {
+			if slices.ContainsFunc(p.Orders, func(o *protocol.Order) bool { return o.Action.Overrules(earlier.Action) }) {
+				if answer, err := c.SubmitOrder(ctx, earlier); answer == nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // CheckClerk refuses orders that the clerk could not finish. An earlier try may have carried out the first of them.

@@ -69,14 +69,19 @@ func (rows LimitChanges) Preview(ctx context.Context, reader client.Reader, prog
 	return changes, nil
 }
 
+// Action sets all of the limits, which may be too many for one order.
+func (rows LimitChanges) Action() protocol.Action {
+	action := protocol.Action{Kind: protocol.SetLimits}
+	for _, row := range rows {
+		action.Limits = append(action.Limits, row.NewLimit)
+	}
+	return action
+}
+
 // Orders drafts the changes. now is from Now.
 func (rows LimitChanges) Orders(now time.Time) (orders Orders) {
 	for chunk := range slices.Chunk(rows, protocol.MaxNewLimits) {
-		action := protocol.Action{Kind: protocol.SetLimits}
-		for _, row := range chunk {
-			action.Limits = append(action.Limits, row.NewLimit)
-		}
-		orders = append(orders, Draft(action, now)...)
+		orders = append(orders, Draft(chunk.Action(), now)...)
 	}
 	return orders
 }

@@ -38,6 +38,12 @@ func Draft(action protocol.Action, now time.Time) Orders {
 	return Orders{protocol.NewOrder(action, protocol.TimeOf(now.Add(DraftLife)))}
 }
 
+// WishID names what a steward asked for, so that asking again can lead to the same order.
+func WishID(ledger protocol.Hash, wish any) protocol.ShortHash {
+	text, _ := json.Marshal(wish) // wishes are plain data
+	return protocol.HashOf(append(ledger[:], text...)).ShortHash()
+}
+
 // ParseOrders reads what Encode wrote. It refuses a text in which any signature
 // does not fit its order.
 func ParseOrders(ledger protocol.Hash, text []byte) (orders Orders, err error) {

@@ -120,6 +120,8 @@ func (c *Committee) View(q *protocol.Query) (view *protocol.View, err error) {
 		view.Account, err = c.ledger.Account(q.Height, q.Account)
 	case protocol.QueryOverview:
 		view.Overview, err = c.ledger.Overview(q.Height)
+	case protocol.QueryInbox:
+		view.Inbox, err = c.ledger.Inbox(q)
 	case protocol.QueryStatement:
 		view.Statement = c.history.statement(q)
 	case protocol.QuerySpends:

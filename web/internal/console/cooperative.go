@@ -51,7 +51,10 @@ func (s Steward) PreviewLimits(ctx context.Context, file File) (steward.LimitCha
 
 // DraftLimits drafts the order for the changes that PreviewLimits gave.
 func (s Steward) DraftLimits(ctx context.Context, changes steward.LimitChanges) (Ref, error) {
-	p := s.newPaper()
+	p := s.newPaper(changes)
+	if ref, found, err := s.unanswered(ctx, p); found || err != nil {
+		return ref, err
+	}
 	now, _ := steward.Now(ctx, s.client, s.now())
 	p.Orders = changes.Orders(now)
 	return s.file(p)

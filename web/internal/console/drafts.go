@@ -30,6 +30,7 @@ type paper struct {
 	Salt    protocol.Hash
 	Members []protocol.Opening // as they were given, if the orders open accounts
 	Source  protocol.Hash      // of an import's file
+	Wish    protocol.ShortHash // what was filled in to draft it
 
 	Sent   bool // to the inbox
 	Done   bool
@@ -43,8 +44,8 @@ type Ref struct {
 	ID protocol.ShortHash `json:"id"`
 }
 
-func (s Steward) newPaper() *paper {
-	p := &paper{Drafter: protocol.PublicKeyOf(s.key)}
+func (s Steward) newPaper(wish any) *paper {
+	p := &paper{Drafter: protocol.PublicKeyOf(s.key), Wish: steward.WishID(s.ledger(), wish)}
 	rand.Read(p.Salt[:])
 	return p
 }
@@ -54,7 +55,6 @@ func (s Steward) secretOf(p *paper) steward.Secret {
 }
 
 // file adds a paper to the drafts, unless there is one for the same orders or the same import.
-// A steward who asks again for an order that got no answer is shown that one, since it may have been carried out.
 func (s Steward) file(p *paper) (ref Ref, err error) {
 	if err := p.Orders.Check(s.ledger()); err != nil {
 		return ref, err
@@ -62,15 +62,30 @@ func (s Steward) file(p *paper) (ref Ref, err error) {
 	p.ID = protocol.BatchOf(s.ledger(), p.Orders)
 	err = s.drafts.Set(func(d *drafts) {
 		for _, kept := range d.Papers {
-			again := kept.Unanswered && kept.Orders[0].Action.ID(s.ledger()) == p.Orders[0].Action.ID(s.ledger()) && len(p.Orders) == 1
-			if again || kept.Orders.Merge(s.ledger(), p.Orders) || p.Source != (protocol.Hash{}) && kept.Source == p.Source {
-				ref.ID, kept.Unanswered = kept.ID, false
+			if kept.Orders.Merge(s.ledger(), p.Orders) || p.Source != (protocol.Hash{}) && kept.Source == p.Source {
+				ref.ID = kept.ID
 				return
 			}
 		}
 		d.Papers, ref.ID = slices.Insert(d.Papers, 0, p), p.ID
 	})
 	return ref, err
+}
+
+// unanswered finds the paper for the same wish as p, if its approval got no answer. The steward is shown that one,
+// since it may have been carried out. Once the inbox has said so, asking again makes a new order.
+func (s Steward) unanswered(ctx context.Context, p *paper) (ref Ref, found bool, err error) {
+	d, err := s.drafts.Read()
+	i := slices.IndexFunc(d.Papers, func(kept *paper) bool { return kept.Unanswered && kept.Wish == p.Wish })
+	if i < 0 {
+		return ref, false, err
+	}
+	ref.ID = d.Papers[i].ID
+	e, err := s.entry(ctx, ref)
+	if err == nil && e.State != draft && e.State != steward.Ready {
+		err = s.setUnanswered(ref, false)
+	}
+	return ref, true, err
 }
 
 // A Wish is what a steward has filled in.
@@ -87,7 +102,10 @@ type Wish struct {
 
 // Draft makes an order that nobody has signed yet.
 func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
-	p, action := s.newPaper(), protocol.Action{Kind: wish.Kind, Account: wish.Account, Device: wish.Device}
+	p, action := s.newPaper(wish), protocol.Action{Kind: wish.Kind, Account: wish.Account, Device: wish.Device}
+	if ref, found, err := s.unanswered(ctx, p); found || err != nil {
+		return ref, err
+	}
 	if wish.Amount != nil {
 		if action.Amount, err = protocol.ParseAmount(*wish.Amount); err != nil {
 			return ref, err
@@ -124,7 +142,7 @@ func (s Steward) Import(ctx context.Context, file File) (Ref, error) {
 	if len(members) > maxImport {
 		return Ref{}, protocol.Errorf("long_import", "the console imports up to %d members at a time", maxImport)
 	}
-	p := s.newPaper()
+	p := s.newPaper(file)
 	p.Source = protocol.HashOf([]byte(file.Text))
 	return s.open(ctx, p, members)
 }

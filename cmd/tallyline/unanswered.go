@@ -1,0 +1,115 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// An order that gets no answer may yet be carried out. So each is saved beside the key before it is sent, and stays
+// there until its answer has been printed. The same command then sends the same order, which counts once.
+
+const unansweredSuffix = ".unanswered"
+
+// keyPaths lists the files of the session's keys.
+func (s *session) keyPaths() []string {
+	if s.flags.recovery != "" {
+		return []string{s.flags.recovery}
+	}
+	return s.flags.stewards
+}
+
+func (s *session) unansweredPath(key string, wish any) string {
+	return fmt.Sprintf("%s.%s%s", key, steward.WishID(s.Roster().Ledger, wish), unansweredSuffix)
+}
+
+// resume returns the orders that an earlier command with the same wish got no answer to, or nil.
+func (s *session) resume(wish any) (steward.Orders, error) {
+	for _, key := range s.keyPaths() {
+		file, err := readOrderFile(s.unansweredPath(key, wish), s.Roster())
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		fmt.Fprintln(os.Stderr, "This order got no answer before. It is sent again, and counts only once.")
+		s.unanswered, s.resumed = append(s.unanswered, file.path), true
+		return file.orders, nil
+	}
+	return nil, nil
+}
+
+// keep signs and saves orders that are about to be sent.
+func (s *session) keep(wish any, orders steward.Orders) error {
+	file := &orderFile{s.unansweredPath(s.keyPaths()[0], wish), s.Roster(), orders}
+	if err := orders.Check(s.Roster().Ledger); err != nil {
+		return err
+	}
+	orders.Sign(s.Roster().Ledger, s.keys...)
+	if err := file.create(); err != nil {
+		return fmt.Errorf("nothing was sent, since the order cannot be kept beside the key until it is answered (use --draft FILE, or move the key): %w", err)
+	}
+	s.unanswered = append(s.unanswered, file.path)
+	return nil
+}
+
+// settleBefore gets the answer to each unanswered order that action overrules, so that none can arrive after it.
+func (s *session) settleBefore(action protocol.Action) error {
+	for _, key := range s.keyPaths() {
+		files, _ := os.ReadDir(filepath.Dir(key)) // keep reports a folder that is of no use
+		for _, f := range files {
+			if !strings.HasPrefix(f.Name(), filepath.Base(key)+".") || !strings.HasSuffix(f.Name(), unansweredSuffix) {
+				continue
+			}
+			file, err := readOrderFile(filepath.Join(filepath.Dir(key), f.Name()), s.Roster())
+			if err != nil || len(file.orders) > 1 || !action.Overrules(file.orders[0].Action) {
+				continue // It is for another ledger, or has just been answered, or waits for approval.
+			}
+			earlier := file.orders[0]
+			fmt.Fprintf(os.Stderr, "The order to %s got no answer. It is sent again first, so that it cannot undo this one.\n", earlier.Action.Describe())
+			if answer, err := s.SubmitOrder(s.ctx, earlier); answer == nil && !s.isAnswer(err) {
+				return err
+			}
+			if !earlier.Action.AtOnce { // or its own command, run again, would charge another month
+				if err := os.Remove(file.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// isAnswer reports whether err is nil or a refusal, and so says what became of an order.
+func (s *session) isAnswer(err error) bool {
+	return err == nil || s.ctx.Err() == nil && !slices.Contains([]protocol.Code{protocol.Unavailable, "failed"}, protocol.CodeOf(err))
+}
+
+// explain tells the steward what a command's error means for the orders that it has kept.
+func (s *session) explain(err error) error {
+	switch {
+	case len(s.unanswered) > 0 && !s.isAnswer(err):
+		s.unanswered = nil // so they stay
+		return fmt.Errorf("the order may yet take effect; run the same command again, which will not do it twice: %w", err)
+	case s.resumed && protocol.CodeOf(err) == protocol.OrderExpired:
+		return protocol.Errorf(protocol.OrderExpired, "the same order got no answer long ago, and the ledger no longer says what became of it; "+
+			"look whether it took effect, since running this again gives a new order")
+	}
+	return err
+}
+
+// forgetAnswered is for when the answer has been printed. A failure here must not make an order look refused.
+func (s *session) forgetAnswered() {
+	for _, path := range s.unanswered {
+		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			fmt.Fprintf(os.Stderr, "Delete %s, or the same command will only repeat this answer: %v.\n", path, err)
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+)
+
+// unanswered lists the orders that wait beside the steward's key.
+func (w *world) unanswered() []string {
+	paths, _ := filepath.Glob(w.StewardFile() + ".*.unanswered")
+	return paths
+}
+
+// withheld runs a command while no node is up, and copies its order to a file, as a lying node might have kept it.
+func (w *world) withheld(file, format string, args ...any) {
+	w.Helper()
+	w.Stop()
+	w.refused("unavailable", format+" --timeout 1s", args...)
+	if len(w.unanswered()) != 1 {
+		w.Fatalf("unanswered orders: %v", w.unanswered())
+	}
+	w.write(file, string(fixture.Must(os.ReadFile(w.unanswered()[0]))))
+	w.restart()
+}
+
+func TestLong_EveryCommandThatTimesOutOrIsKilledCountsOnceWhenItIsRunAgain(t *testing.T) {
+	w := twoOfThree(t)
+	const both = "STEWARD --key ada.key"
+	shop := w.do("account open %s --name shop --limit 0 --recovery shop.key", both).Account
+	w.do("account open %s --name rich --limit 1000 --recovery rich.key", both)
+	w.do("levy set %s --monthly 100 --now", both)
+	w.write("limits.csv", "account,limit\n"+shop+",5\n")
+	w.do("charter keygen --name kit --key kit.key --card kit.json")
+	commands := []string{
+		"levy set KEYS --monthly 100 --now",
+		"cooperative pay KEYS " + shop + " 10",
+		"account open KEYS --name farm --limit 0 --recovery farm.key",
+		"cooperative pay KEYS " + shop + " 1 --propose",
+		"cooperative pay STEWARD " + shop + " 2 --propose",
+		"account limit STEWARD --account " + shop + " 3 --propose",
+		"account limits STEWARD limits.csv --propose",
+		"account open STEWARD --name mill --limit 0 --recovery mill.key --propose",
+		"clerk appoint STEWARD --limit 1 --accounts 1 kit.json --propose",
+	}
+	for _, node := range w.Nodes[1:] {
+		node.Pause()
+	}
+	var first sync.WaitGroup
+	for _, line := range commands[1:] {
+		first.Go(func() { w.refused("unavailable", "%s --timeout 10s", strings.Replace(line, "KEYS", both, 1)) })
+	}
+	killed := w.command(strings.Replace(commands[0], "KEYS", both, 1) + " --timeout 100s")
+	w.check(killed.Start())
+	first.Wait()
+	w.check(killed.Process.Kill())
+	_ = killed.Wait()
+	for _, node := range w.Nodes[1:] {
+		node.Resume()
+	}
+	for _, path := range w.unanswered() { // Each arrives, as far as its signatures take it.
+		w.do("order propose STEWARD %s --timeout 100s", path)
+	}
+	for _, line := range commands {
+		w.do("%s --timeout 100s", strings.Replace(line, "KEYS", "CHARTER --key ada.key --key "+w.StewardFile(), 1))
+	}
+	w.equal("proposals", strings.Count(w.text("order list STEWARD"), "Proposal "), len(commands))
+	w.equal("the accounts", w.do("overview STEWARD").Accounts, 3)
+	w.equal("months charged", strings.Count(w.text("statement CHARTER --recovery rich.key --json"), `"dues"`), 2)
+	paid := func() int { return strings.Count(w.text("statement CHARTER --recovery shop.key --json"), `"pay_out"`) }
+	w.equal("pay-outs", paid(), 2)
+	w.equal("orders left beside the key", w.unanswered(), "[]")
+	w.do("cooperative pay %s %s 10", both, shop)
+	w.equal("pay-outs, with one more on purpose", paid(), 3)
+}
+
+func TestLong_AnUnansweredOrderCannotUndoALaterOne(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4})
+	shop := w.member("shop", "100")
+	w.write("limits.csv", "account,limit\n"+shop+",100\n")
+	limit := "account limit STEWARD --account " + shop
+	for _, later := range []string{limit + " 100", "account limits STEWARD limits.csv"} {
+		w.withheld("late.json", "%s 900", limit)
+		w.do("%s", later)
+		w.do("order submit CHARTER late.json")
+		w.equal("the limit after "+later, w.balance("shop").Limit, 100_00)
+	}
+
+	w.withheld("late.json", "%s 900", limit)
+	w.do("order submit CHARTER late.json")
+	w.do("%s 100 --draft other.json", limit) // as if by another steward
+	w.do("order submit CHARTER other.json")
+	w.do("%s 900", limit)
+	w.equal("the limit, set again", w.balance("shop").Limit, 900_00)
+}
+
+func TestLong_AHandoverWhoseCommandIsKilledBeforeItCanSaySoIsMadeOnce(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4})
+	change := w.command("secret change STEWARD --timeout 100s")
+	full, stdout, err := os.Pipe() // Nobody reads it, so the command cannot print its answer.
+	w.check(err)
+	defer full.Close()
+	defer stdout.Close()
+	w.check(stdout.SetWriteDeadline(time.Now().Add(time.Second)))
+	_, _ = stdout.Write(make([]byte, 4<<20))
+	change.Stdout = stdout
+	w.check(change.Start())
+	w.eventually("the handover", func() bool { return w.try("committee show CHARTER").Epoch == 1 })
+	w.check(change.Process.Kill())
+	_ = change.Wait()
+	w.do("secret change STEWARD --timeout 100s")
+	w.equal("the epoch", w.do("committee show CHARTER").Epoch, 1)
+}
