@@ -31,7 +31,7 @@ type Options struct {
 	Plan *workload.Plan
 	// Reserve is the reserve's limit.
 	Reserve protocol.Amount
-	// Levy is the dues. One month's are charged once the accounts are open.
+	// Levy is the dues. They begin after the set-up, with one month's at once, so that their round of collection is timed too.
 	Levy protocol.Levy
 	// Self is the path of tallyline-lab, and NodeBinary of tallyline-node.
 	Self, NodeBinary string
@@ -130,6 +130,11 @@ func (t *trial) run(ctx context.Context) (r *report.Report, err error) {
 	if err := errors.Join(t.crew.SetUp(ctx, t.Log), t.rig.Prepare()); err != nil {
 		return nil, t.explain(err)
 	}
+	if t.Levy != (protocol.Levy{}) {
+		if _, err := t.office.Order(ctx, protocol.Action{Kind: protocol.SetLevy, Levy: t.Levy, AtOnce: true}); err != nil {
+			return nil, t.explain(err)
+		}
+	}
 	zero := time.Now().Add(startDelay)
 	evidence, err := t.play(ctx, zero, t.crew.Run)
 	if err != nil {
@@ -154,9 +159,6 @@ func (t *trial) hire(ctx context.Context) (err error) {
 	if t.Levy != (protocol.Levy{}) {
 		terms := &t.enrolment.Terms
 		terms.MonthlyDues, terms.SalesDues, terms.DuesSince = int64(t.Levy.Monthly), int64(t.Levy.Share), protocol.TimeOf(t.enrolment.At)
-		if _, err := t.office.Order(ctx, protocol.Action{Kind: protocol.SetLevy, Levy: t.Levy, AtOnce: true}); err != nil {
-			return err
-		}
 	}
 	t.enrolment.DrawnReceipts = t.enrolment.DrawnReceipts && !t.RealReceipts
 	options := fleet.Options{Enrolment: t.enrolment, Shards: 1, Program: WorkerBeside(t.Self), Workers: t.Workers}
