@@ -122,7 +122,7 @@ func (d *device) walk(c *codec.Codec) {
 	codec.Signed(c, &d.earlier.expires, &d.earlier.claimable)
 	codec.Signed(c, &d.recent, &d.waitingRow, &d.epoch)
 	codec.Signed(c, &d.offence)
-	c.Flags(&d.lost, &d.receiveOnly, &d.resting, &d.madeGood)
+	c.Flags(&d.lost, &d.receiveOnly, &d.resting)
 }
 
 func (r *recentSpends) walk(c *codec.Codec) {

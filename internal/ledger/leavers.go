@@ -94,6 +94,13 @@ type metClaim struct {
 	amount protocol.Amount
 }
 
+func (l *Ledger) indexClaim(c metClaim) {
+	if l.madeGood[c.Device] == nil {
+		l.madeGood[c.Device] = map[claim]protocol.Amount{}
+	}
+	l.madeGood[c.Device][c.claim] = c.amount
+}
+
 func (c claim) ref() string { return fmt.Sprintf("%d:%d", c.Device, c.Seq) }
 
 // makeGood has the cooperative pay a payee for a spend of a barred device, or one that waits.
@@ -105,7 +112,7 @@ func (l *Ledger) makeGood(a allowedAction) protocol.Result {
 		return protocol.Result{Code: protocol.UnknownDevice}
 	}
 	d, c := l.devices.at(a.Spend.Device), claim{a.Spend, a.To}
-	_, met := l.madeGood[c]
+	_, met := l.madeGood[c.Device][c]
 	switch passed := c.Seq <= d.tip; {
 	case a.To >= l.accounts.len || a.To == protocol.Reserve:
 		return protocol.Result{Code: protocol.UnknownAccount}
@@ -117,7 +124,7 @@ func (l *Ledger) makeGood(a allowedAction) protocol.Result {
 		return protocol.Result{Code: protocol.NoFunds}
 	}
 	l.claims.add(metClaim{c, a.Amount})
-	l.madeGood[c], l.editDevice(c.Device).madeGood = a.Amount, true
+	l.indexClaim(metClaim{c, a.Amount})
 	l.transfer(protocol.Posting{Kind: protocol.MovedByMakingGood, Account: protocol.Reserve, To: a.To, Amount: a.Amount, Ref: c.ref()})
 	return protocol.Result{}
 }
@@ -127,7 +134,7 @@ func (l *Ledger) makeGood(a allowedAction) protocol.Result {
 func (l *Ledger) recoup(run *protocol.Segment, moves []protocol.Move) {
 	for i, m := range moves {
 		c := claim{protocol.SpendID{Device: run.Device, Seq: run.First + uint64(i)}, m.To}
-		if amount := min(l.madeGood[c], m.Amount); amount > 0 {
+		if amount := min(l.madeGood[c.Device][c], m.Amount); amount > 0 {
 			l.transfer(protocol.Posting{Kind: protocol.MovedByRecouping, Account: m.To, To: protocol.Reserve, Amount: amount, Ref: c.ref()})
 		}
 	}

@@ -29,9 +29,9 @@ import (
 // before it.
 type Ledger struct {
 	state
-	orderIndex map[protocol.Hash]int     // into state.orders
-	ordersBy   map[Signer]int            // how many of them each has
-	madeGood   map[claim]protocol.Amount // state.claims, for looking up
+	orderIndex map[protocol.Hash]int                           // into state.orders
+	ordersBy   map[Signer]int                                  // how many of them each has
+	madeGood   map[protocol.DeviceID]map[claim]protocol.Amount // state.claims, for looking up
 	past       past
 	inboxIndex
 
@@ -50,9 +50,9 @@ func New(charter *protocol.Charter) *Ledger {
 }
 
 func (s state) open() *Ledger {
-	l := &Ledger{state: s, madeGood: map[claim]protocol.Amount{}, past: newPast()}
+	l := &Ledger{state: s, madeGood: map[protocol.DeviceID]map[claim]protocol.Amount{}, past: newPast()}
 	for i := range s.claims.len {
-		l.madeGood[s.claims.at(i).claim] = s.claims.at(i).amount
+		l.indexClaim(*s.claims.at(i))
 	}
 	l.indexOrders()
 	l.indexInbox()

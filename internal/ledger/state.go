@@ -75,6 +75,7 @@ type account struct {
 	capSet, paused, suspended, closed bool
 }
 
+// A device takes 256 bytes, so a page of them just fills one of Go's sizes of block. One byte more costs 40 for each.
 type device struct {
 	key     protocol.PublicKey
 	account protocol.AccountID
@@ -91,10 +92,9 @@ type device struct {
 	request uint64        // the highest number seen
 	granted uint64        // the number that last won
 
-	released   released
-	owed       backing // its spends that wait, for as long as somebody goes on showing them
-	waitingRow uint32  // into state.waitingHeads, once any spend has waited
-	waitingAt  uint64  // see WaitingAt
+	released  released
+	owed      backing // its spends that wait, for as long as somebody goes on showing them
+	waitingAt uint64  // see WaitingAt
 
 	cap    protocol.Amount
 	epoch  uint32          // in which the grant was won, and whose periods it keeps
@@ -102,11 +102,11 @@ type device struct {
 	demand protocol.Demand // of the request that last won
 
 	barredAt    uint64
-	offence     uint8 // into offences
+	waitingRow  uint32 // into state.waitingHeads, once any spend has waited
+	offence     uint8  // into offences
 	lost        bool
 	receiveOnly bool
 	resting     bool // it has surrendered, and has not asked again
-	madeGood    bool // the cooperative has paid for a spend of it
 }
 
 // offences are the reasons to bar a device.

@@ -149,7 +149,7 @@ func (l *Ledger) enter(id protocol.DeviceID, run *protocol.Segment, moves []prot
 	l.countAgainstCap(d, paid)
 	l.credit(d.account, -paid)
 	l.post(protocol.Posting{Account: d.account, Run: *run, Accounts: l.accounts.len})
-	if d.madeGood {
+	if l.madeGood[run.Device] != nil {
 		l.recoup(run, moves)
 	}
 }
