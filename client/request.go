@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -105,9 +104,8 @@ func Receive(d *device.Device, h *History, text, ref string, amount protocol.Amo
 	}
 	// No error is reported from here on: the receipt is kept, and must not seem to have failed.
 	_ = h.KeepNames(protocol.Names{r.From: r.Name})
-	if heard, _ := h.Heard(); heard.Account != nil && !device.NamesTill(r.Ref) && r.Refund == (protocol.SpendID{}) {
-		_, named := SplitTill(r.Ref)
-		r.OtherTill = taker(heard.Account.Devices, named) != d.Identity().Device
+	if till := taker(r.Entry, h); till != 0 && !device.NamesTill(r.Ref) {
+		r.OtherTill = till != d.Identity().Device
 	}
 	asked, answered := device.FirstRef(ref), device.FirstRef(r.Ref)
 	r.Unasked = asked != "" && asked != answered || asked == "" && amount != 0 && amount != r.Amount
@@ -119,18 +117,18 @@ func Receive(d *device.Device, h *History, text, ref string, amount protocol.Amo
 	return r, nil
 }
 
-// taker is the till that a receipt names. If it names none, or one that is gone, that is the main device.
-func taker(devices []protocol.DeviceView, named protocol.DeviceID) (taker protocol.DeviceID) {
-	if !slices.ContainsFunc(devices, func(d protocol.DeviceView) bool { return d.Device >= named }) {
-		return named // it may have been added since the last sync
+// taker is the device that printed the code which a payment answers, or that made the payment which it refunds. No other takes its
+// place when it is gone, since none knows what it has taken. If the payment names neither, it is the main device, or 0 if that is not known.
+func taker(payment protocol.Entry, h *History) (taker protocol.DeviceID) {
+	_, printer := SplitTill(payment.Ref)
+	if named := cmp.Or(printer, payment.Refund.Device); named != 0 {
+		return named
 	}
-	for _, d := range devices {
-		switch {
-		case d.Lost:
-		case d.Device == named:
-			return named
-		case d.Main || taker == 0: // an account of staff tills alone has no main device
-			taker = d.Device
+	if heard, _ := h.Heard(); heard.Account != nil {
+		for _, d := range heard.Account.Devices {
+			if !d.Lost && (d.Main || taker == 0) { // an account of staff tills alone has no main device
+				taker = d.Device
+			}
 		}
 	}
 	return taker

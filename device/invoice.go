@@ -38,8 +38,7 @@ func (d *Device) singleInvoice(ref string, due protocol.Amount, round int) (stri
 	return fmt.Sprintf("%s&instruction=%s&committees=%d&at=%d", uri, url.QueryEscape(withDue(ref, due, round)), d.roster.Epoch()+1, d.ledgerTime()/minute), err
 }
 
-// StandingInvoice asks for any number of payments, as a printed fare does. It
-// has no reference and names no till, so it outlasts the device that made it.
+// StandingInvoice asks for any number of payments, as a printed fare does. It has no reference.
 func (d *Device) StandingInvoice(amount protocol.Amount) (string, error) {
 	return get(d, func() (string, error) { return d.invoice(amount) })
 }

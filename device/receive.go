@@ -32,7 +32,7 @@ var causes = map[protocol.Code]string{
 	protocol.RolledBackGrant:  "the committee may have gone on without the payer's grant, after losing part of its records",
 	protocol.NewerVersion:     "only a newer Tallyline can check it, so update this one, and keep its data",
 	ReceiptExpired:            "the payer's grant seems to have run out, or one of your clocks is wrong",
-	WrongTill:                 "you may have accepted it already, since it is for another of your devices, or has been in your history for a while",
+	WrongTill:                 "you may have accepted it already, since it is for another of your devices, has been in your history for a while, or has been refunded; a standing request works only with the device that made it",
 	RestoredCopy:              "this device was restored from a backup, and may have taken this same receipt before; being confirmed will not show that it is new, so check its date",
 	NewAccount:                "your account is newer than the payer's grant, so it may have been made before there was an account to pay",
 	PayerLost:                 "the paying device was reported lost or retired, so this may be a thief or a copy",
@@ -94,7 +94,7 @@ func (d *Device) Receive(text string) (Received, error) {
 	if err != nil {
 		return Received{}, err
 	}
-	history := d.history(receipt.Payment.Entry.Time)
+	history := d.history(receipt.Payment.Entry.Time - int64(ShowWithin/1000)) // its refund may be dated before it
 	return get(d, func() (Received, error) {
 		if err := d.enrolled(); err != nil {
 			return Received{}, err
@@ -136,12 +136,19 @@ func (d *Device) Receive(text string) (Received, error) {
 // ShowWithin is how long a payer may take to show a receipt. If the payer has signal, the payment may be confirmed first.
 const ShowWithin = protocol.Period(10 * time.Minute / time.Millisecond)
 
-// paidBefore reports whether the account's history has a payment that is not being made just now, by its payer's date or by the committee's.
+// paidBefore reports whether the account's history shows that a payment is not being made just now:
+// it is old, by its payer's date or by the committee's, or some of it has been refunded.
 func (d *Device) paidBefore(r Received, history []protocol.Line) bool {
+	refunds := func(e protocol.Entry) bool { return e.Refund == r.SpendID && e.To == r.From }
+	for _, own := range d.log.all() {
+		if refunds(own) {
+			return true
+		}
+	}
 	now := d.ledgerTime()
 	age := protocol.Period(now) - protocol.Period(r.Time*1000)
 	return slices.ContainsFunc(history, func(line protocol.Line) bool {
-		return r.Is(&line) && max(age, -age, protocol.Period(now-line.Confirmed)) > ShowWithin
+		return refunds(line.Entry()) || r.Is(&line) && max(age, -age, protocol.Period(now-line.Confirmed)) > ShowWithin
 	})
 }
 

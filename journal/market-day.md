@@ -95,6 +95,10 @@ Tills cannot talk to each other, so each receipt must belong to one of them. A p
 That alone was not enough, since a payer can type the account's number instead. Giving all such receipts to the main device alone was not either, since a till for staff is never the main one.
 So we use both rules. The price is a warning when an honest payer types the number and shows the receipt to another device.
 
+At first the main device inherited the receipts of a till that was gone, so that a printed code outlasted its till. But then a receipt was good at the till and, once that was removed, at the main device too,
+while a till that was added again could not take its own code. Passing them to the replacement instead needs the ledger to remember who replaced whom, and the heir still cannot know what was taken.
+So nobody inherits, and the screens say to print again. Refunds were good at any device, which let a payer mark a payment as one; they now belong to the device that paid.
+
 ## The day of a sale
 The ledger's time alone would put a day of offline sales on the day when signal came back. Correcting the payer's clock from the ledger's would misdate honest payments after a stale block.
 So the till notes its own time, and only when the payer's is over ten minutes away. Other devices use the ledger's time when the payer's is later than that, or two lifetimes of a grant earlier.

@@ -30,7 +30,8 @@ It names this device, so the account's other devices will not call the receipt
 good, and one payment cannot buy goods at two of your tills.
 
 A --standing request is for printing. Anyone can pay it any number of times. Your
-other devices keep its receipts as pending, with a warning.`,
+other devices keep its receipts as pending, with a warning. So if you replace this
+device, print it again from the new one.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	standing := cmd.Flags().Bool("standing", false, "make a request that can be paid again and again, such as a fare")

@@ -42,8 +42,62 @@ func TestAReceiptThatAnswersNoSingleRequestIsGoodAtOneTillOnly(t *testing.T) {
 	fixture.Must(office.SetTerms(ctx, TypedTerms{Most: "1"}))
 	require.Equal(t, device.WrongTill, office.take(ada.pay(fare, 0), nil).Pending)
 	fixture.Must(office.SetTerms(ctx, TypedTerms{}))
+}
 
+func TestNoDeviceInheritsTheReceiptsOfATillThatIsGone(t *testing.T) {
+	n, ctx := newTown(t), t.Context()
+	sheet, ada := n.account(), n.member()
+	office, gate := n.join(sheet), n.join(sheet)
+	fare := new(fixture.Must(gate.Request(ctx, Asking{Amount: "2", Standing: true})))
+	receipt := ada.pay(fare, 0)
+	require.Zero(t, gate.take(receipt, nil).Pending)
+	ada.sync()
 	fixture.Must(gate.Retire(ctx, None{}))
+	gate = n.join(sheet)
 	office.sync()
-	require.Equal(t, []protocol.DeviceID{office.id()}, goodAt(fare, office), "the code outlasts its till")
+	for _, till := range []*phone{office, gate} {
+		require.Equal(t, device.WrongTill, till.take(receipt, nil).Pending)
+	}
+	fare = new(fixture.Must(gate.Request(ctx, Asking{Amount: "2", Standing: true})))
+	require.Zero(t, gate.take(ada.pay(fare, 0), nil).Pending, "the code is printed again")
+}
+
+// refund pays back some of a payment, and returns the receipt.
+func (p *phone) refund(id, amount string) string {
+	ctx := p.t.Context()
+	id = fixture.Must(p.Pay(ctx, fixture.Must(p.DraftRefund(ctx, Refunding{id, amount}))))
+	return fixture.Must(p.Receipt(ctx, Made{fixture.Must(p.Payment(ctx, Lookup{id})).Receipt}))
+}
+
+func TestATillDoubtsAReceiptThatItKnowsWasRefunded(t *testing.T) {
+	for _, by := range []string{"the till, with no signal", "another device"} {
+		t.Run(by, func(t *testing.T) {
+			n := newTown(t)
+			office, gate := n.household()
+			ada := n.member()
+			fare := new(fixture.Must(gate.Request(t.Context(), Asking{Amount: "3", Standing: true})))
+			refunded, other := ada.pay(fare, 0), ada.pay(fare, 0)
+			ada.sync()
+			office.sync()
+			gate.sync()
+			if id := spendName(protocol.SpendID{Device: ada.id(), Seq: 1}); by == "another device" {
+				office.refund(id, "3")
+				office.sync()
+				gate.sync()
+			} else {
+				gate.refund(id, "1")
+			}
+			require.Equal(t, device.WrongTill, gate.take(refunded, nil).Pending)
+			require.Zero(t, gate.take(other, nil).Pending)
+		})
+	}
+}
+
+func TestARefundsReceiptIsGoodOnlyAtTheDeviceThatPaid(t *testing.T) {
+	n := newTown(t)
+	main, spare := n.household()
+	stall := n.member()
+	receipt := stall.refund(stall.take(spare.pay(stall.ask("3"), 0), nil).ID, "3")
+	require.Equal(t, device.WrongTill, main.take(receipt, nil).Pending)
+	require.Zero(t, spare.take(receipt, nil).Pending)
 }

@@ -60,7 +60,7 @@ function nameDevice({ key, invited }) {
     syncSoon();
   };
   const others = old ? old.choices : notice("info", t.join.onlyDevice);
-  const fields = [nameField(), others, signalChoice(false), old && choices(t.join.staff, "checkbox", [{ name: "receiveOnly", ...t.join.receiveOnly }])];
+  const fields = [nameField(), others, signalChoice(false), old && choices(t.join.staff, "checkbox", [{ name: "receiveOnly", ...t.join.receiveOnly }], t.till.printAgain)];
   return { title: t.join.nameTitle, back: "home", body: form({ fields, label: t.join.start, submit }) };
 }
 

@@ -86,7 +86,7 @@ export function retire() {
   return {
     title: t.retire.title,
     back: "settings",
-    body: [paragraphs(t.retire.what), notice("warn", t.retire.needsSheet), form({ label: t.retire.title, style: ".danger", submit: () => change("retire") })],
+    body: [paragraphs([...t.retire.what, t.till.printAgain]), notice("warn", t.retire.needsSheet), form({ label: t.retire.title, style: ".danger", submit: () => change("retire") })],
   };
 }
 
