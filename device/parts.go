@@ -275,15 +275,21 @@ func (d *Device) noteAsked(ref string, asked protocol.Amount, parts []Received) 
 	return asked
 }
 
-// Refundable returns the bill for what the account is not known to have paid back of a payment that is in
-// its history, or whose receipt is here. since is a date no later than the payment's, or WholeHistory.
-func (d *Device) Refundable(original protocol.SpendID, since int64) (Bill, error) {
+// Refunds are what the account is known to have paid back of a payment. Devices with no signal may together pay back more than all of it.
+type Refunds struct {
+	Paid protocol.Amount
+	Rest Bill
+}
+
+// Refunds adds up those of a payment that is in the account's history, or whose receipt
+// is here. since is a date no later than the payment's, or WholeHistory.
+func (d *Device) Refunds(original protocol.SpendID, since int64) (Refunds, error) {
 	history := d.history(since)
-	return get(d, func() (Bill, error) {
-		refund, err := d.refunding(original, history)
-		paid := tally(d.parts(history, func(e *protocol.Entry) bool { return e.Refund == original && e.To == refund.To }), 0).Paid
-		refund.Amount = max(0, refund.Amount-paid)
-		return refund, err
+	return get(d, func() (Refunds, error) {
+		rest, err := d.refunding(original, history)
+		paid := tally(d.parts(history, func(e *protocol.Entry) bool { return e.Refund == original && e.To == rest.To }), 0).Paid
+		rest.Amount = max(0, rest.Amount-paid)
+		return Refunds{paid, rest}, err
 	})
 }
 

@@ -131,6 +131,10 @@ Each fix has a test that failed before it.
 | "Pay a part from each" when all devices together had too little | it says what the limit allows |
 | A closed account's staff till said nothing | it reads that off the account, since its syncs say only `receive_only` |
 | Make-good refused the number that the till showed; afterwards the sale still said to tell a steward, and *Today* left it out | one form of number; the sale says that it was made good, and that money counts |
+| A printed code's receipt was good on its till and then, once that was removed, on the main device; a till that was added again doubted its own code | [nobody inherits](#which-till-takes-a-receipt), and the screens say to print again |
+| A refunded payment's receipt was good | a refund, like age, shows that it is not new |
+| A request's note was missing on other devices | it still is, since the reference has no room for it, but the screens say so |
+| Two devices with no signal each refunded one payment | they still can, but the form warns, and the payment shows the excess |
 | A locked device called the current sheet replaced | it asks for the older one |
 | A replaced sheet led to the form for invitations | an open invitation is refused with a code of its own, so the two can be told apart |
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -85,6 +86,59 @@ func TestLong_WithSignalTheRequestsScreenNoticesItsOwnPayment(t *testing.T) {
 	stall.paste(paid.Receipt)
 	stall.See("may have been counted already")
 	stall.Inspect("counted-already")
+}
+
+func TestLong_ATillSaysWhenACodeMustBePrintedAgain(t *testing.T) {
+	c := up(t)
+	const printAgain = "print its codes again"
+	stall := newMember(t, c, "Millbrook Bakery", 200_00)
+	old := c.AddDevice(stall.key.Account, "Old till", 0)
+	printed := fixture.Must(client.Invoice(old, 3_00, true))
+	stall.Press("I have a recovery sheet")
+	stall.paste(stall.key.Text())
+	stall.See(printAgain)
+	stall.Tick("Old till")
+	stall.Inspect("print-again-join")
+	stall.Press("Start")
+	stall.See("Up to date")
+
+	tom := c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+	request := fixture.Must(client.ReadRequest(tom, printed))
+	request.Ref = client.WithTill("", request.Till)
+	stall.Press("Get paid", "Scan a receipt")
+	stall.paste(fixture.Must(tom.Pay(request.Bill)).Receipt)
+	stall.See("Not checked yet", printAgain)
+	stall.Inspect("print-again-receipt")
+	stall.Press("Done", "Settings", "Remove this device")
+	stall.See(printAgain)
+	stall.Inspect("print-again-remove")
+}
+
+func TestLong_APaymentSaysWhereItsNoteIsKeptAndIfItWasRefundedTwice(t *testing.T) {
+	c := up(t)
+	const noteStays = "Only this device and theirs keep the note"
+	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
+	tom := c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+	stall.Press("Get paid", "8")
+	stall.Type("What is it for", "Rye")
+	stall.See(noteStays)
+	stall.Inspect("note-till")
+	stall.Press("Show my request")
+	paid := fixture.Must(tom.Pay(fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.shownCode()))))
+	c.Sync(tom)
+	stall.See("This payment is good")
+	spare := c.AddDevice(stall.key.Account, "Spare", 30_00)
+	fixture.Must(spare.Spend(fixture.Must(spare.Receive(paid.Receipt)).Refunding()))
+
+	stall.Press("Done", "Tom Reed", "Refund")
+	stall.See("may not have heard of a refund")
+	stall.Inspect("refund")
+	stall.Press("Continue", "Pay 8.00", "Done")
+	c.Sync(spare)
+	stall.Eval(`async () => (await import("/wallet/sync.js")).sync()`)
+	stall.Eval(`(id) => { location.hash = "payment/" + id }`, fmt.Sprint(tom.Identity().Device, ":", paid.Seq))
+	stall.See("Rye", noteStays, "16.00", "8.00 more than this payment")
+	stall.Inspect("refunded-twice")
 }
 
 func TestLong_TheWholeHistoryIsSearchedAndExportedWithNoSignal(t *testing.T) {

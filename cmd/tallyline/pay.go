@@ -179,11 +179,11 @@ its receipt, or have synced since it was confirmed.`,
 		if err != nil {
 			return nil, err
 		}
-		bill, err := d.Refundable(original, device.WholeHistory)
+		refunds, err := d.Refunds(original, device.WholeHistory)
 		if err != nil {
 			return nil, err
 		}
-		most := bill.Amount
+		bill, most := refunds.Rest, refunds.Rest.Amount
 		if len(args) == 2 {
 			if bill.Amount, err = protocol.ParseAmount(args[1]); err != nil {
 				return nil, err

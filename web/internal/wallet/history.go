@@ -26,6 +26,7 @@ type Payment struct {
 	Status     device.Progress    `json:"status"`
 	Reason     protocol.Code      `json:"reason,omitzero"`     // why it is pending or was refused
 	Refundable protocol.Amount    `json:"refundable,omitzero"` // only from Wallet.Payment
+	Refunded   protocol.Amount    `json:"refunded,omitzero"`   // likewise
 	Owed       protocol.Amount    `json:"owed,omitzero"`       // on the bill that it is a part of
 	Receipt    uint64             `json:"receipt,omitzero"`    // the number to ask Wallet.Receipt for, if it has one
 

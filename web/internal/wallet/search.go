@@ -43,7 +43,7 @@ func pointed(text string) string { return strings.ReplaceAll(text, ",", ".") }
 // A Lookup names one payment.
 type Lookup struct{ ID string }
 
-// Payment finds a payment, however old, and says how much of it is left to refund.
+// Payment finds a payment, however old, and says how much of it has been refunded, and is left to refund.
 func (w *Wallet) Payment(_ context.Context, l Lookup) (*Payment, error) {
 	id := strings.TrimRight(l.ID, "b")
 	found, err := w.gather(sieve{enough: 1, keeps: func(p *Payment) bool { return p.ID == id }})
@@ -56,8 +56,8 @@ func (w *Wallet) Payment(_ context.Context, l Lookup) (*Payment, error) {
 	}
 	p := found[i]
 	if p.Incoming && p.Kind == protocol.MovedBySpend && (p.Status == device.Saved || p.Status == device.Confirmed) {
-		refund, _ := w.device.Refundable(p.spend(), (min(p.Time, p.PayersDate)-int64(device.ShowWithin))/1000) // nothing is offered after an error
-		p.Refundable = refund.Amount
+		refunds, _ := w.device.Refunds(p.spend(), (min(p.Time, p.PayersDate)-int64(device.ShowWithin))/1000) // nothing is offered after an error
+		p.Refunded, p.Refundable = refunds.Paid, refunds.Rest.Amount
 	}
 	return p, nil
 }

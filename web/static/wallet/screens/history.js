@@ -74,9 +74,8 @@ export const payment = aboutPayment(details);
 function details(p, signal, watch) {
   const { id } = p;
   const receipt = p.receipt && call("receipt", { seq: p.receipt });
-  const refund = p.incoming && !state.receiveOnly && h("div", { hidden: true });
-  const offerRefund = ({ refundable }) => refundable && refund.replaceWith(link(`refund/${id}`, "", icon("refund"), t.payment.refund));
-  if (refund) call("payment", { id }).then(offerRefund, () => {}); // the rest of the screen stands without it
+  const refund = p.incoming && h("div", { hidden: true });
+  if (refund) call("payment", { id }).then((p) => refund.replaceWith(...refunds(p).filter(Boolean)), () => {}); // the rest of the screen stands without it
   return {
     title: p.incoming ? t.payment.received : t.payment.paid,
     back: lastList,
@@ -96,11 +95,18 @@ function details(p, signal, watch) {
         purpose(p) && [t.reference, purpose(p)],
         p.kind === "spend" && [t.payment.number, id.replace(/b+$/, "")], // the sides of a fork have one number
       ),
+      p.request && p.note && h("p.small.soft", {}, t.till.noteStays),
       refund,
       p.kind === "spend" && link(`rename/${id}`, ".plain", t.payment.rename),
     ],
   };
 }
+
+const refunds = ({ id, amount, refunded, refundable }) => [
+  refunded && facts([t.takings.refunded, money(refunded)]),
+  refunded > amount && notice("warn", t.payment.overRefunded(money(refunded - amount))),
+  refundable && !state.receiveOnly && link(`refund/${id}`, "", icon("refund"), t.payment.refund),
+];
 
 function statusNotice({ status, incoming, reason }) {
   if (reason === "made_good") return notice("info", t.payment.madeGood);

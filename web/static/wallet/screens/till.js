@@ -16,7 +16,7 @@ import { showRequest } from "./receive.js";
 
 const takingsOf = (daysAgo) => call("takings", { from: midnight(-daysAgo), to: midnight(1 - daysAgo) });
 
-const noteField = () => field("note", t.pay.note, { maxlength: 60 });
+const noteField = (hint) => field("note", t.pay.note, { maxlength: 60, hint });
 
 export function getPaid() {
   async function submit(typed) {
@@ -25,7 +25,7 @@ export function getPaid() {
   }
   // The pad stands in for the phone's keyboard, which would cover the button.
   const amount = amountField(t.amount, { autofocus: true, inputmode: "none" });
-  const sale = form({ fields: [amount, pad(amount.querySelector("input")), noteField()], label: t.till.show, submit });
+  const sale = form({ fields: [amount, pad(amount.querySelector("input")), noteField(t.till.noteStays)], label: t.till.show, submit });
   sale.classList.add("tight", "till");
   return {
     title: t.till.title,
