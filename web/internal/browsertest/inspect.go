@@ -36,6 +36,9 @@ func (p *Page) Inspect(name string) {
 	if p.Eval(`() => document.documentElement.scrollWidth > innerWidth`) == "true" {
 		p.t.Errorf("%s is wider than the screen", name)
 	}
+	if p.Eval(`() => [...document.querySelectorAll(".sheet")].some((e) => e.scrollWidth > e.clientWidth)`) == "true" {
+		p.t.Errorf("%s cuts a table off", name)
+	}
 	tree, err := proto.AccessibilityGetFullAXTree{}.Call(p.tab)
 	require.NoError(p.t, err)
 	for _, node := range tree.Nodes {

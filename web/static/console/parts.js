@@ -21,7 +21,8 @@ export const tiles = (...items) =>
 /** A column is [heading, cell(item), style, order], where `order` says which way the rows are sorted by it. */
 export function table(columns, items, rowStyle = (_item) => "") {
   const heading = ([text, , style = "", order = undefined]) => (text ? h(`th${style}`, { scope: "col", "aria-sort": order }, text) : h("td"));
-  const row = (item) => h(`tr${rowStyle(item)}`, {}, columns.map(([, cell, style = ""]) => h(`td${style}`, {}, cell(item))));
+  const label = (text) => text?.firstChild?.textContent ?? text; // for a narrow screen, which has no columns
+  const row = (item) => h(`tr${rowStyle(item)}`, {}, columns.map(([text, cell, style = ""]) => h(`td${style}`, { "data-label": label(text) }, cell(item))));
   return h("div.card.sheet", {}, h("table", {}, h("thead", {}, h("tr", {}, columns.map(heading))), h("tbody", {}, items.map(row))));
 }
 

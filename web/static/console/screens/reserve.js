@@ -22,13 +22,11 @@ async function body() {
       [t.free, money(totals.reserve_free)],
     ),
     totals.reserve_limit > 0 && meter(totals.advanced / totals.reserve_limit),
-    h("div.columns", {},
-      section(words.accounts, accounts),
-      section(words.fund, h("div.card.stack", {},
-        h("p.small.soft", {}, words.risk),
-        amountForm({ kind: "set_limit", account: reserveNumber }, words.newLimit, t.review, totals.reserve_limit),
-      )),
-    ),
+    section(words.fund, h("div.card.stack.narrow", {},
+      h("p.small.soft", {}, words.risk),
+      amountForm({ kind: "set_limit", account: reserveNumber }, words.newLimit, t.review, totals.reserve_limit),
+    )),
+    section(words.accounts, accounts),
   ];
 }
 
