@@ -25,8 +25,8 @@ systemctl() { $(sed -n 's/^ExecStart=//p' /etc/systemd/system/tallyline-node.ser
 // A founding is the runbook's first section, typed by seven operators and three stewards.
 type founding struct {
 	*world
-	port, group   int
-	cards, ledger string
+	port, group             int
+	cards, ledger, proposal string
 }
 
 func TestTheRunbookFoundsACommitteeAsPrinted(t *testing.T) {
@@ -50,12 +50,14 @@ func TestTheRunbookFoundsACommitteeAsPrinted(t *testing.T) {
 			}
 		}
 	}
-	f.equal("the commands typed", typed, 31)
+	f.equal("the commands typed", typed, 33)
 
 	f.eventually("seven nodes to vote", func() bool {
 		out, _ := f.shell("tallyline-node status --charter charter.json")
 		return strings.Contains(out, "7 of 7 nodes are voting")
 	})
+	status, _ := f.shell("tallyline-node status --charter charter.json; tallyline order list --charter charter.json --key cy.key")
+	f.says(status, "Ledger "+f.ledger+",", "by Ada: done")
 	f.operate(0, "tallyline account open --charter charter.json --key ben.key --key cy.key --name farm --limit 10 --recovery farm.key --timeout 2m")
 	f.operate(0, "tallyline device add --charter charter.json --recovery farm.key --device phone --timeout 2m")
 	f.operate(0, "tallyline sync --device phone --timeout 2m")
@@ -90,7 +92,7 @@ func (f *founding) typeAs(i int, name, command string) {
 			f.write(file, machine.Replace(f.read(file)))
 		}
 	}
-	command = machine.Replace(strings.NewReplacer("Ada", name, "ada.key", strings.ToLower(name)+".key", " ID ", " "+f.ledger+" ",
+	command = machine.Replace(strings.NewReplacer("Ada", name, "ada.key", strings.ToLower(name)+".key", " ID ", " "+f.ledger+" ", "PROPOSAL", f.proposal,
 		"mill --host mill.example.org --acme", fmt.Sprintf("%s --host 127.0.0.1 --port %d", name, f.port+1+3*i)).Replace(command))
 
 	out, err := f.shell(command)
@@ -101,7 +103,10 @@ func (f *founding) typeAs(i int, name, command string) {
 	if err != nil {
 		f.Fatalf("$ %s\n%s%v", command, out, err)
 	}
-	f.cards += regexp.MustCompile(`(?ms)^\{$.*^\}\n`).FindString(out)
+	f.cards += regexp.MustCompile(`(?ms)^Made .*^\}\n`).FindString(out)
+	if id := regexp.MustCompile(`Proposal (\w+)`).FindStringSubmatch(out); id != nil {
+		f.proposal = id[1]
+	}
 	if id := regexp.MustCompile(`Ledger id: (\w+)`).FindStringSubmatch(out); id != nil {
 		f.ledger = id[1]
 	}
@@ -129,7 +134,7 @@ func TestBadCardsAndWrongChartersAreRefused(t *testing.T) {
 	}
 	const draft = " | tallyline charter draft --name Test --threshold 1 charter.json"
 	refused("head -c -20"+draft, "card 5 is damaged")
-	refused("(cat; echo Best wishes)"+draft, "card 6 is damaged")
+	refused("grep -v '^{'"+draft, "card 1 is damaged")
 	refused("grep -v box_key"+draft, "card 1 is incomplete")
 	refused("(cat; cat n?/card.json n0/card.json n1/card.json)"+draft, "has another node's")
 

@@ -170,7 +170,7 @@ func (s committeeStatus) Text(w io.Writer) {
 	for _, warning := range s.Warnings {
 		fmt.Fprintln(w, "Warning:", warning)
 	}
-	fmt.Fprintf(w, "\nLedger %s, epoch %d, version %d of the rules: %d of %d nodes are voting, and it takes %d.", s.Ledger.ShortHash(), s.Epoch, s.Rules, s.Voting, len(s.Nodes), s.Quorum)
+	fmt.Fprintf(w, "\nLedger %s, epoch %d, version %d of the rules: %d of %d nodes are voting, and it takes %d.", s.Ledger, s.Epoch, s.Rules, s.Voting, len(s.Nodes), s.Quorum)
 	if s.Spare >= 0 {
 		fmt.Fprintf(w, " %d to spare.", s.Spare)
 	}

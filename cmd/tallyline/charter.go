@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"time"
 
@@ -93,20 +94,23 @@ opens receipts: it is sealed to each node and then forgotten.`,
 	return cmd
 }
 
+// prose matches the lines that are printed, or written by hand, around a card. No line of a card starts with a letter.
+var prose = regexp.MustCompile(`(?m)^\pL[^{}\n]*$`)
+
 // assemble puts the cards in the charter. A card with only a name and a key is a steward's.
 func assemble(charter *protocol.Charter, pasted io.Reader) error {
 	text, err := io.ReadAll(pasted) // all of it, or the rest of a bad paste would go to the shell
 	if err != nil {
 		return err
 	}
-	cards := json.NewDecoder(bytes.NewReader(text))
+	cards := json.NewDecoder(bytes.NewReader(prose.ReplaceAll(text, nil)))
 	cards.DisallowUnknownFields()
 	for n := 1; ; n++ {
 		var card protocol.Node
 		if err := cards.Decode(&card); err == io.EOF {
 			break
 		} else if err != nil {
-			return cli.Errorf(protocol.BadCharter, "card %d is damaged (%v); paste each from its { to its }, with nothing else", n, err)
+			return cli.Errorf(protocol.BadCharter, "card %d is damaged (%v); paste each from its { to its }", n, err)
 		}
 		named, boxed := card.Name != "" && card.Key != protocol.PublicKey{}, card.BoxKey != protocol.PublicKey{}
 		switch {
