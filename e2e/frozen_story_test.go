@@ -369,6 +369,7 @@ func (h *history) cooperative() {
 	writeOff := p.Action{Kind: p.WriteOff, Account: leaver.id, Amount: 3_00}
 	h.order(p.NotClosed, writeOff)
 	h.order(p.OK, p.Action{Kind: p.CloseAccount, Account: leaver.id})
+	h.order(p.Closed, p.Action{Kind: p.SetLimit, Account: leaver.id, Amount: 1})
 	h.order(p.OK, writeOff)
 	h.order(p.NoFunds, p.Action{Kind: p.PayOut, To: seller.id, Amount: p.MaxAmount})
 	h.order(p.OK, p.Action{Kind: p.PayOut, To: seller.id, Amount: 1_00, Ref: "rent"})

@@ -75,6 +75,7 @@ const (
 	InboxFull        Code = "inbox_full"
 	NotWaiting       Code = "not_waiting"
 	StewardsKey      Code = "stewards_key"
+	Closed           Code = "closed"
 )
 
 // verdicts numbers the ledger's codes on the wire, so it may only be added to.
@@ -113,6 +114,7 @@ var verdicts = []struct {
 	{InboxFull, "this steward's room in the inbox is full; pass the order around as a file, or wait until a day after earlier proposals have ended"},
 	{NotWaiting, "the proposal is no longer waiting: it has been carried out or refused, or has expired"},
 	{StewardsKey, "a key that is or was a steward's cannot be the clerk's; have the clerk make a new key and card"},
+	{Closed, "the account is closed; reinstate it first"},
 }
 
 // Err explains a verdict of the ledger, or NewerVersion. It is nil for OK.

@@ -182,6 +182,9 @@ func (l *Ledger) enrol(id protocol.AccountID, key protocol.PublicKey, name strin
 }
 
 func (l *Ledger) setLimit(a allowedAction) protocol.Result {
+	if l.accounts.at(a.Account).closed {
+		return protocol.Result{Code: protocol.Closed}
+	}
 	if l.limits+a.Amount-l.accounts.at(a.Account).limit > maxLimits {
 		return protocol.Result{Code: protocol.LedgerFull}
 	}

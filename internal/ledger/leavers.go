@@ -44,8 +44,8 @@ func (s *state) funds() protocol.Amount {
 // payOut pays from the cooperative's funds, or from what a closed account has left over.
 func (l *Ledger) payOut(a allowedAction) protocol.Result {
 	from, funds := l.accounts.at(a.Account), l.funds()
-	if a.Account != protocol.Reserve { // its limit is not its own money
-		funds = l.spare(a.Account, 0) - from.setLimit - l.duesOwed(a.Account)
+	if a.Account != protocol.Reserve {
+		funds = l.spare(a.Account, 0) - l.duesOwed(a.Account)
 	}
 	switch {
 	case a.To >= l.accounts.len || a.To == a.Account:
