@@ -2,9 +2,13 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"sync"
 	"testing"
+
+	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
 
 const (
@@ -178,4 +182,57 @@ func TestLong_AnImportThatTheClerkBeganCanBeProposed(t *testing.T) {
 		}
 		opened(fmt.Sprint(500 * (i + 1)))
 	}
+}
+
+func TestAWithdrawnImportIsMendedAndAFinishedOneGivesItsKeys(t *testing.T) {
+	w := twoOfThree(t)
+	const run = "account import " + asAda + " members.csv"
+	w.write("members.csv", "name,limit\nDee,10\nEd,9000\nFay,10\n")
+	for range 2 { // A withdrawn file can be proposed again, mended or not.
+		typo := w.do(run + " --propose")
+		w.equal("the state", typo.State, "waiting")
+		w.do("order withdraw %s %s", asAda, typo.Proposal)
+	}
+	w.write("members.csv", "name,limit\nDee,10\nEd,90\nFay,10\n")
+	w.do("order approve %s %s", asBen, w.do(run+" --propose").Proposal)
+	for _, flag := range []string{" --propose", ""} {
+		w.equal("imported", w.do("%s", run+flag).Accounts, 3)
+	}
+	w.says(w.read("members.import/accounts.csv"), "Ed,10000216,90.00,")
+}
+
+func TestAnApproverReadsNamesAndRowsAndIsWarnedOfDuplicates(t *testing.T) {
+	w := twoOfThree(t)
+	for _, file := range []string{"adas.csv", "bens.csv"} {
+		w.write(file, "name,limit\nHal Ito,10\nEd Low,77\nIda Jo,100\n")
+	}
+	adas := w.do("account import %s adas.csv --propose", asAda).Proposal
+	w.says(w.text("order list %s %s --save adas.json", asBen, adas), "Ed Low", "77.00")
+	w.says(w.text("order show CHARTER adas.json"), "Ed Low", "77.00")
+	w.refused("duplicates", "account import %s bens.csv --propose", asBen)
+	bens := w.do("account import %s bens.csv --propose --namesakes", asBen).Proposal
+	hal := w.do("order approve STEWARD %s", adas).Account
+	w.refused("duplicates", "order approve STEWARD %s", bens)
+	w.equal("different members after all", w.do("order approve STEWARD %s --namesakes", bens).State, "done")
+
+	w.write("limits.csv", "account,limit\n"+hal+",55\n")
+	w.says(w.text("order list %s %s", asBen, w.do("account limits %s limits.csv --propose", asAda).Proposal), "Hal Ito", "10.00", "55.00")
+	closing := w.do("account close %s %s --propose", asAda, hal).Proposal
+	w.says(w.text("order list %s", asBen), `close account `+hal+` ("Hal Ito")`)
+	w.do("order approve %s %s", asBen, closing)
+	w.says(w.text("account list STEWARD %s", hal), "Hal Ito", "closed")
+	w.refused("closed", "account limit STEWARD --key ada.key --account %s 300", hal)
+	w.says(w.text("account reinstate STEWARD --key ada.key --account %s", hal), "reopen")
+}
+
+func TestALaterStewardWhoIsOfflineIsToldWhichFileToCopy(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4})
+	w.write("charter.json", string(fixture.Must(os.ReadFile(w.CharterFile()))))
+	w.do("charter keygen --name dara --key dara.key --card dara.json")
+	w.do("steward change STEWARD --key dara.key --add dara.json --timeout 100s")
+	w.do("reserve fund STEWARD 5 --draft fund.json")
+	const sign = "order sign --charter charter.json --key dara.key fund.json"
+	w.says(w.refused("not_allowed", sign).Message, "charter.json.handovers")
+	w.write("charter.json.handovers", string(fixture.Must(os.ReadFile(w.CharterFile()+".handovers"))))
+	w.do(sign)
 }

@@ -88,7 +88,7 @@ var ActionSpecs = []ActionSpec{{
 	says: func(a *Action) Sentence { return Sentence{"suspend ", a.Account} },
 }, {
 	Kind: Reinstate, sets: "standing", fields: []field{accountField}, Button: "Reinstate",
-	says: func(a *Action) Sentence { return Sentence{"reinstate ", a.Account} },
+	says: func(a *Action) Sentence { return Sentence{"reinstate ", a.Account, ", and reopen it if it is closed"} },
 }, {
 	Kind: Pause, sets: "pause", fields: []field{accountField}, By: ByRecoveryKey | ByPayingDevice,
 	says: func(a *Action) Sentence { return Sentence{"pause the refills of ", a.Account} },
@@ -228,13 +228,14 @@ func (a Action) Overrules(earlier Action) bool {
 		return false
 	}
 	named := map[AccountID]bool{}
-	for _, id := range earlier.accounts() {
+	for _, id := range earlier.Accounts() {
 		named[id] = true
 	}
-	return slices.ContainsFunc(a.accounts(), func(id AccountID) bool { return named[id] })
+	return slices.ContainsFunc(a.Accounts(), func(id AccountID) bool { return named[id] })
 }
 
-func (a Action) accounts() (ids []AccountID) {
+// Accounts lists those that the action is about, which for the ledger as a whole is the reserve.
+func (a Action) Accounts() (ids []AccountID) {
 	if a.Kind != SetLimits {
 		return []AccountID{a.Account}
 	}

@@ -37,7 +37,7 @@ func TestAStewardSetsDuesSpendsThemAndClosesAnAccount(t *testing.T) {
 	d.See("This would change 1 limit.", "Ada Thorne", "100.00", "300.00")
 	d.Inspect("console-limits")
 	d.Press("Review the order")
-	d.carryOut("Set the limit of 10000119 to 300.00")
+	d.carryOut("Set the limit of Ada Thorne (10000119) to 300.00")
 	require.Equal(t, protocol.Amount(300_00), c.Account(ada).Limit)
 
 	d.Press("Members", "Ada Thorne", "Close the account")

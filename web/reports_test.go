@@ -53,3 +53,30 @@ func TestLong_AStewardSortsAndSavesReportsAndIsWarnedOfDuplicates(t *testing.T) 
 	d.Press("They are different members: go on")
 	d.See("Thorne, Ada", "1.50")
 }
+
+func TestLong_AnApproverOnAPhoneReadsWholeTablesWithNamesAndWarnings(t *testing.T) {
+	c := up(t)
+	long := "Llanfairpwllgwyngyllgogerychwyrndrobwll Mill"
+	mill := c.OpenAccount(long, 300_00).Account
+	d := newWorkstation(t, c).signIn(c.StewardFile())
+	d.Resize(360, 740)
+	require.Equal(t, "true", d.Eval(`() => document.querySelector(".menu").offsetHeight < 200`), "the menu leaves room for the page")
+	for _, screen := range [][]string{{"Nodes"}, {"Bylaws"}, {"Reports", "Dormant"}, {"Members"}, {long}} {
+		d.Press(screen...)
+		d.Until("a table", `() => document.querySelector("tbody tr, .tiles, .facts") !== null`)
+		d.Inspect("console-phone-" + strings.ToLower(screen[0][:4]))
+	}
+	d.Press("Members", "Set many limits")
+	d.give("account,limit\n" + mill.String() + ",9000\n")
+	d.Press("Review the order")
+	d.See("Needs your signature", long, "300.00", "9,000.00")
+	d.Inspect("console-phone-limits")
+
+	d.Press("Members", "Import members")
+	d.give("name,limit\nHal Ito,10\nIda Jo,10\n")
+	d.See("Needs your signature")
+	c.OpenAccount("Ito, Hal", 0)
+	d.Press("Orders", "Open 2 accounts")
+	d.See("1 of these names has an account already")
+	d.Inspect("console-phone-duplicates")
+}

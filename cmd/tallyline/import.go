@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -41,7 +42,7 @@ func importCommand() *cobra.Command {
   devices   optional: up to five public keys from "tallyline device new"
 
 Other columns are ignored, and semicolons may stand for commas. Every line is checked
-before any account is opened. It stops to warn of names that are there twice, or have an account.
+before any account is opened. It stops to warn of names that are there twice, have an account, or wait in the inbox.
 The account numbers and new recovery keys are written to DIR/accounts.csv.
 
 If this is cut off, run it again within four weeks: no account is opened twice.
@@ -60,7 +61,14 @@ If more stewards must sign, add --propose, or have DIR/orders.json signed with
 		if job.dir == "" {
 			job.dir = strings.TrimSuffix(args[0], filepath.Ext(args[0])) + ".import"
 		}
-		if err := job.warnOfDuplicates(args[0], *namesakes); err != nil {
+		in, err := s.inbox()
+		if err != nil {
+			return nil, err
+		}
+		if err := job.setAsideIfVoid(in); err != nil {
+			return nil, err
+		}
+		if err := job.warnOfDuplicates(in, args[0], *namesakes); err != nil {
 			return nil, err
 		}
 		s.watchdog.Stop() // making the keys takes a while, and is not the committee's doing
@@ -68,26 +76,56 @@ If more stewards must sign, add --propose, or have DIR/orders.json signed with
 			return nil, err
 		}
 		s.progressed()
-		if s.flags.propose {
-			p, err := job.file.orders.Propose(s.ctx, s.Client, s.keys...)
-			if err != nil {
-				return nil, err
-			} else if p.State != steward.Done {
-				return s.summarize(p), nil
-			}
-		} else if summary := job.file.summary(); summary.Missing > 0 && s.clerk == nil {
-			if err := job.file.save(); err != nil {
-				return nil, err
-			}
-			return nil, cli.Errorf(protocol.NotAllowed, "the import lacks %s; run this again with --propose, or once %s is signed with `tallyline order sign`",
-				counted(summary.Missing, "signature"), summary.File)
-		} else if summary.Missing > 0 {
-			if err := job.file.orders.CheckClerk(s.ctx, s.Client, *s.clerk); err != nil {
-				return nil, fmt.Errorf("%s: %w; a steward can run this with --propose", args[0], err)
+		return job.carryOut(in.Find(protocol.BatchOf(s.Roster().Ledger, job.file.orders)))
+	})
+}
+
+// carryOut takes the import as far as its signatures allow. p is its proposal, if it has one.
+func (j *importJob) carryOut(p *steward.Proposal) (_ cli.Result, err error) {
+	isDone := func() bool { return p != nil && p.State == steward.Done }
+	if j.flags.propose && !isDone() {
+		if p, err = j.file.orders.Propose(j.ctx, j.Client, j.keys...); err != nil {
+			return nil, err
+		} else if !isDone() {
+			return j.summarize(p), nil
+		}
+	}
+	if isDone() {
+		return j.writeAccounts(p.Opened)
+	}
+	if j.clerk != nil && j.file.summary().Missing > 0 {
+		if err := j.file.orders.CheckClerk(j.ctx, j.Client, *j.clerk); err != nil {
+			return nil, fmt.Errorf("%w; a steward can run this with --propose", err)
+		}
+	}
+	result, err := j.submit() // Even with too few signatures, orders that have been carried out get their answers.
+	if summary := j.file.summary(); protocol.CodeOf(err) == protocol.NotAllowed && summary.Missing > 0 && j.clerk == nil {
+		err = cmp.Or(j.file.save(), cli.Errorf(protocol.NotAllowed, "the import lacks %s; run this again with --propose, or once %s is signed with `tallyline order sign`",
+			counted(summary.Missing, "signature"), summary.File))
+	}
+	return result, err
+}
+
+// setAsideIfVoid makes room for a new import, if the folder's was proposed and came to nothing.
+// Its plan is kept, since other stewards could yet sign a withdrawn proposal.
+func (j *importJob) setAsideIfVoid(in steward.Inbox) error {
+	var plan importPlan
+	if getJSON(filepath.Join(j.dir, planName), &plan) != nil {
+		return nil // loadPlan deals with that
+	}
+	for _, p := range in.Proposals {
+		if p.State == steward.Waiting || p.State == steward.Ready || len(p.Opened) > 0 || !steward.Secret(plan.Secret).Made(p.Orders) {
+			continue
+		}
+		fmt.Fprintf(os.Stderr, "Proposal %s was %s, and opened no account, so this is a new import.\n", p.ID, p.State)
+		for _, name := range []string{ordersName, planName} {
+			err := os.Rename(filepath.Join(j.dir, name), filepath.Join(j.dir, p.ID.String()+"."+name))
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
 			}
 		}
-		return job.submit()
-	})
+	}
+	return nil
 }
 
 // An importPlan is all that it takes to make an import's orders again.
@@ -106,7 +144,7 @@ type importJob struct {
 }
 
 // warnOfDuplicates stops an import that may give members a second account, unless it has begun already.
-func (j *importJob) warnOfDuplicates(source string, allowed bool) error {
+func (j *importJob) warnOfDuplicates(in steward.Inbox, source string, allowed bool) error {
 	if _, err := os.Stat(filepath.Join(j.dir, planName)); err == nil || allowed {
 		return nil
 	}
@@ -114,21 +152,31 @@ func (j *importJob) warnOfDuplicates(source string, allowed bool) error {
 	if err != nil {
 		return err
 	}
-	found, err := steward.Duplicates(j.ctx, j.reader(), text, j.progressed)
+	found, err := in.Duplicates(j.ctx, j.reader(), text, j.progressed)
 	if err != nil {
 		return fmt.Errorf("%s: %w; nothing was imported", source, err)
 	} else if len(found) == 0 {
 		return nil
 	}
-	for _, d := range found {
-		if d.Earlier > 0 {
-			fmt.Fprintf(os.Stderr, "line %d: %s is on line %d too\n", d.Line, d.Name, d.Earlier)
-		} else {
-			fmt.Fprintf(os.Stderr, "line %d: %s is the name of account %s\n", d.Line, d.Name, d.Account)
-		}
-	}
+	printDuplicates(found)
 	return cli.Errorf("duplicates", "%s of %s may give a member a second account, so nothing was imported; "+
 		"remove any duplicates, and add --namesakes if the rest are different members", counted(len(found), "line"), source)
+}
+
+func printDuplicates(found []steward.Duplicate) {
+	for _, d := range found {
+		if d.Line > 0 {
+			fmt.Fprintf(os.Stderr, "line %d: ", d.Line)
+		}
+		switch {
+		case d.Earlier > 0:
+			fmt.Fprintf(os.Stderr, "%s is on line %d too\n", d.Name, d.Earlier)
+		case d.Account != 0:
+			fmt.Fprintf(os.Stderr, "%s is the name of account %s\n", d.Name, d.Account)
+		default:
+			fmt.Fprintf(os.Stderr, "%s waits in proposal %s\n", d.Name, d.Proposal)
+		}
+	}
 }
 
 // prepare reads the members, and makes and signs their orders.
@@ -178,7 +226,8 @@ func (j *importJob) loadPlan(source protocol.Hash, now protocol.Time) (plan impo
 	}
 	if err == nil && (json.Unmarshal(text, &plan) != nil || plan.Ledger != ledger || plan.Source != source) {
 		err = cli.Errorf("import_changed", "%s belongs to the import of a different file, whose accounts may be open; "+
-			"finish that with the file as it was, and put further members in a file of their own", j.dir)
+			"finish that with the file as it was, and put further members in a file of their own; to mend a proposal, withdraw it first; "+
+			"if it was never sent, start afresh with another --out", j.dir)
 	}
 	return plan, err
 }
@@ -194,7 +243,10 @@ func (j *importJob) submit() (cli.Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("stopped after %d of %d accounts; run the same command again to go on: %w", len(opened), len(j.Members), err)
 	}
+	return j.writeAccounts(opened)
+}
 
+func (j *importJob) writeAccounts(opened []protocol.AccountID) (cli.Result, error) {
 	result := imported{Accounts: len(opened), File: filepath.Join(j.dir, accountsName)}
 	for _, member := range j.Members {
 		result.Devices += len(member.Devices)

@@ -44,11 +44,41 @@ type proposalSummary struct {
 	steward.Signatures
 	PartDone int `json:"orders_done,omitzero"` // if only some are
 	orders   steward.Orders
+	names    steward.Names
+	inFull   bool // with each row of a list
+}
+
+// withNames adds each member's name to the account's number, for a steward who may be about to sign.
+func (s *session) withNames(proposals ...*steward.Proposal) ([]proposalSummary, error) {
+	var accounts []protocol.AccountID
+	for _, p := range proposals {
+		if len(proposals) == 1 || p.Orders[0].Action.Kind != protocol.SetLimits {
+			accounts = append(accounts, p.Orders.Accounts()...)
+		}
+	}
+	names, err := steward.LookUp(s.ctx, s.reader(), accounts, s.progressed)
+	summaries := []proposalSummary{}
+	for _, p := range proposals {
+		summary := s.summarize(p)
+		for i, order := range p.Orders {
+			var sentence protocol.Sentence
+			for _, part := range s.Roster().Describe(order.Action) {
+				sentence = append(sentence, part)
+				if id, ok := part.(protocol.AccountID); ok && names[id].Name != "" {
+					sentence = append(sentence, fmt.Sprintf(" (%q)", names[id].Name))
+				}
+			}
+			summary.Actions[i] = sentence.String()
+		}
+		summary.names = names
+		summaries = append(summaries, summary)
+	}
+	return summaries, err
 }
 
 func (s *session) summarize(p *steward.Proposal) proposalSummary {
 	file := (&orderFile{roster: s.Roster(), orders: p.Orders}).summary()
-	summary := proposalSummary{p.ID, p.State, p.Refusal, steward.NameOf(s.Roster(), p.By), file.Actions, 0, file.Expires, file.Signatures, p.PartDone(), p.Orders}
+	summary := proposalSummary{p.ID, p.State, p.Refusal, steward.NameOf(s.Roster(), p.By), file.Actions, 0, file.Expires, file.Signatures, p.PartDone(), p.Orders, nil, false}
 	if len(p.Opened) > 0 {
 		summary.Account = p.Opened[0]
 	}
@@ -60,7 +90,14 @@ func (s *session) summarize(p *steward.Proposal) proposalSummary {
 
 func (p proposalSummary) Text(w io.Writer) {
 	fmt.Fprintf(w, "Proposal %s, by %s: %s\n", p.ID, p.By, p.State)
-	printActions(w, p.Actions, p.orders)
+	for i, order := range p.orders {
+		if fmt.Fprintf(w, "  %s\n", p.Actions[i]); p.inFull || order.Action.Committee != nil {
+			printRows(w, order.Action, p.names)
+		}
+	}
+	if first := p.orders[0].Action; !p.inFull && p.State.Open() && (len(first.Limits) > 0 || len(first.Openings) > 1) {
+		fmt.Fprintf(w, "`tallyline order list %s` shows each row.\n", p.ID)
+	}
 	if len(p.SignedBy) > 0 {
 		fmt.Fprintf(w, "Signed by %s.\n", strings.Join(p.SignedBy, ", "))
 	}
@@ -121,16 +158,18 @@ have the file signed with "tallyline order sign", and give it to "tallyline orde
 			if err != nil {
 				return nil, err
 			}
-			return s.summarize(p), nil
+			summaries, err := s.withNames(p)
+			summaries[0].inFull = true
+			return summaries[0], err
 		} else if *save != "" {
 			return nil, cli.Usagef("say which proposal to save")
 		}
 		in, err := s.inbox()
-		listing := inboxListing{[]proposalSummary{}, in.Clerk}
-		for _, p := range in.Proposals {
-			listing.Proposals = append(listing.Proposals, s.summarize(p))
+		if err != nil {
+			return nil, err
 		}
-		return listing, err
+		summaries, err := s.withNames(in.Proposals...)
+		return inboxListing{summaries, in.Clerk}, err
 	})
 }
 
@@ -159,7 +198,8 @@ func proposalCommand(use, short string, act func(*session, *steward.Proposal) (c
 }
 
 func approveOrderCommand() *cobra.Command {
-	return proposalCommand("approve", "Sign a proposal, and have it carried out if that makes enough signatures",
+	var namesakes bool
+	cmd := proposalCommand("approve", "Sign a proposal, and have it carried out if that makes enough signatures",
 		func(s *session, p *steward.Proposal) (cli.Result, error) {
 			if p.State == steward.Done {
 				return s.summarize(p), nil
@@ -168,8 +208,19 @@ func approveOrderCommand() *cobra.Command {
 			} else if p.State == steward.Refused {
 				return nil, p.Refusal.Err()
 			}
+			if !namesakes && p.State != steward.Ready {
+				found, err := p.Namesakes(s.ctx, s.reader(), s.progressed)
+				if err != nil {
+					return nil, err
+				} else if printDuplicates(found); len(found) > 0 {
+					return nil, cli.Errorf("duplicates", "this may give %s a second account, so it was not signed; "+
+						"add --namesakes if they are different members", counted(len(found), "member"))
+				}
+			}
 			return s.propose(p.Orders)
 		})
+	cmd.Flags().BoolVar(&namesakes, "namesakes", false, "approve an import although its names have accounts: they are different members")
+	return cmd
 }
 
 func withdrawOrderCommand() *cobra.Command {

@@ -59,15 +59,24 @@ func (f *orderFile) summary() orderSummary {
 	return s
 }
 
-func printActions(w io.Writer, sentences []string, orders steward.Orders) {
-	for i, order := range orders {
-		fmt.Fprintf(w, "  %s\n", sentences[i])
-		for _, row := range order.Action.Limits {
-			fmt.Fprintf(w, "    %s  %s\n", row.Account, money(row.Limit))
+// printRows lists what the sentence for an action only sums up. names may be nil, since signing needs no network.
+func printRows(w io.Writer, action protocol.Action, names steward.Names) {
+	table(w, func(row row) {
+		for _, limit := range action.Limits {
+			if account, known := names[limit.Account]; known {
+				row("  ", limit.Account, account.Name, "now "+money(account.Limit), "to "+money(limit.Limit))
+			} else {
+				row("  ", limit.Account, money(limit.Limit))
+			}
 		}
-		if order.Action.Committee != nil {
-			printNodes(w, order.Action.Committee.Nodes)
+		for _, o := range action.Openings {
+			if len(action.Openings) > 1 {
+				row("  ", o.Name, money(o.Limit), counted(len(o.Devices), "device"))
+			}
 		}
+	})
+	if action.Committee != nil {
+		printNodes(w, action.Committee.Nodes)
 	}
 }
 
@@ -77,7 +86,10 @@ func (s orderSummary) Text(w io.Writer) {
 		until, next = "this epoch ends", "each operator's `tallyline-node recover`"
 	}
 	fmt.Fprintf(w, "Until %s, the order in %s can:\n", until, s.File)
-	printActions(w, s.Actions, s.orders)
+	for i, order := range s.orders {
+		fmt.Fprintf(w, "  %s\n", s.Actions[i])
+		printRows(w, order.Action, nil)
+	}
 	if len(s.SignedBy) > 0 {
 		fmt.Fprintf(w, "Signed by %s.\n", strings.Join(s.SignedBy, ", "))
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -56,8 +57,8 @@ type accountList struct {
 
 func listCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "list --charter FILE --key FILE [NAME...]",
-		Short: "Find accounts by parts of a name, or by holds or barred devices (stewards)",
+		Use:   "list --charter FILE --key FILE [NAME... | NUMBER]",
+		Short: "Find accounts by number or parts of a name, or by holds or barred devices (stewards)",
 		Args:  cobra.ArbitraryArgs,
 	}
 	held := cmd.Flags().Bool("held", false, "only accounts with a hold or an advance")
@@ -77,7 +78,7 @@ func listCommand() *cobra.Command {
 			query.Limit = int(min(*limit+1, protocol.MaxPage))
 		}
 		list := accountList{Accounts: []protocol.AccountView{}}
-		for account, err := range s.reader().Accounts(s.ctx, query) {
+		for account, err := range steward.Find(s.ctx, s.reader(), query) {
 			if err != nil {
 				return nil, err
 			}
@@ -127,7 +128,9 @@ func dayOf(t protocol.Time) string {
 
 func marksOf(a protocol.AccountView) string {
 	var labels []string
-	if a.Suspended {
+	if a.Closed {
+		labels = append(labels, "closed")
+	} else if a.Suspended {
 		labels = append(labels, "suspended")
 	}
 	if a.Paused {

@@ -234,7 +234,8 @@ func checkStewardKeys(bylaws *protocol.Bylaws, paths []string, keys []ed25519.Pr
 	for i, path := range paths {
 		key := protocol.PublicKeyOf(keys[i])
 		if !bylaws.IsSteward(key) && !slices.ContainsFunc(newcomers, func(s protocol.Steward) bool { return s.Key == key }) {
-			return cli.Errorf(protocol.NotAllowed, "%s is not the key of a steward of this ledger; `tallyline committee show` fetches and lists them", path)
+			return cli.Errorf(protocol.NotAllowed, "%s is not the key of a steward of this ledger; `tallyline committee show` fetches and lists them; "+
+				"with no network, copy charter.json.handovers from a machine that has run that to the charter's folder", path)
 		}
 	}
 	return nil

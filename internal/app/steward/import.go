@@ -30,6 +30,9 @@ func (s Secret) RecoveryKey(row int, account protocol.AccountID) protocol.Recove
 	return protocol.RecoveryKey{Account: account, Seed: s.derive("recovery", row).ShortHash()}
 }
 
+// Made reports whether orders are those of an import with this secret.
+func (s Secret) Made(orders Orders) bool { return orders[0].Nonce == s.derive("nonce", 0).ShortHash() }
+
 // An Import opens many accounts, and can be cut off anywhere.
 //
 // It keeps no record of its progress, which a crash could leave behind the

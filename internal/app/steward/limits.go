@@ -43,28 +43,22 @@ func ParseLimits(text []byte) (rows LimitChanges, err error) {
 // Preview looks the accounts up, and leaves out those that have their limit already. So a file that was cut off can
 // simply be given again. It calls progressed for each page that it reads.
 func (rows LimitChanges) Preview(ctx context.Context, reader client.Reader, progressed func()) (LimitChanges, error) {
+	names, err := LookUp(ctx, reader, rows.Action().Accounts(), progressed)
+	if err != nil {
+		return nil, err
+	}
 	changes := LimitChanges{}
-	for some := range slices.Chunk(rows, protocol.MaxPage) {
-		q := protocol.Query{Report: protocol.Chosen}
-		for _, row := range some {
-			q.Accounts = append(q.Accounts, row.Account)
+	for _, row := range rows {
+		account, found := names[row.Account]
+		if !found {
+			return nil, protocol.Errorf(BadCSV, "line %d: no member has the account %s", row.line, row.Account)
 		}
-		found, err := reader.Report(ctx, q, progressed)
-		if err != nil {
-			return nil, err
+		if row.Name, row.Was = account.Name, account.Limit; row.Limit == row.Was {
+			continue
+		} else if account.Closed {
+			return nil, protocol.Errorf(BadCSV, "line %d: account %s is closed", row.line, row.Account)
 		}
-		for i, row := range some {
-			if i == len(found.Rows) || found.Rows[i].Account != row.Account {
-				return nil, protocol.Errorf(BadCSV, "line %d: no member has the account %s", row.line, row.Account)
-			}
-			account := found.Rows[i]
-			if row.Name, row.Was = account.Name, account.Limit; row.Limit == row.Was {
-				continue
-			} else if account.Closed {
-				return nil, protocol.Errorf(BadCSV, "line %d: account %s is closed", row.line, row.Account)
-			}
-			changes = append(changes, row)
-		}
+		changes = append(changes, row)
 	}
 	return changes, nil
 }

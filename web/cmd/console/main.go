@@ -37,6 +37,7 @@ func main() {
 		"draftLimits":   signedIn(c, console.Steward.DraftLimits),
 		"take":          signedIn(c, console.Steward.Take),
 		"papers":        signedIn(c, console.Steward.Papers),
+		"review":        signedIn(c, console.Steward.Review),
 		"approve":       signedIn(c, console.Steward.Approve),
 		"clerk":         signedIn(c, console.Steward.Clerk),
 		"withdraw":      signedIn(c, console.Steward.Withdraw),

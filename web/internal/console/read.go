@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -29,17 +30,8 @@ type Search struct {
 // Find returns a page of the accounts that match.
 func (s Steward) Find(ctx context.Context, search Search) (protocol.AccountsPage, error) {
 	page := protocol.AccountsPage{Accounts: []protocol.AccountView{}}
-	if id, err := protocol.ParseAccount(search.Text); err == nil {
-		account, err := s.reader().Account(ctx, id)
-		if err == nil {
-			page.Accounts = append(page.Accounts, *account)
-		} else if protocol.CodeOf(err) != protocol.UnknownAccount {
-			return page, err
-		}
-		return page, nil
-	}
 	query := protocol.Query{Account: max(search.From, protocol.Reserve+1), Search: search.Text, Only: search.Only, Limit: accountsPerPage + 1}
-	for account, err := range s.reader().Accounts(ctx, query) {
+	for account, err := range steward.Find(ctx, s.reader(), query) {
 		if err != nil {
 			return page, err
 		}

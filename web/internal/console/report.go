@@ -43,5 +43,27 @@ func (s Steward) Duplicates(ctx context.Context, file File) ([]steward.Duplicate
 	if err != nil || len(members) > maxImport || slices.ContainsFunc(d.Papers, func(p *paper) bool { return p.Source == source }) {
 		return []steward.Duplicate{}, err
 	}
-	return steward.Duplicates(ctx, s.reader(), text, func() {})
+	in, err := s.inbox(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return in.Duplicates(ctx, s.reader(), text, func() {})
+}
+
+// A Review is what the ledger says now about the members in a paper.
+type Review struct {
+	Names     steward.Names       `json:"names"`
+	Namesakes []steward.Duplicate `json:"namesakes,omitempty"`
+}
+
+// Review looks them up, for a steward who is about to sign.
+func (s Steward) Review(ctx context.Context, ref Ref) (review Review, err error) {
+	e, err := s.entry(ctx, ref)
+	if err != nil {
+		return review, err
+	}
+	if review.Names, err = steward.LookUp(ctx, s.reader(), e.Orders.Accounts(), func() {}); err == nil && (e.State == draft || e.State.Open()) {
+		review.Namesakes, err = e.Namesakes(ctx, s.reader(), func() {})
+	}
+	return review, err
 }

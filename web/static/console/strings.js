@@ -96,6 +96,7 @@ const words = {
     line: "Line",
     sameAs: "Same name as",
     onLine: (line) => `Line ${line}`,
+    inProposal: "A proposal that is waiting",
     anyway: "They are different members: go on",
   },
 
@@ -231,6 +232,7 @@ const words = {
     withdraw: "Withdraw my signature",
     youWithdrew: "You have withdrawn your signature for good. The other stewards can still approve the order.",
     proposedBy: (name) => `Proposed by ${name}`,
+    namesakes: (count, some) => `${count} of these names ${count === 1 ? "has" : "have"} an account already, such as ${some}. Sign only if they are different members.`,
     partDone: (done, all) => `Part of it has been carried out: ${done} of its ${all} orders.`,
     refusedBecause: (why) => `The ledger refused it: ${why}.`,
     offline: "For a key that is kept offline, save the file, sign it with “tallyline order sign”, and open it here.",
@@ -335,6 +337,7 @@ const words = {
     not_allowed: () => "Too few stewards have signed, or this key may no longer do that.",
     unknown_account: () => "There is no such account.",
     unknown_device: () => "There is no such device.",
+    closed: () => "The account is closed. Reinstate it first.",
     not_closed: () => "Close the account first.",
     no_funds: () => "The account that would pay does not have that much of its own.",
     not_owed: (why) => `Nothing has changed: ${why}.`,

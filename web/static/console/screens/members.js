@@ -44,6 +44,11 @@ export const invite = () => ({
   ),
 });
 
+function sameAs({ earlier, proposal, account }) {
+  if (earlier) return t.import.onLine(earlier);
+  return proposal ? h("a", { href: `#order/${proposal}` }, t.import.inProposal) : accountLink(account, `${t.account} ${account}`);
+}
+
 export function importMembers() {
   const warning = h("div.stack", { "aria-live": "polite" });
   async function take(text) {
@@ -56,7 +61,7 @@ export function importMembers() {
       table([
         [t.import.line, (d) => d.line],
         [t.name, (d) => d.name],
-        [t.import.sameAs, (d) => (d.earlier ? t.import.onLine(d.earlier) : accountLink(d.account, `${t.account} ${d.account}`))],
+        [t.import.sameAs, sameAs],
       ], duplicates),
       h("div.buttons", {}, action(t.import.anyway, review)),
     );

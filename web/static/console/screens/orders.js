@@ -5,7 +5,7 @@ import { download, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { qrCode } from "../../common/qr.js";
 import { chip, facts, list, notice, row, section } from "../../common/widgets.js";
-import { accountName, count, moment, money, reserveNumber } from "../format.js";
+import { accountName, count, moment, money } from "../format.js";
 import { accountLink, action, empty, fileButton, go, table } from "../parts.js";
 import { refreshSession, session } from "../shell.js";
 import { t } from "../strings.js";
@@ -62,18 +62,13 @@ const openingsOf = (actions) => actions.filter(({ kind }) => kind === "open_acco
 
 /** A paper's sentences, with the members' names where they are known. */
 function describe({ says }, names = {}) {
-  const who = (account) => (names[account] ? `${names[account]} (${account})` : accountName(account));
+  const who = (account) => (names[account] ? `${names[account].name} (${account})` : accountName(account));
   const phrase = ({ text, account, amount }) => (account ? who(account) : amount ? money(amount) : text);
   return says.map((phrases) => phrases.map(phrase).join("").replace(/^./, (first) => first.toUpperCase()));
 }
 
-/** Asks the committee whose accounts these are. A steward can still sign if it is slow to say. */
-async function namesOf(actions) {
-  const numbers = actions.flatMap(({ account, to = reserveNumber }) => [account, to]).filter((account) => account !== reserveNumber);
-  const found = Promise.all(numbers.map((text) => call("find", { text }))).catch(() => []);
-  const pages = await Promise.race([found, new Promise((resolve) => setTimeout(resolve, 5000, []))]);
-  return Object.fromEntries(pages.flatMap(({ accounts }) => accounts).map(({ account, name }) => [account, name]));
-}
+/** Asks the committee whose accounts a paper names. A steward can still sign if it does not say. */
+const review = (id) => call("review", { id }).catch(() => ({ names: {} }));
 
 export const order = (id, signal) => ({ title: words.title, tab: "orders", body: body(id, signal) });
 
@@ -81,19 +76,20 @@ async function body(id, signal) {
   const isThis = (candidate) => candidate.id === id;
   const paper = (await watch(signal, isThis)).find(isThis);
   if (!paper) throw { code: "no_order" };
-  const names = await namesOf(paper.actions);
-  const subject = paper.opened?.length === 1 ? paper.opened[0] : Object.keys(names)[0];
+  const { names, namesakes } = await review(id);
+  const subject = paper.opened?.length === 1 ? paper.opened[0] : paper.actions.flatMap(({ account, to }) => [account, to]).find((account) => names[account]);
   const summary = h("section.card.stack", {},
     h("div", {}, stateChip(paper)),
     describe(paper, names).map((sentence) => h("h2", {}, sentence)),
     paper.by && h("p.small.soft", {}, words.proposedBy(paper.by)),
     paper.partDone > 0 && notice("warn", words.partDone(paper.partDone, paper.actions.length)),
+    namesakes && notice("warn", words.namesakes(namesakes.length, namesakes.slice(0, 5).map(({ name, account }) => `${name} (${account})`).join("; "))),
     paper.refusal && notice("bad", words.refusedBecause(paper.refusal)),
     (isOpen(paper) || ["draft", "withdrawn"].includes(paper.state)) && [h("p.small.soft", {}, words.validUntil(moment(paper.expires))), nextStep(paper)],
     subject && !session.clerk && h("p", {}, accountLink(subject, words.seeAccount)),
   );
   return h("div.columns", {},
-    h("div.stack", {}, summary, paper.state === "done" && paper.invites && (await invitation(paper)), details(paper.actions)),
+    h("div.stack", {}, summary, paper.state === "done" && paper.invites && (await invitation(paper)), details(paper, names)),
     h("div.stack", {}, !session.clerk && signatures(paper), paper.kept && discard(paper)),
   );
 }
@@ -122,7 +118,7 @@ function nextStep({ id, state, missing, signedByMe, withdrawnByMe, unsent, await
 const saveFile = (id, style) =>
   action(words.save, async () => download(`order-${id.slice(0, 8)}.json`, "application/json", await call("export", { id })), style);
 
-function details(actions) {
+function details({ actions, state }, names) {
   const openings = openingsOf(actions);
   const [name, key, address] = words.nodeColumns;
   const nodes = ({ committee }) =>
@@ -133,7 +129,12 @@ function details(actions) {
       [words.openingDevices, (o) => count(o.devices?.length ?? 0), ".number"],
       [t.limit, (o) => money(o.limit), ".number"],
     ], openings),
-    actions.map(({ limits }) => limits && table([[t.account, (row) => accountLink(row.account)], [t.limit, (row) => money(row.limit), ".number"]], limits)),
+    actions.map(({ limits }) => limits && table([
+      [t.name, (row) => accountLink(row.account, names[row.account]?.name)],
+      state !== "done" && [t.limits.was, (row) => (names[row.account] ? money(names[row.account].limit) : t.none), ".number"],
+      [t.limits.becomes, (row) => money(row.limit), ".number"],
+      [t.account, (row) => row.account, ".number"],
+    ].filter(Boolean), limits)),
     actions.filter(({ committee }) => committee).map(nodes),
   ];
 }
