@@ -166,6 +166,8 @@ func (f *fleet) run(ctx context.Context, zero time.Time) {
 	var rounds sync.WaitGroup
 	for due := f.firstRounds(); due.Len() > 0; {
 		next := due.take(f.plan)
+		// Linux lets an idle process oversleep by a thousandth, up to 100 ms. So a long sleep ends with a short one.
+		throttle.SleepUntil(ctx, f.zero.Add(next.Due-200*time.Millisecond))
 		if throttle.SleepUntil(ctx, f.zero.Add(next.Due)) != nil {
 			break
 		}
