@@ -41,6 +41,8 @@ type operatorReply struct {
 	Voting, Spare  int
 	Syncs          struct{ Done, Cut, Unfinished int }
 	Broken         []string `json:"broken_promises"`
+
+	Receipt, Progress string
 }
 
 // operate runs such a command line, and checks its exit status.

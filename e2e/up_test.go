@@ -40,6 +40,8 @@ func TestUpFoundsNothingOnATakenPortAndDoesNotRunTwice(t *testing.T) {
 	defer stop()
 	w.equal("demo accounts", demo, 3)
 	w.equal("a second time", w.operate(1, "tallyline-node up --dir coop").Error, "cannot_listen")
+	w.write("receipt", w.operate(0, "tallyline pay --device coop/demo/alice 10000313 5").Receipt)
+	w.equal("the first demo payment", w.operate(0, "tallyline receive --device coop/demo/carol receipt").Progress, "saved")
 	w.operate(0, "tallyline sync --device coop/demo/alice")
 }
 

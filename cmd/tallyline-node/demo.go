@@ -47,22 +47,29 @@ func demo(ctx context.Context, committee *local.Committee, c *client.Client) (ac
 	if err := os.RemoveAll(dir); err != nil {
 		return nil, err
 	}
+	var devices []*device.Device
 	for _, name := range demoNames {
-		account, err := openDemoAccount(ctx, committee, c, dir, name)
+		account, d, err := openDemoAccount(ctx, committee, c, dir, name)
 		if err != nil {
 			return nil, fmt.Errorf("opening %s's demo account: %w", name, err)
 		}
-		accounts = append(accounts, account)
+		accounts, devices = append(accounts, account), append(devices, d)
+	}
+	// The grants come last, because a payee doubts a receipt whose grant is older than its own account.
+	for _, d := range devices {
+		if _, err := c.Sync(ctx, d, 0); err != nil {
+			return nil, fmt.Errorf("syncing a demo device: %w", err)
+		}
 	}
 	return accounts, home.WriteJSON(list, accounts)
 }
 
-func openDemoAccount(ctx context.Context, committee *local.Committee, c *client.Client, dir, name string) (demoAccount, error) {
+func openDemoAccount(ctx context.Context, committee *local.Committee, c *client.Client, dir, name string) (demoAccount, *device.Device, error) {
 	path := filepath.Join(dir, strings.ToLower(name))
 	account := demoAccount{Name: name, Device: path, Recovery: path + ".key"}
 	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
-		return account, err
+		return account, nil, err
 	}
 	recovery := protocol.NewRecoveryKey(protocol.Reserve)
 	opened, err := c.Order(ctx, protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{
@@ -70,27 +77,23 @@ func openDemoAccount(ctx context.Context, committee *local.Committee, c *client.
 		Devices: []protocol.Enrolment{{Key: protocol.PublicKeyOf(key), Name: "command line"}},
 	}}}, committee.Steward)
 	if err != nil {
-		return account, err
+		return account, nil, err
 	}
 	account.Account, recovery.Account = opened.Account, opened.Account
 	if err := keyfile.WriteRecovery(account.Recovery, recovery); err != nil {
-		return account, err
+		return account, nil, err
 	}
 	if err := os.Mkdir(account.Device, 0o700); err != nil {
-		return account, err
+		return account, nil, err
 	}
 	if err := home.WriteJSON(filepath.Join(account.Device, "charter.json"), committee.Roster.Charter); err != nil {
-		return account, err
+		return account, nil, err
 	}
 	d, err := device.Create(folder.Open(account.Device), device.Config{Roster: committee.Roster},
 		device.Identity{Key: key, Account: opened.Account, Device: opened.Device})
 	if err != nil {
-		return account, err
+		return account, nil, err
 	}
 	// The command line here is always online, so this leaves most of the credit for a wallet.
-	if err := d.SetOnline(true); err != nil {
-		return account, err
-	}
-	_, err = c.Sync(ctx, d, 0)
-	return account, err
+	return account, d, d.SetOnline(true)
 }
