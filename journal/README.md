@@ -15,15 +15,15 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Real trade](real-trade.md) | Judge refusals on a community's own payments, where a fifth were refused, and not on our workloads. |
 | [Sizing grants](grant-sizing.md) | A main device carries nearly all, 15% stays free, and the guessing is done by devices and not by the ledger. |
 | [Who sizes a grant](who-sizes-grants.md) | The ledger does the sum. A device that names its own grant is refused more often, or sends 27% more requests in the burst. |
-| [The first sizing](first-grant-sizing.md) | Follow demand, and split the rest evenly. It was replaced. |
-| [Giving back](giving-back.md) | Only straight after a certified answer, and never as an entry of the log. An expired grant is renewed, not surrendered. |
+| [The first sizing](first-grant-sizing.md) | Grants followed demand, and the rest was split evenly. That rule has been replaced. |
+| [Giving back](giving-back.md) | A device gives credit back only straight after a certified answer, and never as an entry of its log. An expired grant is renewed, not surrendered. |
 | [Fewer cases](fewer-cases.md) | A fetch is met wholly or not at all, a known copy stops, a release ends with its claim window, and a bill's reference says what is due. |
 | [Dues](dues.md) | Dues fall due as two running sums, and are collected at a sync or by a slow round. Closing is a suspension with no limit. |
 | [Caps](caps.md) | Escrow and the last day's spends together stay within the cap. |
 | [Receipts](receipts.md) | A receipt carries the payer's earlier entries, sealed, so that either side can settle it. |
-| [Names, and stopped devices](names.md) | A receipt's name rides in its grant, a request's has f+1 signatures of its own, and a till hears only of what is new. |
+| [Names, and stopped devices](names.md) | The payer's name is signed as part of its grant, and the payee's by f+1 nodes. A till is told only of devices that were stopped since its last sync. |
 | [What a payee is told](receipt-fates.md) | Refuse only what is proved bad, keep the rest as pending, and let only the statement say "confirmed". |
-| [Settling receipts](settling.md) | One node answers for thousands, and f peers sign too. Payees hand in at once, unless the ledger says that payers are coming. |
+| [Settling receipts](settling.md) | One node says what became of thousands of receipts, and f peers sign its answer. Payees hand in at once, unless the ledger says that payers are coming. |
 | [Orders, and the codec](orders-and-codec.md) | One table describes each order, and one codec serves the protocol, the checkpoint and a device's records. |
 
 ## Devices
@@ -34,7 +34,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The device's clock](device-clock.md) | A grant's age is the least that the clock's readings allow, so putting it right costs nothing. |
 | [How a sync travels](transport.md) | HTTPS over TCP, and nothing else. QUIC halved the wait of the Go client, but let a stranger kill a node, and did nothing for the wallet. |
 | [Hedging](hedging.md) | Race connections, and upload to the first node that shakes hands. Copies go only to nodes that have room. |
-| [Scans that finish](scanning.md) | Any few frames give a receipt back. A locator of our own reads them, since the Go library stalled one sale in sixteen. |
+| [Scans that finish](scanning.md) | A long receipt is shown as changing QR codes, and any few of them are enough. Our own code finds them in the picture, since the Go library stalled one sale in sixteen. |
 | [The wallet](wallet.md) | Run the same Go code in the browser, within 2.5 MB. |
 | [Keys](keys.md) | Encrypt the records from the first, and seal their key to the lock and to the recovery sheet. An invitation can give one order. |
 | [A market day](market-day.md) | Keep the whole statement on the phone in pages, run the camera beside the request, and give many refusals one message. |
@@ -49,9 +49,9 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The engine](engine.md) | CometBFT's consensus without the rest of its node, though a rival was faster. |
 | [Saving the lock](saving-the-lock.md) | Save what a node has counted before it signs, since liars can fill a log of messages. |
 | [Ordering digests](ordering-digests.md) | Blocks name bundles of commands, which travel once, beside the consensus. |
-| [Thin links](thin-links.md) | Lanes with acknowledgements; propose what 2f+1 hold; keep bulk out of the modem's queue. |
+| [Thin links](thin-links.md) | Propose only the bundles that 2f+1 nodes hold, and pace bulk data so that votes do not wait behind it. |
 | [Halts](halts.md) | Timeouts grow and stay grown, ordering waits for certificates, and nothing is proposed on trust. Narwhal's rule alone was not enough. |
-| [Shared lines](shared-lines.md) | Hold a command that was uploaded. Pacing callers by the queue on the line was replaced. |
+| [Shared lines](shared-lines.md) | A busy node keeps a command that was uploaded, so that the device need not send it again. |
 | [Idle traffic](idle-traffic.md) | Ping a peer and not each link, and make an empty block every 30 s. |
 | [Outcome votes](outcome-votes.md) | One vote from each node covers a whole block, and a Merkle path leads to each result. |
 | [The serial path](serial-path.md) | Decode spends while verifying, on all cores, so that applying them is only sums. |
@@ -59,7 +59,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Wrong clocks](wrong-clocks.md) | The ledger's time follows only what 2f+1 clocks have reached, and keeps running if it is ahead. |
 | [Telling operators the truth](readiness.md) | A node is ready once it has voted and seen a new certificate; alerts look back over restarts. |
 | [Coming back](coming-back.md) | One path for every start, whatever is on the disk, and no vote without the archive. |
-| [Recovery and rollback](recovery.md) | Vote for any history that has all of your own blocks, and let a short chain pick one. A device's certificate stops a committee that has lost it. A lost handover is not undone. |
+| [Recovery and rollback](recovery.md) | A node votes for any history that has all of its own blocks, and consensus picks one. A device's certificate stops a committee that has lost that block. A lost handover is not undone. |
 | [Handovers](handovers.md) | A certificate brings its handover, peers tell their news unasked, and new nodes prove themselves first. |
 | [Changing the bylaws](bylaws.md) | New rules, stewards, periods and secrets are all handovers. A plain order would have needed a second way to prove itself. |
 | [Room to grow](room-to-grow.md) | Tagged fields at the end of a result or an entry, with one way to say "you must understand this". A posting is a named transfer. |
@@ -73,7 +73,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | Page | The choice |
 |---|---|
 | [Audits and exports](audit.md) | A block keeps the key of each sealed tail, and an export keeps the signed answers that it was made from. |
-| [What a block keeps](what-a-block-keeps.md) | Only the commands that changed something, so replays cost no disk. |
+| [What a block keeps](what-a-block-keeps.md) | A block keeps only the commands that changed something, so replays cost no disk. |
 | [The archive](archive.md) | Plain files, no table of offsets, and few certificates. |
 | [The history index](history-index.md) | Index which runs of spends concern an account, and not each spend. |
 | [Growth](growth.md) | Nothing more is pruned: a year of everyday trade projects to 50 GB. |
@@ -99,7 +99,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Liars and abuse](liars.md) | A liar is the real node with parts swapped, and a twin that shares its key. |
 | [Callers with no key](callers-with-no-key.md) | A full node takes places and memory back from whoever has stalled, and then from crowded networks. |
 | [The stewards' inbox](inbox.md) | The ledger gathers signatures and notes results, but an order is still submitted as before. |
-| [Reports](reports.md) | A node picks the first rows of each 25,000 accounts. No index, so a sync keeps nothing up but two sums. |
+| [Reports](reports.md) | A report scans the accounts, 25,000 at a time. There is no index for each sync to update. |
 | [The security review](security-review.md) | Every suspicion became a failing test before it was mended. |
 | [Reviews](reviews.md) | What each outside pass over the payments proved, and each fix. |
 | [Holes in the first design](first-design.md) | Where the plan that we started from could not keep the promises, and what we did instead. |

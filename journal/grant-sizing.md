@@ -19,7 +19,7 @@ a false claim, since `want` could always take what is free, and a cap bounds bot
 
 ## Results
 
-Percent of affordable payments refused by `tallyline-lab trade`, for 12,500 members and 80 days. The traces are the review's, and they and the overlay have seeds 11, 12
+Percent of affordable payments refused by `tallyline-lab trade`, for 12,500 members and 80 days. The traces are those of [the review of real trade](real-trade.md), and they and [the assumed devices and signal](../docs/lab.md#real-trade) have seeds 11, 12
 and 13; the tuning was on 1 to 6. "Before" is the review's replay of b47dd1c. No promise was broken in any run.
 
 | | Before | Target | Seed 11 | 12 | 13 | By value |

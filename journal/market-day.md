@@ -121,7 +121,7 @@ Left as they are: a bill in two parts counts as two sales; a receipt that belong
 and the till shows a part of a printed price as a good payment of that smaller amount. No reviewer has reached real installing, Safari or a phone.
 
 ## The fourth member's review
-A fourth reviewer found no broken promise: 0 of class A, 10 of B, 0 of C and 1 of D. It went on where the others had stopped, with what stewards do to an account, and with old sheets and tills.
+A fourth reviewer found no broken promise: 0 of [class A](reviews.md), 10 of B, 0 of C and 1 of D. It went on where the others had stopped, with what stewards do to an account, and with old sheets and tills.
 Each fix has a test that failed before it.
 
 | Found | Now |

@@ -1,6 +1,13 @@
 # Reviews
 
-Each pass is by someone who wrote none of the code, and a finding counts only with a test that fails.
+Each pass is by someone who wrote none of the code, and a finding counts only with a test that fails. Later passes give each finding a class:
+
+| Class | The finding |
+|---|---|
+| A | breaks a promise, or forks, crashes or halts the committee, with at most f faulty nodes |
+| B | misleads or blocks an honest person in ordinary use |
+| C | lets a tampered or copied device cheat somebody |
+| D | takes more than f faulty nodes, a rollback, or several rare mishaps together |
 
 ## Payments, first pass
 
