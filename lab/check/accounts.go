@@ -95,7 +95,7 @@ func (r *replay) checkDeviceBook(b deviceBook, now protocol.Time) {
 	if b.held && !r.mayBePast(d.liveUntil, now) {
 		r.broke(NoEarlyReclaim, "the grant of device %d is held, %v before it expires", b.device, protocol.Period(d.liveUntil-now).Std())
 	}
-	if _, unheard := log.unheard(d.granted); b.escrow > d.carries+d.unheard && !unheard && !log.forked {
+	if _, unheard := log.unheard(d.granted); b.escrow > d.carries+d.unheard && !unheard && !log.forked && !log.missing {
 		r.broke(RightBalances, "device %d has %d in escrow, but only %d is left of its grants", b.device, b.escrow, d.carries)
 	}
 	if b.barred && !log.forked {

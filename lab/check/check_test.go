@@ -309,6 +309,26 @@ func TestWithThePayersRecordMissingTheTillAndTheHistoryAreStillJudged(t *testing
 	}
 }
 
+func TestAPayerWhoseRecordIsMissingIsHonestUnlessTheWorkloadRestoresIt(t *testing.T) {
+	for name, doctor := range map[string]func(*story){
+		"turned away": func(s *story) { s.secondReceipt(record.TurnedAway) },
+		"rejected":    func(s *story) { s.secondReceipt(record.Rejected) },
+		"barred":      func(s *story) { s.nodes[1].accounts[payer].Devices[0].Barred = protocol.Forked },
+	} {
+		for _, restored := range []bool{false, true} {
+			s := honestStory()
+			s.phone, s.tablet = []record.Event{{Kind: record.Missing, Seq: 2}}, []record.Event{{Kind: record.Missing}}
+			if restored {
+				s.phone = append(s.phone, record.Event{Kind: record.Restored})
+			}
+			doctor(s)
+			if broken := s.check(t).Broken; (len(broken) == 0) != restored {
+				t.Errorf("%s, restored %v: broken %v", name, restored, broken)
+			}
+		}
+	}
+}
+
 // Only the second node is doctored, so these also show that no node is taken on trust.
 func TestEachDoctoredRecordIsCaught(t *testing.T) {
 	for _, d := range doctorings {

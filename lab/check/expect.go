@@ -41,7 +41,7 @@ type deviceLog struct {
 	// forked says that the device was restored from an old copy, or lost what
 	// it had saved. Its subtotals then end with the last that was confirmed before.
 	forked bool
-	// missing says that nothing is known of it, but that its entries had receipts up to receiptsUpTo. It is taken as lost and forked.
+	// missing says that nothing is known of it, but that its entries had receipts up to receiptsUpTo. It is taken as lost, but as honest.
 	missing      bool
 	receiptsUpTo uint64
 	// requests are those that it sent, in order.
@@ -138,7 +138,7 @@ func (l *deviceLog) readEntries(device uint64, events []record.Event, found *Fin
 		case record.Lost:
 			l.lost = true
 		case record.Missing:
-			l.missing, l.receiptsUpTo, l.lost, l.forked = true, e.Seq, true, true
+			l.missing, l.receiptsUpTo, l.lost = true, e.Seq, true
 		case record.Restored:
 			l.forkAfter(confirmed)
 			return

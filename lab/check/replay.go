@@ -286,7 +286,7 @@ func monthOf(t protocol.Time) int64 {
 func (r *replay) held(a *account, now protocol.Time) (sum int64, known bool) {
 	for _, id := range a.devices {
 		d, log := &r.devices[id], r.expected.logs[id]
-		if unheard, found := log.unheard(d.granted); log.forked || found && r.mayBePast(unheard.liveUntil, now) {
+		if unheard, found := log.unheard(d.granted); log.forked || log.missing || found && r.mayBePast(unheard.liveUntil, now) {
 			return 0, false
 		}
 		if r.mayBePast(d.liveUntil, now) {
@@ -322,7 +322,7 @@ func (r *replay) note(a *account, line uint64) {
 // checkLogs looks at where each device's log ends.
 func (r *replay) checkLogs() {
 	for id, log := range r.expected.logs {
-		if log == nil || log.forked {
+		if log == nil || log.forked || log.missing {
 			continue // what a forked device had confirmed, its standings hold
 		}
 		d := &r.devices[id]

@@ -48,6 +48,9 @@ func (r *Result) MarkMissing(plan *workload.Plan, ids IDs) {
 			missing.Seq += uint64(basket.Count)
 		}
 		trace.Append(missing)
+		if plan.EverDoes(d, workload.Restore) {
+			trace.Append(record.Event{Kind: record.Restored})
+		}
 		r.Record.Traces = append(r.Record.Traces, trace)
 		if r.Tally.Missing++; d.Slot == 0 {
 			r.Record.Accounts = append(r.Record.Accounts, record.Account{ID: trace.Account, Limit: plan.Account(d.Account).Limit})

@@ -61,7 +61,8 @@ const (
 	// Read is the balance, Amount, as of Height, and the news above the height Since: a Run of Count lines
 	// with Digest, which begins with the line Oldest at the height OldestAt. Cut says that it had no room for more.
 	Read
-	// Missing is the whole trace of a device whose record was lost. Any entries that it made up to Seq had receipts.
+	// Missing is the trace of a device whose record was lost. Any entries that it made up to Seq had receipts.
+	// Restored follows if the workload restores it.
 	Missing
 )
 
