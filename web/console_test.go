@@ -161,7 +161,7 @@ func TestLong_TwoOfThreeStewardsImportMembersOnce(t *testing.T) {
 	first.See("It lacks 1 signature")
 	first.Inspect("console-order")
 	file := first.save("Save the order file")
-	c.Nodes[3].Kill()
+	c.KillNode(3)
 
 	second := newWorkstation(t, c).signIn(benFile)
 	second.Press("1 order not yet carried out")

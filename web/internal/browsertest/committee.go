@@ -3,6 +3,9 @@ package browsertest
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/json"
+	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
@@ -10,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,6 +37,7 @@ type Committee struct {
 	Link, Origin string
 
 	t     testing.TB
+	pids  []int
 	flags []string // for its browsers, if they reach it without a Network
 }
 
@@ -65,16 +70,22 @@ func up(t testing.TB, amend func(*protocol.Charter), configure func(*home.Config
 			require.NoError(t, node.SaveConfig())
 		}
 	}
-	up := exec.Command(binary, append([]string{"up", "--dir", dir, "--port", "0"}, flags...)...)
+	up := exec.Command(binary, append([]string{"up", "--dir", dir, "--port", "0", "--json"}, flags...)...)
 	output, err := up.StdoutPipe()
 	require.NoError(t, err)
-	up.Stderr = up.Stdout
+	up.Stderr = t.Output()
 	require.NoError(t, up.Start())
 	t.Cleanup(func() {
 		up.Process.Signal(syscall.SIGTERM)
 		up.Wait()
 	})
-	c := &Committee{t: t, Link: lineAfter(t, output, "Open the wallet: ")}
+	var ready struct {
+		Wallet string
+		PIDs   []int
+	}
+	require.NoError(t, json.NewDecoder(output).Decode(&ready))
+	require.NotEmpty(t, ready.Wallet, "`up` serves no wallet")
+	c := &Committee{t: t, Link: ready.Wallet, pids: ready.PIDs}
 	c.Origin = strings.Join(strings.Split(c.Link, "/")[:3], "/")
 	c.Committee, err = local.Open(dir, binary)
 	require.NoError(t, err)
@@ -82,6 +93,24 @@ func up(t testing.TB, amend func(*protocol.Charter), configure func(*home.Config
 	t.Cleanup(transport.Close)
 	c.Client = client.New(c.Roster, transport, client.Options{})
 	return c
+}
+
+// KillNode ends a node as a crash would, and waits until its port refuses callers.
+// The nodes are the children of `up`, so the signals of Nodes do not reach them.
+func (c *Committee) KillNode(i int) {
+	c.t.Helper()
+	gone := func() bool {
+		conn, err := net.Dial("tcp", c.Nodes[i].Config.Listen.Admin)
+		if err == nil {
+			conn.Close()
+		}
+		return err != nil
+	}
+	require.False(c.t, gone(), "node %d is not running", i)
+	process, err := os.FindProcess(c.pids[i])
+	require.NoError(c.t, err)
+	require.NoError(c.t, process.Kill())
+	require.Eventually(c.t, gone, patience, 10*time.Millisecond, "node %d still runs", i)
 }
 
 func (c *Committee) context() context.Context {
