@@ -153,6 +153,13 @@ func TestABatchIsShownOnceItIsWholeAndCannotBeErased(t *testing.T) {
 	c.enter(junk, mixed, eve)
 	require.Nil(t, c.proposal(mixed))
 
+	// Two payments are of one kind, but the second can be refused after the first is made.
+	pay := p.Action{Kind: p.PayOut, To: 1, Amount: 1}
+	payments := append(steward.Draft(pay, time.Now()), steward.Draft(pay, time.Now())...)
+	c.enter(payments[0], p.BatchOf(ledger, payments), eve)
+	c.enter(payments[1], p.BatchOf(ledger, payments), eve)
+	require.Nil(t, c.proposal(p.BatchOf(ledger, payments)))
+
 	// The approver's own copy outlasts Eve's, which she can have swept by filling her room.
 	orders.Sign(ledger, c.Steward)
 	require.Equal(t, p.PublicKeyOf(eve), fixture.Must(orders.Propose(c.ctx, c.client, c.Steward)).By)
