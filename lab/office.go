@@ -39,6 +39,18 @@ func (o *Office) Order(ctx context.Context, action protocol.Action) (protocol.Re
 	return o.client.Order(ctx, action, o.keys...)
 }
 
+// beginDues sets the dues, with one month's at once, and returns a height from just before.
+func (o *Office) beginDues(ctx context.Context, levy protocol.Levy) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, fleet.Patience)
+	defer cancel()
+	before, err := o.client.Recent(ctx)
+	if err != nil {
+		return 0, err
+	}
+	_, err = o.Order(ctx, protocol.Action{Kind: protocol.SetLevy, Levy: levy, AtOnce: true})
+	return before.Height, err
+}
+
 // Roster asks the committee for any handovers, and returns the newest roster.
 func (o *Office) Roster(ctx context.Context) (*protocol.Roster, error) {
 	ctx, cancel := context.WithTimeout(ctx, fleet.Patience)

@@ -131,7 +131,7 @@ func (t *trial) run(ctx context.Context) (r *report.Report, err error) {
 		return nil, t.explain(err)
 	}
 	if t.Levy != (protocol.Levy{}) {
-		if _, err := t.office.Order(ctx, protocol.Action{Kind: protocol.SetLevy, Levy: t.Levy, AtOnce: true}); err != nil {
+		if t.enrolment.Terms.FreeUpTo, err = t.office.beginDues(ctx, t.Levy); err != nil {
 			return nil, t.explain(err)
 		}
 	}
@@ -189,6 +189,7 @@ func (t *trial) judge(ctx context.Context, zero time.Time) (r *report.Report, er
 		return nil, err
 	}
 	t.crew.Dismiss()
+	t.result.Record.Terms.FreeUpTo = t.enrolment.Terms.FreeUpTo // the crew was hired before it was known
 	late := t.office.AwaitCaughtUp(ctx, t.rig.Honest(), t.result, zero.Add(t.Plan.End()+fleet.Patience))
 	if r, err = t.office.Judge(ctx, t.enrolment, t.result, t.rig.Honest()); err != nil {
 		return nil, err

@@ -84,17 +84,19 @@ func TestNoMoreDuesAreTakenThanFellDue(t *testing.T) {
 		kind           PostingKind
 		at             protocol.Time
 		most           int64
+		freeUpTo       uint64
 	}{
-		"none by the month": {0, 2000, MonthlyDues, 261e3, 0},
-		"none on sales":     {3, 0, SalesDues, 261e3, 0},
-		"one month":         {3, 2000, MonthlyDues, nextMonth - 1, 3},
-		"two months":        {3, 2000, MonthlyDues, nextMonth, 6},
-		"a fifth of 35":     {3, 2000, SalesDues, 261e3, 7},
+		"none by the month": {0, 2000, MonthlyDues, 261e3, 0, 0},
+		"none on sales":     {3, 0, SalesDues, 261e3, 0, 0},
+		"one month":         {3, 2000, MonthlyDues, nextMonth - 1, 3, 0},
+		"two months":        {3, 2000, MonthlyDues, nextMonth, 6, 0},
+		"a fifth of 35":     {3, 2000, SalesDues, 261e3, 7, 0},
+		"sold before dues":  {3, 2000, SalesDues, 261e3, 0, 5},
 	} {
 		for _, taken := range []int64{c.most, c.most + 1} {
 			s := honestStory()
 			n, rec := s.nodes[0], s.record()
-			rec.Terms.MonthlyDues, rec.Terms.SalesDues = c.monthly, c.share
+			rec.Terms.MonthlyDues, rec.Terms.SalesDues, rec.Terms.FreeUpTo = c.monthly, c.share, c.freeUpTo
 			for range taken {
 				n.history = append(n.history, Posting{Kind: c.kind, Height: 6, Time: c.at, From: shop, Amount: 1})
 				n.accounts[shop].Balance, n.accounts[shop].Free = n.accounts[shop].Balance-1, n.accounts[shop].Free-1

@@ -236,7 +236,9 @@ func (r *replay) postSpend(p *Posting, d *device, log *deviceLog) {
 		}
 	} else {
 		r.postReceipt(p, d, log)
-		r.accounts[payee].salesOwed += p.Amount * r.expected.terms.SalesDues
+		if terms := r.expected.terms; p.Height > terms.FreeUpTo {
+			r.accounts[payee].salesOwed += p.Amount * terms.SalesDues
+		}
 	}
 	r.move(p, payee, digest)
 }

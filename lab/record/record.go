@@ -22,6 +22,8 @@ type Terms struct {
 	// SalesDues is the cooperative's share of sales, in ten-thousandths.
 	MonthlyDues, SalesDues int64
 	DuesSince              protocol.Time
+	// FreeUpTo is a height at which there were no dues yet.
+	FreeUpTo uint64
 }
 
 // Account is an account as the stewards opened it.
