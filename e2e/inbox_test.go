@@ -225,6 +225,11 @@ func TestAnApproverReadsNamesAndRowsAndIsWarnedOfDuplicates(t *testing.T) {
 	w.says(w.text("account reinstate STEWARD --key ada.key --account %s", hal), "reopen")
 }
 
+func TestLoweringTheThresholdWarnsOfOldProposals(t *testing.T) {
+	w := twoOfThree(t)
+	w.says(w.text("steward change %s --threshold 1 --propose", asAda), "withdraw any that were declined")
+}
+
 func TestALaterStewardWhoIsOfflineIsToldWhichFileToCopy(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
 	w.write("charter.json", string(fixture.Must(os.ReadFile(w.CharterFile()))))

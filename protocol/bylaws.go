@@ -149,6 +149,7 @@ func (m *Committee) changesFrom(before *Committee) Sentence {
 		say(!slices.Contains(before.Stewards, s), "make %q a steward, with the key %s", s.Name, s.Key)
 	}
 	say(m.Threshold != before.Threshold || len(m.Stewards) != len(before.Stewards), "let any %d of the %d stewards give orders", m.Threshold, len(m.Stewards))
+	say(m.Threshold < before.Threshold, "let that many signatures carry out earlier orders too, so first withdraw any that were declined")
 	say(m.GrantLifetime != before.GrantLifetime, "let new grants last %s", m.GrantLifetime)
 	say(m.ClaimWindow != before.ClaimWindow, "give new grants a claim window of %s", m.ClaimWindow)
 	say(m.AdvancePercent != before.AdvancePercent, "cap advances at %d%% of a credit limit", m.AdvancePercent)
