@@ -117,3 +117,18 @@ func TestLong_AHandoverWhoseCommandIsKilledBeforeItCanSaySoIsMadeOnce(t *testing
 	w.do("secret change STEWARD --timeout 100s")
 	w.equal("the epoch", w.do("committee show CHARTER").Epoch, 1)
 }
+
+func TestLong_NextWeeksWageIsNotTakenForASecondTry(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4})
+	w.member("ada", "100")
+	pay := "cooperative pay STEWARD " + w.member("shop", "0") + " 30"
+	w.do("levy set STEWARD --monthly 100 --now")
+	w.do("levy set STEWARD --monthly 0")
+	w.withheld("late.json", "%s", pay)
+	w.do("order submit CHARTER late.json")
+	w.check(os.Chtimes(w.unanswered()[0], time.Time{}, time.Now().AddDate(0, 0, -7)))
+	w.refused("done_before", "%s", pay)
+	w.equal("the balance", w.balance("shop").Balance, 30_00)
+	w.do("%s", pay)
+	w.equal("the balance after the second wage", w.balance("shop").Balance, 60_00)
+}

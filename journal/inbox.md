@@ -45,3 +45,5 @@ These options were weighed on paper.
 | Send every unanswered order before the next | It would force through a payment that the steward had interrupted on seeing a mistake. So only an order that the next one overrules is sent. |
 | Always repeat the kept order | A limit that another steward had changed since would be reported as set. So an order that only sets something is settled, and then given afresh. |
 | Have the ledger refuse an order that is older than the account's last | Orders have no date but their expiry, and a thief's pause could void a draft that was being signed. So two stewards who bypass the inbox are not kept in sequence. |
+
+A command cannot tell a second try from next week's equal payment, if the steward never finished the first. Within an hour of the last try it takes it for one. Later it finishes the first, and fails with `done_before`, so that neither reading pays wrongly in silence.

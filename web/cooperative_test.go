@@ -96,7 +96,7 @@ func TestLong_AFormFilledInAgainAfterNoAnswerLeadsToTheSameOrder(t *testing.T) {
 	d.See("Trying again is safe")
 	d.computer.Network.Tamper(nil)
 	require.Equal(t, first, review())
-	d.See("Carried out")
+	d.See("Carried out", "This is the earlier order")
 	require.NotEqual(t, first, review(), "a second month, on purpose")
 	view := c.Account(ada)
 	require.Equal(t, protocol.Amount(12_00), view.DuesOwed-view.Balance)

@@ -102,7 +102,7 @@ Every line is checked before any limit is set. If it is cut off, run it again.`,
 		if err != nil {
 			return nil, err
 		} else if orders != nil {
-			return s.propose(orders)
+			return s.unlessDoneBefore(s.propose(orders))
 		}
 		changes, err := rows.Preview(s.ctx, s.reader(), s.progressed)
 		if err != nil || *preview || len(changes) == 0 {

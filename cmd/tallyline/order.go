@@ -39,7 +39,7 @@ func (s *session) orderFor(wish any, makeAction func() (protocol.Action, error))
 		if orders, err := s.resume(wish); err != nil {
 			return nil, err
 		} else if orders != nil {
-			return s.send(orders)
+			return s.unlessDoneBefore(s.send(orders))
 		}
 	}
 	action, err := makeAction()

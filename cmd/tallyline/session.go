@@ -48,8 +48,9 @@ type session struct {
 	clerk   *protocol.Clerk // nil unless --key is the clerk's
 	device  *device.Device  // nil without --device
 
-	unanswered []string // the files of the orders that this command sends
-	resumed    bool     // an earlier command made them
+	unanswered []string  // the files of the orders that this command sends
+	resumed    bool      // an earlier command made them
+	lastTry    time.Time // and last sent them then
 }
 
 type accessFlags struct {

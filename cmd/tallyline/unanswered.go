@@ -8,7 +8,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
+	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -17,6 +19,9 @@ import (
 // there until its answer has been printed. The same command then sends the same order, which counts once.
 
 const unansweredSuffix = ".unanswered"
+
+// retryGap is how long after one try the same command is surely another try, and not next week's payment.
+const retryGap = time.Hour
 
 // keyPaths lists the files of the session's keys.
 func (s *session) keyPaths() []string {
@@ -39,11 +44,27 @@ func (s *session) resume(wish any) (steward.Orders, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		fmt.Fprintln(os.Stderr, "This order got no answer before. It is sent again, and counts only once.")
+		info, err := os.Stat(file.path)
+		if err == nil {
+			s.lastTry, err = info.ModTime(), os.Chtimes(file.path, time.Time{}, time.Now())
+		}
+		if err != nil {
+			return nil, err
+		}
+		fmt.Fprintf(os.Stderr, "This order got no answer at %s. It is sent again, and counts only once.\n", when(s.lastTry))
 		s.unanswered, s.resumed = append(s.unanswered, file.path), true
 		return file.orders, nil
 	}
 	return nil, nil
+}
+
+// unlessDoneBefore keeps the answer to an order of long ago from passing for that to a new one.
+func (s *session) unlessDoneBefore(result cli.Result, err error) (cli.Result, error) {
+	if p, proposed := result.(proposalSummary); err != nil || time.Since(s.lastTry) < retryGap || proposed && p.State != steward.Done {
+		return result, err
+	}
+	return nil, cli.Errorf("done_before", "the same order got no answer at %s, and has been carried out once; no second one was given, "+
+		"so run this again only if you want another", when(s.lastTry))
 }
 
 // keep signs and saves orders that are about to be sent.

@@ -37,6 +37,7 @@ type paper struct {
 	Opened []protocol.AccountID
 	// Unanswered says that it was approved, and the committee did not say what became of that.
 	Unanswered bool
+	Repeated   bool // the steward then asked for the same again, and was shown this
 }
 
 // A Ref names a paper.
@@ -82,10 +83,10 @@ func (s Steward) unanswered(ctx context.Context, p *paper) (ref Ref, found bool,
 	}
 	ref.ID = d.Papers[i].ID
 	e, err := s.entry(ctx, ref)
-	if err == nil && e.State != draft && e.State != steward.Ready {
-		err = s.setUnanswered(ref, false)
+	if err != nil {
+		return ref, true, err
 	}
-	return ref, true, err
+	return ref, true, s.edit(ref, func(own *paper) { own.Repeated, own.Unanswered = true, e.State == draft || e.State == steward.Ready })
 }
 
 // A Wish is what a steward has filled in.

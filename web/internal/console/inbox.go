@@ -86,13 +86,7 @@ func (s Steward) outsideInbox(own *paper) *steward.Proposal {
 
 // note keeps what has become of a paper, for when the inbox has dropped it.
 func (s Steward) note(p *steward.Proposal) error {
-	return s.drafts.Set(func(d *drafts) {
-		for _, own := range d.Papers {
-			if own.ID == p.ID {
-				own.Sent, own.Done, own.Opened = true, p.State == steward.Done, p.Opened
-			}
-		}
-	})
+	return s.edit(Ref{p.ID}, func(own *paper) { own.Sent, own.Done, own.Opened = true, p.State == steward.Done, p.Opened })
 }
 
 func (s Steward) entry(ctx context.Context, ref Ref) (entry, error) {
@@ -106,10 +100,10 @@ func (s Steward) entry(ctx context.Context, ref Ref) (entry, error) {
 // Approve signs orders and puts them in the inbox, and has them carried out if that makes enough signatures.
 // The clerk's need no others. It can be repeated if it is cut off.
 func (s Steward) Approve(ctx context.Context, ref Ref) (_ None, err error) {
-	if err := s.setUnanswered(ref, true); err != nil {
+	if err := s.edit(ref, func(own *paper) { own.Unanswered = true }); err != nil {
 		return None{}, err
 	}
-	defer func() { s.setUnanswered(ref, protocol.CodeOf(err) == protocol.Unavailable) }()
+	defer s.edit(ref, func(own *paper) { own.Unanswered = protocol.CodeOf(err) == protocol.Unavailable })
 	e, err := s.entry(ctx, ref)
 	if err != nil {
 		return None{}, err
@@ -131,11 +125,12 @@ func (s Steward) Approve(ctx context.Context, ref Ref) (_ None, err error) {
 	return None{}, s.note(p)
 }
 
-func (s Steward) setUnanswered(ref Ref, is bool) error {
+// edit changes a paper, if this browser has it.
+func (s Steward) edit(ref Ref, change func(*paper)) error {
 	return s.drafts.Set(func(d *drafts) {
 		for _, own := range d.Papers {
 			if own.ID == ref.ID {
-				own.Unanswered = is
+				change(own)
 			}
 		}
 	})

@@ -233,6 +233,7 @@ const words = {
     youWithdrew: "You have withdrawn your signature for good. The other stewards can still approve the order.",
     proposedBy: (name) => `Proposed by ${name}`,
     namesakes: (count, some) => `${count} of these names ${count === 1 ? "has" : "have"} an account already, such as ${some}. Sign only if they are different members.`,
+    repeated: "You asked for the same again after getting no answer. This is the earlier order, which counts once. If you want a second, finish this one and fill in the form once more.",
     partDone: (done, all) => `Part of it has been carried out: ${done} of its ${all} orders.`,
     refusedBecause: (why) => `The ledger refused it: ${why}.`,
     offline: "For a key that is kept offline, save the file, sign it with “tallyline order sign”, and open it here.",

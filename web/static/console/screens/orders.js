@@ -84,6 +84,7 @@ async function body(id, signal) {
     paper.by && h("p.small.soft", {}, words.proposedBy(paper.by)),
     paper.partDone > 0 && notice("warn", words.partDone(paper.partDone, paper.actions.length)),
     namesakes && notice("warn", words.namesakes(namesakes.length, namesakes.slice(0, 5).map(({ name, account }) => `${name} (${account})`).join("; "))),
+    paper.repeated && notice("info", words.repeated),
     paper.refusal && notice("bad", words.refusedBecause(paper.refusal)),
     (isOpen(paper) || ["draft", "withdrawn"].includes(paper.state)) && [h("p.small.soft", {}, words.validUntil(moment(paper.expires))), nextStep(paper)],
     subject && !session.clerk && h("p", {}, accountLink(subject, words.seeAccount)),
