@@ -292,6 +292,17 @@ func TestABarredDeviceGivesItsExpiredGrantBackInOneSync(t *testing.T) {
 	require.Zero(t, n.Account(cheat.account()).Escrow)
 }
 
+func TestALeaversDeviceKeepsItsGrantUntilItExpiresAndThenGivesItBackInOneSync(t *testing.T) {
+	n := newNetwork(t)
+	leaver := n.newMember(1000)
+	n.Order(protocol.Action{Kind: protocol.CloseAccount, Account: leaver.account()})
+	for _, escrow := range []protocol.Amount{1000, 0} {
+		require.Equal(t, protocol.Suspended, leaver.sync().Refusal)
+		require.Equal(t, escrow, n.Account(leaver.account()).Escrow)
+		n.Pass(ledgertest.Lifetime + time.Hour)
+	}
+}
+
 func TestASyncThatIsCutWhileItGivesBackHasStillSucceeded(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		phone := n.newMember(1000)

@@ -113,3 +113,18 @@ func TestLong_APayOutThatTimesOutIsMadeOnceWhenItIsTriedAgain(t *testing.T) {
 	w.do("cooperative pay STEWARD %s 30", shop) // on purpose
 	w.equal("the shop's balance", w.balance("shop").Balance, 60_00)
 }
+
+func TestLong_ALeaversExpiredGrantComesBackAndIsPaidOut(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4, GrantLifetime: 8 * time.Second})
+	leaver, heir := w.member("leaver", "100.00", "phone"), w.member("heir", "0")
+	w.member("buyer", "500.00", "wallet")
+	w.do("pay --device wallet %s 60.00", leaver)
+	w.do("sync --device wallet")
+	w.do("sync --device phone")
+	w.do("account close STEWARD %s", leaver)
+	w.eventually("the grant's return", func() bool {
+		w.do("sync --device phone")
+		return w.balance("leaver").Escrow == 0
+	})
+	w.do("cooperative pay STEWARD %s 60.00 --from %s", heir, leaver)
+}

@@ -177,6 +177,8 @@ func (l *Ledger) refill(id protocol.DeviceID, request protocol.Request, last uin
 
 	// May the device have a grant?
 	switch refusal := l.refusal(d); {
+	case refusal == protocol.Suspended && l.accounts.at(d.account).closed && l.grantOf(d) >= held:
+		return protocol.Held, fresh // so that it surrenders: unlike a suspension, a closing is not waited out
 	case refusal != protocol.OK && refusal != protocol.Held:
 		return refusal, fresh
 	case refusal == protocol.Held && !l.renewable(d):
