@@ -70,11 +70,12 @@ func TestLimitsAreSetFromAFileWithAPreview(t *testing.T) {
 	w.equal("the other limit", w.balance("bea").Limit, 60_00)
 }
 
-func TestAPayeeIsMadeGoodOnlyForTheSideOfAForkThatDidNotPay(t *testing.T) {
+func TestNoStewardApprovesAClaimThatCouldPayItsPayeeTwice(t *testing.T) {
 	w := twoOfThree(t)
 	const both = "STEWARD --key ada.key"
 	w.do("account open %s --name payer --limit 500 --recovery payer.key", both)
 	shop := w.do("account open %s --name shop --limit 0 --recovery shop.key", both).Account
+	stall := w.do("account open %s --name stall --limit 0 --recovery stall.key", both).Account
 	w.do("device add CHARTER --recovery payer.key --device phone")
 	w.do("device add CHARTER --recovery shop.key --device till")
 	w.do("sync --device phone")
@@ -86,15 +87,24 @@ func TestAPayeeIsMadeGoodOnlyForTheSideOfAForkThatDidNotPay(t *testing.T) {
 	w.do("receive --device till %s", w.do("pay --device clone %s 70.00", shop).Receipt)
 	w.do("sync --device till --hand-in")
 
-	// One steward doctors a draft, so that it names the payment that was made.
-	w.refused("not_owed", "cooperative make-good %s %s 20.00 1:2", both, shop)
-	w.says(w.text("cooperative make-good STEWARD %s 70.00 1:2 --draft order.json", shop), "another payment was confirmed")
-	paid := fixture.Must(steward.ParseOrders(w.Roster.Ledger, []byte(w.read("order.json"))))[0].Action
-	paid.Amount = 20_00
-	w.write("paid.json", string(fixture.Must(steward.Draft(paid, time.Now()).Encode())))
-	w.refused("not_owed", "order propose CHARTER --key ada.key paid.json")
+	// The shop was shown both sides of the fork, so its second sale takes a pay-out, even if the two were alike.
+	for _, amount := range []string{"20.00", "70.00"} {
+		w.says(w.refused("not_owed", "cooperative make-good %s %s %s 1:2", both, shop, amount).Message, "ordinary payment")
+	}
+	w.do("cooperative pay %s %s 70.00 --ref 1:2", both, shop)
+
+	// One steward doctors a draft: to name the payment that was made, or nearly, or one that may yet be.
+	w.says(w.text("cooperative make-good STEWARD %s 5.00 1:2 --draft order.json", stall), "another payment was confirmed")
+	doctored := fixture.Must(steward.ParseOrders(w.Roster.Ledger, []byte(w.read("order.json"))))[0].Action
+	doctored.To = fixture.Must(protocol.ParseAccount(shop))
+	for amount, seq := range map[protocol.Amount]uint64{20_00: 2, 19_99: 2, 30_00: 3} {
+		doctored.Amount, doctored.Spend.Seq = amount, seq
+		w.write("false.json", string(fixture.Must(steward.Draft(doctored, time.Now()).Encode())))
+		w.refused("not_owed", "order propose CHARTER --key ada.key false.json")
+	}
 
 	w.do("order propose CHARTER --key ada.key order.json")
+	w.equal("the stall's takings", w.balance("stall").Balance, 5_00)
 	w.equal("the shop's takings", w.balance("shop").Balance, 90_00)
 }
 

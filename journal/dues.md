@@ -51,6 +51,14 @@ We first let the stewards write off the advance plus the balance below zero. But
 The bound is now the advance less the balance, and a closed account repays what it can. If income lowers its limit first, a part of the advance can stay on the books,
 against a balance that cannot be paid out, until the hold ends.
 
+## Two sales under one number
+
+| Option | Outcome |
+|---|---|
+| Tell a fork's sides apart by their amounts | We tried it. It failed for two equal fares, and a steward could claim 19.99 for a paid sale of 20.00. Recouping by amount too would pay twice whenever the stewards mistyped one. |
+| Make good only numbers that the log has not reached | It needs no look-up. But most cheated payees hold a number that the log has passed, and nothing would stop their being paid twice. |
+| A number pays a payee once | Chosen. The ledger and the lab's checker already held to it. The second sale takes a pay-out, which no order mistakes for a checked claim. |
+
 ## What we left out
 
 - **A second account for the cooperative.** The reserve's account takes the dues, so money that is not paid out already stands behind the advances.

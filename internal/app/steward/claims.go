@@ -7,16 +7,17 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// CheckClaim completes an action that makes a payee good, from the history. It refuses a spend that has paid that
-// payee that amount. A different amount may be the other side of a fork.
+// CheckClaim completes an action that makes a payee good, from the history. It refuses a number that has paid that
+// payee, whatever the amount: the history cannot tell the other side of a fork from a false claim.
 func CheckClaim(ctx context.Context, reader client.Reader, action *protocol.Action) error {
 	view, err := reader.Read(ctx, protocol.Query{Kind: protocol.QuerySpends, Account: action.To, Spends: []protocol.SpendID{action.Spend}})
 	if err != nil {
 		return err
 	}
 	spend := view.Spends[0]
-	if spend.Line != nil && spend.Line.To == action.To && spend.Line.Amount == action.Amount {
-		return protocol.Errorf(protocol.NotOwed, "payment %d:%d has paid %s to account %s; see its statement", spend.Device, spend.Seq, spend.Line.Amount, action.To)
+	if spend.Line != nil && spend.Line.To == action.To {
+		return protocol.Errorf(protocol.NotOwed, "payment %d:%d has paid %s to account %s, and a number pays a payee only once; "+
+			"if its till shows a second sale under that number, make an ordinary payment from the cooperative for it", spend.Device, spend.Seq, spend.Line.Amount, action.To)
 	}
 	action.Displaced = spend.Confirmed
 	return nil
@@ -28,6 +29,9 @@ func (orders Orders) checkClaims(ctx context.Context, reader client.Reader) erro
 		if action := order.Action; action.Kind == protocol.MakeGood && action.Displaced {
 			if err := CheckClaim(ctx, reader, &action); err != nil {
 				return err
+			}
+			if !action.Displaced { // It could yet be confirmed, and would then pay twice.
+				return protocol.Errorf(protocol.NotOwed, "the order says that another payment was confirmed as %d:%d, but none was; have it made again", action.Spend.Device, action.Spend.Seq)
 			}
 		}
 	}
