@@ -49,7 +49,7 @@ A second device with no grant still gets none while dues are owed, unless the me
 
 We first let the stewards write off the advance plus the balance below zero. But an advance that was never spent is still in the balance, so that was a gift.
 The bound is now the advance less the balance, and a closed account repays what it can. If income lowers its limit first, a part of the advance can stay on the books,
-against a balance that cannot be paid out, until the hold ends.
+against a balance that cannot be paid out, until the hold ends or the stewards [let the limit back it](../docs/money.md#leavers-and-losses).
 
 ## Two sales under one number
 

@@ -43,7 +43,10 @@ var actionCommands = []actionCommand{
 	{protocol.WriteOff, "account", "write-off --charter FILE --key FILE ACCOUNT AMOUNT", []argument{accountArgument, amountArgument},
 		"Have the cooperative pay a closed account's advance, and then its debt (stewards)",
 		"The amount is at most what it owes in all: its advance less its balance. Unpaid dues are\n" +
-			"cancelled too, even if the amount is 0."},
+			"cancelled too, even if the amount is 0.\n\n" +
+			"An advance that is still in the balance, but tied up on a lost device, is no loss. To collect it,\n" +
+			"reinstate the account, suspend it, raise its limit until its free credit covers the advance,\n" +
+			"and close it again."},
 	{protocol.CapDevice, "device", "cap --charter FILE --recovery FILE DEVICE (AMOUNT | none)", []argument{deviceArgument, capArgument},
 		"Cap what one device may pay in any 24 hours",
 		"A payment counts against the cap for a day from when it is confirmed. What the\n" +
