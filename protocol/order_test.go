@@ -87,3 +87,12 @@ func TestRubbishInAnAnswerIsAnError(t *testing.T) {
 		fixture.WantCode(t, err, want)
 	}
 }
+
+// A command gives a new order at each try if its action only sets something.
+func TestChargingAMonthAtOnceIsMoreThanSettingTheDues(t *testing.T) {
+	for _, now := range []bool{false, true} {
+		if got := (Action{Kind: SetLevy, AtOnce: now}).OnlySets(); got == now {
+			t.Errorf("with AtOnce %v, OnlySets is %v", now, got)
+		}
+	}
+}

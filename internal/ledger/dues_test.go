@@ -52,6 +52,19 @@ func TestASaleIsChargedAtItsOwnRateBeforeTheRoundHasReachedItsPayee(t *testing.T
 	equal(t, w.view(shop.id).DuesOwed, 10+200+3)
 }
 
+func TestSettingTheSameShareAgainInMidRoundSparesNoSale(t *testing.T) {
+	w := newWorld(t)
+	w.openMany(4000, 0)
+	ada, shop := w.open(10_000, 1), w.open(0, 0)
+	ada.phones[0].sync(10_000)
+	for monthly := range p.Amount(2) {
+		w.order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: monthly, Share: 2000}})
+	}
+	ada.phones[0].pay(shop, 1000)
+	ada.phones[0].sync(0)
+	equal(t, w.view(shop.id).DuesOwed, 200)
+}
+
 func TestManyLimitsAreSetWhollyOrNotAtAll(t *testing.T) {
 	w := newWorld(t)
 	ada, bea, gone := w.open(100, 1), w.open(100, 0), w.open(100, 0)

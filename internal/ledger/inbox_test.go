@@ -98,6 +98,15 @@ func TestAWithdrawnSignatureCountsInNoCopyButIsNoVeto(t *testing.T) {
 	equal(t, w.apply(signed(o, ben, cy)).Code, p.OK)
 }
 
+func TestAWithdrawalOutlastsTheSweepOfTheInbox(t *testing.T) {
+	w, ada, ben := newWorld(t), coop.Stewards[0], coop.Stewards[1]
+	o := p.NewOrder(openings(1, 1), w.now.Add(2*oneDay))
+	equal(t, w.propose(o, batchOf(o), ada), p.OK)
+	equal(t, w.withdraw(o, ada, ada), p.OK)
+	w.wait(oneDay)
+	equal(t, w.apply(signed(o, ada, ben)).Code, p.NotAllowed)
+}
+
 func TestOnlyTheSignaturesOfStewardsAreKeptAndEachOnce(t *testing.T) {
 	w, ada := newWorld(t), coop.Stewards[0]
 	o := p.NewOrder(openings(1, 1), w.now.Add(oneDay))
