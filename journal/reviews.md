@@ -173,6 +173,23 @@ Of the five missed, three now have tests, and two were in code that has gone.
 
 The pass left out load, rollbacks, thieves, orders and the screens.
 
+## Payments, eighth pass
+
+Commit `f3c3993`, with dues, leavers and the inbox. **No class A;** three findings of class B, three of class C and two of class D. The tests caught 5 of 10 planted bugs.
+Each of the five missed now has a test, which was seen to catch it. The planted bugs were not run against the browser tests or the lab's market.
+
+| Class | Finding | Fix |
+|---|---|---|
+| B | A closed account's working phone never gave its expired grant back, so the leaver could not be paid out. | The ledger answers `held`. We first had the device surrender on `suspended`, but a test showed that this took a suspended member's grant too. |
+| B | After a pay-out timed out and landed, the next one just like it was called done, and paid nothing. | Open. |
+| B | A retry with the two keys in the other order paid twice. | Open. |
+| C | A steward called a spend displaced while it was only unconfirmed. The look-up passed it, and the payee was paid twice. | Each steward who approves refuses that. |
+| C | The same fare on both sides of a fork could not be made good. | [A number pays a payee once](dues.md#two-sales-under-one-number). The refusal says to pay for the second sale with a pay-out. |
+| C | Recouping took the other side of a fork, so a shop had 70 of 90. | Left, under the same rule: the stewards pay the rest with a pay-out. Nothing tells them that it is owed but the payee. |
+| D | Lowering the threshold let anyone carry out an old proposal that the others had declined. | Open. |
+| D | A leaver's advance under a lost phone's hold could be neither repaid nor written off. | The refusal leads to [a way to collect it](../docs/money.md#leavers-and-losses). |
+| found while fixing | A claim of 19.99 for a paid sale of 20.00 passed the look-up. | It no longer compares amounts. |
+
 ## Consensus, first pass
 
 Commit `0aeadcd`. Seven findings were proved: 2 forks after a rollback, 3 lasting halts, 1 of bloat and 1 minor. Three more, all minor, were only read.
@@ -348,6 +365,6 @@ keeping strangers' signatures, showing a part of a batch, and taking the zero ke
 | B | The clerk's second try at an import was not checked, and what it left half done could not be proposed. | What is left is checked, and an order that has been decided can be a part of a batch. |
 | B | A pay-out that timed out was made twice when the steward tried again, as the message advised. | The command keeps its order until it is answered. |
 | B | One steward could have a payment that was made called unpaid, and made good. | Each steward who approves looks it up, and the order says that it rests on their word. |
-| B | A shop that was shown both sides of a fork could not be made good. | The look-up compares the amount too. Two sides with one payee and one amount still take a plain pay-out. |
+| B | A shop that was shown both sides of a fork could not be made good. | The look-up compares the amount too. Two sides with one payee and one amount still take a plain pay-out. [Since undone](#payments-eighth-pass). |
 | B | A leaver never repaid an advance that was due, and it could be written off while the leaver was in credit. | The round repays, and [only a real loss is written off](dues.md#what-a-leaver-owes). |
 | B | The reserve lent an advance that dues took whole. | It lends only if some would reach a device. Dues still take their part. |
