@@ -237,8 +237,13 @@ func (l *Ledger) replaceRecovery(id protocol.AccountID, key protocol.PublicKey, 
 	}
 }
 
+// mayFollow reports whether a committee can be the next.
+func (l *Ledger) mayFollow(next *protocol.Committee) bool {
+	return next.Epoch == l.epoch+1 && l.present().AllowNext(&next.Bylaws) == nil
+}
+
 func (l *Ledger) changeCommittee(a allowedAction) protocol.Result {
-	if a.Committee.Epoch != l.epoch+1 || l.block.Committee != nil || l.present().AllowNext(&a.Committee.Bylaws) != nil {
+	if !l.mayFollow(a.Committee) || l.block.Committee != nil {
 		return protocol.Result{Code: protocol.BadCommittee}
 	}
 	l.block.Committee, l.block.lossAccepted = a.Committee, len(a.Archives) > 0

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	p "ferrowmere.coop/tallyline/protocol"
 )
@@ -251,4 +252,12 @@ func TestARetriedOrderToRecoverIsToldThatItWorked(t *testing.T) {
 	equal(t, w.apply(order).Code, p.OK)
 	equal(t, w.last.Committee, nil)
 	equal(t, w.apply(coop.Order(p.Action{Kind: p.Recover, Committee: fixture.Committee(1, 7)}, 1)).Code, p.BadCommittee)
+}
+
+func TestAnUnusedOrderToRecoverIsAReplayOnceItsEpochHasEnded(t *testing.T) {
+	w := newWorld(t)
+	unused := fixture.Must(coop.Verifier.Verify(coop.Order(p.Action{Kind: p.Recover, Committee: fixture.Committee(1, 4)}, w.now.Add(p.MaxOrderLife))))
+	equal(t, w.EffectOf(unused), ledger.Changes)
+	equal(t, w.apply(coop.Order(p.Action{Kind: p.Recover, Committee: fixture.Committee(1, 7)}, 0)).Code, p.OK)
+	equal(t, w.EffectOf(unused), ledger.Repeats)
 }

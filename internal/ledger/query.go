@@ -18,6 +18,9 @@ type Holder struct {
 	Recovery, Stopped bool
 }
 
+// IsSteward reports whether the holder stands for the stewards, who have no account.
+func (h Holder) IsSteward() bool { return h == Holder{} }
+
 // HolderOf returns who is charged for a known device's requests.
 func (l *Ledger) HolderOf(id protocol.DeviceID) Holder {
 	d := l.devices.at(id)
@@ -282,7 +285,8 @@ const (
 // EffectOf says what a command would do. It errs towards Changes only for an order.
 func (l *Ledger) EffectOf(v *protocol.Verified) Effect {
 	if v.Order != nil {
-		if _, done := l.orderIndex[v.Order.ID(l.id)]; done || v.Order.Expires < l.now {
+		spent := v.Order.Action.Kind == protocol.Recover && !l.mayFollow(v.Order.Action.Committee) // its refusal is not remembered
+		if _, done := l.orderIndex[v.Order.ID(l.id)]; done || spent || v.Order.Expires < l.now {
 			return Repeats
 		}
 		return Changes
