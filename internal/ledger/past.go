@@ -91,14 +91,22 @@ func (v *versions[I, T]) edit(t *table[I, T], id I) *T {
 	return row
 }
 
-// at returns a row as it was when count versions had been saved, and how many versions ago that was.
-func (v *versions[I, T]) at(t *table[I, T], id I, count uint64) (row *T, steps int) {
-	if row = t.at(id); int(id) < len(v.newest) {
+// at returns a row as it was when count versions had been saved. It notes in busy the rows that took long to find,
+// so that a query which names one thousands of times follows its versions only once.
+func (v *versions[I, T]) at(t *table[I, T], id I, count uint64, busy map[I]*T) *T {
+	if row := busy[id]; row != nil {
+		return row
+	}
+	row, steps := t.at(id), 0
+	if int(id) < len(v.newest) {
 		for n := v.newest[id]; n > count; n = v.item(n).earlier {
 			row, steps = &v.item(n).row, steps+1
 		}
 	}
-	return row, steps
+	if steps > 4 {
+		busy[id] = row
+	}
+	return row
 }
 
 // editAccount, editDevice and credit are the only ways to change a row. Names have no versions, because they never
@@ -141,8 +149,10 @@ type lookBack struct {
 	state // the present rows, with the past's totals and counts
 	past  *past
 	then  blockStart
-	// busy keeps a query that names one busy device thousands of times from following its versions each time.
-	busy map[protocol.DeviceID]*device
+
+	busyAccounts map[protocol.AccountID]*account
+	busyBalances map[protocol.AccountID]*protocol.Amount
+	busyDevices  map[protocol.DeviceID]*device
 }
 
 func (l *Ledger) lookBack(height uint64) (*lookBack, error) {
@@ -150,7 +160,7 @@ func (l *Ledger) lookBack(height uint64) (*lookBack, error) {
 		return nil, protocol.Errorf(protocol.Unavailable, "this node has not reached height %d yet; try again", height)
 	}
 	p, behind := &l.past, l.height-height
-	b := &lookBack{state: l.state, past: p, then: p.now(&l.state), busy: map[protocol.DeviceID]*device{}}
+	b := &lookBack{l.state, p, p.now(&l.state), map[protocol.AccountID]*account{}, map[protocol.AccountID]*protocol.Amount{}, map[protocol.DeviceID]*device{}}
 	if 0 < behind && behind <= uint64(p.blocks.items.len) {
 		b.then = *p.blocks.item(p.blocks.count - behind + 1)
 	}
@@ -163,22 +173,13 @@ func (l *Ledger) lookBack(height uint64) (*lookBack, error) {
 }
 
 func (b *lookBack) account(id protocol.AccountID) *account {
-	a, _ := b.past.accounts.at(&b.accounts, id, b.then.accounts)
-	return a
+	return b.past.accounts.at(&b.accounts, id, b.then.accounts, b.busyAccounts)
 }
 
 func (b *lookBack) balance(id protocol.AccountID) protocol.Amount {
-	balance, _ := b.past.balances.at(&b.balances, id, b.then.balances)
-	return *balance
+	return *b.past.balances.at(&b.balances, id, b.then.balances, b.busyBalances)
 }
 
 func (b *lookBack) device(id protocol.DeviceID) *device {
-	if d := b.busy[id]; d != nil {
-		return d
-	}
-	d, steps := b.past.devices.at(&b.devices, id, b.then.devices)
-	if steps > 4 {
-		b.busy[id] = d
-	}
-	return d
+	return b.past.devices.at(&b.devices, id, b.then.devices, b.busyDevices)
 }

@@ -1,0 +1,38 @@
+package ledger_test
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	p "ferrowmere.coop/tallyline/protocol"
+)
+
+// One account syncs once in each of 16,000 blocks (7 minutes at 40 blocks a second). A steward then names it 2,000 times at the old height.
+func TestLong_AChosenReportHoldsTheLedgerNoLongerThanOthers(t *testing.T) {
+	w := newWorld(t)
+	a, other := w.open(1_000_000_00, 1), w.open(100, 1)
+	d, old := a.phones[0], w.Height()
+	for range 16000 {
+		d.sync(1000)
+		d.pay(other, 1)
+	}
+	cost := func(height uint64) time.Duration {
+		q := &p.Query{Kind: p.QueryReport, Report: p.Chosen, Height: height}
+		for range p.MaxPage {
+			q.Accounts = append(q.Accounts, a.id)
+		}
+		var x, y syscall.Rusage
+		syscall.Getrusage(0, &x)
+		if _, err := w.Report(q); err != nil {
+			t.Fatal(err)
+		}
+		syscall.Getrusage(0, &y)
+		took := time.Duration(y.Utime.Nano() - x.Utime.Nano())
+		t.Logf("%d blocks back: a query of %d bytes takes %v of CPU under the ledger's lock", w.Height()-height, len(q.Encode(coop.Ledger)), took)
+		return took
+	}
+	if cost(w.Height()); cost(old) > 50*time.Millisecond {
+		t.Error("blocks would wait too long for it")
+	}
+}
