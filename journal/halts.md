@@ -56,6 +56,24 @@ The bound also uncovered a fault that gossip had hidden. CometBFT cannot be hand
 So a node that missed the block after a handover stayed there, in 2 of 200 seeds. We first replayed that block as votes and a part, and a review showed that votes which a node has
 already counted move nothing. The node now saves the block and starts its engine again.
 
+### A bound in time
+
+64 blocks can be 95 s, since liars choose what a block costs. A review filled theirs with orders of 193 signatures, which took 4.4 s to check. A node that had restarted
+came back 40 blocks behind and never gained, so confirmations stayed 50 s late.
+
+| Way | |
+|---|---|
+| Do not check signatures that cannot count | Not built. Checking would need the ledger's state, and liars would pick the next costliest command. |
+| **Cut batches by bytes too** | Chosen. One core had been given all the costly orders. But by itself it left a node with two cores 52 blocks behind peers with eight. |
+| Wait for a late certificate, however long | Not built. Peers that have restarted may never show it. |
+| Wait 15 s for it | Where certificates come only in the news, 200 blocks took 66 s. |
+| **Once a certificate is 1 s late, wait until certificates catch up, none has come for 5 s, or 15 s have passed** | Chosen. The slow node was at most 5 blocks behind. The wait always ends, so the model still applies. |
+
+The wait, and the bound, now come before a block is verified, so three fewer blocks are decided meanwhile. After the same restart, syncs take 3 to 6 s.
+A tenth of the burst never met the wait. Its p99 was 213 and 210 ms before, and 207 and 229 ms after, on a busy machine.
+
+A command still waits behind the five blocks that the engine may decide ahead, and those that liars propose are still costly.
+
 ## The time after an outage
 
 Nodes read each other's clocks from their prevotes, because the field was free. After a power cut each repeats its last prevote, with its old time, so all believed that no

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -54,6 +55,13 @@ func runNode(dir, quirk string) error {
 	switch quirk {
 	case "false history":
 		config.Parts.Intercept = falsifyHistory
+	case "2 cores":
+		runtime.GOMAXPROCS(2)
+	case "8 cores":
+		runtime.GOMAXPROCS(8)
+	case "proposes costly blocks":
+		runtime.GOMAXPROCS(8)
+		proposeCostlyBlocks(&config)
 	case "hoards certificates":
 		hoardCertificates(&config)
 	case "tells its cue as news":

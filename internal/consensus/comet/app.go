@@ -43,6 +43,11 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 	// empty block must bring the clock up to date before any command is judged by it.
 	if a.clock.age(req.Time) <= a.freshFor() {
 		names = a.config.Mempool.Propose(a.room, a.wary(req.Height))
+		if pick := a.config.Parts.Pick; pick != nil {
+			if picked, replace := pick(a.config.Mempool.Everywhere()); replace {
+				names = a.config.Mempool.Store(picked)
+			}
+		}
 	}
 	if a.config.Parts.Propose != nil {
 		names = a.rewrite(names)

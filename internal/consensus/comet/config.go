@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/consensus/blocklog"
+	"ferrowmere.coop/tallyline/internal/consensus/bundle"
 	"ferrowmere.coop/tallyline/internal/consensus/mempool"
 	"ferrowmere.coop/tallyline/internal/consensus/signer"
 	"ferrowmere.coop/tallyline/internal/peer"
@@ -60,6 +61,8 @@ type Parts struct {
 	Reckless func() bool
 	// Propose may give other commands for a block that this node proposes.
 	Propose func(commands [][]byte) (instead [][]byte, replace bool)
+	// Pick may choose that block from the waiting bundles that every peer holds.
+	Pick func(waiting []*bundle.Bundle) (picked []*bundle.Bundle, replace bool)
 	// Flood is asked every few ms for commands to pass to the peers, as long as they will take any.
 	Flood func() [][]byte
 	// Clock replaces the wall clock.

@@ -67,11 +67,11 @@ func (m *Mempool) Hurry() { m.outbox.Hurry() }
 
 // Propose picks bundles to fill a part of a block, from 0 to 1. A wary proposer assumes that some peer lacks each.
 func (m *Mempool) Propose(part float64, wary bool) []bundle.Digest {
-	return m.store(m.lanes.choose(part, wary))
+	return m.Store(m.lanes.choose(part, wary))
 }
 
-// store logs bundles again, in case they have waited so long that they were pruned.
-func (m *Mempool) store(bundles []*bundle.Bundle) (names []bundle.Digest) {
+// Store logs bundles again, in case they have waited so long that they were pruned.
+func (m *Mempool) Store(bundles []*bundle.Bundle) (names []bundle.Digest) {
 	for _, b := range bundles {
 		m.exchange.check(m.log.Store(b))
 		names = append(names, b.Digest)
@@ -123,7 +123,21 @@ func (m *Mempool) Contents(names []bundle.Digest) (commands [][]byte, senders []
 
 // Hoard bundles commands without sending them to anyone, as a Byzantine proposer in a test does.
 func (m *Mempool) Hoard(commands [][]byte) []bundle.Digest {
-	return m.store(bundle.Pack(m.lanes.self, commands))
+	return m.Store(bundle.Pack(m.lanes.self, commands))
+}
+
+// Everywhere returns the waiting bundles that every peer holds, for a Byzantine proposer in a test to pick from.
+func (m *Mempool) Everywhere() (bundles []*bundle.Bundle) {
+	m.lanes.mu.Lock()
+	defer m.lanes.mu.Unlock()
+	for lane := range m.lanes.all {
+		for e := range m.lanes.proposable(lane) {
+			if m.lanes.everywhere(e.Digest) {
+				bundles = append(bundles, e.Bundle)
+			}
+		}
+	}
+	return bundles
 }
 
 // Flood sends peers whatever supply returns for as long as they take it, as a Byzantine node in a test does.

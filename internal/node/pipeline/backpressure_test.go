@@ -1,11 +1,15 @@
 package pipeline
 
 import (
+	"runtime"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 func TestABlockThatWasHeldWaitsForCertificatesToReachIt(t *testing.T) {
@@ -28,4 +32,39 @@ func TestABlockThatWasHeldWaitsForCertificatesToReachIt(t *testing.T) {
 		time.Sleep(submitTimeout)
 		require.True(t, h.isOver(101), "peers that have restarted may never show the rest")
 	})
+}
+
+func TestALateCertificateHoldsTheNextBlockButNeverForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l lead
+		require.True(t, l.allows(1, 0))
+		time.Sleep(maxLead)
+		require.True(t, l.allows(9, 0), "nothing is late yet")
+		time.Sleep(time.Millisecond)
+		for certified := range uint64(9) {
+			require.False(t, l.allows(10, certified), "a slow node is still catching up at %d", certified)
+			time.Sleep(time.Second)
+		}
+		require.True(t, l.allows(10, 9))
+
+		time.Sleep(leadPatience)
+		require.False(t, l.allows(40, 9))
+		time.Sleep(time.Millisecond)
+		require.True(t, l.allows(40, 9), "peers that have restarted may never show the rest")
+
+		for certified := range uint64(submitTimeout / time.Second) {
+			time.Sleep(time.Second + time.Millisecond)
+			require.Equal(t, certified == 14, l.allows(70, 10+certified), "liars cannot draw the wait out with a trickle")
+		}
+	})
+}
+
+func TestNoBatchHasMuchMoreThanOneCoresShareOfABlock(t *testing.T) {
+	const costly = 32 << 10
+	commands := append(slices.Repeat([][]byte{make([]byte, costly)}, 248), make([][]byte, 2048)...)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	sizes := inBatches(commands, func(batch [][]byte) []int {
+		return slices.Repeat([]int{len(slices.Concat(batch...))}, len(batch))
+	})
+	require.LessOrEqual(t, slices.Max(sizes), protocol.MaxBlockBytes/8+costly)
 }

@@ -34,6 +34,7 @@ type Pipeline struct {
 	Gate        *admission.Gate
 	Recovery    *recovery.Recovery
 	EngineParts consensus.Parts
+	Credulous   bool // see node.Parts
 	Metrics     *metrics.Metrics
 	Lies        *metrics.Lies
 	Log         *slog.Logger
@@ -63,7 +64,7 @@ func (p *Pipeline) RunSession(ctx context.Context, floor uint64) error {
 func (p *Pipeline) newSession(roster *protocol.Roster, verifier protocol.Verifier, floor uint64) *Session {
 	s := &Session{
 		replica: p.Replica, members: p.Members, gate: p.Gate, recovery: p.Recovery, metrics: p.Metrics, lies: p.Lies, log: p.Log,
-		roster: roster, verifier: verifier, floor: floor,
+		roster: roster, verifier: verifier, credulous: p.Credulous, floor: floor,
 		engine:  consensus.New(p.EngineConfig(roster)),
 		pending: admission.NewPending(p.Metrics, &p.Gate.Load),
 		clearer: membership.NewClearer(p.Prober, roster, verifier),

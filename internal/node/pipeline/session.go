@@ -31,6 +31,13 @@ const (
 // restarted tell of their certificates only in their news, so it must be well over the gap between two pieces of news.
 const maxAhead = 2 * catchup.NewsEvery
 
+const (
+	// maxLead is how long a node goes on taking blocks while one that it took has no certificate.
+	maxLead = time.Second
+	// leadPatience is how long it waits for a slower node that shows no progress.
+	leadPatience = 5 * time.Second
+)
+
 // errSessionOver means that the node must catch up again before it goes on.
 var errSessionOver = errors.New("the session is over")
 
@@ -45,8 +52,9 @@ type Session struct {
 	lies     *metrics.Lies
 	log      *slog.Logger
 
-	roster   *protocol.Roster // its newest committee is this session's
-	verifier protocol.Verifier
+	roster    *protocol.Roster // its newest committee is this session's
+	verifier  protocol.Verifier
+	credulous bool
 	// floor is the highest height that a client may already have had confirmed.
 	// Until the node holds a certificate that high, it does not answer clients.
 	floor uint64
@@ -70,8 +78,11 @@ func (s *Session) run(ctx context.Context) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
+		var ahead lead
 		return s.engine.Run(ctx, height, func(block consensus.Block) error {
-			send(ctx, blocks, s.verify(block))
+			if s.awaitCertificates(ctx, block.Height, &ahead) {
+				send(ctx, blocks, s.verify(block))
+			}
 			return ctx.Err()
 		})
 	})

@@ -5,7 +5,8 @@ import (
 	"iter"
 	"runtime"
 	"sync"
-	"sync/atomic"
+
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 // receive yields what comes from the stage before, until ctx ends.
@@ -32,25 +33,29 @@ func send[T any](ctx context.Context, to chan<- T, item T) {
 	}
 }
 
-// inBatches maps inputs to outputs a batch at a time, on as many cores as are
-// worth waking. Signatures are cheaper by the dozen, and little cheaper beyond 256.
-func inBatches[In, Out any](inputs []In, f func([]In) []Out) []Out {
+// inBatches maps commands to outputs a batch at a time, on as many cores as are worth waking. Signatures are cheaper by
+// the dozen, and little cheaper beyond 256. A command's bytes bound its cost, so no batch goes on beyond one core's share
+// of a full block. Otherwise a liar could give one core all the costly commands.
+func inBatches[Out any](commands [][]byte, f func([][]byte) []Out) []Out {
 	const smallest, largest = 16, 256
 	cores := runtime.GOMAXPROCS(0)
-	size := min(max(len(inputs)/cores+1, smallest), largest)
-	outputs := make([]Out, len(inputs))
-	var taken atomic.Int64
+	size := min(max(len(commands)/cores+1, smallest), largest)
+	outputs := make([]Out, len(commands))
+	batches := make(chan [2]int, len(commands))
+	for from, to := 0, 0; from < len(commands); from = to {
+		for bytes := 0; to < min(from+size, len(commands)) && bytes < protocol.MaxBlockBytes/cores; to++ {
+			bytes += len(commands[to])
+		}
+		batches <- [2]int{from, to}
+	}
+	close(batches)
 	work := func() {
-		for {
-			from := int(taken.Add(int64(size))) - size
-			if from >= len(inputs) {
-				return
-			}
-			copy(outputs[from:], f(inputs[from:min(from+size, len(inputs))]))
+		for b := range batches {
+			copy(outputs[b[0]:], f(commands[b[0]:b[1]]))
 		}
 	}
 	var helpers sync.WaitGroup
-	for range min((len(inputs)+size-1)/size, cores) - 1 {
+	for range min(len(batches), cores) - 1 {
 		helpers.Go(work)
 	}
 	work()

@@ -101,7 +101,11 @@ func (s *Session) verify(block consensus.Block) verifiedBlock {
 			unchecked = append(unchecked, raw)
 		}
 	}
-	checked := inBatches(unchecked, s.verifier.VerifyAll)
+	verifier := s.verifier
+	if s.credulous {
+		verifier = verifier.ForArchive()
+	}
+	checked := inBatches(unchecked, verifier.VerifyAll)
 	for i := range commands {
 		if commands[i] == nil {
 			commands[i], checked = checked[0], checked[1:]
@@ -122,7 +126,7 @@ func (s *Session) verify(block consensus.Block) verifiedBlock {
 // old committee's engine goes on only so that slower nodes get that far.
 func (s *Session) apply(ctx context.Context, blocks <-chan verifiedBlock, unsaved chan<- protocol.Outcome) error {
 	for block := range receive(ctx, blocks) {
-		if !s.awaitCertificates(ctx, block.height) || s.replica.Tip().Epoch > s.roster.Epoch() {
+		if s.replica.Tip().Epoch > s.roster.Epoch() {
 			continue
 		}
 		start := time.Now()
@@ -138,12 +142,12 @@ func (s *Session) apply(ctx context.Context, blocks <-chan verifiedBlock, unsave
 	return ctx.Err()
 }
 
-// awaitCertificates holds a block back while it is too far above the last certificate, and so stops the engine.
+// awaitCertificates holds a block back while it is too far ahead of the last certificate, and so stops the engine.
 // The engine must keep every block that has no certificate, and liars can vote for blocks without signing their outcomes.
-func (s *Session) awaitCertificates(ctx context.Context, height uint64) bool {
+func (s *Session) awaitCertificates(ctx context.Context, height uint64, ahead *lead) bool {
 	for h := (backpressure{height: height}); ctx.Err() == nil; {
 		certified := s.replica.Certified()
-		if h.isOver(certified) || height <= s.news.Load().Height() {
+		if h.isOver(certified) && ahead.allows(height, certified) || height <= s.news.Load().Height() {
 			return true
 		}
 		// Peers that have restarted show theirs only in their news. A certificate counts only once it is stored here, as a liar may have the only other copy.
@@ -172,6 +176,28 @@ func (h *backpressure) isOver(certified uint64) bool {
 	h.certified = certified
 	h.held = h.height > certified+maxAhead || h.height > certified+1 && time.Since(h.progress) < submitTimeout
 	return !h.held
+}
+
+// A lead bounds in time what backpressure bounds in blocks, since liars choose what a block costs, and a slower node's
+// vote may be needed. It times one block after another. Once a certificate is late, the next block waits until
+// certificates reach it. That wait always ends, because a later block's certificate may be the only one to come.
+type lead struct {
+	awaited, certified uint64
+	since, progress    time.Time // when the timed block was taken, and when a certificate last came
+}
+
+func (l *lead) allows(height, certified uint64) bool {
+	if certified > l.certified {
+		l.certified, l.progress = certified, time.Now()
+	}
+	age := time.Since(l.since)
+	if certified >= l.awaited || age > submitTimeout || min(age, time.Since(l.progress)) > leadPatience {
+		l.awaited, l.since = height, time.Now()
+	} else if age > maxLead {
+		l.awaited = height - 1
+		return false
+	}
+	return true
 }
 
 // save passes outcomes on to be signed once their blocks are durable, so that a
