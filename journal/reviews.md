@@ -331,6 +331,17 @@ Commit `df61be3`. **No class A,** so the reviews of consensus end here. Four han
 | only read | A node that had left the committee was refused reports and bundles only after the work was done. | It is refused first. |
 | only read | With just two honest peers up, slow liars can make a starting node begin with its longest timeouts. | Left: they fall again at each height. |
 
+### Seventh pass
+
+Commit `58101b1`. No class A. Sixty seeds held, and so did two liars' flood by itself.
+
+| Class | Finding | Fix |
+|---|---|---|
+| B | Two liars proposed valid blocks that took 4.4 s to check. A node that restarted never caught up, and confirmations stayed 50 s late. | All cores share such a block, and [the lead over certificates is bounded in time](halts.md#a-bound-in-time). |
+| B | A steward's report named one busy account 2,000 times at an old height, and held the ledger's lock for 630 ms. | A query follows each row's versions once, which takes 4 ms. Left: one that names many busy accounts can still follow the whole past once. |
+| B | One steward kept 300 reports open at each node. They counted as load, so 200 devices took 2.4 s to sync and not 0.25 s. | Stewards share a quarter of the cores, and do not count as load: 0.18 s. We gave them no allowance that refuses, since a liar could use it up by replaying their queries. |
+| D | An unused order to recover could be replayed at no charge once its epoch had ended. | It is charged as a replay. |
+
 ## An outsider's record under faults
 
 Someone who read the documents and no code wrote 25 checks, each seen to catch a doctored record. Seven real nodes served about 150 devices through 14 faults:

@@ -3,7 +3,7 @@
 //   - New callers are let in as fast as the node finishes requests, so a crowd waits in the
 //     kernel's queue, where it costs nothing. Turning it away would cost a handshake and an upload each.
 //   - All work for callers and peers takes its turn in one queue, refills first.
-//   - Each account has an allowance, so that no member can fill the node.
+//   - Each account has an allowance, so that no member can fill the node. The stewards share a part of the queue instead.
 package admission
 
 import (
@@ -16,6 +16,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 const (
@@ -52,6 +53,8 @@ type Gate struct {
 
 	senders *throttle.Limiter[sender]
 	readers *throttle.Limiter[ledger.Holder]
+	// stewards comes before Queue, for their queries.
+	stewards *throttle.Queue
 }
 
 // NewGate returns a gate with nothing under way.
@@ -62,6 +65,7 @@ func NewGate() *Gate {
 		Accusing: semaphore.NewWeighted(1),
 		senders:  throttle.NewLimiter[sender](runAhead),
 		readers:  throttle.NewLimiter[ledger.Holder](runAhead),
+		stewards: throttle.NewQueue(max(runtime.GOMAXPROCS(0)/4, 1)),
 	}
 }
 
@@ -69,6 +73,18 @@ func NewGate() *Gate {
 // proved an account, so it takes turns by network, address and connection.
 func (g *Gate) Check(ctx context.Context, priority throttle.Priority, verify func()) error {
 	return g.Queue.Do(ctx, priority, append(api.Caller(ctx), "strangers"), verify)
+}
+
+// LookUp runs work, which answers a query signed by key, in the turn of its groups. Stewards read whole books, so they
+// are never refused. But together they get only a quarter of the cores, which their keys share evenly.
+func (g *Gate) LookUp(ctx context.Context, reader ledger.Holder, key protocol.PublicKey, groups []any, work func()) (err error) {
+	inTurn := func() { err = g.Queue.Do(ctx, throttle.Ordinary, groups, work) }
+	if !reader.IsSteward() {
+		inTurn()
+	} else if gone := g.stewards.Do(ctx, throttle.Ordinary, append(groups, key), inTurn); gone != nil {
+		return gone
+	}
+	return err
 }
 
 // Overfull reports whether hand-ins that come with a query must be left for later.
@@ -87,9 +103,9 @@ func (g *Gate) ChargeAnswer(reader ledger.Holder, took time.Duration, size int) 
 	g.readers.Charge(reader, readTimeCost*took+readByteCost*time.Duration(size), time.Now())
 }
 
-// takeRead refuses a reader who has had its share. Stewards have no account, and no limit.
+// takeRead refuses a reader who has had its share. Stewards wait instead: see LookUp.
 func (g *Gate) takeRead(reader ledger.Holder, cost time.Duration) error {
-	if reader == (ledger.Holder{}) {
+	if reader.IsSteward() {
 		return nil
 	}
 	return tooOften(g.readers.Take(reader, cost, time.Now()))

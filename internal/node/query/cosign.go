@@ -276,10 +276,11 @@ func (s *Service) cosign(ctx context.Context, from peer.ID, height uint64, query
 	if q.Kind != protocol.QueryUpdate && height != q.Height || s.reach(ctx, q, height) != nil {
 		return nil
 	}
-	if _, err := s.readerOf(q); err != nil {
+	reader, err := s.readerOf(q)
+	if err != nil {
 		return nil
 	}
-	_ = s.Gate.Queue.Do(ctx, throttle.Ordinary, []any{from}, func() { // if the peer has gone, it needs no signature
+	_ = s.Gate.LookUp(ctx, reader, q.Key, []any{from}, func() { // if the peer has gone, it needs no signature
 		if found, err := s.lookUp(ctx, q, height); err == nil {
 			signature = new(q.AnswerMessage(s.Ledger, found.body).Sign(s.Home.Key))[:]
 		}

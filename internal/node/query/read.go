@@ -61,8 +61,10 @@ func (s *Service) Read(ctx context.Context, raw []byte) (answer []byte, err erro
 	if err := session.HandIn(ctx, reader, q.HandIns); err != nil {
 		return nil, err
 	}
-	end := s.Gate.Load.Begin()
-	defer func() { end(err == nil) }()
+	if !reader.IsSteward() { // Any number of theirs may be waiting, and must not close the door to devices.
+		end := s.Gate.Load.Begin()
+		defer func() { end(err == nil) }()
+	}
 	defer s.Metrics.Read.Since(time.Now())
 	found, err := s.lookUpFor(ctx, reader, q)
 	if err != nil {
@@ -122,7 +124,7 @@ type finding struct {
 // lookUpFor looks a caller's query up in its turn, and charges its account. This node's
 // callers together get the same share as one peer, since a peer's queries are closer to being answered.
 func (s *Service) lookUpFor(ctx context.Context, reader ledger.Holder, q *protocol.Query) (found finding, err error) {
-	gone := s.Gate.Queue.Do(ctx, throttle.Ordinary, []any{reader, "members"}, func() {
+	gone := s.Gate.LookUp(ctx, reader, q.Key, []any{reader, "members"}, func() {
 		if err = s.Gate.MayStillRead(reader); err != nil {
 			return
 		}
