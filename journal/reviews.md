@@ -181,12 +181,12 @@ Each of the five missed now has a test, which was seen to catch it. The planted 
 | Class | Finding | Fix |
 |---|---|---|
 | B | A closed account's working phone never gave its expired grant back, so the leaver could not be paid out. | The ledger answers `held`. We first had the device surrender on `suspended`, but a test showed that this took a suspended member's grant too. |
-| B | After a pay-out timed out and landed, the next one just like it was called done, and paid nothing. | Open. |
-| B | A retry with the two keys in the other order paid twice. | Open. |
+| B | After a pay-out timed out and landed, the next one just like it was called done, and paid nothing. | Over an hour after the last try, the command fails with `done_before`. |
+| B | A retry with the two keys in the other order paid twice. | A retry finds its order whichever key comes first. |
 | C | A steward called a spend displaced while it was only unconfirmed. The look-up passed it, and the payee was paid twice. | Each steward who approves refuses that. |
 | C | The same fare on both sides of a fork could not be made good. | [A number pays a payee once](dues.md#two-sales-under-one-number). The refusal says to pay for the second sale with a pay-out. |
 | C | Recouping took the other side of a fork, so a shop had 70 of 90. | Left, under the same rule: the stewards pay the rest with a pay-out. Nothing tells them that it is owed but the payee. |
-| D | Lowering the threshold let anyone carry out an old proposal that the others had declined. | Open. |
+| D | Lowering the threshold let anyone carry out an old proposal that the others had declined. | The order that lowers it says to withdraw such proposals first. |
 | D | A leaver's advance under a lost phone's hold could be neither repaid nor written off. | The refusal leads to [a way to collect it](../docs/money.md#leavers-and-losses). |
 | found while fixing | A claim of 19.99 for a paid sale of 20.00 passed the look-up. | It no longer compares amounts. |
 
