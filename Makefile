@@ -25,13 +25,10 @@ wasm:
 build: wasm
 	CGO_ENABLED=0 $(GO) build $(TAGS) -o bin/ ./cmd/...
 
-## dist: static Linux binaries for amd64 and arm64, and the command line for macOS, with their checksums, in dist/
-dist: wasm
-	for arch in amd64 arm64; do \
-		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch $(GO) build $(TAGS) -trimpath -ldflags='-s -w' -o dist/linux-$$arch/ ./cmd/tallyline ./cmd/tallyline-node || exit; \
-		CGO_ENABLED=0 GOOS=darwin GOARCH=$$arch $(GO) build $(TAGS) -trimpath -ldflags='-s -w' -o dist/darwin-$$arch/ ./cmd/tallyline || exit; \
-	done
-	cd dist && sha256sum linux-*/* darwin-*/* > SHA256SUMS
+## dist: the release's archives for Linux and macOS, on amd64 and arm64, and their checksums, in dist/
+VERSION = 1.0.0
+dist:
+	$(GO) run ./tools/dist $(TAGS) -version $(VERSION) -commit '$(COMMIT)'
 
 ## run: start a seven-node committee with demo accounts; Ctrl-C stops it
 run: build

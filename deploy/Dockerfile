@@ -1,13 +1,12 @@
-# The node's image. Run `make dist` first, and give dist/ as the context:
-#     docker build -f deploy/Dockerfile -t tallyline-node dist
+# The node's image. In a release's folder, give bin/ as the context:
+#     docker build -f deploy/Dockerfile -t tallyline-node bin
 FROM debian:bookworm-slim
 
 # The authorities' certificates are for --acme.
 RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates libcap2-bin && rm -rf /var/lib/apt/lists/* \
     && useradd --system --uid 740 --user-group tallyline && install -d -o tallyline -g tallyline -m 700 /var/lib/tallyline
 
-ARG TARGETARCH
-COPY linux-$TARGETARCH/tallyline-node /usr/local/bin/
+COPY tallyline-node /usr/local/bin/
 # Port 443, for browsers, is all the privilege that it needs.
 RUN setcap cap_net_bind_service=+ep /usr/local/bin/tallyline-node
 

@@ -4,7 +4,7 @@
 # beside this file work unchanged, and Prometheus goes on watching while the node restarts.
 services:
   node:
-    build: {context: ../dist, dockerfile: ../deploy/Dockerfile}
+    build: {context: ../bin, dockerfile: ../deploy/Dockerfile}
     network_mode: host
     restart: unless-stopped
     stop_grace_period: 90s

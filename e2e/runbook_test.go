@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -73,9 +72,8 @@ func newFounding(t *testing.T) *founding {
 		leader.Wait()
 		w.eventually("the nodes to stop writing", func() bool { return os.RemoveAll(w.work) == nil })
 	})
-	dist := w.path("dist/linux-" + runtime.GOARCH)
-	w.check(os.MkdirAll(dist, 0o700))
-	w.check(os.Symlink(testbin.Path(t, "tallyline-node"), dist+"/tallyline-node"))
+	w.check(os.Mkdir(w.path("bin"), 0o700))
+	w.check(os.Symlink(testbin.Path(t, "tallyline-node"), w.path("bin/tallyline-node")))
 	return &founding{world: w, port: port, group: leader.Process.Pid}
 }
 

@@ -22,8 +22,14 @@ func (v version) Text(w io.Writer) {
 	fmt.Fprintf(w, "build %s, protocol version %d, rules up to version %d, %s\n", v.Build, v.Protocol, v.Rules, v.Go)
 }
 
-// Build names this program's build. Go makes the name from the tag or the commit.
+// release is set by `make dist` to the release's number and its commit, like 1.0.0+784fbcc0a1b2.
+var release string
+
+// Build names this program's build. Unless it is a release, Go makes the name from the commit.
 func Build() string {
+	if release != "" {
+		return release
+	}
 	if info, ok := debug.ReadBuildInfo(); ok {
 		return info.Main.Version
 	}
