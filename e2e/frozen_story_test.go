@@ -232,7 +232,7 @@ func (h *history) handovers(shop p.AccountID) {
 	stale := h.coop.Committee().Next()
 	h.order(p.OK, p.Action{Kind: p.ChangeCommittee, Committee: stale})
 	h.order(p.BadCommittee, p.Action{Kind: p.ChangeCommittee, Committee: stale})
-	h.order(p.OK, p.Action{Kind: p.Recover, Committee: h.coop.Committee().Next()})
+	h.order(p.OK, p.Action{Kind: p.Recover, Committee: h.coop.Committee().Next(), Handover: h.coop.HandoversSince(0)[0].Encode()})
 	h.order(p.OK, p.Action{Kind: p.Recover, Committee: h.coop.Committee().Next(), Archives: []int{0, 1, 2}, Lead: 1000})
 	for _, amendment := range []steward.Amendment{
 		{Add: []p.Steward{fixture.Steward("Bram")}, Threshold: 2},
@@ -336,23 +336,42 @@ func (h *history) rush(shop p.AccountID) {
 	}
 }
 
-// cooperative brings in dues, and spends them on a leaver and on a cheated payee.
-// inbox has a proposal that waits and is withdrawn, and a clerk who comes and goes.
+// inbox has a clerk who comes and goes, a proposal that is withdrawn, and others that are carried out before and after they are proposed.
 func (h *history) inbox() {
 	key := fixture.Key("clerk")
 	clerk := p.Clerk{Name: "Clerk", Key: p.PublicKeyOf(key), Limit: 100_00, Accounts: 2}
 	h.order(p.StewardsKey, p.Action{Kind: p.AppointClerk, Clerk: p.Clerk{Key: p.PublicKeyOf(h.Steward)}})
 	h.order(p.OK, p.Action{Kind: p.AppointClerk, Clerk: clerk})
 	h.order(p.OK, p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "By the clerk", Limit: 100_00}}}, key)
-	proposed, steward := &p.Order{Expires: h.now + 1000, Action: p.Action{Kind: p.DismissClerk}}, p.PublicKeyOf(h.Steward)
-	proposed.Sign(h.Roster.Ledger, h.Steward)
-	batch := p.BatchOf(h.Roster.Ledger, []*p.Order{proposed})
-	h.order(p.OK, p.Action{Kind: p.Propose, Key: steward, Batch: batch, Proposed: p.Command{Order: proposed}.Encode(h.Roster.Ledger)})
-	h.order(p.OK, p.Action{Kind: p.Withdraw, Key: steward, Orders: []p.Hash{proposed.ID(h.Roster.Ledger)}})
-	h.order(p.NotWaiting, p.Action{Kind: p.Withdraw, Key: steward})
-	h.order(p.OK, p.Action{Kind: p.DismissClerk})
+	steward := p.PublicKeyOf(h.Steward)
+	draft := func(life p.Time) (*p.Order, p.Action) {
+		o := p.NewOrder(p.Action{Kind: p.DismissClerk}, h.now+life)
+		o.Sign(h.Roster.Ledger, h.Steward)
+		return o, p.Action{Kind: p.Propose, Key: steward, Batch: p.BatchOf(h.Roster.Ledger, []*p.Order{o}), Proposed: p.Command{Order: o}.Encode(h.Roster.Ledger)}
+	}
+	withdraw := func(want p.Code, o *p.Order) {
+		h.order(want, p.Action{Kind: p.Withdraw, Key: steward, Orders: []p.Hash{o.ID(h.Roster.Ledger)}})
+	}
+	withdrawn, propose := draft(1000)
+	h.order(p.OK, propose)
+	withdraw(p.OK, withdrawn)
+	h.expect(p.NotAllowed, propose.Proposed)
+
+	done, propose := draft(1000)
+	h.order(p.OK, propose)
+	h.expect(p.OK, propose.Proposed)
+	withdraw(p.NotWaiting, done)
+
+	done, propose = draft(1000)
+	h.expect(p.OK, propose.Proposed)
+	h.order(p.OK, propose)
+	withdraw(p.NotWaiting, done)
+
+	_, propose = draft(-1)
+	h.order(p.OrderExpired, propose)
 }
 
+// cooperative brings in dues, and spends them on a leaver and on a cheated payee.
 func (h *history) cooperative() {
 	leaver, seller := h.open(100_00, 1), h.open(0, 1)
 	d := leaver.phones[0]
@@ -382,5 +401,18 @@ func (h *history) cooperative() {
 	makeGood.Amount--
 	h.order(p.NotOwed, makeGood)
 	d.sync(p.Barred, 0)
+	makeGood.Spend.Seq--
+	h.order(p.AlreadyConfirmed, makeGood)
+	makeGood.Displaced = true
+	h.order(p.OK, makeGood)
+
+	// The seller leaves with money, and comes back owing nothing for the month between.
+	payOut := p.Action{Kind: p.PayOut, Account: seller.id, To: leaver.id, Amount: 1_00}
+	h.order(p.NotClosed, payOut)
+	h.order(p.OK, p.Action{Kind: p.CloseAccount, Account: seller.id})
+	h.order(p.OK, payOut)
+	h.pass(32 * day)
+	h.order(p.OK, p.Action{Kind: p.Reinstate, Account: seller.id})
+	seller.phones[0].sync(p.OK, 1_00)
 	h.order(p.OK, p.Action{Kind: p.SetLevy})
 }

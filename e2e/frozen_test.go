@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"go/constant"
 	"io/fs"
 	"log/slog"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"testing"
 	"time"
 
@@ -100,39 +102,68 @@ func TestFrozenExportStillVerifies(t *testing.T) {
 	w.operate(0, "tallyline verify --charter export/charter.json export/books.journal")
 }
 
-func TestFrozenArchiveHasEveryKindOfCommand(t *testing.T) {
+// The kinds are taken from the code, so a new one fails this test until the story has it.
+func TestFrozenArchiveHasEveryKindOfCommandOrderEntryAndPosting(t *testing.T) {
 	t.Parallel()
 	w := &world{T: t, work: t.TempDir()}
-	node, has := w.thaw(), map[any]bool{}
+	has := map[string]bool{}
+	for _, value := range []any{protocol.Command{}, protocol.Action{}, protocol.Request{}, protocol.Entry{}} {
+		noteFields(has, value)
+	}
+	for _, c := range parse("../protocol").constants() {
+		if kind := c.Type().String(); kind == "protocol.ActionKind" || kind == "protocol.Movement" {
+			has[kind+" "+constant.StringVal(c.Val())] = false
+		}
+	}
+	has["handover"], has["rush"] = false, false
+	has["Entry.Extension"] = protocol.NewestRules == 1 // which has none
+
+	w.noteKinds(has, w.thaw())
+	for kind, found := range has {
+		if !found {
+			t.Errorf("the frozen archive has no %s; see testdata/frozen/README.md", kind)
+		}
+	}
+}
+
+// noteFields has a line for each field of a struct, and makes it true if the field is set.
+func noteFields(has map[string]bool, of any) {
+	value := reflect.ValueOf(of)
+	for _, field := range reflect.VisibleFields(value.Type()) {
+		name := value.Type().Name() + "." + field.Name
+		has[name] = has[name] || !value.FieldByIndex(field.Index).IsZero()
+	}
+}
+
+// noteKinds replays a node's archive. An order counts only if it was carried out, and an entry if it was confirmed.
+func (w *world) noteKinds(has map[string]bool, node *home.Home) {
 	roster := fixture.Must(membership.LoadRoster(node))
 	stored := openStore(node)
 	defer stored.Close()
-	w.check(store.Replay(t.Context(), ledger.New(roster.Charter), verifiersOf(node, roster), stored.Blocks(1), func(a *ledger.Applied) error {
+	w.check(store.Replay(w.Context(), ledger.New(roster.Charter), verifiersOf(node, roster), stored.Blocks(1), func(a *ledger.Applied) error {
+		has["handover"] = has["handover"] || a.Committee != nil
 		for i, raw := range a.Block.Commands {
 			c := fixture.Must(protocol.DecodeCommand(roster.Ledger, raw))
-			for kind, is := range map[string]bool{"sync": c.Sync != nil, "hand-in": c.HandIn != nil, "accusation": c.Accusation != nil, "handover": a.Committee != nil, "rush": a.Results[i].Rush} {
-				has[kind] = has[kind] || is
+			noteFields(has, c)
+			has["rush"] = has["rush"] || a.Results[i].Rush
+			if c.Sync != nil {
+				noteFields(has, c.Sync.Request)
 			}
 			if c.Order != nil && a.Results[i].Code == protocol.OK {
-				has[c.Order.Action.Kind] = true
+				noteFields(has, c.Order.Action)
+				has["protocol.ActionKind "+string(c.Order.Action.Kind)] = true
 			}
 		}
 		for _, posting := range a.Postings {
+			for _, entry := range posting.Run.All() {
+				noteFields(has, entry)
+			}
 			for line := range posting.Lines() {
-				has[line.Kind] = true
+				has["protocol.Movement "+string(line.Kind)] = true
 			}
 		}
 		return nil
 	}))
-	kinds := []any{"sync", "hand-in", "accusation", "handover", "rush", protocol.MovedBySpend, protocol.MovedByBounce, protocol.MovedByAdvance, protocol.MovedByRepayment}
-	for _, spec := range protocol.ActionSpecs {
-		kinds = append(kinds, spec.Kind)
-	}
-	for _, kind := range kinds {
-		if !has[kind] {
-			t.Errorf("the frozen archive has no %s; see testdata/frozen/README.md", kind)
-		}
-	}
 }
 
 func TestFrozenDevicePaysAndSyncsWithTheFrozenNode(t *testing.T) {

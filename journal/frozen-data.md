@@ -28,6 +28,10 @@ More data cannot close the second row. Nobody reaches two billion rows. And the 
 the source: a new one is frozen unless somebody says that it is no rule. Three literals got names for this. One bound is still only a literal, the 100 that
 a percentage may not exceed. The *logic* of such refusals is held by [the transcripts](../internal/ledger/testdata/README.md), which `-update` can rewrite.
 
+Before the release we looked again. The test of kinds had its own list, which lacked six kinds of posting and every kind of entry. It now takes the kinds, and each field
+of an order, a request and an entry, from the code, and at once found two fields of orders that the story never set. The list of constants gained what else could change
+unseen: codes and other names, the verdicts' numbers, and who may give each order.
+
 ## The restructuring changed no behaviour
 
 The story was also played on 84f9cbe, before the packages were split. The build at the end of that work, aea9c93, replayed it to the same outcomes from block 1 and from the checkpoint,
