@@ -67,6 +67,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [One measure of load, and one queue](one-queue.md) | Let callers in as fast as requests finish, whatever the node is short of. In a rush, read only what cannot wait. |
 | [The cost of a sync](cost-of-a-sync.md) | Check signatures in batches, and leave a crowd in the queue instead of refusing it. |
 | [The size of the node](binary-size.md) | One build tag and stripping take it from 80 MB to 46. The unused network stack is only 4 of them, and stays. |
+| [A release that anyone can rebuild](release.md) | A Go program writes the archives, and no tag, path or date gets into them. |
 
 ## Disks
 
