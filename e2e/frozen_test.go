@@ -111,9 +111,12 @@ func TestFrozenArchiveHasEveryKindOfCommandOrderEntryAndPosting(t *testing.T) {
 		noteFields(has, value)
 	}
 	for _, c := range parse("../protocol").constants() {
-		if kind := c.Type().String(); kind == "protocol.ActionKind" || kind == "protocol.Movement" {
-			has[kind+" "+constant.StringVal(c.Val())] = false
+		if c.Type().String() == "protocol.Movement" {
+			has["posting "+constant.StringVal(c.Val())] = false
 		}
+	}
+	for _, spec := range protocol.ActionSpecs {
+		has["order "+string(spec.Kind)] = false
 	}
 	has["handover"], has["rush"] = false, false
 	has["Entry.Extension"] = protocol.NewestRules == 1 // which has none
@@ -151,7 +154,7 @@ func (w *world) noteKinds(has map[string]bool, node *home.Home) {
 			}
 			if c.Order != nil && a.Results[i].Code == protocol.OK {
 				noteFields(has, c.Order.Action)
-				has["protocol.ActionKind "+string(c.Order.Action.Kind)] = true
+				has["order "+string(c.Order.Action.Kind)] = true
 			}
 		}
 		for _, posting := range a.Postings {
@@ -159,7 +162,7 @@ func (w *world) noteKinds(has map[string]bool, node *home.Home) {
 				noteFields(has, entry)
 			}
 			for line := range posting.Lines() {
-				has["protocol.Movement "+string(line.Kind)] = true
+				has["posting "+string(line.Kind)] = true
 			}
 		}
 		return nil
