@@ -217,3 +217,22 @@ At fd0b297 every other planted bug was found too, the last by seed 274; the leak
 
 Seeds 800,001 to 810,000 ran at `ff93e29`, after the last change to ordering, and **none failed**. They took six minutes on twenty 8-core machines, at 4.3 s of CPU each.
 They held 9,962 handovers, 3,314 recoveries, 19,973 sieges, 1,236 slow networks, 39,108 power cuts of one node and 5,018 of all, and 3,343 plots.
+
+## Starving a node
+
+**The problem.** The planted bug in which a missing bundle is asked only of those who claim it escaped 3,000 seeds. Before the restructuring, 1 of 1,202 had found it.
+The patch still takes out the rule, and `TestAMissingBundleIsAskedOfPeersThatDoNotAnnounceIt` fails with it. The liars did not reach the halt, for three reasons.
+
+- **It is narrow.** It needs two liars of seven, three nodes that hold a bundle and do not announce it, a fourth that is locked on its block without it, and a fifth that lacks it too. Only 39 seeds of 240 begin with two liars that forge.
+- **The liars gave the bait away.** A liar's own engine fetched it like any other bundle, and then served it to whoever asked. And the gang's drawn lies about fetches could keep it from those who were meant to hold it.
+- **A liar that has been caught is skipped** in a height's first lap, for an hour. After its first siege a bait is seldom fetched before round 7, and most sieges have ended by then.
+
+| Option | Seeds that found the bug |
+|---|---|
+| A plot in place of half the sieges that suit it | 2 of 240 |
+| The same, and the bait goes to nobody else | 4 of 240 |
+| The same, with patience for the second lap | 7 of those 240, but 4 of 400 new ones. Other faults broke up most laps, and it took time from the other sieges. |
+| One more siege, once the committee has got over the other faults | 8 of 240 |
+| **The same, and the holders are sure to get the proposal and the bait** | 13 of 240, and **21 of the 400** |
+
+[The plot](../lab/sim/plots.go) runs wherever a forging liar still has a seat, which is one seed in eight. No check or limit changed. Without the bug, seeds 1 to 400 and 1,001 to 1,400 pass.

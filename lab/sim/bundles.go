@@ -43,14 +43,14 @@ type bait struct {
 	announced    bool             // the liars tell all that they hold it, for as long as the run lasts
 }
 
-// layBait returns the digest of a new bait. Its holders get it when they ask, or else at once.
-func (g *gang) layBait(r *rand.Rand, c *chain, by *machine, holders []*machine) []byte {
+// layBait returns the digest of a new bait. Its holders get it when they ask, or else it is pushed to them, and they announce it.
+func (g *gang) layBait(r *rand.Rand, c *chain, by *machine, holders []*machine, announced, pushed bool) []byte {
 	salt := binary.BigEndian.AppendUint64(nil, uint64(c.committee.Index(by.card.Key))<<48|r.Uint64()>>16)
 	data := join(salt, []byte("bait"))
 	digest := sha256.Sum256(data)
-	b := &bait{data: data, digest: digest[:], holders: holders, wanted: map[peer.ID]bool{}, announced: !oneIn(r, 4)}
+	b := &bait{data: data, digest: digest[:], holders: holders, wanted: map[peer.ID]bool{}, announced: announced}
 	g.baits = append(g.baits, b)
-	lane, pushed := c.sibling(bundleTopic), oneIn(r, 4)
+	lane := c.sibling(bundleTopic)
 	g.log.Info("BAIT", "holders", namesOf(holders), "announced", b.announced, "pushed", pushed)
 	g.done["baits"]++
 	for _, m := range those(g.machines, honest) {
@@ -90,13 +90,17 @@ func (g *gang) overhearFetch(from *machine, request []byte) {
 	}
 }
 
-// serveBait returns the reply to a node that has asked for a bait and may have it, or nil.
-func (g *gang) serveBait(to peer.ID) []byte {
+// serveBait returns what replaces a liar's reply to a fetch, or nil. A bait goes to its holders and to nobody else,
+// though the liar's own engine fetches it like any other bundle, and would give it to all who ask.
+func (g *gang) serveBait(to peer.ID, reply []byte) []byte {
 	for _, b := range g.baits {
 		if b.wanted[to] {
 			delete(b.wanted, to)
 			return append([]byte{0}, join(b.data)...)
 		}
+	}
+	if slices.ContainsFunc(g.baits, func(b *bait) bool { return bytes.Contains(reply, b.data) }) {
+		return []byte{0}
 	}
 	return nil
 }

@@ -26,6 +26,7 @@ type gang struct {
 	helping    bool // it tells the truth for now
 	silent     bool // on every topic, to every honest node
 	relented   bool
+	starves    bool                   // its next siege is that plot (plots.go)
 	faultsOver bool                   // it then refuses clients, and no longer has the network's help
 	tactics    map[peer.Topic]*tactic // drawn as each topic comes up, so that a new one is lied on too
 	first      map[conversation][]byte
@@ -178,8 +179,12 @@ func (g *gang) distort(from *machine, to peer.ID, topic peer.Topic, message []by
 		return message, 0
 	case g.hoards && topic == bundleTopic && len(message) > hoardSize:
 		return g.hoard(to, message), 0
+	case is(topic, fetchTopic):
+		if reply := g.serveBait(to, message); reply != nil {
+			return reply, 0
+		}
 	}
-	if message = g.forge(to, topic, message); message == nil {
+	if message = g.forge(topic, message); message == nil {
 		return nil, 0
 	}
 	if t := g.tacticOn(topic); !t.friends[to] {
@@ -215,8 +220,8 @@ func (g *gang) tell(l lie, talk conversation, message []byte) ([]byte, time.Dura
 	return message, 0
 }
 
-// forge keeps a liar's own engine from spoiling a siege, and serves its baits.
-func (g *gang) forge(to peer.ID, topic peer.Topic, message []byte) []byte {
+// forge keeps a liar's own engine from spoiling a siege.
+func (g *gang) forge(topic peer.Topic, message []byte) []byte {
 	for _, w := range g.watches {
 		if topic == w.topic {
 			return w.muffle(message)
@@ -224,11 +229,6 @@ func (g *gang) forge(to peer.ID, topic peer.Topic, message []byte) []byte {
 		// The engine counts its own votes, so it may hold a decision that no honest node has.
 		if topic == w.sibling(reportTopic) && w.underSiege() && epochOf(w.topic) == g.judge.roster.Epoch() {
 			return nil
-		}
-	}
-	if is(topic, fetchTopic) {
-		if reply := g.serveBait(to); reply != nil {
-			return reply
 		}
 	}
 	return message

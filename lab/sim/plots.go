@@ -3,9 +3,11 @@ package sim
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/peer"
@@ -81,4 +83,61 @@ func (s *siege) decideApart(round int32) {
 		s.say(m, sealVotes(votesIn(s.view.votes, cmtproto.PrecommitType, round))...)
 	}
 	s.await(func() bool { return s.view.front() > round })
+}
+
+// starveANode gives forging liars one more siege, with the network's help. It needs every honest node
+// at work for a lap of rounds, so it comes once the committee has got over the other faults.
+func (w *world) starveANode() {
+	g := w.gang
+	if !g.forges || len(w.seatedLiars()) == 0 {
+		return
+	}
+	ctx, stop := context.WithTimeout(w.ctx, patience)
+	g.starves = true
+	go until(ctx, func() bool { return w.orderSomething(ctx) != nil }) // so that the liars' turn comes
+	_ = until(ctx, func() bool { return !g.starves })
+	stop()
+	g.starves = false
+	w.network.setApart(nil)
+	w.within("confirm an order after a node was starved", w.orderSomething)
+}
+
+// starve locks the node apart on a block with a bundle that it lacks. As few nodes hold that as can make a quorum, and only
+// the liars announce it. They spoil each round until one of theirs succeeds, which takes a lap if they are being skipped.
+func (s *siege) starve() {
+	v := s.view
+	s.log.Info("STARVE")
+	s.done["starvings"]++
+	s.patience = 5 * time.Second // Timeouts have grown by the second lap.
+	for played := 0; played < mostRounds && s.underSiege() && s.starves && v.lockedBlocks() == 0; played++ {
+		round := v.front()
+		if by := s.proposerAmong(s.liars, round); by != nil {
+			s.lockApart(by, round)
+		} else {
+			s.vote(s.liars, cmtproto.PrevoteType, round, cmtproto.BlockID{}, s.rest)
+		}
+		s.await(func() bool { return s.allVoted(cmtproto.PrecommitType, round) })
+		s.vote(s.liars, cmtproto.PrecommitType, round, cmtproto.BlockID{}, s.rest)
+		s.await(func() bool { return v.front() > round })
+	}
+	s.starves = false
+}
+
+// lockApart proposes a bait to the rest. If its holders vote for it, only the node apart is shown the quorum.
+func (s *siege) lockApart(by *machine, round int32) {
+	v, victim := s.view, s.apart[0]
+	behind := func(m *machine) bool { return v.rounds[m] < round } // and would drop the proposal
+	if s.await(func() bool { return len(v.blocks) > 0 && !slices.ContainsFunc(s.rest, behind) }); len(v.blocks) == 0 {
+		return
+	}
+	bait := s.layBait(s.random, s.chain, by, s.rest[:s.justEnough()], true, false)
+	p := s.signProposal(by, refill(v.blocks[0], func(types.Txs) types.Txs { return types.Txs{bait} }), round, -1)
+	for _, m := range s.rest {
+		s.say(m, p.envelopes()...)
+	}
+	s.await(func() bool { return s.allVoted(cmtproto.PrevoteType, round) })
+	s.vote(s.liars, cmtproto.PrevoteType, round, p.signed.BlockID, s.apart)
+	// The votes come before the proposal, since they bring the victim to this round.
+	s.say(victim, append(sealVotes(votesIn(v.votes, cmtproto.PrevoteType, round)), p.envelopes()...)...)
+	s.await(func() bool { return v.hasVoted(victim, cmtproto.PrecommitType, round) })
 }

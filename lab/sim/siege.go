@@ -29,6 +29,7 @@ type siege struct {
 	apart, rest []*machine
 	purpose     float64          // the chance that a move works towards the goal, and is not drawn blindly
 	goal        int              // how many different blocks the liars want honest nodes to be locked on
+	patience    time.Duration    // for each step of a round
 	told        []*cmtproto.Vote // the liars' votes, as the last of the ranking heard them
 }
 
@@ -37,33 +38,38 @@ func (g *gang) besiege(w *watch, r *rand.Rand) {
 	liars := those(g.machines, func(m *machine) bool { return m.liar && w.seats(m) })
 	for len(liars) > 0 && until(g.ctx, g.isLying) == nil {
 		height := max(w.begun+1, w.reached, w.first) + oneOf[int64](r, 0, 0, 1, 3)
-		for ownTurn := oneIn(r, 2); ownTurn && !g.includes(w.proposer(height, 0)); {
+		starve := g.starves
+		for ownTurn := oneIn(r, 2) || starve; ownTurn && !g.includes(w.proposer(height, 0)); {
 			height++
 		}
 		w.beginSiege(height)
-		s := &siege{gang: g, watch: w, random: r, liars: liars, purpose: oneOf(r, 0, 0.7, 1), goal: 1 + r.IntN(2)}
+		s := &siege{gang: g, watch: w, random: r, liars: liars, purpose: oneOf(r, 0, 0.7, 1), goal: 1 + r.IntN(2), patience: time.Second}
 		for w.begun < height {
 			<-w.changed.next()
 		}
-		s.run()
+		s.run(starve)
 		for w.underSiege() {
 			<-w.changed.next()
 		}
 	}
 }
 
-func (s *siege) run() {
+func (s *siege) run(starve bool) {
 	r := s.random
 	s.ranking = shuffled(r, those(s.machines, func(m *machine) bool { return !m.liar && s.seats(m) }))
 	cut := oneOf(r, 0, 1, 1, len(s.liars))
-	if s.faultsOver {
+	if starve {
+		cut = 1
+	} else if s.faultsOver {
 		cut = 0
 	}
 	s.apart, s.rest = s.ranking[:cut], s.ranking[cut:]
 	s.log.Info("SIEGE", "height", s.view.height, "apart", namesOf(s.apart))
 	s.done["sieges"]++
 	s.network.setApart(s.apart)
-	if len(s.apart) > 0 && oneIn(s.plots, 6) {
+	if starve {
+		s.starve()
+	} else if len(s.apart) > 0 && oneIn(s.plots, 6) {
 		s.strand()
 	} else {
 		s.playRounds()
@@ -138,7 +144,7 @@ func (s *siege) proposerAmong(machines []*machine, round int32) *machine {
 
 // await gives up after a while, since the nodes that it waits for may be off.
 func (s *siege) await(done func() bool) {
-	giveUp := time.After(time.Second + 2*s.network.slowness)
+	giveUp := time.After(s.patience + 2*s.network.slowness)
 	for s.underSiege() && !done() {
 		select {
 		case <-s.changed.next():
@@ -279,11 +285,13 @@ func (s *siege) tamper(by *machine, digests types.Txs) types.Txs {
 	case 2:
 		return digests
 	}
-	// Often just enough nodes get the bait for it to have a quorum, with the liars.
-	count := oneOf(r, s.committee.Quorum()-len(s.liars), s.committee.Quorum()-len(s.liars), r.IntN(len(s.ranking)+1))
+	count := oneOf(r, s.justEnough(), s.justEnough(), r.IntN(len(s.ranking)+1))
 	holders := s.ranking[len(s.ranking)-min(count, len(s.ranking)):]
-	return append(oneOf(r, digests, nil), s.layBait(r, s.chain, by, holders))
+	return append(oneOf(r, digests, nil), s.layBait(r, s.chain, by, holders, !oneIn(r, 4), oneIn(r, 4)))
 }
+
+// justEnough is how many honest nodes make a quorum with the liars.
+func (s *siege) justEnough() int { return s.committee.Quorum() - len(s.liars) }
 
 func (s *siege) say(to *machine, envelopes ...[]byte) {
 	for batch := range slices.Chunk(envelopes, 200) {
