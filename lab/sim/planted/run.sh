@@ -7,6 +7,7 @@
 #   lab/sim/planted/run.sh lock-forgotten   # only those named
 #
 # SEEDS (default 2000) is when to give up, and JOBS (default 4) how many run at once.
+# With ALL=1 every seed is run, which shows how often each bug is found.
 set -euo pipefail
 
 here=$(cd "$(dirname "$0")" && pwd)
@@ -20,18 +21,20 @@ simulate() { (cd lab/sim && go test -v -timeout 0 -jobs "${JOBS:-4}" "$@"); }
 
 # trial NAME prints one line, and fails unless the verdict is the expected one.
 trial() {
-	local name=$1 patch=$here/$1.patch kinds seed failure
+	local name=$1 patch=$here/$1.patch kinds seed failure stop rate
 	kinds=$(sed -n 's/^Breaks: //p' "$patch")
 	git apply "$patch" || { echo "STALE   $name: the code has changed; plant it afresh"; return 1; }
-	simulate -stop "$kinds" -seeds "${SEEDS:-2000}" >log || true
+	[[ -n ${ALL:-} ]] || stop=$kinds
+	simulate -stop "${stop:-}" -seeds "${SEEDS:-2000}" >log || true
 	git apply -R "$patch"
 	read -r seed failure < <(sed -nE "s/.*: seed ([0-9]+): (${kinds// /|}):/\1 \2:/p" log | sort -n) || true
+	rate="$(grep -cE ": seed [0-9]+: (${kinds// /|}):" log || true) of $(sed -nE 's/.*: ([0-9]+) seeds from.*/\1/p' log) seeds"
 	if [[ -z $seed ]]; then
 		echo "MISSED  $name: $(grep 'seeds from' log || tail -n 1 log)"
 	elif ! simulate -first "$seed" -seeds 1 >log; then
 		echo "WRONG   $name: seed $seed fails without the bug too"
 	else
-		echo "caught  $name, by seed $seed: $failure"
+		echo "caught  $name, by $rate, first $seed: $failure"
 		return
 	fi
 	return 1
