@@ -47,3 +47,6 @@ These options were weighed on paper.
 | Have the ledger refuse an order that is older than the account's last | Orders have no date but their expiry, and a thief's pause could void a draft that was being signed. So two stewards who bypass the inbox are not kept in sequence. |
 
 A command cannot tell a second try from next week's equal payment, if the steward never finished the first. Within an hour of the last try it takes it for one. Later it finishes the first, and fails with `done_before`, so that neither reading pays wrongly in silence.
+
+A command that makes a recovery key saves its order unsigned, then the key, and then the signatures. With the key first, a kill left a key that no second try would take.
+With a signed order first, the next command could have sent it, and given the account a key that was never written. A kill before the key leaves an unsigned order, which can do nothing.

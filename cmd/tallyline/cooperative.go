@@ -92,31 +92,29 @@ Every line is checked before any limit is set. If it is cut off, run it again.`,
 	preview := cmd.Flags().Bool("preview", false, "list what would change, and change nothing")
 	return online(draftable(cmd), byStewards, func(s *session, args []string) (cli.Result, error) {
 		rows, err := s.readLimits(args[0])
-		var orders steward.Orders
+		var result cli.Result
 		switch {
 		case err != nil || *preview || s.flags.draft != "":
 		case s.flags.propose:
-			orders, err = s.resume(rows.Action())
+			result, err = s.finish(rows.Action())
 		default:
 			err = s.settleBefore(rows.Action()) // or a line could be passed over whose limit is about to change
 		}
-		if err != nil {
-			return nil, err
-		} else if orders != nil {
-			return s.unlessDoneBefore(s.propose(orders))
+		if result != nil || err != nil {
+			return result, err
 		}
 		changes, err := rows.Preview(s.ctx, s.reader(), s.progressed)
 		if err != nil || *preview || len(changes) == 0 {
 			return limitChanges{Changes: changes}, err
 		}
 		now, _ := steward.Now(s.ctx, s.Client, time.Now())
-		orders = changes.Orders(now)
+		orders := changes.Orders(now)
 		if s.flags.draft != "" {
 			file := &orderFile{s.flags.draft, s.Roster(), orders}
 			orders.Sign(s.Roster().Ledger, s.keys...)
 			return file.summary(), file.create()
 		} else if s.flags.propose {
-			if err := s.keep(rows.Action(), orders); err != nil {
+			if err := s.keep(rows.Action(), orders, s.keys...); err != nil {
 				return nil, err
 			}
 			return s.propose(orders)

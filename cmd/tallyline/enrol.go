@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -15,16 +16,20 @@ import (
 )
 
 type enrolled struct {
-	Account protocol.AccountID `json:"account"`
-	Device  protocol.DeviceID  `json:"device"`
-	dir     string
+	Account  protocol.AccountID `json:"account"`
+	Device   protocol.DeviceID  `json:"device"`
+	Repeated bool               `json:"repeated,omitzero"` // an earlier run added it
+	dir      string
 }
 
 func enrolledIn(dir string, d *device.Device) enrolled {
-	return enrolled{d.Identity().Account, d.Identity().Device, dir}
+	return enrolled{d.Identity().Account, d.Identity().Device, false, dir}
 }
 
 func (e enrolled) Text(w io.Writer) {
+	if e.Repeated {
+		fmt.Fprint(w, "An earlier run did this, and no second device was made. ")
+	}
 	fmt.Fprintf(w, "Added device %d to account %s. Get its first grant with `tallyline sync --device %s`.\n", e.Device, e.Account, e.dir)
 }
 
@@ -99,7 +104,7 @@ func (a *addition) run(s *session, _ []string) (cli.Result, error) {
 	}
 	d, err := newDevice(a.dir, s.Roster())
 	if err != nil {
-		return nil, err
+		return a.doneBefore(s, d, err)
 	}
 	a.Name, a.Online = cmp.Or(a.Name, nameOfFolder(a.dir)), a.signal.always(s)
 	err = s.Enrol(s.ctx, d, s.account, a.NewDevice, s.keys...)
@@ -107,6 +112,32 @@ func (a *addition) run(s *session, _ []string) (cli.Result, error) {
 		err = fmt.Errorf("%w; for any that are gone, add --replace DEVICE or --replace all", err)
 	}
 	return enrolledIn(a.dir, d), err
+}
+
+// doneBefore gives the answer again if the ledger shows that d, which newDevice refused, is all that was asked for,
+// and has never had a grant.
+func (a *addition) doneBefore(s *session, d *device.Device, refusal error) (cli.Result, error) {
+	if d == nil || protocol.CodeOf(refusal) != device.DeviceExists || d.Identity().Account != s.account {
+		return nil, refusal
+	}
+	view, err := s.readAccount()
+	if protocol.CodeOf(err) == protocol.NotAllowed {
+		return nil, refusal
+	} else if err != nil {
+		return nil, err
+	}
+	result := enrolledIn(a.dir, d)
+	for _, v := range view.Devices {
+		if v.Key == protocol.PublicKeyOf(d.Identity().Key) {
+			result.Repeated = !v.Lost && v.Used == 0 && v.ReceiveOnly == a.ReceiveOnly
+		} else if !v.Lost && slices.Contains(a.Replaces, v.Device) {
+			return nil, refusal
+		}
+	}
+	if !result.Repeated {
+		return nil, refusal
+	}
+	return result, nil
 }
 
 func nameOfFolder(dir string) string { return client.Clip(filepath.Base(dir), protocol.MaxNameBytes) }

@@ -59,7 +59,7 @@ func openDevice(dir string) (*device.Device, error) {
 }
 
 // newDevice makes a device that is not enrolled yet. If an earlier try left one
-// in dir, it returns that one, whose key the committee may already have.
+// in dir, it returns that one, whose key the committee may already have. Any other comes with device.DeviceExists.
 func newDevice(dir string, roster *protocol.Roster) (*device.Device, error) {
 	d, err := openDevice(dir)
 	switch {
@@ -68,7 +68,7 @@ func newDevice(dir string, roster *protocol.Roster) (*device.Device, error) {
 	case err != nil:
 		return nil, err
 	case d.Identity().Device != 0 || d.Roster().Ledger != roster.Ledger:
-		return nil, cli.Errorf(device.DeviceExists, "%s already holds a device; choose another folder", dir)
+		return d, cli.Errorf(device.DeviceExists, "%s already holds a device; choose another folder", dir)
 	}
 	return d, nil
 }

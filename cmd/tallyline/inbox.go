@@ -29,6 +29,9 @@ func (s *session) propose(orders steward.Orders) (cli.Result, error) {
 	p, err := orders.Propose(s.ctx, s.Client, s.keys...)
 	if err != nil {
 		return nil, err
+	} else if s.resumed && p.State == steward.Withdrawn {
+		return nil, cli.Errorf("withdrawn", "the same order got no answer, and its proposal %s has been withdrawn since; "+
+			"nothing new was proposed, so run this again only if you want that", p.ID)
 	}
 	return s.summarize(p), nil
 }
@@ -42,7 +45,8 @@ type proposalSummary struct {
 	Account protocol.AccountID `json:"account,omitzero"` // the first that it opened
 	Expires protocol.Time      `json:"expires"`
 	steward.Signatures
-	PartDone int `json:"orders_done,omitzero"` // if only some are
+	PartDone int  `json:"orders_done,omitzero"` // if only some are
+	Repeated bool `json:"repeated,omitzero"`    // as in done
 	orders   steward.Orders
 	names    steward.Names
 	inFull   bool // with each row of a list
@@ -78,7 +82,7 @@ func (s *session) withNames(proposals ...*steward.Proposal) ([]proposalSummary, 
 
 func (s *session) summarize(p *steward.Proposal) proposalSummary {
 	file := (&orderFile{roster: s.Roster(), orders: p.Orders}).summary()
-	summary := proposalSummary{p.ID, p.State, p.Refusal, steward.NameOf(s.Roster(), p.By), file.Actions, 0, file.Expires, file.Signatures, p.PartDone(), p.Orders, nil, false}
+	summary := proposalSummary{p.ID, p.State, p.Refusal, steward.NameOf(s.Roster(), p.By), file.Actions, 0, file.Expires, file.Signatures, p.PartDone(), s.resumed, p.Orders, nil, false}
 	if len(p.Opened) > 0 {
 		summary.Account = p.Opened[0]
 	}

@@ -59,7 +59,8 @@ INVITATION is a steward's link, its words, or a file that has them. If this is c
 		}
 		d, err := newDevice(*dir, s.Roster())
 		if err != nil {
-			return nil, err
+			s.account, s.keys = invitation.Account, append(s.keys, recovery.Private())
+			return (&addition{dir: *dir}).doneBefore(s, d, err)
 		}
 		err = s.Accept(s.ctx, d, client.NewDevice{Name: nameOfFolder(*dir), Online: signal.always(s)}, invitation, recovery)
 		return enrolledIn(*dir, d), err

@@ -70,31 +70,31 @@ type keyAction func(protocol.PublicKey) protocol.Action
 
 // orderNewKey writes a recovery key to path, and orders its action. The key is on the disk before the committee hears of it.
 func (s *session) orderNewKey(path string, action keyAction) (cli.Result, error) {
-	if err := s.checkSigners(protocol.Action{}); err != nil && s.flags.draft == "" {
-		return nil, err
-	}
-	var orders steward.Orders
-	key, err := keyfile.ReadRecovery(path)
-	if err == nil && s.flags.draft == "" {
-		if orders, err = s.resume(action(key.Public())); err != nil {
-			return nil, err
-		}
-	}
-	if orders == nil {
-		key = protocol.NewRecoveryKey(s.account)
+	if s.flags.draft != "" {
+		key := protocol.NewRecoveryKey(s.account)
 		if err := keyfile.WriteRecovery(path, key); err != nil {
 			return nil, err
 		}
+		result, err := s.order(action(key.Public()))
+		if err != nil {
+			err = errors.Join(err, os.Remove(path))
+		}
+		return result, err
 	}
-	var result cli.Result
-	if wish := action(key.Public()); orders == nil {
-		result, err = s.orderFor(wish, func() (protocol.Action, error) { return wish, nil })
-	} else {
-		result, err = s.send(orders)
+	orders, err := s.keepNewKey(path, action)
+	if err != nil {
+		return nil, err
 	}
+	if len(orders[0].Signatures) == 0 {
+		orders.Sign(s.Roster().Ledger, s.keys...)
+		if err := (&orderFile{s.unanswered[0], s.Roster(), orders}).save(); err != nil {
+			return nil, err
+		}
+	}
+	result, err := s.send(orders)
 	switch {
-	case err != nil && !s.resumed && (len(s.unanswered) == 0 || !s.flags.propose && s.isAnswer(err)):
-		return nil, errors.Join(err, os.Remove(path)) // It was never sent, or was refused on its only try.
+	case err != nil && !s.resumed && !s.flags.propose && s.isAnswer(err):
+		return nil, errors.Join(err, os.Remove(path)) // It was refused on its only try.
 	case err != nil:
 		return nil, fmt.Errorf("keep %s: %w", path, err)
 	}
@@ -103,4 +103,30 @@ func (s *session) orderNewKey(path string, action keyAction) (cli.Result, error)
 		return d, keyfile.NumberRecovery(path, d.Account)
 	}
 	return result, nil
+}
+
+// keepNewKey returns the unanswered order for the key in path, or makes both. The order is saved first, so that a key
+// is never left without it, and unsigned, so that no later command can put a key to use that was never written.
+func (s *session) keepNewKey(path string, action keyAction) (steward.Orders, error) {
+	if err := s.checkSigners(protocol.Action{}); err != nil {
+		return nil, err
+	}
+	if key, err := keyfile.ReadRecovery(path); err == nil {
+		if orders, err := s.resume(action(key.Public())); orders != nil || err != nil {
+			return orders, err
+		}
+	}
+	if _, err := os.Lstat(path); err == nil {
+		return nil, cli.Errorf("file_exists", "%s exists, and is never overwritten; choose another path", path)
+	}
+	key := protocol.NewRecoveryKey(s.account)
+	wish := action(key.Public())
+	orders, err := s.prepare(wish, wish, steward.DraftLife)
+	if err == nil {
+		err = keyfile.WriteRecovery(path, key)
+	}
+	if err != nil {
+		s.forgetAnswered()
+	}
+	return orders, err
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"fmt"
 	"io"
 	"os"
@@ -36,10 +37,8 @@ func (s *session) order(action protocol.Action) (cli.Result, error) {
 // orderFor is order for an action that follows from a wish, and need not come out the same each time.
 func (s *session) orderFor(wish any, makeAction func() (protocol.Action, error)) (cli.Result, error) {
 	if s.flags.draft == "" {
-		if orders, err := s.resume(wish); err != nil {
-			return nil, err
-		} else if orders != nil {
-			return s.unlessDoneBefore(s.send(orders))
+		if result, err := s.finish(wish); result != nil || err != nil {
+			return result, err
 		}
 	}
 	action, err := makeAction()
@@ -53,7 +52,7 @@ func (s *session) orderFor(wish any, makeAction func() (protocol.Action, error))
 		}
 		return file.summary(), file.create()
 	}
-	orders, err := s.prepare(wish, action, steward.DraftLife)
+	orders, err := s.prepare(wish, action, steward.DraftLife, s.keys...)
 	if err != nil {
 		return nil, err
 	}
@@ -62,15 +61,15 @@ func (s *session) orderFor(wish any, makeAction func() (protocol.Action, error))
 
 // set always gives a new order, since what an unanswered one set may have been changed since.
 func (s *session) set(action protocol.Action) (cli.Result, error) {
-	orders, err := s.prepare(action, action, client.OrderLife.Std())
+	orders, err := s.prepare(action, action, client.OrderLife.Std(), s.keys...)
 	if err != nil {
 		return nil, err
 	}
 	return s.send(orders)
 }
 
-// prepare makes a new order, and keeps it until it is answered.
-func (s *session) prepare(wish any, action protocol.Action, life time.Duration) (steward.Orders, error) {
+// prepare makes a new order, signed by keys, and keeps it until it is answered.
+func (s *session) prepare(wish any, action protocol.Action, life time.Duration, keys ...ed25519.PrivateKey) (steward.Orders, error) {
 	if err := s.checkSigners(action); err != nil {
 		return nil, err
 	}
@@ -81,7 +80,7 @@ func (s *session) prepare(wish any, action protocol.Action, life time.Duration) 
 	}
 	now, _ := steward.Now(s.ctx, s.Client, time.Now())
 	orders := steward.Orders{protocol.NewOrder(action, protocol.TimeOf(now.Add(life)))}
-	return orders, s.keep(wish, orders)
+	return orders, s.keep(wish, orders, keys...)
 }
 
 // send submits an order that has been kept, or with --propose proposes it.

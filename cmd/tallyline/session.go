@@ -83,13 +83,19 @@ func online(cmd *cobra.Command, who access, run sessionAction) *cobra.Command {
 				return nil, err
 			}
 			result, err := run(s, args)
-			return result, s.explain(err)
+			if err = s.explain(err); err != nil {
+				s.forgetAnswered()
+			}
+			return result, err
 		})
 	})
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		defer func() { tell(cmd, s.device) }()
-		defer s.forgetAnswered()
-		return action(cmd, args)
+		err := action(cmd, args)
+		if err == nil { // or the answer may not have been written
+			s.forgetAnswered()
+		}
+		return err
 	}
 	return cmd
 }

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,12 +25,14 @@ const unansweredSuffix = ".unanswered"
 // retryGap is how long after one try the same command is surely another try, and not next week's payment.
 const retryGap = time.Hour
 
-// keyPaths lists the files of the session's keys.
-func (s *session) keyPaths() []string {
-	if s.flags.recovery != "" {
-		return []string{s.flags.recovery}
+// keyPaths lists the files of the session's keys, and not links to them.
+func (s *session) keyPaths() (paths []string) {
+	for _, path := range append([]string{s.flags.recovery}, s.flags.stewards...) {
+		if target, _ := filepath.EvalSymlinks(path); path != "" {
+			paths = append(paths, cmp.Or(target, path))
+		}
 	}
-	return s.flags.stewards
+	return paths
 }
 
 func (s *session) unansweredPath(key string, wish any) string {
@@ -58,22 +62,45 @@ func (s *session) resume(wish any) (steward.Orders, error) {
 	return nil, nil
 }
 
-// unlessDoneBefore keeps the answer to an order of long ago from passing for that to a new one.
-func (s *session) unlessDoneBefore(result cli.Result, err error) (cli.Result, error) {
-	if p, proposed := result.(proposalSummary); err != nil || time.Since(s.lastTry) < retryGap || proposed && p.State != steward.Done {
+// finish sends again what an earlier command with the same wish got no answer to. It keeps an old answer from passing
+// for that to a new order. If it returns neither a result nor an error, a new order is needed.
+func (s *session) finish(wish any) (cli.Result, error) {
+	orders, err := s.resume(wish)
+	if orders == nil {
+		return nil, err
+	}
+	result, err := s.send(orders)
+	if p, proposed := result.(proposalSummary); err != nil || proposed && p.State != steward.Done {
 		return result, err
+	}
+	action := orders[0].Action
+	afresh := action.OnlySets()               // What it set may have been changed since.
+	if action.Kind == protocol.AppointClerk { // Appointing the same one twice would refill the count.
+		in, err := s.inbox()
+		if err != nil {
+			return nil, err
+		}
+		afresh = in.Clerk.Key != action.Clerk.Key
+	}
+	if afresh {
+		fmt.Fprintln(os.Stderr, "It has been carried out, but may have been overruled since, so it is given afresh.")
+		s.forgetAnswered()
+		s.resumed = false
+		return nil, nil
+	} else if time.Since(s.lastTry) < retryGap {
+		return result, nil
 	}
 	return nil, cli.Errorf("done_before", "the same order got no answer at %s, and has been carried out once; no second one was given, "+
 		"so run this again only if you want another", when(s.lastTry))
 }
 
-// keep signs and saves orders that are about to be sent.
-func (s *session) keep(wish any, orders steward.Orders) error {
+// keep saves orders that are about to be sent, signed by keys.
+func (s *session) keep(wish any, orders steward.Orders, keys ...ed25519.PrivateKey) error {
 	file := &orderFile{s.unansweredPath(s.keyPaths()[0], wish), s.Roster(), orders}
 	if err := orders.Check(s.Roster().Ledger); err != nil {
 		return err
 	}
-	orders.Sign(s.Roster().Ledger, s.keys...)
+	orders.Sign(s.Roster().Ledger, keys...)
 	if err := file.create(); err != nil {
 		return fmt.Errorf("nothing was sent, since the order cannot be kept beside the key until it is answered (use --draft FILE, or move the key): %w", err)
 	}
@@ -126,11 +153,12 @@ func (s *session) explain(err error) error {
 	return err
 }
 
-// forgetAnswered is for when the answer has been printed. A failure here must not make an order look refused.
+// forgetAnswered is for when the order was refused, or its answer has been printed. A failure here must not make an order look refused.
 func (s *session) forgetAnswered() {
 	for _, path := range s.unanswered {
 		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			fmt.Fprintf(os.Stderr, "Delete %s, or the same command will only repeat this answer: %v.\n", path, err)
 		}
 	}
+	s.unanswered = nil
 }
