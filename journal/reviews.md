@@ -352,6 +352,31 @@ kills of up to all seven, pauses, partitions, and old or empty disks, while a pr
   `device add` had timed out six times in 48 s of outages, the checker gave up, and the order was confirmed afterwards. Both folders hold the enrolled keys, and neither device had a grant or a spend.
   So we judge the check wrong, and not the system. Nobody else has checked that judgement, and the run was not repeated.
 
+### Running a command again, first pass
+
+Commit `9e9dee1`. Another outsider with no code made one finding of class A, and both runs (seeds 40417 and 40923) failed on it.
+
+| Class | Finding | Fix |
+|---|---|---|
+| A | A steward's command that was run again after `unavailable` took effect twice: pay-outs, write-offs and months of dues. | [Each order is kept until it is answered](inbox.md#an-order-that-gets-no-answer). |
+
+One of the outsider's checks was wrong. It took `gap` for a false refusal when a payee handed in a receipt over 500 entries past its grant, which the protocol allows.
+Its replacement excuses only that case, and only if the record shows the gap to be real. Someone else checked and accepted it. The kept records were judged again, and both still failed, on the class A alone.
+
+### Running a command again, second pass
+
+Commit `827a7b3`. No class A, four findings of class B and two of class D. All 30 checks of the record held, over 13,124 spends with seed 50117 and 14,217 with seed 50229.
+Both runs failed in a new stage, which uses the command line as a script would, on the four of class B. Probes by hand found the other two.
+
+| Class | Finding | Fix |
+|---|---|---|
+| B | An unanswered proposal to suspend was approved and then overruled. Proposing it again said `done`, and suspended nobody. | Once it has been carried out, an order that only sets something is proposed afresh. So is a clerk who is no longer in office. |
+| B | A proposal that was run again never said `repeated`, and exited 0 though it had been withdrawn. | It says so, or fails with `withdrawn`. |
+| B | `device add`, killed just before it printed, then advised another folder. | It answers again if the ledger shows the device as asked for, and unused. So does `account accept`. |
+| B | A command that was killed just after writing a recovery key could not be run again: 7 of 111 kills. | The order is saved before the key. |
+| D | A pay-out whose answer could not be written was forgotten, and paid twice. | It is kept until the answer has been written. |
+| D | So was one that was run again through a link to the key. | Links are followed. |
+
 ## The inbox
 
 Commit `08a8262`. Two findings of class A, and one of class C.
