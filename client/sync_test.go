@@ -303,6 +303,15 @@ func TestALeaversDeviceKeepsItsGrantUntilItExpiresAndThenGivesItBackInOneSync(t 
 	}
 }
 
+func TestALeaversDeviceGivesItsGrantBackAfterTheClaimWindowToo(t *testing.T) {
+	n := newNetwork(t)
+	leaver := n.newMember(1000)
+	n.Order(protocol.Action{Kind: protocol.CloseAccount, Account: leaver.account()})
+	n.Pass(365 * 24 * time.Hour)
+	require.Equal(t, protocol.Suspended, leaver.sync().Refusal)
+	require.Zero(t, n.Account(leaver.account()).Escrow)
+}
+
 func TestASyncThatIsCutWhileItGivesBackHasStillSucceeded(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		phone := n.newMember(1000)
