@@ -132,3 +132,32 @@ func TestLong_NextWeeksWageIsNotTakenForASecondTry(t *testing.T) {
 	w.do("%s", pay)
 	w.equal("the balance after the second wage", w.balance("shop").Balance, 60_00)
 }
+
+// The steward sees that a wage which timed out has arrived, and later pays another just like it.
+func TestLong_APaymentThatIsTakenForASecondTrySaysSo(t *testing.T) {
+	w := twoOfThree(t)
+	const both = asAda + " --key ben.key"
+	w.do("account open %s --name farm --limit 100 --recovery farm.key", both)
+	shop := w.do("account open %s --name shop --limit 0 --recovery shop.key", both).Account
+	w.do("levy set %s --monthly 100 --now", both)
+	w.do("levy set %s --monthly 0", both)
+	pay := "cooperative pay " + both + " " + shop + " 30 --ref wages"
+	timeOut := func(balance int) {
+		w.Nodes[2].Pause()
+		w.Nodes[3].Pause()
+		w.refused("unavailable", "%s --timeout 10s", pay)
+		w.Nodes[2].Resume()
+		w.Nodes[3].Resume()
+		w.eventually("the payment that timed out", func() bool { return w.balance("shop").Balance == balance })
+	}
+
+	timeOut(30_00)
+	w.says(w.text("%s", pay), "finishes an earlier run")
+	w.equal("the balance after a second try", w.balance("shop").Balance, 30_00)
+
+	timeOut(60_00)
+	kept := fixture.Must(filepath.Glob(w.path("ada.key.*.unanswered")))[0]
+	w.check(os.Chtimes(kept, time.Time{}, time.Now().Add(-time.Hour)))
+	w.refused("done_before", "%s", pay)
+	w.equal("the balance an hour later", w.balance("shop").Balance, 60_00)
+}
