@@ -133,9 +133,11 @@ func TestLong_TwoLiarsCostlyBlocksCannotKeepEverySyncUnconfirmed(t *testing.T) {
 	time.Sleep(35 * time.Second)
 	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
 	defer cancel()
-	for c.syncWithin(ctx, 90*time.Second, m) != nil {
-		require.NoError(t, ctx.Err(), "no sync was confirmed in 90 s, with five honest nodes up and linked")
+	confirmed := false
+	for ctx.Err() == nil { // to the end, since no node may crash either
+		confirmed = c.syncWithin(ctx, 90*time.Second, m) == nil || confirmed
 	}
+	require.True(t, confirmed, "no sync was confirmed in 90 s, with five honest nodes up and linked")
 }
 
 func TestLong_SyncsResumeAfterARestartDespiteCostlyBlocks(t *testing.T) {
@@ -173,6 +175,7 @@ func TestLong_TheLagOfARestartEndsDespiteCostlyBlocks(t *testing.T) {
 	for c.syncWithin(ctx, 30*time.Second, cli) != nil {
 		require.NoError(t, ctx.Err(), "no sync was confirmed within 30 s, for four minutes, with five honest nodes up, ready and linked")
 	}
+	<-ctx.Done() // The liars and the wallet go on, and no node may crash.
 }
 
 // Every certificate needs node 0, which has a quarter of the others' cores.
