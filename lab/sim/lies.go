@@ -180,8 +180,10 @@ func (g *gang) distort(from *machine, to peer.ID, topic peer.Topic, message []by
 	case g.hoards && topic == bundleTopic && len(message) > hoardSize:
 		return g.hoard(to, message), 0
 	case is(topic, fetchTopic):
-		if reply := g.serveBait(to, message); reply != nil {
-			return reply, 0
+		if reply := g.serveBait(to, message); reply != nil && g.starves {
+			return reply, 0 // That plot needs the holders to get it.
+		} else if reply != nil {
+			message = reply
 		}
 	}
 	if message = g.forge(topic, message); message == nil {
