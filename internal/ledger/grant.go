@@ -11,7 +11,7 @@ func (l *Ledger) meets(id protocol.DeviceID, request protocol.Request) bool {
 		return true
 	}
 	h := l.household(id, request)
-	return h.fetches(h.free + max(0, l.advanceable(d.account)))
+	return h.fetches(h.free + max(0, l.advanceable(d)))
 }
 
 // renewable reports whether a held grant can be renewed as it is, now that its device has synced. It cannot if the
@@ -88,12 +88,15 @@ func (l *Ledger) drainLimit(id protocol.AccountID) {
 	}
 }
 
-// advanceable is what an account's long-absent devices hold, as far as its cap
+// advanceable is what a syncing device's long-absent siblings hold, as far as the account's cap
 // and the reserve allow it to be lent. The holds stay as they are: a device may
 // yet return with all of its hold spent.
-func (l *Ledger) advanceable(id protocol.AccountID) protocol.Amount {
-	a := l.accounts.at(id)
-	_, claimable := l.holds(id)
+func (l *Ledger) advanceable(d *device) protocol.Amount {
+	a := l.accounts.at(d.account)
+	_, claimable := l.holds(d.account)
+	if l.grantOf(d) == abandoned {
+		claimable -= d.escrow
+	}
 	return min(min(claimable, l.advanceCap(a))-a.advanced, l.lendable())
 }
 

@@ -239,10 +239,10 @@ func (l *Ledger) refusal(d *device) protocol.Code {
 func (l *Ledger) grant(id protocol.DeviceID, request protocol.Request) {
 	d := l.editDevice(id)
 	d.demand = request.Demand
-	l.renew(d) // first, so that a hold which is being renewed is not lent against
+	l.renew(d)
 
 	l.drainAndRepay(d.account)
-	if amount := l.advanceable(d.account); amount > 0 && l.household(id, request).borrows(amount) {
+	if amount := l.advanceable(d); amount > 0 && l.household(id, request).borrows(amount) {
 		l.advance(d.account, amount)
 	}
 	more := l.household(id, request).refill()
