@@ -42,6 +42,9 @@ late. But the surrender proved nothing that the request does not: a segment that
 hold. So the ledger now renews a hold as it would a live grant. It still demands a surrender, with `held`, if the account
 has an advance out or a lowered cap or limit is waiting, since a renewed grant would keep credit that is owed.
 
+A live grant is only advised to shrink. At first a device with a `want` was not, so one that synced weekly kept 400.00 under a limit of 10.00 for a year.
+Now it is asked for what the limit lacks. Answering `held` to a live grant would bind a changed client too, but an honest device would then have nothing between its surrender and its next answer.
+
 ## Restored backups
 
 A browser's or a whole disk's backup whose original did nothing afterwards but pay offline is, bit for bit, a device that has been idle.

@@ -28,7 +28,7 @@ var whyGivenBack = map[protocol.Code]string{
 	"carry":               "it had more than it is set to carry",
 	"cap":                 "its cap allows no more",
 	"shared":              "the account's other devices share the credit; `sync --want` sets what this one carries",
-	"credit":              "it carries only a part of the account's credit; `sync --want` sets how much",
+	"credit":              "it carries only a part of the account's credit; `sync --want` sets how much, as far as that credit goes",
 	protocol.NewerVersion: "a newer Tallyline can say why",
 	protocol.Held:         "its grant had expired, and an advance or a lowered limit or cap came first",
 	protocol.Barred:       "its grant had expired, and it is barred",

@@ -171,9 +171,9 @@ func (h *household) whyLess(keep protocol.Amount) protocol.Reason {
 		return protocol.NoReason
 	case keep == self.cap:
 		return protocol.ForCap
-	case self.Set():
+	case self.Set() && keep == self.Want:
 		return protocol.ForCarry
-	case h.size > 1:
+	case !self.Set() && h.size > 1:
 		return protocol.ForOthers
 	}
 	return protocol.ForCredit
@@ -182,12 +182,16 @@ func (h *household) whyLess(keep protocol.Amount) protocol.Reason {
 // keep is what the syncing device should keep of its grant. Giving credit back costs another request, so a small
 // excess is tolerated, unless it comes out of the part that is kept free. Dues must never come out of a grant, so
 // an account in arrears asks only for what a lowered limit or a repayment lacks: dues would take any more.
+// That much is asked even of a device whose member has set what it carries.
 func (h *household) keep() protocol.Amount {
 	self, credit, target := h.members[0], h.credit(), h.target()
+	backed := max(0, self.escrow+h.free+h.dues)
 	switch {
-	case !self.Set() && h.dues > 0 && h.free < 0:
-		return min(self.escrow, self.cap, max(target, self.escrow+h.free+h.dues))
-	case self.Set(), self.escrow-target > credit/tolerance, h.free < keptFree(credit):
+	case self.Set():
+		return min(self.escrow, target, backed)
+	case h.dues > 0 && h.free < 0:
+		return min(self.escrow, self.cap, max(target, backed))
+	case self.escrow-target > credit/tolerance, h.free < keptFree(credit):
 		return min(self.escrow, target)
 	}
 	return min(self.escrow, self.cap)
