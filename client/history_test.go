@@ -207,3 +207,17 @@ func TestAfterAnAcceptedRollbackAHistoryHasOnlyWhatTheCommitteeKept(t *testing.T
 	require.Len(t, fixture.Must(kept.n.client().Refresh(kept.n.soon(), kept.Device, kept.history, ReconnectOptions{MaxNews: 9})).News, 1, "it starts afresh only once")
 	require.Len(t, kept.history.Lines(device.WholeHistory), 3)
 }
+
+func TestARefundOfAPartCountsHoweverDeepItLies(t *testing.T) {
+	s := newStall(newNetwork(t))
+	bill := fixture.Must(ReadRequest(s.customer.Device, fixture.Must(Invoice(s.Device, 90, false)))).Bill
+	bill.Amount = 80
+	first := fixture.Must(Receive(s.Device, s.history, fixture.Must(s.customer.Pay(bill)).Receipt, bill.Ref, 90))
+	s.sell(0)
+	s.catchUp()
+	fixture.Must(s.Pay(first.Refunding()))
+	s.catchUp()
+	s.bury()
+	rest := fixture.Must(ReadRequest(s.customer.Device, first.Bill.Rest)).Bill
+	require.EqualValues(t, 80, fixture.Must(Receive(s.Device, s.history, fixture.Must(s.customer.Pay(rest)).Receipt, bill.Ref, 90)).Bill.Due)
+}

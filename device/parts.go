@@ -231,11 +231,11 @@ type Collected struct {
 	odd  bool   // the parts' references say that less is due
 }
 
-// Collect adds up the payments to the account whose references are for the same bill as ref. It
-// takes the bill to be for asked, or for more if one of them says that more was due.
+// Collect adds up the payments to the account whose references are for the same bill as ref, less their
+// refunds. It takes the bill to be for asked, or for more if one of them says that more was due.
 func (d *Device) Collect(ref string, asked protocol.Amount) (Collected, error) {
 	c, err := d.collect(ref, asked, d.history(NewestOnly))
-	if c.odd { // a part may be missing
+	if c.odd || c.Parts > 1 { // a part may be missing, or the refund of an earlier one
 		return d.collect(ref, asked, d.history(WholeHistory))
 	}
 	return c, err
@@ -245,11 +245,11 @@ func (d *Device) collect(ref string, asked protocol.Amount, history []protocol.L
 	return get(d, func() (c Collected, err error) {
 		c.Ref = FirstRef(ref)
 		parts := d.parts(history, Bill{To: d.Account, Ref: ref}.partOf)
-		if c.Tally = tally(parts, d.noteAsked(c.Ref, asked, parts)); c.Due == 0 || d.original() != nil {
+		if c.Tally = tally(d.lessRefunds(parts, history), d.noteAsked(c.Ref, asked, parts)); c.Due == 0 || d.original() != nil {
 			return c, nil
 		}
 		for i := range parts {
-			parts[i].Progress = Saved // payers count every part as paid, even a refused one
+			parts[i].Progress = Saved // payers count every part as paid, even a refused or refunded one
 		}
 		round := lastRound(parts)
 		if c.odd = leftOf(c.Due, sinceRound(round, parts)) < c.Due; c.odd {
@@ -258,6 +258,16 @@ func (d *Device) collect(ref string, asked protocol.Amount, history []protocol.L
 		c.Rest, err = d.singleInvoice(c.Ref, c.Due, round)
 		return c, err
 	})
+}
+
+// lessRefunds returns parts with only what the account has kept of each.
+func (d *Device) lessRefunds(parts []Received, history []protocol.Line) []Received {
+	parts = slices.Clone(parts)
+	for i, part := range parts {
+		refunds := d.parts(history, func(e *protocol.Entry) bool { return e.Refund == part.SpendID && e.To != d.Account })
+		parts[i].Amount = max(0, part.Amount-tally(refunds, 0).Paid)
+	}
+	return parts
 }
 
 // noteAsked returns what a bill is for. If its parts' references say less, it notes that on their receipts.

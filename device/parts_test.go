@@ -256,3 +256,25 @@ func TestNoPaymentLowersWhatATillIsOwedByMoreThanItsAmount(t *testing.T) {
 		require.EqualValues(t, 899, open[0].Due)
 	}
 }
+
+func TestWhatWasRefundedOfAPartIsOwedAgain(t *testing.T) {
+	for _, back := range []protocol.Amount{900, 50} {
+		s := newSale(t)
+		rest := s.take(s.phone, s.whole, 900).Rest
+		refund := fixture.Must(s.shop.Receipts())[0].Refunding()
+		refund.Amount = back
+		s.phone.pay(s.shop, 1000) // so that the shop has enough to refund with
+		s.phone.sync()
+		s.shop.sync()
+		fixture.Must(s.shop.Pay(refund))
+		got := s.take(s.tablet, rest, 100)
+		require.Equal(t, Tally{Asked: 1000, Paid: 1000 - back, Parts: 2, Due: back}, got.Tally)
+		require.Zero(t, s.take(s.tablet, got.Rest, back).Due)
+	}
+}
+
+func TestAPendingReceiptCannotBeRefunded(t *testing.T) {
+	s := newSale(t)
+	r := fixture.Must(s.otherTill.Receive(fixture.Must(s.phone.payPart(s.whole, 1000)).Receipt))
+	fixture.WantCode(t, errOf(s.otherTill.Refunds(r.SpendID, WholeHistory)), WrongTill)
+}
