@@ -90,7 +90,7 @@ type Received struct {
 	device.Received
 	// Unasked says that it answers another request, or a standing request with another amount.
 	Unasked bool
-	// OtherTill says that it answers no single request, and that another of the account's devices is the one to call it
+	// OtherTill says that it answers no single request, and that another of the account's devices is, or may be, the one to call it
 	// good. The app must show it as pending, for device.WrongTill. It is still real money, so the device keeps it as it is.
 	OtherTill bool
 	// Bill adds up the parts of the single request that was shown, or else of the one that the receipt names. It is nil if there is neither.
@@ -104,9 +104,7 @@ func Receive(d *device.Device, h *History, text, ref string, amount protocol.Amo
 	}
 	// No error is reported from here on: the receipt is kept, and must not seem to have failed.
 	_ = h.KeepNames(protocol.Names{r.From: r.Name})
-	if till := taker(r.Entry, h); till != 0 && !device.NamesTill(r.Ref) {
-		r.OtherTill = till != d.Identity().Device
-	}
+	r.OtherTill = !device.NamesTill(r.Ref) && taker(r.Entry, d, h) != d.Identity().Device
 	asked, answered := device.FirstRef(ref), device.FirstRef(r.Ref)
 	r.Unasked = asked != "" && asked != answered || asked == "" && amount != 0 && amount != r.Amount
 	if asked != "" || amount == 0 && device.NamesTill(answered) {
@@ -119,10 +117,13 @@ func Receive(d *device.Device, h *History, text, ref string, amount protocol.Amo
 
 // taker is the device that printed the code which a payment answers, or that made the payment which it refunds. No other takes its
 // place when it is gone, since none knows what it has taken. If the payment names neither, it is the main device, or 0 if that is not known.
-func taker(payment protocol.Entry, h *History) (taker protocol.DeviceID) {
+func taker(payment protocol.Entry, self *device.Device, h *History) (taker protocol.DeviceID) {
 	_, printer := SplitTill(payment.Ref)
 	if named := cmp.Or(printer, payment.Refund.Device); named != 0 {
 		return named
+	}
+	if status, _ := self.Status(); status.Stopped == protocol.Lost { // it can no longer read the account, so its view is out of date
+		return 0
 	}
 	if heard, _ := h.Heard(); heard.Account != nil {
 		for _, d := range heard.Account.Devices {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -182,4 +183,19 @@ func TestRefundCountsWhatAnotherDeviceHasPaidBack(t *testing.T) {
 	w.do("sync --device office")
 	w.do("sync --device till")
 	w.equal("the rest", w.do("refund --device till %d:%d", original.Device, original.Seq).Amount, 5_00)
+}
+
+func TestAReceiptThatNamesNoDeviceIsGoodAtOneWhetherOrNotTheyHaveSynced(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4})
+	shop := w.member("shop", "0")
+	for _, till := range []string{"office", "gate", "fresh"} {
+		w.do("device add CHARTER --recovery shop.key --device %s", till)
+	}
+	w.do("sync --device gate")
+	w.check(os.RemoveAll(w.path("gate/history")))
+	w.member("ada", "100", "phone")
+	receipt := w.do("pay --device phone %s 5", shop).Receipt
+	w.equal("at the main device", w.do("receive --device office %s", receipt).Progress, "saved")
+	w.equal("at a device that has not synced", w.do("receive --device fresh %s", receipt).Progress, "pending")
+	w.equal("at a device whose history was deleted", w.do("receive --device gate %s", receipt).Progress, "pending")
 }

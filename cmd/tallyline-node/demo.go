@@ -56,8 +56,9 @@ func demo(ctx context.Context, committee *local.Committee, c *client.Client) (ac
 		accounts, devices = append(accounts, account), append(devices, d)
 	}
 	// The grants come last, because a payee doubts a receipt whose grant is older than its own account.
-	for _, d := range devices {
-		if _, err := c.Sync(ctx, d, 0); err != nil {
+	for i, d := range devices {
+		history := client.OpenHistory(folder.History(accounts[i].Device))
+		if _, err := c.Refresh(ctx, d, history, client.ReconnectOptions{MaxNews: client.NewestLines}); err != nil {
 			return nil, fmt.Errorf("syncing a demo device: %w", err)
 		}
 	}

@@ -22,8 +22,15 @@ type enrolled struct {
 	dir      string
 }
 
-func enrolledIn(dir string, d *device.Device) enrolled {
-	return enrolled{d.Identity().Account, d.Identity().Device, false, dir}
+// enrolledIn also has a new device read its account, so that it knows before its first sync which receipts are its own.
+func (s *session) enrolledIn(dir string, d *device.Device) enrolled {
+	id := d.Identity()
+	if id.Device != 0 {
+		if view, err := s.Reader(id.Key).Account(s.ctx, id.Account); err == nil { // or else it doubts them until then
+			_ = openHistory(dir).KeepAccount(view, id.Device)
+		}
+	}
+	return enrolled{id.Account, id.Device, false, dir}
 }
 
 func (e enrolled) Text(w io.Writer) {
@@ -111,7 +118,7 @@ func (a *addition) run(s *session, _ []string) (cli.Result, error) {
 	if protocol.CodeOf(err) == protocol.TooManyDevices {
 		err = fmt.Errorf("%w; for any that are gone, add --replace DEVICE or --replace all", err)
 	}
-	return enrolledIn(a.dir, d), err
+	return s.enrolledIn(a.dir, d), err
 }
 
 // doneBefore gives the answer again if the ledger shows that d, which newDevice refused, is all that was asked for,
@@ -126,7 +133,7 @@ func (a *addition) doneBefore(s *session, d *device.Device, refusal error) (cli.
 	} else if err != nil {
 		return nil, err
 	}
-	result := enrolledIn(a.dir, d)
+	result := s.enrolledIn(a.dir, d)
 	for _, v := range view.Devices {
 		if v.Key == protocol.PublicKeyOf(d.Identity().Key) {
 			result.Repeated = !v.Lost && v.Used == 0 && v.ReceiveOnly == a.ReceiveOnly
@@ -189,7 +196,7 @@ func joinCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return enrolledIn(s.flags.device, s.device), s.device.SetOnline(signal.always(s))
+		return s.enrolledIn(s.flags.device, s.device), s.device.SetOnline(signal.always(s))
 	})
 }
 

@@ -63,7 +63,7 @@ INVITATION is a steward's link, its words, or a file that has them. If this is c
 			return (&addition{dir: *dir}).doneBefore(s, d, err)
 		}
 		err = s.Accept(s.ctx, d, client.NewDevice{Name: nameOfFolder(*dir), Online: signal.always(s)}, invitation, recovery)
-		return enrolledIn(*dir, d), err
+		return s.enrolledIn(*dir, d), err
 	})
 }
 

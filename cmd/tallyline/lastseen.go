@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -15,9 +14,7 @@ import (
 )
 
 // openHistory opens what a device remembers of its account, in a folder beside its log.
-func openHistory(dir string) *client.History {
-	return client.OpenHistory(func(name string) device.Storage { return folder.OpenCache(filepath.Join(dir, "history", name)) })
-}
+func openHistory(dir string) *client.History { return client.OpenHistory(folder.History(dir)) }
 
 // pagesPerSync bounds how long a sync spends on an old history. The next one goes on from there.
 const pagesPerSync = 5
@@ -40,7 +37,7 @@ func (s *session) refresh(o client.ReconnectOptions) (client.Reconnected, error)
 func (s *session) readAccount() (*protocol.AccountView, error) {
 	view, err := s.reader().Account(s.ctx, s.account)
 	if err == nil && s.device != nil {
-		_ = openHistory(s.flags.device).KeepAccount(view, s.device.Identity().Device) // it is only for later advice
+		_ = openHistory(s.flags.device).KeepAccount(view, s.device.Identity().Device) // the next sync brings it too
 	}
 	return view, err
 }

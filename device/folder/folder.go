@@ -51,6 +51,11 @@ func Open(dir string) *Storage {
 	return &Storage{disk: osDisk(dir), lock: flock.New(lockPath), lockPath: lockPath}
 }
 
+// History returns the lists for client.OpenHistory, in a folder beside the log of the device in dir.
+func History(dir string) func(name string) device.Storage {
+	return func(name string) device.Storage { return OpenCache(filepath.Join(dir, "history", name)) }
+}
+
 // OpenCache is Open for records that can be fetched again. It makes dir, and starts afresh if the records are damaged.
 func OpenCache(dir string) *Storage {
 	_ = os.MkdirAll(dir, 0o700) // Lock reports any failure

@@ -101,3 +101,24 @@ func TestARefundsReceiptIsGoodOnlyAtTheDeviceThatPaid(t *testing.T) {
 	require.Equal(t, device.WrongTill, main.take(receipt, nil).Pending)
 	require.Zero(t, spare.take(receipt, nil).Pending)
 }
+
+func TestAMainDeviceThatKnowsItWasReplacedDoubtsAReceiptThatNamesNoDevice(t *testing.T) {
+	n := newTown(t)
+	sheet, ada := n.account(), n.member()
+	old := n.join(sheet)
+	fresh := n.join(sheet, old)
+	require.Equal(t, protocol.Lost, old.sync().Stopped)
+	receipt := ada.pay(&Request{Text: fresh.Wallet.account().String()}, 5_00)
+	require.Zero(t, fresh.take(receipt, nil).Pending)
+	require.Equal(t, device.WrongTill, old.take(receipt, nil).Pending)
+}
+
+func TestAmongTillsForStaffTheOldestInUseTakesAReceiptThatNamesNoDevice(t *testing.T) {
+	n := newTown(t)
+	sheet, ada := n.account(), n.member()
+	gone, till := n.join(sheet), n.open(map[string]*device.Memory{})
+	fixture.Must(till.Join(t.Context(), Joining{Key: sheet, NewDevice: client.NewDevice{ReceiveOnly: true}}))
+	fixture.Must(gone.Retire(t.Context(), None{}))
+	till.sync()
+	require.Zero(t, till.take(ada.pay(&Request{Text: till.Wallet.account().String()}, 5_00), nil).Pending)
+}
