@@ -190,6 +190,26 @@ Each of the five missed now has a test, which was seen to catch it. The planted 
 | D | A leaver's advance under a lost phone's hold could be neither repaid nor written off. | The refusal leads to [a way to collect it](../docs/money.md#leavers-and-losses). |
 | found while fixing | A claim of 19.99 for a paid sale of 20.00 passed the look-up. | It no longer compares amounts. |
 
+## Payments, ninth pass
+
+Commit `ac954bc`. **No class A;** six findings of class B, none of class C, and three of class D. The tests caught 8 of 10 planted bugs. The two missed, a lost device
+as the one that takes a typed payment's receipt and a refund of a pending receipt, now have tests. The browser tests and the long tests were not run against them.
+
+| Class | Finding | Fix |
+|---|---|---|
+| B | After a part of 90.00 was refunded, the last 10.00 made a bill "paid in full". | The till counts each part less its refunds. It searches its whole history once a bill has two parts. |
+| B | A typed payment's receipt was good at a second device: a replaced main device, or one with no view of its account. | Both keep it as pending. Doubting alone would have stopped a new till that has not synced, so adding a device now reads the account. |
+
+It also found these, which are about limits and orders:
+
+- B: a lowered limit never took hold of a device that was set to carry more, and kept syncing.
+- B: an unanswered order could undo a later one, through a withheld approval, `--propose`, or closing the account.
+- B: running `levy set` again said "done" while other dues were in force.
+- B, from reading alone: the console drafted a second pay-out if "30" was typed again as "30.00".
+- D: a pay-out whose answer could not be printed was paid twice.
+- D: next week's wage was taken for a repeat if its first try timed out.
+- D, from reading alone: a fetch could renew an abandoned hold without being met.
+
 ## Consensus, first pass
 
 Commit `0aeadcd`. Seven findings were proved: 2 forks after a rollback, 3 lasting halts, 1 of bloat and 1 minor. Three more, all minor, were only read.
