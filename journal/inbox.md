@@ -45,8 +45,9 @@ These options were weighed on paper.
 | Send every unanswered order before the next | It would force through a payment that the steward had interrupted on seeing a mistake. So only an order that the next one overrules is sent. |
 | Always repeat the kept order | A limit that another steward had changed since would be reported as set. So an order that only sets something is settled, and then given afresh. |
 | Have the ledger refuse an order that is older than the account's last | Orders have no date but their expiry, and a thief's pause could void a draft that was being signed. So two stewards who bypass the inbox are not kept in sequence. |
+| On approving, withdraw from each waiting proposal that is overruled | It would cover the console too, but one changed limit would void a signature on a whole list, for good. So the command line keeps an approval like an order. One that a node holds back can still undo what other stewards, or the console, do next. |
 
-A command cannot tell a second try from next week's equal payment, if the steward never finished the first. Within an hour of the last try it takes it for one. Later it finishes the first, and fails with `done_before`, so that neither reading pays wrongly in silence.
+A command cannot tell a second try from next week's equal payment, if the steward never finished the first. While each try is within an hour of the last, it takes it for one. After a longer gap it finishes the first, and fails with `done_before`, so that neither reading pays wrongly in silence.
 
 A command that makes a recovery key saves its order unsigned, then the key, and then the signatures. With the key first, a kill left a key that no second try would take.
 With a signed order first, the next command could have sent it, and given the account a key that was never written. A kill before the key leaves an unsigned order, which can do nothing.

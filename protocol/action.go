@@ -224,7 +224,9 @@ func (a Action) OnlySets() bool {
 // Overrules reports whether the action sets anything that an earlier one did, so that their sequence matters.
 func (a Action) Overrules(earlier Action) bool {
 	spec, _ := a.Kind.Spec()
-	if other, _ := earlier.Kind.Spec(); spec.sets == "" || spec.sets != other.sets || a.Kind == CapDevice && a.Device != earlier.Device {
+	other, _ := earlier.Kind.Spec()
+	endsLimit := a.Kind == CloseAccount && other.sets == "limit" || earlier.Kind == CloseAccount && spec.sets == "limit"
+	if spec.sets == "" || spec.sets != other.sets && !endsLimit || a.Kind == CapDevice && a.Device != earlier.Device {
 		return false
 	}
 	named := map[AccountID]bool{}

@@ -96,7 +96,10 @@ Every line is checked before any limit is set. If it is cut off, run it again.`,
 		switch {
 		case err != nil || *preview || s.flags.draft != "":
 		case s.flags.propose:
-			result, err = s.finish(rows.Action())
+			if result, err = s.finish(rows.Action()); result != nil || err != nil {
+				break
+			}
+			fallthrough
 		default:
 			err = s.settleBefore(rows.Action()) // or a line could be passed over whose limit is about to change
 		}

@@ -206,6 +206,7 @@ func approveOrderCommand() *cobra.Command {
 	cmd := proposalCommand("approve", "Sign a proposal, and have it carried out if that makes enough signatures",
 		func(s *session, p *steward.Proposal) (cli.Result, error) {
 			if p.State == steward.Done {
+				s.unanswered = []string{s.unansweredPath(s.keyPaths()[0], p.ID)} // An earlier try may have kept it.
 				return s.summarize(p), nil
 			} else if slices.Contains(p.Withdrawn, protocol.PublicKeyOf(s.keys[0])) {
 				return nil, cli.Errorf(protocol.NotAllowed, "you have withdrawn from this proposal for good; propose it afresh")
@@ -221,7 +222,7 @@ func approveOrderCommand() *cobra.Command {
 						"add --namesakes if they are different members", counted(len(found), "member"))
 				}
 			}
-			return s.propose(p.Orders)
+			return s.approve(p.Orders)
 		})
 	cmd.Flags().BoolVar(&namesakes, "namesakes", false, "approve an import although its names have accounts: they are different members")
 	return cmd
@@ -253,7 +254,7 @@ func proposeOrderCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return s.propose(file.orders)
+		return s.approve(file.orders)
 	})
 }
 

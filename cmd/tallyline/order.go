@@ -73,10 +73,8 @@ func (s *session) prepare(wish any, action protocol.Action, life time.Duration, 
 	if err := s.checkSigners(action); err != nil {
 		return nil, err
 	}
-	if !s.flags.propose {
-		if err := s.settleBefore(action); err != nil {
-			return nil, err
-		}
+	if err := s.settleBefore(action); err != nil {
+		return nil, err
 	}
 	now, _ := steward.Now(s.ctx, s.Client, time.Now())
 	orders := steward.Orders{protocol.NewOrder(action, protocol.TimeOf(now.Add(life)))}

@@ -49,11 +49,13 @@ func (s *session) resume(wish any) (steward.Orders, error) {
 			return nil, err
 		}
 		info, err := os.Stat(file.path)
-		if err == nil {
-			s.lastTry, err = info.ModTime(), os.Chtimes(file.path, time.Time{}, time.Now())
-		}
 		if err != nil {
 			return nil, err
+		}
+		if s.lastTry = info.ModTime(); time.Since(s.lastTry) < retryGap { // After a gap, no further try makes it surely the same order.
+			if err := os.Chtimes(file.path, time.Time{}, time.Now()); err != nil {
+				return nil, err
+			}
 		}
 		fmt.Fprintf(os.Stderr, "This order got no answer at %s. It is sent again, and counts only once.\n", when(s.lastTry))
 		s.unanswered, s.resumed = append(s.unanswered, file.path), true
@@ -87,11 +89,18 @@ func (s *session) finish(wish any) (cli.Result, error) {
 		s.forgetAnswered()
 		s.resumed = false
 		return nil, nil
-	} else if time.Since(s.lastTry) < retryGap {
-		return result, nil
+	} else if time.Since(s.lastTry) >= retryGap {
+		return nil, cli.Errorf("done_before", "the same order got no answer at %s, and has been carried out once; no second one was given, "+
+			"so run this again only if you want another", when(s.lastTry))
+	} else if action.AtOnce {
+		fmt.Fprintln(os.Stderr, "Its month has been charged. The dues may have been changed since, so they are set afresh, with no second charge.")
+		charged := s.unanswered // It stays if this fails in any way, or the next try would charge again.
+		s.unanswered, action.AtOnce = nil, false
+		if result, err = s.order(action); err == nil {
+			s.unanswered = append(s.unanswered, charged...)
+		}
 	}
-	return nil, cli.Errorf("done_before", "the same order got no answer at %s, and has been carried out once; no second one was given, "+
-		"so run this again only if you want another", when(s.lastTry))
+	return result, err
 }
 
 // keep saves orders that are about to be sent, signed by keys.
@@ -108,8 +117,30 @@ func (s *session) keep(wish any, orders steward.Orders, keys ...ed25519.PrivateK
 	return nil
 }
 
+// approve is propose for orders that already exist. It keeps those that set something, since this signature may be
+// the last that they need, and the inbox knows nothing of one that a node holds back.
+func (s *session) approve(orders steward.Orders) (cli.Result, error) {
+	if action := orders[0].Action; action.Overrules(action) {
+		id := protocol.BatchOf(s.Roster().Ledger, orders)
+		for _, order := range orders {
+			if err := s.settleBefore(order.Action, id); err != nil {
+				return nil, err
+			}
+		}
+		orders.Sign(s.Roster().Ledger, s.keys...)
+		file := &orderFile{s.unansweredPath(s.keyPaths()[0], id), s.Roster(), orders}
+		if err := file.save(); err != nil {
+			return nil, fmt.Errorf("nothing was approved, since the order cannot be kept beside the key until it is answered (move the key): %w", err)
+		}
+		s.unanswered = append(s.unanswered, file.path)
+	}
+	return s.propose(orders)
+}
+
 // settleBefore gets the answer to each unanswered order that action overrules, so that none can arrive after it.
-func (s *session) settleBefore(action protocol.Action) error {
+// If the action is that of a proposal, own is its ID.
+func (s *session) settleBefore(action protocol.Action, own ...protocol.ShortHash) error {
+	overruled := func(o *protocol.Order) bool { return action.Overrules(o.Action) }
 	for _, key := range s.keyPaths() {
 		files, _ := os.ReadDir(filepath.Dir(key)) // keep reports a folder that is of no use
 		for _, f := range files {
@@ -117,15 +148,16 @@ func (s *session) settleBefore(action protocol.Action) error {
 				continue
 			}
 			file, err := readOrderFile(filepath.Join(filepath.Dir(key), f.Name()), s.Roster())
-			if err != nil || len(file.orders) > 1 || !action.Overrules(file.orders[0].Action) {
-				continue // It is for another ledger, or has just been answered, or waits for approval.
+			if err != nil || !slices.ContainsFunc(file.orders, overruled) || slices.Contains(own, protocol.BatchOf(s.Roster().Ledger, file.orders)) {
+				continue // An error means that it is for another ledger, or has just been answered.
 			}
-			earlier := file.orders[0]
-			fmt.Fprintf(os.Stderr, "The order to %s got no answer. It is sent again first, so that it cannot undo this one.\n", earlier.Action.Describe())
-			if answer, err := s.SubmitOrder(s.ctx, earlier); answer == nil && !s.isAnswer(err) {
-				return err
+			for _, earlier := range file.orders {
+				fmt.Fprintf(os.Stderr, "The order to %s got no answer. It is sent again first, so that it cannot undo this one.\n", earlier.Action.Describe())
+				if answer, err := s.SubmitOrder(s.ctx, earlier); answer == nil && !s.isAnswer(err) {
+					return err
+				}
 			}
-			if !earlier.Action.AtOnce { // or its own command, run again, would charge another month
+			if !file.orders[0].Action.AtOnce { // or its own command, run again, would charge another month
 				if err := os.Remove(file.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 					return err
 				}
