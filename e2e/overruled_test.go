@@ -59,5 +59,6 @@ func TestLong_NextWeeksWageIsNotTakenForASecondTryIfItTimesOutToo(t *testing.T) 
 	w.do("order submit CHARTER late.json")
 	w.check(os.Chtimes(w.unanswered()[0], time.Time{}, time.Now().AddDate(0, 0, -7)))
 	w.withheld("again.json", "%s", pay)
+	w.unheard(pay) // nor if that is not heard
 	w.refused("done_before", "%s", pay)
 }

@@ -83,7 +83,9 @@ func online(cmd *cobra.Command, who access, run sessionAction) *cobra.Command {
 				return nil, err
 			}
 			result, err := run(s, args)
-			if err = s.explain(err); err != nil {
+			if err = s.explain(err); err != nil && s.resumed { // It may say that the order was carried out before.
+				err = cli.OncePrinted(err, s.forgetAnswered)
+			} else if err != nil {
 				s.forgetAnswered()
 			}
 			return result, err
