@@ -98,6 +98,13 @@ func TestLong_ACommandThatIsKilledOnceItsNewKeyIsWrittenCanBeRunAgain(t *testing
 	} {
 		file := strings.Repeat("x", i+1) + ".key"
 		cmd := w.command(line + " " + file)
+		full, stdout, err := os.Pipe() // Nobody reads it, so the command cannot finish, however late the kill is.
+		w.check(err)
+		defer full.Close()
+		defer stdout.Close()
+		w.check(stdout.SetWriteDeadline(time.Now().Add(time.Second)))
+		_, _ = stdout.Write(make([]byte, 4<<20))
+		cmd.Stdout = stdout
 		w.check(cmd.Start())
 		var key []byte
 		for start := time.Now(); key == nil && time.Since(start) < time.Minute; {
