@@ -125,3 +125,29 @@ func TestLong_AnAccountThatGotNoAnswerIsOpenedOnceHoweverOftenTheFormIsFilledIn(
 	require.Equal(t, first, review())
 	require.Equal(t, first, review())
 }
+
+func (d *workstation) reviewAMonthNow(monthly string) (address string) {
+	d.t.Helper()
+	d.Press("Dues and funds")
+	d.Type("Monthly amount", monthly)
+	d.Tick("Also charge one month now")
+	d.Press("Review the dues")
+	d.See("charge one month now as well")
+	return d.Eval(`() => location.hash`)
+}
+
+func TestLong_AnAmountWrittenAnotherWayAfterNoAnswerLeadsToTheSameOrder(t *testing.T) {
+	c := up(t)
+	d := newWorkstation(t, c).signIn(c.StewardFile())
+	first := d.reviewAMonthNow("30")
+	d.computer.Network.Tamper(func(_ *http.Request, sent, body []byte) []byte {
+		if submitted(c, sent).Order != nil {
+			return nil
+		}
+		return body
+	})
+	d.Press("Sign and submit")
+	d.See("Trying again is safe")
+	d.computer.Network.Tamper(nil)
+	require.Equal(t, first, d.reviewAMonthNow("30.00"))
+}

@@ -17,7 +17,7 @@ type MoneyWish struct {
 	Spend   string `json:"spend"`
 }
 
-func (s Steward) fillIn(ctx context.Context, a *protocol.Action, wish MoneyWish) (err error) {
+func (wish MoneyWish) fillIn(a *protocol.Action) (err error) {
 	switch a.Kind {
 	case protocol.SetLevy:
 		a.AtOnce = wish.AtOnce != ""
@@ -29,10 +29,7 @@ func (s Steward) fillIn(ctx context.Context, a *protocol.Action, wish MoneyWish)
 		if a.To, err = protocol.ParseAccount(wish.To); err != nil {
 			return err
 		}
-		if a.Spend, err = protocol.ParseSpend(wish.Spend); err != nil {
-			return err
-		}
-		err = steward.CheckClaim(ctx, s.reader(), a)
+		a.Spend, err = protocol.ParseSpend(wish.Spend)
 	}
 	return err
 }

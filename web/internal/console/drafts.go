@@ -103,26 +103,32 @@ type Wish struct {
 
 // Draft makes an order that nobody has signed yet.
 func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
-	p, action := s.newPaper(wish), protocol.Action{Kind: wish.Kind, Account: wish.Account, Device: wish.Device}
-	if ref, found, err := s.unanswered(ctx, p); found || err != nil {
-		return ref, err
-	}
+	action, name := protocol.Action{Kind: wish.Kind, Account: wish.Account, Device: wish.Device}, strings.TrimSpace(wish.Name)
 	if wish.Amount != nil {
 		if action.Amount, err = protocol.ParseAmount(*wish.Amount); err != nil {
 			return ref, err
 		}
 	}
-	if err := s.fillIn(ctx, &action, wish.MoneyWish); err != nil {
+	if err := wish.fillIn(&action); err != nil {
 		return ref, err
 	}
 	if wish.Kind == protocol.AppointClerk {
 		action.Clerk, action.Clerk.Limit = wish.Clerk, action.Amount
 	}
+	p := s.newPaper([]any{action, name, wish.Amendment}) // as it was understood, so that 30 is 30.00
+	if ref, found, err := s.unanswered(ctx, p); found || err != nil {
+		return ref, err
+	}
+	if wish.Kind == protocol.MakeGood {
+		if err := steward.CheckClaim(ctx, s.reader(), &action); err != nil {
+			return ref, err
+		}
+	}
 	if wish.Kind == protocol.Invite {
 		action.Key = s.secretOf(p).RecoveryKey(0, wish.Account).Public()
 	}
 	if wish.Kind == protocol.OpenAccounts {
-		return s.open(ctx, p, []protocol.Opening{{Name: strings.TrimSpace(wish.Name), Limit: action.Amount}})
+		return s.open(ctx, p, []protocol.Opening{{Name: name, Limit: action.Amount}})
 	}
 	now, _ := steward.Now(ctx, s.client, s.now())
 	if wish.Amendment != nil {
