@@ -102,7 +102,7 @@ func sayLevy(a *Action) Sentence {
 	s := append(Sentence{"set every member's dues to "}, a.Levy.Describe()...)
 	switch {
 	case a.Levy.Monthly > 0 && a.AtOnce:
-		return append(s, ", and charge one month now as well as on the first of each month")
+		return append(s, ", and charge one month now as well as on the first of each month (one more month, on top of any already charged)")
 	case a.Levy.Monthly > 0:
 		return append(s, ", with the monthly amount due on the first of each month")
 	}

@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -95,4 +96,9 @@ func TestChargingAMonthAtOnceIsMoreThanSettingTheDues(t *testing.T) {
 			t.Errorf("with AtOnce %v, OnlySets is %v", now, got)
 		}
 	}
+}
+
+func TestAnOrderToChargeAMonthAtOnceSaysThatItIsOneMore(t *testing.T) {
+	said := fmt.Sprint(Action{Kind: SetLevy, Levy: Levy{Monthly: 30_00}, AtOnce: true}.Describe())
+	require.Contains(t, said, "on top of any already charged")
 }

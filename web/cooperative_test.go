@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/protocol"
+	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
 
 func TestAStewardSetsDuesSpendsThemAndClosesAnAccount(t *testing.T) {
@@ -150,4 +151,30 @@ func TestLong_AnAmountWrittenAnotherWayAfterNoAnswerLeadsToTheSameOrder(t *testi
 	d.See("Trying again is safe")
 	d.computer.Network.Tamper(nil)
 	require.Equal(t, first, d.reviewAMonthNow("30.00"))
+}
+
+func TestLong_WhoeverSignsForAMonthNowIsToldOfAnEqualOrder(t *testing.T) {
+	t.Parallel()
+	benFile, benKey := stewardKeyFile(t)
+	c := browsertest.UpAmended(t, func(charter *protocol.Charter) {
+		charter.Threshold = 2
+		charter.Stewards = append(charter.Stewards, protocol.Steward{Name: "Ben", Key: protocol.PublicKeyOf(benKey)}, protocol.Steward{Name: "Cy", Key: protocol.PublicKey{1}})
+		charter.Sign(benKey)
+	}, "--no-demo")
+	ada, ben := newWorkstation(t, c).signIn(c.StewardFile()), newWorkstation(t, c).signIn(benFile)
+	adas := ada.reviewAMonthNow("30")
+	ada.Press("Sign and propose")
+	ada.See("It lacks 1 signature")
+	require.NotContains(t, ada.Text(), "just like this")
+
+	bens := ben.reviewAMonthNow("30")
+	require.Contains(t, ben.Text(), "just like this one is waiting")
+	ben.Press("Sign and propose")
+	ben.See("It lacks 1 signature")
+	ben.Eval(`(address) => location.hash = address`, adas)
+	ben.Press("Approve")
+	ben.See("Carried out")
+
+	ada.Eval(`(address) => location.hash = address`, bens)
+	ada.See("Proposed by Ben", "on top of any already charged", "just like this one was carried out")
 }

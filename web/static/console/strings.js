@@ -234,6 +234,8 @@ const words = {
     proposedBy: (name) => `Proposed by ${name}`,
     namesakes: (count, some) => `${count} of these names ${count === 1 ? "has" : "have"} an account already, such as ${some}. Sign only if they are different members.`,
     repeated: "You asked for the same again after getting no answer. This is the earlier order, which counts once. If you want a second, finish this one and fill in the form once more.",
+    twinWaiting: "Another order just like this one is waiting under Orders. Sign both only if it should be done twice.",
+    twinDone: "Another order just like this one was carried out recently. Sign only if it should be done again.",
     partDone: (done, all) => `Part of it has been carried out: ${done} of its ${all} orders.`,
     refusedBecause: (why) => `The ledger refused it: ${why}.`,
     offline: "For a key that is kept offline, save the file, sign it with “tallyline order sign”, and open it here.",

@@ -74,7 +74,8 @@ export const order = (id, signal) => ({ title: words.title, tab: "orders", body:
 
 async function body(id, signal) {
   const isThis = (candidate) => candidate.id === id;
-  const paper = (await watch(signal, isThis)).find(isThis);
+  const papers = await watch(signal, isThis);
+  const paper = papers.find(isThis);
   if (!paper) throw { code: "no_order" };
   const { names, namesakes } = await review(id);
   const subject = paper.opened?.length === 1 ? paper.opened[0] : paper.actions.flatMap(({ account, to }) => [account, to]).find((account) => names[account]);
@@ -84,6 +85,7 @@ async function body(id, signal) {
     paper.by && h("p.small.soft", {}, words.proposedBy(paper.by)),
     paper.partDone > 0 && notice("warn", words.partDone(paper.partDone, paper.actions.length)),
     namesakes && notice("warn", words.namesakes(namesakes.length, namesakes.slice(0, 5).map(({ name, account }) => `${name} (${account})`).join("; "))),
+    twinWarning(paper, papers),
     paper.repeated && notice("info", words.repeated),
     paper.refusal && notice("bad", words.refusedBecause(paper.refusal)),
     (isOpen(paper) || ["draft", "withdrawn"].includes(paper.state)) && [h("p.small.soft", {}, words.validUntil(moment(paper.expires))), nextStep(paper)],
@@ -93,6 +95,15 @@ async function body(id, signal) {
     h("div.stack", {}, summary, paper.state === "done" && paper.invites && (await invitation(paper)), details(paper, names)),
     h("div.stack", {}, !session.clerk && signatures(paper), paper.kept && discard(paper)),
   );
+}
+
+/** Warns before a payment or a charge is made twice. The ledger allows that, since it may be meant. */
+function twinWarning(paper, papers) {
+  const addsUp = paper.actions.some(({ kind, at_once }) => kind === "pay_out" || at_once);
+  if (!addsUp || !(isOpen(paper) || paper.state === "draft")) return undefined;
+  const twins = papers.filter(({ id, actions }) => id !== paper.id && JSON.stringify(actions) === JSON.stringify(paper.actions));
+  if (twins.some(({ state, expires }) => state === "done" && expires > Date.now())) return notice("warn", words.twinDone);
+  return twins.some(isOpen) && notice("warn", words.twinWaiting);
 }
 
 const step = (label, method, id, style = "") => action(label, async () => {
