@@ -315,7 +315,7 @@ func TestLong_TheConsoleRefusesAnOrderThatIsSlippedInWithAnother(t *testing.T) {
 	d.See("Hand over to a new committee of 4 nodes", c.Roster.Charter.Nodes[3].Key.String())
 	d.Inspect("console-committee")
 	d.Press("Orders")
-	d.See("Needs your signature")
+	d.See("Draft in this browser")
 	d.Inspect("console-orders")
 	d.Press("Hand over", "Remove from this browser")
 	d.See("There are no orders")

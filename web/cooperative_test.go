@@ -178,3 +178,13 @@ func TestLong_WhoeverSignsForAMonthNowIsToldOfAnEqualOrder(t *testing.T) {
 	ada.Eval(`(address) => location.hash = address`, bens)
 	ada.See("Proposed by Ben", "on top of any already charged", "just like this one was carried out")
 }
+
+func TestLong_AnAbandonedDraftIsNotListedAsNeedingASignature(t *testing.T) {
+	c := up(t)
+	d := newWorkstation(t, c).signIn(c.StewardFile())
+	d.reviewAMonthNow("30")
+	d.Press("Orders")
+	d.See("Every steward sees", "Set every member's dues")
+	require.Contains(t, d.Text(), "Draft in this browser")
+	require.NotContains(t, d.Text(), "Needs your signature")
+}

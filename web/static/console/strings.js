@@ -221,7 +221,7 @@ const words = {
     empty: "There are no orders.",
     title: "Order",
     states: { done: "Carried out", ready: "Ready to submit", unsigned: "Needs your signature", waiting: "Waiting for others", expired: "Expired",
-      refused: "Refused", withdrawn: "Withdrawn", gone: "No longer in the inbox" },
+      draft: "Draft in this browser", refused: "Refused", withdrawn: "Withdrawn", gone: "No longer in the inbox" },
     signedOf: (signed, needed) => `${signed} of ${plural(needed, "signature")}`,
     validUntil: (moment) => `Valid until ${moment}.`,
     signatures: "Signatures",

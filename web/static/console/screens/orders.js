@@ -48,7 +48,7 @@ export const orders = (_, signal) => ({
 const paperRow = (paper) =>
   row({
     address: `order/${paper.id}`, badge: icon("pen"), title: describe(paper).join("; "),
-    detail: paper.by && words.proposedBy(paper.by), end: stateChip(paper),
+    detail: paper.by && words.proposedBy(paper.by), end: paper.state === "draft" ? chip("info", "pen", words.states.draft) : stateChip(paper),
   });
 
 function stateChip({ state, signedByMe, withdrawnByMe }) {
