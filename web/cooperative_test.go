@@ -188,3 +188,15 @@ func TestLong_AnAbandonedDraftIsNotListedAsNeedingASignature(t *testing.T) {
 	require.Contains(t, d.Text(), "Draft in this browser")
 	require.NotContains(t, d.Text(), "Needs your signature")
 }
+
+func TestLong_AnOrderThatTheLedgerRefusesAsksForNoMoreSignatures(t *testing.T) {
+	c := up(t)
+	ada := c.OpenAccount("Ada Thorne", 0).Account
+	d := newWorkstation(t, c).signIn(c.StewardFile())
+	d.Press("Dues and funds")
+	d.Type("Payee's account number", ada.String())
+	d.Type("Amount to pay", "2")
+	d.Press("Review the payment", "Sign and submit")
+	d.See("The ledger refused it")
+	require.NotContains(t, d.Text(), "Needs your signature")
+}

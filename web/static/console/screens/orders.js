@@ -109,7 +109,11 @@ function twinWarning(paper, papers) {
 const step = (label, method, id, style = "") => action(label, async () => {
   acting = true;
   try {
-    await call(method, { id });
+    await call(method, { id }).catch(async (error) => {
+      // The screen of an order that the ledger has refused gives the reason itself.
+      const papers = error.code === "unavailable" ? [] : await call("papers").catch(() => []);
+      if (!papers.some((paper) => paper.id === id && paper.state === "refused")) throw error;
+    });
     await refreshSession().catch(() => {}); // the order may have removed this steward
     go(`order/${id}`);
   } finally {
