@@ -424,3 +424,28 @@ keeping strangers' signatures, showing a part of a batch, and taking the zero ke
 | B | A shop that was shown both sides of a fork could not be made good. | The look-up compares the amount too. Two sides with one payee and one amount still take a plain pay-out. [Since undone](#payments-eighth-pass). |
 | B | A leaver never repaid an advance that was due, and it could be written off while the leaver was in credit. | The round repays, and [only a real loss is written off](dues.md#what-a-leaver-owes). |
 | B | The reserve lent an advance that dues took whole. | It lends only if some would reach a device. Dues still take their part. |
+
+## Operators and stewards, first pass
+
+Commit `cdfa488`. No class A, and seven findings of class B. The pass left out containers, recovery, a month's turn and advances.
+
+| Class | Finding | Fix |
+|---|---|---|
+| B | A command that was run again after `unavailable`, as it advised, paid or charged twice. | Every order is kept beside the key until its answer is printed. [Later passes](#running-a-command-again-first-pass) found more. |
+| B | A withdrawn import could be neither mended nor proposed again. | It can be proposed afresh. |
+| B | On the command line, an approver could not read an import's rows, or whose account an order named. | Both are shown. |
+| B | A finished import, run again, said that it lacked a signature. | It fetches its keys. |
+| B | Two stewards proposed one list, and each member got two accounts with no warning. | An import warns of members who are in a waiting proposal, or have accounts. |
+| B | A closed account was listed as suspended, and could be given a limit. | It is listed as closed, and the ledger answers `closed`. |
+| B | `status` printed half of the ledger's id, which `join --ledger` rejected. | It prints the whole id. |
+
+### Second pass, as a member and then an operator
+
+Commit `ac954bc`. No class A; two findings of class B and one of class D.
+
+| Class | Finding | Fix |
+|---|---|---|
+| B | Two stewards each proposed the dues with one month now, and approved the other's. Members were charged two months, with no warning. | A second charge may be meant, so the ledger allows it. The order says that it is one more month, and the console warns of an equal order that is waiting or was carried out recently. The command line gives only the first warning, and nothing undoes a charge. |
+| B | An abandoned draft was listed as "Needs your signature". The next steward at that computer signed it, and a payment was made twice. | It is listed as a draft, and a payment has the same warning of an equal order. |
+| D | An order that the ledger had just refused went on asking its last signer for a signature. | It is shown as refused. |
+| B, from a pass on payments | The console knew a form by how it was typed, so "30" and then "30.00" after no answer made two orders. | It goes by the amount. |
