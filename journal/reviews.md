@@ -362,6 +362,24 @@ Commit `58101b1`. No class A. Sixty seeds held, and so did two liars' flood by i
 | B | One steward kept 300 reports open at each node. They counted as load, so 200 devices took 2.4 s to sync and not 0.25 s. | Stewards share a quarter of the cores, and do not count as load: 0.18 s. We gave them no allowance that refuses, since a liar could use it up by replaying their queries. |
 | D | An unused order to recover could be replayed at no charge once its epoch had ended. | It is charged as a replay. |
 
+### Eighth pass
+
+Commit `ac954bc`. One finding of class A, and one of class D.
+
+| Class | Finding | Fix |
+|---|---|---|
+| A | One steward asked a node for 900 pages of the inbox, and kept its peers busy. The node kept each answer while it waited for their signatures, and grew from 60 to 2,963 MiB. | Such answers share 32 MiB, whoever asks. The node peaks at 176 MiB (`GOGC=20`, single runs). |
+
+The options for class A:
+
+| Option | |
+|---|---|
+| Stay in the stewards' queue while the peers sign | Not tried. Two nodes would each hold the place that the other's signature needs. |
+| A second queue, from look-up to answer | Not tried. One steward could hold every place for 10 s at a time, and members' answers would need a bound of their own. |
+| **An answer with no room is forgotten, and looked up again once it is signed** | Chosen. Nobody waits for the room, or is refused for want of it. While it is full, a read costs this node two look-ups. |
+
+So an answer is always in a worker's hands, in that room, or counted by the door, which closes connections once they hold 768 MiB. A peer that signs keeps nothing after its look-up.
+
 ## An outsider's record under faults
 
 Someone who read the documents and no code wrote 25 checks, each seen to catch a doctored record. Seven real nodes served about 150 devices through 14 faults:

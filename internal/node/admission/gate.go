@@ -25,6 +25,8 @@ const (
 	// maxRepeats is how many commands that can change nothing may be under way. Anyone who has seen a
 	// command can replay it, so these do not count towards the load, and hold up no caller.
 	maxRepeats = 256
+	// maxUnsigned is how many bytes of answers, all callers' together, may be kept while peers sign them.
+	maxUnsigned = 32 << 20
 )
 
 // Costs are measured in time. An allowance is one second of cost for each second that passes, and up to runAhead can be used at once.
@@ -50,6 +52,7 @@ type Gate struct {
 	Load     throttle.Load // of the commands and queries that have proved a key
 	Queue    *throttle.Queue
 	Accusing *semaphore.Weighted // one accusation of a device at a time
+	Unsigned *semaphore.Weighted // the bytes of answers that wait for signatures; nobody waits for this room
 
 	senders *throttle.Limiter[sender]
 	readers *throttle.Limiter[ledger.Holder]
@@ -63,6 +66,7 @@ func NewGate() *Gate {
 		// The rest of the cores are left for consensus and for connections.
 		Queue:    throttle.NewQueue(max(runtime.GOMAXPROCS(0)*3/4, 2)),
 		Accusing: semaphore.NewWeighted(1),
+		Unsigned: semaphore.NewWeighted(maxUnsigned),
 		senders:  throttle.NewLimiter[sender](runAhead),
 		readers:  throttle.NewLimiter[ledger.Holder](runAhead),
 		stewards: throttle.NewQueue(max(runtime.GOMAXPROCS(0)/4, 1)),

@@ -185,9 +185,8 @@ func (c *gathering) judge(r cosignature, message protocol.AnswerMessage) bool {
 
 // gatherVotes signs an answer, and has f peers sign it. It asks another for each that is slow or differs.
 func (s *Service) gatherVotes(ctx context.Context, committee *protocol.Committee, q *protocol.Query, found finding) ([]protocol.Vote, error) {
-	message := q.AnswerMessage(s.Ledger, found.body)
 	self := s.Home.PublicKey()
-	f, votes := committee.F(), []protocol.Vote{{Node: committee.Index(self), Signature: message.Sign(s.Home.Key)}}
+	f, votes := committee.F(), []protocol.Vote{{Node: committee.Index(self), Signature: found.message.Sign(s.Home.Key)}}
 	if q.Alone {
 		return votes, nil
 	}
@@ -201,7 +200,7 @@ func (s *Service) gatherVotes(ctx context.Context, committee *protocol.Committee
 	for refused, timeout := 0, time.After(cosignTimeout); len(votes) <= f; {
 		select {
 		case r := <-replies:
-			if c.judge(r, message) {
+			if c.judge(r, found.message) {
 				votes = append(votes, protocol.Vote{Node: committee.Index(protocol.PublicKey(r.from)), Signature: protocol.Signature(r.signature)})
 			} else if refused++; refused > f { // An honest peer has refused, so the rest probably will too.
 				return nil, errUnsigned
@@ -282,7 +281,7 @@ func (s *Service) cosign(ctx context.Context, from peer.ID, height uint64, query
 	}
 	_ = s.Gate.LookUp(ctx, reader, q.Key, []any{from}, func() { // if the peer has gone, it needs no signature
 		if found, err := s.lookUp(ctx, q, height); err == nil {
-			signature = new(q.AnswerMessage(s.Ledger, found.body).Sign(s.Home.Key))[:]
+			signature = new(found.message.Sign(s.Home.Key))[:]
 		}
 	})
 	return signature

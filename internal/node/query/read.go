@@ -2,6 +2,7 @@
 package query
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"time"
@@ -70,7 +71,17 @@ func (s *Service) Read(ctx context.Context, raw []byte) (answer []byte, err erro
 	if err != nil {
 		return nil, err
 	}
+	// The peers may take long. An answer that has no room to wait for them is forgotten, and looked up again once they have signed.
+	size := int64(cap(found.body))
+	if s.Gate.Unsigned.TryAcquire(size) {
+		defer s.Gate.Unsigned.Release(size)
+	} else if !q.Alone {
+		found.body = nil
+	}
 	votes, err := s.gatherVotes(ctx, session.Committee(), q, found)
+	if err == nil && found.body == nil {
+		found, err = s.lookUpAgain(ctx, reader, q, found)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -116,9 +127,10 @@ func (s *Service) readerOf(q *protocol.Query) (reader ledger.Holder, err error) 
 
 // A finding is the body of an answer, as of a height.
 type finding struct {
-	body   []byte
-	height uint64
-	took   time.Duration
+	body    []byte
+	message protocol.AnswerMessage // what a node signs
+	height  uint64
+	took    time.Duration
 }
 
 // lookUpFor looks a caller's query up in its turn, and charges its account. This node's
@@ -138,6 +150,15 @@ func (s *Service) lookUpFor(ctx context.Context, reader ledger.Holder, q *protoc
 	return found, cmp.Or(gone, err)
 }
 
+// lookUpAgain finds an answer that was forgotten, in its turn. The caller has paid for it already.
+func (s *Service) lookUpAgain(ctx context.Context, reader ledger.Holder, q *protocol.Query, signed finding) (found finding, err error) {
+	gone := s.Gate.LookUp(ctx, reader, q.Key, []any{reader, "members"}, func() { found, err = s.lookUp(ctx, q, signed.height) })
+	if err = cmp.Or(gone, err); err == nil && !bytes.Equal(found.message, signed.message) {
+		err = errUnsigned
+	}
+	return found, err
+}
+
 // lookUp answers a query as of a height.
 func (s *Service) lookUp(ctx context.Context, q *protocol.Query, height uint64) (found finding, err error) {
 	at, view, start := *q, new(protocol.View), time.Now()
@@ -150,6 +171,7 @@ func (s *Service) lookUp(ctx context.Context, q *protocol.Query, height uint64) 
 	}
 	if err == nil {
 		found.body = q.Body(view)
+		found.message = q.AnswerMessage(s.Ledger, found.body)
 	}
 	found.height, found.took = height, time.Since(start)
 	return found, err
