@@ -369,6 +369,7 @@ Commit `ac954bc`. One finding of class A, and one of class D.
 | Class | Finding | Fix |
 |---|---|---|
 | A | One steward asked a node for 900 pages of the inbox, and kept its peers busy. The node kept each answer while it waited for their signatures, and grew from 60 to 2,963 MiB. | Such answers share 32 MiB, whoever asks. The node peaks at 176 MiB (`GOGC=20`, single runs). |
+| D | One steward listed an order that was decided long ago under new batch names. Each went at the next sweep, and the past held 391 MiB of copies after two days. | Such a batch's time counts from its listing. |
 
 The options for class A:
 

@@ -23,13 +23,13 @@ const (
 
 type note struct {
 	protocol.Note
-	expires protocol.Time // of the order, if the note proposes it
+	expires protocol.Time // of the order, if the note proposes it; or when it did so, if the order had been decided
 }
 
 // An inboxIndex is what the notes add up to.
 type inboxIndex struct {
 	standings map[protocol.Hash]standing
-	listings  map[listing]bool
+	listings  map[listing]protocol.Time // when it was made, if the order had been decided, and otherwise zero
 	used      map[protocol.PublicKey]protocol.InboxUse
 }
 
@@ -53,7 +53,7 @@ type listing struct {
 }
 
 func (l *Ledger) indexInbox() {
-	l.inboxIndex = inboxIndex{map[protocol.Hash]standing{}, map[listing]bool{}, map[protocol.PublicKey]protocol.InboxUse{}}
+	l.inboxIndex = inboxIndex{map[protocol.Hash]standing{}, map[listing]protocol.Time{}, map[protocol.PublicKey]protocol.InboxUse{}}
 	for _, n := range l.inbox {
 		l.inboxIndex.add(n)
 	}
@@ -62,7 +62,11 @@ func (l *Ledger) indexInbox() {
 func (x inboxIndex) add(n *note) {
 	s := x.standings[n.ID]
 	if n.Proposes() {
-		x.listings[listing{batch{n.By, n.Batch}, n.ID}], x.used[n.By] = true, x.used[n.By].With(n.Order)
+		var late protocol.Time
+		if s.decided {
+			late = n.expires
+		}
+		x.listings[listing{batch{n.By, n.Batch}, n.ID}], x.used[n.By] = late, x.used[n.By].With(n.Order)
 		s.ends = cmp.Or(s.ends, n.expires)
 	}
 	for _, e := range n.Signatures {
@@ -92,10 +96,11 @@ func (l *Ledger) propose(a allowedAction) protocol.Result {
 	}
 	id := o.ID(l.id)
 	i, decided := l.orderIndex[id]
+	_, listed := l.listings[listing{batch{a.Key, a.Batch}, id}]
 	switch {
 	case !decided && (o.Expires < l.now || o.Expires > l.now.Add(protocol.MaxOrderLife)):
 		return protocol.Result{Code: protocol.OrderExpired}
-	case a.Batch == protocol.ShortHash{} || l.listings[listing{batch{a.Key, a.Batch}, id}]:
+	case a.Batch == protocol.ShortHash{} || listed:
 	case !l.present().IsSteward(a.Key) || l.present().StewardsAmong(o.Signatures) == 0:
 		return protocol.Result{Code: protocol.NotAllowed}
 	default:
@@ -103,7 +108,11 @@ func (l *Ledger) propose(a allowedAction) protocol.Result {
 		if !l.used[a.Key].With(unsigned).Fits() {
 			return protocol.Result{Code: protocol.InboxFull}
 		}
-		l.note(protocol.Note{ID: id, By: a.Key, Batch: a.Batch, Order: unsigned}, o.Expires)
+		ends := o.Expires
+		if decided { // Otherwise the batch could have had its time already, and its room be used again each hour.
+			ends = l.now
+		}
+		l.note(protocol.Note{ID: id, By: a.Key, Batch: a.Batch, Order: unsigned}, ends)
 	}
 	l.noteSignatures(id, o)
 	if decided { // It may be a part of an import, whose other parts still wait.
@@ -154,12 +163,12 @@ func (l *Ledger) decide(id protocol.Hash, o *protocol.Order, result protocol.Res
 // sweepInbox drops the batches that have had their time, and all notes about orders that are then in none.
 func (l *Ledger) sweepInbox() {
 	batches, orders := map[batch]bool{}, map[protocol.Hash]bool{} // that stay
-	for p := range l.listings {
+	for p, late := range l.listings {
 		period := proposalKept
 		if used := l.used[p.by]; used.Orders > protocol.MaxProposals/2 || used.Bytes > protocol.MaxProposalBytes/2 {
 			period = proposalKeptLeast
 		}
-		batches[p.batch] = batches[p.batch] || l.now <= l.standings[p.order].ends.Add(period)
+		batches[p.batch] = batches[p.batch] || l.now <= max(l.standings[p.order].ends, late).Add(period)
 	}
 	for p := range l.listings {
 		orders[p.order] = orders[p.order] || batches[p.batch]

@@ -65,3 +65,38 @@ func TestLong_OneStewardCannotStallABlock(t *testing.T) {
 		t.Fatalf("a block of %d proposes of %d bytes (last result %q) took %v to apply", len(block), len(block[0]), r.Results[len(block)-1].Code, took)
 	}
 }
+
+// One steward lists an import that was carried out over a day ago under ever new batch names. If such a batch had
+// had its time at once, the room would be free again each hour, not each day, and the past would keep every copy.
+func TestLong_OneStewardCannotFreeHerRoomInTheInboxHourly(t *testing.T) {
+	w, ada, ben, eve := newWorld(t), coop.Stewards[0], coop.Stewards[1], coop.Stewards[2]
+	o := p.NewOrder(openings(p.MaxOpenings, 1), w.now.Add(14*oneDay))
+	equal(t, w.propose(o, batchOf(o), ada), p.OK)
+	equal(t, w.apply(signed(o, ada, ben)).Code, p.OK)
+	w.wait(oneDay + 1000)
+	raw, before, sent, fitted := signed(o, eve), liveMiB(), 0, 0
+	const hours = 48
+	for hour := range hours {
+		var block [][]byte
+		for i := range p.MaxProposalBytes/len(raw) - 1 {
+			block = append(block, w.lonePropose(raw, p.ShortHash{1, byte(hour), byte(i), byte(i >> 8)}))
+			sent += len(block[i])
+		}
+		r := w.Apply(w.Height()+1, w.now, verify(t, block))
+		if code := r.Results[len(block)-1].Code; code == p.OK {
+			fitted++
+		} else {
+			equal(t, code, p.InboxFull)
+		}
+		for range 121 { // heartbeats
+			w.now += 30_000
+			w.Apply(w.Height()+1, w.now, nil)
+		}
+	}
+	grown := liveMiB() - before
+	runtime.KeepAlive(w)
+	if grown > 64 {
+		t.Fatalf("after %d hours at %d bytes a second, one steward holds %d MiB of live heap on every node (room: 8 MiB)", hours, sent/hours/3600, grown)
+	}
+	equal(t, fitted, 2) // once a day
+}
