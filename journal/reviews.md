@@ -199,16 +199,20 @@ as the one that takes a typed payment's receipt and a refund of a pending receip
 |---|---|---|
 | B | After a part of 90.00 was refunded, the last 10.00 made a bill "paid in full". | The till counts each part less its refunds. It searches its whole history once a bill has two parts. |
 | B | A typed payment's receipt was good at a second device: a replaced main device, or one with no view of its account. | Both keep it as pending. Doubting alone would have stopped a new till that has not synced, so adding a device now reads the account. |
+| B | A lowered limit never took hold of a device that was set to carry more, and kept syncing. | It is [advised to give back](giving-back.md) what the limit lacks, and no more. |
+| B | An unanswered order could undo a later one, through a withheld approval, `--propose`, or closing the account. | A proposal first settles the key file's unanswered orders, and closing and limits overrule each other. The command line [keeps an approval](inbox.md) like an order, which is only part of a fix. |
+| B | Running `levy set` again said "done" while other dues were in force. | It sets the dues afresh, with no second charge. |
+| B, from reading alone | The console drafted a second pay-out if "30" was typed again as "30.00". | It knows a form again by the order that it parses to. |
+| D | A pay-out whose answer could not be printed was paid twice. | The order is kept until its answer, or `done_before`, has been printed. |
+| D | Next week's wage was taken for a repeat if its first try timed out. | After a gap of an hour, further tries do not reset the order's date. |
+| D, from reading alone | A fetch could renew an abandoned hold without being met. | It was real. No advance is counted on the fetching device's own hold, so the answer is `no_credit`. |
 
-It also found these, which are about limits and orders:
+Left unfixed:
 
-- B: a lowered limit never took hold of a device that was set to carry more, and kept syncing.
-- B: an unanswered order could undo a later one, through a withheld approval, `--propose`, or closing the account.
-- B: running `levy set` again said "done" while other dues were in force.
-- B, from reading alone: the console drafted a second pay-out if "30" was typed again as "30.00".
-- D: a pay-out whose answer could not be printed was paid twice.
-- D: next week's wage was taken for a repeat if its first try timed out.
-- D, from reading alone: a fetch could renew an abandoned hold without being met.
+- An approval that a node holds back can still undo a later order from another key file, or from the console. The reviewer's test of that in the steward package was not run again, and should still fail. `order submit` keeps and settles nothing.
+- An equal payment within an hour of an unanswered one counts as a second try. An answer in plain text that cannot be written still exits 0.
+- Giving back is only advice. A changed client that ignores it can keep renewing what it has, but wins no more. A device that only fetches gives nothing back until an ordinary sync (read, not tested).
+  Of two devices that are set to carry more, the first to sync bears the whole shortfall.
 
 ## Consensus, first pass
 
