@@ -227,6 +227,8 @@ The patch still takes out the rule, and `TestAMissingBundleIsAskedOfPeersThatDoN
 - **The liars gave the bait away.** A liar's own engine fetched it like any other bundle, and then served it to whoever asked. And the gang's drawn lies about fetches could keep it from those who were meant to hold it.
 - **A liar that has been caught is skipped** in a height's first lap, for an hour. After its first siege a bait is seldom fetched before round 7, and most sieges have ended by then.
 
+Of the 240, only those 39 were run for each option.
+
 | Option | Seeds that found the bug |
 |---|---|
 | A plot in place of half the sieges that suit it | 2 of 240 |
@@ -236,3 +238,26 @@ The patch still takes out the rule, and `TestAMissingBundleIsAskedOfPeersThatDoN
 | **The same, and the holders are sure to get the proposal and the bait** | 13 of 240, and **21 of the 400** |
 
 [The plot](../lab/sim/plots.go) runs wherever a forging liar still has a seat, which is one seed in eight. No check or limit changed. Without the bug, seeds 1 to 400 and 1,001 to 1,400 pass.
+
+These are all the planted bugs at `a74749e`, on seeds 1 to 200 (`ALL=1 SEEDS=200 lab/sim/planted/run.sh`). Each first seed passes without its bug.
+
+| Bug | Seeds of 200 | First | Fails as |
+|---|---|---|---|
+| `ended-links-are-kept` | 104 | 2 | `bloat` |
+| `outcome-before-fsync` | 32 | 1 | `loss` |
+| `lock-forgotten` | 13 | 7 | `unlock` |
+| `cometbft-workaround-2` | 12 | 6 | `halt` |
+| `only-claimers-are-asked` | 12 | 16 | `halt` |
+| `timeouts-start-afresh` | 12 | 22 | `halt` |
+| `ordering-outruns-certificates` | 6 | 9 | `bloat` |
+| `vote-before-fsync` | 6 | 10 | `equivocation` |
+| `recovery-takes-any-history` | 4 | 15 | `fork` |
+| `news-from-the-first-2f` | 3 | 14 | `halt` |
+| `handover-only-from-own-votes` | 3 | 42 | `halt` |
+| `wiped-node-votes-at-once` | 3 | 160 | `equivocation` |
+| `no-fetching-backwards` | 1 | 2 | `halt` |
+| `late-order-to-recover-ignored` | 1 | 102 | `halt` |
+| `propose-whatever-is-held` | 1 | 136 | `halt` |
+| `cometbft-workaround-1` | **0** | | |
+
+With that last bug, seeds 570 and 708 of the next 1,000 halted; those two were not run without it. At 2 in 1,200 it is the nearest to escaping, and has no plot.
