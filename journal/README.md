@@ -96,6 +96,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The checker](checker.md) | Judge a small record of what devices saw, with none of the ledger's code. |
 | [Stories](stories.md) | Draw whole stories of devices and their members from a seed, and judge each step by a naive model. |
 | [Simulating whole nodes](simulation.md) | Virtual time and a few edits to Go's runtime, so that a seed repeats exactly with CometBFT in it; liars that forge votes. |
+| [Tests that a newcomer can run](quick-tests.md) | Long tests have a prefix and a target of their own, so two cores run the rest in seven minutes. |
 | [Planting bugs](mutation-testing.md) | Compile every small bug into one binary, and read each that the tests miss. |
 | [Frozen data, and a second binary](frozen-data.md) | Keep old folders and list the constants, since an archive cannot show a raised bound. Test upgrades with a patch. |
 | [Liars and abuse](liars.md) | A liar is the real node with parts swapped, and a twin that shares its key. |
