@@ -66,3 +66,9 @@ So one more run timed the parts that grow. It had the whole population, with the
 | Their first syncs, and 100 million spends in memory | 41 s |
 | The wait, p99; informed; the last receipt settled | 393 ms; 614 ms; 90 s after the burst |
 | The check, which found no promise broken | 86 s, and 7.8 GiB |
+
+## The run on 1,000 machines has not been made
+
+We tried once, at a74749e, and the machines could not be had. The plan is seven 8-core nodes in three sites, an 8-core desk and 992 one-core shards, with the commands of the rehearsal.
+Two nodes lose power four minutes into the burst, for a minute. By the timings above it takes about half an hour, a third of it waiting for the machines to start.
+The narrowest margin is the two minutes allowed for receipts to settle: runs with no power cut took 105 s.
