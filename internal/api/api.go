@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net/http"
 
 	"ferrowmere.coop/tallyline/client/wire"
 	"ferrowmere.coop/tallyline/internal/platform/door"
@@ -48,8 +49,8 @@ func Caller(ctx context.Context) []any {
 // serve answers one call. The reply is empty if the call has failed. While a request is arriving, it takes only as
 // much memory as the bytes that have come, whatever length was announced, and the door may close the connection to
 // free that memory.
-func serve(ctx context.Context, service Service, body io.Reader) []byte {
-	p, body := placeOf(ctx), io.LimitReader(body, wire.MaxRequestBytes+1)
+func serve(ctx context.Context, service Service, r *http.Request) []byte {
+	p, body := placeOf(ctx), io.LimitReader(r.Body, wire.MaxRequestBytes+1)
 	p.Excuse()
 	var pieces [][]byte
 	held := 0
@@ -62,6 +63,7 @@ func serve(ctx context.Context, service Service, body io.Reader) []byte {
 		pieces, held = append(pieces, piece), held+len(piece)
 		p.Hold(len(piece))
 	}
+	r.Trailer = nil // more fields may have followed the body
 	request, err := wire.DecodeRequest(bytes.Join(pieces, nil))
 	if err != nil {
 		return encode(wire.Reply{}, err)

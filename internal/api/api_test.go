@@ -138,3 +138,18 @@ func TestRepliesThatAreNotReadCountAgainstTheDoorsMemory(t *testing.T) {
 	go handler.ServeHTTP(unread{httptest.NewRecorder(), place, writing}, httptest.NewRequestWithContext(ctx, http.MethodPost, wire.Path, http.NoBody))
 	require.Error(t, (<-writing).Context().Err())
 }
+
+func TestARequestThatWaitsKeepsNoFields(t *testing.T) {
+	body := wire.Request{Method: wire.Submit}.Encode()
+	request := fixture.Must(http.ReadRequest(bufio.NewReader(strings.NewReader(fmt.Sprintf(
+		"POST %s HTTP/1.1\r\nOrigin: x\r\nTransfer-Encoding: chunked\r\nTrailer: A\r\n\r\n%x\r\n%s\r\n0\r\nB: b\r\n\r\n", wire.Path, len(body), body)))))
+	conn, _ := net.Pipe()
+	// The body adds its trailer to the request that it was parsed with, so that one must not be a copy.
+	*request = *request.WithContext(context.WithValue(t.Context(), placeKey{}, door.ForDevices().Admit(conn)))
+	service, reply := stalling{places: make(chan *door.Conn)}, httptest.NewRecorder()
+	go newHandler(service).ServeHTTP(reply, request)
+	<-service.places
+	require.Nil(t, request.Header)
+	require.Nil(t, request.Trailer)
+	require.Equal(t, "*", reply.Header().Get("Access-Control-Allow-Origin"))
+}

@@ -32,11 +32,13 @@ func NewServer(service Service, gap func() time.Duration, log *slog.Logger) *Ser
 	return &Server{service: service, door: door.ForDevices(), gap: gap, http: &http.Server{
 		Handler:           newHandler(service),
 		Protocols:         &protocols,
-		MaxHeaderBytes:    8 << 10,
+		MaxHeaderBytes:    2 << 10, // net/http adds 4 KiB. Unfinished headers are held uncounted, and clients send no cookies.
 		ReadHeaderTimeout: 15 * time.Second,
 		ReadTimeout:       requestTimeout,
 		WriteTimeout:      requestTimeout + 2*time.Minute,
 		IdleTimeout:       30 * time.Second,
+		// Its own handler for OPTIONS would keep the headers while it waits for a body.
+		DisableGeneralOptionsHandler: true,
 		// Devices lose signal in mid-handshake all day long.
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 		ConnContext: func(_ context.Context, c net.Conn) context.Context {
@@ -80,16 +82,19 @@ func underlying(c net.Conn) *door.Conn {
 // page gains nothing by calling it. A call needs no header, so a browser sends no preflight.
 func newHandler(service Service) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// Parsed, tiny fields take many times their length, and the door does not count them. So none is kept.
+		fromPage := r.Header.Get("Origin") != ""
+		r.Header, r.Trailer = nil, nil
 		// A ServeMux would redirect some paths, with replies several times as long as the request.
 		if r.Method != http.MethodPost || r.URL.Path != wire.Path {
 			w.WriteHeader(http.StatusNotFound)
 			return
 		}
 		w.Header().Set("Content-Type", "application/octet-stream")
-		if r.Header.Get("Origin") != "" {
+		if fromPage {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 		}
-		reply, place := serve(r.Context(), service, r.Body), placeOf(r.Context())
+		reply, place := serve(r.Context(), service, r), placeOf(r.Context())
 		place.Hold(len(reply)) // for as long as the caller takes to read it
 		defer place.Hold(-len(reply))
 		_, _ = w.Write(reply) // fails only if the caller has gone
