@@ -33,6 +33,8 @@ const (
 	forgetHalfIn = 5 * time.Second
 	// maxCosigning bounds the requests of one peer that are under way.
 	maxCosigning = 512
+	// maxCosignBytes has room for any query without hand-ins, which only a liar sends.
+	maxCosignBytes = 256 << 10
 )
 
 var errUnsigned = admission.Unavailable("too few of this node's peers have signed its answer; try another")
@@ -246,7 +248,7 @@ func (s *Service) ServeCosigning(ctx context.Context) {
 			return
 		}
 		ctx, cancel := context.WithTimeout(ctx, cosignTimeout)
-		if !s.Cosigners.serve(from, number, cancel) {
+		if len(request) > maxCosignBytes || !s.Cosigners.serve(from, number, cancel) {
 			cancel()
 			s.Mesh.Send(from, TopicCosigned, reply)
 			return

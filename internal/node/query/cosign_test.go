@@ -1,6 +1,9 @@
 package query
 
 import (
+	"math"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,4 +56,16 @@ func TestARequestIsWithdrawnFromPeersThatHaveNotSigned(t *testing.T) {
 	require.Equal(t, 100, <-heard)
 	c.end()
 	require.Equal(t, 8, <-heard)
+}
+
+func TestTheLongestQueriesAreNotTooLongToCosign(t *testing.T) {
+	for kind, spends := range map[protocol.QueryKind]int{protocol.QueryReport: protocol.MaxPage, protocol.QueryUpdate: protocol.MaxUpdateSpends} {
+		q := protocol.Query{Kind: kind, ShortHashes: make([]protocol.ShortHash, protocol.MaxPage)}
+		q.Names = slices.Repeat([]string{strings.Repeat("n", protocol.MaxNameBytes)}, protocol.MaxPage)
+		q.Accounts = slices.Repeat([]protocol.AccountID{math.MaxUint32}, protocol.MaxPage)
+		for i := range spends {
+			q.Spends = append(q.Spends, protocol.SpendID{Device: protocol.DeviceID(i%2) << 31, Seq: math.MaxUint64})
+		}
+		require.Less(t, len(cosignRequest(protocol.Hash{}, 0, 0, q)), maxCosignBytes-1<<10, kind)
+	}
 }
