@@ -177,3 +177,26 @@ func TestLong_OneStewardsChosenReportCannotStallSyncs(t *testing.T) {
 	t.Logf("during: %d syncs in 30 s, the slowest %v; %d reports of 2 KB answered", n, during, answered.Load())
 	require.Less(t, during, 5*time.Second) // the limit of TestLong_OneStewardCannotStallSyncs
 }
+
+// With its peers gone, a node keeps each read waiting for a signature. It takes 32 from one steward, and refuses the rest.
+func TestAStewardsReadsBeyondTheBoundAreRefused(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	c.enrol()
+	recent, node := fixture.Must(c.client.Recent(c.ctx)), c.Roster.Charter.Nodes[0]
+	raw := p.SignQuery(c.Roster.Ledger, c.Steward, p.Query{Kind: p.QueryOverview, Height: recent.Height, Node: node.Key, Time: recent.Time})
+	fixture.Must(c.transport.Read(c.ctx, node, raw))
+	for _, peer := range c.Nodes[1:] {
+		peer.Kill()
+	}
+	const allowed, extra = 32, 8
+	results := make(chan error, allowed+extra)
+	for range allowed + extra {
+		go func() {
+			_, err := c.transport.Read(c.ctx, node, raw)
+			results <- err
+		}()
+	}
+	for range extra {
+		require.Equal(t, p.Busy, p.CodeOf(<-results))
+	}
+}

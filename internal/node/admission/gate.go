@@ -9,6 +9,7 @@ package admission
 import (
 	"context"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -27,6 +28,8 @@ const (
 	maxRepeats = 256
 	// maxUnsigned is how many bytes of answers, all callers' together, may be kept while peers sign them.
 	maxUnsigned = 32 << 20
+	// maxStewardReads is how many queries of one steward's key may be under way. Each holds memory and a connection.
+	maxStewardReads = 32
 )
 
 // Costs are measured in time. An allowance is one second of cost for each second that passes, and up to runAhead can be used at once.
@@ -58,6 +61,8 @@ type Gate struct {
 	readers *throttle.Limiter[ledger.Holder]
 	// stewards comes before Queue, for their queries.
 	stewards *throttle.Queue
+	// stewardReads holds a semaphore for each key that has read as a steward.
+	stewardReads sync.Map
 }
 
 // NewGate returns a gate with nothing under way.
@@ -80,7 +85,7 @@ func (g *Gate) Check(ctx context.Context, priority throttle.Priority, verify fun
 }
 
 // LookUp runs work, which answers a query signed by key, in the turn of its groups. Stewards read whole books, so they
-// are never refused. But together they get only a quarter of the cores, which their keys share evenly.
+// have no allowance. But together they get only a quarter of the cores, which their keys share evenly.
 func (g *Gate) LookUp(ctx context.Context, reader ledger.Holder, key protocol.PublicKey, groups []any, work func()) (err error) {
 	inTurn := func() { err = g.Queue.Do(ctx, throttle.Ordinary, groups, work) }
 	if !reader.IsSteward() {
@@ -89,6 +94,16 @@ func (g *Gate) LookUp(ctx context.Context, reader ledger.Holder, key protocol.Pu
 		return gone
 	}
 	return err
+}
+
+// BeginStewardRead counts a steward's query until end is called, or refuses it if the key has too many under way.
+func (g *Gate) BeginStewardRead(key protocol.PublicKey) (end func(), err error) {
+	entry, _ := g.stewardReads.LoadOrStore(key, semaphore.NewWeighted(maxStewardReads))
+	places := entry.(*semaphore.Weighted)
+	if !places.TryAcquire(1) {
+		return nil, tooOften(commandCost)
+	}
+	return func() { places.Release(1) }, nil
 }
 
 // Overfull reports whether hand-ins that come with a query must be left for later.
@@ -107,7 +122,7 @@ func (g *Gate) ChargeAnswer(reader ledger.Holder, took time.Duration, size int) 
 	g.readers.Charge(reader, readTimeCost*took+readByteCost*time.Duration(size), time.Now())
 }
 
-// takeRead refuses a reader who has had its share. Stewards wait instead: see LookUp.
+// takeRead refuses a reader who has had its share. Stewards wait instead: see BeginStewardRead and LookUp.
 func (g *Gate) takeRead(reader ledger.Holder, cost time.Duration) error {
 	if reader.IsSteward() {
 		return nil

@@ -27,3 +27,20 @@ func TestWhatChangesNothingGetsFewerBytesAndLeavesPlacesForRetries(t *testing.T)
 		require.Equal(t, []int{21, 0}, []int{admitted(3, ledger.Changes), admitted(3, ledger.Retries)})
 	})
 }
+
+func TestAStewardHasOnlySoManyReadsUnderWay(t *testing.T) {
+	gate, eve, ben := NewGate(), protocol.PublicKey{1}, protocol.PublicKey{2}
+	var end func()
+	var err error
+	for range maxStewardReads {
+		end, err = gate.BeginStewardRead(eve)
+		require.NoError(t, err)
+	}
+	_, err = gate.BeginStewardRead(eve)
+	require.Equal(t, protocol.Busy, protocol.CodeOf(err))
+	_, err = gate.BeginStewardRead(ben)
+	require.NoError(t, err, "another steward has places of his own")
+	end()
+	_, err = gate.BeginStewardRead(eve)
+	require.NoError(t, err, "a read that ends gives its place back")
+}

@@ -59,10 +59,17 @@ func (s *Service) Read(ctx context.Context, raw []byte) (answer []byte, err erro
 	if err := s.Gate.AdmitRead(reader, len(raw)); err != nil {
 		return nil, err
 	}
+	if reader.IsSteward() {
+		end, err := s.Gate.BeginStewardRead(q.Key)
+		if err != nil {
+			return nil, err
+		}
+		defer end()
+	}
 	if err := session.HandIn(ctx, reader, q.HandIns); err != nil {
 		return nil, err
 	}
-	if !reader.IsSteward() { // Any number of theirs may be waiting, and must not close the door to devices.
+	if !reader.IsSteward() { // Theirs may wait for long, and must not close the door to devices.
 		end := s.Gate.Load.Begin()
 		defer func() { end(err == nil) }()
 	}
