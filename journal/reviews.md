@@ -393,16 +393,16 @@ Commit `a875466`. One finding of class A and two of class B. Three more come onl
 |---|---|---|
 | A | Stewards' queries waited with no bound in number or time. With 6,100 of 130 KB, one steward took a node from 553 to 4,162 MiB. | A steward's key may have 32 under way at a node, and the rest are refused as `busy`. The node peaks at 787 MiB. |
 | B | Such queries held every connection, and 24 of 100 devices synced in 20 s. | The same. All 100 sync in 8.8 s, against 0.5 s with no attack. |
-| B | A stranger's headers were not counted, and took a node from 43 to 2,914 MiB. | It is a matter for the door, and this bound does not touch it. |
+| B | A stranger's headers were not counted, and took a node from 43 to 2,914 MiB. | The node keeps no headers while a request waits. |
 
 These are single runs, with 300,000 accounts. The two attacks take 6,000 and 19,000 sockets, so the suite keeps only small tests of the bound.
 Members and the clerk need no such bound, since their allowance refuses them.
 
-Read, but neither shown nor fixed:
+Only read, of which the first two are left:
 
 - A liar can replay a steward's query at the node that was asked, for two minutes. That now takes the steward's 32 places there, and no longer the devices' connections.
 - Two liars who refuse to sign at once, and one node that is catching up, end a read that three honest peers would sign (class D).
-- Each of a liar's 512 requests for a signature can be padded to 1 MiB with hand-ins.
+- Each of a liar's 512 requests for a signature could be padded to 1 MiB with hand-ins. One that is longer than any query is now refused.
 
 ## An outsider's record under faults
 
