@@ -204,3 +204,10 @@ the choice "takes effect when there is signal". It went on saying so, with the o
 A market with another bug planted also broke `orders_hold`, once in 28 runs. Its report was not kept, so we looked for what could break it, and showed this with a transcript.
 Income lowers a closed account's limit as it is read, but the stored limit only at the next sync. That sync first repaid an advance from the stored limit, which took the limit
 from 7.00 back to 10.00. It now repays only from credit that is free or has just been given back.
+
+## A test of costly blocks failed under the race detector
+At db1ef3c, on 32 cores at a load of over 100, a sync in `TestLong_ASlowerNodeIsNotLeftBehindByCostlyBlocks` took more than its 30 s. The slower node was not left behind: it had applied 20 blocks, and its peer 21.
+The race detector makes a signature 4.3 times as slow to check (163 µs against 38), so its nodes had a fraction of the speed that the test assumes. It also fails alone under the detector.
+The test keeps its limits and its load, and CI now runs it alone and without the detector. The other three tests of costly blocks still run under it.
+Someone else checked this change: the test passes alone, with a slowest sync of 11 and 17 s, and fails without the pause for certificates.
+The weakness behind it is real, and [open](../SECURITY.md): nothing bounds the signatures in a block but its size, so two liars can make syncs time out on slow enough nodes.
