@@ -260,4 +260,4 @@ These are all the planted bugs at `a74749e`, on seeds 1 to 200 (`ALL=1 SEEDS=200
 | `propose-whatever-is-held` | 1 | 136 | `halt` |
 | `cometbft-workaround-1` | **0** | | |
 
-With that last bug, seeds 570 and 708 of the next 1,000 halted; those two were not run without it. At 2 in 1,200 it is the nearest to escaping, and has no plot.
+With that last bug, seeds 570 and 708 of the next 1,000 halted, and both pass without it. At 2 in 1,200 it is the nearest to escaping, and has no plot.
