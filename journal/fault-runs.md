@@ -47,6 +47,14 @@ with 14 faults and about 20,000 commands each. Seed 562084 passed all 25. **Seed
 while the committee was confirming blocks. Each device was enrolled exactly once, so no promise was broken. The checker's own proxy was starved of CPU at the time, which is the
 likely cause, but that was not shown, and the run stands as failed.
 
+## The check of 402feeb
+
+Two people who saw the documents and no code wrote a client, a recorder and 46 checks. [Their own runs](reviews.md) failed on defects in repeating a steward's command, which were then fixed.
+Their programs ran unchanged after the last fix, with seeds 8841203 and 8849551, once each, and **every check held**. So it did at 8c26eee, with seeds 7310541 and 7319877.
+
+In each run 113 devices pay and sync on one machine while up to all seven nodes are killed, paused or parted, two lose their disks and lie to clients, and the stewards, the committee and the secret are changed.
+Then stewards' commands are cut off and run again. There were no liars inside consensus, no real power cuts and no wrong clocks.
+
 ## Thin links, and power cuts of all seven
 
 Seven 2-core machines in three sites 30 ms apart, at ff55670. Each had 1,000 disk operations a second, and one line for peers and devices together. An 8-core machine ran the devices.

@@ -404,6 +404,15 @@ Only read, of which the first two are left:
 - Two liars who refuse to sign at once, and one node that is catching up, end a read that three honest peers would sign (class D).
 - Each of a liar's 512 requests for a signature could be padded to 1 MiB with hand-ins. One that is longer than any query is now refused.
 
+### Tenth pass
+
+Commit `402feeb`. **No class A,** and two of class D, both left. It was a short pass over the ports and reads, and did not attack ordering, restarts or the store.
+
+| Class | Finding |
+|---|---|
+| D | A stranger's query is decoded, and waits 2 s, before its key is looked at. With 6,000 connections an empty node took 2,287 MiB, against 1,993 without that wait. A full ledger was not tried. |
+| D | Repeats of all orders that name no account share one allowance, so one steward can make the others' retries wait. New orders do not. |
+
 ## An outsider's record under faults
 
 Someone who read the documents and no code wrote 25 checks, each seen to catch a doctored record. Seven real nodes served about 150 devices through 14 faults:
