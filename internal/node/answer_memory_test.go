@@ -1,3 +1,7 @@
+// These tests measure a node's memory, which the race detector multiplies. So CI runs them without it.
+
+//go:build !race
+
 package node_test
 
 import (
