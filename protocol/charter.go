@@ -90,6 +90,9 @@ func (m *Committee) Check() error {
 		if seen[n.Key] {
 			return Errorf(BadCharter, "node %q lacks a key, or has another node's", n.Name)
 		}
+		if !n.Key.canSign() {
+			return Errorf(BadCharter, "the key of node %q is not one that only its owner can sign for", n.Name)
+		}
 		seen[n.Key] = true
 	}
 	return m.Bylaws.check()

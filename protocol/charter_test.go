@@ -1,6 +1,8 @@
 package protocol_test
 
 import (
+	"bytes"
+	"crypto/ed25519"
 	"encoding/json"
 	"slices"
 	"testing"
@@ -139,4 +141,19 @@ func TestEvidenceIsNeverTakenForACommandNorACommandForEvidence(t *testing.T) {
 	require.Nil(t, DecodeEvidence(coop.Ledger, evidence[:5]))
 	evidence[5] = 1
 	require.Nil(t, DecodeEvidence(coop.Ledger, evidence))
+}
+
+// TLS checks a peer's key with the standard library, under which anybody can sign for a key of small order.
+// No vote on an outcome can ever be signed for it.
+func TestACommitteeHasNoNodeWhoseKeyHasSmallOrder(t *testing.T) {
+	identity := PublicKey{1}
+	require.True(t, ed25519.Verify(identity[:], []byte("any message"), append([]byte{1}, make([]byte, 63)...)))
+	orderTwo := PublicKey(append(append([]byte{0xec}, bytes.Repeat([]byte{0xff}, 30)...), 0x7f))
+	uncanonicalIdentity := orderTwo
+	uncanonicalIdentity[0] = 0xee
+	for _, key := range []PublicKey{identity, orderTwo, uncanonicalIdentity, {2}} { // The last is no point at all.
+		committee := fixture.Committee(1, 7)
+		committee.Nodes[6].Key = key
+		fixture.WantCode(t, committee.Check(), BadCharter)
+	}
 }

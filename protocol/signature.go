@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/ed25519"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
@@ -19,6 +20,14 @@ func sign(key ed25519.PrivateKey, message []byte) Signature {
 
 func (k PublicKey) signed(message []byte, sig Signature) bool {
 	return voi.VerifyWithOptions(k[:], message, sig[:], rule)
+}
+
+// canSign reports whether any signature by k could verify. TLS has the standard library's rule, under which anybody
+// can sign for a key of small order.
+func (k PublicKey) canSign() bool {
+	encoded := curve.CompressedEdwardsY(k)
+	point, err := new(curve.EdwardsPoint).SetCompressedY(&encoded)
+	return err == nil && encoded.IsCanonicalVartime() && !point.IsSmallOrder()
 }
 
 // A batch is signatures that are checked together. If any is bad, all are then
