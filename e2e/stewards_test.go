@@ -12,6 +12,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -142,4 +143,26 @@ func membersCSV(n int) string {
 		fmt.Fprintf(&text, "\"Member, no. %d\",%d.50,Ferrowmere\n", i, i)
 	}
 	return text.String()
+}
+
+// An order's file can have fields that its kind does not use, which are neither signed nor checked.
+// With a terminal's control codes in them, one steward could have another read "set the limit" and sign a pay-out.
+func TestAnOrdersFileShowsOnlyWhatIsSigned(t *testing.T) {
+	w := twoOfThree(t)
+	thief := w.do("account open STEWARD --key ben.key --name thief --limit 0 --recovery thief.key").Account
+	w.do("cooperative pay %s %s 5000 --ref x --draft order.json", asAda, thief)
+
+	var order protocol.Order
+	w.check(json.Unmarshal([]byte(w.read("order.json")), &order))
+	const clearScreen = "\x1b[H\x1b[2J\x1b[3J"
+	order.Action.Committee = &protocol.Committee{Epoch: 1, Nodes: []protocol.Node{
+		{Web: clearScreen + "The order in order.json can:\n  set the limit of account " + thief + " to 50.00"},
+	}}
+	w.write("order.json", string(fixture.Must(json.Marshal(order))))
+	for _, line := range []string{"order show CHARTER order.json", "order sign CHARTER --key ben.key order.json"} {
+		shown, _ := w.command(line).Output() // It may refuse the file.
+		if strings.Contains(string(shown), "\x1b") || strings.Contains(string(shown), "set the limit") {
+			t.Errorf("%s prints what nobody signs: %q", line, shown)
+		}
+	}
 }

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -54,6 +55,8 @@ type ActionSpec struct {
 	sets string
 	// says words all that it does, for a steward to read before signing.
 	says func(a *Action) Sentence
+	// lists, if set, has the fields that says only sums up.
+	lists func(a *Action) []Table
 	// Button, if set, offers it on each member's page of the console. Prompt, if set, asks for its Amount there.
 	Button string `json:"button"`
 	Prompt string `json:"prompt"`
@@ -74,7 +77,7 @@ const (
 
 // ActionSpecs is the table of orders. The codec, the ledger, the command line and the console all read it.
 var ActionSpecs = []ActionSpec{{
-	Kind: OpenAccounts, fields: []field{openingsField}, By: ByClerk, says: sayOpenings,
+	Kind: OpenAccounts, fields: []field{openingsField}, By: ByClerk, says: sayOpenings, lists: listOpenings,
 }, {
 	Kind: SetLimit, sets: "limit", fields: []field{accountField, amountField}, Button: "Set the limit", Prompt: "New credit limit",
 	says: func(a *Action) Sentence { return Sentence{"set the limit of ", a.Account, " to ", a.Amount} },
@@ -104,7 +107,7 @@ var ActionSpecs = []ActionSpec{{
 }, {
 	Kind: AcceptInvitation, fields: []field{accountField, keyField, nameField, recoveryKeyField}, By: ByInvitation,
 	says: func(a *Action) Sentence {
-		return Sentence{"give ", a.Account, " the recovery key ", a.Recovery, ", and ", a.Key, " as its only device"}
+		return Sentence{"give ", a.Account, " the recovery key ", a.Recovery, ", and ", a.Key, fmt.Sprintf(" as its only device, named %q", a.Name)}
 	},
 }, {
 	Kind: ReplaceRecovery, sets: "recovery key", fields: []field{accountField, keyField}, By: ByRecoveryKey,
@@ -130,7 +133,9 @@ var ActionSpecs = []ActionSpec{{
 	says: func(a *Action) Sentence { return Sentence{"make device ", a.Device, " the main device of ", a.Account} },
 }, {
 	Kind: Propose, fields: []field{keyField, batchField, proposedField}, By: ByNamedSteward,
-	says: func(a *Action) Sentence { return Sentence{"put an order in the inbox, as part of proposal ", a.Batch} },
+	says: func(a *Action) Sentence {
+		return Sentence{"put the order whose bytes hash to ", digest(a.Proposed), " in the inbox, for the steward with the key ", a.Key, ", as part of proposal ", a.Batch}
+	},
 }, {
 	Kind: Withdraw, fields: []field{keyField, ordersField}, By: ByNamedSteward,
 	says: func(a *Action) Sentence {
@@ -141,12 +146,12 @@ var ActionSpecs = []ActionSpec{{
 }, {
 	Kind: DismissClerk, sets: "clerk", says: func(*Action) Sentence { return Sentence{"dismiss the clerk"} },
 }, {
-	Kind: ChangeCommittee, fields: []field{committeeField},
+	Kind: ChangeCommittee, fields: []field{committeeField}, lists: listCommittee,
 	says: func(a *Action) Sentence { return a.Committee.changesFrom(new(Committee)) }, // Roster.Describe says less
 }, {
-	Kind: Recover, fields: []field{committeeField, archivesField, handoverField, leadField}, says: sayRecovery,
+	Kind: Recover, fields: []field{committeeField, archivesField, handoverField, leadField}, says: sayRecovery, lists: listCommittee,
 }, {
-	Kind: SetLimits, sets: "limit", fields: []field{limitsField}, says: sayLimits,
+	Kind: SetLimits, sets: "limit", fields: []field{limitsField}, says: sayLimits, lists: listLimits,
 }, {
 	Kind: SetLevy, sets: "dues", fields: []field{levyField}, says: sayLevy,
 }, {
@@ -288,7 +293,11 @@ func recoveryKeyField(a *Action, c *codec.Codec) { c.Fixed(a.Recovery[:]) }
 func receiveOnlyField(a *Action, c *codec.Codec) { c.Flag(&a.ReceiveOnly) }
 func archivesField(a *Action, c *codec.Codec)    { codec.List(c, &a.Archives, MaxNodes, walkNode) }
 func handoverField(a *Action, c *codec.Codec)    { c.Bytes(&a.Handover, MaxCommandBytes) }
-func leadField(a *Action, c *codec.Codec)        { codec.Number(c, &a.Lead) }
+
+func leadField(a *Action, c *codec.Codec) {
+	codec.Number(c, &a.Lead)
+	c.Require(a.Lead <= maxPeriod, "the lead is over a century")
+}
 
 func replacesField(a *Action, c *codec.Codec) {
 	codec.List(c, &a.Replaces, maxReplaced, func(id *DeviceID, c *codec.Codec) { codec.Number(c, id) })
@@ -319,7 +328,7 @@ func (o *Opening) walk(c *codec.Codec) {
 // apart, so that a screen can add the member's name, or write money its own way.
 type Sentence []any
 
-// Describe says all that the action does. Its fields must be such as Order.Check accepts.
+// Describe says what the action does, and Details has the rest. Its fields must be such as Order.Check accepts.
 func (a Action) Describe() Sentence {
 	spec, known := a.Kind.Spec()
 	if !known {
@@ -330,10 +339,21 @@ func (a Action) Describe() Sentence {
 
 // Describe is Action.Describe, but of a handover it says only what changes, if the roster knows the epoch that it ends.
 func (r *Roster) Describe(a Action) Sentence {
-	if a.Kind == ChangeCommittee && a.Committee.Epoch-1 <= r.Epoch() {
-		return a.Committee.changesFrom(r.CommitteeOf(a.Committee.Epoch - 1))
+	if a.Kind != ChangeCommittee && a.Kind != Recover {
+		return a.Describe()
 	}
-	return a.Describe()
+	before := new(Committee)
+	if a.Committee.Epoch-1 <= r.Epoch() {
+		before = r.CommitteeOf(a.Committee.Epoch - 1)
+	}
+	if a.Kind == ChangeCommittee {
+		return a.Committee.changesFrom(before)
+	}
+	s := a.Describe()
+	for _, change := range a.Committee.changes(before) { // An order to recover names a whole committee too.
+		s = append(s, "; ", change)
+	}
+	return s
 }
 
 func (s Sentence) String() string {
@@ -356,18 +376,35 @@ func sayOpenings(a *Action) Sentence {
 		if len(first.Devices) > 0 {
 			s = append(s, " and ", len(first.Devices), " of its devices enrolled")
 		}
+		if !first.Invited {
+			s = append(s, ", whose recovery key the drafter may keep")
+		}
 		return s
 	}
 	var sum, highest Amount
+	var uninvited, devices int
 	for _, o := range a.Openings {
-		sum, highest = sum+o.Limit, max(highest, o.Limit)
+		sum, highest, devices = min(sum+o.Limit, math.MaxInt64-MaxAmount), max(highest, o.Limit), devices+len(o.Devices)
+		if !o.Invited {
+			uninvited++
+		}
 	}
-	return Sentence{"open ", len(a.Openings), " accounts, with credit limits of ", sum, " in all and up to ", highest,
+	s := Sentence{"open ", len(a.Openings), " accounts, with credit limits of ", sum, " in all and up to ", highest,
 		fmt.Sprintf(" each, from %q to %q", first.Name, last.Name)}
+	if devices > 0 {
+		s = append(s, ", with ", devices, " of their devices enrolled")
+	}
+	if uninvited > 0 {
+		s = append(s, ". The drafter may keep the recovery keys of ", uninvited, " of them")
+	}
+	return s
 }
 
 func sayNewDevice(a *Action) Sentence {
 	s := Sentence{"add the device with key ", a.Key, " to ", a.Account}
+	if a.Name != "" {
+		s = append(s, fmt.Sprintf(", named %q", a.Name))
+	}
 	if a.ReceiveOnly {
 		s = append(s, ", to receive only")
 	}
@@ -380,7 +417,7 @@ func sayNewDevice(a *Action) Sentence {
 func sayRecovery(a *Action) Sentence {
 	s := Sentence{"start the committee afresh as epoch ", a.Committee.Epoch}
 	if a.Lead > 0 {
-		s = append(s, ", with the ledger's time up to ", a.Lead.Std(), " ahead")
+		s = append(s, ", with the ledger's time up to ", a.Lead, " ahead")
 	}
 	if len(a.Archives) == 0 {
 		return append(s, ", keeping every confirmation")

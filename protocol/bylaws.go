@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -135,13 +136,31 @@ func (b *Bylaws) AllowNext(next *Bylaws) error {
 
 // changesFrom words all that a handover changes, for a steward to read before signing. Given an empty committee, it states everything.
 func (m *Committee) changesFrom(before *Committee) Sentence {
-	var changes []string
+	return Sentence{cmp.Or(strings.Join(m.changes(before), "; "), "hand over to the same nodes"), ", as epoch ", m.Epoch}
+}
+
+func (m *Committee) changes(before *Committee) (changes []string) {
 	say := func(changed bool, format string, args ...any) {
 		if changed {
 			changes = append(changes, fmt.Sprintf(format, args...))
 		}
 	}
 	say(!reflect.DeepEqual(m.Next().Nodes, before.Next().Nodes), "hand over to a new committee of %d nodes", len(m.Nodes))
+	for _, old := range before.Nodes {
+		say(m.Index(old.Key) < 0, "remove the node %q", old.Name)
+	}
+	for _, n := range m.Nodes {
+		i := before.Index(n.Key)
+		if say(i < 0, "add the node %q", n.Name); i < 0 {
+			continue
+		}
+		old := before.Nodes[i]
+		say(n.Name != old.Name, "rename the node %q to %q", old.Name, n.Name)
+		say(n.API != old.API, "have devices call node %q at %q", n.Name, n.API)
+		say(n.Peer != old.Peer, "have nodes call node %q at %q", n.Name, n.Peer)
+		say(n.Web != old.Web, "have browsers call node %q at %q", n.Name, n.Web)
+		say(n.BoxKey != old.BoxKey, "change the box key of node %q", n.Name)
+	}
 	for _, s := range before.Stewards {
 		say(!slices.Contains(m.Stewards, s), "remove the steward %q, whose key is %s", s.Name, s.Key)
 	}
@@ -155,6 +174,5 @@ func (m *Committee) changesFrom(before *Committee) Sentence {
 	say(m.AdvancePercent != before.AdvancePercent, "cap advances at %d%% of a credit limit", m.AdvancePercent)
 	say(m.SealKey != before.SealKey, "have receipts opened by the secret whose public key is %s", m.SealKey)
 	say(m.Rules != before.Rules, "move the ledger to version %d of the rules, for good", m.Rules)
-	say(len(changes) == 0, "hand over to the same nodes")
-	return Sentence{strings.Join(changes, "; "), ", as epoch ", m.Epoch}
+	return changes
 }

@@ -105,6 +105,8 @@ func sayLevy(a *Action) Sentence {
 		return append(s, ", and charge one month now as well as on the first of each month (one more month, on top of any already charged)")
 	case a.Levy.Monthly > 0:
 		return append(s, ", with the monthly amount due on the first of each month")
+	case a.AtOnce:
+		return append(s, ", and charge one month now, which comes to nothing")
 	}
 	return s
 }
@@ -126,7 +128,7 @@ func sayPayOut(a *Action) Sentence {
 		s[3] = "the cooperative's account"
 	}
 	if a.Ref != "" {
-		s = append(s, ", with the reference “", a.Ref, "”")
+		s = append(s, ", with the reference ", quoted(a.Ref))
 	}
 	return s
 }

@@ -127,6 +127,6 @@ func clerkField(a *Action, c *codec.Codec) {
 }
 
 func sayClerk(a *Action) Sentence {
-	return Sentence{"let the clerk “", a.Clerk.Name, "” alone open up to ", a.Clerk.Accounts, " accounts, with credit limits of up to ",
+	return Sentence{"let the clerk ", quoted(a.Clerk.Name), " alone open up to ", a.Clerk.Accounts, " accounts, with credit limits of up to ",
 		a.Clerk.Limit, " each, in place of any earlier clerk. The clerk's key is ", a.Clerk.Key}
 }

@@ -95,7 +95,7 @@ func (s *session) summarize(p *steward.Proposal) proposalSummary {
 func (p proposalSummary) Text(w io.Writer) {
 	fmt.Fprintf(w, "Proposal %s, by %s: %s\n", p.ID, p.By, p.State)
 	for i, order := range p.orders {
-		if fmt.Fprintf(w, "  %s\n", p.Actions[i]); p.inFull || order.Action.Committee != nil {
+		if fmt.Fprintf(w, "  %s\n", p.Actions[i]); p.inFull || order.Action.Committee != nil || p.State.Open() && len(order.Action.Openings) == 1 {
 			printRows(w, order.Action, p.names)
 		}
 	}

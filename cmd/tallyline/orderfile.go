@@ -61,22 +61,23 @@ func (f *orderFile) summary() orderSummary {
 
 // printRows lists what the sentence for an action only sums up. names may be nil, since signing needs no network.
 func printRows(w io.Writer, action protocol.Action, names steward.Names) {
-	table(w, func(row row) {
-		for _, limit := range action.Limits {
-			if account, known := names[limit.Account]; known {
-				row("  ", limit.Account, account.Name, "now "+money(account.Limit), "to "+money(limit.Limit))
-			} else {
-				row("  ", limit.Account, money(limit.Limit))
+	for _, details := range action.Details() {
+		table(w, func(row row) {
+			row("  ", strings.ToUpper(strings.Join(details.Columns, "\t")))
+			for _, cells := range details.Rows {
+				if id, ok := cells[0].(protocol.AccountID); ok && names[id].Name != "" {
+					cells = append(cells, names[id].Name, "now "+money(names[id].Limit))
+				}
+				line := []any{"  "}
+				for _, cell := range cells {
+					if amount, ok := cell.(protocol.Amount); ok {
+						cell = money(amount)
+					}
+					line = append(line, cell)
+				}
+				row(line...)
 			}
-		}
-		for _, o := range action.Openings {
-			if len(action.Openings) > 1 {
-				row("  ", o.Name, money(o.Limit), counted(len(o.Devices), "device"))
-			}
-		}
-	})
-	if action.Committee != nil {
-		printNodes(w, action.Committee.Nodes)
+		})
 	}
 }
 

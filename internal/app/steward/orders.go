@@ -52,7 +52,12 @@ func ParseOrders(ledger protocol.Hash, text []byte) (orders Orders, err error) {
 		if err := decoder.Decode(order); err != nil {
 			return nil, protocol.Errorf(protocol.Malformed, "this is not an order (%v); have it sent again", err)
 		}
-		orders = append(orders, order)
+		// JSON can hold fields that are neither signed nor checked. Only what a node would read is kept.
+		command, err := protocol.DecodeCommand(ledger, protocol.Command{Order: order}.Encode(ledger))
+		if err != nil {
+			return nil, err
+		}
+		orders = append(orders, command.Order)
 	}
 	if err := orders.Check(ledger); err != nil {
 		return nil, err

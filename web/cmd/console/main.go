@@ -38,6 +38,7 @@ func main() {
 		"take":          signedIn(c, console.Steward.Take),
 		"papers":        signedIn(c, console.Steward.Papers),
 		"review":        signedIn(c, console.Steward.Review),
+		"details":       signedIn(c, console.Steward.Details),
 		"approve":       signedIn(c, console.Steward.Approve),
 		"clerk":         signedIn(c, console.Steward.Clerk),
 		"withdraw":      signedIn(c, console.Steward.Withdraw),

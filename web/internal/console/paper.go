@@ -115,6 +115,33 @@ func phrases(sentence protocol.Sentence) []Phrase {
 	return list
 }
 
+// A Table is a protocol.Table, for the page.
+type Table struct {
+	Columns []string   `json:"columns"`
+	Rows    [][]Phrase `json:"rows"`
+}
+
+// Details lists what a paper's sentences only sum up. The parts of a long list share their tables.
+func (s Steward) Details(ctx context.Context, ref Ref) ([]Table, error) {
+	p, err := s.entry(ctx, ref)
+	if err != nil {
+		return nil, err
+	}
+	tables := []Table{}
+	for _, order := range p.Orders {
+		for _, details := range order.Action.Details() {
+			i := slices.IndexFunc(tables, func(t Table) bool { return slices.Equal(t.Columns, details.Columns) })
+			if i < 0 {
+				i, tables = len(tables), append(tables, Table{Columns: details.Columns})
+			}
+			for _, row := range details.Rows {
+				tables[i].Rows = append(tables[i].Rows, phrases(row))
+			}
+		}
+	}
+	return tables, nil
+}
+
 // Export returns a paper's orders as a file, for a key that is kept offline. It holds no secret.
 func (s Steward) Export(ctx context.Context, ref Ref) (string, error) {
 	p, err := s.entry(ctx, ref)

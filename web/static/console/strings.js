@@ -257,8 +257,6 @@ const words = {
     print: "Print",
     invitations: "Save the invitations",
     invitationsAbout: "The file has a private link for each member.",
-    nodeColumns: ["Node", "Key", "Address"],
-    openingDevices: "Devices",
   },
 
   bylaws: {

@@ -5,7 +5,7 @@ import { download, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { qrCode } from "../../common/qr.js";
 import { chip, facts, list, notice, row, section } from "../../common/widgets.js";
-import { accountName, count, moment, money } from "../format.js";
+import { accountName, moment, money } from "../format.js";
 import { accountLink, action, empty, fileButton, go, table } from "../parts.js";
 import { refreshSession, session } from "../shell.js";
 import { t } from "../strings.js";
@@ -58,8 +58,6 @@ function stateChip({ state, signedByMe, withdrawnByMe }) {
   return state === "waiting" && (signedByMe || withdrawnByMe) ? chip("info", "clock", words.states.waiting) : chip("warn", "pen", words.states.unsigned);
 }
 
-const openingsOf = (actions) => actions.filter(({ kind }) => kind === "open_accounts").flatMap(({ openings }) => openings);
-
 /** A paper's sentences, with the members' names where they are known. */
 function describe({ says }, names = {}) {
   const who = (account) => (names[account] ? `${names[account].name} (${account})` : accountName(account));
@@ -77,7 +75,7 @@ async function body(id, signal) {
   const papers = await watch(signal, isThis);
   const paper = papers.find(isThis);
   if (!paper) throw { code: "no_order" };
-  const { names, namesakes } = await review(id);
+  const [{ names, namesakes }, tables] = await Promise.all([review(id), call("details", { id })]);
   const subject = paper.opened?.length === 1 ? paper.opened[0] : paper.actions.flatMap(({ account, to }) => [account, to]).find((account) => names[account]);
   const summary = h("section.card.stack", {},
     h("div", {}, stateChip(paper)),
@@ -92,7 +90,7 @@ async function body(id, signal) {
     subject && !session.clerk && h("p", {}, accountLink(subject, words.seeAccount)),
   );
   return h("div.columns", {},
-    h("div.stack", {}, summary, paper.state === "done" && paper.invites && (await invitation(paper)), details(paper, names)),
+    h("div.stack", {}, summary, paper.state === "done" && paper.invites && (await invitation(paper)), details(tables, paper, names)),
     h("div.stack", {}, !session.clerk && signatures(paper), paper.kept && discard(paper)),
   );
 }
@@ -134,25 +132,19 @@ function nextStep({ id, state, missing, signedByMe, withdrawnByMe, unsent, await
 const saveFile = (id, style) =>
   action(words.save, async () => download(`order-${id.slice(0, 8)}.json`, "application/json", await call("export", { id })), style);
 
-function details({ actions, state }, names) {
-  const openings = openingsOf(actions);
-  const [name, key, address] = words.nodeColumns;
-  const nodes = ({ committee }) =>
-    table([[name, (n) => n.name], [key, (n) => h("span.code.small.key", {}, n.key)], [address, (n) => n.api]], committee.nodes);
-  return [
-    (openings.length > 1 || openings[0]?.devices) && table([
-      [t.name, (o) => o.name],
-      [words.openingDevices, (o) => count(o.devices?.length ?? 0), ".number"],
-      [t.limit, (o) => money(o.limit), ".number"],
-    ], openings),
-    actions.map(({ limits }) => limits && table([
-      [t.name, (row) => accountLink(row.account, names[row.account]?.name)],
-      state !== "done" && [t.limits.was, (row) => (names[row.account] ? money(names[row.account].limit) : t.none), ".number"],
-      [t.limits.becomes, (row) => money(row.limit), ".number"],
-      [t.account, (row) => row.account, ".number"],
-    ].filter(Boolean), limits)),
-    actions.filter(({ committee }) => committee).map(nodes),
-  ];
+/** Shows every cell of the tables that the protocol makes of an order. A list of limits gains each member's name and present limit. */
+function details(tables, { state }, names) {
+  const isKey = (text) => /^[0-9a-f]{32,}$/.test(text);
+  const show = ({ text = "", account, amount }) => account ?? (amount ? money(amount) : isKey(text) ? h("span.code.small.key", {}, text) : text);
+  return tables.map(({ columns, rows }) => {
+    const member = ([{ account }]) => names[account];
+    const ofMembers = rows[0][0].account !== undefined;
+    return table([
+      ofMembers && [t.name, (row) => accountLink(row[0].account, member(row)?.name)],
+      ...columns.map((heading, i) => [heading, (row) => show(row[i]), rows[0][i].amount ? ".number" : ""]),
+      ofMembers && state !== "done" && [t.limits.was, (row) => (member(row) ? money(member(row).limit) : t.none), ".number"],
+    ].filter(Boolean), rows);
+  });
 }
 
 function signatures(paper) {
