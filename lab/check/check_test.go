@@ -28,6 +28,37 @@ func TestAnHonestRunBreaksNoPromise(t *testing.T) {
 	}
 }
 
+// jumped is the honest story on a machine whose date jumped forward as it began. Only the record's times do not show that.
+func jumped(by time.Duration) *story {
+	s := honestStory()
+	for _, events := range []*[]record.Event{&s.phone, &s.tablet, &s.till} {
+		*events = slices.Insert(*events, 0, record.Event{Kind: record.Stepped, Ahead: by})
+	}
+	s.began = -by
+	return s
+}
+
+func TestAJumpOfTheMachinesDateBreaksNoPromiseAndHidesNone(t *testing.T) {
+	if broken := jumped(sec(91)).check(t).Broken; len(broken) > 0 {
+		t.Errorf("an honest run: %v", broken)
+	}
+	s := jumped(sec(91))
+	nth(s.till, record.Sampled, 1).At = sec(3)
+	if broken := s.check(t).Broken; len(broken) != 1 {
+		t.Errorf("a receipt that was called confirmed too soon: %v", broken)
+	}
+}
+
+func TestAGrantEndsAsMuchSoonerAsTheMachinesDateHasJumped(t *testing.T) {
+	for by, wrong := range map[time.Duration]bool{sec(91): false, sec(80): true, -sec(91): true} {
+		s := honestStory()
+		s.phone = append(s.phone, record.Event{Kind: record.Stepped, At: sec(260), Ahead: by}, record.Event{Kind: record.Refused, At: sec(260), Amount: 1})
+		if broken := s.check(t).Broken; len(broken) > 0 != wrong {
+			t.Errorf("a refusal with 90 s left, after a jump of %v: %v", by, broken)
+		}
+	}
+}
+
 var unsynced = record.Event{Kind: record.Saved, At: sec(251), Seq: 3, Count: 1, Amount: 7, Digest: record.Digest(3, shop, 7)}
 
 func TestOnlyHonestDevicesThatAreNotLostMustBeConfirmed(t *testing.T) {

@@ -88,6 +88,8 @@ func (c *conduct) judge(e record.Event) bool {
 		c.done(e)
 	case record.Aged:
 		c.aged(e.Ahead)
+	case record.Stepped:
+		c.stepped(e.Ahead)
 	case record.ClockSet:
 		c.clock = append(c.clock, e)
 	case record.Looked, record.HungUp:
@@ -102,6 +104,15 @@ func (c *conduct) aged(by time.Duration) {
 	c.floor.until -= by
 	for number, made := range c.asked.made {
 		c.asked.made[number] = span{made.earliest - by, made.latest}
+	}
+}
+
+// stepped allows for a jump of every clock: one forward ends grants that much sooner, and one back that much later.
+func (c *conduct) stepped(by time.Duration) {
+	c.floor.until -= max(by, 0)
+	for request, b := range c.ceilings {
+		b.until += max(-by, 0)
+		c.ceilings[request] = b
 	}
 }
 

@@ -152,9 +152,11 @@ func (l *deviceLog) forkAfter(seq uint64) {
 }
 
 func (l *deviceLog) readStandings(trace *record.Trace, events []record.Event, lifetime time.Duration) {
-	wall := func(at time.Duration) protocol.Time { return protocol.Time(trace.Began + at.Milliseconds()) }
+	calendar := &record.Calendar{Began: trace.Began}
+	wall := calendar.Date
 	var asked requests
 	for _, e := range events {
+		calendar.Note(e)
 		asked.note(e)
 		switch e.Kind {
 		case record.Released:
@@ -199,5 +201,11 @@ func (r *requests) note(e record.Event) {
 			r.made = map[uint64]span{}
 		}
 		r.made[e.Request] = span{r.began, e.At}
+	case record.Stepped: // by the date, all that came before is now that much older, or younger
+		older, younger := max(e.Ahead, 0), max(-e.Ahead, 0)
+		r.began -= older
+		for number, made := range r.made {
+			r.made[number] = span{made.earliest - older, made.latest + younger}
+		}
 	}
 }

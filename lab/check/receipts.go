@@ -32,7 +32,9 @@ type receiptEnd struct {
 
 func (x *expectation) readReceipts(trace *record.Trace, events []record.Event, found *Findings) {
 	var refilledAt uint64
+	calendar := record.Calendar{Began: trace.Began}
 	for _, e := range events {
+		calendar.Note(e)
 		switch e.Kind {
 		case record.Syncing:
 			refilledAt = 0
@@ -47,7 +49,7 @@ func (x *expectation) readReceipts(trace *record.Trace, events []record.Event, f
 		case record.Missing:
 			x.unlisted[trace.Account] = true
 		case record.Listed, record.Sampled:
-			shown := protocol.Time(trace.Began + e.At.Milliseconds())
+			shown := calendar.Date(e.At + calendar.SetBack())
 			x.named = append(x.named, &namedReceipt{e, len(x.named), trace.Device, trace.Account, shown, refilledAt})
 		}
 	}

@@ -13,6 +13,7 @@ import (
 type story struct {
 	phone, tablet []record.Event // devices 1 and 2, both of the payer
 	till          []record.Event // device 3, of the shop
+	began         time.Duration  // the record's first date
 	sightings     []record.Sighting
 	nodes         [2]*reported
 }
@@ -109,7 +110,7 @@ func (s *story) record() *record.Record {
 		Sightings: s.sightings,
 	}
 	for i, events := range [][]record.Event{s.phone, s.tablet, s.till} {
-		trace := record.Trace{Device: uint64(i + 1), Account: []uint64{payer, payer, shop}[i]}
+		trace := record.Trace{Device: uint64(i + 1), Account: []uint64{payer, payer, shop}[i], Began: s.began.Milliseconds()}
 		for _, e := range events {
 			trace.Append(e)
 		}

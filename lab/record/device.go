@@ -12,6 +12,7 @@ type Device struct {
 
 	mu       sync.Mutex
 	trace    Trace
+	stepped  int            // how many of the recorder's steps the trace has
 	run      *Event         // the latest Saved or Refused event, while it can still grow
 	asked    uint64         // the highest request number sent
 	released map[Event]bool // those that it has sent, with no height or time
@@ -89,13 +90,24 @@ func (d *Device) add(e Event) {
 
 func (d *Device) addLocked(e Event) {
 	e.At = d.recorder.now()
+	d.noteSteps(e.At)
 	d.closeRun()
 	d.trace.Append(e)
+}
+
+// noteSteps comes before each event, so that none is read by a date that had already jumped.
+func (d *Device) noteSteps(at time.Duration) {
+	for _, by := range d.recorder.stepsSoFar().each[d.stepped:] {
+		d.closeRun()
+		d.trace.Append(Event{Kind: Stepped, At: at, Ahead: by})
+		d.stepped++
+	}
 }
 
 // extend folds a spend into the open run, which is what keeps 500 spends to
 // some twenty bytes.
 func (d *Device) extend(e Event) {
+	d.noteSteps(e.At)
 	switch run := d.run; {
 	case run != nil && run.Kind == Saved && e.Kind == Saved && e.Seq == run.Seq+1 && e.Receipts == run.Receipts:
 		run.At, run.Seq = e.At, e.Seq

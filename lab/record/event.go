@@ -64,6 +64,9 @@ const (
 	// Missing is the trace of a device whose record was lost. Any entries that it made up to Seq had receipts.
 	// Restored follows if the workload restores it.
 	Missing
+	// Stepped is the machine's date having jumped by Ahead, which may be negative, since the event before: it was set, or the machine
+	// was suspended. Every clock on the machine has jumped with it, but At has not.
+	Stepped
 )
 
 // Event is one step of a device's trace.

@@ -7,6 +7,7 @@ package record
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -58,6 +59,9 @@ type Record struct {
 type Recorder struct {
 	terms Terms
 	start time.Time
+	// drift is how far the machine's date has moved against its monotonic clock since start.
+	drift func() time.Duration
+	steps atomic.Pointer[steps]
 
 	mu        sync.Mutex
 	accounts  []Account
@@ -68,9 +72,12 @@ type Recorder struct {
 }
 
 // New starts a record. Its times are taken from this process's monotonic
-// clock, whatever the simulated devices' own clocks say.
+// clock, whatever the simulated devices' own clocks say. If the machine's date jumps, each trace says so.
 func New(terms Terms) *Recorder {
-	return &Recorder{terms: terms, start: time.Now(), sightings: map[Sighting]struct{}{}}
+	r := &Recorder{terms: terms, start: time.Now(), sightings: map[Sighting]struct{}{}}
+	r.drift = func() time.Duration { now := time.Now(); return now.Round(0).Sub(r.start) - now.Sub(r.start) }
+	r.steps.Store(new(steps))
+	return r
 }
 
 // Account notes an account. Every account of the ledger but the reserve must

@@ -108,3 +108,26 @@ func TestTheFullBurstFitsIn64MiB(t *testing.T) {
 	}
 	t.Logf("a shard takes %d bytes", file.Len())
 }
+
+func TestAJumpOfTheMachinesDateIsInEveryTraceBeforeItsNextEvent(t *testing.T) {
+	r, drift := New(Terms{}), time.Duration(0)
+	r.drift = func() time.Duration { return drift }
+	d, idle := r.Device(1, 1), r.Device(2, 1)
+	for seq, by := range []time.Duration{0, time.Millisecond, 91 * time.Second, -time.Minute} {
+		drift = by
+		_ = d.Spend(7, 10, false, func() (uint64, error) { return uint64(seq + 1), nil })
+	}
+	idle.Lost()
+	forward, back := Event{Kind: Stepped, Ahead: 91 * time.Second}, Event{Kind: Stepped, Ahead: -151 * time.Second}
+	if got := eventsOf(t, r); len(got) != 5 || got[0].Count != 2 || got[1] != forward || got[3] != back {
+		t.Fatalf("got %+v", got)
+	}
+	events, _ := r.Record().Traces[1].Events()
+	calendar := Calendar{Began: 1e6}
+	for _, e := range events {
+		calendar.Note(e)
+	}
+	if len(events) != 3 || calendar.Date(time.Second) != 1e6-59e3 || calendar.SetBack() != 151*time.Second {
+		t.Fatalf("the idle device has %+v, which gives %+v", events, calendar)
+	}
+}
