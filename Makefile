@@ -71,9 +71,7 @@ FUZZTIME ?= 5m
 FUZZJOBS ?= 4
 fuzz:
 	@grep -rEo --include='*_test.go' '^func Fuzz\w*' . | sed -E 's|/[^/]*:func | |' | grep -E '$(FUZZ)' | \
-		xargs -P $(FUZZJOBS) -L 1 sh -c \
-		'out=$$($(GO) test $$0 -run "^$$" -fuzz "^$$1$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 20x -parallel 1 2>&1) || { echo "$$out"; exit 1; }; \
-		echo "ok $$0 $$1: $$(echo "$$out" | grep execs | tail -1)"'
+		xargs -P $(FUZZJOBS) -L 1 tools/fuzz/run '$(GO)' $(FUZZTIME)
 
 ## mutate: plant small bugs and list those that a package's own tests miss; MUTATE=device/pay.go picks folders or files
 # The ledger's exhaustive model is left out, for it would add a minute to each bug that is missed.

@@ -188,12 +188,12 @@ func TestLong_AGatheringGoesOnWithoutALateShardAndTheRestAreJudged(t *testing.T)
 	takeTurn(t)
 	dir := t.TempDir()
 	enrolment, key := enrolOnACommittee(t, dir, "testdata/receipts.json")
-	probe, err := net.Listen("tcp", "127.0.0.1:0")
+	port, release, err := local.ReservePorts()
 	if err != nil {
 		t.Fatal(err)
 	}
-	address, records := probe.Addr().String(), filepath.Join(dir, "records")
-	probe.Close()
+	defer release()
+	address, records := net.JoinHostPort("127.0.0.1", strconv.Itoa(port)), filepath.Join(dir, "records")
 	shard := func(status int, i string) {
 		call(t, status, new(any), "shard", "http://"+address, "--index", i, "--of", "3", "--processes", filepath.Join(dir, "devices"), "--out", filepath.Join(dir, i))
 	}

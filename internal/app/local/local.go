@@ -63,8 +63,8 @@ func Create(spec Spec) (c *Committee, err error) {
 	c = &Committee{Dir: spec.Dir, Port: spec.Port, binary: spec.Binary, releasePorts: func() {}}
 	if c.Port == 0 {
 		c.Port, c.releasePorts, err = ReservePorts()
-	} else {
-		err = checkFree(c.Port, 1+size*portsPerNode) // now, because the charter fixes them for good
+	} else if err = checkFree(c.Port, 1+size*portsPerNode); err == nil { // now, because the charter fixes them for good
+		c.releasePorts = keepPorts(c.Port)
 	}
 	if err != nil {
 		return nil, err
@@ -182,6 +182,7 @@ func Open(dir, binary string) (*Committee, error) {
 		return nil, err
 	}
 	c.Port = first.Port - 1
+	c.releasePorts = keepPorts(c.Port)
 	return c, nil
 }
 

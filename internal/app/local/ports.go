@@ -53,6 +53,16 @@ func ReservePorts() (first int, release func(), err error) {
 	return 0, nil, errors.New("no block of 100 ports is free on this machine")
 }
 
+// keepPorts marks a block that was chosen by hand or in an earlier run, so that ReservePorts does not pick
+// it while its nodes are down. If it is marked already, that is by whoever reserved it for the caller.
+func keepPorts(first int) (release func()) {
+	marker, err := net.Listen("tcp", loopback(first+portBlock-1))
+	if err != nil {
+		return func() {}
+	}
+	return func() { marker.Close() }
+}
+
 // checkFree fails if any of count ports is taken.
 func checkFree(first, count int) error {
 	for port := first; port < first+count; port++ {

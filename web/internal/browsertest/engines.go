@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -18,6 +17,7 @@ import (
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 )
 
@@ -182,10 +182,10 @@ func (p *Phone) launch(program string, args ...string) (kill func()) {
 }
 
 func freePort(t testing.TB) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	port, release, err := local.ReservePorts()
 	require.NoError(t, err)
-	defer listener.Close()
-	return fmt.Sprint(listener.Addr().(*net.TCPAddr).Port)
+	t.Cleanup(release)
+	return fmt.Sprint(port)
 }
 
 // A control is a browser's remote control: numbered JSON calls and their replies, with events between them.

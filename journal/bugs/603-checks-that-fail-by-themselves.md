@@ -1,0 +1,25 @@
+Status: fixed
+
+# 603: Checks that failed with nothing wrong in the system
+
+## Runs side by side took each other's ports
+
+**How it showed.** A review reported it of labs, and kept no log. We could not bring it back: 24 labs at 13a9591, twelve at a time, all passed. So we read every place that chooses a port,
+and closed the three ways that we found. Which of them the review met is not known.
+
+- A block of ports was marked as taken only if it had been picked. One that was given with `--port`, or whose folder was opened again, could be picked by another run while its nodes were down. All are now marked.
+- The test of a gathering, and the browsers' remote controls, asked the kernel for a port, closed it, and used it later. They now reserve a block.
+- The checks from outside used ports from 9000 and 10000 on loopback addresses of their own. A test that picked such a block saw it free, and its nodes that listen on all addresses then could not start. They now use ports from 4000 and 5000.
+
+**Tests.** `TestACommitteeKeepsItsPortsWhileItsNodesAreDownHoweverItCameByThem`, which fails without the first fix, and `TestCallersAtOnceGetDifferentBlocks`, in `internal/app/local`. The other two fixes have no test of their own.
+
+**The cost.** `up` listens on the last port of its block.
+
+## `make fuzz` failed with only "context deadline exceeded"
+
+**The cause** is a race in Go's fuzzing driver. When the time is up it compares the error with that of its workers' context, which may not have been told yet, and then reports its own deadline as a failure.
+An empty fuzzer that ran for 150 ms failed so 9 times in at most 400 runs.
+
+**The fix.** `tools/fuzz/run` passes a fuzzer whose failure says that line and nothing else. In the driver any real failure takes that error's place, so none is hidden.
+
+**Test.** `TestAFuzzerPassesIfOnlyItsTimeRanOut`, in `tools/fuzz`.
