@@ -9,7 +9,7 @@ CORES     ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 # CometBFT links gRPC, whose tracing page stops the linker from dropping unused methods. Without it the node is 20 MB smaller.
 TAGS = -tags grpcnotrace
 
-.PHONY: help wasm build dist run test test-long sim stories model bench fuzz mutate lint clean
+.PHONY: help wasm build dist run test test-long sim stories model bench fuzz check-outside mutate lint clean
 
 .DEFAULT_GOAL := build
 
@@ -72,6 +72,16 @@ FUZZJOBS ?= 4
 fuzz:
 	@grep -rEo --include='*_test.go' '^func Fuzz\w*' . | sed -E 's|/[^/]*:func | |' | grep -E '$(FUZZ)' | \
 		xargs -P $(FUZZJOBS) -L 1 tools/fuzz/run '$(GO)' $(FUZZTIME)
+
+## check-outside: hold a real committee under faults to checks/PROMISES.md, on the seed SEED or a new one; a quarter of an hour
+# Debian's python3-cryptography is for its own Python, which may not be the first on the path.
+PYTHON ?= $(firstword $(wildcard /usr/bin/python3) python3)
+SEED   ?= $(shell date +%s)
+check-outside: build
+	$(PYTHON) checks/protocol/clocks.py . bin
+	seed=$(SEED); echo "seed $$seed"; \
+	$(PYTHON) checks/protocol/run.py bin $$seed 500; first=$$?; \
+	$(PYTHON) checks/commands/run.py bin $$seed 150 && exit $$first
 
 ## mutate: plant small bugs and list those that a package's own tests miss; MUTATE=device/pay.go picks folders or files
 # The ledger's exhaustive model is left out, for it would add a minute to each bug that is missed.

@@ -93,6 +93,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The second measurements](second-measurements.md) | Every run after the sync was rebuilt, with the misses, and against earlier versions. |
 | [What the restructuring, upgrades and dues cost](cost-of-restructuring.md) | The same waits and CPU, a little more memory, and more lines. A monthly charge costs some devices a second request. |
 | [Runs under faults](fault-runs.md) | Power cuts, partitions and liars on separate machines, and the independent checks. |
+| [The checks from outside](outside-checks.md) | Each run of the programs in `checks/`, and what it found. |
 | [The checker](checker.md) | Judge a small record of what devices saw, with none of the ledger's code. |
 | [Stories](stories.md) | Draw whole stories of devices and their members from a seed, and judge each step by a naive model. |
 | [Simulating whole nodes](simulation.md) | Virtual time and a few edits to Go's runtime, so that a seed repeats exactly with CometBFT in it; liars that forge votes. |
