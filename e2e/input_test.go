@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -97,5 +98,23 @@ func TestMembersCommandLinksNoEngine(t *testing.T) {
 	out, err := exec.Command("go", "version", "-m", testbin.Path(t, "tallyline")).Output()
 	if modules := string(out); err != nil || !strings.Contains(modules, "cobra") || strings.Contains(modules, "cometbft") || strings.Contains(modules, "pebble") {
 		t.Errorf("%v:\n%s", err, out)
+	}
+}
+
+// With a full disk, `report --csv > file` must not leave a short file and say that all is well.
+func TestAnAnswerInTextThatCannotBeWrittenIsAFailure(t *testing.T) {
+	w := sharedWorld(t)
+	shop := w.member("shop", "100")
+	unwritable := fixture.Must(os.Open(os.DevNull))
+	defer unwritable.Close()
+	for _, line := range []string{
+		"report STEWARD dormant --csv",
+		"statement CHARTER --recovery shop.key",
+		"account limit STEWARD --account " + shop + " 5",
+		"--help",
+	} {
+		cmd := w.command(line)
+		cmd.Stdout = unwritable
+		w.equal("a failure of "+line, cmd.Run() != nil, true)
 	}
 }

@@ -82,8 +82,22 @@ func Print(cmd *cobra.Command, result Result) error {
 	if JSON(cmd) {
 		return WriteJSON(cmd.OutOrStdout(), result)
 	}
-	result.Text(cmd.OutOrStdout())
-	return nil
+	out := &checkedWriter{to: cmd.OutOrStdout()}
+	result.Text(out)
+	return out.err
+}
+
+// A checkedWriter keeps its first error, for code that prints without looking, and writes nothing after it.
+type checkedWriter struct {
+	to  io.Writer
+	err error
+}
+
+func (w *checkedWriter) Write(b []byte) (n int, _ error) {
+	if w.err == nil {
+		n, w.err = w.to.Write(b)
+	}
+	return n, w.err
 }
 
 // WriteJSON prints the one object of a command whose text is not a Result.
@@ -136,11 +150,14 @@ func Execute(ctx context.Context, root *cobra.Command, args []string, stdout, st
 	addVersion(root)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.SetArgs(args)
-	root.SetOut(stdout)
+	out := &checkedWriter{to: stdout}
+	root.SetOut(out)
 	root.SetErr(stderr)
 	cmd, err := root.ExecuteContextC(ctx)
-	if err == nil {
+	if err == nil && out.err == nil {
 		return ExitDone
+	} else if err == nil {
+		err = &actionError{err: out.err, printed: true}
 	}
 
 	failed, ran := errors.AsType[*actionError](err)

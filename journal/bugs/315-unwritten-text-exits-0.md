@@ -1,0 +1,13 @@
+Status: fixed
+
+# 315: Text that cannot be written exits 0
+
+**How it showed.** With a full disk, `report --csv > file` left a short file and exited 0. So did `statement`, and every answer in text.
+
+**Cause.** Text is printed with calls whose errors nobody read.
+
+**Fix.** Each command's standard output keeps its first error, and a command whose output had one fails, whoever did the printing.
+
+**Tests.** `TestAnAnswerInTextThatCannotBeWrittenIsAFailure`.
+
+**Cost.** None.
