@@ -162,3 +162,20 @@ func TestDeviceJoinsWithoutEverSeeingTheRecoveryKey(t *testing.T) {
 	w.equal("its number", w.do("device join --device phone --account %s", farm).Device, added)
 	w.equal("its grant", w.do("sync --device phone --want 100.00").Remaining, 100_00)
 }
+
+// A member's recovery key is stolen, so the stewards invite them again. The member gives --new the name that the key has always had.
+// The command must refuse, or make a new key. It must not put the stolen one back to use.
+func TestAcceptingAnInvitationDoesNotBringBackTheOldKey(t *testing.T) {
+	w := sharedWorld(t)
+	farm := w.member("farm", "100")
+	w.write("stolen.key", w.read("farm.key"))
+	w.do("account invite STEWARD --account %s --new invitation", farm)
+	w.refused("not_allowed", "device add CHARTER --recovery stolen.key --device thiefs")
+
+	w.refused("file_exists", "account accept CHARTER --device phone --new farm.key invitation")
+	w.refused("not_allowed", "device add CHARTER --recovery stolen.key --device thiefs")
+
+	w.do("account accept CHARTER --device phone --new second.key invitation")
+	w.do("account invite STEWARD --account %s --new another", farm)
+	w.refused("file_exists", "account accept CHARTER --device phone --new second.key another")
+}

@@ -2,8 +2,11 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
+	"os"
 	"path"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -53,7 +56,7 @@ INVITATION is a steward's link, its words, or a file that has them. If this is c
 		} else if err != nil {
 			return nil, err
 		}
-		recovery, err := ownRecoveryKey(*file, invitation)
+		recovery, err := ownRecoveryKey(*file, *dir, invitation)
 		if err != nil {
 			return nil, err
 		}
@@ -68,14 +71,25 @@ INVITATION is a steward's link, its words, or a file that has them. If this is c
 }
 
 // ownRecoveryKey saves a new key before the committee hears of it, or reads the one that an earlier try saved.
-func ownRecoveryKey(file string, invitation protocol.RecoveryKey) (protocol.RecoveryKey, error) {
+// A mark in the device's folder says which keys were made for this invitation. Any other may be the very key that
+// the invitation is to void.
+func ownRecoveryKey(file, dir string, invitation protocol.RecoveryKey) (protocol.RecoveryKey, error) {
+	mark := func(key protocol.RecoveryKey) string {
+		pair := protocol.HashOf(fmt.Append(nil, invitation.Public(), key.Public(), key.Account))
+		return filepath.Join(dir, "accepting-"+pair.ShortHash().String())
+	}
 	key, err := keyfile.ReadRecovery(file)
 	if errors.Is(err, fs.ErrNotExist) {
 		key = protocol.NewRecoveryKey(invitation.Account)
+		if err := keyfile.Replace(mark(key), nil); err != nil {
+			return key, err
+		}
 		return key, keyfile.WriteRecovery(file, key)
+	} else if err != nil {
+		return key, err
 	}
-	if err == nil && (key.Account != invitation.Account || key == invitation) {
-		err = cli.Errorf("file_exists", "%s holds another key; choose a new path", file)
+	if _, err = os.Stat(mark(key)); errors.Is(err, fs.ErrNotExist) {
+		err = cli.Errorf("file_exists", "%s holds a key that was not made for this invitation and this device; choose a new path", file)
 	}
 	return key, err
 }
