@@ -1,12 +1,16 @@
 package client_test
 
 import (
+	"crypto/ed25519"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	. "ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
@@ -92,4 +96,36 @@ func TestARetriedInvitationIsVoidIfTheDeviceMayNotReadTheAccount(t *testing.T) {
 	require.NoError(t, n.client().Accept(n.soon(), phone.Device, NewDevice{}, invitation, recovery))
 	fixture.Must(n.client().Order(n.soon(), protocol.Action{Kind: protocol.ReportLost, Account: invitation.Account, Device: phone.Identity().Device}, recovery.Private()))
 	fixture.WantCode(t, n.client().Accept(n.soon(), phone.Device, NewDevice{}, invitation, recovery), InvitationVoid)
+}
+
+// A lying node shows the member's order to the steward who drafted the invitation. The steward accepts first, and then
+// puts in the member's device and recovery key, so that the member's order looks like a repeat.
+func TestAnInvitationThatAStewardTookFirstIsVoidThoughTheMembersKeysWerePutIn(t *testing.T) {
+	n := newNetwork(t)
+	invitation, phone := n.openEmpty(true), n.blank()
+	hidden, stewards := ledgertest.NewKey(), ledgertest.NewKey()
+	order := func(a protocol.Action, key ed25519.PrivateKey) protocol.Result {
+		a.Account = invitation.Account
+		o := protocol.NewOrder(a, protocol.TimeOf(n.Now().Add(time.Hour)))
+		o.Sign(n.Founding.Ledger, key)
+		return n.Confirm(protocol.Command{Order: o}.Encode(n.Founding.Ledger)).Result
+	}
+	var once sync.Once
+	var taken protocol.Result
+	liar := func(command []byte) { // the first node that is asked
+		once.Do(func() {
+			members := fixture.Must(protocol.DecodeCommand(n.Founding.Ledger, command)).Order.Action
+			taken = order(protocol.Action{Kind: protocol.AcceptInvitation, Key: protocol.PublicKeyOf(hidden), Recovery: protocol.PublicKeyOf(stewards)}, invitation.Private())
+			order(protocol.Action{Kind: protocol.AddDevice, Key: members.Key, Name: members.Name}, stewards)
+			order(protocol.Action{Kind: protocol.ReplaceRecovery, Key: members.Recovery}, stewards)
+		})
+	}
+	c := New(n.Founding, clienttest.Nodes{Committee: n.Committee, Overhear: liar}, Options{})
+	if err := c.Accept(n.soon(), phone.Device, NewDevice{Name: "Phone"}, invitation, protocol.NewRecoveryKey(invitation.Account)); err != nil {
+		return
+	}
+	thief := n.newDevice(device.Identity{Key: hidden, Account: taken.Account, Device: taken.Device})
+	if spendable := thief.sync().Remaining; spendable > 0 {
+		t.Fatalf("the member was told that the invitation worked, but the steward's device is on the account, and can pay %s", spendable)
+	}
 }

@@ -12,11 +12,12 @@ func (l *Ledger) invite(id protocol.AccountID) {
 
 // mayAccept reports whether key is an invitation that has not expired. The recovery key that the acceptance
 // brought in may also repeat the order, so that a member who never got the answer is not told that the invitation
-// is void.
+// is void. A key that an earlier recovery key put in may not: that is the work of somebody who accepted first.
 func (l *Ledger) mayAccept(a *protocol.Action, key protocol.PublicKey) bool {
-	repeats, _ := l.keyOf(a.Account, key)
-	return repeats && key == a.Recovery ||
-		a.Account < l.accounts.len && l.accounts.at(a.Account).recovery == key && l.now < l.accounts.at(a.Account).invitedUntil
+	if isRecovery, _ := l.keyOf(a.Account, key); isRecovery {
+		return key == a.Recovery && !l.accounts.at(a.Account).selfReset
+	}
+	return a.Account < l.accounts.len && l.accounts.at(a.Account).recovery == key && l.now < l.accounts.at(a.Account).invitedUntil
 }
 
 // acceptInvitation gives an account the member's own recovery key, and one device. That device may be enrolled

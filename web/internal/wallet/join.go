@@ -48,8 +48,12 @@ func (w *Wallet) ReadKey(ctx context.Context, k Key) (Key, error) {
 	switch _, err := w.DevicesOf(ctx, k); protocol.CodeOf(err) {
 	case protocol.NotAllowed:
 		return Key{}, err
-	case protocol.OK, protocol.BadRecoveryKey:
-		k.Invited = err != nil
+	case protocol.BadRecoveryKey:
+		k.Invited = true
+	case protocol.OK:
+		if k.Invited { // Somebody who accepted it first may have made it the recovery key.
+			return Key{}, protocol.Errorf(client.InvitationVoid, "these words are no open invitation; if a steward sent them, ask for another")
+		}
 	}
 	return Key{Key: key.Text(), Invited: k.Invited}, nil // with no answer, the member's choice stands
 }
@@ -184,10 +188,14 @@ func (w *Wallet) NewSheet(ctx context.Context, k Key) (None, error) {
 }
 
 // awaitsSheet reports whether the wallet still holds the account's recovery key, which must then go onto paper.
+// Accepting leaves one device in use. If there are more, somebody else accepted first, and put this key in to hide that.
 func (w *Wallet) awaitsSheet(account *protocol.AccountView) bool {
 	text, _ := w.recovery.Read() // the next sync looks again
 	key, err := protocol.ParseRecoveryKey(text)
-	return err == nil && account != nil && account.Recovery == key.Public()
+	another := func(d protocol.DeviceView) bool {
+		return !d.Lost && d.Key != protocol.PublicKeyOf(w.device.Identity().Key)
+	}
+	return err == nil && account != nil && account.Recovery == key.Public() && !slices.ContainsFunc(account.Devices, another)
 }
 
 func (w *Wallet) keepRecoveryKey(text string) error {
