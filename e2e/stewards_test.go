@@ -166,3 +166,23 @@ func TestAnOrdersFileShowsOnlyWhatIsSigned(t *testing.T) {
 		}
 	}
 }
+
+// The stewards remove Ada for dishonesty. She has drafted an invitation, which only the others have signed.
+func TestARemovedStewardCannotTakeAnAccount(t *testing.T) {
+	w := twoOfThree(t)
+	invite := func(name, file string) {
+		account := w.do("account open STEWARD --key ben.key --name %s --limit 100 --recovery %[1]s.key", name).Account
+		w.do("account invite CHARTER --account %s --new %s --draft %[2]s.json", account, file)
+		w.do("order sign STEWARD --key ben.key %s.json", file)
+		w.do("order submit CHARTER %s.json", file)
+	}
+	invite("farm", "early")
+	invite("shop", "invitation")
+	w.do("steward change STEWARD --key ben.key --threshold 1 --timeout 100s") // which removes nobody
+	w.do("account accept CHARTER --device farms --new own.key early")
+
+	w.do("steward change STEWARD --key ben.key --remove ada --timeout 100s")
+	w.refused("invitation_void", "account accept CHARTER --device adas --new taken.key invitation")
+	invite("mill", "later")
+	w.do("account accept CHARTER --device mills --new mills.key later")
+}

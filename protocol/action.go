@@ -144,7 +144,7 @@ var ActionSpecs = []ActionSpec{{
 }, {
 	Kind: AppointClerk, sets: "clerk", fields: []field{clerkField}, says: sayClerk,
 }, {
-	Kind: DismissClerk, sets: "clerk", says: func(*Action) Sentence { return Sentence{"dismiss the clerk"} },
+	Kind: DismissClerk, sets: "clerk", says: func(*Action) Sentence { return Sentence{"dismiss the clerk, and void the clerk's open invitations"} },
 }, {
 	Kind: ChangeCommittee, fields: []field{committeeField}, lists: listCommittee,
 	says: func(a *Action) Sentence { return a.Committee.changesFrom(new(Committee)) }, // Roster.Describe says less

@@ -101,6 +101,11 @@ func (b *Bylaws) IsSteward(key PublicKey) bool {
 	return slices.ContainsFunc(b.Stewards, func(s Steward) bool { return s.Key == key })
 }
 
+// LosesStewardTo reports whether some steward's key is none under next.
+func (b *Bylaws) LosesStewardTo(next *Bylaws) bool {
+	return slices.ContainsFunc(b.Stewards, func(s Steward) bool { return !next.IsSteward(s.Key) })
+}
+
 // StewardsAmong counts the stewards in a verified list of signatures.
 func (b *Bylaws) StewardsAmong(list []Endorsement) (n int) {
 	for _, e := range list {
@@ -164,6 +169,7 @@ func (m *Committee) changes(before *Committee) (changes []string) {
 	for _, s := range before.Stewards {
 		say(!slices.Contains(m.Stewards, s), "remove the steward %q, whose key is %s", s.Name, s.Key)
 	}
+	say(before.LosesStewardTo(&m.Bylaws), "void every invitation that is still open")
 	for _, s := range m.Stewards {
 		say(!slices.Contains(before.Stewards, s), "make %q a steward, with the key %s", s.Name, s.Key)
 	}

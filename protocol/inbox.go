@@ -128,5 +128,5 @@ func clerkField(a *Action, c *codec.Codec) {
 
 func sayClerk(a *Action) Sentence {
 	return Sentence{"let the clerk ", quoted(a.Clerk.Name), " alone open up to ", a.Clerk.Accounts, " accounts, with credit limits of up to ",
-		a.Clerk.Limit, " each, in place of any earlier clerk. The clerk's key is ", a.Clerk.Key}
+		a.Clerk.Limit, " each, in place of any earlier clerk, whose open invitations end if the key changes. The clerk's key is ", a.Clerk.Key}
 }

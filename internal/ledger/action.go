@@ -54,7 +54,7 @@ var effects = map[protocol.ActionKind]effect{
 	protocol.Resume:    {aMember, always(func(l *Ledger, a allowedAction) { l.editAccount(a.Account).paused = false })},
 	protocol.Invite: {aMember, always(func(l *Ledger, a allowedAction) {
 		l.replaceRecovery(a.Account, a.Key, a.byStewards)
-		l.invite(a.Account)
+		l.invite(a.Account, a.byStewards)
 	})},
 	protocol.AcceptInvitation: {aMember, (*Ledger).acceptInvitation},
 	protocol.ReplaceRecovery:  {aMember, always(func(l *Ledger, a allowedAction) { l.replaceRecovery(a.Account, a.Key, a.byStewards) })},
@@ -65,7 +65,7 @@ var effects = map[protocol.ActionKind]effect{
 	protocol.Propose:          {theLedger, (*Ledger).propose},
 	protocol.Withdraw:         {theLedger, (*Ledger).withdraw},
 	protocol.AppointClerk:     {theLedger, (*Ledger).appointClerk},
-	protocol.DismissClerk:     {theLedger, always(func(l *Ledger, _ allowedAction) { l.clerk = protocol.Clerk{} })},
+	protocol.DismissClerk:     {theLedger, always(func(l *Ledger, _ allowedAction) { l.setClerk(protocol.Clerk{}) })},
 	protocol.ChangeCommittee:  {theLedger, (*Ledger).changeCommittee},
 	protocol.Recover:          {theLedger, (*Ledger).changeCommittee},
 	protocol.SetLimits:        {theLedger, (*Ledger).setLimits},
@@ -122,7 +122,7 @@ func (l *Ledger) openAccounts(a allowedAction) protocol.Result {
 	for _, o := range a.Openings {
 		id := l.addAccount(account{limit: o.Limit, setLimit: o.Limit, recovery: o.Recovery}, o.Name)
 		if o.Invited {
-			l.invite(id)
+			l.invite(id, a.byStewards)
 		}
 		for _, e := range o.Devices {
 			l.enrol(id, e.Key, e.Name)

@@ -98,7 +98,7 @@ func (a *account) walk(c *codec.Codec) {
 	codec.Signed(c, &a.invitedUntil)
 	codec.Signed(c, &a.newest, &a.main)
 	codec.Signed(c, &a.generation, &a.enrolments)
-	c.Flags(&a.capSet, &a.paused, &a.suspended, &a.selfReset, &a.closed)
+	c.Flags(&a.capSet, &a.paused, &a.suspended, &a.selfReset, &a.closed, &a.clerkInvited)
 }
 
 func (m *metClaim) walk(c *codec.Codec) {

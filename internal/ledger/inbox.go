@@ -209,8 +209,15 @@ func (l *Ledger) appointClerk(a allowedAction) protocol.Result {
 	if slices.ContainsFunc(l.bylaws, func(b protocol.Bylaws) bool { return b.IsSteward(a.Clerk.Key) }) {
 		return protocol.Result{Code: protocol.StewardsKey}
 	}
-	l.clerk = a.Clerk
+	l.setClerk(a.Clerk)
 	return protocol.Result{}
+}
+
+func (l *Ledger) setClerk(next protocol.Clerk) {
+	if next.Key != l.clerk.Key {
+		l.voidInvitations(true)
+	}
+	l.clerk = next
 }
 
 func (s *state) walkInbox(st *stream) {

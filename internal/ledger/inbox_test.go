@@ -208,3 +208,27 @@ func TestAStewardsKeyIsNeverTheClerks(t *testing.T) {
 	}
 	equal(t, w.order(openings(3, 1), dara).Code, p.NotAllowed)
 }
+
+func TestAClerkWhoLeavesCannotTakeAnAccount(t *testing.T) {
+	clerk := fixture.Key("clerk")
+	appoint := func(name string) p.Action {
+		return p.Action{Kind: p.AppointClerk, Clerk: p.Clerk{Key: fixture.Public(name), Limit: 100, Accounts: 4}}
+	}
+	for _, c := range []struct {
+		then p.Action
+		want p.Code
+	}{{appoint("clerk"), p.OK}, {appoint("another"), p.NotAllowed}, {p.Action{Kind: p.DismissClerk}, p.NotAllowed}} {
+		w := newWorld(t)
+		equal(t, w.order(appoint("clerk")).Code, p.OK)
+		invite := func(letter string) p.Action {
+			return p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: letter, Recovery: fixture.Public(letter), Invited: true}}}
+		}
+		accept := func(account p.AccountID, letter string) p.Code {
+			return w.order(p.Action{Kind: p.AcceptInvitation, Account: account, Key: fixture.Public("phone"), Recovery: fixture.Public("sheet")}, fixture.Key(letter)).Code
+		}
+		clerks, stewards := w.order(invite("clerk's"), clerk).Account, w.order(invite("stewards'")).Account
+		equal(t, w.order(c.then).Code, p.OK)
+		equal(t, accept(clerks, "clerk's"), c.want)
+		equal(t, accept(stewards, "stewards'"), p.OK)
+	}
+}

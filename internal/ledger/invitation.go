@@ -6,8 +6,19 @@ import "ferrowmere.coop/tallyline/protocol"
 // accepted, once. So if somebody else uses it, the member finds out, because it no longer works.
 
 // invite makes an account's recovery key an invitation.
-func (l *Ledger) invite(id protocol.AccountID) {
-	l.editAccount(id).invitedUntil = l.now.Add(protocol.InvitationLife)
+func (l *Ledger) invite(id protocol.AccountID, byStewards bool) {
+	a := l.editAccount(id)
+	a.invitedUntil, a.clerkInvited = l.now.Add(protocol.InvitationLife), !byStewards
+}
+
+// voidInvitations makes the open invitations expire, or only the clerk's, when somebody who may have seen them leaves office.
+// The ledger cannot tell which steward has seen which, since a drafter need not sign.
+func (l *Ledger) voidInvitations(onlyClerks bool) {
+	for id := range l.accounts.len {
+		if a := l.accounts.at(id); a.invitedUntil > l.now && (a.clerkInvited || !onlyClerks) {
+			l.editAccount(id).invitedUntil = l.now
+		}
+	}
 }
 
 // mayAccept reports whether key is an invitation that has not expired. The recovery key that the acceptance

@@ -231,6 +231,9 @@ func (l *Ledger) finish(idle protocol.Hash) *Applied {
 	}
 	l.outcome = a.Outcome.Hash(l.id)
 	if a.Committee != nil {
+		if l.present().LosesStewardTo(&a.Committee.Bylaws) {
+			l.voidInvitations(false)
+		}
 		l.epoch, l.bylaws = l.epoch+1, append(slices.Clip(l.bylaws), a.Committee.Bylaws)
 		if l.present().IsSteward(l.clerk.Key) { // see appointClerk
 			l.clerk = protocol.Clerk{}

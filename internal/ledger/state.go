@@ -59,7 +59,8 @@ type account struct {
 	advanced        protocol.Amount
 	advanceCap      protocol.Amount // counts only if capSet
 	recovery        protocol.PublicKey
-	invitedUntil    protocol.Time     // unless it is 0, recovery is only an invitation
+	invitedUntil    protocol.Time // unless it is 0, recovery is only an invitation
+	clerkInvited    bool
 	newest          protocol.DeviceID // the head of the list of its devices
 	main            protocol.DeviceID // as the member named it; see mainOf
 
