@@ -197,3 +197,15 @@ func TestAPaymentToAWalletsPrintedCodeNamesItsTill(t *testing.T) {
 	w.says(w.text("receive --device till %s", w.do("pay --device phone %s", printed).Receipt), "Reference: Fare @till7")
 	w.says(w.text("receive --device till %s", w.do("pay --device phone %s --ref Dog", printed).Receipt), "Reference: Dog @till7")
 }
+
+// A browser that is cleared is a new device each time. Retiring one does not help then, and may leave the member with none.
+func TestLong_AMemberWhoHasUsedUpTheEnrolmentsIsNotToldToRetireADevice(t *testing.T) {
+	w := sharedWorld(t)
+	farm := w.member("farm", "100", "phone1")
+	for n := 2; n <= 64; n++ {
+		w.do("device add CHARTER --recovery farm.key --device phone%d --replace all", n)
+	}
+	w.says(w.refused("too_many_enrolments", "device add CHARTER --recovery farm.key --device spare --replace all").Message, "ask the stewards")
+	w.do("sync --device phone64")
+	w.do("device add STEWARD --account %s --device spare", farm)
+}

@@ -166,7 +166,9 @@ func (l *Ledger) roomFor(a allowedAction) protocol.Code {
 		}
 	}
 	switch {
-	case inUse >= protocol.MaxDevices, l.accounts.at(id).enrolments >= maxEnrolments && !a.byStewards:
+	case l.accounts.at(id).enrolments >= maxEnrolments && !a.byStewards:
+		return protocol.TooManyEnrolments
+	case inUse >= protocol.MaxDevices:
 		return protocol.TooManyDevices
 	case l.devices.len > maxRows:
 		return protocol.LedgerFull

@@ -118,7 +118,7 @@ func (w *Wallet) finishJoining(ctx context.Context, c *client.Client, plan joini
 		err = w.keepRecoveryKey("")
 	}
 	code := protocol.CodeOf(err)
-	refused := code == protocol.NotAllowed || code == client.InvitationVoid || code == protocol.UnknownAccount || code == protocol.TooManyDevices || code == protocol.UnknownDevice
+	refused := code == protocol.NotAllowed || code == client.InvitationVoid || code == protocol.UnknownAccount || code == protocol.TooManyDevices || code == protocol.TooManyEnrolments || code == protocol.UnknownDevice
 	if saveErr := w.notebook.Set(func(b *notebook) {
 		switch {
 		case b.Joining == nil: // another tab has finished

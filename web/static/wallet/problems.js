@@ -32,6 +32,7 @@ const refusals = {
   oldPaper: ["invitation_void", "not_allowed"],
   wrongSheet: ["wrong_sheet"],
   fiveDevices: ["too_many_devices"],
+  sheetUsedUp: ["too_many_enrolments"],
   stillArriving: ["receipts_waiting"],
   wrongSecret: ["wrong_secret", "secrets_differ"],
   noPasskey: ["no_passkey"],

@@ -446,6 +446,7 @@ export default {
     wrongWords: "A word is wrong, or that is the wrong code. Compare it with your sheet or invitation, letter by letter.",
     oldPaper: "That invitation or sheet has expired, has been used or replaced, or is for another account. If you have joined already, use your latest recovery sheet. If you have none, ask a steward.",
     wrongSheet: "This wallet opens only with the sheet that you had when it last synced. If you have had a new sheet since, show it the older one. An invitation will not open it, nor a sheet that is for another account.",
+    sheetUsedUp: "This recovery sheet has added as many devices as it can. Keep the devices that you have, and ask a steward for a new invitation.",
     fiveDevices: "Your account already has five devices. Tick one that this device replaces.",
     stillArriving: "Some payments to you are not confirmed yet. Try again in a while.",
     wrongSecret: "That does not match. Try again.",

@@ -445,6 +445,7 @@ export default {
     wrongWords: "Hay una palabra mal, o no es el código correcto. Compáralo con tu hoja o tu invitación, letra a letra.",
     oldPaper: "Esa invitación o esa hoja ha caducado, ya se usó, se sustituyó o es de otra cuenta. Si ya te has unido, usa tu hoja de recuperación más reciente. Si no tienes ninguna, habla con un gestor.",
     wrongSheet: "Esta cartera solo se abre con la hoja que tenías cuando se sincronizó por última vez. Si desde entonces tienes una hoja nueva, muéstrale la anterior. No la abre una invitación, ni la hoja de otra cuenta.",
+    sheetUsedUp: "Esta hoja de recuperación ya no puede añadir más dispositivos. Conserva los que tienes y pide una invitación nueva a un gestor.",
     fiveDevices: "Tu cuenta ya tiene cinco dispositivos. Marca uno al que sustituya este.",
     stillArriving: "Algunos pagos que has recibido aún no están confirmados. Inténtalo dentro de un rato.",
     wrongSecret: "No coincide. Inténtalo otra vez.",

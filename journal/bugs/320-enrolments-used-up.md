@@ -1,0 +1,13 @@
+Status: fixed
+
+# 320: An account's 65th device is told to retire another
+
+**How it showed.** A recovery key had added 64 devices. The next was refused with advice to retire one, which left the member with none, and still refused.
+
+**Cause.** That bound shared its verdict with the bound of five devices in use.
+
+**Fix.** It has its own verdict, `too_many_enrolments`, which says what helps, on the command line and in the wallet.
+
+**Tests.** `TestLong_AMemberWhoHasUsedUpTheEnrolmentsIsNotToldToRetireADevice`.
+
+**Cost.** One more verdict in the protocol.
