@@ -31,6 +31,8 @@ Only the last was built.
 
 ## The design
 
+The memory has since become one smaller budget, which also counts what TLS and HTTP keep: see [bug 201](bugs/201-memory-beneath-the-parsers.md).
+
 - **A body holds what has arrived,** in pieces of 4 KiB. The old buffer doubled as it grew, so its 128 MiB were really several times that.
 - **The memory is 128 KiB for each of the 6,144 places,** and a test holds the largest sync to that size. So if memory runs out,
   somebody is holding more than any sync needs, and there is always such a one to close.

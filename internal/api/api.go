@@ -33,8 +33,12 @@ type Service interface {
 // bodyPiece is how far memory is allocated ahead of what has arrived.
 const bodyPiece = 4 << 10
 
-// placeKey leads from a request's context to its connection.
-type placeKey struct{}
+// These lead from a request's context to its connection, and to what is to be done once its reply has gone.
+type (
+	placeKey   struct{}
+	streamKey  struct{}
+	repliedKey struct{}
+)
 
 func placeOf(ctx context.Context) *door.Conn { return ctx.Value(placeKey{}).(*door.Conn) }
 
@@ -44,6 +48,26 @@ func Caller(ctx context.Context) []any {
 		return p.Names()
 	}
 	return nil
+}
+
+// Hold charges the caller's connection for memory, until release is called. If there is no room, ctx may end.
+func Hold(ctx context.Context, bytes int) (release func()) {
+	p, ok := ctx.Value(placeKey{}).(*door.Conn)
+	if !ok {
+		return func() {}
+	}
+	p.Hold(bytes)
+	return func() { p.Hold(-bytes) }
+}
+
+// OnceReplied calls release when the caller has taken its reply, or gone. For a call from within the node, that is at
+// once. Only the goroutine that serves the call may use it.
+func OnceReplied(ctx context.Context, release func()) {
+	if replied, ok := ctx.Value(repliedKey{}).(*[]func()); ok {
+		*replied = append(*replied, release)
+	} else {
+		release()
+	}
 }
 
 // serve answers one call. The reply is empty if the call has failed. While a request is arriving, it takes only as
@@ -57,11 +81,12 @@ func serve(ctx context.Context, service Service, r *http.Request) []byte {
 	defer func() { p.Hold(-held) }()
 	for err := error(nil); err != io.EOF; {
 		var piece []byte
+		p.Hold(bodyPiece)
+		held += bodyPiece
 		if piece, err = readPiece(body); err != nil && err != io.EOF {
 			return nil
 		}
-		pieces, held = append(pieces, piece), held+len(piece)
-		p.Hold(len(piece))
+		pieces = append(pieces, piece)
 	}
 	r.Trailer = nil // more fields may have followed the body
 	request, err := wire.DecodeRequest(bytes.Join(pieces, nil))

@@ -153,3 +153,29 @@ func TestARequestThatWaitsKeepsNoFields(t *testing.T) {
 	require.Nil(t, request.Trailer)
 	require.Equal(t, "*", reply.Header().Get("Access-Control-Allow-Origin"))
 }
+
+// A releasing Service has something to give back once its reply has gone.
+type releasing struct {
+	echo
+	released chan struct{}
+}
+
+func (s releasing) Read(ctx context.Context, _ []byte) ([]byte, error) {
+	OnceReplied(ctx, func() { close(s.released) })
+	return nil, nil
+}
+
+func TestWhatIsHeldForAReplyIsReleasedOnlyOnceTheCallerHasItOrHasGone(t *testing.T) {
+	conn, _ := net.Pipe()
+	service, place, writing := releasing{released: make(chan struct{})}, door.ForDevices().Admit(conn), make(chan *door.Conn)
+	ctx, body := context.WithValue(t.Context(), placeKey{}, place), bytes.NewReader(wire.Request{Method: wire.Read}.Encode())
+	go newHandler(service).ServeHTTP(unread{httptest.NewRecorder(), place, writing}, httptest.NewRequestWithContext(ctx, http.MethodPost, wire.Path, body))
+	<-writing
+	select {
+	case <-service.released:
+		t.Fatal("it was released before the reply had gone")
+	default:
+	}
+	place.Close()
+	<-service.released
+}

@@ -32,7 +32,7 @@ func NewServer(service Service, gap func() time.Duration, log *slog.Logger) *Ser
 	return &Server{service: service, door: door.ForDevices(), gap: gap, http: &http.Server{
 		Handler:           newHandler(service),
 		Protocols:         &protocols,
-		MaxHeaderBytes:    2 << 10, // net/http adds 4 KiB. Unfinished headers are held uncounted, and clients send no cookies.
+		MaxHeaderBytes:    2 << 10, // net/http adds 4 KiB. Clients send no cookies.
 		ReadHeaderTimeout: 15 * time.Second,
 		ReadTimeout:       requestTimeout,
 		WriteTimeout:      requestTimeout + 2*time.Minute,
@@ -43,11 +43,13 @@ func NewServer(service Service, gap func() time.Duration, log *slog.Logger) *Ser
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 		ConnContext: func(_ context.Context, c net.Conn) context.Context {
 			// net/http does not notice the end of a connection that has sent more after its request.
-			return context.WithValue(underlying(c).Context(), placeKey{}, underlying(c))
+			stream := c.(*door.Stream)
+			return context.WithValue(context.WithValue(stream.Place.Context(), placeKey{}, stream.Place), streamKey{}, stream)
 		},
 		ConnState: func(c net.Conn, state http.ConnState) {
-			if state == http.StateIdle {
-				underlying(c).Idle()
+			if stream := c.(*door.Stream); state == http.StateIdle {
+				stream.AwaitHeaders()
+				stream.Place.Idle()
 			}
 		},
 	}}
@@ -60,9 +62,8 @@ func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
 	if config != nil {
 		config = config.Clone()
 		config.NextProtos = append([]string{"http/1.1"}, config.NextProtos...)
-		listener = tls.NewListener(listener, config)
 	}
-	if err := s.http.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := s.http.Serve(streams{listener, config}); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
@@ -71,20 +72,30 @@ func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
 // Close drops every listener and connection. Callers move on to another node.
 func (s *Server) Close() error { return s.http.Close() }
 
-func underlying(c net.Conn) *door.Conn {
-	if secure, ok := c.(*tls.Conn); ok {
-		c = secure.NetConn()
+// streams gives net/http its connections with TLS and the door's accounts already beneath them.
+type streams struct {
+	net.Listener
+	config *tls.Config
+}
+
+func (l streams) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
 	}
-	return c.(*door.Conn)
+	return c.(*door.Conn).Requests(l.config), nil
 }
 
 // newHandler serves any origin. Every request carries its own signature and no cookie, so a foreign
 // page gains nothing by calling it. A call needs no header, so a browser sends no preflight.
 func newHandler(service Service) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// Parsed, tiny fields take many times their length, and the door does not count them. So none is kept.
+		// Parsed, tiny fields take many times their length. So none is kept.
 		fromPage := r.Header.Get("Origin") != ""
 		r.Header, r.Trailer = nil, nil
+		if stream, ok := r.Context().Value(streamKey{}).(*door.Stream); ok {
+			stream.DropHeaders()
+		}
 		// A ServeMux would redirect some paths, with replies several times as long as the request.
 		if r.Method != http.MethodPost || r.URL.Path != wire.Path {
 			w.WriteHeader(http.StatusNotFound)
@@ -94,9 +105,15 @@ func newHandler(service Service) http.Handler {
 		if fromPage {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 		}
-		reply, place := serve(r.Context(), service, r), placeOf(r.Context())
-		place.Hold(len(reply)) // for as long as the caller takes to read it
-		defer place.Hold(-len(reply))
-		_, _ = w.Write(reply) // fails only if the caller has gone
+		var replied []func()
+		defer func() {
+			for _, release := range replied {
+				release()
+			}
+		}()
+		ctx := context.WithValue(r.Context(), repliedKey{}, &replied)
+		reply := serve(ctx, service, r)
+		defer Hold(ctx, cap(reply))() // for as long as the caller takes to read it
+		_, _ = w.Write(reply)         // fails only if the caller has gone
 	})
 }

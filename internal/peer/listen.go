@@ -52,9 +52,11 @@ func (m *Mesh) answer(conn *door.Conn) {
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(m.ctx, maxSilence)
 	defer cancel()
+	conn.ExpectGreeting()
 	secure := tls.Server(conn, m.tls)
 	if from, err := greet(ctx, secure); err == nil {
 		conn.Leave()
+		conn.Trust()
 		m.admit(secure, from)
 	}
 }

@@ -1,17 +1,20 @@
 // Package door keeps callers who have proved no key from crowding others out of a port.
 //
 // Its rule is that a stranger, meaning a caller that has proved no key, never chooses how much it gets. Each open
-// connection has a place, with a fixed amount of memory in the node and in the kernel. After their handshakes, all
-// strangers together have a fixed share of the node's time.
+// connection has a place, with a fixed amount of memory in the node and in the kernel. Whatever more it makes the node
+// hold is charged to one budget: see memory.go. After their handshakes, all strangers together have a fixed share of
+// the node's time.
 package door
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
@@ -24,9 +27,6 @@ const (
 	sourceShare = 32
 	// connectionGrace is how long a device has to begin its request when the node is full.
 	connectionGrace = 2 * time.Second
-	// ownBodyBytes is how much any connection may hold, whatever the others do: the
-	// largest sync, with room to spare. Larger requests borrow what the others are not using.
-	ownBodyBytes = 128 << 10
 	// The kernel keeps only so much that the node has yet to read: for a caller in its queue, and for one that has a place.
 	queuedUnread, admittedUnread = 16 << 10, 64 << 10
 
@@ -62,8 +62,8 @@ var networkSizes = [...]struct{ bits4, bits6, shares int }{{32, 64, 1}, {24, 48,
 type Door struct {
 	limit, share int           // connections: in all, and for one address
 	grace        time.Duration // what a new connection has before it must have sent anything
-	// bodyBytes is the memory for each place. What one does not use, others may borrow.
-	bodyBytes int
+	// memory is the budget of all the places. One that holds more than bodyBytes of bodies has borrowed it.
+	memory, bodyBytes int
 	// shortStay says that no caller keeps a place for long, so that a stalled one need not make way for a crowd.
 	shortStay bool
 
@@ -73,7 +73,8 @@ type Door struct {
 	mu       sync.Mutex
 	conns    []*Conn
 	networks map[netip.Prefix]*network
-	held     int // bytes of bodies
+	held     int    // of memory
+	entered  uint64 // callers so far
 }
 
 // A network counts the open connections from a range of addresses.
@@ -83,7 +84,11 @@ type network struct {
 }
 
 // ForDevices returns the door of a node's API.
-func ForDevices() *Door { return newDoor(maxConnections, sourceShare, ownBodyBytes, connectionGrace) }
+func ForDevices() *Door {
+	d := newDoor(maxConnections, sourceShare, ownBodyBytes, connectionGrace)
+	d.memory = maxMemory
+	return d
+}
 
 // ForHandshakes returns a door for callers that speak at once, and within seconds Leave or are closed.
 func ForHandshakes(places int) *Door {
@@ -94,7 +99,7 @@ func ForHandshakes(places int) *Door {
 
 func newDoor(limit, share, bodyBytes int, grace time.Duration) *Door {
 	return &Door{
-		limit: limit, share: share, bodyBytes: bodyBytes, grace: grace, networks: map[netip.Prefix]*network{},
+		limit: limit, share: share, memory: limit * bodyBytes, bodyBytes: bodyBytes, grace: grace, networks: map[netip.Prefix]*network{},
 		turns: throttle.NewQueue(1), pace: throttle.NewLimiter[*Door](time.Second),
 	}
 }
@@ -167,7 +172,9 @@ func (d *Door) enter(raw net.Conn) (c, closing *Conn) {
 	address, now := AddressOf(raw), time.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	c = &Conn{Conn: raw, door: d, index: len(d.conns), earned: handshakeBytes, paidUntil: now.Add(d.grace)}
+	d.entered++
+	c = &Conn{Conn: raw, door: d, index: len(d.conns), number: d.entered, earned: handshakeBytes, paidUntil: now.Add(d.grace)}
+	c.mayRead.Store(math.MaxInt64)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	for i, prefix := range networksOf(address) {
 		if d.networks[prefix] == nil {
@@ -198,39 +205,12 @@ func (d *Door) makesWayFor(newcomer *Conn, now time.Time) *Conn {
 	return worst
 }
 
-// Hold counts the memory of a request that has arrived, or of a reply that has yet to go. A negative number releases
-// it. When memory runs short, the door closes a connection that has borrowed some, or a large one that would have to
-// give up its place to this caller anyway.
-func (c *Conn) Hold(bytes int) {
-	d := c.door
-	d.mu.Lock()
-	if c.ctx.Err() == nil {
-		c.held += bytes
-		d.held += bytes
-	}
-	var worst *Conn
-	if d.held > d.limit*d.bodyBytes {
-		now := time.Now()
-		for _, other := range d.conns {
-			mayGo := other.held > d.bodyBytes || other.held > d.bodyBytes/2 && other.yieldsTo(c, now)
-			if mayGo && other.goesBefore(worst, now) {
-				worst = other
-			}
-		}
-		d.remove(worst)
-	}
-	d.mu.Unlock()
-	if worst != nil {
-		worst.Conn.Close()
-	}
-}
-
 func (d *Door) remove(c *Conn) {
 	if c.ctx.Err() != nil {
 		return
 	}
 	c.cancel()
-	d.held -= c.held
+	d.held -= c.memory()
 	last := len(d.conns) - 1
 	d.conns[c.index] = d.conns[last]
 	d.conns[c.index].index = c.index
@@ -248,12 +228,17 @@ type Conn struct {
 	door      *Door
 	index     int // in door.conns
 	networks  [len(networkSizes)]*network
-	held      int // bytes of bodies
-	earned    int // bytes that will pay when the node sends them
+	number    uint64 // in the order of arrival
+	held      int    // bytes of bodies
+	parsed    int    // what is kept of a greeting or of headers
+	buffers   int    // what TLS has grown its buffers to
+	earned    int    // bytes that will pay when the node sends them
 	paidUntil time.Time
 	// Requests that have reached the node, and those that it has answered.
 	arrived, answered int
 	unproved          int // requests since the last that proved a key
+
+	mayRead atomic.Int64 // bytes, until a parser has made something of them
 
 	ctx    context.Context // ends when it loses its place
 	cancel context.CancelFunc
@@ -298,7 +283,12 @@ func (c *Conn) goesBefore(other *Conn, now time.Time) bool {
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
+	room := c.mayRead.Load()
+	if room <= 0 {
+		return 0, errTooMuch
+	}
+	n, err := c.Conn.Read(p[:min(int64(len(p)), room)])
+	c.mayRead.Add(-int64(n))
 	c.pay(n)
 	return n, err
 }
