@@ -11,6 +11,14 @@ func (m *Mesh) Send(to ID, topic Topic, message []byte) {
 	m.sender(route{to, m.prefix + topic}).Send(message)
 }
 
+// SendAndWait is Send, but returns only once the message has left or is lost. It is for one goroutine at a time, for
+// each peer and topic.
+func (m *Mesh) SendAndWait(to ID, topic Topic, message []byte) {
+	if link := m.sender(route{to, m.prefix + topic}); link.Send(message) {
+		_ = link.Drain()
+	}
+}
+
 // Broadcast sends a message to every peer.
 func (m *Mesh) Broadcast(topic Topic, message []byte) {
 	for _, id := range m.Peers() {

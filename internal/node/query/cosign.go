@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/admission"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
@@ -46,6 +47,7 @@ type Cosigners struct {
 	waiting map[uint64]map[peer.ID]chan<- cosignature
 	usual   map[peer.ID]expectation
 	serving map[peer.ID]map[uint64]context.CancelFunc // by the peers' numbers
+	lines   map[peer.ID]*throttle.Queue
 }
 
 // An expectation is how long a peer has lately taken to sign.
@@ -68,7 +70,7 @@ func NewCosigners() *Cosigners {
 	return &Cosigners{
 		last:    uint64(time.Now().UnixNano()), // so that no reply to a previous run of this node is taken for a lie
 		waiting: map[uint64]map[peer.ID]chan<- cosignature{}, usual: map[peer.ID]expectation{},
-		serving: map[peer.ID]map[uint64]context.CancelFunc{},
+		serving: map[peer.ID]map[uint64]context.CancelFunc{}, lines: map[peer.ID]*throttle.Queue{},
 	}
 }
 
@@ -92,6 +94,17 @@ func (c *Cosigners) close(number uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.waiting, number)
+}
+
+// lineTo returns the queue in which requests wait for the link to a peer. The link's own queue is first come, first
+// served, and gives nothing back. In this one readers share the link's time evenly, and a request leaves with its caller.
+func (c *Cosigners) lineTo(id peer.ID) *throttle.Queue {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.lines[id] == nil {
+		c.lines[id] = throttle.NewQueue(1)
+	}
+	return c.lines[id]
 }
 
 // took notes how long a peer took to sign. An overdue reply replaces the average at once.
@@ -142,6 +155,8 @@ func (c *Cosigners) drop(from peer.ID, number uint64) {
 
 // A gathering is one request for signatures.
 type gathering struct {
+	ctx       context.Context // ends with the gathering
+	reader    []any           // whose turn the request takes
 	mesh      *peer.Mesh
 	cosigners *Cosigners
 	request   []byte
@@ -155,7 +170,7 @@ type gathering struct {
 func (c *gathering) ask(more int) {
 	for ; more > 0 && len(c.unasked) > 0; more-- {
 		id := c.unasked[0]
-		c.mesh.Send(id, TopicCosign, c.request)
+		go c.cosigners.lineTo(id).Do(c.ctx, throttle.Ordinary, c.reader, func() { c.mesh.SendAndWait(id, TopicCosign, c.request) })
 		c.asked[id], c.unasked, c.overdue = time.Now(), c.unasked[1:], time.After(c.patience(id))
 	}
 }
@@ -186,18 +201,23 @@ func (c *gathering) judge(r cosignature, message protocol.AnswerMessage) bool {
 }
 
 // gatherVotes signs an answer, and has f peers sign it. It asks another for each that is slow or differs.
-func (s *Service) gatherVotes(ctx context.Context, committee *protocol.Committee, q *protocol.Query, found finding) ([]protocol.Vote, error) {
+func (s *Service) gatherVotes(ctx context.Context, committee *protocol.Committee, reader ledger.Holder, q *protocol.Query, found finding) ([]protocol.Vote, error) {
 	self := s.Home.PublicKey()
 	f, votes := committee.F(), []protocol.Vote{{Node: committee.Index(self), Signature: found.message.Sign(s.Home.Key)}}
 	if q.Alone {
 		return votes, nil
 	}
-	c := &gathering{mesh: s.Mesh, cosigners: s.Cosigners, lookUp: found.took, unasked: others(committee, self), asked: map[peer.ID]time.Time{}}
+	ctx, cancel := context.WithCancel(ctx)
+	c := &gathering{
+		ctx: ctx, reader: []any{q.Key, reader}, mesh: s.Mesh, cosigners: s.Cosigners,
+		lookUp: found.took, unasked: others(committee, self), asked: map[peer.ID]time.Time{},
+	}
 	number, expected, replies := s.Cosigners.open(c.unasked)
 	defer s.Cosigners.close(number)
 	c.request, c.expected = cosignRequest(s.Ledger, number, found.height, *q), expected
 	slices.SortFunc(c.unasked, func(a, b peer.ID) int { return cmp.Compare(expected[a], expected[b]) })
 	defer c.end()
+	defer cancel()
 	c.ask(f)
 	for refused, timeout := 0, time.After(cosignTimeout); len(votes) <= f; {
 		select {

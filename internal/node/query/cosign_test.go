@@ -50,7 +50,7 @@ func TestARequestIsWithdrawnFromPeersThatHaveNotSigned(t *testing.T) {
 	asker.SetPeers(addresses)
 	signer.SetPeers(addresses)
 	signer.Handle(TopicCosign, func(_ peer.ID, message []byte) { heard <- len(message) })
-	c := &gathering{mesh: asker, cosigners: NewCosigners(), request: make([]byte, 100), asked: map[peer.ID]time.Time{}}
+	c := &gathering{ctx: t.Context(), mesh: asker, cosigners: NewCosigners(), request: make([]byte, 100), asked: map[peer.ID]time.Time{}}
 	c.unasked = []peer.ID{signer.Self()}
 	c.ask(1)
 	require.Equal(t, 100, <-heard)

@@ -7,6 +7,7 @@ import (
 	"context"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/admission"
 	"ferrowmere.coop/tallyline/internal/node/home"
@@ -46,7 +47,14 @@ func (s *Service) Read(ctx context.Context, raw []byte) (answer []byte, err erro
 		return nil, err
 	}
 	var q *protocol.Query
-	if gone := s.Gate.Check(ctx, throttle.Ordinary, func() { q, err = s.verifyQuery(raw, s.Home.PublicKey()) }); gone != nil || err != nil {
+	release := func() {}
+	gone := s.Gate.Check(ctx, throttle.Ordinary, func() {
+		if q, err = s.verifyQuery(raw, s.Home.PublicKey()); err == nil {
+			release = api.Hold(ctx, decodedSize(q)) // within the turn, so that only a few are ever uncounted
+		}
+	})
+	defer release()
+	if gone != nil || err != nil {
 		return nil, cmp.Or(gone, err)
 	}
 	if err := s.reach(ctx, q, q.Height); err != nil {
@@ -64,7 +72,7 @@ func (s *Service) Read(ctx context.Context, raw []byte) (answer []byte, err erro
 		if err != nil {
 			return nil, err
 		}
-		defer end()
+		defer api.OnceReplied(ctx, end) // An answer that is not being read takes as much memory as any.
 	}
 	if err := session.HandIn(ctx, reader, q.HandIns); err != nil {
 		return nil, err
@@ -78,14 +86,7 @@ func (s *Service) Read(ctx context.Context, raw []byte) (answer []byte, err erro
 	if err != nil {
 		return nil, err
 	}
-	// The peers may take long. An answer that has no room to wait for them is forgotten, and looked up again once they have signed.
-	size := int64(cap(found.body))
-	if s.Gate.Unsigned.TryAcquire(size) {
-		defer s.Gate.Unsigned.Release(size)
-	} else if !q.Alone {
-		found.body = nil
-	}
-	votes, err := s.gatherVotes(ctx, session.Committee(), q, found)
+	votes, err := s.awaitVotes(ctx, session.Committee(), reader, q, &found)
 	if err == nil && found.body == nil {
 		found, err = s.lookUpAgain(ctx, reader, q, found)
 	}
@@ -93,6 +94,26 @@ func (s *Service) Read(ctx context.Context, raw []byte) (answer []byte, err erro
 		return nil, err
 	}
 	return (&protocol.Answer{Body: found.body, Votes: votes}).Encode(), nil
+}
+
+// awaitVotes has an answer signed. The peers may take long, so a body that has no room to wait for them is forgotten.
+func (s *Service) awaitVotes(ctx context.Context, committee *protocol.Committee, reader ledger.Holder, q *protocol.Query, found *finding) ([]protocol.Vote, error) {
+	size := int64(cap(found.body))
+	if s.Gate.Unsigned.TryAcquire(size) {
+		defer s.Gate.Unsigned.Release(size)
+	} else if !q.Alone {
+		found.body = nil
+	}
+	return s.gatherVotes(ctx, committee, reader, q, *found)
+}
+
+// decodedSize is about how much memory a query takes beyond its bytes, which can be eight times as much.
+func decodedSize(q *protocol.Query) int {
+	size := 16*len(q.Spends) + len(protocol.ShortHash{})*len(q.ShortHashes) + 4*len(q.Accounts) + 24*len(q.HandIns)
+	for _, name := range q.Names {
+		size += 32 + len(name)
+	}
+	return size
 }
 
 // verifyQuery refuses a query that was not signed for one node to answer.

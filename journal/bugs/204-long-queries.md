@@ -1,0 +1,13 @@
+Status: fixed
+# 204: long queries stop everyone's reads
+
+**How it showed.** On lines of 50 Mbit/s, one steward or three members sent the longest queries. None of 100 devices could read its account in 30 s.
+
+**Cause.** A query goes whole to the peers who are to sign its answer. It waited in the link's queue, first come, first served, and stayed there after its caller had gone.
+
+**Fix.** Requests wait for each peer's link in a queue that shares its time evenly among accounts, and among the stewards' keys. The link holds one at a time.
+A request leaves the queue when its caller goes, or when enough others have signed.
+
+**Tests.** `TestLong_OneStewardsLongQueriesCannotStopAllReads` and `TestLong_ThreeMembersLongQueriesCannotStopAllReads`. During the attacks all 100 devices read their accounts, in 0.3 and 1.1 s.
+
+**Cost.** A goroutine and a turn in a queue for each peer that is asked.
