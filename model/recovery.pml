@@ -1,7 +1,7 @@
 /* The recovery of internal/node/recovery, with 2F+1 honest nodes and F liars.
  *
  * The old chain decides up to BLOCKS blocks, which each node saves and signs for at its own pace,
- * until its operator gives it an order. Nodes crash and are wiped at any step before
+ * until its operator gives it an order. Nodes crash, and lose any part of their archive's end, at any step before
  * that, and crash after it. The liars sign every outcome, offer any history, and vote for all or
  * for nothing. The recovery's own chain is taken to do its job: it picks once.
  *
@@ -20,6 +20,7 @@
  * holds: -DF=2 -DBLOCKS=1 -DWATCHED=1
  * fails: -DF=1 -DBLOCKS=1 -DSIGNS_ON_AFTER_THE_ORDER
  * fails: -DF=1 -DBLOCKS=1 -DWIPED_ARCHIVES_COUNT
+ * fails: -DF=1 -DBLOCKS=1 -DA_LOST_END_GOES_UNNOTICED
  * fails: -DF=1 -DBLOCKS=1 -DVOTES_FOR_SHORTER_HISTORIES
  * fails: -DF=1 -DBLOCKS=1 -DNO_REPLAY
  * fails: -DF=1 -DBLOCKS=1 -DVOTES_BEFORE_SAVING
@@ -83,6 +84,12 @@ inline check() {
 #define ON_OLD_CHAIN (!ORDERED(i))
 #endif
 
+#ifdef A_LOST_END_GOES_UNNOTICED
+#define NOTICE(i) skip
+#else
+#define NOTICE(i) lost = lost | BIT(i)
+#endif
+
 proctype node(byte i) {
 end:	do
 	:: d_step { ON_OLD_CHAIN && archive[i] < BLOCKS ->
@@ -90,6 +97,8 @@ end:	do
 		signers[archive[i]] = signers[archive[i]] | BIT(i);
 		check() }
 	:: d_step { !ORDERED(i) && !(lost & BIT(i)) -> archive[i] = 0; lost = lost | BIT(i) }
+	/* The archive's flag holds the highest height signed for, so the node knows of a lost end too. */
+	:: d_step { !ORDERED(i) && archive[i] > 0 -> archive[i]--; NOTICE(i) }
 	/* Catching up: a peer shows a certificate, and serves its block. */
 	:: d_step { archive[i] < BLOCKS && ENOUGH(signers[archive[i] + 1]) -> archive[i]++ }
 	:: d_step { !ORDERED(i) -> ordered = ordered | BIT(i) }

@@ -138,7 +138,7 @@ func (s *Store) Append(block *protocol.Block, postings []protocol.Posting) error
 	return s.check(s.History.Add(block.Height, postings))
 }
 
-// Sync makes every block appended so far durable with one fsync, and returns the durable height.
+// Sync makes every block appended so far durable at once, and returns the durable height.
 func (s *Store) Sync() (uint64, error) {
 	height, err := s.archive.Sync()
 	return height, s.check(err)

@@ -51,6 +51,8 @@ type Archive struct {
 	writing  sync.Mutex
 	last     vfs.File
 	lastSize int64
+	flag     vfs.File // nil unless it is intact
+	slot     int      // of the flag, written last
 
 	certifying, mending sync.Mutex
 	intact              atomic.Bool
@@ -66,9 +68,6 @@ func Open(fsys disk.FS, folder string, volumeSize int64, log *slog.Logger) (*Arc
 	if err != nil {
 		return nil, err
 	}
-	if err := a.loadFlag(); err != nil {
-		return nil, err
-	}
 	first := a.firsts[len(a.firsts)-1]
 	if len(torn) > 0 {
 		// A flipped bit can look like a torn write, so the end is set aside and not deleted.
@@ -81,7 +80,13 @@ func Open(fsys disk.FS, folder string, volumeSize int64, log *slog.Logger) (*Arc
 	// The volume is written again even if it is whole: after a kill or a failed fsync, what was just
 	// read may have been only in the page cache.
 	a.appended = a.height
-	return a, a.begin(first, intact)
+	if err := a.begin(first, intact); err != nil {
+		return nil, err
+	}
+	if err := a.renewFlag(); err != nil {
+		return nil, errors.Join(err, a.last.Close())
+	}
+	return a, nil
 }
 
 func writeAll(parts ...[]byte) func(io.Writer) error {
@@ -133,7 +138,7 @@ func (a *Archive) Append(block Record) error {
 	return err
 }
 
-// Sync makes every block appended so far durable with one fsync, and returns the durable height.
+// Sync makes every block appended so far durable at once, and returns the durable height.
 func (a *Archive) Sync() (uint64, error) {
 	err := a.write(func() error {
 		a.queue.Lock()
@@ -175,6 +180,9 @@ func (a *Archive) extend(records []byte, height uint64) error {
 	if err := a.last.SyncData(); err != nil {
 		return err
 	}
+	if err := a.promise(height); err != nil {
+		return err
+	}
 	a.lastSize += int64(len(records))
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -186,5 +194,8 @@ func (a *Archive) extend(records []byte, height uint64) error {
 func (a *Archive) Close() error {
 	_, err := a.Sync()
 	_ = a.write(func() error { return errClosed }) // Only so that later writes are refused.
+	if a.flag != nil {
+		err = errors.Join(err, a.flag.Close())
+	}
 	return errors.Join(err, a.last.Close())
 }

@@ -16,6 +16,11 @@ func CutAfter(fsys disk.FS, folder string, height uint64) error {
 	if _, _, err := r.load(fsys, folder); err != nil {
 		return err
 	}
+	if r.promised > height && r.lost() == nil { // They are given up on purpose, so the archive stays intact.
+		if err := r.writeFlag(height); err != nil {
+			return err
+		}
+	}
 	for _, first := range slices.Backward(r.firsts) {
 		records, err := r.readVolume(first)
 		if err != nil {

@@ -19,6 +19,9 @@ func Inspect(fsys disk.FS, folder string) error {
 	if !cutShort(tail, r.height+1) {
 		return &DamageError{Path: r.volumes.Path(r.firsts[len(r.firsts)-1]), Height: r.height + 1}
 	}
+	if err := r.lost(); err != nil {
+		return err
+	}
 	firsts, err := r.certificates.Heights()
 	for _, first := range firsts {
 		all, whole, err := r.readCertificates(first)

@@ -1,14 +1,67 @@
 package archive
 
-import "ferrowmere.coop/tallyline/internal/platform/disk"
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"ferrowmere.coop/tallyline/internal/platform/disk"
+)
 
 // An archive is intact if it holds every block whose outcome its node has ever signed. One that was
 // wiped, or made from a backup, is not, however much it has fetched since: a device may hold a
 // certificate that no peer has. The flag lies among the volumes, so that it is lost with them, and
 // no backup copies it.
+//
+// The flag holds the highest height that Sync has promised, since nothing in the volumes tells a torn write from
+// the loss of their end. It has two slots, each in a page of its own and written in turn, so a power cut spares one.
 var intactFormat = disk.Format{Magic: "TLYwhole", Version: 1}
 
-func (a *Archive) flagPath() string { return a.volumes.FS.PathJoin(a.volumes.Folder, "INTACT") }
+const (
+	slots    = 2
+	slotSize = 4096
+)
+
+func slotOffset(slot int) int64 { return disk.HeaderSize + int64(slot)*slotSize }
+
+func (r *Reader) flagPath() string { return r.volumes.FS.PathJoin(r.volumes.Folder, "INTACT") }
+
+// readFlag finds what was promised. Without a flag that can be read, nothing is known to have been.
+func (r *Reader) readFlag() error {
+	data, err := disk.Read(r.volumes.FS, r.flagPath())
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := intactFormat.ReadHeader(bytes.NewReader(data)); errors.Is(err, disk.ErrTooNew) {
+		return fmt.Errorf("%s: %w", r.flagPath(), err)
+	}
+	for slot := range slots {
+		rest := data[min(slotOffset(slot), int64(len(data))):]
+		if mark, err := readRecord(bytes.NewReader(rest), int64(len(rest))); err == nil {
+			r.flagged, r.promised = true, max(r.promised, mark.Height)
+		}
+	}
+	return nil
+}
+
+func (r *Reader) writeFlag(height uint64) error {
+	mark := Record{Height: height}.appendTo(nil)
+	return disk.Replace(r.volumes.FS, r.flagPath(), writeAll(intactFormat.Header(), mark, make([]byte, slotSize-len(mark)), mark))
+}
+
+// lost returns an error if the archive, when it was opened, ended below a height that it had promised.
+func (r *Reader) lost() error {
+	if height := r.Height(); height < r.promised {
+		return fmt.Errorf("blocks %d to %d were saved in %s, and are gone: %w", height+1, r.promised, r.volumes.Folder, disk.ErrDamaged)
+	}
+	return nil
+}
 
 // Intact reports whether the archive is marked as intact.
 func (a *Archive) Intact() bool { return a.intact.Load() }
@@ -18,26 +71,43 @@ func (a *Archive) MarkIntact() error {
 	if a.Intact() {
 		return nil
 	}
-	err := intactFormat.WriteFile(a.volumes.FS, a.flagPath(), nil)
+	return a.write(a.raiseFlag)
+}
+
+func (a *Archive) raiseFlag() (err error) {
+	if a.Intact() {
+		return nil
+	}
+	if err := a.writeFlag(a.Height()); err != nil {
+		return err
+	}
+	a.flag, err = a.volumes.FS.OpenReadWrite(a.flagPath(), vfs.WriteCategoryUnspecified)
 	a.intact.Store(err == nil)
 	return err
 }
 
-// loadFlag reads the flag, and removes it if a kept certificate shows that synced blocks are gone. A torn end alone
-// does not remove it: any power cut can leave one, and a recovery often follows a power cut.
-func (a *Archive) loadFlag() error {
-	if _, err := intactFormat.ReadFile(a.volumes.FS, a.flagPath()); err != nil {
-		return nil // Without a flag that can be read, it is not known to be intact.
-	}
-	kept, _, err := a.readCertificates(a.firsts[len(a.firsts)-1])
-	if err != nil {
-		return err
-	}
-	if len(kept) == 0 || kept[len(kept)-1].Height <= a.height {
-		a.intact.Store(true)
+// promise notes a height whose block is durable, before the node can sign for it.
+func (a *Archive) promise(height uint64) error {
+	if !a.Intact() {
 		return nil
 	}
-	if err := a.volumes.FS.Remove(a.flagPath()); err != nil {
+	a.slot = (a.slot + 1) % slots
+	if _, err := a.flag.WriteAt(Record{Height: height}.appendTo(nil), slotOffset(a.slot)); err != nil {
+		return err
+	}
+	return a.flag.SyncData()
+}
+
+// renewFlag keeps the flag of an archive that has just been opened, unless blocks that it promised are gone.
+func (a *Archive) renewFlag() error {
+	if err := a.lost(); err != nil {
+		a.log.Warn("the archive is not intact until this node has voted again", "reason", err)
+	} else if a.flagged {
+		return a.raiseFlag()
+	}
+	if err := a.volumes.FS.Remove(a.flagPath()); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	return disk.SyncFolder(a.volumes.FS, a.volumes.Folder)

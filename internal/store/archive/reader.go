@@ -26,6 +26,9 @@ type Reader struct {
 	volumes      disk.Series
 	certificates disk.Series
 	damage       chan uint64
+	// What the flag of an intact archive said when it was opened.
+	flagged  bool
+	promised uint64
 
 	mu        sync.Mutex
 	height    uint64
@@ -63,6 +66,9 @@ func (r *Reader) load(fsys disk.FS, folder string) (intact, torn []byte, err err
 	r.volumes = disk.Series{FS: fsys, Folder: folder, Suffix: ".blocks"}
 	r.certificates = disk.Series{FS: fsys, Folder: folder, Suffix: ".certificates"}
 	r.positions, r.damage = map[uint64][]position{}, make(chan uint64, 1)
+	if err := r.readFlag(); err != nil { // first, since a running node raises it last
+		return nil, nil, err
+	}
 	if r.firsts, err = r.volumes.Heights(); err != nil {
 		return nil, nil, err
 	}
