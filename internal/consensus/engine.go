@@ -68,6 +68,14 @@ func (e *Engine) Status() Status {
 	return status
 }
 
+// Proved is the highest height that the peers showed to be decided when the node joined, and false until it has.
+func (e *Engine) Proved() (height uint64, joined bool) {
+	if v := e.voter.Load(); v != nil {
+		return uint64(v.Proved), true
+	}
+	return 0, false
+}
+
 // Voter is the running CometBFT adapter, or nil until the node has joined. It is for tests.
 func (e *Engine) Voter() *comet.Voter { return e.voter.Load() }
 

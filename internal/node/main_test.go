@@ -72,6 +72,13 @@ func runNode(dir, quirk string) error {
 			}
 			return message, 0
 		}
+	case "serves blocks from far away": // as 5 MB take at 10 Mbit/s
+		config.Parts.Intercept = func(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
+			if topic == catchup.TopicSpan && len(message) > 16 {
+				return message, 4 * time.Second
+			}
+			return message, 0
+		}
 	case "claims any rules":
 		config.Parts.Intercept = claimAnyRules
 	case "sends no probes":

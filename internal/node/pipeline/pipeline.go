@@ -103,7 +103,7 @@ func (p *Pipeline) Serving() (*Session, error) {
 	if err := p.Recovery.RolledBack(); err != nil {
 		return nil, err
 	}
-	if s := p.session.Load(); s != nil && p.Replica.Certified() >= s.floor {
+	if s := p.session.Load(); s != nil && s.hasCaughtUp() {
 		return s, nil
 	}
 	if p.Members.Retired() {

@@ -55,8 +55,7 @@ type Session struct {
 	roster    *protocol.Roster // its newest committee is this session's
 	verifier  protocol.Verifier
 	credulous bool
-	// floor is the highest height that a client may already have had confirmed.
-	// Until the node holds a certificate that high, it does not answer clients.
+	// floor is the highest height that the node had applied, or had seen certified, when the session began.
 	floor uint64
 
 	admitter *admission.Admitter
@@ -122,9 +121,20 @@ func (s *Session) QuorumInReach() error {
 	return nil
 }
 
+// hasCaughtUp reports whether the node holds a certificate as high as any that a client can have had before the session.
+// The peers' certificates do not show that height, since a crash loses the newest. Their decided blocks do: of the 2f+1
+// nodes that signed, an honest one is among any 2f peers. That fails if more than f nodes have lost their disks, so a
+// node that knows that it has lost blocks also waits until it has voted again.
+func (s *Session) hasCaughtUp() bool {
+	proved, joined := s.engine.Proved()
+	return joined && s.replica.Certified() >= max(s.floor, proved) && s.replica.Store.Intact()
+}
+
 // HasVoted reports whether the node votes, in a committee that has since certified a block. Peers
 // in reach prove nothing: they may be sitting out, or unable to agree with this node.
-func (s *Session) HasVoted() bool { return s.engine.Status().Voting && s.replica.Certified() > s.floor }
+func (s *Session) HasVoted() bool {
+	return s.engine.Status().Voting && s.hasCaughtUp() && s.replica.Certified() > s.floor
+}
 
 // watchEvery is how often a node looks at its own progress. It sends nothing.
 const watchEvery = 500 * time.Millisecond
