@@ -7,6 +7,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/store/archive"
+	"ferrowmere.coop/tallyline/internal/store/history"
 )
 
 // Copy brings the store in one folder up to the store in another, which may be in use, and returns
@@ -24,6 +25,10 @@ func Copy(ctx context.Context, fsys disk.FS, from, to string) (height uint64, er
 		return 0, err
 	}
 	defer lock.Close()
+	// If a node has ever run there, these may be of other blocks than the copy gets.
+	if err := errors.Join(dropCheckpointsAbove(checkpointsIn(fsys, to), 0), history.Discard(fsys, fsys.PathJoin(to, indexFolder))); err != nil {
+		return 0, err
+	}
 	target, err := archive.Open(fsys, fsys.PathJoin(to, archiveFolder), archive.DefaultVolumeSize, slog.Default())
 	if err != nil {
 		return 0, err

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"slices"
 
 	"ferrowmere.coop/tallyline/internal/ledger"
@@ -33,13 +34,26 @@ func (s *Store) SaveCheckpoint(height uint64, write func(io.Writer) error) error
 	return s.check(s.pruneCheckpoints(height))
 }
 
-// pruneCheckpoints also removes any above the one just saved: they are left from before the archive or the index was cut back.
+// pruneCheckpoints also removes any above the one just saved: they are left from before the index was cut back.
 func (s *Store) pruneCheckpoints(saved uint64) error {
 	heights, err := s.checkpoints.Heights()
 	newest := slices.Index(heights, saved)
 	for i, height := range heights {
 		if i > newest || i <= newest-keptCheckpoints {
 			err = errors.Join(err, s.checkpoints.FS.Remove(s.checkpoints.Path(height)))
+		}
+	}
+	return err
+}
+
+func dropCheckpointsAbove(checkpoints disk.Series, top uint64) error {
+	heights, err := checkpoints.Heights()
+	if errors.Is(err, fs.ErrNotExist) { // A backup has none.
+		return nil
+	}
+	for _, height := range heights {
+		if height > top {
+			err = errors.Join(err, checkpoints.FS.Remove(checkpoints.Path(height)), disk.SyncFolder(checkpoints.FS, checkpoints.Folder))
 		}
 	}
 	return err

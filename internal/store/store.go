@@ -3,7 +3,7 @@
 //
 // One rule ties the three together: a checkpoint is used only if both the archive and the index reach its height.
 // Replaying the archive from there then rebuilds both the ledger and the index, whatever a crash has destroyed. With
-// no such checkpoint, the replay starts at the first block.
+// no such checkpoint, the replay starts at the first block. Whatever lies above the archive's end is dropped at Open.
 package store
 
 import (
@@ -80,7 +80,7 @@ func Open(folder string, o Options) (*Store, error) {
 		return nil, errors.Join(err, s.lock.Close())
 	}
 	if err = s.keeper.open(s.archive); err == nil {
-		s.History, err = history.Open(fsys, fsys.PathJoin(folder, indexFolder), cmp.Or(o.Generation, history.DefaultGeneration), s.log)
+		err = s.openDerived(fsys, fsys.PathJoin(folder, indexFolder), cmp.Or(o.Generation, history.DefaultGeneration))
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.archive.Close(), s.lock.Close())
@@ -88,6 +88,23 @@ func Open(folder string, o Options) (*Store, error) {
 	s.alive, s.stop = context.WithCancelCause(context.Background())
 	s.background.Go(s.work)
 	return s, nil
+}
+
+// openDerived opens the index, and drops whatever was made from blocks that the archive no longer has.
+// It comes before any block is appended, since a recovery may put other blocks at those heights.
+func (s *Store) openDerived(fsys disk.FS, index string, generation int) (err error) {
+	if err := dropCheckpointsAbove(s.checkpoints, s.Height()); err != nil {
+		return err
+	}
+	if s.History, err = history.Open(fsys, index, generation, s.log); err != nil || s.History.Height() <= s.Height() {
+		return err
+	}
+	s.log.Warn("the history index has blocks that the archive has lost", "index", s.History.Height(), "archive", s.Height())
+	if err := errors.Join(s.History.Close(), history.Discard(fsys, index)); err != nil {
+		return err
+	}
+	s.History, err = history.Open(fsys, index, generation, s.log)
+	return err
 }
 
 func lock(fsys disk.FS, folder string) (io.Closer, error) {

@@ -83,7 +83,7 @@ func Open(fsys disk.FS, folder string, volumeSize int64, log *slog.Logger) (*Arc
 	if err := a.begin(first, intact); err != nil {
 		return nil, err
 	}
-	if err := a.renewFlag(); err != nil {
+	if err := errors.Join(a.renewFlag(), a.dropLaterCertificates(first)); err != nil {
 		return nil, errors.Join(err, a.last.Close())
 	}
 	return a, nil

@@ -34,13 +34,30 @@ func (a *Archive) AddCertificates(certificates ...Record) error {
 
 func byHeight(a, b Record) int { return cmp.Compare(a.Height, b.Height) }
 
-// rewriteCertificates adds to a volume's certificates, and drops those that are damaged.
+// dropLaterCertificates drops those of blocks that the archive has lost, given its newest volume.
+// A recovery may put other blocks at their heights.
+func (a *Archive) dropLaterCertificates(newest uint64) error {
+	firsts, err := a.certificates.Heights()
+	for _, first := range firsts {
+		if first == newest {
+			err = errors.Join(err, a.rewriteCertificates(first, nil))
+		} else if first > newest {
+			err = errors.Join(err, a.volumes.FS.Remove(a.certificates.Path(first)), disk.SyncFolder(a.volumes.FS, a.volumes.Folder))
+		}
+	}
+	return err
+}
+
+// rewriteCertificates adds to a volume's certificates, and drops those that are damaged or have no block.
 func (a *Archive) rewriteCertificates(first uint64, more []Record) error {
 	a.certifying.Lock()
 	defer a.certifying.Unlock()
 	all, whole, err := a.readCertificates(first)
 	if err != nil {
 		return err
+	}
+	if n, _ := slices.BinarySearchFunc(all, Record{Height: a.Height() + 1}, byHeight); n < len(all) {
+		all, whole = all[:n], false
 	}
 	had := len(all)
 	for _, c := range more {
