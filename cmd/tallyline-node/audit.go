@@ -73,7 +73,8 @@ func audit(ctx context.Context, folder *home.Home, charter string) (cli.Result, 
 		return nil, err
 	}
 	r := audited{Ledger: roster.Ledger, ownCharter: charter != ""}
-	if roster, err = membership.FollowSaved(roster, folder); err == nil {
+	// The folder is judged by its own handovers. Those beside the charter may go further, or not as far.
+	if roster, err = membership.FollowSaved(roster.Until(0), folder); err == nil {
 		r.Findings, err = store.Audit(ctx, disk.OS, folder.StoreDir(), roster, roster.BlockVerifier)
 	}
 	if err == nil && r.Certified == 0 {
