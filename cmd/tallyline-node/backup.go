@@ -9,6 +9,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/store"
 )
@@ -37,7 +38,8 @@ func backupCommand() *cobra.Command {
 charter and the archive. The node may be running.
 
 Backing up to the same folder again adds only the new blocks. Every block is
-checked on the way, so damage is never copied over a good backup.`,
+checked on the way, and so are the charter and the handovers. If the node has
+less than the backup, or another history, the backup keeps what it has.`,
 		Args: cobra.NoArgs,
 		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) {
 			return copyNode(cmd.Context(), from, to, noKey)
@@ -85,11 +87,10 @@ func copyNode(ctx context.Context, from, to string, noKey bool) (cli.Result, err
 	if err != nil {
 		return nil, err
 	}
-	height, err := store.Copy(ctx, disk.OS, source.StoreDir(), target.StoreDir())
+	height, err := store.Copy(ctx, disk.OS, source.StoreDir(), target.StoreDir(), func(epoch uint32) error {
+		return membership.CopyHandovers(source, target, epoch) // A block cannot be replayed without its epoch's.
+	})
 	if err != nil {
-		return nil, err
-	}
-	if err := source.CopyHandoversTo(target); err != nil { // again, since a block cannot be replayed without its epoch's
 		return nil, err
 	}
 	return copied{Dir: to, Height: height, noKey: noKey}, nil

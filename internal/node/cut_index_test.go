@@ -17,10 +17,10 @@ import (
 func (c *committee) backUp(i int) (restore func()) {
 	c.t.Helper()
 	backup := c.t.TempDir()
-	fixture.Must(store.Copy(c.ctx, disk.OS, c.Nodes[i].StoreDir(), backup))
+	fixture.Must(store.Copy(c.ctx, disk.OS, c.Nodes[i].StoreDir(), backup, nil))
 	return func() {
 		require.NoError(c.t, c.Nodes[i].Wipe())
-		fixture.Must(store.Copy(c.ctx, disk.OS, backup, c.Nodes[i].StoreDir()))
+		fixture.Must(store.Copy(c.ctx, disk.OS, backup, c.Nodes[i].StoreDir(), nil))
 	}
 }
 

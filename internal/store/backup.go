@@ -12,7 +12,10 @@ import (
 
 // Copy brings the store in one folder up to the store in another, which may be in use, and returns
 // the copy's height. Only the archive is copied, and only what is new: the rest is made from it.
-func Copy(ctx context.Context, fsys disk.FS, from, to string) (height uint64, err error) {
+//
+// Once the two are known to be of one history, and before any block is added, it shows ready the
+// epoch of the last block that it will add. That may be nil.
+func Copy(ctx context.Context, fsys disk.FS, from, to string, ready func(epoch uint32) error) (height uint64, err error) {
 	source, err := archive.OpenReader(fsys, fsys.PathJoin(from, archiveFolder))
 	if err != nil {
 		return 0, err
@@ -33,6 +36,22 @@ func Copy(ctx context.Context, fsys disk.FS, from, to string) (height uint64, er
 	if err != nil {
 		return 0, err
 	}
-	err = errors.Join(target.CopyFrom(ctx, source), target.Close())
+	if err = target.CheckSource(source); err == nil && ready != nil {
+		err = withLastEpoch(source, ready)
+	}
+	if err == nil {
+		err = target.CopyFrom(ctx, source)
+	}
+	err = errors.Join(err, target.Close())
 	return target.Height(), err
+}
+
+func withLastEpoch(r *archive.Reader, use func(uint32) error) error {
+	for block, err := range decodeBlocks(r, r.Height()) {
+		if err != nil {
+			return err
+		}
+		return use(block.Epoch)
+	}
+	return use(0)
 }

@@ -154,7 +154,7 @@ func TestCopiesOfARunningStorePassTheAudit(t *testing.T) {
 	require.NoError(t, err)
 	defer store.Close()
 	require.NoError(t, s.tell(store, top, func(height uint64) {
-		copied, err := Copy(t.Context(), mem, folder, "/backup")
+		copied, err := Copy(t.Context(), mem, folder, "/backup", nil)
 		require.NoError(t, err)
 		if found, err := s.audit(mem, "/backup"); err != nil || copied != height || found.Height != height {
 			t.Fatalf("at height %d: copied %d, found %+v, %v", height, copied, found, err)

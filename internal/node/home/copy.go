@@ -2,6 +2,7 @@ package home
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -11,43 +12,68 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// CopyTo gives another folder this node's key, configuration, card, charter and
-// handovers. The folder must be new, or an earlier copy that has never been run.
+// CopyTo gives another folder this node's key, configuration, card and charter. The folder must be
+// new, or an earlier copy that has never been run. Nothing is written unless all of it can be read.
 func (h *Home) CopyTo(dir string) (*Home, error) {
 	target := &Home{Dir: dir, Config: h.Config, Key: h.Key}
+	charter, err := h.charterFor(target)
+	if err != nil {
+		return nil, err
+	}
+	var card protocol.Node
+	if err = ReadJSON(h.CardFile(), &card); err == nil && (card.Key != h.PublicKey() || card.BoxKey != h.BoxSecret().Public()) {
+		err = protocol.Errorf("bad_config", "%s does not have this node's keys", h.CardFile())
+	}
+	hasCard := err == nil
+	if !hasCard && !errors.Is(err, fs.ErrNotExist) { // A node runs without one.
+		return nil, fmt.Errorf("%w; mend that file, or remove it", err)
+	}
 	if err := target.placeKey(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(disk.MakeFolder(disk.OS, target.DataDir()), target.SaveConfig()); err != nil {
-		return nil, err
+	if err := errors.Join(target.placeCharter(charter), target.SaveConfig()); err != nil || !hasCard {
+		return target, err
 	}
-	if err := copyFile(h.CharterFile(), target.CharterFile()); err != nil {
-		return nil, err
-	}
-	if err := copyFile(h.CardFile(), target.CardFile()); err != nil && !errors.Is(err, fs.ErrNotExist) { // A node runs without one.
-		return nil, err
-	}
-	return target, h.CopyHandoversTo(target)
+	return target, WriteJSON(target.CardFile(), card)
 }
 
-// CopyPublicTo gives another folder only the charter and the handovers. The folder must not have a node's key.
+// CopyPublicTo gives another folder only the charter. The folder must not have a node's key.
 func (h *Home) CopyPublicTo(dir string) (*Home, error) {
 	target := At(dir)
 	if _, err := os.Stat(target.keyFile()); err == nil {
 		return nil, protocol.Errorf("file_exists", "%s has a node's secret key; choose a new folder", dir)
 	}
-	if err := disk.MakeFolder(disk.OS, target.DataDir()); err != nil {
+	charter, err := h.charterFor(target)
+	if err != nil {
 		return nil, err
 	}
-	return target, errors.Join(copyFile(h.CharterFile(), target.CharterFile()), h.CopyHandoversTo(target))
+	return target, target.placeCharter(charter)
 }
 
-// CopyHandoversTo gives a copy of the folder the handovers that this node has now.
-func (h *Home) CopyHandoversTo(target *Home) error {
-	if err := copyFile(h.HandoversFile(), target.HandoversFile()); !errors.Is(err, fs.ErrNotExist) {
+// charterFor returns the text of the charter, unless it is damaged or the other folder is another ledger's.
+func (h *Home) charterFor(target *Home) ([]byte, error) {
+	text, err := os.ReadFile(h.CharterFile())
+	if err != nil {
+		return nil, err
+	}
+	ours, err := protocol.ParseCharter(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", h.CharterFile(), err)
+	}
+	if theirs, err := target.Roster(); err == nil && theirs.Ledger != ours.Ledger {
+		return nil, protocol.Errorf("file_exists", "%s has another ledger's charter; choose a new folder", target.Dir)
+	}
+	return text, nil
+}
+
+func (h *Home) placeCharter(text []byte) error {
+	if err := disk.MakeFolder(disk.OS, h.DataDir()); err != nil {
 		return err
 	}
-	return nil
+	return disk.Replace(disk.OS, h.CharterFile(), func(w io.Writer) error {
+		_, err := w.Write(text)
+		return err
+	})
 }
 
 // placeKey writes the key into the folder, unless the folder is another node's or is in service.
@@ -65,15 +91,4 @@ func (h *Home) placeKey() error {
 		return protocol.Errorf("file_exists", "a node has run in %s, so nothing is copied over it; choose a new folder", h.Dir)
 	}
 	return nil
-}
-
-func copyFile(from, to string) error {
-	data, err := os.ReadFile(from)
-	if err != nil {
-		return err
-	}
-	return disk.Replace(disk.OS, to, func(w io.Writer) error {
-		_, err := w.Write(data)
-		return err
-	})
 }

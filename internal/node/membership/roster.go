@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"sync/atomic"
@@ -98,6 +99,31 @@ func FollowSaved(roster *protocol.Roster, folder *home.Home) (*protocol.Roster, 
 	return catchup.Follow(roster, handovers)
 }
 
+func saveHandovers(folder *home.Home, roster *protocol.Roster) error {
+	return handoversFormat.WriteFile(disk.OS, folder.HandoversFile(), catchup.Pack(encodeHandovers(roster, 0)))
+}
+
+// CopyHandovers adds to a copy of a node's folder the handovers that it lacks, and never takes any away.
+// Together the two must have those that lead to an epoch.
+func CopyHandovers(source, target *home.Home, epoch uint32) error {
+	theirs, err := LoadRoster(source)
+	if err != nil {
+		return err
+	}
+	ours, err := LoadRoster(target)
+	if err != nil {
+		return err
+	}
+	if shared := min(ours.Epoch(), theirs.Epoch()); ours.EpochID(shared) != theirs.EpochID(shared) {
+		return protocol.Errorf("file_exists", "%s has the handovers of another history, so it is left as it is; choose a new folder", target.Dir)
+	} else if max(ours.Epoch(), theirs.Epoch()) < epoch {
+		return fmt.Errorf("%s is damaged or missing; start the node again, so that it fetches the handovers from its peers", source.HandoversFile())
+	} else if theirs.Epoch() == shared {
+		return nil
+	}
+	return saveHandovers(target, theirs)
+}
+
 // Follow takes in handovers, durably, and links the node to its new peers.
 func (m *Membership) Follow(handovers ...protocol.Confirmation) error {
 	m.following <- struct{}{}
@@ -107,7 +133,7 @@ func (m *Membership) Follow(handovers ...protocol.Confirmation) error {
 	if err != nil || roster.Epoch() == known.Epoch() {
 		return err
 	}
-	if err := handoversFormat.WriteFile(disk.OS, m.home.HandoversFile(), catchup.Pack(encodeHandovers(roster, 0))); err != nil {
+	if err := saveHandovers(m.home, roster); err != nil {
 		return err
 	}
 	m.roster.Store(roster)

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
+	"ferrowmere.coop/tallyline/internal/store"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// nodeWithHandovers makes a node's folder. Each call of handOver gives it a handover and one more block, as a running node would save them.
+func nodeWithHandovers(t *testing.T) (folder *home.Home, handOver func()) {
+	coop, folder := fixture.New("backup", 4), fixture.Must(home.Init(filepath.Join(t.TempDir(), "node"), home.Config{}))
+	require.NoError(t, home.WriteJSON(folder.CharterFile(), coop.Charter))
+	l := ledger.New(coop.Charter)
+	var handovers []protocol.Confirmation
+	var encoded [][]byte
+	return folder, func() {
+		archive := fixture.Must(store.Open(folder.StoreDir(), store.Options{Log: slog.New(slog.DiscardHandler)}))
+		defer archive.Close()
+		order := coop.Order(protocol.Action{Kind: protocol.ChangeCommittee, Committee: fixture.Committee(l.Epoch()+1, 4)}, fixture.Founded.Add(fixture.Lifetime))
+		for _, commands := range [][]*protocol.Verified{{fixture.Must(coop.Verifier.Verify(order))}, nil} {
+			applied := l.Apply(l.Height()+1, fixture.Founded, commands)
+			certificate := coop.Certify(applied.Outcome, 3, handovers...)
+			require.NoError(t, archive.Append(&applied.Block, applied.Postings))
+			require.NoError(t, archive.Certify(&certificate, true))
+			if applied.Committee != nil {
+				handovers = append(handovers, *applied.Handover(certificate))
+				encoded = append(encoded, handovers[len(handovers)-1].Encode())
+			}
+		}
+		require.NoError(t, disk.Format{Magic: "TLYhands", Version: 1}.WriteFile(disk.OS, folder.HandoversFile(), catchup.Pack(encoded)))
+	}
+}
+
+// The daily backup runs once more, to the same folder, after something has happened to the node. Whether or not
+// it then reports an error, the backup must be as good as it was.
+func TestTheDailyBackupNeverSpoilsAGoodBackup(t *testing.T) {
+	flip := func(t *testing.T, path string) {
+		data := fixture.Must(os.ReadFile(path))
+		data[len(data)/2] ^= 1
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+	}
+	for name, mishap := range map[string]func(t *testing.T, node *home.Home, snapshot string){
+		"its disk is put back to a snapshot": func(t *testing.T, node *home.Home, snapshot string) {
+			require.NoError(t, os.RemoveAll(node.DataDir()))
+			require.NoError(t, os.CopyFS(node.DataDir(), os.DirFS(snapshot)))
+		},
+		"a bit flips in its handovers": func(t *testing.T, node *home.Home, _ string) { flip(t, node.HandoversFile()) },
+		"a bit flips in its charter":   func(t *testing.T, node *home.Home, _ string) { flip(t, node.CharterFile()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			node, handOver := nodeWithHandovers(t)
+			backup, snapshot := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+			handOver()
+			require.NoError(t, os.CopyFS(snapshot, os.DirFS(node.DataDir())))
+			handOver()
+			handOver()
+			fixture.Must(copyNode(t.Context(), node.Dir, backup, false))
+			fixture.Must(audit(t.Context(), home.At(backup), ""))
+
+			mishap(t, node, snapshot)
+			_, backupErr := copyNode(t.Context(), node.Dir, backup, false)
+			_, err := audit(t.Context(), home.At(backup), "")
+			require.NoError(t, err, "after a backup that said: %v", backupErr)
+		})
+	}
+}
+
+func TestABackupThatCannotBeBroughtUpToDateSaysSo(t *testing.T) {
+	for name, mishap := range map[string]func(node *home.Home) error{
+		"the node is empty": func(node *home.Home) error {
+			return os.RemoveAll(filepath.Join(node.StoreDir(), "archive", "000000000001.blocks"))
+		},
+		"its new blocks have no handover": func(node *home.Home) error { return os.Remove(node.HandoversFile()) },
+		"its card is damaged":             func(node *home.Home) error { return os.WriteFile(node.CardFile(), []byte("{"), 0o600) },
+		"it has another charter": func(node *home.Home) error {
+			return home.WriteJSON(node.CharterFile(), fixture.New("other", 4).Charter)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node, handOver := nodeWithHandovers(t)
+			backup := filepath.Join(t.TempDir(), "backup")
+			handOver()
+			fixture.Must(copyNode(t.Context(), node.Dir, backup, false))
+			before := fixture.Must(audit(t.Context(), home.At(backup), ""))
+			handOver()
+			require.NoError(t, mishap(node))
+			_, err := copyNode(t.Context(), node.Dir, backup, false)
+			require.Error(t, err)
+			require.Equal(t, before, fixture.Must(audit(t.Context(), home.At(backup), "")))
+		})
+	}
+}
