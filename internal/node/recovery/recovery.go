@@ -91,9 +91,10 @@ type Tip struct {
 // A Recovery holds what keeps a node out of its epoch: an order to recover, or proof of a rollback. Mostly it has neither.
 type Recovery struct {
 	host      Host
-	order     *Order         // as it was given when the node started, or nil
-	refetched bool           // it has left one attempt, to fetch a few blocks
-	waiting   rate.Sometimes // keeps a long wait from filling the log
+	order     *Order          // as it was given when the node started, or nil
+	refetched bool            // it has left one attempt, to fetch a few blocks
+	served    []*catchup.Span // certified blocks that follow the archive, and came during this attempt
+	waiting   rate.Sometimes  // keeps a long wait from filling the log
 
 	proof    atomic.Pointer[protocol.Certificate] // of a rollback
 	unjudged atomic.Pointer[protocol.Certificate] // shown as such a proof, and beyond what is certified here
@@ -202,15 +203,36 @@ func (r *Recovery) tryRecovery(ctx context.Context) error {
 	if err != nil || !r.Underway() {
 		return err
 	}
-	if err := r.host.Fetch(ctx, news); r.isAcceptedLoss(err) {
-		r.waiting.Do(func() { r.host.Log.Warn("a peer has certified blocks of another history, which the order gives up") })
-	} else if err != nil {
+	if err := r.fetch(ctx, news); err != nil {
 		return err
 	}
-	if epoch := r.order.Epoch(); r.host.Roster().Epoch() != epoch || r.host.Tip().Epoch < epoch {
+	if epoch, known := r.order.Epoch(), r.host.Roster(); known.Epoch() < epoch { // The slowest peer may be the only one with the handovers.
+		_, err := r.host.Hear(ctx, known, func(catchup.News) bool { return false })
+		return err
+	} else if known.Epoch() > epoch || r.host.Tip().Epoch < epoch {
 		return nil
 	}
 	return r.chooseHistory(ctx, news.Roster)
+}
+
+func (r *Recovery) fetch(ctx context.Context, news catchup.News) error {
+	err := r.host.Fetch(ctx, news)
+	if r.isAcceptedLoss(err) {
+		r.waiting.Do(func() { r.host.Log.Warn("a peer has certified blocks of another history, which the order gives up") })
+		return nil
+	}
+	return err
+}
+
+// makeUp adds to the archive what watchLag was served, and fetches the rest of the news. The peer that has those
+// blocks may never be among the first to answer, and may be too slow for a fetch that starts afresh.
+func (r *Recovery) makeUp(ctx context.Context, news catchup.News) error {
+	for _, span := range r.served {
+		if err := r.host.Replay(ctx, span); err != nil {
+			return err
+		}
+	}
+	return r.fetch(ctx, news)
 }
 
 // isAcceptedLoss reports whether a divergence is no more than the loss that the stewards have accepted.
@@ -234,6 +256,7 @@ func (r *Recovery) watchLag(ctx context.Context, heard *atomic.Pointer[catchup.N
 			continue
 		}
 		_ = r.host.Peers.Fetch(ctx, *news, served, func(span *catchup.Span) { // Only blocks that arrive count.
+			r.served = append(r.served, span)
 			for _, block := range span.Blocks {
 				served = catchup.Point{Height: block.Height, Outcome: block.OutcomeHash(news.Roster.Ledger, served.Outcome)}
 				bytes += len(block.Encode())
@@ -261,24 +284,28 @@ func (r *Recovery) chooseHistory(ctx context.Context, roster *protocol.Roster) e
 		Verifier: verifier, Peers: r.host.Peers, Engine: r.host.Engine(roster), Log: r.host.Log,
 	}
 	config.Ledger, config.Last = r.host.Fork()
-	group, ctx := errgroup.WithContext(ctx)
+	defer func() { r.served = nil }()
+	group, during := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		handover, err := choose(ctx, config)
+		handover, err := choose(during, config)
 		if err != nil {
 			return err
 		}
 		return cmp.Or(r.host.Follow(*handover), errTryAgain)
 	})
 	var heard atomic.Pointer[catchup.News]
-	group.Go(func() error { return r.watchLag(ctx, &heard) })
+	group.Go(func() error { return r.watchLag(during, &heard) })
 	group.Go(func() error {
-		_, err := r.host.Hear(ctx, roster, func(news catchup.News) bool { heard.Store(&news); return false })
+		_, err := r.host.Hear(during, roster, func(news catchup.News) bool { heard.Store(&news); return false })
 		return cmp.Or(err, errTryAgain)
 	})
 	if err := group.Wait(); err != errTryAgain {
 		return err
 	}
-	return nil
+	if len(r.served) == 0 || r.host.Roster().Epoch() > roster.Epoch() || ctx.Err() != nil { // A handover may have given those blocks up.
+		return ctx.Err()
+	}
+	return r.makeUp(ctx, *heard.Load())
 }
 
 // adoptHistory adds the history that won a recovery to the archive, if the node voted for it. That recovery may be an
