@@ -11,7 +11,6 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/node/home"
-	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/store/archive"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
@@ -70,7 +69,7 @@ func (w *world) forge(from, to string, doctor func(*protocol.Block), certified b
 	w.check(os.RemoveAll(w.path(to)))
 	source := home.At(w.path(from))
 	target := fixture.Must(source.CopyPublicTo(w.path(to)))
-	w.check(membership.CopyHandovers(source, target, 0))
+	w.check(os.WriteFile(target.HandoversFile(), fixture.Must(os.ReadFile(source.HandoversFile())), 0o600))
 	w.check(disk.MakeFolder(disk.OS, target.StoreDir()))
 	in := fixture.Must(archive.OpenReader(disk.OS, filepath.Join(source.StoreDir(), "archive")))
 	out := fixture.Must(archive.Open(disk.OS, filepath.Join(target.StoreDir(), "archive"), archive.DefaultVolumeSize, slog.New(slog.DiscardHandler)))
