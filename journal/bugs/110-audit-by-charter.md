@@ -1,0 +1,13 @@
+Status: fixed
+
+# 110: `audit --charter` called every sound archive damaged
+
+**How it showed.** Once `charter.json.handovers` lay beside the charter, where the runbook puts it, the audit failed.
+
+**Cause.** The audit followed those handovers, and then the folder's own from the first, which were out of turn.
+
+**Fix.** It starts from the charter alone.
+
+**Tests.** `TestAnAuditPassesWithACharterThatHasItsHandovers` and `TestAnAuditPassesByACharterThatHasItsHandovers`, in `e2e`.
+
+**Cost.** None.
