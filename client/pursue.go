@@ -105,14 +105,16 @@ func (s *settling) reportRivals(ctx context.Context) error {
 	return nil
 }
 
-// reportRival hands in a rival. The device keeps it until the payer is barred or cleared, because a
-// spend that follows a gap in the payer's log proves nothing until the gap is filled.
+// reportRival hands in a rival. The device keeps it until the payer is barred or cleared.
 func (s *settling) reportRival(ctx context.Context, rival device.Unsettled) error {
 	command, err := s.device.HandIn(rival)
 	if err != nil {
 		return err
 	}
-	_, err = s.client.submit(ctx, command, true)
+	f, err := s.client.submit(ctx, command, true)
+	if err == nil && f.Result.Code == protocol.Gap { // the cheat will never fill it, but the two receipts are a proof by themselves
+		err = s.accuse(ctx, rival, command)
+	}
 	switch code := protocol.CodeOf(err); {
 	case code == protocol.Unavailable:
 		return err
@@ -124,6 +126,25 @@ func (s *settling) reportRival(ctx context.Context, rival device.Unsettled) erro
 		}
 	}
 	return s.device.DropRival(rival)
+}
+
+// accuse sends a rival's hand-in together with that of the receipt which has its number.
+func (s *settling) accuse(ctx context.Context, rival device.Unsettled, second []byte) error {
+	kept, err := s.device.Unsettled()
+	for _, k := range kept {
+		if k.SpendID != rival.SpendID {
+			continue
+		}
+		first, err := s.device.HandIn(k)
+		if err != nil {
+			return err
+		}
+		accusation := protocol.Command{Accusation: &protocol.Accusation{A: first, B: second}}
+		if _, err = s.client.Submit(ctx, accusation.Encode(s.client.Roster().Ledger)); protocol.CodeOf(err) == protocol.Unavailable {
+			return err
+		}
+	}
+	return err
 }
 
 // handIn submits receipts that are sorted by payer: payers side by side, and each

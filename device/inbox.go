@@ -18,8 +18,10 @@ type inbox struct {
 	// forgotten has the number of each payer's last receipt that was paid and dropped. Without
 	// it, an old receipt shown again would be kept as pending, and then called confirmed.
 	forgotten map[protocol.DeviceID]uint64
-	waiting   int // how many have not settled
-	size      int // roughly, in the storage
+	// trusted has, by payer, the receipts that were called good and have not settled.
+	trusted map[protocol.AccountID][]*kept
+	waiting int // how many have not settled
+	size    int // roughly, in the storage
 }
 
 // A receiptKey has the signer in it because anyone can forge a pending receipt,
@@ -42,6 +44,7 @@ type kept struct {
 	Received
 	at     age           // when it was received
 	until  protocol.Time // once it has settled: when it can be forgotten
+	grant  shownGrant
 	handIn []byte
 	// unchecked is the whole receipt, until it settles, if its committee was not known.
 	unchecked []byte
@@ -61,10 +64,13 @@ func (in *inbox) put(k *kept) {
 }
 
 func (in *inbox) count(k *kept, sign int) {
-	const overhead = 80
+	const overhead = 96
 	in.size += sign * (overhead + len(k.handIn) + len(k.unchecked))
 	if !k.Progress.settled() {
 		in.waiting += sign
+	}
+	if k.Progress == Saved {
+		in.trust(k, sign > 0)
 	}
 }
 
@@ -117,10 +123,11 @@ type receivedHeader struct {
 	At       age
 	Until    protocol.Time
 	Asked    protocol.Amount
+	Grant    shownGrant
 }
 
 func (k *kept) appendPart(b []byte, kind byte) []byte {
-	return appendPart(b, kind, &receivedHeader{k.SpendID, k.signer, k.From, k.Progress, k.at, k.until, k.asked},
+	return appendPart(b, kind, &receivedHeader{k.SpendID, k.signer, k.From, k.Progress, k.at, k.until, k.asked, k.grant},
 		protocol.AppendEntry(nil, &k.Entry, 0), []byte(k.Name), []byte(k.Why), k.handIn, k.unchecked)
 }
 
@@ -129,7 +136,7 @@ func readReceived(c *codec.Codec) *kept {
 	if c.Struct(&h); h.Progress > Pending {
 		c.Fail(errGarbled)
 	}
-	k := &kept{Received: Received{SpendID: h.ID, From: h.From, Progress: h.Progress, signer: h.Signer}, at: h.At, until: h.Until, asked: h.Asked}
+	k := &kept{Received: Received{SpendID: h.ID, From: h.From, Progress: h.Progress, signer: h.Signer}, at: h.At, until: h.Until, asked: h.Asked, grant: h.Grant}
 	_, err := protocol.ReadEntry(readBlob(c), &k.Entry)
 	c.Fail(err)
 	k.Name = string(readBlob(c))

@@ -36,6 +36,8 @@ var causes = map[protocol.Code]string{
 	RestoredCopy:              "this device was restored from a backup, and may have taken this same receipt before; being confirmed will not show that it is new, so check its date",
 	NewAccount:                "your account is newer than the payer's grant, so it may have been made before there was an account to pay",
 	PayerLost:                 "the paying device was reported lost or retired, so this may be a thief or a copy",
+	NeedsPayer:                "the paying device has made so many payments since it last synced that this one may never settle unless it syncs",
+	MuchUnconfirmed:           "this device has already taken as much from that account as it can trust before a sync",
 	OutsideTerms:              "it is beyond what this device's terms take unconfirmed",
 
 	protocol.Forked:        "the payer's device signed another entry with the same number, and that one was confirmed",
@@ -106,13 +108,13 @@ func (d *Device) Receive(text string) (Received, error) {
 			return Received{}, err
 		}
 		risk := d.risk(receipt)
-		if r.Why = cmp.Or(r.Why, risk); r.Why != protocol.OK {
+		if r.Why = cmp.Or(r.Why, risk, d.inbox.exposure(receipt, r, history)); r.Why != protocol.OK {
 			r.Progress = Pending
 		}
 		if !r.Unproven() {
 			r.Name = receipt.Grant.Result.Standing.Name
 		}
-		k := &kept{Received: r, at: d.Clock.Age, handIn: protocol.Command{HandIn: p}.Encode(d.Ledger)}
+		k := &kept{Received: r, grant: grantOf(receipt), at: d.Clock.Age, handIn: protocol.Command{HandIn: p}.Encode(d.Ledger)}
 		if err := d.acceptable(r, history); err != nil {
 			if protocol.CodeOf(err) == protocol.Forked || err == errOldNumber {
 				d.noteRival(k)

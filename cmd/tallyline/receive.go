@@ -134,7 +134,7 @@ func (a accepted) Text(w io.Writer) {
 	if text := note(a.Ref, a.Refund); text != "" {
 		fmt.Fprintln(w, "Reference:", text)
 	}
-	if a.NeedsPayer {
+	if a.NeedsPayer && a.Why != device.NeedsPayer {
 		fmt.Fprintln(w, "Warning: this may not settle until the payer syncs. Take it only from someone you trust.")
 	}
 	if c := a.Request; c != nil {

@@ -104,6 +104,7 @@ func (t *trader) show(till *trader, s spend, text string, committees uint32) boo
 		got.Why == protocol.UnknownCommittee && committees == 0 && parsed.Grant.Outcome.Epoch > 0,
 		got.Why == device.RestoredCopy && till.copied.Load(),
 		got.Why == device.PayerLost && t.reported.Load(),
+		got.Why == device.NeedsPayer && !r.whole,
 		got.Why == device.NewAccount && int(s.to) > t.Accounts:
 		t.count("receipts_doubted_" + string(got.Why))
 	default:

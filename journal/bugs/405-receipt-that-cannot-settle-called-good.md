@@ -1,0 +1,13 @@
+Status: fixed
+
+# 405: A till calls receipts good that it cannot settle
+
+**How it showed.** A tampered device signed twenty receipts, each over 500 entries past its grant. The till called 2,000.00 good and was paid nothing, and the payer was not barred.
+
+**Cause.** Such a receipt had only a warning.
+
+**Fix.** It is pending, as `needs_payer`, unless the history shows it paid, or the till holds a good receipt of that device which its tail reaches. Handing that one in first fills the gap, or proves something.
+
+**Tests.** `TestAReceiptThatItsPayeeCannotSettleIsNotCalledGood`. The lab's market accepts this doubt, only for a receipt whose tail is cut.
+
+**Cost.** An honest device's 502nd payment with no sync is pending. [406](406-one-till-shown-twenty-limits.md) has the measured share.

@@ -1,0 +1,15 @@
+Status: fixed
+
+# 406: With backups alone, a cheat shows one till twenty limits
+
+**How it showed.** A backup paid a till, the original paid its own account under the same number and synced, and so on. The till called 2,000.00 good, on a limit of 100.00.
+
+**Cause.** The ledger bounded only credit that was given back. It cannot bound credit that is paid away and comes back, since an accomplice can do that as well as the cheat's own account.
+
+**Fix.** The till keeps the bound, in `device/exposure.go`. Of its unsettled receipts, it calls good no more than the grant for one device and tip, which no honest payer passes, and no more than five of the largest grant for one account. The rest are pending, as `much_unconfirmed`.
+
+**Tests.** `TestACheatWhoPaysItselfHasNoMoreToShowATillThanFiveLimits`, `TestOneGrantIsGoodAtATillOnlyOnce`, `TestARegularIsTrustedAgainOnceTheTillHasSynced`.
+The first has a case of devices that give back and retire. It replaces two tests of the ledger's rule, which went: `TestRetiringCopiesGivesTillsNoMoreToTakeThanFiveDevicesWould` and `TestALongerClaimWindowFreesNoMoreOfTheGrantsThatWereGivenBack`.
+
+**Cost.** A regular who spends more than five of their largest grant at a till that has not synced meanwhile is pending there, and is paid as before. A kept receipt takes 16 bytes more.
+We counted the tills' verdicts in `tallyline-lab trade`, where every payer is honest. On a made-up trace of 3,000 members, 11,967 of 11,967 receipts were called good. The fix only adds doubts, so it was the same before.

@@ -1,0 +1,13 @@
+Status: fixed
+
+# 416: Both sides of a fork beyond a gap bar nobody
+
+**How it showed.** A till held two receipts with one number, each over 500 entries past the grant. Both got `gap` at every sync.
+
+**Cause.** The till only handed them in one by one.
+
+**Fix.** On `gap` it sends the two as an accusation, which needs no earlier entry.
+
+**Tests.** `TestAPayeeWithBothSidesOfAForkBeyondAGapHasThePayerBarred`.
+
+**Cost.** One more command, for a cheat's receipt.
