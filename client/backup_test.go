@@ -60,6 +60,10 @@ func TestABackupThatGivesItsGrantUpVoidsNoReceiptOfItsOriginal(t *testing.T) {
 			m := newMishap(t)
 			giveUp(m)
 			require.Less(t, m.payer().Escrow, protocol.Amount(600))
+			if m.Pass(3 * ledgertest.Lifetime); m.payer().Lost { // so nobody can tell the receipt from a thief's
+				require.Equal(t, 1, m.stall.settle(true).Waiting)
+				m.orderOn(protocol.Honour, m.payer().Owed)
+			}
 			require.Len(t, m.stall.settle(true).Paid, 1)
 			require.Equal(t, protocol.OK, m.payer().Barred)
 		})

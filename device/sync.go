@@ -119,6 +119,7 @@ func (d *Device) offer(r protocol.Request) Offer {
 	through := d.log.at(last)
 	if d.Released > 0 && d.Grant.Request <= d.Released {
 		r.Release = protocol.Release{Through: d.Released, Keep: d.log.end.Used - through.Used + max(0, d.Grant.left(d.log.end)), Stays: d.Grant.Request != 0}
+		r.Release.Copy = d.Life&copied != 0
 	}
 	segment, key := d.log.segment(d.Device, d.Confirmed, last), d.Key
 	return Offer{

@@ -173,7 +173,7 @@ func (h *history) lateSpends(shop p.AccountID) {
 	}
 }
 
-// releasedGrants retires more devices than an account may have in use, while tills would still take their grants.
+// releasedGrants retires more devices than an account may have in use. The last knows that it is a copy.
 func (h *history) releasedGrants() {
 	m := h.open(100_00, 1)
 	d := m.phones[0]
@@ -186,6 +186,8 @@ func (h *history) releasedGrants() {
 		added := h.order(p.OK, p.Action{Kind: p.AddDevice, Account: m.id, Key: p.PublicKeyOf(key), Replaces: []p.DeviceID{d.Device}}, m.recovery)
 		d = &phone{h: h, Log: &fixture.Log{Coop: h.coop, Device: added.Device, Key: key}}
 	}
+	d.sync(p.OK, 10_00)
+	h.expect(p.OK, d.Sync(1, 0, p.Request{Release: p.Release{Through: 1 << 20, Copy: true}}))
 }
 
 func (h *history) caps(shop p.AccountID) {
@@ -384,6 +386,16 @@ func (h *history) cooperative() {
 	d.sync(p.OK, 0)
 	seller.phones[0].sync(p.OK, 1_00)
 	h.pass(32 * day)
+
+	owing := h.open(10_00, 1)
+	drowned := owing.phones[0]
+	drowned.sync(p.OK, 10_00)
+	h.expect(p.OK, drowned.Sync(1, 0, p.Request{Release: p.Release{Through: 1}}))
+	h.order(p.OK, p.Action{Kind: p.ReportLost, Account: owing.id, Device: drowned.Device})
+	drowned.pay(seller.id, 50, 1)
+	h.expect(p.NoCredit, drowned.HandIn(0, 1))
+	h.order(p.OK, p.Action{Kind: p.Honour, Account: owing.id, Device: drowned.Device, Amount: 50}, owing.recovery)
+	h.expect(p.OK, drowned.HandIn(0, 1))
 
 	writeOff := p.Action{Kind: p.WriteOff, Account: leaver.id, Amount: 3_00}
 	h.order(p.NotClosed, writeOff)

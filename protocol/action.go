@@ -27,6 +27,7 @@ const (
 	AddDevice        ActionKind = "add_device"
 	CapDevice        ActionKind = "cap_device" // MaxAmount lifts the cap
 	ReportLost       ActionKind = "report_lost"
+	Honour           ActionKind = "honour" // spends that wait, which a loss, a pause, a cap or a suspension holds back
 	SetMain          ActionKind = "set_main"
 	Propose          ActionKind = "propose" // another order, or more signatures for it
 	Withdraw         ActionKind = "withdraw"
@@ -128,6 +129,11 @@ var ActionSpecs = []ActionSpec{{
 	// A device retires by reporting itself lost.
 	Kind: ReportLost, fields: []field{accountField, deviceField}, By: ByRecoveryKey | ByNamedDevice,
 	says: func(a *Action) Sentence { return Sentence{"take device ", a.Device, " of ", a.Account, " out of use"} },
+}, {
+	Kind: Honour, fields: []field{accountField, deviceField, amountField}, By: ByRecoveryKey,
+	says: func(a *Action) Sentence {
+		return Sentence{"let ", a.Account, " pay up to ", a.Amount, " of the payments that wait from its device ", a.Device}
+	},
 }, {
 	Kind: SetMain, sets: "main device", fields: []field{accountField, deviceField}, By: ByRecoveryKey | ByPayingDevice,
 	says: func(a *Action) Sentence { return Sentence{"make device ", a.Device, " the main device of ", a.Account} },

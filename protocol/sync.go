@@ -29,6 +29,7 @@ type Release struct {
 	Through uint64 // it is about the grants won by requests up to this one; 0 for none
 	Keep    Amount // all that the device has spent or may spend of them, after the segment's last entry
 	Stays   bool   // the device keeps its demand on the credit, even if Keep is 0
+	Copy    bool   // the device knows that it is a copy, so another may have spent what it gives back
 }
 
 // A Basis is what the ledger has told a device, and what its segment relies on. It keeps a ledger that was rolled
@@ -72,8 +73,22 @@ func (r *Request) walk(c *codec.Codec) {
 	walkAmount(c, &r.Basis.Allowance)
 	codec.Number(c, &r.Release.Through)
 	walkAmount(c, &r.Release.Keep)
-	c.Flag(&r.Release.Stays)
+	r.Release.walkFlags(c)
 	c.Fixed(r.Nonce[:])
+}
+
+func (r *Release) walkFlags(c *codec.Codec) {
+	var n uint8
+	if r.Stays {
+		n |= 1
+	}
+	if r.Copy {
+		n |= 2
+	}
+	codec.Number(c, &n)
+	if c.Require(n <= 3, "a release has an unknown flag"); c.Reading() {
+		r.Stays, r.Copy = n&1 != 0, n&2 != 0
+	}
 }
 
 // A Sync is the command by which a device hands over a segment and asks for a

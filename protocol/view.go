@@ -76,7 +76,7 @@ type DeviceView struct {
 	// Owed is what its payees are waiting for: spends within a grant that a copy of the device gave back, or that was
 	// rolled back.
 	Owed Amount `json:"owed,omitzero"`
-	// GivenBack is what its key can still draw beyond Escrow, until the claim window of a grant that it gave back ends.
+	// GivenBack is what its key can still draw beyond Escrow, of a grant that it gave back, while no pause or cap stops it.
 	GivenBack Amount `json:"given_back,omitzero"`
 
 	Main        bool   `json:"main"` // it demands a larger share of the credit

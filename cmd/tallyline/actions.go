@@ -55,6 +55,11 @@ var actionCommands = []actionCommand{
 		"Report a device lost, which stops its refills and frees its place",
 		"Its grant is not taken back, because it may have been spent: it is held once it\n" +
 			"expires. If the device syncs again, it stops paying and gives the rest back."},
+	{protocol.Honour, "device", "honour --charter FILE --recovery FILE DEVICE AMOUNT", []argument{deviceArgument, amountArgument},
+		"Let the account pay what a lost, paused or capped device's payees are waiting for",
+		"A backup may have given back a grant that its original had spent. A thief with the key could\n" +
+			"sign the same payments, so ask the payees first. \"balance\" shows the amount. Each payee is\n" +
+			"paid from the account's free credit at its next sync."},
 	{protocol.DismissClerk, "clerk", "dismiss --charter FILE --key FILE", nil,
 		"Take back the clerk's right to open accounts", "The accounts that the clerk has opened stay open."},
 	{protocol.SetLimit, "reserve", "fund --charter FILE --key FILE AMOUNT", []argument{amountArgument},

@@ -111,22 +111,3 @@ func TestTheRulesNeverGoBack(t *testing.T) {
 	equal(t, w.Rules(), p.NewestRules+1)
 	equal(t, w.order(w.amendment(func(*p.Committee) {})).Code, p.BadCommittee)
 }
-
-func TestALongerClaimWindowFreesNoMoreOfTheGrantsThatWereGivenBack(t *testing.T) {
-	w := newWorld(t)
-	ada := w.open(1000, p.MaxDevices)
-	for _, d := range ada.phones {
-		d.sync(1000)
-		d.surrender()
-		d.send(d.Sync(1, 0, p.Request{}))
-	}
-	w.amend(func(m *p.Committee) { m.ClaimWindow *= 2 })
-	for _, d := range ada.phones {
-		d.demand = p.Demand{}
-		d.sync(0) // which wins nothing, under the new periods
-	}
-	key := fixture.Key("a sixth")
-	added := w.order(p.Action{Kind: p.AddDevice, Account: ada.id, Key: p.PublicKeyOf(key), Replaces: []p.DeviceID{ada.phones[0].Device}})
-	sixth := &phone{Log: &fixture.Log{Coop: coop, Key: key, Device: added.Device}, w: w}
-	equal(t, sixth.sync(1000), p.NoCredit)
-}

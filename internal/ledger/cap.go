@@ -16,7 +16,7 @@ const (
 	capSlot = capPeriod / 6
 )
 
-// recentSpends is what a capped device has spent lately.
+// recentSpends is what a device has spent lately. It is kept with no cap too, since one may be set at any time.
 type recentSpends struct {
 	undated protocol.Amount // see dateSpends
 	slots   [capPeriod/capSlot + 1]spendSlot
@@ -25,13 +25,6 @@ type recentSpends struct {
 type spendSlot struct {
 	amount protocol.Amount
 	until  protocol.Time
-}
-
-// setCap keeps the device's recent spends, so that setting its cap again does not reset what it has used.
-func (l *Ledger) setCap(d *device, amount protocol.Amount) {
-	if d.cap = amount; d.recent == 0 {
-		d.recent = l.recent.add(recentSpends{})
-	}
 }
 
 // capLeft is the most escrow that a device's cap allows it now.
@@ -50,8 +43,11 @@ func (s *state) capLeft(d *device) protocol.Amount {
 }
 
 func (l *Ledger) countAgainstCap(d *device, paid protocol.Amount) {
-	if d.cap == protocol.MaxAmount || paid == 0 {
+	if paid == 0 {
 		return
+	}
+	if d.recent == 0 {
+		d.recent = l.recent.add(recentSpends{})
 	}
 	r := l.recent.edit(d.recent)
 	if r.undated == 0 {

@@ -81,10 +81,11 @@ func (l *Ledger) setLevy(a allowedAction) {
 	l.levy.round = 1
 }
 
-// chargeMonths charges each month that begins after the last block's time, up to the next one's.
+// chargeMonths charges the month that begins after the last block's time, up to the next one's. Blocks come every
+// half minute, so if several begin, that is more likely a wrong clock than an outage, and no order could undo their dues.
 func (t *totals) chargeMonths(to protocol.Time) {
-	if months := monthOf(to) - monthOf(t.now); months > 0 {
-		t.levy.charged += protocol.Amount(months) * t.levy.Monthly
+	if monthOf(to) > monthOf(t.now) {
+		t.levy.charged += t.levy.Monthly
 		t.levy.round = 1
 	}
 }
@@ -113,7 +114,7 @@ func (l *Ledger) collectDues(id protocol.AccountID) {
 	if l.duesOwed(id) == 0 {
 		return
 	}
-	spare := max(0, l.spare(id, 0))
+	spare := max(0, l.spare(id))
 	monthly := min(spare, l.levy.monthlyOwed(id, l.accounts.at(id)))
 	if monthly > 0 {
 		l.editAccount(id).monthlyPaid += monthly

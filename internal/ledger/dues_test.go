@@ -102,3 +102,13 @@ func BenchmarkDuesRound(b *testing.B) {
 	}
 	b.ReportMetric(float64(longest.Microseconds()), "µs/longest-block")
 }
+
+func TestAJumpOfTheLedgersTimeChargesNoMoreThanOneMonth(t *testing.T) {
+	w := newWorld(t)
+	ada := w.open(1000_00, 1)
+	equal(t, w.order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 5_00}}).Code, p.OK)
+	w.now = w.now.Add(10 * 365 * day)
+	w.apply()
+	v := w.view(ada.id)
+	equal(t, v.DuesOwed-v.Balance, 5_00)
+}

@@ -121,9 +121,9 @@ func (l *Ledger) lend(id protocol.AccountID, amount protocol.Amount) {
 
 // spare is the account's credit that is left for dues and for refilling a device, or none if that is 0. It is below
 // zero while a lowered limit or a repayment waits on escrow.
-func (l *Ledger) spare(id protocol.AccountID, refilled protocol.DeviceID) protocol.Amount {
+func (l *Ledger) spare(id protocol.AccountID) protocol.Amount {
 	a := l.accounts.at(id)
-	return l.balance(id) + a.setLimit - a.escrow - l.due(id) - l.withheld(id, refilled)
+	return l.balance(id) + a.setLimit - a.escrow - l.due(id) - l.withheld(id)
 }
 
 // household gathers what the policy needs to know of a device's account. The device must not be lost,
@@ -132,7 +132,7 @@ func (l *Ledger) household(id protocol.DeviceID, request protocol.Request) *hous
 	self := l.devices.at(id)
 	a, main := l.accounts.at(self.account), l.mainOf(self.account)
 	dues := l.duesOwed(self.account)
-	free := l.spare(self.account, id) - dues
+	free := l.spare(self.account) - dues
 	h := &household{free: max(-mostFree, min(free, mostFree)), ordinary: max(ordinaryLimits*a.setLimit, smallEarnings), peak: request.Peak, fetch: request.Fetch, size: 1}
 	h.dues = min(dues, mostFree)
 	h.members[0] = member{self.demand, self.escrow, l.capLeft(self), id == main}

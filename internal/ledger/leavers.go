@@ -45,7 +45,7 @@ func (s *state) funds() protocol.Amount {
 func (l *Ledger) payOut(a allowedAction) protocol.Result {
 	from, funds := l.accounts.at(a.Account), l.funds()
 	if a.Account != protocol.Reserve {
-		funds = l.spare(a.Account, 0) - l.duesOwed(a.Account)
+		funds = l.spare(a.Account) - l.duesOwed(a.Account)
 	}
 	switch {
 	case a.To >= l.accounts.len || a.To == a.Account:

@@ -170,13 +170,12 @@ func (r *trial) administer() {
 
 // tally takes in the last block's months, sales and transfers.
 func (r *trial) tally() {
-	for ; r.month < r.now; r.month = min(r.now, r.month.Add(day)) {
-		for _, a := range r.accounts {
-			if b := r.books[a.id]; !b.closed && r.month.Std().Month() != min(r.now, r.month.Add(day)).Std().Month() {
-				b.monthly += r.levy.Monthly
-			}
+	for _, a := range r.accounts {
+		if b := r.books[a.id]; !b.closed && r.month.Std().Format("2006-01") != r.Time().Std().Format("2006-01") {
+			b.monthly += r.levy.Monthly
 		}
 	}
+	r.month = r.Time()
 	for _, posting := range r.last.Postings {
 		for line := range posting.Lines() {
 			from, to := r.books[line.From], r.books[line.To]

@@ -1,15 +1,15 @@
 package ledger
 
-import (
-	"slices"
-
-	"ferrowmere.coop/tallyline/protocol"
-)
+import "ferrowmere.coop/tallyline/protocol"
 
 // A device releases credit by a field of its sync, not by an entry of its log. The device may be a restored backup
 // without knowing it, while the original has paid someone from the same grant. So a release frees the credit but
-// cancels no payment: until the grant's claim window ends, a spend within the grant is paid from whatever the
-// account has free, and no order stops that. After that the ledger forgets the grant.
+// cancels no payment: however late it comes, a spend within the grant is paid from whatever the account has free.
+//
+// The ledger cannot tell such a spend from one that a thief has just signed. So an order that would keep the key from
+// winning that credit by a sync also keeps it from drawing it in this way, and the spend waits until it is honoured.
+// A device that knows it is a copy says so. It cannot speak for its original, so its grant stays honoured, as a lost
+// device's escrow does.
 
 // A backing is an amount that a device's spends after its tip may add up to, until a time.
 type backing struct {
@@ -24,33 +24,30 @@ func (b backing) at(now protocol.Time) protocol.Amount {
 	return b.amount
 }
 
-// released holds the grants that a device has given back and whose claim windows are still open, the older first.
-// Each amount counts from the device's tip and includes its escrow, so a refill changes neither.
-type released [2]backing
-
-// add notes a released grant. A new release never extends the older grant's deadline, so however many follow, no
-// grant stays open for more than twice its own time.
-func (r *released) add(grant backing, now protocol.Time) {
-	switch {
-	case now < r[0].until:
-		r[1] = backing{max(r[1].amount, grant.amount), max(r[1].until, grant.until)}
-	case now < r[1].until:
-		*r = released{r[1], grant}
-	default:
-		*r = released{grant}
-	}
-}
-
 // payable is what the device's spends after its tip may add up to: its escrow, or a larger grant that it released.
-func (d *device) payable(now protocol.Time) protocol.Amount {
-	return max(d.escrow, d.released[0].at(now), d.released[1].at(now))
+func (d *device) payable() protocol.Amount { return max(d.escrow, d.released) }
+
+// allowed is how much of payable no order keeps from the device's key.
+func (s *state) allowed(d *device) protocol.Amount {
+	if a := s.accounts.at(d.account); d.lost || a.paused || a.suspended {
+		return max(d.escrow, d.honoured)
+	}
+	return max(d.escrow, d.honoured, min(d.payable(), s.capLeft(d)))
 }
 
-// coverable is how much of payable the account has the credit for.
+// givenBack is the most that the device's key could draw beyond its escrow, were a pause or a cap lifted.
+func (d *device) givenBack() protocol.Amount {
+	if d.lost {
+		return max(0, d.honoured-d.escrow)
+	}
+	return d.payable() - d.escrow
+}
+
+// coverable is how much of allowed the account has the credit for.
 func (s *state) coverable(d *device) protocol.Amount {
 	a, balance := s.accounts.at(d.account), s.balance(d.account)
 	free := balance + a.drainedLimit(balance) - a.escrow // income may have made room for a lowered limit to take hold
-	return min(d.payable(s.now), d.escrow+free)
+	return min(s.allowed(d), d.escrow+free)
 }
 
 // releases reports whether a sync's Release would change anything, once its segment is confirmed.
@@ -64,12 +61,25 @@ func (l *Ledger) release(id protocol.DeviceID, r protocol.Release) {
 	d := l.editDevice(id)
 	d.request, d.resting = max(d.request, r.Through), r.Keep == 0 && !r.Stays // so a request still on its way wins nothing
 	if freed := d.escrow - r.Keep; freed > 0 {
-		d.released.add(backing{d.escrow, max(l.claimable(d), l.now.Add(l.periodsOf(d).ClaimWindow))}, l.now)
+		if d.released = d.payable(); r.Copy {
+			d.honoured = max(d.honoured, d.escrow)
+		}
 		l.addEscrow(d, -freed)
 		if a := l.accounts.at(d.account); a.closed { // before the limit falls, or an unspent advance could never be repaid
 			l.repay(d.account, min(a.advanced, freed))
 		}
 	}
+}
+
+// honour lets a device's waiting spends be paid, up to an amount, whatever else was ordered. Their places in the log
+// are fixed, so no other spend can take the money.
+func (l *Ledger) honour(a allowedAction) protocol.Result {
+	if d := l.devices.at(a.Device); a.Amount == 0 || a.Amount > min(d.owed.at(l.now), d.payable()) {
+		return protocol.Result{Code: protocol.NotOwed}
+	}
+	d := l.editDevice(a.Device)
+	d.honoured = max(d.honoured, a.Amount)
+	return protocol.Result{}
 }
 
 // addEscrow changes the escrow of a device and of its account. d must come from editDevice.
@@ -78,27 +88,11 @@ func (l *Ledger) addEscrow(d *device, amount protocol.Amount) {
 	l.editAccount(d.account).escrow += amount
 }
 
-// withheld is the free credit that a device may not be granted, because of what its account's devices have released.
-//
-// It has two parts. Waiting spends are paid before anything is granted. And tills accept a released grant, from a
-// copy of its device, until it expires. So the credit is freed at once for only MaxDevices-1 other devices, and a
-// cheat gains nothing by adding and retiring more.
-func (s *state) withheld(account protocol.AccountID, id protocol.DeviceID) (sum protocol.Amount) {
-	unexpired := make([]protocol.Amount, 0, protocol.MaxDevices)
-	// A released grant is remembered until its claim window ends. It may be any epoch's, so the shortest window dates its expiry.
-	window := s.present().ClaimWindow
-	for epoch := range s.epoch {
-		window = min(window, s.bylaws[epoch].ClaimWindow)
+// withheld is the free credit that an account's waiting spends need, which comes before any grant. A lost device's
+// count only once they are honoured, or whoever has its key could tie up the account's credit for good.
+func (s *state) withheld(account protocol.AccountID) (sum protocol.Amount) {
+	for _, d := range s.devicesOf(account) {
+		sum += max(0, min(d.owed.at(s.now)-d.escrow, d.givenBack()))
 	}
-	for n, d := range s.devicesOf(account) {
-		sum += max(0, min(d.owed.at(s.now), d.payable(s.now))-d.escrow)
-		if shown := d.payable(s.now.Add(window)) - d.escrow; n != id && shown > 0 {
-			unexpired = append(unexpired, shown)
-		}
-	}
-	slices.Sort(unexpired)
-	for _, shown := range unexpired[:max(0, len(unexpired)-(protocol.MaxDevices-1))] {
-		sum = min(sum+shown, mostFree)
-	}
-	return sum
+	return min(sum, mostFree)
 }

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -17,12 +16,18 @@ type givingBack struct {
 	d         *phone
 	grants    []shownGrant
 	paused    bool
+	spends    []pastSpend
 }
 
-// A shownGrant must be honoured until one time, and may be until another.
+// A shownGrant is what is left of one that was given back. No order holds back that of a known copy.
 type shownGrant struct {
-	left      p.Amount
-	must, may p.Time
+	left   p.Amount
+	byCopy bool
+}
+
+type pastSpend struct {
+	amount p.Amount
+	at     p.Time
 }
 
 func TestNoOrderOfBackupsThievesAndOrdersBreaksTheRuleOfGivingBack(t *testing.T) {
@@ -49,11 +54,11 @@ func (g *givingBack) step(dice *rand.Rand) {
 		g.d.sync(amount + 1)
 	case n < 10:
 		keep := escrow * p.Amount(dice.IntN(4)) / 4
+		byCopy := dice.IntN(4) == 0
 		if keep < escrow {
-			until := max(g.view(g.ada.id).Devices[0].Claimable, g.now.Add(window))
-			g.grants = append(g.grants, shownGrant{escrow, until, until.Add(fixture.Lifetime + window)})
+			g.grants = append(g.grants, shownGrant{escrow, byCopy})
 		}
-		g.d.send(g.d.releasing(max(1, g.d.requests), keep))
+		g.d.send(g.d.Log.Sync(g.d.Last()+1, g.d.Last(), p.Request{Release: p.Release{Through: max(1, g.d.requests), Keep: keep, Copy: byCopy}}))
 	case n < 15:
 		g.wait([]p.Period{hour, 30 * hour, window / 2, window, 3 * window}[dice.IntN(5)])
 	case n < 17:
@@ -72,18 +77,27 @@ func (g *givingBack) step(dice *rand.Rand) {
 	}
 }
 
-// owed returns what no order may keep from payees, and the most that the rule allows.
+// owed returns what payees must be paid, and the most that the rule allows. They differ only while a cap's slots may still count a spend.
 func (g *givingBack) owed() (must, may p.Amount) {
-	must = g.view(g.ada.id).Devices[0].Escrow
-	for _, grant := range g.grants {
-		if g.now < grant.must {
-			must = max(must, grant.left)
+	view := g.view(g.ada.id).Devices[0]
+	least, most := view.Cap, view.Cap
+	for _, s := range g.spends {
+		if g.now <= s.at.Add(28*hour+2) {
+			least -= s.amount
 		}
-		if g.now < grant.may {
-			may = max(may, grant.left)
+		if g.now < s.at.Add(24*hour) {
+			most -= s.amount
 		}
 	}
-	return must, max(must, may)
+	must, may = view.Escrow, view.Escrow
+	for _, grant := range g.grants {
+		if grant.byCopy {
+			must, may = max(must, grant.left), max(may, grant.left)
+		} else if !g.paused && !view.Lost {
+			must, may = max(must, min(grant.left, least)), max(may, min(grant.left, most))
+		}
+	}
+	return must, may
 }
 
 // bounds returns the most that must be confirmed now, the most that may be, and the most that is no offence.
@@ -104,6 +118,7 @@ func (g *givingBack) spend(amount p.Amount) {
 	}
 	g.d.pay(g.shop, amount)
 	equal(g, g.d.send(g.d.Sync(g.d.Last(), g.d.Last(), p.Request{})), p.OK)
+	g.spends = append(g.spends, pastSpend{amount, g.now})
 	for i := range g.grants {
 		g.grants[i].left -= amount
 	}

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
@@ -51,7 +52,7 @@ func TestCreditIsKeptForAWaitingSpendOnlyUntilItIsConfirmed(t *testing.T) {
 		equal(t, sibling.grant.Allowance, want)
 		equal(t, w.view(ada.id).Devices[0].Owed, 700-want)
 		w.order(p.Action{Kind: p.SetLimit, Account: ada.id, Amount: 999})
-		equal(t, w.apply(d.HandIn(0, 2)).Code, map[bool]p.Code{true: p.NoCredit, false: p.Ahead}[want == 0])
+		equal(t, w.apply(d.HandIn(0, 2)).Code, p.NoCredit)
 		w.order(p.Action{Kind: p.SetLimit, Account: ada.id, Amount: 1000})
 	}
 }
@@ -59,7 +60,7 @@ func TestCreditIsKeptForAWaitingSpendOnlyUntilItIsConfirmed(t *testing.T) {
 func (w *world) orderOn(ada *household, kind p.ActionKind, amount p.Amount, keys ...ed25519.PrivateKey) {
 	w.Helper()
 	action := p.Action{Kind: kind, Account: ada.id, Amount: amount}
-	if kind == p.CapDevice || kind == p.ReportLost {
+	if kind == p.CapDevice || kind == p.ReportLost || kind == p.Honour {
 		action.Device = ada.phones[0].Device
 	}
 	equal(w, w.order(action, keys...).Code, p.OK)
@@ -73,78 +74,89 @@ func TestALostDevicesSyncIsFutileOnlyIfItCanMoveNoMoney(t *testing.T) {
 	w.apply(d.releasing(1, 0))
 	equal(t, futile(d.releasing(2, 0)), true)
 	d.pay(shop, 1000)
+	equal(t, futile(d.Sync(1, 1, p.Request{})), true)
+	w.apply(d.HandIn(0, 1))
+	w.orderOn(ada, p.Honour, 1000)
 	equal(t, futile(d.Sync(1, 1, p.Request{})), false)
 }
 
-func TestEachReleasedGrantHasItsOwnTime(t *testing.T) {
-	w, ada, d, shop := market(t)
-	w.orderOn(ada, p.Pause, 0)
-	w.wait(2 * fixture.Lifetime)
-	start, window := w.now, coop.Charter.ClaimWindow
-	at := func(elapsed p.Period) { w.now = start.Add(elapsed); w.apply() }
-	covers := func(amount p.Amount) bool {
-		twin := d.backup()
-		twin.pay(shop, amount)
-		return w.Clone().Apply(w.Height()+1, w.now, verify(t, [][]byte{twin.HandIn(0, 1)})).Results[0].Code == p.OK
-	}
-	for i, keep := range []p.Amount{500, 200, 0} { // 1000 at once, 500 after half a window, and 200 after a whole one
-		at(window * p.Period(i) / 2)
-		w.apply(d.releasing(1, keep))
-	}
+func TestASpendWhoseGrantABackupGaveBackIsPaidHoweverLate(t *testing.T) {
+	w, ada, d, shop := released(t)
+	d.pay(shop, 800)
+	w.wait(400 * day)
 	w.restart()
-	for i, most := range []p.Amount{500, 200} {
-		at(window*p.Period(3+i)/2 - 1)
-		equal(t, [2]bool{covers(most), covers(most + 1)}, [2]bool{true, false})
-		at(window * p.Period(3+i) / 2)
-		equal(t, covers(most), false)
+	equal(t, w.view(ada.id).Devices[0].GivenBack, 1000)
+	equal(t, w.apply(d.HandIn(0, 1)).Code, p.OK)
+	equal(t, w.view(shop.id).Balance, 800)
+}
+
+// The member has done all that a member can. Whoever then gets the key takes nothing, and ties nothing up.
+func TestAKeyThatAnOrderHasStoppedDrawsNothingOfWhatItGaveBack(t *testing.T) {
+	for _, kind := range []p.ActionKind{p.ReportLost, p.Pause, p.CapDevice, p.Suspend} {
+		for _, later := range []p.Period{0, 27 * day, 400 * day} {
+			t.Run(fmt.Sprint(kind, " ", later), func(t *testing.T) {
+				w, ada, d, fence := released(t)
+				w.orderOn(ada, kind, 0)
+				w.wait(later)
+				d.pay(fence, 1000)
+				equal(t, w.apply(d.Log.Sync(1, 1, p.Request{Number: 2, Release: p.Release{Through: 2, Copy: true}})).Code, p.NoCredit)
+				equal(t, w.apply(d.HandIn(0, 1)).Code, p.NoCredit)
+				v := w.view(ada.id)
+				equal(t, [3]any{v.Balance, v.Devices[0].Owed, v.Devices[0].Barred}, [3]any{p.Amount(0), p.Amount(1000), p.OK})
+				equal(t, len(fixture.Must(w.Accounts(&p.Query{Height: w.Height(), Only: p.OnlyBarred})).Accounts), 1)
+				if kind == p.ReportLost {
+					equal(t, v.Devices[0].GivenBack, 0)
+					equal(t, ada.phones[1].carries(1000), 1000)
+				}
+			})
+		}
 	}
 }
 
-func TestASpendThatCameInTimeIsOwedForAsLongAsItIsShownWhateverIsOrdered(t *testing.T) {
+func TestHonouringPaysTheSpendsThatWaitedAndNoOthers(t *testing.T) {
 	w, ada, d, shop := released(t)
-	sibling := ada.phones[1]
-	sibling.sync(1000)
-	d.pay(shop, 800)
-	for range 9 {
-		equal(t, w.apply(d.HandIn(0, 1)).Code, p.NoCredit)
-		w.wait(coop.Charter.ClaimWindow * 2 / 5)
-	}
 	for _, kind := range []p.ActionKind{p.CapDevice, p.Pause, p.ReportLost} {
 		w.orderOn(ada, kind, 0)
 	}
-	w.restart()
-	w.apply(sibling.releasing(1, 0))
-	equal(t, w.apply(d.HandIn(0, 1)).Code, p.OK)
-	d.pay(shop, 1) // the rest of the grant has lapsed
-	equal(t, w.apply(d.HandIn(0, 2)).Code, p.Ahead)
-}
-
-func TestAReleaseEndsWithItsClaimWindowAndTheStewardsSeeWhoOwes(t *testing.T) {
-	w, ada, d, shop := released(t)
-	equal(t, w.view(ada.id).Devices[0].GivenBack, 1000)
-	w.wait(2 * fixture.Lifetime)
+	honour := p.Action{Kind: p.Honour, Account: ada.id, Device: d.Device, Amount: 800}
+	thief := d.backup()
 	d.pay(shop, 800)
-	equal(t, w.apply(d.HandIn(0, 1)).Code, p.Ahead)
-	v := w.view(ada.id).Devices[0]
-	equal(t, [3]any{v.Owed, v.GivenBack, v.Barred}, [3]any{p.Amount(800), p.Amount(0), p.OK})
-	page := fixture.Must(w.Accounts(&p.Query{Height: w.Height(), Only: p.OnlyBarred}))
-	equal(t, len(page.Accounts), 1)
-	equal(t, ada.phones[1].carries(1000), 1000) // no credit is kept for it
+	equal(t, w.order(honour, ada.recovery).Code, p.NotOwed)
+	equal(t, w.apply(d.HandIn(0, 1)).Code, p.NoCredit)
+	equal(t, w.order(honour, ada.phones[1].Key).Code, p.NotAllowed)
+	equal(t, w.order(honour, ada.recovery).Code, p.OK)
+	w.restart()
+	thief.pay(shop, 799)
+	equal(t, w.apply(thief.HandIn(0, 1)).Code, p.Forked)
+	d.pay(shop, 1)
+	equal(t, w.apply(d.HandIn(0, 2)).Code, p.NoCredit)
+	equal(t, w.view(shop.id).Balance, 800)
 }
 
-func TestRetiringCopiesGivesTillsNoMoreToTakeThanFiveDevicesWould(t *testing.T) {
+func TestAKnownCopyCannotSpeakForItsOriginal(t *testing.T) {
+	w, ada, d, shop := market(t)
+	w.orderOn(ada, p.ReportLost, 0)
+	w.apply(d.Log.Sync(1, 0, p.Request{Release: p.Release{Through: 1, Copy: true}}))
+	equal(t, w.view(ada.id).Devices[0].GivenBack, 1000)
+	w.wait(400 * day)
+	d.pay(shop, 1000)
+	equal(t, w.apply(d.HandIn(0, 1)).Code, p.OK)
+}
+
+func TestALeaverWhoGaveBackFiveGrantsIsPaidOutInFull(t *testing.T) {
 	w := newWorld(t)
-	ada := w.open(1000, 1)
-	round := func() p.Amount {
-		d, _ := w.add(ada)
-		won := d.carries(1000)
-		w.order(p.Action{Kind: p.ReportLost, Account: ada.id, Device: d.Device})
-		w.apply(d.releasing(1, 0))
-		return won
+	ada, buyer := w.open(0, 5), w.open(500_00, 1)
+	buyer.phones[0].sync(500_00)
+	buyer.phones[0].pay(ada, 500_00)
+	buyer.phones[0].sync(0)
+	for _, phone := range ada.phones {
+		phone.sync(100_00)
 	}
-	for n := range 20 {
-		equal(t, round(), map[bool]p.Amount{true: 1000}[n < p.MaxDevices])
+	for _, phone := range ada.phones {
+		phone.surrender()
+		phone.send(phone.Sync(1, 0, p.Request{}))
 	}
-	w.wait(fixture.Lifetime) // no till takes those grants any more
-	equal(t, round(), 1000)
+	equal(t, w.order(p.Action{Kind: p.CloseAccount, Account: ada.id}).Code, p.OK)
+	equal(t, w.view(ada.id).Free, 500_00)
+	equal(t, w.order(p.Action{Kind: p.PayOut, Account: ada.id, To: buyer.id, Amount: 500_00}).Code, p.OK)
 }

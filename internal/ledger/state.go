@@ -23,7 +23,7 @@ type state struct {
 	devices      table[protocol.DeviceID, device]
 	deviceNames  table[protocol.DeviceID, string]
 
-	recent       table[uint32, recentSpends]  // for the devices that were ever capped
+	recent       table[uint32, recentSpends]  // for the devices that have ever paid
 	waitingHeads table[uint32, []waitingHead] // for those whose spends ever waited
 
 	stops  table[uint32, stop]
@@ -93,13 +93,14 @@ type device struct {
 	request uint64        // the highest number seen
 	granted uint64        // the number that last won
 
-	released  released
-	owed      backing // its spends that wait, for as long as somebody goes on showing them
-	waitingAt uint64  // see WaitingAt
+	released  protocol.Amount // the largest grant that it gave back, less its spends since. It includes the escrow, so a refill leaves it as it is.
+	honoured  protocol.Amount // the part of that which no order holds back
+	owed      backing         // its spends that wait, for as long as somebody goes on showing them
+	waitingAt uint64          // see WaitingAt
 
 	cap    protocol.Amount
 	epoch  uint32          // in which the grant was won, and whose periods it keeps
-	recent uint32          // into state.recent, once it has been capped
+	recent uint32          // into state.recent, once it has paid
 	demand protocol.Demand // of the request that last won
 
 	barredAt    uint64

@@ -84,7 +84,7 @@ func (l *Ledger) judge(v *protocol.Verified) (protocol.Code, []protocol.Move) {
 	switch {
 	case len(moves) == len(fresh):
 		return protocol.OK, moves
-	case sum(fresh) <= d.payable(l.now): // they are within a grant that was released, and its credit has been used
+	case sum(fresh) <= d.payable(): // they are within a grant that was released, and its credit has been used or an order holds it back
 		return protocol.NoCredit, moves
 	case d.withinStatedGrant(v): // they are within a grant that may have been rolled back
 		return protocol.Ahead, moves
@@ -134,8 +134,8 @@ func (l *Ledger) confirm(v *protocol.Verified) (code protocol.Code, changed bool
 func (l *Ledger) enter(id protocol.DeviceID, run *protocol.Segment, moves []protocol.Move, head protocol.Hash) {
 	d := l.editDevice(id)
 	spent := sum(moves)
-	for _, b := range []*backing{&d.released[0], &d.released[1], &d.owed} {
-		b.amount = max(0, b.amount-spent)
+	for _, left := range []*protocol.Amount{&d.released, &d.honoured, &d.owed.amount} {
+		*left = max(0, *left-spent)
 	}
 	l.dropWaiting(d, len(moves))
 	l.addEscrow(d, -min(spent, d.escrow))

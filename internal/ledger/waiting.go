@@ -36,7 +36,7 @@ func (s *state) contradictsWaiting(d *device, v *protocol.Verified) bool {
 }
 
 // afterWaiting returns a device's row as it would be once a command has shown its waiting spends. They stay owed
-// for another claim window, and so does the grant that they draw on, if it is still open. A deadline moves only
+// for another claim window. That deadline moves only
 // when less than half of a window is left, so most replays change nothing and take no room in the archive.
 func (s *state) afterWaiting(v *protocol.Verified) device {
 	d := *s.devices.at(v.Device)
@@ -44,9 +44,6 @@ func (s *state) afterWaiting(v *protocol.Verified) device {
 	moves = moves[:min(len(moves), maxWaiting)]
 	window := s.periodsOf(&d).ClaimWindow
 	soon, until := s.now.Add(window/2), s.now.Add(window)
-	if inTime := sum(withinGrant(moves, d.payable(s.now))); inTime > d.payable(soon) {
-		d.released.add(backing{inTime, until}, s.now)
-	}
 	if owed := min(sum(moves), protocol.MaxAmount); owed > d.owed.at(soon) {
 		d.owed = backing{max(owed, d.owed.at(s.now)), until}
 	}

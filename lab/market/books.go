@@ -89,8 +89,8 @@ func (m *member) judgeDues(h history, final *protocol.AccountView) {
 			m.count("balances_read_in_arrears")
 		}
 	}
-	// Repayments, waiting spends and the grants that many devices gave back all come before dues.
-	spokenFor := final.Advanced > final.Held || len(final.Devices) > 4 || slices.ContainsFunc(final.Devices, func(d protocol.DeviceView) bool { return d.Owed > 0 })
+	// Repayments and waiting spends come before dues.
+	spokenFor := final.Advanced > final.Held || slices.ContainsFunc(final.Devices, func(d protocol.DeviceView) bool { return d.Owed > 0 })
 	if final.DuesOwed > 0 && final.Free > 0 && !spokenFor {
 		m.Broke(RightDues, "after the last round, account %d still owes %d, with %d free", m.account, final.DuesOwed, final.Free)
 	}

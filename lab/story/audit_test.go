@@ -131,7 +131,7 @@ func (m *model) auditDevice(d *enrolment, seen deviceSeen, paid int64, now time.
 	if !d.forked {
 		m.demand(d.releasing || seen.escrow >= d.seen.escrow-paid, "no_early_reclaim", "device %d has lost escrow that it did not give back", d.number)
 	}
-	d.keepPromises(seen, paid, now)
+	m.demand(!seen.lost || d.copies > 0 || seen.givenBack == 0, "lost_stops", "device %d is lost, and its key can still draw what it gave back", d.number)
 	d.lapsed = max(0, d.lapsed+d.seen.escrow-paid-seen.escrow)
 	if d.seen, d.audited = seen, now; len(d.bounds) == 1 && seen.escrow <= d.cap && (d.copies == 0 || seen.escrow+d.lapsed <= d.cap) {
 		d.bounds = append(d.bounds, bound{now, d.cap})

@@ -382,20 +382,46 @@ func (w *world) fundReserve(_ *handset, dice *rand.Rand) {
 func (w *world) finish() {
 	w.say("the story ends")
 	for round, again := 1, true; again; round++ {
-		var waiting []*entry
+		var waiting, short []*entry
+		isShort := func(e *entry) bool { return e.payer().outrun() > e.by.account.free }
 		for _, e := range w.spends {
 			if e.fate == unconfirmed && e.payer().lacksCredit() {
 				waiting = append(waiting, e)
+			}
+			if e.fate == unconfirmed && isShort(e) {
+				short = append(short, e)
 			}
 		}
 		for _, h := range w.atHand(-1) {
 			w.visit(h, trip{})
 		}
 		again = round == 1 || slices.ContainsFunc(waiting, func(e *entry) bool { return e.fate != unconfirmed })
+		again = w.honour() || again || slices.ContainsFunc(short, func(e *entry) bool { return !isShort(e) })
 		w.pass(2 * time.Hour)
 		w.beat()
+	}
+	for _, h := range w.handsets {
+		h.honoured = true
 	}
 	for _, h := range w.atHand(-1) {
 		w.end(h.phone, w.screen(h))
 	}
+}
+
+// honour has the stewards let each account pay what its payees are waiting for, and reports whether any of that is new.
+func (w *world) honour() (some bool) {
+	for _, a := range w.accounts {
+		for i, view := range w.committee.Account(protocol.AccountID(a.number)).Devices {
+			d, owed := a.devices[i], [2]int64{int64(view.Tip), int64(view.Owed)}
+			if view.Owed == 0 || d.lastHonoured == owed {
+				continue
+			}
+			w.order(protocol.Action{Kind: protocol.Honour, Account: protocol.AccountID(a.number), Device: view.Device, Amount: view.Owed})
+			w.say("the stewards honour %d for device %d", view.Owed, view.Device)
+			w.note("a spend that is honoured", view.Lost)
+			d.lastHonoured, some = owed, true
+		}
+	}
+	w.check()
+	return some
 }

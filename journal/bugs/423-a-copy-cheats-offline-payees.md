@@ -1,0 +1,15 @@
+Status: open
+
+# 423: A copied or tampered device cheats a payee who has no signal
+
+**How it shows.** Two copies of a device each pay their whole grant to a different till. Both tills call the receipt good, and only one is paid.
+
+**Why no fix is possible.** Take two worlds. In one, an honest device pays its grant to till B. In the other, a copy does so, after its original has paid till A. The copy has the same bytes as the honest device, so B is shown the same receipt in both,
+and with no signal B sees nothing else. So B must say the same in both. If it calls the receipt good, it can be cheated. If it does not, no payment works offline, which is the purpose of the system.
+
+Each way out changes the premise. Hardware that cannot be copied is not there for a web app or a folder. A grant for one named payee would keep a member from paying whom they like.
+A deposit cannot cover a loss that grows with the number of tills.
+
+**What bounds it.** The ledger pays no more than the grant, and bars the device once both receipts are handed in. A till bounds its own loss to one account ([406](406-one-till-shown-twenty-limits.md)), and its terms can lower that. The stewards can make the payee good.
+
+**Test.** `TestACopyCannotCheatASecondPayeeWhoHasNoSignal`, which is expected to fail.
