@@ -73,14 +73,14 @@ fuzz:
 	@grep -rEo --include='*_test.go' '^func Fuzz\w*' . | sed -E 's|/[^/]*:func | |' | grep -E '$(FUZZ)' | \
 		xargs -P $(FUZZJOBS) -L 1 tools/fuzz/run '$(GO)' $(FUZZTIME)
 
-## check-outside: hold a real committee under faults to checks/PROMISES.md, on the seed SEED or a new one; a quarter of an hour
+## check-outside: hold a real committee under faults to checks/PROMISES.md, on the seed SEED or a new one; half an hour
 # Debian's python3-cryptography is for its own Python, which may not be the first on the path.
 PYTHON ?= $(firstword $(wildcard /usr/bin/python3) python3)
 SEED   ?= $(shell date +%s)
 check-outside: build
 	$(PYTHON) checks/protocol/clocks.py . bin
 	seed=$(SEED); echo "seed $$seed"; \
-	$(PYTHON) checks/protocol/run.py bin $$seed 500; first=$$?; \
+	$(PYTHON) checks/protocol/run.py bin $$seed 800; first=$$?; \
 	$(PYTHON) checks/commands/run.py bin $$seed 150 && exit $$first
 
 ## mutate: plant small bugs and list those that a package's own tests miss; MUTATE=device/pay.go picks folders or files
