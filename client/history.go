@@ -37,6 +37,9 @@ type Heard struct {
 	// Balance is the newest that is known. It counts the device's own log up to the entry Tip.
 	Balance protocol.Amount `json:"balance"`
 	Tip     uint64          `json:"tip"`
+	// Takes and Refunds are as in device.Role.
+	Takes   device.Turn `json:"takes,omitzero"`
+	Refunds device.Turn `json:"refunds,omitzero"`
 }
 
 // A statement has only the newest lines in it. The rest are in pages of their own, so
@@ -46,6 +49,9 @@ type statement struct {
 	Older []page          `json:"older,omitzero"`
 	Pages int             `json:"pages,omitzero"` // how many have been written
 	Epoch uint32          `json:"epoch,omitzero"` // a rollback before this epoch has been allowed for
+	// Tip is how far the device's own log was confirmed at the last news, and Recorded what that was when there was last no gap.
+	Tip      uint64 `json:"tip,omitzero"`
+	Recorded uint64 `json:"recorded,omitzero"`
 }
 
 // A page refers to stored older lines, or else to a gap where some are missing.
@@ -69,6 +75,21 @@ func (s statement) height() uint64 {
 		return 0
 	}
 	return s.Lines[0].Height
+}
+
+func (s *statement) firstGap() *gap {
+	for _, p := range s.Older {
+		if p.Gap != nil {
+			return p.Gap
+		}
+	}
+	return nil
+}
+
+func (s *statement) record() {
+	if s.firstGap() == nil {
+		s.Recorded = s.Tip
+	}
 }
 
 // Refresh is Reconnect for a device with a History. Once the log is confirmed, it keeps what was learnt, even if signal is lost before the end.
@@ -114,7 +135,41 @@ func (heard *Heard) take(view *protocol.AccountView, self protocol.DeviceID) {
 	if old := heard.Account; view != nil && (old == nil || old.Height <= view.Height || old.Time < view.Time) {
 		own, _ := DeviceIn(view, self)
 		heard.Account, heard.Balance, heard.Tip = view, view.Balance, own.Tip
+		heard.Takes = turnOf(self, view, heard.Takes, func(protocol.DeviceView) bool { return true })
+		heard.Refunds = turnOf(self, view, heard.Refunds, func(d protocol.DeviceView) bool { return !d.ReceiveOnly })
 	}
+}
+
+// turnOf says whether a device is the oldest in use among those that are fit, given what it was at the last view.
+func turnOf(self protocol.DeviceID, view *protocol.AccountView, before device.Turn, fit func(protocol.DeviceView) bool) (turn device.Turn) {
+	for _, d := range view.Devices {
+		switch {
+		case !fit(d):
+		case d.Lost:
+			turn.Since = view.Time
+		case d.Device != self:
+			return device.Turn{}
+		case before.Begun:
+			return before
+		default:
+			return device.Turn{Begun: true, Since: turn.Since}
+		}
+	}
+	return device.Turn{}
+}
+
+// Role implements device.History. A device that has not read its account has none.
+func (h *History) Role() device.Role {
+	heard, _ := h.Heard()
+	role := device.Role{Takes: heard.Takes, Refunds: heard.Refunds}
+	if heard.Account != nil {
+		for _, d := range heard.Account.Devices {
+			if d.ReceiveOnly {
+				role.ReceiveOnly = append(role.ReceiveOnly, d.Device)
+			}
+		}
+	}
+	return role
 }
 
 // Names returns the attested names by account number. The caller must not change them.
@@ -134,33 +189,54 @@ func (h *History) KeepNames(names protocol.Names) error {
 // Pages yields the newest lines, and then each older page that has a line as late as since, in Unix seconds.
 func (h *History) Pages(since int64) iter.Seq2[[]protocol.Line, error] {
 	return func(yield func([]protocol.Line, error) bool) {
-		s, err := h.statement.Read()
-		if !yield(s.Lines, err) {
-			return
-		}
-		for _, p := range s.Older {
-			if p.Gap != nil || p.Latest < since {
-				continue
-			}
-			lines, err := h.page(p.Number).Read()
-			if errors.Is(err, device.ErrCorrupt) || err == nil && len(lines) == 0 {
-				// The page is lost, so all but the newest lines become a gap.
-				yield(nil, h.statement.Set(func(s *statement) { s.Older = []page{{Gap: &gap{Top: s.height(), Known: len(s.Lines)}}} }))
-				return
-			}
-			if !yield(lines, err) {
-				return
-			}
+		if s, err := h.statement.Read(); yield(s.Lines, err) {
+			h.older(s, since, yield)
 		}
 	}
 }
 
-// Lines is Pages as one list, for device.Config.History. It leaves out what cannot be read, so that no payment fails for want of it.
-func (h *History) Lines(since int64) (all []protocol.Line) {
-	for lines := range h.Pages(since) {
-		all = append(all, lines...)
+// older yields the older pages of a statement, and reports whether none was lost.
+func (h *History) older(s statement, since int64, yield func([]protocol.Line, error) bool) bool {
+	for _, p := range s.Older {
+		if p.Gap != nil || p.Latest < since {
+			continue
+		}
+		lines, err := h.page(p.Number).Read()
+		if errors.Is(err, device.ErrCorrupt) || err == nil && len(lines) == 0 {
+			// The page is lost, so all but the newest lines become a gap.
+			yield(nil, h.statement.Set(func(s *statement) {
+				s.Older, s.Recorded = []page{{Gap: &gap{Top: s.height(), Known: len(s.Lines)}}}, 0
+			}))
+			return false
+		}
+		if !yield(lines, err) {
+			return false
+		}
 	}
-	return all
+	return true
+}
+
+// Find implements device.History, with one page in memory at a time. It leaves out what cannot be read, and then vouches for nothing.
+func (h *History) Find(since int64, keep func(*protocol.Line) bool) device.Found {
+	s, err := h.statement.Read()
+	found := device.Found{Epoch: s.Epoch}
+	sift := func(lines []protocol.Line, err error) bool {
+		for i := range lines {
+			if keep(&lines[i]) {
+				found.Lines = append(found.Lines, lines[i])
+			}
+		}
+		return err == nil
+	}
+	if sift(s.Lines, err) && h.older(s, since, sift) {
+		found.Recorded = s.Recorded
+	}
+	return found
+}
+
+// Lines is Pages as one list. It leaves out what cannot be read.
+func (h *History) Lines(since int64) []protocol.Line {
+	return h.Find(since, func(*protocol.Line) bool { return true }).Lines
 }
 
 func (h *History) page(number int) *storage.Value[[]protocol.Line] {
@@ -182,22 +258,27 @@ func (h *History) writePage(s *statement, lines []protocol.Line) ([]page, error)
 
 // keepNews adds the newest lines above the height asked, of which there may be more than the sync brought.
 func (h *History) keepNews(r Reconnected, asked uint64) error {
-	if len(r.News) == 0 {
+	own, read := DeviceIn(r.Account, r.Synced.Device)
+	if known, _ := h.statement.Read(); len(r.News) == 0 && (!read || r.MaxNews == 0 || own.Tip <= known.Tip) {
 		return nil
 	}
-	return h.statement.Edit(func(s *statement) error {
+	return h.statement.Edit(func(s *statement) (err error) {
 		since := s.height() // it is higher if another tab has been quicker, and lower if the list has been lost
 		news := slices.DeleteFunc(slices.Clone(r.News), func(line protocol.Line) bool { return line.Height <= since })
 		short := len(news) == r.MaxNews || since < asked
-		if s.Lines = append(news, s.Lines...); !short && len(s.Lines) < 2*NewestLines {
-			return nil
+		if short && len(news) == 0 {
+			return nil // the next sync asks for it all
 		}
-		keep, missing := NewestLines, []page(nil)
-		if short {
-			keep, missing = len(news), []page{{Gap: &gap{Since: since, Top: s.height(), Known: len(news)}}}
+		if s.Lines = append(news, s.Lines...); short || len(s.Lines) >= 2*NewestLines {
+			keep, missing, older := NewestLines, []page(nil), []page(nil)
+			if short {
+				keep, missing = len(news), []page{{Gap: &gap{Since: since, Top: s.height(), Known: len(news)}}}
+			}
+			older, err = h.writePage(s, s.Lines[keep:])
+			s.Lines, s.Older = s.Lines[:keep], slices.Concat(missing, older, s.Older)
 		}
-		older, err := h.writePage(s, s.Lines[keep:])
-		s.Lines, s.Older = s.Lines[:keep], slices.Concat(missing, older, s.Older)
+		s.Tip = max(s.Tip, own.Tip)
+		s.record()
 		return err
 	})
 }
@@ -207,12 +288,7 @@ func (h *History) Lacks() bool { return h.firstGap() != nil }
 
 func (h *History) firstGap() *gap {
 	s, _ := h.statement.Read() // Pages reports the error
-	for _, p := range s.Older {
-		if p.Gap != nil {
-			return p.Gap
-		}
-	}
-	return nil
+	return s.firstGap()
 }
 
 // Fill fetches one page of what a device's history lacks, if it lacks any.
@@ -244,5 +320,6 @@ func (h *History) fill(s *statement, g gap, fetched *protocol.Statement) error {
 		pages = append(pages, page{Gap: &g})
 	}
 	s.Older = slices.Replace(s.Older, at, at+1, pages...)
+	s.record()
 	return err
 }

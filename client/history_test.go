@@ -50,7 +50,7 @@ func newStall(n *network) *stall {
 	s := &stall{member: n.newMember(1e6), customer: n.newMember(1e12)}
 	s.history = s.openHistory()
 	config := n.config()
-	config.History = s.history.Lines
+	config.History = s.history
 	s.Device = fixture.Must(device.Open(s.memory.Clone(), config))
 	return s
 }
@@ -135,7 +135,7 @@ func TestAPartOfABillCountsHoweverDeepItLies(t *testing.T) {
 	s.catchUp()
 	rest = fixture.Must(s.Collect(first.Ref, 90)).Rest
 	s.bury()
-	require.EqualValues(t, 40, fixture.Must(s.OpenBills(s.history.Lines(device.WholeHistory)))[0].Due)
+	require.EqualValues(t, 40, fixture.Must(s.AllOpenBills())[0].Due)
 	require.Zero(t, fixture.Must(Receive(s.Device, s.history, part(rest, 40), first.Ref, 90)).Bill.Due)
 }
 

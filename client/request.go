@@ -21,9 +21,6 @@ const (
 	TillOption = "till"
 )
 
-// tillPrefix comes before a till's number in a reference.
-const tillPrefix = "@till"
-
 // A Request is a request for payment, with what the payer's device knows of it.
 type Request struct {
 	device.Bill
@@ -62,19 +59,12 @@ func WithTill(note string, till protocol.DeviceID) string {
 	if till == 0 {
 		return note
 	}
-	suffix := fmt.Sprint(" ", tillPrefix, till)
+	suffix := fmt.Sprint(" ", device.TillPrefix, till)
 	return strings.TrimSpace(Clip(note, protocol.MaxRefBytes-len(suffix)) + suffix)
 }
 
 // SplitTill undoes WithTill.
-func SplitTill(ref string) (note string, till protocol.DeviceID) {
-	if at := strings.LastIndex(" "+ref, " "+tillPrefix); at >= 0 {
-		if till = parseTill(ref[at+len(tillPrefix):]); till != 0 {
-			return strings.TrimSpace(ref[:at]), till
-		}
-	}
-	return ref, 0
-}
+func SplitTill(ref string) (note string, till protocol.DeviceID) { return device.SplitTill(ref) }
 
 // parseTill returns 0 for a text that is not a device's number.
 func parseTill(text string) protocol.DeviceID {
@@ -90,9 +80,6 @@ type Received struct {
 	device.Received
 	// Unasked says that it answers another request, or a standing request with another amount.
 	Unasked bool
-	// OtherTill says that it answers no single request, and that another of the account's devices is, or may be, the one to call it
-	// good. The app must show it as pending, for device.WrongTill. It is still real money, so the device keeps it as it is.
-	OtherTill bool
 	// Bill adds up the parts of the single request that was shown, or else of the one that the receipt names. It is nil if there is neither.
 	Bill *device.Collected
 }
@@ -104,7 +91,6 @@ func Receive(d *device.Device, h *History, text, ref string, amount protocol.Amo
 	}
 	// No error is reported from here on: the receipt is kept, and must not seem to have failed.
 	_ = h.KeepNames(protocol.Names{r.From: r.Name})
-	r.OtherTill = !device.NamesTill(r.Ref) && taker(r.Entry, d, h) != d.Identity().Device
 	asked, answered := device.FirstRef(ref), device.FirstRef(r.Ref)
 	r.Unasked = asked != "" && asked != answered || asked == "" && amount != 0 && amount != r.Amount
 	if asked != "" || amount == 0 && device.NamesTill(answered) {
@@ -113,26 +99,6 @@ func Receive(d *device.Device, h *History, text, ref string, amount protocol.Amo
 		}
 	}
 	return r, nil
-}
-
-// taker is the device that printed the code which a payment answers, or that made the payment which it refunds. No other takes its
-// place when it is gone, since none knows what it has taken. If the payment names neither, it is the main device, or 0 if that is not known.
-func taker(payment protocol.Entry, self *device.Device, h *History) (taker protocol.DeviceID) {
-	_, printer := SplitTill(payment.Ref)
-	if named := cmp.Or(printer, payment.Refund.Device); named != 0 {
-		return named
-	}
-	if status, _ := self.Status(); status.Stopped == protocol.Lost { // it can no longer read the account, so its view is out of date
-		return 0
-	}
-	if heard, _ := h.Heard(); heard.Account != nil {
-		for _, d := range heard.Account.Devices {
-			if !d.Lost && (d.Main || taker == 0) { // an account of staff tills alone has no main device
-				taker = d.Device
-			}
-		}
-	}
-	return taker
 }
 
 // InParts reports whether the payee needs to see Bill, because it was not paid exactly and in one payment.

@@ -23,7 +23,7 @@ const (
 
 // Settled is what became of the receipts that a device was keeping.
 type Settled struct {
-	Paid     []device.Received
+	Paid     []device.Received // one whose Why is WrongTill may have been counted before
 	Refused  []device.Received // each one's Problem says why
 	Waiting  int               // not settled yet
 	HandedIn int
@@ -183,23 +183,27 @@ func (s *settling) update(ctx context.Context, receipts []*receipt, handIns [][]
 
 // judge records the receipts whose fate was decided by a certified time, and returns the rest.
 func (s *settling) judge(asOf protocol.Time, receipts []*receipt) (open []*receipt, err error) {
-	var paid, refused []device.Received
+	var decided []device.Received
 	roster := s.client.Roster()
 	for _, m := range receipts {
-		switch r := m.fate(roster); r.Progress {
-		case device.Confirmed:
-			paid = append(paid, r)
-		case device.Refused:
-			refused = append(refused, r)
-		default:
+		if r := m.fate(roster); r.Progress == device.Confirmed || r.Progress == device.Refused {
+			decided = append(decided, r)
+		} else {
 			open = append(open, m)
 		}
 	}
-	if err := s.device.Settle(asOf, slices.Concat(paid, refused)); err != nil {
+	news, err := s.device.Settle(asOf, decided)
+	if err != nil {
 		return nil, err
 	}
-	s.Paid, s.Refused = append(s.Paid, paid...), append(s.Refused, refused...)
-	s.Waiting -= len(paid) + len(refused)
+	for _, r := range news {
+		if r.Progress == device.Confirmed {
+			s.Paid = append(s.Paid, r)
+		} else {
+			s.Refused = append(s.Refused, r)
+		}
+	}
+	s.Waiting -= len(decided)
 	return open, nil
 }
 

@@ -10,7 +10,6 @@ package device
 import (
 	"cmp"
 	"crypto/ed25519"
-	"math"
 	"sync"
 	"time"
 
@@ -26,9 +25,8 @@ type Config struct {
 	Now func() time.Time
 	// Recent is how many entries to keep after they are confirmed, for Payments.
 	Recent int
-	// History, if set, returns the newest lines of the account's statement, and at least those older ones that were made or
-	// confirmed at since or later, in Unix seconds. The device checks receipts, requests and refunds against them. It must not call the device.
-	History func(since int64) []protocol.Line
+	// History is what the device has heard of its account. Only a simulation should go without.
+	History History
 	// Recall makes a receipt that KeepUnseen stood in for.
 	Recall func(protocol.SpendID) (*protocol.Receipt, error)
 }
@@ -122,20 +120,6 @@ func (d *Device) reload(records [][]byte) {
 	if stamp := d.stamp(); stamp != 0 && stamp != d.Stamp && d.Device != 0 {
 		_ = d.stop(copied)
 	}
-}
-
-// Values of since for Config.History.
-const (
-	WholeHistory int64 = 0
-	NewestOnly   int64 = math.MaxInt64
-)
-
-// history is called before the storage is locked, since the caller may have to lock one of its own.
-func (d *Device) history(since int64) []protocol.Line {
-	if d.config.History == nil {
-		return nil
-	}
-	return d.config.History(since)
 }
 
 func (d *Device) stamp() int64 {

@@ -18,6 +18,8 @@ const (
 	AlreadyReceived protocol.Code = "already_received"
 	AlreadyPaid     protocol.Code = "already_paid"
 	OverRefund      protocol.Code = "over_refund"
+	NotItsRefund    protocol.Code = "not_its_refund"
+	HistoryLacks    protocol.Code = "history_lacks"
 	Unreadable      protocol.Code = "unreadable_receipt"
 	PayerBarred     protocol.Code = "payer_barred"
 	OutsideTerms    protocol.Code = "outside_terms" // the payer's refusal, and the payee's reason for Pending
@@ -58,6 +60,9 @@ var (
 		"this device was copied or restored from a backup, so it has stopped paying; retire it, and add a new device")
 	errStranded = protocol.Errorf(Stranded,
 		"the committee has lost payments that it had confirmed to this device, which therefore cannot go on; it has done nothing wrong: keep it for the stewards, retire it and add a new device")
+	errNotItsRefund = protocol.Errorf(NotItsRefund,
+		"only one device may refund a payment, and it is not this one as far as it knows: use the one that asked for it, or else the account's oldest that can pay; if that device is gone, look in the statement for an earlier refund, and make a plain payment")
+	errHistoryLacks = protocol.Errorf(HistoryLacks, "nothing was paid: this device may have paid this already, and its history is not whole; sync first")
 	errNotEnrolled  = protocol.Errorf(NotEnrolled, "this device is not on an account yet; add it with the account's recovery key")
 	errExpired      = protocol.Errorf(GrantExpired, "this device's grant has expired; sync to renew it, or put the device's clock right if it is ahead")
 	errOldNumber    = protocol.Errorf(AlreadyReceived, "this is not a new payment, so do not accept it: its number was used long ago, and only the statement shows whether it was paid")

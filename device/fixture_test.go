@@ -2,6 +2,7 @@ package device
 
 import (
 	"crypto/ed25519"
+	"math"
 	"testing"
 	"time"
 
@@ -58,9 +59,22 @@ func newPair(t testing.TB) (c *ledgertest.Committee, payer, shop *phone) {
 func (p *phone) config() Config {
 	return Config{
 		Roster: p.committee.Founding, Recent: p.recent,
-		Now: func() time.Time { return p.committee.Now().Add(p.offset) }, History: func(int64) []protocol.Line { return p.history },
+		Now: func() time.Time { return p.committee.Now().Add(p.offset) }, History: p,
 	}
 }
+
+// Find and Role make a phone its own History.
+func (p *phone) Find(_ int64, keep func(*protocol.Line) bool) Found {
+	found := Found{Recorded: math.MaxUint64, Epoch: p.committee.Roster().Epoch()}
+	for _, line := range p.history {
+		if keep(&line) {
+			found.Lines = append(found.Lines, line)
+		}
+	}
+	return found
+}
+
+func (p *phone) Role() Role { return Role{Takes: Turn{Begun: true}, Refunds: Turn{Begun: true}} }
 
 // restart forgets all that the device has not written.
 func (p *phone) restart() {

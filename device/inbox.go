@@ -49,6 +49,7 @@ type kept struct {
 	// unchecked is the whole receipt, until it settles, if its committee was not known.
 	unchecked []byte
 	asked     protocol.Amount // the bill's amount, if the payer wrote a smaller one in the reference
+	repeat    bool            // it may have been counted before, here or at another device
 }
 
 // put adds a receipt, or replaces the one with its id.
@@ -124,10 +125,11 @@ type receivedHeader struct {
 	Until    protocol.Time
 	Asked    protocol.Amount
 	Grant    shownGrant
+	Repeat   bool
 }
 
 func (k *kept) appendPart(b []byte, kind byte) []byte {
-	return appendPart(b, kind, &receivedHeader{k.SpendID, k.signer, k.From, k.Progress, k.at, k.until, k.asked, k.grant},
+	return appendPart(b, kind, &receivedHeader{k.SpendID, k.signer, k.From, k.Progress, k.at, k.until, k.asked, k.grant, k.repeat},
 		protocol.AppendEntry(nil, &k.Entry, 0), []byte(k.Name), []byte(k.Why), k.handIn, k.unchecked)
 }
 
@@ -136,7 +138,7 @@ func readReceived(c *codec.Codec) *kept {
 	if c.Struct(&h); h.Progress > Pending {
 		c.Fail(errGarbled)
 	}
-	k := &kept{Received: Received{SpendID: h.ID, From: h.From, Progress: h.Progress, signer: h.Signer}, at: h.At, until: h.Until, asked: h.Asked, grant: h.Grant}
+	k := &kept{Received: Received{SpendID: h.ID, From: h.From, Progress: h.Progress, signer: h.Signer}, at: h.At, until: h.Until, asked: h.Asked, grant: h.Grant, repeat: h.Repeat}
 	_, err := protocol.ReadEntry(readBlob(c), &k.Entry)
 	c.Fail(err)
 	k.Name = string(readBlob(c))

@@ -85,6 +85,26 @@ func tillOf(ref string) protocol.DeviceID {
 	return 0
 }
 
+// TillPrefix comes before a till's number in the reference of a payment that answers a standing request.
+const TillPrefix = "@till"
+
+// SplitTill takes such a reference apart. The till is 0 if it names none.
+func SplitTill(ref string) (note string, till protocol.DeviceID) {
+	if at := strings.LastIndex(" "+ref, " "+TillPrefix); at >= 0 {
+		if number, err := strconv.ParseUint(ref[at+len(TillPrefix):], 10, 32); err == nil && number != 0 {
+			return strings.TrimSpace(ref[:at]), protocol.DeviceID(number)
+		}
+	}
+	return ref, 0
+}
+
+// namedIn returns the device that made the request which a payment answers, or the payment which it refunds, or else 0.
+// No other takes its place when it is gone, since none knows what it has taken.
+func namedIn(payment *protocol.Entry) protocol.DeviceID {
+	_, printer := SplitTill(payment.Ref)
+	return cmp.Or(tillOf(payment.Ref), printer, payment.Refund.Device)
+}
+
 // ParseInvoice reads an invoice that is meant for a ledger. The bill's Amount
 // is 0 if the invoice leaves it to the payer.
 func ParseInvoice(ledger protocol.Hash, uri string) (bill Bill, err error) {

@@ -2,7 +2,6 @@ package device
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -108,9 +107,37 @@ const clockSlack = 24 * 60 * 60
 func (d *Device) OpenBills(lines []protocol.Line) ([]OpenBill, error) {
 	open, since, err := d.openBills(lines, nil)
 	if len(open) > 0 { // a later part may have been confirmed sooner, and so lie deeper in the history
-		open, _, err = d.openBills(lines, d.history(since-clockSlack))
+		refs := map[string]bool{}
+		for _, bill := range open {
+			refs[bill.Ref] = true
+		}
+		match := func(ref string) bool { return refs[FirstRef(ref)] }
+		older := d.find(since-clockSlack, func(line *protocol.Line) bool { return match(line.Ref) }).Lines
+		if older, err = d.withRefunds(since-clockSlack, older, match); err == nil {
+			open, _, err = d.openBills(lines, older)
+		}
 	}
 	return open, err
+}
+
+// AllOpenBills is OpenBills for the whole history. Of that it holds in memory only the bills that were paid in parts.
+func (d *Device) AllOpenBills() ([]OpenBill, error) {
+	inParts := map[string]bool{}
+	err := d.do(func() error {
+		for _, k := range d.inbox.byID {
+			if k.isPart() || k.Progress == Refused {
+				inParts[FirstRef(k.Ref)] = true
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return d.OpenBills(d.find(WholeHistory, func(line *protocol.Line) bool {
+		first, due := splitDue(line.Ref)
+		return line.Amount < due || inParts[first]
+	}).Lines)
 }
 
 // openBills also returns the date of their earliest part.
@@ -192,20 +219,24 @@ type Unpaid struct {
 	Unsure bool
 }
 
-// historyOf returns the lines that could have paid a request since it was made.
-func (d *Device) historyOf(request Bill) []protocol.Line {
-	if !request.Single {
-		return nil
-	} else if request.Made == 0 {
-		return d.history(NewestOnly)
+// historyOf returns the lines that could have paid a bill already.
+func (d *Device) historyOf(bill Bill) Found {
+	since, refunds := WholeHistory, bill.Refund != protocol.SpendID{}
+	if !bill.Single && !refunds {
+		return Found{}
+	} else if bill.Made != 0 {
+		since = bill.Made.Add(-ShowWithin).Std().Unix()
 	}
-	return d.history(request.Made.Add(-ShowWithin).Std().Unix())
+	refunded := about(bill.Refund)
+	return d.find(since, func(line *protocol.Line) bool {
+		return refunds && refunded(line) || bill.Single && line.To == bill.To && FirstRef(line.Ref) == FirstRef(bill.Ref)
+	})
 }
 
 // Unpaid looks for earlier payments towards a request, as ParseInvoice has read it.
 func (d *Device) Unpaid(request Bill) (Unpaid, error) {
 	history := d.historyOf(request)
-	return get(d, func() (Unpaid, error) { return d.unpaid(request, history), nil })
+	return get(d, func() (Unpaid, error) { return d.unpaid(request, history.Lines), nil })
 }
 
 func (d *Device) unpaid(request Bill, history []protocol.Line) Unpaid {
@@ -234,14 +265,19 @@ type Collected struct {
 // Collect adds up the payments to the account whose references are for the same bill as ref, less their
 // refunds. It takes the bill to be for asked, or for more if one of them says that more was due.
 func (d *Device) Collect(ref string, asked protocol.Amount) (Collected, error) {
-	c, err := d.collect(ref, asked, d.history(NewestOnly))
+	c, err := d.collect(ref, asked, NewestOnly)
 	if c.odd || c.Parts > 1 { // a part may be missing, or the refund of an earlier one
-		return d.collect(ref, asked, d.history(WholeHistory))
+		return d.collect(ref, asked, WholeHistory)
 	}
 	return c, err
 }
 
-func (d *Device) collect(ref string, asked protocol.Amount, history []protocol.Line) (Collected, error) {
+func (d *Device) collect(ref string, asked protocol.Amount, since int64) (Collected, error) {
+	match := func(other string) bool { return FirstRef(other) == FirstRef(ref) }
+	history, err := d.withRefunds(since, d.find(since, func(line *protocol.Line) bool { return match(line.Ref) }).Lines, match)
+	if err != nil {
+		return Collected{}, err
+	}
 	return get(d, func() (c Collected, err error) {
 		c.Ref = FirstRef(ref)
 		parts := d.parts(history, Bill{To: d.Account, Ref: ref}.partOf)
@@ -283,42 +319,4 @@ func (d *Device) noteAsked(ref string, asked protocol.Amount, parts []Received) 
 		}
 	}
 	return asked
-}
-
-// Refunds are what the account is known to have paid back of a payment. Devices with no signal may together pay back more than all of it.
-type Refunds struct {
-	Paid protocol.Amount
-	Rest Bill
-}
-
-// Refunds adds up those of a payment that is in the account's history, or whose receipt
-// is here. since is a date no later than the payment's, or WholeHistory.
-func (d *Device) Refunds(original protocol.SpendID, since int64) (Refunds, error) {
-	history := d.history(since)
-	return get(d, func() (Refunds, error) {
-		rest, err := d.refunding(original, history)
-		paid := tally(d.parts(history, func(e *protocol.Entry) bool { return e.Refund == original && e.To == rest.To }), 0).Paid
-		rest.Amount = max(0, rest.Amount-paid)
-		return Refunds{paid, rest}, err
-	})
-}
-
-func (d *Device) refunding(original protocol.SpendID, history []protocol.Line) (Bill, error) {
-	for _, line := range history {
-		if line.Kind == protocol.MovedBySpend && line.To == d.Account && line.Device == original.Device && line.Seq == original.Seq {
-			return Bill{To: line.From, Amount: line.Amount, Refund: original}, nil
-		}
-	}
-	var err error = protocol.Errorf(NoReceipt, "this device knows of no payment %d:%d to its account; sync, or check the number", original.Device, original.Seq)
-	for _, k := range d.inbox.sorted() {
-		if k.SpendID != original || k.Why == protocol.UnknownDevice { // a forged one may have the number of a real one
-			continue
-		}
-		why := cmp.Or(k.Problem(), k.Doubt())
-		if why == nil {
-			return k.Refunding(), nil
-		}
-		err = fmt.Errorf("there is nothing to refund: %w", why)
-	}
-	return Bill{}, err
 }

@@ -1,6 +1,10 @@
 package device
 
-import "ferrowmere.coop/tallyline/protocol"
+import (
+	"cmp"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
 
 // A Bill says what to pay.
 type Bill struct {
@@ -15,7 +19,7 @@ type Bill struct {
 	Committees uint32
 	// Single says that Ref names a request which is to be paid only once, whole or in parts.
 	Single bool
-	Made   protocol.Time // when that request was, or 0 if it does not say
+	Made   protocol.Time // when that request or the refunded payment was, or 0 if that is not known
 	Terms  Terms         // the payee's
 }
 
@@ -28,7 +32,7 @@ type Paid struct {
 }
 
 // Pay saves a spend, and returns its receipt. It refuses with
-// protocol.OverGrant, GrantExpired, AlreadyPaid, OutsideTerms or the reason that it has stopped, and never
+// protocol.OverGrant, GrantExpired, AlreadyPaid, OverRefund, NotItsRefund, HistoryLacks, OutsideTerms or the reason that it has stopped, and never
 // waits for the network.
 func (d *Device) Pay(bill Bill) (Paid, error) { return d.pay(bill, true) }
 
@@ -36,9 +40,12 @@ func (d *Device) Pay(bill Bill) (Paid, error) { return d.pay(bill, true) }
 func (d *Device) Spend(bill Bill) (Paid, error) { return d.pay(bill, false) }
 
 func (d *Device) pay(bill Bill, withReceipt bool) (Paid, error) {
-	history := d.historyOf(bill)
+	history, role := d.historyOf(bill), Role{}
+	if bill.Refund != (protocol.SpendID{}) {
+		role = d.role()
+	}
 	return get(d, func() (paid Paid, _ error) {
-		e, err := d.approve(bill, history)
+		e, err := d.approve(bill, history, role)
 		if err == nil && withReceipt { // first, so that no spend is saved without one; get withholds it until the spend is durable
 			paid.Receipt, err = d.receipt(d.log.end.Seq, e, bill.Committees)
 		}
@@ -46,7 +53,7 @@ func (d *Device) pay(bill Bill, withReceipt bool) (Paid, error) {
 			return paid, err
 		}
 		if d.write(e); bill.Single {
-			paid.Owed = d.unpaid(bill, history).Most
+			paid.Owed = d.unpaid(bill, history.Lines).Most
 		}
 		paid.Seq, paid.Remaining = d.log.end.Seq, d.remaining()
 		return paid, nil
@@ -54,15 +61,18 @@ func (d *Device) pay(bill Bill, withReceipt bool) (Paid, error) {
 }
 
 // approve returns the entry that would pay a bill, or says why there is none. A refusal changes nothing.
-func (d *Device) approve(bill Bill, history []protocol.Line) (protocol.Entry, error) {
+func (d *Device) approve(bill Bill, history Found, role Role) (protocol.Entry, error) {
 	e := protocol.Entry{To: bill.To, Amount: bill.Amount, Time: d.Clock.entryTime(), Ref: bill.Ref, Refund: bill.Refund, Extension: bill.Extension}
 	if err := d.usable(); err != nil {
 		return e, err
 	}
-	if u := d.unpaid(bill, history); e.Amount > u.Most && u.Earlier > 0 {
+	if u := d.unpaid(bill, history.Lines); e.Amount > u.Most && u.Earlier > 0 {
 		return e, protocol.Errorf(AlreadyPaid, "%s of this bill is paid already, and at most %s is left; show the earlier receipts again", u.Earlier, u.Most)
 	}
-	switch err := d.checkEntry(&e); {
+	if bill.Single && bill.Made != 0 && d.forgets(history) && d.log.base.Time >= bill.Made.Add(-ShowWithin).Std().Unix() {
+		return e, errHistoryLacks
+	}
+	switch err := cmp.Or(d.checkEntry(&e), d.checkRefund(bill, history, role)); {
 	case err != nil:
 		return e, err
 	case e.Amount <= d.remaining():

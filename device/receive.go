@@ -14,12 +14,15 @@ type Received struct {
 	From protocol.AccountID `json:"from"`
 	protocol.Entry
 	Progress Progress `json:"progress"`
-	// Why is the reason, if the payment is Pending or Refused.
+	// Why is the reason, if the payment is Pending or Refused. It is WrongTill for one that is Confirmed, but may be no new payment.
 	Why protocol.Code `json:"why,omitzero"`
 	// NeedsPayer is a warning from Receive, and is not kept. The receipt has no room
 	// for all of the payer's unconfirmed entries, so handing it in may not settle it.
 	// A cheat can make such a receipt, never sync, and leave no proof of cheating.
 	NeedsPayer bool `json:"needs_payer,omitzero"`
+	// OtherTill is a note from Receive, and is not kept. The receipt answers no single request, and is doubted
+	// because another of the account's devices is, or may be, the one to call it good.
+	OtherTill bool `json:"-"`
 	// Name is the payer's, if the committee's signatures prove it.
 	Name string `json:"name,omitzero"`
 
@@ -96,15 +99,16 @@ func (d *Device) Receive(text string) (Received, error) {
 	if err != nil {
 		return Received{}, err
 	}
-	history := d.history(receipt.Payment.Entry.Time - int64(ShowWithin/1000)) // its refund may be dated before it
+	since := receipt.Payment.Entry.Time - int64(ShowWithin/1000) // its refund may be dated before it
+	history, role := d.find(since, about(receipt.Payment.ID())).Lines, d.role()
 	return get(d, func() (Received, error) {
 		if err := d.enrolled(); err != nil {
 			return Received{}, err
 		}
 		p := &receipt.Payment
 		r := Received{SpendID: p.ID(), From: receipt.Grant.Result.Standing.Account, Entry: p.Entry, signer: protocol.HashOf(p.Key[:]).ShortHash()}
-		paidBefore := d.paidBefore(r, history)
-		if r.Why, err = d.doubt(receipt, paidBefore); err != nil {
+		paidBefore, own := d.paidBefore(r, history), d.takes(receipt, role)
+		if r.Why, err = d.doubt(receipt, paidBefore || !own); err != nil {
 			return Received{}, err
 		}
 		risk := d.risk(receipt)
@@ -114,7 +118,7 @@ func (d *Device) Receive(text string) (Received, error) {
 		if !r.Unproven() {
 			r.Name = receipt.Grant.Result.Standing.Name
 		}
-		k := &kept{Received: r, grant: grantOf(receipt), at: d.Clock.Age, handIn: protocol.Command{HandIn: p}.Encode(d.Ledger)}
+		k := &kept{Received: r, grant: grantOf(receipt), at: d.Clock.Age, repeat: paidBefore || !own || d.Life&copied != 0, handIn: protocol.Command{HandIn: p}.Encode(d.Ledger)}
 		if err := d.acceptable(r, history); err != nil {
 			if protocol.CodeOf(err) == protocol.Forked || err == errOldNumber {
 				d.noteRival(k)
@@ -128,11 +132,24 @@ func (d *Device) Receive(text string) (Received, error) {
 			k.unchecked = receipt.Encode()
 		}
 		d.keep(k)
+		r.OtherTill = !own && !paidBefore && !NamesTill(r.Ref)
 		if r.NeedsPayer = p.Cut(); paidBefore {
 			r.Why = WrongTill // the other doubts end when it is confirmed, but this one does not
 		}
 		return r, nil
 	})
+}
+
+// takes reports whether a receipt is for this device to call good. A receipt can be shown at each of them.
+func (d *Device) takes(receipt *protocol.Receipt, role Role) bool {
+	payment := &receipt.Payment.Entry
+	if d.config.History == nil {
+		return !NamesTill(payment.Ref) || tillOf(payment.Ref) == d.Device
+	} else if till := namedIn(payment); till != 0 {
+		return till == d.Device
+	}
+	// A receipt is no older than its grant, whatever date its payer gives it.
+	return d.Life&lost == 0 && role.Takes.covers(receipt.Grant.Outcome.Time)
 }
 
 // ShowWithin is how long a payer may take to show a receipt. If the payer has signal, the payment may be confirmed first.
@@ -155,21 +172,21 @@ func (d *Device) paidBefore(r Received, history []protocol.Line) bool {
 }
 
 // doubt verifies a receipt, and says why it cannot be called good, if it cannot.
-func (d *Device) doubt(receipt *protocol.Receipt, paidBefore bool) (protocol.Code, error) {
+func (d *Device) doubt(receipt *protocol.Receipt, repeat bool) (protocol.Code, error) {
 	_ = d.follow(receipt.Handovers) // VerifyReceipt says what is wrong with them, if anything
 	_, expires, err := d.roster.VerifyReceipt(receipt)
 	ref := receipt.Payment.Entry.Ref
-	switch till := tillOf(ref); {
+	switch {
 	case cannotCheck(protocol.CodeOf(err)):
 		return protocol.CodeOf(err), nil
 	case err != nil:
 		return protocol.OK, err
 	case d.ledgerTime() >= expires:
 		return ReceiptExpired, nil
-	case till != d.Device && till != 0, paidBefore:
-		return WrongTill, nil
 	case d.Life&copied != 0:
 		return RestoredCopy, nil
+	case repeat:
+		return WrongTill, nil
 	case receipt.Grant.Result.Standing.Accounts <= d.Account && !d.asked(ref):
 		return NewAccount, nil
 	}
@@ -257,10 +274,10 @@ func (d *Device) Defer(deferring bool) (time.Duration, error) {
 	})
 }
 
-// Settle records the From, Progress and Why of payments whose fate the committee had
-// decided by the certified time asOf.
-func (d *Device) Settle(asOf protocol.Time, payments []Received) error {
-	return d.do(func() error {
+// Settle records the From, Progress and Why of payments whose fate the committee had decided by the certified
+// time asOf. It returns those that were not settled until now, so that two syncs at once do not both report one.
+func (d *Device) Settle(asOf protocol.Time, payments []Received) ([]Received, error) {
+	return get(d, func() (news []Received, _ error) {
 		for _, r := range payments {
 			k := d.inbox.byID[r.key()]
 			if k == nil || k.Progress.settled() || !r.Progress.settled() {
@@ -268,14 +285,17 @@ func (d *Device) Settle(asOf protocol.Time, payments []Received) error {
 			}
 			// A receipt needs a grant from before its spend was confirmed. When
 			// all such grants have expired, it can no longer pass for good.
-			settled := kept{Received: k.Received, at: k.at, asked: k.asked, until: d.roster.LastExpiry(asOf)}
+			settled := kept{Received: k.Received, at: k.at, asked: k.asked, repeat: k.repeat, until: d.roster.LastExpiry(asOf)}
 			settled.From, settled.Progress, settled.Why = r.From, r.Progress, r.Why
 			if r.Progress == Refused {
 				settled.handIn = k.handIn // the payee's evidence
 				d.notify(Notice{ReceiptRefused, r.Why, k.Amount, r.From, k.SpendID})
+			} else if k.repeat { // being paid does not make it new
+				settled.Why = WrongTill
 			}
 			d.keep(&settled)
+			news = append(news, settled.Received)
 		}
-		return nil
+		return news, nil
 	})
 }

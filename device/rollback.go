@@ -3,11 +3,12 @@ package device
 import "ferrowmere.coop/tallyline/protocol"
 
 // buildOn makes an answer the basis of the next offer. The caller has already updated the grant from it.
-func (d *Device) buildOn(f *protocol.Confirmation, tip position) {
+// The log drops no entry beyond recorded, since the device would then know of that payment from nowhere.
+func (d *Device) buildOn(f *protocol.Confirmation, tip position, recorded uint64) {
 	used := d.log.end.Used - tip.Used
 	d.Basis.Allowance = min(used+max(0, d.Grant.left(d.log.end)), protocol.MaxAmount)
 	d.Basis.Request, d.Epoch = max(d.Basis.Request, f.Result.Standing.Request), max(d.Epoch, f.Outcome.Epoch)
-	keep := tip.Seq - min(tip.Seq, uint64(d.config.Recent))
+	keep := min(recorded, tip.Seq-min(tip.Seq, uint64(d.config.Recent)))
 	if d.Grant.Request != 0 {
 		keep = min(keep, d.Grant.Tip) // a receipt's tail reaches back to its grant
 	} else {

@@ -179,13 +179,14 @@ func (d *Device) GiveBack(advice *protocol.Standing) (protocol.Amount, error) {
 // and that of a device that is lost. It fails with RestoredCopy if the ledger
 // has entries that this log does not.
 func (d *Device) Adopt(f *protocol.Confirmation) (Status, error) {
+	recorded := d.find(NewestOnly, func(*protocol.Line) bool { return false }).Recorded
 	return get(d, func() (Status, error) {
-		err := d.adopt(f)
+		err := d.adopt(f, recorded)
 		return d.status(), err
 	})
 }
 
-func (d *Device) adopt(f *protocol.Confirmation) error {
+func (d *Device) adopt(f *protocol.Confirmation, recorded uint64) error {
 	s := f.Result.Standing
 	if err := d.enrolled(); err != nil {
 		return err
@@ -220,7 +221,7 @@ func (d *Device) adopt(f *protocol.Confirmation) error {
 	}
 	d.updateGrant(f, tip)
 	d.closeRequests(s.Request)
-	d.buildOn(f, tip)
+	d.buildOn(f, tip, recorded)
 	return nil
 }
 

@@ -105,7 +105,7 @@ func TestABillThatIsOverpaidInOneGoGetsAWarning(t *testing.T) {
 	w.says(w.text("receive --device till %s", w.do("pay --device phone %s 5.00 --ref %s", shop, ref).Receipt), "1.00 too much")
 }
 
-func TestAnyDeviceRefundsFromTheWholeHistoryEvenAfterItsCopyIsDamaged(t *testing.T) {
+func TestADeviceRefundsFromTheWholeHistoryEvenAfterItsCopyIsDamaged(t *testing.T) {
 	w := sharedWorld(t)
 	shop := w.member("shop", "50.00", "till")
 	w.member("farm", "100.00", "phone")
@@ -171,18 +171,18 @@ func TestRefundNamesTheOriginalAndStopsAtItsAmount(t *testing.T) {
 	w.equal("what the refund names", w.do("statement --device phone").Entries[1].Refund, struct{ Device, Seq int }{original.Device, original.Seq})
 }
 
-func TestRefundCountsWhatAnotherDeviceHasPaidBack(t *testing.T) {
+func TestOnlyAPaymentsOwnDeviceRefundsIt(t *testing.T) {
 	w := sharedWorld(t)
 	shop := w.member("shop", "50.00", "till", "office")
 	w.member("farm", "100.00", "phone")
 	original := w.do("receive --device till %s", w.do("pay --device phone %s 10.00", shop).Receipt)
 	w.do("sync --device phone")
 	w.do("sync --device office")
-	w.do("refund --device office %d:%d 3.00", original.Device, original.Seq)
+	w.refused("not_its_refund", "refund --device office %d:%d 3.00", original.Device, original.Seq)
 	w.do("refund --device till %d:%d 2.00", original.Device, original.Seq)
 	w.do("sync --device office")
 	w.do("sync --device till")
-	w.equal("the rest", w.do("refund --device till %d:%d", original.Device, original.Seq).Amount, 5_00)
+	w.equal("the rest", w.do("refund --device till %d:%d", original.Device, original.Seq).Amount, 8_00)
 }
 
 func TestAReceiptThatNamesNoDeviceIsGoodAtOneWhetherOrNotTheyHaveSynced(t *testing.T) {

@@ -131,7 +131,7 @@ func TestLong_APaymentSaysWhereItsNoteIsKeptAndIfItWasRefundedTwice(t *testing.T
 	fixture.Must(spare.Spend(fixture.Must(spare.Receive(paid.Receipt)).Refunding()))
 
 	stall.Press("Done", "Tom Reed", "Refund")
-	stall.See("may not have heard of a refund")
+	stall.See("You can refund up to 8.00")
 	stall.Inspect("refund")
 	stall.Press("Continue", "Pay 8.00", "Done")
 	c.Sync(spare)

@@ -55,7 +55,7 @@ func openDevice(dir string) (*device.Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	return device.Open(folder.Open(dir), device.Config{Roster: roster, Recent: recentPayments, History: openHistory(dir).Lines})
+	return device.Open(folder.Open(dir), device.Config{Roster: roster, Recent: recentPayments, History: openHistory(dir)})
 }
 
 // newDevice makes a device that is not enrolled yet. If an earlier try left one

@@ -141,8 +141,8 @@ func (p *payer) save(d *device.Device, bill device.Bill) (saved device.Paid, fet
 			_, _ = s.readAccount() // to say where the credit is
 			return nil, err
 		}
-		// The usual sync puts the grant back to its usual size. Its failure is not the payment's, and the news can wait.
-		if r, err := s.refresh(client.ReconnectOptions{}); err == nil {
+		// The usual sync puts the grant back to its usual size. Its failure is not the payment's.
+		if r, err := s.refresh(client.ReconnectOptions{MaxNews: recentPayments}); err == nil {
 			saved.Remaining = r.Synced.Remaining
 		}
 		made, _ := d.Payments()
@@ -170,7 +170,10 @@ func refundCommand() *cobra.Command {
 		Long: `Pay back a payment to this account, in full or in part.
 
 A refund is a payment of its own that names the original. The device must have
-its receipt, or have synced since it was confirmed.`,
+its receipt, or have synced since it was confirmed.
+
+Only one device may refund a payment: the one whose request it answers. If it
+answers none, or that device cannot pay, it is the account's oldest that can.`,
 		Args: cobra.RangeArgs(1, 2),
 	}
 	payer := payFlags(cmd)

@@ -85,11 +85,8 @@ charged, and must not pay again; "tallyline sync --hand-in" settles it.`,
 		}
 		// Anyone can forge an unproven receipt, and another till, or this one before it was restored,
 		// may have taken the others. So although they are kept, a script must not take them for payment.
-		if r.Unproven() || r.Why == device.WrongTill || r.Why == device.RestoredCopy {
+		if r.Unproven() || r.Why == device.WrongTill && !r.OtherTill || r.Why == device.RestoredCopy {
 			return nil, r.Doubt()
-		}
-		if r.OtherTill {
-			r.Progress, r.Why = device.Pending, device.WrongTill
 		}
 		if !asked.Single && !r.InParts() {
 			r.Bill = nil

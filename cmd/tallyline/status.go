@@ -132,7 +132,7 @@ func paymentsCommand() *cobra.Command {
 	return offline(cmd, func(d *device.Device, _ []string) (cli.Result, error) {
 		made, madeErr := d.Payments()
 		received, receivedErr := d.Receipts()
-		owed, err := d.OpenBills(openHistory(folderOf(cmd)).Lines(device.WholeHistory))
+		owed, err := d.AllOpenBills()
 		return payments{orEmpty(made), orEmpty(received), owed, d.Identity().Device}, cmp.Or(madeErr, receivedErr, err)
 	})
 }

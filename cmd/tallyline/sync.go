@@ -92,12 +92,17 @@ func (r syncResult) Text(w io.Writer) {
 	if r.Refusal != protocol.OK {
 		fmt.Fprintf(w, "No refill: %v.\n", r.Refusal.Err())
 	}
-	if len(r.Paid) > 0 {
-		var sum protocol.Amount
-		for _, p := range r.Paid {
-			sum += p.Amount
+	var sum protocol.Amount
+	var sales int
+	for _, p := range r.Paid {
+		if p.Why == protocol.OK {
+			sum, sales = sum+p.Amount, sales+1
+		} else {
+			fmt.Fprintf(w, "Payment %s, of %s, is confirmed, but may have been counted before, here or at another device.\n", spendName(p.SpendID), p.Amount)
 		}
-		fmt.Fprintf(w, "Confirmed %s, for %s.\n", counted(len(r.Paid), "receipt"), sum)
+	}
+	if sales > 0 {
+		fmt.Fprintf(w, "Confirmed %s, for %s.\n", counted(sales, "receipt"), sum)
 	}
 	if r.Waiting > 0 {
 		fmt.Fprintf(w, "Still waiting for %s.\n", counted(r.Waiting, "receipt"))

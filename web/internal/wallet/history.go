@@ -27,6 +27,7 @@ type Payment struct {
 	Reason     protocol.Code      `json:"reason,omitzero"`     // why it is pending or was refused
 	Refundable protocol.Amount    `json:"refundable,omitzero"` // only from Wallet.Payment
 	Refunded   protocol.Amount    `json:"refunded,omitzero"`   // likewise
+	NoRefund   protocol.Code      `json:"noRefund,omitzero"`   // likewise: why this device cannot refund the rest
 	Owed       protocol.Amount    `json:"owed,omitzero"`       // on the bill that it is a part of
 	Receipt    uint64             `json:"receipt,omitzero"`    // the number to ask Wallet.Receipt for, if it has one
 
@@ -37,6 +38,9 @@ type Payment struct {
 func (p *Payment) spend() protocol.SpendID {
 	return protocol.SpendID{Device: p.line.Device, Seq: p.line.Seq}
 }
+
+// earliest is a date no later than the payment's.
+func (p *Payment) earliest() protocol.Time { return protocol.Time(min(p.Time, p.PayersDate)) }
 
 // spendName is how stewards, the command line and the ledger's own references name a spend.
 func spendName(id protocol.SpendID) string { return fmt.Sprintf("%d:%d", id.Device, id.Seq) }
@@ -56,8 +60,8 @@ type merger struct {
 	names, notes, dates map[string]string
 	list                []*Payment
 	byID                map[string]*Payment
-	billed              []protocol.Line // the statement's lines that answer requests or are refunds, whether or not the sieve keeps them
-	madeGood            []string        // the spends that the cooperative has paid for, likewise
+	billed              []protocol.Line // the statement's lines that answer requests, if the sieve keeps them
+	madeGood            []string        // the spends that the cooperative has paid for, whether or not the sieve keeps them
 }
 
 func (m *merger) describe(line protocol.Line) *Payment {
@@ -101,17 +105,15 @@ func (m *merger) add(line protocol.Line, status device.Progress, reason protocol
 // addStatement adds lines that are newest first, so a bounce comes before its spend. The two are one payment, which failed.
 func (m *merger) addStatement(lines []protocol.Line) {
 	for _, line := range lines {
-		if device.NamesTill(line.Ref) || line.Refund != (protocol.SpendID{}) {
-			m.billed = append(m.billed, line)
-		}
+		listed := len(m.list)
 		if line.Kind == protocol.MovedByMakingGood {
 			m.madeGood = append(m.madeGood, line.Ref)
 		}
 		if line.Kind == protocol.MovedByBounce {
 			line.Kind, line.From, line.To = protocol.MovedBySpend, line.To, line.From
 			m.add(line, device.Refused, device.Bounced)
-		} else {
-			m.add(line, device.Confirmed, protocol.OK)
+		} else if m.add(line, device.Confirmed, protocol.OK); len(m.list) > listed && device.NamesTill(line.Ref) {
+			m.billed = append(m.billed, line)
 		}
 	}
 }

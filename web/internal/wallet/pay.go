@@ -19,6 +19,7 @@ type Draft struct {
 	Till       protocol.DeviceID  `json:"till,omitzero"` // that printed the request
 	Name       string             `json:"name,omitzero"` // the payee's, only if the committee attests it
 	Refund     protocol.SpendID   `json:"refund,omitzero"`
+	Made       protocol.Time      `json:"made,omitzero"` // as in device.Bill
 	Committees uint32             `json:"committees,omitzero"`
 	Terms      device.Terms       `json:"terms,omitzero"`
 	// Of a request that may be paid in part already: how much is known to be, and the most that is left.
@@ -27,7 +28,7 @@ type Draft struct {
 }
 
 func (d Draft) bill() device.Bill {
-	bill := device.Bill{To: d.Account, Amount: d.Amount, Ref: d.Reference, Refund: d.Refund, Committees: d.Committees, Single: d.Reference != "", Terms: d.Terms}
+	bill := device.Bill{To: d.Account, Amount: d.Amount, Ref: d.Reference, Refund: d.Refund, Committees: d.Committees, Single: d.Reference != "", Made: d.Made, Terms: d.Terms}
 	if bill.Ref == "" {
 		bill.Ref = client.WithTill(d.Note, d.Till)
 	}
@@ -47,7 +48,7 @@ func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
 		return Draft{}, err
 	}
 	_ = w.history.KeepNames(protocol.Names{r.To: r.Name}) // failing to is no reason not to pay
-	draft := Draft{Account: r.To, Amount: r.Amount, Reference: r.Ref, Committees: r.Committees, Terms: r.Terms, Note: r.Note, Till: r.Till}
+	draft := Draft{Account: r.To, Amount: r.Amount, Reference: r.Ref, Made: r.Made, Committees: r.Committees, Terms: r.Terms, Note: r.Note, Till: r.Till}
 	if r.Earlier > 0 || r.Unsure {
 		draft.Earlier, draft.Most = r.Earlier, r.Most
 	}
@@ -97,8 +98,10 @@ func (w *Wallet) DraftRefund(ctx context.Context, r Refunding) (Draft, error) {
 	if err != nil {
 		return Draft{}, err
 	}
-	d, err := w.Draft(ctx, Typed{Draft: Draft{Refund: original.spend()}, Account: original.Other.String(), Amount: r.Amount})
-	if err == nil && d.Amount > original.Refundable {
+	d, err := w.Draft(ctx, Typed{Draft: Draft{Refund: original.spend(), Made: original.earliest()}, Account: original.Other.String(), Amount: r.Amount})
+	if err == nil && original.NoRefund != protocol.OK {
+		return d, protocol.Errorf(original.NoRefund, "this device cannot refund that payment")
+	} else if err == nil && d.Amount > original.Refundable {
 		return d, protocol.Errorf(device.OverRefund, "only %s is left to refund", original.Refundable)
 	}
 	return d, err

@@ -227,7 +227,10 @@ func TestOnlyThePayeesRefundCallsABillOff(t *testing.T) {
 		}
 		return sum
 	}
-	fixture.Must(payer.device.Spend(device.Bill{To: stall.Wallet.account(), Amount: 1, Refund: protocol.SpendID{Device: payer.id(), Seq: 1}}))
+	payer.lists["device"] = payer.lists["device"].Clone()
+	unchecked := fixture.Must(device.Open(payer.lists["device"], device.Config{Roster: n.Founding, Now: n.Now}))
+	fixture.Must(unchecked.Spend(device.Bill{To: stall.Wallet.account(), Amount: 1, Refund: protocol.SpendID{Device: payer.id(), Seq: 1}}))
+	payer = payer.backup()
 	require.EqualValues(t, 2*40_00, owed())
 	fixture.Must(stall.Pay(t.Context(), fixture.Must(stall.DraftRefund(t.Context(), Refunding{part.ID, "60"}))))
 	require.Zero(t, owed())

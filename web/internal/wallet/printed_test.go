@@ -81,8 +81,10 @@ func TestATillDoubtsAReceiptThatItKnowsWasRefunded(t *testing.T) {
 			office.sync()
 			gate.sync()
 			if id := spendName(protocol.SpendID{Device: ada.id(), Seq: 1}); by == "another device" {
-				office.refund(id, "3")
-				office.sync()
+				// No wallet would, since the payment is the gate's to refund.
+				unchecked := fixture.Must(device.Open(office.lists["device"].Clone(), device.Config{Roster: n.Founding, Now: n.Now}))
+				fixture.Must(unchecked.Spend(device.Bill{To: ada.Wallet.account(), Amount: 3_00, Refund: protocol.SpendID{Device: ada.id(), Seq: 1}}))
+				n.Confirm(fixture.Must(unchecked.Report()).Command)
 				gate.sync()
 			} else {
 				gate.refund(id, "1")
@@ -108,6 +110,8 @@ func TestAMainDeviceThatKnowsItWasReplacedDoubtsAReceiptThatNamesNoDevice(t *tes
 	old := n.join(sheet)
 	fresh := n.join(sheet, old)
 	require.Equal(t, protocol.Lost, old.sync().Stopped)
+	n.Pass(day)
+	ada.sync() // or else the old one might have taken the receipt
 	receipt := ada.pay(&Request{Text: fresh.Wallet.account().String()}, 5_00)
 	require.Zero(t, fresh.take(receipt, nil).Pending)
 	require.Equal(t, device.WrongTill, old.take(receipt, nil).Pending)
@@ -120,5 +124,6 @@ func TestAmongTillsForStaffTheOldestInUseTakesAReceiptThatNamesNoDevice(t *testi
 	fixture.Must(till.Join(t.Context(), Joining{Key: sheet, NewDevice: client.NewDevice{ReceiveOnly: true}}))
 	fixture.Must(gone.Retire(t.Context(), None{}))
 	till.sync()
+	ada.sync()
 	require.Zero(t, till.take(ada.pay(&Request{Text: till.Wallet.account().String()}, 5_00), nil).Pending)
 }

@@ -56,8 +56,11 @@ func (w *Wallet) Payment(_ context.Context, l Lookup) (*Payment, error) {
 	}
 	p := found[i]
 	if p.Incoming && p.Kind == protocol.MovedBySpend && (p.Status == device.Saved || p.Status == device.Confirmed) {
-		refunds, _ := w.device.Refunds(p.spend(), (min(p.Time, p.PayersDate)-int64(device.ShowWithin))/1000) // nothing is offered after an error
+		refunds, err := w.device.Refunds(p.spend(), p.earliest().Add(-device.ShowWithin).Std().Unix()) // nothing is offered after an error
 		p.Refunded, p.Refundable = refunds.Paid, refunds.Rest.Amount
+		if why := protocol.CodeOf(err); why == device.NotItsRefund || why == device.HistoryLacks {
+			p.NoRefund = why
+		}
 	}
 	return p, nil
 }

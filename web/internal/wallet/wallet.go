@@ -70,7 +70,7 @@ func Open(config Config) (*Wallet, error) {
 		return nil, err
 	}
 	history := client.OpenHistory(config.Storage)
-	settings := device.Config{Roster: config.Roster, Now: config.Now, Recent: keptSpends, History: history.Lines}
+	settings := device.Config{Roster: config.Roster, Now: config.Now, Recent: keptSpends, History: history}
 	d, err := device.Create(config.Storage("device"), settings, device.Identity{Key: key})
 	if protocol.CodeOf(err) == device.DeviceExists {
 		d, err = device.Open(config.Storage("device"), settings)

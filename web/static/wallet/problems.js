@@ -18,6 +18,8 @@ const refusals = {
   badAccount: ["bad_account_number", "unknown_account", "own_account"],
   badText: ["too_large", "malformed"],
   notRequest: ["bad_invoice", "wrong_ledger"],
+  notItsRefund: ["not_its_refund"],
+  historyLacks: ["history_lacks"],
   alreadyPaid: ["already_paid"],
   theirTerms: ["outside_terms"],
   bounced: ["bounced"],

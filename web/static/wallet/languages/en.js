@@ -134,7 +134,7 @@ export default {
     account: "Account number",
     note: "What is it for? (optional)",
     available: (amount) => `With no signal, this device can spend ${amount}.`,
-    refundUpTo: (amount) => `You can refund up to ${amount}. This device may not have heard of a refund from another of yours, so refund from one only.`,
+    refundUpTo: (amount) => `You can refund up to ${amount}.`,
     confirmTitle: "Check and pay",
     youPay: "You are paying",
     youRefund: "You are refunding",
@@ -426,6 +426,8 @@ export default {
     badText: "That text is too long, or has unusual characters. Make it shorter and simpler.",
     notRequest: "That is not a request from this cooperative. Ask them to press Get paid.",
     alreadyPaid: "You have already paid this request. To pay any more, ask for a new one.",
+    notItsRefund: "Only one of your devices can refund this payment: the one that asked for it, or else your oldest. If that one is gone, check that it was not refunded, and pay it back with Pay.",
+    historyLacks: "This device may have paid this already, and part of its history is missing. Find signal, and try again.",
     bounced: "There was no account with that number, so the payment went back to the payer. Check the number before it is paid again.",
     noReceipt: "This receipt cannot be shown again. The payment still reaches them, so do not pay twice.",
 

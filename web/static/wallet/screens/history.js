@@ -102,9 +102,10 @@ function details(p, signal, watch) {
   };
 }
 
-const refunds = ({ id, amount, refunded, refundable }) => [
+const refunds = ({ id, amount, refunded, refundable, noRefund }) => [
   refunded && facts([t.takings.refunded, money(refunded)]),
   refunded > amount && notice("warn", t.payment.overRefunded(money(refunded - amount))),
+  noRefund && !state.receiveOnly && h("p.soft", {}, explain(noRefund)),
   refundable && !state.receiveOnly && link(`refund/${id}`, "", icon("refund"), t.payment.refund),
 ];
 

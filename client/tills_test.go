@@ -1,0 +1,160 @@
+package client_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	. "ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func TestAReceiptThatBelongsToAnotherTillStaysPending(t *testing.T) {
+	n := newNetwork(t)
+	tills, customer := n.openCounters(100_00, 2), n.newMember(100_00)
+	receipt := customer.pay(tills[0].member, 40_00)
+	require.True(t, calledGood(tills[0].show(receipt)))
+	second := tills[1].show(receipt)
+	require.False(t, calledGood(second))
+
+	if listed := fixture.Must(tills[1].Receipts())[0]; listed.Progress != device.Pending {
+		t.Errorf("it was shown as pending, and is listed as %s", listed.Progress)
+	}
+	if refunds, err := tills[1].Refunds(second.SpendID, device.WholeHistory); err == nil {
+		t.Errorf("it is pending, and the till offers to refund %s", refunds.Rest.Amount)
+	}
+}
+
+func TestAFormerMainDeviceThatHasSyncedCallsNoTypedPaymentGood(t *testing.T) {
+	n := newNetwork(t)
+	tills, customer := n.openCounters(100_00, 2), n.newMember(100_00)
+	tills[1].rank(protocol.SetMain, 0)
+	tills[1].visit()
+	n.rush()
+	require.True(t, tills[0].visit().Synced.Rush)
+	receipt := customer.pay(tills[0].member, 40_00)
+	require.False(t, calledGood(tills[0].show(receipt)) && calledGood(tills[1].show(receipt)), "both devices have synced, and both call it good")
+}
+
+func TestAReceiptIsGoodAtOneDeviceThoughTheMainOneChanges(t *testing.T) {
+	t.Run("the old one has not heard", func(t *testing.T) {
+		n := newNetwork(t)
+		tills, customer := n.openCounters(100_00, 2), n.newMember(100_00)
+		tills[1].rank(protocol.SetMain, 0)
+		tills[1].visit()
+		receipt := customer.pay(tills[0].member, 40_00)
+		require.False(t, calledGood(tills[0].show(receipt)) && calledGood(tills[1].show(receipt)), "both call it good")
+	})
+	t.Run("a new phone is shown what the old one took and settled a week ago", func(t *testing.T) {
+		n := newNetwork(t)
+		old, customer := n.openCounters(100_00, 1)[0], n.newMember(100_00)
+		receipt := customer.pay(old.member, 40_00)
+		require.True(t, calledGood(old.show(receipt)))
+		require.Len(t, old.visit().Settled.Paid, 1)
+		n.Pass(7 * 24 * time.Hour)
+
+		// This is `tallyline device add --replace`, which reads the account.
+		fresh := n.addCounter(old.account(), old.Identity().Device)
+		require.NoError(t, fresh.history.KeepAccount(n.Account(old.account()), fresh.Identity().Device))
+		require.False(t, calledGood(fresh.show(receipt)), "it is called good a second time")
+	})
+}
+
+func TestAnOldReceiptThatIsShownAtAnotherTillIsNotReportedAsASecondPayment(t *testing.T) {
+	n := newNetwork(t)
+	tills, customer := n.openCounters(0, 2), n.newMember(100_00)
+	receipt := fixture.Must(customer.Pay(fixture.Must(ReadRequest(customer.Device, fixture.Must(Invoice(tills[0].Device, 40_00, false)))).Bill)).Receipt
+	tills[0].show(receipt)
+	require.Len(t, tills[0].visit().Settled.Paid, 1)
+	n.Pass(3 * 24 * time.Hour)
+	tills[1].visit()
+
+	if _, err := Receive(tills[1].Device, tills[1].history, receipt, "", 0); err != nil {
+		return // refusing it would do too
+	}
+	for _, paid := range tills[1].visit().Settled.Paid {
+		if paid.Why == protocol.OK {
+			t.Errorf("the second till reports %s as %s, with no reservation, three days after the first did", paid.Amount, paid.Progress)
+		}
+	}
+}
+
+// A meeting holds each read until two have arrived.
+type meeting struct {
+	*network
+	arrived *sync.WaitGroup
+	once    *sync.Once
+}
+
+func (m meeting) Read(ctx context.Context, node protocol.Node, query []byte) ([]byte, error) {
+	m.once.Do(m.arrived.Done)
+	m.arrived.Wait()
+	return m.network.Read(ctx, node, query)
+}
+
+// docs/cli.md says that receipts_paid lists "what this sync settled", so a script may hand over goods or add up takings by it.
+func TestTwoSyncsAtOnceReportAReceiptAsPaidOnce(t *testing.T) {
+	n := newNetwork(t)
+	shop, customer := n.newMember(0), n.newMember(100_00)
+	fixture.Must(shop.Receive(customer.pay(shop, 40_00)))
+	customer.sync()
+	var arrived, syncs sync.WaitGroup
+	var settled [2]Settled
+	arrived.Add(len(settled))
+	for i := range settled {
+		c := New(n.Founding, meeting{n, &arrived, new(sync.Once)}, Options{})
+		syncs.Go(func() { settled[i] = fixture.Must(c.Reconnect(t.Context(), shop.Device, ReconnectOptions{})).Settled })
+	}
+	syncs.Wait()
+	require.Equal(t, 1, len(settled[0].Paid)+len(settled[1].Paid))
+}
+
+func TestAnExpiredReceiptOfAnotherTillIsNotReportedAsASecondPayment(t *testing.T) {
+	n := newNetwork(t)
+	tills, customer := n.openCounters(0, 2), n.newMember(100_00)
+	receipt := customer.pay(tills[0].member, 40_00)
+	tills[0].show(receipt)
+	require.Equal(t, protocol.OK, tills[0].visit().Settled.Paid[0].Why)
+	n.Pass(30 * 24 * time.Hour)
+	tills[1].visit()
+	require.False(t, calledGood(tills[1].show(receipt)))
+	require.Equal(t, device.WrongTill, tills[1].visit().Settled.Paid[0].Why)
+}
+
+func TestADeviceThatWasReportedLostAndItsSuccessorDoNotBothCallAReceiptGood(t *testing.T) {
+	if knownbug.Shown(t, 435, "both call it good") {
+		return
+	}
+	n := newNetwork(t)
+	old, customer := n.openCounters(100_00, 1)[0], n.newMember(100_00)
+	fresh := n.addCounter(old.account(), old.Identity().Device)
+	fresh.visit()
+	n.Pass(time.Minute)
+	customer.sync()
+	if receipt := customer.pay(old.member, 40_00); calledGood(old.show(receipt)) && calledGood(fresh.show(receipt)) {
+		t.Error("the old device has not heard that it is lost, and both call it good")
+	}
+}
+
+func TestTwoDevicesWithNoSignalDoNotBothPayOneBill(t *testing.T) {
+	if knownbug.Shown(t, 419, "was paid twice") {
+		return
+	}
+	n := newNetwork(t)
+	phones, shop := n.openCounters(1000_00, 2), n.newMember(0)
+	request, paid := fixture.Must(Invoice(shop.Device, 1_00, false)), 0
+	for _, phone := range phones {
+		if errOf(phone.Pay(fixture.Must(ReadRequest(phone.Device, request)).Bill)) == nil {
+			paid++
+		}
+	}
+	if paid > 1 {
+		t.Error("the bill was paid twice")
+	}
+}

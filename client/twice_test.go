@@ -1,0 +1,124 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	. "ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// syncsWithNoNews are the ways in which a device has its log confirmed, and does not then read its statement.
+var syncsWithNoNews = map[string]func(counter){
+	"a sync in a rush": func(c counter) {
+		c.n.rush()
+		require.True(c.n.t, c.visit().Synced.Rush)
+	},
+	"the sync after pay --fetch": func(c counter) {
+		fixture.Must(c.n.client().Refresh(c.n.soon(), c.Device, c.history, ReconnectOptions{Till: true}))
+	},
+	"a sync that loses its signal before it reads": func(c counter) { c.sync() },
+}
+
+// The log must keep an entry until the history has it, or the device knows of it from neither.
+func TestADeviceRemembersItsOwnRefundAfterASyncThatBringsNoNews(t *testing.T) {
+	for name, sync := range syncsWithNoNews {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			shop, customer := n.openCounters(1000_00, 1)[0], n.newMember(100_00)
+			sale := shop.show(customer.pay(shop.member, 40_00))
+			shop.visit()
+			fixture.Must(shop.Pay(fixture.Must(shop.Refunds(sale.SpendID, device.WholeHistory)).Rest))
+			for range 100 {
+				fixture.Must(shop.Spend(device.Bill{To: customer.account(), Amount: 1}))
+			}
+			sync(shop)
+			if again, err := shop.Refunds(sale.SpendID, device.WholeHistory); err == nil && again.Rest.Amount > 0 {
+				t.Fatalf("it has refunded all 40.00, and offers to refund %s more", again.Rest.Amount)
+			}
+		})
+	}
+}
+
+func TestADeviceRefusesARequestThatItHasPaidAfterASyncThatBringsNoNews(t *testing.T) {
+	for name, sync := range syncsWithNoNews {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			phone, shop := n.openCounters(1000_00, 1)[0], n.newMember(0)
+			bill := fixture.Must(ReadRequest(phone.Device, fixture.Must(Invoice(shop.Device, 40_00, false)))).Bill
+			fixture.Must(phone.Pay(bill))
+			for range 100 {
+				fixture.Must(phone.Spend(device.Bill{To: shop.account(), Amount: 1}))
+			}
+			sync(phone)
+			require.Error(t, errOf(phone.Pay(bill)), "it paid the request twice")
+		})
+	}
+}
+
+func TestADeviceWhoseHistoryIsLostPaysNothingThatItMayHavePaid(t *testing.T) {
+	n := newNetwork(t)
+	shop, customer := n.openCounters(1000_00, 1)[0], n.newMember(100_00)
+	own := fixture.Must(ReadRequest(customer.Device, fixture.Must(Invoice(shop.Device, 40_00, false)))).Bill
+	sale := shop.show(fixture.Must(customer.Pay(own)).Receipt)
+	bill := fixture.Must(ReadRequest(shop.Device, fixture.Must(Invoice(customer.Device, 5_00, false)))).Bill
+	fixture.Must(shop.Pay(sale.Refunding()))
+	fixture.Must(shop.Pay(bill))
+	for range 100 {
+		fixture.Must(shop.Spend(device.Bill{To: customer.account(), Amount: 1}))
+	}
+	shop.visit()
+	shop.visit()
+	require.Len(t, fixture.Must(shop.Payments()), 100, "the log is trimmed once the history has it")
+
+	shop.lists.list("statement").records = nil
+	fixture.WantCode(t, errOf(shop.Pay(sale.Refunding())), device.HistoryLacks)
+	fixture.WantCode(t, errOf(shop.Pay(bill)), device.HistoryLacks)
+	n.Pass(time.Hour)
+	fixture.Must(shop.Pay(fixture.Must(ReadRequest(shop.Device, fixture.Must(Invoice(customer.Device, 5_00, false)))).Bill))
+	shop.visit()
+	fixture.WantCode(t, errOf(shop.Pay(sale.Refunding())), device.OverRefund)
+	fixture.WantCode(t, errOf(shop.Pay(bill)), device.AlreadyPaid)
+}
+
+func TestEachPaymentCanBeRefundedByOneDeviceOnly(t *testing.T) {
+	n := newNetwork(t)
+	account, _ := n.Open(1000_00)
+	key := ledgertest.NewKey()
+	added := n.Order(NewDevice{ReceiveOnly: true}.Action(account, protocol.PublicKeyOf(key)))
+	staff := n.newCounter(device.Identity{Key: key, Account: account, Device: added.Device})
+	office, gate, customer := n.addCounter(account), n.addCounter(account), n.newMember(100_00)
+	sell := func(bill device.Bill) protocol.SpendID {
+		return protocol.SpendID{Device: customer.Identity().Device, Seq: fixture.Must(customer.Spend(bill)).Seq}
+	}
+	asks := func(c counter) device.Bill {
+		return fixture.Must(ReadRequest(customer.Device, fixture.Must(Invoice(c.Device, 1_00, false)))).Bill
+	}
+	refunders := func(sale protocol.SpendID, devices ...counter) (list []protocol.DeviceID) {
+		customer.sync()
+		for _, c := range devices {
+			if c.visit(); errOf(c.Pay(device.Bill{To: customer.account(), Amount: 1, Refund: sale})) == nil {
+				list = append(list, c.Identity().Device)
+			}
+		}
+		return list
+	}
+	only := func(c counter) []protocol.DeviceID { return []protocol.DeviceID{c.Identity().Device} }
+	typed := device.Bill{To: account, Amount: 1_00}
+	old := sell(typed)
+	gate.rank(protocol.SetMain, 0)
+	require.Equal(t, only(office), refunders(old, office, gate))
+	require.Equal(t, only(office), refunders(sell(asks(staff)), office, gate))
+	require.Equal(t, only(gate), refunders(sell(asks(gate)), office, gate))
+
+	n.Pass(time.Hour)
+	fresh := n.addCounter(account, office.Identity().Device)
+	require.Empty(t, refunders(old, gate, fresh), "the lost device may have a refund that nobody has heard of")
+	n.Pass(time.Hour)
+	require.Equal(t, only(gate), refunders(sell(typed), gate, fresh))
+}

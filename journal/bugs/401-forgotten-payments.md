@@ -1,0 +1,16 @@
+Status: fixed
+
+# 401: A device forgot its own payments, and paid a request or a refund again
+
+**How it showed.** After 100 later payments and a sync that read no news, as in a rush, a device offered to refund a sale that it had refunded, and paid a request that it had paid.
+
+**Cause.** A sync trimmed the log whether or not the history had the entries yet.
+
+**Fix.** The history notes how far it has the device's own entries with no gap before them, and the log keeps all after that. Each search of the history returns that mark, and the payment compares it with the log under the lock.
+So if the history is lost or damaged later, the device refuses with `history_lacks` what it may have paid: any refund, and a request that is no newer than the last dropped entry. `pay --fetch` now reads the news too.
+
+**Tests.** `TestADeviceRemembersItsOwnRefundAfterASyncThatBringsNoNews`, `TestADeviceRefusesARequestThatItHasPaidAfterASyncThatBringsNoNews`,
+`TestADeviceWhoseHistoryIsLostPaysNothingThatItMayHavePaid`, `TestADeviceThatPaysWithFetchDoesNotRefundTwice`.
+
+**Cost.** The log is trimmed one sync later, and not at all while the history has a gap. A device whose history was deleted cannot refund until it has fetched all of it again.
+`device.Config.History` is now an interface, and the stored statement has two more fields.

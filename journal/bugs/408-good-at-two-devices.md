@@ -1,0 +1,16 @@
+Status: fixed
+
+# 408: A typed payment's receipt was good at two devices when the main one changed
+
+**How it showed.** Both the old and the new main device called one receipt good, even after both had synced in a rush. A new phone called good what the old one had settled a week before.
+
+**Cause.** The receipt belonged to the main device, which is a setting, and each device went by its own last view of it.
+
+**Fix.** It belongs to the oldest device in use, which no setting changes. A device that takes over from a lost one notes the certified time at which it first saw that, and calls good only receipts whose grants are from then or later.
+It goes by the grant, since a payer chooses the payment's own date. A lost device that is still used is [435](435-lost-till-still-in-use.md).
+
+**Tests.** `TestAFormerMainDeviceThatHasSyncedCallsNoTypedPaymentGood`, `TestAReceiptIsGoodAtOneDeviceThoughTheMainOneChanges`.
+
+**Tests whose demands changed.** In `TestAMainDeviceThatKnowsItWasReplacedDoubtsAReceiptThatNamesNoDevice` and `TestAmongTillsForStaffTheOldestInUseTakesAReceiptThatNamesNoDevice` the payer now syncs after the change.
+
+**Cost.** Typed payments are pending at a main device that is not the oldest. After the oldest is replaced, they are pending from each payer until that payer has synced. Payments that answer requests are not affected.
