@@ -77,6 +77,7 @@ const (
 	NotWaiting        Code = "not_waiting"
 	StewardsKey       Code = "stewards_key"
 	Closed            Code = "closed"
+	OverBudget        Code = "over_budget"
 )
 
 // verdicts numbers the ledger's codes on the wire, so it may only be added to.
@@ -117,6 +118,7 @@ var verdicts = []struct {
 	{StewardsKey, "a key that is or was a steward's cannot be the clerk's; have the clerk make a new key and card"},
 	{Closed, "the account is closed; reinstate it first"},
 	{TooManyEnrolments, "this recovery key has added as many devices as it ever may, and retiring one does not help; ask the stewards to add the device, or to invite you again"},
+	{OverBudget, "the device has sent more than the committee takes at once; nothing is lost, so sync again in ten minutes"},
 }
 
 // Err explains a verdict of the ledger, or NewerVersion. It is nil for OK.

@@ -32,7 +32,7 @@ type Filter string
 
 const (
 	OnlyHeld   Filter = "held"   // with a hold or an advance
-	OnlyBarred Filter = "barred" // with a device that is barred, or whose payees are waiting
+	OnlyBarred Filter = "barred" // with a device that is barred or heavy, or whose payees are waiting
 )
 
 // Bounds on a query and its answer.

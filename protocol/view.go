@@ -79,6 +79,9 @@ type DeviceView struct {
 	// GivenBack is what its key can still draw beyond Escrow, of a grant that it gave back, while no pause or cap stops it.
 	GivenBack Amount `json:"given_back,omitzero"`
 
+	// Heavy says that it has lately added far more to the archive than an ordinary device does.
+	Heavy bool `json:"heavy,omitzero"`
+
 	Main        bool   `json:"main"` // it demands a larger share of the credit
 	ReceiveOnly bool   `json:"receive_only,omitzero"`
 	Lost        bool   `json:"lost"`

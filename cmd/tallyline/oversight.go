@@ -62,7 +62,7 @@ func listCommand() *cobra.Command {
 		Args:  cobra.ArbitraryArgs,
 	}
 	held := cmd.Flags().Bool("held", false, "only accounts with a hold or an advance")
-	barred := cmd.Flags().Bool("barred", false, "only accounts with a device that is barred, or whose payees are waiting")
+	barred := cmd.Flags().Bool("barred", false, "only accounts with a device that is barred, is filling the archive, or whose payees are waiting")
 	cmd.MarkFlagsMutuallyExclusive("held", "barred")
 	limit := cmd.Flags().Uint("limit", 100, "stop after `N` accounts; 0 lists all")
 	query := protocol.Query{Account: protocol.Reserve + 1}
@@ -139,6 +139,9 @@ func marksOf(a protocol.AccountView) string {
 	for _, d := range a.Devices {
 		if d.Barred != protocol.OK {
 			labels = append(labels, fmt.Sprintf("device %d barred", d.Device))
+		}
+		if d.Heavy {
+			labels = append(labels, fmt.Sprintf("device %d is filling the archive", d.Device))
 		}
 		if d.Owed > 0 {
 			labels = append(labels, fmt.Sprintf("device %d owes %s", d.Device, d.Owed))

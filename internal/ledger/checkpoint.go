@@ -96,6 +96,7 @@ func (a *account) walk(c *codec.Codec) {
 	codec.Signed(c, &a.sales.rate)
 	c.Fixed(a.recovery[:])
 	codec.Signed(c, &a.invitedUntil)
+	codec.Signed(c, &a.opened)
 	codec.Signed(c, &a.newest, &a.main)
 	codec.Signed(c, &a.generation, &a.enrolments)
 	c.Flags(&a.capSet, &a.paused, &a.suspended, &a.selfReset, &a.closed, &a.clerkInvited)
@@ -121,6 +122,8 @@ func (d *device) walk(c *codec.Codec) {
 	codec.Signed(c, &d.released, &d.honoured, &d.owed.amount)
 	codec.Signed(c, &d.earlier.expires, &d.earlier.claimable)
 	codec.Signed(c, &d.recent, &d.waitingRow, &d.epoch)
+	codec.Signed(c, &d.budget.used[ofSyncs], &d.budget.used[ofHandIns])
+	codec.Signed(c, &d.budget.at)
 	codec.Signed(c, &d.offence)
 	c.Flags(&d.lost, &d.receiveOnly, &d.resting)
 }

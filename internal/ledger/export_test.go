@@ -10,6 +10,9 @@ import (
 func (l *Ledger) Fingerprint() string {
 	s := l.Snapshot()
 	s.height, s.outcome, s.undated = 0, protocol.Hash{}, nil
+	for id := range s.devices.len {
+		s.devices.edit(id).budget = budget{}
+	}
 	var b strings.Builder
 	_, _ = s.WriteTo(&b)
 	return b.String()

@@ -204,13 +204,19 @@ func (l *Ledger) execute(v *protocol.Verified) (result protocol.Result, changed 
 	if l.AdmitDevice(v.Device, v.Key) != nil {
 		return protocol.Result{Code: protocol.UnknownDevice}, false
 	}
+	budget, fits := l.charged(v)
 	switch {
+	case !fits && l.effectOnDevice(v) == Changes: // a proof of cheating always gets in, but only once
+		return protocol.Result{Code: protocol.OverBudget}, false
 	case v.Sync != nil:
 		result, changed = l.sync(v)
 	case v.HandIn != nil:
 		result.Code, changed = l.confirm(v)
 	default:
 		result.Code, changed = l.bar(v.Device, protocol.Forked)
+	}
+	if changed {
+		l.editDevice(v.Device).budget = budget
 	}
 	l.assert(l.devices.at(v.Device).account)
 	return result, changed

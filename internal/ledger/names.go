@@ -23,7 +23,7 @@ func (l *Ledger) NameParties(q *protocol.Query, view *protocol.View) error {
 		if other == q.Account {
 			other = line.To
 		}
-		if other < b.accounts.len {
+		if other < b.accounts.len && line.Height > b.account(other).opened { // a payment from before then bounced, and tells no name
 			view.Names[other] = *b.accountNames.at(other)
 		}
 	}

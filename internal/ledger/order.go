@@ -118,6 +118,9 @@ func (l *Ledger) SignerOf(o *protocol.Order) (by Signer, allowed bool) {
 	a := &o.Action
 	spec, _ := a.Kind.Spec()
 	may := func(who protocol.Authority) bool { return spec.By&who != 0 }
+	if len(o.Signatures) > maxLoneSignatures {
+		return by, false
+	}
 	for _, e := range o.Signatures {
 		recovery, device := l.keyOf(a.Account, e.Key)
 		switch {

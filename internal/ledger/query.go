@@ -138,7 +138,7 @@ func passes(v *protocol.AccountView, only protocol.Filter) bool {
 	case protocol.OnlyHeld:
 		return v.Held > 0 || v.Advanced > 0
 	case protocol.OnlyBarred:
-		return slices.ContainsFunc(v.Devices, func(d protocol.DeviceView) bool { return d.BarredAt > 0 || d.Owed > 0 })
+		return slices.ContainsFunc(v.Devices, func(d protocol.DeviceView) bool { return d.BarredAt > 0 || d.Owed > 0 || d.Heavy })
 	}
 	return true
 }
@@ -257,6 +257,7 @@ func (b *lookBack) view(id protocol.AccountID, devices []protocol.DeviceView) pr
 			Escrow: d.escrow, Owed: d.owed.at(b.now), Cap: d.cap, Held: b.grantOf(d) >= held, Main: n == main, Want: d.demand.Want,
 			GivenBack: d.givenBack(), ReceiveOnly: d.receiveOnly, Lost: d.lost, Barred: offences[d.offence], BarredAt: d.barredAt,
 		}
+		dv.Heavy = d.budget.heavy() && a.budgetOf(d, b.now, b.device).heavy()
 		if d.escrow > 0 {
 			dv.Expires, dv.Claimable = b.expires(d), b.claimable(d)
 		}
@@ -294,6 +295,15 @@ func (l *Ledger) EffectOf(v *protocol.Verified) Effect {
 	if l.AdmitDevice(v.Device, v.Key) != nil {
 		return Repeats
 	}
+	effect := l.effectOnDevice(v)
+	if _, fits := l.charged(v); effect == Changes && !fits {
+		return Repeats
+	}
+	return effect
+}
+
+// effectOnDevice is the effect of a known device's command, if it is within the budget.
+func (l *Ledger) effectOnDevice(v *protocol.Verified) Effect {
 	d, code, moves := l.devices.at(v.Device), protocol.Forked, []protocol.Move(nil)
 	if v.Accusation == nil {
 		code, moves = l.judge(v)

@@ -54,7 +54,7 @@ func (s *state) coverable(d *device) protocol.Amount {
 func (d *device) releases(s *protocol.Sync) bool {
 	r := s.Request.Release
 	return r.Through > 0 && r.Through >= d.granted && s.Segment.Last() == d.tip &&
-		(r.Keep < d.escrow || r.Through > d.request || r.Keep == 0 && !r.Stays && !d.resting)
+		(r.Keep < d.escrow || !d.lost && (r.Through > d.request || r.Keep == 0 && !r.Stays && !d.resting))
 }
 
 func (l *Ledger) release(id protocol.DeviceID, r protocol.Release) {

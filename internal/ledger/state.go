@@ -59,6 +59,7 @@ type account struct {
 	advanced        protocol.Amount
 	advanceCap      protocol.Amount // counts only if capSet
 	recovery        protocol.PublicKey
+	opened          uint64        // the height
 	invitedUntil    protocol.Time // unless it is 0, recovery is only an invitation
 	clerkInvited    bool
 	newest          protocol.DeviceID // the head of the list of its devices
@@ -98,6 +99,8 @@ type device struct {
 	owed      backing         // its spends that wait, for as long as somebody goes on showing them
 	waitingAt uint64          // see WaitingAt
 
+	budget budget
+
 	cap    protocol.Amount
 	epoch  uint32          // in which the grant was won, and whose periods it keeps
 	recent uint32          // into state.recent, once it has paid
@@ -116,6 +119,7 @@ var offences = []protocol.Code{protocol.OK, protocol.Forked, protocol.OverGrant,
 
 func (s *state) addAccount(a account, name string) protocol.AccountID {
 	a.monthlyPaid, a.sales.rate = s.levy.charged, s.levy.Share
+	a.opened = s.height
 	s.balances.add(0)
 	s.accountNames.add(name)
 	return s.accounts.add(a)

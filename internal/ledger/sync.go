@@ -203,8 +203,9 @@ func (l *Ledger) refill(id protocol.DeviceID, request protocol.Request, last uin
 
 // isFresh reports whether a request is new, and was made after every spend that the ledger knows of.
 // One made earlier is late, or comes from a restored backup, and might win a grant that nobody can spend or surrender.
+// A lost device never wins again, so its requests are not worth their room in the archive.
 func (l *Ledger) isFresh(d *device, request protocol.Request, last uint64) bool {
-	return request.Number > d.request && last >= l.lastKnown(d)
+	return request.Number > d.request && last >= l.lastKnown(d) && !d.lost
 }
 
 // retryFor is how long a copy of the request that won a grant counts as a retry.

@@ -62,6 +62,8 @@ func runNode(dir, quirk string) error {
 	case "proposes costly blocks":
 		runtime.GOMAXPROCS(8)
 		proposeCostlyBlocks(&config)
+	case "pads the archive":
+		padTheArchive(&config, dir)
 	case "hoards certificates":
 		hoardCertificates(&config)
 	case "tells its cue as news":

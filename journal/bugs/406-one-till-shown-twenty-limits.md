@@ -12,4 +12,4 @@ Status: fixed
 The first has a case of devices that give back and retire. It replaces two tests of the ledger's rule, which went: `TestRetiringCopiesGivesTillsNoMoreToTakeThanFiveDevicesWould` and `TestALongerClaimWindowFreesNoMoreOfTheGrantsThatWereGivenBack`.
 
 **Cost.** A regular who spends more than five of their largest grant at a till that has not synced meanwhile is pending there, and is paid as before. A kept receipt takes 16 bytes more.
-We counted the tills' verdicts in `tallyline-lab trade`, where every payer is honest. On a made-up trace of 3,000 members, 11,967 of 11,967 receipts were called good. The fix only adds doubts, so it was the same before.
+We counted the tills' verdicts in `tallyline-lab trade`, where every payer is honest. On made-up traces of 3,000 and 12,500 members, all of 11,967 and of 51,799 receipts were called good. The fix only adds doubts, so it was the same before.

@@ -138,6 +138,7 @@ const words = {
     heldClaimable: (since) => `Held since ${since}; may be advanced`,
     lost: "Out of use",
     barred: "Barred",
+    heavy: "Filling the archive",
     givenBack: (amount) => `Its key can still draw ${amount} that it gave back`,
     owes: (amount) => `Its payees are waiting for ${amount}`,
     seeProof: "See the proof",

@@ -40,7 +40,7 @@ const refusals = {
   noPasskey: ["no_passkey"],
   tooOften: ["too_many_tries", "too_many_orders"],
 
-  unreachable: ["unavailable", "busy"],
+  unreachable: ["unavailable", "busy", "over_budget"],
   notSaved: ["not_saved"],
   noCode: ["no_code"],
 };

@@ -51,6 +51,7 @@ function devices({ account, devices, time }) {
       d.main && chip("good", "check", words.main),
       d.lost && chip("info", "cross", words.lost),
       d.owed && chip("warn", "alert", words.owes(money(d.owed))),
+      d.heavy && chip("warn", "alert", words.heavy),
       d.barred && [chip("bad", "alert", words.barred), h("a.small", { href: `#proof/${d.device}` }, words.seeProof)],
     ),
   ];

@@ -1,0 +1,68 @@
+package ledger
+
+import "ferrowmere.coop/tallyline/protocol"
+
+// Every command that changes the ledger is archived for good, so each device has a budget of bytes. It is kept here,
+// and not where commands are admitted, so that it binds a lying node too. A command that does not fit has no effect,
+// and fits if it is sent again later.
+//
+// Syncs and hand-ins are counted apart, or a cheat could keep its receipts out with its own syncs. So are an account's
+// devices, or a thief could hold up the member's others. Its lost devices share one device's rate, so an account adds
+// at most 6 * (128 + 32) bytes a second, where the runbook plans 1,585 for the whole ledger.
+const (
+	budgetBurst = 2 << 20 // over 40,000 spends with the longest references
+	// commandOverhead is for the block that a command may have to itself.
+	commandOverhead = 128
+
+	// maxLoneSignatures is how many an order may have if it rests on one key. Such orders are bounded by their number, so they must be small.
+	maxLoneSignatures = 4
+
+	ofSyncs, ofHandIns = 0, 1
+)
+
+// budgetRates are in bytes a second.
+var budgetRates = [...]int64{ofSyncs: 128, ofHandIns: 32}
+
+// A budget is how many bytes a device had used of each burst, at a time.
+type budget struct {
+	used [len(budgetRates)]uint32
+	at   protocol.Time
+}
+
+// regained returns the budget at a later time, if it shares its rates among some devices.
+func (b budget) regained(now protocol.Time, sharers int64) budget {
+	step := 1000 * sharers
+	steps := int64(now-b.at) / step
+	for i, rate := range budgetRates {
+		b.used[i] = uint32(max(0, int64(b.used[i])-min(steps, budgetBurst)*rate))
+	}
+	b.at += protocol.Time(steps * step)
+	return b
+}
+
+// heavy is for the stewards: no ordinary device uses half of a burst.
+func (b budget) heavy() bool { return max(b.used[ofSyncs], b.used[ofHandIns]) > budgetBurst/2 }
+
+func (a *account) budgetOf(d *device, now protocol.Time, lookUp func(protocol.DeviceID) *device) budget {
+	if !d.lost {
+		return d.budget.regained(now, 1)
+	}
+	var lost int64
+	for n := a.newest; n != 0; n = lookUp(n).older {
+		if lookUp(n).lost {
+			lost++
+		}
+	}
+	return d.budget.regained(now, lost)
+}
+
+// charged returns a device's budget once a command of its own is archived, and whether that fits.
+func (s *state) charged(v *protocol.Verified) (b budget, fits bool) {
+	d, kind := s.devices.at(v.Device), ofSyncs
+	if v.HandIn != nil {
+		kind = ofHandIns
+	}
+	b = s.accounts.at(d.account).budgetOf(d, s.now, s.devices.at)
+	b.used[kind] += uint32(len(v.Raw)) + commandOverhead
+	return b, b.used[kind] <= budgetBurst
+}

@@ -1,0 +1,12 @@
+Status: open
+
+# 340: Commands that change nothing still add their blocks to the archive
+
+**How it shows.** A replay is not archived, but the block that answers it is, at some 90 bytes. With one liar flooding a busy machine, an archive grew by 858 bytes a second, once the member's budget ([202](202-one-member-fills-every-archive.md)) was spent.
+At the 40 blocks a second that a committee can make, that would be about 3.7 KB a second, or 120 GB a year. The runbook plans 50. A member's own replays can keep blocks coming too.
+
+**Cause.** Every height is in the chain of outcomes, and a command is known to change nothing only once its block is decided.
+
+**What could fix it.** Consensus could wait before the next height after a block that changed nothing. That would let any member slow everybody's syncs on a quiet day. We did not try it.
+
+**Test.** `TestCommandsThatChangeNothingAddNothingToTheArchive`, which is expected to fail.
