@@ -29,6 +29,8 @@ const (
 	// widenAfter is how long a client waits in the queues of f+1 nodes before it joins one more.
 	// It stays in those queues, because it would otherwise lose its place.
 	widenAfter = 20 * time.Second
+	// quorumPatience is how long a thorough question waits for nodes that are slow, silent or busy, before f+1 answers will do.
+	quorumPatience = 5 * time.Second
 	// troubleAfter is how long a question may take before the caller is told why.
 	troubleAfter = 2 * time.Second
 
@@ -57,7 +59,7 @@ type question[T any] struct {
 	work time.Duration // how much longer than a command it may take a node
 	// proven says that one answer is enough, because it carries signatures. Otherwise f+1 must agree.
 	proven bool
-	// thorough waits a little for 2f+1 answers, before making do with f+1.
+	// thorough makes do with f+1 answers only if 2f+1 are out of reach: the quickest may be liars, and nodes that are cut off.
 	thorough bool
 }
 
@@ -86,10 +88,11 @@ type hedge[T any] struct {
 
 	spares    int  // how many nodes to connect to, beyond those needed
 	impatient bool // the answer is overdue
+	makesDo   bool // a thorough question has waited long enough for a quorum
 	lies      int  // answers that did not verify
 
 	// Each of these is nil unless it is running.
-	slowToConnect, slowToAnswer, rested <-chan time.Time
+	slowToConnect, slowToAnswer, slowToAgree, rested <-chan time.Time
 
 	laps    int
 	backoff time.Duration
@@ -118,11 +121,13 @@ func askAmong[T any](ctx context.Context, c *Client, q question[T], nodes *proto
 		client: c, question: q, committee: nodes, poll: newPoll[T](nodes, q.proven, q.thorough), queue: c.rank(nodes),
 		connected: make(chan *call), replies: make(chan reply[T]), backoff: firstBackoff,
 	}
+	if q.thorough {
+		h.slowToAgree = time.After(quorumPatience)
+	}
 	for began, troubled := time.Now(), time.After(troubleAfter); ctx.Err() == nil; {
 		h.launch(calls)
 		h.step(ctx, troubled)
-		everyoneTried := len(h.calls) == 0 && len(h.queue) == 0
-		if r, ok := h.poll.verdict(h.impatient || everyoneTried); ok && (r.err == nil && q.proven || current()) {
+		if r, ok := h.poll.verdict(h.makesDo || h.poll.exhausted()); ok && (r.err == nil && q.proven || current()) {
 			h.drop(func(*call) bool { return true })
 			if r.err == nil && q.proven {
 				c.keepTo(nodes.Nodes[r.node])
@@ -152,6 +157,8 @@ func (h *hedge[T]) step(ctx context.Context, troubled <-chan time.Time) {
 		h.spares, h.slowToConnect = max(h.spares+1, h.committee.F()), time.After(widenAfter)
 	case <-h.slowToAnswer:
 		h.impatient, h.slowToAnswer = true, nil
+	case <-h.slowToAgree:
+		h.makesDo = true
 	case <-h.rested:
 		h.wake()
 	}

@@ -259,7 +259,8 @@ func TestTheNewestHeightIsAskedOfAQuorumForAsLongAsPatienceLasts(t *testing.T) {
 		took time.Duration
 	}{
 		"the rest are a little slow": {manner{delay: time.Second}, time.Second},
-		"the rest are silent":        {silent, 2 * time.Second},
+		"the rest are silent":        {silent, 5 * time.Second},
+		"the rest are slow":          {manner{delay: 4 * time.Second}, 4 * time.Second},
 		"the rest are dead":          {dead, 0},
 	} {
 		simulate(t, func(t *testing.T, n *network) {

@@ -95,18 +95,29 @@ func (s *statement) record() {
 // Refresh is Reconnect for a device with a History. Once the log is confirmed, it keeps what was learnt, even if signal is lost before the end.
 func (c *Client) Refresh(ctx context.Context, d *device.Device, h *History, o ReconnectOptions) (Reconnected, error) {
 	known, _ := h.statement.Read() // no sync fails for want of it
-	o.Since = known.height()
+	o.Since, o.Epoch = known.height(), known.Epoch
 	r, err := c.Reconnect(ctx, d, o)
-	if roster := c.Roster(); roster.LossAcceptedSince(known.Epoch) { // any of its lines may be gone, and their heights used again
-		err = cmp.Or(err, h.statement.Set(func(s *statement) { *s = statement{Pages: s.Pages, Epoch: roster.Epoch()} }))
-	}
+	roster := c.Roster()
+	err = cmp.Or(err, h.allowFor(roster))
 	if r.Refilled { // names go before their lines, which are never fetched twice
-		err = cmp.Or(err, h.keepSync(r), h.KeepNames(r.Names), h.keepNews(r, o.Since))
+		err = cmp.Or(err, h.keepSync(r), h.KeepNames(r.Names), h.keepNews(r, roster))
 	}
 	if err == nil && r.Account != nil {
 		_ = c.FetchName(ctx, d) // requests work without it, and the next sync tries again
 	}
 	return r, err
+}
+
+// allowFor starts the statement afresh after an accepted loss: any of its lines may be gone, and their heights used again.
+func (h *History) allowFor(roster *protocol.Roster) error {
+	if known, _ := h.statement.Read(); !roster.LossAcceptedSince(known.Epoch) {
+		return nil
+	}
+	return h.statement.Set(func(s *statement) {
+		if roster.LossAcceptedSince(s.Epoch) { // or else another tab has been quicker
+			*s = statement{Pages: s.Pages, Epoch: roster.Epoch()}
+		}
+	})
 }
 
 // Heard returns the account as of the last sync.
@@ -257,7 +268,7 @@ func (h *History) writePage(s *statement, lines []protocol.Line) ([]page, error)
 }
 
 // keepNews adds the newest lines above the height asked, of which there may be more than the sync brought.
-func (h *History) keepNews(r Reconnected, asked uint64) error {
+func (h *History) keepNews(r Reconnected, roster *protocol.Roster) error {
 	own, read := DeviceIn(r.Account, r.Synced.Device)
 	if known, _ := h.statement.Read(); len(r.News) == 0 && (!read || r.MaxNews == 0 || own.Tip <= known.Tip) {
 		return nil
@@ -265,8 +276,8 @@ func (h *History) keepNews(r Reconnected, asked uint64) error {
 	return h.statement.Edit(func(s *statement) (err error) {
 		since := s.height() // it is higher if another tab has been quicker, and lower if the list has been lost
 		news := slices.DeleteFunc(slices.Clone(r.News), func(line protocol.Line) bool { return line.Height <= since })
-		short := len(news) == r.MaxNews || since < asked
-		if short && len(news) == 0 {
+		short := len(news) == r.MaxNews || since < r.since
+		if short && len(news) == 0 || roster.Epoch() < s.Epoch || roster.LossAcceptedSince(s.Epoch) {
 			return nil // the next sync asks for it all
 		}
 		if s.Lines = append(news, s.Lines...); short || len(s.Lines) >= 2*NewestLines {
@@ -284,23 +295,28 @@ func (h *History) keepNews(r Reconnected, asked uint64) error {
 }
 
 // Lacks reports whether there are older lines still to be fetched, with Fill.
-func (h *History) Lacks() bool { return h.firstGap() != nil }
-
-func (h *History) firstGap() *gap {
+func (h *History) Lacks() bool {
 	s, _ := h.statement.Read() // Pages reports the error
-	return s.firstGap()
+	return s.firstGap() != nil
 }
 
 // Fill fetches one page of what a device's history lacks, if it lacks any.
 func (c *Client) Fill(ctx context.Context, d *device.Device, h *History) error {
-	g, id := h.firstGap(), d.Identity()
+	known, _ := h.statement.Read() // Pages reports the error
+	g := known.firstGap()
 	if g == nil {
 		return nil
 	}
-	q := protocol.Query{Kind: protocol.QueryStatement, Account: id.Account, Newest: true, Since: g.Since, Cursor: g.Cursor, Named: true}
-	view, err := c.Reader(id.Key).Read(ctx, q)
-	if err != nil {
-		return err
+	q := protocol.Query{Kind: protocol.QueryStatement, Account: d.Identity().Account, Newest: true, Since: g.Since, Cursor: g.Cursor, Named: true}
+	reader := c.ReaderOf(d)
+	reader.least = g.Top // an older answer would lack lines of the gap, and yet close it
+	height, err := reader.recent(ctx)
+	var view *protocol.View
+	if q.Height = height; err == nil && !c.Roster().LossAcceptedSince(known.Epoch) {
+		view, err = reader.readOn(ctx, &q)
+	}
+	if roster := c.Roster(); err != nil || roster.LossAcceptedSince(known.Epoch) {
+		return cmp.Or(err, h.allowFor(roster))
 	}
 	return cmp.Or(h.KeepNames(view.Names), h.statement.Edit(func(s *statement) error { return h.fill(s, *g, view.Statement) }))
 }

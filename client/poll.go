@@ -88,6 +88,12 @@ func (p *poll[T]) missing() int {
 	return max(1, p.plenty-most)
 }
 
+// exhausted reports whether every node has answered or failed, and none for being busy.
+func (p *poll[T]) exhausted() bool {
+	_, busy, _ := p.failures(nil)
+	return busy == 0 && !slices.Contains(p.replies, nil)
+}
+
 // verdict returns the reply to believe, if there is one yet.
 func (p *poll[T]) verdict(impatient bool) (best reply[T], ok bool) {
 	mostVerbatim := 0

@@ -47,14 +47,14 @@ func (s *settling) pursuePage(ctx context.Context, due []*receipt) error {
 func (s *settling) lookUp(ctx context.Context, q protocol.Query) ([]protocol.SpendView, error) {
 	id := s.device.Identity()
 	q.Kind, q.Account = protocol.QuerySpends, id.Account
-	view, err := s.client.Reader(id.Key).Read(ctx, q)
+	view, err := s.client.ReaderOf(s.device).Read(ctx, q)
 	if err != nil {
 		return nil, err
 	}
 	if len(view.Spends) != len(q.Spends) {
 		return nil, protocol.Errorf(protocol.Malformed, "the answer does not fit the query")
 	}
-	return view.Spends, nil
+	return view.Spends, s.device.Saw(s.client.Roster(), s.client.Newest().Height)
 }
 
 // review asks about receipts, records those that are decided, and returns the rest.

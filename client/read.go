@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"iter"
 
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -14,11 +15,29 @@ import (
 type Reader struct {
 	client *Client
 	key    ed25519.PrivateKey
-	node   *int // if set, this node's word alone is taken
+	node   *int           // if set, this node's word alone is taken
+	device *device.Device // if set, no answer is older than what it has seen
+	least  uint64         // no answer is below this height
 }
 
 // Reader returns a reader that signs its queries with key.
 func (c *Client) Reader(key ed25519.PrivateKey) Reader { return Reader{client: c, key: key} }
+
+// ReaderOf returns a reader for a device. Its answers are never older than what the device has seen confirmed, whichever nodes are in reach.
+func (c *Client) ReaderOf(d *device.Device) Reader {
+	_ = c.learn(d.Roster().HandoversSince(0)...)
+	return Reader{client: c, key: d.Identity().Key, device: d}
+}
+
+// recent picks the height for a read.
+func (r Reader) recent(ctx context.Context) (uint64, error) {
+	recent, err := r.client.Recent(ctx)
+	if err != nil || r.device == nil {
+		return recent.Height, err
+	}
+	seen, err := r.device.Height(r.client.Roster())
+	return max(recent.Height, seen, r.least), err
+}
 
 // From returns a reader that takes one node's word, to compare it with others'.
 func (r Reader) From(node int) Reader {
@@ -40,11 +59,11 @@ func (r Reader) readOn(ctx context.Context, q *protocol.Query) (*protocol.View, 
 	for stale := q.Height == 0; ; stale = true {
 		before := q.Height
 		if stale {
-			recent, err := r.client.Recent(ctx)
+			recent, err := r.recent(ctx)
 			if err != nil {
 				return nil, err
 			}
-			q.Height = recent.Height
+			q.Height = recent
 		}
 		view, err := r.readAt(ctx, *q)
 		if protocol.CodeOf(err) != protocol.StaleHeight || stale && q.Height == before {

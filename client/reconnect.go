@@ -36,9 +36,10 @@ type ReconnectOptions struct {
 	Till bool
 
 	// MaxNews is how many of the statement's lines the caller wants at most, and
-	// Since the height up to which it has them already.
+	// Since the height up to which it has them already. Since is taken for 0 if a loss has been accepted since Epoch.
 	MaxNews int
 	Since   uint64
+	Epoch   uint32
 
 	// Refilled, if set, is called once, as soon as the device's log is confirmed
 	// and it holds a verified grant or knows why not.
@@ -62,6 +63,8 @@ type Reconnected struct {
 	// ComeBack is how long to wait before reconnecting for the receipts that are
 	// still unsettled, or 0 if there are none. It is already spread at random.
 	ComeBack time.Duration
+
+	since uint64 // the height above which News was asked for
 }
 
 // Reconnect is all that a device does when it has signal: it hands over its log,
@@ -89,7 +92,10 @@ func (c *Client) Reconnect(ctx context.Context, d *device.Device, o ReconnectOpt
 	if err != nil {
 		return r, err
 	}
-	s := &settling{Settled: r.Settled, client: c, device: d, maxNews: min(o.MaxNews, protocol.MaxPage), since: o.Since, lost: r.Synced.Stopped == protocol.Lost}
+	if r.since = o.Since; c.Roster().LossAcceptedSince(o.Epoch) {
+		r.since = 0
+	}
+	s := &settling{Settled: r.Settled, client: c, device: d, maxNews: min(o.MaxNews, protocol.MaxPage), since: r.since, lost: r.Synced.Stopped == protocol.Lost}
 	s.Waiting, s.rush, s.till = r.Synced.Waiting, r.Synced.Rush, o.Till
 	s.crowded = time.Since(began) > crowdedAfter && !o.Returning
 	err = s.follow(ctx, o, &r.Synced)

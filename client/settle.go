@@ -214,7 +214,11 @@ func (s *settling) fetch(ctx context.Context, receipts []*receipt, handIns [][]b
 		Kind: protocol.QueryUpdate, Height: s.client.Newest().Height, Account: id.Account,
 		Limit: s.maxNews, Newest: true, Since: s.since, Spends: make([]protocol.SpendID, len(receipts)), HandIns: handIns,
 	}
-	if s.account != nil {
+	seen, err := s.device.Height(s.client.Roster())
+	if err != nil {
+		return nil, err
+	}
+	if q.Height = max(q.Height, seen); s.account != nil {
 		q.Height = max(q.Height, s.account.Height)
 	}
 	for i := range receipts {
@@ -239,6 +243,9 @@ func (s *settling) fetch(ctx context.Context, receipts []*receipt, handIns [][]b
 	s.account, s.since, s.rush = &u.Account, u.Account.Height, u.Rush
 	s.news = append(u.News, s.news...)
 	s.news = s.news[:min(len(s.news), s.maxNews)]
+	if len(receipts)+len(u.News) > 0 {
+		err = s.device.Saw(s.client.Roster(), u.Account.Height)
+	}
 	// The device first learns any new lifetime, by which it dates what it keeps.
-	return u, cmp.Or(s.device.Learn(s.client.Roster()), s.device.KeepStopped(u.Account.Time, u.Stopped))
+	return u, cmp.Or(err, s.device.Learn(s.client.Roster()), s.device.KeepStopped(u.Account.Time, u.Stopped))
 }

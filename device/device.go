@@ -201,6 +201,9 @@ func (s *state) follow(handovers []protocol.Confirmation) error {
 		return err
 	}
 	s.unsaved = appendHandovers(s.unsaved, roster.HandoversSince(s.roster.Epoch()))
+	if roster.LossAcceptedSince(s.roster.Epoch()) {
+		s.doubtThePast()
+	}
 	s.roster = roster
 	return nil
 }

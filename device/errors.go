@@ -27,12 +27,14 @@ const (
 
 // Why a receipt is Pending. RestoredCopy and protocol's UnknownCommittee, RolledBackGrant and NewerVersion are reasons too.
 const (
-	ReceiptExpired  protocol.Code = "receipt_expired"
-	WrongTill       protocol.Code = "wrong_till"
-	NewAccount      protocol.Code = "new_account"
-	PayerLost       protocol.Code = "payer_lost"
-	NeedsPayer      protocol.Code = "needs_payer"
-	MuchUnconfirmed protocol.Code = "much_unconfirmed"
+	ReceiptExpired protocol.Code = "receipt_expired"
+	WrongTill      protocol.Code = "wrong_till"
+	NewAccount     protocol.Code = "new_account"
+	// ConfirmedBeforeLoss is for a receipt that was paid, until the committee says whether it still is.
+	ConfirmedBeforeLoss protocol.Code = "confirmed_before_loss"
+	PayerLost           protocol.Code = "payer_lost"
+	NeedsPayer          protocol.Code = "needs_payer"
+	MuchUnconfirmed     protocol.Code = "much_unconfirmed"
 )
 
 // Why a payment is Refused, besides the ledger's verdicts.

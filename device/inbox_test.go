@@ -56,7 +56,7 @@ func TestReceiptsAreListedOldestFirstUntilTheySettleAndSettleOnce(t *testing.T) 
 	require.Equal(t, []Received{first, second}, fixture.Must(shop.Receipts()))
 	require.Equal(t, claims[:1], fixture.Must(shop.Unsettled()))
 	require.Equal(t, 1, fixture.Must(shop.Status()).Waiting)
-	require.Empty(t, shop.inbox.byID[second.key()].handIn)
+	require.NotEmpty(t, shop.inbox.byID[second.key()].handIn, "the ledger may yet lose it")
 }
 
 func TestForgettingOneReceiptNeverMakesAnotherNew(t *testing.T) {

@@ -41,6 +41,7 @@ var causes = map[protocol.Code]string{
 	PayerLost:                 "the paying device was reported lost or retired, so this may be a thief or a copy",
 	NeedsPayer:                "the paying device has made so many payments since it last synced that this one may never settle unless it syncs",
 	MuchUnconfirmed:           "this device has already taken as much from that account as it can trust before a sync",
+	ConfirmedBeforeLoss:       "it was confirmed, but the committee has since lost part of its records, and this may be among them",
 	OutsideTerms:              "it is beyond what this device's terms take unconfirmed",
 
 	protocol.Forked:        "the payer's device signed another entry with the same number, and that one was confirmed",
@@ -284,17 +285,18 @@ func (d *Device) Settle(asOf protocol.Time, payments []Received) ([]Received, er
 				continue
 			}
 			// A receipt needs a grant from before its spend was confirmed. When
-			// all such grants have expired, it can no longer pass for good.
-			settled := kept{Received: k.Received, at: k.at, asked: k.asked, repeat: k.repeat, until: d.roster.LastExpiry(asOf)}
+			// all such grants have expired, it can no longer pass for good. Until then the hand-in is kept, in case the ledger loses it.
+			settled := kept{Received: k.Received, at: k.at, asked: k.asked, repeat: k.repeat, handIn: k.handIn, until: d.roster.LastExpiry(asOf)}
 			settled.From, settled.Progress, settled.Why = r.From, r.Progress, r.Why
 			if r.Progress == Refused {
-				settled.handIn = k.handIn // the payee's evidence
 				d.notify(Notice{ReceiptRefused, r.Why, k.Amount, r.From, k.SpendID})
 			} else if k.repeat { // being paid does not make it new
 				settled.Why = WrongTill
 			}
 			d.keep(&settled)
-			news = append(news, settled.Received)
+			if k.Why != ConfirmedBeforeLoss || r.Progress == Refused { // or else it has been reported as paid
+				news = append(news, settled.Received)
+			}
 		}
 		return news, nil
 	})

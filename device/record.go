@@ -88,7 +88,7 @@ func (d *Device) save() error {
 	// Rewriting only when most of the storage is dead keeps the cost linear.
 	const coreSize, handoverSize, noticeSize = 600, 2000, 50
 	live := coreSize + len(d.proof) + len(d.log.data) + d.inbox.size + d.stall.size() + noticeSize*len(d.notices) + handoverSize*(int(d.roster.Epoch())+len(d.rivals))
-	if d.stored += len(d.unsaved); d.stored > 2*live {
+	if d.stored += len(d.unsaved); d.stored > 2*live || d.rewrite {
 		return d.compact()
 	}
 	err := d.storage.Append(d.unsaved)
@@ -116,7 +116,7 @@ func (d *Device) compact() error {
 	for _, k := range d.rivals {
 		record = k.appendPart(record, partRival)
 	}
-	d.unsaved, d.stored = nil, len(record)
+	d.unsaved, d.stored, d.rewrite = nil, len(record), false
 	return d.storage.Replace(record)
 }
 

@@ -37,11 +37,58 @@ func (d *Device) resumeAfterRollback(f *protocol.Confirmation) error {
 		return nil
 	}
 	defer d.noteCore()
-	if s.Tip < d.log.base.Seq {
+	if d.doubtSpends(); s.Tip < d.log.base.Seq {
 		return d.stop(stranded)
 	}
-	d.doubtSpends()
 	d.Confirmed, d.Epoch, d.Grant = min(d.Confirmed, s.Tip), f.Outcome.Epoch, grant{}
 	d.Basis = protocol.Basis{Request: s.Request, Allowance: min(d.log.end.Used-d.log.at(d.Confirmed).Used, protocol.MaxAmount)}
 	return protocol.Ahead.Err()
+}
+
+// Height returns the height below which a read could lack what the device has been told. It first learns
+// a roster's handovers, since heights are used again after a rollback.
+func (d *Device) Height(roster *protocol.Roster) (uint64, error) {
+	return get(d, func() (uint64, error) {
+		err := d.follow(roster.HandoversSince(d.roster.Epoch()))
+		return d.Newest, err
+	})
+}
+
+// Saw notes the height of an answer that a roster has verified, before anybody is shown it.
+func (d *Device) Saw(roster *protocol.Roster, height uint64) error {
+	return d.do(func() error {
+		err := d.follow(roster.HandoversSince(d.roster.Epoch()))
+		if err == nil && d.saw(roster.Epoch(), height) {
+			d.noteCore()
+		}
+		return err
+	})
+}
+
+func (s *state) saw(epoch uint32, height uint64) (newer bool) {
+	if newer = height > s.Newest && epoch <= s.roster.Epoch() && !s.roster.LossAcceptedSince(epoch); newer {
+		s.Newest = height
+	}
+	return newer
+}
+
+// doubtThePast is for a device that learns of an accepted loss. All that the committee told it before may be gone, and the numbers
+// of devices may be given out again. So it asks again about its own spends, and about the receipts that it had as paid.
+func (s *state) doubtThePast() {
+	for seq := range s.log.all() {
+		if s.progress(seq) == Confirmed {
+			s.putStray(stray{seq, Saved})
+		}
+	}
+	for _, k := range s.inbox.sorted() {
+		if k.Progress == Confirmed {
+			again := *k
+			again.Progress, again.Why = Pending, ConfirmedBeforeLoss
+			s.inbox.put(&again)
+		}
+	}
+	if s.stall != nil {
+		s.stall.Heard = 0
+	}
+	s.Newest, s.inbox.forgotten, s.rewrite = 0, nil, true
 }

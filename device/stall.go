@@ -25,7 +25,7 @@ type stall struct {
 type stallHeader struct {
 	Asked bool // it has made a request
 	Terms Terms
-	Heard protocol.Time // it knows of every device that was stopped before this
+	Heard protocol.Time // it knows of every device that was stopped before this; 0 after an accepted loss
 }
 
 // Terms are what a payee takes on a receipt alone. A zero field sets no limit.
@@ -106,6 +106,10 @@ func (d *Device) KeepName(card *protocol.NameCard) error {
 // KeepStopped takes in the devices that the committee had stopped by a certified time, and forgets those whose grants have expired.
 func (d *Device) KeepStopped(asOf protocol.Time, news protocol.Stopped) error {
 	return d.do(func() error {
+		if d.ownStall().outdated() { // the news is then the whole list
+			d.stall.stopped = nil
+			d.editStall(func(*stall) { d.rewrite = true })
+		}
 		maps.DeleteFunc(d.ownStall().stopped, func(day protocol.Time, _ *protocol.Stopped) bool { return day <= asOf })
 		if len(news.Barred)+len(news.Lost) > 0 {
 			const oneDay = protocol.Time(24 * time.Hour / time.Millisecond)
@@ -117,6 +121,9 @@ func (d *Device) KeepStopped(asOf protocol.Time, news protocol.Stopped) error {
 		return nil
 	})
 }
+
+// outdated reports whether the list of stopped devices is from before an accepted loss. Others may have those numbers now.
+func (s *stall) outdated() bool { return s.Heard == 0 && len(s.stopped) > 0 }
 
 func (s *stall) addStopped(day protocol.Time, news *protocol.Stopped) {
 	if s.stopped == nil {
@@ -138,7 +145,9 @@ func (s *state) risk(receipt *protocol.Receipt) (doubt protocol.Code) {
 		doubt = OutsideTerms
 	}
 	for _, stopped := range s.ownStall().stopped {
-		if slices.Contains(stopped.Barred, payment.Device) {
+		if barred := slices.Contains(stopped.Barred, payment.Device); barred && s.stall.outdated() {
+			return protocol.RolledBackGrant
+		} else if barred {
 			return PayerBarred
 		} else if slices.Contains(stopped.Lost, payment.Device) {
 			doubt = PayerLost

@@ -21,6 +21,7 @@ type state struct {
 	roster  *protocol.Roster
 
 	unsaved    []byte // the record that the operation under way will write
+	rewrite    bool   // it has changed more than unsaved says
 	savedClock clock
 	stored     int // bytes in the storage
 }
@@ -37,6 +38,8 @@ type core struct {
 
 	Clock clock
 	Heard stopwatch // since the last certified time that it heard
+
+	Newest uint64 // the height of the newest that it has been told, since any rollback
 
 	Confirmed uint64
 	Basis     protocol.Basis

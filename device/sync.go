@@ -12,8 +12,8 @@ import (
 type Offer struct {
 	Command []byte
 	Through uint64 // the last entry that it hands over
-	// More says that the log goes on beyond one segment. The offer then asks
-	// for nothing; make another once it is confirmed.
+	// More says that the log goes on beyond one segment. Make another
+	// offer once it is confirmed.
 	More    bool
 	Fetches bool // see AskToPay
 }
@@ -73,7 +73,9 @@ func (d *Device) AskToPay(amount protocol.Amount) (Offer, error) {
 func (d *Device) ask(fetch protocol.Amount) Offer {
 	defer d.noteCore()
 	d.noteHabits()
-	if d.log.end.Seq-d.Confirmed > protocol.MaxSegmentEntries || d.Life.mustRetire() {
+	// A part of a long log asks for nothing, unless no grant covers the log: after a rollback, it must win that back.
+	covered := d.Grant.Request != 0 && d.Grant.left(d.log.end) >= 0
+	if d.log.end.Seq-d.Confirmed > protocol.MaxSegmentEntries && covered || d.Life.mustRetire() {
 		return d.offer(protocol.Request{})
 	}
 	d.LastRequest++
@@ -211,6 +213,7 @@ func (d *Device) adopt(f *protocol.Confirmation, recorded uint64) error {
 		return d.stopAsCopy(d.log.end.Seq + 1)
 	}
 	d.confirm(s)
+	d.saw(f.Outcome.Epoch, f.Outcome.Height)
 	if f.Outcome.Time > d.Heard.Time {
 		d.Heard = stopwatch{Time: f.Outcome.Time, Wall: d.Clock.Wall}
 		d.inbox.forgetOld(d.Heard.Time)

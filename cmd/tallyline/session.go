@@ -269,7 +269,12 @@ func (s *session) checkStewards() error {
 }
 
 // reader reads with the session's key.
-func (s *session) reader() client.Reader { return s.Reader(s.keys[0]) }
+func (s *session) reader() client.Reader {
+	if s.device != nil {
+		return s.ReaderOf(s.device)
+	}
+	return s.Reader(s.keys[0])
+}
 
 // progressed gives the next step of a long job the whole timeout.
 func (s *session) progressed() { s.watchdog.Reset(time.Duration(s.flags.timeout)) }

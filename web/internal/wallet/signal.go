@@ -43,7 +43,7 @@ func (w *Wallet) Trouble(context.Context, None) (client.Trouble, error) {
 // nothing, because only a sync knows which receipts a balance includes.
 func (w *Wallet) readAccount(ctx context.Context) (view *protocol.AccountView, err error) {
 	err = w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) (err error) {
-		view, err = c.Reader(w.device.Identity().Key).Account(ctx, w.account())
+		view, err = c.ReaderOf(w.device).Account(ctx, w.account())
 		return err
 	})
 	return view, err

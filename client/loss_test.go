@@ -1,0 +1,239 @@
+package client_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	. "ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/clienttest"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/folder"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A backedUp committee has a second ledger, which takes every command until the last backup, and goes on after an accepted loss.
+type backedUp struct {
+	t            *testing.T
+	live, backup *ledgertest.Committee
+	taken        atomic.Bool
+}
+
+// A keptDevice is set up as the command line does it.
+type keptDevice struct {
+	*device.Device
+	history *History
+	world   *backedUp
+}
+
+func newBackedUp(t *testing.T) *backedUp {
+	return &backedUp{t: t, live: ledgertest.New(t), backup: ledgertest.New(t)}
+}
+
+func (w *backedUp) open(limit protocol.Amount) keptDevice {
+	key := ledgertest.NewKey()
+	account, id := w.live.Open(limit, key)
+	if !w.taken.Load() {
+		w.backup.Open(limit, key)
+	}
+	d := keptDevice{world: w, history: OpenHistory(folder.History(w.t.TempDir()))}
+	config := device.Config{Roster: w.live.Founding, Now: func() time.Time { return w.live.Now() }, Recent: 100, History: d.history}
+	d.Device = fixture.Must(device.Create(new(device.Memory), config, device.Identity{Key: key, Account: account, Device: id}))
+	require.NoError(w.t, d.SetWant(protocol.MaxAmount))
+	require.NoError(w.t, d.refresh())
+	return d
+}
+
+// acceptLoss goes on from the backup.
+func (w *backedUp) acceptLoss() {
+	w.backup.Pass(w.live.Now().Sub(w.backup.Now()) + time.Minute)
+	next := w.backup.Roster().Committee().Next()
+	next.Nodes = fixture.Committee(next.Epoch, 7).Nodes
+	w.backup.Order(protocol.Action{Kind: protocol.Recover, Committee: next, Archives: []int{0, 1, 2, 3, 4, 5, 6}})
+	w.backup.Pass(time.Second)
+	w.live = w.backup
+	require.True(w.t, w.live.Roster().LossAcceptedSince(0))
+}
+
+func (d keptDevice) refresh() error {
+	w := d.world
+	ctx, cancel := context.WithTimeout(w.t.Context(), time.Minute)
+	defer cancel()
+	nodes := clienttest.Nodes{Committee: w.live, Overhear: func(command []byte) {
+		if !w.taken.Load() {
+			_, _ = w.backup.Submit(command)
+		}
+	}}
+	_, err := New(d.Roster(), nodes, Options{}).Refresh(ctx, d.Device, d.history, ReconnectOptions{MaxNews: 100, HandIn: true})
+	return err
+}
+
+func (d keptDevice) number() protocol.AccountID { return d.Identity().Account }
+
+func (d keptDevice) balance() protocol.Amount { return d.world.live.Account(d.number()).Balance }
+
+func (d keptDevice) sellsTo(payer keptDevice, amount protocol.Amount) device.Received {
+	return fixture.Must(d.Receive(fixture.Must(payer.Pay(device.Bill{To: d.number(), Amount: amount})).Receipt))
+}
+
+func TestATillAsksAgainAboutReceiptsThatWereConfirmedInLostBlocks(t *testing.T) {
+	w := newBackedUp(t)
+	shop, payer := w.open(100_00), w.open(100_00)
+	w.taken.Store(true)
+	sale := shop.sellsTo(payer, 40_00)
+	require.NoError(t, shop.refresh()) // The payer is never heard of again.
+	require.EqualValues(t, 40_00, shop.balance())
+
+	w.acceptLoss()
+	for range 3 {
+		require.NoError(t, shop.refresh())
+	}
+	said := fixture.Must(shop.Receipts())[0].Progress
+	refunds, _ := shop.Refunds(sale.SpendID, device.WholeHistory)
+	require.False(t, said == device.Confirmed && shop.balance() == 0, "the till calls 40.00 confirmed, and offers to refund %s, but its account has %s", refunds.Rest.Amount, shop.balance())
+}
+
+func TestAStrandedDeviceDoesNotCallItsLostPaymentsConfirmed(t *testing.T) {
+	w := newBackedUp(t)
+	shop, payer := w.open(0), w.open(1000_00)
+	w.taken.Store(true)
+	for range 101 {
+		fixture.Must(payer.Spend(device.Bill{To: shop.number(), Amount: 1_00}))
+	}
+	require.NoError(t, payer.refresh())
+	require.NoError(t, New(payer.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Fill(t.Context(), payer.Device, payer.history))
+	require.NoError(t, payer.refresh()) // which drops the first entry from the log
+
+	w.acceptLoss()
+	for range 3 {
+		fixture.WantCode(t, payer.refresh(), device.Stranded)
+	}
+	var confirmed protocol.Amount
+	for _, p := range fixture.Must(payer.Payments()) {
+		if p.Progress == device.Confirmed {
+			confirmed += p.Amount
+		}
+	}
+	require.LessOrEqual(t, confirmed, shop.balance(), "the payer lists more as confirmed than its payee has")
+}
+
+func TestALongLogIsConfirmedAfterItsGrantWasLost(t *testing.T) {
+	for _, spends := range []int{protocol.MaxSegmentEntries, protocol.MaxSegmentEntries + 1} {
+		w := newBackedUp(t)
+		shop, payer := w.open(0), w.open(0)
+		raise := protocol.Action{Kind: protocol.SetLimit, Account: payer.number(), Amount: 5000_00}
+		w.live.Order(raise)
+		w.backup.Order(raise)
+		w.taken.Store(true)
+		require.NoError(t, payer.refresh())
+		for range spends {
+			fixture.Must(payer.Spend(device.Bill{To: shop.number(), Amount: 1_00}))
+		}
+
+		w.acceptLoss()
+		var err error
+		for range 5 {
+			err = payer.refresh()
+			w.live.Pass(24 * time.Hour)
+		}
+		require.EqualValues(t, spends*1_00, shop.balance(), "%d spends: %v", spends, err)
+	}
+}
+
+func TestATillDoesNotTurnAwayAnHonestDeviceThatHasALostCheatsNumber(t *testing.T) {
+	w := newBackedUp(t)
+	shop := w.open(0)
+	w.taken.Store(true)
+	cheat := w.open(100_00)
+	twin := fixture.Must(device.Create(new(device.Memory), device.Config{Roster: w.live.Founding, Now: w.live.Now}, cheat.Identity()))
+	for range 3 {
+		_, _ = New(w.live.Founding, clienttest.Nodes{Committee: w.live}, Options{}).Sync(t.Context(), twin, 100_00)
+	}
+	shop.sellsTo(cheat, 1_00)
+	_, err := shop.Receive(fixture.Must(twin.Pay(device.Bill{To: shop.number(), Amount: 2_00})).Receipt)
+	require.Equal(t, protocol.Forked, protocol.CodeOf(err))
+	for range 2 {
+		require.NoError(t, shop.refresh())
+	}
+
+	w.acceptLoss()
+	honest := w.open(100_00)
+	require.Equal(t, cheat.Identity().Device, honest.Identity().Device)
+	require.NoError(t, shop.refresh())
+	_, err = shop.Receive(fixture.Must(honest.Pay(device.Bill{To: shop.number(), Amount: 5_00})).Receipt)
+	require.NoError(t, err)
+}
+
+func TestATillRemembersARefundThatALossDidNotTouch(t *testing.T) {
+	w := newBackedUp(t)
+	shop, payer := w.open(1000_00), w.open(100_00)
+	sale := shop.sellsTo(payer, 40_00)
+	fixture.Must(shop.Spend(sale.Refunding()))
+	for range 100 {
+		fixture.Must(shop.Spend(device.Bill{To: protocol.Reserve, Amount: 1}))
+	}
+	require.NoError(t, shop.refresh())
+	left := func() protocol.Amount {
+		for shop.history.Lacks() {
+			require.NoError(t, New(shop.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Fill(t.Context(), shop.Device, shop.history))
+		}
+		return fixture.Must(shop.Refunds(sale.SpendID, device.WholeHistory)).Rest.Amount
+	}
+	require.Zero(t, left())
+	w.taken.Store(true)
+
+	w.acceptLoss()
+	require.NoError(t, shop.refresh())
+	require.EqualValues(t, -1_00, shop.balance())
+	require.Zero(t, left(), "it would pay this much back a second time")
+}
+
+func TestAfterALossATillHandsInAgainWhatWasLostAndReportsNoSaleTwice(t *testing.T) {
+	w := newBackedUp(t)
+	shop, payer := w.open(0), w.open(100_00)
+	shop.sellsTo(payer, 1_00)
+	require.NoError(t, shop.refresh())
+	require.NoError(t, payer.refresh())
+	w.taken.Store(true)
+	shop.sellsTo(payer, 40_00)
+	require.NoError(t, shop.refresh())
+
+	w.acceptLoss()
+	require.NoError(t, shop.Learn(w.live.Roster()))
+	for _, r := range fixture.Must(shop.Receipts()) {
+		fixture.WantCode(t, r.Doubt(), device.ConfirmedBeforeLoss)
+	}
+	settled := fixture.Must(New(shop.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Settle(t.Context(), shop.Device, true))
+	require.Equal(t, Settled{HandedIn: settled.HandedIn}, settled)
+	require.EqualValues(t, 41_00, shop.balance())
+	for _, r := range fixture.Must(shop.Receipts()) {
+		require.Equal(t, device.Confirmed, r.Progress)
+	}
+}
+
+func TestALongLogIsConfirmedAfterALossThoughItsGrantWasSurrendered(t *testing.T) {
+	w := newBackedUp(t)
+	shop, payer := w.open(0), w.open(0)
+	raise := protocol.Action{Kind: protocol.SetLimit, Account: payer.number(), Amount: 5000_00}
+	w.live.Order(raise)
+	w.backup.Order(raise)
+	w.taken.Store(true)
+	require.NoError(t, payer.refresh())
+	const spends = 3*protocol.MaxSegmentEntries + 1
+	for range spends {
+		fixture.Must(payer.Spend(device.Bill{To: shop.number(), Amount: 1_00}))
+	}
+	require.NoError(t, payer.Surrender())
+
+	w.acceptLoss()
+	var err error
+	for range 3 {
+		err = payer.refresh()
+	}
+	require.EqualValues(t, spends*1_00, shop.balance(), "%v", err)
+}

@@ -1,0 +1,13 @@
+Status: fixed
+
+# 422: After an accepted loss, a log of over 1,500 spends was never confirmed
+
+**How it showed.** With ample credit, 1,500 spends whose grant had been lost were confirmed, and 1,501 never were.
+
+**Cause.** A segment that was not the log's last asked for no grant, so the device never won back the one that its spends waited for.
+
+**Fix.** Every segment carries a request until a grant covers the whole log. The protocol's specification says so, and the client of the check from outside does the same.
+
+**Tests.** `TestALongLogIsConfirmedAfterItsGrantWasLost`, `TestALongLogIsConfirmedAfterALossThoughItsGrantWasSurrendered`.
+
+**Cost.** A device with a long log and no grant makes a request with each segment.
