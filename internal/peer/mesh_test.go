@@ -226,12 +226,17 @@ func TestAPeerThatKeepsReconnectingCannotPileUpWork(t *testing.T) {
 }
 
 func FuzzWhatArrivesOnALinkIsBounded(f *testing.F) {
-	f.Add([]byte("\x01\x04echo\x00\x00\x00\x00\x00\x01\x00\x00\x00\x02\x02\x00\x00\x00\x02hi"))
+	whole := append([]byte{wireVersion}, "\x04echo\x00\x00\x00\x00\x00\x01\x00\x00\x00\x02\x02\x00\x00\x00\x02hi"...)
+	f.Add(whole)
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		r := bytes.NewReader(stream)
-		link := &Link{inbound: true, ctx: t.Context(), incoming: make(chan []byte, len(stream))}
+		link := &Link{inbound: true, ctx: t.Context(), incoming: make(chan []byte, len(stream)), echoes: make(chan uint32, maxNonces)}
+		link.liveness.peer = new(peerLiveness)
 		if _, err := readGreeting(r); err == nil && link.read(r) == nil {
 			t.Error("the stream ended with no error")
+		}
+		if bytes.Equal(stream, whole) && len(link.incoming) != 1 {
+			t.Error("the seed's message did not arrive")
 		}
 		for range len(link.incoming) {
 			if message := <-link.incoming; len(message) > MaxRequest {

@@ -1,0 +1,10 @@
+Status: fixed
+# 604: the fuzzer of links never tested a whole frame
+
+**How it showed.** `FuzzWhatArrivesOnALinkIsBounded` panicked in its own harness at the first whole frame.
+
+**Cause.** Its link had no `liveness.peer`. That went unseen because its seed had an old version of the wire format, and so ended at the greeting.
+
+**Fix.** The link is whole, the seed takes the present version, and the fuzzer fails unless the seed's message arrives. The input that showed it is in `internal/peer/testdata`.
+
+**Cost.** None.
