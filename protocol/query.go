@@ -158,9 +158,14 @@ func SignQuery(ledger Hash, key ed25519.PrivateKey, q Query) []byte {
 	return q.Encode(ledger)
 }
 
+// DecodeQuery reads a query without checking its signature.
+func DecodeQuery(ledger Hash, raw []byte) (*Query, error) {
+	return decodeAs(raw, func(q *Query, c *codec.Codec) { q.walk(c, ledger) })
+}
+
 // VerifyQuery decodes a query and checks that its Key signed it.
 func VerifyQuery(ledger Hash, raw []byte) (*Query, error) {
-	q, err := decodeAs(raw, func(q *Query, c *codec.Codec) { q.walk(c, ledger) })
+	q, err := DecodeQuery(ledger, raw)
 	if err != nil {
 		return nil, err
 	}

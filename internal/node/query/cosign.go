@@ -34,6 +34,8 @@ const (
 	forgetHalfIn = 5 * time.Second
 	// maxCosigning bounds the requests of one peer that are under way.
 	maxCosigning = 512
+	// maxLongCosigning bounds those of over longCosign bytes among them, each of which can take half a megabyte once decoded.
+	maxLongCosigning, longCosign = 64, 16 << 10
 	// maxCosignBytes has room for any query without hand-ins, which only a liar sends.
 	maxCosignBytes = 256 << 10
 )
@@ -47,6 +49,7 @@ type Cosigners struct {
 	waiting map[uint64]map[peer.ID]chan<- cosignature
 	usual   map[peer.ID]expectation
 	serving map[peer.ID]map[uint64]context.CancelFunc // by the peers' numbers
+	long    map[peer.ID]int                           // how many of those are long
 	lines   map[peer.ID]*throttle.Queue
 }
 
@@ -70,7 +73,7 @@ func NewCosigners() *Cosigners {
 	return &Cosigners{
 		last:    uint64(time.Now().UnixNano()), // so that no reply to a previous run of this node is taken for a lie
 		waiting: map[uint64]map[peer.ID]chan<- cosignature{}, usual: map[peer.ID]expectation{},
-		serving: map[peer.ID]map[uint64]context.CancelFunc{}, lines: map[peer.ID]*throttle.Queue{},
+		serving: map[peer.ID]map[uint64]context.CancelFunc{}, long: map[peer.ID]int{}, lines: map[peer.ID]*throttle.Queue{},
 	}
 }
 
@@ -141,6 +144,24 @@ func (c *Cosigners) serve(from peer.ID, number uint64, cancel context.CancelFunc
 	}
 	c.serving[from][number] = cancel
 	return true
+}
+
+// hold takes room for a peer's request of some size until release is called, or returns nil if there is none.
+func (c *Cosigners) hold(from peer.ID, size int) (release func()) {
+	if size <= longCosign {
+		return func() {}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if size > maxCosignBytes || c.long[from] >= maxLongCosigning {
+		return nil
+	}
+	c.long[from]++
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.long[from]--
+	}
 }
 
 // drop ends the work on a peer's request.
@@ -224,7 +245,7 @@ func (s *Service) gatherVotes(ctx context.Context, committee *protocol.Committee
 		case r := <-replies:
 			if c.judge(r, found.message) {
 				votes = append(votes, protocol.Vote{Node: committee.Index(protocol.PublicKey(r.from)), Signature: protocol.Signature(r.signature)})
-			} else if refused++; refused > f { // An honest peer has refused, so the rest probably will too.
+			} else if refused++; refused > len(expected)-f { // Too few are left. An honest peer may refuse only because it is catching up.
 				return nil, errUnsigned
 			} else {
 				c.ask(1)
@@ -250,8 +271,10 @@ func others(committee *protocol.Committee, self protocol.PublicKey) (peers []pee
 	return peers
 }
 
+// cosignRequest leaves out the caller's signature, with which a liar could ask in the caller's name. A peer needs no
+// proof that anybody asked, since a node may read the whole ledger anyway.
 func cosignRequest(ledger protocol.Hash, number, height uint64, q protocol.Query) []byte {
-	q.HandIns = nil
+	q.HandIns, q.Signature = nil, protocol.Signature{}
 	return append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, number), height), q.Encode(ledger)...)
 }
 
@@ -267,13 +290,20 @@ func (s *Service) ServeCosigning(ctx context.Context) {
 			s.Cosigners.drop(from, number)
 			return
 		}
+		release := s.Cosigners.hold(from, len(request))
+		if release == nil {
+			s.Mesh.Send(from, TopicCosigned, reply)
+			return
+		}
 		ctx, cancel := context.WithTimeout(ctx, cosignTimeout)
-		if len(request) > maxCosignBytes || !s.Cosigners.serve(from, number, cancel) {
+		if !s.Cosigners.serve(from, number, cancel) {
 			cancel()
+			release()
 			s.Mesh.Send(from, TopicCosigned, reply)
 			return
 		}
 		go func() {
+			defer release()
 			defer s.Cosigners.drop(from, number)
 			if signature := s.cosign(ctx, from, binary.BigEndian.Uint64(request[8:]), request[16:]); ctx.Err() == nil {
 				s.Mesh.Send(from, TopicCosigned, append(reply, signature...))
@@ -290,7 +320,8 @@ func (s *Service) cosign(ctx context.Context, from peer.ID, height uint64, query
 		return nil
 	}
 	var q *protocol.Query
-	if s.Gate.Queue.Do(ctx, throttle.Ordinary, []any{from}, func() { q, err = s.verifyQuery(query, protocol.PublicKey(from)) }) != nil || err != nil {
+	gone := s.Gate.Queue.Do(ctx, throttle.Ordinary, []any{from}, func() { q, err = protocol.DecodeQuery(s.Ledger, query) })
+	if gone != nil || err != nil || q.Node != protocol.PublicKey(from) {
 		return nil
 	}
 	// The peer picks the height only for an update.

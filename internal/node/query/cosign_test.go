@@ -1,6 +1,8 @@
 package query
 
 import (
+	"bytes"
+	"encoding/binary"
 	"math"
 	"slices"
 	"strings"
@@ -9,6 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/pipeline"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -67,5 +72,72 @@ func TestTheLongestQueriesAreNotTooLongToCosign(t *testing.T) {
 			q.Spends = append(q.Spends, protocol.SpendID{Device: protocol.DeviceID(i%2) << 31, Seq: math.MaxUint64})
 		}
 		require.Less(t, len(cosignRequest(protocol.Hash{}, 0, 0, q)), maxCosignBytes-1<<10, kind)
+	}
+}
+
+// Two liars and a node that is catching up refuse at once. Three honest peers, a tenth of a second away, sign.
+// The refusers are the quickest, so they are asked first, and their three refusals end the read.
+func TestThreeRefusalsDoNotEndAReadThatThreePeersWouldSign(t *testing.T) {
+	committee, message := fixture.Committee(0, 7), protocol.AnswerMessage("an answer")
+	meshes, addresses := make([]*peer.Mesh, len(committee.Nodes)), map[peer.ID]string{}
+	for i := range meshes {
+		mesh := fixture.Must(peer.Listen(peer.Config{Key: fixture.NodeKey(0, i), Listen: "127.0.0.1:0"}))
+		t.Cleanup(mesh.Close)
+		meshes[i], addresses[mesh.Self()] = mesh, mesh.Address()
+		mesh.Handle(TopicCosign, func(from peer.ID, request []byte) {
+			reply := slices.Clone(request[:8])
+			if len(request) == len(reply) { // it is withdrawn
+				return
+			} else if i <= 3 {
+				mesh.Send(from, TopicCosigned, reply)
+				return
+			}
+			signature := message.Sign(fixture.NodeKey(0, i))
+			time.AfterFunc(100*time.Millisecond, func() { mesh.Send(from, TopicCosigned, append(reply, signature[:]...)) })
+		})
+	}
+	s := &Service{Home: &home.Home{Key: fixture.NodeKey(0, 0)}, Mesh: meshes[0], Cosigners: NewCosigners()}
+	s.Mesh.Handle(TopicCosigned, s.Cosigners.hear)
+	for _, mesh := range meshes {
+		mesh.SetPeers(addresses)
+	}
+	failed := 0
+	for range 40 {
+		if _, err := s.gatherVotes(t.Context(), committee, ledger.Holder{}, new(protocol.Query), finding{message: message}); err != nil {
+			failed++
+		}
+	}
+	require.Zero(t, failed, "so many of 40 reads failed")
+}
+
+func TestAPeerIsNotShownTheCallersSignature(t *testing.T) {
+	q := fixture.Must(protocol.VerifyQuery(protocol.Hash{}, protocol.SignQuery(protocol.Hash{}, fixture.Key("member"), protocol.Query{Kind: protocol.QueryAccount})))
+	require.False(t, bytes.Contains(cosignRequest(protocol.Hash{}, 0, 0, *q), q.Signature[:]))
+}
+
+// The signer is held up, so each request that it has taken stays under way.
+func TestAPeersLongRequestsBeyondTheBoundAreRefusedAndItsShortOnesAreNot(t *testing.T) {
+	asker := fixture.Must(peer.Listen(peer.Config{Key: fixture.Key("asker"), Listen: "127.0.0.1:0"}))
+	defer asker.Close()
+	signer := fixture.Must(peer.Listen(peer.Config{Key: fixture.Key("signer"), Listen: "127.0.0.1:0"}))
+	defer signer.Close()
+	addresses := map[peer.ID]string{asker.Self(): asker.Address(), signer.Self(): signer.Address()}
+	asker.SetPeers(addresses)
+	signer.SetPeers(addresses)
+	s := &Service{Mesh: signer, Cosigners: NewCosigners(), Serving: func() (*pipeline.Session, error) {
+		<-t.Context().Done()
+		return nil, t.Context().Err()
+	}}
+	s.ServeCosigning(t.Context())
+	refused := make(chan uint64, 2*maxLongCosigning)
+	asker.Handle(TopicCosigned, func(_ peer.ID, reply []byte) { refused <- binary.BigEndian.Uint64(reply) })
+	for number, size := range append(slices.Repeat([]int{longCosign}, maxLongCosigning), 100, longCosign) {
+		asker.Send(signer.Self(), TopicCosign, append(binary.BigEndian.AppendUint64(nil, uint64(number)), make([]byte, size)...))
+	}
+	select {
+	case number := <-refused:
+		require.EqualValues(t, maxLongCosigning+1, number)
+	case <-time.After(time.Minute):
+		t.Fatal("none was refused")
 	}
 }

@@ -49,7 +49,7 @@ func (s *Service) Read(ctx context.Context, raw []byte) (answer []byte, err erro
 	var q *protocol.Query
 	release := func() {}
 	gone := s.Gate.Check(ctx, throttle.Ordinary, func() {
-		if q, err = s.verifyQuery(raw, s.Home.PublicKey()); err == nil {
+		if q, err = s.verifyQuery(raw); err == nil {
 			release = api.Hold(ctx, decodedSize(q)) // within the turn, so that only a few are ever uncounted
 		}
 	})
@@ -116,10 +116,10 @@ func decodedSize(q *protocol.Query) int {
 	return size
 }
 
-// verifyQuery refuses a query that was not signed for one node to answer.
-func (s *Service) verifyQuery(raw []byte, asked protocol.PublicKey) (*protocol.Query, error) {
+// verifyQuery refuses a query that was not signed for this node to answer.
+func (s *Service) verifyQuery(raw []byte) (*protocol.Query, error) {
 	q, err := protocol.VerifyQuery(s.Ledger, raw)
-	if err == nil && q.Node != asked {
+	if err == nil && q.Node != s.Home.PublicKey() {
 		return nil, protocol.Errorf(protocol.Malformed, "this query was signed for another node")
 	}
 	return q, err

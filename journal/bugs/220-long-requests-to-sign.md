@@ -1,0 +1,10 @@
+Status: fixed
+# 220: a liar's requests for signatures can hold over 200 MiB
+
+**How it showed.** By arithmetic, while adding up what a node can be made to hold: 512 requests of 256 KiB, and each again once decoded, waiting for a height that is yet to come.
+
+**Fix.** Only 64 of a peer's 512 requests may be longer than 16 KiB.
+
+**Test.** `TestAPeersLongRequestsBeyondTheBoundAreRefusedAndItsShortOnesAreNot`.
+
+**Cost.** A node with more long queries than that under way at one peer is refused there, and asks another.
