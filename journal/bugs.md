@@ -188,9 +188,9 @@ is not proved:** 10 of 10 agreed too under a `GODEBUG` that does nothing. The ch
 It failed three more times, and seed 808001 at ff93e29 let us repeat that: 7 of 120 runs took another course. Go's scavenger, which gives memory back to the system,
 still woke on real time. With it switched off in the simulation's build, 170 runs of 170 agreed, 90 of them side by side with the old build. We have not shown that the earlier cases had this cause.
 
-## Open: the test of abuse needs a machine that is not starved
+## The test of abuse needed a machine that was not starved
 At a load of over 400 on 32 cores, the attackers got 25 commands confirmed in their six seconds. A device may send about 100 at once, so none was told `busy`, which the test demands as proof
-that the attack happened. No promise was broken. The lab's faults last for a time, not until they have had an effect.
+that the attack happened. No promise was broken. The lab's faults lasted for a time, not until they had had an effect. [A flood now goes on](bugs/603-checks-that-fail-by-themselves.md).
 
 ## A retried order to recover was told that it had failed
 Found when a test ran 32 times at once. Such an order was not remembered, since naming its epoch makes it work only once. So a hedged copy

@@ -23,3 +23,14 @@ An empty fuzzer that ran for 150 ms failed so 9 times in at most 400 runs.
 **The fix.** `tools/fuzz/run` passes a fuzzer whose failure says that line and nothing else. In the driver any real failure takes that error's place, so none is hidden.
 
 **Test.** `TestAFuzzerPassesIfOnlyItsTimeRanOut`, in `tools/fuzz`.
+
+## The test of abuse failed on a starved machine
+
+**How it showed.** At a load of over 400, no attacker was told `busy` in its six seconds, which `TestLong_LiesAndAbuseCostTimeButNoPromise` demands as proof that the attack happened.
+
+**The cause.** A flood lasted for a time, with 64 callers that each wait for their answer. A device may send about 100 commands at once, so at a slow enough node they never use up its allowance.
+
+**The fix.** If the node has not given the replies that show a flood's effect when its time is up, the flood goes on for up to a minute, with up to eight times the callers.
+The test's demands are unchanged, and so is any run in which it passed.
+
+**Test.** `TestAFloodGoesOnUntilItHasHadItsEffect`, in `lab/abuse`, against a stand-in for a starved node. We did not bring the machine to that load again.

@@ -30,6 +30,8 @@ const (
 	devices = protocol.MaxOpenings * protocol.MaxDevices
 	// callers is how many requests are under way at once. They ignore a node that tells them to wait.
 	callers = 64
+	// overtime is how long a flood that has yet to have its effect goes on. Meanwhile it gains callers, up to maxFloods times as many.
+	overtime, maxFloods = time.Minute, 8
 )
 
 func key(device int) ed25519.PrivateKey {
@@ -60,16 +62,23 @@ func (a *attack) count(what string) {
 	a.counts[what]++
 }
 
-// Run attacks until ctx ends, and returns what it sent and how the node replied.
+// has reports whether each of some things has been counted.
+func (a *attack) has(whats []string) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return !slices.ContainsFunc(whats, func(what string) bool { return a.counts[what] == 0 })
+}
+
+// Run attacks until ctx ends, and returns what it sent and how the node replied. A flood that has had no effect by then goes on: see press.
 func Run(ctx context.Context, job Job) map[string]int64 {
 	a := &attack{Job: job, counts: map[string]int64{}}
 	var running sync.WaitGroup
 	for _, action := range job.Do {
 		switch action {
 		case workload.ForgedSyncs:
-			a.flood(ctx, &running, a.forged())
+			running.Go(func() { a.press(ctx, a.forged(), "abuse_"+string(protocol.BadSignature)) })
 		case workload.LoopingDevice:
-			a.flood(ctx, &running, a.looping())
+			running.Go(func() { a.press(ctx, a.looping(), "abuse_confirmed", "abuse_"+string(protocol.Busy)) })
 		case workload.EndlessReplays:
 			a.flood(ctx, &running, a.replays())
 		case workload.StalledUploads:
@@ -82,6 +91,23 @@ func Run(ctx context.Context, job Job) map[string]int64 {
 	}
 	running.Wait()
 	return a.counts
+}
+
+// press floods until ctx ends, and then for as long as the node has not given each of some replies. On a starved machine
+// callers that wait for their answers may be too few, and the time too short, to use up an allowance.
+func (a *attack) press(ctx context.Context, command func(n int) []byte, replies ...string) {
+	flooding, stop := context.WithCancel(context.WithoutCancel(ctx))
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	a.flood(flooding, &running, command)
+	<-ctx.Done()
+	for floods, began := 1, time.Now(); !a.has(replies) && time.Since(began) < overtime; floods++ {
+		if floods < maxFloods {
+			a.flood(flooding, &running, command)
+		}
+		time.Sleep(time.Second)
+	}
 }
 
 // flood submits commands as fast as the node answers. One caller in four
