@@ -58,6 +58,7 @@ func sharedWorld(t *testing.T) *world {
 	if shared.err != nil {
 		t.Fatal(shared.err)
 	}
+	t.Cleanup(func() { reportPanics(t, shared.committee) })
 	return &world{T: t, Committee: shared.committee, work: t.TempDir()}
 }
 
@@ -71,7 +72,7 @@ func ownWorld(t *testing.T, spec local.Spec) *world {
 	}
 	t.Cleanup(func() {
 		committee.Close()
-		if t.Failed() {
+		if reportPanics(t, committee); t.Failed() {
 			logNodes(t, committee)
 		}
 	})
@@ -86,6 +87,14 @@ func emptyWorld(t *testing.T) (w *world, port int) {
 	w.check(err)
 	t.Cleanup(release)
 	return w, port
+}
+
+func reportPanics(t *testing.T, committee *local.Committee) {
+	for i, node := range committee.Nodes {
+		if line := node.Panicked(); line != "" {
+			t.Errorf("node %d logged %s", i, line)
+		}
+	}
 }
 
 // logNodes shows how each node's log ends, since its folder is about to go.

@@ -179,3 +179,49 @@ func TestWhatIsHeldForAReplyIsReleasedOnlyOnceTheCallerHasItOrHasGone(t *testing
 	place.Close()
 	<-service.released
 }
+
+type panicking struct{ echo }
+
+func (panicking) Read(context.Context, []byte) ([]byte, error) { panic("planted") }
+
+type lines chan string
+
+func (l lines) Write(p []byte) (int, error) {
+	l <- string(p)
+	return len(p), nil
+}
+
+// Devices lose signal in mid-handshake all day long, and strangers send anything.
+func TestAPanicIsLoggedAsAnErrorAndAFailedHandshakeIsNot(t *testing.T) {
+	log, listener := make(lines, 10), fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
+	server := NewServer(panicking{}, func() time.Duration { return 0 }, slog.New(slog.NewTextHandler(log, nil)))
+	defer server.Close()
+	go server.Serve(listener, fixture.Must(pin.Server(fixture.Key("node"))))
+	stranger := fixture.Must(net.Dial("tcp", listener.Addr().String()))
+	defer stranger.Close()
+	io.WriteString(stranger, "this is no greeting")
+	io.Copy(io.Discard, stranger)
+	require.Empty(t, log)
+
+	conn, body := fixture.Must(tls.Dial("tcp", listener.Addr().String(), &tls.Config{InsecureSkipVerify: true})), wire.Request{Method: wire.Read}.Encode()
+	defer conn.Close()
+	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n%s", wire.Path, len(body), body)
+	io.Copy(io.Discard, conn)
+	require.Len(t, log, 1)
+	require.Regexp(t, "level=ERROR.*http: panic serving.*planted", <-log) // which is what local.Node.Panicked looks for
+}
+
+func TestANodeThatCanConfirmNothingLetsCallersBeginOnlyInTurn(t *testing.T) {
+	listener, server := fixture.Must(net.Listen("tcp", "127.0.0.1:0")), NewServer(echo{}, func() time.Duration { return time.Hour }, slog.Default())
+	defer server.Close()
+	server.Refusing = func() bool { return true }
+	go server.Serve(listener, nil)
+	began := time.Now()
+	for range 1000 {
+		conn := fixture.Must(net.Dial("tcp", listener.Addr().String()))
+		io.WriteString(conn, "GET / HTTP/1.0\r\n\r\n")
+		require.Contains(t, string(fixture.Must(io.ReadAll(conn))), "404")
+		conn.Close()
+	}
+	require.Greater(t, time.Since(began), 900*time.Millisecond)
+}

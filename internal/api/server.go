@@ -18,6 +18,9 @@ const requestTimeout = 5 * time.Minute
 
 // A Server serves one Service on any number of listeners.
 type Server struct {
+	// Refusing, if it is set before Serve, reports whether the node can confirm nothing just now.
+	Refusing func() bool
+
 	service Service
 	http    *http.Server
 	door    *door.Door
@@ -39,8 +42,8 @@ func NewServer(service Service, gap func() time.Duration, log *slog.Logger) *Ser
 		IdleTimeout:       30 * time.Second,
 		// Its own handler for OPTIONS would keep the headers while it waits for a body.
 		DisableGeneralOptionsHandler: true,
-		// Devices lose signal in mid-handshake all day long.
-		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		// It hears nothing of failed handshakes, so what it logs is a panic, or that the port cannot accept.
+		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelError),
 		ConnContext: func(_ context.Context, c net.Conn) context.Context {
 			// net/http does not notice the end of a connection that has sent more after its request.
 			stream := c.(*door.Stream)
@@ -58,7 +61,7 @@ func NewServer(service Service, gap func() time.Duration, log *slog.Logger) *Ser
 // Serve answers callers on listener until Close. With no TLS configuration it
 // speaks plain HTTP, which is for loopback or for use behind a proxy.
 func (s *Server) Serve(listener net.Listener, config *tls.Config) error {
-	listener = &pacedListener{Listener: s.door.Listen(listener), gap: s.gap}
+	listener = &pacedListener{Listener: s.door.Listen(listener), gap: s.gap, refusing: s.Refusing}
 	if config != nil {
 		config = config.Clone()
 		config.NextProtos = append([]string{"http/1.1"}, config.NextProtos...)

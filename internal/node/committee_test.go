@@ -90,7 +90,7 @@ func (c *committee) log(i int) string {
 
 func (c *committee) reviewLogs() {
 	for i := range c.Nodes {
-		if log := c.log(i); strings.Contains(log, "DATA RACE") || strings.Contains(log, "panic:") {
+		if log := c.log(i); strings.Contains(log, "DATA RACE") || strings.Contains(log, "panic:") || c.Nodes[i].Panicked() != "" {
 			c.t.Errorf("node %d has a bug", i)
 		}
 	}

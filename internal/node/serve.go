@@ -28,6 +28,7 @@ func (n *Node) serve(ctx context.Context) error {
 		return err
 	}
 	server, admin, listen := api.NewServer(service, n.pipeline.Gap, n.config.Log), n.monitor.AdminServer(), n.config.Home.Config.Listen
+	server.Refusing = n.pipeline.Refusing
 	devices := port{address: listen.API, serve: func(l net.Listener) error { return server.Serve(l, pinned) }}
 	browsers := port{address: listen.Web, serve: func(l net.Listener) error { return server.Serve(l, forBrowsers) }}
 	// The operator's port is last, so that a node never says it is ready before devices can reach it.

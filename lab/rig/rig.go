@@ -5,6 +5,7 @@ package rig
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -217,12 +218,15 @@ func (r *Rig) Usage() (nodes []report.Node) {
 	return nodes
 }
 
-// Deaths describes each time that a node's process ended without being told to.
+// Deaths describes each time that a node's process ended without being told to, or it panicked while serving a caller.
 // A liar's counts too: one that has died is no test of the others.
 func (r *Rig) Deaths() (deaths []string) {
 	for _, s := range r.seats {
 		s.mu.Lock()
 		deaths = append(deaths, s.deaths...)
+		if line := s.node.Panicked(); line != "" {
+			deaths = append(deaths, fmt.Sprintf("node %d logged %s", s.number, line))
+		}
 		s.mu.Unlock()
 	}
 	return deaths

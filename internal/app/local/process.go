@@ -39,6 +39,17 @@ type Node struct {
 // LogFile is where the node's output goes, over all its runs.
 func (n *Node) LogFile() string { return filepath.Join(n.Dir, "node.log") }
 
+// Panicked returns the line of the log that tells of a panic while serving a caller, which a node survives, or "".
+func (n *Node) Panicked() string {
+	log, _ := os.ReadFile(n.LogFile())
+	_, after, found := bytes.Cut(log, []byte("http: panic serving"))
+	if !found {
+		return ""
+	}
+	line, _, _ := bytes.Cut(after, []byte("\n"))
+	return "a panic while serving" + string(line)
+}
+
 // Start starts the node's process, unless it is running. It does not wait.
 func (n *Node) Start() error {
 	n.mu.Lock()

@@ -115,13 +115,13 @@ func (p *Pipeline) Serving() (*Session, error) {
 	return nil, admission.ErrCatchingUp
 }
 
-// Gap is how far apart new callers are let in. A node that can confirm nothing has no requests under way, yet it
-// counts as full: refusing a crowd at full speed would leave it no time to catch up.
-func (p *Pipeline) Gap() time.Duration {
-	if s, err := p.Serving(); err != nil || s.QuorumInReach() != nil {
-		return p.Gate.Load.Gap(1)
-	}
-	return p.Gate.Load.Gap(0)
+// Gap is how far apart new callers are let in.
+func (p *Pipeline) Gap() time.Duration { return p.Gate.Load.Gap() }
+
+// Refusing reports whether the node can confirm nothing.
+func (p *Pipeline) Refusing() bool {
+	s, err := p.Serving()
+	return err != nil || s.QuorumInReach() != nil
 }
 
 // weigh answers a client that shows a certificate as proof of a rollback.

@@ -238,7 +238,8 @@ type Conn struct {
 	arrived, answered int
 	unproved          int // requests since the last that proved a key
 
-	mayRead atomic.Int64 // bytes, until a parser has made something of them
+	needsTurn atomic.Bool
+	mayRead   atomic.Int64 // bytes, until a parser has made something of them
 
 	ctx    context.Context // ends when it loses its place
 	cancel context.CancelFunc
@@ -290,8 +291,17 @@ func (c *Conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p[:min(int64(len(p)), room)])
 	c.mayRead.Add(-int64(n))
 	c.pay(n)
+	if n > 0 && c.needsTurn.Swap(false) {
+		if c.AwaitTurn() != nil || gone(c.Conn) {
+			return 0, net.ErrClosed
+		}
+		c.Excuse()
+	}
 	return n, err
 }
+
+// BeginInTurn makes the caller's first bytes wait for a turn. A caller that sends none takes none.
+func (c *Conn) BeginInTurn() { c.needsTurn.Store(true) }
 
 func (c *Conn) Write(p []byte) (int, error) {
 	n, err := c.Conn.Write(p)

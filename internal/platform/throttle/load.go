@@ -64,11 +64,10 @@ func (l *Load) Fullness() float64 {
 	return fullness
 }
 
-// Gap is how far apart to let new callers in, where least is a lower bound on the node's fullness. A full node lets in
+// Gap is how far apart to let new callers in. A full node lets in
 // as many as it finishes, and a half-full one eight times as many. The pace changes smoothly because a caller adds to
 // the load only a round trip after it is let in, and an open door would admit a whole crowd meanwhile.
-func (l *Load) Gap(least float64) time.Duration {
+func (l *Load) Gap() time.Duration {
 	fullness, room := l.measure()
-	fullness = max(fullness, least)
 	return time.Duration(min(fullness*fullness*fullness*float64(aim)/room, float64(maxGap)))
 }

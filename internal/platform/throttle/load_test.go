@@ -20,7 +20,7 @@ func TestACrowdKeepsANodeOfAnySizeBusyAndItsRequestsPrompt(t *testing.T) {
 			var requests sync.WaitGroup
 			var free time.Time
 			var waits []time.Duration
-			for start := time.Now(); time.Since(start) < 15*time.Second; time.Sleep(max(load.Gap(0), 100*time.Microsecond)) {
+			for start := time.Now(); time.Since(start) < 15*time.Second; time.Sleep(max(load.Gap(), 100*time.Microsecond)) {
 				requests.Go(func() {
 					time.Sleep(roundTrip)
 					defer load.Begin()(true)
@@ -45,9 +45,9 @@ func TestACrowdKeepsANodeOfAnySizeBusyAndItsRequestsPrompt(t *testing.T) {
 
 func TestAStalledNodeStillLetsCallersIn(t *testing.T) {
 	var load Load
-	require.Zero(t, load.Gap(0))
+	require.Zero(t, load.Gap())
 	for range 100_000 {
 		load.Begin()
 	}
-	require.Equal(t, maxGap, load.Gap(0))
+	require.Equal(t, maxGap, load.Gap())
 }

@@ -89,6 +89,11 @@ func up(t testing.TB, amend func(*protocol.Charter), configure func(*home.Config
 	c.Origin = strings.Join(strings.Split(c.Link, "/")[:3], "/")
 	c.Committee, err = local.Open(dir, binary)
 	require.NoError(t, err)
+	t.Cleanup(func() {
+		for _, node := range c.Nodes {
+			require.Empty(t, node.Panicked())
+		}
+	})
 	transport := dial.New(dial.Options{})
 	t.Cleanup(transport.Close)
 	c.Client = client.New(c.Roster, transport, client.Options{})

@@ -1,0 +1,16 @@
+Status: fixed
+# 205: a stranger who only opens connections blocks a change of committee
+
+**How it showed.** One address opened 70 connections a second to a newcomer, and sent nothing. The present nodes could not reach its port in their ten seconds, and refused the change.
+The same hid a handover at a retired node.
+
+**Cause.** A node that could confirm nothing let in 60 callers a second, to keep time for catching up. The rest waited in the kernel's queue, first come, first served.
+
+**Fix.** Every such node, whether it has no seat, is catching up or has no quorum, lets in 4,000 a second. What it paces is their first bytes, at the door's 500 turns a second,
+which networks and then addresses share evenly. A caller that sends nothing takes no turn.
+
+**Tests.** `TestLong_AStrangerWhoKeepsConnectingCannotBlockAChangeOfCommittee`, `TestLong_AStrangerWhoKeepsConnectingCannotHideAHandover`,
+`TestLong_AStrangerWhoKeepsConnectingCannotHideANodeThatHasNoQuorum`, `TestANodeThatCanConfirmNothingLetsCallersBeginOnlyInTurn`.
+
+**Cost.** In a rush, a node that is catching up makes up to 500 handshakes a second, not 60, and turns away the callers for whom it has no place, where they used to wait.
+More than 4,000 connections a second still fill the kernel's queue: that is the plain flood of SECURITY.md.
