@@ -344,3 +344,18 @@ func TestASyncTellsTheBalanceToItsDeviceAlone(t *testing.T) {
 	n.Pass(3 * time.Minute)
 	require.Nil(t, fixture.Must(n.Committee.Submit(sync)).Balance(sync), "a node that saw the sync could watch the account")
 }
+
+// A device is shown a verified grant from a committee whose handover it has not been told of. It may refuse
+// that grant. It must not pay with receipts that its payees call forged.
+func TestAGrantFromAnUnknownCommitteeMakesNoBadReceipts(t *testing.T) {
+	n := newNetwork(t)
+	payer, till := n.newMember(1000), n.newMember(0)
+	offer := fixture.Must(payer.Ask(0))
+	n.HandOver()
+	till.sync()
+
+	_, _ = payer.Adopt(fixture.Must(n.client().Submit(n.soon(), offer.Command)))
+
+	_, err := till.Receive(payer.pay(till, 3))
+	require.NoError(t, err, "the payer was charged")
+}

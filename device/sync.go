@@ -250,10 +250,11 @@ func isOver(f *protocol.Confirmation) bool {
 	return s.Allowance > 0 && (verdict == protocol.Held || s.Lost || verdict == protocol.Barred && f.Outcome.Time >= s.Expires)
 }
 
-// takeGrant adopts a Standing's grant, if the device can date it.
+// takeGrant adopts a Standing's grant, if the device can date it and knows its committee. Otherwise its receipts would be
+// sealed to the wrong secret. The next sync restates a grant that is passed over.
 func (d *Device) takeGrant(f *protocol.Confirmation, tip position) {
 	s := f.Result.Standing
-	if s.Granted == 0 {
+	if s.Granted == 0 || f.Outcome.Epoch > d.roster.Epoch() {
 		return
 	}
 	g := grant{Request: s.Granted, Watch: d.Grant.Watch, Lifetime: s.Lifetime, Tip: s.Tip, UsedAtTip: tip.Used, Allowance: s.Allowance}

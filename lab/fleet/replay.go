@@ -68,6 +68,7 @@ func (a *actor) replay(ctx context.Context, c *client.Client, d *device.Device, 
 		}
 		sending.Go(func() error {
 			if f, err := c.Submit(ctx, commands[i]); err == nil {
+				_ = d.Learn(c.Roster()) // as a sync does
 				_, _ = d.Adopt(f)
 			} else if ctx.Err() != nil {
 				return err
