@@ -141,7 +141,8 @@ func load(roster *protocol.Roster, records [][]byte) (state, error) {
 		}
 		s.stored += len(record)
 	}
-	if s.Ledger != roster.Ledger || s.Confirmed < s.log.base.Seq || s.Confirmed > s.log.end.Seq {
+	inLog := func(seq uint64) bool { return s.log.base.Seq <= seq && seq <= s.log.end.Seq }
+	if s.Ledger != roster.Ledger || !inLog(s.Confirmed) || s.Grant.Request != 0 && !inLog(s.Grant.Tip) {
 		return s, fmt.Errorf("%w (its records disagree)", ErrCorrupt)
 	}
 	if grant, err := protocol.DecodeConfirmation(s.proof); err == protocol.ErrNewer || err == nil && grant.Result.Extension.Understood() != nil {

@@ -235,3 +235,17 @@ func FuzzLoad(f *testing.F) {
 		}
 	})
 }
+
+func TestARecordWhoseGrantIsOutsideItsLogIsRefused(t *testing.T) {
+	_, payer, shop := newPair(t)
+	payer.pay(shop, 30)
+	payer.sync()
+	payer.pay(shop, 30)
+	for _, tip := range []uint64{0, 3, 1 << 63} { // dropped, or never made
+		damaged := payer.backup()
+		damaged.Grant.Tip = tip
+		require.NoError(t, damaged.compact())
+		_, err := Open(damaged.memory.Clone(), payer.config())
+		require.ErrorIs(t, err, ErrCorrupt, tip)
+	}
+}
