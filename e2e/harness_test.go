@@ -303,8 +303,8 @@ func (w *world) clone(from, to string) {
 func (w *world) image(from, to string) {
 	w.Helper()
 	w.clone(from, to)
-	w.check(os.Remove(w.path(to + "/lock")))
-	w.check(os.Link(w.path(from+"/lock"), w.path(to+"/lock")))
+	w.check(os.Remove(w.path(to + "/stamp")))
+	w.check(os.Link(w.path(from+"/stamp"), w.path(to+"/stamp")))
 }
 
 func (w *world) equal(what string, got, want any) {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"testing"
+
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 )
 
 func TestStoppedDeviceGetsNoRefillButKeepsItsGrantAndHasItsSpendsConfirmed(t *testing.T) {
@@ -71,7 +73,7 @@ func TestACopiedFolderStopsSaysSoAndCanBeRetired(t *testing.T) {
 	w.says(w.text("status --device backup"), "copied or restored")
 	w.refused("restored_copy", "sync --device backup")
 	w.refused("restored_copy", "pay --device backup %s 1.00", shop)
-	w.check(os.Chmod(w.path("phone/lock"), 0o640))
+	w.check(os.Chmod(w.path("phone/stamp"), 0o640))
 	w.check(os.Rename(w.path("phone"), w.path("moved")))
 	w.equal("what the original can pay", w.do("status --device moved").Remaining, 6_50)
 	w.do("device retire --device backup")
@@ -178,4 +180,28 @@ func TestAcceptingAnInvitationDoesNotBringBackTheOldKey(t *testing.T) {
 	w.do("account accept CHARTER --device phone --new second.key invitation")
 	w.do("account invite STEWARD --account %s --new another", farm)
 	w.refused("file_exists", "account accept CHARTER --device phone --new second.key another")
+}
+
+// The file is empty, and is the first thing that a person or a cleaner removes after a crash. The device is no copy.
+func TestDeletingTheLockFileDoesNotStopADevice(t *testing.T) {
+	w := sharedWorld(t)
+	shop := w.member("shop", "0")
+	w.member("farm", "100.00", "phone")
+	w.check(os.RemoveAll(w.path("phone/lock")))
+	w.do("pay --device phone %s 1.00", shop)
+}
+
+// To move a folder to another disk is to copy it, and then to delete the original.
+func TestAFolderThatIsMovedToAnotherDiskGoesOnPaying(t *testing.T) {
+	if knownbug.Shown(t, 425, "the moved device has stopped: restored_copy") {
+		return
+	}
+	w := sharedWorld(t)
+	shop := w.member("shop", "0")
+	w.member("farm", "100.00", "phone")
+	w.clone("phone", "moved")
+	w.check(os.RemoveAll(w.path("phone")))
+	if r := w.try("pay --device moved %s 1.00", shop); r.status != 0 {
+		t.Errorf("the moved device has stopped: %s", r.Error)
+	}
 }

@@ -33,11 +33,11 @@ const (
 // Storage is a device.Storage in a folder. Any number of processes may use the
 // same folder; the lock dies with the process that holds it.
 type Storage struct {
-	disk     disk
-	lock     locker
-	lockPath string
-	cache    bool   // see OpenCache
-	seen     marker // as this handle left it; zero if unknown
+	disk  disk
+	lock  locker
+	dir   string
+	cache bool   // see OpenCache
+	seen  marker // as this handle left it; zero if unknown
 }
 
 type locker interface {
@@ -47,8 +47,7 @@ type locker interface {
 
 // Open returns the storage in dir, which must exist by the time it is used.
 func Open(dir string) *Storage {
-	lockPath := filepath.Join(dir, lockName)
-	return &Storage{disk: osDisk(dir), lock: flock.New(lockPath), lockPath: lockPath}
+	return &Storage{disk: osDisk(dir), lock: flock.New(filepath.Join(dir, lockName)), dir: dir}
 }
 
 // History returns the lists for client.OpenHistory, in a folder beside the log of the device in dir.

@@ -1,12 +1,32 @@
 package folder
 
-import "golang.org/x/sys/unix"
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
 
-// Stamp implements device.Stamped, with the time at which the lock file was made. No copy has the same, and
+	"golang.org/x/sys/unix"
+)
+
+// The stamp has a file of its own, which is not empty, since people and cleaners delete empty files and locks.
+const (
+	stampName = "stamp"
+	stampText = "Do not delete or replace this file. The device knows by it that this folder is not a copy, and stops without it.\n"
+)
+
+// Stamp implements device.Stamped, with the time at which a file was made. No copy has the same, and
 // neither a change of owner or mode nor a move within the file system alters it.
 func (s *Storage) Stamp() int64 {
+	path := filepath.Join(s.dir, stampName)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		f, err := s.disk.Create(stampName)
+		if err != nil || errors.Join(writeSynced(f, []byte(stampText), 0), f.Close(), s.disk.Sync()) != nil {
+			return 0
+		}
+	}
 	var stat unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, s.lockPath, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
 		return 0
 	}
 	return stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)

@@ -1,0 +1,14 @@
+Status: open
+
+# 425: Moving a device's folder to another disk stops the device
+
+**How it shows.** `mv` across file systems, and then any command: `restored_copy`. Nothing is lost. The device still hands over its log and settles its receipts, and `device retire` gives its grant back.
+
+**Cause.** Such a move is a copy, followed by deleting the original. The new folder is the same, byte for byte and date for date, whether or not the deletion happened.
+
+**Why it is open.** No rule that reads the folder can tell the two apart. Nor can the committee, since the original may hold payments that it has not yet synced. Letting both go on would fork an honest member's log, which is worse.
+Only a new command that does the moving itself could mend it.
+
+**Tests.** `TestAFolderThatIsMovedToAnotherDiskGoesOnPaying`, which is expected to fail.
+
+**Cost.** The member retires the device and adds a new one.
