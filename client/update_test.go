@@ -231,3 +231,15 @@ func TestALostDeviceHandsInEachPayersReceiptsInTurnAndPayersSideBySide(t *testin
 		require.Equal(t, []any{34, 900 * ms}, []any{len(s.Paid), time.Since(start)})
 	})
 }
+
+// The update that settles the receipt is signed, is dated after the grant's expiry, and even says that the grant is held.
+func TestTheTimeOfAnUpdateEndsAnExpiredGrant(t *testing.T) {
+	n := newNetwork(t)
+	var behind time.Duration
+	customer, shop := n.newMember(1000), n.newMember(1000).setBack(&behind)
+	fixture.Must(shop.Receive(customer.pay(shop, 5)))
+	n.Pass(2 * ledgertest.Lifetime)
+	behind = 2*ledgertest.Lifetime - time.Hour
+	require.Len(t, shop.settle(true).Paid, 1)
+	fixture.WantCode(t, errOf(shop.Pay(device.Bill{To: customer.account(), Amount: 1})), device.GrantExpired)
+}

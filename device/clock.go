@@ -15,6 +15,22 @@ type age = protocol.Period
 type clock struct {
 	Age  age
 	Wall protocol.Time // the last reading
+	Up   Uptime        // at that reading
+}
+
+// An Uptime is a reading of a clock that nobody can set, and that runs on while the machine sleeps.
+// Only readings with the same Boot can be compared, and the zero Boot is no reading.
+type Uptime struct {
+	Boot  uint64
+	Since protocol.Period
+}
+
+// after returns the time since an earlier reading, if that is known, or else 0.
+func (u Uptime) after(earlier Uptime) (passed protocol.Period, timed bool) {
+	if u.Boot == 0 || u.Boot != earlier.Boot || u.Since < earlier.Since {
+		return 0, false
+	}
+	return u.Since - earlier.Since, true
 }
 
 const latestEntryTime = 1 << 39 // seconds
@@ -33,20 +49,30 @@ const (
 	longestUnread = 10 * 365 * 24 * minLag
 )
 
-// A stopwatch measures the time since an event. A step of the wall clock may be
-// time passing or the clock being set, so it shows the least time that the
+// A stopwatch measures the time since an event, by the uptime for as long as that has run unbroken. Otherwise it
+// has only the wall clock, whose step may be time passing or the clock being set. It then shows the least time that the
 // readings allow: a grant that ends late costs nobody anything, since it stays
 // in escrow, and one that ends early leaves a member unable to pay.
 type stopwatch struct {
-	Elapsed protocol.Period
-	Wall    protocol.Time // the event's date by the wall clock
-	Time    protocol.Time // and by the ledger's
+	Sure  protocol.Period // what has certainly passed, by the uptime or by a certified time
+	Exact bool            // the uptime has covered all of it
+
+	Elapsed protocol.Period // by the wall clock
+	Wall    protocol.Time   // the event's date by the wall clock
+	Time    protocol.Time   // and by the ledger's
 	// PutBack is its date by a wall clock that has been set back to between those two, or 0.
 	// The ledger's date cannot be used instead, because it may be days old.
 	PutBack protocol.Time
 	// Jumped says that the wall clock has taken a step large enough to be a correction of its lag.
 	// Only then may time be counted from the ledger's date, so a slow clock does not lengthen a grant.
 	Jumped bool
+}
+
+func (w *stopwatch) shows() protocol.Period {
+	if w.Exact {
+		return w.Sure
+	}
+	return max(w.Elapsed, w.Sure)
 }
 
 // follow takes in a step of the wall clock.
@@ -80,26 +106,44 @@ func (w *stopwatch) follow(from, to protocol.Time, lifetime protocol.Period) {
 // tell a slow clock that it has not read for a long time from one that has been corrected.
 func (w *stopwatch) mayShow(period protocol.Period, now protocol.Time) bool {
 	since := protocol.Period(now - w.Wall)
-	return period <= since && since < longestUnread
+	return !w.Exact && period <= since && since < longestUnread
 }
 
-// tick reads the wall clock. A reading is saved with whatever is written next,
+// tick reads the clocks. A reading is saved with whatever is written next,
 // or by itself if forgetting it would matter.
-func (s *state) tick(now protocol.Time) {
-	wasExpired, jump := s.expired(), now < s.Clock.Wall || now > s.Clock.Wall.Add(maxUnsavedTime)
+func (s *state) tick(now protocol.Time, up Uptime) {
+	passed, timed := up.after(s.Clock.Up)
+	rebooted := !timed && up != s.Clock.Up
+	wasExpired, jump := s.expired(), rebooted || passed > maxUnsavedTime || now < s.Clock.Wall || now > s.Clock.Wall.Add(maxUnsavedTime)
 	if jump {
 		s.noteClock() // so that a restart sees this step by itself
 	}
-	s.moveClock(now)
-	if jump || s.expired() != wasExpired || s.Clock.Age-s.savedClock.Age > maxUnsavedTime {
+	if s.moveClock(now, up); rebooted {
+		s.noteCore()
+	} else if jump || s.expired() != wasExpired || s.Clock.Age-s.savedClock.Age > maxUnsavedTime {
 		s.noteClock()
 	}
 }
 
-func (s *state) moveClock(now protocol.Time) {
-	s.Heard.follow(s.Clock.Wall, now, s.lifetime())
-	s.Grant.Watch.follow(s.Clock.Wall, now, s.lifetime())
-	s.Clock = clock{Age: s.Clock.Age + max(0, age(now-s.Clock.Wall)), Wall: now}
+func (s *state) moveClock(now protocol.Time, up Uptime) {
+	passed, timed := up.after(s.Clock.Up)
+	for _, w := range []*stopwatch{&s.Heard, &s.Grant.Watch} {
+		w.Sure, w.Exact = w.Sure+passed, w.Exact && timed
+		w.follow(s.Clock.Wall, now, s.lifetime())
+	}
+	s.Clock = clock{Age: s.Clock.Age + max(0, age(now-s.Clock.Wall)), Wall: now, Up: up}
+}
+
+// hear takes in a time that the present committee has certified, however it came.
+func (s *state) hear(t protocol.Time) {
+	reach := func(w *stopwatch, start protocol.Time) {
+		if passed := protocol.Period(t - start); start != 0 && passed > w.shows() {
+			w.Sure = passed
+			s.noteCore()
+		}
+	}
+	reach(&s.Heard, s.Heard.Time)
+	reach(&s.Grant.Watch, s.Grant.WonBy)
 }
 
 // lifetime is that of the device's grant or, if it has none, of the next.
@@ -109,7 +153,7 @@ func (s *state) lifetime() protocol.Period {
 
 // timeLeft is how long the grant still lasts.
 func (s *state) timeLeft() protocol.Period {
-	left := s.lifetime() - s.Grant.Watch.Elapsed
+	left := s.lifetime() - s.Grant.Watch.shows()
 	if s.Grant.Ended {
 		return min(0, left)
 	}
@@ -117,20 +161,21 @@ func (s *state) timeLeft() protocol.Period {
 }
 
 // timeGrant starts the stopwatch of a new grant, from when it was asked for.
-func (s *state) timeGrant(asked protocol.Time, f *protocol.Confirmation) stopwatch {
+func (s *state) timeGrant(asked *request, f *protocol.Confirmation) stopwatch {
 	lifetime := f.Result.Standing.Lifetime
-	w := stopwatch{Wall: asked, Time: f.Result.Standing.Expires.Add(-lifetime)}
-	w.follow(asked, s.Clock.Wall, lifetime)
+	w := stopwatch{Wall: asked.At, Time: f.Result.Standing.Expires.Add(-lifetime)}
+	w.follow(asked.At, s.Clock.Wall, lifetime)
 	// If it seems older than the grant that it renews, the clock was set since the request, so the answer dates it.
 	if s.Grant.Request != 0 && w.Elapsed >= s.lifetime() && !s.expired() {
-		return stopwatch{Wall: s.Clock.Wall, Time: w.Time}
+		w = stopwatch{Wall: s.Clock.Wall, Time: w.Time}
 	}
+	w.Sure, w.Exact = s.Clock.Up.after(asked.Up)
 	return w
 }
 
 // redate corrects a grant's date from a later answer, because the first answer's block may have had a stale time.
 func (w *stopwatch) redate(f *protocol.Confirmation) {
-	w.Time = max(w.Time, min(f.Result.Standing.Expires.Add(-f.Result.Standing.Lifetime), f.Outcome.Time.Add(-w.Elapsed)))
+	w.Time = max(w.Time, min(f.Result.Standing.Expires.Add(-f.Result.Standing.Lifetime), f.Outcome.Time.Add(-w.shows())))
 }
 
 // disputed reports whether the wall clock and the ledger disagree about the event's date.
@@ -145,5 +190,5 @@ func (s *state) ledgerTime() protocol.Time {
 	if s.Heard.Time == 0 {
 		return s.Clock.Wall
 	}
-	return s.Heard.Time.Add(s.Heard.Elapsed)
+	return s.Heard.Time.Add(s.Heard.shows())
 }

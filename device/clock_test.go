@@ -342,3 +342,25 @@ func TestAClockThatIsPutRightTwiceDoesNotCountHowStaleItsGrantsBlockWas(t *testi
 		t.Fatalf("it shows %v", w.Elapsed.Std())
 	}
 }
+
+// The customer's grant is signed by 2f+1 nodes, and dated after the shop's own has expired.
+func TestACertifiedTimeInAReceiptEndsAnExpiredGrant(t *testing.T) {
+	c, shop, _ := newPair(t)
+	c.Pass(2 * lifetime)
+	shop.offset = -2*lifetime + time.Hour // its clock has stood still
+	customer := newAccount(t, c, 1000, 1)[0]
+	customer.sync()
+	fixture.Must(shop.Receive(customer.pay(shop, 1).Receipt))
+	shop.expectRefusal(1, GrantExpired)
+}
+
+func TestACertifiedTimeInAReceiptShowsThatAnotherHasExpired(t *testing.T) {
+	c, payer, shop := newPair(t)
+	old := payer.pay(shop, 1).Receipt
+	c.Pass(2 * lifetime)
+	shop.offset = -2*lifetime + time.Hour
+	customer := newAccount(t, c, 1000, 1)[0]
+	customer.sync()
+	fixture.Must(shop.Receive(customer.pay(shop, 1).Receipt))
+	shop.expectPending(old, ReceiptExpired)
+}

@@ -23,6 +23,8 @@ type Config struct {
 	Roster *protocol.Roster
 	// Now is the device's clock, which may be wrong. Nil means time.Now.
 	Now func() time.Time
+	// Uptime reads a clock that cannot be set. If it and Now are both nil, the machine's is used, where it has one.
+	Uptime func() Uptime
 	// Recent is how many entries to keep after they are confirmed, for Payments.
 	Recent int
 	// History is what the device has heard of its account. Only a simulation should go without.
@@ -63,7 +65,7 @@ func Create(storage Storage, config Config, id Identity) (*Device, error) {
 	start := position{Head: protocol.HashOf(append([]byte("tallyline/1/first-head"), id.Key...))}
 	d.log = log{base: start, end: start}
 	d.core = core{Ledger: config.Roster.Ledger, Key: [ed25519.PrivateKeySize]byte(id.Key), Account: id.Account, Device: id.Device, Want: Automatic}
-	d.Clock.Wall, d.Stamp = protocol.TimeOf(d.config.Now()), d.stamp()
+	d.Clock.Wall, d.Clock.Up, d.Stamp = protocol.TimeOf(d.config.Now()), d.config.Uptime(), d.stamp()
 	if err := d.compact(); err != nil {
 		return nil, err
 	}
@@ -80,6 +82,11 @@ func Open(storage Storage, config Config) (*Device, error) {
 }
 
 func newDevice(storage Storage, config Config) *Device {
+	if config.Uptime == nil && config.Now == nil {
+		config.Uptime = machineUptime
+	} else if config.Uptime == nil {
+		config.Uptime = func() Uptime { return Uptime{} }
+	}
 	if config.Now == nil {
 		config.Now = time.Now
 	}
@@ -103,7 +110,7 @@ func (d *Device) do(operation func() error) error {
 	if d.unreadable != nil {
 		return d.unreadable
 	}
-	d.tick(protocol.TimeOf(d.config.Now()))
+	d.tick(protocol.TimeOf(d.config.Now()), d.config.Uptime())
 	refusal := operation()
 	if err := d.save(); err != nil {
 		return err
@@ -253,7 +260,7 @@ func (d *Device) status() Status {
 	}
 	s.DateDisputed = d.Grant.Watch.disputed()
 	if d.Heard.Time != 0 {
-		s.Synced = d.Clock.Wall.Add(-d.Heard.Elapsed).Std()
+		s.Synced = d.Clock.Wall.Add(-d.Heard.shows()).Std()
 		if lag := protocol.Period(d.ledgerTime() - d.Clock.Wall); lag >= minLag {
 			s.Slow = lag.Std()
 		}

@@ -24,6 +24,7 @@ type phone struct {
 	committee *ledgertest.Committee
 	memory    *Memory
 	offset    time.Duration
+	boot      uint64 // unless it is 0, the phone has an uptime
 	recent    int
 	history   []protocol.Line
 }
@@ -59,6 +60,9 @@ func newPair(t testing.TB) (c *ledgertest.Committee, payer, shop *phone) {
 func (p *phone) config() Config {
 	return Config{
 		Roster: p.committee.Founding, Recent: p.recent,
+		Uptime: func() Uptime {
+			return Uptime{p.boot, protocol.Period(min(p.boot, 1)) * protocol.Period(p.committee.Now().UnixMilli())}
+		},
 		Now: func() time.Time { return p.committee.Now().Add(p.offset) }, History: p,
 	}
 }

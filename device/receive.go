@@ -176,6 +176,9 @@ func (d *Device) paidBefore(r Received, history []protocol.Line) bool {
 func (d *Device) doubt(receipt *protocol.Receipt, repeat bool) (protocol.Code, error) {
 	_ = d.follow(receipt.Handovers) // VerifyReceipt says what is wrong with them, if anything
 	_, expires, err := d.roster.VerifyReceipt(receipt)
+	if o := receipt.Grant.Outcome; err == nil && o.Epoch == d.roster.Epoch() { // A retired committee's keys could date anything.
+		d.hear(o.Time)
+	}
 	ref := receipt.Payment.Entry.Ref
 	switch {
 	case cannotCheck(protocol.CodeOf(err)):

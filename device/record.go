@@ -12,19 +12,20 @@ import (
 // and a body; a blob is a length and that many bytes. The first record of a
 // storage holds the whole state, and starts with partStart.
 const (
-	partStart     = iota + 1 // the format's version, and the log's base
-	partCore                 // the core, and the sequence number of the log's base
-	partEntry                // an entry, its time as a step from the one before
-	partClock                // the step of Clock.Wall since it was last saved
-	partNotice               // a noticeHeader, then blobs: Kind, Why
-	partProof                // a blob: the grant's confirmation
-	partHandover             // a blob: a handover
-	partReceived             // a receivedHeader, then blobs: the entry, Name, Why, the hand-in
-	partForgotten            // the SpendID of the last forgotten receipt from one payer
-	partStray                // a stray
-	partStall                // a stallHeader, then a blob: the name card
-	partStopped              // a day, then a blob: devices to remember until then
-	partRival                // as partReceived
+	partStart      = iota + 1 // the format's version, and the log's base
+	partCore                  // the core, and the sequence number of the log's base
+	partEntry                 // an entry, its time as a step from the one before
+	partClock                 // the step of Clock.Wall since it was last saved
+	partNotice                // a noticeHeader, then blobs: Kind, Why
+	partProof                 // a blob: the grant's confirmation
+	partHandover              // a blob: a handover
+	partReceived              // a receivedHeader, then blobs: the entry, Name, Why, the hand-in
+	partForgotten             // the SpendID of the last forgotten receipt from one payer
+	partStray                 // a stray
+	partStall                 // a stallHeader, then a blob: the name card
+	partStopped               // a day, then a blob: devices to remember until then
+	partRival                 // as partReceived
+	partTimedClock            // as partClock, then the step of the uptime
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
@@ -72,7 +73,12 @@ func (s *state) noteCore() {
 
 func (s *state) noteClock() {
 	if s.Clock != s.savedClock {
-		s.unsaved = appendNumber(append(s.unsaved, partClock), int64(s.Clock.Wall-s.savedClock.Wall))
+		step := int64(s.Clock.Wall - s.savedClock.Wall)
+		if passed, timed := s.Clock.Up.after(s.savedClock.Up); timed {
+			s.unsaved = appendNumber(appendNumber(append(s.unsaved, partTimedClock), step), int64(passed))
+		} else {
+			s.unsaved = appendNumber(append(s.unsaved, partClock), step)
+		}
 		s.savedClock = s.Clock
 	}
 }
@@ -182,7 +188,10 @@ func (s *state) readPart(c *codec.Codec) {
 			c.Fail(e.Extension.Understood())
 		}
 	case partClock:
-		s.moveClock(s.Clock.Wall + protocol.Time(readNumber(c)))
+		s.moveClock(s.Clock.Wall+protocol.Time(readNumber(c)), Uptime{})
+	case partTimedClock:
+		now := s.Clock.Wall + protocol.Time(readNumber(c))
+		s.moveClock(now, Uptime{s.Clock.Up.Boot, s.Clock.Up.Since + protocol.Period(readNumber(c))})
 	case partNotice:
 		s.readNotice(c)
 	case partProof:

@@ -110,6 +110,7 @@ func (d *Device) KeepStopped(asOf protocol.Time, news protocol.Stopped) error {
 			d.stall.stopped = nil
 			d.editStall(func(*stall) { d.rewrite = true })
 		}
+		d.hear(asOf)
 		maps.DeleteFunc(d.ownStall().stopped, func(day protocol.Time, _ *protocol.Stopped) bool { return day <= asOf })
 		if len(news.Barred)+len(news.Lost) > 0 {
 			const oneDay = protocol.Time(24 * time.Hour / time.Millisecond)

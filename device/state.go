@@ -94,8 +94,10 @@ func (s *state) stop(as life) error {
 
 // A grant is the Standing that the device pays from. With no Request it is none.
 type grant struct {
-	Request   uint64    // the number of the request that won it
-	Watch     stopwatch // since that request
+	Request uint64    // the number of the request that won it
+	Watch   stopwatch // since that request
+	// WonBy is no earlier than the ledger's date for it. Its block's time may be stale, so the device's own date counts if that is later.
+	WonBy     protocol.Time
 	Lifetime  protocol.Period
 	Tip       uint64
 	UsedAtTip protocol.Amount
@@ -107,6 +109,7 @@ type grant struct {
 type request struct {
 	Number uint64
 	At     protocol.Time // by the wall clock
+	Up     Uptime
 }
 
 func (c *core) request(number uint64) *request { return &c.Requests[number%uint64(len(c.Requests))] }

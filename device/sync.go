@@ -79,7 +79,7 @@ func (d *Device) ask(fetch protocol.Amount) Offer {
 		return d.offer(protocol.Request{})
 	}
 	d.LastRequest++
-	*d.request(d.LastRequest) = request{Number: d.LastRequest, At: d.Clock.Wall}
+	*d.request(d.LastRequest) = request{Number: d.LastRequest, At: d.Clock.Wall, Up: d.Clock.Up}
 	r := d.demand()
 	r.Number, r.Fetch = d.LastRequest, fetch
 	return d.offer(r)
@@ -215,7 +215,7 @@ func (d *Device) adopt(f *protocol.Confirmation, recorded uint64) error {
 	d.confirm(s)
 	d.saw(f.Outcome.Epoch, f.Outcome.Height)
 	if f.Outcome.Time > d.Heard.Time {
-		d.Heard = stopwatch{Time: f.Outcome.Time, Wall: d.Clock.Wall}
+		d.Heard = stopwatch{Time: f.Outcome.Time, Wall: d.Clock.Wall, Exact: d.Clock.Up.Boot != 0}
 		d.inbox.forgetOld(d.Heard.Time)
 	}
 	if s.Request > d.LastRequest { // only another copy of this device can have made that request
@@ -257,16 +257,17 @@ func (d *Device) takeGrant(f *protocol.Confirmation, tip position) {
 	if s.Granted == 0 || f.Outcome.Epoch > d.roster.Epoch() {
 		return
 	}
-	g := grant{Request: s.Granted, Watch: d.Grant.Watch, Lifetime: s.Lifetime, Tip: s.Tip, UsedAtTip: tip.Used, Allowance: s.Allowance}
+	g := grant{Request: s.Granted, Watch: d.Grant.Watch, WonBy: d.Grant.WonBy, Lifetime: s.Lifetime, Tip: s.Tip, UsedAtTip: tip.Used, Allowance: s.Allowance}
 	if s.Granted != d.Grant.Request {
 		asked := d.request(s.Granted)
 		if asked.Number != s.Granted {
 			return
 		}
-		g.Watch = d.timeGrant(asked.At, f)
+		g.Watch, g.WonBy = d.timeGrant(asked, f), d.Clock.Wall
 	} else {
 		g.Watch.redate(f)
 	}
+	g.WonBy = max(g.WonBy, s.Expires.Add(-s.Lifetime))
 	if s.Granted <= d.Released {
 		g.Allowance = min(g.Allowance, d.Grant.left(tip)) // the ledger may not have the release yet
 	}
