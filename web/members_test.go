@@ -120,3 +120,14 @@ func (m *member) wantSpends(amounts ...protocol.Amount) {
 		}
 	}
 }
+
+// inspectInBothLanguages inspects a screen that has an address, and leaves it in English.
+func (m *member) inspectInBothLanguages(name, english, spanish string) {
+	m.t.Helper()
+	for _, language := range [][2]string{{"es", spanish}, {"en", english}} {
+		m.Eval(`(tag) => localStorage.setItem("language", tag)`, language[0])
+		m.Reload()
+		m.See(language[1])
+		m.Inspect(name + "-" + language[0])
+	}
+}

@@ -105,6 +105,7 @@ func startFirefox(p *Phone, address string) tab {
 		user_pref("network.proxy.http", %[1]q); user_pref("network.proxy.http_port", %[2]s);
 		user_pref("network.proxy.ssl", %[1]q); user_pref("network.proxy.ssl_port", %[2]s);
 		user_pref("network.proxy.testing_localhost_is_secure_when_hijacked", true);
+		user_pref("dom.disable_open_during_load", false);
 		user_pref("network.proxy.failover_direct", false); user_pref("intl.accept_languages", "en-GB");
 		user_pref("dom.storageManager.prompt.testing", true); user_pref("dom.storageManager.prompt.testing.allow", true);`,
 		proxy.Hostname(), proxy.Port())
