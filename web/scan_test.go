@@ -200,3 +200,17 @@ func BenchmarkScan(b *testing.B) {
 		})
 	}
 }
+
+func TestLong_AStripOfFindersDoesNotHoldUpPaying(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada Thorne", 400_00)
+	// The program is given the picture as it is, since the page would first make it smaller.
+	ada.Eval(`async () => {
+		const width = 32000, grey = new Uint8Array(width * 22).map((_, i) => {
+			const ring = Math.max(Math.abs(((i % width) >> 1) % 8 - 4), Math.abs((Math.floor(i / width) >> 1) - 5));
+			return ring === 2 || ring > 3 ? 255 : 0;
+		});
+		await (await import("/common/core.js")).call("findCode", { width }, grey);
+	}`)
+	ada.pay(c.OpenAccount("Ferry", 0).Account, "3.00", "")
+}

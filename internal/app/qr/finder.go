@@ -110,6 +110,9 @@ func spacedAsFinder(edges *[6]float64) bool {
 
 // addFinder adds a candidate, if it is new and looks like a finder in every direction.
 func (v *view) addFinder(found []finder, f finder) []finder {
+	if len(found) >= maxFinders {
+		return found
+	}
 	for _, known := range found {
 		if cmplx.Abs(known.middle-f.middle) < 3*known.square {
 			return found

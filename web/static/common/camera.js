@@ -68,7 +68,8 @@ async function brightness(source) {
 
 function redrawn(pen, source, shortSide) {
   const sides = [source.videoWidth ?? source.width, source.videoHeight ?? source.height];
-  const [width, height] = sides.map((side) => Math.max(1, Math.round(side * Math.min(1, shortSide / Math.min(...sides)))));
+  const scale = Math.min(1, shortSide / Math.min(...sides), (4 * shortSide) / Math.max(...sides)); // a strip may be any length
+  const [width, height] = sides.map((side) => Math.max(1, Math.round(side * scale)));
   Object.assign(pen.canvas, { width, height });
   pen.fillStyle = "#fff"; // behind a picture with see-through parts
   pen.fillRect(0, 0, width, height);

@@ -1,0 +1,16 @@
+Status: fixed
+
+# 510: A small picture hung the wallet
+
+**How it showed.** A long strip of finder patterns took 20 s in a test, outside the browser.
+
+**Cause.** The bound on finders was checked only between rows, and every three are compared.
+
+**Fix.** It is checked for each finder. A picture file's long side is bounded too.
+
+**Tests.**
+
+- `TestAStripOfFindersTakesNoLongerThanAnyOtherPicture`
+- `TestLong_AStripOfFindersDoesNotHoldUpPaying`
+
+**Cost.** None.
