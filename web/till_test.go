@@ -183,3 +183,27 @@ func TestLong_TheWholeHistoryIsSearchedAndExportedWithNoSignal(t *testing.T) {
 	stall.Press("Back", "Back", "Wallet", "Get paid", "Today")
 	stall.See("2,451 sales", "252.00")
 }
+
+// A till may be left on its pad overnight.
+func TestLong_ThePadsTakingsAreTodays(t *testing.T) {
+	c := up(t)
+	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
+	tom := c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+	const syncNow = `async () => { await (await import("/wallet/sync.js")).sync({ read: true }) }`
+	fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 26_50}))
+	c.Sync(tom)
+	stall.Eval(syncNow)
+	stall.Press("Get paid")
+	stall.See("26.50")
+
+	fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 10_00}))
+	c.Sync(tom)
+	stall.Eval(syncNow)
+	stall.See("36.50")
+	stall.Eval(`() => {
+		const Then = Date, later = () => Then.now() + 24 * 60 * 60 * 1000;
+		window.Date = class extends Then { constructor(ms = later()) { super(ms); } static now() { return later(); } };
+	}`)
+	stall.Eval(syncNow)
+	stall.Until("the next morning's takings", `() => document.querySelector(".today .figure").innerText === "0.00"`)
+}

@@ -14,20 +14,45 @@ async function install() {
     ([path, integrity]) => new Request(path, { integrity, cache: "no-cache" }),
   );
   await (await caches.open(cacheName)).addAll(requests); // all or nothing
+  if (!(await isWhole())) throw new Error("the cache was deleted meanwhile");
+}
+
+async function isWhole() {
+  const kept = (await (await caches.open(cacheName)).keys()).map(({ url }) => url);
+  return Object.keys(release.files).every((path) => kept.includes(new URL(path, location.href).href));
 }
 
 async function activate() {
   const old = (await caches.keys()).filter((name) => name.startsWith(cachePrefix) && name !== cacheName);
-  await Promise.all(old.map((name) => caches.delete(name)));
+  // One of them may be a later release's, which tidies up in its turn.
+  if (!registration.installing && !registration.waiting) await Promise.all(old.map((name) => caches.delete(name)));
   await clients.claim();
 }
 
 let mending;
 
 /** Browsers do not sync their caches, so a power cut can lose files of a release that is in use. They are fetched again. */
-function mend(event) {
-  const isOurs = Object.keys(release.files).some((path) => new URL(path, location.href).pathname === new URL(event.request.url).pathname);
-  if (isOurs) event.waitUntil((mending ??= install().catch(() => {}).finally(() => (mending = undefined))));
+const mend = () => (mending ??= install().then(() => true, () => false).finally(() => (mending = undefined)));
+
+const isOurs = (url) => Object.keys(release.files).some((path) => new URL(path, location.href).pathname === new URL(url).pathname);
+
+/**
+ * A phone may freeze a tab that is out of view while it has its turn at the wallet's storage. Taking the turn from it
+ * would let it write when it thaws. So it is loaded afresh, which to the storage is the same as a crash.
+ */
+async function clearWayFor(asker) {
+  const wallet = (url) => new URL(url).searchParams.get("wallet") ?? "main";
+  const isWallet = (url) => ["", "index.html"].some((page) => url.split(/[?#]/)[0] === registration.scope + page);
+  for (const tab of await clients.matchAll({ type: "window" })) {
+    if (tab.id === asker.id || tab.visibilityState === "visible" || !isWallet(tab.url) || wallet(tab.url) !== wallet(asker.url)) continue;
+    tab.navigate(tab.url.split("#")[0]).catch(() => {}); // it may have closed
+  }
+}
+
+async function obey({ data, source, ports }) {
+  if (data === "take over") await skipWaiting();
+  if (data === "is it kept") ports[0].postMessage((await isWhole().catch(() => false)) || (await mend()));
+  if (data === "clear the way") await clearWayFor(source);
 }
 
 async function answer(event) {
@@ -38,13 +63,13 @@ async function answer(event) {
   const forConsole = asker.startsWith("console/") || asker === "common/worker.js?console";
   if (forConsole) return fetch(request);
   const kept = await caches.match(request, { cacheName, ignoreSearch: true, ignoreVary: true });
-  if (!kept) mend(event);
+  if (!kept && isOurs(request.url)) event.waitUntil(mend());
   return kept || fetch(request);
 }
 
 addEventListener("install", (event) => event.waitUntil(install()));
 addEventListener("activate", (event) => event.waitUntil(activate()));
-addEventListener("message", () => skipWaiting());
+addEventListener("message", (event) => /** @type {any} */ (event).waitUntil(obey(event)));
 addEventListener("fetch", (event) => {
-  if (event.request.method === "GET") event.respondWith(answer(event));
+  if (event.request.method === "GET" && !event.request.url.endsWith("/handovers.txt?newest")) event.respondWith(answer(event));
 });

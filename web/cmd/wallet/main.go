@@ -25,6 +25,7 @@ func (p *program) methods() map[string]bridge.Method {
 		"sync":    bridge.Func(p.sync),
 		"setLock": bridge.Func(p.setLock),
 		"trouble": bridge.Func(w.Trouble),
+		"learn":   bridge.Func(w.Learn),
 
 		"readKey":           bridge.Func(w.ReadKey),
 		"devicesOf":         bridge.Func(w.DevicesOf),

@@ -33,6 +33,19 @@ func (w *Wallet) online(ctx context.Context, limit time.Duration, job func(conte
 	return job(ctx, client.New(roster, w.config.Transport, options))
 }
 
+// Handovers are the text of the site's file.
+type Handovers struct{ Text string }
+
+// Learn keeps those that follow from the committee that the device knows, and reports whether there were any.
+func (w *Wallet) Learn(_ context.Context, h Handovers) (bool, error) {
+	known := w.device.Roster()
+	newest := known.FollowText([]byte(h.Text))
+	if newest.Epoch() == known.Epoch() {
+		return false, nil
+	}
+	return true, w.device.Learn(newest)
+}
+
 // Trouble says why the latest job that needs the committee is slow, or has failed. It is empty if nothing is wrong yet.
 func (w *Wallet) Trouble(context.Context, None) (client.Trouble, error) {
 	trouble, _ := w.trouble.Load().(client.Trouble)

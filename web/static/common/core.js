@@ -36,6 +36,11 @@ export function onDownload(listener) {
   worker.addEventListener("message", ({ data }) => data.loaded && listener(data.loaded));
 }
 
+/** Tells the listener, again and again, while the storage keeps the program waiting, and once when it no longer does. */
+export function onSlowStorage(listener) {
+  worker.addEventListener("message", ({ data }) => "slow" in data && listener(data.slow));
+}
+
 /** Calls one of the program's methods. `bytes` is handed over beside the JSON, for pictures. */
 export function call(method, args = {}, bytes = undefined) {
   if (stopped) return Promise.reject(stopped);

@@ -2,20 +2,36 @@
 //
 // Records are numbered for ever upward, and a list's head says which numbers it holds. So a tab
 // can tell from the head alone whether another tab has written, and a missing record shows.
-// A Web Lock makes tabs take turns; the browser frees it if its holder dies.
+// A Web Lock makes tabs take turns; the browser frees it if its holder dies, and sw.js ends a holder that is frozen.
 // A list with a key encrypts each record, bound to its place.
 
 const stores = ["heads", "records"];
 const emptyHead = { first: 0, next: 0 };
 
+const slowMs = 2000;
+const slow = new Set(); // the waits that have lasted that long
+let tellSlow = (_) => {};
+
+/** Tells the listener, again and again, while the storage keeps this tab waiting, and once when it no longer does. */
+export const onSlow = (listener) => (tellSlow = listener);
+
+/** A new promise, for a wait that another tab can prolong. */
+function waitFor(begin) {
+  const timer = setInterval(() => (slow.add(timer), tellSlow(true)), slowMs);
+  return new Promise(begin).finally(() => {
+    clearInterval(timer);
+    if (slow.delete(timer) && !slow.size) tellSlow(false);
+  });
+}
+
 const result = (request) =>
-  new Promise((resolve, reject) => {
+  waitFor((resolve, reject) => {
     request.onsuccess = () => resolve(request.result);
     request.onerror = () => reject(request.error);
   });
 
 const committed = (transaction) =>
-  new Promise((resolve, reject) => {
+  waitFor((resolve, reject) => {
     transaction.oncomplete = resolve;
     transaction.onabort = () => reject(transaction.error ?? new Error("the write was aborted"));
   });
@@ -90,7 +106,7 @@ class List {
 
   /** Waits for its turn. Resolves to {records, expected} if the list has changed, else to null. */
   async lock() {
-    this.#release = await new Promise((granted, refused) => {
+    this.#release = await waitFor((granted, refused) => {
       navigator.locks.request(`${this.#database.name}/${this.#name}`, () => new Promise(granted)).catch(refused);
     });
     try {
@@ -103,6 +119,8 @@ class List {
 
   unlock() {
     this.#release();
+    // The vault opens a keyring for each use. A frozen tab could not close it when it is to be deleted.
+    if (this.#name === "keyring") this.#database.close();
   }
 
   append(record) {

@@ -11,6 +11,10 @@ export async function post(url, body, signal) {
 /** Begins a handshake with a node. An empty call would keep the connection busy for a round trip more. */
 export const greet = (node) => document.head.append(Object.assign(document.createElement("link"), { rel: "preconnect", href: node, crossOrigin: "anonymous" }));
 
+/** Resolves to the handovers that the site has now. Those of a release that the device keeps may be older. */
+export const newestHandovers = async () =>
+  (await fetch(new URL("../handovers.txt?newest", import.meta.url), { cache: "no-cache", signal: AbortSignal.timeout(30_000) })).text();
+
 /** Resolves to whether the app's own site can be reached. It is not on a node, so it shows that there is signal. */
 export const siteAnswers = () =>
   fetch(import.meta.url, { method: "HEAD", cache: "no-store", signal: AbortSignal.timeout(5000) }).then(() => true, () => false);

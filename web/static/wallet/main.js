@@ -16,6 +16,7 @@ import { getPaid, standing, takings } from "./screens/till.js";
 import { present, redrawIfChanged } from "./shell.js";
 import { onChange, refresh, state } from "./state.js";
 import { syncByItself } from "./sync.js";
+import { clearWayWhenHeldUp } from "./tabs.js";
 
 const routes = {
   addDevice, carry, device, funds, getPaid, history, install, invited: newSheet, language: pickLanguage, lock, pause, pay, payment, payTo,
@@ -45,6 +46,7 @@ function route() {
 }
 
 showDownload();
+clearWayWhenHeldUp();
 try {
   await refresh();
   route();

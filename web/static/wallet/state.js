@@ -3,8 +3,8 @@
 
 import { call } from "../common/core.js";
 
-/** One browser can hold several wallets, as the demo does: /?wallet=NAME. */
-export const profile = new URLSearchParams(location.search).get("wallet") ?? "main";
+/** One browser can hold several wallets, as the demo does: /?wallet=NAME. It is escaped, or a # in it could name another wallet's keyring. */
+export const profile = encodeURIComponent(new URLSearchParams(location.search).get("wallet") ?? "main");
 
 export const state = {
   link: "idle", // idle, syncing, offline, busy, silent or failed
@@ -12,7 +12,7 @@ export const state = {
   synced: { began: -1, short: false }, // the last sync that worked
   storageAtRisk: false,
   installable: false,
-  worksOffline: false,
+  worksOffline: undefined, // until the service worker has said
   updateReady: false,
 };
 

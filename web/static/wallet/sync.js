@@ -2,7 +2,7 @@
 // so their word is only a hint, and a failed sync is always tried again.
 
 import { call } from "../common/core.js";
-import { siteAnswers } from "../common/network.js";
+import { newestHandovers, siteAnswers } from "../common/network.js";
 import { change, state, update } from "./state.js";
 
 const second = 1000;
@@ -50,6 +50,7 @@ export function syncByItself() {
 }
 
 async function attempt(args) {
+  if (state.phase === "new" && navigator.serviceWorker?.controller) lookForNewNodes(); // joining needs them too
   if (["new", "locked", "retired"].includes(state.phase)) return;
   clearTimeout(timer);
   let outcome;
@@ -68,6 +69,7 @@ async function attempt(args) {
     return outcome;
   } catch (error) {
     failures++;
+    if (error.code === "unavailable") lookForNewNodes();
     const link = error.code === "unavailable" ? await linkFor(await call("trouble")) : "failed";
     update({ link, syncError: error.code });
     throw error;
@@ -75,6 +77,12 @@ async function attempt(args) {
     const comeBackMs = !document.hidden && outcome?.comeBackMs;
     timer = comeBackMs ? setTimeout(sync, comeBackMs, { returning: true }) : setTimeout(syncSoon, rest());
   }
+}
+
+/** Every node that the wallet knows may have been replaced, and then only the site can tell it. */
+async function lookForNewNodes() {
+  const learnt = await newestHandovers().then((text) => call("learn", { text })).catch(() => false); // there may be no signal
+  if (learnt) syncSoon();
 }
 
 /** Says why a sync is slow, for as long as the watch is on. */

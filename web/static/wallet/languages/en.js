@@ -96,6 +96,7 @@ export default {
     arriving: "On its way to you",
     canSpend: "You can spend on this device",
     until: (date) => `until ${date}, even with no signal`,
+    untilWithSignal: (date) => `until ${date}`,
     notSynced: "It gets more when there is signal",
     elsewhere: "Your credit is on your other devices",
     atLimit: (amount) => `You get no more credit until your balance is above ${amount}`,
@@ -111,6 +112,7 @@ export default {
     why: { setting: "to keep to the amount that is set for it", sharing: "since it keeps only a share of what your balance and credit limit allow", away: "since it was without signal for so long", other: "as the cooperative advised" },
     not_paid: (amount, name) => `Your payment of ${amount} did not reach ${name}.`,
     refused: (amount, name) => `The payment of ${amount} from ${name} will not arrive.`,
+    unproven: (amount) => `The payment of ${amount} will not arrive. Its receipt does not prove who made it.`,
     seen: "Got it",
     update: "A new version is ready.",
     outdated: "The cooperative uses a newer version of this wallet. You can go on paying from this device. Open the wallet with signal to update it.",
@@ -173,7 +175,7 @@ export default {
     onlyHere: "These terms hold only on this device. Set them on each of your tills.",
     noSignal: "This is more than your terms take unconfirmed, and you have no signal to see it confirmed. Find signal before they pay.",
     most: "The most that you take unconfirmed",
-    mostHint: "For one payment. Leave it empty for no limit.",
+    mostHint: "For one payment. With 0, you take nothing unconfirmed. Leave it empty for no limit.",
     days: "Days that a payer may have been without signal",
     daysHint: "Leave it empty for no limit.",
   },
@@ -412,6 +414,8 @@ export default {
     outdated: "The cooperative uses a newer version of this wallet. Open the wallet with signal to update it, and do not erase it. Nothing is lost, so nothing needs paying twice.",
     owed: (amount) => `People you paid are still waiting for ${amount}. Do not pay them again: lower the credit on your devices by that much, or ask a steward.`,
     tiedUp: (amount) => `${amount} is tied up on a device that is lost or away.`,
+    notKept: "The wallet does not yet open with no signal. Keep it open where there is signal, until this message goes.",
+    otherTab: "This is taking a while. If the wallet is open in another tab or window, close that one.",
     mayBeErased: "This browser may erase the wallet until you install it.",
 
     // Paying

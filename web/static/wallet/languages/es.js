@@ -96,6 +96,7 @@ export default {
     arriving: "En camino hacia ti",
     canSpend: "Puedes gastar con este dispositivo",
     until: (date) => `hasta el ${date}, incluso sin señal`,
+    untilWithSignal: (date) => `hasta el ${date}`,
     notSynced: "Recibirá más cuando haya señal",
     elsewhere: "Tu crédito está en tus otros dispositivos",
     atLimit: (amount) => `No tendrás más crédito hasta que tu saldo supere ${amount}`,
@@ -111,6 +112,7 @@ export default {
     why: { setting: "para respetar el importe que tiene fijado", sharing: "porque solo guarda una parte de lo que permiten tu saldo y tu límite de crédito", away: "porque pasó mucho tiempo sin señal", other: "por indicación de la cooperativa" },
     not_paid: (amount, name) => `Tu pago de ${amount} no ha llegado a ${name}.`,
     refused: (amount, name) => `El pago de ${amount} de ${name} no va a llegar.`,
+    unproven: (amount) => `El pago de ${amount} no va a llegar. Su recibo no demuestra quién lo hizo.`,
     seen: "Entendido",
     update: "Hay una versión nueva.",
     outdated: "La cooperativa usa una versión más nueva de esta cartera. Puedes seguir pagando desde este dispositivo. Ábrela con señal para actualizarla.",
@@ -173,7 +175,7 @@ export default {
     onlyHere: "Estas condiciones solo valen en este dispositivo. Ponlas en cada una de tus cajas.",
     noSignal: "Es más de lo que tus condiciones aceptan sin confirmar, y no tienes señal para verlo confirmado. Busca señal antes de que paguen.",
     most: "Lo máximo que aceptas sin confirmar",
-    mostHint: "Por cada pago. Déjalo vacío para no poner límite.",
+    mostHint: "Por cada pago. Con 0, no aceptas nada sin confirmar. Déjalo vacío para no poner límite.",
     days: "Días que puede llevar sin señal quien paga",
     daysHint: "Déjalo vacío para no poner límite.",
   },
@@ -411,6 +413,8 @@ export default {
     records: (code) => `Los registros de este dispositivo y los de la cooperativa no coinciden. No borres la cartera. Enseña esta palabra a un gestor: ${code}.`,
     owed: (amount) => `Las personas a las que pagaste siguen esperando ${amount}. No les pagues otra vez: baja en esa cantidad el crédito de tus dispositivos, o habla con un gestor.`,
     tiedUp: (amount) => `Hay ${amount} retenidos en un dispositivo perdido o ausente.`,
+    notKept: "La cartera todavía no se abre sin señal. Déjala abierta donde haya señal, hasta que desaparezca este mensaje.",
+    otherTab: "Esto está tardando. Si la cartera está abierta en otra pestaña o ventana, cierra esa.",
     mayBeErased: "Este navegador puede borrar la cartera mientras no la instales.",
 
     // Paying

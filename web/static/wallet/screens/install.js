@@ -8,7 +8,7 @@ import { t } from "../language.js";
 import { askToKeepData } from "../offline.js";
 import { form } from "../parts.js";
 import { go, present } from "../shell.js";
-import { state, update } from "../state.js";
+import { onChange, state, update } from "../state.js";
 
 /** Only Safari has this property, and there an installed wallet starts with empty storage of its own. */
 const inSafariTab = navigator.standalone === false;
@@ -53,6 +53,15 @@ export function installNotice() {
   const button = h("a", { href: "#install" }, t.install.link);
   if (state.storageAtRisk) return notice("warn", t.problems.mayBeErased, " ", button);
   return state.installable && !state.payments.length && notice("info", t.install.invite, " ", button);
+}
+
+/** Warns for as long as the wallet would not open with no signal. It comes and goes by itself, so that nothing typed is lost. */
+export function notKept(signal) {
+  const place = h("div", {}, notice("warn", t.problems.notKept));
+  const look = () => (place.hidden = state.worksOffline !== false);
+  look();
+  onChange(look, signal);
+  return place;
 }
 
 export function install() {

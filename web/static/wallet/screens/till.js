@@ -10,15 +10,16 @@ import { t } from "../language.js";
 import { amountField, codeCard, failure, form, paymentRow } from "../parts.js";
 import { explain } from "../problems.js";
 import { present } from "../shell.js";
-import { change, state } from "../state.js";
+import { change, onChange, state } from "../state.js";
 import { whyStopped } from "./funds.js";
+import { notKept } from "./install.js";
 import { showRequest } from "./receive.js";
 
 const takingsOf = (daysAgo) => call("takings", { from: midnight(-daysAgo), to: midnight(1 - daysAgo) });
 
 const noteField = (hint) => field("note", t.pay.note, { maxlength: 60, hint });
 
-export function getPaid() {
+export function getPaid(_, signal) {
   async function submit(typed) {
     readyToChime();
     present(showRequest, await change("request", typed));
@@ -30,26 +31,36 @@ export function getPaid() {
   return {
     title: t.till.title,
     back: "home",
-    aside: today(),
+    aside: today(signal),
     watch: whyStopped,
     body: [
       whyStopped() && notice("warn", explain(whyStopped())), // a staff till opens here, and may never show the first screen
       sale,
+      notKept(signal),
       h("div.pair", {}, link("scanReceipt", ".plain", icon("scan"), t.till.scanOnly), link("standing", ".plain", icon("print"), t.till.standing)),
     ],
   };
 }
 
-let salesToday = 0;
+let busyDay; // the last on which there were too many sales to add up
 
 /** Adding up thousands of sales before each new one would slow a cheap phone, so a very busy stall gets only the link. */
-function today() {
+function today(signal) {
   const button = link("takings", ".plain.today", t.takings.today);
-  const show = ({ total, sales }) => {
-    salesToday = sales;
-    fill(button, t.takings.today, h("span.chip.good.figure", {}, money(total)));
-  };
-  if (salesToday < 1000) takingsOf(0).then(show, reportError);
+  const show = (total) => fill(button, t.takings.today, total !== undefined && h("span.chip.good.figure", {}, money(total)));
+  let shown;
+  async function look() {
+    const day = midnight(0);
+    const facts = JSON.stringify([day, state.payments, state.historyLacks]);
+    if (facts === shown) return;
+    shown = facts;
+    if (busyDay === day || state.historyLacks) return show();
+    const { total, sales } = await takingsOf(0).catch((error) => (reportError(error), {}));
+    if (sales >= 1000) busyDay = day;
+    if (facts === shown) show(total);
+  }
+  look();
+  onChange(look, signal);
   return button;
 }
 
@@ -95,7 +106,7 @@ export function takings(argument) {
     title: daysAgo ? day(midnight(-daysAgo)) : t.takings.title,
     back: "getPaid",
     lists: `takings/${daysAgo}`,
-    watch: () => [state.payments, state.historyLacks],
+    watch: () => [midnight(0), state.payments, state.historyLacks],
     body: [state.historyLacks && notice("info", t.history.lacks), place, days],
   };
 }

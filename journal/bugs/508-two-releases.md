@@ -1,0 +1,16 @@
+Status: fixed
+
+# 508: Two releases deleted the only offline copy
+
+**How it showed.** The member took one update while the next was arriving. The wallet then did not open with no signal.
+
+**Cause.** A release that became active deleted every other cache, and the later one counted as installed with nothing kept.
+
+**Fix.** A release deletes nothing while a later one is arriving or waiting, and counts as installed only if its cache has every file.
+
+**Tests.**
+
+- `TestLong_AnUpdateThatIsUsedWhileTheNextArrivesStrandsNobody`
+- `TestLong_EachBrowserKeepsTheWalletThroughALostRequestAndTwoReleases`
+
+**Cost.** An old cache may stay until the next release.
