@@ -44,6 +44,7 @@ type AccountView struct {
 	Paused    bool         `json:"paused"`
 	Suspended bool         `json:"suspended"`
 	Recovery  PublicKey    `json:"recovery"`
+	Invited   bool         `json:"invited,omitzero"` // Recovery is only an invitation's key
 	Devices   []DeviceView `json:"devices"`
 }
 

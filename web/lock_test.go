@@ -185,3 +185,22 @@ func TestLong_AWalletThatIsLeftForAWhileLocksItself(t *testing.T) {
 	}`)
 	ada.See("Your wallet is locked")
 }
+
+// The page's own ticks may count all of the time away, or stop while the phone sleeps.
+func TestLong_SettingTheClockBackDoesNotKeepAWalletFromLocking(t *testing.T) {
+	ada := readyMember(t, up(t), "Ada Thorne", 400_00)
+	ada.setPIN("2468")
+	for _, awake := range []time.Duration{time.Hour, 20 * time.Second} {
+		ada.Eval(`(awake) => {
+			const show = (hidden) => Object.defineProperty(document, "hidden", { value: hidden, configurable: true }).dispatchEvent(new Event("visibilitychange"));
+			show(true);
+			const [date, ticks] = [Date.now() + 60 * 1000, performance.now() + awake];
+			[Date.now, performance.now] = [() => date, () => ticks];
+			setTimeout(show, 0, false);
+		}`, awake.Milliseconds())
+		ada.See("Your wallet is locked")
+		ada.Type("PIN", "2468")
+		ada.Press("Unlock")
+		ada.See("Your devices")
+	}
+}

@@ -244,7 +244,7 @@ func (b *lookBack) view(id protocol.AccountID, devices []protocol.DeviceView) pr
 		Balance: balance, Limit: limit, SetLimit: a.setLimit, Escrow: a.escrow, Free: balance + limit - a.escrow,
 		Advanced: a.advanced, AdvanceCap: b.advanceCap(a), Lendable: max(0, min(b.account(protocol.Reserve).setLimit-b.lent, b.advanceCap(a))),
 		DuesOwed: b.levy.monthlyOwed(id, a) + a.sales.owed(balance), Closed: a.closed,
-		Paused: a.paused, Suspended: a.suspended, Recovery: a.recovery, Devices: devices,
+		Paused: a.paused, Suspended: a.suspended, Recovery: a.recovery, Invited: a.invitedUntil != 0, Devices: devices,
 	}
 	if devices == nil {
 		v.Devices = []protocol.DeviceView{}

@@ -73,7 +73,7 @@ type Lock struct {
 // A keyring has the key in clear, or else sealed to the lock.
 type keyring struct {
 	Clear  []byte `json:"clear,omitzero"`
-	Purged string `json:"purged,omitzero"` // see Vault.Purged
+	Purged []byte `json:"purged,omitzero"` // encrypted; see Vault.Purged
 
 	Lock   Lock               `json:"lock,omitzero"`
 	Salt   []byte             `json:"salt,omitzero"`
@@ -112,12 +112,14 @@ func Open(config Config) (*Vault, error) {
 	}); err != nil {
 		return nil, err
 	}
+	// A crash in a change may have left a key in clear, on either side.
+	err := v.index.Edit(func(i *index) error { return cmp.Or(v.erase(i.Version-1), v.erase(i.Version+1), errUnchanged) })
 	if ring := v.seen.Load(); ring.Clear != nil {
 		v.key.Store((*protocol.BoxSecret)(ring.Clear))
-		return v, nil
+	} else if err != errUnchanged { // with no lock, a full disk must not keep the wallet shut
+		return nil, err
 	}
-	// A crash while the lock was being changed may have left the key in clear, on either side.
-	return v, v.index.Edit(func(i *index) error { return cmp.Or(v.erase(i.Version-1), v.erase(i.Version+1)) })
+	return v, nil
 }
 
 // Key returns the key of the wallet's records, or nil until the vault is unlocked.
@@ -211,9 +213,9 @@ func (v *Vault) SetLock(s Secret, recovery protocol.PublicKey) error {
 	}
 	key := v.key.Load()
 	return v.change(func(ring *keyring) (bool, error) {
-		*ring = keyring{Lock: s.lock(), Salt: []byte(rand.Text()), Rounds: rounds, Check: key.Public()}
+		*ring = keyring{Purged: ring.Purged, Lock: s.lock(), Salt: []byte(rand.Text()), Rounds: rounds, Check: key.Public()}
 		if ring.Lock.Kind == "" {
-			*ring = keyring{Clear: key[:]}
+			*ring = keyring{Purged: ring.Purged, Clear: key[:]}
 			return true, nil
 		}
 		opener, err := v.opener(ring, s)
@@ -237,8 +239,9 @@ func (s Secret) lock() Lock {
 }
 
 // Follow lets the account's present recovery key open the vault, in place of one that has been replaced.
+// The zero key says that the account has none just now, and leaves the last.
 func (v *Vault) Follow(recovery protocol.PublicKey) error {
-	if i, err := v.index.Read(); err != nil || i.Spare.Recovery == recovery {
+	if i, err := v.index.Read(); err != nil || i.Spare.Recovery == recovery || recovery == (protocol.PublicKey{}) {
 		return err
 	}
 	public, ok := x25519.EdPublicKeyToX25519(recovery[:])

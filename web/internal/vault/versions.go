@@ -1,7 +1,10 @@
 package vault
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/aes"
+	"crypto/cipher"
 	"errors"
 
 	"ferrowmere.coop/tallyline/client/storage"
@@ -23,6 +26,9 @@ func (v *Vault) change(edit func(*keyring) (changed bool, err error)) error {
 		ring = *current
 		if changed, err := edit(&ring); err != nil || !changed {
 			return cmp.Or(err, errUnchanged)
+		}
+		if err := v.erase(i.Version - 1); err != nil { // a crash may have left it, and nothing would look so far back again
+			return err
 		}
 		old, *i = i.Version, index{Version: i.Version + 1, Spare: i.Spare}
 		return v.write(i.Version, ring)
@@ -72,7 +78,7 @@ func (v *Vault) write(version int, ring keyring) error {
 
 // erase deletes a version's database, and with it the file that held the keyring; see journal/keys.md.
 func (v *Vault) erase(version int) error {
-	if version == 0 {
+	if version <= 0 {
 		return nil
 	}
 	database, err := v.config.Database(version)
@@ -82,27 +88,46 @@ func (v *Vault) erase(version int) error {
 	return database.Erase()
 }
 
-// Purged returns a storage of one record, whose database is deleted when it is replaced.
-// It is not encrypted, it is emptied when the lock changes, and its Lock keeps no other tab out.
-func (v *Vault) Purged() device.Storage { return purged{v} }
+// Purged returns a storage of one record, whose database is deleted when it is replaced. The vault must be unlocked.
+// Its Lock keeps no other tab out, but Replace fails if one has written since.
+func (v *Vault) Purged() device.Storage { return &purged{vault: v} }
 
-type purged struct{ *Vault }
+type purged struct {
+	vault  *Vault
+	locked bool
+	sealed []byte // as Lock found it
+}
 
-func (p purged) Lock() (records [][]byte, changed bool, err error) {
-	err = p.change(func(ring *keyring) (bool, error) {
-		records = [][]byte{[]byte(ring.Purged)}
-		return false, nil
+func (p *purged) Lock() (records [][]byte, changed bool, err error) {
+	err = p.vault.change(func(ring *keyring) (bool, error) {
+		if p.sealed = ring.Purged; p.sealed == nil {
+			return false, nil
+		}
+		record, err := p.cipher().Open(nil, nil, p.sealed, nil)
+		records = [][]byte{record}
+		return false, err
 	})
+	p.locked = err == nil
 	return records, true, err
 }
 
-func (p purged) Replace(record []byte) error {
-	return p.change(func(ring *keyring) (bool, error) {
-		ring.Purged = string(record)
+func (p *purged) Replace(record []byte) error {
+	return p.vault.change(func(ring *keyring) (bool, error) {
+		if p.locked && !bytes.Equal(ring.Purged, p.sealed) {
+			return false, errors.New("another tab has changed the recovery key; try again")
+		}
+		ring.Purged = p.cipher().Seal(nil, nil, record, nil)
+		p.sealed = ring.Purged
 		return true, nil
 	})
 }
 
-func (purged) Append([]byte) error { return errors.ErrUnsupported }
+func (p *purged) cipher() cipher.AEAD {
+	block, _ := aes.NewCipher(p.vault.Key()) // the key has 32 bytes
+	aead, _ := cipher.NewGCMWithRandomNonce(block)
+	return aead
+}
 
-func (purged) Unlock() {}
+func (*purged) Append([]byte) error { return errors.ErrUnsupported }
+
+func (p *purged) Unlock() { p.locked = false }

@@ -207,11 +207,14 @@ func (w *Wallet) hasRecoveryKey() bool {
 	return text != "" || err != nil
 }
 
-// RecoveryPublicKey returns the account's, as of the last sync.
+// RecoveryPublicKey returns the account's, as of the last sync. It is zero while the account has only an invitation, which a steward has seen.
 func (w *Wallet) RecoveryPublicKey() (protocol.PublicKey, error) {
 	heard, err := w.history.Heard()
 	if err != nil || heard.Account == nil {
 		return protocol.PublicKey{}, cmp.Or(err, protocol.Errorf(protocol.Unavailable, "the wallet has not read its account yet"))
+	}
+	if heard.Account.Invited {
+		return protocol.PublicKey{}, nil
 	}
 	return heard.Account.Recovery, nil
 }

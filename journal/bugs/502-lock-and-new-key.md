@@ -1,0 +1,18 @@
+Status: fixed
+
+# 502: Setting a lock destroyed the only copy of a new recovery key
+
+**How it showed.** A wallet accepted an invitation and lost signal before the answer. Its member set a PIN, and the account was left with a key that nobody held. With the PIN set first, the key lay in clear in the locked phone's files.
+
+**Cause.** The key is kept in the keyring, which `SetLock` wrote afresh, and it was not encrypted.
+
+**Fix.** Every version of the keyring carries it, encrypted under the key of the records. A tab also cannot overwrite one that another tab has saved since it looked.
+
+**Tests.**
+
+- `TestLong_SettingALockLosesNoNewRecoveryKey`
+- `TestLong_ALockedWalletKeepsNoNewRecoveryKeyInClear`
+- `TestTheRecoveryKeyOutlivesEveryChangeOfLockAndIsNeverInClear`
+- `TestATabCannotOverwriteARecoveryKeyThatItHasNotSeen`
+
+**Cost.** The keyring's format changed.

@@ -1,0 +1,16 @@
+Status: fixed
+
+# 504: A used invitation opened the lock, and the sheet did not
+
+**How it showed.** A locked wallet synced while an invitation was open. From then on the steward's letter opened it.
+
+**Cause.** The lock follows the account's recovery key, and the view of an account did not say when that key was only an invitation's.
+
+**Fix.** The view has `invited`. While it is set, the last sheet that the wallet knew goes on opening it.
+
+**Tests.**
+
+- `TestLong_AnInvitationOpensNoLockAndTheSheetStillDoes`
+- `TestALockThatIsSetWhileTheAccountHasNoRecoveryKeyOpensWithTheLastSheet`
+
+**Cost.** One more key in the view of an account. A sheet that an invitation has cancelled opens the lock until the wallet hears of the next sheet.
