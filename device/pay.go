@@ -2,6 +2,7 @@ package device
 
 import (
 	"cmp"
+	"context"
 
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -21,6 +22,8 @@ type Bill struct {
 	Single bool
 	Made   protocol.Time // when that request or the refunded payment was, or 0 if that is not known
 	Terms  Terms         // the payee's
+	// Wanted, if it is set, ends when the member calls the payment off. It is asked last of all, in the device's turn at its storage.
+	Wanted context.Context `json:"-"`
 }
 
 // Paid tells of a spend that is saved.
@@ -48,6 +51,9 @@ func (d *Device) pay(bill Bill, withReceipt bool) (Paid, error) {
 		e, err := d.approve(bill, history, role)
 		if err == nil && withReceipt { // first, so that no spend is saved without one; get withholds it until the spend is durable
 			paid.Receipt, err = d.receipt(d.log.end.Seq, e, bill.Committees)
+		}
+		if err == nil && bill.Wanted != nil {
+			err = bill.Wanted.Err()
 		}
 		if err != nil {
 			return paid, err

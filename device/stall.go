@@ -32,6 +32,16 @@ type stallHeader struct {
 type Terms struct {
 	Most protocol.Amount `json:"most,omitzero"` // the largest payment that it takes unconfirmed
 	Age  protocol.Period `json:"age,omitzero"`  // the greatest age of a payer's grant, which is the time since its last sync
+	// Nothing says that it takes no payment unconfirmed, which a Most of 0 cannot.
+	Nothing bool `json:"nothing,omitzero"`
+}
+
+// UpTo returns the terms that take at most an amount unconfirmed, which may be 0.
+func UpTo(most protocol.Amount) Terms { return Terms{Most: most, Nothing: most == 0} }
+
+// Exceeded reports whether an amount is more than the terms take unconfirmed.
+func (t Terms) Exceeded(amount protocol.Amount) bool {
+	return t.Nothing || t.Most > 0 && amount > t.Most
 }
 
 // hasSignal is how new a grant must be to show that its device can have a payment confirmed at once.
@@ -40,7 +50,7 @@ const hasSignal = protocol.Period(time.Minute / time.Millisecond)
 // check is the payer's side of the terms, given the age of its grant.
 func (t Terms) check(amount protocol.Amount, age protocol.Period) error {
 	switch {
-	case t.Most > 0 && amount > t.Most && age > hasSignal:
+	case t.Exceeded(amount) && age > hasSignal:
 		return protocol.Errorf(OutsideTerms, "nothing was paid: the payee takes more than %s only once it is confirmed; find signal and sync", t.Most)
 	case t.Age > 0 && age > t.Age:
 		return protocol.Errorf(OutsideTerms, "nothing was paid: the payee takes payments only from a device that has synced within %s; sync first", t.Age.Std())
@@ -142,7 +152,7 @@ func (s *state) risk(receipt *protocol.Receipt) (doubt protocol.Code) {
 	terms, payment := s.ownStall().Terms, &receipt.Payment
 	grant := receipt.Grant.Result.Standing
 	age := grant.Lifetime - protocol.Period(grant.Expires-s.ledgerTime())
-	if terms.Most > 0 && s.unconfirmedWith(&payment.Entry) > terms.Most || terms.Age > 0 && age > terms.Age+ShowWithin {
+	if terms.Nothing || terms.Most > 0 && s.unconfirmedWith(&payment.Entry) > terms.Most || terms.Age > 0 && age > terms.Age+ShowWithin {
 		doubt = OutsideTerms
 	}
 	for _, stopped := range s.ownStall().stopped {
@@ -173,7 +183,7 @@ func (s *state) stallOptions() (options string) {
 	if !s.ownStall().Asked {
 		s.editStall(func(s *stall) { s.Asked = true })
 	}
-	if most := s.stall.Terms.Most; most > 0 {
+	if most := s.stall.Terms.Most; most > 0 || s.stall.Terms.Nothing {
 		options += "&most=" + most.String()
 	}
 	if age := s.stall.Terms.Age; age > 0 {
@@ -188,6 +198,7 @@ func (s *state) stallOptions() (options string) {
 func parseTerms(options url.Values) (t Terms, err error) {
 	if options.Has("most") {
 		t.Most, err = protocol.ParseAmount(options.Get("most"))
+		t = UpTo(t.Most)
 	}
 	seconds, ageErr := strconv.ParseUint(cmp.Or(options.Get("age"), "0"), 10, 40)
 	if t.Age = protocol.Period(seconds * 1000); err != nil || ageErr != nil {

@@ -51,4 +51,7 @@ func TestAStallShowsItsNameStatesItsTermsAndKnowsStoppedDevices(t *testing.T) {
 	w.refused("payer_barred", "receive --device till %s", w.do("pay --device forked %s 1.00", shop).Receipt)
 	w.says(w.text("receive --device till %s", w.do("pay --device stolen %s 1.00", shop).Receipt), "Pending", "reported lost")
 	w.says(w.text("receive --device till %s", large), "Pending", "terms")
+
+	w.says(w.text("terms --device till --most 0"), "no payment until it is confirmed")
+	w.refused("bad_amount", "terms --device till --age 0s")
 }

@@ -119,3 +119,18 @@ func TestLong_ABillInPartsBeyondTheTermsTurnsGoodOnceConfirmed(t *testing.T) {
 	stall.See("Paid in full", "30.00 of 30.00")
 	stall.Inspect("parts-confirmed")
 }
+
+func TestLong_TermsOfZeroTakeNothingUnconfirmed(t *testing.T) {
+	c := up(t)
+	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
+	tom := c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+	stall.phone.SetOnline(false)
+	stall.Press("Settings", "Your terms")
+	stall.Type("The most", "0")
+	stall.Press("Save", "Your terms")
+	stall.inspectInBothLanguages("terms-zero", "With 0", "Con 0")
+	require.Equal(t, "0.00", stall.Eval(`() => document.querySelector("[name=amount]").value`))
+	stall.Eval(`() => void (location.hash = "scanReceipt")`)
+	stall.paste(fixture.Must(tom.Pay(device.Bill{To: stall.key.Account, Amount: 1})).Receipt)
+	stall.See("beyond your terms")
+}

@@ -24,10 +24,14 @@ until it has synced. A receipt that does not meet them is kept as pending.`,
 	}
 	var most cli.Amount
 	var age cli.Duration
-	cmd.Flags().Var(&most, "most", "the largest payment to take unconfirmed")
+	cmd.Flags().Var(&most, "most", "the largest payment to take unconfirmed; 0 takes none")
 	cmd.Flags().Var(&age, "age", "how long ago the payer may last have synced")
 	return offline(cmd, func(d *device.Device, _ []string) (cli.Result, error) {
 		t := device.Terms{Most: protocol.Amount(most), Age: protocol.PeriodOf(time.Duration(age))}
+		t.Nothing = most == 0 && cmd.Flags().Changed("most")
+		if age == 0 && cmd.Flags().Changed("age") {
+			return nil, cli.Errorf(protocol.BadAmount, "terms need an age of a minute or more; leave --age out for no limit")
+		}
 		return terms(t), d.SetTerms(t)
 	})
 }
@@ -35,6 +39,10 @@ until it has synced. A receipt that does not meet them is kept as pending.`,
 type terms device.Terms
 
 func (t terms) Text(w io.Writer) {
+	if t.Nothing {
+		fmt.Fprintln(w, "This device takes no payment until it is confirmed.")
+		return
+	}
 	most, payer := "any amount", "any payer with a grant"
 	if t.Most > 0 {
 		most = "up to " + t.Most.String()

@@ -135,8 +135,10 @@ func (w *Wallet) Pay(ctx context.Context, d Draft) (string, error) {
 		return "", err
 	}
 	var paid device.Paid
+	bill := d.bill()
+	bill.Wanted = ctx // the job's own context may have timed out, and then hides that it was called off
 	err := w.online(ctx, client.FetchTimeout, func(ctx context.Context, c *client.Client) (err error) {
-		paid, _, err = c.Pay(ctx, w.device, d.bill())
+		paid, _, err = c.Pay(ctx, w.device, bill)
 		return err
 	})
 	if err != nil {
@@ -146,7 +148,7 @@ func (w *Wallet) Pay(ctx context.Context, d Draft) (string, error) {
 	return spendName(protocol.SpendID{Device: w.device.Identity().Device, Seq: paid.Seq}), nil
 }
 
-// CallOff stops a payment that is still waiting for credit, so that it is not made when that arrives.
+// CallOff stops a payment that is still waiting, for credit or for another tab, so that it is not made later.
 func (w *Wallet) CallOff(context.Context, None) (None, error) {
 	if callOff := w.paying.Load(); callOff != nil {
 		(*callOff)()

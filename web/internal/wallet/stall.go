@@ -26,10 +26,11 @@ func (w *Wallet) SetTerms(_ context.Context, typed TypedTerms) (_ None, err erro
 		if terms.Most, err = parseAmount(typed.Most); err != nil {
 			return None{}, err
 		}
+		terms = device.UpTo(terms.Most)
 	}
 	if typed.Days != "" {
 		days, err := strconv.ParseUint(typed.Days, 10, 10)
-		if err != nil {
+		if err != nil || days == 0 {
 			return None{}, protocol.Errorf(protocol.BadAmount, "%q is not a number of days", typed.Days)
 		}
 		terms.Age = protocol.PeriodOf(time.Duration(days) * 24 * time.Hour)

@@ -16,8 +16,8 @@ export function terms() {
     await change("setTerms", { most: amount, days });
     go("settings");
   };
-  const fields = ({ most, age }) => [
-    amountField(t.terms.most, { value: most && typed(most), placeholder: undefined, hint: t.terms.mostHint }),
+  const fields = ({ most, age, nothing }) => [
+    amountField(t.terms.most, { value: nothing ? typed(0) : most && typed(most), placeholder: undefined, hint: t.terms.mostHint }),
     field("days", t.terms.days, { type: "number", min: 1, max: 999, value: age && Math.ceil(age / dayMs), hint: t.terms.daysHint }),
   ];
   const place = h("div");
