@@ -27,7 +27,7 @@ func (w *Wallet) Export(context.Context, None) (string, error) {
 		}
 		out.Write([]string{
 			time.UnixMilli(p.Time).UTC().Format(time.RFC3339), string(p.Kind), p.Status.String(), p.Other.String(),
-			export.Inert(p.Name), export.Inert(book.Names[p.Other]), export.Change(w.account(), p.line).String(), export.Inert(p.Note), p.ID, refundOf,
+			export.Inert(p.Name), export.Inert(book.nickname(p)), export.Change(w.account(), p.line).String(), export.Inert(p.Note), p.ID, refundOf,
 		})
 	}
 	out.Flush()

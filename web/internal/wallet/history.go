@@ -16,7 +16,8 @@ type Payment struct {
 	Kind       protocol.Movement  `json:"kind"`
 	Incoming   bool               `json:"incoming"`
 	Other      protocol.AccountID `json:"other"`
-	Name       string             `json:"name,omitzero"` // the other's, as the committee attests it
+	Name       string             `json:"name,omitzero"`     // the other's, as the committee attests it
+	Unproven   bool               `json:"unproven,omitzero"` // its receipt may be forged, so no name must be shown for Other
 	Amount     protocol.Amount    `json:"amount"`
 	Request    string             `json:"request,omitzero"` // the reference of the request that it answers
 	Time       int64              `json:"time"`             // milliseconds
@@ -90,11 +91,16 @@ func (m *merger) describe(line protocol.Line) *Payment {
 // payment with the same number, as a cheating device can make, is listed beside it.
 func (m *merger) add(line protocol.Line, status device.Progress, reason protocol.Code) *Payment {
 	p := m.describe(line)
-	if p.Status, p.Reason = status, reason; m.keeps != nil && !m.keeps(p) {
+	p.Status, p.Reason = status, reason
+	return m.put(p)
+}
+
+func (m *merger) put(p *Payment) *Payment {
+	if m.keeps != nil && !m.keeps(p) {
 		return p
 	}
 	for ; m.byID[p.ID] != nil; p.ID += "b" {
-		if first := m.byID[p.ID]; first.line == p.line && line.Kind == protocol.MovedBySpend { // only a spend is reported twice
+		if first := m.byID[p.ID]; first.line == p.line && p.Kind == protocol.MovedBySpend { // only a spend is reported twice
 			return first
 		}
 	}
@@ -156,12 +162,6 @@ func (w *Wallet) addDevice(m *merger) error {
 	kept, receiptsErr := w.receipts.Read()
 	made, madeErr := w.device.Payments()
 	received, receivedErr := w.device.Receipts()
-	for _, r := range received {
-		if r.Progress != device.Confirmed && slices.Contains(m.madeGood, spendName(r.SpendID)) { // that line counts in its place
-			r.Progress, r.Why = device.Refused, protocol.Code(protocol.MovedByMakingGood)
-		}
-		m.add(r.Line(r.From, r.SpendID), r.Progress, ofPayer(r.Why))
-	}
 	me := w.device.Identity()
 	for _, spend := range made {
 		p := m.add(spend.Line(me.Account, protocol.SpendID{Device: me.Device, Seq: spend.Seq}), spend.Progress, spend.Why)
@@ -169,7 +169,30 @@ func (w *Wallet) addDevice(m *merger) error {
 			p.Receipt = spend.Seq
 		}
 	}
+	for _, r := range received { // after the log, so that a forgery cannot take the id of the device's own payment
+		p := m.describe(r.Line(r.From, r.SpendID))
+		if p.Status, p.Reason, p.Unproven = r.Progress, ofPayer(r.Why), unproven(r.Why); p.Unproven {
+			p.Name = ""
+		}
+		if r.Progress != device.Confirmed && slices.Contains(m.madeGood, spendName(r.SpendID)) { // that line counts in its place
+			p.Status, p.Reason = device.Refused, protocol.Code(protocol.MovedByMakingGood)
+		}
+		m.put(p)
+	}
 	return cmp.Or(receiptsErr, madeErr, receivedErr)
+}
+
+// unproven reports whether a receipt that is pending or refused for this reason may name an account that had no part in it.
+func unproven(why protocol.Code) bool {
+	return device.Received{Why: why}.Unproven() || why == device.Forged || why == protocol.UnknownDevice
+}
+
+// nickname is the member's own name for the other side of a payment.
+func (b notebook) nickname(p *Payment) string {
+	if p.Unproven {
+		return ""
+	}
+	return b.Names[p.Other]
 }
 
 // ofPayer rewords a refusal that would otherwise seem to be about this device.

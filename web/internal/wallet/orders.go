@@ -3,6 +3,7 @@ package wallet
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/json"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
@@ -75,7 +76,12 @@ func erasable(book notebook, status device.Status, notices []device.Notice) bool
 }
 
 // Shown are notices that the member has read.
+// They go to the page and back as text, since JavaScript would round a large number in them.
 type Shown struct{ Notices []device.Notice }
+
+func (s Shown) MarshalText() ([]byte, error) { return json.Marshal(s.Notices) }
+
+func (s *Shown) UnmarshalText(text []byte) error { return json.Unmarshal(text, &s.Notices) }
 
 // Seen forgets them.
 func (w *Wallet) Seen(_ context.Context, s Shown) (None, error) {

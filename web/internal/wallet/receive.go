@@ -38,7 +38,7 @@ func (w *Wallet) Request(_ context.Context, a Asking) (r Request, err error) {
 	if err != nil {
 		return r, err
 	}
-	r.BeyondTerms = till.Terms.Most > 0 && r.Amount > till.Terms.Most
+	r.BeyondTerms = till.Terms.Exceeded(r.Amount)
 	if r.Text, err = client.Invoice(w.device, r.Amount, a.Standing); err != nil {
 		return r, err
 	}
@@ -76,6 +76,8 @@ type Received struct {
 	Time   int64              `json:"time"` // milliseconds, on the payer's clock
 	// Pending is why it cannot be called good until the wallet has signal, if it cannot.
 	Pending protocol.Code `json:"pending,omitzero"`
+	// Unproven warns that it may be forged, so that no name must be shown for From.
+	Unproven bool `json:"unproven,omitzero"`
 	// Unasked warns that it answers another request, or is for another amount.
 	Unasked bool `json:"unasked"`
 	// NeedsPayer warns that it may not settle until the payer has signal.
@@ -99,7 +101,7 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 	if err != nil {
 		return Received{}, protocol.Errorf(ofPayer(protocol.CodeOf(err)), "%v", err)
 	}
-	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: r.Why, NeedsPayer: r.NeedsPayer}
+	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: r.Why, Unproven: r.Unproven(), NeedsPayer: r.NeedsPayer}
 	book, _ := w.notebook.Read() // the receipt is kept, and must not seem to have failed
 	counted := slices.Contains(book.Counted, received.ID)
 	if counted || r.OtherTill {
@@ -121,7 +123,11 @@ func (w *Wallet) PaymentOf(ctx context.Context, s Scanned) (*Payment, error) {
 	if err != nil {
 		return nil, err
 	}
-	return w.Payment(ctx, Lookup{spendName(receipt.Payment.ID())})
+	for id := spendName(receipt.Payment.ID()); ; id += "b" { // a forgery may have the same number
+		if p, err := w.Payment(ctx, Lookup{id}); err != nil || p.Incoming && p.Amount == receipt.Payment.Entry.Amount && p.line.Time == receipt.Payment.Entry.Time {
+			return p, err
+		}
+	}
 }
 
 // Sales are payments as the page was shown them.

@@ -31,7 +31,7 @@ func (w *Wallet) Search(_ context.Context, s Search) (Found, error) {
 	}
 	words := strings.Fields(protocol.Fold(pointed(s.Text)))
 	found, err := w.gather(sieve{enough: s.Limit + 1, keeps: func(p *Payment) bool {
-		text := pointed(strings.Join([]string{p.Name, book.Names[p.Other], p.Note, p.Amount.String(), p.Other.String()}, " "))
+		text := pointed(strings.Join([]string{p.Name, book.nickname(p), p.Note, p.Amount.String(), p.Other.String()}, " "))
 		return protocol.HasWords(text, words)
 	}})
 	return Found{found[:min(len(found), s.Limit)], len(found) > s.Limit}, err

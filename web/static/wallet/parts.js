@@ -39,7 +39,7 @@ export const signalChoice = (online) =>
 
 export const knownName = (account) => state.names?.[account];
 
-export const attestedName = (account) => state.payments.find((p) => p.other === account)?.name;
+export const attestedName = (account) => state.payments.find((p) => p.other === account && p.name)?.name;
 
 /** The member's own name for an account, or else the one that the committee attests. */
 export const nameOf = (account, attested) => isolated(knownName(account) || attested) || account;
@@ -56,7 +56,7 @@ export const brand = (title, detail) =>
 export const verdict = (tone, picture, title, ...rest) =>
   h(`div.verdict.${tone}`, {}, h("span.badge", {}, icon(picture)), h("h2", {}, title), rest);
 
-export const paymentTitle = ({ kind, other, name }) => (kind === "spend" ? nameOf(other, name) : (t.kinds[kind] ?? t.kinds.other));
+export const paymentTitle = ({ kind, other, name, unproven }) => (unproven ? other : kind === "spend" ? nameOf(other, name) : (t.kinds[kind] ?? t.kinds.other));
 
 /** What a payment was for. The reference of one that the cooperative made good, or took back, is the unpaid payment's number. */
 export const purpose = ({ kind, refund, note }) =>
@@ -102,8 +102,9 @@ const reasonsToGiveBack = { carry: "setting", cap: "setting", held: "away", barr
 export function badNews() {
   const words = ({ kind, why, amount, other }) => {
     if (kind === "gave_back") return widgets.notice("info", t.news.gaveBack(t.news.why[reasonsToGiveBack[why] ?? "sharing"]));
+    if (kind === "refused" && ["forged", "unknown_device"].includes(why)) return widgets.notice("bad", t.news.unproven(money(amount)), " ", explain(why));
     return widgets.notice("bad", t.news[kind](money(amount), nameOf(other, attestedName(other))), " ", explain(why));
   };
-  const { notices } = state;
-  return notices.length > 0 && [notices.map(words), form({ label: t.news.seen, style: "", submit: () => change("seen", { notices }) })];
+  const { notices, shown } = state;
+  return notices.length > 0 && [notices.map(words), form({ label: t.news.seen, style: "", submit: () => change("seen", shown) })];
 }

@@ -97,7 +97,7 @@ function details(p, signal, watch) {
       ),
       p.request && p.note && h("p.small.soft", {}, t.till.noteStays),
       refund,
-      p.kind === "spend" && link(`rename/${id}`, ".plain", t.payment.rename),
+      p.kind === "spend" && !p.unproven && link(`rename/${id}`, ".plain", t.payment.rename),
     ],
   };
 }

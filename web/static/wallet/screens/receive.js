@@ -36,11 +36,15 @@ export function showRequest(request, signal) {
 /** When both phones have signal, the payment reaches the account by itself and needs no receipt. */
 async function noticePayment(request, signal) {
   const answers = () => state.payments.filter((p) => p.incoming && p.request === request.reference);
-  const earlier = answers().map((p) => p.id);
+  const number = (p) => p.id.replace(/b+$/, ""); // the b comes and goes, if another receipt has the same number
+  const sum = (payments) => payments.reduce((total, p) => total + p.amount, 0);
+  const earlier = answers().map(number);
   onChange(() => {
-    const parts = answers().filter((p) => p.status === "confirmed" && !earlier.includes(p.id));
-    const amount = parts.reduce((sum, p) => sum + p.amount, 0);
+    const parts = answers().filter((p) => p.status === "confirmed" && !earlier.includes(number(p)));
+    const amount = sum(parts);
     if (!parts.length || amount < request.amount) return;
+    // The rest does not end a sale whose earlier parts are in doubt.
+    if (sum(answers().filter((p) => ["saved", "confirmed"].includes(p.status))) < request.whole) return;
     present(kept, { ...parts[0], amount, from: parts[0].other, confirmed: true, request });
     call("counted", { payments: parts }).catch(reportError);
   }, signal);
@@ -85,14 +89,14 @@ const nextCustomer = (request, style = ".primary") =>
   h(`button.button${style}`, { onclick: () => go(request ? "getPaid" : "scanReceipt") }, t.receive.nextCustomer);
 
 function kept(received, signal) {
-  const { amount, from, name, time, pending, unasked, needsPayer, confirmed, request } = received;
+  const { amount, from, name, time, pending, unproven, unasked, needsPayer, confirmed, request } = received;
   const doubt = (pending || needsPayer) && doubtOf(pending);
   // Being confirmed does not show that a receipt is new, unless it answers the request that was just made.
   const settles = doubt === "yourTerms" || (doubt === "cannotCheck" && request && !unasked);
   if (settles) whenConfirmed(received, () => present(kept, { ...received, pending: "", needsPayer: false, confirmed: true }), signal);
   const warning = doubt ? t.receive.pending : unasked && t.receive.unasked;
   const look = warning ? ["warn", "alert", warning] : ["good", "check", t.receive.goodDetail];
-  const detail = `${t.receive.from(nameOf(from, name))} · ${moment(time)}`;
+  const detail = `${t.receive.from(unproven ? from : nameOf(from, name))} · ${moment(time)}`;
   return {
     title: t.till.title,
     body: [
@@ -129,7 +133,7 @@ function inParts(received, signal) {
       outcome(...look, h("p.figure", {}, money(due || paid + pending)), h("p.soft", {}, words.sum(money(amount), money(paid), money(asked), parts))),
       paid > asked && notice("warn", t.problems.overpaid(money(paid - asked))),
       doubtful && notice("warn", pending > 0 && `${words.pending(money(pending))} `, t.problems[doubtOf(why)]),
-      due > 0 && h("button.button.primary", { onclick: () => present(showRequest, next) }, words.askRest),
+      due > 0 && h("button.button.primary", { onclick: () => present(showRequest, { ...next, whole: asked }) }, words.askRest),
       nextCustomer(request, due > 0 ? "" : ".primary"),
       link("home", ".plain", t.done),
     ],
