@@ -6,13 +6,15 @@ Status: fixed
 
 **Cause.** The key is kept in the keyring, which `SetLock` wrote afresh, and it was not encrypted.
 
-**Fix.** Every version of the keyring carries it, encrypted under the key of the records. A tab also cannot overwrite one that another tab has saved since it looked.
+**Fix.** Every version of the keyring carries it, and one with a lock has it encrypted under the key of the records. A tab also cannot overwrite one that another tab has saved since it looked.
 
 **Tests.**
 
 - `TestLong_SettingALockLosesNoNewRecoveryKey`
 - `TestLong_ALockedWalletKeepsNoNewRecoveryKeyInClear`
-- `TestTheRecoveryKeyOutlivesEveryChangeOfLockAndIsNeverInClear`
+- `TestTheRecoveryKeyOutlivesEveryChangeOfLockAndIsHiddenByEach`
 - `TestATabCannotOverwriteARecoveryKeyThatItHasNotSeen`
 
 **Cost.** The keyring's format changed.
+
+**On the way.** The first fix encrypted it with no lock too. That hid nothing, since the key lay beside it, and it blinded the tests that search a phone's files for a recovery key. One of them said so.

@@ -73,13 +73,14 @@ type Lock struct {
 // A keyring has the key in clear, or else sealed to the lock.
 type keyring struct {
 	Clear  []byte `json:"clear,omitzero"`
-	Purged []byte `json:"purged,omitzero"` // encrypted; see Vault.Purged
+	Purged string `json:"purged,omitzero"` // see Vault.Purged
 
 	Lock   Lock               `json:"lock,omitzero"`
 	Salt   []byte             `json:"salt,omitzero"`
 	Rounds int                `json:"rounds,omitzero"`
 	Check  protocol.PublicKey `json:"check,omitzero"`
 	ByLock []byte             `json:"by_lock,omitzero"`
+	Hidden []byte             `json:"hidden,omitzero"` // in place of Purged, encrypted under the key
 }
 
 // A Secret sets a lock, or opens one. The zero Secret stands for no lock.
@@ -213,11 +214,16 @@ func (v *Vault) SetLock(s Secret, recovery protocol.PublicKey) error {
 	}
 	key := v.key.Load()
 	return v.change(func(ring *keyring) (bool, error) {
-		*ring = keyring{Purged: ring.Purged, Lock: s.lock(), Salt: []byte(rand.Text()), Rounds: rounds, Check: key.Public()}
+		record, err := ring.record(key[:])
+		if err != nil {
+			return false, err
+		}
+		*ring = keyring{Lock: s.lock(), Salt: []byte(rand.Text()), Rounds: rounds, Check: key.Public()}
 		if ring.Lock.Kind == "" {
-			*ring = keyring{Purged: ring.Purged, Clear: key[:]}
+			*ring = keyring{Clear: key[:], Purged: string(record)}
 			return true, nil
 		}
+		ring.keep(key[:], record)
 		opener, err := v.opener(ring, s)
 		if err == nil {
 			ring.ByLock, err = key.Wrap(opener.Public())

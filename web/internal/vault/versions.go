@@ -95,39 +95,51 @@ func (v *Vault) Purged() device.Storage { return &purged{vault: v} }
 type purged struct {
 	vault  *Vault
 	locked bool
-	sealed []byte // as Lock found it
+	seen   []byte // as Lock found it
 }
 
 func (p *purged) Lock() (records [][]byte, changed bool, err error) {
-	err = p.vault.change(func(ring *keyring) (bool, error) {
-		if p.sealed = ring.Purged; p.sealed == nil {
-			return false, nil
-		}
-		record, err := p.cipher().Open(nil, nil, p.sealed, nil)
-		records = [][]byte{record}
+	err = p.vault.change(func(ring *keyring) (_ bool, err error) {
+		p.seen, err = ring.record(p.vault.Key())
 		return false, err
 	})
 	p.locked = err == nil
-	return records, true, err
+	return [][]byte{p.seen}, true, err
 }
 
 func (p *purged) Replace(record []byte) error {
 	return p.vault.change(func(ring *keyring) (bool, error) {
-		if p.locked && !bytes.Equal(ring.Purged, p.sealed) {
-			return false, errors.New("another tab has changed the recovery key; try again")
+		if kept, err := ring.record(p.vault.Key()); err != nil || p.locked && !bytes.Equal(kept, p.seen) {
+			return false, cmp.Or(err, errors.New("another tab has changed the recovery key; try again"))
 		}
-		ring.Purged = p.cipher().Seal(nil, nil, record, nil)
-		p.sealed = ring.Purged
+		ring.keep(p.vault.Key(), record)
+		p.seen = record
 		return true, nil
 	})
-}
-
-func (p *purged) cipher() cipher.AEAD {
-	block, _ := aes.NewCipher(p.vault.Key()) // the key has 32 bytes
-	aead, _ := cipher.NewGCMWithRandomNonce(block)
-	return aead
 }
 
 func (*purged) Append([]byte) error { return errors.ErrUnsupported }
 
 func (p *purged) Unlock() { p.locked = false }
+
+// keep encrypts the purged record, unless the key lies in clear beside it.
+func (r *keyring) keep(key, record []byte) {
+	if r.Clear != nil {
+		r.Purged = string(record)
+	} else {
+		r.Hidden = cipherOf(key).Seal(nil, nil, record, nil)
+	}
+}
+
+func (r *keyring) record(key []byte) ([]byte, error) {
+	if r.Hidden == nil {
+		return []byte(r.Purged), nil
+	}
+	return cipherOf(key).Open(nil, nil, r.Hidden, nil)
+}
+
+func cipherOf(key []byte) cipher.AEAD {
+	block, _ := aes.NewCipher(key) // it has 32 bytes
+	aead, _ := cipher.NewGCMWithRandomNonce(block)
+	return aead
+}
