@@ -53,5 +53,4 @@ func TestAStallShowsItsNameStatesItsTermsAndKnowsStoppedDevices(t *testing.T) {
 	w.says(w.text("receive --device till %s", large), "Pending", "terms")
 
 	w.says(w.text("terms --device till --most 0"), "no payment until it is confirmed")
-	w.refused("bad_amount", "terms --device till --age 0s")
 }

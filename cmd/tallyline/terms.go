@@ -29,9 +29,6 @@ until it has synced. A receipt that does not meet them is kept as pending.`,
 	return offline(cmd, func(d *device.Device, _ []string) (cli.Result, error) {
 		t := device.Terms{Most: protocol.Amount(most), Age: protocol.PeriodOf(time.Duration(age))}
 		t.Nothing = most == 0 && cmd.Flags().Changed("most")
-		if age == 0 && cmd.Flags().Changed("age") {
-			return nil, cli.Errorf(protocol.BadAmount, "terms need an age of a minute or more; leave --age out for no limit")
-		}
 		return terms(t), d.SetTerms(t)
 	})
 }
