@@ -201,6 +201,12 @@ func (d *database) Errorf(format string, args ...any) {
 
 // Fatalf must not return, and a panic in one of Pebble's goroutines would end the process.
 func (d *database) Fatalf(format string, args ...any) {
-	d.giveUp(fmt.Errorf(format, args...))
+	err := fmt.Errorf(format, args...)
+	for _, arg := range args { // Pebble formats the cause with %v, which would hide a full disk.
+		if cause, ok := arg.(error); ok && isDiskFailure(cause) {
+			err = fmt.Errorf("%v: %w", err, cause)
+		}
+	}
+	d.giveUp(err)
 	select {}
 }

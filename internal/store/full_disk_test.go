@@ -1,0 +1,51 @@
+package store
+
+import (
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/ledger"
+)
+
+// systemd starts a node again while its disk is still full. That must not be taken for damage: no checkpoint can be
+// used without the index, so the node would replay the archive from block 1, which takes half an hour for each year.
+func TestAStartOnAFullDiskKeepsTheIndexAndTheCheckpoints(t *testing.T) {
+	s, good := theStory(), vfs.NewCrashableMem()
+	require.NoError(t, s.run(good, top, ignore))
+	options := func(fsys vfs.FS) Options { return Options{FS: fsys, Log: slog.New(slog.DiscardHandler)} }
+	for at, reached := int64(1), true; reached; at++ {
+		mem := good.CrashClone(vfs.CrashCloneCfg{})
+		var writes atomic.Int64
+		var refused atomic.Value
+		full := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind != errorfs.OpFileWrite && op.Kind != errorfs.OpFileWriteAt || writes.Add(1) < at {
+				return nil // A full disk still lets files be removed.
+			}
+			refused.CompareAndSwap(nil, strings.TrimPrefix(op.Path, folder))
+			return syscall.ENOSPC
+		}))
+		if store, err := Open(folder, options(full)); err == nil {
+			_ = store.Close()
+		}
+		if reached = refused.Load() != nil; !reached {
+			break
+		}
+		t.Run(fmt.Sprint("full at ", refused.Load()), func(t *testing.T) {
+			store, err := Open(folder, options(mem.CrashClone(vfs.CrashCloneCfg{})))
+			require.NoError(t, err)
+			defer store.Close()
+			replayed := 0
+			_, err = store.Load(t.Context(), Source{Charter: s.Charter, Verifiers: s.Verifiers, Replayed: func(*ledger.Ledger, *ledger.Applied) { replayed++ }})
+			require.NoError(t, err)
+			require.Equal(t, top%7, replayed, "blocks replayed once there is room")
+		})
+	}
+}
