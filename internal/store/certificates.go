@@ -162,7 +162,7 @@ func (s *Store) NextCertificate(from uint64) (*protocol.Certificate, error) {
 // maxBytes, and fill a quarter of a reply if they can, since the peer treats a shorter reply as a liar's.
 func (s *Store) RunTo(ledger protocol.Hash, last uint64, maxBytes int) (previous protocol.Hash, blocks [][]byte, err error) {
 	for size := 0; last > 0 && last <= s.Height() && size < maxBytes/4 && len(blocks) < MaxSpanBlocks/4; {
-		before, earlier, err := s.runFromCertificate(ledger, last, maxBytes-size, MaxSpanBlocks-len(blocks))
+		before, earlier, err := s.runFromCertificate(ledger, last, uint64(len(blocks)), maxBytes-size, MaxSpanBlocks-len(blocks))
 		if err != nil || len(earlier) == 0 {
 			if len(blocks) > 0 {
 				break // The archive is damaged further back.
@@ -177,9 +177,11 @@ func (s *Store) RunTo(ledger protocol.Hash, last uint64, maxBytes int) (previous
 	return previous, blocks, nil
 }
 
-// runFromCertificate is the part of a run that goes back no further than the last certificate below its end.
-func (s *Store) runFromCertificate(ledger protocol.Hash, last uint64, maxBytes, maxBlocks int) (previous protocol.Hash, blocks [][]byte, err error) {
-	start, err := s.archive.CertificateUpTo(last - 1)
+// runFromCertificate is the part of a run that goes back skip blocks from its end, and on to the certificate before that.
+// RunTo doubles its steps so, since a quiet ledger has a certificate for every other block. A step skips no further
+// than its volume's start, because the earlier blocks may be large.
+func (s *Store) runFromCertificate(ledger protocol.Hash, last, skip uint64, maxBytes, maxBlocks int) (previous protocol.Hash, blocks [][]byte, err error) {
+	start, err := s.archive.CertificateUpTo(last - 1 - min(skip, last-s.archive.VolumeStart(last)))
 	if previous = ledger; err == nil && start.Height > 0 {
 		var certificate *protocol.Certificate
 		if certificate, err = protocol.DecodeCertificate(start.Data); err == nil {

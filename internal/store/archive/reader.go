@@ -111,6 +111,12 @@ func (r *Reader) Height() uint64 {
 	return r.height
 }
 
+// VolumeStart returns the first height of the volume that holds a height.
+func (r *Reader) VolumeStart(height uint64) uint64 {
+	first, _ := r.volumeOf(height)
+	return first
+}
+
 // volumeOf returns the heights that belong in the same volume as the given one.
 func (r *Reader) volumeOf(height uint64) (first, last uint64) {
 	r.mu.Lock()
