@@ -91,11 +91,13 @@ func (n *News) learn(reply [][]byte) error {
 	if len(reply) == 0 {
 		return errMalformed
 	}
-	roster, err := Follow(n.Roster, reply[1:])
-	if err != nil {
-		return err
+	for i := 1; i < len(reply); i++ { // One that this build cannot read must not hide the change of rules before it.
+		roster, err := Follow(n.Roster, reply[i:i+1])
+		if err != nil {
+			return err
+		}
+		n.Roster = roster
 	}
-	n.Roster = roster
 	if len(reply[0]) == 0 {
 		return nil
 	}
@@ -103,7 +105,7 @@ func (n *News) learn(reply [][]byte) error {
 	if err != nil || certificate.Outcome.Height <= n.Height() {
 		return err
 	}
-	if err := roster.VerifyCertificate(certificate); err != nil {
+	if err := n.Roster.VerifyCertificate(certificate); err != nil {
 		return err
 	}
 	n.Certificate = certificate

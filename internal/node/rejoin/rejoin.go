@@ -94,11 +94,14 @@ func (r *Rejoiner) FetchBlock(ctx context.Context, height uint64) ([]byte, error
 	return r.Peers.Block(ctx, r.Members.Roster().Committee(), height)
 }
 
-// HearFromEnough waits until 2f other nodes of the newest committee have answered.
+// HearFromEnough waits until 2f other nodes of the newest committee have answered. It fails if this build lacks its rules.
 func (r *Rejoiner) HearFromEnough(ctx context.Context) (news catchup.News, err error) {
 	defer time.AfterFunc(time.Second, func() { r.Log.Info("waiting to hear from enough of the committee") }).Stop()
 	for err == nil && !news.Enough {
-		if err = r.archiveHandovers(); err == nil {
+		if roster := r.Members.Roster(); roster.Outdated() { // This build may be unable to read any more news.
+			_, err = roster.BlockVerifier(roster.Epoch())
+		}
+		if err = cmp.Or(err, r.archiveHandovers()); err == nil {
 			news, err = r.Members.Hear(ctx, r.Members.Roster(), func(news catchup.News) bool { return news.Enough })
 		}
 	}

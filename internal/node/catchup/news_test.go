@@ -1,0 +1,37 @@
+package catchup
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A node on the old build is away while the rules go to version 2, and while a second handover sets a bylaw that only
+// version 2 has. It must learn of the first from the same reply.
+func TestAnOldNodeHearsOfNewRulesThoughItCannotReadALaterHandover(t *testing.T) {
+	var handovers []protocol.Confirmation
+	reply := [][]byte{nil}
+	for epoch, extension := range []protocol.Extension{"", protocol.Extension("").With(2, []byte("a new bylaw"))} {
+		h := protocol.Confirmation{Result: protocol.Result{Committee: fixture.Committee(uint32(epoch)+1, 7), Extension: extension}}
+		h.Result.Committee.Rules = protocol.NewestRules + 1
+		h.Certificate = coop.Certify(protocol.Outcome{Epoch: uint32(epoch), Height: uint64(epoch) + 1, Results: h.Path.Root(h.Result.Leaf())}, 5, handovers...)
+		handovers, reply = append(handovers, h), append(reply, h.Encode())
+	}
+	_, err := coop.Roster.Follow(handovers...)
+	require.Equal(t, protocol.ErrNewer, err, "both handovers are true")
+
+	members, ctx := link(t, coop.Roster, asSent)
+	for _, m := range members[1:] {
+		m.mesh.Serve(TopicNews, func(context.Context, peer.ID, []byte) ([]byte, error) { return Pack(reply), nil })
+	}
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	news := NewPeers(members[0].mesh, func(peer.ID) { t.Error("nobody lied") }).Listen(ctx, coop.Roster, func(news News) bool { return news.Enough })
+	require.True(t, news.Roster.Outdated(), "it knows only of epoch %d", news.Roster.Epoch())
+}
