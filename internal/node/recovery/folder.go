@@ -1,7 +1,10 @@
 package recovery
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"errors"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -9,6 +12,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -142,26 +146,61 @@ func loadProof(h *home.Home) (*protocol.Certificate, error) {
 	return protocol.DecodeCertificate(data)
 }
 
-// saveHistory keeps the blocks that lead from the node's archive to an outcome.
-func saveHistory(h *home.Home, last protocol.Hash, blocks [][]byte) error {
-	return historyFormat.WriteFile(disk.OS, historyPath(h, last), catchup.Pack(blocks))
+// draftPath is where the blocks of a node's offer lie while they are checked.
+func draftPath(h *home.Home, from peer.ID) string {
+	return filepath.Join(h.RecoveryDir(), hex.EncodeToString(from[:])+".offer")
 }
 
-// adopted returns the blocks that lead from the end of a node's archive to a handover, if the node
-// voted for them. Otherwise it must fetch them from those that did.
-func adopted(h *home.Home, roster *protocol.Roster, epoch uint32, height uint64, previous protocol.Hash) []*protocol.Block {
-	last := roster.HandoversSince(epoch)[0].Outcome.Hash(roster.Ledger)
-	packed, _ := historyFormat.ReadFile(disk.OS, historyPath(h, last)) // After any failure, the check below finds no history.
-	saved, _ := catchup.Unpack(packed)
-	var blocks []*protocol.Block
-	for _, raw := range saved {
-		if block, err := protocol.DecodeBlock(raw); err == nil && block.Height > height {
-			outcome := block.Outcome(roster.Ledger, previous)
-			blocks, previous = append(blocks, block), outcome.Hash(roster.Ledger)
+// saveBlocks writes the encoded blocks that produce passes to keep, each after its length. It writes no file if produce fails.
+func saveBlocks(path string, produce func(keep func([]byte) error) error) error {
+	return historyFormat.Save(disk.OS, path, func(w io.Writer) error {
+		return produce(func(raw []byte) error {
+			_, err := w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(raw))), raw...))
+			return err
+		})
+	})
+}
+
+// keepHistory keeps a draft as the blocks that lead from the node's archive to an outcome.
+func keepHistory(h *home.Home, last protocol.Hash, draft string) error {
+	if err := disk.OS.Rename(draft, historyPath(h, last)); err != nil {
+		return err
+	}
+	return disk.SyncFolder(disk.OS, h.RecoveryDir())
+}
+
+// readHistory shows visit the kept blocks above a height that lead to an outcome, one at a time.
+func readHistory(h *home.Home, last protocol.Hash, above uint64, visit func(*protocol.Block) error) error {
+	return historyFormat.Load(disk.OS, historyPath(h, last), func(r io.Reader) error {
+		for {
+			var size uint32
+			if err := binary.Read(r, binary.BigEndian, &size); err == io.EOF {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			raw := make([]byte, size) // The file's checksum vouches for it.
+			if _, err := io.ReadFull(r, raw); err != nil {
+				return err
+			}
+			block, err := protocol.DecodeBlock(raw)
+			if err == nil && block.Height > above {
+				err = visit(block)
+			}
+			if err != nil {
+				return err
+			}
 		}
-	}
-	if previous != last {
+	})
+}
+
+// hasHistory reports whether the node has kept the blocks that lead from the end of its archive to an outcome, as it
+// has if it voted for them. Otherwise it must fetch them from those that did.
+func hasHistory(h *home.Home, ledger protocol.Hash, from catchup.Point, last protocol.Hash) bool {
+	previous := from.Outcome
+	err := readHistory(h, last, from.Height, func(block *protocol.Block) error {
+		previous = block.OutcomeHash(ledger, previous)
 		return nil
-	}
-	return blocks
+	})
+	return err == nil && previous == last
 }

@@ -11,6 +11,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -44,17 +45,21 @@ func (r *run) offer() error {
 	}
 	block := own.Block.Encode()
 	r.mesh.Serve(topicOffer, func(context.Context, peer.ID, []byte) ([]byte, error) { return block, nil })
-	return r.vote(own, [][]byte{block})
+	draft := draftPath(r.Home, r.mesh.Self())
+	if err := saveBlocks(draft, func(keep func([]byte) error) error { return keep(block) }); err != nil {
+		return err
+	}
+	return r.vote(own, draft)
 }
 
-// vote signs a history's nomination, once the blocks that it adds to the archive are on disk.
-func (r *run) vote(handover *ledger.Applied, blocks [][]byte) error {
+// vote signs a history's nomination, once the draft of the blocks that it adds to the archive is safely in its place.
+func (r *run) vote(handover *ledger.Applied, draft string) error {
 	m := &protocol.Nomination{Handover: *handover.Handover(protocol.Certificate{Outcome: handover.Outcome}), Archives: r.Order.Action.Archives}
 	if !r.Intact() && len(m.Archives) == 0 || !r.begin(m) {
-		return nil
+		return disk.OS.Remove(draft)
 	}
 	last := handover.Outcome.Hash(r.Roster.Ledger)
-	if err := saveHistory(r.Home, last, blocks); err != nil {
+	if err := keepHistory(r.Home, last, draft); err != nil {
 		return err
 	}
 	r.Log.Info("voting for a history", "height", handover.Outcome.Height, "outcome", last.ShortHash())
@@ -97,14 +102,19 @@ func (r *run) review(ctx context.Context, from peer.ID) error {
 		if err != nil || bytes.Equal(offer, judged) {
 			continue
 		}
-		handover, blocks, err := r.replay(ctx, from, offer)
-		if err == nil || err == errShort {
+		var handover *ledger.Applied
+		draft := draftPath(r.Home, from)
+		err = saveBlocks(draft, func(keep func([]byte) error) (err error) {
+			handover, err = r.replay(ctx, from, offer, keep)
+			return err
+		})
+		if err == nil || errors.Is(err, errShort) {
 			judged = offer
 		} else if ctx.Err() == nil {
 			r.Log.Warn("passing over a peer's history for now", "peer", from, "error", err)
 		}
 		if err == nil {
-			if err := r.vote(handover, blocks); err != nil {
+			if err := r.vote(handover, draft); err != nil {
 				return err
 			}
 			throttle.Sleep(ctx, afterVote)
@@ -125,15 +135,16 @@ var errShort = errors.New("it lacks blocks that this node has")
 
 // replay fetches what an offer has beyond this node's archive, and checks all of it: no certificate
 // vouches for these blocks, so a liar may have made them up. If they pass, they hold only commands
-// that their senders signed, in a sequence that a proposer could have chosen.
-func (r *run) replay(ctx context.Context, from peer.ID, offer []byte) (applied *ledger.Applied, blocks [][]byte, err error) {
+// that their senders signed, in a sequence that a proposer could have chosen. They may be too many
+// for memory, so each goes to keep.
+func (r *run) replay(ctx context.Context, from peer.ID, offer []byte, keep func([]byte) error) (applied *ledger.Applied, err error) {
 	last, err := protocol.DecodeBlock(offer)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	l, size := r.fork(), 0
+	l, count, size := r.fork(), 0, 0
 	if last.Height <= l.Height() {
-		return nil, nil, errShort
+		return nil, errShort
 	}
 	latest := r.latestAfter(l.Time())
 	for l.Height() < last.Height {
@@ -145,20 +156,23 @@ func (r *run) replay(ctx context.Context, from peer.ID, offer []byte) (applied *
 			applied, err = r.replayBlock(l, raw, latest)
 		}
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		if blocks, size = append(blocks, raw), size+len(raw); len(blocks) > MaxBlocks || size > r.room() {
-			return nil, nil, errors.New("it is too far ahead")
+		if count, size = count+1, size+len(raw); count > MaxBlocks || size > r.room() {
+			return nil, errors.New("it is too far ahead")
+		}
+		if err := keep(raw); err != nil {
+			return nil, err
 		}
 	}
 	if applied.Committee == nil {
-		return nil, nil, errors.New("it does not end in a handover")
+		return nil, errors.New("it does not end in a handover")
 	}
 	// Clearances lapse by the ledger's time, which has stood still: the nodes that they vouch for may be long gone.
 	if !reflect.DeepEqual(applied.Committee, r.Roster.Committee().Next()) {
 		err = r.Running(ctx, applied.Committee)
 	}
-	return applied, blocks, err
+	return applied, err
 }
 
 func (r *run) room() int {

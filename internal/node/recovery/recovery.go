@@ -316,11 +316,18 @@ func (r *Recovery) adoptHistory(ctx context.Context) error {
 	if tip.Epoch >= roster.Epoch() {
 		return nil
 	}
-	blocks := adopted(r.host.Home, roster, tip.Epoch, tip.Height, tip.Outcome)
-	if blocks == nil {
+	handover := &roster.HandoversSince(tip.Epoch)[0].Certificate
+	last := handover.Outcome.Hash(roster.Ledger)
+	if !hasHistory(r.host.Home, roster.Ledger, tip.Point, last) {
 		return nil
 	}
-	return r.host.Replay(ctx, &catchup.Span{Blocks: blocks, Certificate: &roster.HandoversSince(tip.Epoch)[0].Certificate})
+	return readHistory(r.host.Home, last, tip.Height, func(block *protocol.Block) error {
+		span := &catchup.Span{Blocks: []*protocol.Block{block}}
+		if block.Height == handover.Outcome.Height {
+			span.Certificate = handover
+		}
+		return r.host.Replay(ctx, span)
+	})
 }
 
 // DropLeftovers cuts off a node's last blocks if a recovery has left them out; none of them can have been confirmed.

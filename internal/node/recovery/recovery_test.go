@@ -72,8 +72,7 @@ func review(t *testing.T, own, offered *history) (*ledger.Applied, error) {
 		Order: &Order{Order: &protocol.Order{Action: protocol.Action{Lead: protocol.PeriodOf(own.lead)}}},
 		Peers: catchup.NewPeers(meshes[0], func(peer.ID) {}), Log: slog.New(slog.DiscardHandler),
 	}}
-	handover, _, err := r.replay(context.Background(), meshes[1].Self(), offered.blocks[len(offered.blocks)-1].Encode())
-	return handover, err
+	return r.replay(context.Background(), meshes[1].Self(), offered.blocks[len(offered.blocks)-1].Encode(), func([]byte) error { return nil })
 }
 
 func TestANodeVotesOnlyForASoundHistoryWithAllOfItsOwnBlocks(t *testing.T) {
