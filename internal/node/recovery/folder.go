@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
@@ -36,6 +37,20 @@ type Order struct {
 
 // Epoch is the one that the order ends.
 func (o *Order) Epoch() uint32 { return o.Action.Committee.Epoch - 1 }
+
+// isDisowned reports whether a roster shows that the stewards of the order's epoch have not signed it. If the roster
+// ends before that epoch, the signers may be stewards who are yet to come, unless they are ones who have gone.
+func (o *Order) isDisowned(roster *protocol.Roster) bool {
+	if roster.Epoch() >= o.Epoch() {
+		return !roster.CommitteeOf(o.Epoch()).Authorize(o.Order)
+	}
+	for epoch := range roster.Epoch() {
+		if roster.CommitteeOf(epoch).Authorize(o.Order) {
+			return !roster.Committee().Authorize(o.Order)
+		}
+	}
+	return false
+}
 
 const orderSuffix, rollbackFile = ".order", "rollback"
 
@@ -94,6 +109,8 @@ func loadOrder(h *home.Home, ledger protocol.Hash) (*Order, error) {
 	data, err := orderFormat.ReadFile(disk.OS, orders(h).Path(slices.Max(epochs)))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
+	} else if errors.Is(err, disk.ErrDamaged) { // The node may have left its epoch, so it cannot go on without the order.
+		return nil, fmt.Errorf("%w; give the node the order to recover again, with --restored if it had that", err)
 	} else if err != nil {
 		return nil, err
 	}

@@ -107,6 +107,10 @@ func Open(host Host) (r *Recovery, err error) {
 		return nil, err
 	}
 	proof, err := loadProof(host.Home)
+	if errors.Is(err, disk.ErrDamaged) { // If it still counts, the peers have stopped too, and send theirs again.
+		host.Log.Warn("passing over a damaged proof of a rollback", "error", err)
+		return r, nil
+	}
 	r.proof.Store(proof)
 	return r, err
 }
@@ -187,11 +191,22 @@ func (r *Recovery) Finish(ctx context.Context) error {
 // engine still abstains if a peer shows it a vote of its own.
 func (r *Recovery) leaveEpoch(ctx context.Context) (catchup.News, error) {
 	epoch := r.order.Epoch()
-	news, err := r.host.HearFromEnough(ctx)
+	news, err := r.hearFromEnough(ctx)
 	if now := r.host.Roster().Epoch(); err != nil || now < epoch || now > epoch+1 {
 		return news, err
 	}
 	return news, consensus.Begin(r.host.Home.EngineDir(), r.host.Mesh.Self(), uint64(epoch)+1)
+}
+
+// hearFromEnough also drops the order if the peers show that it is not the stewards'. A node that had lost its
+// handovers may have been given one by stewards who have since been removed.
+func (r *Recovery) hearFromEnough(ctx context.Context) (catchup.News, error) {
+	news, err := r.host.HearFromEnough(ctx)
+	if err != nil || r.handoverIn(r.order) != nil || !r.order.isDisowned(r.host.Roster()) {
+		return news, err
+	}
+	dropped := errors.Join(disk.OS.Remove(orders(r.host.Home).Path(uint64(r.order.Epoch()))), disk.SyncFolder(disk.OS, r.host.Home.RecoveryDir()))
+	return news, cmp.Or(dropped, fmt.Errorf("%w: it has dropped an order to recover that the present stewards have not signed", ErrStartOver))
 }
 
 // tryRecovery fetches what is certified and then, if that is nearly everything, joins in choosing a history.
