@@ -30,6 +30,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/replica"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -179,7 +180,21 @@ func (n *Node) work(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	n.queries.ServeCosigning(ctx)
 	group.Go(func() error { return n.serve(ctx) })
-	group.Go(func() error { return n.takePart(ctx) })
+	group.Go(func() error {
+		err := n.takePart(ctx)
+		if ctx.Err() == nil { // A lost handover may be what has stopped it.
+			err = cmp.Or(n.reconsider(ctx), err)
+		}
+		return err
+	})
+	group.Go(func() error {
+		for throttle.Sleep(ctx, time.Second) == nil {
+			if err := n.reconsider(ctx); err != nil {
+				return err
+			}
+		}
+		return ctx.Err()
+	})
 	group.Go(func() error { return n.recovery.WatchForOrder(ctx) })
 	group.Go(func() error { return n.recovery.Spread(ctx) })
 	group.Go(func() error { return n.monitor.Run(ctx) })
@@ -196,6 +211,14 @@ func (n *Node) work(ctx context.Context) error {
 		}
 	})
 	return group.Wait()
+}
+
+// reconsider has the node start over if it has been shown a handover that its peers gave up.
+func (n *Node) reconsider(ctx context.Context) error {
+	if changed, err := n.members.Reconsider(ctx); err != nil || !changed {
+		return err
+	}
+	return fmt.Errorf("%w: it was shown a handover that was lost, and its peers follow another", recovery.ErrStartOver)
 }
 
 // takePart is the node's life once its ports and its store are open.

@@ -112,8 +112,14 @@ func checkSpan(roster *protocol.Roster, previous protocol.Hash, parts [][]byte) 
 	}
 	if protocol.CodeOf(err) == protocol.UnknownCommittee {
 		return nil, 0, ErrNoneHas // the news brings the handover
-	} else if err != nil || len(parts) == 1 {
+	} else if err != nil {
 		return span, 0, err
+	}
+	// Before an accepted loss there may be certificates for two histories, and only the handovers tell them apart.
+	if o := span.Certificate.Outcome; roster.LossAcceptedSince(o.Epoch) && roster.HandoversSince(o.Epoch)[0].Outcome != o {
+		return &Span{Certificate: &roster.HandoversSince(o.Epoch)[0].Certificate}, 0, nil
+	} else if len(parts) == 1 {
+		return span, 0, nil
 	}
 	span.Blocks, bytes, err = checkChain(roster.Ledger, previous, parts[1:], span.Certificate.Outcome.Hash(roster.Ledger))
 	return span, bytes, err

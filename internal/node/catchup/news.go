@@ -102,8 +102,11 @@ func (n *News) learn(reply [][]byte) error {
 		return nil
 	}
 	certificate, err := protocol.DecodeCertificate(reply[0])
-	if err != nil || certificate.Outcome.Height <= n.Height() {
+	if err != nil {
 		return err
+	}
+	if certificate.Outcome.Height <= n.Height() { // A peer that has followed other handovers must not count as heard.
+		return n.Roster.VerifyVotes(certificate)
 	}
 	if err := n.Roster.VerifyCertificate(certificate); err != nil {
 		return err

@@ -25,6 +25,8 @@ const (
 	// TopicNews takes an epoch and a height. The reply is the highest certificate, then the handovers since that epoch. It
 	// waits until there is such a handover, or a certificate that high.
 	TopicNews peer.Topic = "news"
+	// TopicHandovers takes an epoch. The reply is the handovers since that epoch, at once.
+	TopicHandovers peer.Topic = "handovers"
 	// TopicSpan takes a height. The reply is a certificate, then the blocks from that height up to it; or, if they would
 	// not fit, the nearest certificate alone.
 	TopicSpan peer.Topic = "span"
@@ -54,6 +56,12 @@ func Serve(mesh *peer.Mesh, archive *store.Store, roster func() *protocol.Roster
 	s := &Server{store: archive, roster: roster, eager: eager}
 	s.changed.Store(new(make(chan struct{})))
 	serve(mesh, TopicNews, 2, s.news)
+	serve(mesh, TopicHandovers, 1, func(_ context.Context, args []uint64) (reply [][]byte, _ error) {
+		for _, handover := range roster().HandoversSince(uint32(args[0])) {
+			reply = append(reply, handover.Encode())
+		}
+		return reply, nil
+	})
 	serve(mesh, TopicSpan, 1, s.span)
 	serve(mesh, TopicRun, 1, func(_ context.Context, args []uint64) ([][]byte, error) {
 		previous, blocks, err := archive.RunTo(roster().Ledger, args[0], spanBytes)

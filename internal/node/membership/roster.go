@@ -1,6 +1,7 @@
 // Package membership knows which nodes make up the committee, and carries out changes to it.
 //
 //	roster.go     the handovers that a node has followed, and its links to the peers that they name
+//	rival.go      a node gives up a handover that was lost in a rollback
 //	clearance.go  2f+1 present nodes must clear an order to change the committee
 //	probe.go      each of them first checks that the new nodes are ready
 package membership

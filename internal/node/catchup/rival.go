@@ -1,0 +1,60 @@
+package catchup
+
+import (
+	"context"
+	"slices"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// Rival asks the peers whether a roster's handovers since an epoch are the ones that they follow. A handover that was
+// lost in a rollback verifies for ever, so a liar can show it to a node that lacks the true one.
+//
+// It returns the roster up to a rival handover, or nil. More peers must follow that than follow all of this roster,
+// and they must include more than f nodes of one committee: any since that epoch, or one of also.
+func (p *Peers) Rival(ctx context.Context, roster *protocol.Roster, epoch uint32, also ...*protocol.Committee) *protocol.Roster {
+	followers, rivals, agreeing := map[protocol.Hash][]protocol.PublicKey{}, []*protocol.Roster(nil), 0
+	for from, handovers := range p.askAll(ctx, TopicHandovers, uint64(epoch)) {
+		if rival, agrees := compare(roster, epoch, handovers); agrees {
+			agreeing++
+		} else if rival != nil {
+			id := rival.EpochID(rival.Epoch())
+			followers[id], rivals = append(followers[id], protocol.PublicKey(from)), append(rivals, rival)
+		}
+	}
+	committees := slices.Clone(also)
+	for e := epoch; e <= roster.Epoch(); e++ {
+		committees = append(committees, roster.CommitteeOf(e))
+	}
+	for _, rival := range rivals {
+		keys := followers[rival.EpochID(rival.Epoch())]
+		if len(keys) > agreeing && slices.ContainsFunc(committees, func(c *protocol.Committee) bool { return includeAnHonestNode(keys, c) }) {
+			return rival
+		}
+	}
+	return nil
+}
+
+// compare returns the roster up to a peer's first handover that differs, if that verifies, or whether the peer has them all.
+func compare(roster *protocol.Roster, epoch uint32, handovers [][]byte) (rival *protocol.Roster, agrees bool) {
+	for i, ours := range roster.HandoversSince(epoch) {
+		if i == len(handovers) {
+			return nil, false
+		}
+		if theirs, err := protocol.DecodeConfirmation(handovers[i]); err != nil || theirs.Outcome != ours.Outcome {
+			rival, _ = Follow(roster.Until(ours.Outcome.Epoch), handovers[i:i+1]) // nil unless it verifies
+			return rival, false
+		}
+	}
+	return nil, true
+}
+
+func includeAnHonestNode(keys []protocol.PublicKey, committee *protocol.Committee) bool {
+	seated := 0
+	for _, key := range keys {
+		if committee.Index(key) >= 0 {
+			seated++
+		}
+	}
+	return seated > committee.F()
+}
