@@ -4,8 +4,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"os"
 	"syscall"
 	"testing"
+
+	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 // up runs a small committee in the folder coop until stop is called, and counts its demo accounts.
@@ -52,4 +56,28 @@ func TestCommitteeFoundedWithoutADemoNeverGetsOne(t *testing.T) {
 		stop()
 		w.equal("demo accounts", demo, 0)
 	}
+}
+
+func TestLong_UpResumesACommitteeFromWhichNodesWereRemoved(t *testing.T) {
+	w, port := emptyWorld(t)
+	_, stop := w.up(fmt.Sprint("--no-demo --nodes 7 --port ", port))
+	w.operate(0, "tallyline committee change --charter coop/charter.json --key coop/steward.key --timeout 100s --remove node4 --remove node5 --remove node6")
+	stop()
+	_, stop = w.up("--nodes 7")
+	stop()
+}
+
+func TestUpFoundsAgainAfterAFoundingThatWasCutOffAndRemovesNoOtherKeys(t *testing.T) {
+	w, port := emptyWorld(t)
+	func() {
+		defer func() { _ = recover() }()
+		_, _ = local.Create(local.Spec{Dir: w.path("coop"), Port: port, Nodes: 4, Amend: func(*protocol.Charter) { panic("killed") }})
+	}()
+	_, stop := w.up(fmt.Sprint("--no-demo --port ", port))
+	stop()
+
+	w.check(os.Remove(w.path("coop/charter.json")))
+	w.equal("without its charter", w.operate(1, "tallyline-node up --dir coop --port %d", port).Error, "file_exists")
+	_, err := os.Stat(w.path("coop/nodes/0/node.key"))
+	w.check(err)
 }

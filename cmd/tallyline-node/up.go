@@ -8,15 +8,18 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/protocol"
 	"ferrowmere.coop/tallyline/web"
 )
@@ -140,9 +143,26 @@ func create(spec local.Spec, withDemo bool) (*local.Committee, error) {
 	return committee, os.MkdirAll(demoDir(committee), 0o700)
 }
 
+// seatsIn returns what tells whether a node is in the newest committee that any of the folders knows of.
+func seatsIn(committee *local.Committee) func(*local.Node) bool {
+	var newest atomic.Pointer[protocol.Roster]
+	newest.Store(committee.Roster)
+	looking := &rate.Sometimes{Interval: time.Second} // The nodes may yet finish a handover.
+	return func(node *local.Node) bool {
+		looking.Do(func() {
+			for _, other := range committee.Nodes {
+				if roster, err := membership.LoadRoster(other.Home); err == nil && roster.Epoch() > newest.Load().Epoch() {
+					newest.Store(roster)
+				}
+			}
+		})
+		return newest.Load().Committee().Index(node.PublicKey()) >= 0
+	}
+}
+
 // start starts the nodes, and has the steward do what the options ask for.
 func start(ctx context.Context, committee *local.Committee, o upOptions, setReserve bool) (*ready, error) {
-	if err := committee.Start(ctx); err != nil {
+	if err := committee.StartSeated(ctx, seatsIn(committee)); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, setUpTimeout)

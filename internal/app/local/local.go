@@ -16,11 +16,13 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -78,6 +80,11 @@ func Create(spec Spec) (c *Committee, err error) {
 
 // found writes the charter last: a folder with one is complete.
 func (c *Committee) found(spec Spec, size int) (err error) {
+	unlock, err := c.beginFounding()
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	if _, c.Steward, err = ed25519.GenerateKey(nil); err != nil {
 		return err
 	}
@@ -105,7 +112,41 @@ func (c *Committee) found(spec Spec, size int) (err error) {
 			return err
 		}
 	}
-	return home.WriteJSON(c.CharterFile(), charter)
+	if err := home.WriteJSON(c.foundingFile(), charter); err != nil {
+		return err
+	}
+	if err := os.Rename(c.foundingFile(), c.CharterFile()); err != nil {
+		return err
+	}
+	return disk.SyncFolder(disk.OS, c.Dir)
+}
+
+// foundingFile is written first, and becomes the charter. While it is there, the folder's keys have never been used.
+func (c *Committee) foundingFile() string { return c.CharterFile() + ".founding" }
+
+// beginFounding locks the folder, and clears away a founding that was cut off. It removes no other keys.
+func (c *Committee) beginFounding() (unlock func() error, err error) {
+	if err := disk.MakeFolder(disk.OS, c.Dir); err != nil {
+		return nil, err
+	}
+	folder, err := os.Open(c.Dir)
+	if err != nil {
+		return nil, err
+	}
+	nodes := filepath.Dir(c.nodeDir(0))
+	switch err = syscall.Flock(int(folder.Fd()), syscall.LOCK_EX); {
+	case err != nil:
+	case exists(c.foundingFile()) && !exists(c.CharterFile()):
+		err = errors.Join(os.RemoveAll(c.StewardFile()), os.RemoveAll(nodes))
+	case exists(c.CharterFile()) || exists(c.StewardFile()) || exists(nodes):
+		err = protocol.Errorf("file_exists", "%s has a committee's keys already; choose a new folder", c.Dir)
+	default:
+		err = home.WriteJSON(c.foundingFile(), "this committee is being founded")
+	}
+	if err != nil {
+		return nil, errors.Join(err, folder.Close())
+	}
+	return folder.Close, nil
 }
 
 func draftCharter(lifetime time.Duration, steward ed25519.PrivateKey, seal protocol.SealSecret) *protocol.Charter {
@@ -208,6 +249,11 @@ func (c *Committee) StewardFile() string { return filepath.Join(c.Dir, "steward.
 
 // Start starts every node that is not running, and waits until all are ready.
 func (c *Committee) Start(ctx context.Context) error {
+	return c.StartSeated(ctx, func(*Node) bool { return true })
+}
+
+// StartSeated is Start for a committee that may have changed. A node with no seat is never ready, and need only run.
+func (c *Committee) StartSeated(ctx context.Context, seated func(*Node) bool) error {
 	for _, node := range c.Nodes {
 		if err := node.Start(); err != nil {
 			return err
@@ -216,7 +262,9 @@ func (c *Committee) Start(ctx context.Context) error {
 	// The first to fail ends the wait: the others may need it for a quorum.
 	group, ctx := errgroup.WithContext(ctx)
 	for _, node := range c.Nodes {
-		group.Go(func() error { return node.WaitReady(ctx) })
+		group.Go(func() error {
+			return node.waitUntil(ctx, func() bool { return node.answers(ctx, "/readyz") || !seated(node) && node.answers(ctx, "/healthz") })
+		})
 	}
 	return group.Wait()
 }

@@ -157,8 +157,12 @@ func (n *Node) WaitReady(ctx context.Context) error { return n.waitFor(ctx, "/re
 func (n *Node) WaitStarted(ctx context.Context) error { return n.waitFor(ctx, "/healthz") }
 
 func (n *Node) waitFor(ctx context.Context, path string) error {
+	return n.waitUntil(ctx, func() bool { return n.answers(ctx, path) })
+}
+
+func (n *Node) waitUntil(ctx context.Context, done func() bool) error {
 	exited := n.Exited()
-	for !n.answers(ctx, path) {
+	for !done() {
 		select {
 		case <-exited:
 			return n.failure(errors.New("it stopped"))
