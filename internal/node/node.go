@@ -237,6 +237,7 @@ func (n *Node) takePart(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		n.members.NoteCaughtUp()
 		if err := n.pipeline.RunSession(ctx, floor); errors.Is(err, consensus.ErrBehind) {
 			n.waiting.Do(func() { n.config.Log.Warn("going back to the archives", "reason", err) })
 		} else if err != nil {

@@ -5,6 +5,7 @@
 //	config.json   where it listens
 //	card.json     its name, public keys and addresses
 //	charter.json  the ledger's founding charter
+//	peers.json    the committee that it last took part in
 //	data/         everything else
 package home
 
@@ -37,7 +38,7 @@ type Config struct {
 	// such as a private network's or a tunnel's.
 	Dial map[string]string `json:"dial,omitempty"`
 	// Seeds are present nodes to ask for the handovers, by key and peer
-	// address. A node that starts empty needs them once the charter's own
+	// address. A new node needs them once the charter's own
 	// nodes have all left or moved.
 	Seeds map[protocol.PublicKey]string `json:"seeds,omitempty"`
 }
@@ -118,6 +119,10 @@ func (h *Home) CharterFile() string { return filepath.Join(h.Dir, "charter.json"
 
 // CardFile has the node's name, public keys and addresses, as its operator first gave them.
 func (h *Home) CardFile() string { return filepath.Join(h.Dir, "card.json") }
+
+// PeersFile names the committee that the node last took part in. It is not kept with
+// the data, since a node that is wiped needs somebody to ask for the handovers.
+func (h *Home) PeersFile() string { return filepath.Join(h.Dir, "peers.json") }
 
 // ACMEDir holds the web certificates that an authority has issued. It rations
 // them, so they are not kept with the data, which may be wiped.

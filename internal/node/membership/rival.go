@@ -1,6 +1,10 @@
 package membership
 
-import "context"
+import (
+	"context"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
 
 // Reconsider gives up handovers that the node's archive does not bear out, if its peers follow others. It
 // reports whether it has: the node must then start over, with the handovers that are on its disk.
@@ -15,7 +19,11 @@ func (m *Membership) Reconsider(ctx context.Context) (changed bool, err error) {
 	if settled >= roster.Epoch() {
 		return false, nil
 	}
-	rival := m.peers.Rival(ctx, roster, settled)
+	var also []*protocol.Committee
+	if former := m.former.Load(); former != nil {
+		also = append(also, former.committee())
+	}
+	rival := m.peers.Rival(ctx, roster, settled, also...)
 	if rival == nil {
 		return false, nil
 	}

@@ -1,6 +1,7 @@
 // Package membership knows which nodes make up the committee, and carries out changes to it.
 //
 //	roster.go     the handovers that a node has followed, and its links to the peers that they name
+//	former.go     a node that has lost its data still knows whom to ask
 //	rival.go      a node gives up a handover that was lost in a rollback
 //	clearance.go  2f+1 present nodes must clear an order to change the committee
 //	probe.go      each of them first checks that the new nodes are ready
@@ -34,7 +35,8 @@ type Membership struct {
 	log     *slog.Logger
 
 	roster    atomic.Pointer[protocol.Roster]
-	following chan struct{} // one goroutine at a time changes the roster
+	former    atomic.Pointer[formerPeers] // nil once the node has caught up
+	following chan struct{}               // one goroutine at a time changes the roster
 
 	// Set by Connect.
 	mesh   *peer.Mesh
@@ -46,6 +48,7 @@ type Membership struct {
 func New(folder *home.Home, roster *protocol.Roster, r *replica.Replica, log *slog.Logger) *Membership {
 	m := &Membership{home: folder, key: folder.PublicKey(), replica: r, log: log, following: make(chan struct{}, 1)}
 	m.roster.Store(roster)
+	m.former.Store(loadFormerPeers(folder))
 	return m
 }
 
@@ -170,6 +173,7 @@ func (m *Membership) linkPeers() {
 			addresses[peer.ID(node.Key)] = m.dialled(node.Peer)
 		}
 	}
+	m.addFormerPeers(addresses, roster.Epoch())
 	for key, address := range config.Seeds {
 		addresses[peer.ID(key)] = address
 	}
