@@ -123,15 +123,37 @@ func (d *database) open() error {
 		},
 	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	// One compaction runs at a time, so the scheduler need not look now and then whether it may allow more.
+	scheduler := &heldScheduler{ConcurrencyLimitScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
+	options.Experimental.CompactionScheduler = scheduler
 	return d.unlessStuck(func() (err error) {
 		if d.DB, err = pebble.Open(d.folder, options); err != nil || d.readOnly {
 			return err
 		}
+		scheduler.release()
 		if err := d.checkSequence(); err != nil {
 			return errors.Join(err, d.Close())
 		}
 		return nil
 	})
+}
+
+// A heldScheduler takes the one turn to compact for itself, until Pebble is open. If Open fails, as
+// on a full disk, it frees what a compaction that it has begun is using, and that compaction panics.
+type heldScheduler struct {
+	*pebble.ConcurrencyLimitScheduler
+	held pebble.CompactionGrantHandle
+}
+
+func (s *heldScheduler) Register(goroutines int, db pebble.DBForCompaction) {
+	s.ConcurrencyLimitScheduler.Register(goroutines, db)
+	_, s.held = s.TrySchedule()
+}
+
+func (s *heldScheduler) release() {
+	if s.held != nil {
+		s.held.Done()
+	}
 }
 
 // checkSequence notices a manifest that was cut short after its list of tables. Pebble takes that for a
