@@ -72,20 +72,29 @@ func (c *Client) awaitEpoch(ctx context.Context, epoch uint32) error {
 	}
 }
 
+// MaxDrafts bounds how often one call gives an order afresh, since each try counts against the key's quota.
+const MaxDrafts = 8
+
 // Order drafts an order, signs it with keys and submits it. It is dated by the
 // committee's time, so this machine's clock does not matter.
+//
+// An order that is superseded is drafted again: its giver is still here, and so has the last word.
 func (c *Client) Order(ctx context.Context, action protocol.Action, keys ...ed25519.PrivateKey) (protocol.Result, error) {
 	now, err := c.Recent(ctx)
 	if err != nil {
 		return protocol.Result{}, err
 	}
-	order := protocol.NewOrder(action, now.Time.Add(OrderLife))
-	for _, key := range keys {
-		order.Sign(c.Roster().Ledger, key)
+	for drafts := 1; ; drafts, now = drafts+1, c.Newest() {
+		order := protocol.NewOrder(action, now.Time.Add(OrderLife))
+		order.Seen = now.Point()
+		for _, key := range keys {
+			order.Sign(c.Roster().Ledger, key)
+		}
+		f, err := c.SubmitOrder(ctx, order, keys...)
+		if f == nil {
+			return protocol.Result{}, err
+		} else if f.Result.Code != protocol.Superseded || drafts == MaxDrafts {
+			return f.Result, err
+		}
 	}
-	f, err := c.SubmitOrder(ctx, order, keys...)
-	if f == nil {
-		return protocol.Result{}, err
-	}
-	return f.Result, err
 }

@@ -31,7 +31,8 @@ func TestDuesPayForALeaversDebtAndForACheatedPayee(t *testing.T) {
 	spend := fmt.Sprintf("%d:%d", cheated.Device, cheated.Seq)
 	w.refused("not_owed", "cooperative make-good STEWARD %s 20.00 %s", shop, spend)
 	w.do("cooperative make-good STEWARD %s 3.00 %s", victim, spend)
-	w.refused("not_owed", "cooperative make-good STEWARD %s 3.00 %s", victim, spend)
+	w.says(w.text("cooperative make-good STEWARD %s 3.00 %s --json", victim, spend), `"repeated":true`)
+	w.refused("not_owed", "cooperative make-good STEWARD %s 2.00 %s", victim, spend)
 
 	w.refused("not_closed", "account write-off STEWARD %s 1.00", ada)
 	w.do("account close STEWARD %s", ada)
@@ -116,11 +117,11 @@ func TestLong_APayOutThatTimesOutIsMadeOnceWhenItIsTriedAgain(t *testing.T) {
 	w.do("levy set STEWARD --monthly 0")
 	w.Nodes[2].Pause()
 	w.Nodes[3].Pause()
-	w.refused("unavailable", "cooperative pay STEWARD %s 30 --timeout 10s", shop)
+	w.refused("unavailable", "cooperative pay STEWARD %s 30 --ref may --timeout 10s", shop)
 	w.Nodes[2].Resume()
 	w.Nodes[3].Resume()
-	w.do("cooperative pay STEWARD %s 30 --timeout 100s", shop)
-	w.do("cooperative pay STEWARD %s 30", shop) // on purpose
+	w.do("cooperative pay STEWARD %s 30 --ref may --timeout 100s", shop)
+	w.do("cooperative pay STEWARD %s 30 --ref june", shop) // on purpose
 	w.equal("the shop's balance", w.balance("shop").Balance, 60_00)
 }
 
@@ -136,5 +137,5 @@ func TestLong_ALeaversExpiredGrantComesBackAndIsPaidOut(t *testing.T) {
 		w.do("sync --device phone")
 		return w.balance("leaver").Escrow == 0
 	})
-	w.do("cooperative pay STEWARD %s 60.00 --from %s", heir, leaver)
+	w.do("cooperative pay STEWARD %s 60.00 --ref estate --from %s", heir, leaver)
 }

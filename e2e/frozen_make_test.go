@@ -167,7 +167,7 @@ func (h *history) makeDevice(name string, m *household) {
 // order has an action signed by some keys, or else by the stewards.
 func (h *history) order(want p.Code, action p.Action, keys ...ed25519.PrivateKey) p.Result {
 	h.Helper()
-	return h.expect(want, h.coop.Order(action, h.now+1000, keys...))
+	return h.expect(want, h.coop.OrderAfter(h.ledger.Point(), action, h.now+1000, keys...))
 }
 
 type household struct {

@@ -60,8 +60,8 @@ func (h *history) membersOrders() {
 	h.order(p.UnknownAccount, p.Action{Kind: p.Suspend, Account: m.id + 1})
 	h.order(p.NotAllowed, p.Action{Kind: p.Suspend, Account: p.Reserve})
 	h.order(p.UnknownDevice, p.Action{Kind: p.ReportLost, Account: m.id, Device: till.Device + 1})
-	h.expect(p.OK, h.coop.Order(p.Action{Kind: p.Resume, Account: m.id}, h.now.Add(p.MaxOrderLife)))
-	h.expect(p.OrderExpired, h.coop.Order(p.Action{Kind: p.Resume, Account: m.id}, h.now.Add(p.MaxOrderLife+1)))
+	h.expect(p.OK, h.coop.OrderAfter(h.ledger.Point(), p.Action{Kind: p.Resume, Account: m.id}, h.now.Add(p.MaxOrderLife)))
+	h.expect(p.OrderExpired, h.coop.OrderAfter(h.ledger.Point(), p.Action{Kind: p.Resume, Account: m.id}, h.now.Add(p.MaxOrderLife+1)))
 }
 
 func (h *history) invitations() {
@@ -82,10 +82,10 @@ func (h *history) quotas() {
 	h.order(p.TooManyDevices, add, m.recovery)
 	for added := (p.Result{Device: m.phones[0].Device}); added.Code == p.OK; {
 		add.Key, add.Replaces = fixture.Public(fmt.Sprint("after ", added.Device)), []p.DeviceID{added.Device}
-		added = h.block(h.coop.Order(add, h.now+1000, m.recovery))
+		added = h.block(h.coop.OrderAfter(h.ledger.Point(), add, h.now+1000, m.recovery))
 	}
 	for refusal := p.OrderExpired; refusal == p.OrderExpired; {
-		refusal = h.block(h.coop.Order(p.Action{Kind: p.Pause, Account: m.id}, h.now.Add(2*p.MaxOrderLife), m.recovery)).Code
+		refusal = h.block(h.coop.OrderAfter(h.ledger.Point(), p.Action{Kind: p.Pause, Account: m.id}, h.now.Add(2*p.MaxOrderLife), m.recovery)).Code
 	}
 }
 
@@ -348,6 +348,7 @@ func (h *history) inbox() {
 	steward := p.PublicKeyOf(h.Steward)
 	draft := func(life p.Time) (*p.Order, p.Action) {
 		o := p.NewOrder(p.Action{Kind: p.DismissClerk}, h.now+life)
+		o.Seen = h.ledger.Point()
 		o.Sign(h.Roster.Ledger, h.Steward)
 		return o, p.Action{Kind: p.Propose, Key: steward, Batch: p.BatchOf(h.Roster.Ledger, []*p.Order{o}), Proposed: p.Command{Order: o}.Encode(h.Roster.Ledger)}
 	}
@@ -404,6 +405,10 @@ func (h *history) cooperative() {
 	h.order(p.OK, writeOff)
 	h.order(p.NoFunds, p.Action{Kind: p.PayOut, To: seller.id, Amount: p.MaxAmount})
 	h.order(p.OK, p.Action{Kind: p.PayOut, To: seller.id, Amount: 1_00, Ref: "rent"})
+	h.order(p.Repeated, p.Action{Kind: p.PayOut, To: seller.id, Amount: 1_00, Ref: "rent"})
+	h.order(p.NameUsed, p.Action{Kind: p.PayOut, To: seller.id, Amount: 2_00, Ref: "rent"})
+	h.expect(p.Superseded, h.coop.Order(p.Action{Kind: p.SetLevy}, h.now+1000))
+	h.order(p.OK, p.Action{Kind: p.KeepCommittee})
 
 	twin.pay(seller.id, 1, 21)
 	twin.sync(p.Forked, 0)

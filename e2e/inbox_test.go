@@ -82,7 +82,7 @@ func TestAProposalOutlivesNodesAndIsCarriedOutOnce(t *testing.T) {
 	w.stands(writeOff, "refused")
 }
 
-func TestLong_ProposalsAreWithdrawnSignedOfflineAndOutliveTheirStewards(t *testing.T) {
+func TestLong_ProposalsAreWithdrawnSignedOfflineAndEndWithTheirStewards(t *testing.T) {
 	w := twoOfThree(t)
 	fund := w.do("reserve fund %s 50 --propose", asAda).Proposal
 	w.do("order list STEWARD %s --save fund.json", fund)
@@ -109,9 +109,10 @@ func TestLong_ProposalsAreWithdrawnSignedOfflineAndOutliveTheirStewards(t *testi
 	w.stands(change, "done")
 	w.stands(members, "done")
 	w.stands(overtaken, "refused")
-	w.stands(bens, "withdrawn")
-	w.equal("with a removed steward's signature", w.do("order approve %s %s", asAda, bens).State, "waiting")
-	w.equal("with the new steward's", w.do("order approve CHARTER --key dara.key %s", bens).State, "done")
+	w.stands(bens, "refused")
+	w.refused("superseded", "order approve %s %s", asAda, bens)
+	again := w.do("reserve fund %s 70 --propose", asAda).Proposal
+	w.equal("with the new steward's signature", w.do("order approve CHARTER --key dara.key %s", again).State, "done")
 }
 
 func TestTheClerkOpensAccountsAloneUntilDismissed(t *testing.T) {

@@ -28,15 +28,15 @@ func TestLong_AnOrderWhoseAnswerCannotBeWrittenCountsOnceUnderAnyNameForItsKey(t
 	shop := w.member("shop", "0")
 	w.do("levy set STEWARD --monthly 100 --now")
 	w.do("levy set STEWARD --monthly 0")
-	w.unheard("cooperative pay STEWARD " + shop + " 1")
-	w.do("cooperative pay STEWARD %s 1", shop)
+	w.unheard("cooperative pay STEWARD " + shop + " 1 --ref a")
+	w.do("cooperative pay STEWARD %s 1 --ref a", shop)
 	w.equal("the balance after an answer that was not written", w.balance("shop").Balance, 1_00)
 
 	w.check(os.Symlink(w.StewardFile(), w.path("link.key")))
-	w.withheld("late.json", "cooperative pay STEWARD %s 10", shop)
+	w.withheld("late.json", "cooperative pay STEWARD %s 10 --ref b", shop)
 	w.do("order submit CHARTER late.json")
 	before := w.balance("shop").Balance
-	w.do("cooperative pay CHARTER --key link.key %s 10", shop)
+	w.do("cooperative pay CHARTER --key link.key %s 10 --ref b", shop)
 	w.equal("what a second try through a link paid", w.balance("shop").Balance-before, 0)
 }
 
@@ -53,7 +53,7 @@ func TestLong_AProposalThatIsRunAgainSaysWhatIsTrueNow(t *testing.T) {
 	}
 	propose := func(line string) reply {
 		w.unheard(line + " --propose")
-		return w.do("order propose STEWARD %s", w.unanswered()[0])
+		return w.do("%s --propose", line)
 	}
 	for _, c := range cases {
 		approve(propose(c[0]))
@@ -61,11 +61,10 @@ func TestLong_AProposalThatIsRunAgainSaysWhatIsTrueNow(t *testing.T) {
 		w.equal("after its opposite, "+c[0], w.do("%s --propose", c[0]).State, "waiting")
 	}
 
-	pay := "cooperative pay STEWARD " + shop + " 1"
+	pay := "cooperative pay STEWARD " + shop + " 1 --ref a"
 	propose(pay)
 	w.says(w.text("%s --propose --json", pay), `"repeated":true`)
 	w.do("order withdraw STEWARD %s", propose(pay).Proposal)
-	w.refused("withdrawn", "%s --propose", pay)
 	w.equal("the proposal after that", w.do("%s --propose", pay).State, "waiting")
 }
 
@@ -117,6 +116,6 @@ func TestLong_ACommandThatIsKilledOnceItsNewKeyIsWrittenCanBeRunAgain(t *testing
 	}
 	w.do("balance CHARTER --recovery x.key")
 	w.equal("the accounts", w.do("overview STEWARD").Accounts, 2)
-	left, _ := filepath.Glob(w.path("*.unanswered"))
-	w.equal("orders left", append(left, w.unanswered()...), "[]")
+	left, _ := filepath.Glob(w.path("*.order"))
+	w.equal("orders left", left, "[]")
 }

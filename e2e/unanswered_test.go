@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,22 +13,11 @@ import (
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
 
-// unanswered lists the orders that wait beside the steward's key.
-func (w *world) unanswered() []string {
-	paths, _ := filepath.Glob(w.StewardFile() + ".*.unanswered")
-	return paths
-}
-
-// withheld runs a command while no node is up, and copies its order to a file, as a lying node might have kept it.
+// withheld writes a command's signed order to a file, as a lying node might have kept it.
 func (w *world) withheld(file, format string, args ...any) {
 	w.Helper()
-	w.Stop()
-	w.refused("unavailable", format+" --timeout 1s", args...)
-	if len(w.unanswered()) != 1 {
-		w.Fatalf("unanswered orders: %v", w.unanswered())
-	}
-	w.write(file, string(fixture.Must(os.ReadFile(w.unanswered()[0]))))
-	w.restart()
+	_ = os.Remove(w.path(file))
+	w.do(format+" --draft "+file, args...)
 }
 
 func TestLong_EveryCommandThatTimesOutOrIsKilledCountsOnceWhenItIsRunAgain(t *testing.T) {
@@ -35,19 +25,27 @@ func TestLong_EveryCommandThatTimesOutOrIsKilledCountsOnceWhenItIsRunAgain(t *te
 	const both = "STEWARD --key ada.key"
 	shop := w.do("account open %s --name shop --limit 0 --recovery shop.key", both).Account
 	w.do("account open %s --name rich --limit 1000 --recovery rich.key", both)
-	w.do("levy set %s --monthly 100 --now", both)
+	w.do("levy set %s --monthly 100 --now --ref first", both)
 	w.write("limits.csv", "account,limit\n"+shop+",5\n")
 	w.do("charter keygen --name kit --key kit.key --card kit.json")
 	commands := []string{
 		"levy set KEYS --monthly 100 --now",
-		"cooperative pay KEYS " + shop + " 10",
+		"cooperative pay KEYS " + shop + " 10 --ref a",
 		"account open KEYS --name farm --limit 0 --recovery farm.key",
-		"cooperative pay KEYS " + shop + " 1 --propose",
-		"cooperative pay STEWARD " + shop + " 2 --propose",
+		"cooperative pay KEYS " + shop + " 1 --ref b --propose",
+		"cooperative pay STEWARD " + shop + " 2 --ref c --propose",
 		"account limit STEWARD --account " + shop + " 3 --propose",
 		"account limits STEWARD limits.csv --propose",
 		"account open STEWARD --name mill --limit 0 --recovery mill.key --propose",
 		"clerk appoint STEWARD --limit 1 --accounts 1 kit.json --propose",
+	}
+	// The first try of each that can be drafted has reached a node, which delivers it as far as its signatures take it.
+	var held []string
+	for i, line := range commands {
+		if !strings.Contains(line, "account open") {
+			held = append(held, fmt.Sprint(i, ".json"))
+			w.withheld(held[len(held)-1], "%s", strings.TrimSuffix(strings.Replace(line, "KEYS", both, 1), " --propose"))
+		}
 	}
 	for _, node := range w.Nodes[1:] {
 		node.Pause()
@@ -64,19 +62,19 @@ func TestLong_EveryCommandThatTimesOutOrIsKilledCountsOnceWhenItIsRunAgain(t *te
 	for _, node := range w.Nodes[1:] {
 		node.Resume()
 	}
-	for _, path := range w.unanswered() { // Each arrives, as far as its signatures take it.
+	for _, path := range held {
 		w.do("order propose STEWARD %s --timeout 100s", path)
 	}
 	for _, line := range commands {
 		w.do("%s --timeout 100s", strings.Replace(line, "KEYS", "CHARTER --key ada.key --key "+w.StewardFile(), 1))
 	}
-	w.equal("proposals", strings.Count(w.text("order list STEWARD"), "Proposal "), len(commands))
+	w.equal("proposals that still wait", strings.Count(w.text("order list STEWARD"), ": waiting"), 5) // one for each command with a single key
 	w.equal("the accounts", w.do("overview STEWARD").Accounts, 3)
 	w.equal("months charged", strings.Count(w.text("statement CHARTER --recovery rich.key --json"), `"dues"`), 2)
 	paid := func() int { return strings.Count(w.text("statement CHARTER --recovery shop.key --json"), `"pay_out"`) }
 	w.equal("pay-outs", paid(), 2)
-	w.equal("orders left beside the key", w.unanswered(), "[]")
-	w.do("cooperative pay %s %s 10", both, shop)
+	w.equal("orders left beside the keys", fixture.Must(filepath.Glob(w.path("*.order"))), []string{w.path("mill.key.order")}) // which waits
+	w.do("cooperative pay %s %s 10 --ref d", both, shop)
 	w.equal("pay-outs, with one more on purpose", paid(), 3)
 }
 
@@ -88,7 +86,7 @@ func TestLong_AnUnansweredOrderCannotUndoALaterOne(t *testing.T) {
 	for _, later := range []string{limit + " 100", "account limits STEWARD limits.csv"} {
 		w.withheld("late.json", "%s 900", limit)
 		w.do("%s", later)
-		w.do("order submit CHARTER late.json")
+		w.refused("superseded", "order submit CHARTER late.json")
 		w.equal("the limit after "+later, w.balance("shop").Limit, 100_00)
 	}
 
@@ -102,7 +100,7 @@ func TestLong_AnUnansweredOrderCannotUndoALaterOne(t *testing.T) {
 
 func TestLong_AHandoverWhoseCommandIsKilledBeforeItCanSaySoIsMadeOnce(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
-	change := w.command("secret change STEWARD --timeout 100s")
+	change := w.command("periods change STEWARD --advance-percent 7 --timeout 100s")
 	full, stdout, err := os.Pipe() // Nobody reads it, so the command cannot print its answer.
 	w.check(err)
 	defer full.Close()
@@ -114,23 +112,8 @@ func TestLong_AHandoverWhoseCommandIsKilledBeforeItCanSaySoIsMadeOnce(t *testing
 	w.eventually("the handover", func() bool { return w.try("committee show CHARTER").Epoch == 1 })
 	w.check(change.Process.Kill())
 	_ = change.Wait()
-	w.do("secret change STEWARD --timeout 100s")
+	w.do("periods change STEWARD --advance-percent 7 --timeout 100s")
 	w.equal("the epoch", w.do("committee show CHARTER").Epoch, 1)
-}
-
-func TestLong_NextWeeksWageIsNotTakenForASecondTry(t *testing.T) {
-	w := ownWorld(t, local.Spec{Nodes: 4})
-	w.member("ada", "100")
-	pay := "cooperative pay STEWARD " + w.member("shop", "0") + " 30"
-	w.do("levy set STEWARD --monthly 100 --now")
-	w.do("levy set STEWARD --monthly 0")
-	w.withheld("late.json", "%s", pay)
-	w.do("order submit CHARTER late.json")
-	w.check(os.Chtimes(w.unanswered()[0], time.Time{}, time.Now().AddDate(0, 0, -7)))
-	w.refused("done_before", "%s", pay)
-	w.equal("the balance", w.balance("shop").Balance, 30_00)
-	w.do("%s", pay)
-	w.equal("the balance after the second wage", w.balance("shop").Balance, 60_00)
 }
 
 // The steward sees that a wage which timed out has arrived, and later pays another just like it.
@@ -141,7 +124,7 @@ func TestLong_APaymentThatIsTakenForASecondTrySaysSo(t *testing.T) {
 	shop := w.do("account open %s --name shop --limit 0 --recovery shop.key", both).Account
 	w.do("levy set %s --monthly 100 --now", both)
 	w.do("levy set %s --monthly 0", both)
-	pay := "cooperative pay " + both + " " + shop + " 30 --ref wages"
+	pay := "cooperative pay " + both + " " + shop + " 30 --ref week-1"
 	timeOut := func(balance int) {
 		w.Nodes[2].Pause()
 		w.Nodes[3].Pause()
@@ -152,12 +135,13 @@ func TestLong_APaymentThatIsTakenForASecondTrySaysSo(t *testing.T) {
 	}
 
 	timeOut(30_00)
-	w.says(w.text("%s", pay), "finishes an earlier run")
+	w.says(w.text("%s", pay), "done before")
 	w.equal("the balance after a second try", w.balance("shop").Balance, 30_00)
 
+	w.refused("name_used", "%s", strings.Replace(pay, " 30 ", " 31 ", 1))
+
+	pay = strings.Replace(pay, "week-1", "week-2", 1)
 	timeOut(60_00)
-	kept := fixture.Must(filepath.Glob(w.path("ada.key.*.unanswered")))[0]
-	w.check(os.Chtimes(kept, time.Time{}, time.Now().Add(-time.Hour)))
-	w.refused("done_before", "%s", pay)
-	w.equal("the balance an hour later", w.balance("shop").Balance, 60_00)
+	w.says(w.text("%s", pay), "done before")
+	w.equal("the balance after the second wage", w.balance("shop").Balance, 60_00)
 }

@@ -34,6 +34,7 @@ const (
 	AppointClerk     ActionKind = "appoint_clerk"
 	DismissClerk     ActionKind = "dismiss_clerk"
 	ChangeCommittee  ActionKind = "change_committee"
+	KeepCommittee    ActionKind = "keep_committee"
 	Recover          ActionKind = "recover"
 	SetLimits        ActionKind = "set_limits"
 	SetLevy          ActionKind = "set_levy"
@@ -52,8 +53,6 @@ type ActionSpec struct {
 	Since int `json:"-"`
 	// By says who may order it besides the stewards, who may order anything.
 	By Authority `json:"-"`
-	// sets names what it sets, if a later order can set that differently.
-	sets string
 	// says words all that it does, for a steward to read before signing.
 	says func(a *Action) Sentence
 	// lists, if set, has the fields that says only sums up.
@@ -80,27 +79,27 @@ const (
 var ActionSpecs = []ActionSpec{{
 	Kind: OpenAccounts, fields: []field{openingsField}, By: ByClerk, says: sayOpenings, lists: listOpenings,
 }, {
-	Kind: SetLimit, sets: "limit", fields: []field{accountField, amountField}, Button: "Set the limit", Prompt: "New credit limit",
+	Kind: SetLimit, fields: []field{accountField, amountField}, Button: "Set the limit", Prompt: "New credit limit",
 	says: func(a *Action) Sentence { return Sentence{"set the limit of ", a.Account, " to ", a.Amount} },
 }, {
-	Kind: SetAdvanceCap, sets: "advance cap", fields: []field{accountField, amountField}, Button: "Set the cap", Prompt: "Most that may be advanced",
+	Kind: SetAdvanceCap, fields: []field{accountField, amountField}, Button: "Set the cap", Prompt: "Most that may be advanced",
 	says: func(a *Action) Sentence {
 		return Sentence{"let the reserve advance at most ", a.Amount, " to ", a.Account}
 	},
 }, {
-	Kind: Suspend, sets: "standing", fields: []field{accountField}, Button: "Suspend",
+	Kind: Suspend, fields: []field{accountField}, Button: "Suspend",
 	says: func(a *Action) Sentence { return Sentence{"suspend ", a.Account} },
 }, {
-	Kind: Reinstate, sets: "standing", fields: []field{accountField}, Button: "Reinstate",
+	Kind: Reinstate, fields: []field{accountField}, Button: "Reinstate",
 	says: func(a *Action) Sentence { return Sentence{"reinstate ", a.Account, ", and reopen it if it is closed"} },
 }, {
-	Kind: Pause, sets: "pause", fields: []field{accountField}, By: ByRecoveryKey | ByPayingDevice,
+	Kind: Pause, fields: []field{accountField}, By: ByRecoveryKey | ByPayingDevice,
 	says: func(a *Action) Sentence { return Sentence{"pause the refills of ", a.Account} },
 }, {
-	Kind: Resume, sets: "pause", fields: []field{accountField}, By: ByRecoveryKey, Button: "Lift the pause",
+	Kind: Resume, fields: []field{accountField}, By: ByRecoveryKey, Button: "Lift the pause",
 	says: func(a *Action) Sentence { return Sentence{"lift the pause on ", a.Account} },
 }, {
-	Kind: Invite, sets: "recovery key", fields: []field{accountField, keyField}, Button: "Invite again",
+	Kind: Invite, fields: []field{accountField, keyField}, Button: "Invite again",
 	says: func(a *Action) Sentence {
 		return Sentence{"invite ", a.Account, " again, with the key ", a.Key,
 			". The recovery key stops working now, and every other device once the invitation is accepted"}
@@ -111,14 +110,14 @@ var ActionSpecs = []ActionSpec{{
 		return Sentence{"give ", a.Account, " the recovery key ", a.Recovery, ", and ", a.Key, fmt.Sprintf(" as its only device, named %q", a.Name)}
 	},
 }, {
-	Kind: ReplaceRecovery, sets: "recovery key", fields: []field{accountField, keyField}, By: ByRecoveryKey,
+	Kind: ReplaceRecovery, fields: []field{accountField, keyField}, By: ByRecoveryKey,
 	says: func(a *Action) Sentence {
 		return Sentence{"replace the recovery key of ", a.Account, " with the one whose public key is ", a.Key}
 	},
 }, {
 	Kind: AddDevice, fields: []field{accountField, keyField, nameField, replacesField, receiveOnlyField}, By: ByRecoveryKey, says: sayNewDevice,
 }, {
-	Kind: CapDevice, sets: "cap", fields: []field{accountField, deviceField, amountField}, By: ByRecoveryKey,
+	Kind: CapDevice, fields: []field{accountField, deviceField, amountField}, By: ByRecoveryKey,
 	says: func(a *Action) Sentence {
 		if a.Amount == MaxAmount {
 			return Sentence{"lift the cap on device ", a.Device, " of ", a.Account}
@@ -135,7 +134,7 @@ var ActionSpecs = []ActionSpec{{
 		return Sentence{"let ", a.Account, " pay up to ", a.Amount, " of the payments that wait from its device ", a.Device}
 	},
 }, {
-	Kind: SetMain, sets: "main device", fields: []field{accountField, deviceField}, By: ByRecoveryKey | ByPayingDevice,
+	Kind: SetMain, fields: []field{accountField, deviceField}, By: ByRecoveryKey | ByPayingDevice,
 	says: func(a *Action) Sentence { return Sentence{"make device ", a.Device, " the main device of ", a.Account} },
 }, {
 	Kind: Propose, fields: []field{keyField, batchField, proposedField}, By: ByNamedSteward,
@@ -148,27 +147,31 @@ var ActionSpecs = []ActionSpec{{
 		return Sentence{"take the signature of key ", a.Key, " off the orders ", a.Orders}
 	},
 }, {
-	Kind: AppointClerk, sets: "clerk", fields: []field{clerkField}, says: sayClerk,
+	Kind: AppointClerk, fields: []field{clerkField}, says: sayClerk,
 }, {
-	Kind: DismissClerk, sets: "clerk", says: func(*Action) Sentence { return Sentence{"dismiss the clerk, and void the clerk's open invitations"} },
+	Kind: DismissClerk, says: func(*Action) Sentence { return Sentence{"dismiss the clerk, and void the clerk's open invitations"} },
 }, {
 	Kind: ChangeCommittee, fields: []field{committeeField}, lists: listCommittee,
 	says: func(a *Action) Sentence { return a.Committee.changesFrom(new(Committee)) }, // Roster.Describe says less
 }, {
+	Kind: KeepCommittee, says: func(*Action) Sentence {
+		return Sentence{"call off every change of the committee or the bylaws that has been drafted so far"}
+	},
+}, {
 	Kind: Recover, fields: []field{committeeField, archivesField, handoverField, leadField}, says: sayRecovery, lists: listCommittee,
 }, {
-	Kind: SetLimits, sets: "limit", fields: []field{limitsField}, says: sayLimits, lists: listLimits,
+	Kind: SetLimits, fields: []field{limitsField}, says: sayLimits, lists: listLimits,
 }, {
-	Kind: SetLevy, sets: "dues", fields: []field{levyField}, says: sayLevy,
+	Kind: SetLevy, fields: []field{levyField, refField}, says: sayLevy,
 }, {
-	Kind: CloseAccount, sets: "standing", fields: []field{accountField}, Button: "Close the account",
+	Kind: CloseAccount, fields: []field{accountField}, Button: "Close the account",
 	says: func(a *Action) Sentence {
 		return Sentence{"close ", a.Account, ", which ends its credit limit, its refills and its monthly dues"}
 	},
 }, {
-	Kind: WriteOff, fields: []field{accountField, amountField}, Button: "Write off", Prompt: "Advance and debt to write off",
+	Kind: WriteOff, fields: []field{accountField, amountField, refField}, Button: "Write off", Prompt: "Advance and debt to write off",
 	says: func(a *Action) Sentence {
-		return Sentence{"write off ", a.Amount, " that ", a.Account, " owes, at the cooperative's cost, and cancel its unpaid dues"}
+		return append(Sentence{"write off ", a.Amount, " that ", a.Account, " owes, at the cooperative's cost, and cancel its unpaid dues"}, sayRef(a)...)
 	},
 }, {
 	Kind: PayOut, fields: []field{accountField, paymentField, refField}, says: sayPayOut,
@@ -226,25 +229,32 @@ type Action struct {
 	Displaced bool    `json:"displaced,omitzero"`
 }
 
-// OnlySets reports whether doing the action twice in a row is the same as doing it once.
-func (a Action) OnlySets() bool {
-	spec, _ := a.Kind.Spec()
-	return spec.sets != "" && !a.AtOnce && a.Key == PublicKey{} && a.Clerk == Clerk{}
-}
-
-// Overrules reports whether the action sets anything that an earlier one did, so that their sequence matters.
-func (a Action) Overrules(earlier Action) bool {
-	spec, _ := a.Kind.Spec()
-	other, _ := earlier.Kind.Spec()
-	endsLimit := a.Kind == CloseAccount && other.sets == "limit" || earlier.Kind == CloseAccount && spec.sets == "limit"
-	if spec.sets == "" || spec.sets != other.sets && !endsLimit || a.Kind == CapDevice && a.Device != earlier.Device {
-		return false
+// Identity returns a digest of all that the action asks for, and its name. If once is set, the ledger does one thing
+// under that name for ever, whoever orders it and whenever. Otherwise the name is just the digest.
+func (a Action) Identity() (name, terms ShortHash, once bool) {
+	digest := func(a Action) ShortHash { return HashOf(encode(a.walk)).ShortHash() }
+	named := Action{Kind: a.Kind, Ref: a.Ref}
+	switch a.Kind {
+	case PayOut:
+		named.Account, named.To, named.Amount, once = a.Account, a.To, 1, a.Ref != ""
+	case WriteOff:
+		named.Account, once = a.Account, a.Ref != ""
+	case SetLevy:
+		if once = a.Ref != "" && a.AtOnce && a.Levy.Monthly > 0; once {
+			a.Levy.Share = 0 // What happens once is the charge.
+		}
+	case MakeGood:
+		a.Displaced = false
+		named, once = a, true
+	case OpenAccounts:
+		for _, o := range a.Openings {
+			named.Openings, once = append(named.Openings, Opening{Recovery: o.Recovery}), once || o.Recovery != PublicKey{}
+		}
 	}
-	named := map[AccountID]bool{}
-	for _, id := range earlier.Accounts() {
-		named[id] = true
+	if terms = digest(a); !once {
+		return terms, terms, false
 	}
-	return slices.ContainsFunc(a.Accounts(), func(id AccountID) bool { return named[id] })
+	return digest(named), terms, true
 }
 
 // Accounts lists those that the action is about, which for the ledger as a whole is the reserve.

@@ -182,3 +182,8 @@ func (m *Committee) changes(before *Committee) (changes []string) {
 	say(m.Rules != before.Rules, "move the ledger to version %d of the rules, for good", m.Rules)
 	return changes
 }
+
+// SameStewards reports whether the same keys, and as many of them, give orders under both bylaws.
+func (b *Bylaws) SameStewards(other *Bylaws) bool {
+	return b.Threshold == other.Threshold && slices.EqualFunc(b.Stewards, other.Stewards, func(s, t Steward) bool { return s.Key == t.Key })
+}

@@ -87,6 +87,10 @@ func TestEveryVerdictCrossesTheWireAndExplainsItself(t *testing.T) {
 	for _, v := range verdicts[1:] {
 		var got Result
 		require.NoError(t, decode(encode((&Result{Code: v.code}).walk), got.walk))
+		if require.Equal(t, v.code, got.Code); v.code == Repeated { // which is no refusal
+			require.NoError(t, got.Code.Err())
+			continue
+		}
 		require.Equal(t, &Error{Code: v.code, Message: v.message}, got.Code.Err())
 	}
 	for _, later := range []uint64{uint64(len(verdicts)), 1000} {

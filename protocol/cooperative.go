@@ -102,13 +102,20 @@ func sayLevy(a *Action) Sentence {
 	s := append(Sentence{"set every member's dues to "}, a.Levy.Describe()...)
 	switch {
 	case a.Levy.Monthly > 0 && a.AtOnce:
-		return append(s, ", and charge one month now as well as on the first of each month (one more month, on top of any already charged)")
+		s = append(s, ", and charge one month now as well as on the first of each month (one more month, on top of any already charged)")
 	case a.Levy.Monthly > 0:
-		return append(s, ", with the monthly amount due on the first of each month")
+		s = append(s, ", with the monthly amount due on the first of each month")
 	case a.AtOnce:
-		return append(s, ", and charge one month now, which comes to nothing")
+		s = append(s, ", and charge one month now, which comes to nothing")
 	}
-	return s
+	return append(s, sayRef(a)...)
+}
+
+func sayRef(a *Action) Sentence {
+	if a.Ref == "" {
+		return nil
+	}
+	return Sentence{", once under the reference ", quoted(a.Ref)}
 }
 
 func sayLimits(a *Action) Sentence {

@@ -78,6 +78,9 @@ const (
 	StewardsKey       Code = "stewards_key"
 	Closed            Code = "closed"
 	OverBudget        Code = "over_budget"
+	Superseded        Code = "superseded"
+	Repeated          Code = "repeated" // no refusal: it was done before, under the same name
+	NameUsed          Code = "name_used"
 )
 
 // verdicts numbers the ledger's codes on the wire, so it may only be added to.
@@ -103,10 +106,10 @@ var verdicts = []struct {
 	{UnknownDevice, "there is no such device; check its number, or add it again"},
 	{TooManyDevices, "the account has no place for another device; retire one or report it lost"},
 	{AlreadyEnrolled, "that device is already on the account"},
-	{OrderExpired, "the order has expired, or expires more than 30 days ahead; draft it again where the committee can be reached, so that it goes by the ledger's time"},
+	{OrderExpired, "the order has expired, or expires more than 30 days ahead; if it was sent before, look whether it took effect, and otherwise draft it again"},
 	{LedgerFull, "the ledger cannot hold more accounts, devices or credit"},
 	{BadCommittee, "the order does not follow from the present committee and its bylaws, which another order may have changed; draft it again"},
-	{TooManyOrders, "this key has given too many orders lately, and this one may yet take effect before it expires; wait a day, or ask the stewards"},
+	{TooManyOrders, "this key has given too many orders lately, so this one will never take effect; wait a day, or ask the stewards"},
 	{CapReached, "the device has paid all that its cap allows in 24 hours; sync again later, or raise the cap with the recovery key"},
 	{Ahead, "the device has paid from a grant that the committee no longer has; the payments wait until it syncs and the account has the credit"},
 	{ReceiveOnly, "the device was added to take payments only, and never carries credit; pay from another"},
@@ -119,12 +122,15 @@ var verdicts = []struct {
 	{Closed, "the account is closed; reinstate it first"},
 	{TooManyEnrolments, "this recovery key has added as many devices as it ever may, and retiring one does not help; ask the stewards to add the device, or to invite you again"},
 	{OverBudget, "the device has sent more than the committee takes at once; nothing is lost, so sync again in ten minutes"},
+	{Superseded, "since this order was drafted, another has decided the same thing or the stewards have changed, so it will never take effect; give it afresh if you still want it"},
+	{Repeated, ""},
+	{NameUsed, "something else has been done under that reference, or with that recovery key, so this was not; if you mean another, give it a new one"},
 }
 
-// Err explains a verdict of the ledger, or NewerVersion. It is nil for OK.
+// Err explains a verdict of the ledger, or NewerVersion. It is nil for OK and Repeated.
 func (c Code) Err() error {
 	switch c {
-	case OK:
+	case OK, Repeated:
 		return nil
 	case NewerVersion:
 		return &Error{Code: c, Message: "this needs a newer Tallyline; update this one, and keep its data, for nothing is lost"}

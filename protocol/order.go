@@ -23,7 +23,9 @@ const maxSignatures = 2 * MaxStewards
 // an account's recovery key, or of one of its devices. As JSON it is the file
 // that stewards pass around to sign.
 type Order struct {
-	Nonce      ShortHash     `json:"nonce"`
+	Nonce ShortHash `json:"nonce"`
+	// Seen is the newest block that the drafter knew of. The order is void once a later block has decided the same thing.
+	Seen       Point         `json:"seen"`
 	Expires    Time          `json:"expires"`
 	Action     Action        `json:"action"`
 	Signatures []Endorsement `json:"signatures"`
@@ -31,6 +33,22 @@ type Order struct {
 	Submitted  []Clearance `json:"-"`
 	Clearances []Clearance `json:"-"` // only of a change of committee
 }
+
+// A Point is a block's place in the ledger's history. It has the epoch, since heights come again after an accepted loss,
+// and the time, since someone who signs offline can tell whether that has come.
+type Point struct {
+	Epoch  uint32 `json:"epoch"`
+	Height uint64 `json:"height"`
+	Time   Time   `json:"time"`
+}
+
+// After reports whether p is the later, by its place or by its time.
+func (p Point) After(q Point) bool {
+	return p.Epoch > q.Epoch || p.Epoch == q.Epoch && p.Height > q.Height || p.Time > q.Time
+}
+
+// Point returns the place of the outcome's block.
+func (o Outcome) Point() Point { return Point{o.Epoch, o.Height, o.Time} }
 
 // An Endorsement is a signature with the key that made it.
 type Endorsement struct {
@@ -63,7 +81,7 @@ func verifyEndorsements(list []Endorsement, message []byte) error {
 	return nil
 }
 
-// NewOrder drafts an order, with a random nonce and no signature.
+// NewOrder drafts an order, with a random nonce and no signature. Until Seen is set, whatever has ever decided the same thing supersedes it.
 func NewOrder(action Action, expires Time) *Order {
 	o := &Order{Expires: expires, Action: action}
 	rand.Read(o.Nonce[:])
@@ -111,6 +129,9 @@ func (o *Order) message(ledger Hash) []byte { return purpose("order").tagged(led
 
 func (o *Order) walkSigned(c *codec.Codec) {
 	c.Fixed(o.Nonce[:])
+	codec.Number(c, &o.Seen.Epoch)
+	codec.Number(c, &o.Seen.Height)
+	codec.Number(c, &o.Seen.Time)
 	codec.Number(c, &o.Expires)
 	o.Action.walk(c)
 }

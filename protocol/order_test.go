@@ -91,14 +91,6 @@ func TestRubbishInAnAnswerIsAnError(t *testing.T) {
 }
 
 // A command gives a new order at each try if its action only sets something.
-func TestChargingAMonthAtOnceIsMoreThanSettingTheDues(t *testing.T) {
-	for _, now := range []bool{false, true} {
-		if got := (Action{Kind: SetLevy, AtOnce: now}).OnlySets(); got == now {
-			t.Errorf("with AtOnce %v, OnlySets is %v", now, got)
-		}
-	}
-}
-
 func TestAnOrderToChargeAMonthAtOnceSaysThatItIsOneMore(t *testing.T) {
 	said := fmt.Sprint(Action{Kind: SetLevy, Levy: Levy{Monthly: 30_00}, AtOnce: true}.Describe())
 	require.Contains(t, said, "on top of any already charged")

@@ -28,6 +28,7 @@ func TestAStewardSetsDuesSpendsThemAndClosesAnAccount(t *testing.T) {
 	d.See("Monthly dues")
 	d.Type("Payee's account number", ada.String())
 	d.Type("Amount to pay", "2")
+	d.Type("Reference", "rent")
 	d.Press("Review the payment")
 	d.carryOut("Pay 2.00 from the cooperative's account to Ada Thorne")
 
@@ -153,7 +154,7 @@ func TestLong_AnAmountWrittenAnotherWayAfterNoAnswerLeadsToTheSameOrder(t *testi
 	require.Equal(t, first, d.reviewAMonthNow("30.00"))
 }
 
-func TestLong_WhoeverSignsForAMonthNowIsToldOfAnEqualOrder(t *testing.T) {
+func TestLong_TwoOrdersForTheSameMonthNowChargeItOnce(t *testing.T) {
 	t.Parallel()
 	benFile, benKey := stewardKeyFile(t)
 	c := browsertest.UpAmended(t, func(charter *protocol.Charter) {
@@ -165,10 +166,8 @@ func TestLong_WhoeverSignsForAMonthNowIsToldOfAnEqualOrder(t *testing.T) {
 	adas := ada.reviewAMonthNow("30")
 	ada.Press("Sign and propose")
 	ada.See("It lacks 1 signature")
-	require.NotContains(t, ada.Text(), "just like this")
 
 	bens := ben.reviewAMonthNow("30")
-	require.Contains(t, ben.Text(), "just like this one is waiting")
 	ben.Press("Sign and propose")
 	ben.See("It lacks 1 signature")
 	ben.Eval(`(address) => location.hash = address`, adas)
@@ -176,7 +175,15 @@ func TestLong_WhoeverSignsForAMonthNowIsToldOfAnEqualOrder(t *testing.T) {
 	ben.See("Carried out")
 
 	ada.Eval(`(address) => location.hash = address`, bens)
-	ada.See("Proposed by Ben", "on top of any already charged", "just like this one was carried out")
+	ada.See("Proposed by Ben", "once under the reference")
+	ada.Press("Approve")
+	ada.See("The ledger refused it", "another has decided the same thing")
+	ada.reviewAMonthNow("30")
+	ada.Press("Sign and propose")
+	ada.See("It lacks 1 signature")
+	ben.Eval(`(address) => location.hash = address`, ada.Eval(`() => location.hash`))
+	ben.Press("Approve")
+	ben.See("not done a second time")
 }
 
 func TestLong_AnAbandonedDraftIsNotListedAsNeedingASignature(t *testing.T) {
@@ -196,6 +203,7 @@ func TestLong_AnOrderThatTheLedgerRefusesAsksForNoMoreSignatures(t *testing.T) {
 	d.Press("Dues and funds")
 	d.Type("Payee's account number", ada.String())
 	d.Type("Amount to pay", "2")
+	d.Type("Reference", "rent")
 	d.Press("Review the payment", "Sign and submit")
 	d.See("The ledger refused it")
 	require.NotContains(t, d.Text(), "Needs your signature")

@@ -85,10 +85,16 @@ func (c actionCommand) command() *cobra.Command {
 		who |= onAccount
 	}
 	cmd := &cobra.Command{Use: c.use, Short: c.short, Long: c.short + ".\n\n" + c.more, Args: cobra.ExactArgs(len(c.arguments))}
+	var ref string
+	if c.kind == protocol.WriteOff {
+		cmd.Flags().StringVar(&ref, "ref", "", "the `NAME` under which it is written off once (default: the amount)")
+	}
 	return online(draftable(cmd), who, func(s *session, args []string) (cli.Result, error) {
-		action := protocol.Action{Kind: c.kind, Account: s.account}
+		action := protocol.Action{Kind: c.kind, Account: s.account, Ref: ref}
 		if err := fill(&action, args, c.arguments...); err != nil {
 			return nil, err
+		} else if c.kind == protocol.WriteOff {
+			return s.named(action)
 		}
 		return s.order(action)
 	})

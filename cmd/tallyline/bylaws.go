@@ -20,11 +20,7 @@ func amending(cmd *cobra.Command, amendment func() (steward.Amendment, error)) *
 		if err != nil {
 			return nil, err
 		}
-		return s.orderFor(a, func() (action protocol.Action, err error) {
-			present, err := s.presentCommittee()
-			if err != nil {
-				return action, err
-			}
+		return s.handOver(func(present *protocol.Committee) (action protocol.Action, err error) {
 			if action, err = a.Action(present); err != nil {
 				return action, err
 			}
@@ -44,8 +40,8 @@ a present steward's name replaces that steward's key. Enough of the present
 stewards must sign the order, and every new key must countersign it: here with
 --key, or on its own machine with "tallyline order sign".
 
-A removed key can give no order and read nothing from then on, and its signatures
-on orders that are still being passed around no longer count.`,
+A removed key can give no order and read nothing from then on, and every order that
+is still in the inbox or being passed around is void: draft those again.`,
 		Example: `  tallyline steward change --charter charter.json --key ada.key --remove Bram --add dara.json --draft change.json`,
 	}
 	var a steward.Amendment

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -65,7 +66,8 @@ node takes its place, which is how a node's key or address is changed.
 Have the new nodes running first, and a node that moves at its new address. The
 present nodes check each, let it fetch the archive, and only then sign the
 handover; devices follow it by themselves. Otherwise the order is refused with the
-reason, the present committee carries on, and the same order can be submitted again.`,
+reason, and the present committee carries on. A file or a proposal keeps its
+signatures: it can be submitted again, and may yet take effect for eight minutes.`,
 		Example: `  tallyline committee change --charter charter.json --key ada.key --remove mill --add quay.json --draft change.json`,
 		Args:    cobra.NoArgs,
 	}
@@ -81,15 +83,56 @@ reason, the present committee carries on, and the same order can be submitted ag
 			}
 			cards = append(cards, card)
 		}
-		return s.orderFor([]any{*remove, cards}, func() (protocol.Action, error) {
-			present, err := s.presentCommittee()
-			if err != nil {
-				return protocol.Action{}, err
-			}
+		return s.handOver(func(present *protocol.Committee) (protocol.Action, error) {
 			next, err := nextCommittee(present, *remove, cards)
 			return protocol.Action{Kind: protocol.ChangeCommittee, Committee: next}, err
 		})
 	})
+}
+
+// handOver orders the change that follows from the present committee.
+func (s *session) handOver(change func(present *protocol.Committee) (protocol.Action, error)) (cli.Result, error) {
+	present, err := s.presentCommittee()
+	if err != nil {
+		return nil, err
+	}
+	direct := s.flags.draft == "" && !s.flags.propose
+	if direct && present.Epoch > 0 { // An earlier run may have made it, and never heard.
+		if last, err := change(s.Roster().CommitteeOf(present.Epoch - 1)); err == nil && s.wasMade(last) {
+			// Some change that got no answer could still undo it. That goes by the signatures of today's stewards.
+			if keep := (protocol.Action{Kind: protocol.KeepCommittee}); s.checkSigners(keep) == nil {
+				if _, err := s.give(keep); err != nil {
+					return nil, err
+				}
+			}
+			if s.Roster().Epoch() == present.Epoch {
+				return s.doneWith(last, protocol.Result{Code: protocol.Repeated}), nil
+			}
+			present = s.Roster().Committee()
+		}
+	}
+	action, err := change(present)
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.order(action)
+	if direct && protocol.CodeOf(err) == protocol.NodeNotReady && s.ctx.Err() == nil {
+		// That is only the nodes' word, and one of them could try the order again in a minute.
+		s.progressed()
+		if _, undecided := s.give(protocol.Action{Kind: protocol.KeepCommittee}); undecided == nil {
+			s.sent = false
+		}
+	}
+	if direct && err != nil && s.ctx.Err() == nil && s.wasMade(action) { // by an earlier try, at the last moment
+		return s.doneWith(action, protocol.Result{Code: protocol.Repeated}), nil
+	}
+	return result, err
+}
+
+// wasMade reports whether the epoch that a change of committee would begin has begun with just that committee.
+func (s *session) wasMade(change protocol.Action) bool {
+	next := change.Committee
+	return next.Epoch <= s.Roster().Epoch() && reflect.DeepEqual(next.Next(), s.Roster().CommitteeOf(next.Epoch).Next())
 }
 
 func nextCommittee(present *protocol.Committee, remove []string, cards []protocol.Node) (*protocol.Committee, error) {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -26,32 +25,37 @@ device carries; the rest is owed. "tallyline overview" shows the dues in force.`
 	monthly := cmd.Flags().String("monthly", "", "the `AMOUNT` that falls due on the first of each month")
 	percent := cmd.Flags().String("percent", "", "the share of each sale, as a percentage `P` like 1.5")
 	now := cmd.Flags().Bool("now", false, "also charge one month at once")
+	ref := cmd.Flags().String("ref", "", "with --now: the `NAME` under which that month is charged once (default: the present month, like 2027-01)")
 	return online(draftable(cmd), byStewards, func(s *session, _ []string) (cli.Result, error) {
 		if *monthly == "" && *percent == "" {
 			return nil, cli.Usagef("give --monthly, --percent or both; --monthly 0 ends the dues")
+		}
+		if *ref != "" && !*now {
+			return nil, cli.Usagef("--ref goes with --now")
 		}
 		levy, err := protocol.ParseLevy(*monthly, *percent)
 		if err != nil {
 			return nil, err
 		}
-		return s.order(protocol.Action{Kind: protocol.SetLevy, Levy: levy, AtOnce: *now})
+		return s.named(protocol.Action{Kind: protocol.SetLevy, Levy: levy, AtOnce: *now, Ref: *ref})
 	})
 }
 
 func payOutCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "pay --charter FILE --key FILE ACCOUNT AMOUNT",
+		Use:   "pay --charter FILE --key FILE --ref NAME ACCOUNT AMOUNT",
 		Short: "Pay someone from the cooperative's funds, or from what a closed account has left",
 		Args:  cobra.ExactArgs(2),
 	}
 	from := cmd.Flags().String("from", protocol.Reserve.String(), "pay from the closed account with this `NUMBER`")
-	ref := cmd.Flags().String("ref", "", "a reference for both statements")
+	ref := cmd.Flags().String("ref", "", "the payment's `NAME`, for both statements; a payee is paid only once under it")
+	cli.Require(cmd, "ref")
 	return online(draftable(cmd), byStewards, func(s *session, args []string) (_ cli.Result, err error) {
 		action := protocol.Action{Kind: protocol.PayOut, Ref: *ref}
 		if err := fill(&action, append(args, *from), payeeArgument, amountArgument, accountArgument); err != nil {
 			return nil, err
 		}
-		return s.order(action)
+		return s.named(action)
 	})
 }
 
@@ -73,10 +77,10 @@ A number pays a payee once: for a second sale under the same number, use "cooper
 		if len(s.keys) == 0 {
 			return nil, cli.Usagef("give --key, to look the payment up")
 		}
-		return s.orderFor(action, func() (protocol.Action, error) {
-			err := steward.CheckClaim(s.ctx, s.reader(), &action)
-			return action, err
-		})
+		if err := steward.CheckClaim(s.ctx, s.reader(), &action); err != nil {
+			return nil, err
+		}
+		return s.order(action)
 	})
 }
 
@@ -92,38 +96,24 @@ Every line is checked before any limit is set. If it is cut off, run it again.`,
 	preview := cmd.Flags().Bool("preview", false, "list what would change, and change nothing")
 	return online(draftable(cmd), byStewards, func(s *session, args []string) (cli.Result, error) {
 		rows, err := s.readLimits(args[0])
-		var result cli.Result
-		switch {
-		case err != nil || *preview || s.flags.draft != "":
-		case s.flags.propose:
-			if result, err = s.finish(rows.Action()); result != nil || err != nil {
-				break
-			}
-			fallthrough
-		default:
-			err = s.settleBefore(rows.Action()) // or a line could be passed over whose limit is about to change
-		}
-		if result != nil || err != nil {
-			return result, err
+		if err != nil {
+			return nil, err
 		}
 		changes, err := rows.Preview(s.ctx, s.reader(), s.progressed)
-		if err != nil || *preview || len(changes) == 0 {
+		if err != nil || *preview || len(rows) == 0 {
 			return limitChanges{Changes: changes}, err
 		}
-		now, _ := steward.Now(s.ctx, s.Client, time.Now())
-		orders := changes.Orders(now)
-		if s.flags.draft != "" {
-			file := &orderFile{s.flags.draft, s.Roster(), orders}
-			orders.Sign(s.Roster().Ledger, s.keys...)
-			return file.summary(), file.create()
-		} else if s.flags.propose {
-			if err := s.keep(rows.Action(), orders, s.keys...); err != nil {
+		if s.flags.draft != "" || s.flags.propose {
+			orders, err := s.draft(rows.Actions()...)
+			if err != nil {
 				return nil, err
 			}
-			return s.propose(orders)
+			return s.passOn(orders)
 		}
-		for _, order := range orders {
-			if _, err := s.set(order.Action); err != nil {
+		for i, action := range rows.Actions() {
+			if _, err := s.give(action); err != nil && i > 0 {
+				return nil, fmt.Errorf("only the limits of the %d lowest accounts have been set: %w", i*protocol.MaxNewLimits, err)
+			} else if err != nil {
 				return nil, err
 			}
 		}

@@ -107,7 +107,7 @@ func (a *addition) run(s *session, _ []string) (cli.Result, error) {
 		}
 	}
 	if a.dir == "" {
-		return s.order(a.Action(s.account, a.public))
+		return a.addPublicKey(s)
 	}
 	d, err := newDevice(a.dir, s.Roster())
 	if err != nil {
@@ -119,6 +119,36 @@ func (a *addition) run(s *session, _ []string) (cli.Result, error) {
 		err = fmt.Errorf("%w; for any that are gone, add --replace DEVICE or --replace all", err)
 	}
 	return s.enrolledIn(a.dir, d), err
+}
+
+// addPublicKey adds a device that was made elsewhere. It gives the answer again until that has had a grant.
+func (a *addition) addPublicKey(s *session) (cli.Result, error) {
+	action := a.Action(s.account, a.public)
+	result, refusal := s.order(action)
+	if protocol.CodeOf(refusal) != protocol.AlreadyEnrolled {
+		return result, refusal
+	}
+	view, err := s.readAccount()
+	if err != nil {
+		return nil, err
+	}
+	id := a.isAdded(view, a.public)
+	if id == 0 {
+		return nil, refusal
+	}
+	return s.doneWith(action, protocol.Result{Code: protocol.Repeated, Device: id}), nil
+}
+
+// isAdded returns the number of the device with a key, if the account shows all that was asked for and the device has never had a grant.
+func (a *addition) isAdded(view *protocol.AccountView, key protocol.PublicKey) (id protocol.DeviceID) {
+	for _, v := range view.Devices {
+		if v.Key == key && !v.Lost && v.Used == 0 && v.ReceiveOnly == a.ReceiveOnly {
+			id = v.Device
+		} else if !v.Lost && slices.Contains(a.Replaces, v.Device) {
+			return 0
+		}
+	}
+	return id
 }
 
 // doneBefore gives the answer again if the ledger shows that d, which newDevice refused, is all that was asked for,
@@ -133,17 +163,11 @@ func (a *addition) doneBefore(s *session, d *device.Device, refusal error) (cli.
 	} else if err != nil {
 		return nil, err
 	}
-	result := s.enrolledIn(a.dir, d)
-	for _, v := range view.Devices {
-		if v.Key == protocol.PublicKeyOf(d.Identity().Key) {
-			result.Repeated = !v.Lost && v.Used == 0 && v.ReceiveOnly == a.ReceiveOnly
-		} else if !v.Lost && slices.Contains(a.Replaces, v.Device) {
-			return nil, refusal
-		}
-	}
-	if !result.Repeated {
+	if a.isAdded(view, protocol.PublicKeyOf(d.Identity().Key)) == 0 {
 		return nil, refusal
 	}
+	result := s.enrolledIn(a.dir, d)
+	result.Repeated = true
 	return result, nil
 }
 

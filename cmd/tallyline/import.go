@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
@@ -71,13 +72,35 @@ If more stewards must sign, add --propose, or have DIR/orders.json signed with
 		if err := job.warnOfDuplicates(in, args[0], *namesakes); err != nil {
 			return nil, err
 		}
-		s.watchdog.Stop() // making the keys takes a while, and is not the committee's doing
-		if err := job.prepare(args[0], now.Time); err != nil {
-			return nil, err
+		for drafts := 1; ; drafts++ {
+			s.watchdog.Stop() // making the keys takes a while, and is not the committee's doing
+			if err := job.prepare(args[0], now.Time); err != nil {
+				return nil, err
+			}
+			s.progressed()
+			result, err := job.carryOut(in.Find(protocol.BatchOf(s.Roster().Ledger, job.file.orders)))
+			if protocol.CodeOf(err) != protocol.Superseded || drafts == client.MaxDrafts {
+				return result, err
+			} else if err := job.draftAgain(); err != nil {
+				return nil, err
+			}
 		}
-		s.progressed()
-		return job.carryOut(in.Find(protocol.BatchOf(s.Roster().Ledger, job.file.orders)))
 	})
+}
+
+// draftAgain is for an import that a change of the stewards or the clerk has voided. It keeps the recovery keys, so
+// the accounts that are open already stay as they are.
+func (j *importJob) draftAgain() error {
+	fmt.Fprintln(os.Stderr, "The stewards or the clerk have changed since this import was drafted, so what is left of it must be signed again.")
+	if err := os.Remove(j.file.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	j.plan.Seen, j.plan.Redrafted = j.Newest().Point(), true
+	text, err := json.Marshal(j.plan)
+	if err != nil {
+		return err
+	}
+	return keyfile.Replace(filepath.Join(j.dir, planName), text)
 }
 
 // carryOut takes the import as far as its signatures allow. p is its proposal, if it has one.
@@ -100,6 +123,9 @@ func (j *importJob) carryOut(p *steward.Proposal) (_ cli.Result, err error) {
 	}
 	result, err := j.submit() // Even with too few signatures, orders that have been carried out get their answers.
 	if summary := j.file.summary(); protocol.CodeOf(err) == protocol.NotAllowed && summary.Missing > 0 && j.clerk == nil {
+		if j.file.orders.Outdated(j.Roster()) {
+			return nil, protocol.Superseded.Err()
+		}
 		err = cmp.Or(j.file.save(), cli.Errorf(protocol.NotAllowed, "the import lacks %s; run this again with --propose, or once %s is signed with `tallyline order sign`",
 			counted(summary.Missing, "signature"), summary.File))
 	}
@@ -110,8 +136,8 @@ func (j *importJob) carryOut(p *steward.Proposal) (_ cli.Result, err error) {
 // Its plan is kept, since other stewards could yet sign a withdrawn proposal.
 func (j *importJob) setAsideIfVoid(in steward.Inbox) error {
 	var plan importPlan
-	if getJSON(filepath.Join(j.dir, planName), &plan) != nil {
-		return nil // loadPlan deals with that
+	if getJSON(filepath.Join(j.dir, planName), &plan) != nil || plan.Redrafted {
+		return nil // loadPlan deals with the first. After the second, no one proposal says what was opened.
 	}
 	for _, p := range in.Proposals {
 		if p.State == steward.Waiting || p.State == steward.Ready || len(p.Opened) > 0 || !steward.Secret(plan.Secret).Made(p.Orders) {
@@ -130,16 +156,19 @@ func (j *importJob) setAsideIfVoid(in steward.Inbox) error {
 
 // An importPlan is all that it takes to make an import's orders again.
 type importPlan struct {
-	Ledger  protocol.Hash `json:"ledger"`
-	Source  protocol.Hash `json:"source"` // of the CSV file
-	Secret  protocol.Hash `json:"secret"`
-	Expires protocol.Time `json:"expires"`
+	Ledger    protocol.Hash  `json:"ledger"`
+	Source    protocol.Hash  `json:"source"` // of the CSV file
+	Secret    protocol.Hash  `json:"secret"`
+	Expires   protocol.Time  `json:"expires"`
+	Seen      protocol.Point `json:"seen"`
+	Redrafted bool           `json:"redrafted,omitzero"`
 }
 
 type importJob struct {
 	*session
 	steward.Import
 	dir  string
+	plan importPlan
 	file *orderFile
 }
 
@@ -198,7 +227,7 @@ func (j *importJob) prepare(source string, now protocol.Time) error {
 	if err != nil {
 		return err
 	}
-	j.Import = steward.Import{Members: members, Secret: steward.Secret(plan.Secret), Expires: plan.Expires}
+	j.plan, j.Import = plan, steward.Import{Members: members, Seen: plan.Seen, Secret: steward.Secret(plan.Secret), Expires: plan.Expires}
 	j.file = &orderFile{filepath.Join(j.dir, ordersName), j.Roster(), j.Orders()}
 	j.file.orders.Sign(plan.Ledger, j.keys...)
 
@@ -217,7 +246,7 @@ func (j *importJob) loadPlan(source protocol.Hash, now protocol.Time) (plan impo
 	path, ledger := filepath.Join(j.dir, planName), j.Roster().Ledger
 	text, err := keyfile.Load(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		plan = importPlan{Ledger: ledger, Source: source, Expires: now.Add(protocol.PeriodOf(steward.ImportLife))}
+		plan = importPlan{Ledger: ledger, Source: source, Seen: j.Newest().Point(), Expires: now.Add(protocol.PeriodOf(steward.ImportLife))}
 		rand.Read(plan.Secret[:])
 		if text, err = json.Marshal(plan); err != nil {
 			return plan, err
@@ -237,7 +266,7 @@ func (j *importJob) submit() (cli.Result, error) {
 		progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
 		progressbar.OptionSetDescription("Opening accounts"), progressbar.OptionShowCount(), progressbar.OptionClearOnFinish())
 	defer bar.Exit()
-	opened, err := j.file.orders.Submit(j.ctx, j.Client, func(opened int) {
+	opened, err := j.file.orders.Submit(j.ctx, j.Client, func(opened int, _ protocol.Result) {
 		_ = bar.Set(opened) // a bar that cannot be drawn is no reason to stop
 	})
 	if err != nil {

@@ -24,14 +24,12 @@ func (s *session) inbox() (steward.Inbox, error) {
 }
 
 // propose signs orders, puts them in the inbox, and has them carried out if that makes enough signatures.
-func (s *session) propose(orders steward.Orders) (cli.Result, error) {
+func (s *session) propose(orders steward.Orders) (proposalSummary, error) {
 	orders.Sign(s.Roster().Ledger, s.keys...)
+	s.sent = true
 	p, err := orders.Propose(s.ctx, s.Client, s.keys...)
 	if err != nil {
-		return nil, err
-	} else if s.resumed && p.State == steward.Withdrawn {
-		return nil, cli.Errorf("withdrawn", "the same order got no answer, and its proposal %s has been withdrawn since; "+
-			"nothing new was proposed, so run this again only if you want that", p.ID)
+		return proposalSummary{}, err
 	}
 	return s.summarize(p), nil
 }
@@ -46,7 +44,7 @@ type proposalSummary struct {
 	Expires protocol.Time      `json:"expires"`
 	steward.Signatures
 	PartDone int  `json:"orders_done,omitzero"` // if only some are
-	Repeated bool `json:"repeated,omitzero"`    // as in done
+	Repeated bool `json:"repeated,omitzero"`    // as in done, or it was proposed before
 	orders   steward.Orders
 	names    steward.Names
 	inFull   bool // with each row of a list
@@ -82,7 +80,7 @@ func (s *session) withNames(proposals ...*steward.Proposal) ([]proposalSummary, 
 
 func (s *session) summarize(p *steward.Proposal) proposalSummary {
 	file := (&orderFile{roster: s.Roster(), orders: p.Orders}).summary()
-	summary := proposalSummary{p.ID, p.State, p.Refusal, steward.NameOf(s.Roster(), p.By), file.Actions, 0, file.Expires, file.Signatures, p.PartDone(), s.resumed, p.Orders, nil, false}
+	summary := proposalSummary{p.ID, p.State, p.Refusal, steward.NameOf(s.Roster(), p.By), file.Actions, 0, file.Expires, file.Signatures, p.PartDone(), p.Repeated(), p.Orders, nil, false}
 	if len(p.Opened) > 0 {
 		summary.Account = p.Opened[0]
 	}
@@ -119,6 +117,10 @@ func (p proposalSummary) Text(w io.Writer) {
 		fmt.Fprintf(w, "It lacks %s, and waits until %s for `tallyline order approve`.\n", counted(p.Missing, "signature"), when(p.Expires.Std()))
 	case steward.Ready:
 		fmt.Fprintln(w, "Enough have signed, but it has not gone through: run `tallyline order approve` to try again.")
+	case steward.Done:
+		if p.Repeated {
+			fmt.Fprintln(w, "That had been done before, and was not done a second time.")
+		}
 	case steward.Refused:
 		fmt.Fprintf(w, "It was refused: %v.\n", p.Refusal.Err())
 	}
@@ -206,7 +208,6 @@ func approveOrderCommand() *cobra.Command {
 	cmd := proposalCommand("approve", "Sign a proposal, and have it carried out if that makes enough signatures",
 		func(s *session, p *steward.Proposal) (cli.Result, error) {
 			if p.State == steward.Done {
-				s.unanswered = []string{s.unansweredPath(s.keyPaths()[0], p.ID)} // An earlier try may have kept it.
 				return s.summarize(p), nil
 			} else if slices.Contains(p.Withdrawn, protocol.PublicKeyOf(s.keys[0])) {
 				return nil, cli.Errorf(protocol.NotAllowed, "you have withdrawn from this proposal for good; propose it afresh")
@@ -222,7 +223,7 @@ func approveOrderCommand() *cobra.Command {
 						"add --namesakes if they are different members", counted(len(found), "member"))
 				}
 			}
-			return s.approve(p.Orders)
+			return s.propose(p.Orders)
 		})
 	cmd.Flags().BoolVar(&namesakes, "namesakes", false, "approve an import although its names have accounts: they are different members")
 	return cmd
@@ -254,7 +255,7 @@ func proposeOrderCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return s.approve(file.orders)
+		return s.propose(file.orders)
 	})
 }
 

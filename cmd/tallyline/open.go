@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
@@ -81,52 +82,109 @@ func (s *session) orderNewKey(path string, action keyAction) (cli.Result, error)
 		}
 		return result, err
 	}
-	orders, err := s.keepNewKey(path, action)
+	file, resumed, err := s.keepNewKey(path, action)
 	if err != nil {
 		return nil, err
 	}
-	if len(orders[0].Signatures) == 0 {
+	result, err := s.sendKept(file, resumed)
+	switch d, isDone := result.(done); {
+	case err != nil && !resumed && !s.flags.propose && !s.isUndecided(err) && protocol.CodeOf(err) != "failed":
+		return nil, errors.Join(err, os.Remove(path), os.Remove(file.path)) // It was refused on its only try.
+	case err != nil:
+		return nil, fmt.Errorf("keep %s: %w", path, err)
+	case isDone:
+		if err := keyfile.NumberRecovery(path, d.Account); err != nil {
+			return nil, err
+		}
+		d.text, d.Repeated = d.text+fmt.Sprintf("\nIts recovery key is in %s.", path), d.Repeated || resumed
+		result = d
+	case result.(proposalSummary).State != steward.Done:
+		return result, nil
+	}
+	if s.finished = file.path; resumed {
+		err = s.checkInUse(path, file.orders[0].Action)
+	}
+	return result, err
+}
+
+// keepNewKey makes a key in path, and its unsigned order beside it. If both are there, and the order is for just what
+// is asked now, it returns that. Without its order a key is never put to use, since it may be one that was stolen.
+func (s *session) keepNewKey(path string, action keyAction) (file *orderFile, resumed bool, err error) {
+	if _, err := os.Lstat(path); err == nil {
+		key, err := keyfile.ReadRecovery(path)
+		if err == nil {
+			file, err = readOrderFile(path+keptOrderSuffix, s.Roster())
+		}
+		if err != nil || !file.orders.AsksSame(steward.Orders{{Action: action(key.Public())}}) {
+			return nil, false, cli.Errorf("file_exists", "%s exists, and is never overwritten; choose another path", path)
+		}
+		return file, true, nil
+	}
+	key := protocol.NewRecoveryKey(s.account)
+	if err := s.checkSigners(action(key.Public())); err != nil {
+		return nil, false, err
+	}
+	orders, err := s.draft(action(key.Public()))
+	if err != nil {
+		return nil, false, err
+	}
+	file = &orderFile{path + keptOrderSuffix, s.Roster(), orders}
+	if err := file.save(); err != nil {
+		return nil, false, err
+	}
+	if err := keyfile.WriteRecovery(path, key); err != nil {
+		return nil, false, errors.Join(err, os.Remove(file.path))
+	}
+	return file, false, nil
+}
+
+const keptOrderSuffix = ".order"
+
+// sendKept signs a new key's order, and submits or proposes it. One that is superseded never put the key to use, so it is drafted again.
+func (s *session) sendKept(file *orderFile, resumed bool) (result cli.Result, err error) {
+	for drafts := 1; ; drafts++ {
+		orders := steward.Orders{file.orders[0].Unsigned()}
+		action := orders[0].Action
 		orders.Sign(s.Roster().Ledger, s.keys...)
-		if err := (&orderFile{s.unanswered[0], s.Roster(), orders}).save(); err != nil {
+		if s.flags.propose {
+			result, err = s.propose(orders)
+		} else if tooFew := s.checkSigners(action); tooFew != nil && !(resumed && s.wereEnough(orders)) {
+			return nil, tooFew
+		} else {
+			var f *protocol.Confirmation
+			s.sent = true
+			if f, err = s.SubmitOrder(s.ctx, orders[0]); err == nil {
+				result = s.doneWith(action, f.Result)
+			} else if protocol.CodeOf(err) == protocol.NotAllowed {
+				err = cmp.Or(tooFew, err)
+			}
+		}
+		if protocol.CodeOf(err) != protocol.Superseded || drafts == client.MaxDrafts {
+			return result, err
+		}
+		file.orders = file.orders.Afresh(s.Client)
+		if err := file.save(); err != nil {
 			return nil, err
 		}
 	}
-	result, err := s.send(orders)
-	switch {
-	case err != nil && !s.resumed && !s.flags.propose && s.isAnswer(err):
-		return nil, errors.Join(err, os.Remove(path)) // It was refused on its only try.
-	case err != nil:
-		return nil, fmt.Errorf("keep %s: %w", path, err)
-	}
-	if d, ok := result.(done); ok {
-		d.text += fmt.Sprintf("\nIts recovery key is in %s.", path)
-		return d, keyfile.NumberRecovery(path, d.Account)
-	}
-	return result, nil
 }
 
-// keepNewKey returns the unanswered order for the key in path, or makes both. The order is saved first, so that a key
-// is never left without it, and unsigned, so that no later command can put a key to use that was never written.
-func (s *session) keepNewKey(path string, action keyAction) (steward.Orders, error) {
-	if err := s.checkSigners(protocol.Action{}); err != nil {
-		return nil, err
+// checkInUse refuses to call a key the account's if an earlier run put it to use, and it has been replaced since.
+func (s *session) checkInUse(path string, action protocol.Action) error {
+	if action.Kind == protocol.OpenAccounts {
+		return nil
 	}
-	if key, err := keyfile.ReadRecovery(path); err == nil {
-		if orders, err := s.resume(action(key.Public())); orders != nil || err != nil {
-			return orders, err
+	reader := s.reader()
+	if len(s.flags.stewards) == 0 { // The member's old key reads no more.
+		key, err := keyfile.ReadRecovery(path)
+		if err != nil {
+			return err
 		}
+		reader = s.Reader(key.Private())
 	}
-	if _, err := os.Lstat(path); err == nil {
-		return nil, cli.Errorf("file_exists", "%s exists, and is never overwritten; choose another path", path)
+	view, err := reader.Account(s.ctx, action.Account)
+	if protocol.CodeOf(err) == protocol.NotAllowed || err == nil && view.Recovery != action.Key {
+		return cli.Errorf("key_replaced", "an earlier run put the key in %s to use, but it has been replaced since, and opens nothing; for a new one, choose another path", path)
 	}
-	key := protocol.NewRecoveryKey(s.account)
-	wish := action(key.Public())
-	orders, err := s.prepare(wish, wish, steward.DraftLife)
-	if err == nil {
-		err = keyfile.WriteRecovery(path, key)
-	}
-	if err != nil {
-		s.forgetAnswered()
-	}
-	return orders, err
+	return err
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,90 +24,134 @@ func draftable(cmd *cobra.Command) *cobra.Command {
 }
 
 // order has an action carried out, or with --draft writes its order to a file, or with --propose proposes it.
+//
+// It keeps no record of an order that gets no answer. The ledger voids that one once a later order has decided the
+// same thing, and does what has a name only once. So the same command can be run again, with any keys and anywhere.
 func (s *session) order(action protocol.Action) (cli.Result, error) {
-	if s.flags.draft == "" && len(s.flags.stewards) == 0 { // A member's order does no harm if it is given twice.
-		result, err := s.Order(s.ctx, action, s.keys...)
+	if s.flags.draft == "" && !s.flags.propose {
+		result, err := s.give(action)
 		return s.doneWith(action, result), err
 	}
-	if s.flags.draft == "" && !s.flags.propose && action.OnlySets() {
-		return s.set(action)
-	}
-	return s.orderFor(action, func() (protocol.Action, error) { return action, nil })
-}
-
-// orderFor is order for an action that follows from a wish, and need not come out the same each time.
-func (s *session) orderFor(wish any, makeAction func() (protocol.Action, error)) (cli.Result, error) {
-	if s.flags.draft == "" {
-		if result, err := s.finish(wish); result != nil || err != nil {
-			return result, err
-		}
-	}
-	action, err := makeAction()
+	orders, err := s.draft(action)
 	if err != nil {
 		return nil, err
 	}
+	return s.passOn(orders)
+}
+
+// give has the committee carry out an action, on the signatures of the session's keys.
+func (s *session) give(action protocol.Action) (protocol.Result, error) {
+	tooFew := s.checkSigners(action)
+	if _, _, once := action.Identity(); tooFew != nil && (!once || !s.wereEnough(steward.Orders{{Action: action}}, s.keys...)) {
+		return protocol.Result{}, tooFew
+	}
+	s.sent = true
+	result, err := s.Order(s.ctx, action, s.keys...)
+	if protocol.CodeOf(err) == protocol.NotAllowed {
+		err = cmp.Or(s.checkSigners(action), err)
+	}
+	return result, err
+}
+
+// wereEnough reports whether the orders' signatures and keys would have done in any epoch. An earlier try may then
+// have been carried out, which only the ledger can say.
+func (s *session) wereEnough(orders steward.Orders, keys ...ed25519.PrivateKey) bool {
+	order := orders[0].Without(nil)
+	steward.Orders{order}.Sign(s.Roster().Ledger, keys...)
+	for epoch := range s.Roster().Epoch() + 1 {
+		if s.Roster().CommitteeOf(epoch).Authorize(order) {
+			return true
+		}
+	}
+	return false
+}
+
+// now asks for the ledger's time, which needs no key. Only a file can be drafted without it.
+func (s *session) now() (time.Time, error) {
 	if s.flags.draft != "" {
-		file, err := s.draft(s.flags.draft, action)
+		now, _ := steward.Now(s.ctx, s.Client, time.Now())
+		return now, nil
+	}
+	outcome, err := s.Recent(s.ctx)
+	return outcome.Time.Std(), err
+}
+
+// draft makes an unsigned order for each action.
+func (s *session) draft(actions ...protocol.Action) (orders steward.Orders, err error) {
+	now, err := s.now()
+	if err != nil {
+		return nil, err
+	} else if s.Newest().Height == 0 {
+		fmt.Fprintln(os.Stderr, "The committee did not answer, so the order is dated by this machine's clock. It will be refused as superseded "+
+			"if the same thing has been decided since the last handover that this machine knows of. If you can, draft it where there is a network.")
+	}
+	for _, action := range actions {
+		orders = append(orders, steward.Draft(action, now)...)
+	}
+	return orders.After(s.Client), orders.Check(s.Roster().Ledger)
+}
+
+// passOn writes new orders to the file of --draft, or proposes them. If the steward's proposal of the same still
+// waits, it goes on with that.
+func (s *session) passOn(orders steward.Orders) (cli.Result, error) {
+	if s.flags.draft != "" {
+		orders.Sign(s.Roster().Ledger, s.keys...)
+		file := &orderFile{s.flags.draft, s.Roster(), orders}
+		return file.summary(), file.create()
+	}
+	for _, key := range s.keys {
+		if !s.Roster().Committee().IsSteward(protocol.PublicKeyOf(key)) {
+			continue
+		}
+		in, err := steward.ReadInbox(s.ctx, s.Client, key)
 		if err != nil {
 			return nil, err
 		}
-		return file.summary(), file.create()
+		if p := in.Own(protocol.PublicKeyOf(key), orders); p != nil {
+			if summary, err := s.propose(p.Orders); protocol.CodeOf(err) != protocol.Superseded {
+				summary.Repeated = true
+				return summary, err
+			}
+			break
+		}
 	}
-	orders, err := s.prepare(wish, action, steward.DraftLife, s.keys...)
-	if err != nil {
-		return nil, err
+	for drafts := 1; ; drafts++ {
+		summary, err := s.propose(orders)
+		if protocol.CodeOf(err) != protocol.Superseded || drafts == client.MaxDrafts {
+			return summary, err
+		}
+		orders = orders.Afresh(s.Client)
 	}
-	return s.send(orders)
 }
 
-// set always gives a new order, since what an unanswered one set may have been changed since.
-func (s *session) set(action protocol.Action) (cli.Result, error) {
-	orders, err := s.prepare(action, action, client.OrderLife.Std(), s.keys...)
-	if err != nil {
-		return nil, err
-	}
-	return s.send(orders)
-}
-
-// prepare makes a new order, signed by keys, and keeps it until it is answered.
-func (s *session) prepare(wish any, action protocol.Action, life time.Duration, keys ...ed25519.PrivateKey) (steward.Orders, error) {
-	if err := s.checkSigners(action); err != nil {
-		return nil, err
-	}
-	if err := s.settleBefore(action); err != nil {
-		return nil, err
-	}
-	now, _ := steward.Now(s.ctx, s.Client, time.Now())
-	orders := steward.Orders{protocol.NewOrder(action, protocol.TimeOf(now.Add(life)))}
-	return orders, s.keep(wish, orders, keys...)
-}
-
-// send submits an order that has been kept, or with --propose proposes it.
-func (s *session) send(orders steward.Orders) (cli.Result, error) {
-	if s.flags.propose {
-		return s.propose(orders)
-	}
-	orders.Sign(s.Roster().Ledger, s.keys...)
-	confirmation, err := s.SubmitOrder(s.ctx, orders[0], s.keys...)
-	if protocol.CodeOf(err) == protocol.NotAllowed && s.resumed { // It may wait in the inbox, so the next try must find it too.
-		s.unanswered, err = nil, cmp.Or(s.checkSigners(orders[0].Action), err)
+// named is order for an action that moves money, and so happens once under its reference.
+func (s *session) named(action protocol.Action) (cli.Result, error) {
+	now, err := s.now()
+	if err == nil {
+		err = steward.Name(&action, now)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return s.doneWith(orders[0].Action, confirmation.Result), nil
+	result, err := s.order(action)
+	if s.isUndecided(err) && action.Ref != "" {
+		err = fmt.Errorf("it counts once under --ref %q: %w", action.Ref, err)
+	}
+	return result, err
 }
 
-// draft makes an order, with the signatures of the session's keys, that is yet
-// to be written to path.
-func (s *session) draft(path string, action protocol.Action) (*orderFile, error) {
-	now, isLedgers := steward.Now(s.ctx, s.Client, time.Now())
-	if !isLedgers {
-		fmt.Fprintln(os.Stderr, "The committee did not answer, so the order is dated by this machine's clock.")
+// isUndecided reports whether err leaves open what became of an order.
+func (s *session) isUndecided(err error) bool {
+	open := []protocol.Code{protocol.Unavailable, protocol.Busy, protocol.NodeNotReady, protocol.NodeCatchingUp, protocol.NotCleared}
+	return s.sent && err != nil && (s.ctx.Err() != nil || slices.Contains(open, protocol.CodeOf(err)))
+}
+
+// explain tells the giver of an order that an error was no refusal.
+func (s *session) explain(err error) error {
+	if s.isUndecided(err) {
+		return fmt.Errorf("the order may yet take effect; run the same command again, which will not do it twice: %w", err)
 	}
-	orders := steward.Draft(action, now)
-	orders.Sign(s.Roster().Ledger, s.keys...)
-	return &orderFile{path, s.Roster(), orders}, orders.Check(s.Roster().Ledger)
+	return err
 }
 
 // checkSigners tells stewards who are too few for an action how to get the other signatures.
@@ -134,13 +179,13 @@ type done struct {
 	Action  protocol.ActionKind `json:"done"`
 	Account protocol.AccountID  `json:"account,omitzero"`
 	Device  protocol.DeviceID   `json:"device,omitzero"`
-	// Repeated says that this is the answer to an earlier run of the command, and not a second order.
+	// Repeated says that it had been done before, and was not done a second time.
 	Repeated bool `json:"repeated,omitzero"`
 	text     string
 }
 
 func (s *session) doneWith(action protocol.Action, result protocol.Result) done {
-	d := done{action.Kind, action.Account, action.Device, s.resumed, "Done: " + s.Roster().Describe(action).String() + "."}
+	d := done{action.Kind, action.Account, action.Device, result.Code == protocol.Repeated, "Done: " + s.Roster().Describe(action).String() + "."}
 	switch action.Kind {
 	case protocol.OpenAccounts:
 		d.Account = result.Account
@@ -158,7 +203,7 @@ func (s *session) doneWith(action protocol.Action, result protocol.Result) done 
 func (d done) Text(w io.Writer) {
 	fmt.Fprintln(w, d.text)
 	if d.Repeated {
-		fmt.Fprintln(w, "That finishes an earlier run of this command, which got no answer. It was done once in all.")
+		fmt.Fprintln(w, "That had been done before, and was not done a second time. A further payment or charge needs a --ref of its own.")
 	}
 }
 
@@ -233,8 +278,13 @@ A change of committee or of the bylaws must be submitted by a steward, with --ke
 		if len(file.orders) > 1 && file.orders[0].Action.Kind != protocol.SetLimits {
 			return nil, cli.Usagef("%s holds the orders of an import; run that `tallyline account import` again to submit them", args[0])
 		}
+		var tooFew error
 		if missing := file.summary().Missing; missing > 0 {
-			return nil, cli.Errorf(protocol.NotAllowed, "the order lacks %s; pass it on for `tallyline order sign`", counted(missing, "signature"))
+			tooFew = cli.Errorf(protocol.NotAllowed, "the order lacks %s; pass it on for `tallyline order sign`, or draft it again if the stewards have changed since",
+				counted(missing, "signature"))
+			if !s.wereEnough(file.orders) {
+				return nil, tooFew
+			}
 		}
 		keys, err := readStewardKeys(file.orders.Bylaws(file.roster), keyFiles, file.orders.Newcomers(file.roster)...)
 		if err != nil {
@@ -242,9 +292,15 @@ A change of committee or of the bylaws must be submitted by a steward, with --ke
 		}
 		all, result := file.orders[0].Action, protocol.Result{}
 		all.Limits = nil // they may take several orders
-		for _, order := range file.orders {
+		s.sent = true
+		for i, order := range file.orders {
 			confirmation, err := s.SubmitOrder(s.ctx, order, keys...)
-			if err != nil {
+			if protocol.CodeOf(err) == protocol.NotAllowed {
+				err = cmp.Or(tooFew, err)
+			}
+			if err != nil && i > 0 {
+				return nil, fmt.Errorf("part of it has been carried out, %d of its %d orders: %w", i, len(file.orders), err)
+			} else if err != nil {
 				return nil, err
 			}
 			all.Limits, result = append(all.Limits, order.Action.Limits...), confirmation.Result

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
@@ -44,15 +45,16 @@ func (f *orderFile) write(put func(path string, text []byte) error) error {
 
 // An orderSummary is all that a steward needs to know before signing.
 type orderSummary struct {
-	File    string        `json:"order"`
-	Actions []string      `json:"actions"`
-	Expires protocol.Time `json:"expires"`
+	File    string         `json:"order"`
+	Actions []string       `json:"actions"`
+	Expires protocol.Time  `json:"expires"`
+	Seen    protocol.Point `json:"seen"`
 	steward.Signatures
 	orders steward.Orders
 }
 
 func (f *orderFile) summary() orderSummary {
-	s := orderSummary{File: f.path, Expires: f.orders.Expires(), Signatures: f.orders.Signatures(f.roster), orders: f.orders}
+	s := orderSummary{File: f.path, Seen: f.orders.Seen(), Expires: f.orders.Expires(), Signatures: f.orders.Signatures(f.roster), orders: f.orders}
 	for _, order := range f.orders {
 		s.Actions = append(s.Actions, f.roster.Describe(order.Action).String())
 	}
@@ -90,6 +92,12 @@ func (s orderSummary) Text(w io.Writer) {
 	for i, order := range s.orders {
 		fmt.Fprintf(w, "  %s\n", s.Actions[i])
 		printRows(w, order.Action, nil)
+	}
+	if s.orders[0].Action.Kind != protocol.Recover {
+		fmt.Fprintf(w, "It is void if the same is decided, or the stewards change, after %s (block %d of epoch %d).\n", when(s.Seen.Time.Std()), s.Seen.Height, s.Seen.Epoch)
+		if time.Until(s.Seen.Time.Std()) > time.Minute {
+			fmt.Fprintln(w, "WARNING: by this machine's clock that time has not come, so the order could undo others that are given until then.")
+		}
 	}
 	if len(s.SignedBy) > 0 {
 		fmt.Fprintf(w, "Signed by %s.\n", strings.Join(s.SignedBy, ", "))

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -48,9 +49,8 @@ type session struct {
 	clerk   *protocol.Clerk // nil unless --key is the clerk's
 	device  *device.Device  // nil without --device
 
-	unanswered []string  // the files of the orders that this command sends
-	resumed    bool      // an earlier command made them
-	lastTry    time.Time // and last sent them then
+	sent     bool   // an order may have reached a node
+	finished string // a file to remove once the answer has been printed
 }
 
 type accessFlags struct {
@@ -83,19 +83,14 @@ func online(cmd *cobra.Command, who access, run sessionAction) *cobra.Command {
 				return nil, err
 			}
 			result, err := run(s, args)
-			if err = s.explain(err); err != nil && s.resumed { // It may say that the order was carried out before.
-				err = cli.OncePrinted(err, s.forgetAnswered)
-			} else if err != nil {
-				s.forgetAnswered()
-			}
-			return result, err
+			return result, s.explain(err)
 		})
 	})
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		defer func() { tell(cmd, s.device) }()
 		err := action(cmd, args)
-		if err == nil { // or the answer may not have been written
-			s.forgetAnswered()
+		if err == nil && s.finished != "" { // or the answer may not have been written
+			_ = os.Remove(s.finished) // If it stays, the same command only repeats this answer.
 		}
 		return err
 	}

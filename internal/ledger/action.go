@@ -68,6 +68,7 @@ var effects = map[protocol.ActionKind]effect{
 	protocol.AppointClerk:     {theLedger, (*Ledger).appointClerk},
 	protocol.DismissClerk:     {theLedger, always(func(l *Ledger, _ allowedAction) { l.setClerk(protocol.Clerk{}) })},
 	protocol.ChangeCommittee:  {theLedger, (*Ledger).changeCommittee},
+	protocol.KeepCommittee:    {theLedger, always(func(*Ledger, allowedAction) {})}, // It only decides a cell.
 	protocol.Recover:          {theLedger, (*Ledger).changeCommittee},
 	protocol.SetLimits:        {theLedger, (*Ledger).setLimits},
 	protocol.SetLevy:          {theLedger, always((*Ledger).setLevy)},
@@ -197,12 +198,15 @@ func (l *Ledger) setLimit(a allowedAction) protocol.Result {
 	return protocol.Result{}
 }
 
-// setLimits sets all of the members' limits, or none. It gives no closed account a limit.
+// setLimits sets all of the members' limits, or none. It refuses to give a closed account a limit.
 func (l *Ledger) setLimits(a allowedAction) protocol.Result {
 	limits := l.limits
 	for _, row := range a.Limits {
 		if row.Account == protocol.Reserve || row.Account >= l.accounts.len {
 			return protocol.Result{Code: protocol.UnknownAccount}
+		}
+		if l.accounts.at(row.Account).closed && row.Limit > 0 {
+			return protocol.Result{Code: protocol.Closed}
 		}
 		if limits += max(0, row.Limit-l.accounts.at(row.Account).setLimit); limits > maxLimits {
 			return protocol.Result{Code: protocol.LedgerFull}

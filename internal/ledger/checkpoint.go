@@ -79,6 +79,7 @@ func (s *state) walk(st *stream) {
 	walkList(st, &s.undatedSpends, func(row *uint32, c *codec.Codec) { codec.Signed(c, row) })
 	walkTable(st, &s.stops, (*stop).walk)
 	walkTable(st, &s.claims, (*metClaim).walk)
+	walkTable(st, &s.marks, (*mark).walk)
 	walkList(st, &s.months, (*trade).walk)
 	walkList(st, &s.orders, (*doneOrder).walk)
 	s.walkInbox(st)

@@ -70,7 +70,7 @@ func TestManyLimitsAreSetWhollyOrNotAtAll(t *testing.T) {
 	ada, bea, gone := w.open(100, 1), w.open(100, 0), w.open(100, 0)
 	ada.phones[0].sync(80)
 	w.order(p.Action{Kind: p.CloseAccount, Account: gone.id})
-	rows := []p.NewLimit{{Account: ada.id, Limit: 10}, {Account: bea.id, Limit: 500}, {Account: gone.id, Limit: 500}}
+	rows := []p.NewLimit{{Account: ada.id, Limit: 10}, {Account: bea.id, Limit: 500}, {Account: gone.id}}
 	limits := func() [3]p.Amount {
 		return [3]p.Amount{w.view(ada.id).Limit, w.view(bea.id).Limit, w.view(gone.id).Limit}
 	}
@@ -82,6 +82,7 @@ func TestManyLimitsAreSetWhollyOrNotAtAll(t *testing.T) {
 	for _, nobody := range []p.AccountID{p.Reserve, gone.id + 1} {
 		equal(t, w.order(p.Action{Kind: p.SetLimits, Limits: append(rows, p.NewLimit{Account: nobody})}).Code, p.UnknownAccount)
 	}
+	equal(t, w.order(p.Action{Kind: p.SetLimits, Limits: append(rows, p.NewLimit{Account: gone.id, Limit: 500})}).Code, p.Closed)
 	equal(t, limits(), [3]p.Amount{100, 100, 0})
 	equal(t, w.order(p.Action{Kind: p.SetLimits, Limits: rows}).Code, p.OK)
 	equal(t, limits(), [3]p.Amount{80, 500, 0})

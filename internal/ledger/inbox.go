@@ -96,10 +96,13 @@ func (l *Ledger) propose(a allowedAction) protocol.Result {
 	}
 	id := o.ID(l.id)
 	i, decided := l.orderIndex[id]
+	decided = decided && l.orders[i].bindsStewards(o)
 	_, listed := l.listings[listing{batch{a.Key, a.Batch}, id}]
 	switch {
 	case !decided && (o.Expires < l.now || o.Expires > l.now.Add(protocol.MaxOrderLife)):
 		return protocol.Result{Code: protocol.OrderExpired}
+	case !decided && l.isAhead(o):
+		return protocol.Result{Code: protocol.Malformed}
 	case a.Batch == protocol.ShortHash{} || listed:
 	case !l.present().IsSteward(a.Key) || l.present().StewardsAmong(o.Signatures) == 0:
 		return protocol.Result{Code: protocol.NotAllowed}
@@ -117,6 +120,8 @@ func (l *Ledger) propose(a allowedAction) protocol.Result {
 	l.noteSignatures(id, o)
 	if decided { // It may be a part of an import, whose other parts still wait.
 		l.decide(id, o, protocol.Result{Code: l.orders[i].code, Account: l.orders[i].account})
+	} else if !l.wasDone(&o.Action) && l.isSuperseded(o, Signer{}) { // so that nobody else signs it in vain
+		l.decide(id, o, protocol.Result{Code: protocol.Superseded})
 	}
 	return protocol.Result{}
 }

@@ -17,7 +17,7 @@ func liveMiB() int {
 
 func (w *world) lonePropose(raw []byte, batch p.ShortHash) []byte {
 	e := coop.Stewards[2]
-	return coop.Order(p.Action{Kind: p.Propose, Key: p.PublicKeyOf(e), Batch: batch, Proposed: raw}, w.now+1000, e)
+	return coop.OrderAfter(w.Point(), p.Action{Kind: p.Propose, Key: p.PublicKeyOf(e), Batch: batch, Proposed: raw}, w.now+1000, e)
 }
 
 // One steward enters one small order 512 times, and then repeats it about once a second.

@@ -12,7 +12,7 @@
 // the payer's free credit as it was, so there is never a reason to refuse it.
 //
 // Start with sync.go, which is a sync's whole way through the ledger. grant.go makes advances, policy.go
-// sizes grants and cap.go bounds them. order.go decides whether an order counts, and action.go carries it out.
+// sizes grants and cap.go bounds them. order.go and cells.go decide whether an order counts, and action.go carries it out.
 // dues.go and leavers.go have the cooperative's own money.
 //
 // A Ledger has one writer. Admit and the methods that answer queries only read.
@@ -32,6 +32,7 @@ type Ledger struct {
 	orderIndex map[protocol.Hash]int                           // into state.orders
 	ordersBy   map[Signer]int                                  // how many of them each has
 	madeGood   map[protocol.DeviceID]map[claim]protocol.Amount // state.claims, for looking up
+	markIndex  map[cell]uint32                                 // into state.marks
 	past       past
 	inboxIndex
 
@@ -54,6 +55,7 @@ func (s state) open() *Ledger {
 	for i := range s.claims.len {
 		l.indexClaim(*s.claims.at(i))
 	}
+	l.indexMarks()
 	l.indexOrders()
 	l.indexInbox()
 	return l
@@ -112,7 +114,10 @@ func (l *Ledger) Admit(v *protocol.Verified) error {
 	if _, done := l.orderIndex[v.Order.ID(l.id)]; done {
 		return nil
 	}
-	if _, allowed := l.SignerOf(v.Order); !allowed {
+	if _, allowed := l.SignerOf(v.Order); !allowed && v.Order.Seen.After(l.Point()) {
+		// Otherwise the refusal is final, since whatever could allow the order later supersedes it.
+		return protocol.Errorf(protocol.Unavailable, "the node has not reached the block that the order names")
+	} else if !allowed {
 		return protocol.NotAllowed.Err()
 	}
 	return nil
@@ -240,6 +245,9 @@ func (l *Ledger) finish(idle protocol.Hash) *Applied {
 		if l.present().LosesStewardTo(&a.Committee.Bylaws) {
 			l.voidInvitations(false)
 		}
+		if !l.present().SameStewards(&a.Committee.Bylaws) {
+			l.mark(stewardsSetting.of())
+		}
 		l.epoch, l.bylaws = l.epoch+1, append(slices.Clip(l.bylaws), a.Committee.Bylaws)
 		if l.present().IsSteward(l.clerk.Key) { // see appointClerk
 			l.clerk = protocol.Clerk{}
@@ -279,6 +287,7 @@ func (s *state) fork() state {
 	f.accountNames, f.deviceNames = s.accountNames.fork(), s.deviceNames.fork()
 	f.recent, f.waitingHeads = s.recent.fork(), s.waitingHeads.fork()
 	f.stops, f.claims = s.stops.fork(), s.claims.fork()
+	f.marks = s.marks.fork()
 	f.undated, f.undatedSpends = slices.Clone(s.undated), slices.Clone(s.undatedSpends)
 	f.orders, f.months, f.inbox = slices.Clip(s.orders), slices.Clip(s.months), slices.Clip(s.inbox) // only ever appended to or replaced
 	return f

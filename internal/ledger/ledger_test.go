@@ -71,7 +71,7 @@ func TestAStrangersCommandIsRefusedAndLeavesNoTrace(t *testing.T) {
 	equal(t, p.CodeOf(w.AdmitDevice(0, p.PublicKey{})), p.UnknownDevice)
 	equal(t, p.CodeOf(w.AdmitDevice(4, p.PublicKey{})), p.UnknownDevice)
 	w.order(p.Action{Kind: p.OpenAccounts, Openings: make([]p.Opening, 253)}) // which fills a page of rows
-	w.refuses(coop.Order(p.Action{Kind: p.Pause, Account: 256}, w.now, ada.recovery), p.NotAllowed)
+	w.refuses(coop.OrderAfter(w.Point(), p.Action{Kind: p.Pause, Account: 256}, w.now, ada.recovery), p.NotAllowed)
 	equal(t, codeOf(w.MayRead(&p.Query{Time: w.now, Kind: p.QuerySpends, Account: 256, ShortHashes: make([]p.ShortHash, 1)})), p.NotAllowed)
 }
 
@@ -121,7 +121,7 @@ func TestASnapshotDoesNotChangeAsTheLedgerMovesOn(t *testing.T) {
 	d.pay(shop, 5)
 	d.sync(0)
 	opened := w.open(1, 1)
-	other := coop.Order(p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "Other"}}}, w.now)
+	other := coop.OrderAfter(w.Point(), p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "Other"}}}, w.now)
 	clone.Apply(clone.Height()+1, w.now, verify(t, [][]byte{other}))
 	require.Equal(t, before, bytesOf(snapshot))
 	require.Equal(t, bytesOf(w.replica.Snapshot()), bytesOf(w.Snapshot()))

@@ -118,8 +118,8 @@ func newModel(t *testing.T, devices int, b budget) *model {
 		commands: map[string]*p.Verified{}, seen: map[scene]step{}, broken: map[string]string{},
 	}
 	m.orders = verify(t, [][]byte{
-		coop.Order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 1}, AtOnce: true}, w.now+1000),
-		coop.Order(p.Action{Kind: p.CloseAccount, Account: ada.id}, w.now+1000),
+		coop.OrderAfter(w.Point(), p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 1}, AtOnce: true}, w.now+1000),
+		coop.OrderAfter(w.Point(), p.Action{Kind: p.CloseAccount, Account: ada.id}, w.now+1000),
 	})
 	w.order(p.Action{Kind: p.CloseAccount, Account: shop.id}) // so it pays no dues, and must still be paid
 	m.start = scene{snapshot: m.keepSnapshot(w.Ledger), left: b}

@@ -36,8 +36,7 @@ type Signer struct {
 
 func (l *Ledger) order(o *protocol.Order) (result protocol.Result, changed bool) {
 	id := o.ID(l.id)
-	if i, ok := l.orderIndex[id]; ok {
-		done := l.orders[i]
+	if done, ok := l.answered(id, o); ok {
 		return protocol.Result{Code: done.code, Account: done.account, Device: done.device}, false
 	}
 	by, allowed := l.SignerOf(o)
@@ -53,6 +52,8 @@ func (l *Ledger) order(o *protocol.Order) (result protocol.Result, changed bool)
 			l.rememberOrder(doneOrder{id: id, expires: l.now.Add(protocol.MaxOrderLife)})
 		}
 		return result, result.Code == protocol.OK
+	case (o.Expires < l.now || !l.canRemember(by, &o.Action, tooFarAhead)) && l.wasDone(&o.Action):
+		return l.repeated(&o.Action), false
 	case o.Expires < l.now:
 		return protocol.Result{Code: protocol.OrderExpired}, false
 	case !l.canRemember(by, &o.Action, tooFarAhead):
@@ -63,11 +64,31 @@ func (l *Ledger) order(o *protocol.Order) (result protocol.Result, changed bool)
 	if tooFarAhead {
 		result.Code = protocol.OrderExpired
 	} else {
-		result = l.act(&o.Action, by == Signer{})
+		result = l.carryOut(o, by)
 	}
-	l.rememberOrder(doneOrder{id, o.Expires, result.Code, result.Account, result.Device, by})
-	l.decide(id, o, result)
+	done := doneOrder{id, o.Expires, result.Code, result.Account, result.Device, by}
+	if l.rememberOrder(done); done.bindsStewards(o) {
+		l.decide(id, o, result)
+	}
 	return result, true
+}
+
+// answered returns the answer that an order has had, unless this copy is the stewards' and that answer does not bind them.
+func (l *Ledger) answered(id protocol.Hash, o *protocol.Order) (done doneOrder, ok bool) {
+	i, ok := l.orderIndex[id]
+	if !ok {
+		return done, false
+	} else if done = l.orders[i]; done.bindsStewards(o) {
+		return done, true
+	}
+	by, allowed := l.SignerOf(o)
+	return done, !allowed || by != Signer{}
+}
+
+// bindsStewards is false if a member or the clerk signed the order first, and got less than the stewards would:
+// a refusal, or a new recovery key whose quotas a thief has used up.
+func (done doneOrder) bindsStewards(o *protocol.Order) bool {
+	return done.by == Signer{} || done.code.Err() == nil && o.Action.Kind != protocol.ReplaceRecovery
 }
 
 func (l *Ledger) rememberOrder(done doneOrder) {
@@ -96,6 +117,12 @@ func (l *Ledger) forgetOrders() {
 		return
 	}
 	l.sweepAt = l.now.Add(sweepEvery)
+	for _, o := range l.orders {
+		// A key that may have been refused for its quota is about to have room. Those refusals must stay final.
+		if o.expires < l.now && o.by != (Signer{}) && l.ordersBy[o.by] >= maxFarOrders {
+			l.mark(o.by.cell())
+		}
+	}
 	l.orders = slices.DeleteFunc(slices.Clone(l.orders), func(o doneOrder) bool { return o.expires < l.now })
 	l.indexOrders()
 	l.sweepInbox()
@@ -127,7 +154,8 @@ func (l *Ledger) SignerOf(o *protocol.Order) (by Signer, allowed bool) {
 		case may(protocol.ByRecoveryKey) && recovery, may(protocol.ByInvitation) && l.mayAccept(a, e.Key):
 			return Signer{Account: a.Account, generation: l.accounts.at(a.Account).generation}, true
 		case may(protocol.ByNamedSteward) && e.Key == a.Key && l.present().IsSteward(e.Key),
-			may(protocol.ByClerk) && l.clerk.Is(e.Key) && l.clerk.Allow(a.Openings) == nil:
+			may(protocol.ByClerk) && l.clerk.Is(e.Key) && (l.clerk.Allow(a.Openings) == nil || l.wasDone(a)),
+			l.present().IsSteward(e.Key) && l.wasDone(a): // only to be told so
 			return Signer{officer: protocol.HashOf(e.Key[:]).ShortHash()}, true
 		case device == 0:
 		case may(protocol.ByNamedDevice) && device == a.Device, may(protocol.ByPayingDevice) && !l.devices.at(device).receiveOnly:

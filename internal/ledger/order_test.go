@@ -34,7 +34,7 @@ func TestWhoMayDoWhat(t *testing.T) {
 			if rank < least {
 				want = p.NotAllowed
 			}
-			raw := coop.Order(action, w.now, keys...)
+			raw := coop.OrderAfter(w.Point(), action, w.now, keys...)
 			admitted := p.CodeOf(w.Admit(verify(t, [][]byte{raw})[0]))
 			if got := w.apply(raw).Code; got != want || admitted != want {
 				t.Errorf("%s by rank %d: admitted %q, applied %q, want %q", kind, rank, admitted, got, want)
@@ -91,7 +91,7 @@ func TestAReplacedRecoveryKeyDoesNotInheritTheThiefsQuotas(t *testing.T) {
 	newKey := func() ed25519.PrivateKey { keys++; return fixture.Key(fmt.Sprint("key ", keys)) }
 	order := func(a p.Action, by ...ed25519.PrivateKey) p.Result {
 		a.Account, w.now = ada.id, w.now+1
-		return w.apply(coop.Order(a, w.now.Add(p.MaxOrderLife), by...))
+		return w.apply(coop.OrderAfter(w.Point(), a, w.now.Add(p.MaxOrderLife), by...))
 	}
 	add := func() p.Result { return order(p.Action{Kind: p.AddDevice, Key: p.PublicKeyOf(newKey())}, key) }
 	replace := func(by ...ed25519.PrivateKey) p.Code {
@@ -174,7 +174,7 @@ func TestLimitsCannotAddUpToAnOverflow(t *testing.T) {
 func TestTheOldCommitteeSignsOneHandover(t *testing.T) {
 	w := newWorld(t)
 	change := func(epoch uint32, n int) []byte {
-		return coop.Order(p.Action{Kind: p.ChangeCommittee, Committee: fixture.Committee(epoch, n)}, w.now)
+		return coop.OrderAfter(w.Point(), p.Action{Kind: p.ChangeCommittee, Committee: fixture.Committee(epoch, n)}, w.now)
 	}
 	w.apply(change(2, 4), change(1, 7), change(1, 10))
 	roster, err := coop.Follow(*w.last.Handover(coop.Certify(w.last.Outcome, 3)))
@@ -191,7 +191,7 @@ func TestOneKeysOrdersCannotFillTheLedgersMemoryOrShutOutAnother(t *testing.T) {
 		stolen := ada.phones[0]
 		var flood [][]byte
 		for range 1000 {
-			flood = append(flood, coop.Order(p.Action{Kind: p.Pause, Account: ada.id}, w.now.Add(life), stolen.Key))
+			flood = append(flood, coop.OrderAfter(w.Point(), p.Action{Kind: p.Pause, Account: ada.id}, w.now.Add(life), stolen.Key))
 		}
 		w.apply(flood...)
 		if kept := len(w.last.Block.Commands); kept > 256 {
@@ -221,7 +221,7 @@ func TestAnOrderThatCannotBeCarriedOutIsRefusedByNameEveryTime(t *testing.T) {
 		{p.Action{Kind: p.ReportLost, Account: ada.id, Device: 1000}, 0, p.UnknownDevice},
 		{p.Action{Kind: p.SetLimit, Account: ada.id, Amount: 5000}, p.MaxOrderLife + 1, p.OrderExpired},
 	} {
-		raw := coop.Order(c.action, w.now.Add(c.ahead))
+		raw := coop.OrderAfter(w.Point(), c.action, w.now.Add(c.ahead))
 		equal(t, w.apply(raw).Code, c.want)
 		w.refuses(raw, c.want)
 	}
@@ -229,7 +229,7 @@ func TestAnOrderThatCannotBeCarriedOutIsRefusedByNameEveryTime(t *testing.T) {
 
 func TestAnOrderIsRememberedToItsLastMillisecondThoughItsKeyIsLost(t *testing.T) {
 	w, ada, d, _ := market(t)
-	retire := coop.Order(p.Action{Kind: p.ReportLost, Account: ada.id, Device: d.Device}, w.now.Add(day), d.Key)
+	retire := coop.OrderAfter(w.Point(), p.Action{Kind: p.ReportLost, Account: ada.id, Device: d.Device}, w.now.Add(day), d.Key)
 	equal(t, w.apply(retire).Code, p.OK)
 	w.now = w.now.Add(day)
 	w.refuses(retire, p.OK)
@@ -256,7 +256,7 @@ func TestARetriedOrderToRecoverIsToldThatItWorked(t *testing.T) {
 
 func TestAnUnusedOrderToRecoverIsAReplayOnceItsEpochHasEnded(t *testing.T) {
 	w := newWorld(t)
-	unused := fixture.Must(coop.Verifier.Verify(coop.Order(p.Action{Kind: p.Recover, Committee: fixture.Committee(1, 4)}, w.now.Add(p.MaxOrderLife))))
+	unused := fixture.Must(coop.Verifier.Verify(coop.OrderAfter(w.Point(), p.Action{Kind: p.Recover, Committee: fixture.Committee(1, 4)}, w.now.Add(p.MaxOrderLife))))
 	equal(t, w.EffectOf(unused), ledger.Changes)
 	equal(t, w.apply(coop.Order(p.Action{Kind: p.Recover, Committee: fixture.Committee(1, 7)}, 0)).Code, p.OK)
 	equal(t, w.EffectOf(unused), ledger.Repeats)

@@ -173,7 +173,7 @@ func TestANodeIsToldWhichCommandsAreReplaysAndWhichMayHideAFork(t *testing.T) {
 	w, ada, d, shop := market(t)
 	d.pay(shop, 1)
 	d.pay(shop, 1)
-	sync, pause := d.request(0), coop.Order(p.Action{Kind: p.Pause, Account: ada.id}, w.now)
+	sync, pause := d.request(0), coop.OrderAfter(w.Point(), p.Action{Kind: p.Pause, Account: ada.id}, w.now)
 	w.apply(sync, pause)
 	d.pay(shop, 1)
 	stranger := d.backup()
@@ -200,8 +200,8 @@ func TestANodeIsToldWhichCommandsAreReplaysAndWhichMayHideAFork(t *testing.T) {
 		"a stranger's":      {stranger.HandIn(0, 1), ledger.Repeats, false},
 		"rubbish":           {d.rubbish(), ledger.Bars, false},
 		"the same order":    {pause, ledger.Repeats, false},
-		"a new order":       {coop.Order(p.Action{Kind: p.Pause}, w.now), ledger.Changes, false},
-		"an expired order":  {coop.Order(p.Action{Kind: p.Pause}, w.now-1), ledger.Repeats, false},
+		"a new order":       {coop.OrderAfter(w.Point(), p.Action{Kind: p.Pause}, w.now), ledger.Changes, false},
+		"an expired order":  {coop.OrderAfter(w.Point(), p.Action{Kind: p.Pause}, w.now-1), ledger.Repeats, false},
 	} {
 		v := verify(t, [][]byte{c.raw})[0]
 		require.Equal(t, c.effect, w.EffectOf(v), name)

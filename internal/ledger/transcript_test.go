@@ -230,7 +230,7 @@ func (s *stage) command(step stepText) []byte {
 	for name := range strings.FieldsFuncSeq(step.options["by"], func(r rune) bool { return r == ',' }) {
 		keys = append(keys, fixture.Key(name))
 	}
-	return coop.Order(s.action(step), s.now+1000, keys...)
+	return coop.OrderAfter(s.Point(), s.action(step), s.now+1000, keys...)
 }
 
 // action reads an order: its kind, an account, and perhaps an amount.

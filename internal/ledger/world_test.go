@@ -88,7 +88,7 @@ func (w *world) restart() {
 
 func (w *world) order(action p.Action, keys ...ed25519.PrivateKey) p.Result {
 	w.Helper()
-	return w.apply(coop.Order(action, w.now+1000, keys...))
+	return w.apply(coop.OrderAfter(w.Point(), action, w.now+1000, keys...))
 }
 
 func (w *world) view(id p.AccountID) *p.AccountView {

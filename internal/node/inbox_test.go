@@ -77,7 +77,7 @@ func TestOneStewardCannotHideAnothersSignature(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	ben, eve := c.twoOfThree()
 	ledger := c.Roster.Ledger
-	orders := steward.Draft(p.Action{Kind: p.SetLimit, Account: p.Reserve, Amount: 5000}, time.Now())
+	orders := steward.Draft(p.Action{Kind: p.SetLimit, Account: p.Reserve, Amount: 5000}, time.Now()).After(c.client)
 	orders.Sign(ledger, c.Steward)
 	id := fixture.Must(orders.Propose(c.ctx, c.client, c.Steward)).ID
 
@@ -109,7 +109,7 @@ func TestAProposalThatIsTakenApartShowsItsTrueState(t *testing.T) {
 	for range 3 {
 		orders = append(orders, steward.Draft(p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "Mill"}}}, time.Now())...)
 	}
-	orders.Sign(ledger, c.Steward)
+	orders.After(c.client).Sign(ledger, c.Steward)
 	id := propose(orders, c.Steward).ID
 
 	first := steward.Orders{orders[0].Without(nil)}
@@ -141,7 +141,7 @@ func TestABatchIsShownOnceItIsWholeAndCannotBeErased(t *testing.T) {
 	_, eve := c.twoOfThree()
 	ledger, open := c.Roster.Ledger, p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "Mill"}}}
 	orders, junk := append(steward.Draft(open, time.Now()), steward.Draft(open, time.Now())...), steward.Draft(p.Action{Kind: p.DismissClerk}, time.Now())[0]
-	id := p.BatchOf(ledger, orders)
+	id := p.BatchOf(ledger, orders.After(c.client))
 	c.enter(orders[0], id, eve)
 	require.Nil(t, c.proposal(id))
 	c.enter(orders[1], id, eve)

@@ -152,6 +152,7 @@ func (m *member) govern(ctx context.Context, end time.Time, all *sync.WaitGroup)
 func (m *member) order(ctx context.Context, action protocol.Action, key ed25519.PrivateKey) {
 	action.Account = m.account
 	order := protocol.NewOrder(action, protocol.TimeOf(time.Now().Add(24*time.Hour)))
+	order.Seen = m.seen(ctx, m.client)
 	order.Sign(m.Roster.Ledger, key)
 	old := m.terms[len(m.terms)-1]
 	next := old.after(action)

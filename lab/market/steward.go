@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -26,15 +27,29 @@ type decision struct {
 	code protocol.Code
 }
 
+// seen returns a block no older than any that the client or the market has seen, for an order to name.
+func (m *Market) seen(ctx context.Context, c *client.Client) protocol.Point {
+	for floor := m.newest.Load(); ; {
+		if now, err := c.Recent(ctx); err != nil || now.Height >= floor {
+			return now.Point()
+		}
+	}
+}
+
 // decide gives an order that the ledger may refuse, sends it a second time, and records the answer.
 func (m *Market) decide(ctx context.Context, action protocol.Action) {
 	d, c := decision{Action: action, window: window{above: m.newest.Load()}}, m.client(nil)
 	order := protocol.NewOrder(action, protocol.TimeOf(time.Now().Add(24*time.Hour)))
+	order.Seen = m.seen(ctx, c)
 	order.Sign(m.Roster.Ledger, m.Steward)
-	_, err := c.SubmitOrder(ctx, order)
+	f, err := c.SubmitOrder(ctx, order)
 	d.code, d.at = protocol.CodeOf(err), c.Newest().Height
 	_, err = c.SubmitOrder(ctx, order)
 	m.expect(OrdersOnce, d.code, err, "a copy of %s", action.Kind)
+	if f != nil && f.Result.Code == protocol.Repeated { // Nothing was done, so the books must show nothing.
+		m.count("orders_repeated")
+		return
+	}
 	what := "orders_" + string(action.Kind)
 	if d.code != protocol.OK {
 		what += "_" + string(d.code)
@@ -79,7 +94,7 @@ func (m *Market) makeGood(ctx context.Context, dice *rand.Rand) {
 	for _, s := range claims {
 		view, err := m.client(nil).Reader(m.Steward).Read(ctx, protocol.Query{Kind: protocol.QuerySpends, Account: s.to, Spends: []protocol.SpendID{s.SpendID}})
 		if m.expect(NoFalseRefusal, protocol.OK, err, "looking up %+v", s); err == nil && view.Spends[0].Line == nil {
-			for range 2 { // the second is a new order, which must be refused
+			for range 2 { // the second is a new order, which must pay nothing
 				m.decide(ctx, protocol.Action{Kind: protocol.MakeGood, To: s.to, Amount: s.amount, Spend: s.SpendID, Displaced: view.Spends[0].Confirmed})
 			}
 		}

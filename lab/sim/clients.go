@@ -74,7 +74,7 @@ func (w *world) importMembers(ctx context.Context, r *rand.Rand) {
 			action := protocol.Action{Kind: protocol.OpenAccounts}
 			for i := range 20 {
 				name := fmt.Sprintf("%60d", 100*int(applied)+i)
-				action.Openings = append(action.Openings, protocol.Opening{Name: name, Recovery: w.founding.Charter.Stewards[0].Key})
+				action.Openings = append(action.Openings, protocol.Opening{Name: name, Recovery: protocol.PublicKey(protocol.HashOf([]byte(name)))})
 			}
 			order := protocol.NewOrder(action, protocol.TimeOf(time.Now().Add(time.Hour)))
 			order.Sign(w.founding.Ledger, w.steward)
@@ -101,7 +101,7 @@ func (w *world) orderSomething(ctx context.Context) error {
 func (w *world) orderThroughEach(ctx context.Context) error {
 	var all errgroup.Group
 	for i, m := range w.honestMembers() {
-		order := protocol.NewOrder(protocol.Action{Kind: protocol.SetLimit, Account: protocol.Reserve, Amount: protocol.Amount(200 + i)}, protocol.TimeOf(time.Now().Add(time.Hour)))
+		order := protocol.NewOrder(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: fmt.Sprint("through ", i)}}}, protocol.TimeOf(time.Now().Add(time.Hour)))
 		order.Sign(w.founding.Ledger, w.steward)
 		all.Go(func() error {
 			return until(ctx, func() bool {

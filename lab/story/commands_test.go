@@ -150,7 +150,7 @@ func (w *world) replace(h *handset, dice *rand.Rand) {
 	}
 	next := w.newHandset(a, device.Identity{Key: fixture.Key(fmt.Sprint("phone ", len(w.handsets)))})
 	err := w.errand(next, dice, func(ctx context.Context, c *client.Client) error {
-		return c.Enrol(ctx, next.real, protocol.AccountID(a.number), plan, fixture.Key("recovery"))
+		return c.Enrol(ctx, next.real, protocol.AccountID(a.number), plan, fixture.Key(fmt.Sprint("recovery ", h.account.number)))
 	})
 	w.demand(err == nil, "no_false_refusal", "a new device cannot replace %d: %v", plan.Replaces, err)
 	w.adopt(next)

@@ -126,7 +126,7 @@ func (w *world) order(action protocol.Action) protocol.Result {
 func (w *world) open(limit int64, devices int) *account {
 	a := &account{number: len(w.accounts), limit: limit}
 	w.order(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{
-		{Name: "Member", Limit: protocol.Amount(limit), Recovery: fixture.Public("recovery")},
+		{Name: "Member", Limit: protocol.Amount(limit), Recovery: fixture.Public(fmt.Sprint("recovery ", a.number))},
 	}})
 	w.accounts = append(w.accounts, a)
 	w.say("account %d is opened, with a limit of %d", a.number, limit)

@@ -61,16 +61,6 @@ type actionError struct {
 
 func (e *actionError) Error() string { return e.err.Error() }
 
-// OncePrinted returns err, and has Execute call then if it gets err printed in the form that was asked for.
-func OncePrinted(err error, then func()) error { return &awaitedError{err, then} }
-
-type awaitedError struct {
-	error
-	then func()
-}
-
-func (e *awaitedError) Unwrap() error { return e.error }
-
 // JSON reports whether --json was given.
 func JSON(cmd *cobra.Command) bool {
 	asJSON, _ := cmd.Flags().GetBool("json")
@@ -162,12 +152,8 @@ func Execute(ctx context.Context, root *cobra.Command, args []string, stdout, st
 
 	failed, ran := errors.AsType[*actionError](err)
 	failure := &protocol.Error{Code: codeUsage, Message: err.Error()}
-	printed := func() {}
 	if ran {
 		failure = name(failed.err)
-		if awaited, ok := errors.AsType[*awaitedError](failed.err); ok {
-			printed = awaited.then
-		}
 	}
 	status := ExitFailed
 	if failure.Code == codeUsage {
@@ -178,10 +164,8 @@ func Execute(ctx context.Context, root *cobra.Command, args []string, stdout, st
 
 	// Parsing stops at a bad flag, which may come before --json.
 	asJSON := JSON(cmd) || slices.Contains(args, "--json")
-	if asJSON && !(ran && failed.printed) && WriteJSON(stdout, failure) == nil {
-		printed()
-	} else if _, err := fmt.Fprintf(stderr, "%s: %s [%s]\n", root.Name(), failure.Message, failure.Code); err == nil && !asJSON {
-		printed()
+	if !asJSON || ran && failed.printed || WriteJSON(stdout, failure) != nil {
+		fmt.Fprintf(stderr, "%s: %s [%s]\n", root.Name(), failure.Message, failure.Code)
 	}
 	return status
 }

@@ -36,13 +36,14 @@ func (s Secret) Made(orders Orders) bool { return orders[0].Nonce == s.derive("n
 // An Import opens many accounts, and can be cut off anywhere.
 //
 // It keeps no record of its progress, which a crash could leave behind the
-// ledger's. The same orders follow from it every time, and the ledger carries
-// out an order once and repeats its answer afterwards. So a second try submits
+// ledger's. The same recovery keys follow from it every time, and the ledger
+// opens them once and repeats its answer afterwards. So a second try submits
 // them all again, and opens only what is missing.
 type Import struct {
 	// Members whose Recovery is zero get a key from Secret.
 	Members []protocol.Opening
 	Secret  Secret
+	Seen    protocol.Point
 	Expires protocol.Time
 	// Invite makes those keys invitations.
 	Invite bool
@@ -60,6 +61,7 @@ func (m Import) Orders() (orders Orders) {
 		}
 		orders = append(orders, &protocol.Order{
 			Nonce:   m.Secret.derive("nonce", first).ShortHash(),
+			Seen:    m.Seen,
 			Expires: m.Expires,
 			Action:  protocol.Action{Kind: protocol.OpenAccounts, Openings: openings},
 		})
@@ -70,7 +72,7 @@ func (m Import) Orders() (orders Orders) {
 // Submit has the orders carried out, and returns the accounts that they opened.
 // It goes one at a time, so that accounts are numbered as they were listed, and
 // after each tells progress how many are open.
-func (orders Orders) Submit(ctx context.Context, c *client.Client, progress func(opened int), steward ...ed25519.PrivateKey) (opened []protocol.AccountID, err error) {
+func (orders Orders) Submit(ctx context.Context, c *client.Client, progress func(opened int, last protocol.Result), steward ...ed25519.PrivateKey) (opened []protocol.AccountID, err error) {
 	for _, order := range orders {
 		confirmation, err := c.SubmitOrder(ctx, order, steward...)
 		if err != nil {
@@ -81,7 +83,7 @@ func (orders Orders) Submit(ctx context.Context, c *client.Client, progress func
 				opened = append(opened, confirmation.Result.Account+protocol.AccountID(i))
 			}
 		}
-		progress(len(opened))
+		progress(len(opened), confirmation.Result)
 	}
 	return opened, nil
 }
@@ -91,6 +93,9 @@ func (orders Orders) Submit(ctx context.Context, c *client.Client, progress func
 func (m Import) WriteCSV(w io.Writer, opened []protocol.AccountID, column, prefix string) error {
 	rows := [][]string{{"name", "account", "limit", column}}
 	for row, account := range opened {
+		if account == protocol.Reserve {
+			continue
+		}
 		member, key := m.Members[row], ""
 		if member.Recovery == (protocol.PublicKey{}) {
 			key = prefix + m.Secret.RecoveryKey(row, account).Text()

@@ -34,11 +34,22 @@ type Proposal struct {
 	Withdrawn []protocol.PublicKey
 	State     State
 	Refusal   protocol.Code
-	Opened    []protocol.AccountID
+	Opened    []protocol.AccountID // for each opening in turn, or Reserve if it is not open although a later one is
 
-	ids     []byte // of Orders, end to end
-	done    int    // of Orders
-	pending Orders // those that have not been decided
+	ids      []byte // of Orders, end to end
+	done     int    // of Orders
+	openings int    // in Orders
+	repeats  int    // of those
+	pending  Orders // those that have not been decided
+}
+
+// Repeated reports whether all that the proposal asks for had been done before, under the same name.
+func (p *Proposal) Repeated() bool { return p.repeats == len(p.Orders) }
+
+func (p *Proposal) count(success protocol.Code) {
+	if p.done++; success == protocol.Repeated {
+		p.repeats++
+	}
 }
 
 // PartDone counts the orders that have been carried out, if only some have. The ledger takes each alone.
@@ -130,14 +141,18 @@ func (p *Proposal) add(order *protocol.Order, s standing) {
 	switch {
 	case s.result == nil:
 		p.pending = append(p.pending, order)
-	case s.result.Code != protocol.OK:
+	case s.result.Code.Err() != nil:
 		p.Refusal = s.result.Code
 	default:
-		p.done++
+		p.count(s.result.Code)
+		if len(order.Action.Openings) > 0 {
+			p.Opened = append(p.Opened, make([]protocol.AccountID, p.openings-len(p.Opened))...)
+		}
 		for i := range order.Action.Openings {
 			p.Opened = append(p.Opened, s.result.Account+protocol.AccountID(i))
 		}
 	}
+	p.openings += len(order.Action.Openings)
 }
 
 // judge looks at every order, since a steward can sign or withdraw from only some.
@@ -150,6 +165,10 @@ func (p *Proposal) judge(roster *protocol.Roster, in *protocol.Inbox) {
 		p.State = Refused
 	case some(func(o *protocol.Order) bool { return o.Action.Committee != nil && o.Action.Committee.Epoch <= in.Epoch }):
 		p.State, p.Refusal = Refused, protocol.BadCommittee // another handover came first
+	case some(func(o *protocol.Order) bool {
+		return stewardsChanged(roster, o.Seen, in.Epoch) && o.Action.Committee == nil
+	}):
+		p.State, p.Refusal = Refused, protocol.Superseded
 	case some(func(o *protocol.Order) bool { return o.Expires < in.Time }):
 		p.State = Expired
 	case !some(func(o *protocol.Order) bool { return !roster.Committee().Authorize(o) }):
@@ -159,6 +178,23 @@ func (p *Proposal) judge(roster *protocol.Roster, in *protocol.Inbox) {
 	default:
 		p.State = Withdrawn
 	}
+}
+
+// stewardsChanged reports whether a handover after a block, and no later than the one that began an epoch, changed the stewards.
+func stewardsChanged(roster *protocol.Roster, since protocol.Point, epoch uint32) bool {
+	return slices.ContainsFunc(roster.HandoversSince(0), func(h protocol.Confirmation) bool {
+		return h.Outcome.Epoch < epoch && h.Outcome.Point().After(since) && !roster.CommitteeOf(h.Outcome.Epoch).SameStewards(&h.Result.Committee.Bylaws)
+	})
+}
+
+// Own returns a proposal by key that asks the same as orders, and still has its signature, or nil.
+func (in Inbox) Own(key protocol.PublicKey, orders Orders) *Proposal {
+	for _, p := range in.Proposals {
+		if p.By == key && p.CanWithdraw(key) && p.Orders.AsksSame(orders) {
+			return p
+		}
+	}
+	return nil
 }
 
 // hasRoom reports whether a steward can have all of a batch in the inbox.
@@ -209,11 +245,8 @@ func (orders Orders) Propose(ctx context.Context, c *client.Client, keys ...ed25
 		return nil, protocol.Errorf(protocol.Malformed, "these orders do not make a proposal; is one of them there twice?")
 	}
 	if p.State == Ready {
-		if err := in.settleBefore(ctx, c, p); err != nil {
-			return nil, err
-		}
-		p.done = 0
-		p.Opened, err = p.Orders.Submit(ctx, c, func(int) { p.done++ }, key)
+		p.done, p.repeats = 0, 0
+		p.Opened, err = p.Orders.Submit(ctx, c, func(_ int, result protocol.Result) { p.count(result.Code) }, key)
 		p.State = Done
 	}
 	if err == nil {
@@ -225,23 +258,6 @@ func (orders Orders) Propose(ctx context.Context, c *client.Client, keys ...ed25
 		return nil, err
 	}
 	return p, nil
-}
-
-// settleBefore gets the answer to each approved order that p overrules, so that none can arrive after p.
-func (in Inbox) settleBefore(ctx context.Context, c *client.Client, p *Proposal) error {
-	for _, other := range slices.Backward(in.Proposals) {
-		if other == p || other.State != Ready {
-			continue
-		}
-		for _, earlier := range other.pending {
-			if slices.ContainsFunc(p.Orders, func(o *protocol.Order) bool { return o.Action.Overrules(earlier.Action) }) {
-				if answer, err := c.SubmitOrder(ctx, earlier); answer == nil {
-					return err
-				}
-			}
-		}
-	}
-	return nil
 }
 
 // CheckClerk refuses orders that the clerk could not finish. An earlier try may have carried out the first of them.

@@ -18,7 +18,8 @@ func TestAnApprovedOrderThatGotNoAnswerCannotUndoALaterOne(t *testing.T) {
 	c, ledger := client.New(committee.Founding, clienttest.Nodes{Committee: committee}, client.Options{}), committee.Founding.Ledger
 	account := committee.Order(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: "Ada"}}}).Account
 	signed := func(kind protocol.ActionKind) steward.Orders {
-		orders := steward.Draft(protocol.Action{Kind: kind, Account: account}, committee.Now())
+		fixture.Must(c.Recent(t.Context()))
+		orders := steward.Draft(protocol.Action{Kind: kind, Account: account}, committee.Now()).After(c)
 		orders.Sign(ledger, committee.Stewards...)
 		return orders
 	}
@@ -28,6 +29,7 @@ func TestAnApprovedOrderThatGotNoAnswerCannotUndoALaterOne(t *testing.T) {
 		Batch: protocol.BatchOf(ledger, late), Proposed: protocol.Command{Order: late[0]}.Encode(ledger),
 	})
 	fixture.Must(signed(protocol.Reinstate).Propose(t.Context(), c, committee.Stewards...))
-	fixture.Must(c.SubmitOrder(t.Context(), late[0]))
+	_, err := c.SubmitOrder(t.Context(), late[0])
+	fixture.WantCode(t, err, protocol.Superseded)
 	require.False(t, committee.Account(account).Suspended)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/protocol"
@@ -40,8 +39,8 @@ func ParseLimits(text []byte) (rows LimitChanges, err error) {
 	return rows, err
 }
 
-// Preview looks the accounts up, and leaves out those that have their limit already. So a file that was cut off can
-// simply be given again. It calls progressed for each page that it reads.
+// Preview looks the accounts up, and leaves out those that have their limit already. That is only for showing: what it
+// reads may be old, so an order must have every line. It calls progressed for each page that it reads.
 func (rows LimitChanges) Preview(ctx context.Context, reader client.Reader, progressed func()) (LimitChanges, error) {
 	names, err := LookUp(ctx, reader, rows.Action().Accounts(), progressed)
 	if err != nil {
@@ -72,10 +71,10 @@ func (rows LimitChanges) Action() protocol.Action {
 	return action
 }
 
-// Orders drafts the changes. now is from Now.
-func (rows LimitChanges) Orders(now time.Time) (orders Orders) {
+// Actions is Action in parts that each fit an order.
+func (rows LimitChanges) Actions() (actions []protocol.Action) {
 	for chunk := range slices.Chunk(rows, protocol.MaxNewLimits) {
-		orders = append(orders, Draft(chunk.Action(), now)...)
+		actions = append(actions, chunk.Action())
 	}
-	return orders
+	return actions
 }

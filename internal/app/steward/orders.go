@@ -38,6 +38,57 @@ func Draft(action protocol.Action, now time.Time) Orders {
 	return Orders{protocol.NewOrder(action, protocol.TimeOf(now.Add(DraftLife)))}
 }
 
+// After bases orders that nobody has signed yet on the newest block that the client has seen.
+func (orders Orders) After(c *client.Client) Orders {
+	seen := c.Newest().Point()
+	for _, handover := range c.Roster().HandoversSince(0) { // which is all that it knows with no network
+		if at := handover.Outcome.Point(); at.After(seen) {
+			seen = at
+		}
+	}
+	for _, order := range orders {
+		order.Seen = seen
+	}
+	return orders
+}
+
+// Afresh returns new, unsigned orders for the same actions, in place of some that were superseded.
+func (orders Orders) Afresh(c *client.Client) (fresh Orders) {
+	for _, order := range orders {
+		fresh = append(fresh, Draft(order.Action, c.Newest().Time.Std())...)
+	}
+	return fresh.After(c)
+}
+
+// Outdated reports whether the stewards have changed since the orders were drafted, which voids them.
+func (orders Orders) Outdated(roster *protocol.Roster) bool {
+	return stewardsChanged(roster, orders.Seen(), roster.Epoch())
+}
+
+// Name gives an action that moves money the reference under which it happens once, if its steward gave none.
+// Nothing but its steward can tell one pay-out from the next, so that must have one. now is the ledger's time.
+func Name(a *protocol.Action, now time.Time) error {
+	switch {
+	case a.Ref != "":
+	case a.Kind == protocol.PayOut:
+		return protocol.Errorf("no_reference", "a pay-out needs a reference of its own, such as an invoice's number, so that it is made only once")
+	case a.Kind == protocol.WriteOff && a.Amount > 0:
+		a.Ref = a.Amount.String()
+	case a.Kind == protocol.SetLevy && a.AtOnce:
+		a.Ref = now.UTC().Format("2006-01")
+	}
+	return nil
+}
+
+// AsksSame reports whether other has the same actions.
+func (orders Orders) AsksSame(other Orders) bool {
+	return slices.EqualFunc(orders, other, func(a, b *protocol.Order) bool {
+		_, terms, _ := a.Action.Identity()
+		_, others, _ := b.Action.Identity()
+		return terms == others && a.Action.Levy == b.Action.Levy && a.Action.Displaced == b.Action.Displaced
+	})
+}
+
 // WishID names what a steward asked for, so that asking again can lead to the same order.
 func WishID(ledger protocol.Hash, wish any) protocol.ShortHash {
 	text, _ := json.Marshal(wish) // wishes are plain data
@@ -179,4 +230,14 @@ func (orders Orders) Expires() (last protocol.Time) {
 		last = max(last, order.Expires)
 	}
 	return last
+}
+
+// Seen is the newest block that any of the orders names.
+func (orders Orders) Seen() (newest protocol.Point) {
+	for _, order := range orders {
+		if order.Seen.After(newest) {
+			newest = order.Seen
+		}
+	}
+	return newest
 }

@@ -214,7 +214,10 @@ func (c *Committee) Confirm(command []byte) *protocol.Confirmation {
 func (c *Committee) Order(action protocol.Action) protocol.Result {
 	// The fixture's orders have no nonce, so each needs an expiry of its own.
 	expires := protocol.TimeOf(c.Now().Add(time.Hour)) + protocol.Time(c.Height())
-	result := c.Confirm(c.coop.Order(action, expires)).Result
+	c.mu.Lock()
+	seen := c.ledger.Point()
+	c.mu.Unlock()
+	result := c.Confirm(c.coop.OrderAfter(seen, action, expires)).Result
 	c.must(result.Code.Err())
 	return result
 }

@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"strings"
 
 	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/protocol"
@@ -23,7 +24,7 @@ func (wish MoneyWish) fillIn(a *protocol.Action) (err error) {
 		a.AtOnce = wish.AtOnce != ""
 		a.Levy, err = protocol.ParseLevy(wish.Monthly, wish.Percent)
 	case protocol.PayOut:
-		a.Ref = wish.Ref
+		a.Ref = strings.TrimSpace(wish.Ref)
 		a.To, err = protocol.ParseAccount(wish.To)
 	case protocol.MakeGood:
 		if a.To, err = protocol.ParseAccount(wish.To); err != nil {
@@ -46,13 +47,18 @@ func (s Steward) PreviewLimits(ctx context.Context, file File) (steward.LimitCha
 	return rows.Preview(ctx, s.reader(), func() {})
 }
 
-// DraftLimits drafts the order for the changes that PreviewLimits gave.
-func (s Steward) DraftLimits(ctx context.Context, changes steward.LimitChanges) (Ref, error) {
-	p := s.newPaper(changes)
-	if ref, found, err := s.unanswered(ctx, p); found || err != nil {
-		return ref, err
+// DraftLimits drafts the order for a file that PreviewLimits has shown.
+func (s Steward) DraftLimits(ctx context.Context, file File) (Ref, error) {
+	if _, err := s.PreviewLimits(ctx, file); err != nil {
+		return Ref{}, err
 	}
-	now, _ := steward.Now(ctx, s.client, s.now())
-	p.Orders = changes.Orders(now)
-	return s.file(p)
+	rows, err := steward.ParseLimits([]byte(file.Text))
+	if err != nil {
+		return Ref{}, err
+	}
+	now, err := s.client.Recent(ctx)
+	if err != nil {
+		return Ref{}, err
+	}
+	return s.file(&paper{Orders: steward.Draft(rows.Action(), now.Time.Std()).After(s.client)})
 }

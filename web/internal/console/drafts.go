@@ -63,7 +63,7 @@ func (s Steward) file(p *paper) (ref Ref, err error) {
 	p.ID = protocol.BatchOf(s.ledger(), p.Orders)
 	err = s.drafts.Set(func(d *drafts) {
 		for _, kept := range d.Papers {
-			if kept.Orders.Merge(s.ledger(), p.Orders) || p.Source != (protocol.Hash{}) && kept.Source == p.Source {
+			if kept.Orders.Merge(s.ledger(), p.Orders) || p.Source != (protocol.Hash{}) && kept.Source == p.Source && kept.Salt != p.Salt {
 				ref.ID = kept.ID
 				return
 			}
@@ -74,7 +74,7 @@ func (s Steward) file(p *paper) (ref Ref, err error) {
 }
 
 // unanswered finds the paper for the same wish as p, if its approval got no answer. The steward is shown that one,
-// since it may have been carried out. Once the inbox has said so, asking again makes a new order.
+// since it has what the console chose: the recovery key, the month or the secret. Once the inbox has said so, asking again makes a new order.
 func (s Steward) unanswered(ctx context.Context, p *paper) (ref Ref, found bool, err error) {
 	d, err := s.drafts.Read()
 	i := slices.IndexFunc(d.Papers, func(kept *paper) bool { return kept.Unanswered && kept.Wish == p.Wish })
@@ -116,9 +116,6 @@ func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
 		action.Clerk, action.Clerk.Limit = wish.Clerk, action.Amount
 	}
 	p := s.newPaper([]any{action, name, wish.Amendment}) // as it was understood, so that 30 is 30.00
-	if ref, found, err := s.unanswered(ctx, p); found || err != nil {
-		return ref, err
-	}
 	if wish.Kind == protocol.MakeGood {
 		if err := steward.CheckClaim(ctx, s.reader(), &action); err != nil {
 			return ref, err
@@ -127,16 +124,27 @@ func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
 	if wish.Kind == protocol.Invite {
 		action.Key = s.secretOf(p).RecoveryKey(0, wish.Account).Public()
 	}
+	if wish.Kind == protocol.OpenAccounts || action.AtOnce || wish.Amendment != nil {
+		if ref, found, err := s.unanswered(ctx, p); found || err != nil {
+			return ref, err
+		}
+	}
 	if wish.Kind == protocol.OpenAccounts {
 		return s.open(ctx, p, []protocol.Opening{{Name: name, Limit: action.Amount}})
 	}
-	now, _ := steward.Now(ctx, s.client, s.now())
+	now, err := s.client.Recent(ctx)
+	if err == nil {
+		err = steward.Name(&action, now.Time.Std())
+	}
+	if err != nil {
+		return ref, err
+	}
 	if wish.Amendment != nil {
 		if action, err = wish.Amendment.Action(s.client.Roster().Committee()); err != nil {
 			return ref, err
 		}
 	}
-	p.Orders = steward.Draft(action, now)
+	p.Orders = steward.Draft(action, now.Time.Std()).After(s.client)
 	return s.file(p)
 }
 
@@ -151,6 +159,19 @@ func (s Steward) Import(ctx context.Context, file File) (Ref, error) {
 	}
 	p := s.newPaper(file)
 	p.Source = protocol.HashOf([]byte(file.Text))
+	entries, err := s.entries(ctx)
+	if err != nil {
+		return Ref{}, err
+	}
+	for _, e := range entries { // newest first
+		if e.own == nil || e.own.Source != p.Source {
+			continue
+		} else if e.Refusal != protocol.Superseded || e.own.Drafter != p.Drafter {
+			return Ref{e.ID}, nil
+		}
+		p.Salt = e.own.Salt // With the same recovery keys, what it has opened is not opened again.
+		break
+	}
 	return s.open(ctx, p, members)
 }
 
@@ -158,9 +179,12 @@ func (s Steward) open(ctx context.Context, p *paper, members []protocol.Opening)
 	if err := s.checkClerk(ctx, members); err != nil {
 		return Ref{}, err
 	}
-	now, _ := steward.Now(ctx, s.client, s.now())
+	now, err := s.client.Recent(ctx)
+	if err != nil {
+		return Ref{}, err
+	}
 	p.Members = members
-	p.Orders = steward.Import{Members: members, Secret: s.secretOf(p), Expires: protocol.TimeOf(now.Add(steward.DraftLife)), Invite: true}.Orders()
+	p.Orders = steward.Import{Members: members, Secret: s.secretOf(p), Seen: now.Point(), Expires: now.Time.Add(protocol.PeriodOf(steward.DraftLife)), Invite: true}.Orders()
 	return s.file(p)
 }
 

@@ -144,7 +144,13 @@ func (s Steward) submitAsClerk(ctx context.Context, orders steward.Orders) ([]pr
 	if err != nil {
 		return nil, err
 	}
-	return orders.Submit(ctx, s.client, func(int) {})
+	opened, err := orders.Submit(ctx, s.client, func(int, protocol.Result) {})
+	if protocol.CodeOf(err) == protocol.Superseded { // The clerk has been appointed again. Each opening still counts once.
+		orders = orders.Afresh(s.client)
+		orders.Sign(s.ledger(), s.key)
+		return orders.Submit(ctx, s.client, func(int, protocol.Result) {})
+	}
+	return opened, err
 }
 
 // Withdraw takes the steward's signature off a proposal.

@@ -30,9 +30,11 @@ type Paper struct {
 	Awaited       []string         `json:"awaited,omitempty"` // new stewards who have yet to countersign
 	Bylaws        *protocol.Bylaws `json:"bylaws"`            // by which it is judged
 
-	Kept     bool                 `json:"kept"`     // in this browser
-	Repeated bool                 `json:"repeated"` // it was shown in place of a new order for the same
-	Opened   []protocol.AccountID `json:"opened,omitempty"`
+	Kept     bool `json:"kept"`     // in this browser
+	Repeated bool `json:"repeated"` // it was shown in place of a new order for the same
+	// DoneBefore says that another order had done the same under the same reference, so this one did nothing.
+	DoneBefore bool                 `json:"doneBefore"`
+	Opened     []protocol.AccountID `json:"opened,omitempty"`
 	// Invites says that the orders bring in recovery keys which this steward can hand out.
 	Invites bool `json:"invites"`
 	// Key is the one such key, once the order is done. An import has Invitations instead.
@@ -54,7 +56,7 @@ func (s Steward) view(p entry) Paper {
 	view := Paper{
 		Ref: Ref{p.ID}, Expires: p.Orders.Expires(), State: p.State, By: steward.NameOf(s.client.Roster(), p.By), Opened: p.Opened,
 		SignedByMe: p.Orders.SignedBy(me), WithdrawnByMe: slices.Contains(p.Withdrawn, me), Unsent: p.unsent, Kept: p.own != nil,
-		PartDone: p.PartDone(), CanWithdraw: p.CanWithdraw(me), Repeated: p.own != nil && p.own.Repeated,
+		PartDone: p.PartDone(), CanWithdraw: p.CanWithdraw(me), Repeated: p.own != nil && p.own.Repeated, DoneBefore: p.Repeated(),
 	}
 	if p.Refusal != protocol.OK {
 		view.Refusal = p.Refusal.Err().Error()

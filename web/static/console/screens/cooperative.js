@@ -23,7 +23,7 @@ const orderForm = (title, about, wish, label, ...fields) =>
 /** A form that pays from the cooperative's account, or from a closed one. */
 export const payOut = (account) =>
   orderForm(words.pay, account === reserveNumber ? words.aboutPay : words.aboutLeftOver, { kind: "pay_out", account }, words.reviewPay,
-    payee(words.payee), amount("amount", words.amount), field("ref", words.ref));
+    payee(words.payee), amount("amount", words.amount), field("ref", words.ref, { required: true }));
 
 async function body() {
   const [{ levy, funds, dues_owed }, own] = await Promise.all([call("overview"), call("member", { account: reserveNumber })]);

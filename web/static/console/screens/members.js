@@ -80,7 +80,7 @@ export function limits() {
   async function take(text) {
     fill(preview);
     const changes = await call("previewLimits", { text });
-    const review = async () => go(`order/${(await call("draftLimits", changes)).id}`);
+    const review = async () => go(`order/${(await call("draftLimits", { text })).id}`);
     fill(preview, h("p", {}, t.limits.changes(count(changes.length))), changes.length > 0 && [
       h("div.buttons", {}, action(t.review, review, ".primary")),
       table([

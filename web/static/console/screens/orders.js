@@ -83,25 +83,16 @@ async function body(id, signal) {
     paper.by && h("p.small.soft", {}, words.proposedBy(paper.by)),
     paper.partDone > 0 && notice("warn", words.partDone(paper.partDone, paper.actions.length)),
     namesakes && notice("warn", words.namesakes(namesakes.length, namesakes.slice(0, 5).map(({ name, account }) => `${name} (${account})`).join("; "))),
-    twinWarning(paper, papers),
+    paper.doneBefore && notice("warn", words.doneBefore),
     paper.repeated && notice("info", words.repeated),
     paper.refusal && notice("bad", words.refusedBecause(paper.refusal)),
     (isOpen(paper) || ["draft", "withdrawn"].includes(paper.state)) && [h("p.small.soft", {}, words.validUntil(moment(paper.expires))), nextStep(paper)],
     subject && !session.clerk && h("p", {}, accountLink(subject, words.seeAccount)),
   );
   return h("div.columns", {},
-    h("div.stack", {}, summary, paper.state === "done" && paper.invites && (await invitation(paper)), details(tables, paper, names)),
+    h("div.stack", {}, summary, (paper.state === "done" || paper.partDone > 0) && paper.invites && (await invitation(paper)), details(tables, paper, names)),
     h("div.stack", {}, !session.clerk && signatures(paper), paper.kept && discard(paper)),
   );
-}
-
-/** Warns before a payment or a charge is made twice. The ledger allows that, since it may be meant. */
-function twinWarning(paper, papers) {
-  const addsUp = paper.actions.some(({ kind, at_once }) => kind === "pay_out" || at_once);
-  if (!addsUp || !(isOpen(paper) || paper.state === "draft")) return undefined;
-  const twins = papers.filter(({ id, actions }) => id !== paper.id && JSON.stringify(actions) === JSON.stringify(paper.actions));
-  if (twins.some(({ state, expires }) => state === "done" && expires > Date.now())) return notice("warn", words.twinDone);
-  return twins.some(isOpen) && notice("warn", words.twinWaiting);
 }
 
 const step = (label, method, id, style = "") => action(label, async () => {

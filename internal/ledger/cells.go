@@ -1,0 +1,228 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// An order names the newest block that its drafter had seen. It is superseded, for good, if anything that it decides,
+// or the authority that it rests on, has been decided in a later block. So no node gains by holding an order back.
+//
+// Marks are kept for ever. A member can reach only a fixed number of cells for each account and device, and the clerk
+// one more for each opening that the stewards allowed. Only the stewards together can add cells at will.
+
+// A cell is one thing that orders decide: a setting, the right to give orders, or a name.
+type cell protocol.ShortHash
+
+type setting byte
+
+const (
+	stewardsSetting setting = iota
+	committeeSetting
+	clerkSetting
+	duesSetting
+	limitSetting
+	advanceCapSetting
+	standingSetting
+	pauseSetting
+	mainSetting
+	capSetting
+	honourSetting
+	recoverySetting
+	// givenKeySetting is the recovery key as the stewards last decided it. Their orders go by this, or a thief who had
+	// the key could void each of them while it gathered signatures.
+	givenKeySetting
+	signerSetting
+)
+
+func (s setting) of(ids ...uint32) (c cell) {
+	c[0] = byte(s)
+	for i, id := range ids {
+		binary.BigEndian.PutUint32(c[1+4*i:], id)
+	}
+	return c
+}
+
+// cell is what all of one key's orders rest on.
+func (by Signer) cell() cell {
+	if by.officer != (protocol.ShortHash{}) {
+		return cell(by.officer)
+	}
+	return signerSetting.of(uint32(by.Account), uint32(by.Device))
+}
+
+// A mark says when a cell was last decided. That of a name also says what was done under it, if anything was.
+type mark struct {
+	cell    cell
+	at      protocol.Point
+	terms   protocol.ShortHash
+	account protocol.AccountID
+	device  protocol.DeviceID
+}
+
+func (m *mark) walk(c *codec.Codec) {
+	c.Fixed(m.cell[:])
+	codec.Signed(c, &m.at.Epoch)
+	codec.Signed(c, &m.at.Height)
+	codec.Signed(c, &m.at.Time)
+	c.Fixed(m.terms[:])
+	codec.Signed(c, &m.account)
+	codec.Signed(c, &m.device)
+}
+
+// Point is the last block applied, in the epoch of the next one.
+func (s *state) Point() protocol.Point {
+	return protocol.Point{Epoch: s.epoch, Height: s.height, Time: s.now}
+}
+
+func (l *Ledger) indexMarks() {
+	l.markIndex = make(map[cell]uint32, l.marks.len)
+	for i := range l.marks.len {
+		l.markIndex[l.marks.at(i).cell] = i
+	}
+}
+
+func (l *Ledger) markOf(c cell) mark {
+	if i, marked := l.markIndex[c]; marked {
+		return *l.marks.at(i)
+	}
+	return mark{}
+}
+
+// mark notes that the present block decides a cell.
+func (l *Ledger) mark(c cell) *mark {
+	i, marked := l.markIndex[c]
+	if !marked {
+		i = l.marks.add(mark{cell: c})
+		l.markIndex[c] = i
+	}
+	m := l.marks.edit(i)
+	m.at = l.Point()
+	return m
+}
+
+// settingsOf lists the settings that an action decides.
+func settingsOf(a *protocol.Action, by Signer) (cells []cell) {
+	account := uint32(a.Account)
+	switch a.Kind {
+	case protocol.SetLimit:
+		return []cell{limitSetting.of(account)}
+	case protocol.SetLimits:
+		for _, row := range a.Limits {
+			cells = append(cells, limitSetting.of(uint32(row.Account)))
+		}
+	case protocol.SetAdvanceCap:
+		return []cell{advanceCapSetting.of(account)}
+	case protocol.Suspend, protocol.Reinstate:
+		return []cell{standingSetting.of(account)}
+	case protocol.CloseAccount:
+		return []cell{standingSetting.of(account), limitSetting.of(account)}
+	case protocol.Pause, protocol.Resume:
+		return []cell{pauseSetting.of(account)}
+	case protocol.SetMain:
+		return []cell{mainSetting.of(account)}
+	case protocol.CapDevice:
+		return []cell{capSetting.of(account, uint32(a.Device))}
+	case protocol.Honour, protocol.ReportLost:
+		return []cell{honourSetting.of(account, uint32(a.Device))}
+	case protocol.Invite, protocol.AcceptInvitation, protocol.ReplaceRecovery:
+		if by == (Signer{}) {
+			return []cell{givenKeySetting.of(account), recoverySetting.of(account)}
+		}
+		return []cell{recoverySetting.of(account)}
+	case protocol.SetLevy:
+		return []cell{duesSetting.of()}
+	case protocol.AppointClerk, protocol.DismissClerk:
+		return []cell{clerkSetting.of()}
+	case protocol.KeepCommittee:
+		return []cell{committeeSetting.of()}
+	case protocol.Withdraw: // or an earlier try at proposing could put the steward's signature back in the inbox
+		return []cell{by.cell()}
+	}
+	return cells
+}
+
+// restsOn lists the cells that must not have been decided since an order was drafted.
+func restsOn(a *protocol.Action, by Signer) []cell {
+	if a.Kind == protocol.ChangeCommittee { // It names its epoch, and so its stewards.
+		return []cell{committeeSetting.of()}
+	}
+	name, _, _ := a.Identity()
+	cells, recovery := append(settingsOf(a, by), cell(name)), recoverySetting.of(uint32(a.Account))
+	switch account := uint32(a.Account); a.Kind {
+	case protocol.ReportLost: // It undoes nothing.
+		cells = []cell{cell(name)}
+	case protocol.Honour: // It goes past each of these.
+		cells = append(cells, pauseSetting.of(account), standingSetting.of(account), capSetting.of(account, uint32(a.Device)))
+	}
+	switch {
+	case by == Signer{}:
+		return append(slices.DeleteFunc(cells, func(c cell) bool { return c == recovery }), stewardsSetting.of())
+	case by.Account != protocol.Reserve && by.Device == 0:
+		cells = append(cells, recovery)
+	case a.Kind == protocol.OpenAccounts:
+		cells = append(cells, clerkSetting.of())
+	}
+	return append(cells, by.cell())
+}
+
+// isAhead reports whether an order names a block that there has not been. Nothing could supersede it.
+func (l *Ledger) isAhead(o *protocol.Order) bool {
+	return o.Seen.Epoch > l.epoch || o.Seen.Height >= l.height || o.Seen.Time > l.now
+}
+
+func (l *Ledger) isSuperseded(o *protocol.Order, by Signer) bool {
+	return slices.ContainsFunc(restsOn(&o.Action, by), func(c cell) bool { return l.markOf(c).at.After(o.Seen) })
+}
+
+// wasDone reports whether all that an action asks for has been done under its name, and still holds.
+func (l *Ledger) wasDone(a *protocol.Action) bool {
+	name, terms, once := a.Identity()
+	return once && l.markOf(cell(name)).terms == terms && (a.Kind != protocol.SetLevy || a.Levy == l.levy.Levy)
+}
+
+// repeated is the answer to an action that wasDone.
+func (l *Ledger) repeated(a *protocol.Action) protocol.Result {
+	name, _, _ := a.Identity()
+	m := l.markOf(cell(name))
+	return protocol.Result{Code: protocol.Repeated, Account: m.account, Device: m.device}
+}
+
+// carryOut acts on an order that its signers may give, unless it is superseded or its name has been used.
+func (l *Ledger) carryOut(o *protocol.Order, by Signer) (result protocol.Result) {
+	a := &o.Action
+	name, terms, once := a.Identity()
+	before := l.markOf(cell(name))
+	used := once && before.terms != protocol.ShortHash{}
+	switch {
+	case l.wasDone(a) && (a.Kind != protocol.SetLevy || by != Signer{}):
+		return l.repeated(a)
+	case used && before.terms != terms:
+		return protocol.Result{Code: protocol.NameUsed}
+	case l.isAhead(o) || l.isSuperseded(o, by):
+		return protocol.Result{Code: protocol.Superseded}
+	case used: // The dues are set again, and the month is not charged again.
+		l.act(&protocol.Action{Kind: protocol.SetLevy, Levy: a.Levy}, true)
+		result.Code = protocol.Repeated
+	default:
+		result = l.act(a, by == Signer{})
+	}
+	// A refusal decides something too, so that an earlier try cannot succeed after it.
+	switch refused := result.Code.Err() != nil; {
+	case refused && by != Signer{}:
+		l.mark(by.cell())
+		return result
+	case refused:
+		l.mark(cell(name))
+	case once && !used:
+		m := l.mark(cell(name))
+		m.terms, m.account, m.device = terms, result.Account, result.Device
+	}
+	for _, c := range settingsOf(a, by) {
+		l.mark(c)
+	}
+	return result
+}

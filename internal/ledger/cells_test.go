@@ -1,0 +1,216 @@
+package ledger_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"testing"
+
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	p "ferrowmere.coop/tallyline/protocol"
+)
+
+// held signs an order now, for a node to deliver when it likes.
+func (w *world) held(action p.Action, keys ...ed25519.PrivateKey) []byte {
+	return coop.OrderAfter(w.Point(), action, w.now.Add(14*day), keys...)
+}
+
+func TestAnOrderIsVoidOnceTheSameThingHasBeenDecidedAndNotOtherwise(t *testing.T) {
+	const ada, phone, tablet = 1, 1, 2
+	clerk := p.Clerk{Name: "Kit", Key: fixture.Public("kit"), Accounts: 1}
+	groups := [][]p.Action{ // Those of one group decide the same thing.
+		{{Kind: p.SetLimit, Account: ada, Amount: 5}, {Kind: p.SetLimits, Limits: []p.NewLimit{{Account: ada, Limit: 6}}}},
+		{{Kind: p.SetLimit, Account: p.Reserve, Amount: 5}},
+		{{Kind: p.SetAdvanceCap, Account: ada}},
+		{{Kind: p.Suspend, Account: ada}, {Kind: p.Reinstate, Account: ada}},
+		{{Kind: p.Pause, Account: ada}, {Kind: p.Resume, Account: ada}},
+		{{Kind: p.SetMain, Account: ada, Device: phone}, {Kind: p.SetMain, Account: ada, Device: tablet}},
+		{{Kind: p.CapDevice, Account: ada, Device: phone}},
+		{{Kind: p.CapDevice, Account: ada, Device: tablet}},
+		{{Kind: p.Invite, Account: ada, Key: fixture.Public("a")}, {Kind: p.ReplaceRecovery, Account: ada, Key: fixture.Public("b")}},
+		{{Kind: p.SetLevy, Levy: p.Levy{Monthly: 1}}, {Kind: p.SetLevy}},
+		{{Kind: p.AppointClerk, Clerk: clerk}, {Kind: p.DismissClerk}},
+	}
+	w := newWorld(t)
+	w.open(1000, 2)
+	for i, group := range groups {
+		for _, later := range group {
+			for j, others := range groups {
+				for _, earlier := range others {
+					late := w.held(earlier)
+					equal(t, w.order(later).Code, p.OK)
+					if i == j {
+						w.restart()
+					}
+					if got := w.apply(late).Code; got != map[bool]p.Code{true: p.Superseded}[i == j] {
+						t.Errorf("%s, after a later %s: %q", earlier.Kind, later.Kind, got)
+					}
+				}
+			}
+		}
+	}
+	limit, reinstate := w.held(groups[0][0]), w.held(groups[3][1])
+	w.order(p.Action{Kind: p.CloseAccount, Account: ada})
+	equal(t, w.apply(reinstate).Code, p.Superseded)
+	w.order(groups[3][1])
+	equal(t, w.apply(limit).Code, p.Superseded)
+}
+
+func TestAHeldBackHonourDoesNotGetPastALaterStop(t *testing.T) {
+	for _, kind := range []p.ActionKind{p.Pause, p.Suspend, p.CapDevice, p.ReportLost} {
+		w := newWorld(t)
+		ada := w.open(1000, 1)
+		late := w.held(p.Action{Kind: p.Honour, Account: ada.id, Device: ada.phones[0].Device, Amount: 1}, ada.recovery)
+		equal(t, w.order(p.Action{Kind: kind, Account: ada.id, Device: ada.phones[0].Device}).Code, p.OK)
+		equal(t, w.apply(late).Code, p.Superseded)
+	}
+}
+
+func TestAnOrderCannotNameABlockToComeOrOneThatWasLost(t *testing.T) {
+	w := newWorld(t)
+	ada := w.open(1000, 0)
+	raise := func(seen p.Point) []byte {
+		return coop.OrderAfter(seen, p.Action{Kind: p.SetLimit, Account: ada.id, Amount: 9000}, w.now.Add(day))
+	}
+	equal(t, w.apply(raise(p.Point{Height: w.Height() + 1})).Code, p.Superseded)
+	equal(t, w.apply(raise(p.Point{Epoch: 1})).Code, p.Superseded)
+
+	equal(t, w.apply(raise(p.Point{Time: w.now + 1})).Code, p.Superseded)
+
+	// A drafter names a height to come, under a date that those who sign can believe.
+	kept := raise(p.Point{Height: w.Height() + 3, Time: w.now})
+	w.now++
+	equal(t, w.order(p.Action{Kind: p.SetLimit, Account: ada.id}).Code, p.OK)
+	w.wait(1)
+	equal(t, w.apply(kept).Code, p.Superseded)
+
+	lost := raise(p.Point{Height: w.Height() + 5, Time: w.now})
+	w.apply(coop.Order(p.Action{Kind: p.Recover, Committee: fixture.Committee(1, 4), Archives: []int{0, 1, 2}}, 0))
+	equal(t, w.order(p.Action{Kind: p.SetLimit, Account: ada.id}).Code, p.OK)
+	for range 5 {
+		w.apply()
+	}
+	equal(t, w.apply(lost).Code, p.Superseded)
+}
+
+func TestARefusalVoidsAnEarlierTry(t *testing.T) {
+	w := newWorld(t)
+	ada := w.open(1000, p.MaxDevices)
+	add, pay := p.Action{Kind: p.AddDevice, Account: ada.id, Key: fixture.Public("sixth")}, p.Action{Kind: p.PayOut, To: ada.id, Amount: 5, Ref: "rent"}
+	firstAdd, firstPay := w.held(add, ada.recovery), w.held(pay)
+	equal(t, w.order(add, ada.recovery).Code, p.TooManyDevices)
+	equal(t, w.order(pay).Code, p.NoFunds)
+	w.order(p.Action{Kind: p.ReportLost, Account: ada.id, Device: ada.phones[0].Device})
+	w.order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 10}, AtOnce: true})
+	w.apply()
+	equal(t, w.apply(firstAdd).Code, p.Superseded)
+	equal(t, w.apply(firstPay).Code, p.Superseded)
+	equal(t, w.order(add, ada.recovery).Code, p.OK)
+	equal(t, w.order(pay).Code, p.OK)
+}
+
+func TestANodeThatIsBehindAnOrderDoesNotRefuseItsKey(t *testing.T) {
+	w := newWorld(t)
+	ada := w.open(1000, 0)
+	behind, fresh := w.Clone(), fixture.Key("new sheet")
+	early := w.held(p.Action{Kind: p.Resume, Account: ada.id}, fresh)
+	w.order(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: p.PublicKeyOf(fresh)})
+	orders := verify(t, [][]byte{early, w.held(p.Action{Kind: p.Resume, Account: ada.id}, fresh)})
+	equal(t, p.CodeOf(behind.Admit(orders[0])), p.NotAllowed)
+	equal(t, w.apply(early).Code, p.Superseded)
+	equal(t, p.CodeOf(behind.Admit(orders[1])), p.Unavailable)
+}
+
+func TestWhatHasANameIsDoneOnceForEver(t *testing.T) {
+	w := newWorld(t)
+	ada, gone := w.open(1000, 1), w.open(1000, 0)
+	opening := func(name string) p.Action {
+		return p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: name, Recovery: fixture.Public("paper")}}}
+	}
+	named := [][2]p.Action{
+		{{Kind: p.SetLevy, Levy: p.Levy{Monthly: 100}, AtOnce: true, Ref: "may"}, {Kind: p.SetLevy, Levy: p.Levy{Monthly: 101}, AtOnce: true, Ref: "may"}},
+		{{Kind: p.PayOut, To: ada.id, Amount: 5, Ref: "rent"}, {Kind: p.PayOut, To: ada.id, Amount: 6, Ref: "rent"}},
+		{{Kind: p.WriteOff, Account: gone.id, Amount: 5, Ref: "debt"}, {Kind: p.WriteOff, Account: gone.id, Amount: 6, Ref: "debt"}},
+		{opening("Bo"), opening("Cy")},
+	}
+	for _, pair := range named {
+		old := w.held(pair[0])
+		first := w.order(pair[0])
+		equal(t, first.Code, p.OK)
+		w.order(p.Action{Kind: p.CloseAccount, Account: gone.id})
+		w.wait(40 * day)
+		w.apply()
+		w.restart()
+		books := func() string {
+			totals := fixture.Must(w.Overview(w.Height()))
+			return fmt.Sprint(totals.Funds, totals.DuesOwed, totals.Accounts, w.view(ada.id).Balance, w.view(gone.id).Balance)
+		}
+		before := books()
+		for _, again := range []p.Result{w.apply(old), w.order(pair[0]), w.order(pair[0], coop.Stewards[0])} {
+			equal(t, again.Code, p.Repeated)
+			equal(t, again.Account, first.Account)
+		}
+		equal(t, w.order(pair[0], ada.recovery).Code, p.NotAllowed)
+		equal(t, w.order(pair[1], coop.Stewards[0]).Code, p.NotAllowed)
+		equal(t, w.order(pair[1]).Code, p.NameUsed)
+		equal(t, books(), before)
+	}
+
+	w.order(p.Action{Kind: p.SetLevy})
+	equal(t, w.order(named[0][0], coop.Stewards[0]).Code, p.NotAllowed) // One steward cannot put the old dues back.
+}
+
+func TestAThiefWithTheRecoveryKeyCannotVoidTheStewardsReplacement(t *testing.T) {
+	w := newWorld(t)
+	ada := w.open(1000, 0)
+	theirs := w.held(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: fixture.Public("new sheet")})
+	equal(t, w.order(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: fixture.Public("thief")}, ada.recovery).Code, p.OK)
+	equal(t, w.apply(theirs).Code, p.OK)
+	equal(t, w.view(ada.id).Recovery, fixture.Public("new sheet"))
+}
+
+func TestAThiefWhoSignsTheStewardsOrderFirstDoesNotUseItUp(t *testing.T) {
+	for _, void := range []bool{false, true} {
+		w := newWorld(t)
+		ada := w.open(1000, 1)
+		thief, fresh := fixture.Key("thief"), fixture.Key("new sheet")
+		proposal := p.NewOrder(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: p.PublicKeyOf(fresh)}, w.now.Add(7*day))
+		equal(t, w.order(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: p.PublicKeyOf(thief)}, ada.recovery).Code, p.OK)
+		added := w.order(p.Action{Kind: p.AddDevice, Account: ada.id, Key: fixture.Public("thief's phone")}, thief)
+		for range 254 {
+			equal(t, w.apply(coop.OrderAfter(w.Point(), p.Action{Kind: p.Resume, Account: ada.id}, w.now.Add(30*day), thief)).Code, p.OK)
+		}
+		if !void { // Otherwise the thief's copy is superseded, by the thief's own change of key.
+			proposal.Seen = w.Point()
+		}
+		early := proposal.Unsigned()
+		early.Sign(coop.Ledger, thief)
+		equal(t, w.apply(p.Command{Order: early}.Encode(coop.Ledger)).Code, map[bool]p.Code{true: p.Superseded}[void])
+		proposal.Sign(coop.Ledger, coop.Stewards[0])
+		proposal.Sign(coop.Ledger, coop.Stewards[1])
+		raw := p.Command{Order: proposal}.Encode(coop.Ledger)
+		equal(t, w.apply(raw).Code, p.OK)
+		w.restart()
+		w.refuses(raw, p.OK)
+		equal(t, w.order(p.Action{Kind: p.ReportLost, Account: ada.id, Device: added.Device}, fresh).Code, p.OK)
+	}
+}
+
+func TestAFloodOfAMembersOrdersLeavesNoMoreBehindThanAFew(t *testing.T) {
+	w := newWorld(t)
+	ada := w.open(1000, p.MaxDevices)
+	flood := func(from, to int) int {
+		for i := from; i < to; i++ {
+			for _, kind := range []p.ActionKind{p.AddDevice, p.CapDevice, p.SetMain, p.ReportLost, p.Pause} {
+				w.order(p.Action{Kind: kind, Account: ada.id, Device: p.DeviceID(100 + i), Key: fixture.Public(fmt.Sprint(i))}, ada.recovery)
+			}
+			w.wait(day / 12)
+		}
+		var checkpoint bytes.Buffer
+		fixture.Must(w.Snapshot().WriteTo(&checkpoint))
+		return checkpoint.Len()
+	}
+	if few, many := flood(0, 2), flood(2, 100); many > few+16 { // Heights take more bytes.
+		t.Fatalf("the state grew from %d to %d bytes", few, many)
+	}
+}

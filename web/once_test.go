@@ -1,0 +1,56 @@
+package web_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+	"ferrowmere.coop/tallyline/web/internal/browsertest"
+)
+
+func TestLong_AnOrderThatIsLeftOnTheScreenDoesNotPayWhatWasPaidMeanwhile(t *testing.T) {
+	c := browsertest.Up(t, "--no-demo")
+	mill := c.OpenAccount("Mill", 400_00).Account
+	c.OpenAccount("Farm", 400_00)
+	c.Order(protocol.Action{Kind: protocol.SetLevy, Levy: protocol.Levy{Monthly: 100_00}, AtOnce: true})
+	d := newWorkstation(t, c).signIn(c.StewardFile())
+	d.Press("Dues and funds")
+	d.Type("Payee's account number", mill.String())
+	d.Type("Amount to pay", "60")
+	d.Type("Reference", "invoice 17")
+	d.Press("Review the payment")
+	d.See("Sign and submit")
+
+	twin := steward.Draft(protocol.Action{Kind: protocol.PayOut, To: mill, Amount: 60_00, Ref: "invoice 17"}, time.Now())
+	twin.Sign(c.Roster.Ledger, c.Steward)
+	fixture.Must(twin.Propose(t.Context(), c.Client, c.Steward))
+	paid := c.Account(mill)
+	d.Press("Sign and submit")
+	d.See("not done a second time")
+	now := c.Account(mill)
+	require.Equal(t, protocol.Amount(-40_00), paid.Balance-paid.DuesOwed)
+	require.Equal(t, protocol.Amount(-40_00), now.Balance-now.DuesOwed)
+}
+
+// The accounts are open, and the browser has all that their invitations need. It must offer them although another part still waits.
+func TestLong_AnImportThatWasCarriedOutInPartGivesItsInvitations(t *testing.T) {
+	c, ben := upWithAnApprover(t)
+	members := "name,limit\n"
+	for i := range protocol.MaxOpenings + 1 {
+		members += fmt.Sprintf("Member %d,100\n", i)
+	}
+	ben.Press("Members", "Import members")
+	ben.give(members)
+	ben.Press("Sign and propose")
+	ben.See("It lacks 1 signature")
+	first := fixture.Must(steward.ReadInbox(t.Context(), c.Client, c.Steward)).Proposals[0].Orders[:1]
+	first.Sign(c.Roster.Ledger, c.Steward)
+	require.Len(t, fixture.Must(first.Submit(t.Context(), c.Client, func(int, protocol.Result) {})), protocol.MaxOpenings)
+	ben.Until("the warning that a part is done", `() => document.querySelector(".notice.warn") !== null`)
+	require.Contains(t, ben.Text(), "Save the invitations")
+}
