@@ -21,6 +21,9 @@ import (
 // bounds what a liar can make a node hold.
 const maxDistance = 512
 
+// maxForgeries is how many false certificates of one height a peer may have checked. It bounds what a flood costs.
+const maxForgeries = 8
+
 // A DivergedError means that 2f+1 nodes signed another outcome than this node
 // computed. Its state is wrong, and it must not go on.
 type DivergedError struct {
@@ -51,7 +54,8 @@ type round struct {
 	own         *protocol.Certificate // this node's vote, once it is cast
 	ballots     map[int]*ballot       // the first vote from each node
 	certificate *protocol.Certificate
-	overdue     uint // how many calls of unanswered have found it without one
+	forgeries   [protocol.MaxNodes]uint8 // how many false certificates each node has sent
+	overdue     uint                     // how many calls of unanswered have found it without one
 }
 
 type ballot struct {
@@ -116,10 +120,11 @@ func (t *tally) round(height uint64) *round {
 
 // adopt takes a certificate that another node has put together.
 func (t *tally) adopt(r *round, from int, certificate *protocol.Certificate) (*protocol.Certificate, error) {
-	if r.own == nil {
+	if r.own == nil || r.forgeries[from] >= maxForgeries {
 		return nil, nil
 	}
 	if t.roster.VerifyCertificate(certificate) != nil {
+		r.forgeries[from]++
 		t.lies(from)
 		return nil, nil
 	}

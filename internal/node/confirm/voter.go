@@ -41,6 +41,7 @@ type Voter struct {
 	config Config
 	tally  *tally
 	inbox  chan letter
+	offers chan letter // apart from the inbox, which liars can keep full
 }
 
 type letter struct {
@@ -56,6 +57,7 @@ func NewVoter(config Config) *Voter {
 		config: config,
 		tally:  newTally(config.Roster, config.Key, config.Height, lies),
 		inbox:  make(chan letter, 16),
+		offers: make(chan letter, 1),
 	}
 }
 
@@ -81,6 +83,8 @@ func (v *Voter) Run(ctx context.Context, outcomes <-chan protocol.Outcome, certi
 			certificate, err = v.vote(outcome)
 		case l := <-v.inbox:
 			certificate, err = v.read(l)
+		case l := <-v.offers:
+			certificate, err = v.read(l)
 		case <-ticker.C:
 			v.remind(overdue)
 			overdue = v.tally.height
@@ -96,11 +100,11 @@ func (v *Voter) Run(ctx context.Context, outcomes <-chan protocol.Outcome, certi
 	}
 }
 
-// Offer gives the voter a certificate that came some other way, or nil. It may be dropped, as any message may.
+// Offer gives the voter a certificate that came some other way, or nil. It is dropped only if the last is still waiting.
 func (v *Voter) Offer(certificate *protocol.Certificate) {
 	if certificate != nil {
 		select {
-		case v.inbox <- letter{from: v.tally.self, message: certificate}:
+		case v.offers <- letter{from: v.tally.self, message: certificate}:
 		default:
 		}
 	}
