@@ -126,9 +126,12 @@ func (a *app) mayBack(names []bundle.Digest, proposer peer.ID, at time.Time) boo
 func (a *app) await(names []bundle.Digest, proposer peer.ID, round int32) bool {
 	patience := a.pacer.patience(bundlePatience, round)
 	waiting, began := a.config.Mempool, time.Now()
+	if a.pacer.behind { // The round is over, and a liar could make it wait in each of those that it proposed in.
+		patience = 0
+	}
 	// What an honest peer holds is sure to come, and the next proposer would only name it again.
 	if !waiting.Gather(a.ctx, names, proposer, patience) &&
-		(a.pacer.skipping || !waiting.Vouched(names) || !waiting.Gather(a.ctx, names, proposer, vouchedPatience)) {
+		(patience == 0 || !waiting.Vouched(names) || !waiting.Gather(a.ctx, names, proposer, vouchedPatience)) {
 		return false
 	}
 	for !a.pacer.stuck(round) {

@@ -47,10 +47,12 @@ type pacer struct {
 	self   peer.ID
 	caught func(peer.ID) bool // may be nil
 
-	began      time.Time // the current height
-	skipping   bool      // the current round's proposer is being skipped
-	setbacks   int       // heights that needed a second round, less those that did not; at most a lap
-	prevotedAt time.Time // when this node last prevoted
+	began      time.Time     // the current height
+	skipping   bool          // the current round's proposer is being skipped
+	behind     bool          // an honest node has left the current round
+	closing    time.Duration // the wait that ends a round, unless this node is behind
+	setbacks   int           // heights that needed a second round, less those that did not; at most a lap
+	prevotedAt time.Time     // when this node last prevoted
 
 	mu      sync.Mutex
 	backoff int         // steps of growth that a height starts with; only the consensus goroutine writes it
@@ -76,7 +78,7 @@ func newPacer(ring []peer.ID, first int64, self peer.ID, heartbeat time.Duration
 	// Votes and proposals are pushed as they are signed; CometBFT's polling only mends what that misses.
 	c.PeerGossipSleepDuration, c.PeerQueryMaj23SleepDuration = 40*time.Millisecond, 200*time.Millisecond
 	return &pacer{
-		timing: c, ring: ring, first: first, self: self,
+		timing: c, ring: ring, first: first, self: self, closing: votePatience,
 		prompt: map[peer.ID]int64{}, skipped: map[peer.ID]time.Time{},
 	}
 }
@@ -167,15 +169,24 @@ func (p *pacer) voted(b signer.Ballot) {
 	if b.At.Step == signer.Precommit {
 		// This wait ends the round, so it leaves out the backoff, which differs from node to node.
 		// A proposer that waited longer than the others would miss its turn.
-		if p.timing.TimeoutPrecommit = votePatience + growth(int(round)); p.skipping {
-			p.timing.TimeoutPrecommit = 0
+		if p.closing = votePatience + growth(int(round)); p.skipping {
+			p.closing = 0
 		}
+		p.keepUp(p.behind)
 		p.expect(height, round+1)
 		return
 	}
 	p.prevotedAt, p.timing.TimeoutPrevote = time.Now(), votePatience+p.extra(round)
-	if b.Block == (signer.Choice{}) && !p.skipping {
+	if b.Block == (signer.Choice{}) && !p.skipping && !p.behind {
 		p.skip(p.proposer(height, round))
+	}
+}
+
+// keepUp has a node that is behind end its round without a wait. Peers show it the votes of one round at a time, so
+// after an outage in which liars kept the rounds turning, it would otherwise need as long again to reach the latest.
+func (p *pacer) keepUp(behind bool) {
+	if p.behind, p.timing.TimeoutPrecommit = behind, p.closing; behind {
+		p.timing.TimeoutPrecommit = 0
 	}
 }
 

@@ -24,6 +24,7 @@ type session struct {
 	allowance *rate.Limiter // for what CometBFT sends
 	values    sync.Map
 	height    atomic.Int64 // that the peer last said it was at
+	round     atomic.Int32 // likewise
 
 	mu     sync.Mutex
 	queued [][]byte

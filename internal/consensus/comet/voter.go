@@ -111,7 +111,10 @@ func (v *Voter) assemble(ctx context.Context, sign *signer.Signer, public crypto
 	v.consensus.SetLogger(logger)
 	v.validator = &validator{sign, public, v.Chain.Epoch, v.consensus, v.clock, v.Parts.VoteTime, v.signed}
 	v.consensus.SetPrivValidator(v.validator)
-	replaceWAL(v.consensus, noWAL{beforeInput: func() { v.Host.AwaitDelivery(ctx) }})
+	replaceWAL(v.consensus, noWAL{beforeInput: func() {
+		v.Host.AwaitDelivery(ctx)
+		v.pacer.keepUp(v.leftBehind())
+	}})
 	recalled = v.resume(sign)
 	v.reactor = cmtconsensus.NewReactor(v.consensus, false)
 	v.reactor.SetLogger(logger)
@@ -119,6 +122,17 @@ func (v *Voter) assemble(ctx context.Context, sign *signer.Signer, public crypto
 	v.transport = newTransport(v.Mesh, topic, v.peers(), v.reactor, &filter{genesis: v.genesis, misled: v.Misled}, v.clock, v.observe)
 	a.consensus, a.transport = v.consensus, v.transport
 	return recalled
+}
+
+// leftBehind reports whether f+1 peers, and so an honest one, have left this node's round. It runs on the consensus goroutine.
+func (v *Voter) leftBehind() bool {
+	ahead := 0
+	v.transport.each(func(s *session) {
+		if s.height.Load() == v.consensus.Height && s.round.Load() > v.consensus.Round {
+			ahead++
+		}
+	})
+	return ahead > v.Chain.Faults()
 }
 
 // resume takes up the height in flight where the node left it, and returns the votes of its last round.
