@@ -20,7 +20,11 @@ import (
 // least f of any 2f peers are among those, and at most f-1 lie while this node counts as a fault.
 const heightsInFlight = 2
 
-const askAgainAfter = 100 * time.Millisecond
+const (
+	askAgainAfter = 100 * time.Millisecond
+	// stragglerPatience is how long the slowest peers are waited for, once 2f have reported. A slow network gets more.
+	stragglerPatience = 2 * time.Second
+)
 
 // join asks peers where this node stands before it signs anything, since its disk may be an old copy. It leaves the
 // block log holding the block at height after or a later one, and fills in what config needs to know of this.
@@ -54,7 +58,8 @@ func (r *run) join(ctx context.Context, after int64, remembered *signer.Record, 
 	return nil
 }
 
-// askAll asks all peers until 2f have reported, and one has shown the block wanted (0 for none).
+// askAll asks all peers until 2f have reported, and one has shown the block wanted (0 for none). It then waits a
+// little for the rest that are in reach: only they may hold a vote that an old disk has forgotten.
 // It also returns the time within which f+1 of them, and so an honest one, answered.
 func (r *run) askAll(ctx context.Context, wanted int64) (shown comet.Findings, call time.Duration, err error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -63,20 +68,19 @@ func (r *run) askAll(ctx context.Context, wanted int64) (shown comet.Findings, c
 	defer cancel()
 
 	type answer struct {
-		from int
-		took time.Duration
-		*comet.Report
+		from          int
+		took          time.Duration
+		*comet.Report // nil if the call failed
 	}
 	answers := make(chan answer)
 	for i, id := range r.peers() {
 		asking.Go(func() {
 			for ; ctx.Err() == nil; wake.Sleep(ctx, askAgainAfter) {
 				began := time.Now()
-				if reply := r.ask(ctx, id, wanted); reply != nil {
-					select {
-					case answers <- answer{i, time.Since(began), reply}:
-					case <-ctx.Done():
-					}
+				reply := r.ask(ctx, id, wanted)
+				select {
+				case answers <- answer{i, time.Since(began), reply}:
+				case <-ctx.Done():
 				}
 			}
 		})
@@ -86,17 +90,34 @@ func (r *run) askAll(ctx context.Context, wanted int64) (shown comet.Findings, c
 		needed = 0 // It would sign whatever they showed.
 	}
 	heard := map[int]time.Duration{}
+	hear := func(a answer) {
+		if a.Report != nil {
+			heard[a.from] = min(a.took, cmp.Or(heard[a.from], a.took))
+			r.witness.Check(a.Report, wanted, &shown)
+		}
+	}
 	for len(heard) < needed || wanted > 0 && shown.Start == nil {
 		select {
 		case a := <-answers:
-			heard[a.from] = min(a.took, cmp.Or(heard[a.from], a.took))
-			r.witness.Check(a.Report, wanted, &shown)
+			hear(a)
 		case <-ctx.Done():
 			return shown, call, context.Cause(ctx)
 		}
 	}
 	if f := r.Chain.Faults(); len(heard) > f {
 		call = slices.Sorted(maps.Values(heard))[f]
+	}
+	giveUp := time.After(stragglerPatience + 2*call)
+	for tried := maps.Clone(heard); needed > 0 && len(tried) < len(r.peers()); {
+		select {
+		case a := <-answers:
+			hear(a)
+			tried[a.from] = a.took
+		case <-giveUp:
+			return shown, call, nil
+		case <-ctx.Done():
+			return shown, call, context.Cause(ctx)
+		}
 	}
 	return shown, call, nil
 }

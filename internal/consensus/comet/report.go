@@ -73,19 +73,31 @@ type Findings struct {
 // Check adds to shown what a report proves, and ignores the rest of it. wanted is the height of the block to start
 // from, or 0.
 func (w *Witness) Check(reply *Report, wanted int64, shown *Findings) {
-	if commit, err := decodeCommit(reply.Latest); err == nil && commit.Height > shown.Decided && verifyCommit(w.genesis, commit) == nil {
-		shown.Decided = commit.Height
+	if commit, err := decodeCommit(reply.Latest); err == nil {
+		if commit.Height > shown.Decided && verifyCommit(w.genesis, commit) == nil {
+			shown.Decided = commit.Height
+		}
+		for i := range commit.Signatures { // The peer may have had this node's vote only at second hand.
+			w.checkOwn(commit.GetVote(int32(i)).ToProto(), shown)
+		}
 	}
 	var vote cmtproto.Vote
 	if vote.Unmarshal(reply.YourVote) == nil {
-		at := positionOf(w.epoch, &vote)
-		if id, ok := signerOf(w.genesis, &vote); ok && id == w.self && at.Compare(shown.LastVote) > 0 {
-			shown.LastVote = at
-		}
+		w.checkOwn(&vote, shown)
 	}
 	if wanted > 0 && shown.Start == nil && len(reply.Blocks) > 0 {
 		if d, err := decodeDecision(reply.Blocks[0]); err == nil && d.block.Height == wanted && d.verify(w.genesis) == nil {
 			shown.Start = d
+		}
+	}
+}
+
+// checkOwn notes a vote if this node signed it, and no later one has been shown.
+func (w *Witness) checkOwn(vote *cmtproto.Vote, shown *Findings) {
+	at := positionOf(w.epoch, vote)
+	if id, _ := nameOn(w.genesis, vote); id == w.self && at.Compare(shown.LastVote) > 0 {
+		if _, signed := signerOf(w.genesis, vote); signed {
+			shown.LastVote = at
 		}
 	}
 }
