@@ -13,6 +13,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"slices"
@@ -29,6 +30,8 @@ const (
 	maxLinksPerPeer = 24 // that the peer opened; one more closes its oldest
 	// maxServing counts closed links too, for as long as their handlers still hold a message.
 	maxServing = 2 * maxLinksPerPeer
+	// shutFor is how long a failed dial counts against a peer. Links that matter are dialled again sooner than that.
+	shutFor = 3 * maxSilence
 )
 
 // An ID is a node's public key.
@@ -93,6 +96,8 @@ type endpoint struct {
 
 	mu        sync.Mutex
 	addresses map[ID]string
+	others    map[ID]string // where else a peer may be
+	dials     map[ID]dialRecord
 	sightings map[sighting]netip.Addr // the latest of each
 	guests    map[ID]time.Time        // who else may connect, and until when
 	acceptors map[Topic]func(*Link)
@@ -103,6 +108,9 @@ type endpoint struct {
 	senders   map[route]*Link
 	idle      map[route]*Link // kept from an earlier call
 }
+
+// A dialRecord is when a dial to a peer last connected, and when one that began after that last failed.
+type dialRecord struct{ connected, failed time.Time }
 
 type route struct {
 	peer  ID
@@ -125,7 +133,7 @@ func Listen(config Config) (*Mesh, error) {
 	}
 	m := &Mesh{endpoint: &endpoint{
 		config: config, tls: secure, listener: listener,
-		guests: map[ID]time.Time{}, acceptors: map[Topic]func(*Link){}, serving: map[ID]int{}, carrying: map[ID]int{},
+		dials: map[ID]dialRecord{}, guests: map[ID]time.Time{}, acceptors: map[Topic]func(*Link){}, serving: map[ID]int{}, carrying: map[ID]int{},
 		senders: map[route]*Link{}, idle: map[route]*Link{}, sightings: map[sighting]netip.Addr{}, liveness: map[ID]*peerLiveness{},
 	}}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
@@ -149,11 +157,20 @@ func (m *Mesh) Address() string { return m.listener.Addr().String() }
 
 // SetPeers says who may connect, and where to dial each. The node itself may be among them.
 // Links to anyone else are closed, and invitations end.
-func (m *Mesh) SetPeers(addresses map[ID]string) {
+func (m *Mesh) SetPeers(addresses map[ID]string) { m.SetPeersAndSeeds(addresses, nil) }
+
+// SetPeersAndSeeds is SetPeers with a second list. Either may be out of date, so a peer that is in both is dialled at
+// one address until that fails, and then at the other.
+func (m *Mesh) SetPeersAndSeeds(addresses, seeds map[ID]string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.guests = map[ID]time.Time{}
-	m.addresses = make(map[ID]string, len(addresses))
+	m.addresses, m.others = map[ID]string{}, maps.Clone(seeds)
+	for id, address := range seeds {
+		if id != m.Self() {
+			m.addresses[id] = address
+		}
+	}
 	for id, address := range addresses {
 		if id != m.Self() {
 			m.addresses[id] = address
@@ -253,11 +270,28 @@ func (m *Mesh) carry(link *Link, conn *tls.Conn) {
 	link.carry(conn)
 }
 
-// Reaches reports whether any link to a peer is connected. One to a silent peer ends by itself.
+// Reaches reports whether any link to a peer is connected, and this node can dial it: votes and bundles go only over
+// links that their sender has opened. A link to a silent peer ends by itself.
 func (m *Mesh) Reaches(id ID) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.carrying[id] > 0
+	return m.carrying[id] > 0 && time.Since(m.dials[id].failed) > shutFor
+}
+
+// dialled notes how a dial went, if it was to the peer's present address.
+func (m *Mesh) dialled(id ID, address string, began time.Time, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch {
+	case address == "" || address != m.addresses[id]:
+	case err == nil:
+		m.dials[id] = dialRecord{connected: time.Now()}
+	case !began.Before(m.dials[id].connected):
+		m.dials[id] = dialRecord{m.dials[id].connected, time.Now()}
+		if other := m.others[id]; other != "" {
+			m.addresses[id], m.others[id] = other, address
+		}
+	}
 }
 
 // Dial opens a link. It returns at once: messages wait for the connection, and the link ends if there is none.
@@ -277,7 +311,11 @@ func (m *Mesh) dialAt(to route, address string, pause time.Duration) *Link {
 	go func() {
 		defer m.forget(link)
 		throttle.Sleep(link.ctx, pause)
+		began := time.Now()
 		conn, err := m.connect(link.ctx, to, address)
+		if link.ctx.Err() == nil {
+			m.dialled(to.peer, address, began, err)
+		}
 		if err != nil {
 			link.end(err)
 			return

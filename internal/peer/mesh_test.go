@@ -254,3 +254,27 @@ func TestACallOnALinkThatHasEndedSaysWhy(t *testing.T) {
 		t.Errorf("got %v, want %v", err, pin.ErrWrongKey)
 	}
 }
+
+func TestAPeerIsFoundAtWhicheverOfItsAddressAndItsSeedIsRight(t *testing.T) {
+	a, b := pair(t)
+	right, wrong := map[ID]string{b.Self(): b.Address()}, map[ID]string{b.Self(): "127.0.0.1:1"}
+	for _, lists := range [][2]map[ID]string{{right, wrong}, {wrong, right}} {
+		a.SetPeers(nil)
+		a.SetPeersAndSeeds(lists[0], lists[1])
+		if echo(t, a, b, []byte("hello")) != nil && echo(t, a, b, []byte("again")) != nil {
+			t.Errorf("it was not found with %v", lists)
+		}
+	}
+}
+
+func TestAPeerThatCallsAndCannotBeCalledIsNotInReach(t *testing.T) {
+	a, b := pair(t)
+	a.SetPeers(map[ID]string{b.Self(): "127.0.0.1:1"})
+	if echo(t, b, a, []byte("in")) != nil || echo(t, a, b, []byte("out")) == nil || a.Reaches(b.Self()) {
+		t.Error("a link in one direction counts as reach")
+	}
+	introduce(a, b)
+	if echo(t, a, b, []byte("out")) != nil || !a.Reaches(b.Self()) {
+		t.Error("it is still out of reach")
+	}
+}

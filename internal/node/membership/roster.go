@@ -174,10 +174,11 @@ func (m *Membership) linkPeers() {
 		}
 	}
 	m.addFormerPeers(addresses, roster.Epoch())
+	seeds := map[peer.ID]string{}
 	for key, address := range config.Seeds {
-		addresses[peer.ID(key)] = address
+		seeds[peer.ID(key)] = address
 	}
-	m.mesh.SetPeers(addresses)
+	m.mesh.SetPeersAndSeeds(addresses, seeds)
 	m.mesh.SetCommittee(ChainOf(roster).Nodes)
 }
 

@@ -1,0 +1,15 @@
+Status: fixed
+
+# 109: `status` said "2 to spare" when stopping two halted every sync
+
+**How it showed.** In two ways: one node's peer port was closed to incoming calls; or a node had moved, and the others still had its old address in `seeds`. All seven said that they were ready and reached each other.
+
+**Cause.** A peer counted as in reach if any link to it stood, though votes on outcomes and bundles go only over links that their sender opens. And a seed replaced the committee's address for good.
+
+**Fix.** A peer is out of reach for 15 s after a dial to it fails, unless a later one connects. So `status` warns of the broken links, and lowers what is to spare.
+A peer with both an address in the committee and a seed is dialled at one until that fails, and then at the other, since either may be the stale one.
+
+**Tests.** `TestLong_SevenThatSayAllIsWellBearTwoNodesDownThoughOneCannotBeCalled` and `TestLong_ANodeThatMovedIsCalledAtItsNewAddressDespiteOldSeeds` in `internal/node`; the first now also demands that the closed node is named.
+`TestAPeerThatCallsAndCannotBeCalledIsNotInReach` and `TestAPeerIsFoundAtWhicheverOfItsAddressAndItsSeedIsRight` in `internal/peer`.
+
+**Cost.** If a stale address swallows packets, finding the peer can take 5 s longer.
