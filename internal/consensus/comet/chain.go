@@ -61,7 +61,12 @@ func (c Chain) genesis() (state.State, error) {
 		GenesisTime:     c.Start.UTC(),
 		ConsensusParams: types.DefaultConsensusParams(),
 	}
-	doc.ConsensusParams.Block.MaxBytes = int64(maxBlockBytes)
+	// CometBFT sets aside 3.3 KB for each node's vote, in case it is post-quantum, and panics if the digests then lack
+	// room. Real votes are far smaller, and the filter holds a block to maxBlockBytes.
+	// Every block names these parameters, so they stay as they were for the committees that had room.
+	if doc.ConsensusParams.Block.MaxBytes = int64(maxBlockBytes); len(c.Nodes) > 13 {
+		doc.ConsensusParams.Block.MaxBytes += types.MaxCommitBytes(len(c.Nodes))
+	}
 	doc.ConsensusParams.Evidence.MaxBytes = 0 // Nodes stake nothing, so there is nothing to take from a liar.
 	for _, id := range c.Nodes {
 		doc.Validators = append(doc.Validators, types.GenesisValidator{PubKey: ed25519.PubKey(id[:]), Power: votingPower})

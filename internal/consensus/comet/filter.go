@@ -16,6 +16,8 @@ import (
 // lastYear leaves room for a vote to be dated just after a block. From the year 10000 none can be encoded.
 const lastYear = 9998
 
+var errParts = errors.New("a block has more than one part")
+
 // A filter keeps from CometBFT the messages on which it would panic, and so stop this node.
 //
 // CometBFT takes two blocks with one header for the same block. But the header covers neither the
@@ -39,7 +41,14 @@ func (s *filter) checkFrom(from peer.ID, message proto.Message) error {
 
 func (s *filter) check(message proto.Message) error {
 	switch m := message.(type) {
-	case *cmtcons.BlockPart: // A block has only one part.
+	case *cmtcons.Proposal:
+		if m.Proposal.BlockID.PartSetHeader.Total > 1 {
+			return errParts
+		}
+	case *cmtcons.BlockPart:
+		if m.Part.Proof.Total > 1 {
+			return errParts
+		}
 		return s.checkBlock(m.Part.Bytes)
 	case *cmtcons.Vote:
 		if m.Vote.GetHeight() < s.genesis.InitialHeight {
