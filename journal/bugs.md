@@ -210,7 +210,7 @@ At db1ef3c, on 32 cores at a load of over 100, a sync in `TestLong_ASlowerNodeIs
 The race detector makes a signature 4.3 times as slow to check (163 µs against 38), so its nodes had a fraction of the speed that the test assumes. It also fails alone under the detector.
 The test keeps its limits and its load, and CI now runs it alone and without the detector. The other three tests of costly blocks still run under it.
 Someone else checked this change: the test passes alone, with a slowest sync of 11 and 17 s, and fails without the pause for certificates.
-The weakness behind it is real, and [open](../SECURITY.md): nothing bounds the signatures in a block but its size, so two liars can make syncs time out on slow enough nodes.
+The weakness behind it was real: nothing bounded the signatures in a block but its size. That is [now fixed](bugs/112-a-block-of-too-many-signatures.md), and the test is back under the detector.
 
 ## Four tests of memory failed under the race detector
 At 402feeb the tests in `answer_memory_test.go` grew a node by more than their 512 MiB. They read the process's resident memory, which under the detector includes its shadow of the heap.

@@ -43,6 +43,23 @@ func DecodeCommand(ledger Hash, raw []byte) (m Command, err error) {
 	return m, err
 }
 
+// Weight is how many syncs' signatures it may cost to verify some bytes as a command. It goes by their kind and size
+// alone, so every build says the same, whatever it can decode.
+func Weight(raw []byte) int {
+	const kindAt, order, accusation = 5, 3, 4
+	switch {
+	case len(raw) <= kindAt || raw[0] == 0: // It has no version.
+	case raw[kindAt] == order:
+		// Its signatures are checked one by one, for twice the work. With a proposal's, it has fewer than 256.
+		return 2 * min(max(len(raw)/(len(PublicKey{})+len(Signature{})), 1), 256)
+	case raw[kindAt] == accusation:
+		return 2
+	case raw[kindAt] == evidenceKind:
+		return min(max(len(raw)/len(Signature{}), 1), MaxNodes)
+	}
+	return 1
+}
+
 // errLaterRules refuses a command that the rules in force do not have. A build that
 // knows the command and one that does not must refuse it alike, or their ledgers would differ.
 var errLaterRules = Errorf(NewerVersion, "the ledger's rules do not have this yet; the stewards must first move it to a newer version")

@@ -72,13 +72,14 @@ func proposeCostlyBlocks(config *node.Config) {
 	config.Parts.Engine.Pick = func(waiting []*bundle.Bundle) ([]*bundle.Bundle, bool) {
 		var dear, fill []*bundle.Bundle
 		for _, b := range waiting {
-			if b.Load.Commands == 256 {
-				fill = append(fill, b)
-			} else if b.Load.Bytes > 200<<10 {
+			if b.Load.Bytes >= len(costly) {
 				dear = append(dear, b)
+			} else if b.Load.Commands == 256 {
+				fill = append(fill, b)
 			}
 		}
-		return append(dear[:min(31, len(dear))], fill[:min(8, len(fill))]...), cue(dir) != ""
+		// No more is valid, and a block that is refused costs nothing.
+		return append(dear[:min(7, len(dear))], fill[:min(2, len(fill))]...), cue(dir) != ""
 	}
 }
 
@@ -176,4 +177,35 @@ func TestLong_TheLagOfARestartEndsDespiteCostlyBlocks(t *testing.T) {
 		require.NoError(t, ctx.Err(), "no sync was confirmed within 30 s, for four minutes, with five honest nodes up, ready and linked")
 	}
 	<-ctx.Done() // The liars and the wallet go on, and no node may crash.
+}
+
+// A full block of syncs has 4,096 signatures. One that liars fill with orders must have no more, since every
+// node must check them before it can confirm a later sync.
+func TestABlockHoldsNoMoreThanTwiceTheSignaturesOfAFullBlockOfSyncs(t *testing.T) {
+	const signatures = 193
+	var ledger p.Hash
+	order := costlyOrder(ledger, 20<<10)
+	_, err := p.Verifier{Ledger: ledger, Rules: 1}.Verify(order)
+	require.NoError(t, err)
+	var load bundle.Load
+	checked := 0
+	for _, b := range bundle.Pack(0, slices.Repeat([][]byte{order}, p.MaxBlockCommands)) {
+		if load = load.Plus(b.Load); load.Within(bundle.MaxBlock) {
+			commands, _ := bundle.Commands(b.Data)
+			checked += signatures * len(commands)
+		}
+	}
+	require.LessOrEqual(t, checked, 2*p.MaxBlockCommands)
+}
+
+// Every certificate needs node 0, which has a quarter of the others' cores.
+func TestLong_ASlowerNodeIsNotLeftBehindByCostlyBlocks(t *testing.T) {
+	c := startCostly(t, "2 cores")
+	m := c.enrol()
+	require.NoError(t, m.sync(c.ctx))
+	c.cueLiars("mute")
+	for start := time.Now(); time.Since(start) < time.Minute; {
+		require.NoError(t, c.syncWithin(t.Context(), 30*time.Second, m))
+		require.Less(t, c.health(1).Applied, c.health(0).Applied+4*7, "the others are four laps of proposers ahead")
+	}
 }

@@ -69,7 +69,11 @@ func Decode(data []byte) (*Bundle, bool) {
 // Commands returns the commands in an encoded bundle, as slices of data.
 func Commands(data []byte) ([][]byte, bool) {
 	items, err := codec.Unpack(data, 1+Max.Commands)
-	if err != nil || len(items) == 0 || len(items[0]) != saltSize || !LoadOf(items[1:]...).Within(Max) {
+	if err != nil || len(items) == 0 || len(items[0]) != saltSize {
+		return nil, false
+	}
+	// A command that weighs more than a bundle travels alone.
+	if load := LoadOf(items[1:]...); load.Bytes > Max.Bytes || load.Commands > Max.Commands && len(items) > 2 {
 		return nil, false
 	}
 	return items[1:], true

@@ -14,9 +14,11 @@ var (
 	MaxWaiting = Load{Bundles: 4096, Commands: 4096, Bytes: 4 << 20}
 )
 
-func LoadOf(commands ...[]byte) Load {
-	total := Load{Commands: len(commands)}
+// LoadOf counts a command by its weight, since every node must check all its signatures before it can confirm
+// anything later.
+func LoadOf(commands ...[]byte) (total Load) {
 	for _, command := range commands {
+		total.Commands += protocol.Weight(command)
 		total.Bytes += len(command)
 	}
 	return total

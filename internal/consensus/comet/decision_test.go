@@ -73,7 +73,7 @@ func FuzzWhatPeersSendNeverPanics(f *testing.F) {
 	f.Add(decisionOf(2, b).Encode())
 	genesis, _ := Chain{First: 1, Start: time.Unix(1, 0), Nodes: []peer.ID{{1}}}.genesis()
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if b, ok := bundle.Decode(data); ok && !b.Load.Within(bundle.Max) {
+		if b, ok := bundle.Decode(data); ok && !b.Load.Within(bundle.Max) && !isOneCommand(b) {
 			t.Errorf("a bundle holds %+v", b.Load)
 		}
 		if d, err := decodeDecision(data); err == nil && d.verify(genesis) == nil {
@@ -112,4 +112,9 @@ func TestFLiarsAmongAQuorumCannotChooseABlocksTime(t *testing.T) {
 			t.Errorf("CometBFT accepts %v or %v at %v", median, older, now)
 		}
 	}
+}
+
+func isOneCommand(b *bundle.Bundle) bool {
+	commands, _ := bundle.Commands(b.Data)
+	return len(commands) == 1 && b.Load.Bytes <= bundle.Max.Bytes
 }

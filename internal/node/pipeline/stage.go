@@ -43,8 +43,8 @@ func inBatches[Out any](commands [][]byte, f func([][]byte) []Out) []Out {
 	outputs := make([]Out, len(commands))
 	batches := make(chan [2]int, len(commands))
 	for from, to := 0, 0; from < len(commands); from = to {
-		for bytes := 0; to < min(from+size, len(commands)) && bytes < protocol.MaxBlockBytes/cores; to++ {
-			bytes += len(commands[to])
+		for bytes, weight := 0, 0; to < len(commands) && weight < size && bytes < protocol.MaxBlockBytes/cores; to++ {
+			bytes, weight = bytes+len(commands[to]), weight+protocol.Weight(commands[to])
 		}
 		batches <- [2]int{from, to}
 	}
