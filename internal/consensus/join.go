@@ -49,6 +49,12 @@ func (r *run) join(ctx context.Context, after int64, remembered *signer.Record, 
 	if remembered != nil {
 		record = *remembered
 	}
+	// A chain runs on past its handover, so what the node sat out there says nothing of this chain's heights. But it may
+	// have voted here too before it lost its votes, so it starts as if it had lost them now.
+	if record.Joined < r.Chain.Epoch && record.SitOut >= int64(r.Chain.First) {
+		record.SitOut, remembered = 0, nil
+	}
+	record.Joined = r.Chain.Epoch
 	forgot := shown.LastVote.Compare(record.Last.At) > 0 && shown.LastVote.Height > record.SitOut
 	if remembered == nil || forgot {
 		record.SitOut = max(record.SitOut, shown.LastVote.Height, max(shown.Decided, r.decided())+heightsInFlight)

@@ -312,3 +312,37 @@ func TestANodeRefusesAnothersLastVote(t *testing.T) {
 	require.ErrorContains(t, consensus.New(config).Run(t.Context(), 0, nil), "holds the votes of node "+c.Nodes[1].Config.Mesh.Self().String())
 	require.Error(t, consensus.Begin(config.Dir, config.Mesh.Self(), 1))
 }
+
+// The chain that a handover ends runs on until the handover is certified. A wiped node that joins it then must not sit out
+// the same heights in the next chain.
+func TestLong_ANodeThatSitsOutAcrossAHandoverVotesAfterTheNextChainsSecondBlock(t *testing.T) {
+	c := committee.New(t, 4)
+	wiped, others := c.Nodes[0], c.Nodes[1:]
+	committee.Start(others...)
+	handover := committee.Sequence(others...)
+	committee.SequenceMany(60, others...)
+	wiped.Config.Dir = t.TempDir()
+	committee.Start(wiped)
+	c.Await("it has joined", func() bool { return wiped.Engine.Status().Height > 0 })
+	committee.Stop(c.Nodes...)
+
+	c.Chain.ID[0]++
+	c.Chain.Epoch, c.Chain.First, c.Chain.Start = 1, handover.Height+1, handover.Time
+	clear(c.Blocks)
+	for _, n := range c.Nodes {
+		n.SetArchive(handover.Height)
+	}
+	committee.Start(c.Nodes...)
+	for next := c.Chain.First; next < c.Chain.First+4; next++ {
+		c.Await("the next chain goes on", func() bool {
+			for _, n := range c.Nodes {
+				if n.Engine.Hurry(); len(n.Done) > 0 { // It has missed the first block, and its node starts it again.
+					committee.Start(n)
+				}
+			}
+			return !slices.ContainsFunc(c.Nodes, func(n *committee.Node) bool { return n.Height() < next })
+		})
+	}
+	committee.Stop(others[0])
+	committee.Sequence(wiped, others[1], others[2])
+}

@@ -58,6 +58,8 @@ type Record struct {
 	Last   Ballot // the latest vote or proposal
 	Lock   Ballot // the latest precommit for a block
 	SitOut int64  // it signs nothing up to this height, where it may have cast votes that it has forgotten
+	// Joined is the epoch that it last joined, in whose chain SitOut is a height.
+	Joined uint64
 }
 
 // The file holds two copies, each in a sector of its own, and is overwritten in place: one write and
