@@ -10,6 +10,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/testkit/committee"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 )
 
 const year = 365 * 24 * time.Hour
@@ -138,4 +139,55 @@ func dropVotes(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Durati
 		return nil, 0
 	}
 	return message, 0
+}
+
+// While a machine is suspended, its wall clock goes on and its monotonic clock does not. What it last heard of its peers'
+// clocks is then old, and must not make a block from before the pause count as fresh.
+func TestNoCommandIsJudgedByTheTimeBeforeAllMachinesWereSuspended(t *testing.T) {
+	const suspended = 72 * time.Hour
+	c, set := startWithClocks(t, 0, 0)
+	committee.SequenceMany(3, c.Nodes...)
+	time.Sleep(time.Second)
+	set(7, suspended)
+	require.Equal(t, suspended, time.Until(committee.Sequence(c.Nodes...).Time).Round(time.Hour))
+}
+
+// Five honest nodes come back from an outage, and one has a clock that is ten minutes slow.
+func sequenceWithOneSlowClock(t *testing.T, outage time.Duration) {
+	c := committee.New(t, 7)
+	c.Chain.Start = time.Now().Add(-outage)
+	c.Nodes[0].Config.Parts.Clock = func() time.Time { return time.Now().Add(-10 * time.Minute) }
+	committee.Start(c.Nodes[:5]...)
+	require.NoError(t, c.Nodes[1].Engine.Submit([]byte("waiting")))
+	c.Await("the command is sequenced, or each node has had 20 turns", func() bool { return c.BlockOf("waiting").Height > 0 || c.Nodes[1].Height() > 20*7 })
+	if block := c.BlockOf("waiting"); block.Height == 0 {
+		t.Errorf("%d blocks were decided, all empty", c.Nodes[1].Height())
+	} else {
+		require.Less(t, time.Since(block.Time).Abs(), 2*time.Minute)
+	}
+}
+
+func TestLong_OneSlowClockAmongFiveNodesHoldsUpNoCommand(t *testing.T) {
+	sequenceWithOneSlowClock(t, 5*time.Minute)
+}
+
+func TestLong_OneSlowClockThatIsNotBehindTheLedgerHoldsUpNoCommand(t *testing.T) {
+	if knownbug.Shown(t, 141, "blocks were decided, all empty") {
+		return
+	}
+	sequenceWithOneSlowClock(t, 30*time.Minute)
+}
+
+// To the nodes this is the test above, but here the one clock is right.
+func TestFourFastClocksAmongFiveNodesMoveNoBlock(t *testing.T) {
+	c := committee.New(t, 7)
+	c.Chain.Start = time.Now().Add(-20 * time.Minute)
+	for _, n := range c.Nodes[1:5] {
+		n.Config.Parts.Clock = func() time.Time { return time.Now().Add(year) }
+	}
+	committee.Start(c.Nodes[:5]...)
+	c.Await("each node has had turns", func() bool { c.Nodes[0].Engine.Hurry(); return c.Nodes[0].Height() > 2*7 })
+	c.Mu.Lock()
+	defer c.Mu.Unlock()
+	require.Less(t, time.Until(c.Blocks[2*7].Time), time.Minute)
 }

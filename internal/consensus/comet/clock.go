@@ -21,7 +21,7 @@ const (
 // stand still, so that nothing ever expired. Here it follows only a time that 2f+1 clocks have
 // reached, and keeps running if it is ahead of them.
 //
-// A node tells its peers the time when it links to them, and whenever it prevotes. The time in a vote
+// A node tells its peers the time when it links to them, enters a height, or prevotes. The time in a vote
 // would not do: a vote may be repeated, or passed on, long after it was signed.
 type clock struct {
 	wall   func() time.Time
@@ -31,6 +31,7 @@ type clock struct {
 
 	mu    sync.Mutex
 	chain time.Time
+	own   time.Time // the wall clock, when it was last read
 	peers map[peer.ID]reading
 }
 
@@ -53,13 +54,34 @@ func newClock(config Config, lastBlock time.Time) *clock {
 func (c *clock) heard(from peer.ID, told time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.read()
 	c.peers[from] = reading{told.Add(-time.Since(c.began)), c.peers[from].latest}
+}
+
+// read reads the wall clock, and forgets the peers' if it has jumped ahead. While a machine is suspended no time seems
+// to elapse, so what they told before would pass for the present. But if f+1 had already told such a time, this clock
+// has only been put forward. The lock is held.
+func (c *clock) read() (own time.Time, elapsed time.Duration) {
+	own, elapsed = c.wall().Round(0), time.Since(c.began)
+	if isOld := func(t time.Time) bool { return own.Sub(t.Add(elapsed)) > staleSlack }; isOld(c.own) {
+		level := 0
+		for _, r := range c.peers {
+			if !isOld(r.latest) {
+				level++
+			}
+		}
+		if level <= c.quorum/2 {
+			clear(c.peers)
+		}
+	}
+	c.own = own.Add(-elapsed)
+	return own, elapsed
 }
 
 // readings lists what the clocks say now, this node's among them, the earliest first. If heardTwice is set, it leaves
 // out peers that have been heard only once. The lock is held.
 func (c *clock) readings(heardTwice bool) (own time.Time, all []time.Time) {
-	own, elapsed := c.wall().Round(0), time.Since(c.began)
+	own, elapsed := c.read()
 	all = append(all, own)
 	for _, r := range c.peers {
 		if !heardTwice || !r.before.IsZero() {
@@ -85,7 +107,13 @@ func (c *clock) after(block time.Time) time.Time {
 	elapsed := c.slowed()
 	c.chain = later(c.chain, block.Add(time.Millisecond-elapsed))
 	if own, all := c.readings(false); len(all) >= c.quorum {
-		return later(capped(own, all[len(all)-c.quorum]), c.chain.Add(elapsed))
+		reached := len(all) - c.quorum
+		// A clock that is well behind the chain itself is wrong, unless a quorum's have been. If just a quorum is up, it
+		// would keep every block stale, so one such clock is passed over.
+		if c.quorum > 1 && c.chain.Add(elapsed).Sub(all[reached]) > staleSlack {
+			reached++
+		}
+		return later(capped(own, all[reached]), c.chain.Add(elapsed))
 	}
 	return c.chain.Add(elapsed)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	cmtcons "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -255,6 +256,10 @@ func (b *transport) push(envelopes ...[]byte) {
 // BroadcastAsync is how CometBFT sends its chatter.
 func (b *transport) BroadcastAsync(e p2p.Envelope) {
 	envelope := encodeEnvelope(e.ChannelID, e.Message)
+	if step, ok := e.Message.(*cmtcons.NewRoundStep); ok && step.Step == uint32(cstypes.RoundStepNewHeight) {
+		now := b.timeNow() // A node that lags may not prevote for many heights.
+		b.each(func(s *session) { s.queue(now) })
+	}
 	b.each(func(s *session) { s.queue(envelope) })
 	b.chatter.Raise()
 }
