@@ -55,6 +55,7 @@ type transport struct {
 	observe    func(from peer.ID, message proto.Message)
 	allowances map[peer.ID]*rate.Limiter
 	chatter    wake.Signal
+	awaitRoom  func(context.Context) // in CometBFT's queue
 
 	mu       sync.Mutex
 	sessions map[peer.ID]*session
@@ -215,6 +216,11 @@ func (b *transport) dispatch(ctx context.Context, from *session, envelope []byte
 	b.observe(from.link.Peer, message)
 	if step, ok := message.(*cmtcons.NewRoundStep); ok {
 		return noteStep(from, step, b.filter.genesis.InitialHeight)
+	}
+	if channel == cmtconsensus.DataChannel || channel == cmtconsensus.VoteChannel {
+		if b.awaitRoom(from.link.Context()); from.link.Err() != nil {
+			return from.link.Err()
+		}
 	}
 	b.reactor.Receive(p2p.Envelope{Src: from, ChannelID: channel, Message: message})
 	return nil

@@ -120,6 +120,13 @@ func (v *Voter) assemble(ctx context.Context, sign *signer.Signer, public crypto
 	v.reactor.SetLogger(logger)
 	topic := peer.Topic("order/" + current.ChainID)
 	v.transport = newTransport(v.Mesh, topic, v.peers(), v.reactor, &filter{genesis: v.genesis, misled: v.Misled}, v.clock, v.observe)
+	// A session that waited inside CometBFT for a paused engine would outlive its link, and keep a place in the mesh.
+	queue := unexported(v.consensus, "peerMsgQueue")
+	v.transport.awaitRoom = func(link context.Context) {
+		if queue.Len() == queue.Cap() {
+			v.Host.AwaitDelivery(link)
+		}
+	}
 	a.consensus, a.transport = v.consensus, v.transport
 	return recalled
 }
