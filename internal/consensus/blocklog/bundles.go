@@ -106,6 +106,18 @@ func (l *Log) LoadOf(names []bundle.Digest) (total bundle.Load) {
 	return total
 }
 
+// BytesToCopy is how much securing some bundles would add to the log.
+func (l *Log) BytesToCopy(names []bundle.Digest) (total int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, name := range names {
+		if h := l.bundles[name]; h.file != l.newest() {
+			total += h.Load.Bytes
+		}
+	}
+	return total
+}
+
 // renew copies bundles from older files into the newest, and reports whether it holds them all.
 func (l *Log) renew(names []bundle.Digest) (all bool, err error) {
 	l.mu.Lock()

@@ -93,7 +93,7 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 	ok = ok && len(names) <= bundle.MaxBlock.Bundles && (a.wasBacked(req.Hash) || a.mayBack(names, proposer, req.Time)) && a.await(names, proposer, round)
 	if ok {
 		var err error
-		if ok, err = a.config.Blocks.Secure(names); err != nil {
+		if ok, err = a.config.Mempool.Secure(names, proposer); err != nil {
 			a.config.Fail(DiskFailed(err))
 			ok = false
 		}

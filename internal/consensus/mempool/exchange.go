@@ -79,7 +79,7 @@ func (x *exchange) debtOf(c *contact) *fetchDebt {
 	return &c.debt
 }
 
-// debit notes that bytes were fetched for a proposer, if there is one.
+// debit notes that bytes were fetched or copied for a proposer, if there is one.
 func (x *exchange) debit(proposer peer.ID, bytes int) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -88,12 +88,13 @@ func (x *exchange) debit(proposer peer.ID, bytes int) {
 	}
 }
 
-// overdrawn reports whether more was fetched for a proposer than its lanes can have held, each filled twice.
+// overdrawn reports whether a proposer has added more than all the lanes can hold. Between two blocks they are filled at
+// most twice, so that befalls at most one honest proposer.
 func (x *exchange) overdrawn(proposer peer.ID) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	c := x.contacts[proposer]
-	return c != nil && x.debtOf(c).fetched > 2*len(x.lanes.all)*maxQueued.Bytes
+	return c != nil && x.debtOf(c).fetched > len(x.lanes.all)*maxQueued.Bytes
 }
 
 func newExchange(mesh *peer.Mesh, l *lanes, nodes []peer.ID, fail func(error)) *exchange {

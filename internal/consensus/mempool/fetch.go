@@ -44,9 +44,14 @@ func (x *exchange) gather(ctx context.Context, names []bundle.Digest, proposer p
 	if len(missing) == 0 {
 		return true
 	}
+	// A proposal may name far more than a block can hold, and the rest would only fill the disk.
+	fits := func() bool { return proposer == peer.ID{} || x.log.LoadOf(names).Within(bundle.MaxBlock) }
 	began, giveUp, look, answered := time.Now(), time.After(patience), time.NewTicker(fetchAfter), wake.NewSignal()
 	defer look.Stop()
 	for ; len(missing) > 0; missing, stored = x.log.Missing(missing) {
+		if !fits() {
+			return false
+		}
 		select {
 		case <-stored:
 			continue
@@ -57,7 +62,7 @@ func (x *exchange) gather(ctx context.Context, names []bundle.Digest, proposer p
 		case <-ctx.Done():
 			return false
 		}
-		x.share(ctx, missing, proposer, time.Since(began) > hedgeAfter, answered)
+		x.share(ctx, missing, proposer, time.Since(began) > hedgeAfter, fits, answered)
 	}
 	return true
 }
@@ -65,7 +70,7 @@ func (x *exchange) gather(ctx context.Context, names []bundle.Digest, proposer p
 // share divides the missing bundles among the quickest peers that hold them and have no fetch under way. At first each
 // bundle is asked of one peer, since a second copy would only use up another uplink. But the only peers that announce a
 // bundle may be Byzantine, so an overdue one is asked of any peer, and in the end of all.
-func (x *exchange) share(ctx context.Context, names []bundle.Digest, proposer peer.ID, overdue bool, answered wake.Signal) {
+func (x *exchange) share(ctx context.Context, names []bundle.Digest, proposer peer.ID, overdue bool, fits func() bool, answered wake.Signal) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if names, _ = x.log.Missing(names); len(x.contacts) == 0 {
@@ -87,21 +92,21 @@ func (x *exchange) share(ctx context.Context, names []bundle.Digest, proposer pe
 		}
 		if len(part) > 0 {
 			c.fetching = true
-			go x.fetch(ctx, c, part, proposer, answered)
+			go x.fetch(ctx, c, part, proposer, fits, answered)
 		}
 	}
 }
 
 // fetch asks one peer for bundles. It may outlast the gather that began it, since a bundle that is too late for one
 // round is of use in the next.
-func (x *exchange) fetch(ctx context.Context, from *contact, names []bundle.Digest, proposer peer.ID, answered wake.Signal) {
+func (x *exchange) fetch(ctx context.Context, from *contact, names []bundle.Digest, proposer peer.ID, fits func() bool, answered wake.Signal) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	began, useful := time.Now(), false
 	reply, _ := x.mesh.Call(ctx, from.id, FetchTopic, append(codec.Pack(bundle.EncodeDigests(names)), from.doublings))
 	items, _ := codec.Unpack(reply, len(names))
 	for _, data := range items {
-		if b, ok := bundle.Decode(data); ok && slices.Contains(names, b.Digest) && ctx.Err() == nil {
+		if b, ok := bundle.Decode(data); ok && slices.Contains(names, b.Digest) && ctx.Err() == nil && fits() {
 			if lacked, _ := x.log.Missing([]bundle.Digest{b.Digest}); len(lacked) > 0 { // A liar's repeats are not the proposer's doing.
 				x.debit(proposer, len(data))
 			}

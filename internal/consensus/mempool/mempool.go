@@ -85,7 +85,13 @@ func (m *Mempool) Gather(ctx context.Context, names []bundle.Digest, proposer pe
 	return m.exchange.gather(ctx, names, proposer, patience)
 }
 
-// Overdrawn reports whether more was fetched for a proposer, since the last block, than an honest one could need.
+// Secure is the block log's Secure. What that must copy counts against the proposer, who may name any old bundles.
+func (m *Mempool) Secure(names []bundle.Digest, proposer peer.ID) (bool, error) {
+	m.exchange.debit(proposer, m.log.BytesToCopy(names))
+	return m.log.Secure(names)
+}
+
+// Overdrawn reports whether a proposer has added too much to the block log since the last block.
 func (m *Mempool) Overdrawn(proposer peer.ID) bool { return m.exchange.overdrawn(proposer) }
 
 // Vouched reports whether f+1 peers hold each of the bundles that this node lacks.

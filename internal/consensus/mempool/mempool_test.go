@@ -325,3 +325,16 @@ func TestANodeOutsideTheCommitteeIsRefusedBeforeAnyWorkIsDoneForIt(t *testing.T)
 	_, err := x.metered(func(peer.ID, []byte) ([]byte, error) { panic("it was served") })(t.Context(), peer.ID{1}, nil)
 	require.ErrorContains(t, err, "not in this chain's committee")
 }
+
+func TestAProposerCannotFillTheDiskWithCopiesOfOldBundles(t *testing.T) {
+	w, nodes := memlog.Open(t, vfs.NewMem()), []peer.ID{{0}, {1}, {2}, {3}}
+	m := New(Config{Nodes: nodes, Self: nodes[0], Log: w, Outbox: NewOutbox(), DiskFailed: func(err error) { t.Error(err) }})
+	old := m.Hoard(slices.Repeat([][]byte{make([]byte, bundle.Max.Bytes)}, len(nodes)*maxQueued.Bytes/bundle.Max.Bytes+1))
+	require.NoError(t, w.Save(memlog.BlockOf(1))) // which starts a new file
+	for names := range slices.Chunk(old, 16) {
+		secured, err := m.Secure(names, nodes[3])
+		require.NoError(t, err)
+		require.True(t, secured)
+	}
+	require.True(t, m.Overdrawn(nodes[3]))
+}

@@ -1,0 +1,15 @@
+Status: fixed
+
+# 210: lying proposers added more to the block log than the runbook keeps spare
+
+**How it showed.** With one node down, two liars' proposals made one height's growth such that 69 heights would take 22 to 27 GB. The runbook keeps 15 spare.
+
+**Cause.** A proposal's size was checked only once all that it named had been stored, up to 128 MiB, and a proposer was cut off only after 112 MiB at a height.
+Reading on, we found that naming old bundles had them copied into the newest file, 8 MiB a round, and that nobody was charged for that.
+
+**Fix.** Fetching stops, replies under way included, once what is held of a proposal exceeds a block. Copies count against the proposer too. And it is cut off after 56 MiB, which at most one honest proposer can reach at a height.
+By arithmetic, each of two liars can now add 65 MiB by proposals and 16 by its lane, and the block 8 more: 170 MiB at a height, or 12.3 GB at 69.
+
+**Tests.** `TestLong_LyingProposersAddNoMoreAtOneHeightThanTheRunbookAllowsFor` in `internal/consensus/comet`; `TestAProposerCannotFillTheDiskWithCopiesOfOldBundles` in `internal/consensus/mempool`.
+
+**Cost.** In a height that is stuck under full load, one honest proposer's turns may be wasted. The runbook's figure is for seven nodes.
