@@ -20,6 +20,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 	"ferrowmere.coop/tallyline/protocol"
@@ -76,7 +77,11 @@ func TestLong_ACommitteeIsUpgradedNodeByNodeUnderLoad(t *testing.T) {
 	}
 	u.version2IsRefused()
 	u.upgradeNode(4)
-	u.orderVersion2(w.Nodes[5], w.Nodes[6])
+	u.says(u.newer.refused("node_not_ready", "rules change STEWARD --to 2").Message, "node5", "node6", "upgrade")
+	oldNode := w.Nodes[5].Command[0]
+	u.upgradeNode(5)
+	u.upgradeNode(6)
+	u.orderVersion2(oldNode, w.Nodes[5], w.Nodes[6])
 	u.version2IsInForce()
 	u.oldDevicesCarryOn()
 	for i := 5; i < 7; i++ {
@@ -112,10 +117,16 @@ func (u upgrade) version2IsRefused() {
 	u.equal("the rules in force, and each node's", status, "{1 [{2} {2} {2} {2} {1} {1} {1}]}")
 }
 
-// orderVersion2 leaves two nodes on the old build. One sees the order, and the other is down and must learn of it from its peers.
-func (u upgrade) orderVersion2(running, down *local.Node) {
-	down.Stop()
+// orderVersion2 then puts two nodes back on the old build. One has the handover on its disk. The other has been wiped,
+// and must learn of it from its peers while it runs.
+func (u upgrade) orderVersion2(oldNode string, running, down *local.Node) {
 	u.newer.do("rules change STEWARD --to 2")
+	u.eventually("a node to save the handover", func() bool { return fixture.Must(membership.LoadRoster(down.Home)).Epoch() == 1 })
+	u.load.awaitRound()
+	down.Stop()
+	u.check(running.Wipe())
+	running.Command[0], down.Command[0] = oldNode, oldNode
+	u.check(running.Start())
 	u.eventually("the old node to stop", func() bool { return running.PID() == 0 })
 	u.says(string(fixture.Must(os.ReadFile(running.LogFile()))), "version 2 of the rules", "upgrade it")
 	u.load.awaitRound()
@@ -261,4 +272,28 @@ func (l *load) finish() {
 		syncs += l.rounds[i].Load()
 	}
 	l.Logf("%d syncs; the longest took %v", syncs, slices.Max(l.longest))
+}
+
+// Two honest nodes say truly that they lack the new rules, and the handover would stop them. One liar, which claims
+// the rules and then falls silent, would then leave four of seven.
+func TestLong_OneLiarThatClaimsTheNewRulesCannotStopTheLedger(t *testing.T) {
+	w := ownWorld(t, local.Spec{})
+	bin := t.TempDir()
+	build := exec.Command("go", "build", "-tags", "grpcnotrace", "-overlay", overlayVersion2(w), "-o", bin, "../cmd/tallyline", "../cmd/tallyline-node")
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("building version 2: %v\n%s", err, out)
+	}
+	newer := &world{T: t, Committee: w.Committee, work: w.work, cli: filepath.Join(bin, "tallyline")}
+	w.member("farm", "100", "phone")
+	for _, node := range w.Nodes[:5] {
+		node.Stop()
+		node.Command[0] = filepath.Join(bin, "tallyline-node")
+		w.startNode(node)
+	}
+	liar := w.Nodes[4] // It does only what any node could: it says yes, and then nothing.
+	if newer.try("rules change STEWARD --to 2").status == 0 {
+		w.eventually("the old nodes to stop", func() bool { return w.Nodes[5].PID() == 0 && w.Nodes[6].PID() == 0 })
+	}
+	liar.Pause()
+	w.do("sync --device phone --timeout 30s")
 }

@@ -104,7 +104,8 @@ func (f fitness) explain(node protocol.Node) string {
 // A node that answers may still be Byzantine, so the change must add no fault of its own: every node
 // that is new or has moved must be fit. Of the nodes that stay as they are, f may be missing; otherwise
 // a Byzantine node could block its own removal by staying silent. If the committee shrinks, it
-// tolerates fewer faults, so every node must be fit. And every node, even one that is missing, must have been given all the secrets.
+// tolerates fewer faults, so every node must be fit. So too for new rules, which stop each node that lacks them.
+// And every node, even one that is missing, must have been given all the secrets.
 func (p *Prober) probeAll(ctx context.Context, roster *protocol.Roster, next *protocol.Committee) error {
 	present := roster.Committee()
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
@@ -158,7 +159,7 @@ func judge(present, next *protocol.Committee, found []fitness) error {
 			needed = append(needed, i)
 		}
 	}
-	if len(spared) > next.F() || next.F() < present.F() {
+	if len(spared) > next.F() || next.F() < present.F() || next.Rules > present.Rules {
 		needed = append(needed, spared...)
 	}
 	if len(needed) == 0 {

@@ -39,3 +39,14 @@ func TestAChangeOfCommitteeMayAddNoFault(t *testing.T) {
 		require.Equal(t, c.want, protocol.CodeOf(judge(present, &protocol.Committee{Epoch: 1, Nodes: c.nodes}, found)), name)
 	}
 }
+
+func TestNewRulesNeedEveryNode(t *testing.T) {
+	present := fixture.Committee(0, 7)
+	next := present.Next()
+	next.Rules++
+	found := slices.Repeat([]fitness{fit}, 7)
+	require.NoError(t, judge(present, next, found))
+	for _, found[6] = range []fitness{lacksRules, unreachable} {
+		require.Equal(t, protocol.NodeNotReady, protocol.CodeOf(judge(present, next, found)))
+	}
+}

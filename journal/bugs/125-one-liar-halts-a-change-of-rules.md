@@ -1,0 +1,14 @@
+Status: fixed
+
+# 125: one liar halted the ledger at a change of rules
+
+**How it showed.** Two honest nodes were not yet upgraded. The order to change the rules was cleared, the handover stopped those two, and one liar that then fell silent left four of seven.
+
+**Cause.** Up to f nodes that stay in the committee were excused from being fit, so that a liar cannot block its own removal. But new rules turn each excused node that lacks them into a fault.
+
+**Fix.** An order that raises the rules is cleared only if every node answers that it is fit. A silent node is not excused either: it may be an old build that is cut off for a moment.
+
+**Tests.** `TestNewRulesNeedEveryNode` in `internal/node/membership`; `TestLong_OneLiarThatClaimsTheNewRulesCannotStopTheLedger` in `e2e`.
+`TestLong_ACommitteeIsUpgradedNodeByNodeUnderLoad` had ordered the change with two old nodes. It now demands that this is refused, upgrades them, and puts them back on the old build after the change, one of them wiped, to see both stop and say why.
+
+**Cost.** One node that is down or lies holds up a change of rules until it is back or replaced. The ledger goes on under the old rules meanwhile.
