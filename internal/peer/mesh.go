@@ -193,6 +193,13 @@ func (m *Mesh) Invite(id ID, duration time.Duration) {
 	m.guests[id] = time.Now().Add(duration)
 }
 
+// Invited reports whether a node's invitation still runs.
+func (m *Mesh) Invited(id ID) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return time.Now().Before(m.guests[id])
+}
+
 // Peers lists the other nodes, in no particular order.
 func (m *Mesh) Peers() []ID {
 	m.mu.Lock()

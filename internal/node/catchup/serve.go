@@ -55,6 +55,10 @@ type Server struct {
 func Serve(mesh *peer.Mesh, archive *store.Store, roster func() *protocol.Roster, eager func() bool) *Server {
 	s := &Server{store: archive, roster: roster, eager: eager}
 	s.changed.Store(new(make(chan struct{})))
+	// A node that has left is still a peer, so that it hears of handovers and can be asked for blocks. It is given none.
+	readers := func(id peer.ID) bool {
+		return roster().Committee().Index(protocol.PublicKey(id)) >= 0 || mesh.Invited(id)
+	}
 	serve(mesh, TopicNews, 2, s.news)
 	serve(mesh, TopicHandovers, 1, func(_ context.Context, args []uint64) (reply [][]byte, _ error) {
 		for _, handover := range roster().HandoversSince(uint32(args[0])) {
@@ -62,16 +66,16 @@ func Serve(mesh *peer.Mesh, archive *store.Store, roster func() *protocol.Roster
 		}
 		return reply, nil
 	})
-	serve(mesh, TopicSpan, 1, s.span)
-	serve(mesh, TopicRun, 1, func(_ context.Context, args []uint64) ([][]byte, error) {
+	serveTo(mesh, readers, TopicSpan, 1, s.span)
+	serveTo(mesh, readers, TopicRun, 1, func(_ context.Context, args []uint64) ([][]byte, error) {
 		previous, blocks, err := archive.RunTo(roster().Ledger, args[0], spanBytes)
 		return append([][]byte{previous[:]}, blocks...), err
 	})
-	serve(mesh, TopicBlock, 1, func(_ context.Context, args []uint64) ([][]byte, error) {
+	serveTo(mesh, readers, TopicBlock, 1, func(_ context.Context, args []uint64) ([][]byte, error) {
 		block, err := archive.Block(args[0])
 		return [][]byte{block}, err
 	})
-	serve(mesh, TopicDigest, 1, func(_ context.Context, args []uint64) ([][]byte, error) {
+	serveTo(mesh, readers, TopicDigest, 1, func(_ context.Context, args []uint64) ([][]byte, error) {
 		block, err := archive.Block(args[0])
 		digest := protocol.HashOf(block)
 		time.Sleep(time.Duration(len(block)) * time.Second / bytesPerSecond) // it costs what the block would
@@ -120,8 +124,15 @@ func (s *Server) span(_ context.Context, args []uint64) ([][]byte, error) {
 }
 
 func serve(mesh *peer.Mesh, topic peer.Topic, argCount int, answer func(ctx context.Context, args []uint64) ([][]byte, error)) {
+	serveTo(mesh, func(peer.ID) bool { return true }, topic, argCount, answer)
+}
+
+func serveTo(mesh *peer.Mesh, welcome func(peer.ID) bool, topic peer.Topic, argCount int, answer func(ctx context.Context, args []uint64) ([][]byte, error)) {
 	var turns sync.Map // of turn, by peer
 	mesh.Serve(topic, func(ctx context.Context, from peer.ID, request []byte) ([]byte, error) {
+		if !welcome(from) {
+			return nil, errors.New("that is only for the committee")
+		}
 		args := make([]uint64, argCount)
 		if _, err := binary.Decode(request, binary.BigEndian, args); err != nil {
 			return nil, errMalformed

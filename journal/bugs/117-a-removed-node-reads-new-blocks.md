@@ -1,0 +1,13 @@
+Status: fixed
+
+# 117: a node that was removed went on reading new blocks
+
+**How it showed.** The key of a node that the stewards had replaced fetched blocks with later payments: from any node until the next handover, and for good from one that had it as a seed.
+
+**Cause.** Such a node stays a peer, so that it hears of handovers and can be asked for its last blocks, and every peer was served the archive.
+
+**Fix.** Blocks and their digests go only to the newest committee's nodes, and to those that a stewards' order has invited to catch up. Any peer still gets certificates and handovers, which show no payment.
+
+**Test.** `TestLong_ANodeThatWasRemovedReadsNoLaterBlock` in `internal/node`.
+
+**Cost.** A retired node cannot mend its own archive from its peers. A newcomer is served only by nodes that have seen the order since they last started, even if others have it as a seed.
