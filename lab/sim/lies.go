@@ -27,6 +27,7 @@ type gang struct {
 	silent     bool // on every topic, to every honest node
 	relented   bool
 	starves    bool                   // its next siege is that plot (plots.go)
+	spins      bool                   // likewise
 	faultsOver bool                   // it then refuses clients, and no longer has the network's help
 	tactics    map[peer.Topic]*tactic // drawn as each topic comes up, so that a new one is lied on too
 	first      map[conversation][]byte

@@ -141,3 +141,40 @@ func (s *siege) lockApart(by *machine, round int32) {
 	s.say(victim, append(sealVotes(votesIn(v.votes, cmtproto.PrevoteType, round)), p.envelopes()...)...)
 	s.await(func() bool { return v.hasVoted(victim, cmtproto.PrecommitType, round) })
 }
+
+// spinFor is an outage whose rounds a node could not wait out again within patience.
+const spinFor = 2 * patience
+
+// spinRounds gives a full gang of forging liars a last siege, in which a node whose vote is needed is off for long.
+func (w *world) spinRounds() {
+	g := w.gang
+	if !g.forges || len(w.seatedLiars()) == 0 || len(w.seatedLiars()) < w.judge.roster.Committee().F() || !oneIn(w.plots, 3) {
+		return
+	}
+	ctx, stop := context.WithTimeout(w.ctx, spinFor+3*patience)
+	defer stop()
+	g.spins = true
+	go until(ctx, func() bool { _ = w.orderSomething(ctx); return !g.spins }) // so that a siege begins
+	_ = until(ctx, func() bool { return !g.spins })
+	g.spins = false
+	w.within("confirm an order after the rounds were spun", w.orderSomething)
+}
+
+// spin has the liars vote for nothing, which takes the other nodes from round to round while one is off.
+func (s *siege) spin() {
+	v, away := s.view, s.ranking[0]
+	s.log.Info("SPIN", "without", away.name)
+	s.done["spins"]++
+	away.powerOff(s.random, killed)
+	for began := time.Now(); s.underSiege() && s.spins && time.Since(began) < spinFor; {
+		round := v.front()
+		s.vote(s.liars, cmtproto.PrevoteType, round, cmtproto.BlockID{}, s.rest)
+		s.vote(s.liars, cmtproto.PrecommitType, round, cmtproto.BlockID{}, s.rest)
+		s.await(func() bool { return v.front() > round })
+	}
+	away.start()
+	s.within("bring a node that was away to its round", func(ctx context.Context) error {
+		return until(ctx, func() bool { return !s.underSiege() || v.rounds[away] >= v.front() })
+	})
+	s.spins = false
+}

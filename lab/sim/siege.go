@@ -69,6 +69,8 @@ func (s *siege) run(starve bool) {
 	s.network.setApart(s.apart)
 	if starve {
 		s.starve()
+	} else if s.spins {
+		s.spin()
 	} else if len(s.apart) > 0 && oneIn(s.plots, 6) {
 		s.strand()
 	} else {

@@ -86,7 +86,7 @@ func Run(seed uint64, dir string, out io.Writer) (done map[string]int, err error
 	disk.OS, w.log = w.drives, w.logger("")
 	w.found()
 	go w.watchBounds()
-	for _, step := range []func(){w.enrol, w.suffer, w.requireProgress, w.starveANode, w.rebuildANode, w.audit} {
+	for _, step := range []func(){w.enrol, w.suffer, w.requireProgress, w.starveANode, w.spinRounds, w.rebuildANode, w.audit} {
 		if step(); w.ctx.Err() != nil {
 			w.showHealth()
 			break
