@@ -123,7 +123,7 @@ func TestRulesThatTooFewSupportAreRefused(t *testing.T) {
 }
 
 func TestANodeThatLacksTheRulesStopsAndSaysWhy(t *testing.T) {
-	const claims = "claims any rules"
+	const claims = "believes that it has any rules"
 	c := startCommittee(t, 4, map[int]string{0: claims, 1: claims, 2: claims, 3: claims})
 	order := protocol.NewOrder(c.amendment(steward.Amendment{Rules: protocol.NewestRules + 1}), protocol.TimeOf(time.Now().Add(time.Hour)))
 	order.Sign(c.Roster.Ledger, c.Steward)

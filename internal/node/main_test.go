@@ -83,6 +83,8 @@ func runNode(dir, quirk string) error {
 		}
 	case "claims any rules":
 		config.Parts.Intercept = claimAnyRules
+	case "believes that it has any rules":
+		config.Parts.ClaimsAnyRules = true
 	case "sends no probes":
 		sendNoProbes(&config)
 	case "gets no blocks":

@@ -57,6 +57,8 @@ type Parts struct {
 	Opened func(link *peer.Link, topic peer.Topic, inbound bool)
 	// EagerNews says when to give peers news that they are not yet waiting for.
 	EagerNews func() bool
+	// ClaimsAnyRules has the node say, to itself too, that it supports any version of the rules.
+	ClaimsAnyRules bool
 	// Network carries the links to peers.
 	Network peer.Network
 	// Engine replaces pieces of the consensus engine.
@@ -139,7 +141,7 @@ func (n *Node) wire(mesh *peer.Mesh, started time.Time) (err error) {
 	gate, counts := admission.NewGate(), metrics.New()
 	lies := &metrics.Lies{Metrics: counts, Log: log, NameOf: n.members.NameOf}
 	peers := catchup.NewPeers(mesh, lies.Reporter("catch_up"))
-	prober := membership.NewProber(n.members, mesh, parts.Network != nil)
+	prober := membership.NewProber(n.members, mesh, parts.Network != nil, parts.ClaimsAnyRules)
 	n.rejoiner = &rejoin.Rejoiner{Home: folder, Replica: n.replica, Members: n.members, Prober: prober, Peers: peers, Log: log, Waiting: n.waiting}
 	n.pipeline = &pipeline.Pipeline{
 		Home: folder, Mesh: mesh, Replica: n.replica, Members: n.members, Prober: prober, Gate: gate,

@@ -10,4 +10,6 @@ Status: fixed
 
 **Tests.** `TestAnOfferedCertificateIsNotCrowdedOutByPeersMessages` and `TestALiarHasOnlyAFewForgedCertificatesCheckedAtAHeight` in `internal/node/confirm`; `TestLong_AFloodOfForgedCertificatesDoesNotKeepATrueOneOut` in `internal/node`.
 
+The simulation's liars were not taught this. Work takes no time there, so no flood can keep a queue full.
+
 **Cost.** None known.

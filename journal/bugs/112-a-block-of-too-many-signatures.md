@@ -11,7 +11,7 @@ The count goes by kind and size, and not by decoding, so that builds which know 
 
 **What failed on the way.** With an order's signatures counted once, and a block's 15 orders all checked on one core, the test of a slower node still timed out under the race detector, at a load of 250 on 32 cores.
 
-**Tests.** `TestABlockHoldsNoMoreThanTwiceTheSignaturesOfAFullBlockOfSyncs` and `TestLong_ASlowerNodeIsNotLeftBehindByCostlyBlocks` in `internal/node`. The second runs under the race detector again, with the other tests, and its limits are as they were.
+**Tests.** `TestABlockHoldsNoMoreThanTwiceTheSignaturesOfAFullBlockOfSyncs` and `TestLong_ASlowerNodeIsNotLeftBehindByCostlyBlocks` in `internal/node`. The second runs under the race detector again, with the other tests, and its limits are as they were. Under the detector, at a load of some 300 on 32 cores, its slowest sync took 9.7 s of the 30 allowed.
 Its liar, which three other tests of costly blocks share, was retuned: it picks 7 bundles of costly orders and 2 of cheap ones, which is a full block now. Its old choice would simply be refused.
 The fuzz test of bundles in `internal/consensus/comet` now allows one that weighs over 256 if it is a single command.
 

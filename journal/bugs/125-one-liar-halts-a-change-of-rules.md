@@ -10,5 +10,6 @@ Status: fixed
 
 **Tests.** `TestNewRulesNeedEveryNode` in `internal/node/membership`; `TestLong_OneLiarThatClaimsTheNewRulesCannotStopTheLedger` in `e2e`.
 `TestLong_ACommitteeIsUpgradedNodeByNodeUnderLoad` had ordered the change with two old nodes. It now demands that this is refused, upgrades them, and puts them back on the old build after the change, one of them wiped, to see both stop and say why.
+`TestANodeThatLacksTheRulesStopsAndSaysWhy` relied on each node excusing itself. Its nodes now lie to themselves too, and its demands are the same.
 
 **Cost.** One node that is down or lies holds up a change of rules until it is back or replaced. The ledger goes on under the old rules meanwhile.

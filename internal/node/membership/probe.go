@@ -40,14 +40,15 @@ type Prober struct {
 	mesh    *peer.Mesh
 	// peersOnly is for a simulated network, which carries no calls to the devices' port.
 	peersOnly bool
+	anyRules  bool // a lie, for tests
 
 	nomination  chan struct{} // wakes a node that has no seat
 	hasCaughtUp atomic.Bool
 }
 
 // NewProber starts answering probes.
-func NewProber(members *Membership, mesh *peer.Mesh, peersOnly bool) *Prober {
-	p := &Prober{members: members, replica: members.replica, mesh: mesh, peersOnly: peersOnly, nomination: make(chan struct{}, 1)}
+func NewProber(members *Membership, mesh *peer.Mesh, peersOnly, anyRules bool) *Prober {
+	p := &Prober{members: members, replica: members.replica, mesh: mesh, peersOnly: peersOnly, anyRules: anyRules, nomination: make(chan struct{}, 1)}
 	mesh.Serve(TopicProbe, p.answerProbe)
 	return p
 }
@@ -234,7 +235,7 @@ func (p *Prober) answerProbe(_ context.Context, _ peer.ID, request []byte) ([]by
 
 func (p *Prober) fitness(q question) fitness {
 	switch {
-	case max(q.rules, p.members.Roster().Committee().Rules) > protocol.NewestRules:
+	case max(q.rules, p.members.Roster().Committee().Rules) > protocol.NewestRules && !p.anyRules:
 		return lacksRules
 	case q.boxKey != p.members.home.BoxSecret().Public():
 		return lacksSecret
