@@ -413,7 +413,7 @@ func (h *history) cooperative() {
 	twin.pay(seller.id, 1, 21)
 	twin.sync(p.Forked, 0)
 	d.pay(seller.id, 2_00, 1)
-	makeGood := p.Action{Kind: p.MakeGood, To: seller.id, Amount: 2_00, Spend: p.SpendID{Device: d.Device, Seq: d.Last()}}
+	makeGood := p.Action{Kind: p.MakeGood, To: seller.id, Amount: 2_00, Spend: p.SpendID{Device: d.Device, Seq: d.Last()}, Sale: d.Entries[d.Last()-1].ShortHash()}
 	h.order(p.OK, makeGood)
 	makeGood.Amount--
 	h.order(p.NotOwed, makeGood)

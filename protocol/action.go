@@ -227,6 +227,8 @@ type Action struct {
 	// Spend is the one to make good. Displaced says that another spend was confirmed under its number.
 	Spend     SpendID `json:"spend,omitzero"`
 	Displaced bool    `json:"displaced,omitzero"`
+	// Sale is the hash of its entry, if the order names that. A fork's other side is then not taken for it.
+	Sale ShortHash `json:"sale,omitzero"`
 }
 
 // Identity returns a digest of all that the action asks for, and its name. If once is set, the ledger does one thing

@@ -90,3 +90,18 @@ func (p purpose) tagged(ledger Hash, walk func(*codec.Codec)) []byte {
 	tag := append(append(append(make([]byte, 0, 256), "tallyline/1/"...), p...), 0)
 	return codec.Append(append(tag, ledger[:]...), walk)
 }
+
+// walkTwoFlags walks a number that has 1 for the first flag, and 2 for the second.
+func walkTwoFlags(c *codec.Codec, first, second *bool) {
+	var n uint8
+	if *first {
+		n |= 1
+	}
+	if *second {
+		n |= 2
+	}
+	codec.Number(c, &n)
+	if c.Require(n <= 3, "a flag is unknown"); c.Reading() {
+		*first, *second = n&1 != 0, n&2 != 0
+	}
+}

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"encoding/hex"
+	"fmt"
 	"math"
 	"strings"
 
@@ -95,7 +97,31 @@ func refField(a *Action, c *codec.Codec) { walkText(c, &a.Ref, MaxRefBytes) }
 
 func spendField(a *Action, c *codec.Codec) {
 	a.Spend.walk(c)
-	c.Flag(&a.Displaced)
+	named := a.Sale != ShortHash{}
+	if walkTwoFlags(c, &a.Displaced, &named); named {
+		c.Fixed(a.Sale[:])
+		c.Require(a.Sale != ShortHash{}, "an empty hash is written out")
+	}
+}
+
+// ClaimName names one sale among those that a fork has given the same number: DEVICE:SEQ, its entry's hash, and two digits that catch most slips.
+func ClaimName(id SpendID, sale ShortHash) string {
+	name := fmt.Sprintf("%d:%d:%x", id.Device, id.Seq, sale[:])
+	return fmt.Sprintf("%s%02x", name, HashOf([]byte(name))[0])
+}
+
+// ParseClaim reads a ClaimName, or just the name of a spend.
+func ParseClaim(text string) (id SpendID, sale ShortHash, err error) {
+	text = strings.ToLower(strings.Join(strings.Fields(text), ""))
+	parts := strings.SplitN(text, ":", 3)
+	if id, err = ParseSpend(strings.Join(parts[:min(2, len(parts))], ":")); err != nil || len(parts) < 3 {
+		return id, sale, err
+	}
+	digits, _ := hex.DecodeString(parts[2])
+	if copy(sale[:], digits); ClaimName(id, sale) != text {
+		return id, sale, Errorf(Malformed, "%q is mistyped; read the claim number off the payee's till again", text)
+	}
+	return id, sale, nil
 }
 
 func sayLevy(a *Action) Sentence {
@@ -142,6 +168,9 @@ func sayPayOut(a *Action) Sentence {
 
 func sayMakeGood(a *Action) Sentence {
 	s := Sentence{"pay ", a.Amount, " from the cooperative's account to ", a.To, ", to make good the unpaid payment ", a.Spend.Device, ":", a.Spend.Seq}
+	if a.Sale != (ShortHash{}) {
+		s = append(s, ", whose claim number is ", ClaimName(a.Spend, a.Sale))
+	}
 	if a.Displaced {
 		s = append(s, ", on the stewards' word that another payment was confirmed under that number")
 	}

@@ -73,22 +73,8 @@ func (r *Request) walk(c *codec.Codec) {
 	walkAmount(c, &r.Basis.Allowance)
 	codec.Number(c, &r.Release.Through)
 	walkAmount(c, &r.Release.Keep)
-	r.Release.walkFlags(c)
+	walkTwoFlags(c, &r.Release.Stays, &r.Release.Copy)
 	c.Fixed(r.Nonce[:])
-}
-
-func (r *Release) walkFlags(c *codec.Codec) {
-	var n uint8
-	if r.Stays {
-		n |= 1
-	}
-	if r.Copy {
-		n |= 2
-	}
-	codec.Number(c, &n)
-	if c.Require(n <= 3, "a release has an unknown flag"); c.Reading() {
-		r.Stays, r.Copy = n&1 != 0, n&2 != 0
-	}
 }
 
 // A Sync is the command by which a device hands over a segment and asks for a

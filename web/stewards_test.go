@@ -137,7 +137,11 @@ func TestLong_ASaleIsMadeGoodByTheNumberThatItsTillShows(t *testing.T) {
 		number := stall.Eval(`() => document.body.innerText.match(/Payment number\n(.*)/)[1]`)
 		spend, err := protocol.ParseSpend(number)
 		require.NoError(t, err)
-		c.Order(protocol.Action{Kind: protocol.MakeGood, To: stall.key.Account, Amount: 4_00, Spend: spend, Displaced: true})
+		claimed, sale, err := protocol.ParseClaim(stall.Eval(`() => document.body.innerText.match(/Claim number\n(.*)/)[1]`))
+		require.NoError(t, err)
+		require.Equal(t, spend, claimed)
+		require.Equal(t, fixture.Must(device.ParseReceipt(paid.Receipt)).Payment.Entry.ShortHash(), sale)
+		c.Order(protocol.Action{Kind: protocol.MakeGood, To: stall.key.Account, Amount: 4_00, Spend: spend, Sale: sale, Displaced: true})
 
 		stall.openIn(language, "takings")
 		stall.See(say("One sale\n\n4.00", "Una venta\n\n4,00"), say("Payment number ", "Número de pago ")+number)

@@ -136,8 +136,10 @@ func payeeArgument(a *protocol.Action, text string) (err error) {
 }
 
 func spendArgument(a *protocol.Action, text string) (err error) {
-	a.Spend, err = parseSpend(text)
-	return err
+	if a.Spend, a.Sale, err = protocol.ParseClaim(text); err != nil {
+		return cli.Usagef("%v", err)
+	}
+	return nil
 }
 
 func amountArgument(a *protocol.Action, text string) (err error) {

@@ -66,6 +66,7 @@ func makeGoodCommand() *cobra.Command {
 		Long: `Pay a payee, once, for a payment from a barred device, or one that waits.
 
 Read the amount and DEVICE:SEQ off the payee's own till: the committee cannot check the amount.
+If the device is barred, give the longer claim number that the till shows in place of DEVICE:SEQ.
 If the payment is confirmed after all, the cooperative gets its money back.
 A number pays a payee once: for a second sale under the same number, use "cooperative pay".`,
 		Args: cobra.ExactArgs(3),

@@ -169,6 +169,9 @@ func (p payments) Text(w io.Writer) {
 		if problem := r.Problem(); problem != nil {
 			fmt.Fprintf(w, "Refused: %v.\n", problem)
 		}
+		if r.Progress != device.Confirmed {
+			fmt.Fprintf(w, "If the stewards ask, the claim number of %s for %s is %s.\n", spendName(r.SpendID), r.Amount, protocol.ClaimName(r.SpendID, r.ShortHash()))
+		}
 	}
 	for _, bill := range p.Owed {
 		fmt.Fprintf(w, "Still owed on %s: %s.\n", bill.Ref, bill.Due)

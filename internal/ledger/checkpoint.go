@@ -108,6 +108,7 @@ func (m *metClaim) walk(c *codec.Codec) {
 	codec.Signed(c, &m.Seq)
 	codec.Signed(c, &m.payee)
 	codec.Signed(c, &m.amount)
+	c.Fixed(m.sale[:])
 }
 
 func (d *device) walk(c *codec.Codec) {

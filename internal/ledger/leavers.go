@@ -92,13 +92,14 @@ type claim struct {
 type metClaim struct {
 	claim
 	amount protocol.Amount
+	sale   protocol.ShortHash // or zero for any under that number
 }
 
 func (l *Ledger) indexClaim(c metClaim) {
 	if l.madeGood[c.Device] == nil {
-		l.madeGood[c.Device] = map[claim]protocol.Amount{}
+		l.madeGood[c.Device] = map[claim]metClaim{}
 	}
-	l.madeGood[c.Device][c.claim] = c.amount
+	l.madeGood[c.Device][c.claim] = c
 }
 
 func (c claim) ref() string { return fmt.Sprintf("%d:%d", c.Device, c.Seq) }
@@ -123,19 +124,21 @@ func (l *Ledger) makeGood(a allowedAction) protocol.Result {
 	case a.Amount > l.funds():
 		return protocol.Result{Code: protocol.NoFunds}
 	}
-	l.claims.add(metClaim{c, a.Amount})
-	l.indexClaim(metClaim{c, a.Amount})
+	l.claims.add(metClaim{c, a.Amount, a.Sale})
+	l.indexClaim(metClaim{c, a.Amount, a.Sale})
 	l.transfer(protocol.Posting{Kind: protocol.MovedByMakingGood, Account: protocol.Reserve, To: a.To, Amount: a.Amount, Ref: c.ref()})
 	return protocol.Result{}
 }
 
 // recoup returns to the cooperative what it paid for spends that have just been confirmed after all, so that no
 // payee is paid twice. The money has only now come in, so it is free.
-func (l *Ledger) recoup(run *protocol.Segment, moves []protocol.Move) {
-	for i, m := range moves {
-		c := claim{protocol.SpendID{Device: run.Device, Seq: run.First + uint64(i)}, m.To}
-		if amount := min(l.madeGood[c.Device][c], m.Amount); amount > 0 {
-			l.transfer(protocol.Posting{Kind: protocol.MovedByRecouping, Account: m.To, To: protocol.Reserve, Amount: amount, Ref: c.ref()})
+func (l *Ledger) recoup(run *protocol.Segment) {
+	// Only a device that is barred has two sales under one number. For any other, a false hash must not pay twice.
+	barred := l.devices.at(run.Device).barredAt > 0
+	for seq, e := range run.All() {
+		c := l.madeGood[run.Device][claim{protocol.SpendID{Device: run.Device, Seq: seq}, e.To}]
+		if amount := min(c.amount, e.Amount); amount > 0 && (!barred || c.sale == protocol.ShortHash{} || c.sale == e.ShortHash()) {
+			l.transfer(protocol.Posting{Kind: protocol.MovedByRecouping, Account: e.To, To: protocol.Reserve, Amount: amount, Ref: c.ref()})
 		}
 	}
 }

@@ -29,10 +29,10 @@ import (
 // before it.
 type Ledger struct {
 	state
-	orderIndex map[protocol.Hash]int                           // into state.orders
-	ordersBy   map[Signer]int                                  // how many of them each has
-	madeGood   map[protocol.DeviceID]map[claim]protocol.Amount // state.claims, for looking up
-	markIndex  map[cell]uint32                                 // into state.marks
+	orderIndex map[protocol.Hash]int                    // into state.orders
+	ordersBy   map[Signer]int                           // how many of them each has
+	madeGood   map[protocol.DeviceID]map[claim]metClaim // state.claims, for looking up
+	markIndex  map[cell]uint32                          // into state.marks
 	past       past
 	inboxIndex
 
@@ -51,7 +51,7 @@ func New(charter *protocol.Charter) *Ledger {
 }
 
 func (s state) open() *Ledger {
-	l := &Ledger{state: s, madeGood: map[protocol.DeviceID]map[claim]protocol.Amount{}, past: newPast()}
+	l := &Ledger{state: s, madeGood: map[protocol.DeviceID]map[claim]metClaim{}, past: newPast()}
 	for i := range s.claims.len {
 		l.indexClaim(*s.claims.at(i))
 	}

@@ -150,7 +150,7 @@ func (l *Ledger) enter(id protocol.DeviceID, run *protocol.Segment, moves []prot
 	l.credit(d.account, -paid)
 	l.post(protocol.Posting{Account: d.account, Run: *run, Accounts: l.accounts.len})
 	if l.madeGood[run.Device] != nil {
-		l.recoup(run, moves)
+		l.recoup(run)
 	}
 }
 

@@ -19,6 +19,10 @@ func CheckClaim(ctx context.Context, reader client.Reader, action *protocol.Acti
 		return protocol.Errorf(protocol.NotOwed, "payment %d:%d has paid %s to account %s, and a number pays a payee only once; "+
 			"if its till shows a second sale under that number, make an ordinary payment from the cooperative for it", spend.Device, spend.Seq, spend.Line.Amount, action.To)
 	}
+	if spend.Barred != protocol.OK && !spend.Confirmed && action.Sale == (protocol.ShortHash{}) {
+		return protocol.Errorf(protocol.NotOwed, "device %d is barred, and another of its sales may yet be confirmed as %d:%d; "+
+			"give the whole claim number, which the payee's till shows with the payment", spend.Device, spend.Device, spend.Seq)
+	}
 	action.Displaced = spend.Confirmed
 	return nil
 }

@@ -30,7 +30,7 @@ func (wish MoneyWish) fillIn(a *protocol.Action) (err error) {
 		if a.To, err = protocol.ParseAccount(wish.To); err != nil {
 			return err
 		}
-		a.Spend, err = protocol.ParseSpend(wish.Spend)
+		a.Spend, a.Sale, err = protocol.ParseClaim(wish.Spend)
 	}
 	return err
 }

@@ -26,6 +26,7 @@ type Payment struct {
 	Refund     bool               `json:"refund,omitzero"`
 	Status     device.Progress    `json:"status"`
 	Reason     protocol.Code      `json:"reason,omitzero"`     // why it is pending or was refused
+	Claim      string             `json:"claim,omitzero"`      // what the stewards need to make it good
 	Refundable protocol.Amount    `json:"refundable,omitzero"` // only from Wallet.Payment
 	Refunded   protocol.Amount    `json:"refunded,omitzero"`   // likewise
 	NoRefund   protocol.Code      `json:"noRefund,omitzero"`   // likewise: why this device cannot refund the rest
@@ -176,6 +177,9 @@ func (w *Wallet) addDevice(m *merger) error {
 		}
 		if r.Progress != device.Confirmed && slices.Contains(m.madeGood, spendName(r.SpendID)) { // that line counts in its place
 			p.Status, p.Reason = device.Refused, protocol.Code(protocol.MovedByMakingGood)
+		}
+		if r.Progress != device.Confirmed {
+			p.Claim = protocol.ClaimName(r.SpendID, r.ShortHash())
 		}
 		m.put(p)
 	}

@@ -251,6 +251,7 @@ export default {
     to: "To account",
     when: "When",
     number: "Payment number",
+    claim: "Claim number",
     overRefunded: (amount) => `Your devices have refunded ${amount} more than this payment. Ask the payer to pay that back.`,
     isRefund: "Refund",
     refund: "Refund",

@@ -251,6 +251,7 @@ export default {
     to: "Cuenta de destino",
     when: "Cuándo",
     number: "Número de pago",
+    claim: "Número de reclamación",
     overRefunded: (amount) => `Tus dispositivos han devuelto ${amount} más que este pago. Pide a quien pagó que te lo reintegre.`,
     isRefund: "Devolución",
     refund: "Devolver",

@@ -94,6 +94,7 @@ function details(p, signal, watch) {
         [t.payment.when, dated(p.time)],
         purpose(p) && [t.reference, purpose(p)],
         p.kind === "spend" && [t.payment.number, id.replace(/b+$/, "")], // the sides of a fork have one number
+        p.claim && [t.payment.claim, p.claim.replace(/\w{6}/g, "$& ")],
       ),
       p.request && p.note && h("p.small.soft", {}, t.till.noteStays),
       refund,
