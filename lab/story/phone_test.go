@@ -212,7 +212,9 @@ func (m *model) visited(p *phone, v visit, s screen) {
 	if gave && !unheard || v.answered && (v.wilful || v.before.lost || p.forked || len(p.entries) < len(p.log) || p.heard < p.releases) {
 		p.floor = 0
 	}
-	p.floor, p.lastAsker = max(p.floor, s.remaining), p
+	if p.floor = max(p.floor, s.remaining); !v.wilful { // giving up uses no request's number
+		p.lastAsker = p
+	}
 }
 
 // canTell reports whether the answer to a phone's first request shows that another copy has been syncing.
