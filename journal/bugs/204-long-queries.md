@@ -9,5 +9,7 @@ Status: fixed
 A request leaves the queue when its caller goes, or when enough others have signed.
 
 **Tests.** `TestLong_OneStewardsLongQueriesCannotStopAllReads` and `TestLong_ThreeMembersLongQueriesCannotStopAllReads`. During the attacks all 100 devices read their accounts, in 0.3 and 1.1 s.
+Under the race detector, at a load of over 300 on 32 cores, they failed all three times. The tests' own process, which carries all traffic between the nodes, had fallen behind:
+its 30 s took up to 70, and its attacker sent 7 Mbit/s, not 26. They keep their limits and load, and CI runs them without the detector.
 
 **Cost.** A goroutine and a turn in a queue for each peer that is asked.
