@@ -100,7 +100,7 @@ func (c *Client) Refresh(ctx context.Context, d *device.Device, h *History, o Re
 	roster := c.Roster()
 	err = cmp.Or(err, h.allowFor(roster))
 	if r.Refilled { // names go before their lines, which are never fetched twice
-		err = cmp.Or(err, h.keepSync(r), h.KeepNames(r.Names), h.keepNews(r, roster))
+		err = cmp.Or(err, h.keepSync(r), h.KeepNames(r.Names), h.keepNews(r, roster), d.Trim())
 	}
 	if err == nil && r.Account != nil {
 		_ = c.FetchName(ctx, d) // requests work without it, and the next sync tries again
@@ -318,7 +318,7 @@ func (c *Client) Fill(ctx context.Context, d *device.Device, h *History) error {
 	if roster := c.Roster(); err != nil || roster.LossAcceptedSince(known.Epoch) {
 		return cmp.Or(err, h.allowFor(roster))
 	}
-	return cmp.Or(h.KeepNames(view.Names), h.statement.Edit(func(s *statement) error { return h.fill(s, *g, view.Statement) }))
+	return cmp.Or(h.KeepNames(view.Names), h.statement.Edit(func(s *statement) error { return h.fill(s, *g, view.Statement) }), d.Trim())
 }
 
 // fill puts a page of the statement where a gap was, and keeps what is left of the gap.

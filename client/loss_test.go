@@ -107,7 +107,6 @@ func TestAStrandedDeviceDoesNotCallItsLostPaymentsConfirmed(t *testing.T) {
 	}
 	require.NoError(t, payer.refresh())
 	require.NoError(t, New(payer.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Fill(t.Context(), payer.Device, payer.history))
-	require.NoError(t, payer.refresh()) // which drops the first entry from the log
 
 	w.acceptLoss()
 	for range 3 {

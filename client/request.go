@@ -85,8 +85,13 @@ type Received struct {
 }
 
 // Receive checks a receipt and keeps it. It needs no network. ref and amount are those of the request that the payee showed, if any.
-func Receive(d *device.Device, h *History, text, ref string, amount protocol.Amount) (r Received, err error) {
-	if r.Received, err = d.Receive(text); err != nil {
+func Receive(d *device.Device, h *History, text, ref string, amount protocol.Amount) (Received, error) {
+	return ReceiveUnder(device.Ticket{}, d, h, text, ref, amount)
+}
+
+// ReceiveUnder is Receive with a ticket, as in Device.ReceiveUnder.
+func ReceiveUnder(ticket device.Ticket, d *device.Device, h *History, text, ref string, amount protocol.Amount) (r Received, err error) {
+	if r.Received, err = d.ReceiveUnder(ticket, text); err != nil {
 		return r, err
 	}
 	// No error is reported from here on: the receipt is kept, and must not seem to have failed.

@@ -24,6 +24,8 @@ type Bill struct {
 	Terms  Terms         // the payee's
 	// Wanted, if it is set, ends when the member calls the payment off. It is asked last of all, in the device's turn at its storage.
 	Wanted context.Context `json:"-"`
+	// Ticket, if set, has the device keep the Answer.
+	Ticket Ticket
 }
 
 // Paid tells of a spend that is saved.
@@ -62,6 +64,7 @@ func (d *Device) pay(bill Bill, withReceipt bool) (Paid, error) {
 			paid.Owed = d.unpaid(bill, history.Lines).Most
 		}
 		paid.Seq, paid.Remaining = d.log.end.Seq, d.remaining()
+		d.noteAnswer(&Answer{answerHeader{bill.Ticket, paid.Seq, e.To, e.Amount, paid.Owed, e.Time}, paid.Receipt})
 		return paid, nil
 	})
 }
@@ -71,6 +74,9 @@ func (d *Device) approve(bill Bill, history Found, role Role) (protocol.Entry, e
 	e := protocol.Entry{To: bill.To, Amount: bill.Amount, Time: d.Clock.entryTime(), Ref: bill.Ref, Refund: bill.Refund, Extension: bill.Extension}
 	if err := d.usable(); err != nil {
 		return e, err
+	}
+	if a := d.answers[bill.Ticket]; a != nil {
+		return e, protocol.Errorf(AlreadyPaid, "this was paid already, as entry %d", a.Seq)
 	}
 	if u := d.unpaid(bill, history.Lines); e.Amount > u.Most && u.Earlier > 0 {
 		return e, protocol.Errorf(AlreadyPaid, "%s of this bill is paid already, and at most %s is left; show the earlier receipts again", u.Earlier, u.Most)

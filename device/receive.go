@@ -23,6 +23,8 @@ type Received struct {
 	// OtherTill is a note from Receive, and is not kept. The receipt answers no single request, and is doubted
 	// because another of the account's devices is, or may be, the one to call it good.
 	OtherTill bool `json:"-"`
+	// Again is a note from ReceiveUnder, and is not kept. The receipt was kept before, but nobody is known to have been told.
+	Again bool `json:"repeated,omitzero"`
 	// Name is the payer's, if the committee's signatures prove it.
 	Name string `json:"name,omitzero"`
 
@@ -95,7 +97,10 @@ func (r Received) Is(line *protocol.Line) bool {
 // The payer has been charged by now. So Receive refuses only what no honest
 // payer shows as a new payment, and nothing that depends on a clock or on what
 // this device has missed.
-func (d *Device) Receive(text string) (Received, error) {
+func (d *Device) Receive(text string) (Received, error) { return d.ReceiveUnder(Ticket{}, text) }
+
+// ReceiveUnder is Receive, but until Told is called with the ticket, the same receipt gets its verdict again, and is not taken for a replay.
+func (d *Device) ReceiveUnder(ticket Ticket, text string) (Received, error) {
 	receipt, err := ParseReceipt(text)
 	if err != nil {
 		return Received{}, err
@@ -120,7 +125,14 @@ func (d *Device) Receive(text string) (Received, error) {
 			r.Name = receipt.Grant.Result.Standing.Name
 		}
 		k := &kept{Received: r, grant: grantOf(receipt), at: d.Clock.Age, repeat: paidBefore || !own || d.Life&copied != 0, handIn: protocol.Command{HandIn: p}.Encode(d.Ledger)}
-		if err := d.acceptable(r, history); err != nil {
+		seen := d.inbox.byID[r.key()]
+		again := d.answers[ticket] != nil && seen != nil && seen.Entry == r.Entry && seen.Progress != Refused
+		if again {
+			r = seen.Received
+			if r.Again = true; r.Why != protocol.OK {
+				r.Progress = Pending
+			}
+		} else if err := d.acceptable(r, history); err != nil {
 			if protocol.CodeOf(err) == protocol.Forked || err == errOldNumber {
 				d.noteRival(k)
 			}
@@ -132,9 +144,12 @@ func (d *Device) Receive(text string) (Received, error) {
 		if r.Why == protocol.UnknownCommittee || r.Why == protocol.NewerVersion {
 			k.unchecked = receipt.Encode()
 		}
-		d.keep(k)
+		if !again {
+			d.keep(k)
+			d.noteAnswer(&Answer{answerHeader: answerHeader{Ticket: ticket, Seq: r.Seq}})
+		}
 		r.OtherTill = !own && !paidBefore && !NamesTill(r.Ref)
-		if r.NeedsPayer = p.Cut(); paidBefore {
+		if r.NeedsPayer = p.Cut(); paidBefore && (!again || seen.repeat) {
 			r.Why = WrongTill // the other doubts end when it is confirmed, but this one does not
 		}
 		return r, nil

@@ -26,6 +26,7 @@ const (
 	partStopped               // a day, then a blob: devices to remember until then
 	partRival                 // as partReceived
 	partTimedClock            // as partClock, then the step of the uptime
+	partAnswer                // an answerHeader, then a blob: the receipt
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
@@ -93,7 +94,7 @@ func (d *Device) save() error {
 	d.noteClock()
 	// Rewriting only when most of the storage is dead keeps the cost linear.
 	const coreSize, handoverSize, noticeSize = 600, 2000, 50
-	live := coreSize + len(d.proof) + len(d.log.data) + d.inbox.size + d.stall.size() + noticeSize*len(d.notices) + handoverSize*(int(d.roster.Epoch())+len(d.rivals))
+	live := coreSize + len(d.proof) + len(d.log.data) + d.inbox.size + d.answersSize() + d.stall.size() + noticeSize*len(d.notices) + handoverSize*(int(d.roster.Epoch())+len(d.rivals))
 	if d.stored += len(d.unsaved); d.stored > 2*live || d.rewrite {
 		return d.compact()
 	}
@@ -122,6 +123,7 @@ func (d *Device) compact() error {
 	for _, k := range d.rivals {
 		record = k.appendPart(record, partRival)
 	}
+	record = d.appendAnswers(record)
 	d.unsaved, d.stored, d.rewrite = nil, len(record), false
 	return d.storage.Replace(record)
 }
@@ -214,6 +216,8 @@ func (s *state) readPart(c *codec.Codec) {
 		s.readStall(c)
 	case partStopped:
 		s.readStopped(c)
+	case partAnswer:
+		s.readAnswer(c)
 	case partStray:
 		s.readStray(c)
 	case 0, partStart:

@@ -3,19 +3,39 @@ package device
 import "ferrowmere.coop/tallyline/protocol"
 
 // buildOn makes an answer the basis of the next offer. The caller has already updated the grant from it.
-// The log drops no entry beyond recorded, since the device would then know of that payment from nowhere.
-func (d *Device) buildOn(f *protocol.Confirmation, tip position, recorded uint64) {
+func (d *Device) buildOn(f *protocol.Confirmation, tip position) {
 	used := d.log.end.Used - tip.Used
 	d.Basis.Allowance = min(used+max(0, d.Grant.left(d.log.end)), protocol.MaxAmount)
 	d.Basis.Request, d.Epoch = max(d.Basis.Request, f.Result.Standing.Request), max(d.Epoch, f.Outcome.Epoch)
-	keep := min(recorded, tip.Seq-min(tip.Seq, uint64(d.config.Recent)))
-	if d.Grant.Request != 0 {
-		keep = min(keep, d.Grant.Tip) // a receipt's tail reaches back to its grant
-	} else {
+	if d.Grant.Request == 0 {
 		d.proof = f.Encode()
 		d.noteProof()
 	}
-	d.log.dropThrough(keep)
+}
+
+// Trim drops from the log what the history has since taken in. Adopt does so too.
+func (d *Device) Trim() error {
+	recorded := d.recorded()
+	return d.do(func() error {
+		base := d.log.base.Seq
+		if d.trim(recorded); d.log.base.Seq > base {
+			d.noteCore()
+		}
+		return nil
+	})
+}
+
+func (d *Device) recorded() uint64 {
+	return d.find(NewestOnly, func(*protocol.Line) bool { return false }).Recorded
+}
+
+// trim drops no entry beyond recorded, since the device would then know of that payment from nowhere.
+func (d *Device) trim(recorded uint64) {
+	through := min(recorded, d.Confirmed-min(d.Confirmed, uint64(d.config.Recent)))
+	if d.Grant.Request != 0 {
+		through = min(through, d.Grant.Tip) // a receipt's tail reaches back to its grant
+	}
+	d.log.dropThrough(through)
 }
 
 // Certificate returns the certificate of the device's grant or, if it has none, of its last answer. It is nil before the first.

@@ -17,6 +17,7 @@ type state struct {
 	rivals  []*kept
 	strays  map[uint64]Progress // by sequence number; see bounce.go
 	notices []Notice
+	answers map[Ticket]*Answer
 	stall   *stall // nil until it needs one
 	roster  *protocol.Roster
 

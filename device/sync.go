@@ -181,7 +181,7 @@ func (d *Device) GiveBack(advice *protocol.Standing) (protocol.Amount, error) {
 // and that of a device that is lost. It fails with RestoredCopy if the ledger
 // has entries that this log does not.
 func (d *Device) Adopt(f *protocol.Confirmation) (Status, error) {
-	recorded := d.find(NewestOnly, func(*protocol.Line) bool { return false }).Recorded
+	recorded := d.recorded()
 	return get(d, func() (Status, error) {
 		err := d.adopt(f, recorded)
 		return d.status(), err
@@ -224,7 +224,8 @@ func (d *Device) adopt(f *protocol.Confirmation, recorded uint64) error {
 	}
 	d.updateGrant(f, tip)
 	d.closeRequests(s.Request)
-	d.buildOn(f, tip, recorded)
+	d.buildOn(f, tip)
+	d.trim(recorded)
 	return nil
 }
 

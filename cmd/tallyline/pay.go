@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +28,9 @@ func payCommand() *cobra.Command {
 The payment is saved on the disk before the receipt is shown. The committee
 confirms it when this device syncs, or when the payee hands the receipt in.
 
+If the command is killed or cannot print, run it again: until its answer has been
+printed, the same command shows the same receipt, and pays nothing more.
+
 REQUEST is the payto:// line from the payee's "tallyline request", or an image
 of its QR code. With --part, several devices can each pay some of it: show the payee
 each receipt, and pay the next part from the new request that the payee then gives.`,
@@ -43,16 +47,20 @@ each receipt, and pay the next part from the new request that the payee then giv
 		if err != nil {
 			return nil, err
 		}
-		bill := request.Bill
-		if bill.Amount, err = amountToPay(request, args, *part); err != nil {
-			return nil, err
-		}
-		if payer.payee = request.Name; !bill.Single {
-			bill.Ref = client.WithTill(cmp.Or(*ref, request.Note), request.Till)
-		} else if *ref != "" {
-			return nil, cli.Usagef("the request has a reference of its own; leave out --ref")
-		}
-		return payer.pay(d, bill)
+		payer.payee = request.Name
+		what := []any{request.To, request.Amount, request.Ref, request.Note, request.Till, *ref}
+		return payer.pay(d, what, args[1:], func() (bill device.Bill, err error) {
+			bill = request.Bill
+			if bill.Amount, err = amountToPay(request, args, *part); err != nil {
+				return bill, err
+			}
+			if !bill.Single {
+				bill.Ref = client.WithTill(cmp.Or(*ref, request.Note), request.Till)
+			} else if *ref != "" {
+				return bill, cli.Usagef("the request has a reference of its own; leave out --ref")
+			}
+			return bill, nil
+		})
 	})
 }
 
@@ -96,7 +104,8 @@ type paid struct {
 	Amount    protocol.Amount    `json:"amount"`
 	Remaining protocol.Amount    `json:"remaining"`
 	Receipt   string             `json:"receipt"`
-	Owed      protocol.Amount    `json:"owed,omitzero"` // of a bill that is paid in parts
+	Owed      protocol.Amount    `json:"owed,omitzero"`     // of a bill that is paid in parts
+	Repeated  *time.Time         `json:"repeated,omitzero"` // when an earlier command made this payment, if one did
 	notices
 	shown
 }
@@ -117,14 +126,50 @@ func payFlags(cmd *cobra.Command) *payer {
 	return p
 }
 
-func (p *payer) pay(d *device.Device, bill device.Bill) (cli.Result, error) {
-	saved, fetched, err := p.save(d, bill)
-	if client.DoesNotFit(err) {
-		return nil, explainGap(err, d, folderOf(p.cmd), bill.Amount, fetched)
-	} else if err != nil {
+// pay pays the bill that draft makes, unless the same command has paid and not said so. amount is empty, or what was typed.
+func (p *payer) pay(d *device.Device, what []any, amount []string, draft func() (device.Bill, error)) (cli.Result, error) {
+	for _, typed := range amount {
+		parsed, err := protocol.ParseAmount(typed)
+		if err != nil {
+			return nil, err
+		}
+		what = append(what, parsed)
+	}
+	return once(p.cmd, d, what, func(ticket device.Ticket) (cli.Result, error) {
+		if earlier, err := d.Untold(ticket); err != nil {
+			return nil, err
+		} else if earlier != nil {
+			return p.repeat(d, earlier)
+		}
+		bill, err := draft()
+		if bill.Ticket = ticket; err != nil {
+			return nil, err
+		}
+		saved, fetched, err := p.save(d, bill)
+		if client.DoesNotFit(err) {
+			return nil, explainGap(err, d, folderOf(p.cmd), bill.Amount, fetched)
+		} else if err != nil {
+			return nil, err
+		}
+		return paid{saved.Seq, bill.To, p.payee, bill.Amount, saved.Remaining, saved.Receipt, saved.Owed, nil, noticesOf(d), p.show.tryDraw(saved.Receipt)}, nil
+	})
+}
+
+func (p *payer) repeat(d *device.Device, a *device.Answer) (cli.Result, error) {
+	status, err := d.Status()
+	if err := cmp.Or(err, problemOf(d, a.Seq)); err != nil {
 		return nil, err
 	}
-	return paid{saved.Seq, bill.To, p.payee, bill.Amount, saved.Remaining, saved.Receipt, saved.Owed, noticesOf(d), p.show.tryDraw(saved.Receipt)}, nil
+	return paid{a.Seq, a.To, p.payee, a.Amount, status.Remaining, a.Receipt, a.Owed, new(time.Unix(a.Time, 0).UTC()), noticesOf(d), p.show.tryDraw(a.Receipt)}, nil
+}
+
+// problemOf says why one of the device's payments will not reach its payee, if it knows that.
+func problemOf(d *device.Device, seq uint64) error {
+	made, _ := d.Payments()
+	if i := slices.IndexFunc(made, func(p device.Payment) bool { return p.Seq == seq }); i >= 0 && made[i].Problem() != nil {
+		return verdict{made[i].Problem()}
+	}
+	return nil
 }
 
 func (p *payer) save(d *device.Device, bill device.Bill) (saved device.Paid, fetched bool, err error) {
@@ -145,17 +190,16 @@ func (p *payer) save(d *device.Device, bill device.Bill) (saved device.Paid, fet
 		if r, err := s.refresh(client.ReconnectOptions{MaxNews: recentPayments}); err == nil {
 			saved.Remaining = r.Synced.Remaining
 		}
-		made, _ := d.Payments()
-		if i := slices.IndexFunc(made, func(p device.Payment) bool { return p.Seq == saved.Seq }); i >= 0 {
-			return nil, made[i].Problem()
-		}
-		return nil, nil
+		return nil, problemOf(d, saved.Seq)
 	})
 	return saved, fetched, err
 }
 
 func (p paid) Text(w io.Writer) {
 	fmt.Fprintf(w, "Paid %s to %s, as entry %d. This device can pay %s more.\n", p.Amount, named(p.Name, p.To), p.Seq, p.Remaining)
+	if p.Repeated != nil {
+		fmt.Fprintf(w, "The same command made this payment at %s, but may not have said so. Nothing more was paid now.\n", when(*p.Repeated))
+	}
 	fmt.Fprintln(w, "Do not pay again, even if the payee cannot check the receipt yet.")
 	if p.Owed > 0 {
 		fmt.Fprintf(w, "Still owed: %s. Show this receipt, and pay that from the payee's new request.\n", p.Owed)
@@ -182,20 +226,17 @@ answers none, or that device cannot pay, it is the account's oldest that can.`,
 		if err != nil {
 			return nil, err
 		}
-		refunds, err := d.Refunds(original, device.WholeHistory)
-		if err != nil {
-			return nil, err
-		}
-		bill, most := refunds.Rest, refunds.Rest.Amount
-		if len(args) == 2 {
-			if bill.Amount, err = protocol.ParseAmount(args[1]); err != nil {
-				return nil, err
+		return payer.pay(d, []any{original}, args[1:], func() (device.Bill, error) {
+			refunds, err := d.Refunds(original, device.WholeHistory)
+			bill, most := refunds.Rest, refunds.Rest.Amount
+			if err == nil && len(args) == 2 {
+				bill.Amount, err = protocol.ParseAmount(args[1])
 			}
-		}
-		if most == 0 || bill.Amount > most {
-			return nil, cli.Errorf(device.OverRefund, "%s of payment %s is left to refund; pay any more with `tallyline pay`", most, args[0])
-		}
-		return payer.pay(d, bill)
+			if err == nil && (most == 0 || bill.Amount > most) {
+				err = cli.Errorf(device.OverRefund, "%s of payment %s is left to refund; pay any more with `tallyline pay`", most, args[0])
+			}
+			return bill, err
+		})
 	})
 }
 

@@ -79,20 +79,31 @@ charged, and must not pay again; "tallyline sync --hand-in" settles it.`,
 		if err != nil {
 			return nil, err
 		}
-		r, err := client.Receive(d, openHistory(folderOf(cmd)), text, asked.Ref, asked.Amount)
+		receipt, err := device.ParseReceipt(text)
 		if err != nil {
 			return nil, err
 		}
-		// Anyone can forge an unproven receipt, and another till, or this one before it was restored,
-		// may have taken the others. So although they are kept, a script must not take them for payment.
-		if r.Unproven() || r.Why == device.WrongTill && !r.OtherTill || r.Why == device.RestoredCopy {
-			return nil, r.Doubt()
-		}
-		if !asked.Single && !r.InParts() {
-			r.Bill = nil
-		}
-		return accepted{r.Received, r.Bill}, nil
+		return once(cmd, d, []any{receipt.Payment.ID(), receipt.Payment.Key}, func(ticket device.Ticket) (cli.Result, error) {
+			r, err := client.ReceiveUnder(ticket, d, openHistory(folderOf(cmd)), text, asked.Ref, asked.Amount)
+			if err != nil {
+				return nil, err
+			}
+			return judged(r, asked)
+		})
 	})
+}
+
+// judged words what a device has made of a receipt that it keeps.
+func judged(r client.Received, asked device.Bill) (cli.Result, error) {
+	// Anyone can forge an unproven receipt, and another till, or this one before it was restored,
+	// may have taken the others. So although they are kept, a script must not take them for payment.
+	if r.Unproven() || r.Why == device.WrongTill && !r.OtherTill || r.Why == device.RestoredCopy {
+		return nil, verdict{r.Doubt()}
+	}
+	if !asked.Single && !r.InParts() {
+		r.Bill = nil
+	}
+	return accepted{r.Received, r.Bill}, nil
 }
 
 // maxReceiptFile is far more than any receipt, and stops an endless input.
@@ -127,6 +138,9 @@ func (a accepted) Text(w io.Writer) {
 		fmt.Fprintf(w, "Pending: %s from %s, payment %s.\nWarning: %v.\n", a.Amount, payer, spendName(a.SpendID), doubt)
 	} else {
 		fmt.Fprintf(w, "Good receipt: %s from %s, payment %s.\n", a.Amount, payer, spendName(a.SpendID))
+	}
+	if a.Again {
+		fmt.Fprintln(w, "An earlier command kept this receipt, but may not have said so. Count it once.")
 	}
 	if text := note(a.Ref, a.Refund); text != "" {
 		fmt.Fprintln(w, "Reference:", text)

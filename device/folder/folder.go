@@ -22,6 +22,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 const (
@@ -148,7 +149,7 @@ func (s *Storage) Append(record []byte) error {
 		return err
 	}
 	if err := writeSynced(f, next.encode(), 0); err != nil {
-		return err
+		return unsure(err)
 	}
 	s.seen = next
 	return nil
@@ -170,13 +171,20 @@ func (s *Storage) Replace(record []byte) error {
 		return err
 	}
 	if err := s.disk.Rename(nextName, logName); err != nil {
-		return err
+		return unsure(err)
 	}
 	if err := s.disk.Sync(); err != nil {
-		return err
+		return unsure(err)
 	}
 	s.seen = next
 	return nil
+}
+
+// MaybeSaved is the code of a write that failed so late that it may have taken effect.
+const MaybeSaved protocol.Code = "maybe_saved"
+
+func unsure(cause error) error {
+	return fmt.Errorf("%w (%w)", protocol.Errorf(MaybeSaved, "the disk failed, but this may have been saved all the same; do not pay in another way, but run the same command again"), cause)
 }
 
 func writeSynced(f file, data []byte, offset int64) error {

@@ -12,5 +12,7 @@ So if the history is lost or damaged later, the device refuses with `history_lac
 **Tests.** `TestADeviceRemembersItsOwnRefundAfterASyncThatBringsNoNews`, `TestADeviceRefusesARequestThatItHasPaidAfterASyncThatBringsNoNews`,
 `TestADeviceWhoseHistoryIsLostPaysNothingThatItMayHavePaid`, `TestADeviceThatPaysWithFetchDoesNotRefundTwice`.
 
-**Cost.** The log is trimmed one sync later, and not at all while the history has a gap. A device whose history was deleted cannot refund until it has fetched all of it again.
+**Cost.** The log is not trimmed until a sync reads the news, nor while the history has a gap. A device whose history was deleted cannot refund until it has fetched all of it again.
 `device.Config.History` is now an interface, and the stored statement has two more fields.
+
+**On the way.** The first form trimmed only at the next sync. `TestTheRunbookGoesOnFromSnapshotsAndDevicesHandOverWhatWasLost` then failed, since its device was no longer stranded. The log is now trimmed as soon as the history has it, and that test is unchanged.

@@ -18,6 +18,6 @@ A till offered a refund a second time, and turned away an honest device that had
 `TestATillDoesNotTurnAwayAnHonestDeviceThatHasALostCheatsNumber`, `TestATillRemembersARefundThatALossDidNotTouch`.
 
 **Tests whose demands changed.** `TestReceiptsAreListedOldestFirstUntilTheySettleAndSettleOnce` demanded that a paid receipt's hand-in be dropped, and now that it be kept.
-The review's test of a stranded device fills its history and syncs once more, because since [401](401-forgotten-payments.md) it would otherwise keep its whole log, and not be stranded.
+The review's test of a stranded device first fills its history, because since [401](401-forgotten-payments.md) it would otherwise keep its whole log, and not be stranded.
 
 **Cost.** A till keeps each paid receipt's hand-in for a grant's lifetime: a key, a signature and the sealed tail. The growth of a busy till's folder was not measured. After a loss, each till asks again about all of those.

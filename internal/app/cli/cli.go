@@ -46,7 +46,7 @@ func Run(action Action) func(*cobra.Command, []string) error {
 			err = errors.Join(err, Print(cmd, result))
 		}
 		if err != nil {
-			return &actionError{err: err, printed: result != nil}
+			return &actionError{err: err, printed: result != nil || errors.As(err, new(afterResult))}
 		}
 		return nil
 	}
@@ -60,6 +60,13 @@ type actionError struct {
 }
 
 func (e *actionError) Error() string { return e.err.Error() }
+
+// AfterResult marks the error of an Action that has already called Print, so that no second object is printed.
+func AfterResult(err error) error { return afterResult{err} }
+
+type afterResult struct{ error }
+
+func (e afterResult) Unwrap() error { return e.error }
 
 // JSON reports whether --json was given.
 func JSON(cmd *cobra.Command) bool {
