@@ -140,8 +140,11 @@ func (s *settling) canWait(o ReconnectOptions, synced *Synced) (_ bool, err erro
 	if !synced.Rush || synced.Balance == nil || o.HandIn || o.Read || synced.turn%readEvery == 0 && !s.crowded && !o.Returning {
 		return false, nil
 	}
-	if s.maxNews = 0; s.Waiting == 0 || !o.Returning { // news costs a node the most, and can always wait
-		return s.Waiting == 0 || s.crowded, nil
+	if s.maxNews = 0; s.Waiting == 0 { // news costs a node the most, and can always wait
+		till, err := s.device.Till() // a till must hear who is barred, and with no receipt waiting it will not come back for that
+		return !s.till && !till.InUse, err
+	} else if !o.Returning {
+		return s.crowded, nil
 	}
 	s.deferred, err = s.device.Defer(true)
 	return 0 < s.deferred && s.deferred < payersTurn, err

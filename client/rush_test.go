@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	. "ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -111,4 +112,21 @@ func TestNotEvenAnEndlessRushKeepsADeviceFromReading(t *testing.T) {
 		reads += len(r.News)
 	}
 	require.Equal(t, 2, reads)
+}
+
+func TestARushDoesNotKeepATillFromHearingOfABar(t *testing.T) {
+	n := newNetwork(t)
+	shop, cheat := n.newMember(0), n.newMember(100_00)
+	fixture.Must(shop.Invoice(0))
+	twin, third := cheat.backup(), cheat.backup()
+	for i, m := range []member{cheat, twin} {
+		m.pay(m, protocol.Amount(1+i))
+		_, _ = n.client().Sync(n.soon(), m.Device, 0)
+	}
+	require.Equal(t, protocol.Forked, cheat.barred())
+	n.rush()
+	r := fixture.Must(n.client().Reconnect(n.soon(), shop.Device, ReconnectOptions{MaxNews: 5}))
+	require.True(t, r.Synced.Rush)
+	require.Zero(t, r.MaxNews)
+	fixture.WantCode(t, errOf(shop.Receive(third.pay(shop, 50_00))), device.PayerBarred)
 }
