@@ -158,3 +158,47 @@ func TestTwoDevicesWithNoSignalDoNotBothPayOneBill(t *testing.T) {
 		t.Error("the bill was paid twice")
 	}
 }
+
+func TestAStrangerCannotMakeAPaidBillOwed(t *testing.T) {
+	for _, ending := range []string{"/900.00", "/900.00+", "/40.00+", "/40.01", "~z1xg0"} {
+		for _, part := range []protocol.Amount{40_00, 15_00} {
+			n := newNetwork(t)
+			tills, customer, stranger := n.openCounters(0, 2), n.newMember(100_00), n.newMember(1)
+			till := tills[0]
+			bill := fixture.Must(ReadRequest(customer.Device, fixture.Must(Invoice(till.Device, 40_00, false)))).Bill
+			fixture.Must(stranger.Spend(device.Bill{To: till.account(), Amount: 1, Ref: device.FirstRef(bill.Ref) + ending}))
+			stranger.sync()
+			till.visit()
+			bill.Amount = part
+			got := fixture.Must(Receive(till.Device, till.history, fixture.Must(customer.Pay(bill)).Receipt, bill.Ref, 40_00)).Bill
+			require.LessOrEqual(t, got.Due, 40_00-part, "the till asked for 40.00, and says that it asked for %s", got.Asked)
+			require.GreaterOrEqual(t, got.Due, 40_00-part-1)
+			customer.sync()
+			for _, c := range tills {
+				c.visit()
+				var owed protocol.Amount
+				for _, open := range fixture.Must(c.AllOpenBills()) {
+					owed += open.Due
+				}
+				require.Equal(t, got.Due, owed, ending)
+			}
+		}
+	}
+}
+
+func TestABillThatFriendsShareIsAddedUpAtEveryTill(t *testing.T) {
+	n := newNetwork(t)
+	tills := n.openCounters(0, 2)
+	request := fixture.Must(Invoice(tills[0].Device, 100_00, false))
+	for _, amount := range []protocol.Amount{10_00, 60_00, 5_00} {
+		friend := n.newMember(100_00)
+		bill := fixture.Must(ReadRequest(friend.Device, request)).Bill
+		bill.Amount = amount
+		request = tills[0].show(fixture.Must(friend.Pay(bill)).Receipt).Bill.Rest
+		friend.sync()
+	}
+	for _, c := range tills {
+		c.visit()
+		require.EqualValues(t, 25_00, fixture.Must(c.AllOpenBills())[0].Due)
+	}
+}

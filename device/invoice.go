@@ -29,13 +29,18 @@ const minute = 60_000
 // devices, which cannot know what this one has seen, will not call the receipt good.
 func (d *Device) Invoice(amount protocol.Amount) (string, error) {
 	return get(d, func() (string, error) {
-		return d.singleInvoice(fmt.Sprintf("till-%d-%s%s", d.Device, rand.Text()[:6], d.tillTag()), amount, 0)
+		return d.singleInvoice(d.newRef(), amount, 0)
 	})
+}
+
+func (d *Device) newRef() string {
+	return fmt.Sprintf("till-%d-%s%s", d.Device, rand.Text()[:6], d.tillTag())
 }
 
 func (d *Device) singleInvoice(ref string, due protocol.Amount, round int) (string, error) {
 	uri, err := d.invoice(due)
-	return fmt.Sprintf("%s&instruction=%s&committees=%d&at=%d", uri, url.QueryEscape(withDue(ref, due, round)), d.roster.Epoch()+1, d.ledgerTime()/minute), err
+	ref, _ = withDue(ref, due, round)
+	return fmt.Sprintf("%s&instruction=%s&committees=%d&at=%d", uri, url.QueryEscape(ref), d.roster.Epoch()+1, d.ledgerTime()/minute), err
 }
 
 // StandingInvoice asks for any number of payments, as a printed fare does. It has no reference.

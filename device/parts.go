@@ -3,6 +3,7 @@ package device
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -13,23 +14,40 @@ import (
 // history that has the parts shows what is still owed, and nothing else needs to be stored.
 // If a payer would count too much as paid, since a part was refused or its reference rewritten, the till
 // starts a new round: its requests end in one more +, and payers count no part of an earlier round.
+// Where that leaves no room, the reference ends in ~, one digit for the round, and what is due in minor units, both in base 36.
 
-// withDue adds what is due to a reference, if there is room.
-func withDue(ref string, due protocol.Amount, round int) string {
-	if longer := ref + "/" + due.String() + strings.Repeat("+", round); due > 0 && len(longer) <= protocol.MaxRefBytes {
-		return longer
+// withDue adds what is due and the round to a reference, and reports whether there was room.
+func withDue(ref string, due protocol.Amount, round int) (string, bool) {
+	long := ref + "/" + due.String() + strings.Repeat("+", round)
+	short := ref + "~" + strconv.FormatInt(int64(round), 36) + strconv.FormatInt(int64(due), 36)
+	switch {
+	case due <= 0:
+	case len(long) <= protocol.MaxRefBytes:
+		return long, true
+	case len(short) <= protocol.MaxRefBytes && round < 36:
+		return short, true
 	}
-	return ref
+	return ref, false
 }
 
-// splitDue undoes withDue.
-func splitDue(ref string) (first string, due protocol.Amount) {
-	if first, amount, cut := strings.Cut(ref, "/"); cut && tillOf(first) != 0 {
-		if due, err := protocol.ParseAmount(strings.TrimRight(amount, "+")); err == nil {
-			return first, due
+// splitRef undoes withDue.
+func splitRef(ref string) (first string, due protocol.Amount, round int) {
+	if first, rest, cut := strings.Cut(ref, "/"); cut && tillOf(first) != 0 {
+		if due, err := protocol.ParseAmount(strings.TrimRight(rest, "+")); err == nil {
+			return first, due, strings.Count(rest, "+")
+		}
+	} else if first, rest, _ := strings.Cut(ref, "~"); len(rest) > 1 && tillOf(first) != 0 {
+		round, roundErr := strconv.ParseUint(rest[:1], 36, 8)
+		if due, err := strconv.ParseUint(rest[1:], 36, 64); err == nil && roundErr == nil && due <= uint64(protocol.MaxAmount) {
+			return first, protocol.Amount(due), int(round)
 		}
 	}
-	return ref, 0
+	return ref, 0, 0
+}
+
+func splitDue(ref string) (first string, due protocol.Amount) {
+	first, due, _ = splitRef(ref)
+	return first, due
 }
 
 // FirstRef returns the part of a reference that all the requests for one bill share.
@@ -68,21 +86,62 @@ func tally(parts []Received, asked protocol.Amount) Tally {
 // own, those that it has receipts for, and those in its account's history.
 func (d *Device) parts(history []protocol.Line, match func(*protocol.Entry) bool) (parts []Received) {
 	listed := map[Received]bool{}
-	add := func(id protocol.SpendID, e protocol.Entry, progress Progress) {
-		if key := (Received{SpendID: id, Entry: e}); match(&e) && !listed[key] {
-			listed[key], parts = true, append(parts, Received{SpendID: id, Entry: e, Progress: progress})
+	add := func(part Received) {
+		if key := (Received{SpendID: part.SpendID, Entry: part.Entry}); match(&part.Entry) && !listed[key] {
+			listed[key], parts = true, append(parts, part)
 		}
 	}
 	for seq, e := range d.log.all() {
-		add(protocol.SpendID{Device: d.Device, Seq: seq}, e, d.progress(seq))
+		add(Received{SpendID: protocol.SpendID{Device: d.Device, Seq: seq}, From: d.Account, Entry: e, Progress: d.progress(seq)})
 	}
 	for i := range history {
 		if line := &history[i]; line.Kind == protocol.MovedBySpend {
-			add(protocol.SpendID{Device: line.Device, Seq: line.Seq}, line.Entry(), Confirmed)
+			add(Received{SpendID: protocol.SpendID{Device: line.Device, Seq: line.Seq}, From: line.From, Entry: line.Entry(), Progress: Confirmed})
 		}
 	}
 	for _, k := range d.inbox.byID {
-		add(k.SpendID, k.Entry, k.Progress)
+		add(k.Received)
+	}
+	return parts
+}
+
+// believed returns the parts that a payee has had, with only those references whole that it can believe. Any member who
+// has seen a request can pay 0.01 towards it, and write any amount as due. So the payee believes what it knows that it asked,
+// what the account that has paid the most says, and a higher figure only if the parts paid since make up the difference.
+func believed(parts []Received, asked protocol.Amount) []Received {
+	forged := func(part Received) bool {
+		return part.Unproven() || part.Why == Forged || part.Why == protocol.UnknownDevice
+	}
+	dueOf := func(part Received) protocol.Amount {
+		_, due := splitDue(part.Ref)
+		return due
+	}
+	parts = slices.SortedFunc(slices.Values(parts), func(a, b Received) int { return cmp.Or(cmp.Compare(dueOf(a), dueOf(b)), cmp.Compare(a.From, b.From)) })
+	paid, chief := map[protocol.AccountID]protocol.Amount{}, protocol.AccountID(0)
+	for _, part := range parts {
+		if !forged(part) {
+			if paid[part.From] += part.Amount; paid[part.From] > paid[chief] {
+				chief = part.From
+			}
+		}
+	}
+	for _, part := range parts {
+		if part.From == chief && !forged(part) {
+			asked = max(asked, dueOf(part))
+		}
+	}
+	reach := asked
+	for _, part := range parts {
+		if due := dueOf(part); due > asked && !forged(part) {
+			if reach += part.Amount; due <= reach {
+				asked, reach = due, due
+			}
+		}
+	}
+	for i, part := range parts {
+		if first, due, round := splitRef(part.Ref); due > asked || round > 0 && (part.From != chief || forged(part)) {
+			parts[i].Ref = first + "/" + min(due, asked).String()
+		}
 	}
 	return parts
 }
@@ -162,6 +221,9 @@ func (d *Device) openBills(lines, older []protocol.Line) (open []OpenBill, since
 			asked[FirstRef(k.Ref)] = max(asked[FirstRef(k.Ref)], k.asked)
 		}
 		for bill, parts := range bills {
+			if bill.To == d.Account {
+				parts = believed(parts, asked[bill.Ref])
+			}
 			due := leftOf(protocol.MaxAmount, sinceRound(lastRound(parts), parts))
 			if bill.To == d.Account { // a payee sees every payer's parts, so it need not take their word
 				due = max(due, tally(parts, asked[bill.Ref]).Due)
@@ -177,7 +239,10 @@ func (d *Device) openBills(lines, older []protocol.Line) (open []OpenBill, since
 	return open, since, err
 }
 
-func roundOf(ref string) int { return strings.Count(ref, "+") }
+func roundOf(ref string) int {
+	_, _, round := splitRef(ref)
+	return round
+}
 
 func lastRound(parts []Received) (round int) {
 	for _, part := range parts {
@@ -281,7 +346,8 @@ func (d *Device) collect(ref string, asked protocol.Amount, since int64) (Collec
 	return get(d, func() (c Collected, err error) {
 		c.Ref = FirstRef(ref)
 		parts := d.parts(history, Bill{To: d.Account, Ref: ref}.partOf)
-		if c.Tally = tally(d.lessRefunds(parts, history), d.noteAsked(c.Ref, asked, parts)); c.Due == 0 || d.original() != nil {
+		asked := d.noteAsked(c.Ref, asked, parts)
+		if c.Tally = tally(d.lessRefunds(believed(parts, asked), history), asked); c.Due == 0 || d.original() != nil {
 			return c, nil
 		}
 		for i := range parts {
@@ -290,6 +356,9 @@ func (d *Device) collect(ref string, asked protocol.Amount, since int64) (Collec
 		round := lastRound(parts)
 		if c.odd = leftOf(c.Due, sinceRound(round, parts)) < c.Due; c.odd {
 			round++
+		}
+		if _, fits := withDue(c.Ref, c.Due, round); !fits { // its payer would take it for the request that it has paid
+			c.Ref, round = d.newRef(), 0
 		}
 		c.Rest, err = d.singleInvoice(c.Ref, c.Due, round)
 		return c, err
@@ -306,13 +375,13 @@ func (d *Device) lessRefunds(parts []Received, history []protocol.Line) []Receiv
 	return parts
 }
 
-// noteAsked returns what a bill is for. If its parts' references say less, it notes that on their receipts.
+// noteAsked returns what a bill is for. If that is more than one of its receipts pays, or than the parts' references say, it notes it on the receipt.
 func (d *Device) noteAsked(ref string, asked protocol.Amount, parts []Received) protocol.Amount {
 	for _, k := range d.inbox.byID {
 		if FirstRef(k.Ref) != ref {
 			continue
 		}
-		if asked = max(asked, k.asked); asked > max(k.asked, tally(parts, 0).Asked) {
+		if asked = max(asked, k.asked); asked > k.asked && asked > min(k.Amount, tally(parts, 0).Asked) {
 			noted := *k
 			noted.asked = asked
 			d.keep(&noted)
