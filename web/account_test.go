@@ -133,7 +133,10 @@ func TestLong_ASecondInvitationGivesAWalletInUseANewSheetThoughTheAnswerIsLost(t
 func TestLong_ATillForStaffIsNeverGivenCredit(t *testing.T) {
 	c := up(t)
 	till := newMember(t, c, "Mill Bakery", 400_00)
-	till.Press("Join with an invitation") // the wrong button, which must not matter
+	till.Press("Join with an invitation") // the wrong button: words that are a sheet's may be an invitation that somebody else has used
+	till.paste(till.key.Text())
+	till.See("If you have joined already, use your latest recovery sheet")
+	till.Press("Back", "I have a recovery sheet")
 	till.paste(till.key.Text())
 	till.Tick("It only takes payments")
 	till.Press("Start")

@@ -14,3 +14,5 @@ A wallet that asked for a new sheet shows it only if it is the account's one dev
 
 **Cost.** A member who chooses *Join with an invitation* and gives a recovery sheet is now refused, and must choose the other button.
 A member who gives a steward's words as a recovery sheet has a key that the steward has seen, as with `account open`.
+
+`TestLong_ATillForStaffIsNeverGivenCredit` joined with the wrong button. It now demands the refusal, and then uses the other.
