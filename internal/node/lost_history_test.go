@@ -134,3 +134,37 @@ func TestLong_ALiarCannotStopARestoredNodeWithALostHandover(t *testing.T) {
 	c.start(3)
 	c.awaitEpoch(1, 0, 1, 2, 3)
 }
+
+// The same, just after the recovery. No peer has a certificate of the new epoch, so their news fits the lost handover too.
+func TestLong_ALiarCannotGiveAWipedNodeTheBlockOfALostHandover(t *testing.T) {
+	c := startCommittee(t, 7, nil)
+	m, kept := c.enrol(), t.TempDir()
+	rollBack := c.snapshot()
+	for range 20 {
+		require.NoError(t, m.sync(c.ctx))
+	}
+	_, err := c.client.SubmitOrder(c.ctx, c.orderRecovery(c.recoveryAction()))
+	require.NoError(t, err)
+	c.awaitEpoch(1, 6)
+	lost := c.archives().Roster
+	c.Stop()
+	require.NoError(t, os.CopyFS(kept, os.DirFS(c.Nodes[6].DataDir())))
+	rollBack()
+	c.orderRecovery(fixture.Must(c.archives().AcceptLoss()), 0, 1, 2, 3, 4, 5, 6)
+	c.awaitEpoch(1, 0, 1, 2, 3, 4, 5, 6)
+	roster := c.archives().Roster
+	c.Stop()
+
+	c.serveAs(6, kept, lost)
+	require.NoError(t, c.Nodes[0].Wipe())
+	c.start(0)
+	c.await("the node to be misled", func() bool { return c.health(0).Epoch == 1 })
+	for i := 1; i <= 3; i++ {
+		require.NoError(t, store.CutAfter(nil, c.Nodes[i].StoreDir(), roster.HandoversSince(0)[0].Outcome.Height))
+		c.serveAs(i, c.Nodes[i].DataDir(), roster)
+	}
+	c.await("the node to choose", func() bool {
+		return c.logged(0, "a handover that was lost") || c.health(0).Certified >= lost.HandoversSince(0)[0].Outcome.Height
+	})
+	require.True(t, c.logged(0, "a handover that was lost"))
+}

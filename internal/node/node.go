@@ -185,13 +185,13 @@ func (n *Node) work(ctx context.Context) error {
 	group.Go(func() error {
 		err := n.takePart(ctx)
 		if ctx.Err() == nil { // A lost handover may be what has stopped it.
-			err = cmp.Or(n.reconsider(ctx), err)
+			err = cmp.Or(n.rejoiner.Reconsider(ctx), err)
 		}
 		return err
 	})
 	group.Go(func() error {
 		for throttle.Sleep(ctx, time.Second) == nil {
-			if err := n.reconsider(ctx); err != nil {
+			if err := n.rejoiner.Reconsider(ctx); err != nil {
 				return err
 			}
 		}
@@ -213,14 +213,6 @@ func (n *Node) work(ctx context.Context) error {
 		}
 	})
 	return group.Wait()
-}
-
-// reconsider has the node start over if it has been shown a handover that its peers gave up.
-func (n *Node) reconsider(ctx context.Context) error {
-	if changed, err := n.members.Reconsider(ctx); err != nil || !changed {
-		return err
-	}
-	return fmt.Errorf("%w: it was shown a handover that was lost, and its peers follow another", recovery.ErrStartOver)
 }
 
 // takePart is the node's life once its ports and its store are open.

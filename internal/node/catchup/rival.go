@@ -10,13 +10,15 @@ import (
 // Rival asks the peers whether a roster's handovers since an epoch are the ones that they follow. A handover that was
 // lost in a rollback verifies for ever, so a liar can show it to a node that lacks the true one.
 //
-// It returns the roster up to a rival handover, or nil. More peers must follow that than follow all of this roster,
-// and they must include more than f nodes of one committee: any since that epoch, or one of also.
+// It returns the roster up to a rival handover, or nil. No more than f of the newest committee may follow all of this
+// roster, and more than f nodes of one committee must follow the rival: of any since that epoch, or of one of also.
 func (p *Peers) Rival(ctx context.Context, roster *protocol.Roster, epoch uint32, also ...*protocol.Committee) *protocol.Roster {
 	followers, rivals, agreeing := map[protocol.Hash][]protocol.PublicKey{}, []*protocol.Roster(nil), 0
 	for from, handovers := range p.askAll(ctx, TopicHandovers, uint64(epoch)) {
-		if rival, agrees := compare(roster, epoch, handovers); agrees {
-			agreeing++
+		if rival, agrees := compare(roster, epoch, handovers); agrees && roster.Committee().Index(protocol.PublicKey(from)) >= 0 {
+			if agreeing++; agreeing > roster.Committee().F() {
+				return nil
+			}
 		} else if rival != nil {
 			id := rival.EpochID(rival.Epoch())
 			followers[id], rivals = append(followers[id], protocol.PublicKey(from)), append(rivals, rival)
@@ -28,7 +30,7 @@ func (p *Peers) Rival(ctx context.Context, roster *protocol.Roster, epoch uint32
 	}
 	for _, rival := range rivals {
 		keys := followers[rival.EpochID(rival.Epoch())]
-		if len(keys) > agreeing && slices.ContainsFunc(committees, func(c *protocol.Committee) bool { return includeAnHonestNode(keys, c) }) {
+		if slices.ContainsFunc(committees, func(c *protocol.Committee) bool { return includeAnHonestNode(keys, c) }) {
 			return rival
 		}
 	}

@@ -40,6 +40,8 @@ type Rejoiner struct {
 	Waiting *rate.Sometimes // keeps a long wait from filling the log
 	// Contradicted reports whether the archive holds another outcome at the same height.
 	Contradicted func(protocol.Outcome) bool
+
+	joined bool // it has caught up once, since it started
 }
 
 // awaitVerifier waits until the node can verify an epoch's blocks, for which peers must have told it of the handover.
@@ -123,6 +125,7 @@ func (r *Rejoiner) CatchUp(ctx context.Context) (floor uint64, err error) {
 		floor = max(floor, news.Height())
 		tip, epoch := r.Replica.Tip(), r.Members.Roster().Epoch()
 		if tip.Epoch == epoch || tip.LastEpoch == epoch {
+			r.joined = true
 			return max(floor, tip.Height), nil
 		}
 	}
@@ -147,11 +150,22 @@ func (r *Rejoiner) fetchNews(ctx context.Context) (news catchup.News, err error)
 			return news, err
 		}
 	}
-	if news, err = r.HearFromEnough(ctx); err == nil {
+	if news, err = r.HearFromEnough(ctx); err == nil && !r.joined {
+		err = r.Reconsider(ctx) // Once it has a handover's block, it is too late.
+	}
+	if err == nil {
 		err = r.FetchUpTo(ctx, news)
 	}
 	r.Prober.SetCaughtUp(err == nil)
 	return news, err
+}
+
+// Reconsider has the node start over if it has been shown a handover that its peers gave up.
+func (r *Rejoiner) Reconsider(ctx context.Context) error {
+	if changed, err := r.Members.Reconsider(ctx); err != nil || !changed {
+		return err
+	}
+	return fmt.Errorf("%w: it was shown a handover that was lost, and its peers follow another", recovery.ErrStartOver)
 }
 
 // FetchUpTo replays as much as the peers will serve of what the news promises. It
