@@ -66,6 +66,16 @@ func (a *Admitter) Admit(ctx context.Context, raw []byte, payee *ledger.Holder) 
 		if accused, err := a.Accuse(ctx, command); !accused {
 			return nil, false, cmp.Or(err, errNothingNew)
 		}
+	case from.idle() && command.Order != nil:
+		var signer ledger.Signer
+		var expired bool
+		a.Replica.Look(func(l *ledger.Ledger) {
+			signer, _ = l.SignerOf(command.Order)
+			expired = command.Order.Expires < l.Time()
+		})
+		if expired || !a.Gate.awaitRepeat(ctx, signer, len(raw)) {
+			return nil, false, busy
+		}
 	case from.effect == ledger.Retries:
 		if r := a.Pending.kept(command); r != nil {
 			return r, false, nil

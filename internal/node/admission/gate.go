@@ -41,6 +41,9 @@ const (
 	commandCost     = 50 * time.Millisecond
 	commandByteCost = 20 * time.Microsecond
 	repeatByteCost  = 5 * commandByteCost
+	// Beyond that, orders that are sent again share one line of 20 or 250 KB a second, and wait in it for up to orderPatience.
+	waitingByteCost = 4 * time.Microsecond
+	orderPatience   = 15 * time.Second
 	// Futile syncs get 100 bytes a second, so that the stewards can stop a member who pads the archive.
 	futileByteCost = 10 * time.Millisecond
 
@@ -61,6 +64,8 @@ type Gate struct {
 	readers *throttle.Limiter[ledger.Holder]
 	// stewards comes before Queue, for their queries.
 	stewards *throttle.Queue
+	// repeatedOrders is the line of orders that have been answered before.
+	repeatedOrders *throttle.Queue
 	// stewardReads holds a semaphore for each key that has read as a steward.
 	stewardReads sync.Map
 }
@@ -75,6 +80,8 @@ func NewGate() *Gate {
 		senders:  throttle.NewLimiter[sender](runAhead),
 		readers:  throttle.NewLimiter[ledger.Holder](runAhead),
 		stewards: throttle.NewQueue(max(runtime.GOMAXPROCS(0)/4, 1)),
+
+		repeatedOrders: throttle.NewQueue(1),
 	}
 }
 
@@ -104,6 +111,19 @@ func (g *Gate) BeginStewardRead(key protocol.PublicKey) (end func(), err error) 
 		return nil, tooOften(commandCost)
 	}
 	return func() { places.Release(1) }, nil
+}
+
+// awaitRepeat reports whether an order that was answered before has had its turn. Nothing in it tells those who have lost
+// the answer from whoever replays it, so they cannot have allowances of their own. Signers share the turns evenly, all
+// members as one, and then the networks that each signer's orders come from.
+func (g *Gate) awaitRepeat(ctx context.Context, signer ledger.Signer, size int) bool {
+	defer api.Hold(ctx, 2*size)() // for the decoded order
+	ctx, cancel := context.WithTimeout(ctx, orderPatience)
+	defer cancel()
+	isMember := signer.Account != 0
+	return g.repeatedOrders.Do(ctx, throttle.Ordinary, append(api.Caller(ctx), signer, isMember), func() {
+		_ = throttle.Sleep(ctx, commandCost+waitingByteCost*time.Duration(size))
+	}) == nil && ctx.Err() == nil
 }
 
 // Overfull reports whether hand-ins that come with a query must be left for later.
