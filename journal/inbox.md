@@ -34,6 +34,8 @@ No key is both the clerk's and a steward's, or ever was. Dismissing the clerk on
 
 ## An order that gets no answer
 
+What follows was replaced by one rule in the ledger: see [bug 302](bugs/302-a-correction-sends-the-mistake.md).
+
 Each run of a command made a new order, so one that was run again after a timeout paid twice. The first fix listed the orders that move money, and missed proposals, handovers and the console's new accounts.
 Now every steward's order is saved beside the key before it is sent, under a hash of what was asked for, and is deleted once its answer has been printed. That replaced the separate file that `account open` kept.
 These options were weighed on paper.

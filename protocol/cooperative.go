@@ -25,6 +25,8 @@ const (
 	WholeSale BasisPoints = 100_00
 	// MaxMonthly keeps the sum of all months' dues far from overflow.
 	MaxMonthly Amount = 1_000_000_00
+	// MonthName is the layout of the reference that clients give a month's dues, if the steward gives none.
+	MonthName = "2006-01"
 	// MaxNewLimits is how many limits one order sets.
 	MaxNewLimits = 10_000
 )

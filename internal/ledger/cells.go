@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
@@ -184,6 +185,22 @@ func (l *Ledger) wasDone(a *protocol.Action) bool {
 	return once && l.markOf(cell(name)).terms == terms && (a.Kind != protocol.SetLevy || a.Levy == l.levy.Levy)
 }
 
+// mayBeLastMonths reports whether a charge that is named for a month could be a second try at one that was named for the month before.
+func (l *Ledger) mayBeLastMonths(a *protocol.Action) bool {
+	month, err := time.Parse(protocol.MonthName, a.Ref)
+	if a.Kind != protocol.SetLevy || err != nil {
+		return false
+	}
+	earlier := *a
+	earlier.Ref = month.AddDate(0, -1, 0).Format(protocol.MonthName)
+	name, _, once := earlier.Identity()
+	m := l.markOf(cell(name))
+	return once && m.terms != protocol.ShortHash{} && l.now < m.at.Time.Add(secondTryLife)
+}
+
+// secondTryLife is as long as a proposal lasts.
+const secondTryLife = protocol.Period(14 * 24 * time.Hour / time.Millisecond)
+
 // repeated is the answer to an action that wasDone.
 func (l *Ledger) repeated(a *protocol.Action) protocol.Result {
 	name, _, _ := a.Identity()
@@ -200,7 +217,7 @@ func (l *Ledger) carryOut(o *protocol.Order, by Signer) (result protocol.Result)
 	switch {
 	case l.wasDone(a) && (a.Kind != protocol.SetLevy || by != Signer{}):
 		return l.repeated(a)
-	case used && before.terms != terms:
+	case used && before.terms != terms, !used && l.mayBeLastMonths(a):
 		return protocol.Result{Code: protocol.NameUsed}
 	case l.isAhead(o) || l.isSuperseded(o, by):
 		return protocol.Result{Code: protocol.Superseded}

@@ -160,6 +160,19 @@ func TestWhatHasANameIsDoneOnceForEver(t *testing.T) {
 	equal(t, w.order(named[0][0], coop.Stewards[0]).Code, p.NotAllowed) // One steward cannot put the old dues back.
 }
 
+func TestASecondTryAfterTheMonthHasTurnedChargesNothing(t *testing.T) {
+	w := newWorld(t)
+	charge := func(ref string) p.Code {
+		return w.order(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 5}, AtOnce: true, Ref: ref}).Code
+	}
+	equal(t, charge("2027-12"), p.OK)
+	w.wait(14*day - 2)
+	equal(t, charge("2028-01"), p.NameUsed)
+	equal(t, charge("arrears"), p.OK)
+	w.wait(1)
+	equal(t, charge("2028-01"), p.OK)
+}
+
 func TestAThiefWithTheRecoveryKeyCannotVoidTheStewardsReplacement(t *testing.T) {
 	w := newWorld(t)
 	ada := w.open(1000, 0)

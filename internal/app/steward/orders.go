@@ -75,7 +75,7 @@ func Name(a *protocol.Action, now time.Time) error {
 	case a.Kind == protocol.WriteOff && a.Amount > 0:
 		a.Ref = a.Amount.String()
 	case a.Kind == protocol.SetLevy && a.AtOnce:
-		a.Ref = now.UTC().Format("2006-01")
+		a.Ref = now.UTC().Format(protocol.MonthName)
 	}
 	return nil
 }
