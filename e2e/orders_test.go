@@ -272,3 +272,19 @@ func TestAnImportThatAChangeOfStewardsCutsShortIsFinishedAndOpensNothingTwice(t 
 		w.equal("lines of accounts.csv", strings.Count(w.read("members.import/accounts.csv"), "\n"), protocol.MaxOpenings+2)
 	}
 }
+
+// The first try was carried out, so the second must not say only that the order is not allowed.
+func TestLong_ASecondTryAfterTheThresholdHasRisenDoesNotDenyTheFirst(t *testing.T) {
+	w := newFrontedWorld(t)
+	w.fund()
+	shop := w.open("shop", "100")
+	limit, pay := "account limit "+adaAndBen+" --account "+shop+" 5", "cooperative pay "+adaAndBen+" "+shop+" 5 --ref rent"
+	w.timesOut(answersLost, "%s", limit)
+	w.timesOut(answersLost, "%s", pay)
+	w.eventually("both orders", func() bool { return w.balance("shop").Limit == 5_00 && w.balance("shop").Balance == 5_00 })
+	w.do("steward change %s --threshold 3 --timeout 100s", benAndCy)
+	w.says(w.refused("stewards_changed", "%s", limit).Message, "may have been carried out")
+	w.says(w.text("%s --json", pay), `"repeated":true`)
+	w.refused("not_allowed", "%s2", pay)
+	w.refused("not_allowed", "account limit %s --account %s 5", onlyAda, shop)
+}

@@ -118,7 +118,7 @@ func TestLong_AHandoverWhoseCommandIsKilledBeforeItCanSaySoIsMadeOnce(t *testing
 
 // The steward sees that a wage which timed out has arrived, and later pays another just like it.
 func TestLong_APaymentThatIsTakenForASecondTrySaysSo(t *testing.T) {
-	w := twoOfThree(t)
+	w := newFrontedWorld(t)
 	const both = asAda + " --key ben.key"
 	w.do("account open %s --name farm --limit 100 --recovery farm.key", both)
 	shop := w.do("account open %s --name shop --limit 0 --recovery shop.key", both).Account
@@ -126,11 +126,7 @@ func TestLong_APaymentThatIsTakenForASecondTrySaysSo(t *testing.T) {
 	w.do("levy set %s --monthly 0", both)
 	pay := "cooperative pay " + both + " " + shop + " 30 --ref week-1"
 	timeOut := func(balance int) {
-		w.Nodes[2].Pause()
-		w.Nodes[3].Pause()
-		w.refused("unavailable", "%s --timeout 10s", pay)
-		w.Nodes[2].Resume()
-		w.Nodes[3].Resume()
+		w.timesOut(answersLost, "%s", pay)
 		w.eventually("the payment that timed out", func() bool { return w.balance("shop").Balance == balance })
 	}
 

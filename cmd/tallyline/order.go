@@ -42,15 +42,36 @@ func (s *session) order(action protocol.Action) (cli.Result, error) {
 // give has the committee carry out an action, on the signatures of the session's keys.
 func (s *session) give(action protocol.Action) (protocol.Result, error) {
 	tooFew := s.checkSigners(action)
-	if _, _, once := action.Identity(); tooFew != nil && (!once || !s.wereEnough(steward.Orders{{Action: action}}, s.keys...)) {
+	if tooFew != nil && !s.wereEnough(steward.Orders{{Action: action}}, s.keys...) {
 		return protocol.Result{}, tooFew
+	} else if _, _, once := action.Identity(); tooFew != nil && !once {
+		return protocol.Result{}, s.tooFewNow(action, tooFew)
 	}
 	s.sent = true
 	result, err := s.Order(s.ctx, action, s.keys...)
 	if protocol.CodeOf(err) == protocol.NotAllowed {
-		err = cmp.Or(s.checkSigners(action), err)
+		if tooFew = s.checkSigners(action); tooFew != nil {
+			err = s.tooFewNow(action, tooFew)
+		}
 	}
 	return result, err
+}
+
+// tooFewNow keeps the refusal of keys that were enough until lately from passing for the answer to an earlier try.
+// The ledger can say what became of that only if the action has a name.
+func (s *session) tooFewNow(action protocol.Action, refusal error) error {
+	if _, _, once := action.Identity(); once {
+		return refusal
+	}
+	trial := steward.Orders{{Action: action}}
+	trial.Sign(s.Roster().Ledger, s.keys...)
+	for _, h := range s.Roster().HandoversSince(0) {
+		if h.Outcome.Time.Add(client.OrderLife) >= s.Newest().Time && s.Roster().CommitteeOf(h.Outcome.Epoch).Authorize(trial[0]) {
+			return cli.Errorf("stewards_changed", "the stewards have just changed: %v. Nothing more will come of an earlier try that got no answer, "+
+				"but it may have been carried out before the change, so look", refusal)
+		}
+	}
+	return refusal
 }
 
 // wereEnough reports whether the orders' signatures and keys would have done in any epoch. An earlier try may then

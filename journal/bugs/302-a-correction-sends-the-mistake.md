@@ -37,6 +37,7 @@ since a key file alone may be an old, stolen one. The console still leads a form
 | `TestLong_EveryCommandThatTimesOutOrIsKilledCountsOnceWhenItIsRunAgain` | The same faults. Pay-outs have references, the held orders are drafts, and it counts the proposals that wait. |
 | `TestLong_AHandoverWhoseCommandIsKilledBeforeItCanSaySoIsMadeOnce` | It changes the periods, and not the secret. |
 | `TestLong_APaymentThatIsTakenForASecondTrySaysSo`, `TestLong_APayOutThatTimesOutIsMadeOnceWhenItIsTriedAgain`, `TestLong_AnOrderWhoseAnswerCannotBeWrittenCountsOnceUnderAnyNameForItsKey`, `TestLong_DuesThatAreRunAgainAreInForceAndChargedOnce`, `TestLong_AProposalThatIsRunAgainSaysWhatIsTrueNow` | A reference tells a second try from a second payment. There is no `done_before` or `withdrawn`. |
+| `TestLong_APaymentThatIsTakenForASecondTrySaysSo` | Its answers are lost, where two nodes of four were paused. A command that cannot read a recent block now sends nothing, so that fault no longer led to a payment. |
 | Both `TestLong_NextWeeksWageIsNotTakenForASecondTry…`, `TestChargingAMonthAtOnceIsMoreThanSettingTheDues` | Removed with the mechanism. The tests of 305 take their place. |
 | `TestLong_ProposalsAreWithdrawnSignedOfflineAndEndWithTheirStewards` | A proposal no longer outlives a change of stewards. |
 | `TestLong_TwoOrdersForTheSameMonthNowChargeItOnce` | It asked for a warning. Now the second order must charge nothing. |
@@ -46,4 +47,6 @@ since a key file alone may be an old, stolen one. The console still leads a form
 
 **Runs of `checks/commands`,** 150 s each:
 
-RUNS
+| Seed | Result |
+|---|---|
+| 30201 | Failed two checks. One was [330](330-second-try-denies-the-first.md). The other was that a `pay` which could not print was paid again, which is bug 402. |
