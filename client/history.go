@@ -98,7 +98,7 @@ func (c *Client) Refresh(ctx context.Context, d *device.Device, h *History, o Re
 	o.Since, o.Epoch = known.height(), known.Epoch
 	r, err := c.Reconnect(ctx, d, o)
 	roster := c.Roster()
-	err = cmp.Or(err, h.allowFor(roster))
+	err = cmp.Or(err, h.AllowFor(roster))
 	if r.Refilled { // names go before their lines, which are never fetched twice
 		err = cmp.Or(err, h.keepSync(r), h.KeepNames(r.Names), h.keepNews(r, roster), d.Trim())
 	}
@@ -108,8 +108,8 @@ func (c *Client) Refresh(ctx context.Context, d *device.Device, h *History, o Re
 	return r, err
 }
 
-// allowFor starts the statement afresh after an accepted loss: any of its lines may be gone, and their heights used again.
-func (h *History) allowFor(roster *protocol.Roster) error {
+// AllowFor starts the statement afresh after an accepted loss: any of its lines may be gone, and their heights used again.
+func (h *History) AllowFor(roster *protocol.Roster) error {
 	if known, _ := h.statement.Read(); !roster.LossAcceptedSince(known.Epoch) {
 		return nil
 	}
@@ -316,7 +316,7 @@ func (c *Client) Fill(ctx context.Context, d *device.Device, h *History) error {
 		view, err = reader.readOn(ctx, &q)
 	}
 	if roster := c.Roster(); err != nil || roster.LossAcceptedSince(known.Epoch) {
-		return cmp.Or(err, h.allowFor(roster))
+		return cmp.Or(err, h.AllowFor(roster))
 	}
 	return cmp.Or(h.KeepNames(view.Names), h.statement.Edit(func(s *statement) error { return h.fill(s, *g, view.Statement) }), d.Trim())
 }

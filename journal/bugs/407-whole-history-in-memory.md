@@ -11,4 +11,4 @@ Status: fixed
 **Test.** `TestLong_ABusyTillsCommandsDoNotHoldItsWholeHistoryInMemory`. The wallet uses the same search, but its memory was not measured.
 
 **Cost.** Time still grows with the history, and `refund` and a second part now read it twice. The test's four commands and its set-up took 52 s on a busy machine.
-What is the answer itself is still held whole: the wallet's export, and for `payments` the bills that were paid in parts.
+What still grows is [436](436-memory-that-still-grows.md).

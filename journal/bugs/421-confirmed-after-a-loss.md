@@ -15,7 +15,7 @@ A till offered a refund a second time, and turned away an honest device that had
 - It ignores the old statement, and the same sync fetches the new one from the start.
 
 **Tests.** `TestATillAsksAgainAboutReceiptsThatWereConfirmedInLostBlocks`, `TestAfterALossATillHandsInAgainWhatWasLostAndReportsNoSaleTwice`, `TestAStrandedDeviceDoesNotCallItsLostPaymentsConfirmed`,
-`TestATillDoesNotTurnAwayAnHonestDeviceThatHasALostCheatsNumber`, `TestATillRemembersARefundThatALossDidNotTouch`.
+`TestATillDoesNotTurnAwayAnHonestDeviceThatHasALostCheatsNumber`, `TestATillRemembersARefundThatALossDidNotTouch`, `TestAWalletThatHearsOfALossWithNoSignalCallsNothingConfirmed`.
 
 **Tests whose demands changed.** `TestReceiptsAreListedOldestFirstUntilTheySettleAndSettleOnce` demanded that a paid receipt's hand-in be dropped, and now that it be kept.
 The review's test of a stranded device first fills its history, because since [401](401-forgotten-payments.md) it would otherwise keep its whole log, and not be stranded.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** Every segment carries a request until a grant covers the whole log. The protocol's specification says so, and the client of the check from outside does the same.
 
-**Tests.** `TestALongLogIsConfirmedAfterItsGrantWasLost`, `TestALongLogIsConfirmedAfterALossThoughItsGrantWasSurrendered`.
+**Tests.** `TestALongLogIsConfirmedAfterItsGrantWasLost`, `TestALongLogIsConfirmedAfterALossThoughItsGrantWasSurrendered`. The check from outside, with `73426 12 --disaster restore_7`, was run once more, and every promise held.
 
 **Cost.** A device with a long log and no grant makes a request with each segment.

@@ -130,7 +130,7 @@ func (w *Wallet) gather(s sieve) ([]*Payment, error) {
 	names, namesErr := w.history.Names()
 	notes, notesErr := w.notes.Read()
 	dates, datesErr := w.dates.Read()
-	if err := cmp.Or(namesErr, notesErr, datesErr); err != nil {
+	if err := cmp.Or(namesErr, notesErr, datesErr, w.history.AllowFor(w.device.Roster())); err != nil {
 		return nil, err
 	}
 	m := &merger{

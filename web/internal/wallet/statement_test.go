@@ -171,3 +171,18 @@ func TestAPaymentToTheWalletsOwnAccountIsExportedAsNoChange(t *testing.T) {
 	m.sync()
 	require.Contains(t, fixture.Must(m.stall.Export(t.Context(), None{})), ",0.00,")
 }
+
+func TestAWalletThatHearsOfALossWithNoSignalCallsNothingConfirmed(t *testing.T) {
+	n := newTown(t)
+	stall, payer := n.member(), n.member()
+	stall.take(payer.pay(stall.ask("5"), 0), nil)
+	payer.sync()
+	require.Equal(t, device.Confirmed, stall.sync().Payments[0].Status)
+	next := n.Roster().Committee().Next()
+	next.Nodes = fixture.Committee(next.Epoch, 7).Nodes
+	n.Order(protocol.Action{Kind: protocol.Recover, Committee: next, Archives: []int{0, 1, 2, 3, 4, 5, 6}})
+	n.Pass(0)
+	require.NoError(t, stall.device.Learn(n.Roster())) // as from a receipt
+	require.Equal(t, device.Pending, stall.view().Payments[0].Status)
+	require.Equal(t, device.Confirmed, stall.sync().Payments[0].Status)
+}
