@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,6 +13,8 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/node/membership"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
+	"ferrowmere.coop/tallyline/internal/store/archive"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -18,6 +22,14 @@ import (
 // archiveFiles lists a node's files of blocks, oldest first.
 func (c *committee) archiveFiles(i int) []string {
 	return fixture.Must(filepath.Glob(filepath.Join(c.Nodes[i].StoreDir(), "archive", "*.blocks")))
+}
+
+// beginArchiveFile restarts a node with a new file for its next blocks, as if it had filled the last.
+func (c *committee) beginArchiveFile(i int) {
+	c.Nodes[i].Stop()
+	a := fixture.Must(archive.Open(disk.OS, filepath.Join(c.Nodes[i].StoreDir(), "archive"), archive.DefaultVolumeSize, slog.Default()))
+	require.NoError(c.t, errors.Join(a.Mend(c.ctx, a.Height(), nil), a.Close())) // Nothing is damaged, so it only ends the file.
+	c.revive(i)
 }
 
 // padArchive has the steward open accounts, which adds about 230 KB to the archive with each order.
@@ -44,9 +56,9 @@ func TestLong_ARecoveryKeepsAConfirmationAfterTheNewestArchiveFileIsRemoved(t *t
 	c := startCommittee(t, 7, nil)
 	payer, shop := c.enrol(), c.enrol()
 	require.NoError(t, payer.sync(c.ctx))
-	for len(c.archiveFiles(0)) < 2 {
-		c.padArchive(1)
-	}
+	c.await("node 0 to have the sync", func() bool { return c.health(0).Certified >= payer.device.Certificate().Outcome.Height })
+	c.beginArchiveFile(0)
+	require.Len(t, c.archiveFiles(0), 2)
 	action := c.recoveryAction()
 	c.Nodes[3].Stop()
 	c.Nodes[4].Stop()

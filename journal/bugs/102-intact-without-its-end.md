@@ -18,3 +18,5 @@ The lab's `torn-tail` cuts the archive's last-written file. That would now alway
 **Cost.** A second fsync for each write of blocks, on the path of every confirmation; not measured. `INTACT` has a new format.
 
 **Not taken.** Naming only the newest file in the flag costs no fsync, but misses a flipped bit or a file that is cut short.
+
+**What failed on the way.** The first test filled a 16 MiB file through the committee. Under the race detector on a busy machine that used up its two minutes, so it now ends the file early instead.

@@ -9,5 +9,6 @@ Status: fixed
 **Fix.** Each block goes to a file as it is checked, and the file is renamed into place before the node votes. The history that wins is read back one block at a time.
 
 **Test.** `TestLong_TwoLiarsOffersDoNotFillANodesMemory`, in `internal/node/recovery`. As first written it gave up after three minutes, and could then pass; it now waits until both histories are saved.
+It first filled the offers with one member's syncs. The ledger now gives each device a budget of bytes, so it uses the same amount of orders.
 
 **Cost.** An offer takes disk while it is checked, even if it is refused. The saved history has a new format. If a peer's offer cannot be written, the node logs that and tries again, where it used to stop.

@@ -10,8 +10,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
-	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -29,32 +27,17 @@ import (
 )
 
 // A recovery has waited for 70 minutes, as it does until five operators have given the order. Two liars then each offer
-// nearly 1 GiB of one member's syncs. A node has 4 GB in all. It needs 3 GiB of disk, and must run alone.
+// nearly 1 GiB of orders. A node has 4 GB in all. It needs 3 GiB of disk, and must run alone.
 func TestLong_TwoLiarsOffersDoNotFillANodesMemory(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(10)) // so that it measures what is kept, and not garbage
-	phone := &fixture.Log{Coop: coop, Device: 1, Key: fixture.Key("phone")}
-	phone.Add(slices.Repeat([]protocol.Entry{{To: 1, Amount: 1, Ref: strings.Repeat("x", protocol.MaxRefBytes)}}, protocol.MaxSegmentEntries)...)
 	own, offered := &history{Ledger: ledger.New(coop.Charter)}, &history{Ledger: ledger.New(coop.Charter)}
 	archive := fixture.Must(store.Open(t.TempDir(), store.Options{Log: slog.New(slog.DiscardHandler)}))
 	defer archive.Close()
-	for _, command := range [][]byte{
-		coop.Order(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: "member", Limit: 1e6, Devices: []protocol.Enrolment{{Key: fixture.Public("phone")}}}}}, 1000),
-		phone.Sync(1, 0, protocol.Request{Number: 1, Demand: protocol.Demand{Want: 1e5}}),
-	} {
-		own.add(command)
-		require.NoError(t, archive.Append(offered.add(command), nil))
-	}
-	segment, head, request := phone.Segment(1, phone.Last()), phone.Head(phone.Last()), protocol.Request{Number: 1, Demand: protocol.Demand{Want: 1}}
 	for size := 0; size < 1000<<20; offered.blocks = nil {
-		var commands [][]byte
-		for range 100 {
-			request.Number++
-			commands = append(commands, protocol.SignSync(coop.Ledger, phone.Key, segment, head, request))
-		}
-		block := offered.add(commands...)
-		require.Len(t, block.Commands, len(commands))
-		require.NoError(t, archive.Append(block, nil))
-		size += len(commands) * len(commands[0])
+		offered.pad(7)
+		require.NotEmpty(t, offered.blocks[0].Commands)
+		require.NoError(t, archive.Append(offered.blocks[0], nil))
+		size += len(offered.blocks[0].Encode())
 	}
 	fixture.Must(archive.Sync())
 
