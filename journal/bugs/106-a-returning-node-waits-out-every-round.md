@@ -10,5 +10,6 @@ Status: fixed
 It still takes the rounds one by one, so it sees every quorum that could undo its lock.
 
 **Test.** `TestLong_ANodeThatWasAwayForManyRoundsJoinsTheLatestAtOnce` in `internal/consensus/comet`, with an outage of two minutes. The review's version could read a longer one from the environment.
+The simulation's liars now do the same for four minutes, and its seed 6 finds the planted bug `missed-rounds-are-waited-out`.
 
 **Cost.** A look at each session for every message. A missed round still costs a few round trips.

@@ -148,7 +148,7 @@ const spinFor = 2 * patience
 // spinRounds gives a full gang of forging liars a last siege, in which a node whose vote is needed is off for long.
 func (w *world) spinRounds() {
 	g := w.gang
-	if !g.forges || len(w.seatedLiars()) == 0 || len(w.seatedLiars()) < w.judge.roster.Committee().F() || !oneIn(w.plots, 3) {
+	if !g.forges || len(w.seatedLiars()) == 0 || len(w.seatedLiars()) < w.judge.roster.Committee().F() {
 		return
 	}
 	ctx, stop := context.WithTimeout(w.ctx, spinFor+3*patience)
