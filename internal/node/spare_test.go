@@ -45,13 +45,7 @@ func TestLong_ANodeThatMovedIsCalledAtItsNewAddressDespiteOldSeeds(t *testing.T)
 	if _, err := c.transport.Submit(c.ctx, nodes[0], c.signSync(m.Key, m.Device, 0), 1); err != nil {
 		t.Errorf("the node that moved says: %v", err)
 	}
-	c.Nodes[5].Kill()
-	c.Nodes[6].Kill()
-	soon, cancel := context.WithTimeout(c.ctx, 30*time.Second)
-	defer cancel()
-	for i := range 80 {
-		require.NoError(t, m.sync(soon), "sync %d with two nodes down", i)
-	}
+	c.bearTwoDown(m)
 }
 
 // A firewall lets one node call its peers, and keeps their calls out. If every node then says that it is ready and
@@ -76,11 +70,17 @@ func TestLong_SevenThatSayAllIsWellBearTwoNodesDownThoughOneCannotBeCalled(t *te
 		require.Contains(t, c.health(1).Unreachable, c.Roster.Charter.Nodes[0].Name)
 		return
 	}
+	c.bearTwoDown(m)
+}
+
+// bearTwoDown makes more blocks than may go uncertified, and gives each sync as long as the command line does.
+func (c *committee) bearTwoDown(m *member) {
 	c.Nodes[5].Kill()
 	c.Nodes[6].Kill()
-	soon, cancel := context.WithTimeout(c.ctx, 30*time.Second)
-	defer cancel()
 	for i := range 80 {
-		require.NoError(t, m.sync(soon), "sync %d with two nodes down", i)
+		soon, cancel := context.WithTimeout(c.t.Context(), 30*time.Second)
+		err := m.sync(soon)
+		cancel()
+		require.NoError(c.t, err, "sync %d with two nodes down", i)
 	}
 }
