@@ -12,4 +12,5 @@ Status: fixed
 The first has a case of devices that give back and retire. It replaces two tests of the ledger's rule, which went: `TestRetiringCopiesGivesTillsNoMoreToTakeThanFiveDevicesWould` and `TestALongerClaimWindowFreesNoMoreOfTheGrantsThatWereGivenBack`.
 
 **Cost.** A regular who spends more than five of their largest grant at a till that has not synced meanwhile is pending there, and is paid as before. A kept receipt takes 16 bytes more.
-We counted the tills' verdicts in `tallyline-lab trade`, where every payer is honest. On made-up traces of 3,000 and 12,500 members, all of 11,967 and of 51,799 receipts were called good. The fix only adds doubts, so it was the same before.
+We counted the tills' verdicts in `tallyline-lab trade`, where every payer is honest. On three made-up traces, of 3,000 members and twice 12,500, all 114,473 receipts were called good. The fix only adds doubts, so it was the same before.
+In one run of the lab's market, whose devices make hundreds of payments at a time, 64 of 1,328 receipts were pending as `needs_payer`, and none as `much_unconfirmed`.

@@ -179,7 +179,8 @@ func (m *member) judgeChange(old, v *protocol.AccountView) {
 			m.Broke(OrdersHold, "under %+v, %+v became %+v", *t, was, d)
 		}
 		usedUp := d.Escrow == 0 && d.Expires == 0
-		if trader.fate == drowns && old.Height > trader.silent && (d.Expires != was.Expires && !usedUp || d.Escrow > was.Escrow) {
+		undated := was.Used == old.Time // a grant's lifetime starts at the next block with a later time
+		if trader.fate == drowns && old.Height > trader.silent && (d.Expires != was.Expires && !usedUp && !undated || d.Escrow > was.Escrow) {
 			m.Broke(check.ReceiptsSettle, "with nothing but hand-ins, %+v became %+v", was, d)
 		}
 	}

@@ -1,0 +1,14 @@
+Status: fixed
+
+# 342: The lab's market takes the dating of a grant for a renewal
+
+**How it showed.** `tallyline-lab market --seed 880414` once broke `receipts_settle`: a drowned device's grant got a later expiry "with nothing but hand-ins".
+
+**Cause.** We replayed the archive. The device's last sync was in block 45, a handover, and block 46 had the same time. The ledger starts a grant's lifetime at the next block with a later time, here 47, as the rules of money say.
+The check took any reading above the sync's height for final.
+
+**Fix.** It lets the expiry move only if the earlier reading was made at the very time of the grant. The escrow still may not grow.
+
+**Tests.** None of its own: it needs a reading of a block whose time has not moved.
+
+**Cost.** None.
