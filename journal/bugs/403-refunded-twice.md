@@ -15,6 +15,7 @@ What a device can still do after it is reported lost is [435](435-lost-till-stil
 
 - `TestRefundCountsWhatAnotherDeviceHasPaidBack` is now `TestOnlyAPaymentsOwnDeviceRefundsIt`, and demands the refusal. So does the review's `TestAWalletThatKnowsOfARefundDoesNotPayItAgain`.
 - `TestATillDoubtsAReceiptThatItKnowsWasRefunded` and `TestOnlyThePayeesRefundCallsABillOff` make their odd refund with a device that has no history, and demand the same.
+- In `TestLong_HistoryHasReferencesRefundsAndASpreadsheet` the payment now names the phone that refunds it, which is not the account's oldest device.
 - `TestLong_APaymentSaysWhereItsNoteIsKeptAndIfItWasRefundedTwice` no longer looks for the warning to refund from one device only, which has gone.
 
 **Cost.** A member must refund at the device that took the sale. If that is gone, the money goes back as a plain payment, which is not marked as a refund and so counts as a sale for the dues. `refund` searches the history twice.
