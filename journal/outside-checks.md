@@ -6,3 +6,16 @@ The machine had 32 cores, and was busy with other work throughout.
 | Commit | Program, seed and seconds | Result |
 |---|---|---|
 | 13a9591 | protocol 8100001 60, with `kill,wiped,freeze` | Broke `cap_counts_the_day` (bug 313) and `late_receipts_settle` (420). |
+| 13a9591 | protocol 8100002 85, with `wrong_clocks` and `greetings` | Broke `never_blocked` (412), and the same two. The greetings took a node to 2,591 MiB, so **201 was not shown**: the machine was starved. |
+| 13a9591 | protocol 8100004 5 and 8100006 5, with two early forms of `slow_clock` | Only `late_receipts_settle` in the first; the second's verdict was not read. Both granted, since the ledger's time runs on by itself unless it is late already. The fault now begins with an outage. |
+| 13a9591 | protocol 8100010 5, with `slow_clock` | Broke `grants_with_quorum` (113), and `late_receipts_settle`. |
+| 13a9591 | protocol 8100008 100, which got only to `rush` | 313 and 420 again. 29 updates told of a rush, but **401 was not shown**: the starved device made only 83 of the 100 payments that it takes. |
+| 13a9591 | protocol 8100012 70, with `steward_floods,wrong_clocks,member_floods` | Broke `archives_bounded` (202), `refuses_expired` and `never_blocked` (412), and `late_receipts_settle`. **204 was not shown**: it takes thin lines, which the check lacks. |
+| 13a9591 | commands 8100003 25 | Failed. Its corrected orders were never sent, and one forgery hit the wrong key: both were faults of the new code in the check. |
+| 13a9591 | commands 8100005 10 | Failed ten checks: 110, 302, 303, 305, 306, 308, 315, 402 and 403. |
+| 13a9591 | commands 8100021 1 | Failed, and showed 301 too. |
+| a draft of the rule for orders | protocol 8100011 45, with `new_bylaws,kill_all,wiped` | Held. |
+| the same | commands 8100011 40 | Failed by 402 and 403, which were not yet fixed. |
+| a later draft | protocol 8100013 110 | Did not start: orders had gained a field that the check did not send. |
+| 4f4edc1 | commands 8100015 60 | Held. |
+| 4f4edc1 | protocol 8100015 130, with `member_floods,wrong_clocks,new_committee,steward_floods` | Held, but ended with status 2, since one doctoring did not expect accounts that open later. With that mended, the same record held and all 69 doctorings that applied were caught. |
