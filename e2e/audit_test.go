@@ -26,7 +26,7 @@ func TestAnOutsiderAuditsWithOnlyTheCharter(t *testing.T) {
 		w.do("pay --device phone %s 1.00", shop)
 		w.do("receive --device till %s", w.do("pay --device phone %s 5.00", shop).Receipt)
 		w.do("sync --device till --hand-in")
-		w.do("secret change STEWARD")
+		w.do("secret change STEWARD --again")
 		w.do("sync --device phone")
 	}
 	node := w.Nodes[0].Dir

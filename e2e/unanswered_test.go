@@ -100,7 +100,7 @@ func TestLong_AnUnansweredOrderCannotUndoALaterOne(t *testing.T) {
 
 func TestLong_AHandoverWhoseCommandIsKilledBeforeItCanSaySoIsMadeOnce(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
-	change := w.command("periods change STEWARD --advance-percent 7 --timeout 100s")
+	change := w.command("secret change STEWARD --timeout 100s")
 	full, stdout, err := os.Pipe() // Nobody reads it, so the command cannot print its answer.
 	w.check(err)
 	defer full.Close()
@@ -112,8 +112,10 @@ func TestLong_AHandoverWhoseCommandIsKilledBeforeItCanSaySoIsMadeOnce(t *testing
 	w.eventually("the handover", func() bool { return w.try("committee show CHARTER").Epoch == 1 })
 	w.check(change.Process.Kill())
 	_ = change.Wait()
-	w.do("periods change STEWARD --advance-percent 7 --timeout 100s")
+	w.do("secret change STEWARD --timeout 100s")
 	w.equal("the epoch", w.do("committee show CHARTER").Epoch, 1)
+	w.do("secret change STEWARD --again --timeout 100s")
+	w.equal("the epoch, after another on purpose", w.do("committee show CHARTER").Epoch, 2)
 }
 
 // The steward sees that a wage which timed out has arrived, and later pays another just like it.

@@ -83,7 +83,7 @@ gets the new ones with its next refill.`,
 }
 
 func changeSecretCommand() *cobra.Command {
-	return amending(&cobra.Command{
+	cmd := amending(&cobra.Command{
 		Use:   "change --charter FILE --key FILE",
 		Short: "Replace the secret that opens receipts",
 		Long: `Replace the secret that opens receipts, as you should once an operator has left.
@@ -91,6 +91,8 @@ func changeSecretCommand() *cobra.Command {
 This machine draws the new secret, seals it to each present node, and forgets it.
 Each device seals to it from its next sync. Receipts under any older secret still settle.`,
 	}, func() (steward.Amendment, error) { return steward.Amendment{NewSecret: true}, nil })
+	cmd.Flags().Bool("again", false, "draw another although the last handover, less than a day ago, drew one")
+	return cmd
 }
 
 func changeRulesCommand() *cobra.Command {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -98,7 +99,7 @@ func (s *session) handOver(change func(present *protocol.Committee) (protocol.Ac
 	}
 	direct := s.flags.draft == "" && !s.flags.propose
 	if direct && present.Epoch > 0 { // An earlier run may have made it, and never heard.
-		if last, err := change(s.Roster().CommitteeOf(present.Epoch - 1)); err == nil && s.wasMade(last) {
+		if last, err := change(s.Roster().CommitteeOf(present.Epoch - 1)); err == nil && s.wasMade(s.withRecentSecret(last)) {
 			// Some change that got no answer could still undo it. That goes by the signatures of today's stewards.
 			if keep := (protocol.Action{Kind: protocol.KeepCommittee}); s.checkSigners(keep) == nil {
 				if _, err := s.give(keep); err != nil {
@@ -127,6 +128,17 @@ func (s *session) handOver(change func(present *protocol.Committee) (protocol.Ac
 		return s.doneWith(action, protocol.Result{Code: protocol.Repeated}), nil
 	}
 	return result, err
+}
+
+// withRecentSecret gives a change that draws a new secret the one that the last handover brought in, if that was within a day.
+// Each run draws another, so only thus can a second try be the same change.
+func (s *session) withRecentSecret(change protocol.Action) protocol.Action {
+	roster := s.Roster()
+	old, at := roster.CommitteeOf(roster.Epoch()-1).SealKey, roster.HandoversSince(0)[roster.Epoch()-1].Outcome.Time
+	if !s.flags.again && change.Committee.SealKey != old && roster.Committee().SealKey != old && s.Newest().Time <= at.Add(client.OrderLife) {
+		change.Committee.SealKey = roster.Committee().SealKey
+	}
+	return change
 }
 
 // wasMade reports whether the epoch that a change of committee would begin has begun with just that committee.

@@ -224,7 +224,7 @@ func (s *session) doneWith(action protocol.Action, result protocol.Result) done 
 func (d done) Text(w io.Writer) {
 	fmt.Fprintln(w, d.text)
 	if d.Repeated {
-		fmt.Fprintln(w, "That had been done before, and was not done a second time. A further payment or charge needs a --ref of its own.")
+		fmt.Fprintln(w, "That had been done before, and was not done a second time. A further payment or charge needs a --ref of its own, and a further secret --again.")
 	}
 }
 

@@ -59,6 +59,7 @@ type accessFlags struct {
 	stewards                           []string
 	draft                              string // see draftable
 	propose                            bool   // see proposable
+	again                              bool   // see changeSecretCommand
 	timeout                            cli.Duration
 }
 
@@ -71,6 +72,7 @@ func online(cmd *cobra.Command, who access, run sessionAction) *cobra.Command {
 	s := &session{flags: flags}
 	action := runE(func(cmd *cobra.Command, args []string) (cli.Result, error) {
 		flags.draft, _ = cmd.Flags().GetString("draft") // empty if the command has none
+		flags.again, _ = cmd.Flags().GetBool("again")
 		if flags.propose, _ = cmd.Flags().GetBool("propose"); flags.propose && (flags.draft != "" || len(flags.stewards) == 0) {
 			return nil, cli.Usagef("--propose takes a steward's --key, and no --draft")
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -180,6 +181,19 @@ func TestAThiefWithTheRecoveryKeyCannotVoidTheStewardsReplacement(t *testing.T) 
 	equal(t, w.order(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: fixture.Public("thief")}, ada.recovery).Code, p.OK)
 	equal(t, w.apply(theirs).Code, p.OK)
 	equal(t, w.view(ada.id).Recovery, fixture.Public("new sheet"))
+}
+
+func TestAHeldBackReplacementDoesNotUndoTheMembersOwn(t *testing.T) {
+	if knownbug.Shown(t, 331, "the member's later key is void") {
+		return
+	}
+	w := newWorld(t)
+	ada := w.open(1000, 0)
+	late := w.held(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: fixture.Public("the stewards' sheet")})
+	equal(t, w.order(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: fixture.Public("her own")}, ada.recovery).Code, p.OK)
+	if w.apply(late); w.view(ada.id).Recovery != fixture.Public("her own") {
+		t.Fatal("the member's later key is void")
+	}
 }
 
 func TestAThiefWhoSignsTheStewardsOrderFirstDoesNotUseItUp(t *testing.T) {

@@ -27,7 +27,7 @@ since a key file alone may be an old, stolen one. The console still leads a form
 - Changing the stewards or their threshold voids every draft and proposal. Of two orders about one setting that are drafted together, the second must be drafted again.
 - A draft that is made with no network is void if its setting has been decided since the last handover that the machine knows of. The command warns of that.
 - The inbox shows a proposal that another order has superseded as waiting, until somebody approves it.
-- Run again, `secret change` draws another secret, and `clerk appoint` starts the count afresh.
+- A second `secret change` within a day of the last handover needs `--again`. Run again, `clerk appoint` starts the count afresh.
 
 **Tests whose demands changed**, since they encoded the old rule:
 
@@ -35,13 +35,13 @@ since a key file alone may be an old, stolen one. The console still leads a form
 |---|---|
 | `TestLong_AnUnansweredOrderCannotUndoALaterOne`, `TestLong_AnUnansweredLimitCannotUndoAProposalOrAClosing`, `TestLong_AnUnansweredApprovalCannotUndoTheStewardsNext`, `TestAnApprovedOrderThatGotNoAnswerCannotUndoALaterOne` | The held order is a signed draft, and must get `superseded`. |
 | `TestLong_EveryCommandThatTimesOutOrIsKilledCountsOnceWhenItIsRunAgain` | The same faults. Pay-outs have references, the held orders are drafts, and it counts the proposals that wait. |
-| `TestLong_AHandoverWhoseCommandIsKilledBeforeItCanSaySoIsMadeOnce` | It changes the periods, and not the secret. |
 | `TestLong_APaymentThatIsTakenForASecondTrySaysSo`, `TestLong_APayOutThatTimesOutIsMadeOnceWhenItIsTriedAgain`, `TestLong_AnOrderWhoseAnswerCannotBeWrittenCountsOnceUnderAnyNameForItsKey`, `TestLong_DuesThatAreRunAgainAreInForceAndChargedOnce`, `TestLong_AProposalThatIsRunAgainSaysWhatIsTrueNow` | A reference tells a second try from a second payment. There is no `done_before` or `withdrawn`. |
 | `TestLong_APaymentThatIsTakenForASecondTrySaysSo` | Its answers are lost, where two nodes of four were paused. A command that cannot read a recent block now sends nothing, so that fault no longer led to a payment. |
 | Both `TestLong_NextWeeksWageIsNotTakenForASecondTry…`, `TestChargingAMonthAtOnceIsMoreThanSettingTheDues` | Removed with the mechanism. The tests of 305 take their place. |
 | `TestLong_ProposalsAreWithdrawnSignedOfflineAndEndWithTheirStewards` | A proposal no longer outlives a change of stewards. |
 | `TestLong_TwoOrdersForTheSameMonthNowChargeItOnce` | It asked for a warning. Now the second order must charge nothing. |
 | `TestDuesPayForALeaversDebtAndForACheatedPayee`, a line of `leavers.txt`, and the lab's market | The same `make_good` again is `repeated`, and pays nothing. Another amount is still `not_owed`. |
+| The tests of audits that change the secret twice running | They give `--again`. |
 | `TestEveryVerdictCrossesTheWireAndExplainsItself` | `repeated` is no error. |
 | The simulation, and the stories | Each opening has its own recovery key. The order that is given to each node alone opens an account, since seven that set one limit would supersede each other. |
 
@@ -50,3 +50,4 @@ since a key file alone may be an old, stolen one. The console still leads a form
 | Seed | Result |
 |---|---|
 | 30201 | Failed two checks. One was [330](330-second-try-denies-the-first.md). The other was that a `pay` which could not print was paid again, which is bug 402. |
+| 30202 | Every check held. |

@@ -7,7 +7,7 @@ Status: fixed
 **Cause.** An order named no state of the ledger.
 
 **Fix.** The rule of [302](302-a-correction-sends-the-mistake.md), which holds for members and stewards, and for the inbox, files, the console and the wallet. An `honour` is also void after a later pause, suspension, cap or report of loss.
-A member's change of recovery key does not void the stewards' order to replace it, or a thief could veto each proposal. So that one order, if it is held back, can still replace a key that the member has changed since.
+A member's change of recovery key does not void the stewards' order to replace it, or a thief could veto each proposal. What that leaves is [331](331-held-replacement-of-a-recovery-key.md).
 
 **Tests.** `TestLong_AWithheldResumeDoesNotLiftALaterPause`, `TestLong_AWithheldCapDoesNotLiftALaterOne`, `TestLong_AWithheldOrderDoesNotUndoALaterOne`, `TestAWithheldApprovalDoesNotUndoTheConsolesNextOrder`,
 `TestAHeldBackHonourDoesNotGetPastALaterStop`, `TestAThiefWithTheRecoveryKeyCannotVoidTheStewardsReplacement`. The fourth and fifth were seen to fail with the rule switched off.
