@@ -159,7 +159,7 @@ func sequenceWithOneSlowClock(t *testing.T, outage time.Duration) {
 	c.Nodes[0].Config.Parts.Clock = func() time.Time { return time.Now().Add(-10 * time.Minute) }
 	committee.Start(c.Nodes[:5]...)
 	require.NoError(t, c.Nodes[1].Engine.Submit([]byte("waiting")))
-	c.Await("the command is sequenced, or each node has had 20 turns", func() bool { return c.BlockOf("waiting").Height > 0 || c.Nodes[1].Height() > 20*7 })
+	c.Await("the command is sequenced, or each node has had five turns", func() bool { return c.BlockOf("waiting").Height > 0 || c.Nodes[1].Height() > 5*7 })
 	if block := c.BlockOf("waiting"); block.Height == 0 {
 		t.Errorf("%d blocks were decided, all empty", c.Nodes[1].Height())
 	} else {

@@ -1,3 +1,7 @@
+// Under the race detector, committees this large starve themselves and the tests beside them. CI runs them alone.
+
+//go:build !race
+
 package consensus_test
 
 import (

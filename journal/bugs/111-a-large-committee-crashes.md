@@ -10,5 +10,6 @@ Status: fixed
 
 **Tests.** `TestLong_ACommitteeOfTwentyTwoOrdersACommand` and `TestLong_ACommitteeOfNineteenOrdersABlockOfManyBundles` in `internal/consensus`; `TestLong_ALedgerGoesOnAfterItsCommitteeGrowsToTwentyTwo` in `internal/node`;
 `TestEveryCommitteeHasRoomForAFullBlockInOnePart` and `TestABlockOfSeveralPartsIsKeptFromTheEngine` in `internal/consensus/comet`. Sizes above 22 were checked only by that arithmetic.
+The first three run alone, without the race detector: under it, on a busy machine, 19 or 22 engines in one process decided no block in a minute.
 
 **Cost.** Each of the engine's blocks names this limit, so a committee of over 13 cannot carry on a block log from an earlier build. The archive is unchanged.

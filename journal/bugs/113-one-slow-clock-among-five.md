@@ -11,6 +11,6 @@ A slow clock that is not behind the ledger cannot be told from a right one: that
 
 **What failed on the way.** Always passing over the slowest clock would let four fast ones move the time for good, so it was not taken.
 
-**Tests.** `TestLong_OneSlowClockAmongFiveNodesHoldsUpNoCommand`, which now checks the block's time too, and `TestFourFastClocksAmongFiveNodesMoveNoBlock`, in `internal/consensus`.
+**Tests.** `TestLong_OneSlowClockAmongFiveNodesHoldsUpNoCommand`, which now checks the block's time too, and allows 35 blocks where the review allowed 140, and `TestFourFastClocksAmongFiveNodesMoveNoBlock`, in `internal/consensus`.
 
 **Cost.** A ledger that is already ahead can be moved further by four clocks that are further ahead still.
