@@ -23,6 +23,10 @@ A place's fixed cost, its goroutines and first buffers, is bounded by the number
 | unfinished headers | 962 MiB | 855 MiB |
 | queries that wait ([208](208-decoded-queries.md)) | 2,283 MiB | 869 MiB |
 
+**All together.** Four nodes had 300,000 accounts and 905,000 devices, of which 20,000 synced 500 spends each at the burst's rate, for a minute. For 150 s, 6,000 callers at four addresses sent one node
+all these floods and stalled uploads. It peaked at 1,646 MiB, and the others at up to 966. Every sync finished, and no promise was broken. The whole burst, in which a node
+[takes 2.1 GiB](../../docs/performance.md), was not run with the floods, and no node lied. Adding those 700 MiB, and 200 for each of two liars, gives 3.2 GiB.
+
 **Tests.** `TestLong_AStrangersGreetingsCannotFillANodesMemory`, `TestLong_AStrangersUnfinishedTLSMessagesCannotFillANodesMemory` and
 `TestLong_AStrangersUnfinishedHeadersCannotFillANodesMemory`, which passed before too. The review's limit for them was 2.4 GB, and is now 1.5.
 `TestALongGreetingIsChargedForAndCutOff`, `TestHeadersAreChargedForUntilTheyAreDroppedAndABodyMayBeOfAnyLength`,
@@ -30,3 +34,5 @@ A place's fixed cost, its goroutines and first buffers, is bounded by the number
 
 **Cost.** The largest sync now fits some 2,300 times at once, and not in every place. By arithmetic an attacker needs about 50 Mbit/s, not 100, to keep requests of over 16 KB
 waiting, among callers as crowded as itself. A client whose handshake takes more than 8 KiB is cut off. HTTP reads 1 KiB at a time.
+In two runs side by side at the burst's rate, with [204](204-long-queries.md) as well, a sync took 2% and 5% more CPU. The machine was overloaded, so the waits say little:
+the median went from 1,748 to 1,340 ms and from 554 to 480, and p99 from 3,608 to 3,150 and from 1,319 to 2,360.

@@ -14,3 +14,5 @@ which networks and then addresses share evenly. A caller that sends nothing take
 
 **Cost.** In a rush, a node that is catching up makes up to 500 handshakes a second, not 60, and turns away the callers for whom it has no place, where they used to wait.
 More than 4,000 connections a second still fill the kernel's queue: that is the plain flood of SECURITY.md.
+With three of seven nodes killed for 6 s at the burst's rate, a device uploaded 16 KB, not 8, since it is refused more often. The median wait went from 4.1 to 6.4 s, p99 from 12.4 to 13.6 s,
+and the median until it had read its account from 5 to 42 s. That is one run each on an overloaded machine, between builds that differ in other fixes too; an earlier run with this fix had 4.1, 13.3 and 5 s.

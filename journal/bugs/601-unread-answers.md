@@ -6,7 +6,7 @@ Status: fixed
 **Cause.** A steward's 32 places for reads were given back when an answer was made, and not when it had been sent. Callers that read slowly, as on a busy machine,
 left any number of answers in the node, up to the door's 768 MiB. That this is what happened in the failed run is inferred.
 
-**Fix.** A read keeps its place until the caller has the reply or has gone. The two tests then peaked at 315 and 323 MiB, against 565. Their limits and load are unchanged.
+**Fix.** A read keeps its place until the caller has the reply or has gone. The two tests then peaked at 315 and 323 MiB, against 565. At a load of 300 on 32 cores, all four such tests peaked at 310 to 350. Their limits and load are unchanged.
 
 **Tests.** Those two, and `TestWhatIsHeldForAReplyIsReleasedOnlyOnceTheCallerHasItOrHasGone`. Nothing guarded `maxUnsigned`; `TestOnlySoManyAnswersAreKeptWhileTheyWaitForSignatures` now does.
 
