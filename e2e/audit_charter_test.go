@@ -23,7 +23,7 @@ func TestAnAuditPassesWithACharterThatHasItsHandovers(t *testing.T) {
 func TestAnAuditPassesByACharterThatHasItsHandovers(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
 	w.write("charter.json", string(fixture.Must(os.ReadFile(w.CharterFile()))))
-	w.do("secret change STEWARD --again")
+	w.do("secret change STEWARD")
 	w.do("committee show --charter charter.json") // step 5 of "Change the committee"
 	w.member("farm", "100.00", "phone")
 	w.awaitAllVoting()

@@ -41,7 +41,7 @@ since a key file alone may be an old, stolen one. The console still leads a form
 | `TestLong_ProposalsAreWithdrawnSignedOfflineAndEndWithTheirStewards` | A proposal no longer outlives a change of stewards. |
 | `TestLong_TwoOrdersForTheSameMonthNowChargeItOnce` | It asked for a warning. Now the second order must charge nothing. |
 | `TestDuesPayForALeaversDebtAndForACheatedPayee`, a line of `leavers.txt`, and the lab's market | The same `make_good` again is `repeated`, and pays nothing. Another amount is still `not_owed`. |
-| The tests of audits that change the secret twice running | They give `--again`. |
+| `TestAnOutsiderAuditsWithOnlyTheCharter`, which changes the secret twice running | It gives `--again`. |
 | `TestEveryVerdictCrossesTheWireAndExplainsItself` | `repeated` is no error. |
 | The simulation, and the stories | Each opening has its own recovery key. The order that is given to each node alone opens an account, since seven that set one limit would supersede each other. |
 
@@ -51,3 +51,4 @@ since a key file alone may be an old, stolen one. The console still leads a form
 |---|---|
 | 30201 | Failed two checks. One was [330](330-second-try-denies-the-first.md). The other was that a `pay` which could not print was paid again, which is bug 402. |
 | 30202 | Every check held. |
+| 30203, 30204 | Every check held. |
