@@ -107,8 +107,13 @@ func TestAnInvitationThatAStewardTookFirstIsVoidThoughTheMembersKeysWerePutIn(t 
 	order := func(a protocol.Action, key ed25519.PrivateKey) protocol.Result {
 		a.Account = invitation.Account
 		o := protocol.NewOrder(a, protocol.TimeOf(n.Now().Add(time.Hour)))
+		o.Seen = n.Latest().Outcome.Point()
 		o.Sign(n.Founding.Ledger, key)
-		return n.Confirm(protocol.Command{Order: o}.Encode(n.Founding.Ledger)).Result
+		result := n.Confirm(protocol.Command{Order: o}.Encode(n.Founding.Ledger)).Result
+		if result.Code != protocol.OK {
+			t.Errorf("the steward's %s got %s, so nothing is shown", a.Kind, result.Code)
+		}
+		return result
 	}
 	var once sync.Once
 	var taken protocol.Result
@@ -122,6 +127,7 @@ func TestAnInvitationThatAStewardTookFirstIsVoidThoughTheMembersKeysWerePutIn(t 
 	}
 	c := New(n.Founding, clienttest.Nodes{Committee: n.Committee, Overhear: liar}, Options{})
 	if err := c.Accept(n.soon(), phone.Device, NewDevice{Name: "Phone"}, invitation, protocol.NewRecoveryKey(invitation.Account)); err != nil {
+		fixture.WantCode(t, err, InvitationVoid)
 		return
 	}
 	thief := n.newDevice(device.Identity{Key: hidden, Account: taken.Account, Device: taken.Device})

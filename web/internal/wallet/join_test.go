@@ -25,8 +25,11 @@ func TestTheWordsOfAnInvitationThatWasUsedDoNotJoinAnAccount(t *testing.T) {
 	order := func(a protocol.Action, key ed25519.PrivateKey) protocol.Result {
 		a.Account = invitation.Account
 		o := protocol.NewOrder(a, protocol.TimeOf(n.Now().Add(time.Hour)))
+		o.Seen = n.Latest().Outcome.Point()
 		o.Sign(n.Founding.Ledger, key)
-		return n.Confirm(protocol.Command{Order: o}.Encode(n.Founding.Ledger)).Result
+		result := n.Confirm(protocol.Command{Order: o}.Encode(n.Founding.Ledger)).Result
+		require.Equal(t, protocol.OK, result.Code, a.Kind)
+		return result
 	}
 	stewards := ledgertest.NewKey()
 	taken := order(protocol.Action{Kind: protocol.AcceptInvitation, Key: protocol.PublicKeyOf(ledgertest.NewKey()), Recovery: protocol.PublicKeyOf(stewards)}, invitation.Private())
@@ -36,6 +39,7 @@ func TestTheWordsOfAnInvitationThatWasUsedDoNotJoinAnAccount(t *testing.T) {
 	phone := n.open(map[string]*device.Memory{})
 	key, err := phone.ReadKey(t.Context(), Key{Key: invitation.Text(), Invited: true})
 	if err != nil {
+		fixture.WantCode(t, err, client.InvitationVoid)
 		return
 	}
 	fixture.Must(phone.Join(t.Context(), Joining{Key: key}))
