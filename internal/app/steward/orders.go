@@ -232,12 +232,28 @@ func (orders Orders) Expires() (last protocol.Time) {
 	return last
 }
 
-// Seen is the newest block that any of the orders names.
+// Seen has the latest place, and the latest time, that any of the orders names. A drafter can put them in different orders.
 func (orders Orders) Seen() (newest protocol.Point) {
 	for _, order := range orders {
-		if order.Seen.After(newest) {
-			newest = order.Seen
+		seen := order.Seen
+		if seen.Time = newest.Time; seen.After(newest) {
+			newest = seen
 		}
+		newest.Time = max(newest.Time, order.Seen.Time)
 	}
 	return newest
+}
+
+// checkSeen refuses orders that name a block which there has not been. The ledger would too, but only once a node had seen
+// their signatures. Those could not be withdrawn, and would be good when that block came, whatever was decided meanwhile.
+func (orders Orders) checkSeen(ctx context.Context, c *client.Client) error {
+	if !orders.Seen().After(c.Newest().Point()) {
+		return nil
+	}
+	newest, err := c.Recent(ctx)
+	if err == nil && orders.Seen().After(newest.Point()) {
+		err = protocol.Errorf("postdated", "the order claims to follow a block that there has not been, so it could undo later orders; "+
+			"your signature was not sent; have it drafted again")
+	}
+	return err
 }

@@ -349,6 +349,7 @@ const words = {
     inbox_full: (why) => `That cannot be proposed: ${why}.`,
     stewards_key: (why) => `Nothing has changed: ${why}.`,
     mixed_orders: (why) => `That file cannot be used: ${why}.`,
+    postdated: (why) => `That file cannot be used: ${why}.`,
     not_waiting: () => "It is too late: the order has been carried out or refused, or has expired.",
     unavailable: () => "The committee cannot be reached just now. Trying again is safe: an order is carried out once.",
     not_saved: () => "The browser could not save this. Free some space, and try again.",
