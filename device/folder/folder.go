@@ -46,9 +46,26 @@ type locker interface {
 	Unlock() error
 }
 
+// folderLock locks the folder itself, since a lock file that looks stale gets deleted while its holder is only paused.
+// It locks the file too, since on a network's file system only that shuts out other machines.
+type folderLock struct{ folder, file *flock.Flock }
+
+func (l folderLock) Lock() error {
+	if err := l.folder.Lock(); err != nil {
+		return err
+	}
+	if err := l.file.Lock(); err != nil {
+		return errors.Join(err, l.folder.Unlock())
+	}
+	return nil
+}
+
+func (l folderLock) Unlock() error { return errors.Join(l.file.Unlock(), l.folder.Unlock()) }
+
 // Open returns the storage in dir, which must exist by the time it is used.
 func Open(dir string) *Storage {
-	return &Storage{disk: osDisk(dir), lock: flock.New(filepath.Join(dir, lockName)), dir: dir}
+	lock := folderLock{flock.New(filepath.Clean(dir), flock.SetFlag(os.O_RDONLY)), flock.New(filepath.Join(dir, lockName))}
+	return &Storage{disk: osDisk(dir), lock: lock, dir: dir}
 }
 
 // History returns the lists for client.OpenHistory, in a folder beside the log of the device in dir.

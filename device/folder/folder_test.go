@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -176,4 +177,31 @@ func TestALaterLogIsNotTakenForATornOne(t *testing.T) {
 	_, err = read(Open(dir))
 	require.Equal(t, protocol.ErrNewer, err)
 	require.Equal(t, log, fixture.Must(os.ReadFile(path)))
+}
+
+// A command that is paused looks hung, and its lock stale. If another then went ahead, both would sign a payment with one number.
+func TestDeletingTheLockFileLetsNoSecondCommandIn(t *testing.T) {
+	dir := t.TempDir()
+	paused, second := Open(dir), Open(dir)
+	if _, _, err := paused.Lock(); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.Remove(filepath.Join(dir, lockName)); err != nil {
+		t.Fatal(err)
+	}
+	locked := make(chan error, 1)
+	go func() {
+		_, _, err := second.Lock()
+		locked <- err
+	}()
+	select {
+	case err := <-locked:
+		t.Fatalf("a second command got in while the first had the folder (%v)", err)
+	case <-time.After(300 * time.Millisecond):
+	}
+	paused.Unlock()
+	if err := <-locked; err != nil {
+		t.Fatal(err)
+	}
+	second.Unlock()
 }
