@@ -1,6 +1,7 @@
 package device
 
 import (
+	"math/rand/v2"
 	"runtime"
 	"testing"
 	"time"
@@ -128,4 +129,28 @@ func TestADeviceOnLinuxReadsTheMachinesUptime(t *testing.T) {
 	time.Sleep(5 * time.Millisecond)
 	passed, timed := d.config.Uptime().after(first)
 	require.Equal(t, runtime.GOOS == "linux", timed && passed > 0)
+}
+
+// What a grant's stopwatch is sure of is never taken back, so it must never be more than has passed.
+func TestTheUptimeSurvivesARestartAndNeverCountsTooMuch(t *testing.T) {
+	for seed := range uint64(8) {
+		_, p, other := newPair(t)
+		p.committee.Order(protocol.Action{Kind: protocol.SetLimit, Account: other.Account, Amount: 1000})
+		rng, asked := rand.New(rand.NewPCG(seed, 1)), map[uint64]time.Time{}
+		fixture.WantCode(t, p.Surrender(), protocol.OK)
+		for step := range 200 {
+			if rng.IntN(15) == 0 {
+				p.boot = rng.Uint64N(4) * uint64(step+1)
+			}
+			before, last := p.committee.Now(), p.LastRequest
+			for live(rng, p, other); last < p.LastRequest; last++ {
+				asked[last+1] = before
+			}
+			fixture.Must(p.Status())
+			require.Equal(t, p.core, p.backup().core, "seed %d, step %d", seed, step)
+			if p.Grant.Request != 0 {
+				require.LessOrEqual(t, p.Grant.Watch.Sure.Std(), p.committee.Now().Sub(asked[p.Grant.Request])+time.Second, "seed %d, step %d", seed, step)
+			}
+		}
+	}
 }

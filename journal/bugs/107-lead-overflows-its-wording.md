@@ -12,3 +12,5 @@ We kept the bound wide, because a recovery must be able to keep blocks that cloc
 **Tests.** `TestAnOrderToRecoverAllowsNoMoreLeadThanItSays`. The review's test ran a committee only if the order was accepted and read as before, so this one holds just those two conditions.
 
 **Cost.** A longer lead is now `malformed`.
+
+**Second reader.** Without the bound, its test failed. By reading, the sentence has no other number that can overflow, and neither the inbox nor the console takes an order to recover.

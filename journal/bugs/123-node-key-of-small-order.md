@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestACommitteeHasNoNodeWhoseKeyHasSmallOrder`.
 
 **Cost.** A point is decoded for each node whenever a committee is checked.
+
+**Second reader.** Without the check, its test failed. It is stricter than the review's.

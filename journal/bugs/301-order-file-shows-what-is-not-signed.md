@@ -12,3 +12,5 @@ and its signer read "set the limit … to 50.00".
 **Tests.** `TestAnOrdersFileShowsOnlyWhatIsSigned`, `TestASignerIsShownEveryFieldThatIsSignedAndNoOther`.
 
 **Cost.** None that we know of. A file that is signed again loses its unsigned fields.
+
+**Second reader.** With the fix taken out, the file's test failed as stated. An order's `seen`, which came later, was signed and not always shown: [360](360-postdated-order.md).

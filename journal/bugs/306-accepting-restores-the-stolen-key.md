@@ -12,3 +12,5 @@ The first sketch noted the key alone, which would have brought it back under a l
 **Tests.** `TestAcceptingAnInvitationDoesNotBringBackTheOldKey`.
 
 **Cost.** One empty file. The command must be run again with the same `--device` as well as the same `--new`.
+
+**Second reader.** With the fix taken out, its test failed as stated. By reading, the other commands that write a new key reuse a file only with its own order beside it.

@@ -16,3 +16,5 @@ A wallet that asked for a new sheet shows it only if it is the account's one dev
 A member who gives a steward's words as a recovery sheet has a key that the steward has seen, as with `account open`.
 
 `TestLong_ATillForStaffIsNeverGivenCredit` joined with the wrong button. It now demands the refusal, and then uses the other.
+
+**Second reader.** The first two tests passed with the fix taken out: the steward's orders named no block, so a later change had them refused. They now demand that her orders take effect and that the member gets `invitation_void`, and all three fail without the fix. Reading her other orders of steps found none that the member is not told of. The staff till's test is as strict as before.

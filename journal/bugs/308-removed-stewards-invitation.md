@@ -12,3 +12,5 @@ Voiding only what the steward had signed would not do: whoever drafts a file has
 **Tests.** `TestARemovedStewardCannotTakeAnAccount`, `TestAClerkWhoLeavesCannotTakeAnAccount`.
 
 **Cost.** Availability: members who had not yet accepted must each be invited again, even if a steward only changed keys. Such an order reads every account once. An account has one more flag in a checkpoint.
+
+**Second reader.** With the fix taken out, both tests failed as stated. By reading, an opening that the clerk drafts and enough stewards sign counts as theirs, so dismissing the clerk does not void it.

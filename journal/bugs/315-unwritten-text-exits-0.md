@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestAnAnswerInTextThatCannotBeWrittenIsAFailure`.
 
 **Cost.** None.
+
+**Second reader.** With the fix taken out, its test failed for each of its commands.

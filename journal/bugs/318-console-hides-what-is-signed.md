@@ -17,3 +17,5 @@ Also `TestEachChangeToANodeIsPutInWords`, `TestAnOrderToRecoverSaysWhatElseItCha
 `TestLong_AnApproverIsShownTheWebAddressesThatAHandoverChanges` and `TestLong_AnApproverIsShownWhetherAnOpeningIsByInvitation`.
 
 **Cost.** A handover takes four tables to show, and an import has a key on each row. The console reads the inbox once more for each order that it shows.
+
+**Second reader.** With the fix taken out, the tests of every field, of web addresses and of openings failed as stated. A handover, an import and a list of limits were opened in Chromium at three widths, which found [362](362-long-name-hides-an-orders-columns.md); see also [360](360-postdated-order.md).

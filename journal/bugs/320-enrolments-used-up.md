@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestLong_AMemberWhoHasUsedUpTheEnrolmentsIsNotToldToRetireADevice`.
 
 **Cost.** One more verdict in the protocol.
+
+**Second reader.** With the old verdict put back, its test failed as stated. The verdict's number agrees with the protocol's page.

@@ -12,3 +12,5 @@ A grant is counted from the later of its two dates, the ledger's and the device'
 **Tests.** `TestTheTimeOfAnUpdateEndsAnExpiredGrant`, `TestACertifiedTimeInAReceiptEndsAnExpiredGrant`, `TestACertifiedTimeInAReceiptShowsThatAnotherHasExpired`.
 
 **Cost.** A device's record has three more fields. A receipt that is news of the time saves them too.
+
+**Second reader.** With the fix taken out, all three tests failed as stated. By reading, a device whose date was far ahead when it won its grant, and that has no uptime, gets no floor until the ledger reaches that date. It cannot tell that from a stale block, so this belongs to [412](412-wrong-clocks.md).

@@ -17,3 +17,5 @@ A browser's steady clock starts again with each page, and may stop during sleep.
 `TestAcrossBootsAWrongClockNeitherLengthensNorShortensAGrant` and `TestInABrowserAWrongClockNeitherLengthensNorShortensAGrant` are expected to fail.
 
 **Cost.** The device's fixed record is about 100 bytes longer, and each write a byte or two. A virtual machine that is paused may not count the pause, so its grant ends late until it hears a certified time.
+
+**Second reader.** Without the uptime, the tests within one boot failed as stated. `TestTheUptimeSurvivesARestartAndNeverCountsTooMuch` is new: over 150 seeds of reboots, set clocks and receipts, a restart agreed and no grant was counted older than it was. It keeps eight.

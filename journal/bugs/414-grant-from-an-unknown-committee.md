@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestAGrantFromAnUnknownCommitteeMakesNoBadReceipts`.
 
 **Cost.** None.
+
+**Second reader.** With the fix taken out, its test failed as stated. `soak --seed 7100031` was run once with the fix, on a busy machine, and kept every promise over 14,551 spends and 6 faults.

@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestARecordWhoseGrantIsOutsideItsLogIsRefused`. The fuzzer's input passed with the fix, but is not kept: the record's layout has changed since, so it would no longer reach the check.
 
 **Cost.** None.
+
+**Second reader.** Without the check, its test failed. `FuzzLoad` found nothing in 180,000 runs. By reading, trimming never drops a grant's entry, so no honest device is refused.

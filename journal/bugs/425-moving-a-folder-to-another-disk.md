@@ -12,3 +12,5 @@ Only a new command that does the moving itself could mend it.
 **Tests.** `TestAFolderThatIsMovedToAnotherDiskGoesOnPaying`, which is expected to fail.
 
 **Cost.** The member retires the device and adds a new one.
+
+**Second reader.** The argument holds. Looking for the original at its old path would not do either: an old backup that is restored after the original was lost looks the same, and would fork the log.
