@@ -55,6 +55,13 @@ func (by Signer) cell() cell {
 	return signerSetting.of(uint32(by.Account), uint32(by.Device))
 }
 
+// farCell is what those of them also rest on that may once have expired too far ahead, and so had a smaller quota.
+func (by Signer) farCell() cell {
+	c := by.cell()
+	c[len(c)-1]++
+	return c
+}
+
 // A mark says when a cell was last decided. That of a name also says what was done under it, if anything was.
 type mark struct {
 	cell    cell
@@ -176,7 +183,11 @@ func (l *Ledger) isAhead(o *protocol.Order) bool {
 }
 
 func (l *Ledger) isSuperseded(o *protocol.Order, by Signer) bool {
-	return slices.ContainsFunc(restsOn(&o.Action, by), func(c cell) bool { return l.markOf(c).at.After(o.Seen) })
+	cells := restsOn(&o.Action, by)
+	if o.Expires > o.Seen.Time.Add(protocol.MaxOrderLife) {
+		cells = append(cells, by.farCell())
+	}
+	return slices.ContainsFunc(cells, func(c cell) bool { return l.markOf(c).at.After(o.Seen) })
 }
 
 // wasDone reports whether all that an action asks for has been done under its name, and still holds.

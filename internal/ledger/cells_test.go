@@ -110,6 +110,20 @@ func TestARefusalVoidsAnEarlierTry(t *testing.T) {
 	equal(t, w.order(pay).Code, p.OK)
 }
 
+func TestAnOrderThatWasTooFarAheadForTheQuotaStaysRefused(t *testing.T) {
+	w := newWorld(t)
+	ada := w.open(1000, 0)
+	for range 128 {
+		equal(t, w.order(p.Action{Kind: p.Resume, Account: ada.id}, ada.recovery).Code, p.OK)
+	}
+	pause := p.Action{Kind: p.Pause, Account: ada.id}
+	far, near := coop.OrderAfter(w.Point(), pause, w.now.Add(31*day), ada.recovery), w.held(pause, ada.recovery)
+	equal(t, w.apply(far).Code, p.TooManyOrders)
+	w.wait(2 * day)
+	equal(t, w.apply(far).Code, p.Superseded)
+	equal(t, w.apply(near).Code, p.OK)
+}
+
 func TestANodeThatIsBehindAnOrderDoesNotRefuseItsKey(t *testing.T) {
 	w := newWorld(t)
 	ada := w.open(1000, 0)

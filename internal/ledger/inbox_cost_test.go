@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -83,10 +84,10 @@ func TestLong_OneStewardCannotFreeHerRoomInTheInboxHourly(t *testing.T) {
 			sent += len(block[i])
 		}
 		r := w.Apply(w.Height()+1, w.now, verify(t, block))
-		if code := r.Results[len(block)-1].Code; code == p.OK {
+		if first := slices.IndexFunc(r.Results, func(r p.Result) bool { return r.Code != p.OK }); first < 0 {
 			fitted++
-		} else {
-			equal(t, code, p.InboxFull)
+		} else { // That refusal supersedes the rest of the block.
+			equal(t, r.Results[first].Code, p.InboxFull)
 		}
 		for range 121 { // heartbeats
 			w.now += 30_000

@@ -119,7 +119,13 @@ func (l *Ledger) forgetOrders() {
 	l.sweepAt = l.now.Add(sweepEvery)
 	for _, o := range l.orders {
 		// A key that may have been refused for its quota is about to have room. Those refusals must stay final.
-		if o.expires < l.now && o.by != (Signer{}) && l.ordersBy[o.by] >= maxFarOrders {
+		if o.expires >= l.now {
+			continue
+		}
+		if l.ordersBy[o.by] >= maxFarOrders && o.by != (Signer{}) {
+			l.mark(o.by.farCell())
+		}
+		if !l.canRemember(o.by, &protocol.Action{}, false) {
 			l.mark(o.by.cell())
 		}
 	}

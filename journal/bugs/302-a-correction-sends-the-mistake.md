@@ -42,6 +42,7 @@ since a key file alone may be an old, stolen one. The console still leads a form
 | `TestLong_TwoOrdersForTheSameMonthNowChargeItOnce` | It asked for a warning. Now the second order must charge nothing. |
 | `TestDuesPayForALeaversDebtAndForACheatedPayee`, a line of `leavers.txt`, and the lab's market | The same `make_good` again is `repeated`, and pays nothing. Another amount is still `not_owed`. |
 | `TestAnOutsiderAuditsWithOnlyTheCharter`, which changes the secret twice running | It gives `--again`. |
+| `TestLong_OneStewardCannotFreeHerRoomInTheInboxHourly` | The first refusal in a block must be `inbox_full`, and not the last, which that supersedes. |
 | `TestEveryVerdictCrossesTheWireAndExplainsItself` | `repeated` is no error. |
 | The simulation, and the stories | Each opening has its own recovery key. The order that is given to each node alone opens an account, since seven that set one limit would supersede each other. |
 

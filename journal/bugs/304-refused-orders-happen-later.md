@@ -13,7 +13,9 @@ A node that has not reached the block that an order names says `unavailable`, an
 `node_not_ready` is the nodes' word, and not the ledger's. A direct command follows it with `keep_committee`, which voids the change. A file or a proposal is meant to be tried again, and one steward must not have a veto,
 so there the command no longer calls it a refusal: it says that the order may yet take effect.
 
-**Tests.** `TestLong_ALowerThresholdDoesNotReviveADeclinedProposal`, `TestLong_AnOpeningThatTheClerkWasRefusedIsNotCarriedOutLater`, `TestLong_ARecoveryKeyIsNotDeletedWhileItsOrderMayTakeEffect`,
+At first the sweep voided the orders of any key that had 128 remembered, which a busy steward met each hour: `TestLong_OneStewardCannotFillThePastWithCopiesOfTheInbox` failed. Now it does so only for a quota that is full.
+
+**Tests.** `TestAnOrderThatWasTooFarAheadForTheQuotaStaysRefused`, `TestLong_ALowerThresholdDoesNotReviveADeclinedProposal`, `TestLong_AnOpeningThatTheClerkWasRefusedIsNotCarriedOutLater`, `TestLong_ARecoveryKeyIsNotDeletedWhileItsOrderMayTakeEffect`,
 `TestLong_AChangeOfCommitteeThatWasRefusedIsNotMadeLater`, `TestAnOrderRefusedAsTooManyIsNotCarriedOutLater`, `TestARefusalVoidsAnEarlierTry`, `TestANodeThatIsBehindAnOrderDoesNotRefuseItsKey`,
 `TestAnImportThatAChangeOfStewardsCutsShortIsFinishedAndOpensNothingTwice`. The fifth and sixth were seen to fail with the rule switched off.
 
