@@ -19,3 +19,6 @@ The machine had 32 cores, and was busy with other work throughout.
 | a later draft | protocol 8100013 110 | Did not start: orders had gained a field that the check did not send. |
 | 4f4edc1 | commands 8100015 60 | Held. |
 | 4f4edc1 | protocol 8100015 130, with `member_floods,wrong_clocks,new_committee,steward_floods` | Held, but ended with status 2, since one doctoring did not expect accounts that open later. With that mended, the same record held and all 69 doctorings that applied were caught. |
+| 5a9f1d6 | protocol 8100016 500 | Broke `right_dues`, by [a fault of the check](bugs/610-check-charged-accounts-before-they-opened.md). Nothing else broke. |
+| 5a9f1d6 | protocol 8100017 `restore_7`, 8100018 `wipe_3`, 8100020 `lose_engine_7`, each 12 and not doctored | Held. |
+| 5a9f1d6 | protocol 8100019 12 `snapshots_7_together`, not doctored | Broke `never_framed` and four more, all for one device: [the specification was incomplete](bugs/611-specification-gets-a-device-barred-after-a-loss.md). With the check's client mended, the same seed held. |
