@@ -63,7 +63,7 @@ the archive and fetches the rest from its peers before it votes or answers.
 Make sure that the old machine is off: two nodes with one key count as a liar.`,
 		Args: cobra.NoArgs,
 		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) {
-			return copyNode(cmd.Context(), from, to, false)
+			return copyFolder(cmd.Context(), from, to, false, true)
 		}),
 	}
 	cmd.Flags().StringVar(&from, "from", "", "the backup's folder")
@@ -72,9 +72,13 @@ Make sure that the old machine is off: two nodes with one key count as a liar.`,
 	return cmd
 }
 
-// copyNode both backs up and restores, because a backup is itself a node's folder. The record of the node's last vote
-// is left out on purpose: with an old one, the node could contradict votes that it has since signed.
 func copyNode(ctx context.Context, from, to string, noKey bool) (cli.Result, error) {
+	return copyFolder(ctx, from, to, noKey, false)
+}
+
+// copyFolder both backs up and restores, because a backup is itself a node's folder. The record of the node's last vote
+// is left out on purpose: with an old one, the node could contradict votes that it has since signed.
+func copyFolder(ctx context.Context, from, to string, noKey, restoring bool) (cli.Result, error) {
 	source, err := home.Open(from)
 	if err != nil {
 		return nil, err
@@ -88,6 +92,9 @@ func copyNode(ctx context.Context, from, to string, noKey bool) (cli.Result, err
 		return nil, err
 	}
 	height, err := store.Copy(ctx, disk.OS, source.StoreDir(), target.StoreDir(), func(epoch uint32) error {
+		if restoring { // Its peers give a node the handovers that it lacks.
+			epoch = 0
+		}
 		return membership.CopyHandovers(source, target, epoch) // A block cannot be replayed without its epoch's.
 	})
 	if err != nil {

@@ -101,3 +101,19 @@ func TestABackupThatCannotBeBroughtUpToDateSaysSo(t *testing.T) {
 		})
 	}
 }
+
+// The backup may have the last copy of the key and of the archive. Its handovers can be had again from any peer.
+func TestABackupWhoseHandoversAreDamagedCanBeRestored(t *testing.T) {
+	node, handOver := nodeWithHandovers(t)
+	backup, restored := home.At(filepath.Join(t.TempDir(), "backup")), home.At(filepath.Join(t.TempDir(), "restored"))
+	handOver()
+	saved := fixture.Must(copyNode(t.Context(), node.Dir, backup.Dir, false)).(copied)
+	require.NoError(t, os.Truncate(backup.HandoversFile(), 20))
+
+	restore := restoreCommand()
+	restore.SetArgs([]string{"--from", backup.Dir, "--dir", restored.Dir})
+	require.NoError(t, restore.ExecuteContext(t.Context()))
+	archive := fixture.Must(store.Open(restored.StoreDir(), store.Options{}))
+	defer archive.Close()
+	require.Equal(t, saved.Height, archive.Height())
+}
