@@ -67,14 +67,29 @@ what the archive gives. It needs no secret key, and changes nothing.`,
 	return cmd
 }
 
+var errOtherHistory = errors.New("the folder's handovers are not those beside the charter")
+
+// withSaved returns the longer of the auditor's roster and the folder's, which must agree as far as both go.
+func withSaved(trusted *protocol.Roster, folder *home.Home) (*protocol.Roster, error) {
+	saved, err := membership.FollowSaved(trusted.Until(0), folder)
+	if err != nil {
+		return nil, err
+	}
+	if shared := min(trusted.Epoch(), saved.Epoch()); trusted.EpochID(shared) != saved.EpochID(shared) {
+		return nil, errOtherHistory
+	} else if trusted.Epoch() > shared {
+		return trusted, nil
+	}
+	return saved, nil
+}
+
 func audit(ctx context.Context, folder *home.Home, charter string) (cli.Result, error) {
 	roster, err := cli.ReadCharter(cmp.Or(charter, folder.CharterFile()))
 	if err != nil {
 		return nil, err
 	}
 	r := audited{Ledger: roster.Ledger, ownCharter: charter != ""}
-	// The folder is judged by its own handovers. Those beside the charter may go further, or not as far.
-	if roster, err = membership.FollowSaved(roster.Until(0), folder); err == nil {
+	if roster, err = withSaved(roster, folder); err == nil {
 		r.Findings, err = store.Audit(ctx, disk.OS, folder.StoreDir(), roster, roster.BlockVerifier)
 	}
 	if err == nil && r.Certified == 0 {
@@ -89,6 +104,9 @@ func audit(ctx context.Context, folder *home.Home, charter string) (cli.Result, 
 	advice := "a running node mends damage from its peers"
 	if claimed, _ := folder.Roster(); claimed != nil && claimed.Ledger != r.Ledger {
 		advice = "the folder's own charter is another ledger's"
+	}
+	if errors.Is(err, errOtherHistory) {
+		advice = "one of the two was lost in a rollback, or signed with a former committee's keys"
 	}
 	r.Error = &protocol.Error{Code: auditFailed, Message: fmt.Sprintf("%v; %s", err, advice)}
 	return r, r.Error

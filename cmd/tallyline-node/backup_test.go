@@ -8,9 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
@@ -116,4 +118,37 @@ func TestABackupWhoseHandoversAreDamagedCanBeRestored(t *testing.T) {
 	archive := fixture.Must(store.Open(restored.StoreDir(), store.Options{}))
 	defer archive.Close()
 	require.Equal(t, saved.Height, archive.Height())
+}
+
+// The auditor's charter has the true handovers beside it. The folder's were lost in a rollback, or signed with old keys.
+func TestAnAuditFailsIfTheAuditorsHandoversAreOfAnotherHistory(t *testing.T) {
+	coop := fixture.New("backup", 4)
+	other := protocol.Confirmation{Result: protocol.Result{Committee: coop.Committee().Next()}}
+	other.Certificate = coop.Certify(protocol.Outcome{Height: 1, Results: other.Path.Root(other.Result.Leaf())}, 3)
+	node, handOver := nodeWithHandovers(t)
+	handOver()
+	early, charter := home.At(filepath.Join(t.TempDir(), "early")), filepath.Join(t.TempDir(), "charter.json")
+	fixture.Must(copyNode(t.Context(), node.Dir, early.Dir, true))
+	handOver()
+	require.NoError(t, home.WriteJSON(charter, coop.Charter))
+	auditBy := func(known *protocol.Roster, folder *home.Home) error {
+		require.NoError(t, os.WriteFile(charter+cli.HandoversSuffix, known.HandoversText(), 0o600))
+		_, err := audit(t.Context(), folder, charter)
+		return err
+	}
+	require.NoError(t, auditBy(fixture.Must(membership.LoadRoster(early)), node), "the auditor knows fewer")
+	require.NoError(t, auditBy(fixture.Must(membership.LoadRoster(node)), early), "the auditor knows more")
+	require.Equal(t, auditFailed, protocol.CodeOf(auditBy(fixture.Must(coop.Follow(other)), node)))
+
+	// This history has no handover at all, and goes on past the height at which its epoch ended.
+	node, _ = nodeWithHandovers(t)
+	l, archive := ledger.New(coop.Charter), fixture.Must(store.Open(node.StoreDir(), store.Options{}))
+	for range 2 {
+		applied := l.Apply(l.Height()+1, fixture.Founded, nil)
+		require.NoError(t, archive.Append(&applied.Block, nil))
+		require.NoError(t, archive.Certify(new(coop.Certify(applied.Outcome, 3)), true))
+	}
+	require.NoError(t, archive.Close())
+	require.NoError(t, auditBy(coop.Roster, node))
+	require.Equal(t, auditFailed, protocol.CodeOf(auditBy(fixture.Must(coop.Follow(other)), node)))
 }
