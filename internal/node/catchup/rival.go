@@ -12,6 +12,8 @@ import (
 //
 // It returns the roster up to a rival handover, or nil. No more than f of the newest committee may follow all of this
 // roster, and more than f nodes of one committee must follow the rival: of any since that epoch, or of one of also.
+// If this roster has accepted a loss since the two part, the rival is probably what was lost. Then only the newest
+// committee counts, since an earlier one may have been smaller, or have given its keys away.
 func (p *Peers) Rival(ctx context.Context, roster *protocol.Roster, epoch uint32, also ...*protocol.Committee) *protocol.Roster {
 	followers, rivals, agreeing := map[protocol.Hash][]protocol.PublicKey{}, []*protocol.Roster(nil), 0
 	for from, handovers := range p.askAll(ctx, TopicHandovers, uint64(epoch)) {
@@ -30,7 +32,11 @@ func (p *Peers) Rival(ctx context.Context, roster *protocol.Roster, epoch uint32
 	}
 	for _, rival := range rivals {
 		keys := followers[rival.EpochID(rival.Epoch())]
-		if slices.ContainsFunc(committees, func(c *protocol.Committee) bool { return includeAnHonestNode(keys, c) }) {
+		witnesses := committees
+		if roster.LossAcceptedSince(rival.Epoch() - 1) {
+			witnesses = []*protocol.Committee{roster.Committee()}
+		}
+		if slices.ContainsFunc(witnesses, func(c *protocol.Committee) bool { return includeAnHonestNode(keys, c) }) {
 			return rival
 		}
 	}
