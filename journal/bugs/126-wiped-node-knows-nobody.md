@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** All that it knew of later committees was in `data/`.
 
-**Fix.** Whenever it has caught up, a node notes its committee's keys and addresses in `peers.json`, beside `data/`. After a start they are its peers too, until it has caught up again. The file says only whom to ask.
+**Fix.** Whenever it has caught up, a node notes its committee's keys and addresses in `peers.json`, beside `data/`. After a start they are its peers too, until it has caught up with their epoch. The file says only whom to ask.
 
 **Test.** `TestANodeWithAnEmptyDataFolderComesBackAfterTheChartersNodesHaveGone`, in `e2e`.
 

@@ -36,18 +36,19 @@ func (f *formerPeers) committee() *protocol.Committee {
 	return committee
 }
 
-// addFormerPeers adds them to the peers of a node that has not yet caught up. The later epoch's address counts.
+// addFormerPeers adds them to the node's peers. Until it has caught up, the later epoch's address counts.
 func (m *Membership) addFormerPeers(addresses map[peer.ID]string, epoch uint32) {
 	if former := m.former.Load(); former != nil {
 		for _, node := range former.Nodes {
-			if id := peer.ID(node.Key); former.Epoch > epoch || addresses[id] == "" {
+			if id := peer.ID(node.Key); former.Epoch > epoch && !m.caughtUp.Load() || addresses[id] == "" {
 				addresses[id] = m.dialled(node.Peer)
 			}
 		}
 	}
 }
 
-// NoteCaughtUp remembers the present committee, in place of the former one.
+// NoteCaughtUp remembers the present committee, in place of the former one. If that was of a later epoch, its nodes
+// stay peers: they may be the only ones who know that this epoch is over.
 func (m *Membership) NoteCaughtUp() {
 	m.following <- struct{}{}
 	defer func() { <-m.following }()
@@ -56,7 +57,12 @@ func (m *Membership) NoteCaughtUp() {
 	for _, node := range roster.Committee().Nodes {
 		present.Nodes = append(present.Nodes, formerPeer{node.Key, node.Peer})
 	}
-	if former := m.former.Swap(nil); former != nil && !reflect.DeepEqual(former, present) {
+	former, first := m.former.Load(), !m.caughtUp.Swap(true)
+	later := former != nil && former.Epoch > present.Epoch
+	if !later {
+		m.former.Store(nil)
+	}
+	if former != nil && (first || !later) && !reflect.DeepEqual(former, present) {
 		m.linkPeers()
 	}
 	if present.Epoch == 0 || reflect.DeepEqual(loadFormerPeers(m.home), present) { // The charter names the first.

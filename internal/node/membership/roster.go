@@ -35,8 +35,9 @@ type Membership struct {
 	log     *slog.Logger
 
 	roster    atomic.Pointer[protocol.Roster]
-	former    atomic.Pointer[formerPeers] // nil once the node has caught up
-	following chan struct{}               // one goroutine at a time changes the roster
+	former    atomic.Pointer[formerPeers] // nil once the node has caught up with their epoch
+	caughtUp  atomic.Bool
+	following chan struct{} // one goroutine at a time changes the roster
 
 	// Set by Connect.
 	mesh   *peer.Mesh
