@@ -14,6 +14,7 @@ func TestLong_AChosenReportHoldsTheLedgerNoLongerThanOthers(t *testing.T) {
 	a, other := w.open(1_000_000_00, 1), w.open(100, 1)
 	d, old := a.phones[0], w.Height()
 	for range 16000 {
+		w.now = w.now.Add(5000) // which keeps the device within its budget of bytes
 		d.sync(1000)
 		d.pay(other, 1)
 	}

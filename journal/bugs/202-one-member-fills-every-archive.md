@@ -21,3 +21,5 @@ By arithmetic, an account's commands come to at most about 1,230 bytes a second,
 The first waits longer before it measures, if the burst is not yet spent. The second allowed 1.1 MB a second in the review; it now allows the burst, the planned rate and 100 bytes a block. Five lines of `devices.txt` now say that a lost device's sync is not archived.
 
 **Cost.** A log of over 2 MiB, which is 40,000 spends or more, is confirmed at 11 MB a day beyond that. A device can keep up about 30,000 small syncs a day. A new verdict, and the checkpoint's format. We did not measure the sync's wait.
+
+`TestLong_AChosenReportHoldsTheLedgerNoLongerThanOthers` made its 16,000 syncs at one instant, which the budget refuses. They are now five seconds apart; their number and the test's limit are unchanged.
