@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** Surrendering and retiring no longer count.
 
-**Tests.** `go test ./lab/story -args -first 4100458 -seeds 1` passes.
+**Tests.** `TestTheModelJudgesRightlyTheStoriesThatMisledIt` plays story 4100458.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Status: fixed
 
 **A second reader** checked it. A device that never forked is judged as before. For one that did, the same demand is made, of the spends that really precede the entry.
 
-**Tests.** `go test ./lab/story -args -first 9205272 -seeds 1` passes.
+**Tests.** `TestTheModelJudgesRightlyTheStoriesThatMisledIt` plays story 9205272.
 
 **Cost.** None.
