@@ -115,7 +115,12 @@ func (w *Wallet) Join(_ context.Context, j Joining) (None, error) {
 func (w *Wallet) finishJoining(ctx context.Context, c *client.Client, plan joining) error {
 	err := w.enrol(ctx, c, plan)
 	if err == nil && !plan.Invitation.Invited {
-		err = w.keepRecoveryKey("")
+		err = w.notebook.Edit(func(b *notebook) error {
+			if b.Joining == nil { // another tab has finished, so any key that is kept now is a new sheet's
+				return nil
+			}
+			return w.keepRecoveryKey("")
+		})
 	}
 	code := protocol.CodeOf(err)
 	refused := code == protocol.NotAllowed || code == client.InvitationVoid || code == protocol.UnknownAccount || code == protocol.TooManyDevices || code == protocol.TooManyEnrolments || code == protocol.UnknownDevice

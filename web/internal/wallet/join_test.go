@@ -72,3 +72,33 @@ func TestNoNewSheetIsShownForAnInvitationThatAStewardTookFirst(t *testing.T) {
 	_, err := phone.NewSheet(t.Context(), Key{Key: invitation.Text(), Invited: true})
 	fixture.WantCode(t, err, client.InvitationVoid)
 }
+
+// A tab is frozen as it begins to finish joining, and another finishes. It thaws while the wallet holds a new sheet that is not yet on paper.
+func TestATabThatFinishesJoiningLateErasesNoNewRecoveryKey(t *testing.T) {
+	n, ctx := newTown(t), t.Context()
+	phone := n.start(n.account())
+	var thaw func()
+	frozen := phone.config
+	frozen.Storage = func(name string) device.Storage {
+		return turn{phone.config.Storage(name), func() {
+			if meanwhile := thaw; meanwhile != nil && name == RecoveryList {
+				thaw = nil
+				meanwhile()
+			}
+		}}
+	}
+	tab := fixture.Must(Open(frozen))
+	thaw = func() {
+		invitation := protocol.NewRecoveryKey(phone.sync().Account)
+		n.Order(protocol.Action{Kind: protocol.Invite, Account: invitation.Account, Key: invitation.Public()})
+		fixture.Must(phone.NewSheet(ctx, Key{Key: invitation.Text(), Invited: true}))
+		fixture.Must(phone.Sync(ctx, SyncWish{Read: true}))
+		require.Equal(t, PhaseSheet, phone.view().Phase)
+	}
+	fixture.Must(tab.Sync(ctx, SyncWish{}))
+
+	key, err := protocol.ParseRecoveryKey(fixture.Must(phone.RecoveryKey(ctx, None{})))
+	require.NoError(t, err, "the only copy of the account's recovery key is gone")
+	require.Equal(t, phone.funds().Recovery, key.Public())
+	require.Equal(t, PhaseSheet, phone.view().Phase)
+}
