@@ -75,6 +75,10 @@ func (m *receipt) fate(roster *protocol.Roster) device.Received {
 	case !m.displaced() && m.Forged(roster):
 		r.Progress, r.Why = device.Refused, device.Forged
 	}
+	// The ledger's verdict is on the device. Only the grant says whose that is, so a forged one must not get its account called a cheat.
+	if r.Progress == device.Refused && r.Why != protocol.UnknownDevice && m.Forged(roster) {
+		r.Why = device.Forged
+	}
 	return r
 }
 

@@ -168,8 +168,8 @@ func TestABackupThatMissedOneSyncHasItsGrantRenewed(t *testing.T) {
 }
 
 func TestAGrantThatAMemberForgesForItsOwnKeyIsFoundOutWithSignal(t *testing.T) {
-	// The committee that it names may have come to be. If not, no secret opens the tail.
-	for handovers, why := range []protocol.Code{protocol.BadTail, device.Forged} {
+	// The committee that it names may have come to be. If not, no secret opens the tail, which bars the device.
+	for handovers, barred := range []protocol.Code{protocol.BadTail, protocol.OK} {
 		n := newNetwork(t)
 		shop, cheat := n.newMember(0), n.newMember(1)
 		r, id := fixture.Must(device.ParseReceipt(cheat.pay(shop, 1))), cheat.Identity()
@@ -183,8 +183,11 @@ func TestAGrantThatAMemberForgesForItsOwnKeyIsFoundOutWithSignal(t *testing.T) {
 		r.Payment.Epoch = 1
 		r.Payment.Sign(n.Founding.Ledger, id.Key)
 		fixture.WantCode(t, fixture.Must(shop.Receive(device.FormatReceipt(r))).Doubt(), protocol.UnknownCommittee)
-		if s := shop.backup().settle(true); len(s.Refused) != 1 || s.Refused[0].Why != why {
+		if s := shop.backup().settle(true); len(s.Refused) != 1 || s.Refused[0].Why != device.Forged {
 			t.Fatalf("%+v", s)
+		}
+		if got := n.Account(cheat.account()).Devices[0].Barred; got != barred {
+			t.Fatalf("the cheat's device is barred as %q, want %q", got, barred)
 		}
 	}
 }
