@@ -204,3 +204,19 @@ func TestLong_SettingTheClockBackDoesNotKeepAWalletFromLocking(t *testing.T) {
 		ada.See("Your devices")
 	}
 }
+
+// The tab is really frozen, for longer than the two clocks may disagree.
+func TestLong_AShortVisitToAnotherAppLocksNothing(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada Thorne", 400_00)
+	ada.setPIN("2468")
+	ada.Eval(`() => void (location.hash = "home")`)
+	ada.draft(c.OpenAccount("Ferry", 0).Account, "3.00", "")
+	ada.Eval(`() => document.addEventListener("visibilitychange", () => (window.cameBack = !document.hidden))`)
+	require.NoError(t, ada.Freeze())
+	time.Sleep(5 * time.Second)
+	require.NoError(t, ada.Thaw())
+	ada.Until("the same page to come back into view", `() => window.cameBack`)
+	ada.Press("Pay 3.00")
+	ada.See("Let them scan this receipt")
+}
