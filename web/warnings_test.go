@@ -43,6 +43,16 @@ func TestLong_TheMemberAndTheStewardsSeeThatPayeesAreWaiting(t *testing.T) {
 	d.Inspect("console-owing")
 	d.Press("Cheating")
 	d.See("Ada Thorne", "Its payees are waiting for 35.00")
+
+	// Once the tablet is lost, free credit is not enough. Stewards who have only the console can still get the mill paid.
+	c.Order(protocol.Action{Kind: protocol.ReportLost, Account: ada.key.Account, Device: tablet.Identity().Device})
+	c.Order(protocol.Action{Kind: protocol.SetLimit, Account: ada.key.Account, Amount: 500_00})
+	require.Empty(t, fixture.Must(c.Client.Settle(t.Context(), till, true)).Paid)
+	d.Press("Ada Thorne")
+	d.Type("Amount to let through", "35")
+	d.Press("Honour")
+	d.carryOut("pay up to 35.00 of the payments that wait")
+	require.Len(t, fixture.Must(c.Client.Settle(t.Context(), till, true)).Paid, 1)
 }
 
 // suppose has the screens show a state, whatever the wallet's program says from now on.

@@ -25,5 +25,5 @@ These held the old rule, and now hold the new:
 - Three tests of the deadline went: `TestEachReleasedGrantHasItsOwnTime`, `TestASpendThatCameInTimeIsOwedForAsLongAsItIsShownWhateverIsOrdered` and `TestAReleaseEndsWithItsClaimWindowAndTheStewardsSeeWhoOwes`.
 - The stories let a stopped key's spend wait. At their end the stewards honour all that is owed, and neither an order nor lateness excuses anything. A lost device that was never copied must have nothing left to draw.
 
-**Cost.** If a backup that does not know what it is gives a grant back, and the device is then lost or retired, its payees wait until somebody honours them. Only the command line gives that order.
+**Cost.** If a backup that does not know what it is gives a grant back, and the device is then lost or retired, its payees wait until somebody honours them. The console and the command line give that order.
 A new order, a new flag in a sync, and the checkpoint's format.

@@ -56,7 +56,10 @@ function devices({ account, devices, time }) {
     ),
   ];
   const order = (label, kind, { device }) => action(label, () => draft({ kind, account, device }), ".plain");
-  const orders = (d) => !d.lost && [!d.main && !d.barred && order(words.makeMain, "set_main", d), order(words.reportLost, "report_lost", d)];
+  const orders = (d) => [
+    !d.lost && [!d.main && !d.barred && order(words.makeMain, "set_main", d), order(words.reportLost, "report_lost", d)],
+    d.owed && [h("p.small.soft", {}, words.aboutHonour), amountForm({ kind: "honour", account, device: d.device }, words.toHonour, words.honour, d.owed)],
+  ];
   return table([[words.deviceColumn, name], [words.carries, (d) => money(d.escrow), ".number"], [t.state, state], ["", orders]], devices);
 }
 
