@@ -162,3 +162,28 @@ func TestAMembersOrderCannotBePaddedWithSignatures(t *testing.T) {
 	equal(t, w.order(p.Action{Kind: p.Pause, Account: ada.id}, keys...).Code, p.NotAllowed)
 	require.Empty(t, w.last.Block.Commands)
 }
+
+// A refused order is archived too, and one that soon expires would soon leave room for the next.
+func TestLong_OneStewardsLargeOrdersCannotFillEveryArchive(t *testing.T) {
+	const hours = 4
+	w, eve := newWorld(t), coop.Stewards[2]
+	raw := signed(p.NewOrder(openings(p.MaxOpenings, 1), w.now), eve)
+	var archived int
+	for range hours {
+		for full := false; !full; {
+			var block [][]byte
+			for range 128 {
+				block = append(block, w.lonePropose(raw, p.ShortHash{}))
+			}
+			a := w.Apply(w.Height()+1, w.now, verify(t, block))
+			archived, full = archived+len(a.Block.Commands), len(a.Block.Commands) == 0
+		}
+		w.now = w.now.Add(hour + 1000)
+		w.Apply(w.Height()+1, w.now, nil)
+		w.restart()
+	}
+	require.Equal(t, 4096, archived, "orders of %d bytes", len(raw))
+	w.now = w.now.Add(day)
+	w.Apply(w.Height()+1, w.now, nil)
+	equal(t, w.Apply(w.Height()+1, w.now, verify(t, [][]byte{w.lonePropose(raw, p.ShortHash{})})).Results[0].Code, p.OrderExpired)
+}

@@ -204,7 +204,7 @@ func (l *Ledger) run(time protocol.Time, commands []*protocol.Verified) (idle []
 
 func (l *Ledger) execute(v *protocol.Verified) (result protocol.Result, changed bool) {
 	if v.Order != nil {
-		return l.order(v.Order)
+		return l.order(v.Order, len(v.Raw))
 	}
 	if l.AdmitDevice(v.Device, v.Key) != nil {
 		return protocol.Result{Code: protocol.UnknownDevice}, false

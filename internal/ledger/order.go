@@ -34,7 +34,7 @@ type Signer struct {
 	officer    protocol.ShortHash // of the key, if it is the clerk's or one steward's
 }
 
-func (l *Ledger) order(o *protocol.Order) (result protocol.Result, changed bool) {
+func (l *Ledger) order(o *protocol.Order, size int) (result protocol.Result, changed bool) {
 	id := o.ID(l.id)
 	if done, ok := l.answered(id, o); ok {
 		return protocol.Result{Code: done.code, Account: done.account, Device: done.device}, false
@@ -67,6 +67,9 @@ func (l *Ledger) order(o *protocol.Order) (result protocol.Result, changed bool)
 		result = l.carryOut(o, by)
 	}
 	done := doneOrder{id, o.Expires, result.Code, result.Account, result.Device, by}
+	if by.officer != (protocol.ShortHash{}) { // It may be large, so it keeps its place in the quota for a second a byte.
+		done.expires = max(done.expires, l.now.Add(protocol.Period(size)*1000))
+	}
 	if l.rememberOrder(done); done.bindsStewards(o) {
 		l.decide(id, o, result)
 	}
