@@ -237,10 +237,18 @@ func (l *Ledger) setMain(a allowedAction) protocol.Result {
 // replaceRecovery changes the recovery key, and resets its quotas of orders and enrolments, since a thief may have
 // used them up. When a key replaces itself, they are reset only once until the stewards next replace it. Otherwise
 // a member could reset them without end.
+//
+// A reset also takes back all that was honoured. A thief may have passed the account's credit through one device
+// after another, and left each of them able to draw it.
 func (l *Ledger) replaceRecovery(id protocol.AccountID, key protocol.PublicKey, byStewards bool) {
 	a := l.editAccount(id)
 	if a.recovery, a.invitedUntil = key, 0; byStewards || !a.selfReset {
 		a.generation, a.enrolments, a.selfReset = a.generation+1, 0, !byStewards
+		for n, d := range l.devicesOf(id) {
+			if d.honoured > 0 {
+				l.editDevice(n).honoured = 0
+			}
+		}
 	}
 }
 

@@ -160,3 +160,47 @@ func TestALeaverWhoGaveBackFiveGrantsIsPaidOutInFull(t *testing.T) {
 	equal(t, w.view(ada.id).Free, 500_00)
 	equal(t, w.order(p.Action{Kind: p.PayOut, Account: ada.id, To: buyer.id, Amount: 500_00}).Code, p.OK)
 }
+
+// A thief with the recovery key passes the account's credit through one device after another, and leaves each able to draw it.
+func TestAThiefsOldDevicesDrawNothingOnceTheRecoveryKeyIsReplaced(t *testing.T) {
+	for _, how := range []string{"as a copy", "by honouring"} {
+		for _, remedy := range []p.ActionKind{p.ReplaceRecovery, p.Invite} {
+			t.Run(fmt.Sprint(how, ", ", remedy), func(t *testing.T) {
+				w := newWorld(t)
+				ada, fence, customer := w.open(1000, 1), w.open(0, 0), w.open(100_000, 1)
+				var old []*phone
+				for range 20 {
+					d, _ := w.add(ada)
+					equal(t, d.carries(1000), 1000)
+					equal(t, w.order(p.Action{Kind: p.ReportLost, Account: ada.id, Device: d.Device}, ada.recovery).Code, p.OK)
+					w.apply(d.Log.Sync(1, 0, p.Request{Release: p.Release{Through: 1, Copy: how == "as a copy"}}))
+					d.pay(fence, 1000)
+					old = append(old, d)
+				}
+				for _, d := range old {
+					if how == "by honouring" {
+						equal(t, w.apply(d.HandIn(0, 1)).Code, p.NoCredit)
+						equal(t, w.order(p.Action{Kind: p.Honour, Account: ada.id, Device: d.Device, Amount: 1000}, ada.recovery).Code, p.OK)
+					}
+				}
+				keys := map[p.ActionKind][]ed25519.PrivateKey{p.ReplaceRecovery: {ada.recovery}}[remedy]
+				equal(t, w.order(p.Action{Kind: remedy, Account: ada.id, Key: fixture.Public("new")}, keys...).Code, p.OK)
+				w.restart()
+				w.wait(400 * day)
+				buyer := customer.phones[0]
+				buyer.sync(20_000)
+				buyer.pay(ada, 20_000)
+				buyer.sync(0)
+				for _, d := range old {
+					w.apply(d.HandIn(0, 1))
+				}
+				equal(t, w.view(fence.id).Balance, 0)
+
+				// A true payee still has a way on, which the member cannot keep closing.
+				equal(t, w.order(p.Action{Kind: p.Honour, Account: ada.id, Device: old[0].Device, Amount: 1000}).Code, p.OK)
+				w.order(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: fixture.Public("newer")}, fixture.Key("new"))
+				equal(t, w.apply(old[0].HandIn(0, 1)).Code, p.OK)
+			})
+		}
+	}
+}
