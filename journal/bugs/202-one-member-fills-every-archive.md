@@ -23,3 +23,5 @@ The first waits longer before it measures, if the burst is not yet spent. The se
 **Cost.** A log of over 2 MiB, which is 40,000 spends or more, is confirmed at 11 MB a day beyond that. A device can keep up about 30,000 small syncs a day. A new verdict, and the checkpoint's format. We did not measure the sync's wait.
 
 `TestLong_AChosenReportHoldsTheLedgerNoLongerThanOthers` made its 16,000 syncs at one instant, which the budget refuses. They are now five seconds apart; their number and the test's limit are unchanged.
+
+**Second reader.** The ledger's tests fail without the budget. By reading, `over_budget` leaves a log, a receipt, a surrender and a retirement to be sent again, and a member's orders, enrolments and accusations are bounded; the lab's `long-logs.json`, with logs of 100,000 to 300,000 spends, still passes. One steward's orders were not bounded in size ([371](371-one-steward-fills-every-archive.md)).

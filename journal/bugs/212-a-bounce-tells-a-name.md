@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestABouncedPaymentTellsNoName`.
 
 **Cost.** Eight bytes for each account, and the checkpoint's format.
+
+**Second reader.** Its test fails without the fix. By reading, every name in a statement or in a till's news comes through that one check.

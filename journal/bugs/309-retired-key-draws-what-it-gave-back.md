@@ -27,3 +27,5 @@ These held the old rule, and now hold the new:
 
 **Cost.** If a backup that does not know what it is gives a grant back, and the device is then lost or retired, its payees wait until somebody honours them. The console and the command line give that order.
 A new order, a new flag in a sync, and the checkpoint's format.
+
+**Second reader.** With the rule taken out, its test fails. A thief with a phone gains no more by `copy` than a hold gives, but one with the recovery key did ([370](370-a-thiefs-old-devices-draw-for-ever.md)), and the console could not honour ([372](372-no-honouring-in-the-console.md)). The rewritten tests and the stories ask as much of the new rule as they did of the old; until a story's end, any cap excuses a wait.

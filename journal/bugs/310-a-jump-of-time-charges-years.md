@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestAJumpOfTheLedgersTimeChargesNoMoreThanOneMonth`. The models of `TestTheLedgerAgreesWithANaiveModel` and `TestRandomLedgersAgreeAndKeepTheRules` follow the new rule, and one transcript now waits its 61 days in two steps.
 
 **Cost.** After an outage that spans two firsts of a month, the stewards must charge the second month themselves.
+
+**Second reader.** With every month charged again, its test fails with 600.00. In `leavers.txt` a wait of 62 days now charges one month too, and still shows that a closed account is charged none.

@@ -12,3 +12,5 @@ The command line and the console demand it where it matters: the device is barre
 **Tests.** `TestOnlyTheSaleThatWasMadeGoodIsRecouped`. The review's test gave only the number, which is now refused; this one gives the claim number, and adds a sale of equal amount and the very same sale.
 
 **Cost.** The stewards copy 34 more characters in that case. The order's and the checkpoint's formats.
+
+**Second reader.** Its test fails if the hash is ignored. A payee who gives a false claim number for a barred device is not recouped, but the stewards already take its word for such a sale.

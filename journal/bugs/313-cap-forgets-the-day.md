@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestTranscripts/A_cap_counts_the_day's_spends_from_before_it_was_set`.
 
 **Cost.** 120 bytes of a node's memory for each device that has paid: 108 MB for 900,000, by arithmetic. Checkpoints grow too.
+
+**Second reader.** Its transcript fails if only capped devices count. By reading, a grant that was given back cannot be added to a refill to pass the cap.

@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestALeaverWhoGaveBackFiveGrantsIsPaidOutInFull`.
 
 **Cost.** None.
+
+**Second reader.** Read only: what is still withheld is for waiting spends, and the market's check of dues has lost an excuse, so it is stricter.

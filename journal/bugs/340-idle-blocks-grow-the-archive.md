@@ -10,3 +10,5 @@ At the 40 blocks a second that a committee can make, that would be about 3.7 KB 
 **What could fix it.** Consensus could wait before the next height after a block that changed nothing. That would let any member slow everybody's syncs on a quiet day. We did not try it.
 
 **Test.** `TestCommandsThatChangeNothingAddNothingToTheArchive`, which is expected to fail.
+
+**Second reader.** We read the pacing of heights, and changed nothing. Each idle block's root is hashed into the signed chain, so the archive cannot drop it. A wait after idle blocks would only slow the growth; a node learns that a block was idle only once it has applied it, so nodes would wait unequally and miss each other's proposals, and two liars could delay every sync by several such waits.

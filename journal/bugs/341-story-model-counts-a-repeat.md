@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestTheModelJudgesRightlyTheStoriesThatMisledIt` plays story 4100458.
 
 **Cost.** None.
+
+**Second reader.** The story passes. The change is right: it no longer counts a win that was none, and now counts one that another copy's surrender used to hide.

@@ -12,3 +12,5 @@ The check took any reading above the sync's height for final.
 **Tests.** None of its own: it needs a reading of a block whose time has not moved.
 
 **Cost.** None.
+
+**Second reader.** Read only. The excuse needs a grant that was made at the very time of the earlier reading, which is just when the ledger has yet to date it.

@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestAReceiptThatItsPayeeCannotSettleIsNotCalledGood`. The lab's market accepts this doubt, only for a receipt whose tail is cut.
 
 **Cost.** An honest device's 502nd payment with no sync is pending. [406](406-one-till-shown-twenty-limits.md) has the measured share.
+
+**Second reader.** Its test fails without the doubt. By reading, a payer cannot hide that a tail is cut, since the grant's tip is checked, and the market's excuse is no wider than the rule.

@@ -14,3 +14,5 @@ The first has a case of devices that give back and retire. It replaces two tests
 **Cost.** A regular who spends more than five of their largest grant at a till that has not synced meanwhile is pending there, and is paid as before. A kept receipt takes 16 bytes more.
 We counted the tills' verdicts in `tallyline-lab trade`, where every payer is honest. On three made-up traces, of 3,000 members and twice 12,500, all 114,473 receipts were called good. The fix only adds doubts, so it was the same before.
 In one run of the lab's market, whose devices make hundreds of payments at a time, 64 of 1,328 receipts were pending as `needs_payer`, and none as `much_unconfirmed`.
+
+**Second reader.** Its test fails without the bound, in all three cases. We read how the till counts across a restart, a settlement and a loss, and found no way past it.

@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestAPayeeWithBothSidesOfAForkBeyondAGapHasThePayerBarred`.
 
 **Cost.** One more command, for a cheat's receipt.
+
+**Second reader.** Its test fails without the accusation. By reading, the till keeps the rival until the payer is barred, whatever becomes of the accusation.

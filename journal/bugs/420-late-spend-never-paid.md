@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestASpendWhoseGrantABackupGaveBackIsPaidHoweverLate`, `TestABackupThatGivesItsGrantUpVoidsNoReceiptOfItsOriginal`, and the stories, which no longer excuse lateness.
 
 **Cost.** As in 309. A spend still waits while its account has no free credit.
+
+**Second reader.** Its test fails if the ledger forgets the grant. Stewards who have only the console had no way to get a lost device's payee paid ([372](372-no-honouring-in-the-console.md)).

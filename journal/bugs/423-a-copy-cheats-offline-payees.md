@@ -13,3 +13,5 @@ A deposit cannot cover a loss that grows with the number of tills.
 **What bounds it.** The ledger pays no more than the grant, and bars the device once both receipts are handed in. A till bounds its own loss to one account ([406](406-one-till-shown-twenty-limits.md)), and its terms can lower that. The stewards can make the payee good.
 
 **Test.** `TestACopyCannotCheatASecondPayeeWhoHasNoSignal`, which is expected to fail.
+
+**Second reader.** The argument holds, even for a till that sets a fresh challenge, since a copy answers it as its original would.

@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `TestTheModelJudgesRightlyTheStoriesThatMisledIt` plays story 9205272.
 
 **Cost.** None.
+
+**Second reader.** The story passes, as do the usual ones.
