@@ -94,7 +94,7 @@ func (l *Ledger) propose(a allowedAction) protocol.Result {
 	if err != nil {
 		return protocol.Result{Code: protocol.Malformed}
 	}
-	id := o.ID(l.id)
+	id, notes := o.ID(l.id), l.notes
 	i, decided := l.orderIndex[id]
 	decided = decided && l.orders[i].bindsStewards(o)
 	_, listed := l.listings[listing{batch{a.Key, a.Batch}, id}]
@@ -120,7 +120,8 @@ func (l *Ledger) propose(a allowedAction) protocol.Result {
 	l.noteSignatures(id, o)
 	if decided { // It may be a part of an import, whose other parts still wait.
 		l.decide(id, o, protocol.Result{Code: l.orders[i].code, Account: l.orders[i].account})
-	} else if !l.wasDone(&o.Action) && l.isSuperseded(o, Signer{}) { // so that nobody else signs it in vain
+	} else if l.notes > notes && !l.wasDone(&o.Action) && l.isSuperseded(o, Signer{}) {
+		// So nobody else signs it in vain. The check is costly, so a repeat that adds nothing goes without.
 		l.decide(id, o, protocol.Result{Code: protocol.Superseded})
 	}
 	return protocol.Result{}
