@@ -20,3 +20,5 @@ The lab's `torn-tail` cuts the archive's last-written file. That would now alway
 **Not taken.** Naming only the newest file in the flag costs no fsync, but misses a flipped bit or a file that is cut short.
 
 **What failed on the way.** The first test filled a 16 MiB file through the committee. Under the race detector on a busy machine that used up its two minutes, so it now ends the file early instead.
+
+**Second reader.** With the fix taken out, the node's test fails for the stated reason, as do the two that cut the archive. That test is as strict as the first, since it still removes the file that holds the payments. `torn-tail` tears what it did. A kill between the two fsyncs, and during a cut, was checked by reading only.

@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestLong_AStatementHasNoLinesOfBlocksThatARecoveryGaveUp` in `internal/node`. In `internal/store`: `TestACheckpointOfBlocksThatWereCutOffIsNeverLoaded`, `TestTheIndexForgetsBlocksThatWereCutOff` and `TestCertificatesOfBlocksThatWereCutOffAreNeverServed`.
 
 **Cost.** A node whose index is ahead replays from block 1. A crash can cause that too, if it comes just after the index has flushed blocks that the archive had not yet fsynced.
+
+**Second reader.** With the fix taken out, all four tests fail. A kill during the dropping, and `restore` into a used folder, were checked by reading, and hold.

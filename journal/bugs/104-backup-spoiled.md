@@ -12,3 +12,5 @@ The command fails if the node has fewer blocks than the backup, has lost its arc
 **Tests.** `TestTheDailyBackupNeverSpoilsAGoodBackup` and `TestABackupThatCannotBeBroughtUpToDateSaysSo`, in `cmd/tallyline-node`.
 
 **Cost.** A backup of a node that is still catching up fails until the node has passed the backup.
+
+**Second reader.** With the checks taken out, each case of the first test fails. `e2e`'s `forge` now copies the handovers itself, and demands what it did. The fix made `restore` refuse a usable backup: [bug 160](160-restore-refused.md).

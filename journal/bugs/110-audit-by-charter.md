@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestAnAuditPassesWithACharterThatHasItsHandovers` and `TestAnAuditPassesByACharterThatHasItsHandovers`, in `e2e`.
 
 **Cost.** None.
+
+**Second reader.** With the fix taken out, both tests fail. The fix let a history pass that the auditor's handovers contradict: [bug 161](161-audit-passes-another-history.md).

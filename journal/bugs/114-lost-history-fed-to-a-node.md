@@ -21,3 +21,5 @@ A node never gives up a handover whose block it holds. It must reach those peers
 **Cost.** An empty node downloads the blocks from before an accepted loss twice, and applies none of an epoch until it has worked back through it. Peers have a new topic, `handovers`. Every piece of news has its certificate verified.
 
 **What failed on the way.** At first the node did not ask before it fetched. Just after a recovery, when no peer has a certificate of the new epoch, it then got the lost handover's block from the liar.
+
+**Second reader.** With the fixes taken out, the four tests in `internal/node` fail. Liars could use the remedy, with the help of a node that had left: [bug 162](162-turned-back-to-a-lost-handover.md).

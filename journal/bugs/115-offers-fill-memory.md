@@ -12,3 +12,5 @@ Status: fixed
 It first filled the offers with one member's syncs. The ledger now gives each device a budget of bytes, so it uses the same amount of orders.
 
 **Cost.** An offer takes disk while it is checked, even if it is refused. The saved history has a new format. If a peer's offer cannot be written, the node logs that and tries again, where it used to stop.
+
+**Second reader.** With the blocks held in memory again, the test fails at 2,170 MiB. It offers as many bytes as it first did, has the same limit, and can no longer pass by running out of time. Nothing was found by reading.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestOneRunOfAQuietLedgerReadsItsCertificatesOnlyAFewTimes`, in `internal/store`.
 
 **Cost.** None.
+
+**Second reader.** With the doubling taken out, the test fails. Nothing was found by reading.

@@ -12,3 +12,5 @@ A damaged proof is passed over: if it still counts, the peers send theirs again.
 **Tests.** `TestLong_ANodeDropsAnOrderToRecoverOnceItKnowsThatItsStewardWasRemoved` and `TestLong_ANodeStartsThoughAnOldProofOfARollbackIsDamaged`, in `internal/node`.
 
 **Cost.** If stewards were removed and later put back, a node that lacks that last handover and the one after it may drop their true order, and must be given it again.
+
+**Second reader.** With the fixes taken out, both tests fail. Nothing was found by reading. The simulation's planted `late-order-to-recover-ignored` changed only in a line of context.

@@ -12,3 +12,5 @@ While that file is there the keys have never been used, so the next founding rem
 **Tests.** `TestLong_UpResumesACommitteeFromWhichNodesWereRemoved` and `TestUpFoundsAgainAfterAFoundingThatWasCutOffAndRemovesNoOtherKeys`, in `e2e`.
 
 **Cost.** None.
+
+**Second reader.** With the fixes taken out, the first test hangs and the second fails. By reading, a kill at any step of a founding removes no key that was used.

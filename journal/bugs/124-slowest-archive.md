@@ -13,3 +13,5 @@ Status: fixed
 **Cost.** An attempt holds a few replies of blocks in memory. As in any fetch, one reply of up to 15 MiB must arrive within two minutes.
 
 **Not taken.** Remembering only the survivor's certificate. By our reading, the next fetch would give up on a peer that takes seconds to reply, and the blocks would again be thrown away.
+
+**Second reader.** With the fix taken out, all three tests fail. By reading, the blocks that an attempt keeps are certified, follow the archive, and are dropped if a handover has come. Nothing was found.

@@ -13,3 +13,5 @@ Status: fixed
 **Cost.** One more file in a node's folder.
 
 **Not taken.** Moving the handovers themselves out of `data/`. Emptying a node would then no longer rid it of a handover that was lost.
+
+**Second reader.** With the fix taken out, the test fails. A founder of a committee of one still never came back: [bug 163](163-an-emptied-founder-stays-alone.md).

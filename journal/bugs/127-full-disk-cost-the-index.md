@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestAStartOnAFullDiskKeepsTheIndexAndTheCheckpoints`, in `internal/store`, fills the disk at each write of a start.
 
 **Cost.** None.
+
+**Second reader.** With the fix taken out, the test fails at the manifest. Nothing was found by reading.

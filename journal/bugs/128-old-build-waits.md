@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestAnOldNodeHearsOfNewRulesThoughItCannotReadALaterHandover` in `internal/node/catchup`, and `TestAnOldBuildSaysToUpgradeItThoughItCannotReadALaterHandover` in `internal/node`.
 
 **Cost.** None.
+
+**Second reader.** With the fix taken out, both tests fail. Nothing was found by reading.

@@ -13,3 +13,5 @@ Status: fixed
 **Cost.** The only scheduler that Pebble lets us wrap is one that it exports for tests, so check `heldScheduler` when upgrading Pebble.
 
 **What failed on the way.** A first test only paused the opening, and passed without the fix: the compaction waits for a lock that the opening holds.
+
+**Second reader.** With the turn not held, the test panics as above, and so did bug 127's. Nothing was found by reading.
