@@ -22,3 +22,8 @@ The machine had 32 cores, and was busy with other work throughout.
 | 5a9f1d6 | protocol 8100016 500 | Broke `right_dues`, by [a fault of the check](bugs/610-check-charged-accounts-before-they-opened.md). Nothing else broke. |
 | 5a9f1d6 | protocol 8100017 `restore_7`, 8100018 `wipe_3`, 8100020 `lose_engine_7`, each 12 and not doctored | Held. |
 | 5a9f1d6 | protocol 8100019 12 `snapshots_7_together`, not doctored | Broke `never_framed` and four more, all for one device: [the specification was incomplete](bugs/611-specification-gets-a-device-barred-after-a-loss.md). With the check's client mended, the same seed held. |
+| a4b4c5b | protocol 8100031 500 | Held. All 70 doctored records were caught. No node held over 155 MiB. |
+| a4b4c5b | commands 8100031 150 | Held. |
+| a4b4c5b | protocol 8100032 `snapshots_7`, 8100033 `wipe_4`, 8100034 `needless`, and 422's own 73426 `restore_7`; each 12 and not doctored | Held. |
+| 13a9591 | protocol 8100040 45, which got only to `greetings` | 313 and 420. A node held 3,173 MiB. After a stranger's flood the check now allows only the 2.4 GB that SECURITY.md gave, and that record then breaks `memory_bounded` (201). |
+| 13a9591 | protocol 8100042 3, with `rush` | 420. **401 was again not shown**: the 105 payments took longer than a grant lasts, and a sync between them read the account. |
