@@ -28,7 +28,7 @@ type ReconnectOptions struct {
 	Want   protocol.Amount // as for device.SetWant, but 0 leaves it as it is
 	HandIn bool            // hand receipts in even in a rush, without waiting for their payers
 	Read   bool            // read the account and the news even in a rush
-	// Returning says that this sync follows a ComeBack, and no member asked for it. While a rush lasts, such a sync reads nothing.
+	// Returning says that this sync follows a ComeBack, and no member asked for it. While a rush lasts, such a sync reads only who is barred.
 	Returning bool
 
 	// Till treats the device as one that takes payments, even if it has taken none yet.
@@ -156,6 +156,13 @@ func (s *settling) follow(ctx context.Context, o ReconnectOptions, synced *Synce
 		if s.Waiting == 0 && o.Informed != nil {
 			o.Informed()
 		}
+		if err != nil || s.Waiting == 0 {
+			return err
+		}
+		// Members can fake a rush, so a till hears who is barred all the same. It keeps
+		// nothing else of the answer, whose balance may count receipts that it has as waiting.
+		_, err = s.update(ctx, nil, nil)
+		s.account = nil
 		return err
 	}
 	if err := s.learn(ctx); err != nil {

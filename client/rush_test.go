@@ -130,3 +130,35 @@ func TestARushDoesNotKeepATillFromHearingOfABar(t *testing.T) {
 	require.Zero(t, r.MaxNews)
 	fixture.WantCode(t, errOf(shop.Receive(third.pay(shop, 50_00))), device.PayerBarred)
 }
+
+// A cheat can see to it that a receipt waits: it pays 0.01, and does not sync.
+func TestATillWithAReceiptWaitingHearsOfABarInARush(t *testing.T) {
+	for name, c := range map[string]struct {
+		options ReconnectOptions
+		delay   time.Duration
+	}{
+		"it comes back for the receipt": {options: ReconnectOptions{Returning: true}},
+		"its refill was slow":           {delay: 6 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, n *network) {
+				shop, cheat := n.newMember(0), n.newMember(100_00)
+				fixture.Must(shop.Receive(n.newMember(1).pay(shop, 1)))
+				n.rush()
+				require.NotZero(t, fixture.Must(n.client().Reconnect(n.soon(), shop.Device, ReconnectOptions{})).ComeBack)
+				twin, third := cheat.backup(), cheat.backup()
+				for i, m := range []member{cheat, twin} {
+					m.pay(m, protocol.Amount(1+i))
+					_, _ = n.client().Sync(n.soon(), m.Device, 0)
+				}
+				require.Equal(t, protocol.Forked, cheat.barred())
+				n.Pass(time.Minute)
+				n.rush()
+				r := fixture.Must(n.over(&link{usual: c.delay}, Options{}).Reconnect(n.soon(), shop.Device, c.options))
+				require.True(t, r.Synced.Rush)
+				require.Nil(t, r.Account, "its balance may count receipts that the till has as waiting")
+				fixture.WantCode(t, errOf(shop.Receive(third.pay(shop, 50_00))), device.PayerBarred)
+			})
+		})
+	}
+}

@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** In a rush, a device with no receipt waiting skipped its update in 15 syncs of 16, and the list of barred devices comes with the update.
 
-**Fix.** A till with no receipt waiting always reads its update, without the news. One with receipts waiting already did, unless its refill had queued for five seconds, or the sync was one of the automatic returns that follow such a read for up to an hour. Those two are unchanged.
+**Fix.** A till with no receipt waiting always reads its update, without the news. One with receipts waiting already did, unless its refill had queued for five seconds, or the sync was one of the automatic returns that follow such a read for up to an hour. Those two are [460](460-a-waiting-receipt-hides-a-bar.md).
 
 **Test.** `TestARushDoesNotKeepATillFromHearingOfABar`.
 
