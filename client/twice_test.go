@@ -122,3 +122,69 @@ func TestEachPaymentCanBeRefundedByOneDeviceOnly(t *testing.T) {
 	n.Pass(time.Hour)
 	require.Equal(t, only(gate), refunders(sell(typed), gate, fresh))
 }
+
+// The old phone is never used after it is reported lost. Its refund still counts, whenever the customer hands it in.
+func TestANewPhoneDoesNotRefundWhatTheOldOneRefundedBeforeItWasLost(t *testing.T) {
+	n := newNetwork(t)
+	old, customer := n.openCounters(1000_00, 1)[0], n.newMember(100_00)
+	sale := old.show(customer.pay(old.member, 40_00))
+	fixture.Must(old.Pay(sale.Refunding()))
+	n.Pass(time.Hour)
+	fresh := n.addCounter(old.account(), old.Identity().Device)
+	fresh.visit()
+	n.Pass(time.Hour)
+	customer.sync()
+	fresh.visit()
+	fixture.WantCode(t, errOf(fresh.Pay(sale.Refunding())), device.NotItsRefund)
+}
+
+func TestANewPhoneRefundsWhatItTookItselfWhateverThePayersClockSays(t *testing.T) {
+	n := newNetwork(t)
+	old, customer := n.openCounters(1000_00, 1)[0], n.newMember(100_00)
+	n.Pass(time.Hour)
+	fresh := n.addCounter(old.account(), old.Identity().Device)
+	fresh.visit()
+	n.Pass(time.Minute)
+	config := n.config()
+	config.Now = func() time.Time { return n.Now().Add(-30 * time.Minute) }
+	customer.Device = fixture.Must(device.Open(customer.memory.Clone(), config))
+	customer.sync()
+	sale := fresh.show(customer.pay(fresh.member, 40_00))
+	require.True(t, calledGood(sale))
+	require.Len(t, fresh.visit().Settled.Paid, 1)
+	fixture.Must(fresh.Pay(sale.Refunding()))
+}
+
+// An overtaken history runs something just after its next search.
+type overtaken struct {
+	*History
+	by func()
+}
+
+func (o *overtaken) Find(since int64, keep func(*protocol.Line) bool) device.Found {
+	found, by := o.History.Find(since, keep), o.by
+	if o.by = nil; by != nil {
+		by()
+	}
+	return found
+}
+
+// A payment searches the history before it locks the log, and a sync may move entries from one to the other in between.
+func TestASyncDuringAPaymentNeitherStopsItNorHidesAnEarlierOne(t *testing.T) {
+	for _, want := range []protocol.Code{protocol.OK, device.AlreadyPaid} {
+		n := newNetwork(t)
+		phone, shop := n.openCounters(1000_00, 1)[0], n.newMember(0)
+		history, config := &overtaken{History: phone.history}, n.config()
+		config.Recent, config.History = 100, history
+		phone.Device = fixture.Must(device.Open(phone.memory.Clone(), config))
+		bill := fixture.Must(ReadRequest(phone.Device, fixture.Must(Invoice(shop.Device, 40_00, false)))).Bill
+		if want == device.AlreadyPaid {
+			fixture.Must(phone.Pay(bill))
+		}
+		for range 101 {
+			fixture.Must(phone.Spend(device.Bill{To: shop.account(), Amount: 1}))
+		}
+		history.by = func() { phone.visit() }
+		fixture.WantCode(t, errOf(phone.Pay(bill)), want)
+	}
+}

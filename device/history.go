@@ -49,7 +49,7 @@ type Turn struct {
 
 func (t Turn) covers(at protocol.Time) bool { return t.Begun && at >= t.Since }
 
-// refunds reports whether a payment to the account is for this device to pay back. at is a certified time before which no other can have.
+// refunds reports whether a payment to the account is for this device to pay back. at is a time before which no other can have.
 func (r Role) refunds(self protocol.DeviceID, payment *protocol.Entry, at protocol.Time) bool {
 	if till := namedIn(payment); till != 0 && !slices.Contains(r.ReceiveOnly, till) {
 		return till == self

@@ -45,7 +45,18 @@ func (d *Device) Pay(bill Bill) (Paid, error) { return d.pay(bill, true) }
 func (d *Device) Spend(bill Bill) (Paid, error) { return d.pay(bill, false) }
 
 func (d *Device) pay(bill Bill, withReceipt bool) (Paid, error) {
-	history, role := d.historyOf(bill), Role{}
+	for {
+		history := d.historyOf(bill)
+		paid, err := d.payBy(history, bill, withReceipt)
+		// Since the search, a sync may have moved entries from the log to the history.
+		if err != errHistoryLacks || d.historyOf(bill).Recorded <= history.Recorded {
+			return paid, err
+		}
+	}
+}
+
+func (d *Device) payBy(history Found, bill Bill, withReceipt bool) (Paid, error) {
+	var role Role
 	if bill.Refund != (protocol.SpendID{}) {
 		role = d.role()
 	}

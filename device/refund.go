@@ -44,11 +44,18 @@ func (d *Device) refunds(original protocol.SpendID, history Found, role Role) (R
 	return Refunds{paid, rest}, nil
 }
 
-// refundable finds a payment to the account, and a certified time before which no other device had it in hand.
+// refundable finds a payment to the account, and a time before which no other device had it in hand.
 func (d *Device) refundable(original protocol.SpendID, history []protocol.Line, role Role) (_ Received, at protocol.Time, err error) {
 	for _, line := range history {
 		if line.Kind == protocol.MovedBySpend && line.To == d.Account && line.Device == original.Device && line.Seq == original.Seq {
-			return Received{SpendID: original, From: line.From, Entry: line.Entry()}, line.Confirmed, nil
+			// A device can take and refund a payment long before it is confirmed. Only a receipt proves that its payer's date is too early.
+			at = min(line.Confirmed, protocol.Time(line.Time*1000))
+			for _, k := range d.inbox.byID {
+				if k.Is(&line) && !k.repeat && !k.Unproven() {
+					at = max(at, role.Takes.Since)
+				}
+			}
+			return Received{SpendID: original, From: line.From, Entry: line.Entry()}, at, nil
 		}
 	}
 	err = protocol.Errorf(NoReceipt, "this device knows of no payment %d:%d to its account; sync, or check the number", original.Device, original.Seq)

@@ -1,0 +1,13 @@
+Status: fixed
+
+# 461: A new phone refunded what the old one had refunded before it was lost
+
+**How it showed.** A phone with no signal took a typed payment of 40.00 and refunded it. It was then lost, replaced, and never used again. Once the customer had synced, the new phone refunded the 40.00 too.
+
+**Cause.** The fix of [403](403-refunded-twice.md) gave a successor the payments that were *confirmed* since it took over. A device has a payment in hand before that.
+
+**Fix.** The payment must also be dated since then, unless the successor took its receipt itself. A payer who dates a payment ahead, on a guess that the phone will be replaced, gets round this; that is now part of [435](435-lost-till-still-in-use.md).
+
+**Tests.** `TestANewPhoneDoesNotRefundWhatTheOldOneRefundedBeforeItWasLost`. `TestANewPhoneRefundsWhatItTookItselfWhateverThePayersClockSays` guards the exception.
+
+**Cost.** A typed payment that was made before the change of phones, and confirmed after it, goes back as a plain payment.
