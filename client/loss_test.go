@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -235,4 +237,46 @@ func TestALongLogIsConfirmedAfterALossThoughItsGrantWasSurrendered(t *testing.T)
 		err = payer.refresh()
 	}
 	require.EqualValues(t, spends*1_00, shop.balance(), "%v", err)
+}
+
+// Every command reads all that the device keeps. A busy till has 280,000 paid receipts, whose hand-ins would take hundreds of megabytes.
+func TestLong_ATillKeepsOnlyTheNewestHandInsOfPaidReceipts(t *testing.T) {
+	w := newBackedUp(t)
+	shop, early, regular, late := w.open(0), w.open(100_00), w.open(100_00), w.open(100_00)
+	w.taken.Store(true)
+	shop.sellsTo(early, 1_00)
+	require.NoError(t, shop.refresh())
+	for range 10 {
+		w.live.Pass(time.Hour)
+		for range protocol.MaxTailEntries / 2 {
+			fixture.Must(regular.Spend(device.Bill{To: regular.number(), Amount: 1, Ref: strings.Repeat("x", protocol.MaxRefBytes)}))
+		}
+		for range protocol.MaxTailEntries / 2 {
+			fixture.Must(shop.Receive(fixture.Must(regular.Pay(device.Bill{To: shop.number(), Amount: 1, Ref: strings.Repeat("x", protocol.MaxRefBytes)})).Receipt))
+		}
+		require.NoError(t, regular.refresh())
+		require.NoError(t, shop.refresh())
+	}
+	shop.sellsTo(late, 40_00)
+	for range 2 {
+		require.NoError(t, shop.refresh())
+	}
+
+	w.acceptLoss()
+	require.NoError(t, shop.Learn(w.live.Roster()))
+	var size int
+	for _, r := range fixture.Must(shop.Unsettled()) {
+		size += len(fixture.Must(shop.HandIn(r)))
+	}
+	require.InDelta(t, 32<<20, size, 1<<20, "the bytes of the hand-ins that it has kept")
+
+	state := func(payer keptDevice) device.Progress {
+		all := fixture.Must(shop.Receipts())
+		return all[slices.IndexFunc(all, func(r device.Received) bool { return r.From == payer.number() })].Progress
+	}
+	require.NoError(t, shop.refresh())
+	require.Equal(t, []device.Progress{device.Pending, device.Confirmed}, []device.Progress{state(early), state(late)})
+	require.NoError(t, early.refresh())
+	require.NoError(t, shop.refresh())
+	require.Equal(t, device.Confirmed, state(early))
 }

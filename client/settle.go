@@ -90,7 +90,7 @@ func (s *settling) learn(ctx context.Context) error {
 		for _, m := range open {
 			if m.confirmed || s.lost {
 				odd = append(odd, m)
-			} else {
+			} else if !m.Bare { // or else only its payer can bring it back
 				s.missing = append(s.missing, m)
 			}
 		}
@@ -117,6 +117,7 @@ func bySpend(kept []device.Unsettled) []*receipt {
 	all, receipts := make([]receipt, len(kept)), make([]*receipt, len(kept))
 	for i := range kept {
 		all[i].Unsettled, receipts[i] = kept[i], &all[i]
+		all[i].handedIn, all[i].accused = kept[i].Bare, kept[i].Bare
 	}
 	slices.SortFunc(receipts, compareSpends)
 	return receipts

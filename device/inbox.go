@@ -22,7 +22,12 @@ type inbox struct {
 	trusted map[protocol.AccountID][]*kept
 	waiting int // how many have not settled
 	size    int // roughly, in the storage
+	spare   int // the bytes of the hand-ins of paid receipts
 }
+
+// maxSpare bounds the hand-ins that are kept in case the ledger loses their payments. Every command reads them all
+// into memory. It is about three days of 20,000 sales.
+const maxSpare = 32 << 20
 
 // A receiptKey has the signer in it because anyone can forge a pending receipt,
 // which must not take the place of the real one with its number.
@@ -72,6 +77,8 @@ func (in *inbox) count(k *kept, sign int) {
 	}
 	if k.Progress == Saved {
 		in.trust(k, sign > 0)
+	} else if k.Progress == Confirmed {
+		in.spare += sign * len(k.handIn)
 	}
 }
 
@@ -84,6 +91,26 @@ func (in *inbox) forgetOld(now protocol.Time) {
 			delete(in.byID, id)
 			in.forget(k.SpendID)
 		}
+	}
+	in.shed()
+}
+
+// shed drops the hand-ins of the receipts that were paid longest ago, which a loss is the least likely to reach, until the rest fit.
+func (in *inbox) shed() {
+	if in.spare <= maxSpare {
+		return
+	}
+	var paid []*kept
+	for _, k := range in.byID {
+		if k.Progress == Confirmed && len(k.handIn) > 0 {
+			paid = append(paid, k)
+		}
+	}
+	slices.SortFunc(paid, func(a, b *kept) int { return cmp.Or(cmp.Compare(a.until, b.until), compareKept(a, b)) })
+	for ; in.spare > maxSpare; paid = paid[1:] {
+		bare := *paid[0]
+		bare.handIn = nil
+		in.put(&bare)
 	}
 }
 
@@ -109,10 +136,11 @@ func (in *inbox) appendParts(b []byte) []byte {
 }
 
 func (in *inbox) sorted() []*kept {
-	return slices.SortedFunc(maps.Values(in.byID), func(a, b *kept) int {
-		return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.Device, b.Device), cmp.Compare(a.Seq, b.Seq),
-			bytes.Compare(a.signer[:], b.signer[:]))
-	})
+	return slices.SortedFunc(maps.Values(in.byID), compareKept)
+}
+
+func compareKept(a, b *kept) int {
+	return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.Device, b.Device), cmp.Compare(a.Seq, b.Seq), bytes.Compare(a.signer[:], b.signer[:]))
 }
 
 // receivedHeader is the part of a stored receipt that has a fixed size.

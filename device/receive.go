@@ -253,6 +253,8 @@ func (d *Device) Receipts() ([]Received, error) {
 // Unsettled is a kept receipt whose payment is not yet known to be confirmed or refused.
 type Unsettled struct {
 	Received
+	// Bare says that it cannot be handed in: it was paid before a loss, and its hand-in had made room for newer ones.
+	Bare              bool
 	handIn, unchecked []byte
 }
 
@@ -272,7 +274,8 @@ func (d *Device) Unsettled() ([]Unsettled, error) {
 	return get(d, func() (list []Unsettled, _ error) {
 		for _, k := range d.inbox.sorted() {
 			if !k.Progress.settled() {
-				list = append(list, Unsettled{Received: k.Received, handIn: k.handIn, unchecked: k.unchecked})
+				bare := k.Why == ConfirmedBeforeLoss && len(k.handIn) == 0 && d.config.Recall == nil
+				list = append(list, Unsettled{Received: k.Received, Bare: bare, handIn: k.handIn, unchecked: k.unchecked})
 			}
 		}
 		return list, nil

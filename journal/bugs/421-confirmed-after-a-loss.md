@@ -20,4 +20,4 @@ A till offered a refund a second time, and turned away an honest device that had
 **Tests whose demands changed.** `TestReceiptsAreListedOldestFirstUntilTheySettleAndSettleOnce` demanded that a paid receipt's hand-in be dropped, and now that it be kept.
 The review's test of a stranded device first fills its history, because since [401](401-forgotten-payments.md) it would otherwise keep its whole log, and not be stranded.
 
-**Cost.** A till keeps each paid receipt's hand-in for a grant's lifetime: a key, a signature and the sealed tail. The growth of a busy till's folder was not measured. After a loss, each till asks again about all of those.
+**Cost.** A till keeps each paid receipt's hand-in for a grant's lifetime: a key, a signature and the sealed tail. [463](463-kept-hand-ins-fill-memory.md) measures that, and bounds it. After a loss, each till asks again about all of those.
