@@ -2,6 +2,7 @@ package device
 
 import (
 	"cmp"
+	"hash/maphash"
 	"slices"
 	"strconv"
 	"strings"
@@ -179,7 +180,11 @@ func (d *Device) OpenBills(lines []protocol.Line) ([]OpenBill, error) {
 	return open, err
 }
 
-// AllOpenBills is OpenBills for the whole history. Of that it holds in memory only the bills that were paid in parts.
+// partsAtOnce is about how many parts of bills AllOpenBills takes in one search.
+const partsAtOnce = 4000
+
+// AllOpenBills is OpenBills for the whole history. Only a bill that was paid in parts can be open,
+// and if those are many, it searches for a share of them at a time.
 func (d *Device) AllOpenBills() ([]OpenBill, error) {
 	inParts := map[string]bool{}
 	err := d.do(func() error {
@@ -193,10 +198,33 @@ func (d *Device) AllOpenBills() ([]OpenBill, error) {
 	if err != nil {
 		return nil, err
 	}
-	return d.OpenBills(d.find(WholeHistory, func(line *protocol.Line) bool {
+	isPart := func(line *protocol.Line) bool {
 		first, due := splitDue(line.Ref)
 		return line.Amount < due || inParts[first]
-	}).Lines)
+	}
+	var count uint64
+	few := d.find(WholeHistory, func(line *protocol.Line) bool {
+		if !isPart(line) {
+			return false
+		}
+		count++
+		return count <= partsAtOnce
+	})
+	if count <= partsAtOnce {
+		return d.OpenBills(few.Lines)
+	}
+	var all []OpenBill
+	shares, seed := count/partsAtOnce+1, maphash.MakeSeed()
+	for share := range shares {
+		within := func(ref string) bool { return maphash.String(seed, FirstRef(ref))%shares == share }
+		open, err := d.OpenBills(d.find(WholeHistory, func(line *protocol.Line) bool { return isPart(line) && within(line.Ref) }).Lines)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, slices.DeleteFunc(open, func(b OpenBill) bool { return !within(b.Ref) })...) // any search lists those that have not settled
+	}
+	slices.SortFunc(all, func(a, b OpenBill) int { return strings.Compare(a.Ref, b.Ref) })
+	return all, nil
 }
 
 // openBills also returns the date of their earliest part.

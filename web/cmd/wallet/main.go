@@ -50,6 +50,7 @@ func (p *program) methods() map[string]bridge.Method {
 		"search":            bridge.Func(w.Search),
 		"takings":           bridge.Func(w.Takings),
 		"export":            bridge.Func(w.Export),
+		"exportSpans":       bridge.Func(w.ExportSpans),
 		"fillHistory":       bridge.Func(w.FillHistory),
 		"hasNews":           bridge.Func(w.HasNews),
 		"setWant":           bridge.Func(w.SetWant),

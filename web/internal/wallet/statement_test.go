@@ -3,6 +3,7 @@ package wallet
 import (
 	"math"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -169,7 +170,7 @@ func TestAPaymentToTheWalletsOwnAccountIsExportedAsNoChange(t *testing.T) {
 	m.sync()
 	fixture.Must(m.stall.device.Spend(device.Bill{To: m.stall.account(), Amount: 3_00}))
 	m.sync()
-	require.Contains(t, fixture.Must(m.stall.Export(t.Context(), None{})), ",0.00,")
+	require.Contains(t, fixture.Must(m.stall.Export(t.Context(), Span{})), ",0.00,")
 }
 
 func TestAWalletThatHearsOfALossWithNoSignalCallsNothingConfirmed(t *testing.T) {
@@ -185,4 +186,25 @@ func TestAWalletThatHearsOfALossWithNoSignalCallsNothingConfirmed(t *testing.T) 
 	require.NoError(t, stall.device.Learn(n.Roster())) // as from a receipt
 	require.Equal(t, device.Pending, stall.view().Payments[0].Status)
 	require.Equal(t, device.Confirmed, stall.sync().Payments[0].Status)
+}
+
+func TestALongHistoryIsExportedInSpansThatMakeUpTheWhole(t *testing.T) {
+	defer func(rows int) { spanRows = rows }(spanRows)
+	spanRows = 4
+	n := newTown(t)
+	stall, payer := n.member(), n.member()
+	for sale := range 11 {
+		stall.take(payer.pay(stall.ask("1"), 0), nil)
+		if n.Pass(time.Hour); sale < 10 {
+			payer.sync()
+			stall.sync()
+		}
+	}
+	spans, text := fixture.Must(stall.ExportSpans(t.Context(), None{})), ""
+	require.Len(t, spans, 3)
+	for _, span := range spans {
+		text += fixture.Must(stall.Export(t.Context(), span))
+	}
+	require.Equal(t, fixture.Must(stall.Export(t.Context(), Span{})), text)
+	require.Equal(t, 12, strings.Count(text, "\n"))
 }

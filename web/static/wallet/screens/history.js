@@ -34,7 +34,11 @@ export function history(_, signal) {
     [searched, limit] = [target.value, pageRows];
     search();
   }
-  const submit = async () => download(`tallyline-${state.account}.csv`, "text/csv", `\ufeff${await call("export")}`); // the mark tells a spreadsheet that it is UTF-8
+  async function submit() {
+    let file = new Blob(["\ufeff"]); // the mark tells a spreadsheet that it is UTF-8
+    for (const span of await call("exportSpans")) file = new Blob([file, await call("export", span)]); // a browser can keep a Blob on its disk
+    download(`tallyline-${state.account}.csv`, "text/csv", file);
+  }
   search();
   onChange(search, signal);
   fetchOlder(signal);
