@@ -42,6 +42,7 @@ const refusals = {
 
   unreachable: ["unavailable", "busy", "over_budget"],
   notSaved: ["not_saved"],
+  maybePaid: ["maybe_saved"],
   noCode: ["no_code"],
 };
 

@@ -463,6 +463,7 @@ export default {
 
     // Anywhere
     unreachable: "This needs signal, and the cooperative cannot be reached just now. Try again later.",
+    maybePaid: "The wallet stopped, but this payment may have been made. Open the wallet again, and look in your history before you pay again.",
     notSaved: "The browser could not save this, so nothing was done. Free some space on the device, and try again.",
     noCamera: "The camera is not available. Allow it in the browser's settings, paste the code, or choose a picture of it.",
     noCode: "No QR code was found in that picture. Try a closer or sharper one.",

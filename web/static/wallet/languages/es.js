@@ -462,6 +462,7 @@ export default {
 
     // Anywhere
     unreachable: "Hace falta señal, y ahora no se puede contactar con la cooperativa. Inténtalo más tarde.",
+    maybePaid: "La cartera se ha detenido, pero puede que este pago se haya hecho. Vuelve a abrirla y mira tu historial antes de pagar otra vez.",
     notSaved: "El navegador no ha podido guardar esto, así que no se ha hecho nada. Libera espacio en el dispositivo y vuelve a intentarlo.",
     noCamera: "La cámara no está disponible. Permítela en los ajustes del navegador, pega el código o elige una imagen.",
     noCode: "No hay ningún código QR en esa imagen. Prueba con una más cercana o más nítida.",

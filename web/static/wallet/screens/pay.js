@@ -115,6 +115,7 @@ function payButton(draft, label = t.pay.confirm(money(draft.amount)), style) {
       syncSoon();
     } catch (error) {
       if (!progress.isConnected) return; // it was called off
+      if (error.code === "stopped") throw Object.assign(new Error(error.message), { code: "maybe_saved" }); // the program died, perhaps after saving it
       if (!["over_grant", "grant_expired"].includes(error.code)) throw error;
       present(confirm, { ...draft, tried: true }); // the rest could not be fetched
     } finally {

@@ -1,0 +1,14 @@
+Status: fixed
+
+# 464: A wallet whose program died as it paid said that the payment had not worked
+
+**How it showed.** In Chromium, with the program's death staged between saving a typed payment and answering the page, the page said "That did not work. Open the wallet again". The payment had been made, so a member who believed it would pay twice.
+
+**Cause.** It is [402](402-saved-and-never-printed.md) in the wallet: the page took no answer for a refusal.
+
+**Fix.** The page says that the payment may have been made, and to look in the history, which lists it with its receipt.
+A tab that dies whole says nothing, and the first screen then lists the payment. A request cannot be paid again, but a member who types the same payment afresh makes a new one.
+
+**Test.** `TestLong_AWalletThatDiesAsItPaysDoesNotSayThatThePaymentFailed`.
+
+**Cost.** None.
