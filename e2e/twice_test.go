@@ -16,7 +16,8 @@ func TestRefundsThatRunAtOnceOnOneFolderPayBackOnce(t *testing.T) {
 		var refunds [4]reply
 		var commands sync.WaitGroup
 		for i := range refunds {
-			commands.Go(func() { refunds[i] = w.try("refund --device till %d:%d", sale.Device, sale.Seq) })
+			amount := []string{"", " 1.00"}[i%2] // equal commands take turns, and so would not race
+			commands.Go(func() { refunds[i] = w.try("refund --device till %d:%d%s", sale.Device, sale.Seq, amount) })
 		}
 		commands.Wait()
 		paidBack := 0
