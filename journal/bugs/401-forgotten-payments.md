@@ -16,3 +16,5 @@ So if the history is lost or damaged later, the device refuses with `history_lac
 `device.Config.History` is now an interface, and the stored statement has two more fields.
 
 **On the way.** The first form trimmed only at the next sync. `TestTheRunbookGoesOnFromSnapshotsAndDevicesHandOverWhatWasLost` then failed, since its device was no longer stranded. The log is now trimmed as soon as the history has it, and that test is unchanged.
+
+**Second reader.** Without the fix, its three tests in `client` fail as stated. A sync beside a payment could have an honest device refuse a new bill, which is [462](462-a-sync-stops-a-payment.md). By reading, `history_lacks` otherwise needs a lost history or an accepted loss, and then stops only refunds and requests that are dated no later than an entry that the log has dropped; a typed payment is never stopped.

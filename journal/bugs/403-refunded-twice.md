@@ -19,3 +19,5 @@ What a device can still do after it is reported lost is [435](435-lost-till-stil
 - `TestLong_APaymentSaysWhereItsNoteIsKeptAndIfItWasRefundedTwice` no longer looks for the warning to refund from one device only, which has gone.
 
 **Cost.** A member must refund at the device that took the sale. If that is gone, the money goes back as a plain payment, which is not marked as a refund and so counts as a sale for the dues. `refund` searches the history twice.
+
+**Second reader.** Without the checks, the tests of two devices and of the wallet fail. `TestRefundsThatRunAtOnceOnOneFolderPayBackOnce` still passed, since equal commands take turns since 402; half of its commands now give the amount, and it fails without the fix. The changed tests are as strict under the new rule. A successor could still refund a sale a second time, which is [461](461-refunded-before-it-was-lost.md).

@@ -19,3 +19,5 @@ Status: fixed
 
 **Cost.** With three or more nodes silent, a read takes five seconds longer. A device that can reach only nodes that are behind it gets no answer. Its record has one more number, which a sync with news writes.
 A reader with no device, such as a steward, has only the first of the three rules.
+
+**Second reader.** With the wait for a quorum and the least heights taken out, all four tests fail. The changed test asks for a longer wait before f+1 answers will do, and is no weaker. Reading found no other way to an old answer.

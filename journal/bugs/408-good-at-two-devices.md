@@ -14,3 +14,5 @@ It goes by the grant, since a payer chooses the payment's own date. A lost devic
 **Tests whose demands changed.** In `TestAMainDeviceThatKnowsItWasReplacedDoubtsAReceiptThatNamesNoDevice` and `TestAmongTillsForStaffTheOldestInUseTakesAReceiptThatNamesNoDevice` the payer now syncs after the change.
 
 **Cost.** Typed payments are pending at a main device that is not the oldest. After the oldest is replaced, they are pending from each payer until that payer has synced. Payments that answer requests are not affected.
+
+**Second reader.** Without the time of taking over, the test of a new phone fails as stated. The two changed tests add only the payer's sync that the new rule needs. By reading, an account's only device still calls typed payments good, except from payers who have not synced since it replaced another; a till that is not the oldest device keeps them as pending, and refuses none.

@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestAReceiptThatBelongsToAnotherTillStaysPending`, `TestAnOldReceiptThatIsShownAtAnotherTillIsNotReportedAsASecondPayment`, `TestAnExpiredReceiptOfAnotherTillIsNotReportedAsASecondPayment`.
 
 **Cost.** A stored receipt has one more byte. A script that adds up `receipts_paid` must leave out those with a `why`.
+
+**Second reader.** Without the reason that is kept at confirmation, both tests of a second report fail as stated. Reading found nothing more.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestARushDoesNotKeepATillFromHearingOfABar`.
 
 **Cost.** In a real rush, each till with no receipt waiting makes one more read. The command line counts every device as a till. The whole burst was not run again with this change.
+
+**Second reader.** Without the fix its test fails as stated. The two kinds of sync that it left out let the same harm happen, which is [460](460-a-waiting-receipt-hides-a-bar.md).

@@ -12,3 +12,5 @@ So to change what a bill is for, a stranger must pay more than the customer did.
 **Tests.** `TestAStrangerCannotMakeAPaidBillOwed`, `TestABillThatFriendsShareIsAddedUpAtEveryTill`.
 
 **Cost.** A till writes one more record for a receipt that pays only a part. Until the customer has paid anything, the stranger's figure is all that the history has, and is listed.
+
+**Second reader.** With every reference believed, the stranger's test fails as stated, and it is stricter than the review's. By reading, neither a low figure nor a false refund from a stranger takes an unpaid bill off the till's list.

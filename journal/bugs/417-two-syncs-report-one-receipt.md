@@ -9,3 +9,5 @@ Status: fixed
 **Test.** `TestTwoSyncsAtOnceReportAReceiptAsPaidOnce`.
 
 **Cost.** None.
+
+**Second reader.** With each sync reporting all that it read, the test fails as stated. It is the review's test, unchanged.

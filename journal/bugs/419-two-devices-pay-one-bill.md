@@ -16,3 +16,5 @@ If it refuses, it refuses a bill that nobody has paid, though it has the grant, 
 What bounds it: a request over ten minutes old has no default amount, and a device that has heard of the first payment refuses.
 
 **Test.** `TestTwoDevicesWithNoSignalDoNotBothPayOneBill`, which is expected to fail.
+
+**Second reader.** The argument holds: the second device cannot tell the two cases apart, and must pay in one of them. We found no way round that the table lacks.

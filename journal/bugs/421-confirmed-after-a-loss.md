@@ -21,3 +21,5 @@ A till offered a refund a second time, and turned away an honest device that had
 The review's test of a stranded device first fills its history, because since [401](401-forgotten-payments.md) it would otherwise keep its whole log, and not be stranded.
 
 **Cost.** A till keeps each paid receipt's hand-in for a grant's lifetime: a key, a signature and the sealed tail. [463](463-kept-hand-ins-fill-memory.md) measures that, and bounds it. After a loss, each till asks again about all of those.
+
+**Second reader.** Without the doubt and the fresh statement, the three tests that were run, of a paid receipt, a cheat's number and a refund, fail. The two changed tests are as strict. The kept hand-ins could fill a busy till's memory, which is [463](463-kept-hand-ins-fill-memory.md).

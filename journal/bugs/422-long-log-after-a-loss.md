@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestALongLogIsConfirmedAfterItsGrantWasLost`, `TestALongLogIsConfirmedAfterALossThoughItsGrantWasSurrendered`. The check from outside, with `73426 12 --disaster restore_7`, was run once more, and every promise held.
 
 **Cost.** A device with a long log and no grant makes a request with each segment.
+
+**Second reader.** Without the fix both tests fail as stated. The change to `checks/protocol/market.py` makes its client follow the same rule, and alters no limit, timing, seed or judgement. The check from outside was not run again.

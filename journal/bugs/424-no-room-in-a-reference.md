@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestLong_TheRestOfABillCanBePaidWhateverTheTillsNumber`, `TestTheRestOfABillCanBePaidInAnyRound`.
 
 **Cost.** References have a second form. A rest that is asked for under a new reference, which takes 36 rounds or a bill of millions, is not counted towards the old one in the list of what is owed.
+
+**Second reader.** Without the short form and the new reference, `TestTheRestOfABillCanBePaidInAnyRound` fails as stated. Reading found nothing more.

@@ -12,3 +12,5 @@ A lease of a grant's lifetime would leave every member who replaces a phone unab
 `device retire` on the old device, or one sync of it, ends the overlap.
 
 **Test.** `TestADeviceThatWasReportedLostAndItsSuccessorDoNotBothCallAReceiptGood`, which is expected to fail.
+
+**Second reader.** The argument holds: the old device cannot tell the two cases apart, so only a lease would close it. A double refund did not need the old device to be used after its loss, though; that part is fixed as [461](461-refunded-before-it-was-lost.md).

@@ -17,3 +17,5 @@ They need pages of their own that are as durable as the device's record, which t
 - `payments` held every bill that was ever paid in parts. It now takes about 4,000 parts at a time, and reads the history again for each such share. See `TestListingWhatIsOwedDoesNotHoldEveryBillThatWasPaidInParts`, which was this page's failing test.
 - The wallet's export made the whole history as one text. It now makes about 50,000 rows at a time, which the browser joins in a Blob, and reads the newer pages again for each.
   See `TestALongHistoryIsExportedInSpansThatMakeUpTheWhole`. A browser's memory was not measured. Spans go by the payers' dates, so in so long a file a row whose payer's clock was wrong may be out of order.
+
+**Second reader.** Mended `payments` and the export, as above, and found that the receipts of parts are kept for good.
