@@ -31,7 +31,7 @@ func pollOf(replies string, thorough bool) poll[rune] {
 func TestOnlyWhatAnHonestNodeHasSaidIsBelieved(t *testing.T) {
 	for replies, want := range map[string]string{
 		"AABB": "", "AABBA": "A", "AAoo": "", "uuuuuuu": "", "mmnn": "", "nnnn": "",
-		"mmm": "malformed", "lnnnl": "no", "nnnll": "no", "nnllk": protocol.NotAllowed.Err().Error(),
+		"mmm": protocol.Malformed.Err().Error(), "lnnnl": "no", "nnnll": "no", "nnllk": protocol.NotAllowed.Err().Error(),
 	} {
 		p := pollOf(replies, false)
 		got := ""

@@ -235,7 +235,9 @@ func (h *history) handovers(shop p.AccountID) {
 	h.order(p.OK, p.Action{Kind: p.ChangeCommittee, Committee: stale})
 	h.order(p.BadCommittee, p.Action{Kind: p.ChangeCommittee, Committee: stale})
 	h.order(p.OK, p.Action{Kind: p.Recover, Committee: h.coop.Committee().Next(), Handover: h.coop.HandoversSince(0)[0].Encode()})
+	beforeLoss := h.coop.OrderAfter(h.ledger.Point(), p.Action{Kind: p.DismissClerk}, h.now.Add(p.MaxOrderLife))
 	h.order(p.OK, p.Action{Kind: p.Recover, Committee: h.coop.Committee().Next(), Archives: []int{0, 1, 2}, Lead: 1000})
+	h.expect(p.Superseded, beforeLoss)
 	for _, amendment := range []steward.Amendment{
 		{Add: []p.Steward{fixture.Steward("Bram")}, Threshold: 2},
 		{GrantLifetime: p.PeriodOf(10 * day), ClaimWindow: p.PeriodOf(9 * day), AdvancePercent: new(100), NewSecret: true},
@@ -372,6 +374,15 @@ func (h *history) inbox() {
 
 	_, propose = draft(-1)
 	h.order(p.OrderExpired, propose)
+	propose.Proposed = h.coop.OrderAfter(p.Point{Epoch: 99}, p.Action{Kind: p.DismissClerk}, h.now+1000)
+	h.order(p.Malformed, propose)
+
+	member := h.open(0, 0)
+	replace := p.Action{Kind: p.ReplaceRecovery, Account: member.id, Key: p.PublicKeyOf(member.recovery)}
+	held := h.coop.OrderAfter(h.ledger.Point(), p.Action{Kind: p.Invite, Account: member.id, Key: steward}, h.now+1000)
+	h.order(p.OK, replace, member.recovery)
+	h.expect(p.Superseded, held)
+	h.order(p.KeyContested, replace, member.recovery)
 }
 
 // cooperative brings in dues, and spends them on a leaver and on a cheated payee.

@@ -22,8 +22,9 @@ import (
 func TestLong_CorrectingTheDuesDoesNotChargeTheMistake(t *testing.T) {
 	w := newFrontedWorld(t)
 	w.open("shop", "1000")
-	w.timesOut(noQuorum, "levy set %s --monthly 500 --now", adaAndBen)
+	kept := w.timesOut(noQuorum, "levy set %s --monthly 500 --now", adaAndBen)
 	w.do("levy set %s --monthly 5.00 --now", adaAndBen)
+	w.deliver(kept) // nor may a liar
 	w.equal("the balance, less any dues that are owed", w.net("shop"), "-5.00")
 }
 
@@ -142,14 +143,11 @@ func TestLong_AnEqualPayOutIsNotCalledDoneAndLeftUnpaid(t *testing.T) {
 	w := newFrontedWorld(t)
 	w.fund()
 	pay := fmt.Sprintf("cooperative pay %s %s 30", adaAndBen, w.open("shop", "0"))
-	if w.try("%s --draft trial.json", pay).Error == "usage" {
-		return // A pay-out must be named, so no command has to guess.
-	}
-	w.timesOut(answersLost, "%s", pay)
+	w.equal("the error with no reference", w.try("%s", pay).Error, "usage") // so no command has to guess
+	w.timesOut(answersLost, "%s --ref week-1", pay)
 	w.eventually("the first wage", func() bool { return w.balance("shop").Balance == 30_00 })
-	if w.try("%s", pay).status == 0 {
-		w.equal("the balance after two wages", w.balance("shop").Balance, 60_00)
-	}
+	w.do("%s --ref week-2", pay)
+	w.equal("the balance after two wages", w.balance("shop").Balance, 60_00)
 }
 
 // One invoice is paid once, however its command is run again. A failure must not move money.
@@ -287,4 +285,58 @@ func TestLong_ASecondTryAfterTheThresholdHasRisenDoesNotDenyTheFirst(t *testing.
 	w.says(w.text("%s --json", pay), `"repeated":true`)
 	w.refused("not_allowed", "%s2", pay)
 	w.refused("not_allowed", "account limit %s --account %s 5", onlyAda, shop)
+}
+
+// Named by its amount, a second write-off of the same size was called done, and a corrected one did not void the mistake.
+func TestAWriteOffNeedsAReferenceOfItsOwn(t *testing.T) {
+	w := twoOfThree(t)
+	const both = asAda + " --key ben.key"
+	w.do("account open %s --name farm --limit 100 --recovery farm.key", both)
+	leaver := w.do("account open %s --name leaver --limit 100 --recovery leaver.key", both).Account
+	w.do("levy set %s --monthly 100 --now", both)
+	w.do("account close %s %s", both, leaver)
+	writeOff := "account write-off " + both + " " + leaver
+	w.refused("no_reference", "%s 30", writeOff)
+	w.do("%s 40 --ref first --draft mistake.json", writeOff)
+	for _, ref := range []string{"first", "second", "second"} {
+		w.do("%s 30 --ref %s", writeOff, ref)
+	}
+	w.refused("name_used", "order submit CHARTER mistake.json")
+	w.equal("the leaver's balance", w.balance("leaver").Balance, -40_00)
+}
+
+// The clerk is appointed again for just the accounts that are left, as the refusal advises.
+func TestAClerksImportIsFinishedAfterTheClerkIsAppointedForTheRest(t *testing.T) {
+	w := twoOfThree(t)
+	const appoint, run = "clerk appoint " + asAda + " --key ben.key --limit 100000 --accounts %d clerk.json", "account import CHARTER --key clerk.key members.csv"
+	w.do("charter keygen --name clerk --key clerk.key --card clerk.json")
+	w.write("members.csv", membersCSV(protocol.MaxOpenings+1))
+	w.refused("not_allowed", "account import %s members.csv", asAda)
+	first, _, _ := strings.Cut(w.read("members.import/orders.json"), "\n")
+	w.write("first.json", first)
+	w.do("order sign %s first.json", asBen)
+	w.do("order submit CHARTER first.json")
+	w.do(appoint, 1)
+	for range 2 {
+		w.do(run)
+		w.equal("the accounts", w.do("overview STEWARD").Accounts, protocol.MaxOpenings+1)
+		w.equal("lines of accounts.csv", strings.Count(w.read("members.import/accounts.csv"), "\n"), protocol.MaxOpenings+2)
+	}
+}
+
+// A command that reaches too few nodes to read a block sends nothing, so only a node in front can make its first try arrive.
+func TestLong_AnOpeningWhoseFirstTryArrivesEarlyOrLateIsMadeOnce(t *testing.T) {
+	w := newFrontedWorld(t)
+	accounts := 0
+	for name, trouble := range map[string]frontTrouble{"early": answersLost, "late": noQuorum} {
+		for _, propose := range []string{"", "--propose"} {
+			accounts++
+			open := fmt.Sprintf("account open %s --name %s --limit 1 --recovery %d.key %s", adaAndBen, name, accounts, propose)
+			kept := w.timesOut(trouble, "%s", open)
+			account := w.do("%s", open).Account
+			w.deliver(kept)
+			w.do("balance CHARTER --recovery %d.key --account %s", accounts, account)
+			w.equal("the accounts", w.do("overview %s", onlyAda).Accounts, accounts)
+		}
+	}
 }

@@ -81,6 +81,7 @@ const (
 	Superseded        Code = "superseded"
 	Repeated          Code = "repeated" // no refusal: it was done before, under the same name
 	NameUsed          Code = "name_used"
+	KeyContested      Code = "key_contested"
 )
 
 // verdicts numbers the ledger's codes on the wire, so it may only be added to.
@@ -122,9 +123,11 @@ var verdicts = []struct {
 	{Closed, "the account is closed; reinstate it first"},
 	{TooManyEnrolments, "this recovery key has added as many devices as it ever may, and retiring one does not help; ask the stewards to add the device, or to invite you again"},
 	{OverBudget, "the device has sent more than the committee takes at once; nothing is lost, so sync again in ten minutes"},
-	{Superseded, "since this order was drafted, another has decided the same thing or the stewards have changed, so it will never take effect; give it afresh if you still want it"},
+	{Superseded, "since this order was drafted, another has decided the same thing, the stewards have changed or a loss has been accepted, so it will never take effect; give it afresh if you still want it"},
 	{Repeated, ""},
 	{NameUsed, "something else has been done under that reference, or with that recovery key, so this was not; if you mean another, give it a new one"},
+	{Malformed, "that is malformed: it cannot be read, or it names a block that there has not been"},
+	{KeyContested, "the stewards have lately tried to replace this account's recovery key, so for up to 30 days only they can; ask them"},
 }
 
 // Err explains a verdict of the ledger, or NewerVersion. It is nil for OK and Repeated.

@@ -48,6 +48,7 @@ func TestAStewardSetsDuesSpendsThemAndClosesAnAccount(t *testing.T) {
 	d.See("This account is closed")
 	d.Inspect("console-closed")
 	d.Type("Advance and debt to write off", "10")
+	d.Type("Name of this write-off", "minute 7")
 	d.Press("Write off")
 	d.carryOut("Write off 10.00 that Ada Thorne")
 	require.Zero(t, c.Account(ada).Balance)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -40,7 +41,7 @@ var actionCommands = []actionCommand{
 		"Its devices can pay what they carry until it expires, and give back the rest at their next\n" +
 			"sync, or sooner with \"surrender\". Payments to it still arrive. Settle a debt\n" +
 			"with \"account write-off\", and what is left over with \"cooperative pay --from\"."},
-	{protocol.WriteOff, "account", "write-off --charter FILE --key FILE ACCOUNT AMOUNT", []argument{accountArgument, amountArgument},
+	{protocol.WriteOff, "account", "write-off --charter FILE --key FILE --ref NAME ACCOUNT AMOUNT", []argument{accountArgument, amountArgument},
 		"Have the cooperative pay a closed account's advance, and then its debt (stewards)",
 		"The amount is at most what it owes in all: its advance less its balance. Unpaid dues are\n" +
 			"cancelled too, even if the amount is 0.\n\n" +
@@ -87,7 +88,7 @@ func (c actionCommand) command() *cobra.Command {
 	cmd := &cobra.Command{Use: c.use, Short: c.short, Long: c.short + ".\n\n" + c.more, Args: cobra.ExactArgs(len(c.arguments))}
 	var ref string
 	if c.kind == protocol.WriteOff {
-		cmd.Flags().StringVar(&ref, "ref", "", "the `NAME` under which it is written off once (default: the amount)")
+		cmd.Flags().StringVar(&ref, "ref", "", "the `NAME` under which it is written off once; any amount but 0 needs one")
 	}
 	return online(draftable(cmd), who, func(s *session, args []string) (cli.Result, error) {
 		action := protocol.Action{Kind: c.kind, Account: s.account, Ref: ref}
@@ -96,7 +97,12 @@ func (c actionCommand) command() *cobra.Command {
 		} else if c.kind == protocol.WriteOff {
 			return s.named(action)
 		}
-		return s.order(action)
+		result, err := s.order(action)
+		if c.kind == protocol.Honour && s.isUndecided(err) { // It has no name, so explain's advice would be wrong.
+			s.sent = false
+			err = fmt.Errorf("the order may yet take effect, and a second would honour more; ask the payees whether they have been paid before you run it again: %w", err)
+		}
+		return result, err
 	})
 }
 

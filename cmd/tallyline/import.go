@@ -91,7 +91,7 @@ If more stewards must sign, add --propose, or have DIR/orders.json signed with
 // draftAgain is for an import that a change of the stewards or the clerk has voided. It keeps the recovery keys, so
 // the accounts that are open already stay as they are.
 func (j *importJob) draftAgain() error {
-	fmt.Fprintln(os.Stderr, "The stewards or the clerk have changed since this import was drafted, so what is left of it must be signed again.")
+	fmt.Fprintln(os.Stderr, "The stewards or the clerk have changed, or a loss has been accepted, since this import was drafted, so what is left of it must be signed again.")
 	if err := os.Remove(j.file.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -117,7 +117,7 @@ func (j *importJob) carryOut(p *steward.Proposal) (_ cli.Result, err error) {
 		return j.writeAccounts(p.Opened)
 	}
 	if j.clerk != nil && j.file.summary().Missing > 0 {
-		if err := j.file.orders.CheckClerk(j.ctx, j.Client, *j.clerk); err != nil {
+		if err := j.file.orders.CheckClerk(j.ctx, j.Client, *j.clerk, j.keys[0]); err != nil {
 			return nil, fmt.Errorf("%w; a steward can run this with --propose", err)
 		}
 	}

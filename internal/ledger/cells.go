@@ -33,10 +33,11 @@ const (
 	capSetting
 	honourSetting
 	recoverySetting
-	// givenKeySetting is the recovery key as the stewards last decided it. Their orders go by this, or a thief who had
-	// the key could void each of them while it gathered signatures.
+	// givenKeySetting is the recovery key as the stewards last decided it. See contests.
 	givenKeySetting
 	signerSetting
+	contestSetting
+	lossSetting
 )
 
 func (s setting) of(ids ...uint32) (c cell) {
@@ -163,6 +164,8 @@ func restsOn(a *protocol.Action, by Signer) []cell {
 	switch account := uint32(a.Account); a.Kind {
 	case protocol.ReportLost: // It undoes nothing.
 		cells = []cell{cell(name)}
+	case protocol.AddDevice: // The stewards may have shut out every device since.
+		cells = append(cells, givenKeySetting.of(account))
 	case protocol.Honour: // It goes past each of these.
 		cells = append(cells, pauseSetting.of(account), standingSetting.of(account), capSetting.of(account, uint32(a.Device)))
 	}
@@ -183,11 +186,30 @@ func (l *Ledger) isAhead(o *protocol.Order) bool {
 }
 
 func (l *Ledger) isSuperseded(o *protocol.Order, by Signer) bool {
-	cells := restsOn(&o.Action, by)
+	// After an accepted loss, nobody knows what was decided or refused, and an account's number may be another member's.
+	cells := append(restsOn(&o.Action, by), lossSetting.of())
 	if o.Expires > o.Seen.Time.Add(protocol.MaxOrderLife) {
 		cells = append(cells, by.farCell())
 	}
 	return slices.ContainsFunc(cells, func(c cell) bool { return l.markOf(c).at.After(o.Seen) })
+}
+
+// contests reports whether the stewards' order would undo a change of recovery key that its drafter had not seen.
+// That may be the member's, so the order is superseded. But it may be a thief's, who could do the same to each new
+// draft. So the key then stays as it is until the stewards have had time to give their order again.
+func (l *Ledger) contests(o *protocol.Order) bool {
+	a := &o.Action
+	recovery := recoverySetting.of(uint32(a.Account))
+	if !slices.Contains(settingsOf(a, Signer{}), recovery) || !l.markOf(recovery).at.After(o.Seen) {
+		return false
+	}
+	return a.Kind != protocol.ReplaceRecovery || l.accounts.at(a.Account).recovery != a.Key
+}
+
+// isContested reports whether only the stewards may replace an account's recovery key.
+func (l *Ledger) isContested(id protocol.AccountID) bool {
+	since := l.markOf(contestSetting.of(uint32(id))).at
+	return since.After(l.markOf(givenKeySetting.of(uint32(id))).at) && l.now < since.Time.Add(protocol.MaxOrderLife)
 }
 
 // wasDone reports whether all that an action asks for has been done under its name, and still holds.
@@ -228,10 +250,18 @@ func (l *Ledger) carryOut(o *protocol.Order, by Signer) (result protocol.Result)
 	switch {
 	case l.wasDone(a) && (a.Kind != protocol.SetLevy || by != Signer{}):
 		return l.repeated(a)
-	case used && before.terms != terms, !used && l.mayBeLastMonths(a):
+	case used && before.terms != terms:
+		return protocol.Result{Code: protocol.NameUsed}
+	case !used && l.mayBeLastMonths(a):
+		l.mark(cell(name)) // or an earlier try could be carried out once the name is free
 		return protocol.Result{Code: protocol.NameUsed}
 	case l.isAhead(o) || l.isSuperseded(o, by):
 		return protocol.Result{Code: protocol.Superseded}
+	case by == Signer{} && l.contests(o):
+		l.mark(contestSetting.of(uint32(a.Account)))
+		return protocol.Result{Code: protocol.Superseded}
+	case by != Signer{} && a.Kind == protocol.ReplaceRecovery && l.isContested(a.Account):
+		result.Code = protocol.KeyContested
 	case used: // The dues are set again, and the month is not charged again.
 		l.act(&protocol.Action{Kind: protocol.SetLevy, Levy: a.Levy}, true)
 		result.Code = protocol.Repeated

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -188,25 +187,55 @@ func TestASecondTryAfterTheMonthHasTurnedChargesNothing(t *testing.T) {
 	equal(t, charge("2028-01"), p.OK)
 }
 
-func TestAThiefWithTheRecoveryKeyCannotVoidTheStewardsReplacement(t *testing.T) {
-	w := newWorld(t)
-	ada := w.open(1000, 0)
-	theirs := w.held(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: fixture.Public("new sheet")})
-	equal(t, w.order(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: fixture.Public("thief")}, ada.recovery).Code, p.OK)
-	equal(t, w.apply(theirs).Code, p.OK)
-	equal(t, w.view(ada.id).Recovery, fixture.Public("new sheet"))
+// The thief changes the key whenever the stewards have drafted an order. That works once, and then the key stays put.
+func TestAThiefWithTheRecoveryKeyCannotKeepTheStewardsFromReplacingIt(t *testing.T) {
+	for _, kind := range []p.ActionKind{p.ReplaceRecovery, p.Invite} {
+		w := newWorld(t)
+		ada, thief, sheet := w.open(1000, 0), fixture.Key("thief"), fixture.Key("new sheet")
+		replace, evade := p.Action{Kind: kind, Account: ada.id, Key: p.PublicKeyOf(sheet)}, p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: p.PublicKeyOf(thief)}
+		theirs := w.held(replace)
+		equal(t, w.order(evade, ada.recovery).Code, p.OK)
+		// It must still gather its signatures, since only the stewards together can fix the key.
+		steward := coop.Stewards[0]
+		equal(t, w.order(p.Action{Kind: p.Propose, Key: p.PublicKeyOf(steward), Batch: p.ShortHash{1}, Proposed: theirs}, steward).Code, p.OK)
+		for _, n := range fixture.Must(w.Inbox(&p.Query{Height: w.Height(), Key: p.PublicKeyOf(steward)})).Notes {
+			equal(t, n.Decided, 0)
+		}
+		equal(t, w.order(evade, thief).Code, p.OK)
+		equal(t, w.apply(theirs).Code, p.Superseded)
+
+		w.wait(15 * day)
+		theirs = w.held(replace)
+		w.restart()
+		for range 13 {
+			equal(t, w.order(evade, thief).Code, p.KeyContested)
+			w.wait(day)
+		}
+		equal(t, w.apply(theirs).Code, p.OK)
+		equal(t, w.order(evade, thief).Code, p.NotAllowed)
+		if kind == p.ReplaceRecovery {
+			equal(t, w.order(p.Action{Kind: kind, Account: ada.id, Key: fixture.Public("her own")}, sheet).Code, p.OK)
+		}
+	}
 }
 
 func TestAHeldBackReplacementDoesNotUndoTheMembersOwn(t *testing.T) {
-	if knownbug.Shown(t, 331, "the member's later key is void") {
-		return
-	}
-	w := newWorld(t)
-	ada := w.open(1000, 0)
-	late := w.held(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: fixture.Public("the stewards' sheet")})
-	equal(t, w.order(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: fixture.Public("her own")}, ada.recovery).Code, p.OK)
-	if w.apply(late); w.view(ada.id).Recovery != fixture.Public("her own") {
-		t.Fatal("the member's later key is void")
+	for _, kind := range []p.ActionKind{p.ReplaceRecovery, p.Invite} {
+		w := newWorld(t)
+		ada, own := w.open(1000, 0), fixture.Key("her own")
+		late := w.held(p.Action{Kind: kind, Account: ada.id, Key: fixture.Public("the stewards' sheet")})
+		equal(t, w.order(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: p.PublicKeyOf(own)}, ada.recovery).Code, p.OK)
+		if w.apply(late); w.view(ada.id).Recovery != p.PublicKeyOf(own) {
+			t.Fatal("the member's later key is void")
+		}
+		equal(t, w.order(p.Action{Kind: p.AddDevice, Account: ada.id, Key: fixture.Public("phone")}, own).Code, p.OK)
+		w.wait(29 * day)
+		next := p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: fixture.Public("her next")}
+		first := w.held(next, own)
+		equal(t, w.order(next, own).Code, p.KeyContested)
+		w.wait(day)
+		equal(t, w.apply(first).Code, p.Superseded)
+		equal(t, w.order(next, own).Code, p.OK)
 	}
 }
 
@@ -218,12 +247,15 @@ func TestAThiefWhoSignsTheStewardsOrderFirstDoesNotUseItUp(t *testing.T) {
 		proposal := p.NewOrder(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: p.PublicKeyOf(fresh)}, w.now.Add(7*day))
 		equal(t, w.order(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: p.PublicKeyOf(thief)}, ada.recovery).Code, p.OK)
 		added := w.order(p.Action{Kind: p.AddDevice, Account: ada.id, Key: fixture.Public("thief's phone")}, thief)
-		for range 254 {
+		for range 253 {
 			equal(t, w.apply(coop.OrderAfter(w.Point(), p.Action{Kind: p.Resume, Account: ada.id}, w.now.Add(30*day), thief)).Code, p.OK)
 		}
-		if !void { // Otherwise the thief's copy is superseded, by the thief's own change of key.
-			proposal.Seen = w.Point()
+		proposal.Seen = w.Point()
+		last := p.Action{Kind: p.Resume, Account: ada.id}
+		if void { // A refusal supersedes the thief's copy.
+			last.Kind = p.SetMain
 		}
+		equal(t, w.apply(coop.OrderAfter(w.Point(), last, w.now.Add(30*day), thief)).Code, map[bool]p.Code{true: p.UnknownDevice}[void])
 		early := proposal.Unsigned()
 		early.Sign(coop.Ledger, thief)
 		equal(t, w.apply(p.Command{Order: early}.Encode(coop.Ledger)).Code, map[bool]p.Code{true: p.Superseded}[void])
@@ -254,4 +286,55 @@ func TestAFloodOfAMembersOrdersLeavesNoMoreBehindThanAFew(t *testing.T) {
 	if few, many := flood(0, 2), flood(2, 100); many > few+16 { // Heights take more bytes.
 		t.Fatalf("the state grew from %d to %d bytes", few, many)
 	}
+}
+
+// The accounts that lost blocks opened are numbered afresh, so an order about one would fall on somebody else.
+func TestAnOrderFromBeforeAnAcceptedLossDoesNotTakeAnotherMembersAccount(t *testing.T) {
+	w := newWorld(t)
+	w.open(1000, 0)
+	const number = 2 // which was Ada's, in the block that is lost
+	lost := p.Point{Height: w.Height() + 1, Time: w.now}
+	adas := coop.OrderAfter(lost, p.Action{Kind: p.ReplaceRecovery, Account: number, Key: fixture.Public("ada's sheet")}, w.now.Add(day))
+	w.apply(coop.Order(p.Action{Kind: p.Recover, Committee: fixture.Committee(1, 4), Archives: []int{0, 1, 2}}, 0))
+	next := w.held(p.Action{Kind: p.SetLimit, Account: 1})
+	bo := w.open(1000, 0)
+	equal(t, bo.id, number)
+	w.restart()
+	equal(t, w.apply(adas).Code, p.Superseded)
+	equal(t, w.view(bo.id).Recovery, p.PublicKeyOf(bo.recovery))
+	equal(t, w.apply(next).Code, p.OK)
+}
+
+func TestAChargeThatWasRefusedAsLastMonthsIsNotMadeByAnEarlierTry(t *testing.T) {
+	w := newWorld(t)
+	charge := func(ref string) p.Action {
+		return p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 5}, AtOnce: true, Ref: ref}
+	}
+	equal(t, w.order(charge("2027-12")).Code, p.OK)
+	w.wait(13 * day)
+	first := w.held(charge("2028-01"))
+	equal(t, w.order(charge("2028-01")).Code, p.NameUsed)
+	w.wait(2 * day)
+	equal(t, w.apply(first).Code, p.Superseded)
+	equal(t, w.order(charge("2028-01")).Code, p.OK)
+}
+
+// The stewards were talked into adding an impostor's phone, got no answer, and then invited the member to shut out every other device.
+func TestAHeldBackDeviceDoesNotGetPastALaterInvitation(t *testing.T) {
+	w := newWorld(t)
+	ada, letter := w.open(1000, 0), fixture.Key("letter")
+	late := w.held(p.Action{Kind: p.AddDevice, Account: ada.id, Key: fixture.Public("impostor")})
+	equal(t, w.order(p.Action{Kind: p.Invite, Account: ada.id, Key: p.PublicKeyOf(letter)}).Code, p.OK)
+	equal(t, w.order(p.Action{Kind: p.AcceptInvitation, Account: ada.id, Key: fixture.Public("phone"), Recovery: fixture.Public("sheet")}, letter).Code, p.OK)
+	equal(t, w.apply(late).Code, p.Superseded)
+}
+
+// A verdict with no number of its own would hash differently in any build that has one more, so no such build could replay the block.
+func TestTheVerdictOnAPostdatedProposalCrossesTheWire(t *testing.T) {
+	w := newWorld(t)
+	eve := coop.Stewards[2]
+	postdated := coop.OrderAfter(p.Point{Epoch: 1}, p.Action{Kind: p.DismissClerk}, w.now.Add(day), eve)
+	equal(t, w.order(p.Action{Kind: p.Propose, Key: p.PublicKeyOf(eve), Proposed: postdated}, eve).Code, p.Malformed)
+	f := fixture.Must(p.DecodeConfirmation(w.last.Confirmation(0, coop.Certify(w.last.Outcome, 3)).Encode()))
+	equal(t, f.Result.Code, p.Malformed)
 }

@@ -249,6 +249,9 @@ func (l *Ledger) finish(idle protocol.Hash) *Applied {
 			l.mark(stewardsSetting.of())
 		}
 		l.epoch, l.bylaws = l.epoch+1, append(slices.Clip(l.bylaws), a.Committee.Bylaws)
+		if a.lossAccepted { // in the new epoch, which is after every block that was lost
+			l.mark(lossSetting.of())
+		}
 		if l.present().IsSteward(l.clerk.Key) { // see appointClerk
 			l.clerk = protocol.Clerk{}
 		}

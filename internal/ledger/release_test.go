@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -131,6 +132,26 @@ func TestHonouringPaysTheSpendsThatWaitedAndNoOthers(t *testing.T) {
 	d.pay(shop, 1)
 	equal(t, w.apply(d.HandIn(0, 2)).Code, p.NoCredit)
 	equal(t, w.view(shop.id).Balance, 800)
+}
+
+// The member's command got no answer, the payee was paid, and the command is run again.
+func TestHonouringAgainDoesNotPayAThiefsSpend(t *testing.T) {
+	if knownbug.Shown(t, 386, "the second try paid more") {
+		return
+	}
+	w, ada, d, shop := released(t)
+	w.orderOn(ada, p.ReportLost, 0)
+	honour := p.Action{Kind: p.Honour, Account: ada.id, Device: d.Device, Amount: 400}
+	d.pay(shop, 400)
+	equal(t, w.apply(d.HandIn(0, 1)).Code, p.NoCredit)
+	equal(t, w.order(honour, ada.recovery).Code, p.OK)
+	equal(t, w.apply(d.HandIn(0, 1)).Code, p.OK)
+	d.pay(shop, 400) // by the thief
+	equal(t, w.apply(d.HandIn(1, 2)).Code, p.NoCredit)
+	w.order(honour, ada.recovery)
+	if w.apply(d.HandIn(1, 2)); w.view(shop.id).Balance > 400 {
+		t.Fatal("the second try paid more")
+	}
 }
 
 func TestAKnownCopyCannotSpeakForItsOriginal(t *testing.T) {

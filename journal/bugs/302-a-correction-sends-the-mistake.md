@@ -53,3 +53,5 @@ since a key file alone may be an old, stolen one. The console still leads a form
 | 30201 | Failed two checks. One was [330](330-second-try-denies-the-first.md). The other was that a `pay` which could not print was paid again, which is bug 402. |
 | 30202 | Every check held. |
 | 30203, 30204 | Every check held. |
+
+**Second reader.** With the rule and the names taken out, the first test charged 505.00, once it was made to deliver the mistake as well. The changed tests were read, and are as strict but for one thing: with three nodes paused a command now sends nothing, so no first try of an opening arrived. `TestLong_AnOpeningWhoseFirstTryArrivesEarlyOrLateIsMadeOnce` covers that. Found [383](383-a-verdict-with-no-number.md).

@@ -20,3 +20,5 @@ At first the sweep voided the orders of any key that had 128 remembered, which a
 `TestAnImportThatAChangeOfStewardsCutsShortIsFinishedAndOpensNothingTwice`. The fifth and sixth were seen to fail with the rule switched off.
 
 **Cost.** See [302](302-a-correction-sends-the-mistake.md). `keep_committee` voids every other draft of a handover as well.
+
+**Second reader.** With the rule taken out, the declined pay-out, the clerk's opening and the change of committee all happened. Found [381](381-a-refused-charge-is-made-later.md) and [385](385-a-clerks-import-cannot-be-finished.md).

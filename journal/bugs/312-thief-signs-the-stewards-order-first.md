@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestAThiefWhoSignsTheStewardsOrderFirstDoesNotUseItUp`, which fails with the fix taken out. It is the review's test, with a second case in which the thief's copy is refused.
 
 **Cost.** None that we know of.
+
+**Second reader.** Its test failed with the fix taken out. It still holds after the fix of [331](331-held-replacement-of-a-recovery-key.md), which had to let the stewards' copy pass when the key is already theirs.

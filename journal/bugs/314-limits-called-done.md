@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestLong_AListOfLimitsIsNotSkippedOnAnOldRead`, `TestLong_AListOfLimitsIsNotCalledDoneWhenALineWasSkipped`. `TestManyLimitsAreSetWhollyOrNotAtAll` expected the skip, and now demands the refusal.
 
 **Cost.** Orders are longer, and a later order about any of their accounts voids them. The count of limits that changed is still from the read.
+
+**Second reader.** All three tests failed, for the stated reasons, with the fix taken out. Nothing more was found by reading.

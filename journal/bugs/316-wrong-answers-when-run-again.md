@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestLong_AddingAPublicKeyAgainGivesItsAnswerAgain`, `TestLong_ARecoveryKeyThatHasBeenReplacedIsNotCalledTheAccounts`.
 
 **Cost.** One more read on a second run.
+
+**Second reader.** Both tests failed, for the stated reasons, with the fix taken out. Nothing more was found by reading.

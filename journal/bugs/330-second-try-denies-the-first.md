@@ -12,3 +12,5 @@ We weighed answering `repeated` if the setting holds. But too few stewards canno
 **Tests.** `TestLong_ASecondTryAfterTheThresholdHasRisenDoesNotDenyTheFirst`. The check changed too: after a try that got no answer, it takes `stewards_changed` as leaving that try open.
 
 **Cost.** The steward must look at the setting.
+
+**Second reader.** Its test failed with the fix taken out. The change to the check was read: it excuses `stewards_changed` only after a try that got no answer, where the outcome is indeed unknown.

@@ -1,13 +1,18 @@
-Status: open
+Status: fixed
 
 # 331: The stewards' held-back replacement of a recovery key undoes the member's own
 
-**How it shows.** The stewards order a new recovery key or an invitation, get no answer, and give up. The member then changes the key with the old one. A lying node delivers the stewards' order, within its 14 days, and the member's new key is void.
+**How it showed.** The stewards ordered a new recovery key or an invitation, got no answer, and gave up. The member then changed the key with the old one. A lying node delivered the stewards' order, and the member's new key was void.
 
-**Cause.** It is the one exception to the rule of [302](302-a-correction-sends-the-mistake.md): the stewards' order rests only on their own decisions of the key.
+**Cause.** It was the one exception to the rule of [302](302-a-correction-sends-the-mistake.md). The ledger sees the same two orders whether the member or a thief signed the second, and a thief must not be able to void each proposal.
 
-**Why it is not fixed.** The stewards give that order to shut out a thief who has the old key, and the ledger sees the same two orders whether the member or the thief signed the second.
-If that voided the stewards' order, a thief could veto each proposal and keep the account. `TestAThiefWithTheRecoveryKeyCannotVoidTheStewardsReplacement` holds that side.
-No money moves, and the stewards have the key that is then in use. They can run the command again until it is answered, or void the order with a later one.
+**Fix.** The exception is gone: the stewards' order is superseded. But that refusal contests the account, and for 30 days, or until the stewards next decide the key, the key cannot replace itself (`key_contested`).
+So the stewards' next draft cannot be voided. No fix can spare the first, since the two cases look alike. It takes the threshold to contest, so one steward cannot keep a member from changing a key.
 
-**Test.** `TestAHeldBackReplacementDoesNotUndoTheMembersOwn`, which is expected to fail.
+**Tests.** `TestAHeldBackReplacementDoesNotUndoTheMembersOwn`, `TestAThiefWithTheRecoveryKeyCannotKeepTheStewardsFromReplacingIt`. Both were seen to fail first.
+
+**Tests whose demands changed.** The second was `TestAThiefWithTheRecoveryKeyCannotVoidTheStewardsReplacement`, which demanded that the first draft succeed. It now demands that of the second, whatever the thief does.
+In `TestAThiefWhoSignsTheStewardsOrderFirstDoesNotUseItUp`, the thief's copy is now superseded by a refusal, where it was by a change of key.
+
+**Cost.** A new verdict. A thief can make the stewards sign a proposal or a file twice; a direct command signs again by itself, and a suspension cannot be voided at all.
+A member whose key was contested by an order that the stewards gave up must ask them, or wait up to 30 days, to change it again.

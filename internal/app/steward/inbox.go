@@ -166,7 +166,7 @@ func (p *Proposal) judge(roster *protocol.Roster, in *protocol.Inbox) {
 	case some(func(o *protocol.Order) bool { return o.Action.Committee != nil && o.Action.Committee.Epoch <= in.Epoch }):
 		p.State, p.Refusal = Refused, protocol.BadCommittee // another handover came first
 	case some(func(o *protocol.Order) bool {
-		return stewardsChanged(roster, o.Seen, in.Epoch) && o.Action.Committee == nil
+		return isOutdated(roster, o.Seen, in.Epoch) && o.Action.Committee == nil
 	}):
 		p.State, p.Refusal = Refused, protocol.Superseded
 	case some(func(o *protocol.Order) bool { return o.Expires < in.Time }):
@@ -180,10 +180,11 @@ func (p *Proposal) judge(roster *protocol.Roster, in *protocol.Inbox) {
 	}
 }
 
-// stewardsChanged reports whether a handover after a block, and no later than the one that began an epoch, changed the stewards.
-func stewardsChanged(roster *protocol.Roster, since protocol.Point, epoch uint32) bool {
+// isOutdated reports whether a handover after a block, and no later than the one that began an epoch, changed the stewards or accepted a loss.
+func isOutdated(roster *protocol.Roster, since protocol.Point, epoch uint32) bool {
 	return slices.ContainsFunc(roster.HandoversSince(0), func(h protocol.Confirmation) bool {
-		return h.Outcome.Epoch < epoch && h.Outcome.Point().After(since) && !roster.CommitteeOf(h.Outcome.Epoch).SameStewards(&h.Result.Committee.Bylaws)
+		return h.Outcome.Epoch < epoch && pointOf(h).After(since) &&
+			(h.Result.LossAccepted || !roster.CommitteeOf(h.Outcome.Epoch).SameStewards(&h.Result.Committee.Bylaws))
 	})
 }
 
@@ -264,7 +265,7 @@ func (orders Orders) Propose(ctx context.Context, c *client.Client, keys ...ed25
 }
 
 // CheckClerk refuses orders that the clerk could not finish. An earlier try may have carried out the first of them.
-func (orders Orders) CheckClerk(ctx context.Context, c *client.Client, clerk protocol.Clerk) error {
+func (orders Orders) CheckClerk(ctx context.Context, c *client.Client, clerk protocol.Clerk, key ed25519.PrivateKey) error {
 	for {
 		var left []protocol.Opening
 		for _, order := range orders {
@@ -274,8 +275,10 @@ func (orders Orders) CheckClerk(ctx context.Context, c *client.Client, clerk pro
 		if beyond == nil {
 			return nil
 		}
-		// With no signature an order does nothing, but gets its answer again if it has had one.
-		if _, err := c.SubmitOrder(ctx, orders[0].Unsigned()); protocol.CodeOf(err) == protocol.NotAllowed {
+		// An order that has expired does nothing, but is told if its accounts are open, whichever order opened them.
+		question := Orders{protocol.NewOrder(orders[0].Action, 0)}.After(c)
+		question.Sign(c.Roster().Ledger, key)
+		if _, err := c.SubmitOrder(ctx, question[0]); protocol.CodeOf(err) == protocol.NotAllowed || protocol.CodeOf(err) == protocol.OrderExpired {
 			return beyond
 		} else if err != nil {
 			return err

@@ -40,16 +40,30 @@ func Draft(action protocol.Action, now time.Time) Orders {
 
 // After bases orders that nobody has signed yet on the newest block that the client has seen.
 func (orders Orders) After(c *client.Client) Orders {
-	seen := c.Newest().Point()
-	for _, handover := range c.Roster().HandoversSince(0) { // which is all that it knows with no network
-		if at := handover.Outcome.Point(); at.After(seen) {
-			seen = at
-		}
-	}
+	seen := newestPoint(c)
 	for _, order := range orders {
 		order.Seen = seen
 	}
 	return orders
+}
+
+func newestPoint(c *client.Client) protocol.Point {
+	seen := c.Newest().Point()
+	for _, handover := range c.Roster().HandoversSince(0) { // which is all that it knows with no network
+		if at := pointOf(handover); at.After(seen) {
+			seen = at
+		}
+	}
+	return seen
+}
+
+// pointOf is where a handover decides what it does. An accepted loss voids every order that names the epoch before it.
+func pointOf(handover protocol.Confirmation) protocol.Point {
+	at := handover.Outcome.Point()
+	if handover.Result.LossAccepted {
+		at.Epoch++
+	}
+	return at
 }
 
 // Afresh returns new, unsigned orders for the same actions, in place of some that were superseded.
@@ -60,20 +74,20 @@ func (orders Orders) Afresh(c *client.Client) (fresh Orders) {
 	return fresh.After(c)
 }
 
-// Outdated reports whether the stewards have changed since the orders were drafted, which voids them.
+// Outdated reports whether a handover has voided the orders since they were drafted.
 func (orders Orders) Outdated(roster *protocol.Roster) bool {
-	return stewardsChanged(roster, orders.Seen(), roster.Epoch())
+	return isOutdated(roster, orders.Seen(), roster.Epoch())
 }
 
 // Name gives an action that moves money the reference under which it happens once, if its steward gave none.
-// Nothing but its steward can tell one pay-out from the next, so that must have one. now is the ledger's time.
+// Nothing but its steward can tell one pay-out or write-off from the next, so that must have one. now is the ledger's time.
 func Name(a *protocol.Action, now time.Time) error {
 	switch {
 	case a.Ref != "":
 	case a.Kind == protocol.PayOut:
 		return protocol.Errorf("no_reference", "a pay-out needs a reference of its own, such as an invoice's number, so that it is made only once")
 	case a.Kind == protocol.WriteOff && a.Amount > 0:
-		a.Ref = a.Amount.String()
+		return protocol.Errorf("no_reference", "a write-off needs a reference of its own, such as the board's minute, so that it is made only once")
 	case a.Kind == protocol.SetLevy && a.AtOnce:
 		a.Ref = now.UTC().Format(protocol.MonthName)
 	}
@@ -247,11 +261,11 @@ func (orders Orders) Seen() (newest protocol.Point) {
 // checkSeen refuses orders that name a block which there has not been. The ledger would too, but only once a node had seen
 // their signatures. Those could not be withdrawn, and would be good when that block came, whatever was decided meanwhile.
 func (orders Orders) checkSeen(ctx context.Context, c *client.Client) error {
-	if !orders.Seen().After(c.Newest().Point()) {
+	if !orders.Seen().After(newestPoint(c)) {
 		return nil
 	}
-	newest, err := c.Recent(ctx)
-	if err == nil && orders.Seen().After(newest.Point()) {
+	_, err := c.Recent(ctx)
+	if err == nil && orders.Seen().After(newestPoint(c)) {
 		err = protocol.Errorf("postdated", "the order claims to follow a block that there has not been, so it could undo later orders; "+
 			"your signature was not sent; have it drafted again")
 	}

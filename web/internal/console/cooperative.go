@@ -23,6 +23,8 @@ func (wish MoneyWish) fillIn(a *protocol.Action) (err error) {
 	case protocol.SetLevy:
 		a.AtOnce = wish.AtOnce != ""
 		a.Levy, err = protocol.ParseLevy(wish.Monthly, wish.Percent)
+	case protocol.WriteOff:
+		a.Ref = strings.TrimSpace(wish.Ref)
 	case protocol.PayOut:
 		a.Ref = strings.TrimSpace(wish.Ref)
 		a.To, err = protocol.ParseAccount(wish.To)

@@ -139,7 +139,7 @@ func (s Steward) edit(ref Ref, change func(*paper)) error {
 func (s Steward) submitAsClerk(ctx context.Context, orders steward.Orders) ([]protocol.AccountID, error) {
 	clerk, err := s.Clerk(ctx, None{})
 	if err == nil {
-		err = orders.CheckClerk(ctx, s.client, clerk)
+		err = orders.CheckClerk(ctx, s.client, clerk, s.key)
 	}
 	if err != nil {
 		return nil, err

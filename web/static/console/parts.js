@@ -37,11 +37,11 @@ export const action = (label, submit, style = "") => form({ fields: [], label, s
 export const draft = async (wish) => go(`order/${(await call("draft", wish)).id}`);
 
 /** A form that drafts an order about one amount. */
-export const amountForm = (wish, label, button, present) =>
+export const amountForm = (wish, label, button, present, ...more) =>
   form({
-    fields: field("amount", label, { required: true, inputmode: "decimal", placeholder: money(present) }),
+    fields: [field("amount", label, { required: true, inputmode: "decimal", placeholder: money(present) }), ...more],
     label: button, style: "", explain,
-    submit: ({ amount }) => draft({ ...wish, amount }),
+    submit: (filled) => draft({ ...wish, ...filled }),
   });
 
 /** A button that hands the text of a chosen file to `take`. */

@@ -127,6 +127,7 @@ const words = {
     arrears: "This account owes more dues than its free credit can pay.",
     lowered: (limit) => `The limit was lowered to ${limit}. That takes hold as grants and debt drain.`,
     suspended: "This account is suspended: its devices get no refills.",
+    writeOffRef: "Name of this write-off",
     paused: "This account's refills are paused, as a member may do after a theft.",
     devices: "Devices",
     deviceColumn: "Device",

@@ -2,7 +2,7 @@
 
 import { call } from "../../common/core.js";
 import { h } from "../../common/dom.js";
-import { chip, notice, section } from "../../common/widgets.js";
+import { chip, field, notice, section } from "../../common/widgets.js";
 import { moment, money, reserveNumber } from "../format.js";
 import { action, amountForm, draft, empty, statement, table, tiles } from "../parts.js";
 import { session } from "../shell.js";
@@ -72,6 +72,7 @@ function changes(m) {
   const present = { set_limit: m.set_limit, set_advance_cap: m.advance_cap, write_off: Math.max(0, m.advanced - m.balance) };
   return session.actions.filter(({ kind, button }) => button && !pointless[kind]).map(({ kind, button, prompt }) => {
     const wish = { kind, account: m.account };
-    return prompt ? h("div.card", {}, amountForm(wish, prompt, button, present[kind] ?? 0)) : action(button, () => draft(wish));
+    const more = kind === "write_off" ? [field("ref", words.writeOffRef, { required: true })] : [];
+    return prompt ? h("div.card", {}, amountForm(wish, prompt, button, present[kind] ?? 0, ...more)) : action(button, () => draft(wish));
   });
 }

@@ -1,0 +1,13 @@
+Status: fixed
+
+# 381: A month's charge that was refused is made by an earlier try
+
+**How it showed.** `levy set --now` got no answer, and run again it got `name_used`, since the last month had been charged 13 days before. Two days later a node delivered the first try, and every member was charged.
+
+**Cause.** That refusal ends after 14 days, and it did not void earlier tries as the others do.
+
+**Fix.** It decides the name.
+
+**Test.** `TestAChargeThatWasRefusedAsLastMonthsIsNotMadeByAnEarlierTry`, seen to fail first.
+
+**Cost.** None that we know of.
