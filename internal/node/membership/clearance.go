@@ -198,9 +198,7 @@ func (c *Clearer) clear(ctx context.Context, order *protocol.Order) (*protocol.C
 		return nil, err
 	}
 	return shared(ctx, c, "probe", order, func(ctx context.Context) (*protocol.Clearance, error) {
-		for _, node := range order.Action.Committee.Nodes {
-			c.mesh.Invite(peer.ID(node.Key), min(order.Expires.Std().Sub(now.Std()), protocol.MaxOrderLife.Std()))
-		}
+		c.prober.members.invite(order.Action.Committee, min(order.Expires.Std().Sub(now.Std()), protocol.MaxOrderLife.Std()))
 		if err := c.prober.probeAll(ctx, c.roster, order.Action.Committee); err != nil {
 			c.log.Warn("not changing the committee", "why", err)
 			return nil, err

@@ -3,9 +3,11 @@ package membership
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -48,5 +50,17 @@ func TestNewRulesNeedEveryNode(t *testing.T) {
 	require.NoError(t, judge(present, next, found))
 	for _, found[6] = range []fitness{lacksRules, unreachable} {
 		require.Equal(t, protocol.NodeNotReady, protocol.CodeOf(judge(present, next, found)))
+	}
+}
+
+func TestAnOrderOfAnEpochThatIsOverInvitesNobody(t *testing.T) {
+	mesh := fixture.Must(peer.Listen(peer.Config{Key: fixture.Key("node"), Listen: "127.0.0.1:0"}))
+	defer mesh.Close()
+	m := &Membership{mesh: mesh, following: make(chan struct{}, 1)}
+	m.roster.Store(fixture.New("invitations", 4).Roster)
+	for epoch, invited := range []bool{false, true} {
+		next := fixture.Committee(uint32(epoch), 4)
+		m.invite(next, time.Hour)
+		require.Equal(t, invited, mesh.Invited(peer.ID(next.Nodes[0].Key)))
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"ferrowmere.coop/tallyline/internal/consensus"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
@@ -181,6 +182,18 @@ func (m *Membership) linkPeers() {
 	}
 	m.mesh.SetPeersAndSeeds(addresses, seeds)
 	m.mesh.SetCommittee(ChainOf(roster).Nodes)
+}
+
+// invite lets the nodes of a proposed committee fetch the archive, until the next handover at the latest. A session
+// outlasts its handover for a moment, in which a node that has just been removed could show an earlier order that names it.
+func (m *Membership) invite(next *protocol.Committee, duration time.Duration) {
+	m.following <- struct{}{}
+	defer func() { <-m.following }()
+	if next.Epoch > m.Roster().Epoch() {
+		for _, node := range next.Nodes {
+			m.mesh.Invite(peer.ID(node.Key), duration)
+		}
+	}
 }
 
 // dialled returns where this node reaches an address that a committee names.
