@@ -1,13 +1,19 @@
 package node_test
 
 import (
+	"context"
+	"crypto/ed25519"
 	"encoding/binary"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -44,4 +50,68 @@ func TestLong_ANodeThatWasRemovedReadsNoLaterBlock(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A node is invited to fetch blocks whenever an order that names it is put up for clearance. The dishonest node keeps
+// doing that with an earlier order, while the handover that removes it is made.
+func TestLong_ANodeCannotHaveItselfInvitedWhileItIsBeingRemoved(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	payer := c.enrol()
+	mesh := fixture.Must(peer.Listen(peer.Config{Key: c.Nodes[3].Key, Listen: "127.0.0.1:0"}))
+	defer mesh.Close()
+	present := c.Roster.Charter.Nodes
+	earlier := c.change(present).SubmittedBy(c.Roster.Ledger, c.Steward, protocol.TimeOf(time.Now().Add(3*time.Minute)))
+	request := protocol.Command{Order: earlier}.Encode(c.Roster.Ledger)
+	next := append(slices.Clone(present[:3]), c.newcomer())
+
+	ctx, stop := context.WithCancel(c.ctx)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer stop()
+	var cleared atomic.Bool
+	addresses := map[peer.ID]string{}
+	for _, node := range present[:3] {
+		addresses[peer.ID(node.Key)] = node.Peer
+	}
+	mesh.SetPeers(addresses)
+	for id := range addresses {
+		asking.Go(func() {
+			for ctx.Err() == nil {
+				if _, err := mesh.Call(ctx, id, membership.TopicClearance, request); err != nil {
+					time.Sleep(time.Millisecond)
+				} else {
+					cleared.Store(true)
+				}
+			}
+		})
+	}
+	c.await("the earlier order to be answered", cleared.Load)
+	_, err := c.client.SubmitOrder(c.ctx, c.change(next), c.Steward)
+	require.NoError(t, err)
+	c.awaitEpoch(1, 0, 1, 2, 4)
+	require.NoError(t, payer.sync(c.ctx))
+	for id := range addresses {
+		_, err := mesh.Call(c.ctx, id, catchup.TopicBlock, binary.BigEndian.AppendUint64(nil, 1))
+		require.ErrorContains(t, err, "only for the committee")
+	}
+}
+
+// What a node offers in a recovery is a block too, and has payments if it is a handover that was already decided.
+func TestLong_APeerWithNoSeatIsOfferedNoBlockInARecovery(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	c.enrol()
+	action, outsider, asked := c.recoveryAction(), fixture.Key("removed"), c.Roster.Charter.Nodes[0]
+	c.Nodes[0].Stop()
+	c.Nodes[0].Config.Seeds = map[protocol.PublicKey]string{protocol.PublicKeyOf(outsider): "127.0.0.1:1"}
+	require.NoError(t, c.Nodes[0].SaveConfig())
+	c.orderRecovery(action, 0)
+	c.start(0)
+	askAs := func(key ed25519.PrivateKey) error {
+		mesh := fixture.Must(peer.Listen(peer.Config{Key: key, Listen: "127.0.0.1:0"}))
+		defer mesh.Close()
+		_, err := mesh.Apart("recovery").CallAt(c.ctx, peer.ID(asked.Key), asked.Peer, "offer", []byte{0})
+		return err
+	}
+	c.await("it to make its offer", func() bool { return askAs(c.Nodes[1].Key) == nil })
+	require.Error(t, askAs(outsider))
 }

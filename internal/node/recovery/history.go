@@ -44,7 +44,12 @@ func (r *run) offer() error {
 		return nil
 	}
 	block := own.Block.Encode()
-	r.mesh.Serve(topicOffer, func(context.Context, peer.ID, []byte) ([]byte, error) { return block, nil })
+	r.mesh.Serve(topicOffer, func(_ context.Context, from peer.ID, _ []byte) ([]byte, error) {
+		if r.Roster.Committee().Index(protocol.PublicKey(from)) < 0 {
+			return nil, errors.New("that is only for the committee")
+		}
+		return block, nil
+	})
 	draft := draftPath(r.Home, r.mesh.Self())
 	if err := saveBlocks(draft, func(keep func([]byte) error) error { return keep(block) }); err != nil {
 		return err
