@@ -159,7 +159,9 @@ func sequenceWithOneSlowClock(t *testing.T, outage time.Duration) {
 	c.Nodes[0].Config.Parts.Clock = func() time.Time { return time.Now().Add(-10 * time.Minute) }
 	committee.Start(c.Nodes[:5]...)
 	require.NoError(t, c.Nodes[1].Engine.Submit([]byte("waiting")))
-	c.Await("the command is sequenced, or each node has had five turns", func() bool { return c.BlockOf("waiting").Height > 0 || c.Nodes[1].Height() > 5*7 })
+	for height := range uint64(5*7 + 1) { // until each node has had five turns
+		c.Await("the command is sequenced, or another block is", func() bool { return c.BlockOf("waiting").Height > 0 || c.Nodes[1].Height() > height })
+	}
 	if block := c.BlockOf("waiting"); block.Height == 0 {
 		t.Errorf("%d blocks were decided, all empty", c.Nodes[1].Height())
 	} else {
@@ -186,7 +188,7 @@ func TestFourFastClocksAmongFiveNodesMoveNoBlock(t *testing.T) {
 		n.Config.Parts.Clock = func() time.Time { return time.Now().Add(year) }
 	}
 	committee.Start(c.Nodes[:5]...)
-	c.Await("each node has had turns", func() bool { c.Nodes[0].Engine.Hurry(); return c.Nodes[0].Height() > 2*7 })
+	committee.AwaitHeight(2*7+1, c.Nodes[0])
 	c.Mu.Lock()
 	defer c.Mu.Unlock()
 	require.Less(t, time.Until(c.Blocks[2*7].Time), time.Minute)

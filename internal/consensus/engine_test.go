@@ -126,6 +126,7 @@ func TestEachEpochHasItsOwnChain(t *testing.T) {
 		n.SetArchive(handover.Height)
 	}
 	committee.Start(next...)
+	committee.AwaitHeight(c.Chain.First, next...)
 	committee.SequenceMany(5, next...)
 
 	if first := c.Blocks[handover.Height+1]; !first.Time.Equal(handover.Time) {

@@ -56,7 +56,8 @@ func comeBackOnAnOldDisk(t *testing.T, inReach bool) {
 		n.SetArchive(height)
 	}
 	for _, n := range liars {
-		n.Lies, n.Config.Parts.Reckless = true, func() bool { return true }
+		n.TurnLiar()
+		n.Config.Parts.Reckless = func() bool { return true }
 	}
 	committee.Start(slices.Concat(missed, liars)...)
 	committee.Start(old)

@@ -31,7 +31,7 @@ func TestLong_ANodeThatWasAwayForManyRoundsJoinsTheLatestAtOnce(t *testing.T) {
 	defer lying.Wait()
 	defer stop()
 	for _, n := range c.Nodes[5:] {
-		n.Lies = true
+		n.TurnLiar()
 		liar := &ventriloquist{Node: n, listeners: stayed}
 		lying.Go(func() {
 			type place struct {

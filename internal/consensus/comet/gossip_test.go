@@ -87,7 +87,7 @@ func TestABlockShownDifferentlyToOneNodeDoesNotStopIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := committee.New(t, 4)
 			victim, liar := c.Nodes[0], c.Nodes[3]
-			liar.Lies = true
+			liar.TurnLiar()
 			shown := showOtherBytes(liar, victim, rewrite)
 			var named atomic.Bool
 			for _, n := range c.Nodes[:3] {
@@ -157,7 +157,7 @@ func TestLong_ALiarCannotHaveVotesSentToItWithoutEnd(t *testing.T) {
 func FuzzAPeersGossipStopsNoNode(f *testing.F) {
 	c := committee.Found(f, 4)
 	victim, liar := c.Nodes[0], c.Nodes[3]
-	liar.Lies = true
+	liar.TurnLiar()
 	committee.Start(c.Nodes[:3]...)
 	committee.Sequence(c.Nodes[:3]...)
 	for _, seed := range sampleGossip(comet.LatestDecision(victim.Engine.Voter().Blocks)) {

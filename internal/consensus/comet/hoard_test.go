@@ -56,7 +56,8 @@ func TestLong_LyingProposersAddNoMoreAtOneHeightThanTheRunbookAllowsFor(t *testi
 	}
 	var liars []*ventriloquist
 	for _, n := range c.Nodes[5:] {
-		n.Lies, liars = true, append(liars, &ventriloquist{Node: n, listeners: stayed})
+		n.TurnLiar()
+		liars = append(liars, &ventriloquist{Node: n, listeners: stayed})
 		n.Config.Mesh.Serve(mempool.FetchTopic, func(_ context.Context, from peer.ID, request []byte) ([]byte, error) {
 			items, _ := codec.Unpack(request[:len(request)-1], bundle.MaxBlock.Bundles)
 			var found [][]byte

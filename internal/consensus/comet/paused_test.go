@@ -26,7 +26,7 @@ func TestLong_APausedEngineDoesNotShutOutAPeerThatKeepsRestarting(t *testing.T) 
 	committee.SequenceMany(3+consensus.MaxUndelivered, c.Nodes[1:]...)
 	c.Await("the engine waits", func() bool { return held.Engine.Status().Height > 2+consensus.MaxUndelivered })
 	liar.Stop()
-	liar.Lies = true
+	liar.TurnLiar()
 	speaker := &ventriloquist{Node: liar, listeners: c.Nodes[:1]}
 	vote := speaker.vote(cmtproto.PrevoteType, 1, 0, types.BlockID{})
 	queue := comet.Unexported(held.Engine.Voter().Consensus(), "peerMsgQueue")

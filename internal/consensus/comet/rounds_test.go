@@ -87,7 +87,7 @@ func (v *ventriloquist) lock() (locked *types.Block) {
 func lockedCommittee(t *testing.T) (locked []*committee.Node, away *committee.Node, liar *ventriloquist, block *types.Block) {
 	c := committee.New(t, 4)
 	locked, away, liar = c.Nodes[:2], c.Nodes[2], &ventriloquist{Node: c.Nodes[3], listeners: c.Nodes[:2]}
-	liar.Lies = true
+	liar.TurnLiar()
 	committee.Start(c.Nodes[:3]...)
 	last := committee.Sequence(c.Nodes[:3]...).Height
 	committee.Stop(away)

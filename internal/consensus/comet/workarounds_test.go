@@ -189,6 +189,7 @@ func missTheFirstBlock(t *testing.T, stock bool) (late *committee.Node) {
 		})
 	}
 	committee.Start(c.Nodes[1:]...)
+	committee.AwaitHeight(c.Chain.First, c.Nodes[1:]...)
 	committee.SequenceMany(3, c.Nodes[1:]...)
 	late.Config.Parts.Stock = stock
 	committee.Start(late)

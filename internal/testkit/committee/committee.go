@@ -117,6 +117,13 @@ func (n *Node) send(to peer.ID, topic peer.Topic, message []byte) ([]byte, time.
 	return intercept(to, topic, message)
 }
 
+// TurnLiar sets Lies for a node that has run. Its mesh may still be sending.
+func (n *Node) TurnLiar() {
+	n.Mu.Lock()
+	defer n.Mu.Unlock()
+	n.Lies = true
+}
+
 func (n *Node) SetIntercept(intercept func(peer.ID, peer.Topic, []byte) ([]byte, time.Duration)) {
 	n.Mu.Lock()
 	defer n.Mu.Unlock()
@@ -272,6 +279,27 @@ func Sequence(nodes ...*Node) consensus.Block {
 		return ok && !slices.ContainsFunc(nodes, func(n *Node) bool { return n.archived < height })
 	})
 	return block
+}
+
+// AwaitHeight waits until all have delivered a height, hurrying them. One that has missed the first block of a later
+// chain stops, and is started again, as its node would do. Each block has its own Patience.
+func AwaitHeight(height uint64, nodes ...*Node) {
+	c := nodes[0].Committee
+	c.T.Helper()
+	for next := c.Chain.First; next <= height; next++ {
+		c.Await(fmt.Sprint("all have block ", next), func() bool {
+			nodes[0].Engine.Hurry()
+			for _, n := range nodes {
+				if len(n.Done) > 0 {
+					if err := <-n.Done; !errors.Is(err, consensus.ErrBehind) {
+						c.T.Fatalf("an engine stopped: %v", err)
+					}
+					Start(n)
+				}
+			}
+			return !slices.ContainsFunc(nodes, func(n *Node) bool { return n.Height() < next })
+		})
+	}
 }
 
 // Stopped waits for the node's engine to stop by itself.
