@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -65,6 +66,7 @@ func TestLong_ACommitteeIsUpgradedNodeByNodeUnderLoad(t *testing.T) {
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("building version 2: %v\n%s", err, out)
 	}
+	boastfulNode := buildBoastfulNode(w)
 	u := upgrade{world: w, newNode: filepath.Join(bin, "tallyline-node")}
 	u.newer = &world{T: t, Committee: w.Committee, work: w.work, cli: filepath.Join(bin, "tallyline")}
 	u.shop, u.giver = w.member("shop", "0", "till"), w.member("giver", "100", "new-phone")
@@ -79,7 +81,7 @@ func TestLong_ACommitteeIsUpgradedNodeByNodeUnderLoad(t *testing.T) {
 	u.upgradeNode(4)
 	u.says(u.newer.refused("node_not_ready", "rules change STEWARD --to 2").Message, "node5", "node6", "upgrade")
 	oldNode := w.Nodes[5].Command[0]
-	u.upgradeNode(5)
+	u.restartAs(w.Nodes[5], boastfulNode)
 	u.upgradeNode(6)
 	u.orderVersion2(oldNode, w.Nodes[5], w.Nodes[6])
 	u.version2IsInForce()
@@ -93,11 +95,28 @@ func TestLong_ACommitteeIsUpgradedNodeByNodeUnderLoad(t *testing.T) {
 	u.archivesReplay()
 }
 
-func (u upgrade) upgradeNode(i int) {
-	node := u.Nodes[i]
+// buildBoastfulNode builds this version's node, except that it tells probes that it has any rules. An order is cleared
+// only if every node says so, and this one is then running when the order comes.
+func buildBoastfulNode(w *world) string {
+	const honest = "parts.ClaimsAnyRules"
+	dir, from := w.TempDir(), fixture.Must(filepath.Abs("../internal/node/node.go"))
+	source := string(fixture.Must(os.ReadFile(from)))
+	w.says(source, honest)
+	to, overlay := filepath.Join(dir, "node.go"), filepath.Join(dir, "overlay.json")
+	w.check(os.WriteFile(to, []byte(strings.ReplaceAll(source, honest, "true")), 0o600))
+	w.check(home.WriteJSON(overlay, map[string]any{"Replace": map[string]string{from: to}}))
+	if out, err := exec.Command("go", "build", "-tags", "grpcnotrace", "-overlay", overlay, "-o", dir, "../cmd/tallyline-node").CombinedOutput(); err != nil {
+		w.Fatalf("building a node that claims any rules: %v\n%s", err, out)
+	}
+	return filepath.Join(dir, "tallyline-node")
+}
+
+func (u upgrade) upgradeNode(i int) { u.restartAs(u.Nodes[i], u.newNode) }
+
+func (u upgrade) restartAs(node *local.Node, program string) {
 	node.Stop()
 	u.load.awaitRound()
-	node.Command[0] = u.newNode
+	node.Command[0] = program
 	u.startNode(node)
 	u.load.awaitRound()
 }
@@ -117,28 +136,28 @@ func (u upgrade) version2IsRefused() {
 	u.equal("the rules in force, and each node's", status, "{1 [{2} {2} {2} {2} {1} {1} {1}]}")
 }
 
-// orderVersion2 then puts two nodes back on the old build. One has the handover on its disk. The other has been wiped,
-// and must learn of it from its peers while it runs.
+// orderVersion2 leaves two nodes on the old build. One is running, and sees the order. The other is put back to it,
+// first with the handover on its disk, and then with an empty one, so that it must learn of it from its peers.
 func (u upgrade) orderVersion2(oldNode string, running, down *local.Node) {
 	u.newer.do("rules change STEWARD --to 2")
-	u.eventually("a node to save the handover", func() bool { return fixture.Must(membership.LoadRoster(down.Home)).Epoch() == 1 })
-	u.load.awaitRound()
-	down.Stop()
-	u.check(running.Wipe())
-	running.Command[0], down.Command[0] = oldNode, oldNode
-	u.check(running.Start())
 	u.eventually("the old node to stop", func() bool { return running.PID() == 0 })
 	u.says(string(fixture.Must(os.ReadFile(running.LogFile()))), "version 2 of the rules", "upgrade it")
+	u.eventually("a node to save the handover", func() bool { return fixture.Must(membership.LoadRoster(down.Home)).Epoch() == 1 })
+	down.Stop()
 	u.load.awaitRound()
 
-	for _, node := range []*local.Node{running, down} {
+	stopsAgain := func(node *local.Node) {
 		ctx, cancel := context.WithTimeout(u.Context(), patience)
-		again := exec.CommandContext(ctx, node.Command[0], "run", "--dir", node.Dir)
+		defer cancel()
+		again := exec.CommandContext(ctx, oldNode, "run", "--dir", node.Dir)
 		out, _ := again.CombinedOutput()
-		cancel()
 		u.equal("the exit status of an old node that is started again", again.ProcessState.ExitCode(), 1)
 		u.says(string(out), "version 2 of the rules", "upgrade it")
 	}
+	stopsAgain(running)
+	stopsAgain(down)
+	u.check(down.Wipe())
+	stopsAgain(down)
 }
 
 func (u upgrade) version2IsInForce() {

@@ -48,7 +48,12 @@ func costlyOrder(ledger p.Hash, size int) []byte {
 // batch is as long as can be. On the cue "mute" it also signs no outcome, and refuses devices.
 func proposeCostlyBlocks(config *node.Config) {
 	ledger := fixture.Must(config.Home.Roster()).Ledger
-	costly := costlyOrder(ledger, 32<<10)
+	size := 240 << 10 // The longest weigh no more than those of 24 KiB, and cost most, since each signature hashes all of it.
+	if underRaceDetector() {
+		size = 32 << 10
+	}
+	costly := costlyOrder(ledger, size)
+	fixture.Must(p.Verifier{Ledger: ledger, Rules: 1}.Verify(costly))
 	filler := p.Command{Order: &p.Order{Expires: 1, Action: p.Action{Kind: p.DismissClerk}}}.Encode(ledger)
 	dir := config.Home.Dir
 	mute := func() bool { return cue(dir) == "mute" }

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -73,14 +74,27 @@ func TestLong_SevenThatSayAllIsWellBearTwoNodesDownThoughOneCannotBeCalled(t *te
 	c.bearTwoDown(m)
 }
 
-// bearTwoDown makes more blocks than may go uncertified, and gives each sync as long as the command line does.
+// bearTwoDown makes more blocks than may go uncertified, within 30 s. Under the race detector each sync has that long,
+// so CI also runs this without it.
 func (c *committee) bearTwoDown(m *member) {
 	c.Nodes[5].Kill()
 	c.Nodes[6].Kill()
+	all, cancel := context.WithTimeout(c.t.Context(), 30*time.Second)
+	defer cancel()
+	if underRaceDetector() {
+		all = c.t.Context()
+	}
+	began := time.Now()
+	defer func() { c.t.Logf("the syncs took %v", time.Since(began)) }()
 	for i := range 80 {
-		soon, cancel := context.WithTimeout(c.t.Context(), 30*time.Second)
+		soon, cancel := context.WithTimeout(all, 30*time.Second)
 		err := m.sync(soon)
 		cancel()
 		require.NoError(c.t, err, "sync %d with two nodes down", i)
 	}
+}
+
+func underRaceDetector() bool {
+	build, _ := debug.ReadBuildInfo()
+	return slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
