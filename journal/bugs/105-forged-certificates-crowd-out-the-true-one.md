@@ -13,3 +13,5 @@ Status: fixed
 The simulation's liars were not taught this. Work takes no time there, so no flood can keep a queue full.
 
 **Cost.** None known.
+
+**Second reader.** With each part of the fix taken out, its test in `confirm` failed. Reading found no way to use up the eight tries of an honest peer, or of the offers.

@@ -13,3 +13,5 @@ It still takes the rounds one by one, so it sees every quorum that could undo it
 The simulation's liars now do the same for four minutes, and its seed 6 finds the planted bug `missed-rounds-are-waited-out`.
 
 **Cost.** A look at each session for every message. A missed round still costs a few round trips.
+
+**Second reader.** Without the fix the test failed, after 97 s. By reading: the signer still guards every vote, and liars cannot end a round early, since an honest peer leaves one only after 2f+1 votes.

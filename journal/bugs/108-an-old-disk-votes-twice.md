@@ -12,3 +12,5 @@ If no peer that holds its votes answers in that time, the fork remains possible:
 **Tests.** `TestLong_ANodeOnAnOldDiskHearsEveryPeerInReachBeforeItVotes` and `TestANodeFindsItsOwnVoteAmongThoseThatDecidedAPeersBlock` in `internal/consensus`.
 
 **Cost.** Each start of the engine, a handover's included, takes up to 0.1 s longer if a peer is down, and 2 s longer if one is paused, cut off, or silent on purpose.
+
+**Second reader.** Without the fix the chain forked in the test. By reading, a peer that is still starting fails the call at once and is not waited for, so the advice for bug 140 now says that the peers must be ready.

@@ -10,7 +10,9 @@ Status: fixed
 A peer with both an address in the committee and a seed is dialled at one until that fails, and then at the other, since either may be the stale one.
 
 **Tests.** `TestLong_SevenThatSayAllIsWellBearTwoNodesDownThoughOneCannotBeCalled` and `TestLong_ANodeThatMovedIsCalledAtItsNewAddressDespiteOldSeeds` in `internal/node`; the first now also demands that the closed node is named.
-As the review wrote them, both gave 80 syncs 30 s in all, which measures speed: under the race detector, at a load of 300 on 32 cores, the second had made 31. Each sync now has 30 s.
+As the review wrote them, both gave 80 syncs 30 s in all, which measures speed: under the race detector, at a load of 300 on 32 cores, the second had made 31. So under the detector each sync has 30 s.
 `TestAPeerThatCallsAndCannotBeCalledIsNotInReach` and `TestAPeerIsFoundAtWhicheverOfItsAddressAndItsSeedIsRight` in `internal/peer`.
 
 **Cost.** If a stale address swallows packets, finding the peer can take 5 s longer.
+
+**Second reader.** Without the fix, the tests in `peer` and that of the node that moved failed. The limit of 30 s for all 80 syncs is back when there is no race detector, and CI runs it so too: they took 6 s at a load of over 200.

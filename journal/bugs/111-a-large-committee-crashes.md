@@ -13,3 +13,5 @@ Status: fixed
 The first three run alone, without the race detector: under it, on a busy machine, 19 or 22 engines in one process decided no block in a minute.
 
 **Cost.** Each of the engine's blocks names this limit, so a committee of over 13 cannot carry on a block log from an earlier build. The archive is unchanged.
+
+**Second reader.** Without the fix the arithmetic test failed, at 15 nodes. The large committees demand what they did in the review, and the line in CI selects all three tests; they were not run again.

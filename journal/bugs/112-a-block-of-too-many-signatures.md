@@ -17,3 +17,8 @@ The fuzz test of bundles in `internal/consensus/comet` now allows one that weigh
 
 **Cost.** A block holds 8 orders of 24 KiB or more, where it held 32 of the largest, and 8 may wait at a node. This is a rule of consensus.
 Each signature of an order hashes all of it, so by arithmetic the costliest block still has some 400 MB to hash, a quarter of what it had.
+
+**Second reader.** Without the weights the test counted 78,744 signatures. The retuned liar was not the worst that the new rule allows: eight orders of 250 KiB took 0.37 s to check, and eight of 32 KiB 0.14 s.
+So without the race detector it now uses orders of 240 KiB, and CI runs the test of a slower node that way too; its syncs took about 5 s at most.
+Under the detector, at a load of about 250 on 32 cores, the slowest took 4.9 s with the short orders, and 15 s and 27 s with long ones.
+By reading, seven lanes cannot keep the heaviest order out of a block, though nine or more that are all full could.

@@ -14,3 +14,5 @@ A slow clock that is not behind the ledger cannot be told from a right one: that
 **Tests.** `TestLong_OneSlowClockAmongFiveNodesHoldsUpNoCommand`, which now checks the block's time too, and allows 35 blocks where the review allowed 140, and `TestFourFastClocksAmongFiveNodesMoveNoBlock`, in `internal/consensus`.
 
 **Cost.** A ledger that is already ahead can be moved further by four clocks that are further ahead still.
+
+**Second reader.** Without the fix the test failed. Allowing 35 blocks is stricter than 140. Under load, the mirror test ran out of patience at 13 of its 15 blocks, so these tests now wait for one block at a time. By reading, liars alone cannot have a clock passed over.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestLong_ANodeThatWasRemovedReadsNoLaterBlock` in `internal/node`.
 
 **Cost.** A retired node cannot mend its own archive from its peers. A newcomer is served only by nodes that have seen the order since they last started, even if others have it as a seed.
+
+**Second reader.** Without the fix the test failed. A removed node could still get blocks in two ways, bugs [170](170-invited-while-being-removed.md) and [171](171-a-recoverys-offer-goes-to-any-peer.md). By reading, it still serves its last blocks, and no recovery needs it to fetch any.

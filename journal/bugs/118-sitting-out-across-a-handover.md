@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestLong_ANodeThatSitsOutAcrossAHandoverVotesAfterTheNextChainsSecondBlock` in `internal/consensus`.
 
 **Cost.** Eight more bytes in `last-vote`, where there was padding.
+
+**Second reader.** Without the fix the test failed. By reading, the reset allows no second vote: it sits out two heights past what 2f peers prove in the new chain, as a wiped node does, and is worked out again if the node dies before saving it.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `TestNoCommandIsJudgedByTheTimeBeforeAllMachinesWereSuspended` in `internal/consensus`.
 
 **Cost.** An empty block or two after such a jump, and ten bytes to each peer at each height. A node that has forgotten the clocks of peers that are now down is more exposed to [bug 141](141-four-clocks-against-one.md).
+
+**Second reader.** Without the fix the test failed. By reading, f liars that tell the later time beforehand are too few to make a node keep its old readings.

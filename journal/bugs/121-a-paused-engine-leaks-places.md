@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestLong_APausedEngineDoesNotShutOutAPeerThatKeepsRestarting` in `internal/consensus/comet`.
 
 **Cost.** None known.
+
+**Second reader.** Without the fix the peer was shut out after 47 restarts. The test itself had a data race, in marking the liar, which failed twelve others beside it; that is mended.

@@ -9,7 +9,9 @@ Status: fixed
 **Fix.** An order that raises the rules is cleared only if every node answers that it is fit. A silent node is not excused either: it may be an old build that is cut off for a moment.
 
 **Tests.** `TestNewRulesNeedEveryNode` in `internal/node/membership`; `TestLong_OneLiarThatClaimsTheNewRulesCannotStopTheLedger` in `e2e`.
-`TestLong_ACommitteeIsUpgradedNodeByNodeUnderLoad` had ordered the change with two old nodes. It now demands that this is refused, upgrades them, and puts them back on the old build after the change, one of them wiped, to see both stop and say why.
+`TestLong_ACommitteeIsUpgradedNodeByNodeUnderLoad` had ordered the change with two old nodes. It now demands that this is refused. Then one runs an old build that claims the rules, and the other is upgraded and later put back, to see both stop and say why.
 `TestANodeThatLacksTheRulesStopsAndSaysWhy` relied on each node excusing itself. Its nodes now lie to themselves too, and its demands are the same.
 
 **Cost.** One node that is down or lies holds up a change of rules until it is back or replaced. The ledger goes on under the old rules meanwhile.
+
+**Second reader.** Without the fix `TestNewRulesNeedEveryNode` failed. The test of an upgrade had lost its case of an old node that is running when the order comes, and has it again. The test of a node that lacks the rules is as strict as it was.

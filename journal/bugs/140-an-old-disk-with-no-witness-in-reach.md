@@ -14,6 +14,8 @@ There A must vote, since five honest nodes that reach each other must confirm. S
 | Sit out the heights in flight at every start | The same halt; and after a power cut of all seven, for good. |
 | A counter that cannot be put back, as in a TPM | It would tell the two histories apart, but a virtual machine's snapshot puts that back too. |
 
-**What an operator can do.** Start a node from a snapshot only while all its peers are in its reach.
+**What an operator can do.** Start a node from a snapshot only while all its peers are ready, and in its reach. One that is itself starting shows it nothing.
 
 **Test.** `TestLong_ANodeOnAnOldDiskDoesNotVoteTwiceThoughOnlyLiarsInReachSawItsVotes` in `internal/consensus`, which is expected to fail.
+
+**Second reader.** The argument holds: the node cannot tell the two histories apart. The advice lacked that the peers must be ready.

@@ -10,3 +10,5 @@ Two slow clocks among five do the same. This is what is left of [bug 113](113-on
 The first lets four wrong clocks, two of which may be liars', move the ledger's time ahead for good. The second may judge a command by a time that is long past. A halt is the only one of the three that can be undone.
 
 **Test.** `TestLong_OneSlowClockThatIsNotBehindTheLedgerHoldsUpNoCommand` in `internal/consensus`, which is expected to fail. `TestFourFastClocksAmongFiveNodesMoveNoBlock` is its mirror.
+
+**Second reader.** The argument holds, and the case takes three faults: two nodes down and a wrong clock.

@@ -13,3 +13,5 @@ By arithmetic, each of two liars can now add 65 MiB by proposals and 16 by its l
 **Tests.** `TestLong_LyingProposersAddNoMoreAtOneHeightThanTheRunbookAllowsFor` in `internal/consensus/comet`; `TestAProposerCannotFillTheDiskWithCopiesOfOldBundles` in `internal/consensus/mempool`.
 
 **Cost.** In a height that is stuck under full load, one honest proposer's turns may be wasted. The runbook's figure is for seven nodes.
+
+**Second reader.** With the fix taken out, the test of lying proposers still passed on a busy machine, where rounds end before much is fetched. `TestAProposalIsFetchedNoFurtherThanABlockHolds` in `internal/consensus/mempool` does not depend on speed, and failed, as did the test of old bundles.
