@@ -13,3 +13,5 @@ An hour later the stewards set the limit to 50.00. A week later whoever had kept
 **Tests.** `TestAPostdatedOrderIsRefusedBeforeANodeSeesItsSignatures`, `TestOnePartOfAListCannotHideThatAnotherIsPostdated`.
 
 **Cost.** One more round of status calls, if the order names a block that the client has not seen.
+
+**Second reader.** With the fix taken out, its test failed for the stated reason. By reading, a clerk's approval, an import without `--propose` and `order submit` do not make this check; the first two only open accounts, and the last sends signatures that the file already has.

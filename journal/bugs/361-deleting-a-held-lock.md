@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestDeletingTheLockFileLetsNoSecondCommandIn`.
 
 **Cost.** One more lock for each operation. Between two machines that share a folder over a network, only the file's lock may count, as before. That was not tried.
+
+**Second reader.** With the fix taken out, its test failed for the stated reason. By reading, nothing else locks a device's folder, so the new lock cannot deadlock.

@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestLong_AnApproverCanReadEveryTableAtAnyWidth`.
 
 **Cost.** None.
+
+**Second reader.** With the fix taken out, the test found tables cut off at 1,280 and 1,024 pixels.

@@ -15,3 +15,5 @@ Status: fixed
 - `TestLong_EachBrowserKeepsTheWalletThroughALostRequestAndTwoReleases`
 
 **Cost.** The cache is listed each time that the wallet opens.
+
+**Second reader.** With the fix taken out, its test failed for the stated reason. The retry loop was read, and nothing was found.

@@ -18,3 +18,5 @@ Status: fixed
 **Cost.** The keyring's format changed.
 
 **On the way.** The first fix encrypted it with no lock too. That hid nothing, since the key lay beside it, and it blinded the tests that search a phone's files for a recovery key. One of them said so.
+
+**Second reader.** With the fix taken out, both browser tests failed for the stated reasons. Two crashes running, at every step of a change of lock, lost no key and left none in clear (`TestNoTwoCrashesLoseARecoveryKeyOrLeaveItBehindALock`). A late tab could still erase the new key: [520](520-late-tab-erases-a-new-key.md).

@@ -15,3 +15,5 @@ Status: fixed
 - `TestLong_TheRestOfABillDoesNotEndASaleWhoseFirstPartIsInDoubt`
 
 **Cost.** None.
+
+**Second reader.** With the fix taken out of the till's screen, its two tests called half a bill paid. Other orders of forgery, part and confirmation were only read through, and none calls a bill paid.

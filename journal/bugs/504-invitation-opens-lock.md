@@ -14,3 +14,5 @@ Status: fixed
 - `TestALockThatIsSetWhileTheAccountHasNoRecoveryKeyOpensWithTheLastSheet`
 
 **Cost.** One more key in the view of an account. A sheet that an invitation has cancelled opens the lock until the wallet hears of the next sheet.
+
+**Second reader.** With the fix taken out, its test failed for the stated reason. By reading, an invitation that has expired or been cancelled still counts as one.

@@ -16,3 +16,5 @@ Status: fixed
 **Cost.** A device's stored terms have one more byte, and `terms --json` may have `nothing`.
 
 The review's test also let 0 be refused. It now demands that 0 is kept, and holds for 0.01. `e2e/trust_test.go` checks the command.
+
+**Second reader.** With the fix taken out, its test failed for the stated reason. The changed test is stricter than the review's. Every use of the terms' amount was read, and none takes 0 for no limit.

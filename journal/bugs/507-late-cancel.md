@@ -15,3 +15,5 @@ Status: fixed
 - `TestLong_APaymentThatWaitsForAnotherTabSaysSoAndCanBeCalledOff`
 
 **Cost.** None.
+
+**Second reader.** With the fix taken out, both tests outside the browser made the payment. The screen's ways of leaving were read, and each calls the payment off.

@@ -14,3 +14,5 @@ Status: fixed
 - `TestLong_EachBrowserKeepsTheWalletThroughALostRequestAndTwoReleases`
 
 **Cost.** An old cache may stay until the next release.
+
+**Second reader.** With the fix taken out, its test failed for the stated reason. The rest was only read.

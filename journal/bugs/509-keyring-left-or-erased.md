@@ -14,3 +14,5 @@ Status: fixed
 - `TestACrashWhileJoiningLeavesNoKeyBehindALaterLock`
 
 **Cost.** A wallet with no lock also deletes two databases as it opens.
+
+**Second reader.** With the fixes taken out, both tests failed for the stated reasons. Two crashes running left no key in clear behind a lock.

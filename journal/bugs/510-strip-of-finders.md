@@ -14,3 +14,5 @@ Status: fixed
 - `TestLong_AStripOfFindersDoesNotHoldUpPaying`
 
 **Cost.** None.
+
+**Second reader.** With the bound taken out, the picture took 48 s on a busy machine, and its test failed. The rest of the search for finders was read, and is bounded.

@@ -15,3 +15,5 @@ Status: fixed
 **Cost.** One more sum after a sync with news, up to 1,000 sales a day.
 
 The review's test waited for 5 s and 3 s. It now waits for the same figures.
+
+**Second reader.** With the fix taken out, its test failed for the stated reason. The changed test demands the same figures as the review's.

@@ -15,3 +15,5 @@ Status: fixed
 **Cost.** An honest receipt that cannot be checked shows only a number until it is confirmed.
 
 The review's test looked only at the notice. It now looks at the verdict, the list and the export too.
+
+**Second reader.** With the fix taken out, its test failed for the stated reason. The changed test is stricter than the review's. A cheat could still have another member named, by getting her own device barred: [521](521-cheat-names-another-member.md).

@@ -13,3 +13,5 @@ Status: fixed
 - `TestLong_AWalletThatKnowsNoneOfTheNodesLearnsOfThemFromTheSite`
 
 **Cost.** One small request to the site for each such sync.
+
+**Second reader.** With the fix taken out, its test failed for the stated reason. By reading, only handovers that follow from the known committee are taken, and it cannot loop.

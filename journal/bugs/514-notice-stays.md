@@ -15,3 +15,5 @@ Status: fixed
 **Cost.** None.
 
 The review's test slept for 3 s. It now waits for the notice to go.
+
+**Second reader.** With the page reading the number again, the test failed for the stated reason. The changed test demands the same as the review's.

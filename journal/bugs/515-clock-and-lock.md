@@ -13,3 +13,5 @@ Status: fixed
 - `TestLong_SettingTheClockBackDoesNotKeepAWalletFromLocking`
 
 **Cost.** On a phone whose ticks stop in sleep, the wallet locks after any sleep. There, a thief would have to set the date to within two seconds of the time that the phone has been awake. No phone has been tried.
+
+**Second reader.** With the date alone deciding, the test failed for the stated reason. A tab that Chromium froze for five seconds came back unlocked with its payment still on the screen (`TestLong_AShortVisitToAnotherAppLocksNothing`).
