@@ -5,8 +5,10 @@ Status: fixed
 
 **Cause.** The index's cache keeps each device's runs in one slice, and moved all the rest up for each that it forgot, on the goroutine that indexes blocks.
 
-**Fix.** The cache keeps at most 256 runs of one device, which bounds the work of adding one as well. Further runs are read from the database.
+**Fix.** A device's runs are kept in one slice for each 1,500 entries of its log, which bounds the work of adding one as well.
 
 **Test.** `TestLong_ForgettingOneDevicesRunsDoesNotHoldUpBlocks`.
 
-**Cost.** Payees of a device with more than 256 runs asked about in half an hour wait for the database, and their allowance pays for it. Not measured.
+**Cost.** A second look in a map, for some runs.
+
+**Second reader.** The test failed with the first fix taken out. That fix kept only 256 runs of a device, which let one query take a core for 16 s, and was replaced: see [241](241-a-run-decoded-for-each-spend.md).

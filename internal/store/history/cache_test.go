@@ -47,5 +47,5 @@ func TestTheCacheForgetsRunsThatAreOldOrTooMany(t *testing.T) {
 	require.Equal(t, []*run{runs[2]}, c.oldest)
 	c.bytes = runs[2].size()
 	c.trim(time.Now().Add(2 * cacheFor))
-	require.Equal(t, []any{0, 0, 0, (*run)(nil)}, []any{c.bytes, len(c.byNumber), len(c.byDevice), c.latest[7]})
+	require.Equal(t, []any{0, 0, 0, (*run)(nil)}, []any{c.bytes, len(c.byNumber), len(c.byShelf), c.latest[7]})
 }
