@@ -10,3 +10,5 @@ Status: fixed
 **Test.** `TestThreeRefusalsDoNotEndAReadThatThreePeersWouldSign`.
 
 **Cost.** A query that every peer refuses is shown to five or six of them, not three or four. If some refuse and the rest are silent, the node says so after its 10 s, and not at once.
+
+**Second reader.** The test failed with the fix taken out. The longer wait let one member make nodes look full while two were down: see [240](240-refused-reads-as-load.md).

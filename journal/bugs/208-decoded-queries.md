@@ -9,3 +9,5 @@ Status: fixed
 **Tests.** `TestLong_AStrangersQueriesCannotFillANodesMemory`, `TestAQueryIsChargedForWhatDecodingItAllocates`.
 
 **Cost.** An update that asks about many thousands of spends counts as a large request, and may be closed first when the budget runs short.
+
+**Second reader.** Both tests passed with the charge taken out: the flood then reached 1,171 MiB, since the budget of 201 counts its padding. `TestAQueryThatWaitsIsChargedToTheDoorsBudget` is new, and fails without it.

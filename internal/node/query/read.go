@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/api"
@@ -77,16 +78,18 @@ func (s *Service) Read(ctx context.Context, raw []byte) (answer []byte, err erro
 	if err := session.HandIn(ctx, reader, q.HandIns); err != nil {
 		return nil, err
 	}
+	uncount := func() {}
 	if !reader.IsSteward() { // Theirs may wait for long, and must not close the door to devices.
 		end := s.Gate.Load.Begin()
-		defer func() { end(err == nil) }()
+		uncount = sync.OnceFunc(func() { end(answer != nil) })
+		defer uncount()
 	}
 	defer s.Metrics.Read.Since(time.Now())
 	found, err := s.lookUpFor(ctx, reader, q)
 	if err != nil {
 		return nil, err
 	}
-	votes, err := s.awaitVotes(ctx, session.Committee(), reader, q, &found)
+	votes, err := s.awaitVotes(ctx, session.Committee(), reader, q, &found, uncount)
 	if err == nil && found.body == nil {
 		found, err = s.lookUpAgain(ctx, reader, q, found)
 	}
@@ -97,14 +100,14 @@ func (s *Service) Read(ctx context.Context, raw []byte) (answer []byte, err erro
 }
 
 // awaitVotes has an answer signed. The peers may take long, so a body that has no room to wait for them is forgotten.
-func (s *Service) awaitVotes(ctx context.Context, committee *protocol.Committee, reader ledger.Holder, q *protocol.Query, found *finding) ([]protocol.Vote, error) {
+func (s *Service) awaitVotes(ctx context.Context, committee *protocol.Committee, reader ledger.Holder, q *protocol.Query, found *finding, doubted func()) ([]protocol.Vote, error) {
 	size := int64(cap(found.body))
 	if s.Gate.Unsigned.TryAcquire(size) {
 		defer s.Gate.Unsigned.Release(size)
 	} else if !q.Alone {
 		found.body = nil
 	}
-	return s.gatherVotes(ctx, committee, reader, q, *found)
+	return s.gatherVotes(ctx, committee, reader, q, *found, doubted)
 }
 
 // decodedSize is about how much memory a query takes beyond its bytes, which can be eight times as much.

@@ -2,6 +2,9 @@ package query
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
+	"net"
 	"runtime"
 	"slices"
 	"sync"
@@ -11,9 +14,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/client/wire"
+	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/admission"
 	"ferrowmere.coop/tallyline/internal/node/home"
+	"ferrowmere.coop/tallyline/internal/node/metrics"
+	"ferrowmere.coop/tallyline/internal/node/pipeline"
+	"ferrowmere.coop/tallyline/internal/node/replica"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -33,7 +41,7 @@ func TestOnlySoManyAnswersAreKeptWhileTheyWaitForSignatures(t *testing.T) {
 		found := &finding{body: make([]byte, protocol.MaxAnswerBytes)}
 		bodies = append(bodies, weak.Make(&found.body[0]))
 		group.Go(func() {
-			s.awaitVotes(ctx, fixture.Committee(0, 4), ledger.Holder{}, new(protocol.Query), found)
+			s.awaitVotes(ctx, fixture.Committee(0, 4), ledger.Holder{}, new(protocol.Query), found, func() {})
 			runtime.KeepAlive(found)
 		})
 	}
@@ -68,6 +76,41 @@ func TestAQueryIsChargedForWhatDecodingItAllocates(t *testing.T) {
 		}
 		require.Less(t, (liveBytes()-before)/copies, decodedSize(kept[0])+slack, q.Kind)
 		runtime.KeepAlive(kept)
+	}
+}
+
+// A crowded Service leaves a query only so much of the door's budget, and reports whether its caller kept its place.
+type crowded struct {
+	api.Service
+	reads *Service
+	room  int
+	kept  chan bool
+}
+
+func (c crowded) Read(ctx context.Context, raw []byte) ([]byte, error) {
+	defer api.Hold(ctx, 512<<20-c.room)()
+	defer func() { c.kept <- ctx.Err() == nil }()
+	return c.reads.Read(ctx, raw)
+}
+
+// The query is of 4 KB, and takes 32 once decoded. It waits for a height that is yet to come.
+func TestAQueryThatWaitsIsChargedToTheDoorsBudget(t *testing.T) {
+	s := &Service{
+		Home: &home.Home{Key: fixture.NodeKey(0, 0)}, Gate: admission.NewGate(), Metrics: metrics.New(),
+		Replica: replica.New(fixture.New("a ledger", 1).Charter, nil, 0, slog.Default()), Serving: func() (*pipeline.Session, error) { return nil, nil },
+	}
+	request := wire.Request{Method: wire.Read, Body: protocol.SignQuery(s.Ledger, fixture.Key("stranger"), protocol.Query{
+		Kind: protocol.QuerySpends, Height: 1 << 40, Node: s.Home.PublicKey(), Spends: make([]protocol.SpendID, protocol.MaxPage),
+	})}.Encode()
+	for room, fits := range map[int]bool{64 << 10: true, 24 << 10: false} {
+		service, listener := crowded{reads: s, room: room, kept: make(chan bool)}, fixture.Must(net.Listen("tcp", "127.0.0.1:0"))
+		server := api.NewServer(service, func() time.Duration { return 0 }, slog.Default())
+		defer server.Close()
+		go server.Serve(listener, nil)
+		conn := fixture.Must(net.Dial("tcp", listener.Addr().String()))
+		defer conn.Close()
+		fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n%s", wire.Path, len(request), request)
+		require.Equal(t, fits, <-service.kept, "with room for %d bytes", room)
 	}
 }
 
