@@ -12,3 +12,4 @@ Status: fixed
 **Cost.** A second look in a map, for some runs.
 
 **Second reader.** The test failed with the first fix taken out. That fix kept only 256 runs of a device, which let one query take a core for 16 s, and was replaced: see [241](241-a-run-decoded-for-each-spend.md).
+Under the race detector the test had not finished loading its runs after ten minutes, so CI runs it without, at the same size and limit.
