@@ -1,0 +1,21 @@
+# What the fixes cost together
+
+Each page in [bugs/](bugs) says what its own fix cost. This page compares 13a9591, before them, with 8cd8aa8, which has the fixes of bugs that were then known.
+The fixes that second readers added later are not in it.
+
+One idle 32-core virtual machine held seven nodes and the devices, with the checker on. The two versions took turns, three times each. No promise was broken, and no sync was unfinished.
+
+    bin/tallyline-lab run workloads/reconnect.json --scale 0.05 --time-scale 0.05 --seed 9401
+    bin/tallyline-lab run workloads/crowd.json --scale 0.06 --time-scale 0.05 --seed 9401
+
+Times are p99, in ms. CPU is a node's mean, in seconds, and memory is the largest node's peak, in MiB. Runs are listed in order.
+
+| Workload | | Wait | Informed | CPU | Memory |
+|---|---|---|---|---|---|
+| `reconnect`: 10,000 full logs in 30 s, the burst's rate | Before | 214, 214, 222 | 347, 345, 349 | 75, 72, 72 | 498, 524, 525 |
+| | After | 212, 214, 218 | 338, 345, 349 | 69, 72, 77 | 527, 526, 528 |
+| `crowd`: 54,000 small logs in 15 s | Before | 218, 225, 260 | 268, 274, 332 | 22, 23, 24 | 257, 259, 264 |
+| | After | 220, 220, 222 | 272, 271, 270 | 23, 23, 24 | 271, 270, 269 |
+
+Waits and CPU did not change. A node takes about 10 MiB more on `crowd`, which has a sixteenth of the devices.
+[The second fsync](bugs/102-intact-without-its-end.md) of each write of blocks does not show on this machine's disk, and would on a slow one.
