@@ -54,4 +54,4 @@ since a key file alone may be an old, stolen one. The console still leads a form
 | 30202 | Every check held. |
 | 30203, 30204 | Every check held. |
 
-**Second reader.** With the rule and the names taken out, the first test charged 505.00, once it was made to deliver the mistake as well. The changed tests were read, and are as strict but for one thing: with three nodes paused a command now sends nothing, so no first try of an opening arrived. `TestLong_AnOpeningWhoseFirstTryArrivesEarlyOrLateIsMadeOnce` covers that. Found [383](383-a-verdict-with-no-number.md).
+**Second reader.** With the rule and the names taken out, the first test charged 505.00, once it was made to deliver the mistake as well. The changed tests were read, and are as strict but for one thing: with three nodes paused a command now sends nothing, so no first try of an opening arrived. `TestLong_AnOpeningWhoseFirstTryArrivesEarlyOrLateIsMadeOnce` covers that. Found [383](383-a-verdict-with-no-number.md). After the fixes of 331 and 380 to 385, every check of `checks/commands` held, with seed 38001 for 90 s.

@@ -13,3 +13,5 @@ Given again after a change of stewards, the same file keeps its keys and opens o
 The review's first test asked for a warning before signing. It now signs, and demands that nothing more is paid.
 
 **Cost.** A pay-out in the console needs a reference.
+
+**Second reader.** With the names taken out of the ledger, the first test failed. The console's import was only read; its check of the clerk's count shared [385](385-a-clerks-import-cannot-be-finished.md).
