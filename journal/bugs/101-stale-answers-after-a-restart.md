@@ -14,4 +14,4 @@ That argument fails if more than f disks are lost, so a node whose archive is no
 
 **Cost.** After each start and each handover, a node says `unavailable` until 2f peers' engines have reported. A wiped or restored node says so for the few blocks that it sits out, and for as long as the committee is stopped.
 
-**Second reader.** With the fix taken out, all four tests fail. No way round it was found by reading. An idle committee of five that had all lost `INTACT`, a new seat that had been emptied, and two lost disks at a restart of all, each came back and answered.
+**Second reader.** With the fix taken out, all four tests fail. No way round it was found by reading. Five idle nodes that had all lost `INTACT` came back and answered. So did a new seat, and, at a restart of all, an emptied node and one without its engine or its handovers.
