@@ -102,8 +102,7 @@ func changeRulesCommand() *cobra.Command {
 		Long: `Move the ledger to a newer version of the rules. There is no way back.
 
 Have every node upgraded first: "tallyline-node status" shows the rules that each
-supports. The order is refused unless all but f of the nodes support the version.
-Any other node then stops, until its operator upgrades it.`,
+supports. The order is refused unless every node answers that it supports the version.`,
 	}
 	var a steward.Amendment
 	cmd.Flags().IntVar(&a.Rules, "to", 0, "the `VERSION` of the rules")

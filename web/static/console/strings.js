@@ -292,7 +292,7 @@ const words = {
     aboutSecret: "Replace it once a node's operator has left. Receipts under an older secret still settle.",
     newSecret: "Replace the secret",
     rules: (version) => `Version ${version} of the rules`,
-    aboutRules: "Check under Nodes that every node supports the new version. One that does not will stop. There is no way back.",
+    aboutRules: "Check under Nodes that every node supports the new version. The order is refused unless all do. There is no way back.",
     newRules: "New version",
     reviewRules: "Review the upgrade",
   },
