@@ -17,7 +17,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Who sizes a grant](who-sizes-grants.md) | The ledger does the sum. A device that names its own grant is refused more often, or sends 27% more requests in the burst. |
 | [The first sizing](first-grant-sizing.md) | Grants followed demand, and the rest was split evenly. That rule has been replaced. |
 | [Giving back](giving-back.md) | A device gives credit back only straight after a certified answer, and never as an entry of its log. An expired grant is renewed, not surrendered. |
-| [Fewer cases](fewer-cases.md) | A fetch is met wholly or not at all, a known copy stops, a release ends with its claim window, and a bill's reference says what is due. |
+| [Fewer cases](fewer-cases.md) | A fetch is met wholly or not at all, a known copy stops, and a bill's reference says what is due. A release ended with its claim window, which [lost payments](bugs/420-late-spend-never-paid.md). |
 | [Dues](dues.md) | Dues fall due as two running sums, and are collected at a sync or by a slow round. Closing is a suspension with no limit. |
 | [Caps](caps.md) | Escrow and the last day's spends together stay within the cap. |
 | [Receipts](receipts.md) | A receipt carries the payer's earlier entries, sealed, so that either side can settle it. |
@@ -92,6 +92,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The real reconnect](the-real-reconnect.md) | The whole burst with its receipts, on separate machines: what held, and the two ways in which it broke. |
 | [The second measurements](second-measurements.md) | Every run after the sync was rebuilt, with the misses, and against earlier versions. |
 | [What the restructuring, upgrades and dues cost](cost-of-restructuring.md) | The same waits and CPU, a little more memory, and more lines. A monthly charge costs some devices a second request. |
+| [What the fixes cost together](cost-of-the-fixes.md) | Before and after the fixes in `bugs/`, on one machine. |
 | [Runs under faults](fault-runs.md) | Power cuts, partitions and liars on separate machines, and the independent checks. |
 | [The checks from outside](outside-checks.md) | Each run of the programs in `checks/`, and what it found. |
 | [The checker](checker.md) | Judge a small record of what devices saw, with none of the ledger's code. |
@@ -107,4 +108,5 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The security review](security-review.md) | Every suspicion became a failing test before it was mended. |
 | [Reviews](reviews.md) | What each outside pass over the payments proved, and each fix. |
 | [Holes in the first design](first-design.md) | Where the plan that we started from could not keep the promises, and what we did instead. |
-| [Bugs](bugs.md) | What the tests found, how, and the fix. |
+| [Earlier bugs](bugs.md) | What the tests found, how, and the fix. |
+| [Numbered bugs](bugs) | A page for each later one: its cause, its fix, its tests and its cost. The README lists [the open ones](../README.md#known-issues). |

@@ -1,5 +1,7 @@
 # Bugs that tests found
 
+Later bugs have a page each in [bugs/](bugs). See also [the checks from outside](outside-checks.md), and [what those fixes cost](cost-of-the-fixes.md).
+
 ## A restarting node panicked when a peer asked for its blocks
 Found by the end-to-end test that kills three nodes and starts them together: 5 runs of 8 failed. A node that had
 caught up from the archive closed and emptied the engine's block store while it was answering another returning node
@@ -62,7 +64,7 @@ screened ([more](security-review.md)).
 
 ## A cheat could pay with receipts that never settle, and never be barred
 It had only to leave a gap before them. A tail that is not full and leaves a gap now bars the device, and a payee is warned of a receipt
-so far past its grant that a full tail may not reach.
+so far past its grant that a full tail may not reach. Such a receipt is [now pending](bugs/405-receipt-that-cannot-settle-called-good.md).
 
 ## Any member could fill every node's memory with orders
 Each was remembered until a date of the member's choosing. The ledger now keeps 256 for a key, and refuses more.
@@ -70,6 +72,7 @@ Each was remembered until a date of the member's choosing. The ledger now keeps 
 ## Nobody could stop a member from filling the archives
 A device may sign any number of surrenders, and they were taken at the full rate even when it was lost, barred or suspended. Such a
 device's syncs that can move no money are now taken at 100 bytes a second. They are not refused, since an honest device makes a few.
+That did not stop a lying node from ordering them, so the ledger now gives each device [a budget](bugs/202-one-member-fills-every-archive.md).
 
 ## A thief could hold up the report of the theft
 A node charged all of an account's orders to one allowance, which the stolen phone could use up with pauses. Each key now has its own.
@@ -147,6 +150,7 @@ any spend to a lower number as safe from bouncing. A recovery that accepts a los
 ## An order could take effect twice
 Found by reading. A client dated an order by the last time that it had heard, and drafted it afresh if it was told that it had expired. But a
 first copy could take effect just before that, lose its answer, and be forgotten by the time of the retry. It now always asks the time first, and never drafts twice.
+Orders have since got [one rule](bugs/302-a-correction-sends-the-mistake.md), under which a client signs afresh only after a final refusal.
 
 ## The checker missed a last give-back whose answer was lost
 A soak reported 11 units of escrow gone. The record showed a device signing just those back as its last act, and losing signal. The checker took in
