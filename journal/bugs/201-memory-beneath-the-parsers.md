@@ -36,3 +36,5 @@ all these floods and stalled uploads. It peaked at 1,646 MiB, and the others at 
 waiting, among callers as crowded as itself. A client whose handshake takes more than 8 KiB is cut off. HTTP reads 1 KiB at a time.
 In two runs side by side at the burst's rate, with [204](204-long-queries.md) as well, a sync took 2% and 5% more CPU. The machine was overloaded, so the waits say little:
 the median went from 1,748 to 1,340 ms and from 554 to 480, and p99 from 3,608 to 3,150 and from 1,319 to 2,360.
+
+**Second reader.** With the limits and charges taken out, the floods of greetings and of TLS messages took a node to 4,383 and 3,160 MiB, and their tests failed. A handshake for `acme-tls/1`, the largest request in the longest records of TLS 1.2 and 1.3, and an upload at 16 kbit/s for 40 s all got through; no real authority was tried.

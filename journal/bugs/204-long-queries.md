@@ -13,3 +13,5 @@ Under the race detector, at a load of over 300 on 32 cores, they failed all thre
 its 30 s took up to 70, and its attacker sent 7 Mbit/s, not 26. They keep their limits and load, and CI runs them without the detector.
 
 **Cost.** A goroutine and a turn in a queue for each peer that is asked.
+
+**Second reader.** With the queue taken out, both tests failed: none of 100 devices read its account. They are the review's tests, with its load and limits, and lose only the search for races by running without the detector.

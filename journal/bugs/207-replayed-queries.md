@@ -11,3 +11,5 @@ Status: fixed
 
 **Cost.** A change between peers: an older build refuses these requests. A seated liar can now have true answers signed that nobody asked for. It could read them from its own ledger anyway,
 and the work comes out of its own share of the queue, or for a steward's key out of half of that key's.
+
+**Second reader.** Both tests failed with the signature put back. Reading what a liar can now have signed found only true answers, at heights that the signer has reached, though not always certified ones; a member could already ask for those.

@@ -12,3 +12,5 @@ and then the networks that a signer's orders come from. That covers a member's o
 
 **Cost.** Replays can put 20 more commands or 250 KB a second through each node. They are not archived. An attacker with many connections at the stewards' own address,
 or with many networks, can still make a repeat wait out its 15 s. An order that has expired can still be refused as `busy`.
+
+**Second reader.** Both tests failed with the waiting taken out. The line was only read, and nothing was found beyond the limits above.

@@ -8,3 +8,5 @@ Status: fixed
 **Test.** `TestLong_APeerThatDoesNotReadHoldsOnlyAFewReplies`.
 
 **Cost.** An honest peer that had more than three of the largest replies on their way from one node would have to ask again.
+
+**Second reader.** The test failed with the bound taken out. By reading, a liar cannot use the refusals to have blocks read from the disk any faster, since its calls are paced before the reply is made.

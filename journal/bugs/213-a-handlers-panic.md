@@ -9,3 +9,5 @@ and the tests of `internal/node`, `e2e` and the browsers that use their shared h
 **Test.** `TestAPanicIsLoggedAsAnErrorAndAFailedHandshakeIsNot`.
 
 **Cost.** None.
+
+**Second reader.** The test failed with the level put back to debug.

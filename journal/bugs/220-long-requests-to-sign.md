@@ -8,3 +8,5 @@ Status: fixed
 **Test.** `TestAPeersLongRequestsBeyondTheBoundAreRefusedAndItsShortOnesAreNot`.
 
 **Cost.** A node with more long queries than that under way at one peer is refused there, and asks another.
+
+**Second reader.** The test failed with the bound taken out. By reading, a request that is withdrawn keeps its room until its work has ended.

@@ -11,3 +11,5 @@ left any number of answers in the node, up to the door's 768 MiB. That this is w
 **Tests.** Those two, and `TestWhatIsHeldForAReplyIsReleasedOnlyOnceTheCallerHasItOrHasGone`. Nothing guarded `maxUnsigned`; `TestOnlySoManyAnswersAreKeptWhileTheyWaitForSignatures` now does.
 
 **Cost.** A steward with 32 answers on their way over a slow link is told `busy` until one has arrived.
+
+**Second reader.** With the place given back early, three of the four tests of memory failed, at up to 655 MiB; with the fix they peaked at 278 to 335. The test of `maxUnsigned` failed with that bound taken out.

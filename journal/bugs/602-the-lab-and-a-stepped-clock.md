@@ -21,3 +21,5 @@ We also ran the lab on 40 accounts, in [a build whose date can be set](../../che
 | 91 s back | `no_early_reclaim`, 149 times | no promise broken |
 
 **The cost.** One more reading of the clock for each event, and a new kind of event in records. The market's own checks were not tried with a jump.
+
+**Second reader.** All three tests failed with the steps ignored or not recorded. No run with a jump was repeated.

@@ -34,3 +34,5 @@ An empty fuzzer that ran for 150 ms failed so 9 times in at most 400 runs.
 The test's demands are unchanged, and so is any run in which it passed.
 
 **Test.** `TestAFloodGoesOnUntilItHasHadItsEffect`, in `lab/abuse`, against a stand-in for a starved node. We did not bring the machine to that load again.
+
+**Second reader.** The tests of the flood and of a committee's ports failed with their fixes taken out; that of the fuzzer's script was only run. The test of abuse is as strict about promises: a flood is unchanged until its time is up, and only then grows. Its proof that the attack happened may now come from after that time.

@@ -8,3 +8,5 @@ Status: fixed
 **Fix.** The link is whole, the seed takes the present version, and the fuzzer fails unless the seed's message arrives. The input that showed it is in `internal/peer/testdata`.
 
 **Cost.** None.
+
+**Second reader.** The fuzzer panicked again with `liveness.peer` taken out, and passed 70,000 inputs with it.
