@@ -25,7 +25,8 @@ import (
 const archiveTopic peer.Topic = "archive"
 
 func serveArchive(mesh *peer.Mesh) {
-	mesh.Serve(archiveTopic, func(context.Context, peer.ID, []byte) ([]byte, error) { return make([]byte, 4<<20), nil })
+	reply := make([]byte, 4<<20)
+	mesh.Serve(archiveTopic, func(context.Context, peer.ID, []byte) ([]byte, error) { return reply, nil })
 }
 
 func fetchGreedily(ctx context.Context, mesh *peer.Mesh) {
@@ -102,10 +103,12 @@ func thinLinks(c *committee.Committee, thin int) {
 	}
 }
 
+// Each case runs with no other test beside it. The race detector stalls the whole process while it maps memory for a
+// hundred large replies at once.
 func TestLong_TwoLiarsCannotUseUpThinLinks(t *testing.T) {
 	for _, lies := range []string{"hoard+overpropose", "flood+withhold+vote"} {
 		t.Run(lies, func(t *testing.T) {
-			c := committee.New(t, 7)
+			c := committee.Found(t, 7)
 			thinLinks(c, 5)
 			for _, n := range c.Nodes {
 				serveArchive(n.Config.Mesh)
