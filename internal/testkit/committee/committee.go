@@ -59,8 +59,13 @@ type Node struct {
 	Done            chan error
 }
 
+// atWork limits the committees in one process. Under the race detector, thirty at once can slow each other twentyfold.
+var atWork = make(chan struct{}, 8)
+
 func New(t *testing.T, size int) *Committee {
 	t.Parallel()
+	atWork <- struct{}{}
+	t.Cleanup(func() { <-atWork })
 	return Found(t, size)
 }
 
