@@ -27,3 +27,8 @@ The machine had 32 cores, and was busy with other work throughout.
 | a4b4c5b | protocol 8100032 `snapshots_7`, 8100033 `wipe_4`, 8100034 `needless`, and 422's own 73426 `restore_7`; each 12 and not doctored | Held. |
 | 13a9591 | protocol 8100040 45, which got only to `greetings` | 313 and 420. A node held 3,173 MiB. After a stranger's flood the check now allows only the 2.4 GB that SECURITY.md gave, and that record then breaks `memory_bounded` (201). |
 | 13a9591 | protocol 8100042 3, with `rush` | 420. **401 was again not shown**: the 105 payments took longer than a grant lasts, and a sync between them read the account. |
+| 86363d8 | protocol 8100052 500 | **Failed** by `never_crashes`, since [a paused node was sent SIGHUP](bugs/613-a-paused-node-was-hung-up-on.md) from outside the run. Nothing else broke, and all 68 doctorings that applied were caught. |
+| 86363d8 | commands 8100052 150 | Held. |
+| 86363d8 | protocol 8100053 75, which got to `in_turn`, `kill` and `rush`; 8100055 12 `snapshots_7_together`; 8100056 12 `restore_7`; none doctored | Held. |
+| 86363d8 | protocol 8100054 12 `wipe_3`, not doctored | Broke `no_false_refusal`, by [a fault of the check](bugs/612-check-did-not-know-that-a-loss-supersedes.md). With that mended, the same record held. |
+| a9df3ce | protocol 8100061 55, commands 8100061 30 | Did not start: the build had failed, as Go's cache lost files while it ran. |
