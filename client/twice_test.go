@@ -10,6 +10,7 @@ import (
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -186,5 +187,40 @@ func TestASyncDuringAPaymentNeitherStopsItNorHidesAnEarlierOne(t *testing.T) {
 		}
 		history.by = func() { phone.visit() }
 		fixture.WantCode(t, errOf(phone.Pay(bill)), want)
+	}
+}
+
+// Nothing ties an entry to the grant that it was made under. A cheat who keeps one back can get a later grant, and show the entry again with that.
+// The old phone is never used after it is reported lost.
+func TestANewPhoneDoesNotTakeAnOldPaymentUnderALaterGrantForNew(t *testing.T) {
+	if knownbug.Shown(t, 390, "called good again: true, refunded again: true") {
+		return
+	}
+	for _, ahead := range []time.Duration{0, 2 * time.Hour} {
+		n := newNetwork(t)
+		old, cheat := n.openCounters(1000_00, 1)[0], n.newMember(100_00)
+		twin, config := cheat.backup(), n.config()
+		config.Now = func() time.Time { return n.Now().Add(ahead) }
+		cheat.Device = fixture.Must(device.Open(cheat.memory.Clone(), config))
+		receipt := cheat.pay(old.member, 40_00)
+		sale := old.show(receipt)
+		fixture.Must(twin.Receive(fixture.Must(old.Pay(sale.Refunding())).Receipt))
+		n.Pass(time.Hour)
+		fresh := n.addCounter(old.account(), old.Identity().Device)
+		fresh.visit()
+		n.Pass(time.Hour)
+
+		twin.sync()
+		r := fixture.Must(device.ParseReceipt(receipt))
+		r.Grant = fixture.Must(device.ParseReceipt(twin.backup().pay(twin, 1))).Grant
+		good := calledGood(fresh.show(device.FormatReceipt(r)))
+		fresh.visit()
+		refunded := errOf(fresh.Pay(sale.Refunding())) == nil
+		fresh.visit()
+		twin.settle(true)
+		if good || refunded {
+			t.Errorf("dated %v ahead, called good again: %v, refunded again: %v; the shop's balance is %s, and the cheat is barred as %q",
+				ahead, good, refunded, n.Account(old.account()).Balance, cheat.barred())
+		}
 	}
 }

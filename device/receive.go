@@ -164,7 +164,7 @@ func (d *Device) takes(receipt *protocol.Receipt, role Role) bool {
 	} else if till := namedIn(payment); till != 0 {
 		return till == d.Device
 	}
-	// A receipt is no older than its grant, whatever date its payer gives it.
+	// An honest receipt is no older than its grant, whatever its payer's clock says. A cheat's can be: see bug 390.
 	return d.Life&lost == 0 && role.Takes.covers(receipt.Grant.Outcome.Time)
 }
 

@@ -48,7 +48,7 @@ func (d *Device) refunds(original protocol.SpendID, history Found, role Role) (R
 func (d *Device) refundable(original protocol.SpendID, history []protocol.Line, role Role) (_ Received, at protocol.Time, err error) {
 	for _, line := range history {
 		if line.Kind == protocol.MovedBySpend && line.To == d.Account && line.Device == original.Device && line.Seq == original.Seq {
-			// A device can take and refund a payment long before it is confirmed. Only a receipt proves that its payer's date is too early.
+			// A device can take and refund a payment long before it is confirmed. Only a receipt shows that its payer's date is too early.
 			at = min(line.Confirmed, protocol.Time(line.Time*1000))
 			for _, k := range d.inbox.byID {
 				if k.Is(&line) && !k.repeat && !k.Unproven() {

@@ -12,3 +12,5 @@ The stewards then replaced the key. 400 days later the twenty took 200.00 of the
 **Tests.** `TestAThiefsOldDevicesDrawNothingOnceTheRecoveryKeyIsReplaced`.
 
 **Cost.** A true payee of a retired copy who has not synced by then waits until it is honoured again.
+
+**Second reader.** Without the fix its test fails, with 200.00 drawn. Read, and not run: a thief's devices that are still in use can be honoured anew after the key is replaced, so report them lost first, or have the stewards replace it again.

@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestLong_OneStewardsLargeOrdersCannotFillEveryArchive`.
 
 **Cost.** A part of an import counts against the 4,096 for about eleven hours. An import of 300,000 members has 750 parts.
+
+**Second reader.** Without the fix its test fails. Reading the quota for orders that are refused, repeated or dated far ahead found no way round it.

@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** It asks only if it has added something to the inbox, where a steward's room is bounded. The test is unchanged. That block now takes 1.3 to 1.4 seconds under the race detector, and took 1.2 to 1.4 before this round. The test goes by the clock, and twice took over 2 seconds after the fix, while a build ran beside it on an overloaded machine.
 
 **Cost.** A steward who repeats a proposal does not learn from that alone that it has been superseded. The next signature shows it.
+
+**Second reader.** Read the change, and ran the test once without the race detector; it passed. The fix was not taken out.

@@ -19,3 +19,5 @@ They need pages of their own that are as durable as the device's record, which t
   See `TestALongHistoryIsExportedInSpansThatMakeUpTheWhole`. A browser's memory was not measured. Spans go by the payers' dates, so in so long a file a row whose payer's clock was wrong may be out of order.
 
 **Second reader.** Mended `payments` and the export, as above, and found that the receipts of parts are kept for good.
+
+**Second reader.** With all parts taken in one search, the test of `payments` fails. The export's spans were only read: each payment falls in exactly one.

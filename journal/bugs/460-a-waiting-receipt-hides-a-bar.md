@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestATillWithAReceiptWaitingHearsOfABarInARush`.
 
 **Cost.** In a real rush, each of those syncs makes one small read where it made none. The whole burst was not run again with this change.
+
+**Second reader.** Without the fix both cases of its test fail. Reading what the extra read keeps found nothing wrong.

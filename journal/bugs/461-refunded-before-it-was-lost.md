@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestANewPhoneDoesNotRefundWhatTheOldOneRefundedBeforeItWasLost`. `TestANewPhoneRefundsWhatItTookItselfWhateverThePayersClockSays` guards the exception.
 
 **Cost.** A typed payment that was made before the change of phones, and confirmed after it, goes back as a plain payment.
+
+**Second reader.** Without the fix its test fails. A cheat gets round the exception for a receipt that the successor took itself, with no need to date it ahead: that is [390](390-an-old-payment-under-a-later-grant.md).

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestASyncDuringAPaymentNeitherStopsItNorHidesAnEarlierOne`.
 
 **Cost.** A payment that is refused for that reason searches twice.
+
+**Second reader.** Without the fix its test fails. By reading, the loop repeats only while the history advances.

@@ -12,3 +12,5 @@ The first then went on, and erased the only copy of the account's new recovery k
 **Tests.** `TestATabThatFinishesJoiningLateErasesNoNewRecoveryKey`.
 
 **Cost.** One more write, once, while joining.
+
+**Second reader.** Without the fix its test fails. Reading the other places that write the key, and the order of their locks, found nothing wrong.

@@ -13,3 +13,5 @@ and the wallet listed the payment under Tom's name, refused because "the payer's
 `TestAGrantThatAMemberForgesForItsOwnKeyIsFoundOutWithSignal` expected `bad_tail` in one case. It now demands `forged`, and that the device is barred for `bad_tail`.
 
 **Cost.** None.
+
+**Second reader.** Without the fix both its tests fail, and the changed one is stricter than before. Read, and not run: a grant that a retired committee's own keys forged still verifies, so a fork under it would still be listed under the name in it.
