@@ -9,3 +9,5 @@ Status: fixed
 **Tests.** `TestLong_TheMemberAndTheStewardsSeeThatPayeesAreWaiting` now goes on until the payee is paid.
 
 **Cost.** None.
+
+**Second reader.** Without the form its test fails, and with it passes. Nothing else was tried.

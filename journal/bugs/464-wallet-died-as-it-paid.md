@@ -12,3 +12,5 @@ A tab that dies whole says nothing, and the first screen then lists the payment.
 **Test.** `TestLong_AWalletThatDiesAsItPaysDoesNotSayThatThePaymentFailed`.
 
 **Cost.** None.
+
+**Second reader.** Without the fix its test fails. It also failed now and then with it, when another call was under way at the staged death: the page threw on that call's late answer, and reported its failure. The page now ignores answers once the program has stopped, and the test sends one, and excuses only errors that say `stopped`.

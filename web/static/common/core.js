@@ -51,6 +51,7 @@ export function call(method, args = {}, bytes = undefined) {
 }
 
 function answer({ id, reply }) {
+  if (stopped) return; // its caller has been refused already
   const { result, refusal } = JSON.parse(reply);
   const { resolve, reject } = waiting.get(id);
   waiting.delete(id);
