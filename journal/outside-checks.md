@@ -32,3 +32,4 @@ The machine had 32 cores, and was busy with other work throughout.
 | 86363d8 | protocol 8100053 75, which got to `in_turn`, `kill` and `rush`; 8100055 12 `snapshots_7_together`; 8100056 12 `restore_7`; none doctored | Held. |
 | 86363d8 | protocol 8100054 12 `wipe_3`, not doctored | Broke `no_false_refusal`, by [a fault of the check](bugs/612-check-did-not-know-that-a-loss-supersedes.md). With that mended, the same record held. |
 | a9df3ce | protocol 8100061 55, commands 8100061 30 | Did not start: the build had failed, as Go's cache lost files while it ran. |
+| 8d3e163 | protocol 8100062 45, which got to `kill_all`, `twins`, `freeze` and `rot`, not doctored; commands 8100062 20 | Held. |
