@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -337,4 +338,27 @@ func TestTheVerdictOnAPostdatedProposalCrossesTheWire(t *testing.T) {
 	equal(t, w.order(p.Action{Kind: p.Propose, Key: p.PublicKeyOf(eve), Proposed: postdated}, eve).Code, p.Malformed)
 	f := fixture.Must(p.DecodeConfirmation(w.last.Confirmation(0, coop.Certify(w.last.Outcome, 3)).Encode()))
 	equal(t, f.Result.Code, p.Malformed)
+}
+
+// The lost blocks had a handover, so the order names the very epoch that the accepted loss begins. A recovery's block has
+// the time of the last block that was kept.
+func TestAnOrderFromALostEpochDoesNotTakeAnotherMembersAccount(t *testing.T) {
+	if knownbug.Shown(t, 180, "the lost order took another member's account") {
+		return
+	}
+	w := newWorld(t)
+	w.open(1000, 0)
+	const number = 2 // which was Ada's, in a block that is lost
+	lost := p.Point{Epoch: 1, Height: w.Height() + 2, Time: w.now + 1000}
+	adas := coop.OrderAfter(lost, p.Action{Kind: p.ReplaceRecovery, Account: number, Key: fixture.Public("ada's sheet")}, w.now.Add(7*day))
+	w.apply(coop.Order(p.Action{Kind: p.Recover, Committee: fixture.Committee(1, 4), Archives: []int{0, 1, 2}}, 0))
+	offline := coop.OrderAfter(w.Point(), p.Action{Kind: p.SetLimit, Account: 1}, w.now.Add(7*day))
+	w.now = w.now.Add(day)
+	bo := w.open(1000, 0)
+	equal(t, bo.id, number)
+	w.restart()
+	if w.apply(adas); w.view(bo.id).Recovery != p.PublicKeyOf(bo.recovery) {
+		t.Fatal("the lost order took another member's account")
+	}
+	equal(t, w.apply(offline).Code, p.OK)
 }

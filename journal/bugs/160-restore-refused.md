@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestABackupWhoseHandoversAreDamagedCanBeRestored`, in `cmd/tallyline-node`.
 
 **Cost.** None.
+
+**Second reader.** The test failed with the fix taken out. By reading, `restore` still refuses a folder with another history's handovers.

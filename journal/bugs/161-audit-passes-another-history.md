@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestAnAuditFailsIfTheAuditorsHandoversAreOfAnotherHistory`, in `cmd/tallyline-node`.
 
 **Cost.** To audit a history that was given up, use a charter with no handovers beside it.
+
+**Second reader.** The test failed with the fix taken out. Reading found nothing more.

@@ -14,3 +14,5 @@ By our reading, the three would then have kept it there, and two liars are enoug
 **Cost.** If an accepted loss is itself rolled back, a node that is shown it finds its way back only if more than f of that lost committee follow the true history.
 
 **What it does not cover.** Those same three can still be the first to answer an empty node. That takes more faulty nodes than the first committee could bear, and the remedy is to empty the node again.
+
+**Second reader.** The test failed with the fix taken out. Reading found nothing more.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestAnEmptiedFounderFindsTheCommitteeThatGrewFromItAlone`, in `internal/node`.
 
 **Cost.** After a rollback, the nodes of a lost later committee stay peers until the next start. They are given no blocks.
+
+**Second reader.** The test failed with the fix taken out. Reading found nothing more.

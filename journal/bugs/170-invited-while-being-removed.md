@@ -12,3 +12,5 @@ It needs a change of committee or rules that a steward submitted in the minutes 
 **Tests.** `TestLong_ANodeCannotHaveItselfInvitedWhileItIsBeingRemoved` in `internal/node`, which then passed 20 runs of 20; `TestAnOrderOfAnEpochThatIsOverInvitesNobody` in `internal/node/membership`.
 
 **Cost.** None known.
+
+**Second reader.** The unit test failed with the check of the epoch taken out. Reading found nothing more.

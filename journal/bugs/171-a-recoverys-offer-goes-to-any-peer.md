@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestLong_APeerWithNoSeatIsOfferedNoBlockInARecovery` in `internal/node`.
 
 **Cost.** None known.
+
+**Second reader.** The test failed with the fix taken out. Reading found nothing more.

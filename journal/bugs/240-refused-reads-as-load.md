@@ -11,3 +11,5 @@ The node then waited 10 s for the other two, and counted the read as load all th
 **Test.** `TestLong_ReadsThatHonestPeersHaveRefusedAreNoLoad`.
 
 **Cost.** While f+1 peers refuse everything, a node's reads do not slow its door. Each account's allowance and the door's places still bound them.
+
+**Second reader.** The test failed with the fix taken out. By reading, with two silent peers of six, a read that lacks its two signatures has had three refusals.

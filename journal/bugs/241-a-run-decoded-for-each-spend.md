@@ -11,3 +11,5 @@ A liar has no allowance, so by reading it could have kept a node's whole queue a
 **Test.** `TestALongRunIsNotDecodedAgainHoweverManyItsDeviceHas`. The test of 203 passes unchanged.
 
 **Cost.** Finding a run that is not its device's latest may take a second look in a map.
+
+**Second reader.** The test failed with a limit of 256 runs put back. By reading, a spend number near the largest finds no run, and no wrong one.

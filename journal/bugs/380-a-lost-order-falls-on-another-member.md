@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestAnOrderFromBeforeAnAcceptedLossDoesNotTakeAnotherMembersAccount`, seen to fail first. The simulation's two orders that named no block now name the last accepted loss, if there was one.
 
 **Cost.** After a loss, every draft and proposal must be made again.
+
+**Second reader.** The test failed with the fix taken out. An order from a lost *handover's* epoch still got through: see [180](180-an-order-from-a-lost-epoch.md). The simulation's two orders keep their number, timing and demands.

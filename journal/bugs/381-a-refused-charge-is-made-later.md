@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestAChargeThatWasRefusedAsLastMonthsIsNotMadeByAnEarlierTry`, seen to fail first.
 
 **Cost.** None that we know of.
+
+**Second reader.** The test failed with the fix taken out. By reading, a liar can use the new mark only to void a draft made while the name was still refused.

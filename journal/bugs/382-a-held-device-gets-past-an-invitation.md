@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestAHeldBackDeviceDoesNotGetPastALaterInvitation`, seen to fail first.
 
 **Cost.** If a new key and a new device are proposed together, and the key is approved first, the device must be proposed again.
+
+**Second reader.** The test failed with the fix taken out. By reading, no key of the member's can decide the cell that it rests on.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestTheVerdictOnAPostdatedProposalCrossesTheWire`, seen to fail first.
 
 **Cost.** One more verdict.
+
+**Second reader.** The test failed with the verdict taken out of the list.

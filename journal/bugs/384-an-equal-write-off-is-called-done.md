@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestAWriteOffNeedsAReferenceOfItsOwn`, seen to fail first. `TestDuesPayForALeaversDebtAndForACheatedPayee`, `TestAStewardSetsDuesSpendsThemAndClosesAnAccount` and `checks/commands` now give one.
 
 **Cost.** Scripts must give `--ref`.
+
+**Second reader.** Read, but not run without the fix. The tests that now give a reference demand the same amounts and refusals as before.

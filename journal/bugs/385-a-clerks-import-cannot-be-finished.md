@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestAClerksImportIsFinishedAfterTheClerkIsAppointedForTheRest`, seen to fail first.
 
 **Cost.** None that we know of.
+
+**Second reader.** Read, but not run without the fix. The question expires at time 0, so no node can use it to open an account.
