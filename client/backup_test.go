@@ -31,6 +31,9 @@ func (m mishap) orderOn(kind protocol.ActionKind, amount protocol.Amount) {
 	if kind != protocol.SetLimit {
 		action.Device = m.restored.Identity().Device
 	}
+	if kind == protocol.Honour {
+		action.First = m.payer().Tip + 1
+	}
 	m.Order(action)
 }
 

@@ -406,8 +406,10 @@ func (h *history) cooperative() {
 	h.order(p.OK, p.Action{Kind: p.ReportLost, Account: owing.id, Device: drowned.Device})
 	drowned.pay(seller.id, 50, 1)
 	h.expect(p.NoCredit, drowned.HandIn(0, 1))
-	h.order(p.OK, p.Action{Kind: p.Honour, Account: owing.id, Device: drowned.Device, Amount: 50}, owing.recovery)
+	honour := p.Action{Kind: p.Honour, Account: owing.id, Device: drowned.Device, Amount: 50, First: 1}
+	h.order(p.OK, honour, owing.recovery)
 	h.expect(p.OK, drowned.HandIn(0, 1))
+	h.order(p.Repeated, honour, owing.recovery)
 
 	writeOff := p.Action{Kind: p.WriteOff, Account: leaver.id, Amount: 3_00}
 	h.order(p.NotClosed, writeOff)

@@ -106,6 +106,36 @@ func TestMemberAndStewardsSeeThatPayeesAreWaiting(t *testing.T) {
 	w.says(w.text("account list STEWARD debtor --barred"), fmt.Sprintf("device %d owes 70.00", paid.Device))
 }
 
+func TestDeviceHonourRunAgainLetsNoLaterPaymentThrough(t *testing.T) {
+	w := sharedWorld(t)
+	shop := w.member("shop", "0", "till")
+	w.member("debtor", "100.00", "phone")
+	w.image("phone", "backup")
+	pay := func() reply {
+		return w.do("receive --device till %s", w.do("pay --device phone %s 30.00", shop).Receipt)
+	}
+	paid := func() int64 {
+		w.do("sync --device till --hand-in")
+		return int64(w.balance("shop").Balance)
+	}
+	phone := pay().Device
+	w.do("surrender --device backup")
+	w.do("device lost CHARTER --recovery debtor.key %d", phone)
+	w.equal("before it is honoured", paid(), 0)
+	w.says(w.text("balance CHARTER --recovery debtor.key"), fmt.Sprintf("starting with payment %d:1", phone))
+
+	const honour = "device honour CHARTER --recovery debtor.key %d%s 30.00"
+	w.refused("usage", honour, phone, "")
+	w.do(honour, phone, ":1")
+	w.equal("once it is honoured", paid(), 30_00)
+	pay()
+	w.equal("while a second waits", paid(), 30_00)
+	w.do(honour, phone, ":1")
+	w.equal("after a second try", paid(), 30_00)
+	w.do(honour, phone, ":2")
+	w.equal("once the second is honoured", paid(), 60_00)
+}
+
 func TestWantIsRememberedUntilItIsChanged(t *testing.T) {
 	w := sharedWorld(t)
 	w.member("farm", "100.00", "phone", "tablet")

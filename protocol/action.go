@@ -129,9 +129,9 @@ var ActionSpecs = []ActionSpec{{
 	Kind: ReportLost, fields: []field{accountField, deviceField}, By: ByRecoveryKey | ByNamedDevice,
 	says: func(a *Action) Sentence { return Sentence{"take device ", a.Device, " of ", a.Account, " out of use"} },
 }, {
-	Kind: Honour, fields: []field{accountField, deviceField, amountField}, By: ByRecoveryKey,
+	Kind: Honour, fields: []field{accountField, deviceField, amountField, firstField}, By: ByRecoveryKey,
 	says: func(a *Action) Sentence {
-		return Sentence{"let ", a.Account, " pay up to ", a.Amount, " of the payments that wait from its device ", a.Device}
+		return Sentence{"let ", a.Account, " pay up to ", a.Amount, " of the payments that wait from its device ", a.Device, ", starting with payment ", fmt.Sprint(a.First)}
 	},
 }, {
 	Kind: SetMain, fields: []field{accountField, deviceField}, By: ByRecoveryKey | ByPayingDevice,
@@ -229,6 +229,8 @@ type Action struct {
 	Displaced bool    `json:"displaced,omitzero"`
 	// Sale is the hash of its entry, if the order names that. A fork's other side is then not taken for it.
 	Sale ShortHash `json:"sale,omitzero"`
+	// First is the number, in the device's log, of the first spend to honour.
+	First uint64 `json:"first,omitzero"`
 }
 
 // Identity returns a digest of all that the action asks for, and its name. If once is set, the ledger does one thing
@@ -305,6 +307,7 @@ type field func(*Action, *codec.Codec)
 func accountField(a *Action, c *codec.Codec)     { codec.Number(c, &a.Account) }
 func deviceField(a *Action, c *codec.Codec)      { codec.Number(c, &a.Device) }
 func amountField(a *Action, c *codec.Codec)      { walkAmount(c, &a.Amount) }
+func firstField(a *Action, c *codec.Codec)       { codec.Number(c, &a.First) }
 func keyField(a *Action, c *codec.Codec)         { c.Fixed(a.Key[:]) }
 func nameField(a *Action, c *codec.Codec)        { walkText(c, &a.Name, MaxNameBytes) }
 func recoveryKeyField(a *Action, c *codec.Codec) { c.Fixed(a.Recovery[:]) }

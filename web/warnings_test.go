@@ -50,6 +50,8 @@ func TestLong_TheMemberAndTheStewardsSeeThatPayeesAreWaiting(t *testing.T) {
 	require.Empty(t, fixture.Must(c.Client.Settle(t.Context(), till, true)).Paid)
 	d.Press("Ada Thorne")
 	d.Type("Amount to let through", "35")
+	d.See("The first that waits is number 1.")
+	d.Type("Starting with payment number", "1")
 	d.Press("Honour")
 	d.carryOut("pay up to 35.00 of the payments that wait")
 	require.Len(t, fixture.Must(c.Client.Settle(t.Context(), till, true)).Paid, 1)

@@ -1,7 +1,7 @@
 package main
 
 import (
-	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -56,11 +56,12 @@ var actionCommands = []actionCommand{
 		"Report a device lost, which stops its refills and frees its place",
 		"Its grant is not taken back, because it may have been spent: it is held once it\n" +
 			"expires. If the device syncs again, it stops paying and gives the rest back."},
-	{protocol.Honour, "device", "honour --charter FILE --recovery FILE DEVICE AMOUNT", []argument{deviceArgument, amountArgument},
+	{protocol.Honour, "device", "honour --charter FILE --recovery FILE DEVICE:NUMBER AMOUNT", []argument{firstArgument, amountArgument},
 		"Let the account pay what a lost, paused or capped device's payees are waiting for",
 		"A backup may have given back a grant that its original had spent. A thief with the key could\n" +
-			"sign the same payments, so ask the payees first. \"balance\" shows the amount. Each payee is\n" +
-			"paid from the account's free credit at its next sync."},
+			"sign the same payments, so ask the payees first. \"balance\" shows the amount, and the first\n" +
+			"payment that waits, as DEVICE:NUMBER. The amount is counted from that payment, so the same\n" +
+			"command counts once. Each payee is paid from the account's free credit at its next sync."},
 	{protocol.DismissClerk, "clerk", "dismiss --charter FILE --key FILE", nil,
 		"Take back the clerk's right to open accounts", "The accounts that the clerk has opened stay open."},
 	{protocol.SetLimit, "reserve", "fund --charter FILE --key FILE AMOUNT", []argument{amountArgument},
@@ -97,12 +98,7 @@ func (c actionCommand) command() *cobra.Command {
 		} else if c.kind == protocol.WriteOff {
 			return s.named(action)
 		}
-		result, err := s.order(action)
-		if c.kind == protocol.Honour && s.isUndecided(err) { // It has no name, so explain's advice would be wrong.
-			s.sent = false
-			err = fmt.Errorf("the order may yet take effect, and a second would honour more; ask the payees whether they have been paid before you run it again: %w", err)
-		}
-		return result, err
+		return s.order(action)
 	})
 }
 
@@ -164,6 +160,14 @@ func capArgument(a *protocol.Action, text string) error {
 func deviceArgument(a *protocol.Action, text string) (err error) {
 	a.Device, err = parseDevice(text)
 	return err
+}
+
+func firstArgument(a *protocol.Action, text string) (err error) {
+	device, number, _ := strings.Cut(text, ":")
+	if a.First, err = strconv.ParseUint(number, 10, 63); err != nil || a.First == 0 {
+		return cli.Usagef("name the first payment that waits, like 7:12; `tallyline balance` shows it")
+	}
+	return deviceArgument(a, device)
 }
 
 func mainCommand() *cobra.Command {

@@ -84,7 +84,7 @@ func (b balance) explain(d protocol.DeviceView) string {
 		why = append(why, fmt.Sprintf("barred (%s)", d.Barred))
 	}
 	if d.Owed > 0 {
-		why = append(why, fmt.Sprintf("its payees are waiting for %s", d.Owed))
+		why = append(why, fmt.Sprintf("its payees are waiting for %s, starting with payment %d:%d", d.Owed, d.Device, d.Tip+1))
 	}
 	if d.GivenBack > 0 {
 		why = append(why, fmt.Sprintf("its key can still draw %s that it gave back", d.GivenBack))

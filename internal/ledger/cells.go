@@ -63,7 +63,8 @@ func (by Signer) farCell() cell {
 	return c
 }
 
-// A mark says when a cell was last decided. That of a name also says what was done under it, if anything was.
+// A mark says when a cell was last decided. That of a name also says what was done under it, if anything was,
+// and that of honourSetting which order was carried out last.
 type mark struct {
 	cell    cell
 	at      protocol.Point

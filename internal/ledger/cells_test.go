@@ -61,7 +61,7 @@ func TestAHeldBackHonourDoesNotGetPastALaterStop(t *testing.T) {
 	for _, kind := range []p.ActionKind{p.Pause, p.Suspend, p.CapDevice, p.ReportLost} {
 		w := newWorld(t)
 		ada := w.open(1000, 1)
-		late := w.held(p.Action{Kind: p.Honour, Account: ada.id, Device: ada.phones[0].Device, Amount: 1}, ada.recovery)
+		late := w.held(p.Action{Kind: p.Honour, Account: ada.id, Device: ada.phones[0].Device, Amount: 1, First: 1}, ada.recovery)
 		equal(t, w.order(p.Action{Kind: kind, Account: ada.id, Device: ada.phones[0].Device}).Code, p.OK)
 		equal(t, w.apply(late).Code, p.Superseded)
 	}

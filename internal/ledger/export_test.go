@@ -18,6 +18,9 @@ func (l *Ledger) Fingerprint() string {
 	return b.String()
 }
 
+// Marks is how many cells the ledger remembers.
+func (l *Ledger) Marks() int { return int(l.marks.len) }
+
 // FreeExpiredGrants is the tempting rule that the ledger does not have.
 func (l *Ledger) FreeExpiredGrants() {
 	for id := range l.devices.len {

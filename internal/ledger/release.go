@@ -73,12 +73,21 @@ func (l *Ledger) release(id protocol.DeviceID, r protocol.Release) {
 
 // honour lets a device's waiting spends be paid, up to an amount, whatever else was ordered. Their places in the log
 // are fixed, so no other spend can take the money.
+//
+// The order names the first of them, so it counts once: until that spend is paid it asks for the same again, and
+// afterwards it does nothing. Only the device's last order is remembered, and only to word the answer.
 func (l *Ledger) honour(a allowedAction) protocol.Result {
-	if d := l.devices.at(a.Device); a.Amount == 0 || a.Amount > min(d.owed.at(l.now), d.payable()) {
+	_, terms, _ := a.Identity()
+	last := honourSetting.of(uint32(a.Account), uint32(a.Device))
+	switch d := l.devices.at(a.Device); {
+	case a.First <= d.tip && l.markOf(last).terms == terms:
+		return protocol.Result{Code: protocol.Repeated}
+	case a.First != d.tip+1 || a.Amount == 0 || a.Amount > min(d.owed.at(l.now), d.payable()):
 		return protocol.Result{Code: protocol.NotOwed}
 	}
 	d := l.editDevice(a.Device)
 	d.honoured = max(d.honoured, a.Amount)
+	l.mark(last).terms = terms
 	return protocol.Result{}
 }
 

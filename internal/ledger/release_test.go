@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -60,7 +59,7 @@ func TestCreditIsKeptForAWaitingSpendOnlyUntilItIsConfirmed(t *testing.T) {
 
 func (w *world) orderOn(ada *household, kind p.ActionKind, amount p.Amount, keys ...ed25519.PrivateKey) {
 	w.Helper()
-	action := p.Action{Kind: kind, Account: ada.id, Amount: amount}
+	action := p.Action{Kind: kind, Account: ada.id, Amount: amount, First: 1}
 	if kind == p.CapDevice || kind == p.ReportLost || kind == p.Honour {
 		action.Device = ada.phones[0].Device
 	}
@@ -119,7 +118,7 @@ func TestHonouringPaysTheSpendsThatWaitedAndNoOthers(t *testing.T) {
 	for _, kind := range []p.ActionKind{p.CapDevice, p.Pause, p.ReportLost} {
 		w.orderOn(ada, kind, 0)
 	}
-	honour := p.Action{Kind: p.Honour, Account: ada.id, Device: d.Device, Amount: 800}
+	honour := p.Action{Kind: p.Honour, Account: ada.id, Device: d.Device, Amount: 800, First: 1}
 	thief := d.backup()
 	d.pay(shop, 800)
 	equal(t, w.order(honour, ada.recovery).Code, p.NotOwed)
@@ -136,12 +135,9 @@ func TestHonouringPaysTheSpendsThatWaitedAndNoOthers(t *testing.T) {
 
 // The member's command got no answer, the payee was paid, and the command is run again.
 func TestHonouringAgainDoesNotPayAThiefsSpend(t *testing.T) {
-	if knownbug.Shown(t, 386, "the second try paid more") {
-		return
-	}
 	w, ada, d, shop := released(t)
 	w.orderOn(ada, p.ReportLost, 0)
-	honour := p.Action{Kind: p.Honour, Account: ada.id, Device: d.Device, Amount: 400}
+	honour := p.Action{Kind: p.Honour, Account: ada.id, Device: d.Device, Amount: 400, First: 1}
 	d.pay(shop, 400)
 	equal(t, w.apply(d.HandIn(0, 1)).Code, p.NoCredit)
 	equal(t, w.order(honour, ada.recovery).Code, p.OK)
@@ -152,6 +148,42 @@ func TestHonouringAgainDoesNotPayAThiefsSpend(t *testing.T) {
 	if w.apply(d.HandIn(1, 2)); w.view(shop.id).Balance > 400 {
 		t.Fatal("the second try paid more")
 	}
+}
+
+func TestAnOrderToHonourCountsOnceWhateverWasPaidInBetween(t *testing.T) {
+	w, ada, d, shop := released(t)
+	w.orderOn(ada, p.ReportLost, 0)
+	honour := func(first uint64, amount p.Amount, keys ...ed25519.PrivateKey) p.Code {
+		return w.order(p.Action{Kind: p.Honour, Account: ada.id, Device: d.Device, Amount: amount, First: first}, keys...).Code
+	}
+	paid := func() p.Amount {
+		w.apply(d.HandIn(0, d.Last()))
+		return w.view(shop.id).Balance
+	}
+	for range 8 {
+		d.pay(shop, 100)
+	}
+	equal(t, paid(), 0)
+	equal(t, honour(0, 200), p.NotOwed)
+	equal(t, honour(2, 200), p.NotOwed)
+	equal(t, honour(1, 200, ada.recovery), p.OK)
+	equal(t, honour(1, 200, ada.recovery), p.OK)
+	equal(t, w.apply(d.HandIn(0, 1)).Code, p.OK) // only a part of it
+	w.restart()
+	equal(t, honour(1, 200, ada.recovery), p.Repeated)
+	equal(t, honour(1, 200), p.Repeated)
+	equal(t, honour(1, 300), p.NotOwed)
+	equal(t, paid(), 200)
+
+	// An equal amount for later payments is another order. None of them takes more of the ledger's memory.
+	marks := w.Marks()
+	for _, first := range []uint64{3, 5} {
+		equal(t, honour(first, 200, ada.recovery), p.OK)
+		equal(t, paid(), p.Amount(first+1)*100)
+	}
+	equal(t, w.Marks(), marks)
+	equal(t, honour(1, 200, ada.recovery), p.NotOwed)
+	equal(t, paid(), 600)
 }
 
 func TestAKnownCopyCannotSpeakForItsOriginal(t *testing.T) {
@@ -201,7 +233,7 @@ func TestAThiefsOldDevicesDrawNothingOnceTheRecoveryKeyIsReplaced(t *testing.T) 
 				for _, d := range old {
 					if how == "by honouring" {
 						equal(t, w.apply(d.HandIn(0, 1)).Code, p.NoCredit)
-						equal(t, w.order(p.Action{Kind: p.Honour, Account: ada.id, Device: d.Device, Amount: 1000}, ada.recovery).Code, p.OK)
+						equal(t, w.order(p.Action{Kind: p.Honour, Account: ada.id, Device: d.Device, Amount: 1000, First: 1}, ada.recovery).Code, p.OK)
 					}
 				}
 				keys := map[p.ActionKind][]ed25519.PrivateKey{p.ReplaceRecovery: {ada.recovery}}[remedy]
@@ -218,7 +250,7 @@ func TestAThiefsOldDevicesDrawNothingOnceTheRecoveryKeyIsReplaced(t *testing.T) 
 				equal(t, w.view(fence.id).Balance, 0)
 
 				// A true payee still has a way on, which the member cannot keep closing.
-				equal(t, w.order(p.Action{Kind: p.Honour, Account: ada.id, Device: old[0].Device, Amount: 1000}).Code, p.OK)
+				equal(t, w.order(p.Action{Kind: p.Honour, Account: ada.id, Device: old[0].Device, Amount: 1000, First: 1}).Code, p.OK)
 				w.order(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: fixture.Public("newer")}, fixture.Key("new"))
 				equal(t, w.apply(old[0].HandIn(0, 1)).Code, p.OK)
 			})

@@ -1,13 +1,18 @@
-Status: open
+Status: fixed
 
 # 386: `device honour` can count twice
 
-**How it shows.** A member honours 400.00 of a lost device's payments, and gets no answer. The payee is paid. A thief with the device's key hands in another 400.00. The member runs the command again, and the thief's payment is honoured too.
-It is bounded by the amount, and by the grant that the device gave back.
+**How it showed.** A member honours 400.00 of a lost device's payments, and gets no answer. The payee is paid. A thief with the device's key hands in another 400.00. The member runs the command again, and the thief's payment is honoured too.
 
-**Cause.** The order says how much more may be paid, and has no name. The ledger cannot tell a second try from a wish to pay a second payee.
+**Cause.** The order said how much more may be paid, and not from where. The ledger could not tell a second try from a wish to pay a second payee.
 
-**Why it is not fixed.** Naming it by its amount would call a second, equal one done and leave its payee unpaid, as in [384](384-an-equal-write-off-is-called-done.md). Naming it by the log's tip fails, since a second try reads the new tip.
-The member must name the payment, which changes the order and every place that gives it. That has not been tried. The command no longer says that running it again is safe.
+**Fix.** The order names the first spend that it honours, which must be the one after the device's tip. Until that spend is paid, a second try asks for the same spends again. Afterwards it honours nothing: it gets `repeated` if it was the device's last such order to be carried out, and otherwise `not_owed`.
+The member types the number (`device honour 7:12 400.00`), and so does a steward in the console. No program fills it in, since a second try would read the new tip.
+The last order's digest is kept in the mark that the device already had, so a flood of orders adds no marks.
 
-**Test.** `TestHonouringAgainDoesNotPayAThiefsSpend`, which is expected to fail.
+**Why not a reference,** as in [384](384-an-equal-write-off-is-called-done.md)? Names are kept for ever, and a member could add them without end. And an order that had lapsed ([370](370-a-thiefs-old-devices-draw-for-ever.md)) would be called done, with its payee unpaid.
+
+**Tests.** `TestHonouringAgainDoesNotPayAThiefsSpend` and `TestAnOrderToHonourCountsOnceWhateverWasPaidInBetween`, both seen to fail with the rule taken out. `TestDeviceHonourRunAgainLetsNoLaterPaymentThrough` runs the command.
+Every older test that honours now names the first spend, and demands what it did: those of the ledger, its transcript of leavers and its random orders, the stories, the frozen story, `TestABackupThatGivesItsGrantUpVoidsNoReceiptOfItsOriginal` and `TestLong_TheMemberAndTheStewardsSeeThatPayeesAreWaiting`.
+
+**Cost.** The order has one more field, and the command and the form ask for it. If the first spend is paid in some other way before the order arrives, the order is refused, and must be given again from the next.

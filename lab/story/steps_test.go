@@ -416,7 +416,7 @@ func (w *world) honour() (some bool) {
 			if view.Owed == 0 || d.lastHonoured == owed {
 				continue
 			}
-			w.order(protocol.Action{Kind: protocol.Honour, Account: protocol.AccountID(a.number), Device: view.Device, Amount: view.Owed})
+			w.order(protocol.Action{Kind: protocol.Honour, Account: protocol.AccountID(a.number), Device: view.Device, Amount: view.Owed, First: view.Tip + 1})
 			w.say("the stewards honour %d for device %d", view.Owed, view.Device)
 			w.note("a spend that is honoured", view.Lost)
 			d.lastHonoured, some = owed, true

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"strconv"
 	"strings"
 
 	"ferrowmere.coop/tallyline/internal/app/steward"
@@ -96,6 +97,7 @@ type Wish struct {
 	Kind   protocol.ActionKind `json:"kind"`
 	Amount *string             `json:"amount"` // nil if the form asks for none
 	Name   string              `json:"name"`
+	First  string              `json:"first"` // the number of the first payment to honour
 	Clerk  protocol.Clerk      `json:"clerk"` // but for its limit, which is Amount
 	// Amendment, if set, is all of the wish.
 	Amendment *steward.Amendment `json:"amendment"`
@@ -111,6 +113,11 @@ func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
 	}
 	if err := wish.fillIn(&action); err != nil {
 		return ref, err
+	}
+	if wish.Kind == protocol.Honour {
+		if action.First, err = strconv.ParseUint(strings.TrimSpace(wish.First), 10, 63); err != nil || action.First == 0 {
+			return ref, protocol.Errorf(protocol.NotOwed, "give the number of the first payment that waits, like 12")
+		}
 	}
 	if wish.Kind == protocol.AppointClerk {
 		action.Clerk, action.Clerk.Limit = wish.Clerk, action.Amount

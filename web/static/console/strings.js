@@ -148,6 +148,8 @@ const words = {
     wants: (amount) => `Asks to carry ${amount}`,
     reportLost: "Report lost",
     aboutHonour: "A loss, a pause or a cap holds such payments back. A thief could have signed them, so ask the member and the payees first.",
+    firstWaiting: (number) => `The first that waits is number ${number}. If you are trying an order again, give the number that you gave before.`,
+    firstToHonour: "Starting with payment number",
     toHonour: "Amount to let through",
     honour: "Honour",
     history: "Latest history",

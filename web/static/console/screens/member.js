@@ -58,7 +58,12 @@ function devices({ account, devices, time }) {
   const order = (label, kind, { device }) => action(label, () => draft({ kind, account, device }), ".plain");
   const orders = (d) => [
     !d.lost && [!d.main && !d.barred && order(words.makeMain, "set_main", d), order(words.reportLost, "report_lost", d)],
-    d.owed && [h("p.small.soft", {}, words.aboutHonour), amountForm({ kind: "honour", account, device: d.device }, words.toHonour, words.honour, d.owed)],
+    d.owed && [
+      h("p.small.soft", {}, words.aboutHonour, " ", words.firstWaiting(d.tip + 1)),
+      // The steward types the number. Filled in from the page, it would turn a second try into an order for later payments.
+      amountForm({ kind: "honour", account, device: d.device }, words.toHonour, words.honour, d.owed,
+        field("first", words.firstToHonour, { required: true, inputmode: "numeric" })),
+    ],
   ];
   return table([[words.deviceColumn, name], [words.carries, (d) => money(d.escrow), ".number"], [t.state, state], ["", orders]], devices);
 }
