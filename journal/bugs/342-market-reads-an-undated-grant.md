@@ -9,7 +9,7 @@ The check took any reading above the sync's height for final.
 
 **Fix.** It lets the expiry move only if the earlier reading was made at the very time of the grant. The escrow still may not grow.
 
-**Tests.** None of its own: it needs a reading of a block whose time has not moved.
+**Tests.** `TestOnlyAnUndatedGrantsExpiryMayMove` gives the judge such a pair of readings, and two that it must still refuse.
 
 **Cost.** None.
 

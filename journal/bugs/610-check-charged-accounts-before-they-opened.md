@@ -9,3 +9,6 @@ Status: fixed
 **The fix.** A charge that took effect before an account was ordered opened is not its own, and one that may have is allowed either way. All other accounts are judged as before.
 
 **The test** is the same record, with a bound on the height of the opening added by hand, since it lacked one: every promise then held. The doctoring "dues at a lower rate" must still be caught in every run.
+`TestDuesAreOwedFromAnAccountsOpening` judges made-up readings on each side of an opening.
+
+**Second reader.** Sound. The excuse reaches only accounts that a fault opens, which the check did not have before, and only charges that were signed before the opening was confirmed.

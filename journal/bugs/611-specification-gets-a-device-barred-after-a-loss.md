@@ -9,4 +9,7 @@ The first 1,500 entries fitted the old grant, and left an allowance of 111. The 
 
 **The fix.** `docs/protocol.md` says it of every segment, and the check's client does so. Nothing that the check demands has changed.
 
-**The test.** The same seed then held, but a seed does not fix the timing, and we did not see whether the case came up again. No other test covers the check's client.
+**The test.** The same seed then held, but a seed does not fix the timing, and we did not see whether the case came up again.
+`TestTheClientStatesAllThatItUsedAfterALoss` takes the check's client through that very case, with made-up results.
+
+**Second reader.** Sound. Only what the client says has changed: an honest device that is barred still breaks `never_framed`.

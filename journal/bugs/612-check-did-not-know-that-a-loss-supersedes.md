@@ -9,3 +9,9 @@ Status: fixed
 **The fix.** `superseded` is also right if a certified handover that accepts a loss lies between what the order had seen and its block.
 
 **The test** is the same record, in which every promise then held. The doctoring "an order superseded by nothing" guards the other side.
+`TestAnOrderIsSupersededOnlyWithCause` holds both sides.
+
+**Second reader.** The fix is sound, but the excuse for `superseded` around it was too wide, and is now narrower. It had covered any order in a run that put all disks back, any pay-out, a member's order when the stewards changed,
+and an order whose only rival was itself superseded. A change of committee was drafted again whenever it was superseded, and now only after a refusal.
+In the check of commands, `stewards_changed` left any earlier try open. Now the order must have no name, and a change of stewards must overlap it (`TestStewardsChangedIsExcusedOnlyWithCause`).
+`over_budget` is excused only for the one device that floods, and was left as it is.

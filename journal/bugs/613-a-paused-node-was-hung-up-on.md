@@ -6,4 +6,8 @@ Status: fixed
 
 **The cause** was outside the system. The run was in the background, and the shell that began it ended while the check had that node paused. A paused `sleep` that was started in the same way also ended by SIGHUP, and one that was not paused did not.
 
-**The fix.** Both programs start each node as the leader of its own group of processes, with no terminal. The paused `sleep` then lived; that trial is the only test. Any exit of a node still counts as a crash.
+**The fix.** Both programs start each node as the leader of its own group of processes, with no terminal. The paused `sleep` then lived. Any exit of a node still counts as a crash.
+
+**The test.** `TestNodesAreOutOfTheShellsReach` has each program start a stand-in for a node, and sees that it leads its own group.
+
+**Second reader.** Sound: nothing is excused that was not before.

@@ -1,0 +1,23 @@
+// Package checks_test tests the checks from outside, which are in Python, on made-up records.
+package checks_test
+
+import (
+	"os/exec"
+	"testing"
+
+	"ferrowmere.coop/tallyline/internal/testkit/testbin"
+)
+
+// run runs one case of selftest.py.
+func run(t *testing.T, name string) {
+	t.Helper()
+	if out, err := exec.Command(testbin.Need(t, "python3"), "-B", "selftest.py", name).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+}
+
+func TestDuesAreOwedFromAnAccountsOpening(t *testing.T)       { run(t, "dues") }
+func TestTheClientStatesAllThatItUsedAfterALoss(t *testing.T) { run(t, "basis") }
+func TestAnOrderIsSupersededOnlyWithCause(t *testing.T)       { run(t, "superseded") }
+func TestStewardsChangedIsExcusedOnlyWithCause(t *testing.T)  { run(t, "stewards_changed") }
+func TestNodesAreOutOfTheShellsReach(t *testing.T)            { run(t, "own_group") }

@@ -1,0 +1,113 @@
+"""The cases of checks_test.go. They sign nothing and start no committee, so they need only Python itself."""
+import asyncio
+import importlib.util
+import os
+import sys
+import tempfile
+from collections import Counter, defaultdict
+from pathlib import Path
+from types import SimpleNamespace as Some
+from unittest.mock import MagicMock
+
+HERE = Path(__file__).resolve().parent
+sys.path[:0] = [str(HERE / "protocol"), str(HERE / "commands")]
+for part in "", ".exceptions", *(".hazmat.primitives." + x for x in ("asymmetric.ed25519", "asymmetric.x25519", "ciphers.aead", "serialization")):
+    sys.modules["cryptography" + part] = MagicMock()
+
+import check
+import committee
+import market
+import wire
+
+
+def bare(kind, **fields):
+    made = object.__new__(kind)
+    vars(made).update(fields)
+    return made
+
+
+def checker(**fields):
+    return bare(check.Check, broken=defaultdict(list), counts=Counter(), **fields)
+
+
+def commands():
+    spec = importlib.util.spec_from_file_location("commands", HERE / "commands/run.py")
+    spec.loader.exec_module(module := importlib.util.module_from_spec(spec))
+    return module
+
+
+def dues():
+    """Account 2 opened at a height from 11 to 20. The charges are before that, about then, and after it."""
+    charges = [check.Setting(5, 6, 1), check.Setting(15, 16, 10), check.Setting(25, 26, 100)]
+    for account, right in (1, {111}), (2, {100, 110}):
+        for owed in 0, 11, 100, 110, 111, 112:
+            c = checker(set={}, charges=charges, opened={2: {"after": 10, "by": 20}}, shares={account: [check.Series()] * 2},
+                        dues=defaultdict(check.Series), clock=lambda _: 0)
+            c.right_dues(account, {"height": 30, "time": 0, "dues_owed": owed})
+            assert bool(c.broken) != (owed in right), (account, owed, c.broken)
+
+
+def basis():
+    """A committee loses 1,787 spends. The first 1,500 are then confirmed again, within a grant that leaves 111."""
+    m = MagicMock(rng=Some(random=lambda: 0))
+    m.ledger.sync.return_value, m.nodes.return_value = b"", []
+    d = market.Device(m, 1, 1)
+    d.log, d.heads, d.used = [wire.Entry(1, 0, 2, "")] * 1787, [bytes(32)] * 1788, list(range(1788))
+
+    def result(epoch, tip, allowance):
+        return Some(verdict="none", outcome=Some(epoch=epoch), standing=Some(
+            tip=tip, allowance=allowance, mark=wire.tip_mark(bytes(32)), request=1, granted=1, lost=False))
+
+    d.take(result(0, 1787, 10))
+    asyncio.run(d.doubt(result(1, 0, 1611)))
+    d.take(result(1, 1500, 111))
+    d.command(1787)
+    assert m.ledger.sync.call_args.args[6].basis_allowance == 287, m.ledger.sync.call_args.args[6]
+
+
+def superseded():
+    """An order that had seen height 10 is superseded at 20."""
+    def excused(by="steward", loss_at=None, stewards_at=None, rival=None, went_back=None, **meaning):
+        orders, firsts = {"it": {"by": by, "action": "pause", "after": 10, "seen": 10, "sets": [("paused", 1, True)], **meaning}}, {"it": (20, "superseded")}
+        if rival:
+            orders["rival"], firsts["rival"] = orders["it"] | {"after": 0, "seen": 0}, rival
+        c = checker(orders=orders, events=defaultdict(list), loss=went_back,
+                    firsts={k: [Some(verdict=verdict, account=0, device=0, outcome=Some(height=height))] for k, (height, verdict) in firsts.items()},
+                    ledger=Some(epochs=[Some(stewards=[1])] + [Some(stewards=[2], after=stewards_at)] * bool(stewards_at),
+                                handovers=[Some(loss=1, outcome=Some(height=loss_at))] * bool(loss_at)))
+        c.settings()
+        return not any("height 20" in how for how in c.broken["no_false_refusal"])
+
+    for cause in dict(loss_at=10), dict(loss_at=19, by="recovery 1"), dict(stewards_at=15), dict(rival=(15, "none")):
+        assert excused(**cause), cause
+    for none in ({}, dict(loss_at=9), dict(loss_at=20), dict(went_back=(1, 2)), dict(stewards_at=10), dict(stewards_at=15, by="recovery 1"),
+                 dict(rival=(10, "none")), dict(rival=(15, "superseded")), dict(pays=("pay_out", 1, 1))):
+        assert not excused(**none), none
+
+
+def stewards_changed():
+    person = commands().Person
+    for kind, unanswered, change, outcome in (("set", 1, {"end": 11}, "unknown"), ("set", 1, {}, "unknown"), ("set", 1, {"end": 9}, "refused"),
+                                              ("set", 0, {"end": 11}, "refused"), ("pay_out", 1, {"end": 11}, "refused")):
+        intent = {"kind": kind, "start": 10, "unanswered": unanswered, "outcome": "unknown"}
+        bare(person, w=Some(record={"intents": [{"kind": "threshold", **change}]})).conclude(intent, {"error": "stewards_changed"})
+        assert intent["outcome"] == outcome, (intent, change)
+
+
+def own_group():
+    with tempfile.TemporaryDirectory() as folder:
+        (program := Path(folder, "tallyline-node")).symlink_to(sys.executable)
+        Path(folder, "run").write_text("import time; time.sleep(60)")  # which is what `tallyline-node run` then does
+        os.chdir(folder)
+        node = committee.Node(MagicMock(dir=Path(folder), port=0, program=lambda *_: program), 0, 0)
+        node.link, world = MagicMock(), bare(commands().World, bin=folder, dir=folder, nodes=[None])
+        node.start()
+        world.start(0)
+        leaders = [os.getsid(p.pid) == p.pid for p in (node.process, world.nodes[0])]
+        for p in node.process, world.nodes[0]:
+            p.kill()
+            p.wait()
+        assert all(leaders), leaders
+
+
+globals()[sys.argv[1]]()
