@@ -38,6 +38,8 @@ const (
 	signerSetting
 	contestSetting
 	lossSetting
+	// resumedSetting is the first block after an accepted loss whose time is later than the loss's.
+	resumedSetting
 )
 
 func (s setting) of(ids ...uint32) (c cell) {
@@ -189,6 +191,9 @@ func (l *Ledger) isAhead(o *protocol.Order) bool {
 func (l *Ledger) isSuperseded(o *protocol.Order, by Signer) bool {
 	// After an accepted loss, nobody knows what was decided or refused, and an account's number may be another member's.
 	cells := append(restsOn(&o.Action, by), lossSetting.of())
+	if o.Seen.Time > l.markOf(lossSetting.of()).at.Time { // Lost blocks may have reached the new epoch too, but not this time.
+		cells = append(cells, resumedSetting.of())
+	}
 	if o.Expires > o.Seen.Time.Add(protocol.MaxOrderLife) {
 		cells = append(cells, by.farCell())
 	}

@@ -343,9 +343,18 @@ func TestTheVerdictOnAPostdatedProposalCrossesTheWire(t *testing.T) {
 // The lost blocks had a handover, so the order names the very epoch that the accepted loss begins. A recovery's block has
 // the time of the last block that was kept.
 func TestAnOrderFromALostEpochDoesNotTakeAnotherMembersAccount(t *testing.T) {
-	if knownbug.Shown(t, 180, "the lost order took another member's account") {
+	orderFromALostEpoch(t, 0)
+}
+
+// Liars can keep the first blocks of an epoch from catching up with the clocks.
+func TestAnOrderFromALostEpochIsVoidEvenIfTheTimeIsHeldBack(t *testing.T) {
+	if knownbug.Shown(t, 181, "the lost order took another member's account") {
 		return
 	}
+	orderFromALostEpoch(t, 1)
+}
+
+func orderFromALostEpoch(t *testing.T, firstStep p.Period) {
 	w := newWorld(t)
 	w.open(1000, 0)
 	const number = 2 // which was Ada's, in a block that is lost
@@ -353,6 +362,8 @@ func TestAnOrderFromALostEpochDoesNotTakeAnotherMembersAccount(t *testing.T) {
 	adas := coop.OrderAfter(lost, p.Action{Kind: p.ReplaceRecovery, Account: number, Key: fixture.Public("ada's sheet")}, w.now.Add(7*day))
 	w.apply(coop.Order(p.Action{Kind: p.Recover, Committee: fixture.Committee(1, 4), Archives: []int{0, 1, 2}}, 0))
 	offline := coop.OrderAfter(w.Point(), p.Action{Kind: p.SetLimit, Account: 1}, w.now.Add(7*day))
+	w.now = w.now.Add(firstStep)
+	w.apply()
 	w.now = w.now.Add(day)
 	bo := w.open(1000, 0)
 	equal(t, bo.id, number)

@@ -176,7 +176,11 @@ func (l *Ledger) run(time protocol.Time, commands []*protocol.Verified) (idle []
 	if time > l.now {
 		l.slacken(time)
 		l.chargeMonths(time)
-		l.now = time
+		loss := l.markOf(lossSetting.of()).at
+		resumes := loss.Epoch > 0 && loss.Time == l.now
+		if l.now = time; resumes {
+			l.mark(resumedSetting.of())
+		}
 		l.turnMonth()
 		l.dateGrants()
 		l.dateSpends()

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 180: An order from a lost epoch falls on another member
 
@@ -6,8 +6,10 @@ Status: open
 
 **Cause.** The order named the same epoch that the loss begins, and a greater height. A recovery's block has the time of the last block that was kept, so the order was later by its time too.
 
-**What was tried.** The ledger marked the first block after the loss whose time is later, and superseded any order that named a time between the two. The test then passed, and so did the ledger's short tests.
-But the mark changes what a checkpoint holds, so the frozen data must be remade with it. And it fails if the time first moves by only a little, which by our reading liars can bring about.
-The whole fix is for an order to name its epoch's id, which changes its format.
+**Fix.** The ledger notes the first block after the loss whose time is later. That brings the time up to date, past the lost blocks. An order that names a time between the two names no block that there is, and is superseded.
 
-**Test.** `TestAnOrderFromALostEpochDoesNotTakeAnotherMembersAccount`, expected to fail. It was not tried with running nodes.
+**Test.** `TestAnOrderFromALostEpochDoesNotTakeAnotherMembersAccount`, seen to fail first. It was not tried with running nodes.
+
+**Cost.** One more mark in the state. No order that names a true block is refused. What remains is [181](181-a-lost-epochs-order-and-a-slow-start.md).
+
+**Second reader.** The fix was read, and not attacked. The mark depends only on blocks' times, so a replay makes it too.
