@@ -159,12 +159,15 @@ func sequenceWithOneSlowClock(t *testing.T, outage time.Duration) {
 	c.Nodes[0].Config.Parts.Clock = func() time.Time { return time.Now().Add(-10 * time.Minute) }
 	committee.Start(c.Nodes[:5]...)
 	require.NoError(t, c.Nodes[1].Engine.Submit([]byte("waiting")))
+	began := time.Now()
 	for height := range uint64(5*7 + 1) { // until each node has had five turns
 		c.Await("the command is sequenced, or another block is", func() bool { return c.BlockOf("waiting").Height > 0 || c.Nodes[1].Height() > height })
 	}
 	if block := c.BlockOf("waiting"); block.Height == 0 {
 		t.Errorf("%d blocks were decided, all empty", c.Nodes[1].Height())
 	} else {
+		t.Logf("the command took %v", time.Since(began))
+		require.Less(t, time.Since(began), committee.Patience)
 		require.Less(t, time.Since(block.Time).Abs(), 2*time.Minute)
 	}
 }

@@ -16,3 +16,5 @@ As the review wrote them, both gave 80 syncs 30 s in all, which measures speed: 
 **Cost.** If a stale address swallows packets, finding the peer can take 5 s longer.
 
 **Second reader.** Without the fix, the tests in `peer` and that of the node that moved failed. The limit of 30 s for all 80 syncs is back when there is no race detector, and CI runs it so too: they took 6 s at a load of over 200.
+
+**A third reader,** of that change to the test. Without the race detector the limit is the review's own. Under it, it is still looser than the review's, so it is the run without the detector that keeps the demand. CI runs only the test of the node that moved in that way; the other reaches its 80 syncs only if the closed node goes unnoticed.

@@ -22,3 +22,5 @@ Each signature of an order hashes all of it, so by arithmetic the costliest bloc
 So without the race detector it now uses orders of 240 KiB, and CI runs the test of a slower node that way too; its syncs took about 5 s at most.
 Under the detector, at a load of about 250 on 32 cores, the slowest took 4.9 s with the short orders, and 15 s and 27 s with long ones.
 By reading, seven lanes cannot keep the heaviest order out of a block, though nine or more that are all full could.
+
+**A third reader,** of that change to the tests. Nothing was loosened: the liar's orders are as long as before under the race detector and longer without it, and are now checked to be valid. No limit changed.

@@ -16,3 +16,5 @@ A slow clock that is not behind the ledger cannot be told from a right one: that
 **Cost.** A ledger that is already ahead can be moved further by four clocks that are further ahead still.
 
 **Second reader.** Without the fix the test failed. Allowing 35 blocks is stricter than 140. Under load, the mirror test ran out of patience at 13 of its 15 blocks, so these tests now wait for one block at a time. By reading, liars alone cannot have a clock passed over.
+
+**A third reader,** of that change to the tests. It loosened their timing, from a minute in all to a minute for each block. The command must again be sequenced within one minute in all. The mirror test keeps the longer wait: it demands a block's time, which is checked as before, and no longer that 15 blocks come in a minute.

@@ -15,3 +15,5 @@ Status: fixed
 **Cost.** One node that is down or lies holds up a change of rules until it is back or replaced. The ledger goes on under the old rules meanwhile.
 
 **Second reader.** Without the fix `TestNewRulesNeedEveryNode` failed. The test of an upgrade had lost its case of an old node that is running when the order comes, and has it again. The test of a node that lacks the rules is as strict as it was.
+
+**A third reader,** of that change to the test of an upgrade. It is stricter than it was just before, and no limit or load changed. The old node that must learn of the change from its peers now has an empty disk, where at first it had a stale one, since no node may be down for the order.

@@ -15,3 +15,6 @@ By arithmetic, each of two liars can now add 65 MiB by proposals and 16 by its l
 **Cost.** In a height that is stuck under full load, one honest proposer's turns may be wasted. The runbook's figure is for seven nodes.
 
 **Second reader.** With the fix taken out, the test of lying proposers still passed on a busy machine, where rounds end before much is fetched. `TestAProposalIsFetchedNoFurtherThanABlockHolds` in `internal/consensus/mempool` does not depend on speed, and failed, as did the test of old bundles.
+
+**A third reader,** of the changes to the tests of consensus that came with that test. Marking liars under the lock changes no demand. Two tests of a later chain now wait for its first block, and start a node again if it missed that, as a real node does; all that they then demand is the same. For the tests of clocks, see [113](113-one-slow-clock-among-five.md).
+`TestLong_TwoLiarsCannotUseUpThinLinks` now runs alone and reuses its reply, and other tests run at most eight committees at once. Both changes followed failures on a busy machine, and lighten the load from the tests themselves. No limit, link, liar, count of commands or seed changed.

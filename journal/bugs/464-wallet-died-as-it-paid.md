@@ -14,3 +14,5 @@ A tab that dies whole says nothing, and the first screen then lists the payment.
 **Cost.** None.
 
 **Second reader.** Without the fix its test fails. It also failed now and then with it, when another call was under way at the staged death: the page threw on that call's late answer, and reported its failure. The page now ignores answers once the program has stopped, and the test sends one, and excuses only errors that say `stopped`.
+
+**A third reader,** of that change to the test. It demands the same of the page, with one more fault, and no wait changed. It used to silence all that the page gave to `reportError`. It now excuses only `stopped`, though in unhandled rejections too.
