@@ -346,7 +346,7 @@ func TestAnOrderFromALostEpochDoesNotTakeAnotherMembersAccount(t *testing.T) {
 	orderFromALostEpoch(t, 0)
 }
 
-// Liars can keep the first blocks of an epoch from catching up with the clocks.
+// The first blocks of an epoch do not always catch up with the clocks, and liars can keep them from it.
 func TestAnOrderFromALostEpochIsVoidEvenIfTheTimeIsHeldBack(t *testing.T) {
 	if knownbug.Shown(t, 181, "the lost order took another member's account") {
 		return
@@ -372,4 +372,29 @@ func orderFromALostEpoch(t *testing.T, firstStep p.Period) {
 		t.Fatal("the lost order took another member's account")
 	}
 	equal(t, w.apply(offline).Code, p.OK)
+}
+
+// The lost handover was itself a recovery, so it had the height and the time of the one that takes its place.
+func TestAnOrderFromALostRecoveryDoesNotTakeAnotherMembersAccount(t *testing.T) {
+	if knownbug.Shown(t, 182, "the lost order took another member's account") {
+		return
+	}
+	recovered := func(archives []int, outage p.Period) (w *world, handover p.Point, newcomer *household) {
+		w = newWorld(t)
+		w.open(1000, 0)
+		equal(t, w.apply(coop.Order(p.Action{Kind: p.Recover, Committee: fixture.Committee(1, 4), Archives: archives}, 0)).Code, p.OK)
+		handover = w.Point()
+		w.now = w.now.Add(outage)
+		return w, handover, w.open(1000, 0)
+	}
+	lost, handover, ada := recovered([]int{0, 1, 2}, day)
+	sheet := fixture.Public("ada's sheet")
+	adas := coop.OrderAfter(handover, p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: sheet}, lost.now.Add(7*day)) // with no network
+	equal(t, lost.apply(adas).Code, p.OK)
+
+	w, _, bo := recovered([]int{1, 2, 3}, 2*day)
+	equal(t, bo.id, ada.id)
+	if w.apply(adas); w.view(bo.id).Recovery == sheet {
+		t.Fatal("the lost order took another member's account")
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -184,6 +185,23 @@ func TestAnOrderToHonourCountsOnceWhateverWasPaidInBetween(t *testing.T) {
 	equal(t, w.Marks(), marks)
 	equal(t, honour(1, 200, ada.recovery), p.NotOwed)
 	equal(t, paid(), 600)
+}
+
+// The member honours all that waits, gets no answer, learns that the second payment is a thief's, and corrects the order.
+func TestACorrectedOrderToHonourIsNotCalledDoneWhileTheMistakeStands(t *testing.T) {
+	if knownbug.Shown(t, 395, "the correction was accepted, and the mistake was paid") {
+		return
+	}
+	w, ada, d, shop := released(t)
+	w.orderOn(ada, p.ReportLost, 0)
+	d.pay(shop, 400)
+	d.pay(shop, 400) // by the thief
+	equal(t, w.apply(d.HandIn(0, 2)).Code, p.NoCredit)
+	w.orderOn(ada, p.Honour, 800, ada.recovery)
+	correction := w.order(p.Action{Kind: p.Honour, Account: ada.id, Device: d.Device, Amount: 400, First: 1}, ada.recovery)
+	if w.apply(d.HandIn(0, 2)); correction.Code.Err() == nil && w.view(shop.id).Balance > 400 {
+		t.Fatal("the correction was accepted, and the mistake was paid")
+	}
 }
 
 func TestAKnownCopyCannotSpeakForItsOriginal(t *testing.T) {

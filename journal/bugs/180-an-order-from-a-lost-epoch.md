@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** One more mark in the state. No order that names a true block is refused. What remains is [181](181-a-lost-epochs-order-and-a-slow-start.md).
 
-**Second reader.** The fix was read, and not attacked. The mark depends only on blocks' times, so a replay makes it too.
+**Second reader.** Without the mark its test failed. The mark depends only on blocks' times, so a replay makes it too. But honest nodes sometimes get round it ([181](181-a-lost-epochs-order-and-a-slow-start.md)), and so does an order from a lost recovery ([182](182-an-order-from-a-lost-recovery.md)).

@@ -11,3 +11,5 @@ By our reading, liars can bring that about while some honest clocks have not bee
 The fix left to try is for an order to name its epoch's id, which changes its format.
 
 **Test.** `TestAnOrderFromALostEpochIsVoidEvenIfTheTimeIsHeldBack`, expected to fail.
+
+**Second reader.** It needs no liar. Seven honest engines in one process began a later chain whose start was a day old. In 2 runs of 15, on a busy machine, its time first moved by under 90 ms, and caught up only in the next block.

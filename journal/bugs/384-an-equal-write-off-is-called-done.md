@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** Scripts must give `--ref`.
 
-**Second reader.** Read, but not run without the fix. The tests that now give a reference demand the same amounts and refusals as before.
+**Second reader.** With the amount as the name again, its test failed: a write-off with no reference was accepted. The tests that now give a reference demand the same amounts and refusals as before.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** None that we know of.
 
-**Second reader.** Read, but not run without the fix. The question expires at time 0, so no node can use it to open an account.
+**Second reader.** With the old question put back, its test failed with `beyond_clerk`. The question expires at time 0, so no node can use it to open an account.

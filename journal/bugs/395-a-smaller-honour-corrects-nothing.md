@@ -1,0 +1,11 @@
+Status: open
+
+# 395: A smaller order to honour is accepted, and corrects nothing
+
+**How it showed.** In a test of the ledger, a member honoured two waiting payments, of which the second was a thief's. Before either was paid, the member gave the order again for the first alone, as one who gets no answer is told that they may. It was accepted, and both payments were then paid.
+
+**Cause.** Of the amounts that are honoured, the largest counts. So the correction does nothing, and its answer does not say so.
+
+**What could fix it.** The ledger could refuse an amount below what is honoured already, as it refuses a corrected pay-out. The member would then know, and could ask the stewards to replace the recovery key, which takes back all that was honoured.
+
+**Test.** `TestACorrectedOrderToHonourIsNotCalledDoneWhileTheMistakeStands`, expected to fail.
