@@ -10,6 +10,7 @@ import (
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -277,4 +278,44 @@ func TestATillThatOnlySettlesRemembersALostDeviceForTheNewLifetime(t *testing.T)
 		shop.settle(true)
 	}
 	require.Equal(t, device.PayerLost, fixture.Must(shop.Receive(thief.pay(shop, 500))).Why)
+}
+
+// The payer is honest, and is never heard of again. The payee is shown only its last payment.
+func TestAPayeesSignalIsEnoughHoweverLongThePayerHadNone(t *testing.T) {
+	if knownbug.Shown(t, 475, "after 501 other payments, the payee has 0.00 of 20.00") {
+		return
+	}
+	for _, others := range []int{protocol.MaxTailEntries, protocol.MaxTailEntries + 1} {
+		n := newNetwork(t)
+		payer, market, shop := n.newMember(100_00), n.newMember(0), n.newMember(0)
+		for range others {
+			fixture.Must(payer.Spend(device.Bill{To: market.account(), Amount: 1}))
+		}
+		fixture.Must(shop.Receive(payer.pay(shop, 20_00)))
+		for range 3 {
+			shop.settle(true)
+			n.Pass(ledgertest.Lifetime)
+		}
+		if paid := n.Account(shop.account()).Balance; paid != 20_00 {
+			t.Errorf("after %d other payments, the payee has %s of 20.00", others, paid)
+		}
+	}
+}
+
+// The device is honest, and has had no signal since it was capped.
+func TestACapHoldsADeviceThatAlreadyHasAGrant(t *testing.T) {
+	if knownbug.Shown(t, 355, "capped at 20.00, it paid 100.00 at once") {
+		return
+	}
+	n := newNetwork(t)
+	phone, shop := n.newMember(100_00), n.newMember(0)
+	n.Order(protocol.Action{Kind: protocol.CapDevice, Account: phone.account(), Device: phone.Identity().Device, Amount: 20_00})
+	n.Pass(48 * time.Hour)
+	if paid, err := phone.Pay(device.Bill{To: shop.account(), Amount: 100_00}); err == nil {
+		fixture.Must(shop.Receive(paid.Receipt))
+		shop.settle(true)
+	}
+	if paid := n.Account(shop.account()).Balance; paid > 20_00 {
+		t.Errorf("capped at 20.00, it paid %s at once", paid)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -111,5 +112,24 @@ func TestAJumpOfTheLedgersTimeFreesOneCapAtMost(t *testing.T) {
 		w.wait(1)
 		d.sync(1e9)
 		equal(t, d.grant.Allowance, 2000)
+	}
+}
+
+// The device takes no advice. It renews its grant, and pays long after the one from before the cap would have expired.
+func TestAGrantIsNotRenewedAboveACap(t *testing.T) {
+	if knownbug.Shown(t, 355, "capped at 2.00, it paid 10.00 at once") {
+		return
+	}
+	w, ada, d, shop := market(t)
+	equal(t, w.order(p.Action{Kind: p.CapDevice, Account: ada.id, Device: d.Device, Amount: 200}, ada.recovery).Code, p.OK)
+	for end := d.grant.Expires.Add(30 * day); w.now < end; w.wait(day) {
+		d.sync(1000)
+	}
+	if w.now < d.grant.Expires && d.remaining() > 0 {
+		d.pay(shop, d.remaining())
+		d.sync(0)
+	}
+	if paid := w.view(shop.id).Balance; paid > 200 {
+		t.Errorf("capped at 2.00, it paid %s at once", paid)
 	}
 }

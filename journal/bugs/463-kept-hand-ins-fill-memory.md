@@ -21,4 +21,4 @@ One that was lost, and whose hand-in is gone, stays pending until its payer's de
 **Cost.** A till can itself hand in again only its last 70,000 or so paid sales, at 482 bytes each, and fewer if payers' tails are long. That is 14 days of 5,000 sales, or three and a half of 20,000.
 Keeping the rest on disk, outside the record, would lift that; it was not built.
 
-**Second reader.** Without the bound its test fails. Read, and not run: a receipt whose hand-in is gone stays pending for good if its payer never syncs again, though its message still says that handing it in will settle it.
+**Second reader.** Without the bound its test fails. Read, and not run: a receipt whose hand-in is gone stays pending for good if its payer never syncs again, though its message still says that handing it in will settle it. That has since been run, and is [476](476-a-dropped-hand-in-after-a-loss.md).

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -208,5 +209,34 @@ func TestStrangersShareAFewTurnsASecondOfWhichAFloodCannotTakeAll(t *testing.T) 
 		require.Zero(t, time.Since(began), "requests that proved a key had to take turns")
 		require.NoError(t, visitor.AwaitTurn())
 		require.Less(t, time.Since(began), 10*time.Millisecond)
+	})
+}
+
+// Each of the attacker's connections uploads at 16 kbit/s, and is charged for that as it would be under TLS. The attacker
+// replaces each after eight seconds, before memory runs short. The honest caller tries every two seconds.
+func TestAnAttackerWithBandwidthAndThousandsOfNetworksKeepsNobodyOut(t *testing.T) {
+	if knownbug.Shown(t, 251, "the honest caller was turned away all 16 times") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		const tick, tries = 2 * time.Second, 16
+		a, d, part := attackers["a network for each"], ForDevices(), make([]byte, tick/byteTime)
+		held, greeted := make([]*Conn, maxConnections), &Stream{greeted: true}
+		for try := range tries {
+			for n := range held {
+				if try > 0 && (try+n)%4 == 0 {
+					held[n].Close()
+				}
+				if try == 0 || held[n].gone() {
+					held[n] = knock(d, a.address(n))
+				}
+				beneathTLS{held[n], greeted}.Read(part)
+				held[n].Hold(len(part))
+			}
+			if time.Sleep(tick); !knock(d, a.honest).gone() {
+				return
+			}
+		}
+		t.Errorf("the honest caller was turned away all %d times", tries)
 	})
 }
