@@ -33,3 +33,11 @@ The machine had 32 cores, and was busy with other work throughout.
 | 86363d8 | protocol 8100054 12 `wipe_3`, not doctored | Broke `no_false_refusal`, by [a fault of the check](bugs/612-check-did-not-know-that-a-loss-supersedes.md). With that mended, the same record held. |
 | a9df3ce | protocol 8100061 55, commands 8100061 30 | Did not start: the build had failed, as Go's cache lost files while it ran. |
 | 8d3e163 | protocol 8100062 45, which got to `kill_all`, `twins`, `freeze` and `rot`, not doctored; commands 8100062 20 | Held. |
+| 86363d8 | The kept records of 8100052 and 8100054, judged again after [a second reader narrowed the excuses](bugs/612-check-did-not-know-that-a-loss-supersedes.md) | As before: the first broke only `never_crashes` (613), and the second held. |
+| 15c3c7a | protocol 8200101 500 | Held, through 18 kinds of fault and 185,930 spends. All 66 doctorings that applied were caught. No node held over 147 MiB. |
+| 15c3c7a | protocol 8200102 500 | Held, through 23 kinds of fault and 224,904 spends. All 65 doctorings that applied were caught. No node held over 156 MiB. |
+| 15c3c7a | protocol 8200103 40, with `damaged`, the one fault that neither of those got to | Held. All 69 doctorings that applied were caught. |
+| 15c3c7a | commands 8200111, 8200112 and 8200113, each 150 | Held, with 10,540 commands in all, of which 1,742 were killed. |
+| 15c3c7a | protocol 8200121 `snapshots_7_together`, 8200122 `restore_7`, 8200123 `wipe_3`, 8200124 `snapshots_7`, 8200125 `wipe_4`, 8200126 `lose_engine_7`, 8200127 `needless`; each 12 and not doctored | Held, and each committee recovered. |
+
+Each seed of 15c3c7a was run once, by someone who wrote none of the system's code. None of those runs showed any of [the known issues](../README.md#known-issues), which stay open.
