@@ -38,9 +38,13 @@ const (
 	signerSetting
 	contestSetting
 	lossSetting
-	// resumedSetting is the first block after an accepted loss whose time is later than the loss's.
+	// resumedSetting is the first block after an accepted loss whose time is later than the loss's. See slowStart.
 	resumedSetting
 )
+
+// slowStart is how far a new chain's time may creep before it leaps to the clocks'. It creeps until its nodes have
+// heard each other's, so such a leap decides resumedSetting again.
+const slowStart = protocol.Period(10 * time.Minute / time.Millisecond)
 
 func (s setting) of(ids ...uint32) (c cell) {
 	c[0] = byte(s)

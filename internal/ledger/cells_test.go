@@ -346,25 +346,30 @@ func TestAnOrderFromALostEpochDoesNotTakeAnotherMembersAccount(t *testing.T) {
 	orderFromALostEpoch(t, 0)
 }
 
-// The first blocks of an epoch do not always catch up with the clocks, and liars can keep them from it.
+func TestAnOrderFromALostEpochIsVoidIfTheTimeCreepsBeforeItLeaps(t *testing.T) {
+	orderFromALostEpoch(t, 86)
+}
+
+// Liars can bring the time up to date in several long steps.
 func TestAnOrderFromALostEpochIsVoidEvenIfTheTimeIsHeldBack(t *testing.T) {
 	if knownbug.Shown(t, 181, "the lost order took another member's account") {
 		return
 	}
-	orderFromALostEpoch(t, 1)
+	orderFromALostEpoch(t, day/24)
 }
 
 func orderFromALostEpoch(t *testing.T, firstStep p.Period) {
 	w := newWorld(t)
 	w.open(1000, 0)
 	const number = 2 // which was Ada's, in a block that is lost
-	lost := p.Point{Epoch: 1, Height: w.Height() + 2, Time: w.now + 1000}
+	lost := p.Point{Epoch: 1, Height: w.Height() + 2, Time: w.now.Add(firstStep) + 1000}
 	adas := coop.OrderAfter(lost, p.Action{Kind: p.ReplaceRecovery, Account: number, Key: fixture.Public("ada's sheet")}, w.now.Add(7*day))
 	w.apply(coop.Order(p.Action{Kind: p.Recover, Committee: fixture.Committee(1, 4), Archives: []int{0, 1, 2}}, 0))
 	offline := coop.OrderAfter(w.Point(), p.Action{Kind: p.SetLimit, Account: 1}, w.now.Add(7*day))
 	w.now = w.now.Add(firstStep)
 	w.apply()
 	w.now = w.now.Add(day)
+	w.apply()
 	bo := w.open(1000, 0)
 	equal(t, bo.id, number)
 	w.restart()

@@ -177,7 +177,7 @@ func (l *Ledger) run(time protocol.Time, commands []*protocol.Verified) (idle []
 		l.slacken(time)
 		l.chargeMonths(time)
 		loss := l.markOf(lossSetting.of()).at
-		resumes := loss.Epoch > 0 && loss.Time == l.now
+		resumes := loss.Epoch > 0 && (loss.Time == l.now || l.now < loss.Time.Add(slowStart) && time > l.now.Add(slowStart))
 		if l.now = time; resumes {
 			l.mark(resumedSetting.of())
 		}

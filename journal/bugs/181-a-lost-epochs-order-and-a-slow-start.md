@@ -2,7 +2,7 @@ Status: open
 
 # 181: An order from a lost epoch stays good if the time resumes slowly
 
-**How it showed.** In the test of [180](180-an-order-from-a-lost-epoch.md), the ledger's time first moved by a millisecond, and only then caught up. The lost order was carried out.
+**How it showed.** In the test of [180](180-an-order-from-a-lost-epoch.md), the ledger's time first moved by an hour, and only then caught up. The lost order was carried out.
 By our reading, liars can bring that about while some honest clocks have not been heard. Lost blocks that were dated after the resumption would do the same.
 
 **Cause.** An order names its block by epoch, height and time, and both histories can have reached all three.
@@ -12,4 +12,4 @@ The fix left to try is for an order to name its epoch's id, which changes its fo
 
 **Test.** `TestAnOrderFromALostEpochIsVoidEvenIfTheTimeIsHeldBack`, expected to fail.
 
-**Second reader.** It needs no liar. Seven honest engines in one process began a later chain whose start was a day old. In 2 runs of 15, on a busy machine, its time first moved by under 90 ms, and caught up only in the next block.
+**Second reader.** A first step of a moment needed no liar. That part is fixed, as [183](183-honest-nodes-resume-in-two-steps.md), and the test now takes a longer one.

@@ -1,0 +1,13 @@
+Status: fixed
+
+# 183: Honest nodes can get round the fix of 180
+
+**How it showed.** Seven honest engines in one process began a later chain whose start was a day old. In 2 runs of 15, on a busy machine, its time first moved by under 90 ms, and caught up only in the next block. After such a start, a test of the ledger carried out an order from a lost epoch.
+
+**Cause.** The mark of [180](180-an-order-from-a-lost-epoch.md) was made at the first step, however short.
+
+**Fix.** It is made again by a step of over ten minutes from within ten minutes of the loss's time. What remains is [181](181-a-lost-epochs-order-and-a-slow-start.md).
+
+**Test.** `TestAnOrderFromALostEpochIsVoidIfTheTimeCreepsBeforeItLeaps`. With a step of a millisecond it was the test of 181, and failed.
+
+**Cost.** An order that names a block before such a step must be drafted again.
