@@ -84,9 +84,10 @@ func (l *Ledger) honour(a allowedAction) protocol.Result {
 		return protocol.Result{Code: protocol.Repeated}
 	case a.First != d.tip+1 || a.Amount == 0 || a.Amount > min(d.owed.at(l.now), d.payable()):
 		return protocol.Result{Code: protocol.NotOwed}
+	case a.Amount < d.honoured: // It may be meant as a correction, and would correct nothing.
+		return protocol.Result{Code: protocol.NotOwed}
 	}
-	d := l.editDevice(a.Device)
-	d.honoured = max(d.honoured, a.Amount)
+	l.editDevice(a.Device).honoured = a.Amount
 	l.mark(last).terms = terms
 	return protocol.Result{}
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -189,9 +188,6 @@ func TestAnOrderToHonourCountsOnceWhateverWasPaidInBetween(t *testing.T) {
 
 // The member honours all that waits, gets no answer, learns that the second payment is a thief's, and corrects the order.
 func TestACorrectedOrderToHonourIsNotCalledDoneWhileTheMistakeStands(t *testing.T) {
-	if knownbug.Shown(t, 395, "the correction was accepted, and the mistake was paid") {
-		return
-	}
 	w, ada, d, shop := released(t)
 	w.orderOn(ada, p.ReportLost, 0)
 	d.pay(shop, 400)

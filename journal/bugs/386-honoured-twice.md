@@ -17,6 +17,6 @@ Every older test that honours now names the first spend, and demands what it did
 
 **Cost.** The order has one more field, and the command and the form ask for it. If the first spend is paid in some other way before the order arrives, the order is refused, and must be given again from the next.
 
-**Second reader.** Without the rule, both tests of the ledger failed. Reading found no way to make one order count twice, but a smaller second order corrects nothing ([395](395-a-smaller-honour-corrects-nothing.md)).
+**Second reader.** Without the rule, both tests of the ledger failed. Reading found no way to make one order count twice, but a smaller second order was accepted and corrected nothing ([395](395-a-smaller-honour-corrects-nothing.md)).
 By reading, an order that lapses when only some of its payments are made is then called `repeated`, and the rest must be honoured from the next number.
 The older tests only gained the first spend's number: no amount, answer, limit or seed changed, and the test of this bug has the same demand as when it was open. The random orders never name a wrong number; the new test does.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 395: A smaller order to honour is accepted, and corrects nothing
 
@@ -6,6 +6,8 @@ Status: open
 
 **Cause.** Of the amounts that are honoured, the largest counts. So the correction does nothing, and its answer does not say so.
 
-**What could fix it.** The ledger could refuse an amount below what is honoured already, as it refuses a corrected pay-out. The member would then know, and could ask the stewards to replace the recovery key, which takes back all that was honoured.
+**Fix.** The ledger refuses an amount below what is honoured already, as it refuses a corrected pay-out. The member then knows, and can ask the stewards to replace the recovery key, which takes back all that was honoured.
 
-**Test.** `TestACorrectedOrderToHonourIsNotCalledDoneWhileTheMistakeStands`, expected to fail.
+**Test.** `TestACorrectedOrderToHonourIsNotCalledDoneWhileTheMistakeStands`, seen to fail first.
+
+**Cost.** None that we know of, since such an order did nothing.
