@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestAnOrderFromALostEpochIsVoidIfTheTimeCreepsBeforeItLeaps`. With a step of a millisecond it was the test of 181, and failed.
 
 **Cost.** An order that names a block before such a step must be drafted again.
+
+**Second reader.** The fix was read, and not attacked.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestACorrectedOrderToHonourIsNotCalledDoneWhileTheMistakeStands`, seen to fail first.
 
 **Cost.** None that we know of, since such an order did nothing.
+
+**Second reader.** The fix was read, and not attacked.
