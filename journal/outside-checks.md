@@ -39,5 +39,10 @@ The machine had 32 cores, and was busy with other work throughout.
 | 15c3c7a | protocol 8200103 40, with `damaged`, the one fault that neither of those got to | Held. All 69 doctorings that applied were caught. |
 | 15c3c7a | commands 8200111, 8200112 and 8200113, each 150 | Held, with 10,540 commands in all, of which 1,742 were killed. |
 | 15c3c7a | protocol 8200121 `snapshots_7_together`, 8200122 `restore_7`, 8200123 `wipe_3`, 8200124 `snapshots_7`, 8200125 `wipe_4`, 8200126 `lose_engine_7`, 8200127 `needless`; each 12 and not doctored | Held, and each committee recovered. |
+| 0a10139 | protocol 8300001 500 | Held, through 25 kinds of fault and 237,122 saved spends. All 68 doctorings that applied were caught. No node held over 166 MiB. |
+| 0a10139 | protocol 8300002 500 | Held, through 25 kinds of fault and 214,705 saved spends. All 69 doctorings that applied were caught. No node held over 168 MiB. |
+| 0a10139 | protocol 8300003 `restore_7`, 8300004 `snapshots_7_together`; each 12 and not doctored | Held, and each committee recovered. |
+| 0a10139 | commands 8300005 and 8300006, each 150 | Held, with 6,875 commands in all, of which 1,115 were killed. |
 
-Each seed of 15c3c7a was run once, by someone who wrote none of the system's code. None of those runs showed any of [the known issues](../README.md#known-issues), which stay open.
+Each seed of 15c3c7a and of 0a10139 was run once, by someone who wrote none of the system's code. None of those runs showed any of [the known issues](../README.md#known-issues), which stay open.
+The runs of 0a10139 came after the fixes of [183](bugs/183-honest-nodes-resume-in-two-steps.md) and [395](bugs/395-a-smaller-honour-corrects-nothing.md), but do not try their cases: neither program gives an order to honour, or drafts any order in an epoch that is then lost.

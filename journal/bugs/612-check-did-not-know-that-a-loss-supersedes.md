@@ -15,3 +15,7 @@ Status: fixed
 and an order whose only rival was itself superseded. A change of committee was drafted again whenever it was superseded, and now only after a refusal.
 In the check of commands, `stewards_changed` left any earlier try open. Now the order must have no name, and a change of stewards must overlap it (`TestStewardsChangedIsExcusedOnlyWithCause`).
 `over_budget` is excused only for the one device that floods, and was left as it is.
+
+**Second reader of those tightenings** (d9cac0a). Sound: each excuses only cases that were excused before, and fewer. With the older `check.py` and the older `commands/run.py` put back in a copy, the case of each test failed; with the new ones both pass.
+By reading, two excuses are still a little wider than the rule. A rival order counts though its result never came, or came only after the refusal. And any overlapping try to change the stewards counts, even one that was refused, or the very order that is judged.
+The check does not know the marks of [180](180-an-order-from-a-lost-epoch.md) and [183](183-honest-nodes-resume-in-two-steps.md), which could make it raise a false alarm, but not pass a wrong refusal.
