@@ -92,6 +92,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [The real reconnect](the-real-reconnect.md) | The whole burst with its receipts, on separate machines: what held, and the two ways in which it broke. |
 | [The second measurements](second-measurements.md) | Every run after the sync was rebuilt, with the misses, and against earlier versions. |
 | [What the restructuring, upgrades and dues cost](cost-of-restructuring.md) | The same waits and CPU, a little more memory, and more lines. A monthly charge costs some devices a second request. |
+| [The checks after the fixes](checks-after-the-fixes.md) | What was run, what failed, and what was not run. |
 | [What the fixes cost together](cost-of-the-fixes.md) | Before and after the fixes in `bugs/`, on one machine. |
 | [Runs under faults](fault-runs.md) | Power cuts, partitions and liars on separate machines, and the independent checks. |
 | [The checks from outside](outside-checks.md) | Each run of the programs in `checks/`, and what it found. |

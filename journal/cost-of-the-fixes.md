@@ -19,3 +19,14 @@ Times are p99, in ms. CPU is a node's mean, in seconds, and memory is the larges
 
 Waits and CPU did not change. A node takes about 10 MiB more on `crowd`, which has a sixteenth of the devices.
 [The second fsync](bugs/102-intact-without-its-end.md) of each write of blocks does not show on this machine's disk, and would on a slow one.
+
+## Refusals
+
+On a made-up trace of 55,899 payments, the device in hand refused 8.43% of the affordable ones, before the fixes and after them all. Town, market and remote were each unchanged too.
+
+    bin/tallyline-lab trace trade.csv --members 12500 --days 80 --seed 7
+    bin/tallyline-lab trade trade.csv --seed 7
+
+## Not measured
+
+The whole burst has not been run since the fixes, with or without faults. Two fixes add to its load: [a lost quorum makes devices upload more](bugs/205-a-stranger-in-the-queue.md), and [tills read the list of barred devices in a rush](bugs/460-a-waiting-receipt-hides-a-bar.md).

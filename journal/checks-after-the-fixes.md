@@ -1,0 +1,21 @@
+# The project's own checks, after the fixes
+
+[The checks from outside](outside-checks.md) have their own page, and each page in [bugs/](bugs) has the runs for its bug. These ran on one 32-core machine that other work kept busy, each seed once.
+
+| Commit | Check | Result |
+|---|---|---|
+| a9df3ce | `soak`, 60 seeds from 9300001 | 59 held. **9300047 failed**, at a load of about 430: see [bug 630](bugs/630-the-lab-withholds-a-closing-sync.md). Nothing was lost, and why it was so slow is not wholly shown. |
+| a9df3ce | `market`, 40 seeds from 9400001 | All held. |
+| a9df3ce | the simulation, from seed 9100001 | Stopped after about 770 of 3,000 seeds, to free the machine. None had failed. |
+| a9df3ce | 20,000 stories | Stopped for the same reason, with no result. |
+| 15c3c7a | `.ci/run` | **Failed**, at a load of over 400: see below. |
+
+The fixes of bugs 180, 183, 386 and 395 came after a9df3ce. Not run since the fixes: the fuzzers beyond their saved inputs, most of the simulation's planted bugs, and [the whole burst under faults](bugs/606-the-burst-under-faults.md).
+
+## Failures whose cause was not shown
+
+**Three tests of consensus gave up after 60 s** in that run of `.ci/run`, while the soak, the markets and the checks from outside ran beside it:
+`TestALiarCannotHaveCommandsJudgedByAnOldTimeWhileANodeIsAway`, `TestTimeThatHasJumpedAheadRunsOnAfterTheClocksArePutRight` and `TestAPowerCutInMidRoundHasNoCommandJudgedByTheTimeBeforeIt`.
+No engine had stopped, and none was more than a block behind. With the machine quiet, the same build took 2 to 8 s for each, five times over. Starvation is likely. We changed neither the tests nor the system.
+
+**`TestAChangeOfCommitteeWaitsForTheNewNodesToCatchUpAndToConfirm` failed once**, early in this work and on a busy machine: the new committee had confirmed a block sooner than the test expects. It did not fail in 300 more runs of that build, nor in 300 of 13a9591.
