@@ -9,6 +9,7 @@
 | a9df3ce | the simulation, from seed 9100001 | Stopped after about 770 of 3,000 seeds, to free the machine. None had failed. |
 | a9df3ce | 20,000 stories | Stopped for the same reason, with no result. |
 | 15c3c7a | `.ci/run` | **Failed**, at a load of over 400: see below. |
+| 0a10139 | `.ci/run` | **Failed** in two long tests: see below. |
 
 The fixes of bugs 180, 183, 386 and 395 came after a9df3ce. Not run since the fixes: the fuzzers beyond their saved inputs, most of the simulation's planted bugs, and [the whole burst under faults](bugs/606-the-burst-under-faults.md).
 
@@ -17,5 +18,10 @@ The fixes of bugs 180, 183, 386 and 395 came after a9df3ce. Not run since the fi
 **Three tests of consensus gave up after 60 s** in that run of `.ci/run`, while the soak, the markets and the checks from outside ran beside it:
 `TestALiarCannotHaveCommandsJudgedByAnOldTimeWhileANodeIsAway`, `TestTimeThatHasJumpedAheadRunsOnAfterTheClocksArePutRight` and `TestAPowerCutInMidRoundHasNoCommandJudgedByTheTimeBeforeIt`.
 No engine had stopped, and none was more than a block behind. With the machine quiet, the same build took 2 to 8 s for each, five times over. Starvation is likely. We changed neither the tests nor the system.
+
+**Two long tests ran out of time** in the second run, with other packages and, at first, the checks from outside beside them.
+`TestLong_AHandoverFinishesWithTwoLiarsWhenAnHonestNodeCrashesAtAnyStep/staying` finished all six handovers in 104 s, and its two minutes ended during the final reads. Nearly alone it took 53 s.
+`TestLong_OneStewardCannotStallABlock` allows a block 2 s, and under the race detector needs about 1.4 s at best, as it did before the fixes.
+`.ci/run` now runs both by themselves, still under the detector, with their limits and loads unchanged. That changes how they run and does not make the system faster, and no second reader has checked it.
 
 **`TestAChangeOfCommitteeWaitsForTheNewNodesToCatchUpAndToConfirm` failed once**, early in this work and on a busy machine: the new committee had confirmed a block sooner than the test expects. It did not fail in 300 more runs of that build, nor in 300 of 13a9591.
