@@ -10,7 +10,7 @@
 | a9df3ce | 20,000 stories | Stopped for the same reason, with no result. |
 | 15c3c7a | `.ci/run` | **Failed**, at a load of over 400: see below. |
 | 0a10139 | `.ci/run` | **Failed** in two long tests: see below. |
-| d618cad | `.ci/run` | **Failed** in `TestLong_TheWalletHasWordsForAWrongClockAndForLostRecords`. By our reading the test raced with itself: it took away the payment on the screen, whose page then left for the history. It now supposes both payments at once, and demands the same words. No second reader has checked that. |
+| d618cad | `.ci/run` | **Failed** in `TestLong_TheWalletHasWordsForAWrongClockAndForLostRecords`. By our reading the test raced with itself: it took away the payment on the screen, whose page then left for the history. It now supposes both payments at once, and demands the same words. No second reader has checked that. `TestLong_StalledUploadsKeepNoSyncOut` failed too: see [bug 242](bugs/242-stalled-uploads-close-a-slow-sync.md). |
 
 The fixes of bugs 180, 183, 386 and 395 came after a9df3ce. Not run since the fixes: the fuzzers beyond their saved inputs, most of the simulation's planted bugs, and [the whole burst under faults](bugs/606-the-burst-under-faults.md).
 

@@ -1,6 +1,7 @@
 package door
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"math"
@@ -67,23 +68,27 @@ func (c *Conn) charge(change func()) {
 // so that in an honest crowd the uploads that are furthest on finish. The budget has half of bodyBytes for every place,
 // so there is always a large one, and a small one is never closed for memory.
 func (d *Door) makesRoomFor(c *Conn, now time.Time) *Conn {
-	var worst, newest *Conn
+	var worst, outnumbering, newest *Conn
 	var most float64
 	for _, other := range d.conns {
 		borrows := other.held > d.bodyBytes || other.parsed > ownParsedBytes
 		if !borrows && other.memory() <= d.bodyBytes/2 {
 			continue
 		}
-		if (borrows || other.yieldsTo(c, now)) && other.goesBefore(worst, now) {
-			worst = other
+		yields := other.yieldsTo(c, now)
+		if borrows || yields && (other.stalled(now) || other.held > d.bodyBytes/2) {
+			if other.goesBefore(worst, now) {
+				worst = other
+			}
+		} else if yields { // Its TLS buffers alone make a sync that is still arriving large, so it goes after those.
+			if other.goesBefore(outnumbering, now) {
+				outnumbering = other
+			}
 		} else if crowding := max(1, other.crowding()); crowding > most || crowding == most && other.number > newest.number {
 			newest, most = other, crowding
 		}
 	}
-	if worst == nil {
-		return newest
-	}
-	return worst
+	return cmp.Or(worst, outnumbering, newest)
 }
 
 // ExpectGreeting limits what the caller may send to what a handshake needs, until Trust.
