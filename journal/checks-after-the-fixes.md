@@ -11,6 +11,7 @@
 | 15c3c7a | `.ci/run` | **Failed**, at a load of over 400: see below. |
 | 0a10139 | `.ci/run` | **Failed** in two long tests: see below. |
 | d618cad | `.ci/run` | **Failed** in `TestLong_TheWalletHasWordsForAWrongClockAndForLostRecords`. By our reading the test raced with itself: it took away the payment on the screen, whose page then left for the history. It now supposes both payments at once, and demands the same words. No second reader has checked that. `TestLong_StalledUploadsKeepNoSyncOut` failed too: see [bug 242](bugs/242-stalled-uploads-close-a-slow-sync.md). |
+| the fix of 242 | `.ci/run` | **Failed** in `TestOpeningThatTimesOutIsFinishedByRepeatingIt`. Since the fix of 404 a command waits 5 s for a quorum before it drafts, and the test gave it just 5 s, so the two timers raced. Both outcomes are right, but the test is about an order that was sent. Its command now has 10 s, with the same demands. No second reader has checked that. |
 
 The fixes of bugs 180, 183, 386 and 395 came after a9df3ce. Not run since the fixes: the fuzzers beyond their saved inputs, most of the simulation's planted bugs, and [the whole burst under faults](bugs/606-the-burst-under-faults.md).
 
