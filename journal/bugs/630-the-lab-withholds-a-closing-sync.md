@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 630: The lab withholds a closing sync, and then blames the committee
 
@@ -52,8 +52,11 @@ This seed's grants last 4 s, so many expired on their way and were asked for aga
 
 Each node used about 11 s of processor time in some 150 s. But the run kept no measure of how long its processes waited for a core or for the disk, so the record cannot rule out that the system added to the delay.
 
-## What is left
+## The fix
 
-**Not fixed.** A device should make its closing sync when its own rounds are over. That changes when a fault test acts, so it needs a second reader, and has had none. It would not have made this run pass.
+Once the last round has fallen due, a device makes its closing sync as soon as its own rounds have ended. The deadline, the limit on closing syncs at once and the number that each device may make are as they were:
+one if it was still in a round, and otherwise two. Only the moment changes, and some closing syncs now compete with others' rounds. It would not have made this run pass, since the second complaint was true of it.
 
-**Test.** `TestAClosingSyncDoesNotWaitForAnotherDevicesRound`, in `lab/fleet`, is marked as expected to fail. It runs on a simulated clock, with no network. It passed with a trial of that change. It shows the first complaint only.
+**Test.** `TestAClosingSyncDoesNotWaitForAnotherDevicesRound`, in `lab/fleet`, which was expected to fail and is otherwise unchanged. It runs on a simulated clock, with no network.
+
+**Cost.** None. It changes when a fault test acts, so it needs a second reader.

@@ -26,6 +26,9 @@ type actor struct {
 	record  *record.Device
 	queue   queue
 	playing atomic.Int32 // rounds under way
+	closing atomic.Bool  // its first closing sync is due, or has been made
+	// closedEarly says that it made that sync without waiting for a round. It may then make a second.
+	closedEarly bool
 	// sent is every command that it has sent, kept only if it will replay them.
 	sent *history
 

@@ -163,6 +163,19 @@ func (f *fleet) run(ctx context.Context, zero time.Time) {
 	ctx = f.running
 	time.AfterFunc(time.Until(end.Add(grace)), f.lift)
 
+	// Once the last round has fallen due, each device makes its closing sync as soon as its own rounds have ended.
+	var over atomic.Bool
+	places := make(chan struct{}, f.parallel)
+	closeIfIdle := func(a *actor) bool {
+		if !over.Load() || a.playing.Load() > 0 || !a.owesSpends() || a.closing.Swap(true) {
+			return false
+		}
+		places <- struct{}{}
+		defer func() { <-places }()
+		f.closingSync(a)
+		return true
+	}
+
 	var rounds sync.WaitGroup
 	for due := f.firstRounds(); due.Len() > 0; {
 		next := due.take(f.plan)
@@ -173,15 +186,20 @@ func (f *fleet) run(ctx context.Context, zero time.Time) {
 		}
 		next.actor.playing.Add(1)
 		rounds.Go(func() {
-			defer next.actor.playing.Add(-1)
 			f.meter.began(time.Since(f.zero) - next.Due)
 			next.actor.play(ctx, next.Round)
+			next.actor.playing.Add(-1)
+			closeIfIdle(next.actor)
 		})
 	}
 	throttle.SleepUntil(ctx, end)
-	f.closingSyncs((*actor).owesSpends)
+	over.Store(true)
+	_ = f.inParallel(context.Background(), f.parallel, func(_ context.Context, a *actor) error {
+		a.closedEarly = closeIfIdle(a)
+		return nil
+	})
 	rounds.Wait()
-	f.closingSyncs((*actor).owesSpends) // for the devices that were still in a round
+	f.closingSyncs(func(a *actor) bool { return a.closedEarly && a.owesSpends() })
 }
 
 // finish waits for every receipt to settle. No more may be on their way from other workers.
@@ -200,10 +218,14 @@ func (f *fleet) finish() error {
 func (f *fleet) closingSyncs(needs func(*actor) bool) {
 	_ = f.inParallel(context.Background(), f.parallel, func(_ context.Context, a *actor) error {
 		if a.playing.Load() == 0 && needs(a) {
-			a.network(f.running, &errand{action: workload.Sync, step: workload.Step{Device: a.Device, Event: len(f.plan.Events)}})
+			f.closingSync(a)
 		}
 		return nil
 	})
+}
+
+func (f *fleet) closingSync(a *actor) {
+	a.network(f.running, &errand{action: workload.Sync, step: workload.Step{Device: a.Device, Event: len(f.plan.Events)}})
 }
 
 // timed reports whether an event is one of the timed part. The closing syncs are not.

@@ -8,15 +8,11 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/lab/tally"
 	"ferrowmere.coop/tallyline/lab/workload"
 )
 
 func TestAClosingSyncDoesNotWaitForAnotherDevicesRound(t *testing.T) {
-	if knownbug.Shown(t, 630, "has not begun its closing sync") {
-		return
-	}
 	charter, err := json.Marshal(ledgertest.New(t).Roster().Charter)
 	if err != nil {
 		t.Fatal(err)
