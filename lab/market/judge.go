@@ -179,9 +179,22 @@ func (m *member) judgeChange(old, v *protocol.AccountView) {
 			m.Broke(OrdersHold, "under %+v, %+v became %+v", *t, was, d)
 		}
 		usedUp := d.Escrow == 0 && d.Expires == 0
-		undated := was.Used == old.Time // a grant's lifetime starts at the next block with a later time
-		if trader.fate == drowns && old.Height > trader.silent && (d.Expires != was.Expires && !usedUp && !undated || d.Escrow > was.Escrow) {
+		if trader.fate == drowns && old.Height > trader.silent && (d.Expires != was.Expires && !usedUp && !m.dated(was, d, old.Time) || d.Escrow > was.Escrow) {
 			m.Broke(check.ReceiptsSettle, "with nothing but hand-ins, %+v became %+v", was, d)
 		}
 	}
+}
+
+// dated reports whether a grant that was read at some time has only had its lifetime start at the next block with a later time.
+// No reading of any account can then be from between the two, and the expiry has moved just as far as the start.
+func (m *Market) dated(was, is protocol.DeviceView, read protocol.Time) bool {
+	if was.Used != read || is.Used <= read || is.Expires-was.Expires != is.Used-was.Used {
+		return false
+	}
+	for _, views := range m.views {
+		if slices.ContainsFunc(views, func(v *protocol.AccountView) bool { return read < v.Time && v.Time < is.Used }) {
+			return false
+		}
+	}
+	return true
 }
