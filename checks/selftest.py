@@ -67,21 +67,23 @@ def basis():
 
 def superseded():
     """An order that had seen height 10 is superseded at 20."""
-    def excused(by="steward", loss_at=None, stewards_at=None, rival=None, went_back=None, **meaning):
+    def excused(by="steward", loss_at=None, stewards_at=None, rival=None, went_back=None, read=None, **meaning):
         orders, firsts = {"it": {"by": by, "action": "pause", "after": 10, "seen": 10, "sets": [("paused", 1, True)], **meaning}}, {"it": (20, "superseded")}
         if rival:
             orders["rival"], firsts["rival"] = orders["it"] | {"after": 0, "seen": 0}, rival
-        c = checker(orders=orders, events=defaultdict(list), loss=went_back,
-                    firsts={k: [Some(verdict=verdict, account=0, device=0, outcome=Some(height=height))] for k, (height, verdict) in firsts.items()},
+        c = checker(orders=orders, events=defaultdict(list), loss=went_back, views=[("", 1, {"height": read[0], "paused": read[1]})] if read else [],
+                    firsts={k: [Some(verdict=verdict, account=0, device=0, outcome=Some(height=height))] * bool(verdict) for k, (height, verdict) in firsts.items()},
                     ledger=Some(epochs=[Some(stewards=[1])] + [Some(stewards=[2], after=stewards_at)] * bool(stewards_at),
                                 handovers=[Some(loss=1, outcome=Some(height=loss_at))] * bool(loss_at)))
         c.settings()
         return not any("height 20" in how for how in c.broken["no_false_refusal"])
 
-    for cause in dict(loss_at=10), dict(loss_at=19, by="recovery 1"), dict(stewards_at=15), dict(rival=(15, "none")):
+    for cause in (dict(loss_at=10), dict(loss_at=19, by="recovery 1"), dict(stewards_at=15), dict(rival=(15, "none")), dict(rival=(20, "none")),
+                  dict(rival=(21, "none"), read=(20, True)), dict(rival=(0, None), read=(20, True))):
         assert excused(**cause), cause
     for none in ({}, dict(loss_at=9), dict(loss_at=20), dict(went_back=(1, 2)), dict(stewards_at=10), dict(stewards_at=15, by="recovery 1"),
-                 dict(rival=(10, "none")), dict(rival=(15, "superseded")), dict(pays=("pay_out", 1, 1))):
+                 dict(rival=(10, "none")), dict(rival=(15, "superseded")), dict(pays=("pay_out", 1, 1)),
+                 dict(rival=(21, "none")), dict(rival=(0, None)), dict(rival=(21, "none"), read=(20, False)), dict(rival=(21, "none"), read=(21, True))):
         assert not excused(**none), none
 
 
@@ -92,6 +94,11 @@ def stewards_changed():
         intent = {"kind": kind, "start": 10, "unanswered": unanswered, "outcome": "unknown"}
         bare(person, w=Some(record={"intents": [{"kind": "threshold", **change}]})).conclude(intent, {"error": "stewards_changed"})
         assert intent["outcome"] == outcome, (intent, change)
+    [judged] = [f for f, _ in commands().judge.CHECKS if f.__name__ == "an_order_was_left_open_only_if_the_stewards_changed"]
+    for change, sound in ({}, True), ({"outcome": "refused"}, False), ({"end": 9}, False), ({"start": 13, "end": 14}, False), (None, False):
+        intent = {"id": 1, "kind": "set" if change is not None else "threshold", "start": 10, "end": 12, "unanswered": 1, "outcome": "unknown", "left_open": True}
+        others = [{"kind": "threshold", "start": 8, "end": 11, "outcome": "done"} | change] if change is not None else []
+        assert sound != any(judged({"intents": [intent, *others]})), change
 
 
 def own_group():

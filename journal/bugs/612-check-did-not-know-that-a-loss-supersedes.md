@@ -19,3 +19,6 @@ In the check of commands, `stewards_changed` left any earlier try open. Now the 
 **Second reader of those tightenings** (d9cac0a). Sound: each excuses only cases that were excused before, and fewer. With the older `check.py` and the older `commands/run.py` put back in a copy, the case of each test failed; with the new ones both pass.
 By reading, two excuses are still a little wider than the rule. A rival order counts though its result never came, or came only after the refusal. And any overlapping try to change the stewards counts, even one that was refused, or the very order that is judged.
 The check does not know the marks of [180](180-an-order-from-a-lost-epoch.md) and [183](183-honest-nodes-resume-in-two-steps.md), which could make it raise a false alarm, but not pass a wrong refusal.
+
+**Both are now narrower.** A rival must have been confirmed by the refusal's height, or a reading at that height must show what it ordered. A change of stewards must be another order than the one that is judged,
+and the judge demands at the end that it was carried out. The two tests have the new cases.

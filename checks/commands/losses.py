@@ -1,0 +1,164 @@
+#!/usr/bin/env python3
+"""Has a real committee lose blocks, accepts the loss as the runbook says, and checks what outlives it. See README.md."""
+
+import json
+import os
+import shutil
+import signal
+import sys
+import tempfile
+import time
+
+sys.dont_write_bytecode = True  # leave nothing beside the sources
+
+from run import NODES, PATIENCE, Person, World, keys, money, together
+
+STEWARDS = keys("ada", "ben")
+KEPT = [f"node{i}/data" for i in range(NODES)] + ["charter.json.handovers"]  # The stewards must not know of a lost handover, or the ledger cannot go on.
+
+
+class Story(Person):
+    """Each story yields what is wrong."""
+
+    def copy(self, source, target):
+        for name in KEPT:
+            old, new = self.w.path(name + source), self.w.path(name + target)
+            if os.path.exists(new):
+                (shutil.rmtree if os.path.isdir(new) else os.remove)(new)
+            if os.path.exists(old):
+                (shutil.copytree if os.path.isdir(old) else shutil.copy)(old, new)
+
+    def stop(self):
+        for i in range(NODES):
+            self.w.stop(i)
+
+    def start(self):
+        self.w.deadline = time.time() + PATIENCE
+        for i in range(NODES):
+            self.w.start(i)
+
+    def snapshot(self):
+        self.stop()
+        self.copy("", ".old")
+        self.start()
+        self.w.await_ready()
+
+    def lose(self):
+        """All go back to the snapshots on purpose: each has the order before any starts."""
+        self.stop()
+        self.copy(".old", "")
+        file = self.fresh("recover") + ".json"
+        self.w.must(["committee", "recover", "--accept-loss", "--draft", file, "--timeout", "2s", *STEWARDS])
+        for i in range(NODES):
+            self.w.must(["recover", "--dir", f"node{i}", "--restored", file], program="tallyline-node")
+        self.start()
+        self.w.await_ready()
+        self.w.must(["overview", *STEWARDS])
+
+    def member(self):
+        account, recovery = self.open(500_00)
+        return account, self.add_device(account, recovery)[0]
+
+    def till(self):
+        """A till has its sales confirmed, and those blocks are lost. One payer never returns, and one returns after the till has handed in again."""
+        w, (shop, till), payers = self.w, self.member(), [self.member()[1] for _ in range(2)]
+        for folder in payers + [till]:
+            w.must(["sync", "--device", folder, "--want", "100"])
+        self.snapshot()
+        amounts = [4_00, 2_00, 7_00, 1_00]
+        for amount, payer in zip(amounts, payers * 2):
+            w.must(["receive", "--device", till, w.must(["pay", "--device", payer, shop, money(amount)])["receipt"]])
+
+        def settle(when):
+            for _ in range(5):
+                said = w.must(["sync", "--device", till, "--hand-in"])
+                paid = sorted(line["amount"] for line in w.must(["statement", "--account", shop, *STEWARDS])["entries"] or [])
+                if paid == sorted(amounts) and not said["receipts_waiting"]:
+                    return
+                time.sleep(1)
+            yield f"{when}, the shop has been paid {paid} for {amounts}, and its till says {said}"
+
+        yield from settle("before the loss")
+        self.lose()
+        if w.must(["balance", "--account", shop, *STEWARDS])["balance"]:
+            yield "nothing was lost, so this shows nothing"
+        yield from settle("after the loss")
+        w.must(["sync", "--device", payers[0]])
+        yield from settle("after a payer has returned")
+
+    def lost_draft(self, handover=lambda: None, offline=False):
+        """Ada's account is opened, and orders are drafted for it. All that is lost, and Bo's account gets her number."""
+        w = self.w
+        self.snapshot()
+        handover()
+        ada, drafts = self.open(100_00)[0], {}
+        if offline:
+            self.stop()
+        for what in ["replace-recovery", "--new", self.fresh("key")], ["limit", "9000"]:
+            drafts[what[0]] = self.fresh("order") + ".json"
+            w.must(["account", *what, "--account", ada, "--draft", drafts[what[0]], "--timeout", "2s" if offline else "30s", *STEWARDS])
+        self.lose()
+        bo, recovery = self.open(100_00)
+        if bo != ada:
+            yield "the number was not given again, so this shows nothing"
+        for limit in range(20):  # The new history must grow higher than the lost one, and no order of Bo's may be in the way.
+            w.must(["account", "limit", "--account", self.bystander, str(limit), *STEWARDS])
+        before = w.must(["balance", *recovery])
+        for what, file in drafts.items():
+            if "error" not in (said := self.insist(["order", "submit", file, *STEWARDS])):
+                yield f"`account {what}`, drafted for an account that was lost, was carried out on the next to have its number: {said}"
+        after = w.must(["balance", "--account", bo, *STEWARDS])
+        if any(after[k] != before[k] for k in ("recovery", "set_limit")):
+            yield f"a lost order changed another member's account from {before} to {after}"
+
+    def lost_block(self):
+        return self.lost_draft()
+
+    def lost_epoch(self):
+        return self.lost_draft(lambda: self.w.must(["secret", "change", "--again", *STEWARDS]))
+
+    def lost_epoch_offline(self):
+        return self.lost_draft(lambda: self.w.must(["secret", "change", "--again", *STEWARDS]), offline=True)
+
+    def lost_recovery(self):
+        return self.lost_draft(self.lose)
+
+    def lost_recovery_offline(self):
+        return self.lost_draft(self.lose, offline=True)
+
+
+STORIES = ["till", "lost_block", "lost_epoch", "lost_epoch_offline", "lost_recovery", "lost_recovery_offline"]
+
+
+def play(w, names, broken):
+    w.found()
+    story = Story(w, "steward")
+    story.bystander = story.open(0)[0]
+    for name in names:
+        wrong = list(getattr(story, name)())
+        print(f"{'FAILED' if wrong else 'held':6} {name.replace('_', ' ')}", *wrong, sep="\n         ", flush=True)
+        broken += wrong
+
+
+def main():
+    if len(sys.argv) < 3 or set(sys.argv[3:]) - set(STORIES):
+        sys.exit(f"usage: losses.py BIN SEED [STORY]..., where the stories are {', '.join(STORIES)}")
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    w, broken = World(os.path.abspath(sys.argv[1]), sys.argv[2], tempfile.mkdtemp(prefix="tallyline-losses-")), []
+    try:
+        together(w, [lambda: play(w, sys.argv[3:] or STORIES, broken)])
+    finally:
+        for i in range(NODES):
+            w.stop(i)
+    if w.record["trouble"]:
+        print("FAILED to finish the run:", *w.record["trouble"], sep="\n    ")
+    if broken or w.record["trouble"]:
+        w.write("record.json", json.dumps(w.record))
+        print("The record and the nodes' logs are in", w.dir)
+        return 1
+    shutil.rmtree(w.dir)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
