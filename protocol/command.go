@@ -113,6 +113,10 @@ type Verified struct {
 	Raw  []byte
 	Hash Hash // of Raw
 
+	// For an order: its ID. If it proposes another: that one, and its ID. They may be long, so this is done here, as Moves are.
+	OrderID, ProposedID Hash
+	Proposed            *Order
+
 	// For all but an order: the device that signed, and its key.
 	Device DeviceID
 	Key    PublicKey
@@ -210,7 +214,7 @@ func (vr Verifier) verify(m Command, raw []byte) (_ *Verified, err error) {
 	case m.HandIn != nil:
 		err = vr.verifyHandIn(v)
 	case m.Order != nil:
-		err = vr.verifyOrder(m.Order)
+		err = vr.verifyOrders(v)
 	default:
 		err = vr.verifyAccusation(v)
 	}
@@ -220,20 +224,25 @@ func (vr Verifier) verify(m Command, raw []byte) (_ *Verified, err error) {
 	return v, nil
 }
 
-func (vr Verifier) verifyOrder(o *Order) error {
+func (vr Verifier) verifyOrders(v *Verified) (err error) {
+	if v.OrderID, err = vr.verifyOrder(v.Order); err != nil || v.Order.Action.Kind != Propose {
+		return err
+	}
+	if v.Proposed, err = DecodeProposed(vr.Ledger, v.Order.Action.Proposed); err == nil {
+		v.ProposedID, err = vr.verifyOrder(v.Proposed)
+	}
+	return err
+}
+
+func (vr Verifier) verifyOrder(o *Order) (id Hash, err error) {
 	if spec, _ := o.Action.Kind.Spec(); spec.Since > vr.Rules {
-		return errLaterRules
-	} else if vr.archived {
-		return nil
+		return id, errLaterRules
 	}
-	if err := o.verify(vr.Ledger); err != nil || o.Action.Kind != Propose {
-		return err
+	message := o.message(vr.Ledger)
+	if !vr.archived {
+		err = o.verify(vr.Ledger, message)
 	}
-	proposed, err := DecodeProposed(vr.Ledger, o.Action.Proposed)
-	if err != nil {
-		return err
-	}
-	return vr.verifyOrder(proposed)
+	return HashOf(message), err
 }
 
 var errForged = Errorf(BadSignature, "the device's signature is not valid")

@@ -107,10 +107,10 @@ func (o *Order) Check(ledger Hash) error {
 	if _, err := DecodeCommand(ledger, Command{Order: o}.Encode(ledger)); err != nil {
 		return err
 	}
-	return o.verify(ledger)
+	return o.verify(ledger, o.message(ledger))
 }
 
-func (o *Order) verify(ledger Hash) error {
+func (o *Order) verify(ledger Hash, message []byte) error {
 	if a := &o.Action; a.Kind == ChangeCommittee || a.Kind == Recover {
 		if err := a.Committee.Check(); err != nil {
 			return err
@@ -122,7 +122,7 @@ func (o *Order) verify(ledger Hash) error {
 	if slices.ContainsFunc(slices.Concat(o.Submitted, o.Clearances), func(k Clearance) bool { return !k.Clears(ledger, o) }) {
 		return Errorf(BadSignature, "a clearance is not valid")
 	}
-	return verifyEndorsements(o.Signatures, o.message(ledger))
+	return verifyEndorsements(o.Signatures, message)
 }
 
 func (o *Order) message(ledger Hash) []byte { return purpose("order").tagged(ledger, o.walkSigned) }

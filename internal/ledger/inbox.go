@@ -90,11 +90,7 @@ func (l *Ledger) note(n protocol.Note, expires protocol.Time) {
 
 // propose adds an order's signatures to those in the inbox. Given a batch, it first puts the order there in the steward's own name.
 func (l *Ledger) propose(a allowedAction) protocol.Result {
-	o, err := protocol.DecodeProposed(l.id, a.Proposed)
-	if err != nil {
-		return protocol.Result{Code: protocol.Malformed}
-	}
-	id, notes := o.ID(l.id), l.notes
+	o, id, notes := l.command.Proposed, l.command.ProposedID, l.notes
 	i, decided := l.orderIndex[id]
 	decided = decided && l.orders[i].bindsStewards(o)
 	_, listed := l.listings[listing{batch{a.Key, a.Batch}, id}]

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"reflect"
 	"runtime"
 	"slices"
 	"testing"
@@ -100,4 +101,19 @@ func TestLong_OneStewardCannotFreeHerRoomInTheInboxHourly(t *testing.T) {
 		t.Fatalf("after %d hours at %d bytes a second, one steward holds %d MiB of live heap on every node (room: 8 MiB)", hours, sent/hours/3600, grown)
 	}
 	equal(t, fitted, 2) // once a day
+}
+
+// Commands are verified side by side, and applied one by one. Unlike time, what that allocates does not depend on the machine.
+func TestAProposedOrderIsNotDecodedAgainWhenItIsApplied(t *testing.T) {
+	w, rows := newWorld(t), slices.Repeat([]p.NewLimit{{Account: 1}}, p.MaxNewLimits)
+	raw := signed(p.NewOrder(p.Action{Kind: p.SetLimits, Limits: rows}, w.now.Add(oneDay)), coop.Stewards[2])
+	equal(t, w.apply(w.lonePropose(raw, p.ShortHash{1})).Code, p.OK)
+	repeat := verify(t, [][]byte{w.lonePropose(raw, p.ShortHash{})})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	equal(t, w.Apply(2, w.now, repeat).Results[0].Code, p.OK)
+	runtime.ReadMemStats(&after)
+	if used, decoded := after.TotalAlloc-before.TotalAlloc, uint64(len(rows))*uint64(reflect.TypeFor[p.NewLimit]().Size()); used >= decoded {
+		t.Errorf("applying it allocated %d bytes, and its rows take %d", used, decoded)
+	}
 }

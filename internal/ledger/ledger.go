@@ -36,7 +36,8 @@ type Ledger struct {
 	past       past
 	inboxIndex
 
-	block *Applied // the block being applied
+	block   *Applied           // the block being applied
+	command *protocol.Verified // and its order that is
 }
 
 // New returns the ledger before its first block: no account but the reserve.
@@ -111,7 +112,7 @@ func (l *Ledger) Admit(v *protocol.Verified) error {
 	if v.Order == nil {
 		return l.AdmitDevice(v.Device, v.Key)
 	}
-	if _, done := l.orderIndex[v.Order.ID(l.id)]; done {
+	if _, done := l.orderIndex[v.OrderID]; done {
 		return nil
 	}
 	if _, allowed := l.SignerOf(v.Order); !allowed && v.Order.Seen.After(l.Point()) {
@@ -208,7 +209,8 @@ func (l *Ledger) run(time protocol.Time, commands []*protocol.Verified) (idle []
 
 func (l *Ledger) execute(v *protocol.Verified) (result protocol.Result, changed bool) {
 	if v.Order != nil {
-		return l.order(v.Order, len(v.Raw))
+		l.command = v
+		return l.order(v.OrderID, v.Order, len(v.Raw))
 	}
 	if l.AdmitDevice(v.Device, v.Key) != nil {
 		return protocol.Result{Code: protocol.UnknownDevice}, false
@@ -260,7 +262,7 @@ func (l *Ledger) finish(idle protocol.Hash) *Applied {
 			l.clerk = protocol.Clerk{}
 		}
 	}
-	l.block = nil
+	l.block, l.command = nil, nil
 	return a
 }
 

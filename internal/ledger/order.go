@@ -34,8 +34,7 @@ type Signer struct {
 	officer    protocol.ShortHash // of the key, if it is the clerk's or one steward's
 }
 
-func (l *Ledger) order(o *protocol.Order, size int) (result protocol.Result, changed bool) {
-	id := o.ID(l.id)
+func (l *Ledger) order(id protocol.Hash, o *protocol.Order, size int) (result protocol.Result, changed bool) {
 	if done, ok := l.answered(id, o); ok {
 		return protocol.Result{Code: done.code, Account: done.account, Device: done.device}, false
 	}

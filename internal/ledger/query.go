@@ -287,7 +287,7 @@ const (
 func (l *Ledger) EffectOf(v *protocol.Verified) Effect {
 	if v.Order != nil {
 		spent := v.Order.Action.Kind == protocol.Recover && !l.mayFollow(v.Order.Action.Committee) // its refusal is not remembered
-		if _, done := l.answered(v.Order.ID(l.id), v.Order); done || spent || v.Order.Expires < l.now {
+		if _, done := l.answered(v.OrderID, v.Order); done || spent || v.Order.Expires < l.now {
 			return Repeats
 		}
 		return Changes
