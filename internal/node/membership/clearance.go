@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/node/replica"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -64,7 +66,9 @@ func (c *Clearer) WithClearances(ctx context.Context, command *protocol.Verified
 		return nil, err
 	}
 	clearances, err := shared(ctx, c, "gather", &order, func(ctx context.Context) ([]protocol.Clearance, error) {
-		return c.gatherClearances(ctx, &order)
+		return gatherClearances(ctx, c.roster.Committee(), c.home.PublicKey(), func(ctx context.Context, node protocol.Node) (verdict, bool) {
+			return c.askClearance(ctx, node, &order)
+		})
 	})
 	if err != nil {
 		return nil, err
@@ -112,34 +116,41 @@ type verdict struct {
 	from      protocol.Node
 }
 
-// gatherClearances asks the committee until 2f+1 have cleared the order, or too few are left who might.
-func (c *Clearer) gatherClearances(ctx context.Context, order *protocol.Order) (clearances []protocol.Clearance, _ error) {
+// gatherClearances asks the committee until 2f+1 have cleared the order, or too few are left who might. While it waits
+// for some, who may be liars, it asks again any whose call has failed: that may be a node that is restarting.
+func gatherClearances(ctx context.Context, present *protocol.Committee, self protocol.PublicKey,
+	ask func(context.Context, protocol.Node) (v verdict, reached bool),
+) (clearances []protocol.Clearance, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, clearanceTimeout)
 	defer cancel()
-	present := c.roster.Committee()
-	verdicts := make(chan verdict, len(present.Nodes))
+	verdicts := make(chan verdict, 2*len(present.Nodes))
 	for _, node := range present.Nodes {
 		go func() {
-			v := c.askClearance(ctx, node.Key, order)
-			v.from = node
-			verdicts <- v
+			v, reached := ask(ctx, node)
+			for verdicts <- v; !reached && throttle.Sleep(ctx, probeEvery) == nil; {
+				if v, reached = ask(ctx, node); reached {
+					verdicts <- v
+				}
+			}
 		}()
 	}
-	var refusals, reports []string
-	var reason error // this node's own, or else one that an honest node gives
-	for range present.Nodes {
+	var refusals []string
+	var reason error                           // this node's own, or else one that an honest node gives
+	reports := map[protocol.PublicKey]string{} // of each node that has been tried, and has not cleared it
+	for len(clearances)+len(reports) < len(present.Nodes) {
 		switch v := <-verdicts; {
 		case v.clearance != nil:
 			clearances = append(clearances, *v.clearance)
+			delete(reports, v.from.Key)
 		case v.refusal != nil:
 			refusals = append(refusals, v.refusal.Error())
-			reports = append(reports, fmt.Sprintf("%s says %q", v.from.Name, v.refusal.Error()))
+			reports[v.from.Key] = fmt.Sprintf("%s says %q", v.from.Name, v.refusal.Error())
 			alike := slices.DeleteFunc(slices.Clone(refusals), func(words string) bool { return words != v.refusal.Error() })
-			if v.from.Key == c.home.PublicKey() || len(alike) > present.F() {
+			if v.from.Key == self || len(alike) > present.F() {
 				reason = cmp.Or(reason, v.refusal)
 			}
 		default:
-			reports = append(reports, v.from.Name+" has not answered")
+			reports[v.from.Key] = v.from.Name + " has not answered"
 		}
 		if len(clearances) == present.Quorum() {
 			return clearances, nil
@@ -147,28 +158,28 @@ func (c *Clearer) gatherClearances(ctx context.Context, order *protocol.Order) (
 			break
 		}
 	}
-	slices.Sort(reports) // so that honest nodes use the same words
+	sorted := slices.Sorted(maps.Values(reports)) // so that honest nodes use the same words
 	return nil, cmp.Or(reason, protocol.Errorf(protocol.NotCleared, "the present committee carries on, because only %d of its nodes have cleared the change, and it takes %d: %s",
-		len(clearances), present.Quorum(), strings.Join(reports, "; ")))
+		len(clearances), present.Quorum(), strings.Join(sorted, "; ")))
 }
 
-func (c *Clearer) askClearance(ctx context.Context, key protocol.PublicKey, order *protocol.Order) verdict {
-	if key == c.home.PublicKey() {
-		clearance, refusal := c.clear(ctx, order)
-		return verdict{clearance: clearance, refusal: refusal}
+func (c *Clearer) askClearance(ctx context.Context, node protocol.Node, order *protocol.Order) (v verdict, reached bool) {
+	if v.from = node; node.Key == c.home.PublicKey() {
+		v.clearance, v.refusal = c.clear(ctx, order)
+		return v, true
 	}
-	reply, _ := c.mesh.Call(ctx, peer.ID(key), TopicClearance, protocol.Command{Order: order}.Encode(c.roster.Ledger))
+	reply, err := c.mesh.Call(ctx, peer.ID(node.Key), TopicClearance, protocol.Command{Order: order}.Encode(c.roster.Ledger))
 	switch parts, _ := catchup.Unpack(reply); len(parts) {
 	case 1:
-		if k, err := protocol.DecodeClearance(parts[0]); err == nil && k.Key == key && k.Clears(c.roster.Ledger, order) && c.fresh(k) {
-			return verdict{clearance: k}
+		if k, err := protocol.DecodeClearance(parts[0]); err == nil && k.Key == node.Key && k.Clears(c.roster.Ledger, order) && c.fresh(k) {
+			v.clearance = k
 		}
 	case 2:
 		if code := protocol.Code(parts[0]); code == protocol.NodeNotReady || code == protocol.NodeCatchingUp {
-			return verdict{refusal: protocol.Errorf(code, "%.2000s", parts[1])}
+			v.refusal = protocol.Errorf(code, "%.2000s", parts[1])
 		}
 	}
-	return verdict{}
+	return v, err == nil
 }
 
 // fresh reports whether a clearance will last until it is in a block. A liar's might be about to lapse.

@@ -26,7 +26,7 @@ const TopicProbe peer.Topic = "probe"
 
 const (
 	// A node that is not fit is probed again for a while. A probe that has begun may take longer than that,
-	// since it is three round trips on a link of its own.
+	// since it is three round trips on a link of its own. The others go on meanwhile, as it may be a liar's that never ends.
 	probeEvery, probeFor = 250 * time.Millisecond, 4 * time.Second
 	probeTimeout         = 10 * time.Second
 	// probeSlack is how many blocks short of the present committee a node may be.
@@ -108,24 +108,33 @@ func (f fitness) explain(node protocol.Node) string {
 // tolerates fewer faults, so every node must be fit. So too for new rules, which stop each node that lacks them.
 // And every node, even one that is missing, must have been given all the secrets.
 func (p *Prober) probeAll(ctx context.Context, roster *protocol.Roster, next *protocol.Committee) error {
-	present := roster.Committee()
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	height := p.replica.Certified()
-	lastTry := time.Now().Add(probeFor)
-	var mu sync.Mutex
+	present, height := roster.Committee(), p.replica.Certified()
 	found := make([]fitness, len(next.Nodes))
 	for _, node := range roster.LackingSecrets(next, p.members.home.BoxSecret()) {
 		found[next.Index(node.Key)] = deniedSecret
 	}
-	var probes sync.WaitGroup
+	return probeEach(ctx, present, next, found, func(ctx context.Context, node protocol.Node) fitness {
+		return p.probe(ctx, node, height, next.Rules, !stays(present, node))
+	})
+}
+
+// probeEach adds to what has been found until the next committee could take over, or all have been tried for long enough.
+func probeEach(ctx context.Context, present, next *protocol.Committee, found []fitness, probe func(context.Context, protocol.Node) fitness) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	lastTry := time.Now().Add(probeFor)
+	var mu sync.Mutex
+	var probes, awaited sync.WaitGroup
 	for i, node := range next.Nodes {
 		if found[i] == deniedSecret {
 			continue
 		}
+		awaited.Add(1)
 		probes.Go(func() {
+			triedEnough := sync.OnceFunc(awaited.Done)
+			defer triedEnough()
 			for range throttle.Every(ctx, probeEvery) {
-				f := p.probe(ctx, node, height, next.Rules, !stays(present, node))
+				f := probe(ctx, node)
 				mu.Lock()
 				if ctx.Err() == nil || found[i] == unreachable {
 					found[i] = f
@@ -133,12 +142,16 @@ func (p *Prober) probeAll(ctx context.Context, roster *protocol.Roster, next *pr
 				if judge(present, next, found) == nil {
 					cancel()
 				}
-				if mu.Unlock(); f == fit || time.Now().After(lastTry) {
+				if mu.Unlock(); f == fit {
 					return
+				} else if time.Now().After(lastTry) {
+					triedEnough()
 				}
 			}
 		})
 	}
+	awaited.Wait()
+	cancel()
 	probes.Wait()
 	return judge(present, next, found)
 }
