@@ -16,6 +16,7 @@ type receipt struct {
 	handedIn  bool
 	verdict   protocol.Code // of the hand-in, or the nodes' refusal of it
 	sequenced bool          // the verdict is the ledger's, and not the nodes' refusal
+	putOff    bool          // it lies behind a gap, and waits for a later sync
 	accused   bool          // f+1 nodes were each given it, as the proof of a fork
 }
 
@@ -90,5 +91,5 @@ func (m *receipt) due() bool {
 	if m.displaced() {
 		return !m.accused
 	}
-	return !m.handedIn
+	return !m.handedIn && !m.putOff
 }

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"math"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,8 +15,12 @@ import (
 // This file handles the receipts that a bulk update leaves in doubt: those from a cheat, those that bounced or
 // are pending, and all those of a lost device. It asks about each in detail, and gets a verdict on each hand-in.
 
-// parallelHandIns is how many payers' receipts are on their way at once.
-const parallelHandIns = 16
+const (
+	// parallelHandIns is how many payers' receipts are on their way at once.
+	parallelHandIns = 16
+	// fewReceipts of one payer are not worth the round trip that it takes to try their carriers first.
+	fewReceipts = 4
+)
 
 // pursue needs each payer's receipts in sequence, because handing in one can fill the gap before the next.
 func (s *settling) pursue(ctx context.Context, receipts []*receipt) error {
@@ -27,8 +33,8 @@ func (s *settling) pursue(ctx context.Context, receipts []*receipt) error {
 }
 
 func (s *settling) pursuePage(ctx context.Context, due []*receipt) error {
-	// The loop ends, because a receipt is handed in at most twice.
-	for {
+	// The loop ends, because a receipt is handed in by itself at most twice.
+	for first := true; ; first = false {
 		open, err := s.review(ctx, due)
 		if err != nil {
 			return err
@@ -36,10 +42,9 @@ func (s *settling) pursuePage(ctx context.Context, due []*receipt) error {
 		if due = slices.DeleteFunc(open, func(m *receipt) bool { return !m.due() }); len(due) == 0 {
 			return nil
 		}
-		if err := s.handIn(ctx, due); err != nil {
+		if err := s.handIn(ctx, due, first); err != nil {
 			return err
 		}
-		s.HandedIn += len(due)
 	}
 }
 
@@ -51,7 +56,7 @@ func (s *settling) lookUp(ctx context.Context, q protocol.Query) ([]protocol.Spe
 	if err != nil {
 		return nil, err
 	}
-	if len(view.Spends) != len(q.Spends) {
+	if s.client.options.Progressed(); len(view.Spends) != len(q.Spends) {
 		return nil, protocol.Errorf(protocol.Malformed, "the answer does not fit the query")
 	}
 	return view.Spends, s.device.Saw(s.client.Roster(), s.client.Newest().Height)
@@ -149,9 +154,10 @@ func (s *settling) accuse(ctx context.Context, rival device.Unsettled, second []
 
 // handIn submits receipts that are sorted by payer: payers side by side, and each
 // one's receipts in turn.
-func (s *settling) handIn(ctx context.Context, receipts []*receipt) error {
+func (s *settling) handIn(ctx context.Context, receipts []*receipt, first bool) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelHandIns)
+	var sent atomic.Int64
 	for len(receipts) > 0 {
 		n := 1
 		for n < len(receipts) && receipts[n].Device == receipts[0].Device {
@@ -160,22 +166,63 @@ func (s *settling) handIn(ctx context.Context, receipts []*receipt) error {
 		payers := receipts[:n]
 		receipts = receipts[n:]
 		group.Go(func() error {
-			for _, m := range payers {
-				if err := s.handInOne(ctx, m); err != nil {
-					return err
-				}
+			if first && len(payers) > fewReceipts && !slices.ContainsFunc(payers, (*receipt).displaced) {
+				return s.handInCarriers(ctx, payers, &sent)
 			}
-			return nil
+			return s.handInEach(ctx, payers, &sent)
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	s.HandedIn += int(sent.Load())
+	return err
 }
 
-func (s *settling) handInOne(ctx context.Context, m *receipt) error {
-	command, err := s.device.HandIn(m.Unsettled)
-	if err != nil {
-		return err
+// handInCarriers is the short way to settle many receipts of one payer. Each has the earlier ones in its tail, so one by one
+// they would take megabytes, and use up the payer's budget. Those that stay open are still due, and get verdicts of their own.
+func (s *settling) handInCarriers(ctx context.Context, receipts []*receipt, sent *atomic.Int64) error {
+	for previous := (protocol.SpendID{}); len(receipts) > 0; {
+		n, command, err := s.carrier(receipts, previous)
+		if err != nil {
+			return err
+		}
+		f, err := s.client.Submit(ctx, command)
+		if protocol.CodeOf(err) == protocol.Unavailable {
+			return err
+		} else if err != nil || f.Result.Code != protocol.OK && f.Result.Code != protocol.AlreadyConfirmed {
+			return nil
+		}
+		sent.Add(1)
+		previous, receipts = receipts[n-1].SpendID, receipts[n:]
 	}
+	return nil
+}
+
+// handInEach gets a verdict on each of one payer's receipts. Once it has sent enough
+// that the ledger had no use for, it leaves to a later sync those that lie behind the same gap.
+func (s *settling) handInEach(ctx context.Context, receipts []*receipt, sent *atomic.Int64) error {
+	gap, inVain := uint64(math.MaxUint64), 0
+	for _, m := range receipts {
+		command, err := s.device.HandIn(m.Unsettled)
+		if err != nil {
+			return err
+		}
+		after, _ := s.tailOf(command)
+		if m.putOff = inVain >= batchBytes && after >= gap && !m.displaced(); m.putOff {
+			continue
+		}
+		if err := s.handInOne(ctx, m, command); err != nil {
+			return err
+		}
+		if sent.Add(1); m.verdict == protocol.Gap {
+			gap, inVain = min(gap, after), inVain+len(command)
+		} else if m.verdict == protocol.OK {
+			gap = math.MaxUint64 // this may have filled it
+		}
+	}
+	return nil
+}
+
+func (s *settling) handInOne(ctx context.Context, m *receipt, command []byte) error {
 	m.accused = m.displaced()
 	f, err := s.client.submit(ctx, command, m.accused)
 	switch code := protocol.CodeOf(err); code {

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"ferrowmere.coop/tallyline/device"
@@ -17,7 +19,7 @@ import (
 const (
 	// payersTurn is the longest that a payee leaves its receipts to their payers, however long a rush lasts.
 	payersTurn = time.Hour
-	// batchBytes of hand-ins are enough for one query.
+	// batchBytes of hand-ins are enough for one query, and enough to send in vain for one payer.
 	batchBytes = 64 << 10
 )
 
@@ -56,8 +58,9 @@ type settling struct {
 	client *Client
 	device *device.Device
 
-	missing []*receipt // sorted by payer and number
-	lost    bool       // the device was reported lost, so nodes refuse it updates
+	missing []*receipt       // sorted by payer and number
+	carried protocol.SpendID // the last that was put in a batch
+	lost    bool             // the device was reported lost, so nodes refuse it updates
 
 	maxNews int
 	since   uint64
@@ -127,9 +130,11 @@ func compareSpends(a, b *receipt) int {
 	return cmp.Or(cmp.Compare(a.Device, b.Device), cmp.Compare(a.Seq, b.Seq))
 }
 
-// handInMissing hands in a batch at a time, and stops if a rush is on.
+// handInMissing hands in a batch at a time, and stops if a rush is on. What the batches leave open
+// comes last, so that one payer's receipts that cannot settle do not keep the others' waiting.
 func (s *settling) handInMissing(ctx context.Context, now bool) (err error) {
 	s.deferred, err = s.device.Defer(s.rush && len(s.missing) > 0)
+	var left []*receipt
 	for now = now || s.deferred >= payersTurn; err == nil && len(s.missing) > 0 && (now || !s.rush); {
 		var batch, open []*receipt
 		var commands [][]byte
@@ -139,28 +144,63 @@ func (s *settling) handInMissing(ctx context.Context, now bool) (err error) {
 		if open, err = s.update(ctx, batch, commands); err == nil {
 			// pursue counts the receipts that it hands in again.
 			s.HandedIn += max(0, len(commands)-len(open))
-			err = s.pursue(ctx, open)
+			left = append(left, open...)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.pursue(ctx, left)
 }
 
-// nextBatch takes some of the missing receipts. It hands in only each payer's last, whose tail holds the earlier ones.
+// nextBatch takes some of the missing receipts, and the few hand-ins that carry them all.
 func (s *settling) nextBatch() (batch []*receipt, commands [][]byte, err error) {
 	n := 0
 	for size := 0; n < len(s.missing) && size < batchBytes && len(commands) < protocol.MaxHandIns && n < protocol.MaxPage; {
-		first := s.missing[n]
-		for n++; n < len(s.missing) && s.missing[n].Device == first.Device && s.missing[n].Seq-first.Seq <= protocol.MaxTailEntries; {
-			n++
-		}
-		command, err := s.device.HandIn(s.missing[n-1].Unsettled)
+		carried, command, err := s.carrier(s.missing[n:], s.carried)
 		if err != nil {
 			return nil, nil, err
 		}
-		commands, size = append(commands, command), size+len(command)
+		n += carried
+		commands, size, s.carried = append(commands, command), size+len(command), s.missing[n-1].SpendID
 	}
 	batch, s.missing = s.missing[:n], s.missing[n:]
 	return batch, commands, nil
+}
+
+// carrier finds the hand-in that carries the most of some sorted receipts, from the first on, and says how many that is.
+// A tail goes back only to its grant, and only so far. previous is the spend that is handed in just before.
+func (s *settling) carrier(receipts []*receipt, previous protocol.SpendID) (n int, command []byte, err error) {
+	first := receipts[0]
+	for n = 1; n < len(receipts) && receipts[n].Device == first.Device && receipts[n].Seq-first.Seq <= protocol.MaxTailEntries; {
+		n++
+	}
+	fallsShort := func(i int) bool {
+		if err == nil {
+			command, err = s.device.HandIn(receipts[i].Unsettled)
+		}
+		if i == 0 || err != nil {
+			return false
+		}
+		after, cut := s.tailOf(command)
+		return after >= first.Seq || cut && (previous.Device != first.Device || after > previous.Seq)
+	}
+	if fallsShort(n - 1) {
+		n = sort.Search(n-1, fallsShort)
+		fallsShort(n - 1)
+	}
+	return n, command, err
+}
+
+// tailOf returns the entry that a hand-in's tail follows, and whether that is later than its grant.
+func (s *settling) tailOf(command []byte) (after uint64, cut bool) {
+	m, err := protocol.DecodeCommand(s.client.Roster().Ledger, command)
+	if err != nil || m.HandIn == nil {
+		return math.MaxUint64, false // it carries nothing
+	} else if m.HandIn.Cut() {
+		return m.HandIn.Seq - 1 - protocol.MaxTailEntries, true
+	}
+	return m.HandIn.Since, false
 }
 
 // update gets an update about some receipts, records those that it shows to be paid, and returns the rest.
@@ -236,7 +276,7 @@ func (s *settling) fetch(ctx context.Context, receipts []*receipt, handIns [][]b
 	if err != nil {
 		return nil, err
 	}
-	if s.names == nil {
+	if s.client.options.Progressed(); s.names == nil {
 		s.names = u.Names
 	} else {
 		maps.Copy(s.names, u.Names)

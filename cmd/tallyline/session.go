@@ -114,9 +114,7 @@ func runE(action cli.Action) func(*cobra.Command, []string) error {
 func (s *session) talk(ctx context.Context, roster *protocol.Roster, job func() (cli.Result, error)) (cli.Result, error) {
 	transport := dial.New(dial.Options{})
 	defer transport.Close()
-	s.Client = client.New(roster, transport, client.Options{
-		Confirmed: func([]byte, *protocol.Confirmation) { s.progressed() },
-	})
+	s.Client = client.New(roster, transport, client.Options{Progressed: s.progressed})
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -94,14 +94,20 @@ func (h history) statement(q *protocol.Query) *protocol.Statement {
 }
 
 func (h history) tell(q *protocol.Query, views []protocol.SpendView) {
+	var read *posting
+	var entries []protocol.Entry
 	for i, s := range views {
-		if p := h.run(q.Height, s.SpendID); p != nil {
-			for seq, e := range p.Run.All() {
-				if seq == s.Seq {
-					views[i].Line, views[i].Bounced = p.Tell(q, i, &e)
-				}
+		p := h.run(q.Height, s.SpendID)
+		if p == nil || s.Seq < p.Run.First {
+			continue
+		}
+		if p != read {
+			read, entries = p, nil
+			for _, e := range p.Run.All() {
+				entries = append(entries, e)
 			}
 		}
+		views[i].Line, views[i].Bounced = p.Tell(q, i, &entries[s.Seq-p.Run.First])
 	}
 }
 

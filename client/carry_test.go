@@ -1,0 +1,121 @@
+package client_test
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	. "ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/clienttest"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// longRef makes an entry, and so each tail that has it, as large as it can be.
+var longRef = strings.Repeat("x", protocol.MaxRefBytes)
+
+// countHandIns settles a till's receipts, and returns how many hand-ins that sent. It must run on a simulated clock, or hedging sends copies.
+func countHandIns(t *testing.T, nodes clienttest.Nodes, till *device.Device) int {
+	var sent atomic.Int64
+	nodes.Overhear = func(command []byte) {
+		if m, err := protocol.DecodeCommand(till.Roster().Ledger, command); err == nil && m.HandIn != nil {
+			sent.Add(1)
+		}
+	}
+	fixture.Must(New(till.Roster(), nodes, Options{}).Settle(t.Context(), till, true))
+	return int(sent.Load())
+}
+
+func (m member) spendMany(count int) {
+	for range count {
+		fixture.Must(m.Spend(device.Bill{To: m.account(), Amount: 1, Ref: longRef}))
+	}
+}
+
+func TestAfterALossOneHandInForEachGrantSettlesARegularsReceipts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newBackedUp(t)
+		shop, regular := w.open(0), w.open(100_00)
+		w.taken.Store(true)
+		const grants, each = 4, 6
+		for range grants {
+			for range each {
+				shop.sellsTo(regular, 1)
+			}
+			require.NoError(t, regular.refresh())
+			require.NoError(t, shop.refresh())
+		}
+		w.acceptLoss()
+		require.NoError(t, shop.Learn(w.live.Roster()))
+		require.Equal(t, grants, countHandIns(t, clienttest.Nodes{Committee: w.live}, shop.Device))
+		require.EqualValues(t, grants*each, shop.balance())
+		require.Empty(t, fixture.Must(shop.Unsettled()))
+	})
+}
+
+func TestReceiptsBeyondTheirGrantsReachAreHandedInWithNoGapBetween(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer, shop := n.newMember(100_00), n.newMember(0)
+		for _, others := range []int{0, 398, 399, 49, 349} { // entries 1, 400, 800, 850 and 1,200
+			payer.spendMany(others)
+			fixture.Must(shop.Receive(payer.pay(shop, 1)))
+		}
+		require.Equal(t, 3, countHandIns(t, clienttest.Nodes{Committee: n.Committee}, shop.Device))
+		shop.expectBalance(5)
+	})
+}
+
+// One by one, these hand-ins would take more than a payer's budget, and the last of them would wait for hours.
+func TestManyReceiptsOfOnePayerSettleAtOnceWithoutABatch(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer, shop := n.newMember(100_00), n.newMember(0)
+		const sales = 130
+		payer.spendMany(protocol.MaxTailEntries - sales)
+		for range sales {
+			fixture.Must(shop.Receive(fixture.Must(payer.Pay(device.Bill{To: shop.account(), Amount: 1, Ref: longRef})).Receipt))
+		}
+		sent := countHandIns(t, clienttest.Nodes{Committee: n.Committee, Fault: clienttest.Fault{Idle: true}}, shop.Device)
+		shop.expectBalance(sales)
+		require.Equal(t, 2, sent, "one in the batch that a lying node dropped, and one by itself")
+	})
+}
+
+func TestReceiptsBehindAGapDoNotUseUpASlowLink(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		stuck, late, shop := n.newMember(100_00), n.newMember(100_00), n.newMember(0)
+		stuck.spendMany(protocol.MaxTailEntries + 1)
+		for range 30 {
+			fixture.Must(shop.Receive(stuck.pay(shop, 1)))
+		}
+		fixture.Must(shop.Receive(late.pay(shop, 40_00)))
+		require.Less(t, countHandIns(t, clienttest.Nodes{Committee: n.Committee}, shop.Device), 10)
+		shop.expectBalance(40_00)
+		stuck.sync()
+		require.Len(t, shop.settle(true).Paid, 30)
+	})
+}
+
+func TestASyncSaysThatItMakesProgressAfterEachBatch(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		shop := n.newMember(0)
+		const payers, step = 9, time.Second / 2
+		for range payers {
+			payer := n.newMember(100_00)
+			payer.spendMany(protocol.MaxTailEntries)
+			fixture.Must(shop.Receive(payer.pay(shop, 1)))
+		}
+		n.set(manner{delay: step}, all...)
+		ctx, giveUp := context.WithCancel(t.Context())
+		defer giveUp()
+		const limit = step * 3 / 2
+		watchdog := time.AfterFunc(limit, giveUp)
+		c := New(n.Founding, n, Options{Patience: time.Minute, Progressed: func() { watchdog.Reset(limit) }})
+		require.Len(t, fixture.Must(c.Reconnect(ctx, shop.Device, ReconnectOptions{HandIn: true})).Settled.Paid, payers)
+	})
+}
