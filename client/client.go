@@ -194,8 +194,14 @@ func (c *Client) submit(ctx context.Context, command []byte, several bool) (*pro
 // Recent returns a certified outcome that is no older than an honest node's
 // newest, nor than any that this client has seen.
 func (c *Client) Recent(ctx context.Context) (protocol.Outcome, error) {
+	return c.RecentWithin(ctx, quorumPatience)
+}
+
+// RecentWithin is Recent, but waits no longer than patience for a quorum, and so may give an older outcome. It is
+// for drafting an order, which the ledger refuses as superseded if that matters. It is not for a read.
+func (c *Client) RecentWithin(ctx context.Context, patience time.Duration) (protocol.Outcome, error) {
 	_, err := ask(ctx, c, question[struct{}]{
-		thorough: true,
+		thorough: min(max(patience, time.Millisecond), quorumPatience),
 		call: func(ctx context.Context, node protocol.Node) (struct{}, string, error) {
 			status, err := c.transport.Status(ctx, node, c.Roster().Epoch())
 			if err := cmp.Or(c.learnEncoded(status.Handovers), err); err != nil {

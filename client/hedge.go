@@ -59,8 +59,8 @@ type question[T any] struct {
 	work time.Duration // how much longer than a command it may take a node
 	// proven says that one answer is enough, because it carries signatures. Otherwise f+1 must agree.
 	proven bool
-	// thorough makes do with f+1 answers only if 2f+1 are out of reach: the quickest may be liars, and nodes that are cut off.
-	thorough bool
+	// thorough is how long to wait for 2f+1 answers before f+1 will do: the quickest may be liars, and nodes that are cut off.
+	thorough time.Duration
 }
 
 // ask puts a question to the committee until it is decided or ctx ends.
@@ -118,11 +118,11 @@ func askAmong[T any](ctx context.Context, c *Client, q question[T], nodes *proto
 	calls, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	h := &hedge[T]{
-		client: c, question: q, committee: nodes, poll: newPoll[T](nodes, q.proven, q.thorough), queue: c.rank(nodes),
+		client: c, question: q, committee: nodes, poll: newPoll[T](nodes, q.proven, q.thorough > 0), queue: c.rank(nodes),
 		connected: make(chan *call), replies: make(chan reply[T]), backoff: firstBackoff,
 	}
-	if q.thorough {
-		h.slowToAgree = time.After(quorumPatience)
+	if q.thorough > 0 {
+		h.slowToAgree = time.After(q.thorough)
 	}
 	for began, troubled := time.Now(), time.After(troubleAfter); ctx.Err() == nil; {
 		h.launch(calls)

@@ -45,7 +45,7 @@ func TestOpeningThatTimesOutIsFinishedByRepeatingIt(t *testing.T) {
 	const open = "account open STEWARD --name farm --limit 100 --recovery farm.key"
 	w.Nodes[0].Pause()
 	w.Nodes[1].Pause()
-	w.says(w.refused("unavailable", open+" --timeout 10s").Message, "run the same command again") // It sends nothing for the first 5 s.
+	w.says(w.refused("unavailable", open+" --timeout 5s").Message, "run the same command again")
 	w.Nodes[0].Resume()
 	w.Nodes[1].Resume()
 

@@ -88,18 +88,20 @@ func (s *session) wereEnough(orders steward.Orders, keys ...ed25519.PrivateKey) 
 }
 
 // now asks for the ledger's time, which needs no key. Only a file can be drafted without it.
-func (s *session) now() (time.Time, error) {
+// patience bounds the wait for silent nodes, once f+1 others have answered.
+func (s *session) now(patience time.Duration) (time.Time, error) {
+	defer s.progressed()
 	if s.flags.draft != "" {
 		now, _ := steward.Now(s.ctx, s.Client, time.Now())
 		return now, nil
 	}
-	outcome, err := s.Recent(s.ctx)
+	outcome, err := s.RecentWithin(s.ctx, patience)
 	return outcome.Time.Std(), err
 }
 
 // draft makes an unsigned order for each action.
 func (s *session) draft(actions ...protocol.Action) (orders steward.Orders, err error) {
-	now, err := s.now()
+	now, err := s.now(time.Duration(s.flags.timeout) / 2) // or else a short timeout would always end before the order was sent
 	if err != nil {
 		return nil, err
 	} else if s.Newest().Height == 0 {
@@ -147,7 +149,7 @@ func (s *session) passOn(orders steward.Orders) (cli.Result, error) {
 
 // named is order for an action that moves money, and so happens once under its reference.
 func (s *session) named(action protocol.Action) (cli.Result, error) {
-	now, err := s.now()
+	now, err := s.now(defaultTimeout) // as long as for a read, since the month may name the action
 	if err == nil {
 		err = steward.Name(&action, now)
 	}
