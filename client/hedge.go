@@ -126,15 +126,15 @@ func askAmong[T any](ctx context.Context, c *Client, q question[T], nodes *proto
 	}
 	for began, troubled := time.Now(), time.After(troubleAfter); ctx.Err() == nil; {
 		h.launch(calls)
-		h.step(ctx, troubled)
-		if r, ok := h.poll.verdict(h.makesDo || h.poll.exhausted()); ok && (r.err == nil && q.proven || current()) {
+		stillCurrent := h.step(ctx, troubled, current)
+		if r, ok := h.poll.verdict(h.makesDo || h.poll.exhausted()); ok && (r.err == nil && q.proven || stillCurrent) {
 			h.drop(func(*call) bool { return true })
 			if r.err == nil && q.proven {
 				c.keepTo(nodes.Nodes[r.node])
 			}
 			return r.answer, r.err
 		}
-		if !current() {
+		if !stillCurrent {
 			return answer, errNewCommittee
 		}
 		if trouble := h.trouble(); trouble == Unreachable || trouble != "" && time.Since(began) >= troubleAfter {
@@ -144,13 +144,17 @@ func askAmong[T any](ctx context.Context, c *Client, q question[T], nodes *proto
 	return answer, h.poll.undecided(ctx.Err())
 }
 
-// step waits for one thing to happen, and acts on it.
-func (h *hedge[T]) step(ctx context.Context, troubled <-chan time.Time) {
+// step waits for one thing to happen, acts on it, and reports whether the nodes are still current.
+func (h *hedge[T]) step(ctx context.Context, troubled <-chan time.Time, current func() bool) bool {
 	select {
 	case <-ctx.Done():
 	case <-troubled:
 	case c := <-h.connected:
+		if !current() {
+			return false
+		}
 		h.send(c)
+		return true // any handover learnt since may be part of this call's own answer, which is on its way
 	case r := <-h.replies:
 		h.hear(r)
 	case <-h.slowToConnect:
@@ -162,6 +166,7 @@ func (h *hedge[T]) step(ctx context.Context, troubled <-chan time.Time) {
 	case <-h.rested:
 		h.wake()
 	}
+	return current()
 }
 
 // sent counts the open calls that carry the question.

@@ -100,18 +100,13 @@ func TestLong_TheWalletHasWordsForAWrongClockAndForLostRecords(t *testing.T) {
 	require.Equal(t, 1, strings.Count(ada.Text(), "Do not erase the wallet"))
 	ada.Inspect("stranded")
 
-	doubts := map[protocol.Code]string{
+	for reason, words := range map[protocol.Code]string{
 		protocol.RolledBackGrant: "Do not ask them to pay again",
 		device.RestoredCopy:      "may have been counted already",
-	}
-	var payments []any
-	for reason := range doubts {
-		payments = append(payments, map[string]any{
+	} {
+		ada.suppose(map[string]any{"payments": []any{map[string]any{
 			"id": reason, "kind": "spend", "incoming": true, "other": "10000216", "amount": 5_00, "time": time.Now().UnixMilli(), "status": "pending", "reason": reason,
-		})
-	}
-	ada.suppose(map[string]any{"payments": payments}) // all at once, since the screen of a payment that vanishes leaves for the history
-	for reason, words := range doubts {
+		}}})
 		ada.Eval(`(id) => { location.hash = "payment/" + id }`, reason)
 		ada.See(words)
 		ada.Inspect(string(reason))
