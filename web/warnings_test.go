@@ -113,6 +113,21 @@ func TestLong_TheWalletHasWordsForAWrongClockAndForLostRecords(t *testing.T) {
 	}
 }
 
+func TestLong_AFailedSearchForAPaymentDoesNotTurnBackAMemberWhoHasMovedOn(t *testing.T) {
+	ada := readyMember(t, up(t), "Ada Thorne", 400_00)
+	// A browser changes the address at once, and tells the page a moment later. Here the search fails in that moment.
+	require.Equal(t, "#settings", ada.Eval(`async () => {
+		const [{ go }, { call }] = await Promise.all([import("/wallet/shell.js"), import("/common/core.js")]);
+		go("payment/none");
+		history.replaceState(null, "", "#settings");
+		for (let i = 0; i < 3; i++) await call("payment", { id: "none" }).catch(() => {});
+		dispatchEvent(new HashChangeEvent("hashchange"));
+		return location.hash;
+	}`))
+	ada.Eval(`() => { location.hash = "payment/none" }`)
+	ada.See("No payments yet.")
+}
+
 // Only the scanned texts are real. The tests of the device and the client bring about the other states.
 func TestTheWalletAsksForAnUpdateInEachLanguage(t *testing.T) {
 	c := up(t)

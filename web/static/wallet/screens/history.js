@@ -69,7 +69,9 @@ function rows({ payments, more }, showMore) {
 export const aboutPayment = (screen, lookUp = false) => (id, signal) => {
   const known = () => state.payments.find((p) => p.id === id);
   if (known() && !lookUp && !(known().incoming && known().status === "refused")) return screen(known(), signal, known);
-  call("payment", { id }).then((p) => signal.aborted || present(screen, p), () => signal.aborted || go("history"));
+  // The address changes a moment before the signal aborts, and the member may be on the way to another screen.
+  const left = () => signal.aborted || location.hash.split("/").slice(1).join("/") !== id;
+  call("payment", { id }).then((p) => signal.aborted || present(screen, p), () => left() || go("history"));
   return { title: t.tabs.history };
 };
 
