@@ -2,12 +2,14 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -34,10 +36,24 @@ const (
 // was submitted, as one lying node could. They know nothing of how a command keeps or repeats its orders.
 type frontedWorld struct {
 	*world
-	mu        sync.Mutex
+	mu       sync.Mutex
+	spell    *spell
+	statuses [][]byte // see lag
+}
+
+// A spell lasts until the trouble changes. A connection stays in the spell in which it
+// was made, because a front may read a command's last request after the command has ended.
+type spell struct {
 	trouble   frontTrouble
-	submitted [][]byte // the requests since the trouble last changed
-	statuses  [][]byte // see lag
+	submitted [][]byte
+}
+
+type spellKey struct{}
+
+func (w *frontedWorld) inSpell(ctx context.Context, _ net.Conn) context.Context {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return context.WithValue(ctx, spellKey{}, w.spell)
 }
 
 type frontTrouble int
@@ -61,7 +77,7 @@ func newFrontedWorld(t *testing.T) *frontedWorld {
 		charter.Sign(keys["ada"])
 	}}))
 	t.Cleanup(committee.Close)
-	w := &frontedWorld{world: &world{T: t, Committee: committee, work: t.TempDir()}}
+	w := &frontedWorld{world: &world{T: t, Committee: committee, work: t.TempDir()}, spell: new(spell)}
 	keys["cy"] = committee.Steward
 	for name, key := range keys {
 		w.check(keyfile.Write(w.path(name+".key"), keyfile.Steward, key))
@@ -70,9 +86,9 @@ func newFrontedWorld(t *testing.T) *frontedWorld {
 		listener := fixture.Must(tls.Listen("tcp", node.Config.Listen.API, fixture.Must(pin.Server(node.Key))))
 		node.Config.Listen.API = local.ListenAddresses(committee.Port, i+10).API
 		w.check(node.SaveConfig())
-		front := &http.Server{ErrorLog: log.New(io.Discard, "", 0), Handler: http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		front := &http.Server{ErrorLog: log.New(io.Discard, "", 0), ConnContext: w.inSpell, Handler: http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 			body, _ := io.ReadAll(r.Body)
-			out.Write(w.serve(i, body))
+			out.Write(w.serve(r.Context().Value(spellKey{}).(*spell), i, body))
 		})}
 		go front.Serve(listener)
 		t.Cleanup(func() { front.Close() })
@@ -81,12 +97,12 @@ func newFrontedWorld(t *testing.T) *frontedWorld {
 	return w
 }
 
-func (w *frontedWorld) serve(node int, body []byte) []byte {
+func (w *frontedWorld) serve(s *spell, node int, body []byte) []byte {
 	request, _ := wire.DecodeRequest(body)
 	w.mu.Lock()
 	trouble, statuses := noTrouble, w.statuses
 	if request.Method == wire.Submit {
-		trouble, w.submitted = w.trouble, append(w.submitted, body)
+		trouble, s.submitted = s.trouble, append(s.submitted, body)
 	}
 	w.mu.Unlock()
 	switch {
@@ -131,7 +147,7 @@ func (w *frontedWorld) during(trouble frontTrouble, do func()) (submitted [][]by
 	set := func(trouble frontTrouble) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		submitted, w.trouble, w.submitted = w.submitted, trouble, nil
+		submitted, w.spell = w.spell.submitted, &spell{trouble: trouble}
 	}
 	set(trouble)
 	do()

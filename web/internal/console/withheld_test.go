@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -21,6 +22,10 @@ import (
 // Ben's approval gets no answer. The same two stewards, in the same browsers, then close the account and see that done.
 // The one node that kept the approval must not be able to undo it.
 func TestAWithheldApprovalDoesNotUndoTheConsolesNextOrder(t *testing.T) {
+	synctest.Test(t, withholdAnApproval) // so that its two seconds are enough to send it, however busy the machine is
+}
+
+func withholdAnApproval(t *testing.T) {
 	committee := ledgertest.New(t)
 	shop, _ := committee.Open(100_00)
 	var mu sync.Mutex
