@@ -17,7 +17,6 @@ func TestLong_EachBrowserJoinsAndThenPaysAfterItIsKilledWithNoSignal(t *testing.
 	c := up(t)
 	for name, engine := range browsertest.Engines {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			key := c.OpenAccount("Ada Thorne", 400_00)
 			till := c.AddDevice(c.OpenAccount("Ferry", 10_00).Account, "", 1_00)
 			phone := browsertest.NewPhone(t, engine)

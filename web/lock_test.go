@@ -147,7 +147,6 @@ func TestLong_EachBrowserPurgesTheKeyAndOpensWithThePassphrase(t *testing.T) {
 	const call = `async (method, args) => (await import("/common/core.js")).call(method, args).then(() => true)`
 	for name, engine := range browsertest.Engines {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			phone, secret := browsertest.NewPhone(t, engine), map[string]string{"passphrase": "five words of my own"}
 			phone.Open(c.Origin + "/#restore/" + c.OpenAccount("Ada Thorne", 400_00).Text())
 			phone.Until("the form that joins", submitForm)

@@ -27,6 +27,7 @@ import (
 )
 
 // turns keeps a large machine from running a committee and its browsers for every test at once.
+// A test that has a turn must have no parallel subtests: they would queue behind the tests that wait for its turn.
 var turns = make(chan struct{}, max(4, runtime.GOMAXPROCS(0)/5))
 
 // A Committee is a running `tallyline-node up`, with its steward.
