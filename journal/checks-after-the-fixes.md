@@ -10,8 +10,9 @@
 | a9df3ce | 20,000 stories | Stopped for the same reason, with no result. |
 | 15c3c7a | `.ci/run` | **Failed**, at a load of over 400: see below. |
 | 0a10139 | `.ci/run` | **Failed** in two long tests: see below. |
-| d618cad | `.ci/run` | **Failed** in `TestLong_TheWalletHasWordsForAWrongClockAndForLostRecords`. By our reading the test raced with itself: it took away the payment on the screen, whose page then left for the history. It now supposes both payments at once, and demands the same words. No second reader has checked that. `TestLong_StalledUploadsKeepNoSyncOut` failed too: see [bug 242](bugs/242-stalled-uploads-close-a-slow-sync.md). |
-| the fix of 242 | `.ci/run` | **Failed** in `TestOpeningThatTimesOutIsFinishedByRepeatingIt`. Since the fix of 404 a command waits 5 s for a quorum before it drafts, and the test gave it just 5 s, so the two timers raced. Both outcomes are right, but the test is about an order that was sent. Its command now has 10 s, with the same demands. No second reader has checked that. |
+| d618cad | `.ci/run` | **Failed** in `TestLong_TheWalletHasWordsForAWrongClockAndForLostRecords`. By our reading the test raced with itself: it took away the payment on the screen, whose page then left for the history. It was made to suppose both payments at once, and demand the same words. A second reader rejected that: the race was the wallet's. See [bug 643](bugs/643-the-wallet-turned-back-to-the-history.md); the test is restored. `TestLong_StalledUploadsKeepNoSyncOut` failed too: see [bug 242](bugs/242-stalled-uploads-close-a-slow-sync.md). |
+| the fix of 242 | `.ci/run` | **Failed** in `TestOpeningThatTimesOutIsFinishedByRepeatingIt`. Since the fix of 404 a command waits 5 s for a quorum before it drafts, and the test gave it just 5 s, so the two timers raced. Both outcomes are right, but the test is about an order that was sent. Its command was given 10 s. A second reader rejected that, since it changed a fault test's timing and the command was at fault. See [bug 641](bugs/641-a-short-timeout-sent-no-order.md); the test is restored. |
+| 30f4fbb | `.ci/run` | **Failed** in `TestLong_ATillKeepsOnlyTheNewestHandInsOfPaidReceipts`: see [bug 640](bugs/640-every-receipt-handed-in-by-itself.md). |
 
 The fixes of bugs 180, 183, 386 and 395 came after a9df3ce. Not run since the fixes: the fuzzers beyond their saved inputs, most of the simulation's planted bugs, and [the whole burst under faults](bugs/606-the-burst-under-faults.md).
 
@@ -26,4 +27,4 @@ No engine had stopped, and none was more than a block behind. With the machine q
 `TestLong_OneStewardCannotStallABlock` allows a block 2 s, and under the race detector needs about 1.4 s at best, as it did before the fixes.
 `.ci/run` now runs both by themselves, still under the detector, with their limits and loads unchanged. That changes how they run and does not make the system faster, and no second reader has checked it.
 
-**`TestAChangeOfCommitteeWaitsForTheNewNodesToCatchUpAndToConfirm` failed once**, early in this work and on a busy machine: the new committee had confirmed a block sooner than the test expects. It did not fail in 300 more runs of that build, nor in 300 of 13a9591.
+**`TestAChangeOfCommitteeWaitsForTheNewNodesToCatchUpAndToConfirm` failed once**, early in this work and on a busy machine: the new committee had confirmed a block sooner than the test expects. It did not fail in 300 more runs of that build, nor in 300 of 13a9591. A race that fits it has since been found and fixed: [bug 642](bugs/642-a-command-sent-again-after-its-handover.md).
