@@ -137,6 +137,12 @@ func (c *Client) witness(t protocol.Certificate) protocol.Certificate {
 // Newest returns the highest certified outcome that the client has seen, which is zero at first.
 func (c *Client) Newest() protocol.Outcome { return c.Certificate().Outcome }
 
+// Point returns the place of that outcome's block, for an order to name.
+func (c *Client) Point() protocol.Point {
+	newest := c.Newest() // first, so that the roster knows its epoch
+	return c.Roster().PointOf(newest)
+}
+
 // Certificate returns that outcome's certificate. The caller must not change it.
 func (c *Client) Certificate() protocol.Certificate { return c.witness(protocol.Certificate{}) }
 

@@ -107,7 +107,7 @@ func TestAnInvitationThatAStewardTookFirstIsVoidThoughTheMembersKeysWerePutIn(t 
 	order := func(a protocol.Action, key ed25519.PrivateKey) protocol.Result {
 		a.Account = invitation.Account
 		o := protocol.NewOrder(a, protocol.TimeOf(n.Now().Add(time.Hour)))
-		o.Seen = n.Latest().Outcome.Point()
+		o.Seen = n.Roster().PointOf(n.Latest().Outcome)
 		o.Sign(n.Founding.Ledger, key)
 		result := n.Confirm(protocol.Command{Order: o}.Encode(n.Founding.Ledger)).Result
 		if result.Code != protocol.OK {

@@ -86,7 +86,7 @@ func (c *Client) Order(ctx context.Context, action protocol.Action, keys ...ed25
 	}
 	for drafts := 1; ; drafts, now = drafts+1, c.Newest() {
 		order := protocol.NewOrder(action, now.Time.Add(OrderLife))
-		order.Seen = now.Point()
+		order.Seen = c.Roster().PointOf(now)
 		for _, key := range keys {
 			order.Sign(c.Roster().Ledger, key)
 		}

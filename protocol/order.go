@@ -40,6 +40,8 @@ type Point struct {
 	Epoch  uint32 `json:"epoch"`
 	Height uint64 `json:"height"`
 	Time   Time   `json:"time"`
+	// EpochID is the start of the epoch's id, since an epoch's number comes again if its handover is lost. It is zero in epoch 0.
+	EpochID ShortHash `json:"epoch_id,omitzero"`
 }
 
 // After reports whether p is the later, by its place or by its time.
@@ -47,8 +49,19 @@ func (p Point) After(q Point) bool {
 	return p.Epoch > q.Epoch || p.Epoch == q.Epoch && p.Height > q.Height || p.Time > q.Time
 }
 
-// Point returns the place of the outcome's block.
-func (o Outcome) Point() Point { return Point{o.Epoch, o.Height, o.Time} }
+// PointOf returns the place of a block whose epoch the roster knows.
+func (r *Roster) PointOf(o Outcome) Point {
+	p := Point{Epoch: o.Epoch, Height: o.Height, Time: o.Time}
+	if o.Epoch > 0 {
+		p.EpochID = r.EpochID(o.Epoch).ShortHash()
+	}
+	return p
+}
+
+// Disowns reports whether a point is in another history: the roster knows its epoch, by another id.
+func (r *Roster) Disowns(p Point) bool {
+	return p.Epoch > 0 && p.Epoch <= r.Epoch() && p.EpochID != r.EpochID(p.Epoch).ShortHash()
+}
 
 // An Endorsement is a signature with the key that made it.
 type Endorsement struct {
@@ -132,6 +145,9 @@ func (o *Order) walkSigned(c *codec.Codec) {
 	codec.Number(c, &o.Seen.Epoch)
 	codec.Number(c, &o.Seen.Height)
 	codec.Number(c, &o.Seen.Time)
+	if o.Seen.Epoch > 0 {
+		c.Fixed(o.Seen.EpochID[:])
+	}
 	codec.Number(c, &o.Expires)
 	o.Action.walk(c)
 }

@@ -95,7 +95,7 @@ func (j *importJob) draftAgain() error {
 	if err := os.Remove(j.file.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	j.plan.Seen, j.plan.Redrafted = j.Newest().Point(), true
+	j.plan.Seen, j.plan.Redrafted = j.Point(), true
 	text, err := json.Marshal(j.plan)
 	if err != nil {
 		return err
@@ -246,7 +246,7 @@ func (j *importJob) loadPlan(source protocol.Hash, now protocol.Time) (plan impo
 	path, ledger := filepath.Join(j.dir, planName), j.Roster().Ledger
 	text, err := keyfile.Load(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		plan = importPlan{Ledger: ledger, Source: source, Seen: j.Newest().Point(), Expires: now.Add(protocol.PeriodOf(steward.ImportLife))}
+		plan = importPlan{Ledger: ledger, Source: source, Seen: j.Point(), Expires: now.Add(protocol.PeriodOf(steward.ImportLife))}
 		rand.Read(plan.Secret[:])
 		if text, err = json.Marshal(plan); err != nil {
 			return plan, err

@@ -50,13 +50,15 @@ type orderSummary struct {
 	Expires protocol.Time  `json:"expires"`
 	Seen    protocol.Point `json:"seen"`
 	steward.Signatures
-	orders steward.Orders
+	orders   steward.Orders
+	disowned bool
 }
 
 func (f *orderFile) summary() orderSummary {
 	s := orderSummary{File: f.path, Seen: f.orders.Seen(), Expires: f.orders.Expires(), Signatures: f.orders.Signatures(f.roster), orders: f.orders}
 	for _, order := range f.orders {
 		s.Actions = append(s.Actions, f.roster.Describe(order.Action).String())
+		s.disowned = s.disowned || f.roster.Disowns(order.Seen)
 	}
 	return s
 }
@@ -94,7 +96,14 @@ func (s orderSummary) Text(w io.Writer) {
 		printRows(w, order.Action, nil)
 	}
 	if s.orders[0].Action.Kind != protocol.Recover {
-		fmt.Fprintf(w, "It is void if the same is decided, or the stewards change, after %s (block %d of epoch %d).\n", when(s.Seen.Time.Std()), s.Seen.Height, s.Seen.Epoch)
+		epoch := fmt.Sprint(s.Seen.Epoch)
+		if s.Seen.Epoch > 0 {
+			epoch += ", whose id begins " + s.Seen.EpochID.String()
+		}
+		fmt.Fprintf(w, "It is void if the same is decided, or the stewards change, after %s (block %d of epoch %s).\n", when(s.Seen.Time.Std()), s.Seen.Height, epoch)
+		if s.disowned {
+			fmt.Fprintln(w, "WARNING: this machine knows that epoch by another id. If the order's epoch was lost, it is void, and its account numbers may now be other members'.")
+		}
 		if time.Until(s.Seen.Time.Std()) > time.Minute {
 			fmt.Fprintln(w, "WARNING: by this machine's clock that time has not come, so the order could undo others that are given until then.")
 		}

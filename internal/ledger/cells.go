@@ -91,7 +91,7 @@ func (m *mark) walk(c *codec.Codec) {
 
 // Point is the last block applied, in the epoch of the next one.
 func (s *state) Point() protocol.Point {
-	return protocol.Point{Epoch: s.epoch, Height: s.height, Time: s.now}
+	return protocol.Point{Epoch: s.epoch, Height: s.height, Time: s.now, EpochID: s.epochIDs[s.epoch]}
 }
 
 func (l *Ledger) indexMarks() {
@@ -116,7 +116,7 @@ func (l *Ledger) mark(c cell) *mark {
 		l.markIndex[c] = i
 	}
 	m := l.marks.edit(i)
-	m.at = l.Point()
+	m.at = protocol.Point{Epoch: l.epoch, Height: l.height, Time: l.now}
 	return m
 }
 
@@ -192,10 +192,19 @@ func (l *Ledger) isAhead(o *protocol.Order) bool {
 	return o.Seen.Epoch > l.epoch || o.Seen.Height >= l.height || o.Seen.Time > l.now
 }
 
+// isForeign reports whether an order names an epoch that is not of this history, as one is whose handover was lost.
+func (l *Ledger) isForeign(o *protocol.Order) bool {
+	return o.Seen.Epoch > l.epoch || o.Seen.EpochID != l.epochIDs[o.Seen.Epoch]
+}
+
 func (l *Ledger) isSuperseded(o *protocol.Order, by Signer) bool {
 	// After an accepted loss, nobody knows what was decided or refused, and an account's number may be another member's.
+	// An order from before it names either an earlier epoch, or one that was lost.
+	if l.isForeign(o) {
+		return true
+	}
 	cells := append(restsOn(&o.Action, by), lossSetting.of())
-	if o.Seen.Time > l.markOf(lossSetting.of()).at.Time { // Lost blocks may have reached the new epoch too, but not this time.
+	if o.Seen.Time > l.markOf(lossSetting.of()).at.Time { // If the same recovery was made twice, lost blocks had this very epoch, but not this time.
 		cells = append(cells, resumedSetting.of())
 	}
 	if o.Expires > o.Seen.Time.Add(protocol.MaxOrderLife) {

@@ -340,38 +340,51 @@ func TestTheVerdictOnAPostdatedProposalCrossesTheWire(t *testing.T) {
 	equal(t, f.Result.Code, p.Malformed)
 }
 
+func acceptLoss() []byte {
+	return coop.Order(p.Action{Kind: p.Recover, Committee: fixture.Committee(1, 4), Archives: []int{0, 1, 2}}, 0)
+}
+
 // The lost blocks had a handover, so the order names the very epoch that the accepted loss begins. A recovery's block has
 // the time of the last block that was kept.
 func TestAnOrderFromALostEpochDoesNotTakeAnotherMembersAccount(t *testing.T) {
-	orderFromALostEpoch(t, 0)
+	again := acceptLoss()
+	orderFromALostEpoch(t, 0, acceptLoss(), again)
+	orderFromALostEpoch(t, 0, again, again) // Then even the epoch's id is the same.
 }
 
 func TestAnOrderFromALostEpochIsVoidIfTheTimeCreepsBeforeItLeaps(t *testing.T) {
-	orderFromALostEpoch(t, 86)
+	again := acceptLoss()
+	orderFromALostEpoch(t, 86, acceptLoss(), again)
+	orderFromALostEpoch(t, 86, again, again)
 }
 
 // Liars can bring the time up to date in several long steps.
 func TestAnOrderFromALostEpochIsVoidEvenIfTheTimeIsHeldBack(t *testing.T) {
-	if knownbug.Shown(t, 181, "the lost order took another member's account") {
-		return
-	}
-	orderFromALostEpoch(t, day/24)
+	change := coop.Order(p.Action{Kind: p.ChangeCommittee, Committee: fixture.Committee(1, 4)}, fixture.Founded.Add(day))
+	orderFromALostEpoch(t, day/24, change, acceptLoss())
+	orderFromALostEpoch(t, day/24, acceptLoss(), acceptLoss())
 }
 
-func orderFromALostEpoch(t *testing.T, firstStep p.Period) {
+func orderFromALostEpoch(t *testing.T, firstStep p.Period, lostHandover, recovery []byte) {
 	w := newWorld(t)
 	w.open(1000, 0)
-	const number = 2 // which was Ada's, in a block that is lost
-	lost := p.Point{Epoch: 1, Height: w.Height() + 2, Time: w.now.Add(firstStep) + 1000}
-	adas := coop.OrderAfter(lost, p.Action{Kind: p.ReplaceRecovery, Account: number, Key: fixture.Public("ada's sheet")}, w.now.Add(7*day))
-	w.apply(coop.Order(p.Action{Kind: p.Recover, Committee: fixture.Committee(1, 4), Archives: []int{0, 1, 2}}, 0))
+	rollBack, kept := w.snapshot(), w.now
+	equal(t, w.apply(lostHandover).Code, p.OK)
+	w.now = w.now.Add(firstStep) + 1000
+	ada := w.open(1000, 0)
+	adas := w.held(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: fixture.Public("ada's sheet")})
+	equal(t, w.apply(adas).Code, p.OK)
+	rollBack()
+
+	w.now = kept
+	equal(t, w.apply(recovery).Code, p.OK)
 	offline := coop.OrderAfter(w.Point(), p.Action{Kind: p.SetLimit, Account: 1}, w.now.Add(7*day))
 	w.now = w.now.Add(firstStep)
 	w.apply()
 	w.now = w.now.Add(day)
 	w.apply()
 	bo := w.open(1000, 0)
-	equal(t, bo.id, number)
+	equal(t, bo.id, ada.id)
 	w.restart()
 	if w.apply(adas); w.view(bo.id).Recovery != p.PublicKeyOf(bo.recovery) {
 		t.Fatal("the lost order took another member's account")
@@ -381,9 +394,6 @@ func orderFromALostEpoch(t *testing.T, firstStep p.Period) {
 
 // The lost handover was itself a recovery, so it had the height and the time of the one that takes its place.
 func TestAnOrderFromALostRecoveryDoesNotTakeAnotherMembersAccount(t *testing.T) {
-	if knownbug.Shown(t, 182, "the lost order took another member's account") {
-		return
-	}
 	recovered := func(archives []int, outage p.Period) (w *world, handover p.Point, newcomer *household) {
 		w = newWorld(t)
 		w.open(1000, 0)
@@ -402,4 +412,43 @@ func TestAnOrderFromALostRecoveryDoesNotTakeAnotherMembersAccount(t *testing.T) 
 	if w.apply(adas); w.view(bo.id).Recovery == sheet {
 		t.Fatal("the lost order took another member's account")
 	}
+}
+
+func TestTwoRecoveriesFromOneBlockDifferThoughTheyAskTheSame(t *testing.T) {
+	draftFromALostRecovery(t, acceptLoss(), acceptLoss())
+}
+
+func TestADraftFromALostRecoveryIsVoidIfThatVeryRecoveryIsMadeAgain(t *testing.T) {
+	if knownbug.Shown(t, 343, "the lost order took another member's account") {
+		return
+	}
+	again := acceptLoss()
+	draftFromALostRecovery(t, again, again)
+}
+
+func draftFromALostRecovery(t *testing.T, first, second []byte) {
+	w := newWorld(t)
+	w.open(1000, 0)
+	rollBack, kept := w.snapshot(), w.now
+	recoverAndOpen := func(order []byte, outage p.Period) (handover p.Point, newcomer *household) {
+		w.now = kept
+		equal(t, w.apply(order).Code, p.OK)
+		handover = w.Point()
+		w.now = w.now.Add(outage)
+		return handover, w.open(1000, 0)
+	}
+	handover, ada := recoverAndOpen(first, day)
+	replace := p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: fixture.Public("ada's sheet")}
+	adas := coop.OrderAfter(handover, replace, w.now.Add(7*day)) // with no network
+	equal(t, w.apply(adas).Code, p.OK)
+	rollBack()
+
+	handover, bo := recoverAndOpen(second, 2*day)
+	equal(t, bo.id, ada.id)
+	if w.apply(adas); w.view(bo.id).Recovery == replace.Key {
+		t.Fatal("the lost order took another member's account")
+	}
+	equal(t, w.apply(adas).Code, p.Superseded)
+	replace.Account = w.open(1000, 0).id // Ada joins again, and the stewards give their order again.
+	equal(t, w.apply(coop.OrderAfter(handover, replace, w.now.Add(7*day))).Code, p.OK)
 }

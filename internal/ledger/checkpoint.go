@@ -66,6 +66,7 @@ func (s *state) walk(st *stream) {
 	for i := range s.bylaws {
 		c.Fail(s.bylaws[i].Supported())
 	}
+	walkList(st, &s.epochIDs, func(id *protocol.ShortHash, c *codec.Codec) { c.Fixed(id[:]) })
 	walkTable(st, &s.accounts, (*account).walk)
 	walkTable(st, &s.balances, func(a *protocol.Amount, c *codec.Codec) { codec.Signed(c, a) })
 	walkTable(st, &s.accountNames, walkText)
@@ -150,7 +151,8 @@ func (o *doneOrder) walk(c *codec.Codec) {
 
 // linksHold reports whether every index in a restored state can be followed.
 func (s *state) linksHold() bool {
-	ok := len(s.bylaws) == int(s.epoch)+1 && s.accounts.len > 0 && s.balances.len == s.accounts.len && s.accountNames.len == s.accounts.len &&
+	ok := len(s.bylaws) == int(s.epoch)+1 && len(s.epochIDs) == len(s.bylaws) &&
+		s.accounts.len > 0 && s.balances.len == s.accounts.len && s.accountNames.len == s.accounts.len &&
 		s.devices.len > 0 && s.deviceNames.len == s.devices.len
 	for id := range s.accounts.len {
 		ok = ok && s.accounts.at(id).newest < s.devices.len

@@ -38,6 +38,7 @@ func restoreState(l *Ledger) (*Ledger, error) {
 func TestACheckpointKeepsTheLedgersTotals(t *testing.T) {
 	l := smallState()
 	l.bylaws = append(l.bylaws, protocol.Bylaws{Rules: 1, Threshold: 3})
+	l.epochIDs = append(l.epochIDs, protocol.ShortHash{21})
 	clerk := protocol.Clerk{Name: "Kit", Key: protocol.PublicKey{15}, Limit: 16, Accounts: 17}
 	inbox := []*note{{protocol.Note{
 		Number: 1, ID: protocol.Hash{7}, Batch: protocol.ShortHash{2}, By: protocol.PublicKey{3}, Order: bytes.Repeat([]byte("order"), streamBuffer),
@@ -46,7 +47,7 @@ func TestACheckpointKeepsTheLedgersTotals(t *testing.T) {
 	}, 8}}
 	l.totals, l.outcome, l.limits, l.sweepAt = totals{4, 1, 2, 3, 7, 9, levy{protocol.Levy{Monthly: 10, Share: 11}, 12, 13, true}, trade{18, 19, 20}, inbox, 14, clerk}, protocol.Hash{5}, 6, 8
 	r := fixture.Must(restoreState(l))
-	require.Equal(t, []any{l.totals, l.bylaws, l.outcome, l.limits, l.sweepAt}, []any{r.totals, r.bylaws, r.outcome, r.limits, r.sweepAt})
+	require.Equal(t, []any{l.totals, l.bylaws, l.epochIDs, l.outcome, l.limits, l.sweepAt}, []any{r.totals, r.bylaws, r.epochIDs, r.outcome, r.limits, r.sweepAt})
 }
 
 func TestACheckpointThatBreaksTheInvariantOrPointsNowhereIsRefused(t *testing.T) {

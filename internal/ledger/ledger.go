@@ -43,7 +43,7 @@ type Ledger struct {
 // New returns the ledger before its first block: no account but the reserve.
 func New(charter *protocol.Charter) *Ledger {
 	id := charter.ID()
-	s := state{id: id, outcome: id, bylaws: []protocol.Bylaws{charter.Bylaws}}
+	s := state{id: id, outcome: id, bylaws: []protocol.Bylaws{charter.Bylaws}, epochIDs: []protocol.ShortHash{{}}}
 	s.addAccount(account{}, "Reserve")
 	s.addDevice(device{}, "")    // device 0 stands for none
 	s.recent.add(recentSpends{}) // and so do these rows
@@ -255,6 +255,7 @@ func (l *Ledger) finish(idle protocol.Hash) *Applied {
 			l.mark(stewardsSetting.of())
 		}
 		l.epoch, l.bylaws = l.epoch+1, append(slices.Clip(l.bylaws), a.Committee.Bylaws)
+		l.epochIDs = append(slices.Clip(l.epochIDs), l.outcome.ShortHash())
 		if a.lossAccepted { // in the new epoch, which is after every block that was lost
 			l.mark(lossSetting.of())
 		}

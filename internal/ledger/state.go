@@ -10,8 +10,9 @@ import (
 // state is all that a checkpoint holds. Accounts and devices have no pointers,
 // so the garbage collector never walks the million of them.
 type state struct {
-	id     protocol.Hash
-	bylaws []protocol.Bylaws // of each epoch so far
+	id       protocol.Hash
+	bylaws   []protocol.Bylaws    // of each epoch so far
+	epochIDs []protocol.ShortHash // likewise, as a protocol.Point has them
 
 	totals
 	outcome protocol.Hash

@@ -23,7 +23,7 @@ func TestLong_OneStewardCannotKeepTheOthersFromLearningAnOrdersResult(t *testing
 	ben, eve := c.twoOfThree()
 	ledger, now := c.Roster.Ledger, fixture.Must(c.client.Recent(c.ctx)).Time
 	order := p.NewOrder(p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "Mill"}}}, now.Add(client.OrderLife))
-	order.Seen = fixture.Must(c.client.Recent(c.ctx)).Point()
+	order.Seen = c.Roster.PointOf(fixture.Must(c.client.Recent(c.ctx)))
 	order.Sign(ledger, c.Steward)
 	order.Sign(ledger, ben)
 	first := fixture.Must(c.client.SubmitOrder(c.ctx, order))
@@ -48,7 +48,7 @@ func TestLong_ReplayingOneOfTheStewardsOrdersDoesNotHideTheResultOfAnother(t *te
 	c.enrol()
 	give := func(openings ...p.Opening) []byte {
 		order := p.NewOrder(p.Action{Kind: p.OpenAccounts, Openings: openings}, fixture.Must(c.client.Recent(c.ctx)).Time.Add(client.OrderLife))
-		order.Seen = fixture.Must(c.client.Recent(c.ctx)).Point()
+		order.Seen = c.Roster.PointOf(fixture.Must(c.client.Recent(c.ctx)))
 		order.Sign(c.Roster.Ledger, c.Steward)
 		raw := p.Command{Order: order}.Encode(c.Roster.Ledger)
 		fixture.Must(c.submit(0, raw))

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 182: An order from a lost recovery stays good
 
@@ -7,6 +7,9 @@ No node lies in this. It was not tried with running nodes.
 
 **Cause.** With no network, an order names the last handover. Two recoveries from the same block have the same epoch, height and time, and the mark of [180](180-an-order-from-a-lost-epoch.md) catches only later times.
 
-**What could fix it.** As for [181](181-a-lost-epochs-order-and-a-slow-start.md), an order could name its epoch's id. That helps only if the two recoveries differ. Nothing was tried.
+**Fix.** That of [181](181-a-lost-epochs-order-and-a-slow-start.md): an order names its epoch's id. The id covers the order to recover, and each draft of that has a random nonce, so two recoveries differ even if they ask the same.
+If the very same order is carried out twice they do not, which is [343](343-the-same-recovery-made-twice.md).
 
-**Test.** `TestAnOrderFromALostRecoveryDoesNotTakeAnotherMembersAccount`, expected to fail.
+**Tests.** `TestAnOrderFromALostRecoveryDoesNotTakeAnotherMembersAccount` and `TestTwoRecoveriesFromOneBlockDifferThoughTheyAskTheSame`. Both fail without the ledger's check.
+
+**Cost.** As for 181.

@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** The mark of [180](180-an-order-from-a-lost-epoch.md) was made at the first step, however short.
 
-**Fix.** It is made again by a step of over ten minutes from within ten minutes of the loss's time. What remains is [181](181-a-lost-epochs-order-and-a-slow-start.md).
+**Fix.** It is made again by a step of over ten minutes from within ten minutes of the loss's time. Since [181](181-a-lost-epochs-order-and-a-slow-start.md), it matters only in the case of [343](343-the-same-recovery-made-twice.md).
 
 **Test.** `TestAnOrderFromALostEpochIsVoidIfTheTimeCreepsBeforeItLeaps`. With a step of a millisecond it was the test of 181, and failed.
 

@@ -31,7 +31,7 @@ type decision struct {
 func (m *Market) seen(ctx context.Context, c *client.Client) protocol.Point {
 	for floor := m.newest.Load(); ; {
 		if now, err := c.Recent(ctx); err != nil || now.Height >= floor {
-			return now.Point()
+			return c.Roster().PointOf(now)
 		}
 	}
 }

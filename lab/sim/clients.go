@@ -88,7 +88,7 @@ func (w *world) importMembers(ctx context.Context, r *rand.Rand) {
 func (w *world) afterAnyLoss() (seen protocol.Point) {
 	for _, h := range w.judge.roster.HandoversSince(0) {
 		if h.Result.LossAccepted {
-			seen = protocol.Point{Epoch: h.Outcome.Epoch + 1, Height: h.Outcome.Height, Time: h.Outcome.Time}
+			seen = w.judge.roster.PointOf(protocol.Outcome{Epoch: h.Outcome.Epoch + 1, Height: h.Outcome.Height, Time: h.Outcome.Time})
 		}
 	}
 	return seen

@@ -180,10 +180,11 @@ func (p *Proposal) judge(roster *protocol.Roster, in *protocol.Inbox) {
 	}
 }
 
-// isOutdated reports whether a handover after a block, and no later than the one that began an epoch, changed the stewards or accepted a loss.
+// isOutdated reports whether a handover after a block, and no later than the one that began an epoch, changed the stewards or accepted a loss,
+// or the block is of an epoch that was lost.
 func isOutdated(roster *protocol.Roster, since protocol.Point, epoch uint32) bool {
-	return slices.ContainsFunc(roster.HandoversSince(0), func(h protocol.Confirmation) bool {
-		return h.Outcome.Epoch < epoch && pointOf(h).After(since) &&
+	return roster.Disowns(since) || slices.ContainsFunc(roster.HandoversSince(0), func(h protocol.Confirmation) bool {
+		return h.Outcome.Epoch < epoch && pointOf(roster, h).After(since) &&
 			(h.Result.LossAccepted || !roster.CommitteeOf(h.Outcome.Epoch).SameStewards(&h.Result.Committee.Bylaws))
 	})
 }

@@ -48,9 +48,9 @@ func (orders Orders) After(c *client.Client) Orders {
 }
 
 func newestPoint(c *client.Client) protocol.Point {
-	seen := c.Newest().Point()
-	for _, handover := range c.Roster().HandoversSince(0) { // which is all that it knows with no network
-		if at := pointOf(handover); at.After(seen) {
+	seen, roster := c.Point(), c.Roster()
+	for _, handover := range roster.HandoversSince(0) { // which is all that it knows with no network
+		if at := pointOf(roster, handover); at.After(seen) {
 			seen = at
 		}
 	}
@@ -58,12 +58,12 @@ func newestPoint(c *client.Client) protocol.Point {
 }
 
 // pointOf is where a handover decides what it does. An accepted loss voids every order that names the epoch before it.
-func pointOf(handover protocol.Confirmation) protocol.Point {
-	at := handover.Outcome.Point()
+func pointOf(roster *protocol.Roster, handover protocol.Confirmation) protocol.Point {
+	at := handover.Outcome
 	if handover.Result.LossAccepted {
 		at.Epoch++
 	}
-	return at
+	return roster.PointOf(at)
 }
 
 // Afresh returns new, unsigned orders for the same actions, in place of some that were superseded.

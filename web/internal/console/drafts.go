@@ -191,7 +191,7 @@ func (s Steward) open(ctx context.Context, p *paper, members []protocol.Opening)
 		return Ref{}, err
 	}
 	p.Members = members
-	p.Orders = steward.Import{Members: members, Secret: s.secretOf(p), Seen: now.Point(), Expires: now.Time.Add(protocol.PeriodOf(steward.DraftLife)), Invite: true}.Orders()
+	p.Orders = steward.Import{Members: members, Secret: s.secretOf(p), Seen: s.client.Roster().PointOf(now), Expires: now.Time.Add(protocol.PeriodOf(steward.DraftLife)), Invite: true}.Orders()
 	return s.file(p)
 }
 
