@@ -52,7 +52,10 @@ const withdrawTimeout = 2 * time.Second
 
 func (c *Client) fetch(ctx context.Context, d *device.Device, amount protocol.Amount) (Synced, error) {
 	ask := func() (device.Offer, error) { return d.AskToPay(amount) }
-	synced, _, err := c.request(ctx, d, ask)
+	synced, standing, err := c.request(ctx, d, ask)
+	if err == nil && wasCut(d, synced, standing) {
+		synced, _, err = c.request(ctx, d, ask)
+	}
 	if err != nil || synced.Remaining >= amount || synced.Waiting == 0 {
 		return synced, err
 	}
@@ -87,12 +90,31 @@ func (c *Client) request(ctx context.Context, d *device.Device, ask func() (devi
 	}
 }
 
+// wasCut reports whether a device has just cut a grant that was above its cap, and so not renewed. Another request can then win.
+func wasCut(d *device.Device, synced Synced, standing *protocol.Standing) bool {
+	return synced.Refusal == protocol.CapReached && standing.Allowance > 0 && d.GaveUp(standing.Granted)
+}
+
 // refill asks for a grant, and calls refilled, if that is set. It then makes a second exchange if there is credit to give
 // back, on the committee's advice or because the device is lost or barred, or if the grant's date is disputed.
 func (c *Client) refill(ctx context.Context, d *device.Device, ask func() (device.Offer, error), refilled func(Synced)) (Synced, error) {
 	synced, standing, err := c.request(ctx, d, ask)
 	if err != nil {
 		return synced, err
+	}
+	if wasCut(d, synced, standing) {
+		// The sync itself is done. If signal is lost now, the device pays what its cap allows, until the grant's old expiry.
+		cut := synced
+		if cut.Refusal = protocol.OK; refilled != nil {
+			refilled(cut)
+			refilled = nil
+		}
+		if synced, standing, err = c.request(ctx, d, ask); err != nil && ctx.Err() != nil {
+			cut.Status, err = d.Status()
+			return cut, err
+		} else if err != nil {
+			return synced, err
+		}
 	}
 	report := standing.Allowance > 0 && synced.Expires.IsZero() && (synced.Stopped == protocol.Lost || synced.Refusal == protocol.Barred)
 	if standing.Keep < standing.Allowance {

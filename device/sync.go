@@ -178,7 +178,7 @@ func (d *Device) GiveBack(advice *protocol.Standing) (protocol.Amount, error) {
 // confirmation; it may be late, repeated or out of order.
 //
 // Adopt surrenders a grant that has expired and that the ledger will not renew,
-// and that of a device that is lost. It fails with RestoredCopy if the ledger
+// and that of a device that is lost. It cuts one that is above its cap. It fails with RestoredCopy if the ledger
 // has entries that this log does not.
 func (d *Device) Adopt(f *protocol.Confirmation) (Status, error) {
 	recorded := d.recorded()
@@ -242,6 +242,22 @@ func (d *Device) updateGrant(f *protocol.Confirmation, tip position) {
 	default:
 		d.takeGrant(f, tip)
 		d.Grant.Ended = d.Grant.Request != 0 && f.Outcome.Time >= s.Expires || before.Ended && before.Request == d.Grant.Request
+		if f.Result.Code == protocol.CapReached {
+			d.cutToCap(s, tip)
+		}
+	}
+}
+
+// cutToCap gives back the part of a grant for which the ledger will not renew it. The rest can still be paid.
+func (d *Device) cutToCap(s *protocol.Standing, tip position) {
+	paid := d.log.end.Used - tip.Used
+	if paid >= s.Allowance {
+		return
+	}
+	d.Released = max(d.Released, s.Request) // The ledger's grant may be one that this device never took.
+	if spare := d.Grant.left(d.log.end) - max(0, s.Keep-paid); spare > 0 {
+		d.Grant.Allowance -= spare
+		d.notify(Notice{Kind: GaveBack, Why: protocol.Code(s.Why.String()), Amount: spare})
 	}
 }
 

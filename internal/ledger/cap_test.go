@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -117,9 +116,6 @@ func TestAJumpOfTheLedgersTimeFreesOneCapAtMost(t *testing.T) {
 
 // The device takes no advice. It renews its grant, and pays long after the one from before the cap would have expired.
 func TestAGrantIsNotRenewedAboveACap(t *testing.T) {
-	if knownbug.Shown(t, 355, "capped at 2.00, it paid 10.00 at once") {
-		return
-	}
 	w, ada, d, shop := market(t)
 	equal(t, w.order(p.Action{Kind: p.CapDevice, Account: ada.id, Device: d.Device, Amount: 200}, ada.recovery).Code, p.OK)
 	for end := d.grant.Expires.Add(30 * day); w.now < end; w.wait(day) {
@@ -132,4 +128,35 @@ func TestAGrantIsNotRenewedAboveACap(t *testing.T) {
 	if paid := w.view(shop.id).Balance; paid > 200 {
 		t.Errorf("capped at 2.00, it paid %s at once", paid)
 	}
+}
+
+// It lets the grant expire, and shows a spend that must wait, as if its hold were all needed.
+func TestAWaitingSpendDoesNotRenewAGrantAboveACap(t *testing.T) {
+	w, ada, d, shop := market(t)
+	equal(t, w.order(p.Action{Kind: p.CapDevice, Account: ada.id, Device: d.Device, Amount: 200}, ada.recovery).Code, p.OK)
+	expires := d.grant.Expires
+	w.wait(60 * day)
+	d.pay(shop, 5000)
+	equal(t, d.send(d.candid(p.Basis{Allowance: 5000})), p.Ahead)
+	if d.grant.Expires > expires.Add(day) {
+		t.Fatal("it was renewed")
+	}
+}
+
+func TestAGrantAboveACapIsHonouredAndIsRenewedOnceItFits(t *testing.T) {
+	w, ada, d, shop := market(t)
+	w.wait(day)
+	equal(t, w.order(p.Action{Kind: p.CapDevice, Account: ada.id, Device: d.Device, Amount: 500}, ada.recovery).Code, p.OK)
+	d.pay(shop, 100)
+	request, granted := d.request(1000), d.grant.Granted
+	for range 2 { // A copy that another node was given gets the same answer.
+		equal(t, d.send(request), p.CapReached)
+		equal(t, [3]p.Amount{w.view(shop.id).Balance, d.grant.Allowance, d.grant.Keep}, [3]p.Amount{100, 900, 400})
+		equal(t, d.grant.Granted, granted)
+	}
+	expires := d.grant.Expires
+	d.giveBack(500)
+	equal(t, d.sync(1000), p.OK)
+	equal(t, d.grant.Allowance, 400)
+	equal(t, d.grant.Expires > expires, true)
 }

@@ -183,6 +183,8 @@ func (l *Ledger) refill(id protocol.DeviceID, request protocol.Request, last uin
 		return refusal, fresh
 	case refusal == protocol.Held && !l.renewable(d):
 		return protocol.Held, fresh
+	case d.escrow > l.capLeft(d) && request.Fetch <= d.escrow: // or a grant from before the cap could be kept alive for ever
+		return protocol.CapReached, fresh
 	case !fresh && (refusal == protocol.Held || !l.isRetry(d, request, last)):
 		return protocol.StaleRequest, false
 	case fresh && !l.meets(id, request): // a payment that cannot be made moves no credit

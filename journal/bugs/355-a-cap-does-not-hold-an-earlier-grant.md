@@ -3,13 +3,16 @@ Status: open
 # 355: A cap does not hold a grant from before it was set
 
 **How it shows.** An honest phone that carries 100.00 is capped at 20.00. Two days later, with no signal since, it pays 100.00, and that is confirmed.
-A tampered one can also keep such a grant alive: capped at 2.00, it synced daily until 30 days after its grant would have expired, and then paid all its 10.00 at once.
-[The board's page](../../docs/for-the-board.md) and `device cap` say that a cap bounds what a device pays in 24 hours. Neither phone wins more credit while it carries more than its cap.
+[The board's page](../../docs/for-the-board.md) and `device cap` say that a cap bounds what a device pays in 24 hours. The phone wins no more credit while it carries more than its cap.
+A tampered one could also keep such a grant alive. That part is fixed, as [344](344-a-grant-is-renewed-above-its-cap.md).
 
-**Cause.** The ledger holds only refills to [a cap](../caps.md). For a live grant it advises the device to give the excess back, and renews the grant whether or not it does.
+**Cause.** The grant was signed before [the cap](../caps.md) was set, and nothing can reach the phone.
 
-**What is left to try.** No fix was tried. The ledger could refuse to renew a live grant that is above its cap, as it refuses an expired one. That would end the excess within a grant's lifetime, for any payee who checks the receipt.
+**Why no fix exists,** while the other promises stand. Take two histories that differ only in whether the cap was ordered. With no signal, the phone and its payee see just the same in both.
+In the one with no cap, the phone must pay what its live grant allows, and the payee must call the receipt good. So both do that in the other too. Only the ledger can tell the two apart, and only afterwards.
+It could refuse the payment, which was shown as saved and is promised to be confirmed. It could spread it over days, which withholds the payee's money and still takes it all from the member.
+Or the reserve could pay the excess, and then any member could take the reserve's money by capping a phone and paying a friend from it.
 
-No fix can exist for the phone with no signal, while the other promises stand. It cannot know of the cap, and nor can a payee with no signal. The ledger could only refuse or delay a payment that was shown as saved, and is promised to be confirmed.
+Nor can the ledger refuse a tampered phone that hands over such spends after the grant has expired. An entry's time is the device's word, so it looks just like the honest phone that comes back late. That works once, for no more than the grant.
 
-**Tests.** `TestACapHoldsADeviceThatAlreadyHasAGrant` and `TestAGrantIsNotRenewedAboveACap`, which are expected to fail.
+**Test.** `TestACapHoldsADeviceThatAlreadyHasAGrant`, which is expected to fail.
