@@ -87,7 +87,7 @@ func (a *Admitter) Admit(ctx context.Context, raw []byte, payee *ledger.Holder) 
 	if command, err = a.Clear(ctx, command); err != nil {
 		return nil, false, err
 	}
-	if r, isNew, err = a.Pending.Add(command, arrived, from.idle()); err == nil && from.effect == ledger.Retries {
+	if r, isNew, err = a.Pending.add(command, arrived, from); err == nil && from.effect == ledger.Retries {
 		a.Pending.keep(r)
 	}
 	return r, isNew, err
@@ -130,6 +130,9 @@ func (a *Admitter) charge(command *protocol.Verified, from sender) error {
 	}
 	// Half of the places are kept for syncs whose devices may still be waiting for the answer.
 	if repeats := a.Pending.repeats.Load(); from.effect == ledger.Repeats && repeats >= maxRepeats/2 || from.idle() && repeats >= maxRepeats {
+		return ErrBusy
+	}
+	if !from.idle() && a.Pending.orders.of(from.signer) >= maxKeyWeight {
 		return ErrBusy
 	}
 	byteCost := commandByteCost

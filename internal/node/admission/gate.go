@@ -26,6 +26,9 @@ const (
 	// maxRepeats is how many commands that can change nothing may be under way. Anyone who has seen a
 	// command can replay it, so these do not count towards the load, and hold up no caller.
 	maxRepeats = 256
+	// maxKeyWeight is the weight of one key's new orders that may be under way before the next is refused. An allowance
+	// for each second cannot keep them from filling the blocks of a slow committee, and every sync would wait behind them.
+	maxKeyWeight = protocol.MaxBlockCommands / 32
 	// maxUnsigned is how many bytes of answers, all callers' together, may be kept while peers sign them.
 	maxUnsigned = 32 << 20
 	// maxStewardReads is how many queries of one steward's key may be under way. Each holds memory and a connection.

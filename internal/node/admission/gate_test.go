@@ -3,10 +3,13 @@ package admission
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/node/metrics"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -43,4 +46,36 @@ func TestAStewardHasOnlySoManyReadsUnderWay(t *testing.T) {
 	end()
 	_, err = gate.BeginStewardRead(eve)
 	require.NoError(t, err, "a read that ends gives its place back")
+}
+
+// The committee confirms nothing, and one steward sends each of seven nodes as many long orders as her allowance permits.
+func TestOneKeysOrdersLeaveHalfABlockHoweverSlowTheCommitteeIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate, coop := NewGate(), fixture.New("Test Exchange", 4)
+		admitter := &Admitter{Gate: gate, Pending: NewPending(metrics.New(), &gate.Load)}
+		send := func(by ledger.Signer) (weight int) {
+			order := protocol.NewOrder(protocol.Action{Kind: protocol.SetLimits, Limits: make([]protocol.NewLimit, 3800)}, 1)
+			command, from := fixture.Must(coop.Verifier.Verify(protocol.Command{Order: order}.Encode(coop.Ledger))), sender{signer: by, effect: ledger.Changes}
+			if admitter.charge(command, from) != nil {
+				return 0
+			}
+			_, _, err := admitter.Pending.add(command, time.Now(), from)
+			require.NoError(t, err)
+			return protocol.Weight(command.Raw)
+		}
+		eve, ben, waiting := ledger.Signer{Account: 1}, ledger.Signer{Account: 2}, 0
+		for range 20 {
+			waiting += 7 * send(eve)
+			time.Sleep(time.Second)
+		}
+		require.Less(t, waiting, protocol.MaxBlockCommands/2)
+		require.Positive(t, send(ben))
+		for range 3 {
+			require.Positive(t, send(ledger.Signer{}), "the stewards together")
+		}
+
+		admitter.Pending.Expire(time.Now().Add(time.Second), ErrNotConfirmed)
+		require.Empty(t, admitter.Pending.orders.sums)
+		require.Positive(t, send(eve))
+	})
 }

@@ -30,6 +30,7 @@ type Pending struct {
 	metrics *metrics.Metrics
 	load    *throttle.Load
 	repeats atomic.Int64 // open requests that can change nothing, which the load leaves out
+	orders  tally        // the weight of open orders that are new
 
 	mu          sync.Mutex
 	inConsensus map[protocol.ShortHash]*Request
@@ -42,7 +43,7 @@ type Pending struct {
 // NewPending counts its requests towards load.
 func NewPending(m *metrics.Metrics, load *throttle.Load) *Pending {
 	return &Pending{metrics: m, load: load, inConsensus: map[protocol.ShortHash]*Request{}, applied: map[uint64]*batch{},
-		retried: map[protocol.DeviceID]*Request{}}
+		retried: map[protocol.DeviceID]*Request{}, orders: tally{sums: map[ledger.Signer]int{}}}
 }
 
 // A batch is the requests of one block.
@@ -79,7 +80,11 @@ func (p *Pending) Verified(hash protocol.Hash) *protocol.Verified {
 }
 
 // Add returns the pending request for a command, and whether the command is new here.
-func (p *Pending) Add(command *protocol.Verified, arrived time.Time, repeat bool) (r *Request, isNew bool, err error) {
+func (p *Pending) Add(command *protocol.Verified, arrived time.Time) (r *Request, isNew bool, err error) {
+	return p.add(command, arrived, sender{})
+}
+
+func (p *Pending) add(command *protocol.Verified, arrived time.Time, from sender) (r *Request, isNew bool, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.closed {
@@ -90,13 +95,36 @@ func (p *Pending) Add(command *protocol.Verified, arrived time.Time, repeat bool
 	}
 	r = &Request{Command: command, Arrived: arrived, Done: make(chan struct{})}
 	p.inConsensus[command.ID()] = r
-	if p.open++; repeat {
+	if p.open++; from.idle() {
 		p.repeats.Add(1)
 		r.end = func(bool) { p.repeats.Add(-1) }
+	} else if end, weight := p.load.Begin(), protocol.Weight(command.Raw); from.signer == (ledger.Signer{}) {
+		r.end = end
 	} else {
-		r.end = p.load.Begin()
+		p.orders.add(from.signer, weight)
+		r.end = func(served bool) { p.orders.add(from.signer, -weight); end(served) }
 	}
 	return r, true, nil
+}
+
+// A tally keeps a sum for each key that gives orders by itself.
+type tally struct {
+	mu   sync.Mutex
+	sums map[ledger.Signer]int
+}
+
+func (t *tally) of(by ledger.Signer) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.sums[by]
+}
+
+func (t *tally) add(by ledger.Signer, n int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.sums[by] += n; t.sums[by] == 0 {
+		delete(t.sums, by)
+	}
 }
 
 // maxRetried bounds the requests that are kept, each of which holds its command.

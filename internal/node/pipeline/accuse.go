@@ -40,7 +40,7 @@ func (s *Session) accuse(ctx context.Context, suspect *protocol.Verified) (bool,
 	}
 	s.log.Warn("accusing a device of forking its log", "device", suspect.Device)
 	// The accusation skips admission, or the cheat could keep it out by using up its own allowance.
-	request, isNew, err := s.pending.Add(accusation, time.Now(), false)
+	request, isNew, err := s.pending.Add(accusation, time.Now())
 	if err == nil {
 		err = s.await(context.WithoutCancel(ctx), request, isNew)
 	}
