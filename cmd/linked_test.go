@@ -1,4 +1,4 @@
-// Package cmd_test checks what the shipped programs link.
+// Package cmd_test checks what the shipped programs link, and that CI leaves out no test.
 package cmd_test
 
 import (
