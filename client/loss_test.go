@@ -30,6 +30,7 @@ type backedUp struct {
 type keptDevice struct {
 	*device.Device
 	history *History
+	memory  *device.Memory
 	world   *backedUp
 }
 
@@ -43,9 +44,9 @@ func (w *backedUp) open(limit protocol.Amount) keptDevice {
 	if !w.taken.Load() {
 		w.backup.Open(limit, key)
 	}
-	d := keptDevice{world: w, history: OpenHistory(folder.History(w.t.TempDir()))}
+	d := keptDevice{world: w, memory: new(device.Memory), history: OpenHistory(folder.History(w.t.TempDir()))}
 	config := device.Config{Roster: w.live.Founding, Now: func() time.Time { return w.live.Now() }, Recent: 100, History: d.history}
-	d.Device = fixture.Must(device.Create(new(device.Memory), config, device.Identity{Key: key, Account: account, Device: id}))
+	d.Device = fixture.Must(device.Create(d.memory, config, device.Identity{Key: key, Account: account, Device: id}))
 	require.NoError(w.t, d.SetWant(protocol.MaxAmount))
 	require.NoError(w.t, d.refresh())
 	return d
@@ -240,7 +241,7 @@ func TestALongLogIsConfirmedAfterALossThoughItsGrantWasSurrendered(t *testing.T)
 }
 
 // Every command reads all that the device keeps. A busy till has 280,000 paid receipts, whose hand-ins would take hundreds of megabytes.
-func TestLong_ATillKeepsOnlyTheNewestHandInsOfPaidReceipts(t *testing.T) {
+func TestLong_ATillKeepsEveryHandInOfAPaidReceiptButNotInItsRecord(t *testing.T) {
 	w := newBackedUp(t)
 	shop, early, regular, late := w.open(0), w.open(100_00), w.open(100_00), w.open(100_00)
 	w.taken.Store(true)
@@ -262,21 +263,25 @@ func TestLong_ATillKeepsOnlyTheNewestHandInsOfPaidReceipts(t *testing.T) {
 		require.NoError(t, shop.refresh())
 	}
 
+	require.Less(t, len(shop.memory.Bytes()), 2<<20, "the record that every command reads")
+
 	w.acceptLoss()
 	require.NoError(t, shop.Learn(w.live.Roster()))
 	var size int
 	for _, r := range fixture.Must(shop.Unsettled()) {
-		size += len(fixture.Must(shop.HandIn(r)))
+		command := fixture.Must(shop.HandIn(r))
+		require.NotEmpty(t, command)
+		size += len(command)
 	}
-	require.InDelta(t, 32<<20, size, 1<<20, "the bytes of the hand-ins that it has kept")
+	require.Greater(t, size, 33<<20, "the bytes of the hand-ins that it has kept")
+	require.Less(t, len(shop.memory.Bytes()), 2<<20)
 
 	state := func(payer keptDevice) device.Progress {
 		all := fixture.Must(shop.Receipts())
 		return all[slices.IndexFunc(all, func(r device.Received) bool { return r.From == payer.number() })].Progress
 	}
 	require.NoError(t, shop.refresh())
-	require.Equal(t, []device.Progress{device.Pending, device.Confirmed}, []device.Progress{state(early), state(late)})
-	require.NoError(t, early.refresh())
-	require.NoError(t, shop.refresh())
-	require.Equal(t, device.Confirmed, state(early))
+	require.Equal(t, []device.Progress{device.Confirmed, device.Confirmed}, []device.Progress{state(early), state(late)})
+	require.Zero(t, fixture.Must(shop.Status()).Waiting)
+	require.EqualValues(t, 41_00+10*protocol.MaxTailEntries/2, shop.balance())
 }

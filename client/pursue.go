@@ -143,6 +143,8 @@ func (s *settling) accuse(ctx context.Context, rival device.Unsettled, second []
 		first, err := s.device.HandIn(k)
 		if err != nil {
 			return err
+		} else if len(first) == 0 {
+			continue
 		}
 		accusation := protocol.Command{Accusation: &protocol.Accusation{A: first, B: second}}
 		if _, err = s.client.Submit(ctx, accusation.Encode(s.client.Roster().Ledger)); protocol.CodeOf(err) == protocol.Unavailable {
@@ -184,6 +186,9 @@ func (s *settling) handInCarriers(ctx context.Context, receipts []*receipt, sent
 		n, command, err := s.carrier(receipts, previous)
 		if err != nil {
 			return err
+		} else if len(command) == 0 {
+			receipts = receipts[n:]
+			continue
 		}
 		f, err := s.client.Submit(ctx, command)
 		if protocol.CodeOf(err) == protocol.Unavailable {
@@ -205,6 +210,9 @@ func (s *settling) handInEach(ctx context.Context, receipts []*receipt, sent *at
 		command, err := s.device.HandIn(m.Unsettled)
 		if err != nil {
 			return err
+		} else if len(command) == 0 { // the device has lost it, so only its payer can bring it back
+			m.handedIn, m.accused = true, true
+			continue
 		}
 		after, _ := s.tailOf(command)
 		if m.putOff = inVain >= batchBytes && after >= gap && !m.displaced(); m.putOff {

@@ -93,7 +93,7 @@ func (s *settling) learn(ctx context.Context) error {
 		for _, m := range open {
 			if m.confirmed || s.lost {
 				odd = append(odd, m)
-			} else if !m.Bare { // or else only its payer can bring it back
+			} else {
 				s.missing = append(s.missing, m)
 			}
 		}
@@ -120,7 +120,6 @@ func bySpend(kept []device.Unsettled) []*receipt {
 	all, receipts := make([]receipt, len(kept)), make([]*receipt, len(kept))
 	for i := range kept {
 		all[i].Unsettled, receipts[i] = kept[i], &all[i]
-		all[i].handedIn, all[i].accused = kept[i].Bare, kept[i].Bare
 	}
 	slices.SortFunc(receipts, compareSpends)
 	return receipts
@@ -161,8 +160,9 @@ func (s *settling) nextBatch() (batch []*receipt, commands [][]byte, err error) 
 		if err != nil {
 			return nil, nil, err
 		}
-		n += carried
-		commands, size, s.carried = append(commands, command), size+len(command), s.missing[n-1].SpendID
+		if n += carried; len(command) > 0 { // or else the device has lost it
+			commands, size, s.carried = append(commands, command), size+len(command), s.missing[n-1].SpendID
+		}
 	}
 	batch, s.missing = s.missing[:n], s.missing[n:]
 	return batch, commands, nil

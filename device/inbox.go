@@ -22,12 +22,8 @@ type inbox struct {
 	trusted map[protocol.AccountID][]*kept
 	waiting int // how many have not settled
 	size    int // roughly, in the storage
-	spare   int // the bytes of the hand-ins of paid receipts
+	spare   int // the bytes of the hand-ins of paid receipts, but for those on the shelf
 }
-
-// maxSpare bounds the hand-ins that are kept in case the ledger loses their payments. Every command reads them all
-// into memory. It is about three days of 20,000 sales.
-const maxSpare = 32 << 20
 
 // A receiptKey has the signer in it because anyone can forge a pending receipt,
 // which must not take the place of the real one with its number.
@@ -51,6 +47,7 @@ type kept struct {
 	until  protocol.Time // once it has settled: when it can be forgotten
 	grant  shownGrant
 	handIn []byte
+	page   int64 // of the shelf, if its hand-in has moved there
 	// unchecked is the whole receipt, until it settles, if its committee was not known.
 	unchecked []byte
 	asked     protocol.Amount // the bill's amount, if the payer wrote a smaller one in the reference
@@ -91,26 +88,6 @@ func (in *inbox) forgetOld(now protocol.Time) {
 			delete(in.byID, id)
 			in.forget(k.SpendID)
 		}
-	}
-	in.shed()
-}
-
-// shed drops the hand-ins of the receipts that were paid longest ago, which a loss is the least likely to reach, until the rest fit.
-func (in *inbox) shed() {
-	if in.spare <= maxSpare {
-		return
-	}
-	var paid []*kept
-	for _, k := range in.byID {
-		if k.Progress == Confirmed && len(k.handIn) > 0 {
-			paid = append(paid, k)
-		}
-	}
-	slices.SortFunc(paid, func(a, b *kept) int { return cmp.Or(cmp.Compare(a.until, b.until), compareKept(a, b)) })
-	for ; in.spare > maxSpare; paid = paid[1:] {
-		bare := *paid[0]
-		bare.handIn = nil
-		in.put(&bare)
 	}
 }
 
@@ -157,6 +134,9 @@ type receivedHeader struct {
 }
 
 func (k *kept) appendPart(b []byte, kind byte) []byte {
+	if kind == partReceived && k.page != 0 {
+		return codec.Append(k.appendPart(b, partPaged), k.walkPage)
+	}
 	return appendPart(b, kind, &receivedHeader{k.SpendID, k.signer, k.From, k.Progress, k.at, k.until, k.asked, k.grant, k.repeat},
 		protocol.AppendEntry(nil, &k.Entry, 0), []byte(k.Name), []byte(k.Why), k.handIn, k.unchecked)
 }
@@ -172,4 +152,9 @@ func readReceived(c *codec.Codec) *kept {
 	k.Name = string(readBlob(c))
 	k.Why, k.handIn, k.unchecked = protocol.Code(readBlob(c)), readBlob(c), readBlob(c)
 	return k
+}
+
+func (k *kept) walkPage(c *codec.Codec) {
+	codec.Signed(c, &k.page)
+	c.Flag(&k.NeedsPayer)
 }

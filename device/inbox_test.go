@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -213,35 +212,4 @@ func TestATillKeepsOnlyTheNewestRivals(t *testing.T) {
 	rivals := fixture.Must(shop.Rivals())
 	require.Len(t, rivals, maxRivals)
 	require.EqualValues(t, 3, rivals[0].Amount)
-}
-
-// Two sales were confirmed in blocks that are lost, so this ledger has neither. Their payers are never heard of again.
-func TestAfterALossABusyTillCanHandInEveryReceiptAgain(t *testing.T) {
-	if knownbug.Shown(t, 476, "the till has 2.00 of 6.00, and says: .* handing it in will settle it") {
-		return
-	}
-	c, early, shop := newPair(t)
-	late := newAccount(t, c, 1000, 1)[0]
-	late.sync()
-	shop.settle(Confirmed, fixture.Must(shop.Receive(early.pay(shop, 4_00).Receipt)))
-	c.Pass(time.Hour)
-	shop.inbox.spare = maxSpare - 100 // Other sales leave no room for one more hand-in.
-	shop.settle(Confirmed, fixture.Must(shop.Receive(late.pay(shop, 2_00).Receipt)))
-	shop.sync()
-
-	next := c.Roster().Committee().Next()
-	next.Nodes = fixture.Committee(next.Epoch, 7).Nodes
-	c.Order(protocol.Action{Kind: protocol.Recover, Committee: next, Archives: []int{0, 1, 2, 3, 4, 5, 6}})
-	c.Pass(time.Second)
-	require.NoError(t, shop.Learn(c.Roster()))
-	pending := fixture.Must(shop.Unsettled())
-	require.Len(t, pending, 2)
-	for _, r := range pending {
-		if command := fixture.Must(shop.HandIn(r)); len(command) > 0 {
-			c.Confirm(command)
-		}
-	}
-	if paid := c.Account(shop.Account).Balance; paid != 6_00 {
-		t.Errorf("the till has %s of 6.00, and says: %v", paid, pending[0].Doubt())
-	}
 }

@@ -84,7 +84,7 @@ func TestLaterTextsAskForAnUpdate(t *testing.T) {
 // The phone's own handle stands for a tab that was left open, and the new one for a downgrade.
 func TestWhatALaterBuildStoredIsNeitherUsedNorCalledDamage(t *testing.T) {
 	for name, write := range map[string]func(*phone) []byte{
-		"a new part": func(*phone) []byte { return []byte{partAnswer + 1, 7} },
+		"a new part": func(*phone) []byte { return []byte{255, 7} },
 		"a new entry": func(*phone) []byte {
 			return protocol.AppendEntry([]byte{partEntry}, &protocol.Entry{Amount: 1, Extension: required}, 0)
 		},

@@ -2,6 +2,7 @@ package device
 
 import (
 	"bytes"
+	"maps"
 	"sync"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
@@ -16,6 +17,7 @@ type Memory struct {
 	mu     sync.Mutex
 	list   []byte // records, each after its length: a slice of slices would triple the size
 	loaded bool
+	shelf  map[string]*Memory
 }
 
 // Lock implements Storage.
@@ -46,12 +48,28 @@ func (m *Memory) Replace(record []byte) error {
 // Unlock implements Storage.
 func (m *Memory) Unlock() { m.mu.Unlock() }
 
+// Shelf implements Shelved.
+func (m *Memory) Shelf(name string) Storage {
+	if m.shelf == nil {
+		m.shelf = map[string]*Memory{}
+	}
+	if m.shelf[name] == nil {
+		m.shelf[name] = new(Memory)
+	}
+	m.shelf[name].loaded = false
+	return m.shelf[name]
+}
+
 // Clone returns an independent copy of what has been written so far.
 func (m *Memory) Clone() *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return &Memory{list: bytes.Clone(m.list)}
+	clone := &Memory{list: bytes.Clone(m.list), shelf: maps.Clone(m.shelf)}
+	for name, list := range m.shelf {
+		clone.shelf[name] = list.Clone()
+	}
+	return clone
 }
 
-// Bytes returns a copy of what has been written so far, to compare or measure.
+// Bytes returns a copy of what has been written so far to its own list, to compare or measure.
 func (m *Memory) Bytes() []byte { return m.Clone().list }

@@ -13,10 +13,13 @@ func (d *Device) KeepUnseen(payments []Received) error {
 	})
 }
 
-// HandIn returns the command that hands in a receipt. It is the same each time.
+// HandIn returns the command that hands in a receipt. It is the same each time. It is empty if the shelf has lost it.
 func (d *Device) HandIn(c Unsettled) ([]byte, error) {
-	if len(c.handIn) > 0 || d.config.Recall == nil {
+	if len(c.handIn) > 0 {
 		return c.handIn, nil
+	}
+	if command, err := get(d, func() ([]byte, error) { return d.fetchHandIn(c.key()), nil }); len(command) > 0 || err != nil || d.config.Recall == nil {
+		return command, err
 	}
 	receipt, err := d.config.Recall(c.SpendID)
 	if err != nil {

@@ -19,6 +19,7 @@ type Received struct {
 	// NeedsPayer is a warning from Receive, and is not kept. The receipt has no room
 	// for all of the payer's unconfirmed entries, so handing it in may not settle it.
 	// A cheat can make such a receipt, never sync, and leave no proof of cheating.
+	// It is also set, and then kept, once a receipt that was ConfirmedBeforeLoss is found to have lost its hand-in.
 	NeedsPayer bool `json:"needs_payer,omitzero"`
 	// OtherTill is a note from Receive, and is not kept. The receipt answers no single request, and is doubted
 	// because another of the account's devices is, or may be, the one to call it good.
@@ -59,8 +60,13 @@ func (r Received) Doubt() error {
 	if r.Progress != Pending {
 		return nil
 	}
-	return protocol.Errorf(r.Why, "the receipt for %s is kept as pending: %s; the payer must not pay again, and handing it in will settle it",
-		r.Amount, causes[r.Why])
+	next := "handing it in will settle it"
+	if r.Why == ConfirmedBeforeLoss && r.NeedsPayer {
+		next = "it needs its payer's device to sync, since this one no longer has it to hand in"
+	} else if r.Why == ConfirmedBeforeLoss { // the payer's earlier entries may be lost too
+		next = "a sync hands it in again; if it is pending even then, it needs its payer's device to sync"
+	}
+	return protocol.Errorf(r.Why, "the receipt for %s is kept as pending: %s; the payer must not pay again, and %s", r.Amount, causes[r.Why], next)
 }
 
 // Problem tells a payee why a payment was refused. It is nil for any other.
@@ -253,8 +259,6 @@ func (d *Device) Receipts() ([]Received, error) {
 // Unsettled is a kept receipt whose payment is not yet known to be confirmed or refused.
 type Unsettled struct {
 	Received
-	// Bare says that it cannot be handed in: it was paid before a loss, and its hand-in had made room for newer ones.
-	Bare              bool
 	handIn, unchecked []byte
 }
 
@@ -274,8 +278,7 @@ func (d *Device) Unsettled() ([]Unsettled, error) {
 	return get(d, func() (list []Unsettled, _ error) {
 		for _, k := range d.inbox.sorted() {
 			if !k.Progress.settled() {
-				bare := k.Why == ConfirmedBeforeLoss && len(k.handIn) == 0 && d.config.Recall == nil
-				list = append(list, Unsettled{Received: k.Received, Bare: bare, handIn: k.handIn, unchecked: k.unchecked})
+				list = append(list, Unsettled{Received: k.Received, handIn: k.handIn, unchecked: k.unchecked})
 			}
 		}
 		return list, nil
@@ -307,8 +310,8 @@ func (d *Device) Settle(asOf protocol.Time, payments []Received) ([]Received, er
 			}
 			// A receipt needs a grant from before its spend was confirmed. When
 			// all such grants have expired, it can no longer pass for good. Until then the hand-in is kept, in case the ledger loses it.
-			settled := kept{Received: k.Received, at: k.at, asked: k.asked, repeat: k.repeat, handIn: k.handIn, until: d.roster.LastExpiry(asOf)}
-			settled.From, settled.Progress, settled.Why = r.From, r.Progress, r.Why
+			settled := kept{Received: k.Received, at: k.at, asked: k.asked, repeat: k.repeat, handIn: k.handIn, page: k.page, until: d.roster.LastExpiry(asOf)}
+			settled.From, settled.Progress, settled.Why, settled.NeedsPayer = r.From, r.Progress, r.Why, false
 			if r.Progress == Refused {
 				d.notify(Notice{ReceiptRefused, r.Why, k.Amount, r.From, k.SpendID})
 			} else if k.repeat { // being paid does not make it new
@@ -319,6 +322,7 @@ func (d *Device) Settle(asOf protocol.Time, payments []Received) ([]Received, er
 				news = append(news, settled.Received)
 			}
 		}
+		d.shelveHandIns()
 		return news, nil
 	})
 }

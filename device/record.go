@@ -27,6 +27,7 @@ const (
 	partRival                 // as partReceived
 	partTimedClock            // as partClock, then the step of the uptime
 	partAnswer                // an answerHeader, then a blob: the receipt
+	partPaged                 // as partReceived, then the page of the shelf that has its hand-in, and whether it was found to be missing
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
@@ -206,6 +207,10 @@ func (s *state) readPart(c *codec.Codec) {
 		}
 	case partReceived:
 		s.inbox.put(readReceived(c))
+	case partPaged:
+		k := readReceived(c)
+		k.walkPage(c)
+		s.inbox.put(k)
 	case partRival:
 		s.putRival(readReceived(c))
 	case partForgotten:

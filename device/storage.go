@@ -32,3 +32,10 @@ type Stamped interface {
 	// Stamp returns a number that writes leave as it is, and that a copy does not share, or 0 if it cannot tell.
 	Stamp() int64
 }
+
+// A Shelved Storage has more lists beside its own, for what a device must keep but seldom reads.
+// A device whose storage has none keeps all that in its record, and so in memory.
+type Shelved interface {
+	// Shelf returns a new handle on the list with a name. A device asks for one, and uses it, only while its own list is locked.
+	Shelf(name string) Storage
+}

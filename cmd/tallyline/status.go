@@ -169,6 +169,9 @@ func (p payments) Text(w io.Writer) {
 		if problem := r.Problem(); problem != nil {
 			fmt.Fprintf(w, "Refused: %v.\n", problem)
 		}
+		if r.Why == device.ConfirmedBeforeLoss && r.NeedsPayer {
+			fmt.Fprintf(w, "Payment %s: %v.\n", spendName(r.SpendID), r.Doubt())
+		}
 		if r.Progress != device.Confirmed {
 			fmt.Fprintf(w, "If the stewards ask, the claim number of %s for %s is %s.\n", spendName(r.SpendID), r.Amount, protocol.ClaimName(r.SpendID, r.ShortHash()))
 		}

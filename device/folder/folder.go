@@ -38,6 +38,7 @@ type Storage struct {
 	lock  locker
 	dir   string
 	cache bool   // see OpenCache
+	shelf bool   // see Shelf
 	seen  marker // as this handle left it; zero if unknown
 }
 
@@ -71,6 +72,14 @@ func Open(dir string) *Storage {
 // History returns the lists for client.OpenHistory, in a folder beside the log of the device in dir.
 func History(dir string) func(name string) device.Storage {
 	return func(name string) device.Storage { return OpenCache(filepath.Join(dir, "history", name)) }
+}
+
+// Shelf implements device.Shelved, with folders beside the log.
+func (s *Storage) Shelf(name string) device.Storage {
+	list := Open(filepath.Join(s.dir, "shelf", name))
+	_ = os.MkdirAll(list.dir, 0o700) // Lock reports any failure
+	list.shelf = true
+	return list
 }
 
 // OpenCache is Open for records that can be fetched again. It makes dir, and starts afresh if the records are damaged.
@@ -180,6 +189,11 @@ func (s *Storage) Replace(record []byte) error {
 	copy(header, next.encode())
 	s.seen = marker{}
 
+	if shelf := filepath.Dir(s.dir); s.shelf { // its folders may be new, and must outlast a power cut before anything in them is relied on
+		if err := errors.Join(osDisk(shelf).Sync(), osDisk(filepath.Dir(shelf)).Sync()); err != nil {
+			return err
+		}
+	}
 	f, err := s.disk.Create(nextName)
 	if err != nil {
 		return err

@@ -16,9 +16,10 @@ That is the harm of [407](407-whole-history-in-memory.md) again, whose test has 
 **Fix.** A device keeps at most 32 MiB of such hand-ins, and drops those of the receipts that were paid longest ago. After an accepted loss it still asks about every receipt.
 One that was lost, and whose hand-in is gone, stays pending until its payer's device hands its log over again.
 
-**Test.** `TestLong_ATillKeepsOnlyTheNewestHandInsOfPaidReceipts`.
+The fix of [476](476-a-dropped-hand-in-after-a-loss.md) has since replaced that bound and its cost: the hand-ins move to disk, and none is dropped.
 
-**Cost.** A till can itself hand in again only its last 70,000 or so paid sales, at 482 bytes each, and fewer if payers' tails are long. That is 14 days of 5,000 sales, or three and a half of 20,000.
-Keeping the rest on disk, outside the record, would lift that; it was not built.
+**Test.** `TestLong_ATillKeepsEveryHandInOfAPaidReceiptButNotInItsRecord`, as it is now called.
+
+**Cost.** Until then, a till could itself hand in again only its last 70,000 or so paid sales, at 482 bytes each, and fewer if payers' tails are long. That is 14 days of 5,000 sales, or three and a half of 20,000.
 
 **Second reader.** Without the bound its test fails. Read, and not run: a receipt whose hand-in is gone stays pending for good if its payer never syncs again, though its message still says that handing it in will settle it. That has since been run, and is [476](476-a-dropped-hand-in-after-a-loss.md).

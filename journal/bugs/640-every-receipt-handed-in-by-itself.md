@@ -2,7 +2,7 @@ Status: fixed
 
 # 640: A till handed in each of a payer's receipts by itself, and ran out of time and of the payer's budget
 
-**How it showed.** In CI, under the race detector, the sync after an accepted loss in `TestLong_ATillKeepsOnlyTheNewestHandInsOfPaidReceipts` did not end within its minute.
+**How it showed.** In CI, under the race detector, the sync after an accepted loss in `TestLong_ATillKeepsOnlyTheNewestHandInsOfPaidReceipts` did not end within its minute. The fix of [476](476-a-dropped-hand-in-after-a-loss.md) has since renamed that test.
 On two cores of a busy machine it passed for us, in 251 s. A profile showed the time in single hand-ins, where a few batches should have done.
 
 **Cause.** Four things.

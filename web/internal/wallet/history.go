@@ -175,6 +175,9 @@ func (w *Wallet) addDevice(m *merger) error {
 		if p.Status, p.Reason, p.Unproven = r.Progress, ofPayer(r.Why), unproven(r.Why); p.Unproven {
 			p.Name = ""
 		}
+		if r.Why == device.ConfirmedBeforeLoss && r.NeedsPayer {
+			p.Reason = PayerMustSync
+		}
 		if r.Progress != device.Confirmed && slices.Contains(m.madeGood, spendName(r.SpendID)) { // that line counts in its place
 			p.Status, p.Reason = device.Refused, protocol.Code(protocol.MovedByMakingGood)
 		}

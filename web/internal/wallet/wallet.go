@@ -22,6 +22,7 @@ const (
 	NotAReceipt      protocol.Code = "not_a_receipt"
 	ReceiptOverGrant protocol.Code = "receipt_over_grant" // protocol.OverGrant, but of the payer's device
 	OwnAccount       protocol.Code = "own_account"
+	PayerMustSync    protocol.Code = "payer_must_sync" // device.ConfirmedBeforeLoss, with nothing left to hand in
 )
 
 // recent is how many lines of the statement a sync brings, and how many confirmed payments a View has.
@@ -42,6 +43,16 @@ type Config struct {
 	Erase func() error
 	Now   func() time.Time
 }
+
+// shelved makes the device's list a device.Shelved.
+type shelved struct {
+	device.Storage
+	list func(name string) device.Storage
+}
+
+func (s shelved) Shelf(name string) device.Storage { return s.list("shelf-" + name) }
+
+func (c Config) deviceStorage() device.Storage { return shelved{c.Storage("device"), c.Storage} }
 
 // A Wallet is one tab's view of one device. It is safe for concurrent use.
 //
@@ -71,9 +82,9 @@ func Open(config Config) (*Wallet, error) {
 	}
 	history := client.OpenHistory(config.Storage)
 	settings := device.Config{Roster: config.Roster, Now: config.Now, Recent: keptSpends, History: history}
-	d, err := device.Create(config.Storage("device"), settings, device.Identity{Key: key})
+	d, err := device.Create(config.deviceStorage(), settings, device.Identity{Key: key})
 	if protocol.CodeOf(err) == device.DeviceExists {
-		d, err = device.Open(config.Storage("device"), settings)
+		d, err = device.Open(config.deviceStorage(), settings)
 	}
 	if err != nil {
 		return nil, err

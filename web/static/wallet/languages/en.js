@@ -444,6 +444,7 @@ export default {
     maybeRepeated: "This payment may have been counted already, here or on another of your devices, or refunded. Look for it in your history before you hand anything over. Each till needs its own code or request: if you have replaced a till or added it again, print its codes again.",
     cannotCheck: "It cannot be checked until one of you has signal. Do not ask them to pay again, and hand things over only if you trust them.",
     newerReceipt: "Only a newer version of this wallet can check it. Do not ask them to pay again, and hand things over only if you trust them. Open the wallet with signal to update it.",
+    payerMustSync: "The cooperative lost its record of this payment, and this device cannot send it again. Ask the payer to open their wallet with signal. They must not pay again.",
     mustTrust: "Too much from this payer is not confirmed yet. Find signal, or hand things over only if you know them.",
     payerLost: "The paying device was reported lost, so this may be a thief. Hand things over only if you know them.",
     yourTerms: "It is beyond your terms, so wait until this device has signal and shows it confirmed. Do not ask them to pay again.",

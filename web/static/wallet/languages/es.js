@@ -443,6 +443,7 @@ export default {
     maybeRepeated: "Puede que este pago ya se haya contado, aquí o en otro de tus dispositivos, o que se haya devuelto. Búscalo en tu historial antes de entregar nada. Cada caja necesita su propio código: si has sustituido una caja o la has añadido de nuevo, vuelve a imprimir sus códigos.",
     cannotCheck: "No se puede comprobar hasta que uno de los dos tenga señal. No pidas que paguen otra vez, y entrega algo solo si te fías.",
     newerReceipt: "Solo una versión más nueva de esta cartera puede comprobarlo. No pidas que paguen otra vez, y entrega algo solo si te fías. Abre la cartera con señal para actualizarla.",
+    payerMustSync: "La cooperativa perdió el registro de este pago y este dispositivo no puede reenviarlo. Pide a quien pagó que abra su cartera con señal. No debe pagar otra vez.",
     mustTrust: "Hay demasiado de esta persona sin confirmar. Busca señal, o entrega algo solo si la conoces.",
     payerLost: "El dispositivo que paga se dio por perdido, así que podría ser robado. Entrega algo solo si conoces a la persona.",
     yourTerms: "Supera tus condiciones, así que espera a que este dispositivo tenga señal y lo muestre confirmado. No pidas que paguen otra vez.",

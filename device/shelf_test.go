@@ -1,0 +1,220 @@
+package device
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// sellPages has a new payer show the shop receipts whose hand-ins fill some pages.
+func (p *phone) sellPages(pages int) (sales []Received) {
+	payer := newAccount(p.t, p.committee, 1000, 1)[0]
+	payer.sync()
+	for range 400 {
+		fixture.Must(payer.Spend(Bill{To: payer.Account, Amount: 1, Ref: strings.Repeat("x", protocol.MaxRefBytes)}))
+	}
+	for size := 0; size < pages*pageBytes+pageBytes/2; {
+		r := fixture.Must(p.Receive(payer.pay(p, 1).Receipt))
+		size += len(p.inbox.byID[r.key()].handIn)
+		r.Progress = Confirmed
+		sales = append(sales, r)
+	}
+	return sales
+}
+
+func (p *phone) settleAll(sales []Received) error {
+	return errOf(p.Settle(protocol.TimeOf(p.committee.Now()), sales))
+}
+
+func (p *phone) hearOfALoss() {
+	c := p.committee
+	next := c.Roster().Committee().Next()
+	next.Nodes = fixture.Committee(next.Epoch, 7).Nodes
+	c.Order(protocol.Action{Kind: protocol.Recover, Committee: next, Archives: []int{0, 1, 2, 3, 4, 5, 6}})
+	c.Pass(time.Second)
+	require.NoError(p.t, p.Learn(c.Roster()))
+}
+
+func (p *phone) handIns() map[protocol.SpendID]string {
+	commands := map[protocol.SpendID]string{}
+	for _, r := range fixture.Must(p.Unsettled()) {
+		commands[r.SpendID] = string(fixture.Must(p.HandIn(r)))
+	}
+	return commands
+}
+
+// Two sales were confirmed in blocks that are lost, so this ledger has neither. Their payers are never heard of again.
+func TestAfterALossABusyTillCanHandInEveryReceiptAgain(t *testing.T) {
+	c, early, shop := newPair(t)
+	late := newAccount(t, c, 1000, 1)[0]
+	late.sync()
+	first := fixture.Must(shop.Receive(early.pay(shop, 4_00).Receipt))
+	shop.settle(Confirmed, first)
+	c.Pass(time.Hour)
+	others := shop.sellPages(3)
+	require.NoError(t, shop.settleAll(others))
+	shop.settle(Confirmed, fixture.Must(shop.Receive(late.pay(shop, 2_00).Receipt)))
+	shop.sync()
+	shop.restart()
+	require.Empty(t, shop.inbox.byID[first.key()].handIn, "the other sales leave no room for it in the record")
+	require.Less(t, shop.inbox.spare, pageBytes)
+
+	shop.hearOfALoss()
+	shop.restart()
+	pending := fixture.Must(shop.Unsettled())
+	require.Len(t, pending, 2+len(others))
+	for _, r := range pending {
+		if command := fixture.Must(shop.HandIn(r)); len(command) > 0 && r.Amount > 1 {
+			c.Confirm(command)
+		}
+	}
+	if paid := c.Account(shop.Account).Balance; paid != 6_00 {
+		t.Errorf("the till has %s of 6.00, and says: %v", paid, pending[0].Doubt())
+	}
+}
+
+// A mortal is a storage whose program dies in one of its writes, to any list, which takes effect or not.
+type mortal struct {
+	Storage
+	fate *fate
+}
+
+type fate struct {
+	writes      int // that succeed
+	takesEffect bool
+}
+
+func (m mortal) write(write func([]byte) error, record []byte) error {
+	if m.fate.writes--; m.fate.writes >= 0 {
+		return write(record)
+	} else if m.fate.writes == -1 && m.fate.takesEffect {
+		_ = write(record)
+	}
+	return errDisk
+}
+
+func (m mortal) Append(record []byte) error  { return m.write(m.Storage.Append, record) }
+func (m mortal) Replace(record []byte) error { return m.write(m.Storage.Replace, record) }
+func (m mortal) Shelf(name string) Storage   { return mortal{m.Storage.(Shelved).Shelf(name), m.fate} }
+
+// dieAtEachWrite does some work on copies of a device, and checks each after a restart. It returns how many writes the work makes.
+func (p *phone) dieAtEachWrite(work, check func(*phone)) int {
+	for writes := 0; ; writes++ {
+		for _, takesEffect := range []bool{false, true} {
+			twin, f := p.backup(), &fate{writes, takesEffect}
+			twin.storage = mortal{twin.memory, f}
+			work(twin)
+			twin.restart()
+			if check(twin); f.writes >= 0 {
+				return writes
+			}
+		}
+	}
+}
+
+func TestATillThatDiesWhileItShelvesHandInsLosesNone(t *testing.T) {
+	c, _, shop := newPair(t)
+	require.NoError(t, shop.settleAll(shop.sellPages(1)))
+	c.Pass(lifetime + day)
+	shop.sync() // which frees that page
+	earlier := shop.sellPages(1)
+	want := shop.handIns()
+	require.NoError(t, shop.settleAll(earlier))
+	sales := shop.sellPages(2)
+	maps.Copy(want, shop.handIns())
+	shop.backup().hearOfALoss()
+
+	writes := shop.dieAtEachWrite(func(p *phone) { _ = p.settleAll(sales) }, func(p *phone) {
+		again := p.backup()
+		require.NoError(t, again.settleAll(sales))
+		require.Less(t, again.inbox.spare, pageBytes)
+		require.LessOrEqual(t, len(again.memory.shelf), 4, "pages that are free are used again")
+		for _, p := range []*phone{p, again} {
+			require.NoError(t, p.Learn(c.Roster()))
+			require.True(t, maps.Equal(want, p.handIns()))
+		}
+	})
+	require.Greater(t, writes, 2)
+}
+
+// A shelfFault is a storage whose shelf fails in one of its lists, or in all.
+type shelfFault struct {
+	*Memory
+	name string
+	err  error
+}
+
+type unlockable struct {
+	Storage
+	err error
+}
+
+func (u unlockable) Lock() ([][]byte, bool, error) { return nil, false, u.err }
+
+func (s shelfFault) Shelf(name string) Storage {
+	if strings.HasPrefix(name, s.name) {
+		return unlockable{err: s.err}
+	}
+	return s.Memory.Shelf(name)
+}
+
+func (p *phone) breakShelf(name string, err error) {
+	p.memory = p.memory.Clone()
+	p.Device = fixture.Must(Open(shelfFault{p.memory, name, err}, p.config()))
+}
+
+func TestAShelfThatCannotBeWrittenStopsNoSaleAndLosesNoHandIn(t *testing.T) {
+	c, _, shop := newPair(t)
+	sales := shop.sellPages(1)
+	want := shop.handIns()
+	shop.backup().hearOfALoss()
+	for name, err := range map[string]error{"": errDisk, pageName(1): ErrCorrupt} {
+		p := shop.backup()
+		p.breakShelf(name, err)
+		require.NoError(t, p.settleAll(sales))
+		require.Equal(t, err == errDisk, p.inbox.spare > pageBytes)
+		require.NoError(t, p.Learn(c.Roster()))
+		require.True(t, maps.Equal(want, p.handIns()))
+	}
+}
+
+func TestAReceiptWhoseHandInIsLostSaysThatItNeedsItsPayer(t *testing.T) {
+	_, _, shop := newPair(t)
+	sales := shop.sellPages(2)
+	require.NoError(t, shop.settleAll(sales))
+	shop.hearOfALoss()
+	needsPayer := func() (ids []protocol.SpendID) {
+		shop.restart()
+		for _, r := range fixture.Must(shop.Receipts()) {
+			if r.NeedsPayer {
+				require.ErrorContains(t, r.Doubt(), "it needs its payer's device to sync, since this one no longer has it")
+				ids = append(ids, r.SpendID)
+			}
+		}
+		return ids
+	}
+	for _, lose := range []func(){
+		func() { shop.breakShelf(pageName(1), ErrCorrupt) },
+		func() { delete(shop.memory.shelf, pageName(1)) },
+		func() { shop.memory.shelf[pageName(1)] = shop.memory.shelf[pageName(2)] }, // as with a log from a backup
+	} {
+		page := shop.memory.shelf[pageName(1)]
+		lose()
+		lost := shop.handIns()
+		maps.DeleteFunc(lost, func(_ protocol.SpendID, command string) bool { return command != "" })
+		require.NotEmpty(t, lost)
+		require.Less(t, len(lost), len(sales))
+		require.ElementsMatch(t, slices.Collect(maps.Keys(lost)), needsPayer())
+
+		shop.memory.shelf[pageName(1)] = page
+		shop.handIns()
+		require.Empty(t, needsPayer(), "the page is back")
+	}
+}
