@@ -1,6 +1,7 @@
 package device
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -83,17 +84,18 @@ func about(id protocol.SpendID) func(*protocol.Line) bool {
 	}
 }
 
-// withRefunds adds to some lines the refunds of each, and of the kept receipts whose references match.
-func (d *Device) withRefunds(since int64, lines []protocol.Line, match func(ref string) bool) ([]protocol.Line, error) {
+// withRefunds adds to some lines the refunds of each, and of the kept receipts for some bills, by their FirstRef.
+func (d *Device) withRefunds(since int64, lines []protocol.Line, refs map[string]bool) ([]protocol.Line, error) {
 	ids := map[protocol.SpendID]bool{}
 	for i := range lines {
 		ids[protocol.SpendID{Device: lines[i].Device, Seq: lines[i].Seq}] = true
 	}
 	err := d.do(func() error {
-		for _, part := range d.parts(nil, func(e *protocol.Entry) bool { return match(e.Ref) }) {
+		shelved, err := d.shelvedParts(slices.Collect(maps.Keys(refs))...)
+		for _, part := range d.parts(nil, func(e *protocol.Entry) bool { return refs[FirstRef(e.Ref)] }, shelved...) {
 			ids[part.SpendID] = true
 		}
-		return nil
+		return err
 	})
 	return append(lines, d.find(since, func(line *protocol.Line) bool { return ids[line.Refund] }).Lines...), err
 }

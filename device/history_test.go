@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -49,9 +48,6 @@ func TestListingWhatIsOwedDoesNotHoldEveryBillThatWasPaidInParts(t *testing.T) {
 }
 
 func TestATillDoesNotKeepThePartsOfAPaidBillForGood(t *testing.T) {
-	if knownbug.Shown(t, 436, "still keeps") {
-		return
-	}
 	c, payer, shop := newPair(t)
 	bill := fixture.Must(ParseInvoice(shop.Ledger, fixture.Must(shop.Invoice(2))))
 	bill.Amount = 1
@@ -60,7 +56,9 @@ func TestATillDoesNotKeepThePartsOfAPaidBillForGood(t *testing.T) {
 		r.Progress = Confirmed
 		fixture.Must(shop.Settle(protocol.TimeOf(c.Now()), []Received{r}))
 	}
-	shop.inbox.forgetOld(protocol.TimeOf(c.Now().AddDate(1, 0, 0)))
+	c.Pass(365 * day)
+	shop.sync()
+	shop.restart()
 	if kept := len(shop.inbox.byID); kept > 0 {
 		t.Errorf("a year after the bill was paid, the till still keeps %d receipts", kept)
 	}

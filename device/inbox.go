@@ -20,9 +20,10 @@ type inbox struct {
 	forgotten map[protocol.DeviceID]uint64
 	// trusted has, by payer, the receipts that were called good and have not settled.
 	trusted map[protocol.AccountID][]*kept
-	waiting int // how many have not settled
-	size    int // roughly, in the storage
-	spare   int // the bytes of the hand-ins of paid receipts, but for those on the shelf
+	waiting int  // how many have not settled
+	size    int  // roughly, in the storage
+	spare   int  // the bytes of the hand-ins of paid receipts, but for those on the shelf
+	shelved bool // the shelf has parts of bills
 }
 
 // A receiptKey has the signer in it because anyone can forge a pending receipt,
@@ -36,8 +37,13 @@ func (r *Received) key() receiptKey { return receiptKey{r.SpendID, r.signer} }
 
 // isPart reports whether a receipt pays less than was due.
 func (k *kept) isPart() bool {
-	_, due := splitDue(k.Ref)
-	return k.Amount < max(due, k.asked)
+	return paysPart(k.Ref, k.Amount) || k.Amount < k.asked
+}
+
+// paysPart reports whether a payment's own reference says that more was due.
+func paysPart(ref string, amount protocol.Amount) bool {
+	_, due := splitDue(ref)
+	return amount < due
 }
 
 // kept is one receipt in an inbox.
@@ -80,15 +86,19 @@ func (in *inbox) count(k *kept, sign int) {
 }
 
 // forgetOld drops the paid receipts that have expired by a certified time. A
-// refused one is evidence, and a part of a bill shows what is still owed, so neither is ever dropped.
+// refused one is evidence, so it is never dropped. A part of a bill is left for shelveParts.
 func (in *inbox) forgetOld(now protocol.Time) {
-	for id, k := range in.byID {
+	for _, k := range in.byID {
 		if k.Progress == Confirmed && k.until <= now && !k.isPart() {
-			in.count(k, -1)
-			delete(in.byID, id)
-			in.forget(k.SpendID)
+			in.drop(k)
 		}
 	}
+}
+
+func (in *inbox) drop(k *kept) {
+	in.count(k, -1)
+	delete(in.byID, k.key())
+	in.forget(k.SpendID)
 }
 
 func (in *inbox) forget(id protocol.SpendID) {
@@ -105,6 +115,9 @@ func (in *inbox) forget(id protocol.SpendID) {
 func (in *inbox) appendParts(b []byte) []byte {
 	for _, k := range in.sorted() {
 		b = k.appendPart(b, partReceived)
+	}
+	if in.shelved {
+		b = appendPart(b, partShelved, new(storedKey))
 	}
 	for _, device := range slices.Sorted(maps.Keys(in.forgotten)) {
 		b = appendPart(b, partForgotten, &protocol.SpendID{Device: device, Seq: in.forgotten[device]})

@@ -3,6 +3,7 @@ package device
 import (
 	"cmp"
 	"hash/maphash"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -84,8 +85,8 @@ func tally(parts []Received, asked protocol.Amount) Tally {
 }
 
 // parts lists the payments that the device knows of and whose references match: its
-// own, those that it has receipts for, and those in its account's history.
-func (d *Device) parts(history []protocol.Line, match func(*protocol.Entry) bool) (parts []Received) {
+// own, those that it has receipts for, and those in its account's history. The caller fetches any from the shelf.
+func (d *Device) parts(history []protocol.Line, match func(*protocol.Entry) bool, shelved ...*kept) (parts []Received) {
 	listed := map[Received]bool{}
 	add := func(part Received) {
 		if key := (Received{SpendID: part.SpendID, Entry: part.Entry}); match(&part.Entry) && !listed[key] {
@@ -101,6 +102,9 @@ func (d *Device) parts(history []protocol.Line, match func(*protocol.Entry) bool
 		}
 	}
 	for _, k := range d.inbox.byID {
+		add(k.Received)
+	}
+	for _, k := range shelved {
 		add(k.Received)
 	}
 	return parts
@@ -171,9 +175,8 @@ func (d *Device) OpenBills(lines []protocol.Line) ([]OpenBill, error) {
 		for _, bill := range open {
 			refs[bill.Ref] = true
 		}
-		match := func(ref string) bool { return refs[FirstRef(ref)] }
-		older := d.find(since-clockSlack, func(line *protocol.Line) bool { return match(line.Ref) }).Lines
-		if older, err = d.withRefunds(since-clockSlack, older, match); err == nil {
+		older := d.find(since-clockSlack, func(line *protocol.Line) bool { return refs[FirstRef(line.Ref)] }).Lines
+		if older, err = d.withRefunds(since-clockSlack, older, refs); err == nil {
 			open, _, err = d.openBills(lines, older)
 		}
 	}
@@ -198,11 +201,20 @@ func (d *Device) AllOpenBills() ([]OpenBill, error) {
 	if err != nil {
 		return nil, err
 	}
-	isPart := func(line *protocol.Line) bool {
-		first, due := splitDue(line.Ref)
-		return line.Amount < due || inParts[first]
-	}
 	var count uint64
+	hidden := map[string]bool{}
+	err = d.eachHiddenBill(func(ref string) {
+		if count++; count <= partsAtOnce {
+			hidden[ref] = true
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	isPart := func(line *protocol.Line) bool {
+		first := FirstRef(line.Ref)
+		return paysPart(line.Ref, line.Amount) || inParts[first] || hidden[first]
+	}
 	few := d.find(WholeHistory, func(line *protocol.Line) bool {
 		if !isPart(line) {
 			return false
@@ -217,6 +229,15 @@ func (d *Device) AllOpenBills() ([]OpenBill, error) {
 	shares, seed := count/partsAtOnce+1, maphash.MakeSeed()
 	for share := range shares {
 		within := func(ref string) bool { return maphash.String(seed, FirstRef(ref))%shares == share }
+		clear(hidden)
+		err := d.eachHiddenBill(func(ref string) {
+			if within(ref) {
+				hidden[ref] = true
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
 		open, err := d.OpenBills(d.find(WholeHistory, func(line *protocol.Line) bool { return isPart(line) && within(line.Ref) }).Lines)
 		if err != nil {
 			return nil, err
@@ -235,17 +256,32 @@ func (d *Device) openBills(lines, older []protocol.Line) (open []OpenBill, since
 		for _, line := range lines {
 			current[OpenBill{To: line.To, Ref: FirstRef(line.Ref)}] = true
 		}
+		var refs []string
+		for bill := range current {
+			if bill.To == d.Account && tillOf(bill.Ref) != 0 {
+				refs = append(refs, bill.Ref)
+			}
+		}
+		for _, k := range d.inbox.byID {
+			if !k.Progress.settled() {
+				refs = append(refs, FirstRef(k.Ref))
+			}
+		}
+		shelved, err := d.shelvedParts(refs...)
+		if err != nil {
+			return err
+		}
 		refundedTo := map[protocol.SpendID][]protocol.AccountID{}
 		for _, r := range d.parts(history, func(e *protocol.Entry) bool { return e.Refund != protocol.SpendID{} }) {
 			refundedTo[r.Refund] = append(refundedTo[r.Refund], r.To)
 		}
-		for _, part := range d.parts(history, func(e *protocol.Entry) bool { return tillOf(FirstRef(e.Ref)) != 0 }) {
+		for _, part := range d.parts(history, func(e *protocol.Entry) bool { return tillOf(FirstRef(e.Ref)) != 0 }, shelved...) {
 			bill := OpenBill{To: part.To, Ref: FirstRef(part.Ref)}
 			off[bill] = off[bill] || slices.ContainsFunc(refundedTo[part.SpendID], func(to protocol.AccountID) bool { return to != part.To })
 			bills[bill], current[bill] = append(bills[bill], part), current[bill] || !part.Progress.settled()
 		}
 		asked := map[string]protocol.Amount{}
-		for _, k := range d.inbox.byID {
+		for _, k := range slices.AppendSeq(shelved, maps.Values(d.inbox.byID)) {
 			asked[FirstRef(k.Ref)] = max(asked[FirstRef(k.Ref)], k.asked)
 		}
 		for bill, parts := range bills {
@@ -366,14 +402,21 @@ func (d *Device) Collect(ref string, asked protocol.Amount) (Collected, error) {
 }
 
 func (d *Device) collect(ref string, asked protocol.Amount, since int64) (Collected, error) {
-	match := func(other string) bool { return FirstRef(other) == FirstRef(ref) }
-	history, err := d.withRefunds(since, d.find(since, func(line *protocol.Line) bool { return match(line.Ref) }).Lines, match)
+	refs := map[string]bool{FirstRef(ref): true}
+	history, err := d.withRefunds(since, d.find(since, func(line *protocol.Line) bool { return refs[FirstRef(line.Ref)] }).Lines, refs)
 	if err != nil {
 		return Collected{}, err
 	}
 	return get(d, func() (c Collected, err error) {
 		c.Ref = FirstRef(ref)
-		parts := d.parts(history, Bill{To: d.Account, Ref: ref}.partOf)
+		shelved, err := d.shelvedParts(c.Ref)
+		if err != nil {
+			return c, err
+		}
+		for _, k := range shelved {
+			asked = max(asked, k.asked)
+		}
+		parts := d.parts(history, Bill{To: d.Account, Ref: ref}.partOf, shelved...)
 		asked := d.noteAsked(c.Ref, asked, parts)
 		if c.Tally = tally(d.lessRefunds(believed(parts, asked), history), asked); c.Due == 0 || d.original() != nil {
 			return c, nil

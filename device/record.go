@@ -28,6 +28,7 @@ const (
 	partTimedClock            // as partClock, then the step of the uptime
 	partAnswer                // an answerHeader, then a blob: the receipt
 	partPaged                 // as partReceived, then the page of the shelf that has its hand-in, and whether it was found to be missing
+	partShelved               // the storedKey of a part of a bill that has moved to the shelf
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
@@ -211,6 +212,10 @@ func (s *state) readPart(c *codec.Codec) {
 		k := readReceived(c)
 		k.walkPage(c)
 		s.inbox.put(k)
+	case partShelved:
+		var key storedKey
+		c.Struct(&key)
+		s.inbox.shelve(key)
 	case partRival:
 		s.putRival(readReceived(c))
 	case partForgotten:

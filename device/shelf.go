@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
@@ -16,6 +18,13 @@ import (
 
 // pageBytes is about how much of the shelf is in memory at once.
 const pageBytes = 256 << 10
+
+func (d *Device) hasShelf() bool {
+	_, ok := d.storage.(Shelved)
+	return ok
+}
+
+func (d *Device) shelf(name string) Storage { return d.storage.(Shelved).Shelf(name) }
 
 func pageName(page int64) string { return fmt.Sprint("hand-ins-", page) }
 
@@ -30,8 +39,7 @@ func (k *kept) storedKey() storedKey { return storedKey{k.SpendID, k.signer} }
 // shelveHandIns moves the hand-ins of paid receipts to the shelf, in whole pages. Only an accepted loss calls for them.
 // A page is written over once no receipt names it. So the operation must have dropped no receipt, which the storage would still have.
 func (d *Device) shelveHandIns() {
-	shelf, ok := d.storage.(Shelved)
-	if !ok || d.inbox.spare < pageBytes {
+	if !d.hasShelf() || d.inbox.spare < pageBytes {
 		return
 	}
 	var paid []*kept
@@ -52,7 +60,7 @@ func (d *Device) shelveHandIns() {
 			c.Struct(new(paid[n].storedKey()))
 			codec.Blob(c, &paid[n].handIn)
 		}
-		if err := overwrite(shelf.Shelf(pageName(page)), c.Buffer()); errors.Is(err, ErrCorrupt) {
+		if err := overwrite(d.shelf(pageName(page)), c.Buffer()); errors.Is(err, ErrCorrupt) {
 			continue
 		} else if err != nil {
 			return
@@ -93,11 +101,10 @@ func (d *Device) fetchHandIn(key receiptKey) []byte {
 }
 
 func (d *Device) readHandIn(k *kept) []byte {
-	shelf, ok := d.storage.(Shelved)
-	if !ok {
+	if !d.hasShelf() {
 		return nil
 	}
-	list := shelf.Shelf(pageName(k.page))
+	list := d.shelf(pageName(k.page))
 	records, _, err := list.Lock()
 	if err != nil {
 		return nil
@@ -113,4 +120,98 @@ func (d *Device) readHandIn(k *kept) []byte {
 		}
 	}
 	return nil
+}
+
+// A receipt that paid only a part of a bill is never dropped: it shows what is still owed, and may be the only record
+// of what the till asked for. When any other would be forgotten, it moves to a Table, under its bill's FirstRef.
+// The text there is a series of an epoch, by which it was known to be paid, and a partReceived.
+
+func (d *Device) bills() *Table { return NewTable("bills", d.shelf) }
+
+// shelveParts moves the parts that have expired by a certified time.
+func (d *Device) shelveParts(now protocol.Time) {
+	old := map[string][]*kept{}
+	for _, k := range d.inbox.byID {
+		if k.Progress == Confirmed && k.until <= now && k.isPart() {
+			old[FirstRef(k.Ref)] = append(old[FirstRef(k.Ref)], k)
+		}
+	}
+	if len(old) == 0 || !d.hasShelf() {
+		return
+	}
+	saved, _ := d.bills().edit(slices.Sorted(maps.Keys(old)), func(ref, text string) string {
+		slices.SortFunc(old[ref], compareKept)
+		for _, k := range old[ref] {
+			bare := kept{Received: k.Received, asked: k.asked}
+			if part := string(bare.appendPart(appendNumber(nil, int64(d.roster.Epoch())), partReceived)); !strings.Contains(text, part) {
+				text += part
+			}
+		}
+		return text
+	})
+	for _, ref := range saved {
+		for _, k := range old[ref] {
+			d.inbox.shelve(k.storedKey())
+			d.unsaved = appendPart(d.unsaved, partShelved, new(k.storedKey()))
+		}
+	}
+}
+
+// shelve drops a part that the shelf has. The zero key only notes that the shelf has some.
+func (in *inbox) shelve(key storedKey) {
+	if k := in.byID[receiptKey{key.ID, key.Signer}]; k != nil {
+		in.drop(k)
+	}
+	in.shelved = true
+}
+
+// readParts reads a text of the table, newest first. A part that was paid before an accepted loss is in doubt, unless the history has it.
+func (d *Device) readParts(text string) (parts []*kept) {
+	for c := codec.Reader([]byte(text)); len(c.Buffer()) > 0; {
+		epoch := uint32(readNumber(c))
+		c.Fixed(make([]byte, 1))
+		k := readReceived(c)
+		if d.roster.LossAcceptedSince(epoch) {
+			k.Progress, k.Why = Pending, ConfirmedBeforeLoss
+		}
+		if c.Err() == nil {
+			parts = append(parts, k)
+		}
+	}
+	slices.Reverse(parts)
+	return parts
+}
+
+// shelvedParts returns those of some bills, by their FirstRef.
+func (d *Device) shelvedParts(refs ...string) (parts []*kept, _ error) {
+	if !d.inbox.shelved || !d.hasShelf() || len(refs) == 0 {
+		return nil, nil
+	}
+	texts, err := d.bills().Get(refs...)
+	for _, ref := range slices.Sorted(maps.Keys(texts)) {
+		parts = append(parts, d.readParts(texts[ref])...)
+	}
+	return parts, unlessDamage(err)
+}
+
+// eachHiddenBill shows visit the bills on the shelf none of whose references say that they were paid in parts.
+func (d *Device) eachHiddenBill(visit func(ref string)) error {
+	return d.do(func() error {
+		if !d.inbox.shelved || !d.hasShelf() {
+			return nil
+		}
+		return unlessDamage(d.bills().each(func(ref, text string) {
+			if !slices.ContainsFunc(d.readParts(text), func(k *kept) bool { return paysPart(k.Ref, k.Amount) }) {
+				visit(ref)
+			}
+		}))
+	})
+}
+
+// unlessDamage lets a till go on selling with a damaged shelf. It then knows of those bills what the account's other devices do, from the history.
+func unlessDamage(err error) error {
+	if errors.Is(err, ErrCorrupt) {
+		return nil
+	}
+	return err
 }

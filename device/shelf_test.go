@@ -1,6 +1,7 @@
 package device
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -217,4 +218,80 @@ func TestAReceiptWhoseHandInIsLostSaysThatItNeedsItsPayer(t *testing.T) {
 		shop.handIns()
 		require.Empty(t, needsPayer(), "the page is back")
 	}
+}
+
+// oldPart leaves a sale of which 500 was paid long ago, under a reference that says that no more was due. The shop has yet to hear the date.
+func oldPart(t *testing.T) (s sale, ref string) {
+	s = newSale(t)
+	ref = s.take(s.phone, strings.Replace(s.whole, "%2F10.00", "%2F5.00", 1), 500).Ref
+	s.shop.settle(Confirmed, fixture.Must(s.shop.Receipts())...)
+	s.phone.committee.Pass(lifetime + day)
+	s.phone.sync()
+	return s, ref
+}
+
+func TestATillThatDiesWhileItShelvesAPartStillKnowsWhatItAskedFor(t *testing.T) {
+	s, ref := oldPart(t)
+	answer := s.shop.ask()
+	s.shop.committee.Pass(time.Minute)
+	later := s.shop.ask()
+	writes := s.shop.dieAtEachWrite(func(p *phone) { _, _ = p.Adopt(answer) }, func(p *phone) {
+		for range 2 {
+			require.Equal(t, Tally{Asked: 1000, Paid: 500, Parts: 1, Due: 500}, fixture.Must(p.Collect(ref, 0)).Tally)
+			p.statement()
+			require.Equal(t, []OpenBill{{p.Account, ref, 500}}, fixture.Must(p.AllOpenBills()))
+			fixture.Must(p.Adopt(later))
+			require.NoError(t, p.compact())
+			p.history = nil
+			p.restart()
+			require.Empty(t, p.inbox.byID)
+		}
+	})
+	require.Equal(t, 2, writes)
+}
+
+func TestAPartStaysInTheRecordUntilTheShelfHasIt(t *testing.T) {
+	s, ref := oldPart(t)
+	s.shop.breakShelf("", errDisk)
+	s.shop.sync()
+	s.shop.restart()
+	require.Len(t, s.shop.inbox.byID, 1)
+	s.shop.committee.Pass(time.Minute)
+	s.shop.sync()
+	require.Empty(t, s.shop.inbox.byID)
+
+	s.shop.breakShelf("", errDisk)
+	require.Equal(t, errDisk, errOf(s.shop.Collect(ref, 0)))
+	s.shop.breakShelf("", ErrCorrupt)
+	require.EqualValues(t, 7, fixture.Must(s.shop.Collect(s.shop.read(fixture.Must(s.shop.Invoice(7))).Ref, 7)).Due, "damage stops no sale")
+}
+
+func TestAfterALossAPartOnTheShelfIsPaidOnlyIfTheHistoryHasIt(t *testing.T) {
+	s, ref := oldPart(t)
+	s.shop.sync()
+	s.shop.hearOfALoss()
+	require.Equal(t, Tally{Asked: 1000, Pending: 500, Parts: 1, Due: 500}, fixture.Must(s.shop.Collect(ref, 0)).Tally)
+	s.shop.statement()
+	require.Equal(t, Tally{Asked: 1000, Paid: 500, Parts: 1, Due: 500}, fixture.Must(s.shop.Collect(ref, 0)).Tally)
+}
+
+func TestWhatIsOwedOnManyOldBillsIsListedThoughOnlyTheShelfKnowsOfIt(t *testing.T) {
+	c, payer, shop := newPair(t)
+	var want []OpenBill
+	require.NoError(t, shop.do(func() error {
+		for n := range partsAtOnce + 1 {
+			ref := fmt.Sprintf("till-1-%09d", n)
+			r := Received{SpendID: protocol.SpendID{Device: 99, Seq: uint64(n + 1)}, From: payer.Account, Progress: Confirmed}
+			r.Entry = protocol.Entry{To: shop.Account, Amount: 1, Ref: ref + "/0.01"}
+			shop.keep(&kept{Received: r, asked: 3})
+			shop.history, want = append(shop.history, r.Line(r.From, r.SpendID)), append(want, OpenBill{shop.Account, ref, 2})
+		}
+		return nil
+	}))
+	c.Pass(time.Minute)
+	shop.sync()
+	shop.restart()
+	require.Empty(t, shop.inbox.byID)
+	require.Less(t, len(shop.memory.Bytes()), 2500)
+	require.Equal(t, want, fixture.Must(shop.AllOpenBills()))
 }

@@ -217,6 +217,7 @@ func (d *Device) adopt(f *protocol.Confirmation, recorded uint64) error {
 	if f.Outcome.Time > d.Heard.Time {
 		d.Heard = stopwatch{Time: f.Outcome.Time, Wall: d.Clock.Wall, Exact: d.Clock.Up.Boot != 0}
 		d.inbox.forgetOld(d.Heard.Time)
+		d.shelveParts(d.Heard.Time)
 	}
 	if s.Request > d.LastRequest { // only another copy of this device can have made that request
 		_ = d.stop(copied)

@@ -11,6 +11,6 @@ Status: fixed
 **Test.** `TestLong_ABusyTillsCommandsDoNotHoldItsWholeHistoryInMemory`. The wallet uses the same search, but its memory was not measured.
 
 **Cost.** Time still grows with the history, and `refund` and a second part now read it twice. The test's four commands and its set-up took 52 s on a busy machine.
-What still grows is [436](436-memory-that-still-grows.md).
+What still grew is [436](436-memory-that-still-grows.md).
 
 **Second reader.** With a search that holds every page, the test fails as stated. The fix of 421 had brought the harm back by another way, which is [463](463-kept-hand-ins-fill-memory.md).

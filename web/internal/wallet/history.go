@@ -57,13 +57,14 @@ type sieve struct {
 // A merger puts the statement, the device's log and its receipts into one list, with each payment once.
 type merger struct {
 	sieve
-	account             protocol.AccountID
-	lifetime            protocol.Period
-	names, notes, dates map[string]string
-	list                []*Payment
-	byID                map[string]*Payment
-	billed              []protocol.Line // the statement's lines that answer requests, if the sieve keeps them
-	madeGood            []string        // the spends that the cooperative has paid for, whether or not the sieve keeps them
+	account      protocol.AccountID
+	lifetime     protocol.Period
+	names        map[string]string
+	notes, dates map[string]string // only those that were last looked up
+	list         []*Payment
+	byID         map[string]*Payment
+	billed       []protocol.Line // the statement's lines that answer requests, if the sieve keeps them
+	madeGood     []string        // the spends that the cooperative has paid for, whether or not the sieve keeps them
 }
 
 func (m *merger) describe(line protocol.Line) *Payment {
@@ -128,22 +129,15 @@ func (m *merger) addStatement(lines []protocol.Line) {
 // gather lists what the wallet knows of and the sieve keeps, newest first.
 func (w *Wallet) gather(s sieve) ([]*Payment, error) {
 	names, namesErr := w.history.Names()
-	notes, notesErr := w.notes.Read()
-	dates, datesErr := w.dates.Read()
-	if err := cmp.Or(namesErr, notesErr, datesErr, w.history.AllowFor(w.device.Roster())); err != nil {
+	if err := cmp.Or(namesErr, w.history.AllowFor(w.device.Roster())); err != nil {
 		return nil, err
 	}
 	m := &merger{
 		sieve: s, account: w.account(), lifetime: w.config.Roster.Committee().GrantLifetime,
-		names: names, notes: notes, dates: dates, list: []*Payment{}, byID: map[string]*Payment{},
+		names: names, list: []*Payment{}, byID: map[string]*Payment{},
 	}
-	for lines, err := range w.history.Pages(s.from) {
-		if err != nil {
-			return nil, err
-		}
-		if m.addStatement(lines); len(m.list) >= s.enough {
-			break
-		}
+	if err := w.addHistory(m); err != nil {
+		return nil, err
 	}
 	slices.Reverse(m.list) // the device's own follow, oldest first
 	err := w.addDevice(m)
@@ -158,14 +152,69 @@ func (w *Wallet) gather(s sieve) ([]*Payment, error) {
 	return m.list, cmp.Or(err, billsErr)
 }
 
+// linesAtOnce is about the most lines of the history whose notes are looked up together. Each look-up may read all the notes.
+const linesAtOnce = 20_000
+
+// lookUp fetches the notes and dates that some lines may have.
+func (w *Wallet) lookUp(m *merger, lines []protocol.Line) error {
+	var refs, dated []string
+	for i := range lines {
+		line := &lines[i]
+		if line.Ref != "" {
+			refs = append(refs, device.FirstRef(line.Ref))
+		}
+		if line.To == m.account || line.Kind == protocol.MovedByBounce {
+			dated = append(dated, dateKey(spendName(protocol.SpendID{Device: line.Device, Seq: line.Seq}), line.Time*1000))
+		}
+	}
+	var notesErr, datesErr error
+	m.notes, notesErr = w.notes.Get(refs...)
+	m.dates, datesErr = w.dates.Get(dated...)
+	return cmp.Or(notesErr, datesErr)
+}
+
+// addHistory adds the pages that the sieve calls for. It takes ever more at a time, since most searches end early.
+func (w *Wallet) addHistory(m *merger) error {
+	var batch []protocol.Line
+	flush := func() error {
+		err := w.lookUp(m, batch)
+		m.addStatement(batch)
+		batch = batch[:0]
+		return err
+	}
+	read := 0
+	for lines, err := range w.history.Pages(m.from) {
+		if err != nil {
+			return err
+		}
+		if batch = append(batch, lines...); len(batch) >= min(read, linesAtOnce) {
+			read += len(batch)
+			if err := flush(); err != nil || len(m.list) >= m.enough {
+				return err
+			}
+		}
+	}
+	return flush()
+}
+
 // addDevice adds the device's receipts and its log.
 func (w *Wallet) addDevice(m *merger) error {
 	kept, receiptsErr := w.receipts.Read()
 	made, madeErr := w.device.Payments()
 	received, receivedErr := w.device.Receipts()
 	me := w.device.Identity()
+	var lines []protocol.Line
 	for _, spend := range made {
-		p := m.add(spend.Line(me.Account, protocol.SpendID{Device: me.Device, Seq: spend.Seq}), spend.Progress, spend.Why)
+		lines = append(lines, spend.Line(me.Account, protocol.SpendID{Device: me.Device, Seq: spend.Seq}))
+	}
+	for _, r := range received {
+		lines = append(lines, r.Line(r.From, r.SpendID))
+	}
+	if err := w.lookUp(m, lines); err != nil {
+		return err
+	}
+	for i, spend := range made {
+		p := m.add(lines[i], spend.Progress, spend.Why)
 		if p.Status == device.Saved || p.Status == device.Confirmed && kept.find(spend.Seq) != "" {
 			p.Receipt = spend.Seq
 		}

@@ -24,7 +24,7 @@ func (w *Wallet) keepNote(ref, text string) error {
 	if ref == "" || text == "" {
 		return nil
 	}
-	return w.notes.Set(map[string]string{device.FirstRef(ref): text})
+	return w.notes.Set(device.FirstRef(ref), text)
 }
 
 func last[T any](list []T, n int) []T { return list[max(0, len(list)-n):] }

@@ -111,7 +111,7 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 		_ = w.keepDate(received.ID, received.Time)
 	}
 	if received.Unasked = r.Unasked; r.InParts() && !r.Unasked {
-		notes, _ := w.notes.Read()
+		notes, _ := w.notes.Get(r.Bill.Ref)
 		received.Parts = &Parts{*r.Bill, Request{Text: withNote(r.Bill.Rest, notes[r.Bill.Ref]), Amount: r.Bill.Due, Reference: r.Bill.Ref}}
 	}
 	return received, nil

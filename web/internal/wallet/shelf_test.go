@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -49,4 +50,38 @@ func TestAfterALossABusyWalletHandsInItsOldSalesOrSaysThatTheyNeedTheirPayers(t 
 			require.EqualValues(t, 4_20, stall.funds().Balance)
 		}
 	}
+}
+
+func TestAWalletKeepsEveryNoteButNotInOneList(t *testing.T) {
+	n := newTown(t)
+	stall, payer := n.member(), n.member()
+	request := fixture.Must(stall.Request(t.Context(), Asking{Amount: "5", Note: "Rye"}))
+	first := stall.take(payer.pay(&request, 2_00), &request)
+	payer.sync()
+	stall.sync()
+	for i := range 100 { // as large as thousands of notes
+		require.NoError(t, stall.keepNote(fmt.Sprint("till-9-", i), strings.Repeat("x", 4000)))
+	}
+	n.Pass(30 * day)
+	payer.carry("100")
+	stall.sync()
+	for range 5 { // which push the sale into an older page
+		for range recent / 2 {
+			fixture.Must(payer.device.Spend(device.Bill{To: stall.Wallet.account(), Amount: 1}))
+		}
+		payer.sync()
+		stall.sync()
+	}
+
+	stall = stall.backup()
+	for name, list := range stall.lists {
+		require.Less(t, len(list.Bytes()), 150_000, name)
+	}
+	require.Empty(t, fixture.Must(stall.device.Receipts()))
+	found := fixture.Must(stall.Search(t.Context(), Search{"rye", 10})).Payments
+	require.Len(t, found, 1)
+	require.Equal(t, []any{first.ID, "Rye", protocol.Amount(3_00)}, []any{found[0].ID, found[0].Note, found[0].Owed})
+	next := stall.take(payer.pay(&first.Parts.Next, 1_00), &first.Parts.Next).Parts
+	require.Equal(t, device.Tally{Asked: 5_00, Paid: 3_00, Parts: 2, Due: 2_00}, next.Tally)
+	require.Contains(t, next.Next.Text, "Rye")
 }

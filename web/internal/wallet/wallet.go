@@ -64,8 +64,8 @@ type Wallet struct {
 	history   *client.History
 	receipts  *storage.Value[receipts]
 	recovery  *storage.Value[string]             // see RecoveryList
-	notes     *storage.Map                       // what requests were for, by their references
-	dates     *storage.Map                       // when this till took the payments whose own dates are wrong
+	notes     *device.Table                      // what requests were for, by their references
+	dates     *device.Table                      // when this till took the payments whose own dates are wrong
 	trouble   atomic.Value                       // a client.Trouble
 	paying    atomic.Pointer[context.CancelFunc] // of the latest payment
 	connected atomic.Bool
@@ -96,8 +96,8 @@ func Open(config Config) (*Wallet, error) {
 		history:  history,
 		receipts: storage.NewValue[receipts](config.Storage("receipts")),
 		recovery: storage.NewValue[string](config.Storage(RecoveryList)),
-		dates:    storage.NewMap(config.Storage("dates")),
-		notes:    storage.NewMap(config.Storage("notes")),
+		dates:    device.NewTable("dates", config.Storage),
+		notes:    device.NewTable("notes", config.Storage),
 	}
 	return w, nil
 }
