@@ -78,7 +78,15 @@ func (n *network) count() (calls, submits int) {
 
 // client returns a fresh client, as a device that has just found signal has.
 func (n *network) client() *Client {
-	return New(n.Founding, n, Options{Random: n.random})
+	return New(n.Founding, n, Options{Random: n.random, Patience: n.patience()})
+}
+
+// patience keeps a client on the real clock from taking a busy machine for a slow node, and sending copies that a test would count.
+func (n *network) patience() time.Duration {
+	if n.simulated {
+		return DefaultPatience
+	}
+	return time.Hour
 }
 
 func (n *network) random(below int64) int64 {

@@ -101,7 +101,7 @@ type scripted struct {
 	read   func(*protocol.Query) (*protocol.View, error)
 }
 
-func (s scripted) client() *Client { return New(s.Founding, s, Options{}) }
+func (s scripted) client() *Client { return New(s.Founding, s, Options{Patience: s.patience()}) }
 
 func (s scripted) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (Reply, error) {
 	honest := func() (Reply, error) { return s.network.Submit(ctx, node, command, epoch) }

@@ -1,0 +1,12 @@
+Status: fixed
+
+# 644: Tests that a busy machine could fail, with nothing wrong in the system
+
+None of these had failed in CI. We looked for them after others had. No test's limits, workload or demands changed.
+
+| Tests | Cause | Now |
+|---|---|---|
+| `TestManyPayersReceiptsGoInOneCallAndOnlyTheLastOfEach`, `TestADeviceThatKnowsItIsLostAsksForNoUpdateAndSendsOneSync`, `TestABarredDeviceSendsASecondSyncOnlyToSurrenderAnExpiredGrant` | They count calls, on the real clock. If one call took 350 ms, the client rightly sent copies. All three failed, three times of three, with a client that was made to send copies at once. | The fixture's clients send copies only on a simulated clock, where all tests of that run. |
+| Those of `e2e/orders_test.go` that time a command out | The front that acts out an outage could read a command's last request after the outage had ended, and carry it out. Found by reading. | A connection keeps the outage in which it was made. |
+| `TestLong_APaymentThatIsCalledOffLateIsNotMade`, `TestAWithheldApprovalDoesNotUndoTheConsolesNextOrder` | Each had to act within two seconds of the real clock. Found by reading. | The same times, on a simulated clock. |
+| The three `TestLong_EachBrowser…` | Each held one of a few turns at a committee while its subtests queued behind the tests that waited for a turn. Found by reading. | The subtests run one after another, within the turn. |
