@@ -11,4 +11,6 @@ We found this by reading, and the test below shows it. The failed run kept nothi
 
 **Test.** `TestASlowSyncIsNotClosedForMemoryBeforeAnUploadThatHasBorrowedIt`, which fails without the fix.
 
-**Cost.** None that we know of. No second reader has tried to break it, and the checks from outside were last run before it.
+**Cost.** It let one address have others' large requests closed, until the fix of [244](244-one-address-closes-large-requests.md).
+
+**Second reader.** The test failed with the fix taken out. Driving the door on virtual time found that, and that a sync was still closed once past 64 KiB ([243](243-a-long-sync-closed-before-a-flood.md)).

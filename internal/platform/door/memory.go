@@ -1,7 +1,6 @@
 package door
 
 import (
-	"cmp"
 	"crypto/tls"
 	"errors"
 	"math"
@@ -19,6 +18,8 @@ const (
 	ownBodyBytes = 128 << 10
 	// ownParsedBytes is the same for a greeting or headers. It has room for a browser's.
 	ownParsedBytes = 48 << 10
+	// Those that have borrowed can count on one part in borrowersPart of the budget, against a far more crowded network.
+	borrowersPart = 8
 
 	// greetingBytes is all that a caller may send before its handshake is over. A browser sends 2 KB, or 4 if it must try again.
 	greetingBytes = 8 << 10
@@ -53,7 +54,7 @@ func (c *Conn) charge(change func()) {
 		d.held += c.memory() - before
 	}
 	for d.held > d.memory {
-		worst := d.makesRoomFor(c, time.Now())
+		worst := d.makesRoom(time.Now())
 		d.remove(worst)
 		closing = append(closing, worst)
 	}
@@ -63,32 +64,36 @@ func (c *Conn) charge(change func()) {
 	}
 }
 
-// makesRoomFor picks a connection to close when memory is short: one that has borrowed some, or a large one that would
-// have to give up its place to this caller anyway. Failing that it is the newest large one of the most crowded network,
-// so that in an honest crowd the uploads that are furthest on finish. The budget has half of bodyBytes for every place,
-// so there is always a large one, and a small one is never closed for memory.
-func (d *Door) makesRoomFor(c *Conn, now time.Time) *Conn {
-	var worst, outnumbering, newest *Conn
+// makesRoom picks a connection to close when memory is short: a large one that has stalled, or else one that has
+// borrowed. Failing that it is the newest large one of the most crowded network, so that in an honest crowd the uploads
+// that are furthest on finish. The budget has half of bodyBytes for every place, so there is always a large one, and a
+// small one is never closed for memory.
+//
+// While little is borrowed, that is not why memory is short. A far more crowded network then gives way before a
+// borrower, or an attacker at one address could have every large request closed by never borrowing itself.
+func (d *Door) makesRoom(now time.Time) *Conn {
+	var worst, newest *Conn
 	var most float64
-	for _, other := range d.conns {
-		borrows := other.held > d.bodyBytes || other.parsed > ownParsedBytes
-		if !borrows && other.memory() <= d.bodyBytes/2 {
+	borrowed := 0
+	for _, c := range d.conns {
+		borrows := c.held > d.bodyBytes || c.parsed > ownParsedBytes
+		if borrows {
+			borrowed += c.memory()
+		} else if c.memory() <= d.bodyBytes/2 {
 			continue
 		}
-		yields := other.yieldsTo(c, now)
-		if borrows || yields && (other.stalled(now) || other.held > d.bodyBytes/2) {
-			if other.goesBefore(worst, now) {
-				worst = other
+		if borrows || c.stalled(now) {
+			if c.goesBefore(worst, now) {
+				worst = c
 			}
-		} else if yields { // Its TLS buffers alone make a sync that is still arriving large, so it goes after those.
-			if other.goesBefore(outnumbering, now) {
-				outnumbering = other
-			}
-		} else if crowding := max(1, other.crowding()); crowding > most || crowding == most && other.number > newest.number {
-			newest, most = other, crowding
+		} else if crowding := max(1, c.crowding()); crowding > most || crowding == most && c.number > newest.number {
+			newest, most = c, crowding
 		}
 	}
-	return cmp.Or(worst, outnumbering, newest)
+	if worst == nil || newest != nil && borrowed <= d.memory/borrowersPart && !worst.stalled(now) && newest.outnumbers(worst) {
+		return newest
+	}
+	return worst
 }
 
 // ExpectGreeting limits what the caller may send to what a handshake needs, until Trust.

@@ -17,10 +17,10 @@ func TestASlowSyncIsNotClosedForMemoryBeforeAnUploadThatHasBorrowedIt(t *testing
 	}
 	crowded, quiet := &network{open: 1600, share: 100}, &network{open: 1, share: 100}
 	device, hog, newcomer := at(crowded, time.Second, 30<<10), at(crowded, time.Minute, 2*ownBodyBytes), at(quiet, time.Second, 0)
-	if d.conns = []*Conn{device, hog, newcomer}; d.makesRoomFor(newcomer, now) != hog {
+	if d.conns = []*Conn{device, hog, newcomer}; d.makesRoom(now) != hog {
 		t.Error("the upload that had borrowed memory was kept")
 	}
-	if d.conns = []*Conn{device, newcomer}; d.makesRoomFor(newcomer, now) != device {
+	if d.conns = []*Conn{device, newcomer}; d.makesRoom(now) != device {
 		t.Error("a crowded network kept its memory from a quiet one")
 	}
 }
