@@ -69,7 +69,7 @@ A signed first packet would also keep out a stranger at a peer's own address, bu
 
 A peer is known by its address only after one link. Until then, and against a stranger who shares that address, it is like any device.
 
-An attacker who opens more than 3,000 connections a second, at the honest caller's own address or from thousands of networks, keeps
+An attacker who opens more than 3,000 connections a second, at the honest caller's own address or from some 200 addresses in a dozen networks, keeps
 every place within its grace. Places then go by lot, and a device must try more nodes, or again; once in, it is safe. One who really
 moves 16 kbit/s in all 6,144 places, 100 Mbit/s at each node, is never behind, and can keep them all. Neither
 holds back a caller from a less crowded network. Beyond that it is a plain flood, which no rule inside the node can answer.
