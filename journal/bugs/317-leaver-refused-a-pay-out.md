@@ -12,4 +12,5 @@ Status: fixed
 
 **Cost.** None.
 
-**Second reader.** Read only: what is still withheld is for waiting spends, and the market's check of dues has lost an excuse, so it is stricter.
+**Second reader.** The market's check of dues has lost an excuse, so it is stricter. With the fifth grant withheld again, the test failed with `no_funds`.
+A spend from a given-back grant that came after the pay-out waited, and did not overdraw the account. One that waited before it kept its money back, unless its device was lost and it was not honoured; a pay-out of all that is shown as free is then refused, as it should be.

@@ -12,4 +12,5 @@ Status: fixed
 
 **Cost.** None that we know of, since such an order did nothing.
 
-**Second reader.** The fix was read, and not attacked.
+**Second reader.** The test failed with the fix taken out. In 400 random histories of a lost, paused, capped or suspended device, orders from the member and the stewards were held back, and mixed with part payments, restarts, lapses and new recovery keys.
+The ledger paid what the last accepted order named, and never more. Without the fix, the first history paid more.
