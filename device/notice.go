@@ -12,7 +12,7 @@ type Notice struct {
 	Kind   NoticeKind         `json:"kind"`
 	Why    protocol.Code      `json:"why,omitzero"` // a refusal's code, or the name of a protocol.Reason
 	Amount protocol.Amount    `json:"amount,omitzero"`
-	Other  protocol.AccountID `json:"other,omitzero"` // the payee of a payment, or the payer of a receipt
+	Other  protocol.AccountID `json:"other,omitzero"` // the payee of a payment, or the payer of a receipt unless that is Anonymous
 	Spend  protocol.SpendID   `json:"spend,omitzero"`
 }
 

@@ -114,9 +114,7 @@ func (d *Device) parts(history []protocol.Line, match func(*protocol.Entry) bool
 // has seen a request can pay 0.01 towards it, and write any amount as due. So the payee believes what it knows that it asked,
 // what the account that has paid the most says, and a higher figure only if the parts paid since make up the difference.
 func believed(parts []Received, asked protocol.Amount) []Received {
-	forged := func(part Received) bool {
-		return part.Unproven() || part.Why == Forged || part.Why == protocol.UnknownDevice
-	}
+	forged := Received.Anonymous
 	dueOf := func(part Received) protocol.Amount {
 		_, due := splitDue(part.Ref)
 		return due

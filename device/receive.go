@@ -26,7 +26,7 @@ type Received struct {
 	OtherTill bool `json:"-"`
 	// Again is a note from ReceiveUnder, and is not kept. The receipt was kept before, but nobody is known to have been told.
 	Again bool `json:"repeated,omitzero"`
-	// Name is the payer's, if the committee's signatures prove it.
+	// Name is the payer's, if the committee's signatures prove it. A retired committee's prove nothing against a payer.
 	Name string `json:"name,omitzero"`
 
 	signer protocol.ShortHash // of the key that signed it
@@ -74,9 +74,30 @@ func (r Received) Problem() error {
 	if r.Progress != Refused {
 		return nil
 	}
-	return protocol.Errorf(r.Why, "%s from account %s (device %d, entry %d) was not paid: %s; take it up with the stewards",
-		r.Amount, r.From, r.Device, r.Seq, causes[r.Why])
+	return r.refusal().Problem()
 }
+
+// refusal is the notice of a payment that was refused.
+func (r Received) refusal() Notice {
+	n := Notice{Kind: ReceiptRefused, Why: r.Why, Amount: r.Amount, Spend: r.SpendID}
+	if !r.Anonymous() {
+		n.Other = r.From
+	}
+	return n
+}
+
+// Problem words a notice of the kind ReceiptRefused.
+func (n Notice) Problem() error {
+	from := "an account that its receipt does not prove"
+	if n.Other != 0 {
+		from = "account " + n.Other.String()
+	}
+	return protocol.Errorf(n.Why, "%s from %s (device %d, entry %d) was not paid: %s; take it up with the stewards",
+		n.Amount, from, n.Spend.Device, n.Spend.Seq, causes[n.Why])
+}
+
+// Anonymous reports whether From may be an account that had no part in a pending or refused payment, and so must not be named.
+func (r Received) Anonymous() bool { return r.Unproven() || r.Progress == Refused && r.Name == "" }
 
 // Unproven reports whether a pending receipt could be a forgery. That includes one with an
 // expired grant, because the keys of a retired committee could have signed it.
@@ -299,6 +320,13 @@ func (d *Device) Defer(deferring bool) (time.Duration, error) {
 	})
 }
 
+// provesPayer reports whether the grant of a receipt that is refused still shows whose it is. The ledger's verdict is on a device,
+// and only the grant ties that to an account. A retired committee's keys could have signed any grant, even before this device heard of the handover.
+func (d *Device) provesPayer(k *kept, why protocol.Code) bool {
+	command, err := protocol.DecodeCommand(d.Ledger, k.handIn)
+	return err == nil && command.HandIn != nil && command.HandIn.Epoch == d.roster.Epoch() && why != Forged && why != protocol.UnknownDevice
+}
+
 // Settle records the From, Progress and Why of payments whose fate the committee had decided by the certified
 // time asOf. It returns those that were not settled until now, so that two syncs at once do not both report one.
 func (d *Device) Settle(asOf protocol.Time, payments []Received) ([]Received, error) {
@@ -312,8 +340,11 @@ func (d *Device) Settle(asOf protocol.Time, payments []Received) ([]Received, er
 			// all such grants have expired, it can no longer pass for good. Until then the hand-in is kept, in case the ledger loses it.
 			settled := kept{Received: k.Received, at: k.at, asked: k.asked, repeat: k.repeat, handIn: k.handIn, page: k.page, until: d.roster.LastExpiry(asOf)}
 			settled.From, settled.Progress, settled.Why, settled.NeedsPayer = r.From, r.Progress, r.Why, false
+			if r.From != k.From || r.Progress == Refused && !d.provesPayer(k, r.Why) {
+				settled.Name = ""
+			}
 			if r.Progress == Refused {
-				d.notify(Notice{ReceiptRefused, r.Why, k.Amount, r.From, k.SpendID})
+				d.notify(settled.refusal())
 			} else if k.repeat { // being paid does not make it new
 				settled.Why = WrongTill
 			}

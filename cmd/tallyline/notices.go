@@ -42,7 +42,7 @@ func (n notices) print(w io.Writer) {
 		case device.PaymentRefused:
 			fmt.Fprintf(w, "Not paid: %v.\n", device.Payment{Seq: n.Spend.Seq, Entry: protocol.Entry{To: n.Other, Amount: n.Amount}, Why: n.Why}.Problem())
 		case device.ReceiptRefused:
-			fmt.Fprintf(w, "Refused: %v.\n", device.Received{SpendID: n.Spend, From: n.Other, Entry: protocol.Entry{Amount: n.Amount}, Progress: device.Refused, Why: n.Why}.Problem())
+			fmt.Fprintf(w, "Refused: %v.\n", n.Problem())
 		case device.DeviceStopped:
 			fmt.Fprintf(w, "Stopped: %v.\n", device.Stop(n.Why))
 		}

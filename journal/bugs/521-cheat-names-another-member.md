@@ -14,4 +14,4 @@ and the wallet listed the payment under Tom's name, refused because "the payer's
 
 **Cost.** None.
 
-**Second reader.** Without the fix both its tests fail, and the changed one is stricter than before. Read, and not run: a grant that a retired committee's own keys forged still verifies, so a fork under it would still be listed under the name in it. That has since been run, and is [522](522-a-retired-committees-forgery-names-another-member.md).
+**Second reader.** Without the fix both its tests fail, and the changed one is stricter than before. Read, and not run: a grant that a retired committee's own keys forged still verifies, so a fork under it would still be listed under the name in it. That has since been run, and fixed as [522](522-a-retired-committees-forgery-names-another-member.md).

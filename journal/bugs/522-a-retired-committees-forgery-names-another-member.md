@@ -1,14 +1,17 @@
-Status: open
+Status: fixed
 
-# 522: A grant forged with a retired committee's keys gets another member named for a fork
+# 522: A grant forged with a retired committee's keys got another member named for a fork
 
-**How it shows.** Mallory has five keys of a retired committee. She signs a fork with her own device, and with those keys a grant for that device which names Tom's account.
-The till knows of the handover, and that all that committee's grants have expired, so it keeps the receipt as pending, with no name. Once it has handed it in, the wallet lists it under Tom's name, refused as a fork. Tom is not charged.
+**How it showed.** Mallory had five keys of a retired committee. She signed a fork with her own device, and with those keys a grant for that device which named Tom's account.
+Once the till had handed it in, the wallet listed it under Tom's name, refused as a fork. Tom was not charged. It did so whether or not the till had heard of the handover, or took the grant for expired.
 
-[SECURITY.md](../../SECURITY.md#what-is-taken-on-trust) takes retired committees on trust, but the harm that it owns to is to a device that has not heard of the handover.
+**Cause.** The fix of [521](521-cheat-names-another-member.md) calls a refused receipt forged only if its grant does not verify, and this one does. The refusal replaced `receipt_expired`, which was all that marked the account as unproven.
 
-**Cause.** The fix of [521](521-cheat-names-another-member.md) calls a refused receipt forged only if its grant does not verify, and this one does. The refusal replaces `receipt_expired`, which was all that marked the account as unproven.
+**Fix.** A refused receipt keeps its payer's name only if the device could check its grant when it was shown, and that grant's committee is still in office when it is refused. Otherwise it is `Anonymous`:
+the wallet shows no name or nickname, its notice and its message give no account, and a bill in parts does not believe its reference. The reason for the refusal is kept.
+A receipt that is paid from another account than its grant says loses the name too.
 
-**What is left to try.** No fix was tried. The device could keep that mark through a refusal, and so name nobody for a refused receipt of a retired committee. Or the committee could say whether the barred device belongs to the account that the receipt names.
+**Tests.** `TestARetiredCommitteesKeysCannotHaveAnotherMemberNamedForAFork`, which now has three cases and also looks at the notice and the message. `TestAPaymentThatIsPaidDoesNotKeepTheNameInAForgedGrant`.
 
-**Tests.** `TestARetiredCommitteesKeysCannotHaveAnotherMemberNamedForAFork`, which is expected to fail.
+**Cost.** A real cheat is not named to the payee if a handover came between her grant and the refusal, or if her receipt was pending as expired or unchecked. The stewards find her by the device's number.
+Until it settles, a receipt that is called good still shows the name in its grant, as [SECURITY.md](../../SECURITY.md#what-is-taken-on-trust) says of retired committees.

@@ -8,7 +8,6 @@ import (
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -53,39 +52,71 @@ func TestACheatCannotHaveAnotherMemberNamedForIt(t *testing.T) {
 	}
 }
 
-// Mallory has the keys of a committee that has retired. The stall knows that it has, and that all its grants have expired.
+// Mallory has the keys of a committee that has retired. The stall may know that, and that all its grants have expired, or not.
 func TestARetiredCommitteesKeysCannotHaveAnotherMemberNamedForAFork(t *testing.T) {
-	if knownbug.Shown(t, 522, "Tom is named on a payment that was refused as forked") {
-		return
+	for name, c := range map[string]struct{ heard, expired bool }{
+		"its grants have expired":     {true, true},
+		"its grants are still good":   {true, false},
+		"the stall has not heard yet": {false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newTown(t)
+			stall, tom, mallory := n.member(), n.member(), n.member()
+			request := stall.ask("5")
+			r := fixture.Must(device.ParseReceipt(mallory.backup().pay(request, 0)))
+			fixture.Must(mallory.Pay(t.Context(), Draft{Account: tom.Wallet.account(), Amount: 1}))
+			mallory.sync()
+			if c.heard {
+				n.HandOver()
+			}
+			if c.expired {
+				n.Pass(2 * ledgertest.Lifetime)
+			}
+			tom.sync()
+			tom.pay(stall.ask("1"), 0)
+			tom.sync()
+			require.NotEmpty(t, stall.sync().Payments[0].Name)
+			require.Equal(t, c.heard, stall.device.Roster().Epoch() == 1)
+			if !c.heard {
+				n.HandOver()
+			}
+
+			forgeAccount(n, r, tom)
+			taken := stall.take(device.FormatReceipt(r), request)
+			require.Equal(t, c.expired, taken.Unproven)
+
+			for range 3 {
+				fixture.Must(stall.Sync(t.Context(), SyncWish{HandIn: true}))
+			}
+			p := fixture.Must(stall.Payment(t.Context(), Lookup{taken.ID}))
+			require.Equal(t, device.Refused, p.Status)
+			require.Empty(t, p.Name, "Tom is named on a payment that was refused as %s", p.Reason)
+			require.Equal(t, []device.Notice{{Kind: device.ReceiptRefused, Why: protocol.Forked, Amount: 5_00, Spend: r.Payment.ID()}}, stall.view().Notices)
+			require.NotContains(t, fixture.Must(stall.device.Receipts())[0].Problem().Error(), tom.Wallet.account().String())
+		})
 	}
+}
+
+func TestAPaymentThatIsPaidDoesNotKeepTheNameInAForgedGrant(t *testing.T) {
 	n := newTown(t)
 	stall, tom, mallory := n.member(), n.member(), n.member()
 	request := stall.ask("5")
-	r := fixture.Must(device.ParseReceipt(mallory.backup().pay(request, 0)))
-	fixture.Must(mallory.Pay(t.Context(), Draft{Account: tom.Wallet.account(), Amount: 1}))
-	mallory.sync()
+	r := fixture.Must(device.ParseReceipt(mallory.pay(request, 0)))
 	n.HandOver()
-	n.Pass(2 * ledgertest.Lifetime)
-	tom.sync()
-	tom.pay(stall.ask("1"), 0)
-	tom.sync()
-	require.NotEmpty(t, stall.sync().Payments[0].Name)
-	require.EqualValues(t, 1, stall.device.Roster().Epoch())
+	forgeAccount(n, r, tom)
+	require.NotEmpty(t, stall.take(device.FormatReceipt(r), request).Name)
+	fixture.Must(stall.Sync(t.Context(), SyncWish{HandIn: true}))
+	paid := fixture.Must(stall.device.Receipts())[0]
+	require.Equal(t, device.Confirmed, paid.Progress)
+	require.Equal(t, mallory.Wallet.account(), paid.From)
+	require.Empty(t, paid.Name)
+}
 
-	r.Grant.Result.Standing.Account = tom.Wallet.account()
+// forgeAccount has the first committee's keys sign a receipt's grant again, for another member's account.
+func forgeAccount(n town, r *protocol.Receipt, other *phone) {
+	r.Grant.Result.Standing.Account = other.Wallet.account()
 	r.Grant.Outcome.Results = r.Grant.Path.Root(r.Grant.Result.Leaf())
 	for i, vote := range r.Grant.Votes {
 		r.Grant.Votes[i].Signature = r.Grant.Outcome.Sign(n.Founding.EpochID(0), fixture.NodeKey(0, vote.Node))
-	}
-	taken := stall.take(device.FormatReceipt(r), request)
-	require.True(t, taken.Unproven)
-
-	for range 3 {
-		fixture.Must(stall.Sync(t.Context(), SyncWish{HandIn: true}))
-	}
-	p := fixture.Must(stall.Payment(t.Context(), Lookup{taken.ID}))
-	require.Equal(t, device.Refused, p.Status)
-	if p.Other == tom.Wallet.account() && p.Name != "" {
-		t.Errorf("Tom is named on a payment that was refused as %s", string(p.Reason))
 	}
 }

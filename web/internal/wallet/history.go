@@ -221,7 +221,7 @@ func (w *Wallet) addDevice(m *merger) error {
 	}
 	for _, r := range received { // after the log, so that a forgery cannot take the id of the device's own payment
 		p := m.describe(r.Line(r.From, r.SpendID))
-		if p.Status, p.Reason, p.Unproven = r.Progress, ofPayer(r.Why), unproven(r.Why); p.Unproven {
+		if p.Status, p.Reason, p.Unproven = r.Progress, ofPayer(r.Why), r.Anonymous(); p.Unproven {
 			p.Name = ""
 		}
 		if r.Why == device.ConfirmedBeforeLoss && r.NeedsPayer {
@@ -236,11 +236,6 @@ func (w *Wallet) addDevice(m *merger) error {
 		m.put(p)
 	}
 	return cmp.Or(receiptsErr, madeErr, receivedErr)
-}
-
-// unproven reports whether a receipt that is pending or refused for this reason may name an account that had no part in it.
-func unproven(why protocol.Code) bool {
-	return device.Received{Why: why}.Unproven() || why == device.Forged || why == protocol.UnknownDevice
 }
 
 // nickname is the member's own name for the other side of a payment.
