@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -95,7 +95,7 @@ func TestEachPaymentCanBeRefundedByOneDeviceOnly(t *testing.T) {
 	staff := n.newCounter(device.Identity{Key: key, Account: account, Device: added.Device})
 	office, gate, customer := n.addCounter(account), n.addCounter(account), n.newMember(100_00)
 	sell := func(bill device.Bill) protocol.SpendID {
-		return protocol.SpendID{Device: customer.Identity().Device, Seq: fixture.Must(customer.Spend(bill)).Seq}
+		return protocol.SpendID{Device: customer.Identity().Device, Seq: fixture.Must(customer.Pay(bill)).Seq}
 	}
 	asks := func(c counter) device.Bill {
 		return fixture.Must(ReadRequest(customer.Device, fixture.Must(Invoice(c.Device, 1_00, false)))).Bill
@@ -121,6 +121,7 @@ func TestEachPaymentCanBeRefundedByOneDeviceOnly(t *testing.T) {
 	fresh := n.addCounter(account, office.Identity().Device)
 	require.Empty(t, refunders(old, gate, fresh), "the lost device may have a refund that nobody has heard of")
 	n.Pass(time.Hour)
+	require.Empty(t, refunders(sell(typed), gate, fresh), "only its payer's clock says that the lost device never had it")
 	require.Equal(t, only(gate), refunders(sell(typed), gate, fresh))
 }
 
@@ -190,12 +191,9 @@ func TestASyncDuringAPaymentNeitherStopsItNorHidesAnEarlierOne(t *testing.T) {
 	}
 }
 
-// Nothing ties an entry to the grant that it was made under. A cheat who keeps one back can get a later grant, and show the entry again with that.
+// A cheat who keeps an entry back can get a later grant, and show the entry again with that.
 // The old phone is never used after it is reported lost.
 func TestANewPhoneDoesNotTakeAnOldPaymentUnderALaterGrantForNew(t *testing.T) {
-	if knownbug.Shown(t, 390, "called good again: true, refunded again: true") {
-		return
-	}
 	for _, ahead := range []time.Duration{0, 2 * time.Hour} {
 		n := newNetwork(t)
 		old, cheat := n.openCounters(1000_00, 1)[0], n.newMember(100_00)
@@ -223,4 +221,102 @@ func TestANewPhoneDoesNotTakeAnOldPaymentUnderALaterGrantForNew(t *testing.T) {
 				ahead, good, refunded, n.Account(old.account()).Balance, cheat.barred())
 		}
 	}
+}
+
+// changePhones has a shop's only device replaced, an hour from now and an hour before it returns.
+func changePhones(old counter) counter {
+	old.n.Pass(time.Hour)
+	fresh := old.n.addCounter(old.account(), old.Identity().Device)
+	fresh.visit()
+	old.n.Pass(time.Hour)
+	return fresh
+}
+
+// Whatever a cheat writes in an entry, and whenever it is confirmed, it is for the old phone or for the new one.
+func TestAPaymentThatIsDatedAheadIsNotForBothAPhoneAndItsSuccessor(t *testing.T) {
+	for name, c := range map[string]struct {
+		grantedAt      func(truth protocol.Time) protocol.Time
+		confirmedFirst bool
+		by             []string
+	}{
+		"its grant's true time": {func(truth protocol.Time) protocol.Time { return truth }, false, []string{"old takes", "old refunds"}},
+		"no time":               {func(protocol.Time) protocol.Time { return 0 }, false, []string{"old takes", "old refunds"}},
+		"a later grant's":       {func(truth protocol.Time) protocol.Time { return truth + 90*60_000 }, false, []string{"new takes", "new refunds"}},
+		"the same, but settled": {func(truth protocol.Time) protocol.Time { return truth + 90*60_000 }, true, []string{"old refunds"}},
+	} {
+		for _, shown := range []bool{true, false} {
+			n := newNetwork(t)
+			old, cheat := n.openCounters(1000_00, 1)[0], n.newMember(100_00)
+			r := fixture.Must(device.ParseReceipt(cheat.backup().pay(old.member, 40_00)))
+			r.Payment.Entry.Time += 2 * 3600
+			r.Payment.Entry.GrantedAt = c.grantedAt(r.Grant.Outcome.Time)
+			r.Payment.Sign(n.Founding.Ledger, cheat.Identity().Key)
+			var by []string
+			note := func(what string, did bool) {
+				if did {
+					by = append(by, what)
+				}
+			}
+			sale := old.show(device.FormatReceipt(r))
+			if note("old takes", calledGood(sale)); c.confirmedFirst {
+				require.Len(t, old.visit().Settled.Paid, 1)
+			}
+			note("old refunds", errOf(old.Pay(sale.Refunding())) == nil)
+
+			fresh := changePhones(old)
+			if !c.confirmedFirst {
+				cheat.sync()
+				r.Grant = fixture.Must(device.ParseReceipt(cheat.backup().pay(cheat, 1))).Grant
+			}
+			till := fresh
+			if !shown { // another till hands it in, so the successor has only its statement to go by
+				till = n.addCounter(old.account())
+				till.visit()
+			}
+			note("new takes", calledGood(till.show(device.FormatReceipt(r))))
+			till.visit()
+			fresh.visit()
+			require.EqualValues(t, 40_00, n.Account(old.account()).Balance)
+			note("new refunds", errOf(fresh.Pay(sale.Refunding())) == nil)
+			want := slices.DeleteFunc(slices.Clone(c.by), func(what string) bool { return what == "new takes" && !shown })
+			require.Equal(t, want, by, "%s, shown to the successor: %v", name, shown)
+		}
+	}
+}
+
+// The payer pays while a sync is on its way, so its receipt is made again with another grant than the entry's.
+func TestAReceiptThatIsShownAgainUnderAnotherAnswerIsGoodAtASuccessor(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		n := newNetwork(t)
+		old, customer := n.openCounters(1000_00, 1)[0], n.newMember(100_00)
+		fresh := changePhones(old)
+		answer := func(offer device.Offer) *protocol.Confirmation {
+			n.Pass(time.Minute)
+			return n.Confirm(offer.Command)
+		}
+		first, second := answer(fixture.Must(customer.Ask(0))), answer(fixture.Must(customer.Report()))
+		if late {
+			first, second = second, first
+		}
+		fixture.Must(customer.Adopt(first))
+		paid := fixture.Must(customer.Pay(device.Bill{To: fresh.account(), Amount: 1_00}))
+		fixture.Must(customer.Adopt(second))
+		sale := fresh.show(fixture.Must(customer.Receipt(paid.Seq)))
+		require.True(t, calledGood(sale), "the answer was late: %v", late)
+		fixture.Must(fresh.Pay(sale.Refunding()))
+	}
+}
+
+func TestANewPhoneRefundsAPaymentOfASlowClockThatItHasOnlyInItsStatement(t *testing.T) {
+	n := newNetwork(t)
+	old, customer := n.openCounters(1000_00, 1)[0], n.newMember(100_00)
+	config := n.config()
+	config.Now = func() time.Time { return n.Now().Add(-90 * time.Minute) }
+	customer.Device = fixture.Must(device.Open(customer.memory.Clone(), config))
+	fresh := changePhones(old)
+	customer.sync()
+	paid := fixture.Must(customer.Pay(device.Bill{To: fresh.account(), Amount: 1_00}))
+	customer.sync()
+	fresh.visit()
+	fixture.Must(fresh.Pay(device.Bill{To: customer.account(), Amount: 1_00, Refund: protocol.SpendID{Device: customer.Identity().Device, Seq: paid.Seq}}))
 }

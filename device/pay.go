@@ -41,7 +41,7 @@ type Paid struct {
 // waits for the network.
 func (d *Device) Pay(bill Bill) (Paid, error) { return d.pay(bill, true) }
 
-// Spend is Pay with no receipt, and so with no signature.
+// Spend is Pay with no receipt, and so with no signature and no GrantedAt. It is for simulations.
 func (d *Device) Spend(bill Bill) (Paid, error) { return d.pay(bill, false) }
 
 func (d *Device) pay(bill Bill, withReceipt bool) (Paid, error) {
@@ -63,6 +63,7 @@ func (d *Device) payBy(history Found, bill Bill, withReceipt bool) (Paid, error)
 	return get(d, func() (paid Paid, _ error) {
 		e, err := d.approve(bill, history, role)
 		if err == nil && withReceipt { // first, so that no spend is saved without one; get withholds it until the spend is durable
+			e.GrantedAt = d.grantedAt(&e)
 			paid.Receipt, err = d.receipt(d.log.end.Seq, e, bill.Committees)
 		}
 		if err == nil && bill.Wanted != nil {
@@ -108,6 +109,14 @@ func (d *Device) approve(bill Bill, history Found, role Role) (protocol.Entry, e
 	}
 	return e, protocol.Errorf(protocol.OverGrant,
 		"this device has %s left of its grant, which does not cover %s; sync for a refill", d.remaining(), e.Amount)
+}
+
+// grantedAt returns the GrantedAt of a new entry. One that names its till needs none.
+func (d *Device) grantedAt(e *protocol.Entry) protocol.Time {
+	if grant, err := protocol.DecodeConfirmation(d.proof); err == nil && namedIn(e) == 0 {
+		return grant.Outcome.Time
+	}
+	return 0
 }
 
 // checkEntry refuses an entry that would wedge the log, or that a payee would take for a cheat's.

@@ -191,8 +191,9 @@ func (d *Device) takes(receipt *protocol.Receipt, role Role) bool {
 	} else if till := namedIn(payment); till != 0 {
 		return till == d.Device
 	}
-	// An honest receipt is no older than its grant, whatever its payer's clock says. A cheat's can be: see bug 390.
-	return d.Life&lost == 0 && role.Takes.covers(receipt.Grant.Outcome.Time)
+	// The entry says whose turn it is in, since it can be shown with any later grant. The grant proves that this time has come,
+	// so no device has called good what is in the turn of one that came after it.
+	return d.Life&lost == 0 && role.Takes.covers(payment.GrantedAt) && payment.GrantedAt <= receipt.Grant.Outcome.Time
 }
 
 // ShowWithin is how long a payer may take to show a receipt. If the payer has signal, the payment may be confirmed first.

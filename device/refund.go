@@ -28,7 +28,7 @@ func (d *Device) Refunds(original protocol.SpendID, since int64) (r Refunds, err
 }
 
 func (d *Device) refunds(original protocol.SpendID, history Found, role Role) (Refunds, error) {
-	payment, at, err := d.refundable(original, history.Lines, role)
+	payment, at, err := d.refundable(original, history.Lines)
 	if err != nil {
 		return Refunds{}, err
 	}
@@ -45,15 +45,12 @@ func (d *Device) refunds(original protocol.SpendID, history Found, role Role) (R
 }
 
 // refundable finds a payment to the account, and a time before which no other device had it in hand.
-func (d *Device) refundable(original protocol.SpendID, history []protocol.Line, role Role) (_ Received, at protocol.Time, err error) {
+func (d *Device) refundable(original protocol.SpendID, history []protocol.Line) (_ Received, at protocol.Time, err error) {
 	for _, line := range history {
 		if line.Kind == protocol.MovedBySpend && line.To == d.Account && line.Device == original.Device && line.Seq == original.Seq {
-			// A device can take and refund a payment long before it is confirmed. Only a receipt shows that its payer's date is too early.
-			at = min(line.Confirmed, protocol.Time(line.Time*1000))
-			for _, k := range d.inbox.byID {
-				if k.Is(&line) && !k.repeat && !k.Unproven() {
-					at = max(at, role.Takes.Since)
-				}
+			at = line.Confirmed
+			if namedIn(new(line.Entry())) == 0 { // another device may have called it good, and refunded it, long before it was confirmed
+				at = min(at, line.GrantedAt)
 			}
 			return Received{SpendID: original, From: line.From, Entry: line.Entry()}, at, nil
 		}
@@ -65,8 +62,8 @@ func (d *Device) refundable(original protocol.SpendID, history []protocol.Line, 
 		}
 		why := cmp.Or(k.Problem(), k.Doubt())
 		if why == nil {
-			if !k.repeat { // it was this device's to call good, so it is from this device's turn
-				at = role.Takes.Since
+			if !k.repeat && k.Name != "" { // a true grant showed that it was not confirmed by then
+				at = k.GrantedAt
 			}
 			return k.Received, at, nil
 		}

@@ -289,8 +289,21 @@ func (d *Device) takeGrant(f *protocol.Confirmation, tip position) {
 	if s.Granted <= d.Released {
 		g.Allowance = min(g.Allowance, d.Grant.left(tip)) // the ledger may not have the release yet
 	}
-	d.Grant, d.proof = g, f.Encode()
-	d.noteProof()
+	if d.Grant = g; !d.provesLater(f) {
+		d.proof = f.Encode()
+		d.noteProof()
+	}
+}
+
+// provesLater reports whether the proof in hand states the same grant as a late answer. It is then kept,
+// since a receipt that is shown again must have a grant no older than its entry's GrantedAt.
+func (d *Device) provesLater(f *protocol.Confirmation) bool {
+	old, err := protocol.DecodeConfirmation(d.proof)
+	if err != nil || old.Result.Standing == nil || old.Outcome.Epoch != f.Outcome.Epoch || old.Outcome.Time <= f.Outcome.Time {
+		return false
+	}
+	s := old.Result.Standing
+	return s.Granted == d.Grant.Request && s.Tip == d.Grant.Tip && s.Allowance >= d.Grant.Allowance
 }
 
 // closeRequests forgets the requests that the ledger has seen or passed over.

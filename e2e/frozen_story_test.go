@@ -96,7 +96,8 @@ func (h *history) payments(shop p.AccountID) {
 	d.Add(p.Entry{To: shop, Amount: 1_00, Time: 0, Ref: "bread"}, p.Entry{To: shop, Amount: 50, Time: 1 << 40, Refund: p.SpendID{Device: 1, Seq: 1}})
 	d.pay(m.id+1, 2_00, 1) // bounces
 	d.sync(p.OK, 50_00)
-	d.pay(shop, 1_00, 3)
+	typed := p.Entry{To: shop, Amount: 1_00, Time: int64(h.now / 1000), GrantedAt: h.now} // a tail states that time once
+	d.Add(typed, typed, typed)
 	h.expect(p.OK, d.HandIn(d.grant.Tip, d.Last()-1))
 	d.sync(p.OK, 50_00)
 

@@ -116,6 +116,11 @@ func TestAnEntryThatNoNodeWouldReadIsRefusedBeforeItIsSaved(t *testing.T) {
 		{Entry{Amount: 1, Ref: "\n"}, Malformed},
 		{Entry{Amount: 1, Refund: SpendID{1, codec.MaxNumber + 1}}, Malformed},
 		{Entry{Amount: 1, Refund: SpendID{1, 0}}, Malformed},
+		{Entry{Amount: 1, Refund: SpendID{0, 1}}, Malformed},
+		{Entry{Amount: 1, Ref: ref, GrantedAt: codec.MaxNumber}, OK},
+		{Entry{Amount: 1, GrantedAt: codec.MaxNumber + 1}, Malformed},
+		{Entry{Amount: 1, GrantedAt: -1}, Malformed},
+		{Entry{Amount: 1, GrantedAt: 1, Refund: SpendID{1, 1}}, Malformed},
 	} {
 		require.Equal(t, c.want, CodeOf(c.entry.Check()), "entry %d", i)
 	}

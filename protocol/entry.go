@@ -25,6 +25,9 @@ type Entry struct {
 	Time   int64   `json:"time"`
 	Ref    string  `json:"ref,omitempty"`
 	Refund SpendID `json:"refund,omitzero"` // the spend that this one pays back
+	// GrantedAt is the certified time of the grant that it was made under, or 0 if it does not say. It tells which of a payee's devices
+	// a payment is for, when it names none. The ledger does not judge it. A refund has none, since it names a device.
+	GrantedAt Time `json:"granted_at,omitzero"`
 	// Extension makes it a kind of entry that a later version of the rules has brought.
 	Extension Extension `json:"extension,omitzero"`
 }
@@ -47,6 +50,8 @@ func (e *Entry) Check() error {
 		return Errorf(Malformed, "the entry's extension is garbled")
 	case e.Refund.Seq > codec.MaxNumber || (e.Refund.Device == 0) != (e.Refund.Seq == 0):
 		return Errorf(Malformed, "a refund must name a device and a sequence number")
+	case e.GrantedAt < 0 || e.GrantedAt > codec.MaxNumber || e.GrantedAt != 0 && e.Refund.Device != 0:
+		return Errorf(Malformed, "the time of the entry's grant is out of range, or is on a refund")
 	}
 	return nil
 }
@@ -62,11 +67,17 @@ func (e *Entry) CheckUnder(rules int) error {
 // ShortHash names the entry without showing it.
 func (e *Entry) ShortHash() ShortHash { return HashOf(AppendEntry(nil, e, 0)).ShortHash() }
 
-func (e *Entry) noted() bool { return e.Ref != "" || e.Refund != SpendID{} || e.Extension != "" }
+func (e *Entry) noted() bool {
+	return e.Ref != "" || e.Refund != SpendID{} || e.GrantedAt != 0 || e.Extension != ""
+}
 
 func (e *Entry) walkNote(c *codec.Codec) {
 	walkText(c, &e.Ref, MaxRefBytes)
-	e.Refund.walk(c)
+	if codec.Number(c, &e.Refund.Device); e.Refund.Device != 0 {
+		codec.Number(c, &e.Refund.Seq)
+	} else {
+		codec.Number(c, &e.GrantedAt)
+	}
 	e.Extension.walk(c)
 	c.Require(e.noted(), "a spend's note is empty")
 }
@@ -123,7 +134,7 @@ func ReadEntry(b []byte, e *Entry) (rest []byte, err error) {
 		return nil, errBadEntry
 	}
 	b = b[n+m+k:]
-	e.To, e.Amount, e.Ref, e.Refund, e.Extension = AccountID(to), Amount(head>>1), "", SpendID{}, ""
+	e.To, e.Amount, e.Ref, e.Refund, e.GrantedAt, e.Extension = AccountID(to), Amount(head>>1), "", SpendID{}, 0, ""
 	e.Time += int64(step>>1) ^ -int64(step&1)
 	if head&1 != 0 {
 		if *e, b, err = readNote(b, *e); err != nil {

@@ -40,7 +40,7 @@ func (p *Payment) Cut() bool { return p.Seq > p.Since && p.Seq-p.Since-1 > MaxTa
 func SignPayment(r *Roster, key ed25519.PrivateKey, tail Segment, e Entry, since uint64, total Amount) (*Payment, error) {
 	p := &Payment{Key: PublicKeyOf(key), Device: tail.Device, Epoch: r.Epoch(), Since: since, Seq: tail.Last() + 1, Entry: e, Total: total}
 	var err error
-	if p.Sealed, err = seal(r.Committee().SealKey, p.sealInfo(r.Ledger), encode(tail.walk)); err != nil {
+	if p.Sealed, err = seal(r.Committee().SealKey, p.sealInfo(r.Ledger), encodeTail(tail)); err != nil {
 		return nil, err
 	}
 	p.Sign(r.Ledger, key)
@@ -114,7 +114,7 @@ func (vr Verifier) unseal(p *Payment) (plain []byte, k TailKey) {
 
 // segment returns an unsealed tail with the spend added, or nil if it is rubbish.
 func (p *Payment) segment(plain []byte) *Segment {
-	s, err := decodeAs(plain, (*Segment).walk)
+	s, err := decodeTail(plain)
 	if err != nil || s.Device != p.Device || s.Count > MaxTailEntries || s.Last()+1 != p.Seq {
 		return nil
 	}

@@ -125,7 +125,7 @@ func (l *Line) walk(c *codec.Codec, previous *Line) {
 	noted := e.noted()
 	if c.Flag(&noted); noted {
 		if e.walkNote(c); c.Reading() {
-			l.Ref, l.Refund, l.Extension = e.Ref, e.Refund, e.Extension
+			l.Ref, l.Refund, l.GrantedAt, l.Extension = e.Ref, e.Refund, e.GrantedAt, e.Extension
 		}
 	}
 }

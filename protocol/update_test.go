@@ -92,11 +92,11 @@ func TestThePaidDigestCoversEveryPartOfEverySpend(t *testing.T) {
 		return (&View{Account: &AccountView{Account: 2}, Spends: spends}).Update().Paid
 	}
 	seen := map[Hash]bool{}
-	for _, line := range []Line{{}, {From: 1}, {Amount: 1}, {Time: 1}, {Ref: "x"}, {Refund: SpendID{1, 1}}, {Extension: required}} {
+	for _, line := range []Line{{}, {From: 1}, {Amount: 1}, {Time: 1}, {Ref: "x"}, {Refund: SpendID{1, 1}}, {GrantedAt: 1}, {Extension: required}} {
 		line.To = 2
 		seen[digest(line)] = true
 	}
-	require.Len(t, seen, 7)
+	require.Len(t, seen, 8)
 }
 
 func TestAnUpdateThatIsOutOfBoundsIsRefused(t *testing.T) {

@@ -119,7 +119,8 @@ type Line struct {
 	Time      int64     `json:"time"` // seconds: the device's word for a spend, else the block's
 	Ref       string    `json:"ref,omitzero"`
 	Refund    SpendID   `json:"refund,omitzero"`
-	Extension Extension `json:"extension,omitzero"` // the entry's
+	GrantedAt Time      `json:"granted_at,omitzero"` // the entry's
+	Extension Extension `json:"extension,omitzero"`  // the entry's
 	Height    uint64    `json:"height"`
 	// Confirmed is the time of that block, which no payer can choose.
 	Confirmed Time `json:"confirmed"`
@@ -127,14 +128,14 @@ type Line struct {
 
 // Entry returns the entry that a spend's line tells of.
 func (l *Line) Entry() Entry {
-	return Entry{To: l.To, Amount: l.Amount, Time: l.Time, Ref: l.Ref, Refund: l.Refund, Extension: l.Extension}
+	return Entry{To: l.To, Amount: l.Amount, Time: l.Time, Ref: l.Ref, Refund: l.Refund, GrantedAt: l.GrantedAt, Extension: l.Extension}
 }
 
 // Line returns the line of the entry, when it has a place in the log of one of an account's devices.
 func (e *Entry) Line(from AccountID, id SpendID) Line {
 	return Line{
 		Kind: MovedBySpend, From: from, To: e.To, Amount: e.Amount,
-		Device: id.Device, Seq: id.Seq, Time: e.Time, Ref: e.Ref, Refund: e.Refund, Extension: e.Extension,
+		Device: id.Device, Seq: id.Seq, Time: e.Time, Ref: e.Ref, Refund: e.Refund, GrantedAt: e.GrantedAt, Extension: e.Extension,
 	}
 }
 

@@ -3,6 +3,7 @@ Status: open
 # 423: A copied or tampered device cheats a payee who has no signal
 
 **How it shows.** Two copies of a device each pay their whole grant to a different till. Both tills call the receipt good, and only one is paid.
+The two may be a lost phone and its successor ([390](390-an-old-payment-under-a-later-grant.md)). If the lost one never syncs, the proof is lost with it.
 
 **Why no fix is possible.** Take two worlds. In one, an honest device pays its grant to till B. In the other, a copy does so, after its original has paid till A. The copy has the same bytes as the honest device, so B is shown the same receipt in both,
 and with no signal B sees nothing else. So B must say the same in both. If it calls the receipt good, it can be cheated. If it does not, no payment works offline, which is the purpose of the system.

@@ -3,7 +3,7 @@ Status: open
 # 435: A device that was reported lost, and has not heard, still acts as the account's oldest
 
 **How it shows.** A member replaces the oldest device, and somebody goes on using it with no signal. It and its successor both call good a receipt that names no device.
-By the same cause both could refund such a payment; that was read, and not run. So could a device before it was lost, and its successor, if the payer had dated the payment ahead ([461](461-refunded-before-it-was-lost.md)); a second reader ran that. Payments that answer requests name their till, and are not affected.
+By the same cause both could refund such a payment; that was read, and not run. Payments that answer requests name their till, and are not affected.
 
 **Cause.** This is what is left of [408](408-good-at-two-devices.md) and [403](403-refunded-twice.md). The old device cannot tell being replaced from having no signal.
 

@@ -118,19 +118,19 @@ func (w *drawing) recall(id protocol.SpendID) (*protocol.Receipt, error) {
 	payer := w.fleet.ids.find(w.fleet.plan, id.Device)
 	baskets := w.fleet.plan.OutageBaskets(payer)
 	twin, err := w.twin(payer)
-	for seq := uint64(1); seq < id.Seq && err == nil; seq++ {
+	for seq := uint64(1); seq <= id.Seq && err == nil; seq++ {
 		_, err = twin.Spend(w.bill(baskets, seq))
 	}
-	var paid device.Paid
+	var receipt string
 	if err == nil {
-		paid, err = twin.Pay(w.bill(baskets, id.Seq))
+		receipt, err = twin.Receipt(id.Seq)
 	}
 	if err != nil {
 		err = fmt.Errorf("making the receipt for entry %d of device %d: %w", id.Seq, id.Device, err)
 		w.fleet.fail(err)
 		return nil, err
 	}
-	return device.ParseReceipt(paid.Receipt)
+	return device.ParseReceipt(receipt)
 }
 
 // twin makes a payer's device as it was before the outage. Its grant is made up: a hand-in carries none.
