@@ -10,4 +10,5 @@ Status: fixed
 
 **Cost.** A steward who repeats a proposal does not learn from that alone that it has been superseded. The next signature shows it.
 
-**Second reader.** Read the change, and ran the test once without the race detector; it passed. The fix was not taken out.
+**Second reader.** With the fix taken out, that test still passed without the race detector. `TestAProposedOrderIsNotDecodedAgainWhenItIsApplied`, which counts memory and not time, failed: so that is this fix's test.
+Repeats in the same batch, orders that are in no batch, and the order sent by itself did not reach the check. New batches did, until the steward's room was full at 1,024.
