@@ -91,7 +91,7 @@ func TestReceiptsBehindAGapDoNotUseUpASlowLink(t *testing.T) {
 		stuck, late, shop := n.newMember(100_00), n.newMember(100_00), n.newMember(0)
 		stuck.spendMany(protocol.MaxTailEntries + 1)
 		for range 30 {
-			fixture.Must(shop.Receive(stuck.pay(shop, 1)))
+			fixture.Must(shop.Receive(device.WithoutStretches(stuck.pay(shop, 1))))
 		}
 		fixture.Must(shop.Receive(late.pay(shop, 40_00)))
 		require.Less(t, countHandIns(t, clienttest.Nodes{Committee: n.Committee}, shop.Device), 10)

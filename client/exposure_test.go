@@ -88,8 +88,8 @@ func TestAPayeeWithBothSidesOfAForkBeyondAGapHasThePayerBarred(t *testing.T) {
 		fixture.Must(cheat.Spend(device.Bill{To: cheat.account(), Amount: 1}))
 	}
 	twin := cheat.backup()
-	fixture.Must(shop.Receive(cheat.pay(shop, 40_00)))
-	fixture.WantCode(t, errOf(shop.Receive(twin.pay(shop, 41_00))), protocol.Forked)
+	fixture.Must(shop.Receive(device.WithoutStretches(cheat.pay(shop, 40_00))))
+	fixture.WantCode(t, errOf(shop.Receive(device.WithoutStretches(twin.pay(shop, 41_00)))), protocol.Forked)
 	for range 3 {
 		shop.settle(true)
 	}

@@ -201,7 +201,7 @@ func TestARealReceiptFromAnUnknownCommitteeWaitsForTheEntriesBeforeIt(t *testing
 	for range protocol.MaxTailEntries + 1 {
 		fixture.Must(payer.Spend(device.Bill{To: payer.account(), Amount: 1}))
 	}
-	fixture.WantCode(t, fixture.Must(shop.Receive(payer.pay(shop, 30))).Doubt(), protocol.UnknownCommittee)
+	fixture.WantCode(t, fixture.Must(shop.Receive(device.WithoutStretches(payer.pay(shop, 30)))).Doubt(), protocol.UnknownCommittee)
 	if s := shop.settle(true); s.Waiting != 1 {
 		t.Fatalf("%+v", s)
 	}

@@ -207,7 +207,7 @@ func (s *settling) handInCarriers(ctx context.Context, receipts []*receipt, sent
 func (s *settling) handInEach(ctx context.Context, receipts []*receipt, sent *atomic.Int64) error {
 	gap, inVain := uint64(math.MaxUint64), 0
 	for _, m := range receipts {
-		command, err := s.device.HandIn(m.Unsettled)
+		stretches, command, err := s.device.HandIns(m.Unsettled)
 		if err != nil {
 			return err
 		} else if len(command) == 0 { // the device has lost it, so only its payer can bring it back
@@ -215,10 +215,10 @@ func (s *settling) handInEach(ctx context.Context, receipts []*receipt, sent *at
 			continue
 		}
 		after, _ := s.tailOf(command)
-		if m.putOff = inVain >= batchBytes && after >= gap && !m.displaced(); m.putOff {
+		if m.putOff = inVain >= batchBytes && after >= gap && len(stretches) == 0 && !m.displaced(); m.putOff {
 			continue
 		}
-		if err := s.handInOne(ctx, m, command); err != nil {
+		if err := s.handInOne(ctx, m, stretches, command); err != nil {
 			return err
 		}
 		if sent.Add(1); m.verdict == protocol.Gap {
@@ -230,9 +230,12 @@ func (s *settling) handInEach(ctx context.Context, receipts []*receipt, sent *at
 	return nil
 }
 
-func (s *settling) handInOne(ctx context.Context, m *receipt, command []byte) error {
+func (s *settling) handInOne(ctx context.Context, m *receipt, stretches [][]byte, command []byte) error {
 	m.accused = m.displaced()
 	f, err := s.client.submit(ctx, command, m.accused)
+	if len(stretches) > 0 && !m.confirmed && (err == nil && f.Result.Code == protocol.Gap || protocol.CodeOf(err) == protocol.NothingNew) {
+		f, err = s.submitInOrder(ctx, append(stretches, command))
+	}
 	switch code := protocol.CodeOf(err); code {
 	case protocol.OK:
 		m.handedIn, m.sequenced, m.verdict = true, true, f.Result.Code
@@ -242,4 +245,17 @@ func (s *settling) handInOne(ctx context.Context, m *receipt, command []byte) er
 		m.handedIn, m.verdict = true, code
 	}
 	return nil
+}
+
+// submitInOrder returns the verdict on the last command, or on the first that the ledger does not confirm, which
+// leaves those after it beyond a gap.
+func (s *settling) submitInOrder(ctx context.Context, commands [][]byte) (f *protocol.Confirmation, err error) {
+	for _, command := range commands {
+		if f, err = s.client.submit(ctx, command, false); protocol.CodeOf(err) == protocol.NothingNew {
+			continue
+		} else if err != nil || f.Result.Code != protocol.OK && f.Result.Code != protocol.AlreadyConfirmed {
+			break
+		}
+	}
+	return f, err
 }

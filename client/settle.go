@@ -133,8 +133,53 @@ func compareSpends(a, b *receipt) int {
 // comes last, so that one payer's receipts that cannot settle do not keep the others' waiting.
 func (s *settling) handInMissing(ctx context.Context, now bool) (err error) {
 	s.deferred, err = s.device.Defer(s.rush && len(s.missing) > 0)
-	var left []*receipt
-	for now = now || s.deferred >= payersTurn; err == nil && len(s.missing) > 0 && (now || !s.rush); {
+	if err != nil {
+		return err
+	}
+	now = now || s.deferred >= payersTurn
+	left, err := s.handInBatches(ctx, now)
+	if err == nil && len(s.missing) == 0 {
+		left, err = s.fillGaps(ctx, left, now)
+	}
+	if err != nil {
+		return err
+	}
+	return s.pursue(ctx, left)
+}
+
+// fillGaps hands in the stretches of the receipts that the batches left open, each after the one before, and then tries those again.
+// They go with updates, as other hand-ins do, so that a payer cannot keep them out by using up its own share of a node.
+func (s *settling) fillGaps(ctx context.Context, open []*receipt, now bool) (left []*receipt, err error) {
+	var sent protocol.SpendID
+	for _, m := range open {
+		stretches, _, err := s.device.HandIns(m.Unsettled)
+		if err != nil {
+			return nil, err
+		}
+		for i, command := range stretches {
+			end := m.Seq - uint64(len(stretches)-i)*protocol.StretchEntries
+			if m.confirmed || sent.Device == m.Device && end <= sent.Seq {
+				continue
+			}
+			if _, err := s.update(ctx, nil, [][]byte{command}); err != nil {
+				return nil, err
+			}
+			sent = protocol.SpendID{Device: m.Device, Seq: end}
+		}
+		if sent.Device == m.Device {
+			s.missing = append(s.missing, m)
+		} else {
+			left = append(left, m)
+		}
+	}
+	s.carried = protocol.SpendID{}
+	again, err := s.handInBatches(ctx, now)
+	return slices.SortedFunc(slices.Values(append(left, again...)), compareSpends), err
+}
+
+// handInBatches returns the receipts that it has handed in, and that are still open.
+func (s *settling) handInBatches(ctx context.Context, now bool) (left []*receipt, err error) {
+	for err == nil && len(s.missing) > 0 && (now || !s.rush) {
 		var batch, open []*receipt
 		var commands [][]byte
 		if batch, commands, err = s.nextBatch(); err != nil {
@@ -146,10 +191,7 @@ func (s *settling) handInMissing(ctx context.Context, now bool) (err error) {
 			left = append(left, open...)
 		}
 	}
-	if err != nil {
-		return err
-	}
-	return s.pursue(ctx, left)
+	return left, err
 }
 
 // nextBatch takes some of the missing receipts, and the few hand-ins that carry them all.

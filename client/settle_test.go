@@ -37,14 +37,14 @@ func TestAPayeeHandsInWhatIsMissingOnceARushIsOver(t *testing.T) {
 	})
 }
 
-func TestAReceiptBeyondItsTailWaitsForTheGapToBeFilled(t *testing.T) {
+func TestAReceiptWithoutItsStretchesWaitsForTheGapToBeFilled(t *testing.T) {
 	n := newNetwork(t)
 	payer, shop := n.newMember(1000), n.newMember(0)
 	early := payer.pay(shop, 1)
 	for range protocol.MaxTailEntries {
 		fixture.Must(payer.Spend(device.Bill{To: payer.account(), Amount: 1}))
 	}
-	fixture.Must(shop.Receive(payer.pay(shop, 20)))
+	fixture.Must(shop.Receive(device.WithoutStretches(payer.pay(shop, 20))))
 	if s := shop.settle(true); s.Waiting != 1 {
 		t.Fatalf("with a gap: %+v", s)
 	}
@@ -282,10 +282,7 @@ func TestATillThatOnlySettlesRemembersALostDeviceForTheNewLifetime(t *testing.T)
 
 // The payer is honest, and is never heard of again. The payee is shown only its last payment.
 func TestAPayeesSignalIsEnoughHoweverLongThePayerHadNone(t *testing.T) {
-	if knownbug.Shown(t, 475, "after 501 other payments, the payee has 0.00 of 20.00") {
-		return
-	}
-	for _, others := range []int{protocol.MaxTailEntries, protocol.MaxTailEntries + 1} {
+	for _, others := range []int{protocol.MaxTailEntries, protocol.MaxTailEntries + 1, 2*protocol.StretchEntries - 1, 2 * protocol.StretchEntries, 4000} {
 		n := newNetwork(t)
 		payer, market, shop := n.newMember(100_00), n.newMember(0), n.newMember(0)
 		for range others {

@@ -112,7 +112,7 @@ func TestOutsideARushAPayeeThatStillWaitsComesBackSoon(t *testing.T) {
 	for range protocol.MaxTailEntries + 1 {
 		fixture.Must(payer.Spend(device.Bill{To: payer.account(), Amount: 1}))
 	}
-	fixture.Must(shop.Receive(payer.pay(shop, 1)))
+	fixture.Must(shop.Receive(device.WithoutStretches(payer.pay(shop, 1))))
 	r := fixture.Must(n.client().Reconnect(n.soon(), shop.Device, ReconnectOptions{}))
 	require.InDelta(t, 15, r.ComeBack.Seconds(), 7.5)
 

@@ -36,9 +36,16 @@ func (in *inbox) trust(k *kept, trusted bool) {
 	}
 }
 
+// leadsTo reports whether a receipt's tail reaches back to one that was called good, which is handed in first.
+func (in *inbox) leadsTo(r Received) bool {
+	return slices.ContainsFunc(in.trusted[r.From], func(k *kept) bool {
+		return k.Device == r.Device && k.Seq < r.Seq && r.Seq-k.Seq <= protocol.MaxTailEntries+1
+	})
+}
+
 // exposure says why the till cannot trust a payer with one more receipt, if it cannot.
 func (in *inbox) exposure(receipt *protocol.Receipt, r Received, history []protocol.Line) protocol.Code {
-	grant, reaches := grantOf(receipt), !receipt.Payment.Cut()
+	grant := grantOf(receipt)
 	all, largest := r.Amount, grant.Allowance
 	sameTip, largestAtTip := all, largest
 	for _, k := range in.trusted[r.From] {
@@ -49,11 +56,10 @@ func (in *inbox) exposure(receipt *protocol.Receipt, r Received, history []proto
 		if k.grant.Tip == grant.Tip { // no honest device passes this bound
 			sameTip, largestAtTip = sameTip+k.Amount, max(largestAtTip, k.grant.Allowance)
 		}
-		reaches = reaches || k.Seq < r.Seq && r.Seq-k.Seq <= protocol.MaxTailEntries+1 // k is handed in first
 	}
 	switch {
 	case slices.ContainsFunc(history, func(line protocol.Line) bool { return r.Is(&line) }): // it is paid already
-	case !reaches:
+	case !receipt.Whole() && !in.leadsTo(r):
 		return NeedsPayer
 	case sameTip > largestAtTip, all > protocol.MaxDevices*largest:
 		return MuchUnconfirmed

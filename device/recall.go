@@ -1,6 +1,9 @@
 package device
 
-import "ferrowmere.coop/tallyline/protocol"
+import (
+	"ferrowmere.coop/tallyline/internal/platform/codec"
+	"ferrowmere.coop/tallyline/protocol"
+)
 
 // KeepUnseen keeps payments as Receive would, but with no receipts to check or store: Config.Recall
 // makes the few that are ever handed in. It is for simulations, which cannot afford a hundred million.
@@ -13,8 +16,40 @@ func (d *Device) KeepUnseen(payments []Received) error {
 	})
 }
 
+// packHandIns returns what a payee keeps of a receipt: its one hand-in, or 0, which starts no command, and then all of them.
+func packHandIns(ledger protocol.Hash, receipt *protocol.Receipt) []byte {
+	var commands [][]byte
+	for _, p := range receipt.HandIns() {
+		commands = append(commands, protocol.Command{HandIn: p}.Encode(ledger))
+	}
+	if len(commands) == 1 {
+		return commands[0]
+	}
+	return append([]byte{0}, codec.Pack(commands)...)
+}
+
+func hasStretches(packed []byte) bool { return len(packed) > 0 && packed[0] == 0 }
+
 // HandIn returns the command that hands in a receipt. It is the same each time. It is empty if the shelf has lost it.
 func (d *Device) HandIn(c Unsettled) ([]byte, error) {
+	_, command, err := d.HandIns(c)
+	return command, err
+}
+
+// HandIns is HandIn, and also returns the receipt's stretches, which go before it, in order.
+func (d *Device) HandIns(c Unsettled) (stretches [][]byte, command []byte, err error) {
+	packed, err := d.packedHandIns(c)
+	if err != nil || !hasStretches(packed) {
+		return nil, packed, err
+	}
+	all, err := codec.Unpack(packed[1:], len(packed))
+	if err != nil || len(all) == 0 {
+		return nil, nil, ErrCorrupt
+	}
+	return all[:len(all)-1], all[len(all)-1], nil
+}
+
+func (d *Device) packedHandIns(c Unsettled) ([]byte, error) {
 	if len(c.handIn) > 0 {
 		return c.handIn, nil
 	}
@@ -25,7 +60,7 @@ func (d *Device) HandIn(c Unsettled) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	command := protocol.Command{HandIn: &receipt.Payment}.Encode(d.config.Roster.Ledger)
+	command := packHandIns(d.config.Roster.Ledger, receipt)
 	return get(d, func() ([]byte, error) {
 		if k := d.inbox.byID[c.key()]; k != nil && len(k.handIn) == 0 {
 			recalled := *k

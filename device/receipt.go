@@ -14,8 +14,27 @@ const ReceiptPrefix = "tally1:"
 // LaterPrefix is kept for any text or QR frame that a later version cannot give in the present forms.
 const LaterPrefix = "tally2:"
 
-// maxReceiptText is well above a receipt with a full tail and every handover.
+// maxReceiptText is well above a receipt with a full tail and every handover, but no stretch.
 const maxReceiptText = 256 << 10
+
+// LongestReceipt bounds the text of a receipt that starts so. It needs no more than the first 256 KiB.
+func LongestReceipt(start string) int {
+	const perStretch, most = 2 * protocol.MaxStretchBytes, 1 << 32 // of which neither is ever reached
+	body := strings.TrimPrefix(strings.Join(strings.Fields(start[:min(len(start), maxReceiptText)]), ""), ReceiptPrefix)
+	front, _ := receiptEncoding.DecodeString(body[:len(body)/4*4]) // as far as it can
+	return maxReceiptText + min(protocol.StretchesAllowed(front), most)*perStretch
+}
+
+// WithoutStretches returns the short form of a receipt that is too long for QR codes, and any other text as it is.
+// Its payee keeps it as pending, until the payer syncs or the whole receipt is passed on some other way.
+func WithoutStretches(text string) string {
+	r, err := ParseReceipt(text)
+	if err != nil || len(r.Stretches) == 0 {
+		return text
+	}
+	r.Stretches = nil
+	return FormatReceipt(r)
+}
 
 var receiptEncoding = base64.RawURLEncoding.Strict()
 
@@ -27,7 +46,7 @@ func FormatReceipt(r *protocol.Receipt) string {
 // ParseReceipt reads a receipt's text without verifying it. It ignores the
 // white space that messages and terminals add.
 func ParseReceipt(text string) (*protocol.Receipt, error) {
-	if len(text) > maxReceiptText {
+	if len(text) > maxReceiptText && len(text) > LongestReceipt(text) {
 		return nil, protocol.Errorf(protocol.TooLarge, "this is too long to be a receipt")
 	}
 	body, ok := strings.CutPrefix(strings.Join(strings.Fields(text), ""), ReceiptPrefix)
@@ -82,16 +101,27 @@ func (d *Device) receipt(previous uint64, e protocol.Entry, committees uint32) (
 	}
 	after := max(d.Grant.Tip, previous-min(previous, protocol.MaxTailEntries))
 	total := d.log.at(previous).Used - d.Grant.UsedAtTip + e.Amount
-	key := d.Key
-	payment, err := protocol.SignPayment(d.roster.Until(proof.Outcome.Epoch), key[:], d.log.segment(d.Device, after, previous), e, d.Grant.Tip, total)
+	key, roster := d.Key, d.roster.Until(proof.Outcome.Epoch)
+	payment, err := protocol.SignPayment(roster, key[:], d.log.segment(d.Device, after, previous), e, d.Grant.Tip, total)
 	if err != nil {
 		return "", err
 	}
+	r := &protocol.Receipt{Grant: *proof, Handovers: d.handoversFor(proof, committees)}
 	if payment.Cut() {
 		payment.Meter = proof.Result.Standing.Meter
 		payment.Sign(d.Ledger, key[:])
+		rest := d.log.from(d.Grant.Tip)
+		for i := range payment.Stretches() {
+			last := payment.StretchEnd(i)
+			stretch, err := payment.SignStretch(roster, key[:], rest.segment(d.Device, rest.base.Seq, last))
+			if err != nil {
+				return "", err
+			}
+			r.Stretches, rest = append(r.Stretches, stretch), rest.from(last)
+		}
 	}
-	return FormatReceipt(&protocol.Receipt{Grant: *proof, Payment: *payment, Handovers: d.handoversFor(proof, committees)}), nil
+	r.Payment = *payment
+	return FormatReceipt(r), nil
 }
 
 // handoversFor picks the handovers that a payee may lack to check a grant. Each

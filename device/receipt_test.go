@@ -34,7 +34,7 @@ func TestAPayeeIsWarnedOfAReceiptThatCannotSettleByItself(t *testing.T) {
 		fixture.Must(payer.Spend(Bill{To: payer.Account, Amount: 1}))
 	}
 	for _, want := range []bool{false, true} {
-		if r := fixture.Must(shop.Receive(payer.pay(shop, 1).Receipt)); r.NeedsPayer != want {
+		if r := fixture.Must(shop.Receive(WithoutStretches(payer.pay(shop, 1).Receipt))); r.NeedsPayer != want {
 			t.Errorf("entry %d: warned %t", r.Seq, r.NeedsPayer)
 		}
 	}

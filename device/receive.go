@@ -16,8 +16,8 @@ type Received struct {
 	Progress Progress `json:"progress"`
 	// Why is the reason, if the payment is Pending or Refused. It is WrongTill for one that is Confirmed, but may be no new payment.
 	Why protocol.Code `json:"why,omitzero"`
-	// NeedsPayer is a warning from Receive, and is not kept. The receipt has no room
-	// for all of the payer's unconfirmed entries, so handing it in may not settle it.
+	// NeedsPayer is a warning from Receive, and is not kept. The receipt was shown without
+	// its stretches, so handing it in may not settle it.
 	// A cheat can make such a receipt, never sync, and leave no proof of cheating.
 	// It is also set, and then kept, once a receipt that was ConfirmedBeforeLoss is found to have lost its hand-in.
 	NeedsPayer bool `json:"needs_payer,omitzero"`
@@ -42,7 +42,7 @@ var causes = map[protocol.Code]string{
 	RestoredCopy:              "this device was restored from a backup, and may have taken this same receipt before; being confirmed will not show that it is new, so check its date",
 	NewAccount:                "your account is newer than the payer's grant, so it may have been made before there was an account to pay",
 	PayerLost:                 "the paying device was reported lost or retired, so this may be a thief or a copy",
-	NeedsPayer:                "the paying device has made so many payments since it last synced that this one may never settle unless it syncs",
+	NeedsPayer:                "it lacks some of the payments that the paying device has made since it last synced",
 	MuchUnconfirmed:           "this device has already taken as much from that account as it can trust before a sync",
 	ConfirmedBeforeLoss:       "it was confirmed, but the committee has since lost part of its records, and this may be among them",
 	OutsideTerms:              "it is beyond what this device's terms take unconfirmed",
@@ -65,6 +65,8 @@ func (r Received) Doubt() error {
 		next = "it needs its payer's device to sync, since this one no longer has it to hand in"
 	} else if r.Why == ConfirmedBeforeLoss { // the payer's earlier entries may be lost too
 		next = "a sync hands it in again; if it is pending even then, it needs its payer's device to sync"
+	} else if r.NeedsPayer || r.Why == NeedsPayer {
+		next = "it may never settle unless the payer syncs, or passes you the whole receipt as text"
 	}
 	return protocol.Errorf(r.Why, "the receipt for %s is kept as pending: %s; the payer must not pay again, and %s", r.Amount, causes[r.Why], next)
 }
@@ -151,8 +153,22 @@ func (d *Device) ReceiveUnder(ticket Ticket, text string) (Received, error) {
 		if !r.Unproven() {
 			r.Name = receipt.Grant.Result.Standing.Name
 		}
-		k := &kept{Received: r, grant: grantOf(receipt), at: d.Clock.Age, repeat: paidBefore || !own || d.Life&copied != 0, handIn: protocol.Command{HandIn: p}.Encode(d.Ledger)}
+		short := *receipt
+		short.Stretches = nil
+		k := &kept{Received: r, grant: grantOf(receipt), at: d.Clock.Age, repeat: paidBefore || !own || d.Life&copied != 0, handIn: packHandIns(d.Ledger, &short)}
 		seen := d.inbox.byID[r.key()]
+		if r.Why == protocol.UnknownCommittee || r.Why == protocol.NewerVersion {
+			k.unchecked = short.Encode()
+		}
+		// A regular's receipts would otherwise each keep the same entries again.
+		if len(receipt.Stretches) > 0 && (r.Unproven() || !d.inbox.leadsTo(r)) {
+			k.handIn = packHandIns(d.Ledger, receipt)
+		}
+		if seen != nil && len(receipt.Stretches) > 0 && risk != PayerBarred {
+			seen = d.complete(seen, k)
+		}
+		r.NeedsPayer = !receipt.Whole() && (seen == nil || !hasStretches(seen.handIn))
+		needsPayer := r.NeedsPayer
 		again := d.answers[ticket] != nil && seen != nil && seen.Entry == r.Entry && seen.Progress != Refused
 		if again {
 			r = seen.Received
@@ -168,19 +184,29 @@ func (d *Device) ReceiveUnder(ticket Ticket, text string) (Received, error) {
 		if risk == PayerBarred {
 			return Received{}, protocol.Errorf(PayerBarred, "the committee has barred the paying device, whose receipts may never be paid; do not accept it")
 		}
-		if r.Why == protocol.UnknownCommittee || r.Why == protocol.NewerVersion {
-			k.unchecked = receipt.Encode()
-		}
 		if !again {
 			d.keep(k)
 			d.noteAnswer(&Answer{answerHeader: answerHeader{Ticket: ticket, Seq: r.Seq}})
 		}
 		r.OtherTill = !own && !paidBefore && !NamesTill(r.Ref)
-		if r.NeedsPayer = p.Cut(); paidBefore && (!again || seen.repeat) {
+		if r.NeedsPayer = needsPayer; paidBefore && (!again || seen.repeat) {
 			r.Why = WrongTill // the other doubts end when it is confirmed, but this one does not
 		}
 		return r, nil
 	})
+}
+
+// complete gives a receipt that was kept without its stretches those of the same receipt, shown again whole.
+func (d *Device) complete(seen, whole *kept) *kept {
+	if seen.Progress != Pending || seen.Entry != whole.Entry || seen.From != whole.From || seen.page != 0 || hasStretches(seen.handIn) {
+		return seen
+	}
+	k := *seen
+	if k.handIn = whole.handIn; k.Why == NeedsPayer {
+		k.Progress, k.Why, k.grant, k.unchecked = whole.Progress, whole.Why, whole.grant, whole.unchecked
+	}
+	d.keep(&k)
+	return &k
 }
 
 // takes reports whether a receipt is for this device to call good. A receipt can be shown at each of them.
@@ -253,7 +279,11 @@ func (d *Device) acceptable(r Received, history []protocol.Line) error {
 	case seen != nil && seen.Progress == Refused:
 		return seen.Problem()
 	case seen != nil && seen.Progress == Pending:
-		return protocol.Errorf(AlreadyReceived, "this is not a new payment: it was shown before, and %v", seen.Doubt())
+		before := seen.Received
+		if before.Why != ConfirmedBeforeLoss {
+			before.NeedsPayer = r.NeedsPayer
+		}
+		return protocol.Errorf(AlreadyReceived, "this is not a new payment: it was shown before, and %v", before.Doubt())
 	case seen != nil:
 		return protocol.Errorf(AlreadyReceived, "this receipt was received before; it is not a new payment, and need not be paid again")
 	case r.Seq <= d.inbox.forgotten[r.Device]:

@@ -1,12 +1,17 @@
 package e2e
 
 import (
+	"bytes"
 	"os"
 	"regexp"
 	"strings"
 	"testing"
 
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/folder"
+	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -147,6 +152,50 @@ func TestLongReceiptTravelsAsSeveralQRCodes(t *testing.T) {
 	}
 	w.refused("bad_image", "receive --device till %s", files[0])
 	w.equal("the amount", w.do("receive --device till %s", strings.Join(files, " ")).Amount, 1_00)
+}
+
+// hasty gathers a device's records in memory, for a test that cannot wait for thousands of writes.
+type hasty struct {
+	records [][]byte
+	loaded  bool
+}
+
+func (h *hasty) Lock() (_ [][]byte, changed bool, _ error) {
+	changed, h.loaded = !h.loaded, true
+	return h.records, changed, nil
+}
+func (h *hasty) Append(r []byte) error  { h.records = append(h.records, bytes.Clone(r)); return nil }
+func (h *hasty) Replace(r []byte) error { h.records = nil; return h.Append(r) }
+func (h *hasty) Unlock()                {}
+
+func TestLong_AReceiptThatOutgrowsQRCodesSettlesAsText(t *testing.T) {
+	w := sharedWorld(t)
+	farm := w.member("farm", "1000.00", "phone")
+	shop := w.member("shop", "0", "till")
+	disk := folder.Open(w.path("phone"))
+	records, _, err := disk.Lock()
+	w.check(err)
+	memory := &hasty{records: records}
+	phone := fixture.Must(device.Open(memory, device.Config{Roster: fixture.Must(cli.ReadCharter(w.path("phone/charter.json")))}))
+	for range 22_000 {
+		fixture.Must(phone.Spend(device.Bill{To: phone.Identity().Account, Amount: 1, Ref: strings.Repeat("x", protocol.MaxRefBytes)}))
+	}
+	w.check(disk.Replace(bytes.Join(memory.records, nil)))
+	disk.Unlock()
+
+	paid := w.do("pay --device phone %s 20.00 --qr-file receipt.png", shop)
+	printed := w.text("receipt --device phone %d --qr-file again.png", paid.Seq)
+	w.equal("the text is over a mebibyte", len(paid.Receipt) > 1<<20, true)
+	w.says(printed[:strings.Index(printed, device.ReceiptPrefix)], "too long for QR codes", "Pass on this text")
+	w.check(os.RemoveAll(w.path("phone")))
+
+	w.says(w.text("receive --device till %s", strings.Join(paid.QRFiles, " ")), "Pending", farm, "passes you the whole receipt as text")
+	w.write("receipt.txt", printed)
+	w.refused("already_received", "receive --device till receipt.txt")
+	w.eventually("the sale is paid", func() bool {
+		w.try("sync --device till --hand-in")
+		return w.balance("shop").Balance == 20_00
+	})
 }
 
 func TestSavedPaymentIsNeverReportedAsFailed(t *testing.T) {

@@ -40,7 +40,9 @@ func (p *Proof) signedCommands(ledger Hash) (commands [][]byte) {
 }
 
 func exhibitOf(v *Verified) Exhibit {
-	if v.HandIn != nil {
+	if v.HandIn != nil && v.HandIn.IsStretch() {
+		return Exhibit{Receipt: true, First: v.HandIn.Seq + 1, Entries: []Entry{}}
+	} else if v.HandIn != nil {
 		return Exhibit{Receipt: true, First: v.HandIn.Seq, Entries: []Entry{v.HandIn.Entry}}
 	}
 	x := Exhibit{First: v.Segment.Last() + 1 - uint64(v.Segment.Count), Entries: []Entry{}}

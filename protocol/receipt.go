@@ -19,7 +19,7 @@ type Payment struct {
 	Epoch  uint32 // of the grant's confirmation; the tail is sealed to that epoch's SealKey
 	Since  uint64 // the Tip of the Standing that the spend draws on
 	Seq    uint64
-	Entry  Entry
+	Entry  Entry  // none in a Stretch, whose Sealed ends at Seq
 	Total  Amount // spent in entries Since+1 to Seq
 	// Meter is copied from the Standing. It is used only if the tail is Cut, and then lets the ledger check Total.
 	Meter uint64
@@ -78,10 +78,23 @@ const maxSealedBytes = 44 << 10
 
 func (p *Payment) walkSpend(c *codec.Codec) {
 	codec.Number(c, &p.Seq)
-	p.Entry.walk(c)
+	p.walkEntry(c)
 	walkAmount(c, &p.Total)
 	c.Bytes(&p.Sealed, maxSealedBytes)
 	c.Require(p.Seq > 0, "a payment must be for a spend")
+}
+
+// walkEntry writes 0 for none, which no entry starts with.
+func (p *Payment) walkEntry(c *codec.Codec) {
+	none := p.IsStretch()
+	if b := c.Buffer(); c.Reading() {
+		none = len(b) > 0 && b[0] == 0
+	}
+	if none {
+		codec.Number(c, new(uint8))
+	} else {
+		p.Entry.walk(c)
+	}
 }
 
 func (p *Payment) walk(c *codec.Codec) {
@@ -115,7 +128,12 @@ func (vr Verifier) unseal(p *Payment) (plain []byte, k TailKey) {
 // segment returns an unsealed tail with the spend added, or nil if it is rubbish.
 func (p *Payment) segment(plain []byte) *Segment {
 	s, err := decodeTail(plain)
-	if err != nil || s.Device != p.Device || s.Count > MaxTailEntries || s.Last()+1 != p.Seq {
+	switch {
+	case err != nil || s.Device != p.Device:
+		return nil
+	case p.IsStretch() && s.Count > 0 && s.Count <= StretchEntries && s.Last() == p.Seq:
+		return s
+	case p.IsStretch() || s.Count > MaxTailEntries || s.Last()+1 != p.Seq:
 		return nil
 	}
 	// The tail must be whole by itself, or its last bytes could swallow the spend's.
@@ -138,17 +156,28 @@ type Receipt struct {
 	Payment Payment
 	// Handovers let a payee who has not heard of a new committee check the grant.
 	Handovers []Confirmation
+	// Stretches has all the entries between the grant and the tail, or none of them.
+	Stretches []Stretch
 }
 
 // MaxReceiptHandovers bounds Receipt.Handovers.
 const MaxReceiptHandovers = 8
 
-// walk leaves out the fields of the payment that the grant already has.
 func (r *Receipt) walk(c *codec.Codec) {
-	r.Grant.walk(c)
-	r.Payment.walkSpend(c)
+	r.walkFront(c)
 	c.Fixed(r.Payment.Signature[:])
 	codec.List(c, &r.Handovers, MaxReceiptHandovers, (*Confirmation).walk)
+	if r.Payment.Cut() {
+		codec.List(c, &r.Stretches, min(r.Payment.mostStretches(), len(c.Buffer())/len(Signature{})), (*Stretch).walk)
+		c.Require(len(r.Stretches) == 0 || r.Whole(), "a receipt has all its stretches, or none")
+	}
+}
+
+// walkFront leaves out the fields of the payment that the grant already has.
+func (r *Receipt) walkFront(c *codec.Codec) {
+	r.Grant.walk(c)
+	r.Payment.walkSpend(c)
+	c.Require(!r.Payment.IsStretch(), "a receipt must be for a spend")
 
 	s := r.Grant.Result.Standing
 	refuseUnless(c, s != nil, BadReceipt, "the receipt carries no grant")
@@ -178,7 +207,7 @@ func (r *Roster) VerifyReceipt(receipt *Receipt) (from AccountID, expires Time, 
 	case s == nil || s.Key != p.Key || s.Device != p.Device || receipt.Grant.Outcome.Epoch != p.Epoch,
 		s.Tip != p.Since || p.Seq <= s.Tip || p.Cut() && p.Meter != s.Meter:
 		return 0, 0, Errorf(BadReceipt, "the receipt's grant does not cover its spend; do not accept it")
-	case !p.Key.signed(p.message(r.Ledger), p.Signature):
+	case slices.ContainsFunc(receipt.HandIns(), func(h *Payment) bool { return !p.Key.signed(h.message(r.Ledger), h.Signature) }):
 		return 0, 0, Errorf(BadSignature, "the receipt was altered or forged; do not accept it")
 	case p.Total < p.Entry.Amount || p.Total > s.Allowance:
 		return 0, 0, Errorf(OverGrant, "the payer's device has spent beyond its grant; do not accept the receipt")

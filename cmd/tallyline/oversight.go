@@ -190,7 +190,9 @@ func (p proof) Text(w io.Writer) {
 	fmt.Fprintf(w, "Device %d of account %s, at height %d: %v.\n", p.Device, p.Account, p.Height, p.Reason.Err())
 	for _, exhibit := range p.Signed {
 		kind := "sync"
-		if exhibit.Receipt {
+		if exhibit.Receipt && len(exhibit.Entries) == 0 {
+			kind = fmt.Sprintf("receipt's earlier entries up to %d, which only nodes can read,", exhibit.First-1)
+		} else if exhibit.Receipt {
 			kind = "receipt"
 		}
 		fmt.Fprintf(w, "\nA %s with the device's own signature:\n", kind)

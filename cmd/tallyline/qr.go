@@ -16,6 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/app/qr"
 )
@@ -40,12 +41,18 @@ func qrFlags(cmd *cobra.Command) *qrOptions {
 // shown is a text that is passed to another device.
 type shown struct {
 	Files []string `json:"qr_files,omitempty"`
+	// Short says that the codes have a receipt without its stretches, which did not fit.
+	Short bool `json:"qr_short,omitzero"`
 	text  string
 	codes []qr.Symbol
 }
 
 func (o *qrOptions) draw(text string) (s shown, err error) {
 	s.text = text
+	if (o.screen || o.file != "") && !qr.Fits(text) {
+		text = device.WithoutStretches(text)
+		s.Short = text != s.text
+	}
 	if o.screen {
 		if s.codes, err = symbols(text); err != nil {
 			return s, err
@@ -118,7 +125,11 @@ func (s shown) Text(w io.Writer) {
 	}
 	if len(s.Files) > 0 {
 		fmt.Fprintln(w, "Saved as", strings.Join(s.Files, " "))
-	} else if len(s.codes) == 0 {
+	}
+	if s.Short {
+		fmt.Fprintln(w, "The whole receipt is too long for QR codes. With these alone, the payee may not be paid until this device syncs.\nPass on this text as well, and the payee's own signal is enough:")
+	}
+	if s.Short || len(s.Files)+len(s.codes) == 0 {
 		fmt.Fprintln(w, s.text)
 	}
 }

@@ -106,7 +106,7 @@ func judged(r client.Received, asked device.Bill) (cli.Result, error) {
 	return accepted{r.Received, r.Bill}, nil
 }
 
-// maxReceiptFile is far more than any receipt, and stops an endless input.
+// maxReceiptFile is far more than any receipt with no stretches, and stops an endless input.
 const maxReceiptFile = 1 << 20
 
 func readReceipt(args []string) (string, error) {
@@ -124,7 +124,12 @@ func readReceipt(args []string) (string, error) {
 	}
 	text, err := io.ReadAll(io.LimitReader(source, maxReceiptFile))
 	// What `pay` printed may be passed on whole.
-	return string(text[max(0, strings.Index(string(text), device.ReceiptPrefix)):]), err
+	start := string(text[max(0, strings.Index(string(text), device.ReceiptPrefix)):])
+	if err != nil || len(text) < maxReceiptFile {
+		return start, err
+	}
+	rest, err := io.ReadAll(io.LimitReader(source, int64(device.LongestReceipt(start))))
+	return start + string(rest), err
 }
 
 type accepted struct {
@@ -145,7 +150,7 @@ func (a accepted) Text(w io.Writer) {
 	if text := note(a.Ref, a.Refund); text != "" {
 		fmt.Fprintln(w, "Reference:", text)
 	}
-	if a.NeedsPayer && a.Why != device.NeedsPayer {
+	if a.NeedsPayer && a.Progress != device.Pending {
 		fmt.Fprintln(w, "Warning: this may not settle until the payer syncs. Take it only from someone you trust.")
 	}
 	if c := a.Request; c != nil {

@@ -11,7 +11,7 @@ import (
 // device's log. The ledger remembers the head after each, so any other entry in its place is a fork, and the
 // stewards see what is owed.
 
-// maxWaiting bounds the heads that are remembered for a device. It is as far past the tip as a receipt can reach.
+// maxWaiting bounds the heads that are remembered for a device. It is as far past the tip as one hand-in can reach.
 const maxWaiting = protocol.MaxTailEntries + 1
 
 // A waitingHead is the start of the head after a waiting spend. It is long enough that even the signer cannot find

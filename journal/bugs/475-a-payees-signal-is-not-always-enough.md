@@ -1,13 +1,25 @@
-Status: open
+Status: fixed
 
-# 475: A payee cannot settle a receipt that is over 500 entries past its grant
+# 475: A payee could not settle a receipt that was over 500 entries past its grant
 
-**How it shows.** An honest device makes 501 payments with no signal, pays a shop 20.00, and is never heard of again. The shop hands the receipt in, and is not paid. After 500 it is.
-[The board is promised](../../docs/for-the-board.md#the-promises) that either side's signal is enough. The till does warn: since [405](405-receipt-that-cannot-settle-called-good.md) it keeps such a receipt as pending, though its message ends by saying that handing it in will settle it.
+**How it showed.** An honest device made 501 payments with no signal, paid a shop 20.00, and was never heard of again. The shop handed the receipt in, and was not paid.
+[The board is promised](../../docs/for-the-board.md#the-promises) that either side's signal is enough. The till kept the receipt as pending, but said that handing it in would settle it.
 
-**Cause.** The ledger confirms a log only in order, and a receipt carries only the last 500 entries before its own. The gap stays until the payer, or the payee of an earlier receipt, fills it.
+**Cause.** The ledger confirms a log only in order, and a receipt carried only the last 500 entries before its own.
 
-**What is left to try.** No fix was tried. A receipt could carry its whole tail, at the cost of any bound on its size. Or the ledger could pay a spend beyond a gap out of the grant, and count it when the gap is filled, which gives up confirming in order.
-Stopping the payer at 501 entries would break the promise that a device with no signal can spend all its grant.
+**Fix.** A receipt carries every entry since its grant. Those before the tail go in [stretches](../../docs/protocol.md#stretches) of 501. Each is an ordinary hand-in that shows no spend, so the ledger's rules are as they were,
+and the payee learns of no other sale. The till checks that they are all there and signed. Whatever they hold then confirms entries, or bars the payer, so the receipt is called good. The grant bounds their number, since each entry spends at least 0.01.
 
-**Tests.** `TestAPayeesSignalIsEnoughHoweverLongThePayerHadNone`, which is expected to fail.
+No fixed bound on a receipt is possible. A history with no gaps needs every earlier entry, a payer who is gone cannot give them later, and a device may not be stopped from spending its grant.
+So a receipt can outgrow QR codes, which hold 64 KB: by the sizes of entries, that is some 1,500 payments with the longest references, and several times as many with short ones.
+The codes then have it without its stretches, and the payer is told to pass on the text too. The till keeps the short form as pending, and says that it may never settle without the payer or the whole text. Receiving that text completes it.
+
+**Tests.** `TestAPayeesSignalIsEnoughHoweverLongThePayerHadNone`, now with up to 4,000 payments; `TestAWholeReceiptIsGoodAndSettlesWhateverTheLedgerHasOfItsLog`, `TestAReceiptMayBeAsLongAsItsGrantAllows`,
+`TestAReceiptShownShortSaysWhatItLacksAndTheWholeTextCompletesIt`, `TestARegularsReceiptsKeepItsEarlierEntriesOnce`, `TestACheatsStretchesProveItsCheating`, `TestNobodyCanAlterOrMisuseAReceiptsStretches`,
+and `TestLong_AReceiptThatOutgrowsQRCodesSettlesAsText`, with 22,000 payments, the command line and real nodes. The lab and its market no longer excuse such a receipt. The wallet's warning under a shortened code has no test.
+
+These needed a receipt that leaves a gap, and now strip its stretches to get one, with the same demands: `TestAReceiptWithoutItsStretchesWaitsForTheGapToBeFilled` (renamed), `TestARealReceiptFromAnUnknownCommitteeWaitsForTheEntriesBeforeIt`,
+`TestAPayeeWithBothSidesOfAForkBeyondAGapHasThePayerBarred`, `TestAForkBeyondAGapIsKeptUntilItsPayerIsBarred`, `TestReceiptsBehindAGapDoNotUseUpASlowLink`, `TestOutsideARushAPayeeThatStillWaitsComesBackSoon` and `TestAPayeeIsWarnedOfAReceiptThatCannotSettleByItself`.
+
+**Cost.** The formats of a hand-in and of a long receipt. Past 501 entries a receipt keeps growing, and takes longer to make, scan and keep; handing it in takes one more round for each stretch.
+A till keeps the stretches of each receipt, unless its tail reaches one that it has called good. Beyond the 2 MiB that the ledger takes of a device's hand-ins at once, the rest waits for that budget.

@@ -118,8 +118,6 @@ func (r *replay) checkListed(n *namedReceipt, end receiptEnd) {
 		return
 	}
 	refused := n.Fate == record.Rejected || n.Fate == record.TurnedAway
-	// A receipt carries a limited number of earlier entries, so one that is too far ahead of the tip may never settle.
-	beyondTail := (payer.lost || payer.forked) && n.Seq > r.devices[n.Payer].tip+protocol.MaxTailEntries+1
 	switch {
 	case n.Fate == record.Confirmed && !end.credited:
 		r.broke(ConfirmedIsPaid, "device %d shows entry %d of device %d as confirmed, which is not in its payee's statement", n.till, n.Seq, n.Payer)
@@ -127,7 +125,7 @@ func (r *replay) checkListed(n *namedReceipt, end receiptEnd) {
 		r.broke(NeverPaysTwice, "device %d refused the receipt for entry %d of device %d, which was charged for it", n.till, n.Seq, n.Payer)
 	case n.Fate == record.Rejected && !payer.forked:
 		r.broke(ReceiptsSettle, "device %d gave up on entry %d of device %d, which is honest", n.till, n.Seq, n.Payer)
-	case n.Fate == record.Waiting && !r.expected.logs[n.till].lost && !beyondTail:
+	case n.Fate == record.Waiting && !r.expected.logs[n.till].lost:
 		r.broke(ReceiptsSettle, "device %d still waits for entry %d of device %d (in the history: %v)", n.till, n.Seq, n.Payer, end.credited)
 	}
 }

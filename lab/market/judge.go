@@ -67,7 +67,6 @@ func (m *Market) judgeSpends(h history) {
 func (m *Market) judgeReceipts(h history, barred map[protocol.DeviceID]bool) {
 	for s, r := range m.receipts {
 		m.count("receipts_" + r.progress.String())
-		gone := r.payer.fate == drowns || r.payer.fate == cheats
 		switch paid, bounced := h.paid(s), h.confirmed[s] && !h.paid(s); {
 		case r.progress == device.Confirmed && !paid:
 			m.Broke(check.ConfirmedIsPaid, "device %d shows %+v as confirmed, which is not in its statement", r.till.id, s)
@@ -83,7 +82,7 @@ func (m *Market) judgeReceipts(h history, barred map[protocol.DeviceID]bool) {
 			m.Broke(CheatsBarred, "device %d was cheated of %+v, and the payer is not barred", r.till.id, s)
 		case r.progress == device.Confirmed && r.payer.fate == drowns:
 			m.count("receipts_confirmed_from_the_drowned")
-		case r.progress != device.Saved || r.till.fate == drowns || gone && !r.whole:
+		case r.progress != device.Saved || r.till.fate == drowns:
 		default:
 			m.Broke(check.ReceiptsSettle, "device %d still waits for %+v (in the history: %v)", r.till.id, s, paid)
 		}

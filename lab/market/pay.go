@@ -83,7 +83,7 @@ func (t *trader) show(till *trader, s spend, text string, committees uint32) boo
 		return false
 	}
 	// It is noted first, since the till may settle it at once.
-	r := &receipt{payer: t, till: till, whole: s.Seq-parsed.Payment.Since-1 <= protocol.MaxTailEntries}
+	r := &receipt{payer: t, till: till}
 	t.note("receipts_shown", func() { t.receipts[s] = r })
 	till.hand.Lock()
 	got, err := till.device.Receive(text)
@@ -104,7 +104,6 @@ func (t *trader) show(till *trader, s spend, text string, committees uint32) boo
 		got.Why == protocol.UnknownCommittee && committees == 0 && parsed.Grant.Outcome.Epoch > 0,
 		got.Why == device.RestoredCopy && till.copied.Load(),
 		got.Why == device.PayerLost && t.reported.Load(),
-		got.Why == device.NeedsPayer && !r.whole,
 		got.Why == device.NewAccount && int(s.to) > t.Accounts:
 		t.count("receipts_doubted_" + string(got.Why))
 	default:

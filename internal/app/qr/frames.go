@@ -54,6 +54,9 @@ type point struct {
 	y []byte
 }
 
+// Fits reports whether frames can carry a text.
+func Fits(text string) bool { return len(text) <= maxPlain || len(pack(text)) <= maxParts*largePart }
+
 // NewFountain prepares a text to be shown.
 func NewFountain(text string) (*Fountain, error) {
 	if len(text) <= maxPlain {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"image"
 
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/app/qr"
 )
 
@@ -38,9 +39,16 @@ type drawnFrame struct {
 	qr.Symbol
 	Needed  int   `json:"needed"`
 	ShownMs int64 `json:"shownMs"`
+	// Short is what was drawn in the place of a receipt that does not fit.
+	Short string `json:"short,omitzero"`
 }
 
 func drawCode(_ context.Context, wanted frameOf) (drawnFrame, error) {
+	var short string
+	if wanted.Frame == 0 && !qr.Fits(wanted.Text) {
+		short = device.WithoutStretches(wanted.Text)
+		wanted.Text = short
+	}
 	fountain, err := qr.NewFountain(wanted.Text)
 	if err != nil {
 		return drawnFrame{}, err
@@ -50,5 +58,5 @@ func drawCode(_ context.Context, wanted frameOf) (drawnFrame, error) {
 		frame, needed = wanted.Text, 1
 	}
 	symbol, err := qr.Draw(frame)
-	return drawnFrame{symbol, needed, qr.FrameTime.Milliseconds()}, err
+	return drawnFrame{symbol, needed, qr.FrameTime.Milliseconds(), short}, err
 }

@@ -5,10 +5,11 @@ import { h } from "./dom.js";
 
 const margin = 4; // squares of white that scanners need around a code
 
-/** The frames stop when `signal` aborts. A `still` code is one symbol however dense, for paper. */
-export async function qrCode(text, { label, signal = undefined, still = false }) {
+/** The frames stop when `signal` aborts. A `still` code is one symbol however dense, for paper. `ifShort` goes under a receipt that had to be shortened. */
+export async function qrCode(text, { label, signal = undefined, still = false, ifShort = undefined }) {
   const symbol = (frame) => call("drawCode", { text, frame, still });
   const first = await symbol(0);
+  text = first.short ?? text;
   const canvas = h("canvas", { role: "img", "aria-label": label, "data-frames": first.needed });
   paint(canvas, first);
   async function flow() {
@@ -21,7 +22,8 @@ export async function qrCode(text, { label, signal = undefined, still = false })
     }
   }
   if (first.needed > 1) flow();
-  return h("div.qr", {}, canvas);
+  const picture = h("div.qr", {}, canvas);
+  return first.short ? h("div.stack.tight", {}, picture, ifShort) : picture;
 }
 
 function paint(canvas, { size, dark, needed }) {

@@ -79,7 +79,7 @@ export function paymentRow(payment, when = briefly) {
 export function code(text, label, signal, still) {
   const place = h("div.qr-place");
   Promise.resolve(text)
-    .then((ready) => qrCode(ready, { label, signal, still }))
+    .then((ready) => qrCode(ready, { label, signal, still, ifShort: widgets.notice("warn", t.code.short) }))
     .then((picture) => fill(place, picture))
     .catch((error) => fill(place, failure(error)));
   return place;

@@ -126,7 +126,7 @@ export default {
     picture: "Picture",
   },
 
-  code: { copy: "Copy as text", copied: "Copied" },
+  code: { copy: "Copy as text", copied: "Copied", short: "The whole receipt does not fit in this code. Copy it as text and pass that on too, or they may not be paid until you have signal." },
 
   pay: {
     title: "Pay",

@@ -126,7 +126,7 @@ export default {
     picture: "Imagen",
   },
 
-  code: { copy: "Copiar como texto", copied: "Copiado" },
+  code: { copy: "Copiar como texto", copied: "Copiado", short: "El recibo entero no cabe en este código. Cópialo como texto y pásaselo también, o quizá no cobren hasta que tengas señal." },
 
   pay: {
     title: "Pagar",

@@ -1,0 +1,179 @@
+package client_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// spendOften makes payments of 0.01 whose receipts nobody is shown.
+func (m member) spendOften(to member, times int, ref string) {
+	for range times {
+		fixture.Must(m.Spend(device.Bill{To: to.account(), Amount: 1, Ref: ref}))
+	}
+}
+
+func TestAWholeReceiptIsGoodAndSettlesWhateverTheLedgerHasOfItsLog(t *testing.T) {
+	for name, meanwhile := range map[string]func(shop, market member, earlier string){
+		"nothing": func(member, member, string) {},
+		"another payee was first": func(_, market member, earlier string) {
+			fixture.Must(market.Receive(earlier))
+			require.Len(t, market.settle(true).Paid, 1)
+		},
+		"the till is lost, and gets no updates": func(shop, _ member, _ string) { shop.rank(protocol.ReportLost, 0) },
+		"the committee has changed":             func(shop, _ member, _ string) { shop.n.HandOver() },
+	} {
+		n := newNetwork(t)
+		payer, market, shop := n.newMember(100_00), n.newMember(0), n.newMember(0)
+		payer.pay(market, 7)
+		payer.sync()
+		payer.spendOften(market, 700, "")
+		earlier := payer.pay(market, 1)
+		payer.spendOften(market, 900, "")
+		r := fixture.Must(shop.Receive(payer.pay(shop, 20_00)))
+		require.Equal(t, []any{device.Saved, false}, []any{r.Progress, r.NeedsPayer}, name)
+		meanwhile(shop, market, earlier)
+		require.Len(t, shop.backup().settle(true).Paid, 1, name)
+		shop.expectBalance(20_00)
+		market.expectBalance(7 + 1601)
+		require.Equal(t, protocol.OK, payer.barred(), name)
+		require.NoError(t, errOf(n.client().Sync(n.soon(), payer.Device, 0)), name)
+		market.expectBalance(7 + 1601)
+	}
+}
+
+func TestAReceiptMayBeAsLongAsItsGrantAllows(t *testing.T) {
+	n := newNetwork(t)
+	shop, payer := n.newMember(0), n.newMember(100_00)
+	payer.spendOften(payer, 6000, strings.Repeat("x", protocol.MaxRefBytes))
+	text := payer.pay(shop, 20_00)
+	require.Greater(t, len(text), protocol.MaxCommandBytes)
+	fixture.WantCode(t, errOf(shop.Receive(text[:len(text)-1000])), device.Unreadable)
+	fixture.WantCode(t, errOf(shop.Receive(text+strings.Repeat(" ", device.LongestReceipt(text)))), protocol.TooLarge)
+	fixture.Must(shop.Receive(text))
+	n.count()
+	require.Len(t, shop.settle(true).Paid, 1)
+	_, submits := n.count()
+	require.Zero(t, submits, "all goes with updates, which a payer cannot hold up")
+}
+
+func TestAReceiptShownShortSaysWhatItLacksAndTheWholeTextCompletesIt(t *testing.T) {
+	for _, doubt := range []protocol.Code{device.NeedsPayer, device.ReceiptExpired} {
+		n := newNetwork(t)
+		shop, payer := n.newMember(0), n.newMember(100_00)
+		payer.spendOften(payer, 1200, "")
+		whole := payer.pay(shop, 20_00)
+		if doubt == device.ReceiptExpired {
+			n.Pass(2 * ledgertest.Lifetime)
+		}
+		short := device.WithoutStretches(whole)
+		r := fixture.Must(shop.Receive(short))
+		fixture.WantCode(t, r.Doubt(), doubt)
+		for _, said := range []error{r.Doubt(), errOf(shop.Receive(short))} {
+			require.ErrorContains(t, said, "may never settle unless the payer syncs, or passes you the whole receipt")
+			require.NotContains(t, said.Error(), "will settle")
+		}
+		require.Equal(t, 1, shop.settle(true).Waiting)
+
+		fixture.WantCode(t, errOf(shop.Receive(whole)), device.AlreadyReceived)
+		fixture.WantCode(t, errOf(shop.Receive(short)), device.AlreadyReceived)
+		require.NotEqual(t, device.NeedsPayer, fixture.Must(shop.Receipts())[0].Why)
+		require.Len(t, shop.backup().settle(true).Paid, 1)
+		shop.expectBalance(20_00)
+	}
+}
+
+func TestARegularsReceiptsKeepItsEarlierEntriesOnce(t *testing.T) {
+	n := newNetwork(t)
+	shop, payer := n.newMember(0), n.newMember(100_00)
+	for range 5 {
+		payer.spendOften(payer, 600, "")
+		fixture.Must(shop.Receive(payer.pay(shop, 1)))
+		fixture.Must(shop.Receive(payer.pay(shop, 1)))
+	}
+	for i, r := range fixture.Must(shop.Unsettled()) {
+		stretches, _, err := shop.HandIns(r)
+		require.NoError(t, err)
+		require.Equal(t, i%2 == 0, len(stretches) > 0)
+	}
+	n.count()
+	require.Len(t, shop.settle(true).Paid, 10)
+	_, submits := n.count()
+	require.Zero(t, submits)
+}
+
+// A till calls a whole receipt good without reading its stretches. So whatever they hold must pay it, or bar the payer.
+func TestACheatsStretchesProveItsCheating(t *testing.T) {
+	const limit, each = 100_00, protocol.StretchEntries
+	cases := map[string]struct {
+		first, count int // of the second stretch, which should be 502 and 501
+		amount       protocol.Amount
+		fork         bool
+		want         protocol.Code
+	}{
+		"none":             {each + 1, each, 1, false, protocol.OK},
+		"a hole":           {each + 2, each - 1, 1, false, protocol.BadTail},
+		"no entries":       {2*each + 1, 0, 1, false, protocol.BadTail},
+		"too many entries": {each, each + 1, 1, false, protocol.BadTail},
+		"the wrong end":    {each, each, 1, false, protocol.BadTail},
+		"another log":      {each + 1, each, 1, true, protocol.Forked},
+		"an overspend":     {each + 1, each, 19, false, protocol.OverGrant},
+	}
+	for name, c := range cases {
+		n := newNetwork(t)
+		till, cheat := n.newMember(0), n.newMember(limit)
+		id, r := cheat.Identity(), fixture.Must(device.ParseReceipt(cheat.backup().pay(till, 1)))
+		run := func(first, count int, amount protocol.Amount, before protocol.Hash) (protocol.Segment, protocol.Hash) {
+			s := protocol.NewSegment(id.Device, uint64(first), before, slices.Repeat([]protocol.Entry{fixture.Spend(id.Account, amount)}, count))
+			return s, s.HeadAt(s.Last())
+		}
+		one, head := run(1, each, 1, protocol.Hash{})
+		if c.fork {
+			head = protocol.Hash{1}
+		}
+		two, head := run(c.first, c.count, c.amount, head)
+		tail, _ := run(2*each+1, each-1, 1, head)
+		p := fixture.Must(protocol.SignPayment(n.Founding, id.Key, tail, r.Payment.Entry, 0, limit))
+		r.Payment, r.Stretches = *p, []protocol.Stretch{fixture.Must(p.SignStretch(n.Founding, id.Key, one)), fixture.Must(p.SignStretch(n.Founding, id.Key, two))}
+		fixed := r.HandIns()[1]
+		fixed.Sign(n.Founding.Ledger, id.Key)
+		r.Stretches[1].Signature = fixed.Signature
+
+		require.Equal(t, device.Saved, fixture.Must(till.Receive(device.FormatReceipt(r))).Progress, name)
+		s := till.settle(true)
+		require.Equal(t, c.want, cheat.barred(), name)
+		if c.want == protocol.OK {
+			require.Len(t, s.Paid, 1, name)
+		} else {
+			require.Len(t, s.Refused, 1, name)
+			require.Equal(t, c.want, s.Refused[0].Why, name)
+		}
+		require.GreaterOrEqual(t, n.Account(id.Account).Balance, protocol.Amount(-limit), name)
+	}
+}
+
+func TestNobodyCanAlterOrMisuseAReceiptsStretches(t *testing.T) {
+	n := newNetwork(t)
+	shop, payer := n.newMember(0), n.newMember(100_00)
+	payer.spendOften(payer, 1200, "")
+	text := payer.pay(shop, 1)
+	for name, alter := range map[string]func(*protocol.Receipt){
+		"a byte":             func(r *protocol.Receipt) { r.Stretches[0].Sealed[40]++ },
+		"their order":        func(r *protocol.Receipt) { slices.Reverse(r.Stretches) },
+		"one too few":        func(r *protocol.Receipt) { r.Stretches = r.Stretches[1:] },
+		"one too many":       func(r *protocol.Receipt) { r.Stretches = append(r.Stretches, r.Stretches[0]) },
+		"one as the payment": func(r *protocol.Receipt) { r.Payment, r.Stretches = *r.HandIns()[0], nil },
+	} {
+		r := fixture.Must(device.ParseReceipt(text))
+		alter(r)
+		require.Error(t, errOf(shop.Receive(device.FormatReceipt(r))), name)
+	}
+	require.Empty(t, fixture.Must(shop.Receipts()))
+}
