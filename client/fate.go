@@ -22,7 +22,7 @@ type receipt struct {
 
 // facts are what the ledger has under a receipt's number. The zero value says that it has nothing.
 type facts struct {
-	confirmed bool               // the payer's log is confirmed that far
+	confirmed bool               // the payer's log is confirmed that far; an update does not say so if another account was paid
 	paid      bool               // the payee's statement has this very payment,
 	payer     protocol.AccountID // from this account
 	bounced   bool

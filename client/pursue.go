@@ -64,18 +64,52 @@ func (s *settling) lookUp(ctx context.Context, q protocol.Query) ([]protocol.Spe
 
 // review asks about receipts, records those that are decided, and returns the rest.
 func (s *settling) review(ctx context.Context, receipts []*receipt) (open []*receipt, err error) {
-	var q protocol.Query
+	unpaid := receipts
+	if len(receipts) > protocol.MaxShown { // Most are paid, and nodes say so with no signature to check.
+		views, err := s.lookUp(ctx, naming(receipts))
+		if err != nil {
+			return nil, err
+		}
+		unpaid = nil
+		for i, m := range receipts {
+			if m.readView(&views[i]); !m.paid && !m.bounced {
+				unpaid = append(unpaid, m)
+			}
+		}
+	}
+	for some := range slices.Chunk(unpaid, protocol.MaxShown) {
+		views, err := s.show(ctx, some)
+		if err != nil {
+			return nil, err
+		}
+		for i, m := range some {
+			m.readView(&views[i])
+		}
+	}
+	return s.judge(s.client.Newest().Time, receipts)
+}
+
+func naming(receipts []*receipt) (q protocol.Query) {
 	for _, m := range receipts {
 		q.Spends, q.ShortHashes = append(q.Spends, m.SpendID), append(q.ShortHashes, m.Entry.ShortHash())
 	}
-	views, err := s.lookUp(ctx, q)
-	if err != nil {
-		return nil, err
-	}
+	return q
+}
+
+// show asks about receipts with their payers' signatures, for which nodes also tell of a number that went to another entry, and of a bar.
+func (s *settling) show(ctx context.Context, receipts []*receipt) ([]protocol.SpendView, error) {
+	q := naming(receipts)
+	q.Shown = make([]protocol.Shown, len(receipts))
 	for i, m := range receipts {
-		m.readView(&views[i])
+		raw, err := s.device.HandIn(m.Unsettled)
+		if err != nil {
+			return nil, err
+		}
+		if command, err := protocol.DecodeCommand(s.client.Roster().Ledger, raw); err == nil && command.HandIn != nil {
+			q.Shown[i] = command.HandIn.Shown()
+		}
 	}
-	return s.judge(s.client.Newest().Time, receipts)
+	return s.lookUp(ctx, q)
 }
 
 // resolveOwn learns which of the device's own payments to new accounts bounced.
@@ -125,7 +159,7 @@ func (s *settling) reportRival(ctx context.Context, rival device.Unsettled) erro
 		return err
 	case code == protocol.UnknownDevice: // there is nobody to bar
 	default:
-		views, err := s.lookUp(ctx, protocol.Query{Spends: []protocol.SpendID{rival.SpendID}, ShortHashes: []protocol.ShortHash{rival.Entry.ShortHash()}})
+		views, err := s.show(ctx, []*receipt{{Unsettled: rival}})
 		if err != nil || views[0].Barred == protocol.OK && views[0].Line == nil && !views[0].Bounced { // a spend that was paid or bounced was no fork
 			return err
 		}

@@ -94,7 +94,7 @@ var verdicts = []struct {
 	{Forked, "the device signed two different entries with one number, and is barred; ask the stewards"},
 	{OverGrant, "the device spent beyond its grant, and is barred; ask the stewards"},
 	{BadTail, "the device sealed rubbish into the receipt, and is barred; ask the stewards"},
-	{AlreadyConfirmed, "the device's log is already confirmed past that entry; see the statement"},
+	{AlreadyConfirmed, "the device's log is already confirmed that far; see the statement"},
 	{StaleRequest, "the device has made a newer request; sync again"},
 	{Held, "the device's grant has expired and cannot be renewed; surrender it, and sync for a new one"},
 	{NoCredit, "the account has no free credit; sync or surrender its other devices, or ask for a higher limit; if payments wait though it has some, see `tallyline device honour --help`"},

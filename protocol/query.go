@@ -16,7 +16,7 @@ const (
 	QueryAccount   QueryKind = "account"   // Account
 	QueryStatement QueryKind = "statement" // Account, Cursor, Limit, Newest, Since
 	QueryUpdate    QueryKind = "update"    // Account, Spends, HandIns, and for the news Limit, Newest, Since
-	QuerySpends    QueryKind = "spends"    // Account, Spends, ShortHashes
+	QuerySpends    QueryKind = "spends"    // Account, Spends, ShortHashes, Shown
 	QueryName      QueryKind = "name"      // Account
 	QueryAccounts  QueryKind = "accounts"  // Account (the first to look at), Limit, Search, Only
 	QueryOverview  QueryKind = "overview"
@@ -64,6 +64,8 @@ type Query struct {
 	// ShortHashes, if there are any, are the Entry.ShortHash of each of Spends. The answer
 	// then tells only of those very entries, which the asker knows already.
 	ShortHashes []ShortHash
+	// Shown, if there are any, has one for each of ShortHashes. Without it, a member is told of another account's spend only if it was paid or named.
+	Shown []Shown
 	// Named asks for the names of the other accounts in a statement, or in an update's news.
 	Named bool
 	// StoppedSince, unless it is 0, asks an update for the devices that were barred or lost from then on.
@@ -112,6 +114,10 @@ func (q *Query) walkSigned(c *codec.Codec) {
 	q.walkSpends(c)
 	codec.List(c, &q.ShortHashes, MaxPage, func(m *ShortHash, c *codec.Codec) { c.Fixed(m[:]) })
 	c.Require(len(q.ShortHashes) == 0 || len(q.ShortHashes) == len(q.Spends), "give a short hash for every spend, or for none")
+	if q.Kind == QuerySpends {
+		codec.List(c, &q.Shown, MaxShown, (*Shown).walk)
+		c.Require(len(q.Shown) == 0 || len(q.Shown) == len(q.ShortHashes), "show a receipt for every short hash, or for none")
+	}
 	c.Flag(&q.Named)
 	codec.Number(c, &q.StoppedSince)
 	if q.Kind == QueryReport {

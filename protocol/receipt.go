@@ -57,14 +57,13 @@ func (p *Payment) sealInfo(ledger Hash) []byte {
 	return purpose("tail").tagged(ledger, id.walk)
 }
 
+// message keeps apart what a query names, so that a payee can show the signature without the tail.
 func (p *Payment) message(ledger Hash) []byte {
-	return purpose("payment").tagged(ledger, func(c *codec.Codec) {
-		codec.Number(c, &p.Device)
-		codec.Number(c, &p.Epoch)
-		codec.Number(c, &p.Since)
-		p.walkSpend(c)
-		p.walkMeter(c)
-	})
+	var entry ShortHash
+	if !p.IsStretch() {
+		entry = p.Entry.ShortHash()
+	}
+	return paymentMessage(ledger, p.ID(), p.Entry.To, entry, p.Shown().Digest)
 }
 
 func (p *Payment) walkMeter(c *codec.Codec) {

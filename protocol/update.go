@@ -28,9 +28,9 @@ type Update struct {
 type Fate uint8
 
 const (
-	Unconfirmed Fate = iota // its device's log is not confirmed that far
+	Unconfirmed Fate = iota // its device's log is not confirmed that far, or the account may not know
 	Credited                // the entry with that number paid this account
-	Elsewhere               // that entry bounced, or paid another account
+	Elsewhere               // that entry named this account and bounced, or is this account's own payment to another
 )
 
 // A PaidDigest collects spends, in the order in which they were asked about.

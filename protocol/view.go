@@ -145,7 +145,7 @@ type Statement struct {
 	Next    []byte `json:"next,omitempty"` // the next page's Cursor; empty on the last
 }
 
-// A SpendView tells a payee what became of a spend that it has a receipt for.
+// A SpendView tells a payee what became of a spend that it has a receipt for. It is blank for one that the asker may not know of.
 type SpendView struct {
 	SpendID
 	// Confirmed says that the device's log is confirmed that far.

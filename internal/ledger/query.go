@@ -184,7 +184,7 @@ func (l *Ledger) Reserve() (limit, free protocol.Amount) {
 }
 
 // Spends says how far the logs of some spends' devices are confirmed. The
-// caller fills in each Line from the history.
+// caller fills in each Line from the history, and then applies the Screen.
 func (l *Ledger) Spends(height uint64, ids []protocol.SpendID) ([]protocol.SpendView, error) {
 	b, err := l.lookBack(height)
 	if err != nil {
@@ -201,7 +201,7 @@ func (l *Ledger) Spends(height uint64, ids []protocol.SpendID) ([]protocol.Spend
 	return views, nil
 }
 
-// Update fills in the ledger's part of an update, as of q.Height. The caller adds the lines.
+// Update fills in the ledger's part of an update, as of q.Height. The caller adds the lines, and then applies the Screen.
 func (l *Ledger) Update(q *protocol.Query, view *protocol.View) (err error) {
 	if view.Account, err = l.Account(q.Height, q.Account); err != nil {
 		return err

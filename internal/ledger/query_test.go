@@ -9,7 +9,6 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -265,33 +264,4 @@ func TestThePastIsForgottenOnceItsRowsHaveBeenWrittenOver(t *testing.T) {
 	equal(t, codeOf(w.Overview(w.Height()-5)), p.StaleHeight)
 	w.restart()
 	equal(t, codeOf(w.Overview(w.Height()-1)), p.StaleHeight)
-}
-
-// The stranger has never paid Ada, nor been paid by her, and has no receipt of hers.
-func TestAMemberLearnsNothingOfAStrangersDevices(t *testing.T) {
-	if knownbug.Shown(t, 250, `a stranger learns that one device has 3 entries confirmed, and that another is barred for "bad_tail"`) {
-		return
-	}
-	w, ada, d, shop := market(t)
-	for range 3 {
-		d.pay(shop, 10)
-	}
-	d.sync(1000)
-	w.apply(ada.phones[1].rubbish())
-
-	stranger := w.open(0, 1)
-	ask := func(device p.DeviceID, seq uint64) p.SpendView {
-		q := &p.Query{Kind: p.QuerySpends, Account: stranger.id, Key: p.PublicKeyOf(stranger.phones[0].Key), Time: w.now, Spends: []p.SpendID{{Device: device, Seq: seq}}}
-		if codeOf(w.MayRead(q)) == p.NotAllowed {
-			return p.SpendView{}
-		}
-		return fixture.Must(w.Spends(w.Height(), q.Spends))[0]
-	}
-	var tip uint64
-	for tip < 10 && ask(d.Device, tip+1).Confirmed {
-		tip++
-	}
-	if barred := ask(ada.phones[1].Device, 1).Barred; tip > 0 || barred != p.OK {
-		t.Errorf("a stranger learns that one device has %d entries confirmed, and that another is barred for %q", tip, string(barred))
-	}
 }

@@ -34,11 +34,11 @@ func TestCreditIsKeptForAWaitingSpendOnlyUntilItIsConfirmed(t *testing.T) {
 	sibling.sync(900)
 	d.pay(shop, 300)
 	equal(t, w.apply(d.HandIn(0, 1)).Code, p.NoCredit)
-	for range 2 { // it takes the 100 that the device carries, and 200 more
+	for _, want := range []p.Code{p.OK, p.AlreadyConfirmed} { // it takes the 100 that the device carries, and 200 more
 		sibling.surrender()
 		sibling.sync(1000)
 		equal(t, sibling.grant.Allowance, 700)
-		equal(t, w.apply(d.HandIn(0, 1)).Code, p.OK)
+		equal(t, w.apply(d.HandIn(0, 1)).Code, want)
 	}
 	d.pay(shop, 700) // the rest of its grant
 	equal(t, w.apply(d.HandIn(0, 2)).Code, p.NoCredit)

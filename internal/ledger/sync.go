@@ -78,6 +78,10 @@ func (l *Ledger) judge(v *protocol.Verified) (protocol.Code, []protocol.Move) {
 		return protocol.Forked, nil
 	}
 
+	if s.Last() == d.tip && v.HandIn != nil { // as above, or a payee could keep asking whether its payer has paid since
+		return protocol.AlreadyConfirmed, nil
+	}
+
 	// Is there credit for the new ones? Those that it covers are confirmed, whatever becomes of the rest.
 	fresh := beyondTip(v, d)
 	moves := withinGrant(fresh, l.coverable(d))

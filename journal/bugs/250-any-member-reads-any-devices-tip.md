@@ -1,13 +1,24 @@
-Status: open
+Status: fixed
 
-# 250: Any member can learn how far any device's log is confirmed, and whether it is barred
+# 250: Any member could learn how far any device's log was confirmed, and why it was barred
 
-**How it shows.** A member who has had no dealings with Ada asks about her devices by their numbers. He learns that one has three entries confirmed, and that the other is barred, and why. By asking again he could tell when she pays.
-The answer has no amounts, payees or names, and does not say whose a device is; but one receipt does. [The promise](../../docs/promises.md#the-market) is that a key reads only the accounts that it is entitled to.
+**How it showed.** A member who had had no dealings with Ada asked about her devices by their numbers. He learnt that one had three entries confirmed, and that the other was barred, and why. By asking again he could tell when she paid.
+[The promise](../../docs/promises.md#the-market) is that a key reads only the accounts that it is entitled to.
 
-**Cause.** A `spends` query is checked against the asker's own account, and may then name any spend. `confirmed` and `barred` are filled in for each, since a payee needs them to learn a receipt's fate. By reading, an update tells `confirmed` in the same way.
+**Cause.** A `spends` query was checked against the asker's own account, and could then name any spend. The same leak had three more routes: an update's fates; a lost device, which could watch its account's others;
+and a payee, whose paid hand-in got one verdict until its payer's next entry was confirmed, and another after.
 
-**What is left to try.** No fix was tried. Nodes could answer only about a spend that is in the asker's statement, or for which it shows the payer's signature. That changes the protocol, and makes queries longer and dearer to check.
-It would not hide everything: tills are told of barred and lost devices on purpose, so that they can turn them down with no signal.
+**Fix.** Every answer about spends goes through one [screen](../../internal/ledger/screen.go). A member is told of its own devices, of a spend that paid or named it, and of one whose receipt it shows. Anything else reads as not confirmed.
+To show a receipt takes 96 bytes: the payer's signature now covers the spend's number, payee and entry apart from a digest of the rest. So a receipt is no use for another number, or to another account.
+A query shows at most 128, and nodes check one only if there is something to withhold, outside the ledger's lock and within the time that the account is charged for. A hand-in that ends at the tip gets `already_confirmed`, like one below it.
 
-**Tests.** `TestAMemberLearnsNothingOfAStrangersDevices`, which is expected to fail.
+By reading, no refusal tells more: a command with the wrong key gets `unknown_device` whatever the device's state, and only nodes see a device's syncs.
+
+**What is still told, on purpose.** Updates list the numbers of devices that were lately barred or lost, so that tills can turn them down with no signal. They do not say whose, or why.
+Nodes also make no effort to take the same time over what they withhold. We did not measure whether that can be told from outside.
+
+**Tests.** `TestAMemberLearnsNothingOfAStrangersDevices`. It used to call the ledger alone, which cannot know whom a spend paid. It now asks real nodes, by every route above.
+`TestCreditIsKeptForAWaitingSpendOnlyUntilItIsConfirmed` now expects `already_confirmed` of a repeated hand-in. The outside check's `true_fates` demanded the leak of updates, and now forbids it.
+
+**Cost.** The formats of a hand-in's signature and of a `spends` query. A payee learns that a receipt's number went to another account only when it comes to hand it in, which a rush can put off for an hour.
+A till that follows up more than 128 receipts one by one, as a lost one does, makes a query more for each 128 that are unpaid.

@@ -143,6 +143,7 @@ func (c *Committee) View(q *protocol.Query) (view *protocol.View, err error) {
 			view.Statement = c.history.statement(&now)
 		}
 	}
+	c.ledger.ScreenFor(q).Apply(q, view.Spends)
 	if dated.Height = c.ledger.Height(); err == nil && q.Named {
 		err = c.ledger.NameParties(&dated, view)
 	}

@@ -112,7 +112,7 @@ func (s *Service) awaitVotes(ctx context.Context, committee *protocol.Committee,
 
 // decodedSize is about how much memory a query takes beyond its bytes, which can be eight times as much.
 func decodedSize(q *protocol.Query) int {
-	size := 16*len(q.Spends) + len(protocol.ShortHash{})*len(q.ShortHashes) + 4*len(q.Accounts) + 24*len(q.HandIns)
+	size := 16*len(q.Spends) + len(protocol.ShortHash{})*len(q.ShortHashes) + 96*len(q.Shown) + 4*len(q.Accounts) + 24*len(q.HandIns)
 	for _, name := range q.Names {
 		size += 32 + len(name)
 	}
@@ -194,13 +194,15 @@ func (s *Service) lookUpAgain(ctx context.Context, reader ledger.Holder, q *prot
 func (s *Service) lookUp(ctx context.Context, q *protocol.Query, height uint64) (found finding, err error) {
 	at, view, start := *q, new(protocol.View), time.Now()
 	at.Height = height
-	if s.Replica.Look(func(l *ledger.Ledger) { err = viewLedger(l, &at, view) }); err == nil {
+	var screen ledger.Screen
+	if s.Replica.Look(func(l *ledger.Ledger) { screen, err = l.ScreenFor(q), viewLedger(l, &at, view) }); err == nil {
 		err = s.viewHistory(ctx, &at, view)
 	}
 	if err == nil && q.Named {
 		s.Replica.Look(func(l *ledger.Ledger) { err = l.NameParties(&at, view) })
 	}
 	if err == nil {
+		screen.Apply(q, view.Spends)
 		found.body = q.Body(view)
 		found.message = q.AnswerMessage(s.Ledger, found.body)
 	}

@@ -1,0 +1,53 @@
+package ledger
+
+import (
+	"slices"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A Screen takes out of an answer what its asker may not know of other devices: how far their logs are confirmed,
+// from which it could tell when they pay, and why they are barred. It does not need the ledger, so it holds nothing up.
+type Screen struct {
+	ledger  protocol.Hash
+	steward bool
+	own     []protocol.DeviceID
+	keys    []protocol.PublicKey // of the devices whose receipts are shown
+}
+
+// ScreenFor returns the screen for a query that MayRead has allowed.
+func (l *Ledger) ScreenFor(q *protocol.Query) Screen {
+	s := Screen{ledger: l.id, steward: l.present().IsSteward(q.Key)}
+	if len(q.Spends) == 0 || q.Account >= l.accounts.len {
+		return s
+	}
+	for id, d := range l.devicesOf(q.Account) {
+		// A lost device may ask with hashes, and must not watch the account's others.
+		if len(q.ShortHashes) == 0 || d.key == q.Key {
+			s.own = append(s.own, id)
+		}
+	}
+	s.keys = make([]protocol.PublicKey, len(q.Shown))
+	for i := range s.keys {
+		if id := q.Spends[i].Device; l.hasDevice(id) {
+			s.keys[i] = l.devices.at(id).key
+		}
+	}
+	return s
+}
+
+// Apply is for views that the history has filled in. What is withheld looks like a spend that is not confirmed.
+func (s Screen) Apply(q *protocol.Query, views []protocol.SpendView) {
+	for i := range views {
+		switch v := &views[i]; {
+		case s.steward, !v.Confirmed && v.Barred == protocol.OK:
+		case v.Line != nil || v.Bounced: // the account's own spend or sale, whose fate no bar can change
+			if v.Barred != protocol.OK && !slices.Contains(s.own, v.Device) {
+				v.Barred = protocol.OK
+			}
+		case slices.Contains(s.own, v.Device), i < len(s.keys) && q.Shows(s.ledger, i, s.keys[i]):
+		default:
+			*v = protocol.SpendView{SpendID: v.SpendID}
+		}
+	}
+}

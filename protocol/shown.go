@@ -1,0 +1,42 @@
+package protocol
+
+import "ferrowmere.coop/tallyline/internal/platform/codec"
+
+// MaxShown bounds the signatures that one query makes a node check. They cost less than an update's look-ups may.
+const MaxShown = 128
+
+// A Shown proves that a query's account holds the receipt of a spend, without the receipt's length.
+// With the spend's id, its payee and its entry's short hash, it makes up what the payer signed.
+type Shown struct {
+	Digest    Hash
+	Signature Signature
+}
+
+func (s *Shown) walk(c *codec.Codec) {
+	c.Fixed(s.Digest[:])
+	c.Fixed(s.Signature[:])
+}
+
+// Shown returns the proof that one has the payment.
+func (p *Payment) Shown() Shown {
+	return Shown{HashOf(encode(func(c *codec.Codec) {
+		codec.Number(c, &p.Epoch)
+		codec.Number(c, &p.Since)
+		p.walkSpend(c)
+		p.walkMeter(c)
+	})), p.Signature}
+}
+
+func paymentMessage(ledger Hash, id SpendID, payee AccountID, entry ShortHash, digest Hash) []byte {
+	return purpose("payment").tagged(ledger, func(c *codec.Codec) {
+		id.walk(c)
+		codec.Number(c, &payee)
+		c.Fixed(entry[:])
+		c.Fixed(digest[:])
+	})
+}
+
+// Shows reports whether the query proves that key signed Spends[i] as a payment to the query's account.
+func (q *Query) Shows(ledger Hash, i int, key PublicKey) bool {
+	return i < len(q.Shown) && key.signed(paymentMessage(ledger, q.Spends[i], q.Account, q.ShortHashes[i], q.Shown[i].Digest), q.Shown[i].Signature)
+}
