@@ -17,6 +17,7 @@ for part in "", ".exceptions", *(".hazmat.primitives." + x for x in ("asymmetric
 import check
 import committee
 import market
+import tamper
 import wire
 
 
@@ -99,6 +100,16 @@ def stewards_changed():
         intent = {"id": 1, "kind": "set" if change is not None else "threshold", "start": 10, "end": 12, "unanswered": 1, "outcome": "unknown", "left_open": True}
         others = [{"kind": "threshold", "start": 8, "end": 11, "outcome": "done"} | change] if change is not None else []
         assert sound != any(judged({"intents": [intent, *others]})), change
+
+
+def doctored_payment():
+    """A record that was cut short has a real device's second payment, and its history only the first."""
+    entry = wire.Entry(1, 0, 2, "")
+    pays = [{"is": "ran", "t": seq, "command": "pay", "device": 9, "said": {"seq": seq}, "payee": 2} for seq in (1, 2)]
+    base = Some(lost=lambda _: False, went_back=check.NEVER, role={1: None}, journal=[wire.Run(5, 0, 1, 1, 1, [entry], 3)], totals={1: [(5,)]}, log={9: [entry]})
+    tamper.Check = lambda record: record
+    [doctor] = [doctor for what, _, doctor in tamper.doctorings([{"is": "books"}, {"is": "saved"}, *pays], base) if "to another payee" in what]
+    assert [e["payee"] for e in doctor()[2:]] == [1, 2], doctor()
 
 
 def own_group():

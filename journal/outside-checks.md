@@ -46,3 +46,29 @@ The machine had 32 cores, and was busy with other work throughout.
 
 Each seed of 15c3c7a and of 0a10139 was run once, by someone who wrote none of the system's code. None of those runs showed any of [the known issues](../README.md#known-issues), which stay open.
 The runs of 0a10139 came after the fixes of [183](bugs/183-honest-nodes-resume-in-two-steps.md) and [395](bugs/395-a-smaller-honour-corrects-nothing.md), but do not try their cases: neither program gives an order to honour, or drafts any order in an epoch that is then lost.
+
+## With honours, stolen invitations, thin lines and lost drafts
+
+These runs were by someone who wrote none of the system's code, at a load of 50 to 700. The first two used the checks as they were; the rest have the new cases, and a third program, `losses`.
+
+| Commit | Program, seed and seconds | Result |
+|---|---|---|
+| 30f4fbb | protocol 8400001 500 | Every promise held, through 25 kinds of fault and 152,787 saved spends. No node held over 149 MiB. But it **ended with status 2**, since [one doctoring changed nothing](bugs/614-a-doctoring-changed-a-payment-that-was-not-there.md). |
+| 30f4fbb | commands 8400002 150 | Held, with 3,587 commands, of which 565 were killed. |
+| 30f4fbb | protocol 8400003 45, with `kill,storm,freeze` | Held. All 73 doctorings that applied were caught. |
+| 30f4fbb | losses 8400004 | **Failed** in `lost_recovery_offline`: both lost orders fell on another member. That is 182, which had not been tried with running nodes. The other five stories held. |
+| 30f4fbb | commands 8400005 15 | Held. |
+| 30f4fbb | protocol 8400010 170, with `thin_lines,long_outage,mid_handover,new_bylaws,kill_all`; 8400011 12 `wipe_3`; neither doctored | Held. |
+| 30f4fbb | The record of 8400001, judged again with 614 mended, and with the later rule that no grant is renewed above its cap | All 72 doctorings that applied were caught. **Broke `cap_counts_the_day`** six times, which is [344](bugs/344-a-grant-is-renewed-above-its-cap.md). |
+| 7566163 | losses 8400013 | Held, now that 182 is fixed. |
+
+To see that the new cases can fail, one build of 30f4fbb had seven faults planted. It lacked the fixes of 204, 307, 309 and of 380 and 180, trimmed the log as in 401, did not repeat a killed `pay`'s answer, and had its tills doubt nothing after a loss.
+
+| Program, seed and seconds | Result |
+|---|---|
+| protocol 8400006 10, with `thin_lines` | Broke `stopped_keys_wait` and `no_false_refusal` (309), and `invitations_tell` (307). **204 was not shown**: the steward's queries were too short to fill the lines. |
+| protocol 8400008 10, with longer queries | The same, and `floods_shut_nobody_out` (204): none of 15 devices got an update in 30 s. |
+| losses 8400007 | All six stories failed. |
+| commands 8400009 1 | Failed twice: 13 payments that were killed and run again were made but reported as refused, and the paid request got `history_lacks` in place of `already_paid`. Neither was paid twice, since other guards remained. |
+
+`honoured_is_paid`, the limit of 1.5 GB and the narrower excuses were seen to fail only on doctored or made-up records. No story has a liar that holds the time back, as in 181.
