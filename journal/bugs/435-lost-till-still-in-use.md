@@ -3,14 +3,26 @@ Status: open
 # 435: A device that was reported lost, and has not heard, still acts as the account's oldest
 
 **How it shows.** A member replaces the oldest device, and somebody goes on using it with no signal. It and its successor both call good a receipt that names no device.
-By the same cause both could refund such a payment; that was read, and not run. Payments that answer requests name their till, and are not affected.
+By the same cause both could refund such a payment; that was read, and not run. Payments that answer requests name their till, and are not affected. `device retire` on the old device, or one sync of it, ends the overlap.
 
 **Cause.** This is what is left of [408](408-good-at-two-devices.md) and [403](403-refunded-twice.md). The old device cannot tell being replaced from having no signal.
+It does have to be used after it was reported: the part in which a payer dated a payment ahead was closed with [390](390-an-old-payment-under-a-later-grant.md).
 
-**Why it is open.** With no message between the two, only a lease can part them: the old device stops some time after its last sync, and the new one waits as long before it starts.
-A lease of a grant's lifetime would leave every member who replaces a phone unable to call typed payments good for two weeks, and a short one would do the same to stalls with no signal. We did not build it.
-`device retire` on the old device, or one sync of it, ends the overlap.
+**Why no fix keeps the promise.** [R3](../../checks/PROMISES.md#receipts) has two halves: with no signal, a till calls an honest receipt good unless it has a listed doubt, and no receipt is good twice.
+A typed payment belongs to the oldest device in use. Take an honest one, from a payer who has just synced, in three worlds:
+
+1. The old device is the account's only one, and has had no signal for some time. It must call the receipt good, however long that has been.
+2. It was lost in a river, and its successor has read the account. The successor must call the receipt good.
+3. It was replaced, and is still used.
+
+The old device sees the same in 3 as in 1, and the successor the same in 3 as in 2. So in 3 both call it good, and any rule that stops one of them doubts an honest receipt in 1 or in 2.
+
+Only the receipt could show the old device a difference. But a payer syncs before it knows whom it will pay, and then knows only an account's number. To name the till, or prove which is lost, it would need the devices of every account, which Q4 forbids.
+Otherwise each receipt must list every device that was lost since any till last synced, which has no bound.
+
+**What we built.** A lease of 14 days, on top of 390's `granted_at`, so that it needs no clock. A device took only payments granted within 14 days of its last view of the account, and a successor only those granted over 14 days after it took over.
+This bug's test then passed. But seven others failed, all of which have a successor take or refund a payment, among them `TestAMainDeviceThatKnowsItWasReplacedDoubtsAReceiptThatNamesNoDevice` and `TestANewPhoneRefundsWhatItTookItselfWhateverThePayersClockSays`.
+That is world 2. Every member who replaced a phone would, for at least two weeks, be told of each typed payment that it may have been counted already, even with signal and once it was paid, and no device could ever refund those.
+A shorter lease moves that to world 1: every stall that is without signal for longer. We judged either worse than the bug, which needs a device that its member has given up for lost to go on serving customers, and did not keep it.
 
 **Test.** `TestADeviceThatWasReportedLostAndItsSuccessorDoNotBothCallAReceiptGood`, which is expected to fail.
-
-**Second reader.** The argument holds: the old device cannot tell the two cases apart, so only a lease would close it. A double refund did not need the old device to be used after its loss, though; that part is fixed as [461](461-refunded-before-it-was-lost.md).
