@@ -15,7 +15,8 @@ One that moved before an accepted loss counts as pending, unless the history has
 
 **Tests.** `TestATillDoesNotKeepThePartsOfAPaidBillForGood`, `TestATillThatDiesWhileItShelvesAPartStillKnowsWhatItAskedFor`, `TestAPartStaysInTheRecordUntilTheShelfHasIt`, `TestAfterALossAPartOnTheShelfIsPaidOnlyIfTheHistoryHasIt`,
 `TestWhatIsOwedOnManyOldBillsIsListedThoughOnlyTheShelfKnowsOfIt`, `TestATableKeepsEveryTextAndNoListOfItGrowsLarge`, `TestATableLosesNothingIfItsProgramDiesInASplit`, `TestATableNeverWritesOverWhatItCannotRead`, `TestAWalletKeepsEveryNoteButNotInOneList`.
-They bound what is in the record and in each list. A process's memory was not measured.
+With no part moved, the first failed, and with no list split, the last. In one trial, a wallet in Chromium took 1,800 notes, split their list, and opened again.
+The tests bound what is in the record and in each list. A process's memory was not measured.
 
 **Tests whose demands changed.** The first of those called the inbox's `forgetOld` with a date a year on. It now lets a year pass, syncs and restarts, since moving a part takes a write.
 

@@ -14,7 +14,7 @@ Any other receipt that is pending after a loss no longer promises that handing i
 
 **Tests.** `TestAfterALossABusyTillCanHandInEveryReceiptAgain`, `TestATillThatDiesWhileItShelvesHandInsLosesNone`, `TestAShelfThatCannotBeWrittenStopsNoSaleAndLosesNoHandIn`, `TestAReceiptWhoseHandInIsLostSaysThatItNeedsItsPayer`,
 `TestAfterALossATillHandsInFromItsFolderAndWaitsForPayersOnlyIfThatIsDamaged`, `TestAfterALossABusyWalletHandsInItsOldSalesOrSaysThatTheyNeedTheirPayers`, `TestLong_ATillKeepsEveryHandInOfAPaidReceiptButNotInItsRecord`.
-No test fills a page in a real browser.
+With pages never read back, each of the short ones failed. No test fills a page in a real browser, but a wallet in Chromium did so once in a trial, and opened again. It was not read back there.
 
 **Tests whose demands changed.**
 

@@ -416,8 +416,11 @@ func (w *world) honour() (some bool) {
 			if view.Owed == 0 || d.lastHonoured == owed {
 				continue
 			}
-			w.order(protocol.Action{Kind: protocol.Honour, Account: protocol.AccountID(a.number), Device: view.Device, Amount: view.Owed, First: view.Tip + 1})
-			w.say("the stewards honour %d for device %d", view.Owed, view.Device)
+			code := w.committee.Try(protocol.Action{Kind: protocol.Honour, Account: protocol.AccountID(a.number), Device: view.Device, Amount: view.Owed, First: view.Tip + 1}).Code
+			w.pass(time.Second)
+			w.say("the stewards honour %d for device %d %s", view.Owed, view.Device, code)
+			// A copy that gives its grant back leaves all of it honoured, and a smaller order is then refused. The spends must be paid all the same.
+			w.demand(code == protocol.OK || code == protocol.NotOwed && d.copies > 0, "no_crash", "the order to honour was refused")
 			w.note("a spend that is honoured", view.Lost)
 			d.lastHonoured, some = owed, true
 		}

@@ -127,6 +127,14 @@ func TestEveryPromiseHoldsThroughWholeStories(t *testing.T) {
 	}
 }
 
+func TestAStoryGoesOnIfWhatItWouldHonourIsHonouredAlready(t *testing.T) {
+	for _, seed := range []uint64{9510178, 9510051} {
+		if w := draw(seed).play(t); w.broken != "" {
+			t.Errorf("seed %d: %s: %s", seed, w.broken, w.how)
+		}
+	}
+}
+
 func TestASeedRepeatsItsStory(t *testing.T) {
 	for seed := range uint64(10) {
 		if a, b := draw(seed).play(t), draw(seed).play(t); !slices.Equal(a.transcript, b.transcript) {

@@ -212,14 +212,19 @@ func (c *Committee) Confirm(command []byte) *protocol.Confirmation {
 
 // Order has the stewards give an order that must succeed.
 func (c *Committee) Order(action protocol.Action) protocol.Result {
+	result := c.Try(action)
+	c.must(result.Code.Err())
+	return result
+}
+
+// Try is Order for one that the ledger may refuse.
+func (c *Committee) Try(action protocol.Action) protocol.Result {
 	// The fixture's orders have no nonce, so each needs an expiry of its own.
 	expires := protocol.TimeOf(c.Now().Add(time.Hour)) + protocol.Time(c.Height())
 	c.mu.Lock()
 	seen := c.ledger.Point()
 	c.mu.Unlock()
-	result := c.Confirm(c.coop.OrderAfter(seen, action, expires)).Result
-	c.must(result.Code.Err())
-	return result
+	return c.Confirm(c.coop.OrderAfter(seen, action, expires)).Result
 }
 
 // Open opens an account with a device for each key, and returns the first device.
