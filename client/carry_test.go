@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"context"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -111,11 +110,9 @@ func TestASyncSaysThatItMakesProgressAfterEachBatch(t *testing.T) {
 			fixture.Must(shop.Receive(payer.pay(shop, 1)))
 		}
 		n.set(manner{delay: step}, all...)
-		ctx, giveUp := context.WithCancel(t.Context())
+		ctx, giveUp := Patiently(t.Context(), step*3/2)
 		defer giveUp()
-		const limit = step * 3 / 2
-		watchdog := time.AfterFunc(limit, giveUp)
-		c := New(n.Founding, n, Options{Patience: time.Minute, Progressed: func() { watchdog.Reset(limit) }})
+		c := New(n.Founding, n, Options{Patience: time.Minute})
 		require.Len(t, fixture.Must(c.Reconnect(ctx, shop.Device, ReconnectOptions{HandIn: true})).Settled.Paid, payers)
 	})
 }

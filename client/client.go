@@ -23,9 +23,6 @@ type Options struct {
 	First protocol.Node
 	// Confirmed, if set, is told of each confirmation that the client accepts.
 	Confirmed func(command []byte, f *protocol.Confirmation)
-	// Progressed, if set, is told of each confirmation, and of each answer about a device's receipts. A sync
-	// may need any number of them, so its caller should limit the time between two, and not the whole.
-	Progressed func()
 	// Lied, if set, is told of each answer that does not verify.
 	Lied func(protocol.Node)
 	// Waiting, if set, is told again and again why a call is taking long: once it has
@@ -59,9 +56,6 @@ func New(roster *protocol.Roster, transport Transport, options Options) *Client 
 	}
 	if options.Random == nil {
 		options.Random = rand.Int64N
-	}
-	if options.Progressed == nil {
-		options.Progressed = func() {}
 	}
 	if options.Lied == nil {
 		options.Lied = func(protocol.Node) {}
@@ -191,7 +185,7 @@ func (c *Client) submit(ctx context.Context, command []byte, several bool) (*pro
 		return nil, err
 	}
 	c.witness(f.Certificate)
-	if c.options.Progressed(); c.options.Confirmed != nil {
+	if progressed(ctx); c.options.Confirmed != nil {
 		c.options.Confirmed(command, f)
 	}
 	return f, nil

@@ -56,7 +56,7 @@ func (s *settling) lookUp(ctx context.Context, q protocol.Query) ([]protocol.Spe
 	if err != nil {
 		return nil, err
 	}
-	if s.client.options.Progressed(); len(view.Spends) != len(q.Spends) {
+	if len(view.Spends) != len(q.Spends) {
 		return nil, protocol.Errorf(protocol.Malformed, "the answer does not fit the query")
 	}
 	return view.Spends, s.device.Saw(s.client.Roster(), s.client.Newest().Height)

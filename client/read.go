@@ -111,6 +111,9 @@ func read[T any](ctx context.Context, r Reader, q protocol.Query, verify func(*p
 		} else {
 			answer, err = ask(ctx, c, question)
 		}
+		if err == nil {
+			progressed(ctx)
+		}
 		if protocol.CodeOf(err) != protocol.StaleHeight {
 			return answer, err
 		}

@@ -318,7 +318,7 @@ func (s *settling) fetch(ctx context.Context, receipts []*receipt, handIns [][]b
 	if err != nil {
 		return nil, err
 	}
-	if s.client.options.Progressed(); s.names == nil {
+	if s.names == nil {
 		s.names = u.Names
 	} else {
 		maps.Copy(s.names, u.Names)

@@ -114,11 +114,11 @@ func runE(action cli.Action) func(*cobra.Command, []string) error {
 func (s *session) talk(ctx context.Context, roster *protocol.Roster, job func() (cli.Result, error)) (cli.Result, error) {
 	transport := dial.New(dial.Options{})
 	defer transport.Close()
-	s.Client = client.New(roster, transport, client.Options{Progressed: s.progressed})
+	s.Client = client.New(roster, transport, client.Options{})
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s.ctx, s.watchdog = ctx, time.AfterFunc(time.Duration(s.flags.timeout), cancel)
+	s.ctx, s.watchdog = client.WithProgress(ctx, s.progressed), time.AfterFunc(time.Duration(s.flags.timeout), cancel)
 	result, err := job()
 	if s.flags.charter != "" && roster.Epoch() < s.Roster().Epoch() {
 		keepHandovers(s.flags.charter, s.Roster())

@@ -17,7 +17,7 @@ On two cores of a busy machine it passed for us, in 251 s. A profile showed the 
 
 - The client reads in each hand-in how far back its tail goes, and sends the fewest that carry the rest. It does that too before it sends a payer's receipts by themselves, if there are more than four.
 - What the batches leave open comes after all of them. Once 64 KiB of one payer's receipts have met a gap, the others behind that gap wait for a later sync.
-- The command line and the wallet count from the last confirmation or answer about receipts.
+- The command line and the wallet count from the last confirmation or answer.
 - The tests' ledger no longer reads a whole run for each spend that it is asked about.
 
 The long test, unchanged, then took 149 s on two cores of the same machine, nearly all of it to make its receipts. No confirmation of a single hand-in is among the costs in its profile.

@@ -3,7 +3,6 @@ package console
 import (
 	"context"
 	"strings"
-	"time"
 
 	"ferrowmere.coop/tallyline/internal/app/export"
 	"ferrowmere.coop/tallyline/protocol"
@@ -23,11 +22,8 @@ func (b *boundedText) Write(p []byte) (int, error) {
 
 // Books returns the whole ledger as a signed hledger journal.
 func (s Steward) Books(ctx context.Context, _ None) (string, error) {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx)) // Each page gets the whole of a steward's patience.
-	defer cancel()
-	watchdog := time.AfterFunc(patience, cancel)
 	var text boundedText
-	_, err := export.WriteJournal(ctx, &text, s.client, s.key, func() { watchdog.Reset(patience) })
+	_, err := export.WriteJournal(ctx, &text, s.client, s.key, func() {})
 	return text.built.String(), err
 }
 

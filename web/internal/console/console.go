@@ -18,7 +18,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// patience is how long a steward is kept waiting for the committee.
+// patience is how long a steward is kept waiting for each answer of the committee.
 const patience = 20 * time.Second
 
 // None is the argument or result of a method that has none.
@@ -107,7 +107,7 @@ func SignedIn[A, R any](c *Console, method func(Steward, context.Context, A) (R,
 		if key == nil {
 			return result, protocol.Errorf(protocol.NotAllowed, "no steward has signed in")
 		}
-		ctx, cancel := context.WithTimeout(ctx, patience)
+		ctx, cancel := client.Patiently(ctx, patience)
 		defer cancel()
 		return method(Steward{c, key}, ctx, args)
 	}

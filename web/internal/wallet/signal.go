@@ -16,19 +16,18 @@ const patience = 2 * time.Minute
 // online runs a job that needs the committee. A client would go on trying until its time was up,
 // but the member should hear as soon as every node has failed.
 func (w *Wallet) online(ctx context.Context, limit time.Duration, job func(context.Context, *client.Client) error) error {
-	ctx, giveUp := context.WithCancel(ctx)
+	within := client.Patiently
+	if limit < patience { // which is how long a member waits for the whole job
+		within = context.WithTimeout
+	}
+	ctx, giveUp := within(ctx, limit)
 	defer giveUp()
-	watchdog := time.AfterFunc(limit, giveUp)
-	defer watchdog.Stop()
 	roster := w.device.Roster()
 	options := client.Options{Waiting: func(trouble client.Trouble) {
 		if w.trouble.Store(trouble); trouble == client.Unreachable {
 			giveUp()
 		}
 	}}
-	if limit == patience { // any shorter limit is how long a member waits for the whole job
-		options.Progressed = func() { watchdog.Reset(limit) }
-	}
 	// Only the first job uses the connection that the page began. Later ones pick at random, so that no wallet depends on one node.
 	nodes := roster.Committee().Nodes
 	if i := slices.IndexFunc(nodes, func(n protocol.Node) bool { return n.Web == w.config.Near }); !w.connected.Swap(true) && i >= 0 {
