@@ -157,9 +157,9 @@ func TestTheModelUsesNoneOfTheSystem(t *testing.T) {
 	}
 }
 
-// The model once called each of these broken, though the system was right: see bugs 605 and 341.
+// The model once called each of these broken, though the system was right: see bugs 605, 341 and 391.
 func TestTheModelJudgesRightlyTheStoriesThatMisledIt(t *testing.T) {
-	for _, seed := range []uint64{9205272, 4100458} {
+	for _, seed := range []uint64{9205272, 4100458, 9500455} {
 		if w := draw(seed).play(t); w.broken != "" {
 			t.Errorf("story %d: broken: %s: %s", seed, w.broken, w.how)
 		}
