@@ -13,9 +13,13 @@ func TestLong_AChosenReportHoldsTheLedgerNoLongerThanOthers(t *testing.T) {
 	w := newWorld(t)
 	a, other := w.open(1_000_000_00, 1), w.open(100, 1)
 	d, old := a.phones[0], w.Height()
-	for range 16000 {
+	head, demand := d.Head(0), d.demand // d.sync would hash the whole log twice for each, which takes minutes.
+	demand.Want = 1000
+	for n := range uint64(16000) {
 		w.now = w.now.Add(5000) // which keeps the device within its budget of bytes
-		d.sync(1000)
+		segment := p.NewSegment(d.Device, d.grant.Tip+1, head, d.Entries[d.grant.Tip:])
+		head = segment.HeadAt(segment.Last())
+		equal(t, d.send(p.SignSync(coop.Ledger, d.Key, segment, head, p.Request{Number: n + 1, Demand: demand})), p.OK)
 		d.pay(other, 1)
 	}
 	cost := func(height uint64) time.Duration {
