@@ -16,9 +16,10 @@ func run(t *testing.T, name string) {
 	}
 }
 
-func TestDuesAreOwedFromAnAccountsOpening(t *testing.T)       { run(t, "dues") }
-func TestTheClientStatesAllThatItUsedAfterALoss(t *testing.T) { run(t, "basis") }
-func TestAnOrderIsSupersededOnlyWithCause(t *testing.T)       { run(t, "superseded") }
-func TestStewardsChangedIsExcusedOnlyWithCause(t *testing.T)  { run(t, "stewards_changed") }
-func TestOnlyAConfirmedPaymentIsDoctored(t *testing.T)        { run(t, "doctored_payment") }
-func TestNodesAreOutOfTheShellsReach(t *testing.T)            { run(t, "own_group") }
+func TestDuesAreOwedFromAnAccountsOpening(t *testing.T)         { run(t, "dues") }
+func TestTheClientStatesAllThatItUsedAfterALoss(t *testing.T)   { run(t, "basis") }
+func TestAnOrderIsSupersededOnlyWithCause(t *testing.T)         { run(t, "superseded") }
+func TestStewardsChangedIsExcusedOnlyWithCause(t *testing.T)    { run(t, "stewards_changed") }
+func TestOnlyAConfirmedPaymentIsDoctored(t *testing.T)          { run(t, "doctored_payment") }
+func TestATypedPaymentIsFoundInItsPayeesStatement(t *testing.T) { run(t, "typed_payment") }
+func TestNodesAreOutOfTheShellsReach(t *testing.T)              { run(t, "own_group") }

@@ -112,6 +112,17 @@ def doctored_payment():
     assert [e["payee"] for e in doctor()[2:]] == [1, 2], doctor()
 
 
+def typed_payment():
+    """A till calls a typed payment paid, which says when its grant was made."""
+    paid = {"device": 2, "seq": 1, "from": wire.number(1), "to": wire.number(0), "amount": 5, "time": 9, "granted_at": 7}
+    credit = paid | {"kind": "spend", "height": 3, "confirmed": 9000}
+    for lines, sound in ([credit], True), ([], False), ([credit] * 2, False), ([credit | {"granted_at": 8}], False):
+        c = checker(events=defaultdict(list, ran=[{"device": 1, "said": {"receipts_paid": [paid]}}]), results=[], loss=None,
+                    books={"statements": [[{"entries": lines}]], "accounts": []})
+        c.receipts()
+        assert sound != bool(c.broken), lines
+
+
 def own_group():
     with tempfile.TemporaryDirectory() as folder:
         (program := Path(folder, "tallyline-node")).symlink_to(sys.executable)
