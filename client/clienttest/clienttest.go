@@ -155,7 +155,9 @@ func (n Nodes) Sign(q *protocol.Query, truth, said []byte) []byte {
 		} else if n.Alone {
 			continue
 		}
-		answer.Votes = append(answer.Votes, protocol.Vote{Node: i, Signature: q.AnswerMessage(roster.Ledger, body).Sign(n.Committee.Key(node))})
+		if key := n.Committee.Key(node); key != nil { // A call that its client has given up may outlast a handover.
+			answer.Votes = append(answer.Votes, protocol.Vote{Node: i, Signature: q.AnswerMessage(roster.Ledger, body).Sign(key)})
+		}
 	}
 	return answer.Encode()
 }

@@ -50,6 +50,13 @@ var errNoSignal = errors.New("no signal")
 
 func noSignal(func()) error { return errNoSignal }
 
+// unhedged nodes seem so far away that a wallet does not take a busy machine for a slow node, and send copies that make blocks of their own.
+type unhedged struct{ clienttest.Nodes }
+
+func (unhedged) Connect(context.Context, protocol.Node) (time.Duration, error) {
+	return 10 * time.Minute, nil
+}
+
 func (n town) open(lists map[string]*device.Memory) *phone {
 	p := &phone{town: n, lists: lists}
 	carry := func(_ context.Context, _ protocol.Node, _ []byte, deliver func()) error {
@@ -60,7 +67,7 @@ func (n town) open(lists map[string]*device.Memory) *phone {
 		return nil
 	}
 	p.Wallet = fixture.Must(Open(Config{
-		Roster: n.Founding, Transport: clienttest.Nodes{Committee: n.Committee, Link: carry}, Now: n.Now,
+		Roster: n.Founding, Transport: unhedged{clienttest.Nodes{Committee: n.Committee, Link: carry}}, Now: n.Now,
 		Erase: func() error { p.erased = true; return nil },
 		Storage: func(name string) device.Storage {
 			if lists[name] == nil {
