@@ -116,3 +116,34 @@ func TestASyncSaysThatItMakesProgressAfterEachBatch(t *testing.T) {
 		require.Len(t, fixture.Must(c.Reconnect(ctx, shop.Device, ReconnectOptions{HandIn: true})).Settled.Paid, payers)
 	})
 }
+
+// Nodes turn away a hand-in that would change nothing while its payer's allowance is used up, as by a flood of replays.
+func TestASyncMakesProgressWhileItsHandInsAreTurnedAway(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		stuck, shop, cheat := n.newMember(100_00), n.newMember(0), n.newMember(100_00)
+		for range protocol.MaxTailEntries + 1 {
+			fixture.Must(stuck.Spend(device.Bill{To: stuck.account(), Amount: 1}))
+		}
+		for range 12 {
+			fixture.Must(shop.Receive(stuck.pay(shop, 1)))
+		}
+		twin := cheat.backup()
+		fixture.Must(shop.Receive(cheat.pay(shop, 1)))
+		_, _ = shop.Receive(twin.pay(shop, 2))
+		require.Len(t, fixture.Must(shop.Rivals()), 1)
+
+		nodes := scripted{network: n, submit: func(_ protocol.Node, command []byte, honest func() (Reply, error)) (Reply, error) {
+			reply, err := honest()
+			if m := fixture.Must(protocol.DecodeCommand(n.Founding.Ledger, command)); m.HandIn != nil && m.HandIn.Device == stuck.Identity().Device {
+				return Reply{}, protocol.NothingNew.Err()
+			}
+			return reply, err
+		}}
+		n.set(manner{delay: time.Second / 2}, all...)
+		ctx, giveUp := Patiently(t.Context(), 5*time.Second)
+		defer giveUp()
+		_, err := New(n.Founding, nodes, Options{}).Settle(ctx, shop.Device, true)
+		require.NoError(t, err)
+		require.Equal(t, protocol.Forked, n.Account(cheat.account()).Devices[0].Barred)
+	})
+}

@@ -277,6 +277,7 @@ func (s *settling) handInOne(ctx context.Context, m *receipt, stretches [][]byte
 		return err
 	default: // the committee's refusal of one receipt must not hold up the rest
 		m.handedIn, m.verdict = true, code
+		progressed(ctx)
 	}
 	return nil
 }
