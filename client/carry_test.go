@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -145,5 +146,27 @@ func TestASyncMakesProgressWhileItsHandInsAreTurnedAway(t *testing.T) {
 		_, err := New(n.Founding, nodes, Options{}).Settle(ctx, shop.Device, true)
 		require.NoError(t, err)
 		require.Equal(t, protocol.Forked, n.Account(cheat.account()).Devices[0].Barred)
+	})
+}
+
+// The payer paid while a sync was on its way, so that receipt alone reaches back past the next grant.
+func TestAfterALossAReceiptMadeDuringASyncIsHandedInBeforeTheNextGrants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newBackedUp(t)
+		shop, regular := w.open(0), w.open(100_00)
+		w.taken.Store(true)
+		fixture.Must(regular.Spend(device.Bill{To: regular.number(), Amount: 1}))
+		var once sync.Once
+		nodes := clienttest.Nodes{Committee: w.live, Overhear: func([]byte) { once.Do(func() { shop.sellsTo(regular, 1) }) }}
+		fixture.Must(New(regular.Roster(), nodes, Options{}).Sync(t.Context(), regular.Device, 0))
+		const later = 10
+		for range later {
+			shop.sellsTo(regular, 1)
+		}
+		require.NoError(t, shop.refresh())
+		w.acceptLoss()
+		require.NoError(t, shop.Learn(w.live.Roster()))
+		require.Equal(t, 2, countHandIns(t, clienttest.Nodes{Committee: w.live}, shop.Device))
+		require.EqualValues(t, 1+later, shop.balance())
 	})
 }

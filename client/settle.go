@@ -217,6 +217,12 @@ func (s *settling) carrier(receipts []*receipt, previous protocol.SpendID) (n in
 	for n = 1; n < len(receipts) && receipts[n].Device == first.Device && receipts[n].Seq-first.Seq <= protocol.MaxTailEntries; {
 		n++
 	}
+	if command, err = s.device.HandIn(first.Unsettled); n == 1 || err != nil {
+		return n, command, err
+	}
+	// A later grant may start before the first receipt, if that was made during a sync. The ledger may lack what lies between the two grants.
+	reach, _ := s.tailOf(command)
+	handedIn := func(seq uint64) bool { return previous.Device == first.Device && seq <= previous.Seq }
 	fallsShort := func(i int) bool {
 		if err == nil {
 			command, err = s.device.HandIn(receipts[i].Unsettled)
@@ -225,7 +231,7 @@ func (s *settling) carrier(receipts []*receipt, previous protocol.SpendID) (n in
 			return false
 		}
 		after, cut := s.tailOf(command)
-		return after >= first.Seq || cut && (previous.Device != first.Device || after > previous.Seq)
+		return after >= first.Seq || (cut || after > reach) && !handedIn(after)
 	}
 	if fallsShort(n - 1) {
 		n = sort.Search(n-1, fallsShort)
