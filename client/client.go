@@ -23,6 +23,8 @@ type Options struct {
 	First protocol.Node
 	// Confirmed, if set, is told of each confirmation that the client accepts.
 	Confirmed func(command []byte, f *protocol.Confirmation)
+	// OrderPatience, if set, is the most that Order waits for a quorum to date its order by, once f+1 nodes have answered.
+	OrderPatience time.Duration
 	// Lied, if set, is told of each answer that does not verify.
 	Lied func(protocol.Node)
 	// Waiting, if set, is told again and again why a call is taking long: once it has

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -80,10 +81,11 @@ const MaxDrafts = 8
 //
 // An order that is superseded is drafted again: its giver is still here, and so has the last word.
 func (c *Client) Order(ctx context.Context, action protocol.Action, keys ...ed25519.PrivateKey) (protocol.Result, error) {
-	now, err := c.Recent(ctx)
+	now, err := c.RecentWithin(ctx, cmp.Or(c.options.OrderPatience, quorumPatience))
 	if err != nil {
 		return protocol.Result{}, err
 	}
+	progressed(ctx)
 	for drafts := 1; ; drafts, now = drafts+1, c.Newest() {
 		order := protocol.NewOrder(action, now.Time.Add(OrderLife))
 		order.Seen = c.Roster().PointOf(now)

@@ -7,7 +7,7 @@ import (
 
 type progressKey struct{}
 
-// WithProgress returns a context under which a client calls tell after each confirmation, and each answer to a query.
+// WithProgress returns a context under which a client calls tell after each confirmation, answer to a query or refusal of a hand-in, and once it has dated an order.
 // A job may need any number of them, so its caller should limit the time between two, and not the whole.
 func WithProgress(ctx context.Context, tell func()) context.Context {
 	return context.WithValue(ctx, progressKey{}, tell)

@@ -62,6 +62,7 @@ const (
 	noTrouble   frontTrouble = iota
 	noQuorum                 // nodes answer reads, and say of every command that they cannot confirm it now
 	answersLost              // commands are carried out, but the caller never hears
+	fewInReach               // the committee works, but only f+1 of its nodes answer the caller, and the rest are silent
 )
 
 func newFrontedWorld(t *testing.T) *frontedWorld {
@@ -88,7 +89,12 @@ func newFrontedWorld(t *testing.T) *frontedWorld {
 		w.check(node.SaveConfig())
 		front := &http.Server{ErrorLog: log.New(io.Discard, "", 0), ConnContext: w.inSpell, Handler: http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 			body, _ := io.ReadAll(r.Body)
-			out.Write(w.serve(r.Context().Value(spellKey{}).(*spell), i, body))
+			s := r.Context().Value(spellKey{}).(*spell)
+			if s.trouble == fewInReach && i > (len(committee.Nodes)-1)/3 {
+				<-r.Context().Done()
+				return
+			}
+			out.Write(w.serve(s, i, body))
 		})}
 		go front.Serve(listener)
 		t.Cleanup(func() { front.Close() })
@@ -116,7 +122,7 @@ func (w *frontedWorld) serve(s *spell, node int, body []byte) []byte {
 	if trouble != noQuorum {
 		reply = w.pass(node, body)
 	}
-	if trouble != noTrouble {
+	if trouble != noTrouble && trouble != fewInReach {
 		reply = wire.Reply{Refusal: &protocol.Error{Code: protocol.Unavailable, Message: "too few nodes are in reach"}}.Encode()
 	}
 	return reply

@@ -340,3 +340,23 @@ func TestLong_AnOpeningWhoseFirstTryArrivesEarlyOrLateIsMadeOnce(t *testing.T) {
 		}
 	}
 }
+
+// A command waits for a quorum's certificates before it dates an order. That must leave it time to send the order.
+func TestLong_EveryKindOfOrderIsSentWithinAShortTimeoutThoughNodesAreSilent(t *testing.T) {
+	w := newFrontedWorld(t)
+	shop := w.open("shop", "100")
+	w.do("account limit %s --account %s 900 --draft raise.json", benAndCy, shop)
+	for _, command := range []string{
+		"order submit CHARTER raise.json",
+		fmt.Sprintf("account limit %s --account %s 50", adaAndBen, shop),
+		fmt.Sprintf("cooperative pay %s %s 4 --ref invoice", adaAndBen, shop),
+	} {
+		var sent [][]byte
+		for try := 0; len(sent) == 0 && try < 5; try++ { // A busy machine may not get as far as sending.
+			sent = w.during(fewInReach, func() { w.try("%s --timeout 4s", command) })
+		}
+		if len(sent) == 0 {
+			t.Errorf("`%s` sent nothing", command)
+		}
+	}
+}

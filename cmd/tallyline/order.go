@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"io"
@@ -101,7 +102,7 @@ func (s *session) now(patience time.Duration) (time.Time, error) {
 
 // draft makes an unsigned order for each action.
 func (s *session) draft(actions ...protocol.Action) (orders steward.Orders, err error) {
-	now, err := s.now(time.Duration(s.flags.timeout) / 2) // or else a short timeout would always end before the order was sent
+	now, err := s.now(s.orderPatience())
 	if err != nil {
 		return nil, err
 	} else if s.Newest().Height == 0 {
@@ -149,7 +150,11 @@ func (s *session) passOn(orders steward.Orders) (cli.Result, error) {
 
 // named is order for an action that moves money, and so happens once under its reference.
 func (s *session) named(action protocol.Action) (cli.Result, error) {
-	now, err := s.now(defaultTimeout) // as long as for a read, since the month may name the action
+	patience := s.orderPatience()
+	if action.Ref == "" && action.AtOnce { // The month names it, so wait as long as for a read.
+		patience = defaultTimeout
+	}
+	now, err := s.now(patience)
 	if err == nil {
 		err = steward.Name(&action, now)
 	}
@@ -296,7 +301,11 @@ A change of committee or of the bylaws must be submitted by a steward, with --ke
 		if err != nil {
 			return nil, err
 		}
-		steward.Now(s.ctx, s.Client, time.Now()) // The stewards may have changed.
+		briefly, cancel := context.WithTimeout(s.ctx, steward.TimePatience)
+		if _, err := s.RecentWithin(briefly, s.orderPatience()); err == nil { // The stewards may have changed.
+			s.progressed()
+		}
+		cancel()
 		file.roster = s.Roster()
 		if len(file.orders) > 1 && file.orders[0].Action.Kind != protocol.SetLimits {
 			return nil, cli.Usagef("%s holds the orders of an import; run that `tallyline account import` again to submit them", args[0])

@@ -114,7 +114,7 @@ func runE(action cli.Action) func(*cobra.Command, []string) error {
 func (s *session) talk(ctx context.Context, roster *protocol.Roster, job func() (cli.Result, error)) (cli.Result, error) {
 	transport := dial.New(dial.Options{})
 	defer transport.Close()
-	s.Client = client.New(roster, transport, client.Options{})
+	s.Client = client.New(roster, transport, client.Options{OrderPatience: s.orderPatience()})
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -273,3 +273,6 @@ func (s *session) reader() client.Reader {
 
 // progressed gives the next step of a long job the whole timeout.
 func (s *session) progressed() { s.watchdog.Reset(time.Duration(s.flags.timeout)) }
+
+// orderPatience is how long to wait for silent nodes before an order. With more, a short timeout would always end before it was sent.
+func (s *session) orderPatience() time.Duration { return time.Duration(s.flags.timeout) / 2 }

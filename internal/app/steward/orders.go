@@ -17,7 +17,8 @@ import (
 // DraftLife is how long the stewards have to pass an order around.
 const DraftLife = 14 * 24 * time.Hour
 
-const timePatience = 5 * time.Second
+// TimePatience is how long to ask for the ledger's time or stewards, where a command can go on without them.
+const TimePatience = 5 * time.Second
 
 // Orders are signed together: usually one, or all those of an import.
 type Orders []*protocol.Order
@@ -25,7 +26,7 @@ type Orders []*protocol.Order
 // Now returns the ledger's time, by which orders expire, and which need not be this machine's.
 // Stewards may draft with no network, so if the committee does not answer soon it returns own.
 func Now(ctx context.Context, c *client.Client, own time.Time) (now time.Time, isLedgers bool) {
-	ctx, cancel := context.WithTimeout(ctx, timePatience)
+	ctx, cancel := context.WithTimeout(ctx, TimePatience)
 	defer cancel()
 	if outcome, _ := c.Recent(ctx); outcome.Height > 0 { // even one node's certificate is better than this machine's clock
 		return outcome.Time.Std(), true
