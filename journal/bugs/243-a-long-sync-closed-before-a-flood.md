@@ -12,3 +12,5 @@ The lab's `stalled-uploads` is of that shape, and its honest sync is 67 KB. So t
 **Test.** `TestTheLargestSyncIsNotClosedForMemoryWhileAFloodHasBorrowedIt`, which failed before. The test of 242 calls the function by its new name, and demands the same.
 
 **Cost.** When memory is short, honest requests and replies of over 128 KiB can count on only 64 MiB together against a crowded network's uploads.
+
+**Second reader.** The test fails if a crowded network gives way however much is borrowed. Reading found nothing more.

@@ -13,3 +13,5 @@ With longer ones it was older: a crowded network gave way only when a quiet one 
 **Tests.** `TestAnAttackerThatBorrowsNothingClosesNoLargeRequestFromAnotherNetwork`, which failed before in all six cases. `TestAFewThatHaveBorrowedAndStalledGoBeforeACrowdsSyncs` guards the other side.
 
 **Cost.** When an honest crowd at one carrier fills the memory, others' large requests can keep up to 64 MiB of it.
+
+**Second reader.** The test of the attacker fails with the new rule taken out. Reading found nothing more.

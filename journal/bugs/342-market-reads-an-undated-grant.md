@@ -16,3 +16,5 @@ The check took any reading above the sync's height for final.
 **Second reader.** Read only. The excuse needs a grant that was made at the very time of the earlier reading, which is just when the ledger has yet to date it.
 
 **Narrowed since.** Such a grant's expiry could move by any amount, either way. Now its start must move forward, past no time at which any account was read, and its expiry just as far. The test has six more cases.
+
+**Second reader.** The narrowing was read too. It excuses only part of what was excused before, and the three earlier cases keep their verdicts.

@@ -60,3 +60,5 @@ one if it was still in a round, and otherwise two. Only the moment changes, and 
 **Test.** `TestAClosingSyncDoesNotWaitForAnotherDevicesRound`, in `lab/fleet`, which was expected to fail and is otherwise unchanged. It runs on a simulated clock, with no network.
 
 **Cost.** None. It changes when a fault test acts, so it needs a second reader.
+
+**Second reader.** Read only. The deadline and the limit on closing syncs at once are as they were, and no device gets more syncs than before.

@@ -28,3 +28,5 @@ The long test, unchanged, then took 149 s on two cores of the same machine, near
 
 **Cost.** A cheat's bad tail that lies behind 64 KiB of its other receipts, and behind the same gap, is not found out until that gap is filled. The receipt stays pending meanwhile.
 A wallet's sync can last over two minutes if it is being answered. No format changed.
+
+**Second reader.** With the carriers, the putting off and the word of progress taken out, the five tests of the client fail. In 150 random histories of long logs, lost blocks and a node that drops batches, one sync left no receipt that a hand-in could have settled. Found: [660](660-a-timeout-called-a-payment-off.md), [661](661-refused-hand-ins-were-no-progress.md) and [662](662-a-receipt-made-during-a-sync.md).

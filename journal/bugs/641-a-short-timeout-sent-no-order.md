@@ -11,3 +11,5 @@ Status: fixed
 **Test.** The one above. Its timeout had been raised to 10 s, and is 5 s again.
 
 **Cost.** With a timeout under 10 s an order may name an older block. If that matters, the ledger refuses it as superseded.
+
+**Second reader.** Most kinds of order still had the bug: [663](663-most-orders-were-not-sent-in-a-short-timeout.md).

@@ -12,3 +12,5 @@ The client then dropped that answer, and sent the command to the new committee, 
 **Test.** `TestAnAnswerThatBringsAHandoverIsNotAskedForAgain` holds the client up at that point, and fails without the fix.
 
 **Cost.** None.
+
+**Second reader.** The test fails with the fix taken out. Reading found no way for a retired committee's refusal to be believed.

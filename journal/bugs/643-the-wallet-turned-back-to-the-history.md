@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestLong_AFailedSearchForAPaymentDoesNotTurnBackAMemberWhoHasMovedOn`. The test that met it had been rewritten to avoid the search, and is as it was again.
 
 **Cost.** None.
+
+**Second reader.** Read only. The screen compares the address just as the router splits it, so a payment that is not found still leads to the history.
