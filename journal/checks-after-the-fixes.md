@@ -20,11 +20,40 @@ The fixes of bugs 180, 183, 386 and 395 came after a9df3ce. Not run since the fi
 
 **Three tests of consensus gave up after 60 s** in that run of `.ci/run`, while the soak, the markets and the checks from outside ran beside it:
 `TestALiarCannotHaveCommandsJudgedByAnOldTimeWhileANodeIsAway`, `TestTimeThatHasJumpedAheadRunsOnAfterTheClocksArePutRight` and `TestAPowerCutInMidRoundHasNoCommandJudgedByTheTimeBeforeIt`.
-No engine had stopped, and none was more than a block behind. With the machine quiet, the same build took 2 to 8 s for each, five times over. Starvation is likely. We changed neither the tests nor the system.
+No engine had stopped, and none was more than a block behind. With the machine quiet, the same build took 2 to 8 s for each, five times over. Starvation is likely. We changed neither the tests nor the system. Later the whole package passed under the race detector on eight shared cores, at loads of 120 to 650.
 
 **Two long tests ran out of time** in the second run, with other packages and, at first, the checks from outside beside them.
 `TestLong_AHandoverFinishesWithTwoLiarsWhenAnHonestNodeCrashesAtAnyStep/staying` finished all six handovers in 104 s, and its two minutes ended during the final reads. Nearly alone it took 53 s.
 `TestLong_OneStewardCannotStallABlock` allows a block 2 s, and under the race detector needs about 1.4 s at best, as it did before the fixes.
-`.ci/run` now runs both by themselves, still under the detector, with their limits and loads unchanged. That changes how they run and does not make the system faster, and no second reader has checked it.
+For a while `.ci/run` ran both by themselves. Their causes have since been found and fixed, as bugs [650](bugs/650-a-restart-holds-up-a-change-of-committee.md) and [651](bugs/651-proposals-are-decoded-twice.md), and they run among the others again.
 
 **`TestAChangeOfCommitteeWaitsForTheNewNodesToCatchUpAndToConfirm` failed once**, early in this work and on a busy machine: the new committee had confirmed a block sooner than the test expects. It did not fail in 300 more runs of that build, nor in 300 of 13a9591. A race that fits it has since been found and fixed: [bug 642](bugs/642-a-command-sent-again-after-its-handover.md).
+
+## A second reading of the changes to CI
+
+| Commit | What it did | Verdict |
+|---|---|---|
+| d618cad | ran two timed tests alone | **Undone.** No limit changed, but it hid two faults of the system: bugs 650 and 651. |
+| 495dfcd | ran five or eight packages at once, and all the last steps side by side | **Undone.** Steps that go by the clock, and say that they need the machine, ran beside seven others. It is four packages at most again, and such steps run one at a time. |
+| 1fc39e9, e9b1d80 | ran tests of memory without the race detector | Sound: the detector multiplies what they measure. |
+| d26ef0a, a007886, 9b30db3 | moved the tests of a million runs, of long queries and of large committees out of the detector | Accepted. Each still runs, and passes without the detector on a busy machine. A race that only they would meet goes unseen. |
+| 0be29f5, bf64e87 | ran two tests both with and without the detector | Sound: that demands more. |
+| 4c60afb | installs Python | Sound. |
+
+No test had dropped out, and every pattern matched one. `TestCIRunsEveryTestThatTheRaceDetectorLeavesOut`, in `cmd`, now checks both.
+The step for the ledger's model no longer repeats the ledger's other tests, which have run under the detector by then.
+
+**What burns the processor under the detector.**
+
+- `TestLong_AChosenReportHoldsTheLedgerNoLongerThanOthers` took 217 s of it, nearly all to hash its own log again for each sync. That was waste. It sends the same bytes now, in about 20 s.
+- The four tests of costly blocks keep their nodes busy for nine minutes in all, at about 2 s of processor time a block, and each of their nodes may use eight cores. Up to four committees run at once, so two or more of these can ask for more than 32 cores. That is their workload, and we left it. We had no quiet machine on which to measure the peak.
+- The other committees of `internal/node` took at most about 140 s each. In a profile of consensus the detector's own work was about half, and nothing of ours stood out.
+
+**How much slack there is.** The tests of `internal/node`, `internal/consensus`, `internal/store`, `internal/platform`, `internal/peer` and `internal/api` ran under the detector on eight cores, three to five suites at once, while the machine's load was 120 to 650.
+`TestLong_OneStewardCannotStallSyncs` failed, which was [bug 652](bugs/652-one-stewards-orders-fill-slow-blocks.md). Three more ran out of their committee's two minutes, with about one core for all their nodes:
+
+- `TestLong_EveryBylawChangesUnderLoadWithANodeDownAndADeviceOffline`, in its final reads;
+- `TestLong_ABadDiskHealsUnderLoadWhileTwoPeersServeFalseHistory`, at the fifth of its six faults;
+- `TestLong_ALiarCannotGiveAWipedNodeTheHistoryThatWasGivenUp`, whose last step had only 25 s left. With more cores the test took 39 s.
+
+So did the test of bug 650, in one run. Each needs 100 to 140 s of processor time or somewhat more, so it cannot pass with one core or less. We found no stall in them, and changed neither the tests nor the system.
