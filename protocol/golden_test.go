@@ -33,6 +33,18 @@ func sampleLog() *fixture.Log {
 	return log
 }
 
+// typedLog has payments that name no till. In a tail, the first and the third share their grant's time.
+func typedLog() *fixture.Log {
+	log := &fixture.Log{Coop: coop, Device: 7, Key: fixture.Key("phone")}
+	log.Add(
+		Entry{To: 300, Amount: 1250, Time: 1_800_000_000, GrantedAt: fixture.Founded},
+		Entry{To: 2, Amount: 1, Time: 1_800_000_060, Ref: "eggs", GrantedAt: fixture.Founded},
+		Entry{To: 1, Amount: 5, Time: 1_800_000_061, GrantedAt: fixture.Founded},
+		Entry{To: 1, Amount: 7, Time: 1_800_000_062, GrantedAt: fixture.Founded},
+	)
+	return log
+}
+
 // confirm puts a result last in a block of n, which five nodes then sign.
 func confirm(result Result, outcome Outcome, n int, handovers ...Confirmation) *Confirmation {
 	leaves := make([]Hash, n)
@@ -112,6 +124,7 @@ func vectors(t testing.TB) map[string][]byte {
 		"postings":           repayment.Append(advance.Append(run.Append(nil))),
 		"later_confirmation": confirm(laterResult(), firstOutcome, 2).Encode(),
 		"later_sync":         laterLog(required).Sync(1, 5, Request{}),
+		"typed_sync":         typedLog().Sync(1, 4, Request{}),
 		"framed_text":        []byte(framed), "frame_0": []byte(fountain.Frame(0)), "frame_9": []byte(fountain.Frame(9)),
 		"block": block.Encode(), "outcome_hash": outcomeHash[:],
 		"query": SignQuery(coop.Ledger, log.Key, q), "answer": answer,
@@ -139,6 +152,7 @@ func TestFormatsMatchTheGoldenVectors(t *testing.T) {
 		log := sampleLog()
 		receipt := Receipt{Grant: *confirm(grantOf(log, 3, 500), firstOutcome, 6), Payment: *log.Payment(3, 4)}
 		now.Hex["receipt"], now.Hex["hand_in"] = hex.EncodeToString(receipt.Encode()), hex.EncodeToString(log.HandIn(0, 4))
+		now.Hex["typed_hand_in"] = hex.EncodeToString(typedLog().HandIn(0, 4))
 		text, _ := json.MarshalIndent(now, "", "  ")
 		if err := os.WriteFile(vectorsFile, append(text, '\n'), 0o644); err != nil {
 			t.Fatal(err)
@@ -151,9 +165,12 @@ func TestFormatsMatchTheGoldenVectors(t *testing.T) {
 		}
 	}
 
-	// Sealing is random, so these two can only be read back.
+	// Sealing is random, so these can only be read back.
 	if v, err := coop.Verifier.Verify(want["hand_in"]); err != nil || v.Head != sampleLog().Head(4) {
 		t.Errorf("the hand-in no longer opens: %v", err)
+	}
+	if v, err := coop.Verifier.Verify(want["typed_hand_in"]); err != nil || v.Head != typedLog().Head(4) {
+		t.Errorf("the hand-in whose tail shares a time no longer opens: %v", err)
 	}
 	receipt, err := DecodeReceipt(want["receipt"])
 	if err == nil {
