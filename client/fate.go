@@ -66,6 +66,9 @@ func (m *receipt) fate(roster *protocol.Roster) device.Received {
 		// Until a node has checked its key, it could be a forged copy of someone else's payment.
 	case m.paid:
 		r.Progress, r.Why, r.From = device.Confirmed, protocol.OK, m.payer
+		if m.Forged(roster) { // Only a true grant shows that it was not paid before this device's turn.
+			r.Why = device.WrongTill
+		}
 	case m.bounced:
 		r.Progress, r.Why = device.Refused, device.Bounced
 	case m.barred && m.displaced() && m.handedIn:

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
@@ -309,4 +311,21 @@ func TestABarredDeviceThatIsReportedLostStops(t *testing.T) {
 	if s := phone.sync(); s.Stopped != protocol.Lost || s.Remaining > 0 {
 		t.Fatalf("%+v", s)
 	}
+}
+
+// A till that knows that it is lost gets no updates, and so hears of a handover only while it asks about its receipts.
+func TestALostTillNamesNobodyForARetiredCommitteesGrant(t *testing.T) {
+	n := newNetwork(t)
+	cheat, other, shop := n.newMember(100_00), n.newMember(0), n.newMember(0)
+	r := fixture.Must(device.ParseReceipt(cheat.backup().pay(shop, 20_00)))
+	cheat.pay(other, 1)
+	cheat.sync()
+	shop.rank(protocol.ReportLost, 0)
+	require.NoError(t, shop.Retire())
+	n.resign(&r.Grant, func(r *protocol.Result) { r.Standing.Account = other.account() })
+	n.HandOver()
+	fixture.Must(shop.Receive(device.FormatReceipt(r)))
+	refused := shop.settle(true).Refused
+	require.Len(t, refused, 1)
+	require.True(t, refused[0].Anonymous(), "%v", refused[0].Problem())
 }

@@ -177,3 +177,41 @@ func TestNobodyCanAlterOrMisuseAReceiptsStretches(t *testing.T) {
 	}
 	require.Empty(t, fixture.Must(shop.Receipts()))
 }
+
+func TestAForkIsRefusedInItsPayersNameHoweverLongItsReceipt(t *testing.T) {
+	for _, earlier := range []int{0, protocol.MaxTailEntries + 1} {
+		n := newNetwork(t)
+		cheat, market, shop := n.newMember(100_00), n.newMember(0), n.newMember(0)
+		cheat.spendOften(market, earlier, "")
+		taken := fixture.Must(shop.Receive(cheat.backup().pay(shop, 20_00)))
+		cheat.pay(market, 1)
+		cheat.sync()
+		refused := shop.settle(true).Refused
+		require.Len(t, refused, 1)
+		require.NotEmpty(t, refused[0].Name, "after %d entries", earlier)
+		require.Equal(t, taken.Name, refused[0].Name)
+		require.ErrorContains(t, refused[0].Problem(), cheat.account().String())
+	}
+}
+
+// The cheat has a retired committee's keys, and puts another member's name in the grant of the short receipt.
+func TestAWholeReceiptDoesNotVouchForTheNameInAnotherGrant(t *testing.T) {
+	n := newNetwork(t)
+	cheat, market, shop := n.newMember(100_00), n.newMember(0), n.newMember(0)
+	retired := fixture.Must(device.ParseReceipt(cheat.backup().pay(shop, 1))).Grant
+	n.resign(&retired, func(r *protocol.Result) { r.Standing.Name = "Tom" })
+	n.HandOver()
+	cheat.sync()
+	cheat.spendOften(market, protocol.MaxTailEntries+1, "")
+	whole := cheat.backup().pay(shop, 20_00)
+	short := fixture.Must(device.ParseReceipt(device.WithoutStretches(whole)))
+	short.Grant, short.Handovers, short.Payment.Epoch = retired, nil, 0
+	short.Payment.Sign(n.Founding.Ledger, cheat.Identity().Key)
+	require.Equal(t, "Tom", fixture.Must(shop.Receive(device.FormatReceipt(short))).Name)
+	fixture.WantCode(t, errOf(shop.Receive(whole)), device.AlreadyReceived)
+	cheat.pay(market, 1)
+	cheat.sync()
+	refused := shop.settle(true).Refused
+	require.Len(t, refused, 1)
+	require.Empty(t, refused[0].Name)
+}

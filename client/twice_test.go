@@ -320,3 +320,40 @@ func TestANewPhoneRefundsAPaymentOfASlowClockThatItHasOnlyInItsStatement(t *test
 	fresh.visit()
 	fixture.Must(fresh.Pay(device.Bill{To: customer.account(), Amount: 1_00, Refund: protocol.SpendID{Device: customer.Identity().Device, Seq: paid.Seq}}))
 }
+
+// Only a true grant shows that a payment was not confirmed before the successor's turn, and a forged one is kept as pending.
+func TestANewPhoneWarnsOfAnOldPaymentThatWasShownUnderAForgedGrant(t *testing.T) {
+	n := newNetwork(t)
+	old, cheat := n.openCounters(1000_00, 1)[0], n.newMember(100_00)
+	r := fixture.Must(device.ParseReceipt(cheat.pay(old.member, 40_00)))
+	r.Payment.Entry.GrantedAt += 90 * 60_000
+	r.Payment.Sign(n.Founding.Ledger, cheat.Identity().Key)
+	n.Confirm(protocol.Command{HandIn: &r.Payment}.Encode(n.Founding.Ledger))
+	require.EqualValues(t, 40_00, old.visit().Account.Balance)
+
+	n.Pass(time.Hour)
+	fresh := n.addCounter(old.account(), old.Identity().Device)
+	require.NoError(t, fresh.history.KeepAccount(n.Account(old.account()), fresh.Identity().Device)) // as `device add` does
+	n.Pass(time.Hour)
+	r.Grant.Outcome.Epoch, r.Payment.Epoch, r.Grant.Outcome.Time = 1, 1, r.Payment.Entry.GrantedAt
+	r.Payment.Sign(n.Founding.Ledger, cheat.Identity().Key)
+	require.Equal(t, protocol.UnknownCommittee, fresh.show(device.FormatReceipt(r)).Why)
+
+	paid := fresh.visit().Settled.Paid
+	require.Len(t, paid, 1)
+	require.Equal(t, string(device.WrongTill), string(paid[0].Why), "it is reported as a new payment")
+}
+
+// One tab's answer is on its way while the committee changes, another tab syncs, and the member pays.
+func TestAReceiptThatIsShownAgainAfterALateAnswerOfTheLastCommitteeIsGood(t *testing.T) {
+	n := newNetwork(t)
+	shop, customer := n.openCounters(1000_00, 1)[0], n.newMember(100_00)
+	late := n.Confirm(fixture.Must(customer.Ask(0)).Command)
+	n.Pass(time.Minute)
+	n.HandOver()
+	require.NoError(t, customer.Learn(n.Roster()))
+	fixture.Must(customer.Adopt(n.Confirm(fixture.Must(customer.Report()).Command)))
+	paid := fixture.Must(customer.Pay(device.Bill{To: shop.account(), Amount: 1_00}))
+	fixture.Must(customer.Adopt(late))
+	require.NoError(t, shop.show(fixture.Must(customer.Receipt(paid.Seq))).Doubt())
+}

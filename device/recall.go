@@ -39,8 +39,15 @@ func (d *Device) HandIn(c Unsettled) ([]byte, error) {
 // HandIns is HandIn, and also returns the receipt's stretches, which go before it, in order.
 func (d *Device) HandIns(c Unsettled) (stretches [][]byte, command []byte, err error) {
 	packed, err := d.packedHandIns(c)
-	if err != nil || !hasStretches(packed) {
-		return nil, packed, err
+	if err != nil {
+		return nil, nil, err
+	}
+	return unpackHandIns(packed)
+}
+
+func unpackHandIns(packed []byte) (stretches [][]byte, command []byte, err error) {
+	if !hasStretches(packed) {
+		return nil, packed, nil
 	}
 	all, err := codec.Unpack(packed[1:], len(packed))
 	if err != nil || len(all) == 0 {

@@ -202,6 +202,9 @@ func (d *Device) complete(seen, whole *kept) *kept {
 		return seen
 	}
 	k := *seen
+	if k.Name != whole.Name { // the hand-in that replaces its own may have another grant, which does not prove that name
+		k.Name = ""
+	}
 	if k.handIn = whole.handIn; k.Why == NeedsPayer {
 		k.Progress, k.Why, k.grant, k.unchecked = whole.Progress, whole.Why, whole.grant, whole.unchecked
 	}
@@ -353,8 +356,10 @@ func (d *Device) Defer(deferring bool) (time.Duration, error) {
 
 // provesPayer reports whether the grant of a receipt that is refused still shows whose it is. The ledger's verdict is on a device,
 // and only the grant ties that to an account. A retired committee's keys could have signed any grant, even before this device heard of the handover.
+// A hand-in on the shelf proves nothing either: that payment was paid, so it is refused only after a loss, which ends an epoch.
 func (d *Device) provesPayer(k *kept, why protocol.Code) bool {
-	command, err := protocol.DecodeCommand(d.Ledger, k.handIn)
+	_, own, _ := unpackHandIns(k.handIn)
+	command, err := protocol.DecodeCommand(d.Ledger, own)
 	return err == nil && command.HandIn != nil && command.HandIn.Epoch == d.roster.Epoch() && why != Forged && why != protocol.UnknownDevice
 }
 
@@ -376,8 +381,8 @@ func (d *Device) Settle(asOf protocol.Time, payments []Received) ([]Received, er
 			}
 			if r.Progress == Refused {
 				d.notify(settled.refusal())
-			} else if k.repeat { // being paid does not make it new
-				settled.Why = WrongTill
+			} else if k.repeat || r.Why == WrongTill { // being paid does not make it new
+				settled.Why, settled.repeat = WrongTill, true
 			}
 			d.keep(&settled)
 			if k.Why != ConfirmedBeforeLoss || r.Progress == Refused { // or else it has been reported as paid

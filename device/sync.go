@@ -299,11 +299,12 @@ func (d *Device) takeGrant(f *protocol.Confirmation, tip position) {
 // since a receipt that is shown again must have a grant no older than its entry's GrantedAt.
 func (d *Device) provesLater(f *protocol.Confirmation) bool {
 	old, err := protocol.DecodeConfirmation(d.proof)
-	if err != nil || old.Result.Standing == nil || old.Outcome.Epoch != f.Outcome.Epoch || old.Outcome.Time <= f.Outcome.Time {
+	if err != nil || old.Result.Standing == nil || old.Outcome.Epoch > d.roster.Epoch() {
 		return false
 	}
+	later := cmp.Or(cmp.Compare(old.Outcome.Epoch, f.Outcome.Epoch), cmp.Compare(old.Outcome.Time, f.Outcome.Time)) > 0
 	s := old.Result.Standing
-	return s.Granted == d.Grant.Request && s.Tip == d.Grant.Tip && s.Allowance >= d.Grant.Allowance
+	return later && s.Granted == d.Grant.Request && s.Tip == d.Grant.Tip && s.Allowance >= d.Grant.Allowance
 }
 
 // closeRequests forgets the requests that the ledger has seen or passed over.

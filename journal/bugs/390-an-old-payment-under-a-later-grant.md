@@ -31,3 +31,5 @@ That is a copy which pays two tills with no signal, [423](423-a-copy-cheats-offl
 - A typed payment from a payer who had not synced since the change of phones goes back as a plain payment, even if it was made after the change.
 
 **What failed on the way.** Demanding a late enough payer's date stopped no cheat who dated the payment ahead, and doubted an honest payer whose clock was slow.
+
+**Second reader.** With the entry's time taken out of `takes` and of refunds, its tests fail. A forged grant and a late answer across a handover got round it: [393](393-an-old-payment-under-a-forged-grant.md) and [394](394-a-late-answer-of-the-last-committee.md). By reading, the shared time is under the payer's signature, and makes no entry longer than the longest that a tail could already hold. The changed test is as strict, and the vectors `typed_sync` and `typed_hand_in` now show the field.

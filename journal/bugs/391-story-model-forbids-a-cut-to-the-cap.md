@@ -13,3 +13,5 @@ Status: fixed
 **Tests whose demands changed.** `fetch_keeps`, in `TestEveryPromiseHoldsThroughWholeStories`, as above.
 
 **Cost.** None.
+
+**Second reader.** By reading, the demand is unchanged with no cap, and 28 hours is the longest that the protocol counts a spend against one.

@@ -26,3 +26,5 @@ That is world 2. Every member who replaced a phone would, for at least two weeks
 A shorter lease moves that to world 1: every stall that is without signal for longer. We judged either worse than the bug, which needs a device that its member has given up for lost to go on serving customers, and did not keep it.
 
 **Test.** `TestADeviceThatWasReportedLostAndItsSuccessorDoNotBothCallAReceiptGood`, which is expected to fail.
+
+**Second reader.** The three worlds hold, by reading, and for refunds too. World 2 rests on [money.md](../../docs/money.md#a-receipt), which says that the successor takes over, and not on R3 alone, since `wrong_till` is a listed doubt. A successor that never took a typed payment would keep R3, at the price of doubting them all for ever, which is a weaker promise and no fix.

@@ -15,3 +15,5 @@ A receipt that is paid from another account than its grant says loses the name t
 
 **Cost.** A real cheat is not named to the payee if a handover came between her grant and the refusal, or if her receipt was pending as expired or unchecked. The stewards find her by the device's number.
 Until it settles, a receipt that is called good still shows the name in its grant, as [SECURITY.md](../../SECURITY.md#what-is-taken-on-trust) says of retired committees.
+
+**Second reader.** With `provesPayer` always true, its test fails. It holds at a till that is lost (`TestALostTillNamesNobodyForARetiredCommitteesGrant`). It left a true cheat unnamed if her receipt had stretches: [392](392-a-long-receipts-cheat-is-not-named.md).
