@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Second reader.** By reading, the demand is unchanged with no cap, and 28 hours is the longest that the protocol counts a spend against one.
+**Second reader.** By reading, the demand is unchanged with no cap, and 28 hours is the longest that the protocol counts a spend against one. It had also been eased for a fetch that got no answer, which cuts nothing; there it is now as it was.

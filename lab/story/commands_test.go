@@ -39,7 +39,11 @@ func (w *world) fetch(h *handset, dice *rand.Rand) {
 	v := w.visit(h, pick(dice, t, t, t.withMishap(dice)))
 	after := w.screen(h)
 	undisturbed := after.stopped == "" && h.copies == 0 && h.mustPay(w.now()) && !v.before.held
-	w.demand(after.remaining >= min(before.remaining, h.surelyAllowed(w.now())) || !undisturbed, "fetch_keeps", "%s had %d, fetched, and has %d", h, before.remaining, after.remaining)
+	least := before.remaining
+	if v.answered { // only an answer can tell it to cut its grant to its cap
+		least = min(least, h.surelyAllowed(w.now()))
+	}
+	w.demand(after.remaining >= least || !undisturbed, "fetch_keeps", "%s had %d, fetched, and has %d", h, before.remaining, after.remaining)
 	w.demand(h.seen.want == want || h.seen.want == h.wants || h.copies > 0, "leaves_no_trace", "the ledger takes %s to want %d", h, h.seen.want)
 	w.demand(w.nextRequest(h).Fetch == 0, "leaves_no_trace", "%s goes on fetching", h)
 	learnt := v.answered && after.remaining <= v.before.escrow // a refusal may tell it of what an earlier sync won
