@@ -53,7 +53,7 @@ const withdrawTimeout = 2 * time.Second
 func (c *Client) fetch(ctx context.Context, d *device.Device, amount protocol.Amount) (Synced, error) {
 	ask := func() (device.Offer, error) { return d.AskToPay(amount) }
 	synced, standing, err := c.request(ctx, d, ask)
-	if err == nil && wasCut(d, synced, standing) {
+	for request := 1; request < maxRequests && err == nil && wasCut(d, synced, standing); request++ {
 		synced, _, err = c.request(ctx, d, ask)
 	}
 	if err != nil || synced.Remaining >= amount || synced.Waiting == 0 {
@@ -102,18 +102,19 @@ func (c *Client) refill(ctx context.Context, d *device.Device, ask func() (devic
 	if err != nil {
 		return synced, err
 	}
-	if wasCut(d, synced, standing) {
+	for request := 1; request < maxRequests && wasCut(d, synced, standing); request++ { // more than once if a hand-in overtakes the release
 		// The sync itself is done. If signal is lost now, the device pays what its cap allows, until the grant's old expiry.
 		cut := synced
 		if cut.Refusal = protocol.OK; refilled != nil {
 			refilled(cut)
 			refilled = nil
 		}
-		if synced, standing, err = c.request(ctx, d, ask); err != nil && ctx.Err() != nil {
-			cut.Status, err = d.Status()
-			return cut, err
-		} else if err != nil {
-			return synced, err
+		if synced, standing, err = c.request(ctx, d, ask); err != nil {
+			status, unread := d.Status()
+			if cut.Status = status; ctx.Err() != nil {
+				err = nil
+			}
+			return cut, cmp.Or(err, unread)
 		}
 	}
 	report := standing.Allowance > 0 && synced.Expires.IsZero() && (synced.Stopped == protocol.Lost || synced.Refusal == protocol.Barred)

@@ -14,3 +14,5 @@ We did not answer `held`, as for an expired grant, because the device would surr
 `TestAGrantAboveACapIsHonouredAndIsRenewedOnceItFits`, `TestOneSyncCutsAGrantToANewCapAndRenewsIt`, `TestADeviceThatLosesSignalAfterCuttingItsGrantStillPaysWhatItsCapAllows` and `TestAFetchWithinANewCapSucceeds`.
 
 **Cost.** The first sync after a cap is lowered takes two exchanges, as it did, but the grant is now renewed only by the second. `cap_reached` can come with an allowance.
+
+**Second reader.** In 300 random histories of changing caps, payments, hand-ins, and lost, late and repeated requests and answers, every spend was confirmed and the device was renewed (`TestAnHonestDeviceComesThroughAnyChangesOfItsCap` keeps ten). Two faults were found in the client's second request: [346](346-a-sync-that-cuts-a-grant-reports-nothing-left.md) and [347](347-a-hand-in-overtakes-the-cut-of-a-grant.md).
