@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/folder"
+	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -138,4 +140,40 @@ func (w *world) payMoreOftenThanItRemembers(dir, payee string) {
 		_, err = d.Pay(device.Bill{To: to, Amount: 1})
 		w.check(err)
 	}
+}
+
+// Ada joins after a loss is accepted, and the stewards draft two orders for her, one with no network. All the nodes then
+// go back to before that recovery and make another, after which Bo gets her number.
+func TestLong_DraftsFromALostRecoveryDoNotFallOnAnotherMember(t *testing.T) {
+	w := foundedWorld(t)
+	w.openPair()
+	w.Kill()
+	w.clone("nodes", "snapshot")
+	w.draftRecovery("first.json", "--accept-loss")
+	w.draftRecovery("second.json", "--accept-loss")
+	recoverAndOpen := func(order, name string) string {
+		w.giveToAll(order, "--restored")
+		w.launch()
+		w.awaitAllVoting()
+		return w.do("account open STEWARD --key ben.key --name %s --limit 100 --recovery %[1]s.key", name).Account
+	}
+	ada := recoverAndOpen("first.json", "Ada")
+	w.do("account limit STEWARD --draft online.json --account %s 500", ada)
+	w.Kill()
+	w.says(w.text("account limit STEWARD --draft offline.json --account %s 600", ada), "did not answer", "whose id begins")
+	if text := w.text("order show CHARTER offline.json"); strings.Contains(text, "by another id") {
+		t.Errorf("a draft of this history is disowned: %s", text)
+	}
+
+	for i, n := range w.Nodes {
+		w.check(n.Wipe())
+		w.clone(fmt.Sprintf("snapshot/%d/data", i), fmt.Sprintf("nodes/%d/data", i))
+	}
+	w.check(os.Remove(w.CharterFile() + cli.HandoversSuffix))
+	w.equal("Bo's number", recoverAndOpen("second.json", "Bo"), ada)
+	for _, draft := range []string{"online.json", "offline.json"} {
+		w.says(w.text("order sign CHARTER --key ben.key %s", draft), "WARNING: this machine knows that epoch by another id")
+		w.refused("superseded", "order submit CHARTER %s", draft)
+	}
+	w.equal("Bo's limit", w.balance("Bo").Limit, 100_00)
 }

@@ -13,6 +13,9 @@ import (
 // order for that long, which is how each takes effect once.
 const MaxOrderLife = Period(30 * 24 * time.Hour / time.Millisecond)
 
+// DraftLife is how long a draft lasts. So the expiry of one that was made with no network tells when that was.
+const DraftLife = Period(14 * 24 * time.Hour / time.Millisecond)
+
 // InvitationLife is how long an invitation can be accepted.
 const InvitationLife = Period(30 * 24 * time.Hour / time.Millisecond)
 

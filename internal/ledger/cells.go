@@ -197,6 +197,15 @@ func (l *Ledger) isForeign(o *protocol.Order) bool {
 	return o.Seen.Epoch > l.epoch || o.Seen.EpochID != l.epochIDs[o.Seen.Epoch]
 }
 
+// mayPredateResuming reports whether an order must name a block from after the ledger resumed. If one recovery was made
+// twice, the lost blocks had this very epoch, but not that time. A drafter with no network names the handover, or may be
+// shown an old block that has its time, and then only the draft's expiry tells its date.
+func (l *Ledger) mayPredateResuming(o *protocol.Order) bool {
+	loss, resumed := l.markOf(lossSetting.of()).at, l.markOf(resumedSetting.of()).at
+	isDraft := o.Seen.Height <= loss.Height || o.Expires >= o.Seen.Time.Add(protocol.DraftLife)
+	return o.Seen.Time > loss.Time || isDraft && o.Expires < resumed.Time.Add(protocol.DraftLife)
+}
+
 func (l *Ledger) isSuperseded(o *protocol.Order, by Signer) bool {
 	// After an accepted loss, nobody knows what was decided or refused, and an account's number may be another member's.
 	// An order from before it names either an earlier epoch, or one that was lost.
@@ -204,7 +213,7 @@ func (l *Ledger) isSuperseded(o *protocol.Order, by Signer) bool {
 		return true
 	}
 	cells := append(restsOn(&o.Action, by), lossSetting.of())
-	if o.Seen.Time > l.markOf(lossSetting.of()).at.Time { // If the same recovery was made twice, lost blocks had this very epoch, but not this time.
+	if l.mayPredateResuming(o) {
 		cells = append(cells, resumedSetting.of())
 	}
 	if o.Expires > o.Seen.Time.Add(protocol.MaxOrderLife) {

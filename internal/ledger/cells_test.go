@@ -371,6 +371,7 @@ func orderFromALostEpoch(t *testing.T, firstStep p.Period, lostHandover, recover
 	rollBack, kept := w.snapshot(), w.now
 	equal(t, w.apply(lostHandover).Code, p.OK)
 	w.now = w.now.Add(firstStep) + 1000
+	w.apply()
 	ada := w.open(1000, 0)
 	adas := w.held(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: fixture.Public("ada's sheet")})
 	equal(t, w.apply(adas).Code, p.OK)
@@ -378,11 +379,12 @@ func orderFromALostEpoch(t *testing.T, firstStep p.Period, lostHandover, recover
 
 	w.now = kept
 	equal(t, w.apply(recovery).Code, p.OK)
-	offline := coop.OrderAfter(w.Point(), p.Action{Kind: p.SetLimit, Account: 1}, w.now.Add(7*day))
+	handover := w.Point()
 	w.now = w.now.Add(firstStep)
 	w.apply()
 	w.now = w.now.Add(day)
 	w.apply()
+	offline := coop.OrderAfter(handover, p.Action{Kind: p.SetLimit, Account: 1}, w.now.Add(p.DraftLife))
 	bo := w.open(1000, 0)
 	equal(t, bo.id, ada.id)
 	w.restart()
@@ -400,11 +402,12 @@ func TestAnOrderFromALostRecoveryDoesNotTakeAnotherMembersAccount(t *testing.T) 
 		equal(t, w.apply(coop.Order(p.Action{Kind: p.Recover, Committee: fixture.Committee(1, 4), Archives: archives}, 0)).Code, p.OK)
 		handover = w.Point()
 		w.now = w.now.Add(outage)
+		w.apply()
 		return w, handover, w.open(1000, 0)
 	}
 	lost, handover, ada := recovered([]int{0, 1, 2}, day)
 	sheet := fixture.Public("ada's sheet")
-	adas := coop.OrderAfter(handover, p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: sheet}, lost.now.Add(7*day)) // with no network
+	adas := coop.OrderAfter(handover, p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: sheet}, lost.now.Add(p.MaxOrderLife)) // with no network, and a life that hides its date
 	equal(t, lost.apply(adas).Code, p.OK)
 
 	w, _, bo := recovered([]int{1, 2, 3}, 2*day)
@@ -415,18 +418,36 @@ func TestAnOrderFromALostRecoveryDoesNotTakeAnotherMembersAccount(t *testing.T) 
 }
 
 func TestTwoRecoveriesFromOneBlockDifferThoughTheyAskTheSame(t *testing.T) {
-	draftFromALostRecovery(t, acceptLoss(), acceptLoss())
+	draftFromALostRecovery(t, acceptLoss(), acceptLoss(), p.MaxOrderLife) // which hides its date, so that only the epoch's id tells
 }
 
 func TestADraftFromALostRecoveryIsVoidIfThatVeryRecoveryIsMadeAgain(t *testing.T) {
+	again := acceptLoss()
+	draftFromALostRecovery(t, again, again, p.DraftLife)
+}
+
+func TestAnOrderIsVoidIfItsRecoveryIsMadeAgainAndTheTimeIsHeldBack(t *testing.T) {
 	if knownbug.Shown(t, 343, "the lost order took another member's account") {
 		return
 	}
 	again := acceptLoss()
-	draftFromALostRecovery(t, again, again)
+	orderFromALostEpoch(t, day/24, again, again)
 }
 
-func draftFromALostRecovery(t *testing.T, first, second []byte) {
+// The first block after a recovery can still have the handover's time.
+func TestOnlyADraftIsVoidForNamingABlockFromBeforeTheLedgerResumed(t *testing.T) {
+	w := newWorld(t)
+	w.open(1000, 0)
+	w.apply(acceptLoss())
+	w.apply()
+	direct := coop.OrderAfter(w.Point(), p.Action{Kind: p.SetLimit, Account: 1}, w.now.Add(day))
+	draft := w.held(p.Action{Kind: p.Suspend, Account: 1})
+	w.now = w.now.Add(day / 2)
+	equal(t, w.apply(direct).Code, p.OK)
+	equal(t, w.apply(draft).Code, p.Superseded)
+}
+
+func draftFromALostRecovery(t *testing.T, first, second []byte, life p.Period) {
 	w := newWorld(t)
 	w.open(1000, 0)
 	rollBack, kept := w.snapshot(), w.now
@@ -435,11 +456,12 @@ func draftFromALostRecovery(t *testing.T, first, second []byte) {
 		equal(t, w.apply(order).Code, p.OK)
 		handover = w.Point()
 		w.now = w.now.Add(outage)
+		w.apply()
 		return handover, w.open(1000, 0)
 	}
 	handover, ada := recoverAndOpen(first, day)
 	replace := p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: fixture.Public("ada's sheet")}
-	adas := coop.OrderAfter(handover, replace, w.now.Add(7*day)) // with no network
+	adas := coop.OrderAfter(handover, replace, w.now.Add(life)) // with no network
 	equal(t, w.apply(adas).Code, p.OK)
 	rollBack()
 
@@ -450,5 +472,5 @@ func draftFromALostRecovery(t *testing.T, first, second []byte) {
 	}
 	equal(t, w.apply(adas).Code, p.Superseded)
 	replace.Account = w.open(1000, 0).id // Ada joins again, and the stewards give their order again.
-	equal(t, w.apply(coop.OrderAfter(handover, replace, w.now.Add(7*day))).Code, p.OK)
+	equal(t, w.apply(coop.OrderAfter(handover, replace, w.now.Add(p.DraftLife))).Code, p.OK)
 }

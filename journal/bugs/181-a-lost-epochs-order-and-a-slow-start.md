@@ -14,7 +14,9 @@ A drafter with no network has the id from the handovers that it knows. `order si
 **What was weighed.** To bind an order to its account's key, and not only its number, would end drafting with no network, and leave out orders that name no account.
 We meant to delete the marks of 180 and [183](183-honest-nodes-resume-in-two-steps.md). They stay, because one recovery that is made twice has one id, and they catch a part of that: see [343](343-the-same-recovery-made-twice.md).
 
-**Tests.** `TestAnOrderFromALostEpochIsVoidEvenIfTheTimeIsHeldBack` and `TestADraftOutlivesAHandoverButNotTheLossOfItsEpoch`. Both fail without the ledger's check. No epoch was lost with running nodes.
+**Tests.** `TestAnOrderFromALostEpochIsVoidEvenIfTheTimeIsHeldBack` and `TestADraftOutlivesAHandoverButNotTheLossOfItsEpoch`. Both fail without the ledger's check.
 The first shares its steps with the tests of 180 and 183. Those made up the lost block's place, and would now have passed for want of any id, so they now run the lost history and take the order from it. They demand what they did.
 
 **Cost.** An order that names an epoch after the first is 16 bytes longer, and its file has `seen.epoch_id`. A checkpoint has 16 bytes more for each epoch.
+
+**Second reader.** `orderFromALostEpoch` is as strict as it was: its lost order is now one that had really been carried out. With running nodes and the commands, drafts from a lost epoch were superseded and `order sign` warned of them (`TestLong_DraftsFromALostRecoveryDoNotFallOnAnotherMember`).

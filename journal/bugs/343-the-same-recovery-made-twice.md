@@ -1,17 +1,20 @@
 Status: open
 
-# 343: An order from lost blocks stays good if the same recovery is made twice
+# 343: An order from lost blocks stays good if the same recovery is made twice, and the time is held back
 
-**How it shows.** In a test of the ledger: a loss is accepted, Ada's account is opened, and the stewards draft an order for it with no network. Every node goes back to before that recovery, and the *same* order to recover is carried out again.
-Bo's account gets Ada's number, and her order replaces his recovery key. By our reading, a liar that kept the first recovery's handover could bring this about under a new order too. It was not tried with running nodes.
+**How it shows.** In a test of the ledger: a loss is accepted, Ada's account is opened, and the stewards give an order for it. Every node goes back to before that recovery, and the *same* order to recover is carried out again.
+The ledger's time first moves by an hour, which is short of the order's date, and only then catches up. Bo's account gets Ada's number, and her order replaces his recovery key.
+By our reading, liars can hold the time back like that while some honest clocks have not been heard, and a clock that dated the order ahead does the same. So could a creeping start, if the second recovery ends within ten minutes of the last block that was kept. None of these was tried with running nodes.
 The runbook counts a lost handover as a disaster that no recovery mends. The first device that shows a certificate of the lost blocks stops the nodes, and the loss that must then be accepted voids the order.
 
 **Cause.** The two histories are the same up to and including the handover, so the epoch has the same id in both ([181](181-a-lost-epochs-order-and-a-slow-start.md)). To the ledger this is a rollback that nobody has declared.
 
-**What holds.** An order that names a later block than the handover is caught by the marks of [180](180-an-order-from-a-lost-epoch.md) and [183](183-honest-nodes-resume-in-two-steps.md), unless the time is held back as it resumes.
+**What holds.** An order that is dated before the ledger resumed is void ([180](180-an-order-from-a-lost-epoch.md), [183](183-honest-nodes-resume-in-two-steps.md)). So is a draft that was made with no network ([345](345-an-offline-draft-and-the-same-recovery.md)).
 
-**Why no rule about orders can fix the rest.** A drafter with no network knows only the handovers and the account's number. Both are the same in the two histories, so the lost draft for Ada is just what an honest draft for Bo would be.
-The ledger could refuse both only by ending such drafts for every account that was opened since the last handover.
-Nodes could add something random to the block that they offer, but the first handover verifies for ever, and nodes that have forgotten it follow whoever shows it. We built neither.
+**What was weighed, and not built.** Nodes could add something random to the block that they offer. But the first handover verifies for ever, and nodes that have forgotten it follow whoever shows it, so the liars that this bug needs could bring it back.
+Nor can nodes refuse an order to recover that they have carried out, since all that they knew of it has gone back too.
+What is left to try is to have an order name a hash of the accounts that its drafter knew. Every outcome would have to carry that, and it would not cover a draft that was made with no network.
 
-**Test.** `TestADraftFromALostRecoveryIsVoidIfThatVeryRecoveryIsMadeAgain`, expected to fail.
+**Test.** `TestAnOrderIsVoidIfItsRecoveryIsMadeAgainAndTheTimeIsHeldBack`, expected to fail.
+
+**Second reader.** This page said that no rule could refuse a lost draft that was made with no network. One can, and that part is now 345.

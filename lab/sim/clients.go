@@ -77,21 +77,22 @@ func (w *world) importMembers(ctx context.Context, r *rand.Rand) {
 				action.Openings = append(action.Openings, protocol.Opening{Name: name, Recovery: protocol.PublicKey(protocol.HashOf([]byte(name)))})
 			}
 			order := protocol.NewOrder(action, protocol.TimeOf(time.Now().Add(time.Hour)))
-			order.Seen = w.afterAnyLoss()
+			w.followAnyLoss(order)
 			order.Sign(w.founding.Ledger, w.steward)
 			go transport{w}.Submit(ctx, m.card, protocol.Command{Order: order}.Encode(w.founding.Ledger), 0)
 		}
 	}
 }
 
-// afterAnyLoss is the least that an order to open accounts must have seen.
-func (w *world) afterAnyLoss() (seen protocol.Point) {
+// followAnyLoss gives an order to open accounts the least that it must have seen, and then a draft's life, by which the ledger dates it.
+func (w *world) followAnyLoss(order *protocol.Order) {
+	expires := order.Expires
 	for _, h := range w.judge.roster.HandoversSince(0) {
 		if h.Result.LossAccepted {
-			seen = w.judge.roster.PointOf(protocol.Outcome{Epoch: h.Outcome.Epoch + 1, Height: h.Outcome.Height, Time: h.Outcome.Time})
+			order.Seen = w.judge.roster.PointOf(protocol.Outcome{Epoch: h.Outcome.Epoch + 1, Height: h.Outcome.Height, Time: h.Outcome.Time})
+			order.Expires = expires.Add(protocol.DraftLife)
 		}
 	}
-	return seen
 }
 
 func (w *world) syncAll(ctx context.Context) (err error) {
@@ -113,7 +114,7 @@ func (w *world) orderThroughEach(ctx context.Context) error {
 	var all errgroup.Group
 	for i, m := range w.honestMembers() {
 		order := protocol.NewOrder(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: fmt.Sprint("through ", i)}}}, protocol.TimeOf(time.Now().Add(time.Hour)))
-		order.Seen = w.afterAnyLoss()
+		w.followAnyLoss(order)
 		order.Sign(w.founding.Ledger, w.steward)
 		all.Go(func() error {
 			return until(ctx, func() bool {

@@ -15,7 +15,7 @@ import (
 )
 
 // DraftLife is how long the stewards have to pass an order around.
-const DraftLife = 14 * 24 * time.Hour
+const DraftLife = time.Duration(protocol.DraftLife) * time.Millisecond
 
 // TimePatience is how long to ask for the ledger's time or stewards, where a command can go on without them.
 const TimePatience = 5 * time.Second
