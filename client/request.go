@@ -95,7 +95,9 @@ func ReceiveUnder(ticket device.Ticket, d *device.Device, h *History, text, ref 
 		return r, err
 	}
 	// No error is reported from here on: the receipt is kept, and must not seem to have failed.
-	_ = h.KeepNames(protocol.Names{r.From: r.Name})
+	if receipt, err := device.ParseReceipt(text); err == nil && receipt.Payment.Epoch == d.Roster().Epoch() { // retired keys could name anyone anything
+		_ = h.KeepNames(protocol.Names{r.From: r.Name})
+	}
 	asked, answered := device.FirstRef(ref), device.FirstRef(r.Ref)
 	r.Unasked = asked != "" && asked != answered || asked == "" && amount != 0 && amount != r.Amount
 	if asked != "" || amount == 0 && device.NamesTill(answered) {

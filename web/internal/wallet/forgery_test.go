@@ -112,6 +112,19 @@ func TestAPaymentThatIsPaidDoesNotKeepTheNameInAForgedGrant(t *testing.T) {
 	require.Empty(t, paid.Name)
 }
 
+func TestARetiredCommitteesKeysCannotRenameAnAccountAtATillThatKnowsOfTheHandover(t *testing.T) {
+	n := newTown(t)
+	stall, tom, mallory := n.member(), n.member(), n.member()
+	request := stall.ask("5")
+	r := fixture.Must(device.ParseReceipt(mallory.pay(request, 0)))
+	n.HandOver()
+	stall.sync()
+	r.Grant.Result.Standing.Name = "The Bakery"
+	forgeAccount(n, r, tom)
+	stall.take(device.FormatReceipt(r), request)
+	require.Empty(t, fixture.Must(stall.history.Names())[tom.Wallet.account().String()])
+}
+
 // forgeAccount has the first committee's keys sign a receipt's grant again, for another member's account.
 func forgeAccount(n town, r *protocol.Receipt, other *phone) {
 	r.Grant.Result.Standing.Account = other.Wallet.account()
