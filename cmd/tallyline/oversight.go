@@ -208,6 +208,11 @@ func (p proof) Text(w io.Writer) {
 	}
 }
 
+// describeEntry gives the times exactly, since a fork's two entries may differ in nothing else.
 func describeEntry(e protocol.Entry) string {
-	return fmt.Sprintf("pays %s to %s %s", e.Amount, accountName(e.To), note(e.Ref, e.Refund))
+	times := "dated " + time.Unix(e.Time, 0).UTC().Format(time.RFC3339)
+	if e.GrantedAt != 0 {
+		times += ", under a grant of " + e.GrantedAt.Std().UTC().Format(time.RFC3339Nano)
+	}
+	return fmt.Sprintf("pays %s to %s (%s) %s", e.Amount, accountName(e.To), times, note(e.Ref, e.Refund))
 }
