@@ -16,6 +16,7 @@ var errDead = errors.New("the process is dead")
 type fakeDisk struct {
 	names, syncedNames map[string]*inode
 	changesLeft        int // negative: no limit
+	room               int // for the bytes of all its files; 0: no limit
 }
 
 type inode struct{ data, synced []byte }
@@ -108,6 +109,14 @@ func (f *fakeFile) resize(size int) {
 }
 
 func (f *fakeFile) WriteAt(p []byte, offset int64) (int, error) {
+	end := f.disk.room + len(f.data)
+	for _, n := range f.disk.names {
+		end -= len(n.data)
+	}
+	if f.disk.room > 0 && int(offset)+len(p) > end {
+		f.resize(end)
+		return 0, errors.New("no space left")
+	}
 	return len(p), f.disk.change(func() {
 		f.resize(max(len(f.data), int(offset)+len(p)))
 		copy(f.data[offset:], p)

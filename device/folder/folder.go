@@ -198,7 +198,10 @@ func (s *Storage) Replace(record []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(writeSynced(f, append(header, framed...), 0), f.Close()); err != nil {
+	if err = writeSynced(f, append(header, framed...), 0); err != nil {
+		_ = f.Truncate(0) // on a disk that is nearly full, it has taken the room that smaller writes need
+	}
+	if err := errors.Join(err, f.Close()); err != nil {
 		return err
 	}
 	if err := s.disk.Rename(nextName, logName); err != nil {

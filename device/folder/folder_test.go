@@ -205,3 +205,14 @@ func TestDeletingTheLockFileLetsNoSecondCommandIn(t *testing.T) {
 	}
 	second.Unlock()
 }
+
+// A till writes a page of its shelf only to save memory, and must be able to go on selling without it.
+func TestAWriteThatDoesNotFitLeavesTheDiskAsMuchRoomAsBefore(t *testing.T) {
+	disk := newFakeDisk()
+	disk.room = 100_000
+	_, _, err := play(disk.open(), []string{"=first", "=" + strings.Repeat("x", 256<<10)})
+	require.ErrorContains(t, err, "no space left")
+	saved, _, err := play(disk.open(), []string{"+a sale"})
+	require.NoError(t, err)
+	require.Equal(t, []string{"first", "a sale"}, saved)
+}
