@@ -47,6 +47,7 @@ type Device struct {
 
 	mu         sync.Mutex
 	unreadable error // why the storage's records could not be loaded
+	damage     int   // see ListUnreadable
 	state
 }
 

@@ -91,11 +91,11 @@ func (d *Device) withRefunds(since int64, lines []protocol.Line, refs map[string
 		ids[protocol.SpendID{Device: lines[i].Device, Seq: lines[i].Seq}] = true
 	}
 	err := d.do(func() error {
-		shelved, err := d.shelvedParts(slices.Collect(maps.Keys(refs))...)
+		shelved := d.shelvedParts(slices.Collect(maps.Keys(refs))...)
 		for _, part := range d.parts(nil, func(e *protocol.Entry) bool { return refs[FirstRef(e.Ref)] }, shelved...) {
 			ids[part.SpendID] = true
 		}
-		return err
+		return nil
 	})
 	return append(lines, d.find(since, func(line *protocol.Line) bool { return ids[line.Refund] }).Lines...), err
 }

@@ -24,18 +24,43 @@ const (
 	PaymentRefused NoticeKind = "not_paid"  // one of the device's own payments will not reach its payee
 	ReceiptRefused NoticeKind = "refused"   // a receipt that it kept will not be paid
 	DeviceStopped  NoticeKind = "stopped"   // it pays no more
+	// ListUnreadable says that a list beside the record could not be read, so that too little may be shown as owed on an old bill, or
+	// a note be missing. It is not saved, since its cause lasts: each program that meets the list says so once.
+	ListUnreadable NoticeKind = "unreadable"
 )
+
+// How far a program has got in telling of a list that it cannot read.
+const (
+	unnoticed = iota
+	noticed
+	dismissed
+)
+
+// NoteUnreadable gives the notice ListUnreadable, for a list that the caller keeps.
+func (d *Device) NoteUnreadable() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.damage = max(d.damage, noticed)
+}
 
 // Notices lists the bad news that nobody has seen yet, oldest first.
 func (d *Device) Notices() ([]Notice, error) {
-	return get(d, func() ([]Notice, error) { return slices.Clone(d.notices), nil })
+	return get(d, func() ([]Notice, error) {
+		list := slices.Clone(d.notices)
+		if d.damage == noticed {
+			list = append(list, Notice{Kind: ListUnreadable})
+		}
+		return list, nil
+	})
 }
 
 // Seen forgets notices that a person has been shown. Any that have come or grown since are kept.
 func (d *Device) Seen(notices []Notice) error {
 	return d.do(func() error {
 		for _, n := range notices {
-			if i := slices.IndexFunc(d.notices, n.sameNews); i >= 0 {
+			if n.Kind == ListUnreadable {
+				d.damage = dismissed
+			} else if i := slices.IndexFunc(d.notices, n.sameNews); i >= 0 {
 				n.Why, n.Amount = d.notices[i].Why, -n.Amount
 				d.notify(n)
 			}

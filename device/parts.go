@@ -265,10 +265,7 @@ func (d *Device) openBills(lines, older []protocol.Line) (open []OpenBill, since
 				refs = append(refs, FirstRef(k.Ref))
 			}
 		}
-		shelved, err := d.shelvedParts(refs...)
-		if err != nil {
-			return err
-		}
+		shelved := d.shelvedParts(refs...)
 		refundedTo := map[protocol.SpendID][]protocol.AccountID{}
 		for _, r := range d.parts(history, func(e *protocol.Entry) bool { return e.Refund != protocol.SpendID{} }) {
 			refundedTo[r.Refund] = append(refundedTo[r.Refund], r.To)
@@ -407,10 +404,7 @@ func (d *Device) collect(ref string, asked protocol.Amount, since int64) (Collec
 	}
 	return get(d, func() (c Collected, err error) {
 		c.Ref = FirstRef(ref)
-		shelved, err := d.shelvedParts(c.Ref)
-		if err != nil {
-			return c, err
-		}
+		shelved := d.shelvedParts(c.Ref)
 		for _, k := range shelved {
 			asked = max(asked, k.asked)
 		}

@@ -126,7 +126,11 @@ func (d *Device) readHandIn(k *kept) []byte {
 // of what the till asked for. When any other would be forgotten, it moves to a Table, under its bill's FirstRef.
 // The text there is a series of an epoch, by which it was known to be paid, and a partReceived.
 
-func (d *Device) bills() *Table { return NewTable("bills", d.shelf) }
+func (d *Device) bills() *Table {
+	t := NewTable("bills", d.shelf)
+	t.used = d.inbox.shelved
+	return t
+}
 
 // shelveParts moves the parts that have expired by a certified time.
 func (d *Device) shelveParts(now protocol.Time) {
@@ -183,15 +187,16 @@ func (d *Device) readParts(text string) (parts []*kept) {
 }
 
 // shelvedParts returns those of some bills, by their FirstRef.
-func (d *Device) shelvedParts(refs ...string) (parts []*kept, _ error) {
+func (d *Device) shelvedParts(refs ...string) (parts []*kept) {
 	if !d.inbox.shelved || !d.hasShelf() || len(refs) == 0 {
-		return nil, nil
+		return nil
 	}
 	texts, err := d.bills().Get(refs...)
 	for _, ref := range slices.Sorted(maps.Keys(texts)) {
 		parts = append(parts, d.readParts(texts[ref])...)
 	}
-	return parts, unlessDamage(err)
+	d.goOnWithout(err)
+	return parts
 }
 
 // eachHiddenBill shows visit the bills on the shelf none of whose references say that they were paid in parts.
@@ -200,18 +205,19 @@ func (d *Device) eachHiddenBill(visit func(ref string)) error {
 		if !d.inbox.shelved || !d.hasShelf() {
 			return nil
 		}
-		return unlessDamage(d.bills().each(func(ref, text string) {
+		d.goOnWithout(d.bills().each(func(ref, text string) {
 			if !slices.ContainsFunc(d.readParts(text), func(k *kept) bool { return paysPart(k.Ref, k.Amount) }) {
 				visit(ref)
 			}
 		}))
+		return nil
 	})
 }
 
-// unlessDamage lets a till go on selling with a damaged shelf. It then knows of those bills what the account's other devices do, from the history.
-func unlessDamage(err error) error {
-	if errors.Is(err, ErrCorrupt) {
-		return nil
+// goOnWithout lets a till go on adding up its sales if the shelf cannot be read, for whatever reason. It then
+// knows of those bills what the account's other devices do, from the history, and says so.
+func (d *Device) goOnWithout(shelfErr error) {
+	if shelfErr != nil {
+		d.damage = max(d.damage, noticed)
 	}
-	return err
 }

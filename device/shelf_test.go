@@ -259,11 +259,58 @@ func TestAPartStaysInTheRecordUntilTheShelfHasIt(t *testing.T) {
 	s.shop.committee.Pass(time.Minute)
 	s.shop.sync()
 	require.Empty(t, s.shop.inbox.byID)
+	require.EqualValues(t, 500, fixture.Must(s.shop.Collect(ref, 0)).Due)
+}
 
-	s.shop.breakShelf("", errDisk)
-	require.Equal(t, errDisk, errOf(s.shop.Collect(ref, 0)))
-	s.shop.breakShelf("", ErrCorrupt)
-	require.EqualValues(t, 7, fixture.Must(s.shop.Collect(s.shop.read(fixture.Must(s.shop.Invoice(7))).Ref, 7)).Due, "damage stops no sale")
+// Only the shelf knows that 500 is still owed on the old bill.
+func TestATillThatCannotReadItsShelfSaysSoAndStillAddsUpNewBills(t *testing.T) {
+	split := func(p *phone) {
+		for n := range 20 {
+			require.NoError(t, p.bills().Set(fmt.Sprint(n), strings.Repeat("\x00", nodeBytes/10)))
+		}
+		require.Greater(t, len(p.memory.shelf), len(digits))
+	}
+	for name, lose := range map[string]func(*phone){
+		"whole":      nil,
+		"unreadable": func(p *phone) { p.breakShelf("", errDisk) },
+		"damaged":    func(p *phone) { p.breakShelf("", ErrCorrupt) },
+		"gone":       func(p *phone) { clear(p.memory.shelf) },
+		"partly gone": func(p *phone) {
+			split(p)
+			maps.DeleteFunc(p.memory.shelf, func(name string, _ *Memory) bool { return name != "bills" })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, ref := oldPart(t)
+			s.shop.sync()
+			s.shop.statement()
+			var want []Notice
+			if lose != nil {
+				lose(s.shop)
+				want = []Notice{{Kind: ListUnreadable}}
+			}
+			for _, ask := range []func(*phone) error{
+				func(p *phone) error { return errOf(p.AllOpenBills()) },
+				func(p *phone) error { return errOf(p.OpenBills(p.history)) },
+				func(p *phone) error { return errOf(p.Collect(ref, 0)) },
+			} {
+				s.shop.damage = unnoticed // as in a new process
+				require.NoError(t, ask(s.shop))
+				require.ElementsMatch(t, want, fixture.Must(s.shop.Notices()))
+				require.NoError(t, s.shop.Seen(want))
+				require.NoError(t, ask(s.shop))
+				require.Empty(t, fixture.Must(s.shop.Notices()))
+			}
+			r := fixture.Must(s.shop.Receive(fixture.Must(s.phone.payPart(fixture.Must(s.shop.Invoice(7)), 2)).Receipt))
+			require.Equal(t, Tally{Asked: 7, Paid: 2, Parts: 1, Due: 5}, fixture.Must(s.shop.Collect(r.Ref, 7)).Tally)
+
+			if s.shop.settle(Confirmed, r); lose != nil {
+				s.shop.committee.Pass(lifetime + day)
+				s.shop.sync()
+				require.Len(t, s.shop.inbox.byID, 1, "a list that was started afresh would hide the loss")
+			}
+		})
+	}
 }
 
 func TestAfterALossAPartOnTheShelfIsPaidOnlyIfTheHistoryHasIt(t *testing.T) {
@@ -294,4 +341,28 @@ func TestWhatIsOwedOnManyOldBillsIsListedThoughOnlyTheShelfKnowsOfIt(t *testing.
 	require.Empty(t, shop.inbox.byID)
 	require.Less(t, len(shop.memory.Bytes()), 2500)
 	require.Equal(t, want, fixture.Must(shop.AllOpenBills()))
+}
+
+func TestAPartOnTheShelfIsNeverGoodOrRefundedAgain(t *testing.T) {
+	s := newSale(t)
+	receipt := fixture.Must(s.phone.payPart(s.whole, 500)).Receipt
+	r := fixture.Must(s.shop.Receive(receipt))
+	s.shop.settle(Confirmed, r)
+	require.NoError(t, s.shop.SetWant(500))
+	s.phone.sync()
+	s.shop.sync()
+	fixture.Must(s.shop.Pay(r.Refunding()))
+	s.shop.sync()
+	s.shop.committee.Pass(lifetime + day)
+	s.shop.sync()
+	s.shop.statement()
+	require.Empty(t, s.shop.inbox.byID)
+	for _, mishap := range []func(){func() {}, func() { clear(s.shop.memory.shelf) }, s.shop.hearOfALoss} {
+		mishap()
+		p := s.shop.backup()
+		again, err := p.Receive(receipt)
+		require.True(t, err != nil || again.Progress == Pending && again.Why == WrongTill)
+		require.Zero(t, fixture.Must(p.Refunds(r.SpendID, WholeHistory)).Rest.Amount)
+		require.Zero(t, fixture.Must(p.Collect(r.Ref, 0)).Paid)
+	}
 }

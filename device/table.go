@@ -18,6 +18,7 @@ import (
 type Table struct {
 	name string
 	list func(name string) Storage
+	used bool // it is known to have been written to, so its first list cannot be empty
 
 	mu   sync.Mutex
 	root node
@@ -134,7 +135,9 @@ func (t *Table) walk(keys []string, all bool, visit func(*node, []string) error)
 	var descend func(*node, []string) error
 	descend = func(n *node, keys []string) error {
 		return n.locked(func() (err error) {
-			if !n.split {
+			if n.records == 0 && (t.used || n.path != "") { // a split writes all 16, so this one is gone
+				return ErrCorrupt
+			} else if !n.split {
 				return visit(n, keys)
 			}
 			for digit, keys := range n.share(keys) {

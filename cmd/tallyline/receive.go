@@ -88,13 +88,13 @@ charged, and must not pay again; "tallyline sync --hand-in" settles it.`,
 			if err != nil {
 				return nil, err
 			}
-			return judged(r, asked)
+			return judged(r, asked, noticesOf(d))
 		})
 	})
 }
 
 // judged words what a device has made of a receipt that it keeps.
-func judged(r client.Received, asked device.Bill) (cli.Result, error) {
+func judged(r client.Received, asked device.Bill, news notices) (cli.Result, error) {
 	// Anyone can forge an unproven receipt, and another till, or this one before it was restored,
 	// may have taken the others. So although they are kept, a script must not take them for payment.
 	if r.Unproven() || r.Why == device.WrongTill && !r.OtherTill || r.Why == device.RestoredCopy {
@@ -103,7 +103,7 @@ func judged(r client.Received, asked device.Bill) (cli.Result, error) {
 	if !asked.Single && !r.InParts() {
 		r.Bill = nil
 	}
-	return accepted{r.Received, r.Bill}, nil
+	return accepted{r.Received, r.Bill, news}, nil
 }
 
 // maxReceiptFile is far more than any receipt with no stretches, and stops an endless input.
@@ -135,6 +135,7 @@ func readReceipt(args []string) (string, error) {
 type accepted struct {
 	device.Received
 	Request *device.Collected `json:"request,omitzero"`
+	notices
 }
 
 func (a accepted) Text(w io.Writer) {

@@ -120,7 +120,8 @@ type payments struct {
 	Made     []device.Payment  `json:"made"`
 	Received []device.Received `json:"received"`
 	Owed     []device.OpenBill `json:"owed,omitempty"`
-	device   protocol.DeviceID
+	notices
+	device protocol.DeviceID
 }
 
 func paymentsCommand() *cobra.Command {
@@ -133,7 +134,7 @@ func paymentsCommand() *cobra.Command {
 		made, madeErr := d.Payments()
 		received, receivedErr := d.Receipts()
 		owed, err := d.AllOpenBills()
-		return payments{orEmpty(made), orEmpty(received), owed, d.Identity().Device}, cmp.Or(madeErr, receivedErr, err)
+		return payments{orEmpty(made), orEmpty(received), owed, noticesOf(d), d.Identity().Device}, cmp.Or(madeErr, receivedErr, err)
 	})
 }
 

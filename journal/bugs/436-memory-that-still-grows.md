@@ -33,3 +33,6 @@ Refused receipts are still kept in the record for good, as evidence.
 **Second reader.** Mended `payments` and the export, as above, and found that the receipts of parts are kept for good.
 
 **Second reader.** With all parts taken in one search, the test of `payments` fails. The export's spans were only read: each payment falls in exactly one.
+
+**Second reader.** Of the shelf: an unreadable or missing one hid what was owed ([478](478-a-shelf-that-cannot-be-read.md)), and damaged notes stopped the wallet ([479](479-damaged-notes-stop-the-wallet.md)).
+Four writers with their own handles on one folder lost no text through splits. A part on the shelf was not called good or refunded again, even with the shelf gone or after a loss: see `TestAPartOnTheShelfIsNeverGoodOrRefundedAgain`.

@@ -20,7 +20,7 @@ func (w *Wallet) keepDate(id string, payersDate int64) error {
 	if now.Sub(time.UnixMilli(payersDate)).Abs() <= device.ShowWithin.Std() {
 		return nil
 	}
-	return w.dates.Set(dateKey(id, payersDate), fmt.Sprint(now.UnixMilli()))
+	return w.unlessDamage(w.dates.Set(dateKey(id, payersDate), fmt.Sprint(now.UnixMilli())))
 }
 
 // dateOf returns the date of an incoming payment, in milliseconds.

@@ -170,7 +170,7 @@ func (w *Wallet) lookUp(m *merger, lines []protocol.Line) error {
 	var notesErr, datesErr error
 	m.notes, notesErr = w.notes.Get(refs...)
 	m.dates, datesErr = w.dates.Get(dated...)
-	return cmp.Or(notesErr, datesErr)
+	return cmp.Or(w.unlessDamage(notesErr), w.unlessDamage(datesErr))
 }
 
 // addHistory adds the pages that the sieve calls for. It takes ever more at a time, since most searches end early.

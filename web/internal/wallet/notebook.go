@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"context"
+	"errors"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
@@ -24,7 +25,16 @@ func (w *Wallet) keepNote(ref, text string) error {
 	if ref == "" || text == "" {
 		return nil
 	}
-	return w.notes.Set(device.FirstRef(ref), text)
+	return w.unlessDamage(w.notes.Set(device.FirstRef(ref), text))
+}
+
+// unlessDamage lets the wallet go on without a list of notes or dates, and say so. It may hold payments that nobody else knows of.
+func (w *Wallet) unlessDamage(err error) error {
+	if errors.Is(err, device.ErrCorrupt) {
+		w.device.NoteUnreadable()
+		return nil
+	}
+	return err
 }
 
 func last[T any](list []T, n int) []T { return list[max(0, len(list)-n):] }

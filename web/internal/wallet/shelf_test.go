@@ -85,3 +85,28 @@ func TestAWalletKeepsEveryNoteButNotInOneList(t *testing.T) {
 	require.Equal(t, device.Tally{Asked: 5_00, Paid: 3_00, Parts: 2, Due: 2_00}, next.Tally)
 	require.Contains(t, next.Next.Text, "Rye")
 }
+
+func TestAWalletWhoseNotesOrDatesAreDamagedSaysSoAndGoesOn(t *testing.T) {
+	for _, name := range []string{"notes", "dates"} {
+		n := newTown(t)
+		stall, payer := n.member(), n.member()
+		sell := func() {
+			request := fixture.Must(stall.Request(t.Context(), Asking{Amount: "5", Note: "Rye"}))
+			require.Empty(t, stall.take(payer.pay(&request, 0), &request).Pending)
+		}
+		sell()
+		for _, p := range []*phone{stall, payer} {
+			require.NoError(t, p.lists[name].Replace([]byte{0}))
+		}
+		stall, payer = stall.backup(), payer.backup()
+		view := stall.view()
+		require.Len(t, view.Payments, 1)
+		require.Equal(t, []device.Notice{{Kind: device.ListUnreadable}}, view.Notices)
+		fixture.Must(stall.Seen(t.Context(), view.Shown))
+		sell()
+		payer.sync()
+		view = stall.sync()
+		require.EqualValues(t, 10_00, view.Balance)
+		require.Empty(t, view.Notices)
+	}
+}

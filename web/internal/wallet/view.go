@@ -61,6 +61,7 @@ func (w *Wallet) View(context.Context, None) (View, error) {
 	book, bookErr := w.notebook.Read()
 	heard, heardErr := w.history.Heard()
 	status, statusErr := w.device.Status()
+	payments, gatherErr := w.gather(sieve{}) // which may give a notice
 	notices, err := w.device.Notices()
 	if err := cmp.Or(bookErr, heardErr, statusErr, err); err != nil {
 		return View{}, err
@@ -85,10 +86,9 @@ func (w *Wallet) View(context.Context, None) (View, error) {
 	if status.Want != device.Automatic {
 		v.Want = &status.Want
 	}
-	payments, err := w.gather(sieve{})
 	v.Balance, v.Arriving = balance(heard, status.Device, payments)
 	v.Payments, v.HistoryLacks = worthShowing(payments), w.history.Lacks()
-	return v, err
+	return v, gatherErr
 }
 
 // balance takes what this device has paid since off the account's last known balance.

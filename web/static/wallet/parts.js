@@ -102,6 +102,7 @@ const reasonsToGiveBack = { carry: "setting", cap: "setting", held: "away", barr
 export function badNews() {
   const words = ({ kind, why, amount, other }) => {
     if (kind === "gave_back") return widgets.notice("info", t.news.gaveBack(t.news.why[reasonsToGiveBack[why] ?? "sharing"]));
+    if (kind === "unreadable") return widgets.notice("bad", t.news.unreadable);
     if (kind === "refused" && !other) return widgets.notice("bad", t.news.unproven(money(amount)), " ", explain(why));
     return widgets.notice("bad", t.news[kind](money(amount), nameOf(other, attestedName(other))), " ", explain(why));
   };

@@ -1,0 +1,19 @@
+Status: fixed
+
+# 478: A till that could not read its shelf hid what was owed, and did not say so
+
+**How it showed.** In a test, a till had one old part of a bill on its shelf.
+
+- With the shelf unreadable, as after a command that was run as another user, adding up any bill failed, and so did listing payments. By reading, `receive` and the wallet drop that error, and so would call a part of a new bill good with no word of the rest.
+- With the shelf damaged or gone, the till answered from the history alone, and gave no warning. A bill whose payer had written a smaller amount in the reference then looks paid.
+
+**Cause.** The fix of [436](436-memory-that-still-grows.md) made every sale read the shelf. It passed over damage in silence, failed for any other error, and took a missing list for an empty one.
+
+**Fix.** Whatever the error, the till goes on from its record and its history, and gives the notice `unreadable`, once in each program. A list that must exist and is empty counts as damaged, and is not started afresh.
+
+**Test.** `TestATillThatCannotReadItsShelfSaysSoAndStillAddsUpNewBills`, whose four faulty cases failed first.
+
+**Tests whose demands changed.** `TestAPartStaysInTheRecordUntilTheShelfHasIt` demanded that adding up a bill fail with the disk's error. The new test demands the sum and the notice, and has its case of damage too.
+
+**Cost.** A new kind of notice, which is not stored. `receive` and `payments` have `notices` in their JSON. The warning returns until the shelf does, or the device is replaced.
+A shelf that is whole, but is an older copy than the record, is not noticed.
