@@ -14,7 +14,7 @@ Any other receipt that is pending after a loss no longer promises that handing i
 
 **Tests.** `TestAfterALossABusyTillCanHandInEveryReceiptAgain`, `TestATillThatDiesWhileItShelvesHandInsLosesNone`, `TestAShelfThatCannotBeWrittenStopsNoSaleAndLosesNoHandIn`, `TestAReceiptWhoseHandInIsLostSaysThatItNeedsItsPayer`,
 `TestAfterALossATillHandsInFromItsFolderAndWaitsForPayersOnlyIfThatIsDamaged`, `TestAfterALossABusyWalletHandsInItsOldSalesOrSaysThatTheyNeedTheirPayers`, `TestLong_ATillKeepsEveryHandInOfAPaidReceiptButNotInItsRecord`.
-With pages never read back, each of the short ones failed. No test fills a page in a real browser, but a wallet in Chromium did so once in a trial, and opened again. It was not read back there.
+With pages never read back, each of the short ones failed.
 
 **Tests whose demands changed.**
 
@@ -26,3 +26,6 @@ With pages never read back, each of the short ones failed. No test fills a page 
 
 **Cost.** Disk for a grant's lifetime of hand-ins, which by the table in 463 is 60 to 430 MiB for 280,000 sales. Free pages are used again, but not deleted. Each hand-in that is fetched reads a whole page.
 The record has a new kind of part, which an older build refuses. The receipts themselves are still in memory for a grant's lifetime.
+
+**Second reader.** In `TestLong_AfterALossALockedWalletHandsInASaleFromItsShelf`, Chromium stores a page encrypted, is locked and killed, and hands a sale in from that page after a loss. It fails if pages are never read back.
+A page that did not fit filled the disk ([480](480-a-page-that-does-not-fit-fills-the-disk.md)). The three changed tests are as strict. Under the race detector on a crowded machine, the long one's slowest sync took under a second of its minute.

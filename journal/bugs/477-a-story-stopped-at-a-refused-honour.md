@@ -14,3 +14,5 @@ The story's stewards honour whatever waits, and took any refusal for a crash.
 **Tests whose demands changed.** `TestEveryPromiseHoldsThroughWholeStories`, as above.
 
 **Cost.** None.
+
+**Second reader.** The ledger is right, since the larger amount stands. With a ledger that refused every order to honour, seven of the usual stories still failed. The two seeds of the new test also pass if the refusal takes back what was honoured, so they show only that the story goes on.

@@ -1,0 +1,151 @@
+package web_test
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/clienttest"
+	"ferrowmere.coop/tallyline/client/wire"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+	"ferrowmere.coop/tallyline/web/internal/browsertest"
+)
+
+// A backedUp committee runs in the test's own process. Its nodes have no addresses, so a wallet calls them at its own site.
+type backedUp struct {
+	mu           sync.Mutex
+	live, backup *ledgertest.Committee
+	taken        bool // the backup takes no more commands
+}
+
+func (c *backedUp) nodes() clienttest.Nodes {
+	return clienttest.Nodes{Committee: c.live, Overhear: func(command []byte) {
+		if !c.taken {
+			_, _ = c.backup.Submit(command)
+		}
+	}}
+}
+
+func (c *backedUp) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	nodes, node := c.nodes(), c.live.Roster().Committee().Nodes[0]
+	var reply wire.Reply
+	request, err := wire.DecodeRequest(body)
+	switch request.Method {
+	case wire.Submit:
+		var answer client.Reply
+		answer, err = nodes.Submit(r.Context(), node, request.Body, request.Epoch)
+		reply = wire.Reply{Result: answer.Confirmation, Handovers: answer.Handovers}
+	case wire.Read:
+		reply.Result, err = nodes.Read(r.Context(), node, request.Body)
+	case wire.Status:
+		var status client.Status
+		status, err = nodes.Status(r.Context(), node, request.Epoch)
+		reply = wire.Reply{Result: status.Certificate, Handovers: status.Handovers}
+	}
+	if err != nil && !errors.As(err, &reply.Refusal) {
+		reply.Refusal = &protocol.Error{Code: protocol.Unavailable}
+	}
+	_, _ = w.Write(reply.Encode())
+}
+
+func (c *backedUp) payer(t *testing.T) *device.Device {
+	key := ledgertest.NewKey()
+	account, id := c.live.Open(100_00, key)
+	c.backup.Open(100_00, key)
+	d := fixture.Must(device.Create(new(device.Memory), device.Config{Roster: c.live.Founding, Now: c.live.Now}, device.Identity{Key: key, Account: account, Device: id}))
+	require.NoError(t, d.SetWant(protocol.MaxAmount))
+	command := fixture.Must(d.Ask(0)).Command
+	c.backup.Confirm(command)
+	fixture.Must(d.Adopt(c.live.Confirm(command)))
+	return d
+}
+
+// The first sale's hand-in is then only in a page of the shelf, and its payer is never heard of again.
+func TestLong_AfterALossALockedWalletHandsInASaleFromItsShelf(t *testing.T) {
+	t.Parallel()
+	c := &backedUp{live: ledgertest.New(t), backup: ledgertest.New(t)}
+	sheet, sinceFounding := protocol.NewRecoveryKey(0), max(0, time.Since(fixture.Founded.Std()))
+	for _, ledger := range []*ledgertest.Committee{c.live, c.backup} {
+		ledger.Pass(sinceFounding)
+		sheet.Account = ledger.Order(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: "Millbrook Bakery", Recovery: sheet.Public()}}}).Account
+	}
+	early, regular := c.payer(t), c.payer(t)
+	routes := http.NewServeMux()
+	routes.Handle("/", plainSite(c.live.Founding))
+	routes.Handle(wire.Path, c)
+	site := httptest.NewServer(routes)
+	t.Cleanup(site.Close)
+
+	stall := &member{t: t, phone: browsertest.NewBrowser(t), committee: &browsertest.Committee{Origin: site.URL}}
+	stall.reopen()
+	stall.Press("I have a recovery sheet")
+	stall.paste(sheet.Text())
+	stall.Press("Start")
+	stall.See("Millbrook Bakery", "Up to date")
+	c.mu.Lock()
+	c.taken = true
+	c.mu.Unlock()
+
+	sell := func(payer *device.Device, bill device.Bill) {
+		bill.To = sheet.Account
+		stall.call("receive", map[string]string{"text": fixture.Must(payer.Pay(bill)).Receipt})
+	}
+	hasPaid := func(want protocol.Amount) {
+		stall.Until("the balance to be "+want.String(), `async (want) => {
+			const { call } = await import("/common/core.js");
+			await call("sync", { handIn: true, read: true });
+			const view = await call("view");
+			return view.unconfirmed === 0 && view.balance === want;
+		}`, int64(want))
+	}
+	sell(early, device.Bill{Amount: 4_00})
+	hasPaid(4_00)
+	for range 400 { // each of its receipts carries these
+		fixture.Must(regular.Spend(device.Bill{To: regular.Identity().Account, Amount: 1, Ref: strings.Repeat("x", protocol.MaxRefBytes)}))
+	}
+	for range 20 {
+		sell(regular, device.Bill{Amount: 1})
+	}
+	hasPaid(4_20)
+	require.Equal(t, "true", stall.Eval(`async () => {
+		const done = (request) => new Promise((resolve) => (request.onsuccess = () => resolve(request.result)));
+		const database = await done(indexedDB.open((await indexedDB.databases()).find(({ name }) => !name.includes("#")).name));
+		const page = IDBKeyRange.bound(["shelf-hand-ins-1", 0], ["shelf-hand-ins-1", Infinity]);
+		const pieces = await done(database.transaction("records").objectStore("records").getAll(page));
+		database.close();
+		return pieces.length > 4 && pieces.every((piece) => piece.sealed);
+	}`), "the page is stored, encrypted and in pieces")
+
+	stall.call("setLock", map[string]string{"passphrase": "2468"})
+	stall.phone.Crash()
+	c.mu.Lock()
+	c.backup.Pass(c.live.Now().Sub(c.backup.Now()) + time.Minute)
+	next := c.backup.Roster().Committee().Next()
+	next.Nodes = fixture.Committee(next.Epoch, 7).Nodes
+	c.backup.Order(protocol.Action{Kind: protocol.Recover, Committee: next, Archives: []int{0, 1, 2, 3, 4, 5, 6}})
+	c.backup.Pass(time.Second)
+	c.live = c.backup
+	c.mu.Unlock()
+	require.Zero(t, c.backup.Account(sheet.Account).Balance)
+
+	stall.reopen()
+	stall.See("Use my recovery sheet")
+	stall.call("unlock", map[string]string{"passphrase": "2468"})
+	stall.Until("a sync with the new committee", `async () => (await import("/common/core.js")).call("sync", { handIn: true })`)
+	hasPaid(4_20)
+	require.EqualValues(t, 4_20, c.backup.Account(sheet.Account).Balance)
+}
