@@ -14,4 +14,4 @@ If the very same order is carried out twice they do not, which is [345](345-an-o
 
 **Cost.** As for 181.
 
-**Second reader.** It held with running nodes, for a draft with a network and one with none (`TestLong_DraftsFromALostRecoveryDoNotFallOnAnotherMember`). The console was only read: it lists such a draft like any other, until the ledger refuses it.
+**Second reader.** It held with running nodes, for a draft with a network and one with none (`TestLong_DraftsFromALostRecoveryDoNotFallOnAnotherMember`). The console, on a test ledger, takes such a draft with no warning, but its approval is superseded (`TestADraftFromALostEpochCannotBeApproved`).

@@ -1,0 +1,36 @@
+package console
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/client/clienttest"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// Two recoveries begin from one block. A draft from the first is taken into a console that follows the second.
+func TestADraftFromALostEpochCannotBeApproved(t *testing.T) {
+	recovered := func() (*ledgertest.Committee, Steward, protocol.AccountID) {
+		committee := ledgertest.New(t)
+		committee.Order(protocol.Action{Kind: protocol.Recover, Committee: fixture.Committee(1, 7), Archives: []int{0, 1, 2, 3, 4}})
+		committee.Pass(time.Second)
+		account, _ := committee.Open(0, ledgertest.NewKey())
+		return committee, Steward{Open(committee.Founding, clienttest.Nodes{Committee: committee}, new(device.Memory), committee.Now), committee.Stewards[0]}, account
+	}
+	lost, drafter, ada := recovered()
+	ref := fixture.Must(drafter.Draft(t.Context(), Wish{Kind: protocol.Suspend, Target: Target{Account: ada}}))
+	draft := fixture.Must(drafter.entry(t.Context(), ref)).Orders
+	draft.Sign(lost.Founding.Ledger, lost.Stewards[1])
+
+	kept, approver, bo := recovered()
+	require.Equal(t, ada, bo)
+	ref = fixture.Must(approver.Take(t.Context(), File{Text: string(fixture.Must(draft.Encode()))}))
+	_, err := approver.Approve(t.Context(), ref)
+	fixture.WantCode(t, err, protocol.Superseded)
+	require.False(t, kept.Account(bo).Suspended)
+}
