@@ -22,4 +22,5 @@ func TestAnOrderIsSupersededOnlyWithCause(t *testing.T)         { run(t, "supers
 func TestStewardsChangedIsExcusedOnlyWithCause(t *testing.T)    { run(t, "stewards_changed") }
 func TestOnlyAConfirmedPaymentIsDoctored(t *testing.T)          { run(t, "doctored_payment") }
 func TestATypedPaymentIsFoundInItsPayeesStatement(t *testing.T) { run(t, "typed_payment") }
+func TestOnlyANodeThatIsBehindMayNotKnowADevice(t *testing.T)   { run(t, "behind") }
 func TestNodesAreOutOfTheShellsReach(t *testing.T)              { run(t, "own_group") }

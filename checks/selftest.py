@@ -123,6 +123,22 @@ def typed_payment():
         assert sound != bool(c.broken), lines
 
 
+def behind():
+    """A device was enrolled by height 10. Node 0 is asked at 5 s, and does not know it."""
+    def excused(floor=0, applied=(4, 9), confirmed=(4, 9), refusers=1, code="unknown_device"):
+        calls = [{"is": "call", "t": 6, "sent": 5, "node": node, "hash": "h", "reply": {"refusal": code}} for node in range(refusers)]
+        sync, status = {"hash": "h", "device": 1, "after": 10}, {"t": applied[0], "node": 0, "reply": {"health": {"applied": applied[1]}}}
+        c = checker(events=defaultdict(list, call=calls, sync=[sync], status=[status]), syncs={"h": sync}, went_back=check.NEVER, ledger=Some(f=2),
+                    starts={0: [{"t": 0, "floor": floor, "disk": "own"}]}, results=[({"t": confirmed[0], "node": 0}, Some(outcome=Some(height=confirmed[1])))])
+        c.refusal(calls[0], 1)
+        return not c.broken
+
+    for cause in {}, dict(refusers=2), dict(applied=(7, 10)), dict(floor=9):
+        assert excused(**cause), cause
+    for none in dict(floor=10), dict(applied=(4, 10)), dict(confirmed=(4, 10)), dict(refusers=3), dict(code="not_allowed"):
+        assert not excused(**none), none
+
+
 def own_group():
     with tempfile.TemporaryDirectory() as folder:
         (program := Path(folder, "tallyline-node")).symlink_to(sys.executable)

@@ -61,6 +61,12 @@ These runs were by someone who wrote none of the system's code, at a load of 50 
 | 30f4fbb | protocol 8400010 170, with `thin_lines,long_outage,mid_handover,new_bylaws,kill_all`; 8400011 12 `wipe_3`; neither doctored | Held. |
 | 30f4fbb | The record of 8400001, judged again with 614 mended, and with the later rule that no grant is renewed above its cap | All 72 doctorings that applied were caught. **Broke `cap_counts_the_day`** six times, which is [344](bugs/344-a-grant-is-renewed-above-its-cap.md). |
 | 7566163 | losses 8400013 | Held, now that 182 is fixed. |
+| 7566163 | protocol 8400012 260, with `damaged,mid_handover,rush,slow_clock,storm,new_bylaws,kill,twins` | Held. All 72 doctorings that applied were caught. |
+| 30f4fbb | protocol 8400014 40, with `kill`, not doctored, and with the cases for R13 and Q7 put into a copy of the check that speaks its formats | **Broke** `receipts_settle` (475) and `keys_limited` (250), as it should. |
+| aa30100 | protocol 8400015 400; 8400018 12 `restore_7`, not doctored | **Both broke `paid_once`**, by [a fault of the check](bugs/615-check-did-not-know-of-granted-at.md). With that mended, the same records held. The first had 19 faults and 133,143 saved spends, and all 72 doctorings that applied were caught. |
+| aa30100 | commands 8400016 150; losses 8400017 | Held, with 2,904 commands in the first, of which 804 were killed. |
+| de88f38 | protocol 8400019 500 | **Broke `no_false_refusal`** once, by [what we take for a fault of the check](bugs/616-check-blamed-a-node-that-was-behind.md). Nothing else broke, through 21 faults and 188,950 saved spends, and all 76 doctorings that applied were caught. With the new excuse the same record held, and they were caught again. |
+| de88f38 | commands 8400020 150; losses 8400021; protocol 8400022 12 `snapshots_7_together`, not doctored | Held. |
 
 To see that the new cases can fail, one build of 30f4fbb had seven faults planted. It lacked the fixes of 204, 307, 309 and of 380 and 180, trimmed the log as in 401, did not repeat a killed `pay`'s answer, and had its tills doubt nothing after a loss.
 

@@ -1,0 +1,13 @@
+Status: fixed
+
+# 616: The check from outside blamed a paused node for not knowing a new device
+
+**How it showed.** Seed 8400019 broke `no_false_refusal` once. Node 5 was paused at about height 1,806. A device was enrolled by 1,842, and sent it a sync. As it woke, the node refused that with `unknown_device`. Another node confirmed the device's next copy half a second later.
+
+**The cause** was in the check, which has only lately enrolled devices all through its faults. It held any one node's refusal against the promise that a device gets no wrong refusal.
+But that is one node's unsigned word, and the specification has always said to believe it only from a quorum, "since honest nodes can be behind". Five nodes have signed the enrolment, so two that are behind and two that lie are too few.
+The client keeps to that: see `TestARefusalIsBelievedOnlyWhenItMustBeTrue`.
+
+**The fix.** That one code is excused for a command, from at most two nodes for each device, if the node was started before the enrolment and had not shown that it had got so far. **This is a new excuse, so it needs a second reader.**
+
+**The test.** `TestOnlyANodeThatIsBehindMayNotKnowADevice` holds both sides. The doctoring "a node that does not know a device" must still be caught in every run.
