@@ -16,6 +16,12 @@ import (
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
+// present is the newest block, as an order names it. That takes the client's roster, which has the handovers.
+func (c *committee) present() p.Point {
+	recent := fixture.Must(c.client.Recent(c.ctx))
+	return c.client.Roster().PointOf(recent)
+}
+
 // The answer to the stewards' order was lost, so they send it again. Meanwhile one steward sends expired proposals of her own.
 func TestLong_OneStewardCannotKeepTheOthersFromLearningAnOrdersResult(t *testing.T) {
 	c := startCommittee(t, 1, nil)
@@ -23,7 +29,7 @@ func TestLong_OneStewardCannotKeepTheOthersFromLearningAnOrdersResult(t *testing
 	ben, eve := c.twoOfThree()
 	ledger, now := c.Roster.Ledger, fixture.Must(c.client.Recent(c.ctx)).Time
 	order := p.NewOrder(p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "Mill"}}}, now.Add(client.OrderLife))
-	order.Seen = c.Roster.PointOf(fixture.Must(c.client.Recent(c.ctx)))
+	order.Seen = c.present()
 	order.Sign(ledger, c.Steward)
 	order.Sign(ledger, ben)
 	first := fixture.Must(c.client.SubmitOrder(c.ctx, order))
@@ -48,7 +54,7 @@ func TestLong_ReplayingOneOfTheStewardsOrdersDoesNotHideTheResultOfAnother(t *te
 	c.enrol()
 	give := func(openings ...p.Opening) []byte {
 		order := p.NewOrder(p.Action{Kind: p.OpenAccounts, Openings: openings}, fixture.Must(c.client.Recent(c.ctx)).Time.Add(client.OrderLife))
-		order.Seen = c.Roster.PointOf(fixture.Must(c.client.Recent(c.ctx)))
+		order.Seen = c.present()
 		order.Sign(c.Roster.Ledger, c.Steward)
 		raw := p.Command{Order: order}.Encode(c.Roster.Ledger)
 		fixture.Must(c.submit(0, raw))
