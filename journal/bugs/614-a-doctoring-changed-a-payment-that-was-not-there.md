@@ -9,3 +9,7 @@ Status: fixed
 **The fix.** The doctoring takes the last real payment that the history has. It must still be caught.
 
 **The test.** The same record was judged again, and it was caught. `TestOnlyAConfirmedPaymentIsDoctored` fails without the fix.
+
+**Cost.** None.
+
+**Second reader.** By reading, the check was wrong: it doctored what the cut record could not contradict. Only the choice of payment changed, and no demand on the system.

@@ -9,3 +9,7 @@ Status: fixed
 **The fix.** It looks for the whole entry, and still demands exactly one credit. With that, the same record held.
 
 **The test.** `TestATypedPaymentIsFoundInItsPayeesStatement` fails without the fix.
+
+**Cost.** None.
+
+**Second reader.** By reading, the check was wrong, and is now stricter: the `granted_at` that the till reports must be the history's too.

@@ -8,6 +8,12 @@ Status: fixed
 But that is one node's unsigned word, and the specification has always said to believe it only from a quorum, "since honest nodes can be behind". Five nodes have signed the enrolment, so two that are behind and two that lie are too few.
 The client keeps to that: see `TestARefusalIsBelievedOnlyWhenItMustBeTrue`.
 
-**The fix.** That one code is excused for a command, from at most two nodes for each device, if the node was started before the enrolment and had not shown that it had got so far. **This is a new excuse, so it needs a second reader.**
+**The fix.** That one code is excused for a command, from at most two nodes for each device, if the node was started before the enrolment and had not shown that it had got so far.
 
 **The test.** `TestOnlyANodeThatIsBehindMayNotKnowADevice` holds both sides. The doctoring "a node that does not know a device" must still be caught in every run.
+
+**Cost.** None to the system.
+
+**Second reader.** The check was wrong. D4 and D12 are about what a device is given, and the client does not show one node's refusal. Two liars and two nodes that are behind only make a device and its payee wait: see `TestFourNodesThatDenyADeviceOnlyMakeItAndItsPayeeWait`.
+The check still allows no such verdict in a confirmation. The excuse is a little wider than it says: it takes the height at a device's first sync for that of its enrolment, so it would excuse a node that had shown a height between the two.
+The client can come to `unknown_device` wrongly in two other ways, which the check does not try: [617](617-a-new-device-is-told-it-is-unknown.md) and [618](618-a-retired-quorum-denies-a-new-device.md).

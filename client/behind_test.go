@@ -1,0 +1,82 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	. "ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// Two liars and two nodes that are behind deny an enrolment, and the rest are out of reach.
+func TestFourNodesThatDenyADeviceOnlyMakeItAndItsPayeeWait(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		shop, payer := n.newMember(0), n.newMember(1000)
+		fixture.Must(shop.Receive(payer.pay(shop, 30)))
+		n.set(manner{idle: true}, 0, 1, 2, 3)
+		n.set(dead, 4, 5, 6)
+		denying := scripted{network: n, submit: func(node protocol.Node, _ []byte, honest func() (Reply, error)) (Reply, error) {
+			if n.Founding.Committee().Index(node.Key) < 4 {
+				return Reply{}, protocol.UnknownDevice.Err()
+			}
+			return honest()
+		}}
+		_, err := denying.client().Sync(n.soon(), payer.Device, 0)
+		fixture.WantCode(t, err, protocol.Unavailable)
+		require.NotContains(t, err.Error(), protocol.UnknownDevice.Err().Error())
+		settled, err := denying.client().Settle(n.soon(), shop.Device, true)
+		fixture.WantCode(t, err, protocol.Unavailable)
+		require.Empty(t, settled.Refused)
+
+		n.set(manner{}, all...)
+		require.Len(t, shop.settle(true).Paid, 1)
+	})
+}
+
+// Two liars and one node that is behind show a height from before the enrolment. The others answer after six seconds.
+func TestANewDeviceIsNotToldThatItIsUnknownFromAnOldHeight(t *testing.T) {
+	if knownbug.Shown(t, 617, "a device that was added is told unknown_device") {
+		return
+	}
+	simulate(t, func(t *testing.T, n *network) {
+		key := ledgertest.NewKey()
+		account, _ := n.Open(1000)
+		old := n.Latest()
+		n.Order(NewDevice{Name: "phone"}.Action(account, protocol.PublicKeyOf(key)))
+		n.set(manner{delay: 6 * time.Second}, all...)
+		n.set(manner{status: &old}, 0, 1, 2)
+		err := n.client().Join(n.soon(), n.newDevice(device.Identity{Key: key}).Device, account)
+		if err != nil && protocol.CodeOf(err) != protocol.Unavailable {
+			t.Errorf("a device that was added is told %s", protocol.CodeOf(err))
+		}
+	})
+}
+
+// Three honest nodes have not had the certificate of a handover, and two liars keep it from them. They are all that the till can reach.
+func TestNodesThatHaveMissedAHandoverCannotHaveARealReceiptRefused(t *testing.T) {
+	if knownbug.Shown(t, 618, "the till has given up a real receipt.*unknown_device") {
+		return
+	}
+	simulate(t, func(t *testing.T, n *network) {
+		behind := newNetwork(t)
+		behind.simulated = true
+		behind.set(dead, 5, 6)
+		shop := behind.newMember(0)
+		n.Open(0, shop.Identity().Key)
+		n.HandOver()
+		n.Pass(2 * ledgertest.Lifetime) // so that receipts no longer carry the handover
+		receipt := n.newMember(1000).pay(shop, 30)
+		fixture.WantCode(t, fixture.Must(shop.Receive(receipt)).Doubt(), protocol.UnknownCommittee)
+
+		_ = behind.client().Retire(behind.soon(), shop.Device)
+		if len(fixture.Must(shop.Unsettled())) == 0 {
+			t.Errorf("the till has given up a real receipt: %v", fixture.Must(shop.Notices()))
+		}
+	})
+}
