@@ -14,4 +14,6 @@ None of these had failed in CI itself. We looked for them after others had. No t
 | The three `TestLong_EachBrowser…` | Each held one of a few turns at a committee while its subtests queued behind the tests that waited for a turn. Found by reading. | The subtests run one after another, within the turn. |
 | `TestLong_WalletsTellTheTruthWhileNodesAndTabsFail`, `TestLong_AWalletThatKnowsNoneOfTheNodesLearnsOfThemFromTheSite` | Each failed before any fault, at a load of about 400: its first wallet did not load in 90 s. Both serve the site from the test's process, which compressed the wallet while the browser waited. Under the race detector that takes 17 s of processor time. | They serve it uncompressed. The other browser tests still get it compressed, from `tallyline-node up`. |
 
+**Cost.** None to the system.
+
 **Second reader.** In the first four rows no limit, workload or demand changed, and none of the client's tests on the real clock has a slow or silent node. On its simulated clock, the test of a late call-off still fails if the payment ignores the call-off.
