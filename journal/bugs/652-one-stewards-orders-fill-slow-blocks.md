@@ -14,4 +14,6 @@ The test that showed it is unchanged. On the same eight shared cores, at a load 
 
 **Cost.** One steward or the clerk can have only one order of over 6 KB under way at each node. The stewards' tools propose an import's parts one after another, and clients try again after `busy`.
 
-**What it does not cover.** One order may weigh an eighth of a block, so a key can still fill most of one block through seven nodes, but cannot build up more. Orders that are sent again have only their own, smaller allowance.
+**What it does not cover.** One order may weigh an eighth of a block, so a key can still fill most of one block through seven nodes, but cannot build up more.
+
+**Second reader.** Its test fails without the fix. By reading, every way that a request ends gives its weight back, and the tools that import send one order at a time. Orders that are sent again still did the same harm, and needed no key: [670](670-copies-of-an-answered-order-fill-blocks.md).

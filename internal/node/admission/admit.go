@@ -21,6 +21,15 @@ type sender struct {
 	effect ledger.Effect
 	handIn bool
 	futile bool
+	inLine bool // it has gone beyond its allowance, and waited with other orders that are sent again
+}
+
+// share names the sum that an order's weight counts towards while it is under way. The stewards' new orders have none.
+func (s sender) share() sender {
+	if s.inLine {
+		return sender{inLine: true}
+	}
+	return sender{signer: s.signer, effect: s.effect}
 }
 
 // idle reports whether the command can change nothing.
@@ -73,7 +82,8 @@ func (a *Admitter) Admit(ctx context.Context, raw []byte, payee *ledger.Holder) 
 			signer, _ = l.SignerOf(command.Order)
 			expired = command.Order.Expires < l.Time()
 		})
-		if expired || !a.Gate.awaitRepeat(ctx, signer, len(raw)) {
+		from.inLine = true
+		if expired || !a.Gate.awaitRepeat(ctx, signer, len(raw), func() bool { return a.Pending.orders.isFull(from.share()) }) {
 			return nil, false, busy
 		}
 	case from.effect == ledger.Retries:
@@ -132,7 +142,7 @@ func (a *Admitter) charge(command *protocol.Verified, from sender) error {
 	if repeats := a.Pending.repeats.Load(); from.effect == ledger.Repeats && repeats >= maxRepeats/2 || from.idle() && repeats >= maxRepeats {
 		return ErrBusy
 	}
-	if !from.idle() && a.Pending.orders.of(from.signer) >= maxKeyWeight {
+	if command.Order != nil && a.Pending.orders.isFull(from.share()) {
 		return ErrBusy
 	}
 	byteCost := commandByteCost

@@ -28,6 +28,7 @@ const (
 	maxRepeats = 256
 	// maxKeyWeight is the weight of one key's new orders that may be under way before the next is refused. An allowance
 	// for each second cannot keep them from filling the blocks of a slow committee, and every sync would wait behind them.
+	// It also bounds the orders that are sent again in one account's name, and all those that have waited in line.
 	maxKeyWeight = protocol.MaxBlockCommands / 32
 	// maxUnsigned is how many bytes of answers, all callers' together, may be kept while peers sign them.
 	maxUnsigned = 32 << 20
@@ -118,14 +119,17 @@ func (g *Gate) BeginStewardRead(key protocol.PublicKey) (end func(), err error) 
 
 // awaitRepeat reports whether an order that was answered before has had its turn. Nothing in it tells those who have lost
 // the answer from whoever replays it, so they cannot have allowances of their own. Signers share the turns evenly, all
-// members as one, and then the networks that each signer's orders come from.
-func (g *Gate) awaitRepeat(ctx context.Context, signer ledger.Signer, size int) bool {
+// members as one, and then the networks that each signer's orders come from. A turn lasts while the line's
+// earlier orders fill its share of a block.
+func (g *Gate) awaitRepeat(ctx context.Context, signer ledger.Signer, size int, isFull func() bool) bool {
 	defer api.Hold(ctx, 2*size)() // for the decoded order
 	ctx, cancel := context.WithTimeout(ctx, orderPatience)
 	defer cancel()
 	isMember := signer.Account != 0
 	return g.repeatedOrders.Do(ctx, throttle.Ordinary, append(api.Caller(ctx), signer, isMember), func() {
 		_ = throttle.Sleep(ctx, commandCost+waitingByteCost*time.Duration(size))
+		for isFull() && throttle.Sleep(ctx, commandCost) == nil {
+		}
 	}) == nil && ctx.Err() == nil
 }
 

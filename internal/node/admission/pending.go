@@ -30,7 +30,7 @@ type Pending struct {
 	metrics *metrics.Metrics
 	load    *throttle.Load
 	repeats atomic.Int64 // open requests that can change nothing, which the load leaves out
-	orders  tally        // the weight of open orders that are new
+	orders  tally        // the weight of open orders
 
 	mu          sync.Mutex
 	inConsensus map[protocol.ShortHash]*Request
@@ -43,7 +43,7 @@ type Pending struct {
 // NewPending counts its requests towards load.
 func NewPending(m *metrics.Metrics, load *throttle.Load) *Pending {
 	return &Pending{metrics: m, load: load, inConsensus: map[protocol.ShortHash]*Request{}, applied: map[uint64]*batch{},
-		retried: map[protocol.DeviceID]*Request{}, orders: tally{sums: map[ledger.Signer]int{}}}
+		retried: map[protocol.DeviceID]*Request{}, orders: tally{sums: map[sender]int{}}}
 }
 
 // A batch is the requests of one block.
@@ -98,28 +98,30 @@ func (p *Pending) add(command *protocol.Verified, arrived time.Time, from sender
 	if p.open++; from.idle() {
 		p.repeats.Add(1)
 		r.end = func(bool) { p.repeats.Add(-1) }
-	} else if end, weight := p.load.Begin(), protocol.Weight(command.Raw); from.signer == (ledger.Signer{}) {
-		r.end = end
 	} else {
-		p.orders.add(from.signer, weight)
-		r.end = func(served bool) { p.orders.add(from.signer, -weight); end(served) }
+		r.end = p.load.Begin()
+	}
+	if share := from.share(); command.Order != nil && share != (sender{}) {
+		end, weight := r.end, protocol.Weight(command.Raw)
+		p.orders.add(share, weight)
+		r.end = func(served bool) { p.orders.add(share, -weight); end(served) }
 	}
 	return r, true, nil
 }
 
-// A tally keeps a sum for each key that gives orders by itself.
+// A tally keeps a sum for each share.
 type tally struct {
 	mu   sync.Mutex
-	sums map[ledger.Signer]int
+	sums map[sender]int
 }
 
-func (t *tally) of(by ledger.Signer) int {
+func (t *tally) isFull(by sender) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.sums[by]
+	return t.sums[by] >= maxKeyWeight
 }
 
-func (t *tally) add(by ledger.Signer, n int) {
+func (t *tally) add(by sender, n int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.sums[by] += n; t.sums[by] == 0 {

@@ -1,0 +1,17 @@
+Status: fixed
+
+# 670: A stranger's copies of an answered order fill a slow committee's blocks
+
+**How it showed.** Seven nodes delayed each message to a peer by 250 ms. A stranger sent each of them copies of one long order that had been answered, each with a signature of her own. The slowest sync went from 2.1 s to 8.8 s. With a delay of 100 ms it went from 0.9 s to 1.7 s.
+
+**Cause.** An order that has been answered is admitted whoever signs it, and each signature makes a new command. The line for such orders let through 250 KB a second at each node, nearly six blocks' worth at seven nodes, however few blocks were made.
+The fix of [652](652-one-stewards-orders-fill-slow-blocks.md) counted only new orders.
+
+**Fix.** The same bound now holds for the orders that are sent again in one account's name, and for all those of the line together. The line waits for room and does not refuse, so its turns are shared as before.
+
+**Test.** `TestCopiesOfAnAnsweredOrderLeaveRoomForSyncsHoweverSlowTheCommitteeIs`, in `internal/node/admission`: without the fix, more than a block's worth was waiting at one node.
+In the first case above the slowest sync now took 2.6 s, in one run.
+
+**Cost.** While long orders are being replayed, the line moves by one for each that is confirmed, so on a slow committee an honest sender waits longer for a lost answer.
+
+**What it does not cover.** Each account has a bound of its own, so whoever has answered orders of many accounts is held only by the 128 places for commands that change nothing.
