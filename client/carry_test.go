@@ -126,16 +126,18 @@ func TestASyncMakesProgressWhileItsHandInsAreTurnedAway(t *testing.T) {
 			fixture.Must(stuck.Spend(device.Bill{To: stuck.account(), Amount: 1}))
 		}
 		for range 12 {
-			fixture.Must(shop.Receive(stuck.pay(shop, 1)))
+			fixture.Must(shop.Receive(device.WithoutStretches(stuck.pay(shop, 1))))
 		}
 		twin := cheat.backup()
 		fixture.Must(shop.Receive(cheat.pay(shop, 1)))
 		_, _ = shop.Receive(twin.pay(shop, 2))
 		require.Len(t, fixture.Must(shop.Rivals()), 1)
 
+		var refused atomic.Int64
 		nodes := scripted{network: n, submit: func(_ protocol.Node, command []byte, honest func() (Reply, error)) (Reply, error) {
 			reply, err := honest()
 			if m := fixture.Must(protocol.DecodeCommand(n.Founding.Ledger, command)); m.HandIn != nil && m.HandIn.Device == stuck.Identity().Device {
+				refused.Add(1)
 				return Reply{}, protocol.NothingNew.Err()
 			}
 			return reply, err
@@ -145,6 +147,7 @@ func TestASyncMakesProgressWhileItsHandInsAreTurnedAway(t *testing.T) {
 		defer giveUp()
 		_, err := New(n.Founding, nodes, Options{}).Settle(ctx, shop.Device, true)
 		require.NoError(t, err)
+		require.GreaterOrEqual(t, refused.Load(), int64(12))
 		require.Equal(t, protocol.Forked, n.Account(cheat.account()).Devices[0].Barred)
 	})
 }

@@ -79,8 +79,8 @@ func TestAForkBeyondAGapIsKeptUntilItsPayerIsBarred(t *testing.T) {
 		fixture.Must(cheat.Spend(device.Bill{To: cheat.account(), Amount: 1}))
 	}
 	twin := cheat.backup()
-	fixture.Must(stall.Receive(cheat.pay(stall, 100)))
-	fixture.WantCode(t, errOf(stall.Receive(twin.pay(stall, 200))), protocol.Forked)
+	fixture.Must(stall.Receive(device.WithoutStretches(cheat.pay(stall, 100))))
+	fixture.WantCode(t, errOf(stall.Receive(device.WithoutStretches(twin.pay(stall, 200)))), protocol.Forked)
 	stall.settle(true)
 	cheat.sync()
 	stall.settle(true)

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestASyncMakesProgressWhileItsHandInsAreTurnedAway`, which failed before.
 
 **Cost.** None.
+
+**Second reader.** Once receipts carried their stretches, the test had no gap and no refusal, and passed without the fix. Its receipts now lack them and it counts the refusals, so it fails without the fix again.
