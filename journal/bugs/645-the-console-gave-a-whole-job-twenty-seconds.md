@@ -12,3 +12,5 @@ We did not measure the steps of the run that failed.
 **Test.** `TestAnImportIsApprovedOverASlowLinkAndASilentOneIsGivenUp` fails without the fix.
 
 **Cost.** A steward may wait over 20 s for a job that is being answered.
+
+**Second reader.** Its test fails without the fix. By reading, no job of the console asks again and again while it waits, so each still ends.

@@ -16,3 +16,5 @@ The test that showed it is unchanged, and runs among the others again. Side by s
 
 **What remains.** That test is six handovers, and takes about 100 s of processor time under the race detector. It still ran out of its two minutes at a load of 230 on 32 cores, where each block took about a second.
 A peer that has answered with a refusal is not asked again in the same gathering.
+
+**Second reader.** The two tests of a restart fail with the retries taken out. By reading, no node is counted twice, and no wait is longer than before.

@@ -12,3 +12,5 @@ Status: fixed
 The test that showed it is unchanged, and runs among the others again. Under the race detector, at a load of 120 on 32 cores, its block took 1.3 to 1.9 s before, and takes 0.08 to 0.14 s now, in three runs each.
 
 **Cost.** A proposal that waits for its block holds its decoded order, up to eight times its own size, as an order that is given directly always did.
+
+**Second reader.** Its test fails if the order is decoded again. By reading, every verifier, that of the archive too, decodes the proposed order, and nothing reaches the inbox but a verified command.

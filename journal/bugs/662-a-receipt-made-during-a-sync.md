@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestAfterALossAReceiptMadeDuringASyncIsHandedInBeforeTheNextGrants`, which failed before.
 
 **Cost.** One more hand-in for such a receipt, whether or not the ledger needs it.
+
+**Second reader.** Its test fails without the fix. Reading found nothing more.

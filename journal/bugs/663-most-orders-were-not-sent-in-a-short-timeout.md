@@ -12,3 +12,5 @@ A read, a change of committee and dues that are named by the month rest on the a
 **Test.** `TestLong_EveryKindOfOrderIsSentWithinAShortTimeoutThoughNodesAreSilent`, which failed before for all three.
 
 **Cost.** As for 641.
+
+**Second reader.** Its test fails if the wait is as long as before. By reading, a read and dues that are named by the month still wait in full, and an order that names an older block is judged as any other is.
