@@ -24,9 +24,9 @@ func TestOneNodesRefusalMakesNoVerdictOfATimeout(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		stall, cheat := n.newMember(1000), n.newMember(1000)
 		twin := cheat.backup()
-		fixture.Must(stall.Receive(device.WithoutStretches(cheat.pay(stall, 100))))
+		fixture.Must(stall.Receive(cheat.pay(stall, 100)))
 		stall.settle(true)
-		fixture.WantCode(t, errOf(stall.Receive(device.WithoutStretches(twin.pay(stall, 200)))), protocol.Forked)
+		fixture.WantCode(t, errOf(stall.Receive(twin.pay(stall, 200))), protocol.Forked)
 
 		n.set(dead, 1, 2, 3, 4, 5, 6)
 		n.set(refusing(protocol.NotCleared), 0)
