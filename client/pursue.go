@@ -52,7 +52,7 @@ func (s *settling) pursuePage(ctx context.Context, due []*receipt) error {
 func (s *settling) lookUp(ctx context.Context, q protocol.Query) ([]protocol.SpendView, error) {
 	id := s.device.Identity()
 	q.Kind, q.Account = protocol.QuerySpends, id.Account
-	view, err := s.client.ReaderOf(s.device).Read(ctx, q)
+	view, err := s.client.ReaderOf(s.device).readOn(ctx, &q)
 	if err != nil {
 		return nil, err
 	}
@@ -110,6 +110,31 @@ func (s *settling) show(ctx context.Context, receipts []*receipt) ([]protocol.Sp
 		}
 	}
 	return s.lookUp(ctx, q)
+}
+
+// unconfirmed returns a receipt's stretches from the first that the ledger lacked at a height, or lately if that is 0.
+// So a sync that is cut off leaves less for the next.
+func (s *settling) unconfirmed(ctx context.Context, stretches [][]byte, height uint64) ([][]byte, error) {
+	for len(stretches) > 0 {
+		q := protocol.Query{Height: height}
+		for _, raw := range stretches[:min(len(stretches), protocol.MaxShown)] {
+			command, err := protocol.DecodeCommand(s.client.Roster().Ledger, raw)
+			if err != nil || command.HandIn == nil {
+				return stretches, nil
+			}
+			q.Spends, q.Shown = append(q.Spends, command.HandIn.ID()), append(q.Shown, command.HandIn.Shown())
+		}
+		q.ShortHashes = make([]protocol.ShortHash, len(q.Spends))
+		views, err := s.lookUp(ctx, q)
+		if err != nil {
+			return nil, err
+		}
+		if i := slices.IndexFunc(views, func(v protocol.SpendView) bool { return !v.Confirmed }); i >= 0 {
+			return stretches[i:], nil
+		}
+		stretches = stretches[len(views):]
+	}
+	return nil, nil
 }
 
 // resolveOwn learns which of the device's own payments to new accounts bounced.
@@ -268,6 +293,9 @@ func (s *settling) handInOne(ctx context.Context, m *receipt, stretches [][]byte
 	m.accused = m.displaced()
 	f, err := s.client.submit(ctx, command, m.accused)
 	if len(stretches) > 0 && !m.confirmed && (err == nil && f.Result.Code == protocol.Gap || protocol.CodeOf(err) == protocol.NothingNew) {
+		if stretches, err = s.unconfirmed(ctx, stretches, 0); err != nil {
+			return err
+		}
 		f, err = s.submitInOrder(ctx, append(stretches, command))
 	}
 	switch code := protocol.CodeOf(err); code {

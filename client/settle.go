@@ -150,23 +150,14 @@ func (s *settling) handInMissing(ctx context.Context, now bool) (err error) {
 // fillGaps hands in the stretches of the receipts that the batches left open, each after the one before, and then tries those again.
 // They go with updates, as other hand-ins do, so that a payer cannot keep them out by using up its own share of a node.
 func (s *settling) fillGaps(ctx context.Context, open []*receipt, now bool) (left []*receipt, err error) {
-	var sent protocol.SpendID
+	var filled protocol.DeviceID
 	for _, m := range open {
-		stretches, _, err := s.device.HandIns(m.Unsettled)
-		if err != nil {
+		if some, err := s.fillGap(ctx, m); err != nil {
 			return nil, err
+		} else if some {
+			filled = m.Device
 		}
-		for i, command := range stretches {
-			end := m.Seq - uint64(len(stretches)-i)*protocol.StretchEntries
-			if m.confirmed || sent.Device == m.Device && end <= sent.Seq {
-				continue
-			}
-			if _, err := s.update(ctx, nil, [][]byte{command}); err != nil {
-				return nil, err
-			}
-			sent = protocol.SpendID{Device: m.Device, Seq: end}
-		}
-		if sent.Device == m.Device {
+		if filled == m.Device {
 			s.missing = append(s.missing, m)
 		} else {
 			left = append(left, m)
@@ -175,6 +166,27 @@ func (s *settling) fillGaps(ctx context.Context, open []*receipt, now bool) (lef
 	s.carried = protocol.SpendID{}
 	again, err := s.handInBatches(ctx, now)
 	return slices.SortedFunc(slices.Values(append(left, again...)), compareSpends), err
+}
+
+// fillGap hands in a receipt's stretches until one is not confirmed, and reports whether any was. A forgery may have thousands.
+func (s *settling) fillGap(ctx context.Context, m *receipt) (some bool, err error) {
+	stretches, _, err := s.device.HandIns(m.Unsettled)
+	if err != nil || m.confirmed || s.lost || s.account == nil {
+		return false, err
+	}
+	if stretches, err = s.unconfirmed(ctx, stretches, s.account.Height); err != nil {
+		return false, err
+	}
+	for next := range slices.Chunk(stretches, 1) {
+		if _, err := s.update(ctx, nil, next); err != nil {
+			return some, err
+		}
+		if next, err = s.unconfirmed(ctx, next, s.account.Height); err != nil || len(next) > 0 {
+			return some, err
+		}
+		some = true
+	}
+	return some, nil
 }
 
 // handInBatches returns the receipts that it has handed in, and that are still open.

@@ -1,12 +1,16 @@
 package client_test
 
 import (
+	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
@@ -214,4 +218,35 @@ func TestAWholeReceiptDoesNotVouchForTheNameInAnotherGrant(t *testing.T) {
 	refused := shop.settle(true).Refused
 	require.Len(t, refused, 1)
 	require.Empty(t, refused[0].Name)
+}
+
+// A till with poor signal may never stay connected for long enough to send a whole receipt.
+func TestAReceiptThatWasPartlyHandedInGoesOnFromThere(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		n := newNetwork(t)
+		shop, payer := n.newMember(0), n.newMember(100_00)
+		payer.spendOften(payer, 6*protocol.StretchEntries, "")
+		fixture.Must(shop.Receive(payer.pay(shop, 20_00)))
+		if lost {
+			shop.rank(protocol.ReportLost, 0)
+		}
+		for try := 1; fixture.Must(shop.Status()).Waiting > 0; try++ {
+			require.LessOrEqual(t, try, 4, "two stretches get through each time, and there are six")
+			ctx, cut := context.WithCancel(t.Context())
+			var sent atomic.Int64
+			nodes := clienttest.Nodes{Committee: n.Committee, Overhear: func(command []byte) {
+				if m, err := protocol.DecodeCommand(n.Founding.Ledger, command); err == nil && m.HandIn != nil && m.HandIn.IsStretch() && sent.Add(1) > 2 {
+					cut()
+				}
+			}, Link: func(_ context.Context, _ protocol.Node, _ []byte, deliver func()) error {
+				if ctx.Err() == nil {
+					deliver()
+				}
+				return ctx.Err()
+			}}
+			_, _ = client.New(n.Founding, nodes, client.Options{Patience: n.patience()}).Settle(ctx, shop.Device, true)
+			cut()
+		}
+		shop.expectBalance(20_00)
+	}
 }

@@ -38,5 +38,10 @@ func paymentMessage(ledger Hash, id SpendID, payee AccountID, entry ShortHash, d
 
 // Shows reports whether the query proves that key signed Spends[i] as a payment to the query's account.
 func (q *Query) Shows(ledger Hash, i int, key PublicKey) bool {
-	return i < len(q.Shown) && key.signed(paymentMessage(ledger, q.Spends[i], q.Account, q.ShortHashes[i], q.Shown[i].Digest), q.Shown[i].Signature)
+	return i < len(q.Shown) && q.ShortHashes[i] != ShortHash{} && key.signed(paymentMessage(ledger, q.Spends[i], q.Account, q.ShortHashes[i], q.Shown[i].Digest), q.Shown[i].Signature)
+}
+
+// ShowsStretch reports whether the query proves that key signed a stretch which ends at Spends[i].
+func (q *Query) ShowsStretch(ledger Hash, i int, key PublicKey) bool {
+	return i < len(q.Shown) && q.ShortHashes[i] == ShortHash{} && key.signed(paymentMessage(ledger, q.Spends[i], 0, ShortHash{}, q.Shown[i].Digest), q.Shown[i].Signature)
 }

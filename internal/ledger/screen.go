@@ -46,6 +46,8 @@ func (s Screen) Apply(q *protocol.Query, views []protocol.SpendView) {
 				v.Barred = protocol.OK
 			}
 		case slices.Contains(s.own, v.Device), i < len(s.keys) && q.Shows(s.ledger, i, s.keys[i]):
+		case i < len(s.keys) && q.ShowsStretch(s.ledger, i, s.keys[i]): // no more than handing it in would tell
+			v.Barred = protocol.OK
 		default:
 			*v = protocol.SpendView{SpendID: v.SpendID}
 		}

@@ -38,7 +38,9 @@ func TestAMemberLearnsNothingOfAStrangersDevices(t *testing.T) {
 	}
 	ask := func(key ed25519.PrivateKey, account protocol.AccountID, seq uint64, entry, shown *protocol.Payment) told {
 		q := protocol.Query{Kind: protocol.QuerySpends, Account: account, Spends: []protocol.SpendID{{Device: ada.Device, Seq: seq}}}
-		if entry != nil {
+		if entry != nil && entry.IsStretch() {
+			q.ShortHashes = make([]protocol.ShortHash, 1)
+		} else if entry != nil {
 			q.ShortHashes = []protocol.ShortHash{entry.Entry.ShortHash()}
 		}
 		if shown != nil {
@@ -65,6 +67,12 @@ func TestAMemberLearnsNothingOfAStrangersDevices(t *testing.T) {
 	require.Zero(t, ask(shop.Key, shop.Account, 2, &fork, nil), "no signature")
 	require.Zero(t, ask(shop.Key, shop.Account, 2, &payments[0], &payments[0]), "the signature of another number")
 	require.Zero(t, ask(shop.Key, shop.Account, 1, &fork, &payments[0]), "the signature of another entry")
+	stretch := payments[1]
+	stretch.Entry = protocol.Entry{}
+	stretch.Sign(c.Roster.Ledger, ada.Key)
+	require.Equal(t, told{Confirmed: true}, ask(shop.Key, shop.Account, 2, &stretch, &stretch), "a stretch")
+	require.Zero(t, ask(shop.Key, shop.Account, 3, &stretch, &stretch), "a stretch that ends elsewhere")
+	require.Zero(t, ask(stranger.Key, stranger.Account, 2, &stretch, &fork), "another's receipt as a stretch")
 	require.Equal(t, []protocol.Fate{0, 0, 0, 0, 0}, fates(stranger))
 	require.Equal(t, []protocol.Fate{0, protocol.Credited, 0, protocol.Credited, 0}, fates(shop))
 
