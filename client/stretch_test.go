@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/client"
@@ -158,6 +159,7 @@ func TestACheatsStretchesProveItsCheating(t *testing.T) {
 		} else {
 			require.Len(t, s.Refused, 1, name)
 			require.Equal(t, c.want, s.Refused[0].Why, name)
+			require.ErrorContains(t, s.Refused[0].Problem(), "from account "+id.Account.String(), name)
 		}
 		require.GreaterOrEqual(t, n.Account(id.Account).Balance, protocol.Amount(-limit), name)
 	}
@@ -249,4 +251,45 @@ func TestAReceiptThatWasPartlyHandedInGoesOnFromThere(t *testing.T) {
 		}
 		shop.expectBalance(20_00)
 	}
+}
+
+// Anyone can make this, and it fits in QR codes.
+func TestAForgedReceiptsStretchesAreNeitherSentNorKept(t *testing.T) {
+	n := newNetwork(t)
+	shop, payer, forger := n.newMember(0), n.newMember(100_00), fixture.Key("forger")
+	r := fixture.Must(device.ParseReceipt(payer.pay(shop, 1)))
+	p := &r.Payment
+	r.Grant.Outcome.Epoch, r.Grant.Result.Standing.Key, r.Grant.Result.Standing.Allowance = 9, protocol.PublicKeyOf(forger), protocol.MaxAmount
+	p.Epoch, p.Key, p.Meter, p.Seq, p.Total = 9, protocol.PublicKeyOf(forger), r.Grant.Result.Standing.Meter, 1+300*protocol.StretchEntries, protocol.MaxAmount
+	r.Grant.Outcome.Results = r.Grant.Path.Root(r.Grant.Result.Leaf())
+	r.Stretches = make([]protocol.Stretch, p.Stretches())
+	for i, h := range r.HandIns() {
+		if h.Sign(n.Founding.Ledger, forger); h.IsStretch() {
+			r.Stretches[i].Signature = h.Signature
+		}
+	}
+	fixture.WantCode(t, fixture.Must(shop.Receive(device.FormatReceipt(r))).Doubt(), protocol.UnknownCommittee)
+	n.count()
+	s := shop.settle(true)
+	calls, _ := n.count()
+	assert.Less(t, calls, 30)
+	require.Len(t, s.Refused, 1)
+	kept, command, err := shop.backup().HandIns(device.Unsettled{Received: s.Refused[0]})
+	require.NoError(t, err)
+	require.NotEmpty(t, command)
+	require.Zero(t, len(kept), "stretches are kept for good")
+}
+
+func TestARivalIsKeptWithoutItsStretches(t *testing.T) {
+	n := newNetwork(t)
+	shop, cheat := n.newMember(0), n.newMember(100_00)
+	cheat.spendOften(cheat, protocol.StretchEntries, "")
+	twin := cheat.backup()
+	fixture.Must(shop.Receive(cheat.pay(shop, 1)))
+	fixture.WantCode(t, errOf(shop.Receive(twin.pay(shop, 2))), protocol.Forked)
+	kept, _, err := shop.HandIns(fixture.Must(shop.Rivals())[0])
+	require.NoError(t, err)
+	require.Zero(t, len(kept))
+	require.Len(t, shop.settle(true).Paid, 1)
+	require.Equal(t, protocol.Forked, cheat.barred())
 }

@@ -1,6 +1,8 @@
 package device
 
 import (
+	"bytes"
+
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -29,6 +31,14 @@ func packHandIns(ledger protocol.Hash, receipt *protocol.Receipt) []byte {
 }
 
 func hasStretches(packed []byte) bool { return len(packed) > 0 && packed[0] == 0 }
+
+// lastHandIn returns a receipt's own hand-in, without its stretches.
+func lastHandIn(packed []byte) []byte {
+	if stretches, own, _ := unpackHandIns(packed); len(stretches) > 0 {
+		return bytes.Clone(own)
+	}
+	return packed
+}
 
 // HandIn returns the command that hands in a receipt. It is the same each time. It is empty if the shelf has lost it.
 func (d *Device) HandIn(c Unsettled) ([]byte, error) {

@@ -177,6 +177,7 @@ func (d *Device) ReceiveUnder(ticket Ticket, text string) (Received, error) {
 			}
 		} else if err := d.acceptable(r, history); err != nil {
 			if protocol.CodeOf(err) == protocol.Forked || err == errOldNumber {
+				k.handIn = lastHandIn(k.handIn) // which is all that proves the fork
 				d.noteRival(k)
 			}
 			return Received{}, err
@@ -378,6 +379,9 @@ func (d *Device) Settle(asOf protocol.Time, payments []Received) ([]Received, er
 			settled.From, settled.Progress, settled.Why, settled.NeedsPayer = r.From, r.Progress, r.Why, false
 			if r.From != k.From || r.Progress == Refused && !d.provesPayer(k, r.Why) {
 				settled.Name = ""
+			}
+			if r.Why == Forged || r.Why == protocol.UnknownDevice { // It is kept for good, and no grant bounds its length.
+				settled.handIn = lastHandIn(k.handIn)
 			}
 			if r.Progress == Refused {
 				d.notify(settled.refusal())

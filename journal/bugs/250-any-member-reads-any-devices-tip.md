@@ -22,3 +22,6 @@ Nodes also make no effort to take the same time over what they withhold. We did 
 
 **Cost.** The formats of a hand-in's signature and of a `spends` query. A payee learns that a receipt's number went to another account only when it comes to hand it in, which a rush can put off for an hour.
 A till that follows up more than 128 receipts one by one, as a lost one does, makes a query more for each 128 that are unpaid.
+
+**Second reader.** The test fails with the screen taken out, and the three changed tests are as strict. A fork at the tip is still barred: the ledger's tests fail if `already_confirmed` comes before the heads are compared.
+By reading, no other answer tells of a stranger's device, and an answer's signatures cover what was shown. A payee could no longer tell which of its stretches were confirmed, which is [486](486-stretches-were-always-sent-from-the-first.md).
