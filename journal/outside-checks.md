@@ -78,3 +78,15 @@ To see that the new cases can fail, one build of 30f4fbb had seven faults plante
 | commands 8400009 1 | Failed twice: 13 payments that were killed and run again were made but reported as refused, and the paid request got `history_lacks` in place of `already_paid`. Neither was paid twice, since other guards remained. |
 
 `honoured_is_paid`, the limit of 1.5 GB and the narrower excuses were seen to fail only on doctored or made-up records. No story has a liar that holds the time back, as in 181.
+
+## Seed 4851, with stretches and the screen
+
+| Commit | Program, seed and seconds | Result |
+|---|---|---|
+| The fixes of 475 and 250, before they were merged | protocol 4851, by their author, at a load of 500 to 600 | **Broke `receipts_settle` 185 times**, by the author's account. **Not explained**: neither its record nor its log was kept. |
+| The same, some ten minutes later | protocol 4851, by their author | Every receipt that was followed settled or failed rightly: 2,695 were paid. Broke `paid_once` once, for a typed payment, with the message of [615](bugs/615-check-did-not-know-of-granted-at.md). Only its log was kept. |
+| With the fixes of 486 and 487 | protocol 4851 90, not doctored, by a second reader, at a load of 160 to 250 | Held, through a handover, a power cut, wiped disks and full ones. |
+| The same | protocol 4851 60, on one core at the lowest priority | No verdict. It was stopped after five minutes, its commands having been deleted by mistake. Its first flood took 286 s, against 19 s in the run above. |
+
+The check gives its devices about 35 s in all to settle what they hold when the faults end, and counts each receipt that is left as a breach. So a starved run can break `receipts_settle` with nothing wrong.
+That is the likely cause of the first result, but it is not shown, and the later runs do not clear it: a seed fixes the faults, but not the timing.
