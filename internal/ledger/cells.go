@@ -203,7 +203,18 @@ func (l *Ledger) isForeign(o *protocol.Order) bool {
 func (l *Ledger) mayPredateResuming(o *protocol.Order) bool {
 	loss, resumed := l.markOf(lossSetting.of()).at, l.markOf(resumedSetting.of()).at
 	isDraft := o.Seen.Height <= loss.Height || o.Expires >= o.Seen.Time.Add(protocol.DraftLife)
-	return o.Seen.Time > loss.Time || isDraft && o.Expires < resumed.Time.Add(protocol.DraftLife)
+	switch {
+	case o.Seen.Time > loss.Time:
+		return true
+	case isDraft:
+		return o.Expires < resumed.Time.Add(protocol.DraftLife)
+	}
+	return l.namesAccountOpenedFrom(&o.Action, resumed.Height) // which its giver cannot have meant
+}
+
+func (l *Ledger) namesAccountOpenedFrom(a *protocol.Action, height uint64) bool {
+	isNew := func(id protocol.AccountID) bool { return id < l.accounts.len && l.accounts.at(id).opened >= height }
+	return isNew(a.Account) || isNew(a.To) || slices.ContainsFunc(a.Limits, func(row protocol.NewLimit) bool { return isNew(row.Account) })
 }
 
 func (l *Ledger) isSuperseded(o *protocol.Order, by Signer) bool {

@@ -434,6 +434,51 @@ func TestAnOrderIsVoidIfItsRecoveryIsMadeAgainAndTheTimeIsHeldBack(t *testing.T)
 	orderFromALostEpoch(t, day/24, again, again)
 }
 
+// Nobody holds the time back in the history that goes on, and no clock is wrong.
+func TestADirectOrderThatNamesALostBlockWithTheHandoversTimeIsVoid(t *testing.T) {
+	const ada = 2
+	for _, action := range []p.Action{
+		{Kind: p.ReplaceRecovery, Account: ada, Key: fixture.Public("ada's sheet")},
+		{Kind: p.SetLimits, Limits: []p.NewLimit{{Account: 1, Limit: 5}, {Account: ada, Limit: 5}}},
+	} {
+		w, again := newWorld(t), acceptLoss()
+		w.open(1000, 0)
+		rollBack, kept := w.snapshot(), w.now
+		equal(t, w.apply(again).Code, p.OK)
+		equal(t, w.open(1000, 0).id, ada)
+		adas := coop.OrderAfter(w.Point(), action, w.now.Add(day))
+		equal(t, w.apply(adas).Code, p.OK)
+		rollBack()
+
+		w.now = kept
+		equal(t, w.apply(again).Code, p.OK)
+		w.now = w.now.Add(day / 2)
+		w.apply()
+		equal(t, w.open(1000, 0).id, ada) // but it is Bo's
+		w.restart()
+		equal(t, w.apply(adas).Code, p.Superseded)
+		equal(t, w.order(action).Code, p.OK)
+	}
+}
+
+func TestOrdersOfEveryLifeCanBeGivenAfterALossAtOnceAndWeeksLater(t *testing.T) {
+	w := newWorld(t)
+	ada := w.open(1000, 0)
+	equal(t, w.apply(acceptLoss()).Code, p.OK)
+	handover := w.Point()
+	for _, wait := range []p.Period{day, 1, day, 13 * day, 15 * day, 60 * day} {
+		w.now = w.now.Add(wait)
+		w.apply()
+		w.restart()
+		for _, life := range []p.Period{1000, day, p.DraftLife, 28 * day} {
+			equal(t, w.apply(coop.OrderAfter(w.Point(), p.Action{Kind: p.SetLimit, Account: ada.id}, w.now.Add(life))).Code, p.OK)
+			equal(t, w.apply(coop.OrderAfter(w.Point(), p.Action{Kind: p.Pause, Account: ada.id}, w.now.Add(life), ada.recovery)).Code, p.OK)
+		}
+		offline := coop.OrderAfter(handover, p.Action{Kind: p.SetLimit, Account: w.open(1000, 0).id}, w.now.Add(p.DraftLife))
+		equal(t, w.apply(offline).Code, p.OK)
+	}
+}
+
 // The first block after a recovery can still have the handover's time.
 func TestOnlyADraftIsVoidForNamingABlockFromBeforeTheLedgerResumed(t *testing.T) {
 	w := newWorld(t)

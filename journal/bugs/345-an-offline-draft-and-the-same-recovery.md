@@ -15,3 +15,5 @@ Others spoke the old rule. The ledger's tests of lost epochs let an empty block 
 After a loss, the simulation's orders that name only the handover last 14 days longer.
 
 **Cost.** A draft that is made between an accepted loss and the ledger's next blocks, or by a clock that says so, must be made again. A draft's life is now one of the ledger's rules.
+
+**Second reader.** Without the fix both tests failed. The changed tests still fail without the check of the epoch's id, or without the mark of resuming. Orders of every life were carried out after a loss, at once and for 90 days (`TestOrdersOfEveryLifeCanBeGivenAfterALossAtOnceAndWeeksLater`). A direct order got round the rule: [348](348-a-direct-order-and-the-same-recovery.md).

@@ -12,3 +12,5 @@ Status: fixed
 **Test.** `TestASyncThatCutsAGrantAndThenFailsTellsWhatTheDeviceHas`, seen to fail first.
 
 **Cost.** None.
+
+**Second reader.** Without the fix its test failed.

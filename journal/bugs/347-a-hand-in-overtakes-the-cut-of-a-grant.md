@@ -12,3 +12,5 @@ The sync ended with `cap_reached`, though the cap allowed more, and left the gra
 **Test.** `TestASyncThatCutsAGrantRenewsItThoughAHandInOvertakesIt`, seen to fail first.
 
 **Cost.** One more exchange in that case.
+
+**Second reader.** Without the fix its test failed. A fetch that a hand-in overtook was renewed too, and one beyond the cap still took two exchanges.
