@@ -24,6 +24,8 @@ type inbox struct {
 	size    int  // roughly, in the storage
 	spare   int  // the bytes of the hand-ins of paid receipts, but for those on the shelf
 	shelved bool // the shelf has parts of bills
+	// shelfDate is that of the last edit of the shelf's bills that the record relies on.
+	shelfDate int64
 }
 
 // A receiptKey has the signer in it because anyone can forge a pending receipt,
@@ -117,7 +119,7 @@ func (in *inbox) appendParts(b []byte) []byte {
 		b = k.appendPart(b, partReceived)
 	}
 	if in.shelved {
-		b = appendPart(b, partShelved, new(storedKey))
+		b = appendPart(b, partShelved, shelfMark(in.shelfDate))
 	}
 	for _, device := range slices.Sorted(maps.Keys(in.forgotten)) {
 		b = appendPart(b, partForgotten, &protocol.SpendID{Device: device, Seq: in.forgotten[device]})

@@ -128,7 +128,7 @@ func (d *Device) readHandIn(k *kept) []byte {
 
 func (d *Device) bills() *Table {
 	t := NewTable("bills", d.shelf)
-	t.used = d.inbox.shelved
+	t.used, t.least = d.inbox.shelved, d.inbox.shelfDate
 	return t
 }
 
@@ -143,7 +143,9 @@ func (d *Device) shelveParts(now protocol.Time) {
 	if len(old) == 0 || !d.hasShelf() {
 		return
 	}
-	saved, _ := d.bills().edit(slices.Sorted(maps.Keys(old)), func(ref, text string) string {
+	bills := d.bills()
+	bills.date = max(int64(now), bills.least+1)
+	saved, _ := bills.edit(slices.Sorted(maps.Keys(old)), func(ref, text string) string {
 		slices.SortFunc(old[ref], compareKept)
 		for _, k := range old[ref] {
 			bare := kept{Received: k.Received, asked: k.asked}
@@ -159,12 +161,22 @@ func (d *Device) shelveParts(now protocol.Time) {
 			d.unsaved = appendPart(d.unsaved, partShelved, new(k.storedKey()))
 		}
 	}
+	if len(saved) > 0 {
+		mark := shelfMark(min(bills.date, bills.root.date))
+		d.inbox.shelve(*mark)
+		d.unsaved = appendPart(d.unsaved, partShelved, mark)
+	}
 }
 
-// shelve drops a part that the shelf has. The zero key only notes that the shelf has some.
+// shelfMark is a key of no receipt, which notes that the shelf has some parts, and how new it must be.
+func shelfMark(date int64) *storedKey { return &storedKey{ID: protocol.SpendID{Seq: uint64(date)}} }
+
+// shelve drops a part that the shelf has, or takes in a shelfMark.
 func (in *inbox) shelve(key storedKey) {
 	if k := in.byID[receiptKey{key.ID, key.Signer}]; k != nil {
 		in.drop(k)
+	} else if date := int64(key.ID.Seq); key == *shelfMark(date) {
+		in.shelfDate = max(in.shelfDate, date)
 	}
 	in.shelved = true
 }

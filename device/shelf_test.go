@@ -366,3 +366,60 @@ func TestAPartOnTheShelfIsNeverGoodOrRefundedAgain(t *testing.T) {
 		require.Zero(t, fixture.Must(p.Collect(r.Ref, 0)).Paid)
 	}
 }
+
+// Somebody puts back a backup of the shelf, or of one list in it, from before the last bill moved there.
+func TestATillWhoseShelfIsOlderThanItsRecordSaysSo(t *testing.T) {
+	for _, fillers := range []int{0, 20} {
+		s, _ := oldPart(t)
+		s.shop.sync()
+		for n := range fillers {
+			require.NoError(t, s.shop.bills().Set(fmt.Sprint(n), strings.Repeat("\x00", nodeBytes/10)))
+		}
+		backup := s.shop.memory.Clone().shelf
+		s.whole = fixture.Must(s.shop.Invoice(1000))
+		ref := s.take(s.phone, strings.Replace(s.whole, "%2F10.00", "%2F2.00", 1), 200).Ref
+		s.shop.settle(Confirmed, fixture.Must(s.shop.Receipts())...)
+		s.shop.committee.Pass(lifetime + day)
+		s.shop.sync()
+		require.Empty(t, s.shop.inbox.byID)
+
+		truth := maps.Clone(s.shop.memory.shelf)
+		ask := func(old map[string]*Memory) (due protocol.Amount, warned bool) {
+			maps.Copy(s.shop.memory.shelf, truth)
+			maps.Copy(s.shop.memory.shelf, old)
+			s.shop.restart()
+			return fixture.Must(s.shop.Collect(ref, 0)).Due, slices.Contains(fixture.Must(s.shop.Notices()), Notice{Kind: ListUnreadable})
+		}
+		for range 2 {
+			due, warned := ask(backup)
+			require.True(t, warned, "%s of 8.00 is shown as owed, with no warning", due)
+			for name, list := range backup {
+				due, warned = ask(map[string]*Memory{name: list})
+				require.Equal(t, due != 800, warned, "%s is owed with an old %s", due, name)
+			}
+			due, warned = ask(nil)
+			require.True(t, due == 800 && !warned)
+			require.NoError(t, s.shop.compact())
+		}
+	}
+}
+
+func TestATillThatDiesWhileItDatesItsShelfDoesNotTakeItForOld(t *testing.T) {
+	s, ref := oldPart(t)
+	for n := range 20 {
+		require.NoError(t, s.shop.bills().Set(fmt.Sprint(n), strings.Repeat("\x00", nodeBytes/10)))
+	}
+	answer := s.shop.ask()
+	s.shop.committee.Pass(time.Minute)
+	later := s.shop.ask()
+	writes := s.shop.dieAtEachWrite(func(p *phone) { _, _ = p.Adopt(answer) }, func(p *phone) {
+		for range 2 {
+			require.EqualValues(t, 500, fixture.Must(p.Collect(ref, 0)).Due)
+			require.Empty(t, fixture.Must(p.Notices()))
+			fixture.Must(p.Adopt(later))
+			p.restart()
+			require.Empty(t, p.inbox.byID)
+		}
+	})
+	require.Equal(t, 3, writes, "the bill's list, the first list and the record")
+}

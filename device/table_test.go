@@ -64,7 +64,7 @@ func TestATableLosesNothingIfItsProgramDiesInASplit(t *testing.T) {
 }
 
 func TestATableNeverWritesOverWhatItCannotRead(t *testing.T) {
-	for code, record := range map[protocol.Code][]byte{protocol.NewerVersion: {recordSplit + 1}, CorruptLog: {recordTexts, 4}} {
+	for code, record := range map[protocol.Code][]byte{protocol.NewerVersion: {recordDated + 1}, CorruptLog: {recordTexts, 4}} {
 		disk := new(Memory)
 		require.NoError(t, disk.Shelf("t").Append(record))
 		table := NewTable("t", disk.Shelf)
