@@ -95,7 +95,8 @@ func ReceiveUnder(ticket device.Ticket, d *device.Device, h *History, text, ref 
 		return r, err
 	}
 	// No error is reported from here on: the receipt is kept, and must not seem to have failed.
-	if receipt, err := device.ParseReceipt(text); err == nil && receipt.Payment.Epoch == d.Roster().Epoch() { // retired keys could name anyone anything
+	// Retired keys could name anyone anything, and an answer that is repeated has the name from an earlier text.
+	if receipt, err := device.ParseReceipt(text); err == nil && !r.Again && receipt.Payment.Epoch == d.Roster().Epoch() {
 		_ = h.KeepNames(protocol.Names{r.From: r.Name})
 	}
 	asked, answered := device.FirstRef(ref), device.FirstRef(r.Ref)

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestARetiredCommitteesKeysCannotRenameAnAccountAtATillThatKnowsOfTheHandover`.
 
 **Cost.** The name of a payer who has not synced since a handover is on the receipt, but is saved only once the till has read it from the committee. A receipt is parsed once more.
+
+**Second reader.** An answer that was repeated got round it: [524](524-a-repeated-answer-saves-a-forged-name.md).

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
@@ -125,11 +126,32 @@ func TestARetiredCommitteesKeysCannotRenameAnAccountAtATillThatKnowsOfTheHandove
 	require.Empty(t, fixture.Must(stall.history.Names())[tom.Wallet.account().String()])
 }
 
-// forgeAccount has the first committee's keys sign a receipt's grant again, for another member's account.
+// forgeAccount has its committee's keys sign a receipt's grant again, for another member's account.
 func forgeAccount(n town, r *protocol.Receipt, other *phone) {
 	r.Grant.Result.Standing.Account = other.Wallet.account()
 	r.Grant.Outcome.Results = r.Grant.Path.Root(r.Grant.Result.Leaf())
 	for i, vote := range r.Grant.Votes {
-		r.Grant.Votes[i].Signature = r.Grant.Outcome.Sign(n.Founding.EpochID(0), fixture.NodeKey(0, vote.Node))
+		r.Grant.Votes[i].Signature = r.Grant.Outcome.Sign(n.Roster().EpochID(r.Payment.Epoch), fixture.NodeKey(r.Payment.Epoch, vote.Node))
 	}
+}
+
+// The first answer was never told, so the second showing repeats it.
+func TestATrueGrantDoesNotVouchForTheNameInAForgedOneThatWasShownFirst(t *testing.T) {
+	n := newTown(t)
+	stall, tom, mallory := n.member(), n.member(), n.member()
+	r := fixture.Must(device.ParseReceipt(mallory.pay(stall.ask("5"), 0)))
+	n.HandOver()
+	stall.sync()
+	r.Grant.Result.Standing.Name = "The Bakery"
+	forgeAccount(n, r, tom)
+	forged := device.FormatReceipt(r)
+	r.Payment.Epoch, r.Grant.Outcome.Epoch = 1, 1
+	r.Grant.Outcome.Height = n.Height() + 1
+	r.Grant.Result.Standing.Name = "Mallory"
+	r.Payment.Sign(n.Founding.Ledger, mallory.device.Identity().Key)
+	forgeAccount(n, r, mallory)
+	for _, text := range []string{forged, device.FormatReceipt(r)} {
+		fixture.Must(client.ReceiveUnder(device.Ticket{1}, stall.device, stall.history, text, "", 0))
+	}
+	require.Empty(t, fixture.Must(stall.history.Names())[tom.Wallet.account().String()])
 }
