@@ -329,3 +329,37 @@ func TestALostTillNamesNobodyForARetiredCommitteesGrant(t *testing.T) {
 	require.Len(t, refused, 1)
 	require.True(t, refused[0].Anonymous(), "%v", refused[0].Problem())
 }
+
+// The till first checks the grant after the payment is confirmed, and perhaps after a loss.
+func TestAnHonestPaymentUnderACommitteeThatTheTillLearnsOfLateIsNew(t *testing.T) {
+	for _, c := range []struct {
+		before, after int
+		loss          bool
+	}{{1, 0, false}, {protocol.MaxReceiptHandovers + 1, 2, false}, {1, 0, true}, {2, 1, true}} {
+		for _, payerSyncs := range []bool{false, true} {
+			n := newNetwork(t)
+			shop, payer := n.newMember(0), n.newMember(1000)
+			for range c.before {
+				n.HandOver()
+			}
+			n.Pass(2 * ledgertest.Lifetime)
+			payer.sync()
+			fixture.WantCode(t, fixture.Must(shop.Receive(payer.pay(shop, 30))).Doubt(), protocol.UnknownCommittee)
+			if payerSyncs {
+				payer.sync()
+			}
+			if c.loss {
+				next := n.Roster().Committee().Next()
+				next.Nodes = fixture.Committee(next.Epoch, 7).Nodes
+				n.Order(protocol.Action{Kind: protocol.Recover, Committee: next, Archives: []int{0, 1, 2, 3, 4, 5, 6}})
+				n.Pass(time.Second)
+			}
+			for range c.after {
+				n.HandOver()
+			}
+			paid := shop.settle(true).Paid
+			require.Len(t, paid, 1, "%+v", c)
+			require.Empty(t, paid[0].Why, "%+v", c)
+		}
+	}
+}

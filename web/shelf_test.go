@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"crypto/rand"
 	"errors"
 	"io"
 	"net/http"
@@ -148,4 +149,35 @@ func TestLong_AfterALossALockedWalletHandsInASaleFromItsShelf(t *testing.T) {
 	stall.Until("a sync with the new committee", `async () => (await import("/common/core.js")).call("sync", { handIn: true })`)
 	hasPaid(4_20)
 	require.EqualValues(t, 4_20, c.backup.Account(sheet.Account).Balance)
+}
+
+func TestLong_TheWalletWarnsOfAListThatItCannotReadAndOfACodeThatLacksPartOfItsReceipt(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada Thorne", 400_00)
+
+	ledger := &backedUp{live: ledgertest.New(t), backup: ledgertest.New(t)}
+	payer := ledger.payer(t)
+	bill := device.Bill{To: ledger.live.Order(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: "Shop", Recovery: protocol.NewRecoveryKey(0).Public()}}}).Account, Amount: 1}
+	for range 4 * protocol.StretchEntries {
+		bill.Ref = (rand.Text() + rand.Text() + rand.Text())[:protocol.MaxRefBytes]
+		fixture.Must(payer.Spend(bill))
+	}
+	receipt := fixture.Must(payer.Pay(bill)).Receipt
+
+	for tag, words := range map[string][2]string{
+		"en": {"cannot read some of its records", "does not fit in this code"},
+		"es": {"no puede leer algunos de sus registros", "no cabe en este código"},
+	} {
+		ada.Eval(`(tag) => localStorage.setItem("language", tag)`, tag)
+		ada.Reload()
+		ada.See("Ada Thorne")
+		ada.suppose(map[string]any{"notices": []device.Notice{{Kind: device.ListUnreadable}}})
+		ada.See(words[0])
+		ada.Inspect("unreadable-" + tag)
+		ada.Eval(`async (receipt) => {
+			const { codeCard } = await import("/wallet/parts.js");
+			document.body.append(codeCard(receipt, "Receipt", AbortSignal.abort())); // where no redrawing removes it
+		}`, receipt)
+		ada.See(words[1])
+	}
 }

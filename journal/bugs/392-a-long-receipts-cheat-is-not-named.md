@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestAForkIsRefusedInItsPayersNameHoweverLongItsReceipt`, and `TestAWholeReceiptDoesNotVouchForTheNameInAnotherGrant`.
 
 **Cost.** None.
+
+**Second reader.** With the fix taken out, its first test fails. The rest was only read.

@@ -12,3 +12,5 @@ She showed it the payment with a made-up grant of that date, from an unknown com
 **Test.** `TestANewPhoneWarnsOfAnOldPaymentThatWasShownUnderAForgedGrant`.
 
 **Cost.** A new payment under a forged grant gets that warning too. No honest payer shows one.
+
+**Second reader.** An honest payment does not get the warning at a till that learns of its committee late, with or without an accepted loss: `TestAnHonestPaymentUnderACommitteeThatTheTillLearnsOfLateIsNew`. By reading, one under a grant from a [lost handover](../../docs/operations.md#if-a-handover-is-lost) would, since nothing can check that grant.

@@ -12,3 +12,5 @@ The receipt, made again, was pending as `wrong_till` at the payee's only device.
 **Test.** `TestAReceiptThatIsShownAgainAfterALateAnswerOfTheLastCommitteeIsGood`.
 
 **Cost.** None.
+
+**Second reader.** With the fix taken out, its test fails. The rest was only read.

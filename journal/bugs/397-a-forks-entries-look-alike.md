@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestTheRivalEntriesOfAForkAreShownDifferently`.
 
 **Cost.** Longer lines.
+
+**Second reader.** With the fix taken out, its test fails. The rest was only read.

@@ -16,7 +16,7 @@ The codes then have it without its stretches, and the payer is told to pass on t
 
 **Tests.** `TestAPayeesSignalIsEnoughHoweverLongThePayerHadNone`, now with up to 4,000 payments; `TestAWholeReceiptIsGoodAndSettlesWhateverTheLedgerHasOfItsLog`, `TestAReceiptMayBeAsLongAsItsGrantAllows`,
 `TestAReceiptShownShortSaysWhatItLacksAndTheWholeTextCompletesIt`, `TestARegularsReceiptsKeepItsEarlierEntriesOnce`, `TestACheatsStretchesProveItsCheating`, `TestNobodyCanAlterOrMisuseAReceiptsStretches`,
-and `TestLong_AReceiptThatOutgrowsQRCodesSettlesAsText`, with 22,000 payments, the command line and real nodes. The lab and its market no longer excuse such a receipt. The wallet's warning under a shortened code has no test.
+and `TestLong_AReceiptThatOutgrowsQRCodesSettlesAsText`, with 22,000 payments, the command line and real nodes. The lab and its market no longer excuse such a receipt.
 
 These needed a receipt that leaves a gap, and now strip its stretches to get one, with the same demands: `TestAReceiptWithoutItsStretchesWaitsForTheGapToBeFilled` (renamed), `TestARealReceiptFromAnUnknownCommitteeWaitsForTheEntriesBeforeIt`,
 `TestAPayeeWithBothSidesOfAForkBeyondAGapHasThePayerBarred`, `TestAForkBeyondAGapIsKeptUntilItsPayerIsBarred`, `TestReceiptsBehindAGapDoNotUseUpASlowLink`, `TestOutsideARushAPayeeThatStillWaitsComesBackSoon` and `TestAPayeeIsWarnedOfAReceiptThatCannotSettleByItself`.
@@ -26,3 +26,5 @@ A till keeps the stretches of each receipt, unless its tail reaches one that it 
 
 **Second reader.** The first test fails if receipts lose their stretches. By reading, no stretch frames an honest payer or is confirmed twice, and a device keeps its log back to its grant. Found: [392](392-a-long-receipts-cheat-is-not-named.md), [486](486-stretches-were-always-sent-from-the-first.md) and [487](487-a-forgerys-stretches-were-kept-for-good.md).
 Six of the seven gap tests were as strict. `TestAForkBeyondAGapIsKeptUntilItsPayerIsBarred` had lost its gap, since the edit meant for it had gone into the test above; that is mended.
+
+**Second reader.** Chromium shows the wallet's warning under the code of a receipt that is 2,004 entries past its grant, in both languages. The receipt was made outside that wallet: see `TestLong_TheWalletWarnsOfAListThatItCannotReadAndOfACodeThatLacksPartOfItsReceipt`.

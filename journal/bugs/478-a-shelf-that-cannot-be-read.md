@@ -16,4 +16,5 @@ Status: fixed
 **Tests whose demands changed.** `TestAPartStaysInTheRecordUntilTheShelfHasIt` demanded that adding up a bill fail with the disk's error. The new test demands the sum and the notice, and has its case of damage too.
 
 **Cost.** A new kind of notice, which is not stored. `receive` and `payments` have `notices` in their JSON. The warning returns until the shelf does, or the device is replaced.
-A shelf that is whole, but is an older copy than the record, is not noticed.
+
+**Second reader.** A shelf that was older than the record gave a wrong sum with no warning: [481](481-a-shelf-that-is-older-than-the-record.md). The changed test keeps its other demands, and the new one is as strict for the new rule. Chromium shows the notice in both languages, from a supposed state, in `TestLong_TheWalletWarnsOfAListThatItCannotReadAndOfACodeThatLacksPartOfItsReceipt`.

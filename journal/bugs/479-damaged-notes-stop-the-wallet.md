@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestAWalletWhoseNotesOrDatesAreDamagedSaysSoAndGoesOn`, seen to fail first.
 
 **Cost.** A new note or date that belongs in a damaged list is not kept.
+
+**Second reader.** With the fix taken out, its test fails. The rest was only read.

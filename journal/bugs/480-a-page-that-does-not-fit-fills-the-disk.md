@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestAWriteThatDoesNotFitLeavesTheDiskAsMuchRoomAsBefore`, seen to fail first. No real disk was filled.
 
 **Cost.** None.
+
+**Second reader.** With the fix taken out, its test fails. The rest was only read.
