@@ -10,7 +10,6 @@ import (
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -41,9 +40,6 @@ func TestFourNodesThatDenyADeviceOnlyMakeItAndItsPayeeWait(t *testing.T) {
 
 // Two liars and one node that is behind show a height from before the enrolment. The others answer after six seconds.
 func TestANewDeviceIsNotToldThatItIsUnknownFromAnOldHeight(t *testing.T) {
-	if knownbug.Shown(t, 617, "a device that was added is told unknown_device") {
-		return
-	}
 	simulate(t, func(t *testing.T, n *network) {
 		key := ledgertest.NewKey()
 		account, _ := n.Open(1000)
@@ -52,17 +48,29 @@ func TestANewDeviceIsNotToldThatItIsUnknownFromAnOldHeight(t *testing.T) {
 		n.set(manner{delay: 6 * time.Second}, all...)
 		n.set(manner{status: &old}, 0, 1, 2)
 		err := n.client().Join(n.soon(), n.newDevice(device.Identity{Key: key}).Device, account)
-		if err != nil && protocol.CodeOf(err) != protocol.Unavailable {
+		if err != nil {
 			t.Errorf("a device that was added is told %s", protocol.CodeOf(err))
 		}
 	})
 }
 
+// The nodes that show a height from before the account was opened are the only ones to show any, at first.
+func TestAMemberIsNotToldThatItsAccountIsUnknownFromAnOldHeight(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		n.Open(0)
+		old, key := n.Latest(), ledgertest.NewKey()
+		account, _ := n.Open(1000, key)
+		n.set(manner{status: &old}, all...)
+		fixture.WantCode(t, n.client().Join(n.soon(), n.newDevice(device.Identity{Key: key}).Device, account), protocol.Unavailable)
+		fixture.WantCode(t, errOf(n.client().Reader(key).Account(n.soon(), account)), protocol.Unavailable)
+
+		n.set(manner{delay: 6 * time.Second}, 3, 4, 5, 6)
+		require.NoError(t, errOf(n.client().Reader(key).Account(n.soon(), account)))
+	})
+}
+
 // Three honest nodes have not had the certificate of a handover, and two liars keep it from them. They are all that the till can reach.
 func TestNodesThatHaveMissedAHandoverCannotHaveARealReceiptRefused(t *testing.T) {
-	if knownbug.Shown(t, 618, "the till has given up a real receipt.*unknown_device") {
-		return
-	}
 	simulate(t, func(t *testing.T, n *network) {
 		behind := newNetwork(t)
 		behind.simulated = true
@@ -74,9 +82,45 @@ func TestNodesThatHaveMissedAHandoverCannotHaveARealReceiptRefused(t *testing.T)
 		receipt := n.newMember(1000).pay(shop, 30)
 		fixture.WantCode(t, fixture.Must(shop.Receive(receipt)).Doubt(), protocol.UnknownCommittee)
 
-		_ = behind.client().Retire(behind.soon(), shop.Device)
+		// Having signed the handover, they confirm nothing more.
+		retired := scripted{network: behind, submit: func(_ protocol.Node, _ []byte, honest func() (Reply, error)) (Reply, error) {
+			if _, err := honest(); err != nil {
+				return Reply{}, err
+			}
+			return Reply{}, protocol.Unavailable.Err()
+		}}
+		fixture.WantCode(t, retired.client().Retire(behind.soon(), shop.Device), protocol.Unavailable)
 		if len(fixture.Must(shop.Unsettled())) == 0 {
 			t.Errorf("the till has given up a real receipt: %v", fixture.Must(shop.Notices()))
 		}
+		require.Len(t, fixture.Must(n.client().Settle(n.soon(), shop.Device, true)).Paid, 1)
 	})
+}
+
+func TestAForgedReceiptIsGivenUpByADeviceThatIsRetiredOrLost(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		simulate(t, func(t *testing.T, n *network) {
+			shop := n.newMember(0)
+			for range 3 {
+				forged, key := fixture.Must(device.ParseReceipt(n.newMember(1000).pay(shop, 30))), ledgertest.NewKey()
+				forged.Grant.Outcome.Epoch, forged.Payment.Epoch = 1, 1
+				forged.Grant.Result.Standing.Key = protocol.PublicKeyOf(key)
+				forged.Grant.Outcome.Results = forged.Grant.Path.Root(forged.Grant.Result.Leaf())
+				forged.Payment.Sign(n.Founding.Ledger, key)
+				fixture.WantCode(t, fixture.Must(shop.Receive(device.FormatReceipt(forged))).Doubt(), protocol.UnknownCommittee)
+			}
+			if id := shop.Identity(); lost {
+				n.Order(protocol.Action{Kind: protocol.ReportLost, Account: id.Account, Device: id.Device})
+				require.Equal(t, protocol.Lost, shop.sync().Stopped)
+			}
+			n.set(manner{delay: 50 * time.Millisecond}, all...) // so that the hand-ins overlap
+			require.NoError(t, n.client().Retire(n.soon(), shop.Device))
+			kept := fixture.Must(shop.Receipts())
+			require.Len(t, kept, 3)
+			for _, r := range kept {
+				require.Equal(t, device.Refused, r.Progress)
+				require.Equal(t, protocol.UnknownDevice, r.Why)
+			}
+		})
+	}
 }

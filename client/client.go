@@ -202,8 +202,26 @@ func (c *Client) Recent(ctx context.Context) (protocol.Outcome, error) {
 // RecentWithin is Recent, but waits no longer than patience for a quorum, and so may give an older outcome. It is
 // for drafting an order, which the ledger refuses as superseded if that matters. It is not for a read.
 func (c *Client) RecentWithin(ctx context.Context, patience time.Duration) (protocol.Outcome, error) {
+	return c.askHeights(ctx, min(max(patience, time.Millisecond), quorumPatience))
+}
+
+// awaitAbove waits until the client has seen an outcome above a height that is known to be old. It gives slow nodes longer each time.
+func (c *Client) awaitAbove(ctx context.Context, height uint64) error {
+	for patience := quorumPatience; ; patience = min(2*patience, connectTimeout) {
+		if newest, err := c.askHeights(ctx, patience); err != nil || newest.Height > height {
+			return err
+		}
+		select {
+		case <-time.After(maxBackoff):
+		case <-ctx.Done(): // the next question fails, and says so
+		}
+	}
+}
+
+// askHeights asks for certificates, and makes do with f+1 after patience.
+func (c *Client) askHeights(ctx context.Context, patience time.Duration) (protocol.Outcome, error) {
 	_, err := ask(ctx, c, question[struct{}]{
-		thorough: min(max(patience, time.Millisecond), quorumPatience),
+		thorough: patience,
 		call: func(ctx context.Context, node protocol.Node) (struct{}, string, error) {
 			status, err := c.transport.Status(ctx, node, c.Roster().Epoch())
 			if err := cmp.Or(c.learnEncoded(status.Handovers), err); err != nil {

@@ -83,7 +83,7 @@ func distinctName(name string, devices []protocol.DeviceView) string {
 // Join tells a new device its number, once its key has been added to an account.
 func (c *Client) Join(ctx context.Context, d *device.Device, account protocol.AccountID) error {
 	key := d.Identity().Key
-	view, err := c.Reader(key).Account(ctx, account)
+	view, err := c.ReaderOf(d).Account(ctx, account)
 	if err != nil {
 		return err
 	}
@@ -92,5 +92,5 @@ func (c *Client) Join(ctx context.Context, d *device.Device, account protocol.Ac
 			return cmp.Or(d.Enrolled(account, enrolled.Device), d.Learn(c.Roster()))
 		}
 	}
-	return protocol.UnknownDevice.Err()
+	return protocol.UnknownDevice.Err() // the key could read only because it is a steward's
 }

@@ -161,6 +161,7 @@ func (s *settling) reportRivals(ctx context.Context) error {
 	if err != nil || len(s.missing) > 0 { // a rival handed in before the missing receipts could be paid in place of one
 		return err
 	}
+	s.inOffice.Store(false) // a rival may have come since
 	for _, rival := range bySpend(rivals) {
 		if err := s.reportRival(ctx, rival.Unsettled); err != nil {
 			return err
@@ -175,7 +176,7 @@ func (s *settling) reportRival(ctx context.Context, rival device.Unsettled) erro
 	if err != nil {
 		return err
 	}
-	f, err := s.client.submit(ctx, command, true)
+	f, err := s.submit(ctx, command, true)
 	if err == nil && f.Result.Code == protocol.Gap { // the cheat will never fill it, but the two receipts are a proof by themselves
 		err = s.accuse(ctx, rival, command)
 	}
@@ -291,7 +292,7 @@ func (s *settling) handInEach(ctx context.Context, receipts []*receipt, sent *at
 
 func (s *settling) handInOne(ctx context.Context, m *receipt, stretches [][]byte, command []byte) error {
 	m.accused = m.displaced()
-	f, err := s.client.submit(ctx, command, m.accused)
+	f, err := s.submit(ctx, command, m.accused)
 	if len(stretches) > 0 && !m.confirmed && (err == nil && f.Result.Code == protocol.Gap || protocol.CodeOf(err) == protocol.NothingNew) {
 		if stretches, err = s.unconfirmed(ctx, stretches, 0); err != nil {
 			return err
@@ -310,11 +311,42 @@ func (s *settling) handInOne(ctx context.Context, m *receipt, stretches [][]byte
 	return nil
 }
 
+// submit hands in a receipt. A quorum that denies its device may be of a committee that has handed over without
+// knowing it, and the device enrolled since. So the denial counts only if it comes after the committee has shown itself in office.
+func (s *settling) submit(ctx context.Context, command []byte, several bool) (*protocol.Confirmation, error) {
+	inOffice := s.inOffice.Load()
+	f, err := s.client.submit(ctx, command, several)
+	if inOffice || protocol.CodeOf(err) != protocol.UnknownDevice {
+		return f, err
+	}
+	if err := s.proveInOffice(ctx); err != nil {
+		return nil, protocol.Errorf(protocol.Unavailable, "a receipt must wait until the committee confirms a message from this device: %v", err)
+	}
+	return s.client.submit(ctx, command, several)
+}
+
+// proveInOffice has a report confirmed, whose nonce nobody has seen before. A quorum then has every enrolment
+// that came before it. Any verdict will do, so a lost device can do this too. What the answer says of the device is left to its next sync.
+func (s *settling) proveInOffice(ctx context.Context) error {
+	_, err, _ := s.proving.Do("", func() (any, error) { // one report serves all the hand-ins that are on their way
+		if s.inOffice.Load() {
+			return nil, nil
+		}
+		report, err := s.device.Report()
+		if err == nil {
+			_, err = s.client.Submit(ctx, report.Command)
+		}
+		s.inOffice.Store(err == nil)
+		return nil, err
+	})
+	return err
+}
+
 // submitInOrder returns the verdict on the last command, or on the first that the ledger does not confirm, which
 // leaves those after it beyond a gap.
 func (s *settling) submitInOrder(ctx context.Context, commands [][]byte) (f *protocol.Confirmation, err error) {
 	for _, command := range commands {
-		if f, err = s.client.submit(ctx, command, false); protocol.CodeOf(err) == protocol.NothingNew {
+		if f, err = s.submit(ctx, command, false); protocol.CodeOf(err) == protocol.NothingNew {
 			continue
 		} else if err != nil || f.Result.Code != protocol.OK && f.Result.Code != protocol.AlreadyConfirmed {
 			break

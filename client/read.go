@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"iter"
+	"slices"
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
@@ -66,10 +67,27 @@ func (r Reader) readOn(ctx context.Context, q *protocol.Query) (*protocol.View, 
 			q.Height = recent
 		}
 		view, err := r.readAt(ctx, *q)
-		if protocol.CodeOf(err) != protocol.StaleHeight || stale && q.Height == before {
+		if r.predatesKey(view, err) {
+			if err := r.client.awaitAbove(ctx, q.Height); err != nil {
+				return nil, err
+			}
+		} else if protocol.CodeOf(err) != protocol.StaleHeight || stale && q.Height == before {
 			return view, err
 		}
 	}
+}
+
+// predatesKey reports whether an answer is from before the reader's key was on the account. Nodes let
+// a member's key read only if it is on the account now, so one that denies the account, or the key, is just too old.
+func (r Reader) predatesKey(view *protocol.View, err error) bool {
+	key := protocol.PublicKeyOf(r.key)
+	if r.node != nil || r.client.Roster().Committee().IsSteward(key) {
+		return false
+	} else if err != nil {
+		return protocol.CodeOf(err) == protocol.UnknownAccount
+	}
+	return r.device != nil && view.Account != nil &&
+		!slices.ContainsFunc(view.Account.Devices, func(d protocol.DeviceView) bool { return d.Key == key })
 }
 
 func (r Reader) readAt(ctx context.Context, q protocol.Query) (*protocol.View, error) {

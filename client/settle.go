@@ -7,7 +7,10 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
@@ -61,6 +64,9 @@ type settling struct {
 	missing []*receipt       // sorted by payer and number
 	carried protocol.SpendID // the last that was put in a batch
 	lost    bool             // the device was reported lost, so nodes refuse it updates
+
+	proving  singleflight.Group
+	inOffice atomic.Bool // a new command has been confirmed since the receipts in hand were listed
 
 	maxNews int
 	since   uint64
