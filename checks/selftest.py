@@ -124,12 +124,12 @@ def typed_payment():
 
 
 def behind():
-    """A device was enrolled by height 10. Node 0 is asked at 5 s, and does not know it."""
+    """A device was enrolled by height 10, and first synced at 20. Node 0 is asked at 5 s, and does not know it."""
     def excused(floor=0, applied=(4, 9), confirmed=(4, 9), refusers=1, code="unknown_device"):
         calls = [{"is": "call", "t": 6, "sent": 5, "node": node, "hash": "h", "reply": {"refusal": code}} for node in range(refusers)]
-        sync, status = {"hash": "h", "device": 1, "after": 10}, {"t": applied[0], "node": 0, "reply": {"health": {"applied": applied[1]}}}
+        sync, status = {"hash": "h", "device": 1, "after": 20}, {"t": applied[0], "node": 0, "reply": {"health": {"applied": applied[1]}}}
         c = checker(events=defaultdict(list, call=calls, sync=[sync], status=[status]), syncs={"h": sync}, went_back=check.NEVER, ledger=Some(f=2),
-                    starts={0: [{"t": 0, "floor": floor, "disk": "own"}]}, results=[({"t": confirmed[0], "node": 0}, Some(outcome=Some(height=confirmed[1])))])
+                    enrolled={1: {"by": 10}}, starts={0: [{"t": 0, "floor": floor, "disk": "own"}]}, results=[({"t": confirmed[0], "node": 0}, Some(outcome=Some(height=confirmed[1])))])
         c.refusal(calls[0], 1)
         return not c.broken
 

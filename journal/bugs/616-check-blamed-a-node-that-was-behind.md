@@ -15,5 +15,5 @@ The client keeps to that: see `TestARefusalIsBelievedOnlyWhenItMustBeTrue`.
 **Cost.** None to the system.
 
 **Second reader.** The check was wrong. D4 and D12 are about what a device is given, and the client does not show one node's refusal. Two liars and two nodes that are behind only make a device and its payee wait: see `TestFourNodesThatDenyADeviceOnlyMakeItAndItsPayeeWait`.
-The check still allows no such verdict in a confirmation. The excuse is a little wider than it says: it takes the height at a device's first sync for that of its enrolment, so it would excuse a node that had shown a height between the two.
+The check still allows no such verdict in a confirmation. The excuse was a little wider than it said: it took the height at a device's first sync for that of its enrolment, so it would have excused a node that had shown a height between the two. It now takes the height at which the enrolment was confirmed, and the test has the two apart.
 The client could come to `unknown_device` wrongly in two other ways, which the check does not try: [617](617-a-new-device-is-told-it-is-unknown.md) and [618](618-a-retired-quorum-denies-a-new-device.md).
