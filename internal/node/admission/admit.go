@@ -142,7 +142,7 @@ func (a *Admitter) charge(command *protocol.Verified, from sender) error {
 	if repeats := a.Pending.repeats.Load(); from.effect == ledger.Repeats && repeats >= maxRepeats/2 || from.idle() && repeats >= maxRepeats {
 		return ErrBusy
 	}
-	if command.Order != nil && a.Pending.orders.isFull(from.share()) {
+	if command.Order != nil && (a.Pending.orders.isFull(from.share()) || from.idle() && a.Pending.resent.Load() >= maxRepeatedWeight) {
 		return ErrBusy
 	}
 	byteCost := commandByteCost

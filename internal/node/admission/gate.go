@@ -30,6 +30,8 @@ const (
 	// for each second cannot keep them from filling the blocks of a slow committee, and every sync would wait behind them.
 	// It also bounds the orders that are sent again in one account's name, and all those that have waited in line.
 	maxKeyWeight = protocol.MaxBlockCommands / 32
+	// maxRepeatedWeight bounds the orders that are sent again and have not waited in line, in all accounts' names together.
+	maxRepeatedWeight = protocol.MaxBlockCommands / 4
 	// maxUnsigned is how many bytes of answers, all callers' together, may be kept while peers sign them.
 	maxUnsigned = 32 << 20
 	// maxStewardReads is how many queries of one steward's key may be under way. Each holds memory and a connection.

@@ -31,6 +31,7 @@ type Pending struct {
 	load    *throttle.Load
 	repeats atomic.Int64 // open requests that can change nothing, which the load leaves out
 	orders  tally        // the weight of open orders
+	resent  atomic.Int64 // the weight of those among them that can change nothing, and have not waited in line
 
 	mu          sync.Mutex
 	inConsensus map[protocol.ShortHash]*Request
@@ -103,8 +104,13 @@ func (p *Pending) add(command *protocol.Verified, arrived time.Time, from sender
 	}
 	if share := from.share(); command.Order != nil && share != (sender{}) {
 		end, weight := r.end, protocol.Weight(command.Raw)
-		p.orders.add(share, weight)
-		r.end = func(served bool) { p.orders.add(share, -weight); end(served) }
+		count := func(n int) {
+			if p.orders.add(share, n); share.idle() {
+				p.resent.Add(int64(n))
+			}
+		}
+		count(weight)
+		r.end = func(served bool) { count(-weight); end(served) }
 	}
 	return r, true, nil
 }

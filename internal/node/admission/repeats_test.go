@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/metrics"
 	"ferrowmere.coop/tallyline/internal/node/replica"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -73,4 +75,86 @@ func TestCopiesOfAnAnsweredOrderLeaveRoomForSyncsHoweverSlowTheCommitteeIs(t *te
 		admitter.Pending.Close()
 		require.Empty(t, admitter.Pending.orders.sums)
 	})
+}
+
+// answeredOrders has the stewards give one order about each of some accounts. It returns a way to pad them with a stranger's signatures.
+func answeredOrders(accounts int) (admitter *Admitter, copyOf func(account, variant, padding int) []byte) {
+	gate, coop := NewGate(), fixture.New("Test Exchange", 4)
+	admitter = &Admitter{
+		Gate: gate, Pending: NewPending(metrics.New(), &gate.Load), Replica: replica.New(coop.Roster.Charter, nil, 0, nil), Verifier: coop.Verifier,
+		Clear: func(_ context.Context, v *protocol.Verified) (*protocol.Verified, error) { return v, nil },
+	}
+	now := coop.Roster.Charter.Founded
+	var orders []*protocol.Order
+	for i := range accounts {
+		order := protocol.NewOrder(protocol.Action{Kind: protocol.SetLimit, Account: protocol.AccountID(i + 1)}, now+1000)
+		for _, key := range coop.Stewards {
+			order.Sign(coop.Ledger, key)
+		}
+		admitter.Replica.Look(func(l *ledger.Ledger) {
+			l.Apply(l.Height()+1, now, []*protocol.Verified{fixture.Must(coop.Verifier.Verify(protocol.Command{Order: order}.Encode(coop.Ledger)))})
+		})
+		orders = append(orders, order)
+	}
+	return admitter, func(account, variant, padding int) []byte {
+		order := *orders[account]
+		order.Signatures = slices.Clone(order.Signatures)
+		for i := range padding {
+			order.Sign(coop.Ledger, fixture.Key(fmt.Sprint("stranger ", variant, " ", i)))
+		}
+		return protocol.Command{Order: &order}.Encode(coop.Ledger)
+	}
+}
+
+// Whoever reads the blocks has answered orders about many accounts, and signatures make any of them heavy.
+func TestCopiesOfManyAccountsOrdersLeaveRoomForSyncs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const accounts = 40
+		admitter, copyOf := answeredOrders(accounts)
+		var waiting atomic.Int64
+		var callers sync.WaitGroup
+		for i := range 2 * accounts {
+			raw := copyOf(i%accounts, i, 28)
+			callers.Go(func() {
+				if _, isNew, _ := admitter.Admit(t.Context(), raw, nil); isNew {
+					waiting.Add(int64(protocol.Weight(raw)))
+				}
+			})
+			synctest.Wait()
+		}
+		callers.Wait() // No block is ever made, and yet they all return.
+		require.Positive(t, waiting.Load())
+		require.LessOrEqual(t, int(waiting.Load()), protocol.MaxBlockCommands/2, "a node lets only one block's worth wait, and then refuses syncs")
+
+		admitter.Pending.Close()
+		require.Empty(t, admitter.Pending.orders.sums)
+		require.Zero(t, admitter.Pending.resent.Load())
+	})
+}
+
+// The callers take equal turns, as they do from forty networks. An order takes two seconds to be confirmed.
+func TestACrowdOfCopiesDoesNotKeepALostAnswerBack(t *testing.T) {
+	if knownbug.Shown(t, 672, "the lost answer was kept back") {
+		return
+	}
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		admitter, copyOf := answeredOrders(1)
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		for i := range 40 {
+			raw := copyOf(0, i, 60)
+			callers.Go(func() {
+				if r, isNew, _ := admitter.Admit(t.Context(), raw, nil); isNew {
+					time.Sleep(2 * time.Second)
+					admitter.Pending.Refuse(r, ErrNotConfirmed)
+				}
+			})
+			synctest.Wait()
+		}
+		_, _, err = admitter.Admit(t.Context(), copyOf(0, 0, 0), nil)
+	})
+	if err != nil {
+		t.Fatalf("the lost answer was kept back: %v", err)
+	}
 }
