@@ -10,6 +10,7 @@ import (
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -94,6 +95,26 @@ func TestNodesThatHaveMissedAHandoverCannotHaveARealReceiptRefused(t *testing.T)
 			t.Errorf("the till has given up a real receipt: %v", fixture.Must(shop.Notices()))
 		}
 		require.Len(t, fixture.Must(n.client().Settle(n.soon(), shop.Device, true)).Paid, 1)
+	})
+}
+
+// The same five nodes are all that a device can reach which was added after the handover.
+func TestNodesThatHaveMissedAHandoverCannotTellANewDeviceThatItWasNotAdded(t *testing.T) {
+	if knownbug.Shown(t, 619, "a device that was added is told not_allowed") {
+		return
+	}
+	simulate(t, func(t *testing.T, n *network) {
+		behind, key := newNetwork(t), ledgertest.NewKey()
+		behind.simulated = true
+		behind.set(dead, 5, 6)
+		behind.Open(0)
+		account, _ := n.Open(0)
+		n.HandOver()
+		n.Order(NewDevice{Name: "phone"}.Action(account, protocol.PublicKeyOf(key)))
+		err := behind.client().Join(behind.soon(), behind.newDevice(device.Identity{Key: key}).Device, account)
+		if code := protocol.CodeOf(err); code != protocol.Unavailable {
+			t.Errorf("a device that was added is told %s", code)
+		}
 	})
 }
 
