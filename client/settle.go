@@ -157,11 +157,14 @@ func (s *settling) handInMissing(ctx context.Context, now bool) (err error) {
 // They go with updates, as other hand-ins do, so that a payer cannot keep them out by using up its own share of a node.
 func (s *settling) fillGaps(ctx context.Context, open []*receipt, now bool) (left []*receipt, err error) {
 	var filled protocol.DeviceID
-	for _, m := range open {
-		if some, err := s.fillGap(ctx, m); err != nil {
-			return nil, err
-		} else if some {
-			filled = m.Device
+	for i, m := range open {
+		// A tail that reaches the receipt before needs no stretches. If that one fails, pursue sends them.
+		if i == 0 || filled != m.Device || m.Seq-open[i-1].Seq > protocol.StretchEntries {
+			if some, err := s.fillGap(ctx, m); err != nil {
+				return nil, err
+			} else if some {
+				filled = m.Device
+			}
 		}
 		if filled == m.Device {
 			s.missing = append(s.missing, m)

@@ -15,6 +15,7 @@ import (
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -95,7 +96,7 @@ func TestAReceiptShownShortSaysWhatItLacksAndTheWholeTextCompletesIt(t *testing.
 	}
 }
 
-func TestARegularsReceiptsKeepItsEarlierEntriesOnce(t *testing.T) {
+func TestARegularsEarlierEntriesAreSentOnce(t *testing.T) {
 	n := newNetwork(t)
 	shop, payer := n.newMember(0), n.newMember(100_00)
 	for range 5 {
@@ -103,15 +104,19 @@ func TestARegularsReceiptsKeepItsEarlierEntriesOnce(t *testing.T) {
 		fixture.Must(shop.Receive(payer.pay(shop, 1)))
 		fixture.Must(shop.Receive(payer.pay(shop, 1)))
 	}
-	for i, r := range fixture.Must(shop.Unsettled()) {
+	for range 90 {
+		fixture.Must(shop.Receive(payer.pay(shop, 1)))
+	}
+	for _, r := range fixture.Must(shop.Unsettled()) {
 		stretches, _, err := shop.HandIns(r)
 		require.NoError(t, err)
-		require.Equal(t, i%2 == 0, len(stretches) > 0)
+		require.NotEmpty(t, stretches)
 	}
 	n.count()
-	require.Len(t, shop.settle(true).Paid, 10)
-	_, submits := n.count()
+	require.Len(t, shop.settle(true).Paid, 100)
+	calls, submits := n.count()
 	require.Zero(t, submits)
+	require.Less(t, calls, 90, "a call for each receipt")
 }
 
 // A till calls a whole receipt good without reading its stretches. So whatever they hold must pay it, or bar the payer.
@@ -292,4 +297,78 @@ func TestARivalIsKeptWithoutItsStretches(t *testing.T) {
 	require.Zero(t, len(kept))
 	require.Len(t, shop.settle(true).Paid, 1)
 	require.Equal(t, protocol.Forked, cheat.barred())
+}
+
+// cheatedTwice has a till call good two long receipts, of which the first is of a log that has lost a fork.
+func cheatedTwice(t *testing.T, sameLog bool, show func(string) string) (shop, cheat member) {
+	n := newNetwork(t)
+	shop, market, cheat := n.newMember(0), n.newMember(0), n.newMember(100_00)
+	twin := cheat.backup()
+	cheat.pay(market, 2)
+	later := cheat.backup()
+	cheat.sync()
+	twin.spendOften(twin, 600, "")
+	fixture.Must(shop.Receive(twin.pay(shop, 1)))
+	if sameLog {
+		later = twin
+	} else {
+		later.spendOften(later, 600, "")
+	}
+	require.Equal(t, device.Saved, fixture.Must(shop.Receive(show(later.pay(shop, 20_00)))).Progress)
+	return shop, cheat
+}
+
+func TestARegularsLaterReceiptIsDecidedThoughItsEarlierOneIsRefused(t *testing.T) {
+	for sameLog, paid := range map[bool]protocol.Amount{true: 0, false: 20_00} {
+		shop, cheat := cheatedTwice(t, sameLog, strings.Clone)
+		require.Zero(t, shop.settle(true).Waiting, "of the same log: %v", sameLog)
+		require.Equal(t, protocol.Forked, cheat.barred())
+		shop.expectBalance(paid)
+	}
+}
+
+func TestAShortReceiptThatWasCalledGoodIsDecidedThoughItsEarlierOneIsRefused(t *testing.T) {
+	if knownbug.Shown(t, 490, "the later receipt still waits") {
+		return
+	}
+	shop, cheat := cheatedTwice(t, true, device.WithoutStretches)
+	require.NotEmpty(t, shop.settle(true).Refused)
+	require.Equal(t, protocol.Forked, cheat.barred())
+	if shop.settle(true).Waiting > 0 {
+		t.Error("the later receipt still waits")
+	}
+}
+
+func TestAStrangerCannotMakeATillReadAndKeepAsMuchAsHeLikes(t *testing.T) {
+	if knownbug.Shown(t, 489, "bytes of a forgery") {
+		return
+	}
+	n := newNetwork(t)
+	shop, payer, forger := n.newMember(0), n.newMember(100_00), fixture.Key("forger")
+	r := fixture.Must(device.ParseReceipt(payer.pay(shop, 1)))
+	p := &r.Payment
+	r.Grant.Outcome.Epoch, r.Grant.Result.Standing.Key, r.Grant.Result.Standing.Allowance = 9, protocol.PublicKeyOf(forger), protocol.MaxAmount
+	p.Epoch, p.Key, p.Meter, p.Seq, p.Total = 9, protocol.PublicKeyOf(forger), r.Grant.Result.Standing.Meter, 1<<40, protocol.MaxAmount
+	r.Grant.Outcome.Results = r.Grant.Path.Root(r.Grant.Result.Leaf())
+	if most := device.LongestReceipt(device.FormatReceipt(r)); most > 1<<30 {
+		t.Errorf("a till would read %d bytes of a forgery", most)
+	}
+
+	p.Seq = 1 + 64*protocol.StretchEntries
+	r.Stretches = slices.Repeat([]protocol.Stretch{{Sealed: make([]byte, 40<<10)}}, int(p.Stretches()))
+	for i, h := range r.HandIns() {
+		if h.Sign(n.Founding.Ledger, forger); h.IsStretch() {
+			r.Stretches[i].Signature = h.Signature
+		}
+	}
+	_, _ = shop.Receive(device.FormatReceipt(r))
+	shop = shop.backup()
+	for _, k := range fixture.Must(shop.Unsettled()) {
+		stretches, _, err := shop.HandIns(k)
+		require.NoError(t, err)
+		if kept := len(slices.Concat(stretches...)); kept > 2<<20 {
+			t.Errorf("the till keeps %d bytes of a forgery", kept)
+		}
+	}
+	require.Zero(t, shop.settle(true).Waiting)
 }

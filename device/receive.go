@@ -160,8 +160,7 @@ func (d *Device) ReceiveUnder(ticket Ticket, text string) (Received, error) {
 		if r.Why == protocol.UnknownCommittee || r.Why == protocol.NewerVersion {
 			k.unchecked = short.Encode()
 		}
-		// A regular's receipts would otherwise each keep the same entries again.
-		if len(receipt.Stretches) > 0 && (r.Unproven() || !d.inbox.leadsTo(r)) {
+		if len(receipt.Stretches) > 0 { // even a regular's, whose earlier receipts may be of another log
 			k.handIn = packHandIns(d.Ledger, receipt)
 		}
 		if seen != nil && len(receipt.Stretches) > 0 && risk != PayerBarred {

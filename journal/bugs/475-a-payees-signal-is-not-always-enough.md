@@ -15,14 +15,14 @@ So a receipt can outgrow QR codes, which hold 64 KB: by the sizes of entries, th
 The codes then have it without its stretches, and the payer is told to pass on the text too. The till keeps the short form as pending, and says that it may never settle without the payer or the whole text. Receiving that text completes it.
 
 **Tests.** `TestAPayeesSignalIsEnoughHoweverLongThePayerHadNone`, now with up to 4,000 payments; `TestAWholeReceiptIsGoodAndSettlesWhateverTheLedgerHasOfItsLog`, `TestAReceiptMayBeAsLongAsItsGrantAllows`,
-`TestAReceiptShownShortSaysWhatItLacksAndTheWholeTextCompletesIt`, `TestARegularsReceiptsKeepItsEarlierEntriesOnce`, `TestACheatsStretchesProveItsCheating`, `TestNobodyCanAlterOrMisuseAReceiptsStretches`,
+`TestAReceiptShownShortSaysWhatItLacksAndTheWholeTextCompletesIt`, `TestARegularsEarlierEntriesAreSentOnce`, `TestACheatsStretchesProveItsCheating`, `TestNobodyCanAlterOrMisuseAReceiptsStretches`,
 and `TestLong_AReceiptThatOutgrowsQRCodesSettlesAsText`, with 22,000 payments, the command line and real nodes. The lab and its market no longer excuse such a receipt.
 
 These needed a receipt that leaves a gap, and now strip its stretches to get one, with the same demands: `TestAReceiptWithoutItsStretchesWaitsForTheGapToBeFilled` (renamed), `TestARealReceiptFromAnUnknownCommitteeWaitsForTheEntriesBeforeIt`,
 `TestAPayeeWithBothSidesOfAForkBeyondAGapHasThePayerBarred`, `TestAForkBeyondAGapIsKeptUntilItsPayerIsBarred`, `TestReceiptsBehindAGapDoNotUseUpASlowLink`, `TestOutsideARushAPayeeThatStillWaitsComesBackSoon` and `TestAPayeeIsWarnedOfAReceiptThatCannotSettleByItself`.
 
 **Cost.** The formats of a hand-in and of a long receipt. Past 501 entries a receipt keeps growing, and takes longer to make, scan and keep; handing it in takes one more round for each stretch.
-A till keeps the stretches of each receipt, unless its tail reaches one that it has called good. Beyond the 2 MiB that the ledger takes of a device's hand-ins at once, the rest waits for that budget.
+A till keeps the stretches of each receipt ([488](488-a-regulars-later-receipt-lost-its-stretches.md)). Beyond the 2 MiB that the ledger takes of a device's hand-ins at once, the rest waits for that budget.
 
 **Second reader.** The first test fails if receipts lose their stretches. By reading, no stretch frames an honest payer or is confirmed twice, and a device keeps its log back to its grant. Found: [392](392-a-long-receipts-cheat-is-not-named.md), [486](486-stretches-were-always-sent-from-the-first.md) and [487](487-a-forgerys-stretches-were-kept-for-good.md).
 Six of the seven gap tests were as strict. `TestAForkBeyondAGapIsKeptUntilItsPayerIsBarred` had lost its gap, since the edit meant for it had gone into the test above; that is mended.

@@ -12,3 +12,6 @@ And a stranger's forged receipt with 300 empty stretches, which fits in QR codes
 **Tests.** `TestAReceiptThatWasPartlyHandedInGoesOnFromThere`, `TestAForgedReceiptsStretchesAreNeitherSentNorKept`, and three more questions in `TestAMemberLearnsNothingOfAStrangersDevices`.
 
 **Cost.** One more rule for a `spends` answer. One more query for each stretch that is sent, and one for each 128 that are passed over.
+
+**Second reader.** The first test fails if the till starts from the first stretch. By reading, the query does not bring back 250: it needs the payer's signature of a stretch that ends at that very number, and tells of no bar.
+Any member who holds the stretch can ask, not only the payee, but a hand-in of its receipt tells them as much.

@@ -9,3 +9,5 @@ A refused receipt is never dropped, and every command reads the whole record. A 
 Until a sync refuses it, a forgery is kept whole, since the till cannot tell it from an honest receipt. The room that it takes is in proportion to the text that the payee chose to receive.
 
 **Tests.** `TestAForgedReceiptsStretchesAreNeitherSentNorKept` and `TestARivalIsKeptWithoutItsStretches`. **Cost.** None.
+
+**Second reader.** Both tests fail without the fix. By reading, nothing sends the stretches that are dropped. What a forgery takes until it is refused is [489](489-nothing-bounds-a-forged-receipt.md).

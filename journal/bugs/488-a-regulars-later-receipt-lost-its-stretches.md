@@ -1,0 +1,15 @@
+Status: fixed
+
+# 488: A regular's later receipt waited for ever if its earlier one was refused
+
+**How it showed.** A till called two long receipts of one device good. The first was of a log that had lost a fork, so its [stretch](475-a-payees-signal-is-not-always-enough.md) barred the payer. The second stayed waiting, sync after sync.
+So it did even when it was of the log that the ledger had, and would have paid the till 20.00.
+
+**Cause.** The till dropped the stretches of a receipt whose tail reached one that it had called good. It cannot see whether the two are of one log, or whether the first will settle.
+
+**Fix.** Every receipt keeps its stretches. A sync still sends them only where the receipt before does not bring the ledger far enough. A receipt that was shown without them is [490](490-a-short-receipt-behind-a-refused-one.md).
+
+**Tests.** `TestARegularsLaterReceiptIsDecidedThoughItsEarlierOneIsRefused`. `TestARegularsReceiptsKeepItsEarlierEntriesOnce` demanded the old rule.
+It is now `TestARegularsEarlierEntriesAreSentOnce`, which demands that all keep their stretches, has 100 receipts for 10, and also bounds the calls.
+
+**Cost.** Room. A payer who pays one till thousands of times with no signal leaves it a copy of the log so far in each receipt past the 501st, where it left the last 500 entries.
