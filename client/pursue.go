@@ -292,6 +292,9 @@ func (s *settling) handInEach(ctx context.Context, receipts []*receipt, sent *at
 
 func (s *settling) handInOne(ctx context.Context, m *receipt, stretches [][]byte, command []byte) error {
 	m.accused = m.displaced()
+	if m.Forged(s.client.Roster()) { // It will most likely be denied, and need not go twice. If this fails, submit tries again.
+		_ = s.proveInOffice(ctx)
+	}
 	f, err := s.submit(ctx, command, m.accused)
 	if len(stretches) > 0 && !m.confirmed && (err == nil && f.Result.Code == protocol.Gap || protocol.CodeOf(err) == protocol.NothingNew) {
 		if stretches, err = s.unconfirmed(ctx, stretches, 0); err != nil {

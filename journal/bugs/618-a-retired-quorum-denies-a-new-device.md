@@ -22,3 +22,5 @@ one at least has signed the handover, and signs no later block. No client could 
 The test also demands now that `Retire` says `unavailable`, and that the receipt is paid once the new committee is in reach.
 
 **Cost.** A sync that meets forged receipts sends one more report (two, if it also has a forged rival), and sends again the hand-ins that were denied before it. No format changed.
+
+The fix took `TestAForgedReceiptsStretchesAreNeitherSentNorKept` to 33 calls, past its bound of 30. So a receipt whose grant is plainly forged now goes after the report, and only once, which takes 28.
