@@ -17,3 +17,4 @@ The client keeps to that: see `TestARefusalIsBelievedOnlyWhenItMustBeTrue`.
 **Second reader.** The check was wrong. D4 and D12 are about what a device is given, and the client does not show one node's refusal. Two liars and two nodes that are behind only make a device and its payee wait: see `TestFourNodesThatDenyADeviceOnlyMakeItAndItsPayeeWait`.
 The check still allows no such verdict in a confirmation. The excuse was a little wider than it said: it took the height at a device's first sync for that of its enrolment, so it would have excused a node that had shown a height between the two. It now takes the height at which the enrolment was confirmed, and the test has the two apart.
 The client could come to `unknown_device` wrongly in two other ways, which the check does not try: [617](617-a-new-device-is-told-it-is-unknown.md) and [618](618-a-retired-quorum-denies-a-new-device.md).
+Another reader found that change stricter: the height that it uses can only be lower than before, and the old check fails the new test. A run with 40 s of faults passed it.

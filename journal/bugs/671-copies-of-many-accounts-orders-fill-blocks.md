@@ -11,3 +11,6 @@ Status: fixed
 **Test.** `TestCopiesOfManyAccountsOrdersLeaveRoomForSyncs`, in `internal/node/admission`, fails without the fix. The attack was not run against a whole committee.
 
 **Cost.** During such an attack everybody's lost answers go through the line, and an order that has expired gets `busy`. Seven nodes together can still have more than a block's worth waiting, but cannot build up more.
+
+**Second reader.** Its test fails without the bound. With no attack, orders about 100 accounts that were sent again at once, and took 2 s each, all got in: at once with up to five signatures, and within 3 s with seven. The sums came back to zero after refusals and expiries.
+By reading, the attack that sends others to the line needs only one address: nine or so padded orders about five accounts, which may be members' own expired ones.

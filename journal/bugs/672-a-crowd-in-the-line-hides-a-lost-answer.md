@@ -12,3 +12,5 @@ Without the wait that [670](670-copies-of-an-answered-order-fill-blocks.md) adde
 **Not built.** A line of their own for light orders would only make the attack some times dearer, since the attacker can send light ones too. A cure would give the old answer without a place in a block.
 
 **Test.** `TestACrowdOfCopiesDoesNotKeepALostAnswerBack`, in `internal/node/admission`, is expected to fail.
+
+**Second reader.** The test runs on a simulated clock. It failed in the same way in all of 32 runs under the race detector, 12 of them six at a time on two busy cores.
