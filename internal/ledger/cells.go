@@ -209,7 +209,7 @@ func (l *Ledger) mayPredateResuming(o *protocol.Order) bool {
 	case isDraft:
 		return o.Expires < resumed.Time.Add(protocol.DraftLife)
 	}
-	return l.namesAccountOpenedFrom(&o.Action, resumed.Height) // which its giver cannot have meant
+	return l.namesAccountOpenedFrom(&o.Action, loss.Height+1) // whose number may have been another member's in the lost blocks
 }
 
 func (l *Ledger) namesAccountOpenedFrom(a *protocol.Action, height uint64) bool {

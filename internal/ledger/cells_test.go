@@ -461,6 +461,33 @@ func TestADirectOrderThatNamesALostBlockWithTheHandoversTimeIsVoid(t *testing.T)
 	}
 }
 
+// Bo's account is opened as early as Ada's was, or between the two steps in which honest nodes may resume.
+func TestALostDirectOrderIsVoidForAnAccountThatWasOpenedJustBeforeTheLedgerResumed(t *testing.T) {
+	for _, creep := range []p.Period{0, 90} {
+		w, again := newWorld(t), acceptLoss()
+		w.open(1000, 0)
+		rollBack, kept := w.snapshot(), w.now
+		equal(t, w.apply(again).Code, p.OK)
+		action := p.Action{Kind: p.ReplaceRecovery, Account: w.open(1000, 0).id, Key: fixture.Public("ada's sheet")}
+		adas := coop.OrderAfter(w.Point(), action, w.now.Add(day))
+		equal(t, w.apply(adas).Code, p.OK)
+		rollBack()
+
+		w.now = kept
+		equal(t, w.apply(again).Code, p.OK)
+		w.now = w.now.Add(creep)
+		w.apply()
+		equal(t, w.open(1000, 0).id, action.Account) // but it is Bo's
+		w.now = w.now.Add(day / 2)
+		w.apply()
+		w.restart()
+		if code := w.apply(adas).Code; code != p.Superseded {
+			t.Errorf("after a first step of %d ms, Ada's order on Bo's account gets %q", creep, code)
+		}
+		equal(t, w.order(action).Code, p.OK)
+	}
+}
+
 func TestOrdersOfEveryLifeCanBeGivenAfterALossAtOnceAndWeeksLater(t *testing.T) {
 	w := newWorld(t)
 	ada := w.open(1000, 0)

@@ -10,7 +10,7 @@ The runbook counts a lost handover as a disaster that no recovery mends. The fir
 **Cause.** The two histories are the same up to and including the handover, so the epoch has the same id in both ([181](181-a-lost-epochs-order-and-a-slow-start.md)). To the ledger this is a rollback that nobody has declared.
 
 **What holds.** An order that is dated after the handover and before the ledger resumed is void ([180](180-an-order-from-a-lost-epoch.md), [183](183-honest-nodes-resume-in-two-steps.md)). So is a draft that was made in that time with no network ([345](345-an-offline-draft-and-the-same-recovery.md)).
-A direct order that has the handover's own time is void if it names an account that was opened once the ledger had resumed ([348](348-a-direct-order-and-the-same-recovery.md)). If it names older accounts alone, it stays good for its day, as it would have in the history that was lost.
+A direct order that has the handover's own time is void, once the ledger has resumed, if it names an account that was opened after the handover ([348](348-a-direct-order-and-the-same-recovery.md), [349](349-an-account-opened-just-before-resuming.md)). If it names older accounts alone, it stays good for its day, as it would have in the history that was lost.
 
 **What was weighed, and not built.** Nodes could add something random to the block that they offer. But the first handover verifies for ever, and nodes that have forgotten it follow whoever shows it, so the liars that this bug needs could bring it back.
 Nor can nodes refuse an order to recover that they have carried out, since all that they knew of it has gone back too.

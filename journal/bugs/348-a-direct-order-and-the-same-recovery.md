@@ -12,3 +12,5 @@ Every node went back, and the same recovery was made again within that day. Bo's
 **Test.** `TestADirectOrderThatNamesALostBlockWithTheHandoversTimeIsVoid`, seen to fail without the fix.
 
 **Cost.** One more case in the ledger's rules. A command that was shown so old a block signs again by itself.
+
+**Second reader.** Without the fix its test failed. By reading, the rule voids nothing on a ledger with no loss. An account that was opened just before the ledger resumed got round it: [349](349-an-account-opened-just-before-resuming.md).

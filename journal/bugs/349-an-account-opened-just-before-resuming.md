@@ -1,0 +1,14 @@
+Status: fixed
+
+# 349: A lost direct order fell on an account that was opened just before the ledger resumed
+
+**How it showed.** In a test of the ledger, as in [348](348-a-direct-order-and-the-same-recovery.md). But Bo's account was opened as early as Ada's had been, in a block with the handover's time, or between the two steps in which honest nodes may resume ([183](183-honest-nodes-resume-in-two-steps.md)).
+Half a day later her order replaced his recovery key. It was not tried with running nodes.
+
+**Cause.** The fix of 348 covered only accounts that were opened once the ledger had resumed.
+
+**Fix.** It covers every account that was opened after the loss's handover.
+
+**Test.** `TestALostDirectOrderIsVoidForAnAccountThatWasOpenedJustBeforeTheLedgerResumed`, seen to fail in both cases without the fix.
+
+**Cost.** An honest direct order for so new an account is superseded if it names a block with the handover's time, and the ledger resumes before it arrives. The client then signs again by itself.
