@@ -12,3 +12,5 @@ Status: fixed
 `table_test.go` uses the next free kind of record as its unknown one.
 
 **Cost.** A new kind of record in those lists. Moving a part to a shelf that has split takes one more write for each level. An old list is not read at all, and the warning lasts until the true one is back.
+
+**Second reader.** Without the comparison its test failed. Deaths at random writes, with splits at two levels and dates that went back, gave no false alarm and lost no text (`TestADatedTableNeverTakesItsOwnListsForOld`). Two processes at once were not run; by reading, the locks keep them apart.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestATrueGrantDoesNotVouchForTheNameInAForgedOneThatWasShownFirst`, seen to fail first.
 
 **Cost.** A till that dies between keeping a receipt and saving its name gets the name from the committee later.
+
+**Second reader.** Without the fix its test failed. By reading, no other receipt saves a name from a retired committee's grant.

@@ -24,3 +24,5 @@ The test also demands now that `Retire` says `unavailable`, and that the receipt
 **Cost.** A sync that meets forged receipts sends one more report (two, if it also has a forged rival), and sends again the hand-ins that were denied before it. No format changed.
 
 The fix took `TestAForgedReceiptsStretchesAreNeitherSentNorKept` to 33 calls, past its bound of 30. So a receipt whose grant is plainly forged now goes after the report, and only once, which takes 28.
+
+**Second reader.** Without the fix the first test failed, in its new setting too, and the argument for that setting holds. A till that was suspended, paused, lost, forked, barred or an old copy still gave up a forgery (`TestATillInAnyTroubleStillGivesUpAForgery`). That was not tried with running nodes.
