@@ -41,7 +41,8 @@ const DefaultPatience = 200 * time.Millisecond
 type Client struct {
 	transport Transport
 	options   Options
-	unhurried atomic.Bool // no member is waiting for the current call
+	unhurried atomic.Bool   // no member is waiting for the current call
+	sent      atomic.Uint64 // how many calls have carried a question to a node, or may have
 
 	mu      sync.Mutex
 	roster  *protocol.Roster

@@ -233,6 +233,7 @@ func (h *hedge[T]) send(c *call) {
 		return
 	}
 	c.sent = true
+	h.client.sent.Add(1)
 	h.slowToAnswer = time.After(h.patience(c.handshake))
 	timeout := callTimeout << min(h.laps, 4)
 	go func() {

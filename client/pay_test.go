@@ -212,3 +212,25 @@ func TestAPaymentThatIsCalledOffIsNotMadeEvenIfItFitsByThen(t *testing.T) {
 	fixture.WantCode(t, err, protocol.OverGrant)
 	require.EqualValues(t, 1000, fixture.Must(phone.Status()).Remaining)
 }
+
+// outOfReach shakes hands with no node.
+type outOfReach struct{ *network }
+
+func (outOfReach) Connect(context.Context, protocol.Node) (time.Duration, error) { return 0, dead.err }
+
+func TestAFetchThatNeverLeftTheDeviceKeepsNobodyWaiting(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		phone := n.newMember(1000)
+		require.NoError(t, phone.SetWant(100))
+		phone.sync()
+		ctx, giveUp := context.WithTimeout(t.Context(), FetchTimeout)
+		defer giveUp()
+		began := time.Now()
+		c := New(n.Founding, outOfReach{n}, Options{Waiting: func(Trouble) { giveUp() }}) // as the wallet does
+		_, _, err := c.Pay(ctx, phone.Device, device.Bill{To: 1, Amount: 900})
+		fixture.WantCode(t, err, protocol.OverGrant)
+		require.Zero(t, time.Since(began))
+		require.EqualValues(t, 100, phone.sync().Remaining)
+		require.EqualValues(t, 100, n.Account(phone.account()).Escrow)
+	})
+}

@@ -36,10 +36,12 @@ func (c *Client) Sync(ctx context.Context, d *device.Device, want protocol.Amoun
 
 // Fetch gets a device what it lacks for a payment, if the account has all of that free: first by asking,
 // and then by handing in the receipts that it keeps. It is no error if the payment still does not fit; see
-// Synced.Remaining. If it fails or is called off, it takes its request back, and tries briefly to tell the committee.
+// Synced.Remaining. If it fails or is called off, it takes its request back, and tries briefly to tell the committee
+// unless the request never left the device.
 func (c *Client) Fetch(ctx context.Context, d *device.Device, amount protocol.Amount) (Synced, error) {
+	before := c.sent.Load()
 	synced, err := c.fetch(ctx, d, amount)
-	if protocol.CodeOf(err) == protocol.Unavailable && d.Withdraw() == nil {
+	if protocol.CodeOf(err) == protocol.Unavailable && d.Withdraw() == nil && c.sent.Load() > before {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawTimeout)
 		defer cancel()
 		_, _, _ = c.handOver(ctx, d, d.Report) // or else it goes with the device's next message
