@@ -12,3 +12,5 @@ Half a day later her order replaced his recovery key. It was not tried with runn
 **Test.** `TestALostDirectOrderIsVoidForAnAccountThatWasOpenedJustBeforeTheLedgerResumed`, seen to fail in both cases without the fix.
 
 **Cost.** An honest direct order for so new an account is superseded if it names a block with the handover's time, and the ledger resumes before it arrives. The client then signs again by itself.
+
+**Second reader.** The change was read, and its test failed with the change taken out. It was not attacked further.

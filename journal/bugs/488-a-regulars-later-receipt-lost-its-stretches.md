@@ -13,3 +13,5 @@ So it did even when it was of the log that the ledger had, and would have paid t
 It is now `TestARegularsEarlierEntriesAreSentOnce`, which demands that all keep their stretches, has 100 receipts for 10, and also bounds the calls.
 
 **Cost.** Room. A payer who pays one till thousands of times with no signal leaves it a copy of the log so far in each receipt past the 501st, where it left the last 500 entries.
+
+**Second reader.** The change was read, and the first test failed with it taken out. The changed test gives up only the demand that was the bug, and asks more otherwise. It was not attacked further.
