@@ -145,3 +145,32 @@ func TestAForgedReceiptIsGivenUpByADeviceThatIsRetiredOrLost(t *testing.T) {
 		})
 	}
 }
+
+// To a till that has missed a handover, a real receipt looks forged, so the till's report goes first.
+func TestAReportThatIsRefusedCostsNoRealReceipt(t *testing.T) {
+	for _, code := range []protocol.Code{protocol.Busy, protocol.UnknownDevice, protocol.Malformed} {
+		t.Run(string(code), func(t *testing.T) {
+			simulate(t, func(t *testing.T, n *network) {
+				behind := newNetwork(t)
+				behind.simulated = true
+				behind.set(dead, 5, 6)
+				shop := behind.newMember(0)
+				n.Open(0, shop.Identity().Key)
+				n.HandOver()
+				n.Pass(2 * ledgertest.Lifetime) // so that receipts no longer carry the handover
+				fixture.Must(shop.Receive(n.newMember(1000).pay(shop, 30)))
+				require.True(t, fixture.Must(shop.Unsettled())[0].Forged(shop.Roster()))
+
+				retired := scripted{network: behind, submit: func(_ protocol.Node, raw []byte, honest func() (Reply, error)) (Reply, error) {
+					if command, err := protocol.DecodeCommand(n.Founding.Ledger, raw); err == nil && command.HandIn != nil {
+						return honest()
+					}
+					return Reply{}, code.Err()
+				}}
+				_, err := retired.client().Settle(behind.soon(), shop.Device, true)
+				fixture.WantCode(t, err, protocol.Unavailable)
+				require.Len(t, fixture.Must(n.client().Settle(n.soon(), shop.Device, true)).Paid, 1)
+			})
+		})
+	}
+}

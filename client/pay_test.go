@@ -234,3 +234,40 @@ func TestAFetchThatNeverLeftTheDeviceKeepsNobodyWaiting(t *testing.T) {
 		require.EqualValues(t, 100, n.Account(phone.account()).Escrow)
 	})
 }
+
+// oneInReach shakes hands with a single node.
+type oneInReach struct {
+	Transport
+	node protocol.PublicKey
+}
+
+func (o oneInReach) Connect(ctx context.Context, node protocol.Node) (time.Duration, error) {
+	if node.Key != o.node {
+		return 0, dead.err
+	}
+	return o.Transport.Connect(ctx, node)
+}
+
+func TestAFetchThatReachedOneNodeUnansweredIsTakenBack(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		phone := n.newMember(1000)
+		require.NoError(t, phone.SetWant(100))
+		phone.sync()
+		ctx, giveUp := context.WithTimeout(t.Context(), FetchTimeout)
+		defer giveUp()
+		var won protocol.Amount
+		cutOff := scripted{network: n, submit: func(_ protocol.Node, _ []byte, honest func() (Reply, error)) (Reply, error) {
+			_, _ = honest()
+			if ctx.Err() == nil {
+				won = n.Account(phone.account()).Escrow
+				giveUp()
+			}
+			return Reply{}, dead.err
+		}}
+		c := New(n.Founding, oneInReach{cutOff, n.Founding.Committee().Nodes[3].Key}, Options{})
+		_, _, err := c.Pay(ctx, phone.Device, device.Bill{To: 1, Amount: 900})
+		fixture.WantCode(t, err, protocol.OverGrant)
+		require.GreaterOrEqual(t, won, protocol.Amount(900))
+		require.EqualValues(t, 100, n.Account(phone.account()).Escrow)
+	})
+}

@@ -26,3 +26,6 @@ The test also demands now that `Retire` says `unavailable`, and that the receipt
 The fix took `TestAForgedReceiptsStretchesAreNeitherSentNorKept` to 33 calls, past its bound of 30. So a receipt whose grant is plainly forged now goes after the report, and only once, which takes 28.
 
 **Second reader.** Without the fix the first test failed, in its new setting too, and the argument for that setting holds. A till that was suspended, paused, lost, forked, barred or an old copy still gave up a forgery (`TestATillInAnyTroubleStillGivesUpAForgery`). That was not tried with running nodes.
+
+**Second reader**, of sending the report first. Without that, the test of the forged receipt's stretches failed with 33 calls. A real receipt that looks forged was kept, and later paid, when the report was refused or put off (`TestAReportThatIsRefusedCostsNoRealReceipt`).
+By reading, a report that is refused is tried once more for each such hand-in, and one that is put off holds the hand-in until the call's own time is up.

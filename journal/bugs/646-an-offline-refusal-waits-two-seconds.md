@@ -15,3 +15,6 @@ The test that showed it is unchanged. Its 80 tries took 46 s before the fix, on 
 
 **Cost.** After a fetch that reached no node, the device's log and any earlier withdrawal go with its next message, even if signal returns within those two seconds.
 The first refusal after signal is lost may still wait, since a browser's connection counts as open for 20 s after a reply.
+
+**Second reader.** Without the fix its test failed, by two seconds. By reading, every request passes the one place that counts it before it leaves, and neither the command line's transport nor the browser's sends it while connecting.
+A request that reached a single node, and got no answer, was still taken back (`TestAFetchThatReachedOneNodeUnansweredIsTakenBack`). That was not tried in a browser.
