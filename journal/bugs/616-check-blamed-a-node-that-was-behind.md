@@ -18,3 +18,5 @@ The client keeps to that: see `TestARefusalIsBelievedOnlyWhenItMustBeTrue`.
 The check still allows no such verdict in a confirmation. The excuse was a little wider than it said: it took the height at a device's first sync for that of its enrolment, so it would have excused a node that had shown a height between the two. It now takes the height at which the enrolment was confirmed, and the test has the two apart.
 The client could come to `unknown_device` wrongly in two other ways, which the check does not try: [617](617-a-new-device-is-told-it-is-unknown.md) and [618](618-a-retired-quorum-denies-a-new-device.md).
 Another reader found that change stricter: the height that it uses can only be lower than before, and the old check fails the new test. A run with 40 s of faults passed it.
+Devices that `checks/protocol/members.py` adds by the command line keep the older, wider excuse, since the record has no height for their enrolment.
+By a reading of the code, it never applies to them: the record has what their commands said, but not their syncs or any one node's reply to them. A command of theirs that says `unknown_device` breaks `no_false_refusal`, unless it is `receive` or comes after a loss.
