@@ -90,3 +90,18 @@ To see that the new cases can fail, one build of 30f4fbb had seven faults plante
 
 The check gives its devices about 35 s in all to settle what they hold when the faults end, and counts each receipt that is left as a breach. So a starved run can break `receipts_settle` with nothing wrong.
 That is the likely cause of the first result, but it is not shown, and the later runs do not clear it: a seed fixes the faults, but not the timing.
+
+## The check of 2b2c00e
+
+Each seed was run once, side by side, by someone who wrote none of the system's code, at a load of about 140 to 350.
+
+| Commit | Program, seed and seconds | Result |
+|---|---|---|
+| 2b2c00e | protocol 8400031 500 | Held, through 24 kinds of fault and 173,028 saved spends. All 77 doctorings were caught. No node held over 184 MiB. Two refusals were excused as those of [a node that was behind an enrolment](bugs/616-check-blamed-a-node-that-was-behind.md). |
+| 2b2c00e | protocol 8400037 500 | Held, through 19 kinds of fault and 117,542 saved spends. All 76 doctorings that applied were caught. No node held over 156 MiB. |
+| 2b2c00e | protocol 8400058 20, with `new_bylaws`, the one fault that no other run got to; not doctored | Held. |
+| 2b2c00e | commands 8400032, 8400038 and 8400039, each 150 | Held, with 11,320 commands in all, of which 2,649 were killed. |
+| 2b2c00e | losses 8400033 | All six stories held. |
+| 2b2c00e | protocol 8400051 `wipe_3`, 8400052 `wipe_4`, 8400053 `lose_engine_7`, 8400054 `needless`, 8400055 `restore_7`, 8400056 `snapshots_7`, 8400057 `snapshots_7_together`; each 12 and not doctored | Held, and each committee recovered. |
+
+The client's fix of [646](bugs/646-an-offline-refusal-waits-two-seconds.md) came after that commit, so none of these runs had it. None showed any of [the known issues](../README.md#known-issues), which stay open.
