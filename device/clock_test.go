@@ -151,6 +151,22 @@ func TestASlowAnswerDoesNotAgeTheGrantOfAClockThatIsThenPutRight(t *testing.T) {
 	}
 }
 
+func TestASlowClockThatIsPutRightAfterASlowRequestEndsItsGrantWithTheLedgers(t *testing.T) {
+	c, payer, _ := newPair(t)
+	payer.setClock(-19 * year)
+	offer := fixture.Must(payer.Ask(0))
+	c.Pass(lifetime / 2)
+	answer := c.Confirm(offer.Command)
+	c.Pass(lifetime / 5)
+	fixture.Must(payer.Adopt(answer))
+	payer.setClock(-43 * year)
+	payer.setClock(0)
+	c.Pass(answer.Result.Standing.Expires.Std().Sub(c.Now()) - time.Second)
+	payer.expectRemaining(1000)
+	c.Pass(time.Second)
+	payer.expectRefusal(1, GrantExpired)
+}
+
 func TestAClockThatIsWrongAndLeftSoStillCountsTheDays(t *testing.T) {
 	for _, offsets := range [][2]time.Duration{{0, -50 * year}, {-3 * day, -3 * day}} {
 		c := ledgertest.New(t)

@@ -388,3 +388,34 @@ func TestTheCheckerDoesItsOwnArithmetic(t *testing.T) {
 		}
 	}
 }
+
+// The tablet asks at 2 s and hears at 32 s. Grants live for 100 s.
+func TestASlowClockThatIsPutRightMayPayUntilTheLedgersExpiryAndNoLonger(t *testing.T) {
+	slow := -sec(1e9)
+	for name, c := range map[string]struct {
+		clock         []time.Duration // at the request, and then as it is set after the answer
+		expires, pays int
+		late          bool
+	}{
+		"before the ledger's expiry":            {[]time.Duration{slow, 0}, 122, 121, false},
+		"set further back on the way":           {[]time.Duration{slow, 2 * slow, 0}, 122, 121, false},
+		"after the ledger's expiry":             {[]time.Duration{slow, 0}, 122, 124, true},
+		"only the answer was slow":              {[]time.Duration{slow, 0}, 102, 104, true},
+		"an expiry over a lifetime away":        {[]time.Duration{slow, 0}, 200, 134, true},
+		"a clock that was never set":            {[]time.Duration{slow}, 122, 104, true},
+		"a clock that was right at the request": {[]time.Duration{0, slow, 0}, 122, 104, true},
+	} {
+		s := honestStory()
+		answer, saved := nth(s.tablet, record.Answered, 0), nth(s.tablet, record.Saved, 0)
+		answer.At, answer.Left, nth(s.tablet, record.Done, 0).At, saved.At = sec(32), sec(c.expires-32), sec(32), sec(c.pays)
+		for _, ahead := range c.clock[1:] {
+			at := slices.IndexFunc(s.tablet, func(e record.Event) bool { return e.Kind == record.Saved })
+			s.tablet = slices.Insert(s.tablet, at, record.Event{Kind: record.ClockSet, At: sec(50), Ahead: ahead})
+		}
+		s.tablet = slices.Insert(s.tablet, 0, record.Event{Kind: record.ClockSet, Ahead: c.clock[0]})
+		broken := s.check(t).Broken
+		if c.late && (len(broken) != 1 || broken[0].Promise != RefusesExpired) || !c.late && len(broken) > 0 {
+			t.Errorf("%s: %v", name, broken)
+		}
+	}
+}

@@ -41,6 +41,7 @@ type bound struct {
 	until  time.Duration
 	since  time.Duration // no later than when its grant was asked for
 	ahead  time.Duration // for a ceiling, the most that the clock was ahead between that request and its answer
+	later  time.Duration // for a ceiling won with a slow clock, how long after until the ledger's own expiry comes
 }
 
 func checkConduct(rec *record.Record, history *replay, found *Findings) error {
@@ -153,17 +154,20 @@ func (c *conduct) ceilingFor(answer record.Event, amount int64) bound {
 	}
 	if c.clockSetSince(b.since) {
 		b.until = max(b.until, answer.At+lifetime)
+	} else if n := len(c.clock); n > 0 && c.clock[n-1].Ahead < 0 && answer.Left > 0 {
+		b.later = max(0, answer.At+min(answer.Left, lifetime)-b.until)
 	}
 	return b
 }
 
 // mayOverrun is how long a device may go on paying from an expired grant: by as much as its clock has been
-// set behind the truth, or behind where it stood. Once it has been set, the committee's date counts too.
+// set behind the truth, or behind where it stood. Once it has been set, the committee's date counts too:
+// a slow clock that is put right has no other, and it is later than the request by as long as that took to be ordered.
 func (c *conduct) mayOverrun(b bound) time.Duration {
 	if !c.clockSetSince(b.since) {
 		return 0
 	}
-	return max(0, b.ahead-c.clock[len(c.clock)-1].Ahead) + c.history.expected.terms.ClockSkew
+	return max(0, b.ahead-c.clock[len(c.clock)-1].Ahead) + c.history.expected.terms.ClockSkew + b.later
 }
 
 func (c *conduct) saved(e record.Event) {

@@ -28,7 +28,7 @@ const (
 	// Answered is a standing that 2f+1 nodes certified at Height: the log is
 	// confirmed up to Seq, and the request numbered Request won Amount from the
 	// next entry on. The device is advised to give Advice back. The
-	// block's time was Ahead of this machine's clock.
+	// block's time was Ahead of this machine's clock, by which the ledger's expiry of the grant was Left away.
 	Answered
 	// Held follows an Answered whose verdict was that the grant won by Request has expired.
 	Held
@@ -88,6 +88,8 @@ type Event struct {
 
 	Since, Oldest, OldestAt uint64
 	Cut                     bool
+
+	Left time.Duration
 }
 
 // Digest fingerprints one spend. Fingerprints are added up, so a run of spends
@@ -107,7 +109,7 @@ func Mix(x uint64) uint64 {
 
 // An event is packed as varints: its kind, a mask of the fields that are not
 // zero, and those fields.
-const fieldCount = 16
+const fieldCount = 17
 
 // Append adds an event to the trace.
 func (t *Trace) Append(e Event) {
@@ -115,6 +117,7 @@ func (t *Trace) Append(e Event) {
 		uint64(e.At.Milliseconds()), e.Seq, uint64(e.Amount), e.Request, e.Height,
 		uint64(e.Advice), e.Count, e.Digest, uint64(e.Ahead.Milliseconds()),
 		bit(e.Receipts), e.Payer, uint64(e.Fate), e.Since, e.Oldest, e.OldestAt, bit(e.Cut),
+		uint64(e.Left.Milliseconds()),
 	}
 	var mask uint64
 	for i, f := range fields {
@@ -166,6 +169,6 @@ func readEvent(r *bytes.Reader) (Event, error) {
 		Kind: Kind(kind), At: time.Duration(f[0]) * time.Millisecond, Seq: f[1], Amount: int64(f[2]),
 		Request: f[3], Height: f[4], Advice: int64(f[5]), Count: f[6], Digest: f[7],
 		Ahead: time.Duration(f[8]) * time.Millisecond, Receipts: f[9] != 0, Payer: f[10], Fate: Fate(f[11]),
-		Since: f[12], Oldest: f[13], OldestAt: f[14], Cut: f[15] != 0,
+		Since: f[12], Oldest: f[13], OldestAt: f[14], Cut: f[15] != 0, Left: time.Duration(f[16]) * time.Millisecond,
 	}, err
 }

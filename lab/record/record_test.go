@@ -46,7 +46,7 @@ func TestSpendsFoldIntoRunsWithoutHidingAnything(t *testing.T) {
 }
 
 func TestEveryFieldOfAnEventIsKept(t *testing.T) {
-	e := Event{Answered, time.Second, 2, 3, 4, 5, 6, 1 << 63, 8, -time.Minute, true, 12, Rejected, 14, 15, 16, true}
+	e := Event{Answered, time.Second, 2, 3, 4, 5, 6, 1 << 63, 8, -time.Minute, true, 12, Rejected, 14, 15, 16, true, time.Hour}
 	var trace Trace
 	trace.Append(e)
 	if got, err := trace.Events(); err != nil || len(got) != 1 || got[0] != e {

@@ -63,6 +63,7 @@ func (d *Device) answered(f *protocol.Confirmation) {
 	d.add(Event{
 		Kind: Answered, Height: f.Outcome.Height, Seq: s.Tip, Request: s.Granted, Amount: int64(s.Allowance),
 		Advice: max(0, int64(s.Allowance-s.Keep)), Ahead: max(0, time.Until(f.Outcome.Time.Std())-d.recorder.stepsSoFar().SetBack()),
+		Left: max(0, time.Until(s.Expires.Std())),
 	})
 	if f.Result.Code == protocol.Held {
 		d.add(Event{Kind: Held, Request: s.Granted})

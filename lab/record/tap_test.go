@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"testing"
+	"time"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/protocol"
@@ -49,6 +50,15 @@ func TestTheTapKeepsOnlyStandingsWithFiveGoodVotesOfSeven(t *testing.T) {
 	}
 	if got := eventsOf(t, r); !reflect.DeepEqual(got, want) || len(r.Record().Sightings) != 1 {
 		t.Fatalf("got %+v and %v", got, r.Record().Sightings)
+	}
+}
+
+func TestAnAnswerIsRecordedWithWhatTheLedgerLeavesOfItsGrant(t *testing.T) {
+	r := New(Terms{})
+	expires := protocol.TimeOf(time.Now().Add(48 * time.Hour))
+	r.Device(1, 1).answered(&protocol.Confirmation{Result: protocol.Result{Standing: &protocol.Standing{Device: 1, Expires: expires}}})
+	if got := eventsOf(t, r); len(got) != 1 || got[0].Left.Round(24*time.Hour) != 48*time.Hour {
+		t.Fatalf("got %+v", got)
 	}
 }
 
