@@ -100,9 +100,13 @@ func reportPanics(t *testing.T, committee *local.Committee) {
 // logNodes shows how each node's log ends, since its folder is about to go.
 func logNodes(t *testing.T, committee *local.Committee) {
 	for i, node := range committee.Nodes {
-		text, _ := os.ReadFile(node.LogFile())
-		t.Logf("node %d:\n%s", i, text[max(0, len(text)-4000):])
+		t.Logf("node %d:\n%s", i, logEnd(node))
 	}
+}
+
+func logEnd(node *local.Node) []byte {
+	text, _ := os.ReadFile(node.LogFile())
+	return text[max(0, len(text)-4000):]
 }
 
 func start(spec local.Spec) (*local.Committee, error) {
@@ -125,6 +129,16 @@ func (w *world) restart() {
 	ctx, cancel := context.WithTimeout(w.Context(), patience)
 	defer cancel()
 	w.check(w.Start(ctx))
+}
+
+// startUnseated starts a node that is in no committee yet, and waits until its ports are open, as its operator must
+// before the stewards order the change. It fetches nothing until then: that is left for the order to wait for.
+func (w *world) startUnseated(node *local.Node) {
+	w.Helper()
+	ctx, cancel := context.WithTimeout(w.Context(), patience)
+	defer cancel()
+	w.check(node.Start())
+	w.check(node.WaitStarted(ctx))
 }
 
 // sub gives a subtest a world of its own on the same committee.

@@ -21,6 +21,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client/wire"
 	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/testkit/testbin"
 )
 
@@ -145,9 +146,15 @@ func TestANewOperatorIsVouchedForAndTakesOver(t *testing.T) {
 	w.operate(0, "tallyline-node vouch --dir nodes/0 nodes/4/card.json")
 	w.refused("node_not_ready", change)
 
-	joiner := w.program("tallyline-node run --dir nodes/4")
-	w.check(joiner.Start())
-	t.Cleanup(func() { _ = joiner.Wait() }) // The test's end has killed it.
+	folder, err := home.Open(w.path("nodes/4"))
+	w.check(err)
+	joiner := &local.Node{Home: folder, Command: []string{testbin.Path(w, "tallyline-node"), "run", "--json"}}
+	t.Cleanup(func() {
+		if joiner.Kill(); t.Failed() {
+			t.Logf("the new node:\n%s", logEnd(joiner))
+		}
+	})
+	w.startUnseated(joiner)
 	w.do(change)
 	w.awaitAllVoting() // The retired node is not counted, so the new one is.
 

@@ -228,7 +228,7 @@ func TestLong_AChangeOfCommitteeThatWasRefusedIsNotMadeLater(t *testing.T) {
 	kept := w.during(noTrouble, func() {
 		w.refused("node_not_ready", "committee change %s --remove node3 --add card.json --timeout 100s", adaAndBen)
 	})
-	w.check(w.Nodes[4].Start()) // Its operator is late.
+	w.startUnseated(w.Nodes[4]) // Its operator is late.
 	for end := time.Now().Add(10 * time.Second); time.Now().Before(end) && w.do("committee show CHARTER").Epoch == 0; time.Sleep(time.Second) {
 		w.deliver(kept)
 	}

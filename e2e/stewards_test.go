@@ -124,7 +124,7 @@ func (w *world) newNode(cardFile string) protocol.Node {
 	text, err := json.Marshal(card)
 	w.check(err)
 	w.write(cardFile, string(text))
-	w.check(w.Nodes[len(w.Nodes)-1].Start())
+	w.startUnseated(w.Nodes[len(w.Nodes)-1])
 	return card
 }
 
