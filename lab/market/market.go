@@ -113,6 +113,15 @@ func (m *Market) close(ctx context.Context) {
 	each(present, func(t *trader) { t.insist(t.settle(ctx, true)) })
 	each(present, func(t *trader) { t.insist(t.sync(ctx)) })
 	each(present, func(t *trader) { t.insist(t.settle(ctx, true)) })
+	var helped atomic.Bool
+	each(m.members, func(b *member) {
+		if b.letThrough(ctx) {
+			helped.Store(true)
+		}
+	})
+	if helped.Load() {
+		each(present, func(t *trader) { t.insist(t.settle(ctx, true)) })
+	}
 }
 
 // client returns a client that notes the heights it sees, and tells confirmed, if set, of each.

@@ -3,6 +3,7 @@ package market
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
@@ -112,6 +113,48 @@ func (m *member) leave(ctx context.Context, dice *rand.Rand) {
 		m.viewed(view)
 		debt := view.Advanced + max(0, -view.Balance)
 		m.decide(ctx, protocol.Action{Kind: protocol.WriteOff, Account: m.account, Amount: debt * protocol.Amount(dice.IntN(130)) / 100})
+	}
+}
+
+// letThrough does what docs/money.md asks for a spend that waits because a copy gave its grant back, and reports whether
+// the account has one. It gives no order that the spend should not need, and none for a device that was never copied.
+func (m *member) letThrough(ctx context.Context) bool {
+	if !slices.ContainsFunc(m.traders, func(t *trader) bool { return t.copied.Load() }) {
+		return false
+	}
+	view, err := m.client.Reader(m.recovery).Read(ctx, protocol.Query{Kind: protocol.QueryAccount, Account: m.account, Height: m.seen(ctx, m.client).Height})
+	if m.expect(NoFalseRefusal, protocol.OK, err, "reading account %d", m.account); err != nil {
+		return false
+	}
+	var owed protocol.Amount
+	v := view.Account
+	for _, d := range v.Devices {
+		if d.Owed == 0 || !m.mayWait(protocol.SpendID{Device: d.Device}) {
+			continue
+		}
+		m.count("devices_owing_at_the_close")
+		if owed += d.Owed; v.Paused || v.Suspended || d.Lost || d.Cap < protocol.MaxAmount {
+			m.honour(ctx, d)
+		}
+	}
+	if owed > 0 && v.Free < owed {
+		if v.Closed {
+			m.order(ctx, protocol.Action{Kind: protocol.Reinstate}, m.Steward)
+		}
+		m.order(ctx, protocol.Action{Kind: protocol.SetLimit, Amount: v.Limit + v.Advanced + v.DuesOwed + owed}, m.Steward)
+	}
+	return owed > 0
+}
+
+func (m *member) honour(ctx context.Context, d protocol.DeviceView) {
+	action := protocol.Action{Kind: protocol.Honour, Account: m.account, Device: d.Device, First: d.Tip + 1, Amount: d.Owed}
+	order := protocol.NewOrder(action, protocol.TimeOf(time.Now().Add(24*time.Hour)))
+	order.Seen = m.seen(ctx, m.client)
+	order.Sign(m.Roster.Ledger, m.recovery)
+	// A known copy leaves more than this honoured. If the refusal is wrong, a till is left waiting.
+	if _, err := m.client.SubmitOrder(ctx, order); protocol.CodeOf(err) != protocol.NotOwed {
+		m.count("orders_honour")
+		m.expect(NoFalseRefusal, protocol.OK, err, "honouring device %d", d.Device)
 	}
 }
 
