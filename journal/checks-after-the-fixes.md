@@ -13,8 +13,23 @@
 | d618cad | `.ci/run` | **Failed** in `TestLong_TheWalletHasWordsForAWrongClockAndForLostRecords`. By our reading the test raced with itself: it took away the payment on the screen, whose page then left for the history. It was made to suppose both payments at once, and demand the same words. A second reader rejected that: the race was the wallet's. See [bug 643](bugs/643-the-wallet-turned-back-to-the-history.md); the test is restored. `TestLong_StalledUploadsKeepNoSyncOut` failed too: see [bug 242](bugs/242-stalled-uploads-close-a-slow-sync.md). |
 | the fix of 242 | `.ci/run` | **Failed** in `TestOpeningThatTimesOutIsFinishedByRepeatingIt`. Since the fix of 404 a command waits 5 s for a quorum before it drafts, and the test gave it just 5 s, so the two timers raced. Both outcomes are right, but the test is about an order that was sent. Its command was given 10 s. A second reader rejected that, since it changed a fault test's timing and the command was at fault. See [bug 641](bugs/641-a-short-timeout-sent-no-order.md); the test is restored. |
 | 30f4fbb | `.ci/run` | **Failed** in `TestLong_ATillKeepsOnlyTheNewestHandInsOfPaidReceipts`: see [bug 640](bugs/640-every-receipt-handed-in-by-itself.md). |
+| 30f4fbb | [the whole burst under faults](bugs/606-the-burst-under-faults.md), on an idle machine | Held, with 15 s of its 120 to spare. |
+| 30f4fbb | the simulation, 3,000 seeds from 9110001 | None failed. |
+| 30f4fbb | all 36 fuzzers, for 90 s each on one core | None failed. |
+| 30f4fbb | the lab's 42 planted bugs, at loads of 200 to 500 | 40 were caught. **`market-dues-after-closing` and `market-made-good-twice` were not**: see below. |
+| from 6f78d319 on | the 22 fuzzers of `protocol`, `device` and `internal/ledger`, for 90 s each, after the last change to an encoding | None failed. |
+| a6825772 | the simulation's planted bugs | The first 12 of 17 were caught. It was then stopped, to free the machine. |
+| a6825772 | `make test test-long`, at a load of about 300 | **Failed** in `TestLong_TwoTabsPayingAtOnceNeitherForkTheLogNorPassTheGrant`, which was [bug 646](bugs/646-an-offline-refusal-waits-two-seconds.md), and in a test that had not followed the new format of orders. |
+| 2b2c00ea | `soak`, 60 seeds from 9310001 | 59 held. **9310017 failed**, by [a fault of the check](bugs/631-the-lab-ends-a-slow-clocks-grant-early.md). |
+| 2b2c00ea | `market`, 40 seeds from 9410001 | 38 held. **9410007 and 9410036 failed**, because [the market never honoured a waiting spend](bugs/491-the-market-left-a-waiting-spend-waiting.md). |
+| 839f6ae8 | `make test`, at a load of about 300 | **Failed** in `TestANewOperatorIsVouchedForAndTakesOver`, which [did not wait for its node](bugs/653-tests-ordered-a-change-before-the-new-node-ran.md). |
+| 2b2c00ea | 20,000 stories from 9600001 | All held. |
+| 060b2217 | `.ci/run`, with little else running | Passed, in 1,460 s. |
 
-The fixes of bugs 180, 183, 386 and 395 came after a9df3ce. Not run since the fixes: the fuzzers beyond their saved inputs, most of the simulation's planted bugs, and [the whole burst under faults](bugs/606-the-burst-under-faults.md).
+The simulation's 3,000 seeds and the burst came before the fixes of bugs 181, 250, 344, 345, 650 to 652 and 670, among others, which change the node. Never run: a node's memory with the whole burst, floods and liars together.
+
+**The two planted bugs that were missed.** On that busy machine the market's steward got through too few orders, and missed both again. With the machine quiet, `market-dues-after-closing` was caught.
+`market-made-good-twice` was not, since it no longer planted a bug: [one rule for orders](bugs/302-a-correction-sends-the-mistake.md) answers the second order as a repeat before the line that the patch changed is reached. The patch now takes out both guards, and is caught.
 
 ## Failures whose cause was not shown
 

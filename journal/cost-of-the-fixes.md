@@ -20,9 +20,22 @@ Times are p99, in ms. CPU is a node's mean, in seconds, and memory is the larges
 Waits and CPU did not change. A node takes about 10 MiB more on `crowd`, which has a sixteenth of the devices.
 [The second fsync](bugs/102-intact-without-its-end.md) of each write of blocks does not show on this machine's disk, and would on a slow one.
 
+## With the later fixes
+
+The same runs again, of 13a9591 and 060b2217, which has the second readers' fixes too.
+
+| Workload | | Wait | CPU | Memory |
+|---|---|---|---|---|
+| `reconnect` | Before | 213, 213, 230 | 74, 71, 69 | 522, 533, 520 |
+| | After | 214, 214, 214 | 69, 71, 71 | 498, 526, 486 |
+| `crowd` | Before | 218, 235, 222 | 22, 23, 23 | 260, 258, 263 |
+| | After | 215, 221, 223 | 21, 22, 23 | 270, 269, 268 |
+
+Again only the memory on `crowd` changed. The lab's spends leave out [the time of their grant](bugs/390-an-old-payment-under-a-later-grant.md), so these runs do not show the 9 bytes that it adds to a typed payment.
+
 ## Refusals
 
-On a made-up trace of 55,899 payments, the device in hand refused 8.43% of the affordable ones, before the fixes and after them all. Town, market and remote were each unchanged too.
+On a made-up trace of 55,899 payments, the device in hand refused 8.43% of the affordable ones, before the fixes and after them all, up to 060b2217. Town, market and remote were each unchanged too.
 
     bin/tallyline-lab trace trade.csv --members 12500 --days 80 --seed 7
     bin/tallyline-lab trade trade.csv --seed 7

@@ -17,3 +17,5 @@ Both seeds then held, but neither had such a spend again: it depends on timing. 
 **Tests whose demands changed.** `tallyline-lab market`, and the tests that run one, as above.
 
 **Cost.** None. The ledger and the devices are as they were, so such a payee still depends on the payer or the stewards.
+
+**Second reader.** The change was read. The judge is as it was. The market now gives the orders that money.md asks for, only for a device that it copied itself and that owes, and the till must then be paid. What the payee meets until then is now in the README, under 423.

@@ -15,3 +15,5 @@ and never for more than a lifetime from the answer. That is the one case in whic
 `TestAnAnswerIsRecordedWithWhatTheLedgerLeavesOfItsGrant` covers the record. `TestASlowClockThatIsPutRightAfterASlowRequestEndsItsGrantWithTheLedgers` shows that the device, which has not changed, stops just at the ledger's expiry.
 
 **Cost.** A few bytes for each answer in the lab's record. An older record lacks them, and is judged as before.
+
+**Second reader.** The change was read. The check allows more only to a clock that was slow at the request and set afterwards, and then only up to the ledger's own expiry, which is what the promise names.

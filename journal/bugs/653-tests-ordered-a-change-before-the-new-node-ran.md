@@ -27,3 +27,5 @@ All six pass with the start put off by 12 s, and under the race detector. The fi
 That a node which comes up while it is being probed is noticed is still tested, by `TestANodeThatRestartsIsProbedForAsLongAsLiarsAreWaitedFor`.
 
 **Cost.** None.
+
+**Second reader.** The change was read. The tests wait only for the process to open its ports, as the runbook asks, and still give the order once. No limit changed.
