@@ -105,3 +105,15 @@ Each seed was run once, side by side, by someone who wrote none of the system's 
 | 2b2c00e | protocol 8400051 `wipe_3`, 8400052 `wipe_4`, 8400053 `lose_engine_7`, 8400054 `needless`, 8400055 `restore_7`, 8400056 `snapshots_7`, 8400057 `snapshots_7_together`; each 12 and not doctored | Held, and each committee recovered. |
 
 The client's fix of [646](bugs/646-an-offline-refusal-waits-two-seconds.md) came after that commit, so none of these runs had it. None showed any of [the known issues](../README.md#known-issues), which stay open.
+
+## The check of 7996ed3
+
+This commit has the fix of 646. Each seed was run once, side by side, by someone who wrote none of the system's code, at a load of about 20 to 40.
+
+| Commit | Program, seed and seconds | Result |
+|---|---|---|
+| 7996ed3 | protocol 8400063 120, not doctored | Held, through 55,837 saved spends and six faults: `mid_handover`, `wiped`, `steward_floods`, `twins`, `greetings` and `slow_clock`. No node held over 96 MiB. One refusal was excused as that of [a node that was behind an enrolment](bugs/616-check-blamed-a-node-that-was-behind.md). |
+| 7996ed3 | commands 8400061 150 | Held, with 4,399 commands, of which 998 were killed, and 17 faults. |
+| 7996ed3 | losses 8400062 | All six stories held. |
+
+This check was shorter than the one before: it had 6 of the 30 kinds of fault, and none of the seven disasters. No run aimed at the case of 646, or timed a refusal.
