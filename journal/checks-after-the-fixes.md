@@ -25,6 +25,10 @@
 | 839f6ae8 | `make test`, at a load of about 300 | **Failed** in `TestANewOperatorIsVouchedForAndTakesOver`, which [did not wait for its node](bugs/653-tests-ordered-a-change-before-the-new-node-ran.md). |
 | 2b2c00ea | 20,000 stories from 9600001 | All held. |
 | 060b2217 | `.ci/run`, with little else running | Passed, in 1,460 s. |
+| b86bf323 | `.ci/run`, twice | Passed, in 1,429 s and 1,397 s. |
+| b86bf323 | the simulation, 800 seeds from 9120001; the wallet's storm, on 9700001 and 9700002 | All held. |
+| b86bf323 | the simulation's last five planted bugs | Four were caught. `propose-whatever-is-held` had not been when it was stopped, after 390 s. |
+| b86bf323 | `make run`, and `make test` | Both worked; the tests took 91 s with a warm cache. On two cores they were stopped at 400 s, with 55 packages passed and none failed. |
 
 The simulation's 3,000 seeds and the burst came before the fixes of bugs 181, 250, 344, 345, 650 to 652 and 670, among others, which change the node. Never run: a node's memory with the whole burst, floods and liars together.
 

@@ -11,4 +11,6 @@ Status: fixed
 **The test** is the same record, with a bound on the height of the opening added by hand, since it lacked one: every promise then held. The doctoring "dues at a lower rate" must still be caught in every run.
 `TestDuesAreOwedFromAnAccountsOpening` judges made-up readings on each side of an opening.
 
+**Cost.** None to the system: no shipped code changed.
+
 **Second reader.** Sound. The excuse reaches only accounts that a fault opens, which the check did not have before, and only charges that were signed before the opening was confirmed.

@@ -12,4 +12,6 @@ The first 1,500 entries fitted the old grant, and left an allowance of 111. The 
 **The test.** The same seed then held, but a seed does not fix the timing, and we did not see whether the case came up again.
 `TestTheClientStatesAllThatItUsedAfterALoss` takes the check's client through that very case, with made-up results.
 
+**Cost.** None to the system: no shipped code changed.
+
 **Second reader.** Sound. Only what the client says has changed: an honest device that is barred still breaks `never_framed`.

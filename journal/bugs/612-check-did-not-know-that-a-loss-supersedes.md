@@ -11,6 +11,8 @@ Status: fixed
 **The test** is the same record, in which every promise then held. The doctoring "an order superseded by nothing" guards the other side.
 `TestAnOrderIsSupersededOnlyWithCause` holds both sides.
 
+**Cost.** None to the system: no shipped code changed.
+
 **Second reader.** The fix is sound, but the excuse for `superseded` around it was too wide, and is now narrower. It had covered any order in a run that put all disks back, any pay-out, a member's order when the stewards changed,
 and an order whose only rival was itself superseded. A change of committee was drafted again whenever it was superseded, and now only after a refusal.
 In the check of commands, `stewards_changed` left any earlier try open. Now the order must have no name, and a change of stewards must overlap it (`TestStewardsChangedIsExcusedOnlyWithCause`).

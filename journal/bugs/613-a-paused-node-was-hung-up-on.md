@@ -10,4 +10,6 @@ Status: fixed
 
 **The test.** `TestNodesAreOutOfTheShellsReach` has each program start a stand-in for a node, and sees that it leads its own group.
 
+**Cost.** None to the system: no shipped code changed.
+
 **Second reader.** Sound: nothing is excused that was not before.
