@@ -37,10 +37,11 @@ func (l *Ledger) ScreenFor(q *protocol.Query) Screen {
 }
 
 // Apply is for views that the history has filled in. What is withheld looks like a spend that is not confirmed.
+// A signature is checked even if there is nothing to withhold, or the time that it takes would tell.
 func (s Screen) Apply(q *protocol.Query, views []protocol.SpendView) {
 	for i := range views {
 		switch v := &views[i]; {
-		case s.steward, !v.Confirmed && v.Barred == protocol.OK:
+		case s.steward:
 		case v.Line != nil || v.Bounced: // the account's own spend or sale, whose fate no bar can change
 			if v.Barred != protocol.OK && !slices.Contains(s.own, v.Device) {
 				v.Barred = protocol.OK

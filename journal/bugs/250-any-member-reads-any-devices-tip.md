@@ -15,7 +15,7 @@ A query shows at most 128, and nodes check one only if there is something to wit
 By reading, no refusal tells more: a command with the wrong key gets `unknown_device` whatever the device's state, and only nodes see a device's syncs.
 
 **What is still told, on purpose.** Updates list the numbers of devices that were lately barred or lost, so that tills can turn them down with no signal. They do not say whose, or why.
-Nodes also make no effort to take the same time over what they withhold. We did not measure whether that can be told from outside.
+Nodes also make no effort to take the same time over what they withhold. That could be told from outside: see [722](722-the-time-of-an-answer-tells-a-tip.md), since which every shown signature is checked.
 
 **Tests.** `TestAMemberLearnsNothingOfAStrangersDevices`. It used to call the ledger alone, which cannot know whom a spend paid. It now asks real nodes, by every route above.
 `TestCreditIsKeptForAWaitingSpendOnlyUntilItIsConfirmed` now expects `already_confirmed` of a repeated hand-in. The outside check's `true_fates` demanded the leak of updates, and now forbids it.

@@ -95,9 +95,18 @@ func fill(page *protocol.Statement, q *protocol.Query, lines []protocol.Line, at
 }
 
 // Tell fills in the Line and Bounced of those of q's spends that the ledger has found confirmed.
+//
+// Only a confirmed spend takes time to look up. So each is looked up once, or a stranger could name it thousands of times, and time the answer.
 func (x *Index) Tell(ctx context.Context, q *protocol.Query, views []protocol.SpendView) error {
+	repeated := repeats(q.Spends)
+	for _, places := range repeated {
+		for _, i := range places[1:] {
+			views[i].Confirmed = false
+		}
+	}
 	err := x.at(ctx, q.Height, func(progress) error {
-		for i, found := range x.cache.latestOf(views) {
+		hits := x.cache.latestOf(views)
+		for i, found := range hits {
 			// Entry 0 counts as confirmed, and is in no run. Loading runs is slow, so it stops once nobody waits.
 			if found.run == nil && views[i].Confirmed && views[i].Seq > 0 && ctx.Err() == nil {
 				r, err := x.runOf(q.Height, q.Spends[i])
@@ -105,6 +114,7 @@ func (x *Index) Tell(ctx context.Context, q *protocol.Query, views []protocol.Sp
 					return err
 				} else if r != nil {
 					found = hit{r, r.words[q.Spends[i].Seq-r.Run.First]}
+					hits[i] = found
 				}
 			}
 			if r := found.run; r != nil && r.Height <= q.Height {
@@ -112,9 +122,47 @@ func (x *Index) Tell(ctx context.Context, q *protocol.Query, views []protocol.Sp
 				views[i].Line, views[i].Bounced = r.Tell(q, i, &e)
 			}
 		}
+		for _, places := range repeated {
+			tellAgain(q, views, places, hits[places[0]])
+		}
 		return nil
 	})
 	return cmp.Or(err, ctx.Err())
+}
+
+// repeats returns the places of each spend that is named more than once.
+func repeats(ids []protocol.SpendID) (repeated [][]int) {
+	order := make([]int, len(ids))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(a, b int) int {
+		return cmp.Or(cmp.Compare(ids[a].Device, ids[b].Device), cmp.Compare(ids[a].Seq, ids[b].Seq))
+	})
+	for n := 1; len(order) > 0; order, n = order[n:], 1 {
+		for n < len(order) && ids[order[n]] == ids[order[0]] {
+			n++
+		}
+		if n > 1 {
+			repeated = append(repeated, order[:n])
+		}
+	}
+	return repeated
+}
+
+// tellAgain fills in the other places of a spend from what was found for its first. It does no work for one that is told nothing.
+func tellAgain(q *protocol.Query, views []protocol.SpendView, places []int, found hit) {
+	var e protocol.Entry
+	r := found.run
+	if r != nil {
+		e = r.entry(found.word)
+	}
+	concerned, hash := r != nil && r.Height <= q.Height && (q.Account == r.Account || q.Account == e.To), e.ShortHash()
+	for _, i := range places[1:] {
+		if views[i].Confirmed = views[places[0]].Confirmed; concerned && (len(q.ShortHashes) == 0 || q.ShortHashes[i] == hash) {
+			views[i].Line, views[i].Bounced = r.Tell(q, i, &e)
+		}
+	}
 }
 
 // Run returns the run that had confirmed an entry by a height, or nil if none had. It lacks its entries.
