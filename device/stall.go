@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"maps"
+	"math"
 	"net/url"
 	"slices"
 	"strconv"
@@ -208,7 +209,14 @@ func parseTerms(options url.Values) (t Terms, err error) {
 }
 
 // PayeeName returns the name of the account that an invoice asks a payment for, or "" unless the committee attests it.
-func (d *Device) PayeeName(invoice string) (string, error) {
+func (d *Device) PayeeName(invoice string) (string, error) { return d.payeeName(invoice, 0) }
+
+// LastingPayeeName is PayeeName for a name that is to be kept. It takes no card of a committee that is known to have retired.
+func (d *Device) LastingPayeeName(invoice string) (string, error) {
+	return d.payeeName(invoice, math.MaxInt64)
+}
+
+func (d *Device) payeeName(invoice string, until protocol.Time) (string, error) {
 	return get(d, func() (string, error) {
 		bill, err := ParseInvoice(d.Ledger, invoice)
 		if err != nil {
@@ -216,7 +224,7 @@ func (d *Device) PayeeName(invoice string) (string, error) {
 		}
 		u, _ := url.Parse(strings.TrimSpace(invoice))
 		card, _ := base64.RawURLEncoding.DecodeString(u.Query().Get("name")) // a garbled one is as good as none
-		name, _ := d.roster.AttestedName(bill.To, card, d.ledgerTime())
+		name, _ := d.roster.AttestedName(bill.To, card, max(d.ledgerTime(), until))
 		return name, nil
 	})
 }

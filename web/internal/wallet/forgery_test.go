@@ -1,6 +1,8 @@
 package wallet
 
 import (
+	"encoding/base64"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -154,4 +156,40 @@ func TestATrueGrantDoesNotVouchForTheNameInAForgedOneThatWasShownFirst(t *testin
 		fixture.Must(client.ReceiveUnder(device.Ticket{1}, stall.device, stall.history, text, "", 0))
 	}
 	require.Empty(t, fixture.Must(stall.history.Names())[tom.Wallet.account().String()])
+}
+
+// cardFor returns a request to pay a phone's account, under a name that three keys of the first committee have signed.
+func cardFor(n town, payee *phone, name string) *Request {
+	card, q := protocol.NameCard{Name: name}, protocol.Query{Kind: protocol.QueryName, Account: payee.Wallet.account()}
+	for i := range 3 {
+		card.Votes = append(card.Votes, protocol.Vote{Node: i, Signature: q.AnswerMessage(n.Founding.Ledger, []byte(name)).Sign(fixture.NodeKey(0, i))})
+	}
+	bare, _, _ := strings.Cut(fixture.Must(payee.device.StandingInvoice(5_00)), "&name=")
+	return &Request{Text: bare + "&name=" + base64.RawURLEncoding.EncodeToString(card.Encode())}
+}
+
+func TestARetiredCommitteesNameCardNamesOnlyTheRequestThatItIsOn(t *testing.T) {
+	n := newTown(t)
+	payer, mallory, tom := n.member(), n.member(), n.member()
+	n.HandOver()
+	payer.sync()
+	draft := payer.scan(cardFor(n, mallory, "The Bakery"))
+	typed := func(d Draft, to *phone) string {
+		return fixture.Must(payer.Draft(t.Context(), Typed{Draft: d, Account: to.Wallet.account().String(), Amount: "1"})).Name
+	}
+	require.Equal(t, "The Bakery", draft.Name, "a printed name outlasts its committee")
+	require.Equal(t, "The Bakery", typed(draft, mallory))
+	require.Empty(t, typed(draft, tom))
+	require.Empty(t, typed(Draft{}, mallory), "the name was saved")
+}
+
+// The wallet has not heard of the handover, so it cannot tell that the keys have retired.
+func TestANameCardCannotRenameAnAccountThatTheWalletKnows(t *testing.T) {
+	n := newTown(t)
+	payer, tom := n.member(), n.member()
+	name := payer.scan(tom.ask("5")).Name
+	require.NotEmpty(t, name)
+	n.HandOver()
+	require.Equal(t, name, payer.scan(cardFor(n, tom, "The Bakery")).Name)
+	require.Equal(t, name, payer.scan(&Request{Text: tom.Wallet.account().String()}).Name)
 }

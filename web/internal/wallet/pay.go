@@ -47,8 +47,11 @@ func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
 	if err != nil {
 		return Draft{}, err
 	}
-	_ = w.history.KeepNames(protocol.Names{r.To: r.Name}) // failing to is no reason not to pay
-	draft := Draft{Account: r.To, Amount: r.Amount, Reference: r.Ref, Made: r.Made, Committees: r.Committees, Terms: r.Terms, Note: r.Note, Till: r.Till}
+	// Retired keys could name anyone anything, so their card names only the request that it is on. And a name never changes.
+	if name, _ := w.device.LastingPayeeName(s.Text); w.named(Draft{Account: r.To}).Name == "" {
+		_ = w.history.KeepNames(protocol.Names{r.To: name}) // failing to is no reason not to pay
+	}
+	draft := Draft{Account: r.To, Name: r.Name, Amount: r.Amount, Reference: r.Ref, Made: r.Made, Committees: r.Committees, Terms: r.Terms, Note: r.Note, Till: r.Till}
 	if r.Earlier > 0 || r.Unsure {
 		draft.Earlier, draft.Most = r.Earlier, r.Most
 	}
@@ -76,6 +79,8 @@ func (w *Wallet) Draft(_ context.Context, typed Typed) (d Draft, err error) {
 	d = typed.Draft
 	if d.Account, err = protocol.ParseAccount(typed.Account); err != nil {
 		return d, err
+	} else if d.Account != typed.Draft.Account {
+		d.Name = ""
 	}
 	if d.Amount, err = parseAmount(typed.Amount); err != nil {
 		return d, err

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"time"
@@ -9,10 +10,10 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// named gives a draft its payee's attested name, if the wallet knows it.
+// named gives a draft its payee's attested name, if the wallet knows it, in the place of any that its request gave.
 func (w *Wallet) named(d Draft) Draft {
 	names, _ := w.history.Names() // the account's number will do
-	d.Name = names[d.Account.String()]
+	d.Name = cmp.Or(names[d.Account.String()], d.Name)
 	return d
 }
 
