@@ -34,6 +34,11 @@ func (l *Ledger) MayRead(q *protocol.Query) (Holder, error) {
 		return Holder{}, protocol.Errorf(protocol.StaleHeight, "this query has expired; ask again with the ledger's present time")
 	}
 	if l.present().IsSteward(q.Key) {
+		if q.Kind == protocol.QueryAccount && q.Account < l.accounts.len { // A steward cannot tell an old height from a wrong number.
+			if b, err := l.lookBack(q.Height); err == nil && q.Account >= b.accounts.len {
+				return Holder{}, protocol.Errorf(protocol.StaleHeight, "that account was opened after height %d; ask again at a newer one", q.Height)
+			}
+		}
 		return Holder{}, nil
 	}
 	switch q.Kind {

@@ -17,6 +17,6 @@ It waits for a higher one, gives slow nodes twice as long each time, and reads a
 
 **Test whose demands changed.** The first now demands that the device joins, where it also allowed `unavailable`.
 
-**Cost.** Such a read waits, where it failed. A steward may ask about any number, so a steward's read still lags as 404 says, and may then lack a new account.
+**Cost.** Such a read waits, where it failed. A steward may ask about any number, so a steward's read still lags as 404 says, and may then lack a new account ([720](720-a-steward-is-told-that-a-new-account-is-unknown.md)).
 
 **Second reader.** Without the fix both tests failed. By reading, an account's view lists every device that it ever had, so no honest reader waits in vain.

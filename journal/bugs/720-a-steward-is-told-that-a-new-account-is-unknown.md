@@ -1,0 +1,13 @@
+Status: fixed
+
+# 720: A steward could be told that an account which had been opened did not exist
+
+**How it showed.** In a test of the client, two liars and a node that was behind showed a height from before the opening, and the other four took six seconds. The steward's read got `unknown_account`. It was not tried with running nodes.
+
+**Cause.** Nodes answered as of the old height. [617](617-a-new-device-is-told-it-is-unknown.md) mended that for members, but a steward may ask about any number, and so cannot tell an old height from a wrong number.
+
+**Fix.** A node can. It refuses a steward's query with `stale_height` if it has the account now, and lacked it at that height. A quorum has applied the opening, so no quorum says `unknown_account`. The client then looks for a newer height.
+
+**Test.** `TestAStewardIsNotToldThatANewAccountIsUnknownFromAnOldHeight`. It fails without the fix.
+
+**Cost.** If no newer height is found, the read fails with `stale_height`. A list or a search is still as of its height, as [404](404-stale-reads.md) says. No format changed.
