@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -70,6 +70,23 @@ func TestAMemberIsNotToldThatItsAccountIsUnknownFromAnOldHeight(t *testing.T) {
 	})
 }
 
+func TestAStewardIsNotToldThatANewAccountIsUnknownFromAnOldHeight(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		n.Open(0)
+		old := n.Latest()
+		account, _ := n.Open(1000)
+		n.set(manner{delay: 6 * time.Second}, all...)
+		n.set(manner{status: &old}, 0, 1, 2)
+		read := func(account protocol.AccountID) error {
+			return errOf(n.client().Reader(n.Stewards[0]).Account(n.soon(), account))
+		}
+		fixture.WantCode(t, read(account), protocol.StaleHeight)
+		fixture.WantCode(t, read(account+1), protocol.UnknownAccount)
+		n.set(manner{}, 3, 4, 5, 6)
+		require.NoError(t, read(account))
+	})
+}
+
 // Three honest nodes have not had the certificate of a handover, and two liars keep it from them. They are all that the till can reach.
 func TestNodesThatHaveMissedAHandoverCannotHaveARealReceiptRefused(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
@@ -98,24 +115,44 @@ func TestNodesThatHaveMissedAHandoverCannotHaveARealReceiptRefused(t *testing.T)
 	})
 }
 
-// The same five nodes are all that a device can reach which was added after the handover.
+// A device that was added after a handover can reach five old nodes: two liars, two that have missed the handover, and one that signed it.
+// That one has gone on to the next committee, but is cut off from it, and slow to say how far it has got.
 func TestNodesThatHaveMissedAHandoverCannotTellANewDeviceThatItWasNotAdded(t *testing.T) {
-	if knownbug.Shown(t, 619, "a device that was added is told not_allowed") {
-		return
+	for _, delay := range []time.Duration{6 * time.Second, time.Hour} {
+		simulate(t, func(t *testing.T, n *network) {
+			behind, key := newNetwork(t), ledgertest.NewKey()
+			behind.simulated = true
+			behind.set(dead, 5, 6)
+			behind.Open(0)
+			account, _ := n.Open(0)
+			n.HandOver()
+			n.Order(NewDevice{Name: "phone"}.Action(account, protocol.PublicKeyOf(key)))
+			c := New(n.Founding, movedOn{behind, n, delay}, Options{Random: n.random})
+			err := c.Join(behind.soon(), behind.newDevice(device.Identity{Key: key}).Device, account)
+			if code := protocol.CodeOf(err); code != protocol.Unavailable {
+				t.Errorf("a device that was added is told %s", code)
+			}
+		})
 	}
-	simulate(t, func(t *testing.T, n *network) {
-		behind, key := newNetwork(t), ledgertest.NewKey()
-		behind.simulated = true
-		behind.set(dead, 5, 6)
-		behind.Open(0)
-		account, _ := n.Open(0)
-		n.HandOver()
-		n.Order(NewDevice{Name: "phone"}.Action(account, protocol.PublicKeyOf(key)))
-		err := behind.client().Join(behind.soon(), behind.newDevice(device.Identity{Key: key}).Device, account)
-		if code := protocol.CodeOf(err); code != protocol.Unavailable {
-			t.Errorf("a device that was added is told %s", code)
-		}
-	})
+}
+
+// movedOn is a network whose first node knows the handovers of another, and tells of them late.
+type movedOn struct {
+	*network
+	next  *network
+	delay time.Duration
+}
+
+func (m movedOn) Status(ctx context.Context, node protocol.Node, epoch uint32) (Status, error) {
+	if m.Founding.Committee().Index(node.Key) != 0 {
+		return m.network.Status(ctx, node, epoch)
+	}
+	delay, cancel := context.WithTimeout(ctx, m.delay)
+	defer cancel()
+	if <-delay.Done(); ctx.Err() != nil {
+		return Status{}, ctx.Err()
+	}
+	return Status{Certificate: new(m.Latest()).Encode(), Handovers: [][]byte{m.next.Roster().HandoversSince(0)[0].Encode()}}, nil
 }
 
 func TestAForgedReceiptIsGivenUpByADeviceThatIsRetiredOrLost(t *testing.T) {

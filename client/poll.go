@@ -115,12 +115,20 @@ func (p *poll[T]) verdict(impatient bool) (best reply[T], ok bool) {
 
 // refusers returns how many nodes it takes to make a refusal true.
 func (p *poll[T]) refusers(code protocol.Code) int {
+	if takesQuorum(code) {
+		return p.committee.Quorum()
+	}
+	return p.committee.F() + 1
+}
+
+// takesQuorum reports whether a refusal is one that an honest node may make only because it is behind.
+func takesQuorum(code protocol.Code) bool {
 	switch code {
 	case protocol.Malformed, protocol.TooLarge, protocol.NewerVersion, protocol.WrongLedger,
 		protocol.BadSignature, protocol.BadAmount, protocol.BadProof, protocol.StaleHeight, protocol.NothingNew:
-		return p.committee.F() + 1
+		return false
 	}
-	return p.committee.Quorum()
+	return true
 }
 
 // failures counts the nodes that were not reached, those that are busy, and those with

@@ -119,6 +119,10 @@ func read[T any](ctx context.Context, r Reader, q protocol.Query, verify func(*p
 		if err == errLie || protocol.CodeOf(err) == protocol.Unavailable {
 			status, _ := c.transport.Status(ctx, node, c.Roster().Epoch())
 			err = cmp.Or(c.learnEncoded(status.Handovers), err)
+		} else if word := (reply[T]{err: err}); r.node == nil && word.refusal() != nil && word.counts() && takesQuorum(word.refusal().Code) {
+			// A node that has gone on to the next committee must not make up a quorum of the last.
+			status, unheard := c.transport.Status(ctx, node, c.Roster().Epoch())
+			err = cmp.Or(c.learnEncoded(status.Handovers), unheard, err)
 		}
 		return answer, "", err
 	}

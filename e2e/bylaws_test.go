@@ -42,6 +42,16 @@ func TestStewardsAreReplacedByOrder(t *testing.T) {
 	w.says(w.text("committee show CHARTER"), "of whom 1 must agree", "dara")
 }
 
+func TestANewStewardWhoCannotHearOfTheChangeIsNotToldThatTheKeyIsNoStewards(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 1})
+	w.do("charter keygen --name dara --key dara.key --card dara.json")
+	w.refused("not_allowed", "overview CHARTER --key dara.key")
+	w.do("steward change STEWARD --key dara.key --add dara.json")
+	w.check(os.Remove(w.CharterFile() + ".handovers")) // as on a machine that has only the charter
+	w.Stop()
+	w.says(w.refused("unavailable", "overview CHARTER --key dara.key --timeout 1s").Message, "dara.key")
+}
+
 func TestPeriodsAndTheSecretChangeWhileAPhoneIsAway(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
 	w.member("farm", "100.00", "phone")

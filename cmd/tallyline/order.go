@@ -197,7 +197,7 @@ func (s *session) checkSigners(action protocol.Action) error {
 	case len(signatures.Awaited) > 0:
 		return cli.Errorf(protocol.NotAllowed, "new stewards must countersign, and %s has not; give that key too, or %s", signatures.Awaited[0], advice)
 	case signatures.Missing > 0:
-		return cli.Errorf(protocol.NotAllowed, "this takes %d stewards; %s", s.Roster().Committee().Threshold, advice)
+		return cli.Errorf(protocol.NotAllowed, "this takes %d stewards, by the newest bylaws that this machine knows; %s", s.Roster().Committee().Threshold, advice)
 	}
 	return nil
 }

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -238,7 +240,7 @@ func checkStewardKeys(bylaws *protocol.Bylaws, paths []string, keys []ed25519.Pr
 	for i, path := range paths {
 		key := protocol.PublicKeyOf(keys[i])
 		if !bylaws.IsSteward(key) && !slices.ContainsFunc(newcomers, func(s protocol.Steward) bool { return s.Key == key }) {
-			return cli.Errorf(protocol.NotAllowed, "%s is not the key of a steward of this ledger; `tallyline committee show` fetches and lists them; "+
+			return cli.Errorf(protocol.NotAllowed, "%s is not the key of a steward of this ledger, as far as this machine knows; `tallyline committee show` fetches and lists them; "+
 				"with no network, copy charter.json.handovers from a machine that has run that to the charter's folder", path)
 		}
 	}
@@ -252,15 +254,30 @@ func (s *session) checkStewards() error {
 		return nil
 	}
 	steward.Now(s.ctx, s.Client, time.Now())
-	err := check()
-	if err == nil || s.flags.access&byClerk == 0 || len(s.keys) > 1 {
-		return err
+	mayBeClerk := s.flags.access&byClerk != 0 && len(s.keys) == 1
+	if s.flags.draft != "" && !mayBeClerk { // It may have no network.
+		return check()
 	}
-	in, refusal := s.inbox()
-	if s.clerk = &in.Clerk; protocol.CodeOf(refusal) == protocol.NotAllowed {
-		return err
+	// The nodes that answered may have missed a handover. Only a quorum's refusal shows that there was none.
+	for i, key := range s.keys {
+		public := protocol.PublicKeyOf(key)
+		if s.Roster().Committee().IsSteward(public) {
+			continue
+		}
+		in, err := steward.ReadInbox(s.ctx, s.Client, key)
+		switch isClerk := in.Clerk.Is(public); {
+		case s.Roster().Committee().IsSteward(public):
+		case isClerk && mayBeClerk:
+			s.clerk = &in.Clerk
+			return nil
+		case isClerk || protocol.CodeOf(err) == protocol.NotAllowed:
+			return check()
+		default:
+			return fmt.Errorf("%s is no steward's key that this machine knows of, and the committee has not said whether it is one now: %w",
+				s.flags.stewards[i], cmp.Or(err, protocol.Unavailable.Err()))
+		}
 	}
-	return refusal
+	return check()
 }
 
 // reader reads with the session's key.

@@ -66,6 +66,8 @@ func runNode(dir, quirk string) error {
 		padTheArchive(&config, dir)
 	case "hoards certificates":
 		hoardCertificates(&config)
+	case "keeps certificates to one node on cue":
+		keepCertificatesToOne(&config)
 	case "tells its cue as news":
 		config.Parts.EagerNews = func() bool { return true } // A peer that missed its restart would not ask until more blocks came.
 		config.Parts.Intercept = func(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {

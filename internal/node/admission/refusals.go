@@ -13,6 +13,7 @@ var (
 	ErrCatchingUp   = Unavailable("this node is catching up with the committee; try another")
 	ErrRecovering   = Unavailable("the stewards are recovering the committee; go on paying, and try again later")
 	ErrRetired      = Unavailable("this node has left the committee; follow the handovers to the present one")
+	ErrHandingOver  = Unavailable("the committee is handing over; try again, or ask another node for the handovers")
 	ErrNotConfirmed = Unavailable("the committee has not confirmed this yet; try again")
 	ErrBusy         = &protocol.Error{Code: protocol.Busy, Message: "the committee is busy; try again in a moment", RetryAfter: time.Second}
 	errNothingNew   = protocol.Errorf(protocol.NothingNew, "handing this in would change nothing now; ask what has become of the spend")

@@ -121,6 +121,15 @@ func (s *Session) QuorumInReach() error {
 	return nil
 }
 
+// Refusal returns what to tell a caller who is refused. A node that has applied a handover knows nothing of what the next committee
+// has done, even if it never gets the certificate. Every quorum has an honest node that signed, so no quorum refuses for a committee that has ended.
+func (s *Session) Refusal(err error) error {
+	if _, refused := errors.AsType[*protocol.Error](err); refused && s.replica.Tip().Epoch > s.roster.Epoch() {
+		return admission.ErrHandingOver
+	}
+	return err
+}
+
 // hasCaughtUp reports whether the node holds a certificate as high as any that a client can have had before the session.
 // The peers' certificates do not show that height, since a crash loses the newest. Their decided blocks do: of the 2f+1
 // nodes that signed, an honest one is among any 2f peers. That fails if more than f nodes have lost their disks, so a

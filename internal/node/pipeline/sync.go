@@ -40,7 +40,7 @@ func (p *Pipeline) Submit(ctx context.Context, raw []byte) (confirmation []byte,
 	}
 	request, err := s.Confirm(ctx, raw)
 	if err != nil {
-		return nil, err
+		return nil, s.Refusal(err)
 	}
 	if _, err := s.accuse(ctx, request.Command); err != nil {
 		return nil, err

@@ -47,6 +47,7 @@ func (s *Service) Read(ctx context.Context, raw []byte) (answer []byte, err erro
 	if err != nil {
 		return nil, err
 	}
+	defer func() { err = session.Refusal(err) }()
 	var q *protocol.Query
 	release := func() {}
 	gone := s.Gate.Check(ctx, throttle.Ordinary, func() {

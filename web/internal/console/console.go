@@ -5,6 +5,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"sync"
@@ -78,16 +79,21 @@ func (c *Console) SignIn(ctx context.Context, file File) (Session, error) {
 // Session asks the committee for the present bylaws, and refuses a key that is neither a steward's nor the clerk's. With no answer, it goes by the last that it knows.
 func (s Steward) Session(ctx context.Context, _ None) (Session, error) {
 	steward.Now(ctx, s.client, s.now())
+	var in steward.Inbox
+	var err error
+	if !s.client.Roster().Committee().IsSteward(protocol.PublicKeyOf(s.key)) {
+		in, err = s.inbox(ctx) // which may bring the handover that names the key
+	}
 	roster := s.client.Roster()
 	for _, named := range roster.Committee().Stewards {
 		if named.Key == protocol.PublicKeyOf(s.key) {
 			return Session{roster.Charter.Name, named.Name, roster.Committee().Bylaws, nil, protocol.ActionSpecs}, nil
 		}
 	}
-	if in, err := s.inbox(ctx); err == nil && in.Clerk.Is(protocol.PublicKeyOf(s.key)) {
+	if err == nil && in.Clerk.Is(protocol.PublicKeyOf(s.key)) {
 		return Session{roster.Charter.Name, in.Clerk.Name, roster.Committee().Bylaws, &in.Clerk, nil}, nil
-	} else if err != nil && protocol.CodeOf(err) != protocol.NotAllowed {
-		return Session{}, err
+	} else if protocol.CodeOf(err) != protocol.NotAllowed { // A key that may read holds an office, though the answer was too old to show which.
+		return Session{}, cmp.Or(err, protocol.Unavailable.Err())
 	}
 	return Session{}, protocol.Errorf("not_a_steward", "the bylaws do not name this key")
 }

@@ -1,0 +1,34 @@
+package console
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/client/clienttest"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func TestAKeyThatIsNewInOfficeIsNotToldFromAnOldHeightThatItHasNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		committee, key := ledgertest.New(t), ledgertest.NewKey()
+		committee.Open(0)
+		old := committee.Latest()
+		signIn := func(show *protocol.Certificate) error {
+			nodes := clienttest.Nodes{Committee: committee, Fault: clienttest.Fault{Show: show}}
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			_, err := Steward{Open(committee.Founding, nodes, new(device.Memory), committee.Now), key}.Session(ctx, None{})
+			return err
+		}
+		fixture.WantCode(t, signIn(nil), "not_a_steward")
+		committee.Order(protocol.Action{Kind: protocol.AppointClerk, Clerk: protocol.Clerk{Name: "Cleo", Key: protocol.PublicKeyOf(key), Limit: 1, Accounts: 1}})
+		fixture.WantCode(t, signIn(&old), protocol.Unavailable)
+		require.NoError(t, signIn(nil))
+	})
+}
