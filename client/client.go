@@ -163,7 +163,6 @@ func (c *Client) Submit(ctx context.Context, command []byte) (*protocol.Confirma
 // submit is Submit. If several is set, it goes on until f+1 nodes have each
 // confirmed the command, so that an honest one has seen it.
 func (c *Client) submit(ctx context.Context, command []byte, several bool) (*protocol.Confirmation, error) {
-	id := protocol.CommandID(command)
 	f, err := ask(ctx, c, question[*protocol.Confirmation]{
 		size:   len(command),
 		proven: !several,
@@ -173,7 +172,7 @@ func (c *Client) submit(ctx context.Context, command []byte, several bool) (*pro
 				return nil, "", err
 			}
 			f, err := protocol.DecodeConfirmation(reply.Confirmation)
-			if err != nil || f.Result.Command != id {
+			if err != nil || !c.Roster().Answers(f, command) {
 				return nil, "", lieUnlessNewer(err)
 			}
 			if err := c.Roster().Verify(f); err == protocol.ErrNewer {

@@ -122,6 +122,7 @@ func TestFrozenArchiveHasEveryKindOfCommandOrderEntryAndPosting(t *testing.T) {
 	has["Entry.Extension"] = protocol.NewestRules == 1 // which has none
 
 	w.noteKinds(has, w.thaw())
+	delete(has, "Command.Recall") // It changes nothing, so no archive keeps it. The vectors have one.
 	for kind, found := range has {
 		if !found {
 			t.Errorf("the frozen archive has no %s; see testdata/frozen/README.md", kind)

@@ -14,6 +14,7 @@ type Command struct {
 	HandIn     *Payment
 	Order      *Order
 	Accusation *Accusation
+	Recall     *Recall
 }
 
 // An Accusation shows that a device forked its log: two encoded syncs or
@@ -67,7 +68,7 @@ var errLaterRules = Errorf(NewerVersion, "the ledger's rules do not have this ye
 func (m *Command) walk(c *codec.Codec, ledger Hash) {
 	walkHeader(c, ledger)
 	var kind uint8
-	for i, set := range []bool{m.Sync != nil, m.HandIn != nil, m.Order != nil, m.Accusation != nil} {
+	for i, set := range []bool{m.Sync != nil, m.HandIn != nil, m.Order != nil, m.Accusation != nil, m.Recall != nil} {
 		if set {
 			kind = uint8(i + 1)
 		}
@@ -81,6 +82,8 @@ func (m *Command) walk(c *codec.Codec, ledger Hash) {
 		ensure(&m.Order).walk(c)
 	case 4:
 		ensure(&m.Accusation).walk(c)
+	case 5:
+		ensure(&m.Recall).walk(c)
 	default:
 		c.Require(kind != evidenceKind, "evidence is not a command")
 		requireKnown(c, false)
@@ -117,7 +120,7 @@ type Verified struct {
 	OrderID, ProposedID Hash
 	Proposed            *Order
 
-	// For all but an order: the device that signed, and its key.
+	// For all but an order or a recall: the device that signed, and its key.
 	Device DeviceID
 	Key    PublicKey
 
@@ -215,7 +218,7 @@ func (vr Verifier) verify(m Command, raw []byte) (_ *Verified, err error) {
 		err = vr.verifyHandIn(v)
 	case m.Order != nil:
 		err = vr.verifyOrders(v)
-	default:
+	case m.Accusation != nil:
 		err = vr.verifyAccusation(v)
 	}
 	if err != nil {

@@ -49,7 +49,7 @@ func FuzzCommand(f *testing.F) {
 			return nil
 		}
 		return m.Encode(coop.Ledger)
-	}, "sync", "hand_in", "order", "accusation", "later_sync")
+	}, "sync", "hand_in", "order", "accusation", "recall", "later_sync")
 }
 
 func FuzzCertificate(f *testing.F) {

@@ -116,6 +116,7 @@ func vectors(t testing.TB) map[string][]byte {
 		"name_card": sampleNameCard("Ada Thorne", 0, 3, 6),
 		"ledger_id": coop.Ledger[:], "head": head[:], "sync": sync,
 		"order":        Command{Order: sampleOrder()}.Encode(coop.Ledger),
+		"recall":       Command{Recall: slices.Collect(sampleOrder().Recalls(sampleOrder().ID(coop.Ledger), &coop.Charter.Bylaws))[1]}.Encode(coop.Ledger),
 		"accusation":   Command{Accusation: &Accusation{sync, twin.Sync(4, 4, Request{})}}.Encode(coop.Ledger),
 		"update_query": SignQuery(coop.Ledger, fixture.Key("phone"), *updateQuery), "update": update.Encode(),
 		"certificate":  grant.Certificate.Encode(),

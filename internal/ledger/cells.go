@@ -254,7 +254,11 @@ func (l *Ledger) isContested(id protocol.AccountID) bool {
 // wasDone reports whether all that an action asks for has been done under its name, and still holds.
 func (l *Ledger) wasDone(a *protocol.Action) bool {
 	name, terms, once := a.Identity()
-	return once && l.markOf(cell(name)).terms == terms && (a.Kind != protocol.SetLevy || a.Levy == l.levy.Levy)
+	return once && l.isDone(a.Kind, name, terms, a.Levy)
+}
+
+func (l *Ledger) isDone(kind protocol.ActionKind, name, terms protocol.ShortHash, levy protocol.Levy) bool {
+	return l.markOf(cell(name)).terms == terms && (kind != protocol.SetLevy || levy == l.levy.Levy)
 }
 
 // mayBeLastMonths reports whether a charge that is named for a month could be a second try at one that was named for the month before.
@@ -276,6 +280,10 @@ const secondTryLife = protocol.Period(14 * 24 * time.Hour / time.Millisecond)
 // repeated is the answer to an action that wasDone.
 func (l *Ledger) repeated(a *protocol.Action) protocol.Result {
 	name, _, _ := a.Identity()
+	return l.repeatedUnder(name)
+}
+
+func (l *Ledger) repeatedUnder(name protocol.ShortHash) protocol.Result {
 	m := l.markOf(cell(name))
 	return protocol.Result{Code: protocol.Repeated, Account: m.account, Device: m.device}
 }

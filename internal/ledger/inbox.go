@@ -92,7 +92,7 @@ func (l *Ledger) note(n protocol.Note, expires protocol.Time) {
 func (l *Ledger) propose(a allowedAction) protocol.Result {
 	o, id, notes := l.command.Proposed, l.command.ProposedID, l.notes
 	i, decided := l.orderIndex[id]
-	decided = decided && l.orders[i].bindsStewards(o)
+	decided = decided && l.orders[i].bindsStewards(o.Action.Kind)
 	_, listed := l.listings[listing{batch{a.Key, a.Batch}, id}]
 	switch {
 	case !decided && (o.Expires < l.now || o.Expires > l.now.Add(protocol.MaxOrderLife)):

@@ -109,6 +109,9 @@ func (a *Applied) Handover(certificate protocol.Certificate) *protocol.Confirmat
 // Admit refuses a command that is not signed by keys that count, so that a node
 // need not sequence it. Apply does not rely on it.
 func (l *Ledger) Admit(v *protocol.Verified) error {
+	if v.Recall != nil {
+		return protocol.Errorf(protocol.Malformed, "only a node makes a recall; send the order itself")
+	}
 	if v.Order == nil {
 		return l.AdmitDevice(v.Device, v.Key)
 	}
@@ -191,6 +194,13 @@ func (l *Ledger) run(time protocol.Time, commands []*protocol.Verified) (idle []
 	a := l.block
 	for _, v := range commands[:min(len(commands), protocol.MaxBlockCommands)] {
 		if v == nil {
+			continue
+		}
+		if v.Recall != nil {
+			if result, ok := l.recall(v.Recall); ok {
+				result.Command = v.ID()
+				idle = append(idle, result)
+			}
 			continue
 		}
 		result, changed := l.execute(v)

@@ -36,7 +36,7 @@ type Signer struct {
 
 func (l *Ledger) order(id protocol.Hash, o *protocol.Order, size int) (result protocol.Result, changed bool) {
 	if done, ok := l.answered(id, o); ok {
-		return protocol.Result{Code: done.code, Account: done.account, Device: done.device}, false
+		return done.result(), false
 	}
 	by, allowed := l.SignerOf(o)
 	tooFarAhead := o.Expires > l.now.Add(protocol.MaxOrderLife)
@@ -69,7 +69,7 @@ func (l *Ledger) order(id protocol.Hash, o *protocol.Order, size int) (result pr
 	if by.officer != (protocol.ShortHash{}) { // It may be large, so it keeps its place in the quota for a second a byte.
 		done.expires = max(done.expires, l.now.Add(protocol.Period(size)*1000))
 	}
-	if l.rememberOrder(done); done.bindsStewards(o) {
+	if l.rememberOrder(done); done.bindsStewards(o.Action.Kind) {
 		l.decide(id, o, result)
 	}
 	return result, true
@@ -80,17 +80,45 @@ func (l *Ledger) answered(id protocol.Hash, o *protocol.Order) (done doneOrder, 
 	i, ok := l.orderIndex[id]
 	if !ok {
 		return done, false
-	} else if done = l.orders[i]; done.bindsStewards(o) {
+	} else if done = l.orders[i]; done.bindsStewards(o.Action.Kind) {
 		return done, true
 	}
 	by, allowed := l.SignerOf(o)
 	return done, !allowed || by != Signer{}
 }
 
+func (done doneOrder) result() protocol.Result {
+	return protocol.Result{Code: done.code, Account: done.account, Device: done.device}
+}
+
+// RecallOf returns a recall that gets the answer which an order would, or nil if the order has none yet.
+func (l *Ledger) RecallOf(v *protocol.Verified) *protocol.Recall {
+	for r := range v.Order.Recalls(v.OrderID, l.present()) {
+		if _, ok := l.recall(r); ok {
+			return r
+		}
+	}
+	return nil
+}
+
+// recall answers as order does for one that is remembered or has expired. Any other recall is passed over, with no result.
+func (l *Ledger) recall(r *protocol.Recall) (result protocol.Result, ok bool) {
+	if i, ok := l.orderIndex[r.Order]; ok && (!r.Stewards || l.orders[i].bindsStewards(r.Kind)) {
+		return l.orders[i].result(), true
+	}
+	switch o := r.Lapsed; {
+	case o == nil || o.Expires >= l.now:
+		return result, false
+	case o.Terms != protocol.ShortHash{} && l.isDone(r.Kind, o.Name, o.Terms, o.Levy):
+		return l.repeatedUnder(o.Name), true
+	}
+	return protocol.Result{Code: protocol.OrderExpired}, true
+}
+
 // bindsStewards is false if a member or the clerk signed the order first, and got less than the stewards would:
 // a refusal, or a new recovery key whose quotas a thief has used up.
-func (done doneOrder) bindsStewards(o *protocol.Order) bool {
-	return done.by == Signer{} || done.code.Err() == nil && o.Action.Kind != protocol.ReplaceRecovery
+func (done doneOrder) bindsStewards(kind protocol.ActionKind) bool {
+	return done.by == Signer{} || done.code.Err() == nil && kind != protocol.ReplaceRecovery
 }
 
 func (l *Ledger) rememberOrder(done doneOrder) {

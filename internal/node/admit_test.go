@@ -26,7 +26,9 @@ func (c *committee) replay(node int, commands ...[]byte) {
 	for _, command := range commands {
 		group.Go(func() {
 			for ; !over.Load(); time.Sleep(10 * time.Millisecond) {
-				if _, err := c.submit(node, command); protocol.CodeOf(err) == protocol.Busy || protocol.CodeOf(err) == protocol.NothingNew {
+				f, err := c.submit(node, command)
+				recalled := err == nil && f.Result.Command != protocol.CommandID(command) // as an order is, beyond its share
+				if recalled || protocol.CodeOf(err) == protocol.Busy || protocol.CodeOf(err) == protocol.NothingNew {
 					refused.Store(true)
 				}
 			}

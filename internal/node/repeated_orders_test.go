@@ -81,3 +81,34 @@ func TestLong_ReplayingOneOfTheStewardsOrdersDoesNotHideTheResultOfAnother(t *te
 		require.NoError(t, err)
 	}
 }
+
+// Copies of a long order soon use up what a node takes whole. The client then believes a recall's answer, which is the same.
+func TestALostAnswerIsGivenByARecall(t *testing.T) {
+	c := startCommittee(t, 1, nil)
+	c.enrol()
+	ledger, now := c.Roster.Ledger, fixture.Must(c.client.Recent(c.ctx)).Time
+	var openings []p.Opening
+	for i := range 250 {
+		opening := p.Opening{Name: strings.Repeat("m", 64), Recovery: p.PublicKey{1, byte(i)}}
+		for j := range 5 {
+			opening.Devices = append(opening.Devices, p.Enrolment{Key: p.PublicKey{2, byte(i), byte(j)}, Name: strings.Repeat("d", 60)})
+		}
+		openings = append(openings, opening)
+	}
+	sign := func(expires p.Time) *p.Order {
+		order := p.NewOrder(p.Action{Kind: p.OpenAccounts, Openings: openings}, expires)
+		order.Seen = c.present()
+		order.Sign(ledger, c.Steward)
+		return order
+	}
+	order := sign(now.Add(client.OrderLife))
+	first := fixture.Must(c.client.SubmitOrder(c.ctx, order))
+
+	for code, order := range map[p.Code]*p.Order{first.Result.Code: order, p.Repeated: sign(1)} {
+		c.await("a recall to stand for the order", func() bool {
+			again := fixture.Must(c.client.SubmitOrder(c.ctx, order))
+			require.Equal(t, []any{code, first.Result.Account}, []any{again.Result.Code, again.Result.Account})
+			return again.Result.Command != p.CommandID(p.Command{Order: order}.Encode(ledger))
+		})
+	}
+}

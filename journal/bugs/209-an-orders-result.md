@@ -11,6 +11,6 @@ and then the networks that a signer's orders come from. That covers a member's o
 **Tests.** `TestLong_OneStewardCannotKeepTheOthersFromLearningAnOrdersResult`, `TestLong_ReplayingOneOfTheStewardsOrdersDoesNotHideTheResultOfAnother`.
 
 **Cost.** Replays can put 20 more commands or 250 KB a second through each node. They are not archived. An attacker with many connections at the stewards' own address,
-or with many networks, can still make a repeat wait out its 15 s. An order that has expired can still be refused as `busy`.
+or with many networks, can still make a repeat wait out its 15 s. An order that had expired could still be refused as `busy`, until [672](672-a-crowd-in-the-line-hides-a-lost-answer.md).
 
 **Second reader.** Both tests failed with the waiting taken out. The line was only read, and nothing was found beyond the limits above.

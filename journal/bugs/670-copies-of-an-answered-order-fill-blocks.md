@@ -15,4 +15,4 @@ In the first case above the slowest sync now took 2.6 s, in one run.
 **Cost.** While long orders are being replayed, the line moves by one for each that is confirmed, so on a slow committee an honest sender waits longer for a lost answer.
 
 **Second reader.** Its test fails without the wait in the line. By reading, the stewards' new orders count towards no sum, and each way that a request ends gives its weight back. With no blocks made, every caller returns.
-Each account had a bound of its own, so orders about many accounts still did the harm: [671](671-copies-of-many-accounts-orders-fill-blocks.md). The cost can be a refusal, and not only a wait: [672](672-a-crowd-in-the-line-hides-a-lost-answer.md).
+Each account had a bound of its own, so orders about many accounts still did the harm: [671](671-copies-of-many-accounts-orders-fill-blocks.md). The cost can be a refusal, and not only a wait: [672](672-a-crowd-in-the-line-hides-a-lost-answer.md), whose fix has since replaced the bounds of both.

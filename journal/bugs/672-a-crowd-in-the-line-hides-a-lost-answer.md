@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 672: On a slow committee, a crowd in the line keeps a lost answer back
 
@@ -7,10 +7,22 @@ Without the wait that [670](670-copies-of-an-answered-order-fill-blocks.md) adde
 
 **Cause.** A turn in the line now lasts until there is room, so each heavy copy ahead costs a confirmation's time. The callers must be in as many networks, or share the sender's address: nothing else tells their copies from hers.
 
-**What is at stake.** Only the answer is late. The order has counted once, and new orders and syncs are not held up. That is less than the harm of 670, so its fix stays.
+**Fix.** No copy waits in the line for a place of its own any more. Where the node has no room for an order that is remembered or has expired, it puts a [recall](../../docs/protocol.md#recall) into a block:
+a command of some 50 to 100 bytes, with no signature, that asks the ledger for that order's answer. All copies share it, however they are padded, and a long order's weighs no more than a short one's.
+The answer is an ordinary confirmation. The client believes it if it names a recall that the client derives from its own order.
 
-**Not built.** A line of their own for light orders would only make the attack some times dearer, since the attacker can send light ones too. A cure would give the old answer without a place in a block.
+The three sums of 670 and [671](671-copies-of-many-accounts-orders-fill-blocks.md) are now one: all orders that are sent again may weigh a 32nd of a block, and one order more. The line no longer counts bytes, or turns expired orders away.
 
-**Test.** `TestACrowdOfCopiesDoesNotKeepALostAnswerBack`, in `internal/node/admission`, is expected to fail.
+**Tests.** `TestACrowdOfCopiesDoesNotKeepALostAnswerBack`, unchanged, and `TestNoKindOfCrowdKeepsALostAnswerBack`, in `internal/node/admission`; `TestALostAnswerIsGivenByARecall`, in `internal/node`;
+`TestARecallGetsTheAnswerThatItsOrderWould` and `TestTheStewardsDoNotBelieveTheRecallOfAMembersCopyOrOfAnotherOrder`, in `internal/ledger`.
+The tests of 670 and 671 now add up the weight of what the node sequences, and not of what the caller sent, since the two can differ. Their limits are the same.
+`TestLong_OneStewardCannotKeepTheOthersFromLearningAnOrdersResult` began by waiting for an expired order to get `busy`, which no longer comes; a recall now shows as well that its share is used up.
+`TestFrozenArchiveHasEveryKindOfCommandOrderEntryAndPosting` asks for no recall, since none can be archived.
+The check from outside now accepts a result that names a recall of the order which it sent.
 
-**Second reader.** The test runs on a simulated clock. It failed in the same way in all of 32 runs under the race detector, 12 of them six at a time on two busy cores.
+**Cost.** A new kind of command, which is never archived, and clients must know its ids. The line is still finite: 200 turns a second, or 256 for each confirmation.
+By arithmetic, with confirmations of 2 s it takes some 1,900 callers, each with a different order of the same signer's, to make a sender wait out 15 s; before, it took 8 callers and one long order.
+A `recover` that was refused is not remembered, and so has no recall; beyond its allowance it gets `busy`.
+
+**What we did not build.** Stripping the padding would leave the stewards' long orders as heavy as before. Keeping the first confirmation would not help a sender whose order a liar had sent first, with other signatures.
+A node's bare word on the answer would not be a confirmation.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/replica"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
@@ -21,15 +22,15 @@ type sender struct {
 	effect ledger.Effect
 	handIn bool
 	futile bool
-	inLine bool // it has gone beyond its allowance, and waited with other orders that are sent again
 }
 
-// share names the sum that an order's weight counts towards while it is under way. The stewards' new orders have none.
+// share names the sum that an order's weight counts towards while it is under way. The stewards' new orders have none,
+// and all that are sent again have one between them.
 func (s sender) share() sender {
-	if s.inLine {
-		return sender{inLine: true}
+	if s.idle() {
+		return sender{effect: ledger.Repeats}
 	}
-	return sender{signer: s.signer, effect: s.effect}
+	return sender{signer: s.signer}
 }
 
 // idle reports whether the command can change nothing.
@@ -76,16 +77,7 @@ func (a *Admitter) Admit(ctx context.Context, raw []byte, payee *ledger.Holder) 
 			return nil, false, cmp.Or(err, errNothingNew)
 		}
 	case from.idle() && command.Order != nil:
-		var signer ledger.Signer
-		var expired bool
-		a.Replica.Look(func(l *ledger.Ledger) {
-			signer, _ = l.SignerOf(command.Order)
-			expired = command.Order.Expires < l.Time()
-		})
-		from.inLine = true
-		if expired || !a.Gate.awaitRepeat(ctx, signer, len(raw), func() bool { return a.Pending.orders.isFull(from.share()) }) {
-			return nil, false, busy
-		}
+		return a.recall(ctx, command, arrived, busy)
 	case from.effect == ledger.Retries:
 		if r := a.Pending.kept(command); r != nil {
 			return r, false, nil
@@ -101,6 +93,46 @@ func (a *Admitter) Admit(ctx context.Context, raw []byte, payee *ledger.Holder) 
 		a.Pending.keep(r)
 	}
 	return r, isNew, err
+}
+
+// recall returns the request of the recall that stands for an order which can change nothing. All the order's copies share it.
+func (a *Admitter) recall(ctx context.Context, order *protocol.Verified, arrived time.Time, busy error) (r *Request, isNew bool, err error) {
+	var recall *protocol.Recall
+	var signer ledger.Signer
+	a.Replica.Look(func(l *ledger.Ledger) {
+		recall = l.RecallOf(order)
+		signer, _ = l.SignerOf(order.Order)
+	})
+	if recall == nil {
+		return nil, false, busy
+	}
+	command, err := a.Verifier.Verify(protocol.Command{Recall: recall}.Encode(a.Verifier.Ledger))
+	if err != nil {
+		return nil, false, err
+	}
+	if r = a.Pending.find(command.Hash); r != nil {
+		return r, false, nil
+	}
+	defer api.Hold(ctx, 2*len(order.Raw))() // for the decoded order
+	ctx, cancel := context.WithTimeout(ctx, orderPatience)
+	defer cancel()
+	// Nothing in an order tells those who have lost the answer from whoever replays it, so they cannot have allowances of
+	// their own. Signers share the turns evenly, all members as one, and then the networks that each signer's orders come from.
+	isMember := signer.Account != 0
+	_ = a.Gate.recalls.Do(ctx, throttle.Ordinary, append(api.Caller(ctx), signer, isMember), func() {
+		if r = a.Pending.find(command.Hash); r != nil {
+			return
+		}
+		for throttle.Sleep(ctx, recallCost) == nil && a.Pending.recalls.Load() >= maxRecalls {
+		}
+		if ctx.Err() == nil {
+			r, isNew, err = a.Pending.Add(command, arrived)
+		}
+	})
+	if r == nil {
+		return nil, false, cmp.Or(err, busy)
+	}
+	return r, isNew, nil
 }
 
 // VerifyCommand verifies a command from outside.
@@ -142,7 +174,7 @@ func (a *Admitter) charge(command *protocol.Verified, from sender) error {
 	if repeats := a.Pending.repeats.Load(); from.effect == ledger.Repeats && repeats >= maxRepeats/2 || from.idle() && repeats >= maxRepeats {
 		return ErrBusy
 	}
-	if command.Order != nil && (a.Pending.orders.isFull(from.share()) || from.idle() && a.Pending.resent.Load() >= maxRepeatedWeight) {
+	if command.Order != nil && a.Pending.orders.isFull(from.share()) {
 		return ErrBusy
 	}
 	byteCost := commandByteCost

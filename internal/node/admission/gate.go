@@ -28,10 +28,10 @@ const (
 	maxRepeats = 256
 	// maxKeyWeight is the weight of one key's new orders that may be under way before the next is refused. An allowance
 	// for each second cannot keep them from filling the blocks of a slow committee, and every sync would wait behind them.
-	// It also bounds the orders that are sent again in one account's name, and all those that have waited in line.
+	// It also bounds the orders that are sent again, all together. Beyond that, recalls stand for them.
 	maxKeyWeight = protocol.MaxBlockCommands / 32
-	// maxRepeatedWeight bounds the orders that are sent again and have not waited in line, in all accounts' names together.
-	maxRepeatedWeight = protocol.MaxBlockCommands / 4
+	// maxRecalls is how many recalls may be under way.
+	maxRecalls = protocol.MaxBlockCommands / 16
 	// maxUnsigned is how many bytes of answers, all callers' together, may be kept while peers sign them.
 	maxUnsigned = 32 << 20
 	// maxStewardReads is how many queries of one steward's key may be under way. Each holds memory and a connection.
@@ -47,9 +47,9 @@ const (
 	commandCost     = 50 * time.Millisecond
 	commandByteCost = 20 * time.Microsecond
 	repeatByteCost  = 5 * commandByteCost
-	// Beyond that, orders that are sent again share one line of 20 or 250 KB a second, and wait in it for up to orderPatience.
-	waitingByteCost = 4 * time.Microsecond
-	orderPatience   = 15 * time.Second
+	// Beyond that, orders that are sent again share one line of 200 recalls a second, and wait in it for up to orderPatience.
+	recallCost    = 5 * time.Millisecond
+	orderPatience = 15 * time.Second
 	// Futile syncs get 100 bytes a second, so that the stewards can stop a member who pads the archive.
 	futileByteCost = 10 * time.Millisecond
 
@@ -70,8 +70,8 @@ type Gate struct {
 	readers *throttle.Limiter[ledger.Holder]
 	// stewards comes before Queue, for their queries.
 	stewards *throttle.Queue
-	// repeatedOrders is the line of orders that have been answered before.
-	repeatedOrders *throttle.Queue
+	// recalls is the line of orders that wait for a recall to stand for them.
+	recalls *throttle.Queue
 	// stewardReads holds a semaphore for each key that has read as a steward.
 	stewardReads sync.Map
 }
@@ -86,8 +86,7 @@ func NewGate() *Gate {
 		senders:  throttle.NewLimiter[sender](runAhead),
 		readers:  throttle.NewLimiter[ledger.Holder](runAhead),
 		stewards: throttle.NewQueue(max(runtime.GOMAXPROCS(0)/4, 1)),
-
-		repeatedOrders: throttle.NewQueue(1),
+		recalls:  throttle.NewQueue(1),
 	}
 }
 
@@ -117,22 +116,6 @@ func (g *Gate) BeginStewardRead(key protocol.PublicKey) (end func(), err error) 
 		return nil, tooOften(commandCost)
 	}
 	return func() { places.Release(1) }, nil
-}
-
-// awaitRepeat reports whether an order that was answered before has had its turn. Nothing in it tells those who have lost
-// the answer from whoever replays it, so they cannot have allowances of their own. Signers share the turns evenly, all
-// members as one, and then the networks that each signer's orders come from. A turn lasts while the line's
-// earlier orders fill its share of a block.
-func (g *Gate) awaitRepeat(ctx context.Context, signer ledger.Signer, size int, isFull func() bool) bool {
-	defer api.Hold(ctx, 2*size)() // for the decoded order
-	ctx, cancel := context.WithTimeout(ctx, orderPatience)
-	defer cancel()
-	isMember := signer.Account != 0
-	return g.repeatedOrders.Do(ctx, throttle.Ordinary, append(api.Caller(ctx), signer, isMember), func() {
-		_ = throttle.Sleep(ctx, commandCost+waitingByteCost*time.Duration(size))
-		for isFull() && throttle.Sleep(ctx, commandCost) == nil {
-		}
-	}) == nil && ctx.Err() == nil
 }
 
 // Overfull reports whether hand-ins that come with a query must be left for later.

@@ -30,8 +30,8 @@ type Pending struct {
 	metrics *metrics.Metrics
 	load    *throttle.Load
 	repeats atomic.Int64 // open requests that can change nothing, which the load leaves out
+	recalls atomic.Int64 // open recalls, which count towards neither, so that they keep no sync out
 	orders  tally        // the weight of open orders
-	resent  atomic.Int64 // the weight of those among them that can change nothing, and have not waited in line
 
 	mu          sync.Mutex
 	inConsensus map[protocol.ShortHash]*Request
@@ -96,7 +96,10 @@ func (p *Pending) add(command *protocol.Verified, arrived time.Time, from sender
 	}
 	r = &Request{Command: command, Arrived: arrived, Done: make(chan struct{})}
 	p.inConsensus[command.ID()] = r
-	if p.open++; from.idle() {
+	if p.open++; command.Recall != nil {
+		p.recalls.Add(1)
+		r.end = func(bool) { p.recalls.Add(-1) }
+	} else if from.idle() {
 		p.repeats.Add(1)
 		r.end = func(bool) { p.repeats.Add(-1) }
 	} else {
@@ -104,13 +107,8 @@ func (p *Pending) add(command *protocol.Verified, arrived time.Time, from sender
 	}
 	if share := from.share(); command.Order != nil && share != (sender{}) {
 		end, weight := r.end, protocol.Weight(command.Raw)
-		count := func(n int) {
-			if p.orders.add(share, n); share.idle() {
-				p.resent.Add(int64(n))
-			}
-		}
-		count(weight)
-		r.end = func(served bool) { count(-weight); end(served) }
+		p.orders.add(share, weight)
+		r.end = func(served bool) { p.orders.add(share, -weight); end(served) }
 	}
 	return r, true, nil
 }

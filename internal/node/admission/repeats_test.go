@@ -10,13 +10,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/metrics"
 	"ferrowmere.coop/tallyline/internal/node/replica"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -52,8 +52,8 @@ func TestCopiesOfAnAnsweredOrderLeaveRoomForSyncsHoweverSlowTheCommitteeIs(t *te
 			variant.Sign(coop.Ledger, fixture.Key(fmt.Sprint("stranger ", i)))
 			raw := protocol.Command{Order: variant}.Encode(coop.Ledger)
 			callers.Go(func() {
-				if _, isNew, _ := admitter.Admit(ctx, raw, nil); isNew {
-					waiting.Add(int64(protocol.Weight(raw)))
+				if r, isNew, _ := admitter.Admit(ctx, raw, nil); isNew {
+					waiting.Add(int64(protocol.Weight(r.Command.Raw)))
 				}
 			})
 			time.Sleep(200 * time.Millisecond)
@@ -116,8 +116,8 @@ func TestCopiesOfManyAccountsOrdersLeaveRoomForSyncs(t *testing.T) {
 		for i := range 2 * accounts {
 			raw := copyOf(i%accounts, i, 28)
 			callers.Go(func() {
-				if _, isNew, _ := admitter.Admit(t.Context(), raw, nil); isNew {
-					waiting.Add(int64(protocol.Weight(raw)))
+				if r, isNew, _ := admitter.Admit(t.Context(), raw, nil); isNew {
+					waiting.Add(int64(protocol.Weight(r.Command.Raw)))
 				}
 			})
 			synctest.Wait()
@@ -128,15 +128,12 @@ func TestCopiesOfManyAccountsOrdersLeaveRoomForSyncs(t *testing.T) {
 
 		admitter.Pending.Close()
 		require.Empty(t, admitter.Pending.orders.sums)
-		require.Zero(t, admitter.Pending.resent.Load())
+		require.Zero(t, admitter.Pending.recalls.Load())
 	})
 }
 
 // The callers take equal turns, as they do from forty networks. An order takes two seconds to be confirmed.
 func TestACrowdOfCopiesDoesNotKeepALostAnswerBack(t *testing.T) {
-	if knownbug.Shown(t, 672, "the lost answer was kept back") {
-		return
-	}
 	var err error
 	synctest.Test(t, func(t *testing.T) {
 		admitter, copyOf := answeredOrders(1)
@@ -156,5 +153,52 @@ func TestACrowdOfCopiesDoesNotKeepALostAnswerBack(t *testing.T) {
 	})
 	if err != nil {
 		t.Fatalf("the lost answer was kept back: %v", err)
+	}
+}
+
+// However the copies are made, and of however many orders, the sender's gets in, and they leave room for syncs.
+func TestNoKindOfCrowdKeepsALostAnswerBack(t *testing.T) {
+	for name, crowd := range map[string]struct {
+		callers, orders, padding int
+		later                    protocol.Period
+	}{
+		"light copies of one order":     {callers: 400, orders: 1, padding: 1},
+		"many orders":                   {callers: 2 * maxRecalls, orders: 2 * maxRecalls},
+		"expired, but still remembered": {callers: 20, orders: 20, padding: 10, later: 2000},
+		"expired and forgotten":         {callers: 20, orders: 20, padding: 10, later: protocol.MaxOrderLife},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				admitter, copyOf := answeredOrders(crowd.orders + 1)
+				admitter.Replica.Look(func(l *ledger.Ledger) { l.Apply(l.Height()+1, l.Time().Add(crowd.later), nil) })
+				var waiting atomic.Int64
+				var callers sync.WaitGroup
+				defer callers.Wait()
+				for i := range crowd.callers {
+					raw := copyOf(1+i%crowd.orders, i, crowd.padding)
+					callers.Go(func() {
+						if r, isNew, _ := admitter.Admit(t.Context(), raw, nil); isNew {
+							weight := int64(protocol.Weight(r.Command.Raw))
+							assert.LessOrEqual(t, waiting.Add(weight), int64(protocol.MaxBlockCommands/7), "seven nodes would fill a block")
+							time.Sleep(2 * time.Second)
+							waiting.Add(-weight)
+							admitter.Pending.Refuse(r, ErrNotConfirmed)
+						}
+					})
+					synctest.Wait()
+				}
+				require.Less(t, admitter.Pending.repeats.Load(), int64(maxRepeats/2), "a sync that has lost its answer must still get in")
+
+				began, lost := time.Now(), copyOf(0, 0, 0)
+				r, _, err := admitter.Admit(t.Context(), lost, nil)
+				require.NoError(t, err)
+				require.Less(t, time.Since(began), 5*time.Second)
+				admitter.Replica.Look(func(l *ledger.Ledger) {
+					results := l.Apply(l.Height()+1, l.Time(), []*protocol.Verified{r.Command, fixture.Must(admitter.Verifier.Verify(lost))}).Results
+					require.Len(t, results, 2)
+					require.Equal(t, results[1].Code, results[0].Code)
+				})
+			})
+		})
 	}
 }
