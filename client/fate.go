@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -84,6 +86,21 @@ func (m *receipt) fate(roster *protocol.Roster) device.Received {
 		r.Why = device.Forged
 	}
 	return r
+}
+
+// waits says why a receipt is still open, once all has been tried.
+func (m *receipt) waits() protocol.Code {
+	switch {
+	case m.displaced():
+		return protocol.Forked
+	case m.putOff, m.verdict == protocol.Gap:
+		return device.NeedsPayer
+	case m.verdict == protocol.NoCredit, m.verdict == protocol.Ahead:
+		return protocol.NoCredit
+	case m.verdict == protocol.NothingNew: // it would get the verdict that it had before
+		return cmp.Or(m.Waits, m.verdict)
+	}
+	return m.verdict
 }
 
 // displaced reports whether another entry was confirmed under the receipt's number.

@@ -39,6 +39,9 @@ func (s *settling) pursuePage(ctx context.Context, due []*receipt) error {
 		if err != nil {
 			return err
 		}
+		if err := s.noteWaits(open); err != nil {
+			return err
+		}
 		if due = slices.DeleteFunc(open, func(m *receipt) bool { return !m.due() }); len(due) == 0 {
 			return nil
 		}
@@ -46,6 +49,21 @@ func (s *settling) pursuePage(ctx context.Context, due []*receipt) error {
 			return err
 		}
 	}
+}
+
+// noteWaits has the device keep the reason of each open receipt for which there is no more to be done.
+func (s *settling) noteWaits(open []*receipt) error {
+	var changed []device.Unsettled
+	for _, m := range open {
+		if why := m.waits(); !m.due() && why != m.Waits {
+			m.Waits = why
+			changed = append(changed, m.Unsettled)
+		}
+	}
+	if len(changed) == 0 {
+		return nil
+	}
+	return s.device.NoteWaits(changed)
 }
 
 // lookUp asks about spends, each named by its entry, and returns a view of each.

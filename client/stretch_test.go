@@ -327,16 +327,116 @@ func TestARegularsLaterReceiptIsDecidedThoughItsEarlierOneIsRefused(t *testing.T
 	}
 }
 
+// waiting returns the one receipt that a till still has open after a sync, as it is on the disk.
+func (m member) waiting(t *testing.T) device.Received {
+	t.Helper()
+	require.Equal(t, 1, m.settle(true).Waiting)
+	return fixture.Must(m.backup().Unsettled())[0].Received
+}
+
+// Without its stretches nobody can tell which log the later receipt is of, so to refuse it could be wrong.
 func TestAShortReceiptThatWasCalledGoodIsDecidedThoughItsEarlierOneIsRefused(t *testing.T) {
-	if knownbug.Shown(t, 490, "the later receipt still waits") {
-		return
+	for sameLog, paid := range map[bool]protocol.Amount{true: 0, false: 20_00} {
+		for _, textFirst := range []bool{false, true} {
+			var whole string
+			shop, cheat := cheatedTwice(t, sameLog, func(text string) string { whole = text; return device.WithoutStretches(text) })
+			if !textFirst {
+				require.NotEmpty(t, shop.settle(true).Refused)
+				r := shop.waiting(t)
+				fixture.WantCode(t, r.Delay(), device.NeedsPayer)
+				for _, said := range []error{r.Delay(), errOf(shop.Receive(device.WithoutStretches(whole)))} {
+					require.ErrorContains(t, said, "its whole text")
+					require.ErrorContains(t, said, "stewards")
+				}
+				fixture.Must(shop.n.client().Reconnect(shop.n.soon(), shop.Device, client.ReconnectOptions{Till: true})) // it hears of the bar
+				shop.n.Pass(2 * ledgertest.Lifetime)
+			}
+			fixture.WantCode(t, errOf(shop.Receive(whole)), device.AlreadyReceived)
+			if shop.settle(true).Waiting > 0 {
+				t.Error("the later receipt still waits")
+			}
+			require.Equal(t, protocol.Forked, cheat.barred())
+			shop.expectBalance(paid)
+			for _, r := range fixture.Must(shop.Receipts()) {
+				require.NoError(t, r.Delay())
+			}
+		}
 	}
-	shop, cheat := cheatedTwice(t, true, device.WithoutStretches)
-	require.NotEmpty(t, shop.settle(true).Refused)
-	require.Equal(t, protocol.Forked, cheat.barred())
-	if shop.settle(true).Waiting > 0 {
-		t.Error("the later receipt still waits")
+}
+
+func TestEveryReceiptThatHandingInLeavesOpenSaysWhy(t *testing.T) {
+	for name, c := range map[string]struct {
+		want protocol.Code
+		show func(n *network, shop member) (end func())
+	}{
+		"in another doubt, behind a gap": {device.NeedsPayer, func(n *network, shop member) func() {
+			payer := n.newMember(100_00)
+			payer.spendOften(payer, 600, "")
+			short := device.WithoutStretches(payer.pay(shop, 1))
+			n.Pass(2 * ledgertest.Lifetime)
+			shop.sync()
+			fixture.WantCode(t, fixture.Must(shop.Receive(short)).Doubt(), device.ReceiptExpired)
+			return func() { payer.sync() }
+		}},
+		"no credit": {protocol.NoCredit, func(n *network, shop member) func() {
+			phone, other := n.outrun(), n.newMember(1000)
+			fixture.Must(shop.Receive(phone.pay(shop, 600)))
+			return func() { other.pay(phone, 700); other.sync() }
+		}},
+		"a fork that has not barred its payer": {protocol.Forked, func(n *network, shop member) func() {
+			payer := n.newMember(1000)
+			twin := payer.backup()
+			fixture.Must(shop.Receive(payer.pay(shop, 500)))
+			twin.spendOften(twin, 2, "")
+			other := fixture.Must(twin.Report()).Command
+			n.Confirm(other)
+			return func() {
+				n.Confirm(protocol.Command{Accusation: &protocol.Accusation{A: other, B: fixture.Must(shop.HandIn(fixture.Must(shop.Unsettled())[0]))}}.Encode(n.Founding.Ledger))
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			shop := n.newMember(0)
+			end := c.show(n, shop)
+			before := fixture.Must(shop.Receipts())[0]
+			require.NoError(t, before.Delay())
+			r := shop.waiting(t)
+			fixture.WantCode(t, r.Delay(), c.want)
+			require.Equal(t, []any{before.Progress, before.Why}, []any{r.Progress, r.Why}, "no doubt is added or lost")
+			if doubt := r.Doubt(); doubt != nil {
+				require.ErrorContains(t, doubt, r.Delay().Error())
+			}
+			end()
+			require.Zero(t, shop.settle(true).Waiting)
+			require.NoError(t, fixture.Must(shop.backup().Receipts())[0].Delay())
+		})
 	}
+}
+
+func TestReceiptsThatArePutOffSayWhyToo(t *testing.T) {
+	n := newNetwork(t)
+	shop, payer := n.newMember(0), n.newMember(100_00)
+	payer.spendMany(protocol.StretchEntries)
+	for range 8 {
+		fixture.Must(shop.Receive(device.WithoutStretches(payer.pay(shop, 1))))
+	}
+	require.Equal(t, 8, shop.settle(true).Waiting)
+	for _, r := range fixture.Must(shop.Receipts()) {
+		fixture.WantCode(t, r.Delay(), device.NeedsPayer)
+	}
+}
+
+func TestAReceiptBehindAGapVouchesForNoOther(t *testing.T) {
+	n := newNetwork(t)
+	shop, phone := n.newMember(0), n.outrun()
+	phone.spendOften(shop, 300, "")
+	fixture.Must(shop.Receive(phone.pay(shop, 1)))
+	phone.spendOften(shop, 300, "")
+	require.Equal(t, device.Saved, fixture.Must(shop.Receive(device.WithoutStretches(phone.pay(shop, 1)))).Progress)
+	require.Equal(t, 2, shop.settle(true).Waiting)
+	phone.spendOften(shop, 300, "")
+	fixture.WantCode(t, fixture.Must(shop.Receive(device.WithoutStretches(phone.pay(shop, 1)))).Doubt(), device.NeedsPayer)
 }
 
 func TestAStrangerCannotMakeATillReadAndKeepAsMuchAsHeLikes(t *testing.T) {

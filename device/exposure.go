@@ -39,7 +39,7 @@ func (in *inbox) trust(k *kept, trusted bool) {
 // leadsTo reports whether a receipt's tail reaches back to one that was called good, which is handed in first.
 func (in *inbox) leadsTo(r Received) bool {
 	return slices.ContainsFunc(in.trusted[r.From], func(k *kept) bool {
-		return k.Device == r.Device && k.Seq < r.Seq && r.Seq-k.Seq <= protocol.MaxTailEntries+1
+		return k.Device == r.Device && !k.behindGap() && k.Seq < r.Seq && r.Seq-k.Seq <= protocol.MaxTailEntries+1
 	})
 }
 

@@ -116,7 +116,7 @@ func (in *inbox) forget(id protocol.SpendID) {
 // appendParts adds the whole inbox to a record.
 func (in *inbox) appendParts(b []byte) []byte {
 	for _, k := range in.sorted() {
-		b = k.appendPart(b, partReceived)
+		b = k.appendWhole(b)
 	}
 	if in.shelved {
 		b = appendPart(b, partShelved, shelfMark(in.shelfDate))
@@ -146,6 +146,14 @@ type receivedHeader struct {
 	Asked    protocol.Amount
 	Grant    shownGrant
 	Repeat   bool
+}
+
+// appendWhole adds all that the inbox has of a receipt to a record.
+func (k *kept) appendWhole(b []byte) []byte {
+	if b = k.appendPart(b, partReceived); k.Waits != protocol.OK {
+		b = k.appendWaits(b)
+	}
+	return b
 }
 
 func (k *kept) appendPart(b []byte, kind byte) []byte {

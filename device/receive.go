@@ -16,6 +16,8 @@ type Received struct {
 	Progress Progress `json:"progress"`
 	// Why is the reason, if the payment is Pending or Refused. It is WrongTill for one that is Confirmed, but may be no new payment.
 	Why protocol.Code `json:"why,omitzero"`
+	// Waits is why handing it in has not settled it: NeedsPayer, protocol.NoCredit, protocol.Forked, or the nodes' refusal. Delay words it.
+	Waits protocol.Code `json:"waits,omitzero"`
 	// NeedsPayer is a warning from Receive, and is not kept. The receipt was shown without
 	// its stretches, so handing it in may not settle it.
 	// A cheat can make such a receipt, never sync, and leave no proof of cheating.
@@ -63,6 +65,8 @@ func (r Received) Doubt() error {
 	next := "handing it in will settle it"
 	if r.Why == ConfirmedBeforeLoss && r.NeedsPayer {
 		next = "it needs its payer's device to sync, since this one no longer has it to hand in"
+	} else if r.Waits != protocol.OK {
+		next = r.wait()
 	} else if r.Why == ConfirmedBeforeLoss { // the payer's earlier entries may be lost too
 		next = "a sync hands it in again; if it is pending even then, it needs its payer's device to sync"
 	} else if r.NeedsPayer || r.Why == NeedsPayer {
@@ -163,7 +167,7 @@ func (d *Device) ReceiveUnder(ticket Ticket, text string) (Received, error) {
 		if len(receipt.Stretches) > 0 { // even a regular's, whose earlier receipts may be of another log
 			k.handIn = packHandIns(d.Ledger, receipt)
 		}
-		if seen != nil && len(receipt.Stretches) > 0 && risk != PayerBarred {
+		if seen != nil && len(receipt.Stretches) > 0 {
 			seen = d.complete(seen, k)
 		}
 		r.NeedsPayer = !receipt.Whole() && (seen == nil || !hasStretches(seen.handIn))
@@ -198,14 +202,17 @@ func (d *Device) ReceiveUnder(ticket Ticket, text string) (Received, error) {
 
 // complete gives a receipt that was kept without its stretches those of the same receipt, shown again whole.
 func (d *Device) complete(seen, whole *kept) *kept {
-	if seen.Progress != Pending || seen.Entry != whole.Entry || seen.From != whole.From || seen.page != 0 || hasStretches(seen.handIn) {
+	// A hand-in that was called good does not give way to one that may be forged, until it has failed.
+	short := seen.page == 0 && !hasStretches(seen.handIn) && (seen.Progress == Pending || seen.Progress == Saved && !whole.Unproven())
+	if !short && !seen.behindGap() || seen.Entry != whole.Entry || seen.From != whole.From {
 		return seen
 	}
 	k := *seen
 	if k.Name != whole.Name { // the hand-in that replaces its own may have another grant, which does not prove that name
 		k.Name = ""
 	}
-	if k.handIn = whole.handIn; k.Why == NeedsPayer {
+	k.handIn, k.page, k.Waits, k.NeedsPayer = whole.handIn, 0, whole.Waits, false
+	if k.Why == NeedsPayer && whole.Why != PayerBarred {
 		k.Progress, k.Why, k.grant, k.unchecked = whole.Progress, whole.Why, whole.grant, whole.unchecked
 	}
 	d.keep(&k)
@@ -287,6 +294,8 @@ func (d *Device) acceptable(r Received, history []protocol.Line) error {
 			before.NeedsPayer = r.NeedsPayer
 		}
 		return protocol.Errorf(AlreadyReceived, "this is not a new payment: it was shown before, and %v", before.Doubt())
+	case seen != nil && seen.Waits != protocol.OK:
+		return protocol.Errorf(AlreadyReceived, "this is not a new payment: it was shown before, and %v", seen.Delay())
 	case seen != nil:
 		return protocol.Errorf(AlreadyReceived, "this receipt was received before; it is not a new payment, and need not be paid again")
 	case r.Seq <= d.inbox.forgotten[r.Device]:
@@ -297,7 +306,7 @@ func (d *Device) acceptable(r Received, history []protocol.Line) error {
 
 func (d *Device) keep(k *kept) {
 	d.inbox.put(k)
-	d.unsaved = k.appendPart(d.unsaved, partReceived)
+	d.unsaved = k.appendWhole(d.unsaved)
 }
 
 // Receipts lists the payments received, oldest first. One that has settled is
@@ -375,7 +384,7 @@ func (d *Device) Settle(asOf protocol.Time, payments []Received) ([]Received, er
 			// A receipt needs a grant from before its spend was confirmed. When
 			// all such grants have expired, it can no longer pass for good. Until then the hand-in is kept, in case the ledger loses it.
 			settled := kept{Received: k.Received, at: k.at, asked: k.asked, repeat: k.repeat, handIn: k.handIn, page: k.page, until: d.roster.LastExpiry(asOf)}
-			settled.From, settled.Progress, settled.Why, settled.NeedsPayer = r.From, r.Progress, r.Why, false
+			settled.From, settled.Progress, settled.Why, settled.Waits, settled.NeedsPayer = r.From, r.Progress, r.Why, protocol.OK, false
 			if r.From != k.From || r.Progress == Refused && !d.provesPayer(k, r.Why) {
 				settled.Name = ""
 			}

@@ -29,6 +29,7 @@ const (
 	partAnswer                // an answerHeader, then a blob: the receipt
 	partPaged                 // as partReceived, then the page of the shelf that has its hand-in, and whether it was found to be missing
 	partShelved               // the storedKey of a part of a bill that has moved to the shelf
+	partWaits                 // the storedKey of a receipt, then a blob: Waits
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
@@ -216,6 +217,8 @@ func (s *state) readPart(c *codec.Codec) {
 		var key storedKey
 		c.Struct(&key)
 		s.inbox.shelve(key)
+	case partWaits:
+		s.inbox.readWaits(c)
 	case partRival:
 		s.putRival(readReceived(c))
 	case partForgotten:

@@ -172,6 +172,8 @@ func (p payments) Text(w io.Writer) {
 		}
 		if r.Why == device.ConfirmedBeforeLoss && r.NeedsPayer {
 			fmt.Fprintf(w, "Payment %s: %v.\n", spendName(r.SpendID), r.Doubt())
+		} else if delay := r.Delay(); delay != nil {
+			fmt.Fprintf(w, "Payment %s: %v.\n", spendName(r.SpendID), delay)
 		}
 		if r.Progress != device.Confirmed {
 			fmt.Fprintf(w, "If the stewards ask, the claim number of %s for %s is %s.\n", spendName(r.SpendID), r.Amount, protocol.ClaimName(r.SpendID, r.ShortHash()))

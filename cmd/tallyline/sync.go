@@ -105,7 +105,7 @@ func (r syncResult) Text(w io.Writer) {
 		fmt.Fprintf(w, "Confirmed %s, for %s.\n", counted(sales, "receipt"), sum)
 	}
 	if r.Waiting > 0 {
-		fmt.Fprintf(w, "Still waiting for %s.\n", counted(r.Waiting, "receipt"))
+		fmt.Fprintf(w, "Still waiting for %s. `tallyline payments` says why, if handing in was not enough.\n", counted(r.Waiting, "receipt"))
 	}
 	if r.ComeBack > 0 {
 		fmt.Fprintf(w, "Sync again in %v.\n", time.Duration(r.ComeBack)*time.Second)

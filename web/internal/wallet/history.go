@@ -26,6 +26,7 @@ type Payment struct {
 	Refund     bool               `json:"refund,omitzero"`
 	Status     device.Progress    `json:"status"`
 	Reason     protocol.Code      `json:"reason,omitzero"`     // why it is pending or was refused
+	Waits      protocol.Code      `json:"waits,omitzero"`      // why handing it in has not settled it
 	Claim      string             `json:"claim,omitzero"`      // what the stewards need to make it good
 	Refundable protocol.Amount    `json:"refundable,omitzero"` // only from Wallet.Payment
 	Refunded   protocol.Amount    `json:"refunded,omitzero"`   // likewise
@@ -231,7 +232,7 @@ func (w *Wallet) addDevice(m *merger) error {
 			p.Status, p.Reason = device.Refused, protocol.Code(protocol.MovedByMakingGood)
 		}
 		if r.Progress != device.Confirmed {
-			p.Claim = protocol.ClaimName(r.SpendID, r.ShortHash())
+			p.Waits, p.Claim = r.Waits, protocol.ClaimName(r.SpendID, r.ShortHash())
 		}
 		m.put(p)
 	}

@@ -49,11 +49,16 @@ const refusals = {
 /** Why a receipt is kept but not called good, where it is not simply that this device cannot check it. */
 const doubts = { maybeRepeated: ["wrong_till", "restored_copy"], payerLost: ["payer_lost"], mustTrust: ["needs_payer", "much_unconfirmed"], payerMustSync: ["payer_must_sync"], yourTerms: ["outside_terms"], newerReceipt: ["newer_version"] };
 
+/** Why handing a receipt in has not settled it. */
+const waits = { waitsForPayer: ["needs_payer"], waitsForCredit: ["no_credit"] };
+
 const nameIn = (table, code) => Object.keys(table).find((name) => table[name].includes(code));
 
 export const problemOf = (code) => nameIn(refusals, code) ?? "other";
 
 export const doubtOf = (code) => nameIn(doubts, code) ?? "cannotCheck";
+
+export const waitOf = (code) => nameIn(waits, code) ?? "waitsForStewards";
 
 /** The problems that need a steward quote the code. */
 export function explain(code) {

@@ -7,7 +7,7 @@ import { facts, field, link, list, notice, section } from "../../common/widgets.
 import { dated, heading, money, time } from "../format.js";
 import { t } from "../language.js";
 import { codeCard, failure, form, knownName, paymentRow, paymentTitle, purpose, signedAmount, statusChip } from "../parts.js";
-import { doubtOf, explain } from "../problems.js";
+import { doubtOf, explain, waitOf } from "../problems.js";
 import { go, lastList, present } from "../shell.js";
 import { change, onChange, state } from "../state.js";
 
@@ -116,9 +116,10 @@ const refunds = ({ id, amount, refunded, refundable, noRefund }) => [
   refundable && !state.receiveOnly && link(`refund/${id}`, "", icon("refund"), t.payment.refund),
 ];
 
-function statusNotice({ status, incoming, reason }) {
+function statusNotice({ status, incoming, reason, waits }) {
   if (reason === "made_good") return notice("info", t.payment.madeGood);
   if (status === "refused") return notice("bad", explain(reason));
+  if (waits && status !== "confirmed") return notice("warn", status === "pending" && doubtOf(reason) === "maybeRepeated" && `${t.problems.maybeRepeated} `, t.problems[waitOf(waits)]);
   if (status === "pending") return notice("warn", t.problems[doubtOf(reason)]);
   if (status === "confirmed") return notice("good", t.payment.confirmed);
   return notice("info", incoming ? t.receive.whatNext : t.payment.saved);
