@@ -19,6 +19,7 @@ type receipt struct {
 	verdict   protocol.Code // of the hand-in, or the nodes' refusal of it
 	sequenced bool          // the verdict is the ledger's, and not the nodes' refusal
 	putOff    bool          // it lies behind a gap, and waits for a later sync
+	spent     bool          // the device keeps only some of its stretches, and those are confirmed
 	accused   bool          // f+1 nodes were each given it, as the proof of a fork
 }
 
@@ -93,12 +94,16 @@ func (m *receipt) waits() protocol.Code {
 	switch {
 	case m.displaced():
 		return protocol.Forked
+	case m.spent:
+		return device.NeedsRest
 	case m.putOff, m.verdict == protocol.Gap:
 		return device.NeedsPayer
 	case m.verdict == protocol.NoCredit, m.verdict == protocol.Ahead:
 		return protocol.NoCredit
 	case m.verdict == protocol.NothingNew: // it would get the verdict that it had before
 		return cmp.Or(m.Waits, m.verdict)
+	case m.Waits == device.TooLong: // its text must still be kept
+		return m.Waits
 	}
 	return m.verdict
 }

@@ -314,11 +314,19 @@ func (s *settling) handInOne(ctx context.Context, m *receipt, stretches [][]byte
 		_ = s.proveInOffice(ctx)
 	}
 	f, err := s.submit(ctx, command, m.accused)
-	if len(stretches) > 0 && !m.confirmed && (err == nil && f.Result.Code == protocol.Gap || protocol.CodeOf(err) == protocol.NothingNew) {
-		if stretches, err = s.unconfirmed(ctx, stretches, 0); err != nil {
+	if len(stretches) > 0 && !m.confirmed && mayBeGap(f, err) {
+		var lacking [][]byte
+		if lacking, err = s.unconfirmed(ctx, stretches, 0); err != nil {
 			return err
 		}
-		f, err = s.submitInOrder(ctx, append(stretches, command))
+		f, err = s.submitInOrder(ctx, append(lacking, command))
+		if last := stretches[len(stretches)-1:]; mayBeGap(f, err) && s.endOf(last[0])+protocol.StretchEntries < m.Seq {
+			lacking, err := s.unconfirmed(ctx, last, 0)
+			if err != nil {
+				return err
+			}
+			m.spent = len(lacking) == 0
+		}
 	}
 	switch code := protocol.CodeOf(err); code {
 	case protocol.OK:
@@ -330,6 +338,19 @@ func (s *settling) handInOne(ctx context.Context, m *receipt, stretches [][]byte
 		progressed(ctx)
 	}
 	return nil
+}
+
+func mayBeGap(f *protocol.Confirmation, err error) bool {
+	return err == nil && f.Result.Code == protocol.Gap || protocol.CodeOf(err) == protocol.NothingNew
+}
+
+// endOf returns the last entry of a hand-in.
+func (s *settling) endOf(command []byte) uint64 {
+	m, err := protocol.DecodeCommand(s.client.Roster().Ledger, command)
+	if err != nil || m.HandIn == nil {
+		return 0
+	}
+	return m.HandIn.Seq
 }
 
 // submit hands in a receipt. A quorum that denies its device may be of a committee that has handed over without

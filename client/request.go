@@ -86,17 +86,21 @@ type Received struct {
 
 // Receive checks a receipt and keeps it. It needs no network. ref and amount are those of the request that the payee showed, if any.
 func Receive(d *device.Device, h *History, text, ref string, amount protocol.Amount) (Received, error) {
-	return ReceiveUnder(device.Ticket{}, d, h, text, ref, amount)
+	receipt, err := d.ReadReceipt(strings.NewReader(text))
+	if err != nil {
+		return Received{}, err
+	}
+	return ReceiveUnder(device.Ticket{}, d, h, receipt, ref, amount)
 }
 
 // ReceiveUnder is Receive with a ticket, as in Device.ReceiveUnder.
-func ReceiveUnder(ticket device.Ticket, d *device.Device, h *History, text, ref string, amount protocol.Amount) (r Received, err error) {
-	if r.Received, err = d.ReceiveUnder(ticket, text); err != nil {
+func ReceiveUnder(ticket device.Ticket, d *device.Device, h *History, receipt *protocol.Receipt, ref string, amount protocol.Amount) (r Received, err error) {
+	if r.Received, err = d.ReceiveUnder(ticket, receipt); err != nil {
 		return r, err
 	}
 	// No error is reported from here on: the receipt is kept, and must not seem to have failed.
 	// Retired keys could name anyone anything, and an answer that is repeated has the name from an earlier text.
-	if receipt, err := device.ParseReceipt(text); err == nil && !r.Again && receipt.Payment.Epoch == d.Roster().Epoch() {
+	if !r.Again && receipt.Payment.Epoch == d.Roster().Epoch() {
 		_ = h.KeepNames(protocol.Names{r.From: r.Name})
 	}
 	asked, answered := device.FirstRef(ref), device.FirstRef(r.Ref)

@@ -15,7 +15,6 @@ import (
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -440,9 +439,6 @@ func TestAReceiptBehindAGapVouchesForNoOther(t *testing.T) {
 }
 
 func TestAStrangerCannotMakeATillReadAndKeepAsMuchAsHeLikes(t *testing.T) {
-	if knownbug.Shown(t, 489, "bytes of a forgery") {
-		return
-	}
 	n := newNetwork(t)
 	shop, payer, forger := n.newMember(0), n.newMember(100_00), fixture.Key("forger")
 	r := fixture.Must(device.ParseReceipt(payer.pay(shop, 1)))

@@ -37,6 +37,12 @@ const (
 	MuchUnconfirmed     protocol.Code = "much_unconfirmed"
 )
 
+// Why a receipt Waits, if the device has no room for all its stretches at once.
+const (
+	TooLong   protocol.Code = "too_long"   // it has yet to hand in those that it keeps
+	NeedsRest protocol.Code = "needs_rest" // those are confirmed, and it needs the text again
+)
+
 // Why a payment is Refused, besides the ledger's verdicts.
 const (
 	Bounced protocol.Code = "bounced" // its payee's account was not open
@@ -64,11 +70,13 @@ var (
 		"the committee has lost payments that it had confirmed to this device, which therefore cannot go on; it has done nothing wrong: keep it for the stewards, retire it and add a new device")
 	errNotItsRefund = protocol.Errorf(NotItsRefund,
 		"only one device may refund a payment, and it is not this one as far as it knows: use the one that asked for it, or else the account's oldest that can pay; if that device is gone, look in the statement for an earlier refund, and make a plain payment")
-	errHistoryLacks = protocol.Errorf(HistoryLacks, "nothing was paid: this device may have paid this already, and its history is not whole; sync first")
-	errNotEnrolled  = protocol.Errorf(NotEnrolled, "this device is not on an account yet; add it with the account's recovery key")
-	errExpired      = protocol.Errorf(GrantExpired, "this device's grant has expired; sync to renew it, or put the device's clock right if it is ahead")
-	errOldNumber    = protocol.Errorf(AlreadyReceived, "this is not a new payment, so do not accept it: its number was used long ago, and only the statement shows whether it was paid")
-	errNewerReceipt = protocol.Errorf(protocol.NewerVersion, "only a newer Tallyline can read this receipt; update this one, and have the receipt shown again, but not paid again")
-	errWant         = protocol.Errorf(protocol.BadAmount, "a device can ask for at most %s", protocol.MaxAmount)
-	errNoGrant      = protocol.Errorf(protocol.OverGrant, "this device has no grant; sync to get one")
+	errHistoryLacks   = protocol.Errorf(HistoryLacks, "nothing was paid: this device may have paid this already, and its history is not whole; sync first")
+	errNotEnrolled    = protocol.Errorf(NotEnrolled, "this device is not on an account yet; add it with the account's recovery key")
+	errExpired        = protocol.Errorf(GrantExpired, "this device's grant has expired; sync to renew it, or put the device's clock right if it is ahead")
+	errOldNumber      = protocol.Errorf(AlreadyReceived, "this is not a new payment, so do not accept it: its number was used long ago, and only the statement shows whether it was paid")
+	errNewerReceipt   = protocol.Errorf(protocol.NewerVersion, "only a newer Tallyline can read this receipt; update this one, and have the receipt shown again, but not paid again")
+	errLongReceipt    = protocol.Errorf(protocol.TooLarge, "this is too long to be a receipt")
+	errGarbledReceipt = protocol.Errorf(Unreadable, "the receipt is cut short or garbled; have it shown or sent again, but not paid again")
+	errWant           = protocol.Errorf(protocol.BadAmount, "a device can ask for at most %s", protocol.MaxAmount)
+	errNoGrant        = protocol.Errorf(protocol.OverGrant, "this device has no grant; sync to get one")
 )

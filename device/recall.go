@@ -40,6 +40,14 @@ func lastHandIn(packed []byte) []byte {
 	return packed
 }
 
+// lastStretchOn returns a receipt's hand-ins from its last stretch on.
+func lastStretchOn(packed []byte) []byte {
+	if stretches, own, _ := unpackHandIns(packed); len(stretches) > 1 {
+		return append([]byte{0}, codec.Pack([][]byte{stretches[len(stretches)-1], own})...)
+	}
+	return packed
+}
+
 // HandIn returns the command that hands in a receipt. It is the same each time. It is empty if the shelf has lost it.
 func (d *Device) HandIn(c Unsettled) ([]byte, error) {
 	_, command, err := d.HandIns(c)

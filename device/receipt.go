@@ -17,12 +17,22 @@ const LaterPrefix = "tally2:"
 // maxReceiptText is well above a receipt with a full tail and every handover, but no stretch.
 const maxReceiptText = 256 << 10
 
-// LongestReceipt bounds the text of a receipt that starts so. It needs no more than the first 256 KiB.
-func LongestReceipt(start string) int {
-	const perStretch, most = 2 * protocol.MaxStretchBytes, 1 << 32 // of which neither is ever reached
+// SpendIn returns the payment, unsigned, of a receipt whose text starts so. It needs no more than the first 256 KiB, and is nil if there is none.
+func SpendIn(start string) *protocol.Payment {
 	body := strings.TrimPrefix(strings.Join(strings.Fields(start[:min(len(start), maxReceiptText)]), ""), ReceiptPrefix)
 	front, _ := receiptEncoding.DecodeString(body[:len(body)/4*4]) // as far as it can
-	return maxReceiptText + min(protocol.StretchesAllowed(front), most)*perStretch
+	return protocol.SpendInFront(front)
+}
+
+// stretchText is well above the text of a stretch.
+const stretchText = 2 * protocol.MaxStretchBytes
+
+// claimedLength bounds the text of a receipt by what its payment claims, which nobody has checked.
+func claimedLength(p *protocol.Payment) int {
+	if p == nil {
+		return maxReceiptText
+	}
+	return maxReceiptText + min(p.MostStretches(), 1<<32)*stretchText
 }
 
 // WithoutStretches returns the short form of a receipt that is too long for QR codes, and any other text as it is.
@@ -44,10 +54,10 @@ func FormatReceipt(r *protocol.Receipt) string {
 }
 
 // ParseReceipt reads a receipt's text without verifying it. It ignores the
-// white space that messages and terminals add.
+// white space that messages and terminals add. A payee uses ReadReceipt instead, which bounds what it holds.
 func ParseReceipt(text string) (*protocol.Receipt, error) {
-	if len(text) > maxReceiptText && len(text) > LongestReceipt(text) {
-		return nil, protocol.Errorf(protocol.TooLarge, "this is too long to be a receipt")
+	if len(text) > maxReceiptText && len(text) > claimedLength(SpendIn(text)) {
+		return nil, errLongReceipt
 	}
 	body, ok := strings.CutPrefix(strings.Join(strings.Fields(text), ""), ReceiptPrefix)
 	if strings.HasPrefix(body, LaterPrefix) {
@@ -64,7 +74,7 @@ func ParseReceipt(text string) (*protocol.Receipt, error) {
 			return nil, errNewerReceipt
 		}
 	}
-	return nil, protocol.Errorf(Unreadable, "the receipt is cut short or garbled; have it shown or sent again, but not paid again")
+	return nil, errGarbledReceipt
 }
 
 // Receipt makes the receipt of an unconfirmed spend again.

@@ -3,6 +3,7 @@ package device
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -16,7 +17,7 @@ type Received struct {
 	Progress Progress `json:"progress"`
 	// Why is the reason, if the payment is Pending or Refused. It is WrongTill for one that is Confirmed, but may be no new payment.
 	Why protocol.Code `json:"why,omitzero"`
-	// Waits is why handing it in has not settled it: NeedsPayer, protocol.NoCredit, protocol.Forked, or the nodes' refusal. Delay words it.
+	// Waits is why handing it in is not enough: NeedsPayer, TooLong, NeedsRest, protocol.NoCredit, protocol.Forked, or the nodes' refusal. Delay words it.
 	Waits protocol.Code `json:"waits,omitzero"`
 	// NeedsPayer is a warning from Receive, and is not kept. The receipt was shown without
 	// its stretches, so handing it in may not settle it.
@@ -130,17 +131,19 @@ func (r Received) Is(line *protocol.Line) bool {
 // The payer has been charged by now. So Receive refuses only what no honest
 // payer shows as a new payment, and nothing that depends on a clock or on what
 // this device has missed.
-func (d *Device) Receive(text string) (Received, error) { return d.ReceiveUnder(Ticket{}, text) }
-
-// ReceiveUnder is Receive, but until Told is called with the ticket, the same receipt gets its verdict again, and is not taken for a replay.
-func (d *Device) ReceiveUnder(ticket Ticket, text string) (Received, error) {
-	receipt, err := ParseReceipt(text)
+func (d *Device) Receive(text string) (Received, error) {
+	receipt, err := d.ReadReceipt(strings.NewReader(text))
 	if err != nil {
 		return Received{}, err
 	}
+	return d.ReceiveUnder(Ticket{}, receipt)
+}
+
+// ReceiveUnder is Receive for what ReadReceipt returns. Until Told is called with the ticket, the same receipt gets its verdict again, and is not taken for a replay.
+func (d *Device) ReceiveUnder(ticket Ticket, receipt *protocol.Receipt) (Received, error) {
 	since := receipt.Payment.Entry.Time - int64(ShowWithin/1000) // its refund may be dated before it
 	history, role := d.find(since, about(receipt.Payment.ID())).Lines, d.role()
-	return get(d, func() (Received, error) {
+	return get(d, func() (_ Received, err error) {
 		if err := d.enrolled(); err != nil {
 			return Received{}, err
 		}
@@ -149,6 +152,11 @@ func (d *Device) ReceiveUnder(ticket Ticket, text string) (Received, error) {
 		paidBefore, own := d.paidBefore(r, history), d.takes(receipt, role)
 		if r.Why, err = d.doubt(receipt, paidBefore || !own); err != nil {
 			return Received{}, err
+		}
+		if len(receipt.Stretches) > 0 {
+			if receipt = receipt.Within(d.inbox.roomFor(r)); !receipt.Whole() {
+				r.Waits = TooLong
+			}
 		}
 		risk := d.risk(receipt)
 		if r.Why = cmp.Or(r.Why, risk, d.inbox.exposure(receipt, r, history)); r.Why != protocol.OK {
@@ -200,7 +208,7 @@ func (d *Device) ReceiveUnder(ticket Ticket, text string) (Received, error) {
 	})
 }
 
-// complete gives a receipt that was kept without its stretches those of the same receipt, shown again whole.
+// complete gives a receipt that was kept without its stretches those of the same receipt, shown again whole, or the next of them.
 func (d *Device) complete(seen, whole *kept) *kept {
 	// A hand-in that was called good does not give way to one that may be forged, until it has failed.
 	short := seen.page == 0 && !hasStretches(seen.handIn) && (seen.Progress == Pending || seen.Progress == Saved && !whole.Unproven())
@@ -388,7 +396,7 @@ func (d *Device) Settle(asOf protocol.Time, payments []Received) ([]Received, er
 			if r.From != k.From || r.Progress == Refused && !d.provesPayer(k, r.Why) {
 				settled.Name = ""
 			}
-			if r.Why == Forged || r.Why == protocol.UnknownDevice { // It is kept for good, and no grant bounds its length.
+			if r.Progress == Refused { // It is kept for good, and never sent again.
 				settled.handIn = lastHandIn(k.handIn)
 			}
 			if r.Progress == Refused {

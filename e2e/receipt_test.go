@@ -190,6 +190,10 @@ func TestLong_AReceiptThatOutgrowsQRCodesSettlesAsText(t *testing.T) {
 	w.check(os.RemoveAll(w.path("phone")))
 
 	w.says(w.text("receive --device till %s", strings.Join(paid.QRFiles, " ")), "Pending", farm, "passes you the whole receipt as text")
+	w.eventually("the till says why it waits", func() bool {
+		w.try("sync --device till --hand-in")
+		return strings.Contains(w.text("payments --device till"), "lacks earlier payments")
+	})
 	w.write("receipt.txt", printed)
 	w.refused("already_received", "receive --device till receipt.txt")
 	w.eventually("the sale is paid", func() bool {

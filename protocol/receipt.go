@@ -155,21 +155,26 @@ type Receipt struct {
 	Payment Payment
 	// Handovers let a payee who has not heard of a new committee check the grant.
 	Handovers []Confirmation
-	// Stretches has all the entries between the grant and the tail, or none of them.
+	// Stretches has all the entries between the grant and the tail, or none of them. A payee may hold only a run of them: see ReadReceipt.
 	Stretches []Stretch
+	// Skipped is how many come before that run, and are confirmed. It is not encoded.
+	Skipped uint64
 }
 
 // MaxReceiptHandovers bounds Receipt.Handovers.
 const MaxReceiptHandovers = 8
 
 func (r *Receipt) walk(c *codec.Codec) {
+	if r.walkHead(c); r.Payment.Cut() {
+		codec.List(c, &r.Stretches, min(r.Payment.MostStretches(), len(c.Buffer())/len(Signature{})), (*Stretch).walk)
+		c.Require(len(r.Stretches) == 0 || r.Whole(), "a receipt has all its stretches, or none")
+	}
+}
+
+func (r *Receipt) walkHead(c *codec.Codec) {
 	r.walkFront(c)
 	c.Fixed(r.Payment.Signature[:])
 	codec.List(c, &r.Handovers, MaxReceiptHandovers, (*Confirmation).walk)
-	if r.Payment.Cut() {
-		codec.List(c, &r.Stretches, min(r.Payment.mostStretches(), len(c.Buffer())/len(Signature{})), (*Stretch).walk)
-		c.Require(len(r.Stretches) == 0 || r.Whole(), "a receipt has all its stretches, or none")
-	}
 }
 
 // walkFront leaves out the fields of the payment that the grant already has.

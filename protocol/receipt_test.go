@@ -44,7 +44,7 @@ func TestAHandoverInAReceiptMustBeSignedAndNeverLengthensAGrant(t *testing.T) {
 	log, later := sampleLog(), firstOutcome
 	later.Time += 1000
 	grant := grantOf(log, 3, 500)
-	receipt := &Receipt{*confirm(grant, firstOutcome, 1), *log.Payment(3, 4), []Confirmation{*confirm(Result{Committee: fixture.Committee(1, 7)}, later, 1)}, nil}
+	receipt := &Receipt{*confirm(grant, firstOutcome, 1), *log.Payment(3, 4), []Confirmation{*confirm(Result{Committee: fixture.Committee(1, 7)}, later, 1)}, nil, 0}
 	_, expires, err := coop.VerifyReceipt(receipt)
 	require.NoError(t, err)
 	require.Equal(t, grant.Standing.Expires, expires)
@@ -74,7 +74,7 @@ func TestEveryGrantFromBeforeAnAcceptedLossIsInDoubt(t *testing.T) {
 		payment := log.Payment(3, 4)
 		payment.Epoch = c.outcome.Epoch
 		payment.Sign(coop.Ledger, log.Key)
-		_, _, err := coop.VerifyReceipt(&Receipt{*grant, *payment, []Confirmation{handover}, nil})
+		_, _, err := coop.VerifyReceipt(&Receipt{*grant, *payment, []Confirmation{handover}, nil, 0})
 		require.Equal(t, c.want, CodeOf(err), name)
 	}
 }

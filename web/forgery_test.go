@@ -134,3 +134,32 @@ func TestLong_TheRestOfABillDoesNotEndASaleWhoseFirstPartIsInDoubt(t *testing.T)
 	stall.See("This payment is good")
 	stall.wantSpends(40_00, 40_00)
 }
+
+// The text is longer than the page hands over at once, so the program must fetch the rest.
+func TestLong_TheWalletSaysWhyAReceiptWaitsAndTakesItsLongText(t *testing.T) {
+	c := up(t)
+	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
+	tom := c.AddDevice(c.OpenAccount("Tom Reed", 1000_00).Account, "", 1000_00)
+	require.NoError(t, tom.SetWant(100_00))
+	c.Sync(tom)
+	for range 7000 {
+		fixture.Must(tom.Spend(device.Bill{To: tom.Identity().Account, Amount: 1, Ref: strings.Repeat("x", protocol.MaxRefBytes)}))
+	}
+	whole := fixture.Must(tom.Pay(device.Bill{To: stall.key.Account, Amount: 20_00})).Receipt
+	require.Greater(t, len(whole), (256+64)<<10)
+	const handIn = `async () => { await (await import("/wallet/sync.js")).sync({ handIn: true }).catch(() => {}); `
+	const payment = `return (await import("/wallet/state.js")).state.payments.some((p) => p.amount === 2000 && `
+	show := func(text string, want ...string) {
+		stall.Press("Get paid", "Scan a receipt", "Paste")
+		stall.Until("the box for a receipt", pasteCode, text)
+		stall.See(want...)
+		stall.Press("Done")
+	}
+	show(device.WithoutStretches(whole), "20.00", "Not checked yet")
+	stall.Until("the reason", handIn+payment+`p.waits) }`)
+	stall.Press("Tom Reed")
+	stall.See("lacks the payer's earlier payments")
+	stall.Eval(`async () => (await import("/wallet/shell.js")).go("home")`)
+	show(whole, "already had this receipt", "20.00")
+	stall.Until("the payment", handIn+payment+`p.status === "confirmed") }`)
+}

@@ -24,6 +24,7 @@ import (
 const (
 	pixelsPerSquare = 6
 	maxImagePixels  = 100e6
+	maxImageBytes   = 128 << 20
 )
 
 type qrOptions struct {
@@ -178,7 +179,12 @@ func scan(paths ...string) (string, error) {
 }
 
 func readImage(path string) (*image.Gray, error) {
-	data, err := os.ReadFile(path)
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxImageBytes))
 	if err != nil {
 		return nil, err
 	}

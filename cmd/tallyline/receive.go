@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"os"
@@ -69,7 +70,7 @@ charged, and must not pay again; "tallyline sync --hand-in" settles it.`,
 	}
 	request := cmd.Flags().String("request", "", "the single `REQUEST` that it should answer, whose parts are then added up")
 	return offline(cmd, func(d *device.Device, args []string) (cli.Result, error) {
-		text, err := readReceipt(args)
+		receipt, err := readReceipt(d, args)
 		var asked device.Bill
 		if err == nil && *request != "" {
 			if asked, err = device.ParseInvoice(d.Roster().Ledger, *request); err == nil && !asked.Single {
@@ -79,12 +80,8 @@ charged, and must not pay again; "tallyline sync --hand-in" settles it.`,
 		if err != nil {
 			return nil, err
 		}
-		receipt, err := device.ParseReceipt(text)
-		if err != nil {
-			return nil, err
-		}
 		return once(cmd, d, []any{receipt.Payment.ID(), receipt.Payment.Key}, func(ticket device.Ticket) (cli.Result, error) {
-			r, err := client.ReceiveUnder(ticket, d, openHistory(folderOf(cmd)), text, asked.Ref, asked.Amount)
+			r, err := client.ReceiveUnder(ticket, d, openHistory(folderOf(cmd)), receipt, asked.Ref, asked.Amount)
 			if err != nil {
 				return nil, err
 			}
@@ -106,30 +103,36 @@ func judged(r client.Received, asked device.Bill, news notices) (cli.Result, err
 	return accepted{r.Received, r.Bill, news}, nil
 }
 
-// maxReceiptFile is far more than any receipt with no stretches, and stops an endless input.
-const maxReceiptFile = 1 << 20
+// maxPreamble is far more than `pay` prints before a receipt, and stops an endless input.
+const maxPreamble = 1 << 20
 
-func readReceipt(args []string) (string, error) {
+func readReceipt(d *device.Device, args []string) (*protocol.Receipt, error) {
 	source := os.Stdin
 	if args[0] != "-" {
 		if isImageName(args[0]) {
-			return scan(args...)
+			text, err := scan(args...)
+			if err != nil {
+				return nil, err
+			}
+			return d.ReadReceipt(strings.NewReader(text))
 		}
 		file, err := os.Open(args[0])
 		if err != nil {
-			return strings.Join(args, ""), nil // not a file, so the text itself
+			return d.ReadReceipt(strings.NewReader(strings.Join(args, ""))) // not a file, so the text itself
 		}
 		defer file.Close()
 		source = file
 	}
-	text, err := io.ReadAll(io.LimitReader(source, maxReceiptFile))
-	// What `pay` printed may be passed on whole.
-	start := string(text[max(0, strings.Index(string(text), device.ReceiptPrefix)):])
-	if err != nil || len(text) < maxReceiptFile {
-		return start, err
+	text, err := io.ReadAll(io.LimitReader(source, maxPreamble))
+	if err != nil {
+		return nil, err
 	}
-	rest, err := io.ReadAll(io.LimitReader(source, int64(device.LongestReceipt(start))))
-	return start + string(rest), err
+	// What `pay` printed may be passed on whole.
+	start := bytes.NewReader(text[max(0, bytes.Index(text, []byte(device.ReceiptPrefix))):])
+	if len(text) < maxPreamble { // a terminal would wait for a second end
+		return d.ReadReceipt(start)
+	}
+	return d.ReadReceipt(io.MultiReader(start, source))
 }
 
 type accepted struct {
@@ -151,7 +154,9 @@ func (a accepted) Text(w io.Writer) {
 	if text := note(a.Ref, a.Refund); text != "" {
 		fmt.Fprintln(w, "Reference:", text)
 	}
-	if a.NeedsPayer && a.Progress != device.Pending {
+	if a.Waits != protocol.OK && a.Progress != device.Pending {
+		fmt.Fprintf(w, "Warning: %v.\n", a.Delay())
+	} else if a.NeedsPayer && a.Progress != device.Pending {
 		fmt.Fprintln(w, "Warning: this may not settle until the payer syncs. Take it only from someone you trust.")
 	}
 	if c := a.Request; c != nil {

@@ -10,4 +10,4 @@ Until a sync refuses it, a forgery is kept whole, since the till cannot tell it 
 
 **Tests.** `TestAForgedReceiptsStretchesAreNeitherSentNorKept` and `TestARivalIsKeptWithoutItsStretches`. **Cost.** None.
 
-**Second reader.** Both tests fail without the fix. By reading, nothing sends the stretches that are dropped. What a forgery takes until it is refused is [489](489-nothing-bounds-a-forged-receipt.md).
+**Second reader.** Both tests fail without the fix. By reading, nothing sends the stretches that are dropped. What a forgery takes until it is refused was [489](489-nothing-bounds-a-forged-receipt.md).

@@ -7,7 +7,7 @@ So it did even when it was of the log that the ledger had, and would have paid t
 
 **Cause.** The till dropped the stretches of a receipt whose tail reached one that it had called good. It cannot see whether the two are of one log, or whether the first will settle.
 
-**Fix.** Every receipt keeps its stretches. A sync still sends them only where the receipt before does not bring the ledger far enough. A receipt that was shown without them is [490](490-a-short-receipt-behind-a-refused-one.md).
+**Fix.** Every receipt keeps its stretches. A sync still sends them only where the receipt before does not bring the ledger far enough. A receipt that was shown without them was [490](490-a-short-receipt-behind-a-refused-one.md).
 
 **Tests.** `TestARegularsLaterReceiptIsDecidedThoughItsEarlierOneIsRefused`. `TestARegularsReceiptsKeepItsEarlierEntriesOnce` demanded the old rule.
 It is now `TestARegularsEarlierEntriesAreSentOnce`, which demands that all keep their stretches, has 100 receipts for 10, and also bounds the calls.

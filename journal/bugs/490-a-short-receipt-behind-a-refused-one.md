@@ -16,5 +16,6 @@ Nor does it turn pending: an honest payer's can get `gap` too, after a loss. If 
 
 **Tests.** `TestAShortReceiptThatWasCalledGoodIsDecidedThoughItsEarlierOneIsRefused` demanded that a sync alone decide it, which would be a guess. It now demands the reason and the way on, and then that nothing waits, for both logs, and with the text before or after the sync.
 `TestEveryReceiptThatHandingInLeavesOpenSaysWhy`, `TestReceiptsThatArePutOffSayWhyToo`, `TestAReceiptBehindAGapVouchesForNoOther` and `TestTheWalletSaysWhyAReceiptWaits`.
+`TestLong_AReceiptThatOutgrowsQRCodesSettlesAsText` now also demands the reason from `payments`.
 
 **Cost.** A new kind of part in a device's record, written only when a reason changes, and the JSON key `waits`.

@@ -5,9 +5,12 @@
 package main
 
 import (
+	"context"
+	"io"
 	"os"
 
 	"ferrowmere.coop/tallyline/web/internal/bridge"
+	"ferrowmere.coop/tallyline/web/internal/wallet"
 )
 
 func main() {
@@ -16,6 +19,11 @@ func main() {
 		return
 	}
 	select {}
+}
+
+func (p *program) receive(ctx context.Context, in wallet.Receiving, rest io.Reader) (wallet.Received, error) {
+	in.Rest = rest
+	return p.wallet.Receive(ctx, in)
 }
 
 func (p *program) methods() map[string]bridge.Method {
@@ -42,7 +50,7 @@ func (p *program) methods() map[string]bridge.Method {
 		"callOff":           bridge.Func(w.CallOff),
 		"receipt":           bridge.Func(w.Receipt),
 		"request":           bridge.Func(w.Request),
-		"receive":           bridge.Func(w.Receive),
+		"receive":           bridge.WithText(p.receive),
 		"counted":           bridge.Func(w.Counted),
 		"rename":            bridge.Func(w.Rename),
 		"payment":           bridge.Func(w.Payment),

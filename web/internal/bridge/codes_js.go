@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"image"
+	"syscall/js"
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/app/qr"
@@ -15,7 +16,8 @@ func codeMethods() map[string]Method {
 	addFrame := func(_ context.Context, seen struct{ Frame string }) (qr.Progress, error) {
 		return collector.Add(seen.Frame), nil
 	}
-	findCode := func(args, grey []byte) (any, error) {
+	findCode := func(args []byte, beside js.Value) (any, error) {
+		grey := toBytes(beside)
 		var size struct{ Width int }
 		if err := json.Unmarshal(args, &size); err != nil {
 			return nil, err

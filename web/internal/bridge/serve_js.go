@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
+	"strings"
 	"syscall/js"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -22,18 +24,39 @@ func Roster() (*protocol.Roster, error) {
 	return roster.FollowText([]byte(host().Get("handovers").String())), nil
 }
 
-// A Method answers one kind of call from the page: JSON, and perhaps a picture's bytes.
-type Method func(args, bytes []byte) (any, error)
+// A Method answers one kind of call from the page: JSON, and perhaps a picture's bytes or a long text beside it.
+type Method func(args []byte, beside js.Value) (any, error)
 
 // Func makes a Method of a function, whose argument and result travel as JSON.
 func Func[A, R any](f func(context.Context, A) (R, error)) Method {
-	return func(args, _ []byte) (any, error) {
+	return WithText(func(ctx context.Context, a A, _ io.Reader) (R, error) { return f(ctx, a) })
+}
+
+// WithText is Func for a call that may have a text beside it. That stays in the browser's memory until it is read.
+func WithText[A, R any](f func(context.Context, A, io.Reader) (R, error)) Method {
+	return func(args []byte, beside js.Value) (any, error) {
 		var a A
 		if err := json.Unmarshal(args, &a); err != nil {
 			return nil, err
 		}
-		return f(context.Background(), a)
+		return f(context.Background(), a, &longText{text: beside})
 	}
+}
+
+// A longText reads a string of JavaScript's, a piece at a time.
+type longText struct {
+	text  js.Value
+	at    int
+	piece strings.Reader
+}
+
+func (l *longText) Read(b []byte) (int, error) {
+	const length = 64 << 10
+	if l.piece.Len() == 0 && l.text.Type() == js.TypeString {
+		l.piece.Reset(js.Global().Get("Object").Invoke(l.text).Call("slice", l.at, l.at+length).String())
+		l.at += length
+	}
+	return l.piece.Read(b)
 }
 
 // Fail tells the page why the program cannot start.
@@ -45,24 +68,20 @@ func Serve(methods map[string]Method) {
 	all := codeMethods()
 	maps.Copy(all, methods)
 	host().Call("serve", js.FuncOf(func(_ js.Value, call []js.Value) any {
-		name, args, answer := call[0].String(), []byte(call[1].String()), call[3]
-		var bytes []byte
-		if call[2].Truthy() {
-			bytes = toBytes(call[2])
-		}
-		go func() { answer.Invoke(encode(invoke(all[name], args, bytes))) }()
+		name, args, beside, answer := call[0].String(), []byte(call[1].String()), call[2], call[3]
+		go func() { answer.Invoke(encode(invoke(all[name], args, beside))) }()
 		return nil
 	}))
 }
 
 // invoke survives a panic: one odd picture must not stop a member from paying.
-func invoke(method Method, args, bytes []byte) (result []byte, err error) {
+func invoke(method Method, args []byte, beside js.Value) (result []byte, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("panic: %v", cause)
 		}
 	}()
-	value, err := method(args, bytes)
+	value, err := method(args, beside)
 	if err != nil {
 		return nil, err
 	}

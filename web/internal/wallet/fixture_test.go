@@ -152,7 +152,7 @@ func (p *phone) pay(r *Request, amount protocol.Amount) string {
 }
 
 func (p *phone) take(receipt string, r *Request) Received {
-	return fixture.Must(p.Receive(p.t.Context(), Receiving{receipt, r}))
+	return fixture.Must(p.Receive(p.t.Context(), Receiving{Text: receipt, Request: r}))
 }
 
 func errOf[T any](_ T, err error) error { return err }

@@ -153,7 +153,7 @@ func TestATrueGrantDoesNotVouchForTheNameInAForgedOneThatWasShownFirst(t *testin
 	r.Payment.Sign(n.Founding.Ledger, mallory.device.Identity().Key)
 	forgeAccount(n, r, mallory)
 	for _, text := range []string{forged, device.FormatReceipt(r)} {
-		fixture.Must(client.ReceiveUnder(device.Ticket{1}, stall.device, stall.history, text, "", 0))
+		fixture.Must(client.ReceiveUnder(device.Ticket{1}, stall.device, stall.history, fixture.Must(device.ParseReceipt(text)), "", 0))
 	}
 	require.Empty(t, fixture.Must(stall.history.Names())[tom.Wallet.account().String()])
 }

@@ -3,6 +3,7 @@ package wallet
 import (
 	"cmp"
 	"context"
+	"io"
 	"net/url"
 	"slices"
 	"strings"
@@ -65,6 +66,8 @@ func withNote(request, note string) string {
 type Receiving struct {
 	Text    string
 	Request *Request
+	// Rest follows Text, if that is only the start of a very long one. It is read only as far as is needed.
+	Rest io.Reader `json:"-"`
 }
 
 // Received is a receipt that is kept, even if it is not what was asked for: the payer has paid it.
@@ -81,8 +84,10 @@ type Received struct {
 	// Unasked warns that it answers another request, or is for another amount.
 	Unasked bool `json:"unasked"`
 	// NeedsPayer warns that it may not settle until the payer has signal.
-	NeedsPayer bool   `json:"needsPayer"`
-	Parts      *Parts `json:"parts,omitzero"`
+	NeedsPayer bool `json:"needsPayer"`
+	// Waits warns that it is too long to be kept at once.
+	Waits protocol.Code `json:"waits,omitzero"`
+	Parts *Parts        `json:"parts,omitzero"`
 }
 
 // Parts add up a request that is paid in more than one.
@@ -97,11 +102,15 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 		return Received{}, protocol.Errorf(NotAReceipt, "this is not a receipt")
 	}
 	asked := cmp.Or(in.Request, new(Request))
-	r, err := client.Receive(w.device, w.history, in.Text, asked.Reference, asked.Amount)
+	var r client.Received
+	receipt, err := w.device.ReadReceipt(io.MultiReader(strings.NewReader(in.Text), cmp.Or[io.Reader](in.Rest, strings.NewReader(""))))
+	if err == nil {
+		r, err = client.ReceiveUnder(device.Ticket{}, w.device, w.history, receipt, asked.Reference, asked.Amount)
+	}
 	if err != nil {
 		return Received{}, protocol.Errorf(ofPayer(protocol.CodeOf(err)), "%v", err)
 	}
-	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: r.Why, Unproven: r.Unproven(), NeedsPayer: r.NeedsPayer}
+	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: r.Why, Unproven: r.Unproven(), NeedsPayer: r.NeedsPayer, Waits: r.Waits}
 	book, _ := w.notebook.Read() // the receipt is kept, and must not seem to have failed
 	counted := slices.Contains(book.Counted, received.ID)
 	if counted || r.OtherTill {
@@ -117,14 +126,14 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 	return received, nil
 }
 
-// PaymentOf finds what the wallet knows of a receipt that it has had before.
+// PaymentOf finds what the wallet knows of a receipt that it has had before. The start of its text is enough.
 func (w *Wallet) PaymentOf(ctx context.Context, s Scanned) (*Payment, error) {
-	receipt, err := device.ParseReceipt(s.Text)
-	if err != nil {
-		return nil, err
+	spend := device.SpendIn(s.Text)
+	if spend == nil {
+		return nil, protocol.Errorf(NotAReceipt, "this is not a receipt")
 	}
-	for id := spendName(receipt.Payment.ID()); ; id += "b" { // a forgery may have the same number
-		if p, err := w.Payment(ctx, Lookup{id}); err != nil || p.Incoming && p.Amount == receipt.Payment.Entry.Amount && p.line.Time == receipt.Payment.Entry.Time {
+	for id := spendName(spend.ID()); ; id += "b" { // a forgery may have the same number
+		if p, err := w.Payment(ctx, Lookup{id}); err != nil || p.Incoming && p.Amount == spend.Entry.Amount && p.line.Time == spend.Entry.Time {
 			return p, err
 		}
 	}

@@ -159,7 +159,7 @@ func TestABillInPartsIsOneSale(t *testing.T) {
 		m.sync()
 		bill := fixture.Must(device.ParseInvoice(m.committee.Founding.Ledger, request.Text))
 		bill.Amount = amount
-		request = fixture.Must(m.stall.Receive(ctx, Receiving{fixture.Must(m.customer.Pay(bill)).Receipt, &request})).Parts.Next
+		request = fixture.Must(m.stall.Receive(ctx, Receiving{Text: fixture.Must(m.customer.Pay(bill)).Receipt, Request: &request})).Parts.Next
 	}
 	takings := fixture.Must(m.stall.Takings(ctx, Day{To: math.MaxInt64}))
 	require.Equal(t, []int{4_00, 5_00, 1}, []int{int(takings.Confirmed), int(takings.Waiting), takings.Sales})

@@ -41,12 +41,12 @@ export function onSlowStorage(listener) {
   worker.addEventListener("message", ({ data }) => "slow" in data && listener(data.slow));
 }
 
-/** Calls one of the program's methods. `bytes` is handed over beside the JSON, for pictures. */
-export function call(method, args = {}, bytes = undefined) {
+/** Calls one of the program's methods. `beside` is handed over beside the JSON: a picture's bytes, or the rest of a long text. */
+export function call(method, args = {}, beside = undefined) {
   if (stopped) return Promise.reject(stopped);
   return new Promise((resolve, reject) => {
     waiting.set(++lastCall, { resolve, reject });
-    worker.postMessage({ id: lastCall, method, args: JSON.stringify(args), bytes }, bytes ? [bytes.buffer] : []);
+    worker.postMessage({ id: lastCall, method, args: JSON.stringify(args), beside }, beside?.buffer ? [beside.buffer] : []);
   });
 }
 

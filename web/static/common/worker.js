@@ -41,8 +41,8 @@ function fail(error, message) {
   postMessage({ stopped: { error, message } });
 }
 
-function pass({ id, method, args, bytes }) {
-  dispatch(method, args, bytes, (reply) => postMessage({ id, reply }));
+function pass({ id, method, args, beside }) {
+  dispatch(method, args, beside, (reply) => postMessage({ id, reply }));
 }
 
 onmessage = ({ data }) => {

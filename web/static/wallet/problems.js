@@ -50,7 +50,7 @@ const refusals = {
 const doubts = { maybeRepeated: ["wrong_till", "restored_copy"], payerLost: ["payer_lost"], mustTrust: ["needs_payer", "much_unconfirmed"], payerMustSync: ["payer_must_sync"], yourTerms: ["outside_terms"], newerReceipt: ["newer_version"] };
 
 /** Why handing a receipt in has not settled it. */
-const waits = { waitsForPayer: ["needs_payer"], waitsForCredit: ["no_credit"] };
+const waits = { waitsForPayer: ["needs_payer"], waitsForCredit: ["no_credit"], waitsForText: ["too_long", "needs_rest"] };
 
 const nameIn = (table, code) => Object.keys(table).find((name) => table[name].includes(code));
 

@@ -50,9 +50,9 @@ export async function refresh() {
 }
 
 /** Calls a method that may change the wallet, and then brings every tab up to date. */
-export async function change(method, args) {
+export async function change(method, args, beside = undefined) {
   try {
-    return await call(method, args);
+    return await call(method, args, beside);
   } finally {
     otherTabs.postMessage("changed");
     // A payment that was saved must never be reported as failed because drawing it failed.

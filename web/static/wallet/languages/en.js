@@ -448,6 +448,7 @@ export default {
     payerMustSync: "The cooperative lost its record of this payment, and this device cannot send it again. Ask the payer to open their wallet with signal. They must not pay again.",
     waitsForPayer: "It is not paid yet: the cooperative lacks the payer's earlier payments. Ask them to open their wallet with signal or, if the receipt was too long for its code, to send it as text. They must not pay again. If they do not help, tell a steward.",
     waitsForCredit: "It is not paid yet: the cooperative holds no credit for it. Tell the payer, who must not pay again. If it stays unpaid, tell a steward.",
+    waitsForText: "This receipt is too long to keep all at once, so keep its text. Find signal, and paste the text again, until it shows as confirmed. Do not ask them to pay again.",
     waitsForStewards: "It is not paid yet, though it was handed in. This device tries again whenever it has signal. Do not ask them to pay again. If it stays unpaid, tell a steward.",
     mustTrust: "Too much from this payer is not confirmed yet. Find signal, or hand things over only if you know them.",
     payerLost: "The paying device was reported lost, so this may be a thief. Hand things over only if you know them.",

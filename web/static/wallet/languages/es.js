@@ -447,6 +447,7 @@ export default {
     payerMustSync: "La cooperativa perdió el registro de este pago y este dispositivo no puede reenviarlo. Pide a quien pagó que abra su cartera con señal. No debe pagar otra vez.",
     waitsForPayer: "Aún no está pagado: a la cooperativa le faltan pagos anteriores de quien pagó. Pídele que abra su cartera con señal o, si el recibo no cabía en su código, que lo envíe como texto. No debe pagar otra vez. Si no colabora, avisa a un gestor.",
     waitsForCredit: "Aún no está pagado: la cooperativa no tiene crédito reservado para este pago. Avisa a quien pagó, que no debe pagar otra vez. Si sigue sin pagarse, avisa a un gestor.",
+    waitsForText: "Este recibo es demasiado largo para guardarlo de una vez, así que conserva su texto. Busca señal y vuelve a pegar el texto, hasta que aparezca confirmado. No pidas que pague otra vez.",
     waitsForStewards: "Aún no está pagado, aunque ya se entregó. Este dispositivo lo reintenta siempre que tiene señal. No pidas que pague otra vez. Si sigue sin pagarse, avisa a un gestor.",
     mustTrust: "Hay demasiado de esta persona sin confirmar. Busca señal, o entrega algo solo si la conoces.",
     payerLost: "El dispositivo que paga se dio por perdido, así que podría ser robado. Entrega algo solo si conoces a la persona.",

@@ -8,12 +8,13 @@ import { chime, readyToChime } from "../chime.js";
 import { moment, money } from "../format.js";
 import { t } from "../language.js";
 import { codeCard, nameOf, paymentRow, verdict } from "../parts.js";
-import { doubtOf, explain, problemOf } from "../problems.js";
+import { doubtOf, explain, problemOf, waitOf } from "../problems.js";
 import { scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
 import { change, onChange, state } from "../state.js";
 import { sync, syncSoon } from "../sync.js";
 
+const startLength = 256 * 1024; // of a longer text, the program takes only what it needs
 const askEveryMs = 2000;
 const askForMs = 3 * 60 * 1000; // a request that is left on the screen is then found by the routine sync
 
@@ -62,9 +63,10 @@ export function scanReceipt(_, signal) {
 
 /** With a request, a receipt that does not answer it gets a warning. */
 function receiptScanner(request, signal) {
-  async function use(text) {
+  async function use(whole) {
+    const text = whole.slice(0, startLength);
     try {
-      const received = await change("receive", { text, request });
+      const received = await change("receive", { text, request }, whole.slice(startLength));
       if (signal.aborted) return; // the payment itself was noticed meanwhile
       present(received.parts ? inParts : kept, { ...received, request });
       if (received.pending) sync({ handIn: true }).catch(() => {}); // the failure is in state.syncError
@@ -88,6 +90,8 @@ function outcome(tone, ...rest) {
 const nextCustomer = (request, style = ".primary") =>
   h(`button.button${style}`, { onclick: () => go(request ? "getPaid" : "scanReceipt") }, t.receive.nextCustomer);
 
+const waiting = ({ waits, confirmed }) => waits && !confirmed && notice("warn", t.problems[waitOf(waits)]);
+
 function kept(received, signal) {
   const { amount, from, name, time, pending, unproven, unasked, needsPayer, confirmed, request } = received;
   const doubt = (pending || needsPayer) && doubtOf(pending);
@@ -102,6 +106,7 @@ function kept(received, signal) {
     body: [
       outcome(...look, h(doubt ? "p.figure" : "p.figure.incoming", {}, money(amount, "+")), h("p.soft", {}, detail)),
       doubt && notice("warn", t.problems[doubt]),
+      waiting(received),
       unasked && notice("warn", t.problems.unasked),
       !warning && notice("info", confirmed ? t.payment.confirmed : t.receive.whatNext),
       nextCustomer(request),
@@ -122,7 +127,7 @@ function inParts(received, signal) {
   const words = t.receive.parts;
   const doubtful = pending > 0 || why || needsPayer;
   if (doubtful && request && ["yourTerms", "cannotCheck"].includes(doubtOf(why))) {
-    const settled = { ...received, pending: "", needsPayer: false, parts: { ...received.parts, paid: paid + pending, pending: 0 } };
+    const settled = { ...received, pending: "", needsPayer: false, waits: "", parts: { ...received.parts, paid: paid + pending, pending: 0 } };
     const confirmed = () => state.payments.filter((p) => p.incoming && p.request === request.reference && p.status === "confirmed");
     whenConfirmed(received, () => confirmed().reduce((sum, p) => sum + p.amount, 0) >= paid + pending && present(inParts, settled), signal);
   }
@@ -133,6 +138,7 @@ function inParts(received, signal) {
       outcome(...look, h("p.figure", {}, money(due || paid + pending)), h("p.soft", {}, words.sum(money(amount), money(paid), money(asked), parts))),
       paid > asked && notice("warn", t.problems.overpaid(money(paid - asked))),
       doubtful && notice("warn", pending > 0 && `${words.pending(money(pending))} `, t.problems[doubtOf(why)]),
+      waiting(received),
       due > 0 && h("button.button.primary", { onclick: () => present(showRequest, { ...next, whole: asked }) }, words.askRest),
       nextCustomer(request, due > 0 ? "" : ".primary"),
       link("home", ".plain", t.done),
@@ -149,6 +155,7 @@ function bad({ request, code, earlier }) {
     title: t.till.title,
     body: [
       outcome(...look, h("p", {}, explain(code))),
+      earlier && waiting(earlier),
       earlier && list([paymentRow(earlier, moment)]),
       h("button.button.primary", { onclick: () => present(request ? showRequest : scanReceipt, request) }, icon("scan"), t.receive.again),
       nextCustomer(request, ""),
