@@ -30,10 +30,32 @@
 | b86bf323 | the simulation's last five planted bugs | Four were caught. `propose-whatever-is-held` had not been when it was stopped, after 390 s. |
 | b86bf323 | `make run`, and `make test` | Both worked; the tests took 91 s with a warm cache. On two cores they were stopped at 400 s, with 55 packages passed and none failed. |
 
-The simulation's 3,000 seeds and the burst came before the fixes of bugs 181, 250, 344, 345, 650 to 652 and 670, among others, which change the node. Never run: a node's memory with the whole burst, floods and liars together.
+The simulation's 3,000 seeds and the burst came before the fixes of bugs 181, 250, 344, 345, 650 to 652 and 670, among others, which change the node.
 
 **The two planted bugs that were missed.** On that busy machine the market's steward got through too few orders, and missed both again. With the machine quiet, `market-dues-after-closing` was caught.
 `market-made-good-twice` was not, since it no longer planted a bug: [one rule for orders](bugs/302-a-correction-sends-the-mistake.md) answers the second order as a repeat before the line that the patch changed is reached. The patch now takes out both guards, and is caught.
+
+## The whole burst, floods and two liars together
+
+One run at b86bf323, with the machine to itself: `workloads/reconnect.json` at its true size and rate, seed 7500001. For all ten minutes:
+
+- Nodes 5 and 6 had `lie-greedy` and `lie-flood`.
+- Nodes 0 and 2 got `forged-syncs`, `looping-device`, `endless-replays`, `slow-connections` and `stalled-uploads`.
+- Nodes 1 and 2 each got the four floods of [bug 201](bugs/201-memory-beneath-the-parsers.md) at once, from 6,000 callers in 1,500 networks, who called again when closed. A program made for this run sent them, with the bytes of `e2e/flood_memory_test.go`.
+
+| Node | Peak memory |
+|---|---|
+| 0, 1 and 2, under attack | 2,841, 2,874 and 2,881 MiB |
+| 3 and 4 | 2,148 and 2,133 MiB |
+| the liars | 3,568 and 3,607 MiB |
+
+So no node passed 4 GB, and an honest one took 3.02 GB at most. That is the process alone: what the kernel held for its connections was not measured.
+
+The checker found no promise broken. All 200,000 syncs finished, and all 100,512,069 receipts settled, the last 108 s after the last round, of the 120 allowed.
+But it was slow. The wait was 1.1 s at the median, 10.4 s at p99 and 22.7 s at worst, and the p99 until informed was 80 s.
+
+Beside its stalled uploads the lab sends the largest sync, again and again, from the attacker's own address and with one try each. Of 85, 80 were confirmed, 3 were told `busy`, and **2 failed with no answer**.
+The lab keeps neither the error nor the node, so the cause is not shown. It fits [bug 251](bugs/251-thousands-of-networks-keep-a-sync-out.md): while memory is short, a large request from a crowded network can be closed.
 
 ## Failures whose cause was not shown
 

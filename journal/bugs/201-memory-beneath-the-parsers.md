@@ -24,8 +24,8 @@ A place's fixed cost, its goroutines and first buffers, is bounded by the number
 | queries that wait ([208](208-decoded-queries.md)) | 2,283 MiB | 869 MiB |
 
 **All together.** Four nodes had 300,000 accounts and 905,000 devices, of which 20,000 synced 500 spends each at the burst's rate, for a minute. For 150 s, 6,000 callers at four addresses sent one node
-all these floods and stalled uploads. It peaked at 1,646 MiB, and the others at up to 966. Every sync finished, and no promise was broken. The whole burst, in which a node
-[takes 2.1 GiB](../../docs/performance.md), was not run with the floods, and no node lied. Adding those 700 MiB, and 200 for each of two liars, gives 3.2 GiB.
+all these floods and stalled uploads. It peaked at 1,646 MiB, and the others at up to 966. Every sync finished, and no promise was broken.
+In [a later run](../checks-after-the-fixes.md#the-whole-burst-floods-and-two-liars-together) of the whole burst, with two liars as well, a flooded node peaked at 2,881 MiB, and one that was left alone at 2,148.
 
 **Tests.** `TestLong_AStrangersGreetingsCannotFillANodesMemory`, `TestLong_AStrangersUnfinishedTLSMessagesCannotFillANodesMemory` and
 `TestLong_AStrangersUnfinishedHeadersCannotFillANodesMemory`, which passed before too. The review's limit for them was 2.4 GB, and is now 1.5.
