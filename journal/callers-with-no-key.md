@@ -27,7 +27,7 @@ Each shared budget on the way in had a fault of that kind:
 | No shared memory: every connection may hold the largest request | 2.1 GB, and twice that before the collector runs. |
 | **Enough memory for a sync on every connection, and take back what is not being used** | Chosen. |
 
-Only the last was built.
+Only the last was built. The door's half of a signed header was [tried later](bugs/251-thousands-of-networks-keep-a-sync-out.md), and not kept.
 
 ## The design
 

@@ -31,7 +31,65 @@ They ran once each, on virtual time. The attacker was the test's, and 100 honest
 
 **Why the door alone cannot do it.** Until a request is whole, each of the attacker's connections is, byte for byte, an honest upload on a slow link. To let a caller in, a full door must close one, and can tell them apart only by address, which an attacker can share with a carrier's phones.
 
-**What is left to try.** A device could prove that its key is a member's in its first bytes, so that *oldest* would spare it. That changes the protocol and every client, and was not built. Its handshake would still have to outlast the attacker's calls, and nothing answers [a flood that fills the link](../callers-with-no-key.md#what-is-left).
+**A proof in the first bytes was tried next.** A full door could then spare members, and close what has shown nothing.
 
-**Tests.** `TestAnAttackerWithBandwidthAndThousandsOfNetworksKeepsNobodyOut`, which is expected to fail. It drives the door alone, on virtual time; this was not run against a real node.
-The attacker has to replace its connections: when it kept each for a minute, memory ran short, the door closed some, and the honest caller got in. In the test it does so in no time. On a real network an honest caller could sometimes win a place in between.
+The present request will not do. A sync begins with its device's key, but is signed at its end, and every receipt shows that key. An outsider could hold places with the keys that it had seen, and learn which are members'.
+So a call would need a second signature, bound to the node, in its URL, since a browser may put a body's first 16 KB in one TLS record.
+
+We built the door's half, with five rules, and gave it a perfect proof: the door is simply told, at no cost, and no attacker can forge or replay it. No format could do better, so we made none.
+When the door is full and nobody else makes way, it closes the oldest connection in its sample that has shown no proof:
+
+- *at once*, *after 2 s* or *after 5 s*, by that connection's age;
+- *spare, at once* or *spare, after 2 s*: the same, but only among 2,048 more places, so that nobody who has a place today is closed.
+
+A *quick* device shows its proof 0.3 s after it is let in. A *slow* one takes 3.5 s, which is a handshake and headers of 7 KB at 16 kbit/s. Each rule ran once, on virtual time.
+Among the attacker's calls came 100 uploads of 1 s and 100 of 7 s from quick devices, and 100 of 7 s from slow ones. The table gives how many of each finished.
+
+| Rule | The test's attacker | With 1,000 more calls a second | With 10,000 more | One that sends nothing, and replaces each connection after 1.9 s |
+|---|---|---|---|---|
+| as it is | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| at once | 100, 100, 100 | 100, 100, 0 | 99, 100, 0 | 100, 100, 39 |
+| after 2 s | 100, 100, 100 | 100, 100, 0 | 38, 32, 0 | 0, 0, 0 |
+| after 5 s | 100, 100, 100 | 65, 59, 60 | 33, 8, 28 | 0, 0, 0 |
+| spare, at once | 100, 100, 100 | 100, 100, 0 | 0, 2, 0 | 100, 100, 44 |
+| spare, after 2 s | 100, 100, 100 | 87, 91, 0 | 12, 18, 0 | 0, 0, 0 |
+
+With 16 of the attacker's addresses in the honest callers' /16, or going round 32,768 networks, each rule did as against the test's attacker.
+Then came the honest crowd, as before, with no attacker. These are the uploads that finished, and the connections that were closed before their proof. None was closed after it.
+
+| Rule | Quick devices | Slow devices | Devices that take 6 s |
+|---|---|---|---|
+| as it is | 12,288, and 0 | 12,288, and 0 | 12,288, and 0 |
+| at once | 12,288, and 12,877 | 4,654, and 20,504 | 0, and 24,966 |
+| after 2 s | 12,288, and 0 | 4,647, and 20,519 | 0, and 24,993 |
+| after 5 s | 12,288, and 0 | 12,288, and 0 | 0, and 18,844 |
+| spare, at once | 16,384, and 6,597 | 16,384, and 2,655 | 12,314, and 10,618 |
+| spare, after 2 s | 16,384, and 0 | 16,384, and 1,137 | 13,395, and 5,794 |
+
+**Why none was kept.** Each beats this bug's test, and none beats an attacker who knows the rule.
+
+- The first three make a slow enough crowd destroy its own work. *After 5 s* does so least, and it let nobody in once the attacker replaced its connections after 4.9 s.
+- The spare places lose none of today's uploads, and came nearest. But 1,000 more calls a second keep every slow device out of them, and 10,000 nearly every device. A call is a few small packets, so that costs the attacker less than its uploads do.
+  For that the protocol and every client would change, and a node would hold a third more connections, whose small requests could take the whole budget of memory.
+
+A proof comes only after a handshake, and a handshake needs a place. If the door gives a stranger some seconds for it, an attacker replaces its connections just sooner. If it gives none, calls alone push out whoever is slowest.
+So a proof only moves the attack to the start of the connection, where it is cheaper. We know of nothing more to try inside the node: it is for [the network in front of it](../callers-with-no-key.md#what-is-left).
+
+**Against a real node** the attacker did less well than on virtual time, where it replaces a connection in no time. An honest caller can win the place in between, so it is a lottery.
+These are single runs at b86bf323, over loopback. The machine's load was 170 to 350, which slowed the attacker too, so a better one may leave fewer chances.
+
+| The attacker | Its calls a second | Of 200 honest calls for status, answered |
+|---|---|---|
+| 6,144 uploaders at 192 addresses, 98 Mbit/s | 808 | 190 |
+| the same, and 500 more who wait for a place | 2,097 | 200: its addresses were then over their share |
+| 6,144 uploaders, each in a /24 of its own | 798 | 189 |
+| the same, and 500 more; two runs | 3,820; 1,693 | 31; 102 |
+| the same, and 2,000 more | 2,217 | 85 |
+| 6,644 such uploaders, all replaced together every 8 s | 3,723 | 23 |
+| 6,644 such callers that send nothing | 5,788 | 73 |
+
+In two of those runs `tallyline sync` was run again and again, against a committee of that one node. Ten syncs took 0.7 to 11 s. When the attacker replaced its connections together, two took 8 and 13 s.
+The last of each run finished only as the attack ended, after 6 and 21 s. None was a large one, for which memory must be free too.
+
+**Tests.** `TestAnAttackerWithBandwidthAndThousandsOfNetworksKeepsNobodyOut`, which is expected to fail. It drives the door alone, on virtual time.
+The attacker has to replace its connections: when it kept each for a minute, memory ran short, the door closed some, and the honest caller got in.
