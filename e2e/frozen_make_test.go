@@ -33,10 +33,11 @@ func remakeFrozen(w *world) {
 	defer w.Close()
 	h := newHistory(w)
 	h.play()
-	owner, customer := h.open(100_00, 1), h.open(100_00, 1)
+	owner, customer, regular := h.open(100_00, 1), h.open(100_00, 1), h.open(100_00, 1)
 	h.leaveAlone()
 	h.makeDevice("device", owner)
 	h.makeDevice("customer", customer)
+	h.makeDevice("regular", regular)
 
 	node := w.Nodes[0]
 	w.startNode(node)
@@ -46,6 +47,8 @@ func remakeFrozen(w *world) {
 	w.do("sync --device device")
 	w.do("pay --device device %s 2.00 --ref saved", customer.id)
 	w.do("receive --device device %s", w.do("pay --device customer %s 4.00", owner.id).Receipt)
+	w.do("sync --device regular")
+	w.do("receive --device device %s", h.payAfterAStretch("regular", owner.id, 16))
 	node.Stop()
 
 	w.check(os.Remove(node.LogFile()))
@@ -162,6 +165,17 @@ func (h *history) makeDevice(name string, m *household) {
 	h.check(os.Mkdir(dir, 0o700))
 	h.check(home.WriteJSON(filepath.Join(dir, "charter.json"), h.coop.Charter))
 	h.check(fixture.Must(device.Create(folder.Open(dir), device.Config{Roster: h.Roster}, id)).Learn(h.coop.Roster))
+}
+
+// payAfterAStretch has the device in a folder make so many payments that the next one's receipt needs a stretch, and returns that receipt.
+func (h *history) payAfterAStretch(name string, to p.AccountID, amount p.Amount) string {
+	d := fixture.Must(device.Open(folder.Open(h.path(name)), device.Config{Roster: h.Roster}))
+	for range p.StretchEntries {
+		fixture.Must(d.Spend(device.Bill{To: d.Identity().Account, Amount: 1}))
+	}
+	receipt := fixture.Must(d.Pay(device.Bill{To: to, Amount: amount})).Receipt
+	h.equal("its stretches", len(fixture.Must(device.ParseReceipt(receipt)).Stretches), 1)
+	return receipt
 }
 
 // order has an action signed by some keys, or else by the stewards.

@@ -20,6 +20,7 @@ func (h *history) play() {
 	h.invitations()
 	h.quotas()
 	h.payments(shop)
+	h.stretches(shop)
 	h.cheats(shop)
 	h.lateSpends(shop)
 	h.releasedGrants()
@@ -109,6 +110,24 @@ func (h *history) payments(shop p.AccountID) {
 	cut.Sign(h.coop.Ledger, d.Key)
 	h.expect(p.OK, p.Command{HandIn: cut}.Encode(h.coop.Ledger))
 	d.sync(p.OK, 50_00)
+}
+
+// stretches has a payee alone settle a receipt that lies two stretches and a tail past its grant.
+func (h *history) stretches(shop p.AccountID) {
+	d := h.open(100_00, 1).phones[0]
+	d.sync(p.OK, 50_00)
+	d.pay(shop, 1, 2*p.StretchEntries+10)
+	last := d.Last()
+	r := p.Receipt{Payment: *fixture.Must(p.SignPayment(h.coop.Roster, d.Key, d.Segment(last-p.MaxTailEntries, last-1), d.Entries[last-1], 0, p.Amount(last)))}
+	r.Payment.Meter = d.grant.Meter
+	r.Payment.Sign(h.coop.Ledger, d.Key)
+	for i, first := uint64(0), uint64(1); i < r.Payment.Stretches(); i++ {
+		end := r.Payment.StretchEnd(i)
+		r.Stretches, first = append(r.Stretches, fixture.Must(r.Payment.SignStretch(h.coop.Roster, d.Key, d.Segment(first, end)))), end+1
+	}
+	for _, handIn := range r.HandIns() {
+		h.expect(p.OK, p.Command{HandIn: handIn}.Encode(h.coop.Ledger))
+	}
 }
 
 func (h *history) cheats(shop p.AccountID) {

@@ -118,7 +118,7 @@ func TestFrozenArchiveHasEveryKindOfCommandOrderEntryAndPosting(t *testing.T) {
 	for _, spec := range protocol.ActionSpecs {
 		has["order "+string(spec.Kind)] = false
 	}
-	has["handover"], has["rush"] = false, false
+	has["handover"], has["rush"], has["stretch"] = false, false, false
 	has["Entry.Extension"] = protocol.NewestRules == 1 // which has none
 
 	w.noteKinds(has, w.thaw())
@@ -150,6 +150,7 @@ func (w *world) noteKinds(has map[string]bool, node *home.Home) {
 			c := fixture.Must(protocol.DecodeCommand(roster.Ledger, raw))
 			noteFields(has, c)
 			has["rush"] = has["rush"] || a.Results[i].Rush
+			has["stretch"] = has["stretch"] || c.HandIn != nil && c.HandIn.IsStretch() && a.Results[i].Code == protocol.OK
 			if c.Sync != nil {
 				noteFields(has, c.Sync.Request)
 			}
@@ -218,6 +219,6 @@ func (w *world) runFrozen(binary string, port int) {
 	w.equal("spends confirmed, and refilled", fmt.Sprint(synced.Synced.Confirmed, synced.Synced.Remaining > 0), "3 true")
 	view, err := c.Reader(d.Identity().Key).Account(ctx, account)
 	w.check(err)
-	w.equal("the balance, with the receipt that it kept", view.Balance, protocol.Amount(4_00-1_00-2_00-8_00))
+	w.equal("the balance, with the receipts that it kept", view.Balance, protocol.Amount(4_00+16-1_00-2_00-8_00))
 	w.says(w.text("payments --device %s", filepath.Join(w.work, "device")), "confirmed", "saved")
 }
