@@ -10,6 +10,7 @@ type Block struct {
 	Height   uint64
 	Time     Time
 	Results  Hash      // as in the outcome
+	Roll     Roll      // likewise
 	Idle     Hash      // the root over the results of the commands left out; zero if none
 	Commands [][]byte  // those that changed the ledger, in order
 	TailKeys []TailKey // of the sealed tails in those commands, in order
@@ -23,7 +24,7 @@ func (b *Block) Outcome(ledger, previous Hash) Outcome {
 	for i, raw := range b.Commands {
 		hashes[i] = HashOf(raw)
 	}
-	return Outcome{b.Epoch, b.Height, b.Time, b.Results, Link(ledger, previous, b.Idle, b.TailKeys, hashes)}
+	return Outcome{b.Epoch, b.Height, b.Time, b.Results, Link(ledger, previous, b.Idle, b.TailKeys, hashes), b.Roll}
 }
 
 // OutcomeHash returns the hash of the block's outcome, given the previous one's.
@@ -39,6 +40,7 @@ func (b *Block) walk(c *codec.Codec) {
 	codec.Number(c, &b.Time)
 	walkRoot(c, &b.Results)
 	walkRoot(c, &b.Idle)
+	c.Fixed(b.Roll[:])
 	size := 0
 	codec.List(c, &b.Commands, MaxBlockCommands, func(raw *[]byte, c *codec.Codec) {
 		c.Bytes(raw, MaxCommandBytes)
@@ -64,7 +66,7 @@ func walkRoot(c *codec.Codec, h *Hash) {
 
 // Encode returns the block's bytes.
 func (b *Block) Encode() []byte {
-	size := 128 + len(b.TailKeys)*len(TailKey{})
+	size := 136 + len(b.TailKeys)*len(TailKey{})
 	for _, raw := range b.Commands {
 		size += len(raw) + 3
 	}

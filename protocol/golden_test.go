@@ -64,7 +64,7 @@ func grantOf(log *fixture.Log, tip uint64, allowance Amount) Result {
 	}}
 }
 
-var firstOutcome = Outcome{Height: 9, Time: fixture.Founded, Link: Hash{2}}
+var firstOutcome = Outcome{Height: 9, Time: fixture.Founded, Link: LinkHash{2}, Roll: Roll{6}}
 
 func sampleOrder() *Order {
 	o := &Order{Nonce: ShortHash{3}, Expires: fixture.Founded, Action: Action{Kind: OpenAccounts, Openings: []Opening{

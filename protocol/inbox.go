@@ -69,7 +69,7 @@ func BatchOf(ledger Hash, orders []*Order) ShortHash {
 
 // Unsigned returns a copy of the order with no signatures or clearances.
 func (o *Order) Unsigned() *Order {
-	return &Order{Nonce: o.Nonce, Seen: o.Seen, Expires: o.Expires, Action: o.Action}
+	return &Order{Nonce: o.Nonce, Seen: o.Seen, Offline: o.Offline, Expires: o.Expires, Action: o.Action}
 }
 
 // Without returns a copy of the order that lacks the signatures of some keys.

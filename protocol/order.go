@@ -28,7 +28,9 @@ const maxSignatures = 2 * MaxStewards
 type Order struct {
 	Nonce ShortHash `json:"nonce"`
 	// Seen is the newest block that the drafter knew of. The order is void once a later block has decided the same thing.
-	Seen       Point         `json:"seen"`
+	Seen Point `json:"seen"`
+	// Offline says that it was drafted with no network, DraftLife before it expires. It may then name accounts and devices that are newer than Seen.
+	Offline    bool          `json:"offline,omitzero"`
 	Expires    Time          `json:"expires"`
 	Action     Action        `json:"action"`
 	Signatures []Endorsement `json:"signatures"`
@@ -45,6 +47,8 @@ type Point struct {
 	Time   Time   `json:"time"`
 	// EpochID is the start of the epoch's id, since an epoch's number comes again if its handover is lost. It is zero in epoch 0.
 	EpochID ShortHash `json:"epoch_id,omitzero"`
+	// Roll is that of the block's outcome, since the numbers of accounts and devices come again if blocks are lost. It is zero if no block is known.
+	Roll Roll `json:"roll,omitzero"`
 }
 
 // After reports whether p is the later, by its place or by its time.
@@ -54,7 +58,7 @@ func (p Point) After(q Point) bool {
 
 // PointOf returns the place of a block whose epoch the roster knows.
 func (r *Roster) PointOf(o Outcome) Point {
-	p := Point{Epoch: o.Epoch, Height: o.Height, Time: o.Time}
+	p := Point{Epoch: o.Epoch, Height: o.Height, Time: o.Time, Roll: o.Roll}
 	if o.Epoch > 0 {
 		p.EpochID = r.EpochID(o.Epoch).ShortHash()
 	}
@@ -151,6 +155,8 @@ func (o *Order) walkSigned(c *codec.Codec) {
 	if o.Seen.Epoch > 0 {
 		c.Fixed(o.Seen.EpochID[:])
 	}
+	c.Fixed(o.Seen.Roll[:])
+	c.Flag(&o.Offline)
 	codec.Number(c, &o.Expires)
 	o.Action.walk(c)
 }

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"crypto/ed25519"
+	"encoding/hex"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
@@ -11,9 +12,20 @@ type Outcome struct {
 	Epoch   uint32 // which committee signs it; the charter's is 0
 	Height  uint64 // the first block's is 1
 	Time    Time
-	Results Hash // the Merkle root of the block's results
-	Link    Hash // binds the previous outcome and the block's commands
+	Results Hash     // the Merkle root of the block's results
+	Link    LinkHash // binds the previous outcome and the block's commands
+	Roll    Roll
 }
+
+// A LinkHash is cut short to make room for the Roll, since every receipt has both. A collision still takes 2^96 tries.
+type LinkHash [24]byte
+
+// A Roll says whose the numbers of accounts and devices are. It changes in each block that gives one out.
+// To forge it, a liar must hit a given value while its block is due.
+type Roll [8]byte
+
+func (r Roll) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, r[:]), nil }
+func (r *Roll) UnmarshalText(text []byte) error { return fromHex(r[:], text) }
 
 func (o *Outcome) walk(c *codec.Codec) {
 	codec.Number(c, &o.Epoch)
@@ -21,13 +33,14 @@ func (o *Outcome) walk(c *codec.Codec) {
 	codec.Number(c, &o.Time)
 	c.Fixed(o.Results[:])
 	c.Fixed(o.Link[:])
+	c.Fixed(o.Roll[:])
 }
 
 // Link returns an outcome's Link from the previous outcome's hash (the ledger's
 // id, for the first), the block's Idle and TailKeys, and the hashes of its commands. Through
 // it, a certificate vouches for every earlier block as well.
-func Link(ledger, previous, idle Hash, tailKeys []TailKey, commands []Hash) Hash {
-	return HashOf(purpose("link").tagged(ledger, func(c *codec.Codec) {
+func Link(ledger, previous, idle Hash, tailKeys []TailKey, commands []Hash) LinkHash {
+	link := HashOf(purpose("link").tagged(ledger, func(c *codec.Codec) {
 		c.Fixed(previous[:])
 		c.Fixed(idle[:])
 		codec.List(c, &tailKeys, maxTailKeys, (*TailKey).walk)
@@ -35,6 +48,7 @@ func Link(ledger, previous, idle Hash, tailKeys []TailKey, commands []Hash) Hash
 			c.Fixed(commands[i][:])
 		}
 	}))
+	return LinkHash(link[:])
 }
 
 func (o *Outcome) message(ledger Hash) []byte { return purpose("outcome").tagged(ledger, o.walk) }

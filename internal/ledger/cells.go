@@ -91,7 +91,7 @@ func (m *mark) walk(c *codec.Codec) {
 
 // Point is the last block applied, in the epoch of the next one.
 func (s *state) Point() protocol.Point {
-	return protocol.Point{Epoch: s.epoch, Height: s.height, Time: s.now, EpochID: s.epochIDs[s.epoch]}
+	return protocol.Point{Epoch: s.epoch, Height: s.height, Time: s.now, EpochID: s.epochIDs[s.epoch], Roll: s.lastRoll().id}
 }
 
 func (l *Ledger) indexMarks() {
@@ -197,36 +197,22 @@ func (l *Ledger) isForeign(o *protocol.Order) bool {
 	return o.Seen.Epoch > l.epoch || o.Seen.EpochID != l.epochIDs[o.Seen.Epoch]
 }
 
-// mayPredateResuming reports whether an order must name a block from after the ledger resumed. If one recovery was made
-// twice, the lost blocks had this very epoch, but not that time. A drafter with no network names the handover, or may be
-// shown an old block that has its time, and then only the draft's expiry tells its date.
-func (l *Ledger) mayPredateResuming(o *protocol.Order) bool {
+// predatesResuming reports whether a draft was made before the ledger resumed. If one recovery was made twice, the lost
+// blocks had this very handover, and perhaps the same blocks with its time. Of a draft that names one of those, only
+// the expiry tells the date.
+func (l *Ledger) predatesResuming(o *protocol.Order) bool {
 	loss, resumed := l.markOf(lossSetting.of()).at, l.markOf(resumedSetting.of()).at
 	isDraft := o.Seen.Height <= loss.Height || o.Expires >= o.Seen.Time.Add(protocol.DraftLife)
-	switch {
-	case o.Seen.Time > loss.Time:
-		return true
-	case isDraft:
-		return o.Expires < resumed.Time.Add(protocol.DraftLife)
-	}
-	return l.namesAccountOpenedFrom(&o.Action, loss.Height+1) // whose number may have been another member's in the lost blocks
-}
-
-func (l *Ledger) namesAccountOpenedFrom(a *protocol.Action, height uint64) bool {
-	isNew := func(id protocol.AccountID) bool { return id < l.accounts.len && l.accounts.at(id).opened >= height }
-	return isNew(a.Account) || isNew(a.To) || slices.ContainsFunc(a.Limits, func(row protocol.NewLimit) bool { return isNew(row.Account) })
+	return isDraft && o.Seen.Time <= loss.Time && resumed.After(o.Seen) && o.Expires < resumed.Time.Add(protocol.DraftLife)
 }
 
 func (l *Ledger) isSuperseded(o *protocol.Order, by Signer) bool {
-	// After an accepted loss, nobody knows what was decided or refused, and an account's number may be another member's.
+	// After an accepted loss, nobody knows what was decided or refused.
 	// An order from before it names either an earlier epoch, or one that was lost.
-	if l.isForeign(o) {
+	if l.isForeign(o) || l.isOffRoll(o) || l.predatesResuming(o) {
 		return true
 	}
 	cells := append(restsOn(&o.Action, by), lossSetting.of())
-	if l.mayPredateResuming(o) {
-		cells = append(cells, resumedSetting.of())
-	}
 	if o.Expires > o.Seen.Time.Add(protocol.MaxOrderLife) {
 		cells = append(cells, by.farCell())
 	}

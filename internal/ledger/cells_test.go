@@ -7,13 +7,22 @@ import (
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
 // held signs an order now, for a node to deliver when it likes.
 func (w *world) held(action p.Action, keys ...ed25519.PrivateKey) []byte {
 	return coop.OrderAfter(w.Point(), action, w.now.Add(14*day), keys...)
+}
+
+// offline is the stewards' draft by one who has no network, and knows of no later block than a handover.
+func offline(handover p.Point, action p.Action, expires p.Time) []byte {
+	o := p.NewOrder(action, expires)
+	o.Seen, o.Offline = handover, true
+	for _, key := range coop.Stewards {
+		o.Sign(coop.Ledger, key)
+	}
+	return p.Command{Order: o}.Encode(coop.Ledger)
 }
 
 func TestAnOrderIsVoidOnceTheSameThingHasBeenDecidedAndNotOtherwise(t *testing.T) {
@@ -384,14 +393,14 @@ func orderFromALostEpoch(t *testing.T, firstStep p.Period, lostHandover, recover
 	w.apply()
 	w.now = w.now.Add(day)
 	w.apply()
-	offline := coop.OrderAfter(handover, p.Action{Kind: p.SetLimit, Account: 1}, w.now.Add(p.DraftLife))
+	draft := offline(handover, p.Action{Kind: p.SetLimit, Account: 1}, w.now.Add(p.DraftLife))
 	bo := w.open(1000, 0)
 	equal(t, bo.id, ada.id)
 	w.restart()
 	if w.apply(adas); w.view(bo.id).Recovery != p.PublicKeyOf(bo.recovery) {
 		t.Fatal("the lost order took another member's account")
 	}
-	equal(t, w.apply(offline).Code, p.OK)
+	equal(t, w.apply(draft).Code, p.OK)
 }
 
 // The lost handover was itself a recovery, so it had the height and the time of the one that takes its place.
@@ -407,7 +416,7 @@ func TestAnOrderFromALostRecoveryDoesNotTakeAnotherMembersAccount(t *testing.T) 
 	}
 	lost, handover, ada := recovered([]int{0, 1, 2}, day)
 	sheet := fixture.Public("ada's sheet")
-	adas := coop.OrderAfter(handover, p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: sheet}, lost.now.Add(p.MaxOrderLife)) // with no network, and a life that hides its date
+	adas := offline(handover, p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: sheet}, lost.now.Add(p.MaxOrderLife)) // with no network, and a life that hides its date
 	equal(t, lost.apply(adas).Code, p.OK)
 
 	w, _, bo := recovered([]int{1, 2, 3}, 2*day)
@@ -427,9 +436,6 @@ func TestADraftFromALostRecoveryIsVoidIfThatVeryRecoveryIsMadeAgain(t *testing.T
 }
 
 func TestAnOrderIsVoidIfItsRecoveryIsMadeAgainAndTheTimeIsHeldBack(t *testing.T) {
-	if knownbug.Shown(t, 343, "the lost order took another member's account") {
-		return
-	}
 	again := acceptLoss()
 	orderFromALostEpoch(t, day/24, again, again)
 }
@@ -501,8 +507,8 @@ func TestOrdersOfEveryLifeCanBeGivenAfterALossAtOnceAndWeeksLater(t *testing.T) 
 			equal(t, w.apply(coop.OrderAfter(w.Point(), p.Action{Kind: p.SetLimit, Account: ada.id}, w.now.Add(life))).Code, p.OK)
 			equal(t, w.apply(coop.OrderAfter(w.Point(), p.Action{Kind: p.Pause, Account: ada.id}, w.now.Add(life), ada.recovery)).Code, p.OK)
 		}
-		offline := coop.OrderAfter(handover, p.Action{Kind: p.SetLimit, Account: w.open(1000, 0).id}, w.now.Add(p.DraftLife))
-		equal(t, w.apply(offline).Code, p.OK)
+		draft := offline(handover, p.Action{Kind: p.SetLimit, Account: w.open(1000, 0).id}, w.now.Add(p.DraftLife))
+		equal(t, w.apply(draft).Code, p.OK)
 	}
 }
 
@@ -533,7 +539,7 @@ func draftFromALostRecovery(t *testing.T, first, second []byte, life p.Period) {
 	}
 	handover, ada := recoverAndOpen(first, day)
 	replace := p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: fixture.Public("ada's sheet")}
-	adas := coop.OrderAfter(handover, replace, w.now.Add(life)) // with no network
+	adas := offline(handover, replace, w.now.Add(life)) // with no network
 	equal(t, w.apply(adas).Code, p.OK)
 	rollBack()
 
@@ -544,5 +550,5 @@ func draftFromALostRecovery(t *testing.T, first, second []byte, life p.Period) {
 	}
 	equal(t, w.apply(adas).Code, p.Superseded)
 	replace.Account = w.open(1000, 0).id // Ada joins again, and the stewards give their order again.
-	equal(t, w.apply(coop.OrderAfter(handover, replace, w.now.Add(p.DraftLife))).Code, p.OK)
+	equal(t, w.apply(offline(handover, replace, w.now.Add(p.DraftLife))).Code, p.OK)
 }

@@ -81,6 +81,7 @@ func (s *state) walk(st *stream) {
 	walkTable(st, &s.stops, (*stop).walk)
 	walkTable(st, &s.claims, (*metClaim).walk)
 	walkTable(st, &s.marks, (*mark).walk)
+	walkTable(st, &s.rolls, (*roll).walk)
 	walkList(st, &s.months, (*trade).walk)
 	walkList(st, &s.orders, (*doneOrder).walk)
 	s.walkInbox(st)
@@ -151,7 +152,7 @@ func (o *doneOrder) walk(c *codec.Codec) {
 
 // linksHold reports whether every index in a restored state can be followed.
 func (s *state) linksHold() bool {
-	ok := len(s.bylaws) == int(s.epoch)+1 && len(s.epochIDs) == len(s.bylaws) &&
+	ok := len(s.bylaws) == int(s.epoch)+1 && len(s.epochIDs) == len(s.bylaws) && s.rolls.len > 0 &&
 		s.accounts.len > 0 && s.balances.len == s.accounts.len && s.accountNames.len == s.accounts.len &&
 		s.devices.len > 0 && s.deviceNames.len == s.devices.len
 	for id := range s.accounts.len {

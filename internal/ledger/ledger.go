@@ -12,7 +12,7 @@
 // the payer's free credit as it was, so there is never a reason to refuse it.
 //
 // Start with sync.go, which is a sync's whole way through the ledger. grant.go makes advances, policy.go
-// sizes grants and cap.go bounds them. order.go and cells.go decide whether an order counts, and action.go carries it out.
+// sizes grants and cap.go bounds them. order.go, cells.go and roll.go decide whether an order counts, and action.go carries it out.
 // dues.go and leavers.go have the cooperative's own money.
 //
 // A Ledger has one writer. Admit and the methods that answer queries only read.
@@ -48,6 +48,7 @@ func New(charter *protocol.Charter) *Ledger {
 	s.addDevice(device{}, "")    // device 0 stands for none
 	s.recent.add(recentSpends{}) // and so do these rows
 	s.waitingHeads.add(nil)
+	s.beginRoll(id)
 	return s.open()
 }
 
@@ -163,7 +164,7 @@ func (l *Ledger) Replay(b *protocol.Block, commands []*protocol.Verified) (*Appl
 	l.run(b.Time, commands)
 	l.block.idle = protocol.Tree{{b.Idle}}
 	a := l.finish(b.Idle)
-	if got := &a.Block; got.Epoch != b.Epoch || got.Time != b.Time || got.Results != b.Results || len(got.Commands) != len(b.Commands) ||
+	if got := &a.Block; got.Epoch != b.Epoch || got.Time != b.Time || got.Results != b.Results || got.Roll != b.Roll || len(got.Commands) != len(b.Commands) ||
 		!slices.Equal(got.TailKeys, b.TailKeys) || a.Committee != nil && b.Idle != (protocol.Hash{}) {
 		return nil, fmt.Errorf("block %d does not give the results that it records", b.Height)
 	}
@@ -256,6 +257,8 @@ func (l *Ledger) finish(idle protocol.Hash) *Applied {
 		Epoch: b.Epoch, Height: b.Height, Time: b.Time, Results: b.Results,
 		Link: protocol.Link(l.id, l.outcome, idle, b.TailKeys, a.hashes),
 	}
+	b.Roll = l.rollOf(a.Outcome)
+	a.Outcome.Roll = b.Roll
 	l.outcome = a.Outcome.Hash(l.id)
 	if a.Committee != nil {
 		if l.present().LosesStewardTo(&a.Committee.Bylaws) {
@@ -307,7 +310,7 @@ func (s *state) fork() state {
 	f.accountNames, f.deviceNames = s.accountNames.fork(), s.deviceNames.fork()
 	f.recent, f.waitingHeads = s.recent.fork(), s.waitingHeads.fork()
 	f.stops, f.claims = s.stops.fork(), s.claims.fork()
-	f.marks = s.marks.fork()
+	f.marks, f.rolls = s.marks.fork(), s.rolls.fork()
 	f.undated, f.undatedSpends = slices.Clone(s.undated), slices.Clone(s.undatedSpends)
 	f.orders, f.months, f.inbox = slices.Clip(s.orders), slices.Clip(s.months), slices.Clip(s.inbox) // only ever appended to or replaced
 	return f

@@ -10,7 +10,7 @@ import (
 // snapshot returns what puts the world back to how it is now.
 func (w *world) snapshot() (rollBack func()) {
 	was, replica := w.Clone(), w.replica.Clone()
-	return func() { w.Ledger, w.replica = was, replica }
+	return func() { w.Ledger, w.replica = was.Clone(), replica.Clone() }
 }
 
 // candid is a request that says what it builds on, as a real device's does.

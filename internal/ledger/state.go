@@ -30,6 +30,7 @@ type state struct {
 	stops  table[uint32, stop]
 	claims table[uint32, metClaim]
 	marks  table[uint32, mark]
+	rolls  table[uint32, roll]
 	months []trade // the earlier ones that had any
 
 	undated       []protocol.DeviceID // see dateGrants

@@ -10,6 +10,6 @@ Status: fixed
 
 **Test.** `TestAnOrderFromALostEpochDoesNotTakeAnotherMembersAccount`, seen to fail first. It was not tried with running nodes.
 
-**Cost.** One more mark in the state. It refuses no order that names a true block, but see [345](345-an-offline-draft-and-the-same-recovery.md). Since [181](181-a-lost-epochs-order-and-a-slow-start.md), it matters only in the case of [343](343-the-same-recovery-made-twice.md).
+**Cost.** One more mark in the state. It refuses no order that names a true block, but see [345](345-an-offline-draft-and-the-same-recovery.md). Since [181](181-a-lost-epochs-order-and-a-slow-start.md), it matters only in the case of [343](343-the-same-recovery-made-twice.md), whose fix has replaced this rule: the block that resumes the ledger begins a new roll.
 
 **Second reader.** Without the mark its test failed. The mark depends only on blocks' times, so a replay makes it too. But honest nodes sometimes get round it ([181](181-a-lost-epochs-order-and-a-slow-start.md)), and so does an order from a lost recovery ([182](182-an-order-from-a-lost-recovery.md)).

@@ -10,6 +10,6 @@ Status: fixed
 
 **Test.** `TestAnOrderFromALostEpochIsVoidIfTheTimeCreepsBeforeItLeaps`. With a step of a millisecond it was the test of 181, and failed.
 
-**Cost.** An order that names a block before such a step must be drafted again.
+**Cost.** An order that names a block before such a step had to be drafted again. Since 343 was fixed, that holds only for a draft that names the handover's time.
 
 **Second reader.** The fix was read, and not attacked.

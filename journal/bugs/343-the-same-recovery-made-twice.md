@@ -1,23 +1,38 @@
-Status: open
+Status: fixed
 
 # 343: An order from lost blocks stays good if the same recovery is made twice, and the time is held back
 
-**How it shows.** In a test of the ledger: a loss is accepted, Ada's account is opened, and the stewards give an order for it. Every node goes back to before that recovery, and the *same* order to recover is carried out again.
-The ledger's time first moves by an hour, which is short of the order's date, and only then catches up. Bo's account gets Ada's number, and her order replaces his recovery key.
-By our reading, liars can hold the time back like that while some honest clocks have not been heard, and a clock that dated the order ahead does the same. So could a creeping start, if the second recovery ends within ten minutes of the last block that was kept. None of these was tried with running nodes.
-The runbook counts a lost handover as a disaster that no recovery mends. The first device that shows a certificate of the lost blocks stops the nodes, and the loss that must then be accepted voids the order.
+**How it showed.** In a test of the ledger: a loss is accepted, Ada's account is opened, and the stewards give an order for it. Every node goes back to before that recovery, and the *same* order to recover is carried out again.
+The ledger's time first moves by an hour, which is short of the order's date, and only then catches up. Bo's account gets Ada's number, and her order replaces his recovery key. It was not tried with running nodes.
 
-**Cause.** The two histories are the same up to and including the handover, so the epoch has the same id in both ([181](181-a-lost-epochs-order-and-a-slow-start.md)). To the ledger this is a rollback that nobody has declared.
+The bug was wider than this page said. It needed no loss to be accepted, and no recovery: if all the nodes went back to snapshots and ran on, the same happened. A member's own order could fall on another of her devices in that way.
 
-**What holds.** An order that is dated after the handover and before the ledger resumed is void ([180](180-an-order-from-a-lost-epoch.md), [183](183-honest-nodes-resume-in-two-steps.md)). So is a draft that was made in that time with no network ([345](345-an-offline-draft-and-the-same-recovery.md)).
-A direct order that has the handover's own time is void, once the ledger has resumed, if it names an account that was opened after the handover ([348](348-a-direct-order-and-the-same-recovery.md), [349](349-an-account-opened-just-before-resuming.md)). If it names older accounts alone, it stays good for its day, as it would have in the history that was lost.
+**Cause.** An order named accounts and devices by number, and its block by a place that both histories can reach. To the ledger this is a rollback that nobody has declared, so no rule about losses could cover it.
 
-**What was weighed, and not built.** Nodes could add something random to the block that they offer. But the first handover verifies for ever, and nodes that have forgotten it follow whoever shows it, so the liars that this bug needs could bring it back.
-Nor can nodes refuse an order to recover that they have carried out, since all that they knew of it has gone back too.
-Two things are left to try. An order that was drafted with a network could rest on the opening of the account that it names. A trial of that, with a mark for each account opened after a loss, passed this bug's test and the ledger's other quick tests of losses.
-It was not adopted or tested further: by our reading it only narrows the bug, since Bo's account can be opened while the time is still held back.
-The other is to have an order name a hash of the accounts that its drafter knew. Every outcome would have to carry that, and it would not cover a draft that was made with no network.
+**Fix.** One rule, for every order in every epoch: it is good only for the numbers that its drafter could have meant. Each outcome has a *roll*, a hash that changes in every block that gives out a number, and the ledger keeps them all.
+An order repeats the roll of the block that it names. It is superseded if the ledger had another at that height, or if it names an account or a device that was added later.
+The block that resumes the ledger after a loss changes the roll too. So the rules of [180](180-an-order-from-a-lost-epoch.md), [348](348-a-direct-order-and-the-same-recovery.md) and [349](349-an-account-opened-just-before-resuming.md) are deleted, and their tests pass. No clock comes into it.
 
-**Test.** `TestAnOrderIsVoidIfItsRecoveryIsMadeAgainAndTheTimeIsHeldBack`, expected to fail.
+A drafter with no network knows no recent roll. Its draft says so, and is good for the numbers that were given out by its date. That rests on clocks, and must: see [710](710-an-offline-draft-and-a-wrong-clock.md).
+The epoch's id ([181](181-a-lost-epochs-order-and-a-slow-start.md)) and the rule of [345](345-an-offline-draft-and-the-same-recovery.md) stay for such drafts.
 
-**Second reader.** This page said that no rule could refuse a lost draft that was made with no network. One can, and that part is now 345. A later reading found a case that needs no time held back, which is 348.
+If nodes go back to a block with the order's own roll, and no loss is accepted, the order is still good. Its numbers then mean what they meant, and it is as one that was held back until now.
+
+A roll of 16 bytes was tried first, and took the worst receipt to 1,208 bytes, past its limit of 1,200. One of 8 still took a receipt's text one past its limit. So those 8 come out of the link, whose collisions now take 2^96 tries and not 2^128.
+Two histories cannot be prepared to share a roll, since the second has times that honest nodes have yet to give. So a liar would have to hit a given 64-bit value while a block is due.
+
+**What was weighed.** None of these was built.
+
+| Idea | Why not |
+|---|---|
+| Name a hash of the account's opening or key | It takes a read, and so a key. Stewards whose keys are all offline could draft nothing. |
+| Name the block's own hash | Nodes would keep one for each block of a draft's life: six million on ordinary days, and more at a liar's pleasure. |
+| Never give a number twice | Nodes that have gone back cannot know what they gave. |
+| Put something random in the recovery | The first handover verifies for ever, so liars can bring it back. |
+
+**Tests.** `TestAnOrderIsVoidIfItsRecoveryIsMadeAgainAndTheTimeIsHeldBack`, which was expected to fail. `TestAnOrderFromLostBlocksDoesNotFallOnWhoeverHasItsNumbersNow`, `TestAnOrderIsVoidForANumberThatWasGivenOutAfterItsBlock`,
+`TestAnOrderIsVoidForANumberThatWasGivenOutEarlierInTheSameBlock`, `TestAnOrderFromALostRecoveryIsVoidThoughItNamesOnlyOlderAccounts` and `TestADraftWithNoNetworkIsVoidForANumberThatWasGivenOutAfterItsDate`. All fail without the ledger's check.
+The drafts with no network in the ledger's older tests now say that they are such. They demand what they did.
+
+**Cost.** Formats changed: an outcome is as long as it was, but its link has 24 bytes and not 32. An archived block is 8 bytes longer. An order is 9 bytes longer, and its file has `seen.roll` and `offline`. A node keeps 32 bytes for each block that gave out a number: 38 MB if each of 1.2 million were given in a block of its own.
+An order for an account or a device that is newer than the block which its drafter was shown is superseded. A direct command signs again by itself, and a file must be drafted again. So must one that was made with no network, by a clock that is behind the account's opening.

@@ -8,7 +8,7 @@ Every node goes back to before that recovery, and is given the same order to rec
 **Cause.** Such a draft names only the handover, which is the same in both histories. So it was exempt from the mark of [180](180-an-order-from-a-lost-epoch.md).
 
 **Fix.** The drafter has a clock, and a draft lasts 14 days by it. One that expires less than 14 days after the ledger resumed was made before that, and is superseded.
-It rests on the clocks as that mark does: what is left is 343.
+It rests on the clocks as that mark does: what is left is [710](710-an-offline-draft-and-a-wrong-clock.md).
 
 **Tests.** `TestADraftFromALostRecoveryIsVoidIfThatVeryRecoveryIsMadeAgain`, which was 343's, and `TestOnlyADraftIsVoidForNamingABlockFromBeforeTheLedgerResumed`. The case with running nodes was run once with the fix, and held; a draft made afterwards with no network was carried out. It is not in the suite, since it takes under ten minutes, and so a creeping start could defeat it (343).
 Others spoke the old rule. The ledger's tests of lost epochs let an empty block bring the time up to date before they open an account. Their drafts last 14 days, as real ones do, and not 7; those of [182](182-an-order-from-a-lost-recovery.md) last 30, so that only the epoch's id can catch them. `orderFromALostEpoch` makes its good draft after the ledger has resumed, and not before.

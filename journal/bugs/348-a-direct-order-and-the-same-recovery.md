@@ -7,7 +7,7 @@ Every node went back, and the same recovery was made again within that day. Bo's
 
 **Cause.** Such an order names no later time than the handover's ([180](180-an-order-from-a-lost-epoch.md)), and is not a draft ([345](345-an-offline-draft-and-the-same-recovery.md)).
 
-**Fix.** It is superseded if it names an account that was opened once the ledger had resumed, which its giver cannot have seen.
+**Fix.** It is superseded if it names an account that was opened once the ledger had resumed, which its giver cannot have seen. The fix of 343 has since replaced this case.
 
 **Test.** `TestADirectOrderThatNamesALostBlockWithTheHandoversTimeIsVoid`, seen to fail without the fix.
 

@@ -7,7 +7,7 @@ Half a day later her order replaced his recovery key. It was not tried with runn
 
 **Cause.** The fix of 348 covered only accounts that were opened once the ledger had resumed.
 
-**Fix.** It covers every account that was opened after the loss's handover.
+**Fix.** It covers every account that was opened after the loss's handover. The fix of [343](343-the-same-recovery-made-twice.md) has since replaced this case.
 
 **Test.** `TestALostDirectOrderIsVoidForAnAccountThatWasOpenedJustBeforeTheLedgerResumed`, seen to fail in both cases without the fix.
 

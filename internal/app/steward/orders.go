@@ -41,9 +41,10 @@ func Draft(action protocol.Action, now time.Time) Orders {
 
 // After bases orders that nobody has signed yet on the newest block that the client has seen.
 func (orders Orders) After(c *client.Client) Orders {
+	offline := c.Newest().Height == 0
 	seen := newestPoint(c)
 	for _, order := range orders {
-		order.Seen = seen
+		order.Seen, order.Offline = seen, offline
 	}
 	return orders
 }

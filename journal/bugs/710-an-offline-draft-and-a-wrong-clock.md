@@ -1,0 +1,24 @@
+Status: open
+
+# 710: A draft with no network can fall on a number that is given again before its date
+
+This is what is left of [343](343-the-same-recovery-made-twice.md). No fix exists while stewards can draft with no network.
+
+**How it shows.** In a test of the ledger. Ada's account is opened, and the stewards draft an order for it on a machine with no network, whose clock is an hour ahead. Every node goes back to an older disk.
+Within that hour Bo's account gets Ada's number, and her order replaces his recovery key.
+
+It takes all of these: the draft is made with no network, all the nodes go back, no loss is accepted that the draft did not know of, and the block that gives the number again is dated no later than the draft.
+A block with commands is at most about a minute behind honest nodes' clocks, whatever liars do. So the drafter's clock was ahead, or the nodes' are behind, or it all happened within that minute.
+
+**Why no fix exists.** All that goes into such a draft is the charter, its handovers, the action as it was typed, the machine's clock and chance. Take two histories.
+
+1. Ada has number 2, and a steward drafts for number 2 when the machine says noon. The nodes go back, and give Bo number 2 in a block dated before noon.
+2. Ada never joined. The nodes make those same blocks, and a steward drafts for number 2, meaning Bo, when the machine says noon.
+
+The machine had the same inputs, so it writes the same draft, but for its random nonce. The nodes have the same blocks and disks. So whatever they do with the draft in one history, they do in the other, whoever submits it and however.
+To refuse it in the first is to refuse every draft with no network for an account that is newer than the machine's last handover, which before the first handover is every account.
+The only other way is for the steward to carry something about the account from the ledger to the machine. That is drafting with a network, which needs no key, and has no such flaw: the file can still be signed offline.
+
+**What holds.** An order that was drafted with a network never falls on another member. Nor does one with none, if the number is given again after its date.
+
+**Test.** `TestADraftWithNoNetworkIsVoidForANumberThatWasGivenAgainThoughItsClockWasAhead`, expected to fail. It first checks that the lost draft and a good one differ only in their nonces.
