@@ -233,8 +233,10 @@ func (l *Ledger) Proof(height uint64, id protocol.DeviceID) (*protocol.Proof, er
 	if err != nil {
 		return nil, err
 	}
-	if !b.hasDevice(id) || b.device(id).barredAt == 0 {
+	if !l.hasDevice(id) || l.devices.at(id).barredAt == 0 {
 		return nil, protocol.Errorf(protocol.UnknownDevice, "there is no barred device with the number %d", id)
+	} else if l.devices.at(id).barredAt > height {
+		return nil, protocol.Errorf(protocol.StaleHeight, "that device was barred after height %d; ask again at a newer one", height)
 	}
 	d := b.device(id)
 	return &protocol.Proof{Device: id, Account: d.account, Reason: offences[d.offence], Height: d.barredAt}, nil

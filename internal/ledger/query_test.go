@@ -95,6 +95,15 @@ func TestASpendIsConfirmedFromTheHeightOfItsBlockAndNoEarlier(t *testing.T) {
 
 func codeOf[T any](_ T, err error) p.Code { return p.CodeOf(err) }
 
+func TestABarredDeviceIsNotDeniedFromAnOlderHeight(t *testing.T) {
+	w, _, d, shop := market(t)
+	before := w.Height()
+	d.pay(shop, 1200)
+	d.sync(0)
+	equal(t, codeOf(w.Proof(before, d.Device)), p.StaleHeight)
+	equal(t, codeOf(w.Proof(w.Height(), d.Device)), p.OK)
+}
+
 func TestWhatTheLedgerDoesNotHaveIsRefusedByName(t *testing.T) {
 	w, ada, d, shop := market(t)
 	now, soon := w.Height(), w.Height()+1

@@ -49,6 +49,14 @@ func (rows LimitChanges) Preview(ctx context.Context, reader client.Reader, prog
 	changes := LimitChanges{}
 	for _, row := range rows {
 		account, found := names[row.Account]
+		if !found && row.Account != protocol.Reserve { // The list may be from before it was opened.
+			view, err := reader.Account(ctx, row.Account)
+			if found = err == nil; found {
+				account = protocol.ReportRow{Name: view.Name, Limit: view.SetLimit, Closed: view.Closed}
+			} else if protocol.CodeOf(err) != protocol.UnknownAccount {
+				return nil, err
+			}
+		}
 		if !found {
 			return nil, protocol.Errorf(BadCSV, "line %d: no member has the account %s", row.line, row.Account)
 		}

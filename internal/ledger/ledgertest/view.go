@@ -128,6 +128,8 @@ func (c *Committee) View(q *protocol.Query) (view *protocol.View, err error) {
 		view.Overview, err = c.ledger.Overview(q.Height)
 	case protocol.QueryInbox:
 		view.Inbox, err = c.ledger.Inbox(q)
+	case protocol.QueryReport:
+		view.Report, err = c.ledger.Report(q)
 	case protocol.QueryStatement:
 		view.Statement = c.history.statement(q)
 	case protocol.QuerySpends:
