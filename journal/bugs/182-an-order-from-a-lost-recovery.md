@@ -14,4 +14,4 @@ If the very same order is carried out twice they do not, which is [345](345-an-o
 
 **Cost.** As for 181.
 
-**Second reader.** It held with running nodes, for a draft with a network and one with none (`TestLong_DraftsFromALostRecoveryDoNotFallOnAnotherMember`). The console, on a test ledger, takes such a draft with no warning, but its approval is superseded (`TestADraftFromALostEpochCannotBeApproved`).
+**Second reader.** It held with running nodes, for a draft with a network and one with none (`TestLong_DraftsFromALostRecoveryDoNotFallOnAnotherMember`). The console, on a test ledger, took such a draft with no warning ([712](712-no-warning-of-a-lost-draft.md)), but its approval is superseded (`TestADraftFromALostEpochCannotBeApproved`).

@@ -30,7 +30,29 @@ func TestADraftFromALostEpochCannotBeApproved(t *testing.T) {
 	kept, approver, bo := recovered()
 	require.Equal(t, ada, bo)
 	ref = fixture.Must(approver.Take(t.Context(), File{Text: string(fixture.Must(draft.Encode()))}))
+	require.False(t, drafter.view(fixture.Must(drafter.entry(t.Context(), ref))).Lost)
+	require.True(t, fixture.Must(approver.Papers(t.Context(), None{}))[0].Lost, "the steward is not warned")
 	_, err := approver.Approve(t.Context(), ref)
 	fixture.WantCode(t, err, protocol.Superseded)
 	require.False(t, kept.Account(bo).Suspended)
+}
+
+func TestAStewardIsWarnedOfADraftFromBeforeAnAcceptedLossAndOfNoOther(t *testing.T) {
+	committee := ledgertest.New(t)
+	account, _ := committee.Open(0)
+	s := Steward{Open(committee.Founding, clienttest.Nodes{Committee: committee}, new(device.Memory), committee.Now), committee.Stewards[0]}
+	draft := func() Ref {
+		return fixture.Must(s.Draft(t.Context(), Wish{Kind: protocol.Suspend, Target: Target{Account: account}}))
+	}
+	isLost := func(ref Ref) bool { return s.view(fixture.Must(s.entry(t.Context(), ref))).Lost }
+	before := draft()
+	committee.HandOver()
+	require.False(t, isLost(before))
+
+	next := committee.Roster().Committee().Next()
+	next.Nodes = fixture.Committee(next.Epoch, 7).Nodes
+	committee.Order(protocol.Action{Kind: protocol.Recover, Committee: next, Archives: []int{0, 1, 2, 3, 4}})
+	committee.Pass(time.Second)
+	require.True(t, isLost(before))
+	require.False(t, isLost(draft()))
 }

@@ -30,6 +30,9 @@ type Paper struct {
 	Awaited       []string         `json:"awaited,omitempty"` // new stewards who have yet to countersign
 	Bylaws        *protocol.Bylaws `json:"bylaws"`            // by which it is judged
 
+	// Lost says that it was drafted before an accepted loss, or in an epoch that was lost. Its numbers may be other members' now.
+	Lost bool `json:"lost"`
+
 	Kept     bool `json:"kept"`     // in this browser
 	Repeated bool `json:"repeated"` // it was shown in place of a new order for the same
 	// DoneBefore says that another order had done the same under the same reference, so this one did nothing.
@@ -66,6 +69,7 @@ func (s Steward) view(p entry) Paper {
 	view.SignedBy, view.Missing, view.Awaited, view.Bylaws = signatures.SignedBy, signatures.Missing, signatures.Awaited, p.Orders.Bylaws(roster)
 	for _, order := range p.Orders {
 		view.Actions = append(view.Actions, order.Action)
+		view.Lost = view.Lost || roster.Disowns(order.Seen) || roster.LossAcceptedSince(order.Seen.Epoch)
 	}
 	view.Says = describe(roster, view.Actions)
 	first := view.Actions[0]
