@@ -419,3 +419,17 @@ func TestASlowClockThatIsPutRightMayPayUntilTheLedgersExpiryAndNoLonger(t *testi
 		}
 	}
 }
+
+// The ledger's expiry is recorded by this machine's clock, so it has any skew in it already.
+func TestSkewDoesNotLetASlowClockPayPastTheLedgersExpiry(t *testing.T) {
+	s := honestStory()
+	s.skew = sec(10)
+	answer := nth(s.tablet, record.Answered, 0)
+	answer.At, answer.Left, nth(s.tablet, record.Done, 0).At, nth(s.tablet, record.Saved, 0).At = sec(32), sec(90), sec(32), sec(124)
+	at := slices.IndexFunc(s.tablet, func(e record.Event) bool { return e.Kind == record.Saved })
+	s.tablet = slices.Insert(s.tablet, at, record.Event{Kind: record.ClockSet, At: sec(50)})
+	s.tablet = slices.Insert(s.tablet, 0, record.Event{Kind: record.ClockSet, Ahead: -sec(1e9)})
+	if broken := s.check(t).Broken; len(broken) != 1 || broken[0].Promise != RefusesExpired {
+		t.Errorf("got %v", broken)
+	}
+}

@@ -167,7 +167,7 @@ func (c *conduct) mayOverrun(b bound) time.Duration {
 	if !c.clockSetSince(b.since) {
 		return 0
 	}
-	return max(0, b.ahead-c.clock[len(c.clock)-1].Ahead) + c.history.expected.terms.ClockSkew + b.later
+	return max(0, b.ahead-c.clock[len(c.clock)-1].Ahead) + max(c.history.expected.terms.ClockSkew, b.later)
 }
 
 func (c *conduct) saved(e record.Event) {

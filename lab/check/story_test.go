@@ -14,6 +14,7 @@ type story struct {
 	phone, tablet []record.Event // devices 1 and 2, both of the payer
 	till          []record.Event // device 3, of the shop
 	began         time.Duration  // the record's first date
+	skew          time.Duration  // between the machines' clocks
 	sightings     []record.Sighting
 	nodes         [2]*reported
 }
@@ -105,7 +106,7 @@ func honestNode(name string) *reported {
 
 func (s *story) record() *record.Record {
 	rec := &record.Record{
-		Terms:     record.Terms{GrantLifetime: sec(100), ReserveLimit: 50},
+		Terms:     record.Terms{GrantLifetime: sec(100), ReserveLimit: 50, ClockSkew: s.skew},
 		Accounts:  []record.Account{{ID: payer, Limit: 100}, {ID: shop}},
 		Sightings: s.sightings,
 	}
