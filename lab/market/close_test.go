@@ -82,3 +82,35 @@ func TestTheMarketDoesNotHelpAWaitingSpendOfADeviceThatItNeverCopied(t *testing.
 	_, paid := closeAfterGivingBack(t, false, protocol.Pause)
 	require.False(t, paid)
 }
+
+// A busy market may never come to a claim, so here one is sure to be ordered twice, with the funds for both.
+func TestAClaimThatTheMarketOrdersTwiceIsMetOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(fixture.Founded.Std()))
+		ctx, c := t.Context(), ledgertest.Found(ledgertest.Options{Now: time.Now})
+		c.Amend(func(b *protocol.Bylaws) { b.Threshold = 1 })
+		m := fixture.Must(Open(ctx, Options{Seed: 1, Accounts: 2, Roster: c.Roster(), Transport: clienttest.Nodes{Committee: c}, Steward: c.Stewards[0]}))
+		for _, each := range m.tills {
+			each.fate = stays
+			fixture.Must(each.client.Surrender(ctx, each.device))
+		}
+		m.decide(ctx, protocol.Action{Kind: protocol.SetLevy, Levy: protocol.Levy{Monthly: 50}, AtOnce: true})
+		m.endDues(ctx)
+		payer, till := m.members[0].traders[1], m.members[1].traders[0]
+		payer.fate = cheats
+		payer.copied.Store(true)
+		fixture.Must(payer.client.Sync(ctx, payer.device, 34))
+		twin := fixture.Must(device.Open(payer.storage.Clone(), payer.config()))
+		payer.payAndShow(twin, till, device.Bill{To: till.member.account, Amount: 20})
+		fixture.Must(payer.device.Spend(device.Bill{To: payer.member.account, Amount: 1}))
+		fixture.Must(payer.client.Sync(ctx, payer.device, 0))
+		require.Len(t, fixture.Must(till.client.Settle(ctx, till.device, true)).Refused, 1)
+
+		m.makeGood(ctx, m.random(0, 255))
+		payee := till.member.account
+		view := fixture.Must(m.client(nil).Reader(m.Steward).Read(ctx, protocol.Query{Kind: protocol.QueryStatement, Account: payee, Height: c.Height()}))
+		m.judgeClaims(history{lines: map[protocol.AccountID][]protocol.Line{payee: view.Statement.Entries}})
+		require.Empty(t, m.List())
+		require.Equal(t, []int{1, 1}, []int{m.counts["orders_make_good"], m.counts["orders_repeated"]})
+	})
+}
