@@ -18,3 +18,5 @@ Status: fixed
 **Cost.** A new kind of notice, which is not stored. `receive` and `payments` have `notices` in their JSON. The warning returns until the shelf does, or the device is replaced.
 
 **Second reader.** A shelf that was older than the record gave a wrong sum with no warning: [481](481-a-shelf-that-is-older-than-the-record.md). The changed test keeps its other demands, and the new one is as strict for the new rule. Chromium shows the notice in both languages, from a supposed state, in `TestLong_TheWalletWarnsOfAListThatItCannotReadAndOfACodeThatLacksPartOfItsReceipt`.
+
+**Second reader.** Later, its test failed with the notice taken out, and again with an empty list accepted. The commands went on and warned with a real shelf that was gone, emptied, cut short or replaced by a file: `TestTheCommandsGoOnAndWarnWhateverHasBecomeOfTheShelf`.
