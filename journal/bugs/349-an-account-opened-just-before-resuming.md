@@ -14,3 +14,5 @@ Half a day later her order replaced his recovery key. It was not tried with runn
 **Cost.** An honest direct order for so new an account is superseded if it names a block with the handover's time, and the ledger resumes before it arrives. The client then signs again by itself.
 
 **Second reader.** The change was read, and its test failed with the change taken out. It was not attacked further.
+
+**Second reader.** Its test failed again in a later trial. By reading, an order that names only old accounts is still not covered, even if it names a new device: that is 343.

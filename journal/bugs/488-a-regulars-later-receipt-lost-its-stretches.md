@@ -15,3 +15,5 @@ It is now `TestARegularsEarlierEntriesAreSentOnce`, which demands that all keep 
 **Cost.** Room. A payer who pays one till thousands of times with no signal leaves it a copy of the log so far in each receipt past the 501st, where it left the last 500 entries.
 
 **Second reader.** The change was read, and the first test failed with it taken out. The changed test gives up only the demand that was the bug, and asks more otherwise. It was not attacked further.
+
+**Second reader.** Later, a till was shown 600 random sets of two to six whole receipts, from one log or several forked ones, in any order and with restarts. With nodes that accuse, none was left waiting, each that it called paid was paid, and no receipt was refused without a bar. In four, a receipt that it had turned away as a fork was paid after all, in the tail of a later one.

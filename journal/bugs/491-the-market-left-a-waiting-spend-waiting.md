@@ -19,3 +19,5 @@ Both seeds then held, but neither had such a spend again: it depends on timing. 
 **Cost.** None. The ledger and the devices are as they were, so such a payee still depends on the payer or the stewards.
 
 **Second reader.** The change was read. The judge is as it was. The market now gives the orders that money.md asks for, only for a device that it copied itself and that owes, and the till must then be paid. What the payee meets until then is now in the README, under 423.
+
+**Second reader.** Later, six cases of its test failed with the change taken out. The market does not check that a grant was given back, but the ledger cannot tell a copied device from any other, and a spend that waits wrongly on one that was never copied still fails it. `market-late-receipt-refused`, `market-closed-keeps-its-limit` and `market-dues-after-closing` were still caught.

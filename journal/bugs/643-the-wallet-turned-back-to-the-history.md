@@ -13,3 +13,5 @@ Status: fixed
 **Cost.** None.
 
 **Second reader.** Read only. The screen compares the address just as the router splits it, so a payment that is not found still leads to the history.
+
+**Second reader.** Later, with the fix taken out, its test failed in Chromium: the address ended as `#history`.

@@ -18,3 +18,5 @@ The first refusal after signal is lost may still wait, since a browser's connect
 
 **Second reader.** Without the fix its test failed, by two seconds. By reading, every request passes the one place that counts it before it leaves, and neither the command line's transport nor the browser's sends it while connecting.
 A request that reached a single node, and got no answer, was still taken back (`TestAFetchThatReachedOneNodeUnansweredIsTakenBack`). That was not tried in a browser.
+
+**Second reader.** Later, one of its tests failed when the device always told the committee, and the other when it never did. By reading, another call on the same client can only make it wait, never make it keep quiet.

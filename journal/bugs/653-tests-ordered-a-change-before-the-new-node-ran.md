@@ -29,3 +29,5 @@ That a node which comes up while it is being probed is noticed is still tested, 
 **Cost.** None.
 
 **Second reader.** The change was read. The tests wait only for the process to open its ports, as the runbook asks, and still give the order once. No limit changed.
+
+**Second reader.** By a later reading, a node opens the peers' port before it answers `/healthz`, so the wait covers what the order probes. Every test in `e2e` that starts a node and then orders it in has the wait.
