@@ -24,3 +24,5 @@ func TestOnlyAConfirmedPaymentIsDoctored(t *testing.T)          { run(t, "doctor
 func TestATypedPaymentIsFoundInItsPayeesStatement(t *testing.T) { run(t, "typed_payment") }
 func TestOnlyANodeThatIsBehindMayNotKnowADevice(t *testing.T)   { run(t, "behind") }
 func TestNodesAreOutOfTheShellsReach(t *testing.T)              { run(t, "own_group") }
+func TestARunThatIsEndedKeepsItsRecord(t *testing.T)            { run(t, "interrupted") }
+func TestALateReceiptIsToldFromAStuckOne(t *testing.T)          { run(t, "overdue") }

@@ -1,7 +1,10 @@
 """The cases of checks_test.go. They sign nothing and start no committee, so they need only Python itself."""
 import asyncio
+import contextlib
 import importlib.util
+import json
 import os
+import signal
 import sys
 import tempfile
 from collections import Counter, defaultdict
@@ -153,6 +156,35 @@ def own_group():
             p.kill()
             p.wait()
         assert all(leaders), leaders
+
+
+def interrupted():
+    """A run of either program is told to end, or is hung up on, once it has recorded something."""
+    module = commands()
+    sys.modules["run"] = module
+    import losses
+    for program, args in (module, ["1"]), (losses, []):
+        for number in signal.SIGTERM, signal.SIGHUP:
+            def play(w, *_):
+                w.record["faults"].append("one")
+                signal.raise_signal(number)
+            with tempfile.TemporaryDirectory() as folder:
+                signal.signal(number, signal.SIG_DFL)
+                program.play, program.together, program.tempfile, sys.argv = play, lambda _, jobs: jobs[0](), Some(mkdtemp=lambda prefix: folder), ["", "bin", "1", *args]
+                with contextlib.suppress(SystemExit):
+                    program.main()
+                assert json.loads(Path(folder, "record.json").read_text())["faults"] == ["one"]
+
+
+def overdue():
+    """The time is up at 10 s. A receipt that settles later still breaks the promise, and is told from one that never does."""
+    shown = {"till": 1, "device": 2, "seq": 1, "entry": [5, 9, 0, ""], "since": 0, "epoch": 0}
+    credit = {"kind": "spend", "device": 2, "seq": 1, "from": wire.number(1), "to": wire.number(0), "amount": 5, "time": 9, "height": 3, "confirmed": 9000}
+    for at, words in (9, None), (15, "settled only 5 s after"), (None, "is not settled"):
+        c = checker(events=defaultdict(list, receipt=[shown | {"hash": "h"}], overdue=[{"at": 10}], settled=[shown | {"t": at, "fate": "paid", "height": 3}] * bool(at)),
+                    results=[], loss=None, role={2: None}, epoch_at=lambda _: Some(number=0), books={"statements": [[{"entries": [credit]}]], "accounts": []})
+        c.receipts()
+        assert [words in how for how in c.broken["receipts_settle"]] == [True] * bool(words), (at, c.broken)
 
 
 globals()[sys.argv[1]]()

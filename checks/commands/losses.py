@@ -1,10 +1,8 @@
 #!/usr/bin/env python3
 """Has a real committee lose blocks, accepts the loss as the runbook says, and checks what outlives it. See README.md."""
 
-import json
 import os
 import shutil
-import signal
 import sys
 import tempfile
 import time
@@ -143,17 +141,12 @@ def play(w, names, broken):
 def main():
     if len(sys.argv) < 3 or set(sys.argv[3:]) - set(STORIES):
         sys.exit(f"usage: losses.py BIN SEED [STORY]..., where the stories are {', '.join(STORIES)}")
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     w, broken = World(os.path.abspath(sys.argv[1]), sys.argv[2], tempfile.mkdtemp(prefix="tallyline-losses-")), []
-    try:
+    with w.kept():
         together(w, [lambda: play(w, sys.argv[3:] or STORIES, broken)])
-    finally:
-        for i in range(NODES):
-            w.stop(i)
     if w.record["trouble"]:
         print("FAILED to finish the run:", *w.record["trouble"], sep="\n    ")
     if broken or w.record["trouble"]:
-        w.write("record.json", json.dumps(w.record))
         print("The record and the nodes' logs are in", w.dir)
         return 1
     shutil.rmtree(w.dir)
