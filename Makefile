@@ -82,6 +82,7 @@ check-outside: build
 	seed=$(SEED); echo "seed $$seed"; \
 	$(PYTHON) checks/protocol/run.py bin $$seed 850; first=$$?; \
 	$(PYTHON) checks/commands/losses.py bin $$seed || first=1; \
+	$(PYTHON) checks/commands/tills.py bin $$seed || first=1; \
 	$(PYTHON) checks/commands/run.py bin $$seed 150 && exit $$first
 
 ## mutate: plant small bugs and list those that a package's own tests miss; MUTATE=device/pay.go picks folders or files

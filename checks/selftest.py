@@ -166,7 +166,7 @@ def interrupted():
     for program, args in (module, ["1"]), (losses, []):
         for number in signal.SIGTERM, signal.SIGHUP:
             def play(w, *_):
-                w.record["faults"].append("one")
+                getattr(w, "w", w).record["faults"].append("one")
                 signal.raise_signal(number)
             with tempfile.TemporaryDirectory() as folder:
                 signal.signal(number, signal.SIG_DFL)

@@ -41,14 +41,15 @@ class Story(Person):
         self.start()
         self.w.await_ready()
 
-    def lose(self):
-        """All go back to the snapshots on purpose: each has the order before any starts."""
+    def lose(self, again=False):
+        """All go back to the snapshots on purpose: each has the order before any starts. `again` gives them the last such order."""
         self.stop()
         self.copy(".old", "")
-        file = self.fresh("recover") + ".json"
-        self.w.must(["committee", "recover", "--accept-loss", "--draft", file, "--timeout", "2s", *STEWARDS])
+        if not again:
+            self.recovery = self.fresh("recover") + ".json"
+            self.w.must(["committee", "recover", "--accept-loss", "--draft", self.recovery, "--timeout", "2s", *STEWARDS])
         for i in range(NODES):
-            self.w.must(["recover", "--dir", f"node{i}", "--restored", file], program="tallyline-node")
+            self.w.must(["recover", "--dir", f"node{i}", "--restored", self.recovery], program="tallyline-node")
         self.start()
         self.w.await_ready()
         self.w.must(["overview", *STEWARDS])
@@ -56,6 +57,18 @@ class Story(Person):
     def member(self):
         account, recovery = self.open(500_00)
         return account, self.add_device(account, recovery)[0]
+
+    def lines(self, account):
+        return self.w.must(["statement", "--account", account, *STEWARDS])["entries"] or []
+
+    def settle(self, shop, till, amounts, when):
+        for _ in range(5):
+            said = self.w.must(["sync", "--device", till, "--hand-in"])
+            paid = sorted(line["amount"] for line in self.lines(shop))
+            if paid == sorted(amounts) and not said["receipts_waiting"]:
+                return
+            time.sleep(1)
+        yield f"{when}, the shop has been paid {paid} for {amounts}, and its till says {said}"
 
     def till(self):
         """A till has its sales confirmed, and those blocks are lost. One payer never returns, and one returns after the till has handed in again."""
@@ -66,16 +79,7 @@ class Story(Person):
         amounts = [4_00, 2_00, 7_00, 1_00]
         for amount, payer in zip(amounts, payers * 2):
             w.must(["receive", "--device", till, w.must(["pay", "--device", payer, shop, money(amount)])["receipt"]])
-
-        def settle(when):
-            for _ in range(5):
-                said = w.must(["sync", "--device", till, "--hand-in"])
-                paid = sorted(line["amount"] for line in w.must(["statement", "--account", shop, *STEWARDS])["entries"] or [])
-                if paid == sorted(amounts) and not said["receipts_waiting"]:
-                    return
-                time.sleep(1)
-            yield f"{when}, the shop has been paid {paid} for {amounts}, and its till says {said}"
-
+        settle = lambda when: self.settle(shop, till, amounts, when)
         yield from settle("before the loss")
         self.lose()
         if w.must(["balance", "--account", shop, *STEWARDS])["balance"]:
@@ -84,7 +88,23 @@ class Story(Person):
         w.must(["sync", "--device", payers[0]])
         yield from settle("after a payer has returned")
 
-    def lost_draft(self, handover=lambda: None, offline=False):
+    def busy_till(self):
+        """A regular pays under three grants, so often that the till puts hand-ins on its shelf. All that is lost, and the regular never returns."""
+        w, (shop, till), payer, amounts = self.w, self.member(), self.member()[1], []
+        w.must(["sync", "--device", payer, "--want", "100"])
+        self.snapshot()
+        for count in 150, 3, 150:
+            for _ in range(count):
+                amounts.append(self.dice.randint(1, 20))
+                w.must(["receive", "--device", till, w.must(["pay", "--device", payer, shop, money(amounts[-1]), "--ref", self.dice.randbytes(16).hex()])["receipt"]])
+            w.must(["sync", "--device", payer])
+            yield from self.settle(shop, till, amounts, "before the loss")
+        self.lose()
+        if self.lines(shop) or not os.path.exists(w.path(till + "/shelf")):
+            yield "nothing was lost, or nothing was shelved, so this shows nothing"
+        yield from self.settle(shop, till, amounts, "after the loss")
+
+    def lost_draft(self, handover=lambda: None, offline=False, again=False):
         """Ada's account is opened, and orders are drafted for it. All that is lost, and Bo's account gets her number."""
         w = self.w
         self.snapshot()
@@ -95,7 +115,7 @@ class Story(Person):
         for what in ["replace-recovery", "--new", self.fresh("key")], ["limit", "9000"]:
             drafts[what[0]] = self.fresh("order") + ".json"
             w.must(["account", *what, "--account", ada, "--draft", drafts[what[0]], "--timeout", "2s" if offline else "30s", *STEWARDS])
-        self.lose()
+        self.lose(again)
         bo, recovery = self.open(100_00)
         if bo != ada:
             yield "the number was not given again, so this shows nothing"
@@ -124,26 +144,32 @@ class Story(Person):
     def lost_recovery_offline(self):
         return self.lost_draft(self.lose, offline=True)
 
+    def same_recovery(self):
+        return self.lost_draft(self.lose, again=True)
 
-STORIES = ["till", "lost_block", "lost_epoch", "lost_epoch_offline", "lost_recovery", "lost_recovery_offline"]
+    def same_recovery_offline(self):
+        return self.lost_draft(self.lose, offline=True, again=True)
 
 
-def play(w, names, broken):
-    w.found()
-    story = Story(w, "steward")
+STORIES = ["till", "busy_till", "lost_block", "lost_epoch", "lost_epoch_offline", "lost_recovery", "lost_recovery_offline", "same_recovery", "same_recovery_offline"]
+
+
+def play(story, names, broken):
+    story.w.found()
     story.bystander = story.open(0)[0]
     for name in names:
+        story.w.deadline = time.time() + PATIENCE
         wrong = list(getattr(story, name)())
         print(f"{'FAILED' if wrong else 'held':6} {name.replace('_', ' ')}", *wrong, sep="\n         ", flush=True)
         broken += wrong
 
 
-def main():
-    if len(sys.argv) < 3 or set(sys.argv[3:]) - set(STORIES):
-        sys.exit(f"usage: losses.py BIN SEED [STORY]..., where the stories are {', '.join(STORIES)}")
-    w, broken = World(os.path.abspath(sys.argv[1]), sys.argv[2], tempfile.mkdtemp(prefix="tallyline-losses-")), []
+def main(kind=Story, stories=STORIES):
+    if len(sys.argv) < 3 or set(sys.argv[3:]) - set(stories):
+        sys.exit(f"usage: {sys.argv[0]} BIN SEED [STORY]..., where the stories are {', '.join(stories)}")
+    w, broken = World(os.path.abspath(sys.argv[1]), sys.argv[2], tempfile.mkdtemp(prefix="tallyline-stories-")), []
     with w.kept():
-        together(w, [lambda: play(w, sys.argv[3:] or STORIES, broken)])
+        together(w, [lambda: play(kind(w, "steward"), sys.argv[3:] or stories, broken)])
     if w.record["trouble"]:
         print("FAILED to finish the run:", *w.record["trouble"], sep="\n    ")
     if broken or w.record["trouble"]:
