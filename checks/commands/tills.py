@@ -104,7 +104,8 @@ class Story(losses.Story):
         for _ in range(2):
             if "error" not in (said := w.run(["refund", "--device", new, sale])):
                 yield f"the new phone refunded it again: {said}"
-            if not all(r.get("why") for r in (said := w.must(["sync", "--device", new, "--hand-in"])).get("receipts_paid", ())):
+            said = w.must(["sync", "--device", new, "--hand-in"])
+            if not all(r.get("why") for r in said.get("receipts_paid", ())):
                 yield f"the new phone reports an old payment as new: {said}"
         if not good(said := self.show(new, self.spend(payer, shop, 5_00))):
             yield f"the new phone doubts a new payment: {said}"
@@ -131,6 +132,22 @@ class Story(losses.Story):
         if [line["amount"] for line in self.lines(shop)] != [9_00]:
             yield f"the till was retired, with {said}, and the shop has been paid {self.lines(shop)}"
         w.await_ready()
+
+    def old_heights(self):
+        """Three nodes show a height from before an account and its device, as two liars and one that is behind may. The rest take six seconds to show theirs."""
+        w, folder, three = self.w, self.fresh("device") + "x", self.dice.sample(self.w.fronts, 3)
+        old = {front: front.ask_node(bytes([network.STATUS, 0, 0, 0, 0])) for front in three}
+        account, recovery = self.open(100_00)
+        w.must(["device", "add", *recovery, "--public-key", w.must(["device", "new", *CHARTER, "--device", folder])["public_key"], "--name", "phone"])
+        w.links.detours = {(i, "callers"): front.port for i, front in enumerate(w.fronts)}
+        for front in w.fronts:
+            front.status = lambda request, front=front: old.get(front) or time.sleep(6) or front.ask_node(request)
+        for args in ["device", "join", "--device", folder, "--account", account], ["balance", *recovery]:
+            if "error" in (said := self.insist(args)):
+                yield f"`{args[0]}` is told {said}"
+        w.links.detours = {}
+        for front in w.fronts:
+            front.status = None
 
     def full_disk(self):
         """The disk of a payer and a till fills, again and again. A command that fails is run again once there is room, and each payment counts once."""
@@ -180,7 +197,7 @@ class Story(losses.Story):
             yield f"five tries did not set a limit: {said}"
 
 
-STORIES = ["long_receipts", "long_fork", "new_cap", "new_phone", "missed_handover", "full_disk", "silent_nodes"]
+STORIES = ["long_receipts", "long_fork", "new_cap", "new_phone", "missed_handover", "old_heights", "full_disk", "silent_nodes"]
 
 if __name__ == "__main__":
     sys.exit(losses.main(Story, STORIES))
