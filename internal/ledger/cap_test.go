@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -91,6 +93,18 @@ func TestACapCountsJustWhatItsOwnDeviceHasPaidInTheLastDay(t *testing.T) {
 	equal(t, other.sync(1e9), p.CapReached)
 	setCap(p.MaxAmount)
 	equal(t, other.sync(1000), p.OK)
+}
+
+func TestASpendThatBouncesCountsAgainstACap(t *testing.T) {
+	if knownbug.Shown(t, 770, "a refill left 20.00 of a cap of 20.00, with 1 spend") {
+		return
+	}
+	_, d, _, _ := capped(t)
+	d.Add(fixture.Spend(999, 300)) // there is no such account
+	equal(t, d.sync(1e9), p.OK)
+	if d.grant.Tip != 1 || d.grant.Allowance != 1700 {
+		t.Fatalf("a refill left %s of a cap of 20.00, with %d spend of 3.00 confirmed that day", d.grant.Allowance, d.grant.Tip)
+	}
 }
 
 func TestAJumpOfTheLedgersTimeFreesOneCapAtMost(t *testing.T) {

@@ -1,0 +1,14 @@
+Status: open
+
+# 770: A spend that bounces does not count against a cap
+
+**How it shows.** A [check from outside](../outside-checks.md#the-check-of-c0fc6c1) broke `cap_counts_the_day` and `orders_hold`. A device that was capped at 5.00 had spends of 3.43 confirmed, and was then granted 1.60.
+One of them, of 0.03, was to an account that does not exist. [The protocol](../../docs/protocol.md#sync) says that such a spend is confirmed, and that no refill takes the escrow above the cap less the spends confirmed in the last 24 hours.
+
+**Cause.** `enter` counts against the cap only what reached a payee. The stories' model leaves bounces out too, but no document says so. Earlier runs missed it, since it takes a bounce while a cap binds.
+
+**What is at stake.** The bounced money is back in the account, so the member loses no more than the cap. But the device can sign for more than its cap in a day, and what the protocol says of a grant's size is not true.
+
+**What is left to try.** Count all that was spent. With that one word changed, this bug's test passed, as did the ledger's other quick tests and the stories. A payer who mistypes an account would then have used that much of the day's cap.
+
+**Test.** `TestASpendThatBouncesCountsAgainstACap`, expected to fail.
