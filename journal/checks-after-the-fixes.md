@@ -29,11 +29,19 @@
 | b86bf323 | the simulation, 800 seeds from 9120001; the wallet's storm, on 9700001 and 9700002 | All held. |
 | b86bf323 | the simulation's last five planted bugs | Four were caught. `propose-whatever-is-held` had not been when it was stopped, after 390 s. |
 | b86bf323 | `make run`, and `make test` | Both worked; the tests took 91 s with a warm cache. On two cores they were stopped at 400 s, with 55 packages passed and none failed. |
+| b86bf323 | `propose-whatever-is-held`, by its script, for 19 minutes | Caught, by seed 638 of 644, which passes without the bug: see below. |
+| b86bf323 | six of the lab's planted bugs, at loads of up to 350 | Five were caught. **`market-made-good-twice` was not**, and was at 6ee040ab, at a load of about 260: see below. |
 
 The simulation's 3,000 seeds and the burst came before the fixes of bugs 181, 250, 344, 345, 650 to 652 and 670, among others, which change the node.
 
 **The two planted bugs that were missed.** On that busy machine the market's steward got through too few orders, and missed both again. With the machine quiet, `market-dues-after-closing` was caught.
 `market-made-good-twice` was not, since it no longer planted a bug: [one rule for orders](bugs/302-a-correction-sends-the-mistake.md) answers the second order as a repeat before the line that the patch changed is reached. The patch now takes out both guards, and is caught.
+
+A second reader checked that patch. With both guards out a payee kept 40 for a spend of 20, and the judge said so. With either one out, the ledger's transcripts fail. A real market can still miss it, by our reading when no claim comes up that the reserve can pay twice.
+`TestAClaimThatTheMarketOrdersTwiceIsMetOnce` makes that case on virtual time, and fails with the patch.
+
+**`propose-whatever-is-held` is still caught, but is rare.** Each time it took liars that hoard, and uplinks of 2 Mbit/s, which 38 of the first 1,000 seeds draw. With the bug, two of those halted at b86bf323 (638 and 729), and three at 6ee040ab (136, 235 and 780).
+Those pass without it, as do all 38 at 6ee040ab. Any change to the code moves which seeds find it, so the script may need several hundred. Neither the simulation nor the patch was changed.
 
 ## The whole burst, floods and two liars together
 
