@@ -16,12 +16,13 @@ const FetchTimeout = 6 * time.Second
 
 // Pay makes a payment, and first fetches what the device lacks for it: credit, or a grant as new as the payee's terms ask.
 // A payment that fits, or that is refused for any other reason, never touches the network. fetched says that the committee answered.
+// If the bill has Wanted, only that calls the payment off, and the end of ctx ends only the fetch.
 func (c *Client) Pay(ctx context.Context, d *device.Device, bill device.Bill) (paid device.Paid, fetched bool, err error) {
 	if paid, err = d.Pay(bill); !DoesNotFit(err) && protocol.CodeOf(err) != device.OutsideTerms {
 		return paid, false, err
 	}
 	_, failure := c.Fetch(ctx, d, bill.Amount)
-	if !errors.Is(ctx.Err(), context.Canceled) { // the member may have walked away
+	if !errors.Is(cmp.Or(bill.Wanted, ctx).Err(), context.Canceled) { // the member may have walked away
 		paid, err = d.Pay(bill)
 	}
 	return paid, failure == nil, err

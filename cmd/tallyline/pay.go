@@ -177,6 +177,7 @@ func (p *payer) save(d *device.Device, bill device.Bill) (saved device.Paid, fet
 		saved, err = d.Pay(bill)
 		return saved, false, err
 	}
+	bill.Wanted = p.cmd.Context() // the session's own context is cancelled by its timeout too
 	id := d.Identity()
 	s := &session{flags: &accessFlags{device: folderOf(p.cmd), timeout: p.timeout}, device: d, keys: []ed25519.PrivateKey{id.Key}, account: id.Account}
 	_, err = s.talk(p.cmd.Context(), d.Roster(), func() (_ cli.Result, err error) {

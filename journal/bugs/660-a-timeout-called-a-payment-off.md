@@ -12,3 +12,5 @@ Meanwhile `TestLong_APaymentThatIsCalledOffLateIsNotMade` passed even with its o
 **Test.** `TestAPaymentWhoseFetchTimesOutIsMadeIfTheCreditHasCome`, which failed with the cancelling.
 
 **Cost.** None.
+
+**Second reader.** With the cancelling put back its test failed as stated, and without `Wanted` both tests of calling off failed. A lost signal and the command line did the same harm: [780](780-a-failed-fetch-called-a-payment-off.md).
