@@ -2,6 +2,7 @@ package device
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"time"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -18,7 +19,7 @@ type clock struct {
 	Up   Uptime        // at that reading
 }
 
-// An Uptime is a reading of a clock that nobody can set, and that runs on while the machine sleeps.
+// An Uptime is a reading of a clock that nobody can set, and that runs on while the machine sleeps, unless it is from Config.Awake.
 // Only readings with the same Boot can be compared, and the zero Boot is no reading.
 type Uptime struct {
 	Boot  uint64
@@ -31,6 +32,20 @@ func (u Uptime) after(earlier Uptime) (passed protocol.Period, timed bool) {
 		return 0, false
 	}
 	return u.Since - earlier.Since, true
+}
+
+// shortVisit is how long a program must have run before its own clock is read. To change clocks takes a write.
+const shortVisit = 10 * time.Minute
+
+// uptimeFrom treats one run of a program as a boot.
+func uptimeFrom(awake func() time.Duration) func() Uptime {
+	run := rand.Uint64() | 1
+	return func() Uptime {
+		if since := awake(); since >= shortVisit {
+			return Uptime{run, protocol.PeriodOf(since)}
+		}
+		return Uptime{}
+	}
 }
 
 const latestEntryTime = 1 << 39 // seconds

@@ -25,6 +25,9 @@ type Config struct {
 	Now func() time.Time
 	// Uptime reads a clock that cannot be set. If it and Now are both nil, the machine's is used, where it has one.
 	Uptime func() Uptime
+	// Awake, if set, takes the place of Uptime. It is how long the program has run, by a clock that cannot be set but
+	// may stop during sleep. So it tells the least time that has passed, and not the most.
+	Awake func() time.Duration
 	// Recent is how many entries to keep after they are confirmed, for Payments.
 	Recent int
 	// History is what the device has heard of its account. Only a simulation should go without.
@@ -83,7 +86,9 @@ func Open(storage Storage, config Config) (*Device, error) {
 }
 
 func newDevice(storage Storage, config Config) *Device {
-	if config.Uptime == nil && config.Now == nil {
+	if config.Awake != nil {
+		config.Uptime = uptimeFrom(config.Awake)
+	} else if config.Uptime == nil && config.Now == nil {
 		config.Uptime = machineUptime
 	} else if config.Uptime == nil {
 		config.Uptime = func() Uptime { return Uptime{} }

@@ -215,7 +215,7 @@ func (d *Device) adopt(f *protocol.Confirmation, recorded uint64) error {
 	d.confirm(s)
 	d.saw(f.Outcome.Epoch, f.Outcome.Height)
 	if f.Outcome.Time > d.Heard.Time {
-		d.Heard = stopwatch{Time: f.Outcome.Time, Wall: d.Clock.Wall, Exact: d.Clock.Up.Boot != 0}
+		d.Heard = stopwatch{Time: f.Outcome.Time, Wall: d.Clock.Wall, Exact: d.Clock.Up.Boot != 0 && d.config.Awake == nil}
 		d.inbox.forgetOld(d.Heard.Time)
 		d.shelveParts(d.Heard.Time)
 	}
@@ -282,6 +282,7 @@ func (d *Device) takeGrant(f *protocol.Confirmation, tip position) {
 			return
 		}
 		g.Watch, g.WonBy = d.timeGrant(asked, f), d.Clock.Wall
+		g.Watch.Exact = g.Watch.Exact && d.config.Awake == nil
 	} else {
 		g.Watch.redate(f)
 	}

@@ -1,6 +1,6 @@
-//go:build !linux
+//go:build !linux && !darwin
 
 package device
 
-// machineUptime has nothing to read. A browser's steady clock starts again with each page, and may stop during sleep.
+// machineUptime has nothing to read. A browser has only Config.Awake.
 func machineUptime() Uptime { return Uptime{} }

@@ -123,12 +123,12 @@ func TestAClockThatIsWrongAroundARebootAndIsPutRightCostsAGrantNothing(t *testin
 	}
 }
 
-func TestADeviceOnLinuxReadsTheMachinesUptime(t *testing.T) {
+func TestADeviceOnLinuxOrMacOSReadsTheMachinesUptime(t *testing.T) {
 	d := newDevice(new(Memory), Config{})
 	first := d.config.Uptime()
 	time.Sleep(5 * time.Millisecond)
 	passed, timed := d.config.Uptime().after(first)
-	require.Equal(t, runtime.GOOS == "linux", timed && passed > 0)
+	require.Equal(t, runtime.GOOS == "linux" || runtime.GOOS == "darwin", timed && passed > 0)
 }
 
 // What a grant's stopwatch is sure of is never taken back, so it must never be more than has passed.

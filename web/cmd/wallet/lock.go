@@ -24,7 +24,9 @@ type program struct {
 
 // start serves the wallet, or the lock's few calls.
 func start(name, near string) (err error) {
-	p := &program{config: wallet.Config{Transport: bridge.NewTransport(near), Near: near, Now: time.Now}}
+	began := time.Now()
+	awake := func() time.Duration { return time.Since(began) } // by performance.now, and not by the date
+	p := &program{config: wallet.Config{Transport: bridge.NewTransport(near), Near: near, Now: time.Now, Awake: awake}}
 	if p.config.Roster, err = bridge.Roster(); err != nil {
 		return err
 	}

@@ -42,6 +42,8 @@ type Config struct {
 	// Erase deletes all of the lists.
 	Erase func() error
 	Now   func() time.Time
+	// Awake is the page's steady clock: see device.Config. It may be nil.
+	Awake func() time.Duration
 }
 
 // shelved makes the device's list a device.Shelved.
@@ -81,7 +83,7 @@ func Open(config Config) (*Wallet, error) {
 		return nil, err
 	}
 	history := client.OpenHistory(config.Storage)
-	settings := device.Config{Roster: config.Roster, Now: config.Now, Recent: keptSpends, History: history}
+	settings := device.Config{Roster: config.Roster, Now: config.Now, Awake: config.Awake, Recent: keptSpends, History: history}
 	d, err := device.Create(config.deviceStorage(), settings, device.Identity{Key: key})
 	if protocol.CodeOf(err) == device.DeviceExists {
 		d, err = device.Open(config.deviceStorage(), settings)
