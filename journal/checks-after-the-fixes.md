@@ -57,7 +57,7 @@ One run at b86bf323, with the machine to itself: `workloads/reconnect.json` at i
 | 3 and 4 | 2,148 and 2,133 MiB |
 | the liars | 3,568 and 3,607 MiB |
 
-So no node passed 4 GB, and an honest one took 3.02 GB at most. That is the process alone: what the kernel held for its connections was not measured.
+So no node passed 4 GB, and an honest one took 3.02 GB at most. That is the process alone: what the kernel holds for its connections was [measured afterwards](bugs/781-the-listen-queue-outgrows-the-machine.md).
 
 The checker found no promise broken. All 200,000 syncs finished, and all 100,512,069 receipts settled, the last 108 s after the last round, of the 120 allowed.
 But it was slow. The wait was 1.1 s at the median, 10.4 s at p99 and 22.7 s at worst, and the p99 until informed was 80 s.

@@ -131,6 +131,7 @@ func Listen(config Config) (*Mesh, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listening for peers: %w", err)
 	}
+	door.LimitQueue(listener)
 	m := &Mesh{endpoint: &endpoint{
 		config: config, tls: secure, listener: listener,
 		dials: map[ID]dialRecord{}, guests: map[ID]time.Time{}, acceptors: map[Topic]func(*Link){}, serving: map[ID]int{}, carrying: map[ID]int{},

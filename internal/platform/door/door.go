@@ -29,6 +29,8 @@ const (
 	connectionGrace = 2 * time.Second
 	// The kernel keeps only so much that the node has yet to read: for a caller in its queue, and for one that has a place.
 	queuedUnread, admittedUnread = 16 << 10, 64 << 10
+	// maxQueued is how many callers may wait in the kernel's queue at one port. Each can make it hold some 20 KB.
+	maxQueued = 4096
 
 	// A connection keeps its place by making progress: each byte that counts buys it byteTime. handshakeBytes is how much
 	// of what the node sends counts, before the caller has earned an answer.
@@ -106,6 +108,7 @@ func newDoor(limit, share, bodyBytes int, grace time.Duration) *Door {
 
 // Listen brings one port's callers through the door.
 func (d *Door) Listen(port net.Listener) net.Listener {
+	LimitQueue(port)
 	limitUnread(port, queuedUnread)
 	return listener{port, d}
 }

@@ -18,10 +18,18 @@ func limitUnread(socket any, bytes int) {
 	setOption(socket, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, bytes)
 }
 
+// LimitQueue fixes the length of a listener's queue. Go asks for the longest that the machine
+// allows, and a stranger could fill that with more than the machine has room for.
+func LimitQueue(port net.Listener) { control(port, func(fd int) { unix.Listen(fd, maxQueued) }) }
+
 func setOption(socket any, level, option, value int) {
+	control(socket, func(fd int) { unix.SetsockoptInt(fd, level, option, value) })
+}
+
+func control(socket any, change func(fd int)) {
 	if real, ok := socket.(syscall.Conn); ok {
 		if raw, err := real.SyscallConn(); err == nil {
-			raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), level, option, value) })
+			raw.Control(func(fd uintptr) { change(int(fd)) })
 		}
 	}
 }

@@ -59,3 +59,24 @@ func TestACallerThatIsNotReadLeavesLittleInTheKernel(t *testing.T) {
 	raw.Control(func(fd uintptr) { unread, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
 	require.Less(t, unread, 128<<10, "with a place")
 }
+
+// Only root can let a queue be longer than the door's, so this one starts shorter.
+func TestTheDoorAndNotTheMachineSetsTheLengthOfAPortsQueue(t *testing.T) {
+	var plain net.ListenConfig
+	plain.SetMultipathTCP(false)
+	listener, err := plain.Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	length := func() (most int) {
+		control(listener, func(fd int) {
+			info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+			require.NoError(t, err)
+			most = int(info.Sacked) // which is where a listener gives it
+		})
+		return most
+	}
+	allowed := length()
+	control(listener, func(fd int) { require.NoError(t, unix.Listen(fd, 1)) })
+	ForDevices().Listen(listener)
+	require.Equal(t, min(allowed, 4096), length())
+}
