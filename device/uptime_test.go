@@ -26,6 +26,12 @@ var wrongClocks = map[string]func(p *phone, set func(time.Duration)) protocol.Am
 		set(-10 * day)
 		return 0
 	},
+	"set back before it is read": func(p *phone, set func(time.Duration)) protocol.Amount {
+		p.sync()
+		p.committee.Pass(20 * day)
+		set(-10 * day)
+		return 0
+	},
 	"in the wrong time zone": func(p *phone, set func(time.Duration)) protocol.Amount {
 		set(-8 * time.Hour)
 		p.sync()

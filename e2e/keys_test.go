@@ -151,7 +151,7 @@ func TestCappedDeviceCarriesNoMore(t *testing.T) {
 	w := sharedWorld(t)
 	w.member("farm", "100.00")
 	child := w.do("device add CHARTER --recovery farm.key --device child").Device
-	w.do("device cap CHARTER --recovery farm.key %d 15.00", child)
+	w.says(w.text("device cap CHARTER --recovery farm.key %d 15.00", child), "it can still pay all that it carries")
 	w.equal("the capped grant", w.do("sync --device child --want 100.00").Remaining, 15_00)
 	w.says(w.text("balance --device child"), "capped at 15.00 a day")
 	w.do("pay --device child %s 15.00", w.member("shop", "0"))

@@ -51,7 +51,8 @@ var actionCommands = []actionCommand{
 	{protocol.CapDevice, "device", "cap --charter FILE --recovery FILE DEVICE (AMOUNT | none)", []argument{deviceArgument, capArgument},
 		"Cap what one device may pay in any 24 hours",
 		"A payment counts against the cap for a day from when it is confirmed. What the\n" +
-			"device carries above the cap is given back at its next sync."},
+			"device carries above the cap is given back at its next sync. Until then it can\n" +
+			"still pay all of it."},
 	{protocol.ReportLost, "device", "lost --charter FILE --recovery FILE DEVICE", []argument{deviceArgument},
 		"Report a device lost, which stops its refills and frees its place",
 		"Its grant is not taken back, because it may have been spent: it is held once it\n" +

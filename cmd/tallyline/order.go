@@ -224,6 +224,10 @@ func (s *session) doneWith(action protocol.Action, result protocol.Result) done 
 	case protocol.AddDevice:
 		d.Device = result.Device
 		d.text = fmt.Sprintf("Added device %d. On it, run `tallyline device join --account %s`.", d.Device, d.Account)
+	case protocol.CapDevice:
+		if action.Amount < protocol.MaxAmount {
+			d.text += " Until the device syncs, it can still pay all that it carries."
+		}
 	}
 	return d
 }

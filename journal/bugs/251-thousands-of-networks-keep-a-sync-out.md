@@ -93,3 +93,6 @@ The last of each run finished only as the attack ended, after 6 and 21 s. None w
 
 **Tests.** `TestAnAttackerWithBandwidthAndThousandsOfNetworksKeepsNobodyOut`, which is expected to fail. It drives the door alone, on virtual time.
 The attacker has to replace its connections: when it kept each for a minute, memory ran short, the door closed some, and the honest caller got in.
+
+**Second reader.** The test fails as stated, and by reading the argument holds for a caller whom the node has never seen. We did not repeat the trials.
+One rule was not tried: places kept for addresses at which a member has lately proved a key, as the peers' port has. It would do nothing for a phone at a new address, or at one that the attacker shares.

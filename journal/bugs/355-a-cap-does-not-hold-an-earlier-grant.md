@@ -16,3 +16,5 @@ Or the reserve could pay the excess, and then any member could take the reserve'
 Nor can the ledger refuse a tampered phone that hands over such spends after the grant has expired. An entry's time is the device's word, so it looks just like the honest phone that comes back late. That works once, for no more than the grant.
 
 **Test.** `TestACapHoldsADeviceThatAlreadyHasAGrant`, which is expected to fail.
+
+**Second reader.** The argument holds, by reading, and the test fails as stated. One part of the harm needed no signal: `device cap` said "Done" as if the cap held at once. It now says that the device can still pay all that it carries until it syncs, which is no fix.

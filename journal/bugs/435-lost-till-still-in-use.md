@@ -28,3 +28,4 @@ A shorter lease moves that to world 1: every stall that is without signal for lo
 **Test.** `TestADeviceThatWasReportedLostAndItsSuccessorDoNotBothCallAReceiptGood`, which is expected to fail.
 
 **Second reader.** The three worlds hold, by reading, and for refunds too. World 2 rests on [money.md](../../docs/money.md#a-receipt), which says that the successor takes over, and not on R3 alone, since `wrong_till` is a listed doubt. A successor that never took a typed payment would keep R3, at the price of doubting them all for ever, which is a weaker promise and no fix.
+A later reader looked for something that the old device could be shown with no signal, and found nothing: no receipt or request certifies that another device is lost, and one that names a newer till is also what an account with two tills has.
