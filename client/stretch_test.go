@@ -298,8 +298,8 @@ func TestARivalIsKeptWithoutItsStretches(t *testing.T) {
 	require.Equal(t, protocol.Forked, cheat.barred())
 }
 
-// cheatedTwice has a till call good two long receipts, of which the first is of a log that has lost a fork.
-func cheatedTwice(t *testing.T, sameLog bool, show func(string) string) (shop, cheat member) {
+// cheatedTwice shows a till two long receipts, of which the first is called good, and is of a log that has lost a fork.
+func cheatedTwice(t *testing.T, sameLog bool, show func(string) string) (shop, cheat member, second device.Received) {
 	n := newNetwork(t)
 	shop, market, cheat := n.newMember(0), n.newMember(0), n.newMember(100_00)
 	twin := cheat.backup()
@@ -313,13 +313,13 @@ func cheatedTwice(t *testing.T, sameLog bool, show func(string) string) (shop, c
 	} else {
 		later.spendOften(later, 600, "")
 	}
-	require.Equal(t, device.Saved, fixture.Must(shop.Receive(show(later.pay(shop, 20_00)))).Progress)
-	return shop, cheat
+	return shop, cheat, fixture.Must(shop.Receive(show(later.pay(shop, 20_00))))
 }
 
 func TestARegularsLaterReceiptIsDecidedThoughItsEarlierOneIsRefused(t *testing.T) {
 	for sameLog, paid := range map[bool]protocol.Amount{true: 0, false: 20_00} {
-		shop, cheat := cheatedTwice(t, sameLog, strings.Clone)
+		shop, cheat, second := cheatedTwice(t, sameLog, strings.Clone)
+		require.Equal(t, device.Saved, second.Progress)
 		require.Zero(t, shop.settle(true).Waiting, "of the same log: %v", sameLog)
 		require.Equal(t, protocol.Forked, cheat.barred())
 		shop.expectBalance(paid)
@@ -333,12 +333,25 @@ func (m member) waiting(t *testing.T) device.Received {
 	return fixture.Must(m.backup().Unsettled())[0].Received
 }
 
-// Without its stretches nobody can tell which log the later receipt is of, so to refuse it could be wrong.
+// The cheat gives no help: what a till calls good, a sync alone must decide.
 func TestAShortReceiptThatWasCalledGoodIsDecidedThoughItsEarlierOneIsRefused(t *testing.T) {
+	for _, sameLog := range []bool{true, false} {
+		shop, cheat, second := cheatedTwice(t, sameLog, device.WithoutStretches)
+		require.NotEmpty(t, shop.settle(true).Refused)
+		require.Equal(t, protocol.Forked, cheat.barred())
+		if shop.settle(true).Waiting > 0 {
+			require.Equal(t, device.Pending, second.Progress, "the later receipt was called good, and still waits")
+			require.ErrorContains(t, second.Doubt(), "may never settle")
+		}
+	}
+}
+
+// Without its stretches nobody can tell which log the later receipt is of, so to refuse it could be wrong.
+func TestAShortReceiptBehindARefusedOneIsDecidedByItsWholeText(t *testing.T) {
 	for sameLog, paid := range map[bool]protocol.Amount{true: 0, false: 20_00} {
 		for _, textFirst := range []bool{false, true} {
 			var whole string
-			shop, cheat := cheatedTwice(t, sameLog, func(text string) string { whole = text; return device.WithoutStretches(text) })
+			shop, cheat, _ := cheatedTwice(t, sameLog, func(text string) string { whole = text; return device.WithoutStretches(text) })
 			if !textFirst {
 				require.NotEmpty(t, shop.settle(true).Refused)
 				r := shop.waiting(t)
@@ -426,13 +439,13 @@ func TestReceiptsThatArePutOffSayWhyToo(t *testing.T) {
 	}
 }
 
-func TestAReceiptBehindAGapVouchesForNoOther(t *testing.T) {
+func TestNoReceiptVouchesForAShortOne(t *testing.T) {
 	n := newNetwork(t)
 	shop, phone := n.newMember(0), n.outrun()
 	phone.spendOften(shop, 300, "")
 	fixture.Must(shop.Receive(phone.pay(shop, 1)))
 	phone.spendOften(shop, 300, "")
-	require.Equal(t, device.Saved, fixture.Must(shop.Receive(device.WithoutStretches(phone.pay(shop, 1)))).Progress)
+	fixture.WantCode(t, fixture.Must(shop.Receive(device.WithoutStretches(phone.pay(shop, 1)))).Doubt(), device.NeedsPayer)
 	require.Equal(t, 2, shop.settle(true).Waiting)
 	phone.spendOften(shop, 300, "")
 	fixture.WantCode(t, fixture.Must(shop.Receive(device.WithoutStretches(phone.pay(shop, 1)))).Doubt(), device.NeedsPayer)

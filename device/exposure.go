@@ -36,13 +36,6 @@ func (in *inbox) trust(k *kept, trusted bool) {
 	}
 }
 
-// leadsTo reports whether a receipt's tail reaches back to one that was called good, which is handed in first.
-func (in *inbox) leadsTo(r Received) bool {
-	return slices.ContainsFunc(in.trusted[r.From], func(k *kept) bool {
-		return k.Device == r.Device && !k.behindGap() && k.Seq < r.Seq && r.Seq-k.Seq <= protocol.MaxTailEntries+1
-	})
-}
-
 // exposure says why the till cannot trust a payer with one more receipt, if it cannot.
 func (in *inbox) exposure(receipt *protocol.Receipt, r Received, history []protocol.Line) protocol.Code {
 	grant := grantOf(receipt)
@@ -59,7 +52,7 @@ func (in *inbox) exposure(receipt *protocol.Receipt, r Received, history []proto
 	}
 	switch {
 	case slices.ContainsFunc(history, func(line protocol.Line) bool { return r.Is(&line) }): // it is paid already
-	case !receipt.Whole() && !in.leadsTo(r):
+	case !receipt.Whole(): // even if its tail reaches a good one, which may be of another log
 		return NeedsPayer
 	case sameTip > largestAtTip, all > protocol.MaxDevices*largest:
 		return MuchUnconfirmed

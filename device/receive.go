@@ -210,8 +210,7 @@ func (d *Device) ReceiveUnder(ticket Ticket, receipt *protocol.Receipt) (Receive
 
 // complete gives a receipt that was kept without its stretches those of the same receipt, shown again whole, or the next of them.
 func (d *Device) complete(seen, whole *kept) *kept {
-	// A hand-in that was called good does not give way to one that may be forged, until it has failed.
-	short := seen.page == 0 && !hasStretches(seen.handIn) && (seen.Progress == Pending || seen.Progress == Saved && !whole.Unproven())
+	short := seen.Progress == Pending && seen.page == 0 && !hasStretches(seen.handIn)
 	if !short && !seen.behindGap() || seen.Entry != whole.Entry || seen.From != whole.From {
 		return seen
 	}

@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** Such a receipt had only a warning.
 
-**Fix.** It is pending, as `needs_payer`, unless the history shows it paid, or the till holds a good receipt of that device which its tail reaches. Handing that one in first fills the gap, or proves something.
+**Fix.** It is pending, as `needs_payer`, unless the history shows it paid. At first a good receipt of that device which its tail reached was also enough: that was [490](490-a-short-receipt-behind-a-refused-one.md).
 
 **Tests.** `TestAReceiptThatItsPayeeCannotSettleIsNotCalledGood`. The lab's market accepts this doubt, only for a receipt whose tail is cut.
 

@@ -19,7 +19,7 @@ A paid receipt's stretches stay on the shelf for a grant's lifetime, as before. 
 `TestLong_AnHonestReceiptSettlesThoughATillHasNoRoomForIt` and `TestLong_TheWalletSaysWhyAReceiptWaitsAndTakesItsLongText`.
 A true receipt of 470,000 payments, 25 MB of text, was paid in three pieces against a simulated committee. That run is too slow to keep as a test.
 
-**Cost.** An honest receipt that does not fit is pending, unless its tail reaches one that was called good, and its text must be received again after a sync, and again after an accepted loss.
+**Cost.** An honest receipt that does not fit is pending, and its text must be received again after a sync, and again after an accepted loss.
 That takes some 200,000 payments with the longest references and no signal, counted once for each of the payer's receipts that the till has open, or 26,000 if the till has missed a change of committee. If others have taken its room, it takes 6,000.
 The ledger takes a payer's hand-ins more slowly than that anyway: 2 MiB in 18 hours.
 `ReceiveUnder` takes a receipt from `ReadReceipt`, where it took text. No format changed.
