@@ -376,6 +376,22 @@ func TestAShortReceiptBehindARefusedOneIsDecidedByItsWholeText(t *testing.T) {
 	}
 }
 
+func TestATillThatACheatKeepsWaitingCanRetireAnywayAndLosesNoReceipt(t *testing.T) {
+	var whole string
+	shop, _, _ := cheatedTwice(t, false, func(text string) string { whole = text; return device.WithoutStretches(text) })
+	n := shop.n
+	fixture.Must(shop.Receive(n.newMember(100_00).pay(shop, 3_00)))
+	fixture.WantCode(t, n.client().Retire(n.soon(), shop.Device), client.ReceiptsWaiting)
+	for range 2 {
+		require.Equal(t, 1, fixture.Must(n.client().RetireAnyway(n.soon(), shop.Device)))
+	}
+	require.Equal(t, protocol.Lost, fixture.Must(shop.Status()).Stopped)
+	shop.expectBalance(3_00)
+	fixture.WantCode(t, errOf(shop.Receive(whole)), device.AlreadyReceived)
+	require.Len(t, shop.settle(true).Paid, 1)
+	shop.expectBalance(23_00)
+}
+
 func TestEveryReceiptThatHandingInLeavesOpenSaysWhy(t *testing.T) {
 	for name, c := range map[string]struct {
 		want protocol.Code

@@ -182,8 +182,22 @@ func (c *Client) Retire(ctx context.Context, d *device.Device) error {
 		return err
 	}
 	if settled.Waiting > 0 {
-		return protocol.Errorf(ReceiptsWaiting, "%d of this device's receipts cannot be confirmed until their payers sync; retire it later", settled.Waiting)
+		return protocol.Errorf(ReceiptsWaiting, "%d of this device's receipts were handed in, and are not paid yet; retire it later, or anyway if their payers will not help", settled.Waiting)
 	}
+	return c.retire(ctx, d)
+}
+
+// RetireAnyway is Retire for a device with receipts that may wait for ever, as any payer can bring about.
+// It returns how many still wait. The device keeps them, and can go on handing them in.
+func (c *Client) RetireAnyway(ctx context.Context, d *device.Device) (waiting int, _ error) {
+	settled, err := c.Settle(ctx, d, true)
+	if err != nil {
+		return 0, err
+	}
+	return settled.Waiting, c.retire(ctx, d)
+}
+
+func (c *Client) retire(ctx context.Context, d *device.Device) error {
 	before, err := d.Status()
 	if err != nil {
 		return err

@@ -168,20 +168,40 @@ func (h *hasty) Append(r []byte) error  { h.records = append(h.records, bytes.Cl
 func (h *hasty) Replace(r []byte) error { h.records = nil; return h.Append(r) }
 func (h *hasty) Unlock()                {}
 
-func TestLong_AReceiptThatOutgrowsQRCodesSettlesAsText(t *testing.T) {
-	w := sharedWorld(t)
-	farm := w.member("farm", "1000.00", "phone")
-	shop := w.member("shop", "0", "till")
+func (w *world) phoneSpendsOften(times int) {
 	disk := folder.Open(w.path("phone"))
 	records, _, err := disk.Lock()
 	w.check(err)
 	memory := &hasty{records: records}
 	phone := fixture.Must(device.Open(memory, device.Config{Roster: fixture.Must(cli.ReadCharter(w.path("phone/charter.json")))}))
-	for range 22_000 {
+	for range times {
 		fixture.Must(phone.Spend(device.Bill{To: phone.Identity().Account, Amount: 1, Ref: strings.Repeat("x", protocol.MaxRefBytes)}))
 	}
 	w.check(disk.Replace(bytes.Join(memory.records, nil)))
 	disk.Unlock()
+}
+
+func TestATillRetiresAnywayAndItsReceiptIsStillPaid(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("farm", "1000.00", "phone")
+	shop := w.member("shop", "0", "till")
+	w.phoneSpendsOften(protocol.StretchEntries)
+	whole := w.do("pay --device phone %s 20.00", shop).Receipt
+	w.do("receive --device till %s", device.WithoutStretches(whole))
+	w.says(w.refused("receipts_waiting", "device retire --device till").Message, "--anyway")
+	w.says(w.text("device retire --device till --anyway"), "Retired", "keep its folder")
+	w.refused("already_received", "receive --device till %s", whole)
+	w.eventually("the sale is paid", func() bool {
+		w.try("sync --device till --hand-in")
+		return w.balance("shop").Balance == 20_00
+	})
+}
+
+func TestLong_AReceiptThatOutgrowsQRCodesSettlesAsText(t *testing.T) {
+	w := sharedWorld(t)
+	farm := w.member("farm", "1000.00", "phone")
+	shop := w.member("shop", "0", "till")
+	w.phoneSpendsOften(22_000)
 
 	paid := w.do("pay --device phone %s 20.00 --qr-file receipt.png", shop)
 	printed := w.text("receipt --device phone %d --qr-file again.png", paid.Seq)

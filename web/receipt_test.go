@@ -57,6 +57,21 @@ func TestLong_APayerIsToldOfABounceAndOfARequestThatIsPaidAlready(t *testing.T) 
 	ada.Inspect("standing-request")
 }
 
+func TestLong_AWalletWithAReceiptThatWaitsIsRemovedIfItsMemberInsists(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada Thorne", 400_00)
+	tom := c.AddDevice(c.OpenAccount("Tom", 100_00).Account, "", 100_00)
+	for range protocol.StretchEntries {
+		fixture.Must(tom.Spend(device.Bill{To: tom.Identity().Account, Amount: 1}))
+	}
+	ada.call("receive", map[string]any{"text": device.WithoutStretches(fixture.Must(tom.Pay(device.Bill{To: ada.key.Account, Amount: 1})).Receipt)})
+	ada.Press("Settings", "Remove this device", "Remove this device")
+	ada.See("not confirmed yet", "may never be paid")
+	ada.Inspect("remove-anyway")
+	ada.Press("Remove it anyway")
+	ada.See("This device is removed", "Erase the wallet from it")
+}
+
 func TestLong_AWalletThatWasReportedLostSettlesItsReceiptsAndRetires(t *testing.T) {
 	c := up(t)
 	ada := readyMember(t, c, "Ada Thorne", 400_00)

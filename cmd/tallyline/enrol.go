@@ -225,22 +225,33 @@ func joinCommand() *cobra.Command {
 }
 
 func retireCommand() *cobra.Command {
-	return online(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "retire --device DIR",
 		Short: "Settle this device's affairs, give its grant back, and free its place for good",
 		Args:  cobra.NoArgs,
-	}, byDevice, func(s *session, _ []string) (cli.Result, error) {
-		id, err := s.device.Identity(), s.Retire(s.ctx, s.device)
-		return retired{id.Account, id.Device, noticesOf(s.device)}, err
+	}
+	anyway := cmd.Flags().Bool("anyway", false, "go on even if some of its receipts are not paid yet")
+	return online(cmd, byDevice, func(s *session, _ []string) (_ cli.Result, err error) {
+		id, waiting := s.device.Identity(), 0
+		if *anyway {
+			waiting, err = s.RetireAnyway(s.ctx, s.device)
+		} else if err = s.Retire(s.ctx, s.device); protocol.CodeOf(err) == client.ReceiptsWaiting {
+			err = fmt.Errorf("%w, with --anyway; `tallyline payments` says why each waits", err)
+		}
+		return retired{id.Account, id.Device, waiting, noticesOf(s.device)}, err
 	})
 }
 
 type retired struct {
 	Account protocol.AccountID `json:"account"`
 	Device  protocol.DeviceID  `json:"device"`
+	Waiting int                `json:"receipts_waiting,omitzero"`
 	notices
 }
 
 func (r retired) Text(w io.Writer) {
 	fmt.Fprintf(w, "Retired device %d of account %s. Its place is free, and `tallyline balance` shows where the credit is.\n", r.Device, r.Account)
+	if r.Waiting > 0 {
+		fmt.Fprintf(w, "It still waits for %s, so keep its folder. `tallyline sync` goes on handing in.\n", counted(r.Waiting, "receipt"))
+	}
 }

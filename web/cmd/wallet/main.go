@@ -71,6 +71,7 @@ func (p *program) methods() map[string]bridge.Method {
 		"reportLost":        bridge.Func(w.ReportLost),
 		"seen":              bridge.Func(w.Seen),
 		"retire":            bridge.Func(w.Retire),
+		"retireAnyway":      bridge.Func(w.RetireAnyway),
 		"startOver":         bridge.Func(w.StartOver),
 	}
 }

@@ -15,6 +15,8 @@ type notebook struct {
 	// Sheet says that the account has a new recovery key, which the member must put on paper.
 	Sheet   bool `json:"sheet,omitzero"`
 	Retired bool `json:"retired,omitzero"`
+	// Forgone is how many receipts still waited when the member retired it anyway.
+	Forgone int `json:"forgone,omitzero"`
 
 	Names   map[protocol.AccountID]string `json:"names,omitzero"`
 	Counted []string                      `json:"counted,omitzero"` // see Wallet.Counted

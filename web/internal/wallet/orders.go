@@ -69,10 +69,21 @@ func (w *Wallet) Retire(ctx context.Context, _ None) (None, error) {
 	})
 }
 
-// erasable reports whether the wallet holds nothing that cannot be had again, and no news that its member has not seen.
+// RetireAnyway is Retire for a member who gives up the receipts that handing in does not settle.
+func (w *Wallet) RetireAnyway(ctx context.Context, _ None) (None, error) {
+	return None{}, w.online(ctx, patience, func(ctx context.Context, c *client.Client) error {
+		waiting, err := c.RetireAnyway(ctx, w.device)
+		if err != nil {
+			return err
+		}
+		return w.notebook.Set(func(b *notebook) { b.Retired, b.Forgone = true, waiting })
+	})
+}
+
+// erasable reports whether the wallet holds nothing that is wanted and cannot be had again, and no news that its member has not seen.
 // Retiring has handed over all of its log that can be.
 func erasable(book notebook, status device.Status, notices []device.Notice) bool {
-	return (book.Retired || book.Joining != nil && book.Joining.Refused) && status.Waiting == 0 && len(notices) == 0
+	return (book.Retired || book.Joining != nil && book.Joining.Refused) && status.Waiting <= book.Forgone && len(notices) == 0
 }
 
 // Shown are notices that the member has read.

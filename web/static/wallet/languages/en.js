@@ -390,6 +390,8 @@ export default {
     when: "Before you sell it or give it away",
     what: ["This device sends in all its payments and receipts, and its credit goes back to your account. This needs signal."],
     needsSheet: "To use your account on a new device, you will need your recovery sheet.",
+    forgo: "If you remove it anyway, you may never be paid for those. First open each one in your history, and give its claim number to a steward.",
+    anyway: "Remove it anyway",
     done: "This device is removed",
     doneDetail: "It has sent in all its payments, and can make no more.",
     erase: "Erase the wallet from it",

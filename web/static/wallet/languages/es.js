@@ -390,6 +390,8 @@ export default {
     when: "Antes de venderlo o regalarlo",
     what: ["Este dispositivo envía todos sus pagos y recibos, y su crédito vuelve a tu cuenta. Hace falta señal."],
     needsSheet: "Para usar tu cuenta en un dispositivo nuevo necesitarás tu hoja de recuperación.",
+    forgo: "Si lo quitas de todos modos, puede que nunca cobres esos pagos. Antes abre cada uno en tu historial y da su número de reclamación a un gestor.",
+    anyway: "Quitarlo de todos modos",
     done: "Has quitado este dispositivo",
     doneDetail: "Ha enviado todos sus pagos, y ya no puede hacer más.",
     erase: "Borrar la cartera de él",

@@ -83,10 +83,19 @@ export function reportLost(id) {
 }
 
 export function retire() {
+  const anyway = h("div.stack", { hidden: true }, notice("warn", t.retire.forgo), form({ label: t.retire.anyway, style: ".danger", submit: () => change("retireAnyway") }));
+  async function submit() {
+    try {
+      await change("retire");
+    } catch (error) {
+      anyway.hidden = error.code !== "receipts_waiting";
+      throw error;
+    }
+  }
   return {
     title: t.retire.title,
     back: "settings",
-    body: [paragraphs([...t.retire.what, t.till.printAgain]), notice("warn", t.retire.needsSheet), form({ label: t.retire.title, style: ".danger", submit: () => change("retire") })],
+    body: [paragraphs([...t.retire.what, t.till.printAgain]), notice("warn", t.retire.needsSheet), form({ label: t.retire.title, style: ".danger", submit }), anyway],
   };
 }
 
