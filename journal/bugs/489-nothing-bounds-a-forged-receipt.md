@@ -23,3 +23,6 @@ A true receipt of 470,000 payments, 25 MB of text, was paid in three pieces agai
 That takes some 200,000 payments with the longest references and no signal, counted once for each of the payer's receipts that the till has open, or 26,000 if the till has missed a change of committee. If others have taken its room, it takes 6,000.
 The ledger takes a payer's hand-ins more slowly than that anyway: 2 MiB in 18 hours.
 `ReceiveUnder` takes a receipt from `ReadReceipt`, where it took text. No format changed.
+
+**Second reader.** With the bounds taken out, the first test fails as it did when the bug was open, and its demands are unchanged. The stream reader agreed with `ParseReceipt` on some 600 texts that were whole, cut short, altered or spaced.
+By reading, a receipt that is half handed in starts again from its first stretch after an accepted loss.
