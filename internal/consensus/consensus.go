@@ -67,6 +67,8 @@ type Config struct {
 	Misled func(peer.ID)
 	// Caught, if set, says whether a peer has lately been proved to lie. Its proposals are not waited for.
 	Caught func(peer.ID) bool
+	// Pause, if set, is how much longer than usual to wait after a block. It must not block, and must say about the same at every node.
+	Pause func() time.Duration
 }
 
 // Status is how an engine is doing.

@@ -120,7 +120,7 @@ func (e *Engine) Run(ctx context.Context, after uint64, deliver func(Block) erro
 
 	config := comet.Config{
 		Dir: r.Dir, Key: r.Key, Chain: r.Chain, Heartbeat: r.Heartbeat, Mesh: r.Mesh, Log: r.Log, Parts: r.Parts,
-		Equivocated: r.Equivocated, Misled: r.Misled, Caught: r.Caught,
+		Equivocated: r.Equivocated, Misled: r.Misled, Caught: r.Caught, Pause: r.Pause,
 		Blocks: r.blocks, Mempool: r.mempool, Witness: r.witness, Host: r, Fail: fail, Go: r.workers.Go,
 	}
 	if err = r.join(ctx, int64(after), remembered, &config); err == nil {

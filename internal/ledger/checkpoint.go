@@ -54,6 +54,7 @@ func (s *state) walk(st *stream) {
 	}
 	codec.Signed(c, &s.height, &s.spends, &s.pace)
 	codec.Signed(c, &s.now, &s.sweepAt)
+	codec.Signed(c, &s.idleDebt)
 	codec.Signed(c, &s.epoch)
 	codec.Signed(c, &s.limits, &s.lent, &s.levy.Monthly, &s.levy.charged)
 	codec.Signed(c, &s.levy.Share)

@@ -9,7 +9,7 @@ import (
 // Fingerprint is the state without the path that led to it.
 func (l *Ledger) Fingerprint() string {
 	s := l.Snapshot()
-	s.height, s.outcome, s.undated = 0, protocol.Hash{}, nil
+	s.height, s.idleDebt, s.outcome, s.undated = 0, 0, protocol.Hash{}, nil
 	for id := range s.devices.len {
 		s.devices.edit(id).budget = budget{}
 	}

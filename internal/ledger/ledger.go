@@ -178,6 +178,7 @@ func (l *Ledger) run(time protocol.Time, commands []*protocol.Verified) (idle []
 	l.past.begin(&l.state)
 	l.height++
 	l.block = new(Applied)
+	passed := protocol.Period(max(time-l.now, 0))
 	if time > l.now {
 		l.slacken(time)
 		l.chargeMonths(time)
@@ -215,6 +216,7 @@ func (l *Ledger) run(time protocol.Time, commands []*protocol.Verified) (idle []
 		a.Block.TailKeys = append(a.Block.TailKeys, v.TailKeys...)
 		a.hashes = append(a.hashes, v.Hash)
 	}
+	l.countIdleness(passed, len(a.Block.Commands) == 0)
 	return idle
 }
 

@@ -36,7 +36,8 @@ type state struct {
 	undated       []protocol.DeviceID // see dateGrants
 	undatedSpends []uint32            // into recent; see dateSpends
 	orders        []doneOrder
-	sweepAt       protocol.Time // when to next forget expired orders
+	sweepAt       protocol.Time   // when to next forget expired orders
+	idleDebt      protocol.Period // see idle.go
 }
 
 // totals are the figures that a query about a past height needs.

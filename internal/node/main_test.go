@@ -64,6 +64,10 @@ func runNode(dir, quirk string) error {
 		proposeCostlyBlocks(&config)
 	case "pads the archive":
 		padTheArchive(&config, dir)
+	case "has no idle grace":
+		config.Parts.NoIdleGrace = true
+	case "keeps blocks coming":
+		keepBlocksComing(&config, dir)
 	case "hoards certificates":
 		hoardCertificates(&config)
 	case "keeps certificates to one node on cue":

@@ -65,6 +65,8 @@ type Parts struct {
 	Engine consensus.Parts
 	// Credulous leaves the signatures in blocks unchecked, so that a liar's costly blocks cost it nothing.
 	Credulous bool
+	// NoIdleGrace has idle blocks cause a pause from the first.
+	NoIdleGrace bool
 	// Disk is the store's file system.
 	Disk disk.FS
 }
@@ -145,7 +147,7 @@ func (n *Node) wire(mesh *peer.Mesh, started time.Time) (err error) {
 	n.rejoiner = &rejoin.Rejoiner{Home: folder, Replica: n.replica, Members: n.members, Prober: prober, Peers: peers, Log: log, Waiting: n.waiting}
 	n.pipeline = &pipeline.Pipeline{
 		Home: folder, Mesh: mesh, Replica: n.replica, Members: n.members, Prober: prober, Gate: gate,
-		EngineParts: parts.Engine, Credulous: parts.Credulous, Metrics: counts, Lies: lies, Log: log,
+		EngineParts: parts.Engine, Credulous: parts.Credulous, NoIdleGrace: parts.NoIdleGrace, Metrics: counts, Lies: lies, Log: log,
 	}
 	n.recovery, err = recovery.Open(recovery.Host{
 		Home: folder, Store: n.replica.Store, Mesh: mesh, Peers: peers, Log: log,

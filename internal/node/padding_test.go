@@ -93,7 +93,7 @@ func padTheArchive(config *node.Config, dir string) {
 }
 
 func TestLong_OneLiarWithOneMembersKeyCannotFillEveryArchive(t *testing.T) {
-	const burst, emptyBlock = 2 << 20, 100 // see bug 340 for the second
+	const burst, emptyBlock = 2 << 20, 100 // a short flood causes no pause: see bug 340
 	c := startCommittee(t, 7, map[int]string{6: "pads the archive"})
 	m := c.enrol()
 	fixture.Must(m.client.Sync(c.ctx, m.device, 100_00))
@@ -107,6 +107,37 @@ func TestLong_OneLiarWithOneMembersKeyCannotFillEveryArchive(t *testing.T) {
 	c.cue(6, "")
 	blocks := fixture.Must(c.client.Recent(c.ctx)).Height - first
 	require.Less(t, float64(grown), burst+planned*time.Since(began).Seconds()+emptyBlock*float64(blocks))
+}
+
+// keepBlocksComing has a liar order, on cue, a command that is valid and changes nothing. It never pauses.
+func keepBlocksComing(config *node.Config, dir string) {
+	idle := p.Command{Recall: &p.Recall{Kind: p.Pause, Lapsed: new(p.Lapsed)}}.Encode(fixture.Must(config.Home.Roster()).Ledger)
+	config.Parts.Engine.Flood = func() [][]byte {
+		if cue(dir) == "" {
+			return nil
+		}
+		return [][]byte{idle}
+	}
+}
+
+// The honest nodes pause from the first idle block, so that the test need not wait three minutes.
+func TestLong_ALiarWhoKeepsBlocksComingStaysWithinThePlannedGrowth(t *testing.T) {
+	// The pause is full after 75 blocks, and a node may decide as many again before it has applied those.
+	const oneAccount, untilPaused = 1300, 20 << 10
+	c := startCommittee(t, 4, map[int]string{0: "has no idle grace", 1: "has no idle grace", 2: "has no idle grace", 3: "keeps blocks coming"})
+	m := c.enrol()
+	first, before, began := fixture.Must(c.client.Recent(c.ctx)).Height, c.archived(), time.Now()
+	c.cue(3, "go")
+	c.await("the liar's blocks", func() bool { return fixture.Must(c.client.Recent(c.ctx)).Height > first+20 })
+	time.Sleep(15 * time.Second)
+	require.Less(t, float64(c.archived()-before), untilPaused+(planned-oneAccount)*time.Since(began).Seconds())
+
+	// A node that restarts meanwhile catches up, and its vote is then needed.
+	c.Nodes[1].Kill()
+	fixture.Must(m.client.Sync(c.ctx, m.device, 1_00))
+	c.revive(1)
+	c.Nodes[2].Kill()
+	fixture.Must(m.client.Sync(c.ctx, m.device, 2_00))
 }
 
 func TestCommandsThatChangeNothingAddNothingToTheArchive(t *testing.T) {

@@ -2,7 +2,9 @@ Status: open
 
 # 340: Commands that change nothing still add their blocks to the archive
 
-**How it shows.** A replay is not archived, but the block that answers it is, at some 90 bytes. With one liar flooding a busy machine, an archive grew by 858 bytes a second, once the member's budget ([202](202-one-member-fills-every-archive.md)) was spent.
+The growth is now bounded below what the runbook plans: see the end. The page stays open because its first test asks for almost no growth at all.
+
+**How it showed.** A replay is not archived, but the block that answers it is, at some 90 bytes. With one liar flooding a busy machine, an archive grew by 858 bytes a second, once the member's budget ([202](202-one-member-fills-every-archive.md)) was spent.
 At the 40 blocks a second that a committee can make, that would be about 3.7 KB a second, or 120 GB a year. The runbook plans 50. A member's own replays can keep blocks coming too.
 
 **Cause.** Every height is in the chain of outcomes, and a command is known to change nothing only once its block is decided.
@@ -16,3 +18,25 @@ At the 40 blocks a second that a committee can make, that would be about 3.7 KB 
 **A third look,** again with nothing built. Of the 90 bytes, 64 are two hashes. One follows from the other, so the archive could drop 32 bytes, which only slows the growth.
 To drop both, the chain would have to leave idle results out. An archive could then no longer make an old outcome again, and catching up, the proof of a rollback, recoveries and audits all rest on that.
 Even then each height would keep its time and its frame, some 26 bytes, which the test does not allow. So a fix must also store runs of heights as one. We judged that too deep a change to make for a disk that fills over years and loses nothing.
+
+**What we then built.** The ledger keeps a debt (`internal/ledger/idle.go`): each block that keeps no command adds half a second, and time pays it off. Above an hour's debt, nodes pause after each block, for a fiftieth of the excess and for 750 ms at most.
+The debt is in the ledger's state, so a node that restarts pauses as the others do, and the pause changes by about 10 ms a block at most, so a node that is behind in applying nearly does. It decides no result, and the archive and the chain are unchanged.
+In consensus it only lengthens CometBFT's wait after a commit. A recovery's engine does not pause.
+
+**The bound.** Two idle blocks a second, of about 96 bytes, and some 7,700 more at once: 0.2 KB a second, or 6 GB a year, and 0.8 MB. With the 1,230 bytes a second of its commands, one account stays below the planned 1,585, even with two liars, who skip the pause when they propose.
+
+**Measured,** with seven nodes on a very busy machine, for 18 s each once the pause had settled. The pause began at the first idle block, and not after 7,200. The growth includes some 75 bytes a second of the syncs that were timed.
+
+| Flood | Without the pause | With it |
+|---|---|---|
+| two liars | 1,234 to 1,460 bytes a second; syncs took 63 to 275 ms | 283 to 310; 132 to 799 ms |
+| one member's replays, at all seven nodes | 1,410 to 1,621; 56 to 230 ms | 279 to 305; 82 to 626 ms |
+
+In the 18 s after the flood, syncs took 37 to 135 ms. The simulation passed seeds 1 to 56 with no grace, and seeds 1 to 16 with the longest pause after every block. We did not measure a burst of syncs during a pause.
+
+**Tests.** `TestLong_ALiarWhoKeepsBlocksComingStaysWithinThePlannedGrowth`, which without the pause saw 55 KB where it allows 25; `TestIdleBlocksStayWithinWhatOneAccountLeavesOfThePlannedGrowth`; `TestBlocksThatKeepACommandCauseNoPause`.
+The ledger tests' `Fingerprint` leaves the debt out, as it does the height: with it, every idle block made a new state, and the model's search did not end.
+
+**Cost.** A member or a liar who floods for over three minutes adds up to 0.75 s to everybody's syncs, for as long as the flood lasts and up to 40 s more. The checkpoint has one more number.
+
+**What is left.** `TestCommandsThatChangeNothingAddNothingToTheArchive` allows 16 bytes for each of 20 replays, and still fails. That takes the change to the chain that is described above.

@@ -27,6 +27,7 @@ type Config struct {
 	// These may be nil; see consensus.Config.
 	Equivocated, Misled func(peer.ID)
 	Caught              func(peer.ID) bool
+	Pause               func() time.Duration
 
 	Blocks  *blocklog.Log // as OpenLog returns it
 	Mempool *mempool.Mempool

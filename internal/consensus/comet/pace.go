@@ -45,7 +45,8 @@ type pacer struct {
 	ring   []peer.ID               // in the order of their turns, from the chain's first height
 	first  int64
 	self   peer.ID
-	caught func(peer.ID) bool // may be nil
+	caught func(peer.ID) bool   // may be nil
+	pause  func() time.Duration // likewise
 
 	began      time.Time     // the current height
 	skipping   bool          // the current round's proposer is being skipped
@@ -115,6 +116,9 @@ func (p *pacer) age() {
 func (p *pacer) decided(height int64, round int32) {
 	now := time.Now()
 	p.timing.TimeoutCommit = min(max(minBlockInterval-now.Sub(p.began), 0), minBlockInterval)
+	if p.pause != nil {
+		p.timing.TimeoutCommit += p.pause()
+	}
 	p.began = now.Add(p.timing.TimeoutCommit)
 	p.mu.Lock()
 	p.recent, p.latest = append(p.recent, decidedAt{height, now}), now

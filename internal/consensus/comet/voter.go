@@ -95,7 +95,7 @@ func (v *Voter) assemble(ctx context.Context, sign *signer.Signer, public crypto
 	}
 	v.pacer = newPacer(proposerRing(v.genesis), v.genesis.InitialHeight, v.Mesh.Self(), v.Heartbeat)
 	v.pacer.fitTo(v.FirstCall)
-	v.pacer.caught = v.Caught
+	v.pacer.caught, v.pacer.pause = v.Caught, v.Pause
 
 	current := v.genesis.Copy()
 	if last := latestDecision(v.Blocks); last != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/consensus"
+	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/admission"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/node/confirm"
@@ -35,6 +36,7 @@ type Pipeline struct {
 	Recovery    *recovery.Recovery
 	EngineParts consensus.Parts
 	Credulous   bool // see node.Parts
+	NoIdleGrace bool // likewise
 	Metrics     *metrics.Metrics
 	Lies        *metrics.Lies
 	Log         *slog.Logger
@@ -65,10 +67,16 @@ func (p *Pipeline) newSession(roster *protocol.Roster, verifier protocol.Verifie
 	s := &Session{
 		replica: p.Replica, members: p.Members, gate: p.Gate, recovery: p.Recovery, metrics: p.Metrics, lies: p.Lies, log: p.Log,
 		roster: roster, verifier: verifier, credulous: p.Credulous, floor: floor,
-		engine:  consensus.New(p.EngineConfig(roster)),
 		pending: admission.NewPending(p.Metrics, &p.Gate.Load),
 		clearer: membership.NewClearer(p.Prober, roster, verifier),
 	}
+	if !p.NoIdleGrace {
+		s.idleGrace = ledger.IdleGrace
+	}
+	p.Replica.Look(s.notePause)
+	engine := p.EngineConfig(roster)
+	engine.Pause = func() time.Duration { return time.Duration(s.pause.Load()) }
+	s.engine = consensus.New(engine)
 	s.admitter = &admission.Admitter{
 		Gate: p.Gate, Pending: s.pending, Replica: p.Replica, Verifier: verifier, Accuse: s.accuse, Clear: s.clearer.WithClearances,
 	}

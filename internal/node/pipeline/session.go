@@ -55,6 +55,8 @@ type Session struct {
 	roster    *protocol.Roster // its newest committee is this session's
 	verifier  protocol.Verifier
 	credulous bool
+	idleGrace protocol.Period
+	pause     atomic.Int64 // the ledger's, kept here so that the engine need not wait for its lock
 	// floor is the highest height that the node had applied, or had seen certified, when the session began.
 	floor uint64
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/consensus"
+	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/node/admission"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -135,12 +136,15 @@ func (s *Session) apply(ctx context.Context, blocks <-chan verifiedBlock, unsave
 			return err
 		}
 		s.pending.Match(applied, block.decided)
+		s.replica.Look(s.notePause)
 		s.metrics.Apply.Since(start)
 		s.metrics.CountBlock(applied)
 		send(ctx, unsaved, applied.Outcome)
 	}
 	return ctx.Err()
 }
+
+func (s *Session) notePause(l *ledger.Ledger) { s.pause.Store(int64(l.Pause(s.idleGrace))) }
 
 // awaitCertificates holds a block back while it is too far ahead of the last certificate, and so stops the engine.
 // The engine must keep every block that has no certificate, and liars can vote for blocks without signing their outcomes.
