@@ -164,18 +164,18 @@ func TestNoKindOfCrowdKeepsALostAnswerBack(t *testing.T) {
 	}{
 		"light copies of one order":     {callers: 400, orders: 1, padding: 1},
 		"many orders":                   {callers: 2 * maxRecalls, orders: 2 * maxRecalls},
-		"expired, but still remembered": {callers: 20, orders: 20, padding: 10, later: 2000},
-		"expired and forgotten":         {callers: 20, orders: 20, padding: 10, later: protocol.MaxOrderLife},
+		"expired, but still remembered": {callers: 40, orders: 2, padding: 10, later: 2000},
+		"expired and forgotten":         {callers: 40, orders: 2, padding: 10, later: protocol.MaxOrderLife},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				admitter, copyOf := answeredOrders(crowd.orders + 1)
+				admitter, copyOf := answeredOrders(crowd.orders)
 				admitter.Replica.Look(func(l *ledger.Ledger) { l.Apply(l.Height()+1, l.Time().Add(crowd.later), nil) })
 				var waiting atomic.Int64
 				var callers sync.WaitGroup
 				defer callers.Wait()
 				for i := range crowd.callers {
-					raw := copyOf(1+i%crowd.orders, i, crowd.padding)
+					raw := copyOf(i%crowd.orders, i, crowd.padding)
 					callers.Go(func() {
 						if r, isNew, _ := admitter.Admit(t.Context(), raw, nil); isNew {
 							weight := int64(protocol.Weight(r.Command.Raw))
@@ -189,7 +189,7 @@ func TestNoKindOfCrowdKeepsALostAnswerBack(t *testing.T) {
 				}
 				require.Less(t, admitter.Pending.repeats.Load(), int64(maxRepeats/2), "a sync that has lost its answer must still get in")
 
-				began, lost := time.Now(), copyOf(0, 0, 0)
+				began, lost := time.Now(), copyOf(crowd.orders-1, 0, 0)
 				r, _, err := admitter.Admit(t.Context(), lost, nil)
 				require.NoError(t, err)
 				require.Less(t, time.Since(began), 5*time.Second)
