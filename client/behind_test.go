@@ -11,6 +11,7 @@ import (
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -67,6 +68,44 @@ func TestAMemberIsNotToldThatItsAccountIsUnknownFromAnOldHeight(t *testing.T) {
 
 		n.set(manner{delay: 6 * time.Second}, 3, 4, 5, 6)
 		require.NoError(t, errOf(n.client().Reader(key).Account(n.soon(), account)))
+	})
+}
+
+// No node takes over six seconds to answer, and the command line allows thirty for each wait.
+func TestANewAccountsDeviceJoinsWithinTheUsualTimeoutThoughThreeNodesShowAnOldHeight(t *testing.T) {
+	if knownbug.Shown(t, 771, "though every node answers, joining ends as unavailable") {
+		return
+	}
+	simulate(t, func(t *testing.T, n *network) {
+		n.Open(0)
+		old, key := n.Latest(), ledgertest.NewKey()
+		account, _ := n.Open(1000, key)
+		n.set(manner{delay: 6 * time.Second}, all...)
+		n.set(manner{status: &old}, 0, 1, 2)
+		ctx, cancel := Patiently(t.Context(), 30*time.Second)
+		defer cancel()
+		if err := n.client().Join(ctx, n.newDevice(device.Identity{Key: key}).Device, account); err != nil {
+			t.Errorf("though every node answers, joining ends as %s", protocol.CodeOf(err))
+		}
+	})
+}
+
+// Two liars and one node that is behind show a certificate that is five minutes old. The others answer after six seconds.
+func TestAReadWaitsForSlowNodesIfTheQuickOnesShowAnOldTime(t *testing.T) {
+	if knownbug.Shown(t, 772, "a member's read is refused as stale_height") {
+		return
+	}
+	simulate(t, func(t *testing.T, n *network) {
+		key := ledgertest.NewKey()
+		account, _ := n.Open(1000, key)
+		old := n.Latest()
+		n.Pass(5 * time.Minute)
+		n.Heartbeat()
+		n.set(manner{delay: 6 * time.Second}, all...)
+		n.set(manner{status: &old}, 0, 1, 2)
+		if _, err := n.client().Reader(key).Account(n.soon(), account); err != nil {
+			t.Errorf("a member's read is refused as %s", protocol.CodeOf(err))
+		}
 	})
 }
 
