@@ -80,7 +80,7 @@ SEED   ?= $(shell date +%s)
 check-outside: build
 	$(PYTHON) checks/protocol/clocks.py . bin
 	seed=$(SEED); echo "seed $$seed"; \
-	$(PYTHON) checks/protocol/run.py bin $$seed 850; first=$$?; \
+	$(PYTHON) checks/protocol/run.py bin $$seed 900; first=$$?; \
 	$(PYTHON) checks/commands/losses.py bin $$seed || first=1; \
 	$(PYTHON) checks/commands/tills.py bin $$seed || first=1; \
 	$(PYTHON) checks/commands/run.py bin $$seed 150 && exit $$first

@@ -83,7 +83,7 @@ To see that the new cases can fail, one build of 30f4fbb had seven faults plante
 
 | Commit | Program, seed and seconds | Result |
 |---|---|---|
-| The fixes of 475 and 250, before they were merged | protocol 4851, by their author, at a load of 500 to 600 | **Broke `receipts_settle` 185 times**, by the author's account. **Not explained**: neither its record nor its log was kept. |
+| The fixes of 475 and 250, before they were merged | protocol 4851, by their author, at a load of 500 to 600 | **Broke `receipts_settle` 185 times**, by the author's account. Neither its record nor its log was kept, so **its cause is not known**; but [see below](#starved-runs). |
 | The same, some ten minutes later | protocol 4851, by their author | Every receipt that was followed settled or failed rightly: 2,695 were paid. Broke `paid_once` once, for a typed payment, with the message of [615](bugs/615-check-did-not-know-of-granted-at.md). Only its log was kept. |
 | With the fixes of 486 and 487 | protocol 4851 90, not doctored, by a second reader, at a load of 160 to 250 | Held, through a handover, a power cut, wiped disks and full ones. |
 | The same | protocol 4851 60, on one core at the lowest priority | No verdict. It was stopped after five minutes, its commands having been deleted by mistake. Its first flood took 286 s, against 19 s in the run above. |
@@ -117,3 +117,40 @@ This commit has the fix of 646. Each seed was run once, side by side, by someone
 | 7996ed3 | losses 8400062 | All six stories held. |
 
 This check was shorter than the one before: it had 6 of the 30 kinds of fault, and none of the seven disasters. No run aimed at the case of 646, or timed a refusal.
+
+## The check of c0fc6c1
+
+Each seed was run once, by someone who wrote none of the system's code, at a load of about 100 to 400. The checks gained the fault `order_floods`, three stories of losses, and `tills`.
+6ee040a has later fixes, those of 343, 489, 490, 619 and 672 among them.
+
+| Commit | Program, seed and seconds | Result |
+|---|---|---|
+| c0fc6c1 | protocol 8500002 500; 8500012 130, with the eight faults that the first did not get to | Held, through all 31 kinds of fault and 249,893 saved spends. All 76 and 78 doctorings that applied were caught. No node held over 165 MiB. In a flood of copies, it took some 45 s until both orders had been answered. Three refusals were excused as in [616](bugs/616-check-blamed-a-node-that-was-behind.md). |
+| c0fc6c1 | protocol 8500007 5, with `order_floods` | Held. All 78 doctorings that applied were caught. |
+| c0fc6c1 | commands 8500004 150 | Held, with 3,667 commands, of which 812 were killed. |
+| c0fc6c1 | losses 8500003; tills 8500001, which lacked `old_heights`; 8500009, with that alone; 8500019, with that and `missed_handover` | Held. The first try of 8500001 did not start, by a mistake in the new code. |
+| c0fc6c1 | protocol 4851 90, on two cores, not doctored | **Broke `cap_counts_the_day` and `orders_hold`**: [770](bugs/770-a-bounce-does-not-count-against-a-cap.md). Every receipt settled. |
+| 6ee040a | tills 8500013 | **Failed** in `old_heights`: [771](bugs/771-joining-times-out-though-all-answer.md) and [772](bugs/772-a-read-is-refused-for-an-old-time.md). The other seven stories held. |
+| 6ee040a | tills 8500018, with `old_heights` alone | **Failed** in the same way. It was run to see whether the handover before it mattered. |
+| 6ee040a | losses 8500014 | All nine stories held. |
+| 6ee040a | commands 8500016 150 | Held, with 5,247 commands, of which 1,041 were killed. |
+| 6ee040a | protocol 8500015 500 | Held, through 29 kinds of fault, `order_floods` among them, and 201,973 saved spends. All 79 doctorings were caught. No node held over 234 MiB. |
+
+To see that the new stories can fail, they were run against 30f4fbb, on the seeds 8500005 and 8500009. `long_receipts` and `long_fork` (475), `old_heights` (617), `silent_nodes` (663) and `same_recovery_offline` (345) failed, and `busy_till` found no shelf.
+`new_cap`, `new_phone`, `missed_handover`, `full_disk` and `same_recovery` held there too, and `order_floods` was not tried there, so those have not been seen to fail.
+Still not tried from outside: forged receipts, a tampered payer's old payment under a new grant, a damaged shelf, a quorum that has missed a handover, a time that is held back, the wallet and the console.
+
+### Starved runs
+
+These tried to bring back what seed 4851 once showed. Each ran on one or two cores, which busy loops then shared. None was doctored. When its time is up, the check now goes on, and notes what settles afterwards.
+
+| Commit | Seed and seconds of `protocol`; cores and loops | Result |
+|---|---|---|
+| c0fc6c1 | 8500006 40; one core, no loops | Held. |
+| c0fc6c1 | 8500008 50; one core, 14 loops | **Broke** `receipts_settle` 10 times, `eventually_confirmed` twice, and `comes_back`. |
+| c0fc6c1 | 8500010 50; one core, 4 loops | **Broke** `receipts_settle` 10 times, and `eventually_confirmed` 14. |
+| c0fc6c1 | 8500011 60; two cores, 16 loops from the last fault on | **Broke** `receipts_settle` 207 times, `eventually_confirmed` 68, and `comes_back`. |
+| 6ee040a | 8500017 60; two cores | Held. It had ended before its loops began. |
+
+**In all three that failed, every one of those receipts and logs then settled**, rightly and once, with no node restarted. In two of them the steward's orders that give waiting spends their credit, 22 and 19 of them, were still unanswered when the time was up.
+So starving alone breaks `receipts_settle` as often as that run did, with no receipt stuck. It is the likely cause, but the lost record cannot be judged again, and these runs also broke `eventually_confirmed`, of which its author said nothing.
