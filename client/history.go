@@ -22,7 +22,7 @@ type History struct {
 	list      func(name string) device.Storage
 	heard     *storage.Value[Heard]
 	statement *storage.Value[statement]
-	names     *storage.Map // by account number
+	names     *storage.Map // by account number, or by cardKey
 }
 
 // OpenHistory returns the history in some lists. list returns a handle on the one with a name.
@@ -183,8 +183,29 @@ func (h *History) Role() device.Role {
 	return role
 }
 
-// Names returns the attested names by account number. The caller must not change them.
-func (h *History) Names() (map[string]string, error) { return h.names.Read() }
+// KnownNames are the attested names that a History has. The caller must not change them.
+type KnownNames map[string]string
+
+// Of returns an account's name, or "". epoch is the newest that is known.
+func (n KnownNames) Of(account protocol.AccountID, epoch uint32) string {
+	return cmp.Or(n[account.String()], n[cardKey(account, epoch)])
+}
+
+func cardKey(account protocol.AccountID, epoch uint32) string {
+	return fmt.Sprintf("%s@%d", account, epoch)
+}
+
+// Names returns the attested names.
+func (h *History) Names() (KnownNames, error) { return h.names.Read() }
+
+// KeepCardName keeps the name on a card of the newest epoch that is known, unless the account has one. It lasts only as long as
+// that epoch is the newest, since the committee may have retired already, and three of its keys can sign any name.
+func (h *History) KeepCardName(account protocol.AccountID, name string, epoch uint32) error {
+	if names, err := h.Names(); err != nil || name == "" || names.Of(account, epoch) != "" {
+		return err
+	}
+	return h.names.Set(map[string]string{cardKey(account, epoch): name})
+}
 
 // KeepNames must be given only what the committee has attested.
 func (h *History) KeepNames(names protocol.Names) error {

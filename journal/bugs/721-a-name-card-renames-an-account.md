@@ -10,4 +10,6 @@ Status: fixed
 
 **Tests.** `TestARetiredCommitteesNameCardNamesOnlyTheRequestThatItIsOn`, `TestANameCardCannotRenameAnAccountThatTheWalletKnows`. Both fail without the fix.
 
-**Cost.** A payment to a code that was printed before a handover may be listed by its account's number alone. A wallet that has not heard of a handover still saves a first name from that committee's card.
+**Cost.** A payment to a code that was printed before a handover may be listed by its account's number alone. A wallet that has not heard of a handover saves a first name from that committee's card, until it hears.
+
+**Second reader.** Both tests failed without the fix. A name that was forged before the wallet heard of the handover stayed for good, which is [800](800-a-forged-name-outlasted-its-committee.md).

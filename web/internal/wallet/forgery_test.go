@@ -193,3 +193,20 @@ func TestANameCardCannotRenameAnAccountThatTheWalletKnows(t *testing.T) {
 	require.Equal(t, name, payer.scan(cardFor(n, tom, "The Bakery")).Name)
 	require.Equal(t, name, payer.scan(&Request{Text: tom.Wallet.account().String()}).Name)
 }
+
+func TestANameFromACardIsNotKeptOnceItsCommitteeIsKnownToHaveRetired(t *testing.T) {
+	n := newTown(t)
+	payer, mallory, tom := n.member(), n.member(), n.member()
+	typed := func(to *phone) string { return payer.scan(&Request{Text: to.Wallet.account().String()}).Name }
+	paid := payer.scan(tom.ask("5"))
+	fixture.Must(payer.Pay(t.Context(), paid))
+	require.Equal(t, paid.Name, fixture.Must(payer.gather(sieve{}))[0].Name)
+	n.HandOver()
+	require.Equal(t, "The Bakery", payer.scan(cardFor(n, mallory, "The Bakery")).Name, "it has not heard of the handover")
+	payer.sync()
+	require.Empty(t, typed(mallory), "the forged name was kept")
+	own := mallory.ask("5")
+	require.Equal(t, fixture.Must(payer.device.PayeeName(own.Text)), payer.scan(own).Name, "the forged name hides the true one")
+	require.NotEmpty(t, paid.Name)
+	require.Equal(t, paid.Name, typed(tom), "the statement names whoever was paid")
+}

@@ -60,7 +60,8 @@ type merger struct {
 	sieve
 	account      protocol.AccountID
 	lifetime     protocol.Period
-	names        map[string]string
+	names        client.KnownNames
+	epoch        uint32
 	notes, dates map[string]string // only those that were last looked up
 	list         []*Payment
 	byID         map[string]*Payment
@@ -86,7 +87,7 @@ func (m *merger) describe(line protocol.Line) *Payment {
 	} else {
 		p.Note, _ = client.SplitTill(line.Ref)
 	}
-	p.Name, p.Note = m.names[p.Other.String()], cmp.Or(m.notes[device.FirstRef(line.Ref)], p.Note)
+	p.Name, p.Note = m.names.Of(p.Other, m.epoch), cmp.Or(m.notes[device.FirstRef(line.Ref)], p.Note)
 	return p
 }
 
@@ -135,7 +136,7 @@ func (w *Wallet) gather(s sieve) ([]*Payment, error) {
 	}
 	m := &merger{
 		sieve: s, account: w.account(), lifetime: w.config.Roster.Committee().GrantLifetime,
-		names: names, list: []*Payment{}, byID: map[string]*Payment{},
+		names: names, epoch: w.device.Roster().Epoch(), list: []*Payment{}, byID: map[string]*Payment{},
 	}
 	if err := w.addHistory(m); err != nil {
 		return nil, err
