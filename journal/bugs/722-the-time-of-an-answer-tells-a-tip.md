@@ -16,3 +16,5 @@ That adds up over different spends, so it may tell roughly how long a long log i
 `TestASpendThatIsNamedAgainIsToldAsIfItWereNamedAlone` guards the answers.
 
 **Cost.** Some 45 µs for each shown receipt that is not confirmed, charged to the asker, and a sort of each query's spends. No format changed.
+
+**Second reader.** Both tests failed without the fix. Forged hand-ins in an update told the exact tip in the same way, which is [801](801-forged-hand-ins-time-a-tip.md). The new sentence in SECURITY.md takes back no promise: the old one made none about time.

@@ -49,7 +49,8 @@ type Admitter struct {
 }
 
 // Admit refuses a command that is not worth sequencing, the cheapest reason first,
-// or returns its request and whether the request is new. payee is who brought a hand-in, if that is known.
+// or returns its request and whether the request is new. payee is who brought a hand-in with a query, which is taken only if it
+// lies beyond its payer's tip. That is looked at after the signature, or the time that a forgery takes would tell where the tip is.
 func (a *Admitter) Admit(ctx context.Context, raw []byte, payee *ledger.Holder) (r *Request, isNew bool, err error) {
 	arrived := time.Now()
 	if r := a.Pending.find(protocol.HashOf(raw)); r != nil {
@@ -60,7 +61,13 @@ func (a *Admitter) Admit(ctx context.Context, raw []byte, payee *ledger.Holder) 
 		return nil, false, err
 	}
 	var from sender
-	a.Replica.Look(func(l *ledger.Ledger) { from, err = senderOf(l, command) })
+	a.Replica.Look(func(l *ledger.Ledger) {
+		if payee != nil && !l.Lacks(command.HandIn) {
+			err = errNothingNew
+		} else {
+			from, err = senderOf(l, command)
+		}
+	})
 	if err != nil {
 		return nil, false, err
 	}

@@ -20,9 +20,18 @@ func (s *Session) HandIn(ctx context.Context, reader ledger.Holder, commands [][
 	if s.gate.Overfull() {
 		return admission.ErrBusy
 	}
-	var requests []*admission.Request
+	for _, request := range s.admitHandIns(ctx, reader, commands) {
+		if err := s.await(ctx, request, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// admitHandIns sequences the hand-ins that are admitted, and returns their requests.
+func (s *Session) admitHandIns(ctx context.Context, reader ledger.Holder, commands [][]byte) (requests []*admission.Request) {
 	for _, raw := range commands {
-		if !s.isMissing(raw) {
+		if m, err := protocol.DecodeCommand(s.roster.Ledger, raw); err != nil || m.HandIn == nil {
 			continue
 		}
 		if request, isNew, err := s.admitter.Admit(ctx, raw, &reader); err == nil {
@@ -31,18 +40,5 @@ func (s *Session) HandIn(ctx context.Context, reader ledger.Holder, commands [][
 			}
 		}
 	}
-	for _, request := range requests {
-		if err := s.await(ctx, request, false); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// isMissing reports whether a command is a hand-in beyond its payer's tip. It checks no signature.
-func (s *Session) isMissing(raw []byte) (missing bool) {
-	if m, err := protocol.DecodeCommand(s.roster.Ledger, raw); err == nil && m.HandIn != nil {
-		s.replica.Look(func(l *ledger.Ledger) { missing = l.Lacks(m.HandIn) })
-	}
-	return missing
+	return requests
 }
