@@ -24,3 +24,6 @@ One of the five has now signed it and gone on. The demand is the same. The first
 
 **Cost.** A query that a quorum refuses takes one more round trip to each of its nodes. While a handover lacks its certificate, a bad request gets `unavailable`, and not its reason.
 A wrong `--key` with no committee in reach waits for the timeout. No format changed.
+
+**Second reader.** The first, second and fourth tests failed without their parts of the fix. With the three signers killed and started again, still without the certificate, none of 600 reads in ten seconds was refused with `not_allowed`.
+The old setting was beyond the fault model: two quorums share three nodes, and an honest one saves a block before it signs. The case that it stood for, signers without the certificate, is the first test's.
