@@ -123,7 +123,7 @@ var verdicts = []struct {
 	{Closed, "the account is closed; reinstate it first"},
 	{TooManyEnrolments, "this recovery key has added as many devices as it ever may, and retiring one does not help; ask the stewards to add the device, or to invite you again"},
 	{OverBudget, "the device has sent more than the committee takes at once; nothing is lost, so sync again in ten minutes"},
-	{Superseded, "since this order was drafted, another has decided the same thing, the stewards have changed, blocks have been lost or a number in it has been given out, so it will never take effect; give it afresh if you still want it"},
+	{Superseded, "since this order was drafted, another has decided the same thing, the stewards have changed, blocks have been lost or a number in it has been given out, so it will never take effect; if you still want it, check whose its numbers are now, and give it afresh"},
 	{Repeated, ""},
 	{NameUsed, "something else has been done under that reference, or with that recovery key, so this was not; if you mean another, give it a new one"},
 	{Malformed, "that is malformed: it cannot be read, or it names a block that there has not been"},

@@ -100,6 +100,9 @@ func (p proposalSummary) Text(w io.Writer) {
 	if first := p.orders[0].Action; !p.inFull && p.State.Open() && (len(first.Limits) > 0 || len(first.Openings) > 1) {
 		fmt.Fprintf(w, "`tallyline order list %s` shows each row.\n", p.ID)
 	}
+	if p.State.Open() {
+		printNumbersAsOf(w, p.orders)
+	}
 	if len(p.SignedBy) > 0 {
 		fmt.Fprintf(w, "Signed by %s.\n", strings.Join(p.SignedBy, ", "))
 	}

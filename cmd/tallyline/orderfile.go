@@ -52,6 +52,7 @@ type orderSummary struct {
 	steward.Signatures
 	orders   steward.Orders
 	disowned bool
+	lost     bool
 }
 
 func (f *orderFile) summary() orderSummary {
@@ -60,6 +61,7 @@ func (f *orderFile) summary() orderSummary {
 		s.Actions = append(s.Actions, f.roster.Describe(order.Action).String())
 		s.disowned = s.disowned || f.roster.Disowns(order.Seen)
 	}
+	s.lost = f.orders.Lost(f.roster)
 	return s
 }
 
@@ -85,6 +87,12 @@ func printRows(w io.Writer, action protocol.Action, names steward.Names) {
 	}
 }
 
+func printNumbersAsOf(w io.Writer, orders steward.Orders) {
+	if asOf := orders.NumbersAsOf(); asOf != 0 {
+		fmt.Fprintf(w, "It claims to have been drafted with no network, and is for whoever has its numbers by %s. Do not sign it if it was drafted before then.\n", when(asOf.Std()))
+	}
+}
+
 func (s orderSummary) Text(w io.Writer) {
 	until, next := when(s.Expires.Std()), "`tallyline order submit`"
 	if s.orders[0].Action.Kind == protocol.Recover {
@@ -103,7 +111,10 @@ func (s orderSummary) Text(w io.Writer) {
 		fmt.Fprintf(w, "It is void if the same is decided, or the stewards change, after %s (block %d of epoch %s).\n", when(s.Seen.Time.Std()), s.Seen.Height, epoch)
 		if s.disowned {
 			fmt.Fprintln(w, "WARNING: this machine knows that epoch by another id. If the order's epoch was lost, it is void, and its account numbers may now be other members'.")
+		} else if s.lost {
+			fmt.Fprintln(w, "WARNING: a loss has been accepted since it was drafted. So it is void, and its account numbers may now be other members'.")
 		}
+		printNumbersAsOf(w, s.orders)
 		if time.Until(s.Seen.Time.Std()) > time.Minute {
 			fmt.Fprintln(w, "WARNING: by this machine's clock that time has not come, so the order could undo others that are given until then.")
 		}

@@ -260,6 +260,26 @@ func (orders Orders) Seen() (newest protocol.Point) {
 	return newest
 }
 
+// Lost reports whether any of the orders was drafted before an accepted loss, or in an epoch that was lost. Its numbers may be other members' now.
+func (orders Orders) Lost(roster *protocol.Roster) bool {
+	return slices.ContainsFunc(orders, func(o *protocol.Order) bool { return roster.Disowns(o.Seen) || roster.LossAcceptedSince(o.Seen.Epoch) })
+}
+
+// NumbersAsOf returns the time until which a number that is given out can be one that the orders mean, or 0 if they
+// are bound to a block's roll. Their drafter chooses that, so a signer must be shown it.
+func (orders Orders) NumbersAsOf() (last protocol.Time) {
+	for _, o := range orders {
+		switch a := &o.Action; {
+		case slices.Max(append(a.Accounts(), a.To)) == protocol.Reserve && a.Device == 0 && a.Spend.Device == 0: // It has no number.
+		case o.Offline:
+			last = max(last, o.Expires.Add(-protocol.DraftLife))
+		case o.Seen.Roll == protocol.Roll{}:
+			last = max(last, o.Expires)
+		}
+	}
+	return last
+}
+
 // checkSeen refuses orders that name a block which there has not been. The ledger would too, but only once a node had seen
 // their signatures. Those could not be withdrawn, and would be good when that block came, whatever was decided meanwhile.
 func (orders Orders) checkSeen(ctx context.Context, c *client.Client) error {

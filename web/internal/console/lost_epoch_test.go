@@ -56,3 +56,35 @@ func TestAStewardIsWarnedOfADraftFromBeforeAnAcceptedLossAndOfNoOther(t *testing
 	require.True(t, isLost(before))
 	require.False(t, isLost(draft()))
 }
+
+// No handover tells the two histories apart, so only the ledger's refusal can warn.
+func TestAStewardIsToldToCheckTheNumbersOfADraftFromAnUnnoticedLoss(t *testing.T) {
+	history := func(limit protocol.Amount) (Steward, protocol.AccountID) {
+		committee := ledgertest.New(t)
+		account, _ := committee.Open(limit)
+		return Steward{Open(committee.Founding, clienttest.Nodes{Committee: committee}, new(device.Memory), committee.Now), committee.Stewards[0]}, account
+	}
+	drafter, ada := history(1)
+	ref := fixture.Must(drafter.Draft(t.Context(), Wish{Kind: protocol.Suspend, Target: Target{Account: ada}}))
+	approver, bo := history(2)
+	require.Equal(t, ada, bo)
+	ref = fixture.Must(approver.Take(t.Context(), File{Text: fixture.Must(drafter.Export(t.Context(), ref))}))
+	_, err := approver.Approve(t.Context(), ref)
+	fixture.WantCode(t, err, protocol.Superseded)
+	require.Contains(t, approver.view(fixture.Must(approver.entry(t.Context(), ref))).Refusal, "check whose its numbers are now")
+}
+
+func TestAnApproverIsShownUntilWhenANumberThatIsGivenOutCanBeMeant(t *testing.T) {
+	committee := ledgertest.New(t)
+	account, _ := committee.Open(0)
+	s := Steward{Open(committee.Founding, clienttest.Nodes{Committee: committee}, new(device.Memory), committee.Now), committee.Stewards[0]}
+	e := fixture.Must(s.entry(t.Context(), fixture.Must(s.Draft(t.Context(), Wish{Kind: protocol.Suspend, Target: Target{Account: account}}))))
+	order := e.Orders[0]
+	require.Zero(t, s.view(e).NumbersAsOf)
+	order.Offline = true
+	require.Equal(t, order.Seen.Time, s.view(e).NumbersAsOf)
+	order.Offline, order.Seen.Roll = false, protocol.Roll{}
+	require.Equal(t, order.Expires, s.view(e).NumbersAsOf)
+	order.Action = protocol.Action{Kind: protocol.DismissClerk}
+	require.Zero(t, s.view(e).NumbersAsOf)
+}

@@ -32,6 +32,8 @@ type Paper struct {
 
 	// Lost says that it was drafted before an accepted loss, or in an epoch that was lost. Its numbers may be other members' now.
 	Lost bool `json:"lost"`
+	// NumbersAsOf is that of steward.Orders.
+	NumbersAsOf protocol.Time `json:"numbersAsOf,omitzero"`
 
 	Kept     bool `json:"kept"`     // in this browser
 	Repeated bool `json:"repeated"` // it was shown in place of a new order for the same
@@ -69,8 +71,8 @@ func (s Steward) view(p entry) Paper {
 	view.SignedBy, view.Missing, view.Awaited, view.Bylaws = signatures.SignedBy, signatures.Missing, signatures.Awaited, p.Orders.Bylaws(roster)
 	for _, order := range p.Orders {
 		view.Actions = append(view.Actions, order.Action)
-		view.Lost = view.Lost || roster.Disowns(order.Seen) || roster.LossAcceptedSince(order.Seen.Epoch)
 	}
+	view.Lost, view.NumbersAsOf = p.Orders.Lost(roster), p.Orders.NumbersAsOf()
 	view.Says = describe(roster, view.Actions)
 	first := view.Actions[0]
 	view.Invites = p.own != nil && p.own.Drafter == me && (first.Kind == protocol.OpenAccounts || first.Kind == protocol.Invite)
