@@ -367,6 +367,19 @@ func TestAnOrderFromALostEpochIsVoidIfTheTimeCreepsBeforeItLeaps(t *testing.T) {
 	orderFromALostEpoch(t, 86, again, again)
 }
 
+// It names an older account, so the roll has nothing against it.
+func TestADraftFromALostRecoveryIsVoidIfTheTimeCreepsBeforeItLeaps(t *testing.T) {
+	w := newWorld(t)
+	ada := w.open(1000, 0)
+	w.apply(acceptLoss())
+	lost := offline(w.Point(), p.Action{Kind: p.Suspend, Account: ada.id}, w.now.Add(day/2+p.DraftLife))
+	for _, step := range []p.Period{86, day} {
+		w.now = w.now.Add(step)
+		w.apply()
+	}
+	equal(t, w.apply(lost).Code, p.Superseded)
+}
+
 // Liars can bring the time up to date in several long steps.
 func TestAnOrderFromALostEpochIsVoidEvenIfTheTimeIsHeldBack(t *testing.T) {
 	change := coop.Order(p.Action{Kind: p.ChangeCommittee, Committee: fixture.Committee(1, 4)}, fixture.Founded.Add(day))
@@ -415,6 +428,7 @@ func TestAnOrderFromALostRecoveryDoesNotTakeAnotherMembersAccount(t *testing.T) 
 		return w, handover, w.open(1000, 0)
 	}
 	lost, handover, ada := recovered([]int{0, 1, 2}, day)
+	handover.Roll = p.Roll{} // The two worlds' first members have different keys, and only the epoch's id is to tell.
 	sheet := fixture.Public("ada's sheet")
 	adas := offline(handover, p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: sheet}, lost.now.Add(p.MaxOrderLife)) // with no network, and a life that hides its date
 	equal(t, lost.apply(adas).Code, p.OK)

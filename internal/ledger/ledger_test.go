@@ -29,6 +29,7 @@ func TestAnArchivedBlockThatWasChangedIsRefused(t *testing.T) {
 		"epoch":   func(b *p.Block) { b.Epoch++ },
 		"time":    func(b *p.Block) { b.Time = -1 },
 		"results": func(b *p.Block) { b.Results[0]++ },
+		"roll":    func(b *p.Block) { b.Roll[0]++ },
 		"padded":  func(b *p.Block) { b.Commands = slices.Concat(b.Commands, b.Commands) },
 		"idle":    func(b *p.Block) { b.Idle, b.Results = p.Hash{1}, p.JoinRoots(b.Results, p.Hash{1}) },
 	} {
