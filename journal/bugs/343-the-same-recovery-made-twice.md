@@ -36,3 +36,7 @@ The drafts with no network in the ledger's older tests now say that they are suc
 
 **Cost.** Formats changed: an outcome is as long as it was, but its link has 24 bytes and not 32. An archived block is 8 bytes longer. An order is 9 bytes longer, and its file has `seen.roll` and `offline`. A node keeps 32 bytes for each block that gave out a number: 38 MB if each of 1.2 million were given in a block of its own.
 An order for an account or a device that is newer than the block which its drafter was shown is superseded. A direct command signs again by itself, and a file must be drafted again. So must one that was made with no network, by a clock that is behind the account's opening.
+
+**Second reader.** Without the ledger's check ten tests failed. Replay, checkpoints and each place that drafts an order were read, and the ledger's tests passed under the race detector. By reading, a member adds a roll only with a device, so no faster than the devices' own table grows.
+A signer was not shown the new fields: [810](810-a-signer-is-not-shown-the-roll.md). The changed tests demand what they did, but the roll had come to hide two older rules. `TestAnOrderFromALostRecoveryDoesNotTakeAnotherMembersAccount` again fails without the epoch's id,
+and `TestADraftFromALostRecoveryIsVoidIfTheTimeCreepsBeforeItLeaps` is new, and fails without the rule of [183](183-honest-nodes-resume-in-two-steps.md). By reading, a direct command that is left waiting through a whole recovery signs again for the same number, as if it had been typed afresh.

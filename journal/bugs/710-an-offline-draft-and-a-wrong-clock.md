@@ -22,3 +22,6 @@ The only other way is for the steward to carry something about the account from 
 **What holds.** An order that was drafted with a network never falls on another member. Nor does one with none, if the number is given again after its date.
 
 **Test.** `TestADraftWithNoNetworkIsVoidForANumberThatWasGivenAgainThoughItsClockWasAhead`, expected to fail. It first checks that the lost draft and a good one differ only in their nonces.
+
+**Second reader.** The argument holds for what a drafter types now, and the bound of a minute agrees with the code that judges a block's age. A steward could also type the member's name, with no network. That would narrow the bug and not end it, since namesakes and a member's own devices would still be confused. It was not built.
+Every signer of such a draft is now shown its date ([810](810-a-signer-is-not-shown-the-roll.md)), and so can notice a clock that was ahead.

@@ -12,3 +12,5 @@ A steward who asked why a device had just been barred was told that there was no
 **Tests.** `TestAFileOfLimitsIsNotRefusedForAnAccountThatHasJustBeenOpened` and `TestABarredDeviceIsNotDeniedFromAnOlderHeight`. Both fail without the fix.
 
 **Cost.** One more read for each such line.
+
+**Second reader.** Each test failed with its half of the fix taken out. By reading, the client asks again on `stale_height`, and the order that follows a preview names a block that has the new account.

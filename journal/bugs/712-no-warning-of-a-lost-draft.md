@@ -12,3 +12,5 @@ The ledger supersedes it, so nothing is carried out. But its refusal says to giv
 **Tests.** `TestAStewardIsWarnedOfADraftFromBeforeAnAcceptedLossAndOfNoOther`, and `TestADraftFromALostEpochCannotBeApproved`, which now demands the warning too. Both fail without the fix. They test what the page is given; no browser test shows the notice.
 
 **Cost.** None.
+
+**Second reader.** Both tests failed with the fix taken out. The same harm was reached through the commands, and after a loss that began no epoch: [811](811-told-to-give-a-lost-order-afresh.md).
