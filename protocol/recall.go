@@ -58,6 +58,10 @@ func (o *Order) Recalls(id Hash, present *Bylaws) iter.Seq[*Recall] {
 	}
 }
 
+// Holds reports whether an answer that one of an order's recalls got in some block stays true. Signatures that fall short
+// there may meet the threshold of later stewards, and their coming supersedes only the orders that name an earlier block.
+func (r *Recall) Holds(o *Order, at Point) bool { return r.Stewards || !o.Seen.After(at) }
+
 // Answers reports whether a confirmation's result is that of a command, or of a recall that stands for it. It verifies nothing else.
 func (r *Roster) Answers(f *Confirmation, command []byte) bool {
 	if f.Result.Command == CommandID(command) {
@@ -70,7 +74,7 @@ func (r *Roster) Answers(f *Confirmation, command []byte) bool {
 	}
 	for recall := range m.Order.Recalls(m.Order.ID(r.Ledger), &committee.Bylaws) {
 		if f.Result.Command == CommandID(Command{Recall: recall}.Encode(r.Ledger)) {
-			return true
+			return recall.Holds(m.Order, r.PointOf(f.Outcome))
 		}
 	}
 	return false

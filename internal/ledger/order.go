@@ -91,10 +91,10 @@ func (done doneOrder) result() protocol.Result {
 	return protocol.Result{Code: done.code, Account: done.account, Device: done.device}
 }
 
-// RecallOf returns a recall that gets the answer which an order would, or nil if the order has none yet.
+// RecallOf returns a recall that gets the answer which an order would, or nil if there is none that its sender would believe.
 func (l *Ledger) RecallOf(v *protocol.Verified) *protocol.Recall {
 	for r := range v.Order.Recalls(v.OrderID, l.present()) {
-		if _, ok := l.recall(r); ok {
+		if _, ok := l.recall(r); ok && r.Holds(v.Order, l.Point()) {
 			return r
 		}
 	}

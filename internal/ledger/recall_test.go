@@ -63,7 +63,7 @@ func TestARecallGetsTheAnswerThatItsOrderWould(t *testing.T) {
 				require.False(t, kept)
 				for _, result := range results {
 					require.False(t, changed, "an order that has yet to be judged was answered")
-					require.True(t, coop.Answers(&p.Confirmation{Result: result}, v.Raw))
+					require.True(t, coop.Answers(&p.Confirmation{Certificate: p.Certificate{Outcome: w.last.Outcome}, Result: result}, v.Raw))
 					result.Command, seen[result.Code] = own[0].Command, true
 					require.Equal(t, own[0], result)
 				}
@@ -83,4 +83,32 @@ func TestTheStewardsDoNotBelieveTheRecallOfAMembersCopyOrOfAnotherOrder(t *testi
 			require.False(t, coop.Answers(f, byStewards[0].Raw))
 		}
 	}
+}
+
+// A member drafts an order that names a block still to come, and has it refused. A liar keeps the recall of that
+// refusal, for when stewards who have yet to take office give the same order.
+func TestNewStewardsDoNotBelieveARefusalFromBeforeTheBlockThatTheirOrderNames(t *testing.T) {
+	w, dara := newWorld(t), fixture.Key("dara")
+	ada := w.open(1000, 0)
+	draft := p.NewOrder(p.Action{Kind: p.Pause, Account: ada.id}, w.now+1000)
+	draft.Seen = w.Point()
+	draft.Seen.Height += 3 // the handover
+	signed := func(keys ...ed25519.PrivateKey) []byte {
+		order := draft.Unsigned()
+		for _, key := range keys {
+			order.Sign(coop.Ledger, key)
+		}
+		return p.Command{Order: order}.Encode(coop.Ledger)
+	}
+	equal(t, w.apply(signed(ada.recovery)).Code, p.Superseded)
+	honest := w.RecallOf(verify(t, [][]byte{signed(ada.recovery)})[0])
+	kept := &p.Confirmation{Result: w.apply(p.Command{Recall: &p.Recall{Order: draft.ID(coop.Ledger), Kind: p.Pause}}.Encode(coop.Ledger))}
+	kept.Outcome = w.last.Outcome
+	equal(t, kept.Result.Code, p.Superseded)
+
+	w.amend(func(m *p.Committee) { m.Stewards[0] = p.Steward{Name: "dara", Key: p.PublicKeyOf(dara)} }, coop.Stewards[1], coop.Stewards[2], dara)
+	byStewards := signed(dara, coop.Stewards[1])
+	equal(t, w.apply(byStewards).Code, p.OK)
+	require.False(t, coop.Answers(kept, byStewards), "they were told that it was refused, and then it took effect")
+	require.Nil(t, honest, "an honest node gives no answer that its caller would take for a lie")
 }
