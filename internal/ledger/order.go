@@ -101,6 +101,15 @@ func (l *Ledger) RecallOf(v *protocol.Verified) *protocol.Recall {
 	return nil
 }
 
+// GiverOf returns whose order it is. Anyone can make a copy that nobody may give, so that is its first signer's.
+func (l *Ledger) GiverOf(v *protocol.Verified) Signer {
+	by, allowed := l.SignerOf(v.Order)
+	if i, remembered := l.orderIndex[v.OrderID]; remembered && !allowed {
+		return l.orders[i].by
+	}
+	return by
+}
+
 // recall answers as order does for one that is remembered or has expired. Any other recall is passed over, with no result.
 func (l *Ledger) recall(r *protocol.Recall) (result protocol.Result, ok bool) {
 	if i, ok := l.orderIndex[r.Order]; ok && (!r.Stewards || l.orders[i].bindsStewards(r.Kind)) {

@@ -108,7 +108,7 @@ func (a *Admitter) recall(ctx context.Context, order *protocol.Verified, arrived
 	var signer ledger.Signer
 	a.Replica.Look(func(l *ledger.Ledger) {
 		recall = l.RecallOf(order)
-		signer, _ = l.SignerOf(order.Order)
+		signer = l.GiverOf(order)
 	})
 	if recall == nil {
 		return nil, false, busy

@@ -202,3 +202,42 @@ func TestNoKindOfCrowdKeepsALostAnswerBack(t *testing.T) {
 		})
 	}
 }
+
+// crowded has other callers take all the room for orders that are sent again, and all but one of the places for recalls.
+func crowded(admitter *Admitter) {
+	admitter.Pending.orders.add(sender{effect: ledger.Repeats}, maxKeyWeight)
+	admitter.Pending.recalls.Add(maxRecalls - 1)
+}
+
+// One steward, like any member, can have many orders of her own remembered. She then sends them with a stranger's
+// signature in place of hers, from the others' address.
+func TestCopiesThatNobodyMayGiveDoNotTakeTheStewardsTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		admitter, copyOf := answeredOrders(1)
+		crowded(admitter)
+		id, eve := admitter.Verifier.Ledger, fixture.New("Test Exchange", 4).Stewards[0]
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		for range 20 {
+			order := protocol.NewOrder(protocol.Action{Kind: protocol.Withdraw, Key: protocol.PublicKeyOf(eve), Orders: []protocol.Hash{{1}}}, fixture.Founded+1000)
+			disguised := order.Unsigned()
+			order.Sign(id, eve)
+			disguised.Sign(id, fixture.Key("stranger"))
+			admitter.Replica.Look(func(l *ledger.Ledger) {
+				l.Apply(l.Height()+1, l.Time(), []*protocol.Verified{fixture.Must(admitter.Verifier.Verify(protocol.Command{Order: order}.Encode(id)))})
+			})
+			callers.Go(func() {
+				r, isNew, err := admitter.Admit(t.Context(), protocol.Command{Order: disguised}.Encode(id), nil)
+				if !isNew {
+					assert.Equal(t, protocol.Busy, protocol.CodeOf(err))
+					return
+				}
+				time.Sleep(2 * time.Second)
+				admitter.Pending.Refuse(r, ErrNotConfirmed)
+			})
+			synctest.Wait()
+		}
+		_, _, err := admitter.Admit(t.Context(), copyOf(0, 0, 0), nil)
+		require.NoError(t, err, "the lost answer was kept back")
+	})
+}
