@@ -26,3 +26,7 @@ A `recover` that was refused is not remembered, and so has no recall; beyond its
 
 **What we did not build.** Stripping the padding would leave the stewards' long orders as heavy as before. Keeping the first confirmation would not help a sender whose order a liar had sent first, with other signatures.
 A node's bare word on the answer would not be a confirmation.
+
+**Second reader.** Three things were found and fixed: [820](820-a-recall-from-before-the-stewards-took-office.md), [821](821-disguised-copies-take-the-stewards-turns.md) and [822](822-a-recall-inherits-a-strangers-wait.md).
+By reading, no code that takes commands from a block, a peer or a caller fails on a recall; a recovery refuses an offered block that has one; and a handover sends a recall's callers to the next committee.
+The changed tests are as strict as before. The check from outside accepts either value of `stewards`, and does not know the longer recall, which its orders are too young to need.

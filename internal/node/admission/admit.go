@@ -84,7 +84,7 @@ func (a *Admitter) Admit(ctx context.Context, raw []byte, payee *ledger.Holder) 
 			return nil, false, cmp.Or(err, errNothingNew)
 		}
 	case from.idle() && command.Order != nil:
-		return a.recall(ctx, command, arrived, busy)
+		return a.recall(ctx, command, busy)
 	case from.effect == ledger.Retries:
 		if r := a.Pending.kept(command); r != nil {
 			return r, false, nil
@@ -103,7 +103,7 @@ func (a *Admitter) Admit(ctx context.Context, raw []byte, payee *ledger.Holder) 
 }
 
 // recall returns the request of the recall that stands for an order which can change nothing. All the order's copies share it.
-func (a *Admitter) recall(ctx context.Context, order *protocol.Verified, arrived time.Time, busy error) (r *Request, isNew bool, err error) {
+func (a *Admitter) recall(ctx context.Context, order *protocol.Verified, busy error) (r *Request, isNew bool, err error) {
 	var recall *protocol.Recall
 	var signer ledger.Signer
 	a.Replica.Look(func(l *ledger.Ledger) {
@@ -132,8 +132,8 @@ func (a *Admitter) recall(ctx context.Context, order *protocol.Verified, arrived
 		}
 		for throttle.Sleep(ctx, recallCost) == nil && a.Pending.recalls.Load() >= maxRecalls {
 		}
-		if ctx.Err() == nil {
-			r, isNew, err = a.Pending.Add(command, arrived)
+		if ctx.Err() == nil { // Its time begins now, for others will share it who have not waited.
+			r, isNew, err = a.Pending.Add(command, time.Now())
 		}
 	})
 	if r == nil {

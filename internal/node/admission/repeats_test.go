@@ -241,3 +241,23 @@ func TestCopiesThatNobodyMayGiveDoNotTakeTheStewardsTurns(t *testing.T) {
 		require.NoError(t, err, "the lost answer was kept back")
 	})
 }
+
+// A stranger's copy has waited as long as it may when it gets its place. The sender's own then shares that recall.
+func TestARecallThatWaitedLongStillHasTimeToBeConfirmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		admitter, copyOf := answeredOrders(1)
+		crowded(admitter)
+		admitter.Pending.recalls.Add(1)
+		time.AfterFunc(orderPatience-time.Second, func() { admitter.Pending.recalls.Add(-1) })
+		_, isNew, err := admitter.Admit(t.Context(), copyOf(0, 0, 1), nil)
+		require.NoError(t, err)
+		require.True(t, isNew)
+		r, _, err := admitter.Admit(t.Context(), copyOf(0, 0, 0), nil)
+		require.NoError(t, err)
+
+		time.Sleep(2 * time.Second)
+		admitter.Pending.Expire(time.Now().Add(-15*time.Second), ErrNotConfirmed) // as a session does
+		require.NoError(t, r.Err, "the sender was turned away after two seconds")
+		require.EqualValues(t, maxRecalls, admitter.Pending.recalls.Load(), "it is still with the engine, and so keeps its place")
+	})
+}
