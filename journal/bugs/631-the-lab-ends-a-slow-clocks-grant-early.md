@@ -19,3 +19,4 @@ and never for more than a lifetime from the answer. That is the one case in whic
 **Second reader.** The change was read. The check allows more only to a clock that was slow at the request and set afterwards, and then only up to the ledger's own expiry, which is what the promise names.
 
 **Second reader.** Later, its two honest stories failed with the change taken out, and `device-ignores-expiry` and `hardship-clock-put-right-revives` were still caught. The check was too lax in one case: it added a record's clock skew to the ledger's expiry, which has that in it already. No run sets a skew today. It now allows the greater of the two (`TestSkewDoesNotLetASlowClockPayPastTheLedgersExpiry`, which failed before).
+With the sum put back, that test failed. Another reader found the greater of the two too strict in one case: [832](832-the-lab-cut-the-skew-from-a-slow-clocks-grant.md).

@@ -420,6 +420,22 @@ func TestASlowClockThatIsPutRightMayPayUntilTheLedgersExpiryAndNoLonger(t *testi
 	}
 }
 
+// A committee whose clock is ahead gives an expiry that is over a lifetime away.
+func TestASlowClockMayPayUntilTheExpiryOfACommitteeThatIsAheadByTheSkew(t *testing.T) {
+	for _, c := range []struct{ left, pays, broken int }{{110, 141, 0}, {110, 144, 1}, {200, 144, 1}} {
+		s := honestStory()
+		s.skew = sec(10)
+		answer := nth(s.tablet, record.Answered, 0)
+		answer.At, answer.Left, nth(s.tablet, record.Done, 0).At, nth(s.tablet, record.Saved, 0).At = sec(32), sec(c.left), sec(32), sec(c.pays)
+		at := slices.IndexFunc(s.tablet, func(e record.Event) bool { return e.Kind == record.Saved })
+		s.tablet = slices.Insert(s.tablet, at, record.Event{Kind: record.ClockSet, At: sec(50)})
+		s.tablet = slices.Insert(s.tablet, 0, record.Event{Kind: record.ClockSet, Ahead: -sec(1e9)})
+		if broken := s.check(t).Broken; len(broken) != c.broken || c.broken > 0 && broken[0].Promise != RefusesExpired {
+			t.Errorf("%+v: got %v", c, broken)
+		}
+	}
+}
+
 // The ledger's expiry is recorded by this machine's clock, so it has any skew in it already.
 func TestSkewDoesNotLetASlowClockPayPastTheLedgersExpiry(t *testing.T) {
 	s := honestStory()

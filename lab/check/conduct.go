@@ -155,7 +155,7 @@ func (c *conduct) ceilingFor(answer record.Event, amount int64) bound {
 	if c.clockSetSince(b.since) {
 		b.until = max(b.until, answer.At+lifetime)
 	} else if n := len(c.clock); n > 0 && c.clock[n-1].Ahead < 0 && answer.Left > 0 {
-		b.later = max(0, answer.At+min(answer.Left, lifetime)-b.until)
+		b.later = max(0, answer.At+min(answer.Left, lifetime+c.history.expected.terms.ClockSkew)-b.until)
 	}
 	return b
 }
