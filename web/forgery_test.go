@@ -155,7 +155,7 @@ func TestLong_TheWalletSaysWhyAReceiptWaitsAndTakesItsLongText(t *testing.T) {
 		stall.See(want...)
 		stall.Press("Done")
 	}
-	show(device.WithoutStretches(whole), "20.00", "Not checked yet")
+	show(device.WithoutStretches(whole), "20.00", "Not checked yet", "send it as text")
 	stall.Until("the reason", handIn+payment+`p.waits) }`)
 	stall.Press("Tom Reed")
 	stall.See("lacks the payer's earlier payments")

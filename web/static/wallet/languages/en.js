@@ -452,6 +452,7 @@ export default {
     waitsForCredit: "It is not paid yet: the cooperative holds no credit for it. Tell the payer, who must not pay again. If it stays unpaid, tell a steward.",
     waitsForText: "This receipt is too long to keep all at once, so keep its text. Find signal, and paste the text again, until it shows as confirmed. Do not ask them to pay again.",
     waitsForStewards: "It is not paid yet, though it was handed in. This device tries again whenever it has signal. Do not ask them to pay again. If it stays unpaid, tell a steward.",
+    notWhole: "This is only part of a long receipt, and it may never be paid. Ask them to send it as text, or to open their wallet with signal. They must not pay again. Until then, hand things over only if you know them.",
     mustTrust: "Too much from this payer is not confirmed yet. Find signal, or hand things over only if you know them.",
     payerLost: "The paying device was reported lost, so this may be a thief. Hand things over only if you know them.",
     yourTerms: "It is beyond your terms, so wait until this device has signal and shows it confirmed. Do not ask them to pay again.",

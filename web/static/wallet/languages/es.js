@@ -451,6 +451,7 @@ export default {
     waitsForCredit: "Aún no está pagado: la cooperativa no tiene crédito reservado para este pago. Avisa a quien pagó, que no debe pagar otra vez. Si sigue sin pagarse, avisa a un gestor.",
     waitsForText: "Este recibo es demasiado largo para guardarlo de una vez, así que conserva su texto. Busca señal y vuelve a pegar el texto, hasta que aparezca confirmado. No pidas que pague otra vez.",
     waitsForStewards: "Aún no está pagado, aunque ya se entregó. Este dispositivo lo reintenta siempre que tiene señal. No pidas que pague otra vez. Si sigue sin pagarse, avisa a un gestor.",
+    notWhole: "Esto es solo una parte de un recibo largo, y puede que nunca lo cobres. Pídele que lo envíe como texto, o que abra su cartera con señal. No debe pagar otra vez. Hasta entonces, entrega algo solo si conoces a esa persona.",
     mustTrust: "Hay demasiado de esta persona sin confirmar. Busca señal, o entrega algo solo si la conoces.",
     payerLost: "El dispositivo que paga se dio por perdido, así que podría ser robado. Entrega algo solo si conoces a la persona.",
     yourTerms: "Supera tus condiciones, así que espera a que este dispositivo tenga señal y lo muestre confirmado. No pidas que paguen otra vez.",
