@@ -62,6 +62,9 @@ export const paymentTitle = ({ kind, other, name, unproven }) => (unproven ? oth
 export const purpose = ({ kind, refund, note }) =>
   refund ? t.payment.isRefund : ["made_good", "recouped"].includes(kind) ? `${t.payment.number} ${note}` : isolated(note);
 
+/** What the stewards need to make a payment good, if it has that. */
+export const claimFact = ({ claim }) => claim && [t.payment.claim, claim.replace(/\w{6}/g, "$& ")];
+
 export const signedAmount = ({ incoming, amount }) => money(incoming ? amount : -amount, "+");
 
 export function paymentRow(payment, when = briefly) {

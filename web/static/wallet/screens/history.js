@@ -6,7 +6,7 @@ import { icon } from "../../common/icons.js";
 import { facts, field, link, list, notice, section } from "../../common/widgets.js";
 import { dated, heading, money, time } from "../format.js";
 import { t } from "../language.js";
-import { codeCard, failure, form, knownName, paymentRow, paymentTitle, purpose, signedAmount, statusChip } from "../parts.js";
+import { claimFact, codeCard, failure, form, knownName, paymentRow, paymentTitle, purpose, signedAmount, statusChip } from "../parts.js";
 import { doubtOf, explain, waitOf } from "../problems.js";
 import { go, lastList, present } from "../shell.js";
 import { change, onChange, state } from "../state.js";
@@ -100,7 +100,7 @@ function details(p, signal, watch) {
         [t.payment.when, dated(p.time)],
         purpose(p) && [t.reference, purpose(p)],
         p.kind === "spend" && [t.payment.number, id.replace(/b+$/, "")], // the sides of a fork have one number
-        p.claim && [t.payment.claim, p.claim.replace(/\w{6}/g, "$& ")],
+        claimFact(p),
       ),
       p.request && p.note && h("p.small.soft", {}, t.till.noteStays),
       refund,

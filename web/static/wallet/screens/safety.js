@@ -2,10 +2,10 @@
 
 import { call } from "../../common/core.js";
 import { fill, h } from "../../common/dom.js";
-import { link, notice } from "../../common/widgets.js";
+import { facts, link, notice } from "../../common/widgets.js";
 import { money } from "../format.js";
 import { t } from "../language.js";
-import { badNews, brand, codeCard, deviceName, form, verdict } from "../parts.js";
+import { badNews, brand, claimFact, codeCard, deviceName, form, paymentTitle, verdict } from "../parts.js";
 import { explain, problemOf } from "../problems.js";
 import { scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
@@ -82,13 +82,21 @@ export function reportLost(id) {
   };
 }
 
+/** The receipts that the wallet still waits to be paid for. */
+const unpaid = () => state.payments.filter((p) => p.claim && p.status !== "refused");
+
+const claims = () => unpaid().map((p) => facts([paymentTitle(p), money(p.amount)], claimFact(p)));
+
+/** Hands in all that it can, however often it is called. */
+const retireAnyway = () => change("retireAnyway");
+
 export function retire() {
-  const anyway = h("div.stack", { hidden: true }, notice("warn", t.retire.forgo), form({ label: t.retire.anyway, style: ".danger", submit: () => change("retireAnyway") }));
+  const anyway = h("div.stack");
   async function submit() {
     try {
       await change("retire");
     } catch (error) {
-      anyway.hidden = error.code !== "receipts_waiting";
+      fill(anyway, error.code === "receipts_waiting" && [claims(), notice("warn", t.retire.forgo), form({ label: t.retire.anyway, style: ".danger", submit: retireAnyway })]);
       throw error;
     }
   }
@@ -103,11 +111,12 @@ export function retired() {
   return {
     title: t.retire.done,
     header: brand(t.appName, state.cooperative),
-    watch: () => state.notices,
+    watch: () => [state.notices, state.mayStartOver, unpaid()],
     body: [
       h("div.card", {}, verdict("good", "check", t.retire.done, h("p.soft", {}, t.retire.doneDetail))),
       badNews(),
-      state.mayStartOver && form({ label: t.retire.erase, submit: startOver }),
+      unpaid().length > 0 && [notice("warn", t.retire.unpaid), claims(), form({ label: t.tryAgain, submit: retireAnyway })],
+      state.mayStartOver && form({ label: t.retire.erase, style: unpaid().length > 0 ? ".danger" : undefined, submit: startOver }),
     ],
   };
 }
