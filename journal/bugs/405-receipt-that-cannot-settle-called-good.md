@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** It is pending, as `needs_payer`, unless the history shows it paid. At first a good receipt of that device which its tail reached was also enough: that was [490](490-a-short-receipt-behind-a-refused-one.md).
 
-**Tests.** `TestAReceiptThatItsPayeeCannotSettleIsNotCalledGood`. The lab's market accepts this doubt, only for a receipt whose tail is cut.
+**Tests.** `TestAReceiptThatItsPayeeCannotSettleIsNotCalledGood`.
 
 **Cost.** An honest device's 502nd payment with no sync is pending. [406](406-one-till-shown-twenty-limits.md) has the measured share.
 

@@ -26,3 +26,5 @@ A page that has been open for ten minutes writes the fixed record once, and agai
 **Second reader.** Without the uptime, the tests within one boot failed as stated. `TestTheUptimeSurvivesARestartAndNeverCountsTooMuch` is new: over 150 seeds of reboots, set clocks and receipts, a restart agreed and no grant was counted older than it was. It keeps eight.
 A later reader found that macOS and an open page had been given up too soon, and added both.
 The test across boots showed no grant that was lengthened, so the stories now include a clock that is set back before it is read.
+A third reader took out the page's clock, each run's own id, and each of the two lines that keep it a floor, and a test failed each time.
+Others' accounts of macOS agree that its raw clock runs during sleep, and that the boot's id lasts through sleep and hibernation. We still have not run it.

@@ -25,3 +25,8 @@ A regular whose receipts have outgrown QR codes must pass on the text of each fo
 
 **Second reader.** The first fix only explained the wait, and its test had come to rely on the cheat's text. Without that, the receipt was still called good and never decided, so the rule that called it good was removed, and the test demands that again.
 The test with the command line only gained a demand. Found: [790](790-a-receipt-that-waits-kept-its-till-from-retiring.md).
+
+**Second reader.** With the old rule put back, the two tests that demand the new one failed. The first test once demanded that nothing wait. It now lets a pending receipt wait, as [SECURITY.md](../../SECURITY.md) says that one may.
+We measured which honest receipts lost "good". A payer with no signal showed one till every hundredth payment, as QR codes would. The first that did not fit was at 1,700 payments since its sync with references of 32 bytes, at 3,400 with 12, and at 19,000 with none.
+All before it were good under both rules. It and the next nine were good before, and are pending now. At a till that the payer had not paid within 501 payments, they were pending already.
+The lab, the stories and the outside check show only whole receipts. The wallet's words for this doubt were wrong: [831](831-the-wallet-gave-the-wrong-doubt-for-a-short-receipt.md).

@@ -12,3 +12,5 @@ That still happened in the wallet when no node could be reached, and with `pay -
 **Tests.** `TestAPaymentWhoseFetchLosesTheSignalIsMadeIfTheCreditHasCome` and `TestAPaymentWhoseFetchTimesOutIsMadeFromAnotherSyncUnlessItWasInterrupted` fail without the fix.
 
 **Cost.** None.
+
+**Second reader.** With the client's line put back, both tests failed. By reading, both callers wait for the payment to end before they answer, so none is made after its member was told that it failed.

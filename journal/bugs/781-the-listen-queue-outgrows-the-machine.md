@@ -32,3 +32,5 @@ At the peers' port, which is to be behind a firewall, each caller in the queue c
 
 **Cost.** A caller who finds the queue full tries again a second later, or at another node. In [an earlier run](../one-queue.md) of 50,000 devices at once, a queue of 4,096 gave 2,264 syncs a second, and the long one 2,644.
 The figures in [performance.md](../../docs/performance.md) from separate machines had the long queue. The whole burst with floods and two liars had 4,096.
+
+**Second reader.** Without the door's call its test failed. Real nodes, in a namespace that allowed 65,535 and had multipath TCP on, listened with 4,096 at three ports each, and the door's tests of the kernel passed there. The admin port, which is private, keeps the machine's length.

@@ -13,3 +13,5 @@ The folder keeps the receipts, and a sync still settles them. The wallet warns t
 **Tests.** `TestATillThatACheatKeepsWaitingCanRetireAnywayAndLosesNoReceipt`, `TestACopyWithAReceiptThatWaitsForEverCanStartOverIfItsMemberSaysSo`, `TestATillRetiresAnywayAndItsReceiptIsStillPaid` and `TestLong_AWalletWithAReceiptThatWaitsIsRemovedIfItsMemberInsists`.
 
 **Cost.** One flag, and one button.
+
+**Second reader.** Without the count of forgone receipts its test failed. The command line keeps the receipts and says so. The wallet did not say what would be lost, and then hid it: [830](830-a-removed-wallet-hid-what-it-was-owed.md).
