@@ -41,4 +41,6 @@ Those are single runs on one 32-core machine, where devices do not share the lin
   was no such gap. A crowd that kept coming at four times the line's rate might hold ordering up for as long as it came. Only the client can mend that, by sending a large sync after the handshake.
 - Each device still sends 25 KB over 14 connections.
 - A line with a very short buffer loses packets before it shows a queue, and a proxy between nodes hides it. Then only the wait of held commands paces devices. So it is on systems other than Linux.
-- **The way back from a lost quorum is not mended.** `workloads/quorum-returns.json` pauses three nodes for 25 s beside two liars. On one 32-core machine, at full scale and at 0.3, all cores stayed busy until the run was stopped, which at 0.3 was 110 s after its last round.
+- **The way back from a lost quorum was not mended here.** `workloads/quorum-returns.json` pauses three nodes for 25 s beside two liars. On one 32-core machine, at full scale and at 0.3, all cores stayed busy until the run was stopped, which at 0.3 was 110 s after its last round.
+  [One measure of load](one-queue.md#beside-two-liars) later brought it to 13 s, on separate machines. At b86bf32, with `--scale 0.02` on five busy cores, those who came 15 s after the quorum returned waited 955 ms at p99, and no promise was broken.
+  On one machine, [the lab's devices can go under first](bugs/606-the-burst-under-faults.md).

@@ -92,7 +92,7 @@ func Serve(in io.Reader, out io.Writer) {
 
 type worker struct {
 	*fleet
-	cpuAtZero time.Duration
+	cpuAtZero, starvedAtZero time.Duration
 }
 
 func (w *worker) follow(i *instruction) reply {
@@ -107,11 +107,13 @@ func (w *worker) follow(i *instruction) reply {
 	case endingOutage:
 		err = w.endOutage(i.Drawn, func(payer workload.Device) bool { return slices.Contains(i.LeftOut, payer.Shard(i.Shards)) })
 	case running:
-		w.cpuAtZero = usage.Of(os.Getpid()).CPU
+		w.cpuAtZero, w.starvedAtZero = usage.Of(os.Getpid()).CPU, usage.Starved(os.Getpid())
 		w.run(ctx, i.Zero)
 	case finishing:
 		err = w.finish()
-		w.meter.update(func(t *tally.Tally) { t.CPU = usage.Of(os.Getpid()).CPU - w.cpuAtZero })
+		w.meter.update(func(t *tally.Tally) {
+			t.CPU, t.Starved = usage.Of(os.Getpid()).CPU-w.cpuAtZero, max(usage.Starved(os.Getpid())-w.starvedAtZero, 0)
+		})
 	case reporting:
 		if err = w.failure(); err == nil {
 			return reply{Result: w.result()}

@@ -1,6 +1,9 @@
 package report
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // Cost is a node's mean cost in the timed part, over the syncs and spends confirmed in it.
 // Its disk is all that it holds at the end, accounts and engine included, over all spends.
@@ -15,6 +18,11 @@ type Cost struct {
 // SetNodes adds what the nodes used, and sets it against floor, the least CPU that a spend could take.
 func (r *Report) SetNodes(nodes []Node, floor time.Duration) {
 	r.Nodes = nodes
+	var all Node
+	for _, n := range nodes {
+		all.CPU, all.Starved = all.CPU+n.CPU, all.Starved+n.Starved
+	}
+	r.Notes = append(r.Notes, starved("nodes", all.CPU, all.Starved)...)
 	var spends, cpu, disk float64
 	for _, w := range r.waits {
 		spends += float64(w.Spends)
@@ -30,4 +38,13 @@ func (r *Report) SetNodes(nodes []Node, floor time.Duration) {
 		CPUPerSync: cpu * 1e6 / float64(len(r.waits)), CPUPerSpend: cpu * 1e9 / spends,
 		Floor: float64(floor), TimesFloor: cpu * 1e9 / spends / float64(floor), DiskPerSpend: disk / float64(max(r.Spends.Confirmed, 1)),
 	}
+}
+
+// starved returns a note if some processes spent more seconds waiting for a processor than using one. It excuses no broken promise.
+func starved(whose string, ran, waited float64) []string {
+	if waited <= max(ran, 1) {
+		return nil
+	}
+	return []string{fmt.Sprintf("The machine was short of processors: the %s ran for %.0f s, and waited %.0f s for their turn. "+
+		"The run's times are partly the machine's.", whose, ran, waited)}
 }

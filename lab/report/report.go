@@ -107,6 +107,7 @@ type Wait struct {
 // A Node is what one node used in the timed part.
 type Node struct {
 	CPU     float64 `json:"cpu_s"`
+	Starved float64 `json:"starved_s"` // how long its threads waited for a processor
 	PeakRSS int64   `json:"peak_rss_bytes"`
 	// Disk is the size of its folder at the end, and DiskAtStart at time 0.
 	Disk        int64 `json:"disk_bytes"`
@@ -127,6 +128,7 @@ type Fault struct {
 type Load struct {
 	Processes int     `json:"processes"`
 	CPU       float64 `json:"cpu_s"`
+	Starved   float64 `json:"starved_s"` // as for a Node
 	PeakRSS   int64   `json:"peak_rss_bytes"`
 	HeldBack  int     `json:"held_back"`
 	// Alone is how many devices had a process of their own. Private is the memory that one of
@@ -148,7 +150,7 @@ func loadOf(t *tally.Tally) Load {
 	for _, f := range t.Footprints {
 		end, peak = append(end, f.End), append(peak, f.Peak)
 	}
-	return Load{t.Processes, t.CPU.Seconds(), t.PeakRSS, t.HeldBack, len(t.Footprints), spreadOf(end), spreadOf(peak)}
+	return Load{t.Processes, t.CPU.Seconds(), Round(t.Starved), t.PeakRSS, t.HeldBack, len(t.Footprints), spreadOf(end), spreadOf(peak)}
 }
 
 func spreadOf(sizes []int64) Spread {
@@ -243,6 +245,7 @@ func notes(t *tally.Tally) []string {
 		notes = append(notes, fmt.Sprintf("%d network actions found the lab full, and began late. The delay is in their waits, "+
 			"but the committee met a smaller crowd than the workload asks for.", t.HeldBack))
 	}
+	notes = append(notes, starved("devices", t.CPU.Seconds(), t.Starved.Seconds())...)
 	failed := -t.Stuck
 	for _, traffic := range t.Events {
 		failed += traffic.Outcomes[tally.Unfinished]

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+	"time"
 
 	"ferrowmere.coop/tallyline/lab/tally"
 	"ferrowmere.coop/tallyline/lab/workload"
@@ -91,5 +92,24 @@ func TestACrowdThatComesTwiceAsFastAsItIsServedShowsBothRates(t *testing.T) {
 	}
 	if got := New("", plan, measured, tipAt(0)).Rate; got != (Rate{Offered: 1000, Finished: 500}) {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestOnlyThoseWhoWaitedLongerThanTheyRanAreCalledStarved(t *testing.T) {
+	for want, c := range map[string]struct{ devices, nodes float64 }{
+		"": {100, 100},
+		"the devices ran for 100 s, and waited 101 s": {101, 0},
+		"the nodes ran for 200 s, and waited 202 s":   {0, 101},
+	} {
+		plan, part := twoTraders(t)
+		part.CPU, part.Starved = 100*time.Second, time.Duration(c.devices)*time.Second
+		measured := tally.New(1)
+		measured.Add(part)
+		r := New("", plan, measured, tipAt(0))
+		r.SetNodes([]Node{{CPU: 100, Starved: c.nodes}, {CPU: 100, Starved: c.nodes}}, 1)
+		notes := strings.Join(r.Notes, "\n")
+		if !strings.Contains(notes, want) || strings.Count(notes, "short of processors") != min(len(want), 1) {
+			t.Errorf("%+v: %s", c, notes)
+		}
 	}
 }

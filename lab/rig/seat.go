@@ -27,6 +27,7 @@ type seat struct {
 	deaths []string
 
 	cpuBefore   time.Duration // what to leave out of the node's CPU time
+	starved     time.Duration // of the processes that have ended, less what came before time 0
 	peakRSS     int64         // of the processes that have ended
 	diskAtStart int64
 }
@@ -86,6 +87,7 @@ func (s *seat) stop(how func(*local.Node)) bool {
 		return false
 	}
 	s.peakRSS = max(s.peakRSS, usage.Of(s.life.pid).PeakRSS)
+	s.starved += usage.Starved(s.life.pid)
 	s.life = nil
 	how(s.node)
 	return true
@@ -97,6 +99,7 @@ func (s *seat) resetUsage() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	usage.ResetPeak(s.node.PID())
+	s.starved = -usage.Starved(s.node.PID())
 	s.cpuBefore, s.diskAtStart = s.cpu(), usage.Disk(s.node.DataDir())
 }
 
@@ -105,6 +108,7 @@ func (s *seat) usage() report.Node {
 	defer s.mu.Unlock()
 	return report.Node{
 		CPU:     report.Round(s.cpu() - s.cpuBefore),
+		Starved: report.Round(max(s.starved+usage.Starved(s.node.PID()), 0)),
 		PeakRSS: max(s.peakRSS, usage.Of(s.node.PID()).PeakRSS),
 		Disk:    usage.Disk(s.node.DataDir()), DiskAtStart: s.diskAtStart,
 	}

@@ -46,6 +46,8 @@ type Tally struct {
 	Processes int
 	CPU       time.Duration
 	PeakRSS   int64
+	// Starved is how long their threads waited for a processor in the timed part.
+	Starved time.Duration
 }
 
 // A Footprint is the memory that a process shares with no other, in bytes: at the end of the run, and just after its heaviest action.
@@ -117,6 +119,7 @@ func (t *Tally) Add(other *Tally) {
 	t.TimedDevices += other.TimedDevices
 	t.Processes += other.Processes
 	t.CPU += other.CPU
+	t.Starved += other.Starved
 	t.PeakRSS += other.PeakRSS
 }
 

@@ -32,6 +32,18 @@ func Of(pid int) Process {
 	return p
 }
 
+// Starved is how long a process's threads have been ready to run with no processor free, in all.
+func Starved(pid int) (total time.Duration) {
+	tasks := fmt.Sprintf("/proc/%d/task/", pid)
+	threads, _ := os.ReadDir(tasks)
+	for _, thread := range threads {
+		if fields := strings.Fields(read(tasks + thread.Name() + "/schedstat")); len(fields) > 1 {
+			total += time.Duration(number(fields[1]))
+		}
+	}
+	return total
+}
+
 // Memory is the machine's memory in bytes, or a modest guess.
 func Memory() int64 { return cmp.Or(bytesOf(read("/proc/meminfo"), "MemTotal:"), 16<<30) }
 
