@@ -52,3 +52,26 @@ func TestAnEngineThatWaitsForItsNodeGoesNoFurtherUntilTheNodeDoes(t *testing.T) 
 	committee.Stop(others[0])
 	committee.Sequence(held, others[1], others[2])
 }
+
+// A block's time is that of the last block's votes, so it is as old as the pause by when the block is proposed.
+func TestCommandsGetThroughAPauseThatIsLongerThanTwoHeartbeats(t *testing.T) {
+	c := committee.New(t, 4)
+	for _, n := range c.Nodes {
+		n.Config.Heartbeat = 250 * time.Millisecond
+		n.Config.Pause = func() time.Duration { return 750 * time.Millisecond }
+	}
+	committee.Start(c.Nodes...)
+	c.Await("the pause has begun", func() bool { return c.Nodes[0].Height() >= 2 })
+	committee.Sequence(c.Nodes...)
+}
+
+func TestLong_NodesThatPauseUnequallyGoOnWithTwoDown(t *testing.T) {
+	c := committee.New(t, 7)
+	for i, n := range c.Nodes {
+		n.Config.Pause = func() time.Duration { return time.Duration(i%2) * 750 * time.Millisecond }
+	}
+	committee.Start(c.Nodes...)
+	committee.Sequence(c.Nodes...)
+	committee.Stop(c.Nodes[5:]...)
+	committee.SequenceMany(8, c.Nodes[:5]...)
+}

@@ -55,9 +55,10 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 	return &abci.ResponsePrepareProposal{Txs: bundle.EncodeDigests(names)}, nil
 }
 
-// freshFor is how old a block's time may be if it has commands. A slow network needs longer between two blocks.
+// freshFor is how old a block's time may be if it has commands. A slow network needs longer between two blocks,
+// and so does a pause.
 func (a *app) freshFor() time.Duration {
-	return 2 * (a.config.Heartbeat + a.pacer.extra(a.consensus.Round))
+	return 2*(a.config.Heartbeat+a.pacer.extra(a.consensus.Round)) + a.pacer.paused
 }
 
 // wary reports whether this node should assume, as it proposes, that some peer lacks each bundle. Byzantine nodes can

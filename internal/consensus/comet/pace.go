@@ -49,6 +49,7 @@ type pacer struct {
 	pause  func() time.Duration // likewise
 
 	began      time.Time     // the current height
+	paused     time.Duration // before it began
 	skipping   bool          // the current round's proposer is being skipped
 	behind     bool          // an honest node has left the current round
 	closing    time.Duration // the wait that ends a round, unless this node is behind
@@ -117,7 +118,8 @@ func (p *pacer) decided(height int64, round int32) {
 	now := time.Now()
 	p.timing.TimeoutCommit = min(max(minBlockInterval-now.Sub(p.began), 0), minBlockInterval)
 	if p.pause != nil {
-		p.timing.TimeoutCommit += p.pause()
+		p.paused = p.pause()
+		p.timing.TimeoutCommit += p.paused
 	}
 	p.began = now.Add(p.timing.TimeoutCommit)
 	p.mu.Lock()
