@@ -1,8 +1,10 @@
 package node_test
 
 import (
+	"bytes"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,7 +15,6 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/node"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -140,20 +141,23 @@ func TestLong_ALiarWhoKeepsBlocksComingStaysWithinThePlannedGrowth(t *testing.T)
 	fixture.Must(m.client.Sync(c.ctx, m.device, 2_00))
 }
 
-func TestCommandsThatChangeNothingAddNothingToTheArchive(t *testing.T) {
-	if knownbug.Shown(t, 340, "replays added .* bytes to the archive|^node 0:") {
-		return
-	}
+// The archive has every block. Of one that only answers a replay it keeps a frame, the numbers, two roots and the roll.
+func TestAReplayIsNotArchivedAndItsBlockTakesAFixedRoom(t *testing.T) {
+	const idleBlock = 16 + 12 + 2*33 + 8
 	c := startCommittee(t, 1, nil)
 	log := &paddedLog{member: c.enrol(), ledger: c.Roster.Ledger}
 	log.pay(0, "")
 	sync := log.sync()
-	fixture.Must(c.client.Submit(c.ctx, sync))
-	before := c.archived()
+	volume := func() []byte {
+		return fixture.Must(os.ReadFile(fixture.Must(filepath.Glob(filepath.Join(c.Nodes[0].StoreDir(), "archive", "*.blocks")))[0]))
+	}
+	first := fixture.Must(c.client.Submit(c.ctx, sync)).Outcome.Height
+	before := len(volume())
 	for range 20 {
 		fixture.Must(c.client.Submit(c.ctx, sync))
 	}
-	if grown := c.archived() - before; grown > 20*16 {
-		t.Errorf("20 replays added %d bytes to the archive", grown)
-	}
+	after := volume()
+	blocks := int(fixture.Must(c.client.Submit(c.ctx, sync)).Outcome.Height - 1 - first)
+	require.Equal(t, 1, bytes.Count(after, sync))
+	require.LessOrEqual(t, len(after)-before, blocks*idleBlock)
 }
