@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,7 +13,6 @@ import (
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -73,9 +74,6 @@ func TestAMemberIsNotToldThatItsAccountIsUnknownFromAnOldHeight(t *testing.T) {
 
 // No node takes over six seconds to answer, and the command line allows thirty for each wait.
 func TestANewAccountsDeviceJoinsWithinTheUsualTimeoutThoughThreeNodesShowAnOldHeight(t *testing.T) {
-	if knownbug.Shown(t, 771, "though every node answers, joining ends as unavailable") {
-		return
-	}
 	simulate(t, func(t *testing.T, n *network) {
 		n.Open(0)
 		old, key := n.Latest(), ledgertest.NewKey()
@@ -92,9 +90,6 @@ func TestANewAccountsDeviceJoinsWithinTheUsualTimeoutThoughThreeNodesShowAnOldHe
 
 // Two liars and one node that is behind show a certificate that is five minutes old. The others answer after six seconds.
 func TestAReadWaitsForSlowNodesIfTheQuickOnesShowAnOldTime(t *testing.T) {
-	if knownbug.Shown(t, 772, "a member's read is refused as stale_height") {
-		return
-	}
 	simulate(t, func(t *testing.T, n *network) {
 		key := ledgertest.NewKey()
 		account, _ := n.Open(1000, key)
@@ -109,6 +104,101 @@ func TestAReadWaitsForSlowNodesIfTheQuickOnesShowAnOldTime(t *testing.T) {
 	})
 }
 
+// dripping is a network whose first three nodes answer at once, and show the next of some old certificates each time.
+type dripping struct {
+	*network
+	old   []protocol.Certificate
+	shown *atomic.Int64
+}
+
+func (d dripping) Status(ctx context.Context, node protocol.Node, epoch uint32) (Status, error) {
+	if d.Founding.Committee().Index(node.Key) > 2 {
+		return d.network.Status(ctx, node, epoch)
+	}
+	return Status{Certificate: d.old[min(int(d.shown.Add(1)), len(d.old))-1].Encode()}, nil
+}
+
+func TestNodesThatShowOneOldHeightAfterAnotherCostAReadOnlyTime(t *testing.T) {
+	for _, delay := range []time.Duration{6 * time.Second, 9 * time.Second, 14 * time.Second} {
+		for _, age := range []time.Duration{0, 5 * time.Minute} {
+			simulate(t, func(t *testing.T, n *network) {
+				var old []protocol.Certificate
+				for range 40 {
+					n.Heartbeat()
+					old = append(old, n.Latest())
+				}
+				n.Pass(age)
+				key := ledgertest.NewKey()
+				account, _ := n.Open(1000, key)
+				n.set(manner{delay: delay}, 3, 4, 5, 6)
+				d := n.newDevice(device.Identity{Key: key}).Device
+				for name, read := range map[string]func(context.Context, *Client) error{
+					"joining": func(ctx context.Context, c *Client) error { return c.Join(ctx, d, account) },
+					"a steward": func(ctx context.Context, c *Client) error {
+						return errOf(c.Reader(n.Stewards[0]).Account(ctx, account))
+					},
+					"a named height": func(ctx context.Context, c *Client) error {
+						return errOf(c.Reader(key).Read(ctx, protocol.Query{Kind: protocol.QueryAccount, Account: account, Height: n.Height()}))
+					},
+				} {
+					began := time.Now()
+					ctx, cancel := Patiently(t.Context(), 30*time.Second)
+					err := read(ctx, New(n.Founding, dripping{n, old, new(atomic.Int64)}, Options{Random: n.random}))
+					cancel()
+					require.NoError(t, err, "%s, with a delay of %s and an age of %s", name, delay, age)
+					require.Less(t, time.Since(began), 90*time.Second, name)
+				}
+			})
+		}
+	}
+}
+
+// The height that the three show is further back than nodes can answer.
+func TestATillSettlesThoughTheQuickNodesShowAHeightThatIsTooFarBack(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		shop, payer := n.newMember(0), n.newMember(1000)
+		fixture.Must(shop.Receive(payer.pay(shop, 30)))
+		n.Heartbeat()
+		old := n.Latest()
+		n.Heartbeat()
+		n.set(manner{delay: 6 * time.Second}, all...)
+		n.set(manner{status: &old}, 0, 1, 2)
+		settled, err := New(n.Founding, forgetful{n, old.Outcome.Height}, Options{Random: n.random}).Settle(n.soon(), shop.Device, true)
+		require.NoError(t, err)
+		require.Len(t, settled.Paid, 1)
+	})
+}
+
+// forgetful is a network that can no longer answer at a height, or below it.
+type forgetful struct {
+	*network
+	height uint64
+}
+
+func (f forgetful) Read(ctx context.Context, node protocol.Node, query []byte) ([]byte, error) {
+	if fixture.Must(protocol.VerifyQuery(f.Founding.Ledger, query)).Height <= f.height {
+		return nil, protocol.StaleHeight.Err()
+	}
+	return f.network.Read(ctx, node, query)
+}
+
+// Blocks keep coming, and every one is called stale.
+func TestAReadThatIsAlwaysSentOnEnds(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		var mu sync.Mutex
+		c := scripted{network: n, read: func(*protocol.Query) (*protocol.View, error) {
+			time.Sleep(time.Second)
+			mu.Lock()
+			defer mu.Unlock()
+			n.Heartbeat()
+			return nil, protocol.StaleHeight.Err()
+		}}.client()
+		ctx, cancel := Patiently(t.Context(), 30*time.Second)
+		defer cancel()
+		fixture.WantCode(t, errOf(c.Reader(n.Stewards[0]).Overview(ctx)), protocol.Unavailable)
+	})
+}
+
 func TestAStewardIsNotToldThatANewAccountIsUnknownFromAnOldHeight(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		n.Open(0)
@@ -119,7 +209,7 @@ func TestAStewardIsNotToldThatANewAccountIsUnknownFromAnOldHeight(t *testing.T) 
 		read := func(account protocol.AccountID) error {
 			return errOf(n.client().Reader(n.Stewards[0]).Account(n.soon(), account))
 		}
-		fixture.WantCode(t, read(account), protocol.StaleHeight)
+		require.NoError(t, read(account))
 		fixture.WantCode(t, read(account+1), protocol.UnknownAccount)
 		n.set(manner{}, 3, 4, 5, 6)
 		require.NoError(t, read(account))

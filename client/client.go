@@ -205,10 +205,29 @@ func (c *Client) RecentWithin(ctx context.Context, patience time.Duration) (prot
 	return c.askHeights(ctx, min(max(patience, time.Millisecond), quorumPatience))
 }
 
-// awaitAbove waits until the client has seen an outcome above a height that is known to be old. It gives slow nodes longer each time.
-func (c *Client) awaitAbove(ctx context.Context, height uint64) error {
-	for patience := quorumPatience; ; patience = min(2*patience, connectTimeout) {
-		if newest, err := c.askHeights(ctx, patience); err != nil || newest.Height > height {
+// A chase is one read's search for a newer certificate than the quickest nodes have shown.
+type chase struct {
+	client   *Client
+	patience time.Duration
+}
+
+func (c *Client) chase() *chase { return &chase{c, quorumPatience} }
+
+// until asks for certificates until done, which is told whether slow nodes were waited for. They get twice as long each time,
+// also after a success, since liars may show one old certificate after another. Only the first few steps count as progress, so a chase ends.
+func (ch *chase) until(ctx context.Context, done func(newest protocol.Outcome, waited bool) bool) error {
+	if ch.patience < connectTimeout {
+		progressed(ctx)
+		defer func() {
+			if ctx.Err() == nil {
+				progressed(ctx)
+			}
+		}()
+	}
+	for {
+		ch.patience = min(2*ch.patience, connectTimeout)
+		began := time.Now()
+		if newest, err := ch.client.askHeights(ctx, ch.patience); err != nil || done(newest, time.Since(began) < ch.patience) {
 			return err
 		}
 		select {

@@ -19,6 +19,7 @@ type Reader struct {
 	node   *int           // if set, this node's word alone is taken
 	device *device.Device // if set, no answer is older than what it has seen
 	least  uint64         // no answer is below this height
+	free   bool           // any recent height will do, so a stale one is not asked for again
 }
 
 // Reader returns a reader that signs its queries with key.
@@ -32,12 +33,20 @@ func (c *Client) ReaderOf(d *device.Device) Reader {
 
 // recent picks the height for a read.
 func (r Reader) recent(ctx context.Context) (uint64, error) {
-	recent, err := r.client.Recent(ctx)
-	if err != nil || r.device == nil {
-		return recent.Height, err
+	if _, err := r.client.Recent(ctx); err != nil {
+		return 0, err
+	}
+	return r.highest()
+}
+
+// highest returns the highest height that the reader knows of.
+func (r Reader) highest() (uint64, error) {
+	newest := r.client.Newest().Height
+	if r.device == nil {
+		return max(newest, r.least), nil
 	}
 	seen, err := r.device.Height(r.client.Roster())
-	return max(recent.Height, seen, r.least), err
+	return max(newest, seen, r.least), err
 }
 
 // From returns a reader that takes one node's word, to compare it with others'.
@@ -56,25 +65,40 @@ func (r Reader) Read(ctx context.Context, q protocol.Query) (*protocol.View, err
 
 // readOn reads at q's height for as long as nodes can answer there, and
 // otherwise moves q to a recent one.
-func (r Reader) readOn(ctx context.Context, q *protocol.Query) (*protocol.View, error) {
-	for stale := q.Height == 0; ; stale = true {
-		before := q.Height
-		if stale {
-			recent, err := r.recent(ctx)
-			if err != nil {
-				return nil, err
-			}
-			q.Height = recent
-		}
-		view, err := r.readAt(ctx, *q)
-		if r.predatesKey(view, err) {
-			if err := r.client.awaitAbove(ctx, q.Height); err != nil {
-				return nil, err
-			}
-		} else if protocol.CodeOf(err) != protocol.StaleHeight || stale && q.Height == before {
-			return view, err
+func (r Reader) readOn(ctx context.Context, q *protocol.Query) (_ *protocol.View, err error) {
+	if r.free = q.Height == 0; r.free {
+		if q.Height, err = r.recent(ctx); err != nil {
+			return nil, err
 		}
 	}
+	return r.moveOn(ctx, q, Reader.readAt)
+}
+
+// moveOn tries q at higher heights until one is not too old.
+func (r Reader) moveOn(ctx context.Context, q *protocol.Query, try func(Reader, context.Context, protocol.Query) (*protocol.View, error)) (_ *protocol.View, err error) {
+	for chase := r.client.chase(); err == nil; r.free = true {
+		old := r.client.Newest()
+		view, refusal := try(r, ctx, *q)
+		if r.predatesKey(view, refusal) {
+			old.Height = q.Height
+		} else if protocol.CodeOf(refusal) == protocol.StaleHeight {
+			old.Height = min(old.Height, q.Height) // a device may know of a height, and lack its time
+		} else {
+			return view, refusal
+		}
+		// An honest node is further on, unless this is one node's word.
+		moved := false
+		if err = chase.until(ctx, func(newest protocol.Outcome, waited bool) bool {
+			moved = newest.Height > old.Height || newest.Epoch > old.Epoch
+			return moved || waited && r.node != nil
+		}); err != nil {
+			break
+		} else if !moved {
+			return nil, refusal
+		}
+		q.Height, err = r.highest()
+	}
+	return nil, err
 }
 
 // predatesKey reports whether an answer is from before the reader's key was on the account. Nodes let
@@ -98,8 +122,14 @@ func (r Reader) readAt(ctx context.Context, q protocol.Query) (*protocol.View, e
 	return answer.View()
 }
 
-func (r Reader) update(ctx context.Context, q protocol.Query) (*protocol.Update, error) {
-	return read(ctx, r, q, (*protocol.Roster).VerifyUpdate)
+// update is as of q's height, or a higher one if that is too old.
+func (r Reader) update(ctx context.Context, q protocol.Query) (u *protocol.Update, err error) {
+	r.free, r.least = true, q.Height
+	_, err = r.moveOn(ctx, &q, func(r Reader, ctx context.Context, q protocol.Query) (_ *protocol.View, err error) {
+		u, err = read(ctx, r, q, (*protocol.Roster).VerifyUpdate)
+		return nil, err
+	})
+	return u, err
 }
 
 // read returns the first answer that verifies. If the query has expired, it learns the ledger's time and asks again.
@@ -119,14 +149,14 @@ func read[T any](ctx context.Context, r Reader, q protocol.Query, verify func(*p
 		if err == errLie || protocol.CodeOf(err) == protocol.Unavailable {
 			status, _ := c.transport.Status(ctx, node, c.Roster().Epoch())
 			err = cmp.Or(c.learnEncoded(status.Handovers), err)
-		} else if word := (reply[T]{err: err}); r.node == nil && word.refusal() != nil && word.counts() && takesQuorum(word.refusal().Code) {
-			// A node that has gone on to the next committee must not make up a quorum of the last.
+		} else if word := (reply[T]{err: err}); r.node == nil && word.refusal() != nil && word.counts() && takesQuorum(word.refusal().Code) && !(r.free && r.predatesKey(nil, err)) {
+			// A node that has gone on to the next committee must not make up a quorum of the last. A refusal that only sends the reader to a higher height needs no such care.
 			status, unheard := c.transport.Status(ctx, node, c.Roster().Epoch())
 			err = cmp.Or(c.learnEncoded(status.Handovers), unheard, err)
 		}
 		return answer, "", err
 	}
-	for {
+	for chase := c.chase(); ; {
 		began, question := c.ledgerTime(), question[T]{call: call, size: len(q.Encode(protocol.Hash{})), work: readAllowance, proven: true}
 		if r.node != nil {
 			answer, err = askOne(ctx, c, *r.node, question)
@@ -136,11 +166,15 @@ func read[T any](ctx context.Context, r Reader, q protocol.Query, verify func(*p
 		if err == nil {
 			progressed(ctx)
 		}
-		if protocol.CodeOf(err) != protocol.StaleHeight {
+		if protocol.CodeOf(err) != protocol.StaleHeight || r.free {
 			return answer, err
 		}
-		if now, _ := c.Recent(ctx); now.Time <= began.Add(protocol.QueryLifetime/2) {
-			return answer, err // it is the height that is too old
+		expired := false
+		if unheard := chase.until(ctx, func(newest protocol.Outcome, waited bool) bool {
+			expired = newest.Time > began.Add(protocol.QueryLifetime/2)
+			return expired || waited && (newest.Height > q.Height || r.node != nil)
+		}); unheard != nil || !expired {
+			return answer, cmp.Or(unheard, err) // it is the height that is too old
 		}
 	}
 }

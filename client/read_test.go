@@ -119,7 +119,7 @@ func TestAReadMovesOnFromAHeightThatIsTooOldUnlessItWasAskedFor(t *testing.T) {
 			}
 			return nil, protocol.StaleHeight.Err()
 		}}.client().Reader(n.Stewards[0])
-		fixture.WantCode(t, errOf(reader.Overview(n.soon())), protocol.StaleHeight) // there is no newer one
+		fixture.WantCode(t, errOf(reader.Overview(n.soon())), protocol.Unavailable) // no newer one is shown
 		n.Heartbeat()
 		old := protocol.Query{Height: oldest - 1}
 		fixture.WantCode(t, errOf(reader.Read(n.soon(), old)), protocol.StaleHeight)

@@ -10,6 +10,6 @@ Status: fixed
 
 **Test.** `TestAStewardIsNotToldThatANewAccountIsUnknownFromAnOldHeight`. It fails without the fix.
 
-**Cost.** If no newer height is found, the read fails with `stale_height`. A list or a search is still as of its height, as [404](404-stale-reads.md) says. No format changed.
+**Cost.** If no newer height is found, the read waits, and ends as `unavailable` ([772](772-a-read-is-refused-for-an-old-time.md)). A list or a search is still as of its height, as [404](404-stale-reads.md) says. No format changed.
 
 **Second reader.** The test failed without the fix. By reading, the check adds no walk of the past under the ledger's lock, and a steward's statement of such an account is empty, as of its height.

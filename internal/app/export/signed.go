@@ -37,7 +37,7 @@ func comment(mark string, v any) []byte {
 
 // WriteJournal writes the ledger, as of one recent block, with a steward's key. It calls progressed for each page that it reads.
 func WriteJournal(ctx context.Context, w io.Writer, c *client.Client, key ed25519.PrivateKey, progressed func()) (Books, error) {
-	if _, err := c.Recent(ctx); err != nil {
+	if _, err := c.Reader(key).Overview(ctx); err != nil { // which finds a height that nodes can still answer at
 		return Books{}, err
 	}
 	certificate, roster := c.Certificate(), c.Roster()
