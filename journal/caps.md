@@ -17,6 +17,6 @@ spent 15.00 of 20.00 over a week offline comes away from its sync with 5.00, and
 bound that a parent would expect from the word.
 
 **The details.** Spends are added up in slots of four hours, so one may count for up to 28 hours, and never for less than
-24. Every device that has paid has slots ([bug 313](bugs/313-cap-forgets-the-day.md)). As with [grants](lost-devices.md), the day starts at the next block whose
+24. A spend that bounces counts too ([bug 770](bugs/770-a-bounce-does-not-count-against-a-cap.md)). Every device that has paid has slots ([bug 313](bugs/313-cap-forgets-the-day.md)). As with [grants](lost-devices.md), the day starts at the next block whose
 time is later: after an outage a block's own time is days old, and the day would be over at once. What a device carries
 when a cap is first set or lowered is beyond the ledger's reach; an honest one gives the excess back at its next sync, and [no grant is renewed above its cap](bugs/344-a-grant-is-renewed-above-its-cap.md).

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -96,9 +95,6 @@ func TestACapCountsJustWhatItsOwnDeviceHasPaidInTheLastDay(t *testing.T) {
 }
 
 func TestASpendThatBouncesCountsAgainstACap(t *testing.T) {
-	if knownbug.Shown(t, 770, "a refill left 20.00 of a cap of 20.00, with 1 spend") {
-		return
-	}
 	_, d, _, _ := capped(t)
 	d.Add(fixture.Spend(999, 300)) // there is no such account
 	equal(t, d.sync(1e9), p.OK)

@@ -150,7 +150,7 @@ func (l *Ledger) enter(id protocol.DeviceID, run *protocol.Segment, moves []prot
 		d.salt = [8]byte(run.Prev[:])
 	}
 	d.tip, d.head, d.used = run.Last(), head, (d.used+uint64(spent))&maxMeter
-	l.countAgainstCap(d, paid)
+	l.countAgainstCap(d, spent) // bounces too: the device signed for them
 	l.credit(d.account, -paid)
 	l.post(protocol.Posting{Account: d.account, Run: *run, Accounts: l.accounts.len})
 	if l.madeGood[run.Device] != nil {

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 770: A spend that bounces does not count against a cap
 
@@ -9,6 +9,12 @@ One of them, of 0.03, was to an account that does not exist. [The protocol](../.
 
 **What is at stake.** The bounced money is back in the account, so the member loses no more than the cap. But the device can sign for more than its cap in a day, and what the protocol says of a grant's size is not true.
 
-**What is left to try.** Count all that was spent. With that one word changed, this bug's test passed, as did the ledger's other quick tests and the stories. A payer who mistypes an account would then have used that much of the day's cap.
+**What is promised.** The protocol, D11 of the checks' promises and [the rule for caps](../caps.md) all count the spends that are *confirmed*, and a bounce is confirmed. None excepts it. So the ledger was wrong.
 
-**Test.** `TestASpendThatBouncesCountsAgainstACap`, expected to fail.
+**Fix.** `enter` counts all that was spent.
+
+**Test.** `TestASpendThatBouncesCountsAgainstACap`. It fails without the fix.
+
+**Test whose demands changed.** The stories' model now counts bounces in what a device has paid in a day, which is stricter.
+
+**Cost.** A capped payer who pays an account that does not exist has used that much of the day's cap. No format changed, but a history with a bounce now gives another state.
