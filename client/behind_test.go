@@ -182,6 +182,37 @@ func (f forgetful) Read(ctx context.Context, node protocol.Node, query []byte) (
 	return f.network.Read(ctx, node, query)
 }
 
+// An order lasts for a day from the time that dates it, and a steward's wish for a change of committee for five minutes.
+func TestAnOrderIsNotDatedByAnOldTimeThatTheQuickNodesShow(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		account, _ := n.Open(0)
+		old := n.Latest()
+		n.Pass(25 * time.Hour)
+		n.Heartbeat()
+		now := n.Latest().Outcome.Time
+		time.Sleep(time.Until(now.Std()))
+		n.set(manner{delay: 6 * time.Second}, all...)
+		n.set(manner{status: &old}, 0, 1, 2)
+		_, err := n.client().Order(n.soon(), protocol.Action{Kind: protocol.SetLimit, Account: account, Amount: 7}, n.Stewards...)
+		if err != nil {
+			t.Errorf("a new order is refused as %s", protocol.CodeOf(err))
+		}
+
+		refusing := scripted{network: n, submit: func(_ protocol.Node, command []byte, _ func() (Reply, error)) (Reply, error) {
+			if !fixture.Must(protocol.DecodeCommand(n.Founding.Ledger, command)).Order.Wanted(n.Founding.Committee(), now) {
+				return Reply{}, protocol.NotAllowed.Err()
+			}
+			return Reply{}, protocol.Malformed.Err() // which ends the test
+		}}
+		change := protocol.NewOrder(protocol.Action{Kind: protocol.ChangeCommittee, Committee: fixture.Committee(1, 4)}, now.Add(OrderLife))
+		for _, key := range n.Stewards {
+			change.Sign(n.Founding.Ledger, key)
+		}
+		require.NoError(t, change.Check(n.Founding.Ledger))
+		fixture.WantCode(t, errOf(refusing.client().SubmitOrder(n.soon(), change, n.Stewards[0])), protocol.Malformed)
+	})
+}
+
 // Blocks keep coming, and every one is called stale.
 func TestAReadThatIsAlwaysSentOnEnds(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {

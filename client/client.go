@@ -23,7 +23,7 @@ type Options struct {
 	First protocol.Node
 	// Confirmed, if set, is told of each confirmation that the client accepts.
 	Confirmed func(command []byte, f *protocol.Confirmation)
-	// OrderPatience, if set, is the most that Order waits for a quorum to date its order by, once f+1 nodes have answered.
+	// OrderPatience, if set, is the most that Order waits at a time for a quorum to date its order by, once f+1 nodes have answered.
 	OrderPatience time.Duration
 	// Lied, if set, is told of each answer that does not verify.
 	Lied func(protocol.Node)
@@ -199,10 +199,19 @@ func (c *Client) Recent(ctx context.Context) (protocol.Outcome, error) {
 	return c.RecentWithin(ctx, quorumPatience)
 }
 
-// RecentWithin is Recent, but waits no longer than patience for a quorum, and so may give an older outcome. It is
+// RecentWithin is Recent, but waits no longer than patience at a time for a quorum, and so may give an older outcome. It is
 // for drafting an order, which the ledger refuses as superseded if that matters. It is not for a read.
+//
+// An order that is dated too long ago is refused, and cannot safely be drafted again. So if patience allows, slow nodes
+// get longer when the quick ones show a time that looks old. This machine's clock decides only how long to wait.
 func (c *Client) RecentWithin(ctx context.Context, patience time.Duration) (protocol.Outcome, error) {
-	return c.askHeights(ctx, min(max(patience, time.Millisecond), quorumPatience))
+	began := time.Now()
+	now, err := c.askHeights(ctx, min(max(patience, time.Millisecond), quorumPatience))
+	if err != nil || patience <= quorumPatience || time.Since(began) < quorumPatience || time.Since(now.Time.Std()) < protocol.QueryLifetime.Std() {
+		return now, err
+	}
+	progressed(ctx)
+	return c.askHeights(ctx, patience)
 }
 
 // A chase is one read's search for a newer certificate than the quickest nodes have shown.

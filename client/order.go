@@ -16,6 +16,9 @@ const OrderLife = protocol.Period(24 * time.Hour / time.Millisecond)
 // changeLife is how long nodes go on trying a change of committee after its steward has last asked.
 const changeLife = protocol.Period(5 * time.Minute / time.Millisecond)
 
+// orderPatience is the default of Options.OrderPatience.
+const orderPatience = 15 * time.Second
+
 // SubmitOrder submits an order that has its signatures. If the ledger refuses
 // it, the verdict is the error. Submitting it again restates the first result.
 //
@@ -28,7 +31,8 @@ func (c *Client) SubmitOrder(ctx context.Context, order *protocol.Order, steward
 	}
 	submit := func() (*protocol.Confirmation, error) {
 		if order.Action.Kind == protocol.ChangeCommittee {
-			now, err := c.Recent(ctx)
+			// This is no progress, or a change that is never cleared could be tried for ever.
+			now, err := c.RecentWithin(WithProgress(ctx, func() {}), max(cmp.Or(c.options.OrderPatience, orderPatience), quorumPatience))
 			if err != nil {
 				return nil, err
 			}
@@ -81,7 +85,7 @@ const MaxDrafts = 8
 //
 // An order that is superseded is drafted again: its giver is still here, and so has the last word.
 func (c *Client) Order(ctx context.Context, action protocol.Action, keys ...ed25519.PrivateKey) (protocol.Result, error) {
-	now, err := c.RecentWithin(ctx, cmp.Or(c.options.OrderPatience, quorumPatience))
+	now, err := c.RecentWithin(ctx, cmp.Or(c.options.OrderPatience, orderPatience))
 	if err != nil {
 		return protocol.Result{}, err
 	}

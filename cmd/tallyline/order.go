@@ -152,7 +152,7 @@ func (s *session) passOn(orders steward.Orders) (cli.Result, error) {
 func (s *session) named(action protocol.Action) (cli.Result, error) {
 	patience := s.orderPatience()
 	if action.Ref == "" && action.AtOnce { // The month names it, so wait as long as for a read.
-		patience = defaultTimeout
+		patience = max(patience, steward.TimePatience)
 	}
 	now, err := s.now(patience)
 	if err == nil {
