@@ -15,6 +15,8 @@ One of them, of 0.03, was to an account that does not exist. [The protocol](../.
 
 **Test.** `TestASpendThatBouncesCountsAgainstACap`. It fails without the fix.
 
+`checks/protocol` then held with the seed that had failed, 4851, though its load is not the same twice.
+
 **Test whose demands changed.** The stories' model now counts bounces in what a device has paid in a day, which is stricter.
 
 **Cost.** A capped payer who pays an account that does not exist has used that much of the day's cap. No format changed, but a history with a bounce now gives another state.
