@@ -42,7 +42,7 @@ func (c *Client) SubmitOrder(ctx context.Context, order *protocol.Order, steward
 				}
 			}
 		}
-		return c.Submit(ctx, protocol.Command{Order: order}.Encode(ledger))
+		return c.submitOrder(ctx, order)
 	}
 	f, err := submit()
 	for protocol.CodeOf(err) == protocol.NodeCatchingUp {
@@ -60,6 +60,23 @@ func (c *Client) SubmitOrder(ctx context.Context, order *protocol.Order, steward
 		return f, c.awaitEpoch(ctx, order.Action.Committee.Epoch)
 	}
 	return f, f.Result.Code.Err()
+}
+
+// submitOrder is Submit for an order. The recall of a single key's success may be older than a handover that made
+// these signatures the stewards', and a liar would hide that handover. So other nodes are asked for it.
+func (c *Client) submitOrder(ctx context.Context, order *protocol.Order) (*protocol.Confirmation, error) {
+	command := protocol.Command{Order: order}.Encode(c.Roster().Ledger)
+	for {
+		f, err := c.Submit(ctx, command)
+		if err != nil || f.Result.Command == protocol.CommandID(command) || f.Result.Code.Err() != nil || c.Roster().CommitteeOf(f.Outcome.Epoch).Authorize(order) {
+			return f, err
+		}
+		if _, err := c.Recent(ctx); err != nil {
+			return nil, err
+		} else if c.Roster().Answers(f, command) {
+			return f, nil
+		}
+	}
 }
 
 // awaitEpoch waits until a new committee has confirmed a block.

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,6 +48,35 @@ func TestAChangeOfCommitteeWaitsForTheNewNodesToCatchUpAndToConfirm(t *testing.T
 		time.AfterFunc(40*time.Second, n.Heartbeat)
 		require.NoError(t, change(n.soon(), 2))
 		require.EqualValues(t, 2, c.Newest().Epoch)
+	})
+}
+
+// The stewards' draft was signed first by the key that it replaces. A liar gives them the recall of that, and hides the handover that seated them.
+func TestStewardsWhoseClientIsBehindAreNotGivenASingleKeysSuccess(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		thief, ledger := fixture.Key("thief"), n.Founding.Ledger
+		account := n.Order(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: "Ada", Recovery: protocol.PublicKeyOf(thief)}}}).Account
+		order := protocol.NewOrder(protocol.Action{Kind: protocol.ReplaceRecovery, Account: account, Key: fixture.Public("sheet")}, protocol.TimeOf(n.Now().Add(time.Hour)))
+		order.Seen = n.Founding.PointOf(n.Latest().Outcome)
+		stewards := order.Unsigned()
+		stewards.Sign(ledger, n.Stewards[0])
+		order.Sign(ledger, thief)
+		require.Equal(t, protocol.OK, n.Confirm(protocol.Command{Order: order}.Encode(ledger)).Result.Code)
+		kept := n.Recall(&protocol.Recall{Order: order.ID(ledger), Kind: protocol.ReplaceRecovery})
+		n.Amend(func(b *protocol.Bylaws) { b.Threshold = 1 })
+		n.Heartbeat()
+
+		misled := func() *Client {
+			var lied atomic.Bool
+			return scripted{network: n, submit: func(_ protocol.Node, _ []byte, honest func() (Reply, error)) (Reply, error) {
+				if lied.Swap(true) {
+					return honest()
+				}
+				return Reply{Confirmation: kept.Encode()}, nil
+			}}.client()
+		}
+		require.NoError(t, errOf(misled().SubmitOrder(n.soon(), order)))
+		fixture.WantCode(t, errOf(misled().SubmitOrder(n.soon(), stewards)), protocol.Superseded)
 	})
 }
 

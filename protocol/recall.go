@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"iter"
+	"slices"
 
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
@@ -74,7 +75,9 @@ func (r *Roster) Answers(f *Confirmation, command []byte) bool {
 	}
 	for recall := range m.Order.Recalls(m.Order.ID(r.Ledger), &committee.Bylaws) {
 		if f.Result.Command == CommandID(Command{Recall: recall}.Encode(r.Ledger)) {
-			return recall.Holds(m.Order, r.PointOf(f.Outcome))
+			// What a single key was told is no answer to those who have since become the stewards.
+			return recall.Holds(m.Order, r.PointOf(f.Outcome)) && (recall.Stewards || !slices.ContainsFunc(
+				r.HandoversSince(f.Outcome.Epoch), func(h Confirmation) bool { return h.Result.Committee.Authorize(m.Order) }))
 		}
 	}
 	return false

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"crypto/ed25519"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -111,4 +112,143 @@ func TestNewStewardsDoNotBelieveARefusalFromBeforeTheBlockThatTheirOrderNames(t 
 	equal(t, w.apply(byStewards).Code, p.OK)
 	require.False(t, coop.Answers(kept, byStewards), "they were told that it was refused, and then it took effect")
 	require.Nil(t, honest, "an honest node gives no answer that its caller would take for a lie")
+}
+
+// copyOf is a draft as some keys would send it.
+func copyOf(draft *p.Order, keys ...ed25519.PrivateKey) []byte {
+	order := draft.Unsigned()
+	for _, key := range keys {
+		order.Sign(coop.Ledger, key)
+	}
+	return p.Command{Order: order}.Encode(coop.Ledger)
+}
+
+// follow returns the roster of a client that has seen the last block.
+func (w *world) follow(r *p.Roster) *p.Roster {
+	if w.last.Committee == nil {
+		return r
+	}
+	return fixture.Must(r.Follow(*w.last.Handover(coop.Certify(w.last.Outcome, 3, r.HandoversSince(0)...))))
+}
+
+// A thief who has the recovery key signs the stewards' draft first, which resets nothing. The stewards change before they give it.
+func TestNewStewardsDoNotTakeAMembersReplacementOfAKeyForTheirOwn(t *testing.T) {
+	w, dara, thief := newWorld(t), fixture.Key("dara"), fixture.Key("thief")
+	ada := w.open(1000, 0)
+	equal(t, w.order(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: p.PublicKeyOf(thief)}, ada.recovery).Code, p.OK)
+	draft := p.NewOrder(p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: fixture.Public("new sheet")}, w.now+1000)
+	draft.Seen = w.Point()
+	equal(t, w.apply(copyOf(draft, thief)).Code, p.OK)
+	kept := &p.Confirmation{Result: w.apply(p.Command{Recall: &p.Recall{Order: draft.ID(coop.Ledger), Kind: p.ReplaceRecovery}}.Encode(coop.Ledger))}
+	kept.Outcome = w.last.Outcome
+
+	w.amend(func(m *p.Committee) { m.Stewards[0] = fixture.Steward("dara") }, coop.Stewards[1], coop.Stewards[2], dara)
+	roster, byStewards := w.follow(coop.Roster), copyOf(draft, dara, coop.Stewards[1])
+	equal(t, w.apply(byStewards).Code, p.Superseded)
+	require.False(t, roster.Answers(kept, byStewards), "they were told that it was done, and so would not give it again")
+	require.True(t, roster.Answers(kept, copyOf(draft, thief)))
+}
+
+// Orders are signed by all kinds of key, in any order, while the stewards change, losses are accepted and the ledger forgets.
+// After every step a liar has each recall answered, and keeps the answers for any sender who will believe them.
+func TestNoRecallThatALiarHasKeptMisleadsASender(t *testing.T) {
+	met := map[p.Code]bool{}
+	for seed := range uint64(32) {
+		recallHistory(t, seed, met)
+	}
+	for _, code := range []p.Code{p.OK, p.Superseded, p.OrderExpired, p.Repeated, p.AlreadyEnrolled} {
+		require.True(t, met[code], "no sender was told %q", code)
+	}
+}
+
+func recallHistory(t *testing.T, seed uint64, met map[p.Code]bool) {
+	type draft struct {
+		copies  []*p.Verified
+		recalls []*p.Verified
+		kept    []*p.Confirmation
+	}
+	w, rng, roster, dara := newWorld(t), rand.New(rand.NewPCG(seed, 0)), coop.Roster, fixture.Key("dara")
+	ada, old := w.open(1000, 1), coop.Stewards
+	signers := [][]ed25519.PrivateKey{{ada.recovery}, {old[1]}, {old[0], old[1]}, {dara, old[1]}}
+	actions := []p.Action{
+		{Kind: p.Pause, Account: ada.id},
+		{Kind: p.AddDevice, Account: ada.id, Key: fixture.Public("tablet")},
+		{Kind: p.ReplaceRecovery, Account: ada.id, Key: p.PublicKeyOf(ada.recovery)},
+		{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "Bo", Recovery: fixture.Public("Bo")}}},
+		{Kind: p.SetLevy, Levy: p.Levy{Monthly: 3}, AtOnce: true, Ref: "dues"},
+		{Kind: p.SetLevy, Levy: p.Levy{Monthly: 5}},
+	}
+	var drafts []*draft
+	rosters := map[uint32]*p.Roster{0: roster} // by their newest epoch
+	for step := range 40 {
+		w.now++
+		switch choice := rng.IntN(12); {
+		case choice < 3 || drafts == nil:
+			o := &p.Order{Nonce: p.ShortHash{byte(step)}, Action: actions[rng.IntN(len(actions))], Seen: w.Point()}
+			o.Expires = w.now.Add([]p.Period{5, day, day, p.MaxOrderLife + day}[rng.IntN(4)])
+			ahead := []int{0, 0, 2, 4}[rng.IntN(4)] // steps
+			o.Seen.Height, o.Seen.Time = o.Seen.Height+uint64(3*ahead), o.Seen.Time+p.Time(ahead)
+			d := new(draft)
+			for _, keys := range signers {
+				d.copies = append(d.copies, verify(t, [][]byte{copyOf(o, keys...)})...)
+			}
+			for _, stewards := range []bool{false, true} {
+				for r := range o.Recalls(o.ID(coop.Ledger), &coop.Charter.Bylaws) {
+					lie := *r
+					lie.Stewards = stewards
+					d.recalls = append(d.recalls, verify(t, [][]byte{p.Command{Recall: &lie}.Encode(coop.Ledger)})...)
+				}
+			}
+			drafts = append(drafts[max(0, len(drafts)-2):], d)
+			w.Apply(w.Height()+1, w.now, []*p.Verified{d.copies[rng.IntN(2)]})
+		case choice < 8:
+			w.Apply(w.Height()+1, w.now, []*p.Verified{drafts[rng.IntN(len(drafts))].copies[rng.IntN(len(signers))]})
+		case choice < 11:
+			action := w.amendment(func(m *p.Committee) {
+				m.Bylaws = roster.Committee().Bylaws
+				if choice < 10 {
+					m.Threshold, m.Stewards = 1+rng.IntN(2), slices.Clone(coop.Charter.Stewards)
+					if rng.IntN(2) == 0 {
+						m.Stewards[0] = fixture.Steward("dara")
+					}
+				}
+			})
+			if choice == 10 {
+				action.Kind, action.Archives = p.Recover, []int{0, 1, 2}
+			}
+			w.last = w.Apply(w.Height()+1, w.now, verify(t, [][]byte{coop.OrderAfter(w.Point(), action, w.now+1000, append(slices.Clone(old), dara)...)}))
+			equal(t, w.last.Results[0].Code, p.OK)
+			roster = w.follow(roster)
+			rosters[roster.Epoch()] = roster
+		default:
+			w.now = w.now.Add(2 * day)
+		}
+		for _, d := range drafts {
+			block := w.Apply(w.Height()+1, w.now, d.recalls)
+			for _, result := range block.Results {
+				d.kept = append(d.kept, &p.Confirmation{Certificate: p.Certificate{Outcome: block.Outcome}, Result: result})
+			}
+			for i, v := range d.copies {
+				own := w.Clone().Apply(w.Height()+1, w.now, []*p.Verified{v})
+				gets, judged := own.Results[0], len(own.Block.Commands) > 0
+				for _, f := range d.kept {
+					knows := roster
+					if f.Result.Code.Err() != nil { // A refusal must hold even if the liar hides the handovers since.
+						knows = rosters[f.Outcome.Epoch]
+					}
+					// Only a copy that is still to be judged can belie an old answer.
+					if fresh := f.Outcome == block.Outcome; !judged && !fresh || !knows.Answers(f, v.Raw) {
+						continue
+					}
+					told := f.Result
+					told.Command, met[told.Code] = gets.Command, true
+					acts := gets.Code == p.OK || gets.Code == p.Repeated && v.Order.Action.Kind == p.SetLevy // Other repeats do nothing.
+					if judged && (told.Code.Err() == nil || acts) || !judged && gets.Code != p.NotAllowed && told != gets {
+						t.Fatalf("seed %d, step %d: copy %d of a %s is told %q from block %d, and gets %q in block %d",
+							seed, step, i, v.Order.Action.Kind, told.Code, f.Outcome.Height, gets.Code, own.Outcome.Height)
+					}
+				}
+			}
+		}
+	}
 }

@@ -12,3 +12,6 @@ Their client accepted the old recall as its answer, and the ledger carried their
 **Test.** `TestNewStewardsDoNotBelieveARefusalFromBeforeTheBlockThatTheirOrderNames`, in `internal/ledger`. `TestARecallGetsTheAnswerThatItsOrderWould` now gives its confirmations an outcome, and demands the same.
 
 **Cost.** One more rule for clients. A single key's order that names a block which has not come, as it may after a loss, can get `busy` when it is sent again during a flood.
+
+**Second reader.** Without the rule its test fails, and so does the new `TestNoRecallThatALiarHasKeptMisleadsASender`, in which a liar keeps every recall through random orders, handovers, accepted losses and sweeps.
+With it, 1,000 such histories had no believed refusal of an order that then took effect; none of them rolls blocks back. A success could still mislead: [870](870-new-stewards-take-a-members-success-for-their-own.md). [871](871-one-stewards-repeat-of-the-dues.md) was found on the way.

@@ -12,3 +12,5 @@ So the crowd that [672](672-a-crowd-in-the-line-hides-a-lost-answer.md) leaves p
 **Test.** `TestCopiesThatNobodyMayGiveDoNotTakeTheStewardsTurns`, in `internal/node/admission`.
 
 **Cost.** None.
+
+**Second reader.** Its test fails without the fix, for the stated reason. Reading found no other way to the same harm.

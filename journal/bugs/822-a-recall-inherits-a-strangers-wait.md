@@ -12,3 +12,5 @@ By reading, a stranger who keeps her own line that long could do so again and ag
 **Test.** `TestARecallThatWaitedLongStillHasTimeToBeConfirmed`, in `internal/node/admission`.
 
 **Cost.** The node's measures of time leave out the wait in that line.
+
+**Second reader.** Its test fails without the fix, for the stated reason. Reading found no other way to the same harm.

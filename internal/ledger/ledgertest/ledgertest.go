@@ -186,6 +186,14 @@ func (c *Committee) Submit(command []byte) (*protocol.Confirmation, error) {
 	return applied.Confirmation(0, c.certify()), nil
 }
 
+// Recall confirms a recall, as a node may at any time. It must have an answer.
+func (c *Committee) Recall(r *protocol.Recall) *protocol.Confirmation {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	applied := c.apply(fixture.Must(c.verifier.Verify(protocol.Command{Recall: r}.Encode(c.roster.Ledger))))
+	return applied.Confirmation(0, c.certify())
+}
+
 // Accuse does what an honest node does after Submit: it has a device barred if
 // the command forks from its log below the tip.
 func (c *Committee) Accuse(command []byte) {
