@@ -566,3 +566,18 @@ func draftFromALostRecovery(t *testing.T, first, second []byte, life p.Period) {
 	replace.Account = w.open(1000, 0).id // Ada joins again, and the stewards give their order again.
 	equal(t, w.apply(offline(handover, replace, w.now.Add(p.DraftLife))).Code, p.OK)
 }
+
+// A liar holds back one order for the dues. It strips the stewards' next of all signatures but one, which is enough to be told that it is a repeat.
+func TestTheStewardsRepeatOfTheDuesVoidsAnEarlierOrderThoughOneStewardsCopyCameFirst(t *testing.T) {
+	w := newWorld(t)
+	dues := p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 3}, AtOnce: true, Ref: "dues"}
+	equal(t, w.order(dues).Code, p.OK)
+	mistake := w.held(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 300}})
+	again := p.NewOrder(dues, w.now+1000)
+	again.Seen = w.Point()
+	equal(t, w.apply(copyOf(again, coop.Stewards[0])).Code, p.Repeated)
+	equal(t, w.apply(copyOf(again, coop.Stewards...)).Code, p.Repeated)
+	w.restart()
+	equal(t, w.apply(mistake).Code, p.Superseded)
+	equal(t, w.apply(copyOf(again, coop.Stewards...)).Code, p.Repeated)
+}

@@ -124,10 +124,10 @@ func (l *Ledger) recall(r *protocol.Recall) (result protocol.Result, ok bool) {
 	return protocol.Result{Code: protocol.OrderExpired}, true
 }
 
-// bindsStewards is false if a member or the clerk signed the order first, and got less than the stewards would:
-// a refusal, or a new recovery key whose quotas a thief has used up.
+// bindsStewards is false if a single key signed the order first, and got less than the stewards would: a refusal,
+// a new recovery key whose quotas a thief has used up, or a repeat of the dues that did not decide them.
 func (done doneOrder) bindsStewards(kind protocol.ActionKind) bool {
-	return done.by == Signer{} || done.code.Err() == nil && kind != protocol.ReplaceRecovery
+	return done.by == Signer{} || done.code.Err() == nil && kind != protocol.ReplaceRecovery && kind != protocol.SetLevy
 }
 
 func (l *Ledger) rememberOrder(done doneOrder) {

@@ -1,0 +1,14 @@
+Status: fixed
+
+# 871: The stewards are told that the dues are as they asked, and an earlier order then changes them
+
+**How it showed.** In a test of the ledger, a liar held back an order that set the dues to 300. The stewards then repeated the month's charge of 3, which should void it. The liar put that in with one of their signatures, and then whole.
+Both copies got `repeated`, and the order that had been held back was then carried out. One lying node is enough.
+
+**Cause.** One steward may be told that an action has been done. That answer was remembered as the stewards' too, though only their repeat of `set_levy` decides the dues again.
+
+**Fix.** The stewards' copy of a `set_levy` is judged afresh if a single key came first, as a `replace_recovery` is since [312](312-thief-signs-the-stewards-order-first.md).
+
+**Test.** `TestTheStewardsRepeatOfTheDuesVoidsAnEarlierOrderThoughOneStewardsCopyCameFirst`, in `internal/ledger`.
+
+**Cost.** A rule of the ledger changes. No format does.
