@@ -19,6 +19,7 @@ func run(t *testing.T, name string) {
 func TestDuesAreOwedFromAnAccountsOpening(t *testing.T)         { run(t, "dues") }
 func TestTheClientStatesAllThatItUsedAfterALoss(t *testing.T)   { run(t, "basis") }
 func TestAnOrderIsSupersededOnlyWithCause(t *testing.T)         { run(t, "superseded") }
+func TestOnlyAnOrdersOwnRecallIsBelieved(t *testing.T)          { run(t, "recalls") }
 func TestStewardsChangedIsExcusedOnlyWithCause(t *testing.T)    { run(t, "stewards_changed") }
 func TestOnlyAConfirmedPaymentIsDoctored(t *testing.T)          { run(t, "doctored_payment") }
 func TestATypedPaymentIsFoundInItsPayeesStatement(t *testing.T) { run(t, "typed_payment") }

@@ -91,6 +91,24 @@ def superseded():
         assert not excused(**none), none
 
 
+def recalls():
+    """The published order names block 0 of epoch 0, and has one signature. Its published recall is the longer, with `stewards` 0."""
+    vectors = json.loads((HERE.parent / "protocol/testdata/vectors.json").read_text())
+    ledger, found = wire.Ledger(vectors["charter"]), vectors["hex"]
+    order, longer = ledger.recallable(bytes.fromhex(found["order"]), 1), bytes.fromhex(found["recall"])
+    start = longer[:longer.index(b"open_accounts") + len("open_accounts")]
+    by_one, by_stewards = ([start + bytes([flag]) + rest for rest in (b"\0", longer[len(start) + 1:])] for flag in (0, 1))
+    assert by_one[1] == longer
+    alone, enough = (Some(stewards=[wire.unb64(order["keys"][0])], threshold=k) for k in (2, 1))
+    for epochs, seen, right in (([alone], (0, 0, 0), by_one), ([alone], (0, 5, 50), by_one), ([alone, alone], (0, 5, 50), by_one),
+                                ([enough], (0, 5, 50), by_stewards), ([enough, alone], (0, 6, 50), by_stewards),
+                                ([alone], (0, 6, 50), []), ([alone], (0, 5, 51), []), ([alone], (1, 0, 0), []), ([alone, enough, alone], (0, 5, 50), [])):
+        ledger.epochs = epochs
+        believed = [x for x in by_one + by_stewards + [longer[:-1] + b"\1"]
+                    if ledger.recalled(order | {"seen": seen}, Some(id=wire.H(x)[:16], outcome=Some(epoch=0, height=5, time=50)))]
+        assert believed == right, (epochs, seen)
+
+
 def stewards_changed():
     person = commands().Person
     for kind, unanswered, change, outcome in (("set", 1, {"end": 11}, "unknown"), ("set", 1, {}, "unknown"), ("set", 1, {"end": 9}, "refused"),

@@ -29,4 +29,4 @@ A node's bare word on the answer would not be a confirmation.
 
 **Second reader.** Three things were found and fixed: [820](820-a-recall-from-before-the-stewards-took-office.md), [821](821-disguised-copies-take-the-stewards-turns.md) and [822](822-a-recall-inherits-a-strangers-wait.md).
 By reading, no code that takes commands from a block, a peer or a caller fails on a recall; a recovery refuses an offered block that has one; and a handover sends a recall's callers to the next committee.
-The changed tests are as strict as before. The check from outside accepts either value of `stewards`, and does not know the longer recall, which its orders are too young to need.
+The changed tests are as strict as before. The check from outside now derives both recalls, and believes them by the protocol's rules alone: see `TestOnlyAnOrdersOwnRecallIsBelieved`, in `checks`.
