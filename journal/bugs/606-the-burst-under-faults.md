@@ -2,6 +2,9 @@ Status: fixed
 
 # 606: The whole burst under faults failed on a busy machine
 
+**No fault was found in the system, and no node or client was changed.** The run plays 200,000 devices beside the committee, against a limit of 120 s by the clock, so it needs a machine to itself. On a starved one it still fails.
+All that was mended is the lab's report, which now says when the machine was short of processors, and a stale sentence in [the journal](../shared-lines.md). The first two failures left no record, so their cause is inferred from smaller runs.
+
 **How it showed.** At 13a9591 this run failed twice while other work kept the machine busy. At its true rate a fifth of the receipts were not settled in time, and at 2.5 times that rate 68,346 syncs were unfinished too.
 With the machine to itself it passed, with 16 s of its 120 to spare, and again at 30f4fbb with 15.
 
@@ -17,10 +20,10 @@ Each row is one run of that command at b86bf32, with `--scale 0.05 --time-scale 
 |---|---|---|
 | Nobody much: nodes and 16 processes of devices shared four cores | 98 s | nothing |
 | **The nodes:** from 172 s all seven shared one core, and kept it full. They had been using 1.7. | 97 s | nothing |
-| **The devices:** from 168 s they had half a core. They had been using 0.7. | 13,999 never settled | `receipts_settle` |
-| **The devices, more so:** two processes of them got about 0.6 of a core, on two that they shared with the nodes and with other work | 84% never settled | that, and `eventually_confirmed`: 35% of the syncs were unfinished |
+| **The devices:** from 168 s they had half a core. They had been using 0.7. | 13,999 unsettled when the lab stopped | `receipts_settle` |
+| **Both:** two processes of devices got about 0.4 of a core on average, and the nodes 0.8, on two that they shared with other work | 84% unsettled when it stopped | that, and `eventually_confirmed`: 35% of the syncs were unfinished |
 
-- **Nodes that are short only slow down.** On their one core they served 170 to 230 syncs a second after the partition, where they had served about 120 before it, and had cleared the backlog by the last round. Much slower nodes would of course miss the 120 s.
+- **Nodes that were short only slowed down.** On their one core they served 170 to 230 syncs a second after the partition, where they had served about 120 before it, and had cleared the backlog by the last round. Much slower nodes would of course miss the 120 s.
 - **Devices that are short fall behind a committee that is keeping up.** In the third row the nodes made 25 blocks a second, while the median sync took 12 to 25 s. The last payers got through after 260 s, so the rush ended late.
 - **Then they collapse.** Thousands of devices take turns in one process, and each takes its own wait for a slow node, and calls more. In the last row a device made 42 connections, not 8, and connecting took about half of the devices' time (profiled together with another starved run).
   A node that we looked at meanwhile had no backlog, and used 3% of a core. A real device has a processor of its own.
@@ -44,3 +47,9 @@ It is too small for a rush, or for the collapse. `TestOnlyThoseWhoWaitedLongerTh
 **Cost.** The report has two more keys.
 
 **What failed on the way.** Four more runs starved nodes and devices alike, with about a core or less for them all. They came almost to a halt, and we stopped them unchecked. Two of them were the only ones at the true rate.
+
+**Second reader.** We held the table against the four runs' reports and traces. The third row shows the cause: the committee kept up, all but one of the 5,026,600 spends were confirmed, and payees had yet to hear of it.
+The last row had been put down to the devices alone, but its nodes waited for a processor 15 times as long as they ran, so it cannot tell the two apart.
+No run had shown that such a collapse ends. So we made the same run once at f01ae1b, on six busy cores, and from 100 to 200 s kept the nodes and eight processes of devices to one of them, through the pause and the partition.
+Syncs waited up to 116 s. Once the cores were back the backlog cleared with no help: every sync finished, every receipt settled, the last 98 s after the last round, and no promise was broken.
+So starving cost time, and no right answer. Both tests passed. The report's note does not say who was slowest, and the check still calls a late receipt a broken promise.
