@@ -42,4 +42,4 @@ On a made-up trace of 55,899 payments, the device in hand refused 8.43% of the a
 
 ## Not measured
 
-The whole burst has been run since the fixes only [once, under faults](bugs/606-the-burst-under-faults.md). Two fixes add to its load: [a lost quorum makes devices upload more](bugs/205-a-stranger-in-the-queue.md), and [tills read the list of barred devices in a rush](bugs/460-a-waiting-receipt-hides-a-bar.md).
+The whole burst has been run since the fixes only [under faults](bugs/606-the-burst-under-faults.md), and [with floods and two liars](checks-after-the-fixes.md#the-whole-burst-floods-and-two-liars-together). Two fixes add to its load: [a lost quorum makes devices upload more](bugs/205-a-stranger-in-the-queue.md), and [tills read the list of barred devices in a rush](bugs/460-a-waiting-receipt-hides-a-bar.md).

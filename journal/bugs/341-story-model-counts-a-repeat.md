@@ -2,7 +2,7 @@ Status: fixed
 
 # 341: The stories' model counts a repeated grant as a new one
 
-**How it showed.** Story 4100458 failed as `copy_stops`, before this round's changes too. We traced the requests: a phone and its image each sent 3, 4 and 5, and the second of each pair got the first's grant again. So neither could tell that there was a copy.
+**How it showed.** Story 4100458 failed as `copy_stops`, before these fixes too. We traced the requests: a phone and its image each sent 3, 4 and 5, and the second of each pair got the first's grant again. So neither could tell that there was a copy.
 
 **Cause.** The model takes a phone's request for a new win if that phone also made the last one. A surrender that reached nobody counted as a request, though it uses no number.
 

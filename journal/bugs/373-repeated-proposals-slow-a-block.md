@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** Each `propose` now asked whether its order was superseded, which looks up every account in a list of limits.
 
-**Fix.** It asks only if it has added something to the inbox, where a steward's room is bounded. The test is unchanged. That block now takes 1.3 to 1.4 seconds under the race detector, and took 1.2 to 1.4 before this round. The test goes by the clock, and twice took over 2 seconds after the fix, while a build ran beside it on an overloaded machine.
+**Fix.** It asks only if it has added something to the inbox, where a steward's room is bounded. The test is unchanged. That block now takes 1.3 to 1.4 seconds under the race detector, and took 1.2 to 1.4 before these fixes. The test goes by the clock, and twice took over 2 seconds after the fix, while a build ran beside it on an overloaded machine.
 
 **Cost.** A steward who repeats a proposal does not learn from that alone that it has been superseded. The next signature shows it.
 
