@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -121,7 +122,14 @@ func (r *Recovery) Compare(o protocol.Outcome) (known, conflict bool) {
 	if err != nil {
 		return false, false
 	}
-	return true, block.Epoch != o.Epoch || block.Time != o.Time || block.Results != o.Results
+	if block.Epoch != o.Epoch || block.Time != o.Time || block.Results != o.Results || block.Roll != o.Roll {
+		return true, true
+	}
+	// The histories may still have parted earlier, which only the link tells. Damage further back proves nothing.
+	const lastBlockOnly = 4 // bytes
+	ledger := r.host.Roster().Ledger
+	previous, run, err := r.host.Store.RunTo(ledger, o.Height, lastBlockOnly)
+	return true, err == nil && len(run) == 1 && bytes.Equal(run[0], raw) && block.Outcome(ledger, previous) != o
 }
 
 // ToSequence returns a certificate from beyond the node's last block that should go to consensus, or nil.

@@ -28,3 +28,30 @@ func TestAPeersProofStopsCountingOnceItIsFoundInTheArchive(t *testing.T) {
 	fixture.Must(archive.Sync())
 	require.False(t, r.enoughHaveStopped(&proofs))
 }
+
+func TestACertificateFromAnotherHistoryConflictsThoughItsOwnBlockIsTheSame(t *testing.T) {
+	archive := fixture.Must(store.Open(t.TempDir(), store.Options{}))
+	defer archive.Close()
+	r := &Recovery{host: Host{
+		Store: archive, Roster: func() *protocol.Roster { return coop.Roster }, Tip: func() Tip { return Tip{Certified: archive.Height()} },
+	}}
+	var own, lost []protocol.Outcome
+	previous, other := coop.Ledger, protocol.Hash{1}
+	for height := range uint64(6) {
+		block := &protocol.Block{Height: height + 1, Time: fixture.Founded}
+		own, lost = append(own, block.Outcome(coop.Ledger, previous)), append(lost, block.Outcome(coop.Ledger, other))
+		previous, other = block.OutcomeHash(coop.Ledger, previous), block.OutcomeHash(coop.Ledger, other)
+		require.NoError(t, archive.Append(block, nil))
+	}
+	require.NoError(t, archive.Certify(new(coop.Certify(own[2], 5)), true))
+	fixture.Must(archive.Sync())
+	for i := range own {
+		rerolled := own[i]
+		rerolled.Roll[0]++
+		for outcome, want := range map[protocol.Outcome]bool{own[i]: false, lost[i]: true, rerolled: true} {
+			known, conflict := r.Compare(outcome)
+			require.True(t, known)
+			require.Equal(t, want, conflict, "%+v", outcome)
+		}
+	}
+}
