@@ -100,13 +100,14 @@ const MaxDrafts = 8
 // Order drafts an order, signs it with keys and submits it. It is dated by the
 // committee's time, so this machine's clock does not matter.
 //
-// An order that is superseded is drafted again: its giver is still here, and so has the last word.
+// An order that is superseded is drafted again: its giver is still here, and so has the last word. See MayDraftAgain.
 func (c *Client) Order(ctx context.Context, action protocol.Action, keys ...ed25519.PrivateKey) (protocol.Result, error) {
 	now, err := c.RecentWithin(ctx, cmp.Or(c.options.OrderPatience, orderPatience))
 	if err != nil {
 		return protocol.Result{}, err
 	}
 	progressed(ctx)
+	basis := c.Basis()
 	for drafts := 1; ; drafts, now = drafts+1, c.Newest() {
 		order := protocol.NewOrder(action, now.Time.Add(OrderLife))
 		order.Seen = c.Roster().PointOf(now)
@@ -116,8 +117,26 @@ func (c *Client) Order(ctx context.Context, action protocol.Action, keys ...ed25
 		f, err := c.SubmitOrder(ctx, order, keys...)
 		if f == nil {
 			return protocol.Result{}, err
-		} else if f.Result.Code != protocol.Superseded || drafts == MaxDrafts {
+		} else if f.Result.Code != protocol.Superseded || drafts == MaxDrafts || !c.MayDraftAgain(ctx, basis, action) {
 			return f.Result, err
 		}
 	}
+}
+
+// A Basis is what a client knew when an order was first drafted.
+type Basis struct {
+	held  protocol.Certificate
+	epoch uint32
+}
+
+// Basis returns what the client knows now.
+func (c *Client) Basis() Basis { return Basis{c.Certificate(), c.Roster().Epoch()} }
+
+// MayDraftAgain reports whether a superseded action can be given afresh without asking its giver. It cannot if
+// blocks have been lost since the basis, for its numbers may then be another member's.
+func (c *Client) MayDraftAgain(ctx context.Context, basis Basis, action protocol.Action) bool {
+	if !action.HasNumber() || basis.held.Outcome.Height == 0 || basis.held.Outcome.Roll == c.Newest().Roll {
+		return true
+	}
+	return !c.Roster().LossAcceptedSince(basis.epoch) && c.showEvidence(ctx, &basis.held) == nil && ctx.Err() == nil
 }

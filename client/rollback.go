@@ -28,6 +28,11 @@ func (c *Client) checkForRollback(ctx context.Context, d *device.Device, f *prot
 	} else if held.Outcome.Epoch > epoch {
 		held = &c.Roster().HandoversSince(epoch)[0].Certificate
 	}
+	return c.showEvidence(ctx, held) // if that is nil, the caller reports the offer's own answer
+}
+
+// showEvidence returns errRolledBack if the nodes find that a certificate contradicts their history, and nil if they do not, or give no verdict.
+func (c *Client) showEvidence(ctx context.Context, held *protocol.Certificate) error {
 	reason, _ := ask(ctx, c, question[error]{
 		call: func(ctx context.Context, node protocol.Node) (error, string, error) {
 			_, err := c.transport.Submit(ctx, node, held.Evidence(c.Roster().Ledger), c.Roster().Epoch())
@@ -42,7 +47,7 @@ func (c *Client) checkForRollback(ctx context.Context, d *device.Device, f *prot
 			return nil, "", err
 		},
 	})
-	return reason // nil if the nodes gave no verdict: the caller then reports the offer's own answer
+	return reason
 }
 
 // showHandovers handles a confirmation that does not verify, whose node may be honest but in a history that was rolled back.

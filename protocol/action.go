@@ -272,6 +272,11 @@ func (a Action) Accounts() (ids []AccountID) {
 	return ids
 }
 
+// HasNumber reports whether the action names a member's account, or a device.
+func (a Action) HasNumber() bool {
+	return slices.Max(append(a.Accounts(), a.To)) != Reserve || a.Device != 0 || a.Spend.Device != 0
+}
+
 // maxReplaced is room for the devices in use, and for some that were reported lost before.
 const maxReplaced = 4 * MaxDevices
 

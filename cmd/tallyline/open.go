@@ -142,7 +142,7 @@ const keptOrderSuffix = ".order"
 
 // sendKept signs a new key's order, and submits or proposes it. One that is superseded never put the key to use, so it is drafted again.
 func (s *session) sendKept(file *orderFile, resumed bool) (result cli.Result, err error) {
-	for drafts := 1; ; drafts++ {
+	for drafts, basis := 1, s.Basis(); ; drafts++ {
 		orders := steward.Orders{file.orders[0].Unsigned()}
 		action := orders[0].Action
 		orders.Sign(s.Roster().Ledger, s.keys...)
@@ -159,7 +159,7 @@ func (s *session) sendKept(file *orderFile, resumed bool) (result cli.Result, er
 				err = cmp.Or(tooFew, err)
 			}
 		}
-		if protocol.CodeOf(err) != protocol.Superseded || drafts == client.MaxDrafts {
+		if protocol.CodeOf(err) != protocol.Superseded || drafts == client.MaxDrafts || !s.MayDraftAgain(s.ctx, basis, action) {
 			return result, err
 		}
 		file.orders = file.orders.Afresh(s.Client)

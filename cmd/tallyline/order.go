@@ -123,6 +123,7 @@ func (s *session) passOn(orders steward.Orders) (cli.Result, error) {
 		file := &orderFile{s.flags.draft, s.Roster(), orders}
 		return file.summary(), file.create()
 	}
+	basis := s.Basis()
 	for _, key := range s.keys {
 		if !s.Roster().Committee().IsSteward(protocol.PublicKeyOf(key)) {
 			continue
@@ -141,7 +142,7 @@ func (s *session) passOn(orders steward.Orders) (cli.Result, error) {
 	}
 	for drafts := 1; ; drafts++ {
 		summary, err := s.propose(orders)
-		if protocol.CodeOf(err) != protocol.Superseded || drafts == client.MaxDrafts {
+		if protocol.CodeOf(err) != protocol.Superseded || drafts == client.MaxDrafts || !s.MayDraftAgain(s.ctx, basis, orders[0].Action) {
 			return summary, err
 		}
 		orders = orders.Afresh(s.Client)
