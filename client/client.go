@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -206,12 +207,39 @@ func (c *Client) Recent(ctx context.Context) (protocol.Outcome, error) {
 // get longer when the quick ones show a time that looks old. This machine's clock decides only how long to wait.
 func (c *Client) RecentWithin(ctx context.Context, patience time.Duration) (protocol.Outcome, error) {
 	began := time.Now()
-	now, err := c.askHeights(ctx, min(max(patience, time.Millisecond), quorumPatience))
+	now, err := c.askHeights(ctx, min(max(patience, time.Millisecond), quorumPatience), nil)
 	if err != nil || patience <= quorumPatience || time.Since(began) < quorumPatience || time.Since(now.Time.Std()) < protocol.QueryLifetime.Std() {
 		return now, err
 	}
 	progressed(ctx)
-	return c.askHeights(ctx, patience)
+	return c.askHeights(ctx, patience, nil)
+}
+
+// Latest is Recent, and then waits for the blocks that those nodes have applied to be certified. An honest one among
+// a quorum has applied whatever has been confirmed to anyone. A liar can make it wait for quorumPatience.
+func (c *Client) Latest(ctx context.Context) (protocol.Outcome, error) {
+	var mu sync.Mutex
+	var applied uint64
+	newest, err := c.askHeights(ctx, quorumPatience, func(status Status) {
+		var health struct{ Applied uint64 }
+		_ = json.Unmarshal([]byte(status.Health), &health)
+		mu.Lock()
+		defer mu.Unlock()
+		applied = max(applied, health.Applied)
+	})
+	mu.Lock()
+	target := applied
+	mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, quorumPatience)
+	defer cancel()
+	for err == nil && newest.Height < target && ctx.Err() == nil {
+		select {
+		case <-time.After(firstBackoff):
+			newest, _ = c.Recent(ctx)
+		case <-ctx.Done():
+		}
+	}
+	return newest, err
 }
 
 // A chase is one read's search for a newer certificate than the quickest nodes have shown.
@@ -236,7 +264,7 @@ func (ch *chase) until(ctx context.Context, done func(newest protocol.Outcome, w
 	for {
 		ch.patience = min(2*ch.patience, connectTimeout)
 		began := time.Now()
-		if newest, err := ch.client.askHeights(ctx, ch.patience); err != nil || done(newest, time.Since(began) < ch.patience) {
+		if newest, err := ch.client.askHeights(ctx, ch.patience, nil); err != nil || done(newest, time.Since(began) < ch.patience) {
 			return err
 		}
 		select {
@@ -246,8 +274,8 @@ func (ch *chase) until(ctx context.Context, done func(newest protocol.Outcome, w
 	}
 }
 
-// askHeights asks for certificates, and makes do with f+1 after patience.
-func (c *Client) askHeights(ctx context.Context, patience time.Duration) (protocol.Outcome, error) {
+// askHeights asks for certificates, and makes do with f+1 after patience. heard, if set, is shown each good answer.
+func (c *Client) askHeights(ctx context.Context, patience time.Duration, heard func(Status)) (protocol.Outcome, error) {
 	_, err := ask(ctx, c, question[struct{}]{
 		thorough: patience,
 		call: func(ctx context.Context, node protocol.Node) (struct{}, string, error) {
@@ -262,7 +290,9 @@ func (c *Client) askHeights(ctx context.Context, patience time.Duration) (protoc
 			if err != nil || c.Roster().VerifyCertificate(t) != nil {
 				return struct{}{}, "", lieUnlessNewer(err)
 			}
-			c.witness(*t)
+			if c.witness(*t); heard != nil {
+				heard(status)
+			}
 			return struct{}{}, "", nil
 		},
 	})

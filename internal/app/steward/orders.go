@@ -26,9 +26,19 @@ type Orders []*protocol.Order
 // Now returns the ledger's time, by which orders expire, and which need not be this machine's.
 // Stewards may draft with no network, so if the committee does not answer soon it returns own.
 func Now(ctx context.Context, c *client.Client, own time.Time) (now time.Time, isLedgers bool) {
+	return timeBy(ctx, c.Recent, own)
+}
+
+// DraftTime is Now for a draft that will be passed around, and so cannot be made again unasked.
+func DraftTime(ctx context.Context, c *client.Client, own time.Time) time.Time {
+	now, _ := timeBy(ctx, c.Latest, own)
+	return now
+}
+
+func timeBy(ctx context.Context, ask func(context.Context) (protocol.Outcome, error), own time.Time) (now time.Time, isLedgers bool) {
 	ctx, cancel := context.WithTimeout(ctx, TimePatience)
 	defer cancel()
-	if outcome, _ := c.Recent(ctx); outcome.Height > 0 { // even one node's certificate is better than this machine's clock
+	if outcome, _ := ask(ctx); outcome.Height > 0 { // even one node's certificate is better than this machine's clock
 		return outcome.Time.Std(), true
 	}
 	return own, false

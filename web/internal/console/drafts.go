@@ -139,7 +139,7 @@ func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
 	if wish.Kind == protocol.OpenAccounts {
 		return s.open(ctx, p, []protocol.Opening{{Name: name, Limit: action.Amount}})
 	}
-	now, err := s.client.Recent(ctx)
+	now, err := s.client.Latest(ctx)
 	if err == nil {
 		err = steward.Name(&action, now.Time.Std())
 	}
