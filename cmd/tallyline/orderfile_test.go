@@ -63,3 +63,22 @@ func TestASignerIsWarnedOfAFileFromBeforeAnAcceptedLossAndOfNoOther(t *testing.T
 	require.Contains(t, shown(before), "other members")
 	require.NotContains(t, shown(limitsAfter(committee, account)), "other members")
 }
+
+func TestASignerIsNotShownTooEarlyADateForAnOfflineDraftThatNamesAHeightWithNoRoll(t *testing.T) {
+	committee := ledgertest.New(t)
+	committee.Heartbeat()
+	order := limitsAfter(committee, 1)[0]
+	order.Offline, order.Seen.Roll, order.Seen.Height = true, protocol.Roll{}, committee.Height()+10
+	orders := steward.Orders{order}
+	orders.Sign(committee.Founding.Ledger, committee.Stewards...)
+
+	committee.Pass(24 * time.Hour)
+	account, _ := committee.Open(0)
+	opened := committee.Latest().Outcome.Time
+	require.EqualValues(t, 1, account)
+	for committee.Height() <= order.Seen.Height {
+		committee.Heartbeat()
+	}
+	require.Equal(t, protocol.OK, committee.Confirm(protocol.Command{Order: order}.Encode(committee.Founding.Ledger)).Result.Code)
+	require.GreaterOrEqual(t, orders.NumbersAsOf(), opened, "it fell on a number that was given out after the date that its signers were shown")
+}

@@ -279,12 +279,12 @@ func (orders Orders) Lost(roster *protocol.Roster) bool {
 // are bound to a block's roll. Their drafter chooses that, so a signer must be shown it.
 func (orders Orders) NumbersAsOf() (last protocol.Time) {
 	for _, o := range orders {
-		switch a := &o.Action; {
-		case slices.Max(append(a.Accounts(), a.To)) == protocol.Reserve && a.Device == 0 && a.Spend.Device == 0: // It has no number.
+		switch {
+		case !o.Action.HasNumber():
+		case o.Seen.Roll == protocol.Roll{} && (!o.Offline || o.Seen.Height > 0): // Any history can reach that height, at any time.
+			last = max(last, o.Expires)
 		case o.Offline:
 			last = max(last, o.Expires.Add(-protocol.DraftLife))
-		case o.Seen.Roll == protocol.Roll{}:
-			last = max(last, o.Expires)
 		}
 	}
 	return last
