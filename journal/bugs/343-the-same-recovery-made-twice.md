@@ -39,4 +39,5 @@ An order for an account or a device that is newer than the block which its draft
 
 **Second reader.** Without the ledger's check ten tests failed. Replay, checkpoints and each place that drafts an order were read, and the ledger's tests passed under the race detector. By reading, a member adds a roll only with a device, so no faster than the devices' own table grows.
 A signer was not shown the new fields: [810](810-a-signer-is-not-shown-the-roll.md). The changed tests demand what they did, but the roll had come to hide two older rules. `TestAnOrderFromALostRecoveryDoesNotTakeAnotherMembersAccount` again fails without the epoch's id,
-and `TestADraftFromALostRecoveryIsVoidIfTheTimeCreepsBeforeItLeaps` is new, and fails without the rule of [183](183-honest-nodes-resume-in-two-steps.md). By reading, a direct command that is left waiting through a whole recovery signs again for the same number, as if it had been typed afresh.
+and `TestADraftFromALostRecoveryIsVoidIfTheTimeCreepsBeforeItLeaps` is new, and fails without the rule of [183](183-honest-nodes-resume-in-two-steps.md). A direct command that was left waiting through a loss signed again for the same number: [862](862-a-direct-order-is-signed-again-after-a-loss.md). See also [860](860-a-draft-is-void-from-the-start.md) and [861](861-a-lost-certificate-with-the-same-block.md).
+A third reader saw those two tests fail without their rules, and the test of a changed roll without its check. The older test demands what it did.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestANameFromACardIsNotKeptOnceItsCommitteeIsKnownToHaveRetired`. It fails without the fix.
 
 **Cost.** After a handover the wallet forgets the names of accounts that it has scanned, until its statement has a payment to them. The list of names has a new kind of key, `account@epoch`.
+
+**Second reader.** The test failed with the epoch taken out of the key. By reading, the only names that stay come from a verified answer or a receipt of the newest known epoch, which three keys cannot forge.

@@ -12,3 +12,5 @@ The median answer took 1.6 ms if the number was the payer's tip, and 20 ms if it
 **Test.** `TestAForgedHandInTakesAsMuchWorkOnEitherSideOfTheTip`. It counts allocations, which a busy machine does not change, and fails with the old order.
 
 **Cost.** A node verifies a hand-in that comes with a query even if it has been confirmed meanwhile. A till sends only those that it has just been told are missing. We did not measure that in a burst. No format changed.
+
+**Second reader.** The test failed with the old order. By reading, a crowd that sends confirmed hand-ins costs a node one verification each, in the turns of the callers' own networks, behind syncs, and their bytes count against the readers' allowances. That is no more than forgeries cost before, or than a stranger can cause with a plain submit. We did not measure it.

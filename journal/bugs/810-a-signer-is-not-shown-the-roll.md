@@ -13,3 +13,5 @@ An order that has no number says nothing. The roll's own value is not in the tex
 **Tests.** `TestASignerIsShownThatAnOrderCanFallOnALaterNumber` and `TestAnApproverIsShownUntilWhenANumberThatIsGivenOutCanBeMeant`. Both failed without the fix. No browser test shows the notice.
 
 **Cost.** None. The ledger still takes an order with no roll, if enough stewards sign it.
+
+**Second reader.** The commands' test failed without the fix. One kind of draft still showed too early a date: [863](863-an-offline-draft-shows-too-early-a-date.md).

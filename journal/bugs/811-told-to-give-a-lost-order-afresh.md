@@ -12,3 +12,5 @@ And if the nodes went back with no new epoch, the console showed the draft with 
 **Tests.** `TestASignerIsWarnedOfAFileFromBeforeAnAcceptedLossAndOfNoOther` and `TestAStewardIsToldToCheckTheNumbersOfADraftFromAnUnnoticedLoss`. Both failed without the fix.
 
 **Cost.** None.
+
+**Second reader.** The commands' test failed without the fix. A direct command never showed that refusal, but signed again: [862](862-a-direct-order-is-signed-again-after-a-loss.md).
