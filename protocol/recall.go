@@ -65,10 +65,14 @@ func (r *Recall) Holds(o *Order, at Point) bool { return r.Stewards || !o.Seen.A
 
 // Answers reports whether a confirmation's result is that of a command, or of a recall that stands for it. It verifies nothing else.
 func (r *Roster) Answers(f *Confirmation, command []byte) bool {
-	if f.Result.Command == CommandID(command) {
+	own := f.Result.Command == CommandID(command)
+	if own && f.Result.Code != NotAllowed {
 		return true
 	}
 	m, err := DecodeCommand(r.Ledger, command)
+	if own { // That refusal is not remembered. Whatever allows the order later supersedes it only if it names an earlier block.
+		return err != nil || m.Order == nil || Point{Epoch: f.Outcome.Epoch, Height: f.Outcome.Height, Time: f.Outcome.Time}.After(m.Order.Seen)
+	}
 	committee := r.CommitteeOf(f.Outcome.Epoch)
 	if err != nil || m.Order == nil || committee == nil {
 		return false

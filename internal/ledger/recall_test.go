@@ -252,3 +252,47 @@ func recallHistory(t *testing.T, seed uint64, met map[p.Code]bool) {
 		}
 	}
 }
+
+// A drafter names a block that is still to come, and a key that has no right yet signs. A liar puts the order in
+// a block, though no honest node would admit it, and so has a certified refusal.
+func TestNobodyBelievesNotAllowedFromBeforeTheBlockThatTheOrderNames(t *testing.T) {
+	dara, sheet := fixture.Key("dara"), fixture.Key("new sheet")
+	for _, name := range []string{"future stewards", "a future recovery key", "a key that comes in the same block"} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			ada := w.open(1000, 0)
+			draft := p.NewOrder(p.Action{Kind: p.Pause, Account: ada.id}, w.now+1000)
+			draft.Seen = w.Point()
+			keys := []ed25519.PrivateKey{sheet}
+			allow := coop.OrderAfter(w.Point(), p.Action{Kind: p.ReplaceRecovery, Account: ada.id, Key: p.PublicKeyOf(sheet)}, w.now+1000, ada.recovery)
+			draft.Seen.Height += 2
+			sameBlock := name == "a key that comes in the same block"
+			if sameBlock {
+				draft.Seen.Height--
+			} else if name == "future stewards" {
+				keys = []ed25519.PrivateKey{dara, coop.Stewards[1]}
+				change := w.amendment(func(m *p.Committee) { m.Stewards[0] = fixture.Steward("dara") })
+				allow = coop.OrderAfter(w.Point(), change, w.now+1000, coop.Stewards[1], coop.Stewards[2], dara)
+			}
+			early := copyOf(draft, keys...)
+			block := [][]byte{early}
+			if sameBlock {
+				block = append(block, allow)
+			}
+			first := w.Apply(w.Height()+1, w.now, verify(t, block))
+			kept := &p.Confirmation{Certificate: p.Certificate{Outcome: first.Outcome}, Result: first.Results[len(block)-1]}
+			equal(t, kept.Result.Code, p.NotAllowed)
+			equal(t, w.Apply(w.Height()+1, w.now, verify(t, [][]byte{allow})).Results[0].Code, p.OK)
+			equal(t, w.Apply(w.Height()+1, w.now, verify(t, [][]byte{early})).Results[0].Code, p.OK)
+			require.False(t, coop.Answers(kept, early), "they were told that it was refused, and then it took effect")
+
+			draft.Seen = w.Point()
+			stranger := copyOf(draft, fixture.Key("stranger"))
+			last := w.Apply(w.Height()+1, w.now, verify(t, [][]byte{stranger}))
+			equal(t, last.Results[0].Code, p.NotAllowed)
+			if last.Outcome.Epoch == 0 {
+				require.True(t, coop.Answers(&p.Confirmation{Certificate: p.Certificate{Outcome: last.Outcome}, Result: last.Results[0]}, stranger))
+			}
+		})
+	}
+}
