@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ const (
 	widenAfter = 20 * time.Second
 	// quorumPatience is how long a thorough question waits for nodes that are slow, silent or busy, before f+1 answers will do.
 	quorumPatience = 5 * time.Second
+	// endlessPatience makes a thorough question take nothing less than 2f+1 answers.
+	endlessPatience time.Duration = math.MaxInt64
 	// troubleAfter is how long a question may take before the caller is told why.
 	troubleAfter = 2 * time.Second
 
@@ -127,7 +130,7 @@ func askAmong[T any](ctx context.Context, c *Client, q question[T], nodes *proto
 	for began, troubled := time.Now(), time.After(troubleAfter); ctx.Err() == nil; {
 		h.launch(calls)
 		stillCurrent := h.step(ctx, troubled, current)
-		if r, ok := h.poll.verdict(h.makesDo || h.poll.exhausted()); ok && (r.err == nil && q.proven || stillCurrent) {
+		if r, ok := h.poll.verdict(h.makesDo || h.poll.exhausted() && q.thorough != endlessPatience); ok && (r.err == nil && q.proven || stillCurrent) {
 			h.drop(func(*call) bool { return true })
 			if r.err == nil && q.proven {
 				c.keepTo(nodes.Nodes[r.node])

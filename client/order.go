@@ -71,7 +71,11 @@ func (c *Client) submitOrder(ctx context.Context, order *protocol.Order) (*proto
 		if err != nil || f.Result.Command == protocol.CommandID(command) || f.Result.Code.Err() != nil || c.Roster().CommitteeOf(f.Outcome.Epoch).Authorize(order) {
 			return f, err
 		}
-		if _, err := c.Recent(ctx); err != nil {
+		patience := quorumPatience
+		if kind := order.Action.Kind; kind == protocol.ReplaceRecovery || kind == protocol.SetLevy {
+			patience = endlessPatience // The stewards' copy of these is judged afresh, and f+1 nodes may all be liars or behind.
+		}
+		if _, err := c.askHeights(ctx, patience, nil); err != nil {
 			return nil, err
 		} else if c.Roster().Answers(f, command) {
 			return f, nil

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"io"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -78,6 +79,60 @@ func TestStewardsWhoseClientIsBehindAreNotGivenASingleKeysSuccess(t *testing.T) 
 		require.NoError(t, errOf(misled().SubmitOrder(n.soon(), order)))
 		fixture.WantCode(t, errOf(misled().SubmitOrder(n.soon(), stewards)), protocol.Superseded)
 	})
+}
+
+// A hiddenHandover is two liars and a node that is cut off, who show a recall from before a handover.
+// For a while the others cannot be reached, or are silent.
+type hiddenHandover struct {
+	*network
+	kept   *protocol.Confirmation
+	until  time.Time
+	silent bool
+}
+
+func (h hiddenHandover) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (Reply, error) {
+	if time.Now().Before(h.until) {
+		return Reply{Confirmation: h.kept.Encode()}, nil
+	}
+	return h.network.Submit(ctx, node, command, epoch)
+}
+
+func (h hiddenHandover) Status(ctx context.Context, node protocol.Node, epoch uint32) (Status, error) {
+	switch {
+	case !time.Now().Before(h.until):
+		return h.network.Status(ctx, node, epoch)
+	case h.Founding.Committee().Index(node.Key) < 3:
+		return Status{Certificate: h.kept.Certificate.Encode()}, nil
+	case h.silent:
+		wait, cancel := context.WithDeadline(ctx, h.until)
+		defer cancel()
+		<-wait.Done()
+	}
+	return Status{}, io.ErrUnexpectedEOF
+}
+
+func TestThreeNodesCannotHideTheHandoverThatSeatedTheStewards(t *testing.T) {
+	for _, silent := range []bool{false, true} {
+		simulate(t, func(t *testing.T, n *network) {
+			thief, ledger := fixture.Key("thief"), n.Founding.Ledger
+			account := n.Order(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: "Ada", Recovery: protocol.PublicKeyOf(thief)}}}).Account
+			order := protocol.NewOrder(protocol.Action{Kind: protocol.ReplaceRecovery, Account: account, Key: fixture.Public("sheet")}, protocol.TimeOf(n.Now().Add(time.Hour)))
+			order.Seen = n.Founding.PointOf(n.Latest().Outcome)
+			stewards := order.Unsigned()
+			stewards.Sign(ledger, n.Stewards[0])
+			order.Sign(ledger, thief)
+			require.Equal(t, protocol.OK, n.Confirm(protocol.Command{Order: order}.Encode(ledger)).Result.Code)
+			kept := n.Recall(&protocol.Recall{Order: order.ID(ledger), Kind: protocol.ReplaceRecovery})
+			n.Amend(func(b *protocol.Bylaws) { b.Threshold = 1 })
+			n.Heartbeat()
+
+			misled := func() *Client {
+				return New(n.Founding, hiddenHandover{n, kept, time.Now().Add(20 * time.Second), silent}, Options{})
+			}
+			fixture.WantCode(t, errOf(misled().SubmitOrder(n.soon(), stewards)), protocol.Superseded)
+			require.NoError(t, errOf(misled().SubmitOrder(n.soon(), order)))
+		})
+	}
 }
 
 func TestAChangeThatIsNeverClearedEndsWithWhatMostNodesSay(t *testing.T) {
