@@ -581,3 +581,33 @@ func TestTheStewardsRepeatOfTheDuesVoidsAnEarlierOrderThoughOneStewardsCopyCameF
 	equal(t, w.apply(mistake).Code, p.Superseded)
 	equal(t, w.apply(copyOf(again, coop.Stewards...)).Code, p.Repeated)
 }
+
+// A liar puts one steward's copy of a repeat before, between and after the stewards' own.
+func TestAStrippedRepeatOfTheDuesChargesNothingAndUndoesNothing(t *testing.T) {
+	for _, overtaken := range []bool{false, true} {
+		w := newWorld(t)
+		ada := w.open(1000, 0)
+		dues := p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 3}, AtOnce: true, Ref: "dues"}
+		equal(t, w.order(dues).Code, p.OK)
+		again := p.NewOrder(dues, w.now.Add(day))
+		again.Seen = w.Point()
+		stripped, whole, want := copyOf(again, coop.Stewards[0]), copyOf(again, coop.Stewards...), p.Superseded
+		equal(t, w.apply(stripped).Code, p.Repeated)
+		if !overtaken {
+			want = p.Repeated
+			equal(t, w.apply(whole).Code, want)
+		}
+		newer := p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 5}, AtOnce: true, Ref: "more dues"}
+		equal(t, w.order(newer).Code, p.OK)
+		for _, want := range []p.Code{want, want, p.OrderExpired} {
+			if want == p.OrderExpired {
+				w.wait(2 * day)
+			}
+			equal(t, w.apply(whole).Code, want)
+			w.apply(stripped)
+			w.restart()
+		}
+		equal(t, w.view(ada.id).Balance, -8)
+		equal(t, w.order(newer, coop.Stewards[0]).Code, p.Repeated) // so the dues are still 5
+	}
+}

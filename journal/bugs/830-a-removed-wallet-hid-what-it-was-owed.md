@@ -14,3 +14,5 @@ A removed wallet still does not sync by itself, and has no screen that takes a r
 **Test.** `TestLong_ARemovedWalletShowsWhatItIsOwedAndCanHandItInAgain`, in both languages, fails without the fix.
 
 **Cost.** None.
+
+**Second reader.** With the old screens put back, its test fails for want of the amount and the claim number. By reading, every unpaid receipt is listed, however old.

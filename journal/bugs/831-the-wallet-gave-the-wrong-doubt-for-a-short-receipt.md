@@ -12,3 +12,5 @@ The seller was not told that it may never be paid, nor to ask for its text, unti
 **Test.** `TestLong_TheWalletSaysWhyAReceiptWaitsAndTakesItsLongText` gained that demand, and fails without the fix.
 
 **Cost.** None.
+
+**Second reader.** With the old words put back, its test fails on them. By reading, only a receipt that is not whole gets the new ones.

@@ -12,3 +12,5 @@ The check said `refuses_expired`. No run sets a skew today.
 **Test.** `TestASlowClockMayPayUntilTheExpiryOfACommitteeThatIsAheadByTheSkew` failed before. It also demands that a payment after that expiry be caught.
 
 **Cost.** None.
+
+**Second reader.** Without the change its test fails, accusing the honest device. By reading, the check is as strict as before where the skew is 0, and otherwise the change allows nothing past the recorded expiry.

@@ -12,3 +12,5 @@ Their client accepted the old recall, which said that it was done, while the led
 **Tests.** `TestNewStewardsDoNotTakeAMembersReplacementOfAKeyForTheirOwn` and `TestNoRecallThatALiarHasKeptMisleadsASender`, in `internal/ledger`; `TestStewardsWhoseClientIsBehindAreNotGivenASingleKeysSuccess`, in `client`.
 
 **Cost.** One more rule for clients. When a single key's success comes by a recall, the client asks for the nodes' status once more, and waits up to 5 s for silent ones.
+
+**Second reader.** Its two directed tests fail without the fix. By reading, the client's loop ends, since it goes round again only after learning a handover. But it made do with f+1 nodes, who could still hide one: [901](901-three-nodes-hide-a-handover.md). A refusal had a like hole: [900](900-a-certified-not-allowed-that-is-not-final.md).

@@ -12,3 +12,6 @@ Both copies got `repeated`, and the order that had been held back was then carri
 **Test.** `TestTheStewardsRepeatOfTheDuesVoidsAnEarlierOrderThoughOneStewardsCopyCameFirst`, in `internal/ledger`.
 
 **Cost.** A rule of the ledger changes. No format does.
+
+**Second reader.** Its test fails without the fix. With stripped copies before and after the stewards', across restarts and a sweep, the dues were charged once and a newer order stood (`TestAStrippedRepeatOfTheDuesChargesNothingAndUndoesNothing`).
+By reading, the other named actions repeat alike for one steward and for all.
