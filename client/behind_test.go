@@ -216,6 +216,7 @@ func TestAnOrderIsNotDatedByAnOldTimeThatTheQuickNodesShow(t *testing.T) {
 // Blocks keep coming, and every one is called stale.
 func TestAReadThatIsAlwaysSentOnEnds(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
+		defer time.Sleep(time.Minute) // for calls that were hung up on
 		var mu sync.Mutex
 		c := scripted{network: n, read: func(*protocol.Query) (*protocol.View, error) {
 			time.Sleep(time.Second)
@@ -370,4 +371,41 @@ func TestAReportThatIsRefusedCostsNoRealReceipt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The ledger goes on, but this reader hears nothing from three nodes. The console allows 20 s for each wait.
+func TestALaterPageMovesOnFromAnOldHeightThoughThreeNodesAreSilent(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		account, _ := n.Open(0)
+		old := n.Height()
+		n.Heartbeat()
+		n.set(silent, 4, 5, 6)
+		ctx, cancel := Patiently(t.Context(), 20*time.Second)
+		defer cancel()
+		reader := New(n.Founding, forgetful{n, old}, Options{Random: n.random}).Reader(n.Stewards[0])
+		require.NoError(t, errOf(reader.Overview(ctx)))
+		require.NoError(t, errOf(collect(reader.Statement(ctx, protocol.Query{Account: account, Height: old}))))
+	})
+}
+
+// The console allows 20 s for each wait. Its clock is an hour ahead, and it hears nothing from three nodes.
+func TestAChangeOfCommitteeIsSentThoughDatingItTakesAWholeTimeout(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		defer time.Sleep(time.Minute) // for calls that were hung up on
+		n.Heartbeat()
+		now := n.Latest().Outcome.Time
+		time.Sleep(time.Until(now.Std()) + time.Hour)
+		n.set(silent, 4, 5, 6)
+		change := protocol.NewOrder(protocol.Action{Kind: protocol.ChangeCommittee, Committee: fixture.Committee(1, 4)}, now.Add(OrderLife))
+		for _, key := range n.Stewards {
+			change.Sign(n.Founding.Ledger, key)
+		}
+		c := scripted{network: n, submit: func(protocol.Node, []byte, func() (Reply, error)) (Reply, error) {
+			time.Sleep(time.Second)
+			return Reply{}, protocol.Malformed.Err() // which ends the test
+		}}.client()
+		ctx, cancel := Patiently(t.Context(), 20*time.Second)
+		defer cancel()
+		fixture.WantCode(t, errOf(c.SubmitOrder(ctx, change, n.Stewards[0])), protocol.Malformed)
+	})
 }

@@ -29,13 +29,15 @@ func (c *Client) SubmitOrder(ctx context.Context, order *protocol.Order, steward
 	if err := order.Check(ledger); err != nil {
 		return nil, err
 	}
+	dating := ctx
 	submit := func() (*protocol.Confirmation, error) {
 		if order.Action.Kind == protocol.ChangeCommittee {
-			// This is no progress, or a change that is never cleared could be tried for ever.
-			now, err := c.RecentWithin(WithProgress(ctx, func() {}), max(cmp.Or(c.options.OrderPatience, orderPatience), quorumPatience))
+			now, err := c.RecentWithin(dating, max(cmp.Or(c.options.OrderPatience, orderPatience), quorumPatience))
 			if err != nil {
 				return nil, err
 			}
+			progressed(dating)
+			dating = WithProgress(ctx, func() {}) // Only the first time is progress, or a change that is never cleared could be tried for ever.
 			for _, key := range steward {
 				if c.Roster().Committee().IsSteward(protocol.PublicKeyOf(key)) { // and not a newcomer
 					order = order.SubmittedBy(ledger, key, now.Time.Add(changeLife))

@@ -20,6 +20,7 @@ type Reader struct {
 	device *device.Device // if set, no answer is older than what it has seen
 	least  uint64         // no answer is below this height
 	free   bool           // any recent height will do, so a stale one is not asked for again
+	moving bool           // a height that is too old is given up for a higher one
 }
 
 // Reader returns a reader that signs its queries with key.
@@ -76,6 +77,7 @@ func (r Reader) readOn(ctx context.Context, q *protocol.Query) (_ *protocol.View
 
 // moveOn tries q at higher heights until one is not too old.
 func (r Reader) moveOn(ctx context.Context, q *protocol.Query, try func(Reader, context.Context, protocol.Query) (*protocol.View, error)) (_ *protocol.View, err error) {
+	r.moving = true
 	for chase := r.client.chase(); err == nil; r.free = true {
 		old := r.client.Newest()
 		view, refusal := try(r, ctx, *q)
@@ -172,7 +174,7 @@ func read[T any](ctx context.Context, r Reader, q protocol.Query, verify func(*p
 		expired := false
 		if unheard := chase.until(ctx, func(newest protocol.Outcome, waited bool) bool {
 			expired = newest.Time > began.Add(protocol.QueryLifetime/2)
-			return expired || waited && (newest.Height > q.Height || r.node != nil)
+			return expired || newest.Height > q.Height && (waited || r.moving) || waited && r.node != nil
 		}); unheard != nil || !expired {
 			return answer, cmp.Or(unheard, err) // it is the height that is too old
 		}

@@ -20,3 +20,5 @@ One of them, of 0.03, was to an account that does not exist. [The protocol](../.
 **Test whose demands changed.** The stories' model now counts bounces in what a device has paid in a day, which is stricter.
 
 **Cost.** A capped payer who pays an account that does not exist has used that much of the day's cap. No format changed, but a history with a bounce now gives another state.
+
+**Second reader.** The test failed without the fix. By reading, bounces are the only difference between what is spent and what is paid, and the stories' model is stricter than it was.

@@ -18,3 +18,5 @@ A till's update moves on in the same way, and an export first finds a height tha
 `TestAReadMovesOnFromAHeightThatIsTooOldUnlessItWasAskedFor` demands `unavailable` where no newer height is ever shown.
 
 **Cost.** Such a read waits, where it failed. With three nodes silent, finding a higher height takes 10 s or more, where it took 5. An export makes one more query. No format changed.
+
+**Second reader.** The three tests failed without the fix, and the two changed ones are as strict. By reading, no read goes below what its device has seen. A later page waited too long for silent nodes: [890](890-a-later-page-waits-for-silent-nodes.md).

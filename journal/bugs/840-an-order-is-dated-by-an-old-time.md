@@ -14,3 +14,5 @@ Drafting an expired order again was not built: it may have been carried out befo
 
 **Cost.** With three nodes silent, an order takes that much longer if the ledger stands still or this machine's clock is ahead. No format changed.
 The second wait needs a timeout of over 10 s, and a clock that is not itself as far behind.
+
+**Second reader.** Both parts of the test failed without the fix. By reading, `--draft` waits no longer than before. The longer wait could use up the console's timeout: [891](891-dating-a-change-uses-up-the-timeout.md).
