@@ -134,6 +134,22 @@ func TestALiarCannotHaveCommandsJudgedByAnOldTimeWhileANodeIsAway(t *testing.T) 
 	require.Less(t, time.Since(c.BlockOf("early").Time), time.Hour)
 }
 
+func TestALyingProposerCannotHaveACommandJudgedByATimeJustOverAMinuteOld(t *testing.T) {
+	c := committee.New(t, 4)
+	c.Chain.Start = time.Now().Add(-time.Minute - time.Second)
+	var lied atomic.Bool
+	for _, n := range c.Nodes {
+		n.Config.Heartbeat = 30 * time.Second // as in a real committee
+		n.Config.Parts.Propose = func([][]byte) ([][]byte, bool) {
+			return [][]byte{[]byte("smuggled")}, !lied.Swap(true) // Whoever proposes first is the liar.
+		}
+	}
+	committee.Start(c.Nodes...)
+	committee.Sequence(c.Nodes...)
+	require.True(t, lied.Load())
+	require.Zero(t, c.BlockOf("smuggled").Height, "a command was judged by a time over a minute old")
+}
+
 func dropVotes(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
 	if len(committee.VotesIn(topic, message)) > 0 {
 		return nil, 0

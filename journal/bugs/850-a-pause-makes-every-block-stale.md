@@ -11,6 +11,6 @@ By arithmetic, a ledger whose grants last three seconds or less, which `up` allo
 
 **Tests.** `TestCommandsGetThroughAPauseThatIsLongerThanTwoHeartbeats`, which fails without the fix.
 
-**Cost.** During a pause, a command may be judged by a time that is up to 0.75 s older. The heartbeats of a ledger whose grants last under ten seconds still run up the debt, so in the end it makes two blocks a second when it is quiet.
+**Cost.** During a pause, a command may be judged by a time that is up to 0.75 s older, within [the minute](910-a-time-over-a-minute-old.md). The heartbeats of a ledger whose grants last under ten seconds still run up the debt, so in the end it makes two blocks a second when it is quiet.
 
 **Second reader.** Without the fix its test fails, with 79 blocks and the command still waiting. By reading, nodes that pause unequally still back each other's blocks, since a voter allows 10 s more than a proposer.

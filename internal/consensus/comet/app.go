@@ -19,6 +19,8 @@ const (
 	judgeAgainAfter = 20 * time.Millisecond
 	// staleSlack is how much older a voter lets a block's time be than a proposer does.
 	staleSlack = 10 * time.Second
+	// oldestTime is the most that a voter lets it be, if the block has commands.
+	oldestTime = time.Minute
 )
 
 // The app is what CometBFT asks about blocks. A block's transactions are the digests of bundles.
@@ -55,10 +57,10 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 	return &abci.ResponsePrepareProposal{Txs: bundle.EncodeDigests(names)}, nil
 }
 
-// freshFor is how old a block's time may be if it has commands. A slow network needs longer between two blocks,
-// and so does a pause.
+// freshFor is how old a block's time may be for a proposer to put commands in it. A slow network needs longer between
+// two blocks, and so does a pause, but neither takes the voters beyond oldestTime.
 func (a *app) freshFor() time.Duration {
-	return 2*(a.config.Heartbeat+a.pacer.extra(a.consensus.Round)) + a.pacer.paused
+	return min(2*(a.config.Heartbeat+a.pacer.extra(a.consensus.Round))+a.pacer.paused, oldestTime-staleSlack)
 }
 
 // wary reports whether this node should assume, as it proposes, that some peer lacks each bundle. Byzantine nodes can

@@ -11,8 +11,10 @@ import (
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/internal/consensus/bundle"
 	"ferrowmere.coop/tallyline/internal/consensus/mempool"
 	"ferrowmere.coop/tallyline/internal/consensus/signer"
 	"ferrowmere.coop/tallyline/internal/peer"
@@ -20,15 +22,33 @@ import (
 )
 
 func TestNoCommandIsProposedInABlockDatedBeforeAnOutage(t *testing.T) {
-	config := Config{Heartbeat: time.Minute}
+	config := Config{Heartbeat: 30 * time.Second}
 	config.Mempool = mempool.New(mempool.Config{Nodes: []peer.ID{{}}, Log: memlog.Open(t, vfs.NewMem())})
 	once, cancel := context.WithCancel(t.Context())
 	config.Mempool.Flood(once, func() [][]byte { cancel(); return [][]byte{{0}} })
 	a := app{config: &config, pacer: &pacer{}, clock: newClock(config, time.Time{}), consensus: &cmtconsensus.State{}}
-	for age, want := range map[time.Duration]int{time.Minute: 1, 3 * time.Minute: 0} {
+	for age, want := range map[time.Duration]int{30 * time.Second: 1, 90 * time.Second: 0} {
 		proposal, _ := a.PrepareProposal(t.Context(), &abci.RequestPrepareProposal{Time: time.Now().Add(-age)})
 		if len(proposal.Txs) != want {
 			t.Errorf("a block %v old has %d bundles, want %d", age, len(proposal.Txs), want)
+		}
+	}
+}
+
+func TestNeitherFailedRoundsNorAPauseLetACommandIntoABlockOverAMinuteOld(t *testing.T) {
+	config := Config{Heartbeat: 30 * time.Second}
+	config.Mempool = mempool.New(mempool.Config{Nodes: []peer.ID{{}}, Log: memlog.Open(t, vfs.NewMem())})
+	once, cancel := context.WithCancel(t.Context())
+	config.Mempool.Flood(once, func() [][]byte { cancel(); return [][]byte{{0}} })
+	for _, round := range []int32{0, 10, 1000} {
+		for _, paused := range []time.Duration{0, 750 * time.Millisecond} {
+			a := app{config: &config, pacer: &pacer{paused: paused}, clock: newClock(config, time.Time{}), consensus: &cmtconsensus.State{}}
+			a.consensus.Round = round
+			proposal, _ := a.PrepareProposal(t.Context(), &abci.RequestPrepareProposal{Time: time.Now().Add(-51 * time.Second)})
+			assert.Empty(t, proposal.Txs, "round %d, pause %v: the proposer leaves the voters no slack", round, paused)
+			stale := time.Now().Add(-time.Minute - time.Millisecond)
+			assert.False(t, a.mayBack([]bundle.Digest{{1}}, peer.ID{}, stale), "round %d, pause %v: a voter backs commands", round, paused)
+			assert.True(t, a.mayBack(nil, peer.ID{}, stale), "an empty block must still bring the time up to date")
 		}
 	}
 }

@@ -1,0 +1,28 @@
+Status: fixed
+
+# 910: a command could be judged by a time over a minute old
+
+**How it showed.** A review of promise N10, by reading. Then four engines with the real heartbeat of 30 s came up on a chain whose time was 61 s old, and the first proposer put a command in its block. The block was decided.
+
+**Cause.** The minute was the proposers' limit, of two heartbeats. Voters allowed 10 s more, so a lying proposer had 70 s.
+Failed rounds added to both with no bound (11 s by the tenth), so honest proposers could pass the minute too. So did the pause of [850](850-a-pause-makes-every-block-stale.md).
+
+**Fix.** One ceiling. A voter refuses commands in a block that is over 60 s old, and a proposer leaves its block empty after 50 s. With a short heartbeat, failed rounds and the pause still add time, up to those limits.
+
+The age is taken when a block is proposed, by the clocks as the voter has heard them. A block that 2f+1 nodes backed is not judged again, since it may be decided already.
+So an outage can come between that and its confirmation, but its commands were all sent within the minute.
+
+**Tests.** `TestALyingProposerCannotHaveACommandJudgedByATimeJustOverAMinuteOld` in `internal/consensus`, and `TestNeitherFailedRoundsNorAPauseLetACommandIntoABlockOverAMinuteOld` in its `comet`. Both fail without the fix.
+
+**A test that changed.** `TestNoCommandIsProposedInABlockDatedBeforeAnOutage` had a heartbeat of a minute, which no committee has, and demanded a command in a block just over a minute old.
+It has the real heartbeat now, and the same ages in heartbeats: a command after one, and none after three.
+
+**Cost.** No format changed. These are single runs of seven engines with the real heartbeat, on a busy machine.
+
+- [Bug 141](141-four-clocks-against-one.md) begins 10 s sooner, at the minute that the README gives. With two nodes down and a clock 65 s slow, commands were confirmed before the fix, and are not now.
+  At 53, 55 and 58 s they are confirmed, but only at the slow node's turns, which is one block in seven. At 40 and 49 s nothing changed.
+- A height whose rounds fail until its time is 50 s old gets an empty block, and commands wait for the next. An idle committee's time is up to 30 s old already.
+  With every message 1.5 s late, five nodes confirmed three commands in turn in 53 s, against 50 s before. With two liars too, whose clocks were an hour slow, it was 70 s against 56 s.
+- By reading, a network on which every height takes over 50 s to reach a proposal that succeeds would confirm nothing. There is no fresh time to judge by on it.
+
+**Runs.** The tests of `internal/consensus` pass, the long ones too, and so do 200 seeds of the simulation from 9,810,001. The planted bug `timeouts-start-afresh` is still caught, first by seed 22.
