@@ -210,6 +210,38 @@ func (s *Store) runFromCertificate(ledger protocol.Hash, last, skip uint64, maxB
 	return previous, blocks, nil
 }
 
+// OutcomeAt works out a durable block's outcome from the nearest certificate that is not above it. It fails if the
+// archive is damaged in between, or if that is longer than a span, as a stretch that was fetched backwards can be.
+func (s *Store) OutcomeAt(ledger protocol.Hash, height uint64, maxBytes int) (outcome protocol.Outcome, ok bool) {
+	start, err := s.archive.CertificateUpTo(height)
+	if err != nil || height-start.Height > MaxSpanBlocks {
+		return outcome, false
+	}
+	previous := ledger
+	if start.Height > 0 {
+		certificate, err := protocol.DecodeCertificate(start.Data)
+		if err != nil {
+			return outcome, false
+		} else if start.Height == height {
+			return certificate.Outcome, true
+		}
+		previous = certificate.Outcome.Hash(ledger)
+	}
+	for record, err := range s.archive.Blocks(start.Height + 1) {
+		if maxBytes -= len(record.Data); err != nil || maxBytes < 0 {
+			break
+		}
+		block, err := protocol.DecodeBlock(record.Data)
+		if err != nil {
+			break
+		} else if outcome = block.Outcome(ledger, previous); record.Height == height {
+			return outcome, true
+		}
+		previous = outcome.Hash(ledger)
+	}
+	return protocol.Outcome{}, false
+}
+
 // certificates finds the archive's certificates for one who goes through its blocks in order.
 type certificates struct {
 	archive *archive.Reader

@@ -13,3 +13,5 @@ The wait is bounded, since a liar can claim any height, and a draft needs no net
 **Test.** `TestADraftForAnAccountThatHasJustBeenOpenedIsGoodThoughTheNodesLag`. It fails without the fix.
 
 **Cost.** On a busy ledger a draft takes a quarter of a second longer, and a liar can make it five seconds. No format changed.
+
+**Second reader.** Its test fails with the fix taken out. Read the wait as it was merged with the others in `client.go`, against a liar's height and a draft with no network. It is bounded, and nothing was found.

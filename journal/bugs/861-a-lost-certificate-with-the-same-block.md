@@ -11,4 +11,6 @@ It takes two histories that give one height the very same time and results. It w
 
 **Test.** `TestACertificateFromAnotherHistoryConflictsThoughItsOwnBlockIsTheSame`. It fails without the fix.
 
-**Cost.** To judge a true certificate a node reads and hashes the blocks since the last one that it kept, usually at most 256 or about a megabyte, in the caller's turn. A node that starts does so for each handover. We did not measure it. No format changed.
+**Cost.** To judge a true certificate a node reads and hashes the blocks since the last one that it kept, usually at most 256 or about a megabyte, in the caller's turn. We did not measure it. No format changed.
+
+**Second reader.** Its test fails with the fix taken out. Read for a false stop through idle blocks, fetched or mended history, a cut archive, handovers and retired signers, and found none. The hashing had no bound, which is [920](920-judging-a-handover-hashes-a-whole-epoch.md).

@@ -15,3 +15,5 @@ A command that first hears from the committee after the loss, or is run again, h
 **Tests.** `TestAnOrderThatWaitedWhileBlocksWereLostIsNotSignedAgainForWhoeverHasItsNumber`, which fails without the fix. `TestAnOrderForADeviceThatItsBlockLackedIsSignedAgain` guards the ordinary case.
 
 **Cost.** One more round of calls for an order that is superseded just as a number is given out. One that waited through an accepted loss must be given again. No format changed.
+
+**Second reader.** Its test fails with the fix taken out. Read every place that signs a superseded order again, and what the nodes make of the certificate that is shown to them. Nothing was found.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestASignerIsNotShownTooEarlyADateForAnOfflineDraftThatNamesAHeightWithNoRoll`. It fails without the fix.
 
 **Cost.** None.
+
+**Second reader.** Its test fails with the fix taken out. Read what a signer is shown against the ledger's rule, with and without `offline`, a roll and a height. Nothing was found.

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -125,11 +124,9 @@ func (r *Recovery) Compare(o protocol.Outcome) (known, conflict bool) {
 	if block.Epoch != o.Epoch || block.Time != o.Time || block.Results != o.Results || block.Roll != o.Roll {
 		return true, true
 	}
-	// The histories may still have parted earlier, which only the link tells. Damage further back proves nothing.
-	const lastBlockOnly = 4 // bytes
-	ledger := r.host.Roster().Ledger
-	previous, run, err := r.host.Store.RunTo(ledger, o.Height, lastBlockOnly)
-	return true, err == nil && len(run) == 1 && bytes.Equal(run[0], raw) && block.Outcome(ledger, previous) != o
+	// The histories may still have parted earlier, which only the link tells. If that cannot be worked out, it proves nothing.
+	own, ok := r.host.Store.OutcomeAt(r.host.Roster().Ledger, o.Height, peer.MaxMessage)
+	return true, ok && own != o
 }
 
 // ToSequence returns a certificate from beyond the node's last block that should go to consensus, or nil.

@@ -55,3 +55,40 @@ func TestACertificateFromAnotherHistoryConflictsThoughItsOwnBlockIsTheSame(t *te
 		}
 	}
 }
+
+// A node that was wiped after an accepted loss has no certificates but handovers for the blocks before it.
+func TestLong_JudgingACertificateDoesNotHashALongStretchThatHasNone(t *testing.T) {
+	archive := fixture.Must(store.Open(t.TempDir(), store.Options{}))
+	defer archive.Close()
+	r := &Recovery{host: Host{
+		Store: archive, Roster: func() *protocol.Roster { return coop.Roster }, Tip: func() Tip { return Tip{Certified: archive.Height()} },
+	}}
+	var last protocol.Outcome
+	for previous := coop.Ledger; last.Height <= store.MaxSpanBlocks; previous = last.Hash(coop.Ledger) {
+		block := &protocol.Block{Height: last.Height + 1, Time: fixture.Founded}
+		last = block.Outcome(coop.Ledger, previous)
+		require.NoError(t, archive.Append(block, nil))
+	}
+	fixture.Must(archive.Sync())
+	allocations := testing.AllocsPerRun(1, func() {
+		known, conflict := r.Compare(last)
+		require.True(t, known)
+		require.False(t, conflict)
+	})
+	require.Less(t, allocations, float64(store.MaxSpanBlocks), "it went through every block")
+
+	size := len(fixture.Must(archive.Block(1)))
+	_, ok := archive.OutcomeAt(coop.Ledger, 3, 3*size)
+	require.True(t, ok)
+	_, ok = archive.OutcomeAt(coop.Ledger, 4, 3*size)
+	require.False(t, ok, "it read more than it was allowed")
+
+	// Once the certificate is kept, as a handover's is, the link is known however long the stretch.
+	require.NoError(t, archive.Certify(new(coop.Certify(last, 5)), true))
+	other := last
+	other.Link[0]++
+	for outcome, want := range map[protocol.Outcome]bool{last: false, other: true} {
+		_, conflict := r.Compare(outcome)
+		require.Equal(t, want, conflict)
+	}
+}
