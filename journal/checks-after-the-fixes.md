@@ -106,3 +106,13 @@ The step for the ledger's model no longer repeats the ledger's other tests, whic
 - `TestLong_ALiarCannotGiveAWipedNodeTheHistoryThatWasGivenUp`, whose last step had only 25 s left. With more cores the test took 39 s.
 
 So did the test of bug 650, in one run. Each needs 100 to 140 s of processor time or somewhat more, so it cannot pass with one core or less. We found no stall in them, and changed neither the tests nor the system.
+
+## A backup that was no copy
+
+`TestLong_AfterALossALockedWalletHandsInASaleFromItsShelf`, in `web`, waited in vain for a sync at f01ae1b, on a busy machine. **The load had no part in it: the test was wrong.** It failed in the same way when run alone at 42b95e1.
+
+Its backup is a second ledger, which is sent each command that the first one gets. But each opened its accounts with orders of its own, whose nonces differ, so they were two histories that gave out the same numbers.
+Since the fix of [bug 343](bugs/343-the-same-recovery-made-twice.md) an order that is drafted from one such history is void in the other, as it must be. The backup answered the wallet's enrolment with `superseded`, in three runs of three, and after the loss every sync got `unknown_device`.
+The screen still said that the wallet was locked only because the test unlocks it without drawing.
+
+Both ledgers now get the very same orders, and the test also demands that their outcomes are equal when the backup is taken. Its other demands, its sales and its limits are as they were, and no shipped code changed.

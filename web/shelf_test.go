@@ -63,11 +63,21 @@ func (c *backedUp) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_, _ = w.Write(reply.Encode())
 }
 
+// open gives both ledgers the very same order. If their histories differed, an order that a wallet drafts from one would be void in the other.
+func (c *backedUp) open(t *testing.T, opening protocol.Opening) protocol.Result {
+	action := protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{opening}}
+	seen := c.live.Roster().PointOf(c.live.Latest().Outcome)
+	order := fixture.New("Test", 7).OrderAfter(seen, action, protocol.TimeOf(c.live.Now().Add(time.Hour)))
+	c.backup.Confirm(order)
+	result := c.live.Confirm(order).Result
+	require.NoError(t, result.Code.Err())
+	return result
+}
+
 func (c *backedUp) payer(t *testing.T) *device.Device {
 	key := ledgertest.NewKey()
-	account, id := c.live.Open(100_00, key)
-	c.backup.Open(100_00, key)
-	d := fixture.Must(device.Create(new(device.Memory), device.Config{Roster: c.live.Founding, Now: c.live.Now}, device.Identity{Key: key, Account: account, Device: id}))
+	opened := c.open(t, protocol.Opening{Name: "Member", Limit: 100_00, Recovery: protocol.NewRecoveryKey(0).Public(), Devices: []protocol.Enrolment{{Key: protocol.PublicKeyOf(key)}}})
+	d := fixture.Must(device.Create(new(device.Memory), device.Config{Roster: c.live.Founding, Now: c.live.Now}, device.Identity{Key: key, Account: opened.Account, Device: opened.Device}))
 	require.NoError(t, d.SetWant(protocol.MaxAmount))
 	command := fixture.Must(d.Ask(0)).Command
 	c.backup.Confirm(command)
@@ -80,10 +90,9 @@ func TestLong_AfterALossALockedWalletHandsInASaleFromItsShelf(t *testing.T) {
 	t.Parallel()
 	c := &backedUp{live: ledgertest.New(t), backup: ledgertest.New(t)}
 	sheet, sinceFounding := protocol.NewRecoveryKey(0), max(0, time.Since(fixture.Founded.Std()))
-	for _, ledger := range []*ledgertest.Committee{c.live, c.backup} {
-		ledger.Pass(sinceFounding)
-		sheet.Account = ledger.Order(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: "Millbrook Bakery", Recovery: sheet.Public()}}}).Account
-	}
+	c.live.Pass(sinceFounding)
+	c.backup.Pass(sinceFounding)
+	sheet.Account = c.open(t, protocol.Opening{Name: "Millbrook Bakery", Recovery: sheet.Public()}).Account
 	early, regular := c.payer(t), c.payer(t)
 	routes := http.NewServeMux()
 	routes.Handle("/", plainSite(c.live.Founding))
@@ -99,7 +108,9 @@ func TestLong_AfterALossALockedWalletHandsInASaleFromItsShelf(t *testing.T) {
 	stall.See("Millbrook Bakery", "Up to date")
 	c.mu.Lock()
 	c.taken = true
+	live, backup := c.live.Latest().Outcome, c.backup.Latest().Outcome
 	c.mu.Unlock()
+	require.Equal(t, live, backup, "the backup is a true copy when it is taken")
 
 	sell := func(payer *device.Device, bill device.Bill) {
 		bill.To = sheet.Account
