@@ -12,3 +12,5 @@ The first lets four wrong clocks, two of which may be liars', move the ledger's 
 **Test.** `TestLong_OneSlowClockThatIsNotBehindTheLedgerHoldsUpNoCommand` in `internal/consensus`, which is expected to fail. `TestFourFastClocksAmongFiveNodesMoveNoBlock` is its mirror.
 
 **Second reader.** The argument holds, and the case takes three faults: two nodes down and a wrong clock.
+
+Since [910](910-a-time-over-a-minute-old.md), it can begin once the clock is 50 s slow, if the other two nodes lie and spoil rounds.

@@ -12,3 +12,5 @@ A statement whose height had become too old ended as `unavailable` within the co
 **Test.** `TestALaterPageMovesOnFromAnOldHeightThoughThreeNodesAreSilent`. It fails without the fix.
 
 **Cost.** None beyond 772's. With three nodes silent, a read at a named height that is too old, such as an export's page, may still end as `unavailable` and not `stale_height`. No format changed.
+
+**Second reader.** The test failed without the fix. By reading, only reads that could already move on are affected, they move only to a higher certified height, and a signed read at a named height waits as before.

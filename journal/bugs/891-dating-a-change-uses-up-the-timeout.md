@@ -12,3 +12,5 @@ With the console's 20 s, a change of committee ended as `unavailable`, and each 
 **Test.** `TestAChangeOfCommitteeIsSentThoughDatingItTakesAWholeTimeout`. It fails without the fix.
 
 **Cost.** The timeout of a change of committee begins once it is dated. No format changed.
+
+**Second reader.** The test failed without the fix. By reading, each call has one dating that counts as progress, and a call is repeated only a bounded number of times, so a change that is never cleared still ends.

@@ -26,3 +26,13 @@ It has the real heartbeat now, and the same ages in heartbeats: a command after 
 - By reading, a network on which every height takes over 50 s to reach a proposal that succeeds would confirm nothing. There is no fresh time to judge by on it.
 
 **Runs.** The tests of `internal/consensus` pass, the long ones too, and so do 200 seeds of the simulation from 9,810,001. The planted bug `timeouts-start-afresh` is still caught, first by seed 22.
+
+**Second reader.** Both tests failed without the fix. The changed test is as strict, and passes with the fix or without it. No lasting halt was found with clocks that raise no `ClockSkew` alert.
+By reading, liars can spoil an honest proposer's first round but not a later one, and cannot hold back a height that five honest nodes vote for. So some heights in each lap reach an honest proposal in about 12 s.
+
+Seven whole nodes were then run on virtual time with the real heartbeat, with and without the fix, from one seed. The liars' powers were granted by a throwaway change to the engines, and not played out in messages:
+the longest backoff throughout, no skipping, 12 s lost in every first round with commands, and 20 s in each round that a liar proposed in. The liars were silent, or dated their votes 100 hours early. Honest clocks were 20 s apart.
+All of ten batches of orders were confirmed in each run, even with every message 1.2 s late and a pause of 15 s after each block. The slowest batch then took 234 s, against 52 s without the fix.
+
+With those powers and one honest clock 50 s slow, all were still confirmed. At 55 s none was in eight minutes, and without the fix all were, by times up to 79 s old.
+That is [141](141-four-clocks-against-one.md) beginning sooner, and it is a cost of keeping the minute. When messages between honest nodes suddenly became 2 s late, their links kept dropping and nothing was confirmed, with the fix or without it.
