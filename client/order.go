@@ -25,6 +25,11 @@ const orderPatience = 15 * time.Second
 // A change of committee needs the key of a steward who submits it. It waits for the
 // new nodes to catch up, and succeeds only once they have confirmed a block.
 func (c *Client) SubmitOrder(ctx context.Context, order *protocol.Order, steward ...ed25519.PrivateKey) (*protocol.Confirmation, error) {
+	return c.give(ctx, order, false, steward)
+}
+
+// give is SubmitOrder. fresh says that the order has only just been drafted, so that nobody can have an old answer to it.
+func (c *Client) give(ctx context.Context, order *protocol.Order, fresh bool, steward []ed25519.PrivateKey) (*protocol.Confirmation, error) {
 	ledger := c.Roster().Ledger
 	if err := order.Check(ledger); err != nil {
 		return nil, err
@@ -44,7 +49,7 @@ func (c *Client) SubmitOrder(ctx context.Context, order *protocol.Order, steward
 				}
 			}
 		}
-		return c.submitOrder(ctx, order)
+		return c.submitOrder(ctx, order, fresh)
 	}
 	f, err := submit()
 	for protocol.CodeOf(err) == protocol.NodeCatchingUp {
@@ -64,18 +69,20 @@ func (c *Client) SubmitOrder(ctx context.Context, order *protocol.Order, steward
 	return f, f.Result.Code.Err()
 }
 
-// submitOrder is Submit for an order. The recall of a single key's success may be older than a handover that made
+// submitOrder is Submit for an order. A single key's success may be older than a handover that made
 // these signatures the stewards', and a liar would hide that handover. So other nodes are asked for it.
-func (c *Client) submitOrder(ctx context.Context, order *protocol.Order) (*protocol.Confirmation, error) {
+func (c *Client) submitOrder(ctx context.Context, order *protocol.Order, fresh bool) (*protocol.Confirmation, error) {
 	command := protocol.Command{Order: order}.Encode(c.Roster().Ledger)
 	for {
 		f, err := c.Submit(ctx, command)
-		if err != nil || f.Result.Command == protocol.CommandID(command) || f.Result.Code.Err() != nil || c.Roster().CommitteeOf(f.Outcome.Epoch).Authorize(order) {
+		if err != nil || fresh || f.Result.Code.Err() != nil || c.Roster().CommitteeOf(f.Outcome.Epoch).Authorize(order) {
 			return f, err
 		}
 		patience := quorumPatience
-		if kind := order.Action.Kind; kind == protocol.ReplaceRecovery || kind == protocol.SetLevy {
+		if order.Action.Kind.JudgedAfresh() {
 			patience = endlessPatience // The stewards' copy of these is judged afresh, and f+1 nodes may all be liars or behind.
+		} else if f.Result.Command == protocol.CommandID(command) {
+			return f, nil
 		}
 		if _, err := c.askHeights(ctx, patience, nil); err != nil {
 			return nil, err
@@ -107,6 +114,7 @@ const MaxDrafts = 8
 // committee's time, so this machine's clock does not matter.
 //
 // An order that is superseded is drafted again: its giver is still here, and so has the last word. See MayDraftAgain.
+// So is a repeat of the dues that expired on its way, for it has voided no earlier order.
 func (c *Client) Order(ctx context.Context, action protocol.Action, keys ...ed25519.PrivateKey) (protocol.Result, error) {
 	now, err := c.RecentWithin(ctx, cmp.Or(c.options.OrderPatience, orderPatience))
 	if err != nil {
@@ -120,10 +128,12 @@ func (c *Client) Order(ctx context.Context, action protocol.Action, keys ...ed25
 		for _, key := range keys {
 			order.Sign(c.Roster().Ledger, key)
 		}
-		f, err := c.SubmitOrder(ctx, order, keys...)
+		f, err := c.give(ctx, order, true, keys)
 		if f == nil {
 			return protocol.Result{}, err
-		} else if f.Result.Code != protocol.Superseded || drafts == MaxDrafts || !c.MayDraftAgain(ctx, basis, action) {
+		}
+		lapsed := action.Kind == protocol.SetLevy && f.Result.Code == protocol.Repeated && f.Outcome.Time > order.Expires
+		if f.Result.Code != protocol.Superseded && !lapsed || drafts == MaxDrafts || !c.MayDraftAgain(ctx, basis, action) {
 			return f.Result, err
 		}
 	}

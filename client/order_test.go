@@ -233,3 +233,94 @@ func TestAnOrderTakesEffectOnceThoughTheClientLastHeardTheTimeADayAgo(t *testing
 	open := protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: "Ada"}}}
 	require.EqualValues(t, 1, fixture.Must(c.Order(t.Context(), open, committee.Stewards...)).Account)
 }
+
+// One steward's copy was confirmed while it fell short. The threshold is lowered, and three nodes hide that.
+func TestAnOldConfirmationOfTheSameBytesDoesNotMisleadNewStewards(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		dues := protocol.Action{Kind: protocol.SetLevy, Levy: protocol.Levy{Monthly: 3}, AtOnce: true, Ref: "dues"}
+		n.Order(dues)
+		order := protocol.NewOrder(dues, protocol.TimeOf(n.Now().Add(time.Hour)))
+		order.Seen = n.Founding.PointOf(n.Latest().Outcome)
+		order.Sign(n.Founding.Ledger, n.Stewards[0])
+		kept := n.Confirm(protocol.Command{Order: order}.Encode(n.Founding.Ledger))
+		require.Equal(t, protocol.Repeated, kept.Result.Code)
+		n.Amend(func(b *protocol.Bylaws) { b.Threshold = 1 })
+		n.Heartbeat()
+		misled := New(n.Founding, hiddenHandover{n, kept, time.Now().Add(20 * time.Second), false}, Options{})
+		fixture.WantCode(t, errOf(misled.SubmitOrder(n.soon(), order)), protocol.Superseded)
+	})
+}
+
+func TestARepeatOfTheDuesThatExpiredOnItsWayIsGivenAgain(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		dues := protocol.Action{Kind: protocol.SetLevy, Levy: protocol.Levy{Monthly: 3}, AtOnce: true, Ref: "dues"}
+		n.Order(dues)
+		mistake := protocol.NewOrder(protocol.Action{Kind: protocol.SetLevy, Levy: protocol.Levy{Monthly: 300}}, protocol.TimeOf(n.Now()).Add(protocol.DraftLife))
+		mistake.Seen = n.Founding.PointOf(n.Latest().Outcome)
+		for _, key := range n.Stewards {
+			mistake.Sign(n.Founding.Ledger, key)
+		}
+		var delay sync.Once
+		c := scripted{network: n, submit: func(_ protocol.Node, _ []byte, honest func() (Reply, error)) (Reply, error) {
+			delay.Do(func() { n.Pass(25 * time.Hour) })
+			return honest()
+		}}.client()
+		result, err := c.Order(n.soon(), dues, n.Stewards...)
+		require.NoError(t, err)
+		require.Equal(t, protocol.Repeated, result.Code)
+		fixture.WantCode(t, errOf(c.SubmitOrder(n.soon(), mistake)), protocol.Superseded)
+	})
+}
+
+// A recall of an order that was drafted in this very call cannot be old, so three nodes' status is enough.
+func TestAMemberWhoReachesThreeNodesHearsThatItsKeyIsReplaced(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		sheet, ledger := fixture.Key("sheet"), n.Founding.Ledger
+		account := n.Order(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: "Ada", Recovery: protocol.PublicKeyOf(sheet)}}}).Account
+		n.set(dead, 0, 1, 2, 3)
+		c := scripted{network: n, submit: func(_ protocol.Node, command []byte, honest func() (Reply, error)) (Reply, error) {
+			if reply, err := honest(); err != nil {
+				return reply, err
+			}
+			order := fixture.Must(protocol.DecodeCommand(ledger, command)).Order
+			return Reply{Confirmation: n.Recall(&protocol.Recall{Order: order.ID(ledger), Kind: order.Action.Kind}).Encode()}, nil
+		}}.client()
+		require.NoError(t, errOf(c.Order(n.soon(), protocol.Action{Kind: protocol.ReplaceRecovery, Account: account, Key: fixture.Public("new sheet")}, sheet)))
+	})
+}
+
+func TestAnHonestSenderHearsNotAllowedAtOnceAndBlamesNobody(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		sheet, ledger := fixture.Key("sheet"), n.Founding.Ledger
+		account := n.Order(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: "Ada", Recovery: protocol.PublicKeyOf(sheet)}}}).Account
+		n.HandOver()
+		handover := n.Founding.PointOf(n.Latest().Outcome)
+		n.Heartbeat()
+		n.set(dead, 0, 1)
+		c, began := New(n.Founding, n, Options{Lied: func(node protocol.Node) { t.Errorf("%s was called a liar", node.Name) }}), time.Now()
+		replace := protocol.Action{Kind: protocol.ReplaceRecovery, Account: account, Key: fixture.Public("new sheet")}
+		fixture.WantCode(t, errOf(c.Order(n.soon(), replace, fixture.Key("wrong sheet"))), protocol.NotAllowed)
+		for _, seen := range []func() protocol.Point{c.Point, func() protocol.Point { return handover }, func() (none protocol.Point) { return none }} {
+			for _, ahead := range []time.Duration{0, 10 * 24 * time.Hour} { // the drafter's clock
+				draft := func(action protocol.Action) *protocol.Order {
+					order := protocol.NewOrder(action, protocol.TimeOf(n.Now().Add(ahead)).Add(protocol.DraftLife))
+					order.Seen, order.Offline = seen(), seen() != c.Point()
+					return order
+				}
+				strangers := draft(replace)
+				strangers.Sign(ledger, fixture.Key("stranger"))
+				fixture.WantCode(t, errOf(c.SubmitOrder(n.soon(), strangers)), protocol.NotAllowed)
+				ofReserve := draft(protocol.Action{Kind: protocol.Suspend, Account: protocol.Reserve})
+				for _, key := range n.Stewards {
+					ofReserve.Sign(ledger, key)
+				}
+				f, err := c.SubmitOrder(n.soon(), ofReserve) // This refusal is certified, and voids the later drafts that have not seen it.
+				require.NotNil(t, f)
+				if !ofReserve.Offline {
+					fixture.WantCode(t, err, protocol.NotAllowed)
+				}
+			}
+		}
+		require.Less(t, time.Since(began), time.Second)
+	})
+}

@@ -116,7 +116,7 @@ func (l *Ledger) Admit(v *protocol.Verified) error {
 	if v.Order == nil {
 		return l.AdmitDevice(v.Device, v.Key)
 	}
-	if _, done := l.orderIndex[v.OrderID]; done {
+	if _, done := l.answered(v.OrderID, v.Order); done {
 		return nil
 	}
 	if _, allowed := l.SignerOf(v.Order); !allowed && v.Order.Seen.After(l.Point()) {

@@ -84,7 +84,10 @@ func (l *Ledger) answered(id protocol.Hash, o *protocol.Order) (done doneOrder, 
 		return done, true
 	}
 	by, allowed := l.SignerOf(o)
-	return done, !allowed || by != Signer{}
+	if !allowed { // It may be the copy of stewards to come, whose coming supersedes it only if it names an earlier block.
+		return done, !o.Seen.After(l.Point())
+	}
+	return done, by != Signer{}
 }
 
 func (done doneOrder) result() protocol.Result {
@@ -125,9 +128,9 @@ func (l *Ledger) recall(r *protocol.Recall) (result protocol.Result, ok bool) {
 }
 
 // bindsStewards is false if a single key signed the order first, and got less than the stewards would: a refusal,
-// a new recovery key whose quotas a thief has used up, or a repeat of the dues that did not decide them.
+// a new recovery key whose quotas a thief has used up, or an acceptance or a repeat of the dues that voids less than theirs.
 func (done doneOrder) bindsStewards(kind protocol.ActionKind) bool {
-	return done.by == Signer{} || done.code.Err() == nil && kind != protocol.ReplaceRecovery && kind != protocol.SetLevy
+	return done.by == Signer{} || done.code.Err() == nil && !kind.JudgedAfresh()
 }
 
 func (l *Ledger) rememberOrder(done doneOrder) {

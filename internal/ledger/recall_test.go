@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -294,5 +295,91 @@ func TestNobodyBelievesNotAllowedFromBeforeTheBlockThatTheOrderNames(t *testing.
 				require.True(t, coop.Answers(&p.Confirmation{Certificate: p.Certificate{Outcome: last.Outcome}, Result: last.Results[0]}, stranger))
 			}
 		})
+	}
+}
+
+// The invitation's holder gives the stewards' draft first. Whoever is told that the stewards have shut out every other device must be right.
+func TestTheStewardsAreNotGivenAHoldersAcceptanceForTheirOwn(t *testing.T) {
+	w, invitation := newWorld(t), fixture.Key("invitation")
+	ada := w.open(1000, 1)
+	equal(t, w.order(p.Action{Kind: p.Invite, Account: ada.id, Key: p.PublicKeyOf(invitation)}).Code, p.OK)
+	mistake := w.held(p.Action{Kind: p.AddDevice, Account: ada.id, Key: fixture.Public("thief's phone")})
+	accept := p.Action{Kind: p.AcceptInvitation, Account: ada.id, Key: fixture.Public("phone"), Recovery: fixture.Public("sheet")}
+	draft := p.NewOrder(accept, w.now+1000)
+	draft.Seen = w.Point()
+	equal(t, w.apply(copyOf(draft, invitation)).Code, p.OK)
+	equal(t, w.apply(copyOf(draft, invitation)).Code, p.OK)
+	told := w.apply(copyOf(draft, coop.Stewards...)).Code
+	if told == p.Superseded { // so they give it again
+		equal(t, w.order(accept).Code, p.AlreadyEnrolled)
+	}
+	require.Equal(t, p.Superseded, w.apply(mistake).Code, "they were told %q, and then an earlier order added a device", told)
+}
+
+// The clerk gives the stewards' draft first. The accounts are opened once, and all that can go wrong is that an invitation ends early.
+func TestAnOpeningThatTheClerkGaveFirstIsTheClerks(t *testing.T) {
+	w, clerk, invitation, again := newWorld(t), fixture.Key("clerk"), fixture.Key("invitation"), fixture.Key("second invitation")
+	equal(t, w.order(p.Action{Kind: p.AppointClerk, Clerk: p.Clerk{Name: "Cy", Key: p.PublicKeyOf(clerk), Limit: 10, Accounts: 5}}).Code, p.OK)
+	draft := p.NewOrder(p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "Bo", Limit: 10, Recovery: p.PublicKeyOf(invitation), Invited: true}}}, w.now+1000)
+	draft.Seen = w.Point()
+	first, second := w.apply(copyOf(draft, clerk)), w.apply(copyOf(draft, coop.Stewards...))
+	equal(t, first.Code, p.OK)
+	second.Command = first.Command
+	require.Equal(t, first, second)
+	equal(t, w.order(p.Action{Kind: p.DismissClerk}).Code, p.OK)
+	accept := p.Action{Kind: p.AcceptInvitation, Account: first.Account, Key: fixture.Public("phone"), Recovery: fixture.Public("sheet")}
+	equal(t, w.order(accept, invitation).Code, p.NotAllowed)
+	equal(t, w.order(p.Action{Kind: p.Invite, Account: first.Account, Key: p.PublicKeyOf(again)}).Code, p.OK)
+	equal(t, w.order(accept, again).Code, p.OK)
+	equal(t, w.view(first.Account).Limit, 10)
+}
+
+// A liar puts in the very bytes that stewards who have yet to take office have signed, after a member's copy, and keeps the answer.
+func TestNewStewardsDoNotBelieveWhatTheirOwnCopyGotBeforeTheyTookOffice(t *testing.T) {
+	for _, kind := range []p.ActionKind{p.ReplaceRecovery, p.Pause} {
+		t.Run(string(kind), func(t *testing.T) {
+			w, dara := newWorld(t), fixture.Key("dara")
+			ada := w.open(1000, 0)
+			draft := p.NewOrder(p.Action{Kind: kind, Account: ada.id, Key: fixture.Public("sheet")}, w.now+1000)
+			draft.Seen = w.Point()
+			gets := p.Superseded
+			if kind == p.Pause { // The member is refused, for it names the handover.
+				draft.Seen.Height, gets = draft.Seen.Height+3, p.OK
+			}
+			w.apply(copyOf(draft, ada.recovery))
+			theirs := copyOf(draft, dara, coop.Stewards[1])
+			admitted := w.Admit(verify(t, [][]byte{theirs})[0]) == nil
+			kept := &p.Confirmation{Result: w.apply(theirs)}
+			kept.Outcome = w.last.Outcome
+			require.Equal(t, admitted, coop.Answers(kept, theirs), "an honest node is believed, and no other")
+
+			w.amend(func(m *p.Committee) { m.Stewards[0] = fixture.Steward("dara") }, coop.Stewards[1], coop.Stewards[2], dara)
+			knows := w.follow(coop.Roster)
+			if kind == p.Pause { // A refusal must hold even if the liar hides the handover.
+				knows = coop.Roster
+			}
+			equal(t, w.apply(theirs).Code, gets)
+			require.False(t, knows.Answers(kept, theirs), "they believe %q, and get %q", kept.Result.Code, gets)
+		})
+	}
+}
+
+// The clerk, who is about to become a steward, signs an order that names the handover to come.
+func TestTheRefusalOfAPostdatedOrderHoldsThoughItsSignerBecomesASteward(t *testing.T) {
+	if knownbug.Shown(t, 934, "they were told that it was refused, and then it took effect") {
+		return
+	}
+	w, dara := newWorld(t), fixture.Key("dara")
+	equal(t, w.order(p.Action{Kind: p.AppointClerk, Clerk: p.Clerk{Name: "Dara", Key: p.PublicKeyOf(dara), Accounts: 5}}).Code, p.OK)
+	draft := p.NewOrder(p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "Bo", Recovery: fixture.Public("Bo")}}}, w.now+1000)
+	draft.Seen = w.Point()
+	draft.Seen.Height += 2
+	theirs := copyOf(draft, dara, coop.Stewards[1])
+	kept := &p.Confirmation{Result: w.apply(theirs)}
+	kept.Outcome = w.last.Outcome
+	equal(t, kept.Result.Code, p.Superseded)
+	w.amend(func(m *p.Committee) { m.Stewards[0] = fixture.Steward("dara") }, coop.Stewards[1], coop.Stewards[2], dara)
+	if coop.Answers(kept, theirs) && w.apply(theirs).Code == p.OK {
+		t.Fatal("they were told that it was refused, and then it took effect")
 	}
 }

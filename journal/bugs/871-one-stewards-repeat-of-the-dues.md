@@ -15,3 +15,6 @@ Both copies got `repeated`, and the order that had been held back was then carri
 
 **Second reader.** Its test fails without the fix. With stripped copies before and after the stewards', across restarts and a sweep, the dues were charged once and a newer order stood (`TestAStrippedRepeatOfTheDuesChargesNothingAndUndoesNothing`).
 By reading, the other named actions repeat alike for one steward and for all.
+
+**Second reader.** Four like cases were then tested. An acceptance that its holder gave first was [930](930-a-holders-acceptance-passes-for-the-stewards.md), an expired repeat of the dues [931](931-an-expired-repeat-of-the-dues.md), and a copy that future stewards had signed [932](932-an-old-confirmation-of-the-stewards-own-copy.md).
+If the clerk gives the stewards' opening first, its invitations do end with the clerk's office (`TestAnOpeningThatTheClerkGaveFirstIsTheClerks`). That breaks no promise: the clerk signed and may have seen them, the account is opened once, every copy gets the same result, and the stewards can invite again.

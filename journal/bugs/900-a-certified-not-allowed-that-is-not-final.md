@@ -12,3 +12,5 @@ After the handover the same bytes were carried out. A recovery key that was abou
 **Test.** `TestNobodyBelievesNotAllowedFromBeforeTheBlockThatTheOrderNames`, in `internal/ledger`. All three of its cases failed before.
 
 **Cost.** One more rule for clients. The sender of such an order hears `unavailable` until the block has come. No format changes.
+
+**Second reader.** A stranger's key, a wrong sheet, an order drafted at the newest block, an offline draft and a clock ten days ahead were all refused at once with two nodes down, and no node was called a liar (`TestAnHonestSenderHearsNotAllowedAtOnceAndBlamesNobody`). The client in `checks/protocol` now keeps this rule too.

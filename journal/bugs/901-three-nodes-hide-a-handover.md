@@ -12,3 +12,5 @@ while the other four were silent or out of reach for 20 s. The stewards were tol
 **Test.** `TestThreeNodesCannotHideTheHandoverThatSeatedTheStewards`, in `client`. Both of its cases failed before.
 
 **Cost.** When a single key's success of those two kinds comes by a recall, as it may in a flood, the sender hears `unavailable` unless five nodes give their status in time. The order has taken effect all the same. No format changes.
+
+**Second reader.** A refusal never waits for the five nodes. A success did so needlessly for an order that had only just been drafted ([933](933-a-new-order-waits-for-five-nodes.md)), and did not for a confirmation of the very bytes ([932](932-an-old-confirmation-of-the-stewards-own-copy.md)). The client in `checks/protocol` now keeps this rule too.
