@@ -20,6 +20,7 @@ func TestDuesAreOwedFromAnAccountsOpening(t *testing.T)         { run(t, "dues")
 func TestTheClientStatesAllThatItUsedAfterALoss(t *testing.T)   { run(t, "basis") }
 func TestAnOrderIsSupersededOnlyWithCause(t *testing.T)         { run(t, "superseded") }
 func TestOnlyAnOrdersOwnRecallIsBelieved(t *testing.T)          { run(t, "recalls") }
+func TestAnAnswerThatMayNotHoldIsNotBelieved(t *testing.T)      { run(t, "believed") }
 func TestStewardsChangedIsExcusedOnlyWithCause(t *testing.T)    { run(t, "stewards_changed") }
 func TestOnlyAConfirmedPaymentIsDoctored(t *testing.T)          { run(t, "doctored_payment") }
 func TestATypedPaymentIsFoundInItsPayeesStatement(t *testing.T) { run(t, "typed_payment") }

@@ -109,6 +109,31 @@ def recalls():
         assert believed == right, (epochs, seen)
 
 
+def believed():
+    """The result is from block 5 of epoch 0, at time 50. The order has one steward's signature."""
+    key = Some(public=bytes(32))
+    alone, enough = (Some(stewards=[key.public], threshold=k, keys=range(7)) for k in (2, 1))
+
+    def believes(verdict, action="pause", seen=(0, 4, 40), epochs=(alone,), hidden=(), up=7):
+        ledger = bare(wire.Ledger, epochs=list(epochs))
+
+        def node(answers):
+            async def status():
+                ledger.epochs = [*epochs, *hidden]
+                return {"result": "a certificate"} if answers else {"refusal": "timeout"}
+            return Some(status=status)
+        m = bare(market.Market, ledger=ledger, committee=Some(stewards=[key], nodes=[node(i < up) for i in range(7)]),
+                 recalls={b"order": {"seen": seen, "action": action, "keys": [wire.b64(key.public)]}})
+        return asyncio.run(m.believes(b"order", Some(id=wire.H(b"order")[:16], verdict=verdict, outcome=Some(epoch=0, height=5, time=50))))
+
+    for seen, right in ((0, 4, 50), True), ((0, 5, 49), True), ((0, 5, 50), False), ((0, 6, 50), False), ((1, 0, 50), False):
+        assert believes("not_allowed", seen=seen) == right, seen
+    assert believes("none", up=0, epochs=(alone, enough)) and believes("superseded", up=0) and not believes("superseded", epochs=(alone, enough))
+    for action in wire.JUDGED_AFRESH:
+        assert believes("none", action, up=5) and believes("none", action, epochs=[enough], up=0)
+        assert not believes("none", action, up=4) and not believes("repeated", action, hidden=[enough])
+
+
 def stewards_changed():
     person = commands().Person
     for kind, unanswered, change, outcome in (("set", 1, {"end": 11}, "unknown"), ("set", 1, {}, "unknown"), ("set", 1, {"end": 9}, "refused"),
