@@ -11,8 +11,9 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// callTimeout is for a call with a small reply.
-const callTimeout = 5 * time.Second
+// callTimeout is for a call with a small reply. On a new link that takes three round trips, and giving up closes the link,
+// so each time that it runs out the next call has as long again, up to maxExtensions times.
+const callTimeout, maxExtensions = 5 * time.Second, 7
 
 // Peers asks a node's peers for what it has missed.
 type Peers struct {
@@ -21,6 +22,8 @@ type Peers struct {
 	speed speeds
 	// givenUp counts the fetches that were given up on slow peers, since the node last caught up.
 	givenUp atomic.Int32
+	// extensions counts the times that askAll ran out of time, since it last heard enough.
+	extensions atomic.Int32
 }
 
 // NewPeers asks over mesh, and tells lies of each reply that no honest peer could have given.
@@ -77,7 +80,8 @@ func (p *Peers) BlockOf(ctx context.Context, id peer.ID, height uint64) ([]byte,
 // askAll calls every peer at once, and yields the replies as they come.
 func (p *Peers) askAll(ctx context.Context, topic peer.Topic, args ...uint64) func(func(peer.ID, [][]byte) bool) {
 	return func(yield func(peer.ID, [][]byte) bool) {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		extensions := p.extensions.Load()
+		ctx, cancel := context.WithTimeout(ctx, callTimeout*time.Duration(1+extensions))
 		defer cancel()
 		peers := p.mesh.Peers()
 		replies := make(chan reply, len(peers))
@@ -86,8 +90,12 @@ func (p *Peers) askAll(ctx context.Context, topic peer.Topic, args ...uint64) fu
 		}
 		for range peers {
 			if r := <-replies; r.err == nil && !yield(r.from, r.parts) {
+				p.extensions.Store(0)
 				return
 			}
+		}
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			p.extensions.Store(min(extensions+1, maxExtensions))
 		}
 	}
 }

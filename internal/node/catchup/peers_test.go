@@ -131,3 +131,25 @@ func TestWorkingBackFromACertificateShowsThatANodeHasDiverged(t *testing.T) {
 	})
 	require.ErrorIs(t, err, ErrOffChain)
 }
+
+// Six seconds are what a dial, a handshake and a call take where a message takes one.
+func TestLong_ADamagedBlockIsMendedFromPeersThatTakeSixSecondsToAnswer(t *testing.T) {
+	members, ctx := link(t, coop.Roster, func(from int, topic peer.Topic, message []byte) ([]byte, time.Duration) {
+		if from != 0 && topic == TopicDigest {
+			return message, 6 * time.Second
+		}
+		return message, 0
+	})
+	block := &protocol.Block{Height: 1}
+	for _, m := range members[1:] {
+		require.NoError(t, m.store.Append(block, nil))
+		require.NoError(t, m.store.Certify(new(coop.Certify(block.Outcome(coop.Ledger, coop.Ledger), 5)), true))
+	}
+	peers := NewPeers(members[0].mesh, func(peer.ID) { t.Error("nobody lied") })
+	mended, err := peers.Block(ctx, coop.Committee(), 1)
+	for err != nil && ctx.Err() == nil { // as a node does
+		mended, err = peers.Block(ctx, coop.Committee(), 1)
+	}
+	require.NoError(t, err)
+	require.Equal(t, fixture.Must(members[1].store.Block(1)), mended)
+}

@@ -1,0 +1,13 @@
+Status: fixed
+
+# 971: a damaged block was never mended where a message took a second
+
+**How it showed.** By reading, after [970](970-links-drop-on-a-slow-network.md). Then a node whose peers took 6 s to answer tried for two minutes to mend a block, and failed. It was not tried with whole nodes.
+
+**Cause.** The question that goes to all peers, for a block's digest or for a rival handover, had 5 s. On a new link it takes three round trips, and giving up closes the link, so every try began afresh.
+
+**Fix.** Each time that the question runs out of time, the next has 5 s more, up to 40 s. It is 5 s again once enough peers have agreed.
+
+**Test.** `TestLong_ADamagedBlockIsMendedFromPeersThatTakeSixSecondsToAnswer`. It fails without the fix.
+
+**Cost.** While too few peers agree, a silent liar can make each try last 40 s and not 5. A node that was shown a lost handover may turn from it that much later. No format changed.
