@@ -13,3 +13,6 @@ Where a stretch had no certificates for another reason, such as damage, anybody 
 **Test.** `TestLong_JudgingACertificateDoesNotHashALongStretchThatHasNone`. It fails without the fix.
 
 **Cost.** Further than that from a kept certificate, the node goes by the block's epoch, time, results and roll alone, as it does where the archive is damaged. No format changed.
+
+**Second reader.** Its test fails with the fix taken out. Read for a false proof through damage, a cut archive and a certificate that is kept for the very height, and found none: two certificates that differ at one height are a proof by themselves.
+The only missed proof found is the cost above. A handover's certificate that passes so is then kept, with its link unchecked. That takes two histories with the same time, results and roll at that height, beyond the bound.
