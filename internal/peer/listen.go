@@ -50,14 +50,15 @@ func (m *Mesh) hasSeenAt(address netip.Addr) bool {
 
 func (m *Mesh) answer(conn *door.Conn) {
 	defer conn.Close()
-	ctx, cancel := context.WithTimeout(m.ctx, maxSilence)
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(m.ctx, maxTrip+maxSilence)
 	defer cancel()
 	conn.ExpectGreeting()
 	secure := tls.Server(conn, m.tls)
 	if from, err := greet(ctx, secure); err == nil {
 		conn.Leave()
 		conn.Trust()
-		m.admit(secure, from)
+		m.admit(secure, from, time.Since(began))
 	}
 }
 

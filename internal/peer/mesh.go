@@ -227,7 +227,7 @@ func (m *Mesh) Accept(topic Topic, serve func(*Link)) {
 }
 
 // admit serves a link until it ends, if its peer and topic are welcome.
-func (m *Mesh) admit(conn *tls.Conn, from route) {
+func (m *Mesh) admit(conn *tls.Conn, from route, trip time.Duration) {
 	m.mu.Lock()
 	_, known := m.addresses[from.peer]
 	serve := m.acceptors[from.topic]
@@ -256,12 +256,13 @@ func (m *Mesh) admit(conn *tls.Conn, from route) {
 		defer m.mu.Unlock()
 		m.serving[from.peer]--
 	})
-	m.carry(link, conn)
+	m.carry(link, conn, trip)
 	m.forget(link)
 }
 
 // carry runs a link whose two ends have proved their keys.
-func (m *Mesh) carry(link *Link, conn *tls.Conn) {
+func (m *Mesh) carry(link *Link, conn *tls.Conn, trip time.Duration) {
+	link.liveness.trip = trip
 	count := func(change int) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -320,7 +321,7 @@ func (m *Mesh) dialAt(to route, address string, pause time.Duration) *Link {
 		defer m.forget(link)
 		throttle.Sleep(link.ctx, pause)
 		began := time.Now()
-		conn, err := m.connect(link.ctx, to, address)
+		conn, trip, err := m.connect(link.ctx, to, address)
 		if link.ctx.Err() == nil {
 			m.dialled(to.peer, address, began, err)
 		}
@@ -328,26 +329,29 @@ func (m *Mesh) dialAt(to route, address string, pause time.Duration) *Link {
 			link.end(err)
 			return
 		}
-		m.carry(link, conn)
+		m.carry(link, conn, trip)
 	}()
 	return link
 }
 
-func (m *Mesh) connect(ctx context.Context, to route, address string) (*tls.Conn, error) {
+// connect also says how long the handshake took, which is one round trip.
+func (m *Mesh) connect(ctx context.Context, to route, address string) (*tls.Conn, time.Duration, error) {
 	if address == "" {
-		return nil, errors.New("not a peer")
+		return nil, 0, errors.New("not a peer")
 	}
 	config := pin.Client(to.peer[:])
 	config.Certificates = m.tls.Certificates
 	config.DynamicRecordSizingDisabled = true
-	// Each of the two round trips has as long as any other on a link.
-	dialling, cancel := context.WithTimeout(ctx, maxSilence)
+	began := time.Now()
+	dialling, cancel := context.WithTimeout(ctx, maxTrip)
 	defer cancel()
 	raw, err := m.config.Network.Dial(dialling, address)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	ctx, cancel = context.WithTimeout(ctx, maxSilence)
+	// A frozen peer's kernel still answers at once, so the handshake has longer only on a path that has proved slow.
+	connected := time.Now()
+	ctx, cancel = context.WithTimeout(ctx, connected.Sub(began)+maxSilence)
 	defer cancel()
 	conn := tls.Client(raw, config)
 	if err = conn.HandshakeContext(ctx); err == nil {
@@ -355,9 +359,9 @@ func (m *Mesh) connect(ctx context.Context, to route, address string) (*tls.Conn
 	}
 	if err != nil {
 		raw.Close()
-		return nil, err
+		return nil, 0, err
 	}
-	return conn, nil
+	return conn, time.Since(connected), nil
 }
 
 // newLink needs the lock held.

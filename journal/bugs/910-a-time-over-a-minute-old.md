@@ -35,4 +35,4 @@ the longest backoff throughout, no skipping, 12 s lost in every first round with
 All of ten batches of orders were confirmed in each run, even with every message 1.2 s late and a pause of 15 s after each block. The slowest batch then took 234 s, against 52 s without the fix.
 
 With those powers and one honest clock 50 s slow, all were still confirmed. At 55 s none was in eight minutes, and without the fix all were, by times up to 79 s old.
-That is [141](141-four-clocks-against-one.md) beginning sooner, and it is a cost of keeping the minute. When messages between honest nodes suddenly became 2 s late, their links kept dropping and nothing was confirmed, with the fix or without it.
+That is [141](141-four-clocks-against-one.md) beginning sooner, and it is a cost of keeping the minute. When messages between honest nodes suddenly became 2 s late, their links kept dropping and nothing was confirmed, with the fix or without it. That was [970](970-links-drop-on-a-slow-network.md).

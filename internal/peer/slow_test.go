@@ -1,0 +1,112 @@
+package peer
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
+)
+
+// A longCable delays all that it carries, and a dial by a round trip.
+type longCable struct {
+	*cable
+	oneWay atomic.Int64
+}
+
+func (c *longCable) Listen(string) (net.Listener, error) { return dialOnly{}.Listen("") }
+
+func (c *longCable) Dial(ctx context.Context, _ string) (net.Conn, error) {
+	select {
+	case <-time.After(2 * time.Duration(c.oneWay.Load())):
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	near, nearInside := net.Pipe()
+	far, farInside := net.Pipe()
+	go c.pass(nearInside, farInside)
+	go c.pass(farInside, nearInside)
+	c.calls <- far
+	return near, nil
+}
+
+func (c *longCable) pass(from, to net.Conn) {
+	passed := make(chan struct{})
+	close(passed)
+	for buffer := make([]byte, 32<<10); ; {
+		n, err := from.Read(buffer)
+		data, before, done := slices.Clone(buffer[:n]), passed, make(chan struct{})
+		time.AfterFunc(time.Duration(c.oneWay.Load()), func() {
+			defer close(done)
+			if <-before; c.cut.Load() {
+				return // not even a close gets across
+			} else if err != nil {
+				to.Close()
+			} else {
+				to.Write(data)
+			}
+		})
+		if passed = done; err != nil {
+			return
+		}
+	}
+}
+
+// overALongCable links two meshes, and then makes the path between them slow.
+func overALongCable(t *testing.T, oneWay time.Duration) (a, b *Mesh, c *longCable) {
+	c = &longCable{cable: &cable{calls: make(chan net.Conn, 16)}}
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // for what is still on its way
+	a, b = listen(t, Config{Network: c}), listen(t, Config{Network: c.cable})
+	a.SetPeers(map[ID]string{b.Self(): b.Address()})
+	b.SetPeers(map[ID]string{a.Self(): ""})
+	require.NoError(t, echo(t, a, b, []byte{1}))
+	c.oneWay.Store(int64(oneWay))
+	time.Sleep(time.Minute)
+	return a, b, c
+}
+
+func TestLinksLastOnAPathThatHasBecomeSlowAndStillEndWhenItIsCut(t *testing.T) {
+	for _, oneWay := range []time.Duration{2 * time.Second, 3 * time.Second, 4500 * time.Millisecond} {
+		t.Run(oneWay.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				a, b, c := overALongCable(t, oneWay)
+				var got atomic.Int64
+				b.Handle("count", func(ID, []byte) { got.Add(1) })
+				link := a.Dial(b.Self(), "count")
+				for i := range 20 {
+					link.Send([]byte{1})
+					time.Sleep(time.Duration(i) * 1100 * time.Millisecond)
+				}
+				require.NoError(t, link.Err())
+				require.EqualValues(t, 20, got.Load())
+				require.True(t, a.Reaches(b.Self()))
+
+				c.cut.Store(true)
+				time.Sleep(3*oneWay + pingPeer + maxSilence + checkEvery)
+				require.ErrorIs(t, link.Err(), errSilent)
+				require.False(t, a.Reaches(b.Self()))
+			})
+		})
+	}
+}
+
+func TestALinkOpensOverAPathOfSixSecondsEachWay(t *testing.T) {
+	if knownbug.Shown(t, 972, "no link opened") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		a, b, _ := overALongCable(t, 6*time.Second)
+		for range 20 {
+			if echo(t, a, b, []byte{1}) == nil {
+				return
+			}
+		}
+		t.Fatal("no link opened")
+	})
+}
