@@ -27,4 +27,5 @@ func TestATypedPaymentIsFoundInItsPayeesStatement(t *testing.T) { run(t, "typed_
 func TestOnlyANodeThatIsBehindMayNotKnowADevice(t *testing.T)   { run(t, "behind") }
 func TestNodesAreOutOfTheShellsReach(t *testing.T)              { run(t, "own_group") }
 func TestARunThatIsEndedKeepsItsRecord(t *testing.T)            { run(t, "interrupted") }
+func TestADoctoredSyncIsAlwaysABreach(t *testing.T)             { run(t, "overtaken") }
 func TestALateReceiptIsToldFromAStuckOne(t *testing.T)          { run(t, "overdue") }

@@ -219,6 +219,16 @@ def interrupted():
                 assert json.loads(Path(folder, "record.json").read_text())["faults"] == ["one"]
 
 
+def overtaken():
+    """However long the quickest sync took, the doctoring dates it at the very height that confirmed it, and so no other."""
+    for least in 1, 2, 9:
+        syncs = {"quick": {"t": 1, "after": 10}, "slow": {"t": 1, "after": 20}}
+        results = [({"hash": h, "t": 2}, Some(outcome=Some(height=height))) for h, height in (("order", 5), ("quick", 10 + least), ("slow", 21 + least))]
+        base = Some(syncs=syncs, results=results, went_back=99, recovered=99)
+        doctored = tamper.overtaken(base, lambda _, change: [change(e)["after"] for e in syncs.values()])
+        assert doctored == [10 + least, 20 + least], (least, doctored)
+
+
 def overdue():
     """The time is up at 10 s. A receipt that settles later still breaks the promise, and is told from one that never does."""
     shown = {"till": 1, "device": 2, "seq": 1, "entry": [5, 9, 0, ""], "since": 0, "epoch": 0}
