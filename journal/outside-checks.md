@@ -154,3 +154,18 @@ These tried to bring back what seed 4851 once showed. Each ran on one or two cor
 
 **In all three that failed, every one of those receipts and logs then settled**, rightly and once, with no node restarted. In two of them the steward's orders that give waiting spends their credit, 22 and 19 of them, were still unanswered when the time was up.
 So starving alone breaks `receipts_settle` as often as that run did, with no receipt stuck. It is the likely cause, but the lost record cannot be judged again, and these runs also broke `eventually_confirmed`, of which its author said nothing.
+
+## The check of bf5a946
+
+Each seed was run once, side by side, by someone who wrote none of the system's code, at a load of about 60 to 310. The 31 kinds of fault were split between two runs with `--faults`, and both had `order_floods`.
+
+| Commit | Program, seed and seconds | Result |
+|---|---|---|
+| bf5a946 | protocol 8600001 500 | Held, through 16 kinds of fault and 139,341 saved spends. All 74 doctorings that applied were caught. No node held over 180 MiB. |
+| bf5a946 | protocol 8600002 500 | No promise was broken, through 16 kinds of fault and 113,028 saved spends. No node held over 181 MiB. But the run **failed**, for one doctoring of 76 was missed, by [a fault of the check](bugs/960-a-doctoring-that-broke-nothing.md). When the same record was judged again with that fixed, all 76 were caught. |
+| bf5a946 | commands 8600003, 8600004 and 8600005, each 150 | Held, with 7,464 commands in all, of which 2,128 were killed. |
+| bf5a946 | losses 8600006 | All nine stories held. |
+| bf5a946 | tills 8600007 | All eight stories held, `old_heights` among them. |
+| bf5a946 | protocol 8600011 `wipe_3`, 8600012 `wipe_4`, 8600013 `lose_engine_7`, 8600014 `needless`, 8600015 `restore_7`, 8600016 `snapshots_7`, 8600017 `snapshots_7_together`; each 12 and not doctored | Held. |
+
+None of these runs had what came after that commit: the change to which answers to an order are believed (fc1f800), and the same change in the check's own client (be62e5a). None showed any of [the known issues](../README.md#known-issues), which stay open.
