@@ -168,4 +168,4 @@ Each seed was run once, side by side, by someone who wrote none of the system's 
 | bf5a946 | tills 8600007 | All eight stories held, `old_heights` among them. |
 | bf5a946 | protocol 8600011 `wipe_3`, 8600012 `wipe_4`, 8600013 `lose_engine_7`, 8600014 `needless`, 8600015 `restore_7`, 8600016 `snapshots_7`, 8600017 `snapshots_7_together`; each 12 and not doctored | Held. |
 
-None of these runs had what came after that commit: the change to which answers to an order are believed (fc1f800), and the same change in the check's own client (be62e5a). None showed any of [the known issues](../README.md#known-issues), which stay open.
+None of these runs had what came after that commit: the change to which answers to an order are believed (fc1f800), the same change in the check's own client (be62e5a), and two changes for slow links between nodes (5e5c889 and f6b9ecf). None showed any of [the known issues](../README.md#known-issues), which stay open.
