@@ -22,8 +22,9 @@ type Peers struct {
 	speed speeds
 	// givenUp counts the fetches that were given up on slow peers, since the node last caught up.
 	givenUp atomic.Int32
-	// extensions counts the times that askAll ran out of time, since it last heard enough.
-	extensions atomic.Int32
+	// These count the times that askAll ran out of time, since it last heard enough. Each question has its own links, and
+	// so its own count.
+	digestExtensions, rivalExtensions atomic.Int32
 }
 
 // NewPeers asks over mesh, and tells lies of each reply that no honest peer could have given.
@@ -56,7 +57,7 @@ func (p *Peers) Block(ctx context.Context, committee *protocol.Committee, height
 
 func (p *Peers) digest(ctx context.Context, committee *protocol.Committee, height uint64) (digest protocol.Hash, err error) {
 	copies := map[protocol.Hash]int{}
-	for from, reply := range p.askAll(ctx, TopicDigest, height) {
+	for from, reply := range p.askAll(ctx, &p.digestExtensions, TopicDigest, height) {
 		if len(reply) != 1 || len(reply[0]) != len(digest) || committee.Index(protocol.PublicKey(from)) < 0 {
 			continue
 		}
@@ -78,9 +79,9 @@ func (p *Peers) BlockOf(ctx context.Context, id peer.ID, height uint64) ([]byte,
 }
 
 // askAll calls every peer at once, and yields the replies as they come.
-func (p *Peers) askAll(ctx context.Context, topic peer.Topic, args ...uint64) func(func(peer.ID, [][]byte) bool) {
+func (p *Peers) askAll(ctx context.Context, extended *atomic.Int32, topic peer.Topic, args ...uint64) func(func(peer.ID, [][]byte) bool) {
 	return func(yield func(peer.ID, [][]byte) bool) {
-		extensions := p.extensions.Load()
+		extensions := extended.Load()
 		ctx, cancel := context.WithTimeout(ctx, callTimeout*time.Duration(1+extensions))
 		defer cancel()
 		peers := p.mesh.Peers()
@@ -90,12 +91,12 @@ func (p *Peers) askAll(ctx context.Context, topic peer.Topic, args ...uint64) fu
 		}
 		for range peers {
 			if r := <-replies; r.err == nil && !yield(r.from, r.parts) {
-				p.extensions.Store(0)
+				extended.Store(0)
 				return
 			}
 		}
 		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-			p.extensions.Store(min(extensions+1, maxExtensions))
+			extended.Store(min(extensions+1, maxExtensions))
 		}
 	}
 }

@@ -132,22 +132,42 @@ func TestWorkingBackFromACertificateShowsThatANodeHasDiverged(t *testing.T) {
 	require.ErrorIs(t, err, ErrOffChain)
 }
 
-// Six seconds are what a dial, a handshake and a call take where a message takes one.
-func TestLong_ADamagedBlockIsMendedFromPeersThatTakeSixSecondsToAnswer(t *testing.T) {
-	members, ctx := link(t, coop.Roster, func(from int, topic peer.Topic, message []byte) ([]byte, time.Duration) {
-		if from != 0 && topic == TopicDigest {
-			return message, 6 * time.Second
-		}
-		return message, 0
-	})
+// slowDigests holds each for six seconds, which a dial, a handshake and a call take where a message takes one.
+func slowDigests(from int, topic peer.Topic, message []byte) ([]byte, time.Duration) {
+	if from != 0 && topic == TopicDigest {
+		return message, 6 * time.Second
+	}
+	return message, 0
+}
+
+func giveABlock(t *testing.T, members []*member) {
 	block := &protocol.Block{Height: 1}
-	for _, m := range members[1:] {
+	for _, m := range members {
 		require.NoError(t, m.store.Append(block, nil))
 		require.NoError(t, m.store.Certify(new(coop.Certify(block.Outcome(coop.Ledger, coop.Ledger), 5)), true))
 	}
+}
+
+func TestLong_ADamagedBlockIsMendedFromPeersThatTakeSixSecondsToAnswer(t *testing.T) {
+	members, ctx := link(t, coop.Roster, slowDigests)
+	giveABlock(t, members[1:])
 	peers := NewPeers(members[0].mesh, func(peer.ID) { t.Error("nobody lied") })
 	mended, err := peers.Block(ctx, coop.Committee(), 1)
 	for err != nil && ctx.Err() == nil { // as a node does
+		mended, err = peers.Block(ctx, coop.Committee(), 1)
+	}
+	require.NoError(t, err)
+	require.Equal(t, fixture.Must(members[1].store.Block(1)), mended)
+}
+
+// A node that has missed a handover asks about it every second, on links that stay open.
+func TestLong_ABlockIsMendedFromSlowPeersThoughTheyAnswerAboutHandoversAtOnce(t *testing.T) {
+	members, ctx := link(t, coop.Roster, slowDigests)
+	giveABlock(t, members[1:])
+	peers := NewPeers(members[0].mesh, func(peer.ID) { t.Error("nobody lied") })
+	mended, err := peers.Block(ctx, coop.Committee(), 1)
+	for err != nil && ctx.Err() == nil {
+		require.Nil(t, peers.Rival(ctx, coop.Roster, 0))
 		mended, err = peers.Block(ctx, coop.Committee(), 1)
 	}
 	require.NoError(t, err)

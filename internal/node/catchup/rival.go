@@ -16,7 +16,7 @@ import (
 // committee counts, since an earlier one may have been smaller, or have given its keys away.
 func (p *Peers) Rival(ctx context.Context, roster *protocol.Roster, epoch uint32, also ...*protocol.Committee) *protocol.Roster {
 	followers, rivals, agreeing := map[protocol.Hash][]protocol.PublicKey{}, []*protocol.Roster(nil), 0
-	for from, handovers := range p.askAll(ctx, TopicHandovers, uint64(epoch)) {
+	for from, handovers := range p.askAll(ctx, &p.rivalExtensions, TopicHandovers, uint64(epoch)) {
 		if rival, agrees := compare(roster, epoch, handovers); agrees && roster.Committee().Index(protocol.PublicKey(from)) >= 0 {
 			if agreeing++; agreeing > roster.Committee().F() {
 				return nil
