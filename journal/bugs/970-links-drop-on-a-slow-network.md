@@ -19,3 +19,7 @@ The slowest batches took 35, 87, 59 and 107 s. The tests of `internal/peer` and 
 **Cost.** No format changed. A link that was opened on a fast path ends as soon as before, and a dial to a frozen process fails as soon.
 A dial to an address that swallows packets fails after 10 s and not 5, so the peer's other address is tried, and `status` shows the broken link, that much later.
 By reading, TCP's backoff can then make a link come back 2 s later after a partition. A stranger can hold a place for a handshake for 15 s, until the door is full and puts it out.
+
+**Second reader.** With the handshake's time ignored, the test failed at all three delays. Nothing broke. On virtual time, a peer that froze in its handshake failed the dial after 5 s, as before.
+One that stalled there for 4.9 s and was then cut off was noticed after 10 s and not 5. A caller that stalled for 14 s, which is near the most that it can, was noticed after 19 s.
+By reading, that gives a liar nothing, since it could always keep a link by acknowledging. A change of committee that names an address which swallows packets is refused after 10 s and not 5.

@@ -7,9 +7,25 @@ Status: open
 **Cause.** A dial has 10 s, so no link opens. Other waits are fixed too. By reading, the probe before a change of committee has 10 s for three round trips, so a change is refused once messages take about 1.7 s.
 Fetching a missed bundle has as long, and needs as many trips on a new link.
 
-**What was tried.** A dial was given 60 s. All ten batches were then confirmed at 5 s, the slowest in 162 s, but none at 6 s or at 10 s. We did not find which wait stops those.
+**What was tried.** A dial was given 60 s. All ten batches were then confirmed at 5 s, the slowest in 162 s, but none at 6 s or at 10 s.
 It was not kept: it gained under a second, and a peer's other address would be tried only after a minute. The probe was left alone, since it must end before the steward's call does, at 16 s.
 
-Some limit must remain. Commands are judged by a time that is at most a minute old ([910](910-a-time-over-a-minute-old.md)), and that time comes from the votes of the height before. We have not shown that the limit must be this low.
+A second reader found what stops those: `maxBackoff` in `internal/consensus/comet/pace.go`. No height starts with a wait of over 5.97 s for its proposal, and further rounds add only 50 ms each.
+At 6 s the proposal just misses it, so heights took several rounds of 12 to 24 s, and a block whose time is over 50 s old is left empty. At 10 s no height was decided in 17 rounds.
+
+So that cap was raised too. These are single runs of seven whole nodes on virtual time, from one seed, with eight minutes for each of ten batches. The slow networks had the 60 s dial and two silent nodes.
+The liars had the powers that the second reading of 910 granted them, among them the longest wait throughout, with messages 1.2 s late and a pause of 15 s after each block.
+
+| Longest first wait | Messages 6 s late | 8 s | 10 s | Against the liars |
+|---|---|---|---|---|
+| 6 s, as it is | none confirmed | not run | none | all, the slowest in 234 s |
+| 9 s | all, the slowest in 193 s | not run | not run | one, and then none |
+| 13 s | all, the slowest in 193 s | all, the slowest in 244 s | three, and then none | all, the slowest in 304 s |
+| 20 s | not run | not run | three, and then none | not run |
+
+This was not kept either. The same wait is what each silent proposer can cost, and it comes out of the minute below. It gains a few seconds on a very slow network, and in one run liars then stopped commands on a far better one.
+
+Some limit must remain. Commands are judged by a time that is at most a minute old ([910](910-a-time-over-a-minute-old.md)), and that time comes from the votes of the height before.
+At 10 s, commands were already judged by times 59 s old, and a longer wait changed nothing. We have not shown that the limit must be as low as 5 s.
 
 **Test.** `TestALinkOpensOverAPathOfSixSecondsEachWay`, which is expected to fail.
