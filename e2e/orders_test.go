@@ -360,3 +360,24 @@ func TestLong_EveryKindOfOrderIsSentWithinAShortTimeoutThoughNodesAreSilent(t *t
 		}
 	}
 }
+
+// The key is replaced, but a kept order's success is believed only with a quorum's status.
+func TestLong_AMemberWhoReachesFewNodesKeepsTheNewRecoveryKeyAndCanFinish(t *testing.T) {
+	w := newFrontedWorld(t)
+	w.open("shop", "0")
+	const replace = "account replace-recovery CHARTER --recovery shop.key --new new.key"
+	var told reply
+	var sent [][]byte
+	for timeout := 4; len(sent) == 0 && timeout < 100; timeout *= 2 { // A busy machine may not get as far as sending.
+		sent = w.during(fewInReach, func() { told = w.refused("unavailable", "%s --timeout %ds", replace, timeout) })
+	}
+	w.says(told.Message, "keep new.key", "may yet take effect", "run the same command again")
+	key := w.read("new.key")
+	w.deliver(sent)
+	w.do("balance CHARTER --recovery new.key")
+	w.timesOut(fewInReach, replace)
+	w.do(replace)
+	w.equal("the key is the one first written", w.read("new.key") == key, true)
+	w.do("balance CHARTER --recovery new.key")
+	w.refused("not_allowed", "balance CHARTER --recovery shop.key")
+}

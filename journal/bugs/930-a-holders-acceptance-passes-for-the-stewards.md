@@ -12,3 +12,5 @@ Their earlier `add_device`, which a liar had held back, was then carried out. No
 **Test.** `TestTheStewardsAreNotGivenAHoldersAcceptanceForTheirOwn`, in `internal/ledger`. It failed before.
 
 **Cost.** A rule of the ledger changes. No format does.
+
+**Second reader.** Its test fails with the fix taken out. Nothing was found by reading it.

@@ -12,3 +12,5 @@ A file that has expired still gets `repeated`, which is true of the charge. Its 
 **Test.** `TestARepeatOfTheDuesThatExpiredOnItsWayIsGivenAgain`, in `client`. It failed before.
 
 **Cost.** One more order, in that case alone. No format changes.
+
+**Second reader.** Its test fails with the fix taken out. Nothing was found by reading it.

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestAMemberWhoReachesThreeNodesHearsThatItsKeyIsReplaced`, in `client`. It failed before.
 
 **Cost.** None.
+
+**Second reader.** Its test fails with the fix taken out. Nothing was found by reading it.
