@@ -100,9 +100,10 @@ def recalls():
     by_one, by_stewards = ([start + bytes([flag]) + rest for rest in (b"\0", longer[len(start) + 1:])] for flag in (0, 1))
     assert by_one[1] == longer
     alone, enough = (Some(stewards=[wire.unb64(order["keys"][0])], threshold=k) for k in (2, 1))
-    for epochs, seen, right in (([alone], (0, 0, 0), by_one), ([alone], (0, 5, 50), by_one), ([alone, alone], (0, 5, 50), by_one),
+    for epochs, seen, right in (([alone], (0, 0, 0), by_one), ([alone], (0, 4, 50), by_one), ([alone, alone], (0, 5, 49), by_one),
                                 ([enough], (0, 5, 50), by_stewards), ([enough, alone], (0, 6, 50), by_stewards),
-                                ([alone], (0, 6, 50), []), ([alone], (0, 5, 51), []), ([alone], (1, 0, 0), []), ([alone, enough, alone], (0, 5, 50), [])):
+                                ([alone], (0, 5, 50), []), ([alone], (0, 6, 50), []), ([alone], (0, 5, 51), []), ([alone], (1, 0, 50), []),
+                                ([alone, enough, alone], (0, 4, 50), [])):
         ledger.epochs = epochs
         believed = [x for x in by_one + by_stewards + [longer[:-1] + b"\1"]
                     if ledger.recalled(order | {"seen": seen}, Some(id=wire.H(x)[:16], outcome=Some(epoch=0, height=5, time=50)))]
@@ -127,7 +128,8 @@ def believed():
         return asyncio.run(m.believes(b"order", Some(id=wire.H(b"order")[:16], verdict=verdict, outcome=Some(epoch=0, height=5, time=50))))
 
     for seen, right in ((0, 4, 50), True), ((0, 5, 49), True), ((0, 5, 50), False), ((0, 6, 50), False), ((1, 0, 50), False):
-        assert believes("not_allowed", seen=seen) == right, seen
+        assert believes("not_allowed", seen=seen) == believes("not_allowed", seen=seen, epochs=[enough]) == believes("superseded", seen=seen) == right, seen
+        assert believes("superseded", seen=seen, epochs=[enough]), seen
     assert believes("none", up=0, epochs=(alone, enough)) and believes("superseded", up=0) and not believes("superseded", epochs=(alone, enough))
     for action in wire.JUDGED_AFRESH:
         assert believes("none", action, up=5) and believes("none", action, epochs=[enough], up=0)

@@ -59,10 +59,6 @@ func (o *Order) Recalls(id Hash, present *Bylaws) iter.Seq[*Recall] {
 	}
 }
 
-// Holds reports whether an answer that one of an order's recalls got in some block stays true. Signatures that fall short
-// there may meet the threshold of later stewards, and their coming supersedes only the orders that name an earlier block.
-func (r *Recall) Holds(o *Order, at Point) bool { return r.Stewards || !o.Seen.After(at) }
-
 // JudgedAfresh reports whether a single key's success is no answer to the stewards, for whom the action does more.
 func (k ActionKind) JudgedAfresh() bool {
 	return k == ReplaceRecovery || k == AcceptInvitation || k == SetLevy
@@ -71,29 +67,28 @@ func (k ActionKind) JudgedAfresh() bool {
 // Answers reports whether a confirmation's result is that of a command, or of a recall that stands for it. It verifies nothing else.
 func (r *Roster) Answers(f *Confirmation, command []byte) bool {
 	own := f.Result.Command == CommandID(command)
-	if own && f.Result.Code != NotAllowed && f.Outcome.Epoch >= r.Epoch() {
-		return true
-	}
 	m, err := DecodeCommand(r.Ledger, command)
 	if err != nil || m.Order == nil {
 		return own
 	}
-	if own && f.Result.Code == NotAllowed { // It is not remembered. Whatever allows the order later supersedes it only if it names an earlier block.
-		return Point{Epoch: f.Outcome.Epoch, Height: f.Outcome.Height, Time: f.Outcome.Time}.After(m.Order.Seen)
-	}
 	committee := r.CommitteeOf(f.Outcome.Epoch)
-	if committee == nil {
+	byStewards := committee != nil && committee.Authorize(m.Order)
+	// Only the stewards' answer binds everybody. Any other stays true because whatever could change it supersedes
+	// the order, and nothing can do that until the block that the order names has passed.
+	if (!byStewards || f.Result.Code == NotAllowed) && !r.PointOf(f.Outcome).After(m.Order.Seen) {
 		return false
+	} else if committee == nil {
+		return own
 	}
 	// What a single key was told is no answer to those who have since become the stewards.
-	seatedSince := !committee.Authorize(m.Order) &&
+	seatedSince := !byStewards &&
 		slices.ContainsFunc(r.HandoversSince(f.Outcome.Epoch), func(h Confirmation) bool { return h.Result.Committee.Authorize(m.Order) })
 	if own {
 		return !seatedSince || f.Result.Code.Err() == nil && !m.Order.Action.Kind.JudgedAfresh()
 	}
 	for recall := range m.Order.Recalls(m.Order.ID(r.Ledger), &committee.Bylaws) {
 		if f.Result.Command == CommandID(Command{Recall: recall}.Encode(r.Ledger)) {
-			return recall.Holds(m.Order, r.PointOf(f.Outcome)) && !seatedSince
+			return !seatedSince
 		}
 	}
 	return false

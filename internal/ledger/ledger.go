@@ -116,10 +116,11 @@ func (l *Ledger) Admit(v *protocol.Verified) error {
 	if v.Order == nil {
 		return l.AdmitDevice(v.Device, v.Key)
 	}
-	if _, done := l.answered(v.OrderID, v.Order); done {
+	_, done := l.answered(v.OrderID, v.Order)
+	if done && !l.isTooEarly(v.Order) {
 		return nil
 	}
-	if _, allowed := l.SignerOf(v.Order); !allowed && v.Order.Seen.After(l.Point()) {
+	if _, allowed := l.SignerOf(v.Order); done || !allowed && v.Order.Seen.After(l.Point()) {
 		// Otherwise the refusal is final, since whatever could allow the order later supersedes it.
 		return protocol.Errorf(protocol.Unavailable, "the node has not reached the block that the order names")
 	} else if !allowed {

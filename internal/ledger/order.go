@@ -84,10 +84,13 @@ func (l *Ledger) answered(id protocol.Hash, o *protocol.Order) (done doneOrder, 
 		return done, true
 	}
 	by, allowed := l.SignerOf(o)
-	if !allowed { // It may be the copy of stewards to come, whose coming supersedes it only if it names an earlier block.
-		return done, !o.Seen.After(l.Point())
-	}
-	return done, by != Signer{}
+	return done, !allowed || by != Signer{}
+}
+
+// isTooEarly reports whether an order's sender would not believe the next block's answer. See protocol.Roster.Answers.
+func (l *Ledger) isTooEarly(o *protocol.Order) bool {
+	next := protocol.Point{Epoch: l.epoch, Height: l.height + 1, Time: l.now}
+	return !next.After(o.Seen) && !l.present().Authorize(o)
 }
 
 func (done doneOrder) result() protocol.Result {
@@ -97,7 +100,7 @@ func (done doneOrder) result() protocol.Result {
 // RecallOf returns a recall that gets the answer which an order would, or nil if there is none that its sender would believe.
 func (l *Ledger) RecallOf(v *protocol.Verified) *protocol.Recall {
 	for r := range v.Order.Recalls(v.OrderID, l.present()) {
-		if _, ok := l.recall(r); ok && r.Holds(v.Order, l.Point()) {
+		if _, ok := l.recall(r); ok && !l.isTooEarly(v.Order) {
 			return r
 		}
 	}

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/internal/ledger"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -151,12 +151,13 @@ func TestNewStewardsDoNotTakeAMembersReplacementOfAKeyForTheirOwn(t *testing.T) 
 }
 
 // Orders are signed by all kinds of key, in any order, while the stewards change, losses are accepted and the ledger forgets.
-// After every step a liar has each recall answered, and keeps the answers for any sender who will believe them.
+// After every step a liar has each recall answered, and keeps the answers, and each copy's own, for any sender who will believe them.
 func TestNoRecallThatALiarHasKeptMisleadsASender(t *testing.T) {
 	met := map[p.Code]bool{}
 	for seed := range uint64(32) {
 		recallHistory(t, seed, met)
 	}
+	recallHistory(t, 74, met) // A member's refusal of a postdated order, whose other signer is then enough.
 	for _, code := range []p.Code{p.OK, p.Superseded, p.OrderExpired, p.Repeated, p.AlreadyEnrolled} {
 		require.True(t, met[code], "no sender was told %q", code)
 	}
@@ -170,7 +171,8 @@ func recallHistory(t *testing.T, seed uint64, met map[p.Code]bool) {
 	}
 	w, rng, roster, dara := newWorld(t), rand.New(rand.NewPCG(seed, 0)), coop.Roster, fixture.Key("dara")
 	ada, old := w.open(1000, 1), coop.Stewards
-	signers := [][]ed25519.PrivateKey{{ada.recovery}, {old[1]}, {old[0], old[1]}, {dara, old[1]}}
+	equal(t, w.order(p.Action{Kind: p.AppointClerk, Clerk: p.Clerk{Name: "Dara", Key: p.PublicKeyOf(dara), Accounts: 5}}).Code, p.OK)
+	signers := [][]ed25519.PrivateKey{{ada.recovery}, {old[1]}, {dara}, {old[0], old[1]}, {dara, old[1]}, {ada.recovery, old[1]}}
 	actions := []p.Action{
 		{Kind: p.Pause, Account: ada.id},
 		{Kind: p.AddDevice, Account: ada.id, Key: fixture.Public("tablet")},
@@ -181,6 +183,10 @@ func recallHistory(t *testing.T, seed uint64, met map[p.Code]bool) {
 	}
 	var drafts []*draft
 	rosters := map[uint32]*p.Roster{0: roster} // by their newest epoch
+	give := func(d *draft, signer int) {
+		block := w.Apply(w.Height()+1, w.now, d.copies[signer:][:1])
+		d.kept = append(d.kept, &p.Confirmation{Certificate: p.Certificate{Outcome: block.Outcome}, Result: block.Results[0]})
+	}
 	for step := range 40 {
 		w.now++
 		switch choice := rng.IntN(12); {
@@ -201,9 +207,9 @@ func recallHistory(t *testing.T, seed uint64, met map[p.Code]bool) {
 				}
 			}
 			drafts = append(drafts[max(0, len(drafts)-2):], d)
-			w.Apply(w.Height()+1, w.now, []*p.Verified{d.copies[rng.IntN(2)]})
+			give(d, []int{0, 1, 2, 4, 5}[rng.IntN(5)])
 		case choice < 8:
-			w.Apply(w.Height()+1, w.now, []*p.Verified{drafts[rng.IntN(len(drafts))].copies[rng.IntN(len(signers))]})
+			give(drafts[rng.IntN(len(drafts))], rng.IntN(len(signers)))
 		case choice < 11:
 			action := w.amendment(func(m *p.Committee) {
 				m.Bylaws = roster.Committee().Bylaws
@@ -244,6 +250,9 @@ func recallHistory(t *testing.T, seed uint64, met map[p.Code]bool) {
 					told := f.Result
 					told.Command, met[told.Code] = gets.Command, true
 					acts := gets.Code == p.OK || gets.Code == p.Repeated && v.Order.Action.Kind == p.SetLevy // Other repeats do nothing.
+					if by, _ := w.SignerOf(v.Order); told.Code == p.NotAllowed && gets.Code == p.Repeated && by != (ledger.Signer{}) {
+						acts = false // One steward is only told that another order has done it.
+					}
 					if judged && (told.Code.Err() == nil || acts) || !judged && gets.Code != p.NotAllowed && told != gets {
 						t.Fatalf("seed %d, step %d: copy %d of a %s is told %q from block %d, and gets %q in block %d",
 							seed, step, i, v.Order.Action.Kind, told.Code, f.Outcome.Height, gets.Code, own.Outcome.Height)
@@ -366,9 +375,6 @@ func TestNewStewardsDoNotBelieveWhatTheirOwnCopyGotBeforeTheyTookOffice(t *testi
 
 // The clerk, who is about to become a steward, signs an order that names the handover to come.
 func TestTheRefusalOfAPostdatedOrderHoldsThoughItsSignerBecomesASteward(t *testing.T) {
-	if knownbug.Shown(t, 934, "they were told that it was refused, and then it took effect") {
-		return
-	}
 	w, dara := newWorld(t), fixture.Key("dara")
 	equal(t, w.order(p.Action{Kind: p.AppointClerk, Clerk: p.Clerk{Name: "Dara", Key: p.PublicKeyOf(dara), Accounts: 5}}).Code, p.OK)
 	draft := p.NewOrder(p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "Bo", Recovery: fixture.Public("Bo")}}}, w.now+1000)

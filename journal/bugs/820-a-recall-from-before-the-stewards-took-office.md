@@ -7,7 +7,7 @@ Their client accepted the old recall as its answer, and the ledger carried their
 
 **Cause.** The fix of [672](672-a-crowd-in-the-line-hides-a-lost-answer.md) judges the signatures by the bylaws of the confirmation's epoch, where these fell short. A change of stewards supersedes only the orders that name an earlier block.
 
-**Fix.** A recall that is not the stewards' is believed only from the block that the order names, or a later one. A node makes no other.
+**Fix.** A recall that is not the stewards' is believed only from the block that the order names, or a later one. A node makes no other. The one rule of [934](934-a-postdated-order-whose-signers-take-office.md) has since taken its place.
 
 **Test.** `TestNewStewardsDoNotBelieveARefusalFromBeforeTheBlockThatTheirOrderNames`, in `internal/ledger`. `TestARecallGetsTheAnswerThatItsOrderWould` now gives its confirmations an outcome, and demands the same.
 

@@ -7,7 +7,7 @@ After the handover the same bytes were carried out. A recovery key that was abou
 
 **Cause.** That refusal is not remembered. It stays true because whatever allows the order later supersedes it, and that holds only if the order names an earlier block. Honest nodes apply that rule when they admit an order, but a liar need not.
 
-**Fix.** A client believes a confirmation of `not_allowed` only if it is later than the block that the order names. It is the rule that [820](820-a-recall-from-before-the-stewards-took-office.md) made for recalls.
+**Fix.** A client believes a confirmation of `not_allowed` only if it is later than the block that the order names. It is the rule that [820](820-a-recall-from-before-the-stewards-took-office.md) made for recalls. The one rule of [934](934-a-postdated-order-whose-signers-take-office.md) has since taken its place.
 
 **Test.** `TestNobodyBelievesNotAllowedFromBeforeTheBlockThatTheOrderNames`, in `internal/ledger`. All three of its cases failed before.
 

@@ -8,8 +8,11 @@ The stewards believed a success where their copy got `superseded`. If the draft 
 **Cause.** The fixes of [820](820-a-recall-from-before-the-stewards-took-office.md), [870](870-new-stewards-take-a-members-success-for-their-own.md) and [901](901-three-nodes-hide-a-handover.md) covered recalls, and not a confirmation of the very bytes.
 
 **Fix.** Such a confirmation is not believed once a later epoch is known in which the signatures are enough, and the client asks 2f+1 nodes for one before it believes such a success.
-A copy that nobody may give gets a single key's refusal only once the block that it names has come. What that leaves is [934](934-a-postdated-order-whose-signers-take-office.md).
+A draft that names the handover is covered by the rule of [934](934-a-postdated-order-whose-signers-take-office.md), which replaced a narrower one in the ledger.
 
 **Tests.** `TestNewStewardsDoNotBelieveWhatTheirOwnCopyGotBeforeTheyTookOffice`, in `internal/ledger`; `TestAnOldConfirmationOfTheSameBytesDoesNotMisleadNewStewards`, in `client`. All failed before.
 
-**Cost.** A single key that submits a kept `replace_recovery`, as the command line does for a member, or a kept `accept_invitation` or `set_levy`, also needs the status of five nodes. With fewer in reach it hears `unavailable`, though the order has taken effect. A rule of the ledger changes. No format does.
+**Cost.** A single key that submits a kept `replace_recovery`, as the command line does for a member, or a kept `accept_invitation` or `set_levy`, also needs the status of five nodes. With fewer in reach it hears `unavailable`, though the order has taken effect. No format changes.
+
+**Second reader.** Each test fails with its half of the fix taken out, and so does `TestAnAnswerThatMayNotHoldIsNotBelieved` for the client in `checks/protocol`.
+A member who reached two nodes of four was told to keep the new key and to run the command again. The key worked, and the command finished once the others were in reach (`TestLong_AMemberWhoReachesFewNodesKeepsTheNewRecoveryKeyAndCanFinish`). By reading, the wallet submits no kept order, and so never waits for this.
