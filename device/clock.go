@@ -124,6 +124,17 @@ func (w *stopwatch) mayShow(period protocol.Period, now protocol.Time) bool {
 	return !w.Exact && period <= since && since < longestUnread
 }
 
+// mayHaveExpired reports whether the grant has expired if the clock has not been set since it came, or else since
+// the last answer, which may have renewed nothing.
+func (s *state) mayHaveExpired() bool {
+	w := s.Grant.Watch
+	if w.mayShow(s.lifetime(), s.Clock.Wall) {
+		return true
+	}
+	w.Wall = w.Time.Add(protocol.Period(s.Heard.Wall - s.Heard.Time)) // the grant's date by the clock as it then stood
+	return s.Heard.Time != 0 && w.mayShow(s.lifetime(), s.Clock.Wall)
+}
+
 // tick reads the clocks. A reading is saved with whatever is written next,
 // or by itself if forgetting it would matter.
 func (s *state) tick(now protocol.Time, up Uptime) {

@@ -347,6 +347,42 @@ func TestASlowClockIsPointedOutAndSoIsAGrantThatItCannotJudge(t *testing.T) {
 	}
 }
 
+// The clock is set after the grant, and a sync that renews nothing shows how it stands. The two phones of each
+// pair read the very same dates, and only one has a live grant. So both pay, and both warn.
+func TestASyncThatRenewsNothingStillShowsThatAGrantMayHaveExpired(t *testing.T) {
+	for _, offsets := range [][2]time.Duration{{0, -20 * day}, {20 * day, 0}} {
+		for _, setAhead := range []time.Duration{0, 17 * day} {
+			c := ledgertest.New(t)
+			p := newAccount(t, c, 1000, 1)[0]
+			p.setClock(offsets[0])
+			p.sync()
+			p.setClock(offsets[1])
+			c.Pass(time.Minute)
+			c.Order(protocol.Action{Kind: protocol.Pause, Account: p.Account})
+			p.sync()
+			if s := fixture.Must(p.Status()); s.MayHaveExpired {
+				t.Errorf("%v: after the sync it has %+v", offsets, s)
+			}
+			c.Pass(17*day - setAhead)
+			p.setClock(offsets[1] + setAhead)
+			if s := fixture.Must(p.Status()); !s.MayHaveExpired || s.Remaining != 1000 {
+				t.Errorf("%v, set %v ahead: it has %+v", offsets, setAhead, s)
+			}
+		}
+	}
+}
+
+func TestARightClockBringsNoWarningAfterASyncThatRenewsNothing(t *testing.T) {
+	c, payer, _ := newPair(t)
+	c.Order(protocol.Action{Kind: protocol.Pause, Account: payer.Account})
+	c.Pass(lifetime / 2)
+	payer.sync()
+	c.Pass(lifetime/2 - time.Second)
+	if s := fixture.Must(payer.Status()); s.MayHaveExpired || s.Remaining != 1000 {
+		t.Errorf("it has %+v", s)
+	}
+}
+
 func TestAClockThatIsPutRightTwiceDoesNotCountHowStaleItsGrantsBlockWas(t *testing.T) {
 	on := func(days time.Duration) protocol.Time { return fixture.Founded.Add(protocol.PeriodOf(days * day)) }
 	w := stopwatch{Wall: on(400), Time: on(0)} // it was truly day 8

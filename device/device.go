@@ -231,8 +231,8 @@ type Status struct {
 	Remaining protocol.Amount // what it can pay now: 0 once the grant has expired
 	Expires   time.Time       // on its own clock; zero if it has no grant
 	Expired   bool
-	// MayHaveExpired says that the clock was slow when the grant came, and that the
-	// grant has expired unless the clock has been put right since. It still pays.
+	// MayHaveExpired says that the clock has been wrong, and that the grant has expired unless the clock
+	// has been set forward since the grant came, or since the last sync. It still pays.
 	MayHaveExpired bool
 	// DateDisputed says that its clock and the ledger's disagreed when the grant came. If the block's
 	// time was stale, one more answer keeps the grant from ending early once the clock is put right.
@@ -262,7 +262,7 @@ func (d *Device) status() Status {
 	}
 	if d.Grant.Request != 0 {
 		s.Expires = d.Clock.Wall.Add(d.timeLeft()).Std()
-		s.MayHaveExpired = s.Remaining > 0 && d.Grant.Watch.mayShow(d.lifetime(), d.Clock.Wall)
+		s.MayHaveExpired = s.Remaining > 0 && d.mayHaveExpired()
 	}
 	s.DateDisputed = d.Grant.Watch.disputed()
 	if d.Heard.Time != 0 {

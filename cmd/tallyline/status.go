@@ -62,7 +62,7 @@ func (s status) grant() string {
 		text += " The ledger has newer rules than this Tallyline knows; update it when you can, and keep this device's folder."
 	}
 	if s.MayHaveExpired {
-		text += " But its clock was slow at its last sync, so the grant may have expired, and payees may keep its receipts as pending; sync."
+		text += " But its clock has been wrong, so the grant may have expired, and payees may keep its receipts as pending; sync."
 	} else if s.SlowHours > 0 {
 		text += fmt.Sprintf(" Its clock is %s behind the committee's; put it right, or it may not know when its grant expires.", counted(s.SlowHours, "hour"))
 	}
