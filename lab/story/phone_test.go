@@ -20,9 +20,10 @@ type phone struct {
 	floor    int64         // the least that it has left
 	// After a sync that was cut there is no knowing which request its grant is from.
 	grants, unanswered []request
-	stopped            bool // it has been told that it is lost
-	retiring           bool // its member has asked it to
-	isCopy             bool // it says that it is one, or that there is one
+	answers            []request // the last sync that it took in, whether or not that won, and any that it may have since
+	stopped            bool      // it has been told that it is lost
+	retiring           bool      // its member has asked it to
+	isCopy             bool      // it says that it is one, or that there is one
 
 	wants    int64 // what its member has set it to carry, if anything
 	seenNews []news
@@ -52,12 +53,12 @@ type request struct {
 func (p *phone) backup() *phone {
 	b := *p
 	b.entries, b.kept = slices.Clone(p.entries), maps.Clone(p.kept)
-	b.grants, b.unanswered = slices.Clone(p.grants), slices.Clone(p.unanswered)
+	b.grants, b.unanswered, b.answers = slices.Clone(p.grants), slices.Clone(p.unanswered), slices.Clone(p.answers)
 	return &b
 }
 
 func (p *phone) setClock(offset time.Duration) {
-	for _, list := range [][]request{p.grants, p.unanswered} {
+	for _, list := range [][]request{p.grants, p.unanswered, p.answers} {
 		for i := range list {
 			list[i].advanced = list[i].advanced || offset > p.offset
 			list[i].misled = list[i].misled || offset > p.offset && list[i].doubts(offset)
@@ -95,11 +96,10 @@ func (p *phone) mustRefuse(now time.Duration) bool {
 	})
 }
 
-// mustWarn reports whether the grant has expired, with the clock left as it was.
+// mustWarn reports whether the grant has expired, with the clock left as it was at the grant or at the last sync.
 func (p *phone) mustWarn(now time.Duration) bool {
-	return !slices.ContainsFunc(p.grants, func(r request) bool {
-		return r.advanced || r.offset != p.offset || now-r.at < lifetime+time.Minute
-	})
+	excuses := func(r request) bool { return r.advanced || r.offset != p.offset || now-r.at < lifetime+time.Minute }
+	return !slices.ContainsFunc(p.grants, excuses) || !slices.ContainsFunc(p.answers, excuses)
 }
 
 // A screen is what a phone shows.
@@ -178,6 +178,7 @@ type visit struct {
 	whole    bool   // neither signal nor power failed
 	synced   bool   // the sync's own answer was taken in
 	refusal  string // of the refill, if so
+	onlyCut  bool   // the sync was done once it had cut its grant to its cap, and it may not have taken in a renewal
 	wilful   bool   // the member asked to give the grant up
 	withdrew bool   // it fetched, and lost its signal
 	released int64  // the highest request whose grant it told the committee that it had cut
@@ -204,7 +205,13 @@ func (m *model) visited(p *phone, v visit, s screen) {
 	}
 	p.release, p.releasing = release{max(through, p.release.through), s.release.keep}, p.releasing || gave
 	p.stopped = p.stopped || v.synced && v.before.lost && v.refusal != "forked"
-	if p.unanswered = append(p.unanswered, v.asked...); v.synced && v.refusal == "" {
+	if v.synced {
+		p.answers = nil
+	}
+	if v.answered {
+		p.answers = slices.Concat(p.answers, v.asked)
+	}
+	if p.unanswered = append(p.unanswered, v.asked...); v.synced && v.refusal == "" && !v.onlyCut {
 		p.refilled(v)
 	} else if v.answered {
 		p.grants = slices.Concat(p.grants, p.unanswered)

@@ -53,6 +53,7 @@ type link struct {
 	cut      bool
 	stale    time.Duration
 	released int64
+	verdict  protocol.Code // on the last request whose answer the client has verified
 }
 
 var errNoSignal = errors.New("no signal")
@@ -106,7 +107,13 @@ func (l *link) client(h *handset) *client.Client {
 	}
 	// With no luck, the liars are asked first.
 	random := func(n int64) int64 { return n - 1 - l.luck%n }
-	return client.New(h.real.Roster(), nodes, client.Options{Random: random})
+	return client.New(h.real.Roster(), nodes, client.Options{Random: random, Confirmed: l.confirmed})
+}
+
+func (l *link) confirmed(command []byte, f *protocol.Confirmation) {
+	if m, err := protocol.DecodeCommand(l.roster.Ledger, command); err == nil && m.Sync != nil && m.Sync.Request.Number > 0 {
+		l.verdict = f.Result.Code
+	}
 }
 
 func (l *link) overhear(command []byte) {
@@ -210,8 +217,11 @@ func (w *world) travel(h *handset, t trip) (v visit, learnt client.Reconnected) 
 		v.synced, v.refusal = v.err == nil, string(learnt.Synced.Refusal)
 		v.withdrew = protocol.CodeOf(v.err) == protocol.Unavailable
 	default:
-		refilled := func(s client.Synced) { v.synced, v.refusal = true, string(s.Refusal) }
+		refilled := func(s client.Synced) {
+			v.synced, v.refusal, v.onlyCut = true, string(s.Refusal), l.verdict == protocol.CapReached
+		}
 		learnt, v.err = c.Reconnect(ctx, h.real, client.ReconnectOptions{Want: protocol.Amount(t.want), HandIn: t.handIn, Refilled: refilled})
+		v.onlyCut = v.onlyCut && (l.verdict != protocol.OK || h.disk.failed)
 	}
 	hangUp()
 	synctest.Wait()

@@ -135,6 +135,33 @@ func TestAStoryGoesOnIfWhatItWouldHonourIsHonouredAlready(t *testing.T) {
 	}
 }
 
+// A sync cuts a grant to a new cap, and its signal ends before the renewal comes. The grant keeps its old expiry.
+func TestAGrantThatIsCutAndNotRenewedIsJudgedByItsOwnDate(t *testing.T) {
+	for _, c := range []struct{ before, offset, after time.Duration }{{8 * day, 0, 8 * day}, {0, -20 * day, 17 * day}} {
+		synctest.Test(t, func(t *testing.T) {
+			w := &world{happened: map[string]bool{}}
+			w.found(1)
+			h := w.handsets[0]
+			w.pass(c.before)
+			w.beat()
+			h.setClock(c.offset)
+			w.glance(h, nil)
+			w.setCap(h, 1)
+			v := w.visit(h, trip{mishap: signalEnds, at: 3})
+			w.pass(c.after)
+			if w.check(); !v.onlyCut || w.broken != "" {
+				t.Errorf("%s\nbroken: %s: %s", strings.Join(w.transcript, "\n"), w.broken, w.how)
+			}
+		})
+	}
+}
+
+func TestADeviceWarnsInTheStoryWhereItDidNot(t *testing.T) {
+	if w := draw(9832670).play(t); w.broken != "" {
+		t.Errorf("broken: %s: %s", w.broken, w.how)
+	}
+}
+
 func TestASeedRepeatsItsStory(t *testing.T) {
 	for seed := range uint64(10) {
 		if a, b := draw(seed).play(t), draw(seed).play(t); !slices.Equal(a.transcript, b.transcript) {
