@@ -31,6 +31,8 @@
 | b86bf323 | `make run`, and `make test` | Both worked; the tests took 91 s with a warm cache. On two cores they were stopped at 400 s, with 55 packages passed and none failed. |
 | b86bf323 | `propose-whatever-is-held`, by its script, for 19 minutes | Caught, by seed 638 of 644, which passes without the bug: see below. |
 | b86bf323 | six of the lab's planted bugs, at loads of up to 350 | Five were caught. **`market-made-good-twice` was not**, and was at 6ee040ab, at a load of about 260: see below. |
+| 42b95e14 | 20,000 stories from 9820001 | All were played. **9832670 failed**, which was [bug 980](bugs/980-no-warning-after-a-sync-that-renews-nothing.md), and led to [981](bugs/981-the-model-took-a-cut-for-a-renewal.md). We kept only the end of the output, so we do not know whether others failed. |
+| the fixes of 980 and 981 | 5,000 of those stories: 1,000 from 9820001, and 4,000 from 9830001 | All held. |
 
 The simulation's 3,000 seeds and the burst came before the fixes of bugs 181, 250, 344, 345, 650 to 652 and 670, among others, which change the node.
 
