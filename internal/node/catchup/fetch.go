@@ -150,12 +150,12 @@ func checkChain(ledger, previous protocol.Hash, encoded [][]byte, last protocol.
 // at a time, and keeps only where each run ends. Then it fetches them again, in order.
 func (p *Peers) fetchBackwards(ctx context.Context, roster *protocol.Roster, from Point, certificate *protocol.Certificate, deliver func(*Span)) error {
 	for ends := []Point{pointOf(roster.Ledger, certificate)}; len(ends) > 0; {
-		end := ends[len(ends)-1]
+		end, reached := ends[len(ends)-1], from.Height // A reply that loses the race may be checked after from has moved on.
 		r, err := hedged(ctx, p, roster.Committee(), request[run]{
 			topic: TopicRun, args: []uint64{end.Height},
 			check: func(parts [][]byte) (run, int, error) {
 				r, bytes, err := checkRun(roster.Ledger, end, parts)
-				return r, bytes, cmp.Or(err, unlessShort(len(r.blocks), bytes, r.after.Height <= from.Height))
+				return r, bytes, cmp.Or(err, unlessShort(len(r.blocks), bytes, r.after.Height <= reached))
 			},
 		})
 		if err != nil {

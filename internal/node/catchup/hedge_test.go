@@ -234,3 +234,21 @@ func TestLong_AStretchThatOnlySlowPeersHoldIsCrossed(t *testing.T) {
 		_ = peers.Fetch(ctx, News{Roster: coop.Roster, Certificate: c.certificate(blocks)}, Point{0, coop.Ledger}, func(s *Span) { fetched += len(s.Blocks) })
 	}
 }
+
+// The race detector is the judge of this one.
+func TestLong_RepliesThatComeTogetherDoNotRaceWithABackwardFetch(t *testing.T) {
+	const beat = 4 * hedgeAfter
+	members, ctx := link(t, coop.Roster, func(from int, topic peer.Topic, message []byte) ([]byte, time.Duration) {
+		if from == 0 || topic != TopicRun {
+			return message, 0
+		}
+		return message, time.Until(time.Now().Truncate(beat).Add(2 * beat))
+	})
+	c := archive(t, members[1:], 100, make([]byte, 1000))
+	peers := NewPeers(members[0].mesh, func(peer.ID) { t.Error("nobody lied") })
+	for range 3 {
+		blocks := 0
+		require.NoError(t, peers.fetchBackwards(ctx, coop.Roster, Point{0, coop.Ledger}, c.certificate(100), func(span *Span) { blocks += len(span.Blocks) }))
+		require.Equal(t, 100, blocks)
+	}
+}
