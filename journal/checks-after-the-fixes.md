@@ -33,8 +33,15 @@
 | b86bf323 | six of the lab's planted bugs, at loads of up to 350 | Five were caught. **`market-made-good-twice` was not**, and was at 6ee040ab, at a load of about 260: see below. |
 | 42b95e14 | 20,000 stories from 9820001 | All were played. **9832670 failed**, which was [bug 980](bugs/980-no-warning-after-a-sync-that-renews-nothing.md), and led to [981](bugs/981-the-model-took-a-cut-for-a-renewal.md). We kept only the end of the output, so we do not know whether others failed. |
 | the fixes of 980 and 981 | 5,000 of those stories: 1,000 from 9820001, and 4,000 from 9830001 | All held. |
+| 42b95e14 | all 36 fuzzers, for 90 s each on one core | None failed. |
+| 42b95e14 | the simulation, from seed 9130001 | Stopped after about 1,730 of 3,000 seeds, to free the machine. None had failed. |
+| 42b95e14 | `soak`, 60 seeds from 9320001 | 57 held. **9320001 to 9320003 broke `eventually_confirmed`**: see below. |
+| f6b9ecf2 | `.ci/run` | **Failed**, on a data race: [bug 975](bugs/975-a-late-reply-races-with-a-backward-fetch.md). |
 
 The simulation's 3,000 seeds and the burst came before the fixes of bugs 181, 250, 344, 345, 650 to 652 and 670, among others, which change the node.
+
+The three soaks that failed ran together, beside the checks from outside, at a load of about 300. In each the nodes ran for 66 to 84 s, and waited over 4,300 s for a processor; nodes and devices had less than one core between them.
+No other promise broke. That fits [bug 606](bugs/606-the-burst-under-faults.md). The lab stopped two minutes after the last round, so we did not see those syncs finish, and we did not run the seeds again.
 
 **The two planted bugs that were missed.** On that busy machine the market's steward got through too few orders, and missed both again. With the machine quiet, `market-dues-after-closing` was caught.
 `market-made-good-twice` was not, since it no longer planted a bug: [one rule for orders](bugs/302-a-correction-sends-the-mistake.md) answers the second order as a repeat before the line that the patch changed is reached. The patch now takes out both guards, and is caught.
