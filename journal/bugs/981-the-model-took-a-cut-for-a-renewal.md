@@ -16,3 +16,6 @@ Of the 4,000 short stories on that page, at b86bf323 the old model failed 13 as 
 **Tests whose demands changed.** `TestEveryPromiseHoldsThroughWholeStories`. After a cut with no renewal, each promise that goes by a grant's date no longer counts from the cut. The demand for a warning is wider than it was.
 
 **Cost.** None.
+
+**Second reader.** The new model was looser in one case: after a cut, a later request that won a grant of nothing, with `cap_reached` or `no_credit`, no longer counted as a win. That was 14 of about 3,450 syncs with no refusal in the first 200 stories.
+It counts again, and stories 1 to 1,200 pass. The test above and story 9832670 fail without the fix of 980.

@@ -54,6 +54,7 @@ type link struct {
 	stale    time.Duration
 	released int64
 	verdict  protocol.Code // on the last request whose answer the client has verified
+	granted  bool          // the grant is from that request, as it can be though the cap is reached
 }
 
 var errNoSignal = errors.New("no signal")
@@ -112,7 +113,7 @@ func (l *link) client(h *handset) *client.Client {
 
 func (l *link) confirmed(command []byte, f *protocol.Confirmation) {
 	if m, err := protocol.DecodeCommand(l.roster.Ledger, command); err == nil && m.Sync != nil && m.Sync.Request.Number > 0 {
-		l.verdict = f.Result.Code
+		l.verdict, l.granted = f.Result.Code, f.Result.Standing != nil && f.Result.Standing.Granted == m.Sync.Request.Number
 	}
 }
 
@@ -221,7 +222,7 @@ func (w *world) travel(h *handset, t trip) (v visit, learnt client.Reconnected) 
 			v.synced, v.refusal, v.onlyCut = true, string(s.Refusal), l.verdict == protocol.CapReached
 		}
 		learnt, v.err = c.Reconnect(ctx, h.real, client.ReconnectOptions{Want: protocol.Amount(t.want), HandIn: t.handIn, Refilled: refilled})
-		v.onlyCut = v.onlyCut && (l.verdict != protocol.OK || h.disk.failed)
+		v.onlyCut = v.onlyCut && (l.verdict != protocol.OK && !l.granted || h.disk.failed)
 	}
 	hangUp()
 	synctest.Wait()
