@@ -389,3 +389,38 @@ func TestTheRefusalOfAPostdatedOrderHoldsThoughItsSignerBecomesASteward(t *testi
 		t.Fatal("they were told that it was refused, and then it took effect")
 	}
 }
+
+// Only a postdated order waits. No time passes here, so the heights and epochs alone must do.
+func TestAnHonestSingleKeysOrderIsAdmittedAndBelievedAtOnce(t *testing.T) {
+	for _, kind := range []p.ActionKind{p.ChangeCommittee, p.Recover} {
+		for _, names := range []string{"nothing", "the block before", "the handover", "the handover in its new epoch"} {
+			w, dara := newWorld(t), fixture.Key("dara")
+			ada := w.open(1000, 1)
+			equal(t, w.order(p.Action{Kind: p.AppointClerk, Clerk: p.Clerk{Name: "Dara", Key: p.PublicKeyOf(dara), Accounts: 5}}).Code, p.OK)
+			before, change := w.Point(), w.amendment(func(*p.Committee) {})
+			if kind == p.Recover {
+				change.Kind, change.Archives = kind, []int{0, 1, 2}
+			}
+			equal(t, w.order(change).Code, p.OK)
+			roster := w.follow(coop.Roster)
+			seen := map[string]p.Point{"the block before": before, "the handover": roster.PointOf(w.last.Outcome), "the handover in its new epoch": w.Point()}[names]
+			for _, raw := range [][]byte{
+				coop.OrderAfter(seen, p.Action{Kind: p.Pause, Account: ada.id}, w.now+1000, ada.recovery),
+				coop.OrderAfter(seen, p.Action{Kind: p.OpenAccounts, Openings: []p.Opening{{Name: "Bo", Recovery: fixture.Public("Bo")}}}, w.now+1000, dara),
+			} {
+				l, v := w.Clone(), verify(t, [][]byte{raw})[0]
+				believed := func(sent *p.Verified) bool {
+					block := l.Apply(l.Height()+1, w.now, []*p.Verified{sent})
+					return roster.Answers(&p.Confirmation{Certificate: p.Certificate{Outcome: block.Outcome}, Result: block.Results[0]}, raw)
+				}
+				for range 2 { // and again, once it is remembered
+					require.NoError(t, l.Admit(v), "%s, %s", kind, names)
+					require.True(t, believed(v), "%s, %s", kind, names)
+				}
+				recall := l.RecallOf(v)
+				require.NotNil(t, recall, "%s, %s", kind, names)
+				require.True(t, believed(verify(t, [][]byte{p.Command{Recall: recall}.Encode(coop.Ledger)})[0]), "%s, %s", kind, names)
+			}
+		}
+	}
+}

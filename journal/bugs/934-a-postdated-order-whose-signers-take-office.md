@@ -17,3 +17,6 @@ Its seed 243 showed one steward being told `not_allowed`, and later `repeated` o
 In `checks/selftest.py`, `recalls` now demands the new rule: a recall from the very block that the order names is no longer believed, and one from a later time is, whatever the height.
 
 **Cost.** A single key whose order names both a height and a time that have not come hears `unavailable`, and not `superseded`, until one of them has passed. Its client takes the node that first confirms the refusal for a liar. No format changes.
+
+**Second reader.** Tests fail with the rule taken out of the client, or out of the node. A member's and a clerk's ordinary orders are admitted and believed at once, and so are their recalls, even with no time passing after a handover or a recovery (`TestAnHonestSingleKeysOrderIsAdmittedAndBelievedAtOnce`).
+By reading, a withdrawn signature cannot get round the rule, since a postdated order cannot wait in the inbox; the copy that the search now allows changes nothing but the memory of orders; and the cases in `checks/selftest.py` demand the new rule exactly.

@@ -13,3 +13,5 @@ The kept record was judged again, with no new run: every promise held, and all 7
 **The test.** `TestADoctoredSyncIsAlwaysABreach`, which fails if the heights are raised by one.
 
 **Cost.** None to the system.
+
+**Second reader.** By reading, the new amount is one wherever the old doctoring made a breach, so the checker is tried as hard as before. Its self-test passes.

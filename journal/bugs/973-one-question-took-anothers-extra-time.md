@@ -12,3 +12,5 @@ A node that has missed a handover asks about it every second, on links that stay
 **Test.** `TestLong_ABlockIsMendedFromSlowPeersThoughTheyAnswerAboutHandoversAtOnce`. It fails without the fix.
 
 **Cost.** None, and no format changed.
+
+**Second reader.** The test fails with one count for both questions, and passes under the race detector. Reading found nothing more.

@@ -12,3 +12,5 @@ That reply is thrown away, so by reading, at most the note of its peer's speed c
 **Test.** `TestLong_RepliesThatComeTogetherDoNotRaceWithABackwardFetch` lets the peers' replies come at one moment. Under the race detector it failed 8 times of 8 without the fix, and passed 5 of 5 with it.
 
 **Cost.** None.
+
+**Second reader.** With the fix taken out the detector reported the race, and with it the test passed. By reading, the checks in `fetchSpan` and `fetchBackwards` now read nothing that their fetch changes.

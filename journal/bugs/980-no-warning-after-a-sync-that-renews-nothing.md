@@ -16,3 +16,5 @@ It still pays. A phone whose clock is set forward by 17 days just after that syn
 We also played 4,000 short stories of one phone, with only clocks, waits, terms, crashes and syncs. Eight broke this promise without the fix, and none with it. No phone whose clock was never set gave the warning.
 
 **Cost.** A slow clock that is put right after such a sync may bring the warning for a live grant, until the next sync. No format changed, and nothing changed in what a device pays.
+
+**Second reader.** Both tests fail with the fix taken out. In the first 200 stories it gave no new warning to a phone whose clock was never set.
