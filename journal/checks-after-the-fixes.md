@@ -38,6 +38,9 @@
 | 42b95e14 | `soak`, 60 seeds from 9320001 | 57 held. **9320001 to 9320003 broke `eventually_confirmed`**: see below. |
 | f6b9ecf2 | `.ci/run` | **Failed**, on a data race: [bug 975](bugs/975-a-late-reply-races-with-a-backward-fetch.md). |
 | 3570a2bb, with the fix of 975 | `.ci/run` | Passed, in 1,406 s. |
+| a0af2978 | `.ci/run` | Passed, in 1,403 s. |
+| a0af2978 | the wallet's storm, on 9700003 and 9700004 | Both held. |
+| a0af2978 | `market`, from seed 9420001 | The first six held. The machine was then shut down, and the results of the rest are lost. |
 
 The simulation's 3,000 seeds and the burst came before the fixes of bugs 181, 250, 344, 345, 650 to 652 and 670, among others, which change the node.
 

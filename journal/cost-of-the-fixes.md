@@ -33,6 +33,19 @@ The same runs again, of 13a9591 and 060b2217, which has the second readers' fixe
 
 Again only the memory on `crowd` changed. The lab's spends leave out [the time of their grant](bugs/390-an-old-payment-under-a-later-grant.md), so these runs do not show the 9 bytes that it adds to a typed payment.
 
+## With recalls and the pause after idle blocks
+
+The same runs a third time, of 13a9591 and a0af2978.
+
+| Workload | | Wait | CPU | Memory |
+|---|---|---|---|---|
+| `reconnect` | Before | 213, 216, 215 | 72, 73, 75 | 523, 518, 523 |
+| | After | 218, 214, 215 | 76, 72, 75 | 524, 523, 524 |
+| `crowd` | Before | 222, 222, 252 | 23, 23, 23 | 260, 266, 262 |
+| | After | 248, 224, 229 | 24, 23, 23 | 271, 275, 269 |
+
+No promise was broken. The machine as a whole, with the devices and the checker, used 4.8% more processor time.
+
 ## Refusals
 
 On a made-up trace of 55,899 payments, the device in hand refused 8.43% of the affordable ones, before the fixes and after them all, up to 060b2217. Town, market and remote were each unchanged too.

@@ -169,3 +169,6 @@ Each seed was run once, side by side, by someone who wrote none of the system's 
 | bf5a946 | protocol 8600011 `wipe_3`, 8600012 `wipe_4`, 8600013 `lose_engine_7`, 8600014 `needless`, 8600015 `restore_7`, 8600016 `snapshots_7`, 8600017 `snapshots_7_together`; each 12 and not doctored | Held. |
 
 None of these runs had what came after that commit: the change to which answers to an order are believed (fc1f800), the same change in the check's own client (be62e5a), and two changes for slow links between nodes (5e5c889 and f6b9ecf). None showed any of [the known issues](../README.md#known-issues), which stay open.
+
+Two more things belong to the record. A run of `protocol` for 30 s, on seed 930, failed because one doctoring was missed; its record was not kept, and the cause was not shown.
+And six runs at a0af2978, on the seeds 8700001 to 8700006, were under way when the machine was shut down. They have no result.
