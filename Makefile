@@ -1,12 +1,15 @@
 # Building and testing need only Go and make.
 
 GO        ?= go
+# TESTFLAGS=-race finds data races, such as journal/bugs/975-a-late-reply-races-with-a-backward-fetch.md; that gain was not
+# measured. It is off since it needs cgo and slows the tests. CI turns it on; do so too after changing concurrent code.
 TESTFLAGS ?=
 DIR       ?= playground
 PORT      ?= 7400
 CORES     ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
 # CometBFT links gRPC, whose tracing page stops the linker from dropping unused methods. Without it the node is 20 MB smaller.
+# A plain `go build` lacks the tag, since Go has no default tags. Always give it: 59.4 MB against 79.6 (journal/binary-size.md).
 TAGS = -tags grpcnotrace
 
 .PHONY: help wasm build dist run test test-long sim stories model bench fuzz check-outside mutate lint clean

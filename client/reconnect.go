@@ -25,14 +25,21 @@ const (
 
 // ReconnectOptions say what a caller wants of Reconnect. The zero value is a routine sync.
 type ReconnectOptions struct {
-	Want   protocol.Amount // as for device.SetWant, but 0 leaves it as it is
-	HandIn bool            // hand receipts in even in a rush, without waiting for their payers
-	Read   bool            // read the account and the news even in a rush
+	Want protocol.Amount // as for device.SetWant, but 0 leaves it as it is
+	// HandIn and Read get receipts settled and news read sooner in a rush. They are off to spare the
+	// nodes then: news was two thirds of a lookup (journal/one-queue.md, journal/settling.md). Set
+	// them when a member asks or signal will be brief. Their gain to the device was not measured.
+	HandIn bool // hand receipts in even in a rush, without waiting for their payers
+	Read   bool // read the account and the news even in a rush
 	// Returning says that this sync follows a ComeBack, and no member asked for it. While a rush lasts, such a sync reads only who is barred.
+	// It spares the nodes reads; that gain was not measured alone (journal/one-queue.md). It is
+	// off since a member who asks wants news. Set it only on a sync that a timer starts.
 	Returning bool
 
 	// Till treats the device as one that takes payments, even if it has taken none yet.
 	// Such a device also hears which devices have stopped, and the names in its news.
+	// It is off to spare a device that only pays those reads. Set it if the device may be shown a receipt before its
+	// next sync. Its gain was not measured (journal/names.md, journal/bugs/410-a-rush-hides-a-bar.md).
 	Till bool
 
 	// MaxNews is how many of the statement's lines the caller wants at most, and

@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// -update saves editing the lists by hand. It is off since the test would then accept any import. Turn it on after a deliberate
+// one, and read the difference. Its gain was not measured; journal/binary-size.md says why the lists are checked.
 var update = flag.Bool("update", false, "rewrite the lists in testdata")
 
 const ourModule = "ferrowmere.coop/tallyline"

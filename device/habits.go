@@ -33,6 +33,8 @@ type habits struct {
 
 // SetOnline records whether the device nearly always has signal when it pays. If so it carries little,
 // and leaves the rest for whichever of the account's devices fetches it.
+// Refusals in town were 1.07% with it and 3.58% without (journal/grant-sizing.md, seed 11). It is
+// off until the member says so, since a device that loses signal is then caught with little.
 func (d *Device) SetOnline(online bool) error {
 	return d.do(func() error {
 		d.Habits.Online = online

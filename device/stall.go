@@ -30,6 +30,8 @@ type stallHeader struct {
 }
 
 // Terms are what a payee takes on a receipt alone. A zero field sets no limit.
+// Terms bound what a cheat can cost a till; that gain was not measured. There are none by default, since they also
+// hold up honest payers who have no signal. Set them for large sales to strangers (journal/names.md, "Terms").
 type Terms struct {
 	Most protocol.Amount `json:"most,omitzero"` // the largest payment that it takes unconfirmed
 	Age  protocol.Period `json:"age,omitzero"`  // the greatest age of a payer's grant, which is the time since its last sync

@@ -34,6 +34,8 @@ import (
 // frozenDir has a README, which says what to do when one of these tests fails.
 const frozenDir = "../testdata/frozen"
 
+// -remake lets a format change before the first release. It is off since new files prove nothing about old ones. Turn
+// it on only for a deliberate change. It has no gain to measure; journal/frozen-data.md says what the files guard.
 var remake = flag.Bool("remake", false, "make testdata/frozen again; never after the first release")
 
 func TestFrozenRemake(t *testing.T) {

@@ -35,8 +35,10 @@ type Options struct {
 	Levy protocol.Levy
 	// Self is the path of tallyline-lab, and NodeBinary of tallyline-node.
 	Self, NodeBinary string
-	NodeRTT          time.Duration
-	NodeMbits        float64
+	// NodeRTT, NodeMbits, Levy, Processes, RealReceipts and Keep are off by default. Their flags
+	// in cmd/tallyline-lab say what each gains, why it is off and when to turn it on.
+	NodeRTT   time.Duration
+	NodeMbits float64
 	// Workers is how many processes share the devices; 0 chooses. With
 	// Processes, each device that acts after time 0 has a process and files of its own.
 	Workers   int

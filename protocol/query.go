@@ -67,6 +67,8 @@ type Query struct {
 	// Shown, if there are any, has one for each of ShortHashes. Without it, a member is told of another account's spend only if it was paid or named.
 	Shown []Shown
 	// Named asks for the names of the other accounts in a statement, or in an update's news.
+	// It is off since names lengthen the answer. Set it where a member will read the lines. Its
+	// gain was not measured (journal/names.md).
 	Named bool
 	// StoppedSince, unless it is 0, asks an update for the devices that were barred or lost from then on.
 	StoppedSince Time
@@ -81,6 +83,8 @@ type Query struct {
 	Node PublicKey // the one that is asked
 	Time Time      // the ledger's, as near as the caller knows it
 	// Alone asks for an answer that only this node has signed, to compare it with other nodes' answers.
+	// It is off since one node may lie. Set it only to check or examine nodes. Its gain was not
+	// measured, and no journal entry discusses it.
 	Alone bool
 
 	Key       PublicKey

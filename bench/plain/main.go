@@ -28,6 +28,8 @@ const nodes = 7
 var (
 	rate   = flag.Int("rate", 30_000, "payments offered a second")
 	length = flag.Duration("for", 20*time.Second, "how long they are offered")
+	// -gossip lets any node propose a payment. It is off since it only slowed this rival: with 3 peers a payment took 128 to 131 µs
+	// of CPU, against 37 to 41 in runs without (journal/first-measurements.md). Set it to compare with a mempool that gossips.
 	gossip = flag.Int("gossip", 0, "peers that a mempool passes payments to; with 0, each node proposes its own")
 	port   = flag.Int("port", 29100, "the first of seven ports")
 

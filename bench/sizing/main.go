@@ -28,6 +28,8 @@ import (
 
 func main() {
 	scale, seed := flag.Float64("scale", 0.2, "multiplies the number of accounts"), flag.Int64("seed", 1, "seeds the draws")
+	// --online shows what signal gains: refusals in long-outage fell from 3.0-3.2% to 0 (journal/grant-sizing.md). It is
+	// off since paying with no signal is the hard case. Turn it on to judge devices that can fetch what they lack.
 	online := flag.Bool("online", false, "devices have signal when they pay, and know it")
 	flag.Parse()
 	fmt.Printf("%-22s %9s %19s %14s %9s\n", "workload", "spends", "refused, affordable", "requests/sync", "stranded")

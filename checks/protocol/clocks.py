@@ -11,6 +11,8 @@ import sys
 import tempfile
 from pathlib import Path
 
+# WRONG_CLOCK lets the check set one process's date. It exists only in this build, so that no shipped program obeys it,
+# and the check sets it itself. It has no gain to measure; journal/outside-checks.md has the runs with wrong clocks.
 READING = "sec, nsec, mono := runtimeNow()\n"
 ADDED = """package time
 

@@ -32,6 +32,8 @@ func (f *workloadFlags) addTo(cmd *cobra.Command) {
 	cmd.Flags().Float64Var(&f.timeScale, "time-scale", 0, "multiply times (default: the workload's)")
 	cmd.Flags().Int64Var(&f.seed, "seed", 0, "seed every draw (default: the workload's)")
 	cmd.Flags().Var((*cli.Amount)(&f.reserve), "reserve", "the reserve's limit (if not given: a tenth of all credit limits)")
+	// --real-receipts tests the making and checking of every receipt. It is off since one takes 460 to 485 µs and 1,034 bytes, and
+	// a drawn one 1 to 5 µs and 78 (journal/receipts-in-the-lab.md). Turn it on in a small run, after a change to receipts.
 	cmd.Flags().BoolVar(&f.realReceipts, "real-receipts", false, "sign and check every receipt, even where payees could draw theirs from the seed")
 }
 
@@ -82,10 +84,15 @@ type machineFlags struct {
 func (f *machineFlags) addTo(cmd *cobra.Command) {
 	flags, o := cmd.Flags(), &f.options
 	flags.IntVar(&f.nodes, "nodes", 7, "the size of the committee: 3f+1")
+	// --node-rtt and --node-mbit show what distance and thin lines cost; they gain no speed. They are
+	// off so that a run measures the nodes alone. Set them before judging a real network: a cap of 50
+	// Mbit/s once showed that one liar could stop all ordering (journal/thin-links.md).
 	flags.DurationVar(&o.NodeRTT, "node-rtt", 0, "add this much to each round trip between nodes")
 	flags.Float64Var(&o.NodeMbits, "node-mbit", 0, "cap what each node sends to the others, in Mbit/s")
 	flags.StringVar(&o.NodeBinary, "node-binary", "", "the tallyline-node to test (default: the one beside this program, or on the PATH)")
 	flags.StringVar(&o.Dir, "dir", "", "where to make the run's folder (default: the temporary folder)")
+	// --keep leaves the nodes' disks and the record to be examined. It is off so that good runs do not fill the disk.
+	// Turn it on to audit or restart that committee. Its gain was not measured, and no journal entry discusses it.
 	flags.BoolVar(&o.Keep, "keep", false, "keep the run's folder even if all went well")
 }
 

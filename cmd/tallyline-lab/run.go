@@ -52,10 +52,16 @@ folder is then kept. docs/lab.md describes workloads and the report.`,
 	work.addTo(cmd)
 	machine.addTo(cmd)
 	output.addTo(cmd)
+	// --fault tests the promises under a fault that the workload lacks. There is none by default, so that a run is just its file.
+	// Add some after a change to a node. It has no gain to measure; journal/bugs/606-the-burst-under-faults.md has such a run.
 	cmd.Flags().StringArrayVar(&work.faults, "fault", nil,
 		"add a node event, as `JSON`; it may also do what a workload cannot, such as old-disk, replace or forged-syncs (see docs/lab.md)")
+	// --dues puts the collection of dues under load. It is off since a new ledger has none. Set it after a change to
+	// dues. With 5,1.5, devices with small logs were informed 92 ms later (journal/cost-of-restructuring.md).
 	cmd.Flags().StringVar(&dues, "dues", "", "charge one month's dues at the start, and a share of all sales: `AMOUNT,PERCENT`")
 	cmd.Flags().IntVar(&machine.options.Workers, "workers", 0, "how many processes share the devices (default: by their number)")
+	// --processes makes devices real, with files that they fsync. It is off since each then takes 3.0 MiB, and 4.2 at its
+	// peak, at the median (journal/a-process-for-each-device.md). Turn it on when the devices' own disks and memory matter.
 	cmd.Flags().BoolVar(&machine.options.Processes, "processes", false, "give each device that acts after time 0 a process and files of its own")
 	return cmd
 }

@@ -183,6 +183,8 @@ says when time 0 is and is sent the record. Or it is a file: then time 0 is
 	cmd.Flags().Int64Var(&start, "start", 0, "with a file, time 0, in `seconds` since 1970 (default: when this shard is ready)")
 	cmd.Flags().StringVar(&out, "out", "", "the `file` for the record")
 	cmd.Flags().IntVar(&options.Workers, "workers", 0, "how many processes share the devices (default: by their number)")
+	// --processes makes devices real, with files that they fsync. It is off since some 200 of them take
+	// 1.1 GiB of a machine (journal/a-process-for-each-device.md). Set it for a run on many machines.
 	cmd.Flags().StringVar(&options.Folder, "processes", "", "give each device that acts after time 0 a process of its own, and files under this `folder`")
 	cli.Require(cmd, "out")
 	return cmd
@@ -233,7 +235,11 @@ func checkCommand() *cobra.Command {
 	}
 	output.addTo(cmd)
 	cmd.Flags().StringVar(&key, "key", "", "a steward's key `file`")
+	// --partial saves a run that lost a machine. It is off since the missing devices' own conduct then goes unjudged. Turn it
+	// on only if a shard's record is gone for good. Its gain was not measured (journal/a-process-for-each-device.md).
 	cmd.Flags().BoolVar(&partial, "partial", false, "if some shards' records are missing, judge all that can be judged without them")
+	// --liars keeps known liars' answers from being held against the committee. It is empty since excusing an honest node
+	// could hide a bug. Name only nodes that were made to lie. It has no gain to measure, and no journal entry discusses it.
 	cmd.Flags().IntSliceVar(&liars, "liars", nil, "the `nodes` that lied, by their places in the present committee")
 	cli.Require(cmd, "key")
 	return cmd

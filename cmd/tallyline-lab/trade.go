@@ -41,8 +41,15 @@ docs/lab.md lists what is assumed of members' devices, signal and credit limits.
 	flags := cmd.Flags()
 	flags.IntVar(&o.Seed, "seed", 1, "seeds members' devices, signal and habits")
 	flags.Float64Var(&o.CushionDays, "cushion-days", 15, "the `days` of its own spending that a member's limit has to spare")
+	// --switch lets a member pay from another device: at 0.5, refusals fell from 8.06% to 5.70% (journal/grant-sizing.md,
+	// seed 11). It is 0 since the device in hand is the harder case. Set it to model members who carry several.
 	flags.Float64Var(&o.Switch, "switch", 0, "the `share` of days on which a member's other devices are at hand")
+	// --stay keeps idle members' wallets syncing. It is off since a trace says nothing of a member after the last trade.
+	// Turn it on to see how much the result rests on that. Its gain was not measured, and no journal entry discusses it.
 	flags.BoolVar(&o.Stay, "stay", false, "members go on opening their wallets after their last trade")
+	// --no-reserve and --unasked gain nothing, and are off since the replay assumes a funded reserve
+	// and members who say that they have signal. Turn one on to see what that assumption is worth:
+	// refusals rose from 8.06% to 8.33% and to 8.91% (journal/grant-sizing.md, seed 11).
 	flags.BoolVar(&o.NoReserve, "no-reserve", false, "the stewards have not funded the reserve")
 	flags.BoolVar(&o.Unasked, "unasked", false, "members in town do not tell their wallets that they nearly always have signal")
 	return cmd

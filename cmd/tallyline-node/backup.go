@@ -47,6 +47,8 @@ less than the backup, or another history, the backup keeps what it has.`,
 	}
 	cmd.Flags().StringVar(&from, "dir", "", "the node's folder")
 	cmd.Flags().StringVar(&to, "to", "", "the backup's folder: a new one, or this node's last backup")
+	// --no-key lets an outsider audit with no secret. It is off since such a copy cannot be restored. Turn it on for
+	// a copy that goes to an auditor. Its gain was not measured; journal/audit.md says why an audit needs no key.
 	cmd.Flags().BoolVar(&noKey, "no-key", false, "make a copy for an auditor: it has every payment but no secret key, so it cannot be restored")
 	cli.Require(cmd, "dir", "to")
 	return cmd

@@ -17,6 +17,8 @@ const garbageBytes = 300 << 20
 // but most of a large one is the ledger and the runs kept for payees, which have few pointers and so are cheap to keep.
 func limitGarbage(ctx context.Context) {
 	live, percent := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, uint64(100)
+	// Setting GOGC turns this off, and fixes the trade of memory for CPU. Leave it unset except to experiment:
+	// GOGC=200 showed no gain in one run, and took 483 MiB against 362 (journal/cost-of-a-sync.md).
 	for os.Getenv("GOGC") == "" && throttle.Sleep(ctx, time.Second) == nil {
 		metrics.Read(live)
 		if fitting := max(100*garbageBytes/max(live[0].Value.Uint64(), garbageBytes), 20); fitting != percent {

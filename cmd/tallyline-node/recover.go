@@ -53,6 +53,9 @@ start it. Left unsaid, that can cost confirmed payments.`,
 		}),
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the node's folder")
+	// --restored keeps an old disk from counting as an intact archive, which could cost confirmed payments. It
+	// is off since a recovery needs 2f+1 intact ones. Turn it on if the disk was put back to a snapshot or a
+	// copy, which only its operator knows. Its gain was not measured (journal/recovery.md).
 	cmd.Flags().BoolVar(&restored, "restored", false, "the disk has been put back to an earlier state since the node last voted")
 	cli.Require(cmd, "dir")
 	return cmd

@@ -48,6 +48,8 @@ var actionCommands = []actionCommand{
 			"An advance that is still in the balance, but tied up on a lost device, is no loss. To collect it,\n" +
 			"reinstate the account, suspend it, raise its limit until its free credit covers the advance,\n" +
 			"and close it again."},
+	// A cap bounds a thief to that much in 24 hours, and not the account's free credit (journal/caps.md). There is
+	// none by default since it holds the member back too. Set one on a device that is lent, or likely to be stolen.
 	{protocol.CapDevice, "device", "cap --charter FILE --recovery FILE DEVICE (AMOUNT | none)", []argument{deviceArgument, capArgument},
 		"Cap what one device may pay in any 24 hours",
 		"A payment counts against the cap for a day from when it is confirmed. What the\n" +
@@ -65,6 +67,9 @@ var actionCommands = []actionCommand{
 			"command counts once. Each payee is paid from the account's free credit at its next sync."},
 	{protocol.DismissClerk, "clerk", "dismiss --charter FILE --key FILE", nil,
 		"Take back the clerk's right to open accounts", "The accounts that the clerk has opened stay open."},
+	// A reserve frees credit that lost devices tie up: refusals were 8.06% with one and 8.33%
+	// without (journal/grant-sizing.md, seed 11). It starts at 0 since an advance may never be
+	// repaid (journal/lost-devices.md). Fund it once the board has agreed what it can lose.
 	{protocol.SetLimit, "reserve", "fund --charter FILE --key FILE AMOUNT", []argument{amountArgument},
 		"Set the reserve's limit: the most that all advances together may come to",
 		"The cooperative may never get an advance back: the member may be lying, or the device\n" +

@@ -22,8 +22,12 @@ The part that you leave out becomes 0. Dues come out of free credit, never out o
 device carries; the rest is owed. "tallyline overview" shows the dues in force.`,
 		Args: cobra.NoArgs,
 	}
+	// Dues give the cooperative an income. A new ledger has none, since they are the members' to decide; set
+	// them once they have. Their gain was not measured. journal/dues.md has their design and what they cost.
 	monthly := cmd.Flags().String("monthly", "", "the `AMOUNT` that falls due on the first of each month")
 	percent := cmd.Flags().String("percent", "", "the share of each sale, as a percentage `P` like 1.5")
+	// --now brings the first month's dues in at once. It is off so that a mistyped amount can be corrected before it reaches
+	// anybody. Turn it on once the amount is checked, if this month is owed. Its gain was not measured (journal/dues.md).
 	now := cmd.Flags().Bool("now", false, "also charge one month at once")
 	ref := cmd.Flags().String("ref", "", "with --now: the `NAME` under which that month is charged once (default: the present month, like 2027-01)")
 	return online(draftable(cmd), byStewards, func(s *session, _ []string) (cli.Result, error) {
@@ -94,6 +98,8 @@ func limitsCommand() *cobra.Command {
 Every line is checked before any limit is set. If it is cut off, run it again.`,
 		Args: cobra.ExactArgs(1),
 	}
+	// --preview shows a mistake in the file before it is ordered. It is off since the command's job is to set limits. Use it
+	// first with any new file. Its gain was not measured; for 1,993 limits it takes under a second (journal/reports.md).
 	preview := cmd.Flags().Bool("preview", false, "list what would change, and change nothing")
 	return online(draftable(cmd), byStewards, func(s *session, args []string) (cli.Result, error) {
 		rows, err := s.readLimits(args[0])

@@ -52,6 +52,8 @@ If more stewards must sign, add --propose, or have DIR/orders.json signed with
 		Args: cobra.ExactArgs(1),
 	}
 	dir := cmd.Flags().String("out", "", "the folder for the plan and the result, `DIR` (default: MEMBERS.import)")
+	// --namesakes lets different members have one name. It is off since a repeated name may give one member a second account.
+	// Turn it on after checking each name that is listed. Its gain was not measured, and no journal entry discusses it.
 	namesakes := cmd.Flags().Bool("namesakes", false, "go on although names are repeated or have an account: they are different members")
 	return online(proposable(cmd), byStewards|byClerk, func(s *session, args []string) (cli.Result, error) {
 		now, err := s.Recent(s.ctx)

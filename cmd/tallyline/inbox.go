@@ -15,6 +15,9 @@ import (
 
 // proposable lets a command put its orders in the inbox.
 func proposable(cmd *cobra.Command) *cobra.Command {
+	// --propose gathers signatures with no files to pass round. Its gain was not measured, but
+	// without it an invitation took 13 taps and two mailed files (journal/inbox.md). It is off
+	// since keys that are at hand need no inbox. Turn it on when other stewards must sign.
 	cmd.Flags().Bool("propose", false, "put the order in the inbox, for the other stewards to approve")
 	return cmd
 }
@@ -228,6 +231,8 @@ func approveOrderCommand() *cobra.Command {
 			}
 			return s.propose(p.Orders)
 		})
+	// --namesakes lets different members have one name. It is off since such an import may give one member a second account.
+	// Turn it on after checking each name that is listed. Its gain was not measured, and no journal entry discusses it.
 	cmd.Flags().BoolVar(&namesakes, "namesakes", false, "approve an import although its names have accounts: they are different members")
 	return cmd
 }
@@ -273,6 +278,8 @@ import accounts, and do nothing else. A thief who has it could open all N accoun
 spend their limits, so appoint the clerk for few, and again when they are used up.`,
 		Args: cobra.ExactArgs(1),
 	}
+	// A clerk opens accounts without a round of signatures. There is none by default, since one stolen key could then give out
+	// accounts times limit in credit. Appoint one while many members join. The gain was not measured (journal/inbox.md).
 	var clerk protocol.Clerk
 	cmd.Flags().Var((*cli.Amount)(&clerk.Limit), "limit", "the highest credit limit that the clerk may give")
 	cmd.Flags().Uint32Var(&clerk.Accounts, "accounts", 0, "how many accounts the clerk may open")

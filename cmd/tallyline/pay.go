@@ -40,6 +40,8 @@ each receipt, and pay the next part from the new request that the payee then giv
 		Args: cobra.RangeArgs(1, 2),
 	}
 	ref := cmd.Flags().String("ref", "", fmt.Sprintf("a `TEXT` of up to %d bytes for both statements", protocol.MaxRefBytes))
+	// --part lets several devices share a bill that none can pay alone. It is off so that no bill is underpaid by mistake. Turn it
+	// on when the grant is too small and there is no signal. Its gain was not measured (journal/fewer-cases.md, "Parts").
 	part := cmd.Flags().Bool("part", false, "pay less than the request asks for")
 	payer := payFlags(cmd)
 	return offline(cmd, func(d *device.Device, args []string) (cli.Result, error) {
@@ -121,6 +123,8 @@ type payer struct {
 
 func payFlags(cmd *cobra.Command) *payer {
 	p := &payer{cmd: cmd, show: qrFlags(cmd), timeout: cli.Duration(client.FetchTimeout)}
+	// --fetch pays beyond the grant: for devices that have signal and fetch, refusals in long-outage fell from 3.0-3.2% to 0
+	// (journal/grant-sizing.md). It is off so that paying never waits for the network. Turn it on where there is signal.
 	cmd.Flags().BoolVar(&p.fetch, "fetch", false, "if it does not fit, get the rest from the committee")
 	cmd.Flags().Var(&p.timeout, "timeout", "how long --fetch waits for each answer of the committee")
 	return p

@@ -35,6 +35,8 @@ other devices keep its receipts as pending, with a warning. So if you replace th
 device, print it again from the new one.`,
 		Args: cobra.MaximumNArgs(1),
 	}
+	// --standing makes one code serve every customer. It is off since nothing then stops a payer from paying it twice. Turn it
+	// on for a printed code or a fare. Its gain was not measured; journal/market-day.md says which till takes its receipts.
 	standing := cmd.Flags().Bool("standing", false, "make a request that can be paid again and again, such as a fare")
 	show := qrFlags(cmd)
 	return offline(cmd, func(d *device.Device, args []string) (_ cli.Result, err error) {

@@ -26,8 +26,13 @@ that were confirmed and that no archive holds are then lost; read the runbook fi
 		Example: `  tallyline committee recover --charter charter.json --key ada.key --draft recover.json`,
 		Args:    cobra.NoArgs,
 	})
+	// --accept-loss recovers with fewer than 2f+1 intact archives, and --without leaves a node's archive out. They
+	// are off since confirmed payments may be lost. Turn them on only when no more archives can be had. Their gain,
+	// a committee that runs again, was not measured as a figure; journal/recovery.md has the trials.
 	acceptLoss := cmd.Flags().Bool("accept-loss", false, "go on although confirmations may be lost")
 	without := cmd.Flags().StringArray("without", nil, "with --accept-loss: the `NAME` of a node that will not take part")
+	// --clocks-were-fast-by keeps blocks that fast clocks dated. It is off since a liar could move the ledger's time that far. Set it
+	// only if the recovery stalls on such blocks, and to no more than the error. Its gain was not measured (journal/recovery.md).
 	lead := new(time.Duration)
 	cmd.Flags().Var((*cli.Duration)(lead), "clocks-were-fast-by", "keep blocks that are dated up to `DURATION` ahead, such as 2h")
 	cli.Require(cmd, "draft")

@@ -29,6 +29,9 @@ func (g *signal) set(text string) error {
 }
 
 func (g *signal) register(cmd *cobra.Command) {
+	// "always" leaves more credit for the account's other devices: refusals in town were 1.07% with
+	// it and 3.58% without (journal/grant-sizing.md, seed 11). It is not the default since the device
+	// then carries little. Choose it if the device nearly always has signal where it pays.
 	cmd.Flags().Func("signal", "`WHEN` it has signal where you pay: always or sometimes (default: ask at a terminal, or else sometimes)", g.set)
 }
 

@@ -29,6 +29,8 @@ or a steward's can read it too.`,
 	asCSV := cmd.Flags().Bool("csv", false, "write it as CSV")
 	newest := cmd.Flags().Bool("newest", false, "list the newest first")
 	limit := cmd.Flags().Uint("limit", 0, "stop after `N` entries")
+	// --node shows what one node says, to compare it with others. It is off since one node may lie. Use it
+	// only to examine a suspect node. Its gain was not measured, and no journal entry discusses it.
 	node := cmd.Flags().Int("node", 0, "take the word of node `I` alone, counting from 0")
 	return online(cmd, byMember|byStewards|onAccount, func(s *session, _ []string) (cli.Result, error) {
 		reader := s.reader()

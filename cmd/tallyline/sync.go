@@ -31,10 +31,16 @@ func syncCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	var want protocol.Amount
+	// --want fixes what the device carries, even out of the credit that is kept free. It is off since a
+	// fixed amount is kept from the account's other devices. Set it before a known large payment with no
+	// signal. Its gain was not measured; journal/grant-sizing.md has the sizing that it overrides.
 	cmd.Flags().Func("want", "the `AMOUNT` that this device is to carry from now on, or auto to leave that to its habits", func(text string) (err error) {
 		want, err = device.ParseWant(text)
 		return err
 	})
+	// --hand-in settles receipts without waiting out a rush. It is off since their payers are
+	// about to confirm them, and every payee handing in would swamp the nodes. Turn it on if
+	// signal will be brief. Its gain was not measured (journal/settling.md, "When to hand in").
 	handIn := cmd.Flags().Bool("hand-in", false, "hand in the kept receipts now, even while payers are syncing in great numbers")
 	return online(cmd, byDevice, func(s *session, _ []string) (cli.Result, error) {
 		if cmd.Flags().Changed("want") {

@@ -48,6 +48,8 @@ type Config struct {
 
 // Parts replaces pieces of a node, for tests that need one to misbehave or its
 // disk to fail. tallyline-node leaves it empty.
+// Each part lets a test or the lab stage a fault or a lie, and gains a real node nothing, so
+// there is no gain to measure. Never set one in service. See journal/liars.md.
 type Parts struct {
 	// Service wraps what the API serves.
 	Service func(*Node) api.Service
@@ -58,14 +60,20 @@ type Parts struct {
 	// EagerNews says when to give peers news that they are not yet waiting for.
 	EagerNews func() bool
 	// ClaimsAnyRules has the node say, to itself too, that it supports any version of the rules.
+	// It is off since that is a lie. Only tests of upgrades set it; no gain was measured
+	// (journal/bugs/125-one-liar-halts-a-change-of-rules.md).
 	ClaimsAnyRules bool
 	// Network carries the links to peers.
 	Network peer.Network
 	// Engine replaces pieces of the consensus engine.
 	Engine consensus.Parts
 	// Credulous leaves the signatures in blocks unchecked, so that a liar's costly blocks cost it nothing.
+	// It is off since the node would take forged commands. Only a test's liar sets it, and its gain was not
+	// measured. No journal entry names it; journal/bugs/112-a-block-of-too-many-signatures.md has that liar.
 	Credulous bool
 	// NoIdleGrace has idle blocks cause a pause from the first.
+	// A test then reaches the pause at once; that gain was not measured. It is off so that a few idle
+	// blocks delay no sync. Set it only in tests (journal/bugs/340-idle-blocks-grow-the-archive.md).
 	NoIdleGrace bool
 	// Disk is the store's file system.
 	Disk disk.FS

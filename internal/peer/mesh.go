@@ -51,6 +51,7 @@ type Config struct {
 
 	// Intercept, if set, sees each message on its way out, requests and replies included. It returns
 	// what to send instead (nil for nothing) and how long to hold it. It must not change the original.
+	// Like Opened, it is only for tests and liars, and nil in service. It has no gain to measure (journal/liars.md).
 	Intercept func(to ID, topic Topic, message []byte) ([]byte, time.Duration)
 	// Opened, if set, is given each new link, so that a test can send on it. It must not call the mesh.
 	Opened func(link *Link, topic Topic, inbound bool)

@@ -38,6 +38,7 @@ type Options struct {
 	// Workers is how many processes share the devices that have none of their own; 0 chooses.
 	Workers int
 	// Folder, if set, gives each device that acts after time 0 a process of its own, and files under it.
+	// It is off by default for the memory that takes: see --processes in cmd/tallyline-lab, and journal/a-process-for-each-device.md.
 	Folder string
 	// Muster, if set, is called once in the set-up, before any receipt is drawn. It
 	// returns the shards that are left out of the run, and so have given none.

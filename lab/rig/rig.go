@@ -32,6 +32,7 @@ type Spec struct {
 	// AbuserCommand starts a process that calls ServeAbuser.
 	AbuserCommand []string
 	// NodeRTT is added to each round trip between nodes.
+	// It and NodeMbits are off by default: see their flags in cmd/tallyline-lab, and journal/thin-links.md.
 	NodeRTT time.Duration
 	// NodeMbits, if not zero, caps what each node sends to the others.
 	NodeMbits float64

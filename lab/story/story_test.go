@@ -18,7 +18,9 @@ import (
 var (
 	first = flag.Uint64("first", 1, "the first story's seed")
 	seeds = flag.Uint64("seeds", 200, "how many stories to play")
-	tell  = flag.Bool("tell", false, "print every story")
+	// -tell shows what passing stories do. It is off since that buries a failure. Turn it on
+	// with one seed. Its gain was not measured, and no journal entry discusses it.
+	tell = flag.Bool("tell", false, "print every story")
 )
 
 type story struct {

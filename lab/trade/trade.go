@@ -20,6 +20,7 @@ import (
 )
 
 // Options are what may be varied.
+// Switch, Stay, NoReserve and Unasked are off by default. Their flags in cmd/tallyline-lab/trade.go say why, and what each is worth.
 type Options struct {
 	Seed        int
 	CushionDays float64 // see career.limit

@@ -33,16 +33,20 @@ type Group struct {
 	CreditLimit Draw    `json:"credit_limit"`
 	ClockOffset Draw    `json:"clock_offset"`
 	RTT         Draw    `json:"rtt_ms"`
+	// Kbits and LossPercent give devices a poor link. They are off so that a run measures the committee; set them to
+	// judge rural members' waits. They have no gain to measure. journal/transport.md compares transports on such links.
 	Kbits       *Draw   `json:"kbit_s,omitempty"`
 	LossPercent float64 `json:"loss_percent,omitempty"`
 }
 
 // An Event is a list of actions, for devices or for nodes, and when they fall due.
 type Event struct {
-	Do       []Action `json:"do"`
-	At       *Draw    `json:"at,omitempty"`
-	Times    int      `json:"times"`
-	Every    Draw     `json:"every"`
+	Do    []Action `json:"do"`
+	At    *Draw    `json:"at,omitempty"`
+	Times int      `json:"times"`
+	Every Draw     `json:"every"`
+	// Together has an account's devices act at once, and so contend for its credit. It is off since they usually act
+	// apart. Set it to test that race. It has no gain to measure, and no journal entry discusses it.
 	Together bool     `json:"together,omitempty"`
 	Who      []string `json:"who,omitzero"`
 	Slots    []int    `json:"slots,omitzero"`
@@ -50,10 +54,12 @@ type Event struct {
 	Amount   *Draw    `json:"amount,omitempty"`
 	To       []string `json:"to,omitzero"`
 	Skew     *float64 `json:"skew,omitempty"`
-	Unopened float64  `json:"unopened,omitempty"`
-	By       *Draw    `json:"by,omitempty"`
-	Nodes    []int    `json:"nodes,omitzero"`
-	For      *Draw    `json:"for,omitempty"`
+	// Unopened sends a share of spends to no account. It is 0 since such spends are rare; set it
+	// to test bounces. It has no gain to measure, and no journal entry discusses it.
+	Unopened float64 `json:"unopened,omitempty"`
+	By       *Draw   `json:"by,omitempty"`
+	Nodes    []int   `json:"nodes,omitzero"`
+	For      *Draw   `json:"for,omitempty"`
 }
 
 // An Action is one thing that a device does, or that is done to a node.

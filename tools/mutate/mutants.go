@@ -18,6 +18,8 @@ type mutant struct {
 
 // switches is added to the package. Every mutant is compiled in, and $MUTANT turns one on.
 // With none on, the package prints the number of each that it reaches.
+// MUTANT turns one planted bug on with no new build. Only this tool sets it, in its own
+// build of the package. journal/mutation-testing.md has the method and its figures.
 const switches = `
 import (
 	"cmp"

@@ -111,6 +111,8 @@ func (v *Voter) assemble(ctx context.Context, sign *signer.Signer, public crypto
 	v.consensus.SetLogger(logger)
 	v.validator = &validator{sign, public, v.Chain.Epoch, v.consensus, v.clock, v.Parts.VoteTime, v.signed}
 	v.consensus.SetPrivValidator(v.validator)
+	// CometBFT's write-ahead log is off, and should stay so. It would restore a lock, but liars can fill it, and a block took
+	// nine flushes with it against five, counted from the code. The lock is saved instead (journal/saving-the-lock.md).
 	replaceWAL(v.consensus, noWAL{beforeInput: func() {
 		v.Host.AwaitDelivery(ctx)
 		v.pacer.keepUp(v.leftBehind())

@@ -26,6 +26,8 @@ type Options struct {
 	// it, each block takes a millisecond and Pass moves the clock.
 	Now func() time.Time
 	// Unchecked takes commands' signatures on trust, for speed.
+	// It is off so that tests meet the real checks. Set it for long replays of honest devices.
+	// Its gain was not measured, and no journal entry discusses it.
 	Unchecked bool
 }
 

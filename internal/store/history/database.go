@@ -110,6 +110,8 @@ func (d *database) open() error {
 		ReadOnly:           d.readOnly,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// The archive is the index's write-ahead log.
+		// Pebble's own would shorten the replay after a crash, which was not measured. Turn it on only if the index
+		// comes to hold something that the archive lacks (journal/history-index.md, "No write-ahead log").
 		DisableWAL:                  true,
 		MemTableSize:                32 << 20,
 		MemTableStopWritesThreshold: 3,
@@ -122,6 +124,8 @@ func (d *database) open() error {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(info.Details) },
 		},
 	}
+	// Compression is off since it gains nothing on varints: 7.13 bytes a spend against 7.15
+	// (journal/history-index.md). Try it again if the rows come to hold much text.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	// One compaction runs at a time, so the scheduler need not look now and then whether it may allow more.
 	scheduler := &heldScheduler{ConcurrencyLimitScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}

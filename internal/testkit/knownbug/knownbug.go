@@ -33,6 +33,7 @@ func Shown(t *testing.T, bug int, reason string) bool {
 	cmd.Env = append(os.Environ(), inner+"="+t.Name())
 	out, _ := cmd.CombinedOutput() // The output says more than the status does.
 	switch err := judge(t.Name(), string(out), regexp.MustCompile(reason)); {
+	// With CI set, a skipped test fails: see testbin.Need.
 	case errors.Is(err, errSkipped) && os.Getenv("CI") == "":
 		t.Skipf("bug %d: %v\n%s", bug, err, out)
 	case err != nil:

@@ -24,6 +24,8 @@ trial() {
 	local name=$1 patch=$here/$1.patch kinds seed failure stop rate
 	kinds=$(sed -n 's/^Breaks: //p' "$patch")
 	git apply "$patch" || { echo "STALE   $name: the code has changed; plant it afresh"; return 1; }
+	# ALL is off since one failing seed is proof enough, and far quicker. Set it to judge a
+	# change to the simulation: journal/simulation.md has how many of 200 seeds found each bug.
 	[[ -n ${ALL:-} ]] || stop=$kinds
 	simulate -stop "${stop:-}" -seeds "${SEEDS:-2000}" >log || true
 	git apply -R "$patch"

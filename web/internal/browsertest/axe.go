@@ -20,6 +20,7 @@ const runAxe = `async (options) => {
 func (p *Page) checkWithAxe(name string) {
 	p.t.Helper()
 	script, err := axe()
+	// With CI set, a missing axe fails the test: see testbin.Need.
 	if err != nil && os.Getenv("CI") == "" {
 		return
 	}

@@ -36,6 +36,8 @@ async function body() {
         orderForm(words.dues, words.aboutDues, { kind: "set_levy" }, words.reviewDues,
           amount("monthly", words.monthly, { value: monthly.toFixed(2) }),
           amount("percent", words.percent, { value: percent }),
+          // atOnce brings this month's dues in now. It starts off so that a mistyped amount can be corrected first.
+          // Tick it once the amount is checked, if this month is owed. Its gain was not measured (journal/dues.md).
           choices(words.start, "checkbox", [{ name: "atOnce", label: words.atOnce }])),
         payOut(reserveNumber),
         orderForm(words.makeGood, words.aboutMakeGood, { kind: "make_good" }, words.reviewMakeGood,
