@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591, whose outside fault runs all met it.
+
 # 101: A node answered before it had caught up, after most nodes restarted together
 
 **How it showed.** All seven were killed, and one came back with an old or empty disk. It signed a balance of 0 when 0.30 was confirmed. With two such nodes, a member was shown an old balance. Nobody lied.

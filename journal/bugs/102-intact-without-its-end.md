@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 102: An archive that had lost its end counted as intact
 
 **How it showed.** An operator removed an unreadable newest archive file, as the documents say. With two liars, a recovery that claimed no loss then reversed confirmed blocks.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 103: The index, checkpoints and certificates outlived blocks that were cut from the archive
 
 **How it showed.** A flipped bit cut an archive back, and a recovery put other blocks at those heights. The node's statements then had payments that do not exist, and lacked others. Or it panicked, or never started.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 104: The daily backup spoiled a good backup, and reported success
 
 **How it showed.** A node's disk was put back to a snapshot, or a bit flipped in its charter or handovers. The next `backup` succeeded, and the backup then failed its audit.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 105: forged certificates crowded out the true one
 
 **How it showed.** Two liars and one short restart stopped confirmation for as long as the liars sent forged certificates. With five honest nodes up and linked, no sync was confirmed in 90 s.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 106: a returning node waited out every round that it had missed
 
 **How it showed.** While one node was down, two liars voted for nothing, so the others went from round to round. Once it was back, nothing was ordered for about as long again.

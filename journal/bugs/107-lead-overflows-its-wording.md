@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 107: One steward and one liar halt the ledger for good
 
 **How it showed.** An order to recover had a lead of 2^58 ms and a minute. Its co-signers read "1m0s ahead". A lying node then offered a block dated in the year 12000, which was adopted.

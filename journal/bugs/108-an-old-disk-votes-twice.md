@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 108: a node on an old disk voted twice, though peers in reach held its votes
 
 **How it showed.** A node came back from a snapshot. Two liars and two peers that had been away answered it first, so it voted again at a height that was decided, and the chain forked.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 109: `status` said "2 to spare" when stopping two halted every sync
 
 **How it showed.** In two ways: one node's peer port was closed to incoming calls; or a node had moved, and the others still had its old address in `seeds`. All seven said that they were ready and reached each other.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 110: `audit --charter` called every sound archive damaged
 
 **How it showed.** Once `charter.json.handovers` lay beside the charter, where the runbook puts it, the audit failed.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 111: a committee of 19 or more crashed with no fault
 
 **How it showed.** With 22 nodes every proposer panicked, at every start, so a handover to 22 ended the ledger. With 19 it took a block of over 30 bundles.

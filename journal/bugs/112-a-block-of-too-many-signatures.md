@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 112: liars' blocks held twenty times the signatures of a full honest one
 
 **How it showed.** Two liars filled their blocks with valid orders of 193 signatures each, 78,744 in a block, and syncs timed out on slow nodes. The test that showed it had been moved out of the race detector.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 113: with five nodes up, one clock that was behind the ledger let no command in
 
 **How it showed.** Five nodes came back from an outage of five minutes, one with a clock ten minutes slow. They decided 140 blocks, all empty.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 114: After an accepted loss, one liar could lead a wiped node into the lost history
 
 **How it showed.** The liar served a wiped node the lost blocks, and the node exited at every start. Or it showed the node a lost handover, and the node never voted again.

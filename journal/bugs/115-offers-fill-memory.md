@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 115: Two liars' offers filled a recovering node's memory
 
 **How it showed.** In a recovery that had waited 70 minutes, two offers of 1 GiB each took 4,155 MiB.

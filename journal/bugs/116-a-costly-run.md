@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 116: One request from a peer cost minutes of CPU on a quiet ledger
 
 **How it showed.** After 14 idle days, one request for a run of blocks took minutes, and held up the node's stopping.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 117: a node that was removed went on reading new blocks
 
 **How it showed.** The key of a node that the stewards had replaced fetched blocks with later payments: from any node until the next handover, and for good from one that had it as a seed.

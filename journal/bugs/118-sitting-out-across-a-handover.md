@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 118: a node that sat out across a handover sat out 66 more blocks
 
 **How it showed.** A wiped node joined a chain that was running on past its handover. In the next chain it did not vote, and a committee that needed it stalled.

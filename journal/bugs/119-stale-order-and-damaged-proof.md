@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 119: A node stayed `recovering` on a removed steward's order, and a damaged old proof stopped every start
 
 **How it showed.** A wiped node knew only the charter's stewards, so it took an order from one who had been removed, and stayed out of the committee. And a flipped bit in the proof of a rollback, long after the loss was accepted, stopped the node at each start.

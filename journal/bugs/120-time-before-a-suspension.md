@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 120: after all machines were suspended, a command was judged by the time before
 
 **How it showed.** With every wall clock moved on 72 hours and no monotonic time elapsed, the next command went into a block dated before the pause.

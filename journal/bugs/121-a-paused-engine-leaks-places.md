@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 121: a paused engine leaked a place for each of a peer's sessions
 
 **How it showed.** While an engine waited for certificates, a liar filled its queue. An honest peer that kept restarting was then shut out on every topic, after 47 restarts.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 122: `up` did not resume its own folder
 
 **How it showed.** Once the stewards had removed nodes, `up` never said "ready". After a kill while it was founding, it refused the folder.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 123: A committee may seat a key of small order
 
 **How it showed.** `Committee.Check` accepted the identity point as a node's key. TLS lets anybody sign for such a key, and no vote can be signed for it.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 124: A recovery never ended if the one surviving archive was the slowest peer
 
 **How it showed.** Six nodes were on old backups, and the seventh was 40 ms further away. Nobody lied. The six began attempt after attempt.

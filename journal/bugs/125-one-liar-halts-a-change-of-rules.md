@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 125: one liar halted the ledger at a change of rules
 
 **How it showed.** Two honest nodes were not yet upgraded. The order to change the rules was cleared, the handover stopped those two, and one liar that then fell silent left four of seven.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 126: A wiped node never came back once the charter's nodes were gone
 
 **How it showed.** Every founding node had been replaced. A node whose `data/` was emptied, as several remedies say, then refused its peers and waited to be added, unless it was given `seeds`.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 127: A start on a full disk deleted a sound index
 
 **How it showed.** The disk ran out while Pebble wrote its manifest. The node took the index for damaged and deleted it, and so replayed from block 1.

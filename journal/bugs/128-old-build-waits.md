@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 128: An old build waited for ever, and did not say "upgrade it"
 
 **How it showed.** A node was away while the rules changed, and while a second handover used the new rules. It then waited "to hear from enough of the committee".

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the tests of `internal/store`, on a busy machine.
+
 # 130: A start on a full disk could panic
 
 **How it showed.** The tests of `internal/store` once ended in a division by zero inside Pebble, on a busy machine, after bug 127's test was added.

@@ -1,5 +1,7 @@
 Status: open
 
+Found by: the author of the fix of 108.
+
 # 140: a node on an old disk can vote twice if no honest peer in reach saw its votes
 
 **How it shows.** Node A and two liars decide a block with honest nodes B and C, while D and E are away. A's disk and the liars' go back to snapshots, and B and C are cut off. A hears D, E and the liars, none of which shows it a vote.

@@ -1,5 +1,7 @@
 Status: open
 
+Found by: the author of the fix of 113.
+
 # 141: with five nodes up, a slow clock that is not behind the ledger lets no command in
 
 **How it shows.** Two nodes are down, and one of the other five has a clock that is over a minute slow, but not behind the ledger's time: the five were off for longer than it is slow, or it has drifted while they ran.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 104.
+
 # 160: `restore` refused a backup whose handovers were damaged
 
 **How it showed.** With a backup's `data/handovers` cut short, `restore` copied no block, and said to start the node again. The backup may have the last copy of the archive, and any peer has the handovers.

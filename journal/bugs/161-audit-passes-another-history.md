@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 110.
+
 # 161: `audit --charter` passed a history that the auditor's handovers contradict
 
 **How it showed.** The auditor's `charter.json.handovers` had one handover, and the folder another, as after a rollback or a forgery with a former committee's keys. The audit said `ok`.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 114.
+
 # 162: Nodes that had left could turn a node back to a lost handover
 
 **How it showed.** A node had the true handovers, and not yet their blocks. Its honest peers did not answer. Two liars and one node that had been replaced showed it a lost handover, and it took that.

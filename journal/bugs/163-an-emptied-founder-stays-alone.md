@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 126.
+
 # 163: An emptied founder of a committee of one never came back
 
 **How it showed.** A committee had grown from one node to four. The founder's `data/` was emptied. It took itself for the whole committee, refused its peers, and waited for ever.

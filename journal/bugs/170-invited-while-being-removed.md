@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 117.
+
 # 170: a node could have itself invited back while it was being removed
 
 **How it showed.** A dishonest node kept asking its peers to clear an earlier order that named it, while the handover that removed it was made. In 3 runs of 8 it was still served blocks afterwards.

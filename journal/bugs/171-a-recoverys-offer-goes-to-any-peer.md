@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 117.
+
 # 171: a recovery's offer went to any peer
 
 **How it showed.** During a recovery, a peer with no seat, such as a node that had been removed, was given the block that a node offered. That block has payments if it is a handover that was already decided.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 380.
+
 # 180: An order from a lost epoch falls on another member
 
 **How it showed.** As [380](380-a-lost-order-falls-on-another-member.md), in a test of the ledger, but the lost blocks also had a handover. The stewards' order for Ada's account was delivered after the loss, and her key had Bo's.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the author of the fix of 180.
+
 # 181: An order from a lost epoch stays good if the time resumes slowly
 
 **How it showed.** In the test of [180](180-an-order-from-a-lost-epoch.md), the ledger's time first moved by an hour, and only then caught up. The lost order was carried out.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 180.
+
 # 182: An order from a lost recovery stays good
 
 **How it showed.** In a test of the ledger, a loss was accepted, Ada's account was opened, and the stewards drafted an order for it with no network. All of that was lost, and a second recovery began from the same block. Bo's account got Ada's number, and her order replaced his recovery key.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 180.
+
 # 183: Honest nodes can get round the fix of 180
 
 **How it showed.** Seven honest engines in one process began a later chain whose start was a day old. In 2 runs of 15, on a busy machine, its time first moved by under 90 ms, and caught up only in the next block. After such a start, a test of the ledger carried out an order from a lost epoch.

@@ -1,4 +1,7 @@
 Status: fixed
+
+Found by: the review of 13a9591.
+
 # 201: a stranger takes a node past its 4 GB
 
 **How it showed.** 6,000 connections from one address, each with a TLS greeting of 64 KB or an unfinished TLS message, took a node past 4 GB in 7 to 12 s.

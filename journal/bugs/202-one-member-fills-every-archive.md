@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 202: One member fills every archive, for good
 
 **How it showed.** A member sent 1,500 confirmed entries again and again, each time with a new request: 16 GB a day alone, and over 900 GB through one liar. A lost device on a closed account could do it.

@@ -1,4 +1,7 @@
 Status: fixed
+
+Found by: the review of 13a9591.
+
 # 203: one member halts a node with a million runs of one spend
 
 **How it showed.** A device synced a million spends one at a time, and its member asked about them all. Half an hour later the node stopped for three minutes.

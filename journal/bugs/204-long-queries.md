@@ -1,4 +1,7 @@
 Status: fixed
+
+Found by: the review of 13a9591.
+
 # 204: long queries stop everyone's reads
 
 **How it showed.** On lines of 50 Mbit/s, one steward or three members sent the longest queries. None of 100 devices could read its account in 30 s.

@@ -1,4 +1,7 @@
 Status: fixed
+
+Found by: the review of 13a9591.
+
 # 205: a stranger who only opens connections blocks a change of committee
 
 **How it showed.** One address opened 70 connections a second to a newcomer, and sent nothing. The present nodes could not reach its port in their ten seconds, and refused the change.

@@ -1,4 +1,7 @@
 Status: fixed
+
+Found by: the review of 13a9591.
+
 # 206: three refusals end a read that three peers would sign
 
 **How it showed.** With two liars and one node that was catching up, 561 of 600 reads failed.

@@ -1,4 +1,7 @@
 Status: fixed
+
+Found by: the review of 13a9591.
+
 # 207: a liar locks a member out of reads by replaying its queries
 
 **How it showed.** A liar that was asked to sign an answer sent the query back to the node that had asked, with padding, until the member's allowance was used up. A steward's 32 places could go the same way.

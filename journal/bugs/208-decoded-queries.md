@@ -1,4 +1,7 @@
 Status: fixed
+
+Found by: the review of 13a9591.
+
 # 208: a stranger's queries are decoded, and held uncounted
 
 **How it showed.** A query that names a height yet to come waits for 2 s before its key is looked at, since the key may be that new. Decoded, it takes up to eight times its length.

@@ -1,4 +1,7 @@
 Status: fixed
+
+Found by: the review of 13a9591.
+
 # 209: one steward keeps the others from learning an order's result
 
 **How it showed.** The stewards sent an order again, having lost its answer. One of them kept sending expired proposals, and the order was refused as `busy` for a minute.

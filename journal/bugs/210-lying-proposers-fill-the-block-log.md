@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 210: lying proposers added more to the block log than the runbook keeps spare
 
 **How it showed.** With one node down, two liars' proposals made one height's growth such that 69 heights would take 22 to 27 GB. The runbook keeps 15 spare.

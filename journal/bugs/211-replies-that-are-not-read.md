@@ -1,4 +1,7 @@
 Status: fixed
+
+Found by: the review of 13a9591.
+
 # 211: a peer that does not read holds 347 MiB
 
 **Cause.** A node kept one reply, of up to 16 MiB, for each of a peer's 24 links.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 212: A bounced payment later tells its number's owner's name
 
 **How it showed.** A member paid 0.01 to a number that was not open, and got it back. Once that account was opened, the statement named it.

@@ -1,4 +1,7 @@
 Status: fixed
+
+Found by: the review of 13a9591, by reading.
+
 # 213: a panic while serving a caller is logged where nobody sees it
 
 **Cause.** Found by reading. `net/http` survives a handler's panic and logs it, but it logged failed handshakes in the same way, so all went to the debug level.

@@ -1,4 +1,7 @@
 Status: fixed
+
+Found by: the author of the fixes of 206 and 207, by arithmetic.
+
 # 220: a liar's requests for signatures can hold over 200 MiB
 
 **How it showed.** By arithmetic, while adding up what a node can be made to hold: 512 requests of 256 KiB, and each again once decoded, waiting for a height that is yet to come.

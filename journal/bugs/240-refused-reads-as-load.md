@@ -1,4 +1,7 @@
 Status: fixed
+
+Found by: a second reader of the fix of 206.
+
 # 240: with two nodes down, one member's refused reads count as load
 
 **How it showed.** A second reader of [206](206-three-refusals.md) killed two of seven nodes, and sent a query that was about to expire, with a hand-in. The hand-in's block made it expire, so four peers refused to sign.

@@ -1,4 +1,7 @@
 Status: fixed
+
+Found by: a second reader of the fix of 203.
+
 # 241: one query takes a core for 16 s
 
 **How it showed.** A second reader of [203](203-forgetting-runs.md) gave a device 256 runs of one spend, and then one of 1,500 with long references. Looking up 8,000 of those spends took 39 s, and 16 s again, on an overloaded machine.

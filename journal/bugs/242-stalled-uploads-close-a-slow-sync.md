@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: CI.
+
 # 242: Stalled uploads get a slow sync closed
 
 **How it showed.** `TestLong_StalledUploadsKeepNoSyncOut` failed once in CI: the honest sync at the attacker's address was kept out.

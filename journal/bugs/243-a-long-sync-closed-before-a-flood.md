@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 242.
+
 # 243: A long sync is closed for memory before a flood's uploads
 
 **How it showed.** In a test of the door on virtual time, 1,500 uploads from as many networks had borrowed all the memory, and 96 idle callers shared an honest device's address. Its sync was closed as it passed 64 KiB.

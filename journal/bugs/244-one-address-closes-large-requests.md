@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: not recorded. It showed in a test of the door, and was fixed with 243.
+
 # 244: An attacker at one address has other networks' large requests closed
 
 **How it showed.** In a test of the door on virtual time, an attacker at one address filled the memory with uploads that neither stalled nor borrowed. An honest request of 256 KiB from another network was closed before it had all arrived.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a reader who held the documents' promises against the code.
+
 # 250: Any member could learn how far any device's log was confirmed, and why it was barred
 
 **How it showed.** A member who had had no dealings with Ada asked about her devices by their numbers. He learnt that one had three entries confirmed, and that the other was barred, and why. By asking again he could tell when she paid.

@@ -1,5 +1,7 @@
 Status: open
 
+Found by: a reader who held the documents' promises against the code.
+
 # 251: An outsider with thousands of networks can hold every connection
 
 **How it shows.** An attacker with no key fills a node's 6,144 places, each from a network of its own, and uploads 16 kbit/s in each: 100 Mbit/s in all. An honest caller from another network is turned away 16 times of 16, over 32 seconds.

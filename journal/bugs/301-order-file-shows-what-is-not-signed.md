@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 301: One steward gets another to sign any order
 
 **How it showed.** A steward added a committee to the file of a pay-out of 5,000.00, with a terminal's control codes in a node's address. `order sign` cleared the screen,

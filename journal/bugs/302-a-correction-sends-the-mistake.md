@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 302: Correcting a mistyped order carries out the mistake
 
 **How it showed.** `levy set --monthly 500 --now` timed out, `--monthly 5 --now` followed, and every member was charged 505.00. No node lied.

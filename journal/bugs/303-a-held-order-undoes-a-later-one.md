@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 303: An order that one liar held back undoes a later one
 
 **How it showed.** A node kept an order that had timed out, and delivered it after its opposite. A closed account reopened, a thief's phone got refills again, and a cap was lifted.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 304: Refused or declined orders happen later
 
 **How it showed.** A declined pay-out of 400.00 was made once the threshold fell. An opening that the clerk was refused was made after its key had been deleted. A resume that got `too_many_orders` lifted a later pause.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 305: Pay-outs and dues are doubled, or called done and not paid
 
 **How it showed.** An invoice was paid twice when other stewards ran its command again. A second, equal wage exited 0 and paid nothing. Two proposals of the same dues charged two months.

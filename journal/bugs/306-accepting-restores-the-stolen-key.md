@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 306: `account accept` puts the stolen recovery key back
 
 **How it showed.** A member whose key was stolen was invited again, and gave `--new` the name that the key's file had always had. The thief could add devices again.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 307: A steward uses an invitation in secret, and keeps the account
 
 **How it showed.** In two ways. A lying node showed the steward the member's acceptance; she accepted first, and then put in the member's device and recovery key, so that the member was told `already_enrolled` and took it for success.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 308: A removed steward's invitation still takes the account
 
 **How it showed.** Ada proposed an invitation, was removed for dishonesty, and then accepted it herself. A dismissed clerk could do the same.

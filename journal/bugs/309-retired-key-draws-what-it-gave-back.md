@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 309: A retired phone's key takes the grant that it gave back
 
 **How it showed.** A phone gave back 1,000.00 and was retired, with a cap of 0 and its account paused. 27 days later its key took all of it.

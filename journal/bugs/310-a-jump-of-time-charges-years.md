@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 310: One block with a wrong date charges years of dues
 
 **How it showed.** A block that was dated ten years ahead charged every member 120 months.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 311: A shop that was made good loses that to the fork's other side
 
 **How it showed.** A copied device showed one shop sales of 20.00 and 70.00 under one number. The stewards made the second good, the first was then confirmed and recouped, and the shop had 70.00 of 90.00.

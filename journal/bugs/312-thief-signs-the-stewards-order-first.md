@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 312: A thief signs the stewards' replacement of the key first
 
 **How it showed.** A thief who had the recovery key used up its quota of orders, and then signed the stewards' proposed replacement. The stewards' own copy only repeated that answer, so the new key could give no order for 30 days.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 313: A cap ignores that day's spends from before it was set
 
 **How it showed.** A phone had 50.00 confirmed, was capped at 20.00, and was refilled all the same.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 314: A list of limits is called done, though a line was not set
 
 **How it showed.** After an old read, `account limits` left out a line that seemed to hold already, and exited 0. A list also said `done` when the ledger had passed over a closed account.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 315: Text that cannot be written exits 0
 
 **How it showed.** With a full disk, `report --csv > file` left a short file and exited 0. So did `statement`, and every answer in text.

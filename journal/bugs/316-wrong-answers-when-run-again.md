@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 316: Run again, two commands give the wrong answer
 
 **How it showed.** `device add --public-key` failed with `already_enrolled`, though its first run had added the device. `replace-recovery` called a key the account's, though it had been replaced since.

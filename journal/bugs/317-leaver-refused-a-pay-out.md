@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 317: A leaver who gave back five grants is refused a pay-out
 
 **How it showed.** A closed account showed 500.00 free, and a pay-out of that got `no_funds`.

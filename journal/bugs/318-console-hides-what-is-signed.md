@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 318: The console hides what a handover changes
 
 **How it showed.** One steward pointed all seven nodes' web addresses at her own host, and the approver's page read word for word as the agreed order.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 319: The console pays a twin, and withholds the invitations of a part of an import
 
 **How it showed.** An order that was left on the screen never warned that an equal pay-out had been made since. An import that was carried out in part offered no invitations for its 400 accounts.

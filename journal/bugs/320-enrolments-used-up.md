@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 320: An account's 65th device is told to retire another
 
 **How it showed.** A recovery key had added 64 devices. The next was refused with advice to retire one, which left the member with none, and still refused.

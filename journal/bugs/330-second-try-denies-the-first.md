@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the outside check of the commands, seed 30201.
+
 # 330: A second try says `not_allowed`, though the first was carried out
 
 **How it showed.** In `checks/commands`, seed 30201, `account reinstate` was carried out and its answer lost. The threshold rose to three, and the same command was told only that it takes three stewards.

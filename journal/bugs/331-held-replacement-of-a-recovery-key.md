@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the author of the fix of 302, who recorded what it left.
+
 # 331: The stewards' held-back replacement of a recovery key undoes the member's own
 
 **How it showed.** The stewards ordered a new recovery key or an invitation, got no answer, and gave up. The member then changed the key with the old one. A lying node delivered the stewards' order, and the member's new key was void.

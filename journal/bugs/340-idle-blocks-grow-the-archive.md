@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the author of the fix of 202.
+
 # 340: Blocks that change nothing grow the archive faster than planned
 
 The growth is now bounded below what the runbook plans. It is not zero, and was never promised to be: see the end.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the stories, seed 4100458.
+
 # 341: The stories' model counts a repeated grant as a new one
 
 **How it showed.** Story 4100458 failed as `copy_stops`, before these fixes too. We traced the requests: a phone and its image each sent 3, 4 and 5, and the second of each pair got the first's grant again. So neither could tell that there was a copy.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the lab's market, seed 880414.
+
 # 342: The lab's market takes the dating of a grant for a renewal
 
 **How it showed.** `tallyline-lab market --seed 880414` once broke `receipts_settle`: a drowned device's grant got a later expiry "with nothing but hand-ins".

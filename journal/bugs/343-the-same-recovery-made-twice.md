@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the author of the fix of 181 and 182.
+
 # 343: An order from lost blocks stays good if the same recovery is made twice, and the time is held back
 
 **How it showed.** In a test of the ledger: a loss is accepted, Ada's account is opened, and the stewards give an order for it. Every node goes back to before that recovery, and the *same* order to recover is carried out again.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a reader who held the documents' promises against the code, as a part of 355.
+
 # 344: A grant is renewed above its cap
 
 **How it showed.** This was a part of [355](355-a-cap-does-not-hold-an-earlier-grant.md). A tampered phone that was capped at 2.00 synced daily until 30 days after its grant would have expired, and then paid all its 10.00 at once.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the author of the fix of 181 and 182, as a part of 343.
+
 # 345: A draft that was made with no network stays good if the same recovery is made twice
 
 **How it showed.** This was the part of [343](343-the-same-recovery-made-twice.md) that needs no liar. A loss is accepted, Ada's account is opened, and the stewards draft an order for it with no network.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 344.
+
 # 346: A sync that cuts a grant, and then fails, says that the device has nothing
 
 **How it showed.** In a test of the client, a phone was capped at 3.00, and the second request of its sync ([344](344-a-grant-is-renewed-above-its-cap.md)) was refused outright, as one over its budget is.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 344.
+
 # 347: An honest device is not renewed if a hand-in overtakes the cut of its grant
 
 **How it showed.** In a test of the client, a phone that had just been capped paid while the second request of its sync ([344](344-a-grant-is-renewed-above-its-cap.md)) was on its way, and its payee handed the receipt in first.

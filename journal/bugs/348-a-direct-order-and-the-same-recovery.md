@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 345.
+
 # 348: A direct order that names a lost block with the handover's time stays good
 
 **How it showed.** In a test of the ledger. The first block after an accepted loss can still have the handover's time. Ada's account was opened in it, and the stewards gave an order for it that named that block and lasted a day.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 348.
+
 # 349: A lost direct order fell on an account that was opened just before the ledger resumed
 
 **How it showed.** In a test of the ledger, as in [348](348-a-direct-order-and-the-same-recovery.md). But Bo's account was opened as early as Ada's had been, in a block with the handover's time, or between the two steps in which honest nodes may resume ([183](183-honest-nodes-resume-in-two-steps.md)).

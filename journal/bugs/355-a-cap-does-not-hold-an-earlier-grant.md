@@ -1,5 +1,7 @@
 Status: open
 
+Found by: a reader who held the documents' promises against the code.
+
 # 355: A cap does not hold a grant from before it was set
 
 **How it shows.** An honest phone that carries 100.00 is capped at 20.00. Two days later, with no signal since, it pays 100.00, and that is confirmed.

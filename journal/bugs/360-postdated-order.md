@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 301.
+
 # 360: A steward signs a postdated order, which later undoes newer ones
 
 **How it showed.** A file claimed to have seen a block of next week. Approving it sent the signature to the nodes, and the inbox refused it, so its signer could not withdraw and took it for dead.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 413.
+
 # 361: Deleting the file `lock` lets two commands use one device
 
 **How it showed.** With one handle holding a folder, `lock` was deleted, and a second handle got in at once. Two payments could then be signed with one number, which bars the device; the test stops at the lock.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 318.
+
 # 362: One long name hides an order's other columns
 
 **How it showed.** In Chromium, 1,280 pixels wide, an import with one name of 60 letters showed only names: every credit limit and key was scrolled out of the table. Ordinary host names did that to a handover's addresses for browsers. A phone's width was fine.

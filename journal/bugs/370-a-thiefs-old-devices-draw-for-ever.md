@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 309.
+
 # 370: A thief's old devices draw on the account for ever
 
 **How it showed.** A second reader of [309](309-retired-key-draws-what-it-gave-back.md) took a recovery key, and passed the account's 10.00 of credit through twenty devices in turn. Each gave its grant back as a known copy, or had a spend honoured.

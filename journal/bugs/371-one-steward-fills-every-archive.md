@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 202.
+
 # 371: One steward fills every archive
 
 **How it showed.** A second reader of [202](202-one-member-fills-every-archive.md) had one steward propose an expired import again and again, as a lying node would order it. The ledger refused and archived 4,096 of them an hour, at 40 KB each. An order can be 256 KiB, which makes 1 GB an hour.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reading of the fixes of 309 and 420.
+
 # 372: Nobody can honour a payment without the command line
 
 **How it showed.** Since [309](309-retired-key-draws-what-it-gave-back.md), a lost device's payees may wait until they are honoured. The wallet says to ask a steward, and the console showed the amount but had no such order.

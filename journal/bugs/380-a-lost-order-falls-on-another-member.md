@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 303.
+
 # 380: An order from before an accepted loss falls on another member
 
 **How it showed.** In a test of the ledger, a lost block had opened account 2 for Ada, and the stewards had ordered her a new recovery key. After the loss, account 2 was opened for Bo. The order was delivered, and Ada's key had Bo's account.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 304.
+
 # 381: A month's charge that was refused is made by an earlier try
 
 **How it showed.** `levy set --now` got no answer, and run again it got `name_used`, since the last month had been charged 13 days before. Two days later a node delivered the first try, and every member was charged.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 303.
+
 # 382: A held-back `add_device` gets past a later invitation
 
 **How it showed.** The stewards ordered an impostor's phone added, and got no answer. They then invited the member, which shuts out every other device. A node delivered the first order afterwards, and the phone was on the account.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 302.
+
 # 383: One steward can archive a verdict that has no number
 
 **How it showed.** A steward proposed a postdated order. The ledger said `malformed`, which was not in the list of verdicts, and the client read `newer_version`.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 305.
+
 # 384: A second, equal write-off is called done, and a corrected one leaves the mistake good
 
 **How it showed.** With no `--ref`, a write-off was named by its amount. So a second of the same size was `repeated` and did nothing, even years later, and the console had no way to give it. And a correction had another name than the mistake, so both could be carried out.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 304.
+
 # 385: A clerk who is appointed for the rest of an import cannot finish it
 
 **How it showed.** 400 of 401 accounts were open, and the clerk was appointed for one more. The import failed with `beyond_clerk`, and wrote no keys for the 400.

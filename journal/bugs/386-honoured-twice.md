@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 305.
+
 # 386: `device honour` can count twice
 
 **How it showed.** A member honours 400.00 of a lost device's payments, and gets no answer. The payee is paid. A thief with the device's key hands in another 400.00. The member runs the command again, and the thief's payment is honoured too.

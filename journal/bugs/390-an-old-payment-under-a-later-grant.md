@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 461.
+
 # 390: A cheat could show a new phone an old payment under a later grant
 
 **How it showed.** A cheat made a typed payment of 40.00 to a phone with no signal, which refunded it. That phone was lost and replaced before either had handed the payment in, and was never used again.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the stories, seed 9500455.
+
 # 391: The stories' model forbade a fetch to cut a grant to its cap
 
 **How it showed.** Story 9500455 broke `fetch_keeps`. A device that carried 300 was capped at 40, fetched for 300, and was left with 40.

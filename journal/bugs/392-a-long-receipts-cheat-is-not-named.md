@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reading of the fixes of 475 and 522.
+
 # 392: A cheat whose receipt had stretches was not named when it was refused
 
 **How it showed.** A second reader had a device fork its log 502 entries past its grant. The till refused the receipt as "from an account that its receipt does not prove", though the grant was true and its committee in office. With a short log it named her.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 390.
+
 # 393: A new phone reported an old payment as new, if it was shown under a forged grant
 
 **How it showed.** A second reader had a cheat write a `granted_at` in the future, and have the payment confirmed. The old phone saw it in its balance. Its successor had read the account, but not yet the statement.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 390.
+
 # 394: After a late answer from the last committee, an honest receipt was doubted
 
 **How it showed.** A second reader held back the answer to a sync while the committee changed, had the device sync again and make a typed payment, and then gave it the answer.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 386.
+
 # 395: A smaller order to honour is accepted, and corrects nothing
 
 **How it showed.** In a test of the ledger, a member honoured two waiting payments, of which the second was a thief's. Before either was paid, the member gave the order again for the first alone, as one who gets no answer is told that they may. It was accepted, and both payments were then paid.

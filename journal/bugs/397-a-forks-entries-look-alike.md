@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader, by reading.
+
 # 397: `proof` could show the two entries of a fork as the same
 
 **How it showed.** A second reader read it, and a test then showed it. Two entries that differed only in their dates, or in the times of their grants, had the same words, so a steward would see no fork.

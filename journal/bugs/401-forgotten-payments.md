@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 401: A device forgot its own payments, and paid a request or a refund again
 
 **How it showed.** After 100 later payments and a sync that read no news, as in a rush, a device offered to refund a sale that it had refunded, and paid a request that it had paid.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 402: A `pay` that saved and could not print paid again when it was run again
 
 **How it showed.** With its output on a closed pipe or a full disk, `pay` failed, and a second run paid a second time. Such a `receive` then called the receipt a replay. If the last fsync failed, a payment that was made failed just as one that was not.

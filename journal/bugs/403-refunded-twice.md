@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 403: One sale was refunded twice
 
 **How it showed.** By two commands or tabs at once, by a confirm screen that was left open, or by two devices with no signal.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 404: A read lacked a confirmed payment, and the history kept a hole
 
 **How it showed.** With three nodes that showed an old certificate at once, and four honest ones that took 800 ms, 20 reads of 20 lacked a payment that a sync had called confirmed. A page of history that was fetched so left 50 lines out for good.

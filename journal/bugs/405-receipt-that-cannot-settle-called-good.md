@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 405: A till calls receipts good that it cannot settle
 
 **How it showed.** A tampered device signed twenty receipts, each over 500 entries past its grant. The till called 2,000.00 good and was paid nothing, and the payer was not barred.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 406: With backups alone, a cheat shows one till twenty limits
 
 **How it showed.** A backup paid a till, the original paid its own account under the same number and synced, and so on. The till called 2,000.00 good, on a limit of 100.00.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 407: A busy till ran out of memory
 
 **How it showed.** With 30 days of 20,000 sales and 192 MiB, `payments`, `refund` and `receive` of a second part failed. The wallet read the same lists, and a search also kept every line that answered a request.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 408: A typed payment's receipt was good at two devices when the main one changed
 
 **How it showed.** Both the old and the new main device called one receipt good, even after both had synced in a rush. A new phone called good what the old one had settled a week before.

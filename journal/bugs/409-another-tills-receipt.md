@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 409: Another till's receipt was stored as good, and an old one was reported as a second payment
 
 **How it showed.** A receipt that was shown as pending was listed as saved, and could be refunded. One that another till had settled days before came out of the next sync as paid, with no reservation.

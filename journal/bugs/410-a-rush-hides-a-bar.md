@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 410: A faked rush kept a till from hearing of a bar
 
 **How it showed.** Sixteen accounts kept up a rush, and after five syncs a till still took a barred device's receipt.

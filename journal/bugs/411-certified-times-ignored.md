@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 411: A device verifies a time past its grant's expiry, and goes on paying
 
 **How it showed.** A shop whose clock had stood still verified a customer's grant, or an update, that was dated after its own grant's expiry. It went on paying, and called an expired receipt good.

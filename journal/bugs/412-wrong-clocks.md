@@ -1,5 +1,7 @@
 Status: open
 
+Found by: the review of 13a9591.
+
 # 412: A wrong clock lengthens or shortens a grant
 
 **How it showed.** A clock that was set back, or was hours slow, paid past expiry. One that jumped ahead, or was put right, blocked a live grant.

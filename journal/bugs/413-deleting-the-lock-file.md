@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 413: Deleting the file `lock` stops an honest device
 
 **How it showed.** After `rm phone/lock`, the device called itself a restored copy, for good. Moving the folder to another disk does the same; that is [425](425-moving-a-folder-to-another-disk.md).

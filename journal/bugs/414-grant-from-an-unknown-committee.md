@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591, with the soak, seed 7100031.
+
 # 414: A device takes a grant from a committee that it does not know
 
 **How it showed.** `soak --seed 7100031` broke `never_pays_twice`: payees called a device's receipts forged, and it was charged for them.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 415: A stranger could make a paid bill owed
 
 **How it showed.** A member who had seen a request for 40.00 paid 0.01 with its reference and "900.00" as due. Once the customer had paid, the till said that 859.99 was owed.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 416: Both sides of a fork beyond a gap bar nobody
 
 **How it showed.** A till held two receipts with one number, each over 500 entries past the grant. Both got `gap` at every sync.

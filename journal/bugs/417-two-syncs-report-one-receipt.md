@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 417: Two syncs at once both reported one receipt as paid
 
 **Cause.** Each reported what it had read, whether or not it was the one to record it.

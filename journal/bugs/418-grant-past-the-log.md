@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591, with the fuzzer `FuzzLoad`.
+
 # 418: A record whose grant is past its log panics the next payment
 
 **How it showed.** `FuzzLoad` made a record with sound checksums, whose grant began at an entry that the log did not have. `Pay` panicked.

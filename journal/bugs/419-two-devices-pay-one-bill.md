@@ -1,5 +1,7 @@
 Status: open
 
+Found by: the review of 13a9591.
+
 # 419: Two devices with no signal both pay one bill
 
 **How it shows.** A member scans one request with two devices, within its first ten minutes, and confirms on both. Both payments are made. The till says how much too much it has had, if it is shown both receipts or syncs, and can refund it.

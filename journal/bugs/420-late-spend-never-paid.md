@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591, with the outside check's `late_receipts_settle`.
+
 # 420: A saved spend is never paid if a backup gave its grant back and its payee comes late
 
 **How it showed.** The check from outside, as `late_receipts_settle`: a receipt that was handed in after the claim window got `ahead` for ever.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 421: After an accepted loss, devices went on saying "confirmed"
 
 **How it showed.** A till called 40.00 confirmed that its account no longer had, and had thrown the receipt away. A stranded payer listed 100.00 as confirmed.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591, with a test and the outside check, seed 73426.
+
 # 422: After an accepted loss, a log of over 1,500 spends was never confirmed
 
 **How it showed.** With ample credit, 1,500 spends whose grant had been lost were confirmed, and 1,501 never were.

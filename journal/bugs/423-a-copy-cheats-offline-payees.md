@@ -1,5 +1,7 @@
 Status: open
 
+Found by: the review of 13a9591.
+
 # 423: A copied or tampered device cheats a payee who has no signal
 
 **How it shows.** Two copies of a device each pay their whole grant to a different till. Both tills call the receipt good, and only one is paid.

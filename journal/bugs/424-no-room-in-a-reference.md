@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 424: A bill's reference dropped what was due, and its payer was told that it was paid
 
 **How it showed.** With a million devices enrolled, the third round of a bill of 1,200.00 did not fit in 32 bytes. The request left out the amount and the round, and the payer's device refused it as paid.

@@ -1,5 +1,7 @@
 Status: open
 
+Found by: the review of 13a9591, as a part of 413.
+
 # 425: Moving a device's folder to another disk stops the device
 
 **How it shows.** `mv` across file systems, and then any command: `restored_copy`. Nothing is lost. The device still hands over its log and settles its receipts, and `device retire` gives its grant back.

@@ -1,5 +1,7 @@
 Status: open
 
+Found by: the author of the fixes of 401, 403 and 408.
+
 # 435: A device that was reported lost, and has not heard, still acts as the account's oldest
 
 **How it shows.** A member replaces the oldest device, and somebody goes on using it with no signal. It and its successor both call good a receipt that names no device.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the author of the fix of 407, as what it left.
+
 # 436: A few things on a busy till still took memory that grew with its history
 
 **How it showed.** This is what was left of [407](407-whole-history-in-memory.md).

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 410.
+
 # 460: With one receipt waiting, a faked rush still kept a till from hearing of a bar
 
 **How it showed.** A till with a receipt waiting synced in a rush, a minute after a device was barred, and then called that device's receipt for 50.00 good. A cheat can see to it that a receipt waits, by paying 0.01 and not syncing.

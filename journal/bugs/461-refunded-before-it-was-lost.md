@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 403.
+
 # 461: A new phone refunded what the old one had refunded before it was lost
 
 **How it showed.** A phone with no signal took a typed payment of 40.00 and refunded it. It was then lost, replaced, and never used again. Once the customer had synced, the new phone refunded the 40.00 too.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 401.
+
 # 462: A sync beside a payment could have it refused as `history_lacks`
 
 **How it showed.** A device with a live grant and a whole history refused a new request. It had made 101 payments in the last ten minutes, and a sync ended just as it paid.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reading of the fixes of 407 and 421.
+
 # 463: The hand-ins of paid receipts filled a busy till's memory
 
 **How it showed.** The fix of [421](421-confirmed-after-a-loss.md) kept each paid receipt's hand-in for a grant's lifetime, in the record that every command reads whole. We made records of 280,000 paid receipts, which is 14 days of 20,000 sales, and opened them:

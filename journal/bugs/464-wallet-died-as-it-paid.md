@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 402.
+
 # 464: A wallet whose program died as it paid said that the payment had not worked
 
 **How it showed.** In Chromium, with the program's death staged between saving a typed payment and answering the page, the page said "That did not work. Open the wallet again". The payment had been made, so a member who believed it would pay twice.

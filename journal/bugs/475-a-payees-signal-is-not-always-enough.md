@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a reader who held the documents' promises against the code.
+
 # 475: A payee could not settle a receipt that was over 500 entries past its grant
 
 **How it showed.** An honest device made 501 payments with no signal, paid a shop 20.00, and was never heard of again. The shop handed the receipt in, and was not paid.

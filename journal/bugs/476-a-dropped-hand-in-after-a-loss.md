@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 463, by reading; a reader who held the documents' promises against the code then showed it.
+
 # 476: After an accepted loss, a receipt whose hand-in was dropped waited for its payer
 
 **How it showed.** A busy till has had two sales confirmed, of 4.00 and then 2.00, and the stewards accept the loss of those blocks. Neither payer returns. The till handed the newer one in again, and was paid 2.00.

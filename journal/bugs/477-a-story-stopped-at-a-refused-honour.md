@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the stories, in six seeds from 9510001.
+
 # 477: A story stopped when the ledger rightly refused an order to honour
 
 **How it showed.** Six of 1,000 new stories, from seed 9510001, broke `no_crash`: the stewards' order to honour was refused as `not_owed`. They were 9510016, 9510051, 9510178, 9510427, 9510609 and 9510966, and each fails at 30f4fbb too.

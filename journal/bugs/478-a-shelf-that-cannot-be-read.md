@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 436.
+
 # 478: A till that could not read its shelf hid what was owed, and did not say so
 
 **How it showed.** In a test, a till had one old part of a bill on its shelf.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 436.
+
 # 479: A damaged list of notes or dates stopped the whole wallet
 
 **How it showed.** In a test, a wallet whose list of notes was damaged could make no view, and said to report the device lost. Its log and its receipts were whole. By reading, it could also neither make nor pay a request with a note.

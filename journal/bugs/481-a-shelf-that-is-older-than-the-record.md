@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 478.
+
 # 481: A shelf that was put back from a backup hid what was owed
 
 **How it showed.** In a test, a till's shelf was put back from a copy that lacked its last old bill. The till showed nothing as owed on that bill, not 8.00, and gave no warning.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reading of the fixes of 250 and 475.
+
 # 486: A till sent all of a receipt's stretches at every sync, whatever became of them
 
 **How it showed.** A till whose signal lasted for two [stretches](475-a-payees-signal-is-not-always-enough.md) of six sent the same two at each sync, and was never paid.

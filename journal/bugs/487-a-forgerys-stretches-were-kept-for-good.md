@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 475.
+
 # 487: A till kept a forged receipt's stretches for good
 
 **How it showed.** A forgery that names an unknown committee can claim any grant, and so have any number of [stretches](475-a-payees-signal-is-not-always-enough.md). The till still had all 300 of one after it was refused.

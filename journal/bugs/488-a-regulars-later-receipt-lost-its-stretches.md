@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: not recorded.
+
 # 488: A regular's later receipt waited for ever if its earlier one was refused
 
 **How it showed.** A till called two long receipts of one device good. The first was of a log that had lost a fork, so its [stretch](475-a-payees-signal-is-not-always-enough.md) barred the payer. The second stayed waiting, sync after sync.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 487.
+
 # 489: Nothing bounded a forged receipt that a till read and kept
 
 **How it showed.** Anyone can make a receipt that names an unknown committee and claims the largest grant. From its first few hundred bytes, `LongestReceipt` allowed it 198 TB, which was all that bounded what `receive` read of a file or of its standard input.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the author of the fix of 488.
+
 # 490: A short receipt that was called good waited for ever if the one before it was refused
 
 **How it showed.** A till called a long receipt good. The same device then showed another without its stretches, which was called good too, since its tail reached the first.

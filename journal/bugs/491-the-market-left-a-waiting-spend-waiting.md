@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the lab's market, seeds 9410007 and 9410036.
+
 # 491: The market closed without letting a copy's waiting spend through
 
 **How it showed.** Two of 40 new markets, seeds 9410007 and 9410036, broke `receipts_settle`: a till still waited for a receipt that was not in the history.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 501: One lost request left a wallet that would not open with no signal
 
 **How it showed.** One file was lost in the first load. The member joined, read "even with no signal", and could not open the wallet without it.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 502: Setting a lock destroyed the only copy of a new recovery key
 
 **How it showed.** A wallet accepted an invitation and lost signal before the answer. Its member set a PIN, and the account was left with a key that nobody held. With the PIN set first, the key lay in clear in the locked phone's files.

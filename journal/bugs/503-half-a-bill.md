@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 503: A till called half a bill paid
 
 **How it showed.** A till kept a forgery with the number of a payer's next payment. When that payment, half of a bill, was confirmed, the till took it for the other half. A forgery with the wallet's own next number replaced "You have paid".

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 504: A used invitation opened the lock, and the sheet did not
 
 **How it showed.** A locked wallet synced while an invitation was open. From then on the steward's letter opened it.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 505: A frozen tab held up the others, and stayed unlocked
 
 **How it showed.** With a second tab frozen, paying hung, or setting a lock did and the wallet then would not open. Thawed an hour after a lock was set, the tab paid without the PIN.

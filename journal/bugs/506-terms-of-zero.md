@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 506: Terms of 0 meant no limit
 
 **How it showed.** A stall set the most that it takes unconfirmed to 0, and called a receipt for 300.00 good.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 507: Cancel was ignored late in a fetch
 
 **How it showed.** The member pressed *Cancel* 6 to 8 s into a fetch, and the payment was made.

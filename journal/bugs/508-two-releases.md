@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 508: Two releases deleted the only offline copy
 
 **How it showed.** The member took one update while the next was arriving. The wallet then did not open with no signal.

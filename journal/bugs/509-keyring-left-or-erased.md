@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 509: A link could erase the key, and a crash could leave it in clear
 
 **How it showed.** A link to the wallet `main#key3` and two taps erased the keyring of `main`. A crash as joining ended left a keyring with both keys, whatever lock was set later.

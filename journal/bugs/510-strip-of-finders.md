@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 510: A small picture hung the wallet
 
 **How it showed.** A long strip of finder patterns took 20 s in a test, outside the browser.

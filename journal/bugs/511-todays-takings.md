@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 511: *Today* missed sales, and showed yesterday's total
 
 **How it showed.** The figure on the pad left out a sale that a sync had brought, and was unchanged next morning.

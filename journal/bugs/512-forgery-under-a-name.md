@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 512: A forged receipt was shown under an innocent member's name
 
 **How it showed.** A forgery named the account of a known customer, and the wallet said that 45.00 from him would not arrive.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 513: An open wallet never learnt of a wholly new committee
 
 **How it showed.** All of its nodes were replaced while it had no signal, and it stayed at "Not answering".

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591.
+
 # 514: A notice could not be dismissed
 
 **How it showed.** *Got it* did nothing for a forgery that was numbered above 2^53.

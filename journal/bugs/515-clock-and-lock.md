@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591, by reading.
+
 # 515: Setting the clock back avoided the automatic lock
 
 **How it showed.** It was found by reading.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 502.
+
 # 520: A tab that finished joining late erased a new recovery key
 
 **How it showed.** In a test with two wallets on one storage, one was held up as it began to finish joining with a recovery sheet. The other finished, and later accepted an invitation for a new sheet.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 512.
+
 # 521: A cheat could have another member named for her cheating
 
 **How it showed.** Mallory signed a fork with her own device, and wrapped it in a forged grant that named Tom's account and a committee that does not exist. The till handed it in, her device was barred,

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 521, by reading; a reader who held the documents' promises against the code then showed it.
+
 # 522: A grant forged with a retired committee's keys got another member named for a fork
 
 **How it showed.** Mallory had five keys of a retired committee. She signed a fork with her own device, and with those keys a grant for that device which named Tom's account.

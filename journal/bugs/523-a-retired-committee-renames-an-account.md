@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 522.
+
 # 523: A retired committee's keys could rename any account at a till
 
 **How it showed.** A second reader of [522](522-a-retired-committees-forgery-names-another-member.md) read it, and a test then showed it. A till that knew of a handover took a receipt whose grant the old keys had forged, and saved the name in it for another member's account.

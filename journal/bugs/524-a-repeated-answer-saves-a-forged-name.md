@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 523.
+
 # 524: A repeated answer saved the name from a retired committee's grant
 
 **How it showed.** In a test, a till took a receipt whose grant retired keys had forged, and was stopped before it told anyone. It was then shown the same payment under a grant of the present committee, and saved the forged name for another member's account.

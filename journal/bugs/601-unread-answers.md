@@ -1,4 +1,7 @@
 Status: fixed
+
+Found by: the review of 13a9591, in a run of CI on a busy machine.
+
 # 601: the tests of a steward's answers fail on a busy machine
 
 **How it showed.** `TestLong_OneStewardsAnswersCannotFillTwoNodesMemory` peaked at 596 MiB against 583, and `TestLong_OneStewardsAnswersCannotLockAnotherOut` at 613 against 581.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591, in a run of the lab.
+
 # 602: The lab called honest runs broken after the machine's date jumped
 
 **How it showed.** One run reported `confirmed_is_paid` 165,185 times after the machine's clock had stepped by 91 s.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591, in runs of the tests, the lab and the fuzzers.
+
 # 603: Checks that failed with nothing wrong in the system
 
 ## Runs side by side took each other's ports

@@ -1,4 +1,7 @@
 Status: fixed
+
+Found by: the review of 13a9591, with that fuzzer.
+
 # 604: the fuzzer of links never tested a whole frame
 
 **How it showed.** `FuzzWhatArrivesOnALinkIsBounded` panicked in its own harness at the first whole frame.

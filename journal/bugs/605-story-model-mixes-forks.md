@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591, with the stories, seed 9205272.
+
 # 605: The stories' model mixes two forks' entries
 
 **How it showed.** Story 9205272 failed as `all_settles`, though the system was right.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the review of 13a9591, with the burst under faults, seed 7400002.
+
 # 606: The whole burst under faults failed on a busy machine
 
 **No fault was found in the system, and no node or client was changed.** The run plays 200,000 devices beside the committee, against a limit of 120 s by the clock, so it needs a machine to itself. On a starved one it still fails.

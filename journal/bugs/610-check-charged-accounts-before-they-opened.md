@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the outside check, seed 8100016.
+
 # 610: The check from outside expected dues of accounts that were not yet open
 
 **How it showed.** Seed 8100016 broke `right_dues` 136 times: "account 93 has paid and owes 0, where 12 fell due".

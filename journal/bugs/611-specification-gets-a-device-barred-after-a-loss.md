@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the outside check, seed 8100019.
+
 # 611: A client that followed the specification was barred after an accepted loss
 
 **How it showed.** In the check from outside, seed 8100019 with `--disaster snapshots_7_together`, an honest device with 1,787 lost spends got `over_grant`, and its last spend was never confirmed.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the outside check, seed 8100054.
+
 # 612: The check from outside called it a wrong refusal when an accepted loss superseded an order
 
 **How it showed.** Seed 8100054 with `--disaster wipe_3` broke `no_false_refusal` five times, with orders that got `superseded` just after the recovery.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the outside check, seed 8100052.
+
 # 613: The check from outside reported a crash when its shell ended
 
 **How it showed.** Seed 8100052 broke `never_crashes`: a node had ended by SIGHUP, with nothing in its log.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the outside check, seed 8400001.
+
 # 614: The check from outside doctored a payment that was not in the history
 
 **How it showed.** Seed 8400001 broke no promise, but ended with status 2: "MISSED: a real device's payment to another payee".

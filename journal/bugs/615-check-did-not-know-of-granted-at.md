@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the outside check, seed 8400018.
+
 # 615: The check from outside could not find a typed payment in its payee's statement
 
 **How it showed.** Seed 8400018 broke `paid_once` 16 times: real tills called receipts paid that the check did not find credited.

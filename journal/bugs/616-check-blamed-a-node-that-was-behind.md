@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the outside check, seed 8400019.
+
 # 616: The check from outside blamed a paused node for not knowing a new device
 
 **How it showed.** Seed 8400019 broke `no_false_refusal` once. Node 5 was paused at about height 1,806. A device was enrolled by 1,842, and sent it a sync. As it woke, the node refused that with `unknown_device`. Another node confirmed the device's next copy half a second later.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 616.
+
 # 617: `device join` can tell a device that was added that there is no such device
 
 **How it showed.** In a test of the client, two liars and one node that is behind show a height from before the enrolment, and the other four take six seconds. `Join` fails with `unknown_device`, whose message says to add the device again.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 616.
+
 # 618: Nodes that have missed a handover can have a real receipt refused
 
 **How it showed.** In a test of the client, a till has missed a handover, and keeps as pending a receipt from a device that was enrolled after it. The till is retired while it can reach only five of the old nodes, none of which tells it of the handover.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: not recorded. It is what the fix of 618 left.
+
 # 619: Nodes that have missed a handover told a new device that it was not added
 
 **How it showed.** A device was added after a handover, and could reach only a quorum of the old committee that lacked the handover's certificate. `device join` said `not_allowed`, though the key was on the account.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the soak, seed 9300047.
+
 # 630: The lab withholds a closing sync, and then blames the committee
 
 **How it showed.** `tallyline-lab soak --seed 9300047`, at a9df3ce, failed on a machine of 32 cores whose load was about 430. The other 59 seeds of that sweep passed. It had two complaints:

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the soak, seed 9310017.
+
 # 631: The lab took a live grant for expired, after a slow clock was put right
 
 **How it showed.** `tallyline-lab soak --seed 9310017`, on a very busy machine: "device 332 accepted entry 9 at 10.855s, though its grant expired by 9.563s".

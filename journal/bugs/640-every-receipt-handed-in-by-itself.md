@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: CI.
+
 # 640: A till handed in each of a payer's receipts by itself, and ran out of time and of the payer's budget
 
 **How it showed.** In CI, under the race detector, the sync after an accepted loss in `TestLong_ATillKeepsOnlyTheNewestHandInsOfPaidReceipts` did not end within its minute. The fix of [476](476-a-dropped-hand-in-after-a-loss.md) has since renamed that test.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: CI.
+
 # 641: With some nodes silent, a short timeout ended before the order was sent
 
 **How it showed.** `TestOpeningThatTimesOutIsFinishedByRepeatingIt` failed in CI: with two of four nodes paused, `account open --timeout 5s` ended before it had drafted anything.

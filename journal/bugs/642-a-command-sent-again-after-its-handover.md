@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a test that failed once on a busy machine; the cause was found by reading.
+
 # 642: A command whose answer brought a handover was sometimes sent again
 
 **How it showed.** `TestAChangeOfCommitteeWaitsForTheNewNodesToCatchUpAndToConfirm` failed once on a busy machine: the new committee had confirmed a block that the test had not made.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: CI.
+
 # 643: The wallet could send a member who had chosen another screen to the history
 
 **How it showed.** `TestLong_TheWalletHasWordsForAWrongClockAndForLostRecords` failed in CI. It had gone to a payment's screen, and found the history.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a search for such tests, after others had failed in CI.
+
 # 644: Tests that a busy machine could fail, with nothing wrong in the system
 
 None of these had failed in CI itself. We looked for them after others had. No test's limits, workload or demands changed.

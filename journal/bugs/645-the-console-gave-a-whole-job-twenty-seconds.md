@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: `TestLong_TwoOfThreeStewardsImportMembersOnce`, on a busy machine.
+
 # 645: The console gave a whole job twenty seconds, however well the committee answered
 
 **How it showed.** On a machine whose load was over 300, `TestLong_TwoOfThreeStewardsImportMembersOnce` failed: a steward approved an import, and was told that the committee could not be reached.

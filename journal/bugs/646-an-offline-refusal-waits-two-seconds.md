@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: `TestLong_TwoTabsPayingAtOnceNeitherForkTheLogNorPassTheGrant`, on a busy machine.
+
 # 646: With no signal, each payment that does not fit is refused two seconds late
 
 **How it showed.** `TestLong_TwoTabsPayingAtOnceNeitherForkTheLogNorPassTheGrant` ran out of its 90 s once, at a load of about 300. It took 47 s even on a quiet machine.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: CI.
+
 # 650: A node's restart holds up a change of committee for 15 seconds
 
 **How it showed.** `TestLong_AHandoverFinishesWithTwoLiarsWhenAnHonestNodeCrashesAtAnyStep/staying` ran out of its two minutes in CI. Two of its six steps took 17 s each even on a quiet machine, though the node that crashed was back in 2 s.

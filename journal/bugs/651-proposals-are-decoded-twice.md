@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: CI.
+
 # 651: A proposed order is decoded again while its block is applied
 
 **How it showed.** `TestLong_OneStewardCannotStallABlock` allows a block 2 s. Under the race detector it needed about 1.4 s, and failed in CI at 2.3 s. [Bug 373](373-repeated-proposals-slow-a-block.md) had removed only what was new.

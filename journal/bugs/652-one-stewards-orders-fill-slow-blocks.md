@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: `TestLong_OneStewardCannotStallSyncs`, on a busy machine.
+
 # 652: One steward's orders fill a slow committee's blocks
 
 **How it showed.** `TestLong_OneStewardCannotStallSyncs` failed twice on a busy machine. The second time a sync took 11.7 s, of the 5 s allowed. The steward sent 2,145 proposals while some 80 blocks were made, and a block has room for about 25.

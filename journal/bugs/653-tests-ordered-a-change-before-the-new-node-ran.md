@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: `TestANewOperatorIsVouchedForAndTakesOver`, on a busy machine.
+
 # 653: Tests ordered a change of committee before the new node was running
 
 **How it showed.** `TestANewOperatorIsVouchedForAndTakesOver` failed once, at a load of about 300 on 32 cores. Its last `committee change` ended with `node_not_ready: … "new" does not answer`.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 640.
+
 # 660: The wallet took a fetch that timed out for a payment that was called off
 
 **How it showed.** A payment waited for credit, and a routine sync brought it meanwhile. When the fetch timed out, the wallet refused the payment: "this device has 1.00 left of its grant", though it had 100.00. No money was lost.

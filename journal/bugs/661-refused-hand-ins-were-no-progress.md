@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 640.
+
 # 661: A sync timed out while the committee was answering its hand-ins with refusals
 
 **How it showed.** In a test, nodes said `nothing_new` to twelve receipts behind a gap, as they do while the payer's allowance is used up. Each answer came in time, but the sync timed out, and so never came to report another payer's fork.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 640.
+
 # 662: After a loss, one receipt that was made during a sync sent all the later ones singly
 
 **How it showed.** A payer paid while its sync was on its way, and ten times more under the new grant. After a loss the till made 13 hand-ins where two would do. With many long receipts that uses up the payer's budget, as in [640](640-every-receipt-handed-in-by-itself.md).

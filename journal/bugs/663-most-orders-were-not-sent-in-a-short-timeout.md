@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 641.
+
 # 663: With some nodes silent, most orders were still not sent within a short timeout
 
 **How it showed.** With a working committee of which only f+1 nodes answered the caller, `account limit`, `cooperative pay` and `order submit` sent nothing in five tries each with `--timeout 4s`.

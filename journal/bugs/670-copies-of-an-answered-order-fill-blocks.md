@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 652.
+
 # 670: A stranger's copies of an answered order fill a slow committee's blocks
 
 **How it showed.** Seven nodes delayed each message to a peer by 250 ms. A stranger sent each of them copies of one long order that had been answered, each with a signature of her own. The slowest sync went from 2.1 s to 8.8 s. With a delay of 100 ms it went from 0.9 s to 1.7 s.

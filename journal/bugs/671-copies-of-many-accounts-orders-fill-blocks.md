@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 670.
+
 # 671: Copies of many accounts' answered orders fill a slow committee's blocks
 
 **How it showed.** In a test of one node's admission, two copies each of answered orders about 40 accounts, padded with a stranger's signatures, left a weight of 4,960 waiting. A block holds 4,096. A steward or a lying node can read such orders in the blocks.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 670.
+
 # 672: On a slow committee, a crowd in the line keeps a lost answer back
 
 **How it showed.** In a test of one node's admission, each order took 2 s to be confirmed, and 40 callers sent copies of an answered order, padded with signatures. The stewards' own copy got `busy` after 15 s.

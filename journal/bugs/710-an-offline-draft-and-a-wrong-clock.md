@@ -1,5 +1,7 @@
 Status: open
 
+Found by: the author of the fix of 343.
+
 # 710: A draft with no network can fall on a number that is given again before its date
 
 This is what is left of [343](343-the-same-recovery-made-twice.md). No fix exists while stewards can draft with no network.

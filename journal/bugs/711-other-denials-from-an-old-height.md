@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: not recorded. It showed in tests like that of 720.
+
 # 711: A file of limits, and the proof against a device, were refused from an old height
 
 **How it showed.** In tests, as in [720](720-a-steward-is-told-that-a-new-account-is-unknown.md). While nodes showed an older certificate, a file of limits for an account that had just been opened was refused, since "no member has the account".

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 182.
+
 # 712: The console gives no warning of a draft from lost blocks
 
 **How it showed.** It was seen by reading, and then in a test of the console. A file that was drafted in a lost epoch, or before an accepted loss, was shown as any draft is, with the name of whoever has its account's number now.

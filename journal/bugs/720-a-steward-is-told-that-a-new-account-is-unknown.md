@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: not recorded. It showed in a test of the client.
+
 # 720: A steward could be told that an account which had been opened did not exist
 
 **How it showed.** In a test of the client, two liars and a node that was behind showed a height from before the opening, and the other four took six seconds. The steward's read got `unknown_account`. It was not tried with running nodes.

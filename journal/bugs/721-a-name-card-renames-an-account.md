@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: not recorded. It showed in a test of the wallet.
+
 # 721: A name card that retired keys had forged renamed an account in the wallet
 
 **How it showed.** In a test, a wallet that knew of a handover scanned a request whose card three of the old keys had signed. It saved the name, and showed it when the account's number was typed later. A card also replaced a name that the wallet had.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: not recorded. It showed in a trial with running nodes.
+
 # 722: A stranger could find any device's tip by timing a query that named one spend over and over
 
 **How it showed.** A member asked four running nodes about another's spend, 128 times in one query, each with a false receipt. On a busy machine the median answer took 43 ms if the spend was confirmed, and 3 ms if not.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the outside check of c0fc6c1.
+
 # 770: A spend that bounces does not count against a cap
 
 **How it shows.** A [check from outside](../outside-checks.md#the-check-of-c0fc6c1) broke `cap_counts_the_day` and `orders_hold`. A device that was capped at 5.00 had spends of 3.43 confirmed, and was then granted 1.60.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the outside check of c0fc6c1, in `old_heights`.
+
 # 771: Joining runs out of time, though every node answers within six seconds
 
 **How it shows.** In `old_heights`, of [the checks from outside](../outside-checks.md#the-check-of-c0fc6c1), three nodes show a height from before a new account, and the other four take six seconds to show theirs.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the outside check of c0fc6c1, in `old_heights`.
+
 # 772: A read is refused if the quick nodes show an old time
 
 **How it shows.** In the run that showed [771](771-joining-times-out-though-all-answer.md), once the three nodes' certificate was some three minutes old, `device join` and `balance` both failed with `stale_height`: "this query has expired".

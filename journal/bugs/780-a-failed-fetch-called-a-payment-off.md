@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 660.
+
 # 780: A fetch that lost its signal, or timed out on the command line, called a payment off
 
 **How it showed.** As in [660](660-a-timeout-called-a-payment-off.md): a payment waited for credit, another sync brought it, and the payment was refused with "this device has 1.00 left of its grant".

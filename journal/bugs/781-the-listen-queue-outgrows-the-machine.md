@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: not recorded. It showed in a trial with a running node.
+
 # 781: A stranger could fill the kernel's listen queues with more than a node's machine has to spare
 
 **How it showed.** The runbook asks for 4 GB, and [a node under attack](../checks-after-the-fixes.md#the-whole-burst-floods-and-two-liars-together) took 3.02 by itself.

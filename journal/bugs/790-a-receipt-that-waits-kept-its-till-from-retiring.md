@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 490.
+
 # 790: A receipt that waited for ever kept its till from retiring
 
 **How it showed.** A till held a receipt whose payer had withheld its stretches, and never synced. `device retire` said `receipts_waiting` and "retire it later", each time. Any member can do that to a till for 0.01.

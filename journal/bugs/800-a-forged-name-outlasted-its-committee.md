@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 721.
+
 # 800: A forged name that a wallet had saved outlasted its committee, and hid the true one
 
 **How it showed.** In a test, a wallet that had not heard of a handover scanned a card that three of the old keys had forged. After it had heard, it still showed that name when the account's number was typed.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 722.
+
 # 801: Anyone who had had one receipt could find its device's tip by timing forged hand-ins
 
 **How it showed.** With four running nodes, a shop that had been paid once put 256 copies of that receipt in an update, with another number and so a false signature.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 343.
+
 # 810: A signer was not shown that an order is exempt from the roll
 
 **How it showed.** In tests of the commands' text and of the console. The fix of [343](343-the-same-recovery-made-twice.md) added two signed fields to an order. With `offline` set, or a roll of zeros, a file or a proposal read exactly as one that is bound to its block.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 712.
+
 # 811: A steward was still told to give a lost order afresh, with no warning
 
 **How it showed.** In tests, as in [712](712-no-warning-of-a-lost-draft.md), by two other ways. `order show` and `order sign` gave no warning of a file from before an accepted loss, unless its very epoch was lost.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 672.
+
 # 820: New stewards believe a refusal from before they took office, and the order then takes effect
 
 **How it showed.** In a test of the ledger, a member drafted an order that named a block still to come, and it was refused as `superseded`. A liar had that refusal recalled. After a change of stewards, the new ones signed the same order.

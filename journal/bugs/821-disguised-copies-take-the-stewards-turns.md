@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 672.
+
 # 821: Anyone's orders, with a stranger's signature, take the stewards' turns
 
 **How it showed.** In a test of one node's admission, with one place left for recalls, a steward had 20 orders of her own remembered. She sent them again with a stranger's signature in place of hers, and the stewards' lost answer got `busy`.

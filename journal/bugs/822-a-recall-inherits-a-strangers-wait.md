@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 672.
+
 # 822: A recall is given up at once if its first caller waited long
 
 **How it showed.** In a test of one node's admission, a stranger's copy waited 14 s for a place. The sender's own then shared its recall, and was turned away within two seconds.

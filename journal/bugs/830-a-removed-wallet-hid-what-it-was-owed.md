@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 790.
+
 # 830: A wallet that was removed anyway hid what it was owed, and never handed it in again
 
 **How it showed.** After [790](790-a-receipt-that-waits-kept-its-till-from-retiring.md), the warning before "Remove it anyway" named no payer and no amount, so 0.01 from a cheat looked the same as a day's takings.

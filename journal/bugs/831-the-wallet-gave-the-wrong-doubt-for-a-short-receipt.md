@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 490.
+
 # 831: The wallet gave a seller the wrong doubt for a receipt without its stretches
 
 **How it showed.** It said "Too much from this payer is not confirmed yet. Find signal", even for a payer's first 0.01. Signal may not settle such a receipt.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 631.
+
 # 832: The lab's check cut the skew from a slow clock's grant
 
 **How it showed.** In a made-up record, the committee was 10 s ahead, within the record's skew, and took 30 s to order a request. A slow clock was then put right, and its device paid just before the ledger's expiry.

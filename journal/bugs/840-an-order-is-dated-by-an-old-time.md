@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: reading the code beside 772; the reader is not recorded.
+
 # 840: A new order was refused if the quick nodes showed an old time
 
 **How it showed.** It was found by reading beside [772](772-a-read-is-refused-for-an-old-time.md), and shown in a test of the client. Three nodes show a certificate that is a day old, and the other four take six seconds.

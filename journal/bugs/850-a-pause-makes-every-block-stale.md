@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 340.
+
 # 850: With short grants, the pause between blocks stops confirmation for good
 
 **How it showed.** A second reader of [340](340-idle-blocks-grow-the-archive.md) gave four engines a heartbeat of 50 ms and the longest pause. They made 79 blocks in a minute, and none took the command that was waiting.

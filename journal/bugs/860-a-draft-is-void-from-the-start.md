@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 343.
+
 # 860: A draft for an account that had just been opened could be void from the start
 
 **How it showed.** In tests of the console and of a file's drafting, the nodes had applied the block that opened an account, but got its certificate two seconds after whoever had confirmed it.

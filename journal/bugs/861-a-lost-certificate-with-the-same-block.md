@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 343.
+
 # 861: A certificate from a lost history passed for this one's, if its own block was the same
 
 **How it showed.** In a test of one node's archive, a certificate with a block's epoch, height, time and results, but another link or roll, was found not to conflict. So it would not have stopped a committee that had gone back.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 343.
+
 # 862: A direct order that waited while blocks were lost was signed again for another member
 
 **How it showed.** In a test of the client, the stewards set Ada's limit. Before the order arrived the blocks that opened her account were lost, and Bo was given her number.

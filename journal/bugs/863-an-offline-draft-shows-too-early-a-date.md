@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 810.
+
 # 863: A signer could be shown too early a date for an offline draft
 
 **How it showed.** In a test, a drafter set `offline`, left the roll out, and named a height that had not come. Signers were told that it was for whoever had its numbers by that day. It was carried out on an account that was opened a day later.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 820.
+
 # 870: New stewards take a single key's success for their own
 
 **How it showed.** In a test of the ledger, and in random histories, a thief who had the recovery key signed the stewards' draft to replace it, and a liar kept the recall of that. The stewards changed, and the new ones gave the draft.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 820.
+
 # 871: The stewards are told that the dues are as they asked, and an earlier order then changes them
 
 **How it showed.** In a test of the ledger, a liar held back an order that set the dues to 300. The stewards then repeated the month's charge of 3, which should void it. The liar put that in with one of their signatures, and then whole.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 772.
+
 # 890: A later page of a read waited for three silent nodes
 
 **How it showed.** A second reader of [772](772-a-read-is-refused-for-an-old-time.md) showed it in a test of the client. The ledger goes on, but three nodes are silent to one reader.

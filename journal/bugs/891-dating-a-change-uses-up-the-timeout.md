@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 840.
+
 # 891: Dating a change of committee used up the console's whole timeout
 
 **How it showed.** A second reader of [840](840-an-order-is-dated-by-an-old-time.md) showed it in a test of the client. A steward's clock is over two minutes ahead, and three nodes are silent to that machine.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 870.
+
 # 900: A certified `not_allowed` is believed for an order that then takes effect
 
 **How it showed.** In a test of the ledger, an order named a block that was still to come, and was signed by those who were about to become the stewards. A liar put it in a block, and so had a certified `not_allowed`, which a client took as final.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 870.
+
 # 901: Three nodes hide the handover that seated the stewards
 
 **How it showed.** In a test of the client, as in [870](870-new-stewards-take-a-members-success-for-their-own.md), a liar gave the stewards an old recall of a thief's success. Two liars and a node that was cut off then showed the old epoch,

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a review of promise N10, by reading.
+
 # 910: a command could be judged by a time over a minute old
 
 **How it showed.** A review of promise N10, by reading. Then four engines with the real heartbeat of 30 s came up on a chain whose time was 61 s old, and the first proposer put a command in its block. The block was decided.

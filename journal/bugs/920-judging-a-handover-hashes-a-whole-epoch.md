@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 861.
+
 # 920: To judge one certificate a node could hash a whole epoch
 
 **How it showed.** In a test of one archive with 65,537 blocks and no certificate, comparing the last block's outcome went through every block. It was not tried with running nodes.

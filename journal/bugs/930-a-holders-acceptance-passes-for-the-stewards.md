@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 871.
+
 # 930: An acceptance that the invitation's holder gave first passes for the stewards'
 
 **How it showed.** In a test of the ledger, the stewards signed an `accept_invitation`, which shuts out every other device, and the invitation's holder gave the same draft first. The stewards were told that it was done.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 871.
+
 # 931: A repeat of the dues that expires on its way is called done, and voids nothing
 
 **How it showed.** In a test of the client, a liar held back a draft that set the dues to 300. The stewards repeated the month's charge of 3, and their order arrived a day late. They were told `repeated`, and the draft was then carried out.

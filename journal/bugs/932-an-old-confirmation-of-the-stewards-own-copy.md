@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reading of the fixes of 871 and 901.
+
 # 932: New stewards believe what their own copy got before they took office
 
 **How it showed.** In tests of the ledger and the client, a copy was put in a block while its signatures fell short, and got a single key's result. After a handover they met the threshold, and a liar replayed that confirmation.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 901.
+
 # 933: A member who reaches three nodes never hears that its key was replaced
 
 **How it showed.** In a test of the client, a member drafted a `replace_recovery`, and its success came by a recall. The member could reach three nodes, and waited until its time ran out.

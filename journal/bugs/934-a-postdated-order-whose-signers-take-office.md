@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the author of the fixes of 930 to 933.
+
 # 934: A postdated order is refused to a single key, and takes effect once its signers are the stewards
 
 **How it showed.** In a test of the ledger, an opening named a handover that was still to come. The clerk and one steward signed it, and got `superseded`. The handover made the clerk a steward, and the same bytes then opened the account.

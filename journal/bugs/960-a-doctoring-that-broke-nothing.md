@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the outside check, seed 8600002.
+
 # 960: The check from outside missed a doctoring that broke nothing
 
 **How it showed.** Seed 8600002, on bf5a946, broke no promise, but ended with status 2: `MISSED: syncs confirmed below what was known before (never_reversed)`.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 910.
+
 # 970: links kept dropping where a message took two seconds
 
 **How it showed.** In the second reading of [910](910-a-time-over-a-minute-old.md), messages between five honest nodes became 2 or 3 s late, and nothing was confirmed.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: reading the code after 970; the reader is not recorded.
+
 # 971: a damaged block was never mended where a message took a second
 
 **How it showed.** By reading, after [970](970-links-drop-on-a-slow-network.md). Then a node whose peers took 6 s to answer tried for two minutes to mend a block, and failed. It was not tried with whole nodes.

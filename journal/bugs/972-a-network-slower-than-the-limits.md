@@ -1,5 +1,7 @@
 Status: open
 
+Found by: the author of the fix of 970.
+
 # 972: nothing is confirmed where every message takes five seconds
 
 **How it showed.** This is what remains of [970](970-links-drop-on-a-slow-network.md). With five honest nodes whose messages were all 5 s late, on virtual time, no batch of orders was confirmed in eight minutes. At 4.5 s all ten were.

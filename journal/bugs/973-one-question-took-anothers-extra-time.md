@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: a second reader of the fix of 971.
+
 # 973: on a slow network, a node that had missed a handover could not mend a block
 
 **How it showed.** In the second reading of [971](971-a-block-is-never-mended-on-a-slow-network.md), by reading. Then a node whose peers took 6 s to give a digest asked about handovers between its tries, and had mended nothing after two minutes. It was not tried with whole nodes.

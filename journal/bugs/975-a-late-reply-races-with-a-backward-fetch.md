@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: CI, with the race detector.
+
 # 975: A reply that came late raced with a backward fetch
 
 **How it showed.** `.ci/run` failed at f6b9ecf2: the race detector reported `fetchBackwards`, during `TestBlocksWithNoCertificateInReachAreFetchedFromOneSlowPeerPastALiar`. The same lines had passed every earlier run.

@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the stories, seed 9832670.
+
 # 980: A device that had seen how its clock stood did not warn that its grant might have expired
 
 **How it showed.** Story 9832670 broke `refuses_expired` at 42b95e14, and does so at b86bf323 too. A phone's clock was set back 20 days. It synced, cut its grant to a new cap, and lost signal before the renewal came.

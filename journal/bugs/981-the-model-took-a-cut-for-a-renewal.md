@@ -1,5 +1,7 @@
 Status: fixed
 
+Found by: the author of the fix of 980.
+
 # 981: The stories' model took a grant that was cut for one that was renewed
 
 **How it showed.** While we looked into [980](980-no-warning-after-a-sync-that-renews-nothing.md), in a story written by hand, also at b86bf323. On day 8 a phone cut its grant to a new cap and lost signal. On day 16 it rightly refused to pay, and the model said `never_blocked`.
