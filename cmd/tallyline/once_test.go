@@ -1,0 +1,84 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/clienttest"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/folder"
+	"ferrowmere.coop/tallyline/internal/app/cli"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A failingDisk fails one write: before it has taken effect, or if late, after.
+type failingDisk struct {
+	device.Storage
+	failAt int // counts down
+	late   bool
+}
+
+func (d *failingDisk) write(do func([]byte) error, record []byte) error {
+	if d.failAt--; d.failAt != 0 {
+		return do(record)
+	} else if !d.late {
+		return errors.New("input/output error")
+	}
+	return errors.Join(do(record), protocol.Errorf(folder.MaybeSaved, "run the same command again"))
+}
+
+func (d *failingDisk) Append(record []byte) error  { return d.write(d.Storage.Append, record) }
+func (d *failingDisk) Replace(record []byte) error { return d.write(d.Storage.Replace, record) }
+
+func TestAPaymentThatIsRepeatedUntilItSucceedsIsMadeOnceWhicheverWriteFails(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		for failAt := 1; ; failAt++ {
+			c, key, dir := ledgertest.New(t), ledgertest.NewKey(), t.TempDir()
+			account, id := c.Open(100_00, key)
+			shop, _ := c.Open(0, ledgertest.NewKey())
+			config := device.Config{Roster: c.Founding, Now: c.Now}
+			d := fixture.Must(device.Create(folder.Open(dir), config, device.Identity{Key: key, Account: account, Device: id}))
+			fixture.Must(client.New(c.Founding, clienttest.Nodes{Committee: c}, client.Options{}).Sync(t.Context(), d, 10_00))
+
+			var disk *failingDisk
+			var stdout, stderr strings.Builder
+			pay := func(failAt int) int {
+				disk = &failingDisk{Storage: folder.Open(dir), late: late}
+				d := fixture.Must(device.Open(disk, config))
+				disk.failAt = failAt
+				cmd := &cobra.Command{Use: "pay", RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) {
+					p := &payer{cmd: cmd, show: new(qrOptions)}
+					return p.pay(d, nil, nil, func() (device.Bill, error) { return device.Bill{To: shop, Amount: 1_00}, nil })
+				})}
+				cmd.Flags().String("device", dir, "")
+				stdout.Reset()
+				stderr.Reset()
+				return cli.Execute(t.Context(), cmd, []string{"--json"}, &stdout, &stderr)
+			}
+			status, which := pay(failAt), fmt.Sprintf("write %d failed, late: %t", failAt, late)
+			if disk.failAt > 0 {
+				require.Greater(t, failAt, 2, "both the payment and the end of its answer must have been tried")
+				break
+			}
+			warned := stderr.String()
+			if status != cli.ExitDone {
+				require.Equal(t, cli.ExitDone, pay(0), "%s: %s", which, &stdout)
+			}
+			require.Len(t, fixture.Must(d.Payments()), 1, which)
+			if status == cli.ExitDone {
+				require.Contains(t, warned, "the disk failed", which)
+				require.NotContains(t, warned, "run the same command again", which)
+			}
+			require.Equal(t, cli.ExitDone, pay(0), "%s: %s", which, &stdout)
+			require.Len(t, fixture.Must(d.Payments()), 2, "%s: after a success, an equal payment is a new one", which)
+		}
+	}
+}
