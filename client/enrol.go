@@ -29,6 +29,24 @@ func (n NewDevice) Action(account protocol.AccountID, key protocol.PublicKey) pr
 	return protocol.Action{Kind: protocol.AddDevice, Account: account, Key: key, Name: n.Name, ReceiveOnly: n.ReceiveOnly, Replaces: n.Replaces}
 }
 
+// Undone says what an account lacks of all that n asks, given the device that an earlier order added. That order may have asked for something else.
+func (n NewDevice) Undone(view *protocol.AccountView, added protocol.DeviceView) error {
+	lacks := func(what string, args ...any) error {
+		return protocol.Errorf(protocol.AlreadyEnrolled, "an earlier try added this as device %d, and nothing was done now: %s", added.Device, fmt.Sprintf(what, args...))
+	}
+	if added.ReceiveOnly && !n.ReceiveOnly {
+		return lacks("it can never pay; report it lost, and add a new one")
+	} else if n.ReceiveOnly && !added.ReceiveOnly {
+		return lacks("it is not receive-only, and can pay; report it lost, and add a new one")
+	}
+	for _, v := range view.Devices {
+		if !v.Lost && v.Device != added.Device && slices.Contains(n.Replaces, v.Device) {
+			return lacks("device %d is still in use; report that lost, and then try this again", v.Device)
+		}
+	}
+	return nil
+}
+
 // Enrol adds a new device to an account, on the authority of keys: the
 // account's recovery key, or enough stewards'. It can be repeated if it is cut off.
 func (c *Client) Enrol(ctx context.Context, d *device.Device, account protocol.AccountID, n NewDevice, keys ...ed25519.PrivateKey) error {
@@ -36,7 +54,7 @@ func (c *Client) Enrol(ctx context.Context, d *device.Device, account protocol.A
 	if view, err := c.Reader(keys[0]).Account(ctx, account); err == nil {
 		n.Name = distinctName(n.Name, view.Devices)
 	}
-	return c.enrol(ctx, d, n.Online, n.Action(account, protocol.PublicKeyOf(d.Identity().Key)), keys...)
+	return c.enrol(ctx, d, n, n.Action(account, protocol.PublicKeyOf(d.Identity().Key)), keys...)
 }
 
 // InvitationVoid refuses an invitation that has expired, or that somebody has accepted.
@@ -45,7 +63,7 @@ const InvitationVoid protocol.Code = "invitation_void"
 // Accept takes up an invitation: in one order, the account gets a recovery key that no steward has seen, and d
 // as its only device. The caller must have saved that key. Accept can be repeated if it is cut off.
 func (c *Client) Accept(ctx context.Context, d *device.Device, n NewDevice, invitation, recovery protocol.RecoveryKey) error {
-	err := c.enrol(ctx, d, n.Online, protocol.Action{
+	err := c.enrol(ctx, d, NewDevice{Online: n.Online}, protocol.Action{
 		Kind: protocol.AcceptInvitation, Account: invitation.Account,
 		Key: protocol.PublicKeyOf(d.Identity().Key), Name: n.Name, Recovery: recovery.Public(),
 	}, invitation.Private(), recovery.Private())
@@ -56,13 +74,13 @@ func (c *Client) Accept(ctx context.Context, d *device.Device, n NewDevice, invi
 }
 
 // enrol orders an action that adds d to an account, and tells d its number.
-func (c *Client) enrol(ctx context.Context, d *device.Device, online bool, add protocol.Action, keys ...ed25519.PrivateKey) error {
-	if err := d.SetOnline(online); err != nil {
+func (c *Client) enrol(ctx context.Context, d *device.Device, n NewDevice, add protocol.Action, keys ...ed25519.PrivateKey) error {
+	if err := d.SetOnline(n.Online); err != nil {
 		return err
 	}
 	result, err := c.Order(ctx, add, keys...)
 	if protocol.CodeOf(err) == protocol.AlreadyEnrolled { // an earlier try worked, and its answer was lost
-		return c.Join(ctx, d, add.Account)
+		return c.join(ctx, d, add.Account, &n)
 	} else if err != nil {
 		return err
 	}
@@ -84,15 +102,26 @@ func distinctName(name string, devices []protocol.DeviceView) string {
 
 // Join tells a new device its number, once its key has been added to an account.
 func (c *Client) Join(ctx context.Context, d *device.Device, account protocol.AccountID) error {
+	return c.join(ctx, d, account, nil)
+}
+
+// join is Join, but only if the device was added as asked, unless that is nil.
+func (c *Client) join(ctx context.Context, d *device.Device, account protocol.AccountID, asked *NewDevice) error {
 	key := d.Identity().Key
 	view, err := c.ReaderOf(d).Account(ctx, account)
 	if err != nil {
 		return err
 	}
 	for _, enrolled := range view.Devices {
-		if enrolled.Key == protocol.PublicKeyOf(key) {
-			return cmp.Or(d.Enrolled(account, enrolled.Device), d.Learn(c.Roster()))
+		if enrolled.Key != protocol.PublicKeyOf(key) {
+			continue
 		}
+		if asked != nil {
+			if err := asked.Undone(view, enrolled); err != nil {
+				return err
+			}
+		}
+		return cmp.Or(d.Enrolled(account, enrolled.Device), d.Learn(c.Roster()))
 	}
 	return protocol.UnknownDevice.Err() // the key could read only because it is a steward's
 }

@@ -135,3 +135,37 @@ func TestAnInvitationThatAStewardTookFirstIsVoidThoughTheMembersKeysWerePutIn(t 
 		t.Fatalf("the member was told that the invitation worked, but the steward's device is on the account, and can pay %s", spendable)
 	}
 }
+
+func TestAnEnrolmentIsNotCalledDoneIfAnEarlierTryDidSomethingElse(t *testing.T) {
+	for name, tries := range map[string]func(phone, tablet protocol.DeviceID) (first, second NewDevice){
+		"--replace is added": func(phone, _ protocol.DeviceID) (_, _ NewDevice) {
+			return NewDevice{}, NewDevice{Replaces: []protocol.DeviceID{phone}}
+		},
+		"--replace is corrected": func(phone, tablet protocol.DeviceID) (_, _ NewDevice) {
+			return NewDevice{Replaces: []protocol.DeviceID{tablet}}, NewDevice{Replaces: []protocol.DeviceID{phone}}
+		},
+		"--receive-only is added":   func(_, _ protocol.DeviceID) (_, _ NewDevice) { return NewDevice{}, NewDevice{ReceiveOnly: true} },
+		"--receive-only is dropped": func(_, _ protocol.DeviceID) (_, _ NewDevice) { return NewDevice{ReceiveOnly: true}, NewDevice{} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			key, phone, tablet, added := n.openEmpty(false), n.blank(), n.blank(), n.blank()
+			enrol := func(m member, as NewDevice) error {
+				return n.client().Enrol(n.soon(), m.Device, key.Account, as, key.Private())
+			}
+			require.NoError(t, enrol(phone, NewDevice{}))
+			require.NoError(t, enrol(tablet, NewDevice{}))
+			first, second := tries(phone.Identity().Device, tablet.Identity().Device)
+			unheard := fixture.Must(n.client().Order(n.soon(), first.Action(key.Account, protocol.PublicKeyOf(added.Identity().Key)), key.Private()))
+
+			fixture.WantCode(t, enrol(added, second), protocol.AlreadyEnrolled)
+			require.Zero(t, added.Identity().Device)
+
+			if first.Replaces != nil { // --replace all names the new device too, by now
+				first.Replaces = append(first.Replaces, unheard.Device)
+			}
+			require.NoError(t, enrol(added, first))
+			require.Equal(t, unheard.Device, added.Identity().Device)
+		})
+	}
+}

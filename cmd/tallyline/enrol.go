@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -144,15 +143,13 @@ func (a *addition) addPublicKey(s *session) (cli.Result, error) {
 }
 
 // isAdded returns the number of the device with a key, if the account shows all that was asked for and the device has never had a grant.
-func (a *addition) isAdded(view *protocol.AccountView, key protocol.PublicKey) (id protocol.DeviceID) {
+func (a *addition) isAdded(view *protocol.AccountView, key protocol.PublicKey) protocol.DeviceID {
 	for _, v := range view.Devices {
-		if v.Key == key && !v.Lost && v.Used == 0 && v.ReceiveOnly == a.ReceiveOnly {
-			id = v.Device
-		} else if !v.Lost && slices.Contains(a.Replaces, v.Device) {
-			return 0
+		if v.Key == key && !v.Lost && v.Used == 0 && a.Undone(view, v) == nil {
+			return v.Device
 		}
 	}
-	return id
+	return 0
 }
 
 // doneBefore gives the answer again if the ledger shows that d, which newDevice refused, is all that was asked for,
