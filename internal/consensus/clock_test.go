@@ -76,6 +76,18 @@ func TestTimeThatHasJumpedAheadRunsOnAfterTheClocksArePutRight(t *testing.T) {
 	}
 }
 
+// Nodes that stay up count an outage as the ledger's time, and nodes that restart cannot. Here those are the median.
+func TestLong_ALedgerThatIsAheadGoesOnAfterAnOutageThatOnlySomeNodesSaw(t *testing.T) {
+	c := committee.New(t, 7)
+	c.Chain.Start = time.Now().Add(time.Hour)
+	committee.Start(c.Nodes...)
+	committee.SequenceMany(3, c.Nodes...)
+	committee.Stop(c.Nodes[2:]...)
+	time.Sleep(70 * time.Second) // more than a voter ever lets a block's time be old
+	committee.Start(c.Nodes[2:5]...)
+	require.Equal(t, time.Hour, lead(c.Nodes[:5]...).Round(time.Hour))
+}
+
 func TestTimeThatIsFarBehindHoldsUpNoCommandAndThenCatchesUp(t *testing.T) {
 	c := committee.New(t, 4)
 	c.Chain.Start = time.Now().Add(-year)

@@ -31,8 +31,15 @@ type clock struct {
 
 	mu    sync.Mutex
 	chain time.Time
+	voted precommit // the first for the latest block
 	own   time.Time // the wall clock, when it was last read
 	peers map[peer.ID]reading
+}
+
+// A precommit is when this node voted for a block, as slowed gave it.
+type precommit struct {
+	block time.Time
+	at    time.Duration
 }
 
 // A reading is a peer's clock, the last two times that it told. A message that was held up makes it
@@ -105,8 +112,13 @@ func (c *clock) after(block time.Time) time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	elapsed := c.slowed()
+	own, all := c.readings(false)
+	if block.After(c.voted.block) {
+		c.fallIn(block, own.Add(-elapsed))
+		c.voted = precommit{block, elapsed}
+	}
 	c.chain = later(c.chain, block.Add(time.Millisecond-elapsed))
-	if own, all := c.readings(false); len(all) >= c.quorum {
+	if len(all) >= c.quorum {
 		reached := len(all) - c.quorum
 		// A clock that is well behind the chain itself is wrong, unless a quorum's have been. If just a quorum is up, it
 		// would keep every block stale, so one such clock is passed over.
@@ -116,6 +128,16 @@ func (c *clock) after(block time.Time) time.Time {
 		return later(capped(own, all[reached]), c.chain.Add(elapsed))
 	}
 	return c.chain.Add(elapsed)
+}
+
+// fallIn gives up this node's reckoning of a chain that is ahead of its clock, if the votes that dated a block were well
+// behind its own. Nodes that restart do not count the time that they were down. If they are the median, the chain will
+// never make that up, and every block would seem stale here. The lock is held.
+func (c *clock) fallIn(block, own time.Time) {
+	agreed := block.Add(-c.voted.at)
+	if !c.voted.block.IsZero() && c.chain.After(own) && c.chain.Sub(agreed) > staleSlack {
+		c.chain = later(agreed, own)
+	}
 }
 
 // slowed is how far the chain's own time has run.
