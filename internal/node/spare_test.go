@@ -74,6 +74,24 @@ func TestLong_SevenThatSayAllIsWellBearTwoNodesDownThoughOneCannotBeCalled(t *te
 	c.bearTwoDown(m)
 }
 
+// Such a node votes, over links that it has opened. But it gets nobody's signatures, so it can answer no device.
+func TestLong_ANodeThatCannotBeCalledIsNotReady(t *testing.T) {
+	c := startCommittee(t, 7, nil)
+	m := c.enrol()
+	c.Nodes[0].Stop()
+	c.Nodes[0].Config.Listen.Peer = "127.0.0.1:0"
+	require.NoError(t, c.Nodes[0].SaveConfig())
+	c.start(0)
+	for voting := 0; voting < 100 || c.health(0).State != api.NoQuorum; { // it gets a certificate every 32 blocks
+		require.NoError(t, m.sync(c.ctx))
+		h := c.health(0)
+		require.NotEqual(t, api.Ready, h.State)
+		if h.Voting {
+			voting++
+		}
+	}
+}
+
 // bearTwoDown makes more blocks than may go uncertified, within 30 s. Under the race detector each sync has that long,
 // so CI also runs this without it.
 func (c *committee) bearTwoDown(m *member) {

@@ -288,6 +288,13 @@ func (m *Mesh) Reaches(id ID) bool {
 	return m.carrying[id] > 0 && time.Since(m.dials[id].failed) > shutFor
 }
 
+// IsCalledBy reports whether a link stands that a peer has opened.
+func (m *Mesh) IsCalledBy(id ID) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.ContainsFunc(m.links, func(l *Link) bool { return l.inbound && l.Peer == id && l.Err() == nil })
+}
+
 // dialled notes how a dial went, if it was to the peer's present address.
 func (m *Mesh) dialled(id ID, address string, began time.Time, err error) {
 	m.mu.Lock()

@@ -79,7 +79,11 @@ func (m *Monitor) Health() api.Health {
 		health.Silent = m.Members.PeersWho(func(id peer.ID) bool { return slices.Contains(status.Silent, id) })
 		health.ClockSkew = protocol.PeriodOf(status.Skew)
 		if session.HasVoted() && session.QuorumInReach() == nil {
-			health.State = api.Ready
+			if m.isCalledByQuorum() {
+				health.State = api.Ready
+			} else if time.Since(m.Started) > linkPatience {
+				health.State = api.NoQuorum
+			}
 		}
 	}
 	if m.Recovery.Underway() {
@@ -90,6 +94,11 @@ func (m *Monitor) Health() api.Health {
 		health.State = api.NoQuorum
 	}
 	return health
+}
+
+// isCalledByQuorum reports whether enough peers can send this node their signatures. Without them it can vote, but not answer.
+func (m *Monitor) isCalledByQuorum() bool {
+	return len(m.Members.PeersWho(m.Mesh.IsCalledBy))+1 >= m.Members.Roster().Committee().Quorum()
 }
 
 func (m *Monitor) lacksQuorum(unreachable int) bool {

@@ -1,0 +1,16 @@
+Status: fixed
+
+Found by: the tester of the core, at a0af2978.
+
+# 730: a node that its peers could not call said `ready`, and answered nobody
+
+**How it showed.** A node was restarted behind a firewall that let its calls out and none in. `/readyz` answered 200, while every sync and read that was sent to it timed out: six probes of six, and none of three with the port open.
+`status` warned of the broken links, as it has since [109](109-status-says-two-to-spare.md), but a script that goes by `/readyz` would take the next node down.
+
+**Cause.** Consensus runs over links that either end opens, so the node voted. Signatures on outcomes and reads come only over links that their sender opens, and readiness did not ask for those.
+
+**Fix.** A node is `ready` only while enough peers to make a quorum with it have a link to it that they opened. Otherwise it says `no_quorum`.
+
+**Tests.** `TestLong_ANodeThatCannotBeCalledIsNotReady`, in `internal/node`.
+
+**Cost.** None was measured. Only what the node reports has changed: a device that calls it still waits, and asks another node.
