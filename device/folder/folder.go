@@ -29,6 +29,9 @@ const (
 	logName  = "log"
 	nextName = "log.next"
 	lockName = "lock"
+
+	historyName = "history"
+	shelfName   = "shelf"
 )
 
 // Storage is a device.Storage in a folder. Any number of processes may use the
@@ -71,12 +74,12 @@ func Open(dir string) *Storage {
 
 // History returns the lists for client.OpenHistory, in a folder beside the log of the device in dir.
 func History(dir string) func(name string) device.Storage {
-	return func(name string) device.Storage { return OpenCache(filepath.Join(dir, "history", name)) }
+	return func(name string) device.Storage { return OpenCache(filepath.Join(dir, historyName, name)) }
 }
 
 // Shelf implements device.Shelved, with folders beside the log.
 func (s *Storage) Shelf(name string) device.Storage {
-	list := Open(filepath.Join(s.dir, "shelf", name))
+	list := Open(filepath.Join(s.dir, shelfName, name))
 	_ = os.MkdirAll(list.dir, 0o700) // Lock reports any failure
 	list.shelf = true
 	return list
@@ -115,7 +118,7 @@ func (s *Storage) load() ([][]byte, bool, error) {
 	f, err := s.disk.Open(logName)
 	if errors.Is(err, fs.ErrNotExist) {
 		s.seen = marker{}
-		return nil, true, nil
+		return nil, true, s.leftovers()
 	}
 	if err != nil {
 		return nil, false, err
@@ -151,6 +154,16 @@ func (s *Storage) load() ([][]byte, bool, error) {
 		return nil, false, err
 	}
 	return records, true, nil
+}
+
+// leftovers refuses a folder with no log if it has a device's other lists, which a new device would take for its own.
+func (s *Storage) leftovers() error {
+	for _, lists := range []string{historyName, shelfName} {
+		if left, _ := fs.Glob(os.DirFS(s.dir), lists+"/*/"+logName); len(left) > 0 {
+			return protocol.Errorf(device.CorruptLog, "%s held a device whose log is gone; move the whole folder aside, and add a new device in the place of that one", s.dir)
+		}
+	}
+	return nil
 }
 
 // Append implements device.Storage.
