@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -10,6 +9,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/app/export"
+	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 )
 
 type exported struct {
@@ -34,13 +34,12 @@ refuses it unless its own sums agree. It carries the committee's signatures, whi
   hledger -f books.journal balance`,
 		Args: cobra.ExactArgs(1),
 	}, byStewards, func(s *session, args []string) (cli.Result, error) {
-		file, err := os.OpenFile(args[0], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-		if err != nil {
+		var books export.Books
+		if err := keyfile.Stream(args[0], func(file io.Writer) (err error) {
+			books, err = export.WriteJournal(s.ctx, file, s.Client, s.keys[0], s.progressed)
+			return err
+		}); err != nil {
 			return nil, err
-		}
-		books, err := export.WriteJournal(s.ctx, file, s.Client, s.keys[0], s.progressed)
-		if err := errors.Join(err, file.Close()); err != nil {
-			return nil, errors.Join(err, os.Remove(args[0])) // Part of a journal would pass for all of it.
 		}
 		return exported{args[0], books}, nil
 	})

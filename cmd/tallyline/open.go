@@ -118,7 +118,7 @@ func (s *session) keepNewKey(path string, action keyAction) (file *orderFile, re
 		if err != nil || !file.orders.AsksSame(steward.Orders{{Action: action(key.Public())}}) {
 			return nil, false, cli.Errorf("file_exists", "%s exists, and is never overwritten; choose another path", path)
 		}
-		return file, true, nil
+		return file, true, keyfile.SyncName(path) // the last try may have ended before that
 	}
 	key := protocol.NewRecoveryKey(s.account)
 	if err := s.checkSigners(action(key.Public())); err != nil {
@@ -132,8 +132,10 @@ func (s *session) keepNewKey(path string, action keyAction) (file *orderFile, re
 	if err := file.save(); err != nil {
 		return nil, false, err
 	}
-	if err := keyfile.WriteRecovery(path, key); err != nil {
+	if err := keyfile.WriteRecovery(path, key); protocol.CodeOf(err) == "file_exists" {
 		return nil, false, errors.Join(err, os.Remove(file.path))
+	} else if err != nil { // The key may be there all the same, and is no use without its order.
+		return nil, false, err
 	}
 	return file, false, nil
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -68,7 +69,7 @@ func publish(path string, secret []byte, move func(from, to string) error) error
 	}
 	defer os.Remove(temp.Name())
 	_, err = temp.Write(secret)
-	if err := errors.Join(err, temp.Sync(), temp.Close()); err != nil {
+	if err := errors.Join(err, Sync(temp), temp.Close()); err != nil {
 		return err
 	}
 	if err := move(temp.Name(), path); errors.Is(err, fs.ErrExist) {
@@ -76,12 +77,36 @@ func publish(path string, secret []byte, move func(from, to string) error) error
 	} else if err != nil {
 		return err
 	}
-	folder, err := os.Open(dir)
+	_ = os.Remove(temp.Name()) // before the sync, or a power cut would bring back a hidden copy
+	return SyncName(path)
+}
+
+// Stream durably writes private text of any length to a new file. If that fails, it removes the file.
+func Stream(path string, write func(io.Writer) error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	return errors.Join(folder.Sync(), folder.Close())
+	if err = write(file); err == nil {
+		err = errors.Join(Sync(file), SyncName(path))
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
 }
+
+// SyncName makes a file's name outlast a power cut.
+func SyncName(path string) error {
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(Sync(folder), folder.Close())
+}
+
+// Sync is a variable so that tests can watch it, and make it fail.
+var Sync = (*os.File).Sync
 
 // Load reads a secret, with a warning if other users can read it too.
 func Load(path string) ([]byte, error) {

@@ -3,8 +3,12 @@ package keyfile_test
 import (
 	"crypto/ed25519"
 	"encoding/pem"
+	"errors"
+	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
@@ -52,4 +56,43 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("a key of %d bytes", len(key))
 		}
 	})
+}
+
+// synced lists the files that are synced from now on, and for a folder, the names that are in it then.
+func synced(t *testing.T) *[]string {
+	var seen []string
+	sync := keyfile.Sync
+	t.Cleanup(func() { keyfile.Sync = sync })
+	keyfile.Sync = func(f *os.File) error {
+		entries, err := os.ReadDir(f.Name())
+		if err != nil {
+			seen = append(seen, "a file")
+		}
+		for _, e := range entries {
+			seen = append(seen, e.Name())
+		}
+		return sync(f)
+	}
+	return &seen
+}
+
+func TestAKeyOutlastsAPowerCutUnderNoNameButItsOwn(t *testing.T) {
+	seen := synced(t)
+	written(t)
+	if !slices.Equal(*seen, []string{"a file", "steward.key"}) {
+		t.Errorf("synced: %q", *seen)
+	}
+}
+
+func TestAStreamedFileIsDurableOrElseRemoved(t *testing.T) {
+	seen, path := synced(t), filepath.Join(t.TempDir(), "books")
+	if err := keyfile.Stream(path, func(io.Writer) error { return io.ErrUnexpectedEOF }); err == nil {
+		t.Error("the failure was hidden")
+	}
+	if err := keyfile.Stream(path, func(io.Writer) error { return nil }); err != nil || !slices.Equal(*seen, []string{"a file", "books"}) {
+		t.Errorf("synced: %q, %v", *seen, err)
+	}
+	if err := keyfile.Stream(path, nil); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("over a file that exists: %v", err)
+	}
 }
