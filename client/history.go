@@ -37,7 +37,7 @@ type Heard struct {
 	// Balance is the newest that is known. It counts the device's own log up to the entry Tip.
 	Balance protocol.Amount `json:"balance"`
 	Tip     uint64          `json:"tip"`
-	// Takes and Refunds are as in device.Role.
+	// Takes and Refunds are as in device.Role. They are copies of what the device keeps.
 	Takes   device.Turn `json:"takes,omitzero"`
 	Refunds device.Turn `json:"refunds,omitzero"`
 }
@@ -100,7 +100,7 @@ func (c *Client) Refresh(ctx context.Context, d *device.Device, h *History, o Re
 	roster := c.Roster()
 	err = cmp.Or(err, h.AllowFor(roster))
 	if r.Refilled { // names go before their lines, which are never fetched twice
-		err = cmp.Or(err, h.keepSync(r), h.KeepNames(r.Names), h.keepNews(r, roster), d.Trim())
+		err = cmp.Or(err, h.keepSync(r, d), h.KeepNames(r.Names), h.keepNews(r, roster), d.Trim())
 	}
 	if err == nil && r.Account != nil {
 		_ = c.FetchName(ctx, d) // requests work without it, and the next sync tries again
@@ -124,12 +124,12 @@ func (h *History) AllowFor(roster *protocol.Roster) error {
 func (h *History) Heard() (Heard, error) { return h.heard.Read() }
 
 // KeepAccount keeps a view of the account that a device has read between syncs.
-func (h *History) KeepAccount(view *protocol.AccountView, self protocol.DeviceID) error {
-	return h.heard.Set(func(heard *Heard) { heard.take(view, self) })
+func (h *History) KeepAccount(view *protocol.AccountView, d *device.Device) error {
+	return h.keepView(view, d, func(*Heard) {})
 }
 
-func (h *History) keepSync(r Reconnected) error {
-	return h.heard.Set(func(heard *Heard) {
+func (h *History) keepSync(r Reconnected, d *device.Device) error {
+	return h.keepView(r.Account, d, func(heard *Heard) {
 		if heard.Stopped = r.Synced.Refusal; !slices.Contains([]protocol.Code{protocol.Paused, protocol.Suspended, protocol.Barred, protocol.NewerVersion}, heard.Stopped) {
 			heard.Stopped = protocol.OK
 		}
@@ -137,36 +137,24 @@ func (h *History) keepSync(r Reconnected) error {
 		if r.Synced.Balance != nil && r.Synced.Waiting == 0 {
 			heard.Balance, heard.Tip = *r.Synced.Balance, r.Synced.Confirmed
 		}
-		heard.take(r.Account, r.Synced.Device)
 	})
 }
 
-// take keeps a view unless another tab has kept a newer one. After a rollback, the newer one may have the lower height.
-func (heard *Heard) take(view *protocol.AccountView, self protocol.DeviceID) {
-	if old := heard.Account; view != nil && (old == nil || old.Height <= view.Height || old.Time < view.Time) {
-		own, _ := DeviceIn(view, self)
-		heard.Account, heard.Balance, heard.Tip = view, view.Balance, own.Tip
-		heard.Takes = turnOf(self, view, heard.Takes, func(protocol.DeviceView) bool { return true })
-		heard.Refunds = turnOf(self, view, heard.Refunds, func(d protocol.DeviceView) bool { return !d.ReceiveOnly })
+// keepView makes a change, and keeps a view with it unless that is nil or another tab has kept a newer one. After a rollback,
+// the newer one may have the lower height. The device dates its turns first, so that it never acts on a date that only the history has.
+func (h *History) keepView(view *protocol.AccountView, d *device.Device, change func(*Heard)) error {
+	if view == nil {
+		return h.heard.Set(change)
 	}
-}
-
-// turnOf says whether a device is the oldest in use among those that are fit, given what it was at the last view.
-func turnOf(self protocol.DeviceID, view *protocol.AccountView, before device.Turn, fit func(protocol.DeviceView) bool) (turn device.Turn) {
-	for _, d := range view.Devices {
-		switch {
-		case !fit(d):
-		case d.Lost:
-			turn.Since = view.Time
-		case d.Device != self:
-			return device.Turn{}
-		case before.Begun:
-			return before
-		default:
-			return device.Turn{Begun: true, Since: turn.Since}
+	own, _ := DeviceIn(view, d.Identity().Device)
+	takes, refunds, err := d.KeepTurns(view) // with an error, it has no turn until the next view
+	return cmp.Or(err, h.heard.Set(func(heard *Heard) {
+		change(heard)
+		if old := heard.Account; old == nil || old.Height <= view.Height || old.Time < view.Time {
+			heard.Account, heard.Balance, heard.Tip = view, view.Balance, own.Tip
+			heard.Takes, heard.Refunds = takes, refunds
 		}
-	}
-	return device.Turn{}
+	}))
 }
 
 // Role implements device.History. A device that has not read its account has none.

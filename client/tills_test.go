@@ -61,7 +61,7 @@ func TestAReceiptIsGoodAtOneDeviceThoughTheMainOneChanges(t *testing.T) {
 
 		// This is `tallyline device add --replace`, which reads the account.
 		fresh := n.addCounter(old.account(), old.Identity().Device)
-		require.NoError(t, fresh.history.KeepAccount(n.Account(old.account()), fresh.Identity().Device))
+		require.NoError(t, fresh.history.KeepAccount(n.Account(old.account()), fresh.Device))
 		require.False(t, calledGood(fresh.show(receipt)), "it is called good a second time")
 	})
 }

@@ -333,7 +333,7 @@ func TestANewPhoneWarnsOfAnOldPaymentThatWasShownUnderAForgedGrant(t *testing.T)
 
 	n.Pass(time.Hour)
 	fresh := n.addCounter(old.account(), old.Identity().Device)
-	require.NoError(t, fresh.history.KeepAccount(n.Account(old.account()), fresh.Identity().Device)) // as `device add` does
+	require.NoError(t, fresh.history.KeepAccount(n.Account(old.account()), fresh.Device)) // as `device add` does
 	n.Pass(time.Hour)
 	r.Grant.Outcome.Epoch, r.Payment.Epoch, r.Grant.Outcome.Time = 1, 1, r.Payment.Entry.GrantedAt
 	r.Payment.Sign(n.Founding.Ledger, cheat.Identity().Key)

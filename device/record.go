@@ -30,6 +30,7 @@ const (
 	partPaged                 // as partReceived, then the page of the shelf that has its hand-in, and whether it was found to be missing
 	partShelved               // the storedKey of a part of a bill that has moved to the shelf
 	partWaits                 // the storedKey of a receipt, then a blob: Waits
+	partTurns                 // the turns
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
@@ -126,7 +127,7 @@ func (d *Device) compact() error {
 	for _, k := range d.rivals {
 		record = k.appendPart(record, partRival)
 	}
-	record = d.appendAnswers(record)
+	record = d.turns.appendPart(d.appendAnswers(record))
 	d.unsaved, d.stored, d.rewrite = nil, len(record), false
 	return d.storage.Replace(record)
 }
@@ -231,6 +232,9 @@ func (s *state) readPart(c *codec.Codec) {
 		s.readStopped(c)
 	case partAnswer:
 		s.readAnswer(c)
+	case partTurns:
+		s.turns = new(turns)
+		c.Struct(s.turns)
 	case partStray:
 		s.readStray(c)
 	case 0, partStart:

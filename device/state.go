@@ -19,6 +19,7 @@ type state struct {
 	notices []Notice
 	answers map[Ticket]*Answer
 	stall   *stall // nil until it needs one
+	turns   *turns // nil until it has had one
 	roster  *protocol.Roster
 
 	unsaved    []byte // the record that the operation under way will write
