@@ -139,7 +139,9 @@ type member struct {
 	n      *network
 }
 
-func (n *network) config() device.Config { return device.Config{Roster: n.Founding, Now: n.Now} }
+func (n *network) config() device.Config {
+	return device.Config{Roster: n.Founding, Now: n.Now, Light: true}
+}
 
 func (n *network) newDevice(id device.Identity) member {
 	m := member{memory: new(device.Memory), n: n}

@@ -152,7 +152,7 @@ func TestATillDoesNotTurnAwayAnHonestDeviceThatHasALostCheatsNumber(t *testing.T
 	shop := w.open(0)
 	w.taken.Store(true)
 	cheat := w.open(100_00)
-	twin := fixture.Must(device.Create(new(device.Memory), device.Config{Roster: w.live.Founding, Now: w.live.Now}, cheat.Identity()))
+	twin := fixture.Must(device.Create(new(device.Memory), device.Config{Roster: w.live.Founding, Now: w.live.Now, Light: true}, cheat.Identity()))
 	for range 3 {
 		_, _ = New(w.live.Founding, clienttest.Nodes{Committee: w.live}, Options{}).Sync(t.Context(), twin, 100_00)
 	}

@@ -16,7 +16,7 @@ import (
 
 // setBack reopens a member's device with a clock that is slow by whatever behind then holds.
 func (m member) setBack(behind *time.Duration) member {
-	m.Device = fixture.Must(device.Open(m.memory.Clone(), device.Config{Roster: m.n.Founding, Now: func() time.Time { return m.n.Now().Add(-*behind) }}))
+	m.Device = fixture.Must(device.Open(m.memory.Clone(), device.Config{Roster: m.n.Founding, Now: func() time.Time { return m.n.Now().Add(-*behind) }, Light: true}))
 	return m
 }
 

@@ -32,7 +32,7 @@ func TestAfterALossATillHandsInFromItsFolderAndWaitsForPayersOnlyIfThatIsDamaged
 				device.Storage
 				device.Shelved
 			}{folder.Open(dir), folder.Open(dir)}
-			shop.Device = fixture.Must(device.Open(storage, device.Config{Roster: w.live.Founding, Now: func() time.Time { return w.live.Now() }, History: shop.history}))
+			shop.Device = fixture.Must(device.Open(storage, device.Config{Roster: w.live.Founding, Now: func() time.Time { return w.live.Now() }, History: shop.history, Light: true}))
 		}
 		restart()
 

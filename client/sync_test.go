@@ -30,7 +30,7 @@ func TestOneSyncHandsOverALogOfAnyLength(t *testing.T) {
 func TestOneSyncReplacesAGrantThatTheLedgerHolds(t *testing.T) {
 	n := newNetwork(t)
 	payer, stopped := n.newMember(1000), n.Now()
-	payer.Device = fixture.Must(device.Open(payer.memory.Clone(), device.Config{Roster: n.Founding, Now: func() time.Time { return stopped }}))
+	payer.Device = fixture.Must(device.Open(payer.memory.Clone(), device.Config{Roster: n.Founding, Now: func() time.Time { return stopped }, Light: true}))
 	payer.rank(protocol.CapDevice, 600) // so that it cannot just be renewed
 	n.Pass(2 * ledgertest.Lifetime)
 	if synced := payer.sync(); synced.Refusal != protocol.OK || synced.Remaining != 600 || n.Account(payer.account()).Held != 0 {

@@ -69,7 +69,7 @@ func TestAStaleBlockEndsNoGrantEarlyOnceTheClockIsPutRight(t *testing.T) {
 		c := ledgertest.Found(ledgertest.Options{Now: func() time.Time { return blockTime }})
 		key, wall := ledgertest.NewKey(), now.Add(-slow)
 		account, id := c.Open(1000, key)
-		config := device.Config{Roster: c.Founding, Now: func() time.Time { return wall }}
+		config := device.Config{Roster: c.Founding, Now: func() time.Time { return wall }, Light: true}
 		d := fixture.Must(device.Create(new(device.Memory), config, device.Identity{Key: key, Account: account, Device: id}))
 		options := client.Options{Confirmed: func([]byte, *protocol.Confirmation) { blockTime = now }}
 		fixture.Must(client.New(c.Founding, clienttest.Nodes{Committee: c}, options).Sync(t.Context(), d, 1000))

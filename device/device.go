@@ -10,6 +10,7 @@ package device
 import (
 	"cmp"
 	"crypto/ed25519"
+	"errors"
 	"sync"
 	"time"
 
@@ -28,13 +29,25 @@ type Config struct {
 	// Awake, if set, takes the place of Uptime. It is how long the program has run, by a clock that cannot be set but
 	// may stop during sleep. So it tells the least time that has passed, and not the most.
 	Awake func() time.Duration
-	// Recent is how many entries to keep after they are confirmed, for Payments.
+	// Recent is how many entries to keep after they are confirmed: for Payments, to find out whether they
+	// bounced, and to hand over again after a rollback. 0 means DefaultRecent.
 	Recent int
-	// History is what the device has heard of its account. Only a simulation should go without.
+	// History is what the device has heard of its account. It is required, since it is what keeps
+	// the device from paying a bill twice, and from calling good a receipt of another till.
 	History History
+	// Light lets a device go without a History, and makes a Recent of 0 mean none. It saves memory and work where one process
+	// runs many devices; that gain was not measured. It is off since with no History a device may pay a bill or a refund twice and
+	// call another till's receipt good, and with no recent entries it never hears of a bounce. Set it only in a simulation
+	// or a test, and never for a member's money (journal/bugs/742-a-zero-config-turned-checks-off.md).
+	Light bool
 	// Recall makes a receipt that KeepUnseen stood in for.
 	Recall func(protocol.SpendID) (*protocol.Receipt, error)
 }
+
+// DefaultRecent is what a Config.Recent of 0 means.
+const DefaultRecent = 100
+
+var errNoHistory = errors.New("device.Config has no History, without which a bill could be paid twice; give it one from client.OpenHistory")
 
 // An Identity says who a device is. Account and Device are 0 until it is enrolled.
 type Identity struct {
@@ -56,7 +69,10 @@ type Device struct {
 
 // Create makes a new device in an empty storage.
 func Create(storage Storage, config Config, id Identity) (*Device, error) {
-	d := newDevice(storage, config)
+	d, err := newDevice(storage, config)
+	if err != nil {
+		return nil, err
+	}
 	records, _, err := storage.Lock()
 	if err != nil {
 		return nil, err
@@ -78,14 +94,23 @@ func Create(storage Storage, config Config, id Identity) (*Device, error) {
 
 // Open opens the device that storage holds.
 func Open(storage Storage, config Config) (*Device, error) {
-	d := newDevice(storage, config)
+	d, err := newDevice(storage, config)
+	if err != nil {
+		return nil, err
+	}
 	if err := d.do(func() error { return nil }); err != nil {
 		return nil, err
 	}
 	return d, nil
 }
 
-func newDevice(storage Storage, config Config) *Device {
+func newDevice(storage Storage, config Config) (*Device, error) {
+	if !config.Light {
+		if config.History == nil {
+			return nil, errNoHistory
+		}
+		config.Recent = cmp.Or(config.Recent, DefaultRecent)
+	}
 	if config.Awake != nil {
 		config.Uptime = uptimeFrom(config.Awake)
 	} else if config.Uptime == nil && config.Now == nil {
@@ -96,7 +121,7 @@ func newDevice(storage Storage, config Config) *Device {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	return &Device{config: config, storage: storage, state: state{roster: config.Roster}}
+	return &Device{config: config, storage: storage, state: state{roster: config.Roster}}, nil
 }
 
 // do runs one operation, and saves what it changed whether or not it fails: a

@@ -78,7 +78,7 @@ func TestAWildDateStopsNoPayment(t *testing.T) {
 	payer.sync()
 	payer.pay(shop, 1)
 	payer.sync()
-	payer.Device = fixture.Must(Open(payer.storage.(*Memory).Clone(), Config{Roster: config.Roster})) // on the real clock
+	payer.Device = fixture.Must(Open(payer.storage.(*Memory).Clone(), Config{Roster: config.Roster, Light: true})) // on the real clock
 	shop.expectBalance(1)
 }
 

@@ -59,7 +59,7 @@ func newPair(t testing.TB) (c *ledgertest.Committee, payer, shop *phone) {
 
 func (p *phone) config() Config {
 	return Config{
-		Roster: p.committee.Founding, Recent: p.recent,
+		Roster: p.committee.Founding, Recent: p.recent, Light: true,
 		Uptime: func() Uptime {
 			return Uptime{p.boot, protocol.Period(min(p.boot, 1)) * protocol.Period(p.committee.Now().UnixMilli())}
 		},

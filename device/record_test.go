@@ -107,7 +107,7 @@ func TestOnlyTheRightStorageOpens(t *testing.T) {
 	fixture.WantCode(t, err, NoDevice)
 	_, err = Create(payer.memory.Clone(), payer.config(), payer.Identity())
 	fixture.WantCode(t, err, DeviceExists)
-	_, err = Open(payer.memory.Clone(), Config{Roster: fixture.New("Another", 4).Roster})
+	_, err = Open(payer.memory.Clone(), Config{Roster: fixture.New("Another", 4).Roster, Light: true})
 	fixture.WantCode(t, err, protocol.WrongLedger)
 
 	for code, record := range map[protocol.Code][]byte{protocol.NewerVersion: {partStart, formatVersion + 1}, CorruptLog: {partStart, formatVersion}} {

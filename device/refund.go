@@ -72,7 +72,7 @@ func (d *Device) refundable(original protocol.SpendID, history []protocol.Line) 
 	return Received{}, 0, err
 }
 
-// checkRefund refuses to pay back more than is left. A device with no History, as in a simulation, is not held to that.
+// checkRefund refuses to pay back more than is left. A Light device with no History is not held to that.
 func (d *Device) checkRefund(bill Bill, history Found, role Role) error {
 	if bill.Refund == (protocol.SpendID{}) || d.config.History == nil {
 		return nil

@@ -172,7 +172,7 @@ func TestHandoversThatCameWithTheRosterAreSavedToo(t *testing.T) {
 	}
 	c.HandOver()
 	payer.memory = payer.memory.Clone()
-	payer.Device = fixture.Must(Open(payer.memory, Config{Roster: c.Roster(), Now: c.Now}))
+	payer.Device = fixture.Must(Open(payer.memory, Config{Roster: c.Roster(), Now: c.Now, Light: true}))
 	c.HandOver()
 	fixture.WantCode(t, payer.Learn(c.Roster()), protocol.OK)
 	if payer.restart(); payer.Roster().Epoch() != 2 {

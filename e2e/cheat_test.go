@@ -15,7 +15,7 @@ type payment = protocol.Payment
 // a tampered device could.
 func (w *world) rewrite(text, dir string, change func(*payment)) string {
 	w.Helper()
-	d, err := device.Open(folder.Open(w.path(dir)), device.Config{Roster: w.Roster})
+	d, err := device.Open(folder.Open(w.path(dir)), device.Config{Roster: w.Roster, Light: true})
 	w.check(err)
 	receipt, err := device.ParseReceipt(text)
 	w.check(err)

@@ -164,12 +164,12 @@ func (h *history) makeDevice(name string, m *household) {
 	dir, id := h.path(name), device.Identity{Key: m.phones[0].Key, Account: m.id, Device: m.phones[0].Device}
 	h.check(os.Mkdir(dir, 0o700))
 	h.check(home.WriteJSON(filepath.Join(dir, "charter.json"), h.coop.Charter))
-	h.check(fixture.Must(device.Create(folder.Open(dir), device.Config{Roster: h.Roster}, id)).Learn(h.coop.Roster))
+	h.check(fixture.Must(device.Create(folder.Open(dir), device.Config{Roster: h.Roster, Light: true}, id)).Learn(h.coop.Roster))
 }
 
 // payAfterAStretch has the device in a folder make so many payments that the next one's receipt needs a stretch, and returns that receipt.
 func (h *history) payAfterAStretch(name string, to p.AccountID, amount p.Amount) string {
-	d := fixture.Must(device.Open(folder.Open(h.path(name)), device.Config{Roster: h.Roster}))
+	d := fixture.Must(device.Open(folder.Open(h.path(name)), device.Config{Roster: h.Roster, Light: true}))
 	for range p.StretchEntries {
 		fixture.Must(d.Spend(device.Bill{To: d.Identity().Account, Amount: 1}))
 	}

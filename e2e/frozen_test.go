@@ -204,7 +204,7 @@ func (w *world) runFrozen(binary string, port int) {
 	// The wrapper hides the folder's stamp, by which the device would know that it is a copy.
 	// Its clock stands still until it has paid, or its grant would have expired.
 	now := frozenAt.Std
-	config := device.Config{Roster: fixture.Must(node.Roster()), Recent: 10, Now: func() time.Time { return now() }}
+	config := device.Config{Roster: fixture.Must(node.Roster()), Recent: 10, Now: func() time.Time { return now() }, Light: true}
 	d := fixture.Must(device.Open(struct{ device.Storage }{folder.Open(w.path("device"))}, config))
 	account := d.Identity().Account
 	_, err := d.Pay(device.Bill{To: account + 1, Amount: 8_00})

@@ -173,7 +173,7 @@ func (w *world) phoneSpendsOften(times int) {
 	records, _, err := disk.Lock()
 	w.check(err)
 	memory := &hasty{records: records}
-	phone := fixture.Must(device.Open(memory, device.Config{Roster: fixture.Must(cli.ReadCharter(w.path("phone/charter.json")))}))
+	phone := fixture.Must(device.Open(memory, device.Config{Roster: fixture.Must(cli.ReadCharter(w.path("phone/charter.json"))), Light: true}))
 	for range times {
 		fixture.Must(phone.Spend(device.Bill{To: phone.Identity().Account, Amount: 1, Ref: strings.Repeat("x", protocol.MaxRefBytes)}))
 	}

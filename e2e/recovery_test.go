@@ -132,7 +132,7 @@ func TestTheRunbookGoesOnFromSnapshotsAndDevicesHandOverWhatWasLost(t *testing.T
 }
 
 func (w *world) payMoreOftenThanItRemembers(dir, payee string) {
-	d, err := device.Open(folder.Open(w.path(dir)), device.Config{Roster: w.Roster})
+	d, err := device.Open(folder.Open(w.path(dir)), device.Config{Roster: w.Roster, Light: true})
 	w.check(err)
 	to, err := protocol.ParseAccount(payee)
 	w.check(err)

@@ -218,7 +218,7 @@ func startLoad(w *world, n int) *load {
 		opening := protocol.Opening{Name: "Load", Limit: 10_000_00, Devices: []protocol.Enrolment{{Key: protocol.PublicKeyOf(key)}}}
 		opened := fixture.Must(l.newClient().Order(w.Context(), protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{opening}}, w.Steward))
 		id := device.Identity{Key: key, Account: opened.Account, Device: opened.Device}
-		l.devices = append(l.devices, fixture.Must(device.Create(new(device.Memory), device.Config{Roster: w.Roster}, id)))
+		l.devices = append(l.devices, fixture.Must(device.Create(new(device.Memory), device.Config{Roster: w.Roster, Light: true}, id)))
 	}
 	ctx, stop := context.WithCancel(w.Context())
 	l.stop = stop

@@ -367,7 +367,7 @@ func TestLong_TheConsoleShowsHoldsAdvancesAndProofsOfCheating(t *testing.T) {
 // fork has a device of account, and its clone, pay two payees with one number.
 func fork(t *testing.T, c *browsertest.Committee, account protocol.AccountID, payees ...protocol.AccountID) {
 	_, key, _ := ed25519.GenerateKey(nil)
-	storage, config := new(device.Memory), device.Config{Roster: c.Roster}
+	storage, config := new(device.Memory), device.Config{Roster: c.Roster, Light: true}
 	original, err := device.Create(storage, config, device.Identity{Key: key})
 	require.NoError(t, err)
 	require.NoError(t, c.Client.Enrol(t.Context(), original, account, client.NewDevice{Name: "Tablet"}, c.Steward))

@@ -222,7 +222,7 @@ func TestLong_APayeeCheatedByAClonedDeviceSeesThePaymentRefused(t *testing.T) {
 	c := up(t)
 	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
 	original := c.AddDevice(c.OpenAccount("Mallory", 100_00).Account, "", 50_00)
-	clone, err := device.Create(new(device.Memory), device.Config{Roster: c.Roster}, original.Identity())
+	clone, err := device.Create(new(device.Memory), device.Config{Roster: c.Roster, Light: true}, original.Identity())
 	if err != nil {
 		t.Fatal(err)
 	}

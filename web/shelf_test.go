@@ -77,7 +77,7 @@ func (c *backedUp) open(t *testing.T, opening protocol.Opening) protocol.Result 
 func (c *backedUp) payer(t *testing.T) *device.Device {
 	key := ledgertest.NewKey()
 	opened := c.open(t, protocol.Opening{Name: "Member", Limit: 100_00, Recovery: protocol.NewRecoveryKey(0).Public(), Devices: []protocol.Enrolment{{Key: protocol.PublicKeyOf(key)}}})
-	d := fixture.Must(device.Create(new(device.Memory), device.Config{Roster: c.live.Founding, Now: c.live.Now}, device.Identity{Key: key, Account: opened.Account, Device: opened.Device}))
+	d := fixture.Must(device.Create(new(device.Memory), device.Config{Roster: c.live.Founding, Now: c.live.Now, Light: true}, device.Identity{Key: key, Account: opened.Account, Device: opened.Device}))
 	require.NoError(t, d.SetWant(protocol.MaxAmount))
 	command := fixture.Must(d.Ask(0)).Command
 	c.backup.Confirm(command)

@@ -122,7 +122,7 @@ func TestLong_ASaleIsMadeGoodByTheNumberThatItsTillShows(t *testing.T) {
 		c := up(t)
 		stall := readyMember(t, c, "Millbrook Bakery", 200_00)
 		original := c.AddDevice(c.OpenAccount("Mallory", 100_00).Account, "", 50_00)
-		clone := fixture.Must(device.Create(new(device.Memory), device.Config{Roster: c.Roster}, original.Identity()))
+		clone := fixture.Must(device.Create(new(device.Memory), device.Config{Roster: c.Roster, Light: true}, original.Identity()))
 		c.Sync(clone)
 		c.Sync(clone) // its first request repeats the original's number, and wins nothing
 		paid := fixture.Must(clone.Pay(device.Bill{To: stall.key.Account, Amount: 4_00}))

@@ -20,7 +20,7 @@ func TestLong_TheMemberAndTheStewardsSeeThatPayeesAreWaiting(t *testing.T) {
 	ada, mill := readyMember(t, c, "Ada Thorne", 400_00), c.OpenAccount("Mill", 0).Account
 	till := c.AddDevice(mill, "Till", 0)
 	_, key, _ := ed25519.GenerateKey(nil)
-	storage, config := new(device.Memory), device.Config{Roster: c.Roster}
+	storage, config := new(device.Memory), device.Config{Roster: c.Roster, Light: true}
 	tablet := fixture.Must(device.Create(storage, config, device.Identity{Key: key}))
 	require.NoError(t, c.Client.Enrol(t.Context(), tablet, ada.key.Account, client.NewDevice{Name: "Tablet"}, c.Steward))
 	fixture.Must(c.Client.Sync(t.Context(), tablet, 35_00))

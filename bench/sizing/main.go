@@ -71,7 +71,7 @@ func newRun(plan *workload.Plan, online bool) *run {
 	for d := range plan.Shard(0, 1) {
 		id := device.Identity{Key: fixture.Key(fmt.Sprint(d)), Account: protocol.AccountID(d.Account + 1)}
 		id.Device = r.committee.Order(protocol.Action{Kind: protocol.AddDevice, Account: id.Account, Key: protocol.PublicKeyOf(id.Key)}).Device
-		r.devices[d] = fixture.Must(device.Create(new(device.Memory), device.Config{Roster: r.committee.Founding, Now: now}, id))
+		r.devices[d] = fixture.Must(device.Create(new(device.Memory), device.Config{Roster: r.committee.Founding, Now: now, Light: true}, id))
 		fixture.Must(0, r.devices[d].SetOnline(online))
 	}
 	return r

@@ -90,8 +90,8 @@ func openDemoAccount(ctx context.Context, committee *local.Committee, c *client.
 	if err := home.WriteJSON(filepath.Join(account.Device, "charter.json"), committee.Roster.Charter); err != nil {
 		return account, nil, err
 	}
-	d, err := device.Create(folder.Open(account.Device), device.Config{Roster: committee.Roster},
-		device.Identity{Key: key, Account: opened.Account, Device: opened.Device})
+	config := device.Config{Roster: committee.Roster, History: client.OpenHistory(folder.History(account.Device))}
+	d, err := device.Create(folder.Open(account.Device), config, device.Identity{Key: key, Account: opened.Account, Device: opened.Device})
 	if err != nil {
 		return account, nil, err
 	}

@@ -27,7 +27,7 @@ func tillWithAShelf(t *testing.T) (dir, receipt string) {
 	open := func(storage device.Storage) *device.Device {
 		id := device.Identity{Key: ledgertest.NewKey()}
 		id.Account, id.Device = c.Open(100_00, id.Key)
-		return fixture.Must(device.Create(storage, device.Config{Roster: c.Roster(), Now: c.Now}, id))
+		return fixture.Must(device.Create(storage, device.Config{Roster: c.Roster(), Now: c.Now, Light: true}, id))
 	}
 	till, payer := open(folder.Open(dir)), open(new(device.Memory))
 	require.NoError(t, os.WriteFile(filepath.Join(dir, charterName), fixture.Must(json.Marshal(c.Roster().Charter)), 0o600))

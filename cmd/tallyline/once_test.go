@@ -44,7 +44,7 @@ func TestAPaymentThatIsRepeatedUntilItSucceedsIsMadeOnceWhicheverWriteFails(t *t
 			c, key, dir := ledgertest.New(t), ledgertest.NewKey(), t.TempDir()
 			account, id := c.Open(100_00, key)
 			shop, _ := c.Open(0, ledgertest.NewKey())
-			config := device.Config{Roster: c.Founding, Now: c.Now}
+			config := device.Config{Roster: c.Founding, Now: c.Now, Light: true}
 			d := fixture.Must(device.Create(folder.Open(dir), config, device.Identity{Key: key, Account: account, Device: id}))
 			fixture.Must(client.New(c.Founding, clienttest.Nodes{Committee: c}, client.Options{}).Sync(t.Context(), d, 10_00))
 

@@ -43,7 +43,7 @@ func TestAPaymentWhoseFetchTimesOutIsMadeFromAnotherSyncUnlessItWasInterrupted(t
 		c, key, dir := ledgertest.New(t), ledgertest.NewKey(), t.TempDir()
 		account, id := c.Open(100_00, key)
 		shop, _ := c.Open(0, ledgertest.NewKey())
-		config := device.Config{Roster: c.Founding, Now: c.Now}
+		config := device.Config{Roster: c.Founding, Now: c.Now, Light: true}
 		syncing := fixture.Must(device.Create(folder.Open(dir), config, device.Identity{Key: key, Account: account, Device: id}))
 		online := client.New(c.Founding, clienttest.Nodes{Committee: c}, client.Options{})
 		fixture.Must(online.Sync(t.Context(), syncing, 1_00))

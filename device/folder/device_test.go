@@ -27,7 +27,7 @@ type market struct {
 
 func newMarket(t *testing.T, storage device.Storage) (*market, *device.Device) {
 	m, key := &market{Committee: ledgertest.New(t)}, ledgertest.NewKey()
-	m.config = device.Config{Roster: m.Founding}
+	m.config = device.Config{Roster: m.Founding, Light: true}
 	account, id := m.Open(1e6, key)
 	m.account = account
 	m.shop, _ = m.Open(0)
@@ -102,7 +102,7 @@ func TestMain(m *testing.M) {
 		os.Exit(m.Run())
 	}
 	roster := fixture.Must(protocol.ParseCharter(fixture.Must(os.ReadFile(filepath.Join(dir, "charter.json")))))
-	d := fixture.Must(device.Open(Open(dir), device.Config{Roster: roster}))
+	d := fixture.Must(device.Open(Open(dir), device.Config{Roster: roster, Light: true}))
 	for {
 		fmt.Println(fixture.Must(d.Spend(device.Bill{To: 2, Amount: 1})).Seq)
 	}

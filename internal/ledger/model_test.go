@@ -310,7 +310,7 @@ type handset struct {
 }
 
 func (h *handset) config() device.Config {
-	return device.Config{Roster: coop.Roster, Now: func() time.Time { return h.wall }}
+	return device.Config{Roster: coop.Roster, Now: func() time.Time { return h.wall }, Light: true}
 }
 
 // use opens a copy of h afresh, as after a crash, and does one thing with it.

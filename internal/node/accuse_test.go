@@ -16,7 +16,7 @@ import (
 func TestTwoLiarsWhoAreAskedFirstCannotHideAForkThatAPayeeHandsIn(t *testing.T) {
 	c := startCommittee(t, 7, map[int]string{0: "accuses nobody", 1: "accuses nobody"})
 	shop, cheat := c.enrol(), c.enrol()
-	storage, config := new(device.Memory), device.Config{Roster: c.Roster}
+	storage, config := new(device.Memory), device.Config{Roster: c.Roster, Light: true}
 	original := fixture.Must(device.Create(storage, config, cheat.Identity))
 	fixture.Must(c.client.Sync(c.ctx, original, 0))
 	twin := fixture.Must(device.Open(storage.Clone(), config))
@@ -38,7 +38,7 @@ func TestTwoLiarsWhoAreAskedFirstCannotHideAForkThatAPayeeHandsIn(t *testing.T) 
 func TestTheProofOfAForkAmongWaitingSpendsHasBothSides(t *testing.T) {
 	c := startCommittee(t, 4, nil)
 	shop, cheat := c.enrol(), c.enrol()
-	storage, config := new(device.Memory), device.Config{Roster: c.Roster}
+	storage, config := new(device.Memory), device.Config{Roster: c.Roster, Light: true}
 	original := fixture.Must(device.Create(storage, config, cheat.Identity))
 	fixture.Must(c.client.Sync(c.ctx, original, 0))
 	twins := []*device.Device{fixture.Must(device.Open(storage.Clone(), config)), fixture.Must(device.Open(storage.Clone(), config))}

@@ -39,7 +39,7 @@ func (c *committee) replay(node int, commands ...[]byte) {
 
 // remembering gives a member a device that can be cloned, with a grant.
 func (c *committee) remembering(m *member) (clone func() *device.Device) {
-	memory, config := new(device.Memory), device.Config{Roster: c.Roster}
+	memory, config := new(device.Memory), device.Config{Roster: c.Roster, Light: true}
 	m.device = fixture.Must(device.Create(memory, config, m.Identity))
 	fixture.Must(c.client.Sync(c.ctx, m.device, 0))
 	return func() *device.Device { return fixture.Must(device.Open(memory.Clone(), config)) }

@@ -112,7 +112,7 @@ func (c *committee) enrol() *member {
 	}}}, c.Steward)
 	require.NoError(c.t, err)
 	m := &member{Identity: device.Identity{Key: key, Account: opened.Account, Device: opened.Device}}
-	m.device, err = device.Create(new(device.Memory), device.Config{Roster: c.Roster}, m.Identity)
+	m.device, err = device.Create(new(device.Memory), device.Config{Roster: c.Roster, Light: true}, m.Identity)
 	require.NoError(c.t, err)
 	c.recorder.Account(uint64(m.Account), creditLimit)
 	m.trace = c.recorder.Device(uint64(m.Device), uint64(m.Account))

@@ -88,7 +88,7 @@ func TestAQuorumThatLacksItsHandoversCertificateRefusesNoNewKey(t *testing.T) {
 		}
 	}
 
-	d := fixture.Must(device.Create(new(device.Memory), device.Config{Roster: c.Roster}, device.Identity{Key: key}))
+	d := fixture.Must(device.Create(new(device.Memory), device.Config{Roster: c.Roster, Light: true}, device.Identity{Key: key}))
 	briefly, cancel := context.WithTimeout(c.ctx, time.Second)
 	defer cancel()
 	if code := protocol.CodeOf(clientOf(old).Join(briefly, d, account)); code != protocol.Unavailable {

@@ -29,7 +29,7 @@ func TestLong_OneStewardsReadsCannotShutDevicesOut(t *testing.T) {
 	opened := fixture.Must(c.client.Order(c.ctx, p.Action{Kind: p.OpenAccounts, Openings: openings}, c.Steward))
 	for i := range members {
 		m := &member{Identity: device.Identity{Key: fixture.Key(fmt.Sprint("k", i)), Account: opened.Account + p.AccountID(i), Device: opened.Device + p.DeviceID(i)}}
-		m.device, members[i] = fixture.Must(device.Create(new(device.Memory), device.Config{Roster: c.Roster}, m.Identity)), m
+		m.device, members[i] = fixture.Must(device.Create(new(device.Memory), device.Config{Roster: c.Roster, Light: true}, m.Identity)), m
 	}
 	var group sync.WaitGroup
 	for i := range 75 {

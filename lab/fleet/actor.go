@@ -94,7 +94,7 @@ func (f *fleet) newActor(d workload.Device, root string) (a *actor, err error) {
 }
 
 func (a *actor) config() device.Config {
-	config := device.Config{Roster: a.fleet.roster, Now: a.now}
+	config := device.Config{Roster: a.fleet.roster, Now: a.now, Light: true}
 	if a.fleet.plan.PaysNobody(a.Device) {
 		config.Recent = walletLines
 	}

@@ -136,7 +136,7 @@ func (w *drawing) recall(id protocol.SpendID) (*protocol.Receipt, error) {
 // twin makes a payer's device as it was before the outage. Its grant is made up: a hand-in carries none.
 func (w *drawing) twin(d workload.Device) (*device.Device, error) {
 	id, now := w.fleet.identity(d), w.clock(d)
-	twin, err := device.Create(new(device.Memory), device.Config{Roster: w.fleet.roster, Now: func() time.Time { return now }}, id)
+	twin, err := device.Create(new(device.Memory), device.Config{Roster: w.fleet.roster, Now: func() time.Time { return now }, Light: true}, id)
 	if err != nil {
 		return nil, err
 	}

@@ -66,7 +66,7 @@ func (m *member) newTrader(slot int) *trader {
 }
 
 func (t *trader) config() device.Config {
-	return device.Config{Roster: t.Roster, Recent: keptPayments, Now: func() time.Time { return time.Now().Add(time.Duration(t.ahead.Load())) }}
+	return device.Config{Roster: t.Roster, Recent: keptPayments, Now: func() time.Time { return time.Now().Add(time.Duration(t.ahead.Load())) }, Light: true}
 }
 
 func (t *trader) confirmed(command []byte, f *protocol.Confirmation) {

@@ -44,7 +44,7 @@ func (w *world) enrol() {
 				return err
 			}
 			identity := device.Identity{Key: fixture.Key(name), Account: opened.Account, Device: opened.Device}
-			d := must(device.Create(new(device.Memory), device.Config{Roster: w.founding}, identity))
+			d := must(device.Create(new(device.Memory), device.Config{Roster: w.founding, Light: true}, identity))
 			w.members = append(w.members, &member{client: w.newClient(), device: d})
 		}
 		return w.syncAll(ctx)

@@ -156,7 +156,7 @@ func (w *world) adopt(h *handset) {
 }
 
 func (w *world) config(h *handset) device.Config {
-	return device.Config{Roster: w.roster, Recent: 1000, Now: func() time.Time { return date(w.now() + h.offset) }}
+	return device.Config{Roster: w.roster, Recent: 1000, Now: func() time.Time { return date(w.now() + h.offset) }, Light: true}
 }
 
 func (w *world) restart(h *handset) {

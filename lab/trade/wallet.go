@@ -40,7 +40,7 @@ func (w *world) enrol(m *member, e enrolment) *phone {
 		add.Replaces = []protocol.DeviceID{e.replaces.Identity().Device}
 	}
 	id.Device = w.committee.Order(add).Device
-	config := device.Config{Roster: w.committee.Founding, Now: w.clock}
+	config := device.Config{Roster: w.committee.Founding, Now: w.clock, Light: true}
 	p := &phone{Device: fixture.Must(device.Create(new(device.Memory), config, id)), n: len(m.ever)}
 	w.check(p.SetOnline(m.profile == town && !w.Unasked))
 	m.ever, m.phones = append(m.ever, p), slices.Insert(m.phones, min(e.rank, len(m.phones)), p)

@@ -154,7 +154,7 @@ func (c *Committee) AddDevice(account protocol.AccountID, name string, carry pro
 	c.t.Helper()
 	_, key, err := ed25519.GenerateKey(nil)
 	require.NoError(c.t, err)
-	d, err := device.Create(new(device.Memory), device.Config{Roster: c.Roster}, device.Identity{Key: key})
+	d, err := device.Create(new(device.Memory), device.Config{Roster: c.Roster, Light: true}, device.Identity{Key: key})
 	require.NoError(c.t, err)
 	require.NoError(c.t, c.Client.Enrol(c.context(), d, account, client.NewDevice{Name: name}, c.Steward))
 	c.Order(protocol.Action{Kind: protocol.CapDevice, Account: account, Device: d.Identity().Device, Amount: carry})

@@ -21,7 +21,7 @@ func TestAPayersWrongDateMovesNoSaleOutOfTheDaysTakings(t *testing.T) {
 			till, office := n.join(sheet), n.join(sheet)
 			id := device.Identity{Key: ledgertest.NewKey()}
 			id.Account, id.Device = n.Open(100_00, id.Key)
-			payer := fixture.Must(device.Create(new(device.Memory), device.Config{Roster: n.Founding, Now: func() time.Time { return n.Now().Add(wrong) }}, id))
+			payer := fixture.Must(device.Create(new(device.Memory), device.Config{Roster: n.Founding, Now: func() time.Time { return n.Now().Add(wrong) }, Light: true}, id))
 			link := client.New(n.Founding, clienttest.Nodes{Committee: n.Committee}, client.Options{})
 			fixture.Must(link.Sync(ctx, payer, 0))
 			today := Day{n.Now().Add(-time.Hour).UnixMilli(), n.Now().Add(time.Hour).UnixMilli()}

@@ -228,7 +228,7 @@ func TestOnlyThePayeesRefundCallsABillOff(t *testing.T) {
 		return sum
 	}
 	payer.lists["device"] = payer.lists["device"].Clone()
-	unchecked := fixture.Must(device.Open(payer.lists["device"], device.Config{Roster: n.Founding, Now: n.Now}))
+	unchecked := fixture.Must(device.Open(payer.lists["device"], device.Config{Roster: n.Founding, Now: n.Now, Light: true}))
 	fixture.Must(unchecked.Spend(device.Bill{To: stall.Wallet.account(), Amount: 1, Refund: protocol.SpendID{Device: payer.id(), Seq: 1}}))
 	payer = payer.backup()
 	require.EqualValues(t, 2*40_00, owed())

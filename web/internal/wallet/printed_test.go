@@ -82,7 +82,7 @@ func TestATillDoubtsAReceiptThatItKnowsWasRefunded(t *testing.T) {
 			gate.sync()
 			if id := spendName(protocol.SpendID{Device: ada.id(), Seq: 1}); by == "another device" {
 				// No wallet would, since the payment is the gate's to refund.
-				unchecked := fixture.Must(device.Open(office.lists["device"].Clone(), device.Config{Roster: n.Founding, Now: n.Now}))
+				unchecked := fixture.Must(device.Open(office.lists["device"].Clone(), device.Config{Roster: n.Founding, Now: n.Now, Light: true}))
 				fixture.Must(unchecked.Spend(device.Bill{To: ada.Wallet.account(), Amount: 3_00, Refund: protocol.SpendID{Device: ada.id(), Seq: 1}}))
 				n.Confirm(fixture.Must(unchecked.Report()).Command)
 				gate.sync()

@@ -47,7 +47,7 @@ func newMarket(t *testing.T) *market {
 	require.NoError(t, m.stall.device.Enrolled(c.Open(100_00, m.stall.device.Identity().Key)))
 	key := ledgertest.NewKey()
 	account, id := c.Open(1e12, key)
-	m.customer = fixture.Must(device.Create(new(device.Memory), device.Config{Roster: c.Founding, Now: c.Now}, device.Identity{Key: key, Account: account, Device: id}))
+	m.customer = fixture.Must(device.Create(new(device.Memory), device.Config{Roster: c.Founding, Now: c.Now, Light: true}, device.Identity{Key: key, Account: account, Device: id}))
 	m.sell(0)
 	return m
 }
