@@ -8,15 +8,16 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
-// The command reaches no node, since these have no addresses. So at best it keeps its key, and times out.
 func TestOpeningGoesOnWithAKeyWhoseFolderFailedToSync(t *testing.T) {
 	c := ledgertest.New(t)
 	t.Chdir(t.TempDir())
@@ -32,14 +33,20 @@ func TestOpeningGoesOnWithAKeyWhoseFolderFailedToSync(t *testing.T) {
 		syncs++
 		return sync(f)
 	}
-	open := func() string {
-		var out strings.Builder
-		args := strings.Fields("--charter charter.json --key steward.key --key second.key --name Ada --limit 1 --recovery ada.key --timeout 100ms --json")
-		cli.Execute(t.Context(), openCommand(), args, &out, io.Discard)
-		return out.String()
+	keep := func() string {
+		cmd := online(draftable(&cobra.Command{Use: "open"}), byStewards, func(s *session, _ []string) (cli.Result, error) {
+			_, _, err := s.keepNewKey("ada.key", func(key protocol.PublicKey) protocol.Action {
+				return protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{{Name: "Ada", Recovery: key}}}
+			})
+			return nil, err
+		})
+		var failure strings.Builder
+		args := strings.Fields("--charter charter.json --key steward.key --key second.key --draft unused") // which needs no node
+		cli.Execute(t.Context(), cmd, args, io.Discard, &failure)
+		return failure.String()
 	}
-	require.Contains(t, open(), syscall.EIO.Error())
+	require.Contains(t, keep(), syscall.EIO.Error())
 	failing, syncs = false, 0
-	require.Contains(t, open(), `"unavailable"`)
-	require.NotZero(t, syncs, "the key was put to use before it was durable")
+	require.Empty(t, keep())
+	require.NotZero(t, syncs, "the key would be put to use before it is durable")
 }
