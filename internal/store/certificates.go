@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"context"
 	"sync"
 	"time"
 
@@ -160,9 +162,10 @@ func (s *Store) NextCertificate(from uint64) (*protocol.Certificate, error) {
 // RunTo returns encoded blocks that end at a height, and the hash of the outcome before them, for a
 // peer that works back from a later certificate. There are none if the archive is shorter. They fit in
 // maxBytes, and fill a quarter of a reply if they can, since the peer treats a shorter reply as a liar's.
-func (s *Store) RunTo(ledger protocol.Hash, last uint64, maxBytes int) (previous protocol.Hash, blocks [][]byte, err error) {
+// It hashes every block since the certificate before them, which may be a whole epoch away, so it stops when ctx ends.
+func (s *Store) RunTo(ctx context.Context, ledger protocol.Hash, last uint64, maxBytes int) (previous protocol.Hash, blocks [][]byte, err error) {
 	for size := 0; last > 0 && last <= s.Height() && size < maxBytes/4 && len(blocks) < MaxSpanBlocks/4; {
-		before, earlier, err := s.runFromCertificate(ledger, last, uint64(len(blocks)), maxBytes-size, MaxSpanBlocks-len(blocks))
+		before, earlier, err := s.runFromCertificate(ctx, ledger, last, uint64(len(blocks)), maxBytes-size, MaxSpanBlocks-len(blocks))
 		if err != nil || len(earlier) == 0 {
 			if len(blocks) > 0 {
 				break // The archive is damaged further back.
@@ -180,7 +183,7 @@ func (s *Store) RunTo(ledger protocol.Hash, last uint64, maxBytes int) (previous
 // runFromCertificate is the part of a run that goes back skip blocks from its end, and on to the certificate before that.
 // RunTo doubles its steps so, since a quiet ledger has a certificate for every other block. A step skips no further
 // than its volume's start, because the earlier blocks may be large.
-func (s *Store) runFromCertificate(ledger protocol.Hash, last, skip uint64, maxBytes, maxBlocks int) (previous protocol.Hash, blocks [][]byte, err error) {
+func (s *Store) runFromCertificate(ctx context.Context, ledger protocol.Hash, last, skip uint64, maxBytes, maxBlocks int) (previous protocol.Hash, blocks [][]byte, err error) {
 	start, err := s.archive.CertificateUpTo(last - 1 - min(skip, last-s.archive.VolumeStart(last)))
 	if previous = ledger; err == nil && start.Height > 0 {
 		var certificate *protocol.Certificate
@@ -192,7 +195,7 @@ func (s *Store) runFromCertificate(ledger protocol.Hash, last, skip uint64, maxB
 		return previous, nil, err
 	}
 	for record, err := range s.archive.Blocks(start.Height + 1) {
-		if err != nil {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return previous, nil, err
 		}
 		blocks, maxBytes = append(blocks, record.Data), maxBytes-len(record.Data)

@@ -43,7 +43,7 @@ func TestOneRunOfAQuietLedgerReadsItsCertificatesOnlyAFewTimes(t *testing.T) {
 	require.NoError(t, store.archive.AddCertificates(kept...))
 
 	opened.Store(0)
-	_, blocks, err := store.RunTo(coop.Ledger, l.Height(), 15<<20)
+	_, blocks, err := store.RunTo(t.Context(), coop.Ledger, l.Height(), 15<<20)
 	require.NoError(t, err)
 	require.Len(t, blocks, int(l.Height()))
 	require.Less(t, opened.Load(), int64(100), "times that a file of %d KB was read", len(kept)*len(kept[0].Data)>>10)

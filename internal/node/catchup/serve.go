@@ -67,8 +67,8 @@ func Serve(mesh *peer.Mesh, archive *store.Store, roster func() *protocol.Roster
 		return reply, nil
 	})
 	serveTo(mesh, readers, TopicSpan, 1, s.span)
-	serveTo(mesh, readers, TopicRun, 1, func(_ context.Context, args []uint64) ([][]byte, error) {
-		previous, blocks, err := archive.RunTo(roster().Ledger, args[0], spanBytes)
+	serveTo(mesh, readers, TopicRun, 1, func(ctx context.Context, args []uint64) ([][]byte, error) {
+		previous, blocks, err := archive.RunTo(ctx, roster().Ledger, args[0], spanBytes)
 		return append([][]byte{previous[:]}, blocks...), err
 	})
 	serveTo(mesh, readers, TopicBlock, 1, func(_ context.Context, args []uint64) ([][]byte, error) {
