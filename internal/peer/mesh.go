@@ -111,7 +111,10 @@ type endpoint struct {
 }
 
 // A dialRecord is when a dial to a peer last connected, and when one that began after that last failed.
-type dialRecord struct{ connected, failed time.Time }
+type dialRecord struct {
+	connected, failed time.Time
+	trip              time.Duration // of the last handshake, or 0 if a dial has failed since
+}
 
 type route struct {
 	peer  ID
@@ -295,16 +298,23 @@ func (m *Mesh) IsCalledBy(id ID) bool {
 	return slices.ContainsFunc(m.links, func(l *Link) bool { return l.inbound && l.Peer == id && l.Err() == nil })
 }
 
+// RoundTrip is how long the last handshake with a peer took, or 0 if it could not be dialled. The peer can make it longer.
+func (m *Mesh) RoundTrip(id ID) time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.dials[id].trip
+}
+
 // dialled notes how a dial went, if it was to the peer's present address.
-func (m *Mesh) dialled(id ID, address string, began time.Time, err error) {
+func (m *Mesh) dialled(id ID, address string, began time.Time, trip time.Duration, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	switch {
 	case address == "" || address != m.addresses[id]:
 	case err == nil:
-		m.dials[id] = dialRecord{connected: time.Now()}
+		m.dials[id] = dialRecord{connected: time.Now(), trip: trip}
 	case !began.Before(m.dials[id].connected):
-		m.dials[id] = dialRecord{m.dials[id].connected, time.Now()}
+		m.dials[id] = dialRecord{connected: m.dials[id].connected, failed: time.Now()}
 		if other := m.others[id]; other != "" {
 			m.addresses[id], m.others[id] = other, address
 		}
@@ -331,7 +341,7 @@ func (m *Mesh) dialAt(to route, address string, pause time.Duration) *Link {
 		began := time.Now()
 		conn, trip, err := m.connect(link.ctx, to, address)
 		if link.ctx.Err() == nil {
-			m.dialled(to.peer, address, began, err)
+			m.dialled(to.peer, address, began, trip, err)
 		}
 		if err != nil {
 			link.end(err)

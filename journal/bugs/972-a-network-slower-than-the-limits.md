@@ -6,11 +6,14 @@ Found by: the author of the fix of 970.
 
 **How it showed.** This is what remains of [970](970-links-drop-on-a-slow-network.md). With five honest nodes whose messages were all 5 s late, on virtual time, no batch of orders was confirmed in eight minutes. At 4.5 s all ten were.
 
-**Cause.** A dial has 10 s, so no link opens. Other waits are fixed too. By reading, the probe before a change of committee has 10 s for three round trips, so a change is refused once messages take about 1.7 s.
-Fetching a missed bundle has as long, and needs as many trips on a new link.
+**Cause.** A dial has 10 s, so no link opens. Other waits are fixed too. By reading, fetching a missed bundle has 10 s, and needs three round trips on a new link.
+
+A change of committee was refused from about 1.7 s, which is [940](940-a-change-refused-on-a-slow-network.md). Its limits now grow with the round trip to a quorum, and changes finished at up to 4.5 s.
+They do not grow for a few slow nodes among quick ones, since liars could then put off every refusal until the steward had gone. So a new node that alone is 2 s away is still said not to answer, and the present committee carries on.
+By reading, so is a present node that is as far, if the change needs it.
 
 **What was tried.** A dial was given 60 s. All ten batches were then confirmed at 5 s, the slowest in 162 s, but none at 6 s or at 10 s.
-It was not kept: it gained under a second, and a peer's other address would be tried only after a minute. The probe was left alone, since it must end before the steward's call does, at 16 s.
+It was not kept: it gained under a second, and a peer's other address would be tried only after a minute.
 
 A second reader found what stops those: `maxBackoff` in `internal/consensus/comet/pace.go`. No height starts with a wait of over 5.97 s for its proposal, and further rounds add only 50 ms each.
 At 6 s the proposal just misses it, so heights took several rounds of 12 to 24 s, and a block whose time is over 50 s old is left empty. At 10 s no height was decided in 17 rounds.
@@ -30,4 +33,4 @@ This was not kept either. The same wait is what each silent proposer can cost, a
 Some limit must remain. Commands are judged by a time that is at most a minute old ([910](910-a-time-over-a-minute-old.md)), and that time comes from the votes of the height before.
 At 10 s, commands were already judged by times 59 s old, and a longer wait changed nothing. We have not shown that the limit must be as low as 5 s.
 
-**Test.** `TestALinkOpensOverAPathOfSixSecondsEachWay`, which is expected to fail.
+**Tests.** `TestALinkOpensOverAPathOfSixSecondsEachWay` and `TestANewNodeThatAloneIsTwoSecondsAwayIsCleared`, which are expected to fail.

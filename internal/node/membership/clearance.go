@@ -34,7 +34,7 @@ const (
 	// clearanceLife keeps a liar from saving clearances until the new nodes have been switched off.
 	// It is six heartbeats, since an idle ledger's time moves in steps.
 	clearanceLife    = protocol.Period(3 * time.Minute / time.Millisecond)
-	clearanceTimeout = probeTimeout + 5*time.Second // A client gives up on a call after 16 s.
+	clearanceTimeout = probeTimeout + 5*time.Second // A client gives up on its first calls after 16 s.
 )
 
 // A Clearer gives and gathers clearances, as a member of one committee.
@@ -66,7 +66,7 @@ func (c *Clearer) WithClearances(ctx context.Context, command *protocol.Verified
 		return nil, err
 	}
 	clearances, err := shared(ctx, c, "gather", &order, func(ctx context.Context) ([]protocol.Clearance, error) {
-		return gatherClearances(ctx, c.roster.Committee(), c.home.PublicKey(), func(ctx context.Context, node protocol.Node) (verdict, bool) {
+		return gatherClearances(ctx, c.roster.Committee(), c.home.PublicKey(), c.prober.quorumTrip, func(ctx context.Context, node protocol.Node) (verdict, bool) {
 			return c.askClearance(ctx, node, &order)
 		})
 	})
@@ -118,10 +118,10 @@ type verdict struct {
 
 // gatherClearances asks the committee until 2f+1 have cleared the order, or too few are left who might. While it waits
 // for some, who may be liars, it asks again any whose call has failed: that may be a node that is restarting.
-func gatherClearances(ctx context.Context, present *protocol.Committee, self protocol.PublicKey,
+func gatherClearances(ctx context.Context, present *protocol.Committee, self protocol.PublicKey, trip func() time.Duration,
 	ask func(context.Context, protocol.Node) (v verdict, reached bool),
 ) (clearances []protocol.Clearance, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, clearanceTimeout)
+	ctx, cancel := withTimeout(ctx, clearanceTimeout, trip)
 	defer cancel()
 	verdicts := make(chan verdict, 2*len(present.Nodes))
 	for _, node := range present.Nodes {

@@ -12,10 +12,12 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
+func nearby() time.Duration { return 100 * time.Millisecond }
+
 // gatherWhileOneIsDown has node 0 of seven gather clearances. Node 1 is down for a while, and the others clear the change, except as rest says.
 func gatherWhileOneIsDown(down time.Duration, rest func(ctx context.Context, node int, v *verdict)) (took time.Duration, err error) {
 	present, began := fixture.Committee(0, 7), time.Now()
-	_, err = gatherClearances(context.Background(), present, present.Nodes[0].Key, func(ctx context.Context, node protocol.Node) (verdict, bool) {
+	_, err = gatherClearances(context.Background(), present, present.Nodes[0].Key, nearby, func(ctx context.Context, node protocol.Node) (verdict, bool) {
 		v, i := verdict{from: node, clearance: new(protocol.Clearance)}, present.Index(node.Key)
 		if i == 1 && time.Since(began) < down {
 			return verdict{from: node}, false
@@ -61,7 +63,7 @@ func TestANodeThatRestartsIsProbedForAsLongAsLiarsAreWaitedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		probeWhileOneIsDown := func(down time.Duration, liarsHang bool) (time.Duration, error) {
 			present, began := fixture.Committee(0, 7), time.Now()
-			err := probeEach(t.Context(), present, present, make([]fitness, 7), func(ctx context.Context, node protocol.Node) fitness {
+			err := probeEach(t.Context(), present, present, make([]fitness, 7), nearby, func(ctx context.Context, node protocol.Node) fitness {
 				i := present.Index(node.Key)
 				if i >= 5 && liarsHang {
 					<-ctx.Done()

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,8 @@ const (
 	// since it is three round trips on a link of its own. The others go on meanwhile, as it may be a liar's that never ends.
 	probeEvery, probeFor = 250 * time.Millisecond, 4 * time.Second
 	probeTimeout         = 10 * time.Second
+	// usualTrip is the longest round trip that probeTimeout and clearanceTimeout allow for. To ask for a clearance takes six.
+	usualTrip = 2 * time.Second
 	// probeSlack is how many blocks short of the present committee a node may be.
 	probeSlack = 4 * catchup.NewsEvery
 )
@@ -55,6 +58,32 @@ func NewProber(members *Membership, mesh *peer.Mesh, peersOnly, anyRules bool) *
 
 // SetCaughtUp records whether the node's last attempt to catch up succeeded.
 func (p *Prober) SetCaughtUp(caughtUp bool) { p.hasCaughtUp.Store(caughtUp) }
+
+// withTimeout is context.WithTimeout, but longer in proportion if the round trip to a quorum is over usualTrip.
+// It judges that only when the time is up, since the calls that it limits have measured the network afresh by then.
+func withTimeout(ctx context.Context, timeout time.Duration, trip func() time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		if throttle.Sleep(ctx, timeout) == nil {
+			throttle.Sleep(ctx, time.Duration(float64(timeout)*float64(trip()-usualTrip)/float64(usualTrip)))
+		}
+	}()
+	return ctx, cancel
+}
+
+// quorumTrip is the round trip to the slowest of the 2f nearest peers. While the honest ones are in reach, liars cannot
+// make it longer than an honest one's, and so cannot put a refusal off until the steward has gone.
+func (p *Prober) quorumTrip() time.Duration {
+	present, trips := p.members.Roster().Committee(), []time.Duration{0} // the first is to this node
+	for _, node := range present.Nodes {
+		if trip := p.mesh.RoundTrip(peer.ID(node.Key)); trip > 0 {
+			trips = append(trips, trip)
+		}
+	}
+	slices.Sort(trips)
+	return trips[min(len(trips), present.Quorum())-1]
+}
 
 // A question is what a node must be ready for.
 type question struct {
@@ -113,14 +142,16 @@ func (p *Prober) probeAll(ctx context.Context, roster *protocol.Roster, next *pr
 	for _, node := range roster.LackingSecrets(next, p.members.home.BoxSecret()) {
 		found[next.Index(node.Key)] = deniedSecret
 	}
-	return probeEach(ctx, present, next, found, func(ctx context.Context, node protocol.Node) fitness {
+	return probeEach(ctx, present, next, found, p.quorumTrip, func(ctx context.Context, node protocol.Node) fitness {
 		return p.probe(ctx, node, height, next.Rules, !stays(present, node))
 	})
 }
 
 // probeEach adds to what has been found until the next committee could take over, or all have been tried for long enough.
-func probeEach(ctx context.Context, present, next *protocol.Committee, found []fitness, probe func(context.Context, protocol.Node) fitness) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+func probeEach(ctx context.Context, present, next *protocol.Committee, found []fitness, trip func() time.Duration,
+	probe func(context.Context, protocol.Node) fitness,
+) error {
+	ctx, cancel := withTimeout(ctx, probeTimeout, trip)
 	defer cancel()
 	lastTry := time.Now().Add(probeFor)
 	var mu sync.Mutex
@@ -191,7 +222,7 @@ func judge(present, next *protocol.Committee, found []fitness) error {
 // CheckRunning says why a recovery must not end with a change of committee that was cleared some time ago, or
 // returns nil. Every new node must answer, and all but f of the whole. While the ledger is stopped, none has caught up.
 func (p *Prober) CheckRunning(ctx context.Context, next *protocol.Committee) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := withTimeout(ctx, probeTimeout, p.quorumTrip)
 	defer cancel()
 	present, found := p.members.Roster().Committee(), make([]fitness, len(next.Nodes))
 	var probes sync.WaitGroup
