@@ -34,6 +34,16 @@ func TestLong_AnUnansweredApprovalCannotUndoTheStewardsNext(t *testing.T) {
 	w.equal("the limit", w.balance("shop").Limit, 50_00)
 }
 
+func TestAStewardIsToldThatDuesWhichChargeNothingAgainHaveBeenSet(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4})
+	w.do("levy set STEWARD --monthly 5 --now --ref once")
+	for _, how := range []string{"", "--propose"} {
+		w.do("levy set STEWARD --monthly 8")
+		w.says(w.text("levy set STEWARD --monthly 5 --now --ref once %s", how), "The dues have been set", "not charged again")
+		w.says(w.text("overview STEWARD"), "members pay 5.00 a month")
+	}
+}
+
 func TestLong_DuesThatAreRunAgainAreInForceAndChargedOnce(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
 	w.member("shop", "100")

@@ -209,7 +209,7 @@ type done struct {
 	Action  protocol.ActionKind `json:"done"`
 	Account protocol.AccountID  `json:"account,omitzero"`
 	Device  protocol.DeviceID   `json:"device,omitzero"`
-	// Repeated says that it had been done before, and was not done a second time.
+	// Repeated says that it had been done before, and was not done a second time. Of dues, that is said only of the charge.
 	Repeated bool `json:"repeated,omitzero"`
 	text     string
 }
@@ -234,9 +234,13 @@ func (s *session) doneWith(action protocol.Action, result protocol.Result) done 
 	return d
 }
 
+const duesSetAgain = "The dues have been set as this order says. But a month had been charged under its reference already, and was not charged again."
+
 func (d done) Text(w io.Writer) {
 	fmt.Fprintln(w, d.text)
-	if d.Repeated {
+	if d.Repeated && d.Action == protocol.SetLevy {
+		fmt.Fprintln(w, duesSetAgain, "A further charge needs a --ref of its own.")
+	} else if d.Repeated {
 		fmt.Fprintln(w, "That had been done before, and was not done a second time. A further payment or charge needs a --ref of its own, and a further secret --again.")
 	}
 }

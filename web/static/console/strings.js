@@ -244,6 +244,7 @@ const words = {
     lost: "This order was drafted before the ledger lost some of its history, so it can no longer be carried out. Its account numbers may now be other members’, and so may any names shown here. Check them before you draft it again.",
     numbersAsOf: (moment) => `This order claims to have been drafted with no network, and is for whoever has its numbers by ${moment}. Do not sign it if it was drafted before then.`,
     doneBefore: "Another order had done this already, under the same reference, so it was not done a second time.",
+    duesSetAgain: "The dues have been set as this order says. Another order had charged the month already, so that was not done a second time.",
     partDone: (done, all) => `Part of it has been carried out: ${done} of its ${all} orders.`,
     refusedBecause: (why) => `The ledger refused it: ${why}.`,
     offline: "For a key that is kept offline, save the file, sign it with “tallyline order sign”, and open it here.",
