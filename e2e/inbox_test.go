@@ -154,6 +154,23 @@ func TestOrdersThatCouldFailApartAreNotTakenTogether(t *testing.T) {
 	w.refused("mixed_orders", "order submit CHARTER both.json")
 }
 
+func TestAnImportThatWaitedForASignatureChecksItsNamesAgain(t *testing.T) {
+	w := twoOfThree(t)
+	for name, text := range map[string]string{"late": "Name,Limit\nAna,1\nBo,1\n", "other": "Name,Limit\nCy,1\nDi,1\n"} {
+		w.write(name+".csv", text)
+		w.refused("not_allowed", "account import %s %s.csv", asAda, name)
+		w.do("order sign %s %s.import/orders.json", asBen, name)
+	}
+	w.do("account open STEWARD --key ada.key --name Bo --limit 1 --recovery bo.key")
+	w.refused("duplicates", "account import %s late.csv", asAda)
+	w.equal("the accounts", w.do("overview STEWARD").Accounts, 1)
+
+	w.do("order submit CHARTER other.import/orders.json")
+	w.do("account import %s other.csv", asAda) // whose own accounts are no duplicates
+	w.do("account import %s late.csv --namesakes", asAda)
+	w.equal("the accounts", w.do("overview STEWARD").Accounts, 5)
+}
+
 func TestLong_AnImportThatTheClerkBeganCanBeProposed(t *testing.T) {
 	w := twoOfThree(t)
 	const asClerk = "CHARTER --key clerk.key"

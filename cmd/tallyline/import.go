@@ -71,8 +71,11 @@ If more stewards must sign, add --propose, or have DIR/orders.json signed with
 		if err := job.setAsideIfVoid(in); err != nil {
 			return nil, err
 		}
-		if err := job.warnOfDuplicates(in, args[0], *namesakes); err != nil {
-			return nil, err
+		resumed := job.has(planName)
+		if !resumed && !*namesakes {
+			if err := job.warnOfDuplicates(in, args[0]); err != nil {
+				return nil, err
+			}
 		}
 		for drafts := 1; ; drafts++ {
 			s.watchdog.Stop() // making the keys takes a while, and is not the committee's doing
@@ -80,7 +83,13 @@ If more stewards must sign, add --propose, or have DIR/orders.json signed with
 				return nil, err
 			}
 			s.progressed()
-			result, err := job.carryOut(in.Find(protocol.BatchOf(s.Roster().Ledger, job.file.orders)))
+			proposal := in.Find(protocol.BatchOf(s.Roster().Ledger, job.file.orders))
+			if resumed && drafts == 1 && !*namesakes {
+				if err := job.warnOfNewAccounts(proposal, args[0]); err != nil {
+					return nil, err
+				}
+			}
+			result, err := job.carryOut(proposal)
 			if protocol.CodeOf(err) != protocol.Superseded || drafts == client.MaxDrafts {
 				return result, err
 			} else if err := job.draftAgain(); err != nil {
@@ -174,11 +183,27 @@ type importJob struct {
 	file *orderFile
 }
 
-// warnOfDuplicates stops an import that may give members a second account, unless it has begun already.
-func (j *importJob) warnOfDuplicates(in steward.Inbox, source string, allowed bool) error {
-	if _, err := os.Stat(filepath.Join(j.dir, planName)); err == nil || allowed {
+func (j *importJob) has(name string) bool {
+	_, err := os.Stat(filepath.Join(j.dir, name))
+	return err == nil
+}
+
+// warnOfNewAccounts is warnOfDuplicates for an import that has a plan. Weeks may have passed since that was made.
+func (j *importJob) warnOfNewAccounts(p *steward.Proposal, source string) error {
+	if p != nil && p.State == steward.Done || j.has(accountsName) {
 		return nil
 	}
+	found, err := j.file.orders.NamesakesLeft(j.ctx, j.reader(), j.progressed)
+	if err != nil || len(found) == 0 {
+		return err
+	}
+	printDuplicates(found)
+	return cli.Errorf("duplicates", "%s of %s may give a member a second account, so nothing more was sent; "+
+		"add --namesakes if they are different members, or else import those who have no account from a file of their own", counted(len(found), "line"), source)
+}
+
+// warnOfDuplicates stops a new import that may give members a second account.
+func (j *importJob) warnOfDuplicates(in steward.Inbox, source string) error {
 	text, err := os.ReadFile(source)
 	if err != nil {
 		return err
@@ -220,7 +245,7 @@ func (j *importJob) prepare(source string, now protocol.Time) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w; nothing was imported", source, err)
 	}
-	if _, err := os.Stat(filepath.Join(j.dir, planName)); err != nil && j.clerk != nil { // so that a refused file leaves no plan
+	if !j.has(planName) && j.clerk != nil { // so that a refused file leaves no plan
 		if err := j.clerk.Allow(members); err != nil {
 			return fmt.Errorf("%s: %w; nothing was imported", source, err)
 		}

@@ -1,0 +1,16 @@
+Status: fixed
+
+Found by: the tester of the wallet and the console, at a0af2978.
+
+# 763: an import that had waited for a signature gave every member a second account
+
+**How it showed.** `account import` was told that it lacked a signature. While its file was being signed, the same members were admitted another way. Run again as told, it exited 0, and each had two accounts and two credit limits. It showed in two runs of two.
+
+**Cause.** The check for duplicates was left out once the import had a plan, so that it would not find its own accounts. But the first run saves the plan, even if it opens nothing.
+
+**Fix.** Every later run checks the names of each order that has not been carried out. It knows one that has by an account with its name and recovery key. An import that is finished is not checked.
+
+**Tests.** `TestAnImportThatWaitedForASignatureChecksItsNamesAgain`.
+
+**Cost.** A run that resumes makes about two more reads for each order. An import that needed `--namesakes` needs it on each run.
+`order submit` still sends a signed file as it is, and `order approve` does not check a proposal that opens one account; cli.md now says both.
