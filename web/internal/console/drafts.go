@@ -173,7 +173,9 @@ func (s Steward) Import(ctx context.Context, file File) (Ref, error) {
 	for _, e := range entries { // newest first
 		if e.own == nil || e.own.Source != p.Source {
 			continue
-		} else if e.Refusal != protocol.Superseded || e.own.Drafter != p.Drafter {
+		}
+		void := e.Refusal == protocol.Superseded || e.State != steward.Done && e.Orders.Lost(s.client.Roster())
+		if !void || e.own.Drafter != p.Drafter {
 			return Ref{e.ID}, nil
 		}
 		p.Salt = e.own.Salt // With the same recovery keys, what it has opened is not opened again.

@@ -13,6 +13,10 @@ import (
 const (
 	draft steward.State = "draft"
 	gone  steward.State = "gone" // it ended long ago, and this browser never saw how
+	// proposed is gone for a key that may not see the inbox.
+	proposed steward.State = "proposed"
+	// doubted was done, but then the ledger lost some of its history, and the inbox does not show it now.
+	doubted steward.State = "doubted"
 )
 
 // An entry is a proposal in the inbox, a paper in this browser, or both.
@@ -73,9 +77,13 @@ func (e *entry) join(ledger protocol.Hash, own *paper) {
 
 func (s Steward) outsideInbox(own *paper) *steward.Proposal {
 	p := &steward.Proposal{ID: own.ID, Orders: own.Orders, State: draft, Opened: own.Opened}
-	switch {
+	switch roster := s.client.Roster(); {
+	case own.Done && own.Orders.Lost(roster):
+		p.State, p.Opened = doubted, nil
 	case own.Done:
 		p.State = steward.Done
+	case own.Sent && !roster.Committee().IsSteward(protocol.PublicKeyOf(s.key)):
+		p.State = proposed
 	case own.Sent:
 		p.State = gone
 	case own.Orders.Expires() < s.client.Newest().Time:

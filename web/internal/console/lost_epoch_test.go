@@ -8,6 +8,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/app/steward"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -87,4 +88,37 @@ func TestAnApproverIsShownUntilWhenANumberThatIsGivenOutCanBeMeant(t *testing.T)
 	require.Equal(t, order.Expires, s.view(e).NumbersAsOf)
 	order.Action = protocol.Action{Kind: protocol.DismissClerk}
 	require.Zero(t, s.view(e).NumbersAsOf)
+}
+
+// The browser sees an import done in one history, and then follows another that has lost it, or has not.
+func TestAnOrderThatAnAcceptedLossTookIsNotShownAsDoneAndItsImportCanBeGivenAgain(t *testing.T) {
+	for _, survives := range []bool{false, true} {
+		drafts, file := new(device.Memory), File{Text: "Name,Limit\nAna,1\nBo,1\n"}
+		consoleOf := func(c *ledgertest.Committee, steward int) Steward {
+			return Steward{Open(c.Founding, clienttest.Nodes{Committee: c}, drafts.Clone(), c.Now), c.Stewards[steward]}
+		}
+		importIn := func(s Steward, c *ledgertest.Committee) Paper {
+			ref := fixture.Must(s.Import(t.Context(), file))
+			fixture.Must(s.Approve(t.Context(), ref))
+			fixture.Must(consoleOf(c, 1).Approve(t.Context(), ref))
+			return s.view(fixture.Must(s.entry(t.Context(), ref)))
+		}
+		c := ledgertest.New(t)
+		c.Pass(time.Second)
+		first := importIn(Steward{Open(c.Founding, clienttest.Nodes{Committee: c}, drafts, c.Now), c.Stewards[0]}, c)
+		require.Equal(t, steward.Done, first.State)
+		if !survives {
+			c = ledgertest.New(t)
+		}
+		c.Order(protocol.Action{Kind: protocol.Recover, Committee: fixture.Committee(1, 7), Archives: []int{0, 1, 2, 3, 4}})
+		c.Pass(time.Minute)
+
+		s := consoleOf(c, 0)
+		shown := s.view(fixture.Must(s.entry(t.Context(), first.Ref)))
+		require.Equal(t, survives, shown.State == steward.Done)
+		require.Equal(t, survives, len(shown.Opened) > 0)
+		again := importIn(s, c)
+		require.Equal(t, survives, again.Ref == first.Ref)
+		require.Equal(t, "Bo", c.Account(again.Opened[1]).Name)
+	}
 }

@@ -32,3 +32,14 @@ func TestAKeyThatIsNewInOfficeIsNotToldFromAnOldHeightThatItHasNone(t *testing.T
 		require.NoError(t, signIn(nil))
 	})
 }
+
+// The page offers to erase a paper that is gone, and its invitations with it.
+func TestTheClerkIsNotToldThatAProposalWhichItCannotSeeIsGone(t *testing.T) {
+	committee, key := ledgertest.New(t), ledgertest.NewKey()
+	committee.Order(protocol.Action{Kind: protocol.AppointClerk, Clerk: protocol.Clerk{Name: "Cleo", Key: protocol.PublicKeyOf(key), Limit: 1, Accounts: 1}})
+	browser := Open(committee.Founding, clienttest.Nodes{Committee: committee}, new(device.Memory), committee.Now)
+	ada := Steward{browser, committee.Stewards[0]}
+	fixture.Must(ada.Approve(t.Context(), fixture.Must(ada.Import(t.Context(), File{Text: "Name,Limit\nAna,1\n"}))))
+	require.EqualValues(t, "waiting", fixture.Must(ada.Papers(t.Context(), None{}))[0].State)
+	require.EqualValues(t, "proposed", fixture.Must(Steward{browser, key}.Papers(t.Context(), None{}))[0].State)
+}

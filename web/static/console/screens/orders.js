@@ -53,6 +53,7 @@ const paperRow = (paper) =>
 
 function stateChip({ state, signedByMe, withdrawnByMe }) {
   if (state === "done") return chip("good", "check", words.states.done);
+  if (state === "proposed") return chip("info", "clock", words.states.proposed);
   if (state === "ready") return chip("warn", "next", words.states.ready);
   if (state !== "waiting" && state !== "draft") return chip("bad", "cross", words.states[state]);
   return state === "waiting" && (signedByMe || withdrawnByMe) ? chip("info", "clock", words.states.waiting) : chip("warn", "pen", words.states.unsigned);
@@ -83,7 +84,7 @@ async function body(id, signal) {
     paper.by && h("p.small.soft", {}, words.proposedBy(paper.by)),
     paper.partDone > 0 && notice("warn", words.partDone(paper.partDone, paper.actions.length)),
     namesakes && notice("warn", words.namesakes(namesakes.length, namesakes.slice(0, 5).map(({ name, account }) => `${name} (${account})`).join("; "))),
-    paper.lost && paper.state !== "done" && !session.clerk && notice("bad", words.lost),
+    paper.state === "doubted" ? notice("bad", words.doubted) : paper.lost && paper.state !== "done" && !session.clerk && notice("bad", words.lost),
     paper.numbersAsOf > 0 && (isOpen(paper) || ["draft", "withdrawn"].includes(paper.state)) && notice("warn", words.numbersAsOf(moment(paper.numbersAsOf))),
     paper.doneBefore && notice("warn", paper.actions[0].kind === "set_levy" ? words.duesSetAgain : words.doneBefore),
     paper.repeated && notice("info", words.repeated),
@@ -160,7 +161,7 @@ function discard({ id, invites, state }) {
     await call("discard", { id });
     go("orders");
   };
-  return (invites || state === "draft" || state === "gone" || state === "expired") && h("section.stack.tight", {},
+  return (invites || ["draft", "gone", "expired", "doubted"].includes(state)) && h("section.stack.tight", {},
     action(words.discard, remove),
     invites && h("p.small.soft", {}, words.discardInvites),
   );
