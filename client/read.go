@@ -117,9 +117,13 @@ func (r Reader) predatesKey(view *protocol.View, err error) bool {
 }
 
 func (r Reader) readAt(ctx context.Context, q protocol.Query) (*protocol.View, error) {
+	roster := r.client.Roster() // of before the read, in case a loss is accepted meanwhile
 	answer, err := read(ctx, r, q, (*protocol.Roster).VerifyAnswer)
 	if err != nil {
 		return nil, err
+	}
+	if r.device != nil && r.node == nil {
+		_ = r.device.Saw(roster, q.Height) // a full disk must not hide the answer
 	}
 	return answer.View()
 }

@@ -69,6 +69,23 @@ func TestNodesThatAreDeadOrBusyDoNotHurryAReadOnToAnOldHeight(t *testing.T) {
 	}
 }
 
+func TestWhatADeviceHasReadItIsNeverShownTheLackOf(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		payer, shop := n.newMember(1000), n.newMember(0)
+		old := n.Latest()
+		payer.pay(shop, 10)
+		payer.sync()
+		for _, err := range New(n.Founding, n, Options{}).ReaderOf(shop.Device).Statement(n.soon(), protocol.Query{Account: shop.account()}) {
+			require.NoError(t, err)
+		}
+		n.set(dead, all...)
+		n.set(manner{status: &old}, 0, 1, 2)
+		if view, err := New(n.Founding, n, Options{}).ReaderOf(shop.backup().Device).Account(n.soon(), shop.account()); err == nil {
+			require.EqualValues(t, 10, view.Balance)
+		}
+	})
+}
+
 func TestADeviceIsShownNothingOlderThanItHasSeenThoughOnlyOldNodesAreInReach(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		payer, shop := n.newMember(1000), n.newMember(0)

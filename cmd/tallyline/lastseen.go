@@ -37,7 +37,6 @@ func (s *session) refresh(o client.ReconnectOptions) (client.Reconnected, error)
 func (s *session) readAccount() (*protocol.AccountView, error) {
 	view, err := s.reader().Account(s.ctx, s.account)
 	if err == nil && s.device != nil {
-		_ = s.device.Saw(s.Roster(), view.Height)                   // a full disk must not hide the answer
 		_ = openHistory(s.flags.device).KeepAccount(view, s.device) // the next sync brings it too
 	}
 	return view, err

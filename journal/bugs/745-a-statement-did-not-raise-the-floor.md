@@ -1,0 +1,15 @@
+Status: fixed
+
+Found by: the tester of the clients, at a0af2978.
+
+# 745: a device that `statement` had shown a payment was then shown a balance without it
+
+**How it showed.** `statement` listed a sale of 40.00. With two liars, one honest node cut off and the other four slow, it then listed nothing, and `balance` said 0.00. It showed in two runs of two, and not if the first read was `balance`.
+
+**Cause.** A device's reader refuses anything older than what the device has seen, but each caller had to note what it saw. `statement`, `device join` and the wallet's read of its account did not.
+
+**Fix.** The reader notes the height of each answer itself.
+
+**Tests.** `TestWhatADeviceHasReadItIsNeverShownTheLackOf`.
+
+**Cost.** A read at a new height writes one record to the device. If the disk refuses that, the answer is still shown, and the height is not noted.
