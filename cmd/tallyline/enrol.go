@@ -109,6 +109,37 @@ func (a *addition) run(s *session, _ []string) (cli.Result, error) {
 			}
 		}
 	}
+	result, err := a.add(s)
+	if err != nil || !a.all {
+		return result, err
+	}
+	switch added := result.(type) {
+	case enrolled:
+		err = s.checkAlone(added.Device)
+	case done:
+		err = s.checkAlone(added.Device)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+// checkAlone looks for a device that `--replace all` has missed. Its first read may have been old, and this one is not.
+func (s *session) checkAlone(added protocol.DeviceID) error {
+	view, err := s.readAccount()
+	if err != nil {
+		return fmt.Errorf("device %d was added, but run this again to be sure that no other is in use: %w", added, err)
+	}
+	for _, d := range view.Devices {
+		if !d.Lost && d.Device < added {
+			return cli.Errorf(protocol.Superseded, "device %d was added, but device %d is still in use; report it with `tallyline device lost %[2]d`", added, d.Device)
+		}
+	}
+	return nil
+}
+
+func (a *addition) add(s *session) (cli.Result, error) {
 	if a.dir == "" {
 		return a.addPublicKey(s)
 	}
