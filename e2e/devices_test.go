@@ -2,9 +2,12 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/gofrs/flock"
 
 	"ferrowmere.coop/tallyline/protocol"
 
@@ -208,4 +211,33 @@ func TestLong_AMemberWhoHasUsedUpTheEnrolmentsIsNotToldToRetireADevice(t *testin
 	w.says(w.refused("too_many_enrolments", "device add CHARTER --recovery farm.key --device spare --replace all").Message, "ask the stewards")
 	w.do("sync --device phone64")
 	w.do("device add STEWARD --account %s --device spare", farm)
+}
+
+// The command is held between its read and its order, which is the same to it as a read that liars have made old.
+func TestReplacingAllDevicesFailsIfItsReadMissedOne(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("farm", "100.00", "phone")
+	const add = "device add CHARTER --recovery farm.key --device "
+	w.check(os.Mkdir(w.path("new"), 0o700))
+	held := flock.New(w.path("new/lock"))
+	w.check(held.Lock())
+	defer held.Unlock()
+	answer := make(chan reply, 1)
+	go func() { answer <- w.try(add + "new --replace all") }()
+	w.eventually("it has read the account, and begun the folder", func() bool {
+		_, err := os.Stat(w.path("new/charter.json"))
+		return err == nil
+	})
+	missed := w.do(add + "thief").Device
+	w.check(held.Unlock())
+	w.says((<-answer).Message, fmt.Sprintf("device %d is still in use", missed))
+}
+
+func TestAReferenceThatDoesNotFitBesideItsTillIsRefusedAndNotCut(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("shop", "0", "till")
+	w.member("farm", "100.00", "phone")
+	pay := "pay --device phone " + w.do("request --device till 2.00 --standing").Request + " --ref "
+	w.refused("usage", "%s%s", pay, strings.Repeat("7", protocol.MaxRefBytes-2))
+	w.do("%sinvoice7", pay)
 }

@@ -85,6 +85,9 @@ Every command on the device repeats them until they have been shown here or at a
 		if err := cli.Print(cmd, noticeList{n}); err != nil {
 			return nil, err
 		}
-		return nil, d.Seen(n.Notices)
+		if err := d.Seen(n.Notices); err != nil {
+			return nil, cli.AfterResult(err)
+		}
+		return nil, nil
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/folder"
+	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
@@ -78,4 +79,22 @@ func TestTheCommandsGoOnAndWarnWhateverHasBecomeOfTheShelf(t *testing.T) {
 			require.Equal(t, lose != nil, strings.Contains(text, "Warning: some of the folder `shelf`"), text)
 		})
 	}
+}
+
+// A breakingOutput takes a device's log away as soon as anything is printed.
+type breakingOutput struct {
+	printed bytes.Buffer
+	log     string
+}
+
+func (o *breakingOutput) Write(b []byte) (int, error) {
+	_ = os.Truncate(o.log, 0)
+	return o.printed.Write(b)
+}
+
+func TestNoticesPrintsOneObjectThoughItCannotForgetThem(t *testing.T) {
+	dir, _ := tillWithAShelf(t)
+	out := &breakingOutput{log: filepath.Join(dir, "log")}
+	require.Equal(t, cli.ExitFailed, cli.Execute(t.Context(), noticesCommand(), []string{"--device", dir, "--json"}, out, new(bytes.Buffer)))
+	require.True(t, json.Valid(out.printed.Bytes()), out.printed.String())
 }

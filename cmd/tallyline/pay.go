@@ -58,6 +58,9 @@ each receipt, and pay the next part from the new request that the payee then giv
 			}
 			if !bill.Single {
 				bill.Ref = client.WithTill(cmp.Or(*ref, request.Note), request.Till)
+				if kept, _ := client.SplitTill(bill.Ref); request.Till != 0 && *ref != "" && kept != strings.TrimSpace(*ref) {
+					return bill, cli.Usagef("only %q of --ref fits beside the number of the request's till; shorten it", kept)
+				}
 			} else if *ref != "" {
 				return bill, cli.Usagef("the request has a reference of its own; leave out --ref")
 			}
