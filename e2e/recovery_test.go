@@ -131,6 +131,28 @@ func TestTheRunbookGoesOnFromSnapshotsAndDevicesHandOverWhatWasLost(t *testing.T
 	w.says(w.refused("lost_grant", "receive --device shop %s", onLostGrant).Message, "gone on without the payer's grant", "must not pay again")
 }
 
+func TestLong_TheCommandsSayThatAnOrderToRecoverIsStale(t *testing.T) {
+	w := foundedWorld(t)
+	w.draftRecovery("used.json", "")
+	w.giveToAll("used.json", "")
+	w.eventually("the next epoch", func() bool { return w.try("committee show CHARTER").Epoch == 1 })
+	w.awaitAllVoting()
+
+	w.Kill()
+	w.check(os.Remove(w.CharterFile() + cli.HandoversSuffix))
+	w.says(w.text("committee recover STEWARD --key ben.key --draft stale.json"), "WARNING: too few intact nodes answered", "still in epoch 0")
+	for _, flags := range []string{"", "--restored"} {
+		refusal := w.operate(1, "tallyline-node recover --dir nodes/0 %s stale.json", flags)
+		w.equal("a stale order", refusal.Error, "superseded")
+		w.says(refusal.Message, "is stale", "draft a new order")
+	}
+	w.operate(0, "tallyline-node recover --dir nodes/1 used.json")
+
+	w.restart()
+	w.do("committee show CHARTER")
+	w.says(w.text("order show CHARTER stale.json"), "WARNING: this order to recover is stale")
+}
+
 func (w *world) payMoreOftenThanItRemembers(dir, payee string) {
 	d, err := device.Open(folder.Open(w.path(dir)), device.Config{Roster: w.Roster, Light: true})
 	w.check(err)

@@ -122,8 +122,11 @@ two of that certificate's votes, and then fall silent. The order now counts howe
 A sixth was found by reading, and then by a test that hung. A node added the winning blocks to its archive only for the recovery that its newest order named. If all that held
 them got the next order first, no archive ever reached the next epoch. A node now adopts them whenever it knows their handover.
 
+A seventh forked the ledger: a stale order was taken for a late copy of the one that began its epoch ([750](bugs/750-a-stale-draft-restarts-a-forgetful-committee.md)). A handover now names its order.
+
 ## Limits
 
+- If another order or a change of committee wins a recovery, nodes whose archives are not intact sit out. With too many of those it takes a second recovery.
 - It takes 2f+1 of the old keys. With three keys lost, no device could follow.
 - Two liars can deny that their archives are intact. With even one honest archive lost, that forces the stewards to accept a loss, although none need follow.
 - A liar can add any signed command that had no verdict and had not expired when the ledger stopped, as a lying proposer could have then. That includes a cleared change of committee whose nodes still run.

@@ -8,7 +8,7 @@ import (
 
 // A Result is the ledger's answer to one command.
 type Result struct {
-	Command ShortHash // the CommandID; zero for a handover
+	Command ShortHash // the CommandID; in a handover, the start of the id of the order to recover that made it, or else zero
 	Code    Code      // NewerVersion stands for any verdict that this build does not know
 
 	// Standing answers a sync, whatever the code: the segment may have been

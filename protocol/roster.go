@@ -77,6 +77,17 @@ func (r *Roster) LossAcceptedSince(epoch uint32) bool {
 	return slices.ContainsFunc(r.HandoversSince(epoch), func(h Confirmation) bool { return h.Result.LossAccepted })
 }
 
+// BegunBy reports whether this very order to recover began the newest epoch.
+func (r *Roster) BegunBy(o *Order) bool {
+	return r.Epoch() > 0 && r.handovers[r.Epoch()-1].Result.Command == o.ID(r.Ledger).ShortHash()
+}
+
+// Outlived reports whether an order is one to recover, and is stale: the epoch that it would begin was begun by
+// something else, or is over.
+func (r *Roster) Outlived(o *Order) bool {
+	return o.Action.Kind == Recover && o.Action.Committee.Epoch <= r.Epoch() && !r.BegunBy(o)
+}
+
 // Follow verifies handovers, in order, and returns the roster that they lead
 // to. It passes over those that r already has.
 func (r *Roster) Follow(handovers ...Confirmation) (*Roster, error) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -24,10 +25,11 @@ type recovering struct {
 
 func (r recovering) Text(w io.Writer) {
 	if r.Done {
-		fmt.Fprintf(w, "The committee has reached epoch %d already. The node follows by itself.\n", r.Epoch)
+		fmt.Fprintf(w, "This order has begun epoch %d already, and the node now joins it. Data that was lost since then needs a new order, never this one.\n", r.Epoch)
 		return
 	}
 	fmt.Fprintf(w, "The node has the order; start it if it is not running. Once enough others have it too, `tallyline-node status` shows epoch %d.\n", r.Epoch)
+	fmt.Fprintln(w, "If the ledger had reached that epoch before, the order is stale: the node will log so, and the stewards must draft another.")
 }
 
 func recoverCommand() *cobra.Command {
@@ -79,6 +81,12 @@ func giveOrder(ctx context.Context, folder *home.Home, path string, restored boo
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
 	action, archives := orders[0].Action, steward.SurveyArchives(ctx, transport, roster)
+	if archives.Roster.Outlived(orders[0]) {
+		if restored { // That word counts, whatever the order does.
+			err = recovery.Begin(folder, archives.Roster, orders[0], true)
+		}
+		return nil, errors.Join(steward.StaleOrder(archives.Roster, orders[0]), err)
+	}
 	if err := recovery.Begin(folder, archives.Roster, orders[0], restored); err != nil {
 		return nil, err
 	}

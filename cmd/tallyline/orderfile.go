@@ -53,6 +53,9 @@ type orderSummary struct {
 	orders   steward.Orders
 	disowned bool
 	lost     bool
+	stale    bool
+	// Warning says that an order to recover is stale, or may be.
+	Warning string `json:"warning,omitempty"`
 }
 
 func (f *orderFile) summary() orderSummary {
@@ -60,6 +63,9 @@ func (f *orderFile) summary() orderSummary {
 	for _, order := range f.orders {
 		s.Actions = append(s.Actions, f.roster.Describe(order.Action).String())
 		s.disowned = s.disowned || f.roster.Disowns(order.Seen)
+		if f.roster.Outlived(order) {
+			s.stale, s.Warning = true, steward.StaleOrder(f.roster, order).Error()
+		}
 	}
 	s.lost = f.orders.Lost(f.roster)
 	return s
@@ -119,6 +125,9 @@ func (s orderSummary) Text(w io.Writer) {
 			fmt.Fprintln(w, "WARNING: by this machine's clock that time has not come, so the order could undo others that are given until then.")
 		}
 	}
+	if s.Warning != "" {
+		fmt.Fprintf(w, "WARNING: %s.\n", s.Warning)
+	}
 	if len(s.SignedBy) > 0 {
 		fmt.Fprintf(w, "Signed by %s.\n", strings.Join(s.SignedBy, ", "))
 	}
@@ -126,6 +135,7 @@ func (s orderSummary) Text(w io.Writer) {
 		fmt.Fprintf(w, "It must be countersigned by %s.\n", strings.Join(s.Awaited, ", "))
 	}
 	switch {
+	case s.stale:
 	case s.Missing > 0:
 		fmt.Fprintf(w, "It lacks %s: pass the file on for `tallyline order sign`.\n", counted(s.Missing, "signature"))
 	case len(s.Actions) > 1 && s.orders[0].Action.Kind == protocol.OpenAccounts:

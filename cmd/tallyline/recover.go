@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -52,7 +53,12 @@ that were confirmed and that no archive holds are then lost; read the runbook fi
 		// It never expires, so it needs no date from a committee that cannot answer.
 		file := &orderFile{s.flags.draft, s.Roster(), steward.Draft(action, time.Now())}
 		file.orders.Sign(s.Roster().Ledger, s.keys...)
-		return file.summary(), file.create()
+		summary := file.summary()
+		if committee := archives.Roster.Committee(); len(archives.Intact) < committee.Quorum() {
+			summary.Warning = fmt.Sprintf("too few intact nodes answered to show that the ledger is still in epoch %d. "+
+				"If a later one has been published, this order is stale and recovers nothing: start the nodes, and draft it again", committee.Epoch)
+		}
+		return summary, file.create()
 	})
 }
 

@@ -192,3 +192,12 @@ func HasVoteRecord(dir string) bool {
 	record, err := signer.Read(disk.OS, dir)
 	return err == nil && record != nil
 }
+
+// HasVotedSince reports whether the record in dir has a vote in an epoch, or a later one.
+func HasVotedSince(dir string, epoch uint64) bool {
+	record, _ := signer.Read(disk.OS, dir)
+	return record != nil && record.Last.At.Compare(signer.Position{Epoch: epoch}) > 0
+}
+
+// Distrust records in dir that the node's record of its votes may be old; see signer.Distrust.
+func Distrust(dir string, node peer.ID) error { return signer.Distrust(disk.OS, dir, node) }

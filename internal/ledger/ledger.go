@@ -87,7 +87,8 @@ type Applied struct {
 	Committee *protocol.Committee
 
 	lossAccepted  bool
-	hashes        []protocol.Hash // of Block.Commands
+	recovery      protocol.ShortHash // of the order to recover that ends the epoch, if one does
+	hashes        []protocol.Hash    // of Block.Commands
 	changed, idle protocol.Tree
 }
 
@@ -250,7 +251,7 @@ func (l *Ledger) execute(v *protocol.Verified) (result protocol.Result, changed 
 func (l *Ledger) finish(idle protocol.Hash) *Applied {
 	a := l.block
 	if a.Committee != nil {
-		a.Results = append(a.Results, protocol.Result{Committee: a.Committee, LossAccepted: a.lossAccepted})
+		a.Results = append(a.Results, protocol.Result{Command: a.recovery, Committee: a.Committee, LossAccepted: a.lossAccepted})
 	}
 	a.changed = treeOf(a.Results)
 	b := &a.Block

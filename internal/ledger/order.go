@@ -47,8 +47,9 @@ func (l *Ledger) order(id protocol.Hash, o *protocol.Order, size int) (result pr
 		// An order to recover never expires, since a stopped ledger's time may be anything. It names its epoch, so it
 		// works only once.
 		result = l.act(&o.Action, true)
-		if result.Code == protocol.OK { // so that a retry is not told that it failed
-			l.rememberOrder(doneOrder{id: id, expires: l.now.Add(protocol.MaxOrderLife)})
+		if result.Code == protocol.OK {
+			l.block.recovery = id.ShortHash()
+			l.rememberOrder(doneOrder{id: id, expires: l.now.Add(protocol.MaxOrderLife)}) // so that a retry is not told that it failed
 		}
 		return result, result.Code == protocol.OK
 	case (o.Expires < l.now || !l.canRemember(by, &o.Action, tooFarAhead)) && l.wasDone(&o.Action):

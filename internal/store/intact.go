@@ -14,6 +14,9 @@ func (s *Store) Intact() bool { return s.archive.Intact() }
 // MarkIntact durably marks it so.
 func (s *Store) MarkIntact() error { return s.check(s.archive.MarkIntact()) }
 
+// UnmarkIntact durably removes that mark.
+func (s *Store) UnmarkIntact() error { return s.check(s.archive.UnmarkIntact()) }
+
 // CutAfter drops the blocks above a height, none of which may be certified, from a store that is not
 // open. The index cannot forget blocks, so it is built again.
 func CutAfter(fsys disk.FS, folder string, height uint64) error {

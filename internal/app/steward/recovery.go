@@ -99,3 +99,9 @@ func (a Archives) AcceptLoss(without ...string) (protocol.Action, error) {
 	}
 	return action, nil
 }
+
+// StaleOrder is the refusal of an order to recover that a roster has outlived.
+func StaleOrder(roster *protocol.Roster, order *protocol.Order) error {
+	return protocol.Errorf(protocol.Superseded, "this order to recover is stale: it is to begin epoch %d, and the ledger is in epoch %d, which it did not begin. "+
+		"If the committee confirms nothing, start the nodes, and have the stewards draft a new order while they answer", order.Action.Committee.Epoch, roster.Epoch())
+}

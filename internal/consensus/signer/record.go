@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -138,4 +139,16 @@ func Begin(fsys disk.FS, dir string, node peer.ID, epoch uint64) error {
 		return disk.SyncFolder(fsys, dir) // A process that was killed may have left the record readable, and not yet safe.
 	}
 	return createRecord(fsys, dir, Record{Node: node, Last: Ballot{At: Position{Epoch: epoch}}})
+}
+
+// Distrust records in dir that the node may have signed more than its record shows, so that it sits out the heights in
+// flight as one with no record does. It keeps the last vote, and leaves the rest as if the node were sitting out the
+// whole of the first chain, which is what it does if that is still the present one.
+func Distrust(fsys disk.FS, dir string, node peer.ID) error {
+	v, err := ReadOwn(fsys, dir, node)
+	if v == nil {
+		return err
+	}
+	v.Joined, v.SitOut = 0, math.MaxInt64
+	return createRecord(fsys, dir, *v)
 }

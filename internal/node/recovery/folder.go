@@ -77,15 +77,17 @@ func Begin(h *home.Home, roster *protocol.Roster, order *protocol.Order, restore
 	switch a := order.Action; {
 	case a.Kind != protocol.Recover || a.Committee.Epoch == 0:
 		return protocol.Errorf(protocol.NotAllowed, "this is not an order to recover; the stewards draft one with `tallyline committee recover`")
+	case restored && roster.Outlived(order) && roster.CommitteeOf(a.Committee.Epoch-1).Authorize(order):
+		// It can start nothing, whomever it names. But the node must learn that its disk is old.
 	case !roster.Committee().Authorize(order):
 		return protocol.Errorf(protocol.NotAllowed, "too few of the stewards of epoch %d have signed the order; pass it on for `tallyline order sign`, "+
 			"or if the stewards have changed since, start a node that knows it", roster.Epoch())
 	case a.Committee.Index(h.PublicKey()) < 0:
 		return protocol.Errorf(protocol.NotAllowed, "the order does not name the node in %s", h.Dir)
 	}
-	if earlier, _ := loadOrder(h, roster.Ledger); earlier != nil && earlier.Epoch() == order.Action.Committee.Epoch-1 {
-		restored = restored || earlier.Restored
-	} else if earlier != nil && earlier.Epoch() >= order.Action.Committee.Epoch {
+	if earlier, _ := loadOrder(h, roster.Ledger); earlier != nil && earlier.Epoch() < order.Action.Committee.Epoch {
+		restored = restored || earlier.Restored // A node that still has an order has not voted since it was given.
+	} else if earlier != nil {
 		return protocol.Errorf(protocol.BadCommittee, "the node already has an order for a later epoch; if that epoch has not begun, remove %s", orders(h).Path(uint64(earlier.Epoch())))
 	}
 	data := []byte{0}

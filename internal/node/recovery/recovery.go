@@ -92,6 +92,7 @@ type Tip struct {
 type Recovery struct {
 	host      Host
 	order     *Order          // as it was given when the node started, or nil
+	finished  atomic.Bool     // it is done with that order
 	refetched bool            // it has left one attempt, to fetch a few blocks
 	served    []*catchup.Span // certified blocks that follow the archive, and came during this attempt
 	waiting   rate.Sometimes  // keeps a long wait from filling the log
@@ -155,7 +156,7 @@ func (r *Recovery) Underway() bool {
 
 // Intact reports whether the archive is known to hold every block that this node has signed for.
 func (r *Recovery) Intact() bool {
-	return r.host.Store.Intact() && r.RolledBack() == nil && !(r.Underway() && r.order.Restored)
+	return r.host.Store.Intact() && r.RolledBack() == nil && (r.order == nil || !r.order.Restored || r.finished.Load())
 }
 
 // Finish takes part in the recovery that the node was ordered to, if any, until its epoch is over.
@@ -182,20 +183,55 @@ func (r *Recovery) Finish(ctx context.Context) error {
 	if _, err := r.leaveEpoch(ctx); err != nil {
 		return err
 	}
+	if err := r.heedStaleOrder(); err != nil {
+		return err
+	}
+	r.finished.Store(true)
 	return end(r.host.Home, r.order.Epoch())
 }
 
-// leaveEpoch hears how far the peers have got, and readies the engine for the next epoch. The operator has vouched
-// that the node has not run in that epoch, so the node may vote there at once, however much it has forgotten. It may
-// do so even if the epoch has begun, since Byzantine nodes may have helped to start it and then fallen silent. The
-// engine still abstains if a peer shows it a vote of its own.
+// heedStaleOrder keeps the operator's word that the disk is old, unless the recovery has made that harmless. It has
+// not if something else began the present epoch, or if the disk had voted in it, so that the order is being used again.
+func (r *Recovery) heedStaleOrder() error {
+	roster, dir := r.host.Roster(), r.host.Home.EngineDir()
+	stale := roster.Outlived(r.order.Order)
+	if stale {
+		r.host.Log.Warn("the order to recover is stale: it did not begin the present epoch; if the committee confirms nothing, the stewards must draft another",
+			"order_for_epoch", r.order.Epoch()+1, "epoch", roster.Epoch())
+	}
+	if stale || consensus.HasVotedSince(dir, uint64(roster.Epoch())) {
+		return r.distrustIfRestored()
+	}
+	return nil
+}
+
+// distrustIfRestored has a disk that was put back count as an empty one does, after its order has gone.
+func (r *Recovery) distrustIfRestored() error {
+	if !r.order.Restored {
+		return nil
+	}
+	return errors.Join(consensus.Distrust(r.host.Home.EngineDir(), r.host.Mesh.Self()), r.host.Store.UnmarkIntact())
+}
+
+// leaveEpoch hears how far the peers have got. If the node has not run in the next epoch, it readies the engine to vote
+// there at once, however much it has forgotten. It does so even if the epoch has begun, since Byzantine nodes may have
+// helped to start it and then fallen silent. The engine still abstains if a peer shows it a vote of its own.
 func (r *Recovery) leaveEpoch(ctx context.Context) (catchup.News, error) {
 	epoch := r.order.Epoch()
 	news, err := r.hearFromEnough(ctx)
-	if now := r.host.Roster().Epoch(); err != nil || now < epoch || now > epoch+1 {
+	if now := r.host.Roster().Epoch(); err != nil || now < epoch || now > epoch+1 || !r.isNewToNextEpoch() {
 		return news, err
 	}
 	return news, consensus.Begin(r.host.Home.EngineDir(), r.host.Mesh.Self(), uint64(epoch)+1)
+}
+
+// isNewToNextEpoch reports whether the node cannot have voted in the epoch that its order names. An intact archive shows
+// that by not having got there. Any other disk shows nothing, and neither do 2f peers, who may have forgotten too: the
+// order may have been drafted long after that epoch began. So such a node waits for the handover, which must name its order.
+func (r *Recovery) isNewToNextEpoch() bool {
+	roster, tip, epoch := r.host.Roster(), r.host.Tip(), r.order.Epoch()
+	notThere := tip.Epoch <= epoch || tip.LastEpoch == epoch && roster.Epoch() == epoch // It may have a handover's block, and no certificate.
+	return r.Intact() && notThere || roster.BegunBy(r.order.Order)
 }
 
 // hearFromEnough also drops the order if the peers show that it is not the stewards'. A node that had lost its
@@ -203,6 +239,9 @@ func (r *Recovery) leaveEpoch(ctx context.Context) (catchup.News, error) {
 func (r *Recovery) hearFromEnough(ctx context.Context) (catchup.News, error) {
 	news, err := r.host.HearFromEnough(ctx)
 	if err != nil || r.handoverIn(r.order) != nil || !r.order.isDisowned(r.host.Roster()) {
+		return news, err
+	}
+	if err := r.distrustIfRestored(); err != nil {
 		return news, err
 	}
 	dropped := errors.Join(disk.OS.Remove(orders(r.host.Home).Path(uint64(r.order.Epoch()))), disk.SyncFolder(disk.OS, r.host.Home.RecoveryDir()))

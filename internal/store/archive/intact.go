@@ -74,6 +74,19 @@ func (a *Archive) MarkIntact() error {
 	return a.write(a.raiseFlag)
 }
 
+// UnmarkIntact durably removes that mark.
+func (a *Archive) UnmarkIntact() error {
+	return a.write(func() error {
+		flag := a.flag
+		if flag == nil {
+			return nil
+		}
+		a.flag = nil
+		a.intact.Store(false)
+		return errors.Join(flag.Close(), a.removeFlag())
+	})
+}
+
 func (a *Archive) raiseFlag() (err error) {
 	if a.Intact() {
 		return nil
@@ -105,6 +118,10 @@ func (a *Archive) renewFlag() error {
 	} else if a.flagged {
 		return a.raiseFlag()
 	}
+	return a.removeFlag()
+}
+
+func (a *Archive) removeFlag() error {
 	if err := a.volumes.FS.Remove(a.flagPath()); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
