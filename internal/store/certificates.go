@@ -162,7 +162,7 @@ func (s *Store) NextCertificate(from uint64) (*protocol.Certificate, error) {
 // RunTo returns encoded blocks that end at a height, and the hash of the outcome before them, for a
 // peer that works back from a later certificate. There are none if the archive is shorter. They fit in
 // maxBytes, and fill a quarter of a reply if they can, since the peer treats a shorter reply as a liar's.
-// It hashes every block since the certificate before them, which may be a whole epoch away, so it stops when ctx ends.
+// It hashes every block since the certificate or waypoint before them, which may be a whole epoch away, so it stops when ctx ends.
 func (s *Store) RunTo(ctx context.Context, ledger protocol.Hash, last uint64, maxBytes int) (previous protocol.Hash, blocks [][]byte, err error) {
 	for size := 0; last > 0 && last <= s.Height() && size < maxBytes/4 && len(blocks) < MaxSpanBlocks/4; {
 		before, earlier, err := s.runFromCertificate(ctx, ledger, last, uint64(len(blocks)), maxBytes-size, MaxSpanBlocks-len(blocks))
@@ -184,7 +184,8 @@ func (s *Store) RunTo(ctx context.Context, ledger protocol.Hash, last uint64, ma
 // RunTo doubles its steps so, since a quiet ledger has a certificate for every other block. A step skips no further
 // than its volume's start, because the earlier blocks may be large.
 func (s *Store) runFromCertificate(ctx context.Context, ledger protocol.Hash, last, skip uint64, maxBytes, maxBlocks int) (previous protocol.Hash, blocks [][]byte, err error) {
-	start, err := s.archive.CertificateUpTo(last - 1 - min(skip, last-s.archive.VolumeStart(last)))
+	latest := last - 1 - min(skip, last-s.archive.VolumeStart(last))
+	start, err := s.archive.CertificateUpTo(latest)
 	if previous = ledger; err == nil && start.Height > 0 {
 		var certificate *protocol.Certificate
 		if certificate, err = protocol.DecodeCertificate(start.Data); err == nil {
@@ -193,6 +194,9 @@ func (s *Store) runFromCertificate(ctx context.Context, ledger protocol.Hash, la
 	}
 	if err != nil {
 		return previous, nil, err
+	}
+	if height, hash := s.waypoints.upTo(latest); height > start.Height {
+		start.Height, previous = height, hash
 	}
 	for record, err := range s.archive.Blocks(start.Height + 1) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
@@ -205,12 +209,29 @@ func (s *Store) runFromCertificate(ctx context.Context, ledger protocol.Hash, la
 				return previous, nil, err
 			}
 			previous, maxBytes = block.OutcomeHash(ledger, previous), maxBytes+len(blocks[0])
+			if s.archive.VolumeStart(block.Height+1) == block.Height+1 {
+				s.waypoints.Store(block.Height, previous)
+			}
 		}
 		if record.Height == last {
 			break
 		}
 	}
 	return previous, blocks, nil
+}
+
+// waypoints are the hashes of the outcomes at the ends of volumes, by height, as far as runs have worked them out. Without them,
+// each run of a stretch with no certificates would read all that is before it. An archive never goes back while it is open.
+type waypoints struct{ sync.Map }
+
+// upTo returns the highest waypoint that is not above a height, or 0.
+func (w *waypoints) upTo(most uint64) (height uint64, hash protocol.Hash) {
+	for key, value := range w.Range {
+		if at := key.(uint64); height < at && at <= most {
+			height, hash = at, value.(protocol.Hash)
+		}
+	}
+	return height, hash
 }
 
 // OutcomeAt works out a durable block's outcome from the nearest certificate that is not above it. It fails if the

@@ -52,6 +52,7 @@ type Store struct {
 	archive     *archive.Archive
 	checkpoints disk.Series
 	keeper      keeper
+	waypoints   waypoints
 	damageMet   atomic.Uint64
 	lock        io.Closer
 	log         *slog.Logger
