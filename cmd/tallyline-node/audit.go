@@ -98,7 +98,7 @@ func audit(ctx context.Context, folder *home.Home, charter string) (cli.Result, 
 	if r.OK = err == nil; r.OK {
 		return r, nil
 	}
-	if ctx.Err() != nil || protocol.CodeOf(err) == store.InUse || protocol.CodeOf(err) == protocol.NewerVersion {
+	if ctx.Err() != nil || protocol.CodeOf(err) == store.InUse || protocol.CodeOf(err) == store.Unwritable || protocol.CodeOf(err) == protocol.NewerVersion {
 		return nil, err
 	}
 	advice := "a running node mends damage from its peers"

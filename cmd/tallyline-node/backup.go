@@ -102,5 +102,10 @@ func copyFolder(ctx context.Context, from, to string, noKey, restoring bool) (cl
 	if err != nil {
 		return nil, err
 	}
+	if restoring {
+		if err := store.CheckEnd(disk.OS, source.StoreDir()); err != nil {
+			return nil, fmt.Errorf("%w, so %s has only the backup's first %d blocks; its node can be started, and fetches the rest if its peers have them; if none has, try another backup", err, to, height)
+		}
+	}
 	return copied{Dir: to, Height: height, noKey: noKey}, nil
 }

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -151,4 +153,33 @@ func TestAnAuditFailsIfTheAuditorsHandoversAreOfAnotherHistory(t *testing.T) {
 	require.NoError(t, archive.Close())
 	require.NoError(t, auditBy(coop.Roster, node))
 	require.Equal(t, auditFailed, protocol.CodeOf(auditBy(fixture.Must(coop.Follow(other)), node)))
+}
+
+func TestRestoringSaysIfTheBackupIsDamagedBeforeItsEnd(t *testing.T) {
+	node, handOver := nodeWithHandovers(t)
+	handOver()
+	handOver()
+	backup := filepath.Join(t.TempDir(), "backup")
+	fixture.Must(copyNode(t.Context(), node.Dir, backup, false))
+	restore := func() error {
+		_, err := copyFolder(t.Context(), backup, filepath.Join(t.TempDir(), "restored"), false, true)
+		return err
+	}
+	require.NoError(t, restore())
+	volume := fixture.Must(filepath.Glob(filepath.Join(fixture.Must(home.Open(backup)).StoreDir(), "archive", "*.blocks")))[0]
+	data := fixture.Must(os.ReadFile(volume))
+	data[len(data)*3/4] ^= 1
+	require.NoError(t, os.WriteFile(volume, data, 0o600))
+	require.ErrorIs(t, restore(), disk.ErrDamaged)
+}
+
+func TestAnAuditThatCannotMakeItsLockDoesNotBlameARunningNodeOrTheArchive(t *testing.T) {
+	node, handOver := nodeWithHandovers(t)
+	handOver()
+	lock := filepath.Join(node.StoreDir(), "LOCK")
+	require.NoError(t, os.Remove(lock))
+	require.NoError(t, os.Mkdir(lock, 0o700)) // which not even root can open to write
+	var out strings.Builder
+	require.Equal(t, cli.ExitFailed, cli.Execute(t.Context(), auditCommand(), []string{"--dir", node.Dir, "--json"}, &out, io.Discard))
+	require.Contains(t, out.String(), `"error":"unwritable"`)
 }

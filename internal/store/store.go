@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"iter"
 	"log/slog"
 	"sync"
@@ -108,9 +109,14 @@ func (s *Store) openDerived(fsys disk.FS, index string, generation int) (err err
 	return err
 }
 
+// Unwritable is the code of a store whose lock cannot be made, as on a disk that is read-only.
+const Unwritable protocol.Code = "unwritable"
+
 func lock(fsys disk.FS, folder string) (io.Closer, error) {
 	lock, err := fsys.Lock(fsys.PathJoin(folder, "LOCK"))
-	if err != nil {
+	if errors.As(err, new(*fs.PathError)) {
+		return nil, protocol.Errorf(Unwritable, "cannot make the lock of %s (%v); use a copy that this user may write to", folder, err)
+	} else if err != nil {
 		return nil, protocol.Errorf(InUse, "cannot lock %s (%v); if a node is running there, stop it first", folder, err)
 	}
 	return lock, nil
