@@ -2,12 +2,16 @@ package node_test
 
 import (
 	"net/http"
+	"os"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/api"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
 
 func (c *committee) isReady(i int) bool {
@@ -76,4 +80,26 @@ func TestALiarIsNamedWithoutFillingTheLog(t *testing.T) {
 	require.Equal(t, []string{liar}, c.health(0).Liars)
 	require.Equal(t, 1, c.metric(0, `tallyline_peer_lying{peer="`+liar+`"}`))
 	require.InDelta(t, 2, strings.Count(c.log(0), "peer="+liar+" kind=vote"), 1) // one a minute
+}
+
+// The node lacks its last handover and its peers are down, so it stays in the middle of replaying its own archive.
+func TestLong_ANodeThatReplaysItsArchiveShowsItsHeightAndDoesNotDespair(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m := c.enrol()
+	c.orderRecovery(c.recoveryAction(), 0, 1, 2, 3)
+	c.awaitEpoch(1, 0, 1, 2, 3)
+	handovers := fixture.Must(os.ReadFile(c.Nodes[0].HandoversFile()))
+	c.orderRecovery(c.recoveryAction(), 0, 1, 2, 3)
+	c.awaitEpoch(2, 0, 1, 2, 3)
+	require.NoError(t, m.sync(c.ctx))
+	c.await("a block of the last epoch", func() bool { return c.health(0).Certified >= m.device.Certificate().Outcome.Height })
+	c.Stop()
+	require.NoError(t, os.WriteFile(c.Nodes[0].HandoversFile(), handovers, 0o600))
+	require.NoError(t, os.Remove(c.Nodes[0].LogFile()))
+
+	c.start(0)
+	c.await("the replay to wait", func() bool { return c.logged(0, "waiting to replay blocks") })
+	assert.False(t, comesTrueWithin(13*time.Second, func() bool { return c.logged(0, "the ledger cannot go on") }), "it has all the blocks")
+	c.await("its height", func() bool { return c.health(0).Applied > 0 })
+	require.False(t, c.logged(0, "replayed the archive"))
 }

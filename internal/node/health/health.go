@@ -59,9 +59,10 @@ func stallAfter(committee *protocol.Committee) time.Duration {
 // Health returns what the node says of itself.
 func (m *Monitor) Health() api.Health {
 	roster := m.Members.Roster()
+	applied, _ := m.Replica.Progress()
 	health := api.Health{
 		State: api.CatchingUp, Epoch: roster.Epoch(), Build: m.Build, Rules: protocol.NewestRules,
-		Applied: m.Replica.Tip().Height, Certified: m.Replica.Certified(),
+		Applied: applied, Certified: m.Replica.Certified(),
 		Syncs: m.Metrics.Syncs.Load(), Intact: m.Recovery.Intact(),
 	}
 	m.Replica.Look(func(l *ledger.Ledger) { health.Spends = l.SpendCount() })
@@ -113,7 +114,8 @@ func (m *Monitor) Run(ctx context.Context) error {
 	var progressed time.Time // zero until the node first takes part, since it may have an archive to replay
 	applied, grew := m.Replica.Tip(), time.Now()
 	for range throttle.Every(ctx, watchEvery) {
-		if tip := m.Replica.Tip(); tip != applied || tip.Epoch >= m.Members.Roster().Epoch() || !m.Members.Seated() {
+		_, loaded := m.Replica.Progress() // Until then it is reading its own disk, and asks no peer for blocks.
+		if tip := m.Replica.Tip(); !loaded || tip != applied || tip.Epoch >= m.Members.Roster().Epoch() || !m.Members.Seated() {
 			applied, grew = tip, time.Now()
 		} else if time.Since(grew) > blockPatience {
 			m.Waiting.Do(func() {

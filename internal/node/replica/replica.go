@@ -29,6 +29,7 @@ type Replica struct {
 
 	mu       sync.RWMutex
 	ledger   *ledger.Ledger
+	loaded   bool               // ledger is no longer the empty one that stands in during Load
 	last     *ledger.Applied    // nil just after a checkpoint is loaded
 	outcomes []protocol.Outcome // the latest of those above the highest certificate
 	changed  chan struct{}      // closed and replaced at each block and each certificate
@@ -60,8 +61,19 @@ func (r *Replica) Load(ctx context.Context, from store.Source) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.ledger = loaded
+	r.ledger, r.loaded = loaded, true
 	return nil
+}
+
+// Progress returns the height of the last block applied, and whether Load has finished. Until it has, the rest of the
+// replica is that of an empty ledger, so the height is only for showing.
+func (r *Replica) Progress() (height uint64, loaded bool) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if !r.loaded && r.last != nil {
+		return r.last.Outcome.Height, false
+	}
+	return r.ledger.Height(), r.loaded
 }
 
 // Apply adds a block that the engine has decided.

@@ -1,0 +1,15 @@
+Status: fixed
+
+Found by: the tester of the operator's tools, at a0af2978.
+
+# 751: A node that replayed its own archive showed height 0, and logged "the ledger cannot go on"
+
+**How it showed.** After a `restore` in a healthy committee, `status` showed height 0 until the replay was over. If the ledger had ever had a handover, a replay of over five seconds also logged the warning of a lost handover.
+
+**Cause.** The replica is an empty ledger until it has loaded. The monitor showed that ledger's height, and took it for a fetch that had stalled in epoch 0.
+
+**Fix.** The replica tells the monitor how far the replay has got, and whether it is over. The monitor shows that height, and looks for a stalled fetch only afterwards. Nothing that answers clients uses that height.
+
+**Test.** `TestLong_ANodeThatReplaysItsArchiveShowsItsHeightAndDoesNotDespair`, in `internal/node`. Without the fix it fails on both counts.
+
+**Cost.** None.
