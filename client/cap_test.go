@@ -150,3 +150,17 @@ func TestAnHonestDeviceComesThroughAnyChangesOfItsCap(t *testing.T) {
 		})
 	}
 }
+
+// A sync also gives back what a lowered limit lacks. A fetch is on its way to a payment, which that could block.
+func TestAFetchCutsAGrantOnlyToItsCap(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		phone, shop := n.newMember(1000), n.newMember(0)
+		phone.rank(protocol.CapDevice, 300)
+		n.Order(protocol.Action{Kind: protocol.SetLimit, Account: phone.account(), Amount: 100})
+		require.EqualValues(t, 300, fixture.Must(n.client().Fetch(n.soon(), phone.Device, 150)).Remaining)
+		require.EqualValues(t, 300, n.Account(phone.account()).Escrow)
+		fixture.Must(shop.Receive(phone.pay(shop, 150)))
+		require.Zero(t, phone.sync().Remaining, "the next sync gives the rest back")
+		shop.expectBalance(150)
+	})
+}

@@ -182,11 +182,14 @@ func (h *household) whyLess(keep protocol.Amount) protocol.Reason {
 // keep is what the syncing device should keep of its grant. Giving credit back costs another request, so a small
 // excess is tolerated, unless it comes out of the part that is kept free. Dues must never come out of a grant, so
 // an account in arrears asks only for what a lowered limit or a repayment lacks: dues would take any more.
-// That much is asked even of a device whose member has set what it carries.
+// That much is asked even of a device whose member has set what it carries. A device that fetches follows
+// this advice only if it is above its cap, and is about to pay, so it is asked for no more than the cap needs.
 func (h *household) keep() protocol.Amount {
 	self, credit, target := h.members[0], h.credit(), h.target()
 	backed := max(0, self.escrow+h.free+h.dues)
 	switch {
+	case h.fetch > 0 && self.escrow > self.cap:
+		return self.cap
 	case self.Set():
 		return min(self.escrow, target, backed)
 	case h.dues > 0 && h.free < 0:

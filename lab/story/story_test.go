@@ -164,6 +164,14 @@ func TestADeviceWarnsInTheStoryWhereItDidNot(t *testing.T) {
 	}
 }
 
+func TestTheStoriesThatFoundBugsNowHold(t *testing.T) {
+	for bug, seed := range map[int]uint64{982: 9861315} {
+		if w := draw(seed).play(t); w.broken != "" {
+			t.Errorf("bug %d, story %d: broken: %s: %s", bug, seed, w.broken, w.how)
+		}
+	}
+}
+
 func TestASeedRepeatsItsStory(t *testing.T) {
 	for seed := range uint64(10) {
 		if a, b := draw(seed).play(t), draw(seed).play(t); !slices.Equal(a.transcript, b.transcript) {
