@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
@@ -114,4 +115,18 @@ func TestACopyIsToldWhatItIsBeforeItCanStopItsOriginalAndCanThenRetire(t *testin
 			require.Equal(t, []any{true, c.escrow}, []any{view.Devices[0].Lost, view.Escrow})
 		})
 	}
+}
+
+func TestACopyIsToldWhatItIsThoughAReceiptKeepsItFromRetiring(t *testing.T) {
+	n := newNetwork(t)
+	stall, phone := n.newMember(0), n.newMember(1000)
+	stale := phone.backup()
+	phone.pay(stall, 1)
+	phone.sync()
+	fixture.Must(stale.Receive(n.outrun().pay(stale, 600)))
+	fixture.WantCode(t, n.client().Retire(n.soon(), stale.Device), device.RestoredCopy)
+	require.Equal(t, device.RestoredCopy, fixture.Must(stale.Status()).Stopped)
+	fixture.WantCode(t, n.client().Retire(n.soon(), stale.Device), client.ReceiptsWaiting)
+	require.False(t, n.Account(phone.account()).Devices[0].Lost)
+	require.Equal(t, 1, fixture.Must(n.client().RetireAnyway(n.soon(), stale.Device)))
 }

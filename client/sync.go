@@ -177,43 +177,48 @@ const ReceiptsWaiting protocol.Code = "receipts_waiting"
 // repeated if it is cut off. It is also the way on for a device that has stopped, whose grant
 // stays set aside if its log is not the one that the committee has.
 func (c *Client) Retire(ctx context.Context, d *device.Device) error {
-	settled, err := c.Settle(ctx, d, true)
+	waiting, before, err := c.windUp(ctx, d)
 	if err != nil {
 		return err
 	}
-	if settled.Waiting > 0 {
-		return protocol.Errorf(ReceiptsWaiting, "%d of this device's receipts were handed in, and are not paid yet; retire it later, or anyway if their payers will not help", settled.Waiting)
+	if waiting > 0 {
+		return protocol.Errorf(ReceiptsWaiting, "%d of this device's receipts were handed in, and are not paid yet; retire it later, or anyway if their payers will not help", waiting)
 	}
-	return c.retire(ctx, d)
+	return c.retire(ctx, d, before)
 }
 
 // RetireAnyway is Retire for a device with receipts that may wait for ever, as any payer can bring about.
 // It returns how many still wait. The device keeps them, and can go on handing them in.
 func (c *Client) RetireAnyway(ctx context.Context, d *device.Device) (waiting int, _ error) {
-	settled, err := c.Settle(ctx, d, true)
+	waiting, before, err := c.windUp(ctx, d)
 	if err != nil {
-		return 0, err
+		return waiting, err
 	}
-	return settled.Waiting, c.retire(ctx, d)
+	return waiting, c.retire(ctx, d, before)
 }
 
-func (c *Client) retire(ctx context.Context, d *device.Device) error {
-	before, err := d.Status()
+// windUp settles a device's receipts and hands over its log. It returns how many receipts still wait, and the status from before the log went.
+func (c *Client) windUp(ctx context.Context, d *device.Device) (waiting int, before device.Status, _ error) {
+	settled, err := c.Settle(ctx, d, true)
 	if err != nil {
-		return err
+		return 0, before, err
+	}
+	if before, err = d.Status(); err != nil {
+		return settled.Waiting, before, err
 	}
 	// A restored copy whose original is still in use learns that here. Its member is told, since retiring it would stop the original too.
 	synced, _, err := c.handOver(ctx, d, d.Report)
 	if err == nil && synced.Stopped == device.RestoredCopy {
 		err = device.Stop(synced.Stopped)
 	}
-	if unlessStopped(err, before) != nil {
-		return err
-	}
+	return settled.Waiting, before, unlessStopped(err, before)
+}
+
+func (c *Client) retire(ctx context.Context, d *device.Device, before device.Status) error {
 	// The device is reported lost before it surrenders, or another process's sync could win a new grant in between.
 	// NotAllowed means that it has been reported lost already.
 	id := d.Identity()
-	_, err = c.Order(ctx, protocol.Action{Kind: protocol.ReportLost, Account: id.Account, Device: id.Device}, id.Key)
+	_, err := c.Order(ctx, protocol.Action{Kind: protocol.ReportLost, Account: id.Account, Device: id.Device}, id.Key)
 	if err != nil && protocol.CodeOf(err) != protocol.NotAllowed {
 		return err
 	}

@@ -165,7 +165,7 @@ func TestADeviceWarnsInTheStoryWhereItDidNot(t *testing.T) {
 }
 
 func TestTheStoriesThatFoundBugsNowHold(t *testing.T) {
-	for bug, seed := range map[int]uint64{982: 9861315} {
+	for bug, seed := range map[int]uint64{982: 9861315, 983: 9858943} {
 		if w := draw(seed).play(t); w.broken != "" {
 			t.Errorf("bug %d, story %d: broken: %s: %s", bug, seed, w.broken, w.how)
 		}
