@@ -200,9 +200,6 @@ func (w *world) travel(h *handset, t trip) (v visit, learnt client.Reconnected) 
 	v = visit{before: h.seen, saved: len(h.entries), wilful: t.errand == surrender || t.errand == retire}
 	older := len(h.unanswered)
 	h.unanswered = append(h.unanswered, request{at: w.now(), offset: h.offset})
-	if t.want > 0 {
-		h.wants = t.want
-	}
 	if t.mishap == powerFails {
 		h.disk.writes, h.disk.late = t.at, t.luck%2 == 0
 	}
@@ -229,6 +226,9 @@ func (w *world) travel(h *handset, t trip) (v visit, learnt client.Reconnected) 
 	v.asked, h.unanswered = []request{h.unanswered[older], {at: w.now(), offset: h.offset}}, h.unanswered[:older]
 	v.asked[0].stale, v.asked[1].stale = l.stale, l.stale
 	v.answered, v.whole, v.released = l.answered, !l.cut && !h.disk.failed, l.released
+	if t.want > 0 && (!h.disk.failed || l.messages > 0 || w.nextRequest(h).Want == protocol.Amount(t.want)) {
+		h.wants = t.want // The setting is saved before the first message. If the power fails sooner, the old one may stand.
+	}
 	if h.disk.writes = -1; h.disk.failed {
 		w.restart(h)
 	}

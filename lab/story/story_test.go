@@ -164,6 +164,21 @@ func TestADeviceWarnsInTheStoryWhereItDidNot(t *testing.T) {
 	}
 }
 
+func TestTheModelKeepsASettingOnlyIfTheWriteThatLostPowerDid(t *testing.T) {
+	for luck, want := range []int64{50, 300} { // the write is kept, and is not
+		synctest.Test(t, func(t *testing.T) {
+			w := &world{happened: map[string]bool{}}
+			w.found(1)
+			h := w.handsets[0]
+			v := w.visit(h, trip{want: 50, mishap: powerFails, luck: int64(luck)})
+			w.visit(h, trip{})
+			if v.err == nil || h.wants != want || h.seen.want != want || w.broken != "" {
+				t.Errorf("after %v, the model has %d and the ledger %d, not %d; broken: %s", v.err, h.wants, h.seen.want, want, w.how)
+			}
+		})
+	}
+}
+
 func TestTheStoriesThatFoundBugsNowHold(t *testing.T) {
 	for bug, seed := range map[int]uint64{982: 9861315, 983: 9858943} {
 		if w := draw(seed).play(t); w.broken != "" {
@@ -194,9 +209,9 @@ func TestTheModelUsesNoneOfTheSystem(t *testing.T) {
 	}
 }
 
-// The model once called each of these broken, though the system was right: see bugs 605, 341 and 391.
+// The model once called each of these broken, though the system was right: see bugs 605, 341, 391 and 984.
 func TestTheModelJudgesRightlyTheStoriesThatMisledIt(t *testing.T) {
-	for _, seed := range []uint64{9205272, 4100458, 9500455} {
+	for _, seed := range []uint64{9205272, 4100458, 9500455, 9857740} {
 		if w := draw(seed).play(t); w.broken != "" {
 			t.Errorf("story %d: broken: %s: %s", seed, w.broken, w.how)
 		}
