@@ -172,3 +172,27 @@ None of these runs had what came after that commit: the change to which answers 
 
 Two more things belong to the record. A run of `protocol` for 30 s, on seed 930, failed because one doctoring was missed; its record was not kept, and the cause was not shown.
 And six runs at a0af2978, on the seeds 8700001 to 8700006, were under way when the machine was shut down. They have no result.
+
+## The check of a0af2978
+
+Five testers, who had written none of the code, each took a part of the system for up to an hour, at a load of 30 to 320. [Their page](testers.md) has what the other four ran. The fifth held a record to every promise, and ran each seed once.
+
+| Program and seeds | Result |
+|---|---|
+| protocol 8710001, 8710002, 8710101 and 8710102, each 500 | Held, through 565,012 saved spends and 89 faults. Each pair had all 31 kinds. Every doctoring that applied was caught. |
+| protocol 8710033 300, with eight kinds of fault of disks and handovers | Held, through 103,818 saved spends. |
+| commands 8710005 to 8710007 and 8710105 to 8710107, each 150 | Held, with 19,594 commands, of which 4,423 were killed. |
+| tills 8710003 and 8710103; losses 8710004 and 8710104 | All stories held. |
+| each of the seven disasters twice: 8710008 to 8710014, and 8710108 to 8710114 | Held. |
+
+The tester then wrote checkers for what those programs leave out. They have controls, but do not doctor their records, and are not in the project.
+
+| What, and seeds | Result |
+|---|---|
+| Real devices under power cuts, damaged logs and two forging liars: 8710015, 8710016, 8710032 | The first **failed**, and led to [880](bugs/880-paid-twice-after-the-last-fsync.md); its two other alarms were the checker's errors. The second held. The third **failed** once, as the checker misread a till's terms, and was not run again. |
+| Commands whose own disk fails or loses power: 8710019, 8710020, 8710029 | **Failed**: [882](bugs/882-when-the-callers-own-disk-fails.md). |
+| The known issues: 8710017, 8710018, 8710024 to 8710026, 8710028, 8710030, 8710031 | **Ten of the eleven broke their promises**, twice each, and not in their controls: 140, 141, 355, 412, 419, 423, 425, 435, 710 and 972. In 140 three disks went back, and a confirmed 10.00 read as 0. 251 did not show in two tries. |
+| Turns of the month, a refused change, a rolling restart, an impostor, replaced keys, and 45 disk errors of nodes: 8710021 to 8710023 | Held. |
+| The wallet's storm, 8710027 | Held. |
+
+Not checked from outside: that a receipt hides the balance (R6), traffic that is altered in flight (S2), the console's keys (S6), a crash of the wallet while it joins (W4), the frozen old blocks (N11), a clock that is corrected across a reboot (D5), the whole burst, and liars in consensus other than twins.

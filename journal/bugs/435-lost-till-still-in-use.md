@@ -5,7 +5,7 @@ Found by: the author of the fixes of 401, 403 and 408.
 # 435: A device that was reported lost, and has not heard, still acts as the account's oldest
 
 **How it shows.** A member replaces the oldest device, and somebody goes on using it with no signal. It and its successor both call good a receipt that names no device.
-By the same cause both could refund such a payment; that was read, and not run. Payments that answer requests name their till, and are not affected. `device retire` on the old device, or one sync of it, ends the overlap.
+By the same cause both can refund such a payment. A tester showed both on the real programs, at a0af2978. Payments that answer requests name their till, and are not affected. `device retire` on the old device, or one sync of it, ends the overlap.
 
 **Cause.** This is what is left of [408](408-good-at-two-devices.md) and [403](403-refunded-twice.md). The old device cannot tell being replaced from having no signal.
 It does have to be used after it was reported: the part in which a payer dated a payment ahead was closed with [390](390-an-old-payment-under-a-later-grant.md).

@@ -11,6 +11,6 @@ Every fetch finished at those sizes. By extrapolation, one of a year's archive n
 
 **Fix.** As it hashes, the store remembers the hash at the end of each file of the archive, and the next run starts from the nearest. A request that times out keeps what it has worked out, so the next goes further.
 
-**Tests.** `TestServingAStretchWithNoCertificatesBackwardsReadsItOnlyAFewTimes`.
+**Tests.** `TestServingAStretchWithNoCertificatesBackwardsReadsItOnlyAFewTimes`. In the tester's script, with an archive of 197 MB, the peers now read 738 MB, where they had read 2,956.
 
 **Cost.** A hash and a height in memory for each 16 MiB of such a stretch. They are not saved, so after a restart a node reads the stretch once more.
