@@ -36,8 +36,10 @@ func once(cmd *cobra.Command, d *device.Device, what []any, run func(device.Tick
 		return nil, fmt.Errorf("it is saved, but the answer could not be printed; run the same command again to see it, which does nothing twice: %w", err)
 	}
 	if err := d.Told(ticket); protocol.CodeOf(err) == folder.MaybeSaved {
-		// A failure invites the same command, which would now be a new one if the write did count.
-		fmt.Fprintln(cmd.ErrOrStderr(), "This is done, so do not repeat it. But the disk failed afterwards, and the next equal command may only give this answer again, marked as repeated.")
+		// A failure invites the same command, which would now be a new one if the write did count. A second try settles that, if the disk has recovered.
+		if d.Told(ticket) != nil {
+			fmt.Fprintln(cmd.ErrOrStderr(), "This is done, so do not repeat it. But the disk failed afterwards, and the next equal command may only give this answer again, marked as repeated.")
+		}
 	} else if err != nil {
 		return nil, cli.AfterResult(fmt.Errorf("it is saved, but the same command will give this answer again, and do nothing new: %w", err))
 	}

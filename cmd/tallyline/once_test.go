@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
@@ -19,27 +21,48 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// A failingDisk fails one write: before it has taken effect, or if late, after.
+// A failingDisk fails one write, or all from then on.
 type failingDisk struct {
 	device.Storage
 	failAt int // counts down
-	late   bool
+	failure
+	reopen device.Storage // After a failure a real handle reads all afresh.
+	dir    string
+}
+
+type failure struct {
+	unsure  bool // the disk says that the write may have taken effect
+	counts  bool // and it has
+	lasting bool
+}
+
+func (d *failingDisk) Lock() ([][]byte, bool, error) {
+	if d.lasting && d.failAt <= 0 {
+		return nil, false, errors.New("input/output error")
+	}
+	d.Storage, d.reopen = cmp.Or(d.reopen, d.Storage), nil
+	return d.Storage.Lock()
 }
 
 func (d *failingDisk) write(do func([]byte) error, record []byte) error {
 	if d.failAt--; d.failAt != 0 {
 		return do(record)
-	} else if !d.late {
+	}
+	if d.reopen = folder.Open(d.dir); !d.unsure {
 		return errors.New("input/output error")
 	}
-	return errors.Join(do(record), protocol.Errorf(folder.MaybeSaved, "run the same command again"))
+	err := error(protocol.Errorf(folder.MaybeSaved, "run the same command again"))
+	if d.counts {
+		err = errors.Join(err, do(record))
+	}
+	return err
 }
 
 func (d *failingDisk) Append(record []byte) error  { return d.write(d.Storage.Append, record) }
 func (d *failingDisk) Replace(record []byte) error { return d.write(d.Storage.Replace, record) }
 
 func TestAPaymentThatIsRepeatedUntilItSucceedsIsMadeOnceWhicheverWriteFails(t *testing.T) {
-	for _, late := range []bool{false, true} {
+	for _, how := range []failure{{}, {lasting: true}, {unsure: true}, {unsure: true, counts: true}, {true, true, true}} {
 		for failAt := 1; ; failAt++ {
 			c, key, dir := ledgertest.New(t), ledgertest.NewKey(), t.TempDir()
 			account, id := c.Open(100_00, key)
@@ -51,7 +74,7 @@ func TestAPaymentThatIsRepeatedUntilItSucceedsIsMadeOnceWhicheverWriteFails(t *t
 			var disk *failingDisk
 			var stdout, stderr strings.Builder
 			pay := func(failAt int) int {
-				disk = &failingDisk{Storage: folder.Open(dir), late: late}
+				disk = &failingDisk{Storage: folder.Open(dir), dir: dir, failAt: math.MaxInt, failure: how}
 				d := fixture.Must(device.Open(disk, config))
 				disk.failAt = failAt
 				cmd := &cobra.Command{Use: "pay", RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) {
@@ -63,21 +86,21 @@ func TestAPaymentThatIsRepeatedUntilItSucceedsIsMadeOnceWhicheverWriteFails(t *t
 				stderr.Reset()
 				return cli.Execute(t.Context(), cmd, []string{"--json"}, &stdout, &stderr)
 			}
-			status, which := pay(failAt), fmt.Sprintf("write %d failed, late: %t", failAt, late)
+			status, which := pay(failAt), fmt.Sprintf("write %d failed, %+v", failAt, how)
 			if disk.failAt > 0 {
 				require.Greater(t, failAt, 2, "both the payment and the end of its answer must have been tried")
 				break
 			}
 			warned := stderr.String()
 			if status != cli.ExitDone {
-				require.Equal(t, cli.ExitDone, pay(0), "%s: %s", which, &stdout)
+				require.Equal(t, cli.ExitDone, pay(math.MaxInt), "%s: %s", which, &stdout)
 			}
 			require.Len(t, fixture.Must(d.Payments()), 1, which)
-			if status == cli.ExitDone {
+			if status == cli.ExitDone && how.lasting {
 				require.Contains(t, warned, "the disk failed", which)
 				require.NotContains(t, warned, "run the same command again", which)
 			}
-			require.Equal(t, cli.ExitDone, pay(0), "%s: %s", which, &stdout)
+			require.Equal(t, cli.ExitDone, pay(math.MaxInt), "%s: %s", which, &stdout)
 			require.Len(t, fixture.Must(d.Payments()), 2, "%s: after a success, an equal payment is a new one", which)
 		}
 	}
