@@ -40,6 +40,8 @@ type Heard struct {
 	// Takes and Refunds are as in device.Role. They are copies of what the device keeps.
 	Takes   device.Turn `json:"takes,omitzero"`
 	Refunds device.Turn `json:"refunds,omitzero"`
+	// Of is the device that heard it. A member may move a history into another's folder.
+	Of protocol.DeviceID `json:"of,omitzero"`
 }
 
 // A statement has only the newest lines in it. The rest are in pages of their own, so
@@ -50,8 +52,9 @@ type statement struct {
 	Pages int             `json:"pages,omitzero"` // how many have been written
 	Epoch uint32          `json:"epoch,omitzero"` // a rollback before this epoch has been allowed for
 	// Tip is how far the device's own log was confirmed at the last news, and Recorded what that was when there was last no gap.
-	Tip      uint64 `json:"tip,omitzero"`
-	Recorded uint64 `json:"recorded,omitzero"`
+	Tip      uint64            `json:"tip,omitzero"`
+	Recorded uint64            `json:"recorded,omitzero"`
+	Of       protocol.DeviceID `json:"of,omitzero"` // whose log that is
 }
 
 // A page refers to stored older lines, or else to a gap where some are missing.
@@ -95,6 +98,14 @@ func (s *statement) record() {
 // Refresh is Reconnect for a device with a History. Once the log is confirmed, it keeps what was learnt, even if signal is lost before the end.
 func (c *Client) Refresh(ctx context.Context, d *device.Device, h *History, o ReconnectOptions) (Reconnected, error) {
 	known, _ := h.statement.Read() // no sync fails for want of it
+	if self := d.Identity().Device; known.Of != 0 && known.Of != self {
+		known = statement{Pages: known.Pages, Epoch: known.Epoch}
+		_ = h.statement.Set(func(s *statement) {
+			if s.Of != self {
+				*s = known
+			}
+		})
+	}
 	o.Since, o.Epoch = known.height(), known.Epoch
 	r, err := c.Reconnect(ctx, d, o)
 	roster := c.Roster()
@@ -146,21 +157,28 @@ func (h *History) keepView(view *protocol.AccountView, d *device.Device, change 
 	if view == nil {
 		return h.heard.Set(change)
 	}
-	own, _ := DeviceIn(view, d.Identity().Device)
-	takes, refunds, err := d.KeepTurns(view) // with an error, it has no turn until the next view
-	return cmp.Or(err, h.heard.Set(func(heard *Heard) {
+	self := d.Identity().Device
+	own, _ := DeviceIn(view, self)
+	takes, refunds, err := d.KeepTurns(view)
+	if err != nil { // It is as if the view had not come.
+		return cmp.Or(err, h.heard.Set(change))
+	}
+	return h.heard.Set(func(heard *Heard) {
+		if heard.Of != self {
+			*heard = Heard{Of: self}
+		}
 		change(heard)
 		if old := heard.Account; old == nil || old.Height <= view.Height || old.Time < view.Time {
 			heard.Account, heard.Balance, heard.Tip = view, view.Balance, own.Tip
 			heard.Takes, heard.Refunds = takes, refunds
 		}
-	}))
+	})
 }
 
 // Role implements device.History. A device that has not read its account has none.
 func (h *History) Role() device.Role {
 	heard, _ := h.Heard()
-	role := device.Role{Takes: heard.Takes, Refunds: heard.Refunds}
+	role := device.Role{Of: heard.Of, Takes: heard.Takes, Refunds: heard.Refunds}
 	if heard.Account != nil {
 		for _, d := range heard.Account.Devices {
 			if d.ReceiveOnly {
@@ -239,7 +257,7 @@ func (h *History) older(s statement, since int64, yield func([]protocol.Line, er
 // Find implements device.History, with one page in memory at a time. It leaves out what cannot be read, and then vouches for nothing.
 func (h *History) Find(since int64, keep func(*protocol.Line) bool) device.Found {
 	s, err := h.statement.Read()
-	found := device.Found{Epoch: s.Epoch}
+	found := device.Found{Epoch: s.Epoch, Of: s.Of}
 	sift := func(lines []protocol.Line, err error) bool {
 		for i := range lines {
 			if keep(&lines[i]) {
@@ -297,7 +315,7 @@ func (h *History) keepNews(r Reconnected, roster *protocol.Roster) error {
 			older, err = h.writePage(s, s.Lines[keep:])
 			s.Lines, s.Older = s.Lines[:keep], slices.Concat(missing, older, s.Older)
 		}
-		s.Tip = max(s.Tip, own.Tip)
+		s.Tip, s.Of = max(s.Tip, own.Tip), cmp.Or(s.Of, r.Synced.Device)
 		s.record()
 		return err
 	})

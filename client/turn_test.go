@@ -41,3 +41,36 @@ func TestATillThatLosesItsHistoryKeepsItsOwnSalesAndTakesNoneOfTheOldTills(t *te
 	fixture.WantCode(t, errOf(till.Pay(theirs.Refunding())), device.NotItsRefund)
 	require.False(t, calledGood(till.show(earlier)))
 }
+
+func TestATillTakesNoTurnFromAnotherDevicesHistory(t *testing.T) {
+	n := newNetwork(t)
+	old, customer := n.openCounters(1000_00, 1)[0], n.newMember(1000_00)
+	earlier := customer.pay(old.member, 7_00)
+	theirs := old.show(earlier)
+	old.visit()
+	n.Pass(time.Minute)
+	till := n.addCounter(old.account(), old.Identity().Device)
+	till.visit()
+
+	till.history = old.history
+	config := n.config()
+	config.Recent, config.History = 100, till.history
+	till.Device = fixture.Must(device.Open(till.memory.Clone(), config))
+	require.Error(t, errOf(till.Pay(theirs.Refunding())))
+	require.False(t, calledGood(till.show(earlier)))
+
+	n.Pass(time.Minute)
+	till.visit()
+	customer.sync()
+	fixture.WantCode(t, errOf(till.Pay(theirs.Refunding())), device.NotItsRefund)
+	require.True(t, calledGood(till.show(customer.pay(till.member, 5_00))))
+}
+
+func TestATillKeepsItsTurnThoughItsDiskFailsAsItReadsItsAccount(t *testing.T) {
+	n := newNetwork(t)
+	till, customer, disk := n.openCounters(1000_00, 1)[0], n.newMember(1000_00), new(fuse)
+	d, view := fixture.Must(device.Open(failing{till.memory.Clone(), disk}, n.config())), n.Account(till.account())
+	disk.left.Store(1)
+	require.ErrorIs(t, till.history.KeepAccount(view, d), errDisk)
+	require.True(t, calledGood(till.show(customer.pay(till.member, 5_00))))
+}

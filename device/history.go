@@ -29,12 +29,15 @@ type Found struct {
 	Lines []protocol.Line
 	// Recorded is how far the history is known to have all of the device's own entries. The log keeps those after it.
 	Recorded uint64
-	Epoch    uint32 // the lines allow for any rollback before this one
+	Epoch    uint32            // the lines allow for any rollback before this one
+	Of       protocol.DeviceID // as in Role
 }
 
 // A Role says which payments are a device's own, besides those that name it. Devices cannot talk to each other,
 // so the rule must not change while they are apart: it goes by their age, and a device takes over only from one that is gone.
 type Role struct {
+	// Of is the device whose history this is, or 0 if that is not known. Any other device makes no use of the history.
+	Of      protocol.DeviceID
 	Takes   Turn // as the oldest device in use, it calls good the receipts that name none
 	Refunds Turn // as the oldest in use that can pay, it refunds those, and what ReceiveOnly devices took
 	// ReceiveOnly lists the account's devices that can never pay.
@@ -64,7 +67,7 @@ func (d *Device) find(since int64, keep func(*protocol.Line) bool) Found {
 		return Found{Recorded: math.MaxUint64}
 	}
 	found := d.config.History.Find(since, keep)
-	if d.Roster().LossAcceptedSince(found.Epoch) {
+	if d.Roster().LossAcceptedSince(found.Epoch) || d.isAnothers(found.Of) {
 		return Found{}
 	}
 	return found
@@ -74,7 +77,14 @@ func (d *Device) role() Role {
 	if d.config.History == nil {
 		return Role{}
 	}
-	return d.config.History.Role()
+	if role := d.config.History.Role(); !d.isAnothers(role.Of) {
+		return role
+	}
+	return Role{}
+}
+
+func (d *Device) isAnothers(history protocol.DeviceID) bool {
+	return history != 0 && history != d.Identity().Device
 }
 
 // about keeps the line of a spend, and those of its refunds.

@@ -10,7 +10,7 @@ That refunded a sale of 40.00 which the old till had refunded already, and calle
 **Cause.** A folder with no log passed for an empty one. The new device took the old one's history for its own, with the date of its turn, and by reading its shelf, and its word on which payments were recorded.
 
 **Fix.** A folder with no log, but with anything in `history` or `shelf`, fails with `corrupt_log`, and the message says to move the whole folder aside. So no device is made there, by the command line or by another program. Nothing is deleted.
-The turn has also left the history, by the fix of [741](741-a-tills-turn-was-only-in-the-cache.md).
+A history that gets beside another log in some other way is [747](747-a-till-acted-on-a-copy-of-its-turn.md).
 
 **Tests.** `TestAFolderThatHasLostItsLogIsDamagedAndNotEmpty`. The tester's script now stops at `device add`, with that message.
 

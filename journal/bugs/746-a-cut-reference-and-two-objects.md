@@ -17,4 +17,4 @@ The tester also saw that a sale which `--fetch` settles is in no sync's `receipt
 
 **Tests.** `TestAReferenceThatDoesNotFitBesideItsTillIsRefusedAndNotCut` and `TestNoticesPrintsOneObjectThoughItCannotForgetThem`.
 
-**Cost.** None.
+**Cost.** A `--ref` that was cut now stops the payment, until it is shortened.

@@ -1,0 +1,18 @@
+Status: fixed
+
+Found by: the tester who attacked the fixes of 741 and 743.
+
+# 747: a till acted on whatever copy of a turn its history held
+
+**How it showed.** In two ways, on real nodes:
+
+- A passing fault of the disk during `balance` wiped the copy, so the next typed sale at the account's only device was pending. That came with the fix of [741](741-a-tills-turn-was-only-in-the-cache.md).
+- A member moved a new till's files onto the old till's path, beside the old `history`. Before its next sync it refunded a sale a second time, as in [743](743-a-new-device-in-an-old-folder.md).
+
+**Cause.** If the device could not save its turns, the history kept the view with none. And a history did not say whose it was.
+
+**Fix.** A view whose turns cannot be saved is not kept. A history names its device; any other device makes no use of it, and starts it afresh at its next sync. That also covers a wallet that has lost its device's list and not its history.
+
+**Tests.** `TestATillKeepsItsTurnThoughItsDiskFailsAsItReadsItsAccount` and `TestATillTakesNoTurnFromAnotherDevicesHistory`.
+
+**Cost.** Two of the history's lists gain a number.
