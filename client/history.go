@@ -107,6 +107,7 @@ func (c *Client) Refresh(ctx context.Context, d *device.Device, h *History, o Re
 		})
 	}
 	o.Since, o.Epoch = known.height(), known.Epoch
+	o.MaxNews = max(0, cmp.Or(o.MaxNews, NewestLines)) // without lines, a device cannot know what the others have paid
 	r, err := c.Reconnect(ctx, d, o)
 	roster := c.Roster()
 	err = cmp.Or(err, h.AllowFor(roster))

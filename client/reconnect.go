@@ -44,6 +44,7 @@ type ReconnectOptions struct {
 
 	// MaxNews is how many of the statement's lines the caller wants at most, and
 	// Since the height up to which it has them already. Since is taken for 0 if a loss has been accepted since Epoch.
+	// Refresh takes a MaxNews of 0 for NewestLines, and one below 0 for none.
 	MaxNews int
 	Since   uint64
 	Epoch   uint32

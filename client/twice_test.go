@@ -21,7 +21,7 @@ var syncsWithNoNews = map[string]func(counter){
 		require.True(c.n.t, c.visit().Synced.Rush)
 	},
 	"the sync after pay --fetch": func(c counter) {
-		fixture.Must(c.n.client().Refresh(c.n.soon(), c.Device, c.history, ReconnectOptions{Till: true}))
+		fixture.Must(c.n.client().Refresh(c.n.soon(), c.Device, c.history, ReconnectOptions{MaxNews: -1, Till: true}))
 	},
 	"a sync that loses its signal before it reads": func(c counter) { c.sync() },
 }
@@ -356,4 +356,15 @@ func TestAReceiptThatIsShownAgainAfterALateAnswerOfTheLastCommitteeIsGood(t *tes
 	paid := fixture.Must(customer.Pay(device.Bill{To: shop.account(), Amount: 1_00}))
 	fixture.Must(customer.Adopt(late))
 	require.NoError(t, shop.show(fixture.Must(customer.Receipt(paid.Seq))).Doubt())
+}
+
+func TestARefreshWithNoOptionsTellsADeviceWhatAnotherHasPaid(t *testing.T) {
+	n := newNetwork(t)
+	shop, phones := n.openCounters(0, 1)[0], n.openCounters(1000_00, 2)
+	bill := fixture.Must(device.ParseInvoice(n.Founding.Ledger, fixture.Must(shop.Invoice(1_00))))
+	fixture.Must(phones[0].Pay(bill))
+	for _, c := range phones {
+		fixture.Must(n.client().Refresh(n.soon(), c.Device, c.history, ReconnectOptions{}))
+	}
+	fixture.WantCode(t, errOf(phones[1].Pay(bill)), device.AlreadyPaid)
 }
