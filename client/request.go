@@ -106,11 +106,41 @@ func ReceiveUnder(ticket device.Ticket, d *device.Device, h *History, receipt *p
 	asked, answered := device.FirstRef(ref), device.FirstRef(r.Ref)
 	r.Unasked = asked != "" && asked != answered || asked == "" && amount != 0 && amount != r.Amount
 	if asked != "" || amount == 0 && device.NamesTill(answered) {
-		if bill, err := d.Collect(cmp.Or(asked, answered), amount); err == nil {
+		if bill, err := d.Collect(cmp.Or(asked, answered), amount); err == nil && h.count(bill.Unshown) == nil {
 			r.Bill = &bill
 		}
 	}
+	if h.hasCounted(r.Received) {
+		r.Progress, r.Why = device.Pending, device.WrongTill
+	}
 	return r, nil
+}
+
+func claimName(r device.Received) string { return protocol.ClaimName(r.SpendID, r.ShortHash()) }
+
+// count notes parts that the payee is about to be told of, so that their receipts do not buy goods again.
+func (h *History) count(parts []device.Received) error {
+	if len(parts) == 0 {
+		return nil
+	}
+	entries := map[string]string{}
+	for _, part := range parts {
+		entries[claimName(part)] = "counted"
+	}
+	return h.counted.Set(entries)
+}
+
+func (h *History) hasCounted(r device.Received) bool {
+	if !device.NamesTill(r.Ref) {
+		return false
+	}
+	counted, _ := h.counted.Read() // nothing is counted while it cannot be read
+	return counted[claimName(r)] != ""
+}
+
+// Surplus reports whether the receipt's bill was paid without it.
+func (r Received) Surplus() bool {
+	return r.InParts() && !r.Unasked && r.Bill.Paid+r.Bill.Pending-r.Amount >= r.Bill.Asked
 }
 
 // InParts reports whether the payee needs to see Bill, because it was not paid exactly and in one payment.

@@ -383,7 +383,11 @@ type Collected struct {
 	Tally
 	Rest string `json:"rest,omitzero"` // the request for Due
 	Ref  string `json:"-"`             // its reference, as FirstRef gives it
-	odd  bool   // the parts' references say that less is due
+	// Claimed says that Asked is only the payers' word, which can make an old bill seem to be open.
+	Claimed bool `json:"-"`
+	// Unshown are the parts that only the statement told of. Their receipts would pass for new.
+	Unshown []Received `json:"-"`
+	odd     bool       // the parts' references say that less is due
 }
 
 // Collect adds up the payments to the account whose references are for the same bill as ref, less their
@@ -409,8 +413,10 @@ func (d *Device) collect(ref string, asked protocol.Amount, since int64) (Collec
 			asked = max(asked, k.asked)
 		}
 		parts := d.parts(history, Bill{To: d.Account, Ref: ref}.partOf, shelved...)
+		c.Unshown = without(parts, d.parts(nil, Bill{To: d.Account, Ref: ref}.partOf, shelved...))
 		asked := d.noteAsked(c.Ref, asked, parts)
-		if c.Tally = tally(d.lessRefunds(believed(parts, asked), history), asked); c.Due == 0 || d.original() != nil {
+		c.Tally = tally(d.lessRefunds(believed(parts, asked), history), asked)
+		if c.Claimed = c.Asked > asked; c.Due == 0 || d.original() != nil {
 			return c, nil
 		}
 		for i := range parts {
@@ -426,6 +432,20 @@ func (d *Device) collect(ref string, asked protocol.Amount, since int64) (Collec
 		c.Rest, err = d.singleInvoice(c.Ref, c.Due, round)
 		return c, err
 	})
+}
+
+// without returns the parts that are not among some others.
+func without(parts, others []Received) (rest []Received) {
+	listed := map[Received]bool{}
+	for _, other := range others {
+		listed[Received{SpendID: other.SpendID, Entry: other.Entry}] = true
+	}
+	for _, part := range parts {
+		if !listed[Received{SpendID: part.SpendID, Entry: part.Entry}] {
+			rest = append(rest, part)
+		}
+	}
+	return rest
 }
 
 // lessRefunds returns parts with only what the account has kept of each.

@@ -207,3 +207,28 @@ func TestLong_ThePadsTakingsAreTodays(t *testing.T) {
 	stall.Eval(syncNow)
 	stall.Until("the next morning's takings", `() => document.querySelector(".today .figure").innerText === "0.00"`)
 }
+
+func TestLong_ABillIsCalledPaidInFullOnlyOnce(t *testing.T) {
+	c := up(t)
+	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
+	tom := c.AddDevice(c.OpenAccount("Tom Reed", 400_00).Account, "", 200_00)
+	stall.Press("Get paid", "5", "0", "Show my request")
+	ref := fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.shownCode())).Ref
+	pay := func(amount protocol.Amount, ref string) string {
+		return fixture.Must(tom.Pay(device.Bill{To: stall.key.Account, Amount: amount, Ref: ref})).Receipt
+	}
+	shows := func(receipt, tone, title, figure string) {
+		stall.paste(receipt)
+		stall.See(title)
+		require.Equal(t, figure, stall.Eval(`(tone) => document.querySelector(".verdict." + tone + " .figure").innerText`, tone))
+		stall.Press("Done", "Get paid", "Scan a receipt")
+	}
+	large := pay(49_99, ref)
+	c.Sync(tom)
+	stall.Eval(`async () => { await (await import("/wallet/sync.js")).sync({ read: true }) }`)
+	stall.phone.SetOnline(false)
+	shows(pay(1, ref), "good", "Paid in full", "+0.01")
+	shows(large, "warn", "may have been counted already", "+49.99")
+	shows(pay(1, ref), "warn", "That bill was already paid", "+0.01")
+	shows(pay(1, device.FirstRef(ref)+"/50.02"), "good", "This payment is good", "+0.01")
+}

@@ -102,7 +102,7 @@ func judged(r client.Received, asked device.Bill, news notices) (cli.Result, err
 	if !asked.Single && !r.InParts() {
 		r.Bill = nil
 	}
-	return accepted{r.Received, r.Bill, news}, nil
+	return accepted{r.Received, r.Bill, r.Surplus(), news}, nil
 }
 
 // maxPreamble is far more than `pay` prints before a receipt, and stops an endless input.
@@ -140,6 +140,7 @@ func readReceipt(d *device.Device, args []string) (*protocol.Receipt, error) {
 type accepted struct {
 	device.Received
 	Request *device.Collected `json:"request,omitzero"`
+	Surplus bool              `json:"surplus,omitzero"`
 	notices
 }
 
@@ -160,6 +161,9 @@ func (a accepted) Text(w io.Writer) {
 		fmt.Fprintf(w, "Warning: %v.\n", a.Delay())
 	} else if a.NeedsPayer && a.Progress != device.Pending {
 		fmt.Fprintln(w, "Warning: this may not settle until the payer syncs. Take it only from someone you trust.")
+	}
+	if a.Surplus {
+		fmt.Fprintf(w, "Warning: its bill was paid without this receipt, which adds only %s.\n", a.Amount)
 	}
 	if c := a.Request; c != nil {
 		fmt.Fprintf(w, "Paid so far: %s of %s, in %s.\n", c.Paid, c.Asked, counted(c.Parts, "part"))

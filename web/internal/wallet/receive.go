@@ -94,6 +94,9 @@ type Received struct {
 type Parts struct {
 	device.Collected
 	Next Request `json:"next"` // for what is due
+	// Surplus warns that the bill was paid without this receipt.
+	Surplus bool `json:"surplus,omitzero"`
+	Claimed bool `json:"claimed,omitzero"` // as in device.Collected
 }
 
 // Receive checks a receipt and keeps it. It needs no network.
@@ -121,7 +124,7 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 	}
 	if received.Unasked = r.Unasked; r.InParts() && !r.Unasked {
 		notes, _ := w.notes.Get(r.Bill.Ref)
-		received.Parts = &Parts{*r.Bill, Request{Text: withNote(r.Bill.Rest, notes[r.Bill.Ref]), Amount: r.Bill.Due, Reference: r.Bill.Ref}}
+		received.Parts = &Parts{*r.Bill, Request{Text: withNote(r.Bill.Rest, notes[r.Bill.Ref]), Amount: r.Bill.Due, Reference: r.Bill.Ref}, r.Surplus(), r.Bill.Claimed}
 	}
 	return received, nil
 }

@@ -228,6 +228,7 @@ export default {
     parts: {
       due: "Still to pay",
       full: "Paid in full",
+      surplus: "That bill was already paid",
       sum: (amount, paid, asked, parts) => `This receipt is for ${amount}. You have ${paid} of ${asked}, in ${plural(parts, { one: "one part", other: "# parts" })}.`,
       pending: (amount) => `Another ${amount} is not checked yet.`,
       askRest: "Ask for the rest",

@@ -228,6 +228,7 @@ export default {
     parts: {
       due: "Falta por pagar",
       full: "Pagado del todo",
+      surplus: "Ese cobro ya estaba pagado",
       sum: (amount, paid, asked, parts) => `Este recibo es de ${amount}. Tienes ${paid} de ${asked}, en ${plural(parts, { one: "una parte", other: "# partes" })}.`,
       pending: (amount) => `Otros ${amount} están aún sin comprobar.`,
       askRest: "Pedir el resto",

@@ -123,7 +123,7 @@ function whenConfirmed({ id, amount, time, request }, act, signal) {
 
 /** The sum of a request's parts so far, and the request for the rest. */
 function inParts(received, signal) {
-  const { request, amount, pending: why, needsPayer, parts: { asked, paid, pending, due, parts, next } } = received;
+  const { request, amount, pending: why, needsPayer, parts: { asked, paid, pending, due, parts, next, surplus, claimed } } = received;
   const words = t.receive.parts;
   const doubtful = pending > 0 || why || needsPayer;
   if (doubtful && request && ["yourTerms", "cannotCheck"].includes(doubtOf(why))) {
@@ -131,11 +131,14 @@ function inParts(received, signal) {
     const confirmed = () => state.payments.filter((p) => p.incoming && p.request === request.reference && p.status === "confirmed");
     whenConfirmed(received, () => confirmed().reduce((sum, p) => sum + p.amount, 0) >= paid + pending && present(inParts, settled), signal);
   }
-  const look = due > 0 ? ["warn", "clock", words.due] : doubtful ? ["warn", "alert", t.receive.pending] : ["good", "check", words.full];
+  // A payer can name any old bill, and any amount as due. So only what the till knows that it asked is
+  // called paid in full, and the large figure is this receipt's: the other parts may have bought goods already.
+  const warning = doubtful ? t.receive.pending : surplus && words.surplus;
+  const look = due > 0 ? ["warn", "clock", words.due] : warning ? ["warn", "alert", warning] : ["good", "check", claimed ? t.receive.goodDetail : words.full];
   return {
     title: t.till.title,
     body: [
-      outcome(...look, h("p.figure", {}, money(due || paid + pending)), h("p.soft", {}, words.sum(money(amount), money(paid), money(asked), parts))),
+      outcome(...look, h("p.figure", {}, due > 0 ? money(due) : money(amount, "+")), h("p.soft", {}, words.sum(money(amount), money(paid), money(asked), parts))),
       paid > asked && notice("warn", t.problems.overpaid(money(paid - asked))),
       doubtful && notice("warn", pending > 0 && `${words.pending(money(pending))} `, t.problems[doubtOf(why)]),
       waiting(received),
