@@ -168,20 +168,8 @@ func (c *Client) submit(ctx context.Context, command []byte, several bool) (*pro
 		size:   len(command),
 		proven: !several,
 		call: func(ctx context.Context, node protocol.Node) (*protocol.Confirmation, string, error) {
-			reply, err := c.transport.Submit(ctx, node, command, c.Roster().Epoch())
-			if err := cmp.Or(c.learnEncoded(reply.Handovers), err); err != nil {
-				return nil, "", err
-			}
-			f, err := protocol.DecodeConfirmation(reply.Confirmation)
-			if err != nil || !c.Roster().Answers(f, command) {
-				return nil, "", lieUnlessNewer(err)
-			}
-			if err := c.Roster().Verify(f); err == protocol.ErrNewer {
-				return nil, "", err
-			} else if err != nil {
-				return nil, "", c.showHandovers(ctx, node, f.Outcome)
-			}
-			return f, "", nil
+			f, err := c.submitTo(ctx, node, command)
+			return f, "", err
 		},
 	})
 	if err != nil {
@@ -190,6 +178,24 @@ func (c *Client) submit(ctx context.Context, command []byte, several bool) (*pro
 	c.witness(f.Certificate)
 	if progressed(ctx); c.options.Confirmed != nil {
 		c.options.Confirmed(command, f)
+	}
+	return f, nil
+}
+
+// submitTo returns one node's refusal of a command, or its verified confirmation.
+func (c *Client) submitTo(ctx context.Context, node protocol.Node, command []byte) (*protocol.Confirmation, error) {
+	reply, err := c.transport.Submit(ctx, node, command, c.Roster().Epoch())
+	if err := cmp.Or(c.learnEncoded(reply.Handovers), err); err != nil {
+		return nil, err
+	}
+	f, err := protocol.DecodeConfirmation(reply.Confirmation)
+	if err != nil || !c.Roster().Answers(f, command) {
+		return nil, lieUnlessNewer(err)
+	}
+	if err := c.Roster().Verify(f); err == protocol.ErrNewer {
+		return nil, err
+	} else if err != nil {
+		return nil, c.showHandovers(ctx, node, f.Outcome)
 	}
 	return f, nil
 }
@@ -279,16 +285,9 @@ func (c *Client) askHeights(ctx context.Context, patience time.Duration, heard f
 	_, err := ask(ctx, c, question[struct{}]{
 		thorough: patience,
 		call: func(ctx context.Context, node protocol.Node) (struct{}, string, error) {
-			status, err := c.transport.Status(ctx, node, c.Roster().Epoch())
-			if err := cmp.Or(c.learnEncoded(status.Handovers), err); err != nil {
+			status, t, err := c.statusOf(ctx, node)
+			if err != nil {
 				return struct{}{}, "", err
-			}
-			if len(status.Certificate) == 0 {
-				return struct{}{}, "", protocol.Errorf(protocol.Unavailable, "the node has no certificate yet")
-			}
-			t, err := protocol.DecodeCertificate(status.Certificate)
-			if err != nil || c.Roster().VerifyCertificate(t) != nil {
-				return struct{}{}, "", lieUnlessNewer(err)
 			}
 			if c.witness(*t); heard != nil {
 				heard(status)
@@ -297,4 +296,20 @@ func (c *Client) askHeights(ctx context.Context, patience time.Duration, heard f
 		},
 	})
 	return c.Newest(), err
+}
+
+// statusOf returns one node's status, and its verified certificate.
+func (c *Client) statusOf(ctx context.Context, node protocol.Node) (Status, *protocol.Certificate, error) {
+	status, err := c.transport.Status(ctx, node, c.Roster().Epoch())
+	if err := cmp.Or(c.learnEncoded(status.Handovers), err); err != nil {
+		return status, nil, err
+	}
+	if len(status.Certificate) == 0 {
+		return status, nil, protocol.Errorf(protocol.Unavailable, "the node has no certificate yet")
+	}
+	t, err := protocol.DecodeCertificate(status.Certificate)
+	if err != nil || c.Roster().VerifyCertificate(t) != nil {
+		return status, nil, lieUnlessNewer(err)
+	}
+	return status, t, nil
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -15,9 +16,9 @@ var errRolledBack = protocol.Errorf(protocol.RolledBack,
 // an answer it sends the nodes the newest certificate that the device holds. If that certificate proves a rollback,
 // the nodes stop, and checkForRollback returns their reason.
 func (c *Client) checkForRollback(ctx context.Context, d *device.Device, f *protocol.Confirmation, refusal error) error {
-	verdict, epoch := protocol.CodeOf(refusal), c.Roster().Epoch()
+	verdict, epoch := verdictOf(f, refusal), c.Roster().Epoch()
 	if f != nil {
-		verdict, epoch = f.Result.Code, f.Outcome.Epoch
+		epoch = f.Outcome.Epoch
 	}
 	if verdict != protocol.Ahead && verdict != protocol.Gap && verdict != protocol.UnknownDevice {
 		return nil
@@ -29,6 +30,46 @@ func (c *Client) checkForRollback(ctx context.Context, d *device.Device, f *prot
 		held = &c.Roster().HandoversSince(epoch)[0].Certificate
 	}
 	return c.showEvidence(ctx, held) // if that is nil, the caller reports the offer's own answer
+}
+
+// checkIfDropped follows up the answer that a device is unknown, and stops the device if an accepted loss has taken its enrolment.
+// That cannot be undone, so it asks again, and hears only nodes that have first shown a certificate of the newest epoch: after a
+// recovery, others may be far behind. It takes a quorum's refusal, or a confirmation from that epoch.
+func (c *Client) checkIfDropped(ctx context.Context, d *device.Device, command []byte, f *protocol.Confirmation, refusal error) error {
+	var since uint32
+	if held := d.Certificate(); held != nil {
+		since = held.Outcome.Epoch
+	}
+	if verdictOf(f, refusal) != protocol.UnknownDevice || !c.Roster().LossAcceptedSince(since) {
+		return nil
+	}
+	f, err := ask(ctx, c, question[*protocol.Confirmation]{
+		size:   len(command),
+		proven: true,
+		call: func(ctx context.Context, node protocol.Node) (*protocol.Confirmation, string, error) {
+			if _, t, err := c.statusOf(ctx, node); err != nil || t.Outcome.Epoch < c.Roster().Epoch() {
+				return nil, "", errBehind
+			}
+			f, err := c.submitTo(ctx, node, command)
+			if err == nil && f.Outcome.Epoch < c.Roster().Epoch() {
+				return nil, "", errBehind
+			}
+			return f, "", err
+		},
+	})
+	if verdictOf(f, err) == protocol.UnknownDevice {
+		return d.Drop()
+	}
+	return cmp.Or[error](err, errBehind)
+}
+
+var errBehind = protocol.Errorf(protocol.Unavailable, "some nodes have not caught up since the recovery; nothing is lost, so try again later")
+
+func verdictOf(f *protocol.Confirmation, refusal error) protocol.Code {
+	if f != nil {
+		return f.Result.Code
+	}
+	return protocol.CodeOf(refusal)
 }
 
 // showEvidence returns errRolledBack if the nodes find that a certificate contradicts their history, and nil if they do not, or give no verdict.

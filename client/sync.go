@@ -178,10 +178,14 @@ const ReceiptsWaiting protocol.Code = "receipts_waiting"
 // stays set aside if its log is not the one that the committee has.
 func (c *Client) Retire(ctx context.Context, d *device.Device) error {
 	waiting, before, err := c.windUp(ctx, d)
-	if err != nil {
+	switch dropped := err == device.ErrDropped; {
+	case dropped && waiting > 0:
+		return protocol.Errorf(ReceiptsWaiting, "the committee has lost this device, so it cannot settle %d of its receipts; show them to the stewards, and then retire it anyway", waiting)
+	case dropped: // it has no place to free, and its number may be another device's
+		return d.Retire()
+	case err != nil:
 		return err
-	}
-	if waiting > 0 {
+	case waiting > 0:
 		return protocol.Errorf(ReceiptsWaiting, "%d of this device's receipts were handed in, and are not paid yet; retire it later, or anyway if their payers will not help", waiting)
 	}
 	return c.retire(ctx, d, before)
@@ -191,7 +195,9 @@ func (c *Client) Retire(ctx context.Context, d *device.Device) error {
 // It returns how many still wait. The device keeps them, and can go on handing them in.
 func (c *Client) RetireAnyway(ctx context.Context, d *device.Device) (waiting int, _ error) {
 	waiting, before, err := c.windUp(ctx, d)
-	if err != nil {
+	if err == device.ErrDropped {
+		return waiting, d.Retire()
+	} else if err != nil {
 		return waiting, err
 	}
 	return waiting, c.retire(ctx, d, before)
@@ -199,19 +205,23 @@ func (c *Client) RetireAnyway(ctx context.Context, d *device.Device) (waiting in
 
 // windUp settles a device's receipts and hands over its log. It returns how many receipts still wait, and the status from before the log went.
 func (c *Client) windUp(ctx context.Context, d *device.Device) (waiting int, before device.Status, _ error) {
-	settled, err := c.Settle(ctx, d, true)
-	if err != nil {
-		return 0, before, err
+	settled, refusal := c.Settle(ctx, d, true)
+	if refusal != nil && protocol.CodeOf(refusal) != protocol.NotAllowed { // only a sync shows whether that is because it was dropped
+		return 0, before, refusal
 	}
-	if before, err = d.Status(); err != nil {
+	before, err := d.Status()
+	if err != nil {
 		return settled.Waiting, before, err
 	}
 	// A restored copy whose original is still in use learns that here. Its member is told, since retiring it would stop the original too.
 	synced, _, err := c.handOver(ctx, d, d.Report)
-	if err == nil && synced.Stopped == device.RestoredCopy {
+	if err == device.ErrDropped {
+		now, unread := d.Status() // on hearing of the loss, it has come to doubt receipts that it had as paid
+		return now.Waiting, before, cmp.Or(unread, err)
+	} else if err == nil && synced.Stopped == device.RestoredCopy {
 		err = device.Stop(synced.Stopped)
 	}
-	return settled.Waiting, before, unlessStopped(err, before)
+	return settled.Waiting, before, cmp.Or(refusal, unlessStopped(err, before))
 }
 
 func (c *Client) retire(ctx context.Context, d *device.Device, before device.Status) error {
@@ -250,7 +260,10 @@ func (c *Client) handOver(ctx context.Context, d *device.Device, next func() (de
 		}
 		f, err := c.Submit(ctx, offer.Command)
 		// A new committee is worth keeping even if it has not answered yet.
-		if err := cmp.Or(d.Learn(c.Roster()), c.checkForRollback(ctx, d, f, err), err); err != nil {
+		if err := cmp.Or(d.Learn(c.Roster()), c.checkForRollback(ctx, d, f, err)); err != nil {
+			return Synced{}, nil, err
+		}
+		if err := cmp.Or(c.checkIfDropped(ctx, d, offer.Command, f, err), err); err != nil {
 			return Synced{}, nil, err
 		}
 		if offer.Fetches && ctx.Err() != nil { // the member has stopped waiting

@@ -25,7 +25,7 @@ const (
 	OutsideTerms    protocol.Code = "outside_terms" // the payer's refusal, and the payee's reason for Pending
 )
 
-// Why a receipt is Pending. RestoredCopy and protocol's UnknownCommittee, RolledBackGrant and NewerVersion are reasons too.
+// Why a receipt is Pending. RestoredCopy, Stranded and protocol's UnknownCommittee, RolledBackGrant and NewerVersion are reasons too.
 const (
 	ReceiptExpired protocol.Code = "receipt_expired"
 	WrongTill      protocol.Code = "wrong_till"
@@ -63,11 +63,15 @@ func Stop(why protocol.Code) error {
 var ErrCorrupt = protocol.Errorf(CorruptLog,
 	"the device's log is damaged; keep it, do not restore a backup, report the device lost and add a new one")
 
+// ErrDropped is the refusal of a device that was added in blocks which the committee has lost.
+var ErrDropped = protocol.Errorf(Stranded,
+	"the committee has lost the records in which this device was added, so it can neither pay nor hand anything in; it has done nothing wrong: keep it for the stewards, retire it and add a new device")
+
 var (
 	errRestoredCopy = protocol.Errorf(RestoredCopy,
 		"this device was copied or restored from a backup, so it has stopped paying; retire it, and add a new device")
 	errStranded = protocol.Errorf(Stranded,
-		"the committee has lost payments that it had confirmed to this device, which therefore cannot go on; it has done nothing wrong: keep it for the stewards, retire it and add a new device")
+		"the committee has lost payments that it had confirmed to this device, or the device itself, which therefore cannot go on; it has done nothing wrong: keep it for the stewards, retire it and add a new device")
 	errNotItsRefund = protocol.Errorf(NotItsRefund,
 		"only one device may refund a payment, and it is not this one as far as it knows: use the one that asked for it, or else the account's oldest that can pay; if that device is gone, look in the statement for an earlier refund, and make a plain payment")
 	errHistoryLacks   = protocol.Errorf(HistoryLacks, "nothing was paid: this device may have paid this already, and its history is not whole; sync first")

@@ -52,6 +52,9 @@ func (d *Device) invoice(amount protocol.Amount) (string, error) {
 	if err := cmp.Or(d.enrolled(), d.original()); err != nil {
 		return "", err
 	}
+	if d.Life&dropped != 0 { // its account may be gone too, and the number another member's
+		return "", ErrDropped
+	}
 	if amount < 0 || amount > protocol.MaxAmount {
 		return "", protocol.Errorf(protocol.BadAmount, "an amount must be from 0.01 to %s", protocol.MaxAmount)
 	}

@@ -43,6 +43,7 @@ var causes = map[protocol.Code]string{
 	ReceiptExpired:            "the payer's grant seems to have run out, or one of your clocks is wrong",
 	WrongTill:                 "you may have accepted it already, since it is for another of your devices, has been in your history for a while, or has been refunded; a standing request works only with the device that made it",
 	RestoredCopy:              "this device was restored from a backup, and may have taken this same receipt before; being confirmed will not show that it is new, so check its date",
+	Stranded:                  "the committee has lost the records in which this device was added, and perhaps its account too",
 	NewAccount:                "your account is newer than the payer's grant, so it may have been made before there was an account to pay",
 	PayerLost:                 "the paying device was reported lost or retired, so this may be a thief or a copy",
 	NeedsPayer:                "it lacks some of the payments that the paying device has made since it last synced",
@@ -66,6 +67,8 @@ func (r Received) Doubt() error {
 	next := "handing it in will settle it"
 	if r.Why == ConfirmedBeforeLoss && r.NeedsPayer {
 		next = "it needs its payer's device to sync, since this one no longer has it to hand in"
+	} else if r.Why == Stranded {
+		next = "this device cannot hand it in, so show it to the stewards"
 	} else if r.Waits != protocol.OK {
 		next = r.wait()
 	} else if r.Why == ConfirmedBeforeLoss { // the payer's earlier entries may be lost too
@@ -277,6 +280,8 @@ func (d *Device) doubt(receipt *protocol.Receipt, repeat bool) (protocol.Code, e
 		return RestoredCopy, nil
 	case repeat:
 		return WrongTill, nil
+	case d.Life&dropped != 0:
+		return Stranded, nil
 	case receipt.Grant.Result.Standing.Accounts <= d.Account && !d.asked(ref):
 		return NewAccount, nil
 	}

@@ -247,7 +247,7 @@ func (s *state) readPart(c *codec.Codec) {
 func (s *state) readCore(c *codec.Codec) {
 	c.Struct(&s.core)
 	switch base := uint64(readNumber(c)); {
-	case c.Err() != nil || base > s.log.end.Seq || s.Life > copied|stranded|lost:
+	case c.Err() != nil || base > s.log.end.Seq || s.Life > copied|stranded|lost|dropped:
 		c.Fail(errGarbled)
 	case s.Ledger != s.roster.Ledger:
 		c.Fail(protocol.Errorf(protocol.WrongLedger, "this device belongs to another ledger; check the charter"))

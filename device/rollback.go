@@ -65,6 +65,15 @@ func (d *Device) resumeAfterRollback(f *protocol.Confirmation) error {
 	return protocol.Ahead.Err()
 }
 
+// Drop stops a device whose enrolment was lost, and returns ErrDropped unless it cannot save that. The caller must
+// have a quorum's word for it. The device keeps its log and its receipts, which are evidence for the stewards.
+func (d *Device) Drop() error {
+	return d.do(func() error {
+		_ = d.stop(stranded)
+		return d.stop(dropped)
+	})
+}
+
 // Height returns the height below which a read could lack what the device has been told. It first learns
 // a roster's handovers, since heights are used again after a rollback.
 func (d *Device) Height(roster *protocol.Roster) (uint64, error) {

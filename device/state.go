@@ -70,6 +70,7 @@ const (
 	copied   life = 1 // it is a copy or a restored backup, or another such has been in use
 	stranded life = 2 // a rollback dropped entries that the device no longer has
 	lost     life = 4 // it was reported lost, or has retired
+	dropped  life = 8 // an accepted loss took its enrolment; it is stranded too
 )
 
 // err is the refusal that a device gives to a payment: that of its highest reason.
@@ -77,10 +78,10 @@ func (l life) err() error {
 	return stoppedBy[bits.Len8(uint8(l))]
 }
 
-var stoppedBy = [...]error{nil, errRestoredCopy, errStranded, protocol.Lost.Err()}
+var stoppedBy = [...]error{nil, errRestoredCopy, errStranded, protocol.Lost.Err(), ErrDropped}
 
 // mustRetire reports whether the device has stopped, and the ledger does not know. It then asks for nothing.
-func (l life) mustRetire() bool { return l != inUse && l < lost }
+func (l life) mustRetire() bool { return l != inUse && l&lost == 0 }
 
 // stop ends the device's paying for good, and returns the reason. It still hands over its log, and settles its receipts.
 func (s *state) stop(as life) error {

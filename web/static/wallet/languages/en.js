@@ -395,6 +395,8 @@ export default {
     unpaid: "These payments to you are not confirmed yet. Try again later, or give each claim number to a steward. If you erase the wallet, you may never be paid for them.",
     anyway: "Remove it anyway",
     done: "This device is removed",
+    stranded: "The cooperative has lost some of its records, so this device cannot send in its payments. Before you remove it, export its history and give that to a steward. This needs signal.",
+    doneStranded: "It can make no more payments. Any that were not confirmed could not be sent in.",
     doneDetail: "It has sent in all its payments, and can make no more.",
     erase: "Erase the wallet from it",
   },

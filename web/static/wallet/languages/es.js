@@ -395,6 +395,8 @@ export default {
     unpaid: "Estos pagos que has recibido aún no están confirmados. Reinténtalo más tarde, o da cada número de reclamación a un gestor. Si borras la cartera, puede que nunca los cobres.",
     anyway: "Quitarlo de todos modos",
     done: "Has quitado este dispositivo",
+    stranded: "La cooperativa ha perdido parte de sus registros, así que este dispositivo no puede enviar sus pagos. Antes de quitarlo, exporta su historial y dáselo a un gestor. Hace falta señal.",
+    doneStranded: "Ya no puede hacer pagos. Los que no estaban confirmados no se han podido enviar.",
     doneDetail: "Ha enviado todos sus pagos, y ya no puede hacer más.",
     erase: "Borrar la cartera de él",
   },

@@ -85,6 +85,7 @@ function whyNoMore() {
 /** Why the device cannot pay, or gets no more. It goes above the figures, where the smallest screen shows it. */
 function stoppage() {
   const code = whyStopped() || (state.link === "failed" && state.syncError) || (state.expired && "grant_expired");
+  if (code === "unknown_device") return notice("warn", t.problems.records(code)); // it is this device that is unknown, and no payer's
   return code && notice("warn", code === "newer_version" ? t.news.outdated : explain(code));
 }
 

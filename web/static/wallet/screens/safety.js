@@ -103,7 +103,7 @@ export function retire() {
   return {
     title: t.retire.title,
     back: "settings",
-    body: [paragraphs([...t.retire.what, t.till.printAgain]), notice("warn", t.retire.needsSheet), form({ label: t.retire.title, style: ".danger", submit }), anyway],
+    body: [paragraphs([...(state.stopped === "stranded" ? [t.retire.stranded] : t.retire.what), t.till.printAgain]), notice("warn", t.retire.needsSheet), form({ label: t.retire.title, style: ".danger", submit }), anyway],
   };
 }
 
@@ -113,7 +113,7 @@ export function retired() {
     header: brand(t.appName, state.cooperative),
     watch: () => [state.notices, state.mayStartOver, unpaid()],
     body: [
-      h("div.card", {}, verdict("good", "check", t.retire.done, h("p.soft", {}, t.retire.doneDetail))),
+      h("div.card", {}, verdict("good", "check", t.retire.done, h("p.soft", {}, state.stopped === "stranded" ? t.retire.doneStranded : t.retire.doneDetail))),
       badNews(),
       unpaid().length > 0 && [notice("warn", t.retire.unpaid), claims(), form({ label: t.tryAgain, submit: retireAnyway })],
       state.mayStartOver && form({ label: t.retire.erase, style: unpaid().length > 0 ? ".danger" : undefined, submit: startOver }),

@@ -1,0 +1,92 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	. "ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/clienttest"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func TestADeviceWhoseEnrolmentWasLostStopsKeepsWhatItHoldsAndCanBeRetired(t *testing.T) {
+	for _, reused := range []bool{false, true} {
+		w := newBackedUp(t)
+		shop := w.open(100_00)
+		w.taken.Store(true)
+		pat, unaware := w.open(100_00), w.open(100_00)
+		shop.sellsTo(pat, 1_00)
+		pat.sellsTo(shop, 2_00)
+		late := fixture.Must(shop.Pay(device.Bill{To: pat.number(), Amount: 3_00})).Receipt
+
+		w.acceptLoss()
+		heir := shop
+		if reused {
+			heir = w.open(100_00)
+		}
+		fixture.WantCode(t, pat.refresh(), device.Stranded)
+		pat.Device = fixture.Must(device.Open(pat.memory.Clone(), device.Config{Roster: w.live.Founding, Now: w.live.Now, History: pat.history}))
+		_, err := pat.Pay(device.Bill{To: shop.number(), Amount: 1})
+		fixture.WantCode(t, err, device.Stranded)
+		_, err = pat.Invoice(1)
+		fixture.WantCode(t, err, device.Stranded)
+		require.Equal(t, device.Pending, fixture.Must(pat.Receive(late)).Progress)
+
+		c := New(w.live.Founding, clienttest.Nodes{Committee: w.live}, Options{})
+		fixture.WantCode(t, c.Retire(t.Context(), pat.Device), ReceiptsWaiting)
+		require.Equal(t, 2, fixture.Must(c.RetireAnyway(t.Context(), pat.Device)))
+		require.Len(t, fixture.Must(pat.Payments()), 1)
+		require.Len(t, fixture.Must(pat.Unsettled()), 2)
+		require.NoError(t, c.Retire(t.Context(), unaware.Device))
+		require.NoError(t, heir.refresh())
+		require.Zero(t, fixture.Must(heir.Status()).Stopped)
+	}
+}
+
+// deniers are nodes of which some do not know any device. Those that are not liars show an old certificate, and the rest are down.
+type deniers struct {
+	clienttest.Nodes
+	liars, behind int
+	old           protocol.Certificate
+}
+
+func (n deniers) Submit(ctx context.Context, node protocol.Node, command []byte, epoch uint32) (Reply, error) {
+	n.Down = protocol.Unavailable.Err()
+	if n.Committee.Roster().Committee().Index(node.Key) < n.liars+n.behind {
+		n.Down = protocol.UnknownDevice.Err()
+	}
+	return n.Nodes.Submit(ctx, node, command, epoch)
+}
+
+func (n deniers) Status(ctx context.Context, node protocol.Node, epoch uint32) (Status, error) {
+	if n.Committee.Roster().Committee().Index(node.Key) >= n.liars {
+		n.Show = &n.old
+	}
+	return n.Nodes.Status(ctx, node, epoch)
+}
+
+func TestLiarsAndNodesThatAreBehindALossCannotStopADevice(t *testing.T) {
+	for behind := range 6 {
+		synctest.Test(t, func(t *testing.T) {
+			w := newBackedUp(t)
+			w.open(0)
+			old := w.backup.Latest()
+			pat := w.open(100_00)
+			w.taken.Store(true)
+			w.acceptLoss()
+
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			_, err := New(w.live.Roster(), deniers{clienttest.Nodes{Committee: w.live}, 2, behind, old}, Options{}).Sync(ctx, pat.Device, 0)
+			fixture.WantCode(t, err, protocol.Unavailable)
+			require.NoError(t, pat.refresh())
+			fixture.Must(pat.Pay(device.Bill{To: protocol.Reserve, Amount: 1}))
+		})
+	}
+}
