@@ -22,7 +22,7 @@ type History struct {
 	list      func(name string) device.Storage
 	heard     *storage.Value[Heard]
 	statement *storage.Value[statement]
-	names     *storage.Map // by account number, or by cardKey
+	names     *storage.Map // by nameKey or cardKey
 	counted   *storage.Map // the parts of bills that were added up without their receipts, by claimName
 }
 
@@ -113,7 +113,7 @@ func (c *Client) Refresh(ctx context.Context, d *device.Device, h *History, o Re
 	roster := c.Roster()
 	err = cmp.Or(err, h.AllowFor(roster))
 	if r.Refilled { // names go before their lines, which are never fetched twice
-		err = cmp.Or(err, h.keepSync(r, d), h.KeepNames(r.Names), h.keepNews(r, roster), d.Trim())
+		err = cmp.Or(err, h.keepSync(r, d), h.KeepNames(r.Names, cmp.Or(r.roster, roster)), h.keepNews(r, roster), d.Trim())
 	}
 	if err == nil && r.Account != nil {
 		_ = c.FetchName(ctx, d) // requests work without it, and the next sync tries again
@@ -194,9 +194,30 @@ func (h *History) Role() device.Role {
 // KnownNames are the attested names that a History has. The caller must not change them.
 type KnownNames map[string]string
 
-// Of returns an account's name, or "". epoch is the newest that is known.
-func (n KnownNames) Of(account protocol.AccountID, epoch uint32) string {
-	return cmp.Or(n[account.String()], n[cardKey(account, epoch)])
+// Of returns an account's name, or "". The roster is the newest that is known.
+func (n KnownNames) Of(account protocol.AccountID, roster *protocol.Roster) string {
+	return n.in(account, roster, roster.Epoch())
+}
+
+func (n KnownNames) in(account protocol.AccountID, roster *protocol.Roster, epoch uint32) string {
+	return cmp.Or(n[nameKey(account, roster, epoch)], n[cardKey(account, epoch)])
+}
+
+// Unchanged reports whether a number is known to belong to the member who had it in an epoch, as far as names can show.
+func (n KnownNames) Unchanged(account protocol.AccountID, roster *protocol.Roster, since uint32) bool {
+	name := n.Of(account, roster)
+	return !roster.LossAcceptedSince(since) || name != "" && name == n.in(account, roster, since)
+}
+
+// nameKey is the key of a name that was attested in an epoch. It changes with each accepted loss, after which the number may be another member's.
+func nameKey(account protocol.AccountID, roster *protocol.Roster, epoch uint32) string {
+	key := account.String()
+	for _, h := range roster.HandoversSince(0) {
+		if h.Result.LossAccepted && h.Outcome.Epoch < epoch {
+			key += "'"
+		}
+	}
+	return key
 }
 
 func cardKey(account protocol.AccountID, epoch uint32) string {
@@ -208,19 +229,19 @@ func (h *History) Names() (KnownNames, error) { return h.names.Read() }
 
 // KeepCardName keeps the name on a card of the newest epoch that is known, unless the account has one. It lasts only as long as
 // that epoch is the newest, since the committee may have retired already, and three of its keys can sign any name.
-func (h *History) KeepCardName(account protocol.AccountID, name string, epoch uint32) error {
-	if names, err := h.Names(); err != nil || name == "" || names.Of(account, epoch) != "" {
+func (h *History) KeepCardName(account protocol.AccountID, name string, roster *protocol.Roster) error {
+	if names, err := h.Names(); err != nil || name == "" || names.Of(account, roster) != "" {
 		return err
 	}
-	return h.names.Set(map[string]string{cardKey(account, epoch): name})
+	return h.names.Set(map[string]string{cardKey(account, roster.Epoch()): name})
 }
 
-// KeepNames must be given only what the committee has attested.
-func (h *History) KeepNames(names protocol.Names) error {
+// KeepNames must be given only what the committee has attested, and a roster that knows of no loss since then.
+func (h *History) KeepNames(names protocol.Names, roster *protocol.Roster) error {
 	entries := map[string]string{}
 	for account, name := range names {
 		if name != "" {
-			entries[account.String()] = name
+			entries[nameKey(account, roster, roster.Epoch())] = name
 		}
 	}
 	return h.names.Set(entries)
@@ -344,10 +365,11 @@ func (c *Client) Fill(ctx context.Context, d *device.Device, h *History) error {
 	if q.Height = height; err == nil && !c.Roster().LossAcceptedSince(known.Epoch) {
 		view, err = reader.readOn(ctx, &q)
 	}
-	if roster := c.Roster(); err != nil || roster.LossAcceptedSince(known.Epoch) {
+	roster := c.Roster()
+	if err != nil || roster.LossAcceptedSince(known.Epoch) {
 		return cmp.Or(err, h.AllowFor(roster))
 	}
-	return cmp.Or(h.KeepNames(view.Names), h.statement.Edit(func(s *statement) error { return h.fill(s, *g, view.Statement) }), d.Trim())
+	return cmp.Or(h.KeepNames(view.Names, roster), h.statement.Edit(func(s *statement) error { return h.fill(s, *g, view.Statement) }), d.Trim())
 }
 
 // fill puts a page of the statement where a gap was, and keeps what is left of the gap.

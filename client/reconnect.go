@@ -72,7 +72,8 @@ type Reconnected struct {
 	// still unsettled, or 0 if there are none. It is already spread at random.
 	ComeBack time.Duration
 
-	since uint64 // the height above which News was asked for
+	since  uint64           // the height above which News was asked for
+	roster *protocol.Roster // as it was before Names were asked for
 }
 
 // Reconnect is all that a device does when it has signal: it hands over its log,
@@ -100,7 +101,7 @@ func (c *Client) Reconnect(ctx context.Context, d *device.Device, o ReconnectOpt
 	if err != nil {
 		return r, err
 	}
-	if r.since = o.Since; c.Roster().LossAcceptedSince(o.Epoch) {
+	if r.since, r.roster = o.Since, c.Roster(); r.roster.LossAcceptedSince(o.Epoch) {
 		r.since = 0
 	}
 	s := &settling{Settled: r.Settled, client: c, device: d, maxNews: min(o.MaxNews, protocol.MaxPage), since: r.since, lost: r.Synced.Stopped == protocol.Lost}

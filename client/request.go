@@ -100,8 +100,8 @@ func ReceiveUnder(ticket device.Ticket, d *device.Device, h *History, receipt *p
 	}
 	// No error is reported from here on: the receipt is kept, and must not seem to have failed.
 	// Retired keys could name anyone anything, and an answer that is repeated has the name from an earlier text.
-	if !r.Again && receipt.Payment.Epoch == d.Roster().Epoch() {
-		_ = h.KeepNames(protocol.Names{r.From: r.Name})
+	if roster := d.Roster(); !r.Again && receipt.Payment.Epoch == roster.Epoch() {
+		_ = h.KeepNames(protocol.Names{r.From: r.Name}, roster)
 	}
 	asked, answered := device.FirstRef(ref), device.FirstRef(r.Ref)
 	r.Unasked = asked != "" && asked != answered || asked == "" && amount != 0 && amount != r.Amount

@@ -44,6 +44,9 @@ func (r *Roster) AttestedName(account AccountID, card []byte, now Time) (name st
 	if err != nil || n.Epoch > r.Epoch() || n.Epoch < r.Epoch() && now > r.handovers[n.Epoch].Outcome.Time.Add(NameCardLife) {
 		return "", false
 	}
+	if r.LossAcceptedSince(n.Epoch) { // the number may be another member's now
+		return "", false
+	}
 	if nameMessage(r.Ledger, account, n.Name).verify(r.CommitteeOf(n.Epoch), n.Votes) != nil {
 		return "", false
 	}

@@ -49,7 +49,7 @@ func (w *Wallet) ExportSpans(context.Context, None) ([]Span, error) {
 // Export writes a span of the history as CSV, oldest first, with the names and notes that only this device has.
 // Only the first span has the headings. It needs no network, so each row says whether it is confirmed.
 func (w *Wallet) Export(_ context.Context, s Span) (string, error) {
-	book, bookErr := w.notebook.Read()
+	book, bookErr := w.bookToShow()
 	payments, err := w.gather(sieve{enough: math.MaxInt, from: s.From / 1000, keeps: func(p *Payment) bool {
 		return (s.From == 0 || s.From <= p.PayersDate) && (s.To == 0 || p.PayersDate < s.To) // a receipt and its line have the same
 	}})

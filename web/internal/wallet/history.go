@@ -61,7 +61,7 @@ type merger struct {
 	account      protocol.AccountID
 	lifetime     protocol.Period
 	names        client.KnownNames
-	epoch        uint32
+	roster       *protocol.Roster
 	notes, dates map[string]string // only those that were last looked up
 	list         []*Payment
 	byID         map[string]*Payment
@@ -87,7 +87,7 @@ func (m *merger) describe(line protocol.Line) *Payment {
 	} else {
 		p.Note, _ = client.SplitTill(line.Ref)
 	}
-	p.Name, p.Note = m.names.Of(p.Other, m.epoch), cmp.Or(m.notes[device.FirstRef(line.Ref)], p.Note)
+	p.Name, p.Note = m.names.Of(p.Other, m.roster), cmp.Or(m.notes[device.FirstRef(line.Ref)], p.Note)
 	return p
 }
 
@@ -136,7 +136,7 @@ func (w *Wallet) gather(s sieve) ([]*Payment, error) {
 	}
 	m := &merger{
 		sieve: s, account: w.account(), lifetime: w.config.Roster.Committee().GrantLifetime,
-		names: names, epoch: w.device.Roster().Epoch(), list: []*Payment{}, byID: map[string]*Payment{},
+		names: names, roster: w.device.Roster(), list: []*Payment{}, byID: map[string]*Payment{},
 	}
 	if err := w.addHistory(m); err != nil {
 		return nil, err

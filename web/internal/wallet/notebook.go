@@ -3,6 +3,7 @@ package wallet
 import (
 	"context"
 	"errors"
+	"maps"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
@@ -19,7 +20,21 @@ type notebook struct {
 	Forgone int `json:"forgone,omitzero"`
 
 	Names   map[protocol.AccountID]string `json:"names,omitzero"`
+	NamedIn map[protocol.AccountID]uint32 `json:"namedIn,omitzero"` // the epoch in which each was given, unless that is 0
 	Counted []string                      `json:"counted,omitzero"` // see Wallet.Counted
+}
+
+// bookToShow returns the notebook without the nicknames of numbers that an accepted loss may have given to other members.
+func (w *Wallet) bookToShow() (notebook, error) {
+	book, err := w.notebook.Read()
+	if roster := w.device.Roster(); roster.LossAcceptedSince(0) {
+		names, _ := w.history.Names() // without them, no such nickname is shown
+		book.Names = maps.Clone(book.Names)
+		maps.DeleteFunc(book.Names, func(account protocol.AccountID, _ string) bool {
+			return !names.Unchanged(account, roster, book.NamedIn[account])
+		})
+	}
+	return book, err
 }
 
 // keepNote keeps what a request was for. The ledger has only the request's reference.
@@ -49,12 +64,20 @@ type Naming struct {
 
 // Rename notes what this member calls another.
 func (w *Wallet) Rename(_ context.Context, n Naming) (None, error) {
+	epoch := w.device.Roster().Epoch()
 	return None{}, w.notebook.Set(func(b *notebook) {
+		if epoch > 0 {
+			if b.NamedIn == nil {
+				b.NamedIn = map[protocol.AccountID]uint32{}
+			}
+			b.NamedIn[n.Account] = epoch
+		}
 		if b.Names == nil {
 			b.Names = map[protocol.AccountID]string{}
 		}
 		if b.Names[n.Account] = client.Tidy(n.Name); b.Names[n.Account] == "" {
 			delete(b.Names, n.Account)
+			delete(b.NamedIn, n.Account)
 		}
 	})
 }

@@ -47,10 +47,10 @@ func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
 	if err != nil {
 		return Draft{}, err
 	}
-	// Retired keys could name anyone anything, so their card names only the request that it is on. And a name never changes.
-	epoch := w.device.Roster().Epoch() // first, so that it is no newer than the card's
+	// Retired keys could name anyone anything, so their card names only the request that it is on. And a name changes only after an accepted loss.
+	roster := w.device.Roster() // first, so that it is no newer than the card's
 	name, _ := w.device.LastingPayeeName(s.Text)
-	_ = w.history.KeepCardName(r.To, name, epoch) // failing to is no reason not to pay
+	_ = w.history.KeepCardName(r.To, name, roster) // failing to is no reason not to pay
 	draft := Draft{Account: r.To, Name: r.Name, Amount: r.Amount, Reference: r.Ref, Made: r.Made, Committees: r.Committees, Terms: r.Terms, Note: r.Note, Till: r.Till}
 	if r.Earlier > 0 || r.Unsure {
 		draft.Earlier, draft.Most = r.Earlier, r.Most

@@ -25,7 +25,7 @@ type Found struct {
 
 // Search looks through the whole history. It needs no network.
 func (w *Wallet) Search(_ context.Context, s Search) (Found, error) {
-	book, err := w.notebook.Read()
+	book, err := w.bookToShow()
 	if err != nil {
 		return Found{}, err
 	}

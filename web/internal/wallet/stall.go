@@ -13,7 +13,7 @@ import (
 // named gives a draft its payee's attested name, if the wallet knows it, in the place of any that its request gave.
 func (w *Wallet) named(d Draft) Draft {
 	names, _ := w.history.Names() // the account's number will do
-	d.Name = cmp.Or(names.Of(d.Account, w.device.Roster().Epoch()), d.Name)
+	d.Name = cmp.Or(names.Of(d.Account, w.device.Roster()), d.Name)
 	return d
 }
 

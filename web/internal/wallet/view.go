@@ -58,7 +58,7 @@ type View struct {
 
 // View needs no network.
 func (w *Wallet) View(context.Context, None) (View, error) {
-	book, bookErr := w.notebook.Read()
+	book, bookErr := w.bookToShow()
 	heard, heardErr := w.history.Heard()
 	status, statusErr := w.device.Status()
 	payments, gatherErr := w.gather(sieve{}) // which may give a notice

@@ -1,0 +1,18 @@
+Status: fixed
+
+Found by: the tester of the wallet and the console, at a0af2978.
+
+# 761: After an accepted loss, the wallet showed a lost member's name on another member's account
+
+**How it showed.** Ana's account was lost in an accepted loss, and Zed got its number. A wallet that she had once paid was up to date, yet it called that number "Ana Baker",
+checked by the cooperative, even on Zed's own request. Zed got the money.
+
+**Cause.** The history kept names by account number for ever. The member's nicknames, and the card on a request that Ana had printed, outlasted the loss too.
+
+**Fix.** A name's key now counts the losses accepted before it was learnt, so all earlier names end at the moment when the device hears of a loss, with no step to cut off.
+A card from before a loss attests nothing. A nickname from before it is kept, but shown only once the number's attested name is the same as it was.
+
+**Test.** `TestALostMembersNameIsNotShownOnTheAccountThatGetsTheirNumber`.
+
+**Cost.** After a loss, names come back with the statement, or with a new request or receipt. Printed codes show no name until they are printed again.
+A nickname for an account whose name the wallet never knew must be given again. The wallet's notebook has one more field.

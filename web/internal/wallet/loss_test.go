@@ -1,0 +1,57 @@
+package wallet
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// named opens an account, and returns its sheet.
+func (n town) named(name string, key protocol.RecoveryKey) Key {
+	opening := protocol.Opening{Name: name, Limit: 500_00, Recovery: key.Public()}
+	key.Account = n.Order(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{opening}}).Account
+	return Key{Key: key.Text()}
+}
+
+func TestALostMembersNameIsNotShownOnTheAccountThatGetsTheirNumber(t *testing.T) {
+	live, backup, ctx := newTown(t), newTown(t), t.Context()
+	var kept []*phone
+	for _, name := range []string{"Pat", "Tom"} { // these two are in the backup
+		key := protocol.NewRecoveryKey(0)
+		backup.named(name, key)
+		p := live.start(live.named(name, key))
+		p.sync()
+		backup.Order(protocol.Action{Kind: protocol.AddDevice, Account: p.Wallet.account(), Key: protocol.PublicKeyOf(p.device.Identity().Key)})
+		kept = append(kept, p)
+	}
+	pat, tom, ana := kept[0], kept[1], live.join(live.named("Ana", protocol.NewRecoveryKey(0)))
+	for _, payer := range []*phone{tom, ana} {
+		pat.take(payer.pay(pat.ask("1"), 0), nil)
+		fixture.Must(pat.Rename(ctx, Naming{payer.Wallet.account(), "My friend"}))
+	}
+	printed, typed := ana.ask("5"), &Request{Text: ana.Wallet.account().String()}
+	require.Equal(t, "Ana", pat.scan(typed).Name)
+
+	backup.Pass(live.Now().Sub(backup.Now()) + time.Minute)
+	next := backup.Roster().Committee().Next()
+	next.Nodes = fixture.Committee(next.Epoch, 7).Nodes
+	backup.Order(protocol.Action{Kind: protocol.Recover, Committee: next, Archives: []int{0, 1, 2, 3, 4, 5, 6}})
+	backup.Pass(time.Second)
+	pat, tom = backup.open(pat.lists), backup.open(tom.lists)
+	zed := backup.join(backup.named("Zed", protocol.NewRecoveryKey(0)))
+	require.Equal(t, ana.Wallet.account(), zed.Wallet.account())
+	tom.sync()
+	pat.sync()
+
+	require.Empty(t, pat.scan(typed).Name)
+	require.Empty(t, pat.scan(printed).Name)
+	require.Equal(t, "Zed", pat.scan(zed.ask("5")).Name)
+	require.Equal(t, "Tom", pat.scan(tom.ask("5")).Name)
+	require.Equal(t, map[protocol.AccountID]string{tom.Wallet.account(): "My friend"}, pat.view().Names)
+	fixture.Must(pat.Rename(ctx, Naming{zed.Wallet.account(), "Newcomer"}))
+	require.Equal(t, "Newcomer", pat.view().Names[zed.Wallet.account()])
+}
