@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"ferrowmere.coop/tallyline/client/storage"
 	"ferrowmere.coop/tallyline/device"
@@ -211,13 +212,7 @@ func (n KnownNames) Unchanged(account protocol.AccountID, roster *protocol.Roste
 
 // nameKey is the key of a name that was attested in an epoch. It changes with each accepted loss, after which the number may be another member's.
 func nameKey(account protocol.AccountID, roster *protocol.Roster, epoch uint32) string {
-	key := account.String()
-	for _, h := range roster.HandoversSince(0) {
-		if h.Result.LossAccepted && h.Outcome.Epoch < epoch {
-			key += "'"
-		}
-	}
-	return key
+	return account.String() + strings.Repeat("'", int(roster.LossesBefore(epoch)))
 }
 
 func cardKey(account protocol.AccountID, epoch uint32) string {

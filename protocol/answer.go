@@ -53,10 +53,18 @@ func (a *Answer) Update() (*Update, error) { return decodeAs(a.Body, (*Update).w
 // An AnswerMessage is what nodes sign for an answer.
 type AnswerMessage []byte
 
-// AnswerMessage binds a body to the query that it answers.
+// AnswerMessage is what the newest committee signs for an answer.
+func (r *Roster) AnswerMessage(q *Query, body []byte) AnswerMessage {
+	if q.Kind == QueryName {
+		return nameMessage(r.Ledger, q.Account, string(body), r.LossesBefore(r.Epoch()))
+	}
+	return q.AnswerMessage(r.Ledger, body)
+}
+
+// AnswerMessage binds a body to the query that it answers. For a QueryName, it holds only until a loss is accepted.
 func (q *Query) AnswerMessage(ledger Hash, body []byte) AnswerMessage {
 	if q.Kind == QueryName {
-		return nameMessage(ledger, q.Account, string(body))
+		return nameMessage(ledger, q.Account, string(body), 0)
 	}
 	asked, answered := HashOf(q.message(ledger)), HashOf(body)
 	return purpose("answer").tagged(ledger, func(c *codec.Codec) {
@@ -78,7 +86,7 @@ func (r *Roster) VerifyAnswer(q *Query, raw []byte) (*Answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	message := q.AnswerMessage(r.Ledger, a.Body)
+	message := r.AnswerMessage(q, a.Body)
 	if q.Alone && len(a.Votes) == 1 && message.SignedBy(q.Node, a.Votes[0].Signature) {
 		return a, nil
 	}

@@ -31,10 +31,13 @@ func (n *NameCard) walk(c *codec.Codec) {
 func (n *NameCard) Encode() []byte { return encode(n.walk) }
 
 // nameMessage is what nodes sign for a QueryName. It leaves the query out, so that a card need not carry its hash.
-func nameMessage(ledger Hash, account AccountID, name string) AnswerMessage {
+// It has the number of accepted losses, if any, since the same keys may have given the account another name before one.
+func nameMessage(ledger Hash, account AccountID, name string, losses uint32) AnswerMessage {
 	return purpose("name").tagged(ledger, func(c *codec.Codec) {
 		codec.Number(c, &account)
-		walkText(c, &name, MaxNameBytes)
+		if walkText(c, &name, MaxNameBytes); losses > 0 {
+			codec.Number(c, &losses)
+		}
 	})
 }
 
@@ -47,7 +50,7 @@ func (r *Roster) AttestedName(account AccountID, card []byte, now Time) (name st
 	if r.LossAcceptedSince(n.Epoch) { // the number may be another member's now
 		return "", false
 	}
-	if nameMessage(r.Ledger, account, n.Name).verify(r.CommitteeOf(n.Epoch), n.Votes) != nil {
+	if nameMessage(r.Ledger, account, n.Name, r.LossesBefore(n.Epoch)).verify(r.CommitteeOf(n.Epoch), n.Votes) != nil {
 		return "", false
 	}
 	return n.Name, true

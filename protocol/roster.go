@@ -88,6 +88,16 @@ func (r *Roster) Outlived(o *Order) bool {
 	return o.Action.Kind == Recover && o.Action.Committee.Epoch <= r.Epoch() && !r.BegunBy(o)
 }
 
+// LossesBefore counts the losses that were accepted before an epoch.
+func (r *Roster) LossesBefore(epoch uint32) (losses uint32) {
+	for _, h := range r.handovers {
+		if h.Result.LossAccepted && h.Outcome.Epoch < epoch {
+			losses++
+		}
+	}
+	return losses
+}
+
 // Follow verifies handovers, in order, and returns the roster that they lead
 // to. It passes over those that r already has.
 func (r *Roster) Follow(handovers ...Confirmation) (*Roster, error) {

@@ -157,7 +157,7 @@ func (n Nodes) Sign(q *protocol.Query, truth, said []byte) []byte {
 			continue
 		}
 		if key := n.Committee.Key(node); key != nil { // A call that its client has given up may outlast a handover.
-			answer.Votes = append(answer.Votes, protocol.Vote{Node: i, Signature: q.AnswerMessage(roster.Ledger, body).Sign(key)})
+			answer.Votes = append(answer.Votes, protocol.Vote{Node: i, Signature: roster.AnswerMessage(q, body).Sign(key)})
 		}
 	}
 	return answer.Encode()

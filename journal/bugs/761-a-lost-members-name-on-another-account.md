@@ -12,7 +12,10 @@ checked by the cooperative, even on Zed's own request. Zed got the money.
 **Fix.** A name's key now counts the losses accepted before it was learnt, so all earlier names end at the moment when the device hears of a loss, with no step to cut off.
 A card from before a loss attests nothing. A nickname from before it is kept, but shown only once the number's attested name is the same as it was.
 
-**Test.** `TestALostMembersNameIsNotShownOnTheAccountThatGetsTheirNumber`.
+That was not enough: a card's epoch is not signed, and a recovery keeps the nodes' keys, so Zed could have redated Ana's card. Nodes now sign the number of accepted losses with a name.
+
+**Tests.** `TestALostMembersNameIsNotShownOnTheAccountThatGetsTheirNumber`, `TestACardFromBeforeALossCannotBePassedOffAsALaterOne`.
 
 **Cost.** After a loss, names come back with the statement, or with a new request or receipt. Printed codes show no name until they are printed again.
 A nickname for an account whose name the wallet never knew must be given again. The wallet's notebook has one more field.
+What nodes sign for a name changes, but only on a ledger that has accepted a loss.

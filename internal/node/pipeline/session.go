@@ -104,6 +104,9 @@ func (s *Session) run(ctx context.Context) error {
 // Committee is the one that the session takes part in.
 func (s *Session) Committee() *protocol.Committee { return s.roster.Committee() }
 
+// Roster is the history of committees up to the session's.
+func (s *Session) Roster() *protocol.Roster { return s.roster }
+
 // Status is what the engine says of itself.
 func (s *Session) Status() consensus.Status { return s.engine.Status() }
 

@@ -205,10 +205,22 @@ func (s *Service) lookUp(ctx context.Context, q *protocol.Query, height uint64) 
 	if err == nil {
 		screen.Apply(q, view.Spends)
 		found.body = q.Body(view)
-		found.message = q.AnswerMessage(s.Ledger, found.body)
+		found.message, err = s.messageOf(q, found.body)
 	}
 	found.height, found.took = height, time.Since(start)
 	return found, err
+}
+
+// messageOf returns what to sign for an answer. Only a name's depends on the committee's history.
+func (s *Service) messageOf(q *protocol.Query, body []byte) (protocol.AnswerMessage, error) {
+	if q.Kind != protocol.QueryName {
+		return q.AnswerMessage(s.Ledger, body), nil
+	}
+	session, err := s.Serving()
+	if err != nil {
+		return nil, err
+	}
+	return session.Roster().AnswerMessage(q, body), nil
 }
 
 // viewLedger fills in what the ledger knows.

@@ -55,3 +55,19 @@ func TestALostMembersNameIsNotShownOnTheAccountThatGetsTheirNumber(t *testing.T)
 	fixture.Must(pat.Rename(ctx, Naming{zed.Wallet.account(), "Newcomer"}))
 	require.Equal(t, "Newcomer", pat.view().Names[zed.Wallet.account()])
 }
+
+// A recovery keeps the nodes' keys, and whoever shows a card can change its epoch.
+func TestACardFromBeforeALossCannotBePassedOffAsALaterOne(t *testing.T) {
+	n := newTown(t)
+	n.Order(protocol.Action{Kind: protocol.Recover, Committee: n.Roster().Committee().Next(), Archives: []int{0, 1, 2, 3, 4, 5, 6}})
+	attested := func(signers *protocol.Roster) bool {
+		card, message := protocol.NameCard{Name: "Ana", Epoch: 1}, signers.AnswerMessage(&protocol.Query{Kind: protocol.QueryName, Account: 12}, []byte("Ana"))
+		for i := range 3 {
+			card.Votes = append(card.Votes, protocol.Vote{Node: i, Signature: message.Sign(fixture.NodeKey(0, i))})
+		}
+		_, attested := n.Roster().AttestedName(12, card.Encode(), protocol.TimeOf(n.Now()))
+		return attested
+	}
+	require.True(t, attested(n.Roster()))
+	require.False(t, attested(n.Founding))
+}
