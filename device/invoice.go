@@ -83,9 +83,12 @@ func ledgerHint(ledger protocol.Hash) string { return ledger.String()[:8] }
 // NamesTill reports whether a spend's reference answers a single invoice, whose receipt only one device calls good.
 func NamesTill(ref string) bool { return tillOf(ref) != 0 }
 
-// tillOf returns the device that a spend's reference names, or 0.
+// tillOf returns the device whose single invoice a spend's reference answers, or 0. A standing request's note can look like one.
 func tillOf(ref string) protocol.DeviceID {
 	if strings.HasPrefix(ref, "till-") && strings.Count(ref, "-") == 2 {
+		if _, printer := SplitTill(ref); printer != 0 {
+			return 0
+		}
 		if id, err := strconv.ParseUint(strings.Split(ref, "-")[1], 10, 32); err == nil {
 			return protocol.DeviceID(id)
 		}

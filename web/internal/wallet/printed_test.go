@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -126,4 +127,16 @@ func TestAmongTillsForStaffTheOldestInUseTakesAReceiptThatNamesNoDevice(t *testi
 	till.sync()
 	ada.sync()
 	require.Zero(t, till.take(ada.pay(&Request{Text: till.Wallet.account().String()}, 5_00), nil).Pending)
+}
+
+func TestAPrintedCodesNoteCannotNameAnotherTill(t *testing.T) {
+	n := newTown(t)
+	sheet, ada := n.account(), n.member()
+	office, gate := n.join(sheet), n.join(sheet)
+	note := fmt.Sprintf("till-%d-eggs", office.id())
+	eggs := new(fixture.Must(gate.Request(t.Context(), Asking{Amount: "2", Note: note, Standing: true})))
+	receipt := ada.pay(eggs, 0)
+	require.Zero(t, gate.take(receipt, nil).Pending)
+	require.Equal(t, device.WrongTill, office.take(receipt, nil).Pending)
+	require.Equal(t, note, gate.view().Payments[0].Note)
 }

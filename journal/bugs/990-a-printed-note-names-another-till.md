@@ -1,0 +1,15 @@
+Status: fixed
+
+Found by: the tester of the wallet and the console, by reading. The test then showed it.
+
+# 990: A printed code with a note like `till-3-eggs` belonged to device 3
+
+**How it showed.** The till that printed the code kept each of its receipts as pending, with `wrong_till`, while device 3 would call them good. The note was not shown.
+
+**Cause.** The reference, `till-3-eggs @till7`, was read as that of a single request of device 3.
+
+**Fix.** A reference that ends by naming the till that printed it is never a single request's.
+
+**Test.** `TestAPrintedCodesNoteCannotNameAnotherTill`.
+
+**Cost.** A device with an older build still reads such a reference the old way.
