@@ -104,6 +104,9 @@ func ReceiveUnder(ticket device.Ticket, d *device.Device, h *History, receipt *p
 		_ = h.KeepNames(protocol.Names{r.From: r.Name}, roster)
 	}
 	asked, answered := device.FirstRef(ref), device.FirstRef(r.Ref)
+	if r.Refund != (protocol.SpendID{}) { // it answers no request
+		answered = ""
+	}
 	r.Unasked = asked != "" && asked != answered || asked == "" && amount != 0 && amount != r.Amount
 	if asked != "" || amount == 0 && device.NamesTill(answered) {
 		if bill, err := d.Collect(cmp.Or(asked, answered), amount); err == nil && h.count(bill.Unshown) == nil {

@@ -149,9 +149,9 @@ func believed(parts []Received, asked protocol.Amount) []Received {
 	return parts
 }
 
-// partOf reports whether a spend pays towards the same bill.
+// partOf reports whether a spend pays towards the same bill. A refund does not, whatever its reference.
 func (b Bill) partOf(e *protocol.Entry) bool {
-	return e.To == b.To && FirstRef(e.Ref) == FirstRef(b.Ref)
+	return e.Refund == protocol.SpendID{} && e.To == b.To && FirstRef(e.Ref) == FirstRef(b.Ref)
 }
 
 // An OpenBill is one that the account has paid, or been paid, only a part of.

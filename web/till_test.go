@@ -232,3 +232,14 @@ func TestLong_ABillIsCalledPaidInFullOnlyOnce(t *testing.T) {
 	shows(pay(1, ref), "warn", "That bill was already paid", "+0.01")
 	shows(pay(1, device.FirstRef(ref)+"/50.02"), "good", "This payment is good", "+0.01")
 }
+
+func TestLong_ARefundsReceiptDoesNotLookLikeASale(t *testing.T) {
+	c := up(t)
+	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
+	tom := c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+	own := c.Account(stall.key.Account).Devices[0].Device
+	stall.Press("Get paid", "Scan a receipt")
+	stall.paste(fixture.Must(tom.Pay(device.Bill{To: stall.key.Account, Amount: 8_00, Refund: protocol.SpendID{Device: own, Seq: 1}})).Receipt)
+	stall.See("A refund, not a sale", "+8.00")
+	stall.Inspect("refund-receipt")
+}

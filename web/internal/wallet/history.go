@@ -82,7 +82,7 @@ func (m *merger) describe(line protocol.Line) *Payment {
 	} else if p.Incoming {
 		p.Time = m.dateOf(p)
 	}
-	if device.NamesTill(line.Ref) {
+	if device.NamesTill(line.Ref) && !p.Refund {
 		p.Request, p.Note = device.FirstRef(line.Ref), ""
 	} else {
 		p.Note, _ = client.SplitTill(line.Ref)

@@ -83,6 +83,8 @@ type Received struct {
 	Unproven bool `json:"unproven,omitzero"`
 	// Unasked warns that it answers another request, or is for another amount.
 	Unasked bool `json:"unasked"`
+	// Refund warns that it pays back an earlier payment, and is no sale.
+	Refund bool `json:"refund,omitzero"`
 	// NeedsPayer warns that it may not settle until the payer has signal.
 	NeedsPayer bool `json:"needsPayer"`
 	// Waits warns that it is too long to be kept at once.
@@ -114,6 +116,7 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 		return Received{}, protocol.Errorf(ofPayer(protocol.CodeOf(err)), "%v", err)
 	}
 	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: r.Why, Unproven: r.Unproven(), NeedsPayer: r.NeedsPayer, Waits: r.Waits}
+	received.Refund = r.Refund != protocol.SpendID{}
 	book, _ := w.notebook.Read() // the receipt is kept, and must not seem to have failed
 	counted := slices.Contains(book.Counted, received.ID)
 	if counted || r.OtherTill {

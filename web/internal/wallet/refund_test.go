@@ -3,6 +3,8 @@ package wallet
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
@@ -25,4 +27,17 @@ func TestAWalletThatKnowsOfARefundDoesNotPayItAgain(t *testing.T) {
 		fixture.WantCode(t, errOf(till.Pay(ctx, onScreen)), device.OverRefund)
 		till.sync()
 	}
+}
+
+func TestARefundPaysNoRequest(t *testing.T) {
+	n := newTown(t)
+	stall, supplier := n.member(), n.member()
+	bought := supplier.take(stall.pay(supplier.ask("8"), 0), nil)
+	request := stall.ask("8")
+	draft := fixture.Must(supplier.DraftRefund(t.Context(), Refunding{bought.ID, "8"}))
+	draft.Reference = supplier.scan(request).Reference
+	got := stall.take(fixture.Must(supplier.device.Pay(draft.bill())).Receipt, request)
+	require.True(t, got.Refund && got.Unasked)
+	require.Empty(t, fixture.Must(stall.Payment(t.Context(), Lookup{got.ID})).Request, "the till would notice it as the request's payment")
+	require.EqualValues(t, 8_00, fixture.Must(stall.device.Collect(request.Reference, 8_00)).Due)
 }

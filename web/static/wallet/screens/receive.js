@@ -93,12 +93,12 @@ const nextCustomer = (request, style = ".primary") =>
 const waiting = ({ waits, confirmed }) => waits && !confirmed && notice("warn", t.problems[waitOf(waits)]);
 
 function kept(received, signal) {
-  const { amount, from, name, time, pending, unproven, unasked, needsPayer, confirmed, request } = received;
+  const { amount, from, name, time, pending, unproven, unasked, refund, needsPayer, confirmed, request } = received;
   const doubt = (pending || needsPayer) && doubtOf(pending);
   // Being confirmed does not show that a receipt is new, unless it answers the request that was just made.
   const settles = doubt === "yourTerms" || (doubt === "cannotCheck" && request && !unasked);
   if (settles) whenConfirmed(received, () => present(kept, { ...received, pending: "", needsPayer: false, confirmed: true }), signal);
-  const warning = doubt ? t.receive.pending : unasked && t.receive.unasked;
+  const warning = doubt ? t.receive.pending : refund ? t.receive.refund : unasked && t.receive.unasked;
   const look = warning ? ["warn", "alert", warning] : ["good", "check", t.receive.goodDetail];
   const detail = `${t.receive.from(unproven ? from : nameOf(from, name))} · ${moment(time)}`;
   return {
@@ -107,7 +107,7 @@ function kept(received, signal) {
       outcome(...look, h(doubt ? "p.figure" : "p.figure.incoming", {}, money(amount, "+")), h("p.soft", {}, detail)),
       doubt && notice("warn", t.problems[doubt]),
       waiting(received),
-      unasked && notice("warn", t.problems.unasked),
+      refund ? notice("warn", t.problems.refund) : unasked && notice("warn", t.problems.unasked),
       !warning && notice("info", confirmed ? t.payment.confirmed : t.receive.whatNext),
       nextCustomer(request),
       link("home", ".plain", t.done),
