@@ -95,6 +95,7 @@ func TestFrozenArchiveReplaysToTheSameOutcomes(t *testing.T) {
 	w.check(err)
 	w.equal("from the checkpoint", loaded.OutcomeHash(), want.Outcome)
 	w.equal("some blocks, but not all, follow the checkpoint", 0 < replayed && replayed < want.Height, true)
+	w.equal("the index must be built again", stored.Reindexing(), false)
 }
 
 func TestFrozenExportStillVerifies(t *testing.T) {

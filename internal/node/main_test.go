@@ -95,6 +95,8 @@ func runNode(dir, quirk string) error {
 		sendNoProbes(&config)
 	case "gets no blocks":
 		config.Parts.Intercept = askForNoBlocks
+	case "never reindexes":
+		neverReindex(&config)
 	case "crashes on cue":
 		crashOnCue(&config)
 	case "orders a bare change":

@@ -187,13 +187,17 @@ func recoveryTip(r *replica.Replica) recovery.Tip {
 	return recovery.Tip{Point: catchup.Point{Height: t.Height, Outcome: t.Outcome}, Certified: r.Certified(), Epoch: t.Epoch, LastEpoch: t.LastEpoch}
 }
 
-// work runs the node's parts side by side, until the first of them ends.
+// work runs the node's parts side by side, until the first of them fails.
 func (n *Node) work(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	n.queries.ServeCosigning(ctx)
 	group.Go(func() error { return n.serve(ctx) })
 	group.Go(func() error {
-		err := n.takePart(ctx)
+		err := n.rejoiner.Load(ctx)
+		if err == nil {
+			group.Go(func() error { return n.rejoiner.Reindex(ctx) })
+			err = n.takePart(ctx)
+		}
 		if ctx.Err() == nil { // A lost handover may be what has stopped it.
 			err = cmp.Or(n.rejoiner.Reconsider(ctx), err)
 		}
@@ -225,11 +229,8 @@ func (n *Node) work(ctx context.Context) error {
 	return group.Wait()
 }
 
-// takePart is the node's life once its ports and its store are open.
+// takePart is the node's life once its ports are open and its ledger is loaded.
 func (n *Node) takePart(ctx context.Context) error {
-	if err := n.rejoiner.Load(ctx); err != nil {
-		return err
-	}
 	if err := n.recovery.Finish(ctx); err != nil {
 		return err
 	}

@@ -62,12 +62,22 @@ func dropCheckpointsAbove(checkpoints disk.Series, top uint64) error {
 // LoadCheckpoint shows read the newest checkpoint that is usable and intact, and returns its
 // height. If there is none, it returns 0 without calling read. Call it before the first Append.
 func (s *Store) LoadCheckpoint(read func(io.Reader) error) (uint64, error) {
+	height, err := s.loadCheckpointUpTo(s.History.Height(), read)
+	// An archive that was cut back may have lost a checkpoint's certificate. The node must replay those blocks, to vote for them again.
+	if latest := s.LatestCertificate(); height == 0 && err == nil && latest != nil {
+		height, err = s.loadCheckpointUpTo(latest.Outcome.Height, read)
+	}
+	s.feed.behind.Store(height > s.History.Height())
+	return height, err
+}
+
+func (s *Store) loadCheckpointUpTo(limit uint64, read func(io.Reader) error) (uint64, error) {
 	heights, err := s.checkpoints.Heights()
 	if err != nil {
 		return 0, err
 	}
 	for _, height := range slices.Backward(heights) {
-		if height > min(s.Height(), s.History.Height()) {
+		if height > min(s.Height(), limit) {
 			continue
 		}
 		path := s.checkpoints.Path(height)

@@ -21,8 +21,8 @@ import (
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
 
-// systemd starts a node again while its disk is still full. That must not be taken for damage: no checkpoint can be
-// used without the index, so the node would replay the archive from block 1, which takes half an hour for each year.
+// systemd starts a node again while its disk is still full. That must not be taken for damage: the node would
+// build the index again from block 1, which takes half an hour for each year.
 func TestAStartOnAFullDiskKeepsTheIndexAndTheCheckpoints(t *testing.T) {
 	s, good := theStory(), vfs.NewCrashableMem()
 	require.NoError(t, s.run(good, top, ignore))
@@ -52,6 +52,7 @@ func TestAStartOnAFullDiskKeepsTheIndexAndTheCheckpoints(t *testing.T) {
 			_, err = store.Load(t.Context(), Source{Charter: s.Charter, Verifiers: s.Verifiers, Replayed: func(*ledger.Ledger, *ledger.Applied) { replayed++ }})
 			require.NoError(t, err)
 			require.Equal(t, top%7, replayed, "blocks replayed once there is room")
+			require.False(t, store.Reindexing())
 		})
 	}
 }

@@ -26,8 +26,8 @@ type Source struct {
 	Replayed func(*ledger.Ledger, *ledger.Applied)
 }
 
-// Load returns the ledger as of the archive's last block, and brings the index up to it.
-// Call it before the first Append.
+// Load returns the ledger as of the archive's last block, and brings the index up to it, unless
+// that is left to Reindex. Call it before the first Append, and Reindex after it.
 func (s *Store) Load(ctx context.Context, from Source) (*ledger.Ledger, error) {
 	l := ledger.New(from.Charter)
 	restored, err := s.LoadCheckpoint(func(state io.Reader) error {

@@ -1,9 +1,10 @@
 // Package store is what a node keeps on disk: the archive of blocks, and the checkpoints
 // and history index, which can be made from it again.
 //
-// One rule ties the three together: a checkpoint is used only if both the archive and the index reach its height.
-// Replaying the archive from there then rebuilds both the ledger and the index, whatever a crash has destroyed. With
-// no such checkpoint, the replay starts at the first block. Whatever lies above the archive's end is dropped at Open.
+// Load starts from a checkpoint that both the archive and the index reach. Replaying the archive from there rebuilds
+// both the ledger and the index, whatever a crash has destroyed. If the index reaches none, Load goes on without it, and
+// Reindex builds it behind. With no checkpoint at all, the replay starts at the first block. Whatever lies above the
+// archive's end is dropped at Open.
 package store
 
 import (
@@ -54,6 +55,7 @@ type Store struct {
 	checkpoints disk.Series
 	keeper      keeper
 	waypoints   waypoints
+	feed        feed
 	damageMet   atomic.Uint64
 	lock        io.Closer
 	log         *slog.Logger
@@ -159,7 +161,7 @@ func (s *Store) Append(block *protocol.Block, postings []protocol.Posting) error
 		}
 		s.keeper.appended(len(record.Data))
 	}
-	return s.check(s.History.Add(block.Height, postings))
+	return s.check(s.index(block.Height, postings))
 }
 
 // Sync makes every block appended so far durable at once, and returns the durable height.

@@ -103,7 +103,12 @@ func TestADerivedFileOfAnotherFormatIsBuiltAgainAndNeverRead(t *testing.T) {
 			defer store.Close()
 			replayed := 0
 			fixture.Must(store.Load(t.Context(), Source{Charter: s.Charter, Verifiers: s.Verifiers, Replayed: func(*ledger.Ledger, *ledger.Applied) { replayed++ }}))
-			require.Equal(t, top, replayed)
+			if store.Reindexing() {
+				require.Zero(t, store.History.Height())
+				require.NoError(t, store.Reindex(t.Context(), s.source()))
+			} else {
+				require.Equal(t, top, replayed)
+			}
 			require.NoError(t, s.read(t, store))
 		})
 	}

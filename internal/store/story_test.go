@@ -97,7 +97,10 @@ func (s *story) start(fsys disk.FS) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	l, err := store.Load(context.Background(), Source{Charter: s.Charter, Verifiers: s.Verifiers, Fetch: s.fetch})
+	l, err := store.Load(context.Background(), s.source())
+	if err == nil {
+		err = store.Reindex(context.Background(), s.source())
+	}
 	if err == nil && l.Height() > 0 && digestOf(l.Snapshot()) != digestOf(s.chapters[store.Height()-1].state) {
 		panic(fmt.Sprint("loaded a wrong ledger at height ", l.Height()))
 	}

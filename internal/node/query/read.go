@@ -132,13 +132,16 @@ func (s *Service) verifyQuery(raw []byte) (*protocol.Query, error) {
 // reach waits until the node can answer as of a height. Where a node picks the
 // height and the caller does not, it must be one that this node knows to be certified.
 func (s *Service) reach(ctx context.Context, q *protocol.Query, height uint64) error {
+	if needsIndex(q) && s.Replica.Store.Reindexing() {
+		return admission.Unavailable("this node is building its history index again; try another")
+	}
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
 	reached := s.Replica.Height
 	if q.Kind == protocol.QueryUpdate {
 		reached = s.Replica.Certified
 	}
-	if s.Replica.Await(ctx, reached, height) != nil || s.Replica.Store.History.Await(ctx, height) != nil {
+	if s.Replica.Await(ctx, reached, height) != nil || needsIndex(q) && s.Replica.Store.History.Await(ctx, height) != nil {
 		return admission.Unavailable("this node has not reached height %d yet; try another", height)
 	}
 	return nil
@@ -196,7 +199,7 @@ func (s *Service) lookUp(ctx context.Context, q *protocol.Query, height uint64) 
 	at, view, start := *q, new(protocol.View), time.Now()
 	at.Height = height
 	var screen ledger.Screen
-	if s.Replica.Look(func(l *ledger.Ledger) { screen, err = l.ScreenFor(q), viewLedger(l, &at, view) }); err == nil {
+	if s.Replica.Look(func(l *ledger.Ledger) { screen, err = l.ScreenFor(q), viewLedger(l, &at, view) }); err == nil && needsIndex(q) {
 		err = s.viewHistory(ctx, &at, view)
 	}
 	if err == nil && q.Named {
@@ -251,6 +254,17 @@ func viewLedger(l *ledger.Ledger, q *protocol.Query, view *protocol.View) (err e
 		err = protocol.Errorf(protocol.NewerVersion, "this node does not know that kind of query yet")
 	}
 	return err
+}
+
+// needsIndex reports whether viewHistory has anything to add to a query's answer.
+func needsIndex(q *protocol.Query) bool {
+	switch q.Kind {
+	case protocol.QueryStatement, protocol.QueryJournal, protocol.QueryProof, protocol.QuerySpends:
+		return true
+	case protocol.QueryUpdate:
+		return len(q.Spends) > 0 || q.Limit > 0
+	}
+	return false
 }
 
 // viewHistory fills in what only the store knows.

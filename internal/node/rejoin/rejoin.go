@@ -77,6 +77,12 @@ func (r *Rejoiner) Load(ctx context.Context) error {
 	return r.Members.Certify(r.Replica.Store.LatestCertificate())
 }
 
+// Reindex builds the index, if Load has left it behind. The node takes part meanwhile, and learns of handovers that way.
+func (r *Rejoiner) Reindex(ctx context.Context) error {
+	verifiers := protocol.Verifiers(func(epoch uint32) (protocol.Verifier, error) { return r.Members.Roster().BlockVerifier(epoch) })
+	return r.Replica.Store.Reindex(ctx, store.Source{Charter: r.Members.Roster().Charter, Verifiers: verifiers.ForArchive(), Fetch: r.FetchBlock})
+}
+
 func (r *Rejoiner) awaitBlock(ctx context.Context, height uint64) ([]byte, error) {
 	for range throttle.Every(ctx, retryEvery) {
 		block, err := r.FetchBlock(ctx, height)

@@ -1,0 +1,73 @@
+package node_test
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/node"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// neverReindex stands for an archive of many years: building the index gets no further than saying that it begins.
+func neverReindex(config *node.Config) {
+	config.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.MessageKey && strings.HasPrefix(a.Value.String(), "indexing the archive") {
+			select {}
+		}
+		return a
+	}}))
+}
+
+func TestLong_NodesThatLostTheirIndexTakeSyncsAndRefuseOnlyWhatNeedsIt(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	shop, cheat := c.enrol(), c.enrol()
+	storage, config := new(device.Memory), device.Config{Roster: c.Roster, Light: true}
+	cheat.device = fixture.Must(device.Create(storage, config, cheat.Identity))
+	require.NoError(t, cheat.sync(c.ctx))
+	twin := fixture.Must(device.Open(storage.Clone(), config))
+	fixture.Must(twin.Spend(device.Bill{To: protocol.Reserve, Amount: 2}))
+	fork := c.handIn(twin, 1)
+	for range 2 {
+		require.NoError(t, cheat.pay(shop, 1))
+	}
+	require.NoError(t, cheat.sync(c.ctx))
+	c.trade()
+	read := func(i int, q protocol.Query) error {
+		q.Account, q.Height = cheat.Account, c.health(i).Certified
+		_, err := c.transport.Read(c.ctx, c.Roster.Charter.Nodes[i], c.query(i, c.Steward, q))
+		return err
+	}
+
+	for i, n := range c.Nodes[:3] {
+		c.awaitCheckpoint(i)
+		n.Kill()
+		require.NoError(t, os.Remove(filepath.Join(n.StoreDir(), "history/SEAL")))
+		n.Env = []string{quirkVariable + "=never reindexes"}
+		c.revive(i)
+	}
+	c.awaitSyncs(300)
+	require.NoError(t, read(0, protocol.Query{Kind: protocol.QueryAccount}))
+	for i := range c.Nodes { // The last has its index, but nobody to sign with it.
+		fixture.WantCode(t, read(i, protocol.Query{Kind: protocol.QueryStatement}), protocol.Unavailable)
+	}
+	_, err := c.submit(0, fork)
+	fixture.WantCode(t, err, protocol.Unavailable) // An answer would say that it is no fork.
+
+	for i, n := range c.Nodes[:3] {
+		n.Kill()
+		n.Env = nil
+		c.revive(i)
+		c.await("the index", func() bool { return strings.Contains(c.log(i), "indexed the archive") })
+	}
+	c.dependOn(3)
+	c.judge()
+	fixture.Must(c.submit(0, fork))
+	require.Equal(t, protocol.Forked, fixture.Must(c.fresh().Reader(c.Steward).Proof(c.ctx, cheat.Device)).Reason)
+}

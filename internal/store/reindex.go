@@ -1,0 +1,104 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+const (
+	// maxTail is how near Reindex must come to a ledger that does not wait for it.
+	maxTail = 64
+	// reindexPause is how long Reindex waits for peers to bring a block or a handover that it needs.
+	reindexPause = time.Second
+)
+
+// ErrReindexing refuses what needs the index, while Reindex has work to do.
+var ErrReindexing = errors.New("the history index is being built again")
+
+// A feed says who adds to the index. That is Append, unless the ledger was loaded from beyond the index's
+// end. Then it is Reindex, and Append only keeps the latest postings, so that the two can meet.
+type feed struct {
+	behind atomic.Bool
+	mu     sync.Mutex
+	tail   []postingsAt
+}
+
+type postingsAt struct {
+	height   uint64
+	postings []protocol.Posting
+}
+
+// Reindexing reports whether the index is far behind the ledger. A read of it is still right, but may wait for hours.
+func (s *Store) Reindexing() bool { return s.feed.behind.Load() }
+
+func (s *Store) index(height uint64, postings []protocol.Posting) error {
+	s.feed.mu.Lock()
+	defer s.feed.mu.Unlock()
+	if !s.Reindexing() {
+		return s.History.Add(height, postings)
+	}
+	s.feed.tail = append(s.feed.tail[max(len(s.feed.tail)+1-maxTail, 0):], postingsAt{height, postings})
+	return s.History.Err()
+}
+
+// Reindex brings the index up to the ledger, if Load has left it behind. Blocks may be appended meanwhile.
+// Only a ledger can make postings, so it replays the archive from the first block on a second one.
+func (s *Store) Reindex(ctx context.Context, from Source) error {
+	if !s.Reindexing() {
+		return nil
+	}
+	s.log.Warn("indexing the archive; reads that need the index are refused meanwhile", "index", s.History.Height(), "archive", s.Height())
+	l, start := ledger.New(from.Charter), time.Now()
+	for s.Reindexing() {
+		if _, err := s.Sync(); err != nil { // Only durable blocks can be read.
+			return err
+		}
+		err := Replay(ctx, l, from.Verifiers, s.Blocks(l.Height()+1), func(applied *ledger.Applied) error {
+			return s.check(s.History.Add(applied.Block.Height, applied.Postings))
+		})
+		if err == nil {
+			err = s.check(s.meetAppend(l.Height()))
+		} else if errors.Is(err, disk.ErrDamaged) || protocol.CodeOf(err) == protocol.UnknownCommittee {
+			if err = s.Mend(ctx, err, from.Fetch); err != nil {
+				s.log.Warn("cannot index the archive any further yet", "height", l.Height(), "error", err)
+				err = throttle.Sleep(ctx, reindexPause)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := s.check(s.History.Flush()); err != nil {
+		return err
+	}
+	s.log.Info("indexed the archive", "height", s.History.Height(), "took", time.Since(start))
+	return nil
+}
+
+// meetAppend gives the index back to Append, if the tail has every block after a height that has been added.
+func (s *Store) meetAppend(added uint64) error {
+	s.feed.mu.Lock()
+	defer s.feed.mu.Unlock()
+	if len(s.feed.tail) > 0 && s.feed.tail[0].height > added+1 {
+		return nil
+	}
+	for _, block := range s.feed.tail {
+		if block.height <= added {
+			continue
+		}
+		if err := s.History.Add(block.height, block.postings); err != nil {
+			return err
+		}
+	}
+	s.feed.tail = nil
+	s.feed.behind.Store(false)
+	return nil
+}
