@@ -81,17 +81,34 @@ func publish(path string, secret []byte, move func(from, to string) error) error
 	return SyncName(path)
 }
 
-// Stream durably writes private text of any length to a new file. If that fails, it removes the file.
+// Stream durably writes private text of any length to a new file, which gets its name only once it is whole.
+// A kill leaves the part under a name that says so. It renames and does not link, which some removable disks cannot.
 func Stream(path string, write func(io.Writer) error) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	isFree := func() error {
+		if _, err := os.Lstat(path); err == nil {
+			return &fs.PathError{Op: "create", Path: path, Err: fs.ErrExist}
+		}
+		return nil
+	}
+	if err := isFree(); err != nil {
+		return err
+	}
+	part, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.unfinished") // mode 0600
 	if err != nil {
 		return err
 	}
-	if err = write(file); err == nil {
-		err = errors.Join(Sync(file), SyncName(path))
+	defer os.Remove(part.Name())
+	if err = write(part); err == nil {
+		err = Sync(part)
 	}
-	if err := errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, os.Remove(path))
+	if err := errors.Join(err, part.Close(), isFree()); err != nil {
+		return err
+	}
+	if err := os.Rename(part.Name(), path); err != nil {
+		return err
+	}
+	if err := SyncName(path); err != nil {
+		return errors.Join(err, os.Remove(path)) // so that it can be run again
 	}
 	return nil
 }

@@ -96,3 +96,17 @@ func TestAStreamedFileIsDurableOrElseRemoved(t *testing.T) {
 		t.Errorf("over a file that exists: %v", err)
 	}
 }
+
+func TestAStreamedFileHasItsNameOnlyOnceItIsWhole(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "books")
+	err := keyfile.Stream(path, func(io.Writer) error {
+		if _, err := os.Stat(path); err == nil {
+			t.Error("a kill now would leave part of it under its name")
+		}
+		return os.WriteFile(path, []byte("another's"), 0o600)
+	})
+	left, _ := filepath.Glob(path + "*")
+	if text, _ := os.ReadFile(path); !errors.Is(err, fs.ErrExist) || string(text) != "another's" || len(left) != 1 {
+		t.Errorf("a file that came meanwhile has %q, beside %q: %v", text, left, err)
+	}
+}
