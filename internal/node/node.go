@@ -215,7 +215,7 @@ func (n *Node) work(ctx context.Context) error {
 	group.Go(func() error { return n.recovery.Spread(ctx) })
 	group.Go(func() error { return n.monitor.Run(ctx) })
 	group.Go(func() error {
-		n.replica.Store.Scrub(ctx, n.rejoiner.FetchBlock)
+		n.replica.Store.Scrub(ctx, n.rejoiner.FetchBlocks)
 		return ctx.Err()
 	})
 	group.Go(func() error {

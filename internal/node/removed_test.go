@@ -43,7 +43,8 @@ func TestLong_ANodeThatWasRemovedReadsNoLaterBlock(t *testing.T) {
 		height := payer.device.Certificate().Outcome.Height
 		c.await("a node to have the payment", func() bool { return c.health(asked).Certified >= height })
 		for _, topic := range []peer.Topic{catchup.TopicBlock, catchup.TopicSpan, catchup.TopicRun} {
-			reply, _ := mesh.CallAt(c.ctx, peer.ID(nodes[asked].Key), nodes[asked].Peer, topic, binary.BigEndian.AppendUint64(nil, height))
+			request := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, height), 1) // The count is for TopicBlock.
+			reply, _ := mesh.CallAt(c.ctx, peer.ID(nodes[asked].Key), nodes[asked].Peer, topic, request)
 			parts, _ := catchup.Unpack(reply)
 			if slices.ContainsFunc(parts, func(raw []byte) bool { b, err := protocol.DecodeBlock(raw); return err == nil && b.Epoch > 0 }) {
 				t.Errorf("%d handovers on, node %d sent it new blocks on %q", epoch+1, asked, topic)

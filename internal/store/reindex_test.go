@@ -130,7 +130,7 @@ func TestBuildingTheIndexWaitsForPeersToBringABlockAndAHandover(t *testing.T) {
 	var fetched, asked atomic.Bool
 	require.NoError(t, store.Reindex(t.Context(), Source{
 		Charter: s.Charter,
-		Fetch: func(ctx context.Context, height uint64) ([]byte, error) {
+		Fetch: func(ctx context.Context, height uint64) ([][]byte, error) {
 			if !fetched.Swap(true) {
 				return nil, errors.New("no peer answers")
 			}

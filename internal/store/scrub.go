@@ -11,7 +11,7 @@ import (
 // scrubPause, between volumes, has a year's archive read about twice a day.
 const scrubPause = 10 * time.Second
 
-// Fetch gets the encoded block at a height that f+1 peers agree on.
+// Fetch gets encoded blocks that f+1 peers agree on, from a height on.
 type Fetch = archive.Fetch
 
 // Scrub reads the archive round and round until ctx ends, and mends the damage that it or any

@@ -198,6 +198,9 @@ func (s *Store) Block(height uint64) ([]byte, error) {
 	return record.Data, err
 }
 
+// Encoded yields the durable blocks from a height on, as Block returns them.
+func (s *Store) Encoded(from uint64) iter.Seq2[archive.Record, error] { return s.archive.Blocks(from) }
+
 // Command returns the archived command that brought a run, which History.Run finds.
 func (s *Store) Command(run *protocol.Posting) ([]byte, error) {
 	raw, err := s.Block(run.Height)

@@ -67,7 +67,7 @@ func TestTheScrubberMendsWhatAReaderStumblesOn(t *testing.T) {
 		t.Fatalf("serving a damaged block: %v", err)
 	}
 	ctx, cancel := context.WithCancel(t.Context())
-	store.Scrub(ctx, func(ctx context.Context, height uint64) ([]byte, error) {
+	store.Scrub(ctx, func(ctx context.Context, height uint64) ([][]byte, error) {
 		defer cancel()
 		return s.fetch(ctx, height)
 	})

@@ -86,8 +86,8 @@ func (s *story) apply(l *ledger.Ledger, commands ...[]byte) {
 	s.chapters = append(s.chapters, chapter{applied, certificate, l.Snapshot()})
 }
 
-func (s *story) fetch(_ context.Context, height uint64) ([]byte, error) {
-	return s.chapters[height-1].Block.Encode(), nil
+func (s *story) fetch(_ context.Context, height uint64) ([][]byte, error) {
+	return [][]byte{s.chapters[height-1].Block.Encode()}, nil
 }
 
 // start opens and recovers a store, as a node does. Volumes and generations are tiny, so that the

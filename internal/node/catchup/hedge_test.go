@@ -194,9 +194,9 @@ func TestAFullBlockIsMendedOverAThinLine(t *testing.T) {
 		addresses[m.mesh.Self()] = m.mesh.Address()
 	}
 	mesh.SetPeers(addresses)
-	block, err := NewPeers(mesh, func(peer.ID) {}).Block(ctx, coop.Roster.Committee(), 1)
+	blocks, err := NewPeers(mesh, func(peer.ID) {}).Blocks(ctx, coop.Roster.Committee(), 1)
 	require.NoError(t, err)
-	require.True(t, slices.Equal(c.blocks[1], block))
+	require.True(t, slices.Equal(c.blocks[1], blocks[0]))
 }
 
 func TestAReplyIsNotHedgedWhileItFlows(t *testing.T) {

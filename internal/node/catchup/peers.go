@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -37,41 +38,66 @@ func (p *Peers) blame(from peer.ID, err error) {
 	}
 }
 
-// Block fetches one encoded block that f+1 nodes of a committee agree on. It
+// Blocks fetches one or more encoded blocks from a height on, each of which f+1 nodes of a committee agree on. It
 // is for mending a hole in the archive, where there is no outcome to chain from.
-func (p *Peers) Block(ctx context.Context, committee *protocol.Committee, height uint64) ([]byte, error) {
-	digest, err := p.digest(ctx, committee, height)
-	if err != nil {
-		return nil, err
+func (p *Peers) Blocks(ctx context.Context, committee *protocol.Committee, height uint64) ([][]byte, error) {
+	digests := p.digests(ctx, committee, height)
+	if len(digests) == 0 {
+		return nil, errors.New("too few peers have the same copy of the block")
 	}
-	return hedged(ctx, p, committee, request[[]byte]{
-		topic: TopicBlock, args: []uint64{height},
-		check: func(parts [][]byte) ([]byte, int, error) {
-			if len(parts) != 1 || protocol.HashOf(parts[0]) != digest {
+	return hedged(ctx, p, committee, request[[][]byte]{
+		topic: TopicBlock, args: []uint64{height, uint64(len(digests))},
+		check: func(parts [][]byte) ([][]byte, int, error) {
+			good, bytes := 0, 0
+			for ; good < min(len(parts), len(digests)) && protocol.HashOf(parts[good]) == digests[good]; good++ {
+				bytes += len(parts[good])
+			}
+			if good == 0 {
 				return nil, 0, ErrNoneHas // It may be one that a recovery left out.
 			}
-			return parts[0], len(parts[0]), nil
+			return parts[:good], bytes, unlessShort(good, bytes, good == len(digests))
 		},
 	})
 }
 
-func (p *Peers) digest(ctx context.Context, committee *protocol.Committee, height uint64) (digest protocol.Hash, err error) {
-	copies := map[protocol.Hash]int{}
+// digests returns the hashes of the blocks from a height on, as far as f+1 nodes agree on each. They need not be
+// the same nodes for each. A liar may answer first with a short list, so the others get a moment to lengthen it.
+func (p *Peers) digests(ctx context.Context, committee *protocol.Committee, height uint64) (agreed []protocol.Hash) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type copyAt struct {
+		index  int
+		digest protocol.Hash
+	}
+	copies, vouched, lengths := map[copyAt]int{}, map[int]protocol.Hash{}, map[int]int{}
+	malformed := func(digest []byte) bool { return len(digest) != len(protocol.Hash{}) }
 	for from, reply := range p.askAll(ctx, &p.digestExtensions, TopicDigest, height) {
-		if len(reply) != 1 || len(reply[0]) != len(digest) || committee.Index(protocol.PublicKey(from)) < 0 {
+		if len(reply) > mendBlocks || slices.ContainsFunc(reply, malformed) || committee.Index(protocol.PublicKey(from)) < 0 {
 			continue
 		}
-		digest = protocol.Hash(reply[0])
-		if copies[digest]++; copies[digest] > committee.F() {
-			return digest, nil
+		for i, digest := range reply {
+			c := copyAt{i, protocol.Hash(digest)}
+			if copies[c]++; copies[c] > committee.F() {
+				vouched[i] = c.digest
+			}
 		}
+		for digest, ok := vouched[len(agreed)]; ok; digest, ok = vouched[len(agreed)] {
+			agreed = append(agreed, digest)
+		}
+		if lengths[len(reply)]++; len(agreed) == 0 {
+			continue
+		} else if lengths[len(agreed)] > committee.F() { // An honest node's list ends here too.
+			break
+		}
+		p.digestExtensions.Store(0)
+		defer time.AfterFunc(hedgeAfter, cancel).Stop()
 	}
-	return digest, errors.New("too few peers have the same copy of the block")
+	return agreed
 }
 
 // BlockOf fetches one encoded block from one peer. Nothing vouches for it.
 func (p *Peers) BlockOf(ctx context.Context, id peer.ID, height uint64) ([]byte, error) {
-	reply := p.ask(ctx, id, TopicBlock, height)
+	reply := p.ask(ctx, id, TopicBlock, height, 1)
 	if len(reply.parts) != 1 {
 		return nil, cmp.Or(reply.err, errMalformed)
 	}

@@ -152,12 +152,12 @@ func TestLong_ADamagedBlockIsMendedFromPeersThatTakeSixSecondsToAnswer(t *testin
 	members, ctx := link(t, coop.Roster, slowDigests)
 	giveABlock(t, members[1:])
 	peers := NewPeers(members[0].mesh, func(peer.ID) { t.Error("nobody lied") })
-	mended, err := peers.Block(ctx, coop.Committee(), 1)
+	mended, err := peers.Blocks(ctx, coop.Committee(), 1)
 	for err != nil && ctx.Err() == nil { // as a node does
-		mended, err = peers.Block(ctx, coop.Committee(), 1)
+		mended, err = peers.Blocks(ctx, coop.Committee(), 1)
 	}
 	require.NoError(t, err)
-	require.Equal(t, fixture.Must(members[1].store.Block(1)), mended)
+	require.Equal(t, [][]byte{fixture.Must(members[1].store.Block(1))}, mended)
 }
 
 // A node that has missed a handover asks about it every second, on links that stay open.
@@ -165,11 +165,11 @@ func TestLong_ABlockIsMendedFromSlowPeersThoughTheyAnswerAboutHandoversAtOnce(t 
 	members, ctx := link(t, coop.Roster, slowDigests)
 	giveABlock(t, members[1:])
 	peers := NewPeers(members[0].mesh, func(peer.ID) { t.Error("nobody lied") })
-	mended, err := peers.Block(ctx, coop.Committee(), 1)
+	mended, err := peers.Blocks(ctx, coop.Committee(), 1)
 	for err != nil && ctx.Err() == nil {
 		require.Nil(t, peers.Rival(ctx, coop.Roster, 0))
-		mended, err = peers.Block(ctx, coop.Committee(), 1)
+		mended, err = peers.Blocks(ctx, coop.Committee(), 1)
 	}
 	require.NoError(t, err)
-	require.Equal(t, fixture.Must(members[1].store.Block(1)), mended)
+	require.Equal(t, [][]byte{fixture.Must(members[1].store.Block(1))}, mended)
 }

@@ -32,14 +32,17 @@ const (
 	TopicSpan peer.Topic = "span"
 	// TopicRun takes a height. The reply is an outcome's hash, then the blocks that follow it, up to that height.
 	TopicRun peer.Topic = "run"
-	// TopicBlock takes a height. The reply is that block.
+	// TopicBlock takes a height and a count. The reply is blocks from that height on: at least one, and at most that many.
 	TopicBlock peer.Topic = "block"
-	// TopicDigest takes a height. The reply is the hash of that block's encoding.
+	// TopicDigest takes a height. The reply is the hash of each block's encoding, for the longest reply to TopicBlock.
 	TopicDigest peer.Topic = "digest"
 )
 
 // spanBytes leaves room for the largest block after a certificate's worth of others.
 const spanBytes = peer.MaxMessage - 1<<20
+
+// A reply to TopicBlock ends with the block that brings it to either of these.
+const mendBlocks, mendBytes = 1024, 1 << 20
 
 // A Server answers peers from a store. A node does this in every state, or nodes
 // that all start at once would wait for each other for ever.
@@ -71,17 +74,40 @@ func Serve(mesh *peer.Mesh, archive *store.Store, roster func() *protocol.Roster
 		previous, blocks, err := archive.RunTo(ctx, roster().Ledger, args[0], spanBytes)
 		return append([][]byte{previous[:]}, blocks...), err
 	})
-	serveTo(mesh, readers, TopicBlock, 1, func(_ context.Context, args []uint64) ([][]byte, error) {
-		block, err := archive.Block(args[0])
-		return [][]byte{block}, err
+	serveTo(mesh, readers, TopicBlock, 2, func(ctx context.Context, args []uint64) ([][]byte, error) {
+		return s.blocks(ctx, args[0], args[1])
 	})
-	serveTo(mesh, readers, TopicDigest, 1, func(_ context.Context, args []uint64) ([][]byte, error) {
-		block, err := archive.Block(args[0])
-		digest := protocol.HashOf(block)
-		time.Sleep(time.Duration(len(block)) * time.Second / bytesPerSecond) // it costs what the block would
-		return [][]byte{digest[:]}, err
-	})
+	serveTo(mesh, readers, TopicDigest, 1, s.digests)
 	return s
+}
+
+// blocks reads from a height on, and stops short at damage or at the archive's end.
+func (s *Server) blocks(ctx context.Context, from, count uint64) (blocks [][]byte, _ error) {
+	size := 0
+	for record, err := range s.store.Encoded(from) {
+		if err != nil || ctx.Err() != nil {
+			break
+		}
+		blocks, size = append(blocks, record.Data), size+len(record.Data)
+		if uint64(len(blocks)) >= min(count, mendBlocks) || size >= mendBytes {
+			break
+		}
+	}
+	if len(blocks) == 0 {
+		return nil, errors.New("this node cannot read that block")
+	}
+	return blocks, nil
+}
+
+func (s *Server) digests(ctx context.Context, args []uint64) (digests [][]byte, _ error) {
+	blocks, err := s.blocks(ctx, args[0], mendBlocks)
+	size := 0
+	for _, block := range blocks {
+		digest := protocol.HashOf(block)
+		digests, size = append(digests, digest[:]), size+len(block)
+	}
+	time.Sleep(time.Duration(size) * time.Second / bytesPerSecond) // it costs what the blocks would
+	return digests, err
 }
 
 // Announce must follow each change of the roster, or of the store's latest certificate.

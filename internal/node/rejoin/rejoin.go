@@ -69,7 +69,7 @@ func (r *Rejoiner) Load(ctx context.Context) error {
 		}
 	}
 	verifiers := protocol.Verifiers(func(epoch uint32) (protocol.Verifier, error) { return r.awaitVerifier(ctx, epoch) })
-	err := r.Replica.Load(ctx, store.Source{Charter: r.Members.Roster().Charter, Verifiers: verifiers.ForArchive(), Fetch: r.awaitBlock})
+	err := r.Replica.Load(ctx, store.Source{Charter: r.Members.Roster().Charter, Verifiers: verifiers.ForArchive(), Fetch: r.awaitBlocks})
 	if err != nil {
 		return err
 	}
@@ -80,14 +80,14 @@ func (r *Rejoiner) Load(ctx context.Context) error {
 // Reindex builds the index, if Load has left it behind. The node takes part meanwhile, and learns of handovers that way.
 func (r *Rejoiner) Reindex(ctx context.Context) error {
 	verifiers := protocol.Verifiers(func(epoch uint32) (protocol.Verifier, error) { return r.Members.Roster().BlockVerifier(epoch) })
-	return r.Replica.Store.Reindex(ctx, store.Source{Charter: r.Members.Roster().Charter, Verifiers: verifiers.ForArchive(), Fetch: r.FetchBlock})
+	return r.Replica.Store.Reindex(ctx, store.Source{Charter: r.Members.Roster().Charter, Verifiers: verifiers.ForArchive(), Fetch: r.FetchBlocks})
 }
 
-func (r *Rejoiner) awaitBlock(ctx context.Context, height uint64) ([]byte, error) {
+func (r *Rejoiner) awaitBlocks(ctx context.Context, height uint64) ([][]byte, error) {
 	for range throttle.Every(ctx, retryEvery) {
-		block, err := r.FetchBlock(ctx, height)
+		blocks, err := r.FetchBlocks(ctx, height)
 		if err == nil {
-			return block, nil
+			return blocks, nil
 		}
 		r.Waiting.Do(func() { r.Log.Warn("cannot mend the archive yet", "height", height, "error", err) })
 		if _, err := r.HearFromEnough(ctx); err != nil {
@@ -97,9 +97,9 @@ func (r *Rejoiner) awaitBlock(ctx context.Context, height uint64) ([]byte, error
 	return nil, ctx.Err()
 }
 
-// FetchBlock fetches one block that f+1 peers agree on, to mend the archive.
-func (r *Rejoiner) FetchBlock(ctx context.Context, height uint64) ([]byte, error) {
-	return r.Peers.Block(ctx, r.Members.Roster().Committee(), height)
+// FetchBlocks fetches blocks that f+1 peers agree on, from a height on, to mend the archive.
+func (r *Rejoiner) FetchBlocks(ctx context.Context, height uint64) ([][]byte, error) {
+	return r.Peers.Blocks(ctx, r.Members.Roster().Committee(), height)
 }
 
 // HearFromEnough waits until 2f other nodes of the newest committee have answered. It fails if this build lacks its rules.

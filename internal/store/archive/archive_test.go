@@ -26,7 +26,9 @@ func blockAt(height uint64) Record {
 	return Record{Height: height, Data: bytes.Repeat(fmt.Append(nil, height, ";"), int(height%7))}
 }
 
-func fromPeers(_ context.Context, height uint64) ([]byte, error) { return blockAt(height).Data, nil }
+func fromPeers(_ context.Context, height uint64) ([][]byte, error) {
+	return [][]byte{blockAt(height).Data}, nil
+}
 
 // open uses tiny volumes, so that a few blocks fill several.
 func open(t *testing.T, fsys disk.FS) *Archive {
@@ -120,7 +122,7 @@ func mendWithOneFetch(t *testing.T, a *Archive) {
 		t.Fatalf("reading a damaged archive: %v", err)
 	}
 	fetches := 0
-	require.NoError(t, a.Mend(t.Context(), <-a.Damage(), func(ctx context.Context, height uint64) ([]byte, error) {
+	require.NoError(t, a.Mend(t.Context(), <-a.Damage(), func(ctx context.Context, height uint64) ([][]byte, error) {
 		if fetches++; fetches > 1 {
 			t.Errorf("fetched block %d, which is intact", height)
 		}
@@ -254,10 +256,10 @@ func TestAFailedMendDoesNotSpoilAnotherOfTheSameVolume(t *testing.T) {
 	grow(t, a, 20, ignore)
 	require.NoError(t, mem.Remove(a.volumes.Path(1)))
 	second, entered := make(chan error), make(chan struct{})
-	first := a.Mend(t.Context(), 1, func(ctx context.Context, height uint64) ([]byte, error) {
+	first := a.Mend(t.Context(), 1, func(ctx context.Context, height uint64) ([][]byte, error) {
 		if height == 1 {
 			go func() {
-				second <- a.Mend(ctx, 1, func(context.Context, uint64) ([]byte, error) {
+				second <- a.Mend(ctx, 1, func(context.Context, uint64) ([][]byte, error) {
 					close(entered)
 					return nil, errors.New("no peers")
 				})

@@ -11,9 +11,9 @@ import (
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 )
 
-// Fetch gets an encoded block from elsewhere. The archive believes it, so it must be a copy that
-// f+1 nodes agree on.
-type Fetch func(ctx context.Context, height uint64) ([]byte, error)
+// Fetch gets one or more consecutive encoded blocks from elsewhere, from a height on. The archive believes
+// them, so each must be a copy that f+1 nodes agree on.
+type Fetch func(ctx context.Context, height uint64) ([][]byte, error)
 
 // Damage delivers a height at which a read has met damage.
 func (r *Reader) Damage() <-chan uint64 { return r.damage }
@@ -26,7 +26,7 @@ func (a *Archive) Check(height uint64) (next uint64, err error) {
 }
 
 // Mend writes the volume that holds a height afresh, fetching only the blocks that it lacks.
-// Appends go on meanwhile. If it fails, the volume is as it was.
+// Appends go on meanwhile. If a fetch fails, the blocks that came before it are kept, and the rest is as it was.
 func (a *Archive) Mend(ctx context.Context, height uint64, fetch Fetch) error {
 	a.mending.Lock()
 	defer a.mending.Unlock()
@@ -45,20 +45,34 @@ func (a *Archive) Mend(ctx context.Context, height uint64, fetch Fetch) error {
 	if err != nil && !errors.Is(err, syscall.EIO) { // All after a bad sector is fetched.
 		return err
 	}
-	return disk.Replace(a.volumes.FS, a.volumes.Path(first), func(w io.Writer) error {
-		_, err := w.Write(volumeFormat.Header())
-		for height := first; height <= last && err == nil; height++ {
-			block, damaged := readBlock(bytes.NewReader(old), int64(len(old)), height)
-			if damaged != nil {
-				block.Height = height
-				if block.Data, err = fetch(ctx, height); err != nil {
-					return fmt.Errorf("fetching block %d to mend the archive: %w", height, err)
+	readable := err == nil
+	mended, fetched, err := fill(ctx, old, first, last, fetch)
+	if err != nil && (!fetched || !readable) { // What lies beyond a bad sector may be the last copy.
+		return err
+	}
+	return errors.Join(err, disk.Replace(a.volumes.FS, a.volumes.Path(first), func(w io.Writer) error {
+		_, err := w.Write(mended)
+		return err
+	}))
+}
+
+// fill returns a volume with fetched blocks in the place of damaged records, up to the first that cannot be fetched.
+func fill(ctx context.Context, old []byte, first, last uint64, fetch Fetch) (mended []byte, fetched bool, err error) {
+	mended = volumeFormat.Header()
+	var copies [][]byte // from height on
+	for height := first; height <= last; height++ {
+		block, damaged := readBlock(bytes.NewReader(old), int64(len(old)), height)
+		if damaged != nil {
+			if len(copies) == 0 {
+				if copies, err = fetch(ctx, height); err != nil {
+					return append(mended, old...), fetched, fmt.Errorf("fetching block %d to mend the archive: %w", height, err)
 				}
 			}
-			// The good copy is as long as the damaged one was, so the next record is where it always was.
-			old = old[min(int64(len(old)), block.size()):]
-			_, err = w.Write(block.appendTo(nil))
+			block, fetched = Record{Height: height, Data: copies[0]}, true
 		}
-		return err
-	})
+		// The good copy is as long as the damaged one was, so the next record is where it always was.
+		old, copies = old[min(int64(len(old)), block.size()):], copies[min(len(copies), 1):]
+		mended = block.appendTo(mended)
+	}
+	return mended, fetched, nil
 }
