@@ -35,8 +35,10 @@ type Paper struct {
 	// NumbersAsOf is that of steward.Orders.
 	NumbersAsOf protocol.Time `json:"numbersAsOf,omitzero"`
 
-	Kept     bool `json:"kept"`     // in this browser
-	Repeated bool `json:"repeated"` // it was shown in place of a new order for the same
+	Kept bool `json:"kept"` // in this browser
+	// Removable says that the page may offer to remove it from this browser, which would end its drafter's invitations.
+	Removable bool `json:"removable"`
+	Repeated  bool `json:"repeated"` // it was shown in place of a new order for the same
 	// DoneBefore says that another order had done the same under the same reference, so this one did nothing.
 	DoneBefore bool                 `json:"doneBefore"`
 	Opened     []protocol.AccountID `json:"opened,omitempty"`
@@ -76,6 +78,7 @@ func (s Steward) view(p entry) Paper {
 	view.Says = describe(roster, view.Actions)
 	first := view.Actions[0]
 	view.Invites = p.own != nil && p.own.Drafter == me && (first.Kind == protocol.OpenAccounts || first.Kind == protocol.Invite)
+	view.Removable = view.Invites || view.Kept && slices.Contains([]steward.State{draft, gone, steward.Expired}, p.State)
 	switch {
 	case !view.Invites || p.State != steward.Done || p.own.Source != protocol.Hash{}:
 	case first.Kind == protocol.Invite:

@@ -156,12 +156,12 @@ function signatures(paper) {
 }
 
 /** Offers to forget a draft, or the means to make an order's invitations. */
-function discard({ id, invites, state }) {
+function discard({ id, invites, removable }) {
   const remove = async () => {
     await call("discard", { id });
     go("orders");
   };
-  return (invites || ["draft", "gone", "expired", "doubted"].includes(state)) && h("section.stack.tight", {},
+  return removable && h("section.stack.tight", {},
     action(words.discard, remove),
     invites && h("p.small.soft", {}, words.discardInvites),
   );
