@@ -173,6 +173,19 @@ func TestRestoringSaysIfTheBackupIsDamagedBeforeItsEnd(t *testing.T) {
 	require.ErrorIs(t, restore(), disk.ErrDamaged)
 }
 
+func TestRestoringSaysIfTheBackupHasLostItsEnd(t *testing.T) {
+	node, handOver := nodeWithHandovers(t)
+	handOver()
+	backup := filepath.Join(t.TempDir(), "backup")
+	fixture.Must(copyNode(t.Context(), node.Dir, backup, false))
+	volume := fixture.Must(filepath.Glob(filepath.Join(fixture.Must(home.Open(backup)).StoreDir(), "archive", "*.blocks")))[0]
+	for _, size := range []int64{fixture.Must(os.Stat(volume)).Size() - 1, 0} {
+		require.NoError(t, os.Truncate(volume, size))
+		_, err := copyFolder(t.Context(), backup, filepath.Join(t.TempDir(), "restored"), false, true)
+		require.ErrorIs(t, err, disk.ErrDamaged)
+	}
+}
+
 func TestAnAuditThatCannotMakeItsLockDoesNotBlameARunningNodeOrTheArchive(t *testing.T) {
 	node, handOver := nodeWithHandovers(t)
 	handOver()

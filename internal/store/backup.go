@@ -46,12 +46,9 @@ func Copy(ctx context.Context, fsys disk.FS, from, to string, ready func(epoch u
 	return target.Height(), err
 }
 
-// CheckEnd says if a store that nobody is writing has a damaged block in its newest file. Copy stops there, as at a torn write.
+// CheckEnd says if a store that nobody is writing has lost its end, or has a damaged block in its newest file. Copy stops there, as at a torn write.
 func CheckEnd(fsys disk.FS, folder string) error {
-	if damage, found := errors.AsType[*archive.DamageError](archive.Inspect(fsys, fsys.PathJoin(folder, archiveFolder))); found {
-		return damage
-	}
-	return nil
+	return archive.InspectEnd(fsys, fsys.PathJoin(folder, archiveFolder))
 }
 
 func withLastEpoch(r *archive.Reader, use func(uint32) error) error {

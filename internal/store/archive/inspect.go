@@ -10,7 +10,12 @@ import (
 
 // Inspect finds, in an archive that nobody is writing, the damage that reading its blocks would not
 // meet: in the certificates, and at the very end.
-func Inspect(fsys disk.FS, folder string) error {
+func Inspect(fsys disk.FS, folder string) error { return inspect(fsys, folder, true) }
+
+// InspectEnd is Inspect, but finds only what costs blocks.
+func InspectEnd(fsys disk.FS, folder string) error { return inspect(fsys, folder, false) }
+
+func inspect(fsys disk.FS, folder string, certificates bool) error {
 	r := new(Reader)
 	_, tail, err := r.load(fsys, folder)
 	if err != nil {
@@ -26,9 +31,9 @@ func Inspect(fsys disk.FS, folder string) error {
 	for _, first := range firsts {
 		all, whole, err := r.readCertificates(first)
 		switch {
-		case err != nil:
+		case err != nil && certificates:
 			return err
-		case !whole:
+		case !whole && certificates:
 			return fmt.Errorf("%s: %w", r.certificates.Path(first), disk.ErrDamaged)
 		case len(all) > 0 && all[len(all)-1].Height > r.height:
 			return fmt.Errorf("the blocks after %d were certified, and are gone: %w", r.height, disk.ErrDamaged)
