@@ -9,6 +9,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/app/local"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 const (
@@ -169,6 +170,26 @@ func TestAnImportThatWaitedForASignatureChecksItsNamesAgain(t *testing.T) {
 	w.do("account import %s other.csv", asAda) // whose own accounts are no duplicates
 	w.do("account import %s late.csv --namesakes", asAda)
 	w.equal("the accounts", w.do("overview STEWARD").Accounts, 5)
+}
+
+// The keys are then no sign that this import opened the accounts. Nor is a list of accounts from before a loss.
+func TestAnImportChecksItsNamesAgainThoughItHasTheMembersOwnKeysOrAnOldResult(t *testing.T) {
+	w := twoOfThree(t)
+	line := func(name string) string { return fmt.Sprintf("%s,1,%s\n", name, protocol.NewRecoveryKey(0).Public()) }
+	two := "Name,Limit,Recovery\n" + line("Ana") + line("Bo")
+	w.write("own.csv", two)
+	w.write("old.csv", "Name,Limit\nCy,1\n")
+	for _, name := range []string{"own", "old"} {
+		w.refused("not_allowed", "account import %s %s.csv", asAda, name)
+		w.do("order sign %s %s.import/orders.json", asBen, name)
+	}
+	w.write("old.import/accounts.csv", "")
+	w.write("more.csv", two+line("Cy"))
+	w.do("account import STEWARD --key ada.key more.csv")
+	w.refused("duplicates", "account import %s own.csv", asAda)
+	w.refused("duplicates", "account import %s old.csv", asAda)
+	w.do("account import STEWARD --key ada.key more.csv")
+	w.equal("the accounts", w.do("overview STEWARD").Accounts, 3)
 }
 
 func TestLong_AnImportThatTheClerkBeganCanBeProposed(t *testing.T) {

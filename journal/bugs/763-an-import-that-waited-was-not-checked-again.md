@@ -8,7 +8,7 @@ Found by: the tester of the wallet and the console, at a0af2978.
 
 **Cause.** The check for duplicates was left out once the import had a plan, so that it would not find its own accounts. But the first run saves the plan, even if it opens nothing.
 
-**Fix.** Every later run checks the names of each order that has not been carried out. It knows one that has by an account with its name and recovery key. An import that is finished is not checked.
+**Fix.** Every later run checks the names of each order that has not been carried out. It knows one that has by an account with its name and recovery key. That had two gaps: [768](768-a-lost-import-was-run-again-unchecked.md) and [769](769-members-own-keys-hid-duplicates.md).
 
 **Tests.** `TestAnImportThatWaitedForASignatureChecksItsNamesAgain`.
 

@@ -49,9 +49,9 @@ func (p *Proposal) Namesakes(ctx context.Context, reader client.Reader, progress
 	return withAccounts(ctx, reader, rows, progressed)
 }
 
-// NamesakesLeft is Namesakes for orders that may have been carried out in part. It passes over each order that has
-// been, which it knows by an account that has the name and the recovery key of one of its openings.
-func (orders Orders) NamesakesLeft(ctx context.Context, reader client.Reader, progressed func()) (left []Duplicate, _ error) {
+// NamesakesLeft is Namesakes for orders that may have been carried out in part. If byKeys is set, it passes over each
+// order that has been, which it knows by an account that has the name and the recovery key of one of its openings.
+func (orders Orders) NamesakesLeft(ctx context.Context, reader client.Reader, byKeys bool, progressed func()) (left []Duplicate, _ error) {
 	for _, order := range orders {
 		var rows []Duplicate
 		for _, opening := range order.Action.Openings {
@@ -62,7 +62,7 @@ func (orders Orders) NamesakesLeft(ctx context.Context, reader client.Reader, pr
 			return nil, err
 		}
 		done := false
-		for i := 0; !done && len(found) == len(rows) && i < len(found); i++ { // An order opens all of its accounts, or none.
+		for i := 0; byKeys && !done && len(found) == len(rows) && i < len(found); i++ { // An order opens all of its accounts, or none.
 			account, err := reader.Account(ctx, found[i].Account)
 			if err != nil {
 				return nil, err

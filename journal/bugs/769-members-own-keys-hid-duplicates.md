@@ -1,0 +1,16 @@
+Status: fixed
+
+Found by: the tester who attacked the fix of 763.
+
+# 769: members who brought their own recovery keys still got second accounts
+
+**How it showed.** An import with the `recovery` column waited for a signature. The same list, with one more member, was imported meanwhile. The first was then run again, and opened each account a second time. It showed in two runs of two.
+
+**Cause.** The fix of [763](763-an-import-that-waited-was-not-checked-again.md) took an account with the right name and key for the import's own. With a member's own key, a duplicate looks just so.
+
+**Fix.** For such a file that counts only once the import has been sent with enough signatures, which its plan now notes beforehand, or the inbox shows that it has begun.
+
+**Tests.** `TestAnImportChecksItsNamesAgainThoughItHasTheMembersOwnKeysOrAnOldResult`.
+
+**Cost.** If such a file's orders were sent by `order submit`, the run that fetches `accounts.csv` needs `--namesakes`, and opens nothing twice.
+If a fully signed try got no answer and did nothing, and the same keys were admitted another way before the next, the two still cannot be told apart.
