@@ -4,7 +4,7 @@ Found by: the tester of the operator's tools, at a0af2978.
 
 # 887: an export that was killed left part of the books under their name
 
-**How it showed.** An export was cut off by a hang-up. Its file passed `hledger check --strict`, since the assertions of balances come last. `tallyline verify` refused it. That was seen once, and another tester found it by reading.
+**How it showed.** An export was cut off by a hang-up. Its file passed `hledger check --strict`, since the assertions of balances come last. `tallyline verify` refused it. Another tester then cut twelve exports short, and nine passed that check.
 
 **Cause.** The journal was written straight to its name, and removed only if the command lived to see a failure.
 

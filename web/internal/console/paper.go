@@ -77,8 +77,9 @@ func (s Steward) view(p entry) Paper {
 	view.Lost, view.NumbersAsOf = p.Orders.Lost(roster), p.Orders.NumbersAsOf()
 	view.Says = describe(roster, view.Actions)
 	first := view.Actions[0]
-	view.Invites = p.own != nil && p.own.Drafter == me && (first.Kind == protocol.OpenAccounts || first.Kind == protocol.Invite)
-	view.Removable = view.Invites || view.Kept && slices.Contains([]steward.State{draft, gone, steward.Expired}, p.State)
+	hasKeys := p.own != nil && p.own.Drafter != protocol.PublicKey{} && (first.Kind == protocol.OpenAccounts || first.Kind == protocol.Invite)
+	view.Invites = hasKeys && p.own.Drafter == me
+	view.Removable = view.Invites || view.Kept && !hasKeys && slices.Contains([]steward.State{draft, gone, steward.Expired}, p.State)
 	switch {
 	case !view.Invites || p.State != steward.Done || p.own.Source != protocol.Hash{}:
 	case first.Kind == protocol.Invite:

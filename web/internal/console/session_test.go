@@ -58,3 +58,14 @@ func TestAfterALossNobodyButItsDrafterIsOfferedToRemoveAPaperWithInvitations(t *
 	require.True(t, fixture.Must(ada.Papers(t.Context(), None{}))[0].Removable)
 	require.False(t, fixture.Must(Steward{browser, key}.Papers(t.Context(), None{}))[0].Removable)
 }
+
+// It may have reached the inbox, and its answer been lost.
+func TestTheClerkIsNotOfferedToRemoveAStewardsDraftWithInvitations(t *testing.T) {
+	committee, key := ledgertest.New(t), ledgertest.NewKey()
+	committee.Order(protocol.Action{Kind: protocol.AppointClerk, Clerk: protocol.Clerk{Name: "Cleo", Key: protocol.PublicKeyOf(key), Limit: 1, Accounts: 1}})
+	browser := Open(committee.Founding, clienttest.Nodes{Committee: committee}, new(device.Memory), committee.Now)
+	ada := Steward{browser, committee.Stewards[0]}
+	fixture.Must(ada.Import(t.Context(), File{Text: "Name,Limit\nAna,1\n"}))
+	require.True(t, fixture.Must(ada.Papers(t.Context(), None{}))[0].Removable)
+	require.False(t, fixture.Must(Steward{browser, key}.Papers(t.Context(), None{}))[0].Removable)
+}
