@@ -15,3 +15,5 @@ The wallet saves its choices before its first try, so they cannot differ.
 **Tests.** `TestAnEnrolmentIsNotCalledDoneIfAnEarlierTryDidSomethingElse`, whose four cases all fail without the fix. The tester's script now gets exit 1 for both flags.
 
 **Cost.** None in speed or format. The command does not make up for the earlier try: the member must report the old device lost, or replace the till.
+
+**Tester.** A second tester reran the case on seven real nodes, with three paused, and both flags now give exit 1. Eleven more cases of a second try held, among them `--replace all`, a dropped `--receive-only`, a mistyped or foreign number, and a device that was reported lost between the tries; the test's four cases fail with the fix taken out. After "report it lost, and add a new one", the same folder answers `not_allowed`, and neither message says to use a new folder.

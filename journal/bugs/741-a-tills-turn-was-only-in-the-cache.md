@@ -19,3 +19,5 @@ We did not date the turn from the loss, which the ledger could attest. That is e
 
 **Cost.** The record has a new kind of part, of 35 bytes, which is written when a turn begins or ends. An earlier build refuses a device that has it.
 A successor whose folder is from an earlier build dates its turn afresh once, at its next sync. Each view of the account takes the device's lock once more. `History.KeepAccount` takes the device, and not its number.
+
+**Tester.** A second tester reran the case on seven real nodes, with the history deleted and damaged, and the till kept its sales; the client's and the device's tests fail with the fix taken out. The fix brought a new fault ([747](747-a-till-acted-on-a-copy-of-its-turn.md)): if the log's fsyncs fail during `balance`, the history's copy of the turn is wiped, and the next typed sale is `wrong_till`, which the build before did not do. A successor made by the earlier build disowned its earlier sale after the upgrade, in two tries of two. That is the cost that the page names, though it does not say that this is the bug's own harm.

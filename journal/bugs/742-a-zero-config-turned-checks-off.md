@@ -20,3 +20,5 @@ The tester's program now stops with the error under the old example's config. Un
 **Tests that changed.** Those that made a device with no history, or with no recent entries, now set `Light`. Their devices and their demands are as they were.
 
 **Cost.** A program that gave no history must give one. One that gave no `Recent` keeps 100 more entries. No format changed.
+
+**Tester.** A second tester ran the first tester's program against seven real nodes: the old example's config is refused, and the new one hears of the bounce, pays once, and has the receipt good at one till. Both tests fail with the fix taken out, and no limit, workload or seed was seen to change in the tests that now set `Light`. One more zero value of the kind remains ([749](749-refresh-with-no-options.md)): `Refresh` with no `MaxNews` keeps no lines, so a second device that had synced paid the same request again.

@@ -15,3 +15,5 @@ A history that gets beside another log in some other way is [747](747-a-till-act
 **Tests.** `TestAFolderThatHasLostItsLogIsDamagedAndNotEmpty`. The tester's script now stops at `device add`, with that message.
 
 **Cost.** To use the same path again, the member must move the folder and not just the log.
+
+**Tester.** A second tester reran the case on seven real nodes: `device add` and `device new` now refuse the folder with `corrupt_log`, and the test fails with the fix taken out. The harm came back another way ([747](747-a-till-acted-on-a-copy-of-its-turn.md)): when the new till's files were moved onto the old path, beside the old `history`, it refunded the sale a second time before its next sync, in three tries of three. Moving whole folders was safe.

@@ -13,3 +13,5 @@ Found by: the tester of the clients, at a0af2978.
 **Tests.** `TestReplacingAllDevicesFailsIfItsReadMissedOne` adds a device between the read and the order.
 
 **Cost.** One more read. An order that is drafted or proposed names its devices, as before, and is not checked afterwards.
+
+**Tester.** A second tester reran the case on real nodes with two liars (seed 7): the command now fails and names the missed device, and the control still succeeds. With no fault, `--replace all` worked by recovery key, by a steward, with `--public-key`, when repeated, drafted and proposed. The test fails with the fix taken out.

@@ -13,3 +13,5 @@ Found by: the tester of the clients, at a0af2978.
 **Tests.** `TestWhatADeviceHasReadItIsNeverShownTheLackOf`.
 
 **Cost.** A read at a new height writes one record to the device. If the disk refuses that, the answer is still shown, and the height is not noted.
+
+**Tester.** A second tester reran the case on real nodes with two liars (seed 7), and both later reads kept the 40.00. Thirty statements, which now write to the device, raced with thirty payments and thirty syncs on one folder, with no error and the right balance. The test fails with the fix taken out.

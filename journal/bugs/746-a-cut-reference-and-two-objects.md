@@ -18,3 +18,5 @@ The tester also saw that a sale which `--fetch` settles is in no sync's `receipt
 **Tests.** `TestAReferenceThatDoesNotFitBesideItsTillIsRefusedAndNotCut` and `TestNoticesPrintsOneObjectThoughItCannotForgetThem`.
 
 **Cost.** A `--ref` that was cut now stops the payment, until it is shortened.
+
+**Tester.** A second tester paid a standing request on real nodes with 16 references, at and around the limit, with accents, spaces and a till's mark in them: each was kept or refused, and only a leading space was dropped. `notices --json` printed one object when the disk refused its write, and both tests fail with the fixes taken out. The third part was answered only in cli.md, and the program is as it was.

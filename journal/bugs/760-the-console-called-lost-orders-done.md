@@ -13,3 +13,6 @@ Found by: the tester of the wallet and the console, at a0af2978.
 **Tests.** `TestAnOrderThatAnAcceptedLossTookIsNotShownAsDoneAndItsImportCanBeGivenAgain`.
 
 **Cost.** The doubt also falls on orders that survived, if they have left the inbox or were the clerk's. For a single invitation of the clerk's, a steward must then send another.
+
+**Tester.** In Chromium, on seven real nodes that were put back to a snapshot, a lost pay-out and a lost invitation showed as *May have been lost*, and a lost import's file led to a new order. Given again, the clerk's lost import opened its accounts once, and one that had survived opened nothing and gave the same invitations. Its test fails without the fix, for the stated reason.
+The fix brought back the harm of 764: the clerk sees a steward's surviving import as doubted, and can erase its invitations with no warning (bug 767). The page's cost leaves that out.

@@ -14,3 +14,6 @@ cli.md and console.md said that such an order does nothing, and now agree with t
 **Tests.** `TestAStewardIsToldThatDuesWhichChargeNothingAgainHaveBeenSet`. The browser test of two proposals for one month now demands the new words as well as the old.
 
 **Cost.** None. In JSON, `repeated` on dues still speaks only of the charge.
+
+**Tester.** On seven real nodes, the console in Chromium, an order's file and a proposal each said that the dues had been set and the month not charged again, and the rates in force agreed. Its test fails without the fix, for the stated reason, and the browser test that was changed only demands more.
+A file that is submitted a second time gets its first answer again, so it says "The dues have been set as this order says" even if a later order has changed them; it changes nothing.

@@ -13,3 +13,6 @@ Found by: the tester of the wallet and the console, at a0af2978.
 **Tests.** `TestTheClerkIsNotToldThatAProposalWhichItCannotSeeIsGone`.
 
 **Cost.** None.
+
+**Tester.** In Chromium, on seven real nodes, the clerk now sees a steward's waiting proposal as *Sent to the stewards*, with no button, and its drafter gets the invitation. Its test fails without the fix, for the stated reason.
+The clerk could still erase the invitations, unwarned, if the answer to the proposal was lost (bug 773) or after an accepted loss (bug 767). So "only its drafter is offered to remove it" held only for a proposal that had been answered.

@@ -16,3 +16,5 @@ That happened in three tries of three, and to `refund` in two of three, with the
 **Tests.** `TestAPaymentThatIsRepeatedUntilItSucceedsIsMadeOnceWhicheverWriteFails` fails each write, before and after it counts. Without the fix it finds two payments.
 
 **Cost.** If the late write is lost after all, the next equal command gives the old answer, marked `repeated`, as the warning says.
+
+**Tester.** A second tester failed the fsyncs, writes, truncations and renames of `pay`, `refund` and `receive` on real programs, once or from then on, in 96 trials of which 62 met a fault, and reran the first script's 48. Nothing was paid twice, and the test finds two payments with the fix taken out. The cost that the page names needs only one failed rename or marker write ([748](748-exit-0-with-the-answer-kept.md)): the command exits 0, and then the next equal payment pays nothing, or the same receipt is called good again, marked `repeated`. cli.md does not say so.

@@ -18,3 +18,5 @@ The picture of `--qr-file` is still not synced, since `tallyline receipt` draws 
 **Tests.** `TestAStreamedFileIsDurableOrElseRemoved` and `TestAKeyOutlastsAPowerCutUnderNoNameButItsOwn` watch the syncs, and `TestOpeningGoesOnWithAKeyWhoseFolderFailedToSync` fails one.
 
 **Cost.** An export waits for the disk once, at its end.
+
+**Tester.** A second tester failed 13 system calls of `account open`, one at a time, and four fsyncs of `replace-recovery`, on real programs: each ended, at once or when run again, with a key that opens its account. `export` failed and left no file when either of its fsyncs failed, and would not overwrite one. The three tests fail with the fixes taken out; no power cut was tried again.

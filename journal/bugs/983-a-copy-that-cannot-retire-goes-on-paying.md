@@ -17,3 +17,5 @@ It had had signal, and had read its account, and it still did not know that it w
 
 **What we did not do.** The model could have excused a visit with no sync, since in this story the account's view showed nothing amiss: both logs had two entries.
 But with a shorter log the view does show entries that the copy did not make, and the device went on paying then too. The client's test has that case.
+
+**Tester.** On seven real nodes, a device's log was put back to an older copy and given a receipt that had to wait. The first `device retire` answered `restored_copy`, the copy could no longer pay, and the second answered `receipts_waiting`. Its original, refused for the same receipt, went on paying and syncing and then retired with `--anyway`, and the balances were right. Both tests fail without the fix, for the stated reason; the wallet's screen was not tried.

@@ -17,3 +17,5 @@ Its next request, a fetch, told the ledger 5000. The model expected 50.
 We planted two faults: a fetch sends its amount as the `want`, and a fetch saves its amount as the setting. The check caught each in 85 of the first 200 stories, both before the change and after.
 
 **Cost.** None.
+
+**Tester.** The check is as strict as before: it still allows one setting besides the ledger's last, and asks the device which only if the power failed before any message. With a planted fault, in which the ledger remembers a fetch as the `want`, the old model and the new caught the same 125 of the first 300 stories. Both tests fail without the fix, for the stated reason, and 1,500 new stories passed with it.
