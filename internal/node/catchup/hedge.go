@@ -22,8 +22,10 @@ const (
 	// A peer whose reply is arriving at leastRate, in bytes a second, gets more time. A second reply would only share the
 	// line.
 	leastRate = 2 << 20
-	// fetchTimeout lets the largest reply come at 1 Mbit/s.
+	// fetchTimeout is the longest wait in which nothing arrives. The replies of all the peers may share one thin line, so it
+	// is renewed while they arrive at slowestRate between them. A liar's reply ends at peer.MaxMessage, like any other.
 	fetchTimeout = 2 * time.Minute
+	slowestRate  = 8 << 10
 	// patience is how long f silent peers are waited for once the others have answered. It doubles each time that it runs
 	// out, since the one honest peer that can answer may be slow. It halves whenever a stretch with no certificate has
 	// been fetched, or silent liars would double the wait at each such stretch.
@@ -71,7 +73,7 @@ type race[T any] struct {
 
 // hedged asks the fastest peer, and the next if that one is slow, lacks it or lies.
 func hedged[T any](ctx context.Context, p *Peers, committee *protocol.Committee, r request[T]) (T, error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	unasked := p.speed.fastestFirst(p.mesh.Peers())
 	attempts, arrived := make(chan attempt[T], len(unasked)), new(atomic.Int64)
@@ -82,7 +84,7 @@ func hedged[T any](ctx context.Context, p *Peers, committee *protocol.Committee,
 			go func(id peer.ID) { attempts <- r.try(ctx, p, id, arrived) }(unasked[0])
 			unasked, race.waiting, wait = unasked[1:], append(race.waiting, unasked[0]), hedgeAfter
 		} else if race.mayGiveUp() {
-			wait = patience << min(p.givenUp.Load(), 7)
+			wait = min(patience<<min(p.givenUp.Load(), 7), fetchTimeout)
 		}
 		a, ok := await(attempts, wait, arrived)
 		if !ok && last {
@@ -101,9 +103,14 @@ func hedged[T any](ctx context.Context, p *Peers, committee *protocol.Committee,
 	return race.best.value, race.best.err
 }
 
-// await waits for an attempt to end. Bytes that arrive meanwhile extend the wait, by a second for each leastRate.
+// await waits for an attempt to end. Bytes that arrive meanwhile extend the wait, by a second for each leastRate,
+// or for each slowestRate if it is the longest wait.
 func await[T any](attempts <-chan attempt[T], wait time.Duration, arrived *atomic.Int64) (attempt[T], bool) {
-	for arrived.Store(0); wait > 0; wait = time.Duration(arrived.Swap(0)) * time.Second / leastRate {
+	rate := time.Duration(leastRate)
+	if wait == fetchTimeout {
+		rate = slowestRate
+	}
+	for arrived.Store(0); wait > 0; wait = min(time.Duration(arrived.Swap(0))*time.Second/rate, fetchTimeout) {
 		select {
 		case a := <-attempts:
 			return a, true

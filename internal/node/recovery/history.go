@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"ferrowmere.coop/tallyline/internal/ledger"
@@ -130,8 +131,23 @@ func (r *run) review(ctx context.Context, from peer.ID) error {
 	return ctx.Err()
 }
 
+// whileArriving returns a context that ends a call once none of its reply has arrived for a whole callTimeout. The line may
+// be thin, and a liar that drips its reply delays only the review of its own offer.
+func whileArriving(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	arrived := new(atomic.Int64)
+	go func() {
+		for throttle.Sleep(ctx, callTimeout) == nil {
+			if arrived.Swap(0) == 0 {
+				cancel()
+			}
+		}
+	}()
+	return peer.Counting(ctx, arrived), cancel
+}
+
 func (r *run) call(ctx context.Context, from peer.ID) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := whileArriving(ctx)
 	defer cancel()
 	return r.mesh.Call(ctx, from, topicOffer, []byte{0})
 }
@@ -194,7 +210,7 @@ func (r *run) latestAfter(last protocol.Time) protocol.Time {
 }
 
 func (r *run) fetch(ctx context.Context, from peer.ID, height uint64) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := whileArriving(ctx)
 	defer cancel()
 	return r.Peers.BlockOf(ctx, from, height)
 }

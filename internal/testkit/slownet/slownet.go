@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // A Network delays all that it carries, and a dial by a round trip.
@@ -22,11 +24,26 @@ type Host struct {
 	address string
 	calls   chan net.Conn
 	closed  chan struct{}
+	line    *rate.Limiter
 }
 
 // Host adds a host.
 func (n *Network) Host(address string) *Host {
-	return &Host{n, address, make(chan net.Conn), make(chan struct{})}
+	return &Host{n, address, make(chan net.Conn), make(chan struct{}), rate.NewLimiter(rate.Inf, 4<<10)}
+}
+
+// Thin has the connections that the host dials share one line for all that they receive.
+func (h *Host) Thin(bitsPerSecond float64) { h.line.SetLimit(rate.Limit(bitsPerSecond / 8)) }
+
+type thinConn struct {
+	net.Conn
+	line *rate.Limiter
+}
+
+func (c thinConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p[:min(len(p), c.line.Burst())])
+	time.Sleep(c.line.ReserveN(time.Now(), n).Delay())
+	return n, err
 }
 
 func (h *Host) Listen(string) (net.Listener, error) {
@@ -60,6 +77,9 @@ func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 		case port.(*Host).calls <- far:
 			go pass(nearInside, farInside, oneWay)
 			go pass(farInside, nearInside, oneWay)
+			if h.line.Limit() != rate.Inf {
+				near = thinConn{near, h.line}
+			}
 			return near, nil
 		case <-port.(*Host).closed:
 		}

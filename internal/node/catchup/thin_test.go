@@ -1,0 +1,94 @@
+package catchup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/slownet"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// behindAThinLine links seven members with no stores, in virtual time. The first has the thin line.
+func behindAThinLine(t *testing.T, bitsPerSecond float64) (members [7]*member) {
+	network := &slownet.Network{OneWay: func(_, _ string) time.Duration { return 20 * time.Millisecond }}
+	addresses := map[peer.ID]string{}
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // for what is still on its way
+	for i := range members {
+		address := fmt.Sprint("node", i, ":1")
+		host := network.Host(address)
+		if i == 0 {
+			host.Thin(bitsPerSecond)
+		}
+		members[i] = &member{mesh: fixture.Must(peer.Listen(peer.Config{Key: fixture.NodeKey(0, i), Listen: address, Network: host}))}
+		t.Cleanup(func() { members[i].mesh.Close() })
+		addresses[members[i].mesh.Self()] = address
+	}
+	for _, m := range members {
+		m.mesh.SetPeers(addresses)
+	}
+	return members
+}
+
+func keepSilent(ctx context.Context, _ []uint64) ([][]byte, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func haveNothing(context.Context, []uint64) ([][]byte, error) { return nil, nil }
+
+func TestLong_TheLargestSpanComesOverAThinLine(t *testing.T) {
+	const blocks = spanBytes>>20 - 1
+	c := archive(t, nil, blocks, slices.Repeat([][]byte{make([]byte, protocol.MaxCommandBytes)}, 1<<20/protocol.MaxCommandBytes)...)
+	for name, line := range map[string]struct {
+		bitsPerSecond float64
+		archives      int
+	}{"four archives share it": {2.4e6, 4}, "one archive is left": {200e3, 1}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				members := behindAThinLine(t, line.bitsPerSecond)
+				for i, m := range members[1:] {
+					serve(m.mesh, TopicRun, 1, haveNothing)
+					if i < line.archives {
+						c.drip(m, blocks)
+					} else if i < 4 {
+						serve(m.mesh, TopicSpan, 1, haveNothing)
+					} else {
+						serve(m.mesh, TopicSpan, 1, keepSilent)
+					}
+				}
+				peers, fetched := NewPeers(members[0].mesh, func(peer.ID) { t.Error("nobody lied") }), 0
+				for began := time.Now(); fetched == 0; {
+					require.Less(t, time.Since(began), 20*time.Minute, "no block was fetched")
+					if span, err := peers.fetchSpan(t.Context(), News{Roster: coop.Roster, Certificate: c.certificate(blocks)}, Point{0, coop.Ledger}); err == nil {
+						fetched = len(span.Blocks)
+					}
+				}
+				require.Equal(t, blocks, fetched)
+			})
+		})
+	}
+}
+
+func TestSilentPeersDoNotLengthenAFetch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := behindAThinLine(t, 1e6)
+		for _, m := range members[1:] {
+			serve(m.mesh, TopicSpan, 1, keepSilent)
+		}
+		peers := NewPeers(members[0].mesh, func(peer.ID) {})
+		for range 3 {
+			began := time.Now()
+			_, err := peers.fetchSpan(t.Context(), News{Roster: coop.Roster}, Point{0, coop.Ledger})
+			require.ErrorIs(t, err, ErrNoneHas)
+			require.Less(t, time.Since(began), fetchTimeout+10*time.Second)
+		}
+	})
+}
