@@ -169,3 +169,26 @@ func TestCopiesOfARunningStorePassTheAudit(t *testing.T) {
 		t.Errorf("the copy is certified up to %d", found.Certified)
 	}
 }
+
+// A loss was accepted, and the auditor knows of the handover that followed. The archive holds what was given up.
+func TestAuditFailsALostHistoryThatEndsAtAHandover(t *testing.T) {
+	s := theStory()
+	for name, c := range map[string]struct{ archived, recovered uint64 }{
+		"at the height of the true one": {5, 5},
+		"at its own, before that":       {handover, handover + 1},
+	} {
+		truth, l := &story{Coop: s.Coop}, ledger.New(s.Charter)
+		for l.Height() < c.recovered-1 {
+			truth.apply(l)
+		}
+		truth.apply(l, s.Order(protocol.Action{Kind: protocol.Recover, Committee: s.Committee().Next()}, 0))
+		roster, mem := fixture.Must(s.Roster.Follow(truth.handovers...)), vfs.NewMem()
+		require.EqualValues(t, 1, roster.Epoch())
+		require.NoError(t, s.run(mem, c.archived, ignore))
+		_, err := Audit(t.Context(), mem, folder, roster, s.Verifiers)
+		require.ErrorContains(t, err, "another history", name)
+
+		_, err = Audit(t.Context(), mem, folder, fixture.Must(s.Roster.Follow(s.handovers...)), s.Verifiers)
+		require.NoError(t, err, "by its own handovers")
+	}
+}

@@ -1,0 +1,16 @@
+Status: fixed
+
+Found by: a tester of the operator's tools, by reading.
+
+# 755: `audit` passed a lost history that ended at a handover
+
+**How it showed.** After an accepted loss, the auditor's handovers ended an epoch at some height. An archive of the history that was given up passed, if its last certificate was at just that height,
+or was that of its own, earlier handover.
+
+**Cause.** [Bug 161](161-audit-passes-another-history.md)'s fix refuses a certificate from past the end of its epoch. Nothing compared the archive's block with the handover's.
+
+**Fix.** A certified block that is at the height of a known handover, or is a handover itself, must be that handover's block.
+
+**Test.** `TestAuditFailsALostHistoryThatEndsAtAHandover`, in `internal/store`.
+
+**Cost.** None. A lost history that ends lower down cannot be told from an early backup, and passes: the runbook says that an audit cannot show that a copy is the whole history.
