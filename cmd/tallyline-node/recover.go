@@ -16,6 +16,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 type recovering struct {
@@ -92,7 +93,7 @@ func giveOrder(ctx context.Context, folder *home.Home, path string, restored boo
 	}
 	result := recovering{Epoch: action.Committee.Epoch, Done: archives.Roster.Epoch() >= action.Committee.Epoch}
 	if err := archives.Check(); err != nil && !result.Done && len(action.Archives) == 0 {
-		return nil, err
+		return nil, protocol.Errorf(protocol.CodeOf(err), "the node has the order, and confirms nothing more in its epoch, but the recovery cannot finish yet: %v", err)
 	}
 	return result, nil
 }
