@@ -249,6 +249,49 @@ func TestADamagedCertificateCostsOnlyItself(t *testing.T) {
 	}
 }
 
+func TestAnOldFileOfCertificatesThatCannotBeReadIsWrittenAfresh(t *testing.T) {
+	var bad atomic.Value
+	bad.Store("")
+	a := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRename {
+			bad.Store("") // The new file lies elsewhere.
+		}
+		if op.Kind == errorfs.OpFileRead && op.Path == bad.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	grow(t, a, 30, ignore)
+	require.NoError(t, a.AddCertificates(blockAt(1), blockAt(30)))
+	bad.Store(a.certificates.Path(a.VolumeStart(30)))
+	require.ErrorIs(t, a.AddCertificates(blockAt(30)), syscall.EIO, "the newest has no later one to stand for it")
+	bad.Store(a.certificates.Path(1))
+	require.NoError(t, a.AddCertificates(blockAt(1))) // as a handover's is, at every start
+	kept, _, err := a.Certificates(1)
+	require.NoError(t, err)
+	require.Len(t, kept, 1)
+}
+
+func TestTheDamagedCertificatesOfAVolumeThatWasLostAreClearedAway(t *testing.T) {
+	mem := vfs.NewMem()
+	a := open(t, mem)
+	grow(t, a, 30, ignore)
+	lost := a.firsts[1]
+	require.NoError(t, a.AddCertificates(blockAt(lost)))
+	require.NoError(t, a.Close())
+	require.NoError(t, mem.Remove(a.volumes.Path(lost)))
+	raw, err := mem.UnsafeGetFileDataBuffer(a.certificates.Path(lost))
+	require.NoError(t, err)
+	raw[disk.HeaderSize+5] ^= 1
+
+	a = open(t, mem)
+	require.NoError(t, a.Mend(t.Context(), lost, fromPeers))
+	_, err = a.Check(1)
+	require.NoError(t, err)
+	require.NoError(t, a.Close())
+	require.NoError(t, Inspect(mem, folder))
+}
+
 // At start-up, the replay and the scrubber can meet the same damage.
 func TestAFailedMendDoesNotSpoilAnotherOfTheSameVolume(t *testing.T) {
 	mem := vfs.NewMem()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 )
@@ -106,15 +107,16 @@ func (r *Reader) CertificateUpTo(height uint64) (Record, error) {
 func (r *Reader) readCertificates(first uint64) (all []Record, whole bool, err error) {
 	path := r.certificates.Path(first)
 	data, err := disk.Read(r.certificates.FS, path)
+	badSector := errors.Is(err, syscall.EIO) && first < r.VolumeStart(r.Height()) // Only later certificates can stand for these.
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, true, nil
-	} else if err != nil {
+	} else if err != nil && !badSector {
 		return nil, false, err
 	}
 	if err = certificatesFormat.ReadHeader(bytes.NewReader(data)); errors.Is(err, disk.ErrTooNew) {
 		return nil, false, fmt.Errorf("%s: %w", path, err)
 	}
-	whole = err == nil
+	whole = err == nil && !badSector
 	for offset := int64(disk.HeaderSize); offset < int64(len(data)); {
 		if c, err := readRecord(bytes.NewReader(data[offset:]), int64(len(data))-offset); err == nil {
 			all, offset = append(all, c), offset+c.size()

@@ -22,7 +22,13 @@ func (r *Reader) Damage() <-chan uint64 { return r.damage }
 // returns the first height after it.
 func (a *Archive) Check(height uint64) (next uint64, err error) {
 	first, last := a.volumeOf(height)
-	return last + 1, errors.Join(a.scan(first, func(Record) bool { return true }), a.rewriteCertificates(first, nil))
+	files, err := a.certificates.Heights()
+	for _, file := range files {
+		if first <= file && file <= last { // A volume that was lost is mended into the one before, and leaves its certificates behind.
+			err = errors.Join(err, a.rewriteCertificates(file, nil))
+		}
+	}
+	return last + 1, errors.Join(a.scan(first, func(Record) bool { return true }), err)
 }
 
 // Mend writes the volume that holds a height afresh, fetching only the blocks that it lacks.
