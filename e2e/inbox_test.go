@@ -192,6 +192,27 @@ func TestAnImportChecksItsNamesAgainThoughItHasTheMembersOwnKeysOrAnOldResult(t 
 	w.equal("the accounts", w.do("overview STEWARD").Accounts, 3)
 }
 
+func TestOnlyTheLedgerSaysWhetherAnImportOfMembersOwnKeysWasCarriedOut(t *testing.T) {
+	w := twoOfThree(t)
+	line := func(name string) string { return fmt.Sprintf("%s,1,%s\n", name, protocol.NewRecoveryKey(0).Public()) }
+	const head = "Name,Limit,Recovery\n"
+	cut := line("Ana") + line("Bo")
+	for name, lines := range map[string]string{"cut": cut, "sent": line("Di") + line("Ed")} {
+		w.write(name+".csv", head+lines)
+		w.refused("not_allowed", "account import %s %s.csv", asAda, name)
+		w.do("order sign %s %s.import/orders.json", asBen, name)
+	}
+	w.do("order submit CHARTER sent.import/orders.json")
+	w.do("account import %s sent.csv", asAda)
+
+	// Whatever its folder says of earlier tries, none of them opened anything.
+	w.write("cut.import/plan.json", strings.Replace(w.read("cut.import/plan.json"), "{", `{"sent":true,`, 1))
+	w.write("more.csv", head+cut+line("Cy"))
+	w.do("account import STEWARD --key ada.key more.csv")
+	w.refused("duplicates", "account import STEWARD --key ada.key cut.csv")
+	w.equal("the accounts", w.do("overview STEWARD").Accounts, 5)
+}
+
 func TestLong_AnImportThatTheClerkBeganCanBeProposed(t *testing.T) {
 	w := twoOfThree(t)
 	const asClerk = "CHARTER --key clerk.key"

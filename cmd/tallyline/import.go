@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/schollz/progressbar/v3"
@@ -108,10 +107,6 @@ func (j *importJob) draftAgain() error {
 		return err
 	}
 	j.plan.Seen, j.plan.Redrafted = j.Point(), true
-	return j.savePlan()
-}
-
-func (j *importJob) savePlan() error {
 	text, err := json.Marshal(j.plan)
 	if err != nil {
 		return err
@@ -135,12 +130,6 @@ func (j *importJob) carryOut(p *steward.Proposal) (_ cli.Result, err error) {
 	if j.clerk != nil && j.file.summary().Missing > 0 {
 		if err := j.file.orders.CheckClerk(j.ctx, j.Client, *j.clerk, j.keys[0]); err != nil {
 			return nil, fmt.Errorf("%w; a steward can run this with --propose", err)
-		}
-	}
-	if !j.plan.Sent && (j.clerk != nil || j.file.summary().Missing == 0) {
-		j.plan.Sent = true
-		if err := j.savePlan(); err != nil {
-			return nil, err
 		}
 	}
 	result, err := j.submit() // Even with too few signatures, orders that have been carried out get their answers.
@@ -184,7 +173,6 @@ type importPlan struct {
 	Expires   protocol.Time  `json:"expires"`
 	Seen      protocol.Point `json:"seen"`
 	Redrafted bool           `json:"redrafted,omitzero"`
-	Sent      bool           `json:"sent,omitzero"` // with enough signatures
 }
 
 type importJob struct {
@@ -205,10 +193,7 @@ func (j *importJob) warnOfNewAccounts(p *steward.Proposal, source string) error 
 	if p != nil && p.State == steward.Done {
 		return nil
 	}
-	// A key that a member brought may be on an account that another order opened.
-	ownKeys := slices.ContainsFunc(j.Members, func(m protocol.Opening) bool { return m.Recovery != protocol.PublicKey{} })
-	begun := j.plan.Sent && !j.file.orders.Lost(j.Roster()) || p != nil && len(p.Opened) > 0
-	found, err := j.file.orders.NamesakesLeft(j.ctx, j.reader(), begun || !ownKeys, j.progressed)
+	found, err := j.file.orders.NamesakesLeft(j.ctx, j.Client, j.keys[0], j.progressed)
 	if err != nil || len(found) == 0 {
 		return err
 	}

@@ -8,11 +8,11 @@ Found by: the tester of the wallet and the console, at a0af2978.
 
 **Cause.** The check for duplicates was left out once the import had a plan, so that it would not find its own accounts. But the first run saves the plan, even if it opens nothing.
 
-**Fix.** Every later run checks the names of each order that has not been carried out. It knows one that has by an account with its name and recovery key. That had two gaps: [768](768-a-lost-import-was-run-again-unchecked.md) and [769](769-members-own-keys-hid-duplicates.md).
+**Fix.** Every later run checks the names of each order that has not been carried out. At first it knew one that has by an account with its name and recovery key. That had gaps, [768](768-a-lost-import-was-run-again-unchecked.md) and [769](769-members-own-keys-hid-duplicates.md), so since [805](805-sent-is-not-carried-out.md) it asks the ledger.
 
 **Tests.** `TestAnImportThatWaitedForASignatureChecksItsNamesAgain`.
 
-**Cost.** A run that resumes makes about two more reads for each order. An import that needed `--namesakes` needs it on each run.
+**Cost.** A run that resumes makes about two more reads for each order. An import that needs `--namesakes` needs it until it is finished.
 `order submit` still sends a signed file as it is, and `order approve` does not check a proposal that opens one account; cli.md now says both.
 
 **Tester.** On seven real nodes the finder's script now stops with `duplicates`, and an import of 3,000 that was killed three times resumed with no false warning and no second account. Its test fails without the fix, for the stated reason.

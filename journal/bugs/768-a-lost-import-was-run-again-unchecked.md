@@ -12,4 +12,4 @@ Found by: the tester who attacked the fix of 763.
 
 **Tests.** `TestAnImportChecksItsNamesAgainThoughItHasTheMembersOwnKeysOrAnOldResult` puts such a file in the folder.
 
-**Cost.** A finished import that is run again stops with `duplicates` if it needed `--namesakes` and is not given it, or if all the members of one of its orders have replaced their keys.
+**Cost.** None, since the fix of [805](805-sent-is-not-carried-out.md) has the ledger say whether it is finished.

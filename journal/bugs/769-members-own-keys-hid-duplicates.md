@@ -12,5 +12,4 @@ Found by: the tester who attacked the fix of 763.
 
 **Tests.** `TestAnImportChecksItsNamesAgainThoughItHasTheMembersOwnKeysOrAnOldResult`.
 
-**Cost.** If such a file's orders were sent by `order submit`, the run that fetches `accounts.csv` needs `--namesakes`, and opens nothing twice.
-If a fully signed try got no answer and did nothing, and the same keys were admitted another way before the next, the two still cannot be told apart.
+**Cost.** This fix was not enough, and that of [805](805-sent-is-not-carried-out.md) has replaced it. The test stays.

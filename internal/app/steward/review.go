@@ -2,6 +2,7 @@ package steward
 
 import (
 	"context"
+	"crypto/ed25519"
 	"slices"
 
 	"ferrowmere.coop/tallyline/client"
@@ -49,30 +50,37 @@ func (p *Proposal) Namesakes(ctx context.Context, reader client.Reader, progress
 	return withAccounts(ctx, reader, rows, progressed)
 }
 
-// NamesakesLeft is Namesakes for orders that may have been carried out in part. If byKeys is set, it passes over each
-// order that has been, which it knows by an account that has the name and the recovery key of one of its openings.
-func (orders Orders) NamesakesLeft(ctx context.Context, reader client.Reader, byKeys bool, progressed func()) (left []Duplicate, _ error) {
+// NamesakesLeft is Namesakes for orders that may have been carried out in part. It passes over each that has been.
+func (orders Orders) NamesakesLeft(ctx context.Context, c *client.Client, key ed25519.PrivateKey, progressed func()) (left []Duplicate, _ error) {
 	for _, order := range orders {
 		var rows []Duplicate
 		for _, opening := range order.Action.Openings {
 			rows = append(rows, Duplicate{Name: opening.Name})
 		}
-		found, err := withAccounts(ctx, reader, rows, progressed)
+		found, err := withAccounts(ctx, c.Reader(key), rows, progressed)
+		done := false
+		if err == nil && len(found) == len(rows) { // An order opens all of its accounts, or none.
+			done, err = wasDone(ctx, c, key, order.Action)
+			progressed()
+		}
 		if err != nil {
 			return nil, err
-		}
-		done := false
-		for i := 0; byKeys && !done && len(found) == len(rows) && i < len(found); i++ { // An order opens all of its accounts, or none.
-			account, err := reader.Account(ctx, found[i].Account)
-			if err != nil {
-				return nil, err
-			}
-			progressed()
-			done = account.Recovery == order.Action.Openings[i].Recovery
-		}
-		if !done {
+		} else if !done {
 			left = append(left, found...)
 		}
 	}
 	return left, nil
+}
+
+// wasDone asks the ledger whether an action that has a name has been carried out. It sends an order that has long
+// expired, which can do nothing, and is still told if it is a repeat.
+func wasDone(ctx context.Context, c *client.Client, key ed25519.PrivateKey, action protocol.Action) (bool, error) {
+	probe := Draft(action, c.Newest().Time.Std()).After(c)
+	probe[0].Expires = 1
+	probe.Sign(c.Roster().Ledger, key)
+	_, err := c.SubmitOrder(ctx, probe[0])
+	if code := protocol.CodeOf(err); code == protocol.OrderExpired || code == protocol.NotAllowed { // One key of several may only repeat.
+		return false, nil
+	}
+	return err == nil, err
 }
