@@ -74,3 +74,16 @@ func TestATillKeepsItsTurnThoughItsDiskFailsAsItReadsItsAccount(t *testing.T) {
 	require.ErrorIs(t, till.history.KeepAccount(view, d), errDisk)
 	require.True(t, calledGood(till.show(customer.pay(till.member, 5_00))))
 }
+
+func TestADeviceBesideAnothersHistoryStillKnowsWhatTheAccountHasPaid(t *testing.T) {
+	n := newNetwork(t)
+	old, shop := n.openCounters(1000_00, 1)[0], n.openCounters(0, 1)[0]
+	bill := fixture.Must(device.ParseInvoice(n.Founding.Ledger, fixture.Must(shop.Invoice(3_00))))
+	fixture.Must(old.Pay(bill))
+	old.visit()
+	till := n.addCounter(old.account(), old.Identity().Device)
+	till.visit()
+	config := n.config()
+	config.Recent, config.History = 100, old.history
+	fixture.WantCode(t, errOf(fixture.Must(device.Open(till.memory.Clone(), config)).Pay(bill)), device.AlreadyPaid)
+}

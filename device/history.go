@@ -36,7 +36,7 @@ type Found struct {
 // A Role says which payments are a device's own, besides those that name it. Devices cannot talk to each other,
 // so the rule must not change while they are apart: it goes by their age, and a device takes over only from one that is gone.
 type Role struct {
-	// Of is the device whose history this is, or 0 if that is not known. Any other device makes no use of the history.
+	// Of is the device whose history this is, or 0 if that is not known. Any other device has no role from it.
 	Of      protocol.DeviceID
 	Takes   Turn // as the oldest device in use, it calls good the receipts that name none
 	Refunds Turn // as the oldest in use that can pay, it refunds those, and what ReceiveOnly devices took
@@ -67,8 +67,10 @@ func (d *Device) find(since int64, keep func(*protocol.Line) bool) Found {
 		return Found{Recorded: math.MaxUint64}
 	}
 	found := d.config.History.Find(since, keep)
-	if d.Roster().LossAcceptedSince(found.Epoch) || d.isAnothers(found.Of) {
+	if d.Roster().LossAcceptedSince(found.Epoch) {
 		return Found{}
+	} else if d.isAnothers(found.Of) {
+		found.Recorded = 0 // The lines are still the account's.
 	}
 	return found
 }

@@ -11,7 +11,7 @@ Found by: the tester who attacked the fixes of 741 and 743.
 
 **Cause.** If the device could not save its turns, the history kept the view with none. And a history did not say whose it was.
 
-**Fix.** A view whose turns cannot be saved is not kept. A history names its device; any other device makes no use of it, and starts it afresh at its next sync. By reading, that also covers a wallet that has lost its device's list and not its history.
+**Fix.** A view whose turns cannot be saved is not kept. A history names its device; any other device takes no turn from it, nor its word on what is recorded, and starts it afresh at its next sync. By reading, that also covers a wallet that has lost its device's list and not its history.
 
 **Tests.** `TestATillKeepsItsTurnThoughItsDiskFailsAsItReadsItsAccount` and `TestATillTakesNoTurnFromAnotherDevicesHistory`.
 
