@@ -179,6 +179,13 @@ func TestRestoringSaysIfTheBackupHasLostItsEnd(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "backup")
 	fixture.Must(copyNode(t.Context(), node.Dir, backup, false))
 	volume := fixture.Must(filepath.Glob(filepath.Join(fixture.Must(home.Open(backup)).StoreDir(), "archive", "*.blocks")))[0]
+	certificates := strings.TrimSuffix(volume, ".blocks") + ".certificates"
+	require.NoError(t, os.Rename(certificates, certificates+".away")) // as when a copy of the backup is cut off
+	require.NoError(t, os.Truncate(volume, fixture.Must(os.Stat(volume)).Size()-1))
+	_, err := copyFolder(t.Context(), backup, filepath.Join(t.TempDir(), "restored"), false, true)
+	require.ErrorIs(t, err, disk.ErrDamaged)
+	require.NoError(t, os.Rename(certificates+".away", certificates))
+
 	for _, size := range []int64{fixture.Must(os.Stat(volume)).Size() - 1, 0} {
 		require.NoError(t, os.Truncate(volume, size))
 		_, err := copyFolder(t.Context(), backup, filepath.Join(t.TempDir(), "restored"), false, true)

@@ -98,6 +98,8 @@ func TestAPaymentThatIsRepeatedUntilItSucceedsIsMadeOnceWhicheverWriteFails(t *t
 			require.Len(t, fixture.Must(d.Payments()), 1, which)
 			if status == cli.ExitDone && how.lasting {
 				require.Contains(t, warned, "the disk failed", which)
+			}
+			if status == cli.ExitDone {
 				require.NotContains(t, warned, "run the same command again", which)
 			}
 			require.Equal(t, cli.ExitDone, pay(math.MaxInt), "%s: %s", which, &stdout)

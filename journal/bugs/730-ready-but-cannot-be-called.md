@@ -14,3 +14,5 @@ Found by: the tester of the core, at a0af2978.
 **Tests.** `TestLong_ANodeThatCannotBeCalledIsNotReady`, in `internal/node`.
 
 **Cost.** None was measured. Only what the node reports has changed: a device that calls it still waits, and asks another node.
+
+**Tester.** The fix was taken out, and its test failed for the stated reason. On seven real nodes, one that was restarted with its peer port closed did not say `ready` in 40 s, while on an idle ledger sound nodes were `ready` within a second of a restart or a healed cut, also with only five up. It broke another way: if the port is closed to new calls while the node runs, and it has served no read yet, it stays `ready` and answers syncs but no co-signed read (bug 735).

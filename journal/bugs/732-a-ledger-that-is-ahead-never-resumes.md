@@ -19,3 +19,5 @@ The first form of the long test had an outage of 25 s, which was too short to fa
 **Tests.** `TestLong_ALedgerThatIsAheadGoesOnAfterAnOutageThatOnlySomeNodesSaw` in `internal/consensus`, and `TestANodeStopsCountingAnOutageOnlyIfTheChainIsAheadAndHasNotCountedIt` in its `comet`.
 
 **Cost.** Such an outage is not counted in the ledger's time, so grants last that much longer, as they did when all nodes restarted. It takes two or three empty blocks to fall in.
+
+**Tester.** The fix was taken out, and both tests failed for the stated reason. On seven real nodes with the ledger an hour ahead, a sync was confirmed within 7 s after each of these: six killed for 80 s and four restarted; five killed and all restarted, and then one stopped; four restarted 35 s apart; ten outages of 8 s in a row; and two paused through an outage of 80 s on links 0.2 s slow. After the last three, which ran under light trade, it went on confirming with each of three pairs of nodes down. Liars and wrong clocks were only reasoned about.

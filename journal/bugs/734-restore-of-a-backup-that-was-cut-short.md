@@ -12,4 +12,6 @@ Found by: the tester who attacked the fix of 753.
 
 **Tests.** `TestRestoringSaysIfTheBackupHasLostItsEnd`.
 
-**Cost.** None. A backup that has lost its last certificates with its last blocks looks like an older one, and `restore` can only give its height.
+**Cost.** None. A backup that has lost its last certificates too is [807](807-small-things-that-fixes-left.md).
+
+**Tester.** The finder's three cases now fail the restore with a clear message, and the test fails without the fix. Fifty backups of a node under load, about half of them after a backup that was given only some milliseconds before a kill, all restored whole, as did one with a damaged certificate. With the blocks cut and the certificates missing or empty, as an interrupted copy can leave them, `restore` is still silent (807a). The page says that such a backup looks like an older one, which is untrue in these cases: `audit` refuses both it and the result.

@@ -16,3 +16,5 @@ Found by: the tester who attacked the fixes of 741 and 743.
 **Tests.** `TestATillKeepsItsTurnThoughItsDiskFailsAsItReadsItsAccount` and `TestATillTakesNoTurnFromAnotherDevicesHistory`.
 
 **Cost.** Two of the history's lists gain a number.
+
+**Tester.** On seven real nodes the finder's script now passes, and both tests fail without the fix. A successor was given its predecessor's whole history, its account alone or its statement alone, and then used at once, after `balance`, or after two syncs: in none of the nine did it refund again or call an old receipt good, and it took new sales after a sync. One thing broke ([806](806-a-disowned-history-let-a-request-be-paid-again.md)): until that sync it ignores the lines too, so it paid again a request that the account had paid, which it refused before the fix. The page's cost leaves that out; the wallet was not tried.

@@ -13,3 +13,5 @@ Found by: the tester who attacked the fix of 742.
 **Tests.** `TestARefreshWithNoOptionsTellsADeviceWhatAnotherHasPaid`. One test in `twice_test.go` that wants a sync with no news now says -1, and so does what it did.
 
 **Cost.** Such a caller's sync reads the news.
+
+**Tester.** The example program with empty options, on real nodes, now says `already_paid` at the second device in two runs of two, and the test fails without the fix. The changed test is as strict: its -1 reaches `Reconnect` as the 0 that it gave before. By reading, every shipped caller gives a number of its own, and one other test, of a refused name card, now also reads the news, which does not weaken it.

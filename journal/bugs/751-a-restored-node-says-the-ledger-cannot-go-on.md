@@ -13,3 +13,5 @@ Found by: the tester of the operator's tools, at a0af2978.
 **Test.** `TestLong_ANodeThatReplaysItsArchiveShowsItsHeightAndDoesNotDespair`, in `internal/node`. Without the fix it fails on both counts.
 
 **Cost.** None.
+
+**Tester.** On seven real nodes, a node was twice restored from a backup of 1,490 blocks with a handover; through replays of five and six seconds, `status` and `tallyline_applied_height` rose, and nothing was logged about a ledger that cannot go on. With the fix taken out, its test fails on the false warning, and the test of a handover that is really lost still passes with the fix. CERTIFIED still shows 0 until the replay is over. No claim on the page was found untrue.

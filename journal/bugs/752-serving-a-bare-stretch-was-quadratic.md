@@ -14,3 +14,5 @@ Every fetch finished at those sizes. By extrapolation, one of a year's archive n
 **Tests.** `TestServingAStretchWithNoCertificatesBackwardsReadsItOnlyAFewTimes`. In the tester's script, with an archive of 197 MB, the peers now read 738 MB, where they had read 2,956.
 
 **Cost.** A hash and a height in memory for each 16 MiB of such a stretch. They are not saved, so after a restart a node reads the stretch once more.
+
+**Tester.** The fix was taken out, and its test failed for the stated reason. Four real nodes with an archive of 197 MB were emptied in turn after an accepted loss: the peers read 629 to 770 MB for each of five fetches, where the finder saw up to 2,956 MB, and against 254 MB before the loss. A further fetch, from peers that had just restarted and one of which had a flipped bit in that stretch, finished in 10 s and passed `audit`. No larger archive was tried.

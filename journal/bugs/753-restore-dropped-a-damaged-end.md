@@ -13,3 +13,5 @@ Found by: the tester of the operator's tools, at a0af2978.
 **Tests.** `TestRestoringSaysIfTheBackupIsDamagedBeforeItsEnd` and `TestAnAuditThatCannotMakeItsLockDoesNotBlameARunningNodeOrTheArchive`.
 
 **Cost.** `restore` reads the backup's newest file and its certificates once more.
+
+**Tester.** Both fixes were taken out, and each test failed for the stated reason. With the real programs, `restore` now fails on a flipped bit, a zeroed end or a damaged header in a backup's newest file, and `audit` of a read-only copy says `unwritable`. But if that file is cut short, empty or missing, `restore` still exits 0 with fewer blocks, though the backup's own certificates show the loss (bug 734).

@@ -23,3 +23,5 @@ whose other 49.99 was in the statement, the receipt for the 49.99 closed it agai
 An honest payer who shows a part that the till has already added up gets the warning too.
 
 **What failed on the way.** Never saying "Paid in full" at *Scan a receipt* was simpler, but a customer who comes back with the rest should get those words.
+
+**Tester.** A second tester reran both cases on seven real nodes, with the command line and with the wallet in Chromium, in English and Spanish, and tried a higher amount written as due: no bill was called paid in full twice. Both tests fail with the fix taken out. The fix brought a new fault (794): on a request with no amount, a part is noted as counted though no sum was shown, so a second honest payer's receipt is doubted. Deleting the history brings the bug back, as the page says, but the command line's guide still allows that without a warning (795).

@@ -20,3 +20,5 @@ The wallet says that its payments cannot be sent in, and to export them first.
 
 **Cost.** A sync of such a device takes two more round trips to a quorum. Its record has a new reason for stopping, which an older build calls damage.
 Until it next syncs, it cannot know, and still pays from its grant: that is part of what a loss costs.
+
+**Tester.** A second tester reran the case on seven real nodes, with the command line and with the wallet in Chromium, in English and Spanish: lost devices stopped and could be removed, including a staff till, one that had never synced, one whose syncs were killed, and one lost in a second loss, while the other devices went on. Each test fails with its part of the fix taken out. The fix brought a new fault (802), which the page does not name as a cost: if the lost order is given again after the device has synced, its payments are never confirmed, though they were before the fix. Such a device calls no receipt good, as the page says, but `receive` exits 0 there, even when the money goes to another member (797); and an older fault showed beside it, in which a till that has not heard of the loss calls the new device's first receipt forged (799).

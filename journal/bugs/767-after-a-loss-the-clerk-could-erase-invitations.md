@@ -13,3 +13,5 @@ Found by: the tester who attacked the fixes of 760 and 764.
 **Tests.** `TestAfterALossNobodyButItsDrafterIsOfferedToRemoveAPaperWithInvitations`.
 
 **Cost.** A doubted order with no invitations stays in the list, as one that is done does.
+
+**Tester.** In Chromium, after a real accepted loss, a steward and the clerk each looked at five orders: only the drafter of an order with invitations was offered to remove it, and her removal works. The test fails when anybody may remove a doubted order again. A cost that the page leaves out (807b): a steward who chooses the file of the clerk's lost import is shown the clerk's order, which she can neither sign nor remove in that browser.

@@ -13,3 +13,5 @@ Found by: the tester who attacked the fix of 763.
 **Tests.** `TestAnImportChecksItsNamesAgainThoughItHasTheMembersOwnKeysOrAnOldResult` puts such a file in the folder.
 
 **Cost.** None, since the fix of [805](805-sent-is-not-carried-out.md) has the ledger say whether it is finished.
+
+**Tester.** The finder's case, with a real accepted loss, now stops with `duplicates`, the console warns in the same case, and the test fails without the fix. An import of 3,000 members that was killed three times finished with 3,000 accounts, and could be run again. If the file has the members' own keys, a lost import that is drafted again and waits for a signature still opens second accounts ([805](805-sent-is-not-carried-out.md)). A cost that the page leaves out: such an import that survived the loss is refused against its own accounts unless it is given `--namesakes`.

@@ -13,3 +13,5 @@ Found by: the tester who attacked the fix of 763.
 **Tests.** `TestAnImportChecksItsNamesAgainThoughItHasTheMembersOwnKeysOrAnOldResult`.
 
 **Cost.** This fix was not enough, and that of [805](805-sent-is-not-carried-out.md) has replaced it. The test stays.
+
+**Tester.** The finder's case now stops with `duplicates` on real nodes, and the test fails without the fix. The gap that the page admits is real: after one kill between saving the plan and sending, the members got second accounts in two runs of two ([805](805-sent-is-not-carried-out.md)). They also did, in two of two, where the page does not admit it: an import that an accepted loss took keeps its mark of having been sent when it is drafted again. With the column empty, both were refused.

@@ -13,3 +13,5 @@ Found by: the tester who attacked the fix of 764.
 **Tests.** `TestTheClerkIsNotOfferedToRemoveAStewardsDraftWithInvitations`.
 
 **Cost.** Such a draft of a steward who has left stays in that browser's list.
+
+**Tester.** The finder's case was run in Chromium on real nodes, with the replies lost: the clerk had no button to remove the order, and its drafter got the invitation once it was approved. The test fails without the fix. By reading, the rule is in what the page offers, and the call that removes an order does not check it again.

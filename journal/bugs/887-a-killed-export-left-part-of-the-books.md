@@ -13,3 +13,5 @@ Found by: the tester of the operator's tools, at a0af2978.
 **Tests.** `TestAStreamedFileHasItsNameOnlyOnceItIsWhole`.
 
 **Cost.** A killed export leaves that file, which is as private as the books, for the steward to delete.
+
+**Tester.** Twelve exports of 3,000 accounts got SIGKILL, SIGHUP, SIGINT or SIGTERM at three points, and three more had a failed sync or rename: the final name was either absent or verified, and where it was absent the export could be run again. Of three exports to one name at once, one succeeded and was whole; an existing file and a dangling link were refused. The test fails without the fix. A name of 240 bytes is now too long (807d).

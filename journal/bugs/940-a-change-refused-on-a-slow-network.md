@@ -25,3 +25,5 @@ The limits were not simply raised, because a refusal must reach the steward, who
 **Cost.** On such a network a refusal takes up to 7.5 round trips, and the steward needs a `--timeout` of minutes. No format changed.
 
 **What remains.** The limits do not grow for a few slow nodes among quick ones. That is left in 972.
+
+**Tester.** The fix was taken out, and its test failed at all four delays. Seven real nodes replaced one of their number with every message 2 s late through a proxy (128 s), and with every packet 3 s and 4.5 s late on real TCP (232 s and 448 s), once each and with no node down. Nodes say `no_quorum` for minutes on the two slower networks while the change goes on. The only change to existing tests is the new argument for the round trip; liars were not tried on real nodes.

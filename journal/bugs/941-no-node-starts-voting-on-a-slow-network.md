@@ -16,3 +16,5 @@ By reading, the same befell any node that restarted on such a network. The runs 
 **What failed on the way.** Adding three measured round trips to the 15 s failed that test at 4.5 s, where the call ended before its handshake could be timed.
 
 **Cost.** A peer that keeps its link alive but does not answer is asked again after 45 s and not 15. No format changed.
+
+**Tester.** The fix was taken out, and its test failed at both delays. On seven real nodes over TCP with every packet 3 s and 4.5 s late, a restarted node voted again after 43 s and 66 s. After a change of committee on each of those networks, all seven new members voted, and the order was confirmed as done. Each was run once, with no liar.

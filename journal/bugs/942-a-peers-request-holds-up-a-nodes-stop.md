@@ -15,3 +15,5 @@ It is not bounded, since honest peers need those blocks. While a node runs, it h
 **Test.** `TestAPeerThatAsksForARunHoldsUpNeitherBlocksNorTheNodesStop`. Without the fix, the block is saved at once, and the stop waits.
 
 **Cost.** None. A liar can still keep one core of such a node hashing, and its disk reading.
+
+**Tester.** The fix was taken out, and its test failed for the stated reason. Three real nodes with 197 MB of uncertified blocks, and 0.1 s added to each read of the archive, were stopped with SIGTERM while they hashed for an emptied peer: they exited in 14 to 17 s, where reading the whole stretch would take minutes. The stop is not at once on such a disk, since two seconds in, all three were still in the scrubber's reading of a file, and two were still in the run. With the index's reads slowed as well, none stopped in 40 s; the two whose stacks were read were waiting for the index to close, and not for the run.

@@ -13,3 +13,5 @@ Found by: the tester of the wallet and the console, by reading. The test then sh
 **Test.** `TestAPrintedCodesNoteCannotNameAnotherTill`.
 
 **Cost.** A device with an older build still reads such a reference the old way.
+
+**Tester.** A second tester tried a printed code with such a note on seven real nodes, with two tills in Chromium and a payer on the command line. It could be paid twice, the till that printed it called both receipts good, and the other till warned. Five more references that mix the two forms were each good at exactly one till, and the test fails with the fix taken out.

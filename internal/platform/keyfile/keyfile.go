@@ -93,7 +93,7 @@ func Stream(path string, write func(io.Writer) error) error {
 	if err := isFree(); err != nil {
 		return err
 	}
-	part, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.unfinished") // mode 0600
+	part, err := os.CreateTemp(filepath.Dir(path), "tallyline-*.unfinished") // mode 0600
 	if err != nil {
 		return err
 	}

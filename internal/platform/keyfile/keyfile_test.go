@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/platform/keyfile"
@@ -98,14 +99,14 @@ func TestAStreamedFileIsDurableOrElseRemoved(t *testing.T) {
 }
 
 func TestAStreamedFileHasItsNameOnlyOnceItIsWhole(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "books")
+	path := filepath.Join(t.TempDir(), strings.Repeat("b", 250))
 	err := keyfile.Stream(path, func(io.Writer) error {
 		if _, err := os.Stat(path); err == nil {
 			t.Error("a kill now would leave part of it under its name")
 		}
 		return os.WriteFile(path, []byte("another's"), 0o600)
 	})
-	left, _ := filepath.Glob(path + "*")
+	left, _ := filepath.Glob(filepath.Join(filepath.Dir(path), "*"))
 	if text, _ := os.ReadFile(path); !errors.Is(err, fs.ErrExist) || string(text) != "another's" || len(left) != 1 {
 		t.Errorf("a file that came meanwhile has %q, beside %q: %v", text, left, err)
 	}

@@ -12,7 +12,7 @@ import (
 // meet: in the certificates, and at the very end.
 func Inspect(fsys disk.FS, folder string) error { return inspect(fsys, folder, true) }
 
-// InspectEnd is Inspect, but finds only what costs blocks.
+// InspectEnd is Inspect, but finds only what costs blocks, and a last block that is cut short is such.
 func InspectEnd(fsys disk.FS, folder string) error { return inspect(fsys, folder, false) }
 
 func inspect(fsys disk.FS, folder string, certificates bool) error {
@@ -21,7 +21,7 @@ func inspect(fsys disk.FS, folder string, certificates bool) error {
 	if err != nil {
 		return err
 	}
-	if !cutShort(tail, r.height+1) {
+	if !cutShort(tail, r.height+1) || !certificates && len(tail) > 0 {
 		return &DamageError{Path: r.volumes.Path(r.firsts[len(r.firsts)-1]), Height: r.height + 1}
 	}
 	if err := r.lost(); err != nil {

@@ -243,7 +243,7 @@ const words = {
     namesakes: (count, some) => `${count} of these names ${count === 1 ? "has" : "have"} an account already, such as ${some}. Sign only if they are different members.`,
     repeated: "You asked for the same again after getting no answer. This is the earlier order, which counts once. If you want a second, finish this one and fill in the form once more.",
     lost: "This order was drafted before the ledger lost some of its history, so it can no longer be carried out. Its account numbers may now be other members’, and so may any names shown here. Check them before you draft it again.",
-    doubted: "This order was carried out, but the ledger has since lost some of its history, perhaps with this in it. Its account numbers may now be other members’. Check whether it still holds before you give it again. For an import, choose its file again: only what is missing will be opened.",
+    doubted: "This order was carried out, but the ledger has since lost some of its history, perhaps with this in it. Its account numbers may now be other members’. Check whether it still holds before you give it again. Whoever drafted an import can choose its file again, and only what is missing will be opened. Anybody else must import a new file of those who have no account.",
     numbersAsOf: (moment) => `This order claims to have been drafted with no network, and is for whoever has its numbers by ${moment}. Do not sign it if it was drafted before then.`,
     doneBefore: "Another order had done this already, under the same reference, so it was not done a second time.",
     duesSetAgain: "The dues have been set as this order says. Another order had charged the month already, so that was not done a second time.",
