@@ -125,6 +125,16 @@ func runNode(dir, quirk string) error {
 			}
 			return message, 0
 		}
+	case "loses links for votes", "loses links for co-signatures":
+		lost := query.TopicCosigned
+		if quirk == "loses links for votes" {
+			lost = confirm.TopicVote
+		}
+		config.Parts.Opened = func(link *peer.Link, topic peer.Topic, inbound bool) {
+			if inbound && topic == lost {
+				link.Close()
+			}
+		}
 	case "signs false updates", "signs no updates":
 		config.Parts.Intercept = spoilCosigning(quirk == "signs no updates")
 	default:

@@ -19,6 +19,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/consensus"
 	"ferrowmere.coop/tallyline/internal/node/admission"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
+	"ferrowmere.coop/tallyline/internal/node/confirm"
 	"ferrowmere.coop/tallyline/internal/node/health"
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/node/membership"
@@ -187,10 +188,25 @@ func recoveryTip(r *replica.Replica) recovery.Tip {
 	return recovery.Tip{Point: catchup.Point{Height: t.Height, Outcome: t.Outcome}, Certified: r.Certified(), Epoch: t.Epoch, LastEpoch: t.LastEpoch}
 }
 
+// keepLinks holds open the links that signatures need. One that was dialled only at the first read could be refused
+// then, by a firewall that has kept the others, and a node could not tell beforehand whether it is ready.
+func (n *Node) keepLinks(ctx context.Context) error {
+	for range throttle.Every(ctx, 250*time.Millisecond) {
+		if !n.members.Seated() {
+			continue
+		}
+		for _, node := range n.members.Roster().Committee().Nodes {
+			n.queries.Mesh.Open(peer.ID(node.Key), confirm.TopicVote, query.TopicCosign, query.TopicCosigned)
+		}
+	}
+	return ctx.Err()
+}
+
 // work runs the node's parts side by side, until the first of them fails.
 func (n *Node) work(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	n.queries.ServeCosigning(ctx)
+	group.Go(func() error { return n.keepLinks(ctx) })
 	group.Go(func() error { return n.serve(ctx) })
 	group.Go(func() error {
 		err := n.rejoiner.Load(ctx)

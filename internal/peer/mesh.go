@@ -291,11 +291,13 @@ func (m *Mesh) Reaches(id ID) bool {
 	return m.carrying[id] > 0 && time.Since(m.dials[id].failed) > shutFor
 }
 
-// IsCalledBy reports whether a link stands that a peer has opened.
-func (m *Mesh) IsCalledBy(id ID) bool {
+// IsCalledBy reports whether a link stands that a peer has opened on topic.
+func (m *Mesh) IsCalledBy(id ID, topic Topic) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return slices.ContainsFunc(m.links, func(l *Link) bool { return l.inbound && l.Peer == id && l.Err() == nil })
+	return slices.ContainsFunc(m.links, func(l *Link) bool {
+		return l.inbound && l.Peer == id && l.topic == m.prefix+topic && l.Err() == nil
+	})
 }
 
 // RoundTrip is how long the last handshake with a peer took, or 0 if it could not be dialled. The peer can make it longer.

@@ -278,3 +278,21 @@ func TestAPeerThatCallsAndCannotBeCalledIsNotInReach(t *testing.T) {
 		t.Error("it is still out of reach")
 	}
 }
+
+func TestALinkIsOpenedAheadOfNeedAndAgainWhenItHasEnded(t *testing.T) {
+	a, b := pair(t)
+	if err := echo(t, a, b, []byte{1}); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		b.Handle("later", func(ID, []byte) { t.Error("a message was sent") }) // which ends the link of the first round
+		if b.IsCalledBy(a.Self(), "later") {
+			t.Fatal("another link was counted")
+		}
+		for began := time.Now(); !b.IsCalledBy(a.Self(), "later"); time.Sleep(10 * time.Millisecond) {
+			if a.Open(b.Self(), "later"); time.Since(began) > time.Minute {
+				t.Fatal("the link was not opened")
+			}
+		}
+	}
+}

@@ -2,8 +2,25 @@ package peer
 
 import "time"
 
-// redialAfter is the least time between two attempts to reach a peer on one topic.
-const redialAfter = 200 * time.Millisecond
+const (
+	// redialAfter is the least time between two attempts to reach a peer on one topic.
+	redialAfter = 200 * time.Millisecond
+	// reopenAfter is the same while there is nothing to send.
+	reopenAfter = time.Second
+)
+
+// Open dials ahead of need those links for Send that do not stand. It sends nothing on them, and leaves alone a peer
+// to which no link at all is connected. It may be called often.
+func (m *Mesh) Open(to ID, topics ...Topic) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, topic := range topics {
+		r := route{to, m.prefix + topic}
+		if last := m.senders[r]; m.carrying[to] > 0 && (last == nil || last.Err() != nil && time.Since(last.opened) > reopenAfter) {
+			m.senders[r] = m.dial(r, 0)
+		}
+	}
+}
 
 // Send queues a message for the peer's handler of topic, and never waits. Messages arrive in order,
 // but are lost if the peer is away or far behind: whatever matters must be sent again.

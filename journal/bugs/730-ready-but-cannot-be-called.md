@@ -9,7 +9,7 @@ Found by: the tester of the core, at a0af2978.
 
 **Cause.** Consensus runs over links that either end opens, so the node voted. Signatures on outcomes and reads come only over links that their sender opens, and readiness did not ask for those.
 
-**Fix.** A node is `ready` only while enough peers to make a quorum with it have a link to it that they opened. Otherwise it says `no_quorum`.
+**Fix.** A node is `ready` only while enough peers to make a quorum with it have a link to it that they opened. Otherwise it says `no_quorum`. That counted too many links: see [735](735-ready-behind-a-new-firewall-rule.md).
 
 **Tests.** `TestLong_ANodeThatCannotBeCalledIsNotReady`, in `internal/node`.
 

@@ -12,10 +12,12 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/ledger"
+	"ferrowmere.coop/tallyline/internal/node/confirm"
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/node/metrics"
 	"ferrowmere.coop/tallyline/internal/node/pipeline"
+	"ferrowmere.coop/tallyline/internal/node/query"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/node/replica"
 	"ferrowmere.coop/tallyline/internal/peer"
@@ -48,7 +50,8 @@ type Monitor struct {
 	Started  time.Time
 	Build    string
 
-	stalled atomic.Bool // no certificate has come for too long
+	stalled  atomic.Bool // no certificate has come for too long
+	uncalled atomic.Bool // it has voted for too long without its peers' links, which a start or a handover makes anew
 }
 
 // stallAfter is how long a committee may certify nothing. A heartbeat may be late by as long again, or 10 s.
@@ -82,7 +85,7 @@ func (m *Monitor) Health() api.Health {
 		if session.HasVoted() && session.QuorumInReach() == nil {
 			if m.isCalledByQuorum() {
 				health.State = api.Ready
-			} else if time.Since(m.Started) > linkPatience {
+			} else if m.uncalled.Load() {
 				health.State = api.NoQuorum
 			}
 		}
@@ -99,7 +102,10 @@ func (m *Monitor) Health() api.Health {
 
 // isCalledByQuorum reports whether enough peers can send this node their signatures. Without them it can vote, but not answer.
 func (m *Monitor) isCalledByQuorum() bool {
-	return len(m.Members.PeersWho(m.Mesh.IsCalledBy))+1 >= m.Members.Roster().Committee().Quorum()
+	callers := m.Members.PeersWho(func(id peer.ID) bool {
+		return m.Mesh.IsCalledBy(id, confirm.TopicVote) && m.Mesh.IsCalledBy(id, query.TopicCosigned)
+	})
+	return len(callers)+1 >= m.Members.Roster().Committee().Quorum()
 }
 
 func (m *Monitor) lacksQuorum(unreachable int) bool {
@@ -112,7 +118,7 @@ func (m *Monitor) Run(ctx context.Context) error {
 	log := newHealthLog(m.Log)
 	var certified uint64
 	var progressed time.Time // zero until the node first takes part, since it may have an archive to replay
-	applied, grew := m.Replica.Tip(), time.Now()
+	applied, grew, called := m.Replica.Tip(), time.Now(), time.Now()
 	for range throttle.Every(ctx, watchEvery) {
 		_, loaded := m.Replica.Progress() // Until then it is reading its own disk, and asks no peer for blocks.
 		if tip := m.Replica.Tip(); !loaded || tip != applied || tip.Epoch >= m.Members.Roster().Epoch() || !m.Members.Seated() {
@@ -126,6 +132,10 @@ func (m *Monitor) Run(ctx context.Context) error {
 			certified, progressed = height, time.Now()
 		}
 		m.stalled.Store(!progressed.IsZero() && time.Since(progressed) > stallAfter(m.Members.Roster().Committee()))
+		if session, err := m.Pipeline.Serving(); err != nil || !session.HasVoted() || m.isCalledByQuorum() {
+			called = time.Now()
+		}
+		m.uncalled.Store(time.Since(called) > linkPatience)
 		log.note(m.Health(), time.Now())
 	}
 	return ctx.Err()
