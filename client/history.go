@@ -18,18 +18,17 @@ import (
 const NewestLines = 200
 
 // A History is what a device remembers of its account: its last view, the whole statement, and the attested
-// names in it. All of it can be fetched again, except counted, which matters only for device.ShowWithin. Tabs or processes may each have a History over the same lists.
+// names in it. All of it can be fetched again. Tabs or processes may each have a History over the same lists.
 type History struct {
 	list      func(name string) device.Storage
 	heard     *storage.Value[Heard]
 	statement *storage.Value[statement]
 	names     *storage.Map // by nameKey or cardKey
-	counted   *storage.Map // the parts of bills that were added up without their receipts, by claimName
 }
 
 // OpenHistory returns the history in some lists. list returns a handle on the one with a name.
 func OpenHistory(list func(name string) device.Storage) *History {
-	return &History{list, storage.NewValue[Heard](list("account")), storage.NewValue[statement](list("statement")), storage.NewMap(list("names")), storage.NewMap(list("counted"))}
+	return &History{list, storage.NewValue[Heard](list("account")), storage.NewValue[statement](list("statement")), storage.NewMap(list("names"))}
 }
 
 // Heard is the account as of the last sync.

@@ -85,15 +85,20 @@ type Received struct {
 }
 
 // Receive checks a receipt and keeps it. It needs no network. ref and amount are those of the request that the payee showed, if any.
+// The caller must show Bill if, and only if, the result NeedsSum.
 func Receive(d *device.Device, h *History, text, ref string, amount protocol.Amount) (Received, error) {
 	receipt, err := d.ReadReceipt(strings.NewReader(text))
 	if err != nil {
 		return Received{}, err
 	}
-	return ReceiveUnder(device.Ticket{}, d, h, receipt, ref, amount)
+	r, err := ReceiveUnder(device.Ticket{}, d, h, receipt, ref, amount)
+	if r.NeedsSum() {
+		r = r.Showing(d)
+	}
+	return r, err
 }
 
-// ReceiveUnder is Receive with a ticket, as in Device.ReceiveUnder.
+// ReceiveUnder is Receive with a ticket, as in Device.ReceiveUnder. It leaves it to the caller whether to show Bill: see Showing.
 func ReceiveUnder(ticket device.Ticket, d *device.Device, h *History, receipt *protocol.Receipt, ref string, amount protocol.Amount) (r Received, err error) {
 	if r.Received, err = d.ReceiveUnder(ticket, receipt); err != nil {
 		return r, err
@@ -109,41 +114,28 @@ func ReceiveUnder(ticket device.Ticket, d *device.Device, h *History, receipt *p
 	}
 	r.Unasked = asked != "" && asked != answered || asked == "" && amount != 0 && amount != r.Amount
 	if asked != "" || amount == 0 && device.NamesTill(answered) {
-		if bill, err := d.Collect(cmp.Or(asked, answered), amount); err == nil && h.count(bill.Unshown) == nil {
+		if bill, err := d.Collect(cmp.Or(asked, answered), amount); err == nil {
 			r.Bill = &bill
 		}
-	}
-	if h.hasCounted(r.Received) {
-		r.Progress, r.Why = device.Pending, device.WrongTill
 	}
 	return r, nil
 }
 
-func claimName(r device.Received) string { return protocol.ClaimName(r.SpendID, r.ShortHash()) }
-
-// count notes parts that the payee is about to be told of, so that their receipts do not buy goods again.
-func (h *History) count(parts []device.Received) error {
-	if len(parts) == 0 {
-		return nil
+// Showing must be called before the payee is shown Bill, and not otherwise: the receipts of its other parts then buy no goods again.
+// If that cannot be saved, it takes Bill away.
+func (r Received) Showing(d *device.Device) Received {
+	if r.Bill != nil && d.Count(r.Bill) != nil {
+		r.Bill = nil
 	}
-	entries := map[string]string{}
-	for _, part := range parts {
-		entries[claimName(part)] = "counted"
-	}
-	return h.counted.Set(entries)
+	return r
 }
 
-func (h *History) hasCounted(r device.Received) bool {
-	if !device.NamesTill(r.Ref) {
-		return false
-	}
-	counted, _ := h.counted.Read() // nothing is counted while it cannot be read
-	return counted[claimName(r)] != ""
-}
+// NeedsSum reports whether the receipt is a part of the bill, which then tells the payee more than the receipt does.
+func (r Received) NeedsSum() bool { return r.InParts() && !r.Unasked }
 
 // Surplus reports whether the receipt's bill was paid without it.
 func (r Received) Surplus() bool {
-	return r.InParts() && !r.Unasked && r.Bill.Paid+r.Bill.Pending-r.Amount >= r.Bill.Asked
+	return r.NeedsSum() && r.Bill.Paid+r.Bill.Pending-r.Amount >= r.Bill.Asked
 }
 
 // InParts reports whether the payee needs to see Bill, because it was not paid exactly and in one payment.

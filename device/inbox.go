@@ -18,6 +18,7 @@ type inbox struct {
 	// forgotten has the number of each payer's last receipt that was paid and dropped. Without
 	// it, an old receipt shown again would be kept as pending, and then called confirmed.
 	forgotten map[protocol.DeviceID]uint64
+	counted   map[countedKey]counted // see counted.go
 	// trusted has, by payer, the receipts that were called good and have not settled.
 	trusted map[protocol.AccountID][]*kept
 	waiting int  // how many have not settled
@@ -90,6 +91,7 @@ func (in *inbox) count(k *kept, sign int) {
 // forgetOld drops the paid receipts that have expired by a certified time. A
 // refused one is evidence, so it is never dropped. A part of a bill is left for shelveParts.
 func (in *inbox) forgetOld(now protocol.Time) {
+	in.forgetCounted(now)
 	for _, k := range in.byID {
 		if k.Progress == Confirmed && k.until <= now && !k.isPart() {
 			in.drop(k)
@@ -124,7 +126,7 @@ func (in *inbox) appendParts(b []byte) []byte {
 	for _, device := range slices.Sorted(maps.Keys(in.forgotten)) {
 		b = appendPart(b, partForgotten, &protocol.SpendID{Device: device, Seq: in.forgotten[device]})
 	}
-	return b
+	return appendCounted(b, in.counted)
 }
 
 func (in *inbox) sorted() []*kept {

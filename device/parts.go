@@ -385,7 +385,7 @@ type Collected struct {
 	Ref  string `json:"-"`             // its reference, as FirstRef gives it
 	// Claimed says that Asked is only the payers' word, which can make an old bill seem to be open.
 	Claimed bool `json:"-"`
-	// Unshown are the parts that only the statement told of. Their receipts would pass for new.
+	// Unshown are the parts that only the statement told of. Their receipts pass for new until Count is called.
 	Unshown []Received `json:"-"`
 	odd     bool       // the parts' references say that less is due
 }

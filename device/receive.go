@@ -152,7 +152,7 @@ func (d *Device) ReceiveUnder(ticket Ticket, receipt *protocol.Receipt) (Receive
 		}
 		p := &receipt.Payment
 		r := Received{SpendID: p.ID(), From: receipt.Grant.Result.Standing.Account, Entry: p.Entry, signer: protocol.HashOf(p.Key[:]).ShortHash()}
-		paidBefore, own := d.paidBefore(r, history), d.takes(receipt, role)
+		paidBefore, own := d.paidBefore(r, history) || d.inbox.hasCounted(r), d.takes(receipt, role)
 		if r.Why, err = d.doubt(receipt, paidBefore || !own); err != nil {
 			return Received{}, err
 		}

@@ -31,6 +31,7 @@ const (
 	partShelved               // the storedKey of a part of a bill that has moved to the shelf
 	partWaits                 // the storedKey of a receipt, then a blob: Waits
 	partTurns                 // the turns
+	partCounted               // a counted
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
@@ -220,6 +221,8 @@ func (s *state) readPart(c *codec.Codec) {
 		s.inbox.shelve(key)
 	case partWaits:
 		s.inbox.readWaits(c)
+	case partCounted:
+		s.inbox.readCounted(c)
 	case partRival:
 		s.putRival(readReceived(c))
 	case partForgotten:

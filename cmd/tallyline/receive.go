@@ -87,13 +87,13 @@ charged, and must not pay again; "tallyline sync --hand-in" settles it.`,
 			if err != nil {
 				return nil, err
 			}
-			return judged(r, asked, noticesOf(d))
+			return judged(d, r, asked)
 		})
 	})
 }
 
 // judged words what a device has made of a receipt that it keeps.
-func judged(r client.Received, asked device.Bill, news notices) (cli.Result, error) {
+func judged(d *device.Device, r client.Received, asked device.Bill) (cli.Result, error) {
 	// Anyone can forge an unproven receipt, and another till, or this one before it was restored,
 	// may have taken the others. So although they are kept, a script must not take them for payment.
 	if r.Unproven() || r.Why == device.WrongTill && !r.OtherTill || r.Why == device.RestoredCopy {
@@ -102,7 +102,8 @@ func judged(r client.Received, asked device.Bill, news notices) (cli.Result, err
 	if !asked.Single && !r.InParts() {
 		r.Bill = nil
 	}
-	return accepted{r.Received, r.Bill, r.Surplus(), news}, nil
+	r = r.Showing(d)
+	return accepted{r.Received, r.Bill, r.Surplus(), noticesOf(d)}, nil
 }
 
 // maxPreamble is far more than `pay` prints before a receipt, and stops an endless input.

@@ -20,6 +20,7 @@ whose other 49.99 was in the statement, the receipt for the 49.99 closed it agai
 **Tests.** `TestAPartThatWasAddedUpFromTheStatementIsNoNewPayment`, and `TestLong_ABillIsCalledPaidInFullOnlyOnce` in a browser.
 
 **Cost.** The history has one more list, `counted`, with an entry for each such part. If it is deleted, the receipt passes for new until it is ten minutes old.
+That list has since moved to the device ([795](795-deleting-the-history-makes-a-counted-part-new.md)).
 An honest payer who shows a part that the till has already added up gets the warning too.
 
 **What failed on the way.** Never saying "Paid in full" at *Scan a receipt* was simpler, but a customer who comes back with the rest should get those words.

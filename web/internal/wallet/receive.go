@@ -125,7 +125,10 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 	if !counted && r.Why != device.WrongTill {
 		_ = w.keepDate(received.ID, received.Time)
 	}
-	if received.Unasked = r.Unasked; r.InParts() && !r.Unasked {
+	if r.NeedsSum() {
+		r = r.Showing(w.device)
+	}
+	if received.Unasked = r.Unasked; r.NeedsSum() {
 		notes, _ := w.notes.Get(r.Bill.Ref)
 		received.Parts = &Parts{*r.Bill, Request{Text: withNote(r.Bill.Rest, notes[r.Bill.Ref]), Amount: r.Bill.Due, Reference: r.Bill.Ref}, r.Surplus(), r.Bill.Claimed}
 	}

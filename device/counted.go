@@ -1,0 +1,95 @@
+package device
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// A bill's sum may include parts that only the statement told of. Once the payee has been shown that sum, their receipts
+// must not buy goods again. Nobody else knows what it was shown, so the device keeps that in its own record.
+
+// A countedKey names one payer's device and one bill.
+type countedKey struct {
+	Bill   protocol.ShortHash // of its FirstRef
+	Device protocol.DeviceID
+}
+
+// counted is the run of that device's parts that have been in a sum. A device's payments are confirmed in order, so one run stands for any number of them.
+type counted struct {
+	Key         countedKey
+	First, Last uint64
+	Until       protocol.Time // none of their receipts can pass for good after this
+}
+
+// countedSize is roughly what one takes in the storage.
+const countedSize = 50
+
+func countedKeyOf(r Received) countedKey {
+	return countedKey{protocol.HashOf([]byte(FirstRef(r.Ref))).ShortHash(), r.Device}
+}
+
+// Count must be called before the payee is shown a sum, and not otherwise. The receipts of its Unshown parts are then doubted.
+func (d *Device) Count(sum *Collected) error {
+	if len(sum.Unshown) == 0 {
+		return nil
+	}
+	return d.do(func() error {
+		changed, until := map[countedKey]counted{}, d.roster.LastExpiry(d.ledgerTime())
+		for _, part := range sum.Unshown {
+			if key := countedKeyOf(part); !d.inbox.hasCounted(part) {
+				run := cmp.Or(d.inbox.counted[key], counted{Key: key, First: part.Seq})
+				changed[key] = counted{key, min(run.First, part.Seq), max(run.Last, part.Seq), max(run.Until, until)}
+				d.inbox.putCounted(changed[key])
+			}
+		}
+		d.unsaved = appendCounted(d.unsaved, changed)
+		return nil
+	})
+}
+
+func (in *inbox) hasCounted(r Received) bool {
+	if len(in.counted) == 0 {
+		return false
+	}
+	run, found := in.counted[countedKeyOf(r)]
+	return found && run.First <= r.Seq && r.Seq <= run.Last
+}
+
+func (in *inbox) putCounted(run counted) {
+	if in.counted == nil {
+		in.counted = map[countedKey]counted{}
+	}
+	if _, found := in.counted[run.Key]; !found {
+		in.size += countedSize
+	}
+	in.counted[run.Key] = run
+}
+
+func (in *inbox) forgetCounted(now protocol.Time) {
+	for key, run := range in.counted {
+		if run.Until <= now {
+			delete(in.counted, key)
+			in.size -= countedSize
+		}
+	}
+}
+
+func appendCounted(b []byte, runs map[countedKey]counted) []byte {
+	for _, run := range slices.SortedFunc(maps.Values(runs), func(a, b counted) int {
+		return cmp.Or(cmp.Compare(a.Key.Device, b.Key.Device), bytes.Compare(a.Key.Bill[:], b.Key.Bill[:]))
+	}) {
+		b = appendPart(b, partCounted, &run)
+	}
+	return b
+}
+
+func (in *inbox) readCounted(c *codec.Codec) {
+	var run counted
+	c.Struct(&run)
+	in.putCounted(run)
+}
