@@ -108,6 +108,7 @@ A *window* is now the block log, a *term* a session, a *mark* a short hash, and 
 | [Reports](reports.md) | A report scans the accounts, 25,000 at a time. There is no index for each sync to update. |
 | [The security review](security-review.md) | Every suspicion became a failing test before it was mended. |
 | [Reviews](reviews.md) | What each outside pass over the payments proved, and each fix. |
+| [Testers](testers.md) | What testers tried on the real programs, what they found, and what is left to try. |
 | [Holes in the first design](first-design.md) | Where the plan that we started from could not keep the promises, and what we did instead. |
 | [Earlier bugs](bugs.md) | What the tests found, how, and the fix. |
 | [Numbered bugs](bugs) | A page for each later one: its cause, its fix, its tests and its cost. The README lists [the open ones](../README.md#known-issues). |

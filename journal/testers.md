@@ -1,0 +1,39 @@
+# Testers
+
+Testers had the code, the brief, the promises and the known bugs, and nobody's view of what is safe. They tried to make the real programs lose confirmed data or answer wrongly. A find had to repeat, on unchanged programs, and to pass with its trigger left out.
+Each fix then went to a new tester. Every find has a page in [bugs/](bugs), which says who found it and what the next tester tried. The machine's load was 30 to 320 throughout.
+
+## At a0af2978
+
+| Part | Finds | What held |
+|---|---|---|
+| The core | 730 to 733: a halt, a false `ready`, and two long waits | Ten seeded runs under faults, of 4, 7 and 10 nodes, with 329 kinds of damage to an index. In one, three of seven last audits failed, which led to 736. |
+| Clients and exports | 740 to 746, of which 743 refunded a sale twice | 4,670 payments with commands and nodes killed; 23,608 spends through statements, CSV and hledger; 119 lost histories. |
+| The operator's tools | 750 to 753, of which 750 forked the ledger; leads to 754 to 756 and 887 | 570 procedures of the runbook under load and kills. Three stalled in a recovery while a node lacked the order, and a new order finished each. Sixteen lost handovers were all recovered. |
+| The wallet, the console and the stewards | 760 to 766; leads to 990 and 991 | Five wallets in random use, on three seeds; 521 exports during 61 handovers; 30,000 accounts. |
+| [Every promise](outside-checks.md#the-check-of-a0af2978) | 880 and 882 | 29 runs of the checks from outside. |
+
+Nobody tried systemd, an upgrade between two builds, the wallet's lock or camera, or liars inside consensus.
+
+## Of the fixes
+
+| Fixes | Finds |
+|---|---|
+| 740 to 746, 880, 882 | 747 to 749 |
+| 730, 732, 752, 753, 940 to 942 | 734 to 736 |
+| 760, 762 to 764, 982 to 984 | 767 to 769, 773, and 887 again |
+| 750, 751 | 777 to 779 |
+| 731, 733 | 786 |
+| 761, 765, 766, 990, 991 | 794 to 799, 802 |
+| 734, 747 to 749, 767 to 769, 773, 887 | 805 to 807 |
+
+Every one of these testers found something, and about half of it came from the fixes themselves.
+
+## Leads that nobody has followed
+
+- With a slow payer's clock, or a request with no date, deleting `history` may let a request be paid twice.
+- A Go client that runs for long may fail every `Refresh` once `history` is deleted.
+- `ReadRequest(...).Bill` leaves out a standing request's till.
+- `cooperative pay` took the references `inv7 ` and `inv7` for two, and paid both. The console trims them.
+- A clerk's import that is part done and has expired may open accounts twice. The clerk cannot check names.
+- Taking the index's flush out of `SaveCheckpoint` fails no test of the store.
