@@ -44,6 +44,14 @@ func (s *committeeStatus) judge(f int, now time.Time) {
 			s.Spare = min(s.Spare, max(0, s.Voting-s.Quorum-len(cutOff)))
 		}
 	}
+	for _, n := range s.Nodes {
+		if n.Indexing {
+			s.warn("%s is building its index again, and gives no statements or news until it has.", n.Name)
+			if s.Spare > 0 && n.State == api.Ready { // It still votes, so it cannot cost the quorum.
+				s.Spare--
+			}
+		}
+	}
 	s.judgeTime(now)
 }
 

@@ -25,6 +25,12 @@ func TestNodesAreSpareOnlyIfAnyOfThemCouldStop(t *testing.T) {
 				n[i].State, n[i].Voting = api.NoQuorum, true
 			}
 		}, -1, ""},
+		"one builds its index": {func(n []nodeStatus) { n[0].Indexing = true }, 1, "a is building its index"},
+		"all build their index": {func(n []nodeStatus) {
+			for i := range n {
+				n[i].Indexing = true
+			}
+		}, 0, "g is building its index"},
 		"one is down":         {func(n []nodeStatus) { n[6].State, n[0].Unreachable = unreachable, g }, 1, ""},
 		"a link is down":      {func(n []nodeStatus) { n[0].Unreachable = g }, 1, `a cannot reach ["g"]`},
 		"two slander a third": {func(n []nodeStatus) { n[0].Liars, n[1].Liars = g, g }, 2, `b says that it has caught ["g"]`},

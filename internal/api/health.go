@@ -46,6 +46,8 @@ type Health struct {
 	Voting bool `json:"voting"`
 	// Intact says that the archive has every block that this node has signed for. A recovery needs 2f+1 intact archives.
 	Intact bool `json:"intact"`
+	// Indexing says that it is building its index again. It may be Ready, but tells nobody of past payments, so it counts as one of the f faults.
+	Indexing bool `json:"indexing,omitzero"`
 	// Syncs counts those applied since this node started, through any node.
 	Syncs uint64 `json:"syncs"`
 	// Spends counts all that the ledger has confirmed.

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/node"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -50,7 +52,12 @@ func TestLong_NodesThatLostTheirIndexTakeSyncsAndRefuseOnlyWhatNeedsIt(t *testin
 		n.Kill()
 		require.NoError(t, os.Remove(filepath.Join(n.StoreDir(), "history/SEAL")))
 		n.Env = []string{quirkVariable + "=never reindexes"}
-		c.revive(i)
+		c.start(i)
+		require.NoError(t, n.WaitStarted(c.ctx))
+		c.await("it to take part", func() bool { return c.health(i).State == api.Ready })
+		ready := fixture.Must(http.Get(n.AdminURL() + "/readyz"))
+		require.NoError(t, ready.Body.Close())
+		require.Equal(t, http.StatusServiceUnavailable, ready.StatusCode, "a script would take the next node down")
 	}
 	c.awaitSyncs(300)
 	require.NoError(t, read(0, protocol.Query{Kind: protocol.QueryAccount}))

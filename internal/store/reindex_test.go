@@ -106,6 +106,7 @@ func TestAPowerCutAtEveryWriteWhileTheIndexIsBuiltLosesNothing(t *testing.T) {
 		}
 		return nil
 	})))
+	require.True(t, store.Reindexing())
 	from, told := s.source(), make(chan error, 1)
 	from.Verifiers = func(epoch uint32) (protocol.Verifier, error) {
 		if epoch == 1 && promised.Load() == lostAt { // A checkpoint is saved with half an index.

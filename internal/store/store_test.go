@@ -27,6 +27,7 @@ func TestARestartReplaysOnlyWhatFollowsTheNewestCheckpoint(t *testing.T) {
 		replayed = append(replayed, a.Outcome.Height)
 	}})
 	require.NoError(t, err)
+	require.False(t, store.Reindexing())
 	kept, err := store.checkpoints.Heights()
 	require.NoError(t, err)
 	if !slices.Equal(replayed, []uint64{22, 23, 24}) || !slices.Equal(kept, []uint64{14, 21}) || store.LatestCertificate().Outcome.Height != top {
@@ -103,6 +104,7 @@ func TestADerivedFileOfAnotherFormatIsBuiltAgainAndNeverRead(t *testing.T) {
 			defer store.Close()
 			replayed := 0
 			fixture.Must(store.Load(t.Context(), Source{Charter: s.Charter, Verifiers: s.Verifiers, Replayed: func(*ledger.Ledger, *ledger.Applied) { replayed++ }}))
+			require.Equal(t, c.format.Magic == "TLYindex", store.Reindexing())
 			if store.Reindexing() {
 				require.Zero(t, store.History.Height())
 				require.NoError(t, store.Reindex(t.Context(), s.source()))

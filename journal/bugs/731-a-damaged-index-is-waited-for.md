@@ -28,3 +28,5 @@ The first case now starts from the checkpoint. Under load, three nodes of seven 
 - The replay competes with syncs for the cores. That was not measured.
 - The second ledger is never saved, so after a restart it begins at block 1 again, as the replay always did. The index keeps what it had flushed, and the node takes part at once.
 - `status` counts such a node as ready. Only its log and `tallyline_indexed_height` show that it lacks its index.
+
+**Tester.** On seven real nodes under load, the index was removed or damaged in 27 rounds, on up to all seven at once, with kills during the rebuild, nine handovers, and a damaged checkpoint or block as well: 1,760 statements agreed with each other and held every confirmed payment, and all seven audits passed. The first case now starts from the checkpoint, and with the fix taken out two of the store's new tests and the node's fail, and one more hangs. One thing broke (bug 786): a node without its index says `ready` and "2 to spare", so a rolling restart that trusts those can leave five nodes rebuilding at once, and then nobody gets a statement or the fate of a receipt; the build before the fix did not allow that. No test's limit, timing, workload or seed was changed, but `TestARestartReplaysOnlyWhatFollowsTheNewestCheckpoint` no longer noticed an index that was thrown away, and the test of other formats let the store choose which of two assertions applied.

@@ -22,3 +22,5 @@ In `internal/store/archive`: `TestAFailedFetchLosesNeitherWhatHasComeNorWhatWasI
 A crash still begins the file again. So does a failed fetch for a file with a bad sector: writing part of that would drop the blocks beyond the sector, which may be the last copies.
 
 **What failed on the way.** The script that found it waited to see the unfinished file, which now exists only for a moment. It was changed to restart the node as soon as the mending begins.
+
+**Tester.** On seven real nodes 40 ms apart and under load, a full archive file of 16 MiB was deleted, cut, zeroed or had bits flipped in 17 rounds, with the index lost too, and with kills, clean stops and cut links during the mending. Each time the file came back byte for byte, within 6 s of the last fault, a clean stop kept what had come, and all statements and audits were right; the first case takes 1.6 s. Four ways of taking out a part of the fix each failed its own test, and the edited tests are as strict as before; liars were tried only in those tests. The stated cost is real on a line far below the 50 Mbit/s that a node needs: at 1 Mbit/s one flipped bit took 21 s to mend, and eight were not all mended after 130 s, while syncs went on.

@@ -36,7 +36,7 @@ func (m *Monitor) report(w http.ResponseWriter, mustBeReady bool) {
 	health := m.Health()
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set(home.KeyHeader, m.Home.PublicKey().String())
-	if mustBeReady && health.State != api.Ready {
+	if mustBeReady && (health.State != api.Ready || health.Indexing) {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}
 	_ = json.NewEncoder(w).Encode(health) // fails only if the caller has gone

@@ -66,7 +66,7 @@ func (m *Monitor) Health() api.Health {
 	health := api.Health{
 		State: api.CatchingUp, Epoch: roster.Epoch(), Build: m.Build, Rules: protocol.NewestRules,
 		Applied: applied, Certified: m.Replica.Certified(),
-		Syncs: m.Metrics.Syncs.Load(), Intact: m.Recovery.Intact(),
+		Syncs: m.Metrics.Syncs.Load(), Intact: m.Recovery.Intact(), Indexing: m.Replica.Store.Reindexing(),
 	}
 	m.Replica.Look(func(l *ledger.Ledger) { health.Spends = l.SpendCount() })
 	if m.Members.Retired() {
