@@ -155,6 +155,34 @@ func TestLong_TheCommandsSayThatAnOrderToRecoverIsStale(t *testing.T) {
 	w.says(w.text("order show CHARTER stale.json"), "WARNING: this order to recover is stale")
 }
 
+func TestLong_GivingAnOrderToRecoverAgainChangesNothingUnlessDataWasLost(t *testing.T) {
+	w := foundedWorld(t)
+	w.Kill()
+	w.draftRecovery("order.json", "--accept-loss")
+	w.giveToAll("order.json", "--restored")
+	w.launch()
+	w.awaitAllVoting()
+	w.equal("the epoch", w.do("committee show CHARTER").Epoch, 1)
+
+	w.giveToAll("order.json", "--restored")
+	w.Kill()
+	w.giveToAll("order.json", "")
+	for _, n := range w.Nodes[:2] {
+		refusal := w.operate(1, "tallyline-node recover --dir %s --restored order.json", n.Dir)
+		w.equal("a stopped node may have been put back", refusal.Error, "superseded")
+		_, file, _ := strings.Cut(strings.TrimSuffix(refusal.Message, " before you start the node"), "remove ")
+		w.check(os.Remove(file))
+	}
+	w.restart()
+	w.awaitAllVoting()
+	w.openPair()
+	w.says(w.text("order show CHARTER order.json"), "WARNING: this order has been carried out", "never this one")
+
+	w.Kill()
+	w.check(w.Nodes[0].Wipe())
+	w.says(w.operate(1, "tallyline-node recover --dir nodes/0 order.json").Message, "has been through this order", "draft a new order")
+}
+
 func (w *world) payMoreOftenThanItRemembers(dir, payee string) {
 	d, err := device.Open(folder.Open(w.path(dir)), device.Config{Roster: w.Roster, Light: true})
 	w.check(err)

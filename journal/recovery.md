@@ -123,10 +123,13 @@ A sixth was found by reading, and then by a test that hung. A node added the win
 them got the next order first, no archive ever reached the next epoch. A node now adopts them whenever it knows their handover.
 
 A seventh forked the ledger: a stale order was taken for a late copy of the one that began its epoch ([750](bugs/750-a-stale-draft-restarts-a-forgetful-committee.md)). A handover now names its order.
+That fix was too strict when the stewards order twice ([779](bugs/779-an-earlier-order-wins.md)) or an operator repeats a step ([778](bugs/778-repeating-step-2.md)), and let a used order count again ([777](bugs/777-the-same-order-again.md)).
+The rule is now that the handover must name an order which the node was given for this recovery, and had not used before.
 
 ## Limits
 
-- If another order or a change of committee wins a recovery, nodes whose archives are not intact sit out. With too many of those it takes a second recovery.
+- If a change of committee wins a recovery, nodes whose archives are not intact sit out. With too many of those it takes a second recovery. If an order wins that they were not given, they sit out until they are.
+- A machine that has kept only its key cannot tell a used order from a late one ([955](bugs/955-a-used-order-on-a-rebuilt-machine.md)).
 - It takes 2f+1 of the old keys. With three keys lost, no device could follow.
 - Two liars can deny that their archives are intact. With even one honest archive lost, that forces the stewards to accept a loss, although none need follow.
 - A liar can add any signed command that had no verdict and had not expired when the ledger stopped, as a lying proposer could have then. That includes a cleared change of committee whose nodes still run.

@@ -77,10 +77,16 @@ func (r *Roster) LossAcceptedSince(epoch uint32) bool {
 	return slices.ContainsFunc(r.HandoversSince(epoch), func(h Confirmation) bool { return h.Result.LossAccepted })
 }
 
-// BegunBy reports whether this very order to recover began the newest epoch.
-func (r *Roster) BegunBy(o *Order) bool {
-	return r.Epoch() > 0 && r.handovers[r.Epoch()-1].Result.Command == o.ID(r.Ledger).ShortHash()
+// BeginningOrder names the order to recover that began the newest epoch. It is zero if none did.
+func (r *Roster) BeginningOrder() ShortHash {
+	if r.Epoch() == 0 {
+		return ShortHash{}
+	}
+	return r.handovers[r.Epoch()-1].Result.Command
 }
+
+// BegunBy reports whether this very order to recover began the newest epoch.
+func (r *Roster) BegunBy(o *Order) bool { return r.BeginningOrder() == o.ID(r.Ledger).ShortHash() }
 
 // Outlived reports whether an order is one to recover, and is stale: the epoch that it would begin was begun by
 // something else, or is over.

@@ -13,24 +13,30 @@ import (
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/internal/consensus"
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/node/membership"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
+	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
 type recovering struct {
 	Epoch uint32 `json:"epoch"` // the one that the order starts
 	Done  bool   `json:"done"`
+	used  bool   // The node had been through it, so nothing was changed.
 }
 
 func (r recovering) Text(w io.Writer) {
-	if r.Done {
-		fmt.Fprintf(w, "This order has begun epoch %d already, and the node now joins it. Data that was lost since then needs a new order, never this one.\n", r.Epoch)
-		return
+	switch {
+	case r.used:
+		fmt.Fprintf(w, "The node has been through this recovery, to epoch %d, so nothing was changed. If its disk has been put back since, stop it now.\n", r.Epoch)
+	case r.Done:
+		fmt.Fprintf(w, "This order has begun epoch %d already, and the node now joins it.\n", r.Epoch)
+	default:
+		fmt.Fprintf(w, "The node has the order; start it if it is not running. Once enough others have it too, `tallyline-node status` shows epoch %d.\n", r.Epoch)
 	}
-	fmt.Fprintf(w, "The node has the order; start it if it is not running. Once enough others have it too, `tallyline-node status` shows epoch %d.\n", r.Epoch)
-	fmt.Fprintln(w, "If the ledger had reached that epoch before, the order is stale: the node will log so, and the stewards must draft another.")
+	fmt.Fprintf(w, "Data that was lost or put back after epoch %d began needs a new order, never this one. The node cannot always tell.\n", r.Epoch)
 }
 
 func recoverCommand() *cobra.Command {
@@ -82,6 +88,11 @@ func giveOrder(ctx context.Context, folder *home.Home, path string, restored boo
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
 	action, archives := orders[0].Action, steward.SurveyArchives(ctx, transport, roster)
+	if used, err := recovery.HasUsed(folder, roster.Ledger, orders[0]); err != nil {
+		return nil, err
+	} else if used {
+		return giveAgain(folder, archives.Roster, orders[0], restored)
+	}
 	if archives.Roster.Outlived(orders[0]) {
 		if restored { // That word counts, whatever the order does.
 			err = recovery.Begin(folder, archives.Roster, orders[0], true)
@@ -96,4 +107,21 @@ func giveOrder(ctx context.Context, folder *home.Home, path string, restored boo
 		return nil, protocol.Errorf(protocol.CodeOf(err), "the node has the order, and confirms nothing more in its epoch, but the recovery cannot finish yet: %v", err)
 	}
 	return result, nil
+}
+
+// giveAgain answers an order that the node has been through. That is a repeat, and changes nothing, unless the data has
+// been lost or put back since. A disk cannot be put back under a running node, but nothing shows it of a stopped one.
+func giveAgain(folder *home.Home, roster *protocol.Roster, order *protocol.Order, restored bool) (cli.Result, error) {
+	const refusal = "this node has been through this order to recover before, so it recovers nothing now; if the committee confirms nothing, have the stewards draft a new order"
+	switch {
+	case restored && !store.IsOpen(folder.StoreDir()):
+		if err := recovery.Begin(folder, roster, order, true); err != nil {
+			return nil, err
+		}
+		return nil, protocol.Errorf(protocol.Superseded, refusal+". The disk will count as put back again. "+
+			"If it has not been since that recovery, and you only repeated the step, remove %s before you start the node", recovery.OrderFile(folder, order))
+	case !consensus.HasVoteRecord(folder.EngineDir()):
+		return nil, protocol.Errorf(protocol.Superseded, refusal)
+	}
+	return recovering{Epoch: order.Action.Committee.Epoch, Done: true, used: true}, nil
 }

@@ -54,7 +54,7 @@ type orderSummary struct {
 	disowned bool
 	lost     bool
 	stale    bool
-	// Warning says that an order to recover is stale, or may be.
+	// Warning says that an order to recover has been carried out, is stale, or may be.
 	Warning string `json:"warning,omitempty"`
 }
 
@@ -65,6 +65,9 @@ func (f *orderFile) summary() orderSummary {
 		s.disowned = s.disowned || f.roster.Disowns(order.Seen)
 		if f.roster.Outlived(order) {
 			s.stale, s.Warning = true, steward.StaleOrder(f.roster, order).Error()
+		} else if f.roster.BegunBy(order) {
+			s.stale, s.Warning = true, fmt.Sprintf("this order has been carried out, and began epoch %d. It is now only for a node that missed that recovery. "+
+				"Data that was lost or put back since needs a new order, never this one", f.roster.Epoch())
 		}
 	}
 	s.lost = f.orders.Lost(f.roster)

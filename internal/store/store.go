@@ -124,6 +124,15 @@ func lock(fsys disk.FS, folder string) (io.Closer, error) {
 	return lock, nil
 }
 
+// IsOpen reports whether some process has the store in a folder open, as a running node does.
+func IsOpen(folder string) bool {
+	held, err := lock(disk.OS, folder)
+	if err == nil {
+		_ = held.Close() // Nothing was written.
+	}
+	return protocol.CodeOf(err) == InUse
+}
+
 func (s *Store) work() {
 	for {
 		select {

@@ -31,6 +31,6 @@ If the order does not make an old disk harmless, `--restored` outlasts it: the a
 If a second order or a change of committee wins a recovery, nodes that are not intact now sit out, and more than two of those need another recovery. The simulation's stewards now order one in that case, as they did when a change overtook the recovery.
 Repeating `--restored` on a node that has voted since makes it sit out a few blocks.
 
-**What is left.** An empty disk cannot tell a late copy of the right order from that order used again for a later disaster. The runbook forbids that, and the command now says so.
-
 **Tester.** On seven real nodes, the finder's three stories stay stopped with no wrong answer, even when `recover` cannot tell that the order is stale; with the fix taken out its four tests fail, though `...AfterAnotherRecovery` does so on a missing log line, before it looks at any vote. The very same order, given again at a later disaster, still forked the ledger or had a balance answered wrongly, and no node logged it as stale, though `recover` says that it will (777). The fix brought two halts: three operators who repeat `--restored` stop a working committee until a loss is accepted (778), and a node left out with `--without` can win with the first order, after which the empty nodes sit out (779). The simulation's check is looser than before, as it now excuses a halt when another handover wins a recovery, but seeds 1 to 250 pass with the old check and never meet that case, and seed 55 still catches the planted `late-order-to-recover-ignored`.
+
+**What was left.** The same order could be used again for a later disaster ([777](777-the-same-order-again.md)). Two of those costs were bugs, and have been fixed: [778](778-repeating-step-2.md) and [779](779-an-earlier-order-wins.md).

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -64,7 +65,7 @@ func choose(ctx context.Context, config attempt) (handover *protocol.Confirmatio
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(r.offer)
 	for _, id := range r.Engine.Chain.Nodes {
-		if id != r.mesh.Self() {
+		if id != r.mesh.Self() && !r.leavesOut(id) {
 			group.Go(func() error { return r.review(ctx, id) })
 		}
 	}
@@ -83,6 +84,13 @@ func choose(ctx context.Context, config attempt) (handover *protocol.Confirmatio
 		return nil, err
 	}
 	return handover, nil
+}
+
+// leavesOut reports whether the order gives up a node's archive. Its offer may end in an earlier order, which
+// accepts no loss, and which the nodes that have lost their data may not have been given.
+func (r *run) leavesOut(id peer.ID) bool {
+	named := r.Order.Action.Archives
+	return len(named) > 0 && !slices.Contains(named, r.Roster.Committee().Index(protocol.PublicKey(id)))
 }
 
 // decide picks one complete nomination. There may be several, and two orders to recover give two handovers. So the

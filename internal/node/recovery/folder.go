@@ -86,6 +86,9 @@ func Begin(h *home.Home, roster *protocol.Roster, order *protocol.Order, restore
 		return protocol.Errorf(protocol.NotAllowed, "the order does not name the node in %s", h.Dir)
 	}
 	if earlier, _ := loadOrder(h, roster.Ledger); earlier != nil && earlier.Epoch() < order.Action.Committee.Epoch {
+		if err := setAside(h, roster.Ledger, earlier, order, restored); err != nil {
+			return err
+		}
 		restored = restored || earlier.Restored // A node that still has an order has not voted since it was given.
 	} else if earlier != nil {
 		return protocol.Errorf(protocol.BadCommittee, "the node already has an order for a later epoch; if that epoch has not begun, remove %s", orders(h).Path(uint64(earlier.Epoch())))
@@ -97,7 +100,24 @@ func Begin(h *home.Home, roster *protocol.Roster, order *protocol.Order, restore
 	if err := disk.MakeFolder(disk.OS, h.RecoveryDir()); err != nil {
 		return err
 	}
-	return orderFormat.WriteFile(disk.OS, orders(h).Path(uint64(order.Action.Committee.Epoch-1)), append(data, protocol.Command{Order: order}.Encode(roster.Ledger)...))
+	return orderFormat.WriteFile(disk.OS, OrderFile(h, order), append(data, protocol.Command{Order: order}.Encode(roster.Ledger)...))
+}
+
+// setAside remembers an order that another is to replace, since either may end the recovery. But if the operator
+// only now says that the disk is old, the orders on it may have come back with it, from an earlier disaster.
+func setAside(h *home.Home, ledger protocol.Hash, earlier *Order, next *protocol.Order, restored bool) error {
+	if restored && !earlier.Restored {
+		return replaced(h).clear()
+	}
+	if earlier.ID(ledger) == next.ID(ledger) || earlier.Epoch()+1 != next.Action.Committee.Epoch {
+		return nil
+	}
+	return replaced(h).add(earlier.ID(ledger).ShortHash())
+}
+
+// OrderFile is where Begin puts an order.
+func OrderFile(h *home.Home, order *protocol.Order) string {
+	return orders(h).Path(uint64(order.Action.Committee.Epoch - 1))
 }
 
 // loadOrder returns the order for the latest epoch that a node has been given, or nil.

@@ -3,6 +3,7 @@
 // handover to the same nodes, who start a new one.
 //
 //	folder.go       an operator gives a node the stewards' order
+//	used.go         an order counts for one disaster only
 //	recovery.go     the node leaves the old chain for good, and fetches whatever is certified
 //	history.go      each node offers its archive, and votes for every offer that has all of its own blocks
 //	nominations.go  2f+1 votes for one history nominate it
@@ -91,11 +92,12 @@ type Tip struct {
 // A Recovery holds what keeps a node out of its epoch: an order to recover, or proof of a rollback. Mostly it has neither.
 type Recovery struct {
 	host      Host
-	order     *Order          // as it was given when the node started, or nil
-	finished  atomic.Bool     // it is done with that order
-	refetched bool            // it has left one attempt, to fetch a few blocks
-	served    []*catchup.Span // certified blocks that follow the archive, and came during this attempt
-	waiting   rate.Sometimes  // keeps a long wait from filling the log
+	order     *Order               // as it was given when the node started, or nil
+	given     []protocol.ShortHash // that order and those that it replaced, but for any that were used before
+	finished  atomic.Bool          // it is done with that order
+	refetched bool                 // it has left one attempt, to fetch a few blocks
+	served    []*catchup.Span      // certified blocks that follow the archive, and came during this attempt
+	waiting   rate.Sometimes       // keeps a long wait from filling the log
 
 	proof    atomic.Pointer[protocol.Certificate] // of a rollback
 	unjudged atomic.Pointer[protocol.Certificate] // shown as such a proof, and beyond what is certified here
@@ -164,6 +166,9 @@ func (r *Recovery) Finish(ctx context.Context) error {
 	if r.order == nil {
 		return nil
 	}
+	if err := cmp.Or(r.readGiven(), r.dropIfUsed()); err != nil {
+		return err
+	}
 	r.host.Log.Warn("recovering, on the stewards' order", "epoch", r.order.Epoch(), "archive_intact", r.Intact())
 	for r.Underway() {
 		if err := r.tryRecovery(ctx); err != nil {
@@ -187,14 +192,17 @@ func (r *Recovery) Finish(ctx context.Context) error {
 		return err
 	}
 	r.finished.Store(true)
-	return end(r.host.Home, r.order.Epoch())
+	if err := end(r.host.Home, r.order.Epoch()); err != nil || !r.isOwnEpoch() {
+		return err
+	}
+	return used(r.host.Home).add(r.given...) // Last, so that a crash cannot make this recovery look like an earlier one.
 }
 
 // heedStaleOrder keeps the operator's word that the disk is old, unless the recovery has made that harmless. It has
 // not if something else began the present epoch, or if the disk had voted in it, so that the order is being used again.
 func (r *Recovery) heedStaleOrder() error {
 	roster, dir := r.host.Roster(), r.host.Home.EngineDir()
-	stale := roster.Outlived(r.order.Order)
+	stale := !r.isOwnEpoch()
 	if stale {
 		r.host.Log.Warn("the order to recover is stale: it did not begin the present epoch; if the committee confirms nothing, the stewards must draft another",
 			"order_for_epoch", r.order.Epoch()+1, "epoch", roster.Epoch())
@@ -210,6 +218,10 @@ func (r *Recovery) distrustIfRestored() error {
 	if !r.order.Restored {
 		return nil
 	}
+	return r.distrust()
+}
+
+func (r *Recovery) distrust() error {
 	return errors.Join(consensus.Distrust(r.host.Home.EngineDir(), r.host.Mesh.Self()), r.host.Store.UnmarkIntact())
 }
 
@@ -227,11 +239,12 @@ func (r *Recovery) leaveEpoch(ctx context.Context) (catchup.News, error) {
 
 // isNewToNextEpoch reports whether the node cannot have voted in the epoch that its order names. An intact archive shows
 // that by not having got there. Any other disk shows nothing, and neither do 2f peers, who may have forgotten too: the
-// order may have been drafted long after that epoch began. So such a node waits for the handover, which must name its order.
+// order may have been drafted long after that epoch began. So such a node waits for the handover, which must name an order
+// that it was given for this recovery.
 func (r *Recovery) isNewToNextEpoch() bool {
 	roster, tip, epoch := r.host.Roster(), r.host.Tip(), r.order.Epoch()
 	notThere := tip.Epoch <= epoch || tip.LastEpoch == epoch && roster.Epoch() == epoch // It may have a handover's block, and no certificate.
-	return r.Intact() && notThere || roster.BegunBy(r.order.Order)
+	return r.Intact() && notThere || r.isOwnEpoch()
 }
 
 // hearFromEnough also drops the order if the peers show that it is not the stewards'. A node that had lost its

@@ -1,0 +1,109 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/internal/node/recovery"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// recoverAndConfirm takes four nodes through a recovery, of which node 3 is not told, and a confirmation, and stops them.
+// It leaves node 0 as if it had died when the recovery ended: with the handover, and nothing later.
+func (c *committee) recoverAndConfirm() *protocol.Order {
+	m := c.enrol()
+	order := c.orderRecovery(c.recoveryAction(), 0, 1, 2)
+	c.awaitEpoch(1, 0, 1, 2, 3)
+	require.NoError(c.t, m.sync(c.ctx))
+	c.await("node 3 to note its vote", func() bool { return fixture.Must(recovery.HasUsed(c.Nodes[3].Home, c.Roster.Ledger, order)) })
+	handover := c.archives().Roster.HandoversSince(0)[0].Outcome.Height
+	c.Stop()
+	c.forget(0, handover)
+	for _, n := range c.Nodes {
+		require.NoError(c.t, os.Remove(n.LogFile()))
+	}
+	return order
+}
+
+func TestLong_AnOrderThatWasUsedLetsNoEmptyOrRestoredNodeVote(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	c.await("node 1 to vote", func() bool { return c.health(1).Voting })
+	c.Nodes[1].Stop()
+	snapshot := filepath.Join(t.TempDir(), "data")
+	require.NoError(t, os.CopyFS(snapshot, os.DirFS(c.Nodes[1].DataDir())))
+	c.start(1)
+	c.awaitEpoch(0, 1)
+	order := c.recoverAndConfirm()
+
+	for _, n := range c.Nodes[1:] {
+		require.NoError(t, os.RemoveAll(n.DataDir()))
+	}
+	require.NoError(t, os.CopyFS(c.Nodes[1].DataDir(), os.DirFS(snapshot)))
+	for i, n := range c.Nodes[1:] {
+		require.NoError(t, recovery.Begin(n.Home, c.Roster, order, i == 0))
+	}
+	c.start(0, 1, 2, 3)
+	c.sitsOut(1, 2, 3)
+}
+
+func TestLong_AnOrderThatWasUsedLetsNoNodeVoteThatKeptOnlyItsKey(t *testing.T) {
+	if knownbug.Shown(t, 955, `votes again in an epoch|^node \d:$`) {
+		return
+	}
+	c := startCommittee(t, 4, nil)
+	order := c.recoverAndConfirm()
+	for _, n := range c.Nodes[1:] {
+		require.NoError(t, os.RemoveAll(n.DataDir()))
+		require.NoError(t, os.RemoveAll(n.UsedOrdersDir()))
+		require.NoError(t, recovery.Begin(n.Home, c.Roster, order, false))
+	}
+	c.start(0, 1, 2, 3)
+	c.await("a node to sit out, or to vote", func() bool { return c.logged(1, "will not vote on blocks in flight") || c.health(1).Voting })
+	if c.health(1).Voting {
+		t.Error("node 1 votes again in an epoch whose confirmations it has forgotten")
+	}
+}
+
+// No block can be decided without the empty node, whose first order wins after it has been given a second.
+func TestAnyOrderOfTheRecoveryBringsBackAnEmptyNode(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m, action := c.enrol(), c.recoveryAction()
+	c.Nodes[0].Stop()
+	require.NoError(t, c.Nodes[0].Wipe())
+	c.orderRecovery(action, 0, 1, 2, 3)
+	c.orderRecovery(action, 0)
+	c.awaitEpoch(1, 1, 2, 3)
+	c.Nodes[3].Kill()
+
+	c.start(0)
+	c.awaitEpoch(1, 0)
+	require.NoError(t, m.sync(c.ctx))
+	require.False(t, c.logged(0, "is stale"))
+}
+
+func TestLong_ANodeThatIsLeftOutCannotWinWithAnEarlierOrder(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m, archives := c.enrol(), c.archives()
+	c.Stop()
+	c.orderRecovery(fixture.Must(archives.Recover()), 3)
+	second := c.orderRecovery(fixture.Must(archives.AcceptLoss(c.Roster.Committee().Nodes[3].Name)), 0)
+	c.start(0, 1, 3)
+	c.await("two offers", func() bool { return c.logged(0, "voting for a history") && c.logged(3, "voting for a history") })
+	require.False(t, comesTrueWithin(3*time.Second, func() bool {
+		return len(fixture.Must(filepath.Glob(filepath.Join(c.Nodes[0].RecoveryDir(), "*.blocks")))) > 1
+	}), "node 0 votes for the history of a node that its order leaves out")
+
+	for _, n := range c.Nodes[1:3] {
+		require.NoError(t, recovery.Begin(n.Home, c.Roster, second, false))
+	}
+	c.start(2)
+	c.awaitEpoch(1, 0, 1, 2)
+	require.NoError(t, m.sync(c.ctx))
+	require.True(t, c.archives().Roster.BegunBy(second))
+}

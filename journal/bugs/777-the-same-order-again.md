@@ -1,0 +1,19 @@
+Status: fixed
+
+Found by: the tester who attacked the fix of 750, at a2a25480.
+
+# 777: The same order to recover, given again at a later disaster, forked the ledger
+
+**How it showed.** An order began epoch 1. Later three nodes lost their data, and their operators gave the same file again. They voted at once in epoch 1, and a confirmed payment was gone.
+`recover` had promised that the node would log a stale order, and `order show` had called it ready.
+
+**Cause.** The handover names that order, so an empty disk took it for a late copy. All that showed otherwise had been in `data/`.
+
+**Fix.** A node keeps the ids of the orders that it has been through in `used-orders/`, beside its key. It adds them when it ends their recovery, or votes in an epoch that one began.
+Such an order never counts again: the node drops it, and sits out if its disk is empty or old. `recover` refuses it on an empty or restored disk, and always says that lost data needs a new order. `order show` and `order sign` say that it has been carried out, if they know.
+
+**Tests.** `TestLong_AnOrderThatWasUsedLetsNoEmptyOrRestoredNodeVote` in `internal/node`, and `TestLong_GivingAnOrderToRecoverAgainChangesNothingUnlessDataWasLost` in `e2e`.
+
+**Cost.** One more folder, with an empty file for each order. A node that loses its data just after a recovery sits out, like any other empty node, even if it is given the order again.
+
+**What is left.** A machine that has lost that folder too: [955](955-a-used-order-on-a-rebuilt-machine.md).

@@ -1,0 +1,23 @@
+Status: fixed
+
+Found by: the tester who attacked the fix of 750, at a2a25480.
+
+# 779: The runbook's second order could end in a stopped committee
+
+**How it showed.** Three nodes lost their data. A plain order waited, so the stewards accepted a loss without two nodes. Those two still ran, and offered a history that ended in the first order. When it won, the empty nodes sat out.
+
+**Cause.** Since the fix of [750](750-a-stale-draft-restarts-a-forgetful-committee.md), the handover had to name the node's latest order. And nodes voted for the offers of those whom their order left out.
+
+**Fix.** A node remembers the orders that a later one replaced, and votes at once if the handover names any that it had not used before. It forgets them if its operator only then says `--restored`, since they may have come back with the disk.
+It also passes over the offers of nodes that its order leaves out. That covers a node which had only the second order, and keeps those nodes from winning with a handover that accepts no loss.
+
+**Tests.** `TestAnyOrderOfTheRecoveryBringsBackAnEmptyNode` and `TestLong_ANodeThatIsLeftOutCannotWinWithAnEarlierOrder` in `internal/node`.
+
+**The simulation** requires the committee to come back whenever any order to recover wins. It excuses one case that it did not before 750: a change of committee wins the recovery, and too many nodes sit out.
+That handover names no order, and a nomination has nothing fresh in it. So a node with no record cannot tell it from an old change, replayed to a stale order, which is 750 itself.
+Its stewards draft one order for an epoch, so only the two tests above meet this bug.
+
+**Cost.** A left-out node's uncertified blocks can no longer win. The order gives them up anyway.
+
+**What is left.** A liar whom the second order names can still offer the first. If that wins, a node that never had the first sits out until it is given it.
+That handover accepts no loss, so if blocks were lost, a device's proof stops the committee until the stewards order again. Voters cannot refuse such an offer, since an honest archive may hold it confirmed.

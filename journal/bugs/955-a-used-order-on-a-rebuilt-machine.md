@@ -1,0 +1,24 @@
+Status: open
+
+Found by: the tester who attacked the fix of 750, at a2a25480.
+
+# 955: A used order to recover can fork the ledger, on machines that have lost all record of it
+
+This is what is left of [777](777-the-same-order-again.md). It takes more lost disks than are promised for, and operators who do what the runbook, `recover` and `order show` tell them not to.
+
+**How it shows.** An order begins epoch 1, and a payment is confirmed. Three machines are then rebuilt from their keys, or from backups or whole-disk snapshots made before they voted in that epoch, so they have no `used-orders/`.
+They are given the same order, and reach only nodes that have nothing later than the handover. They vote at once, and the payment is gone.
+A snapshot that was taken during the recovery brings the order back with it, to the same effect. And a node that was never given the order notes it only a tenth of a second or so after its first vote.
+
+**Why it is open.** Take two stories. In one, those three were empty during the recovery, and get the order late. In the other, they voted, and have lost everything since.
+Their disks, the order and all that their peers say can be the same in both. They must vote in the first, or the recovery never ends if the other nodes are away; and they must not in the second.
+
+| Idea | Why not |
+|---|---|
+| Wait to hear from more peers | Those that know may be the two that are down, or liars. |
+| Let the order expire | A second disaster can come before it does, and a late operator after. |
+| Have the stewards sign a fresh number from each empty node | That would tell the stories apart, by refusing every late copy. But each rebuilt machine would have to be running before the order is drafted, or need another round of signatures. It is a new procedure, and was not built. |
+
+**What to do.** Draft a new order for each disaster. Keep `used-orders/` when you empty a node.
+
+**Test.** `TestLong_AnOrderThatWasUsedLetsNoNodeVoteThatKeptOnlyItsKey` in `internal/node`, expected to fail.
