@@ -40,3 +40,17 @@ func TestDeletingTheHistoryDoesNotMakeACountedPartNew(t *testing.T) {
 	w.do("sync --device till")
 	w.refused("wrong_till", "receive --device till %s", large.Receipt)
 }
+
+func TestReceiveCallsNeitherARefundNorAnotherRequestsReceiptASale(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("shop", "50.00", "till")
+	w.member("farm", "100.00", "phone")
+	bought := w.do("receive --device phone %s", w.do("pay --device till %s", w.do("request --device phone 4.00").Request).Receipt)
+	refund := func() string { return w.do("refund --device phone %d:%d 1.00", bought.Device, bought.Seq).Receipt }
+	ask := func() string { return w.do("request --device till 1.00").Request }
+	another := func() string { return w.do("pay --device phone %s", ask()).Receipt }
+	w.says(w.text("receive --device till %s", refund()), "A refund, not a sale: 1.00", "Warning:")
+	w.says(w.text("receive --device till --request %s %s", ask(), refund()), "A refund, not a sale: 1.00", "Still to pay: 1.00")
+	w.says(w.text("receive --device till --request %s %s", ask(), another()), "Not what you asked for: 1.00", "Warning:")
+	w.says(w.text("receive --device till --json --request %s %s", ask(), another()), `"unasked"`)
+}

@@ -103,7 +103,7 @@ func judged(d *device.Device, r client.Received, asked device.Bill) (cli.Result,
 		r.Bill = nil
 	}
 	r = r.Showing(d)
-	return accepted{r.Received, r.Bill, r.Surplus(), noticesOf(d)}, nil
+	return accepted{r.Received, r.Bill, r.Surplus(), r.Unasked, noticesOf(d)}, nil
 }
 
 // maxPreamble is far more than `pay` prints before a receipt, and stops an endless input.
@@ -142,15 +142,31 @@ type accepted struct {
 	device.Received
 	Request *device.Collected `json:"request,omitzero"`
 	Surplus bool              `json:"surplus,omitzero"`
+	Unasked bool              `json:"unasked,omitzero"`
 	notices
+}
+
+// heading names a receipt that is not in doubt. The warning is for one that is not the sale which the payee may take it for.
+func (a accepted) heading() (heading, warning string) {
+	switch {
+	case a.Refund != protocol.SpendID{}:
+		return "A refund, not a sale", "the payer has marked this as paying back something that you paid; it does not pay for anything new"
+	case a.Unasked:
+		return "Not what you asked for", "this receipt does not answer that request, and pays nothing towards it"
+	}
+	return "Good receipt", ""
 }
 
 func (a accepted) Text(w io.Writer) {
 	payer := named(a.Name, a.From)
+	heading, warning := a.heading()
 	if doubt := a.Doubt(); doubt != nil {
 		fmt.Fprintf(w, "Pending: %s from %s, payment %s.\nWarning: %v.\n", a.Amount, payer, spendName(a.SpendID), doubt)
 	} else {
-		fmt.Fprintf(w, "Good receipt: %s from %s, payment %s.\n", a.Amount, payer, spendName(a.SpendID))
+		fmt.Fprintf(w, "%s: %s from %s, payment %s.\n", heading, a.Amount, payer, spendName(a.SpendID))
+	}
+	if warning != "" {
+		fmt.Fprintf(w, "Warning: %s.\n", warning)
 	}
 	if a.Again {
 		fmt.Fprintln(w, "An earlier command kept this receipt, but may not have said so. Count it once.")

@@ -15,4 +15,4 @@ With a request's reference, a refund also paid that request, in the wallet and o
 
 **Cost.** An honest refund gets the warning tone too.
 
-**Tester.** A second tester showed real refunds to the wallet's till in Chromium, in English and Spanish, with and without a request on the screen, and each got the warning. Both tests fail with the fix taken out; a refund that carries a request's reference was tried only by its test. The command line still says "Good receipt" of a refund, and exits 0, so the changelog's claim that a till says it is no sale is true only of the wallet (796).
+**Tester.** A second tester showed real refunds to the wallet's till in Chromium, in English and Spanish, with and without a request on the screen, and each got the warning. Both tests fail with the fix taken out; a refund that carries a request's reference was tried only by its test. The command line still says "Good receipt" of a refund, and exits 0, so the changelog's claim that a till says it is no sale is true only of the wallet (796, since fixed).
