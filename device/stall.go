@@ -224,11 +224,24 @@ func (d *Device) payeeName(invoice string, until protocol.Time) (string, error) 
 		if err != nil {
 			return "", err
 		}
-		u, _ := url.Parse(strings.TrimSpace(invoice))
-		card, _ := base64.RawURLEncoding.DecodeString(u.Query().Get("name")) // a garbled one is as good as none
-		name, _ := d.roster.AttestedName(bill.To, card, max(d.ledgerTime(), until))
+		name, _ := d.roster.AttestedName(bill.To, cardOn(invoice), max(d.ledgerTime(), until))
 		return name, nil
 	})
+}
+
+// IsBehind reports whether an invoice tells of a committee that the device does not know. That one may have
+// begun with an accepted loss, so the account's number may no longer be the member's that the device knew.
+func (d *Device) IsBehind(invoice string) bool {
+	roster := d.Roster()
+	bill, err := ParseInvoice(roster.Ledger, invoice)
+	return err == nil && (bill.Committees > roster.Epoch()+1 || roster.IsLaterCard(cardOn(invoice)))
+}
+
+// cardOn returns the name card on an invoice that ParseInvoice has read.
+func cardOn(invoice string) []byte {
+	u, _ := url.Parse(strings.TrimSpace(invoice))
+	card, _ := base64.RawURLEncoding.DecodeString(u.Query().Get("name")) // a garbled one is as good as none
+	return card
 }
 
 func (s *stall) appendHeader(b []byte) []byte {

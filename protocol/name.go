@@ -56,6 +56,12 @@ func (r *Roster) AttestedName(account AccountID, card []byte, now Time) (name st
 	return n.Name, true
 }
 
+// IsLaterCard reports whether an encoded card claims to be from a committee that the roster has not reached.
+func (r *Roster) IsLaterCard(card []byte) bool {
+	n, err := decodeAs(card, (*NameCard).walk)
+	return err == nil && n.Epoch > r.Epoch()
+}
+
 // VerifyName is VerifyAnswer for a QueryName.
 func (r *Roster) VerifyName(q *Query, raw []byte) (*NameCard, error) {
 	a, err := r.VerifyAnswer(q, raw)

@@ -20,4 +20,4 @@ That was not enough: a card's epoch is not signed, and a recovery keeps the node
 A nickname for an account whose name the wallet never knew must be given again. The wallet's notebook has one more field.
 What nodes sign for a name changes, but only on a ledger that has accepted a loss.
 
-**Tester.** A second tester reran the case on seven real nodes, with the wallet in Chromium, in English and Spanish, and with the command line after two losses in a row. Once a device had heard of the loss, even from a receipt alone, the lost member's name, nickname and printed card named nobody, and a sync brought the others' back. Both tests fail with the fix taken out; a redated card was tried only by its test. Two wrong names remain (798): until it syncs, a till lists the lost member's payment under the newcomer's name, and a wallet that has not heard of the loss still shows the old name, as checked, on the newcomer's own request.
+**Tester.** A second tester reran the case on seven real nodes, with the wallet in Chromium, in English and Spanish, and with the command line after two losses in a row. Once a device had heard of the loss, even from a receipt alone, the lost member's name, nickname and printed card named nobody, and a sync brought the others' back. Both tests fail with the fix taken out; a redated card was tried only by its test. Two wrong names remain (798): until it syncs, a till lists the lost member's payment under the newcomer's name, and a wallet that has not heard of the loss still shows the old name, as checked, on the newcomer's own request. Both have since been fixed.

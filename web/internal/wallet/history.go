@@ -17,7 +17,7 @@ type Payment struct {
 	Incoming   bool               `json:"incoming"`
 	Other      protocol.AccountID `json:"other"`
 	Name       string             `json:"name,omitzero"`     // the other's, as the committee attests it
-	Unproven   bool               `json:"unproven,omitzero"` // its receipt may be forged, so no name must be shown for Other
+	Unproven   bool               `json:"unproven,omitzero"` // its receipt may be forged, or Other be another member by now, so no name must be shown for Other
 	Amount     protocol.Amount    `json:"amount"`
 	Request    string             `json:"request,omitzero"` // the reference of the request that it answers
 	Time       int64              `json:"time"`             // milliseconds
@@ -223,7 +223,7 @@ func (w *Wallet) addDevice(m *merger) error {
 	}
 	for _, r := range received { // after the log, so that a forgery cannot take the id of the device's own payment
 		p := m.describe(r.Line(r.From, r.SpendID))
-		if p.Status, p.Reason, p.Unproven = r.Progress, ofPayer(r.Why), r.Anonymous(); p.Unproven {
+		if p.Status, p.Reason, p.Unproven = r.Progress, ofPayer(r.Why), r.Anonymous() || mayBeAnothers(r, p.Name); p.Unproven {
 			p.Name = ""
 		}
 		if r.Why == device.ConfirmedBeforeLoss && r.NeedsPayer {
@@ -238,6 +238,14 @@ func (w *Wallet) addDevice(m *merger) error {
 		m.put(p)
 	}
 	return cmp.Or(receiptsErr, madeErr, receivedErr)
+}
+
+// mayBeAnothers reports whether the number of a receipt's payer may since have gone to another member, after an accepted loss. name is what it has now.
+func mayBeAnothers(r device.Received, name string) bool {
+	if r.Name == "" || name == "" {
+		return r.Why == device.ConfirmedBeforeLoss
+	}
+	return r.Progress != device.Confirmed && r.Name != name
 }
 
 // nickname is the member's own name for the other side of a payment.

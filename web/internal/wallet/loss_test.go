@@ -17,7 +17,8 @@ func (n town) named(name string, key protocol.RecoveryKey) Key {
 	return Key{Key: key.Text()}
 }
 
-func TestALostMembersNameIsNotShownOnTheAccountThatGetsTheirNumber(t *testing.T) {
+// loseAna has Ana and Tom pay Pat, and then loses Ana in an accepted loss. Zed gets her number. Pat and Tom have not heard of it.
+func loseAna(t *testing.T) (pat, tom, zed *phone, printed, typed *Request) {
 	live, backup, ctx := newTown(t), newTown(t), t.Context()
 	var kept []*phone
 	for _, name := range []string{"Pat", "Tom"} { // these two are in the backup
@@ -33,7 +34,7 @@ func TestALostMembersNameIsNotShownOnTheAccountThatGetsTheirNumber(t *testing.T)
 		pat.take(payer.pay(pat.ask("1"), 0), nil)
 		fixture.Must(pat.Rename(ctx, Naming{payer.Wallet.account(), "My friend"}))
 	}
-	printed, typed := ana.ask("5"), &Request{Text: ana.Wallet.account().String()}
+	printed, typed = ana.ask("5"), &Request{Text: ana.Wallet.account().String()}
 	require.Equal(t, "Ana", pat.scan(typed).Name)
 
 	backup.Pass(live.Now().Sub(backup.Now()) + time.Minute)
@@ -42,8 +43,14 @@ func TestALostMembersNameIsNotShownOnTheAccountThatGetsTheirNumber(t *testing.T)
 	backup.Order(protocol.Action{Kind: protocol.Recover, Committee: next, Archives: []int{0, 1, 2, 3, 4, 5, 6}})
 	backup.Pass(time.Second)
 	pat, tom = backup.open(pat.lists), backup.open(tom.lists)
-	zed := backup.join(backup.named("Zed", protocol.NewRecoveryKey(0)))
+	zed = backup.join(backup.named("Zed", protocol.NewRecoveryKey(0)))
 	require.Equal(t, ana.Wallet.account(), zed.Wallet.account())
+	return pat, tom, zed, printed, typed
+}
+
+func TestALostMembersNameIsNotShownOnTheAccountThatGetsTheirNumber(t *testing.T) {
+	pat, tom, zed, printed, typed := loseAna(t)
+	ctx := t.Context()
 	tom.sync()
 	pat.sync()
 
@@ -54,6 +61,34 @@ func TestALostMembersNameIsNotShownOnTheAccountThatGetsTheirNumber(t *testing.T)
 	require.Equal(t, map[protocol.AccountID]string{tom.Wallet.account(): "My friend"}, pat.view().Names)
 	fixture.Must(pat.Rename(ctx, Naming{zed.Wallet.account(), "Newcomer"}))
 	require.Equal(t, "Newcomer", pat.view().Names[zed.Wallet.account()])
+}
+
+func TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnANewerRequest(t *testing.T) {
+	pat, _, zed, _, _ := loseAna(t)
+	for _, standing := range []bool{false, true} {
+		request := fixture.Must(zed.Request(t.Context(), Asking{Standing: standing}))
+		draft := pat.scan(&request)
+		draft = fixture.Must(pat.Draft(t.Context(), Typed{Draft: draft, Account: draft.Account.String(), Amount: "1"}))
+		require.Empty(t, draft.Name)
+		require.True(t, draft.Stranger, "the page would show her nickname")
+	}
+}
+
+func TestALostMembersPaymentIsNotListedUnderTheNewcomersName(t *testing.T) {
+	pat, _, zed, _, _ := loseAna(t)
+	for _, amount := range []protocol.Amount{2_00, 3_00} {
+		_, _ = pat.Receive(t.Context(), Receiving{Text: zed.pay(&Request{Text: pat.Wallet.account().String()}, amount)}) // the first tells it of the loss
+	}
+	names := map[protocol.Amount]string{}
+	for _, p := range pat.view().Payments {
+		if p.Other == zed.Wallet.account() {
+			names[p.Amount] = p.Name
+			require.True(t, p.Amount != 1_00 || p.Unproven, "the page would show a nickname")
+		}
+	}
+	require.Contains(t, names, protocol.Amount(1_00))
+	require.Empty(t, names[1_00])
+	require.Equal(t, "Zed", names[3_00])
 }
 
 // A recovery keeps the nodes' keys, and whoever shows a card can change its epoch.

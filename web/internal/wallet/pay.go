@@ -22,6 +22,8 @@ type Draft struct {
 	Made       protocol.Time      `json:"made,omitzero"` // as in device.Bill
 	Committees uint32             `json:"committees,omitzero"`
 	Terms      device.Terms       `json:"terms,omitzero"`
+	// Stranger says that the account may have changed hands, so that no name which the wallet has for it must be shown.
+	Stranger bool `json:"stranger,omitzero"`
 	// Of a request that may be paid in part already: how much is known to be, and the most that is left.
 	Earlier protocol.Amount `json:"earlier,omitzero"`
 	Most    protocol.Amount `json:"most,omitzero"`
@@ -52,6 +54,7 @@ func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
 	name, _ := w.device.LastingPayeeName(s.Text)
 	_ = w.history.KeepCardName(r.To, name, roster) // failing to is no reason not to pay
 	draft := Draft{Account: r.To, Name: r.Name, Amount: r.Amount, Reference: r.Ref, Made: r.Made, Committees: r.Committees, Terms: r.Terms, Note: r.Note, Till: r.Till}
+	draft.Stranger = r.Name == "" && w.device.IsBehind(s.Text)
 	if r.Earlier > 0 || r.Unsure {
 		draft.Earlier, draft.Most = r.Earlier, r.Most
 	}
@@ -80,7 +83,7 @@ func (w *Wallet) Draft(_ context.Context, typed Typed) (d Draft, err error) {
 	if d.Account, err = protocol.ParseAccount(typed.Account); err != nil {
 		return d, err
 	} else if d.Account != typed.Draft.Account {
-		d.Name = ""
+		d.Name, d.Stranger = "", false
 	}
 	if d.Amount, err = parseAmount(typed.Amount); err != nil {
 		return d, err

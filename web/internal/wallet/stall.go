@@ -12,6 +12,9 @@ import (
 
 // named gives a draft its payee's attested name, if the wallet knows it, in the place of any that its request gave.
 func (w *Wallet) named(d Draft) Draft {
+	if d.Stranger {
+		return d
+	}
 	names, _ := w.history.Names() // the account's number will do
 	d.Name = cmp.Or(names.Of(d.Account, w.device.Roster()), d.Name)
 	return d

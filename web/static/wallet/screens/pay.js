@@ -73,8 +73,9 @@ export const refund = aboutPayment((original, signal) => {
 }, true);
 
 /** Only a name that the committee attests is the title. The member's own name for the account goes below it. */
-function payee({ account, name = attestedName(account) }) {
-  const detail = [name && account, name ? t.pay.attested : t.pay.unattested, knownName(account) && `“${knownName(account)}”`];
+function payee({ account, stranger = false, name = stranger ? "" : attestedName(account) }) {
+  const nickname = !stranger && knownName(account);
+  const detail = [name && account, name ? t.pay.attested : t.pay.unattested, nickname && `“${nickname}”`];
   return list([row({ badge: icon(name ? "shield" : "alert"), title: name || account, detail: detail.filter(Boolean).join(" · ") })]);
 }
 
