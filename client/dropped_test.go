@@ -90,3 +90,51 @@ func TestLiarsAndNodesThatAreBehindALossCannotStopADevice(t *testing.T) {
 		})
 	}
 }
+
+// addAgain opens an account with a lost device's key.
+func (d keptDevice) addAgain() { d.world.live.Open(100_00, d.Identity().Key) }
+
+func TestADroppedDeviceGoesOnOnceItsOrderIsGivenAgain(t *testing.T) {
+	for _, retiresFirst := range []bool{false, true} {
+		w := newBackedUp(t)
+		shop := w.open(100_00)
+		w.taken.Store(true)
+		pat := w.open(100_00)
+		old := fixture.Must(w.live.Submit(fixture.Must(pat.Report()).Command))
+		fixture.Must(pat.Pay(device.Bill{To: shop.number(), Amount: 2_00}))
+		w.acceptLoss()
+		fixture.WantCode(t, pat.refresh(), device.Stranded)
+		_, err := pat.Adopt(old) // an answer from before the loss shows nothing
+		require.Equal(t, device.ErrDropped, err)
+
+		pat.addAgain()
+		c := New(w.live.Founding, clienttest.Nodes{Committee: w.live}, Options{})
+		if retiresFirst {
+			fixture.WantCode(t, c.Retire(t.Context(), pat.Device), protocol.Ahead)
+		}
+		require.NoError(t, pat.refresh())
+		require.EqualValues(t, 2_00, shop.balance())
+		require.Empty(t, fixture.Must(pat.Notices()))
+		require.Equal(t, device.Saved, shop.sellsTo(pat, 1_00).Progress)
+		require.NoError(t, c.Retire(t.Context(), pat.Device))
+		require.EqualValues(t, 3_00, shop.balance())
+	}
+}
+
+func TestADeviceThatIsAddedAgainToAnotherAccountAsksForNoPayment(t *testing.T) {
+	for _, syncsFirst := range []bool{false, true} {
+		w := newBackedUp(t)
+		w.open(100_00)
+		w.taken.Store(true)
+		pat := w.open(100_00)
+		w.acceptLoss()
+		if syncsFirst {
+			fixture.WantCode(t, pat.refresh(), device.Stranded)
+		}
+		w.live.Open(100_00) // it takes the number of the account, and none of a device
+		pat.addAgain()
+		fixture.WantCode(t, pat.refresh(), device.Stranded)
+		_, err := pat.Invoice(1)
+		fixture.WantCode(t, err, device.Stranded)
+	}
+}

@@ -33,7 +33,7 @@ func (c *Client) checkForRollback(ctx context.Context, d *device.Device, f *prot
 }
 
 // checkIfDropped follows up the answer that a device is unknown, and stops the device if an accepted loss has taken its enrolment.
-// That cannot be undone, so it asks again, and hears only nodes that have first shown a certificate of the newest epoch: after a
+// Its member is then told to retire it, so it asks again, and hears only nodes that have first shown a certificate of the newest epoch: after a
 // recovery, others may be far behind. It takes a quorum's refusal, or a confirmation from that epoch.
 func (c *Client) checkIfDropped(ctx context.Context, d *device.Device, command []byte, f *protocol.Confirmation, refusal error) error {
 	var since uint32

@@ -220,6 +220,8 @@ func (c *Client) windUp(ctx context.Context, d *device.Device) (waiting int, bef
 		return now.Waiting, before, cmp.Or(unread, err)
 	} else if err == nil && synced.Stopped == device.RestoredCopy {
 		err = device.Stop(synced.Stopped)
+	} else if now, unread := d.Status(); unread != nil || now.Stopped == protocol.OK { // it was added again, so its log can be confirmed after all
+		before, err = now, cmp.Or(unread, err)
 	}
 	return settled.Waiting, before, cmp.Or(refusal, unlessStopped(err, before))
 }

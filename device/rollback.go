@@ -1,6 +1,10 @@
 package device
 
-import "ferrowmere.coop/tallyline/protocol"
+import (
+	"slices"
+
+	"ferrowmere.coop/tallyline/protocol"
+)
 
 // buildOn makes an answer the basis of the next offer. The caller has already updated the grant from it.
 func (d *Device) buildOn(f *protocol.Confirmation, tip position) {
@@ -68,10 +72,23 @@ func (d *Device) resumeAfterRollback(f *protocol.Confirmation) error {
 // Drop stops a device whose enrolment was lost, and returns ErrDropped unless it cannot save that. The caller must
 // have a quorum's word for it. The device keeps its log and its receipts, which are evidence for the stewards.
 func (d *Device) Drop() error {
-	return d.do(func() error {
-		_ = d.stop(stranded)
-		return d.stop(dropped)
-	})
+	return d.do(func() error { return d.stop(dropped) })
+}
+
+// noteEnrolment takes in an answer about the device's own key and number. If no loss has been accepted since, it
+// says whether the device is still dropped: the lost order may have been given again, for this account or for another.
+func (d *Device) noteEnrolment(f *protocol.Confirmation) {
+	switch {
+	case d.roster.LossAcceptedSince(f.Outcome.Epoch):
+	case f.Result.Standing.Account != d.Account:
+		_ = d.stop(dropped)
+	case d.Life&dropped != 0:
+		d.Life &^= dropped
+		d.noteCore()
+		if stop := (Notice{Kind: DeviceStopped}); d.Life == inUse && slices.ContainsFunc(d.notices, stop.sameNews) {
+			d.notify(stop) // with no amount, it takes back the one that nobody has seen
+		}
+	}
 }
 
 // Height returns the height below which a read could lack what the device has been told. It first learns

@@ -62,7 +62,7 @@ type core struct {
 	Released uint64 // it has given up some or all of the grants won by requests up to this one
 }
 
-// A life is the set of reasons for which a device has stopped. None is ever taken back.
+// A life is the set of reasons for which a device has stopped. Only dropped is ever taken back.
 type life uint8
 
 const (
@@ -70,7 +70,7 @@ const (
 	copied   life = 1 // it is a copy or a restored backup, or another such has been in use
 	stranded life = 2 // a rollback dropped entries that the device no longer has
 	lost     life = 4 // it was reported lost, or has retired
-	dropped  life = 8 // an accepted loss took its enrolment; it is stranded too
+	dropped  life = 8 // an accepted loss took its enrolment, which has not been given again
 )
 
 // err is the refusal that a device gives to a payment: that of its highest reason.
@@ -83,7 +83,7 @@ var stoppedBy = [...]error{nil, errRestoredCopy, errStranded, protocol.Lost.Err(
 // mustRetire reports whether the device has stopped, and the ledger does not know. It then asks for nothing.
 func (l life) mustRetire() bool { return l != inUse && l&lost == 0 }
 
-// stop ends the device's paying for good, and returns the reason. It still hands over its log, and settles its receipts.
+// stop ends the device's paying, and returns the reason. It still hands over its log, and settles its receipts.
 func (s *state) stop(as life) error {
 	if s.Life == inUse {
 		s.notify(Notice{Kind: DeviceStopped, Why: protocol.CodeOf(as.err()), Amount: max(0, s.Grant.left(s.log.end))})

@@ -184,6 +184,9 @@ func (d *Device) Adopt(f *protocol.Confirmation) (Status, error) {
 	recorded := d.recorded()
 	return get(d, func() (Status, error) {
 		err := d.adopt(f, recorded)
+		if d.Life&dropped != 0 {
+			err = ErrDropped
+		}
 		return d.status(), err
 	})
 }
@@ -196,7 +199,7 @@ func (d *Device) adopt(f *protocol.Confirmation, recorded uint64) error {
 	if s == nil || s.Device != d.Device || s.Key != protocol.PublicKeyOf(d.Key[:]) {
 		return protocol.Errorf(protocol.BadProof, "the confirmation is not about this device")
 	}
-	if s.Lost {
+	if d.noteEnrolment(f); s.Lost {
 		_ = d.stop(lost)
 	}
 	if code := f.Result.Code; (code == protocol.Ahead || code == protocol.Gap) && (s.Tip < d.Confirmed || s.Request < d.Basis.Request) {
@@ -233,7 +236,7 @@ func (d *Device) adopt(f *protocol.Confirmation, recorded uint64) error {
 // updateGrant takes in what an answer says of the grant.
 func (d *Device) updateGrant(f *protocol.Confirmation, tip position) {
 	switch s, before := f.Result.Standing, d.Grant; {
-	case d.Life&(copied|stranded) != 0: // its grant may not be its own to give back, unless its member retires it
+	case d.Life&(copied|stranded|dropped) != 0: // its grant may not be its own to give back, unless its member retires it
 	case d.Grant.Request == 0 && s.Granted <= d.Released, s.Granted < d.Grant.Request: // the answer's grant has since been given up, or renewed
 	case isOver(f):
 		if left := d.Grant.left(d.log.end); left > 0 && d.Life == inUse {

@@ -1,0 +1,20 @@
+Status: fixed
+
+Found by: the tester who attacked the fixes of 761, 765 and 766, at 3ab39872.
+
+# 802: A dropped device that was added again could never have its payments confirmed
+
+**How it showed.** A device paid 2.00, and an accepted loss took its enrolment. It synced, and stopped. The order was given again, and its key got the same number.
+Every sync then failed with `ahead`, and the payee was never paid.
+
+**Cause.** The fix of [766](766-a-device-that-the-ledger-lost-goes-on-paying.md) stopped the device for good, and a stopped device asks for no grant. So none ever covered its log.
+
+**Fix.** Each certified answer about the device's own key and number says whether it is dropped, unless a loss has been accepted since that answer.
+If the answer names the device's account, it goes on, as it would have if it had not synced in between. Any other reason for stopping stays.
+If the answer names another account, it is dropped, even if it was not before: its requests would name an account that is no longer its own.
+Retiring a device that turns out to have been added again fails with `ahead`, until a sync has had its payments confirmed.
+
+**Tests.** `TestADroppedDeviceGoesOnOnceItsOrderIsGivenAgain`, `TestADeviceThatIsAddedAgainToAnotherAccountAsksForNoPayment`.
+
+**Cost.** A key that is added again under another device number stays stopped, since its entries are signed with the old one.
+One that is added to another account must be reported lost there, and any grant that it has won becomes a hold.
