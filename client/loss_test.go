@@ -285,3 +285,45 @@ func TestLong_ATillKeepsEveryHandInOfAPaidReceiptButNotInItsRecord(t *testing.T)
 	require.Zero(t, fixture.Must(shop.Status()).Waiting)
 	require.EqualValues(t, 41_00+10*protocol.MaxTailEntries/2, shop.balance())
 }
+
+func TestAReceiptThatBringsNewsOfALossIsNotJudgedByTheLinesFromBeforeIt(t *testing.T) {
+	w := newBackedUp(t)
+	shop := w.open(100_00)
+	w.taken.Store(true)
+	gone := w.open(100_00)
+	first := shop.sellsTo(gone, 20_00)
+	require.NoError(t, gone.refresh())
+	require.NoError(t, shop.refresh())
+	w.acceptLoss()
+
+	second := shop.sellsTo(w.open(100_00), 7_00)
+	require.Equal(t, first.SpendID, second.SpendID)
+	require.Equal(t, device.Saved, second.Progress)
+}
+
+// interrupted is a history that lets something happen between a search and the operation that uses it.
+type interrupted struct {
+	*History
+	meanwhile func()
+}
+
+func (h interrupted) Role() device.Role {
+	h.meanwhile()
+	return h.History.Role()
+}
+
+func TestARefundIsNotJudgedByLinesFromBeforeALossThatAnotherProcessHasHeardOf(t *testing.T) {
+	w := newBackedUp(t)
+	shop := w.open(100_00)
+	w.taken.Store(true)
+	gone := w.open(100_00)
+	sale := shop.sellsTo(gone, 20_00)
+	require.NoError(t, gone.refresh())
+	require.NoError(t, shop.refresh())
+	w.acceptLoss()
+
+	history := interrupted{shop.history, func() { require.NoError(t, shop.Learn(w.live.Roster())) }}
+	shop.Device = fixture.Must(device.Open(shop.memory.Clone(), device.Config{Roster: w.live.Founding, Now: w.live.Now, History: history}))
+	_, err := shop.Pay(sale.Refunding())
+	fixture.WantCode(t, err, device.ConfirmedBeforeLoss)
+}

@@ -67,10 +67,17 @@ func (d *Device) find(since int64, keep func(*protocol.Line) bool) Found {
 		return Found{Recorded: math.MaxUint64}
 	}
 	found := d.config.History.Find(since, keep)
-	if d.Roster().LossAcceptedSince(found.Epoch) {
-		return Found{}
-	} else if d.isAnothers(found.Of) {
+	if d.isAnothers(found.Of) {
 		found.Recorded = 0 // The lines are still the account's.
+	}
+	return d.standing(found, d.Roster())
+}
+
+// standing returns what a search found, or nothing if a loss has been accepted since. An operation that judges a payment
+// asks again in its turn at the storage, since the text in hand, or another process, may have brought a handover after the search.
+func (d *Device) standing(found Found, roster *protocol.Roster) Found {
+	if d.config.History != nil && roster.LossAcceptedSince(found.Epoch) {
+		return Found{}
 	}
 	return found
 }

@@ -360,7 +360,7 @@ func (d *Device) historyOf(bill Bill) Found {
 // Unpaid looks for earlier payments towards a request, as ParseInvoice has read it.
 func (d *Device) Unpaid(request Bill) (Unpaid, error) {
 	history := d.historyOf(request)
-	return get(d, func() (Unpaid, error) { return d.unpaid(request, history.Lines), nil })
+	return get(d, func() (Unpaid, error) { return d.unpaid(request, d.standing(history, d.roster).Lines), nil })
 }
 
 func (d *Device) unpaid(request Bill, history []protocol.Line) Unpaid {

@@ -61,6 +61,7 @@ func (d *Device) payBy(history Found, bill Bill, withReceipt bool) (Paid, error)
 		role = d.role()
 	}
 	return get(d, func() (paid Paid, _ error) {
+		history := d.standing(history, d.roster)
 		e, err := d.approve(bill, history, role)
 		if err == nil && withReceipt { // first, so that no spend is saved without one; get withholds it until the spend is durable
 			e.GrantedAt = d.grantedAt(&e)

@@ -145,12 +145,13 @@ func (d *Device) Receive(text string) (Received, error) {
 // ReceiveUnder is Receive for what ReadReceipt returns. Until Told is called with the ticket, the same receipt gets its verdict again, and is not taken for a replay.
 func (d *Device) ReceiveUnder(ticket Ticket, receipt *protocol.Receipt) (Received, error) {
 	since := receipt.Payment.Entry.Time - int64(ShowWithin/1000) // its refund may be dated before it
-	history, role := d.find(since, about(receipt.Payment.ID())).Lines, d.role()
+	found, role := d.find(since, about(receipt.Payment.ID())), d.role()
 	return get(d, func() (_ Received, err error) {
 		if err := d.enrolled(); err != nil {
 			return Received{}, err
 		}
-		p := &receipt.Payment
+		_ = d.follow(receipt.Handovers) // before anything is judged; VerifyReceipt says what is wrong with them, if anything
+		p, history := &receipt.Payment, d.standing(found, d.roster).Lines
 		r := Received{SpendID: p.ID(), From: receipt.Grant.Result.Standing.Account, Entry: p.Entry, signer: protocol.HashOf(p.Key[:]).ShortHash()}
 		paidBefore, own := d.paidBefore(r, history) || d.inbox.hasCounted(r), d.takes(receipt, role)
 		if r.Why, err = d.doubt(receipt, paidBefore || !own); err != nil {
@@ -263,7 +264,6 @@ func (d *Device) paidBefore(r Received, history []protocol.Line) bool {
 
 // doubt verifies a receipt, and says why it cannot be called good, if it cannot.
 func (d *Device) doubt(receipt *protocol.Receipt, repeat bool) (protocol.Code, error) {
-	_ = d.follow(receipt.Handovers) // VerifyReceipt says what is wrong with them, if anything
 	_, expires, err := d.roster.VerifyReceipt(receipt)
 	if o := receipt.Grant.Outcome; err == nil && o.Epoch == d.roster.Epoch() { // A retired committee's keys could date anything.
 		d.hear(o.Time)

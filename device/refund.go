@@ -21,7 +21,7 @@ type Refunds struct {
 func (d *Device) Refunds(original protocol.SpendID, since int64) (r Refunds, err error) {
 	history, role := d.find(since, about(original)), d.role()
 	err = d.do(func() (err error) {
-		r, err = d.refunds(original, history, role)
+		r, err = d.refunds(original, d.standing(history, d.roster), role)
 		return err
 	})
 	return r, err
