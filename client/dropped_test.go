@@ -138,3 +138,24 @@ func TestADeviceThatIsAddedAgainToAnotherAccountAsksForNoPayment(t *testing.T) {
 		fixture.WantCode(t, err, device.Stranded)
 	}
 }
+
+func TestADroppedDeviceSaysOfEveryReceiptThatItCannotSettleIt(t *testing.T) {
+	w := newBackedUp(t)
+	tom := w.open(100_00)
+	w.taken.Store(true)
+	ana := w.open(100_00)
+	require.NoError(t, tom.refresh())
+	require.Equal(t, device.Saved, ana.sellsTo(tom, 6_00).Progress)
+	w.acceptLoss()
+	w.open(0) // it gets Ana's number
+	require.NoError(t, tom.refresh())
+	elsewhere := fixture.Must(tom.Pay(device.Bill{To: ana.number(), Amount: 1_00, Ref: WithTill("", 99)})).Receipt
+	fixture.WantCode(t, ana.refresh(), device.Stranded)
+
+	require.Equal(t, device.Stranded, fixture.Must(ana.Receive(elsewhere)).Why)
+	kept := fixture.Must(ana.Receipts())
+	require.Len(t, kept, 2)
+	for _, r := range kept {
+		fixture.WantCode(t, r.Doubt(), device.Stranded)
+	}
+}

@@ -270,6 +270,7 @@ type Status struct {
 	Waiting int       // receipts that it keeps, and that have not settled
 	// Stopped is why it pays no more: RestoredCopy, Stranded or protocol.Lost. It is OK while it is in use.
 	Stopped protocol.Code
+	Dropped bool // it is Stranded because the ledger has lost it, and so can hand nothing in
 	// Outdated says that the ledger has moved to rules that this build lacks. The device goes on, but should be updated.
 	Outdated bool
 }
@@ -283,7 +284,7 @@ func (d *Device) status() Status {
 	s := Status{
 		Account: d.Account, Device: d.Device, Saved: d.log.end.Seq, Confirmed: d.Confirmed,
 		Remaining: d.remaining(), Expired: d.expired(), Want: d.Want, Online: d.Habits.Online,
-		Waiting: d.inbox.waiting, Stopped: protocol.CodeOf(d.Life.err()), Outdated: d.roster.Outdated(),
+		Waiting: d.inbox.waiting, Stopped: protocol.CodeOf(d.Life.err()), Dropped: d.Life&dropped != 0, Outdated: d.roster.Outdated(),
 	}
 	if d.Grant.Request != 0 {
 		s.Expires = d.Clock.Wall.Add(d.timeLeft()).Std()

@@ -186,7 +186,7 @@ func (d *Device) ReceiveUnder(ticket Ticket, receipt *protocol.Receipt) (Receive
 		needsPayer := r.NeedsPayer
 		again := d.answers[ticket] != nil && seen != nil && seen.Entry == r.Entry && seen.Progress != Refused
 		if again {
-			r = seen.Received
+			r = d.shown(seen)
 			if r.Again = true; r.Why != protocol.OK {
 				r.Progress = Pending
 			}
@@ -278,10 +278,10 @@ func (d *Device) doubt(receipt *protocol.Receipt, repeat bool) (protocol.Code, e
 		return ReceiptExpired, nil
 	case d.Life&copied != 0:
 		return RestoredCopy, nil
-	case repeat:
-		return WrongTill, nil
 	case d.Life&dropped != 0:
 		return Stranded, nil
+	case repeat:
+		return WrongTill, nil
 	case receipt.Grant.Result.Standing.Accounts <= d.Account && !d.asked(ref):
 		return NewAccount, nil
 	}
@@ -301,7 +301,7 @@ func (d *Device) acceptable(r Received, history []protocol.Line) error {
 	case seen != nil && seen.Progress == Refused:
 		return seen.Problem()
 	case seen != nil && seen.Progress == Pending:
-		before := seen.Received
+		before := d.shown(seen)
 		if before.Why != ConfirmedBeforeLoss {
 			before.NeedsPayer = r.NeedsPayer
 		}
@@ -321,12 +321,21 @@ func (d *Device) keep(k *kept) {
 	d.unsaved = k.appendWhole(d.unsaved)
 }
 
+// shown is what a member is told of a kept receipt. A dropped device can settle none, whatever it once made of them.
+func (d *Device) shown(k *kept) Received {
+	r := k.Received
+	if d.Life&dropped != 0 && !r.Progress.settled() && !r.Unproven() {
+		r.Progress, r.Why, r.Waits = Pending, Stranded, protocol.OK
+	}
+	return r
+}
+
 // Receipts lists the payments received, oldest first. One that has settled is
 // listed for a grant's lifetime more.
 func (d *Device) Receipts() ([]Received, error) {
 	return get(d, func() (list []Received, _ error) {
 		for _, k := range d.inbox.sorted() {
-			list = append(list, k.Received)
+			list = append(list, d.shown(k))
 		}
 		return list, nil
 	})

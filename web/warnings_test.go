@@ -103,6 +103,7 @@ func TestLong_TheWalletHasWordsForAWrongClockAndForLostRecords(t *testing.T) {
 	for reason, words := range map[protocol.Code]string{
 		protocol.RolledBackGrant: "Do not ask them to pay again",
 		device.RestoredCopy:      "may have been counted already",
+		device.Stranded:          "may go to another member",
 	} {
 		ada.suppose(map[string]any{"payments": []any{map[string]any{
 			"id": reason, "kind": "spend", "incoming": true, "other": "10000216", "amount": 5_00, "time": time.Now().UnixMilli(), "status": "pending", "reason": reason,

@@ -272,7 +272,11 @@ func retireCommand() *cobra.Command {
 		} else if err = s.Retire(s.ctx, s.device); protocol.CodeOf(err) == client.ReceiptsWaiting {
 			err = fmt.Errorf("%w, with --anyway; `tallyline payments` says why each waits", err)
 		}
-		return retired{id.Account, id.Device, waiting, noticesOf(s.device)}, err
+		if err != nil {
+			return nil, err
+		}
+		status, err := s.device.Status()
+		return retired{id.Account, id.Device, waiting, status.Dropped, status.Dropped && status.Saved > 0 || status.Saved > status.Confirmed, noticesOf(s.device)}, err
 	})
 }
 
@@ -280,12 +284,19 @@ type retired struct {
 	Account protocol.AccountID `json:"account"`
 	Device  protocol.DeviceID  `json:"device"`
 	Waiting int                `json:"receipts_waiting,omitzero"`
+	// dropped is as in device.Status, and unconfirmed says that the ledger may lack some of its payments for good.
+	dropped, unconfirmed bool
 	notices
 }
 
 func (r retired) Text(w io.Writer) {
 	fmt.Fprintf(w, "Retired device %d of account %s. Its place is free, and `tallyline balance` shows where the credit is.\n", r.Device, r.Account)
-	if r.Waiting > 0 {
+	if r.unconfirmed {
+		fmt.Fprintln(w, "Some of its payments are not confirmed, and their payees may never be paid. Keep its folder, and show `tallyline payments` to the stewards.")
+	}
+	if r.Waiting > 0 && r.dropped {
+		fmt.Fprintf(w, "It keeps %s that it cannot hand in. Keep its folder for the stewards.\n", counted(r.Waiting, "receipt"))
+	} else if r.Waiting > 0 {
 		fmt.Fprintf(w, "It still waits for %s, so keep its folder. `tallyline sync` goes on handing in.\n", counted(r.Waiting, "receipt"))
 	}
 }

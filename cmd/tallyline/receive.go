@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -92,11 +93,13 @@ charged, and must not pay again; "tallyline sync --hand-in" settles it.`,
 	})
 }
 
+// sellersChoice lists the doubts, besides none, with which a receipt is a true and new payment to this account.
+var sellersChoice = []protocol.Code{protocol.OK, device.NewAccount, device.PayerLost, device.NeedsPayer, device.MuchUnconfirmed, device.OutsideTerms}
+
 // judged words what a device has made of a receipt that it keeps.
 func judged(d *device.Device, r client.Received, asked device.Bill) (cli.Result, error) {
-	// Anyone can forge an unproven receipt, and another till, or this one before it was restored,
-	// may have taken the others. So although they are kept, a script must not take them for payment.
-	if r.Unproven() || r.Why == device.WrongTill && !r.OtherTill || r.Why == device.RestoredCopy {
+	// With any other doubt the receipt may be forged, or taken before, or pay somebody else. It is kept, but a script must not take it for payment.
+	if !slices.Contains(sellersChoice, r.Why) && !(r.Why == device.WrongTill && r.OtherTill) {
 		return nil, verdict{r.Doubt()}
 	}
 	if !asked.Single && !r.InParts() {

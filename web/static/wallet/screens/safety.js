@@ -97,6 +97,7 @@ export function retire() {
       await change("retire");
     } catch (error) {
       fill(anyway, error.code === "receipts_waiting" && [claims(), notice("warn", t.retire.forgo), form({ label: t.retire.anyway, style: ".danger", submit: retireAnyway })]);
+      if (error.code === "receipts_waiting" && unpaid().some((p) => p.reason === "stranded")) error.code = "stranded"; // waiting will not help
       throw error;
     }
   }

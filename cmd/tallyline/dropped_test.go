@@ -1,0 +1,33 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+func TestReceiveFailsForEveryDoubtThatIsNotTheSellersToWeigh(t *testing.T) {
+	config := device.Config{Roster: ledgertest.New(t).Founding, Light: true}
+	d := fixture.Must(device.Create(new(device.Memory), config, device.Identity{Key: ledgertest.NewKey()}))
+	for why, fails := range map[protocol.Code]bool{
+		device.Stranded: true, device.ConfirmedBeforeLoss: true, device.RestoredCopy: true, device.WrongTill: true, device.ReceiptExpired: true,
+		device.NewAccount: false, device.PayerLost: false, device.NeedsPayer: false, device.MuchUnconfirmed: false, device.OutsideTerms: false,
+	} {
+		_, err := judged(d, client.Received{Received: device.Received{Progress: device.Pending, Why: why}}, device.Bill{})
+		require.Equal(t, fails, err != nil, why)
+	}
+}
+
+func TestRetiringADroppedDevicePromisesNoHandingIn(t *testing.T) {
+	var text strings.Builder
+	retired{Waiting: 1, dropped: true, unconfirmed: true}.Text(&text)
+	require.NotContains(t, text.String(), "goes on handing in")
+	require.Contains(t, text.String(), "payments are not confirmed")
+}
