@@ -41,6 +41,10 @@
 | a0af2978 | `.ci/run` | Passed, in 1,403 s. |
 | a0af2978 | the wallet's storm, on 9700003 and 9700004 | Both held. |
 | a0af2978 | `market`, from seed 9420001 | The first six held. The machine was then shut down, and the results of the rest are lost. |
+| a0af2978 | 20,000 stories from 9850001 | **Three failed**: [982](bugs/982-a-fetch-gives-back-more-than-its-cap-needs.md) and [983](bugs/983-a-copy-that-cannot-retire-goes-on-paying.md), which were the system's, and [984](bugs/984-story-model-keeps-an-unsaved-setting.md), which was the model's. |
+| a0af2978 | the simulation, from seed 9140001 | Stopped after about 1,920 seeds, since the node had changed. None had failed. |
+| 3f3257d7 | the simulation, 3,000 seeds from 9150001 | None failed. |
+| ddbc41c2 | `make lint`, and `make test` | **Failed** on a link to a page of the journal that had not been written yet. |
 
 The simulation's 3,000 seeds and the burst came before the fixes of bugs 181, 250, 344, 345, 650 to 652 and 670, among others, which change the node.
 
