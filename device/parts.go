@@ -348,7 +348,7 @@ func (d *Device) historyOf(bill Bill) Found {
 	since, refunds := WholeHistory, bill.Refund != protocol.SpendID{}
 	if !bill.Single && !refunds {
 		return Found{}
-	} else if bill.Made != 0 {
+	} else if !bill.Single && bill.Made != 0 { // a request's date is only its payee's word
 		since = bill.Made.Add(-ShowWithin).Std().Unix()
 	}
 	refunded := about(bill.Refund)
