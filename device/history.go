@@ -121,3 +121,23 @@ func (d *Device) withRefunds(since int64, lines []protocol.Line, refs map[string
 
 // forgets reports whether some of the device's own entries are neither in its log nor sure to have been searched.
 func (d *Device) forgets(history Found) bool { return history.Recorded < d.log.base.Seq }
+
+// mayHavePaid reports whether an entry that has left the log may have paid a request. Any clock may be wrong, but a request
+// keeps its date. The log's own dates cover the other requests for the same bill, which are made soon after a part is paid.
+func (d *Device) mayHavePaid(request Bill) bool {
+	return request.Made <= d.latestPaid || d.log.base.Time >= request.Made.Add(-ShowWithin).Std().Unix()
+}
+
+func (s *state) notePaid(request Bill) {
+	if request.Made > s.latestPaid {
+		s.latestPaid = request.Made
+		s.unsaved = s.appendLatestPaid(s.unsaved)
+	}
+}
+
+func (s *state) appendLatestPaid(b []byte) []byte {
+	if s.latestPaid == 0 {
+		return b
+	}
+	return appendNumber(append(b, partLatestPaid), int64(s.latestPaid))
+}

@@ -74,6 +74,7 @@ func (d *Device) payBy(history Found, bill Bill, withReceipt bool) (Paid, error)
 			return paid, err
 		}
 		if d.write(e); bill.Single {
+			d.notePaid(bill)
 			paid.Owed = d.unpaid(bill, history.Lines).Most
 		}
 		paid.Seq, paid.Remaining = d.log.end.Seq, d.remaining()
@@ -94,7 +95,7 @@ func (d *Device) approve(bill Bill, history Found, role Role) (protocol.Entry, e
 	if u := d.unpaid(bill, history.Lines); e.Amount > u.Most && u.Earlier > 0 {
 		return e, protocol.Errorf(AlreadyPaid, "%s of this bill is paid already, and at most %s is left; show the earlier receipts again", u.Earlier, u.Most)
 	}
-	if bill.Single && bill.Made != 0 && d.forgets(history) && d.log.base.Time >= bill.Made.Add(-ShowWithin).Std().Unix() {
+	if bill.Single && d.forgets(history) && d.mayHavePaid(bill) {
 		return e, errHistoryLacks
 	}
 	switch err := cmp.Or(d.checkEntry(&e), d.checkRefund(bill, history, role)); {

@@ -32,6 +32,7 @@ const (
 	partWaits                 // the storedKey of a receipt, then a blob: Waits
 	partTurns                 // the turns
 	partCounted               // a counted
+	partLatestPaid            // the state's latestPaid
 )
 
 // formatVersion goes up when a part changes. A new kind of part needs no new version: an older build refuses both.
@@ -128,7 +129,7 @@ func (d *Device) compact() error {
 	for _, k := range d.rivals {
 		record = k.appendPart(record, partRival)
 	}
-	record = d.turns.appendPart(d.appendAnswers(record))
+	record = d.appendLatestPaid(d.turns.appendPart(d.appendAnswers(record)))
 	d.unsaved, d.stored, d.rewrite = nil, len(record), false
 	return d.storage.Replace(record)
 }
@@ -238,6 +239,8 @@ func (s *state) readPart(c *codec.Codec) {
 	case partTurns:
 		s.turns = new(turns)
 		c.Struct(s.turns)
+	case partLatestPaid:
+		s.latestPaid = protocol.Time(readNumber(c))
 	case partStray:
 		s.readStray(c)
 	case 0, partStart:

@@ -22,6 +22,8 @@ type state struct {
 	turns   *turns // nil until it has had one
 	roster  *protocol.Roster
 
+	latestPaid protocol.Time // the latest date of any single request that it has paid
+
 	unsaved    []byte // the record that the operation under way will write
 	rewrite    bool   // it has changed more than unsaved says
 	savedClock clock
