@@ -95,7 +95,11 @@ func OpenCache(dir string) *Storage {
 
 // Lock implements device.Storage.
 func (s *Storage) Lock() ([][]byte, bool, error) {
-	if err := s.lock.Lock(); err != nil {
+	err := s.lock.Lock()
+	if s.cache && errors.Is(err, fs.ErrNotExist) && os.MkdirAll(s.dir, 0o700) == nil { // a cache may be deleted at any time
+		err = s.lock.Lock()
+	}
+	if err != nil {
 		return nil, false, fmt.Errorf("locking the device's folder: %w", err)
 	}
 	records, changed, err := s.load()
