@@ -39,7 +39,7 @@ func Invoice(d *device.Device, amount protocol.Amount, standing bool) (string, e
 	return fmt.Sprintf("%s&%s=%d", uri, TillOption, d.Identity().Device), err
 }
 
-// ReadRequest reads a payto URI. It needs no network.
+// ReadRequest reads a payto URI. The Bill of a standing request has its note and till as the reference. It needs no network.
 func ReadRequest(d *device.Device, text string) (r Request, err error) {
 	if r.Bill, err = device.ParseInvoice(d.Roster().Ledger, text); err != nil {
 		return r, err
@@ -49,6 +49,7 @@ func ReadRequest(d *device.Device, text string) (r Request, err error) {
 	r.Name, _ = d.PayeeName(text)       // a request can be paid without it
 	if r.Note = Tidy(options.Get(NoteOption)); !r.Single {
 		r.Note, r.Till = Clip(r.Note, protocol.MaxRefBytes), parseTill(options.Get(TillOption))
+		r.Ref = WithTill(r.Note, r.Till)
 	}
 	r.Unpaid, err = d.Unpaid(r.Bill)
 	return r, err

@@ -53,8 +53,11 @@ func (w *Wallet) ReadRequest(_ context.Context, s Scanned) (Draft, error) {
 	roster := w.device.Roster() // first, so that it is no newer than the card's
 	name, _ := w.device.LastingPayeeName(s.Text)
 	_ = w.history.KeepCardName(r.To, name, roster) // failing to is no reason not to pay
-	draft := Draft{Account: r.To, Name: r.Name, Amount: r.Amount, Reference: r.Ref, Made: r.Made, Committees: r.Committees, Terms: r.Terms, Note: r.Note, Till: r.Till}
+	draft := Draft{Account: r.To, Name: r.Name, Amount: r.Amount, Made: r.Made, Committees: r.Committees, Terms: r.Terms, Note: r.Note, Till: r.Till}
 	draft.Stranger = r.Name == "" && w.device.IsBehind(s.Text)
+	if r.Single {
+		draft.Reference = r.Ref
+	}
 	if r.Earlier > 0 || r.Unsure {
 		draft.Earlier, draft.Most = r.Earlier, r.Most
 	}

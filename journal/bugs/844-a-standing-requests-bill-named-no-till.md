@@ -1,0 +1,16 @@
+Status: fixed
+
+Found by: the tester of the clients, as a lead.
+
+# 844: the bill of a standing request named no till
+
+**How it showed.** A Go program paid `ReadRequest(...).Bill` of a request that an account's second till had printed. The receipt was good at the first till instead.
+
+**Cause.** Each caller had to put the till into the reference. The command line and the wallet did, but the guide to the packages did not say so.
+
+**Fix.** `ReadRequest` puts the note and the till into the bill's reference.
+
+**Tests.** `TestTheBillOfAStandingRequestIsGoodAtTheTillThatPrintedIt`.
+
+**Cost.** A caller must tell a single request by `Single`, and not by its having a reference.
+The command line counts the reference in what makes two commands the same. So a `pay` of a standing request that an earlier build saved and did not print is not known for a repeat.
