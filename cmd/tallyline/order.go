@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -153,7 +154,7 @@ func (s *session) passOn(orders steward.Orders) (cli.Result, error) {
 // named is order for an action that moves money, and so happens once under its reference.
 func (s *session) named(action protocol.Action) (cli.Result, error) {
 	patience := s.orderPatience()
-	if action.Ref == "" && action.AtOnce { // The month names it, so wait as long as for a read.
+	if strings.TrimSpace(action.Ref) == "" && action.AtOnce { // The month names it, so wait as long as for a read.
 		patience = max(patience, steward.TimePatience)
 	}
 	now, err := s.now(patience)

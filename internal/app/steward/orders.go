@@ -8,6 +8,7 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"slices"
+	"strings"
 	"time"
 
 	"ferrowmere.coop/tallyline/client"
@@ -94,7 +95,7 @@ func (orders Orders) Outdated(roster *protocol.Roster) bool {
 // Name gives an action that moves money the reference under which it happens once, if its steward gave none.
 // Nothing but its steward can tell one pay-out or write-off from the next, so that must have one. now is the ledger's time.
 func Name(a *protocol.Action, now time.Time) error {
-	switch {
+	switch a.Ref = strings.TrimSpace(a.Ref); { // Nobody sees a space at either end, so it must not make a new name.
 	case a.Ref != "":
 	case a.Kind == protocol.PayOut:
 		return protocol.Errorf("no_reference", "a pay-out needs a reference of its own, such as an invoice's number, so that it is made only once")
