@@ -21,7 +21,7 @@ and 900,000 devices, one run each:
 
 The command took 11 to 13 s of CPU and under 600 MB. That is well within minutes, so orders were never sent side by side.
 Wrong guess: that repeating would be quicker than opening. It is slower, and we did not find out why. The price of the choice
-is that an import must be finished within four weeks.
+is that an import must be finished within four weeks, or else be signed again.
 
 `account open` saves its order beside the key before it touches the network. Its first version asked the committee for the time
 first, so a timeout left either nothing or an unfinished order, depending on when it fell; a test with two of four nodes

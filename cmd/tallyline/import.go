@@ -46,7 +46,7 @@ Other columns are ignored, and semicolons may stand for commas. Every line is ch
 before any account is opened. It stops to warn of names that are there twice, have an account, or wait in the inbox.
 The account numbers and new recovery keys are written to DIR/accounts.csv.
 
-If this is cut off, run it again within four weeks: no account is opened twice.
+If this is cut off, run it again: no account is opened twice.
 If more stewards must sign, add --propose, or have DIR/orders.json signed with
 "tallyline order sign". Run it again once they have, to get accounts.csv.`,
 		Args: cobra.ExactArgs(1),
@@ -90,23 +90,23 @@ If more stewards must sign, add --propose, or have DIR/orders.json signed with
 				}
 			}
 			result, err := job.carryOut(proposal)
-			if protocol.CodeOf(err) != protocol.Superseded || drafts == client.MaxDrafts {
+			if code := protocol.CodeOf(err); code != protocol.Superseded && code != protocol.OrderExpired || drafts == client.MaxDrafts {
 				return result, err
-			} else if err := job.draftAgain(); err != nil {
+			} else if err := job.draftAgain(now.Time); err != nil {
 				return nil, err
 			}
 		}
 	})
 }
 
-// draftAgain is for an import that a change of the stewards or the clerk has voided. It keeps the recovery keys, so
-// the accounts that are open already stay as they are.
-func (j *importJob) draftAgain() error {
-	fmt.Fprintln(os.Stderr, "The stewards or the clerk have changed, or a loss has been accepted, since this import was drafted, so what is left of it must be signed again.")
+// draftAgain is for an import that has expired, or that a change of the stewards or the clerk has voided. It keeps the
+// recovery keys, so the accounts that are open already stay as they are.
+func (j *importJob) draftAgain(now protocol.Time) error {
+	fmt.Fprintln(os.Stderr, "The stewards or the clerk have changed, a loss has been accepted, or four weeks have passed since this import was drafted, so what is left of it must be signed again.")
 	if err := os.Remove(j.file.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	j.plan.Seen, j.plan.Redrafted = j.Point(), true
+	j.plan.Seen, j.plan.Expires, j.plan.Redrafted = j.Point(), now.Add(protocol.PeriodOf(steward.ImportLife)), true
 	text, err := json.Marshal(j.plan)
 	if err != nil {
 		return err

@@ -14,8 +14,7 @@ import (
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// ImportLife is how long an import can be resumed. After that the ledger
-// refuses its orders, and so still opens nothing twice.
+// ImportLife is how long an import's orders last. After that it must be drafted and signed again.
 const ImportLife = 28 * 24 * time.Hour
 
 // A Secret is what the nonces and recovery keys of some orders derive from.

@@ -166,6 +166,9 @@ func (s Steward) Import(ctx context.Context, file File) (Ref, error) {
 	}
 	p := s.newPaper(file)
 	p.Source = protocol.HashOf([]byte(file.Text))
+	if !s.client.Roster().Committee().IsSteward(p.Drafter) {
+		p.Salt = p.Source // The clerk cannot look for names, so only the same keys keep a file from being opened twice.
+	}
 	entries, err := s.entries(ctx)
 	if err != nil {
 		return Ref{}, err
@@ -174,7 +177,7 @@ func (s Steward) Import(ctx context.Context, file File) (Ref, error) {
 		if e.own == nil || e.own.Source != p.Source {
 			continue
 		}
-		void := e.Refusal == protocol.Superseded || e.State != steward.Done && e.Orders.Lost(s.client.Roster())
+		void := e.Refusal == protocol.Superseded || e.State == steward.Expired || e.State != steward.Done && e.Orders.Lost(s.client.Roster())
 		if !void || e.own.Drafter != p.Drafter {
 			return Ref{e.ID}, nil
 		}

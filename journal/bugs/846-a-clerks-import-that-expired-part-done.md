@@ -1,0 +1,17 @@
+Status: fixed
+
+Found by: the tester of the wallet and the console, as a lead.
+
+# 846: a clerk's import that expired part done gave members second accounts
+
+**How it showed.** The first order of a clerk's import was carried out, and the second expired. The console showed the expired order whenever it was given the file, and said to draft it again.
+Once the clerk removed it and gave the file again, the first 400 members got second accounts. On the command line too, the only way on was a new import.
+
+**Cause.** A new import has new recovery keys, by which alone the ledger knows a repeat. A steward is warned of names that have accounts, but the clerk cannot read those.
+
+**Fix.** An import that has expired is drafted again with the same keys, as a void one is. In the console, the keys of a clerk's import follow from the clerk's key and the file, so removing the order does not change them.
+
+**Tests.** `TestAClerksImportThatExpiredPartDoneOpensOnlyWhatIsLeft` and `TestLong_AClerksImportThatHasExpiredGoesOnWithTheSameKeys`.
+
+**Cost.** Whoever has both the clerk's key and the file can make its invitations, with no need of the clerk's browser. The console asks that the clerk may still open as many accounts as the whole file has.
+As the guides say, the clerk is still not warned of members who have accounts, if the file was changed or the command line's folder was deleted.
