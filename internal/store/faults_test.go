@@ -182,3 +182,17 @@ func TestATruncatedOrMissingFileIsHealed(t *testing.T) {
 		theStory().heal(t, mem, store, err)
 	})
 }
+
+func TestAPowerCutJustAfterACheckpointLeavesAnIndexThatReachesIt(t *testing.T) {
+	const checkpoint = 7
+	s, mem := theStory(), vfs.NewCrashableMem()
+	store, err := s.start(mem)
+	require.NoError(t, err)
+	defer store.Close()
+	require.NoError(t, s.tell(store, checkpoint, ignore))
+
+	after, err := Open(folder, Options{FS: mem.CrashClone(vfs.CrashCloneCfg{}), Log: store.log})
+	require.NoError(t, err)
+	defer after.Close()
+	require.EqualValues(t, checkpoint, after.History.Height(), "the index must be built again from block 1")
+}
