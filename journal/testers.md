@@ -29,11 +29,11 @@ Nobody tried systemd, an upgrade between two builds, the wallet's lock or camera
 
 Every one of these testers found something, and about half of it came from the fixes themselves.
 
-## Leads that nobody has followed
+## What came of their leads
 
-- With a slow payer's clock, or a request with no date, deleting `history` may let a request be paid twice.
-- A Go client that runs for long may fail every `Refresh` once `history` is deleted.
-- `ReadRequest(...).Bill` leaves out a standing request's till.
-- `cooperative pay` took the references `inv7 ` and `inv7` for two, and paid both. The console trims them.
-- A clerk's import that is part done and has expired may open accounts twice. The clerk cannot check names.
-- Taking the index's flush out of `SaveCheckpoint` fails no test of the store.
+- A request paid twice once `history` is deleted: real, with a slow clock and with no date, and fixed ([841](bugs/841-a-lost-history-and-a-wrong-date.md)). It led to [842](bugs/842-a-request-dated-ahead-is-paid-again.md), also fixed.
+- Every `Refresh` failing once `history` is deleted: real, and fixed ([843](bugs/843-an-open-history-that-is-deleted.md)).
+- A standing request's bill with no till: real, and fixed ([844](bugs/844-a-standing-requests-bill-named-no-till.md)).
+- `inv7 ` and `inv7` both paid: real, and fixed ([845](bugs/845-a-space-made-a-new-reference.md)).
+- A clerk's import that expired part done: real, and fixed ([846](bugs/846-a-clerks-import-that-expired-part-done.md)).
+- The index's flush in `SaveCheckpoint`: the code was right, and `TestAPowerCutJustAfterACheckpointLeavesAnIndexThatReachesIt` now fails without it.
