@@ -99,17 +99,21 @@ func (s *statement) record() {
 // Refresh is Reconnect for a device with a History. Once the log is confirmed, it keeps what was learnt, even if signal is lost before the end.
 func (c *Client) Refresh(ctx context.Context, d *device.Device, h *History, o ReconnectOptions) (Reconnected, error) {
 	known, _ := h.statement.Read() // no sync fails for want of it
-	if self := d.Identity().Device; known.Of != 0 && known.Of != self {
-		known = statement{Pages: known.Pages, Epoch: known.Epoch}
-		_ = h.statement.Set(func(s *statement) {
-			if s.Of != self {
-				*s = known
-			}
-		})
+	self := d.Identity().Device
+	anothers := known.Of != 0 && known.Of != self
+	if anothers {
+		known = statement{Epoch: known.Epoch}
 	}
 	o.Since, o.Epoch = known.height(), known.Epoch
 	o.MaxNews = max(0, cmp.Or(o.MaxNews, NewestLines)) // without lines, a device cannot know what the others have paid
 	r, err := c.Reconnect(ctx, d, o)
+	if anothers && (len(r.News) > 0 || r.Account != nil && r.MaxNews > 0) { // Until there is news, its lines are better than none.
+		err = cmp.Or(err, h.statement.Set(func(s *statement) {
+			if s.Of != self {
+				*s = statement{Pages: s.Pages, Epoch: s.Epoch}
+			}
+		}))
+	}
 	roster := c.Roster()
 	err = cmp.Or(err, h.AllowFor(roster))
 	if r.Refilled { // names go before their lines, which are never fetched twice

@@ -1,11 +1,13 @@
 package client_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
@@ -85,5 +87,12 @@ func TestADeviceBesideAnothersHistoryStillKnowsWhatTheAccountHasPaid(t *testing.
 	till.visit()
 	config := n.config()
 	config.Recent, config.History = 100, old.history
-	fixture.WantCode(t, errOf(fixture.Must(device.Open(till.memory.Clone(), config)).Pay(bill)), device.AlreadyPaid)
+	moved := fixture.Must(device.Open(till.memory.Clone(), config))
+	fixture.WantCode(t, errOf(moved.Pay(bill)), device.AlreadyPaid)
+
+	noSignal, cancel := context.WithCancel(t.Context())
+	cancel()
+	n.set(dead, all...)
+	require.Error(t, errOf(n.client().Refresh(noSignal, moved, old.history, ReconnectOptions{})))
+	fixture.WantCode(t, errOf(moved.Pay(bill)), device.AlreadyPaid)
 }
