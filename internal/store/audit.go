@@ -99,6 +99,11 @@ func (a *auditor) block(applied *ledger.Applied) error {
 }
 
 func (a *auditor) checkCertificate(applied *ledger.Applied) error {
+	// A history that was given up has good certificates too, so only the handover that replaced it shows what it is.
+	if ends := a.roster.HandoversSince(applied.Outcome.Epoch); len(ends) > 0 && ends[0].Outcome != applied.Outcome &&
+		(applied.Committee != nil || applied.Outcome.Height == ends[0].Outcome.Height) {
+		return errors.New("it is of another history than the handover that ended its epoch")
+	}
 	certificate, err := a.certificates.at(applied.Outcome.Height)
 	if certificate == nil {
 		return err
@@ -108,11 +113,6 @@ func (a *auditor) checkCertificate(applied *ledger.Applied) error {
 	}
 	if err := a.roster.VerifyCertificate(certificate); err != nil {
 		return err
-	}
-	// A history that was given up has good certificates too, as far as the height of the handover that replaced it.
-	if ends := a.roster.HandoversSince(applied.Outcome.Epoch); len(ends) > 0 && ends[0].Outcome != applied.Outcome &&
-		(applied.Committee != nil || applied.Outcome.Height == ends[0].Outcome.Height) {
-		return errors.New("it is of another history than the handover that ended its epoch")
 	}
 	a.Certified, a.Time = applied.Outcome.Height, applied.Outcome.Time
 	a.Certificates++

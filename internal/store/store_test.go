@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -178,6 +179,7 @@ func TestAuditFailsALostHistoryThatEndsAtAHandover(t *testing.T) {
 	for name, c := range map[string]struct{ archived, recovered uint64 }{
 		"at the height of the true one": {5, 5},
 		"at its own, before that":       {handover, handover + 1},
+		"past it, with no certificate":  {5, 2},
 	} {
 		truth, l := &story{Coop: s.Coop}, ledger.New(s.Charter)
 		for l.Height() < c.recovered-1 {
@@ -187,6 +189,13 @@ func TestAuditFailsALostHistoryThatEndsAtAHandover(t *testing.T) {
 		roster, mem := fixture.Must(s.Roster.Follow(truth.handovers...)), vfs.NewMem()
 		require.EqualValues(t, 1, roster.Epoch())
 		require.NoError(t, s.run(mem, c.archived, ignore))
+		if c.archived > c.recovered { // as in a backup of a running node
+			for _, file := range fixture.Must(mem.List(folder + "/archive")) {
+				if strings.HasSuffix(file, ".certificates") {
+					require.NoError(t, mem.Remove(folder+"/archive/"+file))
+				}
+			}
+		}
 		_, err := Audit(t.Context(), mem, folder, roster, s.Verifiers)
 		require.ErrorContains(t, err, "another history", name)
 

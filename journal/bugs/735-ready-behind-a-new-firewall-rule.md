@@ -19,3 +19,7 @@ its link for co-signatures stand. A start or a handover makes links anew, so a n
 is dialled up to three times a second. A node that starts may say `ready` about a second later. None of that was measured.
 
 **Not chosen.** Sending a co-signature back on the link that asked for it would change the messages between peers. It would also leave the same fault on that link, under a rule against calls out.
+
+**A cost that its tester found.** Among peers that lack this fix, a node that has it says `no_quorum` until enough of them have it too. No such build was released.
+
+**Tester.** On real programs, the finder's script now had all three probes answered behind the new rule. Four nodes were killed in turn eight times and were each ready again, and none said `no_quorum` during two handovers. Both tests of the node fail without the fix, as stated. The cost leaves one thing out (bug 835): among peers that lack this fix, an upgraded node says `no_quorum` until enough of them are upgraded or have co-signed a read for it, in three runs of three.

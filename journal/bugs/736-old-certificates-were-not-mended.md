@@ -15,3 +15,5 @@ The scrubber cleared only the certificates of files that are there, and a lost f
 **Tests.** `TestAnOldFileOfCertificatesThatCannotBeReadIsWrittenAfresh` and `TestTheDamagedCertificatesOfAVolumeThatWasLostAreClearedAway`.
 
 **Cost.** A read that fails only once still drops the old certificates after that sector. Later ones prove the same blocks. The scrubber lists the archive's folder every 10 s.
+
+**Tester.** On real programs, the finder's script now passes: a node with a bad sector in old certificates becomes ready, and a deleted file with damaged certificates passes `audit` after mending. A read error that later passed made the node empty that file, as the cost says, and the node and its backups still passed `audit`. One cost is not on the page: `backup` now exits 0 when it cannot read an old file of certificates, and later backups do not add them, though the copy still passes `audit` and restores. Both tests fail without the fix, as stated.

@@ -21,3 +21,5 @@ That needs seven fetches to have been given up first, or more than f peers that 
 **What is left.** A thin line still carries one copy from each peer, so it takes that many times longer than it need. Below 66 kbit/s, a full reply is still cut off. The runbook asks for 50 Mbit/s.
 
 **Not done.** Doubling the limit each time would serve any line. But a silent liar could then double it too, at no cost, while the only good archive was away.
+
+**Tester.** Two emptied nodes of seven, one with the fix and one without, each fetched about 1,100 blocks (over 16 MiB) through a line of 2.4 Mbit/s. When the one run ended after 330 s, the one with the fix had applied 1,000 blocks and the other 5; neither was yet ready. Cut off for 160 s from all but one very slow peer, both were ready 3 s after the cut ended. Both tests of a thin line fail without the fix, as stated; a dripping liar and a recovery over a thin line were not tried on real programs.

@@ -14,3 +14,5 @@ and `--restored` is saved with it.
 **Test.** `TestTheRunbookRecoversFromLostEnginesAndThenFromLostArchives`, in `e2e`.
 
 **Cost.** None.
+
+**Tester.** On a real committee of four with two archives wiped, `recover` failed with `too_few_archives` and said that the node has the order. The node then said `recovering`, also after a kill, and the stewards' command wrote no draft, as the runbook now says. The test fails without the fix, as stated, and the change only adds demands to it.

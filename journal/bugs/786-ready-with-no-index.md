@@ -15,3 +15,5 @@ Found by: the tester who attacked the fix of 731.
 The tester also found that the fix of 731 had left `TestARestartReplaysOnlyWhatFollowsTheNewestCheckpoint` blind to a store that throws its index away, and that `TestADerivedFileOfAnotherFormatIsBuiltAgainAndNeverRead` let the store choose its case. Both now say which they expect.
 
 **Cost.** A rolling restart waits for each index, as it did before 731.
+
+**Tester.** With the finder's script on real programs, each of five nodes was held back for the 26 s that its index took, and no statement or sync failed. Both tests fail without the fix, as stated. The changed tests are at least as strict: the node's test waits for the same state as before, under the same limit, and also demands the 503, and the restart test now fails a store that throws its index away. No limit, workload or seed was changed.

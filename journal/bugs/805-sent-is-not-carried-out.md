@@ -14,3 +14,5 @@ And an import that had been carried out by `order submit` was warned of its own 
 **Tests.** `TestOnlyTheLedgerSaysWhetherAnImportOfMembersOwnKeysWasCarriedOut`. The tester's script, with its wait for the note taken out, is now right in all four of its stories.
 
 **Cost.** A run that resumes sends one more order for each that is done. This ends the costs that 768 and 769 had.
+
+**Tester.** On real programs, all four of the finder's stories came out right, with the kill made once the plan was saved. An import of 2,500 members was run again six times, by a single steward, the clerk and a steward appointed later: each took about a second, opened nothing, and wrote the same accounts.csv. Two folders with the same members and own keys opened them once. The test fails without the fix, at the wrong warning, which comes before its check for a second account.

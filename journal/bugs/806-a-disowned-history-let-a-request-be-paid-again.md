@@ -13,3 +13,5 @@ Found by: the tester who attacked the fix of 747.
 **Tests.** `TestADeviceBesideAnothersHistoryStillKnowsWhatTheAccountHasPaid`.
 
 **Cost.** None.
+
+**Tester.** On real programs the finder's script now gets `already_paid`, and the test fails without the fix, as stated. But one sync with no signal empties the other device's statement first, and the till then paid the request again, in two runs of two (bug 833), so "Cost: None" says too little. Beside a history of another account, the lines are searched too, which only refused a request that the other account had paid.

@@ -15,3 +15,5 @@ Found by: the tester who attacked the fixes of 734, 748, 767 and 887.
 
 **Cost.** Restoring from a backup that was itself killed in mid-block now exits 1, though the new folder can be used, as the message says.
 A backup that has lost whole files of blocks with their certificates is restored as far as it goes, and `restore` can only give its height.
+
+**Tester.** On real programs `restore` now fails on a backup cut in mid-block whose certificates are missing or empty, and is still silent on an empty archive folder, as the cost says. A backup whose own writing was cut off passes `audit` but makes `restore` exit 1; the restored node started and caught up. Both tests fail without their fixes, and the changed ones are stricter than before: the test of 748 demands the same in more cases, and the test of the export still catches an unfinished file that is left behind. The console's new words were only read.

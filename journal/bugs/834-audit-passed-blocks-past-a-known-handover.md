@@ -1,0 +1,15 @@
+Status: fixed
+
+Found by: the tester who attacked the fixes of 735, 755 and 806.
+
+# 834: `audit` passed a lost history that ran past a known handover
+
+**How it showed.** A backup of a running node was audited after an accepted loss, with the new handovers beside the charter. It passed, though its block at the handover's height was another: on three ledgers of three.
+
+**Cause.** The fix of [755](755-audit-passes-a-lost-history-at-a-handover.md) compared only blocks that have a certificate, and a running node keeps few.
+
+**Fix.** Every block at such a height is compared.
+
+**Tests.** `TestAuditFailsALostHistoryThatEndsAtAHandover` has a case with no certificate.
+
+**Cost.** None.
