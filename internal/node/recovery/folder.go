@@ -104,9 +104,9 @@ func Begin(h *home.Home, roster *protocol.Roster, order *protocol.Order, restore
 }
 
 // setAside remembers an order that another is to replace, since either may end the recovery. But if the operator
-// only now says that the disk is old, the orders on it may have come back with it, from an earlier disaster.
+// says that the disk is old, the orders on it may have come back with it, from an earlier disaster, unless that is a repeat.
 func setAside(h *home.Home, ledger protocol.Hash, earlier *Order, next *protocol.Order, restored bool) error {
-	if restored && !earlier.Restored {
+	if restored && (!earlier.Restored || earlier.ID(ledger) != next.ID(ledger)) {
 		return replaced(h).clear()
 	}
 	if earlier.ID(ledger) == next.ID(ledger) || earlier.Epoch()+1 != next.Action.Committee.Epoch {
