@@ -13,3 +13,5 @@ Found by: the tester who attacked the fixes of 761, 765 and 766, at 3ab39872.
 **Tests.** `TestAPartIsDoubtedOnlyIfTheTillHasShownASumWithIt`, `TestAPartIsNotCountedByAScreenThatShowsNoSum`.
 
 **Cost.** None. The parts are noted just before the sum is shown, so a program that dies in between still errs towards a doubt.
+
+**Tester.** On seven real nodes, both receipts for a request with no amount were good, on the command line and in Chromium. A part that had been in a sum which was shown was still doubted in both, also after the wallet was reloaded. Both tests fail when adding up counts the parts again. Nothing broke.

@@ -17,3 +17,5 @@ It holds the first and last number counted, so a part between them that lay in a
 
 **What failed on the way.** A till with a fresh history cannot doubt every part in it instead: an honest payer with signal is often confirmed before showing the receipt.
 A cap on the list would have let a payer switch off a till's sums with many small parts.
+
+**Tester.** On seven real nodes, the counted 49.99 got `wrong_till` after the history was deleted, and was doubted in Chromium after a reload. The test of deleting the history fails when the counted parts are not saved. The fix brought bug 817, which the page's costs lack: the record has no hash of the entry, so after an accepted loss a new device with a lost one's number has its honest payment of the same bill doubted.

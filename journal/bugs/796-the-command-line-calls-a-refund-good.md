@@ -13,3 +13,5 @@ Found by: the tester who attacked the fixes of 761, 765 and 766, at 3ab39872.
 **Test.** `TestReceiveCallsNeitherARefundNorAnotherRequestsReceiptASale`.
 
 **Cost.** None. The exit status is still 0, since the payment is good and a member must be able to take an honest refund. The guide tells scripts which keys to look at.
+
+**Tester.** On seven real nodes, `receive` said "A refund, not a sale" with a warning, with and without `--request`, and counted nothing towards the request. With the fix taken out, its test fails on "Good receipt", for a refund and for another request's receipt. The exit status is still 0, as the page and the guide say. Nothing broke.

@@ -16,3 +16,5 @@ and shows its unsettled receipts as pending for that reason, even those that it 
 
 **Cost.** A `receive` that is run again after it was cut off also exits 1 if the receipt has meanwhile become `confirmed_before_loss`.
 Zed still gets the money: a payment to a number that is given out again is part of what a loss costs.
+
+**Tester.** On a dropped device, `receive` exited 1 with `stranded`, the wallet in Chromium said that the money may go to another member, and earlier receipts turned to "Not checked". The tests of the exit status and of the kept receipts fail with the fix taken out, and the planted bug `market-any-till`, which changed only in a line of context, is still caught. "A dropped device gives `stranded` before `wrong_till`" is untrue of the wallet, for a typed payment shown to a device that is not its account's oldest (bug 818). Another member can also undo the drop (bug 816).

@@ -16,3 +16,5 @@ The device's role is read early too, but no handover changes it.
 **Tests.** `TestAReceiptThatBringsNewsOfALossIsNotJudgedByTheLinesFromBeforeIt`, `TestARefundIsNotJudgedByLinesFromBeforeALossThatAnotherProcessHasHeardOf`.
 
 **Cost.** None.
+
+**Tester.** On seven real nodes, the first receipt to bring news of a loss was good, on the command line and in Chromium, and a repeat when shown again. Each of the two tests fails, for the stated reason, when its check is taken out. A reused device number can still get an honest receipt doubted, through the counted parts of bug 795's fix (bug 817). The race with another process was tried only by its test.

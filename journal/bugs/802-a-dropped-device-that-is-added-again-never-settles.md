@@ -18,3 +18,5 @@ Retiring a device that turns out to have been added again fails with `ahead`, un
 
 **Cost.** A key that is added again under another device number stays stopped, since its entries are signed with the old one.
 One that is added to another account must be reported lost there, and any grant that it has won becomes a hold.
+
+**Tester.** On seven real nodes, a dropped device that was added again had its payment confirmed, settled the receipts that it had taken meanwhile, and went on; added to an account with another number, or under another device number, it stayed stopped. Both tests fail with the fix taken out, and the one older test that changed only gained a field in its scripted answer. The fix brought bug 816: "the device's account" is only a number, so the member who gets a lost member's number can add her public keys, and her stopped till and wallet then take payments for him. A device that was retired first does not go on, but still sets a grant aside, and retiring one that was added elsewhere wrongly says that its place is free (bug 818).

@@ -1,0 +1,15 @@
+Status: fixed
+
+Found by: the tester who attacked the fixes of 777 to 779.
+
+# 783: backups left out the record of used orders
+
+**How it showed.** Three nodes were restored from backups that were made after a recovery, and given its order again. They took it, and answered a confirmed balance as 0: two runs of two.
+
+**Cause.** The fix of [777](777-the-same-order-again.md) keeps `used-orders/` beside the key, and `backup` and `restore` did not copy it.
+
+**Fix.** Both copy it, and only ever add to it. The runbook also says to carry it over from a folder that is moved aside.
+
+**Tests.** `TestARestoredNodeKnowsTheOrdersThatItHadUsed`.
+
+**Cost.** None. A backup from before the recovery still lacks it, which is [955](955-a-used-order-on-a-rebuilt-machine.md).
