@@ -13,13 +13,14 @@ from run import NODES, PATIENCE, Person, World, keys, money, together
 
 STEWARDS = keys("ada", "ben")
 KEPT = [f"node{i}/data" for i in range(NODES)] + ["charter.json.handovers"]  # The stewards must not know of a lost handover, or the ledger cannot go on.
+USED = [f"node{i}/used-orders" for i in range(NODES)]  # A node refuses an order that is noted here, so only a whole disk that goes back takes one again.
 
 
 class Story(Person):
     """Each story yields what is wrong."""
 
-    def copy(self, source, target):
-        for name in KEPT:
+    def copy(self, source, target, names):
+        for name in names:
             old, new = self.w.path(name + source), self.w.path(name + target)
             if os.path.exists(new):
                 (shutil.rmtree if os.path.isdir(new) else os.remove)(new)
@@ -37,14 +38,14 @@ class Story(Person):
 
     def snapshot(self):
         self.stop()
-        self.copy("", ".old")
+        self.copy("", ".old", KEPT + USED)
         self.start()
         self.w.await_ready()
 
     def lose(self, again=False):
         """All go back to the snapshots on purpose: each has the order before any starts. `again` gives them the last such order."""
         self.stop()
-        self.copy(".old", "")
+        self.copy(".old", "", KEPT + USED if again else KEPT)
         if not again:
             self.recovery = self.fresh("recover") + ".json"
             self.w.must(["committee", "recover", "--accept-loss", "--draft", self.recovery, "--timeout", "2s", *STEWARDS])
