@@ -196,3 +196,21 @@ The tester then wrote checkers for what those programs leave out. They have cont
 | The wallet's storm, 8710027 | Held. |
 
 Not checked from outside: that a receipt hides the balance (R6), traffic that is altered in flight (S2), the console's keys (S6), a crash of the wallet while it joins (W4), the frozen old blocks (N11), a clock that is corrected across a reboot (D5), the whole burst, and liars in consensus other than twins.
+
+## The check of bd2053e6
+
+Each seed was run once, side by side, by someone who wrote none of the system's code, at a load of about 20 to 140. No promise was broken, but one run of the fourteen failed.
+
+| Program and seeds | Result |
+|---|---|
+| protocol 8720001 and 8720002, each 500 | Held, through 286,461 saved spends and 44 faults, of all 31 kinds between them. In each, all 77 doctorings that applied were caught. No node held over 217 MiB. Two refusals were excused as in [616](bugs/616-check-blamed-a-node-that-was-behind.md). |
+| commands 8720005 to 8720007, each 150 | Held, with 9,628 commands, of which 2,172 were killed. |
+| tills 8720003 | All eight stories held. |
+| losses 8720004 | **Failed** to finish, by a fault of the check. Seven stories held, `same_recovery` stopped, and `same_recovery_offline` did not run. |
+| each of the seven disasters: 8720008 to 8720014 | Held. Every doctoring that applied was caught. |
+| losses 8720015, with the check mended | All nine stories held. |
+
+Those two stories give the nodes an order to recover that they have used. Since the fix of [777](bugs/777-the-same-order-again.md) a node notes such orders in `used-orders/`, which the check did not put back with `data/`. So `recover` refused with `superseded`, as the runbook says it will.
+The two stories now put that folder back too, as a snapshot of the whole disk would. What they demand is unchanged. They have not been seen to fail since that change.
+
+None of these runs had the fixes that came after that commit. None showed any of [the known issues](../README.md#known-issues), which stay open.
