@@ -42,6 +42,9 @@ func (c *Client) Settle(ctx context.Context, d *device.Device, now bool) (Settle
 	s := &settling{client: c, device: d}
 	_ = c.learn(d.Roster().HandoversSince(0)...)
 	status, err := d.Status()
+	if status.Dropped { // nodes that know its key would settle them to another member's account
+		return Settled{Waiting: status.Waiting}, err
+	}
 	s.lost = status.Stopped == protocol.Lost
 	if s.Waiting = status.Waiting; err == nil && s.Waiting > 0 {
 		if _, err = c.Recent(ctx); err == nil {

@@ -324,7 +324,7 @@ func (d *Device) keep(k *kept) {
 // shown is what a member is told of a kept receipt. A dropped device can settle none, whatever it once made of them.
 func (d *Device) shown(k *kept) Received {
 	r := k.Received
-	if d.Life&dropped != 0 && !r.Progress.settled() && !r.Unproven() {
+	if d.Life&dropped != 0 && r.Progress != Refused && !r.Unproven() {
 		r.Progress, r.Why, r.Waits = Pending, Stranded, protocol.OK
 	}
 	return r

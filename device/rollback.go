@@ -75,14 +75,17 @@ func (d *Device) Drop() error {
 	return d.do(func() error { return d.stop(dropped) })
 }
 
-// noteEnrolment takes in an answer about the device's own key and number. If no loss has been accepted since, it
-// says whether the device is still dropped: the lost order may have been given again, for this account or for another.
+// isOwnAccount reports whether an answer names the account that the device has had. After an accepted loss, its number
+// may be another member's, who can add any public key. An account's name never changes, so that must be the same too.
+func (d *Device) isOwnAccount(s *protocol.Standing) bool {
+	held, err := protocol.DecodeConfirmation(d.proof)
+	return s.Account == d.Account && (err != nil || held.Result.Standing == nil || held.Result.Standing.Name == s.Name)
+}
+
+// noteEnrolment takes in an answer about the device's own key, number and account. If no loss has been
+// accepted since, a dropped device goes on: the lost order has been given again.
 func (d *Device) noteEnrolment(f *protocol.Confirmation) {
-	switch {
-	case d.roster.LossAcceptedSince(f.Outcome.Epoch):
-	case f.Result.Standing.Account != d.Account:
-		_ = d.stop(dropped)
-	case d.Life&dropped != 0:
+	if d.Life&dropped != 0 && !d.roster.LossAcceptedSince(f.Outcome.Epoch) {
 		d.Life &^= dropped
 		d.noteCore()
 		if stop := (Notice{Kind: DeviceStopped}); d.Life == inUse && slices.ContainsFunc(d.notices, stop.sameNews) {

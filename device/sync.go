@@ -199,6 +199,9 @@ func (d *Device) adopt(f *protocol.Confirmation, recorded uint64) error {
 	if s == nil || s.Device != d.Device || s.Key != protocol.PublicKeyOf(d.Key[:]) {
 		return protocol.Errorf(protocol.BadProof, "the confirmation is not about this device")
 	}
+	if !d.isOwnAccount(s) { // nothing of the answer is kept, or the next would be compared with it
+		return d.stop(dropped)
+	}
 	if d.noteEnrolment(f); s.Lost {
 		_ = d.stop(lost)
 	}
