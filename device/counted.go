@@ -23,11 +23,13 @@ type countedKey struct {
 type counted struct {
 	Key         countedKey
 	First, Last uint64
-	Until       protocol.Time // none of their receipts can pass for good after this
+	// Earliest and Latest bound their dates. After an accepted loss, another device may have the same numbers.
+	Earliest, Latest int64
+	Until            protocol.Time // none of their receipts can pass for good after this
 }
 
 // countedSize is roughly what one takes in the storage.
-const countedSize = 50
+const countedSize = 66
 
 func countedKeyOf(r Received) countedKey {
 	return countedKey{protocol.HashOf([]byte(FirstRef(r.Ref))).ShortHash(), r.Device}
@@ -42,8 +44,8 @@ func (d *Device) Count(sum *Collected) error {
 		changed, until := map[countedKey]counted{}, d.roster.LastExpiry(d.ledgerTime())
 		for _, part := range sum.Unshown {
 			if key := countedKeyOf(part); !d.inbox.hasCounted(part) {
-				run := cmp.Or(d.inbox.counted[key], counted{Key: key, First: part.Seq})
-				changed[key] = counted{key, min(run.First, part.Seq), max(run.Last, part.Seq), max(run.Until, until)}
+				run := cmp.Or(d.inbox.counted[key], counted{Key: key, First: part.Seq, Earliest: part.Time, Latest: part.Time})
+				changed[key] = counted{key, min(run.First, part.Seq), max(run.Last, part.Seq), min(run.Earliest, part.Time), max(run.Latest, part.Time), max(run.Until, until)}
 				d.inbox.putCounted(changed[key])
 			}
 		}
@@ -57,7 +59,7 @@ func (in *inbox) hasCounted(r Received) bool {
 		return false
 	}
 	run, found := in.counted[countedKeyOf(r)]
-	return found && run.First <= r.Seq && r.Seq <= run.Last
+	return found && run.First <= r.Seq && r.Seq <= run.Last && run.Earliest <= r.Time && r.Time <= run.Latest
 }
 
 func (in *inbox) putCounted(run counted) {
