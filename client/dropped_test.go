@@ -159,3 +159,20 @@ func TestADroppedDeviceSaysOfEveryReceiptThatItCannotSettleIt(t *testing.T) {
 		fixture.WantCode(t, r.Doubt(), device.Stranded)
 	}
 }
+
+func TestADeviceThatRetiredWhileDroppedSetsNothingAsideOnceItIsAddedAgain(t *testing.T) {
+	w := newBackedUp(t)
+	shop := w.open(100_00)
+	w.taken.Store(true)
+	pat := w.open(100_00)
+	fixture.Must(pat.Pay(device.Bill{To: shop.number(), Amount: 2_00}))
+	w.acceptLoss()
+	require.NoError(t, New(w.live.Founding, clienttest.Nodes{Committee: w.live}, Options{}).Retire(t.Context(), pat.Device))
+	pat.addAgain()
+	for range 2 {
+		require.NoError(t, pat.refresh())
+		require.EqualValues(t, 2_00, shop.balance())
+		require.Zero(t, w.live.Account(pat.number()).Devices[0].Escrow)
+		require.Equal(t, protocol.Lost, fixture.Must(pat.Status()).Stopped)
+	}
+}

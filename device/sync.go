@@ -241,7 +241,7 @@ func (d *Device) updateGrant(f *protocol.Confirmation, tip position) {
 	switch s, before := f.Result.Standing, d.Grant; {
 	case d.Life&(copied|stranded|dropped) != 0: // its grant may not be its own to give back, unless its member retires it
 	case d.Grant.Request == 0 && s.Granted <= d.Released, s.Granted < d.Grant.Request: // the answer's grant has since been given up, or renewed
-	case isOver(f):
+	case isOver(f), d.Life&lost != 0 && s.Allowance > 0: // after an accepted loss, the ledger may not know that it has retired
 		if left := d.Grant.left(d.log.end); left > 0 && d.Life == inUse {
 			d.notify(Notice{Kind: GaveBack, Why: f.Result.Code, Amount: left})
 		}

@@ -31,3 +31,10 @@ func TestRetiringADroppedDevicePromisesNoHandingIn(t *testing.T) {
 	require.NotContains(t, text.String(), "goes on handing in")
 	require.Contains(t, text.String(), "payments are not confirmed")
 }
+
+func TestRetiringADroppedDeviceClaimsToFreeNoPlace(t *testing.T) {
+	var text strings.Builder
+	retired{dropped: true}.Text(&text)
+	require.NotContains(t, text.String(), "place is free")
+	require.Contains(t, text.String(), "report it lost there")
+}

@@ -290,7 +290,11 @@ type retired struct {
 }
 
 func (r retired) Text(w io.Writer) {
-	fmt.Fprintf(w, "Retired device %d of account %s. Its place is free, and `tallyline balance` shows where the credit is.\n", r.Device, r.Account)
+	place := "Its place is free, and `tallyline balance` shows where the credit is."
+	if r.dropped {
+		place = "The committee had lost it, so nothing was freed. If its key was added again, to any account, report it lost there."
+	}
+	fmt.Fprintf(w, "Retired device %d of account %s. %s\n", r.Device, r.Account, place)
 	if r.unconfirmed {
 		fmt.Fprintln(w, "Some of its payments are not confirmed, and their payees may never be paid. Keep its folder, and show `tallyline payments` to the stewards.")
 	}

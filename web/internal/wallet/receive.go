@@ -119,7 +119,7 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 	received.Refund = r.Refund != protocol.SpendID{}
 	book, _ := w.notebook.Read() // the receipt is kept, and must not seem to have failed
 	counted := slices.Contains(book.Counted, received.ID)
-	if counted || r.OtherTill {
+	if counted || r.OtherTill && r.Why != device.Stranded {
 		received.Pending = device.WrongTill
 	}
 	if !counted && r.Why != device.WrongTill {
