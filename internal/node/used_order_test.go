@@ -107,3 +107,19 @@ func TestLong_ANodeThatIsLeftOutCannotWinWithAnEarlierOrder(t *testing.T) {
 	require.NoError(t, m.sync(c.ctx))
 	require.True(t, c.archives().Roster.BegunBy(second))
 }
+
+// The command found the order unused, and wrote it only once the node had finished with it.
+func TestLong_AnOrderThatIsRepeatedJustAsItsRecoveryEndsChangesNothing(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m := c.enrol()
+	order := c.orderRecovery(c.recoveryAction(), 0, 1, 2, 3)
+	c.awaitEpoch(1, 0, 1, 2, 3)
+	require.NoError(t, recovery.Begin(c.Nodes[0].Home, c.Roster, order, true))
+	c.await("the order to go", func() bool {
+		_, err := os.Stat(recovery.OrderFile(c.Nodes[0].Home, order))
+		return err != nil
+	})
+	require.False(t, c.logged(0, "has been used before"), "it has taken its disk for an old one")
+	c.Nodes[3].Kill()
+	require.NoError(t, m.sync(c.ctx))
+}

@@ -128,6 +128,11 @@ func (r *Recovery) WatchForOrder(ctx context.Context) error {
 		if handover := r.handoverIn(given); handover != nil {
 			return cmp.Or(r.host.Follow(*handover), fmt.Errorf("%w: its order to recover has brought a handover", ErrStartOver))
 		}
+		if repeat, err := r.dropIfRepeated(given); err != nil {
+			return err
+		} else if repeat {
+			continue
+		}
 		// A node that takes part has deleted its last order, so even the same order must have been given again.
 		if given != nil && (!reflect.DeepEqual(given, r.order) || r.host.TakingPart()) {
 			return fmt.Errorf("%w: it has an order to recover", ErrStartOver)

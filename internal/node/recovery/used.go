@@ -79,6 +79,18 @@ func (r *Recovery) isOwnEpoch() bool {
 	return roster.Epoch() == r.order.Epoch()+1 && slices.Contains(r.given, roster.BeginningOrder())
 }
 
+// dropIfRepeated drops a used order that comes while the node takes part. No disk is put back under a running
+// node, so its operator has repeated the step just as the recovery ended.
+func (r *Recovery) dropIfRepeated(given *Order) (bool, error) {
+	if given == nil || !r.host.TakingPart() {
+		return false, nil
+	}
+	if again, err := HasUsed(r.host.Home, r.host.Roster().Ledger, given.Order); !again {
+		return false, err
+	}
+	return true, errors.Join(disk.OS.Remove(OrderFile(r.host.Home, given.Order)), disk.SyncFolder(disk.OS, r.host.Home.RecoveryDir()))
+}
+
 // dropIfUsed drops an order that the node has been through before, and starts it over.
 // A disk that does not know of that order's handover is old, whatever the operator says.
 func (r *Recovery) dropIfUsed() error {
