@@ -20,4 +20,4 @@ Its stewards draft one order for an epoch, so only the two tests above meet this
 **Cost.** A left-out node's uncertified blocks can no longer win. The order gives them up anyway.
 
 **What is left.** A liar whom the second order names can still offer the first. If that wins, a node that never had the first sits out until it is given it.
-That handover accepts no loss, so if blocks were lost, a device's proof stops the committee until the stewards order again. Voters cannot refuse such an offer, since an honest archive may hold it confirmed.
+That handover accepts no loss, so if blocks were lost, a device's proof stops the committee until the stewards order again. Voters cannot refuse such an offer, since an honest archive may hold it confirmed. This is open as [902](902-a-liar-offers-the-first-order.md).
