@@ -1,12 +1,14 @@
 package wallet
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -71,6 +73,29 @@ func TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnANewerRequest(t *testing.T)
 		draft = fixture.Must(pat.Draft(t.Context(), Typed{Draft: draft, Account: draft.Account.String(), Amount: "1"}))
 		require.Empty(t, draft.Name)
 		require.True(t, draft.Stranger, "the page would show her nickname")
+	}
+}
+
+func TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnAPaymentToTheNewcomer(t *testing.T) {
+	if knownbug.Shown(t, 903, "shows Ana's (name|nickname)") {
+		return
+	}
+	pat, _, zed, _, _ := loseAna(t)
+	number := zed.Wallet.account()
+	if draft := fixture.Must(pat.Draft(t.Context(), Typed{Account: number.String(), Amount: "2"})); draft.Name == "Ana" {
+		t.Error("Zed's typed number shows Ana's name")
+	}
+
+	id := fixture.Must(pat.Pay(t.Context(), pat.scan(zed.ask("5"))))
+	view := pat.view()
+	listed := view.Payments[slices.IndexFunc(view.Payments, func(p *Payment) bool { return p.ID == id })]
+	for where, p := range map[string]*Payment{"the payment just made": fixture.Must(pat.Payment(t.Context(), Lookup{id})), "the list of payments": listed} {
+		if p.Name == "Ana" {
+			t.Errorf("%s shows Ana's name", where)
+		}
+		if !p.Unproven && view.Names[number] == "My friend" { // as paymentTitle chooses, in parts.js
+			t.Errorf("%s shows Ana's nickname", where)
+		}
 	}
 }
 
