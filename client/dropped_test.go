@@ -139,6 +139,26 @@ func TestADeviceThatIsAddedAgainToAnotherAccountAsksForNoPayment(t *testing.T) {
 	}
 }
 
+func TestADroppedDeviceThatIsAddedAgainUnderAnotherNumberStaysStoppedAndKeepsItsPayments(t *testing.T) {
+	w := newBackedUp(t)
+	shop := w.open(100_00)
+	w.taken.Store(true)
+	pat := w.open(100_00)
+	fixture.Must(pat.Pay(device.Bill{To: shop.number(), Amount: 2_00}))
+	w.acceptLoss()
+	w.live.Order(protocol.Action{Kind: protocol.AddDevice, Account: shop.number(), Key: fixture.Public("it takes the device's number")})
+	pat.addAgain()
+
+	fixture.WantCode(t, pat.refresh(), device.Stranded)
+	_, err := pat.Pay(device.Bill{To: shop.number(), Amount: 1})
+	fixture.WantCode(t, err, device.Stranded)
+	require.Len(t, fixture.Must(pat.Payments()), 1)
+	require.Zero(t, shop.balance())
+	added := w.live.Account(pat.number()).Devices[0]
+	require.NotEqual(t, pat.Identity().Device, added.Device)
+	require.Zero(t, added.Escrow)
+}
+
 func TestADroppedDeviceSaysOfEveryReceiptThatItCannotSettleIt(t *testing.T) {
 	w := newBackedUp(t)
 	tom := w.open(100_00)

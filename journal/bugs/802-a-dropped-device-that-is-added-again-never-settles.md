@@ -19,4 +19,8 @@ Retiring a device that turns out to have been added again fails with `ahead`, un
 **Cost.** A key that is added again under another device number stays stopped, since its entries are signed with the old one.
 One that is added to another account must be reported lost there, and any grant that it has won becomes a hold.
 
+The payments of a key with another number are never confirmed, just as if it had not been added again. That has no page of its own, since it is [the cost of an accepted loss](../../docs/operations.md#with-too-few-archives), and no more:
+the runbook said before this fix that devices which were added are gone, and that a stranded device's payments can never be confirmed.
+The device pays no more, keeps its payments for the stewards, and sets nothing aside under the new number: `TestADroppedDeviceThatIsAddedAgainUnderAnotherNumberStaysStoppedAndKeepsItsPayments`.
+
 **Tester.** On seven real nodes, a dropped device that was added again had its payment confirmed, settled the receipts that it had taken meanwhile, and went on; added to an account with another number, or under another device number, it stayed stopped. Both tests fail with the fix taken out, and the one older test that changed only gained a field in its scripted answer. The fix brought bug 816: "the device's account" is only a number, so the member who gets a lost member's number can add her public keys, and her stopped till and wallet then take payments for him. A device that was retired first does not go on, but still sets a grant aside, and retiring one that was added elsewhere wrongly says that its place is free (bug 818).
