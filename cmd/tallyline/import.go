@@ -136,6 +136,8 @@ func (j *importJob) carryOut(p *steward.Proposal) (_ cli.Result, err error) {
 	if summary := j.file.summary(); protocol.CodeOf(err) == protocol.NotAllowed && summary.Missing > 0 && j.clerk == nil {
 		if j.file.orders.Outdated(j.Roster()) {
 			return nil, protocol.Superseded.Err()
+		} else if j.file.orders.Expires() < j.Newest().Time {
+			return nil, protocol.OrderExpired.Err()
 		}
 		err = cmp.Or(j.file.save(), cli.Errorf(protocol.NotAllowed, "the import lacks %s; run this again with --propose, or once %s is signed with `tallyline order sign`",
 			counted(summary.Missing, "signature"), summary.File))

@@ -223,7 +223,7 @@ func approveOrderCommand() *cobra.Command {
 				return nil, p.Refusal.Err()
 			}
 			if !namesakes && p.State != steward.Ready {
-				found, err := p.Namesakes(s.ctx, s.reader(), s.progressed)
+				found, err := p.Namesakes(s.ctx, s.Client, s.keys[0], s.progressed)
 				if err != nil {
 					return nil, err
 				} else if printDuplicates(found); len(found) > 0 {

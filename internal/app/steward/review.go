@@ -37,17 +37,15 @@ func (orders Orders) Accounts() (accounts []protocol.AccountID) {
 
 // Namesakes finds the accounts that already have a name which a waiting import would open one for.
 // They may have been opened since it was proposed.
-func (p *Proposal) Namesakes(ctx context.Context, reader client.Reader, progressed func()) ([]Duplicate, error) {
-	var rows []Duplicate
+func (p *Proposal) Namesakes(ctx context.Context, c *client.Client, key ed25519.PrivateKey, progressed func()) ([]Duplicate, error) {
+	openings := 0
 	for _, order := range p.Orders {
-		for _, opening := range order.Action.Openings {
-			rows = append(rows, Duplicate{Name: opening.Name})
-		}
+		openings += len(order.Action.Openings)
 	}
-	if len(rows) < 2 || len(p.Opened) > 0 {
-		return nil, nil // One member's namesakes are no surprise, and an import that has begun would find its own accounts.
+	if openings < 2 {
+		return nil, nil // One member's namesakes are no surprise.
 	}
-	return withAccounts(ctx, reader, rows, progressed)
+	return p.Orders.NamesakesLeft(ctx, c, key, progressed)
 }
 
 // NamesakesLeft is Namesakes for orders that may have been carried out in part. It passes over each that has been.
