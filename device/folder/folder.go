@@ -80,23 +80,31 @@ func History(dir string) func(name string) device.Storage {
 // Shelf implements device.Shelved, with folders beside the log.
 func (s *Storage) Shelf(name string) device.Storage {
 	list := Open(filepath.Join(s.dir, shelfName, name))
-	_ = os.MkdirAll(list.dir, 0o700) // Lock reports any failure
+	list.makeDir()
 	list.shelf = true
 	return list
 }
 
-// OpenCache is Open for records that can be fetched again. It makes dir, and starts afresh if the records are damaged.
+// OpenCache is Open for records that can be fetched again. It makes dir and its parent, and starts afresh if the records are damaged.
 func OpenCache(dir string) *Storage {
-	_ = os.MkdirAll(dir, 0o700) // Lock reports any failure
 	s := Open(dir)
+	s.makeDir()
 	s.cache = true
 	return s
+}
+
+// makeDir makes a list's folder and the one that holds it, but never the device's own, which may have been moved.
+// Lock reports any failure.
+func (s *Storage) makeDir() {
+	_ = os.Mkdir(filepath.Dir(s.dir), 0o700)
+	_ = os.Mkdir(s.dir, 0o700)
 }
 
 // Lock implements device.Storage.
 func (s *Storage) Lock() ([][]byte, bool, error) {
 	err := s.lock.Lock()
-	if s.cache && errors.Is(err, fs.ErrNotExist) && os.MkdirAll(s.dir, 0o700) == nil { // a cache may be deleted at any time
+	if s.cache && errors.Is(err, fs.ErrNotExist) { // a cache may be deleted at any time
+		s.makeDir()
 		err = s.lock.Lock()
 	}
 	if err != nil {

@@ -13,5 +13,5 @@ Once the clerk removed it and gave the file again, the first 400 members got sec
 
 **Tests.** `TestAClerksImportThatExpiredPartDoneOpensOnlyWhatIsLeft` and `TestLong_AClerksImportThatHasExpiredGoesOnWithTheSameKeys`.
 
-**Cost.** Whoever has both the clerk's key and the file can make its invitations, with no need of the clerk's browser. The console asks that the clerk may still open as many accounts as the whole file has.
+**Cost.** Whoever has both the clerk's key and the file can make its invitations, with no need of the clerk's browser. Until [849](849-small-things-that-843-to-846-left.md), the console asked that the clerk might still open as many accounts as the whole file has.
 As the guides say, the clerk is still not warned of members who have accounts, if the file was changed or the command line's folder was deleted.

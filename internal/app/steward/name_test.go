@@ -19,3 +19,10 @@ func TestSpacesAroundAReferenceDoNotMakeItAnother(t *testing.T) {
 	}
 	fixture.WantCode(t, steward.Name(&protocol.Action{Kind: protocol.PayOut, Ref: " "}, time.Time{}), "no_reference")
 }
+
+func TestAReferenceWithAnInvisibleCharacterIsRefused(t *testing.T) {
+	for _, ref := range []string{"inv7\u200b", "\ufeffinv7", "inv\u00a07", "inv7\ufe0f", "inv7\u3164"} {
+		fixture.WantCode(t, steward.Name(&protocol.Action{Kind: protocol.PayOut, Ref: ref}, time.Time{}), "no_reference")
+	}
+	require.NoError(t, steward.Name(&protocol.Action{Kind: protocol.PayOut, Ref: "Café n° 7"}, time.Time{}))
+}

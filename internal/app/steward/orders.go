@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/protocol"
@@ -96,6 +97,8 @@ func (orders Orders) Outdated(roster *protocol.Roster) bool {
 // Nothing but its steward can tell one pay-out or write-off from the next, so that must have one. now is the ledger's time.
 func Name(a *protocol.Action, now time.Time) error {
 	switch a.Ref = strings.TrimSpace(a.Ref); { // Nobody sees a space at either end, so it must not make a new name.
+	case strings.ContainsFunc(a.Ref, isInvisible):
+		return protocol.Errorf("no_reference", "the reference %+q has a character that cannot be seen, so it could pass for another; type it by hand", a.Ref)
 	case a.Ref != "":
 	case a.Kind == protocol.PayOut:
 		return protocol.Errorf("no_reference", "a pay-out needs a reference of its own, such as an invoice's number, so that it is made only once")
@@ -105,6 +108,10 @@ func Name(a *protocol.Action, now time.Time) error {
 		a.Ref = now.UTC().Format(protocol.MonthName)
 	}
 	return nil
+}
+
+func isInvisible(r rune) bool {
+	return !unicode.IsPrint(r) || unicode.In(r, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point)
 }
 
 // AsksSame reports whether other has the same actions.

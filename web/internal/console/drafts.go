@@ -188,15 +188,15 @@ func (s Steward) Import(ctx context.Context, file File) (Ref, error) {
 }
 
 func (s Steward) open(ctx context.Context, p *paper, members []protocol.Opening) (Ref, error) {
-	if err := s.checkClerk(ctx, members); err != nil {
-		return Ref{}, err
-	}
 	now, err := s.client.Recent(ctx)
 	if err != nil {
 		return Ref{}, err
 	}
 	p.Members = members
 	p.Orders = steward.Import{Members: members, Secret: s.secretOf(p), Seen: s.client.Roster().PointOf(now), Expires: now.Time.Add(protocol.PeriodOf(steward.DraftLife)), Invite: true}.Orders()
+	if err := s.checkClerk(ctx, p.Orders); err != nil {
+		return Ref{}, err
+	}
 	return s.file(p)
 }
 

@@ -176,8 +176,8 @@ func (s Steward) Clerk(ctx context.Context, _ None) (protocol.Clerk, error) {
 	return in.Clerk, err
 }
 
-// checkClerk refuses the clerk's draft if the ledger would refuse any part of it.
-func (s Steward) checkClerk(ctx context.Context, members []protocol.Opening) error {
+// checkClerk refuses the clerk's draft if the ledger would refuse any part of it that is left.
+func (s Steward) checkClerk(ctx context.Context, orders steward.Orders) error {
 	if s.client.Roster().Committee().IsSteward(protocol.PublicKeyOf(s.key)) {
 		return nil
 	}
@@ -185,5 +185,5 @@ func (s Steward) checkClerk(ctx context.Context, members []protocol.Opening) err
 	if err != nil {
 		return err
 	}
-	return clerk.Allow(members)
+	return orders.CheckClerk(ctx, s.client, clerk, s.key)
 }

@@ -258,7 +258,7 @@ const words = {
     countersign: (names) => `Save the file and send it to ${names}, to countersign with “tallyline order sign”. Open the signed file here when it comes back.`,
     save: "Save the order file",
     discard: "Remove from this browser",
-    discardInvites: "Its invitations cannot be made again afterwards. Remove it once the members have them.",
+    discardInvites: "Its invitations cannot be made again afterwards, unless the clerk imported them: the clerk's key and the same file always give the same ones. Remove it once the members have them.",
     seeAccount: "See the account",
     invitation: "Invitation",
     invitationCode: "The invitation, as a QR code",
