@@ -12,4 +12,13 @@ Found by: the developer who followed the lead of [841](841-a-lost-history-and-a-
 
 **Tests.** `TestARequestThatIsDatedAheadIsNotPaidAgain`.
 
-**Cost.** Reading a single request, and paying it, each read every page of the account's history, one at a time. A busy till that pays a request waits longer as its history grows. That was not measured.
+**Cost.** Reading a single request, and paying it, each read every page of the account's history, one at a time. A busy till that pays a request waits longer as its history grows.
+The tester who attacked this fix measured it, with three payments each on a loaded server. A phone was not tried.
+
+| Lines in the history | Command line, `pay` | Wallet in Chromium, read + pay |
+|---|---|---|
+| 20,000, without this fix | 0.03 s | 0.1 + 0.15 s |
+| 20,000 | 0.8 to 1.0 s | 0.9 to 1.4 + 1.8 s |
+| 100,000 | 3.1 to 3.9 s | 3.9 + 6.9 to 7.9 s |
+
+It grows without bound. A standing request stays at 0.1 + 0.1 s.
