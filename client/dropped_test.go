@@ -12,6 +12,7 @@ import (
 	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -194,5 +195,25 @@ func TestADeviceThatRetiredWhileDroppedSetsNothingAsideOnceItIsAddedAgain(t *tes
 		require.EqualValues(t, 2_00, shop.balance())
 		require.Zero(t, w.live.Account(pat.number()).Devices[0].Escrow)
 		require.Equal(t, protocol.Lost, fixture.Must(pat.Status()).Stopped)
+	}
+}
+
+func TestATillThatIsAddedAgainUnderAnotherNumberHandsInItsReceipts(t *testing.T) {
+	if knownbug.Shown(t, 892, "the sale is not paid") {
+		return
+	}
+	w := newBackedUp(t)
+	payer := w.open(100_00)
+	w.taken.Store(true)
+	till := w.open(100_00)
+	require.NoError(t, payer.refresh())
+	till.sellsTo(payer, 7_00)
+	w.acceptLoss()
+	w.live.Order(protocol.Action{Kind: protocol.AddDevice, Account: payer.number(), Key: fixture.Public("it takes the device's number")})
+	till.addAgain()
+	fixture.WantCode(t, till.refresh(), device.Stranded)
+	_, _ = New(till.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Settle(t.Context(), till.Device, true)
+	if till.balance() != 7_00 {
+		t.Error("the sale is not paid")
 	}
 }

@@ -17,3 +17,5 @@ Such an order never counts again: the node drops it, and sits out if its disk is
 **Cost.** One more folder, with an empty file for each order. A node that loses its data just after a recovery sits out, like any other empty node, even if it is given the order again.
 
 **What is left.** A machine that has lost that folder too: [955](955-a-used-order-on-a-rebuilt-machine.md).
+
+**Tester.** On seven real nodes, the stories with three emptied disks and with three snapshots of `data/` now refuse the used order and give no wrong answer. With the check of used orders taken out, its test fails because a node votes where it may have voted before. But `backup` and `restore` do not copy `used-orders/`, so three nodes restored from backups made after the recovery took the order again and answered a confirmed balance as 0, in 2 runs of 2 (bug 783).

@@ -13,3 +13,5 @@ Found by: the tester who attacked the fixes of 777 to 779.
 **Tests.** `TestAnOrderOnADiskThatWasPutBackDoesNotCountForTheNewRecovery`.
 
 **Cost.** If a restored node is given two orders in one recovery, each with `--restored`, and the first wins, it sits out until it is given the first again.
+
+**Tester.** At 30191e66 the finder's script on seven real nodes gave no wrong answer and no fork: the committee stayed stopped. The test failed for its stated reason with the fix taken out. The cost is smaller than the page says if only two nodes are affected: two restored nodes that had a second order, after the first had won, were voting within eight seconds without being given the first again.

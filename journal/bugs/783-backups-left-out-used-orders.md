@@ -13,3 +13,5 @@ Found by: the tester who attacked the fixes of 777 to 779.
 **Tests.** `TestARestoredNodeKnowsTheOrdersThatItHadUsed`.
 
 **Cost.** None. A backup from before the recovery still lacks it, which is [955](955-a-used-order-on-a-rebuilt-machine.md).
+
+**Tester.** At 30191e66, on seven real nodes, the backups had `used-orders/`, all three restored nodes refused the used order, and no wrong balance was given. A restore into a folder that had kept only its `used-orders/` worked, and kept what was there. The test failed for its stated reason with the fix taken out, and no claim on the page was found untrue.

@@ -15,3 +15,5 @@ Found by: the tester who attacked the fixes of 794 to 799 and 802, at bd2053e6.
 **Cost.** Each run takes 16 more bytes, and a record that has one in the earlier layout cannot be read. If a wrong clock dates the new part among the lost ones, it is still doubted.
 
 **What failed on the way.** The payer's key cannot tell the devices apart, since a statement does not have it. Clearing the runs at a loss would let a surviving device's counted part pass again.
+
+**Tester.** At 30191e66 the finder's script called the new device's 45.00 good, for "50.00 of 50.00", and the test failed with `wrong_till` when the fix was taken out. By reading, a statement's line has the entry's own signed date, so a counted part cannot fall outside its run, even if the payer's clock goes back. No claim on the page was found untrue.

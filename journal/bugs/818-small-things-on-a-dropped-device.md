@@ -18,3 +18,5 @@ Of a dropped device, `device retire` says that nothing was freed, and to report 
 **Tests.** `TestADroppedWalletThatIsNotTheOldestSaysThatItIsStranded`, `TestADeviceThatRetiredWhileDroppedSetsNothingAsideOnceItIsAddedAgain`, `TestRetiringADroppedDeviceClaimsToFreeNoPlace`.
 
 **Cost.** Each sync of such a retired device takes one more exchange, and it keeps its place until it is retired again.
+
+**Tester.** At 30191e66 the finder's scripts showed all three mended, on the command line and in Chromium, and each test failed for its stated reason with its fix taken out. A device that retired while dropped and was added again had its payment confirmed and nothing set aside, though until it was retired again `balance` said that its key could still draw the 100.00 that it gave back. No claim on the page was found untrue.

@@ -13,3 +13,5 @@ Found by: the tester who attacked the fixes of 735, 755 and 806.
 **Tests.** `TestADeviceBesideAnothersHistoryStillKnowsWhatTheAccountHasPaid` now has such a sync.
 
 **Cost.** Until then, beside another account's history, a device refuses a request that that account has paid.
+
+**Tester.** The finder's script was run again on seven real nodes. A till beside its predecessor's history refused the request with `already_paid` after a sync that failed, one that worked, and none, and the shop was paid once. With the fix taken out, the test fails because the request is paid again. A loss of signal between the first news and the older pages of a long history was not tried.

@@ -13,3 +13,5 @@ Found by: the tester who attacked the fixes of 735, 755 and 806.
 **Tests.** `TestAuditFailsALostHistoryThatEndsAtAHandover` has a case with no certificate.
 
 **Cost.** None.
+
+**Tester.** The finder's script was run again on four real nodes: the backup of the lost history now fails at the handover's block, and the true one passes. Sixteen backups of running nodes and four stopped nodes' archives, taken across three handovers and a recovery, all passed against the final handovers. With the fix taken out, the test's new case fails because the audit passes.

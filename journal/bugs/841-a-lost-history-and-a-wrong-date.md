@@ -18,3 +18,5 @@ Until its history is whole again, a device refuses with `history_lacks` a new re
 If it once paid a request that was dated far ahead, it refuses every single request for that time. It still pays an account's number and a standing request.
 
 **What failed on the way.** The first fix went by the certified time of the last sync. That mends a slow payer, but not a payee who is ahead.
+
+**Tester.** On seven real nodes, the command line paid four requests: dated rightly, an hour ahead, as far ahead as can be written, and not at all. After 420 more payments, each was refused with `history_lacks` when the history or one page of it was deleted, and with `already_paid` after a sync; a new request was then paid. A wrong clock on the payer was tried only by the test, whose three cases fail with the fix taken out.

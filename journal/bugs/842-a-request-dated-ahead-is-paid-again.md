@@ -22,3 +22,5 @@ The tester who attacked this fix measured it, with three payments each on a load
 | 100,000 | 3.1 to 3.9 s | 3.9 + 6.9 to 7.9 s |
 
 It grows without bound. A standing request stays at 0.1 + 0.1 s.
+
+**Tester.** On seven real nodes, requests dated an hour ahead, as far ahead as can be written, and not at all were each refused with `already_paid` after 420 more payments. With the fix taken out, the test fails because the request is paid again. The cost was measured on a loaded server: with 20,000 lines of history, paying a request took 0.9 s on the command line and about 2.7 s in the wallet, against 0.03 s and 0.25 s without the fix; with 100,000 lines it took over 3 s and 11 s (bug 848).

@@ -13,3 +13,5 @@ Found by: the tester of the clients, as a lead.
 **Tests.** `TestAHistoryThatIsDeletedWhileItIsOpenIsFetchedAgain`.
 
 **Cost.** None.
+
+**Tester.** A Go program synced with seven real nodes about 200 times while its history was deleted at random moments. Five syncs failed, the rest succeeded, a request that it had paid was never paid again, and the history was whole at the end. With the fix taken out, the test fails with "no such file or directory". The cost is not quite none: if the device's whole folder is moved away while it is open, an empty one is made in its place (bug 849).

@@ -14,3 +14,5 @@ Found by: the tester of the clients, as a lead.
 
 **Cost.** A caller must tell a single request by `Single`, and not by its having a reference.
 The command line counts the reference in what makes two commands the same. So a `pay` of a standing request that an earlier build saved and did not print is not known for a repeat.
+
+**Tester.** On seven real nodes, a Go program paid a second till's standing request as it was read: with no note, a plain one, one that was too long, and one that named the first till. Each receipt was good at the second till and pending at the first, as were the command line's, with and without `--ref`. With the fix taken out, the test fails because the receipt is good at the other till.

@@ -15,3 +15,5 @@ Once the clerk removed it and gave the file again, the first 400 members got sec
 
 **Cost.** Whoever has both the clerk's key and the file can make its invitations, with no need of the clerk's browser. Until [849](849-small-things-that-843-to-846-left.md), the console asked that the clerk might still open as many accounts as the whole file has.
 As the guides say, the clerk is still not warned of members who have accounts, if the file was changed or the command line's folder was deleted.
+
+**Tester.** On four real nodes, imports of 500 whose expiry was shortened to seconds lapsed after the first 400, and were given again with two keys, as signed files and as proposals: each opened only the last 100. In Chromium, the clerk's same file gave the same invitations in a second browser, but was refused when the clerk's allowance did not cover it all again, and the console still says that removed invitations cannot be made again (bug 849). `order approve` of an import that was drafted again either reports its own accounts as namesakes or checks none (bug 847). With the fix taken out, both tests fail for the stated reasons.

@@ -16,6 +16,10 @@ Comparing the name was tried, and closes the rest. Always staying stopped brings
 **What could close it.** The order that adds a device could need that device's signature for the account, or the answer could name the recovery key with which the account was opened.
 Either changes what is signed, and neither has been tried. The first also changes how every device is added. With the second, Ana's account must be opened again with her old key.
 
+A tester added two that change nothing that is signed, and are untried too. The account's view has its recovery key, which differed for the namesake; since a key can be replaced, a mismatch would have to ask for the member's word. And `device join` could keep the name that it reads.
+
 **Until then.** After a loss, stewards should give a lost account's name to nobody else.
 
 **Test.** `TestANewcomerWithALostMembersVeryNameCannotTakeOverHerTill`, which is expected to fail.
+
+**Tester.** Both cases repeat on the real programs at 30191e66, and it is true that no rule on a sync's answer alone can tell a namesake from the member. But fixes are left that change nothing that is signed, and none has been tried. The account's view, which the device can read, already has the current recovery key, and it differed for the namesake; and `device join` already reads the name, so a till that joined that way could keep it before its first sync. By reading, "it never learns that it was lost" is too strong: a device that has synced before can see that the ledger has had none of its requests since a loss, and could then compare that key or ask for its member's word (a mismatch must not drop it outright, since a surviving account's key may have been replaced).

@@ -22,3 +22,5 @@ Their disks, the order and all that their peers say can be the same in both. The
 **What to do.** Draft a new order for each disaster. Keep `used-orders/` when you empty a node.
 
 **Test.** `TestLong_AnOrderThatWasUsedLetsNoNodeVoteThatKeptOnlyItsKey` in `internal/node`, expected to fail.
+
+**Tester.** The two stories do look alike, but that shows only that a node cannot both take every late copy and refuse every used one; refusing costs a new order and no wrong answer, so fixes are left to try. A trial in which a node with no record votes at once only if, while it held the order, it heard 2f peers that knew no handover, gave no wrong answer in two stories on seven nodes that otherwise give one. It stalled two tests of late orders, and passed this bug's test in only one run of two, so a whole fix needs something fresh from each such node in the handover. Two claims are untrue: no backup has `used-orders/`, whenever it was made (bug 783), and a fork does not need anyone to give an order again (bug 782).
