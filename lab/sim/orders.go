@@ -97,9 +97,7 @@ func (m *machine) suffer(r *rand.Rand, losesArchive bool, snapshot *inode) {
 }
 
 // recover orders a recovery. It may take another if an ordinary handover got the next epoch going
-// in its place: a node that has forgotten its votes must then sit out, and counts as a fault.
-// That includes a change that a recovery found in an archive, since its handover names no order. If any order to recover
-// wins, the committee must come back.
+// before all had the order: a node that has forgotten its votes must then sit out, and counts as a fault.
 func (w *world) recover(r *rand.Rand) {
 	for pause(w.ctx, w.lasting(r)) {
 		w.judge.followHandovers()
@@ -130,7 +128,7 @@ func (w *world) recover(r *rand.Rand) {
 		w.done["recoveries"]++
 		height := w.judge.roster.HandoversSince(epoch)[0].Outcome.Height
 		_, recovered := w.judge.honestVotes[place{epoch, height, true}]
-		if recovered && w.judge.roster.Until(epoch+1).BeginningOrder() != (protocol.ShortHash{}) || !w.tooManySitOut() {
+		if recovered || !w.tooManySitOut() {
 			return
 		}
 		w.done["second recoveries"]++
