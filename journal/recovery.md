@@ -128,7 +128,7 @@ The rule is now that the handover must name an order which the node was given fo
 
 ## Limits
 
-- If a change of committee wins a recovery, nodes whose archives are not intact sit out. With too many of those it takes a second recovery. If an order wins that they were not given, they sit out until they are.
+- If a change of committee wins a recovery, nodes whose archives are not intact sit out. With too many of those it takes a second recovery ([956](bugs/956-a-change-wins-a-recovery.md)). If an order wins that they were not given, they sit out until they are.
 - A machine that has kept only its key cannot tell a used order from a late one ([955](bugs/955-a-used-order-on-a-rebuilt-machine.md)).
 - It takes 2f+1 of the old keys. With three keys lost, no device could follow.
 - Two liars can deny that their archives are intact. With even one honest archive lost, that forces the stewards to accept a loss, although none need follow.

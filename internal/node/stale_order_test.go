@@ -15,6 +15,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/consensus"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -168,4 +169,35 @@ func TestLong_ANodeStartsThoughAnOldProofOfARollbackIsDamaged(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, flipABit(proof), 0o600))
 	}
 	c.revive(0)
+}
+
+// Two nodes lose their data just as a change of committee is decided. The other two have its block, so no other history
+// can win the recovery. All four are honest and running, and have the order before the next epoch begins.
+func TestLong_ACommitteeComesBackThoughAChangeWinsItsRecovery(t *testing.T) {
+	if knownbug.Shown(t, 956, `sit out of an epoch in which they never voted|^node \d:$`) {
+		return
+	}
+	c := startCommittee(t, 4, nil)
+	action := fixture.Must(c.archives().AcceptLoss())
+	c.Stop()
+	require.NoError(t, errors.Join(c.Nodes[0].Wipe(), c.Nodes[1].Wipe()))
+	c.forget(2, 0)
+	c.forget(3, 0)
+	c.withChange(2, c.Roster.Charter.Nodes)
+	require.NoError(t, os.RemoveAll(c.Nodes[3].StoreDir()))
+	require.NoError(t, os.CopyFS(c.Nodes[3].StoreDir(), os.DirFS(c.Nodes[2].StoreDir())))
+	c.orderRecovery(action, 0, 1, 2, 3)
+	c.start(0, 1, 2, 3)
+	c.awaitEpoch(1, 2, 3)
+	require.Zero(t, c.archives().Roster.BeginningOrder(), "the order won")
+	for i := range 2 {
+		c.await("a node to sit out, or to vote", func() bool { return c.logged(i, "will not vote on blocks in flight") || c.health(i).Voting })
+	}
+
+	if !comesTrueWithin(5*time.Second, func() bool { return c.health(0).Voting || c.health(1).Voting }) {
+		t.Error("nodes 0 and 1 sit out of an epoch in which they never voted, so there is no quorum")
+		c.orderRecovery(fixture.Must(c.archives().AcceptLoss()), 0, 1, 2, 3) // The way on must work meanwhile.
+		c.awaitEpoch(2, 0, 1, 2, 3)
+	}
+	require.NoError(t, c.enrol().sync(c.ctx))
 }

@@ -28,9 +28,9 @@ If the order does not make an old disk harmless, `--restored` outlasts it: the a
 `TestALateCopyOfTheOrderBringsBackAnEmptyNode` holds what must still work. The finder's three stories now stay stopped, with no wrong answer. The model has one epoch's recovery and no engine, so it does not cover this.
 
 **Cost.** A format changed: the outcome of a recovery's block differs, though nothing is longer, and the frozen data was made again.
-If a second order or a change of committee wins a recovery, nodes that are not intact now sit out, and more than two of those need another recovery. The simulation's stewards now order one in that case, as they did when a change overtook the recovery.
+If a second order or a change of committee wins a recovery, nodes that are not intact now sit out, and more than two of those need another recovery. For a change, that is open as [956](956-a-change-wins-a-recovery.md). The simulation was loosened to excuse it, and has been put back.
 Repeating `--restored` on a node that has voted since makes it sit out a few blocks.
 
-**Tester.** On seven real nodes, the finder's three stories stay stopped with no wrong answer, even when `recover` cannot tell that the order is stale; with the fix taken out its four tests fail, though `...AfterAnotherRecovery` does so on a missing log line, before it looks at any vote. The very same order, given again at a later disaster, still forked the ledger or had a balance answered wrongly, and no node logged it as stale, though `recover` says that it will (777). The fix brought two halts: three operators who repeat `--restored` stop a working committee until a loss is accepted (778), and a node left out with `--without` can win with the first order, after which the empty nodes sit out (779). The simulation's check is looser than before, as it now excuses a halt when another handover wins a recovery, but seeds 1 to 250 pass with the old check and never meet that case, and seed 55 still catches the planted `late-order-to-recover-ignored`.
+**Tester.** On seven real nodes, the finder's three stories stay stopped with no wrong answer, even when `recover` cannot tell that the order is stale; with the fix taken out its four tests fail, though `...AfterAnotherRecovery` does so on a missing log line, before it looks at any vote. The very same order, given again at a later disaster, still forked the ledger or had a balance answered wrongly, and no node logged it as stale, though `recover` says that it will (777). The fix brought two halts: three operators who repeat `--restored` stop a working committee until a loss is accepted (778), and a node left out with `--without` can win with the first order, after which the empty nodes sit out (779). The fix also loosened the simulation's check, to excuse a halt when another handover won a recovery; that has since been undone. Seeds 1 to 250 passed with the strict check and never met that case, and seed 55 still caught the planted `late-order-to-recover-ignored`.
 
-**What was left.** The same order could be used again for a later disaster ([777](777-the-same-order-again.md)). Two of those costs were bugs, and have been fixed: [778](778-repeating-step-2.md) and [779](779-an-earlier-order-wins.md).
+**What was left.** The same order could be used again for a later disaster ([777](777-the-same-order-again.md)). Two of those costs were bugs, and have been fixed: [778](778-repeating-step-2.md) and [779](779-an-earlier-order-wins.md). A third is open: [956](956-a-change-wins-a-recovery.md).

@@ -13,8 +13,7 @@ It also passes over the offers of nodes that its order leaves out. That covers a
 
 **Tests.** `TestAnyOrderOfTheRecoveryBringsBackAnEmptyNode` and `TestLong_ANodeThatIsLeftOutCannotWinWithAnEarlierOrder` in `internal/node`.
 
-**The simulation** requires the committee to come back whenever any order to recover wins. It excuses one case that it did not before 750: a change of committee wins the recovery, and too many nodes sit out.
-That handover names no order, and a nomination has nothing fresh in it. So a node with no record cannot tell it from an old change, replayed to a stale order, which is 750 itself.
+**The simulation** requires the committee to come back after a recovery, whatever wins it, as it did before 750. For a while it excused a halt when a change of committee won and too many nodes sat out. That halt is real, and is open as [956](956-a-change-wins-a-recovery.md).
 Its stewards draft one order for an epoch, so only the two tests above meet this bug.
 
 **Cost.** A left-out node's uncertified blocks can no longer win. The order gives them up anyway.
