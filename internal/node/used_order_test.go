@@ -123,3 +123,19 @@ func TestLong_AnOrderThatIsRepeatedJustAsItsRecoveryEndsChangesNothing(t *testin
 	c.Nodes[3].Kill()
 	require.NoError(t, m.sync(c.ctx))
 }
+
+func TestLong_AnOrderThatIsRepeatedJustAsItsRecoveryEndsChangesNothingThoughTheNodeIsKilled(t *testing.T) {
+	if knownbug.Shown(t, 911, `takes its disk for an old one|^node \d:$`) {
+		return
+	}
+	c := startCommittee(t, 4, nil)
+	order := c.orderRecovery(c.recoveryAction(), 0, 1, 2, 3)
+	c.awaitEpoch(1, 0, 1, 2, 3)
+	c.Nodes[0].Pause()
+	require.NoError(t, recovery.Begin(c.Nodes[0].Home, c.Roster, order, true))
+	c.Nodes[0].Kill()
+	c.revive(0)
+	if c.logged(0, "has been used before") {
+		t.Error("node 0 takes its disk for an old one")
+	}
+}
