@@ -70,7 +70,9 @@ func (s *settling) noteWaits(open []*receipt) error {
 func (s *settling) lookUp(ctx context.Context, q protocol.Query) ([]protocol.SpendView, error) {
 	id := s.device.Identity()
 	q.Kind, q.Account = protocol.QuerySpends, id.Account
-	view, err := s.client.ReaderOf(s.device).readOn(ctx, &q)
+	reader := s.client.ReaderOf(s.device)
+	reader.noted = true
+	view, err := reader.readOn(ctx, &q)
 	if err != nil {
 		return nil, err
 	}

@@ -21,6 +21,7 @@ type Reader struct {
 	least  uint64         // no answer is below this height
 	free   bool           // any recent height will do, so a stale one is not asked for again
 	moving bool           // a height that is too old is given up for a higher one
+	noted  bool           // the caller notes the height itself, and so hears if the disk fails
 }
 
 // Reader returns a reader that signs its queries with key.
@@ -122,7 +123,7 @@ func (r Reader) readAt(ctx context.Context, q protocol.Query) (*protocol.View, e
 	if err != nil {
 		return nil, err
 	}
-	if r.device != nil && r.node == nil {
+	if r.device != nil && r.node == nil && !r.noted {
 		_ = r.device.Saw(roster, q.Height) // a full disk must not hide the answer
 	}
 	return answer.View()

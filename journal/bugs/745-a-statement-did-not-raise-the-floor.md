@@ -10,6 +10,8 @@ Found by: the tester of the clients, at a0af2978.
 
 **Fix.** The reader notes the height of each answer itself.
 
+**What failed on the way.** At first that hid a failure of the disk in the middle of a sync, and `TestLong_AWorkflowThatFailsAtAnyStepSaysSoAndCanBeRepeated` failed in CI. A sync still notes its own reads, and reports the failure.
+
 **Tests.** `TestWhatADeviceHasReadItIsNeverShownTheLackOf`.
 
 **Cost.** A read at a new height writes one record to the device. If the disk refuses that, the answer is still shown, and the height is not noted.
