@@ -45,6 +45,9 @@
 | a0af2978 | the simulation, from seed 9140001 | Stopped after about 1,920 seeds, since the node had changed. None had failed. |
 | 3f3257d7 | the simulation, 3,000 seeds from 9150001 | None failed. |
 | ddbc41c2 | `make lint`, and `make test` | **Failed** on a link to a page of the journal that had not been written yet. |
+| bd2053e6 | the simulation, 3,000 seeds from 9160001 | None failed. Its check then excused one kind of halt after a recovery, but no seed met that. |
+| 5e23775a | `.ci/run` | **Failed**: the specification lacked a new key of a node's health. |
+| 39c94a44 | `.ci/run` | **Failed** in `TestLong_AWorkflowThatFailsAtAnyStepSaysSoAndCanBeRepeated`, by a fault in the fix of [745](bugs/745-a-statement-did-not-raise-the-floor.md). |
 
 The simulation's 3,000 seeds and the burst came before the fixes of bugs 181, 250, 344, 345, 650 to 652 and 670, among others, which change the node.
 

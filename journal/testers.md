@@ -26,8 +26,14 @@ Nobody tried systemd, an upgrade between two builds, the wallet's lock or camera
 | 731, 733 | 786 |
 | 761, 765, 766, 990, 991 | 794 to 799, 802 |
 | 734, 747 to 749, 767 to 769, 773, 887 | 805 to 807 |
+| 735, 736, 754 to 756, 786, 805 to 807 | 833, 834, and a cost of 735 |
+| 777 to 779 | 782 to 784 |
+| 794 to 799, 802 | 816 to 818 |
+| 833, 834, 841 to 846 | 847, 849, and a cost of 842 |
+| 782, 783, 816 to 818 | 892, which is open |
+| 784, 847, 849 | 911, which is open |
 
-Every one of these testers found something, and about half of it came from the fixes themselves.
+Every one of these testers found something, and most of it was caused or left by the fixes themselves.
 
 ## What came of their leads
 
@@ -37,3 +43,12 @@ Every one of these testers found something, and about half of it came from the f
 - `inv7 ` and `inv7` both paid: real, and fixed ([845](bugs/845-a-space-made-a-new-reference.md)).
 - A clerk's import that expired part done: real, and fixed ([846](bugs/846-a-clerks-import-that-expired-part-done.md)).
 - The index's flush in `SaveCheckpoint`: the code was right, and `TestAPowerCutJustAfterACheckpointLeavesAnIndexThatReachesIt` now fails without it.
+
+## Not yet tried
+
+- A liar that drips its replies to a node that is catching up, and a recovery over a thin line (754).
+- Real liars while a file is mended, or while a dropped device goes on.
+- A recovery while an index is being built, and the second ledger's memory at 900,000 devices (731).
+- A dropped till that hears of the loss only from a receipt.
+- A steward's proposed import that has dropped out of the inbox, which by reading the console does not draft again.
+- References that look alike, such as one that ends in a blank braille cell, are paid as two.

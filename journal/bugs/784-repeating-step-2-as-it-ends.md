@@ -13,3 +13,5 @@ Found by: the tester who attacked the fixes of 777 to 779.
 **Tests.** `TestLong_AnOrderThatIsRepeatedJustAsItsRecoveryEndsChangesNothing`.
 
 **Cost.** None.
+
+**Tester.** On seven real nodes with two away, the finder's script confirmed after 8 of 8 recoveries, and so did 5 of 5 with the step repeated with and without `--restored` in turn; twice the order was seen to land in the window, and was dropped. A used order given with `--restored` to a stopped node still makes it sit out, and the test fails for its stated reason without the fix. One case is left (bug 911): the command still writes the order, so a node that is killed in the half second before it drops it counts as put back, which stopped the committee 2 times of 2, with no wrong answer.

@@ -14,3 +14,5 @@ If the import was proposed without being run first, `order approve` warned of th
 **Tests.** `TestLong_ApprovingAPartDoneImportFindsANamesakeInWhatIsLeft` and `TestLong_ApprovingAPartDoneImportPassesOverItsOwnAccounts`.
 
 **Cost.** Approving an import, or looking at it in the console, sends one expired order, which can do nothing, for each of its orders whose names all have accounts.
+
+**Tester.** On four real nodes, `order approve` of a part-done import opened exactly what was left when one of the opened accounts had been closed or had gained a namesake, when the command was run 24 times with a kill at a later moment each time, and after two nodes had been down. It refused, with the right count, when the second order was the done one, when one member was left, and when all that were left had accounts; in Chromium, the console's review named the one namesake and none of the import's own 400. With only this fix taken out, both tests fail for their stated reasons. Nothing on this page was found untrue.

@@ -16,3 +16,5 @@ Found by: the tester who attacked the fixes of 841 to 846.
 
 **Cost.** A reference cannot hold a no-break space or a joiner, which some scripts use. References that only look alike, such as with a Latin and a Cyrillic `a`, are still two.
 `folder.OpenCache` makes two folders at most, so the device's folder must exist before its history is used.
+
+**Tester.** In Chromium, a clerk allowed 600 accounts imported 500 and got the same invitations in another browser; on four real nodes, expired imports finished after one round of signatures, by file and by proposal. References with a zero-width space, a soft hyphen, a joiner, a tag or a direction mark were refused, and all four tests fail without the fixes; the moved folder was checked only by its test and by reading. The table's "a character that cannot be seen is refused" has one exception: `inv7` followed by the blank braille cell U+2800 was paid as a new reference (2 of 2). So were `Café 7` with its accent as a separate character, and `inv 8` with two spaces, which the cost's words on references that look alike cover.
