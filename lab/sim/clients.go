@@ -44,11 +44,16 @@ func (w *world) enrol() {
 				return err
 			}
 			identity := device.Identity{Key: fixture.Key(name), Account: opened.Account, Device: opened.Device}
-			d := must(device.Create(new(device.Memory), device.Config{Roster: w.founding, Light: true}, identity))
+			d := must(device.Create(new(device.Memory), device.Config{Roster: w.founding, Light: true, Uptime: w.uptime}, identity))
 			w.members = append(w.members, &member{client: w.newClient(), device: d})
 		}
 		return w.syncAll(ctx)
 	})
+}
+
+// uptime is the devices' clock that cannot be set. Left to themselves they would ask the kernel, whose time is real.
+func (w *world) uptime() device.Uptime {
+	return device.Uptime{Boot: 1, Since: protocol.PeriodOf(time.Since(w.began))}
 }
 
 // trade has a member pay and sync, over and over.
