@@ -17,6 +17,7 @@ CometBFT starts its own goroutines and timers, so it cannot be driven step by st
 We expected schedules that repeat, and runs that do not. Getting exact runs took two more steps: contexts cancel their children in the
 order of their addresses, and CometBFT seeds a generator of its own, to choose which vote to gossip. The garbage collector runs only while all else waits.
 Six seeds, three times each on a busy machine, then gave the same logs byte for byte.
+Two more leaks [came to light later](bugs/957-a-seed-did-not-repeat.md): a `select` starts its timers in the order of their addresses, and the devices read the machine's real uptime.
 
 The price is a second build of everything, about three minutes of CPU once, and edits that name lines of Go's source. Each must match exactly once, so a new
 release fails with the line that moved. In return the shipped code has one seam, `peer.Network`, and the simulation's own code needs no locks.

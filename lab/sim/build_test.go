@@ -46,6 +46,11 @@ var goEdits = []edit{
 		"@; var drawn uint64; func repeatable() uint64 { drawn++; x := drawn * 0x9e3779b97f4a7c15; x = (x ^ x>>32) * 0x9e3779b97f4a7c15; return x ^ x>>32 }"},
 	{"runtime/select.go", "cheaprandn(", "randn("},
 	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(repeatable())"},
+	// A select starts its timers in the order of their channels' making, and not of their addresses.
+	{"runtime/chan.go", "type hchan struct {", "var chansMade atomic.Uintptr; @"},
+	{"runtime/chan.go", "bubble   *synctestBubble", "@; serial uintptr"},
+	{"runtime/chan.go", "c.dataqsiz = uint(size)", "@; c.serial = chansMade.Add(1)"},
+	{"runtime/select.go", "func (c *hchan) sortkey() uintptr {", "@ if true { return c.serial };"},
 	// A context cancels its children in the order of their making, and not of their addresses.
 	{"context/context.go", "type cancelCtx struct {", "@ made []canceler;"},
 	{"context/context.go", "p.children[child] = struct{}{}", `@; p.made = append(p.made, child)
