@@ -214,3 +214,22 @@ Those two stories give the nodes an order to recover that they have used. Since 
 The two stories now put that folder back too, as a snapshot of the whole disk would. What they demand is unchanged. They have not been seen to fail since that change.
 
 None of these runs had the fixes that came after that commit. None showed any of [the known issues](../README.md#known-issues), which stay open.
+
+## The check of ac0704ee
+
+Each seed was run once, side by side, by someone who wrote none of the system's code, at a load of about 20 to 90. One run of the fourteen failed. Its record shows a fault of the check, and no broken promise.
+
+| Program and seeds | Result |
+|---|---|
+| protocol 8730001 500 | Held, through 32 faults. All 79 doctorings were caught. No node held over 203 MiB. |
+| protocol 8730002 500 | **Failed**: it broke `honoured_is_paid` once, by a fault of the check. All else held, through 27 faults, and all 77 doctorings that applied were caught. The two runs had 360,142 saved spends, and all 31 kinds of fault between them. |
+| commands 8730005 to 8730007, each 150 | Held, with 13,350 commands, of which 2,660 were killed. |
+| tills 8730003; losses 8730004 | All eight and all nine stories held. |
+| each of the seven disasters: 8730008 to 8730014 | Held. |
+
+The check honours a spend, hands it in again, and demands that it is confirmed by the height of the answer. Here the order to honour spend 3 of device 321 was carried out at height 1065.
+The hand-in then went to node 6 during a partition, and was answered with the true confirmation of an earlier copy of the same bytes: `no_credit`, at height 1058, before the order.
+The first copy that the record shows after the order was accepted at 1070, later ones got `already_confirmed`, and the payee was told that it was paid.
+So `let_through` in `checks/protocol/office.py` should hand in until the answer is from after the order. That is not mended yet, and the seed was not run again.
+
+None of these runs had what came after that commit. [The known issues](../README.md#known-issues) stay open.
