@@ -17,6 +17,7 @@ type phone struct {
 
 	offset   time.Duration // how far ahead its clock is
 	clockSet bool          // ever
+	shown    time.Duration // the latest certified time in a receipt that it was shown
 	floor    int64         // the least that it has left
 	// After a sync that was cut there is no knowing which request its grant is from.
 	grants, unanswered []request
@@ -85,7 +86,9 @@ func (p *phone) mustPay(now time.Duration) bool {
 			// A slow clock was set forward, and only the committee's date says how much of that was time.
 			age += r.stale + min(-r.offset, time.Hour)
 		}
-		return r.misled && r.doubts(p.offset) || age >= lifetime
+		// If its clock was slow and the block was stale, both of its dates for the grant are early, and a certified time ends it by the later.
+		outdated := r.offset < 0 && p.shown-r.at+min(r.stale, -r.offset)+time.Minute >= lifetime
+		return r.misled && r.doubts(p.offset) || age >= lifetime || outdated
 	})
 }
 

@@ -80,6 +80,8 @@ func (w *world) pay(h *handset, bill device.Bill, how string) *entry {
 
 func (w *world) show(till *handset, e *entry) (verdict, protocol.Code) {
 	r, err := till.real.Receive(e.receipt)
+	granted := fixture.Must(device.ParseReceipt(e.receipt)).Grant.Outcome.Time
+	till.shown = max(till.shown, granted.Std().Sub(date(0)))
 	said, why := verdict(r.Progress.String()), r.Why
 	if err != nil {
 		said, why = refused, protocol.CodeOf(err)

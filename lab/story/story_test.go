@@ -158,6 +158,15 @@ func TestAGrantThatIsCutAndNotRenewedIsJudgedByItsOwnDate(t *testing.T) {
 	}
 }
 
+// Each of these phones has a slow clock and a grant from a stale block, and is shown a time by which the ledger has ended that grant.
+func TestAReceiptMayEndAGrantWhoseDatesAreBothEarly(t *testing.T) {
+	for _, seed := range []uint64{9949008, 9940672} {
+		if w := draw(seed).play(t); w.broken != "" {
+			t.Errorf("seed %d: %s: %s", seed, w.broken, w.how)
+		}
+	}
+}
+
 func TestADeviceWarnsInTheStoryWhereItDidNot(t *testing.T) {
 	if w := draw(9832670).play(t); w.broken != "" {
 		t.Errorf("broken: %s: %s", w.broken, w.how)
