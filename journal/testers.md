@@ -53,4 +53,3 @@ Every one of these testers found something, and most of it was caused or left by
 - A steward's proposed import that has dropped out of the inbox, which by reading the console does not draft again.
 - What a client does with an old `no_credit` that comes just after its spend was honoured. The check from outside [took one for a new answer](outside-checks.md), and has not been mended.
 - A sync's look-up takes the roster after its read, so by reading it may note a height from before a loss that is accepted meanwhile.
-- References that look alike, such as one that ends in a blank braille cell, are paid as two.

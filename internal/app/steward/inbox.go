@@ -222,6 +222,9 @@ func (orders Orders) Propose(ctx context.Context, c *client.Client, keys ...ed25
 	}
 	key, ledger := keys[i], c.Roster().Ledger
 	id, action := protocol.BatchOf(ledger, orders), protocol.Action{Kind: protocol.Propose, Key: protocol.PublicKeyOf(key)}
+	if err := orders.checkRefs(); err != nil {
+		return nil, err
+	}
 	if err := orders.checkSeen(ctx, c); err != nil {
 		return nil, err
 	}

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/protocol"
@@ -97,9 +96,8 @@ func (orders Orders) Outdated(roster *protocol.Roster) bool {
 // Nothing but its steward can tell one pay-out or write-off from the next, so that must have one. now is the ledger's time.
 func Name(a *protocol.Action, now time.Time) error {
 	switch a.Ref = strings.TrimSpace(a.Ref); { // Nobody sees a space at either end, so it must not make a new name.
-	case strings.ContainsFunc(a.Ref, isInvisible):
-		return protocol.Errorf("no_reference", "the reference %+q has a character that cannot be seen, so it could pass for another; type it by hand", a.Ref)
 	case a.Ref != "":
+		return checkRef(a.Ref)
 	case a.Kind == protocol.PayOut:
 		return protocol.Errorf("no_reference", "a pay-out needs a reference of its own, such as an invoice's number, so that it is made only once")
 	case a.Kind == protocol.WriteOff && a.Amount > 0:
@@ -110,8 +108,24 @@ func Name(a *protocol.Action, now time.Time) error {
 	return nil
 }
 
-func isInvisible(r rune) bool {
-	return !unicode.IsPrint(r) || unicode.In(r, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point)
+// checkRef allows only words of visible ASCII with one space between them. The ledger compares references byte for byte,
+// and no list of the other characters that are blank, or look alike, would ever be whole.
+func checkRef(ref string) error {
+	if ref == strings.Join(strings.Fields(ref), " ") && !strings.ContainsFunc(ref, func(r rune) bool { return r < ' ' || r > '~' }) {
+		return nil
+	}
+	return protocol.Errorf("no_reference", "the reference %+q could pass for another; use only the letters A to Z, digits, plain punctuation "+
+		"and single spaces, and see first that it has not been paid under another spelling", ref)
+}
+
+// checkRefs is for orders that somebody else may have drafted.
+func (orders Orders) checkRefs() error {
+	for _, order := range orders {
+		if err := checkRef(order.Action.Ref); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // AsksSame reports whether other has the same actions.
@@ -174,7 +188,7 @@ func (orders Orders) belongTogether() bool {
 	return len(orders) == 1 || all(protocol.OpenAccounts) || all(protocol.SetLimits)
 }
 
-// Check refuses orders that no node would read, that have a bad signature, or that do not belong together.
+// Check refuses orders that no node would read, that have a bad signature or reference, or that do not belong together.
 func (orders Orders) Check(ledger protocol.Hash) error {
 	if !orders.belongTogether() {
 		return protocol.Errorf("mixed_orders", "only the parts of an import, or of a list of limits, go together; put each other order in a file of its own")
@@ -184,7 +198,7 @@ func (orders Orders) Check(ledger protocol.Hash) error {
 			return err
 		}
 	}
-	return nil
+	return orders.checkRefs()
 }
 
 // Sign adds the signatures of keys to every order.
