@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/app/local"
@@ -34,22 +35,27 @@ func TestLong_AnUnansweredApprovalCannotUndoTheStewardsNext(t *testing.T) {
 	w.equal("the limit", w.balance("shop").Limit, 50_00)
 }
 
-func TestAStewardIsToldThatDuesWhichChargeNothingAgainHaveBeenSet(t *testing.T) {
+func TestDuesUnderAUsedReferenceChangeNoRateAndSaySo(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
-	w.do("levy set STEWARD --monthly 5 --now --ref once")
+	w.do("levy set STEWARD --monthly 5 --percent 1 --now --ref once")
+	w.do("levy set STEWARD --monthly 8 --percent 2")
 	for _, how := range []string{"", "--propose"} {
-		w.do("levy set STEWARD --monthly 8")
-		w.says(w.text("levy set STEWARD --monthly 5 --now --ref once %s", how), "The dues have been set", "not charged again")
-		w.says(w.text("overview STEWARD"), "members pay 5.00 a month")
+		w.says(w.text("levy set STEWARD --monthly 5 --percent 1 --now --ref once %s", how), "charged nothing and changed no rate")
+		w.refused("name_used", "levy set STEWARD --monthly 5 --percent 10 --now --ref once %s", how)
+		w.says(w.text("overview STEWARD"), "members pay 8.00 a month and 2% of sales")
 	}
 }
 
-func TestLong_DuesThatAreRunAgainAreInForceAndChargedOnce(t *testing.T) {
+func TestLong_DuesThatAreRunAgainAreChargedOnceAndUndoNoLaterOrder(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
 	w.member("shop", "100")
 	w.unheard("levy set STEWARD --monthly 10 --now")
-	w.do("levy set STEWARD --monthly 0")
-	w.do("levy set STEWARD --monthly 10 --now")
+	w.do("levy set STEWARD --monthly 3")
+	said := w.text("levy set STEWARD --monthly 10 --now")
+	w.says(said, "changed no rate", "without --now")
+	w.equal("naming rates that are not in force", strings.Contains(said, "10.00"), false)
+	w.says(w.text("overview STEWARD"), "members pay 3.00 a month")
+	w.do("levy set STEWARD --monthly 10")
 	w.says(w.text("overview STEWARD"), "members pay 10.00 a month")
 	w.equal("the balance", w.balance("shop").Balance, -10_00)
 	w.refused("name_used", "levy set STEWARD --monthly 11 --now")

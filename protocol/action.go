@@ -244,9 +244,7 @@ func (a Action) Identity() (name, terms ShortHash, once bool) {
 	case WriteOff:
 		named.Account, once = a.Account, a.Ref != ""
 	case SetLevy:
-		if once = a.Ref != "" && a.AtOnce && a.Levy.Monthly > 0; once {
-			a.Levy.Share = 0 // What happens once is the charge.
-		}
+		once = a.Ref != "" && a.AtOnce && a.Levy.Monthly > 0
 	case MakeGood:
 		a.Displaced = false
 		named, once = a, true

@@ -184,7 +184,7 @@ func TestLong_TwoOrdersForTheSameMonthNowChargeItOnce(t *testing.T) {
 	ada.See("It lacks 1 signature")
 	ben.Eval(`(address) => location.hash = address`, ada.Eval(`() => location.hash`))
 	ben.Press("Approve")
-	ben.See("The dues have been set as this order says", "not done a second time")
+	ben.See("no rate was changed", "not done a second time")
 }
 
 func TestLong_AnAbandonedDraftIsNotListedAsNeedingASignature(t *testing.T) {

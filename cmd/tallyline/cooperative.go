@@ -41,7 +41,12 @@ device carries; the rest is owed. "tallyline overview" shows the dues in force.`
 		if err != nil {
 			return nil, err
 		}
-		return s.named(protocol.Action{Kind: protocol.SetLevy, Levy: levy, AtOnce: *now, Ref: *ref})
+		result, err := s.named(protocol.Action{Kind: protocol.SetLevy, Levy: levy, AtOnce: *now, Ref: *ref})
+		if protocol.CodeOf(err) == protocol.NameUsed { // The advice to take a new reference would charge every member again.
+			err = cli.Errorf(protocol.NameUsed, "a month has been charged already, so nothing was changed; "+
+				"leave out --now to change only the rates, or give a new --ref to charge a further month")
+		}
+		return result, err
 	})
 }
 

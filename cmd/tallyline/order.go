@@ -210,7 +210,7 @@ type done struct {
 	Action  protocol.ActionKind `json:"done"`
 	Account protocol.AccountID  `json:"account,omitzero"`
 	Device  protocol.DeviceID   `json:"device,omitzero"`
-	// Repeated says that it had been done before, and was not done a second time. Of dues, that is said only of the charge.
+	// Repeated says that it had been done before, and was not done a second time.
 	Repeated bool `json:"repeated,omitzero"`
 	text     string
 }
@@ -235,13 +235,17 @@ func (s *session) doneWith(action protocol.Action, result protocol.Result) done 
 	return d
 }
 
-const duesSetAgain = "The dues have been set as this order says. But a month had been charged under its reference already, and was not charged again."
+// duesRepeated does not give the order's rates, since a later order may have changed them.
+const duesRepeated = "That had been done before, so this order charged nothing and changed no rate. `tallyline overview` shows the dues in force, " +
+	"and `levy set` without --now changes them."
 
 func (d done) Text(w io.Writer) {
-	fmt.Fprintln(w, d.text)
 	if d.Repeated && d.Action == protocol.SetLevy {
-		fmt.Fprintln(w, duesSetAgain, "A further charge needs a --ref of its own.")
-	} else if d.Repeated {
+		fmt.Fprintln(w, duesRepeated, "A further charge needs a --ref of its own.")
+		return
+	}
+	fmt.Fprintln(w, d.text)
+	if d.Repeated {
 		fmt.Fprintln(w, "That had been done before, and was not done a second time. A further payment or charge needs a --ref of its own, and a further secret --again.")
 	}
 }

@@ -295,8 +295,7 @@ func (l *Ledger) carryOut(o *protocol.Order, by Signer) (result protocol.Result)
 		return protocol.Result{Code: protocol.Superseded}
 	case by != Signer{} && a.Kind == protocol.ReplaceRecovery && l.isContested(a.Account):
 		result.Code = protocol.KeyContested
-	case used: // The dues are set again, and the month is not charged again.
-		l.act(&protocol.Action{Kind: protocol.SetLevy, Levy: a.Levy}, true)
+	case used: // A repeat of the dues changes none, but it is the stewards' last word, and so voids an earlier order for them.
 		result.Code = protocol.Repeated
 	default:
 		result = l.act(a, by == Signer{})

@@ -184,6 +184,24 @@ func TestWhatHasANameIsDoneOnceForEver(t *testing.T) {
 	equal(t, w.order(named[0][0], coop.Stewards[0]).Code, p.NotAllowed) // One steward cannot put the old dues back.
 }
 
+func TestDuesUnderAUsedNameChangeNoRate(t *testing.T) {
+	w := newWorld(t)
+	ada := w.open(1000, 0)
+	dues, later := p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 5, Share: 100}, AtOnce: true, Ref: "may"}, p.Levy{Monthly: 8, Share: 200}
+	equal(t, w.order(dues).Code, p.OK)
+	equal(t, w.order(p.Action{Kind: p.SetLevy, Levy: later}).Code, p.OK)
+	w.restart()
+	for _, try := range []struct {
+		share p.BasisPoints
+		want  p.Code
+	}{{100, p.Repeated}, {1000, p.NameUsed}} {
+		dues.Levy.Share = try.share
+		equal(t, w.order(dues).Code, try.want)
+		equal(t, fixture.Must(w.Overview(w.Height())).Levy, later)
+		equal(t, w.view(ada.id).Balance, -5)
+	}
+}
+
 func TestASecondTryAfterTheMonthHasTurnedChargesNothing(t *testing.T) {
 	w := newWorld(t)
 	charge := func(ref string) p.Code {

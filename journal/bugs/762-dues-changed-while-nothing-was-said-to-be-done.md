@@ -17,3 +17,5 @@ cli.md and console.md said that such an order does nothing, and now agree with t
 
 **Tester.** On seven real nodes, the console in Chromium, an order's file and a proposal each said that the dues had been set and the month not charged again, and the rates in force agreed. Its test fails without the fix, for the stated reason, and the browser test that was changed only demands more.
 A file that is submitted a second time gets its first answer again, so it says "The dues have been set as this order says" even if a later order has changed them; it changes nothing.
+
+**Later.** That fix narrowed a promise. [852](852-repeated-dues-still-set-the-rates.md) made the ledger keep it, and replaced both tests of the command line that are named here.

@@ -133,7 +133,7 @@ func (orders Orders) AsksSame(other Orders) bool {
 	return slices.EqualFunc(orders, other, func(a, b *protocol.Order) bool {
 		_, terms, _ := a.Action.Identity()
 		_, others, _ := b.Action.Identity()
-		return terms == others && a.Action.Levy == b.Action.Levy && a.Action.Displaced == b.Action.Displaced
+		return terms == others && a.Action.Displaced == b.Action.Displaced
 	})
 }
 

@@ -1,0 +1,20 @@
+Status: fixed
+
+Found by: a reader of the changes to the documents.
+
+# 852: a repeated order for dues still set the rates
+
+**How it showed.** cli.md and console.md promised that a second order under one reference does nothing. For dues it set the rates, and so could undo a later order.
+The fix of [762](762-dues-changed-while-nothing-was-said-to-be-done.md) changed the words and not the ledger.
+
+**Cause.** A review had found that `levy set --now`, run again, said "done" while other dues were in force. The ledger was made to fit that message. But rates can always be corrected by an order that charges nothing.
+
+**Fix.** The ledger's repeat changes no rate. The share of sales is now among the terms of the name, so another share gets `name_used`, as another monthly amount does.
+The programs say that no rate was changed and how to change them, and the command does not print the order's rates as done. The documents have their promise back.
+The stewards' repeat still voids earlier orders for the dues that have not been carried out, as [871](871-one-stewards-repeat-of-the-dues.md) needs.
+
+**Tests.** `TestDuesUnderAUsedNameChangeNoRate`, `TestDuesUnderAUsedReferenceChangeNoRateAndSaySo` and `TestLong_DuesThatAreRunAgainAreChargedOnceAndUndoNoLaterOrder`.
+The last two replace tests that demanded the broken promise. They still demand one charge, a true message, and rates that can be corrected.
+
+**Cost.** Version 1 of the rules changed in place, and so did a recall's `terms` for dues with a share. A history in which such dues were charged under a reference, or in which a repeat set the rates, does not replay alike under both builds.
+A steward who wants other rates after a charge gives one more order.
