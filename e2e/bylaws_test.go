@@ -26,7 +26,7 @@ func TestStewardsAreReplacedByOrder(t *testing.T) {
 	w.equal("missing", w.do("order sign CHARTER --key dara.key change.json").Missing, 0)
 	w.do("order submit STEWARD change.json")
 
-	w.refused("not_allowed", "order submit CHARTER open.json")
+	w.refused("not_allowed", "order submit CHARTER open.json --namesakes")
 	forget()
 	w.refused("not_allowed", "overview CHARTER --key ada.key")
 	forget()

@@ -155,6 +155,30 @@ func TestOrdersThatCouldFailApartAreNotTakenTogether(t *testing.T) {
 	w.refused("mixed_orders", "order submit CHARTER both.json")
 }
 
+func TestNoWayOfFinishingAnImportSkipsTheCheckOfItsNames(t *testing.T) {
+	w := twoOfThree(t)
+	w.write("one.csv", "Name,Limit\nAna,1\n")
+	proposal := w.do("account import %s one.csv --propose", asAda).Proposal
+	w.write("two.csv", "Name,Limit\nBo,1\nCy,1\n")
+	w.refused("not_allowed", "account import %s two.csv", asAda)
+	w.do("order sign %s two.import/orders.json", asBen)
+	for _, name := range []string{"Ana", "Bo"} {
+		w.do("account open %s --key ben.key --name %s --limit 1 --recovery %[2]s.key", asAda, name)
+	}
+
+	approve, submit := "order approve "+asBen+" "+proposal, "order submit "+asBen+" two.import/orders.json"
+	for _, line := range []string{approve, submit, "order propose " + asBen + " two.import/orders.json"} {
+		w.refused("duplicates", "%s", line)
+	}
+	w.refused("usage", "order submit CHARTER two.import/orders.json")
+	w.equal("the accounts", w.do("overview STEWARD").Accounts, 2)
+
+	w.do("%s --namesakes", approve)
+	w.do("order submit CHARTER two.import/orders.json --namesakes")
+	w.do("%s", submit) // whose own accounts are no duplicates
+	w.equal("the accounts", w.do("overview STEWARD").Accounts, 5)
+}
+
 func TestAnImportThatWaitedForASignatureChecksItsNamesAgain(t *testing.T) {
 	w := twoOfThree(t)
 	for name, text := range map[string]string{"late": "Name,Limit\nAna,1\nBo,1\n", "other": "Name,Limit\nCy,1\nDi,1\n"} {
@@ -166,7 +190,7 @@ func TestAnImportThatWaitedForASignatureChecksItsNamesAgain(t *testing.T) {
 	w.refused("duplicates", "account import %s late.csv", asAda)
 	w.equal("the accounts", w.do("overview STEWARD").Accounts, 1)
 
-	w.do("order submit CHARTER other.import/orders.json")
+	w.do("order submit STEWARD other.import/orders.json")
 	w.do("account import %s other.csv", asAda) // whose own accounts are no duplicates
 	w.do("account import %s late.csv --namesakes", asAda)
 	w.equal("the accounts", w.do("overview STEWARD").Accounts, 5)
@@ -202,7 +226,7 @@ func TestOnlyTheLedgerSaysWhetherAnImportOfMembersOwnKeysWasCarriedOut(t *testin
 		w.refused("not_allowed", "account import %s %s.csv", asAda, name)
 		w.do("order sign %s %s.import/orders.json", asBen, name)
 	}
-	w.do("order submit CHARTER sent.import/orders.json")
+	w.do("order submit STEWARD sent.import/orders.json")
 	w.do("account import %s sent.csv", asAda)
 
 	// Whatever its folder says of earlier tries, none of them opened anything.
@@ -232,7 +256,7 @@ func TestLong_AnImportThatTheClerkBeganCanBeProposed(t *testing.T) {
 		part, _, _ := strings.Cut(w.read(name+".import/orders.json"), "\n")
 		w.write(name+".json", part)
 		w.do("order sign %s %s.json", asBen, name)
-		w.do("order submit CHARTER %s.json", name)
+		w.do("order submit CHARTER %s.json --namesakes", name)
 		if name == "first" {
 			proposal := w.do("account import %s first.csv --propose", asAda).Proposal
 			w.says(w.text("order list "+asBen), "waiting", "carried out: 1 of its 2 orders")

@@ -261,7 +261,7 @@ func TestAnImportThatAChangeOfStewardsCutsShortIsFinishedAndOpensNothingTwice(t 
 	first, _, _ := strings.Cut(w.read("members.import/orders.json"), "\n")
 	w.write("first.json", first)
 	w.do("order sign %s first.json", asBen)
-	w.do("order submit CHARTER first.json")
+	w.do("order submit STEWARD first.json")
 	w.do("steward change %s --key ben.key --threshold 1 --timeout 100s", asAda)
 	w.says(w.text("steward change %s --key ben.key --threshold 1 --json", asAda), `"repeated":true`)
 	for range 2 {
@@ -315,7 +315,7 @@ func TestAClerksImportIsFinishedAfterTheClerkIsAppointedForTheRest(t *testing.T)
 	first, _, _ := strings.Cut(w.read("members.import/orders.json"), "\n")
 	w.write("first.json", first)
 	w.do("order sign %s first.json", asBen)
-	w.do("order submit CHARTER first.json")
+	w.do("order submit STEWARD first.json")
 	w.do(appoint, 1)
 	for range 2 {
 		w.do(run)

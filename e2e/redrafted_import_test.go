@@ -12,7 +12,7 @@ func expiredImport(w *world) {
 	w.refused("not_allowed", "account import %s members.csv", asAda)
 	w.write("part.json", regexp.MustCompile(`.*`).FindString(w.read("members.import/orders.json")))
 	w.do("order sign %s part.json", asBen)
-	w.do("order submit CHARTER part.json")
+	w.do("order submit STEWARD part.json")
 	w.check(os.Remove(w.path("members.import/orders.json")))
 	w.write("members.import/plan.json", regexp.MustCompile(`"expires":[^,]*`).ReplaceAllString(w.read("members.import/plan.json"), `"expires":1`))
 }

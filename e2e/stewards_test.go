@@ -49,8 +49,8 @@ func TestOrdersAreSignedOneStewardAtATimeAndTakeEffectOnce(t *testing.T) {
 	w.refused("bad_signature", "order sign CHARTER --key ben.key raised.json")
 	w.do("order sign CHARTER --key ben.key open.json")
 	w.restart()
-	farm := w.do("order submit CHARTER open.json").Account
-	w.equal("the account, submitted again", w.do("order submit CHARTER open.json").Account, farm)
+	farm := w.do("order submit STEWARD open.json").Account
+	w.equal("the account, submitted again", w.do("order submit STEWARD open.json").Account, farm)
 	w.do("device add CHARTER --recovery farm.key --account %s --device phone", farm)
 
 	w.do("account limit STEWARD --key ada.key --account %s 500 --draft raise.json", farm)

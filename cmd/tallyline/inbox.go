@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"io"
 	"slices"
@@ -222,21 +223,36 @@ func approveOrderCommand() *cobra.Command {
 			} else if p.State == steward.Refused {
 				return nil, p.Refusal.Err()
 			}
-			if !namesakes && p.State != steward.Ready {
-				found, err := p.Namesakes(s.ctx, s.Client, s.keys[0], s.progressed)
-				if err != nil {
-					return nil, err
-				} else if printDuplicates(found); len(found) > 0 {
-					return nil, cli.Errorf("duplicates", "this may give %s a second account, so it was not signed; "+
-						"add --namesakes if they are different members", counted(len(found), "member"))
-				}
+			if err := s.checkNames(p.Orders, s.keys, namesakes); err != nil {
+				return nil, err
 			}
 			return s.propose(p.Orders)
 		})
+	return withNamesakesFlag(cmd, &namesakes)
+}
+
+func withNamesakesFlag(cmd *cobra.Command, namesakes *bool) *cobra.Command {
 	// --namesakes lets different members have one name. It is off since such an import may give one member a second account.
 	// Turn it on after checking each name that is listed. Its gain was not measured, and no journal entry discusses it.
-	cmd.Flags().BoolVar(&namesakes, "namesakes", false, "approve an import although its names have accounts: they are different members")
+	cmd.Flags().BoolVar(namesakes, "namesakes", false, "open accounts even if their names have accounts: they are different members")
 	return cmd
+}
+
+// checkNames stops orders that may give a member a second account, unless namesakes are allowed.
+// An import of one member looks like any other opening, so all are checked.
+func (s *session) checkNames(orders steward.Orders, keys []ed25519.PrivateKey, allowed bool) error {
+	if allowed || orders[0].Action.Kind != protocol.OpenAccounts {
+		return nil
+	} else if len(keys) == 0 {
+		return cli.Usagef("only a steward can check whether these members have accounts already; add --key, or --namesakes to open them unchecked")
+	}
+	found, err := orders.NamesakesLeft(s.ctx, s.Client, keys[0], s.progressed)
+	if err != nil || len(found) == 0 {
+		return err
+	}
+	printDuplicates(found)
+	return cli.Errorf("duplicates", "this may give %s a second account, so it was not sent; "+
+		"add --namesakes if they are different members", counted(len(found), "member"))
 }
 
 func withdrawOrderCommand() *cobra.Command {
@@ -256,7 +272,8 @@ func withdrawOrderCommand() *cobra.Command {
 }
 
 func proposeOrderCommand() *cobra.Command {
-	return online(&cobra.Command{
+	var namesakes bool
+	cmd := online(&cobra.Command{
 		Use:   "propose --charter FILE --key FILE ORDER",
 		Short: "Sign an order's file, and put it in the inbox with all its signatures",
 		Args:  cobra.ExactArgs(1),
@@ -265,8 +282,12 @@ func proposeOrderCommand() *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
+		if err := s.checkNames(file.orders, s.keys, namesakes); err != nil {
+			return nil, err
+		}
 		return s.propose(file.orders)
 	})
+	return withNamesakesFlag(cmd, &namesakes)
 }
 
 func appointClerkCommand() *cobra.Command {

@@ -303,13 +303,15 @@ func orderFileCommand(cmd *cobra.Command, work func(*orderFile) error) *cobra.Co
 
 func submitOrderCommand() *cobra.Command {
 	var keyFiles []string
+	var namesakes bool
 	cmd := online(&cobra.Command{
 		Use:   "submit --charter FILE [--key FILE] ORDER",
 		Short: "Have the committee carry out an order that enough stewards have signed",
 		Long: `Have the committee carry out an order that enough stewards have signed.
 
 An order takes effect once: submitting it again only repeats the answer.
-A change of committee or of the bylaws must be submitted by a steward, with --key.`,
+A change of committee or of the bylaws must be submitted by a steward, with --key.
+An order that opens accounts needs --key too, to check their names, or else --namesakes.`,
 		Args: cobra.ExactArgs(1),
 	}, 0, func(s *session, args []string) (cli.Result, error) {
 		file, err := readOrderFile(args[0], s.Roster())
@@ -334,6 +336,9 @@ A change of committee or of the bylaws must be submitted by a steward, with --ke
 			}
 		}
 		keys, err := readStewardKeys(file.orders.Bylaws(file.roster), keyFiles, file.orders.Newcomers(file.roster)...)
+		if err == nil {
+			err = s.checkNames(file.orders, keys, namesakes)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -354,6 +359,6 @@ A change of committee or of the bylaws must be submitted by a steward, with --ke
 		}
 		return s.doneWith(all, result), nil
 	})
-	cmd.Flags().StringArrayVar(&keyFiles, "key", nil, "a steward's key `FILE`, for a change of committee or of the bylaws")
-	return cmd
+	cmd.Flags().StringArrayVar(&keyFiles, "key", nil, "a steward's key `FILE`, to open accounts, or for a change of committee or of the bylaws")
+	return withNamesakesFlag(cmd, &namesakes)
 }

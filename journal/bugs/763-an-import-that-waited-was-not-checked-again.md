@@ -13,7 +13,7 @@ Found by: the tester of the wallet and the console, at a0af2978.
 **Tests.** `TestAnImportThatWaitedForASignatureChecksItsNamesAgain`.
 
 **Cost.** A run that resumes makes about two more reads for each order. An import that needs `--namesakes` needs it until it is finished.
-`order submit` still sends a signed file as it is, and `order approve` does not check a proposal that opens one account; cli.md now says both.
+It left `order submit` unchecked, and `order approve` of a proposal that opens one account, until [853](853-some-ways-to-finish-an-import-checked-no-names.md).
 
 **Tester.** On seven real nodes the finder's script now stops with `duplicates`, and an import of 3,000 that was killed three times resumed with no false warning and no second account. Its test fails without the fix, for the stated reason.
 Two other ways still gave second accounts: an import that finished and was then lost in an accepted loss (bug 768), and a file with the members' own recovery keys (bug 769). So "every later run checks the names of each order that has not been carried out" was untrue.

@@ -35,20 +35,8 @@ func (orders Orders) Accounts() (accounts []protocol.AccountID) {
 	return slices.DeleteFunc(accounts, func(id protocol.AccountID) bool { return id == protocol.Reserve })
 }
 
-// Namesakes finds the accounts that already have a name which a waiting import would open one for.
-// They may have been opened since it was proposed.
-func (p *Proposal) Namesakes(ctx context.Context, c *client.Client, key ed25519.PrivateKey, progressed func()) ([]Duplicate, error) {
-	openings := 0
-	for _, order := range p.Orders {
-		openings += len(order.Action.Openings)
-	}
-	if openings < 2 {
-		return nil, nil // One member's namesakes are no surprise.
-	}
-	return p.Orders.NamesakesLeft(ctx, c, key, progressed)
-}
-
-// NamesakesLeft is Namesakes for orders that may have been carried out in part. It passes over each that has been.
+// NamesakesLeft finds the accounts that already have a name which the orders would open one for. They may have been
+// opened since the orders were drafted. It passes over each order that has been carried out.
 func (orders Orders) NamesakesLeft(ctx context.Context, c *client.Client, key ed25519.PrivateKey, progressed func()) (left []Duplicate, _ error) {
 	for _, order := range orders {
 		var rows []Duplicate
@@ -57,7 +45,7 @@ func (orders Orders) NamesakesLeft(ctx context.Context, c *client.Client, key ed
 		}
 		found, err := withAccounts(ctx, c.Reader(key), rows, progressed)
 		done := false
-		if err == nil && len(found) == len(rows) { // An order opens all of its accounts, or none.
+		if len(found) > 0 && len(found) == len(rows) { // An order opens all of its accounts, or none.
 			done, err = wasDone(ctx, c, key, order.Action)
 			progressed()
 		}

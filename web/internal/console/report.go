@@ -63,7 +63,7 @@ func (s Steward) Review(ctx context.Context, ref Ref) (review Review, err error)
 		return review, err
 	}
 	if review.Names, err = steward.LookUp(ctx, s.reader(), e.Orders.Accounts(), func() {}); err == nil && (e.State == draft || e.State.Open()) {
-		review.Namesakes, err = e.Namesakes(ctx, s.client, s.key, func() {})
+		review.Namesakes, err = e.Orders.NamesakesLeft(ctx, s.client, s.key, func() {})
 	}
 	return review, err
 }
