@@ -177,7 +177,7 @@ func (s Steward) Import(ctx context.Context, file File) (Ref, error) {
 		if e.own == nil || e.own.Source != p.Source {
 			continue
 		}
-		void := e.Refusal == protocol.Superseded || e.State == steward.Expired || e.State != steward.Done && e.Orders.Lost(s.client.Roster())
+		void := e.Refusal == protocol.Superseded || e.State == steward.Expired || e.State == gone || e.State != steward.Done && e.Orders.Lost(s.client.Roster())
 		if !void || e.own.Drafter != p.Drafter {
 			return Ref{e.ID}, nil
 		}

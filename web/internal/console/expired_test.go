@@ -44,3 +44,29 @@ func TestAClerksImportThatExpiredPartDoneOpensOnlyWhatIsLeft(t *testing.T) {
 		})
 	}
 }
+
+func TestAProposedImportThatTheInboxHasDroppedIsDraftedAgainAndOpensOnlyWhatIsLeft(t *testing.T) {
+	committee := ledgertest.New(t)
+	ada := Steward{Open(committee.Founding, clienttest.Nodes{Committee: committee}, new(device.Memory), committee.Now), committee.Stewards[0]}
+	file := File{Text: "name,limit\n"}
+	for i := range protocol.MaxOpenings + 1 {
+		file.Text += fmt.Sprintf("Member %d,1\n", i)
+	}
+	ref := fixture.Must(ada.Import(t.Context(), file))
+	fixture.Must(ada.Approve(t.Context(), ref))
+	part := fixture.Must(ada.entry(t.Context(), ref)).Orders[:1]
+	part.Sign(committee.Founding.Ledger, committee.Stewards...)
+	first := fixture.Must(ada.client.SubmitOrder(t.Context(), part[0])).Result.Account
+
+	for range 4 {
+		committee.Pass(steward.DraftLife)
+	}
+	fixture.Must(ada.client.Latest(t.Context()))
+	require.Equal(t, gone, fixture.Must(ada.entry(t.Context(), ref)).State)
+	again := fixture.Must(ada.entry(t.Context(), fixture.Must(ada.Import(t.Context(), file))))
+	require.Equal(t, draft, again.State)
+	again.Orders.Sign(committee.Founding.Ledger, committee.Stewards...)
+	opened := fixture.Must(again.Orders.Propose(t.Context(), ada.client, ada.key)).Opened
+	require.Len(t, opened, protocol.MaxOpenings+1)
+	require.Equal(t, first, opened[0], "the first member has a second account")
+}
