@@ -79,7 +79,11 @@ func (s *settling) lookUp(ctx context.Context, q protocol.Query) ([]protocol.Spe
 	if len(view.Spends) != len(q.Spends) {
 		return nil, protocol.Errorf(protocol.Malformed, "the answer does not fit the query")
 	}
-	return view.Spends, s.device.Saw(s.client.Roster(), s.client.Newest().Height)
+	roster, err := s.rosterOfAnswer()
+	if err != nil {
+		return nil, err
+	}
+	return view.Spends, s.device.Saw(roster, q.Height)
 }
 
 // review asks about receipts, records those that are decided, and returns the rest.

@@ -104,7 +104,7 @@ func (c *Client) Reconnect(ctx context.Context, d *device.Device, o ReconnectOpt
 	if r.since, r.roster = o.Since, c.Roster(); r.roster.LossAcceptedSince(o.Epoch) {
 		r.since = 0
 	}
-	s := &settling{Settled: r.Settled, client: c, device: d, maxNews: min(o.MaxNews, protocol.MaxPage), since: r.since, lost: r.Synced.Stopped == protocol.Lost}
+	s := &settling{Settled: r.Settled, client: c, device: d, epoch: r.roster.Epoch(), maxNews: min(o.MaxNews, protocol.MaxPage), since: r.since, lost: r.Synced.Stopped == protocol.Lost}
 	s.Waiting, s.rush, s.till = r.Synced.Waiting, r.Synced.Rush, o.Till
 	s.crowded = time.Since(began) > crowdedAfter && !o.Returning
 	err = s.follow(ctx, o, &r.Synced)

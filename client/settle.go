@@ -39,8 +39,8 @@ type Settled struct {
 // It also asks about the device's own Unsure payments, and reports its Rivals. With none of these, it does not
 // use the network.
 func (c *Client) Settle(ctx context.Context, d *device.Device, now bool) (Settled, error) {
-	s := &settling{client: c, device: d}
 	_ = c.learn(d.Roster().HandoversSince(0)...)
+	s := &settling{client: c, device: d, epoch: c.Roster().Epoch()}
 	status, err := d.Status()
 	if status.Dropped { // nodes that know its key would settle them to another member's account
 		return Settled{Waiting: status.Waiting}, err
@@ -48,6 +48,7 @@ func (c *Client) Settle(ctx context.Context, d *device.Device, now bool) (Settle
 	s.lost = status.Stopped == protocol.Lost
 	if s.Waiting = status.Waiting; err == nil && s.Waiting > 0 {
 		if _, err = c.Recent(ctx); err == nil {
+			s.epoch = c.Roster().Epoch()
 			err = s.learn(ctx)
 		}
 	}
@@ -63,6 +64,7 @@ type settling struct {
 	Settled
 	client *Client
 	device *device.Device
+	epoch  uint32 // the newest that the client knew when the work began
 
 	missing []*receipt       // sorted by payer and number
 	carried protocol.SpendID // the last that was put in a batch
@@ -320,6 +322,16 @@ func (s *settling) judge(asOf protocol.Time, receipts []*receipt) (open []*recei
 	return open, nil
 }
 
+// rosterOfAnswer returns the roster under which to keep an answer that has just come. An answer does not say which history
+// it is of. So if a loss has been accepted since the work began, the device learns that, and the rest is left to its next sync.
+func (s *settling) rosterOfAnswer() (*protocol.Roster, error) {
+	roster := s.client.Roster()
+	if !roster.LossAcceptedSince(s.epoch) {
+		return roster, nil
+	}
+	return nil, cmp.Or(s.device.Learn(roster), protocol.Errorf(protocol.Unavailable, "the committee has just recovered from a loss; sync again"))
+}
+
 // fetch asks for an update, and keeps what it says of the account.
 func (s *settling) fetch(ctx context.Context, receipts []*receipt, handIns [][]byte) (*protocol.Update, error) {
 	id := s.device.Identity()
@@ -348,6 +360,10 @@ func (s *settling) fetch(ctx context.Context, receipts []*receipt, handIns [][]b
 	if err != nil {
 		return nil, err
 	}
+	roster, err := s.rosterOfAnswer()
+	if err != nil {
+		return nil, err
+	}
 	if s.names == nil {
 		s.names = u.Names
 	} else {
@@ -357,8 +373,8 @@ func (s *settling) fetch(ctx context.Context, receipts []*receipt, handIns [][]b
 	s.news = append(u.News, s.news...)
 	s.news = s.news[:min(len(s.news), s.maxNews)]
 	if len(receipts)+len(u.News) > 0 {
-		err = s.device.Saw(s.client.Roster(), u.Account.Height)
+		err = s.device.Saw(roster, u.Account.Height)
 	}
 	// The device first learns any new lifetime, by which it dates what it keeps.
-	return u, cmp.Or(err, s.device.Learn(s.client.Roster()), s.device.KeepStopped(u.Account.Time, u.Stopped))
+	return u, cmp.Or(err, s.device.Learn(roster), s.device.KeepStopped(u.Account.Time, u.Stopped))
 }

@@ -51,4 +51,3 @@ Every one of these testers found something, and most of it was caused or left by
 - A recovery while an index is being built, and the second ledger's memory at 900,000 devices (731).
 - A dropped till that hears of the loss only from a receipt.
 - What a client does with an old `no_credit` that comes just after its spend was honoured. The check from outside [took one for a new answer](outside-checks.md), and has not been mended.
-- A sync's look-up takes the roster after its read, so by reading it may note a height from before a loss that is accepted meanwhile.

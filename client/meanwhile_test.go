@@ -1,0 +1,92 @@
+package client_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	. "ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/client/clienttest"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// unsure has a device pay an account that it does not know, so that settling looks the payment up.
+func (d keptDevice) unsure() {
+	t, live := d.world.t, d.world.live
+	newcomer, _ := live.Open(0)
+	fixture.Must(d.Spend(device.Bill{To: newcomer, Amount: 1}))
+	fixture.Must(New(d.Roster(), clienttest.Nodes{Committee: live}, Options{}).Sync(t.Context(), d.Device, 0))
+	require.Len(t, fixture.Must(d.Unsure()), 1)
+}
+
+func TestADeviceNotesTheHeightAtWhichItsPaymentsWereLookedUp(t *testing.T) {
+	w := newBackedUp(t)
+	payer := w.open(100_00)
+	payer.unsure()
+	w.live.Heartbeat()
+	fixture.Must(New(payer.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Settle(t.Context(), payer.Device, true))
+	require.Equal(t, w.live.Height(), fixture.Must(payer.Height(payer.Roster())))
+}
+
+// settleAcrossALoss holds back the first answer to a read until a loss has been accepted, and the client has heard of it.
+// The nodes keep their keys, as in a real recovery, so the answer still verifies.
+func (d keptDevice) settleAcrossALoss(witness keptDevice) {
+	w := d.world
+	for range 50 {
+		w.live.Heartbeat()
+	}
+	var c *Client
+	var once sync.Once
+	old := clienttest.Nodes{Committee: w.live}
+	c = New(d.Roster(), heldRead{old, func() {
+		once.Do(func() {
+			next := w.backup.Roster().Committee().Next()
+			w.backup.Pass(time.Minute)
+			w.backup.Order(protocol.Action{Kind: protocol.Recover, Committee: next, Archives: []int{0, 1, 2, 3, 4, 5, 6}})
+			w.backup.Pass(time.Second)
+			require.NoError(w.t, witness.Learn(w.backup.Roster()))
+			c.ReaderOf(witness.Device)
+		})
+	}}, Options{Patience: time.Hour})
+	_, err := c.Settle(w.t.Context(), d.Device, true)
+	w.live = w.backup
+	if err != nil {
+		fixture.WantCode(w.t, err, protocol.Unavailable)
+	}
+}
+
+type heldRead struct {
+	clienttest.Nodes
+	meanwhile func()
+}
+
+func (h heldRead) Read(ctx context.Context, node protocol.Node, query []byte) ([]byte, error) {
+	defer h.meanwhile()
+	return h.Nodes.Read(ctx, node, query)
+}
+
+func TestALookUpThatALossOvertakesLeavesNoHeightOfTheLostBlocks(t *testing.T) {
+	w := newBackedUp(t)
+	payer, witness := w.open(100_00), w.open(0)
+	w.taken.Store(true)
+	payer.unsure()
+	payer.settleAcrossALoss(witness)
+	require.LessOrEqual(t, fixture.Must(payer.Height(w.live.Roster())), w.live.Height())
+}
+
+func TestAnUpdateThatALossOvertakesConfirmsNoLostSale(t *testing.T) {
+	w := newBackedUp(t)
+	shop, payer, witness := w.open(0), w.open(100_00), w.open(0)
+	w.taken.Store(true)
+	shop.sellsTo(payer, 40_00)
+	require.NoError(t, payer.refresh())
+	shop.settleAcrossALoss(witness)
+	height := fixture.Must(shop.Height(w.live.Roster()))
+	require.NotEqual(t, device.Confirmed, fixture.Must(shop.Receipts())[0].Progress)
+	require.LessOrEqual(t, height, w.live.Height())
+}
