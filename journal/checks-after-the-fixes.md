@@ -48,6 +48,11 @@
 | bd2053e6 | the simulation, 3,000 seeds from 9160001 | None failed. Its check then excused one kind of halt after a recovery, but no seed met that. |
 | 5e23775a | `.ci/run` | **Failed**: the specification lacked a new key of a node's health. |
 | 39c94a44 | `.ci/run` | **Failed** in `TestLong_AWorkflowThatFailsAtAnyStepSaysSoAndCanBeRepeated`, by a fault in the fix of [745](bugs/745-a-statement-did-not-raise-the-floor.md). |
+| 1a0a85fb | 20,000 stories from 9940001 | **9949008 and 9940672 failed**, by [a fault of the model](bugs/252-story-model-and-two-early-dates.md). |
+| 1a0a85fb | all 36 fuzzers, for 60 s each | None failed. |
+| c0794c05 | `.ci/run` | Passed, in 1,201 s. |
+| c0794c05 | the simulation: seeds 1 to 60, and 880001 to 880024 four times each | All passed, and each seed repeated itself. |
+| c0794c05 | five of the simulation's planted bugs, on 60 seeds | Four were caught. **`outcome-before-fsync` was not**: it failed as `fork` and `halt`, and its patch names other kinds. |
 
 The simulation's 3,000 seeds and the burst came before the fixes of bugs 181, 250, 344, 345, 650 to 652 and 670, among others, which change the node.
 
