@@ -126,10 +126,14 @@ func lieUnlessNewer(err error) error {
 func (c *Client) witness(t protocol.Certificate) protocol.Certificate {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if o, newest := &t.Outcome, &c.newest.Outcome; cmp.Or(cmp.Compare(o.Epoch, newest.Epoch), cmp.Compare(o.Height, newest.Height)) > 0 {
+	if follows(t.Outcome, c.newest.Outcome) {
 		c.newest, c.seen = t, time.Now()
 	}
 	return c.newest
+}
+
+func follows(o, earlier protocol.Outcome) bool {
+	return cmp.Or(cmp.Compare(o.Epoch, earlier.Epoch), cmp.Compare(o.Height, earlier.Height)) > 0
 }
 
 // Newest returns the highest certified outcome that the client has seen, which is zero at first.
@@ -158,17 +162,28 @@ func (c *Client) ledgerTime() protocol.Time {
 // confirmation, whatever the verdict in it. A refusal with no confirmation is
 // returned only if more than f nodes make it.
 func (c *Client) Submit(ctx context.Context, command []byte) (*protocol.Confirmation, error) {
-	return c.submit(ctx, command, false)
+	return c.submit(ctx, command, false, nil)
 }
 
-// submit is Submit. If several is set, it goes on until f+1 nodes have each
-// confirmed the command, so that an honest one has seen it.
-func (c *Client) submit(ctx context.Context, command []byte, several bool) (*protocol.Confirmation, error) {
+var errOldVerdict = protocol.Errorf(protocol.Unavailable, "the node answered with the verdict on an earlier copy")
+
+// submitAnew is Submit for a hand-in or an accusation. Those are the same bytes each time, and a liar
+// could answer with an old verdict for ever, so only one from after all that the client has seen will do.
+func (c *Client) submitAnew(ctx context.Context, command []byte, several bool) (*protocol.Confirmation, error) {
+	return c.submit(ctx, command, several, new(c.Newest()))
+}
+
+// submit is Submit. If several is set, it goes on until f+1 nodes have each confirmed the command, so
+// that an honest one has seen it. If after is set, it passes over confirmations that are no later.
+func (c *Client) submit(ctx context.Context, command []byte, several bool, after *protocol.Outcome) (*protocol.Confirmation, error) {
 	f, err := ask(ctx, c, question[*protocol.Confirmation]{
 		size:   len(command),
 		proven: !several,
 		call: func(ctx context.Context, node protocol.Node) (*protocol.Confirmation, string, error) {
 			f, err := c.submitTo(ctx, node, command)
+			if err == nil && after != nil && !follows(f.Outcome, *after) {
+				return nil, "", errOldVerdict
+			}
 			return f, "", err
 		},
 	})

@@ -231,7 +231,7 @@ func (s *settling) accuse(ctx context.Context, rival device.Unsettled, second []
 			continue
 		}
 		accusation := protocol.Command{Accusation: &protocol.Accusation{A: first, B: second}}
-		if _, err = s.client.Submit(ctx, accusation.Encode(s.client.Roster().Ledger)); protocol.CodeOf(err) == protocol.Unavailable {
+		if _, err = s.client.submitAnew(ctx, accusation.Encode(s.client.Roster().Ledger), false); protocol.CodeOf(err) == protocol.Unavailable {
 			return err
 		}
 	}
@@ -274,7 +274,7 @@ func (s *settling) handInCarriers(ctx context.Context, receipts []*receipt, sent
 			receipts = receipts[n:]
 			continue
 		}
-		f, err := s.client.Submit(ctx, command)
+		f, err := s.client.submitAnew(ctx, command, false)
 		if protocol.CodeOf(err) == protocol.Unavailable {
 			return err
 		} else if err != nil || f.Result.Code != protocol.OK && f.Result.Code != protocol.AlreadyConfirmed {
@@ -363,14 +363,14 @@ func (s *settling) endOf(command []byte) uint64 {
 // knowing it, and the device enrolled since. So the denial counts only if it comes after the committee has shown itself in office.
 func (s *settling) submit(ctx context.Context, command []byte, several bool) (*protocol.Confirmation, error) {
 	inOffice := s.inOffice.Load()
-	f, err := s.client.submit(ctx, command, several)
+	f, err := s.client.submitAnew(ctx, command, several)
 	if inOffice || protocol.CodeOf(err) != protocol.UnknownDevice {
 		return f, err
 	}
 	if err := s.proveInOffice(ctx); err != nil {
 		return nil, protocol.Errorf(protocol.Unavailable, "a receipt must wait until the committee confirms a message from this device: %v", err)
 	}
-	return s.client.submit(ctx, command, several)
+	return s.client.submitAnew(ctx, command, several)
 }
 
 // proveInOffice has a report confirmed, whose nonce nobody has seen before. A quorum then has every enrolment
