@@ -96,6 +96,32 @@ func TestLong_ANodeMovesToANewAddressAndOneThatMissedItFollows(t *testing.T) {
 	c.judge()
 }
 
+// Two emptied nodes have the archive, and have yet to vote. Among four they would sit out blocks that nobody could make.
+func TestLong_ACommitteeShrinksOnlyOnceAllThatStayAreVoting(t *testing.T) {
+	c := startCommittee(t, 7, nil)
+	m := c.enrol()
+	for _, n := range c.Nodes[:2] {
+		require.NoError(t, n.Wipe())
+		n.Env = []string{quirkVariable + "=joins consensus on cue"}
+		require.NoError(t, n.Start())
+		require.NoError(t, n.WaitStarted(c.ctx))
+	}
+	four := c.Roster.Charter.Nodes[:4]
+	c.await("a refusal that names both", func() bool { // On a busy machine, they may be behind at first.
+		order := c.change(four).SubmittedBy(c.Roster.Ledger, c.Steward, protocol.TimeOf(time.Now().Add(time.Minute)))
+		_, err := c.client.Submit(c.ctx, protocol.Command{Order: order}.Encode(c.Roster.Ledger))
+		require.Error(t, err, "the change was cleared")
+		return strings.Count(err.Error(), "is not voting yet") == 2 && protocol.CodeOf(err) == protocol.NodeCatchingUp
+	})
+
+	c.cue(0, "join")
+	c.cue(1, "join")
+	_, err := c.client.SubmitOrder(c.ctx, c.change(four), c.Steward)
+	require.NoError(t, err)
+	c.awaitEpoch(1, 0, 1, 2, 3)
+	require.NoError(t, m.sync(c.ctx))
+}
+
 // change returns the steward's order for the next change of committee.
 func (c *committee) change(nodes []protocol.Node) *protocol.Order {
 	next := &protocol.Committee{Epoch: c.client.Roster().Epoch() + 1, Bylaws: c.client.Roster().Committee().Bylaws, Nodes: nodes}

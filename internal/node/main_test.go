@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"ferrowmere.coop/tallyline/internal/api"
+	"ferrowmere.coop/tallyline/internal/consensus"
 	"ferrowmere.coop/tallyline/internal/node"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/node/confirm"
@@ -84,6 +85,13 @@ func runNode(dir, quirk string) error {
 		config.Parts.Intercept = func(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
 			if topic == catchup.TopicSpan && len(message) > 16 {
 				return message, 4 * time.Second
+			}
+			return message, 0
+		}
+	case "joins consensus on cue":
+		config.Parts.Intercept = func(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
+			if topic == consensus.ReportTopic && cue(dir) == "" {
+				return nil, 0
 			}
 			return message, 0
 		}

@@ -152,7 +152,7 @@ func (n *Node) wire(mesh *peer.Mesh, started time.Time) (err error) {
 	gate, counts := admission.NewGate(), metrics.New()
 	lies := &metrics.Lies{Metrics: counts, Log: log, NameOf: n.members.NameOf}
 	peers := catchup.NewPeers(mesh, lies.Reporter("catch_up"))
-	prober := membership.NewProber(n.members, mesh, parts.Network != nil, parts.ClaimsAnyRules)
+	prober := membership.NewProber(n.members, mesh, func() bool { return n.pipeline.HasVoted() }, parts.Network != nil, parts.ClaimsAnyRules)
 	n.rejoiner = &rejoin.Rejoiner{Home: folder, Replica: n.replica, Members: n.members, Prober: prober, Peers: peers, Log: log, Waiting: n.waiting}
 	n.pipeline = &pipeline.Pipeline{
 		Home: folder, Mesh: mesh, Replica: n.replica, Members: n.members, Prober: prober, Gate: gate,

@@ -44,14 +44,15 @@ type Prober struct {
 	// peersOnly is for a simulated network, which carries no calls to the devices' port.
 	peersOnly bool
 	anyRules  bool // a lie, for tests
+	hasVoted  func() bool
 
 	nomination  chan struct{} // wakes a node that has no seat
 	hasCaughtUp atomic.Bool
 }
 
-// NewProber starts answering probes.
-func NewProber(members *Membership, mesh *peer.Mesh, peersOnly, anyRules bool) *Prober {
-	p := &Prober{members: members, replica: members.replica, mesh: mesh, peersOnly: peersOnly, anyRules: anyRules, nomination: make(chan struct{}, 1)}
+// NewProber starts answering probes. hasVoted says whether this node votes in the present committee, and is not called before SetCaughtUp.
+func NewProber(members *Membership, mesh *peer.Mesh, hasVoted func() bool, peersOnly, anyRules bool) *Prober {
+	p := &Prober{members: members, replica: members.replica, mesh: mesh, hasVoted: hasVoted, peersOnly: peersOnly, anyRules: anyRules, nomination: make(chan struct{}, 1)}
 	mesh.Serve(TopicProbe, p.answerProbe)
 	return p
 }
@@ -110,13 +111,22 @@ const (
 	unreachableByDevices
 	lacksRules
 	deniedSecret // by the order itself. A node that says so is not believed, or it could block any change.
+	sitsOut      // it is otherwise fit, but has a seat and does not vote yet
 )
+
+// suits reports whether a node is ready for the next committee. One that sits out may do so there too. The present
+// committee bears that as one of its faults, but a smaller one might never make the blocks that end it.
+func (f fitness) suits(present, next *protocol.Committee) bool {
+	return f == fit || f == sitsOut && next.F() >= present.F()
+}
 
 // explain uses the same words on every node, so that a client can tell an honest refusal from a liar's.
 func (f fitness) explain(node protocol.Node) string {
 	switch f {
 	case behind:
 		return fmt.Sprintf("%q is still fetching the archive (if its log shows no progress, it cannot reach the present nodes)", node.Name)
+	case sitsOut:
+		return fmt.Sprintf("%q is not voting yet, and a smaller committee needs all its nodes", node.Name)
 	case lacksSecret, deniedSecret:
 		return fmt.Sprintf("%q cannot open the secret on its card, or lacks one (a present operator adds them with `tallyline-node vouch`)", node.Name)
 	case lacksRules:
@@ -173,7 +183,7 @@ func probeEach(ctx context.Context, present, next *protocol.Committee, found []f
 				if judge(present, next, found) == nil {
 					cancel()
 				}
-				if mu.Unlock(); f == fit {
+				if mu.Unlock(); f.suits(present, next) {
 					return
 				} else if time.Now().After(lastTry) {
 					triedEnough()
@@ -196,7 +206,7 @@ func stays(present *protocol.Committee, node protocol.Node) bool {
 func judge(present, next *protocol.Committee, found []fitness) error {
 	var needed, spared []int
 	for i, node := range next.Nodes {
-		if found[i] == fit {
+		if found[i].suits(present, next) {
 			continue
 		} else if stays(present, node) && found[i] != deniedSecret {
 			spared = append(spared, i)
@@ -212,7 +222,7 @@ func judge(present, next *protocol.Committee, found []fitness) error {
 	}
 	code, reasons := protocol.NodeCatchingUp, []string{}
 	for _, i := range needed {
-		if reasons = append(reasons, found[i].explain(next.Nodes[i])); found[i] != behind {
+		if reasons = append(reasons, found[i].explain(next.Nodes[i])); found[i] != behind && found[i] != sitsOut {
 			code = protocol.NodeNotReady
 		}
 	}
@@ -232,7 +242,7 @@ func (p *Prober) CheckRunning(ctx context.Context, next *protocol.Committee) err
 	probes.Wait()
 	reasons, lacksNew := []string{}, false
 	for i, node := range next.Nodes {
-		if found[i] != fit && found[i] != behind {
+		if found[i] != fit && found[i] != behind && found[i] != sitsOut {
 			reasons, lacksNew = append(reasons, found[i].explain(node)), lacksNew || present.Index(node.Key) < 0
 		}
 	}
@@ -254,7 +264,7 @@ func (p *Prober) probe(ctx context.Context, node protocol.Node, height uint64, r
 	if err != nil || len(reply) != 1 || fitness(reply[0]) == deniedSecret {
 		return unreachable
 	}
-	if f := fitness(reply[0]); f != fit || <-answersDevices {
+	if f := fitness(reply[0]); f != fit && f != sitsOut || <-answersDevices {
 		return f
 	}
 	return unreachableByDevices
@@ -294,6 +304,8 @@ func (p *Prober) fitness(q question) fitness {
 	}
 	if !p.hasCaughtUp.Load() || p.replica.Store.Height()+probeSlack < q.height {
 		return behind
+	} else if p.members.Seated() && !p.hasVoted() {
+		return sitsOut
 	}
 	return fit
 }

@@ -31,6 +31,8 @@ func TestAChangeOfCommitteeMayAddNoFault(t *testing.T) {
 		"two lack the rules":                {present.Nodes, map[int]fitness{0: lacksRules, 1: lacksRules}, protocol.OK},
 		"two lack them, and one is silent":  {present.Nodes, map[int]fitness{0: lacksRules, 1: lacksRules, 2: unreachable}, protocol.NodeNotReady},
 		"one that stays is given no secret": {present.Nodes, map[int]fitness{0: deniedSecret}, protocol.NodeNotReady},
+		"three that stay sit out":           {swapped, map[int]fitness{0: sitsOut, 1: sitsOut, 2: sitsOut}, protocol.OK},
+		"it shrinks, and one sits out":      {present.Nodes[:4], map[int]fitness{0: sitsOut}, protocol.NodeCatchingUp},
 		"it shrinks":                        {present.Nodes[:4], nil, protocol.OK},
 		"it shrinks, and one is silent":     {present.Nodes[:4], map[int]fitness{0: unreachable}, protocol.NodeNotReady},
 	} {

@@ -106,6 +106,12 @@ func Heartbeat(committee *protocol.Committee) time.Duration {
 // TakingPart reports whether there is a session.
 func (p *Pipeline) TakingPart() bool { return p.session.Load() != nil }
 
+// HasVoted reports whether the node has a session, and votes in it.
+func (p *Pipeline) HasVoted() bool {
+	s := p.session.Load()
+	return s != nil && s.HasVoted()
+}
+
 // Serving returns the present session if the node may answer clients, or else why not.
 func (p *Pipeline) Serving() (*Session, error) {
 	if err := p.Recovery.RolledBack(); err != nil {
