@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -217,4 +218,26 @@ func TestARestoredNodeKnowsTheOrdersThatItHadUsed(t *testing.T) {
 	fixture.Must(copyFolder(t.Context(), backup, restored, false, true))
 	require.FileExists(t, filepath.Join(home.At(restored).UsedOrdersDir(), "aa"))
 	require.FileExists(t, filepath.Join(home.At(restored).UsedOrdersDir(), "bb"))
+}
+
+// The operator has run init on the new machine, and removed only its key. The restored node must not take itself for one that never voted.
+func TestARestoredNodeIsNotNewWhateverInitLeftInItsFolder(t *testing.T) {
+	node, handOver := nodeWithHandovers(t)
+	handOver()
+	backup := filepath.Join(t.TempDir(), "backup")
+	fixture.Must(copyNode(t.Context(), node.Dir, backup, false))
+	target := fixture.Must(home.Init(filepath.Join(t.TempDir(), "node"), node.Config))
+	restore := func() error {
+		_, err := copyFolder(t.Context(), backup, target.Dir, false, true)
+		return err
+	}
+	require.ErrorContains(t, restore(), "belongs to another node")
+	require.FileExists(t, filepath.Join(target.DataDir(), "new"))
+
+	require.NoError(t, os.Remove(filepath.Join(target.Dir, "node.key")))
+	require.NoError(t, os.Mkdir(target.EngineDir(), 0o700))
+	require.ErrorContains(t, restore(), "a node has run in")
+	require.NoError(t, os.Remove(target.EngineDir()))
+	require.NoError(t, restore())
+	require.NoError(t, target.IfNew(func() error { return errors.New("it counts as new") }))
 }

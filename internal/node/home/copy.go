@@ -95,16 +95,18 @@ func (h *Home) placeCharter(text []byte) error {
 // placeKey writes the key into the folder, unless the folder is another node's or is in service.
 func (h *Home) placeKey() error {
 	key, err := keyfile.Read(h.keyFile(), keyfile.Node)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return keyfile.Write(h.keyFile(), keyfile.Node, h.Key)
-	case err != nil:
+	hasKey := err == nil
+	if !hasKey && !errors.Is(err, fs.ErrNotExist) {
 		return err
-	case !key.Equal(h.Key):
+	} else if hasKey && !key.Equal(h.Key) {
 		return protocol.Errorf("file_exists", "%s belongs to another node; choose a new folder", h.Dir)
 	}
 	if _, err := os.Stat(h.EngineDir()); err == nil {
 		return protocol.Errorf("file_exists", "a node has run in %s, so nothing is copied over it; choose a new folder", h.Dir)
 	}
-	return nil
+	// Whatever init left here, the node that is copied may have voted.
+	if err := h.IfNew(func() error { return nil }); err != nil || hasKey {
+		return err
+	}
+	return keyfile.Write(h.keyFile(), keyfile.Node, h.Key)
 }
