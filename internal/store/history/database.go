@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 )
@@ -106,7 +107,7 @@ func (d *database) unseal() error {
 
 func (d *database) open() error {
 	options := &pebble.Options{
-		FS:                 d.fs,
+		FS:                 watchedFS{d.fs, d},
 		ReadOnly:           d.readOnly,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// The archive is the index's write-ahead log.
@@ -140,6 +141,34 @@ func (d *database) open() error {
 		}
 		return nil
 	})
+}
+
+// A watchedFS never tells Pebble that the disk failed to sync a folder. It would panic, perhaps in a goroutine of its own.
+type watchedFS struct {
+	disk.FS
+	db *database
+}
+
+func (w watchedFS) OpenDir(name string) (vfs.File, error) {
+	folder, err := w.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return watchedFolder{folder, w.db}, nil
+}
+
+type watchedFolder struct {
+	vfs.File
+	db *database
+}
+
+func (w watchedFolder) Sync() error {
+	err := w.File.Sync()
+	if isDiskFailure(err) {
+		w.db.giveUp(err)
+		select {}
+	}
+	return err
 }
 
 // A heldScheduler takes the one turn to compact for itself, until Pebble is open. If Open fails, as
@@ -180,18 +209,7 @@ func (d *database) checkSequence() error {
 // unlessStuck runs a call into Pebble, but leaves it behind if the disk fails under it.
 func (d *database) unlessStuck(call func() error) error {
 	done := make(chan error, 1)
-	go func() {
-		defer func() {
-			// Pebble panics if it cannot sync its folder.
-			cause := recover()
-			if err, ok := cause.(error); ok && isDiskFailure(err) {
-				d.fail(err)
-			} else if cause != nil {
-				panic(cause)
-			}
-		}()
-		done <- call()
-	}()
+	go func() { done <- call() }()
 	select {
 	case err := <-done:
 		return err
