@@ -12,7 +12,6 @@ import (
 	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -199,9 +198,6 @@ func TestADeviceThatRetiredWhileDroppedSetsNothingAsideOnceItIsAddedAgain(t *tes
 }
 
 func TestATillThatIsAddedAgainUnderAnotherNumberHandsInItsReceipts(t *testing.T) {
-	if knownbug.Shown(t, 892, "the sale is not paid") {
-		return
-	}
 	w := newBackedUp(t)
 	payer := w.open(100_00)
 	w.taken.Store(true)
@@ -216,4 +212,8 @@ func TestATillThatIsAddedAgainUnderAnotherNumberHandsInItsReceipts(t *testing.T)
 	if till.balance() != 7_00 {
 		t.Error("the sale is not paid")
 	}
+	require.Equal(t, device.Confirmed, fixture.Must(till.Receipts())[0].Progress)
+	_, err := till.Invoice(1)
+	fixture.WantCode(t, err, device.Stranded)
+	require.NoError(t, till.client().Retire(t.Context(), till.Device))
 }

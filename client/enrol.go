@@ -49,6 +49,7 @@ func (n NewDevice) Undone(view *protocol.AccountView, added protocol.DeviceView)
 
 // Enrol adds a new device to an account, on the authority of keys: the
 // account's recovery key, or enough stewards'. It can be repeated if it is cut off.
+// It also adds a dropped device again, even if its account has been opened anew, so give it no stewards' keys for that.
 func (c *Client) Enrol(ctx context.Context, d *device.Device, account protocol.AccountID, n NewDevice, keys ...ed25519.PrivateKey) error {
 	// The account may be too new to read. That is no failure, since only the name depends on it.
 	if view, err := c.Reader(keys[0]).Account(ctx, account); err == nil {
@@ -84,7 +85,12 @@ func (c *Client) enrol(ctx context.Context, d *device.Device, n NewDevice, add p
 	} else if err != nil {
 		return err
 	}
-	return cmp.Or(d.Enrolled(add.Account, result.Device), d.Learn(c.Roster()))
+	return c.added(d, add.Account, result.Device, result.Origin)
+}
+
+// added tells a device what came of an order to add it. Its holder had the keys for that, so the account is theirs.
+func (c *Client) added(d *device.Device, account protocol.AccountID, id protocol.DeviceID, origin protocol.Origin) error {
+	return cmp.Or(d.Rehome(account, origin), d.Enrolled(account, id, origin), d.Learn(c.Roster()))
 }
 
 // distinctName adds a number to a name if another device has it, unless that one is lost and carries no credit.
@@ -116,12 +122,12 @@ func (c *Client) join(ctx context.Context, d *device.Device, account protocol.Ac
 		if enrolled.Key != protocol.PublicKeyOf(key) {
 			continue
 		}
-		if asked != nil {
-			if err := asked.Undone(view, enrolled); err != nil {
-				return err
-			}
+		if asked == nil {
+			return cmp.Or(d.Enrolled(account, enrolled.Device, view.Origin), d.Learn(c.Roster()))
+		} else if err := asked.Undone(view, enrolled); err != nil {
+			return err
 		}
-		return cmp.Or(d.Enrolled(account, enrolled.Device), d.Learn(c.Roster()))
+		return c.added(d, account, enrolled.Device, view.Origin)
 	}
 	return protocol.UnknownDevice.Err() // the key could read only because it is a steward's
 }

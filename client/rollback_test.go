@@ -87,7 +87,7 @@ func TestASyncThatIsAlwaysSentRoundAgainEnds(t *testing.T) {
 					return Reply{}, protocol.NoConflict.Err()
 				}
 				requests.Add(1)
-				standing := &protocol.Standing{Account: payer.account(), Name: "Member", Device: payer.Identity().Device, Key: protocol.PublicKeyOf(payer.Identity().Key), Request: 1}
+				standing := &protocol.Standing{Account: payer.account(), Origin: n.Account(payer.account()).Origin, Device: payer.Identity().Device, Key: protocol.PublicKeyOf(payer.Identity().Key), Request: 1}
 				return n.verdict(command, 0, 1, protocol.Result{Code: code, Standing: standing}), nil
 			}}
 			if code == protocol.Ahead {

@@ -42,10 +42,12 @@ func (c *Client) Settle(ctx context.Context, d *device.Device, now bool) (Settle
 	_ = c.learn(d.Roster().HandoversSince(0)...)
 	s := &settling{client: c, device: d, epoch: c.Roster().Epoch()}
 	status, err := d.Status()
-	if status.Dropped { // nodes that know its key would settle them to another member's account
-		return Settled{Waiting: status.Waiting}, err
+	if status.Dropped {
+		if own, err := c.isAtHome(ctx, d, status); !own {
+			return Settled{Waiting: status.Waiting}, err
+		}
 	}
-	s.lost = status.Stopped == protocol.Lost
+	s.lost, s.dropped = status.Stopped == protocol.Lost, status.Dropped
 	if s.Waiting = status.Waiting; err == nil && s.Waiting > 0 {
 		if _, err = c.Recent(ctx); err == nil {
 			s.epoch = c.Roster().Epoch()
@@ -56,6 +58,21 @@ func (c *Client) Settle(ctx context.Context, d *device.Device, now bool) (Settle
 		err = s.finish(ctx, now)
 	}
 	return s.Settled, err
+}
+
+// isAtHome reports whether a dropped device has receipts, and a read shows its key on its own account. Nodes that
+// have it on another member's would settle them to that.
+func (c *Client) isAtHome(ctx context.Context, d *device.Device, status device.Status) (bool, error) {
+	if status.Waiting == 0 {
+		return false, nil
+	}
+	view, err := c.ReaderOf(d).Account(ctx, status.Account)
+	if protocol.CodeOf(err) == protocol.NotAllowed {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return d.FoundOn(view)
 }
 
 // A settling is the work on a device's receipts during one sync. Its updates are
@@ -69,6 +86,7 @@ type settling struct {
 	missing []*receipt       // sorted by payer and number
 	carried protocol.SpendID // the last that was put in a batch
 	lost    bool             // the device was reported lost, so nodes refuse it updates
+	dropped bool             // its number may be another device's, so the ledger can say nothing of its own payments
 
 	proving  singleflight.Group
 	inOffice atomic.Bool // a new command has been confirmed since the receipts in hand were listed
@@ -120,7 +138,7 @@ func (s *settling) finish(ctx context.Context, now bool) error {
 	if err := s.handInMissing(ctx, now); err != nil {
 		return err
 	}
-	if err := s.reportRivals(ctx); err != nil {
+	if err := s.reportRivals(ctx); err != nil || s.dropped {
 		return err
 	}
 	return s.resolveOwn(ctx)

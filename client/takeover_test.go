@@ -8,9 +8,9 @@ import (
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/folder"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -58,23 +58,98 @@ func TestANewcomerWhoGetsALostAccountsNumberCannotTakeOverItsTill(t *testing.T) 
 	}
 }
 
+func (d keptDevice) client() *Client {
+	return New(d.Roster(), clienttest.Nodes{Committee: d.world.live}, Options{})
+}
+
 func TestANewcomerWithALostMembersVeryNameCannotTakeOverHerTill(t *testing.T) {
-	if knownbug.Shown(t, 872, "asks for payments to the newcomer") {
-		return
-	}
 	till := loseTill(t)
 	till.takeOver("Member")
-	_ = till.refresh()
-	if _, err := till.Invoice(1); err == nil {
-		t.Error("the till asks for payments to the newcomer")
+	for range 2 {
+		fixture.WantCode(t, till.refresh(), device.Stranded)
+		_, err := till.Invoice(1)
+		fixture.WantCode(t, err, device.Stranded)
+		require.Zero(t, till.balance(), "the till has handed its sale in to the newcomer")
+		require.NoError(t, till.client().Join(t.Context(), till.Device, till.number())) // which shows nothing of whose account it is
 	}
+}
 
-	unused := loseTill(t) // One that has never synced has no name to compare.
-	config := device.Config{Roster: unused.world.live.Founding, Now: unused.world.live.Now, History: unused.history}
-	unused.Device = fixture.Must(device.Create(new(device.Memory), config, unused.Identity()))
-	unused.takeOver("Zed")
-	_ = unused.refresh()
-	if _, err := unused.Invoice(1); err == nil {
-		t.Error("a till that had never synced asks for payments to the newcomer")
+func TestATillThatHasNeverSyncedCannotBeTakenOver(t *testing.T) {
+	for _, way := range []string{"enrols", "joins", "accepts"} {
+		t.Run(way, func(t *testing.T) {
+			w := newBackedUp(t)
+			w.taken.Store(true)
+			key, sheet := ledgertest.NewKey(), protocol.NewRecoveryKey(1)
+			till := keptDevice{world: w, history: OpenHistory(folder.History(t.TempDir()))}
+			config := device.Config{Roster: w.live.Founding, Now: w.live.Now, History: till.history}
+			till.Device = fixture.Must(device.Create(new(device.Memory), config, device.Identity{Key: key}))
+			opening := protocol.Opening{Name: "Ana", Recovery: sheet.Public(), Invited: way == "accepts"}
+			w.live.Order(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{opening}})
+			switch way {
+			case "enrols":
+				require.NoError(t, till.client().Enrol(t.Context(), till.Device, 1, NewDevice{}, sheet.Private()))
+			case "joins":
+				w.live.Order(NewDevice{}.Action(1, protocol.PublicKeyOf(key)))
+				require.NoError(t, till.client().Join(t.Context(), till.Device, 1))
+			case "accepts":
+				require.NoError(t, till.client().Accept(t.Context(), till.Device, NewDevice{}, sheet, protocol.NewRecoveryKey(1)))
+			}
+			w.acceptLoss()
+			till.takeOver("Ana")
+			fixture.WantCode(t, till.refresh(), device.Stranded)
+			_, err := till.Invoice(1)
+			fixture.WantCode(t, err, device.Stranded)
+		})
 	}
+}
+
+func TestATillThatANamesakeAddsUnderAnotherNumberHandsNothingIn(t *testing.T) {
+	till := loseTill(t)
+	till.world.live.Open(100_00, ledgertest.NewKey(), till.Identity().Key)
+	for range 2 {
+		fixture.WantCode(t, till.refresh(), device.Stranded)
+	}
+	require.Zero(t, till.balance())
+	fixture.WantCode(t, fixture.Must(till.Receipts())[0].Doubt(), device.Stranded)
+}
+
+// The stewards never open an account with an old recovery key, so to the device its member is then a namesake.
+func TestAMemberWhoseAccountIsOpenedAnewRevivesHerTillWithItsRecoveryKey(t *testing.T) {
+	for _, before := range []string{"nothing", "its key is added", "its number is taken"} {
+		t.Run(before, func(t *testing.T) {
+			till, sheet := loseTill(t), protocol.NewRecoveryKey(0)
+			opening := protocol.Opening{Name: "Member, spelt anew", Limit: 100_00, Recovery: sheet.Public()}
+			switch before {
+			case "its key is added":
+				opening.Devices = []protocol.Enrolment{{Key: protocol.PublicKeyOf(till.Identity().Key)}}
+			case "its number is taken":
+				opening.Devices = []protocol.Enrolment{{Key: fixture.Public("another")}}
+			}
+			till.world.live.Order(protocol.Action{Kind: protocol.OpenAccounts, Openings: []protocol.Opening{opening}})
+			fixture.WantCode(t, till.refresh(), device.Stranded)
+			fixture.WantCode(t, till.client().Enrol(t.Context(), till.Device, till.number(), NewDevice{}, ledgertest.NewKey()), protocol.NotAllowed)
+			fixture.WantCode(t, till.refresh(), device.Stranded)
+			require.Zero(t, till.balance())
+
+			want := protocol.OK
+			if before == "its number is taken" {
+				want = device.Stranded
+			}
+			require.Equal(t, want, protocol.CodeOf(till.client().Enrol(t.Context(), till.Device, till.number(), NewDevice{}, sheet.Private())))
+			require.Equal(t, want, protocol.CodeOf(till.refresh()))
+			require.EqualValues(t, 6_00, till.balance())
+		})
+	}
+}
+
+func TestADeviceGoesOnThroughALossThatTakesOnlyANewRecoveryKey(t *testing.T) {
+	w := newBackedUp(t)
+	pat := w.open(100_00)
+	w.taken.Store(true)
+	w.live.Order(protocol.Action{Kind: protocol.ReplaceRecovery, Account: pat.number(), Key: fixture.Public("lost")})
+	require.NoError(t, pat.refresh())
+	w.acceptLoss()
+	w.live.Order(protocol.Action{Kind: protocol.ReplaceRecovery, Account: pat.number(), Key: fixture.Public("later")})
+	require.NoError(t, pat.refresh())
+	fixture.Must(pat.Invoice(1))
 }

@@ -61,7 +61,7 @@ func TestADeviceIsNotTakenForACopyOfItself(t *testing.T) {
 	storage := stamped{new(Memory), 7}
 	fixture.Must(Create(storage, payer.config(), Identity{Key: payer.Identity().Key}))
 	storage = stamped{storage.Clone(), 8} // it is moved before it is on an account
-	require.NoError(t, fixture.Must(Open(storage, payer.config())).Enrolled(1, 1))
+	require.NoError(t, fixture.Must(Open(storage, payer.config())).Enrolled(1, 1, protocol.Origin{}))
 	require.Empty(t, fixture.Must(fixture.Must(Open(stamped{storage.Clone(), 8}, payer.config())).Status()).Stopped)
 
 	late := payer.ask()

@@ -206,14 +206,17 @@ func (d *Device) Identity() Identity {
 	return Identity{Key: key[:], Account: d.Account, Device: d.Device}
 }
 
-// Enrolled records the numbers that the committee gave to a new device.
-func (d *Device) Enrolled(account protocol.AccountID, id protocol.DeviceID) error {
+// Enrolled records the numbers that the committee gave to a new device, and the origin of its account.
+func (d *Device) Enrolled(account protocol.AccountID, id protocol.DeviceID, origin protocol.Origin) error {
 	return d.do(func() error {
-		if d.Device != 0 && (d.Account != account || d.Device != id) {
+		if d.Life&dropped != 0 && d.Account == account && d.Device != id {
+			return protocol.Errorf(Stranded, "its key is added again, but as device %d and not %d, so it cannot pay or take payments; sync it to hand in its receipts, then retire it, and report device %[1]d lost", id, d.Device)
+		} else if d.Device != 0 && (d.Account != account || d.Device != id) {
 			return protocol.Errorf(protocol.AlreadyEnrolled, "this is already device %d of account %s", d.Device, d.Account)
 		}
 		if d.Device == 0 {
 			d.Stamp = d.stamp() // moving it was harmless until now, since it had signed nothing
+			d.Origin = origin
 		}
 		d.Account, d.Device = account, id
 		d.noteCore()
@@ -270,7 +273,7 @@ type Status struct {
 	Waiting int       // receipts that it keeps, and that have not settled
 	// Stopped is why it pays no more: RestoredCopy, Stranded or protocol.Lost. It is OK while it is in use.
 	Stopped protocol.Code
-	Dropped bool // it is Stranded because the ledger has lost it, and so can hand nothing in
+	Dropped bool // it is Stranded because the ledger has lost it, and so can hand over no payments
 	// Outdated says that the ledger has moved to rules that this build lacks. The device goes on, but should be updated.
 	Outdated bool
 }

@@ -65,7 +65,7 @@ var ErrCorrupt = protocol.Errorf(CorruptLog,
 
 // ErrDropped is the refusal of a device that was added in blocks which the committee has lost.
 var ErrDropped = protocol.Errorf(Stranded,
-	"the committee has lost the records in which this device was added, so it can neither pay nor hand anything in; it has done nothing wrong: keep it for the stewards, retire it and add a new device")
+	"the committee has lost the records in which this device was added, so it cannot pay or take payments; it has done nothing wrong: keep it for the stewards, retire it and add a new device")
 
 var (
 	errRestoredCopy = protocol.Errorf(RestoredCopy,

@@ -321,10 +321,11 @@ func (d *Device) keep(k *kept) {
 	d.unsaved = k.appendWhole(d.unsaved)
 }
 
-// shown is what a member is told of a kept receipt. A dropped device can settle none, whatever it once made of them.
+// shown is what a member is told of a kept receipt. A dropped device vouches for none, whatever it once made of them,
+// but for those that are paid to its own account.
 func (d *Device) shown(k *kept) Received {
 	r := k.Received
-	if d.Life&dropped != 0 && r.Progress != Refused && !r.Unproven() {
+	if d.Life&dropped != 0 && r.Progress != Refused && !r.Unproven() && !(d.AtHome && r.Progress == Confirmed) {
 		r.Progress, r.Why, r.Waits = Pending, Stranded, protocol.OK
 	}
 	return r

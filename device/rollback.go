@@ -75,11 +75,35 @@ func (d *Device) Drop() error {
 	return d.do(func() error { return d.stop(dropped) })
 }
 
-// isOwnAccount reports whether an answer names the account that the device has had. After an accepted loss, its number
-// may be another member's, who can add any public key. An account's name never changes, so that must be the same too.
-func (d *Device) isOwnAccount(s *protocol.Standing) bool {
-	held, err := protocol.DecodeConfirmation(d.proof)
-	return s.Account == d.Account && (err != nil || held.Result.Standing == nil || held.Result.Standing.Name == s.Name)
+// isOwnAccount reports whether the committee speaks of the account that the device has had. After an accepted loss,
+// its number may be another member's, who can have the same name and add any public key.
+func (d *Device) isOwnAccount(account protocol.AccountID, origin protocol.Origin) bool {
+	return account == d.Account && (origin == d.Origin || d.Origin == protocol.Origin{})
+}
+
+// FoundOn takes in a view that a dropped device has read with its own key, and reports whether that is its own
+// account. If so it may settle its receipts, whatever number its key now has.
+func (d *Device) FoundOn(view *protocol.AccountView) (own bool, _ error) {
+	return get(d, func() (bool, error) {
+		own := view.Account == d.Account && view.Origin == d.Origin
+		if own != d.AtHome {
+			d.AtHome = own
+			d.noteCore()
+		}
+		return own, nil
+	})
+}
+
+// Rehome has a dropped device take the account that now has its number for its own, as when the stewards have opened
+// that again with a new recovery key. The caller must have added the device to it, with keys that its holder gave.
+func (d *Device) Rehome(account protocol.AccountID, origin protocol.Origin) error {
+	return d.do(func() error {
+		if d.Life&dropped != 0 && account == d.Account {
+			d.Origin = origin
+			d.noteCore()
+		}
+		return nil
+	})
 }
 
 // noteEnrolment takes in an answer about the device's own key, number and account. If no loss has been
@@ -139,5 +163,5 @@ func (s *state) doubtThePast() {
 	if s.stall != nil {
 		s.stall.Heard = 0
 	}
-	s.Newest, s.inbox.forgotten, s.rewrite = 0, nil, true
+	s.Newest, s.AtHome, s.inbox.forgotten, s.rewrite = 0, false, nil, true
 }

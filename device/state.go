@@ -40,6 +40,9 @@ type core struct {
 	Life    life
 	Stamp   int64 // from its storage, if that is Stamped
 
+	Origin protocol.Origin // of its account. One that was created with its numbers has none until its first answer.
+	AtHome bool            // it was dropped, and since the last loss a read has shown its key on its own account
+
 	Clock clock
 	Heard stopwatch // since the last certified time that it heard
 

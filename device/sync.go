@@ -199,8 +199,11 @@ func (d *Device) adopt(f *protocol.Confirmation, recorded uint64) error {
 	if s == nil || s.Device != d.Device || s.Key != protocol.PublicKeyOf(d.Key[:]) {
 		return protocol.Errorf(protocol.BadProof, "the confirmation is not about this device")
 	}
-	if !d.isOwnAccount(s) { // nothing of the answer is kept, or the next would be compared with it
+	if !d.isOwnAccount(s.Account, s.Origin) {
 		return d.stop(dropped)
+	} else if d.Origin != s.Origin {
+		d.Origin = s.Origin
+		d.noteCore()
 	}
 	if d.noteEnrolment(f); s.Lost {
 		_ = d.stop(lost)

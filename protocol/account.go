@@ -1,10 +1,13 @@
 package protocol
 
 import (
+	"encoding/hex"
 	"fmt"
 	"math"
 	"strconv"
 	"strings"
+
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 )
 
 // An AccountID numbers an account. People see it as an account number: the id
@@ -20,6 +23,22 @@ const numberBase = 100000
 func (id AccountID) String() string {
 	n := uint64(id) + numberBase
 	return fmt.Sprintf("%d%02d", n, 98-n*100%97)
+}
+
+// An Origin tells an account from another that gets its number after an accepted loss. It never changes.
+// It is short because every receipt has it.
+type Origin [8]byte
+
+func (o Origin) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, o[:]), nil }
+func (o *Origin) UnmarshalText(text []byte) error { return fromHex(o[:], text) }
+
+// OriginOf returns the origin of an account that is opened with a name and a recovery key. It shows payees no key.
+func OriginOf(ledger Hash, name string, recovery PublicKey) Origin {
+	hash := HashOf(purpose("origin").tagged(ledger, func(c *codec.Codec) {
+		walkText(c, &name, MaxNameBytes)
+		c.Fixed(recovery[:])
+	}))
+	return Origin(hash[:])
 }
 
 // ParseAccount reads an account number, ignoring spaces and hyphens.

@@ -63,6 +63,7 @@ func grantOf(log *fixture.Log, tip uint64, allowance Amount) Result {
 	return Result{Command: ShortHash{1}, Balance: MaskBalance(-5, Hash{1}, 9), Standing: &Standing{
 		Device: log.Device, Account: 12, Key: PublicKeyOf(log.Key), Name: "Ada Thorne", Tip: tip, TipHead: ShortHead(log.Head(tip)),
 		Allowance: allowance, Granted: 3, Expires: fixture.Founded.Add(fixture.Lifetime), Lifetime: fixture.Lifetime, Request: 3, Keep: allowance,
+		Origin: OriginOf(coop.Ledger, "Ada Thorne", fixture.Public("recovery")),
 	}}
 }
 

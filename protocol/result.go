@@ -21,6 +21,7 @@ type Result struct {
 	// For an order that opened accounts or added a device: the first of each.
 	Account AccountID
 	Device  DeviceID
+	Origin  Origin // of that account
 
 	// Committee makes the result a handover: the nodes that sign from the next
 	// height on.
@@ -68,6 +69,8 @@ type Standing struct {
 	Accounts AccountID
 
 	Lost bool // it was reported lost, which a verdict on its entries would not say
+
+	Origin Origin // of the account
 }
 
 // A MaskedBalance is an account's balance just after a sync, or zeros if the result does not tell it. Payees see
@@ -125,6 +128,7 @@ func (s *Standing) walk(c *codec.Codec) {
 	codec.Number(c, &s.Why)
 	codec.Number(c, &s.Accounts)
 	c.Flag(&s.Lost)
+	c.Fixed(s.Origin[:])
 }
 
 func (r *Result) walk(c *codec.Codec) {
@@ -133,9 +137,12 @@ func (r *Result) walk(c *codec.Codec) {
 	if codec.Optional(c, &r.Standing, (*Standing).walk); r.Standing != nil {
 		c.Fixed(r.Balance[:])
 		c.Flag(&r.Rush)
+	} else {
+		codec.Number(c, &r.Account)
+		if codec.Number(c, &r.Device); r.Account != Reserve {
+			c.Fixed(r.Origin[:])
+		}
 	}
-	codec.Number(c, &r.Account)
-	codec.Number(c, &r.Device)
 	if codec.Optional(c, &r.Committee, (*Committee).walk); r.Committee != nil {
 		c.Flag(&r.LossAccepted)
 	}

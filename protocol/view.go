@@ -21,6 +21,7 @@ type View struct {
 type AccountView struct {
 	Account AccountID `json:"account"`
 	Name    string    `json:"name"`
+	Origin  Origin    `json:"origin"`
 	Height  uint64    `json:"height"`
 	Time    Time      `json:"time"`
 

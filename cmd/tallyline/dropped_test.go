@@ -32,6 +32,20 @@ func TestRetiringADroppedDevicePromisesNoHandingIn(t *testing.T) {
 	require.Contains(t, text.String(), "payments are not confirmed")
 }
 
+func TestOnlyItsAccountsRecoveryKeyAddsADroppedDeviceAgain(t *testing.T) {
+	config := device.Config{Roster: ledgertest.New(t).Founding, Light: true}
+	d := fixture.Must(device.Create(new(device.Memory), config, device.Identity{Key: ledgertest.NewKey(), Account: 1, Device: 1}))
+	mayAdd := func(account protocol.AccountID, stewards ...string) bool {
+		s := session{Client: client.New(config.Roster, nil, client.Options{}), account: account, flags: &accessFlags{stewards: stewards}}
+		return s.hasDropped(d)
+	}
+	require.False(t, mayAdd(1), "it is in use")
+	require.Equal(t, device.ErrDropped, d.Drop())
+	require.True(t, mayAdd(1))
+	require.False(t, mayAdd(2))
+	require.False(t, mayAdd(1, "ada.key"))
+}
+
 func TestRetiringADroppedDeviceClaimsToFreeNoPlace(t *testing.T) {
 	var text strings.Builder
 	retired{dropped: true}.Text(&text)

@@ -51,7 +51,9 @@ backup: a copy stops as soon as it can tell that it is one, and until then it
 may get the device barred. If this is cut off, run it again.
 
 To keep the recovery key away from the new device, or to have several stewards
-sign, run "tallyline device new" there and give its --public-key here.`,
+sign, run "tallyline device new" there and give its --public-key here.
+
+If the committee has lost the device in DIR, this adds it again, with --recovery.`,
 		Args: cobra.NoArgs,
 	}
 	var a addition
@@ -144,7 +146,7 @@ func (a *addition) add(s *session) (cli.Result, error) {
 		return a.addPublicKey(s)
 	}
 	d, err := newDevice(a.dir, s.Roster())
-	if err != nil {
+	if err != nil && !s.hasDropped(d) {
 		return a.doneBefore(s, d, err)
 	}
 	a.Name, a.Online = cmp.Or(a.Name, nameOfFolder(a.dir)), a.signal.always(s)
@@ -153,6 +155,16 @@ func (a *addition) add(s *session) (cli.Result, error) {
 		err = fmt.Errorf("%w; for any that are gone, add --replace DEVICE or --replace all", err)
 	}
 	return s.enrolledIn(a.dir, d), err
+}
+
+// hasDropped reports whether d, which may be nil, is a device of the session's account that an accepted loss has taken.
+// Only the recovery key shows that the account is its member's: stewards can add a device to anybody's.
+func (s *session) hasDropped(d *device.Device) bool {
+	if d == nil || len(s.flags.stewards) > 0 || d.Roster().Ledger != s.Roster().Ledger {
+		return false
+	}
+	status, err := d.Status()
+	return err == nil && status.Dropped && status.Account == s.account
 }
 
 // addPublicKey adds a device that was made elsewhere. It gives the answer again until that has had a grant.

@@ -99,6 +99,7 @@ func (a *account) walk(c *codec.Codec) {
 	codec.Signed(c, &a.sales.share)
 	codec.Signed(c, &a.sales.rate)
 	c.Fixed(a.recovery[:])
+	c.Fixed(a.origin[:])
 	codec.Signed(c, &a.invitedUntil)
 	codec.Signed(c, &a.opened)
 	codec.Signed(c, &a.newest, &a.main)

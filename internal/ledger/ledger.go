@@ -202,14 +202,12 @@ func (l *Ledger) run(time protocol.Time, commands []*protocol.Verified) (idle []
 		}
 		if v.Recall != nil {
 			if result, ok := l.recall(v.Recall); ok {
-				result.Command = v.ID()
-				idle = append(idle, result)
+				idle = append(idle, l.answerTo(v, result))
 			}
 			continue
 		}
 		result, changed := l.execute(v)
-		result.Command = v.ID()
-		if !changed {
+		if result = l.answerTo(v, result); !changed {
 			idle = append(idle, result)
 			continue
 		}
@@ -220,6 +218,14 @@ func (l *Ledger) run(time protocol.Time, commands []*protocol.Verified) (idle []
 	}
 	l.countIdleness(passed, len(a.Block.Commands) == 0)
 	return idle
+}
+
+// answerTo completes a command's result.
+func (l *Ledger) answerTo(v *protocol.Verified, result protocol.Result) protocol.Result {
+	if result.Command = v.ID(); result.Account != protocol.Reserve && result.Account < l.accounts.len {
+		result.Origin = l.accounts.at(result.Account).origin
+	}
+	return result
 }
 
 func (l *Ledger) execute(v *protocol.Verified) (result protocol.Result, changed bool) {

@@ -247,7 +247,7 @@ func (b *lookBack) view(id protocol.AccountID, devices []protocol.DeviceView) pr
 	a, balance := b.account(id), b.balance(id)
 	limit := a.drainedLimit(balance)
 	v := protocol.AccountView{
-		Account: id, Name: *b.accountNames.at(id), Height: b.height, Time: b.now,
+		Account: id, Name: *b.accountNames.at(id), Origin: a.origin, Height: b.height, Time: b.now,
 		Balance: balance, Limit: limit, SetLimit: a.setLimit, Escrow: a.escrow, Free: balance + limit - a.escrow,
 		Advanced: a.advanced, AdvanceCap: b.advanceCap(a), Lendable: max(0, min(b.account(protocol.Reserve).setLimit-b.lent, b.advanceCap(a))),
 		DuesOwed: b.levy.monthlyOwed(id, a) + a.sales.owed(balance), Closed: a.closed,

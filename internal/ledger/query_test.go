@@ -57,6 +57,7 @@ func TestAnAccountIsShownAsItStands(t *testing.T) {
 	first, second := v.Devices[0], v.Devices[1]
 	require.Equal(t, p.AccountView{
 		Account: ada.id, Name: "member 0", Height: w.Height(), Time: w.now, Recovery: p.PublicKeyOf(ada.recovery), Devices: v.Devices,
+		Origin:  p.OriginOf(coop.Ledger, "member 0", p.PublicKeyOf(ada.recovery)),
 		Balance: 200, Limit: 1000, SetLimit: 800, Escrow: 1200, Held: 900, Advanced: 300, AdvanceCap: 400, Lendable: 50, Paused: true, Suspended: true,
 	}, v)
 	require.Equal(t, []any{held.Device, p.PublicKeyOf(held.Key), p.MaxAmount, true}, []any{first.Device, first.Key, first.Cap, first.Lost})

@@ -63,6 +63,7 @@ type account struct {
 	advanced        protocol.Amount
 	advanceCap      protocol.Amount // counts only if capSet
 	recovery        protocol.PublicKey
+	origin          protocol.Origin
 	opened          uint64        // the height
 	invitedUntil    protocol.Time // unless it is 0, recovery is only an invitation
 	clerkInvited    bool
@@ -123,7 +124,7 @@ var offences = []protocol.Code{protocol.OK, protocol.Forked, protocol.OverGrant,
 
 func (s *state) addAccount(a account, name string) protocol.AccountID {
 	a.monthlyPaid, a.sales.rate = s.levy.charged, s.levy.Share
-	a.opened = s.height
+	a.opened, a.origin = s.height, protocol.OriginOf(s.id, name, a.recovery)
 	s.balances.add(0)
 	s.accountNames.add(name)
 	return s.accounts.add(a)

@@ -266,7 +266,7 @@ func (l *Ledger) standing(id protocol.DeviceID, request protocol.Request) *proto
 		Device: id, Account: d.account, Key: d.key, Name: *l.accountNames.at(d.account),
 		Tip: d.tip, TipHead: protocol.ShortHead(d.head), Meter: d.used ^ d.mask(d.tip),
 		Allowance: d.escrow, Granted: d.granted, Expires: l.lastExpires(d), Lifetime: l.periodsOf(d).GrantLifetime,
-		Request: d.request, Keep: d.escrow, Accounts: l.accounts.len, Lost: d.lost,
+		Request: d.request, Keep: d.escrow, Accounts: l.accounts.len, Lost: d.lost, Origin: l.accounts.at(d.account).origin,
 	}
 	if request.Number > 0 && l.refusal(d) == protocol.OK {
 		h := l.household(id, request)

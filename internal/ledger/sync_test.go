@@ -166,7 +166,7 @@ func TestAStandingSaysWhereItsDeviceStands(t *testing.T) {
 	equal(t, d.grant, p.Standing{
 		Meter:  d.grant.Meter, // which only the ledger can read
 		Device: d.Device, Account: ada.id, Key: p.PublicKeyOf(d.Key), Name: "member 0", Tip: 1, TipHead: p.ShortHead(d.Head(1)),
-		Allowance: 990, Granted: 1, Expires: w.now.Add(fixture.Lifetime), Lifetime: fixture.Lifetime, Request: 2, Accounts: 3,
+		Allowance: 990, Granted: 1, Expires: w.now.Add(fixture.Lifetime), Lifetime: fixture.Lifetime, Request: 2, Accounts: 3, Origin: w.view(ada.id).Origin,
 		Keep: 990, // it could not win back what it gave
 	})
 }

@@ -1,25 +1,31 @@
-Status: open
+Status: fixed
 
-Found by: the author of the fix of 816.
+Found by: the author of the fix of 816. A tester repeated both cases on the real programs at 30191e66.
 
-# 872: A newcomer with a lost member's very name can take over her till
+# 872: A newcomer with a lost member's very name could take over her till
 
-This is what is left of [816](816-whoever-gets-the-number-can-revive-a-dropped-till.md).
+This was what was left of [816](816-whoever-gets-the-number-can-revive-a-dropped-till.md).
 
-**How it shows.** An accepted loss takes Ana's account. The stewards open one for somebody else, which gets her number and exactly her name. He adds her device's public key, and it gets its old number.
-The device goes on, and its sales pay him. A device that had joined but never synced holds no name, so any name will do; but it has given no receipt from which to learn its key.
+**How it showed.** An accepted loss took Ana's account. The stewards opened one for somebody else, which got her number and exactly her name. He added her device's public key, and it got its old number.
+The device went on, and its sales paid him. For a device that had never synced, any name would do.
 
-**Why it is open.** A sync's answer tells the device its key, its two numbers and the account's name. All four are just as they would be if the stewards had opened Ana's own account again,
-and then the device must go on, or its payees are never paid ([802](802-a-dropped-device-that-is-added-again-never-settles.md)). So no rule on that answer can tell the two apart.
-Comparing the name was tried, and closes the rest. Always staying stopped brings 802 back, and does not help a device whose key is added before it syncs, since it never learns that it was lost.
+**Cause.** A device knew its account only by number and name, and learnt the name only from a sync.
 
-**What could close it.** The order that adds a device could need that device's signature for the account, or the answer could name the recovery key with which the account was opened.
-Either changes what is signed, and neither has been tried. The first also changes how every device is added. With the second, Ana's account must be opened again with her old key.
+**Fix.** Each account has an *origin*: 8 bytes of a hash of its name and the recovery key that opened it. It never changes, so a replaced key stops no device.
+A sync's answer, the account's view and the result of adding a device all have it. The device keeps it from the moment that it is added, and an answer with another drops it. This takes the place of comparing names.
 
-A tester added two that change nothing that is signed, and are untried too. The account's view has its recovery key, which differed for the namesake; since a key can be replaced, a mismatch would have to ask for the member's word. And `device join` could keep the name that it reads.
+`account open` always makes a new key, so Ana's own account, opened again, has another origin too. Her device must still be able to go on ([802](802-a-dropped-device-that-is-added-again-never-settles.md)).
+So `device add --recovery` now works on a dropped device's own folder, and the device then takes that account for its own. Somebody who has only its public key cannot do that. Stewards' keys and `device join` do not.
 
-**Until then.** After a loss, stewards should give a lost account's name to nobody else.
+**Tests.** `TestANewcomerWithALostMembersVeryNameCannotTakeOverHerTill`, `TestATillThatHasNeverSyncedCannotBeTakenOver`, `TestAMemberWhoseAccountIsOpenedAnewRevivesHerTillWithItsRecoveryKey`, `TestOnlyItsAccountsRecoveryKeyAddsADroppedDeviceAgain`.
+`TestADeviceGoesOnThroughALossThatTakesOnlyANewRecoveryKey` holds the other side. The first test's device that had never synced is now in the second, and is added as a real one is.
+The test committee now opens an account with the same recovery key whenever its first device's key is the same, so that giving an order again gives the same order.
+On seven real nodes, the finder's takeover with Ana's very name failed on the command line and in Chromium. With her new key, her lost payment was confirmed.
 
-**Test.** `TestANewcomerWithALostMembersVeryNameCannotTakeOverHerTill`, which is expected to fail.
+**Cost.** Results, checkpoints and a device's record change format. A receipt is 6 bytes longer.
+If an account is opened again with a new key, adding a device's public key is no longer enough: the key must be given on the device once. A wallet has no screen for that, so it stays stopped, and its lost payments are not confirmed.
+A device that a Go program creates with its numbers has no origin until its first answer.
+Whoever can have an account opened with Ana's number, her name and the public half of her first recovery key has her origin, and so has one who can also try 2^64 keys.
 
-**Tester.** Both cases repeat on the real programs at 30191e66, and it is true that no rule on a sync's answer alone can tell a namesake from the member. But fixes are left that change nothing that is signed, and none has been tried. The account's view, which the device can read, already has the current recovery key, and it differed for the namesake; and `device join` already reads the name, so a till that joined that way could keep it before its first sync. By reading, "it never learns that it was lost" is too strong: a device that has synced before can see that the ledger has had none of its requests since a loss, and could then compare that key or ask for its member's word (a mismatch must not drop it outright, since a surviving account's key may have been replaced).
+**What failed on the way.** With 16 bytes, a receipt broke its bounds of 1,200 bytes and 1,000 characters. So it is 8, and a sync's result has lost two numbers that were always 0.
+Never giving a number again was tried too: see [903](903-an-old-name-until-the-wallet-hears-of-a-loss.md).

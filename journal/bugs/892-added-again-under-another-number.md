@@ -1,16 +1,18 @@
-Status: open
+Status: fixed
 
 Found by: the tester who attacked the fix of 816.
 
-# 892: A till that is added again under another number no longer hands in its receipts
+# 892: A till that was added again under another number no longer handed in its receipts
 
-**How it shows.** An accepted loss takes a till's enrolment, and its key is added again to its own account, where it gets another number. A sale of 7.00 whose receipt it holds is then paid only if the payer syncs, or through the stewards.
-Before the fix of [816](816-whoever-gets-the-number-can-revive-a-dropped-till.md) the till handed it in. It showed in two runs of two, and not when the till got its old number.
+**How it showed.** An accepted loss took a till's enrolment, and its key was added again to its own account, where it got another number. A sale of 7.00 whose receipt it held was then paid only if the payer synced, or through the stewards.
 
-**Cause.** That fix has a dropped device settle nothing, since the account with its number may be a newcomer's.
+**Cause.** The fix of [816](816-whoever-gets-the-number-can-revive-a-dropped-till.md) had a dropped device settle nothing, since the account with its number may be a newcomer's.
 
-**What was tried.** Taking that rule out mends this, and fails 816's test: the sales go to the newcomer. That is worse, so the rule stays.
+**Fix.** A dropped device with receipts reads the account with its own key. If that works, and the account has the [origin](872-a-namesake-can-take-over-a-lost-till.md) that it knows, it settles them, and shows those that are paid as confirmed.
+It asks nothing about its own payments, since their device number may be another's.
 
-**What is left to try.** The device could go on once a read shows that the account is its own. By the name alone, that would widen [872](872-a-namesake-can-take-over-a-lost-till.md) to any device number, so the two should be mended together.
+**Tests.** `TestATillThatIsAddedAgainUnderAnotherNumberHandsInItsReceipts`; `TestATillThatANamesakeAddsUnderAnotherNumberHandsNothingIn` holds the other side. On seven real nodes, the finder's sale was paid before the payer synced.
 
-**Test.** `TestATillThatIsAddedAgainUnderAnotherNumberHandsInItsReceipts`, which is expected to fail.
+**Cost.** Each sync of such a device takes one more read. It stays stopped, so `sync` still exits 1 with `stranded`. If its new number is reported lost first, it cannot read the account, and hands nothing in.
+
+**What failed on the way.** Taking out 816's rule mended this, and sent the sales to the newcomer.

@@ -240,6 +240,9 @@ func (c *Committee) Try(action protocol.Action) protocol.Result {
 // Open opens an account with a device for each key, and returns the first device.
 func (c *Committee) Open(limit protocol.Amount, keys ...ed25519.PrivateKey) (protocol.AccountID, protocol.DeviceID) {
 	opening := protocol.Opening{Name: "Member", Limit: limit, Recovery: protocol.PublicKeyOf(NewKey())}
+	if len(keys) > 0 { // so that the same call opens the same account in another history
+		opening.Recovery = fixture.Public("recovery for " + protocol.PublicKeyOf(keys[0]).String())
+	}
 	for _, key := range keys {
 		opening.Devices = append(opening.Devices, protocol.Enrolment{Key: protocol.PublicKeyOf(key)})
 	}

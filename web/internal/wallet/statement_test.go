@@ -44,9 +44,10 @@ func newMarket(t *testing.T) *market {
 		return browserList{lists[name]}
 	}
 	m := &market{t: t, committee: c, stall: fixture.Must(Open(Config{Roster: c.Founding, Transport: clienttest.Nodes{Committee: c}, Now: c.Now, Storage: storage}))}
-	require.NoError(t, m.stall.device.Enrolled(c.Open(100_00, m.stall.device.Identity().Key)))
+	account, id := c.Open(100_00, m.stall.device.Identity().Key)
+	require.NoError(t, m.stall.device.Enrolled(account, id, c.Account(account).Origin))
 	key := ledgertest.NewKey()
-	account, id := c.Open(1e12, key)
+	account, id = c.Open(1e12, key)
 	m.customer = fixture.Must(device.Create(new(device.Memory), device.Config{Roster: c.Founding, Now: c.Now, Light: true}, device.Identity{Key: key, Account: account, Device: id}))
 	m.sell(0)
 	return m
