@@ -6,21 +6,24 @@ Found by: the author of the fix of 798. Its tester saw the nickname on the scree
 
 This is what is left of [798](798-names-across-a-loss.md).
 
-**How it shows.** An accepted loss takes Ana's account, and Zed gets its number. Pat's wallet has not heard of the loss. Pat types that number, and is shown Ana's name, as checked. A payment would go to Zed.
-If Pat scans Zed's own request, the screen before paying shows no old name. But "Payment made" and the list of payments show that payment under Pat's nickname for Ana, or else under her name.
+**How it shows.** An accepted loss takes Ana's account, and Zed gets its number. Pat's wallet has not heard of the loss. Pat types that number, picks her from his recent payees or scans a code that she printed, and is shown Ana's name, as checked. A payment goes to Zed.
 The old names go once the wallet hears of the loss.
 
-**Why it is open.** A typed number tells the wallet nothing new, and neither does a request that was stripped of its signs of a newer committee. With no signal, the wallet holds just what it would if nothing had been lost.
-So it cannot show the name in the one case and hide it in the other.
+**What is fixed.** After Pat had paid Zed's own request, "Payment made" and the list showed that payment under Ana's name or nickname. Now, before it pays a request that tells of an unknown committee, the wallet notes the account, and shows it only by number until its next sync.
+`TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnAPaymentToTheNewcomer` holds that. The cost is one more field in the notebook, and that this account's earlier payments lose their name for as long, even if nothing was lost.
 
-**What could close it.** None of these has been tried.
+**Why the rest is open.** A typed number, an old code or a request that was stripped of its signs tells the wallet nothing new. With no signal it holds just what it would if nothing had been lost, so it cannot show the name in the one case and hide it in the other.
 
-| Idea | What it would mend | Cost |
-|---|---|---|
-| Save with a payment that its request told of an unknown committee, and show it by number | "Payment made" and the list, after a scanned request | a new field in what the wallet saves |
-| Show no name or nickname for a typed number until a sync has just succeeded | the typed number | with no signal, members lose their check against typing another member's number |
-| Have the order that accepts a loss skip the numbers that may have been given | all of it, since nobody would get Ana's number | it changes what is signed, and the stewards must guess how many were lost |
+**What was tried.** Both were built in a few lines, run against the in-process committee, and taken out.
 
-**Until then.** After a loss, stewards should ask members to sync before they pay a typed number.
+| Idea | What happened |
+|---|---|
+| An accepted loss fills the next 1,000 numbers with closed accounts | Zed got a new number. But Pat still saw Ana's name, and his payment was confirmed, to an account that is nobody's. Ana's own account could not have its number again, so three tests of [802](802-a-dropped-device-that-is-added-again-never-settles.md), 818 and [892](892-added-again-under-another-number.md) failed: her device stayed stopped, and her sale was not paid. Nothing bounds how many numbers were lost, either. |
+| No name for a typed number unless the wallet has synced in the last 30 seconds | The typed number showed no name, which passed this bug's test as it then was. But her printed code and her payments still named her, and whoever types her number pays Zed just the same. It would take the name from every typed payment with no signal, and stop no wrong one. |
 
-**Test.** `TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnAPaymentToTheNewcomer` in `web/internal/wallet`, expected to fail.
+**What is left to try.** Numbers that are skipped, so that payments to them bounce, with an order that opens a lost account again under its own. Or a payment that names its payee's origin ([872](872-a-namesake-can-take-over-a-lost-till.md)), and bounces if that differs.
+Either would keep the money from Zed, though not the name off the screen. Both change the rule that a payment bounces just if its payee's number is too high, on which devices, statements and exports rest. Neither was built.
+
+**Until then.** After a loss, stewards should ask members to sync before they pay.
+
+**Test.** `TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnATypedNumber` in `web/internal/wallet`, expected to fail.

@@ -62,6 +62,7 @@ type merger struct {
 	lifetime     protocol.Period
 	names        client.KnownNames
 	roster       *protocol.Roster
+	strangers    []protocol.AccountID
 	notes, dates map[string]string // only those that were last looked up
 	list         []*Payment
 	byID         map[string]*Payment
@@ -88,6 +89,9 @@ func (m *merger) describe(line protocol.Line) *Payment {
 		p.Note, _ = client.SplitTill(line.Ref)
 	}
 	p.Name, p.Note = m.names.Of(p.Other, m.roster), cmp.Or(m.notes[device.FirstRef(line.Ref)], p.Note)
+	if slices.Contains(m.strangers, p.Other) {
+		p.Name = ""
+	}
 	return p
 }
 
@@ -136,7 +140,7 @@ func (w *Wallet) gather(s sieve) ([]*Payment, error) {
 	}
 	m := &merger{
 		sieve: s, account: w.account(), lifetime: w.config.Roster.Committee().GrantLifetime,
-		names: names, roster: w.device.Roster(), list: []*Payment{}, byID: map[string]*Payment{},
+		names: names, roster: w.device.Roster(), strangers: w.strangers(), list: []*Payment{}, byID: map[string]*Payment{},
 	}
 	if err := w.addHistory(m); err != nil {
 		return nil, err

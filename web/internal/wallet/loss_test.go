@@ -76,16 +76,22 @@ func TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnANewerRequest(t *testing.T)
 	}
 }
 
-func TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnAPaymentToTheNewcomer(t *testing.T) {
-	if knownbug.Shown(t, 903, "shows Ana's (name|nickname)") {
+func TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnATypedNumber(t *testing.T) {
+	if knownbug.Shown(t, 903, "shows Ana's name") {
 		return
 	}
-	pat, _, zed, _, _ := loseAna(t)
-	number := zed.Wallet.account()
-	if draft := fixture.Must(pat.Draft(t.Context(), Typed{Account: number.String(), Amount: "2"})); draft.Name == "Ana" {
+	pat, _, zed, printed, _ := loseAna(t)
+	if pat.scan(printed).Name == "Ana" {
+		t.Error("a code with Zed's number shows Ana's name")
+	}
+	if draft := fixture.Must(pat.Draft(t.Context(), Typed{Account: zed.Wallet.account().String(), Amount: "2"})); draft.Name == "Ana" {
 		t.Error("Zed's typed number shows Ana's name")
 	}
+}
 
+func TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnAPaymentToTheNewcomer(t *testing.T) {
+	pat, tom, zed, _, _ := loseAna(t)
+	number := zed.Wallet.account()
 	id := fixture.Must(pat.Pay(t.Context(), pat.scan(zed.ask("5"))))
 	view := pat.view()
 	listed := view.Payments[slices.IndexFunc(view.Payments, func(p *Payment) bool { return p.ID == id })]
@@ -97,6 +103,14 @@ func TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnAPaymentToTheNewcomer(t *te
 			t.Errorf("%s shows Ana's nickname", where)
 		}
 	}
+	draft := fixture.Must(pat.Draft(t.Context(), Typed{Account: number.String(), Amount: "2"}))
+	require.Empty(t, draft.Name)
+	require.True(t, draft.Stranger)
+	require.Equal(t, "My friend", view.Names[tom.Wallet.account()])
+
+	pat.sync()
+	require.Equal(t, "Zed", fixture.Must(pat.Payment(t.Context(), Lookup{id})).Name)
+	require.Empty(t, pat.view().Names[number])
 }
 
 func TestALostMembersPaymentIsNotListedUnderTheNewcomersName(t *testing.T) {

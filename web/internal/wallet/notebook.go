@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
@@ -22,19 +23,35 @@ type notebook struct {
 	Names   map[protocol.AccountID]string `json:"names,omitzero"`
 	NamedIn map[protocol.AccountID]uint32 `json:"namedIn,omitzero"` // the epoch in which each was given, unless that is 0
 	Counted []string                      `json:"counted,omitzero"` // see Wallet.Counted
+	// Strangers have been paid since the last sync, on requests that told of an unknown committee. See Draft.Stranger.
+	Strangers []protocol.AccountID `json:"strangers,omitzero"`
 }
 
 // bookToShow returns the notebook without the nicknames of numbers that an accepted loss may have given to other members.
 func (w *Wallet) bookToShow() (notebook, error) {
 	book, err := w.notebook.Read()
-	if roster := w.device.Roster(); roster.LossAcceptedSince(0) {
+	if roster := w.device.Roster(); roster.LossAcceptedSince(0) || len(book.Strangers) > 0 {
 		names, _ := w.history.Names() // without them, no such nickname is shown
 		book.Names = maps.Clone(book.Names)
 		maps.DeleteFunc(book.Names, func(account protocol.AccountID, _ string) bool {
-			return !names.Unchanged(account, roster, book.NamedIn[account])
+			return slices.Contains(book.Strangers, account) || !names.Unchanged(account, roster, book.NamedIn[account])
 		})
 	}
 	return book, err
+}
+
+// strangers returns the accounts that are shown only by number.
+func (w *Wallet) strangers() []protocol.AccountID {
+	book, _ := w.notebook.Read() // View reports that
+	return book.Strangers
+}
+
+// keepStranger notes that a draft's payee may not be the member whom the wallet knows by that number.
+func (w *Wallet) keepStranger(d Draft) error {
+	if !d.Stranger || slices.Contains(w.strangers(), d.Account) {
+		return nil
+	}
+	return w.notebook.Set(func(b *notebook) { b.Strangers = append(b.Strangers, d.Account) })
 }
 
 // keepNote keeps what a request was for. The ledger has only the request's reference.

@@ -142,7 +142,7 @@ func (w *Wallet) Pay(ctx context.Context, d Draft) (string, error) {
 	defer callOff()
 	w.paying.Store(&callOff)
 	// The note goes first: an error after the spend would invite paying twice.
-	if err := w.keepNote(d.Reference, d.Note); err != nil {
+	if err := cmp.Or(w.keepNote(d.Reference, d.Note), w.keepStranger(d)); err != nil {
 		return "", err
 	}
 	var paid device.Paid

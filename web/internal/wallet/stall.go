@@ -3,6 +3,7 @@ package wallet
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strconv"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 
 // named gives a draft its payee's attested name, if the wallet knows it, in the place of any that its request gave.
 func (w *Wallet) named(d Draft) Draft {
-	if d.Stranger {
+	if d.Stranger = d.Stranger || d.Name == "" && slices.Contains(w.strangers(), d.Account); d.Stranger {
 		return d
 	}
 	names, _ := w.history.Names() // the account's number will do

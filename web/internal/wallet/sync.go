@@ -50,7 +50,11 @@ func (w *Wallet) refresh(ctx context.Context, c *client.Client, wish SyncWish) (
 	// A new member may open a stall before the next sync, so every wallet counts as a till unless its history shows only payments out.
 	known := w.history.Lines(device.NewestOnly)
 	o.Till = len(known) == 0 || slices.ContainsFunc(known, func(line protocol.Line) bool { return line.To == w.account() })
+	strangers := w.strangers()
 	r, err := c.Refresh(ctx, w.device, w.history, o)
+	if r.Refilled && len(strangers) > 0 { // it has now heard of any loss
+		err = cmp.Or(err, w.notebook.Set(func(b *notebook) { b.Strangers = nil }))
+	}
 	if w.awaitsSheet(r.Account) {
 		err = cmp.Or(err, w.notebook.Set(func(b *notebook) { b.Sheet = b.Sheet || w.awaitsSheet(r.Account) })) // another tab may have printed it
 	}
