@@ -1,0 +1,17 @@
+Status: fixed
+
+Found by: the tester of the core, at c0794c05, and by the tester of the operator's tools, as 280.
+
+# 260: A committee that shrank was cleared while emptied nodes sat out, and stopped for good
+
+**How it showed.** Two of seven nodes were emptied and started, while the stewards were removing three others. The change went through, and the committee of four never made a block. Only an accepted loss was left. Nothing was lost. It showed in 4 of 6 runs of one script, and 3 of 7 of the other.
+
+**Cause.** A node with a seat called itself fit once it had the archive, although it had yet to vote. It then sat out the new chain's first blocks, as it must ([118](118-sitting-out-across-a-handover.md)). Two such nodes are one fault too many for four.
+
+**Fix.** A probe now learns that a node with a seat is not voting. If the committee is to bear fewer faults, the change waits for that node, with `node_catching_up`. Other changes are as before.
+
+**Tests.** `TestLong_ACommitteeShrinksOnlyOnceAllThatStayAreVoting`, and two new cases of the table in `internal/node/membership`.
+
+**Cost.** A shrink waits a few blocks longer for a node that has just started. A probe has one more answer.
+
+**What failed on the way.** The test at first sent its order with no submitter, and so was refused for another reason.

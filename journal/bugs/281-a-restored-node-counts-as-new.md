@@ -1,0 +1,15 @@
+Status: fixed
+
+Found by: the tester of the operator's tools, at c0794c05.
+
+# 281: A node that was restored where `init` had run took itself for a new one
+
+**How it showed.** An operator ran `init` on the new machine, removed only its key when `restore` refused the folder, and restored again. The node called its old archive intact, and voted at once. With three such nodes, `balance` said 0.00 of an account that had 40.00 confirmed.
+
+**Cause.** `init` leaves a mark that says that the node has never voted, and `restore` left it there. With no key in the folder, it did not look for signs that a node had run there either.
+
+**Fix.** A copy removes that mark, durably, before it writes the key. It refuses a folder in which a node has run, with or without a key.
+
+**Test.** `TestARestoredNodeIsNotNewWhateverInitLeftInItsFolder`.
+
+**Cost.** `restore` no longer puts a lost key back into a folder that is in service. Copy `node.key` for that.
