@@ -117,7 +117,7 @@ Tests found three bugs. We first removed the mark whenever more was cut off the 
 which hung one run in 36 with two nodes down and a liar. By reading we found a fourth: a liar could have restarted the recovery for ever, by showing a certificate that only it had.
 
 A review found a fifth. A node that got the order once the new epoch had a certificate sat out the blocks in flight, since we thought that it could afford to. But liars can supply
-two of that certificate's votes, and then fall silent. The order now counts however late it comes. The simulation had met this, and we had excused it with a second recovery.
+two of that certificate's votes, and then fall silent. The order now counts however late it comes, if the node's archive is intact. The simulation had met this, and we had excused it with a second recovery.
 
 A sixth was found by reading, and then by a test that hung. A node added the winning blocks to its archive only for the recovery that its newest order named. If all that held
 them got the next order first, no archive ever reached the next epoch. A node now adopts them whenever it knows their handover.
@@ -125,11 +125,12 @@ them got the next order first, no archive ever reached the next epoch. A node no
 A seventh forked the ledger: a stale order was taken for a late copy of the one that began its epoch ([750](bugs/750-a-stale-draft-restarts-a-forgetful-committee.md)). A handover now names its order.
 That fix was too strict when the stewards order twice ([779](bugs/779-an-earlier-order-wins.md)) or an operator repeats a step ([778](bugs/778-repeating-step-2.md)), and let a used order count again ([777](bugs/777-the-same-order-again.md)).
 The rule is now that the handover must name an order which the node was given for this recovery, and had not used before.
+A machine that has lost everything cannot know that, so it must also have heard that the recovery was still under way ([955](bugs/955-a-used-order-on-a-rebuilt-machine.md)).
 
 ## Limits
 
 - If a change of committee wins a recovery, nodes whose archives are not intact sit out. With too many of those it takes a second recovery ([956](bugs/956-a-change-wins-a-recovery.md)). If an order wins that they were not given, they sit out until they are.
-- A machine that has kept only its key cannot tell a used order from a late one ([955](bugs/955-a-used-order-on-a-rebuilt-machine.md)).
+- A machine that has kept only its key cannot tell a used order from a late one, so it sits out after either. An order that accepts a loss works again if all whom it names have forgotten its handover ([943](bugs/943-a-used-order-accepts-a-second-loss.md)).
 - It takes 2f+1 of the old keys. With three keys lost, no device could follow.
 - Two liars can deny that their archives are intact. With even one honest archive lost, that forces the stewards to accept a loss, although none need follow.
 - A liar can add any signed command that had no verdict and had not expired when the ledger stopped, as a lying proposer could have then. That includes a cleared change of committee whose nodes still run.

@@ -32,7 +32,7 @@ func (r recovering) Text(w io.Writer) {
 	case r.used:
 		fmt.Fprintf(w, "The node has been through this recovery, to epoch %d, so nothing was changed. If its disk has been put back since, stop it now.\n", r.Epoch)
 	case r.Done:
-		fmt.Fprintf(w, "This order has begun epoch %d already, and the node now joins it.\n", r.Epoch)
+		fmt.Fprintf(w, "This order has begun epoch %d already, and the node now joins it. If its data was lost or put back, it may first sit out a few blocks.\n", r.Epoch)
 	default:
 		fmt.Fprintf(w, "The node has the order; start it if it is not running. Once enough others have it too, `tallyline-node status` shows epoch %d.\n", r.Epoch)
 	}

@@ -134,22 +134,6 @@ func TestLong_ARestoredDiskCountsAsOldWhateverItsOrderDoes(t *testing.T) {
 	}
 }
 
-// No block can be decided without the empty node, which is given the order only once the new epoch is going.
-func TestALateCopyOfTheOrderBringsBackAnEmptyNode(t *testing.T) {
-	c := startCommittee(t, 4, nil)
-	m, action := c.enrol(), c.recoveryAction()
-	c.Nodes[0].Stop()
-	require.NoError(t, c.Nodes[0].Wipe())
-	order := c.orderRecovery(action, 1, 2, 3)
-	c.awaitEpoch(1, 1, 2, 3)
-	require.NoError(t, m.sync(c.ctx))
-	c.Nodes[3].Kill()
-
-	require.NoError(t, recovery.Begin(c.Nodes[0].Home, c.Roster, order, true))
-	c.start(0)
-	require.NoError(t, m.sync(c.ctx))
-}
-
 // The proof of a rollback stays on the disk for good. A bit that flips in it, long after the loss was accepted, must not keep the node from starting.
 func TestLong_ANodeStartsThoughAnOldProofOfARollbackIsDamaged(t *testing.T) {
 	c := startCommittee(t, 4, nil)

@@ -53,9 +53,6 @@ func TestLong_AnOrderThatWasUsedLetsNoEmptyOrRestoredNodeVote(t *testing.T) {
 }
 
 func TestLong_AnOrderThatWasUsedLetsNoNodeVoteThatKeptOnlyItsKey(t *testing.T) {
-	if knownbug.Shown(t, 955, `votes again in an epoch|^node \d:$`) {
-		return
-	}
 	c := startCommittee(t, 4, nil)
 	order := c.recoverAndConfirm()
 	for _, n := range c.Nodes[1:] {
@@ -68,16 +65,15 @@ func TestLong_AnOrderThatWasUsedLetsNoNodeVoteThatKeptOnlyItsKey(t *testing.T) {
 	if c.health(1).Voting {
 		t.Error("node 1 votes again in an epoch whose confirmations it has forgotten")
 	}
+	c.sitsOut(1, 2, 3)
 }
 
 // No block can be decided without the empty node, whose first order wins after it has been given a second.
 func TestAnyOrderOfTheRecoveryBringsBackAnEmptyNode(t *testing.T) {
 	c := startCommittee(t, 4, nil)
-	m, action := c.enrol(), c.recoveryAction()
-	c.Nodes[0].Stop()
-	require.NoError(t, c.Nodes[0].Wipe())
-	c.orderRecovery(action, 0, 1, 2, 3)
-	c.orderRecovery(action, 0)
+	m, first := c.enrol(), c.pauseRecovery(false)
+	c.orderRecovery(first.Action, 0)
+	c.start(1, 2, 3)
 	c.awaitEpoch(1, 1, 2, 3)
 	c.Nodes[3].Kill()
 

@@ -25,7 +25,7 @@ If the order does not make an old disk harmless, `--restored` outlasts it: the a
 | Look for the order in the handover's block | The command has no block, and an empty node would have to fetch the archive before it could tell. |
 
 **Tests.** `TestLong_AStaleOrderToRecoverLetsNoEmptyNodeVoteAfterAChange`, `TestLong_AStaleOrderToRecoverLetsNoEmptyNodeVoteAfterAnotherRecovery` and `TestLong_ARestoredDiskCountsAsOldWhateverItsOrderDoes` in `internal/node`, and `TestLong_TheCommandsSayThatAnOrderToRecoverIsStale` in `e2e`, fail without the fix.
-`TestALateCopyOfTheOrderBringsBackAnEmptyNode` holds what must still work. The finder's three stories now stay stopped, with no wrong answer. The model has one epoch's recovery and no engine, so it does not cover this.
+A further test held that a late copy brings back an empty node at once, until [955](955-a-used-order-on-a-rebuilt-machine.md) showed that to be unsafe. The finder's three stories now stay stopped, with no wrong answer. The model has one epoch's recovery and no engine, so it does not cover this.
 
 **Cost.** A format changed: the outcome of a recovery's block differs, though nothing is longer, and the frozen data was made again.
 If a second order or a change of committee wins a recovery, nodes that are not intact now sit out, and more than two of those need another recovery. For a change, that is open as [956](956-a-change-wins-a-recovery.md). The simulation was loosened to excuse it, and has been put back.

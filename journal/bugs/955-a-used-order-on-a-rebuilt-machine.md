@@ -1,33 +1,50 @@
-Status: open
+Status: fixed
 
 Found by: the tester who attacked the fix of 750, at a2a25480.
 
-# 955: A used order to recover can fork the ledger, on machines that have lost all record of it
+# 955: A used order to recover could fork the ledger, on machines that had lost all record of it
 
-This is what is left of [777](777-the-same-order-again.md). It takes more lost disks than are promised for, and a used order that comes back. An operator may give it again, against the runbook, but nobody need do so: a snapshot can bring it back.
+This was what was left of [777](777-the-same-order-again.md). It took more lost disks than are promised for, and a used order that came back.
 
-**How it shows.** An order begins epoch 1, and a payment is confirmed. Three machines are then rebuilt from their keys, or from backups or whole-disk snapshots made before they voted in that epoch, so they have no record of that order in `used-orders/`.
-They are given the same order, and reach only nodes that have nothing later than the handover. They vote at once, and the payment is gone.
-A snapshot that was taken during the recovery brings the order back with it, to the same effect ([782](782-a-snapshot-kept-the-first-order.md) was one such case). And a node that was never given the order notes it only a tenth of a second or so after its first vote.
+**How it showed.** An order began epoch 1, and a payment was confirmed. Three machines were then rebuilt from their keys, or from backups or snapshots made before they voted in that epoch, so they had no record of that order in `used-orders/`.
+They were given the same order, and reached only nodes that had nothing later than the handover. They voted at once, and the payment was gone.
 
-Backups held no `used-orders/` at all until [783](783-backups-left-out-used-orders.md) was fixed. Now `backup` and `restore` copy it, so a backup has the orders that the node had used when it was last brought up to date, and no later one.
+**Cause.** A node whose archive was not intact took a handover that named its order as proof that it was new to that epoch. But take two stories. In one, it was empty during the recovery, and gets the order late.
+In the other, it voted, and has lost everything since. Its disk, the order and all that its peers say can be the same in both. So it must refuse both.
 
-**Why it is open.** A fix is left to try. Take two stories. In one, those three were empty during the recovery, and get the order late. In the other, they voted, and have lost everything since.
-Their disks, the order and all that their peers say can be the same in both. They must vote in the first, or the recovery never ends if the other nodes are away; and they must not in the second.
-That shows only that a node cannot both take every late copy and refuse every used one. Refusing costs a new order, and gives no wrong answer.
+**Fix.** Such a node now votes at once only if it was also **in time** ([`timely.go`](../../internal/node/recovery/timely.go)). It asks its peers whether they are still recovering from the order's epoch, and know no handover. It needs a yes from:
 
-| Idea | What stands in its way |
+| The order | Who | Why that is enough |
+|---|---|---|
+| plain | 2f+1 nodes whose archives are intact | f+1 of them are honest, and had not voted in the next epoch when this node already had its present disk. So nothing had been decided there, however many others have forgotten. |
+| accepts a loss | every node that it names | The stewards have given up whatever none of those has. One that knows the handover never says yes. |
+
+The answers come over links that the running process has made, so no disk brings them back. Under an order that accepts a loss, the node votes for no history until it has them, so a node that the order names is not left behind by it.
+It then writes an empty file in `data/recovery/`, so that it may crash. That goes with the order, before the node's first vote. `recover --restored` removes it, unless that only repeats the step on a running node.
+A node that was not in time logs `came too late`, and sits out as any emptied node does. Nothing that is signed has changed.
+
+**What was weighed.**
+
+| Idea | Why not |
 |---|---|
-| Wait to hear from more peers | Those that know may be the two that are down, or liars. |
-| Let the order expire | A second disaster can come before it does, and a late operator after. |
-| Have the stewards sign a fresh number from each empty node | That would tell the stories apart, by refusing every late copy. But each rebuilt machine would have to be running before the order is drafted, or need another round of signatures. It is a new procedure, and was not built. |
+| Hear any 2f peers that know no handover | It was tried, and passed this bug's test in one run of two: peers that have forgotten too know no handover either. |
+| Let a late node vote if 2f intact peers answer | It would have kept the old test of a late order. But f liars and f honest nodes that lag can give those answers. |
+| Have the handover commit to a random number from each such node | It shows the same, that the voters were still recovering after this disk was made, and changes the block. It leaves 943 open too. |
+| Keep the proof in memory only | A crash as the recovery ends would then stop the committee, and the runbook lets nodes crash throughout. It would not stop a snapshot from a moment later. |
+| Have the stewards sign such numbers | See [943](943-a-used-order-accepts-a-second-loss.md). |
 
-**A partial fix** was tried, and not kept. A node with no record voted at once only if, while it held the order, it had heard 2f peers that knew no handover.
-That gave no wrong answer in two stories on seven nodes that otherwise give one. But it stalled two tests of late orders, and passed this bug's test in only one run of two: peers that have forgotten too know no handover either.
-So a whole fix needs something fresh from each such node in the handover, as in the table's last row.
+**Tests.** These fail without the fix, all in `internal/node`: `TestLong_AnOrderThatWasUsedLetsNoNodeVoteThatKeptOnlyItsKey`, `TestLong_AUsedOrderThatAcceptsALossLetsNoRebuiltNodeVote`,
+`TestLong_AUsedOrderLetsNoRebuiltNodeVoteThoughItsPeersSayTheyAreIntact` and `TestLong_ASnapshotFromDuringTheRecoveryIsNotInTimeOnceItIsPutBack`.
+`TestLong_ARestoredNodeThatWasInTimeVotesThoughItCrashedAndItsStepWasRepeated` and `TestLong_AnEmptyNodeThatGetsTheOrderLateVotesOnceTheOthersHaveGoneOn` hold what must still work. The model has no engine, so it does not cover this.
 
-**What to do.** Draft a new order for each disaster. Keep `used-orders/` when you empty a node. Take new backups and snapshots after a recovery, and never go back to one that was taken during it.
+**Two tests were changed.** Each had an empty node, down for the whole recovery, vote at once with one of four nodes dead. The third test above shows a node the same things after it has voted.
 
-**Test.** `TestLong_AnOrderThatWasUsedLetsNoNodeVoteThatKeptOnlyItsKey` in `internal/node`, expected to fail.
+- The test of a late copy of the order is now `TestLong_AnEmptyNodeThatGetsTheOrderLateIsBroughtBackByANewOne`. It has the same faults. It requires the node to sit out and say why, and a new order to bring back confirmations with the dead node still dead.
+- In `TestAnyOrderOfTheRecoveryBringsBackAnEmptyNode`, the empty node now runs for a moment while the recovery is under way. What it requires is the same.
 
-**Tester.** The two stories do look alike, but that shows only that a node cannot both take every late copy and refuse every used one; refusing costs a new order and no wrong answer, so fixes are left to try. A trial in which a node with no record votes at once only if, while it held the order, it heard 2f peers that knew no handover, gave no wrong answer in two stories on seven nodes that otherwise give one. It stalled two tests of late orders, and passed this bug's test in only one run of two, so a whole fix needs something fresh from each such node in the handover. Two claims are untrue: no backup has `used-orders/`, whenever it was made (bug 783), and a fork does not need anyone to give an order again (bug 782).
+**Cost.** Availability. An empty or restored node that comes late counts as a fault until the others have decided a few blocks. If that makes more than two of seven, nothing is confirmed until a node returns or the stewards order again.
+Under a plain order a node can be late by a moment, and liars can make it so by not answering. An operator who repeats `--restored` on a stopped node as the recovery ends can make it late too.
+An empty node that an order names must reach each of the others directly. There is one more topic between peers.
+
+**What is left.** An order that accepts a loss can itself be carried out again: [943](943-a-used-order-accepts-a-second-loss.md).
+And a snapshot that is started without `--restored` is believed, whenever it was taken, since it is the same as a crash: [140](140-an-old-disk-with-no-witness-in-reach.md).

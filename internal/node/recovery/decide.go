@@ -29,6 +29,8 @@ type attempt struct {
 	Order  *Order
 	// Intact reports whether the archive has every block whose outcome this node has signed.
 	Intact func() bool
+	// InTime is closed once the node has heard that the next epoch had not begun.
+	InTime <-chan struct{}
 	// Running says why other nodes than the present ones could not take over now, or returns nil.
 	Running func(context.Context, *protocol.Committee) error
 	// Ledger is a copy of the state at the end of the archive, which is durable and does not grow
@@ -63,7 +65,7 @@ func choose(ctx context.Context, config attempt) (handover *protocol.Confirmatio
 	defer r.mesh.Accept(topicOffer, nil)
 	defer r.mesh.Accept(topicNomination, nil)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(r.offer)
+	group.Go(func() error { return r.offer(ctx) })
 	for _, id := range r.Engine.Chain.Nodes {
 		if id != r.mesh.Self() && !r.leavesOut(id) {
 			group.Go(func() error { return r.review(ctx, id) })

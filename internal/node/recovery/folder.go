@@ -85,7 +85,11 @@ func Begin(h *home.Home, roster *protocol.Roster, order *protocol.Order, restore
 	case a.Committee.Index(h.PublicKey()) < 0:
 		return protocol.Errorf(protocol.NotAllowed, "the order does not name the node in %s", h.Dir)
 	}
-	if earlier, _ := loadOrder(h, roster.Ledger); earlier != nil && earlier.Epoch() < order.Action.Committee.Epoch {
+	earlier, _ := loadOrder(h, roster.Ledger)
+	if err := doubtTimely(h, roster.Ledger, earlier, &Order{order, restored}); err != nil {
+		return err
+	}
+	if earlier != nil && earlier.Epoch() < order.Action.Committee.Epoch {
 		if err := setAside(h, roster.Ledger, earlier, order, restored); err != nil {
 			return err
 		}

@@ -38,7 +38,7 @@ const (
 )
 
 // offer shows the node's own history to its peers, and votes for it.
-func (r *run) offer() error {
+func (r *run) offer(ctx context.Context) error {
 	own, err := r.ownOffer()
 	if err != nil {
 		r.Log.Error("this node has no history to offer; give it another order", "error", err)
@@ -55,14 +55,21 @@ func (r *run) offer() error {
 	if err := saveBlocks(draft, func(keep func([]byte) error) error { return keep(block) }); err != nil {
 		return err
 	}
-	return r.vote(own, draft)
+	return r.vote(ctx, own, draft)
 }
 
 // vote signs a history's nomination, once the draft of the blocks that it adds to the archive is safely in its place.
-func (r *run) vote(handover *ledger.Applied, draft string) error {
+func (r *run) vote(ctx context.Context, handover *ledger.Applied, draft string) error {
 	m := &protocol.Nomination{Handover: *handover.Handover(protocol.Certificate{Outcome: handover.Outcome}), Archives: r.Order.Action.Archives}
 	if !r.Intact() && len(m.Archives) == 0 || !r.begin(m) {
 		return disk.OS.Remove(draft)
+	}
+	if !r.Intact() { // An order that names this node cannot finish without it, so it need never be late.
+		select {
+		case <-r.InTime:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 	last := handover.Outcome.Hash(r.Roster.Ledger)
 	if err := keepHistory(r.Home, last, draft); err != nil {
@@ -120,7 +127,7 @@ func (r *run) review(ctx context.Context, from peer.ID) error {
 			r.Log.Warn("passing over a peer's history for now", "peer", from, "error", err)
 		}
 		if err == nil {
-			if err := r.vote(handover, draft); err != nil {
+			if err := r.vote(ctx, handover, draft); err != nil {
 				return err
 			}
 			throttle.Sleep(ctx, afterVote)

@@ -4,6 +4,7 @@
 //
 //	folder.go       an operator gives a node the stewards' order
 //	used.go         an order counts for one disaster only
+//	timely.go       a node that has lost its data makes sure that the next epoch has not begun
 //	recovery.go     the node leaves the old chain for good, and fetches whatever is certified
 //	history.go      each node offers its archive, and votes for every offer that has all of its own blocks
 //	nominations.go  2f+1 votes for one history nominate it
@@ -94,6 +95,7 @@ type Recovery struct {
 	host      Host
 	order     *Order               // as it was given when the node started, or nil
 	given     []protocol.ShortHash // that order and those that it replaced, but for any that were used before
+	inTime    chan struct{}        // closed once it has heard that the next epoch had not begun
 	finished  atomic.Bool          // it is done with that order
 	refetched bool                 // it has left one attempt, to fetch a few blocks
 	served    []*catchup.Span      // certified blocks that follow the archive, and came during this attempt
@@ -105,7 +107,7 @@ type Recovery struct {
 
 // Open reads a node's order and proof, if it has them.
 func Open(host Host) (r *Recovery, err error) {
-	r = &Recovery{host: host, waiting: rate.Sometimes{Interval: 10 * time.Second}}
+	r = &Recovery{host: host, inTime: make(chan struct{}), waiting: rate.Sometimes{Interval: 10 * time.Second}}
 	if r.order, err = loadOrder(host.Home, host.Roster().Ledger); err != nil {
 		return nil, err
 	}
@@ -175,13 +177,8 @@ func (r *Recovery) Finish(ctx context.Context) error {
 		return err
 	}
 	r.host.Log.Warn("recovering, on the stewards' order", "epoch", r.order.Epoch(), "archive_intact", r.Intact())
-	for r.Underway() {
-		if err := r.tryRecovery(ctx); err != nil {
-			return err
-		}
-		if err := throttle.Sleep(ctx, retryEvery); err != nil {
-			return err
-		}
+	if err := r.awaitHandover(ctx); err != nil {
+		return err
 	}
 	if err := r.adoptHistory(ctx); err != nil {
 		return err
@@ -203,16 +200,40 @@ func (r *Recovery) Finish(ctx context.Context) error {
 	return used(r.host.Home).add(r.given...) // Last, so that a crash cannot make this recovery look like an earlier one.
 }
 
+// awaitHandover makes attempts to recover until the node knows how the order's epoch ended.
+func (r *Recovery) awaitHandover(ctx context.Context) error {
+	if !r.Underway() {
+		return nil
+	}
+	r.host.Mesh.Serve(topicUnderway, r.answerUnderway)
+	group, ctx := errgroup.WithContext(ctx)
+	asking, over := context.WithCancel(ctx)
+	group.Go(func() error { return r.checkInTime(asking) })
+	group.Go(func() (err error) {
+		defer over()
+		for err == nil && r.Underway() {
+			if err = r.tryRecovery(ctx); err == nil {
+				err = throttle.Sleep(ctx, retryEvery)
+			}
+		}
+		return err
+	})
+	return group.Wait()
+}
+
 // heedStaleOrder keeps the operator's word that the disk is old, unless the recovery has made that harmless. It has
-// not if something else began the present epoch, or if the disk had voted in it, so that the order is being used again.
+// not if something else began the present epoch, if the node came too late, or if the disk had voted in that epoch.
 func (r *Recovery) heedStaleOrder() error {
 	roster, dir := r.host.Roster(), r.host.Home.EngineDir()
 	stale := !r.isOwnEpoch()
 	if stale {
 		r.host.Log.Warn("the order to recover is stale: it did not begin the present epoch; if the committee confirms nothing, the stewards must draft another",
 			"order_for_epoch", r.order.Epoch()+1, "epoch", roster.Epoch())
+	} else if !r.isNewToNextEpoch() {
+		r.host.Log.Warn("the order to recover came too late to show that this node has not voted in its epoch; "+
+			"if the committee confirms nothing, the stewards must draft another", "epoch", roster.Epoch())
 	}
-	if stale || consensus.HasVotedSince(dir, uint64(roster.Epoch())) {
+	if stale || !r.isNewToNextEpoch() || consensus.HasVotedSince(dir, uint64(roster.Epoch())) {
 		return r.distrustIfRestored()
 	}
 	return nil
@@ -245,11 +266,11 @@ func (r *Recovery) leaveEpoch(ctx context.Context) (catchup.News, error) {
 // isNewToNextEpoch reports whether the node cannot have voted in the epoch that its order names. An intact archive shows
 // that by not having got there. Any other disk shows nothing, and neither do 2f peers, who may have forgotten too: the
 // order may have been drafted long after that epoch began. So such a node waits for the handover, which must name an order
-// that it was given for this recovery.
+// that it was given for this recovery, and it must have been in time for that.
 func (r *Recovery) isNewToNextEpoch() bool {
 	roster, tip, epoch := r.host.Roster(), r.host.Tip(), r.order.Epoch()
 	notThere := tip.Epoch <= epoch || tip.LastEpoch == epoch && roster.Epoch() == epoch // It may have a handover's block, and no certificate.
-	return r.Intact() && notThere || r.isOwnEpoch()
+	return r.Intact() && notThere || r.isOwnEpoch() && (r.Intact() || wasInTime(r.host.Home, epoch))
 }
 
 // hearFromEnough also drops the order if the peers show that it is not the stewards'. A node that had lost its
@@ -352,7 +373,7 @@ func (r *Recovery) chooseHistory(ctx context.Context, roster *protocol.Roster) e
 		return err
 	}
 	config := attempt{
-		Home: r.host.Home, Roster: roster, Order: r.order, Intact: r.Intact, Running: r.host.Running,
+		Home: r.host.Home, Roster: roster, Order: r.order, Intact: r.Intact, InTime: r.inTime, Running: r.host.Running,
 		Verifier: verifier, Peers: r.host.Peers, Engine: r.host.Engine(roster), Log: r.host.Log,
 	}
 	config.Ledger, config.Last = r.host.Fork()
