@@ -117,16 +117,27 @@ func ReceiveUnder(ticket device.Ticket, d *device.Device, h *History, receipt *p
 	if asked != "" || amount == 0 && device.NamesTill(answered) {
 		if bill, err := d.Collect(cmp.Or(asked, answered), amount); err == nil {
 			r.Bill = &bill
+		} else if amount != r.Amount { // One payment of all that was asked needs no sum.
+			r = r.withoutSum()
 		}
 	}
 	return r, nil
 }
 
+// withoutSum doubts a receipt whose bill could not be added up, or it would pass for the whole sale. A worse warning stays.
+func (r Received) withoutSum() Received {
+	worse := r.Unproven() || r.Why == device.WrongTill || r.Why == device.RestoredCopy || r.Why == device.Stranded
+	if r.Bill = nil; !worse && !r.Unasked {
+		r.Progress, r.Why = device.Pending, device.NotAddedUp
+	}
+	return r
+}
+
 // Showing must be called before the payee is shown Bill, and not otherwise: the receipts of its other parts then buy no goods again.
-// If that cannot be saved, it takes Bill away.
+// If that cannot be saved, it takes Bill away, and doubts the receipt.
 func (r Received) Showing(d *device.Device) Received {
 	if r.Bill != nil && d.Count(r.Bill) != nil {
-		r.Bill = nil
+		return r.withoutSum()
 	}
 	return r
 }

@@ -23,6 +23,7 @@ const (
 	Unreadable      protocol.Code = "unreadable_receipt"
 	PayerBarred     protocol.Code = "payer_barred"
 	OutsideTerms    protocol.Code = "outside_terms" // the payer's refusal, and the payee's reason for Pending
+	NotAddedUp      protocol.Code = "not_added_up"  // only in an answer: the receipt is kept, but its bill could not be added up
 )
 
 // Why a receipt is Pending. RestoredCopy, Stranded and protocol's UnknownCommittee, RolledBackGrant and NewerVersion are reasons too.

@@ -49,6 +49,7 @@ var causes = map[protocol.Code]string{
 	NeedsPayer:                "it lacks some of the payments that the paying device has made since it last synced",
 	MuchUnconfirmed:           "this device has already taken as much from that account as it can trust before a sync",
 	ConfirmedBeforeLoss:       "it was confirmed, but the committee has since lost part of its records, and this may be among them",
+	NotAddedUp:                "this device's storage failed as it added up the request, so this may be only a part of it, or of one that is paid already",
 	OutsideTerms:              "it is beyond what this device's terms take unconfirmed",
 
 	protocol.Forked:        "the payer's device signed another entry with the same number, and that one was confirmed",

@@ -105,7 +105,9 @@ func judged(d *device.Device, r client.Received, asked device.Bill) (cli.Result,
 	if !asked.Single && !r.InParts() {
 		r.Bill = nil
 	}
-	r = r.Showing(d)
+	if r = r.Showing(d); r.Why == device.NotAddedUp {
+		return nil, verdict{r.Doubt()}
+	}
 	return accepted{r.Received, r.Bill, r.Surplus(), r.Unasked, noticesOf(d)}, nil
 }
 

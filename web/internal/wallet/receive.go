@@ -126,7 +126,9 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 		_ = w.keepDate(received.ID, received.Time)
 	}
 	if r.NeedsSum() {
-		r = r.Showing(w.device)
+		if r = r.Showing(w.device); r.Why == device.NotAddedUp && received.Pending != device.WrongTill {
+			received.Pending = r.Why
+		}
 	}
 	if received.Unasked = r.Unasked; r.NeedsSum() {
 		notes, _ := w.notes.Get(r.Bill.Ref)

@@ -47,7 +47,7 @@ const refusals = {
 };
 
 /** Why a receipt is kept but not called good, where it is not simply that this device cannot check it. */
-const doubts = { maybeRepeated: ["wrong_till", "restored_copy"], payerLost: ["payer_lost"], mustTrust: ["much_unconfirmed"], notWhole: ["needs_payer"], payerMustSync: ["payer_must_sync"], yourTerms: ["outside_terms"], newerReceipt: ["newer_version"], tillDropped: ["stranded"] };
+const doubts = { maybeRepeated: ["wrong_till", "restored_copy"], payerLost: ["payer_lost"], mustTrust: ["much_unconfirmed"], notWhole: ["needs_payer"], payerMustSync: ["payer_must_sync"], yourTerms: ["outside_terms"], newerReceipt: ["newer_version"], tillDropped: ["stranded"], notAddedUp: ["not_added_up"] };
 
 /** Why handing a receipt in has not settled it. */
 const waits = { waitsForPayer: ["needs_payer"], waitsForCredit: ["no_credit"], waitsForText: ["too_long", "needs_rest"] };

@@ -451,6 +451,7 @@ export default {
     repeated: "You have already had this receipt. Look for it in your history.",
     maybeRepeated: "This payment may have been counted already, here or on another of your devices, or refunded. Look for it in your history before you hand anything over. Each till needs its own code or request: if you have replaced a till or added it again, print its codes again.",
     tillDropped: "The cooperative has lost its record of this device, so this money may never reach you, and may go to another member. Do not ask them to pay again. Show this to a steward.",
+    notAddedUp: "This receipt is kept, but the browser’s storage failed, so the wallet could not add up the bill. It may be only a part. Check the amount before you hand anything over, and do not ask for this part again.",
     cannotCheck: "It cannot be checked until one of you has signal. Do not ask them to pay again, and hand things over only if you trust them.",
     newerReceipt: "Only a newer version of this wallet can check it. Do not ask them to pay again, and hand things over only if you trust them. Open the wallet with signal to update it.",
     payerMustSync: "The cooperative lost its record of this payment, and this device cannot send it again. Ask the payer to open their wallet with signal. They must not pay again.",

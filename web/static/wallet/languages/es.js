@@ -450,6 +450,7 @@ export default {
     repeated: "Ya habías recibido este recibo. Búscalo en tu historial.",
     maybeRepeated: "Puede que este pago ya se haya contado, aquí o en otro de tus dispositivos, o que se haya devuelto. Búscalo en tu historial antes de entregar nada. Cada caja necesita su propio código: si has sustituido una caja o la has añadido de nuevo, vuelve a imprimir sus códigos.",
     tillDropped: "La cooperativa ha perdido el registro de este dispositivo, así que puede que este dinero nunca te llegue, o que vaya a otra persona. No pidas que paguen otra vez. Enséñaselo a un gestor.",
+    notAddedUp: "El recibo está guardado, pero ha fallado el almacenamiento del navegador y la cartera no ha podido sumar los pagos. Puede que sea solo una parte. Comprueba el importe antes de entregar nada, y no vuelvas a pedir esta parte.",
     cannotCheck: "No se puede comprobar hasta que uno de los dos tenga señal. No pidas que paguen otra vez, y entrega algo solo si te fías.",
     newerReceipt: "Solo una versión más nueva de esta cartera puede comprobarlo. No pidas que paguen otra vez, y entrega algo solo si te fías. Abre la cartera con señal para actualizarla.",
     payerMustSync: "La cooperativa perdió el registro de este pago y este dispositivo no puede reenviarlo. Pide a quien pagó que abra su cartera con señal. No debe pagar otra vez.",
