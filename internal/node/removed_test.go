@@ -116,3 +116,30 @@ func TestLong_APeerWithNoSeatIsOfferedNoBlockInARecovery(t *testing.T) {
 	c.await("it to make its offer", func() bool { return askAs(c.Nodes[1].Key) == nil })
 	require.Error(t, askAs(outsider))
 }
+
+// The order lasts an hour, but is refused, and its steward gives it up.
+func TestLong_ANodeWhoseChangeWasGivenUpReadsNoMoreBlocks(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	payer, newcomer, asked := c.enrol(), c.newcomer(), c.Roster.Charter.Nodes[0]
+	c.Nodes[4].Kill()
+	order := c.change(append(slices.Clone(c.Roster.Charter.Nodes[:3]), newcomer))
+	submitFor := func(life time.Duration) {
+		c.await("the nodes to try the change", func() bool {
+			require.NoError(t, payer.sync(c.ctx)) // which brings the ledger's time up to date
+			submitted := order.SubmittedBy(c.Roster.Ledger, c.Steward, protocol.TimeOf(time.Now().Add(life)))
+			_, err := c.submit(0, protocol.Command{Order: submitted}.Encode(c.Roster.Ledger))
+			return protocol.CodeOf(err) == protocol.NodeNotReady
+		})
+	}
+	mesh := fixture.Must(peer.Listen(peer.Config{Key: c.Nodes[4].Key, Listen: "127.0.0.1:0"}))
+	defer mesh.Close()
+	reads := func() bool {
+		_, err := mesh.CallAt(c.ctx, peer.ID(asked.Key), asked.Peer, catchup.TopicSpan, binary.BigEndian.AppendUint64(nil, 1))
+		return err == nil
+	}
+
+	submitFor(8 * time.Second)
+	c.await("the newcomer to be turned away", func() bool { return !reads() })
+	submitFor(5 * time.Minute)
+	c.await("the newcomer to be let in again", reads)
+}

@@ -191,11 +191,13 @@ func (m *Mesh) SetPeersAndSeeds(addresses, seeds map[ID]string) {
 // SetCommittee names the peers of whom at most a third lie or are away. Only they are timed, to pace the uplink.
 func (m *Mesh) SetCommittee(ids []ID) { m.committee.Store(&ids) }
 
-// Invite lets a node that is not a peer connect for a while. It is neither dialled nor broadcast to.
+// Invite lets a node that is not a peer connect for a while, or for longer if it may already. It is neither dialled nor broadcast to.
 func (m *Mesh) Invite(id ID, duration time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.guests[id] = time.Now().Add(duration)
+	if end := time.Now().Add(duration); end.After(m.guests[id]) {
+		m.guests[id] = end
+	}
 }
 
 // Invited reports whether a node's invitation still runs.
@@ -230,6 +232,25 @@ func (m *Mesh) Accept(topic Topic, serve func(*Link)) {
 	}
 }
 
+// showOut closes a guest's link once its invitation has ended, however often that is renewed first.
+func (m *Mesh) showOut(link *Link) {
+	for link.Err() == nil {
+		m.mu.Lock()
+		stay := time.Until(m.guests[link.Peer])
+		_, known := m.addresses[link.Peer]
+		m.mu.Unlock()
+		if known {
+			return
+		} else if stay <= 0 {
+			link.Close()
+		}
+		select {
+		case <-time.After(stay):
+		case <-link.ctx.Done():
+		}
+	}
+}
+
 // admit serves a link until it ends, if its peer and topic are welcome.
 func (m *Mesh) admit(conn *tls.Conn, from route, trip time.Duration) {
 	m.mu.Lock()
@@ -250,7 +271,7 @@ func (m *Mesh) admit(conn *tls.Conn, from route, trip time.Duration) {
 	m.serving[from.peer]++
 	m.mu.Unlock()
 	if !known {
-		defer time.AfterFunc(stay, link.Close).Stop()
+		m.running.Go(func() { m.showOut(link) })
 	}
 
 	m.running.Go(func() {

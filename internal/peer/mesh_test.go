@@ -296,3 +296,25 @@ func TestALinkIsOpenedAheadOfNeedAndAgainWhenItHasEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestAGuestsLinkLastsAsLongAsItsLongestInvitation(t *testing.T) {
+	host, guest := listen(t, Config{}), listen(t, Config{})
+	guest.SetPeers(map[ID]string{host.Self(): host.Address()})
+	links := make(chan *Link, 16)
+	host.Accept("stay", func(link *Link) { links <- link; <-link.ctx.Done() })
+	var link *Link
+	for link == nil { // On a busy machine the first invitation may end before it is used.
+		host.Invite(guest.Self(), 3*time.Second)
+		defer guest.Dial(host.Self(), "stay").Close()
+		select {
+		case link = <-links:
+		case <-time.After(time.Second):
+		}
+	}
+	host.Invite(guest.Self(), time.Hour)
+	host.Invite(guest.Self(), 0) // as when a liar shows an earlier submission
+	time.Sleep(3 * time.Second)
+	if link.Err() != nil || !host.Invited(guest.Self()) {
+		t.Errorf("the stay has ended: %v", link.Err())
+	}
+}

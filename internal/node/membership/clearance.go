@@ -202,14 +202,14 @@ func (c *Clearer) Answer(ctx context.Context, command *protocol.Verified) ([]byt
 	return catchup.Pack([][]byte{clearance.Encode()}), nil
 }
 
-// clear lets the nodes that an order names fetch the archive, and signs if they are ready.
+// clear lets the nodes that an order names fetch the archive while a steward is submitting it, and signs if they are ready.
 func (c *Clearer) clear(ctx context.Context, order *protocol.Order) (*protocol.Clearance, error) {
 	now, err := c.checkChange(order)
 	if err != nil {
 		return nil, err
 	}
 	return shared(ctx, c, "probe", order, func(ctx context.Context) (*protocol.Clearance, error) {
-		c.prober.members.invite(order.Action.Committee, min(order.Expires.Std().Sub(now.Std()), protocol.MaxOrderLife.Std()))
+		c.prober.members.invite(order.Action.Committee, min(protocol.Period(min(order.Expires, order.Submitted[0].Until)-now), protocol.MaxOrderLife).Std())
 		if err := c.prober.probeAll(ctx, c.roster, order.Action.Committee); err != nil {
 			c.log.Warn("not changing the committee", "why", err)
 			return nil, err
