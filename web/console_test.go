@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -413,6 +414,27 @@ func TestLong_TheConsoleChartsSyncsAndTellsOfNodesThatLieOrVanish(t *testing.T) 
 	d.Inspect("console-nodes")
 	d.Press("Overview")
 	d.See("All balances sum to 0.00", "Members\n1\n")
+}
+
+func TestLong_TheConsoleSaysThatNodesHaveStoppedOnProofOfALoss(t *testing.T) {
+	c := up(t)
+	d := newWorkstation(t, c).signIn(c.StewardFile())
+	d.Press("Nodes")
+	say := func(state string, nodes int) {
+		d.computer.Network.Tamper(func(r *http.Request, _, body []byte) []byte {
+			if slices.ContainsFunc(c.Roster.Charter.Nodes[:nodes], func(n protocol.Node) bool { return n.Web == "http://"+r.Host }) {
+				return wire.Reply{Health: []byte(`{"state": "` + state + `"}`)}.Encode()
+			}
+			return body
+		})
+	}
+	say("rolled_back", 2) // they may be lying
+	d.See("5 of 7 nodes are working", "If one more stops", "Stopped: blocks were lost")
+	say("rolled_back", 7)
+	d.See("0 of 7 nodes are working", "only once the stewards order a recovery")
+	d.Inspect("console-rolled-back")
+	say("recovering", 7)
+	d.See("Recovering", "carrying out an order to recover")
 }
 
 func TestLong_StewardsChangeTheBylawsInTheConsole(t *testing.T) {

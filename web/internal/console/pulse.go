@@ -21,11 +21,13 @@ const (
 // A NodeState is how a node was found.
 type NodeState string
 
-// The states. A node tells only the first three of itself.
+// The states. A node tells only the first five of itself.
 const (
 	Ready       NodeState = "ready"
 	CatchingUp  NodeState = "catching_up"
 	NoQuorum    NodeState = "no_quorum"
+	Recovering  NodeState = "recovering"
+	RolledBack  NodeState = "rolled_back"
 	Behind      NodeState = "behind"
 	Unreachable NodeState = "unreachable"
 	Untrue      NodeState = "untrue" // it sent a certificate that is none
@@ -101,8 +103,8 @@ func (c *Console) read(ctx context.Context, roster *protocol.Roster, node protoc
 		return reading
 	}
 	reading.State, reading.Syncs, reading.Build, reading.Rules = CatchingUp, health.Syncs, fmt.Sprintf("%.60s", health.Build), health.Rules
-	if health.State == NoQuorum {
-		reading.State = NoQuorum
+	if health.State == NoQuorum || health.State == Recovering || health.State == RolledBack {
+		reading.State = health.State
 	}
 	if len(status.Handovers) > 0 {
 		c.client.Recent(ctx) // follows them; if it cannot, the next beat tries again

@@ -11,7 +11,7 @@ const shownBeats = 60;
 const beats = new EventTarget();
 let health;
 
-export const tones = { ready: "good", catching_up: "warn", no_quorum: "bad", behind: "warn", unreachable: "bad", untrue: "bad" };
+export const tones = { ready: "good", catching_up: "warn", no_quorum: "bad", recovering: "warn", rolled_back: "bad", behind: "warn", unreachable: "bad", untrue: "bad" };
 
 export async function watchNodes() {
   for (;;) {
@@ -39,7 +39,10 @@ export function verdict({ beats, quorum }) {
   const { nodes } = beats.at(-1);
   const ready = nodes.filter((node) => node.state === "ready").length;
   const working = t.nodes.working(ready, nodes.length, quorum);
-  if (ready < quorum) return notice("bad", working, " ", t.nodes.stopped);
+  // Liars may say anything, so it takes more nodes than can lie.
+  const many = (state) => nodes.filter((node) => node.state === state).length > nodes.length - quorum;
+  if (many("rolled_back")) return notice("bad", working, " ", t.nodes.rolledBack);
+  if (ready < quorum) return notice("bad", working, " ", many("recovering") ? t.nodes.recovering : t.nodes.stopped);
   if (ready === quorum) return notice("warn", working, " ", t.nodes.atRisk);
   return notice(ready === nodes.length ? "good" : "warn", working);
 }
