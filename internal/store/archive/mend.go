@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"syscall"
 
 	"ferrowmere.coop/tallyline/internal/platform/disk"
@@ -24,7 +25,7 @@ func (a *Archive) Check(height uint64) (next uint64, err error) {
 	first, last := a.volumeOf(height)
 	files, err := a.certificates.Heights()
 	for _, file := range files {
-		if first <= file && file <= last { // A volume that was lost is mended into the one before, and leaves its certificates behind.
+		if first <= file && file <= last { // A volume that was lost is mended under other names, and leaves its certificates behind.
 			err = errors.Join(err, a.rewriteCertificates(file, nil))
 		}
 	}
@@ -47,31 +48,60 @@ func (a *Archive) Mend(ctx context.Context, height uint64, fetch Fetch) error {
 	if err != nil || last < first || height > last {
 		return err
 	}
+	// Volumes that were lost count as part of the one before them, which may thus stand for any number.
+	for {
+		if first, err = a.mendFrom(ctx, first, last, fetch); err != nil || first > last {
+			return err
+		}
+		if err := a.divide(first); err != nil {
+			return err
+		}
+	}
+}
+
+// mendFrom writes a volume afresh, up to last or until it is full, and returns the first height that it leaves out.
+func (a *Archive) mendFrom(ctx context.Context, first, last uint64, fetch Fetch) (next uint64, err error) {
 	old, err := a.readVolume(first)
 	if err != nil && !errors.Is(err, syscall.EIO) { // All after a bad sector is fetched.
-		return err
+		return 0, err
 	}
 	readable := err == nil
-	mended, fetched, err := fill(ctx, old, first, last, fetch)
+	mended, next, fetched, err := fill(ctx, old, first, last, a.volumeSize+maxUnsynced, fetch)
 	if err != nil && (!fetched || !readable) { // What lies beyond a bad sector may be the last copy.
-		return err
+		return 0, err
 	}
-	return errors.Join(err, disk.Replace(a.volumes.FS, a.volumes.Path(first), func(w io.Writer) error {
+	return next, errors.Join(err, disk.Replace(a.volumes.FS, a.volumes.Path(first), func(w io.Writer) error {
 		_, err := w.Write(mended)
 		return err
 	}))
 }
 
+// divide begins an empty volume among the older ones.
+func (a *Archive) divide(first uint64) error {
+	if err := disk.Replace(a.volumes.FS, a.volumes.Path(first), writeAll(volumeFormat.Header())); err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	at, _ := slices.BinarySearch(a.firsts, first)
+	a.firsts = slices.Insert(a.firsts, at, first)
+	return nil
+}
+
 // fill returns a volume with fetched blocks in the place of damaged records, up to the first that cannot be fetched.
-func fill(ctx context.Context, old []byte, first, last uint64, fetch Fetch) (mended []byte, fetched bool, err error) {
+// Once it has passed the end of old, it stops at full bytes. next is the first height that it leaves out for that, or last+1.
+func fill(ctx context.Context, old []byte, first, last uint64, full int64, fetch Fetch) (mended []byte, next uint64, fetched bool, err error) {
 	mended = volumeFormat.Header()
 	var copies [][]byte // from height on
 	for height := first; height <= last; height++ {
+		if len(old) == 0 && int64(len(mended)) >= full {
+			return mended, height, fetched, nil
+		}
 		block, damaged := readBlock(bytes.NewReader(old), int64(len(old)), height)
 		if damaged != nil {
 			if len(copies) == 0 {
 				if copies, err = fetch(ctx, height); err != nil {
-					return append(mended, old...), fetched, fmt.Errorf("fetching block %d to mend the archive: %w", height, err)
+					return append(mended, old...), 0, fetched, fmt.Errorf("fetching block %d to mend the archive: %w", height, err)
 				}
 			}
 			block, fetched = Record{Height: height, Data: copies[0]}, true
@@ -80,5 +110,5 @@ func fill(ctx context.Context, old []byte, first, last uint64, fetch Fetch) (men
 		old, copies = old[min(int64(len(old)), block.size()):], copies[min(len(copies), 1):]
 		mended = block.appendTo(mended)
 	}
-	return mended, fetched, nil
+	return mended, last + 1, fetched, nil
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -74,4 +75,48 @@ func TestAFailedFetchLeavesAFileWithABadSectorAlone(t *testing.T) {
 	require.ErrorIs(t, a.Mend(t.Context(), 1, byFives(10, new([]uint64))), errNoPeers)
 	bad.Store(false)
 	require.NoError(t, readAll(t, a))
+}
+
+func TestManyLostVolumesAreMendedOneAtATimeThoughThePowerFails(t *testing.T) {
+	const top, size = 40, 1 << 20
+	large := func(height uint64) Record {
+		return Record{Height: height, Data: bytes.Repeat([]byte{byte(height)}, size)}
+	}
+	mem := vfs.NewCrashableMem()
+	a := open(t, mem)
+	for height := uint64(1); height <= top; height++ {
+		require.NoError(t, a.Append(large(height)))
+		_, err := a.Sync()
+		require.NoError(t, err)
+	}
+	require.NoError(t, a.Close())
+	for height := uint64(2); height < top; height++ {
+		require.NoError(t, mem.Remove(a.volumes.Path(height)))
+	}
+	require.NoError(t, disk.SyncFolder(mem, folder))
+
+	var cut *vfs.MemFS
+	var asked []uint64
+	fetch := func(_ context.Context, height uint64) ([][]byte, error) {
+		if asked = append(asked, height); height == 30 && cut == nil {
+			cut = mem.CrashClone(vfs.CrashCloneCfg{})
+		}
+		return [][]byte{large(height).Data}, nil
+	}
+	mend := func(fsys disk.FS, from uint64) {
+		a := open(t, fsys)
+		require.NoError(t, a.Mend(t.Context(), from, fetch))
+		for _, reader := range []*Archive{a, open(t, fsys)} {
+			for height := uint64(1); height <= top; height++ {
+				block, err := reader.Block(height)
+				require.True(t, err == nil && bytes.Equal(block.Data, large(height).Data), "block %d: %v", height, err)
+				first, last := reader.volumeOf(height)
+				require.LessOrEqual(t, int(last-first)*size, maxUnsynced, "a volume has blocks %d to %d", first, last)
+			}
+		}
+	}
+	mend(mem, 2)
+	asked = nil
+	mend(cut, 30)
+	require.Greater(t, asked[0], uint64(24), "it began again")
 }
