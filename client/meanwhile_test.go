@@ -50,7 +50,9 @@ func (d keptDevice) settleAcrossALoss(witness keptDevice) {
 			w.backup.Order(protocol.Action{Kind: protocol.Recover, Committee: next, Archives: []int{0, 1, 2, 3, 4, 5, 6}})
 			w.backup.Pass(time.Second)
 			require.NoError(w.t, witness.Learn(w.backup.Roster()))
-			c.ReaderOf(witness.Device)
+			if witness.Device != d.Device { // or else another program has told the device, and the client knows nothing
+				c.ReaderOf(witness.Device)
+			}
 		})
 	}}, Options{Patience: time.Hour})
 	_, err := c.Settle(w.t.Context(), d.Device, true)
@@ -89,4 +91,14 @@ func TestAnUpdateThatALossOvertakesConfirmsNoLostSale(t *testing.T) {
 	height := fixture.Must(shop.Height(w.live.Roster()))
 	require.NotEqual(t, device.Confirmed, fixture.Must(shop.Receipts())[0].Progress)
 	require.LessOrEqual(t, height, w.live.Height())
+}
+
+func TestAnUpdateConfirmsNoLostSaleThoughOnlyTheDeviceHasHeardOfTheLoss(t *testing.T) {
+	w := newBackedUp(t)
+	shop, payer := w.open(0), w.open(100_00)
+	w.taken.Store(true)
+	shop.sellsTo(payer, 40_00)
+	require.NoError(t, payer.refresh())
+	shop.settleAcrossALoss(shop)
+	require.NotEqual(t, device.Confirmed, fixture.Must(shop.Receipts())[0].Progress)
 }

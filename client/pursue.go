@@ -176,7 +176,7 @@ func (s *settling) resolveOwn(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.device.Resolve(views)
+	return s.device.Resolve(s.epoch, views)
 }
 
 // reportRivals hands in the spends that the device refused as forks, so that their payers are barred.

@@ -66,13 +66,14 @@ func (c *Client) isAtHome(ctx context.Context, d *device.Device, status device.S
 	if status.Waiting == 0 {
 		return false, nil
 	}
-	view, err := c.ReaderOf(d).Account(ctx, status.Account)
+	reader, askedIn := c.ReaderOf(d), c.Roster().Epoch()
+	view, err := reader.Account(ctx, status.Account)
 	if protocol.CodeOf(err) == protocol.NotAllowed {
 		return false, nil
 	} else if err != nil {
 		return false, err
 	}
-	return d.FoundOn(view)
+	return d.FoundOn(askedIn, view)
 }
 
 // A settling is the work on a device's receipts during one sync. Its updates are
@@ -325,7 +326,7 @@ func (s *settling) judge(asOf protocol.Time, receipts []*receipt) (open []*recei
 			open = append(open, m)
 		}
 	}
-	news, err := s.device.Settle(asOf, decided)
+	news, err := s.device.Settle(s.epoch, asOf, decided)
 	if err != nil {
 		return nil, err
 	}
@@ -347,7 +348,7 @@ func (s *settling) rosterOfAnswer() (*protocol.Roster, error) {
 	if !roster.LossAcceptedSince(s.epoch) {
 		return roster, nil
 	}
-	return nil, cmp.Or(s.device.Learn(roster), protocol.Errorf(protocol.Unavailable, "the committee has just recovered from a loss; sync again"))
+	return nil, cmp.Or(s.device.Learn(roster), device.ErrOvertaken)
 }
 
 // fetch asks for an update, and keeps what it says of the account.
@@ -394,5 +395,5 @@ func (s *settling) fetch(ctx context.Context, receipts []*receipt, handIns [][]b
 		err = s.device.Saw(roster, u.Account.Height)
 	}
 	// The device first learns any new lifetime, by which it dates what it keeps.
-	return u, cmp.Or(err, s.device.Learn(roster), s.device.KeepStopped(u.Account.Time, u.Stopped))
+	return u, cmp.Or(err, s.device.Learn(roster), s.device.KeepStopped(s.epoch, u.Account.Time, u.Stopped))
 }

@@ -102,8 +102,8 @@ func (d *Device) Unsure() ([]Payment, error) {
 }
 
 // Resolve takes in what the committee says of Unsure spends.
-func (d *Device) Resolve(views []protocol.SpendView) error {
-	return d.do(func() error {
+func (d *Device) Resolve(askedIn uint32, views []protocol.SpendView) error {
+	return d.heed(askedIn, func() error {
 		for seq, e := range d.log.all() {
 			switch i := slices.IndexFunc(views, func(v protocol.SpendView) bool { return v.Seq == seq }); {
 			case i < 0:

@@ -43,7 +43,7 @@ func TestASpendThatMayHaveBouncedIsNotCalledConfirmed(t *testing.T) {
 	fixture.Must(payer.Adopt(answer))
 	payer.expectPayments(map[uint64]Progress{1: Confirmed, 2: Saved, 3: Saved, 4: Saved, 5: Refused, 6: Saved, 7: Saved})
 
-	require.NoError(t, payer.Resolve([]protocol.SpendView{
+	require.NoError(t, payer.Resolve(payer.Roster().Epoch(), []protocol.SpendView{
 		{SpendID: protocol.SpendID{Seq: 2}, Confirmed: true, Bounced: true}, {SpendID: protocol.SpendID{Seq: 3}, Confirmed: true, Line: new(protocol.Line)},
 		{SpendID: protocol.SpendID{Seq: 4}},
 	}))
@@ -76,7 +76,7 @@ func TestARestoredCopyAsksWhichOfItsPaymentsItsOriginalHandedOver(t *testing.T) 
 	payer.pay(shop, 5)
 	fixture.WantCode(t, errOf(restored.Adopt(payer.ask())), RestoredCopy)
 	require.Len(t, fixture.Must(restored.Unsure()), 1)
-	require.NoError(t, restored.Resolve([]protocol.SpendView{{SpendID: protocol.SpendID{Seq: 2}, Confirmed: true, Line: new(protocol.Line)}}))
+	require.NoError(t, restored.Resolve(restored.Roster().Epoch(), []protocol.SpendView{{SpendID: protocol.SpendID{Seq: 2}, Confirmed: true, Line: new(protocol.Line)}}))
 	require.NoError(t, restored.compact())
 	restored.restart()
 	var got []any

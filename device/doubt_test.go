@@ -115,7 +115,7 @@ func TestARefusedReceiptIsKeptForGoodWithItsEvidence(t *testing.T) {
 	receipt := payer.pay(shop, 30).Receipt
 	r := fixture.Must(shop.Receive(receipt))
 	r.Progress, r.Why = Refused, protocol.Forked
-	fixture.WantCode(t, errOf(shop.Settle(protocol.TimeOf(c.Now()), []Received{r})), protocol.OK)
+	fixture.WantCode(t, errOf(shop.Settle(shop.Roster().Epoch(), protocol.TimeOf(c.Now()), []Received{r})), protocol.OK)
 	c.Pass(10 * lifetime)
 	shop.sync()
 	fixture.WantCode(t, shop.compact(), protocol.OK)

@@ -54,7 +54,7 @@ func TestATillDoesNotKeepThePartsOfAPaidBillForGood(t *testing.T) {
 	for range 2 {
 		r := fixture.Must(shop.Receive(fixture.Must(payer.Pay(bill)).Receipt))
 		r.Progress = Confirmed
-		fixture.Must(shop.Settle(protocol.TimeOf(c.Now()), []Received{r}))
+		fixture.Must(shop.Settle(shop.Roster().Epoch(), protocol.TimeOf(c.Now()), []Received{r}))
 	}
 	c.Pass(365 * day)
 	shop.sync()

@@ -13,7 +13,7 @@ import (
 func (p *phone) settle(progress Progress, list ...Received) {
 	for _, r := range list {
 		r.Progress = progress
-		require.NoError(p.t, errOf(p.Settle(protocol.TimeOf(p.committee.Now()), []Received{r})))
+		require.NoError(p.t, errOf(p.Settle(p.Roster().Epoch(), protocol.TimeOf(p.committee.Now()), []Received{r})))
 	}
 }
 

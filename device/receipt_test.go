@@ -68,7 +68,7 @@ func TestASettledReceiptIsNeverANewPaymentThoughItIsForgotten(t *testing.T) {
 	receipt := payer.pay(shop, 30).Receipt
 	r := fixture.Must(shop.Receive(receipt))
 	r.Progress = Confirmed
-	fixture.WantCode(t, errOf(shop.Settle(protocol.TimeOf(c.Now()), []Received{r})), protocol.OK)
+	fixture.WantCode(t, errOf(shop.Settle(shop.Roster().Epoch(), protocol.TimeOf(c.Now()), []Received{r})), protocol.OK)
 	c.Pass(lifetime - time.Minute)
 	shop.sync()
 	shop.expectReceive(receipt, AlreadyReceived)

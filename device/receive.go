@@ -397,8 +397,9 @@ func (d *Device) provesPayer(k *kept, why protocol.Code) bool {
 
 // Settle records the From, Progress and Why of payments whose fate the committee had decided by the certified
 // time asOf. It returns those that were not settled until now, so that two syncs at once do not both report one.
-func (d *Device) Settle(asOf protocol.Time, payments []Received) ([]Received, error) {
-	return get(d, func() (news []Received, _ error) {
+// Here and wherever else the device takes in a read, askedIn is the newest epoch that the caller knew when it asked.
+func (d *Device) Settle(askedIn uint32, asOf protocol.Time, payments []Received) ([]Received, error) {
+	return heed(d, askedIn, func() (news []Received, _ error) {
 		for _, r := range payments {
 			k := d.inbox.byID[r.key()]
 			if k == nil || k.Progress.settled() || !r.Progress.settled() {

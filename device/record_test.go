@@ -33,7 +33,7 @@ func live(rng *rand.Rand, p, other *phone) {
 	case 6:
 		for _, claim := range fixture.Must(p.Unsettled()) {
 			claim.Progress, claim.Why = Progress(rng.IntN(3)), protocol.Forked
-			fixture.WantCode(p.t, errOf(p.Settle(protocol.TimeOf(p.committee.Now()), []Received{claim.Received})), protocol.OK)
+			fixture.WantCode(p.t, errOf(p.Settle(p.Roster().Epoch(), protocol.TimeOf(p.committee.Now()), []Received{claim.Received})), protocol.OK)
 		}
 	default:
 		_, _ = p.Spend(Bill{To: other.Account, Amount: protocol.Amount(1 + rng.IntN(300)), Ref: "x"[:rng.IntN(2)]})

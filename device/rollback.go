@@ -83,8 +83,8 @@ func (d *Device) isOwnAccount(account protocol.AccountID, origin protocol.Origin
 
 // FoundOn takes in a view that a dropped device has read with its own key, and reports whether that is its own
 // account. If so it may settle its receipts, whatever number its key now has.
-func (d *Device) FoundOn(view *protocol.AccountView) (own bool, _ error) {
-	return get(d, func() (bool, error) {
+func (d *Device) FoundOn(askedIn uint32, view *protocol.AccountView) (own bool, _ error) {
+	return heed(d, askedIn, func() (bool, error) {
 		own := view.Account == d.Account && view.Origin == d.Origin
 		if own != d.AtHome {
 			d.AtHome = own
@@ -92,6 +92,25 @@ func (d *Device) FoundOn(view *protocol.AccountView) (own bool, _ error) {
 		}
 		return own, nil
 	})
+}
+
+// ErrOvertaken refuses an answer that may be from before an accepted loss.
+var ErrOvertaken = protocol.Errorf(protocol.Unavailable, "the committee has just recovered from a loss; sync again")
+
+// heed is get for an answer that was asked for in an epoch. Another program may since have told the device of a loss, and
+// the device doubts the past only once, so it must take in no more of it.
+func heed[T any](d *Device, askedIn uint32, operation func() (T, error)) (T, error) {
+	return get(d, func() (T, error) {
+		if d.roster.LossAcceptedSince(askedIn) {
+			return *new(T), ErrOvertaken
+		}
+		return operation()
+	})
+}
+
+func (d *Device) heed(askedIn uint32, operation func() error) error {
+	_, err := heed(d, askedIn, func() (struct{}, error) { return struct{}{}, operation() })
+	return err
 }
 
 // Rehome has a dropped device take the account that now has its number for its own, as when the stewards have opened

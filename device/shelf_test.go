@@ -31,7 +31,7 @@ func (p *phone) sellPages(pages int) (sales []Received) {
 }
 
 func (p *phone) settleAll(sales []Received) error {
-	return errOf(p.Settle(protocol.TimeOf(p.committee.Now()), sales))
+	return errOf(p.Settle(p.Roster().Epoch(), protocol.TimeOf(p.committee.Now()), sales))
 }
 
 func (p *phone) hearOfALoss() {

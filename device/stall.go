@@ -117,8 +117,8 @@ func (d *Device) KeepName(card *protocol.NameCard) error {
 }
 
 // KeepStopped takes in the devices that the committee had stopped by a certified time, and forgets those whose grants have expired.
-func (d *Device) KeepStopped(asOf protocol.Time, news protocol.Stopped) error {
-	return d.do(func() error {
+func (d *Device) KeepStopped(askedIn uint32, asOf protocol.Time, news protocol.Stopped) error {
+	return d.heed(askedIn, func() error {
 		if d.ownStall().outdated() { // the news is then the whole list
 			d.stall.stopped = nil
 			d.editStall(func(*stall) { d.rewrite = true })

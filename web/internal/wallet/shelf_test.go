@@ -31,7 +31,7 @@ func TestAfterALossABusyWalletHandsInItsOldSalesOrSaysThatTheyNeedTheirPayers(t 
 		for i := range sales {
 			sales[i].Progress = device.Confirmed
 		}
-		fixture.Must(stall.device.Settle(protocol.TimeOf(n.Now()), sales))
+		fixture.Must(stall.device.Settle(stall.device.Roster().Epoch(), protocol.TimeOf(n.Now()), sales))
 		if require.Contains(t, stall.lists, "shelf-hand-ins-1"); damaged {
 			delete(stall.lists, "shelf-hand-ins-1")
 		}
