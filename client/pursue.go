@@ -366,6 +366,8 @@ func (s *settling) submit(ctx context.Context, command []byte, several bool) (*p
 	f, err := s.client.submitAnew(ctx, command, several)
 	if inOffice || protocol.CodeOf(err) != protocol.UnknownDevice {
 		return f, err
+	} else if s.dropped { // It can have no report confirmed, so this receipt stays open, and the others go on.
+		return nil, device.ErrDropped
 	}
 	if err := s.proveInOffice(ctx); err != nil {
 		return nil, protocol.Errorf(protocol.Unavailable, "a receipt must wait until the committee confirms a message from this device: %v", err)

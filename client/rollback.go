@@ -36,11 +36,7 @@ func (c *Client) checkForRollback(ctx context.Context, d *device.Device, f *prot
 // Its member is then told to retire it, so it asks again, and hears only nodes that have first shown a certificate of the newest epoch: after a
 // recovery, others may be far behind. It takes a quorum's refusal, or a confirmation from that epoch.
 func (c *Client) checkIfDropped(ctx context.Context, d *device.Device, command []byte, f *protocol.Confirmation, refusal error) error {
-	var since uint32
-	if held := d.Certificate(); held != nil {
-		since = held.Outcome.Epoch
-	}
-	if verdictOf(f, refusal) != protocol.UnknownDevice || !c.Roster().LossAcceptedSince(since) {
+	if verdictOf(f, refusal) != protocol.UnknownDevice || !c.lossSinceGrant(d) {
 		return nil
 	}
 	f, err := ask(ctx, c, question[*protocol.Confirmation]{
@@ -61,6 +57,15 @@ func (c *Client) checkIfDropped(ctx context.Context, d *device.Device, command [
 		return d.Drop()
 	}
 	return cmp.Or[error](err, errBehind)
+}
+
+// lossSinceGrant reports whether a loss has been accepted since the certificate that a device holds.
+func (c *Client) lossSinceGrant(d *device.Device) bool {
+	var since uint32
+	if held := d.Certificate(); held != nil {
+		since = held.Outcome.Epoch
+	}
+	return c.Roster().LossAcceptedSince(since)
 }
 
 var errBehind = protocol.Errorf(protocol.Unavailable, "some nodes have not caught up since the recovery; nothing is lost, so try again later")

@@ -43,7 +43,9 @@ func (c *Client) Settle(ctx context.Context, d *device.Device, now bool) (Settle
 	s := &settling{client: c, device: d, epoch: c.Roster().Epoch()}
 	status, err := d.Status()
 	if status.Dropped {
-		if own, err := c.isAtHome(ctx, d, status); !own {
+		if own, err := c.isAtHome(ctx, d, status); protocol.CodeOf(err) == protocol.NotAllowed {
+			return Settled{Waiting: status.Waiting}, nil
+		} else if !own {
 			return Settled{Waiting: status.Waiting}, err
 		}
 	}
@@ -51,6 +53,11 @@ func (c *Client) Settle(ctx context.Context, d *device.Device, now bool) (Settle
 	if s.Waiting = status.Waiting; err == nil && s.Waiting > 0 {
 		if _, err = c.Recent(ctx); err == nil {
 			s.epoch = c.Roster().Epoch()
+			if !s.dropped && c.lossSinceGrant(d) { // It may have been dropped, and not know it yet.
+				if own, err := c.isAtHome(ctx, d, status); !own && protocol.CodeOf(err) != protocol.NotAllowed {
+					return s.Settled, err
+				}
+			}
 			err = s.learn(ctx)
 		}
 	}
@@ -60,7 +67,7 @@ func (c *Client) Settle(ctx context.Context, d *device.Device, now bool) (Settle
 	return s.Settled, err
 }
 
-// isAtHome reports whether a dropped device has receipts, and a read shows its key on its own account. Nodes that
+// isAtHome reports whether a device has receipts, and a read shows its key on its own account. Nodes that
 // have it on another member's would settle them to that.
 func (c *Client) isAtHome(ctx context.Context, d *device.Device, status device.Status) (bool, error) {
 	if status.Waiting == 0 {
@@ -68,9 +75,7 @@ func (c *Client) isAtHome(ctx context.Context, d *device.Device, status device.S
 	}
 	reader, askedIn := c.ReaderOf(d), c.Roster().Epoch()
 	view, err := reader.Account(ctx, status.Account)
-	if protocol.CodeOf(err) == protocol.NotAllowed {
-		return false, nil
-	} else if err != nil {
+	if err != nil {
 		return false, err
 	}
 	return d.FoundOn(askedIn, view)

@@ -51,9 +51,7 @@ func TestANewcomerWhoGetsALostAccountsNumberCannotTakeOverItsTill(t *testing.T) 
 			_, err := till.Invoice(1)
 			fixture.WantCode(t, err, device.Stranded)
 			fixture.WantCode(t, fixture.Must(till.Receipts())[0].Doubt(), device.Stranded)
-			if first != "the till retires" {
-				require.Zero(t, till.balance(), "the till has handed its sale in to the newcomer")
-			}
+			require.Zero(t, till.balance(), "the till has handed its sale in to the newcomer")
 		})
 	}
 }
