@@ -46,6 +46,16 @@ func (d *Device) Told(ticket Ticket) error {
 	})
 }
 
+// isUntold reports whether a receipt may be one whose verdict nobody has been told. It must then stay, to be given that again.
+func (s *state) isUntold(k *kept) bool {
+	for _, a := range s.answers {
+		if a.To == 0 && a.Seq == k.Seq && a.Amount == k.Amount && a.Time == k.Time {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *state) noteAnswer(a *Answer) {
 	if a.Ticket != (Ticket{}) {
 		s.putAnswer(a)

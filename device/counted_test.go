@@ -26,9 +26,9 @@ func TestCountedPartsTakeOneEntryForEachPayerAndBillUntilTheirReceiptsExpire(t *
 	require.True(t, in.hasCounted(part("till-1-A/4.00", 2)) && in.hasCounted(part("till-1-A", 1001)))
 	require.False(t, in.hasCounted(part("till-1-A", 1)) || in.hasCounted(part("till-1-A", 1002)) || in.hasCounted(part("till-1-B", 5)))
 	expiry := shop.roster.LastExpiry(shop.ledgerTime())
-	in.forgetOld(expiry - 1)
+	in.forgetOld(expiry-1, nil)
 	require.Len(t, in.counted, 1)
-	in.forgetOld(expiry)
+	in.forgetOld(expiry, nil)
 	require.Empty(t, in.counted)
 	require.Zero(t, in.size)
 }

@@ -90,10 +90,10 @@ func (in *inbox) count(k *kept, sign int) {
 
 // forgetOld drops the paid receipts that have expired by a certified time. A
 // refused one is evidence, so it is never dropped. A part of a bill is left for shelveParts.
-func (in *inbox) forgetOld(now protocol.Time) {
+func (in *inbox) forgetOld(now protocol.Time, stays func(*kept) bool) {
 	in.forgetCounted(now)
 	for _, k := range in.byID {
-		if k.Progress == Confirmed && k.until <= now && !k.isPart() {
+		if k.Progress == Confirmed && k.until <= now && !k.isPart() && !stays(k) {
 			in.drop(k)
 		}
 	}

@@ -79,6 +79,22 @@ func TestForgettingOneReceiptNeverMakesAnotherNew(t *testing.T) {
 	}
 }
 
+func TestAReceiptWhoseVerdictWasNeverToldGetsItAgainHoweverMuchLater(t *testing.T) {
+	c, payer, shop := newPair(t)
+	ticket, receipt := Ticket{1}, fixture.Must(ParseReceipt(payer.pay(shop, 30).Receipt))
+	shop.settle(Confirmed, fixture.Must(shop.ReceiveUnder(ticket, receipt)))
+	c.Pass(2 * lifetime)
+	shop.sync()
+	shop = shop.backup()
+	require.True(t, fixture.Must(shop.ReceiveUnder(ticket, receipt)).Again)
+
+	require.NoError(t, shop.Told(ticket))
+	c.Pass(day)
+	shop.sync()
+	require.Empty(t, shop.inbox.byID)
+	fixture.WantCode(t, errOf(shop.ReceiveUnder(ticket, receipt)), AlreadyReceived)
+}
+
 func TestAPendingReceiptKeepsItsReasonAndItsNumber(t *testing.T) {
 	_, payer, shop := newPair(t)
 	twin, receipt := payer.backup(), payer.pay(shop, 30).Receipt

@@ -203,7 +203,7 @@ func (d *Device) ReceiveUnder(ticket Ticket, receipt *protocol.Receipt) (Receive
 		}
 		if !again {
 			d.keep(k)
-			d.noteAnswer(&Answer{answerHeader: answerHeader{Ticket: ticket, Seq: r.Seq}})
+			d.noteAnswer(&Answer{answerHeader: answerHeader{Ticket: ticket, Seq: r.Seq, Amount: r.Amount, Time: r.Time}})
 		}
 		r.OtherTill = !own && !paidBefore && !NamesTill(r.Ref)
 		if r.NeedsPayer = needsPayer; paidBefore && (!again || seen.repeat) {

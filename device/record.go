@@ -164,7 +164,7 @@ func load(roster *protocol.Roster, records [][]byte) (state, error) {
 	}
 	s.savedClock = s.Clock
 	_ = s.follow(roster.HandoversSince(s.roster.Epoch())) // The device can still pay if those handovers belong to another history.
-	s.inbox.forgetOld(s.Heard.Time)
+	s.inbox.forgetOld(s.Heard.Time, s.isUntold)
 	return s, nil
 }
 

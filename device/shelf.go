@@ -136,7 +136,7 @@ func (d *Device) bills() *Table {
 func (d *Device) shelveParts(now protocol.Time) {
 	old := map[string][]*kept{}
 	for _, k := range d.inbox.byID {
-		if k.Progress == Confirmed && k.until <= now && k.isPart() {
+		if k.Progress == Confirmed && k.until <= now && k.isPart() && !d.isUntold(k) {
 			old[FirstRef(k.Ref)] = append(old[FirstRef(k.Ref)], k)
 		}
 	}

@@ -225,7 +225,7 @@ func (d *Device) adopt(f *protocol.Confirmation, recorded uint64) error {
 	d.saw(f.Outcome.Epoch, f.Outcome.Height)
 	if f.Outcome.Time > d.Heard.Time {
 		d.Heard = stopwatch{Time: f.Outcome.Time, Wall: d.Clock.Wall, Exact: d.Clock.Up.Boot != 0 && d.config.Awake == nil}
-		d.inbox.forgetOld(d.Heard.Time)
+		d.inbox.forgetOld(d.Heard.Time, d.isUntold)
 		d.shelveParts(d.Heard.Time)
 	}
 	if s.Request > d.LastRequest { // only another copy of this device can have made that request

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"image"
 	"image/draw"
@@ -162,6 +163,7 @@ func isImageName(name string) bool {
 func scan(paths ...string) (string, error) {
 	var frames qr.Collector
 	var progress qr.Progress
+	var first string
 	for _, path := range paths {
 		picture, err := readImage(path)
 		if err != nil {
@@ -171,9 +173,15 @@ func scan(paths ...string) (string, error) {
 		if !found {
 			return "", cli.Errorf("bad_image", "no QR code can be read in %s; take a sharper picture, or use the text", path)
 		}
-		if progress = frames.Add(frame); progress.Text != "" {
-			return progress.Text, nil
+		if first = cmp.Or(first, frame); !qr.SameText(first, frame) {
+			return "", cli.Usagef("%s and %s show different things, so neither was used; run the command once for each", paths[0], path)
 		}
+		if progress.Text == "" {
+			progress = frames.Add(frame)
+		}
+	}
+	if progress.Text != "" {
+		return progress.Text, nil
 	}
 	return "", cli.Errorf("bad_image", "these are %d of %d QR codes; name the images of them all", progress.Have, progress.Of)
 }

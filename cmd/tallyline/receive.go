@@ -129,6 +129,9 @@ func readReceipt(d *device.Device, args []string) (*protocol.Receipt, error) {
 			return d.ReadReceipt(strings.NewReader(strings.Join(args, ""))) // not a file, so the text itself
 		}
 		defer file.Close()
+		if len(args) > 1 {
+			return nil, cli.Usagef("a command takes one receipt, so none was kept; run it once for each file")
+		}
 		source = file
 	}
 	text, err := io.ReadAll(io.LimitReader(source, maxPreamble))

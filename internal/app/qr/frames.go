@@ -145,6 +145,13 @@ func (c *Collector) Add(frame string) Progress {
 	return Progress{Have: needed, Of: needed, Text: unpack(packed)}
 }
 
+// SameText reports whether two QR codes say the same, or are frames of one text.
+func SameText(a, b string) bool {
+	one, _, framed := parseFrame(a)
+	other, _, both := parseFrame(b)
+	return a == b || framed && both && one == other
+}
+
 func parseFrame(frame string) (w whole, p point, ok bool) {
 	digits, ok := strings.CutPrefix(frame, framePrefix)
 	b := fromDigits(digits)
