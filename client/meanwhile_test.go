@@ -102,3 +102,24 @@ func TestAnUpdateConfirmsNoLostSaleThoughOnlyTheDeviceHasHeardOfTheLoss(t *testi
 	shop.settleAcrossALoss(shop)
 	require.NotEqual(t, device.Confirmed, fixture.Must(shop.Receipts())[0].Progress)
 }
+
+func TestAConfirmationThatALossOvertakesLeavesThePaymentToBeHandedOverAgain(t *testing.T) {
+	w := newBackedUp(t)
+	shop, payer := w.open(0), w.open(0)
+	w.taken.Store(true)
+	raiseLimit := func() {
+		w.live.Order(protocol.Action{Kind: protocol.SetLimit, Account: payer.number(), Amount: 100_00})
+	}
+	raiseLimit()
+	require.NoError(t, payer.refresh())
+	fixture.Must(payer.Pay(device.Bill{To: shop.number(), Amount: 40_00}))
+	late := w.live.Confirm(fixture.Must(payer.Report()).Command)
+	w.acceptLoss()
+	fixture.WantCode(t, payer.refresh(), protocol.Ahead)
+
+	_, _ = payer.Adopt(late)
+	require.Zero(t, fixture.Must(payer.Status()).Confirmed)
+	raiseLimit()
+	require.NoError(t, payer.refresh())
+	require.EqualValues(t, 40_00, shop.balance())
+}

@@ -125,10 +125,10 @@ func (d *Device) Rehome(account protocol.AccountID, origin protocol.Origin) erro
 	})
 }
 
-// noteEnrolment takes in an answer about the device's own key, number and account. If no loss has been
-// accepted since, a dropped device goes on: the lost order has been given again.
-func (d *Device) noteEnrolment(f *protocol.Confirmation) {
-	if d.Life&dropped != 0 && !d.roster.LossAcceptedSince(f.Outcome.Epoch) {
+// noteEnrolment takes in an answer about the device's own key, number and account.
+// A dropped device goes on: the lost order has been given again.
+func (d *Device) noteEnrolment() {
+	if d.Life&dropped != 0 {
 		d.Life &^= dropped
 		d.noteCore()
 		if stop := (Notice{Kind: DeviceStopped}); d.Life == inUse && slices.ContainsFunc(d.notices, stop.sameNews) {

@@ -199,13 +199,15 @@ func (d *Device) adopt(f *protocol.Confirmation, recorded uint64) error {
 	if s == nil || s.Device != d.Device || s.Key != protocol.PublicKeyOf(d.Key[:]) {
 		return protocol.Errorf(protocol.BadProof, "the confirmation is not about this device")
 	}
-	if !d.isOwnAccount(s.Account, s.Origin) {
+	if d.roster.LossAcceptedSince(f.Outcome.Epoch) { // as in heed
+		return ErrOvertaken
+	} else if !d.isOwnAccount(s.Account, s.Origin) {
 		return d.stop(dropped)
 	} else if d.Origin != s.Origin {
 		d.Origin = s.Origin
 		d.noteCore()
 	}
-	if d.noteEnrolment(f); s.Lost {
+	if d.noteEnrolment(); s.Lost {
 		_ = d.stop(lost)
 	}
 	if code := f.Result.Code; (code == protocol.Ahead || code == protocol.Gap) && (s.Tip < d.Confirmed || s.Request < d.Basis.Request) {
