@@ -230,6 +230,63 @@ Each seed was run once, side by side, by someone who wrote none of the system's 
 The check honours a spend, hands it in again, and demands that it is confirmed by the height of the answer. Here the order to honour spend 3 of device 321 was carried out at height 1065.
 The hand-in then went to node 6 during a partition, and was answered with the true confirmation of an earlier copy of the same bytes: `no_credit`, at height 1058, before the order.
 The first copy that the record shows after the order was accepted at 1070, later ones got `already_confirmed`, and the payee was told that it was paid.
-So `let_through` in `checks/protocol/office.py` should hand in until the answer is from after the order. That is not mended yet, and the seed was not run again.
+So `let_through` in `checks/protocol/office.py` should hand in until the answer is from after the order. That was [mended later](#the-old-answer-of-seed-8730002), and the seed was not run again.
 
 None of these runs had what came after that commit. [The known issues](../README.md#known-issues) stay open.
+
+## The check of c0794c05
+
+Each seed was run once, by someone who wrote none of the system's code, at a load of about 30 to 320. All fourteen runs of the checks held. Other scripts found one new bug, [290](bugs/290-an-old-verdict-keeps-a-receipt-unpaid.md), and showed fifteen of the eighteen known issues breaking their promises.
+
+| Program and seeds | Result |
+|---|---|
+| protocol 8740001 and 8740002, each 500 | Held, through 337,161 saved spends and 55 faults, of all 31 kinds between them. All 79 and 76 doctorings that applied were caught. No node held over 196 MiB. |
+| commands 8740005 to 8740007, each 150 | Held, with 12,815 commands, of which 2,615 were killed. |
+| tills 8740003; losses 8740004 | All eight and all nine stories held. |
+| each of the seven disasters: 8740008 to 8740014 | Held. Every doctoring that applied was caught. |
+
+### The old answer of seed 8730002
+
+The check was wrong. A hand-in has no nonce, and a node that is behind answers it with the confirmation of the first block that it then applies with those bytes. The protocol does not say that a hand-in's verdict is new. That seed's record was not read again, but its failure was brought back on purpose.
+The check now asks the same node again if its answer is from no later than the order. If the node repeats that answer, it is judged as before. No limit, wait or seed was changed.
+
+In the runs marked *deaf*, one node heard nothing during an honour, and was then given the hand-in. The planted faults were in builds of the node, and those runs had only partitions. Only 8740052 and 8740057 were doctored, and all that applied was caught.
+
+| Check | Seed and seconds of `protocol`; nodes | Result |
+|---|---|---|
+| old; a draft | 8740031 and 8740032; deaf | Did not start, by a mistake in the script that makes a node deaf. |
+| old | 8740051 45; deaf | Held, but no old answer came. |
+| old | 8740058 150; deaf | 14 old answers came. **Broke** `honoured_is_paid` 14 times, and `stopped_keys_wait` 10, since the order was then repeated before its spend was paid. |
+| a draft, which asked any node again | 8740033, 8740034 and 8740035, each 25; the first three planted faults below | Each broke `honoured_is_paid`, as it should. |
+| the same | 8740036 25; the fourth | **Held, and should not have.** It had only two honours, but asking another node would also let such a fault through. So the check now keeps to the same node. |
+| new | 8740052 45 and 8740059 150; deaf | Held, through 1 and 10 old answers. |
+| new | 8740057 150, with `partition,freeze,kill,storm,twins,new_committee` | Held, through 14 honours and 54,721 saved spends. |
+| new | 8740053 20; an honour lets nothing through | Broke `honoured_is_paid`, as it should. |
+| new | 8740056 20; it lets a cent too little through | The same. |
+| new | 8740055 20; only a second hand-in is paid | The same. |
+| new | 8740054 60; each node repeats its first answer to a hand-in for ever | The same. |
+
+A real till that is given such an old `no_credit` keeps the receipt, and says that it waits. On the command line, the next sync had it paid, once.
+But a client kept to the node that had last answered it, so one liar could give it the old verdict for ever. That is 290.
+
+### What the checks leave out
+
+These scripts have controls, but do not doctor their records, and are not in the project.
+
+| What, and seeds | Result |
+|---|---|
+| One liar that drops hand-ins and repeats old verdicts: 8740021, 8740022 | **Failed**: 290. At a till that kept its client, an honoured spend and a long receipt were each unpaid after 30 syncs. With a new client for each sync, or no liar, the first sync paid them. |
+| The same in the wallet, twice | **Failed**: unpaid after ten visits of one sync each. A visit of 50 s paid it, and with no liar the first did. |
+| The same till with 290's fix, at ae50bc98: 8740023 | Held. The first sync paid both. |
+| Bytes altered in flight 563 times, with 14 other faults: 8740061. Indexes or checkpoints deleted or damaged 16 times, on up to all seven nodes: 8740062 | Both **failed**, by an error of the checker: 16 altered receipts were taken, each changed only in a handover that it carried, which `protocol` excuses too. All else held. Two tills that stayed open were paid once for each sale, twelve receipts showed no other amount or balance in clear, and a grant came within about 3 s of each damage. |
+| Real devices under 129 power cuts, 246 damaged logs and two forging liars: 8740063 | Held. |
+| A till that stays open through two accepted losses: 8740041, 8740048 | The first **failed**, as the checker did not allow the doubt `lost_grant`. Every sale was paid once in both. |
+| An impostor, a refused change, rolling restarts and turns of the month: 8740064. 49 disk errors of nodes: 8740066. A node with no seat: 8740067. Replaced keys: 8740069 | Held. |
+| Commands whose own disk fails or loses power: 8740068 | **Failed** only for the picture of `--qr-file`, which [882](bugs/882-when-the-callers-own-disk-fails.md) leaves unsynced on purpose. |
+| The wallet with no network, in two tabs, and killed as it joins, pays and changes its lock: 8740044, 8740046 | The first **failed**, by errors of the script: it read the wallet's state too soon, and did not wait after wrong tries. The second held. In the first, the console neither stored nor sent the steward's key. |
+| Known issues: 8740041 to 8740045, 8740047, 8740048, 8740065 | **140, 141, 355, 412, 419, 423, 425, 435, 710, 872, 892, 903 and 972 broke their promises**, and not in their controls. 8740042 stopped before 710 and 140, by a mistake in the script, so 8740043 ran those. |
+| 911 and 955, with no seed | **Both broke their promises**, and not in their controls. In 955 a confirmed 40.00 read as 0. It did not show in a first try, or its control, in which two of the five nodes had blocks from after the recovery. |
+| 251: 8740067. 956, with no seed | 251 did not show, at 4,000 calls a second to one node. Nor did 956 itself: the change was already certified, so four nodes refused the order as stale, and nothing was confirmed. With no change, the committee recovered. |
+
+Not checked from outside: 902, the frozen old blocks and an upgrade between two builds (N11), a clock that is corrected across a reboot (D5), the wallet's updates (W3), a rebuild of a large index, the whole burst, and liars in consensus other than twins.
+Except for 8740023, none of these runs had what came after that commit.
