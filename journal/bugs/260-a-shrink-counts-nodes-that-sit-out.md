@@ -15,3 +15,5 @@ Found by: the tester of the core, at c0794c05, and by the tester of the operator
 **Cost.** A shrink waits a few blocks longer for a node that has just started. A probe has one more answer.
 
 **What failed on the way.** The test at first sent its order with no submitter, and so was refused for another reason.
+
+**Run again.** With the fix, all seven runs of one script and all six of the other confirmed after the change. An earlier start of the first never ran, since its ports were taken.

@@ -13,3 +13,5 @@ Found by: the tester of the operator's tools, at c0794c05.
 **Test.** `TestARestoredNodeIsNotNewWhateverInitLeftInItsFolder`.
 
 **Cost.** `restore` no longer puts a lost key back into a folder that is in service. Copy `node.key` for that.
+
+**Run again.** With the fix the three nodes did not call themselves intact, and `balance` was `unavailable`.

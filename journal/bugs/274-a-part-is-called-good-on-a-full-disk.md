@@ -1,0 +1,17 @@
+Status: fixed
+
+Found by: the tester of the clients, at c0794c05.
+
+# 274: On a full disk, a till called 5.00 towards 50.00 a good payment
+
+**How it showed.** The disk filled just after the receipt was kept. The wallet showed a green "This payment is good", with nothing of the 45.00 that was due, in 18 of 20 runs. `receive --request` exited 0.
+
+**Cause.** The sum of a bill's parts needs the storage. If it failed, the error was dropped, so that a kept receipt should not seem to have failed, and with no sum both programs took the receipt for the whole sale.
+
+**Fix.** Such an answer has the doubt `not_added_up`, and `receive` exits 1. The receipt is kept, and settles as ever. One payment of exactly what was asked needs no sum, and is still good.
+
+**Tests.** `TestAPartNeverPassesForTheWholeSaleThoughTheTillsDiskFills`.
+
+**Cost.** One more doubt for callers to know.
+
+**What failed on the way.** The first version doubted an exact payment too, and `TestAKeptReceiptDoesNotFailIfItsPartsCannotBeAddedUp` failed.

@@ -1,0 +1,15 @@
+Status: fixed
+
+Found by: the tester who attacked the fixes of 855, 872 and 892, at 10c839dc.
+
+# 893: A paused sync confirmed a lost sale, if another program had told the device of the loss
+
+**How it showed.** A till's sync was paused with its update on the way. A loss was accepted, and `receive` took a receipt that told of it. The sync went on, and called a lost 40.00 confirmed, for good.
+
+**Cause.** The fix of [855](855-an-answer-that-a-loss-overtook.md) looked only at what the sync's own client knew. A device doubts its past once, as it hears of a loss.
+
+**Fix.** The device itself, under its lock, refuses the verdicts, the list of stopped devices and the account's view from a read that was asked before a loss that it knows of.
+
+**Tests.** `TestAnUpdateConfirmsNoLostSaleThoughOnlyTheDeviceHasHeardOfTheLoss`.
+
+**Cost.** `Settle`, `Resolve`, `KeepStopped` and `FoundOn` in `device` take the epoch in which the read was asked, and their tests pass it.
