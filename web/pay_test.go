@@ -102,7 +102,7 @@ func TestLong_TwoTabsPayingAtOnceNeitherForkTheLogNorPassTheGrant(t *testing.T) 
 			const start = new Promise((go) => (new BroadcastChannel("start").onmessage = go));
 			window.paying = start.then(async () => {
 				const outcomes = [];
-				while (outcomes.length < tries) outcomes.push(await change("pay", draft).catch((refusal) => refusal.code));
+				while (outcomes.length < tries) outcomes.push(await change("pay", draft).then((paid) => paid.id, (refusal) => refusal.code));
 				return outcomes.join(" ");
 			});
 		}`, map[string]any{"account": payee, "amount": amount}, tries)

@@ -2,14 +2,19 @@ package bridge
 
 import (
 	"fmt"
+	"strings"
 	"syscall/js"
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-// NotSaved is the refusal when the browser cannot write, as when its disk is full.
-const NotSaved protocol.Code = "not_saved"
+// How the browser's storage fails, as when its disk is full.
+const (
+	NotSaved      protocol.Code = "not_saved"      // the write is known not to have taken effect
+	MaybeSaved    protocol.Code = "maybe_saved"    // it failed so late that it may have
+	StorageFailed protocol.Code = "storage_failed" // it cannot be read, which says nothing of what was done before
+)
 
 // A Database is an IndexedDB database of named lists of records.
 type Database struct{ handle js.Value }
@@ -50,8 +55,10 @@ type list struct{ handle js.Value }
 
 func (l list) Lock() (records [][]byte, changed bool, err error) {
 	found, err := await(l.handle, "lock")
-	if err != nil || found.IsNull() {
-		return nil, false, err
+	if err != nil {
+		return nil, false, protocol.Errorf(StorageFailed, "the browser could not read its storage: %v", err)
+	} else if found.IsNull() {
+		return nil, false, nil
 	}
 	array := found.Get("records")
 	if have, want := array.Length(), found.Get("expected").Int(); have != want {
@@ -73,10 +80,13 @@ func (l list) Replace(record []byte) error {
 }
 
 func (l list) write(method string, record []byte) error {
-	if _, err := await(l.handle, method, fromBytes(record)); err != nil {
-		return protocol.Errorf(NotSaved, "the browser could not save: %v", err)
+	_, err := await(l.handle, method, fromBytes(record))
+	if err == nil {
+		return nil
+	} else if strings.Contains(err.Error(), string(MaybeSaved)) {
+		return protocol.Errorf(MaybeSaved, "the browser's storage failed, but this may have been saved: %v", err)
 	}
-	return nil
+	return protocol.Errorf(NotSaved, "the browser could not save: %v", err)
 }
 
 func (l list) Unlock() { l.handle.Call("unlock") }

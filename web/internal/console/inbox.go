@@ -105,13 +105,18 @@ func (s Steward) entry(ctx context.Context, ref Ref) (entry, error) {
 	return entry{}, cmp.Or(err, protocol.Errorf("no_order", "there is no such order"))
 }
 
+// notNoted says that an approval went through, and that the browser could not save that.
+const notNoted protocol.Code = "not_noted"
+
 // Approve signs orders and puts them in the inbox, and has them carried out if that makes enough signatures.
 // The clerk's need no others. It can be repeated if it is cut off.
 func (s Steward) Approve(ctx context.Context, ref Ref) (_ None, err error) {
 	if err := s.edit(ref, func(own *paper) { own.Unanswered = true }); err != nil {
 		return None{}, err
 	}
-	defer s.edit(ref, func(own *paper) { own.Unanswered = protocol.CodeOf(err) == protocol.Unavailable })
+	defer s.edit(ref, func(own *paper) {
+		own.Unanswered = protocol.CodeOf(err) == protocol.Unavailable || protocol.CodeOf(err) == notNoted
+	})
 	e, err := s.entry(ctx, ref)
 	if err != nil {
 		return None{}, err
@@ -130,7 +135,10 @@ func (s Steward) Approve(ctx context.Context, ref Ref) (_ None, err error) {
 	if err != nil {
 		return None{}, err
 	}
-	return None{}, s.note(p)
+	if err := s.note(p); err != nil {
+		return None{}, protocol.Errorf(notNoted, "the committee has the order, but %v", err)
+	}
+	return None{}, nil
 }
 
 // edit changes a paper, if this browser has it.

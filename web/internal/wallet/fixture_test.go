@@ -147,7 +147,7 @@ func (p *phone) pay(r *Request, amount protocol.Amount) string {
 	if amount > 0 {
 		draft.Amount = amount
 	}
-	id := fixture.Must(p.Pay(p.t.Context(), draft))
+	id := fixture.Must(p.Pay(p.t.Context(), draft)).ID
 	return fixture.Must(p.Receipt(p.t.Context(), Made{fixture.Must(p.Payment(p.t.Context(), Lookup{id})).Receipt}))
 }
 

@@ -136,14 +136,23 @@ func (w *Wallet) Prepare(ctx context.Context, d Draft) (Gap, error) {
 	return Gap{gap, status.Expired, unread == nil, client.CouldBeMain(status, view)}, cmp.Or(statusErr, err, device.Stop(status.Stopped))
 }
 
-// Pay saves a payment, and returns its id. One that fits needs no network; for any other it first fetches the credit.
-func (w *Wallet) Pay(ctx context.Context, d Draft) (string, error) {
+// Paid is a payment that is saved, with all that the page needs to show it if the storage fails next.
+type Paid struct {
+	ID        string          `json:"id"`
+	Seq       uint64          `json:"seq"`
+	Receipt   string          `json:"receipt"`
+	Owed      protocol.Amount `json:"owed"`
+	Remaining protocol.Amount `json:"remaining"`
+}
+
+// Pay saves a payment. One that fits needs no network; for any other it first fetches the credit.
+func (w *Wallet) Pay(ctx context.Context, d Draft) (Paid, error) {
 	ctx, callOff := context.WithCancel(ctx)
 	defer callOff()
 	w.paying.Store(&callOff)
 	// The note goes first: an error after the spend would invite paying twice.
 	if err := cmp.Or(w.keepNote(d.Reference, d.Note), w.keepStranger(d)); err != nil {
-		return "", err
+		return Paid{}, err
 	}
 	var paid device.Paid
 	bill := d.bill()
@@ -153,10 +162,11 @@ func (w *Wallet) Pay(ctx context.Context, d Draft) (string, error) {
 		return err
 	})
 	if err != nil {
-		return "", err
+		return Paid{}, err
 	}
 	w.keepReceipt(paid.Seq, paid.Receipt)
-	return spendName(protocol.SpendID{Device: w.device.Identity().Device, Seq: paid.Seq}), nil
+	id := spendName(protocol.SpendID{Device: w.device.Identity().Device, Seq: paid.Seq})
+	return Paid{id, paid.Seq, paid.Receipt, paid.Owed, paid.Remaining}, nil
 }
 
 // CallOff stops a payment that is still waiting, for credit or for another tab, so that it is not made later.

@@ -66,7 +66,7 @@ func TestNoDeviceInheritsTheReceiptsOfATillThatIsGone(t *testing.T) {
 // refund pays back some of a payment, and returns the receipt.
 func (p *phone) refund(id, amount string) string {
 	ctx := p.t.Context()
-	id = fixture.Must(p.Pay(ctx, fixture.Must(p.DraftRefund(ctx, Refunding{id, amount}))))
+	id = fixture.Must(p.Pay(ctx, fixture.Must(p.DraftRefund(ctx, Refunding{id, amount})))).ID
 	return fixture.Must(p.Receipt(ctx, Made{fixture.Must(p.Payment(ctx, Lookup{id})).Receipt}))
 }
 

@@ -7,6 +7,7 @@
 
 const stores = ["heads", "records"];
 const emptyHead = { first: 0, next: 0 };
+const unsure = "maybe_saved"; // the program looks for this word in the failure of a write
 
 const slowMs = 2000;
 const slow = new Set(); // the waits that have lasted that long
@@ -133,7 +134,7 @@ class List {
 
   async #readIfChanged() {
     const transaction = this.#database.transaction(stores);
-    const head = (await result(transaction.objectStore("heads").get(this.#name))) ?? emptyHead;
+    const head = await this.#readHead(transaction);
     if (this.#head && head.next === this.#head.next) return null;
     let records = await result(transaction.objectStore("records").getAll(this.#below(Infinity))).catch(noneIfLost);
     if (this.#key) records = (await Promise.all(joinPieces(records).map((record, i) => this.#decrypt(record, head.first + i)))).filter(Boolean);
@@ -158,8 +159,28 @@ class List {
       transaction.abort(); // or the requests before the one that threw would be committed
       throw error;
     }
-    await committed(transaction);
+    try {
+      await committed(transaction);
+    } catch (error) {
+      throw (await this.#wasRefused(error, next)) ? error : new Error(`${unsure}: ${error}`);
+    }
     this.#head = head;
+  }
+
+  /**
+   * A commit that fails may be in the browser's log, and come back when the database is next opened. Only one that the quota kept out
+   * is known not to be. Chromium gives the same error when the disk fills during a commit, but then it closes the database.
+   */
+  async #wasRefused(error, next) {
+    try {
+      return error.name === "QuotaExceededError" && (await this.#readHead(this.#database.transaction(stores))).next === next;
+    } catch {
+      return false;
+    }
+  }
+
+  async #readHead(transaction) {
+    return (await result(transaction.objectStore("heads").get(this.#name))) ?? emptyHead;
   }
 
   async #encrypt(record, number) {

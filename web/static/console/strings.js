@@ -6,6 +6,8 @@ export const language = "en";
 
 const plural = (count, one, many = `${one}s`) => `${count} ${String(count) === "1" ? one : many}`;
 
+const storageFailed = "The browser's storage failed, and what you last did may have taken effect. Free some space, reload the page, and look under Orders before you repeat it.";
+
 const words = {
   appName: "Tallyline",
   windowTitle: (screen) => `${screen} · Tallyline stewards`,
@@ -369,6 +371,9 @@ const words = {
     rolled_back: () => "The nodes have stopped, on proof that confirmed blocks were lost. They go on only once the stewards order a recovery: call the operators now.",
     unavailable: () => "The committee cannot be reached just now. Trying again is safe: an order is carried out once.",
     not_saved: () => "The browser could not save this. Free some space, and try again.",
+    maybe_saved: () => storageFailed,
+    storage_failed: () => storageFailed,
+    not_noted: () => "The committee has this order, and may have carried it out, but the browser could not save that. Do not draft it again. Free some space, reload the page, and look under Orders.",
     stopped: () => "The console's program did not start, or has stopped. Reload the page.",
   },
 };

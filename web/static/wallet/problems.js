@@ -42,7 +42,7 @@ const refusals = {
 
   unreachable: ["unavailable", "busy", "over_budget"],
   notSaved: ["not_saved"],
-  maybePaid: ["maybe_saved"],
+  storageFailed: ["maybe_saved", "storage_failed"],
   noCode: ["no_code"],
 };
 
@@ -55,6 +55,9 @@ const waits = { waitsForPayer: ["needs_payer"], waitsForCredit: ["no_credit"], w
 const nameIn = (table, code) => Object.keys(table).find((name) => table[name].includes(code));
 
 export const problemOf = (code) => nameIn(refusals, code) ?? "other";
+
+/** After these failures, what was asked for may have been saved all the same: the storage failed late, or the program died. */
+export const mayBeSaved = (code) => ["maybe_saved", "stopped"].includes(code);
 
 export const doubtOf = (code) => nameIn(doubts, code) ?? "cannotCheck";
 

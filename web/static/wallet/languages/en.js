@@ -243,6 +243,7 @@ export default {
   payment: {
     paid: "Payment made",
     received: "Payment received",
+    reopen: "Open again, and see my history",
     showReceipt: "You have paid. Let them scan this receipt",
     another: "New payment",
     owed: (amount) => `This was a part. As far as this device has heard, ${amount} is still owed.`,
@@ -480,7 +481,9 @@ export default {
 
     // Anywhere
     unreachable: "This needs signal, and the cooperative cannot be reached just now. Try again later.",
-    maybePaid: "The wallet stopped, but this payment may have been made. Open the wallet again, and look in your history before you pay again.",
+    maybePaid: "The wallet stopped, but this payment may have been made. Open the wallet again, and look in your history before you pay again, here or in any other way. If the device is full, free some space first.",
+    maybeKept: "The wallet stopped, but it may have kept this receipt. They must not pay again. Open the wallet again, and look in your history. If the payment is not there, scan the receipt again. If the device is full, free some space first.",
+    storageFailed: "The browser's storage failed, and what you last did may have been saved. Free some space, open the wallet again, and look before you repeat anything.",
     notSaved: "The browser could not save this, so nothing was done. Free some space on the device, and try again.",
     noCamera: "The camera is not available. Allow it in the browser's settings, paste the code, or choose a picture of it.",
     noCode: "No QR code was found in that picture. Try a closer or sharper one.",

@@ -9,11 +9,12 @@ import { t } from "../language.js";
 import { claimFact, codeCard, failure, form, knownName, paymentRow, paymentTitle, purpose, signedAmount, statusChip } from "../parts.js";
 import { doubtOf, explain, waitOf } from "../problems.js";
 import { go, lastList, present } from "../shell.js";
-import { change, onChange, state } from "../state.js";
+import { change, onChange, state, update } from "../state.js";
 
 const pageRows = 50;
 
 let searched = ""; // kept while a payment is looked at
+let justPaid; // this tab's last payment, with its receipt
 
 export function history(_, signal) {
   const results = h("div.stack");
@@ -75,11 +76,27 @@ export const aboutPayment = (screen, lookUp = false) => (id, signal) => {
   return { title: t.tabs.history };
 };
 
+/** For a payment or receipt that may have been saved. Only a fresh start can tell, so this offers no way to try again, and a reload leads to the history. */
+export function unsure({ title, words }) {
+  window.history.replaceState(null, "", "#history");
+  return { title, body: [notice("bad", words), h("button.button.primary", { onclick: () => location.reload() }, t.payment.reopen)] };
+}
+
+/** Shows a payment that was just saved. It reads nothing, since the storage may have failed since. */
+export function showPaid({ account, amount, name, note, refund, stranger }, paid) {
+  const { id, seq, owed, remaining } = (justPaid = paid);
+  if (!state.payments.some((p) => p.id === id && !p.incoming)) {
+    const made = { id, kind: "spend", incoming: false, other: account, name, unproven: stranger, amount, time: Date.now(), note, refund: Boolean(refund), status: "saved", owed, receipt: seq };
+    update({ payments: [made, ...state.payments], remaining, balance: state.balance - amount });
+  }
+  go(`payment/${id}`);
+}
+
 export const payment = aboutPayment(details);
 
 function details(p, signal, watch) {
   const { id } = p;
-  const receipt = p.receipt && call("receipt", { seq: p.receipt });
+  const receipt = p.receipt && (p.receipt === justPaid?.seq ? justPaid.receipt : call("receipt", { seq: p.receipt }));
   const refund = p.incoming && h("div", { hidden: true });
   if (refund) call("payment", { id }).then((p) => refund.replaceWith(...refunds(p).filter(Boolean)), () => {}); // the rest of the screen stands without it
   return {

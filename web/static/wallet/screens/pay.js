@@ -7,13 +7,13 @@ import { facts, field, link, list, notice, row, section } from "../../common/wid
 import { moment, money, typed } from "../format.js";
 import { t } from "../language.js";
 import { amountField, attestedName, deviceName, deviceRow, failure, form, knownName, nameOf } from "../parts.js";
-import { explain } from "../problems.js";
+import { explain, mayBeSaved } from "../problems.js";
 import { scanner } from "../scanner.js";
-import { go, present } from "../shell.js";
+import { present } from "../shell.js";
 import { change, state } from "../state.js";
 import { syncSoon } from "../sync.js";
 import { noTopUps } from "./funds.js";
-import { aboutPayment } from "./history.js";
+import { aboutPayment, showPaid, unsure } from "./history.js";
 
 export function pay(_, signal) {
   syncSoon(); // another of the account's devices may have paid a part
@@ -112,11 +112,11 @@ function payButton(draft, label = t.pay.confirm(money(draft.amount)), style) {
     const waiting = draft.amount <= state.remaining ? t.gap.asking : t.gap.fetching(money(state.remaining));
     const slow = setTimeout(() => fill(progress, notice("info", waiting)), 500);
     try {
-      go(`payment/${await change("pay", draft)}`);
+      showPaid(draft, await change("pay", draft));
       syncSoon();
     } catch (error) {
+      if (mayBeSaved(error.code)) return present(unsure, { title: t.pay.title, words: t.problems.maybePaid }); // even if it was called off
       if (!progress.isConnected) return; // it was called off
-      if (error.code === "stopped") throw Object.assign(new Error(error.message), { code: "maybe_saved" }); // the program died, perhaps after saving it
       if (!["over_grant", "grant_expired"].includes(error.code)) throw error;
       present(confirm, { ...draft, tried: true }); // the rest could not be fetched
     } finally {

@@ -8,11 +8,12 @@ import { chime, readyToChime } from "../chime.js";
 import { moment, money } from "../format.js";
 import { t } from "../language.js";
 import { codeCard, nameOf, paymentRow, verdict } from "../parts.js";
-import { doubtOf, explain, problemOf, waitOf } from "../problems.js";
+import { doubtOf, explain, mayBeSaved, problemOf, waitOf } from "../problems.js";
 import { scanner } from "../scanner.js";
 import { go, present } from "../shell.js";
 import { change, onChange, state } from "../state.js";
 import { sync, syncSoon } from "../sync.js";
+import { unsure } from "./history.js";
 
 const startLength = 256 * 1024; // of a longer text, the program takes only what it needs
 const askEveryMs = 2000;
@@ -73,6 +74,7 @@ function receiptScanner(request, signal) {
       else syncSoon();
     } catch (error) {
       if (error.code === "not_a_receipt") throw error; // some other code was in view: keep looking
+      if (mayBeSaved(error.code)) return signal.aborted || present(unsure, { title: t.till.title, words: t.problems.maybeKept });
       const earlier = error.code === "already_received" && (await call("paymentOf", { text }).catch(() => {}));
       if (!signal.aborted) present(bad, { request, code: error.code, earlier });
     }

@@ -1,0 +1,102 @@
+package web_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+)
+
+// closeStorageAtNextWrite does what Chromium does when its disk fails: the device's next record reaches the disk, and the database is closed.
+// With the name of an error, that commit is also reported as aborted, as it is when only the flush fails.
+func (m *member) closeStorageAtNextWrite(failure string) {
+	m.Eval(`async () => {
+		// Work in the background fails from then on.
+		for (const kind of ["error", "unhandledrejection"]) addEventListener(kind, (e) => (e.error ?? e.reason)?.code === "storage_failed" && e.preventDefault());
+		// No further sync may begin, or the next record might be its own.
+		const later = setTimeout;
+		window.setTimeout = (act, ...rest) => (act.name.startsWith("sync") ? 0 : later(act, ...rest));
+		await (await import("/wallet/sync.js")).sync().catch(() => {});
+	}`)
+	m.InWorker(fmt.Sprintf(`{
+		const failure = %q, { put } = IDBObjectStore.prototype;
+		IDBObjectStore.prototype.put = function (head, list) {
+			const { transaction } = this;
+			if (list === "device") transaction.addEventListener("complete", (event) => {
+				transaction.db.close();
+				if (!failure) return;
+				event.stopImmediatePropagation();
+				Object.defineProperty(transaction, "error", { value: new DOMException("the flush failed", failure) });
+				transaction.onabort();
+			});
+			return put.call(this, head, list);
+		};
+	}`, failure))
+}
+
+// aloneWithNoSignal leaves the member with one tab, in a language and at an address.
+func (m *member) aloneWithNoSignal(language, address string) {
+	m.phone.SetOnline(false)
+	first := m.Page
+	m.openIn(language, address)
+	first.Close()
+	m.Until("the screen", `() => document.querySelector("header a")`)
+}
+
+// confirmFare goes to the screen that confirms a payment of 3.00, with no signal.
+func (m *member) confirmFare(language string, ferry *device.Device) {
+	m.aloneWithNoSignal(language, "payTo/"+ferry.Identity().Account.String())
+	m.Type(m.word("amount"), "3")
+	m.Press(m.word("next"))
+	m.See(m.word("pay.confirmTitle"))
+}
+
+func TestLong_APaymentWhoseCommitFailsLateIsNotSaidToBeUndone(t *testing.T) {
+	inEachLanguage(t, func(t *testing.T, language string, say func(en, es string) string) {
+		c := up(t)
+		ada := readyMember(t, c, "Ada Thorne", 400_00)
+		ada.confirmFare(language, c.AddDevice(c.OpenAccount("Ferry", 0).Account, "", 0))
+		ada.closeStorageAtNextWrite(say("UnknownError", "QuotaExceededError"))
+		ada.Press(say("Pay 3.00", "Pagar 3,00"))
+		ada.Until("a warning", `() => document.querySelector(".notice.bad")`)
+		require.Contains(t, ada.Text(), say("may have been made", "puede que este pago se haya hecho"))
+		require.NotContains(t, ada.Text(), say("Pay 3.00", "Pagar 3,00"))
+		ada.Inspect("maybe-paid-" + language)
+		ada.Press(ada.word("payment.reopen"))
+		ada.See(say("−3.00", "−3,00"))
+	})
+}
+
+func TestLong_ASavedPaymentShowsItsReceiptThoughTheStorageFailsNext(t *testing.T) {
+	inEachLanguage(t, func(t *testing.T, language string, say func(en, es string) string) {
+		c := up(t)
+		ada, ferry := readyMember(t, c, "Ada Thorne", 400_00), c.AddDevice(c.OpenAccount("Ferry", 0).Account, "", 0)
+		ada.confirmFare(language, ferry)
+		ada.closeStorageAtNextWrite("")
+		ada.Press(say("Pay 3.00", "Pagar 3,00"))
+		ada.Until("a receipt or a warning", `() => document.querySelector("canvas, .notice.bad")`)
+		require.Contains(t, ada.Text(), ada.word("payment.showReceipt"))
+		ada.Inspect("paid-with-no-storage-" + language)
+		ada.Eval(`() => { navigator.clipboard.writeText = async (text) => (window.copied = text) }`)
+		ada.Press(ada.word("code.copy"))
+		ada.See(ada.word("code.copied"))
+		require.EqualValues(t, 3_00, fixture.Must(ferry.Receive(ada.Eval(`() => copied`))).Amount)
+	})
+}
+
+func TestLong_ATillThatMayHaveKeptAReceiptSaysSo(t *testing.T) {
+	inEachLanguage(t, func(t *testing.T, language string, say func(en, es string) string) {
+		c := up(t)
+		stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00), c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+		stall.aloneWithNoSignal(language, "scanReceipt")
+		stall.closeStorageAtNextWrite("UnknownError")
+		stall.enter(fixture.Must(tom.Pay(device.Bill{To: stall.key.Account, Amount: 3_00})).Receipt)
+		stall.See(say("may have kept this receipt", "puede que haya guardado este recibo"))
+		stall.Inspect("maybe-kept-" + language)
+		stall.Press(stall.word("payment.reopen"))
+		stall.See(say("+3.00", "+3,00"))
+	})
+}
