@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
 
 func TestAPartIsNotCountedByAScreenThatShowsNoSum(t *testing.T) {
@@ -18,4 +21,28 @@ func TestAPartIsNotCountedByAScreenThatShowsNoSum(t *testing.T) {
 	require.Empty(t, stall.take(toms, nil).Pending)
 	require.Nil(t, stall.take(other, bill).Parts, "it answers another request")
 	require.Empty(t, stall.take(whole, bill).Pending)
+}
+
+func TestANoticedSaleIsNotGoodAgainHoweverManyFollowIt(t *testing.T) {
+	n := newTown(t)
+	stall, mallory := n.member(), n.member()
+	notice := func(r *Request) {
+		mallory.sync()
+		var s Sales
+		for _, p := range stall.sync().Payments {
+			if p.Request == r.Reference {
+				s.Payments = append(s.Payments, Sale{p.ID, p.PayersDate, p.Request})
+			}
+		}
+		fixture.Must(stall.Counted(t.Context(), s))
+	}
+	big, small := stall.ask("50"), stall.ask("2")
+	receipt := mallory.pay(big, 0)
+	notice(big)
+	for range recent {
+		fixture.Must(mallory.device.Pay(device.Bill{To: stall.Wallet.account(), Amount: 1, Ref: small.Reference}))
+	}
+	notice(small)
+	require.Equal(t, device.WrongTill, stall.take(receipt, nil).Pending)
+	require.Empty(t, stall.take(mallory.pay(stall.ask("1"), 0), nil).Pending)
 }

@@ -32,7 +32,7 @@ func TestAPayersWrongDateMovesNoSaleOutOfTheDaysTakings(t *testing.T) {
 			if noticed {
 				fixture.Must(link.Sync(ctx, payer, 0))
 				p := till.sync().Payments[0]
-				fixture.Must(till.Counted(ctx, Sales{[]Sale{{p.ID, p.PayersDate}}}))
+				fixture.Must(till.Counted(ctx, Sales{[]Sale{{p.ID, p.PayersDate, p.Request}}}))
 			} else {
 				till.take(receipt, request)
 				require.Equal(t, 3_00, takings(till), wrong)

@@ -22,7 +22,7 @@ type notebook struct {
 
 	Names   map[protocol.AccountID]string `json:"names,omitzero"`
 	NamedIn map[protocol.AccountID]uint32 `json:"namedIn,omitzero"` // the epoch in which each was given, unless that is 0
-	Counted []string                      `json:"counted,omitzero"` // see Wallet.Counted
+	Counted []string                      `json:"counted,omitzero"` // unused, but a notebook that has it must still open
 	// Strangers have been paid since the last sync, on requests that told of an unknown committee. See Draft.Stranger.
 	Strangers []protocol.AccountID `json:"strangers,omitzero"`
 }

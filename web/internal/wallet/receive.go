@@ -3,9 +3,9 @@ package wallet
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"net/url"
-	"slices"
 	"strings"
 
 	"ferrowmere.coop/tallyline/client"
@@ -117,13 +117,11 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 	}
 	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: r.Why, Unproven: r.Unproven(), NeedsPayer: r.NeedsPayer, Waits: r.Waits}
 	received.Refund = r.Refund != protocol.SpendID{}
-	book, _ := w.notebook.Read() // the receipt is kept, and must not seem to have failed
-	counted := slices.Contains(book.Counted, received.ID)
-	if counted || r.OtherTill && r.Why != device.Stranded {
+	if r.OtherTill && r.Why != device.Stranded {
 		received.Pending = device.WrongTill
 	}
-	if !counted && r.Why != device.WrongTill {
-		_ = w.keepDate(received.ID, received.Time)
+	if r.Why != device.WrongTill {
+		_ = w.keepDate(received.ID, received.Time) // the receipt is kept, and must not seem to have failed
 	}
 	if r.NeedsSum() {
 		if r = r.Showing(w.device); r.Why == device.NotAddedUp && received.Pending != device.WrongTill {
@@ -157,17 +155,21 @@ type Sales struct{ Payments []Sale }
 type Sale struct {
 	ID         string
 	PayersDate int64
+	Request    string
 }
 
-// Counted notes sales that the till has called good from the statement alone, so that their receipts do not count as new sales.
+// Counted must succeed before the till calls sales good from the statement alone, so that their receipts do not count as new sales.
 func (w *Wallet) Counted(_ context.Context, s Sales) (None, error) {
-	err := w.notebook.Set(func(b *notebook) {
-		for _, p := range s.Payments {
-			b.Counted = last(append(b.Counted, p.ID), recent)
-		}
-	})
+	var sum device.Collected
 	for _, p := range s.Payments {
-		err = cmp.Or(err, w.keepDate(p.ID, p.PayersDate))
+		part := device.Received{Entry: protocol.Entry{Ref: p.Request, Time: p.PayersDate / 1000}}
+		if _, err := fmt.Sscanf(p.ID, "%d:%d", &part.Device, &part.Seq); err != nil {
+			return None{}, err
+		}
+		if err := w.keepDate(p.ID, p.PayersDate); err != nil {
+			return None{}, err
+		}
+		sum.Unshown = append(sum.Unshown, part)
 	}
-	return None{}, err
+	return None{}, w.device.Count(&sum)
 }

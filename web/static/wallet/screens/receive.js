@@ -19,6 +19,8 @@ const startLength = 256 * 1024; // of a longer text, the program takes only what
 const askEveryMs = 2000;
 const askForMs = 3 * 60 * 1000; // a request that is left on the screen is then found by the routine sync
 
+let counting; // the last sale that was noticed, until it is shown
+
 /** The camera is on while the request shows, so that the stallholder has only to turn the phone. */
 export function showRequest(request, signal) {
   noticePayment(request, signal);
@@ -47,8 +49,10 @@ async function noticePayment(request, signal) {
     if (!parts.length || amount < request.amount) return;
     // The rest does not end a sale whose earlier parts are in doubt.
     if (sum(answers().filter((p) => ["saved", "confirmed"].includes(p.status))) < request.whole) return;
-    present(kept, { ...parts[0], amount, from: parts[0].other, confirmed: true, request });
-    call("counted", { payments: parts }).catch(reportError);
+    // It is called good only once its receipts can no longer pass for new.
+    const show = () => signal.aborted || present(kept, { ...parts[0], amount, from: parts[0].other, confirmed: true, request });
+    const failed = ({ code }) => signal.aborted || present(unsure, { title: t.till.title, words: explain(code) });
+    counting = call("counted", { payments: parts }).then(show, failed);
   }, signal);
   for (const end = Date.now() + askForMs; Date.now() < end; ) {
     await new Promise((resolve) => setTimeout(resolve, askEveryMs));
@@ -68,6 +72,7 @@ function receiptScanner(request, signal) {
     const text = whole.slice(0, startLength);
     try {
       const received = await change("receive", { text, request }, whole.slice(startLength));
+      await counting;
       if (signal.aborted) return; // the payment itself was noticed meanwhile
       present(received.parts ? inParts : kept, { ...received, request });
       if (received.pending) sync({ handIn: true }).catch(() => {}); // the failure is in state.syncError
