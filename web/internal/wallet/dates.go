@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"time"
@@ -32,7 +33,7 @@ func (m *merger) dateOf(p *Payment) int64 {
 	}
 	// An honest payment is seldom confirmed later than two lifetimes of a grant, and never before it is made.
 	if late := protocol.Period(int64(p.confirmed) - p.PayersDate); p.confirmed != 0 && (late < -device.ShowWithin || late > 2*m.lifetime) {
-		return int64(p.confirmed)
+		m.redated[p.line] = int64(p.confirmed)
 	}
-	return p.PayersDate
+	return cmp.Or(m.redated[p.line], p.PayersDate) // a receipt, which comes after its line, must fall on the same day
 }

@@ -48,3 +48,22 @@ func TestAPayersWrongDateMovesNoSaleOutOfTheDaysTakings(t *testing.T) {
 		}
 	}
 }
+
+func TestASaleWhosePayersDateIsAheadIsInOneDaysTakings(t *testing.T) {
+	n, ctx := newTown(t), t.Context()
+	till := n.member()
+	id := device.Identity{Key: ledgertest.NewKey()}
+	id.Account, id.Device = n.Open(100_00, id.Key)
+	payer := fixture.Must(device.Create(new(device.Memory), device.Config{Roster: n.Founding, Now: func() time.Time { return n.Now().Add(day) }, Light: true}, id))
+	link := client.New(n.Founding, clienttest.Nodes{Committee: n.Committee}, client.Options{})
+	fixture.Must(link.Sync(ctx, payer, 0))
+	receipt := fixture.Must(payer.Pay(fixture.Must(device.ParseInvoice(n.Founding.Ledger, till.ask("3").Text)))).Receipt
+	fixture.Must(link.Sync(ctx, payer, 0))
+	till.sync()
+	till.take(receipt, nil)
+	sales := func(from time.Time) int {
+		return len(fixture.Must(till.Takings(ctx, Day{from.UnixMilli(), from.Add(day).UnixMilli()})).Payments)
+	}
+	require.Equal(t, 1, sales(n.Now().Add(-day/2)))
+	require.Zero(t, sales(n.Now().Add(day/2)))
+}

@@ -66,8 +66,9 @@ type merger struct {
 	notes, dates map[string]string // only those that were last looked up
 	list         []*Payment
 	byID         map[string]*Payment
-	billed       []protocol.Line // the statement's lines that answer requests, if the sieve keeps them
-	madeGood     []string        // the spends that the cooperative has paid for, whether or not the sieve keeps them
+	redated      map[protocol.Line]int64 // the statement's lines that are dated by the ledger, whether or not the sieve keeps them
+	billed       []protocol.Line         // the statement's lines that answer requests, if the sieve keeps them
+	madeGood     []string                // the spends that the cooperative has paid for, whether or not the sieve keeps them
 }
 
 func (m *merger) describe(line protocol.Line) *Payment {
@@ -140,7 +141,7 @@ func (w *Wallet) gather(s sieve) ([]*Payment, error) {
 	}
 	m := &merger{
 		sieve: s, account: w.account(), lifetime: w.config.Roster.Committee().GrantLifetime,
-		names: names, roster: w.device.Roster(), strangers: w.strangers(), list: []*Payment{}, byID: map[string]*Payment{},
+		names: names, roster: w.device.Roster(), strangers: w.strangers(), list: []*Payment{}, byID: map[string]*Payment{}, redated: map[protocol.Line]int64{},
 	}
 	if err := w.addHistory(m); err != nil {
 		return nil, err

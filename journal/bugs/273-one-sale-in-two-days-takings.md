@@ -1,0 +1,15 @@
+Status: fixed
+
+Found by: the tester of the clients, at c0794c05.
+
+# 273: One sale was in two days' takings, if its payer's clock was ahead
+
+**How it showed.** A payer whose date was past the till's midnight paid, and both synced before the till scanned the receipt. Both days then listed the sale.
+
+**Cause.** The statement's line was dated by its confirmation, and the kept receipt by its payer. Each day's list dropped one of them before looking for duplicates.
+
+**Fix.** A receipt takes the date that its line was given.
+
+**Test.** `TestASaleWhosePayersDateIsAheadIsInOneDaysTakings`.
+
+**Cost.** None. The till still doubts such a receipt, as it does any that is in its statement with a date more than ten minutes off.
