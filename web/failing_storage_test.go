@@ -100,3 +100,23 @@ func TestLong_ATillThatMayHaveKeptAReceiptSaysSo(t *testing.T) {
 		stall.See(say("+3.00", "+3,00"))
 	})
 }
+
+func TestLong_APartIsNotCalledGoodWhenItsBillCannotBeAddedUp(t *testing.T) {
+	inEachLanguage(t, func(t *testing.T, language string, say func(en, es string) string) {
+		c := up(t)
+		stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00), c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+		stall.aloneWithNoSignal(language, "getPaid")
+		stall.Type(stall.word("amount"), "50")
+		stall.Eval(`() => { navigator.clipboard.writeText = async (text) => (window.copied = text) }`)
+		stall.Press(stall.word("till.show"), stall.word("code.copy"))
+		stall.See(stall.word("code.copied"))
+		part := fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.Eval(`() => copied`)))
+		part.Amount = 5_00
+		stall.closeStorageAtNextWrite("")
+		stall.enter(fixture.Must(tom.Pay(part)).Receipt)
+		stall.See(say("+5.00", "+5,00"))
+		require.NotContains(t, stall.Text(), stall.word("receive.goodDetail"))
+		stall.See(say("may be only a part", "Puede que sea solo una parte"))
+		stall.Inspect("unsummed-" + language)
+	})
+}

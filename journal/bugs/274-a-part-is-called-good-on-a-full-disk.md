@@ -15,3 +15,5 @@ Found by: the tester of the clients, at c0794c05.
 **Cost.** One more doubt for callers to know.
 
 **What failed on the way.** The first version doubted an exact payment too, and `TestAKeptReceiptDoesNotFailIfItsPartsCannotBeAddedUp` failed.
+
+**In a browser.** `TestLong_APartIsNotCalledGoodWhenItsBillCannotBeAddedUp` closes the database just after the receipt is kept, and reads the screen in both languages.
