@@ -97,3 +97,28 @@ func DecodeEvidence(ledger Hash, raw []byte) *Certificate {
 	t, _ := decodeAs(raw, func(t *Certificate, c *codec.Codec) { walkEvidence(c, ledger, t) })
 	return t
 }
+
+// Underway is a node's word that it is still recovering from an epoch, in answer to whoever drew the nonce.
+type Underway struct {
+	Epoch  uint32
+	Nonce  [16]byte
+	Intact bool // its archive is
+}
+
+func (u Underway) message(ledger Hash) []byte {
+	return purpose("underway").tagged(ledger, func(c *codec.Codec) {
+		codec.Number(c, &u.Epoch)
+		c.Fixed(u.Nonce[:])
+		c.Flag(&u.Intact)
+	})
+}
+
+// Sign returns a node's signature of it.
+func (u Underway) Sign(ledger Hash, key ed25519.PrivateKey) Signature {
+	return sign(key, u.message(ledger))
+}
+
+// SignedBy reports whether sig is a node's signature of it.
+func (u Underway) SignedBy(ledger Hash, key PublicKey, sig Signature) bool {
+	return key.signed(u.message(ledger), sig)
+}

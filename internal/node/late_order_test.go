@@ -99,6 +99,26 @@ func TestLong_AUsedOrderThatAcceptsALossLetsNoRebuiltNodeVote(t *testing.T) {
 	c.sitsOut(1, 2, 3)
 }
 
+// Nodes 0 and 3 cannot call each other, and the order needs the word of both.
+func TestLong_AnAcceptedLossEndsThoughTwoOfItsNodesCannotReachEachOther(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m := c.enrol()
+	c.Stop()
+	for from, to := range map[int]int{0: 3, 3: 0} {
+		c.Nodes[from].Config.Dial = map[string]string{c.Nodes[to].Config.Listen.Peer: "127.0.0.1:1"}
+		require.NoError(t, c.Nodes[from].SaveConfig())
+	}
+	require.NoError(t, c.Nodes[0].Wipe())
+	require.NoError(t, c.Nodes[1].Wipe())
+	action := c.recoveryAction()
+	action.Archives = []int{0, 1, 2, 3}
+	c.orderRecovery(action, 0, 1, 2, 3)
+	c.start(0, 1, 2, 3)
+	c.await("the recovery to end", func() bool { return c.health(1).Epoch == 1 && c.health(2).Epoch == 1 })
+	require.True(t, c.logged(0, inTime))
+	require.NoError(t, m.sync(c.ctx))
+}
+
 // pauseRecovery empties node 0, and lets it hear that a recovery is under way. That cannot end, since nodes 1 to 3 are
 // never up together. All four are left stopped.
 func (c *committee) pauseRecovery(restored bool) *protocol.Order {

@@ -15,3 +15,5 @@ Found by: the tester of the core, at c0794c05.
 **Cost.** None.
 
 **What failed on the way.** A first test failed the nth sync of a flush. It raced with a compaction, and never met the panic. The test now fails the sync that follows a new manifest.
+
+**Run again.** The finder's script then ran 68 rounds of disk faults, with no panic.

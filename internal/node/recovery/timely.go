@@ -2,16 +2,18 @@ package recovery
 
 import (
 	"context"
-	"encoding/binary"
+	"crypto/rand"
 	"errors"
 	"io"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/peer"
+	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/internal/store"
@@ -26,11 +28,14 @@ import (
 //   - 2f+1 with intact archives. Then f+1 honest nodes had not voted in the next epoch, so it had decided nothing.
 //   - If the order accepts a loss, all that it names. The stewards have given up whatever none of those has.
 //
-// Each answer comes over a link that this process has made, so no disk can bring back an old one.
+// Each answer signs a number that this process has just drawn, so no disk can bring back an old one, and any peer may pass it on.
 
 // topicUnderway asks about an epoch. A node answers only while it is recovering from that one, and knows no
-// handover that ends it. The answer is 1 if its archive is intact, and otherwise 0.
+// handover that ends it. The answer is its signature of a protocol.Underway.
 const topicUnderway peer.Topic = "recovery/underway"
+
+// A node that does not answer is also asked through each of the others in turn.
+const relayEvery, relayTimeout = time.Second, 10 * time.Second
 
 // timelyPath is the file that says that the node was in time for an epoch's recovery. It lets the node crash meanwhile.
 func timelyPath(h *home.Home, epoch uint32) string {
@@ -54,14 +59,44 @@ func doubtTimely(h *home.Home, ledger protocol.Hash, earlier *Order, next *Order
 	return errors.Join(disk.OS.RemoveAll(timelyPath(h, next.Epoch())), disk.SyncFolder(disk.OS, h.RecoveryDir()))
 }
 
-func (r *Recovery) answerUnderway(_ context.Context, _ peer.ID, request []byte) ([]byte, error) {
-	intact := r.Intact() // First, since a handover that accepts a loss can change it.
-	if len(request) != 4 || binary.BigEndian.Uint32(request) != r.order.Epoch() || !r.Underway() {
-		return nil, errors.New("this node is not recovering from that epoch")
-	} else if intact {
-		return []byte{1}, nil
+// An inquiry asks one node, which may be another than the one that is called.
+type inquiry struct {
+	protocol.Underway
+	of      protocol.PublicKey
+	relayed bool
+}
+
+func (q *inquiry) walk(c *codec.Codec) {
+	codec.Number(c, &q.Epoch)
+	c.Fixed(q.Nonce[:])
+	c.Fixed(q.of[:])
+	c.Flag(&q.relayed)
+}
+
+func (r *Recovery) answerUnderway(ctx context.Context, _ peer.ID, request []byte) ([]byte, error) {
+	var q inquiry
+	if err := codec.Decode(request, q.walk); err != nil {
+		return nil, err
 	}
-	return []byte{0}, nil
+	if peer.ID(q.of) != r.host.Mesh.Self() {
+		if q.relayed {
+			return nil, errors.New("a question is passed on only once")
+		}
+		ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+		defer cancel()
+		q.relayed = true
+		answer, err := r.host.Mesh.Call(ctx, peer.ID(q.of), topicUnderway, codec.Append(nil, q.walk))
+		if err != nil || len(answer) != len(protocol.Signature{}) {
+			return nil, errors.New("that node has not said that it is recovering")
+		}
+		return answer, nil
+	}
+	q.Intact = r.Intact() // First, since a handover that accepts a loss can change it.
+	if q.Epoch != r.order.Epoch() || !r.Underway() {
+		return nil, errors.New("this node is not recovering from that epoch")
+	}
+	signature := q.Sign(r.host.Roster().Ledger, r.host.Home.Key)
+	return signature[:], nil
 }
 
 // checkInTime closes r.inTime once the node is known to be in time. It gives up when ctx ends.
@@ -91,24 +126,39 @@ func (r *Recovery) hearUnderway(ctx context.Context) bool {
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	heard := make(chan string, len(committee.Nodes))
+	heard, awaited := make(chan string, len(committee.Nodes)), []string{}
 	for place, node := range committee.Nodes {
 		if len(named) > 0 && !slices.Contains(named, place) {
 			continue
 		}
+		awaited = append(awaited, node.Name)
+		ctx, done := context.WithCancel(ctx)
+		report := sync.OnceFunc(func() { heard <- node.Name; done() })
+		ask := func(via protocol.Node, timeout time.Duration) {
+			if intact, err := r.askUnderway(ctx, node, via, timeout); err == nil && (intact || len(named) > 0) {
+				report()
+			}
+		}
 		asking.Go(func() {
 			for range throttle.Every(ctx, askEvery) {
-				if intact, err := r.askUnderway(ctx, node); err == nil && (intact || len(named) > 0) {
-					heard <- node.Name
-					return
-				}
+				ask(node, callTimeout)
+			}
+		})
+		asking.Go(func() { // The recovery's votes need no link between every two nodes, so neither may this.
+			for via := place + 1; throttle.Sleep(ctx, relayEvery) == nil; via++ {
+				ask(committee.Nodes[via%len(committee.Nodes)], 2*relayTimeout)
 			}
 		})
 	}
-	for range max(len(named), committee.Quorum()) {
+	reminder := time.NewTicker(10 * time.Second)
+	defer reminder.Stop()
+	for left := max(len(named), committee.Quorum()); left > 0; {
 		select {
 		case name := <-heard:
+			left, awaited = left-1, slices.DeleteFunc(awaited, func(n string) bool { return n == name })
 			r.host.Log.Info("a node that counts is recovering too", "name", name)
+		case <-reminder.C:
+			r.host.Log.Info("waiting to hear that more nodes are recovering", "needed", left, "of", awaited)
 		case <-ctx.Done():
 			return false
 		}
@@ -116,12 +166,22 @@ func (r *Recovery) hearUnderway(ctx context.Context) bool {
 	return true
 }
 
-func (r *Recovery) askUnderway(ctx context.Context, node protocol.Node) (intact bool, err error) {
+func (r *Recovery) askUnderway(ctx context.Context, node, via protocol.Node, timeout time.Duration) (intact bool, err error) {
 	if peer.ID(node.Key) == r.host.Mesh.Self() {
 		return r.Intact(), nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	answer, err := r.host.Mesh.Call(ctx, peer.ID(node.Key), topicUnderway, binary.BigEndian.AppendUint32(nil, r.order.Epoch()))
-	return slices.Equal(answer, []byte{1}), err
+	q := inquiry{Underway: protocol.Underway{Epoch: r.order.Epoch()}, of: node.Key}
+	rand.Read(q.Nonce[:])
+	answer, err := r.host.Mesh.Call(ctx, peer.ID(via.Key), topicUnderway, codec.Append(nil, q.walk))
+	if err != nil {
+		return false, err
+	}
+	for _, q.Intact = range []bool{true, false} {
+		if len(answer) == len(protocol.Signature{}) && q.SignedBy(r.host.Roster().Ledger, node.Key, protocol.Signature(answer)) {
+			return q.Intact, nil
+		}
+	}
+	return false, errors.New("the answer is not that node's")
 }
