@@ -289,4 +289,4 @@ These scripts have controls, but do not doctor their records, and are not in the
 | 251: 8740067. 956, with no seed | 251 did not show, at 4,000 calls a second to one node. Nor did 956 itself: the change was already certified, so four nodes refused the order as stale, and nothing was confirmed. With no change, the committee recovered. |
 
 Not checked from outside: 902, the frozen old blocks and an upgrade between two builds (N11), a clock that is corrected across a reboot (D5), the wallet's updates (W3), a rebuild of a large index, the whole burst, and liars in consensus other than twins.
-Except for 8740023, none of these runs had what came after that commit.
+Except for 8740023, none of these runs had what came after that commit. One more run was of 96732663, with the mended check: protocol 8740070 70, with `partition,kill,freeze,wiped,new_bylaws`. It held, through 43,798 saved spends and 14 honours, and all 77 doctorings that applied were caught.
