@@ -31,7 +31,7 @@ Nobody tried systemd, an upgrade between two builds, the wallet's lock or camera
 | 794 to 799, 802 | 816 to 818 |
 | 833, 834, 841 to 846 | 847, 849, and a cost of 842 |
 | 782, 783, 816 to 818 | 892, which is open |
-| 784, 847, 849 | 911, which is open |
+| 784, 847, 849 | 911 |
 
 Every one of these testers found something, and most of it was caused or left by the fixes themselves.
 

@@ -102,6 +102,9 @@ func giveOrder(ctx context.Context, folder *home.Home, path string, restored boo
 	if err := recovery.Begin(folder, archives.Roster, orders[0], restored); err != nil {
 		return nil, err
 	}
+	if used, _ := recovery.HasUsed(folder, roster.Ledger, orders[0]); used { // The node has finished meanwhile.
+		return giveAgain(folder, archives.Roster, orders[0], restored)
+	}
 	result := recovering{Epoch: action.Committee.Epoch, Done: archives.Roster.Epoch() >= action.Committee.Epoch}
 	if err := archives.Check(); err != nil && !result.Done && len(action.Archives) == 0 {
 		return nil, protocol.Errorf(protocol.CodeOf(err), "the node has the order, and confirms nothing more in its epoch, but the recovery cannot finish yet: %v", err)

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
+	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
@@ -121,9 +124,6 @@ func TestLong_AnOrderThatIsRepeatedJustAsItsRecoveryEndsChangesNothing(t *testin
 }
 
 func TestLong_AnOrderThatIsRepeatedJustAsItsRecoveryEndsChangesNothingThoughTheNodeIsKilled(t *testing.T) {
-	if knownbug.Shown(t, 911, `takes its disk for an old one|^node \d:$`) {
-		return
-	}
 	c := startCommittee(t, 4, nil)
 	order := c.orderRecovery(c.recoveryAction(), 0, 1, 2, 3)
 	c.awaitEpoch(1, 0, 1, 2, 3)
@@ -134,4 +134,34 @@ func TestLong_AnOrderThatIsRepeatedJustAsItsRecoveryEndsChangesNothingThoughTheN
 	if c.logged(0, "has been used before") {
 		t.Error("node 0 takes its disk for an old one")
 	}
+}
+
+// The test holds the lock, first as a command that is writing the order, and then as a node that is putting it away.
+func TestLong_ACommandAndANodeTakeTurnsWithTheOrder(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	h := c.Nodes[0].Home
+	order := c.orderRecovery(c.recoveryAction(), 0)
+	lock := fixture.Must(disk.OS.Lock(h.RecoveryDir() + ".lock"))
+	for _, n := range c.Nodes[1:] {
+		require.NoError(t, recovery.Begin(n.Home, c.Roster, order, false))
+	}
+	c.await("the recovery to end", func() bool { return c.logged(0, "the recovery is over") })
+	gone := func() bool { _, err := os.Stat(recovery.OrderFile(h, order)); return err != nil }
+	require.False(t, comesTrueWithin(2*time.Second, gone), "the node did not wait for the command")
+	require.NoError(t, lock.Close())
+	c.awaitEpoch(1, 0)
+
+	lock = fixture.Must(disk.OS.Lock(h.RecoveryDir() + ".lock"))
+	repeated := make(chan error, 1)
+	go func() { repeated <- recovery.Begin(h, c.Roster, order, true) }()
+	require.False(t, comesTrueWithin(time.Second, func() bool { return len(repeated) > 0 }), "the command did not wait for the node")
+	require.NoError(t, errors.Join(lock.Close(), <-repeated))
+	require.True(t, gone())
+
+	// A node that notes an order at its first vote takes no lock, so it may still find it written.
+	elsewhere := &home.Home{Dir: t.TempDir(), Key: h.Key}
+	require.NoError(t, recovery.Begin(elsewhere, c.Roster, order, true))
+	require.NoError(t, os.Rename(recovery.OrderFile(elsewhere, order), recovery.OrderFile(h, order)))
+	c.await("the order to go", gone)
+	require.False(t, c.logged(0, "has been used before"), "it has taken its disk for an old one")
 }

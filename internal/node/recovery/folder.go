@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"context"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -15,6 +16,8 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/home"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
+	"ferrowmere.coop/tallyline/internal/platform/throttle"
+	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -85,12 +88,43 @@ func Begin(h *home.Home, roster *protocol.Roster, order *protocol.Order, restore
 	case a.Committee.Index(h.PublicKey()) < 0:
 		return protocol.Errorf(protocol.NotAllowed, "the order does not name the node in %s", h.Dir)
 	}
-	earlier, _ := loadOrder(h, roster.Ledger)
-	if err := doubtTimely(h, roster.Ledger, earlier, &Order{order, restored}); err != nil {
+	ctx, cancel := context.WithTimeout(context.Background(), lockPatience)
+	defer cancel()
+	return withOrdersLocked(ctx, h, func() error {
+		// No disk is put back under a running node, so there a used order is only a repeat.
+		if again, err := HasUsed(h, roster.Ledger, order); err != nil || again && store.IsOpen(h.StoreDir()) {
+			return err
+		}
+		return saveOrder(h, roster.Ledger, order, restored)
+	})
+}
+
+// withOrdersLocked keeps an order from being written while the node deletes it and notes it as used. It would be
+// left on the disk, where it looks like one that was given to a snapshot.
+func withOrdersLocked(ctx context.Context, h *home.Home, do func() error) error {
+	if err := disk.MakeFolder(disk.OS, h.RecoveryDir()); err != nil {
+		return err
+	}
+	for {
+		lock, err := disk.OS.Lock(h.RecoveryDir() + ".lock")
+		if err == nil {
+			return errors.Join(do(), lock.Close())
+		} else if errors.As(err, new(*fs.PathError)) {
+			return err
+		}
+		if err := throttle.Sleep(ctx, retryEvery); err != nil {
+			return fmt.Errorf("another process is busy with this node's order to recover; try again: %w", err)
+		}
+	}
+}
+
+func saveOrder(h *home.Home, ledger protocol.Hash, order *protocol.Order, restored bool) error {
+	earlier, _ := loadOrder(h, ledger)
+	if err := doubtTimely(h, ledger, earlier, &Order{order, restored}); err != nil {
 		return err
 	}
 	if earlier != nil && earlier.Epoch() < order.Action.Committee.Epoch {
-		if err := setAside(h, roster.Ledger, earlier, order, restored); err != nil {
+		if err := setAside(h, ledger, earlier, order, restored); err != nil {
 			return err
 		}
 		restored = restored || earlier.Restored // A node that still has an order has not voted since it was given.
@@ -101,10 +135,7 @@ func Begin(h *home.Home, roster *protocol.Roster, order *protocol.Order, restore
 	if restored {
 		data[0] = 1
 	}
-	if err := disk.MakeFolder(disk.OS, h.RecoveryDir()); err != nil {
-		return err
-	}
-	return orderFormat.WriteFile(disk.OS, OrderFile(h, order), append(data, protocol.Command{Order: order}.Encode(roster.Ledger)...))
+	return orderFormat.WriteFile(disk.OS, OrderFile(h, order), append(data, protocol.Command{Order: order}.Encode(ledger)...))
 }
 
 // setAside remembers an order that another is to replace, since either may end the recovery. But if the operator

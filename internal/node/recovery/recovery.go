@@ -45,6 +45,8 @@ import (
 const (
 	retryEvery = 100 * time.Millisecond
 	watchEvery = 500 * time.Millisecond
+	// lockPatience is how long an operator's command waits for a node that is putting its order away.
+	lockPatience = 30 * time.Second
 )
 
 // ErrStartOver has the node start afresh within its process. What it must do next is on its disk.
@@ -194,6 +196,11 @@ func (r *Recovery) Finish(ctx context.Context) error {
 		return err
 	}
 	r.finished.Store(true)
+	return withOrdersLocked(ctx, r.host.Home, r.putAway)
+}
+
+// putAway deletes the order of a finished recovery, and notes it as used.
+func (r *Recovery) putAway() error {
 	if err := end(r.host.Home, r.order.Epoch()); err != nil || !r.isOwnEpoch() {
 		return err
 	}
