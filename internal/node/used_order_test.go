@@ -165,3 +165,25 @@ func TestLong_ACommandAndANodeTakeTurnsWithTheOrder(t *testing.T) {
 	c.await("the order to go", gone)
 	require.False(t, c.logged(0, "has been used before"), "it has taken its disk for an old one")
 }
+
+// TestLong_ARestoredDiskCountsAsOldWhateverItsOrderDoes gives the same input to disks that stand for snapshots.
+func TestLong_RepeatingAnOrderOnStoppedNodesChangesNothing(t *testing.T) {
+	if knownbug.Shown(t, 947, `sits out, though its operator only repeated|^node \d:$`) {
+		return
+	}
+	c := startCommittee(t, 4, nil)
+	m := c.enrol()
+	order := c.orderRecovery(c.recoveryAction(), 0, 1, 2, 3)
+	c.awaitEpoch(1, 0, 1, 2, 3)
+	require.NoError(t, m.sync(c.ctx))
+	c.Stop()
+	for _, n := range c.Nodes {
+		require.NoError(t, recovery.Begin(n.Home, c.Roster, order, true))
+		require.NoError(t, os.Remove(n.LogFile()))
+	}
+	c.start(0, 1, 2, 3)
+	c.await("a node to sit out, or to vote", func() bool { return c.logged(0, "will not vote on blocks in flight") || c.health(0).Voting })
+	if !c.health(0).Voting {
+		t.Error("node 0 sits out, though its operator only repeated a step")
+	}
+}

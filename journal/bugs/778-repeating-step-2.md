@@ -18,3 +18,5 @@ The command fails with `superseded`, and names the file to remove if it was only
 **Cost.** An operator who starts a snapshot first, and then gives a used order with `--restored`, is only told to stop the node. The runbook forbids both steps.
 
 **Tester.** On seven real nodes, three operators repeated step 2 with `--restored` after the recovery, and the committee went on; with the command's check taken out, its test fails. A repeat that lands just as the recovery ends still makes a running node sit out, which stopped a committee of five in 2 runs of 2 when the command was repeated in a tight loop (bug 784). On a stopped node, "Any step can be repeated" holds only if the operator removes the file that the command names.
+
+**What is left.** That breaks the runbook's promise, and is open as [947](947-repeating-restored-on-a-stopped-node.md).

@@ -19,4 +19,4 @@ So a repeat is either removed with the order, or finds it used, and then writes 
 **Cost.** One empty file. A command that is suspended while it holds the lock keeps its node from finishing until it goes on or is killed. The command waits up to 30 s for the node, and then says to try again.
 
 **What is left.** A node that is killed between removing the order and noting it notes it a tenth of a second or so after its first vote instead, without the lock. A repeat in that moment, and a second kill, still make it sit out. That was found by reading.
-A repeat on a node that has already stopped is another matter: see [778](778-repeating-step-2.md).
+A repeat on a node that has already stopped is open as [947](947-repeating-restored-on-a-stopped-node.md).
