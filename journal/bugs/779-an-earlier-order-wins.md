@@ -19,6 +19,6 @@ Its stewards draft one order for an epoch, so only the two tests above meet this
 **Cost.** A left-out node's uncertified blocks can no longer win. The order gives them up anyway.
 
 **What is left.** A liar whom the second order names can still offer the first. If that wins, a node that never had the first sits out until it is given it.
-That handover accepts no loss, so if blocks were lost, a device's proof stops the committee until the stewards order again. Voters cannot refuse such an offer, since an honest archive may hold it confirmed. This is open as [902](902-a-liar-offers-the-first-order.md).
+That handover accepts no loss, so if blocks were lost, a device's proof stops the committee until the stewards order again. Voters cannot refuse such an offer, since an honest archive may hold it confirmed. That was [902](902-a-liar-offers-the-first-order.md).
 
 **Tester.** On seven real nodes, the runbook's second order brought the committee back in one run, and so did giving the winning order late to two empty nodes that had been given another; each test fails for its stated reason with its half of the fix taken out. But remembering replaced orders brought 750 back for one case: three snapshots that held an order with `--restored`, given a new but stale draft with `--restored`, forked the ledger in 2 runs of 2, and did not without this change (bug 782). The simulation's check is stricter than after 750, but still weaker than before it, as this page says. With the check from before 750, 80 seeds that aimed a disaster at a change of committee all passed, and none met the excused case, so no seed tried needs the excuse.

@@ -1,25 +1,29 @@
-Status: open
+Status: fixed
 
 Found by: the author of the fix of 779.
 
-# 902: A liar can end a recovery with the first order, after the stewards gave a second
+# 902: A liar could end a recovery with the first order, after the stewards gave a second
 
-This is what is left of [779](779-an-earlier-order-wins.md).
+This was what was left of [779](779-an-earlier-order-wins.md).
 
-**How it shows.** The stewards sign a plain order to recover, and then a second that accepts a loss. A liar whom the second does not leave out adds a block with the first order to its archive, and offers that.
-The honest nodes vote for it, since it has all their blocks. The liar votes for nothing else, and the second order needs its vote, so it wins. The committee can then stop in two ways:
+**How it showed.** The stewards signed a plain order to recover, and then a second that accepted a loss. A liar whom the second did not leave out added a block with the first order to its archive, and offered that.
+It voted for nothing else, and the second order needed its vote, so it won. Empty nodes that had never had the first order then sat out.
+Worse, that handover accepted no loss. The committee confirmed as if nothing had been lost, and no device was told, until one with a later confirmation stopped every node.
 
-- An empty or restored node that was never given the first order sits out. If more than two of seven do, nothing is confirmed.
-- That handover accepts no loss. If blocks were lost, the first device that syncs with a later confirmation stops every node, with `rolled_back`.
+**Cause.** Nodes voted for any sound history that had all their blocks, whatever order it ended in. They could not simply refuse: an order can be submitted to a working committee, so an honest archive can end in such a block, and a device may hold its certificate.
 
-Devices go on paying. Until that device syncs, the committee confirms as if nothing had been lost, and no device is told of a loss.
+**Fix.** A node whose order accepts a loss votes for a history that ends in another order to recover only once f+1 peers offer it. So liars alone cannot get it a vote.
+An honest peer that is late with the second order also offers the first. But the order needs every node that it names, and the last of them to get it finds only liars making that offer.
 
-**Why it is open.** An honest archive can end in just such a block, and a device may hold its certificate. So voters cannot refuse the offer: another handover for that epoch could fork the ledger.
-And an empty node cannot tell an order that it was never given from one of an earlier disaster, which is [750](750-a-stale-draft-restarts-a-forgetful-committee.md).
+A refusal cannot fork the ledger. An honest node whose archive ends in such a block votes for no other handover, and none can win without it, unless the stewards leave it out and so give up its blocks.
 
-**What could close it.** The second order could name the orders that it replaces. An empty node could then count those as given, and the next epoch could begin by accepting the loss if one of them won.
-That changes what is signed, and the stewards would have to name every draft that they had signed. It has not been tried.
+The idea that this page had was not built. With the second order naming the first, the next epoch would still have had to begin with a second handover, to accept the loss.
 
-**Until then.** Give the first order to the nodes that sit out. After `rolled_back`, draft a new order that accepts the loss, as [the runbook](../../docs/operations.md#if-it-does-not-finish) says, and sign no plain one before it.
+**Tests.** `TestLong_ALiarCannotKeepEmptyNodesOutWithTheFirstOrder` and `TestLong_ALiarCannotUndoAnAcceptedLossWithTheFirstOrder` in `internal/node` fail without the fix.
+Each was given one step: if the liar's offer is passed over, the stewards leave it out, as they must any liar that withholds its vote. What they require is the same.
+`TestLong_AnOrderThatWasDecidedWinsOnceItsArchiveHasBeenCopied` holds the honest case. The model accepts no loss, so it does not cover this.
 
-**Tests.** `TestLong_ALiarCannotKeepEmptyNodesOutWithTheFirstOrder` and `TestLong_ALiarCannotUndoAnAcceptedLossWithTheFirstOrder` in `internal/node`, both expected to fail.
+**Cost.** Availability. The nodes that an order names must all end up with that same order. And if a submitted order was decided, no certificate of it survives, and only one or two archives have its block, the recovery waits.
+[The runbook](../../docs/operations.md#if-it-does-not-finish) has a way on that loses nothing. No format changed.
+
+**What is left.** A liar can do the same with a change of committee, and in some narrower ways: [948](948-a-liar-offers-a-change.md).

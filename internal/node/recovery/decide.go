@@ -49,6 +49,8 @@ type run struct {
 	mesh    *peer.Mesh
 	began   time.Time
 	forking sync.Mutex
+	// otherOrders has, by peer, the outcome of its last offer that ended in another order than this node's.
+	otherOrders sync.Map
 	*nominations
 }
 

@@ -118,10 +118,13 @@ func (r *run) review(ctx context.Context, from peer.ID) error {
 		var handover *ledger.Applied
 		draft := draftPath(r.Home, from)
 		err = saveBlocks(draft, func(keep func([]byte) error) (err error) {
-			handover, err = r.replay(ctx, from, offer, keep)
+			if handover, err = r.replay(ctx, from, offer, keep); err == nil && !r.mayEndIn(from, handover) {
+				r.Log.Warn("passing over a history that ends in another order to recover", "peer", from)
+				return errOtherOrder
+			}
 			return err
 		})
-		if err == nil || errors.Is(err, errShort) {
+		if err == nil || errors.Is(err, errShort) || errors.Is(err, errOtherOrder) {
 			judged = offer
 		} else if ctx.Err() == nil {
 			r.Log.Warn("passing over a peer's history for now", "peer", from, "error", err)
@@ -136,6 +139,26 @@ func (r *run) review(ctx context.Context, from peer.ID) error {
 		pause = min(pause+pause/2, callTimeout)
 	}
 	return ctx.Err()
+}
+
+var errOtherOrder = errors.New("it ends in another order to recover")
+
+// mayEndIn reports whether the node may vote for the handover that a peer offers. If its order accepts a loss, a liar
+// must not end the recovery with an earlier order, which may accept none. But the old chain may have decided that one,
+// so it counts once f+1 peers offer it. An honest peer that is only late with the new order will not vote for it later.
+func (r *run) mayEndIn(from peer.ID, handover *ledger.Applied) bool {
+	order := handover.Handover(protocol.Certificate{}).Result.Command
+	if len(r.Order.Action.Archives) == 0 || order == (protocol.ShortHash{}) || order == r.Order.ID(r.Roster.Ledger).ShortHash() {
+		return true
+	}
+	r.otherOrders.Store(from, handover.Outcome)
+	offers := 0
+	for _, outcome := range r.otherOrders.Range {
+		if outcome == handover.Outcome {
+			offers++
+		}
+	}
+	return offers > r.Roster.Committee().F()
 }
 
 // whileArriving returns a context that ends a call once none of its reply has arrived for a whole callTimeout. The line may
