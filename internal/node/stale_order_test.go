@@ -185,3 +185,29 @@ func TestLong_ACommitteeComesBackThoughAChangeWinsItsRecovery(t *testing.T) {
 	}
 	require.NoError(t, c.enrol().sync(c.ctx))
 }
+
+// The nodes see what they do in the test above, but the change was confirmed, and so was a sync after it.
+func TestLong_AStaleOrderLetsNoEmptyNodeVoteThoughAChangeWinsAgain(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m, stale := c.enrol(), fixture.Must(c.archives().AcceptLoss())
+	_, err := c.client.SubmitOrder(c.ctx, c.change(c.Roster.Charter.Nodes), c.Steward)
+	require.NoError(t, err)
+	c.awaitEpoch(1, 0, 1, 2, 3)
+	for range 10 {
+		require.NoError(t, m.sync(c.ctx))
+	}
+	handover := c.archives().Roster.HandoversSince(0)[0].Outcome
+	c.Stop()
+	for i, n := range c.Nodes {
+		if i < 2 {
+			require.NoError(t, n.Wipe())
+		} else { // One lags, and the other lies.
+			c.forget(i, handover.Height)
+			require.NoError(t, os.Remove(n.HandoversFile()))
+		}
+		require.NoError(t, os.Remove(n.LogFile()))
+	}
+	c.orderRecovery(stale, 0, 1, 2, 3)
+	c.start(0, 1, 2, 3)
+	c.sitsOut(0, 1)
+}

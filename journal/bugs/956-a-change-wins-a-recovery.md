@@ -15,6 +15,13 @@ So the node cannot tell this change from an old one, replayed to a stale order, 
 
 **The way on.** `status` shows the next epoch, but no quorum. Draft a new order and start over, as [the runbook](../../docs/operations.md#if-it-does-not-finish) says. The nodes that sat out are still not intact, so with more than two of them that order must accept a loss, although none need follow.
 
+**What was tried.** A node voted at once, whatever the handover named, if it had heard from every node that its order names that the recovery was still under way.
+This bug's test then passed, but the ledger forked. The change had been confirmed, and syncs after it. Two of four nodes were emptied, and the other two had the change's block and no certificate, as a node that lags and a liar may.
+Under a stale order the change won again, with no loss accepted, and a new block 9 was confirmed while a device held the certificate of block 18. That was not kept.
+
+The empty nodes see the same in that story as in this bug's test. So no rule can let them vote in the change's epoch once a loss is accepted, and only the second idea below can close this.
+`TestLong_AStaleOrderLetsNoEmptyNodeVoteThoughAChangeWinsAgain` holds that story.
+
 **What could be tried.** Neither has been.
 
 | Idea | What it takes |
