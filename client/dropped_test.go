@@ -219,19 +219,23 @@ func TestATillThatIsAddedAgainUnderAnotherNumberHandsInItsReceipts(t *testing.T)
 }
 
 func TestALostPayersReceiptHoldsUpNothingAtATillThatIsAddedAgainUnderAnotherNumber(t *testing.T) {
-	w := newBackedUp(t)
-	payer := w.open(100_00)
-	w.taken.Store(true)
-	till, gone := w.open(100_00), w.open(100_00)
-	require.NoError(t, payer.refresh())
-	till.sellsTo(payer, 7_00)
-	till.sellsTo(gone, 3_00)
-	w.acceptLoss()
-	w.live.Order(protocol.Action{Kind: protocol.AddDevice, Account: payer.number(), Key: fixture.Public("it takes the till's number")})
-	till.addAgain()
-	fixture.WantCode(t, till.refresh(), device.Stranded)
+	for _, synced := range []bool{true, false} {
+		w := newBackedUp(t)
+		payer := w.open(100_00)
+		w.taken.Store(true)
+		till, gone := w.open(100_00), w.open(100_00)
+		require.NoError(t, payer.refresh())
+		till.sellsTo(payer, 7_00)
+		till.sellsTo(gone, 3_00)
+		w.acceptLoss()
+		w.live.Order(protocol.Action{Kind: protocol.AddDevice, Account: payer.number(), Key: fixture.Public("it takes the till's number")})
+		till.addAgain()
+		if synced {
+			fixture.WantCode(t, till.refresh(), device.Stranded)
+		}
 
-	fixture.WantCode(t, till.client().Retire(t.Context(), till.Device), ReceiptsWaiting)
-	require.EqualValues(t, 7_00, till.balance())
-	require.Equal(t, 1, fixture.Must(till.client().RetireAnyway(t.Context(), till.Device)))
+		fixture.WantCode(t, till.client().Retire(t.Context(), till.Device), ReceiptsWaiting)
+		require.EqualValues(t, 7_00, till.balance())
+		require.Equal(t, 1, fixture.Must(till.client().RetireAnyway(t.Context(), till.Device)))
+	}
 }

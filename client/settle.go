@@ -40,26 +40,19 @@ type Settled struct {
 // use the network.
 func (c *Client) Settle(ctx context.Context, d *device.Device, now bool) (Settled, error) {
 	_ = c.learn(d.Roster().HandoversSince(0)...)
-	s := &settling{client: c, device: d, epoch: c.Roster().Epoch()}
 	status, err := d.Status()
-	if status.Dropped {
-		if own, err := c.isAtHome(ctx, d, status); protocol.CodeOf(err) == protocol.NotAllowed {
-			return Settled{Waiting: status.Waiting}, nil
-		} else if !own {
+	if err == nil && status.Waiting > 0 {
+		status, err = c.learnIfDropped(ctx, d, status)
+	}
+	s := &settling{client: c, device: d, epoch: c.Roster().Epoch()}
+	if err == nil && status.Dropped {
+		if own, err := c.isAtHome(ctx, d, status); !own {
 			return Settled{Waiting: status.Waiting}, err
 		}
 	}
 	s.lost, s.dropped = status.Stopped == protocol.Lost, status.Dropped
 	if s.Waiting = status.Waiting; err == nil && s.Waiting > 0 {
-		if _, err = c.Recent(ctx); err == nil {
-			s.epoch = c.Roster().Epoch()
-			if !s.dropped && c.lossSinceGrant(d) { // It may have been dropped, and not know it yet.
-				if own, err := c.isAtHome(ctx, d, status); !own && protocol.CodeOf(err) != protocol.NotAllowed {
-					return s.Settled, err
-				}
-			}
-			err = s.learn(ctx)
-		}
+		err = s.learn(ctx)
 	}
 	if err == nil {
 		err = s.finish(ctx, now)
@@ -67,7 +60,20 @@ func (c *Client) Settle(ctx context.Context, d *device.Device, now bool) (Settle
 	return s.Settled, err
 }
 
-// isAtHome reports whether a device has receipts, and a read shows its key on its own account. Nodes that
+// learnIfDropped brings the client up to date. After a loss it also sends a report, since only the answer to that
+// shows whether the device still has its place, or would settle its receipts to whoever has its account's number.
+func (c *Client) learnIfDropped(ctx context.Context, d *device.Device, status device.Status) (device.Status, error) {
+	if _, err := c.Recent(ctx); err != nil || status.Dropped || !c.lossSinceGrant(d) {
+		return status, err
+	}
+	// Any other refusal is about its own log, and holds up no receipt.
+	if _, _, err := c.handOver(ctx, d, d.Report); protocol.CodeOf(err) == protocol.Unavailable {
+		return status, err
+	}
+	return d.Status()
+}
+
+// isAtHome reports whether a dropped device has receipts, and a read shows its key on its own account. Nodes that
 // have it on another member's would settle them to that.
 func (c *Client) isAtHome(ctx context.Context, d *device.Device, status device.Status) (bool, error) {
 	if status.Waiting == 0 {
@@ -75,7 +81,9 @@ func (c *Client) isAtHome(ctx context.Context, d *device.Device, status device.S
 	}
 	reader, askedIn := c.ReaderOf(d), c.Roster().Epoch()
 	view, err := reader.Account(ctx, status.Account)
-	if err != nil {
+	if protocol.CodeOf(err) == protocol.NotAllowed {
+		return false, nil
+	} else if err != nil {
 		return false, err
 	}
 	return d.FoundOn(askedIn, view)

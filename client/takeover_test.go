@@ -35,14 +35,17 @@ func (d keptDevice) takeOver(name string) {
 }
 
 func TestANewcomerWhoGetsALostAccountsNumberCannotTakeOverItsTill(t *testing.T) {
-	for _, first := range []string{"the till syncs", "the newcomer acts", "the till retires"} {
+	for _, first := range []string{"the till syncs", "the newcomer acts", "the till retires", "the newcomer reports it lost"} {
 		t.Run(first, func(t *testing.T) {
 			till := loseTill(t)
 			if first == "the till syncs" {
 				fixture.WantCode(t, till.refresh(), device.Stranded)
 			}
 			till.takeOver("Zed")
-			if first == "the till retires" {
+			if first == "the newcomer reports it lost" {
+				till.world.live.Order(protocol.Action{Kind: protocol.ReportLost, Account: till.number(), Device: till.Identity().Device})
+			}
+			if first == "the till retires" || first == "the newcomer reports it lost" {
 				fixture.Must(New(till.Roster(), clienttest.Nodes{Committee: till.world.live}, Options{}).RetireAnyway(t.Context(), till.Device))
 			}
 			for range 3 {
