@@ -241,3 +241,16 @@ func TestARestoredNodeIsNotNewWhateverInitLeftInItsFolder(t *testing.T) {
 	require.NoError(t, restore())
 	require.NoError(t, target.IfNew(func() error { return errors.New("it counts as new") }))
 }
+
+func TestAnOldKeyThatIsCopiedIntoANewFolderIsNoNewNode(t *testing.T) {
+	old, _ := nodeWithHandovers(t)
+	for _, copied := range []bool{false, true} {
+		dir := fixture.Must(home.Init(filepath.Join(t.TempDir(), "node"), old.Config)).Dir
+		if copied {
+			require.NoError(t, os.WriteFile(filepath.Join(dir, "node.key"), fixture.Must(os.ReadFile(filepath.Join(old.Dir, "node.key"))), 0o600))
+		}
+		isNew := false
+		require.NoError(t, fixture.Must(home.Open(dir)).IfNew(func() error { isNew = true; return nil }))
+		require.Equal(t, !copied, isNew)
+	}
+}

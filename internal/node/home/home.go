@@ -84,17 +84,25 @@ func Init(dir string, config Config) (*Home, error) {
 	if err := disk.MakeFolder(disk.OS, h.DataDir()); err != nil {
 		return nil, err
 	}
-	return h, errors.Join(WriteJSON(h.newFlag(), "this node has never voted"), h.SaveConfig())
+	return h, errors.Join(WriteJSON(h.newFlag(), h.newWords()), h.SaveConfig())
 }
+
+func (h *Home) newWords() string { return h.PublicKey().String() + " has never voted" }
 
 // IfNew calls first unless the node has run before. An empty data folder is not
 // a new node: its former self may have voted.
 func (h *Home) IfNew(first func() error) error {
-	if _, err := os.Stat(h.newFlag()); errors.Is(err, fs.ErrNotExist) {
+	text, err := os.ReadFile(h.newFlag())
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	}
-	if err := first(); err != nil {
+	} else if err != nil {
 		return err
+	}
+	// It says nothing of another key that has been copied in since.
+	if bytes.Contains(text, []byte(h.newWords())) {
+		if err := first(); err != nil {
+			return err
+		}
 	}
 	return errors.Join(os.Remove(h.newFlag()), disk.SyncFolder(disk.OS, h.DataDir()))
 }
