@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"slices"
 	"time"
 
 	"ferrowmere.coop/tallyline/protocol"
@@ -103,6 +104,33 @@ func (c *Client) awaitEpoch(ctx context.Context, epoch uint32) error {
 		case <-ctx.Done():
 			return protocol.Errorf(protocol.Unavailable, "the committee has handed over, but the new one has confirmed nothing yet; "+
 				"watch `tallyline-node status`, and keep the old nodes running")
+		}
+	}
+}
+
+// resumePatience is longer than an idle committee's heartbeat may take.
+const resumePatience = time.Minute
+
+// Resumed returns the newest outcome that the client has seen, once that is later than every accepted loss. A new chain's
+// first blocks can have the time of the loss, and the ledger voids a draft that names one. If the client has seen no block, it does not wait.
+func (c *Client) Resumed(ctx context.Context) (protocol.Outcome, error) {
+	waiting, cancel := context.WithTimeout(ctx, resumePatience)
+	defer cancel()
+	for {
+		newest := c.Newest()
+		if newest.Height == 0 || !slices.ContainsFunc(c.Roster().HandoversSince(0), func(h protocol.Confirmation) bool {
+			return h.Result.LossAccepted && (newest.Epoch <= h.Outcome.Epoch || newest.Time <= h.Outcome.Time)
+		}) {
+			return newest, nil
+		}
+		select {
+		case <-time.After(firstBackoff):
+			if _, err := c.Recent(waiting); err == nil {
+				progressed(ctx)
+			}
+		case <-waiting.Done():
+			return newest, protocol.Errorf(protocol.Unavailable, "the ledger has not been seen to go on since a loss was accepted, so a draft would be void; "+
+				"watch `tallyline-node status`, and try again")
 		}
 	}
 }

@@ -57,6 +57,9 @@ If more stewards must sign, add --propose, or have DIR/orders.json signed with
 	namesakes := cmd.Flags().Bool("namesakes", false, "go on although names are repeated or have an account: they are different members")
 	return online(proposable(cmd), byStewards|byClerk, func(s *session, args []string) (cli.Result, error) {
 		now, err := s.Recent(s.ctx)
+		if err == nil {
+			now, err = s.Resumed(s.ctx)
+		}
 		if err != nil {
 			return nil, err
 		}

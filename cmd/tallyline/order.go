@@ -96,7 +96,7 @@ func (s *session) wereEnough(orders steward.Orders, keys ...ed25519.PrivateKey) 
 func (s *session) now(patience time.Duration) (time.Time, error) {
 	defer s.progressed()
 	if s.flags.draft != "" {
-		return steward.DraftTime(s.ctx, s.Client, time.Now()), nil
+		return steward.DraftTime(s.ctx, s.Client, time.Now())
 	}
 	outcome, err := s.RecentWithin(s.ctx, patience)
 	return outcome.Time.Std(), err

@@ -31,9 +31,12 @@ func Now(ctx context.Context, c *client.Client, own time.Time) (now time.Time, i
 }
 
 // DraftTime is Now for a draft that will be passed around, and so cannot be made again unasked.
-func DraftTime(ctx context.Context, c *client.Client, own time.Time) time.Time {
-	now, _ := timeBy(ctx, c.Latest, own)
-	return now
+func DraftTime(ctx context.Context, c *client.Client, own time.Time) (time.Time, error) {
+	if now, isLedgers := timeBy(ctx, c.Latest, own); !isLedgers {
+		return now, nil
+	}
+	outcome, err := c.Resumed(ctx)
+	return outcome.Time.Std(), err
 }
 
 func timeBy(ctx context.Context, ask func(context.Context) (protocol.Outcome, error), own time.Time) (now time.Time, isLedgers bool) {

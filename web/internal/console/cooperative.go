@@ -58,7 +58,7 @@ func (s Steward) DraftLimits(ctx context.Context, file File) (Ref, error) {
 	if err != nil {
 		return Ref{}, err
 	}
-	now, err := s.client.Latest(ctx)
+	now, err := s.draftBasis(ctx)
 	if err != nil {
 		return Ref{}, err
 	}

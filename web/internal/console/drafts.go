@@ -139,7 +139,7 @@ func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
 	if wish.Kind == protocol.OpenAccounts {
 		return s.open(ctx, p, []protocol.Opening{{Name: name, Limit: action.Amount}})
 	}
-	now, err := s.client.Latest(ctx)
+	now, err := s.draftBasis(ctx)
 	if err == nil {
 		err = steward.Name(&action, now.Time.Std())
 	}
@@ -153,6 +153,14 @@ func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
 	}
 	p.Orders = steward.Draft(action, now.Time.Std()).After(s.client)
 	return s.file(p)
+}
+
+// draftBasis returns the block that a new draft is to name.
+func (s Steward) draftBasis(ctx context.Context) (protocol.Outcome, error) {
+	if now, err := s.client.Latest(ctx); err != nil {
+		return now, err
+	}
+	return s.client.Resumed(ctx)
 }
 
 // Import drafts the orders that open the accounts in a CSV file.
@@ -189,6 +197,9 @@ func (s Steward) Import(ctx context.Context, file File) (Ref, error) {
 
 func (s Steward) open(ctx context.Context, p *paper, members []protocol.Opening) (Ref, error) {
 	now, err := s.client.Recent(ctx)
+	if err == nil {
+		now, err = s.client.Resumed(ctx)
+	}
 	if err != nil {
 		return Ref{}, err
 	}

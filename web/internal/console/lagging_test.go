@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,7 +45,7 @@ func TestADraftForAnAccountThatHasJustBeenOpenedIsGoodThoughTheNodesLag(t *testi
 		},
 		"file": func(t *testing.T, nodes lagging, account protocol.AccountID) steward.Orders {
 			c := client.New(nodes.Committee.Founding, nodes, client.Options{})
-			return steward.Draft(protocol.Action{Kind: protocol.Suspend, Account: account}, steward.DraftTime(t.Context(), c, time.Now())).After(c)
+			return steward.Draft(protocol.Action{Kind: protocol.Suspend, Account: account}, fixture.Must(steward.DraftTime(t.Context(), c, time.Now()))).After(c)
 		},
 	} {
 		for _, lie := range []uint64{0, 1 << 40} {
@@ -61,5 +62,47 @@ func TestADraftForAnAccountThatHasJustBeenOpenedIsGoodThoughTheNodesLag(t *testi
 				})
 			})
 		}
+	}
+}
+
+func TestADraftMadeJustAfterALossIsGoodOrIsNotMade(t *testing.T) {
+	console := func(wish Wish) func(*testing.T, clienttest.Nodes) (steward.Orders, error) {
+		return func(t *testing.T, nodes clienttest.Nodes) (steward.Orders, error) {
+			s := Steward{Open(nodes.Committee.Founding, nodes, new(device.Memory), time.Now), nodes.Committee.Stewards[0]}
+			ctx, cancel := client.Patiently(t.Context(), patience)
+			defer cancel()
+			if _, err := s.Draft(ctx, wish); err != nil {
+				return nil, err
+			}
+			return fixture.Must(s.drafts.Read()).Papers[0].Orders, nil
+		}
+	}
+	for name, draft := range map[string]func(*testing.T, clienttest.Nodes) (steward.Orders, error){
+		"console":           console(Wish{Kind: protocol.Suspend, Target: Target{Account: 1}}),
+		"console's opening": console(Wish{Kind: protocol.OpenAccounts, Name: "Mill", Amount: new("1")}),
+		"file": func(t *testing.T, nodes clienttest.Nodes) (steward.Orders, error) {
+			c := client.New(nodes.Committee.Founding, nodes, client.Options{})
+			now, err := steward.DraftTime(t.Context(), c, time.Now())
+			return steward.Draft(protocol.Action{Kind: protocol.Suspend, Account: 1}, now).After(c), err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var passed atomic.Int64
+				committee := ledgertest.Found(ledgertest.Options{Now: func() time.Time { return fixture.Founded.Std().Add(time.Duration(passed.Load())) }})
+				committee.Open(0)
+				committee.Order(protocol.Action{Kind: protocol.Recover, Committee: fixture.Committee(1, 7), Archives: []int{0, 1, 2, 3, 4, 5, 6}})
+				committee.Heartbeat() // with the time of the loss
+				nodes := clienttest.Nodes{Committee: committee}
+				_, err := draft(t, nodes)
+				fixture.WantCode(t, err, protocol.Unavailable)
+
+				time.AfterFunc(30*time.Second, func() { passed.Store(int64(30 * time.Second)); committee.Heartbeat() })
+				orders := fixture.Must(draft(t, nodes))
+				time.Sleep(time.Minute) // while the stewards sign
+				orders.Sign(committee.Founding.Ledger, committee.Stewards...)
+				require.Equal(t, protocol.OK, committee.Confirm(protocol.Command{Order: orders[0]}.Encode(committee.Founding.Ledger)).Result.Code)
+			})
+		})
 	}
 }
