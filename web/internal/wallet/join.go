@@ -188,6 +188,10 @@ func (w *Wallet) NewSheet(ctx context.Context, k Key) (None, error) {
 		return None{}, err
 	}
 	return None{}, w.online(ctx, patience, func(ctx context.Context, c *client.Client) error {
+		// An accepted loss may have dropped the wallet. It could then still accept, but never read its account, and so never show the sheet.
+		if _, err := w.refresh(ctx, c, SyncWish{}); protocol.CodeOf(err) == device.Stranded || protocol.CodeOf(err) == protocol.Unavailable {
+			return err
+		}
 		return c.Accept(ctx, w.device, client.NewDevice{Online: status.Online}, invitation, key)
 	})
 }

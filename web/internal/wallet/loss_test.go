@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
@@ -144,4 +145,26 @@ func TestACardFromBeforeALossCannotBePassedOffAsALaterOne(t *testing.T) {
 	}
 	require.True(t, attested(n.Roster()))
 	require.False(t, attested(n.Founding))
+}
+
+func TestAWalletThatALossHasDroppedDoesNotUseUpAnInvitation(t *testing.T) {
+	live, backup, ctx := newTown(t), newTown(t), t.Context()
+	ana := live.join(live.named("Ana", protocol.NewRecoveryKey(0)))
+	backup.Pass(live.Now().Sub(backup.Now()) + time.Minute)
+	backup.Order(protocol.Action{Kind: protocol.Recover, Committee: fixture.Committee(1, 7), Archives: []int{0, 1, 2, 3, 4, 5, 6}})
+	backup.Pass(time.Second)
+	backup.named("Ana", protocol.NewRecoveryKey(0))
+	ana = backup.open(ana.lists)
+	account := ana.Wallet.account()
+	invitation := protocol.NewRecoveryKey(account)
+	backup.Order(protocol.Action{Kind: protocol.AddDevice, Account: account, Key: protocol.PublicKeyOf(ana.device.Identity().Key)})
+	backup.Order(protocol.Action{Kind: protocol.Invite, Account: account, Key: invitation.Public()})
+
+	key := Key{Key: invitation.Text(), Invited: true}
+	fixture.Must(ana.CheckInvitation(ctx, key))
+	_, err := ana.NewSheet(ctx, key)
+	_, _ = ana.Sync(ctx, SyncWish{Read: true})
+	require.True(t, ana.view().Phase == PhaseSheet || backup.Account(account).Recovery == invitation.Public(), "the account has a recovery key that nobody is shown")
+	fixture.WantCode(t, err, device.Stranded)
+	require.Equal(t, PhaseSheet, backup.join(key).view().Phase)
 }
