@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // CheckSource returns an error unless another archive has all of this one's blocks.
@@ -28,7 +29,12 @@ func (a *Archive) CheckSource(source *Reader) error {
 
 // CopyFrom adds the later blocks and certificates of an archive that has passed CheckSource. Every byte is
 // checked on the way, so damage is never copied; and nothing that this one has is changed.
+// If it stops at a damaged block, those before it still get their certificates, without which a node could not serve them.
 func (a *Archive) CopyFrom(ctx context.Context, source *Reader) error {
+	return errors.Join(a.copyBlocks(ctx, source), a.copyCertificates(source), source.lost())
+}
+
+func (a *Archive) copyBlocks(ctx context.Context, source *Reader) error {
 	for block, err := range source.Blocks(a.Height() + 1) {
 		if err = errors.Join(err, ctx.Err()); err == nil {
 			err = a.Append(block)
@@ -37,15 +43,20 @@ func (a *Archive) CopyFrom(ctx context.Context, source *Reader) error {
 			return err
 		}
 	}
-	if _, err := a.Sync(); err != nil {
+	return nil
+}
+
+func (a *Archive) copyCertificates(source *Reader) error {
+	height, err := a.Sync()
+	if err != nil {
 		return err
 	}
 	last, err := a.LastCertificate()
-	for from := last.Height + 1; err == nil && from <= source.Height(); {
+	for from := last.Height + 1; err == nil && from <= min(height, source.Height()); {
 		var certificates []Record
 		if certificates, from, err = source.Certificates(from); err == nil {
-			err = a.AddCertificates(certificates...)
+			err = a.AddCertificates(slices.DeleteFunc(certificates, func(c Record) bool { return c.Height > height })...)
 		}
 	}
-	return errors.Join(err, source.lost())
+	return err
 }
