@@ -71,6 +71,14 @@ type merger struct {
 	madeGood     []string                // the spends that the cooperative has paid for, whether or not the sieve keeps them
 }
 
+// noteKey names the note of the request that a line pays, or pays back.
+func (m *merger) noteKey(line *protocol.Line) string {
+	if line.Refund.Seq != 0 || line.Kind == protocol.MovedByBounce {
+		return noteKey(m.account, line.From, line.Ref)
+	}
+	return noteKey(m.account, line.To, line.Ref)
+}
+
 func (m *merger) describe(line protocol.Line) *Payment {
 	p := &Payment{
 		Kind: line.Kind, Incoming: line.To == m.account, Other: line.To, Amount: line.Amount,
@@ -89,7 +97,7 @@ func (m *merger) describe(line protocol.Line) *Payment {
 	} else {
 		p.Note, _ = client.SplitTill(line.Ref)
 	}
-	p.Name, p.Note = m.names.Of(p.Other, m.roster), cmp.Or(m.notes[device.FirstRef(line.Ref)], p.Note)
+	p.Name, p.Note = m.names.Of(p.Other, m.roster), cmp.Or(m.notes[m.noteKey(&line)], p.Note)
 	if slices.Contains(m.strangers, p.Other) {
 		p.Name = ""
 	}
@@ -168,7 +176,7 @@ func (w *Wallet) lookUp(m *merger, lines []protocol.Line) error {
 	for i := range lines {
 		line := &lines[i]
 		if line.Ref != "" {
-			refs = append(refs, device.FirstRef(line.Ref))
+			refs = append(refs, m.noteKey(line))
 		}
 		if line.To == m.account || line.Kind == protocol.MovedByBounce {
 			dated = append(dated, dateKey(spendName(protocol.SpendID{Device: line.Device, Seq: line.Seq}), line.Time*1000))

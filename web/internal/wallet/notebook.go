@@ -54,12 +54,20 @@ func (w *Wallet) keepStranger(d Draft) error {
 	return w.notebook.Set(func(b *notebook) { b.Strangers = append(b.Strangers, d.Account) })
 }
 
-// keepNote keeps what a request was for. The ledger has only the request's reference.
-func (w *Wallet) keepNote(ref, text string) error {
-	if ref == "" || text == "" {
+// noteKey names the note of a payee's request. Anyone can copy a reference, so only the wallet's own stand alone.
+func noteKey(own, payee protocol.AccountID, ref string) string {
+	if ref = device.FirstRef(ref); ref == "" || payee == own {
+		return ref
+	}
+	return payee.String() + "\n" + ref // no reference has a line break
+}
+
+// keepNote keeps what a request was for, under its noteKey. The ledger has only the request's reference.
+func (w *Wallet) keepNote(key, text string) error {
+	if key == "" || text == "" {
 		return nil
 	}
-	return w.unlessDamage(w.notes.Set(device.FirstRef(ref), text))
+	return w.unlessDamage(w.notes.Set(key, text))
 }
 
 // unlessDamage lets the wallet go on without a list of notes or dates, and say so. It may hold payments that nobody else knows of.

@@ -151,7 +151,7 @@ func (w *Wallet) Pay(ctx context.Context, d Draft) (Paid, error) {
 	defer callOff()
 	w.paying.Store(&callOff)
 	// The note goes first: an error after the spend would invite paying twice.
-	if err := cmp.Or(w.keepNote(d.Reference, d.Note), w.keepStranger(d)); err != nil {
+	if err := cmp.Or(w.keepNote(noteKey(w.account(), d.Account, d.Reference), d.Note), w.keepStranger(d)); err != nil {
 		return Paid{}, err
 	}
 	var paid device.Paid

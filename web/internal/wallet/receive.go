@@ -48,7 +48,7 @@ func (w *Wallet) Request(_ context.Context, a Asking) (r Request, err error) {
 		return r, err
 	}
 	r.Reference = device.FirstRef(bill.Ref)
-	if err := w.keepNote(bill.Ref, client.Tidy(a.Note)); err != nil {
+	if err := w.keepNote(r.Reference, client.Tidy(a.Note)); err != nil {
 		return r, err
 	}
 	r.Text = withNote(r.Text, client.Tidy(a.Note))

@@ -66,7 +66,7 @@ type Wallet struct {
 	history   *client.History
 	receipts  *storage.Value[receipts]
 	recovery  *storage.Value[string]             // see RecoveryList
-	notes     *device.Table                      // what requests were for, by their references
+	notes     *device.Table                      // what requests were for, by noteKey
 	dates     *device.Table                      // when this till took the payments whose own dates are wrong
 	trouble   atomic.Value                       // a client.Trouble
 	paying    atomic.Pointer[context.CancelFunc] // of the latest payment

@@ -1,0 +1,15 @@
+Status: fixed
+
+Found by: a reader of the wallet, and then shown in a test.
+
+# 287: Paying a request could change the note of another payment
+
+**How it showed.** Pat paid the baker for "bread", and then somebody else's request for "rent" that had the baker's reference. Both payments were listed as "rent". A copy of one of Pat's own references changed the note of her sale in the same way. No amount or payee was wrong.
+
+**Cause.** The wallet kept notes by reference alone, and whoever makes a request chooses that.
+
+**Fix.** The note of a request that the wallet pays is kept under its payee and its reference.
+
+**Test.** `TestARequestThatCopiesAReferenceChangesNoOtherPaymentsNote`.
+
+**Cost.** A wallet from an earlier build no longer shows the notes of requests that it paid. It shows those of its own requests.
