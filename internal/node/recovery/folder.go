@@ -82,6 +82,9 @@ func Begin(h *home.Home, roster *protocol.Roster, order *protocol.Order, restore
 		return protocol.Errorf(protocol.NotAllowed, "this is not an order to recover; the stewards draft one with `tallyline committee recover`")
 	case restored && roster.Outlived(order) && roster.CommitteeOf(a.Committee.Epoch-1).Authorize(order):
 		// It can start nothing, whomever it names. But the node must learn that its disk is old.
+	case !roster.Committee().Authorize(order) && roster.Epoch() < a.Committee.Epoch-1:
+		return protocol.Errorf(protocol.NotAllowed, "the node knows the stewards only up to epoch %d, so it cannot check an order that ends epoch %d; "+
+			"start the other nodes, and this one too unless its disk was put back, and then give it the order again", roster.Epoch(), a.Committee.Epoch-1)
 	case !roster.Committee().Authorize(order):
 		return protocol.Errorf(protocol.NotAllowed, "too few of the stewards of epoch %d have signed the order; pass it on for `tallyline order sign`, "+
 			"or if the stewards have changed since, start a node that knows it", roster.Epoch())
