@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
@@ -233,5 +234,23 @@ func TestAFolderThatIsMovedToAnotherDiskGoesOnPaying(t *testing.T) {
 	w.check(os.RemoveAll(w.path("phone")))
 	if r := w.try("pay --device moved %s 1.00", shop); r.status != 0 {
 		t.Errorf("the moved device has stopped: %s", r.Error)
+	}
+}
+
+// As with `cp -r backup/. phone`, which writes into the files that are there.
+func TestABackupThatIsWrittenOverItsOwnFolderIsNoticed(t *testing.T) {
+	if knownbug.Shown(t, 289, "the restored device has paid") {
+		return
+	}
+	w := sharedWorld(t)
+	shop := w.member("shop", "0")
+	w.member("farm", "100.00", "phone")
+	w.clone("phone", "backup")
+	if r := w.try("pay --device phone %s 1.00", shop); r.status != 0 {
+		t.Fatal(r.Error)
+	}
+	w.check(exec.Command("cp", "-R", w.path("backup")+"/.", w.path("phone")).Run())
+	if r := w.try("pay --device phone %s 2.00", shop); r.status == 0 {
+		t.Error("the restored device has paid, with a number that it had used")
 	}
 }
