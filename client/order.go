@@ -5,9 +5,11 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -144,6 +146,11 @@ const MaxDrafts = 8
 // An order that is superseded is drafted again: its giver is still here, and so has the last word. See MayDraftAgain.
 // So is a repeat of the dues that expired on its way, for it has voided no earlier order.
 func (c *Client) Order(ctx context.Context, action protocol.Action, keys ...ed25519.PrivateKey) (protocol.Result, error) {
+	return c.orderUnlessLoss(ctx, math.MaxUint32, action, keys...)
+}
+
+// orderUnlessLoss is Order for an action that rests on what was confirmed in an epoch. It is not given after a loss since.
+func (c *Client) orderUnlessLoss(ctx context.Context, since uint32, action protocol.Action, keys ...ed25519.PrivateKey) (protocol.Result, error) {
 	now, err := c.RecentWithin(ctx, cmp.Or(c.options.OrderPatience, orderPatience))
 	if err != nil {
 		return protocol.Result{}, err
@@ -151,6 +158,9 @@ func (c *Client) Order(ctx context.Context, action protocol.Action, keys ...ed25
 	progressed(ctx)
 	basis := c.Basis()
 	for drafts := 1; ; drafts, now = drafts+1, c.Newest() {
+		if c.Roster().LossAcceptedSince(since) {
+			return protocol.Result{}, device.ErrOvertaken
+		}
 		order := protocol.NewOrder(action, now.Time.Add(OrderLife))
 		order.Seen = c.Roster().PointOf(now)
 		for _, key := range keys {

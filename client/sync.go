@@ -177,6 +177,10 @@ const ReceiptsWaiting protocol.Code = "receipts_waiting"
 // repeated if it is cut off. It is also the way on for a device that has stopped, whose grant
 // stays set aside if its log is not the one that the committee has.
 func (c *Client) Retire(ctx context.Context, d *device.Device) error {
+	since, err := c.catchUp(ctx, d)
+	if err != nil {
+		return err
+	}
 	waiting, before, err := c.windUp(ctx, d)
 	switch dropped := err == device.ErrDropped; {
 	case dropped && waiting > 0:
@@ -188,19 +192,33 @@ func (c *Client) Retire(ctx context.Context, d *device.Device) error {
 	case waiting > 0:
 		return protocol.Errorf(ReceiptsWaiting, "%d of this device's receipts were handed in, and are not paid yet; retire it later, or anyway if their payers will not help", waiting)
 	}
-	return c.retire(ctx, d, before)
+	return c.retire(ctx, d, since, before)
 }
 
 // RetireAnyway is Retire for a device with receipts that may wait for ever, as any payer can bring about.
 // It returns how many still wait. The device keeps them, and can go on handing them in.
 func (c *Client) RetireAnyway(ctx context.Context, d *device.Device) (waiting int, _ error) {
+	since, err := c.catchUp(ctx, d)
+	if err != nil {
+		return 0, err
+	}
 	waiting, before, err := c.windUp(ctx, d)
 	if err == device.ErrDropped {
 		return waiting, d.Retire()
 	} else if err != nil {
 		return waiting, err
 	}
-	return waiting, c.retire(ctx, d, before)
+	return waiting, c.retire(ctx, d, since, before)
+}
+
+// catchUp tells a device of any loss, so that it doubts the receipts that it had as paid. It returns the present epoch.
+func (c *Client) catchUp(ctx context.Context, d *device.Device) (epoch uint32, _ error) {
+	_ = c.learn(d.Roster().HandoversSince(0)...)
+	if _, err := c.Recent(ctx); err != nil {
+		return 0, err
+	}
+	roster := c.Roster()
+	return roster.Epoch(), d.Learn(roster)
 }
 
 // windUp settles a device's receipts and hands over its log. It returns how many receipts still wait, and the status from before the log went.
@@ -214,10 +232,14 @@ func (c *Client) windUp(ctx context.Context, d *device.Device) (waiting int, bef
 		return settled.Waiting, before, err
 	}
 	// A restored copy whose original is still in use learns that here. Its member is told, since retiring it would stop the original too.
-	synced, _, err := c.handOver(ctx, d, d.Report)
+	synced, standing, err := c.handOver(ctx, d, d.Report)
 	if err == device.ErrDropped {
 		now, unread := d.Status() // on hearing of the loss, it has come to doubt receipts that it had as paid
 		return now.Waiting, before, cmp.Or(unread, err)
+	} else if protocol.CodeOf(err) == protocol.Ahead && before.Stopped == protocol.Lost && standing != nil && !standing.Lost {
+		// The ledger has lost its grant and its retirement. It gives the grant back only to a request, and only until the device is lost again.
+		_, err := c.Sync(ctx, d, 0)
+		return settled.Waiting, before, cmp.Or(refusal, err)
 	} else if err == nil && synced.Stopped == device.RestoredCopy {
 		err = device.Stop(synced.Stopped)
 	} else if now, unread := d.Status(); unread != nil || now.Stopped == protocol.OK { // it was added again, so its log can be confirmed after all
@@ -226,11 +248,11 @@ func (c *Client) windUp(ctx context.Context, d *device.Device) (waiting int, bef
 	return settled.Waiting, before, cmp.Or(refusal, unlessStopped(err, before))
 }
 
-func (c *Client) retire(ctx context.Context, d *device.Device, before device.Status) error {
+func (c *Client) retire(ctx context.Context, d *device.Device, since uint32, before device.Status) error {
 	// The device is reported lost before it surrenders, or another process's sync could win a new grant in between.
 	// NotAllowed means that it has been reported lost already.
 	id := d.Identity()
-	_, err := c.Order(ctx, protocol.Action{Kind: protocol.ReportLost, Account: id.Account, Device: id.Device}, id.Key)
+	_, err := c.orderUnlessLoss(ctx, since, protocol.Action{Kind: protocol.ReportLost, Account: id.Account, Device: id.Device}, id.Key)
 	if err != nil && protocol.CodeOf(err) != protocol.NotAllowed {
 		return err
 	}
