@@ -117,7 +117,7 @@ func ReceiveUnder(ticket device.Ticket, d *device.Device, h *History, receipt *p
 	if asked != "" || amount == 0 && device.NamesTill(answered) {
 		if bill, err := d.Collect(cmp.Or(asked, answered), amount); err == nil {
 			r.Bill = &bill
-		} else if amount != r.Amount { // One payment of all that was asked needs no sum.
+		} else if amount != r.Amount || r.FollowsAPart() { // One payment of the whole bill needs no sum.
 			r = r.withoutSum()
 		}
 	}

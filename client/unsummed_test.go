@@ -50,3 +50,25 @@ func TestAPartNeverPassesForTheWholeSaleThoughTheTillsDiskFills(t *testing.T) {
 	}
 	require.NotZero(t, doubted)
 }
+
+func TestTheRestOfABillNeverPassesForTheWholeSaleThoughTheTillsDiskFills(t *testing.T) {
+	doubted := 0
+	for room := range 4 {
+		w := newBackedUp(t)
+		shop, payer := w.open(0), w.open(500_00)
+		pay := func(ref string, amount protocol.Amount) string {
+			return fixture.Must(payer.Pay(device.Bill{To: shop.number(), Amount: amount, Ref: ref})).Receipt
+		}
+		whole := fixture.Must(ReadRequest(payer.Device, fixture.Must(shop.Invoice(50_00)))).Ref
+		first := fixture.Must(Receive(shop.Device, shop.history, pay(whole, 49_00), whole, 50_00))
+		rest := fixture.Must(ReadRequest(payer.Device, first.Bill.Rest)).Ref
+		config := device.Config{Roster: w.live.Founding, Now: w.live.Now, Recent: 100, History: shop.history}
+		till := fixture.Must(device.Open(dying{shop.memory.Clone(), &room}, config))
+
+		if r, err := Receive(till, shop.history, pay(rest, 1_00), rest, 1_00); err == nil && !r.NeedsSum() {
+			require.Equal(t, device.NotAddedUp, protocol.CodeOf(r.Doubt()), "nothing is said of the other 49.00")
+			doubted++
+		}
+	}
+	require.NotZero(t, doubted)
+}

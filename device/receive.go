@@ -32,7 +32,8 @@ type Received struct {
 	// Name is the payer's, if the committee's signatures prove it. A retired committee's prove nothing against a payer.
 	Name string `json:"name,omitzero"`
 
-	signer protocol.ShortHash // of the key that signed it
+	signer  protocol.ShortHash // of the key that signed it
+	follows bool               // only in an answer
 }
 
 // causes finish the sentences of Doubt and Problem.
@@ -205,12 +206,29 @@ func (d *Device) ReceiveUnder(ticket Ticket, receipt *protocol.Receipt) (Receive
 			d.keep(k)
 			d.noteAnswer(&Answer{answerHeader: answerHeader{Ticket: ticket, Seq: r.Seq, Amount: r.Amount, Time: r.Time}})
 		}
+		r.follows = d.inbox.hasOtherPart(r)
 		r.OtherTill = !own && !paidBefore && !NamesTill(r.Ref)
 		if r.NeedsPayer = needsPayer; paidBefore && (!again || seen.repeat) {
 			r.Why = WrongTill // the other doubts end when it is confirmed, but this one does not
 		}
 		return r, nil
 	})
+}
+
+// FollowsAPart reports whether the device already kept another receipt for the same bill when it gave this answer.
+func (r Received) FollowsAPart() bool { return r.follows }
+
+func (in *inbox) hasOtherPart(r Received) bool {
+	if !NamesTill(r.Ref) {
+		return false
+	}
+	ref := FirstRef(r.Ref)
+	for key, k := range in.byID {
+		if key != r.key() && FirstRef(k.Ref) == ref {
+			return true
+		}
+	}
+	return false
 }
 
 // complete gives a receipt that was kept without its stretches those of the same receipt, shown again whole, or the next of them.
