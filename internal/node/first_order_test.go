@@ -15,7 +15,6 @@ import (
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -41,7 +40,7 @@ func (c *committee) lieWith(order *protocol.Order) (honest []int) {
 	return slices.DeleteFunc([]int{0, 1, 2, 3}, func(i int) bool { return archives[i] == longest })
 }
 
-const otherOrder = "ends in another order to recover"
+const otherOrder = "ends in another order"
 
 // leaveOutIfPassedOver does as the runbook says for a liar that holds up a recovery, unless its offer has won.
 func (c *committee) leaveOutIfPassedOver(honest []int) {
@@ -123,9 +122,6 @@ func TestLong_AnOrderThatWasDecidedWinsOnceItsArchiveHasBeenCopied(t *testing.T)
 
 // The change was cleared, and then had no verdict. Its new nodes vote at once, whatever the old ones have lost.
 func TestLong_ALiarCannotUndoAnAcceptedLossWithAChange(t *testing.T) {
-	if knownbug.Shown(t, 948, `though the stewards accepted the loss|^node \d:$`) {
-		return
-	}
 	c := startCommittee(t, 4, nil)
 	m, anyway := c.enrol(), fixture.Must(c.archives().AcceptLoss())
 	rollBack := c.snapshot()

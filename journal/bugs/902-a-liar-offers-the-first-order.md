@@ -26,4 +26,4 @@ Each was given one step: if the liar's offer is passed over, the stewards leave 
 **Cost.** Availability. The nodes that an order names must all end up with that same order. And if a submitted order was decided, no certificate of it survives, and only one or two archives have its block, the recovery waits.
 [The runbook](../../docs/operations.md#if-it-does-not-finish) has a way on that loses nothing. No format changed.
 
-**What is left.** A liar can do the same with a change of committee, and in some narrower ways: [948](948-a-liar-offers-a-change.md).
+**What is left.** A liar could do the same with a change of committee, and by reading can in some narrower ways: [948](948-a-liar-offers-a-change.md).

@@ -119,7 +119,7 @@ func (r *run) review(ctx context.Context, from peer.ID) error {
 		draft := draftPath(r.Home, from)
 		err = saveBlocks(draft, func(keep func([]byte) error) (err error) {
 			if handover, err = r.replay(ctx, from, offer, keep); err == nil && !r.mayEndIn(from, handover) {
-				r.Log.Warn("passing over a history that ends in another order to recover", "peer", from)
+				r.Log.Warn("passing over a history that ends in another order", "peer", from)
 				return errOtherOrder
 			}
 			return err
@@ -141,14 +141,14 @@ func (r *run) review(ctx context.Context, from peer.ID) error {
 	return ctx.Err()
 }
 
-var errOtherOrder = errors.New("it ends in another order to recover")
+var errOtherOrder = errors.New("it ends in another order")
 
 // mayEndIn reports whether the node may vote for the handover that a peer offers. If its order accepts a loss, a liar
-// must not end the recovery with an earlier order, which may accept none. But the old chain may have decided that one,
+// must not end the recovery with an earlier order or a change of committee, which may accept none. But the old chain may have decided that one,
 // so it counts once f+1 peers offer it. An honest peer that is only late with the new order will not vote for it later.
 func (r *run) mayEndIn(from peer.ID, handover *ledger.Applied) bool {
 	order := handover.Handover(protocol.Certificate{}).Result.Command
-	if len(r.Order.Action.Archives) == 0 || order == (protocol.ShortHash{}) || order == r.Order.ID(r.Roster.Ledger).ShortHash() {
+	if len(r.Order.Action.Archives) == 0 || order == r.Order.ID(r.Roster.Ledger).ShortHash() {
 		return true
 	}
 	r.otherOrders.Store(from, handover.Outcome)

@@ -1,0 +1,15 @@
+Status: fixed
+
+Found by: the tester who attacked the fix of 902, at 37352486.
+
+# 917: The runbook's remedy for `ends in another order` left the committee stopped
+
+**How it showed.** Followed as written, with three nodes empty and four restored, it let the first order win, and four or five nodes then sat out. Nothing was lost. The story had halted before that remedy too.
+
+**Cause.** The row left out the restored nodes. And a running node misses an order if the next follows within half a second.
+
+**Fix.** The row now has every empty or restored node stopped, and given both orders. No code changed: the remedy was wrong.
+
+**Tests.** `TestLong_AnOrderThatWasDecidedWinsOnceItsArchiveHasBeenCopied` takes those steps with a stopped node. On real nodes the finder's control, which gave both orders to all, two seconds apart, ended with the right balance.
+
+**Cost.** None.
