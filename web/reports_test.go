@@ -80,3 +80,18 @@ func TestLong_AnApproverOnAPhoneReadsWholeTablesWithNamesAndWarnings(t *testing.
 	d.See("1 of these names has an account already")
 	d.Inspect("console-phone-duplicates")
 }
+
+func TestLong_AnImportWhosePageWasLeftOpenIsCheckedWhenItIsSigned(t *testing.T) {
+	c := up(t)
+	d := newWorkstation(t, c).signIn(c.StewardFile())
+	d.Press("Members", "Import members")
+	d.give("name,limit\nHal Ito,10\nIda Jo,10\n")
+	d.See("Needs your signature")
+	c.OpenAccount("Ito, Hal", 0)
+	d.Press("Sign and submit")
+	d.See("This was not sent: Hal Ito has an account already")
+	d.Press("Orders", "Open 2 accounts")
+	d.See("1 of these names has an account already")
+	d.Press("Sign and submit")
+	d.See("Carried out")
+}

@@ -36,7 +36,7 @@ func TestAClerksImportThatExpiredPartDoneOpensOnlyWhatIsLeft(t *testing.T) {
 				fixture.Must(clerk.Discard(t.Context(), ref))
 			}
 			again := fixture.Must(clerk.Import(t.Context(), file))
-			_, err := clerk.Approve(t.Context(), again)
+			_, err := clerk.Approve(t.Context(), Approval{Ref: again})
 			require.NoError(t, err)
 			opened := fixture.Must(clerk.entry(t.Context(), again)).Opened
 			require.Len(t, opened, protocol.MaxOpenings+1)
@@ -53,7 +53,7 @@ func TestAProposedImportThatTheInboxHasDroppedIsDraftedAgainAndOpensOnlyWhatIsLe
 		file.Text += fmt.Sprintf("Member %d,1\n", i)
 	}
 	ref := fixture.Must(ada.Import(t.Context(), file))
-	fixture.Must(ada.Approve(t.Context(), ref))
+	fixture.Must(ada.Approve(t.Context(), Approval{Ref: ref}))
 	part := fixture.Must(ada.entry(t.Context(), ref)).Orders[:1]
 	part.Sign(committee.Founding.Ledger, committee.Stewards...)
 	first := fixture.Must(ada.client.SubmitOrder(t.Context(), part[0])).Result.Account

@@ -108,9 +108,16 @@ func (s Steward) entry(ctx context.Context, ref Ref) (entry, error) {
 // notNoted says that an approval went through, and that the browser could not save that.
 const notNoted protocol.Code = "not_noted"
 
+// An Approval names orders, and the namesakes that their page warned of.
+type Approval struct {
+	Ref
+	Namesakes []steward.Duplicate `json:"namesakes"`
+}
+
 // Approve signs orders and puts them in the inbox, and has them carried out if that makes enough signatures.
 // The clerk's need no others. It can be repeated if it is cut off.
-func (s Steward) Approve(ctx context.Context, ref Ref) (_ None, err error) {
+func (s Steward) Approve(ctx context.Context, approval Approval) (_ None, err error) {
+	ref := approval.Ref
 	if err := s.edit(ref, func(own *paper) { own.Unanswered = true }); err != nil {
 		return None{}, err
 	}
@@ -118,6 +125,9 @@ func (s Steward) Approve(ctx context.Context, ref Ref) (_ None, err error) {
 		own.Unanswered = protocol.CodeOf(err) == protocol.Unavailable || protocol.CodeOf(err) == notNoted
 	})
 	e, err := s.entry(ctx, ref)
+	if err == nil && e.State != steward.Done {
+		err = s.checkNames(ctx, e.Orders, approval.Namesakes)
+	}
 	if err != nil {
 		return None{}, err
 	}
@@ -139,6 +149,17 @@ func (s Steward) Approve(ctx context.Context, ref Ref) (_ None, err error) {
 		return None{}, protocol.Errorf(notNoted, "the committee has the order, but %v", err)
 	}
 	return None{}, nil
+}
+
+// checkNames refuses orders for a name that has an account, unless the steward was shown that. A page may have been open for long.
+func (s Steward) checkNames(ctx context.Context, orders steward.Orders, shown []steward.Duplicate) error {
+	found, err := orders.NamesakesLeft(ctx, s.client, s.key, func() {})
+	for _, namesake := range found {
+		if !slices.Contains(shown, namesake) {
+			return protocol.Errorf("duplicates", "%s has an account already (%s)", namesake.Name, namesake.Account)
+		}
+	}
+	return err
 }
 
 // edit changes a paper, if this browser has it.

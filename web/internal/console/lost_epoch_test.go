@@ -33,7 +33,7 @@ func TestADraftFromALostEpochCannotBeApproved(t *testing.T) {
 	ref = fixture.Must(approver.Take(t.Context(), File{Text: string(fixture.Must(draft.Encode()))}))
 	require.False(t, drafter.view(fixture.Must(drafter.entry(t.Context(), ref))).Lost)
 	require.True(t, fixture.Must(approver.Papers(t.Context(), None{}))[0].Lost, "the steward is not warned")
-	_, err := approver.Approve(t.Context(), ref)
+	_, err := approver.Approve(t.Context(), Approval{Ref: ref})
 	fixture.WantCode(t, err, protocol.Superseded)
 	require.False(t, kept.Account(bo).Suspended)
 }
@@ -70,7 +70,7 @@ func TestAStewardIsToldToCheckTheNumbersOfADraftFromAnUnnoticedLoss(t *testing.T
 	approver, bo := history(2)
 	require.Equal(t, ada, bo)
 	ref = fixture.Must(approver.Take(t.Context(), File{Text: fixture.Must(drafter.Export(t.Context(), ref))}))
-	_, err := approver.Approve(t.Context(), ref)
+	_, err := approver.Approve(t.Context(), Approval{Ref: ref})
 	fixture.WantCode(t, err, protocol.Superseded)
 	require.Contains(t, approver.view(fixture.Must(approver.entry(t.Context(), ref))).Refusal, "check whose its numbers are now")
 }
@@ -99,8 +99,8 @@ func TestAnOrderThatAnAcceptedLossTookIsNotShownAsDoneAndItsImportCanBeGivenAgai
 		}
 		importIn := func(s Steward, c *ledgertest.Committee) Paper {
 			ref := fixture.Must(s.Import(t.Context(), file))
-			fixture.Must(s.Approve(t.Context(), ref))
-			fixture.Must(consoleOf(c, 1).Approve(t.Context(), ref))
+			fixture.Must(s.Approve(t.Context(), Approval{Ref: ref}))
+			fixture.Must(consoleOf(c, 1).Approve(t.Context(), Approval{Ref: ref}))
 			return s.view(fixture.Must(s.entry(t.Context(), ref)))
 		}
 		c := ledgertest.New(t)

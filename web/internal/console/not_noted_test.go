@@ -33,7 +33,7 @@ func TestAnOrderThatWasCarriedOutButNotNotedIsNotDraftedAgain(t *testing.T) {
 	wish := Wish{Kind: protocol.OpenAccounts, Name: "Ana", Amount: new("1")}
 	ref := fixture.Must(clerk.Draft(t.Context(), wish))
 	list.countdown = 2 // the first write comes before the order is sent
-	_, err := clerk.Approve(t.Context(), ref)
+	_, err := clerk.Approve(t.Context(), Approval{Ref: ref})
 	require.Equal(t, ref, fixture.Must(clerk.Draft(t.Context(), wish)))
 	fixture.WantCode(t, err, "not_noted")
 }

@@ -26,7 +26,7 @@ func TestAClerksSameFileNeedsOnlyTheAllowanceForWhatIsLeft(t *testing.T) {
 	open := func(clerk Steward) []protocol.AccountID {
 		ref, err := clerk.Import(t.Context(), file)
 		require.NoError(t, err)
-		fixture.Must(clerk.Approve(t.Context(), ref))
+		fixture.Must(clerk.Approve(t.Context(), Approval{Ref: ref}))
 		return fixture.Must(clerk.entry(t.Context(), ref)).Opened
 	}
 	first := open(browser())

@@ -41,17 +41,17 @@ func TestAnImportIsApprovedOverASlowLinkAndASilentOneIsGivenUp(t *testing.T) {
 			file.Text += fmt.Sprintf("Member %d,100\n", i)
 		}
 		ref := fixture.Must(ada.Import(t.Context(), file))
-		fixture.Must(ada.Approve(t.Context(), ref))
+		fixture.Must(ada.Approve(t.Context(), Approval{Ref: ref}))
 		approve := SignedIn(ben.Console, Steward.Approve)
 
 		delay.Store(int64(time.Hour))
 		began := time.Now()
-		_, err := approve(t.Context(), ref)
+		_, err := approve(t.Context(), Approval{Ref: ref})
 		fixture.WantCode(t, err, protocol.Unavailable)
 		require.Equal(t, patience, time.Since(began))
 
 		delay.Store(int64(3 * time.Second))
-		_, err = approve(t.Context(), ref)
+		_, err = approve(t.Context(), Approval{Ref: ref})
 		require.NoError(t, err)
 	})
 }

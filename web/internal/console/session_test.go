@@ -40,7 +40,7 @@ func TestTheClerkIsNotToldThatAProposalWhichItCannotSeeIsGone(t *testing.T) {
 	committee.Order(protocol.Action{Kind: protocol.AppointClerk, Clerk: protocol.Clerk{Name: "Cleo", Key: protocol.PublicKeyOf(key), Limit: 1, Accounts: 1}})
 	browser := Open(committee.Founding, clienttest.Nodes{Committee: committee}, new(device.Memory), committee.Now)
 	ada := Steward{browser, committee.Stewards[0]}
-	fixture.Must(ada.Approve(t.Context(), fixture.Must(ada.Import(t.Context(), File{Text: "Name,Limit\nAna,1\n"}))))
+	fixture.Must(ada.Approve(t.Context(), Approval{Ref: fixture.Must(ada.Import(t.Context(), File{Text: "Name,Limit\nAna,1\n"}))}))
 	require.EqualValues(t, "waiting", fixture.Must(ada.Papers(t.Context(), None{}))[0].State)
 	require.EqualValues(t, "proposed", fixture.Must(Steward{browser, key}.Papers(t.Context(), None{}))[0].State)
 }
@@ -51,8 +51,8 @@ func TestAfterALossNobodyButItsDrafterIsOfferedToRemoveAPaperWithInvitations(t *
 	browser := Open(committee.Founding, clienttest.Nodes{Committee: committee}, new(device.Memory), committee.Now)
 	ada := Steward{browser, committee.Stewards[0]}
 	ref := fixture.Must(ada.Import(t.Context(), File{Text: "Name,Limit\nAna,1\n"}))
-	fixture.Must(ada.Approve(t.Context(), ref))
-	fixture.Must(Steward{browser, committee.Stewards[1]}.Approve(t.Context(), ref))
+	fixture.Must(ada.Approve(t.Context(), Approval{Ref: ref}))
+	fixture.Must(Steward{browser, committee.Stewards[1]}.Approve(t.Context(), Approval{Ref: ref}))
 	committee.Order(protocol.Action{Kind: protocol.Recover, Committee: fixture.Committee(1, 7), Archives: []int{0, 1, 2, 3, 4}})
 	committee.Pass(time.Minute)
 	require.True(t, fixture.Must(ada.Papers(t.Context(), None{}))[0].Removable)

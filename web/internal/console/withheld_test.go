@@ -51,20 +51,20 @@ func withholdAnApproval(t *testing.T) {
 	ben := Steward{Open(committee.Founding, nodes, new(device.Memory), committee.Now), committee.Stewards[1]}
 	propose := func(kind protocol.ActionKind) Ref {
 		ref := fixture.Must(ada.Draft(t.Context(), Wish{Kind: kind, Target: Target{Account: shop}}))
-		fixture.Must(ada.Approve(t.Context(), ref))
+		fixture.Must(ada.Approve(t.Context(), Approval{Ref: ref}))
 		return ref
 	}
-	fixture.Must(ben.Approve(t.Context(), propose(protocol.Suspend)))
+	fixture.Must(ben.Approve(t.Context(), Approval{Ref: propose(protocol.Suspend)}))
 
 	reinstate := propose(protocol.Reinstate)
 	setOutage(true)
 	briefly, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	_, err := ben.Approve(briefly, reinstate)
+	_, err := ben.Approve(briefly, Approval{Ref: reinstate})
 	require.Equal(t, protocol.Unavailable, protocol.CodeOf(err))
 	setOutage(false)
 
-	fixture.Must(ben.Approve(t.Context(), propose(protocol.CloseAccount)))
+	fixture.Must(ben.Approve(t.Context(), Approval{Ref: propose(protocol.CloseAccount)}))
 	require.NotEmpty(t, kept)
 	_, _ = committee.Submit(kept)
 	require.True(t, committee.Account(shop).Closed, "the account that the stewards closed is open again")
@@ -81,7 +81,7 @@ func TestAnImportThatIsCutShortGivesTheRightInvitationsAndCanBeFinished(t *testi
 		file.Text += fmt.Sprintf("Member %d,100\n", i)
 	}
 	ref := fixture.Must(ada.Import(t.Context(), file))
-	fixture.Must(ada.Approve(t.Context(), ref))
+	fixture.Must(ada.Approve(t.Context(), Approval{Ref: ref}))
 	last := fixture.Must(ben.entry(t.Context(), ref)).Orders[1]
 	last.Sign(committee.Founding.Ledger, ben.key)
 	account := fixture.Must(ben.client.SubmitOrder(t.Context(), last)).Result.Account
@@ -96,7 +96,7 @@ func TestAnImportThatIsCutShortGivesTheRightInvitationsAndCanBeFinished(t *testi
 	committee.Amend(func(b *protocol.Bylaws) { b.Threshold = 1 })
 	again := fixture.Must(ada.Import(t.Context(), file))
 	require.NotEqual(t, ref, again)
-	fixture.Must(ada.Approve(t.Context(), again))
+	fixture.Must(ada.Approve(t.Context(), Approval{Ref: again}))
 	whole := invitations(again)
 	require.Len(t, whole, protocol.MaxOpenings+1)
 	require.Equal(t, part[0], whole[protocol.MaxOpenings])

@@ -344,6 +344,7 @@ const words = {
     too_large: () => "That is too long. A name has up to 64 letters, and a reference up to 32.",
     no_reference: (why) => `That cannot be ordered: ${why}.`,
     name_used: () => "Something else has been done under that reference, so nothing has changed. To change only the rates of dues, do not charge a month now.",
+    duplicates: (why) => `This was not sent: ${why}, and this page did not warn of that. Open the order again from Orders, and check the names that it lists.`,
     bad_csv: (why) => `The file cannot be used: ${why}.`,
     long_books: () => "The books are too large for the console. Use “tallyline export”.",
     bad_export: (why) => `The check failed at ${why}.`,

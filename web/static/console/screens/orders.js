@@ -66,7 +66,7 @@ function describe({ says }, names = {}) {
   return says.map((phrases) => phrases.map(phrase).join("").replace(/^./, (first) => first.toUpperCase()));
 }
 
-/** Asks the committee whose accounts a paper names. A steward can still sign if it does not say. */
+/** Asks the committee whose accounts a paper names. A steward can still sign if it does not say: namesakes are looked for again then. */
 const review = (id) => call("review", { id }).catch(() => ({ names: {} }));
 
 export const order = (id, signal) => ({ title: words.title, tab: "orders", body: body(id, signal) });
@@ -89,7 +89,7 @@ async function body(id, signal) {
     paper.doneBefore && notice("warn", paper.actions[0].kind === "set_levy" ? words.duesRepeated : words.doneBefore),
     paper.repeated && notice("info", words.repeated),
     paper.refusal && notice("bad", words.refusedBecause(paper.refusal)),
-    (isOpen(paper) || ["draft", "withdrawn"].includes(paper.state)) && [h("p.small.soft", {}, words.validUntil(moment(paper.expires))), nextStep(paper)],
+    (isOpen(paper) || ["draft", "withdrawn"].includes(paper.state)) && [h("p.small.soft", {}, words.validUntil(moment(paper.expires))), nextStep(paper, namesakes)],
     subject && !session.clerk && h("p", {}, accountLink(subject, words.seeAccount)),
   );
   return h("div.columns", {},
@@ -98,10 +98,10 @@ async function body(id, signal) {
   );
 }
 
-const step = (label, method, id, style = "") => action(label, async () => {
+const step = (label, method, id, style = "", more = {}) => action(label, async () => {
   acting = true;
   try {
-    await call(method, { id }).catch(async (error) => {
+    await call(method, { id, ...more }).catch(async (error) => {
       // The screen of an order that the ledger has refused gives the reason itself.
       const papers = error.code === "unavailable" ? [] : await call("papers").catch(() => []);
       if (!papers.some((paper) => paper.id === id && paper.state === "refused")) throw error;
@@ -114,8 +114,8 @@ const step = (label, method, id, style = "") => action(label, async () => {
   }
 }, style);
 
-function nextStep({ id, state, missing, signedByMe, withdrawnByMe, unsent, awaited, invites }) {
-  const approve = (label) => h("div.buttons", {}, step(label, "approve", id, ".primary"));
+function nextStep({ id, state, missing, signedByMe, withdrawnByMe, unsent, awaited, invites }, namesakes) {
+  const approve = (label) => h("div.buttons", {}, step(label, "approve", id, ".primary", { namesakes }));
   if (withdrawnByMe) return notice("info", words.youWithdrew);
   if (missing === 0) return approve(words.submit);
   if (state === "draft") return approve(session.clerk || (missing === 1 && !signedByMe && !awaited) ? words.signAndSubmit : words.propose);
