@@ -1,0 +1,16 @@
+Status: fixed
+
+Found by: the tester who attacked the fixes of 851 to 854, at 306e4c0f.
+
+# 856: dues with no monthly amount ignored their reference
+
+**How it showed.** `levy set --percent 1 --now --ref q`, run again after a later order, put back the old rates with no `repeated`. `--percent 10 --now` under a used reference was carried out, and ended the monthly dues.
+The console did the same. This is what [852](852-repeated-dues-still-set-the-rates.md) left. Nobody was charged twice.
+
+**Cause.** The ledger gives dues a name only if they charge more than 0 now. The programs took a reference all the same, and said that it held.
+
+**Fix.** The command and the console refuse, with `not_owed`, to charge a month when there is no monthly amount. They refuse such an order in a file or a proposal too.
+
+**Test.** `TestDuesThatChargeNothingNowAreRefusedWhoeverDraftedThem`. The dues in `TestSpacesAroundAReferenceDoNotMakeItAnother` now have a monthly amount.
+
+**Cost.** A script that gave `--now` with only a share must leave it out. The ledger is unchanged, and still takes such an order from another program, as protocol.md says.
