@@ -46,6 +46,16 @@ func TestDuesUnderAUsedReferenceChangeNoRateAndSaySo(t *testing.T) {
 	}
 }
 
+func TestNoWayOfCorrectingDuesIsAdvisedToChargeThemAgain(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4})
+	w.do("levy set STEWARD --monthly 5 --percent 1 --now --ref once")
+	w.do("levy set STEWARD --monthly 5 --percent 10 --now --ref once --draft share.json")
+	for _, how := range []string{"order propose STEWARD", "order submit CHARTER"} {
+		w.says(w.refused("name_used", "%s share.json", how).Message, "once more", "without charging a month")
+	}
+	w.says(w.text("order list STEWARD"), "without charging a month")
+}
+
 func TestLong_DuesThatAreRunAgainAreChargedOnceAndUndoNoLaterOrder(t *testing.T) {
 	w := ownWorld(t, local.Spec{Nodes: 4})
 	w.member("shop", "100")

@@ -42,7 +42,7 @@ device carries; the rest is owed. "tallyline overview" shows the dues in force.`
 			return nil, err
 		}
 		result, err := s.named(protocol.Action{Kind: protocol.SetLevy, Levy: levy, AtOnce: *now, Ref: *ref})
-		if protocol.CodeOf(err) == protocol.NameUsed { // The advice to take a new reference would charge every member again.
+		if protocol.CodeOf(err) == protocol.NameUsed { // The ledger's advice names no flags.
 			err = cli.Errorf(protocol.NameUsed, "a month has been charged already, so nothing was changed; "+
 				"leave out --now to change only the rates, or give a new --ref to charge a further month")
 		}
