@@ -40,7 +40,7 @@ func TestDuesUnderAUsedReferenceChangeNoRateAndSaySo(t *testing.T) {
 	w.do("levy set STEWARD --monthly 5 --percent 1 --now --ref once")
 	w.do("levy set STEWARD --monthly 8 --percent 2")
 	for _, how := range []string{"", "--propose"} {
-		w.says(w.text("levy set STEWARD --monthly 5 --percent 1 --now --ref once %s", how), "charged nothing and changed no rate")
+		w.says(w.text("levy set STEWARD --monthly 5 --percent 1 --now --ref once %s", how), "charged nothing and changed no rate", "may have voided an earlier order")
 		w.refused("name_used", "levy set STEWARD --monthly 5 --percent 10 --now --ref once %s", how)
 		w.says(w.text("overview STEWARD"), "members pay 8.00 a month and 2% of sales")
 	}

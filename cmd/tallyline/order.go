@@ -236,7 +236,8 @@ func (s *session) doneWith(action protocol.Action, result protocol.Result) done 
 }
 
 // duesRepeated does not give the order's rates, since a later order may have changed them.
-const duesRepeated = "That had been done before, so this order charged nothing and changed no rate. `tallyline overview` shows the dues in force, " +
+const duesRepeated = "That had been done before, so this order charged nothing and changed no rate. " +
+	"It may have voided an earlier order for the dues that was still waiting: if you want that one, give it again. `tallyline overview` shows the dues in force, " +
 	"and `levy set` without --now changes them."
 
 func (d done) Text(w io.Writer) {

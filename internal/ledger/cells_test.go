@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	p "ferrowmere.coop/tallyline/protocol"
 )
 
@@ -598,6 +599,21 @@ func TestTheStewardsRepeatOfTheDuesVoidsAnEarlierOrderThoughOneStewardsCopyCameF
 	w.restart()
 	equal(t, w.apply(mistake).Code, p.Superseded)
 	equal(t, w.apply(copyOf(again, coop.Stewards...)).Code, p.Repeated)
+}
+
+// To the ledger, this correction is just like the mistake that the test above must void.
+func TestARepeatOfTheDuesLeavesACorrectionThatWaits(t *testing.T) {
+	if knownbug.Shown(t, 859, "the correction got superseded") {
+		return
+	}
+	w := newWorld(t)
+	dues := p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 5}, AtOnce: true, Ref: "dues"}
+	equal(t, w.order(dues).Code, p.OK)
+	correction := w.held(p.Action{Kind: p.SetLevy, Levy: p.Levy{Monthly: 3}})
+	equal(t, w.order(dues).Code, p.Repeated)
+	if code := w.apply(correction).Code; code != p.OK {
+		t.Errorf("the correction got %s", string(code))
+	}
 }
 
 // A liar puts one steward's copy of a repeat before, between and after the stewards' own.

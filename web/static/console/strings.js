@@ -248,7 +248,7 @@ const words = {
     doubted: "This order was carried out, but the ledger has since lost some of its history, perhaps with this in it. Its account numbers may now be other members’. Check whether it still holds before you give it again. Whoever drafted an import can choose its file again, and only what is missing will be opened. Anybody else must import a new file of those who have no account.",
     numbersAsOf: (moment) => `This order claims to have been drafted with no network, and is for whoever has its numbers by ${moment}. Do not sign it if it was drafted before then.`,
     doneBefore: "Another order had done this already, under the same reference, so it was not done a second time.",
-    duesRepeated: "Another order had done this already, so it was not done a second time, and no rate was changed. To change the rates, set the dues without charging a month now.",
+    duesRepeated: "Another order had done this already, so it was not done a second time, and no rate was changed. This one may have voided an earlier order for the dues that was still waiting: if you want that, draft it again. To change the rates, set the dues without charging a month now.",
     partDone: (done, all) => `Part of it has been carried out: ${done} of its ${all} orders.`,
     refusedBecause: (why) => `The ledger refused it: ${why}.`,
     offline: "For a key that is kept offline, save the file, sign it with “tallyline order sign”, and open it here.",
