@@ -43,7 +43,7 @@ type operatorReply struct {
 	Syncs          struct{ Done, Cut, Unfinished int }
 	Broken         []string `json:"broken_promises"`
 
-	Receipt, Progress string
+	Receipt, Progress, Warning string
 }
 
 // operate runs such a command line, and checks its exit status.

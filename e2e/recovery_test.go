@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -181,6 +182,18 @@ func TestLong_GivingAnOrderToRecoverAgainChangesNothingUnlessDataWasLost(t *test
 	w.Kill()
 	w.check(w.Nodes[0].Wipe())
 	w.says(w.operate(1, "tallyline-node recover --dir nodes/0 order.json").Message, "has been through this order", "draft a new order")
+}
+
+func TestRepeatingRestoredOnAStoppedNodeThatWasInTimeSaysHowToUndoIt(t *testing.T) {
+	w := foundedWorld(t)
+	w.Kill()
+	w.draftRecovery("order.json", "--accept-loss")
+	w.giveToAll("order.json", "--restored")
+	timely := filepath.Join(w.Nodes[0].RecoveryDir(), "0.timely")
+	w.check(os.WriteFile(timely, nil, 0o600)) // As if it had been in time, and crashed.
+	warning := w.operate(0, "tallyline-node recover --dir %s --restored order.json", w.Nodes[0].Dir).Warning
+	w.says(warning, "has not been put back", "rename "+timely+".doubted to "+timely)
+	w.check(os.Rename(timely+".doubted", timely))
 }
 
 func (w *world) payMoreOftenThanItRemembers(dir, payee string) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,9 +23,10 @@ import (
 )
 
 type recovering struct {
-	Epoch uint32 `json:"epoch"` // the one that the order starts
-	Done  bool   `json:"done"`
-	used  bool   // The node had been through it, so nothing was changed.
+	Epoch   uint32 `json:"epoch"` // the one that the order starts
+	Done    bool   `json:"done"`
+	Warning string `json:"warning,omitempty"`
+	used    bool   // The node had been through it, so nothing was changed.
 }
 
 func (r recovering) Text(w io.Writer) {
@@ -35,6 +37,9 @@ func (r recovering) Text(w io.Writer) {
 		fmt.Fprintf(w, "This order has begun epoch %d already, and the node now joins it. If its data was lost or put back, it may first sit out a few blocks.\n", r.Epoch)
 	default:
 		fmt.Fprintf(w, "The node has the order; start it if it is not running. Once enough others have it too, `tallyline-node status` shows epoch %d.\n", r.Epoch)
+	}
+	if r.Warning != "" {
+		fmt.Fprintln(w, r.Warning)
 	}
 	fmt.Fprintf(w, "Data that was lost or put back after epoch %d began needs a new order, never this one. The node cannot always tell.\n", r.Epoch)
 }
@@ -105,11 +110,23 @@ func giveOrder(ctx context.Context, folder *home.Home, path string, restored boo
 	if used, _ := recovery.HasUsed(folder, roster.Ledger, orders[0]); used { // The node has finished meanwhile.
 		return giveAgain(folder, archives.Roster, orders[0], restored)
 	}
-	result := recovering{Epoch: action.Committee.Epoch, Done: archives.Roster.Epoch() >= action.Committee.Epoch}
+	result := recovering{Epoch: action.Committee.Epoch, Done: archives.Roster.Epoch() >= action.Committee.Epoch, Warning: doubtWarning(folder, orders[0])}
 	if err := archives.Check(); err != nil && !result.Done && len(action.Archives) == 0 {
-		return nil, protocol.Errorf(protocol.CodeOf(err), "the node has the order, and confirms nothing more in its epoch, but the recovery cannot finish yet: %v", err)
+		return nil, protocol.Errorf(protocol.CodeOf(err), "the node has the order, and confirms nothing more in its epoch, but the recovery cannot finish yet: %s",
+			strings.TrimSpace(err.Error()+"\n"+result.Warning))
 	}
 	return result, nil
+}
+
+// doubtWarning says what a repeat of --restored has cost the node, if anything, and how to undo that.
+func doubtWarning(folder *home.Home, order *protocol.Order) string {
+	file, former := recovery.Doubted(folder, order)
+	if file == "" {
+		return ""
+	}
+	return fmt.Sprintf("The disk had this order already, so it may be a snapshot from during the recovery. If that ends before the node hears from its peers again, "+
+		"the node sits out, and the committee may need a new order. If you only repeated the step, and the disk has not been put back "+
+		"since this node first had any order to begin epoch %d, rename %s to %s before you start the node.", order.Action.Committee.Epoch, file, former)
 }
 
 // giveAgain answers an order that the node has been through. That is a repeat, and changes nothing, unless the data has

@@ -173,6 +173,97 @@ func TestLong_ASnapshotFromDuringTheRecoveryIsNotInTimeOnceItIsPutBack(t *testin
 	require.True(t, c.logged(0, tooLate))
 }
 
+// The machine starts its node by itself, out of reach of its peers. Only then does its operator say that the disk is old.
+func TestLong_ASnapshotFromDuringTheRecoveryIsNotInTimeThoughItStartsBeforeItIsCalledRestored(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m, order, n := c.enrol(), c.pauseRecovery(true), c.Nodes[0]
+	snapshot := filepath.Join(t.TempDir(), "data")
+	require.NoError(t, os.CopyFS(snapshot, os.DirFS(n.DataDir())))
+	c.start(0, 1, 2, 3)
+	c.awaitEpoch(1, 0, 1, 2, 3)
+	require.NoError(t, m.sync(c.ctx))
+	c.Stop()
+
+	for _, path := range []string{n.DataDir(), n.UsedOrdersDir(), n.LogFile()} {
+		require.NoError(t, os.RemoveAll(path))
+	}
+	require.NoError(t, os.CopyFS(n.DataDir(), os.DirFS(snapshot)))
+	c.forget(1, c.handoverHeight(1)) // Nodes 1 and 2 can show it no vote of its own.
+	c.forget(2, c.handoverHeight(2))
+	c.start(0)
+	c.await("the node to take up its old order", func() bool { return c.logged(0, "recovering, on the stewards' order") })
+	require.NoError(t, recovery.Begin(n.Home, c.Roster, order, true))
+	c.start(1, 2)
+	c.sitsOut(0)
+	require.True(t, c.logged(0, tooLate))
+}
+
+func TestLong_ARestartedNodeThatIsDoubtedDuringTheRecoveryHearsAgain(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	order, n := c.pauseRecovery(true), c.Nodes[0]
+	require.NoError(t, os.Remove(n.LogFile()))
+	c.start(0)
+	c.await("the node to take up its order", func() bool { return c.logged(0, "recovering, on the stewards' order") })
+	require.NoError(t, recovery.Begin(n.Home, c.Roster, order, true))
+	file, _ := recovery.Doubted(n.Home, order)
+	require.FileExists(t, file)
+	for i := 1; i <= 3; i++ {
+		c.start(i)
+		c.awaitHeard(i, 0)
+		c.Nodes[i].Stop()
+	}
+	c.await("the node to be in time", func() bool { return c.logged(0, inTime) })
+	require.NoError(t, recovery.Begin(n.Home, c.Roster, order, true))
+	file, _ = recovery.Doubted(n.Home, order)
+	require.Empty(t, file)
+}
+
+// repeatAfterCrash ends a recovery while node 0, which was in time, is down. Node 3 then dies, so that no block
+// can be decided without node 0, whose operator repeats the step.
+func (c *committee) repeatAfterCrash() *protocol.Order {
+	order := c.pauseRecovery(true)
+	c.start(1, 2, 3)
+	c.awaitEpoch(1, 1, 2, 3)
+	c.Nodes[3].Kill()
+	require.NoError(c.t, recovery.Begin(c.Nodes[0].Home, c.Roster, order, true))
+	return order
+}
+
+func TestLong_RepeatingTheStepOnACrashedNodeCanBeUndone(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m, order := c.enrol(), c.repeatAfterCrash()
+	require.NoError(t, os.Rename(recovery.Doubted(c.Nodes[0].Home, order)))
+	c.start(0)
+	require.NoError(t, m.sync(c.ctx))
+	c.judge()
+}
+
+func TestLong_ANewOrderLosesNothingAfterTheStepWasRepeatedOnACrashedNode(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m := c.enrol()
+	c.repeatAfterCrash()
+	c.start(0)
+	c.sitsOut(0)
+	require.True(t, c.logged(0, tooLate))
+	c.orderRecovery(fixture.Must(c.archives().AcceptLoss(c.Roster.Committee().Nodes[3].Name)), 0, 1, 2)
+	c.awaitEpoch(2, 0, 1, 2)
+	require.NoError(t, m.sync(c.ctx))
+	c.judge()
+}
+
+func TestLong_RepeatingTheStepOnACrashedNodeChangesNothing(t *testing.T) {
+	if knownbug.Shown(t, 913, `sits out, though it only crashed|^node \d:$`) {
+		return
+	}
+	c := startCommittee(t, 4, nil)
+	c.repeatAfterCrash()
+	c.start(0)
+	c.await("the node to sit out, or to vote", func() bool { return c.logged(0, tooLate) || c.health(0).Voting })
+	if c.logged(0, tooLate) {
+		t.Error("node 0 sits out, though it only crashed and its step was repeated")
+	}
+}
+
 // Node 3 has the confirmation, but is down, and the order leaves it out. The others see what they would at the first disaster.
 func TestLong_AUsedOrderAcceptsNoSecondLoss(t *testing.T) {
 	if knownbug.Shown(t, 943, `make the recovery again|^node \d:$`) {

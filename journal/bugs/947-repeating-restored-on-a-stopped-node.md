@@ -8,7 +8,7 @@ This is what is left of [778](778-repeating-step-2.md). The runbook promises tha
 
 **How it shows.** A node has been through a recovery, and is stopped. Its operator repeats step 2 with `--restored`. The command fails with `superseded`, and names a file to remove if this was only a repeat.
 If the node is started with that file, it sits out a few blocks. With three such nodes nothing is confirmed until the stewards accept a loss, although nothing is lost.
-For the same reason, such a repeat during the recovery makes a stopped node forget that it was [in time](955-a-used-order-on-a-rebuilt-machine.md). If the recovery ends before it is back, it sits out too.
+For the same reason, such a repeat during the recovery makes a stopped node forget that it was [in time](955-a-used-order-on-a-rebuilt-machine.md). If the recovery ends before it is back, it sits out too ([913](913-a-crash-and-a-repeated-step.md)).
 
 **Why it cannot be fixed without a fork.** Take two stories. In both, a recovery ends, all the nodes stop, and their disks are copied, as step 3 advises.
 

@@ -20,7 +20,7 @@ In the other, it voted, and has lost everything since. Its disk, the order and a
 | accepts a loss | every node that it names | The stewards have given up whatever none of those has. One that knows the handover never says yes. |
 
 The answers come over links that the running process has made, so no disk brings them back. Under an order that accepts a loss, the node votes for no history until it has them, so a node that the order names is not left behind by it.
-It then writes an empty file in `data/recovery/`, so that it may crash. That goes with the order, before the node's first vote. `recover --restored` removes it, unless that only repeats the step on a running node.
+It then writes an empty file in `data/recovery/`, so that it may crash. That goes with the order, before the node's first vote. `recover --restored` takes it away, unless that only repeats the step while the node that wrote it still runs ([915](915-a-snapshot-that-starts-by-itself.md)).
 A node that was not in time logs `came too late`, and sits out as any emptied node does. Nothing that is signed has changed.
 
 **What was weighed.**
@@ -43,7 +43,7 @@ A node that was not in time logs `came too late`, and sits out as any emptied no
 - In `TestAnyOrderOfTheRecoveryBringsBackAnEmptyNode`, the empty node now runs for a moment while the recovery is under way. What it requires is the same.
 
 **Cost.** Availability. An empty or restored node that comes late counts as a fault until the others have decided a few blocks. If that makes more than two of seven, nothing is confirmed until a node returns or the stewards order again.
-Under a plain order a node can be late by a moment, and liars can make it so by not answering. An operator who repeats `--restored` on a stopped node as the recovery ends can make it late too.
+Under a plain order a node can be late by a moment, and liars can make it so by not answering. An operator who repeats `--restored` on a stopped node as the recovery ends can make it late too ([913](913-a-crash-and-a-repeated-step.md)).
 An empty node that an order names must reach each of the others directly. There is one more topic between peers.
 
 **What is left.** An order that accepts a loss can itself be carried out again: [943](943-a-used-order-accepts-a-second-loss.md).

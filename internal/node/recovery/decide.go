@@ -29,8 +29,6 @@ type attempt struct {
 	Order  *Order
 	// Intact reports whether the archive has every block whose outcome this node has signed.
 	Intact func() bool
-	// InTime is closed once the node has heard that the next epoch had not begun.
-	InTime <-chan struct{}
 	// Running says why other nodes than the present ones could not take over now, or returns nil.
 	Running func(context.Context, *protocol.Committee) error
 	// Ledger is a copy of the state at the end of the archive, which is durable and does not grow

@@ -108,15 +108,20 @@ func withOrdersLocked(ctx context.Context, h *home.Home, do func() error) error 
 	if err := disk.MakeFolder(disk.OS, h.RecoveryDir()); err != nil {
 		return err
 	}
+	lock, err := awaitLock(ctx, h.RecoveryDir()+".lock")
+	if err != nil {
+		return err
+	}
+	return errors.Join(do(), lock.Close())
+}
+
+func awaitLock(ctx context.Context, path string) (io.Closer, error) {
 	for {
-		lock, err := disk.OS.Lock(h.RecoveryDir() + ".lock")
-		if err == nil {
-			return errors.Join(do(), lock.Close())
-		} else if errors.As(err, new(*fs.PathError)) {
-			return err
+		if lock, err := disk.OS.Lock(path); err == nil || errors.As(err, new(*fs.PathError)) {
+			return lock, err
 		}
 		if err := throttle.Sleep(ctx, retryEvery); err != nil {
-			return fmt.Errorf("another process is busy with this node's order to recover; try again: %w", err)
+			return nil, fmt.Errorf("another process is busy with this node's order to recover; try again: %w", err)
 		}
 	}
 }

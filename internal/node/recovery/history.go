@@ -64,11 +64,10 @@ func (r *run) vote(ctx context.Context, handover *ledger.Applied, draft string) 
 	if !r.Intact() && len(m.Archives) == 0 || !r.begin(m) {
 		return disk.OS.Remove(draft)
 	}
-	if !r.Intact() { // An order that names this node cannot finish without it, so it need never be late.
-		select {
-		case <-r.InTime:
-		case <-ctx.Done():
-			return ctx.Err()
+	// An order that names this node cannot finish without it, so it need never be late.
+	for !r.Intact() && !wasInTime(r.Home, r.Order.Epoch()) {
+		if err := throttle.Sleep(ctx, retryEvery); err != nil {
+			return err
 		}
 	}
 	last := handover.Outcome.Hash(r.Roster.Ledger)

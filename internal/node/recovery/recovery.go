@@ -22,6 +22,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"reflect"
 	"sync/atomic"
@@ -97,7 +98,7 @@ type Recovery struct {
 	host      Host
 	order     *Order               // as it was given when the node started, or nil
 	given     []protocol.ShortHash // that order and those that it replaced, but for any that were used before
-	inTime    chan struct{}        // closed once it has heard that the next epoch had not begun
+	heard     io.Closer            // the lock that it holds once it has heard that the next epoch had not begun
 	finished  atomic.Bool          // it is done with that order
 	refetched bool                 // it has left one attempt, to fetch a few blocks
 	served    []*catchup.Span      // certified blocks that follow the archive, and came during this attempt
@@ -109,7 +110,7 @@ type Recovery struct {
 
 // Open reads a node's order and proof, if it has them.
 func Open(host Host) (r *Recovery, err error) {
-	r = &Recovery{host: host, inTime: make(chan struct{}), waiting: rate.Sometimes{Interval: 10 * time.Second}}
+	r = &Recovery{host: host, waiting: rate.Sometimes{Interval: 10 * time.Second}}
 	if r.order, err = loadOrder(host.Home, host.Roster().Ledger); err != nil {
 		return nil, err
 	}
@@ -179,6 +180,11 @@ func (r *Recovery) Finish(ctx context.Context) error {
 		return err
 	}
 	r.host.Log.Warn("recovering, on the stewards' order", "epoch", r.order.Epoch(), "archive_intact", r.Intact())
+	defer func() {
+		if r.heard != nil {
+			_ = r.heard.Close() // Nothing was written.
+		}
+	}()
 	if err := r.awaitHandover(ctx); err != nil {
 		return err
 	}
@@ -215,7 +221,12 @@ func (r *Recovery) awaitHandover(ctx context.Context) error {
 	r.host.Mesh.Serve(topicUnderway, r.answerUnderway)
 	group, ctx := errgroup.WithContext(ctx)
 	asking, over := context.WithCancel(ctx)
-	group.Go(func() error { return r.checkInTime(asking) })
+	group.Go(func() error {
+		if !r.hearUnderway(asking) { // It asks even if its disk says that it was in time, since that may yet be doubted.
+			return nil
+		}
+		return r.noteInTime(ctx)
+	})
 	group.Go(func() (err error) {
 		defer over()
 		for err == nil && r.Underway() {
@@ -380,7 +391,7 @@ func (r *Recovery) chooseHistory(ctx context.Context, roster *protocol.Roster) e
 		return err
 	}
 	config := attempt{
-		Home: r.host.Home, Roster: roster, Order: r.order, Intact: r.Intact, InTime: r.inTime, Running: r.host.Running,
+		Home: r.host.Home, Roster: roster, Order: r.order, Intact: r.Intact, Running: r.host.Running,
 		Verifier: verifier, Peers: r.host.Peers, Engine: r.host.Engine(roster), Log: r.host.Log,
 	}
 	config.Ledger, config.Last = r.host.Fork()

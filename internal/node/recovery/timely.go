@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -16,7 +17,6 @@ import (
 	"ferrowmere.coop/tallyline/internal/platform/codec"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
-	"ferrowmere.coop/tallyline/internal/store"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -47,16 +47,43 @@ func wasInTime(h *home.Home, epoch uint32) bool {
 	return err == nil
 }
 
-// doubtTimely removes that file if it may have come back with the disk, as the node is given its next order. It has not if
-// the operator only repeats the step while the node runs. But a stopped node may be a snapshot from during the recovery.
+// doubtedPath is where that file is put if its step may only have been repeated. It counts for nothing there.
+func doubtedPath(h *home.Home, epoch uint32) string { return timelyPath(h, epoch) + ".doubted" }
+
+// heardLock is held by a running node that has heard for itself, and not just found that file on its disk.
+// No snapshot brings a lock back.
+func heardLock(h *home.Home, epoch uint32) string { return timelyPath(h, epoch) + ".lock" }
+
+// doubtTimely takes that file away if it may have come back with the disk, as the node is given its next order. It has not if
+// the operator repeats the step while the node that wrote it still runs. Any other may be a snapshot from during the recovery.
 func doubtTimely(h *home.Home, ledger protocol.Hash, earlier *Order, next *Order) error {
-	if !wasInTime(h, next.Epoch()) || earlier != nil && !next.Restored {
+	if earlier != nil && !next.Restored {
 		return nil
 	}
-	if earlier != nil && earlier.Restored && earlier.ID(ledger) == next.ID(ledger) && store.IsOpen(h.StoreDir()) {
+	timely, doubted := timelyPath(h, next.Epoch()), doubtedPath(h, next.Epoch())
+	if earlier == nil || !earlier.Restored || earlier.ID(ledger) != next.ID(ledger) {
+		return errors.Join(disk.OS.RemoveAll(timely), disk.OS.RemoveAll(doubted), disk.SyncFolder(disk.OS, h.RecoveryDir()))
+	}
+	if !wasInTime(h, next.Epoch()) {
 		return nil
 	}
-	return errors.Join(disk.OS.RemoveAll(timelyPath(h, next.Epoch())), disk.SyncFolder(disk.OS, h.RecoveryDir()))
+	lock, err := disk.OS.Lock(heardLock(h, next.Epoch()))
+	if errors.As(err, new(*fs.PathError)) {
+		return err
+	} else if err != nil {
+		return nil // The node holds it: no other command can, since the orders are locked.
+	}
+	return errors.Join(disk.OS.Rename(timely, doubted), disk.SyncFolder(disk.OS, h.RecoveryDir()), lock.Close())
+}
+
+// Doubted names the file that a repeat of an order has set aside, and its former place. Both are empty if there is none,
+// or if the node has heard again since.
+func Doubted(h *home.Home, order *protocol.Order) (file, former string) {
+	epoch := order.Action.Committee.Epoch - 1
+	if _, err := disk.OS.Stat(doubtedPath(h, epoch)); err != nil || wasInTime(h, epoch) {
+		return "", ""
+	}
+	return doubtedPath(h, epoch), timelyPath(h, epoch)
 }
 
 // An inquiry asks one node, which may be another than the one that is called.
@@ -99,18 +126,17 @@ func (r *Recovery) answerUnderway(ctx context.Context, _ peer.ID, request []byte
 	return signature[:], nil
 }
 
-// checkInTime closes r.inTime once the node is known to be in time. It gives up when ctx ends.
-func (r *Recovery) checkInTime(ctx context.Context) error {
-	if !wasInTime(r.host.Home, r.order.Epoch()) {
-		if !r.hearUnderway(ctx) {
-			return nil
-		}
-		if err := disk.Replace(disk.OS, timelyPath(r.host.Home, r.order.Epoch()), func(io.Writer) error { return nil }); err != nil {
-			return err
-		}
-		r.host.Log.Info("this node is in time for the recovery")
+// noteInTime records that this node has just heard that it is in time.
+func (r *Recovery) noteInTime(ctx context.Context) error {
+	lock, err := awaitLock(ctx, heardLock(r.host.Home, r.order.Epoch()))
+	if err != nil {
+		return err
 	}
-	close(r.inTime)
+	r.heard = lock
+	if err := disk.Replace(disk.OS, timelyPath(r.host.Home, r.order.Epoch()), func(io.Writer) error { return nil }); err != nil {
+		return err
+	}
+	r.host.Log.Info("this node is in time for the recovery")
 	return nil
 }
 
