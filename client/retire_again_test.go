@@ -89,3 +89,18 @@ func TestARetirementThatALossOvertakesStrandsNoPayment(t *testing.T) {
 	_ = phone.refresh()
 	require.EqualValues(t, 70_00, shop.balance())
 }
+
+func TestACopyThatSettlesAfterALossIsToldWhatItIsBeforeItCanStopItsOriginal(t *testing.T) {
+	w := newBackedUp(t)
+	till, payer := w.open(100_00), w.open(100_00)
+	w.taken.Store(true)
+	till.sellsTo(payer, 7_00)
+	image := fixture.Must(device.Open(till.memory.Clone(), device.Config{Roster: w.live.Founding, Now: func() time.Time { return w.live.Now() }, Light: true}))
+	w.acceptLoss()
+	require.NoError(t, till.refresh())
+	fixture.Must(till.Pay(device.Bill{To: payer.number(), Amount: 2_00}))
+	require.NoError(t, till.refresh())
+
+	fixture.WantCode(t, till.client().Retire(t.Context(), image), device.RestoredCopy)
+	require.False(t, w.live.Account(till.number()).Devices[0].Lost)
+}

@@ -223,15 +223,21 @@ func (c *Client) catchUp(ctx context.Context, d *device.Device) (epoch uint32, _
 
 // windUp settles a device's receipts and hands over its log. It returns how many receipts still wait, and the status from before the log went.
 func (c *Client) windUp(ctx context.Context, d *device.Device) (waiting int, before device.Status, _ error) {
+	atFirst, err := d.Status()
+	if err != nil {
+		return 0, before, err
+	}
 	settled, refusal := c.Settle(ctx, d, true)
 	if refusal != nil && protocol.CodeOf(refusal) != protocol.NotAllowed { // only a sync shows whether that is because it was dropped
 		return 0, before, refusal
 	}
-	before, err := d.Status()
-	if err != nil {
+	if before, err = d.Status(); err != nil {
 		return settled.Waiting, before, err
+	} else if before.Stopped == device.RestoredCopy && atFirst.Stopped == protocol.OK {
+		return settled.Waiting, before, device.Stop(before.Stopped)
 	}
-	// A restored copy whose original is still in use learns that here. Its member is told, since retiring it would stop the original too.
+	// A restored copy whose original is still in use learns that here, unless it did while it settled.
+	// Its member is told, since retiring it would stop the original too.
 	synced, standing, err := c.handOver(ctx, d, d.Report)
 	if err == device.ErrDropped {
 		now, unread := d.Status() // on hearing of the loss, it has come to doubt receipts that it had as paid

@@ -1,0 +1,15 @@
+Status: fixed
+
+Found by: the tester who attacked the fix of 897, at fdb389d5.
+
+# 906: After a loss, retiring a copy stopped its original with no warning
+
+**How it showed.** A till's disk image held a receipt. `device retire` on it exited 0 at the first try, and the original could never pay again. No money was lost.
+
+**Cause.** Since the fix of [897](897-retiring-before-any-sync.md) a device can learn that it is a copy while it settles, and retiring then took it for one whose member had been told.
+
+**Fix.** Retiring refuses with `restored_copy` whenever it has just found that out.
+
+**Tests.** `TestACopyThatSettlesAfterALossIsToldWhatItIsBeforeItCanStopItsOriginal`.
+
+**Cost.** None.
