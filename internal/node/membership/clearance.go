@@ -202,6 +202,14 @@ func (c *Clearer) Answer(ctx context.Context, command *protocol.Verified) ([]byt
 	return catchup.Pack([][]byte{clearance.Encode()}), nil
 }
 
+// longestStay is as long as a steward's command asks for.
+const longestStay = protocol.Period(5 * time.Minute / time.Millisecond)
+
+// stay is how long a wanted order's nodes are invited for. It has a bound, since now may be old, as after a pause.
+func stay(order *protocol.Order, now protocol.Time) time.Duration {
+	return min(protocol.Period(min(order.Expires, order.Submitted[0].Until)-now), longestStay).Std()
+}
+
 // clear lets the nodes that an order names fetch the archive while a steward is submitting it, and signs if they are ready.
 func (c *Clearer) clear(ctx context.Context, order *protocol.Order) (*protocol.Clearance, error) {
 	now, err := c.checkChange(order)
@@ -209,7 +217,7 @@ func (c *Clearer) clear(ctx context.Context, order *protocol.Order) (*protocol.C
 		return nil, err
 	}
 	return shared(ctx, c, "probe", order, func(ctx context.Context) (*protocol.Clearance, error) {
-		c.prober.members.invite(order.Action.Committee, min(protocol.Period(min(order.Expires, order.Submitted[0].Until)-now), protocol.MaxOrderLife).Std())
+		c.prober.members.invite(order.Action.Committee, stay(order, now))
 		if err := c.prober.probeAll(ctx, c.roster, order.Action.Committee); err != nil {
 			c.log.Warn("not changing the committee", "why", err)
 			return nil, err

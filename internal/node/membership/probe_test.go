@@ -66,3 +66,10 @@ func TestAnOrderOfAnEpochThatIsOverInvitesNobody(t *testing.T) {
 		require.Equal(t, invited, mesh.Invited(peer.ID(next.Nodes[0].Key)))
 	}
 }
+
+func TestANodeThatIsBehindInvitesNobodyForLonger(t *testing.T) {
+	const now, minute = protocol.Time(1_000_000_000), protocol.Period(60_000)
+	order := protocol.NewOrder(protocol.Action{}, now.Add(protocol.MaxOrderLife)).SubmittedBy(protocol.Hash{}, fixture.Key("steward"), now.Add(2*minute))
+	require.Equal(t, 2*time.Minute, stay(order, now))
+	require.Equal(t, 5*time.Minute, stay(order, now.Add(-24*60*minute)))
+}

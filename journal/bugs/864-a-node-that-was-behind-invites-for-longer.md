@@ -1,0 +1,15 @@
+Status: fixed
+
+Found by: the tester who attacked the fix of 282, at 306e4c0f.
+
+# 864: A node that was behind let a refused node read for as much longer
+
+**How it showed.** Two nodes were paused for two minutes, and went on as a change was submitted. It was refused and withdrawn. They gave its new node every block for seven minutes, where the others stopped at five.
+
+**Cause.** The fix of [282](282-a-refused-node-reads-new-blocks.md) counted the stay from the node's own ledger time, which is as old as its pause.
+
+**Fix.** No stay is longer than five minutes.
+
+**Tests.** `TestANodeThatIsBehindInvitesNobodyForLonger`.
+
+**Cost.** None.
