@@ -239,9 +239,6 @@ func TestAFolderThatIsMovedToAnotherDiskGoesOnPaying(t *testing.T) {
 
 // As with `cp -r backup/. phone`, which writes into the files that are there.
 func TestABackupThatIsWrittenOverItsOwnFolderIsNoticed(t *testing.T) {
-	if knownbug.Shown(t, 289, "the restored device has paid") {
-		return
-	}
 	w := sharedWorld(t)
 	shop := w.member("shop", "0")
 	w.member("farm", "100.00", "phone")
@@ -250,7 +247,5 @@ func TestABackupThatIsWrittenOverItsOwnFolderIsNoticed(t *testing.T) {
 		t.Fatal(r.Error)
 	}
 	w.check(exec.Command("cp", "-R", w.path("backup")+"/.", w.path("phone")).Run())
-	if r := w.try("pay --device phone %s 2.00", shop); r.status == 0 {
-		t.Error("the restored device has paid, with a number that it had used")
-	}
+	w.refused("restored_copy", "pay --device phone %s 2.00", shop)
 }

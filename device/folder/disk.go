@@ -13,6 +13,7 @@ type disk interface {
 	// Create opens an empty file that only its owner can read: it will hold a key.
 	Create(name string) (file, error)
 	Rename(from, to string) error
+	Names() ([]string, error)
 	// Sync makes the folder's names durable.
 	Sync() error
 }
@@ -35,6 +36,15 @@ func (d osDisk) Create(name string) (file, error) {
 }
 
 func (d osDisk) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }
+
+func (d osDisk) Names() ([]string, error) {
+	dir, err := os.Open(string(d))
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	return dir.Readdirnames(0)
+}
 
 func (d osDisk) Sync() error {
 	dir, err := os.Open(string(d))

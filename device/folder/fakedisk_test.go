@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"slices"
+	"strings"
 )
 
 var errDead = errors.New("the process is dead")
@@ -17,6 +19,8 @@ type fakeDisk struct {
 	names, syncedNames map[string]*inode
 	changesLeft        int // negative: no limit
 	room               int // for the bytes of all its files; 0: no limit
+
+	traces []string // every name that a trace has had
 }
 
 type inode struct{ data, synced []byte }
@@ -56,6 +60,11 @@ func (d *fakeDisk) cutPower(rng *rand.Rand) {
 			d.names[name] = &inode{bytes.Clone(left), bytes.Clone(left)}
 		}
 	}
+	for _, name := range d.traces {
+		if names[name] != nil {
+			d.names[name] = &inode{}
+		}
+	}
 	d.syncedNames, d.changesLeft = maps.Clone(d.names), -1
 }
 
@@ -80,12 +89,20 @@ func (d *fakeDisk) Open(name string) (file, error) {
 
 func (d *fakeDisk) Create(name string) (file, error) {
 	n := &inode{}
-	return &fakeFile{disk: d, inode: n}, d.change(func() { d.names[name] = n })
+	return &fakeFile{disk: d, inode: n}, d.change(func() { d.link(name, n) })
 }
 
 func (d *fakeDisk) Rename(from, to string) error {
-	return d.change(func() { d.names[to] = d.names[from]; delete(d.names, from) })
+	return d.change(func() { d.link(to, d.names[from]); delete(d.names, from) })
 }
+
+func (d *fakeDisk) link(name string, n *inode) {
+	if d.names[name] = n; strings.HasPrefix(name, "written-") {
+		d.traces = append(d.traces, name)
+	}
+}
+
+func (d *fakeDisk) Names() ([]string, error) { return slices.Sorted(maps.Keys(d.names)), nil }
 
 func (d *fakeDisk) Sync() error { return d.change(func() { d.syncedNames = maps.Clone(d.names) }) }
 

@@ -123,6 +123,7 @@ func (s *Storage) Lock() ([][]byte, bool, error) {
 
 // Unlock implements device.Storage.
 func (s *Storage) Unlock() {
+	s.leaveTrace()
 	_ = s.lock.Unlock() // fails only on a bad descriptor, which holds no lock
 }
 

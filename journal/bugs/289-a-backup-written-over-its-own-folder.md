@@ -1,19 +1,26 @@
-Status: open
+Status: fixed
 
 Found by: a reader of the device's folder, and then shown with the real programs.
 
 # 289: A device does not notice a backup that is written over its own folder
 
-**How it shows.** Copy a device's folder, pay, and run `cp -R backup/. phone`. The device pays again with a number that it has used, and is barred once the committee sees both payments. This is one way into [423](423-a-copy-cheats-offline-payees.md).
-A backup that is restored into a new or emptied folder is noticed.
+**How it showed.** Copy a device's folder, pay, and run `cp -R backup/. phone`. The device paid again with a number that it had used, and was barred once the committee saw both payments.
 
-**Cause.** A device knows a copy by the time at which the file `stamp` was made. Writing into that file leaves the time as it is, and a tool that skips unchanged files does not touch it.
+**Cause.** A device knew a copy only by the time at which the file `stamp` was made. Writing into that file leaves the time as it is, and a tool that skips unchanged files does not touch it.
 
-**Why it is open.** No fix was built; these were weighed.
+**Fix.** The folder has a *trace*: an empty file, `written-COUNT-STAMP`, which is renamed after the log's marker is durable, and names that marker. Copying over brings back the old log with its old trace, and leaves the later trace.
+If the log's own trace is not the latest, the device stops as any copy does. A trace can lag but never lead, so it needs no sync. One that is missing or cannot be renamed stops nothing. The log's format is the same.
 
-| Idea | Why not |
-|---|---|
-| Use the time of the stamp's last change | A change of owner or mode would stop an honest device for good, and a skipped stamp still shows nothing. |
-| Keep a count of writes in a file's name, which copying over does not remove | It could work. But every payment would need a rename and a second sync, in an order that a power cut cannot turn into a false alarm. It would not notice a snapshot of the disk. |
+**What it cannot notice.** These remain ways into [423](423-a-copy-cheats-offline-payees.md):
 
-**Test.** `TestABackupThatIsWrittenOverItsOwnFolderIsNoticed`, which is expected to fail.
+- A restore that keeps `stamp` and leaves only one trace: a snapshot of the disk, `rsync --delete`, or putting back the log alone.
+- A restore where the trace lagged, in the backup or in the folder, since a kill, a power cut or a failed rename. The next command that opens the device brings it up to date.
+- Anything on a system other than Linux, as before.
+
+**Tests.** `TestABackupThatIsWrittenOverItsOwnFolderIsNoticed`, `TestOnlyABackupMakesAFolderLookOverwritten`, `TestAnOverwrittenDeviceStaysStoppedThroughAPowerCutAtAnyWrite` and `TestADeviceWhoseTraceIsStuckOrDeletedGoesOnPaying`.
+
+**Cost.** Each operation lists the folder, and each that writes renames a file. That was not timed. A device that is overwritten just before it joins an account may stop once it has joined.
+
+**What failed on the way.** The count first began at 1. If a trace was lost and later came back, it looked later than the new one, which was a false alarm. The count is now at least the clock's time.
+A false alarm would still follow if the trace were deleted, the clock were behind its count, and the deleted trace were then put back.
+The time of the stamp's last change was not used: a change of owner or mode would stop an honest device for good.

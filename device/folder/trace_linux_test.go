@@ -1,0 +1,99 @@
+package folder
+
+import (
+	"bytes"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+)
+
+func (d *fakeDisk) backup() map[string]*inode {
+	files := map[string]*inode{}
+	for name, n := range d.names {
+		files[name] = &inode{bytes.Clone(n.data), bytes.Clone(n.data)}
+	}
+	return files
+}
+
+func (d *fakeDisk) looksOverwritten() bool {
+	s := d.open()
+	fixture.Must(read(s))
+	return s.overwritten()
+}
+
+func TestOnlyABackupMakesAFolderLookOverwritten(t *testing.T) {
+	for name, mishap := range map[string]func(*fakeDisk, *rand.Rand){
+		"a kill":      func(*fakeDisk, *rand.Rand) {},
+		"a power cut": (*fakeDisk).cutPower,
+		"a power cut that leaves any of the names that the trace has had": func(d *fakeDisk, rng *rand.Rand) {
+			d.cutPower(rng)
+			for _, name := range d.traces {
+				if delete(d.names, name); rng.IntN(2) == 0 {
+					d.names[name] = &inode{}
+				}
+			}
+		},
+	} {
+		atEveryWrite(func(d *fakeDisk, rng *rand.Rand, _, _ []string) {
+			mishap(d, rng)
+			d.changesLeft = rng.IntN(16)
+			_, _, _ = play(d.open(), []string{"+y", "=z"})
+			d.changesLeft = -1
+			mishap(d, rng)
+			require.False(t, d.looksOverwritten(), name)
+
+			if backup := d.backup(); backup[logName] != nil {
+				_, _, err := play(d.open(), []string{"+later"})
+				require.NoError(t, err)
+				require.False(t, d.looksOverwritten(), name)
+				maps.Copy(d.names, backup)
+				require.True(t, d.looksOverwritten(), name)
+			}
+		})
+	}
+}
+
+func TestAnOverwrittenDeviceStaysStoppedThroughAPowerCutAtAnyWrite(t *testing.T) {
+	for changes := range 20 {
+		for seed := range uint64(5) {
+			disk := newFakeDisk()
+			m, d := newMarket(t, disk.open())
+			backup, bill := disk.backup(), device.Bill{To: m.shop, Amount: 1}
+			fixture.Must(d.Pay(bill))
+			maps.Copy(disk.names, backup)
+			fixture.Must(0, disk.Sync())
+			disk.changesLeft = changes
+			_, err := d.Pay(bill)
+			require.Error(t, err)
+			disk.cutPower(rand.New(rand.NewPCG(seed, uint64(changes))))
+			_, err = fixture.Must(device.Open(disk.open(), m.config)).Pay(bill)
+			fixture.WantCode(t, err, device.RestoredCopy)
+		}
+	}
+}
+
+// stuckNames is a disk that is too full, or too well guarded, for any new name.
+type stuckNames struct{ disk }
+
+func (stuckNames) Create(string) (file, error) { return nil, os.ErrPermission }
+func (stuckNames) Rename(_, _ string) error    { return os.ErrPermission }
+
+func TestADeviceWhoseTraceIsStuckOrDeletedGoesOnPaying(t *testing.T) {
+	dir := osDisk(t.TempDir())
+	m, d := newMarket(t, Open(string(dir)))
+	stuck, bill := Open(string(dir)), device.Bill{To: m.shop, Amount: 1}
+	stuck.disk = stuckNames{dir}
+	for range 2 {
+		fixture.Must(fixture.Must(device.Open(stuck, m.config)).Pay(bill))
+		fixture.Must(d.Pay(bill))
+		latest, _, err := stuck.traces()
+		require.NoError(t, err)
+		require.NoError(t, os.Remove(dir.path(latest.name())))
+	}
+}
