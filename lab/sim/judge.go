@@ -200,6 +200,8 @@ func (w *world) audit() {
 	if len(w.judge.ballots) == 0 || len(w.judge.voters) == 0 {
 		w.fail(errors.New("blind: the judge recognised no votes"))
 	}
+	// A block that has only just been confirmed is the likeliest to be missing from the disks.
+	w.within("confirm an order", w.orderSomething)
 	honest := w.honestMembers()
 	for _, m := range honest {
 		w.faults.Go(func() { m.powerOff(w.random, powerCut) })
