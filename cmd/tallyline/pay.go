@@ -71,7 +71,7 @@ each receipt, and pay the next part from the new request that the payee then giv
 
 // readRequest reads whom to pay: a request, an image of one, or an account's number.
 func readRequest(d *device.Device, payee string) (r client.Request, err error) {
-	if isImageName(payee) && !strings.HasPrefix(strings.ToLower(payee), "payto:") { // a request's note may end like a file's name
+	if isImageName(payee) && !strings.Contains(strings.ToLower(payee), "payto://") { // a request's note may end like a file's name
 		if payee, err = scan(payee); err != nil {
 			return r, err
 		}

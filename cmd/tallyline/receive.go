@@ -114,9 +114,13 @@ func judged(d *device.Device, r client.Received, asked device.Bill) (cli.Result,
 // maxPreamble is far more than `pay` prints before a receipt, and stops an endless input.
 const maxPreamble = 1 << 20
 
+var errSeveral = cli.Usagef("a command takes one receipt, so none was kept; run it once for each file")
+
 func readReceipt(d *device.Device, args []string) (*protocol.Receipt, error) {
 	source := os.Stdin
-	if args[0] != "-" {
+	if args[0] == "-" && len(args) > 1 {
+		return nil, errSeveral
+	} else if args[0] != "-" {
 		if isImageName(args[0]) {
 			text, err := scan(args...)
 			if err != nil {
@@ -130,7 +134,7 @@ func readReceipt(d *device.Device, args []string) (*protocol.Receipt, error) {
 		}
 		defer file.Close()
 		if len(args) > 1 {
-			return nil, cli.Usagef("a command takes one receipt, so none was kept; run it once for each file")
+			return nil, errSeveral
 		}
 		source = file
 	}

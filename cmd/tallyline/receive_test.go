@@ -41,11 +41,15 @@ func TestSeveralReceiptsAreRefusedAndNoneIsPassedOverInSilence(t *testing.T) {
 		require.ErrorContains(t, err, "once for each")
 	}
 	fixture.Must(readReceipt(shop, []string{images[0], images[0]}))
+	_, err := readReceipt(shop, []string{"-", texts[1]})
+	require.ErrorContains(t, err, "once for each")
 }
 
 func TestARequestWhoseNoteEndsLikeAnImagesNameCanBePaid(t *testing.T) {
 	payer, shop := payerAndShop(t)
 	uri := fixture.Must(client.Invoice(shop, 5_00, false))
 	require.True(t, strings.Contains(uri, "?"))
-	require.EqualValues(t, 5_00, fixture.Must(readRequest(payer, uri+"&"+client.NoteOption+"=poster.png")).Amount)
+	for _, before := range []string{"", " "} {
+		require.EqualValues(t, 5_00, fixture.Must(readRequest(payer, before+uri+"&"+client.NoteOption+"=poster.png")).Amount)
+	}
 }

@@ -1,0 +1,15 @@
+Status: fixed
+
+Found by: the tester who attacked the fix of 275, at 37352486.
+
+# 908: Two crumbs of 275
+
+**How it showed.** `receive - b.txt` kept the receipt on its input, passed over the file, and exited 0. And a request with a space before it, whose note ended in `.png`, was still taken for a file.
+
+**Cause.** The fix of [275](275-three-small-faults-of-receive-and-pay.md) looked for more arguments only after a file, and for `payto:` only at the very start.
+
+**Fix.** Both are looked for in those cases too.
+
+**Tests.** New cases of `TestSeveralReceiptsAreRefusedAndNoneIsPassedOverInSilence` and `TestARequestWhoseNoteEndsLikeAnImagesNameCanBePaid`.
+
+**Cost.** None.
