@@ -104,3 +104,34 @@ func TestACopyThatSettlesAfterALossIsToldWhatItIsBeforeItCanStopItsOriginal(t *t
 	fixture.WantCode(t, till.client().Retire(t.Context(), image), device.RestoredCopy)
 	require.False(t, w.live.Account(till.number()).Devices[0].Lost)
 }
+
+func TestWhatALostPhonePaidFromALostGrantCanBeHonouredWithinTheLimit(t *testing.T) {
+	w := newBackedUp(t)
+	shop, phone := w.open(0), w.open(10_00)
+	w.taken.Store(true)
+	order := func(kind protocol.ActionKind, amount protocol.Amount) protocol.Code {
+		action := protocol.Action{Kind: kind, Account: phone.number(), Amount: amount}
+		if kind != protocol.SetLimit {
+			action.Device = phone.Identity().Device
+		}
+		if kind == protocol.Honour {
+			action.First = 1
+		}
+		return w.live.Try(action).Code
+	}
+	require.Zero(t, order(protocol.SetLimit, 100_00))
+	require.NoError(t, phone.refresh())
+	shop.sellsTo(phone, 70_00)
+	w.acceptLoss()
+	require.Zero(t, order(protocol.ReportLost, 0))
+	require.NoError(t, shop.refresh())
+	require.Zero(t, shop.balance(), "nobody has honoured it")
+
+	require.Equal(t, protocol.NotOwed, order(protocol.Honour, 70_01))
+	require.Zero(t, order(protocol.Honour, 70_00))
+	require.NoError(t, shop.refresh())
+	require.Zero(t, shop.balance(), "it is beyond the limit")
+	require.Zero(t, order(protocol.SetLimit, 100_00))
+	require.NoError(t, shop.refresh())
+	require.EqualValues(t, 70_00, shop.balance())
+}

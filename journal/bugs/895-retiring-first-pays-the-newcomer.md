@@ -12,4 +12,4 @@ Found by: the tester who attacked the fixes of 855, 872 and 892, at 10c839dc.
 
 **Tests.** `TestANewcomerWhoGetsALostAccountsNumberCannotTakeOverItsTill`, which now checks the balance in every case.
 
-**Cost.** One more read in `Settle`, from a loss until the next grant.
+**Cost.** That was at first a read. It kept a device that had never synced from settling, which failed `TestLong_TheFirstDeviceToReturnStopsARolledBackCommittee`. Since [897](897-retiring-before-any-sync.md) it is a report.

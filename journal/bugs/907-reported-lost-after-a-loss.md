@@ -1,0 +1,15 @@
+Status: fixed
+
+Found by: the tester who attacked the fix of 905, at 33752362.
+
+# 907: A device that was reported lost after a loss could never pay what it had paid from a lost grant
+
+**How it showed.** A phone won a grant and paid 70.00, in blocks that were lost. Its member then reported it lost. The till said to honour the payment, and `device honour` was refused as `not_owed`, though the account had 490.00 free.
+
+**Cause.** A lost device cannot win a grant back, and an honour covered only a grant that the ledger knew.
+
+**Fix.** Once a loss has been accepted, a lost device's waiting spends can be honoured whatever grant the ledger knows. They are paid only from what the account has free, as ever.
+
+**Tests.** `TestWhatALostPhonePaidFromALostGrantCanBeHonouredWithinTheLimit`.
+
+**Cost.** A rule of the ledger changed in place. From the first accepted loss on, a thief with a lost device's key can make spends of any size wait, and a member who honours them without asking their payees pays them, up to the limit. Before, that was bounded by the device's largest grant.
