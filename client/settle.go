@@ -66,11 +66,12 @@ func (c *Client) learnIfDropped(ctx context.Context, d *device.Device, status de
 	if _, err := c.Recent(ctx); err != nil || status.Dropped || !c.lossSinceGrant(d) {
 		return status, err
 	}
-	// Any other refusal is about its own log, and holds up no receipt.
-	if _, _, err := c.handOver(ctx, d, d.Report); protocol.CodeOf(err) == protocol.Unavailable {
+	switch _, _, err := c.handOver(ctx, d, d.Report); protocol.CodeOf(err) {
+	case protocol.OK, device.Stranded, device.RestoredCopy, protocol.Ahead, protocol.Gap, protocol.NoCredit, protocol.Forked, protocol.OverGrant:
+		return d.Status() // The answer is saved. These are about its own log, and hold up no receipt.
+	default:
 		return status, err
 	}
-	return d.Status()
 }
 
 // isAtHome reports whether a dropped device has receipts, and a read shows its key on its own account. Nodes that

@@ -154,3 +154,37 @@ func TestADeviceGoesOnThroughALossThatTakesOnlyANewRecoveryKey(t *testing.T) {
 	require.NoError(t, pat.refresh())
 	fixture.Must(pat.Invoice(1))
 }
+
+// A hiccup is a storage at which one write fails.
+type hiccup struct {
+	*device.Memory
+	*fuse
+}
+
+func (h hiccup) Append(record []byte) error {
+	if h.step() {
+		return errDisk
+	}
+	return h.Memory.Append(record)
+}
+
+// Lock gives the records each time, as a real storage does after a write has failed.
+func (h hiccup) Lock() ([][]byte, bool, error) {
+	records, _, err := h.Clone().Lock()
+	_, _, _ = h.Memory.Lock()
+	return records, true, err
+}
+
+func TestNoFailedWriteLetsALostTillHandItsSalesToTheNewcomer(t *testing.T) {
+	for at := int64(1); ; at++ {
+		till, disk := loseTill(t), new(fuse)
+		till.takeOver("Zed")
+		d := fixture.Must(device.Open(hiccup{till.memory.Clone(), disk}, device.Config{Roster: till.world.live.Founding, Now: till.world.live.Now, Light: true}))
+		disk.left.Store(at)
+		_ = till.client().Retire(t.Context(), d)
+		require.Zero(t, till.balance(), "write %d failed", at)
+		if !disk.blown() {
+			return
+		}
+	}
+}
