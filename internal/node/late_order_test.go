@@ -54,6 +54,29 @@ func TestLong_AnEmptyNodeThatGetsTheOrderLateIsBroughtBackByANewOne(t *testing.T
 	c.judge()
 }
 
+// The same faults, with the demand that held before an empty node had to be in time.
+func TestLong_AnEmptyNodeThatIsLateStandsInForOneThatIsDown(t *testing.T) {
+	if knownbug.Shown(t, 988, `is late, so nothing is confirmed|^node \d:$`) {
+		return
+	}
+	c := startCommittee(t, 4, nil)
+	m, action := c.enrol(), c.recoveryAction()
+	c.Nodes[0].Stop()
+	require.NoError(t, c.Nodes[0].Wipe())
+	order := c.orderRecovery(action, 1, 2, 3)
+	c.awaitEpoch(1, 1, 2, 3)
+	require.NoError(t, m.sync(c.ctx))
+	c.Nodes[3].Kill()
+
+	require.NoError(t, recovery.Begin(c.Nodes[0].Home, c.Roster, order, true))
+	c.start(0)
+	c.await("the node to sit out, or to vote", func() bool { return c.logged(0, "will not vote on blocks in flight") || c.health(0).Voting })
+	if !c.health(0).Voting {
+		t.Fatal("node 0 is late, so nothing is confirmed")
+	}
+	require.NoError(t, m.sync(c.ctx))
+}
+
 // Node 3 is down, node 0 lags, and node 1 is a liar that denies the confirmation. Both of those are ready to vote.
 func TestLong_AUsedOrderLetsNoRebuiltNodeVoteThoughItsPeersSayTheyAreIntact(t *testing.T) {
 	c := startCommittee(t, 4, nil)
