@@ -120,3 +120,26 @@ func TestLong_APartIsNotCalledGoodWhenItsBillCannotBeAddedUp(t *testing.T) {
 		stall.Inspect("unsummed-" + language)
 	})
 }
+
+func TestLong_ANoticedSaleThatCannotBeNotedIsSaidToHaveArrived(t *testing.T) {
+	inEachLanguage(t, func(t *testing.T, language string, say func(en, es string) string) {
+		c := up(t)
+		stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00), c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+		stall.openIn(language, "getPaid")
+		stall.Type(stall.word("amount"), "3")
+		stall.Eval(`() => {
+			navigator.clipboard.writeText = async (text) => (window.copied = text);
+			const { postMessage } = Worker.prototype, reply = JSON.stringify({ refusal: { error: "not_saved" } });
+			Worker.prototype.postMessage = function (call, ...rest) {
+				call.method === "counted" ? this.onmessage({ data: { id: call.id, reply } }) : postMessage.call(this, call, ...rest);
+			};
+		}`)
+		stall.Press(stall.word("till.show"), stall.word("code.copy"))
+		stall.See(stall.word("code.copied"))
+		fixture.Must(tom.Spend(fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.Eval(`() => copied`)))))
+		c.Sync(tom)
+		stall.Until("a warning", `() => document.querySelector(".notice.bad")`)
+		require.Contains(t, stall.Text(), say("3.00 has arrived, and they must not pay again", "3,00 ha llegado, y no deben pagar otra vez"))
+		stall.Inspect("not-noted-" + language)
+	})
+}

@@ -483,6 +483,7 @@ export default {
     unreachable: "This needs signal, and the cooperative cannot be reached just now. Try again later.",
     maybePaid: "The wallet stopped, but this payment may have been made. Open the wallet again, and look in your history before you pay again, here or in any other way. If the device is full, free some space first.",
     maybeKept: "The wallet stopped, but it may have kept this receipt. They must not pay again. Open the wallet again, and look in your history. If the payment is not there, scan the receipt again. If the device is full, free some space first.",
+    notNoted: (amount) => `This payment of ${amount} has arrived, and they must not pay again. The wallet could not note that you have seen it, so count it once, even if they show you its receipt. Open the wallet again. If the device is full, free some space first.`,
     storageFailed: "The browser's storage failed, and what you last did may have been saved. Free some space, open the wallet again, and look before you repeat anything.",
     notSaved: "The browser could not save this, so nothing was done. Free some space on the device, and try again.",
     noCamera: "The camera is not available. Allow it in the browser's settings, paste the code, or choose a picture of it.",

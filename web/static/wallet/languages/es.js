@@ -482,6 +482,7 @@ export default {
     unreachable: "Hace falta señal, y ahora no se puede contactar con la cooperativa. Inténtalo más tarde.",
     maybePaid: "La cartera se ha detenido, pero puede que este pago se haya hecho. Vuelve a abrirla y mira tu historial antes de pagar otra vez, aquí o de cualquier otra forma. Si el dispositivo está lleno, libera espacio primero.",
     maybeKept: "La cartera se ha detenido, pero puede que haya guardado este recibo. No deben pagar otra vez. Vuelve a abrirla y mira tu historial. Si el pago no está, escanea el recibo de nuevo. Si el dispositivo está lleno, libera espacio primero.",
+    notNoted: (amount) => `Este pago de ${amount} ha llegado, y no deben pagar otra vez. La cartera no ha podido anotar que lo has visto, así que cuéntalo una sola vez, aunque te enseñen su recibo. Vuelve a abrirla. Si el dispositivo está lleno, libera espacio primero.`,
     storageFailed: "El almacenamiento del navegador ha fallado, y puede que lo último que hiciste se haya guardado. Libera espacio, vuelve a abrir la cartera y compruébalo antes de repetir nada.",
     notSaved: "El navegador no ha podido guardar esto, así que no se ha hecho nada. Libera espacio en el dispositivo y vuelve a intentarlo.",
     noCamera: "La cámara no está disponible. Permítela en los ajustes del navegador, pega el código o elige una imagen.",

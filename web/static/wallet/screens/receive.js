@@ -51,7 +51,7 @@ async function noticePayment(request, signal) {
     if (sum(answers().filter((p) => ["saved", "confirmed"].includes(p.status))) < request.whole) return;
     // It is called good only once its receipts can no longer pass for new.
     const show = () => signal.aborted || present(kept, { ...parts[0], amount, from: parts[0].other, confirmed: true, request });
-    const failed = ({ code }) => signal.aborted || present(unsure, { title: t.till.title, words: explain(code) });
+    const failed = () => signal.aborted || present(unsure, { title: t.till.title, words: t.problems.notNoted(money(amount)) }); // it is paid, whatever became of the write
     counting = call("counted", { payments: parts }).then(show, failed);
   }, signal);
   for (const end = Date.now() + askForMs; Date.now() < end; ) {
