@@ -18,6 +18,8 @@ import (
 type Span struct {
 	From int64 `json:"from"`
 	To   int64 `json:"to"`
+	// Lacks is the note, in the member's language, of the row that says that payments are missing.
+	Lacks string `json:"lacks,omitzero"`
 }
 
 // spanRows is about how many payments one Export holds in memory.
@@ -48,8 +50,10 @@ func (w *Wallet) ExportSpans(context.Context, None) ([]Span, error) {
 
 // Export writes a span of the history as CSV, oldest first, with the names and notes that only this device has.
 // Only the first span has the headings. It needs no network, so each row says whether it is confirmed.
+// A history with a gap is still exported, since a device that has lost its place may never fill it, but a row says so.
 func (w *Wallet) Export(_ context.Context, s Span) (string, error) {
 	book, bookErr := w.bookToShow()
+	lacked := w.history.Lacks() // a sync may close a gap, or open one, while the pages are read
 	payments, err := w.gather(sieve{enough: math.MaxInt, from: s.From / 1000, keeps: func(p *Payment) bool {
 		return (s.From == 0 || s.From <= p.PayersDate) && (s.To == 0 || p.PayersDate < s.To) // a receipt and its line have the same
 	}})
@@ -57,6 +61,9 @@ func (w *Wallet) Export(_ context.Context, s Span) (string, error) {
 	out := csv.NewWriter(&text) // a Builder never fails
 	if s.From == 0 {
 		out.Write([]string{"time", "kind", "status", "account", "name", "nickname", "amount", "note", "id", "refund_of"})
+	}
+	if lacked || w.history.Lacks() {
+		out.Write([]string{"", "incomplete", "", "", "", "", "", s.Lacks, "", ""})
 	}
 	for _, p := range slices.Backward(payments) {
 		var refundOf string

@@ -209,3 +209,22 @@ func TestALongHistoryIsExportedInSpansThatMakeUpTheWhole(t *testing.T) {
 	require.Equal(t, fixture.Must(stall.Export(t.Context(), Span{})), text)
 	require.Equal(t, 12, strings.Count(text, "\n"))
 }
+
+func TestAnExportThatLacksPaymentsSaysSo(t *testing.T) {
+	n := newTown(t)
+	stall, payer := n.member(), n.member()
+	sell := func(count int) {
+		for range count {
+			fixture.Must(payer.device.Spend(device.Bill{To: stall.Wallet.account(), Amount: 1}))
+		}
+		payer.sync()
+		stall.sync()
+	}
+	exported := func() string { return fixture.Must(stall.Export(t.Context(), Span{Lacks: "Faltan pagos"})) }
+	sell(5)
+	sell(recent + 60)
+	require.Equal(t, ",incomplete,,,,,,Faltan pagos,,", strings.Split(exported(), "\n")[1])
+	fixture.Must(stall.FillHistory(t.Context(), None{}))
+	require.NotContains(t, exported(), "incomplete")
+	require.Equal(t, 1+5+recent+60, strings.Count(exported(), "\n"))
+}

@@ -270,7 +270,8 @@ export default {
     noMatch: "No payment matches.",
     more: "Show more",
     export: "Export",
-    lacks: "Some older payments are not on this device yet. They arrive with signal.",
+    exportLacks: "Payments are missing from this file, perhaps in the middle. Open the history with signal, wait until they have arrived, and export it again.",
+    lacks: "Some older payments are not on this device yet. They arrive with signal. Until then, an export lacks them too.",
   },
 
   funds: {

@@ -270,7 +270,8 @@ export default {
     noMatch: "Ningún pago coincide.",
     more: "Mostrar más",
     export: "Exportar",
-    lacks: "Algunos pagos antiguos aún no están en este dispositivo. Llegarán con la señal.",
+    exportLacks: "En este archivo faltan pagos, quizá en medio. Abre el historial con señal, espera a que lleguen y vuelve a exportarlo.",
+    lacks: "Algunos pagos antiguos aún no están en este dispositivo. Llegarán con la señal. Hasta entonces, también faltarán al exportar.",
   },
 
   funds: {

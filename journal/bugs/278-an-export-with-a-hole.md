@@ -1,0 +1,16 @@
+Status: fixed
+
+Found by: the tester who attacked the fixes of 270 to 274, at 37352486.
+
+# 278: An export with a hole in the middle looked whole
+
+**How it showed.** A wallet with 5 sales was closed while 260 more were confirmed. It synced once, and lost signal. Its export had payments 1 to 5 and 66 to 265, and no sign of the rest.
+
+**Cause.** `Wallet.Export` never asked whether the history has a gap.
+
+**Fix.** Such a file has a row of the kind `incomplete` under its headings, with a note in the member's language. The history's notice says that an export lacks those payments too.
+The export is not refused, because a device that the ledger has lost must give its history to a steward, and may never fill the gap.
+
+**Test.** `TestAnExportThatLacksPaymentsSaysSo`.
+
+**Cost.** A program that reads the file may meet a row with no time and no amount, once for each 50,000 rows or so.
