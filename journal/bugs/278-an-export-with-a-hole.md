@@ -14,3 +14,15 @@ The export is not refused, because a device that the ledger has lost must give i
 **Test.** `TestAnExportThatLacksPaymentsSaysSo`.
 
 **Cost.** A program that reads the file may meet a row with no time and no amount, once for each 50,000 rows or so.
+
+## A sale that was confirmed late left its day
+
+**How it showed.** With all clocks right, a till called a sale good with no signal. It was confirmed over two lifetimes of a grant later, and moved to that day's takings.
+
+**Cause.** The till noted its own date only if the payer's differed. With no note, so late a confirmation was taken for a sign of a wrong date, and since [273](273-one-sale-in-two-days-takings.md) the receipt followed its line.
+
+**Fix.** The till notes the date of every sale whose receipt it takes.
+
+**Test.** `TestASaleThatIsConfirmedLateStaysInTheDayOnWhichItWasTaken`.
+
+**Cost.** One more write before each verdict, and some 40 bytes for each sale, which are kept for good. Other devices, and a till that fails to write that note, still date such a sale by its confirmation.

@@ -15,11 +15,16 @@ import (
 
 func dateKey(id string, payersDate int64) string { return fmt.Sprint(id, "@", payersDate) }
 
-// keepDate notes that the till has taken a payment now, unless its payer's date, in milliseconds, says the same.
+func (w *Wallet) isNow(date int64) bool {
+	return w.config.Now().Sub(time.UnixMilli(date)).Abs() <= device.ShowWithin.Std()
+}
+
+// keepDate notes that the till has taken a payment now. Its payer's date, in milliseconds, stands if it says the same.
+// It is noted even then, or a payment that is confirmed late would pass for one with a wrong date.
 func (w *Wallet) keepDate(id string, payersDate int64) error {
 	now := w.config.Now()
-	if now.Sub(time.UnixMilli(payersDate)).Abs() <= device.ShowWithin.Std() {
-		return nil
+	if w.isNow(payersDate) {
+		now = time.UnixMilli(payersDate)
 	}
 	return w.unlessDamage(w.dates.Set(dateKey(id, payersDate), fmt.Sprint(now.UnixMilli())))
 }

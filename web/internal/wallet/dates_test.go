@@ -67,3 +67,15 @@ func TestASaleWhosePayersDateIsAheadIsInOneDaysTakings(t *testing.T) {
 	require.Equal(t, 1, sales(n.Now().Add(-day/2)))
 	require.Zero(t, sales(n.Now().Add(day/2)))
 }
+
+func TestASaleThatIsConfirmedLateStaysInTheDayOnWhichItWasTaken(t *testing.T) {
+	n := newTown(t)
+	till, payer := n.member(), n.member()
+	today := func() Day { return Day{n.Now().Add(-time.Hour).UnixMilli(), n.Now().Add(time.Hour).UnixMilli()} }
+	taken := today()
+	till.take(payer.pay(till.ask("3"), 0), nil)
+	n.Pass(2*n.Founding.Committee().GrantLifetime.Std() + day)
+	require.Equal(t, device.Confirmed, till.sync().Payments[0].Status)
+	require.EqualValues(t, 3_00, fixture.Must(till.Takings(t.Context(), taken)).Total)
+	require.Zero(t, fixture.Must(till.Takings(t.Context(), today())).Total)
+}

@@ -166,8 +166,10 @@ func (w *Wallet) Counted(_ context.Context, s Sales) (None, error) {
 		if _, err := fmt.Sscanf(p.ID, "%d:%d", &part.Device, &part.Seq); err != nil {
 			return None{}, err
 		}
-		if err := w.keepDate(p.ID, p.PayersDate); err != nil {
-			return None{}, err
+		if !w.isNow(p.PayersDate) { // it is confirmed already, so a right date needs no note
+			if err := w.keepDate(p.ID, p.PayersDate); err != nil {
+				return None{}, err
+			}
 		}
 		sum.Unshown = append(sum.Unshown, part)
 	}

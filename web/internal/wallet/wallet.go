@@ -67,7 +67,7 @@ type Wallet struct {
 	receipts  *storage.Value[receipts]
 	recovery  *storage.Value[string]             // see RecoveryList
 	notes     *device.Table                      // what requests were for, by noteKey
-	dates     *device.Table                      // when this till took the payments whose own dates are wrong
+	dates     *device.Table                      // when this till took payments; see keepDate
 	trouble   atomic.Value                       // a client.Trouble
 	paying    atomic.Pointer[context.CancelFunc] // of the latest payment
 	connected atomic.Bool
