@@ -143,3 +143,32 @@ func TestLong_ANoticedSaleThatCannotBeNotedIsSaidToHaveArrived(t *testing.T) {
 		stall.Inspect("not-noted-" + language)
 	})
 }
+
+func TestLong_AReceiptWhoseVerdictWasLostIsGoodButCountsOnce(t *testing.T) {
+	inEachLanguage(t, func(t *testing.T, language string, say func(en, es string) string) {
+		c := up(t)
+		stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00), c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+		receipt := fixture.Must(tom.Pay(device.Bill{To: stall.key.Account, Amount: 3_00})).Receipt
+		stall.aloneWithNoSignal(language, "scanReceipt")
+		stall.Eval(`() => { // the page never hears the answer
+			const { postMessage } = Worker.prototype;
+			Worker.prototype.postMessage = function (call, ...rest) {
+				if (call.method === "receive") this.onmessage = ({ data }) => (window.kept ||= data.id === call.id);
+				postMessage.call(this, call, ...rest);
+			};
+		}`)
+		stall.enter(receipt)
+		stall.Until("the receipt to be kept", `() => window.kept`)
+
+		stall.aloneWithNoSignal(language, "scanReceipt")
+		stall.enter(receipt)
+		stall.Until("a verdict", `() => document.querySelector(".verdict")`)
+		require.Contains(t, stall.Text(), say("It is good, but count it once", "Es válido, pero cuéntalo una sola vez"))
+		require.NotContains(t, stall.Text(), stall.word("receive.goodDetail"))
+		stall.Inspect("count-once-" + language)
+
+		stall.Press(stall.word("receive.nextCustomer"))
+		stall.enter(receipt)
+		stall.See(stall.word("receive.repeated"))
+	})
+}

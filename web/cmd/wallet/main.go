@@ -51,6 +51,7 @@ func (p *program) methods() map[string]bridge.Method {
 		"receipt":           bridge.Func(w.Receipt),
 		"request":           bridge.Func(w.Request),
 		"receive":           bridge.WithText(p.receive),
+		"told":              bridge.Func(w.Told),
 		"counted":           bridge.Func(w.Counted),
 		"rename":            bridge.Func(w.Rename),
 		"payment":           bridge.Func(w.Payment),

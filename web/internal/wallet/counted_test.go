@@ -7,6 +7,7 @@ import (
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 func TestAPartIsNotCountedByAScreenThatShowsNoSum(t *testing.T) {
@@ -45,4 +46,18 @@ func TestANoticedSaleIsNotGoodAgainHoweverManyFollowIt(t *testing.T) {
 	notice(small)
 	require.Equal(t, device.WrongTill, stall.take(receipt, nil).Pending)
 	require.Empty(t, stall.take(mallory.pay(stall.ask("1"), 0), nil).Pending)
+}
+
+func TestAReceiptGetsItsVerdictAgainUntilThatIsShown(t *testing.T) {
+	n, ctx := newTown(t), t.Context()
+	stall, pat := n.member(), n.member()
+	bill := stall.ask("8")
+	scan := Receiving{Text: pat.pay(bill, 5_00), Request: bill}
+	want := fixture.Must(stall.Receive(ctx, scan))
+	require.False(t, want.Again)
+	stall = n.open(stall.lists)
+	want.Again = true
+	require.Equal(t, want, fixture.Must(stall.Receive(ctx, scan)))
+	fixture.Must(stall.Told(ctx, want.Ticket))
+	require.Equal(t, device.AlreadyReceived, protocol.CodeOf(errOf(stall.Receive(ctx, scan))))
 }

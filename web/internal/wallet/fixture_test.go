@@ -152,7 +152,9 @@ func (p *phone) pay(r *Request, amount protocol.Amount) string {
 }
 
 func (p *phone) take(receipt string, r *Request) Received {
-	return fixture.Must(p.Receive(p.t.Context(), Receiving{Text: receipt, Request: r}))
+	received := fixture.Must(p.Receive(p.t.Context(), Receiving{Text: receipt, Request: r}))
+	fixture.Must(p.Told(p.t.Context(), received.Ticket))
+	return received
 }
 
 func errOf[T any](_ T, err error) error { return err }

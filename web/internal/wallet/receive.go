@@ -90,6 +90,10 @@ type Received struct {
 	// Waits warns that it is too long to be kept at once.
 	Waits protocol.Code `json:"waits,omitzero"`
 	Parts *Parts        `json:"parts,omitzero"`
+	// Again warns that it was kept before, and that its verdict may or may not have been shown. It must be counted once.
+	Again bool `json:"again,omitzero"`
+	// Ticket is for Told.
+	Ticket device.Ticket `json:"ticket"`
 }
 
 // Parts add up a request that is paid in more than one.
@@ -101,26 +105,28 @@ type Parts struct {
 	Claimed bool `json:"claimed,omitzero"` // as in device.Collected
 }
 
-// Receive checks a receipt and keeps it. It needs no network.
+// Receive checks a receipt and keeps it. It needs no network. Until Told is called, the same receipt gets its verdict Again.
 func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 	if !strings.HasPrefix(strings.ToLower(in.Text), device.ReceiptPrefix) && !strings.HasPrefix(in.Text, device.LaterPrefix) {
 		return Received{}, protocol.Errorf(NotAReceipt, "this is not a receipt")
 	}
 	asked := cmp.Or(in.Request, new(Request))
 	var r client.Received
+	var ticket device.Ticket
 	receipt, err := w.device.ReadReceipt(io.MultiReader(strings.NewReader(in.Text), cmp.Or[io.Reader](in.Rest, strings.NewReader(""))))
 	if err == nil {
-		r, err = client.ReceiveUnder(device.Ticket{}, w.device, w.history, receipt, asked.Reference, asked.Amount)
+		ticket = device.Ticket(protocol.HashOf(fmt.Appendf(nil, "receive %s %x", spendName(receipt.Payment.ID()), receipt.Payment.Key[:])))
+		r, err = client.ReceiveUnder(ticket, w.device, w.history, receipt, asked.Reference, asked.Amount)
 	}
 	if err != nil {
 		return Received{}, protocol.Errorf(ofPayer(protocol.CodeOf(err)), "%v", err)
 	}
 	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: r.Why, Unproven: r.Unproven(), NeedsPayer: r.NeedsPayer, Waits: r.Waits}
-	received.Refund = r.Refund != protocol.SpendID{}
+	received.Refund, received.Again, received.Ticket = r.Refund != protocol.SpendID{}, r.Again, ticket
 	if r.OtherTill && r.Why != device.Stranded {
 		received.Pending = device.WrongTill
 	}
-	if r.Why != device.WrongTill {
+	if r.Why != device.WrongTill && !r.Again {
 		_ = w.keepDate(received.ID, received.Time) // the receipt is kept, and must not seem to have failed
 	}
 	if r.NeedsSum() {
@@ -133,6 +139,11 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 		received.Parts = &Parts{*r.Bill, Request{Text: withNote(r.Bill.Rest, notes[r.Bill.Ref]), Amount: r.Bill.Due, Reference: r.Bill.Ref}, r.Surplus(), r.Bill.Claimed}
 	}
 	return received, nil
+}
+
+// Told notes that a receipt's verdict has been shown, so that the receipt is a replay from now on.
+func (w *Wallet) Told(_ context.Context, ticket device.Ticket) (None, error) {
+	return None{}, w.device.Told(ticket)
 }
 
 // PaymentOf finds what the wallet knows of a receipt that it has had before. The start of its text is enough.

@@ -20,6 +20,16 @@ const askEveryMs = 2000;
 const askForMs = 3 * 60 * 1000; // a request that is left on the screen is then found by the routine sync
 
 let counting; // the last sale that was noticed, until it is shown
+let shown = []; // the numbers of its payments, once it is
+let telling; // the last verdict, until it is noted as shown
+
+/** Notes that a verdict was shown, once it has been drawn. If that fails, its receipt gets it again, with a warning. */
+function tell({ ticket }) {
+  const drawn = new Promise((resolve) => requestAnimationFrame(() => setTimeout(resolve)));
+  telling = drawn.then(() => call("told", ticket)).catch(() => {});
+}
+
+const number = (p) => p.id.replace(/b+$/, ""); // the b comes and goes, if another receipt has the same number
 
 /** The camera is on while the request shows, so that the stallholder has only to turn the phone. */
 export function showRequest(request, signal) {
@@ -40,7 +50,6 @@ export function showRequest(request, signal) {
 /** When both phones have signal, the payment reaches the account by itself and needs no receipt. */
 async function noticePayment(request, signal) {
   const answers = () => state.payments.filter((p) => p.incoming && p.request === request.reference);
-  const number = (p) => p.id.replace(/b+$/, ""); // the b comes and goes, if another receipt has the same number
   const sum = (payments) => payments.reduce((total, p) => total + p.amount, 0);
   const earlier = answers().map(number);
   onChange(() => {
@@ -50,7 +59,11 @@ async function noticePayment(request, signal) {
     // The rest does not end a sale whose earlier parts are in doubt.
     if (sum(answers().filter((p) => ["saved", "confirmed"].includes(p.status))) < request.whole) return;
     // It is called good only once its receipts can no longer pass for new.
-    const show = () => signal.aborted || present(kept, { ...parts[0], amount, from: parts[0].other, confirmed: true, request });
+    const show = () => {
+      if (signal.aborted) return;
+      present(kept, { ...parts[0], amount, from: parts[0].other, confirmed: true, request });
+      shown = parts.map(number);
+    };
     const failed = () => signal.aborted || present(unsure, { title: t.till.title, words: t.problems.notNoted(money(amount)) }); // it is paid, whatever became of the write
     counting = call("counted", { payments: parts }).then(show, failed);
   }, signal);
@@ -71,9 +84,11 @@ function receiptScanner(request, signal) {
   async function use(whole) {
     const text = whole.slice(0, startLength);
     try {
+      await telling;
       const received = await change("receive", { text, request }, whole.slice(startLength));
       await counting;
-      if (signal.aborted) return; // the payment itself was noticed meanwhile
+      if (!signal.aborted || shown.includes(received.id)) tell(received);
+      if (signal.aborted) return; // the payment itself was noticed meanwhile, or the seller has left
       present(received.parts ? inParts : kept, { ...received, request });
       if (received.pending) sync({ handIn: true }).catch(() => {}); // the failure is in state.syncError
       else syncSoon();
@@ -100,18 +115,19 @@ const nextCustomer = (request, style = ".primary") =>
 const waiting = ({ waits, confirmed }) => waits && !confirmed && notice("warn", t.problems[waitOf(waits)]);
 
 function kept(received, signal) {
-  const { amount, from, name, time, pending, unproven, unasked, refund, needsPayer, confirmed, request } = received;
+  const { amount, from, name, time, pending, unproven, unasked, refund, needsPayer, confirmed, request, again } = received;
   const doubt = (pending || needsPayer) && doubtOf(pending);
   // Being confirmed does not show that a receipt is new, unless it answers the request that was just made.
   const settles = doubt === "yourTerms" || (doubt === "cannotCheck" && request && !unasked);
   if (settles) whenConfirmed(received, () => present(kept, { ...received, pending: "", needsPayer: false, confirmed: true }), signal);
-  const warning = doubt ? t.receive.pending : refund ? t.receive.refund : unasked && t.receive.unasked;
+  const warning = doubt ? t.receive.pending : refund ? t.receive.refund : unasked ? t.receive.unasked : again && t.receive.once;
   const look = warning ? ["warn", "alert", warning] : ["good", "check", t.receive.goodDetail];
   const detail = `${t.receive.from(unproven ? from : nameOf(from, name))} · ${moment(time)}`;
   return {
     title: t.till.title,
     body: [
       outcome(...look, h(doubt ? "p.figure" : "p.figure.incoming", {}, money(amount, "+")), h("p.soft", {}, detail)),
+      again && notice("warn", t.problems.countOnce),
       doubt && notice("warn", t.problems[doubt]),
       waiting(received),
       refund ? notice("warn", t.problems.refund) : unasked && notice("warn", t.problems.unasked),
@@ -130,7 +146,7 @@ function whenConfirmed({ id, amount, time, request }, act, signal) {
 
 /** The sum of a request's parts so far, and the request for the rest. */
 function inParts(received, signal) {
-  const { request, amount, pending: why, needsPayer, parts: { asked, paid, pending, due, parts, next, surplus, claimed } } = received;
+  const { request, amount, pending: why, needsPayer, again, parts: { asked, paid, pending, due, parts, next, surplus, claimed } } = received;
   const words = t.receive.parts;
   const doubtful = pending > 0 || why || needsPayer;
   if (doubtful && request && ["yourTerms", "cannotCheck"].includes(doubtOf(why))) {
@@ -140,12 +156,13 @@ function inParts(received, signal) {
   }
   // A payer can name any old bill, and any amount as due. So only what the till knows that it asked is
   // called paid in full, and the large figure is this receipt's: the other parts may have bought goods already.
-  const warning = doubtful ? t.receive.pending : surplus && words.surplus;
+  const warning = doubtful ? t.receive.pending : surplus ? words.surplus : again && t.receive.once;
   const look = due > 0 ? ["warn", "clock", words.due] : warning ? ["warn", "alert", warning] : ["good", "check", claimed ? t.receive.goodDetail : words.full];
   return {
     title: t.till.title,
     body: [
       outcome(...look, h("p.figure", {}, due > 0 ? money(due) : money(amount, "+")), h("p.soft", {}, words.sum(money(amount), money(paid), money(asked), parts))),
+      again && notice("warn", t.problems.countOnce),
       paid > asked && notice("warn", t.problems.overpaid(money(paid - asked))),
       doubtful && notice("warn", pending > 0 && `${words.pending(money(pending))} `, t.problems[doubtOf(why)]),
       waiting(received),
