@@ -116,7 +116,7 @@ func (r *run) decide(ctx context.Context, decided chan<- *protocol.Confirmation)
 	err := engine.Run(ctx, 0, func(block consensus.Block) error {
 		flooded := engine.Status().Filled >= maxFilled
 		if flooded && !over {
-			r.Log.Error(`liars are filling the disk, so this node has paused its recovery; see "If liars hold it up" in the runbook`)
+			r.Log.Error(`liars are filling the disk, so this node has paused its recovery; see "If it does not finish" in the runbook`)
 		}
 		if over || flooded { // That stops the chain.
 			<-ctx.Done()
