@@ -13,11 +13,11 @@ No device is told of a loss. One that syncs with a later confirmation stops ever
 **Fix.** The rule of 902 now covers every handover but that of the node's own order: under an order that accepts a loss, it counts only once f+1 peers offer it. That removes an exception.
 
 **Cost.** If a change really was decided, has no certificate in reach, and is in f archives or fewer, the recovery now waits, with no liar. The stewards cannot tell that from a lie, since every cleared change was submitted.
-They must leave that node out, and may lose the handover, or copy its archive, and then accept the loss again. [The runbook](../../docs/operations.md#if-it-does-not-finish) says so. For that reason the fix was at first not built; but a halt that says why is better than a wrong answer.
+They must leave that node out, and may lose the handover, or copy its archive, and then accept the loss again. [The runbook](../../docs/operations.md#if-it-does-not-finish) says so. For that reason the fix was at first not built; but a halt that says why is better than a wrong answer. It is open as [985](985-a-submitted-order-stops-an-accepted-loss.md).
 
-**Narrower ways,** which were found by reading, and not shown. In each, an earlier order to recover still wins:
+**Narrower ways.** In each, an earlier order to recover still wins:
 
-- A liar offers it while an honest node has been given it again, after the second order. Give nodes only the newest order.
-- It gets the votes of 2f+1 nodes that say they are intact, under a plain order. No confirmation is then lost, but an empty node that never had that order sits out until it is given it.
+- A liar offers it while an honest node has been given it again, after the second order. This was found by reading, and not shown. Give nodes only the newest order, except where the runbook says otherwise.
+- It gets the votes of 2f+1 nodes that say they are intact, under a plain order. No confirmation is then lost, but an empty node that never had that order sits out, and so does one that was given the second with `--restored`. Giving it the first afterwards does not help. That is open as [986](986-a-held-back-nomination.md).
 
 **Test.** `TestLong_ALiarCannotUndoAnAcceptedLossWithAChange` in `internal/node`. With the fix, 400 seeds of the simulation from 9170001 passed.

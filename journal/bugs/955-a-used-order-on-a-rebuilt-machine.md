@@ -19,7 +19,7 @@ In the other, it voted, and has lost everything since. Its disk, the order and a
 | plain | 2f+1 nodes whose archives are intact | f+1 of them are honest, and had not voted in the next epoch when this node already had its present disk. So nothing had been decided there, however many others have forgotten. |
 | accepts a loss | every node that it names | The stewards have given up whatever none of those has. One that knows the handover never says yes. |
 
-The answers come over links that the running process has made, so no disk brings them back. Under an order that accepts a loss, the node votes for no history until it has them, so a node that the order names is not left behind by it.
+Each answer signs a number that the running process has just drawn, so no disk brings one back, and any peer may pass it on ([912](912-one-broken-link-stops-a-recovery.md)). Under an order that accepts a loss, the node votes for no history until it has them, so a node that the order names is not left behind by it.
 It then writes an empty file in `data/recovery/`, so that it may crash. That goes with the order, before the node's first vote. `recover --restored` takes it away, unless that only repeats the step while the node that wrote it still runs ([915](915-a-snapshot-that-starts-by-itself.md)).
 A node that was not in time logs `came too late`, and sits out as any emptied node does. Nothing that is signed has changed.
 
@@ -44,7 +44,7 @@ A node that was not in time logs `came too late`, and sits out as any emptied no
 
 **Cost.** Availability. An empty or restored node that comes late counts as a fault until the others have decided a few blocks. If that makes more than two of seven, nothing is confirmed until a node returns or the stewards order again.
 Under a plain order a node can be late by a moment, and liars can make it so by not answering. An operator who repeats `--restored` on a stopped node as the recovery ends can make it late too ([913](913-a-crash-and-a-repeated-step.md)).
-An empty node that an order names must reach each of the others directly. There is one more topic between peers.
+A node that was in time, but had only an order that lost, can no longer be brought back by giving it the one that won ([916](916-the-winning-order-comes-too-late.md)). There is one more topic between peers.
 
 **What is left.** An order that accepts a loss can itself be carried out again: [943](943-a-used-order-accepts-a-second-loss.md).
-And a snapshot that is started without `--restored` is believed, whenever it was taken, since it is the same as a crash: [140](140-an-old-disk-with-no-witness-in-reach.md).
+And a snapshot that is started without `--restored` is believed, whenever it was taken, since it is the same as a crash: [140](140-an-old-disk-with-no-witness-in-reach.md). Giving the flag while it runs helps only until it has heard of the handover ([915](915-a-snapshot-that-starts-by-itself.md)).

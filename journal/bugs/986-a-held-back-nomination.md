@@ -1,0 +1,25 @@
+Status: open
+
+Found by: the tester who attacked the fix of 902, at 37352486.
+
+# 986: A liar that is left out can still end a recovery with the first order, and stop the committee
+
+This is what is left of [902](902-a-liar-offers-the-first-order.md).
+
+**How it shows.** Two of seven nodes are put back to snapshots. All get a plain order. A liar gathers the five intact nodes' votes, its own among them, and shows nobody. The stewards accept a loss without it, and the six others are given that order.
+Before that ends, the liar shows its nomination, and the first order wins. The restored nodes log `is stale` and sit out, though they were given both orders. The liar falls silent, and nothing is confirmed.
+Nothing is lost, since five intact nodes voted for that history, and devices go on paying.
+
+**Cause.** The fix of 902 guards only a node's votes. It takes a complete nomination from any peer, under any order.
+And a node forgets its first order when it is given the second with `--restored`, since the first may have come back with the disk.
+
+**The way on.** Draft a new order, as [the runbook](../../docs/operations.md#if-it-does-not-finish) says.
+
+**What was tried.** Giving the restored nodes the first order again, on real nodes. That ended the halt before the fix of 955, and no longer does ([916](916-the-winning-order-comes-too-late.md)). No rule was changed. These were weighed:
+
+| Idea | Why not |
+|---|---|
+| Refuse a nomination under another order | Nodes with different orders could then pick different handovers, and fork. |
+| Remember the first order in spite of `--restored` | It may be from an earlier disaster, and have been used. Nor would that help an empty node that never had it. |
+
+**Test.** `TestLong_ANodeThatIsLeftOutCannotStopTheCommitteeWithTheFirstOrder` in `internal/node`, expected to fail. It also takes the way on, which must work.
