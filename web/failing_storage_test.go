@@ -172,3 +172,31 @@ func TestLong_AReceiptWhoseVerdictWasLostIsGoodButCountsOnce(t *testing.T) {
 		stall.See(stall.word("receive.repeated"))
 	})
 }
+
+func TestLong_ADoubtedPartWithNoSumDoesNotTurnGoodWhenItIsConfirmed(t *testing.T) {
+	c := up(t)
+	stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00), c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+	stall.openIn("en", "getPaid")
+	stall.Type(stall.word("amount"), "50")
+	stall.Eval(`() => { // The answer is as if the receipt could not be checked, and the storage had then failed once.
+		navigator.clipboard.writeText = async (text) => (window.copied = text);
+		const { postMessage } = Worker.prototype;
+		Worker.prototype.postMessage = function (call, ...rest) {
+			const { onmessage } = this;
+			if (call.method === "receive") this.onmessage = ({ data }) => {
+				if (data.id === call.id) data.reply = JSON.stringify({ result: { ...JSON.parse(data.reply).result, parts: undefined, pending: "receipt_expired" } });
+				onmessage({ data });
+			};
+			postMessage.call(this, call, ...rest);
+		};
+	}`)
+	stall.Press(stall.word("till.show"), stall.word("code.copy"))
+	stall.See(stall.word("code.copied"))
+	part := fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.Eval(`() => copied`)))
+	part.Amount = 5_00
+	stall.enter(fixture.Must(tom.Pay(part)).Receipt)
+	stall.Until("its confirmation", `async () => (await import("/wallet/state.js")).state.payments.some((p) => p.status === "confirmed")`)
+	stall.See("+5.00")
+	require.NotContains(t, stall.Text(), stall.word("receive.goodDetail"))
+	stall.See("may be only a part")
+}

@@ -10,7 +10,7 @@ Found by: a second reader of a planted bug that the simulation had missed.
 
 **Fix.** The judge has one more order confirmed just before it cuts the power. That only demands more.
 
-**Tests.** `lab/sim/planted/run.sh outcome-before-fsync`: seeds 1 to 11 now each fail as `loss`, and pass without the planted bug.
+**Tests.** `TestLong_ACommitteeStaysSafeAndComesBackWhateverASeedDoesToIt`, as `lab/sim/planted/run.sh outcome-before-fsync` runs it: seeds 1 to 11 now each fail as `loss`, and pass without the planted bug.
 
 **Cost.** Each seed ends differently.
 

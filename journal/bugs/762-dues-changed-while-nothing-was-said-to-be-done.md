@@ -11,7 +11,7 @@ Found by: the tester of the wallet and the console, at a0af2978.
 **Fix.** For dues, the command line, the inbox and the console now say that the dues have been set as the order says, and that the month was not charged again. The ledger is unchanged.
 cli.md and console.md said that such an order does nothing, and now agree with the protocol. Making that true instead would leave a mistaken rate in force, which `TestLong_DuesThatAreRunAgainAreInForceAndChargedOnce` forbids.
 
-**Tests.** `TestAStewardIsToldThatDuesWhichChargeNothingAgainHaveBeenSet`. The browser test of two proposals for one month now demands the new words as well as the old.
+**Tests.** One that `TestDuesUnderAUsedReferenceChangeNoRateAndSaySo` has since replaced. The browser test of two proposals for one month now demands the new words as well as the old.
 
 **Cost.** None. In JSON, `repeated` on dues still speaks only of the charge.
 

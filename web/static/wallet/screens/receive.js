@@ -119,7 +119,9 @@ function kept(received, signal) {
   const doubt = (pending || needsPayer) && doubtOf(pending);
   // Being confirmed does not show that a receipt is new, unless it answers the request that was just made.
   const settles = doubt === "yourTerms" || (doubt === "cannotCheck" && request && !unasked);
-  if (settles) whenConfirmed(received, () => present(kept, { ...received, pending: "", needsPayer: false, confirmed: true }), signal);
+  // A part comes here only if its bill could not be added up, and being confirmed does not make it the whole.
+  const onlyPart = settles && request?.amount > 0 && !unasked && amount !== (request.whole ?? request.amount);
+  if (settles && !onlyPart) whenConfirmed(received, () => present(kept, { ...received, pending: "", needsPayer: false, confirmed: true }), signal);
   const warning = doubt ? t.receive.pending : refund ? t.receive.refund : unasked ? t.receive.unasked : again && t.receive.once;
   const look = warning ? ["warn", "alert", warning] : ["good", "check", t.receive.goodDetail];
   const detail = `${t.receive.from(unproven ? from : nameOf(from, name))} · ${moment(time)}`;
@@ -129,6 +131,7 @@ function kept(received, signal) {
       outcome(...look, h(doubt ? "p.figure" : "p.figure.incoming", {}, money(amount, "+")), h("p.soft", {}, detail)),
       again && notice("warn", t.problems.countOnce),
       doubt && notice("warn", t.problems[doubt]),
+      onlyPart && notice("warn", t.problems.notAddedUp),
       waiting(received),
       refund ? notice("warn", t.problems.refund) : unasked && notice("warn", t.problems.unasked),
       !warning && notice("info", confirmed ? t.payment.confirmed : t.receive.whatNext),
