@@ -11,6 +11,7 @@ import (
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -134,4 +135,29 @@ func TestWhatALostPhonePaidFromALostGrantCanBeHonouredWithinTheLimit(t *testing.
 	require.Zero(t, order(protocol.SetLimit, 100_00))
 	require.NoError(t, shop.refresh())
 	require.EqualValues(t, 70_00, shop.balance())
+}
+
+func TestOnlyTheStewardsHonourBeyondAKnownGrantAndNeverForABarredDevice(t *testing.T) {
+	w := newBackedUp(t)
+	shop, friend, phone := w.open(0), w.open(0), w.open(10_00)
+	w.taken.Store(true)
+	raiseLimit := protocol.Action{Kind: protocol.SetLimit, Account: phone.number(), Amount: 100_00}
+	w.live.Order(raiseLimit)
+	require.NoError(t, phone.refresh())
+	thief := fixture.Must(device.Open(phone.memory.Clone(), device.Config{Roster: w.live.Founding, Now: w.live.Now, Light: true}))
+	shop.sellsTo(phone, 70_00)
+	stolen := fixture.Must(thief.Pay(device.Bill{To: friend.number(), Amount: 70_00})).Receipt
+	w.acceptLoss()
+	sheet, honour := ledgertest.NewKey(), protocol.Action{Kind: protocol.Honour, Account: phone.number(), Device: phone.Identity().Device, Amount: 70_00, First: 1}
+	w.live.Order(raiseLimit)
+	w.live.Order(protocol.Action{Kind: protocol.ReplaceRecovery, Account: phone.number(), Key: protocol.PublicKeyOf(sheet)})
+	w.live.Order(protocol.Action{Kind: protocol.ReportLost, Account: phone.number(), Device: honour.Device})
+	fixture.Must(friend.Receive(stolen))
+	require.NoError(t, friend.refresh())
+	require.EqualValues(t, 70_00, w.live.Account(phone.number()).Devices[0].Owed)
+
+	_, err := phone.client().Order(t.Context(), honour, sheet)
+	fixture.WantCode(t, err, protocol.NotOwed)
+	require.NoError(t, shop.refresh()) // which proves the fork
+	require.Equal(t, protocol.NotOwed, w.live.Try(honour).Code)
 }

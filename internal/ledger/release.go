@@ -82,7 +82,7 @@ func (l *Ledger) honour(a allowedAction) protocol.Result {
 	switch d := l.devices.at(a.Device); {
 	case a.First <= d.tip && l.markOf(last).terms == terms:
 		return protocol.Result{Code: protocol.Repeated}
-	case a.First != d.tip+1 || a.Amount == 0 || a.Amount > l.honourable(d):
+	case a.First != d.tip+1 || a.Amount == 0 || a.Amount > l.honourable(d, a.byStewards):
 		return protocol.Result{Code: protocol.NotOwed}
 	case a.Amount < d.honoured: // It may be meant as a correction, and would correct nothing.
 		return protocol.Result{Code: protocol.NotOwed}
@@ -93,9 +93,10 @@ func (l *Ledger) honour(a allowedAction) protocol.Result {
 }
 
 // honourable is how much of a device's waiting spends can be honoured: what is within a grant that it released. But an
-// accepted loss may have taken the grant, and a lost device cannot win it back, so then it is for the order's giver to judge.
-func (l *Ledger) honourable(d *device) protocol.Amount {
-	if d.lost && l.markOf(lossSetting.of()).at.Epoch > 0 {
+// accepted loss may have taken the grant, and a lost device cannot win it back, so then it is for the stewards to judge.
+// A member could pay its way out of a suspension like that, and what waits at a barred device may be a thief's.
+func (l *Ledger) honourable(d *device, byStewards bool) protocol.Amount {
+	if byStewards && d.lost && d.barredAt == 0 && l.markOf(lossSetting.of()).at.Epoch > 0 {
 		return d.owed.at(l.now)
 	}
 	return min(d.owed.at(l.now), d.payable())

@@ -8,8 +8,10 @@ Found by: the tester who attacked the fix of 905, at 33752362.
 
 **Cause.** A lost device cannot win a grant back, and an honour covered only a grant that the ledger knew.
 
-**Fix.** Once a loss has been accepted, a lost device's waiting spends can be honoured whatever grant the ledger knows. They are paid only from what the account has free, as ever.
+**Fix.** Once a loss has been accepted, the stewards can honour a lost device's waiting spends whatever grant the ledger knows. They are paid only from what the account has free, as ever.
 
 **Tests.** `TestWhatALostPhonePaidFromALostGrantCanBeHonouredWithinTheLimit`.
 
-**Cost.** A rule of the ledger changed in place. From the first accepted loss on, a thief with a lost device's key can make spends of any size wait, and a member who honours them without asking their payees pays them, up to the limit. Before, that was bounded by the device's largest grant.
+**Cost.** A rule of the ledger changed in place. It is for the stewards to make sure that what waits is what the payees hold.
+
+**What failed on the way.** At first a member could do it too ([992](992-a-member-honours-its-way-out.md)), and so could anyone for a barred device ([993](993-an-honour-pays-the-thief.md)).

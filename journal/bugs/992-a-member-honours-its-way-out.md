@@ -1,0 +1,15 @@
+Status: fixed
+
+Found by: the tester who attacked the fix of 907, at ea04d91a.
+
+# 992: A suspended member could spend its whole limit by honouring a forged spend
+
+**How it showed.** On a ledger that had ever accepted a loss, it reported its own device lost, sent a sync that claimed a lost grant, and honoured that with its recovery key. No limit was passed.
+
+**Cause.** The fix of [907](907-reported-lost-after-a-loss.md) let anyone who may honour go beyond the grants that the ledger knows.
+
+**Fix.** Only the stewards may.
+
+**Tests.** `TestOnlyTheStewardsHonourBeyondAKnownGrantAndNeverForABarredDevice`.
+
+**Cost.** For such a payment a member must ask the stewards.

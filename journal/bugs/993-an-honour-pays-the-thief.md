@@ -1,0 +1,15 @@
+Status: fixed
+
+Found by: the tester who attacked the fix of 907, at ea04d91a.
+
+# 993: An honour that was meant for a shop paid a thief
+
+**How it showed.** A phone paid a shop 70.00 in blocks that were lost, and was stolen. The thief signed another payment with that number and amount, which came first. The honour paid the thief, even after the shop's receipt had got the device barred.
+
+**Cause.** An honour names a number and an amount, and since the fix of [907](907-reported-lost-after-a-loss.md) it was not bounded by a grant.
+
+**Fix.** It is refused for a barred device, and the runbook has each payee hand in first. A payment that was put in the place of theirs then proves a fork. Stewards who leave out that step can still pay a thief.
+
+**Tests.** `TestOnlyTheStewardsHonourBeyondAKnownGrantAndNeverForABarredDevice`.
+
+**Cost.** The payees of a barred device cannot be paid in this way.
