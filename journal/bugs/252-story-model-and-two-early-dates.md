@@ -19,3 +19,6 @@ The stories' committee does, which we keep, since it is the harder case.
 **Tests whose demands changed.** `TestEveryPromiseHoldsThroughWholeStories` no longer demands a payment in that one case, which needs a slow clock, a stale block and such a receipt together.
 
 **Cost.** None.
+
+**Tester.** The model was wrong, and the device is right. In story 9949008 the receipt's certified time is 22 hours past the expiry that the committee itself gave the grant, and a story's phone has no uptime, so it cannot tell its 12 true days from 15 with a clock that stood still, when it must refuse. By reading, the new excuse holds only once a certified time is within a minute of the ledger's expiry, or past it; the grant falls short of its lifetime only because the stories' committee dates it by a stale block.
+The change is as strict elsewhere: with a planted bug that lets a certified time end a grant a week early, the old and the new model failed the same 26 of 600 stories, and 1,500 new stories passed without once needing the excuse. Both stories fail as `never_blocked` without the change. A second planted bug, which dates a grant by the ledger alone, got past 200 stories under both models.

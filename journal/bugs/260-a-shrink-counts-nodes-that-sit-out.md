@@ -17,3 +17,5 @@ Found by: the tester of the core, at c0794c05, and by the tester of the operator
 **What failed on the way.** The test at first sent its order with no submitter, and so was refused for another reason.
 
 **Run again.** With the fix, all seven runs of one script and all six of the other confirmed after the change. An earlier start of the first never ran, since its ports were taken.
+
+**Tester.** The two finders' scripts were run eleven times on real nodes 25 ms apart, and the committee of four confirmed each time. A shrink from ten to seven just after three restarts took two seconds; one from seven to four, with two nodes sitting out and a third down, was refused in words that named the two, and went through when the third returned. The test fails without the fix ("the change was cleared"), no existing test was changed, and nothing on this page was found untrue.

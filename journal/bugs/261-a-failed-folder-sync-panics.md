@@ -17,3 +17,5 @@ Found by: the tester of the core, at c0794c05.
 **What failed on the way.** A first test failed the nth sync of a flush. It raced with a compaction, and never met the panic. The test now fails the sync that follows a new manifest.
 
 **Run again.** The finder's script then ran 68 rounds of disk faults, with no panic.
+
+**Tester.** The finder's script ran 55 rounds of disk faults on seven real nodes with a new seed. No node panicked: 102 stopped with status 1, the rest were killed by the script, and all came back with the same history. Without the fix, the test ends in the very panic that was reported.

@@ -13,3 +13,5 @@ Found by: the tester of the core, at c0794c05.
 **Tests.** `TestManyLostVolumesAreMendedOneAtATimeThoughThePowerFails`.
 
 **Cost.** The new files need not have the old names, so certificates that lay beside the lost ones are no longer found. That was so before, and any later certificate proves the same blocks.
+
+**Tester.** With the finder's script on real nodes, mending about 630 MiB took 221 and 246 MiB of memory, where it had taken over 2,000, and no file passed 20 MiB; under a limit of 1,024 MiB, 450 MiB came back in one start. Eight more rounds under load each lost 7 to 11 files, cut or damaged another, and killed the node six times as it started or mended: the archive always came back, and passed its audit at the end. The test fails without the fix, with 39 blocks in one file.

@@ -20,3 +20,5 @@ The error's name alone proves nothing, since Chromium gives the same one when th
 **Tests.** `TestLong_APaymentWhoseCommitFailsLateIsNotSaidToBeUndone`, `TestLong_ATillThatMayHaveKeptAReceiptSaysSo` and `TestAnOrderThatWasCarriedOutButNotNotedIsNotDraftedAgain`.
 
 **Cost.** Some writes that did fail are reported as unsure, and the member must open the wallet again to learn that. The browser tests stage the fault in the worker; the real flush was failed only by the tester's script.
+
+**Tester.** In Chromium, a payment whose flush failed (with an I/O error, and with no space), and a refund likewise, said that it may have been made, and each was confirmed once; a receipt whose flush failed was said to be perhaps kept, and was there afterwards. In Firefox on a really full disk, "nothing was done" was true in 5 of 5, and on the command line 150 refunds on a disk that kept filling were each confirmed once. Both browser tests fail without the fix; the console's part was only read. A till that is killed, rather than failed, between keeping a receipt and showing its verdict calls it "Not a new payment" afterwards ([277](277-a-killed-till-calls-a-new-receipt-old.md)).

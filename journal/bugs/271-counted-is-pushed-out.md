@@ -16,3 +16,5 @@ The page now shows the verdict only once that is saved. Before, a failed write o
 
 **Cost.** The verdict waits for one write, and the device keeps about 66 bytes for each noticed sale for a grant's lifetime.
 A sale noticed in the ten minutes before this update is not carried over. The notebook keeps the unused field, since it refuses one that it does not know.
+
+**Tester.** In Chromium, the receipt of a noticed sale was doubted after a bill of 200 parts, and its test fails without the fix. With the flushes of a noticed sale failed in turn, or the browser killed after one, no sale was called good twice. All 125 honest sales (scanned, noticed, both at once, in parts, or on a printed code) were called good, none of their 168 receipts was good again, and the takings were exact. The fix brought one new wrong answer: if the write that counts a confirmed sale is over the browser's quota, the till says "nothing was done" and to try again ([279](279-a-noticed-sale-is-said-to-be-undone.md)).

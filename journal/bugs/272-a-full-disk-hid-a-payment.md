@@ -14,3 +14,5 @@ The next thing that needs the storage says that it has failed, as in [270](270-n
 **Test.** `TestLong_ASavedPaymentShowsItsReceiptThoughTheStorageFailsNext`.
 
 **Cost.** None. The wallet does not reopen a closed database by itself: the member frees space, and opens it again.
+
+**Tester.** In Chromium on a really full disk, as many payments were confirmed as had been shown as made (6 of 6, and 5 of 5), and the next attempt said that the storage had failed. A payment and a refund whose following flush failed, and a refund on a full disk, each showed its receipt and was confirmed once. Firefox on a full disk gave no wrong answer either, and the test fails without the fix. While the disk stays full, a reload may still say only that the wallet cannot open; nothing was lost once there was room.

@@ -13,3 +13,5 @@ Found by: the tester of the clients, at c0794c05.
 **Tests.** `TestSeveralReceiptsAreRefusedAndNoneIsPassedOverInSilence`, `TestARequestWhoseNoteEndsLikeAnImagesNameCanBePaid` and `TestAReceiptWhoseVerdictWasNeverToldGetsItAgainHoweverMuchLater`.
 
 **Cost.** Every image that is named must now be readable, even after enough frames have come.
+
+**Tester.** A tester ran the finder's script on seven real nodes at 37352486, and all three faults were gone; with each fix taken out, its test failed. Two texts, two receipts in one file, and mixed frames of two long receipts were all refused with nothing kept, and the untold last part of a bill got its verdict and its sum again after two lifetimes. `receive - b.txt` still passes over the file in silence, and a request with a leading space and a note like an image's name is still taken for a file ([908](908-a-dash-and-a-file.md)). The device's tests of parts and tickets still pass with the line in `shelveParts` taken out.

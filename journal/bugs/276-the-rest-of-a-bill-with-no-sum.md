@@ -13,3 +13,5 @@ Found by: the tester who attacked the fix of 274, at 37352486.
 **Tests.** `TestTheRestOfABillNeverPassesForTheWholeSaleThoughTheTillsDiskFills`.
 
 **Cost.** One more pass over the kept receipts for each that answers a request.
+
+**Tester.** With the finder's script, no receipt for a rest passed without a warning: none of 80 on a really full disk, none of 6 with one write failing, and in Chromium a failed fsync gave "Not checked yet" (one run). The test fails without the fix, and no existing test was changed. By reading only, the fix looks at kept receipts alone, so a rest is still spared if the till knows the earlier part only from its history or its shelf.

@@ -15,3 +15,5 @@ Found by: the tester of the operator's tools, at c0794c05.
 **Cost.** `restore` no longer puts a lost key back into a folder that is in service. Copy `node.key` for that.
 
 **Run again.** With the fix the three nodes did not call themselves intact, and `balance` was `unavailable`.
+
+**Tester.** The finder's script now leaves the three restored nodes not intact, and `balance` is `unavailable` where it was wrong; the test fails without the fix, and no existing test was changed. The same wrong balance still came, in two runs of two, when an operator ran `init` and copied the old `node.key` over the new one; that is 914, whose fix held. Nothing on this page was found untrue.

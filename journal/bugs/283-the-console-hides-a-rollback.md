@@ -13,3 +13,5 @@ Found by: the tester of the operator's tools, at c0794c05.
 **Tests.** `TestLong_TheConsoleSaysThatNodesHaveStoppedOnProofOfALoss`.
 
 **Cost.** None.
+
+**Tester.** With the finder's script on seven real nodes, Nodes and Overview in Chromium both said that the nodes had stopped on proof of lost blocks, and that the stewards must order a recovery. The same restarts with no rollback gave "7 of 7 nodes are working". The test fails without the fix, showing "Catching up". The state `recovering` was not tried on real nodes.

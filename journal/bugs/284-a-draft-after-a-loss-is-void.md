@@ -14,3 +14,5 @@ A direct order and a proposal from the command line were already drafted again b
 **Test.** `TestADraftMadeJustAfterALossIsGoodOrIsNotMade`. The finder's script then had 6 of 6 drafts carried out, of which four had waited.
 
 **Cost.** Such a draft can take a heartbeat, 30 s. If the ledger stops again before its time has moved, only an order to recover, or a draft with no network, can be made.
+
+**Tester.** With the finder's script and 40 ms between real nodes, 3 of 3 drafts made 0 to 5 s after `ready` were carried out. With the wait taken out, the test fails for the file and for both of the console's drafts. The console and `import` were not tried on real nodes.

@@ -14,3 +14,5 @@ Its next sync stopped it, so it never showed the account's new recovery key. The
 **Test.** `TestAWalletThatALossHasDroppedDoesNotUseUpAnInvitation`.
 
 **Cost.** One more sync for each new sheet.
+
+**Tester.** In Chromium, on real nodes, a wallet that a loss had dropped refused the invitation with `stranded`, and a new device could then use that invitation. A wallet that the same loss had spared accepted its own, and showed its sheet. The test fails without the fix.

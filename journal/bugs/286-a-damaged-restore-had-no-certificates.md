@@ -14,3 +14,5 @@ By reading, a node that is started on such a folder can serve none of them as ce
 **Test.** `TestACopyThatStopsAtADamagedOldBlockHasTheCertificatesBeforeIt`.
 
 **Cost.** None.
+
+**Tester.** On four real nodes with a 17 MB archive, a backup was damaged in its older file: `restore` failed, named the block, and left certificates in the new folder. A node that was started there caught up, and the committee gave the right balance with another node stopped. The test fails without the fix. A recovery that rests on such a folder alone was not tried.

@@ -13,3 +13,5 @@ Found by: a reader of the wallet, and then shown in a test.
 **Test.** `TestARequestThatCopiesAReferenceChangesNoOtherPaymentsNote`.
 
 **Cost.** A wallet from an earlier build no longer shows the notes of requests that it paid. It shows those of its own requests.
+
+**Tester.** In Chromium, on real nodes, a wallet paid a baker for "bread" and then another member's request for "rent" with the baker's reference, and each kept its own note, also after a sync. The test fails without the fix. By reading only, a request that names the same payee and reference, or the wallet's own account and one of its references, still replaces that note.

@@ -13,3 +13,5 @@ Found by: a reader of `recover`, and then shown in a test.
 **Test.** `TestANodeThatKnowsOnlyEarlierStewardsSaysHowToGiveItTheOrder`.
 
 **Cost.** None.
+
+**Tester.** On seven real nodes, after two changes of stewards, a node that was restored from a backup older than both refused a good order with the new message. Following its advice worked: the nodes were started, it took the order, and the recovery ended with the right balance. The test fails without the fix.

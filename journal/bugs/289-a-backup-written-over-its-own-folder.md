@@ -24,3 +24,5 @@ If the log's own trace is not the latest, the device stops as any copy does. A t
 **What failed on the way.** The count first began at 1. If a trace was lost and later came back, it looked later than the new one, which was a false alarm. The count is now at least the clock's time.
 A false alarm would still follow if the trace were deleted, the clock were behind its count, and the deleted trace were then put back.
 The time of the stamp's last change was not used: a change of owner or mode would stop an honest device for good.
+
+**Tester.** On the real programs, no honest device was stopped by 600 commands from three processes at once (188 of them killed), 100 runs with an error or a kill aimed at a write, sync, rename or listing, a folder renamed under 240 commands, a disk with no room or no inodes, or a read-only one. The clock was not set: the trace's count was changed by hand to 1 and to nearly its largest value, which stopped nothing, and real power cuts were not tried. A backup put back with `cp -r`, `cp -a` or `tar` was stopped, and the folder's test fails with the fix taken out. The device still pays after the log alone is put back, as this page says, and also if a cleaner has deleted the empty trace just before the restore, which the page's list leaves out.

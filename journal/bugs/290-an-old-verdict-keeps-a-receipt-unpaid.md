@@ -15,3 +15,5 @@ Found by: the tester of every promise, at c0794c05.
 **Cost.** One more call if an honest node answers with a copy that was already on its way. [The protocol](../../docs/protocol.md) asks the same of other clients.
 
 **What failed on the way.** The finder's script begins with a step in which all seven nodes give the old answer, which is beyond the fault model. The sync now goes on asking them, so we stopped that run, and ran the script without that step.
+
+**Tester.** A tester ran the finder's script on seven real nodes at 10c839dc, seed 8740021: both kinds of receipt were paid by the first sync, with a kept client, with new ones and with no liar. Its first step, in which all seven nodes replay, is beyond the fault model; it ended in `unavailable` each time, with no wrong answer, and was left out. With the fix taken out, its test fails on the unpaid receipt. A reading of the nodes' admission found no way for honest nodes to keep giving an old verdict on a hand-in, and so to stall the new rule.

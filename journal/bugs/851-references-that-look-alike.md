@@ -16,3 +16,6 @@ A member's `pay --ref` is left free: it is a note for the payee, and nothing is 
 
 **Cost.** A reference cannot have an accent, or be in another script. One that an earlier build paid cannot be given again, so the refusal says to look before it is spelt another way.
 The ledger still takes any printable reference, and compares them byte for byte. `INV7` and `inv7` are two, and so are `O` and `0`.
+
+**Tester.** On seven real nodes, eleven spellings of a paid reference, given directly and as proposals, were each refused or counted as the repeat, and the payee was paid once. A proposal and a signed file from an earlier build, with a blank braille cell, could not be approved, signed, proposed or submitted, and the proposal could be withdrawn; the console in Chromium gave the reason. The new test fails without the fix.
+The edited test was not wrong in itself: it demanded that `Café n° 7` be taken, which the fix gives up on purpose and records as its cost, and all of its refusals are kept.

@@ -16,3 +16,6 @@ A member who was admitted while an import waited got a second account from `orde
 **Cost.** Only a steward may read names, so `order submit` of an opening needs `--key`, or `--namesakes` to go unchecked.
 An import of one member cannot be told from a drafted `account open`, so a true namesake who is opened by a proposal or a file needs `--namesakes` too.
 The check is the command's and not the ledger's: an account that is opened between the check and the order is not seen.
+
+**Tester.** On seven real nodes, `order approve`, `order propose` and `order submit` each stopped an import whose member had been admitted meanwhile, also under another spelling, and a file that had been carried out gave its first answer again after a closing and a handover. The test fails without the fix. The edited tests were not wrong, but called a command that now needs a key: each only gained `--key` or `--namesakes`, and none demands less.
+The console checks only when it draws the page, so one that was left open gave a member a second account in three tries of three ([857](857-the-console-signed-an-import-unchecked.md)). So did two approvals at the same moment, as the cost says, and the clerk's finishing of a steward's import, as the guide says.

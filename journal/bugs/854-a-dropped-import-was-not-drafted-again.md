@@ -13,3 +13,5 @@ Found by: a reader of the console; then shown by a test.
 **Tests.** `TestAProposedImportThatTheInboxHasDroppedIsDraftedAgainAndOpensOnlyWhatIsLeft`.
 
 **Cost.** If the import had in fact been finished, the new order needs its signatures before it shows the accounts.
+
+**Tester.** In Chromium, on seven nodes built so that their date could be set, two proposed imports were left for 90 days until the inbox had dropped them: one never approved, and one carried out unseen. Each file was drafted again with the same keys; the first opened its accounts, and the second was a repeat and opened none. The test fails without the fix. The sentence that the fix changed in console.md says "or of one that has expired" twice.

@@ -16,3 +16,5 @@ That covers the reads of `fillGap` too, whose height is an earlier answer's. A l
 It was not tried on real nodes, and `fillGap` has no test of its own.
 
 **Cost.** A sync that first hears of a loss while it settles must be run again.
+
+**Tester.** With the fix taken out, its two tests fail as stated. But on seven real nodes at 10c839dc a tester still had a till call a lost sale confirmed for good, on the command line and in Chromium, when the device heard of the loss from a receipt while the answer was on its way ([893](893-a-paused-sync-confirms-a-lost-sale.md)); so "it keeps no answer" was true only if the sync's own client had heard. A late confirmation of the payer's own sync likewise left a lost payment never handed over again ([896](896-a-late-confirmation-wedges-a-payer.md)). At 9fb203f7, with both fixed, the same scripts ended with every payment paid.

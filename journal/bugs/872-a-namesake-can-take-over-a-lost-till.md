@@ -29,3 +29,5 @@ Whoever can have an account opened with Ana's number, her name and the public ha
 
 **What failed on the way.** With 16 bytes, a receipt broke its bounds of 1,200 bytes and 1,000 characters. So it is 8, and a sync's result has lost two numbers that were always 0.
 Never giving a number again was tried too: see [903](903-an-old-name-until-the-wallet-hears-of-a-loss.md).
+
+**Tester.** A tester ran the takeover on seven real nodes at 10c839dc, with Ana's very name: it failed on the command line and in Chromium, and on the command line also for a device that had never synced, through `device join`, `pay --fetch` and `surrender`, and after a second loss. Her new recovery key revived the till and had its lost payment confirmed, while her old key and a steward's were refused; with the origin not compared, its tests fail as stated. One way was left: `device retire` before any sync still handed the till's sales to the newcomer ([895](895-retiring-first-pays-the-newcomer.md)), and after that fix it does so if he also reports the key lost (897, seen at 9fb203f7). The edits to existing tests and to the outside checker loosen no assertion, but at least seven older tests now pass only because the test committee opens a lost account again with the same recovery key, which `account open` never does; so for a member whose account was lost too, 802's fix is narrower than it was, as the cost says.

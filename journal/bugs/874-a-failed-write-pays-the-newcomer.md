@@ -13,3 +13,5 @@ Found by: the tester who attacked the fix of 897, at 595eb454.
 **Tests.** `TestNoFailedWriteLetsALostTillHandItsSalesToTheNewcomer`.
 
 **Cost.** After a loss, a device whose report is put off settles only later.
+
+**Tester.** On the real programs the newcomer got nothing in 12 of 12 runs of the first case, though the failed write was reported in only 2 of them; the test, which fails each write in turn, fails with the fix taken out. After a loss, a till's first sync still settled its receipt when it was plain, paused, moved, barred, ahead of the ledger, or both ahead and reported lost (once each). Nothing on this page was found untrue.

@@ -16,3 +16,5 @@ It asks nothing about its own payments, since their device number may be another
 **Cost.** Each sync of such a device takes one more read. It stays stopped, so `sync` still exits 1 with `stranded`. If its new number is reported lost first, it cannot read the account, and hands nothing in.
 
 **What failed on the way.** Taking out 816's rule mended this, and sent the sales to the newcomer.
+
+**Tester.** A tester repeated the case on seven real nodes at 10c839dc, on the command line and in Chromium: the sale was paid before its payer synced, and with the fix taken out its test says "the sale is not paid". It broke when the till also held a receipt from a device that was lost in the same blocks: the till could not be retired, even anyway, which was new, and if that device's number had been given again the good sale was not handed in ([894](894-a-lost-payers-receipt-holds-up-a-dropped-till.md)). So "it settles them" was not always true. At 9fb203f7 both held, but for a till that is retired before it has ever synced ([897](897-retiring-before-any-sync.md)).

@@ -13,3 +13,6 @@ Found by: the tester who attacked the fixes of 855, 872 and 892, at 10c839dc.
 **Tests.** `TestALostPayersReceiptHoldsUpNothingAtATillThatIsAddedAgainUnderAnotherNumber`.
 
 **Cost.** That receipt is never called refused there, so the till must retire with `--anyway`.
+
+**Tester.** Its finder ran the scripts again on seven real nodes at 9fb203f7. The good sale was paid and the till could be retired anyway, whether or not the lost payer's number had been given again, and the wallet offered to remove it anyway. A till that has not synced since the loss still cannot be retired until it does ([897](897-retiring-before-any-sync.md)). With the fix taken out, its test fails as stated.
+A second tester ran the script at 37352486, with the lost payer's number given again and not: the good sale was paid, and the till retired anyway. With the fix taken out, its test failed for the stated reason. A renumbered till that retired first did not take its successor's payment for its own.

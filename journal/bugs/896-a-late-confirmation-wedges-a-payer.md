@@ -13,3 +13,6 @@ Found by: the tester who attacked the fixes of 855, 872 and 892, at 10c839dc.
 **Tests.** `TestAConfirmationThatALossOvertakesLeavesThePaymentToBeHandedOverAgain`.
 
 **Cost.** That sync ends with `unavailable`.
+
+**Tester.** Its finder ran the script again on seven real nodes at 9fb203f7, seed 8960001. The lost payment was handed over again and paid in all six trials, among them the two that had failed. With the fix taken out, its test fails as stated.
+A second tester ran the script at 37352486, seed 8960001, and all six trials paid; with the fix taken out, its test failed for the stated reason. In the 84 random trials of 893, one payment stayed unpaid, after a retirement that the loss overtook ([905](905-retiring-again-strands-a-payment.md)).

@@ -13,3 +13,5 @@ Found by: the tester who attacked the fixes of 894 and 895, at 9fb203f7.
 **Tests.** New cases of `TestANewcomerWhoGetsALostAccountsNumberCannotTakeOverItsTill` and `TestALostPayersReceiptHoldsUpNothingAtATillThatIsAddedAgainUnderAnotherNumber`.
 
 **Cost.** From a loss until the next grant, `Settle` hands over the device's log too, and waits for a block.
+
+**Tester.** On real nodes both of the finder's stories now end well: the newcomer gets nothing, and `retire --anyway` works with no sync first. Both new cases fail without the fix, and the tests' earlier cases are kept. But if one write fails during the report, the till goes on and hands its sale in to the newcomer (bug 874, in 4 of 12 runs); by reading, the read that this fix replaced would have stopped there.

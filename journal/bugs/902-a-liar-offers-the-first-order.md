@@ -27,3 +27,5 @@ Each was given one step: if the liar's offer is passed over, the stewards leave 
 That is open as [985](985-a-submitted-order-stops-an-accepted-loss.md). [The runbook](../../docs/operations.md#if-it-does-not-finish) has a way on that loses nothing, if every empty or restored node is stopped and given both orders ([917](917-the-remedy-of-902-halts.md)). The loss must then be accepted again. No format changed.
 
 **What is left.** A liar could do the same with a change of committee: [948](948-a-liar-offers-a-change.md). It still can with a first order that already has its votes: [986](986-a-held-back-nomination.md).
+
+**Tester.** A tester who wrote none of it ran 53 recoveries on seven real nodes, with two or three different orders, snapshots, kills, pauses and cut links: none forked or lost a payment, and the one that did not end had five nodes and a cut link, which also stops a working committee. The recorded cost is real: with a submitted order in only two archives the recovery waits, where it used to end, and the runbook's way on works ([985](985-a-submitted-order-stops-an-accepted-loss.md)); and a node that is left out can still make a plain first order win with a nomination that it held back, which stopped the committee until a new order (986, 987). Both tests fail without the fix, and when the offer is logged as passed over but still gets the vote. Their new step is justified, since the old tests wanted a recovery to end while a liar that the order names withholds its vote, which was never promised and which they time out on with the fix; every assertion is kept, but they no longer show that the recovery ends without the stewards.

@@ -27,3 +27,5 @@ Either would keep the money from Zed, though not the name off the screen. Both c
 **Until then.** After a loss, stewards should ask members to sync before they pay.
 
 **Test.** `TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnATypedNumber` in `web/internal/wallet`, expected to fail.
+
+**Tester.** A tester paid the newcomer's request in Chromium with no signal, on seven real nodes at 10c839dc, with and without an amount. Neither Ana's name nor her nickname showed on "Payment made", the first screen, the history, recent payees, the takings, a refund or the export, also after a reload, nor in the history after a failed sync; after a good sync the payment was Zed's. Her old request still shows her name as checked, even after the wallet has noted that account, which is the part that this page leaves open. With the fix taken out, its test fails on her name and nickname.

@@ -13,3 +13,8 @@ Found by: the tester who attacked the fixes of 893 to 896, at 37352486.
 **Tests.** `TestATillThatIsRetiredAgainAfterALossHandsInItsLostSales`.
 
 **Cost.** One more round of calls for each retirement.
+
+**Tester.** Its finder ran the script again on seven real nodes at 33752362: the lost sale was handed in and paid, for a till that had retired, one that was replaced, and one still in use, and for a wallet in Chromium. The fix widens 906, since a copy's paid receipts now wait again before its first report.
+
+**Tester.** 
+On real nodes the finder's script now hands the sale in and pays the shop, both for a till that had retired and for one that was replaced. Four tills whose payers had also lost their grants were refused with `receipts_waiting` when retired again, and were paid once the payers synced. The test fails without the fix, and no existing test was changed.

@@ -15,3 +15,8 @@ Found by: the tester who attacked the fixes of 893 to 896, at 37352486.
 **Cost.** Such a device cannot retire until the account has the credit. Its member can still report it lost.
 
 **What failed on the way.** Our first version had every device sync after a loss. That changed what `TestADroppedDeviceGoesOnOnceItsOrderIsGivenAgain` demands, and failed if the credit came only later.
+
+**Tester.** Its finder ran the script again on seven real nodes at 33752362, and the payment was confirmed. In 28 more trials (seed 9040003), with a retirement paused at a random answer or finished before the loss, and then run again, every payment and sale was in the end paid once. A device that its member reports lost before it has synced still leaves its payment unpaid ([907](907-reported-lost-after-a-loss.md)).
+
+**Tester.** 
+On real nodes the finder's script now pays the shop, as did a phone that had been replaced in the lost blocks, had three payments, kept receipts of its own, or was retired with `--anyway`; with too low a limit it failed with `ahead`, and paid once the limit was raised. Of 16 retirements of phones and tills that a loss followed, 9 of them paused part way, every payment was confirmed in the end. Both tests fail without the fix. The same harm remains for a phone whose folder is moved, or that is replaced after the loss, before it has synced (bug 873).

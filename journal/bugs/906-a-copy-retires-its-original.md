@@ -13,3 +13,5 @@ Found by: the tester who attacked the fix of 897, at fdb389d5.
 **Tests.** `TestACopyThatSettlesAfterALossIsToldWhatItIsBeforeItCanStopItsOriginal`.
 
 **Cost.** None.
+
+**Tester.** On the real programs, retiring a till's disk image after a loss was refused with `restored_copy`, and the original went on paying, both with a receipt that waited and with one that was paid (once each). A moved folder, which knows that it is a copy, could still be retired at the first try. The test fails with the fix taken out, and nothing on this page was found untrue.

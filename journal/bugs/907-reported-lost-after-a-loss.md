@@ -15,3 +15,5 @@ Found by: the tester who attacked the fix of 905, at 33752362.
 **Cost.** A rule of the ledger changed in place. It is for the stewards to make sure that what waits is what the payees hold.
 
 **What failed on the way.** At first a member could do it too ([992](992-a-member-honours-its-way-out.md)), and so could anyone for a barred device ([993](993-an-honour-pays-the-thief.md)).
+
+**Tester.** On the real programs the first case now pays the shop once it is honoured, and the test fails with the fix taken out. A forged spend was paid neither without an honour, nor beyond the limit, nor from a closed account with nothing in it. But the change let a suspended member honour a forged spend of its whole limit, on an account that was opened after the loss (bug 992), and let a thief who signs another payment with the same number and amount take the honour that was meant for the shop (bug 993). So the cost on this page is understated: it leaves out suspensions, and asking the payees does not keep the money from a thief.

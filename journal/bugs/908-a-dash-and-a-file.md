@@ -13,3 +13,5 @@ Found by: the tester who attacked the fix of 275, at 37352486.
 **Tests.** New cases of `TestSeveralReceiptsAreRefusedAndNoneIsPassedOverInSilence` and `TestARequestWhoseNoteEndsLikeAnImagesNameCanBePaid`.
 
 **Cost.** None.
+
+**Tester.** On the real programs, `receive - b.txt` and `receive a.txt -` are refused, and each receipt alone is then taken. A request whose note ends in `.png` is paid with a space, a tab or a new line before it. Both new test cases fail with the fix taken out.

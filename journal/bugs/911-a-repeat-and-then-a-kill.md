@@ -20,3 +20,5 @@ So a repeat is either removed with the order, or finds it used, and then writes 
 
 **What is left.** A node that is killed between removing the order and noting it notes it a tenth of a second or so after its first vote instead, without the lock. A repeat in that moment, and a second kill, still make it sit out. That was found by reading.
 A repeat on a node that has already stopped is open as [947](947-repeating-restored-on-a-stopped-node.md).
+
+**Tester.** A tester who wrote none of it ran the first script twice on real nodes: in 20 recoveries it never found an order left on the disk, so it killed nobody. A harder one killed each of the five nodes as soon as its order was noted as used, while the command was being repeated: all 25 recoveries confirmed, whereas c0794c05 stopped in its second. Both tests fail without the fix, and the script of 784 still passes. The narrow window under "What is left" was not aimed at.

@@ -13,3 +13,8 @@ Found by: the tester who attacked the fix of 281, at 10c839dc.
 **Tests.** `TestAnOldKeyThatIsCopiedIntoANewFolderIsNoNewNode`.
 
 **Cost.** A folder that an earlier build made, and that has never run, counts as emptied.
+
+**Tester.** With the fix, the finder's script gave no wrong balance in two runs of two on real nodes, nor did 281's, and new committees of seven and ten were founded as before. The test fails without the fix, and no existing test was changed. By reading, a folder that an older build's `init` made, and that has never run, now counts as emptied and not as new.
+
+**Tester.** 
+A second tester ran the finder's script once more on later code: the three rebuilt nodes did not call themselves intact, and `balance` was unavailable and not wrong. The test again failed without the fix.

@@ -48,3 +48,6 @@ A node that was in time, but had only an order that lost, can no longer be broug
 
 **What is left.** An order that accepts a loss can itself be carried out again: [943](943-a-used-order-accepts-a-second-loss.md).
 And a snapshot that is started without `--restored` is believed, whenever it was taken, since it is the same as a crash: [140](140-an-old-disk-with-no-witness-in-reach.md). Giving the flag while it runs helps only until it has heard of the handover ([915](915-a-snapshot-that-starts-by-itself.md)).
+
+**Tester.** On seven real nodes, a used order on three rebuilt machines forked the ledger before the fix and gave no wrong answer after it, in three stories and with snapshots from during the recovery; its tests fail without it. Over fifty recoveries in random orders, with delays, crashes, pauses and repeats, all ended with the right balance, but aimed runs found halts that are new: one broken link ([912](912-one-broken-link-stops-a-recovery.md)), a crash and a repeat of `--restored` ([913](913-a-crash-and-a-repeated-step.md)), empty nodes that are given the winning order afterwards, as the runbook tells ([916](916-the-winning-order-comes-too-late.md)), and the recorded cost, two late nodes and one down. Each is a lesser harm than the fork, since nothing was lost or answered wrongly; a snapshot from during the recovery that starts before it gets `--restored` still forks ([915](915-a-snapshot-that-starts-by-itself.md)).
+Both changed tests were wrong in the same way: each required a node to vote on evidence that a rebuilt one can also be shown, after it has voted, by one liar and one node that lags. The test of a late order keeps its faults and is stricter on safety, but now gets its confirmation only from a second order, as any safe test must; the other has an easier story with the same checks, and still fails when 779's fix is taken out.
