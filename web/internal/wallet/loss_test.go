@@ -168,3 +168,24 @@ func TestAWalletThatALossHasDroppedDoesNotUseUpAnInvitation(t *testing.T) {
 	fixture.WantCode(t, err, device.Stranded)
 	require.Equal(t, PhaseSheet, backup.join(key).view().Phase)
 }
+
+// Her device's key is added again too, and gets its old number.
+func TestAWalletWhoseAccountIsOpenedAnewGoesOn(t *testing.T) {
+	if knownbug.Shown(t, 875, `stays stopped`) {
+		return
+	}
+	live, backup := newTown(t), newTown(t)
+	ana := live.join(live.named("Ana", protocol.NewRecoveryKey(0)))
+	backup.Pass(live.Now().Sub(backup.Now()) + time.Minute)
+	backup.Order(protocol.Action{Kind: protocol.Recover, Committee: fixture.Committee(1, 7), Archives: []int{0, 1, 2, 3, 4, 5, 6}})
+	backup.Pass(time.Second)
+	backup.named("Ana", protocol.NewRecoveryKey(0))
+	ana = backup.open(ana.lists)
+	id := ana.device.Identity()
+	require.Equal(t, id.Device, backup.Order(protocol.Action{Kind: protocol.AddDevice, Account: id.Account, Key: protocol.PublicKeyOf(id.Key)}).Device)
+	if _, err := ana.Sync(t.Context(), SyncWish{}); protocol.CodeOf(err) == device.Stranded {
+		t.Error("the wallet stays stopped")
+	} else {
+		require.NoError(t, err)
+	}
+}
