@@ -44,10 +44,41 @@ Every one of these testers found something, and most of it was caused or left by
 - A clerk's import that expired part done: real, and fixed ([846](bugs/846-a-clerks-import-that-expired-part-done.md)).
 - The index's flush in `SaveCheckpoint`: the code was right, and `TestAPowerCutJustAfterACheckpointLeavesAnIndexThatReachesIt` now fails without it.
 
+## At c0794c05
+
+The load was 30 to 320. The machine's disk was full for about a minute, which spoilt a few runs.
+
+| Part | Finds | What held |
+|---|---|---|
+| The core | [260](bugs/260-a-shrink-counts-nodes-that-sit-out.md), [261](bugs/261-a-failed-folder-sync-panics.md), [262](bugs/262-lost-archive-files-are-mended-as-one.md) | 81 handovers among 4, 7 and 10 nodes; 111 random graphs of links; 74 recoveries with kills at calls to the disk; nodes that ran twice. |
+| Clients and the wallet | [270](bugs/270-not-saved-but-paid.md), [271](bugs/271-counted-is-pushed-out.md), [272](bugs/272-a-full-disk-hid-a-payment.md), [273](bugs/273-one-sale-in-two-days-takings.md), [274](bugs/274-a-part-is-called-good-on-a-full-disk.md), [275](bugs/275-three-small-faults-of-receive-and-pay.md) | 7,377 spends with commands killed and paused; 460 payments in browsers that were killed or short of room; a failed fsync at 41 points of joining and of changing a PIN. |
+| The operator's tools | [260](bugs/260-a-shrink-counts-nodes-that-sit-out.md), [281](bugs/281-a-restored-node-counts-as-new.md), [282](bugs/282-a-refused-node-reads-new-blocks.md), [283](bugs/283-the-console-hides-a-rollback.md), [284](bugs/284-a-draft-after-a-loss-is-void.md) | 330 handovers, 44 real losses, 450,000 accounts with a recovery during a rebuild of the index, and a rolling upgrade from a0af2978. |
+| [Every promise](outside-checks.md) | [290](bugs/290-an-old-verdict-keeps-a-receipt-unpaid.md) | The 14 runs of the checks from outside. Of the 18 known issues, 15 broke their promises on the real programs; 251 and 956 did not show, and 902 was not tried. |
+
+Leads that they had no time for became [285](bugs/285-a-dropped-wallet-uses-up-an-invitation.md), [286](bugs/286-a-damaged-restore-had-no-certificates.md), [287](bugs/287-a-copied-reference-changes-a-note.md), [288](bugs/288-an-empty-node-blames-the-signatures.md), [289](bugs/289-a-backup-written-over-its-own-folder.md).
+
+## Of the fixes since
+
+| Fixes | Finds |
+|---|---|
+| 290, 855, 872, 892, 903 | [893](bugs/893-a-paused-sync-confirms-a-lost-sale.md), [894](bugs/894-a-lost-payers-receipt-holds-up-a-dropped-till.md), [895](bugs/895-retiring-first-pays-the-newcomer.md), [896](bugs/896-a-late-confirmation-wedges-a-payer.md), [897](bugs/897-retiring-before-any-sync.md) |
+| 260, 281, 955 | [912](bugs/912-one-broken-link-stops-a-recovery.md), [913](bugs/913-a-crash-and-a-repeated-step.md), [914](bugs/914-an-old-key-in-a-new-folder.md), [915](bugs/915-a-snapshot-that-starts-by-itself.md), [916](bugs/916-the-winning-order-comes-too-late.md), [917](bugs/917-the-remedy-of-902-halts.md) |
+| 252, 261, 262, 282, 283, 851 to 854 | [856](bugs/856-dues-with-no-monthly-amount-ignored-their-reference.md), [857](bugs/857-the-console-signed-an-import-unchecked.md), [858](bugs/858-advice-that-charged-the-dues-again.md), [859](bugs/859-a-repeat-of-the-dues-voids-a-waiting-correction.md), [864](bugs/864-a-node-that-was-behind-invites-for-longer.md) |
+| 270 to 274 | [256](bugs/256-a-doubted-part-turns-good.md), [276](bugs/276-the-rest-of-a-bill-with-no-sum.md), [277](bugs/277-a-killed-till-calls-a-new-receipt-old.md), [278](bugs/278-an-export-with-a-hole.md), [279](bugs/279-a-noticed-sale-is-said-to-be-undone.md) |
+| 275, 893 to 896 | [255](bugs/255-the-simulation-cut-the-power-too-late.md), [904](bugs/904-retiring-again-hands-nothing-in.md), [905](bugs/905-retiring-again-strands-a-payment.md), [906](bugs/906-a-copy-retires-its-original.md), [907](bugs/907-reported-lost-after-a-loss.md), [908](bugs/908-a-dash-and-a-file.md) |
+| 902, 911, 912 | [916](bugs/916-the-winning-order-comes-too-late.md), [985](bugs/985-a-submitted-order-stops-an-accepted-loss.md), [986](bugs/986-a-held-back-nomination.md), [988](bugs/988-an-empty-node-that-is-late.md) |
+| 276, 284 to 288, 897, 904, 905, 914 | [873](bugs/873-a-moved-folder-strands-a-payment.md), [874](bugs/874-a-failed-write-pays-the-newcomer.md) |
+| 289, 874, 906 to 908 | [992](bugs/992-a-member-honours-its-way-out.md), [993](bugs/993-an-honour-pays-the-thief.md) |
+
+Again each found something. Most of it needs an accepted loss, or a full disk.
+
 ## Not yet tried
 
 - A liar that drips its replies to a node that is catching up, and a recovery over a thin line (754).
-- Real liars while a file is mended, or while a dropped device goes on.
-- A recovery while an index is being built, and the second ledger's memory at 900,000 devices (731).
-- A dropped till that hears of the loss only from a receipt.
-- What a client does with an old `no_credit` that comes just after its spend was honoured. The check from outside [took one for a new answer](outside-checks.md), and has not been mended.
+- Real liars inside consensus or a recovery, while a file is mended, or while a dropped device goes on.
+- The second ledger's memory at 900,000 devices, while an index is built (731).
+- With 0.7 s for each fsync on all seven nodes, one run confirmed no sync in 20 s, while all said `ready`. That resembles 972, and was not followed up.
+- A bad sector in `data/handovers` stops its node, which the page on storage does not list.
+- Failing disks under WebKit; passkeys, the camera and the timed lock; systemd.
+- By reading: backups leave out `peers.json`; a refused change of committee voids other stewards' waiting ones; a quiet ledger rewrites an ever larger file of certificates; a request that names the wallet's own account may replace a note; and on a full disk the rest of a bill may be called good if the till knows the first part only from its history.
+- Direct orders got `order_expired` just after a jump of the clocks by 30 days.
