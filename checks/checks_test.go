@@ -28,4 +28,5 @@ func TestOnlyANodeThatIsBehindMayNotKnowADevice(t *testing.T)   { run(t, "behind
 func TestNodesAreOutOfTheShellsReach(t *testing.T)              { run(t, "own_group") }
 func TestARunThatIsEndedKeepsItsRecord(t *testing.T)            { run(t, "interrupted") }
 func TestADoctoredSyncIsAlwaysABreach(t *testing.T)             { run(t, "overtaken") }
+func TestARunThatIsMovedOutOfOrderIsNoticed(t *testing.T)       { run(t, "moved") }
 func TestALateReceiptIsToldFromAStuckOne(t *testing.T)          { run(t, "overdue") }

@@ -7,7 +7,7 @@ import os
 import signal
 import sys
 import tempfile
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, namedtuple
 from pathlib import Path
 from types import SimpleNamespace as Some
 from unittest.mock import MagicMock
@@ -229,6 +229,33 @@ def overtaken():
         base = Some(syncs=syncs, results=results, went_back=99, recovered=99)
         doctored = tamper.overtaken(base, lambda _, change: [change(e)["after"] for e in syncs.values()])
         assert doctored == [10 + least, 20 + least], (least, doctored)
+
+
+def moved():
+    """A device has runs of 23, 4 and 7 entries, the last two in one block, and was told of a tip at that block's height."""
+    def judged(heights, tip):
+        entry = wire.Entry(0, 0, 2, "")
+        journal = [wire.Run(height, 0, 1, 1, first, [entry] * count, 3) for height, first, count in zip(heights, (1, 24, 28), (23, 4, 7))]
+        head = bytes(32)
+        for _ in range(tip):
+            head = wire.H(head, wire.pack([entry]))
+        told = namedtuple("Standing", "device tip mark granted allowance expires")(1, tip, wire.tip_mark(head), 1, 0, 0)
+        c = checker(journal=journal, shown={(57, told, "h")}, owner={1: 1}, role={1: None}, enrolled={1: {"head": wire.b64(bytes(32))}},
+                    events=defaultdict(list, saved=[{"device": 1, "seq": seq, "entry": entry, "after_failure": None} for seq in range(1, 35)]),
+                    releases=defaultdict(list), balance=defaultdict(check.Series), limit=defaultdict(check.Series))
+        c.logs()
+        c.grants()
+        return c
+
+    for tip in 23, 27, 34:
+        assert not judged((48, 57, 57), tip).broken, tip
+    for heights, tip, broken in (((48, 10**9, 57), 27, {"never_reversed", "no_gaps"}), ((48, 10**9, 57), 34, {"never_reversed", "no_gaps"}),
+                                 ((48, 10**9, 57), 23, {"no_gaps"}), ((48, 57, 58), 34, {"never_reversed"}),
+                                 ((48, 56, 57), 23, {"never_reversed"}), ((48, 57, 57), 35, {"never_reversed"})):
+        assert set(judged(heights, tip).broken) == broken, (heights, tip)
+    assert tamper.vouched(judged((48, 57, 57), 27), {1}).first == 24
+    with contextlib.suppress(StopIteration):
+        assert not tamper.vouched(judged((48, 57, 57), 23), {1}), "nothing says when that run was confirmed"
 
 
 def overdue():
