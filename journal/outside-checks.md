@@ -290,3 +290,42 @@ These scripts have controls, but do not doctor their records, and are not in the
 
 Not checked from outside: 902, the frozen old blocks and an upgrade between two builds (N11), a clock that is corrected across a reboot (D5), the wallet's updates (W3), a rebuild of a large index, the whole burst, and liars in consensus other than twins.
 Except for 8740023, none of these runs had what came after that commit. One more run was of 96732663, with the mended check: protocol 8740070 70, with `partition,kill,freeze,wiped,new_bylaws`. It held, through 43,798 saved spends and 14 honours, and all 77 doctorings that applied were caught.
+
+## The check of ea04d91a
+
+Each seed was run once, side by side, by someone who wrote none of the system's code, at a load of about 50 to 190. All fourteen runs held.
+
+| Program and seeds | Result |
+|---|---|
+| protocol 8750001 and 8750002, each 500 | Held, through 337,888 saved spends and 54 faults, of all 31 kinds between them. All 78 and 77 doctorings that applied were caught. No node held over 192 MiB. |
+| commands 8750005 to 8750007, each 150 | Held, with 12,440 commands, of which 2,674 were killed. |
+| tills 8750003; losses 8750004 | All eight and all nine stories held. |
+| each of the seven disasters: 8750008 to 8750014 | Held. Every doctoring that applied was caught. |
+
+None of these runs had what came after that commit, and none aimed at [the known issues](../README.md#known-issues).
+
+### The missed doctoring of seed 85204
+
+Two short runs came before those, and were made by someone else. Their commits are not recorded here.
+
+| Program and seed | Result |
+|---|---|
+| protocol 85202 | **Died** when the machine's disk filled. It has no verdict. |
+| protocol 85204, with `kill,storm` | No promise was broken, through five faults and 31,661 saved spends. But the run **failed**, for it missed the doctored record "a run moved to a later height". |
+
+The checker had a hole. Device 54 had two runs in block 57, and the doctoring moved the first, entries 24 to 27, to a far later height. That does break B3, since the device had been told at 57 that they were confirmed.
+But the checker searched the heights of a device's entries as if they were sorted, and never demanded that they were. The search stepped over the moved entries. Other checks objected to that record, but not `never_reversed`, which must.
+
+Now each confirmation is held against the height of every entry, which is the same rule as before wherever the history is in order. A history whose heights go back breaks `no_gaps`, and a new doctoring shows that.
+The doctoring had a flaw too, which did not show here. It could pick a run that came after the only sync of that block whose answer the device got, and no answer need contradict the move. It now picks one that the device was told of.
+No limit, timing, workload or seed was changed. `TestARunThatIsMovedOutOfOrderIsNoticed` fails with the old checker.
+
+No seed was run again. These are kept records, judged again:
+
+| Record | Result |
+|---|---|
+| 85204, with the mended check | Held. All 78 doctorings that applied were caught. |
+| 85204, with each of 30 runs moved in turn; 16 of them shared a block with another of the same device | The old `never_reversed` **missed 9**, all among those 16. The new one missed none. |
+| 8750001, 8750002, and 8750008 to 8750014, which the old check had judged above, with the mended check | All nine held. Every doctoring that applied was caught. |
+
+The short run on seed 930 also missed a doctoring. Its record was not kept, so its cause is still not known: it may have been this, or [960](bugs/960-a-doctoring-that-broke-nothing.md).
