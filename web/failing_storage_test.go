@@ -8,6 +8,7 @@ import (
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 )
 
 // closeStorageAtNextWrite does what Chromium does when its disk fails: the device's next record reaches the disk, and the database is closed.
@@ -199,4 +200,45 @@ func TestLong_ADoubtedPartWithNoSumDoesNotTurnGoodWhenItIsConfirmed(t *testing.T
 	stall.See("+5.00")
 	require.NotContains(t, stall.Text(), stall.word("receive.goodDetail"))
 	stall.See("may be only a part")
+}
+
+func TestLong_AVerdictCountsAsToldOnlyOnceItCouldBeRead(t *testing.T) {
+	if knownbug.Shown(t, 257, `counts as told at once`) {
+		return
+	}
+	c := up(t)
+	stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00), c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+	receipt := fixture.Must(tom.Pay(device.Bill{To: stall.key.Account, Amount: 3_00})).Receipt
+	stall.aloneWithNoSignal("en", "scanReceipt")
+	stall.Eval(`() => { // No half second ever passes.
+		const later = setTimeout, { postMessage } = Worker.prototype;
+		window.setTimeout = (act, ms, ...rest) => (ms >= 500 ? 0 : later(act, ms, ...rest));
+		Worker.prototype.postMessage = function (call, ...rest) {
+			window.told ||= call.method === "told";
+			postMessage.call(this, call, ...rest);
+		};
+	}`)
+	stall.enter(receipt)
+	stall.Until("the verdict to be noted", `() => window.told`)
+	t.Error("the verdict counts as told at once")
+}
+
+func TestLong_ASaleThatAnotherTabHasCalledGoodIsCountedOnce(t *testing.T) {
+	c := up(t)
+	stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00), c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+	stall.openIn("en", "getPaid")
+	stall.Type(stall.word("amount"), "20")
+	stall.Eval(`() => { navigator.clipboard.writeText = async (text) => (window.copied = text) }`)
+	stall.Press(stall.word("till.show"), stall.word("code.copy"))
+	stall.See(stall.word("code.copied"))
+	receipt := fixture.Must(tom.Pay(fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.Eval(`() => copied`))))).Receipt
+	// The program does as it would for another tab, and this page's till knows nothing of it.
+	stall.Eval(fmt.Sprintf(`async () => {
+		const { call } = await import("/common/core.js");
+		await call("told", (await call("receive", { text: %q }, "")).ticket);
+	}`, receipt))
+	c.Sync(tom)
+	stall.Eval(`async () => { await (await import("/wallet/sync.js")).sync({ read: true }).catch(() => {}) }`)
+	stall.Until("a verdict", `() => document.querySelector(".verdict .incoming")`)
+	require.Contains(t, stall.Text(), "count it once")
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"slices"
 	"strings"
 
 	"ferrowmere.coop/tallyline/client"
@@ -170,19 +171,25 @@ type Sale struct {
 }
 
 // Counted must succeed before the till calls sales good from the statement alone, so that their receipts do not count as new sales.
-func (w *Wallet) Counted(_ context.Context, s Sales) (None, error) {
+// It reports whether the wallet has taken a receipt for any of them, as another tab may have.
+func (w *Wallet) Counted(_ context.Context, s Sales) (taken bool, _ error) {
+	receipts, err := w.device.Receipts()
+	if err != nil {
+		return false, err
+	}
 	var sum device.Collected
 	for _, p := range s.Payments {
 		part := device.Received{Entry: protocol.Entry{Ref: p.Request, Time: p.PayersDate / 1000}}
 		if _, err := fmt.Sscanf(p.ID, "%d:%d", &part.Device, &part.Seq); err != nil {
-			return None{}, err
+			return false, err
 		}
 		if !w.isNow(p.PayersDate) { // it is confirmed already, so a right date needs no note
 			if err := w.keepDate(p.ID, p.PayersDate); err != nil {
-				return None{}, err
+				return false, err
 			}
 		}
+		taken = taken || slices.ContainsFunc(receipts, func(r device.Received) bool { return r.SpendID == part.SpendID && r.Time == part.Time })
 		sum.Unshown = append(sum.Unshown, part)
 	}
-	return None{}, w.device.Count(&sum)
+	return taken, w.device.Count(&sum)
 }

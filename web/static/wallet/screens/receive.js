@@ -21,6 +21,7 @@ const askForMs = 3 * 60 * 1000; // a request that is left on the screen is then 
 
 let counting; // the last sale that was noticed, until it is shown
 let shown = []; // the numbers of its payments, once it is
+let scans = 0; // how many receipts this tab is checking
 let telling; // the last verdict, until it is noted as shown
 
 /** Notes that a verdict was shown, once it has been drawn. If that fails, its receipt gets it again, with a warning. */
@@ -59,9 +60,9 @@ async function noticePayment(request, signal) {
     // The rest does not end a sale whose earlier parts are in doubt.
     if (sum(answers().filter((p) => ["saved", "confirmed"].includes(p.status))) < request.whole) return;
     // It is called good only once its receipts can no longer pass for new.
-    const show = () => {
+    const show = (taken) => {
       if (signal.aborted) return;
-      present(kept, { ...parts[0], amount, from: parts[0].other, confirmed: true, request });
+      present(kept, { ...parts[0], amount, from: parts[0].other, confirmed: true, request, again: taken && !scans });
       shown = parts.map(number);
     };
     const failed = () => signal.aborted || present(unsure, { title: t.till.title, words: t.problems.notNoted(money(amount)) }); // it is paid, whatever became of the write
@@ -84,6 +85,7 @@ function receiptScanner(request, signal) {
   async function use(whole) {
     const text = whole.slice(0, startLength);
     try {
+      scans++;
       await telling;
       const received = await change("receive", { text, request }, whole.slice(startLength));
       await counting;
@@ -97,6 +99,8 @@ function receiptScanner(request, signal) {
       if (mayBeSaved(error.code)) return signal.aborted || present(unsure, { title: t.till.title, words: t.problems.maybeKept });
       const earlier = error.code === "already_received" && (await call("paymentOf", { text }).catch(() => {}));
       if (!signal.aborted) present(bad, { request, code: error.code, earlier });
+    } finally {
+      scans--;
     }
   }
   return scanner({ prompt: t.receive.prompt, use, signal });
