@@ -59,6 +59,24 @@ func TestALateCertificateHoldsTheNextBlockButNeverForLong(t *testing.T) {
 	})
 }
 
+// A block is ready every 20 ms, and the node whose vote is needed takes 60 ms for each.
+func TestQuickBlocksDoNotLeaveASlowerNodeFarBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l lead
+		height, certified := uint64(101), uint64(100)
+		for tick := range 3000 {
+			if time.Sleep(20 * time.Millisecond); tick%3 == 0 {
+				certified = min(certified+1, height-1)
+			}
+			if l.allows(height, certified) {
+				height++
+			}
+			require.LessOrEqual(t, height-1-certified, uint64(2*lateAfter+2))
+		}
+		require.Greater(t, certified, uint64(1000), "the slower node was kept waiting")
+	})
+}
+
 func TestNoBatchHasMuchMoreThanOneCoresShareOfABlock(t *testing.T) {
 	const costly = 32 << 10
 	commands := append(slices.Repeat([][]byte{make([]byte, costly)}, 248), make([][]byte, 2048)...)

@@ -185,10 +185,14 @@ func (h *backpressure) isOver(certified uint64) bool {
 // A lead bounds in time what backpressure bounds in blocks, since liars choose what a block costs, and a slower node's
 // vote may be needed. It times one block after another. Once a certificate is late, the next block waits until
 // certificates reach it. That wait always ends, because a later block's certificate may be the only one to come.
+// While certificates are coming, one is also late once lateAfter more blocks have been taken, however cheap they were here.
 type lead struct {
+	timed              uint64
 	awaited, certified uint64
 	since, progress    time.Time // when the timed block was taken, and when a certificate last came
 }
+
+const lateAfter = 10
 
 func (l *lead) allows(height, certified uint64) bool {
 	if certified > l.certified {
@@ -196,8 +200,8 @@ func (l *lead) allows(height, certified uint64) bool {
 	}
 	age := time.Since(l.since)
 	if certified >= l.awaited || age > submitTimeout || min(age, time.Since(l.progress)) > leadPatience {
-		l.awaited, l.since = height, time.Now()
-	} else if age > maxLead {
+		l.timed, l.awaited, l.since = height, height, time.Now()
+	} else if age > maxLead || height > l.timed+lateAfter && time.Since(l.progress) <= maxLead {
 		l.awaited = height - 1
 		return false
 	}
