@@ -46,6 +46,19 @@ The same runs a third time, of 13a9591 and a0af2978.
 
 No promise was broken. The machine as a whole, with the devices and the checker, used 4.8% more processor time.
 
+## With origins, and the testers' fixes
+
+The same runs a fourth time, of 13a9591 and ad587433. Our filter of the output lost the waits, so this says nothing of them.
+
+| Workload | | CPU | Memory | Bytes of disk a spend |
+|---|---|---|---|---|
+| `reconnect` | Before | 71, 69, 69 | 521, 495, 525 | 18.0 |
+| | After | 71, 69, 82 | 497, 527, 512 | 18.3, 18.3, 19.2 |
+| `crowd` | Before | 22, 23, 23 | 264, 260, 259 | 334 |
+| | After | 22, 22, 20 | 276, 278, 315 | 347, 346, 340 |
+
+Every run exited 0. During the last one of ad587433 the machine waited 998 s for its host's processors, and in the others at most 31 s, so that one is not to be compared.
+
 ## Refusals
 
 On a made-up trace of 55,899 payments, the device in hand refused 8.43% of the affordable ones, before the fixes and after them all, up to 060b2217. Town, market and remote were each unchanged too.

@@ -69,8 +69,10 @@ Leads that they had no time for became [285](bugs/285-a-dropped-wallet-uses-up-a
 | 902, 911, 912 | [916](bugs/916-the-winning-order-comes-too-late.md), [985](bugs/985-a-submitted-order-stops-an-accepted-loss.md), [986](bugs/986-a-held-back-nomination.md), [988](bugs/988-an-empty-node-that-is-late.md) |
 | 276, 284 to 288, 897, 904, 905, 914 | [873](bugs/873-a-moved-folder-strands-a-payment.md), [874](bugs/874-a-failed-write-pays-the-newcomer.md) |
 | 289, 874, 906 to 908 | [992](bugs/992-a-member-honours-its-way-out.md), [993](bugs/993-an-honour-pays-the-thief.md) |
+| 856 to 858, 864, 915, 948, 255 | None |
+| 256, 277 to 279, 992, 993 | [257](bugs/257-a-verdict-of-a-tenth-of-a-second.md), [994](bugs/994-a-thief-vetoes-an-honour.md), [995](bugs/995-two-tabs-call-one-sale-good.md) |
 
-Again each found something. Most of it needs an accepted loss, or a full disk.
+Again nearly each found something. Most of it needs an accepted loss, or a full disk.
 
 ## Not yet tried
 

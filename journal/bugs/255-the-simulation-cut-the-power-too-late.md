@@ -15,3 +15,5 @@ Found by: a second reader of a planted bug that the simulation had missed.
 **Cost.** Each seed ends differently.
 
 **What failed on the way.** We first meant to let the planted bug count as caught by a `fork`. The second reader refused that, and found the cause.
+
+**Tester.** ACCEPT: the simulation is at least as strict with this change. It adds one order before the last power cut, and removes or loosens no check, limit, seed or planted bug's verdict; all that comes earlier in a seed is untouched, and the first failure is still the one reported. Archives have no gaps, so a disk that holds the newer block holds every older one, and the order must itself be confirmed in the usual time. At ea04d91a, `outcome-before-fsync` was caught on 11 of seeds 1 to 11, the first as `loss`, and on none with the new line taken out; without the planted bug all 11 pass. The last cut now comes one order after the rebuilt node has caught up, not at once, and the other planted bugs were not run again.

@@ -13,3 +13,5 @@ Found by: the tester who attacked the fix of 274, at 37352486.
 **Tests.** `TestLong_ADoubtedPartWithNoSumDoesNotTurnGoodWhenItIsConfirmed`, which alters the program's answer to what that fault gives.
 
 **Cost.** None.
+
+**Tester.** The finder's script was run again in Chromium against seven nodes, with the browser's real quota. With 1,000 and 1,100 bytes left, the part of 5.00 stayed "Not checked yet" after room and signal came back, and the control showed "Still to pay 45.00". With the fix taken out, its test fails on a green "This payment is good".

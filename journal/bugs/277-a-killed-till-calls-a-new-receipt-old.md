@@ -12,4 +12,8 @@ Found by: the tester who attacked the fixes of 270 to 274, at 37352486.
 
 **Tests.** `TestAReceiptGetsItsVerdictAgainUntilThatIsShown` and `TestLong_AReceiptWhoseVerdictWasLostIsGoodButCountsOnce`.
 
-**Cost.** One more write after each verdict. If the wallet dies before that write, or it fails, the first replay gets this warning in the place of a refusal.
+**Cost.** One more write after each verdict. If the wallet dies before that write, or it fails, each replay gets this warning in the place of a refusal.
+
+**Tester.** In Chromium against seven nodes, a till that was killed after the first, second or third fsync of a scan, or left during the check, said "count it once" at the next scan (6 of 6). No receipt was scanned to green twice, and no honest first scan was doubted, with two tabs scanning at once, a double submit, a race with the noticed payment, a second till, a bill in parts, or a failed fsync. Two small things remain: a kill about a tenth of a second after the verdict is drawn still gives "Not a new payment" ([257](257-a-verdict-of-a-tenth-of-a-second.md)), and a tab that shows the request calls the sale good too after another tab has scanned it ([995](995-two-tabs-call-one-sale-good.md)). Both tests fail with their part of the fix taken out.
+
+**Tester.** On the page: by reading, every replay gets the warning until that write works, and not only "the first".

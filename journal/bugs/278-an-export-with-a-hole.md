@@ -26,3 +26,5 @@ The export is not refused, because a device that the ledger has lost must give i
 **Test.** `TestASaleThatIsConfirmedLateStaysInTheDayOnWhichItWasTaken`.
 
 **Cost.** One more write before each verdict, and some 40 bytes for each sale, which are kept for good. Other devices, and a till that fails to write that note, still date such a sale by its confirmation.
+
+**Tester.** The finder's two scripts were run again in Chromium against seven nodes, once each. The export with 205 of 265 payments had its `incomplete` row, and after two more syncs it was whole and had none. A sale that was taken at 23:57 and confirmed late stayed in its own day, and was not in the next. Each test fails with its fix taken out; by reading, a till that is killed between keeping a receipt and noting its date does not note it at the next scan either.

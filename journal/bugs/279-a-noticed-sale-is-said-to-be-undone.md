@@ -14,3 +14,5 @@ A seller who did so made a new request, which the customer's device would pay.
 **Test.** `TestLong_ANoticedSaleThatCannotBeNotedIsSaidToHaveArrived`.
 
 **Cost.** None.
+
+**Tester.** The finder's script was run again in Chromium against seven nodes, at the edge of the storage quota. Of 11 sales, 5 were called good, 3 had no verdict within the script's wait, and 3 said that the payment had arrived and must not be paid again; none said that nothing was done. With the fix taken out, its test fails in both languages on the old words.

@@ -14,3 +14,5 @@ The console did the same. This is what [852](852-repeated-dues-still-set-the-rat
 **Test.** `TestDuesThatChargeNothingNowAreRefusedWhoeverDraftedThem`. The dues in `TestSpacesAroundAReferenceDoNotMakeItAnother` now have a monthly amount.
 
 **Cost.** A script that gave `--now` with only a share must leave it out. The ledger is unchanged, and still takes such an order from another program, as protocol.md says.
+
+**Tester.** On seven real nodes at ea04d91a, `levy set --percent` with `--now` and no monthly amount was refused with `not_owed`, under a new reference and a used one, and the later rates stayed (2 of 2). Dues with a monthly amount still answered `repeated`. Without the check, the test fails for want of `not_owed`. The console uses the same check, which was only read; the one older test that changed gained a monthly amount, and asks the same as before.

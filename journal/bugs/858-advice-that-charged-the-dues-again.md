@@ -13,3 +13,5 @@ Found by: the tester who attacked the fixes of 851 to 854, at 306e4c0f.
 **Test.** `TestNoWayOfCorrectingDuesIsAdvisedToChargeThemAgain`.
 
 **Cost.** The refusal of a pay-out mentions dues too. The code and the formats are unchanged.
+
+**Tester.** On seven real nodes at ea04d91a, `order approve` of another share under a used reference said that a new one would charge once more, and how to correct only the rates (2 of 2). With the old words put back, the test fails on "give it a new one". The console's page was not tried.

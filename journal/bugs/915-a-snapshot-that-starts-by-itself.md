@@ -22,3 +22,5 @@ On seven real nodes, the finder's script now leaves the three sitting out, with 
 **Cost.** One empty file, and availability. A node that has restarted during the recovery, or started over within its process, and has not heard from its peers again, is treated by a repeat of `--restored` as a stopped one is: see [913](913-a-crash-and-a-repeated-step.md).
 
 **What is left.** A snapshot that starts, and hears of the handover before it is given the flag, is believed, since that is the same as a crash: [140](140-an-old-disk-with-no-witness-in-reach.md).
+
+**Tester.** On seven real nodes at ea04d91a, the finder's script gave no wrong answer with a start before the flag (2 of 2), with the flag first, or with a new stale draft: the three snapshots sat out, and the two true nodes ran on. With the old rule put back, the test fails with "votes where it may have voted before". Repeating `--restored` without pause on five running nodes did no harm in 18 recoveries, so 784 has not come back. A repeat after a crash still stops the committee (1 of 1), which is the open bug 913; a repeat on a node that has restarted and runs was not tried on real nodes.

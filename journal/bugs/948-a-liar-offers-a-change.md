@@ -21,3 +21,5 @@ They must leave that node out, and may lose the handover, or copy its archive, a
 - It gets the votes of 2f+1 nodes that say they are intact, under a plain order. No confirmation is then lost, but an empty node that never had that order sits out, and so does one that was given the second with `--restored`. Giving it the first afterwards does not help. That is open as [986](986-a-held-back-nomination.md).
 
 **Test.** `TestLong_ALiarCannotUndoAnAcceptedLossWithAChange` in `internal/node`. With the fix, 400 seeds of the simulation from 9170001 passed.
+
+**Tester.** With the exception put back, the test fails with "the committee confirms as if nothing had been lost", and it passes with the fix; no forging liar was tried on real programs. On seven real nodes at ea04d91a, a decided change that only two archives held was passed over by the other five, and the recovery waited (3 of 3), as the cost says; only the logs say why, and `status` has no warning. Both ways on in the runbook worked, once each: leaving the two out, and copying the archive and then accepting the loss again. With three holders, or without the fix, the change won and the committee stopped, which is bug 956.

@@ -13,3 +13,5 @@ Found by: the tester who attacked the fix of 907, at ea04d91a.
 **Tests.** `TestOnlyTheStewardsHonourBeyondAKnownGrantAndNeverForABarredDevice`.
 
 **Cost.** For such a payment a member must ask the stewards.
+
+**Tester.** The finder's script was run again on seven nodes after an accepted loss. The member's honour was `not_owed`, and nothing was paid, for a suspended account, a device added while suspended, a closed account and an amount beyond the limit. In the cases of 907 and 873 the member is now refused too, and the stewards' honour paid the shop in all four; the command's help still shows only the recovery key in its usage line. The test fails with the check of the stewards taken out.
