@@ -2,6 +2,7 @@ package web_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -224,6 +225,30 @@ func TestLong_AVerdictCountsAsToldOnlyOnceItCouldBeRead(t *testing.T) {
 }
 
 func TestLong_ASaleThatAnotherTabHasCalledGoodIsCountedOnce(t *testing.T) {
+	require.Contains(t, noticeAnotherTabsSale(t, func(*member) {}), "count it once")
+}
+
+func TestLong_ASaleThatAnotherTabHasCalledGoodIsCountedOnceThoughThisOneIsScanning(t *testing.T) {
+	if knownbug.Shown(t, 866, `plainly good a second time`) {
+		return
+	}
+	screen := noticeAnotherTabsSale(t, func(stall *member) {
+		stall.Eval(`() => { // The check of this code never ends.
+			const { postMessage } = Worker.prototype;
+			Worker.prototype.postMessage = function (call, ...rest) {
+				call.method === "receive" && !window.scanning ? (window.scanning = true) : postMessage.call(this, call, ...rest);
+			};
+		}`)
+		stall.enter("hello")
+		stall.Until("the check to begin", `() => window.scanning`)
+	})
+	if !strings.Contains(screen, "count it once") {
+		t.Error("the sale is plainly good a second time")
+	}
+}
+
+// noticeAnotherTabsSale returns the screen of a till that notices a sale whose receipt has been taken.
+func noticeAnotherTabsSale(t *testing.T, first func(*member)) string {
 	c := up(t)
 	stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00), c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
 	stall.openIn("en", "getPaid")
@@ -232,6 +257,7 @@ func TestLong_ASaleThatAnotherTabHasCalledGoodIsCountedOnce(t *testing.T) {
 	stall.Press(stall.word("till.show"), stall.word("code.copy"))
 	stall.See(stall.word("code.copied"))
 	receipt := fixture.Must(tom.Pay(fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.Eval(`() => copied`))))).Receipt
+	first(stall)
 	// The program does as it would for another tab, and this page's till knows nothing of it.
 	stall.Eval(fmt.Sprintf(`async () => {
 		const { call } = await import("/common/core.js");
@@ -240,5 +266,5 @@ func TestLong_ASaleThatAnotherTabHasCalledGoodIsCountedOnce(t *testing.T) {
 	c.Sync(tom)
 	stall.Eval(`async () => { await (await import("/wallet/sync.js")).sync({ read: true }).catch(() => {}) }`)
 	stall.Until("a verdict", `() => document.querySelector(".verdict .incoming")`)
-	require.Contains(t, stall.Text(), "count it once")
+	return stall.Text()
 }
