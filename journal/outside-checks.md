@@ -329,3 +329,25 @@ No seed was run again. These are kept records, judged again:
 | 8750001, 8750002, and 8750008 to 8750014, which the old check had judged above, with the mended check | All nine held. Every doctoring that applied was caught. |
 
 The short run on seed 930 also missed a doctoring. Its record was not kept, so its cause is still not known: it may have been this, or [960](bugs/960-a-doctoring-that-broke-nothing.md).
+
+## The check of 91000a07
+
+Each seed was run once, side by side, by someone who wrote none of the system's code, at a load of about 30 to 340. All fourteen runs held. The checker had the fix of [865](bugs/865-the-checker-searched-an-unsorted-history.md).
+
+| Program and seeds | Result |
+|---|---|
+| protocol 8760001 and 8760002, each 500 | Held, through 329,813 saved spends and 54 faults, of all 31 kinds between them. All 80 and 78 doctorings that applied were caught. No node held over 189 MiB. |
+| commands 8760005 to 8760007, each 150 | Held, with 14,082 commands, of which 2,920 were killed. |
+| tills 8760003; losses 8760004 | All eight and all nine stories held. |
+| each of the seven disasters: 8760008 to 8760014 | Held. Every doctoring that applied was caught. |
+
+Four runs of scripts in Chromium tried the fix of [995](bugs/995-two-tabs-call-one-sale-good.md), and found what it leaves. They have no seeds or faults, and are not in the project.
+
+| What | Result |
+|---|---|
+| The script that showed 995 | Held. The second tab warned in both sales, and the control was good once. |
+| One tab: 27 sales that were noticed, scanned, or both within moments | Held. Each was called plainly good, once. |
+| One tab: four sales in two parts | Held. Each ended plainly good. |
+| Two tabs: 21 sales, most of them timed to race | **Failed** R3 in six: [866](bugs/866-a-scan-hides-the-warning.md). Each time, the tab that noticed the sale was given a code within 5 ms of learning of it, and both tabs called it plainly good. The other 15 held. |
+
+None of these runs had what came after that commit, such as the change to the node for [258](bugs/258-quick-blocks-leave-a-slower-node-behind.md), and none aimed at [the known issues](../README.md#known-issues) of that time.
