@@ -351,3 +351,26 @@ Four runs of scripts in Chromium tried the fix of [995](bugs/995-two-tabs-call-o
 | Two tabs: 21 sales, most of them timed to race | **Failed** R3 in six: [866](bugs/866-a-scan-hides-the-warning.md). Each time, the tab that noticed the sale was given a code within 5 ms of learning of it, and both tabs called it plainly good. The other 15 held. |
 
 None of these runs had what came after that commit, such as the change to the node for [258](bugs/258-quick-blocks-leave-a-slower-node-behind.md), and none aimed at [the known issues](../README.md#known-issues) of that time.
+
+## The check of 30fa122a
+
+Each seed was run once, side by side, by someone who wrote none of the system's code, at a load of about 65 to 340. All fourteen runs held.
+
+| Program and seeds | Result |
+|---|---|
+| protocol 8770001 and 8770002, each 500 | Held, through 305,839 saved spends and 38 faults, of all 31 kinds between them. All 80 and 75 doctorings that applied were caught. No node held over 180 MiB. |
+| commands 8770005 to 8770007, each 150 | Held, with 9,653 commands, of which 2,420 were killed. |
+| tills 8770003; losses 8770004 | All eight and all nine stories held. |
+| each of the seven disasters: 8770008 to 8770014 | Held. Every doctoring that applied was caught. |
+
+Seven more runs asked whether the fix of [258](bugs/258-quick-blocks-leave-a-slower-node-behind.md) stalls or slows a committee. Each had seven nodes and 25 devices, and they shared three cores, so their times are rough.
+They timed syncs, and no checker judged them. Their scripts are not in the project. Where two seeds are given, the second is of 91000a07, which lacks the fix.
+
+| What, and seeds | Result |
+|---|---|
+| Two silent nodes, links of 150 to 300 ms, slow fsyncs, restarts and catching up: 8770021, 8770022 | The builds were alike, but for one catching up, which took 37 s with the fix and 11 s without, when blocks came at 17 and 7 a second. With two nodes dead and each fsync of a needed one taking 600 ms, **neither confirmed anything for the 18 s** that this lasted. The last step of both **failed**, by an error of the script, which did not start every node. |
+| That last step, a restart of all on slow disks and links; then the fsyncs of 600 ms for 100 s: 8770025 | All were back in 3.5 s. With the slow fsyncs, nothing was confirmed for 20 to 30 s, and then the median sync took 6 to 8 s. |
+| That catching up, six times, with both builds side by side: 8770026, 8770027 | 9 to 10 s with the fix, and 9 to 16 s without. |
+| Only the archive's fsync takes 0.3 to 3 s, on one needed node or on all, so that the new pause is reached: 8770023, 8770024 | No stall. Outside restarts, the lead was at most 12 blocks, and 18 without the fix. The median sync took up to a third longer: 1.9 s against 1.4 s. One catching up took 9.5 s against 4.5 s. |
+
+None of these runs had what came after that commit, and none aimed at [the known issues](../README.md#known-issues). The fix was not tried with costly blocks or the whole burst.
