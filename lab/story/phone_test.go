@@ -185,6 +185,7 @@ type visit struct {
 	wilful   bool   // the member asked to give the grant up
 	withdrew bool   // it fetched, and lost its signal
 	released int64  // the highest request whose grant it told the committee that it had cut
+	number   uint64 // the highest of its requests that reached a node
 	err      error
 }
 
@@ -222,6 +223,7 @@ func (m *model) visited(p *phone, v visit, s screen) {
 	if gave && !unheard || v.answered && (v.wilful || v.before.lost || p.forked || len(p.entries) < len(p.log) || p.heard < p.releases) {
 		p.floor = 0
 	}
+	p.highest = max(p.highest, v.number)
 	if p.floor = max(p.floor, s.remaining); !v.wilful { // giving up uses no request's number
 		p.lastAsker = p
 	}
@@ -237,7 +239,7 @@ func (p *phone) refilled(v visit) {
 	if p.copies > 0 {
 		p.renewed -= v.asked[0].stale + time.Hour // its request may pass for a retry of another copy's
 	}
-	if p.knows == p.wins && p.lastAsker == p { // or it may have been given another copy's grant again
+	if p.knows == p.wins && p.lastAsker == p && v.number > p.highest { // or it may have been given another copy's grant again
 		p.wins++
 	}
 	p.knows, p.won = p.wins, v.asked[1].at

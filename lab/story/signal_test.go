@@ -53,6 +53,7 @@ type link struct {
 	cut      bool
 	stale    time.Duration
 	released int64
+	number   uint64        // the highest of the requests that reached a node
 	verdict  protocol.Code // on the last request whose answer the client has verified
 	granted  bool          // the grant is from that request, as it can be though the cap is reached
 }
@@ -72,6 +73,9 @@ func (l *link) carry(ctx context.Context, node protocol.Node, message []byte, de
 		return errNoSignal
 	}
 	l.stale = max(l.stale, l.now()-l.blockTime)
+	if m, err := protocol.DecodeCommand(l.roster.Ledger, message); err == nil && m.Sync != nil {
+		l.number = max(l.number, m.Sync.Request.Number)
+	}
 	deliver()
 	if l.pass(10 * time.Millisecond); l.waiting != nil {
 		l.waiting()
@@ -224,7 +228,7 @@ func (w *world) travel(h *handset, t trip) (v visit, learnt client.Reconnected) 
 	hangUp()
 	synctest.Wait()
 	v.asked, h.unanswered = []request{h.unanswered[older], {at: w.now(), offset: h.offset}}, h.unanswered[:older]
-	v.asked[0].stale, v.asked[1].stale = l.stale, l.stale
+	v.asked[0].stale, v.asked[1].stale, v.number = l.stale, l.stale, l.number
 	v.answered, v.whole, v.released = l.answered, !l.cut && !h.disk.failed, l.released
 	if t.want > 0 && (!h.disk.failed || l.messages > 0 || w.nextRequest(h).Want == protocol.Amount(t.want)) {
 		h.wants = t.want // The setting is saved before the first message. If the power fails sooner, the old one may stand.

@@ -167,6 +167,13 @@ func TestAReceiptMayEndAGrantWhoseDatesAreBothEarly(t *testing.T) {
 	}
 }
 
+// A copy uses two numbers in one visit, so its original's second request has one of them, and wins nothing new.
+func TestARequestWithACopysNumberIsNoWin(t *testing.T) {
+	if w := draw(9992868).play(t); w.broken != "" {
+		t.Errorf("broken: %s: %s", w.broken, w.how)
+	}
+}
+
 func TestADeviceWarnsInTheStoryWhereItDidNot(t *testing.T) {
 	if w := draw(9832670).play(t); w.broken != "" {
 		t.Errorf("broken: %s: %s", w.broken, w.how)
