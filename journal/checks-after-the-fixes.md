@@ -53,6 +53,18 @@
 | c0794c05 | `.ci/run` | Passed, in 1,201 s. |
 | c0794c05 | the simulation: seeds 1 to 60, and 880001 to 880024 four times each | All passed, and each seed repeated itself. |
 | c0794c05 | five of the simulation's planted bugs, on 60 seeds | Four were caught. **`outcome-before-fsync` was not**: it failed as `fork` and `halt`, and its patch names other kinds. |
+| c0794c05 | `outcome-before-fsync`, on 400 seeds | **Missed**, which was [bug 255](bugs/255-the-simulation-cut-the-power-too-late.md). |
+| 4991f960 | 20,000 stories from 9960001 | All held. |
+| 37352486 | `.ci/run`, at a load of 130 to 250; the disk was full for a minute | **Failed** in five long tests. One was a fault in the first fix of [895](bugs/895-retiring-first-pays-the-newcomer.md). Three ran out of time, and passed in the next run. `TestLong_EveryCommandThatTimesOutOrIsKilledCountsOnceWhenItIsRunAgain` got `superseded`: see below. |
+| ad587433 | `.ci/run`, beside the checks from outside | **Failed** in one test, which was [bug 258](bugs/258-quick-blocks-leave-a-slower-node-behind.md). The steps without the race detector were not reached. |
+| 91000a07 | the simulation from 9180001, and stories from 9980001 | Stopped after three minutes with no failure, since the node changed. |
+| 30fa122a | `soak`, 60 seeds from 9330001, at a load of up to 340 | All held, over 617,554 spends and 289 faults. |
+| 30fa122a | `market`, 40 seeds from 9430001 | All held. |
+| 30fa122a | 20,000 stories from 9990001 | **9992868 failed**, by [a fault of the model](bugs/259-story-model-counts-a-repeat-as-a-win.md). |
+| 30fa122a | `trade`, seed 7 | 8.43% of affordable payments were refused, as before. |
+
+That test of commands kills one after about 10 s, before it has waited the 15 s after which it drafts with no quorum. In that run the nodes were paused for 18 s, so by our reading its order was sent, and superseded the draft that the test proposes next.
+That answer is safe. The test passed 15 times of 15 afterwards, and we changed neither it nor the system.
 
 The simulation's 3,000 seeds and the burst came before the fixes of bugs 181, 250, 344, 345, 650 to 652 and 670, among others, which change the node.
 

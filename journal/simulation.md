@@ -240,7 +240,7 @@ Of the 240, only those 39 were run for each option.
 
 [The plot](../lab/sim/plots.go) runs wherever a forging liar still has a seat, which is one seed in eight. No check or limit changed. Without the bug, seeds 1 to 400 and 1,001 to 1,400 pass.
 
-These are all the planted bugs at `a74749e`, on seeds 1 to 200 (`ALL=1 SEEDS=200 lab/sim/planted/run.sh`). Each first seed passes without its bug.
+`outcome-before-fsync` later went unseen, until [bug 255](bugs/255-the-simulation-cut-the-power-too-late.md) was fixed. These are all the planted bugs at `a74749e`, on seeds 1 to 200 (`ALL=1 SEEDS=200 lab/sim/planted/run.sh`). Each first seed passes without its bug.
 
 | Bug | Seeds of 200 | First | Fails as |
 |---|---|---|---|

@@ -71,6 +71,8 @@ Leads that they had no time for became [285](bugs/285-a-dropped-wallet-uses-up-a
 | 289, 874, 906 to 908 | [992](bugs/992-a-member-honours-its-way-out.md), [993](bugs/993-an-honour-pays-the-thief.md) |
 | 856 to 858, 864, 915, 948, 255 | None |
 | 256, 277 to 279, 992, 993 | [257](bugs/257-a-verdict-of-a-tenth-of-a-second.md), [994](bugs/994-a-thief-vetoes-an-honour.md), [995](bugs/995-two-tabs-call-one-sale-good.md) |
+| 865, 995 | [866](bugs/866-a-scan-hides-the-warning.md) |
+| 258 | None |
 
 Again nearly each found something. Most of it needs an accepted loss, or a full disk.
 
@@ -79,7 +81,7 @@ Again nearly each found something. Most of it needs an accepted loss, or a full 
 - A liar that drips its replies to a node that is catching up, and a recovery over a thin line (754).
 - Real liars inside consensus or a recovery, while a file is mended, or while a dropped device goes on.
 - The second ledger's memory at 900,000 devices, while an index is built (731).
-- With 0.7 s for each fsync on all seven nodes, one run confirmed no sync in 20 s, while all said `ready`. That resembles 972, and was not followed up.
+- With 0.7 s for each fsync on all seven nodes, one run confirmed no sync in 20 s, while all said `ready`. With two nodes dead and 600 ms for each fsync of a third, nothing was confirmed for 20 to 30 s, and syncs then took 6 to 8 s. Those resemble 972, and were not followed up.
 - A bad sector in `data/handovers` stops its node, which the page on storage does not list.
 - Failing disks under WebKit; passkeys, the camera and the timed lock; systemd.
 - By reading: backups leave out `peers.json`; a refused change of committee voids other stewards' waiting ones; a quiet ledger rewrites an ever larger file of certificates; a request that names the wallet's own account may replace a note; and on a full disk the rest of a bill may be called good if the till knows the first part only from its history.

@@ -13,3 +13,5 @@ Found by: the tester who attacked the fixes of 277 and 993, at ad587433.
 **Tests.** `TestLong_ASaleThatAnotherTabHasCalledGoodIsCountedOnce`.
 
 **Cost.** Noticing a sale reads the kept receipts.
+
+**Tester.** A tester ran the finder's script on the real programs at 91000a07, where the second tab warned in 2 of 2 sales, and saw the test fail for the stated reason with the fix taken out; no existing test or promise was changed. In one tab, all 31 honest sales were plainly good: noticed, scanned with and without a network, both within moments of each other, and paid in parts. With two tabs, a receipt that was scanned just after the other tab had noticed its sale was not called good, in 10 of 10. One gap is left, bug 866: if the noticing tab is checking any code in the same 10 ms or so, it leaves the warning out, and both tabs call the sale plainly good (6 of 6 tries that aimed at that moment).
