@@ -62,6 +62,10 @@
 | 30fa122a | `market`, 40 seeds from 9430001 | All held. |
 | 30fa122a | 20,000 stories from 9990001 | **9992868 failed**, by [a fault of the model](bugs/259-story-model-counts-a-repeat-as-a-win.md). |
 | 30fa122a | `trade`, seed 7 | 8.43% of affordable payments were refused, as before. |
+| 30fa122a | the simulation, 3,000 seeds from 9190001 | **9192615 and 9190823 failed.** The first was bug 263, and the second is [bug 985](bugs/985-a-submitted-order-stops-an-accepted-loss.md). Nineteen more timed out because we had paused the run, and passed when the seeds 9190905 to 9190966 were run again with no pause. |
+| 30fa122a | all 36 fuzzers, for 60 s each; the wallet's storm, on 9700005 and 9700006 | All held. |
+| 820dc5dc | `.ci/run` | Passed, in 1,334 s. |
+| 820dc5dc | `make run` and `make test`, in a fresh clone | Both worked; the tests took 117 s. |
 
 That test of commands kills one after about 10 s, before it has waited the 15 s after which it drafts with no quorum. In that run the nodes were paused for 18 s, so by our reading its order was sent, and superseded the draft that the test proposes next.
 That answer is safe. The test passed 15 times of 15 afterwards, and we changed neither it nor the system.

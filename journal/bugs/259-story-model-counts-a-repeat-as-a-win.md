@@ -16,3 +16,5 @@ But the copy's next request was 6, and got just the answer that it would have ha
 **Cost.** None.
 
 **What failed on the way.** We first supposed that the visit that was cut had sent no request. A change for that did not mend the story, and was dropped.
+
+**Second reader.** A reader who had not written the change agreed that the model was wrong, and found it as strict as before on 370 stories. Not tested: the highest number also counts a request that reaches a node and is never committed.
