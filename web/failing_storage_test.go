@@ -229,9 +229,6 @@ func TestLong_ASaleThatAnotherTabHasCalledGoodIsCountedOnce(t *testing.T) {
 }
 
 func TestLong_ASaleThatAnotherTabHasCalledGoodIsCountedOnceThoughThisOneIsScanning(t *testing.T) {
-	if knownbug.Shown(t, 866, `plainly good a second time`) {
-		return
-	}
 	screen := noticeAnotherTabsSale(t, func(stall *member) {
 		stall.Eval(`() => { // The check of this code never ends.
 			const { postMessage } = Worker.prototype;
@@ -247,8 +244,58 @@ func TestLong_ASaleThatAnotherTabHasCalledGoodIsCountedOnceThoughThisOneIsScanni
 	}
 }
 
+// holdAnswer keeps the answer to the next check from the page, until just after the program has counted a sale.
+func (m *member) holdAnswer() {
+	m.Eval(`() => {
+		const { postMessage } = Worker.prototype;
+		let check, counted, held;
+		Worker.prototype.postMessage = function (call, ...rest) {
+			if (call.method === "counted") counted ??= call.id;
+			if (call.method === "receive" && !check) {
+				const { onmessage } = this;
+				check = call.id;
+				this.onmessage = (event) => {
+					if (event.data.id === check) return (window.answered = true), (held = event);
+					onmessage(event);
+					if (counted && event.data.id === counted) setTimeout(() => onmessage(held));
+				};
+			}
+			postMessage.call(this, call, ...rest);
+		};
+	}`)
+}
+
+func TestLong_ANoticedSaleIsPlainlyGoodOnlyIfThisTabTookItsReceiptAsNew(t *testing.T) {
+	for name, otherTabFirst := range map[string]bool{"this tab": false, "another tab": true} {
+		t.Run(name, func(t *testing.T) {
+			screen := noticeSale(t, func(stall *member, receipt string) {
+				if otherTabFirst {
+					stall.call("receive", map[string]string{"text": receipt})
+				}
+				stall.holdAnswer()
+				stall.enter(receipt)
+				stall.Until("the receipt to be kept", `() => window.answered`)
+			})
+			require.Equal(t, otherTabFirst, strings.Contains(screen, "count it once"), screen)
+			require.Equal(t, !otherTabFirst, strings.Contains(screen, "This payment is good"), screen)
+		})
+	}
+}
+
 // noticeAnotherTabsSale returns the screen of a till that notices a sale whose receipt has been taken.
 func noticeAnotherTabsSale(t *testing.T, first func(*member)) string {
+	return noticeSale(t, func(stall *member, receipt string) {
+		first(stall)
+		// The program does as it would for another tab, and this page's till knows nothing of it.
+		stall.Eval(fmt.Sprintf(`async () => {
+			const { call } = await import("/common/core.js");
+			await call("told", (await call("receive", { text: %q }, "")).ticket);
+		}`, receipt))
+	})
+}
+
+// noticeSale returns the screen of a till that notices a sale, after something has been done with its receipt.
+func noticeSale(t *testing.T, meanwhile func(stall *member, receipt string)) string {
 	c := up(t)
 	stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00), c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
 	stall.openIn("en", "getPaid")
@@ -256,13 +303,7 @@ func noticeAnotherTabsSale(t *testing.T, first func(*member)) string {
 	stall.Eval(`() => { navigator.clipboard.writeText = async (text) => (window.copied = text) }`)
 	stall.Press(stall.word("till.show"), stall.word("code.copy"))
 	stall.See(stall.word("code.copied"))
-	receipt := fixture.Must(tom.Pay(fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.Eval(`() => copied`))))).Receipt
-	first(stall)
-	// The program does as it would for another tab, and this page's till knows nothing of it.
-	stall.Eval(fmt.Sprintf(`async () => {
-		const { call } = await import("/common/core.js");
-		await call("told", (await call("receive", { text: %q }, "")).ticket);
-	}`, receipt))
+	meanwhile(stall, fixture.Must(tom.Pay(fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.Eval(`() => copied`))))).Receipt)
 	c.Sync(tom)
 	stall.Eval(`async () => { await (await import("/wallet/sync.js")).sync({ read: true }).catch(() => {}) }`)
 	stall.Until("a verdict", `() => document.querySelector(".verdict .incoming")`)

@@ -1,15 +1,20 @@
-Status: open
+Status: fixed
 
 Found by: the tester who attacked the fix of 995, at 91000a07.
 
-# 866: Two tabs can each call one sale good, if one is checking a code at that instant
+# 866: Two tabs could each call one sale good, if one was checking a code at that instant
 
-This is what is left of [995](995-two-tabs-call-one-sale-good.md), whose fix was the attempt.
+This is what was left of [995](995-two-tabs-call-one-sale-good.md).
 
-**How it shows.** One tab shows a request, and another scans its receipt. Just as the first learns that the sale is confirmed, it is given some code. It then shows "This payment is good", with no warning. It showed in 6 of 6 runs that pressed within 5 ms, and not at 15 ms.
+**How it showed.** One tab showed a request, and another scanned its receipt. Just as the first learnt that the sale was confirmed, it was given some code. It then showed "This payment is good", with no warning. It showed in 6 of 6 runs that pressed within 5 ms, and not at 15 ms.
 
-**Cause.** The warning is left out while the tab is checking any code, since that may be this very receipt, whose only verdict this would be.
+**Cause.** The warning was left out while the tab was checking any code, since that might be this very receipt, whose only verdict this would be.
+Reading the code showed a second way. `Wallet.Counted` looked for receipts before it counted the sale, so another tab could take one as new in between.
 
-**What could close it.** Leaving it out only if this tab's own check took that payment as new. There was no time left to have that attacked, so it was not built.
+**Fix.** `Wallet.Counted` counts first, and then names each payment whose receipt the wallet has. The warning is left out only if a check on this very screen took each of those as new, and not as one that may be forged.
+The page waits up to two seconds for checks that are under way, and then warns.
 
-**Test.** `TestLong_ASaleThatAnotherTabHasCalledGoodIsCountedOnceThoughThisOneIsScanning` in `web`, expected to fail.
+**Tests.** `TestLong_ASaleThatAnotherTabHasCalledGoodIsCountedOnceThoughThisOneIsScanning` and `TestAReceiptThatAnotherTabTakesWhileItsSaleIsCountedIsDoubtedOrReported`.
+`TestLong_ANoticedSaleIsPlainlyGoodOnlyIfThisTabTookItsReceiptAsNew` holds both sides, with a check whose answer comes late.
+
+**Cost.** A noticed sale's verdict can come two seconds later. If the tab's own check of its receipt takes longer than that, an honest sale gets "It is good, but count it once".

@@ -61,3 +61,43 @@ func TestAReceiptGetsItsVerdictAgainUntilThatIsShown(t *testing.T) {
 	fixture.Must(stall.Told(ctx, want.Ticket))
 	require.Equal(t, device.AlreadyReceived, protocol.CodeOf(errOf(stall.Receive(ctx, scan))))
 }
+
+// An interrupted list lets something happen before each use of it.
+type interrupted struct {
+	device.Storage
+	before func()
+}
+
+func (l interrupted) Lock() ([][]byte, bool, error) {
+	l.before()
+	return l.Storage.Lock()
+}
+
+func TestAReceiptThatAnotherTabTakesWhileItsSaleIsCountedIsDoubtedOrReported(t *testing.T) {
+	for step, reached := 1, true; reached; step++ {
+		n := newTown(t)
+		stall, pat := n.member(), n.member()
+		bill := stall.ask("8")
+		receipt := pat.pay(bill, 0)
+		pat.sync()
+		sale := stall.sync().Payments[0]
+
+		left, good, config := -1, false, stall.config
+		config.Storage = func(name string) device.Storage {
+			return interrupted{stall.config.Storage(name), func() {
+				if name != "device" {
+					return
+				}
+				if left--; left == 0 {
+					good = stall.take(receipt, nil).Pending == protocol.OK
+				}
+			}}
+		}
+		tab := fixture.Must(Open(config))
+		left = step
+		taken := fixture.Must(tab.Counted(t.Context(), Sales{[]Sale{{sale.ID, sale.PayersDate, sale.Request}}}))
+		require.True(t, good || step > 1, "a receipt that comes first is good")
+		require.False(t, good && len(taken) == 0, "both tabs call it good, at step %d", step)
+		reached = left <= 0
+	}
+}

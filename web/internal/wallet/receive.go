@@ -171,25 +171,30 @@ type Sale struct {
 }
 
 // Counted must succeed before the till calls sales good from the statement alone, so that their receipts do not count as new sales.
-// It reports whether the wallet has taken a receipt for any of them, as another tab may have.
-func (w *Wallet) Counted(_ context.Context, s Sales) (taken bool, _ error) {
-	receipts, err := w.device.Receipts()
-	if err != nil {
-		return false, err
-	}
+// It names those for which the wallet has taken a receipt, as another tab may have.
+func (w *Wallet) Counted(_ context.Context, s Sales) ([]string, error) {
 	var sum device.Collected
 	for _, p := range s.Payments {
 		part := device.Received{Entry: protocol.Entry{Ref: p.Request, Time: p.PayersDate / 1000}}
 		if _, err := fmt.Sscanf(p.ID, "%d:%d", &part.Device, &part.Seq); err != nil {
-			return false, err
+			return nil, err
 		}
 		if !w.isNow(p.PayersDate) { // it is confirmed already, so a right date needs no note
 			if err := w.keepDate(p.ID, p.PayersDate); err != nil {
-				return false, err
+				return nil, err
 			}
 		}
-		taken = taken || slices.ContainsFunc(receipts, func(r device.Received) bool { return r.SpendID == part.SpendID && r.Time == part.Time })
 		sum.Unshown = append(sum.Unshown, part)
 	}
-	return taken, w.device.Count(&sum)
+	if err := w.device.Count(&sum); err != nil {
+		return nil, err
+	}
+	receipts, err := w.device.Receipts() // only now, or another tab could take one as new in between
+	taken := []string{}
+	for _, part := range sum.Unshown {
+		if slices.ContainsFunc(receipts, func(r device.Received) bool { return r.SpendID == part.SpendID && r.Time == part.Time }) {
+			taken = append(taken, spendName(part.SpendID))
+		}
+	}
+	return taken, err
 }

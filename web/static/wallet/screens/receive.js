@@ -18,10 +18,10 @@ import { unsure } from "./history.js";
 const startLength = 256 * 1024; // of a longer text, the program takes only what it needs
 const askEveryMs = 2000;
 const askForMs = 3 * 60 * 1000; // a request that is left on the screen is then found by the routine sync
+const awaitChecksMs = 2000; // a check that takes longer may have been overtaken by another tab's
 
 let counting; // the last sale that was noticed, until it is shown
 let shown = []; // the numbers of its payments, once it is
-let scans = 0; // how many receipts this tab is checking
 let telling; // the last verdict, until it is noted as shown
 
 /** Notes that a verdict was shown, once it has been drawn. If that fails, its receipt gets it again, with a warning. */
@@ -30,11 +30,14 @@ function tell({ ticket }) {
   telling = drawn.then(() => call("told", ticket)).catch(() => {});
 }
 
+const after = (ms, value) => new Promise((resolve) => setTimeout(resolve, ms, value));
+
 const number = (p) => p.id.replace(/b+$/, ""); // the b comes and goes, if another receipt has the same number
 
 /** The camera is on while the request shows, so that the stallholder has only to turn the phone. */
 export function showRequest(request, signal) {
-  noticePayment(request, signal);
+  const checks = []; // what the program answers to each code that this screen is given
+  noticePayment(request, checks, signal);
   return {
     title: request.amount > 0 ? t.receive.asking(money(request.amount)) : t.till.title,
     back: "getPaid",
@@ -43,13 +46,23 @@ export function showRequest(request, signal) {
       h("h2", {}, t.receive.showThis),
       codeCard(request.text, t.receive.codeLabel, signal),
       h("h2", {}, t.receive.thenScan),
-      receiptScanner(request, signal),
+      receiptScanner(request, signal, checks),
     ),
   };
 }
 
+/** Whether one of these checks took a payment's receipt as new. A receipt that may be forged can have any number. */
+function tookAsNew(checks, id) {
+  const took = async (check) => {
+    const received = await check;
+    if (received.id !== id || received.again || received.unproven) throw received;
+    return true;
+  };
+  return Promise.race([Promise.any(checks.map(took)).catch(() => false), after(awaitChecksMs, false)]);
+}
+
 /** When both phones have signal, the payment reaches the account by itself and needs no receipt. */
-async function noticePayment(request, signal) {
+async function noticePayment(request, checks, signal) {
   const answers = () => state.payments.filter((p) => p.incoming && p.request === request.reference);
   const sum = (payments) => payments.reduce((total, p) => total + p.amount, 0);
   const earlier = answers().map(number);
@@ -60,16 +73,18 @@ async function noticePayment(request, signal) {
     // The rest does not end a sale whose earlier parts are in doubt.
     if (sum(answers().filter((p) => ["saved", "confirmed"].includes(p.status))) < request.whole) return;
     // It is called good only once its receipts can no longer pass for new.
-    const show = (taken) => {
+    const show = async (taken) => {
+      // A receipt that this screen has just taken gets no verdict but this one. Any other may have had one already.
+      const again = (await Promise.all(taken.map((id) => tookAsNew(checks, id)))).includes(false);
       if (signal.aborted) return;
-      present(kept, { ...parts[0], amount, from: parts[0].other, confirmed: true, request, again: taken && !scans });
+      present(kept, { ...parts[0], amount, from: parts[0].other, confirmed: true, request, again });
       shown = parts.map(number);
     };
     const failed = () => signal.aborted || present(unsure, { title: t.till.title, words: t.problems.notNoted(money(amount)) }); // it is paid, whatever became of the write
     counting = call("counted", { payments: parts }).then(show, failed);
   }, signal);
   for (const end = Date.now() + askForMs; Date.now() < end; ) {
-    await new Promise((resolve) => setTimeout(resolve, askEveryMs));
+    await after(askEveryMs);
     if (signal.aborted) return;
     if (state.link === "idle" && (await call("hasNews").catch(() => false))) sync({ read: true });
   }
@@ -81,13 +96,14 @@ export function scanReceipt(_, signal) {
 }
 
 /** With a request, a receipt that does not answer it gets a warning. */
-function receiptScanner(request, signal) {
+function receiptScanner(request, signal, checks = []) {
   async function use(whole) {
     const text = whole.slice(0, startLength);
     try {
-      scans++;
       await telling;
-      const received = await change("receive", { text, request }, whole.slice(startLength));
+      const check = change("receive", { text, request }, whole.slice(startLength));
+      checks.push(check);
+      const received = await check;
       await counting;
       if (!signal.aborted || shown.includes(received.id)) tell(received);
       if (signal.aborted) return; // the payment itself was noticed meanwhile, or the seller has left
@@ -99,8 +115,6 @@ function receiptScanner(request, signal) {
       if (mayBeSaved(error.code)) return signal.aborted || present(unsure, { title: t.till.title, words: t.problems.maybeKept });
       const earlier = error.code === "already_received" && (await call("paymentOf", { text }).catch(() => {}));
       if (!signal.aborted) present(bad, { request, code: error.code, earlier });
-    } finally {
-      scans--;
     }
   }
   return scanner({ prompt: t.receive.prompt, use, signal });
