@@ -9,7 +9,6 @@ import (
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 )
 
 // closeStorageAtNextWrite does what Chromium does when its disk fails: the device's next record reaches the disk, and the database is closed.
@@ -204,24 +203,80 @@ func TestLong_ADoubtedPartWithNoSumDoesNotTurnGoodWhenItIsConfirmed(t *testing.T
 }
 
 func TestLong_AVerdictCountsAsToldOnlyOnceItCouldBeRead(t *testing.T) {
-	if knownbug.Shown(t, 257, `counts as told at once`) {
-		return
-	}
 	c := up(t)
 	stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00), c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
-	receipt := fixture.Must(tom.Pay(device.Bill{To: stall.key.Account, Amount: 3_00})).Receipt
-	stall.aloneWithNoSignal("en", "scanReceipt")
-	stall.Eval(`() => { // No half second ever passes.
-		const later = setTimeout, { postMessage } = Worker.prototype;
+	const show = `(hidden) => {
+		Object.defineProperty(document, "hidden", { value: hidden, configurable: true });
+		document.dispatchEvent(new Event("visibilitychange"));
+	}`
+	// scan returns the verdict of a wallet that has just been opened, in which no half second passes unless the test says so.
+	scan := func(receipt string) string {
+		stall.aloneWithNoSignal("en", "scanReceipt")
+		stall.Eval(`() => {
+			const later = setTimeout, clear = clearTimeout, timers = new Map(), { postMessage } = Worker.prototype;
+			let last = 0;
+			window.setTimeout = (act, ms, ...rest) => (ms >= 500 ? (timers.set(--last, [ms, () => act(...rest)]), last) : later(act, ms, ...rest));
+			window.clearTimeout = (id) => timers.delete(id) || clear(id);
+			window.pass = (time) => [...timers].forEach(([id, [ms, act]]) => ms <= time && timers.delete(id) && act());
+			Worker.prototype.postMessage = function (call, ...rest) {
+				if (call.method === "told") {
+					window.telling = true;
+					this.addEventListener("message", ({ data }) => (window.told ||= data.id === call.id));
+				}
+				postMessage.call(this, call, ...rest);
+			};
+		}`)
+		stall.enter(receipt)
+		stall.Until("a verdict", `() => document.querySelector(".verdict")`)
+		return stall.Text()
+	}
+	wantUntold := func(why string) {
+		require.Equal(t, "false", stall.Eval(`async () => {
+			for (let i = 0; i < 5; i++) await new Promise((resolve) => requestAnimationFrame(() => setTimeout(resolve)));
+			return Boolean(window.telling);
+		}`), why)
+	}
+	for _, read := range []func(){
+		func() { stall.Eval(show, false); stall.Eval(`() => pass(2000)`) },
+		func() { stall.Eval(show, false); stall.Press("Done") },
+	} {
+		receipt := fixture.Must(tom.Pay(device.Bill{To: stall.key.Account, Amount: 3_00})).Receipt
+		require.Contains(t, scan(receipt), "This payment is good")
+		wantUntold("the verdict counts as told at once")
+
+		again := scan(receipt)
+		require.Contains(t, again, "count it once")
+		require.NotContains(t, again, "This payment is good")
+		stall.Eval(show, true)
+		stall.Eval(`() => pass(2000)`)
+		wantUntold("the verdict counts as told though it was out of view")
+
+		read()
+		stall.Until("the verdict to be noted", `() => window.told`)
+		require.Contains(t, scan(receipt), "Not a new payment")
+	}
+}
+
+// Asking for the rest of a bill leads to no other address, and here no half second passes.
+func TestLong_APartThatIsShownAgainAtOnceIsRefused(t *testing.T) {
+	c := up(t)
+	stall, tom := readyMember(t, c, "Millbrook Bakery", 200_00), c.AddDevice(c.OpenAccount("Tom Reed", 100_00).Account, "", 100_00)
+	stall.aloneWithNoSignal("en", "getPaid")
+	stall.Type(stall.word("amount"), "50")
+	stall.Eval(`() => {
+		navigator.clipboard.writeText = async (text) => (window.copied = text);
+		const later = setTimeout;
 		window.setTimeout = (act, ms, ...rest) => (ms >= 500 ? 0 : later(act, ms, ...rest));
-		Worker.prototype.postMessage = function (call, ...rest) {
-			window.told ||= call.method === "told";
-			postMessage.call(this, call, ...rest);
-		};
 	}`)
+	stall.Press(stall.word("till.show"), stall.word("code.copy"))
+	stall.See(stall.word("code.copied"))
+	part := fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.Eval(`() => copied`)))
+	part.Amount = 5_00
+	receipt := fixture.Must(tom.Pay(part)).Receipt
 	stall.enter(receipt)
-	stall.Until("the verdict to be noted", `() => window.told`)
-	t.Error("the verdict counts as told at once")
+	stall.Press(stall.word("receive.parts.askRest"))
+	stall.enter(receipt)
+	stall.See("Not a new payment")
 }
 
 func TestLong_ASaleThatAnotherTabHasCalledGoodIsCountedOnce(t *testing.T) {

@@ -142,7 +142,7 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 	return received, nil
 }
 
-// Told notes that a receipt's verdict has been shown, so that the receipt is a replay from now on.
+// Told notes that a receipt's verdict could be read, so that the receipt is a replay from now on.
 func (w *Wallet) Told(_ context.Context, ticket device.Ticket) (None, error) {
 	return None{}, w.device.Told(ticket)
 }

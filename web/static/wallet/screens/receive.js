@@ -19,15 +19,34 @@ const startLength = 256 * 1024; // of a longer text, the program takes only what
 const askEveryMs = 2000;
 const askForMs = 3 * 60 * 1000; // a request that is left on the screen is then found by the routine sync
 const awaitChecksMs = 2000; // a check that takes longer may have been overtaken by another tab's
+const readMs = 2000;
 
+const scanning = new EventTarget();
 let counting; // the last sale that was noticed, until it is shown
 let shown = []; // the numbers of its payments, once it is
-let telling; // the last verdict, until it is noted as shown
+let telling; // the last verdict, until it is noted as told
 
-/** Notes that a verdict was shown, once it has been drawn. If that fails, its receipt gets it again, with a warning. */
+/** Notes that a verdict was told, once it could be read. Until then, or if that fails, its receipt gets it again, with a warning. */
 function tell({ ticket }) {
   const drawn = new Promise((resolve) => requestAnimationFrame(() => setTimeout(resolve)));
-  telling = drawn.then(() => call("told", ticket)).catch(() => {});
+  const read = timeToRead();
+  telling = drawn.then(() => read).then(() => call("told", ticket)).catch(() => {});
+}
+
+/** Resolves once the screen has been in view for long enough at a stretch, or the seller has gone on from it. */
+function timeToRead() {
+  const over = new AbortController();
+  const { signal } = over;
+  let timer;
+  function start() {
+    clearTimeout(timer);
+    if (!document.hidden) timer = setTimeout(() => over.abort(), readMs);
+  }
+  start();
+  document.addEventListener("visibilitychange", start, { signal });
+  addEventListener("hashchange", () => over.abort(), { signal });
+  scanning.addEventListener("begun", () => over.abort(), { signal });
+  return new Promise((resolve) => signal.addEventListener("abort", resolve));
 }
 
 const after = (ms, value) => new Promise((resolve) => setTimeout(resolve, ms, value));
@@ -100,6 +119,7 @@ function receiptScanner(request, signal, checks = []) {
   async function use(whole) {
     const text = whole.slice(0, startLength);
     try {
+      if (!signal.aborted) scanning.dispatchEvent(new Event("begun")); // a late frame from the camera is not the seller going on
       await telling;
       const check = change("receive", { text, request }, whole.slice(startLength));
       checks.push(check);
