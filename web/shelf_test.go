@@ -49,7 +49,8 @@ func (c *backedUp) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case wire.Submit:
 		var answer client.Reply
 		answer, err = nodes.Submit(r.Context(), node, request.Body, request.Epoch)
-		reply = wire.Reply{Result: answer.Confirmation, Handovers: answer.Handovers}
+		status, _ := nodes.Status(r.Context(), node, request.Epoch) // a node sends its handovers even with a refusal
+		reply = wire.Reply{Result: answer.Confirmation, Handovers: status.Handovers}
 	case wire.Read:
 		reply.Result, err = nodes.Read(r.Context(), node, request.Body)
 	case wire.Status:

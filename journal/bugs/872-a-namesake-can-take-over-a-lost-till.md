@@ -23,7 +23,7 @@ The test committee now opens an account with the same recovery key whenever its 
 On seven real nodes, the finder's takeover with Ana's very name failed on the command line and in Chromium. With her new key, her lost payment was confirmed.
 
 **Cost.** Results, checkpoints and a device's record change format. A receipt is 6 bytes longer.
-If an account is opened again with a new key, adding a device's public key is no longer enough: the key must be given on the device once. A wallet has no screen for that, so it stays stopped, and its lost payments are not confirmed.
+If an account is opened again with a new key, adding a device's public key is no longer enough: the key must be given on the device once. A wallet had no screen for that until [875](875-a-wallet-whose-account-is-opened-anew.md) was fixed.
 A device that a Go program creates with its numbers has no origin until its first answer.
 Whoever can have an account opened with Ana's number, her name and the public half of her first recovery key has her origin, and so has one who can also try 2^64 keys.
 

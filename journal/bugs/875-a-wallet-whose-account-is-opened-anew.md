@@ -1,18 +1,24 @@
-Status: open
+Status: fixed
 
 Found by: the author of the fix of 872, who recorded it as a cost.
 
-# 875: A wallet whose lost account is opened anew stays stopped
+# 875: A wallet whose lost account was opened anew stayed stopped
 
-This is [802](802-a-dropped-device-that-is-added-again-never-settles.md) again, for the wallet alone. The fix of [872](872-a-namesake-can-take-over-a-lost-till.md) brought it back, and we keep that fix, since there a stranger got the money.
+This was [802](802-a-dropped-device-that-is-added-again-never-settles.md) again, for the wallet alone. The fix of [872](872-a-namesake-can-take-over-a-lost-till.md) brought it back.
 
-**How it shows.** An accepted loss takes Ana's account. The stewards open it again, with a new recovery key, and her wallet's key is added again and gets its old number. The wallet stays stopped, and says so. The payments that only it holds are not confirmed, so she must pay again by hand, from a new wallet.
+**How it showed.** An accepted loss took Ana's account. The stewards opened it again, with a new recovery key, and her wallet's key was added again and got its old number. The wallet stayed stopped, and said so. The payments that only it held were not confirmed, so she had to pay again by hand, from a new wallet.
 
-**Cause.** To a device, an account with another first recovery key is somebody else's. On the command line its member says otherwise by giving the new key, and the wallet has no screen for that.
+**Cause.** To a device, an account with another first recovery key is somebody else's. On the command line its member says otherwise by giving the new key, and the wallet had no screen for that.
 
-**What was tried.** We let a dropped wallet accept an invitation to the account with its number. With its old device number free, or its key added already, it went on and showed the new sheet.
+**Fix.** A dropped wallet's first screen offers *Add this device again*. That takes the account's sheet, and makes the same call as `device add --recovery`. The key is not kept.
+An invitation is refused and stays open. A till for staff comes back as one.
+
+**Tests.** `TestAWalletWhoseAccountIsOpenedAnewGoesOn`, `TestOnlyItsAccountsSheetAddsADroppedWalletAgain`, `TestADroppedTillForStaffIsAddedAgainAsOne`, `TestADroppedWalletThatIsAddedAgainUnderAnotherNumberStaysStopped` and `TestLong_AStoppedWalletTakesItsAccountsNewSheet`.
+The first used to demand that the wallet go on with no key given, which is 872's takeover. It now gives the sheet, and also demands that the lost payment be confirmed.
+
+**Cost.** As on the command line, a wallet that gets another device number stays stopped, says so, and takes up a place until it is reported lost. Accepting an invitation uses a number, so the stewards should open the account with a recovery key.
+A payment that its member has made again by hand is then paid twice, and the screen warns of that first.
+Whoever has both the unlocked wallet and the sheet of the account that got its number can claim it. A wallet that had neither paid nor read its account comes back as receive-only, since it may have been.
+
+**What failed on the way.** We let a dropped wallet accept an invitation to the account with its number. With its old device number free, or its key added already, it went on and showed the new sheet.
 But if another device had taken that number, the invitation was used up and the sheet was never shown, so the account had a key that nobody knew. That is [285](285-a-dropped-wallet-uses-up-an-invitation.md), and worse, so we did not keep it.
-
-**What could close it.** A screen that takes the new recovery sheet on a stopped wallet, which uses nothing up. It has not been built.
-
-**Test.** `TestAWalletWhoseAccountIsOpenedAnewGoesOn` in `web/internal/wallet`, expected to fail.

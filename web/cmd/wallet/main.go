@@ -40,6 +40,7 @@ func (p *program) methods() map[string]bridge.Method {
 		"join":              bridge.Func(w.Join),
 		"checkInvitation":   bridge.Func(w.CheckInvitation),
 		"newSheet":          bridge.Func(w.NewSheet),
+		"rejoin":            bridge.Func(w.Rejoin),
 		"recoveryKey":       bridge.Func(w.RecoveryKey),
 		"forgetRecoveryKey": bridge.Func(w.ForgetRecoveryKey),
 		"readRequest":       bridge.Func(w.ReadRequest),

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
@@ -169,23 +170,98 @@ func TestAWalletThatALossHasDroppedDoesNotUseUpAnInvitation(t *testing.T) {
 	require.Equal(t, PhaseSheet, backup.join(key).view().Phase)
 }
 
-// Her device's key is added again too, and gets its old number.
-func TestAWalletWhoseAccountIsOpenedAnewGoesOn(t *testing.T) {
-	if knownbug.Shown(t, 875, `stays stopped`) {
-		return
+// openAnew has Ana's wallet pay Pat 2.00, if it can pay. An accepted loss then takes her account, and one with its name and number is opened.
+func openAnew(t *testing.T, as client.NewDevice) (ana *phone, pat protocol.AccountID, old, sheet Key) {
+	live, backup, patsKey := newTown(t), newTown(t), protocol.NewRecoveryKey(0)
+	backup.named("Pat", patsKey)
+	pat = fixture.Must(live.named("Pat", patsKey).parse()).Account
+	old, ana = live.named("Ana", protocol.NewRecoveryKey(0)), live.open(map[string]*device.Memory{})
+	fixture.Must(ana.Join(t.Context(), Joining{old, as}))
+	if ana.sync(); !as.ReceiveOnly {
+		ana.pay(&Request{Text: pat.String()}, 2_00)
 	}
-	live, backup := newTown(t), newTown(t)
-	ana := live.join(live.named("Ana", protocol.NewRecoveryKey(0)))
 	backup.Pass(live.Now().Sub(backup.Now()) + time.Minute)
 	backup.Order(protocol.Action{Kind: protocol.Recover, Committee: fixture.Committee(1, 7), Archives: []int{0, 1, 2, 3, 4, 5, 6}})
 	backup.Pass(time.Second)
-	backup.named("Ana", protocol.NewRecoveryKey(0))
-	ana = backup.open(ana.lists)
-	id := ana.device.Identity()
-	require.Equal(t, id.Device, backup.Order(protocol.Action{Kind: protocol.AddDevice, Account: id.Account, Key: protocol.PublicKeyOf(id.Key)}).Device)
-	if _, err := ana.Sync(t.Context(), SyncWish{}); protocol.CodeOf(err) == device.Stranded {
-		t.Error("the wallet stays stopped")
-	} else {
-		require.NoError(t, err)
+	sheet, ana = backup.named("Ana", protocol.NewRecoveryKey(0)), backup.open(ana.lists)
+	ana.wantStranded()
+	return ana, pat, old, sheet
+}
+
+func (p *phone) wantStranded() {
+	p.t.Helper()
+	fixture.WantCode(p.t, errOf(p.Sync(p.t.Context(), SyncWish{})), device.Stranded)
+	require.True(p.t, p.view().Dropped)
+}
+
+// addKey has the stewards add the wallet's key to the account with its number.
+func (p *phone) addKey() {
+	id := p.device.Identity()
+	require.Equal(p.t, id.Device, p.Order(protocol.Action{Kind: protocol.AddDevice, Account: id.Account, Key: protocol.PublicKeyOf(id.Key)}).Device)
+}
+
+func TestAWalletWhoseAccountIsOpenedAnewGoesOn(t *testing.T) {
+	for name, first := range map[string]func(ana *phone, sheet Key){
+		"its number is free":       func(*phone, Key) {},
+		"its key is added already": func(ana *phone, _ Key) { ana.addKey(); ana.wantStranded() },
+		"it was cut off":           func(ana *phone, sheet Key) { fixture.Must(ana.Rejoin(ana.t.Context(), sheet)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			ana, pat, _, sheet := openAnew(t, client.NewDevice{})
+			first(ana, sheet)
+			fixture.Must(ana.Rejoin(t.Context(), sheet))
+			ana.sync()
+			view := ana.sync()
+			require.Equal(t, PhaseReady, view.Phase)
+			require.Equal(t, protocol.OK, view.Stopped)
+			require.Positive(t, view.Remaining)
+			require.EqualValues(t, -2_00, view.Balance)
+			require.EqualValues(t, 2_00, ana.Account(pat).Balance)
+			require.Len(t, ana.funds().Devices, 1)
+			require.False(t, ana.hasRecoveryKey())
+			require.Equal(t, fixture.Must(sheet.parse()).Public(), fixture.Must(ana.RecoveryPublicKey()), "the new sheet opens its lock")
+			fixture.WantCode(t, errOf(ana.Rejoin(t.Context(), sheet)), protocol.NotAllowed)
+		})
 	}
+}
+
+// The account may be a namesake's, who can add any public key.
+func TestOnlyItsAccountsSheetAddsADroppedWalletAgain(t *testing.T) {
+	for _, added := range []bool{false, true} {
+		ana, pat, old, _ := openAnew(t, client.NewDevice{})
+		if added {
+			ana.addKey()
+		}
+		refused := func(key Key) {
+			require.Error(t, errOf(ana.Rejoin(t.Context(), key)))
+			ana.wantStranded()
+			require.Zero(t, ana.Account(pat).Balance)
+		}
+		refused(old)
+		refused(ana.town.account())
+		invitation := protocol.NewRecoveryKey(ana.Wallet.account())
+		ana.Order(protocol.Action{Kind: protocol.Invite, Account: invitation.Account, Key: invitation.Public()})
+		refused(Key{Key: invitation.Text()})
+		require.Equal(t, PhaseSheet, ana.join(Key{Key: invitation.Text(), Invited: true}).view().Phase, "the invitation is still open")
+	}
+}
+
+func TestADroppedTillForStaffIsAddedAgainAsOne(t *testing.T) {
+	till, _, _, sheet := openAnew(t, client.NewDevice{Name: "Counter", ReceiveOnly: true})
+	fixture.Must(till.Rejoin(t.Context(), sheet))
+	require.Zero(t, till.sync().Remaining)
+	require.True(t, till.funds().Devices[0].ReceiveOnly)
+	require.Equal(t, "Counter", till.funds().Devices[0].Name)
+}
+
+func TestADroppedWalletThatIsAddedAgainUnderAnotherNumberStaysStopped(t *testing.T) {
+	ana, pat, _, sheet := openAnew(t, client.NewDevice{})
+	other := ana.join(sheet)
+	for range 2 {
+		fixture.WantCode(t, errOf(ana.Rejoin(t.Context(), sheet)), device.Stranded)
+		ana.wantStranded()
+	}
+	require.Zero(t, ana.Account(pat).Balance)
+	require.Len(t, ana.funds().Devices, 2)
+	require.Equal(t, protocol.OK, other.sync().Stopped)
 }

@@ -36,6 +36,7 @@ type View struct {
 	Expires     protocol.Time      `json:"expires"` // on the device's clock; 0 with no grant
 	Expired     bool               `json:"expired"`
 	Stopped     protocol.Code      `json:"stopped"`
+	Dropped     bool               `json:"dropped"` // as in device.Status; see Rejoin
 	Notices     []device.Notice    `json:"notices"` // until Seen
 	Shown       Shown              `json:"shown"`   // the same, to give to Seen
 	Want        *protocol.Amount   `json:"want"`    // what the member has asked it to carry; null is automatic
@@ -74,7 +75,7 @@ func (w *Wallet) View(context.Context, None) (View, error) {
 	v.Account, v.Device, v.Remaining, v.Expired = status.Account, status.Device, status.Remaining, status.Expired
 	v.Stopped, v.Funds, v.Names = cmp.Or(status.Stopped, heard.Stopped), heard.Account, book.Names
 	v.Notices, v.Online = append([]device.Notice{}, notices...), status.Online
-	v.Shown = Shown{v.Notices}
+	v.Shown, v.Dropped = Shown{v.Notices}, status.Dropped
 	v.MayHaveExpired, v.ClockSlow, v.Outdated = status.MayHaveExpired, status.Slow > 0, status.Outdated
 	if heard.Account != nil {
 		self, _ := client.DeviceIn(heard.Account, v.Device)

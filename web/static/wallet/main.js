@@ -9,7 +9,7 @@ import { enrolling, invited, recoverySheet, restore, welcome } from "./screens/j
 import { abandon, forgotLock, lock, locked, lockWhenLeft } from "./screens/lock.js";
 import { pay, payTo, refund } from "./screens/pay.js";
 import { scanReceipt } from "./screens/receive.js";
-import { addDevice, newSheet, pause, reportLost, retire, retired } from "./screens/safety.js";
+import { addDevice, newSheet, pause, rejoin, reportLost, retire, retired } from "./screens/safety.js";
 import { broken, device, pickLanguage, settings, signal } from "./screens/settings.js";
 import { terms } from "./screens/terms.js";
 import { getPaid, standing, takings } from "./screens/till.js";
@@ -20,7 +20,7 @@ import { clearWayWhenHeldUp } from "./tabs.js";
 
 const routes = {
   addDevice, carry, device, funds, getPaid, history, install, invited: newSheet, language: pickLanguage, lock, pause, pay, payment, payTo,
-  refund, rename, reportLost, retire, scanReceipt, settings, signal, standing, takings, terms,
+  refund, rejoin, rename, reportLost, retire, scanReceipt, settings, signal, standing, takings, terms,
 };
 
 const pick = (screens, name) => (Object.hasOwn(screens, name) ? screens[name] : undefined);

@@ -371,6 +371,16 @@ export default {
     others: (names) => `These will be reported lost, and you can add them again with the new sheet: ${names}.`,
   },
 
+  rejoin: {
+    title: "Add this device again",
+    what: [
+      "The cooperative has lost its record of this device. Ask a steward first, since it can go on only if it gets its old number back.",
+      "Then show it your own recovery sheet: the new one, if your account was opened again. An invitation will not do. This needs signal.",
+    ],
+    paidTwice: "The payments that this device holds will then be charged to that account, even any that you have paid again since.",
+    otherNumber: "This device was added again, but not with its old number. It can hand in the receipts that it took, but cannot pay or take payments, and its own payments will not be confirmed. Show this to a steward before you remove it.",
+  },
+
   pause: {
     title: "Pause top-ups",
     when: "If a device has gone missing",

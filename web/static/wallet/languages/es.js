@@ -371,6 +371,16 @@ export default {
     others: (names) => `Estos se darán por perdidos, y puedes volver a añadirlos con la hoja nueva: ${names}.`,
   },
 
+  rejoin: {
+    title: "Volver a añadir este dispositivo",
+    what: [
+      "La cooperativa ha perdido el registro de este dispositivo. Habla antes con un gestor, porque solo puede seguir si recupera su número anterior.",
+      "Después muéstrale tu propia hoja de recuperación: la nueva, si tu cuenta se ha vuelto a abrir. Una invitación no sirve. Hace falta señal.",
+    ],
+    paidTwice: "Los pagos que guarda este dispositivo se cargarán entonces a esa cuenta, incluso los que hayas vuelto a pagar después.",
+    otherNumber: "Este dispositivo se ha vuelto a añadir, pero no con su número anterior. Puede entregar los recibos que aceptó, pero no puede pagar ni cobrar, y sus propios pagos no se confirmarán. Enséñaselo a un gestor antes de quitarlo.",
+  },
+
   pause: {
     title: "Pausar las recargas",
     when: "Si no encuentras un dispositivo",

@@ -27,6 +27,7 @@ export function home() {
     watch: () => [state, daysLeft()],
     body: [
       stoppage(),
+      state.dropped && link("rejoin", "", t.rejoin.title),
       purse(),
       actions(),
       warnings(),

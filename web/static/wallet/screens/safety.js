@@ -61,6 +61,25 @@ export function newSheet(key, signal) {
   return { ...page, title: t.join.invited.title, body: place };
 }
 
+/** A wallet that an accepted loss has dropped is added again with its account's sheet, which may be a new one. */
+export function rejoin(_, signal) {
+  if (!state.dropped) return settings();
+  const page = { title: t.rejoin.title, back: "home" };
+  const otherNumber = () => ({ ...page, body: [notice("warn", t.rejoin.otherNumber), link("home", ".primary", t.done)] });
+  async function use(key) {
+    try {
+      await change("rejoin", { key });
+    } catch (error) {
+      if (error.code !== "stranded") throw error;
+      syncSoon(); // it can still hand in its receipts
+      return signal.aborted || present(otherNumber);
+    }
+    await sync({ read: true, handIn: true }).catch(() => {}); // the failure is in state.syncError
+    if (!signal.aborted) go("home");
+  }
+  return { ...page, body: [paragraphs(t.rejoin.what), notice("warn", t.rejoin.paidTwice), scanner({ prompt: t.join.restore.prompt, use, signal })] };
+}
+
 export function pause(_, signal) {
   if (state.funds?.paused) return withSheet({ title: t.pause.lift, method: "resume" }, signal);
   const submit = async () => (state.receiveOnly ? present(withSheet, { title: t.pause.title, method: "pause" }) : order("pause"));
