@@ -161,3 +161,19 @@ func TestTheWalletAsksForAnUpdateInEachLanguage(t *testing.T) {
 		ada.See(words[3])
 	}
 }
+
+func TestLong_AWalletThatIsOutdatedAsItOpensLooksForANewRelease(t *testing.T) {
+	ada := readyMember(t, up(t), "Ada Thorne", 400_00)
+	ada.BeforeEachLoad(`{
+		const { register } = ServiceWorkerContainer.prototype;
+		ServiceWorkerContainer.prototype.register = function (...args) {
+			return new Promise((resolve) => (window.letRegister = resolve)).then(() => register.apply(this, args));
+		};
+		ServiceWorkerRegistration.prototype.update = async () => { window.lookedForRelease = true };
+	}`)
+	ada.Reload()
+	ada.Until("the wallet to ask for its service worker", `() => window.letRegister`)
+	ada.suppose(map[string]any{"outdated": true})
+	ada.Eval(`() => letRegister()`)
+	ada.Until("a look for a new release", `() => window.lookedForRelease`)
+}

@@ -53,9 +53,9 @@ let fetched = -Infinity;
 /** A till may stay open for weeks, and a browser looks for a new release only when a page is opened. */
 function fetchIfOutdated() {
   const outdated = state.outdated || [state.syncError, state.stopped].includes("newer_version");
-  if (!outdated || state.updateReady || performance.now() - fetched < lookAgainMs) return;
+  if (!outdated || !registration || state.updateReady || performance.now() - fetched < lookAgainMs) return;
   fetched = performance.now();
-  registration?.update().catch(() => {}); // there may be no signal
+  registration.update().catch(() => {}); // there may be no signal
 }
 
 export async function askToKeepData() {
