@@ -126,6 +126,7 @@ A seventh forked the ledger: a stale order was taken for a late copy of the one 
 That fix was too strict when the stewards order twice ([779](bugs/779-an-earlier-order-wins.md)) or an operator repeats a step ([778](bugs/778-repeating-step-2.md)), and let a used order count again ([777](bugs/777-the-same-order-again.md)).
 The rule is now that the handover must name an order which the node was given for this recovery, and had not used before.
 A machine that has lost everything cannot know that, so it must also have heard that the recovery was still under way ([955](bugs/955-a-used-order-on-a-rebuilt-machine.md)).
+Unless the handover accepts a loss, it must have heard that from 2f+1 intact nodes ([944](bugs/944-a-submitted-order-begins-its-epoch-twice.md)).
 
 ## Limits
 

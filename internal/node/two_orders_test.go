@@ -183,9 +183,6 @@ func TestLong_BeingInTimeForOneOrderLetsNoEmptyNodeVoteUnderAnother(t *testing.T
 
 // The same, but the empty nodes are given the submitted order first.
 func TestLong_ASubmittedOrderDoesNotBeginItsEpochTwice(t *testing.T) {
-	if knownbug.Shown(t, 943, `with no loss accepted|^node \d:$`) {
-		return
-	}
 	c := startCommittee(t, 4, nil)
 	m, stale := c.enrol(), fixture.Must(c.archives().AcceptLoss())
 	submitted := c.forgetSubmittedOrder(m)
@@ -199,8 +196,95 @@ func TestLong_ASubmittedOrderDoesNotBeginItsEpochTwice(t *testing.T) {
 		c.enrol()
 		t.Error("the committee confirms without the syncs that it had confirmed, with no loss accepted")
 	}
+	c.sitsOut(0, 1)
 	c.awaitEpoch(1, 2, 3)
 	c.orderRecovery(fixture.Must(c.archives().AcceptLoss()), 0, 1, 2, 3) // The runbook's last step must mend that.
 	c.awaitEpoch(2, 0, 1, 2, 3)
 	require.NoError(t, m.sync(c.ctx))
+}
+
+// The same, but node 0 is left out. It is in time under the stale order, and is then given the submitted one in its place.
+func TestLong_ASubmittedOrderThatComesLastDoesNotBeginItsEpochTwice(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m, stale := c.enrol(), fixture.Must(c.archives().AcceptLoss(c.Roster.Committee().Nodes[0].Name))
+	submitted := c.forgetSubmittedOrder(m)
+	c.orderRecovery(stale, 0, 1, 2, 3)
+	c.hearInTurn(0, 1, 2, 3)
+	c.await("the node to be in time", func() bool { return c.logged(0, inTime) })
+	c.Nodes[0].Stop()
+	require.NoError(t, recovery.Begin(c.Nodes[0].Home, c.Roster, submitted, false))
+	c.start(1, 2, 3)
+	c.await("a handover", func() bool { return c.health(2).Epoch > 0 })
+	require.True(t, c.archives().Roster.BegunBy(submitted))
+	c.start(0)
+	c.sitsOut(0)
+}
+
+// hearInTurn starts a node, and lets it hear from others that are never up together.
+func (c *committee) hearInTurn(node int, others ...int) {
+	c.start(node)
+	for _, i := range others {
+		c.start(i)
+		c.await("a node to hear from its peer", func() bool {
+			return c.logged(node, "is recovering too name="+c.Roster.Committee().Nodes[i].Name)
+		})
+		c.Nodes[i].Stop()
+	}
+}
+
+// The empty node hears from three intact ones, under one order or the other. The plain one then wins, and no block can be
+// decided without that node.
+func TestLong_AnEmptyNodeThatHeardFromIntactOnesVotesThoughThePlainOrderWins(t *testing.T) {
+	for _, under := range []string{"the plain order", "the other"} {
+		t.Run(under, func(t *testing.T) {
+			c := startCommittee(t, 4, nil)
+			m, action, anyway := c.enrol(), c.recoveryAction(), fixture.Must(c.archives().AcceptLoss())
+			c.Stop()
+			first := c.orderRecovery(action, 1, 2, 3)
+			c.rebuild(first, 0)
+			if under == "the other" {
+				c.orderRecovery(anyway, 0)
+			}
+			c.hearInTurn(0, 1, 2, 3)
+			c.await("the node to be in time", func() bool { return c.logged(0, inTime) })
+			c.Nodes[0].Stop()
+			if under == "the plain order" { // It is then in time again, by the word of only two that are intact.
+				require.NoError(t, os.Remove(c.Nodes[0].LogFile()))
+				c.orderRecovery(fixture.Must(steward.Archives{Roster: c.Roster}.AcceptLoss(c.Roster.Committee().Nodes[3].Name)), 0)
+				c.hearInTurn(0, 1, 2)
+				c.await("the node to be in time again", func() bool { return c.logged(0, inTime) })
+				c.Nodes[0].Stop()
+			}
+			c.start(1, 2, 3)
+			c.awaitEpoch(1, 1, 2, 3)
+			c.Nodes[3].Kill()
+
+			c.start(0)
+			require.NoError(t, m.sync(c.ctx))
+			require.True(t, c.archives().Roster.BegunBy(first))
+		})
+	}
+}
+
+// The runbook's way on from bug 985, where every disk is old. No node votes under the submitted order, which accepts no loss.
+func TestLong_OldDisksWaitForTheLossToBeAcceptedAgainOnceASubmittedOrderHasWon(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m, first, anyway := c.enrol(), c.orderRecovery(c.recoveryAction()), fixture.Must(c.archives().AcceptLoss())
+	others := c.lieWith(first)
+	holder := slices.IndexFunc([]int{0, 1, 2, 3}, func(i int) bool { return !slices.Contains(others, i) })
+	second, copied := c.orderRecovery(anyway), c.Nodes[others[0]]
+	require.NoError(t, copied.Wipe())
+	fixture.Must(store.Copy(c.ctx, disk.OS, c.Nodes[holder].StoreDir(), copied.StoreDir(), func(uint32) error { return nil }))
+	for _, n := range c.Nodes {
+		require.NoError(t, recovery.Begin(n.Home, c.Roster, second, true))
+		require.NoError(t, os.Remove(n.LogFile()))
+	}
+	c.start(0, 1, 2, 3)
+	c.sitsOut(0, 1, 2, 3)
+	require.True(t, c.archives().Roster.BegunBy(first))
+
+	c.orderRecovery(fixture.Must(c.archives().AcceptLoss()), 0, 1, 2, 3)
+	c.awaitEpoch(2, 0, 1, 2, 3)
+	require.NoError(t, m.sync(c.ctx))
+	c.judge()
 }

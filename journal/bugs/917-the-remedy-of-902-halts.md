@@ -13,3 +13,5 @@ Found by: the tester who attacked the fix of 902, at 37352486.
 **Tests.** `TestLong_AnOrderThatWasDecidedWinsOnceItsArchiveHasBeenCopied` takes those steps with a stopped node. On real nodes the finder's control, which gave both orders to all, two seconds apart, ended with the right balance.
 
 **Cost.** None.
+
+**Since then.** Those steps could also begin an epoch twice ([944](944-a-submitted-order-begins-its-epoch-twice.md)). Empty and restored nodes now sit out in spite of them, so the runbook has dropped them. Its remedy ends, as it did, with the stewards accepting the loss again, and that brings those nodes back.

@@ -222,10 +222,11 @@ func (r *Recovery) awaitHandover(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	asking, over := context.WithCancel(ctx)
 	group.Go(func() error {
-		if !r.hearUnderway(asking) { // It asks even if its disk says that it was in time, since that may yet be doubted.
+		enough, fromIntact := r.hearUnderway(asking) // It asks even if its disk says that it was in time, since that may yet be doubted.
+		if !enough {
 			return nil
 		}
-		return r.noteInTime(ctx)
+		return r.noteInTime(ctx, fromIntact)
 	})
 	group.Go(func() (err error) {
 		defer over()
@@ -288,7 +289,7 @@ func (r *Recovery) leaveEpoch(ctx context.Context) (catchup.News, error) {
 func (r *Recovery) isNewToNextEpoch() bool {
 	roster, tip, epoch := r.host.Roster(), r.host.Tip(), r.order.Epoch()
 	notThere := tip.Epoch <= epoch || tip.LastEpoch == epoch && roster.Epoch() == epoch // It may have a handover's block, and no certificate.
-	return r.Intact() && notThere || r.isOwnEpoch() && (r.Intact() || wasInTime(r.host.Home, epoch))
+	return r.Intact() && notThere || r.isOwnEpoch() && (r.Intact() || wasInTimeFor(r.host.Home, roster, epoch))
 }
 
 // hearFromEnough also drops the order if the peers show that it is not the stewards'. A node that had lost its

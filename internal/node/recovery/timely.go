@@ -26,7 +26,8 @@ import (
 // complete a nomination under its order:
 //
 //   - 2f+1 with intact archives. Then f+1 honest nodes had not voted in the next epoch, so it had decided nothing.
-//   - If the order accepts a loss, all that it names. The stewards have given up whatever none of those has.
+//   - If the order accepts a loss, all that it names. The stewards have given up whatever none of those has. That counts only for
+//     a handover that accepts a loss too: another order may still win, and would reverse those confirmations and tell nobody.
 //
 // Each answer signs a number that this process has just drawn, so no disk can bring back an old one, and any peer may pass it on.
 
@@ -45,6 +46,15 @@ func timelyPath(h *home.Home, epoch uint32) string {
 func wasInTime(h *home.Home, epoch uint32) bool {
 	_, err := disk.OS.Stat(timelyPath(h, epoch))
 	return err == nil
+}
+
+// onlyWithLoss is in that file if fewer than 2f+1 of the nodes that answered were intact. It is otherwise empty.
+const onlyWithLoss = "only for a handover that accepts a loss\n"
+
+// wasInTimeFor reports whether the node was in time for the handover that ended an epoch.
+func wasInTimeFor(h *home.Home, roster *protocol.Roster, epoch uint32) bool {
+	file, err := disk.OS.Stat(timelyPath(h, epoch))
+	return err == nil && (file.Size() == 0 || roster.LossAcceptedSince(epoch))
 }
 
 // doubtedPath is where that file is put if its step may only have been repeated. It counts for nothing there.
@@ -126,25 +136,32 @@ func (r *Recovery) answerUnderway(ctx context.Context, _ peer.ID, request []byte
 	return signature[:], nil
 }
 
-// noteInTime records that this node has just heard that it is in time.
-func (r *Recovery) noteInTime(ctx context.Context) error {
+// noteInTime records that this node has just heard that it is in time, and whether from 2f+1 intact nodes.
+func (r *Recovery) noteInTime(ctx context.Context, fromIntact bool) error {
 	lock, err := awaitLock(ctx, heardLock(r.host.Home, r.order.Epoch()))
 	if err != nil {
 		return err
 	}
 	r.heard = lock
-	if err := disk.Replace(disk.OS, timelyPath(r.host.Home, r.order.Epoch()), func(io.Writer) error { return nil }); err != nil {
-		return err
+	if fromIntact || !wasInTime(r.host.Home, r.order.Epoch()) { // What it heard under an earlier order still holds.
+		if err := disk.Replace(disk.OS, timelyPath(r.host.Home, r.order.Epoch()), func(w io.Writer) (err error) {
+			if !fromIntact {
+				_, err = io.WriteString(w, onlyWithLoss)
+			}
+			return err
+		}); err != nil {
+			return err
+		}
 	}
 	r.host.Log.Info("this node is in time for the recovery")
 	return nil
 }
 
-// hearUnderway reports whether enough nodes said that the recovery is under way, before ctx ended.
-func (r *Recovery) hearUnderway(ctx context.Context) bool {
+// hearUnderway reports whether enough nodes said that the recovery is under way, before ctx ended, and whether 2f+1 of them were intact.
+func (r *Recovery) hearUnderway(ctx context.Context) (enough, fromIntact bool) {
 	for r.host.Roster().Epoch() < r.order.Epoch() {
 		if throttle.Sleep(ctx, retryEvery) != nil {
-			return false
+			return false, false
 		}
 	}
 	committee, named := r.host.Roster().CommitteeOf(r.order.Epoch()), r.order.Action.Archives
@@ -152,17 +169,17 @@ func (r *Recovery) hearUnderway(ctx context.Context) bool {
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	heard, awaited := make(chan string, len(committee.Nodes)), []string{}
+	heard, awaited := make(chan answer, len(committee.Nodes)), []string{}
 	for place, node := range committee.Nodes {
 		if len(named) > 0 && !slices.Contains(named, place) {
 			continue
 		}
 		awaited = append(awaited, node.Name)
 		ctx, done := context.WithCancel(ctx)
-		report := sync.OnceFunc(func() { heard <- node.Name; done() })
+		var once sync.Once
 		ask := func(via protocol.Node, timeout time.Duration) {
 			if intact, err := r.askUnderway(ctx, node, via, timeout); err == nil && (intact || len(named) > 0) {
-				report()
+				once.Do(func() { heard <- answer{node.Name, intact}; done() })
 			}
 		}
 		asking.Go(func() {
@@ -176,20 +193,35 @@ func (r *Recovery) hearUnderway(ctx context.Context) bool {
 			}
 		})
 	}
+	intact, enough := r.awaitAnswers(ctx, heard, awaited, max(len(named), committee.Quorum()))
+	return enough, intact >= committee.Quorum()
+}
+
+// An answer is a node's word that it is recovering.
+type answer struct {
+	name   string
+	intact bool
+}
+
+// awaitAnswers waits for so many of the awaited nodes to answer, and counts those that are intact.
+func (r *Recovery) awaitAnswers(ctx context.Context, heard <-chan answer, awaited []string, left int) (intact int, enough bool) {
 	reminder := time.NewTicker(10 * time.Second)
 	defer reminder.Stop()
-	for left := max(len(named), committee.Quorum()); left > 0; {
+	for left > 0 {
 		select {
-		case name := <-heard:
-			left, awaited = left-1, slices.DeleteFunc(awaited, func(n string) bool { return n == name })
-			r.host.Log.Info("a node that counts is recovering too", "name", name)
+		case a := <-heard:
+			left, awaited = left-1, slices.DeleteFunc(awaited, func(n string) bool { return n == a.name })
+			if a.intact {
+				intact++
+			}
+			r.host.Log.Info("a node that counts is recovering too", "name", a.name)
 		case <-reminder.C:
 			r.host.Log.Info("waiting to hear that more nodes are recovering", "needed", left, "of", awaited)
 		case <-ctx.Done():
-			return false
+			return intact, false
 		}
 	}
-	return true
+	return intact, true
 }
 
 func (r *Recovery) askUnderway(ctx context.Context, node, via protocol.Node, timeout time.Duration) (intact bool, err error) {
