@@ -288,3 +288,30 @@ func TestLong_OldDisksWaitForTheLossToBeAcceptedAgainOnceASubmittedOrderHasWon(t
 	require.NoError(t, m.sync(c.ctx))
 	c.judge()
 }
+
+// A plain order began epoch 1, and node 3 has a confirmation from there. The other order was never used, and leaves that node out.
+func TestLong_ASpareOrderThatAcceptsALossEndsNoLaterEpoch(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m, spare := c.enrol(), c.orderRecovery(fixture.Must(c.archives().AcceptLoss(c.Roster.Committee().Nodes[3].Name)))
+	c.orderRecovery(c.recoveryAction(), 0, 1, 2, 3)
+	c.awaitEpoch(1, 0, 1, 2, 3)
+	require.NoError(t, m.sync(c.ctx))
+	c.Stop()
+	c.forget(0, c.handoverHeight(0)) // It lags, or lies.
+	require.NoError(t, recovery.Begin(c.Nodes[0].Home, c.Roster, spare, false))
+	c.rebuild(spare, 1, 2)
+	c.start(0, 1, 2)
+	c.sitsOut(1, 2)
+}
+
+func TestLong_ANodeThatAloneHasTheSecondOrderJoinsTheOthers(t *testing.T) {
+	c := startCommittee(t, 4, nil)
+	m, action, anyway := c.enrol(), c.recoveryAction(), fixture.Must(c.archives().AcceptLoss())
+	c.Nodes[0].Stop()
+	c.orderRecovery(anyway, 0)
+	c.orderRecovery(action, 1, 2, 3)
+	c.awaitEpoch(1, 1, 2, 3)
+	require.NoError(t, m.sync(c.ctx))
+	c.start(0)
+	c.awaitEpoch(1, 0)
+}
