@@ -14,18 +14,28 @@ The old names go once the wallet hears of the loss.
 
 **Why the rest is open.** A typed number, an old code or a request that was stripped of its signs tells the wallet nothing new. With no signal it holds just what it would if nothing had been lost, so it cannot show the name in the one case and hide it in the other.
 
-**What was tried.** Both were built in a few lines, run against the in-process committee, and taken out.
+**What was tried.** These two were built in a few lines, run against the in-process committee, and taken out.
 
 | Idea | What happened |
 |---|---|
 | An accepted loss fills the next 1,000 numbers with closed accounts | Zed got a new number. But Pat still saw Ana's name, and his payment was confirmed, to an account that is nobody's. Ana's own account could not have its number again, so three tests of [802](802-a-dropped-device-that-is-added-again-never-settles.md), 818 and [892](892-added-again-under-another-number.md) failed: her device stayed stopped, and her sale was not paid. Nothing bounds how many numbers were lost, either. |
 | No name for a typed number unless the wallet has synced in the last 30 seconds | The typed number showed no name, which passed this bug's test as it then was. But her printed code and her payments still named her, and whoever types her number pays Zed just the same. It would take the name from every typed payment with no signal, and stop no wrong one. |
 
-**What is left to try.** Numbers that are skipped, so that payments to them bounce, with an order that opens a lost account again under its own. Or a payment that names its payee's origin ([872](872-a-namesake-can-take-over-a-lost-till.md)), and bounces if that differs.
-Either would keep the money from Zed, though not the name off the screen. Both change the rule that a payment bounces just if its payee's number is too high, on which devices, statements and exports rest. Neither was built.
+**A third try: a payment bounces if its grant is from before a loss, and its payee's account was opened since.** Every entry but a refund stated the time of its grant. The ledger split a run into postings that each had their own bound on what bounces, so the code of statements and exports needed no change. After a loss, a device asked what had become of each payment.
+It was run against the in-process committee and the short tests of `client`, `device`, the ledger and the wallet, and was not kept.
+
+- It did keep the money from Zed. Pat's payments to the typed number and to Ana's printed code both bounced, and his wallet said so. It still showed her name first.
+- The ledger cannot tell Zed from Ana, whose account is opened again under its old number. So her own lost sales bounced too, which undid the fixes of [872](872-a-namesake-can-take-over-a-lost-till.md), 892 and 894: three of their tests failed.
+- Pat's payment of Zed's own request bounced, though it was meant for him.
+- A receipt with ten earlier entries took 1,005 characters, and its bound is 1,000.
+- We also saw two holes, and did not run them. A refund states no grant, so it would still reach Zed. And a payer who has synced could state an old time, so that a receipt which Zed's till calls good bounces.
+
+**What is left to try.** The third try, with an opening that the stewards mark as a lost member's own, and a till that checks the stated time. Payments that are meant for a newcomer would still bounce, and the name would still show.
+Or numbers that are skipped, with an order that opens a lost account again under its own. That alone would make the name true, but it needs a bound on the lost numbers that survives the loss, such as a ceiling in the bylaws.
+A payment that names its payee's origin cannot be the whole fix, since a wallet knows no origin for a number that it has never paid. None of these was built.
 
 **Until then.** After a loss, stewards should ask members to sync before they pay.
 
-**Test.** `TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnATypedNumber` in `web/internal/wallet`, expected to fail.
+**Tests.** `TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnATypedNumber` for the name, and `TestAPaymentThatIsMeantForALostMemberDoesNotReachTheNewcomer` for the money. Both are in `web/internal/wallet`, and expected to fail.
 
 **Tester.** A tester paid the newcomer's request in Chromium with no signal, on seven real nodes at 10c839dc, with and without an amount. Neither Ana's name nor her nickname showed on "Payment made", the first screen, the history, recent payees, the takings, a refund or the export, also after a reload, nor in the history after a failed sync; after a good sync the payment was Zed's. Her old request still shows her name as checked, even after the wallet has noted that account, which is the part that this page leaves open. With the fix taken out, its test fails on her name and nickname.

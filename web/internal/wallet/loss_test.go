@@ -91,6 +91,19 @@ func TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnATypedNumber(t *testing.T) 
 	}
 }
 
+func TestAPaymentThatIsMeantForALostMemberDoesNotReachTheNewcomer(t *testing.T) {
+	if knownbug.Shown(t, 903, "Zed has the money") {
+		return
+	}
+	pat, _, zed, printed, _ := loseAna(t)
+	pat.pay(printed, 0)
+	pat.sync()
+	zed.sync()
+	if zed.view().Funds.Balance != 0 {
+		t.Error("Zed has the money")
+	}
+}
+
 func TestAWalletThatHasNotHeardOfALossPutsNoOldNameOnAPaymentToTheNewcomer(t *testing.T) {
 	pat, tom, zed, _, _ := loseAna(t)
 	number := zed.Wallet.account()
