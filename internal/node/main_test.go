@@ -88,6 +88,13 @@ func runNode(dir, quirk string) error {
 			}
 			return message, 0
 		}
+	case "is slow to ask where it stands":
+		config.Parts.Intercept = func(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
+			if topic == consensus.ReportTopic {
+				return message, time.Second
+			}
+			return message, 0
+		}
 	case "joins consensus on cue":
 		config.Parts.Intercept = func(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
 			if topic == consensus.ReportTopic && cue(dir) == "" {

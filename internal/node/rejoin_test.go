@@ -171,6 +171,20 @@ func TestLong_APausedNodeCatchesUpAndIsCountedOnAgain(t *testing.T) {
 	c.judge()
 }
 
+// Joining waits for the paused node, and meanwhile the other five make more blocks than a node may be behind by.
+// The quirk draws that wait out to five seconds, so that a busy machine makes enough blocks too.
+func TestLong_ARestartedNodeRejoinsABusyCommitteeWhileAnotherIsSilent(t *testing.T) {
+	c := startCommittee(t, 7, map[int]string{5: "is slow to ask where it stands"})
+	c.trade()
+	c.Nodes[6].Pause()
+	c.Nodes[5].Kill()
+	c.awaitSyncs(200)
+	c.revive(5)
+	c.dependOn(4)
+	c.Nodes[6].Kill()
+	c.judge()
+}
+
 func TestLong_AFailingDiskStopsTheNodeAndLosesNothing(t *testing.T) {
 	for quirk, why := range map[string]string{
 		"disk fills": "no space left", "fsync fails": "input/output error", "a vote cannot be saved": "input/output error",

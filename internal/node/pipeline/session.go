@@ -171,6 +171,7 @@ func (s *Session) listen(ctx context.Context) error {
 // a node is paused or cut off. Archives are a quicker way than the engine to cover that.
 func (s *Session) watch(ctx context.Context) error {
 	var seen uint64
+	since, wasJoined := time.Now(), false
 	for range throttle.Every(ctx, watchEvery) {
 		if s.recovery.RolledBack() != nil {
 			return errSessionOver
@@ -180,13 +181,25 @@ func (s *Session) watch(ctx context.Context) error {
 		if !s.HasVoted() {
 			s.engine.Hurry() // or an idle committee would keep it waiting for a heartbeat
 		}
-		if height := s.replica.Tip().Height; height+catchup.NewsEvery < seen {
+		if _, joined := s.engine.Proved(); joined && !wasJoined {
+			since, wasJoined = time.Now(), true
+		}
+		if height := s.replica.Tip().Height; hasFallenBehind(height, seen, time.Since(since)) {
 			s.log.Warn("fallen behind", "height", height, "committee", seen)
 			return errSessionOver
 		}
 		seen = s.news.Load().Height()
 	}
 	return ctx.Err()
+}
+
+// joinPatience is how long a new session has to join, and then to draw level. The engine takes no block while it waits for a
+// silent peer, and every session waits afresh. So a busy committee would be too far ahead of each one, for ever.
+const joinPatience = 10 * time.Second
+
+// hasFallenBehind reports whether a session should leave it to the archives to reach the committee's height. Its age counts from its start, and again from its joining.
+func hasFallenBehind(height, committee uint64, age time.Duration) bool {
+	return age > joinPatience && height+catchup.NewsEvery < committee
 }
 
 // sequenceEvidence has the committee put a client's proof of a rollback in a block, once.
