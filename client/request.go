@@ -81,7 +81,9 @@ type Received struct {
 	device.Received
 	// Unasked says that it answers another request, or a standing request with another amount.
 	Unasked bool
-	// Bill adds up the parts of the single request that was shown, or else of the one that the receipt names. It is nil if there is neither.
+	// Own says that it is from the payee's own account, and so brings in nothing.
+	Own bool
+	// Bill adds up the parts of the single request that was shown, or else of this device's that the receipt names. It is nil if there is neither.
 	Bill *device.Collected
 }
 
@@ -110,11 +112,11 @@ func ReceiveUnder(ticket device.Ticket, d *device.Device, h *History, receipt *p
 		_ = h.KeepNames(protocol.Names{r.From: r.Name}, roster)
 	}
 	asked, answered := device.FirstRef(ref), device.FirstRef(r.Ref)
-	if r.Refund != (protocol.SpendID{}) { // it answers no request
+	if r.Own = r.From == r.To; r.Own || r.Refund != (protocol.SpendID{}) { // it answers no request
 		answered = ""
 	}
 	r.Unasked = asked != "" && asked != answered || asked == "" && amount != 0 && amount != r.Amount
-	if asked != "" || amount == 0 && device.NamesTill(answered) {
+	if asked != "" || amount == 0 && d.IsTillOf(answered) {
 		if bill, err := d.Collect(cmp.Or(asked, answered), amount); err == nil {
 			r.Bill = &bill
 		} else if amount != r.Amount || r.FollowsAPart() { // One payment of the whole bill needs no sum.

@@ -83,6 +83,11 @@ func ledgerHint(ledger protocol.Hash) string { return ledger.String()[:8] }
 // NamesTill reports whether a spend's reference answers a single invoice, whose receipt only one device calls good.
 func NamesTill(ref string) bool { return tillOf(ref) != 0 }
 
+// IsTillOf reports whether this is that device.
+func (d *Device) IsTillOf(ref string) bool {
+	return NamesTill(ref) && tillOf(ref) == d.Identity().Device
+}
+
 // tillOf returns the device whose single invoice a spend's reference answers, or 0. A standing request's note can look like one.
 func tillOf(ref string) protocol.DeviceID {
 	if strings.HasPrefix(ref, "till-") && strings.Count(ref, "-") == 2 {

@@ -413,6 +413,7 @@ func (d *Device) collect(ref string, asked protocol.Amount, since int64) (Collec
 			asked = max(asked, k.asked)
 		}
 		parts := d.parts(history, Bill{To: d.Account, Ref: ref}.partOf, shelved...)
+		parts = slices.DeleteFunc(parts, func(part Received) bool { return part.From == d.Account }) // which brought nothing in
 		c.Unshown = without(parts, d.parts(nil, Bill{To: d.Account, Ref: ref}.partOf, shelved...))
 		asked := d.noteAsked(c.Ref, asked, parts)
 		c.Tally = tally(d.lessRefunds(believed(parts, asked), history), asked)
@@ -426,7 +427,8 @@ func (d *Device) collect(ref string, asked protocol.Amount, since int64) (Collec
 		if c.odd = leftOf(c.Due, sinceRound(round, parts)) < c.Due; c.odd {
 			round++
 		}
-		if _, fits := withDue(c.Ref, c.Due, round); !fits { // its payer would take it for the request that it has paid
+		// If it did not fit, its payer would take it for the request that it has paid. If it named another till, both would call it good.
+		if _, fits := withDue(c.Ref, c.Due, round); !fits || tillOf(c.Ref) != d.Device {
 			c.Ref, round = d.newRef(), 0
 		}
 		c.Rest, err = d.singleInvoice(c.Ref, c.Due, round)

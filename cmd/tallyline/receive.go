@@ -108,7 +108,7 @@ func judged(d *device.Device, r client.Received, asked device.Bill) (cli.Result,
 	if r = r.Showing(d); r.Why == device.NotAddedUp {
 		return nil, verdict{r.Doubt()}
 	}
-	return accepted{r.Received, r.Bill, r.Surplus(), r.Unasked, noticesOf(d)}, nil
+	return accepted{r.Received, r.Bill, r.Surplus(), r.Unasked, r.Own, noticesOf(d)}, nil
 }
 
 // maxPreamble is far more than `pay` prints before a receipt, and stops an endless input.
@@ -155,6 +155,7 @@ type accepted struct {
 	Request *device.Collected `json:"request,omitzero"`
 	Surplus bool              `json:"surplus,omitzero"`
 	Unasked bool              `json:"unasked,omitzero"`
+	Own     bool              `json:"own,omitzero"`
 	notices
 }
 
@@ -163,6 +164,8 @@ func (a accepted) heading() (heading, warning string) {
 	switch {
 	case a.Refund != protocol.SpendID{}:
 		return "A refund, not a sale", "the payer has marked this as paying back something that you paid; it does not pay for anything new"
+	case a.Own:
+		return "Your own money, not a sale", "this receipt is from your own account, and brings in nothing"
 	case a.Unasked:
 		return "Not what you asked for", "this receipt does not answer that request, and pays nothing towards it"
 	}

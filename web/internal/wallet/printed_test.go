@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
@@ -139,4 +140,35 @@ func TestAPrintedCodesNoteCannotNameAnotherTill(t *testing.T) {
 	require.Zero(t, gate.take(receipt, nil).Pending)
 	require.Equal(t, device.WrongTill, office.take(receipt, nil).Pending)
 	require.Equal(t, note, gate.view().Payments[0].Note)
+}
+
+func TestATillAsksForTheRestOfNoOtherTillsBill(t *testing.T) {
+	n := newTown(t)
+	a, b := n.household()
+	payer, bill := n.member(), a.ask("50.01")
+	first := b.take(payer.pay(bill, 1), nil)
+	require.Equal(t, device.WrongTill, first.Pending)
+	require.Nil(t, first.Parts, "the request for the rest would be good at both tills")
+
+	rest := fixture.Must(b.device.Collect(bill.Reference, 0))
+	require.True(t, b.device.IsTillOf(rest.Ref) && !a.device.IsTillOf(rest.Ref))
+	require.NotContains(t, rest.Rest, bill.Reference)
+}
+
+func TestAPaymentFromTheTillsOwnAccountIsNoSale(t *testing.T) {
+	n := newTown(t)
+	main, till := n.household()
+	bill := till.ask("20")
+	asked := fixture.Must(device.ParseInvoice(till.device.Roster().Ledger, bill.Text))
+	asked.Amount = 15_00
+	receipt := fixture.Must(main.device.Pay(asked)).Receipt
+	got := fixture.Must(till.Receive(t.Context(), Receiving{Text: receipt, Request: bill}))
+	require.True(t, got.Own && got.Unasked && got.Parts == nil)
+	require.Zero(t, till.view().Arriving)
+
+	main.sync()
+	till.sync()
+	takings := fixture.Must(till.Takings(t.Context(), Day{To: math.MaxInt64}))
+	require.Equal(t, []int{0, 0}, []int{int(takings.Total), takings.Sales})
+	require.EqualValues(t, 15_00, till.take(n.member().pay(bill, 5_00), bill).Parts.Due)
 }

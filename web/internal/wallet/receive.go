@@ -86,6 +86,8 @@ type Received struct {
 	Unasked bool `json:"unasked"`
 	// Refund warns that it pays back an earlier payment, and is no sale.
 	Refund bool `json:"refund,omitzero"`
+	// Own warns that it is from the wallet's own account, and is no sale.
+	Own bool `json:"own,omitzero"`
 	// NeedsPayer warns that it may not settle until the payer has signal.
 	NeedsPayer bool `json:"needsPayer"`
 	// Waits warns that it is too long to be kept at once.
@@ -123,7 +125,7 @@ func (w *Wallet) Receive(_ context.Context, in Receiving) (Received, error) {
 		return Received{}, protocol.Errorf(ofPayer(protocol.CodeOf(err)), "%v", err)
 	}
 	received := Received{ID: spendName(r.SpendID), Name: r.Name, Amount: r.Amount, From: r.From, Time: r.Time * 1000, Pending: r.Why, Unproven: r.Unproven(), NeedsPayer: r.NeedsPayer, Waits: r.Waits}
-	received.Refund, received.Again, received.Ticket = r.Refund != protocol.SpendID{}, r.Again, ticket
+	received.Refund, received.Own, received.Again, received.Ticket = r.Refund != protocol.SpendID{}, r.Own, r.Again, ticket
 	if r.OtherTill && r.Why != device.Stranded {
 		received.Pending = device.WrongTill
 	}

@@ -83,7 +83,7 @@ type Takings struct {
 func (w *Wallet) Takings(_ context.Context, day Day) (t Takings, err error) {
 	found, err := w.gather(sieve{enough: math.MaxInt, from: day.From / 1000, keeps: func(p *Payment) bool {
 		sale := p.Kind == protocol.MovedBySpend && p.Incoming != p.Refund || p.Kind == protocol.MovedByMakingGood || p.Kind == protocol.MovedByRecouping
-		return sale && day.From <= p.Time && p.Time < day.To
+		return sale && p.line.From != p.line.To && day.From <= p.Time && p.Time < day.To
 	}})
 	sales := map[string]bool{} // the parts of a bill are one sale
 	for _, p := range found {

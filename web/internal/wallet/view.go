@@ -97,7 +97,9 @@ func (w *Wallet) View(context.Context, None) (View, error) {
 func balance(heard client.Heard, own protocol.DeviceID, payments []*Payment) (balance, arriving protocol.Amount) {
 	balance = heard.Balance
 	for _, p := range payments {
-		if p.Incoming && p.Status == device.Saved {
+		if p.line.From == p.line.To {
+			continue
+		} else if p.Incoming && p.Status == device.Saved {
 			arriving += p.Amount
 		} else if !p.Incoming && p.Status != device.Refused && p.line.Device == own && p.line.Seq > heard.Tip {
 			balance -= p.Amount

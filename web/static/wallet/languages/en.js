@@ -223,6 +223,7 @@ export default {
     goodDetail: "This payment is good",
     unasked: "Not what you asked for",
     refund: "A refund, not a sale",
+    own: "Your own money, not a sale",
     from: (name) => `from ${name}`,
     whatNext: "It is on its way to you. You can spend it once the cooperative has confirmed it, after either of you has signal.",
     pending: "Not checked yet",
@@ -478,6 +479,7 @@ export default {
     payerLost: "The paying device was reported lost, so this may be a thief. Hand things over only if you know them.",
     yourTerms: "It is beyond your terms, so wait until this device has signal and shows it confirmed. Do not ask them to pay again.",
     unasked: "The receipt is for another amount, or for an earlier request. Look at it before you hand anything over.",
+    own: "It comes from your own account. It brings in nothing, and is not in the day's takings.",
     refund: "They have marked this as paying back something that you paid them. It does not pay for anything new, and is not in the day's takings.",
     overpaid: (amount) => `That is ${amount} more than you asked for. You can refund it from your history.`,
 

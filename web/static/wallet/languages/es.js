@@ -223,6 +223,7 @@ export default {
     goodDetail: "Este pago es válido",
     unasked: "No es lo que pediste",
     refund: "Es una devolución, no una venta",
+    own: "Es tu propio dinero, no una venta",
     from: (name) => `de ${name}`,
     whatNext: "Está en camino. Podrás gastarlo cuando la cooperativa lo confirme, en cuanto uno de los dos tenga señal.",
     pending: "Aún sin comprobar",
@@ -477,6 +478,7 @@ export default {
     payerLost: "El dispositivo que paga se dio por perdido, así que podría ser robado. Entrega algo solo si conoces a la persona.",
     yourTerms: "Supera tus condiciones, así que espera a que este dispositivo tenga señal y lo muestre confirmado. No pidas que paguen otra vez.",
     unasked: "El recibo es de otro importe, o de un cobro anterior. Revísalo antes de entregar nada.",
+    own: "Viene de tu propia cuenta. No ingresa nada, y no cuenta en las ventas del día.",
     refund: "Lo han marcado como la devolución de algo que les pagaste. No paga nada nuevo, y no cuenta en las ventas del día.",
     overpaid: (amount) => `Son ${amount} más de lo que pediste. Puedes devolverlos desde tu historial.`,
 

@@ -82,7 +82,7 @@ function tookAsNew(checks, id) {
 
 /** When both phones have signal, the payment reaches the account by itself and needs no receipt. */
 async function noticePayment(request, checks, signal) {
-  const answers = () => state.payments.filter((p) => p.incoming && p.request === request.reference);
+  const answers = () => state.payments.filter((p) => p.incoming && p.other !== state.account && p.request === request.reference);
   const sum = (payments) => payments.reduce((total, p) => total + p.amount, 0);
   const earlier = answers().map(number);
   onChange(() => {
@@ -153,14 +153,14 @@ const nextCustomer = (request, style = ".primary") =>
 const waiting = ({ waits, confirmed }) => waits && !confirmed && notice("warn", t.problems[waitOf(waits)]);
 
 function kept(received, signal) {
-  const { amount, from, name, time, pending, unproven, unasked, refund, needsPayer, confirmed, request, again } = received;
+  const { amount, from, name, time, pending, unproven, unasked, refund, own, needsPayer, confirmed, request, again } = received;
   const doubt = (pending || needsPayer) && doubtOf(pending);
   // Being confirmed does not show that a receipt is new, unless it answers the request that was just made.
   const settles = doubt === "yourTerms" || (doubt === "cannotCheck" && request && !unasked);
   // A part comes here only if its bill could not be added up, and being confirmed does not make it the whole.
   const onlyPart = settles && request?.amount > 0 && !unasked && amount !== (request.whole ?? request.amount);
   if (settles && !onlyPart) whenConfirmed(received, () => present(kept, { ...received, pending: "", needsPayer: false, confirmed: true }), signal);
-  const warning = doubt ? t.receive.pending : refund ? t.receive.refund : unasked ? t.receive.unasked : again && t.receive.once;
+  const warning = doubt ? t.receive.pending : refund ? t.receive.refund : own ? t.receive.own : unasked ? t.receive.unasked : again && t.receive.once;
   const look = warning ? ["warn", "alert", warning] : ["good", "check", t.receive.goodDetail];
   const detail = `${t.receive.from(unproven ? from : nameOf(from, name))} · ${moment(time)}`;
   return {
@@ -171,7 +171,7 @@ function kept(received, signal) {
       doubt && notice("warn", t.problems[doubt]),
       onlyPart && notice("warn", t.problems.notAddedUp),
       waiting(received),
-      refund ? notice("warn", t.problems.refund) : unasked && notice("warn", t.problems.unasked),
+      refund ? notice("warn", t.problems.refund) : own ? notice("warn", t.problems.own) : unasked && notice("warn", t.problems.unasked),
       !warning && notice("info", confirmed ? t.payment.confirmed : t.receive.whatNext),
       nextCustomer(request),
       link("home", ".plain", t.done),
