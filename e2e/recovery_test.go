@@ -287,3 +287,25 @@ func TestLong_DraftsFromALostRecoveryDoNotFallOnAnotherMember(t *testing.T) {
 	}
 	w.equal("Bo's limit", w.balance("Bo").Limit, 100_00)
 }
+
+func TestLong_AStewardWhoHasSeenALostHandoverIsToldThatTheNodesLackIt(t *testing.T) {
+	w := foundedWorld(t)
+	w.Kill()
+	w.clone("nodes", "snapshot")
+	w.restart()
+	w.do("periods change STEWARD --key ben.key --grant-lifetime 48h")
+	w.equal("the epoch", w.do("committee show CHARTER").Epoch, 1)
+	w.awaitAllVoting()
+	w.equal("a warning with nothing lost", strings.Contains(w.text("committee recover STEWARD --accept-loss --draft needless.json"), "do not know of the handover"), false)
+
+	w.Kill()
+	for i, n := range w.Nodes {
+		w.check(n.Wipe())
+		w.clone(fmt.Sprintf("snapshot/%d/data", i), fmt.Sprintf("nodes/%d/data", i))
+	}
+	w.restart()
+	out, err := w.program("tallyline-node status --charter charter.json").Output()
+	w.equal("status fails", err != nil, true)
+	w.says(string(out), `"old_epoch"`, "do not know of the handover that began epoch 1")
+	w.says(w.text("committee recover STEWARD --accept-loss --draft loss.json"), "WARNING", "do not know of the handover that began epoch 1")
+}

@@ -11,15 +11,23 @@ import (
 // judge draws the conclusions from what the nodes have said of themselves and of each other.
 func (s *committeeStatus) judge(f int, now time.Time) {
 	s.Warnings = []string{}
-	var ready []string
+	var ready, behind []string
 	for i, n := range s.Nodes {
+		if n.Problem == "" && n.Epoch < s.Epoch {
+			behind = append(behind, n.Name)
+		}
 		if s.naming(n.Name, func(h api.Health) []string { return h.Liars }) > f {
 			s.Nodes[i].State = lying
+		} else if n.Epoch < s.Epoch && (n.State == api.Ready || n.Voting) {
+			s.Nodes[i].State, s.Nodes[i].Voting = earlier, false
 		} else if n.State == api.Ready && s.naming(n.Name, func(h api.Health) []string { return h.Silent }) > f {
 			s.Nodes[i].State = silent
 		} else if n.State == api.Ready {
 			ready = append(ready, n.Name)
 		}
+	}
+	if len(behind) > f {
+		s.warn(`%q do not know of the handover that began epoch %d. If that lasts, read "If a handover is lost" in the runbook.`, behind, s.Epoch)
 	}
 	s.Voting, s.Spare = len(ready), len(ready)-s.Quorum
 	if s.Spare < 0 { // With no quorum, count every node that votes, to show how many are missing.

@@ -26,6 +26,7 @@ import (
 const (
 	unreachable api.State = "unreachable"
 	untrue      api.State = "bad_answer"
+	earlier     api.State = "old_epoch" // it takes part in an epoch which a handover has ended
 	// A node gets these states when more than f others report them, so at least one honest node does.
 	lying  api.State = "lying"
 	silent api.State = "not_voting"

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -54,10 +55,17 @@ that were confirmed and that no archive holds are then lost; read the runbook fi
 		file := &orderFile{s.flags.draft, s.Roster(), steward.Draft(action, time.Now())}
 		file.orders.Sign(s.Roster().Ledger, s.keys...)
 		summary := file.summary()
-		if committee := archives.Roster.Committee(); len(archives.Intact) < committee.Quorum() {
-			summary.Warning = fmt.Sprintf("too few intact nodes answered to show that the ledger is still in epoch %d. "+
-				"If a later one has been published, this order is stale and recovers nothing: start the nodes, and draft it again", committee.Epoch)
+		var warnings []string
+		committee := archives.Roster.Committee()
+		if archives.MayLackHandover() {
+			warnings = append(warnings, fmt.Sprintf("%s do not know of the handover that began epoch %d. This order carries it to them, and cannot finish unless some archive has its block: "+
+				`read "If a handover is lost" in the runbook first`, strings.Join(archives.Behind, ", "), committee.Epoch))
 		}
+		if len(archives.Intact) < committee.Quorum() {
+			warnings = append(warnings, fmt.Sprintf("too few intact nodes answered to show that the ledger is still in epoch %d. "+
+				"If a later one has been published, this order is stale and recovers nothing: start the nodes, and draft it again", committee.Epoch))
+		}
+		summary.Warning = strings.Join(warnings, ". Also, ")
 		return summary, file.create()
 	})
 }

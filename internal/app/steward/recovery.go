@@ -21,6 +21,8 @@ type Archives struct {
 	Intact []string         `json:"intact"`
 	Lost   []string         `json:"lost"` // wiped, or put back to an earlier state
 	Silent []string         `json:"silent"`
+	// Behind are those of Intact and Lost that do not know of the handover which began the roster's epoch.
+	Behind []string `json:"behind,omitempty"`
 }
 
 // SurveyArchives asks every node once, whether or not it is serving, and follows any handovers.
@@ -37,17 +39,31 @@ func SurveyArchives(ctx context.Context, transport client.Transport, roster *pro
 		if newer := follow(roster, reply.Handovers); newer.Epoch() > roster.Epoch() {
 			return SurveyArchives(ctx, transport, newer)
 		}
-		var health struct{ Intact bool }
+		var health struct {
+			Intact bool
+			Epoch  uint32
+		}
 		switch err := json.Unmarshal([]byte(reply.Health), &health); {
 		case err != nil:
 			a.Silent = append(a.Silent, nodes[i].Name)
+			continue
 		case health.Intact:
 			a.Intact = append(a.Intact, nodes[i].Name)
 		default:
 			a.Lost = append(a.Lost, nodes[i].Name)
 		}
+		if health.Epoch < roster.Epoch() {
+			a.Behind = append(a.Behind, nodes[i].Name)
+		}
 	}
 	return a
+}
+
+// MayLackHandover reports whether the roster's last handover may be in no archive: an honest node
+// lacks it, and those that say that they have it are so few that all could be lying.
+func (a Archives) MayLackHandover() bool {
+	f := a.Roster.Committee().F()
+	return len(a.Behind) > f && len(a.Intact)+len(a.Lost)-len(a.Behind) <= f
 }
 
 func follow(roster *protocol.Roster, handovers [][]byte) *protocol.Roster {
