@@ -309,3 +309,10 @@ func TestLong_AStewardWhoHasSeenALostHandoverIsToldThatTheNodesLackIt(t *testing
 	w.says(string(out), `"old_epoch"`, "do not know of the handover that began epoch 1")
 	w.says(w.text("committee recover STEWARD --accept-loss --draft loss.json"), "WARNING", "do not know of the handover that began epoch 1")
 }
+
+func TestLong_AGrantLifetimeOfAMillisecondCanBePutRight(t *testing.T) {
+	w := foundedWorld(t)
+	w.do("periods change STEWARD --key ben.key --grant-lifetime 1ms")
+	w.awaitAllVoting()
+	w.do("periods change STEWARD --key ben.key --grant-lifetime 48h")
+}

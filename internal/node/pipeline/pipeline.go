@@ -98,9 +98,10 @@ func (p *Pipeline) EngineConfig(roster *protocol.Roster) consensus.Config {
 	}
 }
 
-// Heartbeat is how often an idle committee makes a block.
+// Heartbeat is how often an idle committee makes a block. Commands go only into blocks that follow within
+// about two heartbeats, so one that is quicker than a block would shut them all out.
 func Heartbeat(committee *protocol.Committee) time.Duration {
-	return min(30*time.Second, committee.GrantLifetime.Std()/20)
+	return min(30*time.Second, max(100*time.Millisecond, committee.GrantLifetime.Std()/20))
 }
 
 // TakingPart reports whether there is a session.

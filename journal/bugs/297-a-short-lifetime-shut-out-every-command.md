@@ -1,0 +1,17 @@
+Status: fixed
+
+Found by: the tester of the operator's tools, at 820dc5dc.
+
+# 297: A grant lifetime of a millisecond shut out every command
+
+**How it showed.** After `periods change --grant-lifetime 1ms`, every node said `ready`, but syncs and the order that would put it right ended `unavailable`.
+
+**Cause.** The heartbeat is a twentieth of the lifetime, and commands go only into a block whose time is within about two heartbeats. No block is that quick.
+
+**Fix.** The heartbeat is never under 100 ms.
+
+**Test.** `TestLong_AGrantLifetimeOfAMillisecondCanBePutRight`. The finder's script passes too.
+
+**Cost.** None for a lifetime of 2 s or more.
+
+**What failed on the way.** Nothing.
