@@ -29,6 +29,9 @@ import (
 
 const retryEvery = 100 * time.Millisecond
 
+// maxPatience is the longest wait for the slowest peers' news. It suits the slowest path on which a link opens.
+const maxPatience = 45 * time.Second
+
 // A Rejoiner takes a node through those steps: Load, and then CatchUp before each session.
 type Rejoiner struct {
 	Home    *home.Home
@@ -41,7 +44,15 @@ type Rejoiner struct {
 	// Contradicted reports whether the archive holds another outcome at the same height.
 	Contradicted func(protocol.Outcome) bool
 
-	joined bool // it has caught up once, since it started
+	joined   bool          // it has caught up once, since it started
+	began    place         // where the last session began
+	patience time.Duration // how long it last waited for the slowest peers, to get on from there
+}
+
+// A place is where a session begins.
+type place struct {
+	epoch  uint32
+	height uint64
 }
 
 // awaitVerifier waits until the node can verify an epoch's blocks, for which peers must have told it of the handover.
@@ -131,6 +142,9 @@ func (r *Rejoiner) CatchUp(ctx context.Context) (floor uint64, err error) {
 		floor = max(floor, news.Height())
 		tip, epoch := r.Replica.Tip(), r.Members.Roster().Epoch()
 		if tip.Epoch == epoch || tip.LastEpoch == epoch {
+			if here := (place{epoch, tip.Height}); here != r.began {
+				r.began, r.patience = here, 0
+			}
 			r.joined = true
 			return max(floor, tip.Height), nil
 		}
@@ -160,9 +174,33 @@ func (r *Rejoiner) fetchNews(ctx context.Context) (news catchup.News, err error)
 		err = r.Reconsider(ctx) // Once it has a handover's block, it is too late.
 	}
 	if err == nil {
+		news, err = r.hearFromSlowest(ctx, news)
+	}
+	if err == nil {
 		err = r.FetchUpTo(ctx, news)
 	}
 	r.Prober.SetCaughtUp(err == nil)
+	return news, err
+}
+
+// hearFromSlowest waits for better news if the next session would begin where the last one did, and so end as it did.
+// One honest peer can end a session by having moved on, and liars can see to it that the first 2f answers are others'.
+// That peer may since have failed, so the wait has a limit, which doubles for as long as the node gets no further.
+func (r *Rejoiner) hearFromSlowest(ctx context.Context, news catchup.News) (catchup.News, error) {
+	height := r.Replica.Height()
+	if !r.joined || r.began != (place{news.Roster.Epoch(), height}) || news.Height() > height {
+		return news, nil
+	}
+	r.patience = min(max(2*r.patience, retryEvery), maxPatience)
+	patiently, cancel := context.WithTimeout(ctx, r.patience)
+	defer cancel()
+	later, err := r.Members.Hear(patiently, news.Roster, func(news catchup.News) bool { return news.Height() > height })
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = ctx.Err()
+	}
+	if later.Height() > height && later.Roster.Epoch() == news.Roster.Epoch() { // After a handover, CatchUp asks the new committee.
+		news.Certificate = later.Certificate
+	}
 	return news, err
 }
 
