@@ -73,17 +73,29 @@ func Open(fsys disk.FS, dir string, limits Limits, decode func([]byte) (Block, e
 		return nil, err
 	}
 	for _, number := range numbers {
-		file, err := openLogFile(fsys, l.series.Path(number), l.recall)
-		if err != nil {
+		if err := l.load(l.series.Path(number)); err != nil {
 			return nil, errors.Join(err, l.Close())
 		}
-		file.needed = l.top() + 1
-		l.files, l.nextFile = append(l.files, file), number+1
+		l.nextFile = number + 1
 	}
 	if err := l.startFile(); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil
+}
+
+// load reads a file, or removes it if no record was ever begun in it. Each run starts a file, and a node that cannot
+// get on may run any number of times with nothing pruned.
+func (l *Log) load(path string) error {
+	file, err := openLogFile(l.series.FS, path, l.recall)
+	if err != nil {
+		return err
+	}
+	if info, err := file.file.Stat(); err == nil && info.Size() <= disk.HeaderSize {
+		return errors.Join(file.file.Close(), l.series.FS.Remove(path))
+	}
+	file.needed, l.files = l.top()+1, append(l.files, file)
+	return nil
 }
 
 func (l *Log) recall(kind recordKind, contents []byte, at location) {

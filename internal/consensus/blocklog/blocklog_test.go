@@ -66,3 +66,30 @@ func TestABlockLogFromANewerReleaseIsRefused(t *testing.T) {
 		t.Errorf("got %v, want %v", err, disk.ErrTooNew)
 	}
 }
+
+// Nothing is pruned until a block is delivered, and an engine may be started any number of times before that.
+func TestRunsThatWriteNothingLeaveNoFiles(t *testing.T) {
+	fsys := vfs.NewCrashableMem()
+	l, decided, votedFor := memlog.Open(t, fsys), memlog.BundleOf(1, 100), memlog.BundleOf(2, 100)
+	restart := func() {
+		for range 20 {
+			require.NoError(t, l.Close())
+			l = memlog.Open(t, fsys)
+		}
+	}
+	require.NoError(t, errors.Join(l.Store(decided), l.Save(memlog.BlockOf(1, decided))))
+	restart()
+	require.NoError(t, l.Store(votedFor))
+	restart()
+	require.NoError(t, l.SaveRound([]byte("locked")))
+	restart()
+	files, err := l.Series().Heights()
+	require.NoError(t, err)
+	require.Len(t, files, 4, "three runs wrote something, and one is under way")
+
+	l = memlog.Open(t, fsys.CrashClone(vfs.CrashCloneCfg{}))
+	require.NotNil(t, l.At(1))
+	require.Equal(t, decided.Data, l.Bundle(decided.Digest))
+	require.Equal(t, votedFor.Data, l.Bundle(votedFor.Digest))
+	require.Equal(t, [][]byte{[]byte("locked")}, l.RoundStates())
+}
