@@ -29,27 +29,13 @@ func (s *committeeStatus) judge(f int, now time.Time) {
 	if len(behind) > f {
 		s.warn(`%q do not know of the handover that began epoch %d. If that lasts, read "If a handover is lost" in the runbook.`, behind, s.Epoch)
 	}
-	s.Voting, s.Spare = len(ready), len(ready)-s.Quorum
-	if s.Spare < 0 { // With no quorum, count every node that votes, to show how many are missing.
-		for _, n := range s.Nodes {
-			if n.Voting && (n.State == api.NoQuorum || n.State == api.CatchingUp) {
-				s.Voting++
-			}
-		}
-		s.Spare = min(s.Voting-s.Quorum, -1)
-	}
+	s.count(ready, f)
 	for _, n := range s.Nodes {
 		if len(n.Liars) > 0 {
 			s.warn("%s says that it has caught %q lying.", n.Name, n.Liars)
 		}
 		if n.ClockIsOff() {
 			s.warn("the clock of %s is %s its peers'.", n.Name, offBy(n.ClockSkew.Std()))
-		}
-		// If its other peers were the ones to stop, this node would be left without a quorum.
-		cutOff := slices.DeleteFunc(slices.Clone(ready), func(name string) bool { return !slices.Contains(n.Unreachable, name) })
-		if n.State == api.Ready && len(cutOff) > 0 {
-			s.warn("%s cannot reach %q.", n.Name, cutOff)
-			s.Spare = min(s.Spare, max(0, s.Voting-s.Quorum-len(cutOff)))
 		}
 	}
 	for _, n := range s.Nodes {
@@ -61,6 +47,69 @@ func (s *committeeStatus) judge(f int, now time.Time) {
 		}
 	}
 	s.judgeTime(now)
+}
+
+// count sets Voting and Spare, and warns of broken links.
+func (s *committeeStatus) count(readyNames []string, f int) {
+	ready := those(s.Nodes, func(n nodeStatus) bool { return slices.Contains(readyNames, n.Name) })
+	voters := those(s.Nodes, func(n nodeStatus) bool {
+		return n.State == api.Ready || n.Voting && (n.State == api.NoQuorum || n.State == api.CatchingUp)
+	})
+	for _, n := range voters {
+		var cutOff []string
+		for _, other := range those(voters, n.misses) {
+			cutOff = append(cutOff, other.Name)
+		}
+		if len(cutOff) > 0 {
+			s.warn("%s cannot reach %q.", n.Name, cutOff)
+		}
+	}
+	if len(ready) >= s.Quorum {
+		// Only nodes that all reach each other are sure to confirm, and each broken pair may take one from those.
+		s.Voting, s.Spare = len(ready), max(0, len(ready)-s.Quorum-brokenPairs(ready))
+		return
+	}
+	s.Voting, s.Spare = len(voters), min(len(voters)-s.Quorum, -1)
+
+	// A node that lacks only links is not ready, but still signs for those that it reaches.
+	signers := those(voters, func(n nodeStatus) bool {
+		return n.State == api.Ready ||
+			!s.hasQuorumAmong(voters, n) && s.naming(n.Name, func(h api.Health) []string { return h.Silent }) <= f
+	})
+	answers := func(n nodeStatus) bool { return s.hasQuorumAmong(signers, n) }
+	spreads := func(n nodeStatus) bool { return s.wakesQuorumAmong(signers, n) }
+	if len(those(ready, answers)) > f && slices.ContainsFunc(signers, spreads) { // Up to f may only say that they are ready.
+		s.Spare = 0
+	}
+}
+
+// wakesQuorumAmong reports whether a quorum would begin a block for a node's commands. Each must get them from that
+// node, and hear that a quorum has them. Otherwise syncs wait for a heartbeat, and may time out.
+func (s *committeeStatus) wakesQuorumAmong(group []nodeStatus, sender nodeStatus) bool {
+	holders := those(group, func(n nodeStatus) bool { return !sender.misses(n) })
+	woken := those(holders, func(n nodeStatus) bool { return len(holders)-len(those(holders, n.misses)) >= s.Quorum })
+	return len(woken) >= s.Quorum
+}
+
+// hasQuorumAmong reports whether a node calls a quorum of a group that it is in, and is called by one.
+func (s *committeeStatus) hasQuorumAmong(group []nodeStatus, n nodeStatus) bool {
+	missed := those(group, n.misses)
+	missing := those(group, func(other nodeStatus) bool { return other.misses(n) })
+	return len(group)-max(len(missed), len(missing)) >= s.Quorum
+}
+
+// brokenPairs counts the pairs of which one cannot call the other, or neither can.
+func brokenPairs(group []nodeStatus) (count int) {
+	for i, n := range group {
+		count += len(those(group[:i], func(other nodeStatus) bool { return n.misses(other) || other.misses(n) }))
+	}
+	return count
+}
+
+func (s nodeStatus) misses(other nodeStatus) bool { return slices.Contains(s.Unreachable, other.Name) }
+
+func those(nodes []nodeStatus, keep func(nodeStatus) bool) []nodeStatus {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n nodeStatus) bool { return !keep(n) })
 }
 
 // naming counts the nodes that have a name in one of their lists.

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"math/bits"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"ferrowmere.coop/tallyline/internal/api"
@@ -50,4 +53,106 @@ func TestNodesAreSpareOnlyIfAnyOfThemCouldStop(t *testing.T) {
 		require.Contains(t, strings.Join(s.Warnings, " "), c.warning, name)
 		require.Equal(t, c.warning == "", len(s.Warnings) == 0, name)
 	}
+}
+
+// linked is what seven honest nodes say of a ledger that is confirming. "ae" in cuts means that a cannot call e.
+func linked(cuts, down string, now time.Time) committeeStatus {
+	const names = "abcdefg"
+	calls := func(from, to rune) bool {
+		return !strings.ContainsAny(down, string([]rune{from, to})) && !slices.Contains(strings.Fields(cuts), string([]rune{from, to}))
+	}
+	s := committeeStatus{Quorum: 5}
+	for _, name := range names {
+		n, callers := nodeStatus{Name: string(name), Health: api.Health{State: api.Ready, Voting: true}, Time: protocol.TimeOf(now)}, 0
+		for _, other := range names {
+			if !calls(name, other) {
+				n.Unreachable = append(n.Unreachable, string(other))
+			}
+			if calls(other, name) {
+				callers++
+			}
+		}
+		if strings.ContainsRune(down, name) {
+			n.Health = api.Health{State: unreachable}
+		} else if callers < s.Quorum || len(names)-len(n.Unreachable) < s.Quorum {
+			n.State = api.NoQuorum
+		}
+		s.Nodes = append(s.Nodes, n)
+	}
+	return s
+}
+
+func TestAQuorumCountsNodesThatVoteAndLackOnlyLinks(t *testing.T) {
+	now := time.Now()
+	for name, c := range map[string]struct {
+		cuts, down string
+		say        func(n []nodeStatus)
+		spare      int
+	}{
+		"two cannot be called by two":     {"ae be cf df", "", nil, 0},
+		"and a third is down":             {"ae be cf df", "g", nil, 0},
+		"and they have only just noticed": {"ae be cf df", "g", func(n []nodeStatus) { n[4].State, n[5].State = api.CatchingUp, api.CatchingUp }, 0},
+		"and they do not vote":            {"ae be cf df", "g", func(n []nodeStatus) { n[4].Voting, n[5].Voting = false, false }, -1},
+		"and they only say that they do": {"ae be cf df", "g", func(n []nodeStatus) {
+			for i := range 3 {
+				n[i].Silent = []string{"e", "f"}
+			}
+		}, -1},
+		"three pairs are apart":           {"ab ba cd dc ef fe", "", nil, 0},
+		"only one is ready":               {"ab cd", "fg", nil, -1},
+		"five are up, and two are apart":  {"ab ba", "fg", nil, -1},
+		"the fifth is cut off altogether": {"ea eb ec ed ae be ce de", "g", func(n []nodeStatus) { n[5].State, n[5].Voting = api.CatchingUp, false }, -1},
+		"three are down":                  {"", "efg", nil, -1},
+		"two say ready as five are stuck": {"", "", func(n []nodeStatus) {
+			for i := range 5 {
+				n[i].State = api.NoQuorum
+			}
+		}, -1},
+	} {
+		s := linked(c.cuts, c.down, now)
+		if c.say != nil {
+			c.say(s.Nodes)
+		}
+		s.judge(2, now)
+		assert.Equal(t, c.spare, s.Spare, name)
+	}
+	s := linked("ae be cf df", "g", now)
+	s.judge(2, now)
+	assert.Equal(t, 6, s.Voting)
+	assert.Contains(t, s.Warnings, `a cannot reach ["e"].`)
+}
+
+// It tries every set of up to three broken links.
+func TestWhicheverSpareNodesStopFiveAreLeftThatReachEachOther(t *testing.T) {
+	links, now := []string{""}, time.Now()
+	for _, from := range "abcdefg" {
+		for _, to := range strings.ReplaceAll("abcdefg", string(from), "") {
+			links = append(links, string([]rune{from, to}))
+		}
+	}
+	for i := range links {
+		for j := range i + 1 {
+			for k := range j + 1 {
+				cuts := strings.Fields(links[i] + " " + links[j] + " " + links[k])
+				s := linked(strings.Join(cuts, " "), "", now)
+				s.judge(2, now)
+				require.GreaterOrEqual(t, s.Spare, 0, cuts)
+				for down := range uint(1 << 7) {
+					if s.Spare > 0 && bits.OnesCount(down) == s.Spare {
+						require.True(t, fiveReachEachOther(cuts, down), "%d to spare with %v, and %07b stop", s.Spare, cuts, down)
+					}
+				}
+			}
+		}
+	}
+}
+
+func fiveReachEachOther(cuts []string, down uint) bool {
+	for five := range uint(1 << 7) {
+		inside := func(cut string) bool { return five>>(cut[0]-'a')&(five>>(cut[1]-'a'))&1 == 1 }
+		if bits.OnesCount(five) == 5 && five&down == 0 && !slices.ContainsFunc(cuts, inside) {
+			return true
+		}
+	}
+	return false
 }

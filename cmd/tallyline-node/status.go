@@ -37,7 +37,8 @@ type committeeStatus struct {
 	Epoch  uint32        `json:"epoch"`
 	Rules  int           `json:"rules"` // the version in force
 	Quorum int           `json:"quorum"`
-	// Voting counts the nodes that are ready; Spare is how many of them may yet stop, whichever they are.
+	// Voting counts the nodes that are ready or, if they are fewer than a quorum, all that vote.
+	// Spare is how many may yet stop, whichever they are. It is negative if there is no quorum.
 	Voting int          `json:"voting"`
 	Spare  int          `json:"spare"`
 	Nodes  []nodeStatus `json:"nodes"`
@@ -67,7 +68,8 @@ func statusCommand() *cobra.Command {
 
 Heights are proved by certificates; the rest is each node's own word, unless more than
 f others contradict it. A node is ready only if it votes and blocks are being
-certified. The exit status is 1 if fewer than a quorum are ready.`,
+certified. The exit status is 1 if fewer than a quorum are ready, unless the rest of a
+quorum vote and lack only links that syncs can do without.`,
 		Args: cobra.NoArgs,
 		RunE: cli.Run(func(cmd *cobra.Command, _ []string) (cli.Result, error) {
 			roster, err := knownRoster(dir, charter)
