@@ -374,3 +374,69 @@ They timed syncs, and no checker judged them. Their scripts are not in the proje
 | Only the archive's fsync takes 0.3 to 3 s, on one needed node or on all, so that the new pause is reached: 8770023, 8770024 | No stall. Outside restarts, the lead was at most 12 blocks, and 18 without the fix. The median sync took up to a third longer: 1.9 s against 1.4 s. One catching up took 9.5 s against 4.5 s. |
 
 None of these runs had what came after that commit, and none aimed at [the known issues](../README.md#known-issues). The fix was not tried with costly blocks or the whole burst.
+
+## The check of 820dc5dc
+
+Each seed was run once, by someone who wrote none of the system's code, at a load of about 150 to 260. Every node was a process of its own. No new bug was found. Fourteen known issues were tried, and each broke its promise.
+
+| Program | Seeds | Result |
+|---|---|---|
+| protocol, 500 s each, with half of the kinds of fault each | 8780001, 8780002 | Held, through 201,316 saved spends and 35 faults of 29 kinds. All 77 and 75 doctorings that applied were caught. |
+| protocol, 130 s, with `greetings` and `mid_handover`, which those did not get to | 8780015 | Held, through 59,771 saved spends. All 79 doctorings that applied were caught. |
+| tills; losses | 8780003; 8780004 | All eight and all nine stories held. |
+| commands, 150 s each | 8780005 to 8780007 | Held, with 6,602 commands, of which 1,697 were killed. |
+| each of the seven disasters | 8780008 to 8780014 | Held. Every doctoring that applied was caught. |
+| protocol, 420 s each, with new faults that overlap: twins with crashes or a handover, wrong clocks with a handover, a rush in a storm, indexes lost on up to all seven, three handovers with two nodes down, and many short pauses | 8780091, 8780092 | Held, through 418,471 saved spends and 56 faults. All 78 doctorings that applied were caught in each. |
+| commands, 150 s, with two liars that also alter replies and repeat old ones | 8780024 | Held, with 2,645 commands, of which 709 were killed. |
+
+### What the checks leave out
+
+These scripts are not in the project, and do not doctor their records. Those that set a clock use the build of `clocks.py`.
+
+| What | Seeds | Result |
+|---|---|---|
+| Real devices while nodes fail and two lie: bills in parts (R10), terms and bars (R11), tills for staff (D10), copies (D16), four `pay`s at once, damaged logs and power cuts (D1), three tills and the wrong payee (R3), altered receipts (R6), a thief (S4), recouping (M4), and keys in the nodes' logs (S6) | 8780021 | **Failed** in three of 56 stories, by an error of the checker: a payer that synced within a minute may pay beyond a till's terms. |
+| The same, without that demand | 8780022 | All 112 stories held, with 360 damaged logs, 54 power cuts, 528 payments at once and 27 faults of nodes. |
+| The same, with altered and old replies from the two liars, and altered names in requests (Q6) | 8780023 | 85 stories held. One **did not finish**, by an error of the script, which tried to damage a log beyond its end. |
+| A refused change of committee (N6); what `status` says is to spare, with broken links (N15); an impostor with another key (S2); three turns of the month (M1, M2) | 8780031 to 8780034 | Held. |
+| An upgrade node by node under load, from 91000a07 and from ea04d91a (N11) | 8780035, 8780075 | Held. None of 300 syncs failed, and every audit passed. The rules did not change, and the first pair of builds is nearly alike. |
+| The wallet in Chromium while nodes are killed: no network, a browser killed as it pays or sets its lock, two tabs that race, wrong tries and the sheet (W1, W2, W4, W5) | 8780081 | Those held, with 21 sales. The story of an update **failed** to try anything, since its two releases had the same files. |
+| The same, and an update from ea04d91a with one file cut short (W3) | 8780082 | Held. |
+
+### Known issues
+
+Each had a new committee with no other load, and a control without its trigger.
+
+| Issues | Seeds | Result |
+|---|---|---|
+| 355, 419, 423, 425, 435, 859, 412, 994, 943 | 8780041 to 8780049 | **Each broke its promise.** In 943 a confirmed 40.00 was gone. 412 had a new boot id in place of a reboot. |
+| 947, 988, 916, 141 | 8780051 to 8780054 | **Each broke its promise**: nothing was confirmed for the 60 s that the script waited. |
+| 710 | 8780050, 8780076 | The first did not show it: the script gave a later order for the same limit. Without that, the second **broke its promise**. |
+| The fourteen controls | 8780055 to 8780068 | Held. |
+
+### Not checked
+
+- The known issues 140, 251, 257, 866, 875, 903, 913, 956, 972, 985 and 986.
+- B7 and B8 at full size, N14 on a full ledger, and the rebuilding of a large index (U5).
+- Liars in consensus other than twins (B1, S1).
+- A change of the rules, a node that lacks them, and the frozen old blocks (N11).
+- Bytes that are altered in flight by an outsider (S2), the console (S6, O9), and an invitation's 30 days (O6).
+- In the wallet: a lying node and foreign code (W3), a crash while joining (W4), a power cut, passkeys, and other browsers.
+- R6 only as far as that no other payment's reference is in clear, and that altered receipts bar nobody. A receipt's sealed part was not attacked.
+
+### The list of promises
+
+The saved list is of 13a9591. `checks/PROMISES.md` has all of it and more, and was used too. The README, the runbook and the pages on the command line, money, devices, storage and the wallet now also promise these, which neither list names:
+
+| Promise | Checked |
+|---|---|
+| Any step of a recovery can be repeated | Broken by 947 and 916 |
+| An order to recover is carried out only once | Broken by 943 |
+| What moves money happens once under its name, and a repeat does nothing | By `commands`; broken by 859, which moves no money |
+| A node votes and takes syncs while its index is built again | Only that all came back, in 8780091 and 8780092 |
+| After `maybe_saved`, the same command does nothing twice | Only a full disk, in `tills` |
+| Only one device may refund a payment | By `commands` and `tills` |
+| A till calls good at most five of an account's largest grants | No |
+| An import stops at a name that is there twice | No |
+| A member's change of key voids the stewards' replacement only once | No |
+| In the wallet, *Cancel* stops a payment, and a frozen tab keeps no other from paying | No |
