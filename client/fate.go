@@ -20,7 +20,6 @@ type receipt struct {
 	sequenced bool          // the verdict is the ledger's, and not the nodes' refusal
 	putOff    bool          // it lies behind a gap, and waits for a later sync
 	spent     bool          // the device keeps only some of its stretches, and those are confirmed
-	preLoss   bool          // a loss has been accepted since its grant; this is known once it is handed in
 	accused   bool          // f+1 nodes were each given it, as the proof of a fork
 }
 
@@ -78,8 +77,6 @@ func (m *receipt) fate(roster *protocol.Roster) device.Received {
 	case m.barred && m.displaced() && m.handedIn:
 		r.Progress, r.Why = device.Refused, protocol.Forked
 	case !m.sequenced:
-	case m.verdict == protocol.Forked && m.preLoss && !m.confirmed && !m.Forged(roster):
-		// The other side of the fork may be a thief's. The stewards can honour this one while its number is free.
 	case m.barred && (m.verdict == protocol.Forked || m.verdict == protocol.OverGrant || m.verdict == protocol.BadTail):
 		r.Progress, r.Why = device.Refused, m.verdict
 	case !m.displaced() && m.Forged(roster):

@@ -337,7 +337,6 @@ func (s *settling) handInOne(ctx context.Context, m *receipt, stretches [][]byte
 	switch code := protocol.CodeOf(err); code {
 	case protocol.OK:
 		m.handedIn, m.sequenced, m.verdict = true, true, f.Result.Code
-		m.preLoss = s.predatesLoss(command)
 	case protocol.Unavailable:
 		return err
 	default: // the committee's refusal of one receipt must not hold up the rest
@@ -349,13 +348,6 @@ func (s *settling) handInOne(ctx context.Context, m *receipt, stretches [][]byte
 
 func mayBeGap(f *protocol.Confirmation, err error) bool {
 	return err == nil && f.Result.Code == protocol.Gap || protocol.CodeOf(err) == protocol.NothingNew
-}
-
-// predatesLoss reports whether a loss has been accepted since a hand-in's grant.
-func (s *settling) predatesLoss(command []byte) bool {
-	roster := s.client.Roster()
-	m, err := protocol.DecodeCommand(roster.Ledger, command)
-	return err == nil && m.HandIn != nil && roster.LossAcceptedSince(m.HandIn.Epoch)
 }
 
 // endOf returns the last entry of a hand-in.

@@ -13,6 +13,7 @@ import (
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -110,20 +111,19 @@ func TestWhatALostPhonePaidFromALostGrantCanBeHonouredWithinTheLimit(t *testing.
 	w := newBackedUp(t)
 	shop, phone := w.open(0), w.open(10_00)
 	w.taken.Store(true)
-	var sale device.Received
 	order := func(kind protocol.ActionKind, amount protocol.Amount) protocol.Code {
 		action := protocol.Action{Kind: kind, Account: phone.number(), Amount: amount}
 		if kind != protocol.SetLimit {
 			action.Device = phone.Identity().Device
 		}
 		if kind == protocol.Honour {
-			action.First, action.Sales = 1, []protocol.ShortHash{sale.ShortHash()}
+			action.First = 1
 		}
 		return w.live.Try(action).Code
 	}
 	require.Zero(t, order(protocol.SetLimit, 100_00))
 	require.NoError(t, phone.refresh())
-	sale = shop.sellsTo(phone, 70_00)
+	shop.sellsTo(phone, 70_00)
 	w.acceptLoss()
 	require.Zero(t, order(protocol.ReportLost, 0))
 	require.NoError(t, shop.refresh())
@@ -138,7 +138,7 @@ func TestWhatALostPhonePaidFromALostGrantCanBeHonouredWithinTheLimit(t *testing.
 	require.EqualValues(t, 70_00, shop.balance())
 }
 
-func TestAnHonourThatNamesNoSalesNeverGoesBeyondAKnownGrant(t *testing.T) {
+func TestOnlyTheStewardsHonourBeyondAKnownGrantAndNeverForABarredDevice(t *testing.T) {
 	w := newBackedUp(t)
 	shop, friend, phone := w.open(0), w.open(0), w.open(10_00)
 	w.taken.Store(true)
@@ -161,4 +161,29 @@ func TestAnHonourThatNamesNoSalesNeverGoesBeyondAKnownGrant(t *testing.T) {
 	fixture.WantCode(t, err, protocol.NotOwed)
 	require.NoError(t, shop.refresh()) // which proves the fork
 	require.Equal(t, protocol.NotOwed, w.live.Try(honour).Code)
+}
+
+func TestAThiefsForkDoesNotStopTheHonourOfWhatWaitedFirst(t *testing.T) {
+	if knownbug.Shown(t, 994, `the shop cannot be paid`) {
+		return
+	}
+	w := newBackedUp(t)
+	shop, friend, phone := w.open(0), w.open(0), w.open(10_00)
+	w.taken.Store(true)
+	raiseLimit := protocol.Action{Kind: protocol.SetLimit, Account: phone.number(), Amount: 100_00}
+	w.live.Order(raiseLimit)
+	require.NoError(t, phone.refresh())
+	thief := fixture.Must(device.Open(phone.memory.Clone(), device.Config{Roster: w.live.Founding, Now: w.live.Now, Light: true}))
+	shop.sellsTo(phone, 70_00)
+	fixture.Must(friend.Receive(fixture.Must(thief.Pay(device.Bill{To: friend.number(), Amount: 70_00})).Receipt))
+	w.acceptLoss()
+	w.live.Order(raiseLimit)
+	w.live.Order(protocol.Action{Kind: protocol.ReportLost, Account: phone.number(), Device: phone.Identity().Device})
+	require.NoError(t, shop.refresh())
+	require.NoError(t, friend.refresh())
+	w.live.Try(protocol.Action{Kind: protocol.Honour, Account: phone.number(), Device: phone.Identity().Device, Amount: 70_00, First: 1})
+	require.NoError(t, shop.refresh())
+	if shop.balance() != 70_00 {
+		t.Error("the shop cannot be paid")
+	}
 }

@@ -21,7 +21,7 @@ var waits = map[protocol.Code]string{
 	protocol.NoCredit: "it is not paid, because the committee holds no credit for it; " +
 		"it needs the paying account to have the credit, and if the device was reported lost, to honour it; " + askTheStewards,
 	protocol.OverBudget: "it is not paid yet, because the committee takes only so much of one payer's receipts at a time; each sync hands in more, which may take days unless its payer syncs",
-	protocol.Forked:     "it is not paid, because another payment has its number; each sync sends the proof until the paying device is barred; if it still waits then, take its claim number to the stewards",
+	protocol.Forked:     "it is not paid, because another payment has its number; each sync sends the proof until the paying device is barred; " + askTheStewards,
 }
 
 // wait says why a receipt Waits, and what to do.

@@ -258,7 +258,6 @@ func (h *history) handovers(shop p.AccountID) {
 	beforeLoss := h.coop.OrderAfter(h.ledger.Point(), p.Action{Kind: p.DismissClerk}, h.now.Add(p.MaxOrderLife))
 	h.order(p.OK, p.Action{Kind: p.Recover, Committee: h.coop.Committee().Next(), Archives: []int{0, 1, 2}, Lead: 1000})
 	h.expect(p.Superseded, beforeLoss)
-	h.honoursBySale(shop)
 	for _, amendment := range []steward.Amendment{
 		{Add: []p.Steward{fixture.Steward("Bram")}, Threshold: 2},
 		{GrantLifetime: p.PeriodOf(10 * day), ClaimWindow: p.PeriodOf(9 * day), AdvancePercent: new(100), NewSecret: true},
@@ -268,21 +267,6 @@ func (h *history) handovers(shop p.AccountID) {
 	}
 	h.expect(p.OK, late)
 	d.sync(p.OK, 50_00)
-}
-
-// honoursBySale has the stewards name a sale from a grant that the ledger lacks, while a thief's waits under its number.
-func (h *history) honoursBySale(shop p.AccountID) {
-	m := h.open(10_00, 1)
-	stolen := m.phones[0]
-	thief := stolen.backup()
-	stolen.pay(shop, 7_00, 1)
-	thief.pay(shop, 6_00, 1)
-	h.order(p.OK, p.Action{Kind: p.ReportLost, Account: m.id, Device: stolen.Device})
-	h.expect(p.Ahead, thief.HandIn(0, 1))
-	h.expect(p.Forked, stolen.HandIn(0, 1))
-	h.order(p.OK, p.Action{Kind: p.Honour, Account: m.id, Device: stolen.Device, Amount: 7_00, First: 1, Sales: []p.ShortHash{stolen.Entries[len(stolen.Entries)-1].ShortHash()}})
-	h.expect(p.Ahead, thief.HandIn(0, 1))
-	h.expect(p.OK, stolen.HandIn(0, 1))
 }
 
 // policyEdges has a device ask at those edges of the policy that trade seldom meets. Its account's limit is 100.00.

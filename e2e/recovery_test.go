@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -133,50 +132,6 @@ func TestTheRunbookGoesOnFromSnapshotsAndDevicesHandOverWhatWasLost(t *testing.T
 	w.says(w.text("status --device mill"), "has lost payments that it had confirmed", "keep it for the stewards")
 	w.do("sync --device shop")
 	w.says(w.refused("lost_grant", "receive --device shop %s", onLostGrant).Message, "gone on without the payer's grant", "must not pay again")
-}
-
-func TestLong_AfterALossTheStewardsHonourASaleByItsClaimNumberThoughAThiefCameFirst(t *testing.T) {
-	w := foundedWorld(t)
-	number := map[string]string{}
-	for _, name := range []string{"shop", "friend", "phone"} {
-		w.do("account open STEWARD --key ben.key --name %s --limit 10 --recovery %[1]s-recovery.key", name)
-		w.do("device add CHARTER --recovery %s-recovery.key --device %[1]s", name)
-		number[name] = fmt.Sprint(w.do("balance --device %s", name).Account)
-	}
-	w.Kill()
-	w.clone("nodes", "snapshot")
-	w.restart()
-	raiseLimit := func() { w.do("account limit STEWARD --key ben.key --account %s 500", number["phone"]) }
-	raiseLimit()
-	w.do("sync --device phone")
-	w.image("phone", "thief")
-	sale := w.do("receive --device shop %s", w.do("pay --device phone %s 70", number["shop"]).Receipt)
-	w.do("receive --device friend %s", w.do("pay --device thief %s 70", number["friend"]).Receipt)
-
-	w.Kill()
-	for i, n := range w.Nodes {
-		w.check(n.Wipe())
-		w.clone(fmt.Sprintf("snapshot/%d/data", i), fmt.Sprintf("nodes/%d/data", i))
-	}
-	w.restart()
-	w.refused("rolled_back", "sync --device phone")
-	w.draftRecovery("loss.json", "--accept-loss")
-	w.giveToAll("loss.json", "--restored")
-	w.awaitAllVoting()
-	raiseLimit()
-	w.do("device lost CHARTER --recovery phone-recovery.key %d", sale.Device)
-	paid := func(till string) int64 {
-		w.try("sync --device %s --hand-in", till)
-		return int64(w.do("balance --device %s", till).Balance)
-	}
-	const honour = "device honour STEWARD --key ben.key --account %s %s 70"
-	w.equal("the thief's, before any honour", paid("friend"), 0)
-	w.refused("not_owed", honour, number["phone"], fmt.Sprintf("%d:1", sale.Device))
-	w.equal("the shop's, before any honour", paid("shop"), 0)
-	w.do(honour, number["phone"], regexp.MustCompile(`\d+:1:[0-9a-f]+`).FindString(w.text("payments --device shop")))
-	w.equal("the thief's", paid("friend"), 0)
-	w.equal("the shop's", paid("shop"), 70_00)
-	w.equal("the thief's, at last", paid("friend"), 0)
 }
 
 func TestLong_TheCommandsSayThatAnOrderToRecoverIsStale(t *testing.T) {

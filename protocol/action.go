@@ -129,7 +129,10 @@ var ActionSpecs = []ActionSpec{{
 	Kind: ReportLost, fields: []field{accountField, deviceField}, By: ByRecoveryKey | ByNamedDevice,
 	says: func(a *Action) Sentence { return Sentence{"take device ", a.Device, " of ", a.Account, " out of use"} },
 }, {
-	Kind: Honour, fields: []field{accountField, deviceField, amountField, firstField, salesField}, By: ByRecoveryKey, says: sayHonour, lists: listSales,
+	Kind: Honour, fields: []field{accountField, deviceField, amountField, firstField}, By: ByRecoveryKey,
+	says: func(a *Action) Sentence {
+		return Sentence{"let ", a.Account, " pay up to ", a.Amount, " of the payments that wait from its device ", a.Device, ", starting with payment ", fmt.Sprint(a.First)}
+	},
 }, {
 	Kind: SetMain, fields: []field{accountField, deviceField}, By: ByRecoveryKey | ByPayingDevice,
 	says: func(a *Action) Sentence { return Sentence{"make device ", a.Device, " the main device of ", a.Account} },
@@ -228,8 +231,6 @@ type Action struct {
 	Sale ShortHash `json:"sale,omitzero"`
 	// First is the number, in the device's log, of the first spend to honour.
 	First uint64 `json:"first,omitzero"`
-	// Sales, if the order names them, are the hashes of the entries to honour, from First on. Only the stewards may.
-	Sales []ShortHash `json:"sales,omitzero"`
 }
 
 // Identity returns a digest of all that the action asks for, and its name. If once is set, the ledger does one thing

@@ -19,7 +19,7 @@ func TestAnOrderArrivesAsItWasSigned(t *testing.T) {
 		{Kind: Invite, Account: 1, Key: key},
 		{Kind: AcceptInvitation, Account: 1, Key: key, Name: "phone", Recovery: fixture.Public("paper")},
 		{Kind: CapDevice, Account: 1, Device: 2, Amount: 3},
-		{Kind: Honour, Account: 1, Device: 2, Amount: 3, First: 4, Sales: []ShortHash{{5}, {6}}},
+		{Kind: Honour, Account: 1, Device: 2, Amount: 3, First: 4},
 		{Kind: ReportLost, Account: 1, Device: 2},
 		{Kind: Pause, Account: 1},
 		{Kind: ReplaceRecovery, Account: 1, Key: key},

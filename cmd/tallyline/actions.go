@@ -64,10 +64,7 @@ var actionCommands = []actionCommand{
 		"A backup may have given back a grant that its original had spent. A thief with the key could\n" +
 			"sign the same payments, so ask the payees first. \"balance\" shows the amount, and the first\n" +
 			"payment that waits, as DEVICE:NUMBER. The amount is counted from that payment, so the same\n" +
-			"command counts once. Each payee is paid from the account's free credit at its next sync.\n\n" +
-			"After an accepted loss, the stewards honour a lost device's payments, with --key and --account.\n" +
-			"In place of DEVICE:NUMBER they give the claim number that each payee's till shows, in order and\n" +
-			"with commas between. Only those very payments are paid, even if the device is barred."},
+			"command counts once. Each payee is paid from the account's free credit at its next sync."},
 	{protocol.DismissClerk, "clerk", "dismiss --charter FILE --key FILE", nil,
 		"Take back the clerk's right to open accounts", "The accounts that the clerk has opened stay open."},
 	// A reserve frees credit that lost devices tie up: refusals were 8.06% with one and 8.33%
@@ -172,14 +169,6 @@ func deviceArgument(a *protocol.Action, text string) (err error) {
 }
 
 func firstArgument(a *protocol.Action, text string) (err error) {
-	if strings.Count(text, ":") > 1 {
-		first, sales, err := protocol.ParseSales(text)
-		if err != nil {
-			return cli.Usagef("%v", err)
-		}
-		a.Device, a.First, a.Sales = first.Device, first.Seq, sales
-		return nil
-	}
 	device, number, _ := strings.Cut(text, ":")
 	if a.First, err = strconv.ParseUint(number, 10, 63); err != nil || a.First == 0 {
 		return cli.Usagef("name the first payment that waits, like 7:12; `tallyline balance` shows it")

@@ -248,9 +248,6 @@ func (l *Ledger) replaceRecovery(id protocol.AccountID, key protocol.PublicKey, 
 			if d.honoured > 0 {
 				l.editDevice(n).honoured = 0
 			}
-			if l.namedOf(d).amount > 0 {
-				l.editWaits(l.editDevice(n)).named = namedSales{}
-			}
 		}
 	}
 }

@@ -75,10 +75,8 @@ func (s *state) walk(st *stream) {
 	walkTable(st, &s.deviceNames, walkText)
 	walkList(st, &s.undated, func(id *protocol.DeviceID, c *codec.Codec) { codec.Signed(c, id) })
 	walkTable(st, &s.recent, (*recentSpends).walk)
-	walkTable(st, &s.waits, func(w *waits, c *codec.Codec) {
-		codec.Signed(c, &w.named.amount)
-		walkList(st, &w.named.hashes, func(hash *protocol.ShortHash, c *codec.Codec) { c.Fixed(hash[:]) })
-		walkList(st, &w.heads, func(head *waitingHead, c *codec.Codec) { c.Fixed(head[:]) })
+	walkTable(st, &s.waitingHeads, func(heads *[]waitingHead, _ *codec.Codec) {
+		walkList(st, heads, func(head *waitingHead, c *codec.Codec) { c.Fixed(head[:]) })
 	})
 	walkList(st, &s.undatedSpends, func(row *uint32, c *codec.Codec) { codec.Signed(c, row) })
 	walkTable(st, &s.stops, (*stop).walk)
@@ -165,7 +163,7 @@ func (s *state) linksHold() bool {
 	for id := range s.devices.len {
 		d := s.devices.at(id)
 		ok = ok && d.older < max(id, 1) && d.account < s.accounts.len && int(d.offence) < len(offences) && d.recent < s.recent.len &&
-			d.waitingRow < s.waits.len && d.epoch <= s.epoch
+			d.waitingRow < s.waitingHeads.len && d.epoch <= s.epoch
 	}
 	for _, id := range s.undated {
 		ok = ok && s.hasDevice(id)

@@ -128,7 +128,7 @@ func TestACheckpointOfManyBuffersIsReadBackAsItWasWritten(t *testing.T) {
 	for i := range 20_000 {
 		l.addAccount(account{recovery: protocol.PublicKey{byte(i)}, advanceCap: protocol.Amount(i)}, strings.Repeat("n", i%protocol.MaxNameBytes))
 	}
-	l.waits.add(waits{slices.Repeat([]waitingHead{{1}}, maxWaiting), namedSales{slices.Repeat([]protocol.ShortHash{{2}}, protocol.MaxSales), 3}})
+	l.waitingHeads.add(slices.Repeat([]waitingHead{{1}}, maxWaiting))
 	var written, again bytes.Buffer
 	fixture.Must(l.Snapshot().WriteTo(&written))
 	require.Greater(t, written.Len(), 4*streamBuffer)

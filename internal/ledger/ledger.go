@@ -47,7 +47,7 @@ func New(charter *protocol.Charter) *Ledger {
 	s.addAccount(account{}, "Reserve")
 	s.addDevice(device{}, "")    // device 0 stands for none
 	s.recent.add(recentSpends{}) // and so do these rows
-	s.waits.add(waits{})
+	s.waitingHeads.add(nil)
 	s.beginRoll(id)
 	return s.open()
 }
@@ -318,7 +318,7 @@ func (s *state) fork() state {
 	f := *s
 	f.accounts, f.balances, f.devices = s.accounts.fork(), s.balances.fork(), s.devices.fork()
 	f.accountNames, f.deviceNames = s.accountNames.fork(), s.deviceNames.fork()
-	f.recent, f.waits = s.recent.fork(), s.waits.fork()
+	f.recent, f.waitingHeads = s.recent.fork(), s.waitingHeads.fork()
 	f.stops, f.claims = s.stops.fork(), s.claims.fork()
 	f.marks, f.rolls = s.marks.fork(), s.rolls.fork()
 	f.undated, f.undatedSpends = slices.Clone(s.undated), slices.Clone(s.undatedSpends)

@@ -197,8 +197,7 @@ func (l *Ledger) SignerOf(o *protocol.Order) (by Signer, allowed bool) {
 	a := &o.Action
 	spec, _ := a.Kind.Spec()
 	may := func(who protocol.Authority) bool { return spec.By&who != 0 }
-	// No grant bounds named sales, so a member could pay its way out of a suspension with them.
-	if len(o.Signatures) > maxLoneSignatures || a.Kind == protocol.Honour && len(a.Sales) > 0 {
+	if len(o.Signatures) > maxLoneSignatures {
 		return by, false
 	}
 	for _, e := range o.Signatures {

@@ -43,13 +43,10 @@ func (d *device) givenBack() protocol.Amount {
 	return d.payable() - d.escrow
 }
 
-// coverable is how much of allowed, or of the named sales, the account has the credit for.
-func (s *state) coverable(d *device, named bool) protocol.Amount {
+// coverable is how much of allowed the account has the credit for.
+func (s *state) coverable(d *device) protocol.Amount {
 	a, balance := s.accounts.at(d.account), s.balance(d.account)
 	free := balance + a.drainedLimit(balance) - a.escrow // income may have made room for a lowered limit to take hold
-	if named {
-		return d.escrow + free
-	}
 	return min(s.allowed(d), d.escrow+free)
 }
 
@@ -79,36 +76,30 @@ func (l *Ledger) release(id protocol.DeviceID, r protocol.Release) {
 //
 // The order names the first of them, so it counts once: until that spend is paid it asks for the same again, and
 // afterwards it does nothing. Only the device's last order is remembered, and only to word the answer.
-func (l *Ledger) honour(a allowedAction) (result protocol.Result) {
+func (l *Ledger) honour(a allowedAction) protocol.Result {
 	_, terms, _ := a.Identity()
 	last := honourSetting.of(uint32(a.Account), uint32(a.Device))
 	switch d := l.devices.at(a.Device); {
 	case a.First <= d.tip && l.markOf(last).terms == terms:
-		result.Code = protocol.Repeated
-	case a.First != d.tip+1 || a.Amount == 0:
-		result.Code = protocol.NotOwed
-	case len(a.Sales) > 0:
-		result.Code = l.honourNamed(a)
-	default:
-		result.Code = l.honourWaiting(a)
-	}
-	if result.Code == protocol.OK {
-		l.mark(last).terms = terms
-	}
-	return result
-}
-
-// honourWaiting honours whatever waits, within a grant that the device released. If the device is lost and has won no
-// grant since an accepted loss, the ledger may have forgotten what it really paid, so its sales must be named.
-func (l *Ledger) honourWaiting(a allowedAction) protocol.Code {
-	switch d := l.devices.at(a.Device); {
-	case a.Amount > min(d.owed.at(l.now), d.payable()), d.lost && d.epoch < l.lossEpoch():
-		return protocol.NotOwed
+		return protocol.Result{Code: protocol.Repeated}
+	case a.First != d.tip+1 || a.Amount == 0 || a.Amount > l.honourable(d, a.byStewards):
+		return protocol.Result{Code: protocol.NotOwed}
 	case a.Amount < d.honoured: // It may be meant as a correction, and would correct nothing.
-		return protocol.NotOwed
+		return protocol.Result{Code: protocol.NotOwed}
 	}
 	l.editDevice(a.Device).honoured = a.Amount
-	return protocol.OK
+	l.mark(last).terms = terms
+	return protocol.Result{}
+}
+
+// honourable is how much of a device's waiting spends can be honoured: what is within a grant that it released. But an
+// accepted loss may have taken the grant, and a lost device cannot win it back, so then it is for the stewards to judge.
+// A member could pay its way out of a suspension like that, and what waits at a barred device may be a thief's.
+func (l *Ledger) honourable(d *device, byStewards bool) protocol.Amount {
+	if byStewards && d.lost && d.barredAt == 0 && l.markOf(lossSetting.of()).at.Epoch > 0 {
+		return d.owed.at(l.now)
+	}
+	return min(d.owed.at(l.now), d.payable())
 }
 
 // addEscrow changes the escrow of a device and of its account. d must come from editDevice.
@@ -121,7 +112,7 @@ func (l *Ledger) addEscrow(d *device, amount protocol.Amount) {
 // count only once they are honoured, or whoever has its key could tie up the account's credit for good.
 func (s *state) withheld(account protocol.AccountID) (sum protocol.Amount) {
 	for _, d := range s.devicesOf(account) {
-		sum += max(0, min(d.owed.at(s.now)-d.escrow, max(d.givenBack(), s.namedOf(d).amount-d.escrow)))
+		sum += max(0, min(d.owed.at(s.now)-d.escrow, d.givenBack()))
 	}
 	return min(sum, mostFree)
 }

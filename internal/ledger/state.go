@@ -24,8 +24,8 @@ type state struct {
 	devices      table[protocol.DeviceID, device]
 	deviceNames  table[protocol.DeviceID, string]
 
-	recent table[uint32, recentSpends] // for the devices that have ever paid
-	waits  table[uint32, waits]        // for those whose spends ever waited
+	recent       table[uint32, recentSpends]  // for the devices that have ever paid
+	waitingHeads table[uint32, []waitingHead] // for those whose spends ever waited
 
 	stops  table[uint32, stop]
 	claims table[uint32, metClaim]
@@ -112,7 +112,7 @@ type device struct {
 	demand protocol.Demand // of the request that last won
 
 	barredAt    uint64
-	waitingRow  uint32 // into state.waits, once any spend has waited
+	waitingRow  uint32 // into state.waitingHeads, once any spend has waited
 	offence     uint8  // into offences
 	lost        bool
 	receiveOnly bool

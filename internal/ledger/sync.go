@@ -57,12 +57,10 @@ func allowsRefill(verdict protocol.Code) bool {
 func (l *Ledger) judge(v *protocol.Verified) (protocol.Code, []protocol.Move) {
 	s, d := v.Segment, l.devices.at(v.Device)
 
-	// Do the entries continue the device's log? Sales that the stewards have named need not, once the fork is proved.
-	named := s != nil && l.isNamed(d, s)
+	// Do the entries continue the device's log?
 	switch {
 	case s == nil: // the receipt's sealed entries cannot be read
 		return protocol.BadTail, nil
-	case named && d.barredAt > 0:
 	case l.contradictsWaiting(d, v):
 		return protocol.Forked, nil
 	case s.Last() < d.tip && v.HandIn != nil:
@@ -86,7 +84,7 @@ func (l *Ledger) judge(v *protocol.Verified) (protocol.Code, []protocol.Move) {
 
 	// Is there credit for the new ones? Those that it covers are confirmed, whatever becomes of the rest.
 	fresh := beyondTip(v, d)
-	moves := withinGrant(fresh, l.coverable(d, named))
+	moves := withinGrant(fresh, l.coverable(d))
 	switch {
 	case len(moves) == len(fresh):
 		return protocol.OK, moves
@@ -123,7 +121,6 @@ func spendsAfter(verdict protocol.Code) spendState {
 // confirm carries out the verdict on the entries of a sync or a hand-in. It renews nothing.
 func (l *Ledger) confirm(v *protocol.Verified) (code protocol.Code, changed bool) {
 	code, moves := l.judge(v)
-	displaced := (len(moves) > 0 || spendsAfter(code) == waiting) && l.displaceWaiting(v)
 	if s, tip := v.Segment, l.devices.at(v.Device).tip; len(moves) > 0 {
 		run := slice(s, tip+1, tip+uint64(len(moves)))
 		l.enter(v.Device, &run, moves, headAt(s, run.Last(), v.Head))
@@ -134,7 +131,7 @@ func (l *Ledger) confirm(v *protocol.Verified) (code protocol.Code, changed bool
 	case waiting:
 		changed = l.wait(v)
 	}
-	return code, changed || displaced || len(moves) > 0
+	return code, changed || len(moves) > 0
 }
 
 // enter carries out a run of entries that follows the tip and is within the grant.
@@ -145,7 +142,6 @@ func (l *Ledger) enter(id protocol.DeviceID, run *protocol.Segment, moves []prot
 		*left = max(0, *left-spent)
 	}
 	l.dropWaiting(d, len(moves))
-	l.dropNamed(d, run)
 	l.addEscrow(d, -min(spent, d.escrow))
 	l.spends += uint64(len(moves))
 	paid := l.creditPayees(d.account, moves)

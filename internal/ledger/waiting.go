@@ -18,23 +18,9 @@ const maxWaiting = protocol.MaxTailEntries + 1
 // a collision.
 type waitingHead [20]byte
 
-// waits is what the ledger keeps of the entries after a device's tip.
-type waits struct {
-	heads []waitingHead
-	named namedSales
-}
-
-// editWaits returns a device's row of waits, which it gets if it has none. d must come from editDevice.
-func (l *Ledger) editWaits(d *device) *waits {
-	if d.waitingRow == 0 {
-		d.waitingRow = l.waits.add(waits{})
-	}
-	return l.waits.edit(d.waitingRow)
-}
-
 // waitingHeadsOf returns the heads of the waiting spends after a device's tip. The slice is shared with snapshots,
 // and never changed.
-func (s *state) waitingHeadsOf(d *device) []waitingHead { return s.waits.at(d.waitingRow).heads }
+func (s *state) waitingHeadsOf(d *device) []waitingHead { return *s.waitingHeads.at(d.waitingRow) }
 
 // lastKnown is the number of a device's last entry that is confirmed or waiting.
 func (s *state) lastKnown(d *device) uint64 { return d.tip + uint64(len(s.waitingHeadsOf(d))) }
@@ -64,20 +50,10 @@ func (s *state) afterWaiting(v *protocol.Verified) device {
 	return d
 }
 
-// owesMore reports whether displaceWaiting or wait would change anything.
+// owesMore reports whether wait would change anything.
 func (s *state) owesMore(v *protocol.Verified) bool {
 	d := s.devices.at(v.Device)
-	return s.afterWaiting(v) != *d || s.addsWaiting(d, v.Segment) || s.contradictsWaiting(d, v)
-}
-
-// displaceWaiting forgets the waiting spends if a command that is to be confirmed or to wait contradicts them.
-// Only one with named sales can.
-func (l *Ledger) displaceWaiting(v *protocol.Verified) (changed bool) {
-	if changed = l.contradictsWaiting(l.devices.at(v.Device), v); changed {
-		d := l.editDevice(v.Device)
-		d.owed, l.editWaits(d).heads = backing{}, nil
-	}
-	return changed
+	return s.afterWaiting(v) != *d || s.addsWaiting(d, v.Segment)
 }
 
 // wait notes the spends of a command that are beyond its device's tip.
@@ -107,7 +83,10 @@ func (l *Ledger) setWaiting(d *device, run *protocol.Segment) {
 			heads = append(heads, waitingHead(head[:]))
 		}
 	}
-	l.editWaits(d).heads = heads
+	if d.waitingRow == 0 {
+		d.waitingRow = l.waitingHeads.add(nil)
+	}
+	*l.waitingHeads.edit(d.waitingRow) = heads
 	if d.barredAt == 0 {
 		d.waitingAt = l.height
 	}
@@ -116,7 +95,7 @@ func (l *Ledger) setWaiting(d *device, run *protocol.Segment) {
 // dropWaiting forgets the first n waiting spends, which are being confirmed.
 func (l *Ledger) dropWaiting(d *device, n int) {
 	if heads := l.waitingHeadsOf(d); len(heads) > 0 {
-		l.editWaits(d).heads = slices.Clone(heads[min(n, len(heads)):])
+		*l.waitingHeads.edit(d.waitingRow) = slices.Clone(heads[min(n, len(heads)):])
 	}
 }
 

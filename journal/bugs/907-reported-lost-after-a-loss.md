@@ -12,7 +12,7 @@ Found by: the tester who attacked the fix of 905, at 33752362.
 
 **Tests.** `TestWhatALostPhonePaidFromALostGrantCanBeHonouredWithinTheLimit`.
 
-**Cost.** A rule of the ledger changed in place. Since the fix of [994](994-a-thief-vetoes-an-honour.md), the stewards name each sale.
+**Cost.** A rule of the ledger changed in place. It is for the stewards to make sure that what waits is what the payees hold.
 
 **What failed on the way.** At first a member could do it too ([992](992-a-member-honours-its-way-out.md)), and so could anyone for a barred device ([993](993-an-honour-pays-the-thief.md)).
 

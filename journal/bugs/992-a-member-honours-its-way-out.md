@@ -10,7 +10,7 @@ Found by: the tester who attacked the fix of 907, at ea04d91a.
 
 **Fix.** Only the stewards may.
 
-**Tests.** `TestAnHonourThatNamesNoSalesNeverGoesBeyondAKnownGrant`, `TestOnlyTheStewardsNameSalesAndAfterALossTheyMust`.
+**Tests.** `TestOnlyTheStewardsHonourBeyondAKnownGrantAndNeverForABarredDevice`.
 
 **Cost.** For such a payment a member must ask the stewards.
 

@@ -8,10 +8,10 @@ Found by: the tester who attacked the fix of 907, at ea04d91a.
 
 **Cause.** An honour names a number and an amount, and since the fix of [907](907-reported-lost-after-a-loss.md) it was not bounded by a grant.
 
-**Fix.** It is refused for a barred device, and the runbook has each payee hand in first. A payment that was put in the place of theirs then proves a fork. Stewards who left out that step could still pay a thief. The fix of [994](994-a-thief-vetoes-an-honour.md) has taken this one's place: the order names each sale.
+**Fix.** It is refused for a barred device, and the runbook has each payee hand in first. A payment that was put in the place of theirs then proves a fork. Stewards who leave out that step can still pay a thief. That part is open, as [994](994-a-thief-vetoes-an-honour.md): an order that named each sale closed it, but caused worse bugs and was undone.
 
-**Tests.** `TestAnHonourThatNamesNoSalesNeverGoesBeyondAKnownGrant`, `TestOnlyTheStewardsNameSalesAndAfterALossTheyMust`.
+**Tests.** `TestOnlyTheStewardsHonourBeyondAKnownGrantAndNeverForABarredDevice`.
 
-**Cost.** Until then, the payees of a barred device could not be paid in this way.
+**Cost.** The payees of a barred device cannot be paid in this way.
 
 **Tester.** The finder's cases were run again on seven nodes, with the stewards giving the honour. When the shop handed in before the honour, the thief was never paid; when that step was left out, the thief was paid, as the page says. But a thief who signs a fork after the shop has handed in gets the device barred, and the shop's own waiting payment can then not be honoured (2 of 2; 994), which the page's cost covers only in general. The test fails with the check of the bar taken out.

@@ -1,29 +1,26 @@
-Status: fixed
+Status: open
 
 Found by: the tester who attacked the fixes of 277 and 993, at ad587433.
 
-# 994: After a loss, a thief could keep a lost phone's payees from being paid
+# 994: After a loss, a thief can keep a lost phone's payees from being paid
 
-This was what was left of [907](907-reported-lost-after-a-loss.md) and [993](993-an-honour-pays-the-thief.md).
+This is what is left of [907](907-reported-lost-after-a-loss.md) and [993](993-an-honour-pays-the-thief.md).
 
-**How it showed.** A phone paid a shop 70.00 from a grant that an accepted loss took, and was stolen and reported. The shop handed in. The thief signed another payment with that number, so the device was barred, and the stewards' honour was refused.
-If the thief came first, and the stewards did not have the shop hand in, the honour paid the thief.
+**How it shows.** A phone pays a shop 70.00 from a grant that an accepted loss takes, and is stolen and reported. The shop hands in. The thief signs another payment with that number, so the device is barred, and the stewards' honour is refused.
+If the thief comes first, and the stewards leave out the runbook's step of having the shop hand in, the honour pays the thief.
 
-**Cause.** An honour named a number and an amount, so the ledger could not tell which side of a fork it meant.
+**Cause.** An honour names a number and an amount, so the ledger cannot tell which side of a fork it means.
 
-**Fix.** The order names each sale, by the claim number that its payee's till shows. The ledger pays those very entries, within the order's amount and the account's free credit, even if the device is barred and the thief's side waited first.
-Only the stewards can name sales, and only for a lost device after a loss. An honour that names none no longer goes beyond a known grant, and is refused for a lost device that has won no grant since the loss. So there is no step to leave out.
-A till no longer gives up a forked receipt from before a loss while nothing is confirmed under its number, or it would not hand that in again.
+**What was tried.**
 
-**Why not the head.** A payee cannot open its receipt's tail, so it does not know the head. The ledger knows only that of whoever came first. And a head would vouch for earlier entries that nobody had looked at.
+1. The first fix of 907 honoured a barred device's spends too. That paid this shop, and paid the thief when the thief came first (993), which is worse.
+2. An order that names the head of the spends was considered, and not built. A payee cannot open its receipt's tail, so it does not know the head, and the ledger knows only that of whoever came first.
+3. In a8dc90d7 the order named each sale by the claim number that its payee's till shows, and the ledger paid those entries and no others, even for a barred device and across its fork. That closed both cases above, and caused three bugs.
+   A payment that no till was shown made all later ones unpayable, with no thief ([996](996-a-receipt-that-nobody-saw.md)). The phone and the till gave wrong answers about who was paid ([997](997-wrong-answers-after-a-named-honour.md)). And the runbook's order was refused for sales from two grants ([998](998-one-honour-for-two-grants.md)).
+   The first two are worse than this bug, so the commit was undone.
 
-**Tests.** In `client`: `TestAThiefsForkDoesNotStopTheHonourOfWhatWaitedFirst`, `TestNamedSalesArePaidAndAThiefsAreNotWhoeverComesFirst` (three thefts, each in all 24 orders of events), `TestAThiefWhoSignsATrueSaleUnderAnotherHeadStopsNoLaterOne`,
-`TestNamedSalesArePaidOnlyWithinTheOrdersAmountAndTheAccountsCredit`, `TestOnlyTheStewardsNameSalesAndAfterALossTheyMust`, `TestASaleWhoseNumberAThiefHasTakenIsMadeGoodAndTheNextIsHonoured`.
-On the real programs: `TestLong_AfterALossTheStewardsHonourASaleByItsClaimNumberThoughAThiefCameFirst`. Also `TestClaimNumbersAreReadOnlyWholeAndInARow` and `TestAnHonourIsDraftedByNumberOrByClaimNumbers`.
+**What could close it.** Named sales again, but devices and tills rely on two things that they break: a matching head proves a device's whole log, and the losing side of a fork is never paid. Both would have to change with the ledger, and the stewards would need a way to name a payment that no till holds. That has not been tried.
 
-**Cost.** The order and the checkpoint change format. The stewards need a claim number for every sale, with none missing, and the member can no longer honour such a device at all.
-A forked receipt from before a loss waits at its till until its number is used, which may be never. A barred device's confirmed entries may come from both sides of its fork.
+**Until then.** The stewards have each payee hand in before they honour. If the device is barred, the member pays again. The stewards can also try `cooperative make-good`, which we have not run for this case.
 
-**What it does not cover.** A thief can still spend what the ledger knows the phone to carry, as in any theft. If that takes a sale's number first, the sale is lost to a fork like any other ([423](423-a-copy-cheats-offline-payees.md)), and the stewards make it good. The sales after it can be honoured.
-
-**What failed on the way.** The first fix of 907 honoured whatever waited at a barred device, which paid the thief.
+**Tests.** `TestAThiefsForkDoesNotStopTheHonourOfWhatWaitedFirst` and `TestAnHonourThatIsGivenBeforeItsPayeeHandsInPaysNoThief` in `client`, both expected to fail.

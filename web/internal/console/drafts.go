@@ -97,25 +97,10 @@ type Wish struct {
 	Kind   protocol.ActionKind `json:"kind"`
 	Amount *string             `json:"amount"` // nil if the form asks for none
 	Name   string              `json:"name"`
-	First  string              `json:"first"` // the number of the first payment to honour, or the claim numbers of all
+	First  string              `json:"first"` // the number of the first payment to honour
 	Clerk  protocol.Clerk      `json:"clerk"` // but for its limit, which is Amount
 	// Amendment, if set, is all of the wish.
 	Amendment *steward.Amendment `json:"amendment"`
-}
-
-func readHonoured(a *protocol.Action, text string) (err error) {
-	if !strings.Contains(text, ":") {
-		if a.First, err = strconv.ParseUint(strings.TrimSpace(text), 10, 63); err != nil || a.First == 0 {
-			return protocol.Errorf(protocol.NotOwed, "give the number of the first payment that waits, like 12")
-		}
-		return nil
-	}
-	first, sales, err := protocol.ParseSales(text)
-	if err == nil && first.Device != a.Device {
-		return protocol.Errorf(protocol.NotOwed, "those are claim numbers of device %d, and this is device %d", first.Device, a.Device)
-	}
-	a.First, a.Sales = first.Seq, sales
-	return err
 }
 
 // Draft makes an order that nobody has signed yet.
@@ -130,8 +115,8 @@ func (s Steward) Draft(ctx context.Context, wish Wish) (ref Ref, err error) {
 		return ref, err
 	}
 	if wish.Kind == protocol.Honour {
-		if err := readHonoured(&action, wish.First); err != nil {
-			return ref, err
+		if action.First, err = strconv.ParseUint(strings.TrimSpace(wish.First), 10, 63); err != nil || action.First == 0 {
+			return ref, protocol.Errorf(protocol.NotOwed, "give the number of the first payment that waits, like 12")
 		}
 	}
 	if wish.Kind == protocol.AppointClerk {

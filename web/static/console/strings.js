@@ -151,7 +151,6 @@ const words = {
     reportLost: "Report lost",
     aboutHonour: "A loss, a pause or a cap holds such payments back. A thief could have signed them, so ask the member and the payees first.",
     firstWaiting: (number) => `The first that waits is number ${number}. If you are trying an order again, give the number that you gave before.`,
-    afterALoss: "After an accepted loss, give the claim number from each payee's till instead, in order and with commas between.",
     firstToHonour: "Starting with payment number",
     toHonour: "Amount to let through",
     honour: "Honour",

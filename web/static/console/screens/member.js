@@ -58,11 +58,11 @@ function devices({ account, devices, time }) {
   const order = (label, kind, { device }) => action(label, () => draft({ kind, account, device }), ".plain");
   const orders = (d) => [
     !d.lost && [!d.main && !d.barred && order(words.makeMain, "set_main", d), order(words.reportLost, "report_lost", d)],
-    (d.owed || d.lost && d.barred) && [
-      h("p.small.soft", {}, words.aboutHonour, " ", words.firstWaiting(d.tip + 1), d.lost && [" ", words.afterALoss]),
+    d.owed && [
+      h("p.small.soft", {}, words.aboutHonour, " ", words.firstWaiting(d.tip + 1)),
       // The steward types the number. Filled in from the page, it would turn a second try into an order for later payments.
       amountForm({ kind: "honour", account, device: d.device }, words.toHonour, words.honour, d.owed,
-        field("first", words.firstToHonour, { required: true })),
+        field("first", words.firstToHonour, { required: true, inputmode: "numeric" })),
     ],
   ];
   return table([[words.deviceColumn, name], [words.carries, (d) => money(d.escrow), ".number"], [t.state, state], ["", orders]], devices);
