@@ -74,10 +74,11 @@ func TestAPaymentWhoseReceiptNobodySawIsHonouredWithTheSalesAfterIt(t *testing.T
 
 // A thief takes the first sale's number, and the stewards try to honour the second sale.
 func TestAPhoneAndItsPayeesSayWhoWasPaidAfterAnHonourAcrossAFork(t *testing.T) {
-	for name, c := range map[string]struct{ grantIsLost, foundFirst bool }{
+	for name, c := range map[string]struct{ grantIsLost, foundFirst, synced bool }{
 		"the grant is from after the loss":     {},
 		"the phone turns up before the honour": {grantIsLost: true, foundFirst: true},
 		"the phone turns up after the honour":  {grantIsLost: true},
+		"the lost blocks had confirmed both":   {grantIsLost: true, synced: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			x := newLostPhone(t)
@@ -90,6 +91,9 @@ func TestAPhoneAndItsPayeesSayWhoWasPaidAfterAnHonourAcrossAFork(t *testing.T) {
 			x.shop.sellsTo(x.phone, 40_00)
 			second := x.mill.sellsTo(x.phone, 30_00)
 			x.friend.sellsTo(thief, 1_00)
+			if c.synced {
+				x.sync(x.phone)
+			}
 			if c.grantIsLost {
 				x.lose()
 			}
@@ -107,6 +111,8 @@ func TestAPhoneAndItsPayeesSayWhoWasPaidAfterAnHonourAcrossAFork(t *testing.T) {
 
 			payments := fixture.Must(x.phone.Payments())
 			require.Len(t, payments, 2)
+			reopened := fixture.Must(device.Open(x.phone.memory.Clone(), device.Config{Roster: x.live.Founding, Now: x.live.Now, Recent: 100, History: x.phone.history}))
+			require.Equal(t, payments, fixture.Must(reopened.Payments()))
 			for _, p := range payments {
 				till := map[protocol.AccountID]keptDevice{x.shop.number(): x.shop, x.mill.number(): x.mill}[p.To]
 				progress, why := device.Refused, device.RestoredCopy
@@ -155,5 +161,27 @@ func TestAnHonourThatIsGivenBeforeItsPayeeHandsInPaysNoThief(t *testing.T) {
 	x.sync(x.friend)
 	if x.friend.balance() != 0 {
 		t.Error("the thief was paid")
+	}
+}
+
+func TestAPaymentThatLostItsNumberAfterALossIsNotSaidToHaveBounced(t *testing.T) {
+	x := newLostPhone(t)
+	x.sync(x.phone)
+	thief := x.image()
+	for range 3 { // The phone must ask about all but the last.
+		x.shop.sellsTo(x.phone, 20_00)
+		x.friend.sellsTo(thief, 1_00)
+	}
+	x.sync(x.phone)
+	x.lose()
+	x.sync(x.friend)
+	for range 2 {
+		_ = x.phone.refresh() // It is told that it is a copy.
+	}
+	x.wantBalances(0, 0, 3_00)
+	payments := fixture.Must(x.phone.Payments())
+	require.Len(t, payments, 3)
+	for _, p := range payments {
+		require.Equal(t, device.RestoredCopy, p.Why, "payment %d is %s", p.Seq, p.Progress)
 	}
 }

@@ -20,9 +20,15 @@ type stray struct {
 	Progress Progress
 }
 
+// displaced is how a stray is kept that is Refused because another entry has its number. After an accepted loss,
+// that can be one which the device once had as confirmed, so its number does not tell it from one that bounced.
+const displaced = Pending + 1
+
 // progress says how far one of the device's own entries has got.
 func (s *state) progress(seq uint64) Progress {
-	if progress, strayed := s.strays[seq]; strayed {
+	if progress, strayed := s.strays[seq]; progress == displaced {
+		return Refused
+	} else if strayed {
 		return progress
 	} else if seq <= s.Confirmed {
 		return Confirmed
@@ -32,16 +38,16 @@ func (s *state) progress(seq uint64) Progress {
 
 // whyRefused tells a spend that was confirmed and came back from one whose number another copy has used.
 func (s *state) whyRefused(seq uint64) protocol.Code {
-	if seq > s.Confirmed {
+	if seq > s.Confirmed || s.strays[seq] == displaced {
 		return RestoredCopy
 	}
 	return Bounced
 }
 
-// refuseSpend records that one of the device's own spends will not reach its payee.
-func (s *state) refuseSpend(seq uint64, e protocol.Entry) {
+// refuseSpend records that one of the device's own spends will not reach its payee. how is Refused or displaced.
+func (s *state) refuseSpend(seq uint64, e protocol.Entry, how Progress) {
 	if s.progress(seq) != Refused {
-		s.noteStray(stray{seq, Refused})
+		s.noteStray(stray{seq, how})
 		s.notify(Notice{PaymentRefused, s.whyRefused(seq), e.Amount, e.To, protocol.SpendID{Device: s.Device, Seq: seq}})
 	}
 }
@@ -57,7 +63,7 @@ func (d *Device) confirm(s *protocol.Standing) {
 		switch {
 		case seq <= before || seq > s.Tip || e.To < known:
 		case e.To >= s.Accounts:
-			d.refuseSpend(seq, e)
+			d.refuseSpend(seq, e, Refused)
 		default: // the account was opened meanwhile, before the spend arrived or after
 			d.noteStray(stray{seq, Saved})
 		}
@@ -78,7 +84,7 @@ func (d *Device) doubtSpends() {
 func (d *Device) stopAsCopy(tip uint64) error {
 	for seq, e := range d.log.all() {
 		if seq >= tip {
-			d.refuseSpend(seq, e)
+			d.refuseSpend(seq, e, displaced)
 		} else if _, known := d.strays[seq]; seq > d.Confirmed && !known {
 			d.noteStray(stray{seq, Saved})
 		}
@@ -109,8 +115,10 @@ func (d *Device) Resolve(askedIn uint32, views []protocol.SpendView) error {
 			case i < 0:
 			case views[i].Line != nil:
 				d.noteStray(stray{seq, Confirmed})
-			case views[i].Confirmed: // it bounced, or another entry has its number
-				d.refuseSpend(seq, e)
+			case views[i].Bounced:
+				d.refuseSpend(seq, e, Refused)
+			case views[i].Confirmed:
+				d.refuseSpend(seq, e, displaced)
 			}
 		}
 		return nil
@@ -131,7 +139,7 @@ func (s *state) putStray(y stray) {
 
 func (s *state) readStray(c *codec.Codec) {
 	var y stray
-	if c.Struct(&y); y.Progress > Refused {
+	if c.Struct(&y); y.Progress > Refused && y.Progress != displaced {
 		c.Fail(errGarbled)
 	}
 	s.putStray(y)

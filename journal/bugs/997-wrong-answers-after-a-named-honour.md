@@ -14,8 +14,10 @@ Found by: the tester who attacked the fix of 994, at a8dc90d7.
 
 **Fix.** That attempt is undone, so the ledger confirms one side of a fork only.
 
-**Tests.** `TestAPhoneAndItsPayeesSayWhoWasPaidAfterAnHonourAcrossAFork` in `client`, with the three cases.
+The finder's cases then still gave the false reason in one, with no honour: when the lost blocks had confirmed the phone's payments. That part is older. The device took any refused payment with a number that it once had as confirmed for one that bounced. It now keeps the reason with the refusal.
 
-**Cost.** 994 is open again. The mill's sale is lost to the fork like the shop's, and both tills and the phone say so.
+**Tests.** `TestAPhoneAndItsPayeesSayWhoWasPaidAfterAnHonourAcrossAFork` in `client`, with those four cases, and `TestAPaymentThatLostItsNumberAfterALossIsNotSaidToHaveBounced`.
 
-**What failed on the way.** Nothing else was built. A mend would have changed the ledger, the device and the till at once.
+**Cost.** 994 is open again. The mill's sale is lost to the fork like the shop's, and both tills and the phone say so. A device's log has a new value for such a refusal, which an older build calls corrupt.
+
+**What failed on the way.** No mend of named sales was built. It would have changed the ledger, the device and the till at once.
