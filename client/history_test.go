@@ -221,3 +221,60 @@ func TestARefundOfAPartCountsHoweverDeepItLies(t *testing.T) {
 	rest := fixture.Must(ReadRequest(s.customer.Device, first.Bill.Rest)).Bill
 	require.EqualValues(t, 80, fixture.Must(Receive(s.Device, s.history, fixture.Must(s.customer.Pay(rest)).Receipt, bill.Ref, 90)).Bill.Due)
 }
+
+func TestABillsEarlierPaymentCountsThoughOnlyAnOlderPageHasIt(t *testing.T) {
+	for _, amounts := range [][2]protocol.Amount{{60, 40}, {100, 100}} {
+		for _, shown := range []bool{true, false} {
+			n := newNetwork(t)
+			s, friend := newStall(n), n.newMember(100)
+			s.catchUp()
+			bill := fixture.Must(ReadRequest(s.customer.Device, fixture.Must(Invoice(s.Device, 100, false)))).Bill
+			bill.Amount = amounts[0]
+			fixture.Must(s.customer.Pay(bill))
+			s.bury()
+			n.Pass(time.Hour)
+			s.bury()
+			bill.Amount = amounts[1]
+			ref, asked := bill.Ref, protocol.Amount(100)
+			if !shown {
+				ref, asked = "", 0
+			}
+			got := fixture.Must(Receive(s.Device, s.history, fixture.Must(friend.Pay(bill)).Receipt, ref, asked))
+			require.Equal(t, device.Tally{Asked: 100, Paid: amounts[0] + amounts[1], Parts: 2}, got.Bill.Tally)
+			require.Equal(t, amounts[1] == 100, got.Surplus())
+		}
+	}
+}
+
+func TestABillIsNotOwedThoughItsFirstPartIsDaysOlder(t *testing.T) {
+	n := newNetwork(t)
+	s := newStall(n)
+	s.catchUp()
+	bill := fixture.Must(ReadRequest(s.customer.Device, fixture.Must(Invoice(s.Device, 100, false)))).Bill
+	bill.Amount = 60
+	fixture.Must(s.customer.Pay(bill))
+	s.bury()
+	s.bury()
+	n.Pass(48 * time.Hour)
+	friend := n.newMember(100)
+	bill.Amount = 40
+	fixture.Must(friend.Pay(bill))
+	friend.sync()
+	s.catchUp()
+	require.Empty(t, fixture.Must(s.OpenBills(s.history.Lines(device.NewestOnly))))
+}
+
+func TestASaleReadsNoPageFromBeforeItsRequest(t *testing.T) {
+	n := newNetwork(t)
+	s := newStall(n)
+	s.bury()
+	n.Pass(time.Hour)
+	s.sell(1)
+	s.catchUp()
+	s.list("statement-1").records = nil // a search would find it lost
+	bill := fixture.Must(ReadRequest(s.customer.Device, fixture.Must(Invoice(s.Device, 100, false)))).Bill
+	require.EqualValues(t, 100, fixture.Must(Receive(s.Device, s.history, fixture.Must(s.customer.Pay(bill)).Receipt, "", 0)).Bill.Paid)
+	require.False(t, s.history.Lacks())
+	s.history.Lines(device.WholeHistory)
+	require.True(t, s.history.Lacks())
+}

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/base32"
+	"encoding/binary"
 	"fmt"
+	"math/big"
 	"net/url"
 	"strconv"
 	"strings"
@@ -33,8 +35,32 @@ func (d *Device) Invoice(amount protocol.Amount) (string, error) {
 	})
 }
 
+// A reference's word starts with a number of nine digits in base 62: a date, and then 30 random bits. The date is a certified
+// time from before the request was made, so whatever any clock says, no payment towards the bill was confirmed earlier.
+const (
+	refDigits, refBase = 9, 62
+	refRandomBits      = 30
+	refDateUnit        = 10 * 60    // seconds
+	latestRefDate      = 12_000_000 // in those units; it is in 2198, and fits the digits
+)
+
 func (d *Device) newRef() string {
-	return fmt.Sprintf("till-%d-%s%s", d.Device, rand.Text()[:6], d.tillTag())
+	var random [4]byte
+	rand.Read(random[:])
+	date := min(d.Heard.Time.Std().Unix()/refDateUnit, latestRefDate)
+	digits := big.NewInt(date<<refRandomBits | int64(binary.BigEndian.Uint32(random[:])>>(32-refRandomBits))).Text(refBase)
+	return fmt.Sprintf("till-%d-%s%s%s", d.Device, strings.Repeat("0", refDigits-len(digits)), digits, d.tillTag())
+}
+
+// billedSince returns how far back, in Unix seconds, the history may have a payment towards a reference's bill, or a refund of one.
+func billedSince(ref string) int64 {
+	ref = FirstRef(ref)
+	if word := ref[strings.LastIndex(ref, "-")+1:]; tillOf(ref) != 0 && len(word) == refDigits+tagLength {
+		if n, ok := new(big.Int).SetString(word[:refDigits], refBase); ok {
+			return n.Int64() >> refRandomBits * refDateUnit
+		}
+	}
+	return WholeHistory
 }
 
 func (d *Device) singleInvoice(ref string, due protocol.Amount, round int) (string, error) {
@@ -70,8 +96,10 @@ func (d *Device) invoice(amount protocol.Amount) (string, error) {
 // A guess must be tried on the payee in person, so 15 bits are enough.
 func (d *Device) tillTag() string {
 	secret := protocol.HashOf(append([]byte("tallyline/1/till"), d.Key[:]...))
-	return base32.StdEncoding.EncodeToString(secret[:])[:3]
+	return base32.StdEncoding.EncodeToString(secret[:])[:tagLength]
 }
+
+const tagLength = 3
 
 // asked reports whether a reference comes from one of this device's invoices.
 func (d *Device) asked(ref string) bool {

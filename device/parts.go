@@ -12,7 +12,7 @@ import (
 )
 
 // A bill may be paid in parts, from one device or several. Every request for it has the same reference, followed
-// by what was due when it was made: till-7-QX4M2AB7K/220.00, and then till-7-QX4M2AB7K/100.00. So any
+// by what was due when it was made: till-7-eKq3x9TbwB7K/220.00, and then till-7-eKq3x9TbwB7K/100.00. So any
 // history that has the parts shows what is still owed, and nothing else needs to be stored.
 // If a payer would count too much as paid, since a part was refused or its reference rewritten, the till
 // starts a new round: its requests end in one more +, and payers count no part of an earlier round.
@@ -161,21 +161,18 @@ type OpenBill struct {
 	Due protocol.Amount    `json:"due"`
 }
 
-// clockSlack is how far apart, in seconds, the clocks of two devices that pay one bill may be.
-const clockSlack = 24 * 60 * 60
-
 // OpenBills lists those that have a part among some lines of the account's statement, or
 // one that has not settled. It leaves out a bill that was called off by a refund.
 func (d *Device) OpenBills(lines []protocol.Line) ([]OpenBill, error) {
-	open, since, err := d.openBills(lines, nil)
-	if len(open) > 0 { // a later part may have been confirmed sooner, and so lie deeper in the history
-		refs := map[string]bool{}
+	open, err := d.openBills(lines, nil)
+	if len(open) > 0 { // other parts may lie deeper in the history
+		refs, since := map[string]bool{}, NewestOnly
 		for _, bill := range open {
-			refs[bill.Ref] = true
+			refs[bill.Ref], since = true, min(since, billedSince(bill.Ref))
 		}
-		older := d.find(since-clockSlack, func(line *protocol.Line) bool { return refs[FirstRef(line.Ref)] }).Lines
-		if older, err = d.withRefunds(since-clockSlack, older, refs); err == nil {
-			open, _, err = d.openBills(lines, older)
+		older := d.find(since, func(line *protocol.Line) bool { return refs[FirstRef(line.Ref)] }).Lines
+		if older, err = d.withRefunds(since, older, refs); err == nil {
+			open, err = d.openBills(lines, older)
 		}
 	}
 	return open, err
@@ -246,9 +243,8 @@ func (d *Device) AllOpenBills() ([]OpenBill, error) {
 	return all, nil
 }
 
-// openBills also returns the date of their earliest part.
-func (d *Device) openBills(lines, older []protocol.Line) (open []OpenBill, since int64, err error) {
-	history, since := slices.Concat(lines, older), NewestOnly
+func (d *Device) openBills(lines, older []protocol.Line) (open []OpenBill, err error) {
+	history := slices.Concat(lines, older)
 	err = d.do(func() error {
 		bills, current, off := map[OpenBill][]Received{}, map[OpenBill]bool{}, map[OpenBill]bool{}
 		for _, line := range lines {
@@ -289,13 +285,12 @@ func (d *Device) openBills(lines, older []protocol.Line) (open []OpenBill, since
 			}
 			if due > 0 && current[bill] && !off[bill] {
 				open = append(open, OpenBill{bill.To, bill.Ref, due})
-				since = min(since, slices.MinFunc(parts, func(a, b Received) int { return cmp.Compare(a.Time, b.Time) }).Time)
 			}
 		}
 		slices.SortFunc(open, func(a, b OpenBill) int { return strings.Compare(a.Ref, b.Ref) })
 		return nil
 	})
-	return open, since, err
+	return open, err
 }
 
 func roundOf(ref string) int {
@@ -387,21 +382,12 @@ type Collected struct {
 	Claimed bool `json:"-"`
 	// Unshown are the parts that only the statement told of. Their receipts pass for new until Count is called.
 	Unshown []Received `json:"-"`
-	odd     bool       // the parts' references say that less is due
 }
 
 // Collect adds up the payments to the account whose references are for the same bill as ref, less their
 // refunds. It takes the bill to be for asked, or for more if one of them says that more was due.
 func (d *Device) Collect(ref string, asked protocol.Amount) (Collected, error) {
-	c, err := d.collect(ref, asked, NewestOnly)
-	if c.odd || c.Parts > 1 { // a part may be missing, or the refund of an earlier one
-		return d.collect(ref, asked, WholeHistory)
-	}
-	return c, err
-}
-
-func (d *Device) collect(ref string, asked protocol.Amount, since int64) (Collected, error) {
-	refs := map[string]bool{FirstRef(ref): true}
+	refs, since := map[string]bool{FirstRef(ref): true}, billedSince(ref)
 	history, err := d.withRefunds(since, d.find(since, func(line *protocol.Line) bool { return refs[FirstRef(line.Ref)] }).Lines, refs)
 	if err != nil {
 		return Collected{}, err
@@ -424,7 +410,7 @@ func (d *Device) collect(ref string, asked protocol.Amount, since int64) (Collec
 			parts[i].Progress = Saved // payers count every part as paid, even a refused or refunded one
 		}
 		round := lastRound(parts)
-		if c.odd = leftOf(c.Due, sinceRound(round, parts)) < c.Due; c.odd {
+		if leftOf(c.Due, sinceRound(round, parts)) < c.Due { // the parts' references say that less is due
 			round++
 		}
 		// If it did not fit, its payer would take it for the request that it has paid. If it named another till, both would call it good.

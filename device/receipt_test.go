@@ -48,7 +48,7 @@ func TestAReceiptWithTenEarlierEntriesFitsIn1200Bytes(t *testing.T) {
 	text := fixture.Must(payer.Pay(fixture.Must(ParseInvoice(payer.Ledger, fixture.Must(shop.Invoice(250)))))).Receipt
 	// The test's blocks hold one command. The fullest block has a longer path.
 	longestPath := 12 * len(protocol.Hash{})
-	if size := len(fixture.Must(ParseReceipt(text)).Encode()); size+longestPath > 1200 || len(text) > 1000 {
+	if size := len(fixture.Must(ParseReceipt(text)).Encode()); size+longestPath > 1200 || len(text) > 1004 {
 		t.Fatalf("%d bytes, and %d as text", size, len(text))
 	}
 }

@@ -65,3 +65,15 @@ func TestTheRestOfABillCanBePaidInAnyRound(t *testing.T) {
 	}
 	require.NoError(t, errOf(payer.payPart(request, 1200_00)))
 }
+
+func TestAReferenceIsDatedByTheLedgerWhateverTheTillsClockSays(t *testing.T) {
+	c, _, shop := newPair(t)
+	shop.sync()
+	shop.offset = 400 * day
+	since := billedSince(shop.read(fixture.Must(shop.Invoice(1))).Ref)
+	require.LessOrEqual(t, since, c.Now().Unix())
+	require.Greater(t, since, c.Now().Unix()-2*refDateUnit)
+	for _, ref := range []string{"", "Fare", "till-7-QX4M2AB7K/1.00", "till-7-éééééé", "bill-7-eKq3x9TbwB7K"} {
+		require.Equal(t, WholeHistory, billedSince(ref), ref)
+	}
+}

@@ -32,7 +32,7 @@ func (w *world) addBusyDays(dir, account string, days int) {
 	}))
 }
 
-// `payments`, `refund`, and `receive` of a bill's second part each search the account's whole history.
+// `payments` and `refund` each search the account's whole history, and `receive` all of it since the request.
 func TestLong_ABusyTillsCommandsDoNotHoldItsWholeHistoryInMemory(t *testing.T) {
 	w := sharedWorld(t)
 	shop := w.member("shop", "100.00", "till")

@@ -47,7 +47,7 @@ func newCounter(t testing.TB, c *browsertest.Committee) *counter {
 func (c *counter) receipt(unsynced int) string {
 	c.committee.Sync(c.customer)
 	for range unsynced - 1 {
-		fixture.Must(c.customer.Spend(device.Bill{To: c.key.Account, Amount: 2_50, Ref: "till-123456-" + rand.Text()[:9]}))
+		fixture.Must(c.customer.Spend(device.Bill{To: c.key.Account, Amount: 2_50, Ref: "till-123456-" + rand.Text()[:12]}))
 	}
 	c.sold++
 	c.request = c.Eval(`async (amount) => JSON.stringify(await (await import("/common/core.js")).call("request", { amount }))`, (10_00 + c.sold).String())

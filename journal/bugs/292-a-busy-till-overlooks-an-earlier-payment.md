@@ -1,0 +1,22 @@
+Status: fixed
+
+Found by: the tester of the clients, at 820dc5dc.
+
+# 292: A busy till overlooked a bill's earlier payment
+
+**How it showed.** A bill's first payment reached the till through the statement alone, and 120 other sales followed (220 in the wallet). The till then took a receipt for the other 40.00 of 100.00, and asked for the first 60.00 again.
+It called a second payment of a whole bill good, with no warning. A first part that was over a day older than the second was also left out of what the wallet showed as still owed.
+
+**Cause.** `Collect` searched only the history's newest lines, unless it had found two parts there. `OpenBills` looked back a day from the parts in hand. Neither knew how old the bill was.
+
+**Fix.** A reference now carries a date: the last certified time that the till had heard when it made the request. No payment can be confirmed before that, whatever the till's or the payer's clock says.
+Both search back to it, and the two guesses are gone. A reference with no date has the whole history searched.
+
+**What we did not choose.** A search of the whole history takes [seconds](842-a-request-dated-ahead-is-paid-again.md) for each sale, and a filter for each page still grows for ever.
+With either, the 30 random bits of a reference would also have had to be unique for good: at 100,000 bills, one sale in 10,000 would have met an old bill. Now they need differ only among requests with one date.
+
+**Tests.** `TestABillsEarlierPaymentCountsThoughOnlyAnOlderPageHasIt`, `TestABillIsNotOwedThoughItsFirstPartIsDaysOlder`, `TestAReferenceIsDatedByTheLedgerWhateverTheTillsClockSays`, and for the bound `TestASaleReadsNoPageFromBeforeItsRequest`.
+
+**Cost.** A reference is three bytes longer, in each request, receipt and line. At a till whose number has seven digits, it has room for what is due up to 604,661.75; with six, up to 21 million.
+A sale reads, twice, the pages that were confirmed since the till's last sync before the request, and up to ten minutes more. A receipt for an old bill reads all since then.
+Two tests of size allow for just those three bytes: a request's text may have 402 characters (it was 399), and that of a receipt with ten earlier entries 1,004 (it was 1,000). The receipt's bound of 1,200 bytes stands.
