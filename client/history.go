@@ -56,6 +56,8 @@ type statement struct {
 	Tip      uint64            `json:"tip,omitzero"`
 	Recorded uint64            `json:"recorded,omitzero"`
 	Of       protocol.DeviceID `json:"of,omitzero"` // whose log that is
+	// Behind, if not 0, says that the newest lines may be missing, until the news is read as of that certified time.
+	Behind protocol.Time `json:"behind,omitzero"`
 }
 
 // A page refers to stored older lines, or else to a gap where some are missing.
@@ -110,12 +112,15 @@ func (c *Client) Refresh(ctx context.Context, d *device.Device, h *History, o Re
 	if anothers && (len(r.News) > 0 || r.Account != nil && r.MaxNews > 0) { // Until there is news, its lines are better than none.
 		err = cmp.Or(err, h.statement.Set(func(s *statement) {
 			if s.Of != self {
-				*s = statement{Pages: s.Pages, Epoch: s.Epoch}
+				*s = statement{Pages: s.Pages, Epoch: s.Epoch, Behind: 1}
 			}
 		}))
 	}
 	roster := c.Roster()
 	err = cmp.Or(err, h.AllowFor(roster))
+	if r.Refilled && (r.Account == nil || r.MaxNews == 0) { // as in a rush. It is noted before the balance, which may count the lines left out.
+		err = cmp.Or(err, h.statement.Set(func(s *statement) { s.Behind = max(s.Behind, c.Newest().Time, 1) }))
+	}
 	if r.Refilled { // names go before their lines, which are never fetched twice
 		err = cmp.Or(err, h.keepSync(r, d), h.KeepNames(r.Names, cmp.Or(r.roster, roster)), h.keepNews(r, roster), d.Trim())
 	}
@@ -132,7 +137,7 @@ func (h *History) AllowFor(roster *protocol.Roster) error {
 	}
 	return h.statement.Set(func(s *statement) {
 		if roster.LossAcceptedSince(s.Epoch) { // or else another tab has been quicker
-			*s = statement{Pages: s.Pages, Epoch: roster.Epoch()}
+			*s = statement{Pages: s.Pages, Epoch: roster.Epoch(), Behind: 1}
 		}
 	})
 }
@@ -318,7 +323,7 @@ func (h *History) writePage(s *statement, lines []protocol.Line) ([]page, error)
 // keepNews adds the newest lines above the height asked, of which there may be more than the sync brought.
 func (h *History) keepNews(r Reconnected, roster *protocol.Roster) error {
 	own, read := DeviceIn(r.Account, r.Synced.Device)
-	if known, _ := h.statement.Read(); len(r.News) == 0 && (!read || r.MaxNews == 0 || own.Tip <= known.Tip) {
+	if known, _ := h.statement.Read(); len(r.News) == 0 && (!read || r.MaxNews == 0 || own.Tip <= known.Tip && known.Behind == 0) {
 		return nil
 	}
 	return h.statement.Edit(func(s *statement) (err error) {
@@ -326,6 +331,9 @@ func (h *History) keepNews(r Reconnected, roster *protocol.Roster) error {
 		news := slices.DeleteFunc(slices.Clone(r.News), func(line protocol.Line) bool { return line.Height <= since })
 		short := len(news) == r.MaxNews || since < r.since
 		if short && len(news) == 0 || roster.Epoch() < s.Epoch || roster.LossAcceptedSince(s.Epoch) {
+			if since < r.since {
+				s.Behind = max(s.Behind, 1)
+			}
 			return nil // the next sync asks for it all
 		}
 		if s.Lines = append(news, s.Lines...); short || len(s.Lines) >= 2*NewestLines {
@@ -335,6 +343,9 @@ func (h *History) keepNews(r Reconnected, roster *protocol.Roster) error {
 			}
 			older, err = h.writePage(s, s.Lines[keep:])
 			s.Lines, s.Older = s.Lines[:keep], slices.Concat(missing, older, s.Older)
+		}
+		if read && r.Account.Time >= s.Behind {
+			s.Behind = 0
 		}
 		s.Tip, s.Of = max(s.Tip, own.Tip), cmp.Or(s.Of, r.Synced.Device)
 		s.record()
@@ -346,6 +357,13 @@ func (h *History) keepNews(r Reconnected, roster *protocol.Roster) error {
 func (h *History) Lacks() bool {
 	s, _ := h.statement.Read() // Pages reports the error
 	return s.firstGap() != nil
+}
+
+// Behind reports whether the newest lines may be missing, because the last sync left out the news or a loss has been accepted since.
+// The next sync that reads brings them: see ReconnectOptions.Read.
+func (h *History) Behind() bool {
+	s, _ := h.statement.Read() // Pages reports the error
+	return s.Behind != 0
 }
 
 // Fill fetches one page of what a device's history lacks, if it lacks any.

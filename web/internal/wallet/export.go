@@ -53,7 +53,8 @@ func (w *Wallet) ExportSpans(context.Context, None) ([]Span, error) {
 // A history with a gap is still exported, since a device that has lost its place may never fill it, but a row says so.
 func (w *Wallet) Export(_ context.Context, s Span) (string, error) {
 	book, bookErr := w.bookToShow()
-	lacked := w.history.Lacks() // a sync may close a gap, or open one, while the pages are read
+	lacks := func() bool { return w.history.Lacks() || w.history.Behind() }
+	lacked := lacks() // a sync may close a gap, or open one, while the pages are read
 	payments, err := w.gather(sieve{enough: math.MaxInt, from: s.From / 1000, keeps: func(p *Payment) bool {
 		return (s.From == 0 || s.From <= p.PayersDate) && (s.To == 0 || p.PayersDate < s.To) // a receipt and its line have the same
 	}})
@@ -62,7 +63,7 @@ func (w *Wallet) Export(_ context.Context, s Span) (string, error) {
 	if s.From == 0 {
 		out.Write([]string{"time", "kind", "status", "account", "name", "nickname", "amount", "note", "id", "refund_of"})
 	}
-	if lacked || w.history.Lacks() {
+	if lacked || lacks() {
 		out.Write([]string{"", "incomplete", "", "", "", "", "", s.Lacks, "", ""})
 	}
 	for _, p := range slices.Backward(payments) {

@@ -228,3 +228,61 @@ func TestAnExportThatLacksPaymentsSaysSo(t *testing.T) {
 	require.NotContains(t, exported(), "incomplete")
 	require.Equal(t, 1+5+recent+60, strings.Count(exported(), "\n"))
 }
+
+// rush has a crowd sync many payments, in the last two seconds.
+func (n town) rush() {
+	var crowd [10]*phone
+	for i := range crowd {
+		crowd[i] = n.member()
+	}
+	n.Pass(2 * time.Second)
+	for _, p := range crowd {
+		for range 500 {
+			fixture.Must(p.device.Spend(device.Bill{To: p.Wallet.account(), Amount: 1}))
+		}
+		p.sync()
+	}
+}
+
+func TestAWalletThatSkippedItsNewsInARushSaysSo(t *testing.T) {
+	n, ctx := newTown(t), t.Context()
+	stall, payer := n.member(), n.member()
+	payer.pay(stall.ask("5"), 0)
+	payer.sync()
+	n.rush()
+	view, sales := stall.sync(), 1
+	if len(view.Payments) > 0 { // one sync in sixteen reads in spite of a rush
+		payer.pay(stall.ask("5"), 0)
+		payer.sync()
+		view, sales = stall.sync(), 2
+	}
+	require.Len(t, view.Payments, sales-1)
+	require.Equal(t, []any{protocol.Amount(sales * 5_00), true}, []any{view.Balance, view.HistoryBehind})
+	require.Contains(t, fixture.Must(stall.Export(ctx, Span{})), "incomplete")
+	require.True(t, fixture.Must(stall.HasNews(ctx, None{})))
+	for range 2 { // with news, and with none
+		fixture.Must(stall.Sync(ctx, SyncWish{Read: true}))
+		require.Equal(t, []any{sales, false}, []any{len(stall.view().Payments), stall.view().HistoryBehind})
+		require.NotContains(t, fixture.Must(stall.Export(ctx, Span{})), "incomplete")
+		require.False(t, fixture.Must(stall.HasNews(ctx, None{})))
+		stall.sync()
+	}
+}
+
+func TestAnExportJustAfterAnAcceptedLossSaysThatItLacksPayments(t *testing.T) {
+	n := newTown(t)
+	stall, payer, idle := n.member(), n.member(), n.member()
+	payer.pay(stall.ask("5"), 0)
+	payer.sync()
+	stall.sync()
+	next := n.Roster().Committee().Next()
+	next.Nodes = fixture.Committee(next.Epoch, 7).Nodes
+	n.Order(protocol.Action{Kind: protocol.Recover, Committee: next, Archives: []int{0, 1, 2, 3, 4, 5, 6}})
+	n.Pass(0)
+	for _, p := range []*phone{stall, idle} {
+		require.NoError(t, p.device.Learn(n.Roster())) // as from a receipt
+		require.Contains(t, fixture.Must(p.Export(t.Context(), Span{})), "incomplete")
+		p.sync()
+		require.NotContains(t, fixture.Must(p.Export(t.Context(), Span{})), "incomplete")
+	}
+}

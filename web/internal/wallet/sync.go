@@ -66,12 +66,15 @@ func (w *Wallet) FillHistory(ctx context.Context, _ None) (None, error) {
 	return None{}, w.online(ctx, patience, func(ctx context.Context, c *client.Client) error { return c.Fill(ctx, w.device, w.history) })
 }
 
-// HasNews reports whether the balance has moved since the last sync. A till asks this
+// HasNews reports whether the balance has moved since the last sync, or that sync left out the news. A till asks this
 // while it shows a request, since a read costs the committee far less than a sync.
 func (w *Wallet) HasNews(ctx context.Context, _ None) (moved bool, err error) {
 	heard, err := w.history.Heard()
 	if err != nil || heard.Account == nil {
 		return false, err
+	}
+	if w.history.Behind() { // the balance that it has may count a payment that it has not heard of
+		return true, nil
 	}
 	account, err := w.readAccount(ctx)
 	return err == nil && account.Height > heard.Account.Height && account.Balance != heard.Account.Balance, err

@@ -55,6 +55,8 @@ type View struct {
 	Payments []*Payment                    `json:"payments"`
 	// HistoryLacks says that older payments are still to be fetched, with FillHistory.
 	HistoryLacks bool `json:"historyLacks"`
+	// HistoryBehind says that the newest payments may be missing, until a Sync reads them.
+	HistoryBehind bool `json:"historyBehind"`
 }
 
 // View needs no network.
@@ -88,7 +90,7 @@ func (w *Wallet) View(context.Context, None) (View, error) {
 		v.Want = &status.Want
 	}
 	v.Balance, v.Arriving = balance(heard, status.Device, payments)
-	v.Payments, v.HistoryLacks = worthShowing(payments), w.history.Lacks()
+	v.Payments, v.HistoryLacks, v.HistoryBehind = worthShowing(payments), w.history.Lacks(), w.history.Behind()
 	return v, gatherErr
 }
 

@@ -41,6 +41,11 @@ export function syncSoon() {
   sync();
 }
 
+/** For a screen that lists or adds up payments: in a rush, a routine sync leaves them out. */
+export function catchUp() {
+  if (state.historyBehind) sync({ read: true }).catch(() => {}); // the failure is in state.syncError
+}
+
 export function syncByItself() {
   addEventListener("online", syncSoon);
   addEventListener("focus", syncSoon);

@@ -23,7 +23,7 @@ export default {
   notYet: "Not yet",
 
   tabs: { label: "Main", home: "Wallet", history: "History", settings: "Settings" },
-  link: { idle: "Up to date", syncing: "Syncing…", offline: "No signal", busy: "Cooperative busy", silent: "Not answering", failed: "Not synced" },
+  link: { idle: "Up to date", syncing: "Syncing…", offline: "No signal", busy: "Cooperative busy", behind: "Partly synced", silent: "Not answering", failed: "Not synced" },
   status: { saved: "On its way", pending: "Not checked", confirmed: "Confirmed", refused: "Not paid" },
   kinds: {
     advance: "Advance from the reserve", repayment: "Advance paid back", dues: "Monthly dues", sales_dues: "Dues on your sales", write_off: "Debt written off",
@@ -272,7 +272,8 @@ export default {
     noMatch: "No payment matches.",
     more: "Show more",
     export: "Export",
-    exportLacks: "Payments are missing from this file, perhaps in the middle. Open the history with signal, wait until they have arrived, and export it again.",
+    exportLacks: "Payments may be missing from this file, perhaps in the middle. Open the history with signal, wait until they have arrived, and export it again.",
+    behind: "The newest payments may not be on this device yet. They arrive with signal. Until then, an export lacks them too.",
     lacks: "Some older payments are not on this device yet. They arrive with signal. Until then, an export lacks them too.",
   },
 

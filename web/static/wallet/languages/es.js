@@ -23,7 +23,7 @@ export default {
   notYet: "Todavía no",
 
   tabs: { label: "Principal", home: "Cartera", history: "Historial", settings: "Ajustes" },
-  link: { idle: "Al día", syncing: "Actualizando…", offline: "Sin señal", busy: "Cooperativa ocupada", silent: "No responde", failed: "Sin actualizar" },
+  link: { idle: "Al día", syncing: "Actualizando…", offline: "Sin señal", busy: "Cooperativa ocupada", behind: "Al día en parte", silent: "No responde", failed: "Sin actualizar" },
   status: { saved: "En camino", pending: "Sin comprobar", confirmed: "Confirmado", refused: "No pagado" },
   kinds: {
     advance: "Anticipo de la reserva", repayment: "Anticipo devuelto", dues: "Cuota mensual", sales_dues: "Cuota sobre tus ventas", write_off: "Deuda condonada",
@@ -272,7 +272,8 @@ export default {
     noMatch: "Ningún pago coincide.",
     more: "Mostrar más",
     export: "Exportar",
-    exportLacks: "En este archivo faltan pagos, quizá en medio. Abre el historial con señal, espera a que lleguen y vuelve a exportarlo.",
+    exportLacks: "En este archivo pueden faltar pagos, quizá en medio. Abre el historial con señal, espera a que lleguen y vuelve a exportarlo.",
+    behind: "Puede que los últimos pagos aún no estén en este dispositivo. Llegarán con la señal. Hasta entonces, también faltarán al exportar.",
     lacks: "Algunos pagos antiguos aún no están en este dispositivo. Llegarán con la señal. Hasta entonces, también faltarán al exportar.",
   },
 

@@ -10,6 +10,7 @@ import { claimFact, codeCard, failure, form, knownName, paymentRow, paymentTitle
 import { doubtOf, explain, waitOf } from "../problems.js";
 import { go, lastList, present } from "../shell.js";
 import { change, onChange, state, update } from "../state.js";
+import { catchUp } from "../sync.js";
 
 const pageRows = 50;
 
@@ -22,7 +23,7 @@ export function history(_, signal) {
   async function search() {
     const number = ++asked;
     const found = await call("search", { text: searched, limit }).catch((error) => ({ error }));
-    const facts = JSON.stringify([found, state.historyLacks]);
+    const facts = JSON.stringify([found, state.historyLacks, state.historyBehind]);
     if (number < asked || facts === shown) return;
     shown = facts;
     fill(results, found.error ? failure(found.error) : rows(found, showMore));
@@ -42,6 +43,7 @@ export function history(_, signal) {
   }
   search();
   onChange(search, signal);
+  catchUp();
   fetchOlder(signal);
   return {
     title: t.tabs.history,
@@ -56,10 +58,12 @@ async function fetchOlder(signal) {
   while (state.historyLacks && !signal.aborted && (await change("fillHistory").catch(() => false)));
 }
 
+export const whatIsMissing = () => (state.historyBehind ? notice("info", t.history.behind) : state.historyLacks && notice("info", t.history.lacks));
+
 function rows({ payments, more }, showMore) {
   const days = [...Map.groupBy(payments, (p) => heading(p.time))];
   return [
-    state.historyLacks && notice("info", t.history.lacks),
+    whatIsMissing(),
     days.map(([date, payments]) => section(date, list(payments.map((p) => paymentRow(p, time))))),
     !days.length && h("p.card.soft", { role: "status" }, searched ? t.history.noMatch : t.history.empty),
     more && h("button.button", { onclick: showMore }, t.history.more),

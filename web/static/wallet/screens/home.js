@@ -14,7 +14,7 @@ import { elsewhere, lowest, whyStopped } from "./funds.js";
 import { installNotice } from "./install.js";
 
 const warnDaysBefore = 4;
-const linkLooks = { idle: ["good", "check"], syncing: ["info", "sync"], offline: ["info", "offline"], busy: ["info", "sync"], silent: ["warn", "alert"], failed: ["warn", "alert"] };
+const linkLooks = { idle: ["good", "check"], syncing: ["info", "sync"], offline: ["info", "offline"], busy: ["info", "sync"], behind: ["info", "sync"], silent: ["warn", "alert"], failed: ["warn", "alert"] };
 
 const daysLeft = () => Math.floor((state.expires - Date.now()) / dayMs);
 
@@ -43,9 +43,10 @@ function actions() {
 }
 
 function syncButton() {
-  const label = t.link[state.link];
+  const link = state.link === "idle" && state.historyBehind ? "behind" : state.link;
+  const label = t.link[link];
   const props = { id: "sync", "aria-label": t.home.syncNow(label), onclick: () => sync({ handIn: true }) };
-  return h("button.button.plain.sync", props, chip(...linkLooks[state.link], label));
+  return h("button.button.plain.sync", props, chip(...linkLooks[link], label));
 }
 
 function purse() {

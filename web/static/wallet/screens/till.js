@@ -11,7 +11,9 @@ import { amountField, codeCard, failure, form, paymentRow } from "../parts.js";
 import { explain } from "../problems.js";
 import { present } from "../shell.js";
 import { change, onChange, state } from "../state.js";
+import { catchUp } from "../sync.js";
 import { whyStopped } from "./funds.js";
+import { whatIsMissing } from "./history.js";
 import { notKept } from "./install.js";
 import { showRequest } from "./receive.js";
 
@@ -51,10 +53,10 @@ function today(signal) {
   let shown;
   async function look() {
     const day = midnight(0);
-    const facts = JSON.stringify([day, state.payments, state.historyLacks]);
+    const facts = JSON.stringify([day, state.payments, state.historyLacks, state.historyBehind]);
     if (facts === shown) return;
     shown = facts;
-    if (busyDay === day || state.historyLacks) return show();
+    if (busyDay === day || state.historyLacks || state.historyBehind) return show();
     const { total, sales } = await takingsOf(0).catch((error) => (reportError(error), {}));
     if (sales >= 1000) busyDay = day;
     if (facts === shown) show(total);
@@ -100,14 +102,15 @@ function printed({ text, amount, note }, signal) {
 export function takings(argument) {
   const daysAgo = Math.max(0, parseInt(argument) || 0);
   const place = h("div.stack");
+  catchUp();
   takingsOf(daysAgo).then(sums, failure).then((body) => fill(place, body));
   const days = h("div.pair", {}, link(`takings/${daysAgo + 1}`, ".plain", t.takings.earlier), daysAgo > 0 && link(`takings/${daysAgo - 1}`, ".plain", t.takings.later));
   return {
     title: daysAgo ? day(midnight(-daysAgo)) : t.takings.title,
     back: "getPaid",
     lists: `takings/${daysAgo}`,
-    watch: () => [midnight(0), state.payments, state.historyLacks],
-    body: [state.historyLacks && notice("info", t.history.lacks), place, days],
+    watch: () => [midnight(0), state.payments, state.historyLacks, state.historyBehind],
+    body: [whatIsMissing(), place, days],
   };
 }
 
