@@ -64,6 +64,7 @@ type statement struct {
 type page struct {
 	Number int   `json:"number,omitzero"`
 	Latest int64 `json:"latest,omitzero"` // the latest date of its lines, by their payers or the ledger
+	Made   int64 `json:"made,omitzero"`   // the latest at which one was made, by its payer's date unless that is after its confirmation
 	Gap    *gap  `json:"gap,omitzero"`
 }
 
@@ -252,17 +253,28 @@ func (h *History) KeepNames(names protocol.Names, roster *protocol.Roster) error
 
 // Pages yields the newest lines, and then each older page that has a line as late as since, in Unix seconds.
 func (h *History) Pages(since int64) iter.Seq2[[]protocol.Line, error] {
+	return h.PagesIf(asLateAs(since))
+}
+
+// A PageTest says whether to read a page, from two times in Unix seconds: when the last of its lines was made, and the latest date that any has.
+// Pages are in the order of confirmation, so a payment that was made later may be on an older one.
+type PageTest func(made, latest int64) bool
+
+func asLateAs(since int64) PageTest { return func(_, latest int64) bool { return latest >= since } }
+
+// PagesIf yields the newest lines, and then each older page that passes a test when its turn comes.
+func (h *History) PagesIf(wanted PageTest) iter.Seq2[[]protocol.Line, error] {
 	return func(yield func([]protocol.Line, error) bool) {
 		if s, err := h.statement.Read(); yield(s.Lines, err) {
-			h.older(s, since, yield)
+			h.older(s, wanted, yield)
 		}
 	}
 }
 
 // older yields the older pages of a statement, and reports whether none was lost.
-func (h *History) older(s statement, since int64, yield func([]protocol.Line, error) bool) bool {
+func (h *History) older(s statement, wanted PageTest, yield func([]protocol.Line, error) bool) bool {
 	for _, p := range s.Older {
-		if p.Gap != nil || p.Latest < since {
+		if p.Gap != nil || !wanted(p.Made, p.Latest) {
 			continue
 		}
 		lines, err := h.page(p.Number).Read()
@@ -292,7 +304,7 @@ func (h *History) Find(since int64, keep func(*protocol.Line) bool) device.Found
 		}
 		return err == nil
 	}
-	if sift(s.Lines, err) && h.older(s, since, sift) {
+	if sift(s.Lines, err) && h.older(s, asLateAs(since), sift) {
 		found.Recorded = s.Recorded
 	}
 	return found
@@ -316,6 +328,7 @@ func (h *History) writePage(s *statement, lines []protocol.Line) ([]page, error)
 	p := page{Number: s.Pages}
 	for _, line := range lines {
 		p.Latest = max(p.Latest, line.Time, line.Confirmed.Std().Unix())
+		p.Made = max(p.Made, min(line.Time, line.Confirmed.Std().Unix()))
 	}
 	return []page{p}, h.page(p.Number).Set(func(kept *[]protocol.Line) { *kept = lines })
 }

@@ -3,6 +3,7 @@ package wallet
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"ferrowmere.coop/tallyline/client"
@@ -48,12 +49,18 @@ func (p *Payment) earliest() protocol.Time { return protocol.Time(min(p.Time, p.
 // spendName is how stewards, the command line and the ledger's own references name a spend.
 func spendName(id protocol.SpendID) string { return fmt.Sprintf("%d:%d", id.Device, id.Seq) }
 
-// A sieve says which payments are wanted, and so which pages of the history must be read. The zero sieve reads only the newest.
+// A sieve says which payments are wanted, and so which pages of the history must be read.
 type sieve struct {
 	keeps  func(*Payment) bool // nil keeps all
-	enough int                 // no more pages are read once it has this many
+	enough int                 // once it has this many, a page is read only if it may have a newer one
 	from   int64               // pages with nothing as late as this, in Unix seconds, are passed over
+	// newer says whether a page may have a payment that is later than a date, in Unix seconds. If it is nil, any payments will do.
+	newer func(made, latest, date int64) bool
 }
+
+// madeAfter is quick, even when thousands of old payments have just been confirmed. datedAfter also finds one whose payer's date has been corrected.
+func madeAfter(made, _, date int64) bool    { return made > date }
+func datedAfter(_, latest, date int64) bool { return latest > date }
 
 // A merger puts the statement, the device's log and its receipts into one list, with each payment once.
 type merger struct {
@@ -157,7 +164,7 @@ func (w *Wallet) gather(s sieve) ([]*Payment, error) {
 	slices.Reverse(m.list) // the device's own follow, oldest first
 	err := w.addDevice(m)
 	slices.Reverse(m.list)
-	slices.SortStableFunc(m.list, func(a, b *Payment) int { return cmp.Compare(b.Time, a.Time) })
+	slices.SortStableFunc(m.list, newestFirst)
 	open, billsErr := w.device.OpenBills(m.billed)
 	for _, p := range m.list {
 		if i := slices.IndexFunc(open, func(b device.OpenBill) bool { return b.To == p.line.To && b.Ref == p.Request }); i >= 0 {
@@ -197,20 +204,27 @@ func (w *Wallet) addHistory(m *merger) error {
 		batch = batch[:0]
 		return err
 	}
-	read := 0
-	for lines, err := range w.history.Pages(m.from) {
+	read, last := 0, int64(math.MinInt64) // last is the date of the oldest payment that is wanted, once there are enough
+	wanted := func(made, latest int64) bool {
+		return latest >= m.from && (m.newer == nil || m.newer(made, latest, last))
+	}
+	for lines, err := range w.history.PagesIf(wanted) {
 		if err != nil {
 			return err
 		}
 		if batch = append(batch, lines...); len(batch) >= min(read, linesAtOnce) {
 			read += len(batch)
-			if err := flush(); err != nil || len(m.list) >= m.enough {
+			if err := flush(); err != nil || len(m.list) >= m.enough && m.newer == nil {
 				return err
+			} else if len(m.list) >= m.enough {
+				last = slices.SortedFunc(slices.Values(m.list), newestFirst)[m.enough-1].Time / 1000
 			}
 		}
 	}
 	return flush()
 }
+
+func newestFirst(a, b *Payment) int { return cmp.Compare(b.Time, a.Time) }
 
 // addDevice adds the device's receipts and its log.
 func (w *Wallet) addDevice(m *merger) error {

@@ -30,7 +30,7 @@ func (w *Wallet) Search(_ context.Context, s Search) (Found, error) {
 		return Found{}, err
 	}
 	words := strings.Fields(protocol.Fold(pointed(s.Text)))
-	found, err := w.gather(sieve{enough: s.Limit + 1, keeps: func(p *Payment) bool {
+	found, err := w.gather(sieve{enough: s.Limit + 1, newer: datedAfter, keeps: func(p *Payment) bool {
 		text := pointed(strings.Join([]string{p.Name, book.nickname(p), p.Note, p.Amount.String(), p.Other.String()}, " "))
 		return protocol.HasWords(text, words)
 	}})

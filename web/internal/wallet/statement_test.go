@@ -286,3 +286,24 @@ func TestAnExportJustAfterAnAcceptedLossSaysThatItLacksPayments(t *testing.T) {
 		require.NotContains(t, fixture.Must(p.Export(t.Context(), Span{})), "incomplete")
 	}
 }
+
+func TestTheNewestSaleIsListedFirstThoughOlderOnesWereConfirmedAfterIt(t *testing.T) {
+	for _, older := range []int{recent + 20, 5 * recent} {
+		n, ctx := newTown(t), t.Context()
+		stall, ada, bob := n.member(), n.member(), n.member()
+		for range older {
+			fixture.Must(bob.device.Spend(device.Bill{To: stall.Wallet.account(), Amount: 1}))
+		}
+		n.Pass(time.Minute)
+		ada.pay(stall.ask("8"), 0)
+		ada.sync()
+		stall.sync()
+		bob.sync()
+		for stall.sync().HistoryLacks {
+			fixture.Must(stall.FillHistory(ctx, None{}))
+		}
+		require.EqualValues(t, 8_00, stall.view().Payments[0].Amount)
+		found := fixture.Must(stall.Search(ctx, Search{Limit: 50}))
+		require.Equal(t, []any{protocol.Amount(8_00), 50, true}, []any{found.Payments[0].Amount, len(found.Payments), found.More})
+	}
+}

@@ -64,7 +64,7 @@ func (w *Wallet) View(context.Context, None) (View, error) {
 	book, bookErr := w.bookToShow()
 	heard, heardErr := w.history.Heard()
 	status, statusErr := w.device.Status()
-	payments, gatherErr := w.gather(sieve{}) // which may give a notice
+	payments, gatherErr := w.gather(sieve{enough: recent, newer: madeAfter}) // which may give a notice
 	notices, err := w.device.Notices()
 	if err := cmp.Or(bookErr, heardErr, statusErr, err); err != nil {
 		return View{}, err

@@ -1,0 +1,17 @@
+Status: fixed
+
+Found by: the tester of the clients, at 820dc5dc.
+
+# 295: The history left out its newest sale
+
+**How it showed.** Bob paid a shop 220 times with no signal. Ada then paid 88.00, which the till noticed, and then Bob synced. Neither the first screen nor the history listed the 88.00, until more had twice been asked for.
+
+**Cause.** The wallet stopped reading pages once it had enough lines. Pages are in the order of confirmation, but the list is in that of the payments' dates.
+
+**Fix.** With enough lines in hand, it still reads each page that may have one later than the last of them. The history goes by the latest date of any kind on the page, so it also finds a payment whose payer's date was corrected.
+The first screen, which is worked out after every change, goes by when the page's last payment was made, which each page now notes.
+
+**Test.** `TestTheNewestSaleIsListedFirstThoughOlderOnesWereConfirmedAfterIt`.
+
+**Cost.** The history's screen reads all that was confirmed since its last row was made, which after a large batch is the whole batch.
+The first screen does not, so its few recent payments can still leave out one from a payer whose clock was slow, if 200 others were confirmed after it. The history has it in its place.
