@@ -38,13 +38,13 @@ func TestListingWhatIsOwedDoesNotHoldEveryBillThatWasPaidInParts(t *testing.T) {
 
 	var want []OpenBill
 	for n := 2*bills - 1; n > 0; n -= 1000 {
-		want = slices.Insert(want, 0, OpenBill{shop.Account, FirstRef(shop.history[n].Ref), 1})
+		want = slices.Insert(want, 0, OpenBill{To: shop.Account, Ref: FirstRef(shop.history[n].Ref), Due: 1})
 		shop.history = slices.Delete(shop.history, n, n+1)
 	}
 	bill := fixture.Must(ParseInvoice(shop.Ledger, fixture.Must(shop.Invoice(5))))
 	bill.Amount = 2
 	fixture.Must(shop.Receive(fixture.Must(payer.Pay(bill)).Receipt))
-	require.ElementsMatch(t, append(want, OpenBill{shop.Account, FirstRef(bill.Ref), 3}), fixture.Must(shop.AllOpenBills()))
+	require.ElementsMatch(t, append(want, OpenBill{To: shop.Account, Ref: FirstRef(bill.Ref), Due: 3}), fixture.Must(shop.AllOpenBills()))
 }
 
 func TestATillDoesNotKeepThePartsOfAPaidBillForGood(t *testing.T) {

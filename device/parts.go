@@ -154,11 +154,13 @@ func (b Bill) partOf(e *protocol.Entry) bool {
 	return e.Refund == protocol.SpendID{} && e.To == b.To && FirstRef(e.Ref) == FirstRef(b.Ref)
 }
 
-// An OpenBill is one that the account has paid, or been paid, only a part of.
+// An OpenBill is one that the account has paid, or been paid, only a part of, or has been paid too much for in more than one payment.
 type OpenBill struct {
 	To  protocol.AccountID `json:"to"`
 	Ref string             `json:"ref"` // as FirstRef gives it
 	Due protocol.Amount    `json:"due"`
+	// Excess is what is left to refund. What was asked may be only the payers' word, as in Collected.Claimed.
+	Excess protocol.Amount `json:"excess,omitzero"`
 }
 
 // OpenBills lists those that have a part among some lines of the account's statement, or
@@ -178,16 +180,47 @@ func (d *Device) OpenBills(lines []protocol.Line) ([]OpenBill, error) {
 	return open, err
 }
 
+// BillOf is OpenBills for the one bill that a reference belongs to, wherever in the history its parts lie. It is zero if the account has no such bill open.
+func (d *Device) BillOf(ref string) (OpenBill, error) {
+	account, first := d.Identity().Account, FirstRef(ref)
+	open, err := d.OpenBills(d.find(billedSince(ref), func(line *protocol.Line) bool { return line.To == account && FirstRef(line.Ref) == first }).Lines)
+	if i := slices.IndexFunc(open, func(b OpenBill) bool { return b.To == account && b.Ref == first }); i >= 0 {
+		return open[i], err
+	}
+	return OpenBill{}, err
+}
+
+// repeatedBills returns a test that passes each bill that the history has more than one payment to the account for, and a few others. It holds four bytes for each sale.
+func (d *Device) repeatedBills() func(first string) bool {
+	seed, account := maphash.MakeSeed(), d.Identity().Account
+	hash := func(first string) uint32 { return uint32(maphash.String(seed, first)) }
+	var all []uint32
+	d.find(WholeHistory, func(line *protocol.Line) bool {
+		if line.To == account && NamesTill(line.Ref) {
+			all = append(all, hash(FirstRef(line.Ref)))
+		}
+		return false
+	})
+	slices.Sort(all)
+	repeated := map[uint32]bool{}
+	for i := 1; i < len(all); i++ {
+		if all[i] == all[i-1] {
+			repeated[all[i]] = true
+		}
+	}
+	return func(first string) bool { return repeated[hash(first)] }
+}
+
 // partsAtOnce is about how many parts of bills AllOpenBills takes in one search.
 const partsAtOnce = 4000
 
-// AllOpenBills is OpenBills for the whole history. Only a bill that was paid in parts can be open,
+// AllOpenBills is OpenBills for the whole history. Only a bill that was paid in parts, or more than once, can be open,
 // and if those are many, it searches for a share of them at a time.
 func (d *Device) AllOpenBills() ([]OpenBill, error) {
 	inParts := map[string]bool{}
 	err := d.do(func() error {
 		for _, k := range d.inbox.byID {
-			if k.isPart() || k.Progress == Refused {
+			if k.isPart() || k.Progress == Refused || !k.Progress.settled() && NamesTill(k.Ref) {
 				inParts[FirstRef(k.Ref)] = true
 			}
 		}
@@ -206,9 +239,10 @@ func (d *Device) AllOpenBills() ([]OpenBill, error) {
 	if err != nil {
 		return nil, err
 	}
+	repeated := d.repeatedBills()
 	isPart := func(line *protocol.Line) bool {
 		first := FirstRef(line.Ref)
-		return paysPart(line.Ref, line.Amount) || inParts[first] || hidden[first]
+		return paysPart(line.Ref, line.Amount) || inParts[first] || hidden[first] || repeated(first)
 	}
 	few := d.find(WholeHistory, func(line *protocol.Line) bool {
 		if !isPart(line) {
@@ -284,13 +318,27 @@ func (d *Device) openBills(lines, older []protocol.Line) (open []OpenBill, err e
 				due = max(due, tally(parts, asked[bill.Ref]).Due)
 			}
 			if due > 0 && current[bill] && !off[bill] {
-				open = append(open, OpenBill{bill.To, bill.Ref, due})
+				open = append(open, OpenBill{To: bill.To, Ref: bill.Ref, Due: due})
+			} else if current[bill] && bill.To == d.Account {
+				if bill.Excess = d.excess(parts, asked[bill.Ref], history); bill.Excess > 0 {
+					open = append(open, bill)
+				}
 			}
 		}
 		slices.SortFunc(open, func(a, b OpenBill) int { return strings.Compare(a.Ref, b.Ref) })
 		return nil
 	})
 	return open, err
+}
+
+// excess returns how much more than was asked the account has kept of two or more payments for one bill.
+func (d *Device) excess(parts []Received, asked protocol.Amount, history []protocol.Line) protocol.Amount {
+	parts = slices.DeleteFunc(slices.Clone(parts), func(part Received) bool { return part.From == d.Account })
+	if t := tally(parts, asked); t.Parts < 2 || t.Asked == 0 || t.Paid <= t.Asked {
+		return 0
+	}
+	t := tally(d.lessRefunds(parts, history), asked)
+	return max(0, t.Paid-t.Asked)
 }
 
 func roundOf(ref string) int {

@@ -147,7 +147,7 @@ func TestAPartThatIsRefusedAfterTheRestWasPaidIsOwedAgain(t *testing.T) {
 func TestWhatIsStillOwedStaysInBothHistoriesUntilItIsPaid(t *testing.T) {
 	s := newSale(t)
 	rest := s.take(s.phone, s.whole, 600).Rest
-	open := []OpenBill{{s.shop.Account, FirstRef(s.phone.read(rest).Ref), 400}}
+	open := []OpenBill{{To: s.shop.Account, Ref: FirstRef(s.phone.read(rest).Ref), Due: 400}}
 	for _, p := range []*phone{s.shop, s.phone} {
 		require.Equal(t, open, fixture.Must(p.OpenBills(nil)))
 	}

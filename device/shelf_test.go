@@ -239,7 +239,7 @@ func TestATillThatDiesWhileItShelvesAPartStillKnowsWhatItAskedFor(t *testing.T) 
 		for range 2 {
 			require.Equal(t, Tally{Asked: 1000, Paid: 500, Parts: 1, Due: 500}, fixture.Must(p.Collect(ref, 0)).Tally)
 			p.statement()
-			require.Equal(t, []OpenBill{{p.Account, ref, 500}}, fixture.Must(p.AllOpenBills()))
+			require.Equal(t, []OpenBill{{To: p.Account, Ref: ref, Due: 500}}, fixture.Must(p.AllOpenBills()))
 			fixture.Must(p.Adopt(later))
 			require.NoError(t, p.compact())
 			p.history = nil
@@ -331,7 +331,7 @@ func TestWhatIsOwedOnManyOldBillsIsListedThoughOnlyTheShelfKnowsOfIt(t *testing.
 			r := Received{SpendID: protocol.SpendID{Device: 99, Seq: uint64(n + 1)}, From: payer.Account, Progress: Confirmed}
 			r.Entry = protocol.Entry{To: shop.Account, Amount: 1, Ref: ref + "/0.01"}
 			shop.keep(&kept{Received: r, asked: 3})
-			shop.history, want = append(shop.history, r.Line(r.From, r.SpendID)), append(want, OpenBill{shop.Account, ref, 2})
+			shop.history, want = append(shop.history, r.Line(r.From, r.SpendID)), append(want, OpenBill{To: shop.Account, Ref: ref, Due: 2})
 		}
 		return nil
 	}))

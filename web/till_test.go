@@ -243,3 +243,21 @@ func TestLong_ARefundsReceiptDoesNotLookLikeASale(t *testing.T) {
 	stall.See("A refund, not a sale", "+8.00")
 	stall.Inspect("refund-receipt")
 }
+
+func TestLong_ATillThatNoticesADoublePaymentSaysHowMuchTooMuch(t *testing.T) {
+	c := up(t)
+	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
+	tom := c.OpenAccount("Tom Reed", 100_00).Account
+	devices := []*device.Device{c.AddDevice(tom, "", 20_00), c.AddDevice(tom, "", 20_00)}
+	stall.Press("Get paid", "8", ".", "Show my request")
+	bill := fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.shownCode()))
+	stall.phone.SetOnline(false)
+	for _, d := range devices {
+		fixture.Must(d.Spend(bill))
+		c.Sync(d)
+	}
+	stall.phone.SetOnline(true)
+	stall.See("+16.00", "That is 8.00 more than you asked for")
+	stall.Press("Done")
+	stall.See("Bill overpaid")
+}

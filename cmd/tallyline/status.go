@@ -120,6 +120,7 @@ type payments struct {
 	Made     []device.Payment  `json:"made"`
 	Received []device.Received `json:"received"`
 	Owed     []device.OpenBill `json:"owed,omitempty"`
+	Overpaid []device.OpenBill `json:"overpaid,omitempty"`
 	notices
 	device protocol.DeviceID
 }
@@ -133,8 +134,16 @@ func paymentsCommand() *cobra.Command {
 	return offline(cmd, func(d *device.Device, _ []string) (cli.Result, error) {
 		made, madeErr := d.Payments()
 		received, receivedErr := d.Receipts()
-		owed, err := d.AllOpenBills()
-		return payments{orEmpty(made), orEmpty(received), owed, noticesOf(d), d.Identity().Device}, cmp.Or(madeErr, receivedErr, err)
+		open, err := d.AllOpenBills()
+		p := payments{Made: orEmpty(made), Received: orEmpty(received), notices: noticesOf(d), device: d.Identity().Device}
+		for _, bill := range open {
+			if bill.Excess > 0 {
+				p.Overpaid = append(p.Overpaid, bill)
+			} else {
+				p.Owed = append(p.Owed, bill)
+			}
+		}
+		return p, cmp.Or(madeErr, receivedErr, err)
 	})
 }
 
@@ -147,7 +156,7 @@ func orEmpty[T any](list []T) []T {
 }
 
 func (p payments) Text(w io.Writer) {
-	if len(p.Made)+len(p.Received)+len(p.Owed) == 0 {
+	if len(p.Made)+len(p.Received)+len(p.Owed)+len(p.Overpaid) == 0 {
 		fmt.Fprintln(w, "This device has made and received no payments lately.")
 		return
 	}
@@ -181,5 +190,8 @@ func (p payments) Text(w io.Writer) {
 	}
 	for _, bill := range p.Owed {
 		fmt.Fprintf(w, "Still owed on %s: %s.\n", bill.Ref, bill.Due)
+	}
+	for _, bill := range p.Overpaid {
+		fmt.Fprintf(w, "Paid more than once, and %s too much: %s. Check what you asked for; `tallyline statement` lists its payments, and `tallyline refund` pays one back.\n", bill.Excess, bill.Ref)
 	}
 }

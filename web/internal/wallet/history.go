@@ -33,6 +33,7 @@ type Payment struct {
 	Refunded   protocol.Amount    `json:"refunded,omitzero"`   // likewise
 	NoRefund   protocol.Code      `json:"noRefund,omitzero"`   // likewise: why this device cannot refund the rest
 	Owed       protocol.Amount    `json:"owed,omitzero"`       // on the bill that it is a part of
+	Excess     protocol.Amount    `json:"excess,omitzero"`     // likewise, as in device.OpenBill
 	Receipt    uint64             `json:"receipt,omitzero"`    // the number to ask Wallet.Receipt for, if it has one
 
 	confirmed protocol.Time
@@ -168,7 +169,7 @@ func (w *Wallet) gather(s sieve) ([]*Payment, error) {
 	open, billsErr := w.device.OpenBills(m.billed)
 	for _, p := range m.list {
 		if i := slices.IndexFunc(open, func(b device.OpenBill) bool { return b.To == p.line.To && b.Ref == p.Request }); i >= 0 {
-			p.Owed = open[i].Due
+			p.Owed, p.Excess = open[i].Due, open[i].Excess
 		}
 	}
 	return m.list, cmp.Or(err, billsErr)

@@ -61,6 +61,10 @@ func (w *Wallet) Payment(_ context.Context, l Lookup) (*Payment, error) {
 		if why := protocol.CodeOf(err); why == device.NotItsRefund || why == device.HistoryLacks {
 			p.NoRefund = why
 		}
+		if p.Request != "" {
+			bill, _ := w.device.BillOf(p.Request) // the payment stands without it
+			p.Excess = bill.Excess
+		}
 	}
 	return p, nil
 }

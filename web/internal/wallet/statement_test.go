@@ -307,3 +307,36 @@ func TestTheNewestSaleIsListedFirstThoughOlderOnesWereConfirmedAfterIt(t *testin
 		require.Equal(t, []any{protocol.Amount(8_00), 50, true}, []any{found.Payments[0].Amount, len(found.Payments), found.More})
 	}
 }
+
+func TestATillThatHearsOfADoublePaymentBySyncingShowsTheExcess(t *testing.T) {
+	for _, between := range []int{0, 3 * recent} {
+		n, ctx := newTown(t), t.Context()
+		stall, ada, bob := n.member(), n.member(), n.member()
+		request := stall.ask("50")
+		ada.pay(request, 0)
+		ada.sync()
+		require.Zero(t, stall.sync().Payments[0].Excess)
+		for range between {
+			fixture.Must(ada.device.Spend(device.Bill{To: stall.Wallet.account(), Amount: 1}))
+		}
+		ada.sync()
+		n.Pass(time.Minute)
+		bob.pay(request, 0)
+		bob.sync()
+		for stall.sync().HistoryLacks {
+			fixture.Must(stall.FillHistory(ctx, None{}))
+		}
+		second := stall.view().Payments[0]
+		if between == 0 {
+			require.EqualValues(t, 50_00, second.Excess)
+		}
+		for _, left := range []protocol.Amount{50_00, 25_00} {
+			require.Equal(t, left, fixture.Must(stall.Payment(ctx, Lookup{second.ID})).Excess)
+			require.Equal(t, []device.OpenBill{{To: stall.Wallet.account(), Ref: request.Reference, Excess: left}}, fixture.Must(stall.device.AllOpenBills()))
+			fixture.Must(stall.Pay(ctx, fixture.Must(stall.DraftRefund(ctx, Refunding{ID: second.ID, Amount: "25"}))))
+			stall.sync()
+		}
+		require.Zero(t, fixture.Must(stall.Payment(ctx, Lookup{second.ID})).Excess)
+		require.Empty(t, fixture.Must(stall.device.AllOpenBills()))
+	}
+}

@@ -73,7 +73,7 @@ export function paymentRow(payment, when = briefly) {
     address: `payment/${payment.id}`,
     badge: icon(payment.incoming ? "in" : "out"),
     title: paymentTitle(payment),
-    detail: [purpose(payment), when(payment.time)].filter(Boolean).join(" · "),
+    detail: [payment.excess > 0 && t.payment.paidTwice, purpose(payment), when(payment.time)].filter(Boolean).join(" · "),
     end: [h(`span.figure${look}`, {}, signedAmount(payment)), statusChip(payment.status)],
   });
 }

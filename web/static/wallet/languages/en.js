@@ -248,6 +248,8 @@ export default {
     reopen: "Open again, and see my history",
     showReceipt: "You have paid. Let them scan this receipt",
     another: "New payment",
+    paidTwice: "Bill overpaid",
+    excess: (amount) => `This bill was paid more than once. By what its payments say was asked, that is ${amount} too much. Check the price before you refund it.`,
     owed: (amount) => `This was a part. As far as this device has heard, ${amount} is still owed.`,
     receiptLabel: "QR code of the receipt",
     saved: "The cooperative confirms it when either of you has signal. Do not pay again, even if they cannot check it yet.",

@@ -248,6 +248,8 @@ export default {
     reopen: "Volver a abrir y ver mi historial",
     showReceipt: "Ya has pagado. Deja que escaneen este recibo",
     another: "Otro pago",
+    paidTwice: "Cobro pagado de más",
+    excess: (amount) => `Este cobro se pagó más de una vez. Según lo que sus pagos dicen que se pidió, sobran ${amount}. Comprueba el precio antes de devolverlos.`,
     owed: (amount) => `Esto fue una parte. Por lo que sabe este dispositivo, aún se deben ${amount}.`,
     receiptLabel: "Código QR del recibo",
     saved: "La cooperativa lo confirmará cuando uno de los dos tenga señal. No pagues otra vez, aunque todavía no puedan comprobarlo.",

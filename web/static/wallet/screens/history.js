@@ -130,7 +130,8 @@ function details(p, signal, watch) {
   };
 }
 
-const refunds = ({ id, amount, refunded, refundable, noRefund }) => [
+const refunds = ({ id, amount, excess, refunded, refundable, noRefund }) => [
+  excess > 0 && notice("warn", t.payment.excess(money(excess))),
   refunded && facts([t.takings.refunded, money(refunded)]),
   refunded > amount && notice("warn", t.payment.overRefunded(money(refunded - amount))),
   noRefund && !state.receiveOnly && h("p.soft", {}, explain(noRefund)),

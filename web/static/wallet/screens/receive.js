@@ -96,7 +96,7 @@ async function noticePayment(request, checks, signal) {
       // A receipt that this screen has just taken gets no verdict but this one. Any other may have had one already.
       const again = (await Promise.all(taken.map((id) => tookAsNew(checks, id)))).includes(false);
       if (signal.aborted) return;
-      present(kept, { ...parts[0], amount, from: parts[0].other, confirmed: true, request, again });
+      present(kept, { ...parts[0], amount, from: parts[0].other, confirmed: true, request, again, over: request.amount > 0 ? amount - request.amount : 0 });
       shown = parts.map(number);
     };
     const failed = () => signal.aborted || present(unsure, { title: t.till.title, words: t.problems.notNoted(money(amount)) }); // it is paid, whatever became of the write
@@ -153,7 +153,7 @@ const nextCustomer = (request, style = ".primary") =>
 const waiting = ({ waits, confirmed }) => waits && !confirmed && notice("warn", t.problems[waitOf(waits)]);
 
 function kept(received, signal) {
-  const { amount, from, name, time, pending, unproven, unasked, refund, own, needsPayer, confirmed, request, again } = received;
+  const { amount, from, name, time, pending, unproven, unasked, refund, own, needsPayer, confirmed, request, again, over } = received;
   const doubt = (pending || needsPayer) && doubtOf(pending);
   // Being confirmed does not show that a receipt is new, unless it answers the request that was just made.
   const settles = doubt === "yourTerms" || (doubt === "cannotCheck" && request && !unasked);
@@ -168,6 +168,7 @@ function kept(received, signal) {
     body: [
       outcome(...look, h(doubt ? "p.figure" : "p.figure.incoming", {}, money(amount, "+")), h("p.soft", {}, detail)),
       again && notice("warn", t.problems.countOnce),
+      over > 0 && notice("warn", t.problems.overpaid(money(over))),
       doubt && notice("warn", t.problems[doubt]),
       onlyPart && notice("warn", t.problems.notAddedUp),
       waiting(received),
