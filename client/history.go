@@ -64,7 +64,7 @@ type statement struct {
 type page struct {
 	Number int   `json:"number,omitzero"`
 	Latest int64 `json:"latest,omitzero"` // the latest date of its lines, by their payers or the ledger
-	Made   int64 `json:"made,omitzero"`   // the latest at which one was made, by its payer's date unless that is after its confirmation
+	Made   int64 `json:"made,omitzero"`   // the latest at which one was made, by its payer's date unless that is long after its confirmation
 	Gap    *gap  `json:"gap,omitzero"`
 }
 
@@ -328,7 +328,11 @@ func (h *History) writePage(s *statement, lines []protocol.Line) ([]page, error)
 	p := page{Number: s.Pages}
 	for _, line := range lines {
 		p.Latest = max(p.Latest, line.Time, line.Confirmed.Std().Unix())
-		p.Made = max(p.Made, min(line.Time, line.Confirmed.Std().Unix()))
+		made := line.Time // a block's time may be stale, so this may well be a little later
+		if made > line.Confirmed.Add(device.ShowWithin).Std().Unix() {
+			made = line.Confirmed.Std().Unix()
+		}
+		p.Made = max(p.Made, made)
 	}
 	return []page{p}, h.page(p.Number).Set(func(kept *[]protocol.Line) { *kept = lines })
 }

@@ -11,7 +11,9 @@ Found by: the tester of the clients, at 820dc5dc.
 **Fix.** With enough lines in hand, it still reads each page that may have one later than the last of them. The history goes by the latest date of any kind on the page, so it also finds a payment whose payer's date was corrected.
 The first screen, which is worked out after every change, goes by when the page's last payment was made, which each page now notes.
 
-**Test.** `TestTheNewestSaleIsListedFirstThoughOlderOnesWereConfirmedAfterIt`.
+**What failed on the way.** The first try dated no payment later than its block. On real nodes the first screen still lacked the sale, since a block's time may be stale.
+
+**Tests.** `TestTheNewestSaleIsListedFirstThoughOlderOnesWereConfirmedAfterIt`, `TestTheNewestSaleIsListedFirstThoughItsBlockHadAStaleTime`.
 
 **Cost.** The history's screen reads all that was confirmed since its last row was made, which after a large batch is the whole batch.
 The first screen does not, so its few recent payments can still leave out one from a payer whose clock was slow, if 200 others were confirmed after it. The history has it in its place.

@@ -340,3 +340,18 @@ func TestATillThatHearsOfADoublePaymentBySyncingShowsTheExcess(t *testing.T) {
 		require.Empty(t, fixture.Must(stall.device.AllOpenBills()))
 	}
 }
+
+func TestTheNewestSaleIsListedFirstThoughItsBlockHadAStaleTime(t *testing.T) {
+	m := newMarket(t)
+	c, key := m.committee, ledgertest.NewKey()
+	account, id := c.Open(100_00, key)
+	ahead := func() time.Time { return c.Now().Add(time.Minute) }
+	ada := fixture.Must(device.Create(new(device.Memory), device.Config{Roster: c.Founding, Now: ahead, Light: true}, device.Identity{Key: key, Account: account, Device: id}))
+	nodes := client.New(c.Founding, clienttest.Nodes{Committee: c}, client.Options{})
+	fixture.Must(nodes.Sync(t.Context(), ada, 0))
+	fixture.Must(ada.Spend(device.Bill{To: m.stall.account(), Amount: 8_00}))
+	fixture.Must(nodes.Sync(t.Context(), ada, 0))
+	m.sync()
+	m.sell(recent + 20)
+	require.EqualValues(t, 8_00, m.sync().Payments[0].Amount)
+}
