@@ -61,7 +61,14 @@ func TestLong_EveryBylawChangesUnderLoadWithANodeDownAndADeviceOffline(t *testin
 	_, err = c.client.Reader(founder).Account(c.ctx, shop.Account)
 	fixture.WantCode(t, err, protocol.NotAllowed)
 	for _, payer := range []*member{offline, later} { // under the first secret, and the second
-		fixture.WantCode(t, fixture.Must(c.client.Submit(c.ctx, c.receipt(payer, shop))).Result.Code.Err(), protocol.OK)
+		tip := func() uint64 {
+			return fixture.Must(c.client.Reader(dara).Account(c.ctx, payer.Account)).Devices[0].Tip
+		}
+		require.Zero(t, tip())
+		// A client that waits sends its command to more nodes, and may then be given the verdict on the second copy.
+		verdict := fixture.Must(c.client.Submit(c.ctx, c.receipt(payer, shop))).Result.Code
+		require.Contains(t, []protocol.Code{protocol.OK, protocol.AlreadyConfirmed}, verdict)
+		require.EqualValues(t, 2, tip())
 	}
 
 	// Three nodes must now replay those receipts: the one that was down, a new one, and one that has lost its handovers.
