@@ -92,6 +92,7 @@ type run struct {
 	movedOn tally
 
 	firstBlock     atomic.Pointer[blocklog.Block] // see RestartFrom
+	clueless       atomic.Bool                    // it has lost its votes, and has yet to hear where the chain stands
 	delivered      atomic.Int64
 	blockDecided   wake.Signal
 	blockDelivered wake.Signal
@@ -114,6 +115,7 @@ func (e *Engine) Run(ctx context.Context, after uint64, deliver func(Block) erro
 		Mesh: r.Mesh, Nodes: r.Chain.Nodes, Self: r.Mesh.Self(), Log: r.blocks, Outbox: e.outbox,
 		DiskFailed: func(err error) { fail(comet.DiskFailed(err)) },
 	})
+	r.clueless.Store(r.hasForgotten(remembered))
 	// Peers are answered from now on: after a restart of all nodes, each waits for the others' reports.
 	defer r.mempool.Serve(ReportTopic, r.answer)()
 	r.workers.Go(func() { fail(r.deliverAll(ctx, deliver)) })

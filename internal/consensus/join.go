@@ -24,11 +24,22 @@ const (
 	askAgainAfter = 100 * time.Millisecond
 	// stragglerPatience is how long the slowest peers are waited for, once 2f have reported. A slow network gets more.
 	stragglerPatience = 2 * time.Second
+	warnAfter         = 5 * time.Second
 )
 
 // join asks peers where this node stands before it signs anything, since its disk may be an old copy. It leaves the
 // block log holding the block at height after or a later one, and fills in what config needs to know of this.
 func (r *run) join(ctx context.Context, after int64, remembered *signer.Record, config *comet.Config) error {
+	record := signer.Record{Node: r.Mesh.Self()}
+	if remembered != nil {
+		record = *remembered
+	}
+	if r.hasForgotten(remembered) {
+		record.SitOut, remembered = 0, nil
+		defer time.AfterFunc(warnAfter, func() {
+			r.Log.Warn("this node's disk is empty or old, so it will not vote on blocks in flight; it is waiting for peers that can tell it which those are")
+		}).Stop()
+	}
 	var wanted int64
 	if after > r.decided() {
 		wanted = after
@@ -45,15 +56,6 @@ func (r *run) join(ctx context.Context, after int64, remembered *signer.Record, 
 			return comet.DiskFailed(err)
 		}
 	}
-	record := signer.Record{Node: r.Mesh.Self()}
-	if remembered != nil {
-		record = *remembered
-	}
-	// A chain runs on past its handover, so what the node sat out there says nothing of this chain's heights. But it may
-	// have voted here too before it lost its votes, so it starts as if it had lost them now.
-	if record.Joined < r.Chain.Epoch && record.SitOut >= int64(r.Chain.First) {
-		record.SitOut, remembered = 0, nil
-	}
 	record.Joined = r.Chain.Epoch
 	forgot := shown.LastVote.Compare(record.Last.At) > 0 && shown.LastVote.Height > record.SitOut
 	if remembered == nil || forgot {
@@ -61,7 +63,16 @@ func (r *run) join(ctx context.Context, after int64, remembered *signer.Record, 
 		r.Log.Warn("this node's disk is empty or old, so it will not vote on blocks in flight", "through_height", record.SitOut)
 	}
 	config.Record, config.Proved, config.FirstCall = record, shown.Decided, call
+	r.clueless.Store(false)
 	return nil
+}
+
+// hasForgotten reports whether a node with this record, or with none, cannot tell what it has signed in this chain.
+// What it was to sit out in an earlier chain says nothing of this one's heights, unless it has got past that and voted
+// again before this one began. So it starts as if it had lost its votes now.
+func (r *run) hasForgotten(record *signer.Record) bool {
+	return record == nil || record.Joined < r.Chain.Epoch && record.SitOut > 0 &&
+		(record.SitOut >= int64(r.Chain.First) || record.Last.At.Height <= record.SitOut)
 }
 
 // askAll asks all peers until 2f have reported, and one has shown the block wanted (0 for none). It then waits a

@@ -23,6 +23,9 @@ func (r *run) answer(from peer.ID, request []byte) ([]byte, error) {
 	if len(request) != 8 {
 		return nil, errors.New("not a height")
 	}
+	if r.clueless.Load() { // Or 2f+1 empty nodes would tell each other that nothing has been decided.
+		return nil, errors.New("this node does not know where the chain stands")
+	}
 	return r.witness.Report(from, int64(binary.BigEndian.Uint64(request)), r.released.Load()).Encode(), nil
 }
 

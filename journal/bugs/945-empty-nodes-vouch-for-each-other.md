@@ -1,0 +1,22 @@
+Status: fixed
+
+Found by: the tester who attacked the fix of 944, at 773c85dc. The cause is older than that fix.
+
+# 945: Empty nodes that started first took each other's word, and forked the ledger
+
+**How it showed.** Five of seven nodes lost their data, and two were restored from backups. The five were started first, and nobody gave any order. They caught up to the backups' last handover, voted at once, and confirmed syncs without a confirmed payment of 7.00.
+That is more than two faults, so the committee may stop, but it must not answer wrongly. It also let an empty node that had been running get round the fix of [944](944-a-submitted-order-begins-its-epoch-twice.md).
+
+**Cause.** An empty node asks 2f peers how far the chain has got, and sits out two blocks more. The five asked each other, and so sat out blocks 1 and 2. That was saved, and then passed for a record of their votes.
+The finder saw it across a handover. It needs none: with a snapshot in place of the backups, the same happened within one epoch.
+
+**Fix.** Two rules, which only ever withhold a vote.
+
+- A node that has lost its votes gives no report until it has had 2f itself. So the first to join has heard only from nodes that remember.
+- A node that has not voted since it began to sit out works that out afresh in each new epoch.
+
+**Tests.** `TestLong_EmptyNodesThatStartFirstDoNotVoteOnEachOthersWord` fails without the fix, with and without a handover.
+
+**Cost.** With more than f disks lost, even an intact node that restarts may stay `catching_up` until the recovery, where it used to say `no_quorum`. A wiped node that has not voted again by a handover sits out two more blocks. No format changed.
+
+**What failed on the way.** The finder's idea was the second rule alone, which leaves the fork within one epoch.
