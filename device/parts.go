@@ -301,6 +301,9 @@ func (d *Device) openBills(lines, older []protocol.Line) (open []OpenBill, err e
 			refundedTo[r.Refund] = append(refundedTo[r.Refund], r.To)
 		}
 		for _, part := range d.parts(history, func(e *protocol.Entry) bool { return tillOf(FirstRef(e.Ref)) != 0 }, shelved...) {
+			if part.From == part.To { // which brought nothing in
+				continue
+			}
 			bill := OpenBill{To: part.To, Ref: FirstRef(part.Ref)}
 			off[bill] = off[bill] || slices.ContainsFunc(refundedTo[part.SpendID], func(to protocol.AccountID) bool { return to != part.To })
 			bills[bill], current[bill] = append(bills[bill], part), current[bill] || !part.Progress.settled()

@@ -172,3 +172,16 @@ func TestAPaymentFromTheTillsOwnAccountIsNoSale(t *testing.T) {
 	require.Equal(t, []int{0, 0}, []int{int(takings.Total), takings.Sales})
 	require.EqualValues(t, 15_00, till.take(n.member().pay(bill, 5_00), bill).Parts.Due)
 }
+
+func TestTheTillsOwnPaymentLeavesABillOpen(t *testing.T) {
+	n := newTown(t)
+	main, till := n.household()
+	ada, bill := n.member(), till.ask("50")
+	part := till.take(ada.pay(bill, 10_00), bill)
+	ada.sync()
+	fixture.Must(main.device.Pay(fixture.Must(device.ParseInvoice(till.device.Roster().Ledger, part.Parts.Next.Text))))
+	main.sync()
+	till.sync()
+	want := []device.OpenBill{{To: till.Wallet.account(), Ref: bill.Reference, Due: 40_00}}
+	require.Equal(t, want, fixture.Must(till.device.AllOpenBills()))
+}

@@ -1,0 +1,19 @@
+Status: fixed
+
+Found by: the tester who attacked the fixes of 866, 291 and 294, at 62f222b1.
+
+# 869: The till's own payment cleared what was still owed
+
+This is what was left of [294](294-a-tills-own-money-was-a-sale.md).
+
+**How it showed.** A customer paid 10.00 of 50.00, and a command-line device of the shop paid the request for the rest. "40.00 is still owed" went from the customer's payment in the history, though nothing had come in.
+
+**Cause.** The fix of 294 left such a payment out of the till's sum, but `Device.openBills` makes a sum of its own.
+
+**Fix.** That also leaves out a payment from an account to itself.
+
+**Test.** `TestTheTillsOwnPaymentLeavesABillOpen`.
+
+**Cost.** None.
+
+**What failed on the way.** Nothing.
