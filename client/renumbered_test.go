@@ -23,7 +23,9 @@ func TestAPartFromADeviceThatGotALostOnesNumberIsNotTakenForCounted(t *testing.T
 	}
 	sum := fixture.Must(shop.Collect(part.Ref, 50_00))
 	require.Len(t, sum.Unshown, 2)
-	require.NoError(t, shop.Count(&sum))
+	before, err := shop.Count(&sum)
+	require.NoError(t, err)
+	require.False(t, before)
 
 	w.acceptLoss()
 	heir := w.open(100_00)

@@ -138,7 +138,10 @@ func (r Received) withoutSum() Received {
 // Showing must be called before the payee is shown Bill, and not otherwise: the receipts of its other parts then buy no goods again.
 // If that cannot be saved, it takes Bill away, and doubts the receipt.
 func (r Received) Showing(d *device.Device) Received {
-	if r.Bill != nil && d.Count(r.Bill) != nil {
+	if r.Bill == nil {
+		return r
+	}
+	if _, err := d.Count(r.Bill); err != nil {
 		return r.withoutSum()
 	}
 	return r

@@ -36,11 +36,13 @@ func countedKeyOf(r Received) countedKey {
 }
 
 // Count must be called before the payee is shown a sum, and not otherwise. The receipts of its Unshown parts are then doubted.
-func (d *Device) Count(sum *Collected) error {
+// It reports whether any of them had been counted before. Of callers that count the same part at once, only one hears that it had not.
+func (d *Device) Count(sum *Collected) (before bool, err error) {
 	if len(sum.Unshown) == 0 {
-		return nil
+		return false, nil
 	}
-	return d.do(func() error {
+	return get(d, func() (bool, error) {
+		before := slices.ContainsFunc(sum.Unshown, d.inbox.hasCounted) // first, since a run grows over the parts that lie between two others
 		changed, until := map[countedKey]counted{}, d.roster.LastExpiry(d.ledgerTime())
 		for _, part := range sum.Unshown {
 			if key := countedKeyOf(part); !d.inbox.hasCounted(part) {
@@ -50,7 +52,7 @@ func (d *Device) Count(sum *Collected) error {
 			}
 		}
 		d.unsaved = appendCounted(d.unsaved, changed)
-		return nil
+		return before, nil
 	})
 }
 

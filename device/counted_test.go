@@ -17,7 +17,9 @@ func TestCountedPartsTakeOneEntryForEachPayerAndBillUntilTheirReceiptsExpire(t *
 	for seq := range uint64(1000) {
 		sum.Unshown = append(sum.Unshown, part("till-1-A/5.00", 2+seq))
 	}
-	require.NoError(t, shop.Count(&sum))
+	before, err := shop.Count(&sum)
+	require.NoError(t, err)
+	require.False(t, before)
 	require.NoError(t, shop.do(func() error { shop.rewrite = true; shop.noteCore(); return nil }))
 	shop.restart()
 	in := shop.inbox

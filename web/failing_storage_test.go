@@ -337,6 +337,32 @@ func TestLong_ANoticedSaleIsPlainlyGoodOnlyIfThisTabTookItsReceiptAsNew(t *testi
 	}
 }
 
+func TestLong_ASaleIsPlainlyGoodOnlyInTheFirstTabThatNoticesIt(t *testing.T) {
+	for name, otherTabFirst := range map[string]bool{"this tab": false, "another tab": true} {
+		t.Run(name, func(t *testing.T) {
+			screen := noticeSale(t, func(stall *member, _ string) {
+				// The program may count the sale for another tab first. Either way, the page changes again before it has its answer, which comes late.
+				stall.Eval(`async (otherTabFirst) => {
+					const { call } = await import("/common/core.js"), { update } = await import("/wallet/state.js");
+					const { postMessage } = Worker.prototype;
+					let first;
+					Worker.prototype.postMessage = function (message, ...rest) {
+						const send = () => postMessage.call(this, message, ...rest);
+						if (message.method !== "counted" || first) return send();
+						first = message.id;
+						const { onmessage } = this;
+						this.onmessage = (event) => (event.data.id === first ? setTimeout(() => onmessage(event), 500) : onmessage(event));
+						const other = otherTabFirst ? call("counted", JSON.parse(message.args)) : Promise.resolve();
+						other.then(send).then(() => update({}));
+					};
+				}`, otherTabFirst)
+			})
+			require.Equal(t, otherTabFirst, strings.Contains(screen, "count it once"), screen)
+			require.Equal(t, !otherTabFirst, strings.Contains(screen, "This payment is good"), screen)
+		})
+	}
+}
+
 // noticeAnotherTabsSale returns the screen of a till that notices a sale whose receipt has been taken.
 func noticeAnotherTabsSale(t *testing.T, first func(*member)) string {
 	return noticeSale(t, func(stall *member, receipt string) {

@@ -95,9 +95,43 @@ func TestAReceiptThatAnotherTabTakesWhileItsSaleIsCountedIsDoubtedOrReported(t *
 		}
 		tab := fixture.Must(Open(config))
 		left = step
-		taken := fixture.Must(tab.Counted(t.Context(), Sales{[]Sale{{sale.ID, sale.PayersDate, sale.Request}}}))
+		taken := fixture.Must(tab.Counted(t.Context(), Sales{[]Sale{{sale.ID, sale.PayersDate, sale.Request}}})).Taken
 		require.True(t, good || step > 1, "a receipt that comes first is good")
 		require.False(t, good && len(taken) == 0, "both tabs call it good, at step %d", step)
 		reached = left <= 0
 	}
+}
+
+func TestASaleIsNewOnlyToTheFirstTabThatNoticesIt(t *testing.T) {
+	n, ctx := newTown(t), t.Context()
+	stall, pat := n.member(), n.member()
+	tab, bill := fixture.Must(Open(stall.config)), stall.ask("")
+	pay := func(times int) (sales []Sale) {
+		for range times {
+			fixture.Must(pat.device.Pay(device.Bill{To: stall.Wallet.account(), Amount: 1_00, Ref: bill.Reference}))
+		}
+		pat.sync()
+		for _, p := range stall.sync().Payments[:times] {
+			sales = append(sales, Sale{p.ID, p.PayersDate, p.Request})
+		}
+		return sales
+	}
+	counted := func(w *Wallet, sales ...Sale) bool { return fixture.Must(w.Counted(ctx, Sales{sales})).Counted }
+	first := pay(3)
+	require.False(t, counted(stall.Wallet, first[0], first[2], first[1]), "a sale's parts do not count each other")
+	require.True(t, counted(tab, first...))
+	require.False(t, counted(tab, pay(1)...), "a later payment is new")
+	require.True(t, counted(stall.Wallet, pay(1)[0], first[1]), "one old part is enough")
+}
+
+func TestASaleThatWasInAnotherTabsSumIsNotNewWhenItIsNoticed(t *testing.T) {
+	n := newTown(t)
+	stall, pat := n.member(), n.member()
+	bill := stall.ask("8")
+	pat.pay(bill, 5_00)
+	pat.sync()
+	sale := stall.sync().Payments[0]
+	require.Zero(t, stall.take(n.member().pay(bill, 3_00), bill).Parts.Due)
+	tab := fixture.Must(Open(stall.config))
+	require.True(t, fixture.Must(tab.Counted(t.Context(), Sales{[]Sale{{sale.ID, sale.PayersDate, sale.Request}}})).Counted)
 }

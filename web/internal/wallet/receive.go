@@ -172,24 +172,31 @@ type Sale struct {
 	Request    string
 }
 
+// Known is what the wallet knew of some sales, from this tab or any other, when it counted them.
+type Known struct {
+	Counted bool     `json:"counted"` // one of them had been noticed already, or been in a sum
+	Taken   []string `json:"taken"`   // those whose receipts it has
+}
+
 // Counted must succeed before the till calls sales good from the statement alone, so that their receipts do not count as new sales.
-// It names those for which the wallet has taken a receipt, as another tab may have.
-func (w *Wallet) Counted(_ context.Context, s Sales) ([]string, error) {
+// It must be called once for each verdict, since a second call finds them counted.
+func (w *Wallet) Counted(_ context.Context, s Sales) (Known, error) {
 	var sum device.Collected
 	for _, p := range s.Payments {
 		part := device.Received{Entry: protocol.Entry{Ref: p.Request, Time: p.PayersDate / 1000}}
 		if _, err := fmt.Sscanf(p.ID, "%d:%d", &part.Device, &part.Seq); err != nil {
-			return nil, err
+			return Known{}, err
 		}
 		if !w.isNow(p.PayersDate) { // it is confirmed already, so a right date needs no note
 			if err := w.keepDate(p.ID, p.PayersDate); err != nil {
-				return nil, err
+				return Known{}, err
 			}
 		}
 		sum.Unshown = append(sum.Unshown, part)
 	}
-	if err := w.device.Count(&sum); err != nil {
-		return nil, err
+	before, err := w.device.Count(&sum)
+	if err != nil {
+		return Known{}, err
 	}
 	receipts, err := w.device.Receipts() // only now, or another tab could take one as new in between
 	taken := []string{}
@@ -198,5 +205,5 @@ func (w *Wallet) Counted(_ context.Context, s Sales) ([]string, error) {
 			taken = append(taken, spendName(part.SpendID))
 		}
 	}
-	return taken, err
+	return Known{before, taken}, err
 }

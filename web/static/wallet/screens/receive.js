@@ -85,16 +85,19 @@ async function noticePayment(request, checks, signal) {
   const answers = () => state.payments.filter((p) => p.incoming && p.other !== state.account && p.request === request.reference);
   const sum = (payments) => payments.reduce((total, p) => total + p.amount, 0);
   const earlier = answers().map(number);
+  let noticed = false;
   onChange(() => {
+    if (noticed) return; // if it were counted twice, the sale would warn of itself
     const parts = answers().filter((p) => p.status === "confirmed" && !earlier.includes(number(p)));
     const amount = sum(parts);
     if (!parts.length || amount < request.amount) return;
     // The rest does not end a sale whose earlier parts are in doubt.
     if (sum(answers().filter((p) => ["saved", "confirmed"].includes(p.status))) < request.whole) return;
-    // It is called good only once its receipts can no longer pass for new.
-    const show = async (taken) => {
+    noticed = true;
+    // It is called good only once it can no longer pass for new, whether it is scanned or noticed, in any tab.
+    const show = async ({ counted, taken }) => {
       // A receipt that this screen has just taken gets no verdict but this one. Any other may have had one already.
-      const again = (await Promise.all(taken.map((id) => tookAsNew(checks, id)))).includes(false);
+      const again = counted || (await Promise.all(taken.map((id) => tookAsNew(checks, id)))).includes(false);
       if (signal.aborted) return;
       present(kept, { ...parts[0], amount, from: parts[0].other, confirmed: true, request, again, over: request.amount > 0 ? amount - request.amount : 0 });
       shown = parts.map(number);
