@@ -18,6 +18,7 @@ import (
 
 	"ferrowmere.coop/tallyline/internal/api"
 	"ferrowmere.coop/tallyline/internal/consensus"
+	"ferrowmere.coop/tallyline/internal/consensus/mempool"
 	"ferrowmere.coop/tallyline/internal/node"
 	"ferrowmere.coop/tallyline/internal/node/catchup"
 	"ferrowmere.coop/tallyline/internal/node/confirm"
@@ -92,6 +93,13 @@ func runNode(dir, quirk string) error {
 		config.Parts.Intercept = func(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
 			if topic == consensus.ReportTopic {
 				return message, time.Second
+			}
+			return message, 0
+		}
+	case "is slow to ask and to fetch":
+		config.Parts.Intercept = func(_ peer.ID, topic peer.Topic, message []byte) ([]byte, time.Duration) {
+			if topic == consensus.ReportTopic || topic == mempool.FetchTopic {
+				return message, 700 * time.Millisecond
 			}
 			return message, 0
 		}

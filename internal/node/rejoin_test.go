@@ -185,6 +185,21 @@ func TestLong_ARestartedNodeRejoinsABusyCommitteeWhileAnotherIsSilent(t *testing
 	c.judge()
 }
 
+// The node gets past the height at which it asked, and then takes blocks more slowly than the others make them.
+func TestLong_ANodeThatHasJoinedAndIsFarBehindIsNotReady(t *testing.T) {
+	c := startCommittee(t, 4, map[int]string{0: "is slow to ask and to fetch"})
+	c.trade()
+	c.Nodes[0].Kill()
+	c.awaitSyncs(50)
+	c.start(0)
+	for end := time.Now().Add(30 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		if others, own := c.health(1).Certified, c.health(0); own.State == api.Ready {
+			require.Less(t, others, own.Applied+3*catchup.NewsEvery, "it is ready at %d, and the others are at %d", own.Applied, others)
+			return
+		}
+	}
+}
+
 func TestLong_AFailingDiskStopsTheNodeAndLosesNothing(t *testing.T) {
 	for quirk, why := range map[string]string{
 		"disk fills": "no space left", "fsync fails": "input/output error", "a vote cannot be saved": "input/output error",

@@ -67,6 +67,7 @@ type Session struct {
 	voter    *confirm.Voter
 
 	news     atomic.Pointer[catchup.News] // the peers' latest
+	lagging  atomic.Bool                  // it was far behind those, when the watch last looked
 	evidence *protocol.Certificate        // the last proof of a rollback that went to consensus
 }
 
@@ -139,10 +140,10 @@ func (s *Session) Refusal(err error) error {
 // hasCaughtUp reports whether the node holds a certificate as high as any that a client can have had before the session.
 // The peers' certificates do not show that height, since a crash loses the newest. Their decided blocks do: of the 2f+1
 // nodes that signed, an honest one is among any 2f peers. That fails if more than f nodes have lost their disks, so a
-// node that knows that it has lost blocks also waits until it has voted again.
+// node that knows that it has lost blocks also waits until it has voted again. One that is still far behind the news has not caught up either.
 func (s *Session) hasCaughtUp() bool {
 	proved, joined := s.engine.Proved()
-	return joined && s.replica.Certified() >= max(s.floor, proved) && s.replica.Store.Intact()
+	return joined && s.replica.Certified() >= max(s.floor, proved) && s.replica.Store.Intact() && !s.lagging.Load()
 }
 
 // HasVoted reports whether the node votes, in a committee that has since certified a block. Peers
@@ -184,7 +185,9 @@ func (s *Session) watch(ctx context.Context) error {
 		if _, joined := s.engine.Proved(); joined && !wasJoined {
 			since, wasJoined = time.Now(), true
 		}
-		if height := s.replica.Tip().Height; hasFallenBehind(height, seen, time.Since(since)) {
+		height := s.replica.Tip().Height
+		s.lagging.Store(isFarBehind(height, seen))
+		if hasFallenBehind(height, seen, time.Since(since)) {
 			s.log.Warn("fallen behind", "height", height, "committee", seen)
 			return errSessionOver
 		}
@@ -199,8 +202,10 @@ const joinPatience = 10 * time.Second
 
 // hasFallenBehind reports whether a session should leave it to the archives to reach the committee's height. Its age counts from its start, and again from its joining.
 func hasFallenBehind(height, committee uint64, age time.Duration) bool {
-	return age > joinPatience && height+catchup.NewsEvery < committee
+	return age > joinPatience && isFarBehind(height, committee)
 }
+
+func isFarBehind(height, committee uint64) bool { return height+catchup.NewsEvery < committee }
 
 // sequenceEvidence has the committee put a client's proof of a rollback in a block, once.
 func (s *Session) sequenceEvidence() {
