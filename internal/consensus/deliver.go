@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/consensus/blocklog"
 	"ferrowmere.coop/tallyline/internal/consensus/bundle"
 	"ferrowmere.coop/tallyline/internal/consensus/comet"
-	"ferrowmere.coop/tallyline/internal/peer"
 )
 
 // MaxUndelivered is how many decided blocks may wait for the node before the engine stops voting.
@@ -20,6 +20,9 @@ func (r *run) BlockDecided() { r.blockDecided.Raise() }
 
 // Delivered implements comet.Host.
 func (r *run) Delivered() int64 { return r.delivered.Load() }
+
+// Expect implements comet.Host.
+func (r *run) Expect(blocks []blocklog.Block) { r.expected.Store(&blocks) }
 
 // AwaitDelivery waits while too many decided blocks are undelivered. Byzantine nodes can make that last for as long as
 // an honest node is down. So the caller must not hold CometBFT's lock, or the goroutines of closed sessions would pile
@@ -73,15 +76,29 @@ func (r *run) prune(released int64) error {
 // time so as to gain on the others. If no peer has them, it asks whether they have all moved on.
 func (r *run) fetchAhead(ctx context.Context, from int64) {
 	var names []bundle.Digest
-	for height := from; height <= min(r.decided(), from+MaxUndelivered); height++ {
+	last := min(r.decided(), from+MaxUndelivered)
+	for height := from; height <= last; height++ {
 		if d := r.blocks.At(height); d != nil {
 			names = append(names, d.Digests()...)
 		}
 	}
-	if r.mempool.Gather(ctx, names, peer.ID{}, fetchPatience) {
+	if r.mempool.GatherDecided(ctx, names, r.expectedAfter(last), fetchPatience) {
 		return
 	}
 	for _, id := range r.peers() {
 		r.workers.Go(func() { r.ask(ctx, id, 0) })
 	}
+}
+
+// expectedAfter names the next bundles after a height, as many as one block may have. The engine runs only a few blocks
+// ahead, and a far node that fetched only their bundles in a round trip would never gain on a busy committee.
+func (r *run) expectedAfter(height int64) (names []bundle.Digest) {
+	if blocks := r.expected.Load(); blocks != nil {
+		for _, d := range *blocks {
+			if d.Height() > height && len(names) < bundle.MaxBlock.Bundles {
+				names = append(names, d.Digests()...)
+			}
+		}
+	}
+	return names[:min(len(names), bundle.MaxBlock.Bundles)]
 }

@@ -91,8 +91,9 @@ type run struct {
 	witness *comet.Witness
 	movedOn tally
 
-	firstBlock     atomic.Pointer[blocklog.Block] // see RestartFrom
-	clueless       atomic.Bool                    // it has lost its votes, and has yet to hear where the chain stands
+	firstBlock     atomic.Pointer[blocklog.Block]   // see RestartFrom
+	expected       atomic.Pointer[[]blocklog.Block] // see Expect
+	clueless       atomic.Bool                      // it has lost its votes, and has yet to hear where the chain stands
 	delivered      atomic.Int64
 	blockDecided   wake.Signal
 	blockDelivered wake.Signal

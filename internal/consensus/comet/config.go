@@ -52,6 +52,8 @@ type Host interface {
 	AwaitDelivery(ctx context.Context)
 	// FetchBlocks asks a peer for encoded blocks, from a height on.
 	FetchBlocks(ctx context.Context, id peer.ID, from int64) [][]byte
+	// Expect tells of blocks that are proved decided and wait to enter the log, in order. It replaces the last call's.
+	Expect([]blocklog.Block)
 	// RestartFrom ends the run, and has the next one start after a block.
 	RestartFrom(blocklog.Block)
 }

@@ -58,3 +58,5 @@ func (b *transport) Session(id peer.ID) *session { return b.session(id) }
 func (b *transport) Dispatch(ctx context.Context, from *session, envelope []byte) error {
 	return b.dispatch(ctx, from, envelope)
 }
+
+func (v *Voter) VerifyNext(blocks [][]byte) ([]*decision, error) { return v.verifyNext(blocks) }

@@ -7,6 +7,7 @@ import (
 	cmtconsensus "github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/state"
 
+	"ferrowmere.coop/tallyline/internal/consensus/blocklog"
 	"ferrowmere.coop/tallyline/internal/consensus/wake"
 	"ferrowmere.coop/tallyline/internal/peer"
 )
@@ -51,17 +52,19 @@ func (v *Voter) level(id peer.ID) bool {
 func (v *Voter) ingest(ctx context.Context, blocks [][]byte) error {
 	v.ingesting.Lock()
 	defer v.ingesting.Unlock()
-	for _, data := range blocks {
-		v.Host.AwaitDelivery(ctx)
-		d, err := decodeDecision(data)
-		if err != nil || ctx.Err() != nil {
-			return err
+	next, flaw := v.verifyNext(blocks)
+	coming := make([]blocklog.Block, len(next))
+	for i, d := range next {
+		coming[i] = d
+	}
+	v.Host.Expect(coming)
+	defer v.Host.Expect(nil)
+	for _, d := range next {
+		if v.Host.AwaitDelivery(ctx); ctx.Err() != nil {
+			return nil
 		}
 		if d.block.Height != v.decided()+1 {
 			continue
-		}
-		if err := d.verify(v.genesis); err != nil {
-			return err
 		}
 		if d.block.Height == v.genesis.InitialHeight && d.block.Height > 1 && !v.Parts.Stock {
 			v.Host.RestartFrom(d)
@@ -78,5 +81,24 @@ func (v *Voter) ingest(ctx context.Context, blocks [][]byte) error {
 			return err
 		}
 	}
-	return nil
+	return flaw
+}
+
+// verifyNext returns the blocks that follow this node's last, in order, as far as the first that was not really decided.
+func (v *Voter) verifyNext(blocks [][]byte) (next []*decision, flaw error) {
+	height := v.decided() + 1
+	for _, data := range blocks {
+		d, err := decodeDecision(data)
+		if err != nil {
+			return next, err
+		}
+		if d.block.Height != height {
+			continue
+		}
+		if err := d.verify(v.genesis); err != nil {
+			return next, err
+		}
+		next, height = append(next, d), height+1
+	}
+	return next, nil
 }

@@ -38,8 +38,9 @@ type asked struct {
 }
 
 // gather waits until the block log holds all the bundles named, fetching those it lacks, and reports false if
-// that takes longer than patience. The proposer, if there is one, is taken to hold them all.
-func (x *exchange) gather(ctx context.Context, names []bundle.Digest, proposer peer.ID, patience time.Duration) bool {
+// that takes longer than patience. The proposer, if there is one, is taken to hold them all. Meanwhile it asks for the later
+// ones too, unless the log holds more of those than would fill a block.
+func (x *exchange) gather(ctx context.Context, names, later []bundle.Digest, proposer peer.ID, patience time.Duration) bool {
 	missing, stored := x.log.Missing(names)
 	if len(missing) == 0 {
 		return true
@@ -62,7 +63,10 @@ func (x *exchange) gather(ctx context.Context, names []bundle.Digest, proposer p
 		case <-ctx.Done():
 			return false
 		}
-		x.share(ctx, missing, proposer, time.Since(began) > hedgeAfter, fits, answered)
+		if !x.log.LoadOf(later).Within(bundle.MaxBlock) {
+			later = nil
+		}
+		x.share(ctx, slices.Concat(missing, later), proposer, time.Since(began) > hedgeAfter, fits, answered)
 	}
 	return true
 }

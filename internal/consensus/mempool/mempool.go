@@ -82,7 +82,13 @@ func (m *Mempool) Store(bundles []*bundle.Bundle) (names []bundle.Digest) {
 // Gather fetches the bundles that the log lacks, and reports false if that takes longer than patience.
 // The proposer, if there is one, is taken to hold them all.
 func (m *Mempool) Gather(ctx context.Context, names []bundle.Digest, proposer peer.ID, patience time.Duration) bool {
-	return m.exchange.gather(ctx, names, proposer, patience)
+	return m.exchange.gather(ctx, names, nil, proposer, patience)
+}
+
+// GatherDecided is Gather for decided blocks. Its fetches also ask for later, the bundles of the decided blocks that
+// follow, but it does not wait for those.
+func (m *Mempool) GatherDecided(ctx context.Context, names, later []bundle.Digest, patience time.Duration) bool {
+	return m.exchange.gather(ctx, names, later, peer.ID{}, patience)
 }
 
 // Secure is the block log's Secure. What that must copy counts against the proposer, who may name any old bundles.
