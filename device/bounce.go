@@ -115,6 +115,7 @@ func (d *Device) Resolve(askedIn uint32, views []protocol.SpendView) error {
 			case i < 0:
 			case views[i].Line != nil:
 				d.noteStray(stray{seq, Confirmed})
+				d.takeBack(Notice{Kind: PaymentRefused, Other: e.To, Spend: protocol.SpendID{Device: d.Device, Seq: seq}})
 			case views[i].Bounced:
 				d.refuseSpend(seq, e, Refused)
 			case views[i].Confirmed:

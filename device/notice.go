@@ -79,6 +79,13 @@ func (s *state) notify(n Notice) {
 	s.unsaved = n.appendPart(s.unsaved)
 }
 
+// takeBack drops the notice with n's news, if nobody has seen it yet. n has no amount.
+func (s *state) takeBack(n Notice) {
+	if slices.ContainsFunc(s.notices, n.sameNews) {
+		s.notify(n)
+	}
+}
+
 func (s *state) putNotice(n Notice) {
 	i := slices.IndexFunc(s.notices, n.sameNews)
 	if i < 0 {

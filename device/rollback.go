@@ -165,10 +165,10 @@ func (s *state) saw(epoch uint32, height uint64) (newer bool) {
 }
 
 // doubtThePast is for a device that learns of an accepted loss. All that the committee told it before may be gone, and the numbers
-// of devices may be given out again. So it asks again about its own spends, and about the receipts that it had as paid.
+// of devices may be given out again. So it asks again about its own spends, paid or refused, and about the receipts that it had as paid.
 func (s *state) doubtThePast() {
 	for seq := range s.log.all() {
-		if s.progress(seq) == Confirmed {
+		if s.progress(seq).settled() {
 			s.putStray(stray{seq, Saved})
 		}
 	}

@@ -1,0 +1,105 @@
+package client_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	. "ferrowmere.coop/tallyline/client"
+	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/folder"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+)
+
+// twin is a copy of a device's record, with a history of its own.
+func (d keptDevice) twin() keptDevice {
+	w := d.world
+	c := keptDevice{world: w, memory: d.memory.Clone(), history: OpenHistory(folder.History(w.t.TempDir()))}
+	c.Device = fixture.Must(device.Open(c.memory, device.Config{Roster: w.live.Founding, Now: w.live.Now, Recent: 100, History: c.history}))
+	return c
+}
+
+// wantFirstPayment checks a device's first payment and its notice, also after a restart.
+func (d keptDevice) wantFirstPayment(progress device.Progress, why protocol.Code) {
+	t := d.world.t
+	t.Helper()
+	for _, d := range []keptDevice{d, d.twin()} {
+		p := fixture.Must(d.Payments())[0]
+		require.Equal(t, []any{progress, why}, []any{p.Progress, p.Why})
+		var got, want []protocol.Code
+		for _, n := range fixture.Must(d.Notices()) {
+			if n.Kind == device.PaymentRefused && n.Spend.Seq == p.Seq {
+				got = append(got, n.Why)
+			}
+		}
+		if progress == device.Refused {
+			want = append(want, why)
+		}
+		require.Equal(t, want, got, "its notices")
+	}
+}
+
+// displacedSale has a copy's payment confirmed under the number of a sale of 10.00, before or after the last backup.
+func displacedSale(t *testing.T, inBackup bool) (w *backedUp, shop, phone keptDevice) {
+	w = newBackedUp(t)
+	shop, friend, phone := w.open(0), w.open(0), w.open(100_00)
+	w.taken.Store(!inBackup)
+	twin := phone.twin()
+	shop.sellsTo(phone, 10_00)
+	fixture.Must(twin.Spend(device.Bill{To: friend.number(), Amount: 1_00}))
+	require.NoError(t, twin.refresh())
+	w.taken.Store(true)
+	return w, shop, phone
+}
+
+func TestAPaymentIsNoLongerRefusedOnceALossHasGivenItsNumberBack(t *testing.T) {
+	for _, tillFirst := range []bool{true, false} {
+		w, shop, phone := displacedSale(t, false)
+		fixture.WantCode(t, phone.refresh(), device.RestoredCopy)
+		phone.wantFirstPayment(device.Refused, device.RestoredCopy)
+		w.acceptLoss()
+		if tillFirst {
+			require.NoError(t, shop.refresh())
+		}
+		for range 2 {
+			_ = phone.refresh() // It stays stopped.
+		}
+		require.EqualValues(t, 10_00, shop.balance())
+		phone.wantFirstPayment(device.Confirmed, protocol.OK)
+	}
+}
+
+func TestARefusalStandsIfALossLeavesItsCause(t *testing.T) {
+	w, shop, phone := displacedSale(t, true)
+	fixture.WantCode(t, phone.refresh(), device.RestoredCopy)
+	w.acceptLoss()
+	fixture.WantCode(t, phone.refresh(), device.RestoredCopy)
+	require.Zero(t, shop.balance())
+	phone.wantFirstPayment(device.Refused, device.RestoredCopy)
+
+	w = newBackedUp(t)
+	phone = w.open(100_00)
+	fixture.Must(phone.Spend(device.Bill{To: phone.number() + 9, Amount: 10_00}))
+	require.NoError(t, phone.refresh())
+	w.taken.Store(true)
+	w.acceptLoss()
+	require.NoError(t, phone.refresh())
+	phone.wantFirstPayment(device.Refused, device.Bounced)
+}
+
+func TestTheNoticeOfABounceGoesOnceThePaymentIsPaidAfterALoss(t *testing.T) {
+	w := newBackedUp(t)
+	phone := w.open(100_00)
+	w.taken.Store(true)
+	fixture.Must(phone.Spend(device.Bill{To: phone.number() + 1, Amount: 10_00}))
+	require.NoError(t, phone.refresh())
+	phone.wantFirstPayment(device.Refused, device.Bounced)
+	w.acceptLoss()
+	newcomer := w.open(0)
+	for range 2 {
+		require.NoError(t, phone.refresh())
+	}
+	require.EqualValues(t, 10_00, newcomer.balance())
+	phone.wantFirstPayment(device.Confirmed, protocol.OK)
+}
