@@ -103,3 +103,20 @@ func TestTheNoticeOfABounceGoesOnceThePaymentIsPaidAfterALoss(t *testing.T) {
 	require.EqualValues(t, 10_00, newcomer.balance())
 	phone.wantFirstPayment(device.Confirmed, protocol.OK)
 }
+
+func TestACopySaysThatAPaymentBouncedOnlyIfThatVeryPaymentDid(t *testing.T) {
+	w := newBackedUp(t)
+	shop, phone := w.open(0), w.open(100_00)
+	earlier := phone.twin()
+	fixture.Must(earlier.Spend(device.Bill{To: phone.number() + 9, Amount: 4_00}))
+	fixture.Must(phone.Spend(device.Bill{To: phone.number() + 9, Amount: 5_00}))
+	later := phone.twin()
+	shop.sellsTo(phone, 1_00)
+	require.NoError(t, phone.refresh())
+	for why, d := range map[protocol.Code]keptDevice{device.Bounced: later, device.RestoredCopy: earlier} {
+		fixture.WantCode(t, d.refresh(), device.RestoredCopy)
+		d.wantFirstPayment(device.Refused, why)
+		_, err := d.Receipt(1)
+		fixture.WantCode(t, err, device.RestoredCopy)
+	}
+}

@@ -38,7 +38,7 @@ func (s *state) progress(seq uint64) Progress {
 
 // whyRefused tells a spend that was confirmed and came back from one whose number another copy has used.
 func (s *state) whyRefused(seq uint64) protocol.Code {
-	if seq > s.Confirmed || s.strays[seq] == displaced {
+	if s.strays[seq] == displaced {
 		return RestoredCopy
 	}
 	return Bounced

@@ -84,7 +84,7 @@ func (d *Device) Receipt(seq uint64) (string, error) {
 			return "", err
 		}
 		switch {
-		case d.progress(seq) == Refused && d.whyRefused(seq) == RestoredCopy:
+		case d.progress(seq) == Refused && (seq > d.Confirmed || d.whyRefused(seq) == RestoredCopy):
 			return "", errRestoredCopy
 		case seq > 0 && seq <= d.Confirmed:
 			return "", protocol.Errorf(protocol.AlreadyConfirmed, "the committee has entry %d, so it needs no receipt; the statement says what came of it", seq)
