@@ -9,6 +9,7 @@ import (
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/folder"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -102,6 +103,44 @@ func TestTheNoticeOfABounceGoesOnceThePaymentIsPaidAfterALoss(t *testing.T) {
 	}
 	require.EqualValues(t, 10_00, newcomer.balance())
 	phone.wantFirstPayment(device.Confirmed, protocol.OK)
+}
+
+func TestATillNoLongerRefusesASaleThatIsPaidAfterALoss(t *testing.T) {
+	if knownbug.Shown(t, 877, `the till has the money, and calls the sale refused`) {
+		return
+	}
+	w, shop, phone := displacedSale(t, false)
+	require.NoError(t, shop.refresh())
+	require.Equal(t, device.Refused, fixture.Must(shop.Receipts())[0].Progress)
+	w.acceptLoss()
+	for range 2 {
+		require.NoError(t, phone.refresh())
+		require.NoError(t, shop.refresh())
+	}
+	require.EqualValues(t, 10_00, shop.balance())
+	if said := fixture.Must(shop.Receipts())[0].Progress; said != device.Confirmed {
+		t.Errorf("the till has the money, and calls the sale %s", said)
+	}
+}
+
+func TestACopyDoesNotRefuseAPaymentThatTheOtherCopyMadeToo(t *testing.T) {
+	if knownbug.Shown(t, 878, `the mill has the money, and the copy calls the payment refused`) {
+		return
+	}
+	w := newBackedUp(t)
+	shop, mill, phone := w.open(0), w.open(0), w.open(100_00)
+	twin := phone.twin()
+	for i, d := range []keptDevice{phone, twin} {
+		fixture.Must(d.Spend(device.Bill{To: shop.number(), Amount: protocol.Amount(1 + i)}))
+		fixture.Must(d.Spend(device.Bill{To: mill.number(), Amount: 30_00}))
+	}
+	require.Equal(t, fixture.Must(twin.Payments())[1].Entry, fixture.Must(phone.Payments())[1].Entry)
+	require.NoError(t, twin.refresh())
+	fixture.WantCode(t, phone.refresh(), device.RestoredCopy)
+	require.EqualValues(t, 30_00, mill.balance())
+	if said := fixture.Must(phone.Payments())[1].Progress; said != device.Confirmed {
+		t.Errorf("the mill has the money, and the copy calls the payment %s", said)
+	}
 }
 
 func TestACopySaysThatAPaymentBouncedOnlyIfThatVeryPaymentDid(t *testing.T) {
