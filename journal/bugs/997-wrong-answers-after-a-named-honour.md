@@ -16,7 +16,7 @@ Found by: the tester who attacked the fix of 994, at a8dc90d7.
 
 The finder's cases then still gave the false reason in one, with no honour: when the lost blocks had confirmed the phone's payments. That part is older. The device took any refused payment with a number that it once had as confirmed for one that bounced. It now keeps the reason with the refusal.
 
-**Tests.** `TestAPhoneAndItsPayeesSayWhoWasPaidAfterAnHonourAcrossAFork` in `client`, with those four cases, and `TestAPaymentThatLostItsNumberAfterALossIsNotSaidToHaveBounced`.
+**Tests.** `TestAPhoneAndItsPayeesSayWhoWasPaidAfterAnHonourAcrossAFork` in `client`, with those four cases, and `TestAPaymentThatLostItsNumberAfterALossIsNotSaidToHaveBounced`. The case "the grant is from after the loss" pins today's behaviour, and passes before the revert too, so it does not guard the first point above. Its honour has no claim numbers, and the ledger refused such an order then as well.
 
 **Cost.** 994 is open again. The mill's sale is lost to the fork like the shop's, and both tills and the phone say so. A device's log has a new value for such a refusal, which an older build calls corrupt.
 
