@@ -430,6 +430,8 @@ func TestLong_TheConsoleSaysThatNodesHaveStoppedOnProofOfALoss(t *testing.T) {
 	}
 	say("rolled_back", 2) // they may be lying
 	d.See("5 of 7 nodes are working", "If one more stops", "Stopped: blocks were lost")
+	say("no_quorum", 3) // they may lack only links, and still sign for the others
+	d.See("4 of 7 nodes are working", "Syncs may be waiting")
 	say("rolled_back", 7)
 	d.See("0 of 7 nodes are working", "only once the stewards order a recovery")
 	d.Inspect("console-rolled-back")
