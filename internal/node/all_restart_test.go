@@ -134,7 +134,7 @@ func TestLong_NodesThatHaveLostTheirDisksDoNotVouchForEachOther(t *testing.T) {
 	}
 	c.start(0, 1, 2, 3, 4)
 	for i := range 3 {
-		c.await("a node to join", func() bool { return c.logged(i, "will not vote on blocks in flight") })
+		c.await("a node to join, or to wait", func() bool { return c.logged(i, "will not vote on blocks in flight") })
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second)
 	defer cancel()

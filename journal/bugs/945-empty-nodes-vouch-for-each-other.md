@@ -12,11 +12,12 @@ The finder saw it across a handover. It needs none: with a snapshot in place of 
 
 **Fix.** Two rules, which only ever withhold a vote.
 
-- A node that has lost its votes gives no report until it has had 2f itself. So the first to join has heard only from nodes that remember.
+- A node that has lost its votes gives no report until it has had 2f itself. So the first to join has heard only from nodes that remember. It can still vouch for snapshots: [946](946-an-empty-node-vouches-for-old-disks.md).
 - A node that has not voted since it began to sit out works that out afresh in each new epoch.
 
-**Tests.** `TestLong_EmptyNodesThatStartFirstDoNotVoteOnEachOthersWord` fails without the fix, with and without a handover.
+**Tests.** `TestLong_EmptyNodesThatStartFirstDoNotVoteOnEachOthersWord` fails without the fix, with and without a handover. `TestLong_ANodeThatHasNotVotedSinceItWasEmptiedSitsOutAgainAfterAHandover`, by the tester, holds the second rule.
+The empty nodes of `TestLong_NodesThatHaveLostTheirDisksDoNotVouchForEachOther` no longer join, so `TestLong_AnEmptyNodeThatHasJoinedOldPeersAnswersNobody`, also by the tester, now holds that a node which is not intact answers nobody.
 
-**Cost.** With more than f disks lost, even an intact node that restarts may stay `catching_up` until the recovery, where it used to say `no_quorum`. A wiped node that has not voted again by a handover sits out two more blocks. No format changed.
+**Cost.** With four or more of seven disks lost, an intact node that restarts may answer no reads until the recovery, not even `export`, and `status` shows it with no peers. A wiped node that has not voted again by a handover sits out two more blocks. No format changed.
 
 **What failed on the way.** The finder's idea was the second rule alone, which leaves the fork within one epoch.

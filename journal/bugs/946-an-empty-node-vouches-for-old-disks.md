@@ -1,0 +1,19 @@
+Status: open
+
+Found by: the tester who attacked the fix of 945, at f3f5a542. The cause is older than that fix.
+
+# 946: An empty node vouches for old disks, and a stale balance is signed
+
+**How it shows.** Two nodes are off while 7.00 is confirmed. Two others then go back to snapshots, and are started with no order to recover. A fifth is emptied, and the last two stay off. `export` answers 0.00.
+Nothing is confirmed, so there is no fork. Three disks are lost, so the committee may stop, but it must not answer wrongly.
+
+**Cause.** The empty node joins on the word of the four old ones. It is then the fourth report that each of those needs, though it has forgotten the payment. A third snapshot in its place does the same, which is [140](140-an-old-disk-with-no-witness-in-reach.md).
+
+**What was tried.** A node that had lost its votes gave no report until it had voted again. This bug's test then passed, and so did 300 seeds of the simulation.
+But intact nodes could then not join beside nodes that sat out. `TestLong_ANodeThatLostItsVotesSitsOutTheHeightInFlight` failed, and so did the stories of [956](956-a-change-wins-a-recovery.md) and [986](986-a-held-back-nomination.md), where the intact nodes no longer voted. That was not kept.
+
+**What could close it.** Such a report could let a node vote, but not answer. That needs a mark in the report, and a second round of asking. It has not been built.
+
+**What to do.** Start a snapshot only while all its peers are ready and in reach, as the runbook says, or give it an order to recover first.
+
+**Test.** `TestLong_AnEmptyNodeDoesNotVouchForOldDisks` in `internal/node`, expected to fail.
