@@ -18,3 +18,5 @@ The first used to wait for the wrong note and then fail, so it could never pass.
 
 **Cost.** If a tab is closed or hidden within two seconds of a verdict, and the seller has pressed nothing, a replay in another tab or after a restart is warned of and not refused. The wallet keeps that receipt until then.
 The page cannot know that the seller looked: one who does not for those two seconds, and whose browser then dies, still finds the payment only in the row under "Not a new payment".
+
+**Tester.** A tester who wrote none of the fix killed Chromium after a verdict, at 62f222b1, on seven real nodes. After five kills at 50 to 1,500 ms the receipt got "count it once", and was refused on the next scan; after one at 3 s it was refused at once. The new test fails with the fix taken out, and is stricter than the old one. The promise is weaker by the recorded cost: a replay in another tab or after a restart is only warned of until the verdict has had two seconds in view, and it was never plainly good.

@@ -21,3 +21,5 @@ With this fix alone the seed runs as before until node 1 first goes back; it has
 If the one peer that is ahead has a round trip of 9 s, the node needs four minutes.
 
 **What failed on the way.** The first version kept its long wait after that wait had brought news; the test caught it. The test first allowed 12 sessions, but the slowest path takes 14, because the fetch has a doubling wait of its own.
+
+**Tester.** At fb436362, the first test failed at all three delays with the fix taken out, both passed with it, and seed 9192615 passed. On real nodes, 13 handovers with two nodes killed, paused or slow across each, and then needed for the quorum, each confirmed a sync within 10 s; 29 rounds of kills, pauses, and empty or old disks under load lost none of 742 payments. The bug's own story needs two liars and was not staged on real nodes, so the long waits were tried only by the fix's tests. No older test changed.

@@ -16,3 +16,5 @@ Found by: the simulation, seed 9192615, at 820dc5dc.
 
 **What failed on the way.** Nothing. Writing on in the last run's file was considered and rejected: after a failed fsync a file can read as whole and not be so, and a hole in it would hide the records that follow.
 A run that stores a new bundle or casts a vote still leaves its file until a later block is released.
+
+**Tester.** Its test found 61 files with the fix taken out, and passed with it at fb436362. On seven real nodes under load, about 300 kills and restarts, many within a second of the last, left at most 8 files in any block log; all 742 payments were in each node's statements, and every audit passed. A node started with planted files of 0 to 20 bytes in its block log, four times, and kept the one with part of a record. No power cut was tried, and no older test changed.

@@ -29,3 +29,6 @@ Seven real nodes were also run with it, for 80 s of syncs after the stop. `0>4` 
 **Cost.** What is to spare errs low: with two broken pairs it is 0, though syncs went on with one more node stopped. `status` still exits with 1 where some syncs get through at a heartbeat, as in the last three rows.
 
 **What failed on the way.** The first rule took one ready node with a fresh certificate as proof of a quorum. On real nodes with `0>1 2>3` and two down, one was ready and two syncs of five timed out, so that would have been a false "all is well".
+
+**Tester.** At a487dbf7, a tester ran seven real nodes with twelve sets of broken links, most picked from a model of the new rule as its weakest cases, stopped one node, and compared `status` with syncs. With the ten sets where it exited with 0, all of about 650 syncs succeeded, though with one set of six broken links three took 16 s (269); with the two where it exited with 1, syncs timed out or took up to 29 s. Both new tests fail with the fix taken out, and no older test was changed. The fix does not reach the other tools: with this bug's links and a node down, the console still says "Syncs are waiting" while they succeed, and the dashboard's "Nodes to spare" still counts outgoing links only.
+What the tester found is [253](253-the-console-said-that-syncs-wait.md).

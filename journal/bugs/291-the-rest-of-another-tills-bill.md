@@ -15,3 +15,6 @@ Found by: the tester of the clients, at 820dc5dc.
 **Cost.** A bill must be finished at the till that began it, or be asked for anew.
 
 **What failed on the way.** Nothing.
+
+**Tester.** A tester who wrote none of the fix ran the finder's cases at 62f222b1, on seven real nodes in Chromium. The second till only doubted a part of the first one's bill, whether its reference was real, copied or made up, and never offered to ask for the rest; the first till finished its own bill as before. The test fails with the fix taken out. Two tabs of one till could still each ask for the rest of a bill, and each call its payment good.
+What the tester found is [868](868-two-tabs-notice-one-sale.md).

@@ -14,3 +14,5 @@ A sale that is noticed says how much more it brought than the request on the scr
 **Tests.** `TestATillThatHearsOfADoublePaymentBySyncingShowsTheExcess`, `TestLong_ATillThatNoticesADoublePaymentSaysHowMuchTooMuch`.
 
 **Cost.** `payments` reads the history once more, and holds four bytes for each sale. A payment's page searches back to its bill's date once more. While an overpaid bill is among the newest lines, the first screen does too.
+
+**Tester.** At 5ceb95e7, on seven real nodes, a bill that was paid twice and heard of by syncing showed its excess on both payments' pages, in *Today* and in `payments`, even with 220 sales between. A refund cleared the pages with no signal, and `payments` after a sync; a bill that was paid exactly in three parts got no mark, and the wallet's Go test fails with the fix taken out. With 220 sales between, the first screen and the history had no mark, and the sale's screen warned only if both payments came in one sync. The wallet's guide promised both with no condition.

@@ -15,3 +15,6 @@ Found by: the tester of the clients, at 820dc5dc.
 **Cost.** `receive --json` has one more key, `own`.
 
 **What failed on the way.** We first refused such a receipt. The stories rightly failed, since a receipt whose payer was charged must be kept.
+
+**Tester.** A tester who wrote none of the fix ran the finder's case at 62f222b1, on seven real nodes. The wallet, in both languages, and the command line said that it was no sale, the day's takings stayed right, and a request on the screen passed over it and still noticed a customer's payment. The test fails with the fix taken out. One sum still counted it, 3 times of 3: when the shop paid the rest of a customer's bill, the history no longer said that anything was owed.
+What the tester found is [869](869-own-money-closes-an-open-bill.md).

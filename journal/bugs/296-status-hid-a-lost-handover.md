@@ -16,3 +16,5 @@ What follows a lost handover is as [the runbook](../../docs/operations.md#if-a-h
 **Cost.** Just after a change of committee, `status` may count a lagging node out for a moment.
 
 **What failed on the way.** Nothing.
+
+**Tester.** At 773c85dc, its test failed with the fix taken out; with seven real nodes put back to before a handover, `status` showed no quorum, and both it and the draft named the missing handover, also after a device had proved the rollback. Neither warned just after a sound change, or once three wiped nodes had reached their peers. Both did warn while only those three wiped nodes were running, though the four that were off had the handover. With one newer disk and the other six emptied, the order that had been drafted with the warning recovered the ledger, with the right balance.

@@ -15,3 +15,5 @@ Found by: the tester of the operator's tools, at 820dc5dc.
 **Cost.** None for a lifetime of 2 s or more.
 
 **What failed on the way.** Nothing.
+
+**Tester.** At 773c85dc, its test failed with the fix taken out, and seven real nodes were given a grant lifetime of 1 ms, with 0, 75 and 250 ms each way between them. Each time a sync was confirmed, and so was the order that put the lifetime back. At 250 ms those took 9 and 13 seconds. Nothing broke.

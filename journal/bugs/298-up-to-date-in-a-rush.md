@@ -15,3 +15,5 @@ Opening either of those screens, or showing a request, makes a sync that reads i
 **Tests.** `TestAWalletThatSkippedItsNewsInARushSaysSo`, `TestAnExportJustAfterAnAcceptedLossSaysThatItLacksPayments`.
 
 **Cost.** One more write in a sync that skips its news. The marks show even if nothing is missing, since equal balances do not prove that. In a rush, a wallet that is on one of those screens makes a second sync after each routine one.
+
+**Tester.** At 5ceb95e7, in a real rush of 24 accounts on seven nodes, the wallet said "Partly synced", opening *Today* or the history fetched the missing sales, and a till noticed three payments of three with a routine sync set off first. After a reload with no signal, both screens had their notice and the export its `incomplete` row; a history that stays open keeps its notice, but makes no second sync as *Today* does. Both tests fail with the fix taken out; an accepted loss was not tried on real nodes. The command line has no such mark: after a `sync` in a rush, `payments` said that 40.00 was still owed on a paid bill.

@@ -18,3 +18,6 @@ The page waits up to two seconds for checks that are under way, and then warns.
 `TestLong_ANoticedSaleIsPlainlyGoodOnlyIfThisTabTookItsReceiptAsNew` holds both sides, with a check whose answer comes late.
 
 **Cost.** A noticed sale's verdict can come two seconds later. If the tab's own check of its receipt takes longer than that, an honest sale gets "It is good, but count it once".
+
+**Tester.** A tester who wrote none of the fix tried it at 62f222b1, on seven real nodes in Chromium, giving a tab the receipt within 40 ms of noticing its sale. All 12 sales that another tab had taken got "count it once" (the code went in before the verdict in 6), and all 11 that no other tab had seen were plainly good. The three tests fail with the fix taken out. One other way still worked, 3 times of 3: two tabs that each ask for the rest of one bill both notice its payment, and both call it plainly good.
+What the tester found is [868](868-two-tabs-notice-one-sale.md).

@@ -13,3 +13,5 @@ Found by: `TestTheWalletAsksForAnUpdateInEachLanguage`, which failed once on a v
 **Tests.** `TestLong_AWalletThatIsOutdatedAsItOpensLooksForANewRelease`.
 
 **Cost.** None.
+
+**Tester.** A tester who wrote none of the fix read it, and ran its test in Chromium at 62f222b1. The test passes, and fails with the fix taken out; the test that first showed the bug passes unchanged. No real release was published to try it further.

@@ -22,3 +22,5 @@ Whoever has both the unlocked wallet and the sheet of the account that got its n
 
 **What failed on the way.** We let a dropped wallet accept an invitation to the account with its number. With its old device number free, or its key added already, it went on and showed the new sheet.
 But if another device had taken that number, the invitation was used up and the sheet was never shown, so the account had a key that nobody knew. That is [285](285-a-dropped-wallet-uses-up-an-invitation.md), and worse, so we did not keep it.
+
+**Tester.** A tester who wrote none of the fix restored seven real nodes from old backups and accepted the loss, twice, at 62f222b1, with four wallets in Chromium. A wallet whose account was opened anew, one whose account survived and a till for staff all went on, each payment was confirmed once, and the till stayed receive-only; one that got another number said so and stayed stopped. An old sheet, the sheet of another account and a try with no signal changed nothing, and the screens read well in both languages. The changed test fails with the fix taken out; it now gives the sheet, which 872 makes necessary, and demands more of the result, and the changed test site sends what a real node sends.

@@ -25,3 +25,6 @@ The runbook no longer has the operators give the earlier order again.
 - If a plain order wins after a second was given, an empty node that had both sits out, unless five intact nodes had answered it. Five others then vote, so it takes a liar or another fault to stop the committee: see [986](986-a-held-back-nomination.md).
 
 **What is left.** An order that itself accepts a loss can still be carried out twice: [943](943-a-used-order-accepts-a-second-loss.md).
+
+**Tester.** At 773c85dc, two of its tests failed with the fix taken out, and seven kinds of recovery on seven real nodes each ended with the right balance. The runbook's way on from 985 ended with the right balance in every run that reached its last step, and empty nodes that got the order before their first start sat out until the loss was accepted again. But an empty node that had been running before it got the order voted at once under the submitted order, in both runs, and the committee confirmed without a confirmed payment and with no loss accepted. The cause is older than this fix: what a node sat out in one chain counted as a true record in the next, which also let five empty nodes fork the ledger with no order at all.
+What the tester found is [945](945-empty-nodes-vouch-for-each-other.md).

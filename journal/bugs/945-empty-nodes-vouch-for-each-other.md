@@ -21,3 +21,6 @@ The empty nodes of `TestLong_NodesThatHaveLostTheirDisksDoNotVouchForEachOther` 
 **Cost.** With four or more of seven disks lost, an intact node that restarts may answer no reads until the recovery, not even `export`, and `status` shows it with no peers. A wiped node that has not voted again by a handover sits out two more blocks. No format changed.
 
 **What failed on the way.** The finder's idea was the second rule alone, which leaves the fork within one epoch.
+
+**Tester.** At f3f5a542, its test failed with the fix taken out, and both of the finder's scripts halted safely on seven real nodes, as did two, three and four snapshots among empty nodes within one epoch. Eighteen rounds with two faults each, across restarts and handovers, all went on confirming, and fifteen recoveries ended with the right balance. No test failed with the second rule taken out, and the test of bug 101 about nodes that have lost their disks no longer reached the rule that it was written for; the tester wrote a test for each. With three disks lost, an empty node that has joined still gives two snapshots and two lagging nodes the report that they need, and they answer with an old balance, as they did before the fix.
+What the tester found is [946](946-an-empty-node-vouches-for-old-disks.md).

@@ -15,3 +15,6 @@ Found by: the tester who attacked the fix of 907, at ea04d91a.
 **Cost.** The payees of a barred device cannot be paid in this way.
 
 **Tester.** The finder's cases were run again on seven nodes, with the stewards giving the honour. When the shop handed in before the honour, the thief was never paid; when that step was left out, the thief was paid, as the page says. But a thief who signs a fork after the shop has handed in gets the device barred, and the shop's own waiting payment can then not be honoured (2 of 2; 994), which the page's cost covers only in general. The test fails with the check of the bar taken out.
+
+**Tester.** At a8dc90d7, on seven nodes, a thief handed in payments with the true sales' numbers and amounts before the shops did. The stewards' honour by number alone was refused, the member's by claim numbers was refused, and the stewards' by claim numbers paid the two shops and never the thief (2 of 2). The tests fail with the check of the hashes taken out. What the new order broke is on the page of 994.
+That commit has since been undone.

@@ -24,3 +24,7 @@ If the thief comes first, and the stewards leave out the runbook's step of havin
 **Until then.** The stewards have each payee hand in before they honour. If the device is barred, the member pays again. The stewards can also try `cooperative make-good`, which we have not run for this case.
 
 **Tests.** `TestAThiefsForkDoesNotStopTheHonourOfWhatWaitedFirst` and `TestAnHonourThatIsGivenBeforeItsPayeeHandsInPaysNoThief` in `client`, both expected to fail.
+
+**Tester.** At a8dc90d7, on seven nodes, the first case now pays the shop, and a thief got nothing from an honour of the true sales: whether first or second, at the same till, across two grants, over 520 sales, after a corrected order or a make-good, or with the credit coming only after a restart. Audits and exports agreed, and the tests fail with each of five parts of the fix taken out. But the change brought back part of 907 with no thief: if the phone made one payment whose receipt no till was shown, neither that nor any later sale can be honoured, though the commit before paid them (2 of 2). And when a sale is honoured after a number that a thief took, a phone that turns up can call an unpaid sale confirmed, or a paid one refused (2 of 2 each); the runbook's single order is also refused if the phone synced between its sales and is not barred.
+What the tester found is [996](996-a-receipt-that-nobody-saw.md), [997](997-wrong-answers-after-a-named-honour.md) and [998](998-one-honour-for-two-grants.md).
+That commit has since been undone.

@@ -15,3 +15,5 @@ Found by: the tester who attacked the fix of 994, at a8dc90d7.
 **Cost.** 994 is open again. The order and the checkpoint go back to their earlier formats, and so do the vectors and the frozen data.
 
 **What failed on the way.** Nothing else was built. Letting a named sale vouch for those before it would have left [997](997-wrong-answers-after-a-named-honour.md).
+
+**Tester.** At 5ceb95e7 a second reader reran the finder's case on seven real nodes: one honour of 75.00 paid both the unseen 5.00 and the shop's 70.00 (2 of 2), and the member's own honour was refused. The test fails with `not_owed` on the tree before the revert. A comparison with the tree before a8dc90d7, and a search of the documents, found nothing of that commit left but its history in the journal.

@@ -21,3 +21,6 @@ The finder's cases then still gave the false reason in one, with no honour: when
 **Cost.** 994 is open again. The mill's sale is lost to the fork like the shop's, and both tills and the phone say so. A device's log has a new value for such a refusal, which an older build calls corrupt.
 
 **What failed on the way.** No mend of named sales was built. It would have changed the ledger, the device and the till at once.
+
+**Tester.** At 5ceb95e7 a second reader reran five of the finder's cases on seven real nodes, and three more in which a thief took one, three or five numbers after a loss: each honour across a fork was refused, and the phone's answers and reasons agreed with the balances. Both tests fail with a487dbf7 taken out, but the case "the grant is from after the loss" passes on the tree before the revert. The same harm was reached by an older way, with no honour: a phone or a till that refused a payment as forked before an accepted loss still calls it unpaid once it has been paid (2 of 2 each). Three smaller wrong answers are older too: a copy refuses an entry at the tip that both copies share, a copy blames another copy for a bounce, and an unseen notice of a bounce outlives the loss that undid it.
+What the tester found is [876](876-a-refusal-outlives-a-loss.md), [877](877-a-tills-refusal-outlives-a-loss.md), [878](878-two-copies-make-the-same-payment.md) and [879](879-a-copy-blames-a-bounce-on-the-other.md).

@@ -13,3 +13,6 @@ Found by: the tester who attacked the fix of 994, at a8dc90d7.
 **Tests.** `TestSalesFromTwoLostGrantsAreHonouredOneGrantAtATime` in `client` follows the runbook.
 
 **Cost.** The stewards give an order for each grant, and the payees hand in between them.
+
+**Tester.** At 5ceb95e7 a second reader ran the runbook on seven real nodes: one order for both grants was refused, and one order for each paid 40.00 and 30.00 (3 of 3). But its new sentence, to honour what `balance` shows waiting, also paid 60.00 that a thief had signed after the last true sale, with no fork (2 of 2). The sentence before it, to honour no more than the payees' receipts show, is the safer rule.
+What the tester found is [999](999-the-runbook-honoured-whatever-waited.md).
