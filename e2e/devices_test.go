@@ -9,6 +9,8 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"ferrowmere.coop/tallyline/client/storage"
+	"ferrowmere.coop/tallyline/device/folder"
 	"ferrowmere.coop/tallyline/protocol"
 
 	"ferrowmere.coop/tallyline/internal/app/local"
@@ -240,4 +242,17 @@ func TestAReferenceThatDoesNotFitBesideItsTillIsRefusedAndNotCut(t *testing.T) {
 	pay := "pay --device phone " + w.do("request --device till 2.00 --standing").Request + " --ref "
 	w.refused("usage", "%s%s", pay, strings.Repeat("7", protocol.MaxRefBytes-2))
 	w.do("%sinvoice7", pay)
+}
+
+func TestPaymentsSaysWhenTheNewestMayBeMissing(t *testing.T) {
+	w := sharedWorld(t)
+	w.member("shop", "0", "till")
+	warns := func() bool { return strings.Contains(w.text("payments --device till"), "Partly synced") }
+	w.equal("it warns after a whole sync", warns(), false)
+	statement := storage.NewValue[map[string]any](folder.History(w.path("till"))("statement"))
+	w.check(statement.Set(func(s *map[string]any) { *s = map[string]any{"behind": protocol.Time(1)} })) // as a sync in a rush leaves it
+	w.equal("it warns while it is behind", warns(), true)
+	w.says(w.text("payments --device till --json"), `"behind"`)
+	w.do("sync --device till --hand-in")
+	w.equal("it warns after the sync that it advised", warns(), false)
 }

@@ -121,6 +121,7 @@ type payments struct {
 	Received []device.Received `json:"received"`
 	Owed     []device.OpenBill `json:"owed,omitempty"`
 	Overpaid []device.OpenBill `json:"overpaid,omitempty"`
+	Behind   bool              `json:"behind,omitzero"` // as in client.History.Behind
 	notices
 	device protocol.DeviceID
 }
@@ -136,6 +137,7 @@ func paymentsCommand() *cobra.Command {
 		received, receivedErr := d.Receipts()
 		open, err := d.AllOpenBills()
 		p := payments{Made: orEmpty(made), Received: orEmpty(received), notices: noticesOf(d), device: d.Identity().Device}
+		p.Behind = openHistory(folderOf(cmd)).Behind()
 		for _, bill := range open {
 			if bill.Excess > 0 {
 				p.Overpaid = append(p.Overpaid, bill)
@@ -156,6 +158,9 @@ func orEmpty[T any](list []T) []T {
 }
 
 func (p payments) Text(w io.Writer) {
+	if p.Behind {
+		fmt.Fprintln(w, "Partly synced: the newest payments may be missing, so a paid bill may seem owed, and one paid twice may not show. `tallyline sync --hand-in` fetches them.")
+	}
 	if len(p.Made)+len(p.Received)+len(p.Owed)+len(p.Overpaid) == 0 {
 		fmt.Fprintln(w, "This device has made and received no payments lately.")
 		return
