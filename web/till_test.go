@@ -261,3 +261,51 @@ func TestLong_ATillThatNoticesADoublePaymentSaysHowMuchTooMuch(t *testing.T) {
 	stall.Press("Done")
 	stall.See("Bill overpaid")
 }
+
+const syncAndRead = `async () => { await (await import("/wallet/sync.js")).sync({ read: true }) }`
+
+func TestLong_ASalesScreenSaysHowMuchTooMuchThoughTheSecondPaymentComesLater(t *testing.T) {
+	c := up(t)
+	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
+	tom := c.OpenAccount("Tom Reed", 100_00).Account
+	devices := []*device.Device{c.AddDevice(tom, "", 20_00), c.AddDevice(tom, "", 20_00), c.AddDevice(tom, "", 20_00)}
+	stall.Press("Get paid", "8", ".", "Show my request")
+	bill := fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.shownCode()))
+	for i, words := range []string{"This payment is good", "That is 8.00 more than you asked for", "That is 16.00 more than you asked for"} {
+		fixture.Must(devices[i].Spend(bill))
+		c.Sync(devices[i])
+		stall.Eval(syncAndRead)
+		stall.Eval(syncAndRead)
+		stall.See("+8.00", words)
+		require.Equal(t, min(i, 1), strings.Count(stall.Eval(`() => document.body.innerText`), "more than you asked for"))
+	}
+}
+
+func TestLong_ABusyTillNoticesTheRestOfABill(t *testing.T) {
+	c := up(t)
+	stall := readyMember(t, c, "Millbrook Bakery", 200_00)
+	tom := c.AddDevice(c.OpenAccount("Tom Reed", 400_00).Account, "", 200_00)
+	stall.Press("Get paid", "1", "0", "0", "Show my request")
+	bill := fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.shownCode()))
+	pay := func(amount protocol.Amount, ref string) string {
+		return fixture.Must(tom.Pay(device.Bill{To: stall.key.Account, Amount: amount, Ref: ref})).Receipt
+	}
+	pay(60_00, bill.Ref)
+	for range 220 {
+		fixture.Must(tom.Spend(device.Bill{To: stall.key.Account, Amount: 1}))
+	}
+	c.Sync(tom)
+	stall.Eval(syncAndRead)
+	stall.Until("the older payments", `async () => {
+		await (await import("/wallet/state.js")).change("fillHistory");
+		const { state } = await import("/wallet/state.js");
+		return !state.historyLacks && state.payments.length >= 200;
+	}`)
+	stall.paste(pay(15_00, bill.Ref))
+	stall.Press("Ask for the rest")
+	stall.See("Asking for 25.00")
+	pay(25_00, fixture.Must(device.ParseInvoice(c.Roster.Ledger, stall.shownCode())).Ref)
+	c.Sync(tom)
+	stall.Eval(syncAndRead)
+	stall.See("This payment is good", "+25.00")
+}

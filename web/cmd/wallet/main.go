@@ -54,6 +54,7 @@ func (p *program) methods() map[string]bridge.Method {
 		"receive":           bridge.WithText(p.receive),
 		"told":              bridge.Func(w.Told),
 		"counted":           bridge.Func(w.Counted),
+		"paidTowards":       bridge.Func(w.PaidTowards),
 		"rename":            bridge.Func(w.Rename),
 		"payment":           bridge.Func(w.Payment),
 		"paymentOf":         bridge.Func(w.PaymentOf),

@@ -207,3 +207,9 @@ func (w *Wallet) Counted(_ context.Context, s Sales) (Known, error) {
 	}
 	return Known{before, taken}, err
 }
+
+// PaidTowards adds up the good payments towards a request's bill, however old, less their refunds. It is the sum that a receipt would be judged by.
+func (w *Wallet) PaidTowards(_ context.Context, r Request) (protocol.Amount, error) {
+	sum, err := w.device.Collect(r.Reference, 0)
+	return sum.Paid, err
+}

@@ -86,25 +86,33 @@ async function noticePayment(request, checks, signal) {
   const sum = (payments) => payments.reduce((total, p) => total + p.amount, 0);
   const earlier = answers().map(number);
   let noticed = false;
-  onChange(() => {
-    if (noticed) return; // if it were counted twice, the sale would warn of itself
+  function look(paid = 0) {
+    if (noticed || signal.aborted) return; // if it were counted twice, the sale would warn of itself
     const parts = answers().filter((p) => p.status === "confirmed" && !earlier.includes(number(p)));
     const amount = sum(parts);
     if (!parts.length || amount < request.amount) return;
     // The rest does not end a sale whose earlier parts are in doubt.
-    if (sum(answers().filter((p) => ["saved", "confirmed"].includes(p.status))) < request.whole) return;
+    if (Math.max(paid, sum(answers().filter((p) => ["saved", "confirmed"].includes(p.status)))) < request.whole) {
+      // They may only be too old for the list. If the program cannot say, the receipt still can.
+      call("paidTowards", request).then((total) => total >= request.whole && look(total), () => {});
+      return;
+    }
     noticed = true;
     // It is called good only once it can no longer pass for new, whether it is scanned or noticed, in any tab.
     const show = async ({ counted, taken }) => {
       // A receipt that this screen has just taken gets no verdict but this one. Any other may have had one already.
       const again = counted || (await Promise.all(taken.map((id) => tookAsNew(checks, id)))).includes(false);
       if (signal.aborted) return;
-      present(kept, { ...parts[0], amount, from: parts[0].other, confirmed: true, request, again, over: request.amount > 0 ? amount - request.amount : 0 });
+      const over = request.amount > 0 ? amount - request.amount : 0;
+      // An old part of a bill can come back into the list, and must not pass for a further payment.
+      const further = request.amount > 0 && !request.whole && { answers, known: [...earlier, ...parts.map(number)] };
+      present(kept, { ...parts[0], amount, from: parts[0].other, confirmed: true, request, again, over, further });
       shown = parts.map(number);
     };
     const failed = () => signal.aborted || present(unsure, { title: t.till.title, words: t.problems.notNoted(money(amount)) }); // it is paid, whatever became of the write
     counting = call("counted", { payments: parts }).then(show, failed);
-  }, signal);
+  }
+  onChange(() => look(), signal);
   for (const end = Date.now() + askForMs; Date.now() < end; ) {
     await after(askEveryMs);
     if (signal.aborted) return;
@@ -155,8 +163,25 @@ const nextCustomer = (request, style = ".primary") =>
 
 const waiting = ({ waits, confirmed }) => waits && !confirmed && notice("warn", t.problems[waitOf(waits)]);
 
+/** Says how much too much a sale has brought. It adds further payments in place, since a second verdict would sound like a second sale. */
+function tooMuch({ over, further }, signal) {
+  if (!further) return over > 0 && notice("warn", t.problems.overpaid(money(over)));
+  const place = h("div", { role: "status" });
+  const later = new Map();
+  let said = 0;
+  function say() {
+    for (const p of further.answers()) if (p.status === "confirmed" && !further.known.includes(number(p))) later.set(number(p), p.amount);
+    const total = [...later.values()].reduce((sum, amount) => sum + amount, over);
+    if (total !== said) place.replaceChildren(notice("warn", t.problems.overpaid(money(total))));
+    said = total;
+  }
+  say();
+  onChange(say, signal);
+  return place;
+}
+
 function kept(received, signal) {
-  const { amount, from, name, time, pending, unproven, unasked, refund, own, needsPayer, confirmed, request, again, over } = received;
+  const { amount, from, name, time, pending, unproven, unasked, refund, own, needsPayer, confirmed, request, again } = received;
   const doubt = (pending || needsPayer) && doubtOf(pending);
   // Being confirmed does not show that a receipt is new, unless it answers the request that was just made.
   const settles = doubt === "yourTerms" || (doubt === "cannotCheck" && request && !unasked);
@@ -171,7 +196,7 @@ function kept(received, signal) {
     body: [
       outcome(...look, h(doubt ? "p.figure" : "p.figure.incoming", {}, money(amount, "+")), h("p.soft", {}, detail)),
       again && notice("warn", t.problems.countOnce),
-      over > 0 && notice("warn", t.problems.overpaid(money(over))),
+      tooMuch(received, signal),
       doubt && notice("warn", t.problems[doubt]),
       onlyPart && notice("warn", t.problems.notAddedUp),
       waiting(received),
