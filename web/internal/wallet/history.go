@@ -59,7 +59,7 @@ type sieve struct {
 	newer func(made, latest, date int64) bool
 }
 
-// madeAfter is quick, even when thousands of old payments have just been confirmed. datedAfter also finds one whose payer's date has been corrected.
+// madeAfter is quick, even when one payer's thousands of old payments have just been confirmed (for many payers, see bug 885). datedAfter also finds one whose payer's date has been corrected.
 func madeAfter(made, _, date int64) bool    { return made > date }
 func datedAfter(_, latest, date int64) bool { return latest > date }
 
