@@ -36,6 +36,12 @@ func (s *state) progress(seq uint64) Progress {
 	return Saved
 }
 
+// isInDoubt reports whether the device has yet to ask what came of one of its spends.
+func (s *state) isInDoubt(seq uint64) bool {
+	progress, strayed := s.strays[seq]
+	return strayed && progress == Saved
+}
+
 // whyRefused tells a spend that was confirmed and came back from one whose number another copy has used.
 func (s *state) whyRefused(seq uint64) protocol.Code {
 	if s.strays[seq] == displaced {

@@ -86,6 +86,8 @@ func (d *Device) Receipt(seq uint64) (string, error) {
 		switch {
 		case d.progress(seq) == Refused && (seq > d.Confirmed || d.whyRefused(seq) == RestoredCopy):
 			return "", errRestoredCopy
+		case d.Life&copied != 0 && seq > d.Confirmed && d.isInDoubt(seq): // another entry may have its number
+			return "", errRestoredCopy
 		case seq > 0 && seq <= d.Confirmed:
 			return "", protocol.Errorf(protocol.AlreadyConfirmed, "the committee has entry %d, so it needs no receipt; the statement says what came of it", seq)
 		case seq > 0 && seq <= d.log.end.Seq && d.Grant.Request == 0:

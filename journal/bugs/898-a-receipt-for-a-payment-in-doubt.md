@@ -1,0 +1,15 @@
+Status: fixed
+
+Found by: the tester who attacked the fix of 876, at 4339ddbb. That fix caused it.
+
+# 898: After a loss, a stopped copy made a receipt for a payment that it had rightly refused
+
+**How it showed.** A copy's payment had lost its number before the backup. After an accepted loss the copy ran `balance`, and then `receipt 1`. A till that had not heard of the bar called that receipt good, and was never paid.
+
+**Cause.** Since [876](876-a-refusal-outlives-a-loss.md) a loss puts refused payments in doubt, and only a refused one was denied a receipt.
+
+**Fix.** A known copy makes no receipt for an unconfirmed payment that is in doubt.
+
+**Test.** `TestACopyMakesNoReceiptForARefusedPaymentThatALossHasPutInDoubt` fails without the fix. The finder's script now gets `restored_copy`.
+
+**Cost.** Such a copy must sync before it can show the receipt again.
