@@ -159,3 +159,21 @@ func TestACopySaysThatAPaymentBouncedOnlyIfThatVeryPaymentDid(t *testing.T) {
 		fixture.WantCode(t, err, device.RestoredCopy)
 	}
 }
+
+func TestACopyMakesNoReceiptForARefusedPaymentThatALossHasPutInDoubt(t *testing.T) {
+	w, _, phone := displacedSale(t, true)
+	fixture.WantCode(t, phone.refresh(), device.RestoredCopy)
+	w.acceptLoss()
+	require.NoError(t, phone.Learn(w.live.Roster())) // as from a read
+	_, err := phone.Receipt(1)
+	fixture.WantCode(t, err, device.RestoredCopy)
+}
+
+func TestRetiringTakesBackTheRefusalOfAPaymentThatItHandsOver(t *testing.T) {
+	w, shop, phone := displacedSale(t, false)
+	fixture.WantCode(t, phone.refresh(), device.RestoredCopy)
+	w.acceptLoss()
+	require.NoError(t, phone.client().Retire(t.Context(), phone.Device))
+	require.EqualValues(t, 10_00, shop.balance())
+	phone.wantFirstPayment(device.Confirmed, protocol.OK)
+}
