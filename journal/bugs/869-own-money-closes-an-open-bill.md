@@ -17,3 +17,5 @@ This is what was left of [294](294-a-tills-own-money-was-a-sale.md).
 **Cost.** None.
 
 **What failed on the way.** Nothing.
+
+**Tester.** At abe422c3, on seven real nodes with Chromium, the shop paid its own bill: the whole rest, a part of it, before the customer's part, and by a receipt that the till scanned. Each time, the wallet's history and `tallyline payments` still showed the right amount as owed, and when the customer then paid the rest, the bill closed with nothing overpaid. The test fails with the fix taken out. Nothing broke.

@@ -17,3 +17,6 @@ With no copy: a payment bounced, a loss took that, its payee's account was opene
 **Cost.** After a loss, a refusal that is still true reads as saved until a sync has asked, and then its notice is given again. A device whose enrolment was lost cannot ask, so there it stays saved. An unseen notice stays until the payment is found paid, since to drop it sooner could lose true news. A member who paid again before the loss has paid twice, and needs a refund.
 
 **What failed on the way.** Nothing, for the phone.
+
+**Tester.** A tester attacked the fix on real nodes at 4339ddbb. Refusals that a loss had undone became confirmed, and their notices went, also with racing or killed syncs and on a lost or retired device; those that were still true came back at the first sync. Two things broke: a copy that has heard of the loss but not yet synced gives a receipt for a payment that it had rightly refused, which is new with this fix, and `device retire` in place of a sync pays the payments but still prints their unseen "Not paid" notices. The tests fail with either half of the fix taken out.
+What the tester found is [898](898-a-receipt-for-a-payment-in-doubt.md) and [899](899-retiring-said-that-a-paid-sale-never-arrived.md).

@@ -15,3 +15,5 @@ Found by: the tester who attacked the undoing of 994's fix, at 5ceb95e7.
 **Cost.** In a record that was written before 997's fix, a payment that had lost its number to a copy now reads as one that bounced. It is refused either way, and no such build was released.
 
 **What failed on the way.** Nothing.
+
+**Tester.** A tester ran two backups of one phone on real nodes at 4339ddbb, before and after an accepted loss. The one whose very payment had bounced said so, the one whose number was taken blamed the other copy, and after a sync neither gave a receipt. The test fails with either changed line put back. Nothing broke in this fix.

@@ -11,6 +11,7 @@ Nothing is confirmed, so there is no fork. Three disks are lost, so the committe
 
 **What was tried.** A node that had lost its votes gave no report until it had voted again. This bug's test then passed, and so did 300 seeds of the simulation.
 But intact nodes could then not join beside nodes that sat out. `TestLong_ANodeThatLostItsVotesSitsOutTheHeightInFlight` failed, and so did the stories of [956](956-a-change-wins-a-recovery.md) and [986](986-a-held-back-nomination.md), where the intact nodes no longer voted. That was not kept.
+A tester who attacked that version found that a node with a damaged block log vouches for the snapshots in the same way, in both of two runs, and that the attempt did not cover it.
 
 **What could close it.** Such a report could let a node vote, but not answer. That needs a mark in the report, and a second round of asking. It has not been built.
 
