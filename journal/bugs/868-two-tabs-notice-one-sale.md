@@ -15,8 +15,8 @@ This is what was left of [866](866-a-scan-hides-the-warning.md) and [995](995-tw
 
 **Tests.** `TestLong_ASaleIsPlainlyGoodOnlyInTheFirstTabThatNoticesIt`, `TestASaleIsNewOnlyToTheFirstTabThatNoticesIt` and `TestASaleThatWasInAnotherTabsSumIsNotNewWhenItIsNoticed`.
 
-**Cost.** An honest sale in parts can get the warning, if it is noticed in the instant in which the same tab adds it up from a receipt. So can a sale in both of two tabs, if one takes its receipt just as both notice it.
+**Cost.** An honest sale in parts can get the warning, if it is noticed in the instant in which the same tab adds it up from a receipt. So can a sale in both of two tabs, if one takes its receipt just as both notice it, or if the tab that notices it first warns because another has the receipt of one of its parts.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** The warning first said that the receipt had been scanned, also of a sale that had only been noticed. It now says that the payment was seen.
 
 **Tester.** At abe422c3, on seven real nodes with Chromium, exactly one tab called a noticed sale plainly good in each of 3 runs with two tabs and 6 with three, and its receipt was doubted after a reload. Twelve honest sales in one tab, whole or in parts, got no warning, though the page was made to change every 5 ms. The three tests fail with the fix taken out, and the browser test also fails without the rule that a screen counts once. Two small things were found: the warning said that a receipt "was scanned before" when the sale had only been noticed, and both tabs warned of an honest sale in 5 of 12 runs in which one showed the whole request and the other asked for the rest.

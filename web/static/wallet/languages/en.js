@@ -466,7 +466,7 @@ export default {
     cheat: "The receipt is forged, or the paying device has broken the rules. Do not count it as paid, and tell a steward.",
     wrongPayee: "It pays another account, not yours. Ask them to scan your request.",
     repeated: "You have already had this receipt. Look for it in your history.",
-    countOnce: "This receipt was scanned before, but you may not have seen the answer. It is one payment, so count it once: if you have already handed something over for it, or refunded it, give nothing more. They must not pay it again.",
+    countOnce: "This payment was seen before, but you may not have seen the answer. It is one payment, so count it once: if you have already handed something over for it, or refunded it, give nothing more. They must not pay it again.",
     maybeRepeated: "This payment may have been counted already, here or on another of your devices, or refunded. Look for it in your history before you hand anything over. Each till needs its own code or request: if you have replaced a till or added it again, print its codes again.",
     tillDropped: "The cooperative has lost its record of this device, so this money may never reach you, and may go to another member. Do not ask them to pay again. Show this to a steward.",
     notAddedUp: "This receipt is kept, but the browser’s storage failed, so the wallet could not add up the bill. It may be only a part. Check the amount before you hand anything over, and do not ask for this part again.",

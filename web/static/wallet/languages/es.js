@@ -465,7 +465,7 @@ export default {
     cheat: "El recibo es falso, o el dispositivo que paga ha incumplido las normas. No lo des por pagado, y avisa a un gestor.",
     wrongPayee: "Es un pago a otra cuenta, no a la tuya. Pide que escaneen tu código.",
     repeated: "Ya habías recibido este recibo. Búscalo en tu historial.",
-    countOnce: "Este recibo ya se escaneó, pero puede que no vieras la respuesta. Es un solo pago, así que cuéntalo una sola vez: si ya has entregado algo por él, o lo has devuelto, no entregues nada más. No deben pagarlo otra vez.",
+    countOnce: "Este pago ya se vio antes, pero puede que no vieras la respuesta. Es un solo pago, así que cuéntalo una sola vez: si ya has entregado algo por él, o lo has devuelto, no entregues nada más. No deben pagarlo otra vez.",
     maybeRepeated: "Puede que este pago ya se haya contado, aquí o en otro de tus dispositivos, o que se haya devuelto. Búscalo en tu historial antes de entregar nada. Cada caja necesita su propio código: si has sustituido una caja o la has añadido de nuevo, vuelve a imprimir sus códigos.",
     tillDropped: "La cooperativa ha perdido el registro de este dispositivo, así que puede que este dinero nunca te llegue, o que vaya a otra persona. No pidas que paguen otra vez. Enséñaselo a un gestor.",
     notAddedUp: "El recibo está guardado, pero ha fallado el almacenamiento del navegador y la cartera no ha podido sumar los pagos. Puede que sea solo una parte. Comprueba el importe antes de entregar nada, y no vuelvas a pedir esta parte.",
