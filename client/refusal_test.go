@@ -177,3 +177,19 @@ func TestRetiringTakesBackTheRefusalOfAPaymentThatItHandsOver(t *testing.T) {
 	require.EqualValues(t, 10_00, shop.balance())
 	phone.wantFirstPayment(device.Confirmed, protocol.OK)
 }
+
+func TestRetiringTakesBackARefusalThoughTheLossTookTheGrantToo(t *testing.T) {
+	w := newBackedUp(t)
+	shop, friend, phone := w.open(0), w.open(0), w.open(100_00)
+	w.taken.Store(true)
+	require.NoError(t, phone.refresh())
+	twin := phone.twin()
+	shop.sellsTo(phone, 10_00)
+	fixture.Must(twin.Spend(device.Bill{To: friend.number(), Amount: 1_00}))
+	require.NoError(t, twin.refresh())
+	fixture.WantCode(t, phone.refresh(), device.RestoredCopy)
+	w.acceptLoss()
+	require.NoError(t, phone.client().Retire(t.Context(), phone.Device))
+	require.EqualValues(t, 10_00, shop.balance())
+	phone.wantFirstPayment(device.Confirmed, protocol.OK)
+}

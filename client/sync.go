@@ -239,12 +239,6 @@ func (c *Client) windUp(ctx context.Context, d *device.Device) (waiting int, bef
 	// A restored copy whose original is still in use learns that here, unless it did while it settled.
 	// Its member is told, since retiring it would stop the original too.
 	synced, standing, err := c.handOver(ctx, d, d.Report)
-	if err == nil { // That may have paid what was in doubt, and no later sync may ask.
-		own := &settling{client: c, device: d, epoch: c.Roster().Epoch()}
-		if err := own.resolveOwn(ctx); protocol.CodeOf(err) == protocol.Unavailable {
-			return settled.Waiting, before, err
-		}
-	}
 	if err == device.ErrDropped {
 		now, unread := d.Status() // on hearing of the loss, it has come to doubt receipts that it had as paid
 		return now.Waiting, before, cmp.Or(unread, err)
@@ -272,7 +266,18 @@ func (c *Client) retire(ctx context.Context, d *device.Device, since uint32, bef
 		return err
 	}
 	_, err = c.Surrender(ctx, d)
-	return unlessStopped(err, before)
+	if err := unlessStopped(err, before); err != nil {
+		return err
+	}
+	// Retiring may have paid what was in doubt, and no later sync may ask.
+	if status, err := d.Status(); err != nil || status.Dropped {
+		return err
+	}
+	own := &settling{client: c, device: d, epoch: c.Roster().Epoch()}
+	if err := own.resolveOwn(ctx); protocol.CodeOf(err) == protocol.Unavailable {
+		return err
+	}
+	return nil
 }
 
 // unlessStopped ignores the reasons for which a device that has stopped may never get the rest of its log confirmed.

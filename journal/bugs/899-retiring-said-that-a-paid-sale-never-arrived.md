@@ -8,8 +8,10 @@ Found by: the tester who attacked the fix of 876, at 4339ddbb.
 
 **Cause.** Retiring asked about the payments that were in doubt before it handed them over, and not afterwards.
 
-**Fix.** It asks afterwards too.
+**Fix.** It asks again as its last step.
 
-**Test.** `TestRetiringTakesBackTheRefusalOfAPaymentThatItHandsOver` fails without the fix. With the finder's script all three payments are now confirmed.
+**Test.** `TestRetiringTakesBackTheRefusalOfAPaymentThatItHandsOver` and `TestRetiringTakesBackARefusalThoughTheLossTookTheGrantToo` fail without the fix. With the finder's script all three payments are now confirmed.
 
 **Cost.** One more read, only if some payment is in doubt.
+
+**What failed on the way.** The first fix asked only after a hand-over with no error, and a tester showed that a lost grant gives one. Nobody has attacked the second version, though that tester's scripts were run on it. A payment that still waits for credit keeps its old notice.
