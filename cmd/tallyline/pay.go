@@ -167,6 +167,10 @@ func (p *payer) repeat(d *device.Device, a *device.Answer) (cli.Result, error) {
 	if err := cmp.Or(err, problemOf(d, a.Seq)); err != nil {
 		return nil, err
 	}
+	if _, err := d.Receipt(a.Seq); protocol.CodeOf(err) == device.RestoredCopy {
+		return nil, verdict{protocol.Errorf(device.RestoredCopy, "this was saved as entry %d, but the device is a copy, and cannot tell whether it will arrive; "+
+			"do not pay again until a sync has shown that in `tallyline payments`", a.Seq)}
+	}
 	return paid{a.Seq, a.To, p.payee, a.Amount, status.Remaining, a.Receipt, a.Owed, new(time.Unix(a.Time, 0).UTC()), noticesOf(d), p.show.tryDraw(a.Receipt)}, nil
 }
 

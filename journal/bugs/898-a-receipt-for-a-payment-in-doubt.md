@@ -8,8 +8,10 @@ Found by: the tester who attacked the fix of 876, at 4339ddbb. That fix caused i
 
 **Cause.** Since [876](876-a-refusal-outlives-a-loss.md) a loss puts refused payments in doubt, and only a refused one was denied a receipt.
 
-**Fix.** A known copy makes no receipt for an unconfirmed payment that is in doubt.
+**Fix.** A known copy makes no receipt for an unconfirmed payment that is in doubt. Nor does a repeated `pay` print the one that it kept: it says that the payment was saved, and not to pay again.
 
-**Test.** `TestACopyMakesNoReceiptForARefusedPaymentThatALossHasPutInDoubt` fails without the fix. The finder's script now gets `restored_copy`.
+**Test.** `TestACopyMakesNoReceiptForARefusedPaymentThatALossHasPutInDoubt` and `TestACopyThatRepeatsAPaymentInDoubtShowsNoReceipt` fail without the fix. The finder's script now gets `restored_copy`.
 
 **Cost.** Such a copy must sync before it can show the receipt again.
+
+**What failed on the way.** The first fix missed the repeated `pay`, as a tester showed. Nobody has attacked that part, though the tester's script was run on it.
