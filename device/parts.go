@@ -500,10 +500,12 @@ func (d *Device) lessRefunds(parts []Received, history []protocol.Line) []Receiv
 // noteAsked returns what a bill is for. If that is more than one of its receipts pays, or than the parts' references say, it notes it on the receipt.
 func (d *Device) noteAsked(ref string, asked protocol.Amount, parts []Received) protocol.Amount {
 	for _, k := range d.inbox.byID {
-		if FirstRef(k.Ref) != ref {
-			continue
+		if FirstRef(k.Ref) == ref {
+			asked = max(asked, k.asked)
 		}
-		if asked = max(asked, k.asked); asked > k.asked && asked > min(k.Amount, tally(parts, 0).Asked) {
+	}
+	for _, k := range d.inbox.byID { // only now, or the map's order would decide which receipts are noted
+		if FirstRef(k.Ref) == ref && asked > k.asked && asked > min(k.Amount, tally(parts, 0).Asked) {
 			noted := *k
 			noted.asked = asked
 			d.keep(&noted)

@@ -1,0 +1,16 @@
+Status: fixed
+
+Found by: a run of the client's tests at e4696499.
+
+# 909: A map's order decided on which receipts a bill's amount was noted
+
+**How it showed.** `TestTheRestOfABillNeverPassesForTheWholeSaleThoughTheTillsDiskFills` failed in 23 runs of 150, since the write that it means to fail was not made. No wrong answer was seen.
+
+**Cause.** The till found the most that had been asked, and noted it on the bill's receipts, in one pass over a map. A receipt that came before the one with the highest figure was not noted.
+Until the fix of [292](292-a-busy-till-overlooks-an-earlier-payment.md) that pass was made twice, which made this rarer.
+
+**Fix.** It finds the most first, and then notes it. The test is unchanged.
+
+**Test.** That test passed 300 runs of 300 with the fix. No tester has attacked it.
+
+**Cost.** One more pass over the kept receipts.
