@@ -157,3 +157,8 @@ Since the fix of [bug 343](bugs/343-the-same-recovery-made-twice.md) an order th
 The screen still said that the wallet was locked only because the test unlocks it without drawing.
 
 Both ledgers now get the very same orders, and the test also demands that their outcomes are equal when the backup is taken. Its other demands, its sales and its limits are as they were, and no shipped code changed.
+
+## A verdict on the second copy
+
+`TestLong_EveryBylawChangesUnderLoadWithANodeDownAndADeviceOffline` failed once, at a load of about 280, because a hand-in got `already_confirmed`. We changed the test, and not the system. A second reader wrote:
+The test was wrong: a client that waits sends the same hand-in to more nodes, and the ledger rightly answers a second copy with `already_confirmed`. The new one is as strict, since it demands that the payer's log is at 0 before and at 2 after, and by `judge` only a verdict of OK on this receipt can move it that far. A receipt that cannot be opened, or any other refusal, still fails it. This was read at f3f5a542, where the test passed three times of three; the failure itself was not reproduced.

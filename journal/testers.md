@@ -76,8 +76,46 @@ Leads that they had no time for became [285](bugs/285-a-dropped-wallet-uses-up-a
 
 Again nearly each found something. Most of it needs an accepted loss, or a full disk.
 
+## At 820dc5dc
+
+The load was 50 to 370.
+
+| Part | Finds | What held |
+|---|---|---|
+| The core | [265](bugs/265-a-silent-node-keeps-a-restarted-one-out.md), [266](bugs/266-a-far-node-never-rejoins.md) | 126 random steps on committees of 4, 7 and 10; 3.6 million spends through 35 faults; 140 handovers in a row. |
+| Clients and the wallet | [291](bugs/291-the-rest-of-another-tills-bill.md), [292](bugs/292-a-busy-till-overlooks-an-earlier-payment.md), [293](bugs/293-a-synced-double-payment-shows-no-excess.md), [294](bugs/294-a-tills-own-money-was-a-sale.md), [295](bugs/295-the-history-leaves-out-its-newest-sale.md), [298](bugs/298-up-to-date-in-a-rush.md) | 4,506 payments with 2,011 killed commands and 30 faults of nodes; 24 exports. |
+| The operator's tools | [268](bugs/268-status-with-several-broken-links.md), [269](bugs/269-broken-links-leave-a-sync-waiting.md), [296](bugs/296-status-hid-a-lost-handover.md), [297](bugs/297-a-short-lifetime-shut-out-every-command.md) | 216 handovers and 30 recoveries; 121 proposals and 31 imports under faults; imports of 100,000 members. |
+| [Every promise](outside-checks.md#the-check-of-820dc5dc) | None new | All the checks from outside. Each of the 14 known issues that were tried broke its promise. |
+
+| Fixes | Finds |
+|---|---|
+| 994 | [996](bugs/996-a-receipt-that-nobody-saw.md), [997](bugs/997-wrong-answers-after-a-named-honour.md), [998](bugs/998-one-honour-for-two-grants.md). The fix was undone. |
+| 996 to 998 | [876](bugs/876-a-refusal-outlives-a-loss.md), [877](bugs/877-a-tills-refusal-outlives-a-loss.md), [878](bugs/878-two-copies-make-the-same-payment.md), [879](bugs/879-a-copy-blames-a-bounce-on-the-other.md), [999](bugs/999-the-runbook-honoured-whatever-waited.md) |
+| 876, 879 | [898](bugs/898-a-receipt-for-a-payment-in-doubt.md), [899](bugs/899-retiring-said-that-a-paid-sale-never-arrived.md) |
+| 257, 291, 294, 866, 867, 875 | [868](bugs/868-two-tabs-notice-one-sale.md), [869](bugs/869-own-money-closes-an-open-bill.md) |
+| 868, 869 | Two untrue sentences, since mended |
+| 292, 293, 295, 298 | [254](bugs/254-a-busy-till-does-not-notice-the-rest.md), [299](bugs/299-a-bill-paid-twice-has-no-mark.md), [884](bugs/884-dates-ahead-slow-a-till.md), [885](bugs/885-a-till-is-slow-after-an-outage.md), [886](bugs/886-a-paid-bill-seems-owed-in-a-rush.md) |
+| 296, 297, 944 | [945](bugs/945-empty-nodes-vouch-for-each-other.md), a fork |
+| 945 | [946](bugs/946-an-empty-node-vouches-for-old-disks.md), and two rules with no test |
+| 263 to 265 | [266](bugs/266-a-far-node-never-rejoins.md), [267](bugs/267-ready-while-far-behind.md) |
+| 268 | [253](bugs/253-the-console-said-that-syncs-wait.md) |
+| 253, 267, 999, and the attempt at 946 | A second way to [946](bugs/946-an-empty-node-vouches-for-old-disks.md), and costs of that attempt, which was undone |
+| 266 | None that it caused |
+| 254, 299, 886, 898, 899 | What was left of [898](bugs/898-a-receipt-for-a-payment-in-doubt.md) and [899](bugs/899-retiring-said-that-a-paid-sale-never-arrived.md), since mended |
+
+Nobody has attacked those last two mends, or the fix of [909](bugs/909-a-maps-order-decided-what-was-noted.md).
+
+**Shown, and not filed.** These came last, and have no page or test of their own.
+
+- A node 300 ms away, on a line of 50 Mbit/s, did not rejoin in 76 s while commands came at 22 Mbit/s. It had kept up before its restart ([266](bugs/266-a-far-node-never-rejoins.md)).
+- A node that was paused says `ready` for about a second after it goes on, though it is up to 195 blocks behind ([267](bugs/267-ready-while-far-behind.md)).
+- A sale's screen that is left open keeps its warning of an excess after a refund in another tab ([299](bugs/299-a-bill-paid-twice-has-no-mark.md)).
+- Two tabs that scan the two halves of a bill within 20 ms each show their own half as good, and the bill as paid. Each receipt counts once.
+
 ## Not yet tried
 
+- `backup` exits with 0 over a damaged older file, and never mends it; `audit` finds it. One audit failed on an archive file that had been deleted 25 s before, perhaps since the scrub had not reached it. An idle device could not sync in two runs, perhaps since every node that it knew had gone.
+- By reading: a tab that is frozen on a request until its receipt has expired may call the sale good again; a new reference for a bill may get round a till's terms; and a node that has lost its votes compares heights across two chains, so a high old vote may pass for a new one.
 - A liar that drips its replies to a node that is catching up, and a recovery over a thin line (754).
 - Real liars inside consensus or a recovery, while a file is mended, or while a dropped device goes on.
 - The second ledger's memory at 900,000 devices, while an index is built (731).

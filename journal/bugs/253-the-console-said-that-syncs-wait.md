@@ -13,3 +13,5 @@ Found by: the tester who attacked the fix of 268, at a487dbf7.
 **Test.** `TestLong_TheConsoleSaysThatNodesHaveStoppedOnProofOfALoss` holds the console's words. No test holds the panel's title.
 
 **Cost.** In a real outage the console is less sure than it was.
+
+**Tester.** At eaafd0e3, with four links broken and a node down, the console in Chromium said that syncs may be waiting and named `status`, while all twelve syncs succeeded. Its test passes; it was not run with the fix taken out. No document still uses the panel's old title. Grafana was not run.

@@ -13,3 +13,5 @@ Found by: the tester who attacked the fixes of 292 and 293, at 5ceb95e7.
 **Tests.** `TestLong_ABusyTillNoticesTheRestOfABill`, `TestWhatABillHasBroughtCountsOldPartsButNotRefunds`.
 
 **Cost.** In that case alone, each change searches back to the bill's date, until the sale ends.
+
+**Tester.** A tester attacked the fix at e4696499, on seven real nodes with the wallet in Chromium. The till noticed the rest of a bill with 0 and with 220 sales after its first part, and also when 1.00 of that old part had been refunded before it asked. When the whole old part was refunded after it had asked, it rightly did not call the sale good. The browser test fails with the fix taken out.

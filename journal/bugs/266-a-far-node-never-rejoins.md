@@ -29,3 +29,5 @@ A liar that answers first can keep a needed bundle waiting by giving later ones.
 **Limit.** A node still gains at most 64 blocks for each report, which takes a round trip, and up to two more for the bundles. Much beyond 600 ms it may need a quieter committee to draw level. That was not tried.
 
 **What failed on the way.** The finder showed that raising `MaxUndelivered` to 64 cures it too. That was not kept, since it also lets the engine run that far ahead of the node.
+
+**Tester.** A tester tried the fix at abe422c3 on seven real nodes at about 40 blocks a second: a restarted node was ready in its first session, after about 9 s at 300 ms, 12 s at 400 ms and 18 s at 600 ms, and the new test fails with the fix taken out. Six handovers made as the far node caught up or just after, and the loss of two other nodes then, left the books and audits right, and its memory peaked at 440 MiB with large blocks, in a case that took about as much without the fix. On a 50 Mbit/s line at 300 ms it rejoined under 13 Mbit/s of commands, where the old code failed under 8. Under 22 Mbit/s it kept up until restarted and then did not rejoin in 76 s, as before the fix; on a wider line it did.

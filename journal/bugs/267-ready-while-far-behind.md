@@ -15,3 +15,5 @@ Found by: the tester who attacked the fix of 265, at fb436362. That fix caused i
 **Cost.** None.
 
 **What failed on the way.** Two earlier forms of the test passed without the fix, since they waited for the false answer to last.
+
+**Tester.** At eaafd0e3 a node 300 ms away was ready in none of 157 looks after a restart, and one 200 ms away only once it was level. Near nodes that were restarted or emptied under load were never ready while over 64 blocks behind, and the test fails without the fix. A node that is paused and resumed still says that it is ready for about a second, up to 195 blocks behind, as it did before. The node 300 ms away still did not rejoin in 40 s.

@@ -18,3 +18,5 @@ It does not after a scanned receipt, nor for the rest of a bill. There an old pa
 With one old bill and 2,000 lines, it took 121 ms against 34 ms, natively on a busy server. That was not kept. An index of the bills on each page would be a new format, and was not tried.
 
 **Tests.** `TestABillPaidTwiceIsMarkedThoughManySalesCameBetween` in `web/internal/wallet`, expected to fail. For the part that is fixed, `TestLong_ASalesScreenSaysHowMuchTooMuchThoughTheSecondPaymentComesLater`.
+
+**Tester.** A tester attacked the part that is fixed at e4696499, on seven real nodes with the wallet in Chromium. A noticed sale said 50.00 and then 55.00 too much as further payments came, also saw one after 220 other sales, and said nothing of an unrelated payment or of a bill paid in two exact parts. The warning stays on an open sale's screen after a refund made in another tab, and the lists still lack their mark at a busy till, as this page says. The browser test fails with the fix taken out.

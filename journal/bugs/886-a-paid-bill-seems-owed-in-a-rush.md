@@ -13,3 +13,5 @@ Found by: the tester who attacked the fixes of 292 and 293, at 5ceb95e7.
 **Test.** `TestPaymentsSaysWhenTheNewestMayBeMissing`. It sets the history's note itself, and makes no rush.
 
 **Cost.** None.
+
+**Tester.** A tester ran a real rush of 24 accounts on seven nodes at e4696499. In the one round of two in which `payments` called a paid bill owed, it also said "Partly synced" and its JSON had `behind`. `sync --hand-in` cleared both while the rush went on, and there was no mark without a rush. The test fails with the fix taken out.

@@ -13,3 +13,5 @@ Found by: the tester who attacked the undoing of 994's fix, at 5ceb95e7. The men
 **Test.** No test reads the runbook. `TestHonouringPaysTheSpendsThatWaitedAndNoOthers` holds that an honour pays no more than its amount, on which the advice rests.
 
 **Cost.** None.
+
+**Tester.** At eaafd0e3 the finder's case was run again by the new words, honouring 40.00 and then 30.00 by the payees' receipts. The shop and the mill were paid and the thief's friend got nothing, whether the friend handed in first or last. The control with no thief paid the same, and the audits passed.
