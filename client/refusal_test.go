@@ -193,3 +193,22 @@ func TestRetiringTakesBackARefusalThoughTheLossTookTheGrantToo(t *testing.T) {
 	require.EqualValues(t, 10_00, shop.balance())
 	phone.wantFirstPayment(device.Confirmed, protocol.OK)
 }
+
+func TestRetiringTakesBackARefusalThoughItStopsAtAReceiptThatWaits(t *testing.T) {
+	w := newBackedUp(t)
+	shop, friend, phone, payer := w.open(0), w.open(0), w.open(100_00), w.open(100_00)
+	w.taken.Store(true)
+	require.NoError(t, phone.refresh())
+	fixture.Must(payer.Spend(device.Bill{To: friend.number(), Amount: 1_00}))
+	require.NoError(t, payer.refresh())
+	phone.sellsTo(payer, 5_00) // which lies behind a gap after the loss
+	twin := phone.twin()
+	shop.sellsTo(phone, 10_00)
+	fixture.Must(twin.Spend(device.Bill{To: friend.number(), Amount: 1_00}))
+	require.NoError(t, twin.refresh())
+	fixture.WantCode(t, phone.refresh(), device.RestoredCopy)
+	w.acceptLoss()
+	fixture.WantCode(t, phone.client().Retire(t.Context(), phone.Device), ReceiptsWaiting)
+	require.EqualValues(t, 10_00, shop.balance())
+	phone.wantFirstPayment(device.Confirmed, protocol.OK)
+}

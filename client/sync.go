@@ -190,6 +190,7 @@ func (c *Client) Retire(ctx context.Context, d *device.Device) error {
 	case err != nil:
 		return err
 	case waiting > 0:
+		_ = c.askAboutOwn(ctx, d) // It must be run again anyway.
 		return protocol.Errorf(ReceiptsWaiting, "%d of this device's receipts were handed in, and are not paid yet; retire it later, or anyway if their payers will not help", waiting)
 	}
 	return c.retire(ctx, d, since, before)
@@ -269,7 +270,11 @@ func (c *Client) retire(ctx context.Context, d *device.Device, since uint32, bef
 	if err := unlessStopped(err, before); err != nil {
 		return err
 	}
-	// Retiring may have paid what was in doubt, and no later sync may ask.
+	return c.askAboutOwn(ctx, d)
+}
+
+// askAboutOwn is for wherever retiring ends. It may have paid what was in doubt, and no later sync may ask.
+func (c *Client) askAboutOwn(ctx context.Context, d *device.Device) error {
 	if status, err := d.Status(); err != nil || status.Dropped {
 		return err
 	}

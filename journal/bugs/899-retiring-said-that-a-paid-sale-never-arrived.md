@@ -8,13 +8,15 @@ Found by: the tester who attacked the fix of 876, at 4339ddbb.
 
 **Cause.** Retiring asked about the payments that were in doubt before it handed them over, and not afterwards.
 
-**Fix.** It asks again as its last step.
+**Fix.** It asks again as its last step, also if it stops at receipts that wait.
 
-**Test.** `TestRetiringTakesBackTheRefusalOfAPaymentThatItHandsOver` and `TestRetiringTakesBackARefusalThoughTheLossTookTheGrantToo` fail without the fix. With the finder's script all three payments are now confirmed.
+**Test.** `TestRetiringTakesBackTheRefusalOfAPaymentThatItHandsOver`, `TestRetiringTakesBackARefusalThoughItStopsAtAReceiptThatWaits` and `TestRetiringTakesBackARefusalThoughTheLossTookTheGrantToo` fail without the fix. With the finder's script all three payments are now confirmed.
 
 **Cost.** One more read, only if some payment is in doubt.
 
-**What failed on the way.** The first fix asked only after a hand-over with no error, and a tester showed that a lost grant gives one. Nobody has attacked the second version, though that tester's scripts were run on it. A payment that still waits for credit keeps its old notice.
+**What failed on the way.** The first fix asked only after a hand-over with no error, and a tester showed that a lost grant gives one. The second asked only once retiring had succeeded, as another showed. A payment that still waits for credit keeps its old notice.
 
 **Tester.** A tester attacked the fix on seven real nodes at e4696499. The reported story now ends with the payments confirmed and no notice, also with `--anyway` and on a second retirement; a refusal that was still true stayed, and the test fails with the fix taken out. But if the device had one refill after the backup, `device retire` still pays the shop 30.00 and prints "Not paid" for it, three times of three. A later sync mends that.
 That has since been mended, as said above.
+
+A second tester attacked the second version on seven real nodes at 7f668970. The payments ended confirmed, with no notice, after a refill that the loss took, on a second retirement, with `--anyway`, after `device lost`, and after twenty attempts to kill it on the way; a refusal that was still true stayed, and the new test fails with the change taken out. But if the device also holds a receipt that cannot be paid yet, `device retire` stops at `receipts_waiting` with the shop paid 30.00, and prints "Not paid" for it, six times of six. The first version got that case right, and a later sync mends it. That too has been mended.
