@@ -190,7 +190,9 @@ func (c *Client) Retire(ctx context.Context, d *device.Device) error {
 	case err != nil:
 		return err
 	case waiting > 0:
-		_ = c.askAboutOwn(ctx, d) // It must be run again anyway.
+		if err := c.askAboutOwn(ctx, d); err != nil {
+			return err
+		}
 		return protocol.Errorf(ReceiptsWaiting, "%d of this device's receipts were handed in, and are not paid yet; retire it later, or anyway if their payers will not help", waiting)
 	}
 	return c.retire(ctx, d, since, before)
@@ -279,7 +281,7 @@ func (c *Client) askAboutOwn(ctx context.Context, d *device.Device) error {
 		return err
 	}
 	own := &settling{client: c, device: d, epoch: c.Roster().Epoch()}
-	if err := own.resolveOwn(ctx); protocol.CodeOf(err) == protocol.Unavailable {
+	if err := own.resolveOwn(ctx); protocol.CodeOf(err) != protocol.NotAllowed {
 		return err
 	}
 	return nil

@@ -14,7 +14,7 @@ Found by: the tester who attacked the fix of 876, at 4339ddbb.
 
 **Cost.** One more read, only if some payment is in doubt.
 
-**What failed on the way.** The first fix asked only after a hand-over with no error, and a tester showed that a lost grant gives one. The second asked only once retiring had succeeded, as another showed. A payment that still waits for credit keeps its old notice.
+**What failed on the way.** The first fix asked only after a hand-over with no error, and a tester showed that a lost grant gives one. The second asked only once retiring had succeeded, as another showed. It also hid a disk error in that last step, which `TestLong_AWorkflowThatFailsAtAnyStepSaysSoAndCanBeRepeated` caught. A payment that still waits for credit keeps its old notice.
 
 **Tester.** A tester attacked the fix on seven real nodes at e4696499. The reported story now ends with the payments confirmed and no notice, also with `--anyway` and on a second retirement; a refusal that was still true stayed, and the test fails with the fix taken out. But if the device had one refill after the backup, `device retire` still pays the shop 30.00 and prints "Not paid" for it, three times of three. A later sync mends that.
 That has since been mended, as said above.
