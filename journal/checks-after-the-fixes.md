@@ -62,10 +62,22 @@
 | 30fa122a | `market`, 40 seeds from 9430001 | All held. |
 | 30fa122a | 20,000 stories from 9990001 | **9992868 failed**, by [a fault of the model](bugs/259-story-model-counts-a-repeat-as-a-win.md). |
 | 30fa122a | `trade`, seed 7 | 8.43% of affordable payments were refused, as before. |
-| 30fa122a | the simulation, 3,000 seeds from 9190001 | **9192615 and 9190823 failed.** The first was bug 263, and the second is [bug 985](bugs/985-a-submitted-order-stops-an-accepted-loss.md). Nineteen more timed out because we had paused the run, and passed when the seeds 9190905 to 9190966 were run again with no pause. |
+| 30fa122a | the simulation, 3,000 seeds from 9190001 | **9192615 and 9190823 failed.** The first was bug [263](bugs/263-sent-to-the-archives-by-a-peer-it-never-hears.md), and the second is [bug 985](bugs/985-a-submitted-order-stops-an-accepted-loss.md). Nineteen more timed out because we had paused the run, and passed when the seeds 9190905 to 9190966 were run again with no pause. |
 | 30fa122a | all 36 fuzzers, for 60 s each; the wallet's storm, on 9700005 and 9700006 | All held. |
 | 820dc5dc | `.ci/run` | Passed, in 1,334 s. |
 | 820dc5dc | `make run` and `make test`, in a fresh clone | Both worked; the tests took 117 s. |
+| 820dc5dc | the simulation's 17 planted bugs | All were caught. |
+| 820dc5dc | the lab's 42 planted bugs, at a load of 130 to 280 | 41 were caught. **`market-dues-after-closing` was not**, as on a busy machine before. One more run, at a load of about 50, caught it. |
+| e5a1060e | the simulation, 2,000 seeds from 9230001 | None failed. Nor did 200 from 9200001 with the fix of 263, or 300 from 9210001 with that of 945. |
+| e5a1060e | `market`, 20 seeds from 9440101 | All held. |
+| e5a1060e | `soak`, 30 seeds from 9340001, at a load of up to 370 | 28 held. **9340013 and 9340014 broke `eventually_confirmed`**: see below. |
+| e4696499 | 6,000 stories from 10030001 | All held. |
+| abe422c3 | the tests of `web`, at a load of up to 425 | **`TestLong_TheWrittenSiteWorksOfflineFromAPlainHostAndHasNoDemo` failed**: the wallet was still syncing, and could spend 306.34 where the test expects 306.00. We did not find why. Five more were cut off by our own time limit. |
+| e4696499 | the tests of `client` | **One failed**, which was bug [909](bugs/909-a-maps-order-decided-what-was-noted.md). |
+| 7f668970 | `.ci/run` | **Failed** in `TestLong_AWorkflowThatFailsAtAnyStepSaysSoAndCanBeRepeated`, by a fault in the fix of [899](bugs/899-retiring-said-that-a-paid-sale-never-arrived.md). The steps without the race detector were not reached. |
+
+In the soaks 9340013 and 9340014, two syncs and one were unfinished two minutes after the last round. The nodes had run for about 65 s, and waited over 3,600 s for a processor. The logs that we read show them regaining the quorum after the faults, and no session given up.
+That fits [606](bugs/606-the-burst-under-faults.md), but we did not see those syncs finish. To tell, we ran the two seeds once more at a load of about 120, and both held. The first result stands.
 
 That test of commands kills one after about 10 s, before it has waited the 15 s after which it drafts with no quorum. In that run the nodes were paused for 18 s, so by our reading its order was sent, and superseded the draft that the test proposes next.
 That answer is safe. The test passed 15 times of 15 afterwards, and we changed neither it nor the system.

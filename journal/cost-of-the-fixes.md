@@ -59,6 +59,20 @@ The same runs a fourth time, of 13a9591 and ad587433. Our filter of the output l
 
 Every run exited 0. During the last one of ad587433 the machine waited 998 s for its host's processors, and in the others at most 31 s, so that one is not to be compared.
 
+## With all the fixes
+
+The same runs a fifth time, of 13a9591 and 7f668970.
+
+| Workload | | Wait | CPU | Memory | Bytes of disk a spend |
+|---|---|---|---|---|---|
+| `reconnect` | Before | 216, 215, 368 | 72, 75, 72 | 521, 527, 523 | 18.1 |
+| | After | 213, 214, 231 | 69, 77, 79 | 529, 533, 527 | 18.3 |
+| `crowd` | Before | 216, 222, 432 | 21, 22, 22 | 262, 262, 260 | 334 |
+| | After | 253, 450, 220 | 24, 22, 21 | 276, 284, 280 | 346 |
+
+No promise was broken. The host was busy: the machine waited over 400 s for its processors in the third run before and the second after, and 35 to 138 s in the others. So the waits show no change that we can tell from that.
+A node takes about 18 MiB more on `crowd`, and 4% more disk. The machine as a whole, with the devices and the checker, used 6% more processor time.
+
 ## Refusals
 
 On a made-up trace of 55,899 payments, the device in hand refused 8.43% of the affordable ones, before the fixes and after them all, up to 060b2217. Town, market and remote were each unchanged too.

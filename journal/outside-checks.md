@@ -440,3 +440,16 @@ The saved list is of 13a9591. `checks/PROMISES.md` has all of it and more, and w
 | An import stops at a name that is there twice | No |
 | A member's change of key voids the stewards' replacement only once | No |
 | In the wallet, *Cancel* stops a payment, and a frozen tab keeps no other from paying | No |
+
+## The checks of e4696499 and 7f668970
+
+The same fourteen runs, twice more, with each seed run once. The nodes have not changed since. The client has, in the last step of `device retire`.
+
+| Commit and load | Program and seeds | Result |
+|---|---|---|
+| e4696499, up to 370 | protocol 8790001 and 8790002, each 500 | Held, through 325,526 saved spends and 43 faults of all 31 kinds. |
+| | tills 8790003; losses 8790004; commands 8790005 to 8790007; the seven disasters, 8790008 to 8790014 | Held, with 6,610 commands, of which 1,899 were killed. |
+| 7f668970, up to about 140 | protocol 8800001 and 8800002, each 500 | Held, through 350,146 saved spends and 49 faults of all 31 kinds. |
+| | tills 8800003; losses 8800004; commands 8800005 to 8800007; the seven disasters, 8800008 to 8800014 | Held, with 7,651 commands, of which 2,063 were killed. |
+
+Every doctoring that applied was caught. These runs do not try the known issues.

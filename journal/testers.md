@@ -102,8 +102,8 @@ The load was 50 to 370.
 | 253, 267, 999, and the attempt at 946 | A second way to [946](bugs/946-an-empty-node-vouches-for-old-disks.md), and costs of that attempt, which was undone |
 | 266 | None that it caused |
 | 254, 299, 886, 898, 899 | What was left of [898](bugs/898-a-receipt-for-a-payment-in-doubt.md) and [899](bugs/899-retiring-said-that-a-paid-sale-never-arrived.md), since mended |
-
-Nobody has attacked those last two mends, or the fix of [909](bugs/909-a-maps-order-decided-what-was-noted.md).
+| Those two mends, and [909](bugs/909-a-maps-order-decided-what-was-noted.md) | One more way to [899](bugs/899-retiring-said-that-a-paid-sale-never-arrived.md), since mended |
+| That mend | The last case below. The passing on of its errors, which came later, was not attacked. |
 
 **Shown, and not filed.** These came last, and have no page or test of their own.
 
@@ -111,6 +111,7 @@ Nobody has attacked those last two mends, or the fix of [909](bugs/909-a-maps-or
 - A node that was paused says `ready` for about a second after it goes on, though it is up to 195 blocks behind ([267](bugs/267-ready-while-far-behind.md)).
 - A sale's screen that is left open keeps its warning of an excess after a refund in another tab ([299](bugs/299-a-bill-paid-twice-has-no-mark.md)).
 - Two tabs that scan the two halves of a bill within 20 ms each show their own half as good, and the bill as paid. Each receipt counts once.
+- After an accepted loss, a `device retire` that ends with `ahead` can pay a payment that had bounced, and still print that it was not paid. A `sync` takes that back ([899](bugs/899-retiring-said-that-a-paid-sale-never-arrived.md)).
 
 ## Not yet tried
 

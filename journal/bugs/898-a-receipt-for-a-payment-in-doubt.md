@@ -14,7 +14,9 @@ Found by: the tester who attacked the fix of 876, at 4339ddbb. That fix caused i
 
 **Cost.** Such a copy must sync before it can show the receipt again.
 
-**What failed on the way.** The first fix missed the repeated `pay`, as a tester showed. Nobody has attacked that part, though the tester's script was run on it.
+**What failed on the way.** The first fix missed the repeated `pay`, as a tester showed.
 
 **Tester.** A tester attacked the fix on seven real nodes at e4696499. After a loss and a `balance`, `receipt 1` said `restored_copy` four times of four, and the test fails with the fix taken out. One narrow way is left: if the first `pay` could not print its answer, the same `pay` again still gives the receipt, which a till calls good and is never paid for. The wallet was not tried.
 That has since been mended, as said above.
+
+A second tester attacked the repeated `pay` on seven real nodes at 7f668970. A copy gave no receipt for a payment in doubt, five times of five; further repeats paid nothing more, and an honest device still got its receipt again after a loss. The new test fails with the change taken out. An unread "Not paid" notice from before the loss is still printed above the new message, though the next sync may pay that payment; the wallet was not tried.

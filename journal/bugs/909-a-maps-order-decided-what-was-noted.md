@@ -11,6 +11,8 @@ Until the fix of [292](292-a-busy-till-overlooks-an-earlier-payment.md) that pas
 
 **Fix.** It finds the most first, and then notes it. The test is unchanged.
 
-**Test.** That test passed 300 runs of 300 with the fix. No tester has attacked it.
+**Test.** That test passed 300 runs of 300 with the fix.
 
 **Cost.** One more pass over the kept receipts.
+
+**Tester.** A tester read the change and tried it at 7f668970. The unchanged test passed 60 runs of 60, and failed 4 of 60 with the fix taken out. On seven real nodes, eight bills were each paid in four parts and settled after an accepted loss: every sum was right, and each shop was paid once. A full disk and the wallet were not tried.
