@@ -17,6 +17,9 @@ const MaxKey = 512
 // ErrCorrupt says that rows which were saved cannot be read. Its code is that of a damaged log.
 var ErrCorrupt error = protocol.Errorf("corrupt_log", "this device's records of payments are damaged; add a new device in its place")
 
+// MaybeSaved is the code of a commit that failed so late that it may have taken effect.
+const MaybeSaved protocol.Code = "maybe_saved"
+
 // A Store is safe for concurrent use, and several handles (processes, browser tabs) may share its rows.
 //
 //   - Transactions take turns, and each sees all that were committed before it. They do not nest.
