@@ -29,7 +29,7 @@ build: wasm
 	CGO_ENABLED=0 $(GO) build $(TAGS) -o bin/ ./cmd/...
 
 ## dist: the release's archives for Linux and macOS, on amd64 and arm64, and their checksums, in dist/
-VERSION = 1.0.0
+VERSION = 2.0.0
 dist:
 	$(GO) run ./tools/dist $(TAGS) -version $(VERSION) -commit '$(COMMIT)'
 

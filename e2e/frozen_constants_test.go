@@ -41,9 +41,6 @@ func TestFrozenConstantsKeepTheirValues(t *testing.T) {
 	}
 	lines = append(lines, fmt.Sprint("the quorum of seven = ", seven.Quorum()), "")
 	path := filepath.Join(frozenDir, "constants.txt")
-	if *remake {
-		require.NoError(t, os.WriteFile(path, []byte(strings.Join(lines, "\n")), 0o644))
-	}
 	require.Equal(t, string(fixture.Must(os.ReadFile(path))), strings.Join(lines, "\n"), "see testdata/frozen/README.md")
 }
 

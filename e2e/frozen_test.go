@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/dial"
 	"ferrowmere.coop/tallyline/device"
@@ -34,14 +36,15 @@ import (
 // frozenDir has a README, which says what to do when one of these tests fails.
 const frozenDir = "../testdata/frozen"
 
-// -remake lets a format change before the first release. It is off since new files prove nothing about old ones. Turn
-// it on only for a deliberate change. It has no gain to measure; journal/frozen-data.md says what the files guard.
-var remake = flag.Bool("remake", false, "make testdata/frozen again; never after the first release")
+// -freeze is for the release of a new version. It is off since new files prove nothing about old ones.
+// It has no gain to measure; journal/frozen-data.md says what the files guard.
+var freeze = flag.String("freeze", "", "freeze this build's data in a `folder` that does not exist yet")
 
-func TestFrozenRemake(t *testing.T) {
-	if *remake { // The other tests are parallel, so they wait for this one.
-		remakeFrozen(&world{T: t, work: t.TempDir()})
-		remakeExport(&world{T: t, work: t.TempDir()})
+func TestFreezeANewVersion(t *testing.T) {
+	if *freeze != "" {
+		require.NoError(t, os.Mkdir(*freeze, 0o755))
+		freezeNodeAndDevice(&world{T: t, work: t.TempDir()}, *freeze)
+		freezeExport(&world{T: t, work: t.TempDir()}, *freeze)
 	}
 }
 
@@ -106,7 +109,8 @@ func TestFrozenExportStillVerifies(t *testing.T) {
 }
 
 // The kinds are taken from the code, so a new one fails this test until the story has it.
-func TestFrozenArchiveHasEveryKindOfCommandOrderEntryAndPosting(t *testing.T) {
+// What a released version had, and the newest lacks, is in the frozen archive.
+func TestFrozenArchiveAndStoryHaveEveryKindOfCommandOrderEntryAndPosting(t *testing.T) {
 	t.Parallel()
 	w := &world{T: t, work: t.TempDir()}
 	has := map[string]bool{}
@@ -122,13 +126,16 @@ func TestFrozenArchiveHasEveryKindOfCommandOrderEntryAndPosting(t *testing.T) {
 		has["order "+string(spec.Kind)] = false
 	}
 	has["handover"], has["rush"], has["stretch"] = false, false, false
-	has["Entry.Extension"] = protocol.NewestRules == 1 // which has none
+	has["Entry.Extension"] = true // No version has one.
 
 	w.noteKinds(has, w.thaw())
+	h := playStory(w)
+	h.leaveAlone()
+	w.noteKinds(has, w.Nodes[0].Home)
 	delete(has, "Command.Recall") // It changes nothing, so no archive keeps it. The vectors have one.
 	for kind, found := range has {
 		if !found {
-			t.Errorf("the frozen archive has no %s; see testdata/frozen/README.md", kind)
+			t.Errorf("neither the frozen archive nor the story has %s; see testdata/frozen/README.md", kind)
 		}
 	}
 }
