@@ -55,11 +55,7 @@ func openDevice(dir string) (*device.Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	return device.Open(folder.Open(dir), deviceConfig(dir, roster))
-}
-
-func deviceConfig(dir string, roster *protocol.Roster) device.Config {
-	return device.Config{Roster: roster, Recent: recentPayments, History: openHistory(dir)}
+	return device.Open(folder.Open(dir), device.Config{Roster: roster, Recent: recentPayments})
 }
 
 // newDevice makes a device that is not enrolled yet. If an earlier try left one
@@ -89,7 +85,7 @@ func createDevice(dir string, roster *protocol.Roster) (*device.Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	d, err := device.Create(folder.Open(dir), deviceConfig(dir, roster), device.Identity{Key: key})
+	d, err := device.Create(folder.Open(dir), device.Config{Roster: roster, Recent: recentPayments}, device.Identity{Key: key})
 	if err != nil {
 		return nil, err
 	}

@@ -46,7 +46,7 @@ func (n notices) print(w io.Writer) {
 		case device.DeviceStopped:
 			fmt.Fprintf(w, "Stopped: %v.\n", device.Stop(n.Why))
 		case device.ListUnreadable:
-			fmt.Fprintln(w, "Warning: some of the folder `shelf` is missing, out of date or cannot be read. More may be owed on an old bill that was paid in parts than is shown. Check that folder, its owner and the disk.")
+			fmt.Fprintln(w, "Warning: this device's file `sales` was missing, out of date or damaged, so receipts and bills may be missing. Check the disk. If the file cannot be read, move it aside and sync.")
 		}
 	}
 }

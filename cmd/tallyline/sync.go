@@ -9,6 +9,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/app/cli"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -58,7 +59,7 @@ func syncCommand() *cobra.Command {
 			return nil, fmt.Errorf("the device synced, but its receipts were not handed in: %w", err)
 		}
 		result := syncResult{
-			status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal,
+			status: statusOf(r.Synced.Status), Refusal: r.Synced.Refusal, Bills: r.Bills,
 			Balance: r.Synced.Balance, Paid: r.Settled.Paid, Refused: r.Settled.Refused, HandedIn: r.Settled.HandedIn, ComeBack: int(r.ComeBack.Seconds()),
 		}
 		if r.Account != nil {
@@ -85,6 +86,7 @@ type syncResult struct {
 	Refusal  protocol.Code     `json:"refill_refused,omitzero"`
 	Paid     []device.Received `json:"receipts_paid,omitempty"`
 	Refused  []device.Received `json:"receipts_refused,omitempty"`
+	Bills    []sales.PaidBill  `json:"bills_paid,omitempty"`
 	HandedIn int               `json:"handed_in,omitzero"`
 	ComeBack int               `json:"come_back_s,omitzero"` // when to sync again, for the receipts that wait
 	Balance  *protocol.Amount  `json:"balance,omitzero"`     // the account's, if signal lasted
@@ -99,17 +101,18 @@ func (r syncResult) Text(w io.Writer) {
 		fmt.Fprintf(w, "No refill: %v.\n", r.Refusal.Err())
 	}
 	var sum protocol.Amount
-	var sales int
+	var count int
 	for _, p := range r.Paid {
 		if p.Why == protocol.OK {
-			sum, sales = sum+p.Amount, sales+1
+			sum, count = sum+p.Amount, count+1
 		} else {
 			fmt.Fprintf(w, "Payment %s, of %s, is confirmed, but may have been counted before, here or at another device.\n", spendName(p.SpendID), p.Amount)
 		}
 	}
-	if sales > 0 {
-		fmt.Fprintf(w, "Confirmed %s, for %s.\n", counted(sales, "receipt"), sum)
+	if count > 0 {
+		fmt.Fprintf(w, "Confirmed %s, for %s.\n", counted(count, "receipt"), sum)
 	}
+	printPaidBills(w, r.Bills)
 	if r.Waiting > 0 {
 		fmt.Fprintf(w, "Still waiting for %s. `tallyline payments` says why, if handing in was not enough.\n", counted(r.Waiting, "receipt"))
 	}

@@ -83,7 +83,9 @@ func (h history) statement(q *protocol.Query) *protocol.Statement {
 		return place
 	}
 	start := 0
-	if cursor, n := binary.Uvarint(q.Cursor); n > 0 {
+	if height, ok := protocol.HeightOfCursor(q.Cursor); ok && q.Newest {
+		start = sort.Search(len(lines), func(i int) bool { return lines[i].Height <= height })
+	} else if cursor, n := binary.Uvarint(q.Cursor); n > 0 {
 		start = min(max(flipped(int(cursor)), 0), len(lines))
 	}
 	end := min(start+q.PageSize(), len(lines))
