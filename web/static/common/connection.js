@@ -1,6 +1,7 @@
 // A tab's connection to one IndexedDB database. A browser may close it at any time, as iOS does in the background, and it is then opened again.
 
-const stores = ["heads", "records"];
+/** By the database's version. Moving to a higher one shuts out the tabs of older releases for good. */
+const storesOf = { 1: ["heads", "records"], 2: ["heads", "records", "pages"] };
 const unsure = "maybe_saved"; // the program looks for this word in the failure of a write
 
 const slowMs = 2000;
@@ -33,14 +34,21 @@ const committed = (transaction) =>
 
 export class Connection {
   #name;
+  #version;
+  #stores;
   /** @type {Promise<IDBDatabase> | undefined} */
   #opening;
   #existed = false;
   #erased = false;
 
-  /** @param {string} name */
-  constructor(name) {
+  /**
+   * @param {string} name
+   * @param {1 | 2} version
+   */
+  constructor(name, version) {
     this.#name = name;
+    this.#version = version;
+    this.#stores = storesOf[version];
   }
 
   /** Only the first opening creates the database. One that has been erased since must not look like a wallet with no records. */
@@ -54,8 +62,11 @@ export class Connection {
   /** @returns {Promise<IDBDatabase>} */
   async #connect() {
     if (this.#erased) throw new Error("another tab has erased or upgraded the database");
-    const request = indexedDB.open(this.#name, 1);
-    request.onupgradeneeded = () => (this.#existed ? request.transaction.abort() : stores.forEach((store) => request.result.createObjectStore(store)));
+    const request = indexedDB.open(this.#name, this.#version);
+    request.onupgradeneeded = () => {
+      if (this.#existed) return request.transaction.abort();
+      for (const store of this.#stores) if (!request.result.objectStoreNames.contains(store)) request.result.createObjectStore(store);
+    };
     const database = await result(request);
     this.#existed = true;
     database.onversionchange = () => {
@@ -88,10 +99,10 @@ export class Connection {
   async read(look) {
     const opening = this.open();
     try {
-      return await look((await opening).transaction(stores));
+      return await look((await opening).transaction(this.#stores));
     } catch {
       this.close(opening);
-      return look((await this.open()).transaction(stores));
+      return look((await this.open()).transaction(this.#stores));
     }
   }
 
@@ -102,7 +113,7 @@ export class Connection {
    */
   async write(isAsItWas, change) {
     // Without "strict", the browser reports success while the write is still in memory.
-    const begin = async () => (await this.open()).transaction(stores, "readwrite", { durability: "strict" });
+    const begin = async () => (await this.open()).transaction(this.#stores, "readwrite", { durability: "strict" });
     const transaction = await begin().catch(async (error) => ((await this.read(isAsItWas)) ? begin() : Promise.reject(error)));
     try {
       change(transaction);
@@ -115,7 +126,7 @@ export class Connection {
     } catch (error) {
       // A commit that fails may be in the browser's log, and come back when the database is next opened. Only one that the quota kept out
       // is known not to be. Chromium gives the same error when the disk fills during a commit, but then it closes the connection.
-      const wasRefused = async () => error.name === "QuotaExceededError" && isAsItWas(transaction.db.transaction(stores));
+      const wasRefused = async () => error.name === "QuotaExceededError" && isAsItWas(transaction.db.transaction(this.#stores));
       throw (await wasRefused().catch(() => false)) ? error : new Error(`${unsure}: ${error}`);
     }
   }

@@ -5,6 +5,7 @@
 // A list with a key encrypts each record, bound to its place.
 
 import { Connection, result } from "./connection.js";
+import { joined, Pages } from "./pages.js";
 
 const emptyHead = { first: 0, next: 0 };
 
@@ -23,15 +24,7 @@ function joinPieces(pieces) {
     if (nonce) records.push({ nonce, parts: [] });
     records.at(-1)?.parts.push(new Uint8Array(sealed));
   }
-  return records.map(({ nonce, parts }) => {
-    const sealed = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
-    let at = 0;
-    for (const part of parts) {
-      sealed.set(part, at);
-      at += part.length;
-    }
-    return { nonce, sealed };
-  });
+  return records.map(({ nonce, parts }) => ({ nonce, sealed: joined(parts) }));
 }
 
 /**
@@ -52,13 +45,31 @@ export async function stretch(passphrase, salt, iterations) {
   return new Uint8Array(await crypto.subtle.deriveBits({ name: "PBKDF2", hash: "SHA-256", salt, iterations }, key, 256));
 }
 
-export async function openDatabase(name) {
-  const database = new Connection(name);
+/**
+ * @param {string} name
+ * @param {1 | 2} version only version 2 has pages
+ */
+export async function openDatabase(name, version = 1) {
+  const database = new Connection(name, version);
   await database.open();
   return {
     list: (listName, key) => new List(database, listName, key),
+    pages: (key) => new Pages(database, key),
+    keepOnly: (...lists) => keepOnly(database, lists),
     erase: () => result(indexedDB.deleteDatabase(name)),
   };
+}
+
+/** Deletes every other list, which no tab may be using. */
+async function keepOnly(database, kept) {
+  const lists = (await database.read((transaction) => result(transaction.objectStore("heads").getAllKeys()))).filter((list) => !kept.includes(list));
+  if (!lists.length) return;
+  await database.write(async () => true, (transaction) => {
+    for (const list of lists) {
+      transaction.objectStore("heads").delete(list);
+      transaction.objectStore("records").delete(IDBKeyRange.bound([list, -1], [list, Infinity]));
+    }
+  });
 }
 
 class List {
