@@ -11,7 +11,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
 
-// closeStorageAtNextWrite does what Chromium does when its disk fails: the device's next record reaches the disk, and the database is closed.
+// closeStorageAtNextWrite does what Chromium does when its disk fails: the device's next record reaches the disk, and the database is closed for good.
 // With the name of an error, that commit is also reported as aborted, as it is when only the flush fails.
 func (m *member) closeStorageAtNextWrite(failure string) {
 	m.Eval(`async () => {
@@ -28,6 +28,7 @@ func (m *member) closeStorageAtNextWrite(failure string) {
 			const { transaction } = this;
 			if (list === "device") transaction.addEventListener("complete", (event) => {
 				transaction.db.close();
+				indexedDB.open = () => { throw new DOMException("the disk has failed", "UnknownError") };
 				if (!failure) return;
 				event.stopImmediatePropagation();
 				Object.defineProperty(transaction, "error", { value: new DOMException("the flush failed", failure) });
