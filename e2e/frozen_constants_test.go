@@ -25,7 +25,7 @@ import (
 var notRules = strings.Fields(`
 	ledger.CheckpointVersion ledger.streamBuffer ledger.maxRowBytes ledger.pageSize ledger.pastBlocks ledger.pastRows ledger.pastBalances
 	ledger.maxScan ledger.maxPageRows ledger.Changes ledger.Bars ledger.Repeats ledger.Retries
-	protocol.NewestRules protocol.DefaultGrantLifetime protocol.DefaultAdvancePercent
+	protocol.NewestRules protocol.DefaultGrantLifetime protocol.DefaultAdvancePercent protocol.groupMarks
 	protocol.MaxPage protocol.MaxAnswerBytes protocol.MaxUpdateSpends protocol.MaxHandIns`)
 
 // tables are the variables that are rules too. Of a row with several columns, only the first is.

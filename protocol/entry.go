@@ -84,7 +84,7 @@ func (e *Entry) walkNote(c *codec.Codec) {
 
 // ParseSpend reads the name of a spend, as statements show it.
 func ParseSpend(text string) (SpendID, error) {
-	number, place, _ := strings.Cut(strings.TrimSpace(text), ":")
+	number, place, _ := strings.Cut(strings.TrimPrefix(strings.TrimSpace(text), "#"), ":") // exports write #3:17
 	device, deviceErr := strconv.ParseUint(number, 10, 32)
 	seq, seqErr := strconv.ParseUint(place, 10, 63)
 	if deviceErr != nil || seqErr != nil || device == 0 || seq == 0 {

@@ -182,14 +182,26 @@ func TestAMistypedAccountNumberIsCaught(t *testing.T) {
 }
 
 func TestAmountsAreReadAsPeopleTypeThem(t *testing.T) {
-	for text, want := range map[string]Amount{"12": 1200, "12.5": 1250, "0.07": 7, "10000000000000": MaxAmount} {
+	for text, want := range map[string]Amount{
+		"12": 1200, "12.5": 1250, "0.07": 7, "10000000000000": MaxAmount,
+		".5": 50, "1.": 100, "1,50": 150, "1,250.00": 1250_00, "1.250,5": 1250_50, "1 250": 1250_00, "1\u202f250,00": 1250_00,
+		"1'250.05": 1250_05, "1,250,000": 1250000_00, "1.250.000": 1250000_00, "12,50,000.00": 1250000_00,
+	} {
 		if got, err := ParseAmount(text); got != want || err != nil {
 			t.Errorf("%s is read as %d (%v)", text, got, err)
 		}
 	}
-	for _, text := range []string{"", "-1", "1.234", "1.", "1e3", "1,50", "10000000000000.01", "99999999999999999999"} {
+	for _, text := range []string{
+		"", "-1", "1.234", "1e3", "10000000000000.01", "99999999999999999999", ".", "1,500", "1.2.3", "1,250,00", "1,25.00", "0,250.00",
+		"12 50", "1250,000.00", "1,250 000.00", "1,250.000", "1 250.000", ",250.00", "1,,250.00", "1,2345.00", "12..", "1,250,00,000",
+	} {
 		_, err := ParseAmount(text)
 		fixture.WantCode(t, err, BadAmount)
+	}
+	_, err := ParseAmount("1,500")
+	require.ErrorContains(t, err, "1500 or 1.50")
+	for text, want := range map[string]Amount{"-7.25": -725, "\u22121,250.00": -1250_00, "+40": 40_00, "3": 300} {
+		require.Equal(t, want, fixture.Must(ParseSignedAmount(text)))
 	}
 }
 

@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
 
 func TestLong_AStewardSortsAndSavesReportsAndIsWarnedOfDuplicates(t *testing.T) {
@@ -52,6 +55,16 @@ func TestLong_AStewardSortsAndSavesReportsAndIsWarnedOfDuplicates(t *testing.T) 
 	d.Inspect("console-duplicates")
 	d.Press("They are different members: go on")
 	d.See("Thorne, Ada", "1.50")
+
+	d.Press("Members", "Import members")
+	d.give("name,limit,balance\nViña Baja,5,120.00\n")
+	d.See("line 2", "opens every account at 0.00")
+	unicodeText := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder()
+	d.give(fixture.Must(unicodeText.String("Members\r\nName\tVillage\tCredit limit\r\nViña Baja\tQuay\t1,250.00\r\n")))
+	d.See("An import leaves out this column: “Village”.")
+	d.Inspect("console-unused-columns")
+	d.Press("Import the rest")
+	d.See("Viña Baja", "1,250.00")
 }
 
 func TestLong_AnApproverOnAPhoneReadsWholeTablesWithNamesAndWarnings(t *testing.T) {

@@ -3,16 +3,13 @@ package steward
 import (
 	"cmp"
 	"context"
-	"encoding/csv"
-	"fmt"
 	"io"
 	"iter"
 	"slices"
 	"strings"
-	"time"
 
 	"ferrowmere.coop/tallyline/client"
-	"ferrowmere.coop/tallyline/internal/app/export"
+	"ferrowmere.coop/tallyline/internal/app/table"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -54,24 +51,20 @@ func ReadReport(ctx context.Context, reader client.Reader, wish ReportWish, prog
 	return r, err
 }
 
-// WriteCSV writes the report for a spreadsheet. Dates are in UTC.
+// WriteCSV writes the report for a spreadsheet.
 func (r Report) WriteCSV(w io.Writer) error {
 	if r.Spec.Kind == protocol.TradeReport {
-		lines := [][]string{{"month", "payments", "amount"}}
+		out := table.NewWriter(w, "month", "payments", "amount")
 		for _, m := range r.Months {
-			lines = append(lines, []string{m.Month, fmt.Sprint(m.Spends), m.Amount.String()})
+			out.Row(m.Month, m.Spends, m.Amount)
 		}
-		return csv.NewWriter(w).WriteAll(lines)
+		return out.Flush()
 	}
-	lines := [][]string{{"account", "name", "balance", "limit", strings.ReplaceAll(strings.ToLower(r.Spec.Amount), " ", "_"), "last_used"}}
+	out := table.NewWriter(w, "account", "name", "balance", "limit", strings.ReplaceAll(strings.ToLower(r.Spec.Amount), " ", "_"), "last_used")
 	for _, row := range r.Rows {
-		used := ""
-		if row.Used > 0 {
-			used = row.Used.Std().UTC().Format(time.DateOnly)
-		}
-		lines = append(lines, []string{row.Account.String(), export.Inert(row.Name), row.Balance.String(), row.Limit.String(), row.Amount.String(), used})
+		out.Row(row.Account, row.Name, row.Balance, row.Limit, row.Amount, table.Day(row.Used))
 	}
-	return csv.NewWriter(w).WriteAll(lines)
+	return out.Flush()
 }
 
 // A Duplicate is a line of an import whose name an account, an earlier line or a waiting proposal has already.
@@ -84,21 +77,16 @@ type Duplicate struct {
 }
 
 // Duplicates looks for them in a file of members. It calls progressed for each page of the ledger that it reads.
-func (in Inbox) Duplicates(ctx context.Context, reader client.Reader, text []byte, progressed func()) ([]Duplicate, error) {
+func (in Inbox) Duplicates(ctx context.Context, reader client.Reader, list MemberList, progressed func()) ([]Duplicate, error) {
 	found, rest, lines, waiting := []Duplicate{}, []Duplicate(nil), map[string]int{}, in.waitingNames()
-	err := readCSV(text, []string{"name", "limit"}, func(line int, cell func(string) string) error {
-		member, err := parseMember(cell)
+	for i, member := range list.Members {
 		key := protocol.NameKey(member.Name)
-		row := Duplicate{Line: line, Name: member.Name, Earlier: lines[key], Proposal: waiting[key]}
-		if lines[key] = cmp.Or(row.Earlier, line); row.Earlier > 0 || row.Proposal != (protocol.ShortHash{}) {
+		row := Duplicate{Line: list.lines[i], Name: member.Name, Earlier: lines[key], Proposal: waiting[key]}
+		if lines[key] = cmp.Or(row.Earlier, row.Line); row.Earlier > 0 || row.Proposal != (protocol.ShortHash{}) {
 			found = append(found, row)
 		} else {
 			rest = append(rest, row)
 		}
-		return err
-	})
-	if err != nil {
-		return nil, err
 	}
 	open, err := withAccounts(ctx, reader, rest, progressed)
 	found = append(found, open...)

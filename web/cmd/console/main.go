@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"ferrowmere.coop/tallyline/internal/app/table"
 	"ferrowmere.coop/tallyline/web/internal/bridge"
 	"ferrowmere.coop/tallyline/web/internal/console"
 )
@@ -21,6 +22,7 @@ func main() {
 	bridge.Serve(map[string]bridge.Method{
 		"signIn": bridge.Func(c.SignIn),
 		"health": bridge.Func(c.Health),
+		"text":   bridge.OfBytes(table.Text),
 
 		"session":       signedIn(c, console.Steward.Session),
 		"overview":      signedIn(c, console.Steward.Overview),
@@ -29,7 +31,7 @@ func main() {
 		"reports":       signedIn(c, console.Steward.Reports),
 		"report":        signedIn(c, console.Steward.Report),
 		"reportCSV":     signedIn(c, console.Steward.ReportCSV),
-		"duplicates":    signedIn(c, console.Steward.Duplicates),
+		"checkImport":   signedIn(c, console.Steward.CheckImport),
 		"evidence":      signedIn(c, console.Steward.Evidence),
 		"draft":         signedIn(c, console.Steward.Draft),
 		"import":        signedIn(c, console.Steward.Import),

@@ -43,6 +43,11 @@ func WithText[A, R any](f func(context.Context, A, io.Reader) (R, error)) Method
 	}
 }
 
+// OfBytes makes a Method of a function of the bytes beside a call.
+func OfBytes[R any](f func([]byte) R) Method {
+	return func(_ []byte, beside js.Value) (any, error) { return f(toBytes(beside)), nil }
+}
+
 // A longText reads a string of JavaScript's, a piece at a time.
 type longText struct {
 	text  js.Value

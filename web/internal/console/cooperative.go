@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"ferrowmere.coop/tallyline/internal/app/steward"
+	"ferrowmere.coop/tallyline/internal/app/table"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
@@ -44,7 +45,7 @@ func (s Steward) PreviewLimits(ctx context.Context, file File) (steward.LimitCha
 		return nil, err
 	}
 	if len(rows) > maxImport {
-		return nil, protocol.Errorf(steward.BadCSV, "for more than %d lines, use “tallyline account limits”", maxImport)
+		return nil, protocol.Errorf(table.BadCSV, "for more than %d lines, use “tallyline account limits”", maxImport)
 	}
 	return rows.Preview(ctx, s.reader(), func() {})
 }

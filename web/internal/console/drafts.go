@@ -165,11 +165,11 @@ func (s Steward) draftBasis(ctx context.Context) (protocol.Outcome, error) {
 
 // Import drafts the orders that open the accounts in a CSV file.
 func (s Steward) Import(ctx context.Context, file File) (Ref, error) {
-	members, err := steward.ParseMembers([]byte(file.Text))
+	list, err := steward.ParseMembers([]byte(file.Text))
 	if err != nil {
 		return Ref{}, err
 	}
-	if len(members) > maxImport {
+	if len(list.Members) > maxImport {
 		return Ref{}, protocol.Errorf("long_import", "the console imports up to %d members at a time", maxImport)
 	}
 	p := s.newPaper(file)
@@ -192,7 +192,7 @@ func (s Steward) Import(ctx context.Context, file File) (Ref, error) {
 		p.Salt = e.own.Salt // With the same recovery keys, what it has opened is not opened again.
 		break
 	}
-	return s.open(ctx, p, members)
+	return s.open(ctx, p, list.Members)
 }
 
 func (s Steward) open(ctx context.Context, p *paper, members []protocol.Opening) (Ref, error) {

@@ -3,7 +3,6 @@ package wallet
 import (
 	"cmp"
 	"context"
-	"encoding/csv"
 	"maps"
 	"math"
 	"slices"
@@ -12,6 +11,8 @@ import (
 
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/app/export"
+	"ferrowmere.coop/tallyline/internal/app/table"
+	"ferrowmere.coop/tallyline/protocol"
 )
 
 // A Span is the payments between two of their payers' dates, in milliseconds. A From or a To of 0 sets no bound.
@@ -59,23 +60,21 @@ func (w *Wallet) Export(_ context.Context, s Span) (string, error) {
 		return (s.From == 0 || s.From <= p.PayersDate) && (s.To == 0 || p.PayersDate < s.To) // a receipt and its line have the same
 	}})
 	var text strings.Builder
-	out := csv.NewWriter(&text) // a Builder never fails
+	var headings []string
 	if s.From == 0 {
-		out.Write([]string{"time", "kind", "status", "account", "name", "nickname", "amount", "note", "id", "refund_of"})
+		headings = []string{"time", "kind", "status", "account", "name", "nickname", "amount", "note", "id", "refund_of"}
 	}
+	out := table.NewWriter(&text, headings...)
 	if lacked || lacks() {
-		out.Write([]string{"", "incomplete", "", "", "", "", "", s.Lacks, "", ""})
+		out.Row("", "incomplete", "", "", "", "", "", s.Lacks, "", "")
 	}
 	for _, p := range slices.Backward(payments) {
-		var refundOf string
-		if p.Refund {
-			refundOf = spendName(p.line.Refund)
+		var id any = p.ID
+		if spend, err := protocol.ParseSpend(p.ID); err == nil {
+			id = spend
 		}
-		out.Write([]string{
-			time.UnixMilli(p.Time).UTC().Format(time.RFC3339), string(p.Kind), p.Status.String(), p.Other.String(),
-			export.Inert(p.Name), export.Inert(book.nickname(p)), export.Change(w.account(), p.line).String(), export.Inert(p.Note), p.ID, refundOf,
-		})
+		out.Row(time.UnixMilli(p.Time), p.Kind, p.Status, p.Other, p.Name, book.nickname(p), export.Change(w.account(), p.line), p.Note, id, p.line.Refund)
 	}
-	out.Flush()
-	return text.String(), cmp.Or(bookErr, err)
+	err = cmp.Or(bookErr, err, out.Flush())
+	return text.String(), err
 }

@@ -88,7 +88,7 @@ func (w *Wallet) Draft(_ context.Context, typed Typed) (d Draft, err error) {
 	} else if d.Account != typed.Draft.Account {
 		d.Name, d.Stranger = "", false
 	}
-	if d.Amount, err = parseAmount(typed.Amount); err != nil {
+	if d.Amount, err = protocol.ParseAmount(typed.Amount); err != nil {
 		return d, err
 	}
 	if typed.Note != "" {

@@ -32,7 +32,7 @@ type Asking struct {
 // Request makes the text that the payer scans.
 func (w *Wallet) Request(_ context.Context, a Asking) (r Request, err error) {
 	if a.Amount != "" {
-		if r.Amount, err = parseAmount(a.Amount); err != nil {
+		if r.Amount, err = protocol.ParseAmount(a.Amount); err != nil {
 			return r, err
 		}
 	}

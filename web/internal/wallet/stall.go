@@ -28,7 +28,7 @@ type TypedTerms struct{ Most, Days string }
 func (w *Wallet) SetTerms(_ context.Context, typed TypedTerms) (_ None, err error) {
 	var terms device.Terms
 	if typed.Most != "" {
-		if terms.Most, err = parseAmount(typed.Most); err != nil {
+		if terms.Most, err = protocol.ParseAmount(typed.Most); err != nil {
 			return None{}, err
 		}
 		terms = device.UpTo(terms.Most)

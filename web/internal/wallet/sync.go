@@ -99,9 +99,3 @@ type Signal struct{ Online bool }
 func (w *Wallet) SetOnline(_ context.Context, s Signal) (None, error) {
 	return None{}, w.device.SetOnline(s.Online)
 }
-
-// parseAmount also takes the decimal comma that many phones' keypads have, and a trailing point, as in "12.".
-// It cannot misread "1,000": that has too many decimals, and is refused.
-func parseAmount(typed string) (protocol.Amount, error) {
-	return protocol.ParseAmount(strings.TrimSuffix(strings.Replace(typed, ",", ".", 1), "."))
-}

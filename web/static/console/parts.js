@@ -52,7 +52,7 @@ export function fileButton(label, picture, take, style = "") {
     if (!file) return;
     fill(problem);
     try {
-      await take(await file.text());
+      await take(await call("text", {}, new Uint8Array(await file.arrayBuffer())));
     } catch (error) {
       fill(problem, notice("bad", explain(error.code ?? error.name, error.message)));
     }

@@ -90,7 +90,7 @@ const words = {
   },
 
   import: {
-    about: "Choose a CSV file whose first line names the columns “name” and “limit”. Other columns are ignored. Every line is checked before any account is opened.",
+    about: "Choose a CSV file whose first line names the columns “name” and “limit”. Every account opens at 0.00. Every line is checked before any account is opened.",
     example: "name,limit\nAda Thorne,500.00\nFerrowmere Mill,2000.00",
     choose: "Choose a CSV file",
     large: "For more than 2,000 members at a time, use “tallyline account import”.",
@@ -100,6 +100,9 @@ const words = {
     onLine: (line) => `Line ${line}`,
     inProposal: "A proposal that is waiting",
     anyway: "They are different members: go on",
+    /** @param {string[]} headings */
+    unused: (headings) => `An import leaves out ${headings.length === 1 ? "this column" : "these columns"}: ${headings.map((heading) => `“${heading}”`).join(", ")}.`,
+    without: "Import the rest",
   },
 
   reports: {

@@ -23,7 +23,7 @@ async function body(wish) {
   const [all, found] = await Promise.all([call("reports"), call("report", { ...wish, limit: shownRows })]);
   const choice = ({ kind, title }) =>
     h(`a.button${kind === wish.kind ? ".primary" : ""}`, { href: address({ kind }), "aria-current": kind === wish.kind && "true" }, title);
-  const save = async () => download(`${wish.kind}.csv`, "text/csv", `\ufeff${await call("reportCSV", wish)}`); // the mark tells a spreadsheet that it is UTF-8
+  const save = async () => download(`${wish.kind}.csv`, "text/csv", await call("reportCSV", wish));
   return [
     h("nav.buttons", { "aria-label": t.menu.reports }, [{ kind: "trade", title: words.trade }, ...all].map(choice)),
     h("div.spread", {}, h("p", {}, found.report.about), action(words.save, save)),

@@ -37,7 +37,7 @@ export function history(_, signal) {
     search();
   }
   async function submit() {
-    let file = new Blob(["\ufeff"]); // the mark tells a spreadsheet that it is UTF-8
+    let file = new Blob();
     for (const span of await call("exportSpans")) file = new Blob([file, await call("export", { ...span, lacks: t.history.exportLacks })]); // a browser can keep a Blob on its disk
     download(`tallyline-${state.account}.csv`, "text/csv", file);
   }
