@@ -84,6 +84,20 @@ groups:
         annotations:
           summary: The slowest 1% of syncs spend more than 3 seconds in this node.
 
+      - alert: WebCertificateOverdue
+        expr: tallyline_web_certificate_overdue == 1
+        for: 30m
+        labels: {severity: warn}
+        annotations:
+          summary: The certificate for browsers has not been renewed. The node's log says why.
+
+      - alert: WebCertificateExpiring
+        expr: tallyline_web_certificate_expiry_seconds - time() < 86400
+        for: 30m
+        labels: {severity: page}
+        annotations:
+          summary: The certificate for browsers is missing or has under a day left. Without it no wallet can reach this node.
+
       - alert: DiskFilling
         expr: >-
           tallyline_disk_free_bytes < 0.1 * tallyline_disk_size_bytes

@@ -34,6 +34,9 @@ func (s *committeeStatus) judge(f int, now time.Time) {
 		if len(n.Liars) > 0 {
 			s.warn("%s says that it has caught %q lying.", n.Name, n.Liars)
 		}
+		if c := n.WebCertificate; c != nil && c.Overdue {
+			s.warn("the web certificate of %s %s. Its log says why.", n.Name, c.Problem(now))
+		}
 		if n.ClockIsOff() {
 			s.warn("the clock of %s is %s its peers'.", n.Name, offBy(n.ClockSkew.Std()))
 		}

@@ -60,6 +60,27 @@ type Health struct {
 	Liars       []string `json:"liars,omitempty"`
 	// ClockSkew is how far its clock is ahead of the median of the committee's.
 	ClockSkew protocol.Period `json:"clock_skew_ms"`
+	// WebCertificate is nil if the node speaks no TLS to browsers.
+	WebCertificate *WebCertificate `json:"web_certificate,omitempty"`
+}
+
+// A WebCertificate describes the one that a node shows to browsers.
+type WebCertificate struct {
+	Expires protocol.Time `json:"expires"` // 0 if it has none yet
+	// Overdue says that it is missing, or should have been renewed by now.
+	Overdue bool `json:"overdue"`
+}
+
+// Problem says what is wrong with an overdue certificate.
+func (c WebCertificate) Problem(now time.Time) string {
+	switch end := c.Expires.Std(); {
+	case c.Expires == 0:
+		return "has not been issued, so no wallet can reach the node"
+	case now.After(end):
+		return "expired on " + end.Format(time.DateOnly) + ", so no wallet can reach the node"
+	default:
+		return "expires on " + end.Format(time.DateOnly) + ", and has not been renewed"
+	}
 }
 
 // ClockIsOff reports whether the skew is more than delays on the way could explain.

@@ -29,6 +29,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/node/rejoin"
 	"ferrowmere.coop/tallyline/internal/node/replica"
+	"ferrowmere.coop/tallyline/internal/node/webcert"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/disk"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
@@ -174,9 +175,13 @@ func (n *Node) wire(mesh *peer.Mesh, started time.Time) (err error) {
 		Ledger: n.Roster().Ledger, Home: folder, Mesh: mesh, Replica: n.replica, Gate: gate, Cosigners: query.NewCosigners(), Metrics: counts,
 		Serving: n.pipeline.Serving,
 	}
+	web, err := webcert.Open(folder.Config.WebCertificate, folder.ACMEDir(), log)
+	if err != nil {
+		return err
+	}
 	n.monitor = &health.Monitor{
 		Home: folder, Mesh: mesh, Replica: n.replica, Members: n.members, Pipeline: n.pipeline, Recovery: n.recovery,
-		Load: &gate.Load, Metrics: counts, Lies: lies, Log: log, Waiting: n.waiting, Started: started, Build: n.config.Build,
+		Load: &gate.Load, Metrics: counts, Lies: lies, Log: log, Waiting: n.waiting, Started: started, Build: n.config.Build, Web: web,
 	}
 	mesh.Serve(membership.TopicClearance, n.pipeline.AnswerClearance)
 	n.members.Connect(mesh, peers, catchup.Serve(mesh, n.replica.Store, n.members.Roster, parts.EagerNews))

@@ -85,6 +85,10 @@ func (m *Monitor) addGauges() {
 	gauge("load", "How full the node is. Above 1, new callers wait to be let in.", m.Load.Fullness)
 	gauge("reserve_limit", "The reserve's limit, in minor units.", func() float64 { limit, _ := reserve(); return float64(limit) })
 	gauge("reserve_free", "What the reserve can still advance, in minor units.", func() float64 { _, free := reserve(); return float64(free) })
+	if m.Web != nil {
+		gauge("web_certificate_expiry_seconds", "When the certificate for browsers expires, since 1970.", func() float64 { return float64(m.Web.Health().Expires / 1000) })
+		gauge("web_certificate_overdue", "1 if that certificate is missing, or should have been renewed.", func() float64 { return oneIf(m.Web.Health().Overdue) })
+	}
 }
 
 // peerGauges has a series for each other node of the present committee.

@@ -20,6 +20,7 @@ import (
 	"ferrowmere.coop/tallyline/internal/node/query"
 	"ferrowmere.coop/tallyline/internal/node/recovery"
 	"ferrowmere.coop/tallyline/internal/node/replica"
+	"ferrowmere.coop/tallyline/internal/node/webcert"
 	"ferrowmere.coop/tallyline/internal/peer"
 	"ferrowmere.coop/tallyline/internal/platform/throttle"
 	"ferrowmere.coop/tallyline/protocol"
@@ -45,6 +46,7 @@ type Monitor struct {
 	Load     *throttle.Load
 	Metrics  *metrics.Metrics
 	Lies     *metrics.Lies
+	Web      *webcert.Keeper
 	Log      *slog.Logger
 	Waiting  *rate.Sometimes // keeps a long wait from filling the log
 	Started  time.Time
@@ -64,7 +66,7 @@ func (m *Monitor) Health() api.Health {
 	roster := m.Members.Roster()
 	applied, _ := m.Replica.Progress()
 	health := api.Health{
-		State: api.CatchingUp, Epoch: roster.Epoch(), Build: m.Build, Rules: protocol.NewestRules,
+		State: api.CatchingUp, Epoch: roster.Epoch(), Build: m.Build, Rules: protocol.NewestRules, WebCertificate: m.Web.Health(),
 		Applied: applied, Certified: m.Replica.Certified(),
 		Syncs: m.Metrics.Syncs.Load(), Intact: m.Recovery.Intact(), Indexing: m.Replica.Store.Reindexing(),
 	}
