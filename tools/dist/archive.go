@@ -4,8 +4,11 @@ import (
 	"archive/tar"
 	"bytes"
 	"compress/gzip"
+	"fmt"
 	"io/fs"
 	"maps"
+	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -24,7 +27,26 @@ func documents(source fs.FS) map[string][]byte {
 			files[name] = must(fs.ReadFile(source, name))
 		}
 	}
+	for name, text := range files {
+		if path.Ext(name) == ".md" {
+			files[name] = withoutDeadLinks(name, text, files)
+		}
+	}
 	return files
+}
+
+// localLink matches a link to a file, and gives its words and its path.
+var localLink = regexp.MustCompile(`!?\[([^\[\]]*)\]\(([^)#:\s]+)(?:#[^)\s]*)?\)`)
+
+// withoutDeadLinks turns a page's links to what is not shipped into words that say where to look.
+func withoutDeadLinks(page string, text []byte, files map[string][]byte) []byte {
+	return localLink.ReplaceAllFunc(text, func(link []byte) []byte {
+		parts := localLink.FindSubmatch(link)
+		if target := path.Join(path.Dir(page), string(parts[2])); files[target] == nil {
+			return fmt.Appendf(nil, "%s (`%s` in the source)", parts[1], target)
+		}
+		return link
+	})
 }
 
 // pack makes a .tar.gz of one folder. It takes no order, date, owner or mode from the builder's disk.
