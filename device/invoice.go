@@ -47,9 +47,13 @@ const (
 func (d *Device) newRef() string {
 	var random [4]byte
 	rand.Read(random[:])
-	date := min(d.Heard.Time.Std().Unix()/refDateUnit, latestRefDate)
-	digits := big.NewInt(date<<refRandomBits | int64(binary.BigEndian.Uint32(random[:])>>(32-refRandomBits))).Text(refBase)
-	return fmt.Sprintf("till-%d-%s%s%s", d.Device, strings.Repeat("0", refDigits-len(digits)), digits, d.tillTag())
+	return refOf(d.Device, d.Key[:], d.Heard.Time, binary.BigEndian.Uint32(random[:]))
+}
+
+func refOf(till protocol.DeviceID, key []byte, heard protocol.Time, random uint32) string {
+	date := min(heard.Std().Unix()/refDateUnit, latestRefDate)
+	digits := big.NewInt(date<<refRandomBits | int64(random>>(32-refRandomBits))).Text(refBase)
+	return fmt.Sprintf("till-%d-%s%s%s", till, strings.Repeat("0", refDigits-len(digits)), digits, tillTag(key))
 }
 
 // billedSince returns how far back, in Unix seconds, the history may have a payment towards a reference's bill, or a refund of one.
@@ -91,11 +95,11 @@ func (d *Device) invoice(amount protocol.Amount) (string, error) {
 	return uri + d.stallOptions(), nil
 }
 
-// tillTag ends this device's references. Nobody knows it before the device has
+// tillTag ends the references of the device with a key. Nobody knows it before the device has
 // made an invoice, so a spend that has it was made after the account was opened.
 // A guess must be tried on the payee in person, so 15 bits are enough.
-func (d *Device) tillTag() string {
-	secret := protocol.HashOf(append([]byte("tallyline/1/till"), d.Key[:]...))
+func tillTag(key []byte) string {
+	secret := protocol.HashOf(append([]byte("tallyline/1/till"), key...))
 	return base32.StdEncoding.EncodeToString(secret[:])[:tagLength]
 }
 
@@ -103,7 +107,7 @@ const tagLength = 3
 
 // asked reports whether a reference comes from one of this device's invoices.
 func (d *Device) asked(ref string) bool {
-	return tillOf(ref) == d.Device && strings.HasSuffix(FirstRef(ref), d.tillTag())
+	return tillOf(ref) == d.Device && strings.HasSuffix(FirstRef(ref), tillTag(d.Key[:]))
 }
 
 func ledgerHint(ledger protocol.Hash) string { return ledger.String()[:8] }

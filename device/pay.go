@@ -26,6 +26,12 @@ type Bill struct {
 	Wanted context.Context `json:"-"`
 	// Ticket, if set, has the device keep the Answer.
 	Ticket Ticket
+
+	granted *protocol.Time // see PayUnseen
+}
+
+func (b Bill) entry(at int64) protocol.Entry {
+	return protocol.Entry{To: b.To, Amount: b.Amount, Time: at, Ref: b.Ref, Refund: b.Refund, Extension: b.Extension}
 }
 
 // Paid tells of a spend that is saved.
@@ -66,6 +72,8 @@ func (d *Device) payBy(history Found, bill Bill, withReceipt bool) (Paid, error)
 		if err == nil && withReceipt { // first, so that no spend is saved without one; get withholds it until the spend is durable
 			e.GrantedAt = d.grantedAt(&e)
 			paid.Receipt, err = d.receipt(d.log.end.Seq, e, bill.Committees)
+		} else if err == nil && bill.granted != nil {
+			e = d.unseenEntry(bill, e)
 		}
 		if err == nil && bill.Wanted != nil {
 			err = bill.Wanted.Err()
@@ -85,7 +93,7 @@ func (d *Device) payBy(history Found, bill Bill, withReceipt bool) (Paid, error)
 
 // approve returns the entry that would pay a bill, or says why there is none. A refusal changes nothing.
 func (d *Device) approve(bill Bill, history Found, role Role) (protocol.Entry, error) {
-	e := protocol.Entry{To: bill.To, Amount: bill.Amount, Time: d.Clock.entryTime(), Ref: bill.Ref, Refund: bill.Refund, Extension: bill.Extension}
+	e := bill.entry(d.Clock.entryTime())
 	if err := d.usable(); err != nil {
 		return e, err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/lab/phone"
 	"ferrowmere.coop/tallyline/lab/record"
 	"ferrowmere.coop/tallyline/lab/tally"
 	"ferrowmere.coop/tallyline/lab/workload"
@@ -76,7 +77,7 @@ func (a *actor) settled(event int, s client.Settled) {
 
 // sampleWaiting records some receipts that the device held throughout its sync, and
 // still waits for. The checker uses them to test whether the device was really informed.
-func (a *actor) sampleWaiting(d *device.Device, had int) {
+func (a *actor) sampleWaiting(d *phone.Phone, had int) {
 	unsettled, _ := d.Unsettled() // oldest first; an error shows in the device's next action
 	if unsettled = unsettled[:max(0, min(had, len(unsettled)))]; len(unsettled) == 0 {
 		return
