@@ -39,6 +39,9 @@ type Config struct {
 	// call another till's receipt good, and with no recent entries it never hears of a bounce. Set it only in a simulation
 	// or a test, and never for a member's money (journal/bugs/742-a-zero-config-turned-checks-off.md).
 	Light bool
+	// DropLines has a device fetch its statement as usual, but keep none of the lines, which saves about 150 bytes for each. It is off
+	// for the same reasons as Light. Set it only in a simulation of very many devices (journal/table-of-sales.md).
+	DropLines bool
 	// Recall makes a receipt that KeepUnseen stood in for.
 	Recall func(protocol.SpendID) (*protocol.Receipt, error)
 }

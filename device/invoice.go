@@ -39,7 +39,7 @@ func (d *Device) Invoice(amount protocol.Amount) (string, error) {
 func (d *Device) newRef() string {
 	var random [4]byte
 	rand.Read(random[:])
-	return sales.NewRef(d.Device, d.Heard.Time, binary.BigEndian.Uint32(random[:]), d.tillTag())
+	return sales.NewRef(d.Device, d.Heard.Time, binary.BigEndian.Uint32(random[:]), tillTag(d.Key[:]))
 }
 
 func (d *Device) singleInvoice(ref string, due protocol.Amount, round int) (string, error) {
@@ -73,17 +73,17 @@ func (d *Device) invoice(amount protocol.Amount) (string, error) {
 	return uri + d.ownStall().options(), nil
 }
 
-// tillTag ends this device's references. Nobody knows it before the device has
+// tillTag ends the references of the device with a key. Nobody knows it before the device has
 // made an invoice, so a spend that has it was made after the account was opened.
 // A guess must be tried on the payee in person, so 15 bits are enough.
-func (d *Device) tillTag() string {
-	secret := protocol.HashOf(append([]byte("tallyline/1/till"), d.Key[:]...))
+func tillTag(key []byte) string {
+	secret := protocol.HashOf(append([]byte("tallyline/1/till"), key...))
 	return base32.StdEncoding.EncodeToString(secret[:])[:sales.TagLength]
 }
 
 // asked reports whether a reference comes from one of this device's invoices.
 func (d *Device) asked(ref string) bool {
-	return sales.TillOf(ref) == d.Device && strings.HasSuffix(sales.FirstRef(ref), d.tillTag())
+	return sales.TillOf(ref) == d.Device && strings.HasSuffix(sales.FirstRef(ref), tillTag(d.Key[:]))
 }
 
 func ledgerHint(ledger protocol.Hash) string { return ledger.String()[:8] }

@@ -79,3 +79,12 @@ func (m *Memory) Bytes() []byte {
 	defer m.mu.Unlock()
 	return bytes.Clone(m.list)
 }
+
+// Restart is a cheaper Clone, for when the original is used no more.
+func (m *Memory) Restart() *Memory {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	next := &Memory{list: bytes.Clone(m.list), Rows: m.Rows}
+	m.Rows = nil
+	return next
+}

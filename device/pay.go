@@ -28,6 +28,8 @@ type Bill struct {
 	Wanted context.Context `json:"-"`
 	// Name, if set, has the payment made only once.
 	Name Name
+
+	granted *protocol.Time // see PayUnseen
 }
 
 // Paid tells of a spend that is saved.
@@ -64,6 +66,8 @@ func (d *Device) pay(bill Bill, withReceipt bool) (Paid, error) {
 		if err == nil && withReceipt { // first, so that no spend is saved without one; get withholds it until the spend is durable
 			e.GrantedAt = d.grantedAt(&e)
 			paid.Receipt, err = d.receipt(d.log.end.Seq, e, bill.Committees)
+		} else if err == nil && bill.granted != nil {
+			e = d.unseenEntry(bill, e)
 		}
 		if err == nil && bill.Wanted != nil {
 			err = bill.Wanted.Err()

@@ -71,7 +71,7 @@ func (d *Device) transact(store ordered.Store, work func(*sales.Table)) error {
 		t = sales.Open(w, sales.Context{
 			Standpoint: sales.Standpoint{Roster: d.roster, Dropped: d.Life&dropped != 0, AtHome: d.AtHome},
 			Owner:      protocol.PublicKey(d.Key[ed25519.SeedSize:]), Account: d.Account, Device: d.Device, Log: (*ownPayments)(&d.state),
-			Wall: d.Clock.Wall, Now: d.ledgerTime(), Heard: d.Heard.Time, Window: d.config.Window,
+			Wall: d.Clock.Wall, Now: d.ledgerTime(), Heard: d.Heard.Time, Window: d.config.Window, DropLines: d.config.DropLines,
 		})
 		if t.Version < d.tableVersion { // it has been deleted, or put back from a backup
 			t.Lose(d.tableVersion)

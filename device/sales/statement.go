@@ -179,6 +179,10 @@ func (t *Table) fill(g *Gap, p Page) []PaidBill {
 
 // list records that the statement has some lines. New rows are numbered downwards from first.
 func (t *Table) list(p Page, first uint64) (paid []PaidBill) {
+	if t.DropLines {
+		t.HasSold = t.HasSold || slices.ContainsFunc(p.Lines, func(l protocol.Line) bool { return l.To == t.Account })
+		return nil
+	}
 	var answered []string
 	for i := range slices.Backward(p.Lines) {
 		s := t.saleIn(p, i)

@@ -23,7 +23,8 @@ type Context struct {
 	Heard protocol.Time // the last time that was certified to it
 
 	// Window is how many rows the table keeps even though their receipts can no longer be good.
-	Window int
+	Window    int
+	DropLines bool // as in device.Config
 }
 
 // A Log has the device's own latest payments. It keeps each until the table has it, so paying never writes to the table.

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -21,7 +22,7 @@ type storage interface {
 type memoryStorage struct{ current, backup *device.Memory }
 
 func (s *memoryStorage) open() device.Home {
-	s.current = s.current.Clone()
+	s.current = cmp.Or(s.current, new(device.Memory)).Restart()
 	return s.current
 }
 
@@ -41,9 +42,9 @@ func (s *memoryStorage) restore() error {
 type folderStorage string
 
 func (s folderStorage) open() device.Home { return folder.Open(string(s)) }
-func (s folderStorage) log() string          { return filepath.Join(string(s), "log") }
-func (s folderStorage) backUp() error        { return copyFile(string(s)+".backup", s.log()) }
-func (s folderStorage) restore() error       { return copyFile(s.log(), string(s)+".backup") }
+func (s folderStorage) log() string       { return filepath.Join(string(s), "log") }
+func (s folderStorage) backUp() error     { return copyFile(string(s)+".backup", s.log()) }
+func (s folderStorage) restore() error    { return copyFile(s.log(), string(s)+".backup") }
 
 // copyFile does nothing if there is no file to copy.
 func copyFile(to, from string) error {
