@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
@@ -14,11 +14,11 @@ import (
 func TestAPartThatWasAddedUpFromTheStatementIsNoNewPayment(t *testing.T) {
 	w := newBackedUp(t)
 	shop, payer := w.open(0), w.open(500_00)
-	ref := fixture.Must(ReadRequest(payer.Device, fixture.Must(shop.Invoice(50_00)))).Ref
+	ref := fixture.Must(readRequest(payer.Device, fixture.Must(shop.Invoice(50_00)))).Ref
 	pay := func(amount protocol.Amount) string {
 		return fixture.Must(payer.Pay(device.Bill{To: shop.number(), Amount: amount, Ref: ref})).Receipt
 	}
-	take := func(receipt string) Received { return fixture.Must(Receive(shop.Device, shop.history, receipt, "", 0)) }
+	take := func(receipt string) sales.Taken { return fixture.Must(receive(shop.Device, receipt, "", 0)) }
 	large, small := pay(49_99), pay(1)
 	require.NoError(t, payer.refresh())
 	require.NoError(t, shop.refresh())

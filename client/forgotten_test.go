@@ -13,11 +13,11 @@ import (
 
 // skewedCounter opens an account with one device, whose clock is off by skew.
 func (n *network) skewedCounter(skew *time.Duration) counter {
-	key, lists := ledgertest.NewKey(), new(stall)
+	key := ledgertest.NewKey()
 	account, id := n.Open(1000_00, key)
-	c := counter{member{memory: new(device.Memory), n: n}, lists.openHistory(), lists}
+	c := counter{member{memory: new(device.Memory), n: n}}
 	config := n.config()
-	config.Recent, config.History = 100, c.history
+	config.Light = false
 	config.Now = func() time.Time { return n.Now().Add(*skew) }
 	c.Device = fixture.Must(device.Create(c.memory, config, device.Identity{Key: key, Account: account, Device: id}))
 	c.visit()
@@ -26,7 +26,7 @@ func (n *network) skewedCounter(skew *time.Duration) counter {
 
 // payAndMoveOn pays a request, and then so much else that the payment leaves the log and the newest page of the history.
 func (c counter) payAndMoveOn(request string) device.Bill {
-	bill := fixture.Must(ReadRequest(c.Device, request)).Bill
+	bill := fixture.Must(readRequest(c.Device, request)).Bill
 	fixture.Must(c.Pay(bill))
 	for range 2 * NewestLines {
 		fixture.Must(c.Spend(device.Bill{To: bill.To, Amount: 1}))
@@ -52,13 +52,13 @@ func TestADeviceWhoseHistoryIsLostPaysNoRequestAgainWhateverItsDate(t *testing.T
 			jump = test.payee
 			bill := phone.payAndMoveOn(strings.Replace(fixture.Must(shop.Invoice(40_00)), "&at=", test.date, 1))
 
-			phone.lists.list("statement").records = nil
+			phone.memory.Rows = nil
 			config := n.config()
-			config.Recent, config.History = 100, phone.history
+			config.Light = false
 			phone.Device = fixture.Must(device.Open(phone.memory.Clone(), config))
 			fixture.WantCode(t, errOf(phone.Pay(bill)), device.HistoryLacks)
 			n.Pass(time.Hour)
-			fixture.Must(phone.Pay(fixture.Must(ReadRequest(phone.Device, fixture.Must(shop.Invoice(1_00)))).Bill))
+			fixture.Must(phone.Pay(fixture.Must(readRequest(phone.Device, fixture.Must(shop.Invoice(1_00)))).Bill))
 			phone.visit()
 			fixture.WantCode(t, errOf(phone.Pay(bill)), device.AlreadyPaid)
 		})

@@ -111,7 +111,7 @@ func TestAPhoneAndItsPayeesSayWhoWasPaidAfterAnHonourAcrossAFork(t *testing.T) {
 
 			payments := fixture.Must(x.phone.Payments())
 			require.Len(t, payments, 2)
-			reopened := fixture.Must(device.Open(x.phone.memory.Clone(), device.Config{Roster: x.live.Founding, Now: x.live.Now, Recent: 100, History: x.phone.history}))
+			reopened := fixture.Must(device.Open(x.phone.memory.Clone(), device.Config{Roster: x.live.Founding, Now: x.live.Now, Recent: 100}))
 			require.Equal(t, payments, fixture.Must(reopened.Payments()))
 			for _, p := range payments {
 				till := map[protocol.AccountID]keptDevice{x.shop.number(): x.shop, x.mill.number(): x.mill}[p.To]

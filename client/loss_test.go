@@ -13,7 +13,6 @@ import (
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/device/folder"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -29,9 +28,8 @@ type backedUp struct {
 // A keptDevice is set up as the command line does it.
 type keptDevice struct {
 	*device.Device
-	history *History
-	memory  *device.Memory
-	world   *backedUp
+	memory *device.Memory
+	world  *backedUp
 }
 
 func newBackedUp(t *testing.T) *backedUp {
@@ -44,8 +42,8 @@ func (w *backedUp) open(limit protocol.Amount) keptDevice {
 	if !w.taken.Load() {
 		w.backup.Open(limit, key)
 	}
-	d := keptDevice{world: w, memory: new(device.Memory), history: OpenHistory(folder.History(w.t.TempDir()))}
-	config := device.Config{Roster: w.live.Founding, Now: func() time.Time { return w.live.Now() }, Recent: 100, History: d.history}
+	d := keptDevice{world: w, memory: new(device.Memory)}
+	config := device.Config{Roster: w.live.Founding, Now: func() time.Time { return w.live.Now() }, Recent: 100}
 	d.Device = fixture.Must(device.Create(d.memory, config, device.Identity{Key: key, Account: account, Device: id}))
 	require.NoError(w.t, d.SetWant(protocol.MaxAmount))
 	require.NoError(w.t, d.refresh())
@@ -72,7 +70,7 @@ func (d keptDevice) refresh() error {
 			_, _ = w.backup.Submit(command)
 		}
 	}}
-	_, err := New(d.Roster(), nodes, Options{}).Refresh(ctx, d.Device, d.history, ReconnectOptions{MaxNews: 100, HandIn: true})
+	_, err := New(d.Roster(), nodes, Options{}).Refresh(ctx, d.Device, ReconnectOptions{MaxNews: 100, HandIn: true})
 	return err
 }
 
@@ -97,7 +95,7 @@ func TestATillAsksAgainAboutReceiptsThatWereConfirmedInLostBlocks(t *testing.T) 
 		require.NoError(t, shop.refresh())
 	}
 	said := fixture.Must(shop.Receipts())[0].Progress
-	refunds, _ := shop.Refunds(sale.SpendID, device.WholeHistory)
+	refunds, _ := shop.Refunds(sale.SpendID)
 	require.False(t, said == device.Confirmed && shop.balance() == 0, "the till calls 40.00 confirmed, and offers to refund %s, but its account has %s", refunds.Rest.Amount, shop.balance())
 }
 
@@ -109,7 +107,7 @@ func TestAStrandedDeviceDoesNotCallItsLostPaymentsConfirmed(t *testing.T) {
 		fixture.Must(payer.Spend(device.Bill{To: shop.number(), Amount: 1_00}))
 	}
 	require.NoError(t, payer.refresh())
-	require.NoError(t, New(payer.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Fill(t.Context(), payer.Device, payer.history))
+	fixture.Must(New(payer.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Fill(t.Context(), payer.Device))
 
 	w.acceptLoss()
 	for range 3 {
@@ -175,16 +173,16 @@ func TestATillRemembersARefundThatALossDidNotTouch(t *testing.T) {
 	w := newBackedUp(t)
 	shop, payer := w.open(1000_00), w.open(100_00)
 	sale := shop.sellsTo(payer, 40_00)
-	fixture.Must(shop.Spend(sale.Refunding()))
+	fixture.Must(shop.Spend(device.Refunding(sale)))
 	for range 100 {
 		fixture.Must(shop.Spend(device.Bill{To: protocol.Reserve, Amount: 1}))
 	}
 	require.NoError(t, shop.refresh())
 	left := func() protocol.Amount {
-		for shop.history.Lacks() {
-			require.NoError(t, New(shop.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Fill(t.Context(), shop.Device, shop.history))
+		for fixture.Must(shop.Statement()).Lacks() {
+			fixture.Must(New(shop.Roster(), clienttest.Nodes{Committee: w.live}, Options{}).Fill(t.Context(), shop.Device))
 		}
-		return fixture.Must(shop.Refunds(sale.SpendID, device.WholeHistory)).Rest.Amount
+		return fixture.Must(shop.Refunds(sale.SpendID)).Rest.Amount
 	}
 	require.Zero(t, left())
 	w.taken.Store(true)
@@ -301,17 +299,6 @@ func TestAReceiptThatBringsNewsOfALossIsNotJudgedByTheLinesFromBeforeIt(t *testi
 	require.Equal(t, device.Saved, second.Progress)
 }
 
-// interrupted is a history that lets something happen between a search and the operation that uses it.
-type interrupted struct {
-	*History
-	meanwhile func()
-}
-
-func (h interrupted) Role() device.Role {
-	h.meanwhile()
-	return h.History.Role()
-}
-
 func TestARefundIsNotJudgedByLinesFromBeforeALossThatAnotherProcessHasHeardOf(t *testing.T) {
 	w := newBackedUp(t)
 	shop := w.open(100_00)
@@ -322,8 +309,7 @@ func TestARefundIsNotJudgedByLinesFromBeforeALossThatAnotherProcessHasHeardOf(t 
 	require.NoError(t, shop.refresh())
 	w.acceptLoss()
 
-	history := interrupted{shop.history, func() { require.NoError(t, shop.Learn(w.live.Roster())) }}
-	shop.Device = fixture.Must(device.Open(shop.memory.Clone(), device.Config{Roster: w.live.Founding, Now: w.live.Now, History: history}))
-	_, err := shop.Pay(sale.Refunding())
+	require.NoError(t, shop.Learn(w.live.Roster()))
+	_, err := shop.Pay(device.Refunding(sale))
 	fixture.WantCode(t, err, device.ConfirmedBeforeLoss)
 }

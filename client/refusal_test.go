@@ -7,17 +7,15 @@ import (
 
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
-	"ferrowmere.coop/tallyline/device/folder"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
-	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
 // twin is a copy of a device's record, with a history of its own.
 func (d keptDevice) twin() keptDevice {
 	w := d.world
-	c := keptDevice{world: w, memory: d.memory.Clone(), history: OpenHistory(folder.History(w.t.TempDir()))}
-	c.Device = fixture.Must(device.Open(c.memory, device.Config{Roster: w.live.Founding, Now: w.live.Now, Recent: 100, History: c.history}))
+	c := keptDevice{world: w, memory: d.memory.Clone()}
+	c.Device = fixture.Must(device.Open(c.memory, device.Config{Roster: w.live.Founding, Now: w.live.Now, Recent: 100}))
 	return c
 }
 
@@ -106,9 +104,6 @@ func TestTheNoticeOfABounceGoesOnceThePaymentIsPaidAfterALoss(t *testing.T) {
 }
 
 func TestATillNoLongerRefusesASaleThatIsPaidAfterALoss(t *testing.T) {
-	if knownbug.Shown(t, 877, `the till has the money, and calls the sale refused`) {
-		return
-	}
 	w, shop, phone := displacedSale(t, false)
 	require.NoError(t, shop.refresh())
 	require.Equal(t, device.Refused, fixture.Must(shop.Receipts())[0].Progress)
@@ -124,9 +119,6 @@ func TestATillNoLongerRefusesASaleThatIsPaidAfterALoss(t *testing.T) {
 }
 
 func TestACopyDoesNotRefuseAPaymentThatTheOtherCopyMadeToo(t *testing.T) {
-	if knownbug.Shown(t, 878, `the mill has the money, and the copy calls the payment refused`) {
-		return
-	}
 	w := newBackedUp(t)
 	shop, mill, phone := w.open(0), w.open(0), w.open(100_00)
 	twin := phone.twin()

@@ -5,27 +5,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	accounts "ferrowmere.coop/tallyline/member"
 )
 
 func TestAPartFromADeviceThatGotALostOnesNumberIsNotTakenForCounted(t *testing.T) {
 	w := newBackedUp(t)
 	shop, survivor := w.open(100_00), w.open(100_00)
 	w.taken.Store(true)
-	part := device.Bill{To: shop.number(), Amount: 20_00, Ref: WithTill("A", shop.Identity().Device) + "/50.00"}
+	part := device.Bill{To: shop.number(), Amount: 20_00, Ref: withTill("A", shop.Identity().Device) + "/50.00"}
 	gone := w.open(100_00)
 	fixture.Must(gone.Pay(part))
 	counted := fixture.Must(survivor.Pay(part)).Receipt
 	for _, d := range []keptDevice{gone, survivor, shop} {
 		require.NoError(t, d.refresh())
 	}
-	sum := fixture.Must(shop.Collect(part.Ref, 50_00))
-	require.Len(t, sum.Unshown, 2)
-	before, err := shop.Count(&sum)
-	require.NoError(t, err)
-	require.False(t, before)
+	sum := fixture.Must(accounts.Account{Device: shop.Device}.Notice(accounts.Request{Reference: part.Ref}))
+	require.Len(t, sum.Payments, 2)
+	require.False(t, sum.Counted)
 
 	w.acceptLoss()
 	heir := w.open(100_00)

@@ -13,6 +13,7 @@ import (
 	"ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/client/clienttest"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/ledger/ledgertest"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
@@ -278,7 +279,7 @@ func TestAForgedReceiptsStretchesAreNeitherSentNorKept(t *testing.T) {
 	calls, _ := n.count()
 	assert.Less(t, calls, 30)
 	require.Len(t, s.Refused, 1)
-	kept, command, err := shop.backup().HandIns(device.Unsettled{Received: s.Refused[0]})
+	kept, command, err := shop.backup().HandIns(sales.Question{Received: s.Refused[0]})
 	require.NoError(t, err)
 	require.NotEmpty(t, command)
 	require.Zero(t, len(kept), "stretches are kept for good")

@@ -10,6 +10,7 @@ import (
 
 	. "ferrowmere.coop/tallyline/client"
 	"ferrowmere.coop/tallyline/device"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/internal/testkit/knownbug"
 	"ferrowmere.coop/tallyline/protocol"
@@ -26,7 +27,7 @@ func TestAReceiptThatBelongsToAnotherTillStaysPending(t *testing.T) {
 	if listed := fixture.Must(tills[1].Receipts())[0]; listed.Progress != device.Pending {
 		t.Errorf("it was shown as pending, and is listed as %s", listed.Progress)
 	}
-	if refunds, err := tills[1].Refunds(second.SpendID, device.WholeHistory); err == nil {
+	if refunds, err := tills[1].Refunds(second.SpendID); err == nil {
 		t.Errorf("it is pending, and the till offers to refund %s", refunds.Rest.Amount)
 	}
 }
@@ -61,7 +62,7 @@ func TestAReceiptIsGoodAtOneDeviceThoughTheMainOneChanges(t *testing.T) {
 
 		// This is `tallyline device add --replace`, which reads the account.
 		fresh := n.addCounter(old.account(), old.Identity().Device)
-		require.NoError(t, fresh.history.KeepAccount(n.Account(old.account()), fresh.Device))
+		require.NoError(t, fresh.KeepAccount(n.Account(old.account())))
 		require.False(t, calledGood(fresh.show(receipt)), "it is called good a second time")
 	})
 }
@@ -69,13 +70,13 @@ func TestAReceiptIsGoodAtOneDeviceThoughTheMainOneChanges(t *testing.T) {
 func TestAnOldReceiptThatIsShownAtAnotherTillIsNotReportedAsASecondPayment(t *testing.T) {
 	n := newNetwork(t)
 	tills, customer := n.openCounters(0, 2), n.newMember(100_00)
-	receipt := fixture.Must(customer.Pay(fixture.Must(ReadRequest(customer.Device, fixture.Must(Invoice(tills[0].Device, 40_00, false)))).Bill)).Receipt
+	receipt := fixture.Must(customer.Pay(fixture.Must(readRequest(customer.Device, fixture.Must(invoice(tills[0].Device, 40_00, false)))).Bill)).Receipt
 	tills[0].show(receipt)
 	require.Len(t, tills[0].visit().Settled.Paid, 1)
 	n.Pass(3 * 24 * time.Hour)
 	tills[1].visit()
 
-	if _, err := Receive(tills[1].Device, tills[1].history, receipt, "", 0); err != nil {
+	if _, err := receive(tills[1].Device, receipt, "", 0); err != nil {
 		return // refusing it would do too
 	}
 	for _, paid := range tills[1].visit().Settled.Paid {
@@ -148,9 +149,9 @@ func TestTwoDevicesWithNoSignalDoNotBothPayOneBill(t *testing.T) {
 	}
 	n := newNetwork(t)
 	phones, shop := n.openCounters(1000_00, 2), n.newMember(0)
-	request, paid := fixture.Must(Invoice(shop.Device, 1_00, false)), 0
+	request, paid := fixture.Must(invoice(shop.Device, 1_00, false)), 0
 	for _, phone := range phones {
-		if errOf(phone.Pay(fixture.Must(ReadRequest(phone.Device, request)).Bill)) == nil {
+		if errOf(phone.Pay(fixture.Must(readRequest(phone.Device, request)).Bill)) == nil {
 			paid++
 		}
 	}
@@ -165,19 +166,19 @@ func TestAStrangerCannotMakeAPaidBillOwed(t *testing.T) {
 			n := newNetwork(t)
 			tills, customer, stranger := n.openCounters(0, 2), n.newMember(100_00), n.newMember(1)
 			till := tills[0]
-			bill := fixture.Must(ReadRequest(customer.Device, fixture.Must(Invoice(till.Device, 40_00, false)))).Bill
-			fixture.Must(stranger.Spend(device.Bill{To: till.account(), Amount: 1, Ref: device.FirstRef(bill.Ref) + ending}))
+			bill := fixture.Must(readRequest(customer.Device, fixture.Must(invoice(till.Device, 40_00, false)))).Bill
+			fixture.Must(stranger.Spend(device.Bill{To: till.account(), Amount: 1, Ref: sales.FirstRef(bill.Ref) + ending}))
 			stranger.sync()
 			till.visit()
 			bill.Amount = part
-			got := fixture.Must(Receive(till.Device, till.history, fixture.Must(customer.Pay(bill)).Receipt, bill.Ref, 40_00)).Bill
+			got := fixture.Must(receive(till.Device, fixture.Must(customer.Pay(bill)).Receipt, bill.Ref, 40_00)).Bill
 			require.LessOrEqual(t, got.Due, 40_00-part, "the till asked for 40.00, and says that it asked for %s", got.Asked)
 			require.GreaterOrEqual(t, got.Due, 40_00-part-1)
 			customer.sync()
 			for _, c := range tills {
 				c.visit()
 				var owed protocol.Amount
-				for _, open := range fixture.Must(c.AllOpenBills()) {
+				for _, open := range openBills(c.Device) {
 					owed += open.Due
 				}
 				require.Equal(t, got.Due, owed, ending)
@@ -189,16 +190,16 @@ func TestAStrangerCannotMakeAPaidBillOwed(t *testing.T) {
 func TestABillThatFriendsShareIsAddedUpAtEveryTill(t *testing.T) {
 	n := newNetwork(t)
 	tills := n.openCounters(0, 2)
-	request := fixture.Must(Invoice(tills[0].Device, 100_00, false))
+	request := fixture.Must(invoice(tills[0].Device, 100_00, false))
 	for _, amount := range []protocol.Amount{10_00, 60_00, 5_00} {
 		friend := n.newMember(100_00)
-		bill := fixture.Must(ReadRequest(friend.Device, request)).Bill
+		bill := fixture.Must(readRequest(friend.Device, request)).Bill
 		bill.Amount = amount
 		request = tills[0].show(fixture.Must(friend.Pay(bill)).Receipt).Bill.Rest
 		friend.sync()
 	}
 	for _, c := range tills {
 		c.visit()
-		require.EqualValues(t, 25_00, fixture.Must(c.AllOpenBills())[0].Due)
+		require.EqualValues(t, 25_00, openBills(c.Device)[0].Due)
 	}
 }

@@ -42,7 +42,9 @@ func (d *Device) Notices() ([]Notice, error) {
 	return get(d, func() ([]Notice, error) {
 		var refused []Received
 		err := d.consult(func(t *sales.Table) { refused = t.Refusals() })
-		list := slices.Clone(d.notices)
+		list := slices.DeleteFunc(slices.Clone(d.notices), func(n Notice) bool { // a loss has put that refusal in doubt
+			return n.Kind == PaymentRefused && d.isInDoubt(n.Spend.Seq)
+		})
 		for _, r := range refused {
 			list = append(list, Notice{ReceiptRefused, r.Why, r.Amount, r.Payer(), r.SpendID})
 		}

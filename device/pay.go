@@ -92,7 +92,7 @@ func (b Bill) entry(date int64) protocol.Entry {
 func (d *Device) Unpaid(request Bill) (sales.Unpaid, error) {
 	return get(d, func() (u sales.Unpaid, err error) {
 		if u.Most = protocol.MaxAmount; request.Single {
-			err = d.consult(func(t *sales.Table) { u = t.Unpaid(request.entry(0), request.Made) })
+			err = d.consult(func(t *sales.Table) { u, _ = t.Unpaid(request.entry(0), request.Made) })
 		}
 		return u, err
 	})
@@ -111,8 +111,8 @@ func (d *Device) checkOnce(bill Bill, e protocol.Entry) (owed protocol.Amount, r
 		if !bill.Single {
 			return
 		}
-		u := t.Unpaid(e, bill.Made)
-		if owed = u.Owed; e.Amount > u.Most && u.Earlier > 0 {
+		u, left := t.Unpaid(e, bill.Made)
+		if owed = left; e.Amount > u.Most && u.Earlier > 0 {
 			refusal = protocol.Errorf(AlreadyPaid, "%s of this bill is paid already, and at most %s is left; show the earlier receipts again", u.Earlier, u.Most)
 		} else if d.forgets(t) && d.mayHavePaid(bill) {
 			refusal = errHistoryLacks

@@ -27,6 +27,8 @@ func (d *Device) Take(receipt *protocol.Receipt, at *sales.Counter) (sales.Taken
 			return taken, err
 		}
 		err = d.edit(func(t *sales.Table) (err error) {
+			// Only the statement can show that a payment which names no device is an old one.
+			checked.Found.Add(sales.OtherTill, !d.config.Light && sales.NamedIn(&receipt.Payment.Entry) == 0 && t.LastHeard().Account == nil)
 			taken, err = t.Take(checked, at)
 			return err
 		})

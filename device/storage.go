@@ -50,3 +50,9 @@ type Upgradable interface {
 	// DropOldLists deletes them all, if it can. It is called whenever a device that needs them no more is opened.
 	DropOldLists()
 }
+
+// A Mendable Home can replace a store that is damaged.
+type Mendable interface {
+	// Mend has an empty store filled, and then puts it in the place of the other, wholly or not at all.
+	Mend(fill func(ordered.Store) error) error
+}

@@ -35,7 +35,7 @@ func (d *Device) edit(work func(*sales.Table) error) (refusal error) {
 	} else if err := d.save(); err != nil {
 		return err
 	}
-	err := d.transact(d.storage.Store(), func(t *sales.Table) { refusal = work(t) })
+	err := d.mending(d.storage.Store(), func(t *sales.Table) { refusal = work(t) })
 	return cmp.Or(err, refusal)
 }
 
@@ -55,7 +55,7 @@ func (d *Device) consult(look func(*sales.Table)) error {
 		return err
 	}
 	looked := false
-	err := d.transact(store, func(t *sales.Table) { look(t); looked = true })
+	err := d.mending(store, func(t *sales.Table) { look(t); looked = true })
 	if looked {
 		return nil
 	} else if errors.Is(err, ordered.ErrCorrupt) {
@@ -63,6 +63,19 @@ func (d *Device) consult(look func(*sales.Table)) error {
 		return d.transact(ordered.Memory(), look)
 	}
 	return err
+}
+
+// mending is transact, but replaces a store that proves to be damaged with what can be saved of it, and tries again.
+func (d *Device) mending(store ordered.Store, work func(*sales.Table)) error {
+	err := d.transact(store, work)
+	home, mendable := d.storage.(Mendable)
+	if !mendable || !errors.Is(err, ordered.ErrCorrupt) {
+		return err
+	}
+	if home.Mend(func(fresh ordered.Store) error { return d.transact(fresh, sales.Salvage(store)) }) != nil {
+		return err
+	}
+	return d.transact(d.storage.Store(), work)
 }
 
 func (d *Device) transact(store ordered.Store, work func(*sales.Table)) error {

@@ -26,7 +26,7 @@ func TestAPartIsDoubtedOnlyIfTheTillHasShownASumWithIt(t *testing.T) {
 	}
 }
 
-func TestDeletingTheHistoryDoesNotMakeACountedPartNew(t *testing.T) {
+func TestDeletingTheTableDoesNotMakeACountedPartNew(t *testing.T) {
 	w := sharedWorld(t)
 	w.member("shop", "50.00", "till")
 	w.member("farm", "1000.00", "phone")
@@ -36,9 +36,9 @@ func TestDeletingTheHistoryDoesNotMakeACountedPartNew(t *testing.T) {
 	w.do("sync --device phone")
 	w.do("sync --device till")
 	w.says(w.text("receive --device till %s", small.Receipt), "Paid so far: 50.00 of 50.00")
-	w.check(os.RemoveAll(w.path("till/history")))
+	w.check(os.RemoveAll(w.path("till/sales.db")))
 	w.do("sync --device till")
-	w.refused("wrong_till", "receive --device till %s", large.Receipt)
+	w.refused("restored_copy", "receive --device till %s", large.Receipt)
 }
 
 func TestReceiveCallsNeitherARefundNorAnotherRequestsReceiptASale(t *testing.T) {

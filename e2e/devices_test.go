@@ -9,11 +9,13 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"ferrowmere.coop/tallyline/client/storage"
+	"ferrowmere.coop/tallyline/device"
 	"ferrowmere.coop/tallyline/device/folder"
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/protocol"
 
 	"ferrowmere.coop/tallyline/internal/app/local"
+	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 )
 
 func TestPayFetchesWhatItLacksOnlyWhenAskedAndNeedsNoSignalForWhatFits(t *testing.T) {
@@ -124,7 +126,7 @@ func TestARefusalSaysWhichDeviceHasTheRestAndTheTillAddsUpTheParts(t *testing.T)
 	last := w.do("pay --device phone %s 20.00", rest).Receipt
 	w.says(w.text("receive --device till %s --request %s", last, request), "90.00 of 90.00, in 3 parts")
 
-	w.write("tablet/history/account/log", "{")
+	w.write("tablet/sales.db", "{")
 	w.refused("over_grant", "pay --device tablet %s 1.00", w.balance("shop").Account)
 	w.do("sync --device till --hand-in")
 	w.equal("the shop's balance", w.balance("shop").Balance, 90_00)
@@ -249,8 +251,8 @@ func TestPaymentsSaysWhenTheNewestMayBeMissing(t *testing.T) {
 	w.member("shop", "0", "till")
 	warns := func() bool { return strings.Contains(w.text("payments --device till"), "Partly synced") }
 	w.equal("it warns after a whole sync", warns(), false)
-	statement := storage.NewValue[map[string]any](folder.History(w.path("till"))("statement"))
-	w.check(statement.Set(func(s *map[string]any) { *s = map[string]any{"behind": protocol.Time(1)} })) // as a sync in a rush leaves it
+	d := fixture.Must(device.Open(folder.Open(w.path("till")), device.Config{Roster: w.Roster}))
+	w.check(d.Keep(nil, func(t *sales.Table) { t.Behind = 1 })) // as a sync in a rush leaves it
 	w.equal("it warns while it is behind", warns(), true)
 	w.says(w.text("payments --device till --json"), `"behind"`)
 	w.do("sync --device till --hand-in")

@@ -83,7 +83,7 @@ func (a Account) Request(ask Asking) (r Request, err error) {
 		if ask.Standing {
 			t.Print(draft.Ref, r.Amount)
 		} else {
-			t.Ask(draft.To, r.Reference, r.Amount, note)
+			t.Request(r.Reference, r.Amount, note)
 		}
 	})
 	if err != nil && note != "" { // Without one, the request itself says all that matters, so a full disk need not stop a sale.

@@ -46,7 +46,7 @@ func (n notices) print(w io.Writer) {
 		case device.DeviceStopped:
 			fmt.Fprintf(w, "Stopped: %v.\n", device.Stop(n.Why))
 		case device.ListUnreadable:
-			fmt.Fprintln(w, "Warning: this device's file `sales` was missing, out of date or damaged, so receipts and bills may be missing. Check the disk. If the file cannot be read, move it aside and sync.")
+			fmt.Fprintln(w, "Warning: this device's file `sales.db` was missing, out of date or damaged, so receipts and bills may be missing. Check the disk. A sync fetches the statement again.")
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -33,7 +34,7 @@ const (
 	lockName = "lock"
 
 	// TableName is the file with the table of sales.
-	TableName = "sales"
+	TableName = "sales.db"
 )
 
 // Storage is a device.Storage in a folder. Any number of processes may use the
@@ -213,4 +214,19 @@ func writeSynced(f file, data []byte, offset int64) error {
 		return err
 	}
 	return f.Sync()
+}
+
+// Mend implements device.Mendable. It keeps the damaged file under another name.
+func (s *Storage) Mend(fill func(ordered.Store) error) error {
+	table := filepath.Join(s.dir, TableName)
+	fresh := table + ".mended"
+	defer os.Remove(fresh + ".lock")
+	if err := errors.Join(os.RemoveAll(fresh), fill(boltfile.Open(fresh))); err != nil {
+		return err
+	}
+	_ = os.Link(table, fmt.Sprintf("%s.damaged-%d", table, time.Now().Unix())) // not every file system can
+	if err := os.Rename(fresh, table); err != nil {
+		return err
+	}
+	return s.disk.Sync()
 }

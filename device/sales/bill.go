@@ -21,6 +21,7 @@ type bill struct {
 	note     string            // what it is for; the ledger has only the reference
 	reported protocol.Amount   // what a sync has said is paid
 	made     protocol.Time
+	after    uint64 // the table's lostVersion when this device made the request
 }
 
 func (b *bill) walk(c *codec.Codec) {
@@ -28,6 +29,7 @@ func (b *bill) walk(c *codec.Codec) {
 	codec.List(c, &b.prices, math.MaxInt32, func(price *protocol.Amount, c *codec.Codec) { codec.Signed(c, price) })
 	codec.Blob(c, &b.note)
 	codec.Signed(c, &b.made)
+	codec.Signed(c, &b.after)
 }
 
 func (t *Table) bill(to protocol.AccountID, ref string) (b bill) {
@@ -48,6 +50,11 @@ func (t *Table) editBill(to protocol.AccountID, ref string, edit func(*bill)) {
 // Ask notes what a single request is for. The amount counts only if the request is the account's own.
 func (t *Table) Ask(to protocol.AccountID, ref string, amount protocol.Amount, note string) {
 	t.editBill(to, FirstRef(ref), func(b *bill) { b.asked, b.note = max(b.asked, amount), cmp.Or(note, b.note) })
+}
+
+// Request is Ask for a request that the device has just made.
+func (t *Table) Request(ref string, amount protocol.Amount, note string) {
+	t.editBill(t.Account, FirstRef(ref), func(b *bill) { b.asked, b.note, b.after = amount, note, t.lostVersion })
 }
 
 // Print notes the price of a standing request, or 0 if it has none, under the reference that its payments will have.
@@ -229,21 +236,20 @@ type Unpaid struct {
 	// Unsure says that the request may not count all of those parts, or is so old that another
 	// device may have paid one unheard. The member must then say how much to pay.
 	Unsure bool
-	// Owed is what would be left after the payment in hand.
-	Owed protocol.Amount
 }
 
 // Unpaid looks for earlier payments towards the request that an entry would answer. made is that request's date, or 0.
-func (t *Table) Unpaid(e protocol.Entry, made protocol.Time) Unpaid {
+// It also returns what would be owed after the entry.
+func (t *Table) Unpaid(e protocol.Entry, made protocol.Time) (u Unpaid, owed protocol.Amount) {
 	first, due, round := splitRef(e.Ref)
 	parts := sinceRound(round, t.partsOf(e.To, first))
 	all, old := tally(parts, due), due > 0 && made != 0 && t.Now > made.Add(ShowWithin)
-	u := Unpaid{Earlier: all.Paid, Most: protocol.MaxAmount, Owed: leftOf(due, append(parts, part{amount: e.Amount, due: due}))}
+	u = Unpaid{Earlier: all.Paid, Most: protocol.MaxAmount}
 	if u.Earlier > 0 || old {
 		u.Most = leftOf(due, parts)
 		u.Unsure = old || all.Due != due || u.Most != due
 	}
-	return u
+	return u, leftOf(due, append(parts, part{amount: e.Amount, due: due}))
 }
 
 // Collected is what a payee has had towards one of its own requests.
@@ -317,7 +323,7 @@ func (t *Table) openBill(to protocol.AccountID, ref string, g glance) OpenBill {
 	}
 	parts := slices.DeleteFunc(t.partsOf(to, ref), func(p part) bool { return p.From == p.To })
 	mine := g.asked > 0 || slices.ContainsFunc(parts, func(p part) bool { return p.Has(Shown) || p.Device == t.Device })
-	if len(parts) == 0 || !mine && billedSince(ref)*1000 < int64(t.Floor.At) { // other parts may lie beyond the window
+	if len(parts) == 0 || !mine && BilledSince(ref)*1000 < int64(t.Floor.At) { // other parts may lie beyond the window
 		return open
 	}
 	if to == t.Account { // a payee sees every payer's parts, so it need not take their word
@@ -404,6 +410,6 @@ func (t *Table) PaidBills() (list []PaidBill) {
 			list = append(list, b)
 		}
 	}
-	slices.SortStableFunc(list, func(a, b PaidBill) int { return cmp.Compare(billedSince(a.Ref), billedSince(b.Ref)) })
+	slices.SortStableFunc(list, func(a, b PaidBill) int { return cmp.Compare(BilledSince(a.Ref), BilledSince(b.Ref)) })
 	return list
 }

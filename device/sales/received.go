@@ -40,7 +40,7 @@ var causes = map[protocol.Code]string{
 	protocol.NewerVersion:     "only a newer Tallyline can check it, so update this one, and keep its data",
 	ReceiptExpired:            "the payer's grant seems to have run out, or one of your clocks is wrong",
 	WrongTill:                 "you may have accepted it already, since it is for another of your devices, has been in your history for a while, or has been refunded; a standing request works only with the device that made it",
-	RestoredCopy:              "this device was restored from a backup, and may have taken this same receipt before; being confirmed will not show that it is new, so check its date",
+	RestoredCopy:              "this device was restored from a backup or has lost records, and may have taken this same receipt before; being confirmed will not show that it is new, so check its date",
 	Stranded:                  "the committee has lost the records in which this device was added, and perhaps its account too",
 	NewAccount:                "your account is newer than the payer's grant, so it may have been made before there was an account to pay",
 	PayerLost:                 "the paying device was reported lost or retired, so this may be a thief or a copy",

@@ -77,8 +77,8 @@ func NewRef(till protocol.DeviceID, heard protocol.Time, random uint32, tag stri
 // TagLength is the length of a till's tag.
 const TagLength = 3
 
-// billedSince returns how far back, in Unix seconds, the history may have a payment towards a reference's bill, or a refund of one.
-func billedSince(ref string) int64 {
+// BilledSince returns how far back, in Unix seconds, the history may have a payment towards a reference's bill, or a refund of one.
+func BilledSince(ref string) int64 {
 	ref = FirstRef(ref)
 	if word := ref[strings.LastIndex(ref, "-")+1:]; TillOf(ref) != 0 && len(word) == refDigits+TagLength {
 		if n, ok := new(big.Int).SetString(word[:refDigits], refBase); ok {

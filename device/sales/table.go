@@ -60,7 +60,8 @@ type head struct {
 	HasSold  bool            // the account has been paid
 
 	// lostAt is a certified time by which the table had lost rows, or else never, or notYet until one is known.
-	lostAt protocol.Time
+	lostAt      protocol.Time
+	lostVersion uint64 // the first after that
 	Statement
 }
 
@@ -77,7 +78,7 @@ func (h *head) walk(c *codec.Codec) {
 	c.Fixed(h.owner[:])
 	codec.Number(c, &h.Epoch)
 	c.Flags(&h.dropped, &h.atHome, &h.HasTaken, &h.HasSold)
-	codec.Signed(c, &h.Version, &h.last)
+	codec.Signed(c, &h.Version, &h.lostVersion, &h.last)
 	codec.Signed(c, &h.rows, &h.Waiting)
 	codec.Signed(c, &h.Arriving)
 	codec.Signed(c, &h.lostAt)
@@ -110,7 +111,9 @@ func (t *Table) Close() {
 }
 
 // Lose notes that the table is older than a Version that its device has seen. It may lack receipts that were taken.
-func (t *Table) Lose(version uint64) { t.lostAt, t.Version = notYet, version }
+func (t *Table) Lose(version uint64) {
+	t.lostAt, t.Version, t.lostVersion = notYet, version+1, version+1
+}
 
 // JustLost reports whether the device has yet to sync since then.
 func (t *Table) JustLost() bool { return t.lostAt == notYet }

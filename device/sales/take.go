@@ -130,7 +130,7 @@ func (t *Table) examine(c Checked, others []*Sale) (s *Sale, h handIn, old bool)
 		}
 	}
 	find(OldPayment, old)
-	find(TillCopied, t.lostAt != never && c.Grant.Outcome.Time <= t.lostAt)
+	find(TillCopied, t.lostAt != never && c.Grant.Outcome.Time <= t.lostAt && t.bill(s.To, FirstRef(s.Ref)).after != t.lostVersion)
 	find(BeyondTerms, c.Most > 0 && t.unconfirmedWith(s) > c.Most)
 	find(Exposed, t.exposed(s))
 	if len(receipt.Stretches) > 0 {

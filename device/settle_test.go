@@ -1,20 +1,49 @@
 package device
 
 import (
+	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"ferrowmere.coop/tallyline/device/sales"
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
 	"ferrowmere.coop/tallyline/protocol"
 )
 
-func (p *phone) settle(progress Progress, list ...Received) {
-	for _, r := range list {
-		r.Progress = progress
-		require.NoError(p.t, errOf(p.Settle(p.Roster().Epoch(), protocol.TimeOf(p.committee.Now()), []Received{r})))
+// answer has the ledger say that some receipts are paid, or are forks, or nothing.
+func (p *phone) answer(progress Progress, list ...Received) error {
+	a := sales.Answers{Stamp: p.Roster().Stamp(p.committee.Height()), At: protocol.TimeOf(p.committee.Now())}
+	questions, err := p.Unsettled()
+	for _, q := range questions {
+		if slices.ContainsFunc(list, func(r Received) bool { return r.SpendID == q.SpendID && r.Entry == q.Entry }) {
+			q.Facts = sales.Facts{Confirmed: progress.Settled(), Paid: progress == Confirmed, PaidBy: q.From, Barred: progress == Refused}
+			q.HandedIn, q.Sequenced = true, true
+			a.Questions = append(a.Questions, &q)
+		}
 	}
+	if err == nil {
+		_, _, err = p.Settle(a)
+	}
+	return err
+}
+
+func (p *phone) settle(progress Progress, list ...Received) {
+	require.NoError(p.t, p.answer(progress, list...))
+}
+
+func (p *phone) openBills() []sales.OpenBill {
+	return fixture.Must(FromTable(p.Device, (*sales.Table).OpenBills))
+}
+
+// rows lists all the payments to the account that the table has.
+func (p *phone) rows() []*sales.Payment {
+	return fixture.Must(FromTable(p.Device, func(t *sales.Table) []*sales.Payment {
+		all, _ := t.List(sales.Query{Limit: math.MaxInt, Keep: func(p *sales.Payment) bool { return p.Incoming }})
+		return all
+	}))
 }
 
 func TestAReceiptIsPaidOnlyByALineThatIsThatVerySpend(t *testing.T) {
@@ -32,8 +61,6 @@ func TestAReceiptIsPaidOnlyByALineThatIsThatVerySpend(t *testing.T) {
 	require.False(t, r.Is(nil))
 	require.NoError(t, r.Doubt())
 	require.NoError(t, r.Problem())
-	require.False(t, Received{Why: WrongTill}.Unproven())
-	require.True(t, Received{Why: ReceiptExpired}.Unproven())
 }
 
 func TestReceiptsAreListedOldestFirstUntilTheySettleAndSettleOnce(t *testing.T) {
@@ -56,7 +83,7 @@ func TestReceiptsAreListedOldestFirstUntilTheySettleAndSettleOnce(t *testing.T) 
 	require.Equal(t, []Received{first, second}, fixture.Must(shop.Receipts()))
 	require.Equal(t, claims[:1], fixture.Must(shop.Unsettled()))
 	require.Equal(t, 1, fixture.Must(shop.Status()).Waiting)
-	require.NotEmpty(t, shop.inbox.byID[second.key()].handIn, "the ledger may yet lose it")
+	require.NotEmpty(t, fixture.Must(shop.HandIn(claims[1])), "the ledger may yet lose it")
 }
 
 func TestForgettingOneReceiptNeverMakesAnotherNew(t *testing.T) {
@@ -81,18 +108,19 @@ func TestForgettingOneReceiptNeverMakesAnotherNew(t *testing.T) {
 
 func TestAReceiptWhoseVerdictWasNeverToldGetsItAgainHoweverMuchLater(t *testing.T) {
 	c, payer, shop := newPair(t)
-	ticket, receipt := Ticket{1}, fixture.Must(ParseReceipt(payer.pay(shop, 30).Receipt))
-	shop.settle(Confirmed, fixture.Must(shop.ReceiveUnder(ticket, receipt)))
+	untold, receipt := &sales.Counter{Untold: true}, fixture.Must(ParseReceipt(payer.pay(shop, 30).Receipt))
+	taken := fixture.Must(shop.Take(receipt, untold))
+	shop.settle(Confirmed, taken.Received)
 	c.Pass(2 * lifetime)
 	shop.sync()
 	shop = shop.backup()
-	require.True(t, fixture.Must(shop.ReceiveUnder(ticket, receipt)).Again)
+	require.True(t, fixture.Must(shop.Take(receipt, untold)).Again)
 
-	require.NoError(t, shop.Told(ticket))
+	require.NoError(t, shop.Table(func(t *sales.Table) error { t.Told(taken.Ticket); return nil }))
 	c.Pass(day)
 	shop.sync()
-	require.Empty(t, shop.inbox.byID)
-	fixture.WantCode(t, errOf(shop.ReceiveUnder(ticket, receipt)), AlreadyReceived)
+	require.Empty(t, shop.rows())
+	fixture.WantCode(t, errOf(shop.Take(receipt, untold)), AlreadyReceived)
 }
 
 func TestAPendingReceiptKeepsItsReasonAndItsNumber(t *testing.T) {
@@ -147,14 +175,15 @@ func TestAReceiptKeptUnseenIsMadeOnceAndOnlyWhenItIsHandedIn(t *testing.T) {
 	}
 	require.NoError(t, shop.KeepUnseen([]Received{r}))
 	claim := fixture.Must(shop.Unsettled())[0]
-	require.Equal(t, Unsettled{Received: r}, claim)
+	r.Name = ""
+	require.Equal(t, r, claim.Received)
 	require.Equal(t, failure, errOf(shop.HandIn(claim)))
 	failure = nil
 	command := fixture.Must(shop.HandIn(claim))
 	require.Equal(t, command, fixture.Must(shop.HandIn(fixture.Must(shop.Unsettled())[0])))
-	fixture.Must(shop.HandIn(claim))                                             // as another process might
-	fixture.Must(shop.HandIn(Unsettled{Received: Received{SpendID: r.SpendID}})) // one that it does not keep
-	require.Equal(t, command, fixture.Must(shop.Unsettled())[0].handIn)
+	fixture.Must(shop.HandIn(claim))                                                  // as another process might
+	fixture.Must(shop.HandIn(sales.Question{Received: Received{SpendID: r.SpendID}})) // one that it does not keep
+	require.Equal(t, command, fixture.Must(shop.backup().HandIn(claim)))
 	c.Confirm(command)
 	shop.expectBalance(30)
 }
@@ -196,7 +225,7 @@ func TestAReceiptFromAnUnknownCommitteeIsJudgedOnceThatCommitteeIsKnown(t *testi
 	var forged []bool
 	for _, claim := range fixture.Must(shop.Unsettled()) {
 		forged = append(forged, claim.Forged(c.Roster()))
-		require.Equal(t, claim.Progress == Pending, len(claim.unchecked) > 0)
+		require.Equal(t, claim.Progress == Pending, claim.Unproven())
 	}
 	require.Equal(t, []bool{false, false, false, true}, forged)
 
@@ -218,6 +247,7 @@ func TestARivalOutlastsTheReceiptThatHasItsNumber(t *testing.T) {
 }
 
 func TestATillKeepsOnlyTheNewestRivals(t *testing.T) {
+	const maxRivals = 100
 	_, payer, shop := newPair(t)
 	twin := payer.backup()
 	shop.expectReceive(payer.pay(shop, 1).Receipt, protocol.OK)
