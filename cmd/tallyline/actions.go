@@ -26,7 +26,7 @@ var actionCommands = []actionCommand{
 	{protocol.Resume, "account", "resume --charter FILE --recovery FILE", nil,
 		"Lift a pause", "A device may not do this, since it may be in a thief's hands."},
 	{protocol.SetLimit, "account", "limit --charter FILE --key FILE --account NUMBER AMOUNT", []argument{amountArgument},
-		"Set an account's credit limit (stewards)", "A lower limit takes hold as the account's grants and debt drain."},
+		"Set an account's credit limit (stewards)", "Its devices can still pay what they carry until they sync. A debt above the new limit stays owed."},
 	{protocol.SetAdvanceCap, "account", "advance-cap --charter FILE --key FILE --account NUMBER AMOUNT", []argument{amountArgument},
 		"Set the most that the reserve may advance to an account (stewards)",
 		"Until this is set, it is the share of the credit limit that the charter names."},

@@ -48,7 +48,9 @@ func (b balance) Text(w io.Writer) {
 	fmt.Fprintf(w, "%s, account %s\n\n", b.Name, b.Account)
 	table(w, func(row row) {
 		row("  Balance", money(b.Balance))
-		row("+ Credit limit", money(b.Limit))
+		if row("+ Credit limit", money(b.SetLimit)); b.BeyondLimit() > 0 {
+			row("+ Still out above it", money(b.BeyondLimit()))
+		}
 		row("- On devices", money(b.Escrow))
 		row("= Free", money(b.Free))
 	})
@@ -121,7 +123,8 @@ func (b balance) remarks() (remarks []string) {
 		"has heard of yet. What such a device has not spent comes back if it ever syncs.\n%s", b.TiedUp.Amount, b.prospects())
 	add(b.Advanced > 0, "%s of the balance is an advance from the reserve. It is paid back out of free credit\n"+
 		"once it is no longer held.", b.Advanced)
-	add(b.SetLimit < b.Limit && !b.Closed, "The stewards have lowered the limit to %s. That takes hold as grants and debt drain.", b.SetLimit)
+	add(b.BeyondLimit() > 0, "%s more than the limit is still out, from before the stewards lowered it. That falls as the\n"+
+		"devices sync and give credit back, and as the account is paid.", b.BeyondLimit())
 	add(b.Paused, "Refills are paused. Lift the pause with `tallyline account resume` and the recovery key.")
 	add(b.DuesOwed > 0, "%s of dues is owed. It is taken from free credit, ahead of any refill.", b.DuesOwed)
 	add(b.Closed, "The stewards have closed the account: its devices get no refills. Payments to it still arrive.")

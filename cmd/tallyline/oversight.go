@@ -38,10 +38,15 @@ func (o overview) Text(w io.Writer) {
 		}
 		line("Sum of all balances", o.Sum, "")
 		line("Balances above zero", o.Credit, "")
-		line("Credit limits", o.Limits, "")
+		limit := func(name string, inForce, beyond protocol.Amount) {
+			if line(name, inForce-beyond, ""); beyond > 0 {
+				line("  still out above that", beyond, "")
+			}
+		}
+		limit("Credit limits", o.Limits, o.BeyondLimits)
 		line("On devices", o.Escrow, "")
 		line("  of which held", o.Held, "in "+counted(o.Holds, "hold"))
-		line("Reserve's limit", o.ReserveLimit, "")
+		limit("Reserve's limit", o.ReserveLimit, o.ReserveBeyondLimit)
 		line("  advanced", o.Advanced, "")
 		line("  free", o.ReserveFree, "")
 		line("Cooperative's funds", o.Funds, "")
@@ -100,7 +105,7 @@ func (l accountList) Text(w io.Writer) {
 	table(w, func(row row) {
 		row("ACCOUNT", "NAME", "   BALANCE", "     LIMIT", "      HELD", "  ADVANCED", "LAST USED", "DEVICES")
 		for _, a := range l.Accounts {
-			row(a.Account, a.Name, money(a.Balance), money(a.Limit), money(a.Held), money(a.Advanced), dayOf(a.LastUsed()), deviceNames(a), marksOf(a))
+			row(a.Account, a.Name, money(a.Balance), money(a.SetLimit), money(a.Held), money(a.Advanced), dayOf(a.LastUsed()), deviceNames(a), marksOf(a))
 		}
 	})
 	if l.Next != protocol.Reserve {
@@ -135,6 +140,9 @@ func marksOf(a protocol.AccountView) string {
 	}
 	if a.Paused {
 		labels = append(labels, "paused")
+	}
+	if a.BeyondLimit() > 0 {
+		labels = append(labels, fmt.Sprintf("%s more is still out", a.BeyondLimit()))
 	}
 	for _, d := range a.Devices {
 		if d.Barred != protocol.OK {

@@ -76,6 +76,20 @@ export async function results(search, show, nothing) {
 
 const unlessZero = (amount) => (amount === 0 ? h("span.soft", {}, t.none) : money(amount));
 
+/**
+ * The limit that the stewards set, and a remark on what is still out above it.
+ * @param {number} inForce the limit that the ledger goes by
+ * @param {number} [beyond] how much of that is above the one that was set
+ * @returns {[string, string | false]}
+ */
+export const limitAndRest = (inForce, beyond = 0) => [money(inForce - beyond), beyond > 0 && t.stillOut(money(beyond))];
+
+/** @param {{limit: number, set_limit: number}} account */
+function limitCell({ limit, set_limit: set }) {
+  const [figure, rest] = limitAndRest(limit, limit - set);
+  return [figure, rest && h("p.small.soft", {}, rest)];
+}
+
 const marks = ({ closed, suspended, paused, devices }) =>
   h("span.chips", {},
     suspended && chip("bad", "lock", closed ? t.members.marks.closed : t.members.marks.suspended),
@@ -95,7 +109,7 @@ export const accountsTable = (accounts) =>
     [t.name, (a) => [accountLink(a.account, a.name || a.account), marks(a), deviceNames(a)]],
     [t.account, (a) => a.account, ".number"],
     [t.balance, (a) => money(a.balance), ".number"],
-    [t.limit, (a) => money(a.limit), ".number"],
+    [t.limit, limitCell, ".number"],
     [t.held, (a) => unlessZero(a.held), ".number"],
     [t.advanced, (a) => unlessZero(a.advanced), ".number"],
     [t.lastUsed, (a) => day(Math.max(0, ...a.devices.map((d) => d.used ?? 0))), ".number"],

@@ -18,6 +18,7 @@ const words = {
   name: "Name",
   balance: "Balance",
   limit: "Credit limit",
+  stillOut: (amount) => `${amount} more is still out`,
   onDevices: "On devices",
   held: "Held",
   advanced: "Advanced",
@@ -130,7 +131,7 @@ const words = {
   member: {
     closed: "This account is closed. Its devices can still pay what they carry, and payments to it still arrive. Reinstating it reopens it.",
     arrears: "This account owes more dues than its free credit can pay.",
-    lowered: (limit) => `The limit was lowered to ${limit}. That takes hold as grants and debt drain.`,
+    lowered: (amount) => `${amount} more than the limit is still out, from before it was lowered. That falls as the devices sync and give credit back, and as the account is paid.`,
     suspended: "This account is suspended: its devices get no refills.",
     writeOffRef: "Name of this write-off",
     paused: "This account's refills are paused, as a member may do after a theft.",
