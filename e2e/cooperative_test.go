@@ -139,3 +139,32 @@ func TestLong_ALeaversExpiredGrantComesBackAndIsPaidOut(t *testing.T) {
 	})
 	w.do("cooperative pay STEWARD %s 60.00 --ref estate --from %s", heir, leaver)
 }
+
+func TestAPayOutUnderAUsedReferenceIsWarnedOfAndShownAsNotPaid(t *testing.T) {
+	w := twoOfThree(t)
+	mill := w.do("account open STEWARD --key ada.key --name mill --limit 100 --recovery mill.key").Account
+	farm := w.do("account open STEWARD --key ada.key --name farm --limit 0 --recovery farm.key").Account
+	w.do("device add CHARTER --recovery mill.key --device till")
+	w.do("sync --device till")
+	w.do("pay --device till 10000022 5.00")
+	w.do("sync --device till")
+	w.says(w.text("cooperative pay STEWARD --key ada.key %s 2.00 --ref rent", mill), "Done: pay 2.00")
+
+	warnings := func(payee, amount, ref string) (proposal, text string) {
+		proposal = w.do("cooperative pay STEWARD %s %s --ref %s --propose", payee, amount, ref).Proposal
+		_, text, _ = strings.Cut(w.text("order list STEWARD %s", proposal), "WARNING")
+		return proposal, text
+	}
+	same, text := warnings(mill, "2.00", "rent")
+	w.says(text, "This order will move no money")
+	_, text = warnings(mill, "2.50", "rent")
+	w.says(text, "This order will be refused")
+	_, text = warnings(mill, "2.00", "rent-2")
+	w.equal("the warning for a new reference", text, "")
+	_, text = warnings(farm, "2.00", "rent")
+	w.equal("the warning for another payee", text, "")
+
+	w.says(w.text("order approve CHARTER --key ada.key %s", same), ": not paid again")
+	w.says(w.text("cooperative pay STEWARD --key ada.key %s 2.00 --ref rent", mill), "Not paid again: pay 2.00")
+	w.equal("the payee's balance", w.balance("mill").Balance, -3_00)
+}

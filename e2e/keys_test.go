@@ -150,9 +150,12 @@ func TestWantIsRememberedUntilItIsChanged(t *testing.T) {
 
 func TestCappedDeviceCarriesNoMore(t *testing.T) {
 	w := sharedWorld(t)
-	w.member("farm", "100.00")
+	farm := w.member("farm", "100.00")
 	child := w.do("device add CHARTER --recovery farm.key --device child").Device
-	w.says(w.text("device cap CHARTER --recovery farm.key %d 15.00", child), "it can still pay all that it carries")
+	w.do("sync --device child --want 100.00")
+	w.says(w.text("device cap CHARTER --recovery farm.key %d 15.00", child), "The cap is pending", "it can still pay all that it carries: up to 100.00")
+	w.says(w.text("balance CHARTER --recovery farm.key"), "cap of 15.00 a day is pending", "can still pay up to 100.00")
+	w.says(w.text("account list STEWARD %s", farm), "cap is pending, and it can still pay 100.00")
 	w.equal("the capped grant", w.do("sync --device child --want 100.00").Remaining, 15_00)
 	w.says(w.text("balance --device child"), "capped at 15.00 a day")
 	w.do("pay --device child %s 15.00", w.member("shop", "0"))

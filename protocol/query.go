@@ -25,6 +25,8 @@ const (
 	QueryBalances  QueryKind = "balances" // Account (the first)
 	QueryInbox     QueryKind = "inbox"    // Since; the clerk may ask too
 	QueryReport    QueryKind = "report"   // Report, Account (the first to look at), Limit, Sort, Names, Accounts
+
+	QueryReference QueryKind = "reference" // Cursor: the name that Action.Identity gives
 )
 
 // A Filter narrows QueryAccounts to accounts that may need a steward's eye.

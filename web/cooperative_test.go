@@ -209,3 +209,36 @@ func TestLong_AnOrderThatTheLedgerRefusesAsksForNoMoreSignatures(t *testing.T) {
 	d.See("The ledger refused it")
 	require.NotContains(t, d.Text(), "Needs your signature")
 }
+
+func TestLong_ALoweredLimitACapAndAClosingShowWhatIsStillOut(t *testing.T) {
+	c := up(t)
+	ada := readyMember(t, c, "Ada Thorne", 300_00, "Van")
+	ada.carry("200.00")
+	d := newWorkstation(t, c).signIn(c.StewardFile())
+	d.Resize(390, 844)
+	d.Press("Members", "Ada Thorne")
+	d.See("Pays at most 60.00 a day")
+
+	van := c.Account(ada.key.Account).Devices[0].Device
+	c.Order(protocol.Action{Kind: protocol.CapDevice, Account: ada.key.Account, Device: van, Amount: 20_00})
+	ada.Reload()
+	ada.Eval(`() => location.hash = "settings"`)
+	ada.See("Daily maximum, pending")
+	ada.Press("Van")
+	ada.inspectInBothLanguages("cap-pending", "it can still pay up to 60.00", "todavía puede pagar hasta 60,00")
+	ada.phone.SetOnline(false)
+
+	d.Type("New credit limit", "100")
+	d.Press("Set the limit")
+	d.carryOut("160.00 more than this limit is still out")
+	d.Press("Members")
+	d.See("100.00", "160.00 more is still out", "Cap pending")
+	require.NotContains(t, d.Text(), "260.00")
+	d.Inspect("console-lowered-list")
+	d.Press("Ada Thorne")
+	d.See("160.00 more is still out", "Its cap of 20.00 a day is pending until it syncs. It can still pay up to 60.00.")
+	d.Inspect("console-lowered")
+	d.Press("Close the account")
+	d.See("Its devices can still pay up to 260.00 until they sync")
+	d.Inspect("console-closing")
+}

@@ -107,7 +107,9 @@ func (b balance) explain(d protocol.DeviceView) string {
 	if d.Want > 0 && !d.Lost {
 		why = append(why, "asks to carry "+d.Want.String())
 	}
-	if d.Cap != protocol.MaxAmount {
+	if d.CapPending() {
+		why = append(why, fmt.Sprintf("its cap of %s a day is pending until it syncs, so it can still pay up to %s", d.Cap, d.Escrow))
+	} else if d.Cap != protocol.MaxAmount {
 		why = append(why, "capped at "+d.Cap.String()+" a day")
 	}
 	return strings.Join(why, "; ")

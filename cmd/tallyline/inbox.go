@@ -47,11 +47,13 @@ type proposalSummary struct {
 	Account protocol.AccountID `json:"account,omitzero"` // the first that it opened
 	Expires protocol.Time      `json:"expires"`
 	steward.Signatures
-	PartDone int  `json:"orders_done,omitzero"` // if only some are
-	Repeated bool `json:"repeated,omitzero"`    // as in done, or it was proposed before
+	PartDone int      `json:"orders_done,omitzero"` // if only some are
+	Repeated bool     `json:"repeated,omitzero"`    // as in done, or it was proposed before
+	Warnings []string `json:"warnings,omitempty"`   // for a steward who may be about to sign
 	orders   steward.Orders
 	names    steward.Names
 	inFull   bool // with each row of a list
+	unpaid   bool // it would have moved money, but its reference had done that already
 }
 
 // withNames adds each member's name to the account's number, for a steward who may be about to sign.
@@ -76,7 +78,9 @@ func (s *session) withNames(proposals ...*steward.Proposal) ([]proposalSummary, 
 			}
 			summary.Actions[i] = sentence.String()
 		}
-		summary.names = names
+		if summary.names = names; p.State.Open() {
+			summary.Warnings = s.warnings(p.Orders.Warnings)
+		}
 		summaries = append(summaries, summary)
 	}
 	return summaries, err
@@ -84,7 +88,7 @@ func (s *session) withNames(proposals ...*steward.Proposal) ([]proposalSummary, 
 
 func (s *session) summarize(p *steward.Proposal) proposalSummary {
 	file := (&orderFile{roster: s.Roster(), orders: p.Orders}).summary()
-	summary := proposalSummary{p.ID, p.State, p.Refusal, steward.NameOf(s.Roster(), p.By), file.Actions, 0, file.Expires, file.Signatures, p.PartDone(), p.Repeated(), p.Orders, nil, false}
+	summary := proposalSummary{p.ID, p.State, p.Refusal, steward.NameOf(s.Roster(), p.By), file.Actions, 0, file.Expires, file.Signatures, p.PartDone(), p.Repeated(), nil, p.Orders, nil, false, p.Repeated() && pays(p.Orders[0].Action)}
 	if len(p.Opened) > 0 {
 		summary.Account = p.Opened[0]
 	}
@@ -95,7 +99,11 @@ func (s *session) summarize(p *steward.Proposal) proposalSummary {
 }
 
 func (p proposalSummary) Text(w io.Writer) {
-	fmt.Fprintf(w, "Proposal %s, by %s: %s\n", p.ID, p.By, p.State)
+	state := string(p.State)
+	if p.unpaid {
+		state = strings.ToLower(notPaidAgain)
+	}
+	fmt.Fprintf(w, "Proposal %s, by %s: %s\n", p.ID, p.By, state)
 	for i, order := range p.orders {
 		if fmt.Fprintf(w, "  %s\n", p.Actions[i]); p.inFull || order.Action.Committee != nil || p.State.Open() && len(order.Action.Openings) == 1 {
 			printRows(w, order.Action, p.names)
@@ -106,6 +114,9 @@ func (p proposalSummary) Text(w io.Writer) {
 	}
 	if p.State.Open() {
 		printNumbersAsOf(w, p.orders)
+	}
+	for _, warning := range p.Warnings {
+		fmt.Fprintln(w, "WARNING:", warning)
 	}
 	if len(p.SignedBy) > 0 {
 		fmt.Fprintf(w, "Signed by %s.\n", strings.Join(p.SignedBy, ", "))

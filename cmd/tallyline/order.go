@@ -34,13 +34,39 @@ func draftable(cmd *cobra.Command) *cobra.Command {
 func (s *session) order(action protocol.Action) (cli.Result, error) {
 	if s.flags.draft == "" && !s.flags.propose {
 		result, err := s.give(action)
-		return s.doneWith(action, result), err
+		if err != nil {
+			return nil, err
+		}
+		return s.doneWith(action, result), nil
 	}
 	orders, err := s.draft(action)
 	if err != nil {
 		return nil, err
 	}
+	for _, warning := range s.warnings(orders.Warnings) {
+		fmt.Fprintln(os.Stderr, "WARNING:", warning)
+	}
 	return s.passOn(orders)
+}
+
+// warnings asks the committee where an order does less than it says, if there is a key and a network to ask with.
+// The order does not depend on the answer, so it waits only briefly.
+func (s *session) warnings(ask func(context.Context, client.Reader, *protocol.Roster) ([]protocol.Sentence, error)) (texts []string) {
+	if len(s.keys) == 0 || s.Newest().Height == 0 {
+		return nil
+	}
+	s.progressed()
+	defer s.progressed()
+	ctx, cancel := context.WithTimeout(s.ctx, min(s.orderPatience(), steward.TimePatience))
+	defer cancel()
+	sentences, err := ask(ctx, s.reader(), s.Roster())
+	if err != nil {
+		return []string{fmt.Sprintf("The committee did not say how this order stands with the ledger: %v.", err)}
+	}
+	for _, sentence := range sentences {
+		texts = append(texts, sentence.String())
+	}
+	return texts
 }
 
 // give has the committee carry out an action, on the signatures of the session's keys.
@@ -136,7 +162,7 @@ func (s *session) passOn(orders steward.Orders) (cli.Result, error) {
 		}
 		if p := in.Own(protocol.PublicKeyOf(key), orders); p != nil {
 			if summary, err := s.propose(p.Orders); protocol.CodeOf(err) != protocol.Superseded {
-				summary.Repeated = true
+				summary.Repeated = true // as a proposal; it may have been paid only now
 				return summary, err
 			}
 			break
@@ -211,12 +237,28 @@ type done struct {
 	Account protocol.AccountID  `json:"account,omitzero"`
 	Device  protocol.DeviceID   `json:"device,omitzero"`
 	// Repeated says that it had been done before, and was not done a second time.
-	Repeated bool `json:"repeated,omitzero"`
+	Repeated bool     `json:"repeated,omitzero"`
+	Warnings []string `json:"warnings,omitempty"` // see steward.LeftOpen
 	text     string
 }
 
+// notPaidAgain is true both of a second order under one reference, and of a second try at the first.
+const notPaidAgain = "Not paid again"
+
+func pays(action protocol.Action) bool {
+	return action.Kind == protocol.PayOut || action.Kind == protocol.MakeGood || action.Kind == protocol.WriteOff
+}
+
 func (s *session) doneWith(action protocol.Action, result protocol.Result) done {
-	d := done{action.Kind, action.Account, action.Device, result.Code == protocol.Repeated, "Done: " + s.Roster().Describe(action).String() + "."}
+	d := done{action.Kind, action.Account, action.Device, result.Code == protocol.Repeated, nil, ""}
+	outcome := "Done"
+	if d.Repeated && pays(action) {
+		outcome = notPaidAgain
+	}
+	d.text = fmt.Sprintf("%s: %s.", outcome, s.Roster().Describe(action))
+	d.Warnings = s.warnings(func(ctx context.Context, reader client.Reader, roster *protocol.Roster) ([]protocol.Sentence, error) {
+		return steward.LeftOpen(ctx, reader, roster, action)
+	})
 	switch action.Kind {
 	case protocol.OpenAccounts:
 		d.Account = result.Account
@@ -228,8 +270,8 @@ func (s *session) doneWith(action protocol.Action, result protocol.Result) done 
 		d.Device = result.Device
 		d.text = fmt.Sprintf("Added device %d. On it, run `tallyline device join --account %s`.", d.Device, d.Account)
 	case protocol.CapDevice:
-		if action.Amount < protocol.MaxAmount {
-			d.text += " Until the device syncs, it can still pay all that it carries."
+		if action.Amount < protocol.MaxAmount && len(s.keys) == 0 { // so it could not ask how much that is
+			d.text += " The cap is pending until the device syncs: it can still pay all that it carries."
 		}
 	}
 	return d
@@ -245,7 +287,7 @@ func (d done) Text(w io.Writer) {
 		fmt.Fprintln(w, duesRepeated, "A further charge needs a --ref of its own.")
 		return
 	}
-	fmt.Fprintln(w, d.text)
+	fmt.Fprintln(w, strings.Join(append([]string{d.text}, d.Warnings...), "\n"))
 	if d.Repeated {
 		fmt.Fprintln(w, "That had been done before, and was not done a second time. A further payment or charge needs a --ref of its own, and a further secret --again.")
 	}

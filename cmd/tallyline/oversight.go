@@ -148,6 +148,9 @@ func marksOf(a protocol.AccountView) string {
 		if d.Barred != protocol.OK {
 			labels = append(labels, fmt.Sprintf("device %d barred", d.Device))
 		}
+		if d.CapPending() {
+			labels = append(labels, fmt.Sprintf("device %d's cap is pending, and it can still pay %s", d.Device, d.Escrow))
+		}
 		if d.Heavy {
 			labels = append(labels, fmt.Sprintf("device %d is filling the archive", d.Device))
 		}

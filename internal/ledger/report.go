@@ -119,3 +119,17 @@ func measureFor(q *protocol.Query) (func(*protocol.AccountView) (protocol.Amount
 	}
 	return func(v *protocol.AccountView) (protocol.Amount, bool) { return 0, keys[protocol.NameKey(v.Name)] }, nil
 }
+
+// Reference answers a QueryReference. The mark of a name that has been used never changes, so it needs no past.
+func (l *Ledger) Reference(q *protocol.Query) (*protocol.Reference, error) {
+	if len(q.Cursor) != len(cell{}) {
+		return nil, protocol.Errorf(protocol.Malformed, "an order's name has %d bytes", len(cell{}))
+	}
+	if _, err := l.lookBack(q.Height); err != nil {
+		return nil, err
+	}
+	if m := l.markOf(cell(q.Cursor)); m.terms != (protocol.ShortHash{}) && m.at.Height <= q.Height {
+		return &protocol.Reference{Terms: m.terms, Time: m.at.Time}, nil
+	}
+	return new(protocol.Reference), nil
+}

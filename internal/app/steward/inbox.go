@@ -44,7 +44,7 @@ type Proposal struct {
 }
 
 // Repeated reports whether all that the proposal asks for had been done before, under the same name.
-func (p *Proposal) Repeated() bool { return p.repeats == len(p.Orders) }
+func (p *Proposal) Repeated() bool { return p.repeats > 0 && p.repeats == len(p.Orders) }
 
 func (p *Proposal) count(success protocol.Code) {
 	if p.done++; success == protocol.Repeated {

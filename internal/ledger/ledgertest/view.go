@@ -130,6 +130,8 @@ func (c *Committee) View(q *protocol.Query) (view *protocol.View, err error) {
 		view.Inbox, err = c.ledger.Inbox(q)
 	case protocol.QueryReport:
 		view.Report, err = c.ledger.Report(q)
+	case protocol.QueryReference:
+		view.Reference, err = c.ledger.Reference(q)
 	case protocol.QueryStatement:
 		view.Statement = c.history.statement(q)
 	case protocol.QuerySpends:

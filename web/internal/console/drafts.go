@@ -36,6 +36,8 @@ type paper struct {
 	Sent   bool // to the inbox
 	Done   bool
 	Opened []protocol.AccountID
+	// DoneBefore says that it was done only in that another order had done the same.
+	DoneBefore bool
 	// Unanswered says that it was approved, and the committee did not say what became of that.
 	Unanswered bool
 	Repeated   bool // the steward then asked for the same again, and was shown this

@@ -63,7 +63,7 @@ func (s Steward) view(p entry) Paper {
 	view := Paper{
 		Ref: Ref{p.ID}, Expires: p.Orders.Expires(), State: p.State, By: steward.NameOf(s.client.Roster(), p.By), Opened: p.Opened,
 		SignedByMe: p.Orders.SignedBy(me), WithdrawnByMe: slices.Contains(p.Withdrawn, me), Unsent: p.unsent, Kept: p.own != nil,
-		PartDone: p.PartDone(), CanWithdraw: p.CanWithdraw(me), Repeated: p.own != nil && p.own.Repeated, DoneBefore: p.Repeated(),
+		PartDone: p.PartDone(), CanWithdraw: p.CanWithdraw(me), Repeated: p.own != nil && p.own.Repeated, DoneBefore: p.Repeated() || p.own != nil && p.own.DoneBefore,
 	}
 	if p.Refusal != protocol.OK {
 		view.Refusal = p.Refusal.Err().Error()
@@ -95,6 +95,7 @@ type Phrase struct {
 	Text    string              `json:"text,omitempty"`
 	Account *protocol.AccountID `json:"account,omitempty"`
 	Amount  *protocol.Amount    `json:"amount,omitempty,string"` // a sum of limits may be too large for a JavaScript number
+	Date    steward.Date        `json:"date,omitzero"`
 }
 
 func describe(roster *protocol.Roster, actions []protocol.Action) (sentences [][]Phrase) {
@@ -120,6 +121,8 @@ func phrases(sentence protocol.Sentence) []Phrase {
 			list[i].Account = &part
 		case protocol.Amount:
 			list[i].Amount = &part
+		case steward.Date:
+			list[i].Date = part
 		default:
 			list[i].Text = fmt.Sprint(part)
 		}

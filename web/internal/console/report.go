@@ -60,6 +60,7 @@ func (s Steward) CheckImport(ctx context.Context, file File) (found Warnings, er
 type Review struct {
 	Names     steward.Names       `json:"names"`
 	Namesakes []steward.Duplicate `json:"namesakes,omitempty"`
+	Warnings  [][]Phrase          `json:"warnings,omitempty"`
 }
 
 // Review looks them up, for a steward who is about to sign.
@@ -68,8 +69,15 @@ func (s Steward) Review(ctx context.Context, ref Ref) (review Review, err error)
 	if err != nil {
 		return review, err
 	}
-	if review.Names, err = steward.LookUp(ctx, s.reader(), e.Orders.Accounts(), func() {}); err == nil && (e.State == draft || e.State.Open()) {
-		review.Namesakes, err = e.Orders.NamesakesLeft(ctx, s.client, s.key, func() {})
+	if review.Names, err = steward.LookUp(ctx, s.reader(), e.Orders.Accounts(), func() {}); err != nil || e.State != draft && !e.State.Open() {
+		return review, err
+	}
+	if review.Namesakes, err = e.Orders.NamesakesLeft(ctx, s.client, s.key, func() {}); err != nil {
+		return review, err
+	}
+	warnings, err := e.Orders.Warnings(ctx, s.reader(), s.client.Roster())
+	for _, warning := range warnings {
+		review.Warnings = append(review.Warnings, phrases(warning))
 	}
 	return review, err
 }

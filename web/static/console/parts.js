@@ -1,5 +1,6 @@
 // Parts that several of the console's screens use.
 
+import { isCapPending } from "../common/cap.js";
 import { call } from "../common/core.js";
 import { fill, h } from "../common/dom.js";
 import { icon } from "../common/icons.js";
@@ -96,6 +97,7 @@ const marks = ({ closed, suspended, paused, devices }) =>
     paused && chip("warn", "pause", t.members.marks.paused),
     devices.some((device) => device.barred) && chip("bad", "alert", t.members.marks.barred),
     devices.some((device) => device.owed) && chip("warn", "alert", t.members.marks.owes),
+    devices.some(isCapPending) && chip("warn", "clock", t.members.marks.capPending),
   );
 
 /** The names of the devices in use, which help to tell namesakes apart. */

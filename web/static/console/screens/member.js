@@ -1,5 +1,6 @@
 // One account: where its credit is, its devices and history, and the orders that change it.
 
+import { isCapPending, isCapped } from "../../common/cap.js";
 import { call } from "../../common/core.js";
 import { h } from "../../common/dom.js";
 import { chip, field, notice, section } from "../../common/widgets.js";
@@ -46,6 +47,7 @@ function devices({ account, devices, time }) {
   const state = (d) => [
     h("p", {}, grant(d, time)),
     d.want > 0 && !d.lost && h("p.small.soft", {}, words.wants(money(d.want))),
+    isCapPending(d) ? notice("warn", words.capPending(money(d.cap), money(d.escrow))) : isCapped(d) && !d.lost && h("p.small.soft", {}, words.capped(money(d.cap))),
     d.given_back > 0 && h("p.small.soft", {}, words.givenBack(money(d.given_back))),
     h("span.chips", {},
       d.main && chip("good", "check", words.main),

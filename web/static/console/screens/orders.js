@@ -5,7 +5,7 @@ import { download, h } from "../../common/dom.js";
 import { icon } from "../../common/icons.js";
 import { qrCode } from "../../common/qr.js";
 import { chip, facts, list, notice, row, section } from "../../common/widgets.js";
-import { accountName, moment, money } from "../format.js";
+import { accountName, day, moment, money } from "../format.js";
 import { accountLink, action, empty, fileButton, go, table } from "../parts.js";
 import { refreshSession, session } from "../shell.js";
 import { t } from "../strings.js";
@@ -51,7 +51,8 @@ const paperRow = (paper) =>
     detail: paper.by && words.proposedBy(paper.by), end: paper.state === "draft" ? chip("info", "pen", words.states.draft) : stateChip(paper),
   });
 
-function stateChip({ state, signedByMe, withdrawnByMe }) {
+function stateChip({ state, signedByMe, withdrawnByMe, doneBefore, actions }) {
+  if (state === "done" && doneBefore) return chip("warn", "cross", ["pay_out", "make_good"].includes(actions[0].kind) ? words.states.notPaid : words.states.didNothing);
   if (state === "done") return chip("good", "check", words.states.done);
   if (state === "proposed") return chip("info", "clock", words.states.proposed);
   if (state === "ready") return chip("warn", "next", words.states.ready);
@@ -62,12 +63,12 @@ function stateChip({ state, signedByMe, withdrawnByMe }) {
 /** A paper's sentences, with the members' names where they are known. */
 function describe({ says }, names = {}) {
   const who = (account) => (names[account] ? `${names[account].name} (${account})` : accountName(account));
-  const phrase = ({ text, account, amount }) => (account ? who(account) : amount ? money(amount) : text);
+  const phrase = ({ text, account, amount, date }) => (account ? who(account) : amount ? money(amount) : date ? day(date) : text);
   return says.map((phrases) => phrases.map(phrase).join("").replace(/^./, (first) => first.toUpperCase()));
 }
 
 /** Asks the committee whose accounts a paper names. A steward can still sign if it does not say: namesakes are looked for again then. */
-const review = (id) => call("review", { id }).catch(() => ({ names: {} }));
+const review = (id) => call("review", { id }).catch(() => ({ names: {}, unchecked: true }));
 
 export const order = (id, signal) => ({ title: words.title, tab: "orders", body: body(id, signal) });
 
@@ -76,12 +77,14 @@ async function body(id, signal) {
   const papers = await watch(signal, isThis);
   const paper = papers.find(isThis);
   if (!paper) throw { code: "no_order" };
-  const [{ names, namesakes }, tables] = await Promise.all([review(id), call("details", { id })]);
+  const [{ names, namesakes, warnings = [], unchecked }, tables] = await Promise.all([review(id), call("details", { id })]);
   const subject = paper.opened?.length === 1 ? paper.opened[0] : paper.actions.flatMap(({ account, to }) => [account, to]).find((account) => names[account]);
   const summary = h("section.card.stack", {},
     h("div", {}, stateChip(paper)),
     describe(paper, names).map((sentence) => h("h2", {}, sentence)),
     paper.by && h("p.small.soft", {}, words.proposedBy(paper.by)),
+    describe({ says: warnings }, names).map((warning) => notice("warn", warning)),
+    unchecked && !session.clerk && (isOpen(paper) || paper.state === "draft") && notice("warn", words.unchecked),
     paper.partDone > 0 && notice("warn", words.partDone(paper.partDone, paper.actions.length)),
     namesakes && notice("warn", words.namesakes(namesakes.length, namesakes.slice(0, 5).map(({ name, account }) => `${name} (${account})`).join("; "))),
     paper.state === "doubted" ? notice("bad", words.doubted) : paper.lost && paper.state !== "done" && !session.clerk && notice("bad", words.lost),

@@ -169,6 +169,12 @@ export default {
     makeThat: "Make it my main device",
   },
 
+  cap: {
+    title: "Daily maximum",
+    pending: "Daily maximum, pending",
+    notHeard: (amount, date) => `That device has not heard of its daily maximum yet. Until it has signal, or until ${date}, it can still pay up to ${amount}.`,
+  },
+
   terms: {
     title: "Your terms",
     what: "What you take before it is confirmed",

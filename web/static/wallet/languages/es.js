@@ -169,6 +169,12 @@ export default {
     makeThat: "Usarlo como principal",
   },
 
+  cap: {
+    title: "Máximo diario",
+    pending: "Máximo diario, pendiente",
+    notHeard: (amount, date) => `Ese dispositivo aún no conoce su máximo diario. Hasta que tenga señal, o hasta el ${date}, todavía puede pagar hasta ${amount}.`,
+  },
+
   terms: {
     title: "Tus condiciones",
     what: "Lo que aceptas antes de que se confirme",
