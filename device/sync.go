@@ -248,7 +248,11 @@ func (d *Device) updateGrant(f *protocol.Confirmation, tip position) {
 	case d.Grant.Request == 0 && s.Granted <= d.Released, s.Granted < d.Grant.Request: // the answer's grant has since been given up, or renewed
 	case isOver(f), d.Life&lost != 0 && s.Allowance > 0: // after an accepted loss, the ledger may not know that it has retired
 		if left := d.Grant.left(d.log.end); left > 0 && d.Life == inUse {
-			d.notify(Notice{Kind: GaveBack, Why: f.Result.Code, Amount: left})
+			why := f.Result.Code
+			if s.Why == protocol.ForClosing {
+				why = protocol.Closed
+			}
+			d.notify(Notice{Kind: GaveBack, Why: why, Amount: left})
 		}
 		d.surrender()
 	default:

@@ -168,3 +168,27 @@ func TestAPayOutUnderAUsedReferenceIsWarnedOfAndShownAsNotPaid(t *testing.T) {
 	w.says(w.text("cooperative pay STEWARD --key ada.key %s 2.00 --ref rent", mill), "Not paid again: pay 2.00")
 	w.equal("the payee's balance", w.balance("mill").Balance, -3_00)
 }
+
+func TestALeaverPaysNothingAfterItsNextSyncAndIsReportedUntilSettled(t *testing.T) {
+	w := ownWorld(t, local.Spec{Nodes: 4})
+	ada, shop := w.member("ada", "300.00", "phone"), w.member("shop", "100.00", "till")
+	w.do("sync --device phone --want 300.00")
+	w.do("pay --device phone %s 8.00", shop)
+	w.do("sync --device phone")
+	w.says(w.text("account close STEWARD %s", ada), "The account owes 8.00", "can still pay up to 292.00 until they sync")
+	w.says(w.text("balance CHARTER --recovery ada.key"), "Credit limit              0.00", "Still out above it      300.00")
+	w.says(w.text("account list STEWARD %s", ada), "-8.00        0.00", "300.00 more is still out")
+	w.says(strings.Join(strings.Fields(w.text("overview STEWARD")), " "), "Credit limits 100.00 still out above that 300.00")
+
+	w.equal("what the leaver can pay after a sync", w.do("sync --device phone").Remaining, 0)
+	w.refused("over_grant", "pay --device phone %s 250.00", shop)
+	w.says(w.text("notices --device phone"), "gave 292.00 back to the account: the stewards have closed the account")
+	w.equal("its escrow", w.balance("ada").Escrow, 0)
+
+	w.says(w.text("account close STEWARD %s", shop), "has 8.00 left over")
+	w.says(w.text("report STEWARD closed"), "2 accounts. Owes: 8.00 in all")
+	w.do("sync --device till")
+	w.do("cooperative pay STEWARD --from %s 10000022 8.00 --ref leaving", shop)
+	w.do("account write-off STEWARD %s 8.00 --ref debt", ada)
+	w.says(w.text("report STEWARD closed"), "0 accounts")
+}

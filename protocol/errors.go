@@ -96,7 +96,7 @@ var verdicts = []struct {
 	{BadTail, "the device sealed rubbish into the receipt, and is barred; ask the stewards"},
 	{AlreadyConfirmed, "the device's log is already confirmed that far; see the statement"},
 	{StaleRequest, "the device has made a newer request; sync again"},
-	{Held, "the device's grant has expired and cannot be renewed; surrender it, and sync for a new one"},
+	{Held, "the device's grant cannot be renewed, since it has expired or the account is closed; surrender it, and sync for a new one"},
 	{NoCredit, "the account has no free credit; sync or surrender its other devices, or ask for a higher limit; if payments wait though it has some, see `tallyline device honour --help`"},
 	{Barred, "the device is barred for cheating and gets no refill; replace it"},
 	{Lost, "the device was reported lost or retired, and has stopped paying; add it again as a new device"},

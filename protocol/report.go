@@ -16,6 +16,7 @@ const (
 	InArrears   ReportKind = "arrears"
 	WithBarred  ReportKind = "barred"
 	WithLost    ReportKind = "lost"
+	Unsettled   ReportKind = "closed"
 	Namesakes   ReportKind = "namesakes" // the accounts that share a NameKey with one of the query's Names
 	Chosen      ReportKind = "chosen"    // those of the query's Accounts that are members', in its order and on one page
 	TradeReport ReportKind = "trade"     // months, and no accounts
@@ -60,6 +61,11 @@ var ReportSpecs = []ReportSpec{{
 	WithLost, "Credit on lost devices", "Accounts with credit still set aside for a device that was reported lost.", "On lost devices", "-amount",
 	func(v *AccountView) (Amount, bool) {
 		return v.escrowOf(func(d *DeviceView) bool { return d.Lost && d.Escrow > 0 })
+	},
+}, {
+	Unsettled, "Closed, not settled", "Closed accounts that still owe, have money left over, or have credit on a device.", "Owes", "-amount",
+	func(v *AccountView) (Amount, bool) {
+		return max(0, v.Debt()), v.Closed && (v.Balance != 0 || v.Advanced+v.DuesOwed+v.Escrow > 0)
 	},
 }}
 

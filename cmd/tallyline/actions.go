@@ -38,8 +38,8 @@ var actionCommands = []actionCommand{
 		"Its devices are refilled at their next sync. A closed account's limit stays 0 until you set it."},
 	{protocol.CloseAccount, "account", "close --charter FILE --key FILE ACCOUNT", []argument{accountArgument},
 		"Close an account: end its credit limit, its refills and its monthly dues (stewards)",
-		"Its devices can pay what they carry until it expires, and give back the rest at their next\n" +
-			"sync, or sooner with \"surrender\". Payments to it still arrive. Settle a debt\n" +
+		"Each of its devices gives back what it carries at its next sync, and can pay from that\n" +
+			"until then, or until it expires. Payments to the account still arrive. Settle a debt\n" +
 			"with \"account write-off\", and what is left over with \"cooperative pay --from\"."},
 	{protocol.WriteOff, "account", "write-off --charter FILE --key FILE --ref NAME ACCOUNT AMOUNT", []argument{accountArgument, amountArgument},
 		"Have the cooperative pay a closed account's advance, and then its debt (stewards)",

@@ -31,6 +31,7 @@ var whyGivenBack = map[protocol.Code]string{
 	"credit":              "it carries only a part of the account's credit; `sync --want` sets how much, as far as that credit goes",
 	protocol.NewerVersion: "a newer Tallyline can say why",
 	protocol.Held:         "its grant had expired, and an advance or a lowered limit or cap came first",
+	protocol.Closed:       "the stewards have closed the account",
 	protocol.Barred:       "its grant had expired, and it is barred",
 }
 

@@ -8,8 +8,8 @@ import (
 
 // This file closes accounts, and has the orders that spend the cooperative's money. None of them touches escrow.
 
-// closeAccount is a suspension that also takes away the limit, and stops the monthly dues. So the account's grants
-// drain as usual, and payments to it are credited as usual.
+// closeAccount is a suspension that also takes away the limit, and stops the monthly dues. Each device gives its grant
+// back at its next sync, and payments to the account are credited as usual.
 func (l *Ledger) closeAccount(order allowedAction) {
 	// Dues and the advance come first, while the limit can pay for them.
 	l.drainAndRepay(order.Account)
@@ -20,6 +20,12 @@ func (l *Ledger) closeAccount(order allowedAction) {
 	}
 	a.closed, a.suspended, a.setLimit = true, true, 0
 	l.drainAndRepay(order.Account)
+}
+
+// mustSurrender reports whether a device has a grant that its account's closing calls back.
+// Version 1 of the rules calls back only one that has expired.
+func (l *Ledger) mustSurrender(d *device) bool {
+	return l.accounts.at(d.account).closed && (l.grantOf(d) >= held || l.Rules() >= 2 && l.grantOf(d) == live)
 }
 
 // reinstate ends a suspension. It also reopens a closed account, which owes nothing for the months between.

@@ -181,7 +181,7 @@ func (l *Ledger) refill(id protocol.DeviceID, request protocol.Request, last uin
 
 	// May the device have a grant?
 	switch refusal := l.refusal(d); {
-	case refusal == protocol.Suspended && l.accounts.at(d.account).closed && l.grantOf(d) >= held:
+	case refusal == protocol.Suspended && l.mustSurrender(d):
 		return protocol.Held, fresh // so that it surrenders: unlike a suspension, a closing is not waited out
 	case refusal != protocol.OK && refusal != protocol.Held:
 		return refusal, fresh
@@ -272,6 +272,8 @@ func (l *Ledger) standing(id protocol.DeviceID, request protocol.Request) *proto
 		h := l.household(id, request)
 		s.Keep = h.keep()
 		s.Why = h.whyLess(s.Keep)
+	} else if request.Number > 0 && l.Rules() >= 2 && l.refusal(d) == protocol.Suspended && l.mustSurrender(d) {
+		s.Keep, s.Why = 0, protocol.ForClosing
 	}
 	return s
 }

@@ -56,7 +56,7 @@ func LeftOpen(ctx context.Context, reader client.Reader, roster *protocol.Roster
 	}
 	switch action.Kind {
 	case protocol.CloseAccount:
-		debt, until := v.Advanced+v.DuesOwed-v.Balance, " until they sync, or until "
+		debt, until := v.Debt(), " until they sync, or until "
 		if roster.Committee().Rules < 2 {
 			until = " until "
 		}

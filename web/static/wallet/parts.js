@@ -99,7 +99,7 @@ export function codeCard(text, label, signal, still) {
   return h("div.card.qr-card.stack.tight", {}, code(text, label, signal, still), button);
 }
 
-const reasonsToGiveBack = { carry: "setting", cap: "setting", held: "away", barred: "away", newer_version: "other" };
+const reasonsToGiveBack = { carry: "setting", cap: "setting", held: "away", barred: "away", closed: "closed", newer_version: "other" };
 
 /** What the device keeps until the member has read it. */
 export function badNews() {

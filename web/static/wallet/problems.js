@@ -8,6 +8,7 @@ const refusals = {
   clock: ["order_expired"],
   paused: ["paused"],
   suspended: ["suspended"],
+  closed: ["closed"],
   lost: ["lost"],
   copy: ["restored_copy"],
   records: ["stranded", "barred", "rolled_back", "ahead", "corrupt_log"],

@@ -109,7 +109,7 @@ export default {
 
   news: {
     gaveBack: (why) => `Some credit moved from this device back to your account, ${why}. Your balance is the same.`,
-    why: { setting: "to keep to the amount that is set for it", sharing: "since it keeps only a share of what your balance and credit limit allow", away: "since it was without signal for so long", other: "as the cooperative advised" },
+    why: { setting: "to keep to the amount that is set for it", sharing: "since it keeps only a share of what your balance and credit limit allow", away: "since it was without signal for so long", closed: "since the account is closed", other: "as the cooperative advised" },
     not_paid: (amount, name) => `Your payment of ${amount} did not reach ${name}.`,
     refused: (amount, name) => `The payment of ${amount} from ${name} will not arrive.`,
     unproven: (amount) => `The payment of ${amount} will not arrive. Its receipt does not prove who made it.`,
@@ -439,6 +439,7 @@ export default {
     expired: "This device has been without signal for too long to pay. Nothing is lost: find signal, and it works again.",
     clock: "This device's date or time has been wrong, so others may be unable to check its payments. Set the clock, then find signal.",
     paused: "Top-ups are paused, so this device can spend only what it has. End the pause in Settings.",
+    closed: "The stewards have closed your account. Payments to you still arrive. Ask a steward to settle what you owe, or to pay out what is left.",
     suspended: "The stewards have suspended or closed your account, so your devices can spend only what they have. Payments to you still arrive. Talk to a steward.",
     lost: "This device was reported lost, so it has stopped paying. Remove it in Settings, then add it again.",
     copy: "This wallet was copied or restored from a backup, so it has stopped paying. Remove it in Settings, then add it again.",

@@ -109,7 +109,7 @@ export default {
 
   news: {
     gaveBack: (why) => `Parte del crédito ha pasado de este dispositivo a tu cuenta, ${why}. Tu saldo es el mismo.`,
-    why: { setting: "para respetar el importe que tiene fijado", sharing: "porque solo guarda una parte de lo que permiten tu saldo y tu límite de crédito", away: "porque pasó mucho tiempo sin señal", other: "por indicación de la cooperativa" },
+    why: { setting: "para respetar el importe que tiene fijado", sharing: "porque solo guarda una parte de lo que permiten tu saldo y tu límite de crédito", away: "porque pasó mucho tiempo sin señal", closed: "porque la cuenta está cerrada", other: "por indicación de la cooperativa" },
     not_paid: (amount, name) => `Tu pago de ${amount} no ha llegado a ${name}.`,
     refused: (amount, name) => `El pago de ${amount} de ${name} no va a llegar.`,
     unproven: (amount) => `El pago de ${amount} no va a llegar. Su recibo no demuestra quién lo hizo.`,
@@ -438,6 +438,7 @@ export default {
     expired: "Este dispositivo lleva demasiado tiempo sin señal para pagar. No se ha perdido nada: busca señal y volverá a funcionar.",
     clock: "La fecha o la hora de este dispositivo han estado mal, y quizá otros no puedan comprobar sus pagos. Ajusta el reloj y busca señal.",
     paused: "Las recargas están en pausa, así que este dispositivo solo puede gastar lo que tiene. Termina la pausa en Ajustes.",
+    closed: "Los gestores han cerrado tu cuenta. Los pagos que te hagan siguen llegando. Habla con un gestor para saldar lo que debas o cobrar lo que quede.",
     suspended: "Los gestores han suspendido o cerrado tu cuenta, así que tus dispositivos solo pueden gastar lo que tienen. Los pagos que te hagan siguen llegando. Habla con un gestor.",
     lost: "Este dispositivo se dio por perdido, y ha dejado de pagar. Quítalo en Ajustes y vuelve a añadirlo.",
     copy: "Esta cartera es una copia o viene de una copia de seguridad, y ha dejado de pagar. Quítala en Ajustes y vuelve a añadirla.",

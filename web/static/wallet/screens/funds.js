@@ -15,7 +15,10 @@ const isTied = (d) => d.escrow > 0 && (d.held || d.lost);
 const isOther = (d) => d.escrow > 0 && !isTied(d) && d.device !== state.device;
 
 /** Why this device, or its whole account, has been stopped. A staff till is refused credit as receive-only, so only the account shows it a suspension. */
-export const whyStopped = () => state.stopped || (state.funds?.suspended && "suspended");
+export function whyStopped() {
+  const why = state.stopped || (state.funds?.suspended && "suspended");
+  return why === "suspended" && state.funds?.closed ? "closed" : why;
+}
 
 /** Why this device can get no more credit, if it cannot. */
 export const noTopUps = () => whyStopped() || (state.funds?.paused && "paused");
