@@ -191,4 +191,5 @@ func TestALeaverPaysNothingAfterItsNextSyncAndIsReportedUntilSettled(t *testing.
 	w.do("cooperative pay STEWARD --from %s 10000022 8.00 --ref leaving", shop)
 	w.do("account write-off STEWARD %s 8.00 --ref debt", ada)
 	w.says(w.text("report STEWARD closed"), "0 accounts")
+	w.says(w.text("report STEWARD trade --csv"), "month,payments,net_sales,sales,refunds,dues,paid_out,written_off,made_good", ",1,8.00,8.00,0.00,0.00,0.00,8.00,0.00")
 }

@@ -96,8 +96,8 @@ func TestFrozenArchiveReplaysToTheSameOutcomes(t *testing.T) {
 	replayed := uint64(0)
 	loaded, err := stored.Load(t.Context(), store.Source{Charter: roster.Charter, Verifiers: verifiers, Replayed: func(*ledger.Ledger, *ledger.Applied) { replayed++ }})
 	w.check(err)
-	w.equal("from the checkpoint", loaded.OutcomeHash(), want.Outcome)
-	w.equal("some blocks, but not all, follow the checkpoint", 0 < replayed && replayed < want.Height, true)
+	w.equal("as a node loads it", loaded.OutcomeHash(), want.Outcome)
+	w.equal("blocks replayed, since the checkpoint's format is an older one", replayed, want.Height)
 	w.equal("the index must be built again", stored.Reindexing(), false)
 }
 

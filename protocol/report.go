@@ -44,10 +44,10 @@ var ReportSpecs = []ReportSpec{{
 		return left, v.Balance < 0 && left <= v.SetLimit/10 && !v.Closed
 	},
 }, {
-	Dormant, "Dormant", "Open accounts whose devices have had no refill for 90 days, or ever. Those with a device that only receives are left out.", "On devices", "balance",
+	Dormant, "Dormant", "Accounts that have been open for 90 days, and whose devices have had no refill in that time. Those with a device that only receives are left out.", "On devices", "balance",
 	func(v *AccountView) (Amount, bool) {
 		till := slices.ContainsFunc(v.Devices, func(d DeviceView) bool { return d.ReceiveOnly && !d.Lost })
-		return v.Escrow, v.LastUsed().Add(dormantAfter) <= v.Time && !v.Closed && !till
+		return v.Escrow, max(v.Opened, v.LastUsed()).Add(dormantAfter) <= v.Time && !v.Closed && !till
 	},
 }, {
 	InArrears, "In arrears", "Accounts that owe more dues than their free credit can pay.", "Dues owed", "-amount",
@@ -108,12 +108,27 @@ type ReportRow struct {
 	Closed  bool      `json:"closed,omitzero"`
 }
 
-// A Month is the spends that were confirmed in one month of UTC, refunds too.
+// A Month is what was confirmed in one month of UTC.
 type Month struct {
-	Month  string `json:"month"` // like 2027-01
-	Spends uint64 `json:"spends"`
-	Amount Amount `json:"amount"` // a spend that bounced adds nothing
+	Month      string `json:"month"` // like 2027-01
+	Spends     uint64 `json:"spends"`
+	Amount     Amount `json:"amount"` // of all spends, refunds too; one that bounced adds nothing
+	*Breakdown        // nil under version 1 of the rules
 }
+
+// A Breakdown says what a month's money moved for. A payment to the payer's own account is in none of these.
+type Breakdown struct {
+	Sales   Amount `json:"sales"`
+	Refunds Amount `json:"refunds"`
+	// The rest are the cooperative's own: what it collected, and what it paid from its funds.
+	Dues       Amount `json:"dues"`
+	PaidOut    Amount `json:"paid_out"`
+	WrittenOff Amount `json:"written_off"`
+	MadeGood   Amount `json:"made_good"` // less what it recouped
+}
+
+// Net is the sales less the refunds.
+func (b *Breakdown) Net() Amount { return b.Sales - b.Refunds }
 
 // A Sort is the JSON key of one of a ReportRow's fields. With a minus before it, the largest come first.
 type Sort string

@@ -8,10 +8,13 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"ferrowmere.coop/tallyline/internal/testkit/fixture"
+	"ferrowmere.coop/tallyline/protocol"
+	"ferrowmere.coop/tallyline/web/internal/browsertest"
 )
 
 func TestLong_AStewardSortsAndSavesReportsAndIsWarnedOfDuplicates(t *testing.T) {
-	c := up(t)
+	t.Parallel()
+	c := browsertest.UpAmended(t, func(charter *protocol.Charter) { charter.Rules = 1 }, "--no-demo") // under which new accounts count as dormant
 	shop, jose := c.OpenAccount("Jose Garcia", 300_00).Account, readyMember(t, c, "José García", 200_00, "Van")
 	c.OpenAccount("Ada Thorne", 100_00)
 	jose.pay(shop, "5.00", "eggs")

@@ -79,7 +79,7 @@ func TestLong_AClosedAccountsTillSaysSoAndOffersNoCredit(t *testing.T) {
 		till.Press("Start")
 		till.Until("the first sync", `async () => (await (await import("/common/core.js")).call("view")).receiveOnly`)
 		c.Order(protocol.Action{Kind: protocol.CloseAccount, Account: till.key.Account})
-		closed := say("suspended or closed your account", "suspendido o cerrado tu cuenta")
+		closed := say("have closed your account", "han cerrado tu cuenta")
 		till.openIn(language, "getPaid")
 		till.See(closed)
 		till.Inspect("closed-till-" + language)

@@ -10,7 +10,7 @@ import (
 )
 
 // CheckpointVersion goes up whenever walk lists anything else. A node replays its archive rather than read another version.
-const CheckpointVersion = 1
+const CheckpointVersion = 2
 
 // ErrGarbled is what Restore wraps if it can read the bytes, but they are not a checkpoint in this build's format.
 var ErrGarbled = errors.New("it is garbled")
@@ -91,7 +91,7 @@ func (s *state) walk(st *stream) {
 func (t *trade) walk(c *codec.Codec) {
 	codec.Signed(c, &t.month)
 	codec.Signed(c, &t.spends)
-	codec.Signed(c, &t.amount)
+	codec.Signed(c, &t.amount, &t.Sales, &t.Refunds, &t.Dues, &t.PaidOut, &t.WrittenOff, &t.MadeGood)
 }
 
 func (a *account) walk(c *codec.Codec) {
@@ -100,7 +100,7 @@ func (a *account) walk(c *codec.Codec) {
 	codec.Signed(c, &a.sales.rate)
 	c.Fixed(a.recovery[:])
 	c.Fixed(a.origin[:])
-	codec.Signed(c, &a.invitedUntil)
+	codec.Signed(c, &a.invitedUntil, &a.openedAt)
 	codec.Signed(c, &a.opened)
 	codec.Signed(c, &a.newest, &a.main)
 	codec.Signed(c, &a.generation, &a.enrolments)

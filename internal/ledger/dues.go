@@ -131,5 +131,6 @@ func (l *Ledger) transfer(p protocol.Posting) {
 	l.credit(p.Account, -p.Amount)
 	l.credit(p.To, p.Amount)
 	l.assert(p.Account)
+	l.trade.addTransfer(&p)
 	l.post(p)
 }

@@ -127,20 +127,25 @@ func (l *Ledger) credit(id protocol.AccountID, amount protocol.Amount) {
 // creditPayees pays a run of spends, and returns their sum. A spend to no
 // account bounces, since refusing it would wedge its log.
 func (l *Ledger) creditPayees(payer protocol.AccountID, moves []protocol.Move) (paid protocol.Amount) {
+	var sales, refunds protocol.Amount
 	for _, m := range moves {
 		switch {
 		case m.To >= l.balances.len:
 			continue
 		case m.Refund || m.To == payer: // not a sale
-			l.credit(m.To, m.Amount)
+			if l.credit(m.To, m.Amount); m.To != payer {
+				refunds += m.Amount
+			}
 		default:
 			if l.levy.newRate {
 				l.bringRate(m.To)
 			}
 			*l.past.balances.edit(&l.balances, m.To) += m.Amount
+			sales += m.Amount
 		}
 		paid += m.Amount
 	}
+	l.trade.addSpends(len(moves), paid, sales, refunds)
 	return paid
 }
 

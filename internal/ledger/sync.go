@@ -145,7 +145,6 @@ func (l *Ledger) enter(id protocol.DeviceID, run *protocol.Segment, moves []prot
 	l.addEscrow(d, -min(spent, d.escrow))
 	l.spends += uint64(len(moves))
 	paid := l.creditPayees(d.account, moves)
-	l.trade.add(len(moves), paid)
 	if d.tip == 0 {
 		d.salt = [8]byte(run.Prev[:])
 	}

@@ -108,7 +108,7 @@ const words = {
 
   reports: {
     trade: "Trade by month",
-    chart: "A bar for each month's amount. The table below has the figures.",
+    chart: (figure) => `${figure}, as a bar for each month. The table below has the figures.`,
     month: "Month",
     save: "Save as CSV",
     nobody: "No account is in this report.",
